@@ -1,0 +1,102 @@
+// Package api holds the JSON requests and replies of a gateway's HTTP API.
+// It is shared by the gateway and its clients, and imports nothing of either.
+//
+// Hashes, keys and raw bytes are hex; amounts are decimal strings; heights and
+// nonces are numbers. The doc tags become the OpenAPI description.
+package api
+
+// SeenHeader carries the read token. Every reply has one, and a request that
+// sends it back is never answered from an older state, on any gateway.
+const SeenHeader = "Quillway-Seen"
+
+// MaxBatch is the most transfers that one batch may hold.
+const MaxBatch = 8192
+
+// The statuses of a transfer. A block has the middle three.
+const (
+	Pending   = "pending"
+	Confirmed = "confirmed"
+	Anchored  = "anchored"
+	Final     = "final"
+	Rejected  = "rejected"
+)
+
+// SubmitRequest is the body of POST /v1/transfers.
+type SubmitRequest struct {
+	Transfer string `json:"transfer" doc:"The signed transfer, in hex."`
+}
+
+// BatchRequest is the body of POST /v1/transfers/batch.
+type BatchRequest struct {
+	Transfers []string `json:"transfers" maxItems:"8192" nullable:"false" doc:"Signed transfers, in hex."`
+}
+
+// Result is what became of a submitted transfer. In a batch, a refused
+// transfer has a Code and Retry in place of a Status.
+type Result struct {
+	ID         string `json:"id,omitempty" doc:"Absent only if the transfer could not be parsed."`
+	Status     string `json:"status,omitempty" enum:"pending,confirmed,anchored,final,rejected"`
+	Height     uint64 `json:"height,omitempty" doc:"Of its block, once confirmed."`
+	BlockHash  string `json:"block_hash,omitempty" doc:"Of its block, once confirmed."`
+	WaitingFor string `json:"waiting_for,omitempty" doc:"While pending: what it waits for, such as a missing nonce."`
+	Reason     string `json:"reason,omitempty" enum:"expired,nonce_used" doc:"Why it was rejected."`
+	Code       string `json:"code,omitempty" doc:"In a batch: why it was refused, as in a problem document."`
+	Retry      *bool  `json:"retry,omitempty" doc:"With code: whether the same bytes may succeed later."`
+	Detail     string `json:"detail,omitempty" doc:"With code: the same, for people."`
+}
+
+// Retryable reports whether the transfer was refused but may succeed later.
+func (r Result) Retryable() bool { return r.Retry != nil && *r.Retry }
+
+// BatchReply answers POST /v1/transfers/batch.
+type BatchReply struct {
+	Results []Result `json:"results" nullable:"false" doc:"In the order of the request."`
+}
+
+// Transfer answers GET /v1/transfers/{id}, and is an entry of an account's
+// history and the data of a transfer event.
+type Transfer struct {
+	ID          string `json:"id"`
+	Status      string `json:"status" enum:"pending,confirmed,anchored,final,rejected"`
+	Height      uint64 `json:"height,omitempty" doc:"Of its block, once confirmed."`
+	BlockHash   string `json:"block_hash,omitempty" doc:"Of its block, once confirmed."`
+	Index       uint32 `json:"index" doc:"Its position in its block, once confirmed."`
+	Depth       uint64 `json:"depth" doc:"Of the first anchor that covers it; 0 if there is none."`
+	WaitingFor  string `json:"waiting_for,omitempty" doc:"While pending: what it waits for, such as a missing nonce."`
+	Reason      string `json:"reason,omitempty" enum:"expired,nonce_used" doc:"Why it was rejected."`
+	From        string `json:"from"`
+	To          string `json:"to"`
+	FromAddress string `json:"from_address" doc:"The sender in bech32m."`
+	ToAddress   string `json:"to_address" doc:"The receiver in bech32m."`
+	Amount      uint64 `json:"amount,string"`
+	Fee         uint64 `json:"fee,string"`
+	Nonce       uint64 `json:"nonce"`
+	ValidUntil  uint64 `json:"valid_until" doc:"The last height that may include it, or 0 for none."`
+	Memo        string `json:"memo" doc:"In hex."`
+	Raw         string `json:"transfer" doc:"The signed transfer, in hex."`
+}
+
+// Receipt answers GET /v1/transfers/{id}/receipt. Only Receipt is proof: a
+// verifier must compare the other fields with what it proves.
+type Receipt struct {
+	ID        string `json:"id"`
+	Status    string `json:"status" enum:"confirmed,anchored,final" doc:"What the receipt proves."`
+	Height    uint64 `json:"height"`
+	BlockHash string `json:"block_hash"`
+	Receipt   string `json:"receipt" doc:"The binary receipt, in hex: the transfer, its Merkle path, the header and the certificate; once anchored, also the path to the anchor and the base headers that bury it."`
+}
+
+// Account answers GET /v1/accounts/{address}.
+type Account struct {
+	Balance uint64 `json:"balance,string"`
+	Nonce   uint64 `json:"nonce" doc:"The next to confirm."`
+	Height  uint64 `json:"height" doc:"The block after which this was so."`
+	Proof   string `json:"proof,omitempty" doc:"With proof=true, for an account that exists: the binary balance proof, in hex."`
+}
+
+// History answers GET /v1/accounts/{address}/transfers.
+type History struct {
+	Transfers []Transfer `json:"transfers" nullable:"false"`
+	Next      string     `json:"next_cursor,omitempty" doc:"Send it as cursor, to any gateway, for the next page. Absent at the end. A page may be short or empty before the end."`
+	Height    uint64     `json:"height" doc:"The history is complete up to this block."`
+}

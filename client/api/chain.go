@@ -1,0 +1,191 @@
+package api
+
+// Status answers GET /v1/status.
+type Status struct {
+	ChainID        string  `json:"chain_id"`
+	Height         uint64  `json:"height"`
+	Hash           string  `json:"hash"`
+	TimeMs         uint64  `json:"time_ms" doc:"Of the newest block, in Unix milliseconds."`
+	AnchoredHeight uint64  `json:"anchored_height"`
+	FinalHeight    uint64  `json:"final_height"`
+	Base           BaseTip `json:"base"`
+	Producer       string  `json:"producer" doc:"The key of the producer whose turn it is."`
+	Turn           Turn    `json:"turn"`
+	SignerEpoch    uint64  `json:"signer_epoch" doc:"Of the set that signs the next block."`
+	Halted         bool    `json:"halted" doc:"An alarm has stopped this gateway from showing anything that is not final."`
+	Alarms         []Alarm `json:"alarms" nullable:"false"`
+	Devnet         bool    `json:"devnet" doc:"The routes under /v1/devnet/ exist."`
+}
+
+// BaseTip names a base block.
+type BaseTip struct {
+	Height uint64 `json:"height"`
+	Hash   string `json:"hash"`
+}
+
+// Alarm reports something outside the protocol's assumptions.
+type Alarm struct {
+	Kind   string `json:"kind"`
+	Detail string `json:"detail"`
+}
+
+// Turn is a producer's right to make blocks. Turns are ordered by their fields, in order.
+type Turn struct {
+	Work    string `json:"work" doc:"Cumulative work of the base block, in hex."`
+	Base    string `json:"base" doc:"Hash of the base block."`
+	Attempt uint32 `json:"attempt" doc:"0 for the winner; later attempts are hand-offs."`
+}
+
+// Block answers GET /v1/blocks/{height}, and is the data of a block event.
+type Block struct {
+	Height        uint64      `json:"height"`
+	Hash          string      `json:"hash"`
+	Parent        string      `json:"parent"`
+	Producer      string      `json:"producer"`
+	Turn          Turn        `json:"turn"`
+	TimeMs        uint64      `json:"time_ms" doc:"In Unix milliseconds."`
+	Status        string      `json:"status" enum:"confirmed,anchored,final"`
+	Depth         uint64      `json:"depth" doc:"Of the first anchor that covers it; 0 if there is none."`
+	Anchor        *Anchor     `json:"anchor,omitempty" doc:"The first anchor that covers it."`
+	StateRoot     string      `json:"state_root"`
+	TransferCount uint32      `json:"transfer_count"`
+	Header        string      `json:"header" doc:"Raw."`
+	Certificate   Certificate `json:"certificate" doc:"Empty for block 0, which is the genesis."`
+	Signed        string      `json:"signed" doc:"Raw: the header, any mandate or switch, and the certificate."`
+	Transfers     []string    `json:"transfers,omitzero" required:"false" nullable:"false" doc:"With transfers=true: raw."`
+}
+
+// Blocks answers GET /v1/blocks.
+type Blocks struct {
+	Blocks []Block `json:"blocks" nullable:"false" doc:"Newest first."`
+}
+
+// Certificate is the sum of the votes of 70% of weight.
+type Certificate struct {
+	Signers   []int  `json:"signers" nullable:"false" doc:"Indexes into the signer set."`
+	Signature string `json:"signature"`
+}
+
+// Anchor is a fast block written into a base block. It is also the data of an
+// anchor event and of a final event.
+type Anchor struct {
+	Height uint64  `json:"height" doc:"It covers all blocks up to this one."`
+	Hash   string  `json:"hash"`
+	Base   BaseTip `json:"base" doc:"The base block that holds it."`
+	Depth  uint64  `json:"depth"`
+}
+
+// Signers answers GET /v1/signers.
+type Signers struct {
+	Epoch       uint64   `json:"epoch"`
+	Hash        string   `json:"hash"`
+	TotalWeight uint64   `json:"total_weight"`
+	Signers     []Signer `json:"signers" nullable:"false"`
+	Switches    []Switch `json:"switches" nullable:"false" doc:"Every change of the set since the genesis, oldest first."`
+}
+
+// Signer is a member of a signer set.
+type Signer struct {
+	Index   int    `json:"index"`
+	Key     string `json:"key"`
+	VoteKey string `json:"vote_key"`
+	Weight  uint64 `json:"weight"`
+	Address string `json:"address" doc:"Where peers reach it."`
+}
+
+// Switch is a block that changed the signer set.
+type Switch struct {
+	Height uint64 `json:"height"`
+	Epoch  uint64 `json:"epoch" doc:"Of the set that signs from the next height on."`
+	Signed string `json:"signed" doc:"Raw: the header, the new set with its approval, and the old set's certificate."`
+}
+
+// SwitchRequest is the body of POST /v1/signers/switch.
+type SwitchRequest struct {
+	Switch string `json:"switch" doc:"Raw: the new set with the approval of 70% of the old weight."`
+}
+
+// SwitchReply answers POST /v1/signers/switch.
+type SwitchReply struct {
+	Epoch uint64 `json:"epoch" doc:"The switch is in force once /v1/signers shows this epoch. Until then, sending it again is safe."`
+}
+
+// Tenures answers GET /v1/tenures.
+type Tenures struct {
+	Tenures []Tenure `json:"tenures" nullable:"false" doc:"Newest first."`
+	Next    uint64   `json:"next_before,omitempty" doc:"Send it as before for the next page. Absent at the end."`
+}
+
+// Tenure is a turn that made blocks. It is also the data of a tenure event.
+type Tenure struct {
+	Turn        Turn     `json:"turn"`
+	Producer    string   `json:"producer"`
+	Cause       string   `json:"cause" doc:"Why the turn began."`
+	Ranking     []string `json:"ranking" nullable:"false" doc:"The producers' keys, the winner first."`
+	BaseHeight  *uint64  `json:"base_height,omitempty" doc:"Absent if this gateway does not know the turn's base block."`
+	FirstHeight uint64   `json:"first_height"`
+	LastHeight  uint64   `json:"last_height"`
+	Blocks      uint64   `json:"blocks" doc:"How many it made."`
+	Orphaned    bool     `json:"orphaned" doc:"Its base block is not on the heaviest fork."`
+	Adopted     bool     `json:"adopted" doc:"It is orphaned, and a tenure of the heaviest fork has built on its blocks."`
+}
+
+// EvidenceList answers GET /v1/evidence.
+type EvidenceList struct {
+	Evidence []Evidence `json:"evidence" nullable:"false"`
+}
+
+// Evidence proves that somebody lied.
+type Evidence struct {
+	Kind      string   `json:"kind"`
+	Height    uint64   `json:"height"`
+	Turn      Turn     `json:"turn"`
+	Hashes    []string `json:"hashes" nullable:"false" doc:"The two things that were signed."`
+	Convicted []string `json:"convicted" nullable:"false" doc:"The keys of those who signed both."`
+	Raw       string   `json:"raw" doc:"The proof itself."`
+}
+
+// Base answers GET /v1/base.
+type Base struct {
+	Tip    BaseTip     `json:"tip"`
+	Blocks []BaseBlock `json:"blocks" nullable:"false" doc:"Recent base blocks of every fork that this gateway saw, lowest first."`
+}
+
+// BaseBlock is a block of the base chain.
+type BaseBlock struct {
+	Height      uint64       `json:"height"`
+	Hash        string       `json:"hash"`
+	Parent      string       `json:"parent"`
+	Work        string       `json:"work" doc:"Cumulative, in hex."`
+	TimeMs      uint64       `json:"time_ms" doc:"In Unix milliseconds."`
+	Orphaned    bool         `json:"orphaned" doc:"It is not on the heaviest fork."`
+	Header      string       `json:"header" doc:"Raw."`
+	Ranking     []string     `json:"ranking" nullable:"false" doc:"The producers' keys, the winner first."`
+	Commitments []Commitment `json:"commitments" nullable:"false"`
+	Anchors     []Anchor     `json:"anchors" nullable:"false" doc:"As posted, valid or not."`
+}
+
+// Commitment is a producer's bid for a tenure.
+type Commitment struct {
+	Producer string `json:"producer"`
+	Burn     uint64 `json:"burn,string"`
+	Late     bool   `json:"late"`
+}
+
+// The names of the events of GET /v1/events.
+const (
+	EventBlock    = "block"    // a Block
+	EventTransfer = "transfer" // a Transfer of one of the accounts given with ?account=
+	EventTenure   = "tenure"   // a Tenure, before its first block
+	EventAnchor   = "anchor"   // an Anchor
+	EventFinal    = "final"    // an Anchor
+	EventReorg    = "reorg"    // a Reorg
+)
+
+// Reorg is the data of a reorg event.
+type Reorg struct {
+	Depth          uint64  `json:"depth" doc:"How many base blocks were dropped."`
+	Old            BaseTip `json:"old"`
+	New            BaseTip `json:"new"`
+	AnchoredHeight uint64  `json:"anchored_height" doc:"Blocks above it are confirmed again until they get a new anchor."`
+}

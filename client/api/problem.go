@@ -1,0 +1,66 @@
+package api
+
+import "net/http"
+
+// The codes of refusals. After the first group, the same request may succeed later.
+const (
+	CodeMalformed    = "malformed"
+	CodeBadSignature = "bad_signature"
+	CodeTooLarge     = "too_large"
+	CodeFeeTooLow    = "fee_too_low"
+	CodeExpired      = "expired"
+	CodeNonceUsed    = "nonce_used"
+	CodeNotFound     = "not_found"
+
+	CodeInsufficientFunds = "insufficient_funds"
+	CodeNonceTooFar       = "nonce_too_far"
+	CodeOverloaded        = "overloaded"
+	CodeBehind            = "behind"
+	CodeCatchingUp        = "catching_up"
+	// CodeHalted says that an alarm has stopped this gateway from showing
+	// anything that is not final.
+	CodeHalted = "halted"
+	// CodeUnavailable says that this gateway cannot read the data now, because
+	// it is damaged or was never fetched. Another gateway may have it.
+	CodeUnavailable = "unavailable"
+)
+
+// Problem is the body of every error: an RFC 9457 problem document.
+type Problem struct {
+	Type   string `json:"type" doc:"Always about:blank; code tells problems apart."`
+	Title  string `json:"title"`
+	Status int    `json:"status" doc:"The HTTP status."`
+	Detail string `json:"detail" doc:"What happened and what to do next."`
+	Code   string `json:"code" enum:"malformed,bad_signature,too_large,fee_too_low,expired,nonce_used,not_found,insufficient_funds,nonce_too_far,overloaded,behind,catching_up,halted,unavailable"`
+	Retry  bool   `json:"retry" doc:"Whether the same request may succeed later."`
+}
+
+// NewProblem returns the problem document for one of the codes above.
+func NewProblem(code, detail string) *Problem {
+	status, retry := http.StatusServiceUnavailable, true
+	switch code {
+	case CodeMalformed, CodeBadSignature:
+		status, retry = http.StatusBadRequest, false
+	case CodeTooLarge:
+		status, retry = http.StatusRequestEntityTooLarge, false
+	case CodeFeeTooLow, CodeExpired:
+		status, retry = http.StatusUnprocessableEntity, false
+	case CodeNonceUsed:
+		status, retry = http.StatusConflict, false
+	case CodeNotFound:
+		status, retry = http.StatusNotFound, false
+	case CodeInsufficientFunds, CodeNonceTooFar:
+		status = http.StatusConflict
+	case CodeOverloaded:
+		status = http.StatusTooManyRequests
+	}
+	return &Problem{Type: "about:blank", Title: http.StatusText(status), Status: status, Detail: detail, Code: code, Retry: retry}
+}
+
+func (p *Problem) Error() string { return p.Code + ": " + p.Detail }
+
+// GetStatus returns the HTTP status.
+func (p *Problem) GetStatus() int { return p.Status }
+
+// ContentType returns the media type of problem documents.
+func (p *Problem) ContentType(string) string { return "application/problem+json" }

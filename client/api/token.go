@@ -1,0 +1,24 @@
+package api
+
+// Newer returns the token to keep of two that gateways gave. Replies to
+// concurrent requests can arrive out of order, and one may be ahead in height
+// while the other is ahead in base work, so the result takes the greater of each.
+// A token that is empty or not understood counts as the oldest.
+func Newer(a, b string) string {
+	// A token is the height in 16 hex digits, a dash, and the base work in hex
+	// with no leading zeros.
+	const split = 17
+	switch {
+	case len(b) < split:
+		return a
+	case len(a) < split:
+		return b
+	case a[split:] == b[split:]:
+		return max(a, b)
+	}
+	work := a[split:]
+	if other := b[split:]; len(other) > len(work) || len(other) == len(work) && other > work {
+		work = other
+	}
+	return max(a[:split], b[:split]) + work
+}
