@@ -1,0 +1,123 @@
+package ledger
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"math/big"
+	"slices"
+	"time"
+
+	"github.com/tallyport/quillway/ledger/codec"
+)
+
+// BaseHeader is a base block's header in Bitcoin's format. The simulated base chain uses it too,
+// so that one kind of receipt serves both. Hashes keep the byte order that SHA-256 gives them,
+// which is the reverse of how Bitcoin's tools print them. Its text form is hex.
+type BaseHeader [80]byte
+
+// NewBaseHeader lays out a header whose nonce is still to be found.
+func NewBaseHeader(parent, root Hash, at time.Time, bits uint32) (h BaseHeader) {
+	binary.LittleEndian.PutUint32(h[0:], 4)
+	copy(h[4:], parent[:])
+	copy(h[36:], root[:])
+	binary.LittleEndian.PutUint32(h[68:], uint32(at.Unix()))
+	binary.LittleEndian.PutUint32(h[72:], bits)
+	return h
+}
+
+// BaseHash is the base chain's hash function: SHA-256 twice.
+func BaseHash(data []byte) Hash {
+	once := sha256.Sum256(data)
+	return sha256.Sum256(once[:])
+}
+
+// Hash identifies the base block.
+func (h *BaseHeader) Hash() Hash { return BaseHash(h[:]) }
+
+// Parent is the hash of the base block before.
+func (h *BaseHeader) Parent() Hash { return Hash(h[4:]) }
+
+// Root is the Merkle root of the base block's transactions.
+func (h *BaseHeader) Root() Hash { return Hash(h[36:]) }
+
+// Time is when the miner says it made the block.
+func (h *BaseHeader) Time() time.Time { return time.Unix(int64(binary.LittleEndian.Uint32(h[68:])), 0) }
+
+// Bits is the compact form of the target that the hash must not exceed.
+func (h *BaseHeader) Bits() uint32 { return binary.LittleEndian.Uint32(h[72:]) }
+
+// SetNonce changes the field that miners search through.
+func (h *BaseHeader) SetNonce(nonce uint32) { binary.LittleEndian.PutUint32(h[76:], nonce) }
+
+// CheckWork checks the proof of work, against a target no easier than easiestBits.
+func (h *BaseHeader) CheckWork(easiestBits uint32) error {
+	hash, limit := h.Hash(), target(h.Bits())
+	slices.Reverse(hash[:])
+	if limit.Sign() == 0 || limit.Cmp(target(easiestBits)) > 0 {
+		return errors.New("the base header's target is easier than the genesis allows")
+	}
+	if new(big.Int).SetBytes(hash[:]).Cmp(limit) > 0 {
+		return errors.New("the base header's hash does not meet its target")
+	}
+	return nil
+}
+
+// Work is the number of hashes that a block with this target takes on average.
+func (h *BaseHeader) Work() Work {
+	space := new(big.Int).Lsh(big.NewInt(1), 256)
+	return workOfBig(space.Div(space, new(big.Int).Add(target(h.Bits()), big.NewInt(1))))
+}
+
+// target expands compact bits: a byte of length, a sign bit and 23 bits of digits.
+func target(bits uint32) *big.Int {
+	if bits&0x800000 != 0 {
+		return new(big.Int)
+	}
+	n := big.NewInt(int64(bits & 0x7fffff))
+	return n.Rsh(n.Lsh(n, 8*uint(bits>>24)), 24)
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (h BaseHeader) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h[:]), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (h *BaseHeader) UnmarshalText(text []byte) error { return decodeHex(h[:], text) }
+
+// Code implements codec.Value.
+func (h *BaseHeader) Code(c *codec.Codec) { c.Fixed(h[:]) }
+
+// BaseMerkle returns Bitcoin's Merkle root of transaction hashes, and the path of one of them.
+func BaseMerkle(hashes []Hash, index int) (root Hash, path []Hash) {
+	if len(hashes) == 0 {
+		return Hash{}, nil
+	}
+	level := slices.Clone(hashes)
+	for ; len(level) > 1; index /= 2 {
+		if len(level)%2 == 1 {
+			level = append(level, level[len(level)-1])
+		}
+		path = append(path, level[index^1])
+		for i := range len(level) / 2 {
+			level[i] = basePair(level[2*i], level[2*i+1])
+		}
+		level = level[:len(level)/2]
+	}
+	return level[0], path
+}
+
+// BaseRootFromPath returns the root that a transaction's hash and path lead to.
+func BaseRootFromPath(hash Hash, index uint32, path []Hash) Hash {
+	for _, sibling := range path {
+		if index%2 == 0 {
+			hash = basePair(hash, sibling)
+		} else {
+			hash = basePair(sibling, hash)
+		}
+		index /= 2
+	}
+	return hash
+}
+
+func basePair(left, right Hash) Hash { return BaseHash(append(left[:], right[:]...)) }

@@ -1,0 +1,100 @@
+// Package ledger holds Quillway's public formats and the ways to check them: transfers, blocks,
+// certificates, mandates, anchors and receipts. It is all that a wallet needs in order to trust no
+// gateway. It touches no clock or socket, and knows nothing of how nodes come to agree.
+//
+// docs/formats.md gives every layout byte by byte.
+package ledger
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/tallyport/quillway/ledger/codec"
+)
+
+// Hash is a SHA-256 digest. Its text form is hex.
+type Hash [32]byte
+
+func (h Hash) String() string { return hex.EncodeToString(h[:]) }
+
+// Short returns enough of the hash for a person to recognise it.
+func (h Hash) Short() string { return hex.EncodeToString(h[:4]) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (h Hash) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h[:]), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (h *Hash) UnmarshalText(text []byte) error { return decodeHex(h[:], text) }
+
+// Code implements codec.Value.
+func (h *Hash) Code(c *codec.Codec) { c.Fixed(h[:]) }
+
+func decodeHex(into, text []byte) error {
+	if len(text) != 2*len(into) {
+		return fmt.Errorf("want %d hex digits, got %d", 2*len(into), len(text))
+	}
+	_, err := hex.Decode(into, text)
+	return err
+}
+
+// tagged prefixes an encoding with its kind, so that bytes hashed or signed as one kind of thing
+// can never pass for another.
+func tagged(kind string, context []byte, v codec.Value) []byte {
+	buffer := append(make([]byte, 0, 384), "quillway/"+kind+"/v1"...)
+	return codec.Append(append(buffer, context...), v)
+}
+
+func hashOf(kind string, v codec.Value) Hash { return sha256.Sum256(tagged(kind, nil, v)) }
+
+// LeafHash is the RFC 6962 hash of one leaf.
+func LeafHash(data []byte) Hash {
+	return sha256.Sum256(append(make([]byte, 1, 256), data...))
+}
+
+// MerkleRoot is the RFC 6962 root over leaf hashes.
+func MerkleRoot(leaves []Hash) Hash {
+	switch len(leaves) {
+	case 0:
+		return sha256.Sum256(nil)
+	case 1:
+		return leaves[0]
+	}
+	split := leftSize(len(leaves))
+	return Hash(tlog.NodeHash(tlog.Hash(MerkleRoot(leaves[:split])), tlog.Hash(MerkleRoot(leaves[split:]))))
+}
+
+// MerklePath returns the siblings of a leaf, from the bottom up.
+func MerklePath(leaves []Hash, index int) []Hash {
+	if len(leaves) <= 1 {
+		return nil
+	}
+	split := leftSize(len(leaves))
+	if index < split {
+		return append(MerklePath(leaves[:split], index), MerkleRoot(leaves[split:]))
+	}
+	return append(MerklePath(leaves[split:], index-split), MerkleRoot(leaves[:split]))
+}
+
+// CheckMerklePath checks that leaf is number index of the count leaves under root.
+func CheckMerklePath(root, leaf Hash, index, count uint64, path []Hash) error {
+	if count >= 1<<62 || index >= count {
+		return fmt.Errorf("there is no leaf %d among %d", index, count)
+	}
+	proof := make(tlog.RecordProof, len(path))
+	for i, sibling := range path {
+		proof[i] = tlog.Hash(sibling)
+	}
+	return tlog.CheckRecord(proof, int64(count), tlog.Hash(root), int64(index), tlog.Hash(leaf))
+}
+
+// leftSize is the largest power of two below n.
+func leftSize(n int) int {
+	size := 1
+	for 2*size < n {
+		size *= 2
+	}
+	return size
+}

@@ -1,0 +1,100 @@
+// Package ledgertest makes small networks whose keys are all known, for tests that need real
+// certificates without running nodes.
+package ledgertest
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"fmt"
+	"time"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+// Signers is a signer set with its secrets.
+type Signers struct {
+	Set     *ledger.SignerSet
+	Keys    []ed25519.PrivateKey
+	Secrets []*ledger.VoteSecret
+}
+
+// Key derives a node key from a name.
+func Key(name string) ed25519.PrivateKey {
+	seed := sha256.Sum256([]byte(name))
+	return ed25519.NewKeyFromSeed(seed[:])
+}
+
+// NewSigners makes a set with these weights. Each epoch has keys of its own.
+func NewSigners(epoch uint64, weights ...uint64) *Signers {
+	s := &Signers{Set: &ledger.SignerSet{Epoch: epoch}}
+	for i, weight := range weights {
+		name := fmt.Sprintf("signer-%d-%d", epoch, i)
+		key, secret := Key(name), ledger.NewVoteSecret(sha256.Sum256([]byte("vote "+name)))
+		s.Keys, s.Secrets = append(s.Keys, key), append(s.Secrets, secret)
+		s.Set.Signers = append(s.Set.Signers, ledger.Signer{
+			Name: name, Key: ledger.KeyOf(key), VoteKey: secret.Key(), Possession: secret.Possession(), Weight: weight,
+		})
+	}
+	return s
+}
+
+// Certify sums the votes of the given signers, or of all if none is given.
+func (s *Signers) Certify(chainID ledger.Hash, statement ledger.Statement, signers ...int) ledger.Certificate {
+	if len(signers) == 0 {
+		for i := range s.Secrets {
+			signers = append(signers, i)
+		}
+	}
+	certificate := ledger.Certificate{Signers: ledger.NewBitmap(len(s.Secrets))}
+	var votes []ledger.VoteSignature
+	for _, i := range signers {
+		certificate.Signers.Set(i)
+		votes = append(votes, s.Secrets[i].Vote(chainID, statement))
+	}
+	certificate.Signature, _ = ledger.SumVotes(votes) // real votes always add up
+	return certificate
+}
+
+// Genesis founds a network with this set and one producer, whose key is Key("producer"). The
+// caller may fill in Opening and Base before using it.
+func (s *Signers) Genesis() *ledger.Genesis {
+	const easiestBits = 0x207fffff
+	start := time.UnixMilli(1_700_000_000_000)
+	return &ledger.Genesis{
+		Name: "test", TimeMillis: uint64(start.UnixMilli()), BlockIntervalMillis: 2000, MaxBlockBytes: 32 << 20,
+		Base: ledger.BaseGenesis{
+			Header:      ledger.NewBaseHeader(ledger.Hash{}, ledger.Hash{}, start, easiestBits),
+			EasiestBits: easiestBits, IntervalMillis: 20_000,
+		},
+		Ranking: ledger.Ranking{{Key: ledger.KeyOf(Key("producer")), Address: "127.0.0.1:1"}},
+		Signers: s.Set,
+	}
+}
+
+// Next returns a block that passes tip.CheckNext. The caller sets its state and history roots.
+func (s *Signers) Next(tip *ledger.Tip, transfers ...ledger.Transfer) *ledger.Block {
+	genesis, turn := tip.Genesis, ledger.Turn{Work: ledger.WorkOf(1)}
+	block := &ledger.Block{Transfers: transfers}
+	block.Header = ledger.Header{
+		Height: tip.Height + 1, Parent: tip.Hash, Turn: turn, Producer: genesis.Ranking[0].Key,
+		TimeMillis: tip.TimeMillis + genesis.BlockIntervalMillis, Count: uint32(len(transfers)),
+		TransferRoot: ledger.TransferRoot(transfers), StateRoot: tip.StateRoot, NextSigners: s.Set.Hash(),
+	}
+	if tip.NeedsMandate(turn) {
+		block.Mandate = &ledger.Mandate{Turn: turn, Ranking: genesis.Ranking, Epoch: s.Set.Epoch, Signers: s.Set.Hash()}
+		block.Mandate.Certificate = s.Certify(genesis.ChainID(), block.Mandate.Statement())
+	}
+	block.Extras = block.HashExtras()
+	return block
+}
+
+// SwitchTo turns a head into a switch block that hands over to next.
+func (s *Signers) SwitchTo(chainID ledger.Hash, head *ledger.Head, next *ledger.SignerSet) {
+	head.Switch = &ledger.Switch{Next: next, Approval: s.Certify(chainID, ledger.Approving(next))}
+	head.NextSigners, head.Extras = next.Hash(), head.HashExtras()
+}
+
+// Sign certifies a head.
+func (s *Signers) Sign(chainID ledger.Hash, head ledger.Head) ledger.Signed {
+	return ledger.Signed{Head: head, Certificate: s.Certify(chainID, ledger.Signing(head.Height, head.Hash()))}
+}

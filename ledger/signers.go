@@ -1,0 +1,191 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+
+	blst "github.com/supranational/blst/bindings/go"
+
+	"github.com/tallyport/quillway/ledger/codec"
+)
+
+// Bounds on a signer set. Together they keep quorum arithmetic far from overflow.
+const (
+	MaxSigners   = 1024
+	MaxWeight    = 1 << 48
+	maxNameBytes = 64
+)
+
+// Signer is one member of a signer set.
+type Signer struct {
+	Name       string        `json:"name"`
+	Key        Key           `json:"key"` // identifies its connections
+	VoteKey    VoteKey       `json:"vote_key"`
+	Possession VoteSignature `json:"possession"`
+	Weight     uint64        `json:"weight"`
+	Address    string        `json:"address"`
+}
+
+// Code implements codec.Value.
+func (s *Signer) Code(c *codec.Codec) {
+	c.String(&s.Name, maxNameBytes)
+	s.Key.Code(c)
+	c.Fixed(s.VoteKey[:])
+	c.Fixed(s.Possession[:])
+	c.U64(&s.Weight)
+	c.String(&s.Address, MaxAddressBytes)
+}
+
+// SignerSet is the signers of some run of heights. It must not change once a method has been called.
+type SignerSet struct {
+	Epoch   uint64   `json:"epoch"` // 0 at genesis, and one more after each switch
+	Signers []Signer `json:"signers"`
+
+	summarise sync.Once
+	hash      Hash
+	total     uint64
+	indexes   map[Key]int
+
+	decompress sync.Once
+	points     []*blst.P2Affine // nil for a key that is not a point
+}
+
+// Code implements codec.Value.
+func (s *SignerSet) Code(c *codec.Codec) {
+	c.U64(&s.Epoch)
+	codec.List(c, &s.Signers, MaxSigners)
+}
+
+func (s *SignerSet) summary() *SignerSet {
+	s.summarise.Do(func() {
+		s.hash = hashOf("signers", s)
+		s.indexes = make(map[Key]int, len(s.Signers))
+		for i, signer := range s.Signers {
+			s.total += signer.Weight
+			s.indexes[signer.Key] = i
+		}
+	})
+	return s
+}
+
+func (s *SignerSet) point(i int) *blst.P2Affine {
+	s.decompress.Do(func() {
+		for _, signer := range s.Signers {
+			s.points = append(s.points, new(blst.P2Affine).Uncompress(signer.VoteKey[:]))
+		}
+	})
+	return s.points[i]
+}
+
+// Hash identifies the set.
+func (s *SignerSet) Hash() Hash { return s.summary().hash }
+
+// Total is the weight of all signers.
+func (s *SignerSet) Total() uint64 { return s.summary().total }
+
+// Index finds a signer by its node key.
+func (s *SignerSet) Index(key Key) (int, bool) {
+	i, ok := s.summary().indexes[key]
+	return i, ok
+}
+
+// IsQuorum reports whether a weight is at least 70% of the total.
+func (s *SignerSet) IsQuorum(weight uint64) bool { return 10*weight >= 7*s.Total() }
+
+// Weight adds up the signers in a bitmap.
+func (s *SignerSet) Weight(signers Bitmap) (weight uint64) {
+	for i := range s.Signers {
+		if signers.Has(i) {
+			weight += s.Signers[i].Weight
+		}
+	}
+	return weight
+}
+
+// Verify checks that a quorum of this set voted for the statement.
+func (s *SignerSet) Verify(chainID Hash, statement Statement, certificate Certificate) error {
+	if len(certificate.Signers) != (len(s.Signers)+7)/8 {
+		return errors.New("the certificate is for a signer set of another size")
+	}
+	if weight := s.Weight(certificate.Signers); !s.IsQuorum(weight) {
+		return fmt.Errorf("the certificate has weight %d of %d, which is under 70%%", weight, s.Total())
+	}
+	return s.VerifyVotes(chainID, statement, certificate.Signers.Indexes(), certificate.Signature)
+}
+
+// VerifyVotes checks that signature is the sum of these signers' votes, whatever their weight.
+func (s *SignerSet) VerifyVotes(chainID Hash, statement Statement, signers []int, signature VoteSignature) error {
+	var sum blst.P2Aggregate
+	for _, i := range signers {
+		if i < 0 || i >= len(s.Signers) || s.point(i) == nil {
+			return fmt.Errorf("there is no signer %d", i)
+		}
+		sum.Add(s.point(i), false)
+	}
+	return verifyVote(sum.ToAffine(), statement.Message(chainID), voteSuite, signature)
+}
+
+// Validate checks that the set is fit to sign. It costs about a millisecond for each signer.
+func (s *SignerSet) Validate() error {
+	if len(s.Signers) == 0 || len(s.Signers) > MaxSigners {
+		return fmt.Errorf("a signer set has 1 to %d signers, not %d", MaxSigners, len(s.Signers))
+	}
+	voteKeys := make(map[VoteKey]bool, len(s.Signers))
+	for i, signer := range s.Signers {
+		if err := s.validateSigner(i, voteKeys[signer.VoteKey]); err != nil {
+			return fmt.Errorf("signer %d (%.64s): %w", i, signer.Name, err)
+		}
+		voteKeys[signer.VoteKey] = true
+	}
+	return nil
+}
+
+func (s *SignerSet) validateSigner(i int, voteKeyTaken bool) error {
+	signer := &s.Signers[i]
+	switch last, _ := s.Index(signer.Key); {
+	case last != i || voteKeyTaken:
+		return errors.New("another signer has the same key")
+	case len(signer.Name) > maxNameBytes || len(signer.Address) > MaxAddressBytes:
+		return fmt.Errorf("a name has at most %d bytes and an address %d", maxNameBytes, MaxAddressBytes)
+	case signer.Weight == 0 || signer.Weight > MaxWeight:
+		return fmt.Errorf("its weight must be from 1 to %d", uint64(MaxWeight))
+	case len(s.Signers) >= 4 && 10*signer.Weight > 3*s.Total():
+		return errors.New("it holds more than 30% of the weight, so it could stop the chain alone")
+	case s.point(i) == nil || !s.point(i).KeyValidate():
+		return errors.New("its vote key is not a BLS public key")
+	case verifyVote(s.point(i), signer.VoteKey[:], possessionSuite, signer.Possession) != nil:
+		return errors.New("its proof of possession does not match its vote key")
+	}
+	return nil
+}
+
+// Switch replaces the signer set from the height after the block that carries it.
+type Switch struct {
+	Next     *SignerSet
+	Approval Certificate // by the set that it replaces
+}
+
+// Approving is the statement by which a signer lets next follow its own set. The epoch in next
+// keeps an approval from being used twice.
+func Approving(next *SignerSet) Statement { return Statement{Kind: KindApprove, Hash: next.Hash()} }
+
+// Verify checks that the current set approved a successor that is fit to sign.
+func (s *Switch) Verify(chainID Hash, current *SignerSet) error {
+	if s.Next.Epoch != current.Epoch+1 {
+		return fmt.Errorf("the new signer set has epoch %d, but the next one is %d", s.Next.Epoch, current.Epoch+1)
+	}
+	if err := current.Verify(chainID, Approving(s.Next), s.Approval); err != nil {
+		return fmt.Errorf("approval of the new signer set: %w", err)
+	}
+	return s.Next.Validate()
+}
+
+// Code implements codec.Value.
+func (s *Switch) Code(c *codec.Codec) {
+	if c.Decoding() {
+		s.Next = new(SignerSet)
+	}
+	s.Next.Code(c)
+	s.Approval.Code(c)
+}

@@ -1,0 +1,208 @@
+package ledger
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/tallyport/quillway/ledger/codec"
+)
+
+// The sizes of a transfer.
+const (
+	MaxMemoBytes     = 64
+	MinTransferBytes = memoAt + len(Signature{})
+	MaxTransferBytes = MinTransferBytes + MaxMemoBytes
+)
+
+const (
+	transferVersion = 1
+	transferTag     = "quillway/transfer/v1"
+	maxMessageBytes = len(transferTag) + len(Hash{}) + memoAt + MaxMemoBytes
+
+	fromAt       = 1
+	toAt         = 33
+	amountAt     = 65
+	feeAt        = 73
+	nonceAt      = 81
+	validUntilAt = 89
+	memoLengthAt = 97
+	memoAt       = 98
+)
+
+// Why bytes are not a transfer.
+var (
+	ErrMalformed = codec.ErrMalformed
+	ErrTooLarge  = errors.New("too large")
+)
+
+// Transfer is a well-formed transfer in its wire format; its signature may still be wrong. It is a
+// view of bytes, so that a block of a hundred thousand costs no allocation for each.
+type Transfer []byte
+
+// Payment is what a wallet fills in to make a Transfer.
+type Payment struct {
+	To         Key
+	Amount     uint64
+	Fee        uint64
+	Nonce      uint64
+	ValidUntil uint64 // the last height that may include it, or 0 for none
+	Memo       []byte // at most MaxMemoBytes
+}
+
+// Sign makes the transfer. It is well formed if the amount is above 0 and the memo fits.
+func (p Payment) Sign(chainID Hash, from ed25519.PrivateKey) Transfer {
+	t := append(make(Transfer, 0, MinTransferBytes+len(p.Memo)), transferVersion)
+	t = append(append(t, from[32:]...), p.To[:]...)
+	for _, field := range [...]uint64{p.Amount, p.Fee, p.Nonce, p.ValidUntil} {
+		t = binary.BigEndian.AppendUint64(t, field)
+	}
+	t = append(append(t, byte(len(p.Memo))), p.Memo...)
+	t = t[:cap(t)]
+	signature := Sign(from, t.AppendMessage(nil, chainID))
+	copy(t[t.signatureAt():], signature[:])
+	return t
+}
+
+// ParseTransfer checks that data is exactly one well-formed transfer. It does not copy.
+func ParseTransfer(data []byte) (Transfer, error) {
+	if len(data) > MaxTransferBytes {
+		return nil, fmt.Errorf("%w: a transfer has at most %d bytes", ErrTooLarge, MaxTransferBytes)
+	}
+	t, err := firstTransfer(data)
+	if err == nil && len(t) != len(data) {
+		return nil, fmt.Errorf("%w: %d bytes follow the signature", ErrMalformed, len(data)-len(t))
+	}
+	return t, err
+}
+
+// SplitTransfers appends to list the transfers that lie end to end in data. It does not copy.
+func SplitTransfers(list []Transfer, data []byte) ([]Transfer, error) {
+	for len(data) > 0 {
+		t, err := firstTransfer(data)
+		if err != nil {
+			return nil, err
+		}
+		list, data = append(list, t), data[len(t):]
+	}
+	return list, nil
+}
+
+func firstTransfer(data []byte) (Transfer, error) {
+	if len(data) < MinTransferBytes {
+		return nil, fmt.Errorf("%w: a transfer has at least %d bytes", ErrMalformed, MinTransferBytes)
+	}
+	size := MinTransferBytes + int(data[memoLengthAt])
+	switch t := Transfer(data); {
+	case t[0] != transferVersion:
+		return nil, fmt.Errorf("%w: unknown transfer version %d", ErrMalformed, t[0])
+	case size > MaxTransferBytes:
+		return nil, fmt.Errorf("%w: a memo has at most %d bytes", ErrMalformed, MaxMemoBytes)
+	case size > len(t):
+		return nil, fmt.Errorf("%w: the transfer is cut short", ErrMalformed)
+	case t.Amount() == 0:
+		return nil, fmt.Errorf("%w: the amount must be above 0", ErrMalformed)
+	default:
+		return t[:size:size], nil
+	}
+}
+
+// From is the sender.
+func (t Transfer) From() Key { return Key(t[fromAt:]) }
+
+// To is the receiver.
+func (t Transfer) To() Key { return Key(t[toAt:]) }
+
+// Amount is what the receiver gets.
+func (t Transfer) Amount() uint64 { return binary.BigEndian.Uint64(t[amountAt:]) }
+
+// Fee is what the producer gets.
+func (t Transfer) Fee() uint64 { return binary.BigEndian.Uint64(t[feeAt:]) }
+
+// Cost is the amount and the fee together. On overflow it is more than any balance.
+func (t Transfer) Cost() uint64 {
+	if cost := t.Amount() + t.Fee(); cost >= t.Amount() {
+		return cost
+	}
+	return math.MaxUint64
+}
+
+// Nonce is the number of transfers that the sender made before this one.
+func (t Transfer) Nonce() uint64 { return binary.BigEndian.Uint64(t[nonceAt:]) }
+
+// ValidUntil is the last height that may include the transfer, or 0 for none.
+func (t Transfer) ValidUntil() uint64 { return binary.BigEndian.Uint64(t[validUntilAt:]) }
+
+// ExpiredAt reports whether a block at this height is too late for the transfer.
+func (t Transfer) ExpiredAt(height uint64) bool {
+	return t.ValidUntil() != 0 && height > t.ValidUntil()
+}
+
+// Memo is the sender's note.
+func (t Transfer) Memo() []byte { return t[memoAt:t.signatureAt()] }
+
+// Signature is the sender's signature of the message.
+func (t Transfer) Signature() Signature { return Signature(t[t.signatureAt():]) }
+
+func (t Transfer) signatureAt() int { return len(t) - len(Signature{}) }
+
+// AppendMessage appends the bytes that the sender signs.
+func (t Transfer) AppendMessage(buffer []byte, chainID Hash) []byte {
+	return append(append(append(buffer, transferTag...), chainID[:]...), t[:t.signatureAt()]...)
+}
+
+// ID is the hash of the message. It leaves out the signature, so a forged copy has the same id.
+func (t Transfer) ID(chainID Hash) Hash {
+	return sha256.Sum256(t.AppendMessage(make([]byte, 0, maxMessageBytes), chainID))
+}
+
+// Verify reports whether the sender signed the transfer for this chain.
+func (t Transfer) Verify(chainID Hash) bool {
+	return t.From().Verify(t.AppendMessage(nil, chainID), t.Signature())
+}
+
+// TransferLeaves returns the Merkle leaves of transfers, signatures included.
+func TransferLeaves(transfers []Transfer) []Hash {
+	leaves := make([]Hash, len(transfers))
+	for i, t := range transfers {
+		leaves[i] = LeafHash(t)
+	}
+	return leaves
+}
+
+// TransferRoot is the root that a header holds for these transfers.
+func TransferRoot(transfers []Transfer) Hash { return MerkleRoot(TransferLeaves(transfers)) }
+
+// TransferBytes is the size of the transfers laid end to end, which is what a block's limit counts.
+func TransferBytes(transfers []Transfer) (size int) {
+	for _, t := range transfers {
+		size += len(t)
+	}
+	return size
+}
+
+// CodeTransfers codes a count and then the transfers end to end.
+func CodeTransfers(c *codec.Codec, transfers *[]Transfer) {
+	count := c.Length(len(*transfers), len(c.Rest())/MinTransferBytes)
+	if !c.Decoding() {
+		for _, t := range *transfers {
+			c.Fixed(t)
+		}
+		return
+	}
+	*transfers = nil
+	if count > 0 {
+		*transfers = make([]Transfer, 0, count)
+	}
+	for range count {
+		t, err := firstTransfer(c.Rest())
+		if err != nil {
+			c.Fail("transfer %d: %v", len(*transfers), err)
+			return
+		}
+		*transfers = append(*transfers, c.Take(len(t)))
+	}
+}
