@@ -1,0 +1,2 @@
+// Package devnet runs a whole network on one machine.
+package devnet

@@ -1,0 +1,64 @@
+package devnet
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// A Manifest is the content of devnet.json, which exists only while the devnet
+// runs and has been able to confirm transfers. It is written again whenever a
+// node's process changes.
+type Manifest struct {
+	ChainID  string   `json:"chain_id"`
+	Gateways []string `json:"gateways"` // URLs
+	Base     string   `json:"base"`     // URL of the base chain
+	Nodes    []Node   `json:"nodes"`
+}
+
+// A Node is one process of a devnet.
+type Node struct {
+	Name   string `json:"name"`
+	Role   string `json:"role"`
+	PID    int    `json:"pid"` // zero while it is down
+	Dir    string `json:"dir"`
+	Weight uint64 `json:"weight"`
+	Region string `json:"region"`
+
+	Key     string `json:"key,omitempty"`     // in hex
+	Address string `json:"address,omitempty"` // where peers reach it
+	// URL serves a gateway's API, the base chain, or the /metrics, /healthz
+	// and /state of a signer or producer.
+	URL string `json:"url"`
+}
+
+// ManifestFile is the path of devnet.json.
+func ManifestFile(dir string) string { return filepath.Join(dir, "devnet.json") }
+
+// GenesisFile is the path of a devnet's genesis.
+func GenesisFile(dir string) string { return filepath.Join(dir, "genesis.json") }
+
+// ReadManifest describes the devnet that runs in dir.
+func ReadManifest(dir string) (*Manifest, error) {
+	var manifest Manifest
+	if err := readJSON(ManifestFile(dir), &manifest); errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("no devnet is ready in %s; start one with `quillway devnet --dir %[1]s`: %w", dir, err)
+	} else if err != nil {
+		return nil, err
+	}
+	return &manifest, nil
+}
+
+func readJSON(path string, value any) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(data, value); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}

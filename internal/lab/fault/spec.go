@@ -1,0 +1,194 @@
+package fault
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"time"
+)
+
+// A Spec asks for one fault. Its JSON is that of a trace's fault lines.
+type Spec struct {
+	Kind string `json:"kind"`
+	// ForMs is how long the fault lasts. Zero means until a fault of kind
+	// "heal" ends it, but for wipe, restore and corrupt, which restart at once.
+	ForMs int64 `json:"for_ms,omitempty"`
+
+	Depth        int       `json:"depth,omitempty"`
+	Blocks       int       `json:"blocks,omitempty"`
+	Split        []float64 `json:"split,omitempty"`
+	ProducerSide Word      `json:"producer_side,omitempty"` // a side's number, or "all"
+	Flaw         string    `json:"flaw,omitempty"`
+	Account      Word      `json:"account,omitempty"` // a devnet index or an address
+	DelayMs      float64   `json:"delay_ms,omitempty"`
+	LossPercent  float64   `json:"loss_percent,omitempty"`
+
+	// The victims are Nodes if given, and else chosen by the other four.
+	Nodes       []string `json:"nodes,omitempty"`
+	Role        string   `json:"role,omitempty"`
+	Count       int      `json:"count,omitempty"`
+	WeightShare float64  `json:"weight_share,omitempty"`
+	Pick        string   `json:"pick,omitempty"`
+
+	Seed uint64 `json:"seed,omitempty"` // of random choices; zero draws one
+	ID   int    `json:"id,omitempty"`   // for heal: the fault to end; zero ends all
+}
+
+// A Word is a string that JSON may also give as a number.
+type Word string
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (w *Word) UnmarshalJSON(data []byte) error {
+	var number json.Number
+	if json.Unmarshal(data, &number) == nil {
+		*w = Word(number)
+		return nil
+	}
+	return json.Unmarshal(data, (*string)(w))
+}
+
+// The flaws of bad_block.
+var flaws = []string{"overdraft", "bad_signature", "bad_root", "omit_orphaned"}
+
+const victimKeys = "nodes role count weight_share pick"
+
+// parameters lists the keys that each kind takes, besides seed.
+var parameters = map[string]string{
+	"reorg":            "depth",
+	"withhold":         "blocks",
+	"split_base":       "split for_ms",
+	"late_commit":      "blocks",
+	"silence_producer": "for_ms",
+	"equivocate":       "split for_ms",
+	"bad_block":        "flaw for_ms",
+	"censor":           "account for_ms",
+	"lying_signers":    victimKeys + " for_ms",
+	"partition":        "split producer_side for_ms",
+	"kill":             victimKeys + " for_ms",
+	"pause":            victimKeys + " for_ms",
+	"wipe":             victimKeys + " for_ms",
+	"restore":          victimKeys + " for_ms",
+	"corrupt":          victimKeys + " for_ms",
+	"full_disk":        victimKeys + " for_ms",
+	"slow":             victimKeys + " delay_ms loss_percent for_ms",
+	"backup":           victimKeys,
+	"heal":             "id",
+}
+
+// Kinds lists every kind of fault.
+func Kinds() []string { return slices.Sorted(maps.Keys(parameters)) }
+
+// Parse reads a fault as the command line gives it: a kind and key=value pairs.
+func Parse(kind string, pairs ...string) (Spec, error) {
+	spec := Spec{Kind: kind}
+	if err := spec.checkKeys(nil); err != nil {
+		return Spec{}, err
+	}
+	for _, pair := range pairs {
+		key, value, ok := strings.Cut(pair, "=")
+		if !ok {
+			return Spec{}, fmt.Errorf("%q is not key=value", pair)
+		}
+		if err := spec.checkKeys([]string{key}); err != nil {
+			return Spec{}, err
+		}
+		field, err := json.Marshal(map[string]any{key: jsonValue(key, value)})
+		if err != nil || json.Unmarshal(field, &spec) != nil {
+			return Spec{}, fmt.Errorf("%q is not a value for %s; see `quillway fault --help`", value, key)
+		}
+	}
+	return spec, spec.Check()
+}
+
+func jsonValue(key, value string) any {
+	switch key {
+	case "producer_side", "flaw", "account", "role", "pick":
+		return value
+	case "nodes":
+		return strings.Split(value, ",")
+	case "split":
+		return json.RawMessage("[" + value + "]")
+	default:
+		return json.RawMessage(value)
+	}
+}
+
+// Check refuses a spec that no network could carry out.
+func (s Spec) Check() error {
+	if err := s.checkKeys(s.keys()); err != nil {
+		return err
+	}
+	for _, rule := range []struct {
+		broken bool
+		need   string
+	}{
+		{s.ForMs < 0 || s.ForMs > 24*time.Hour.Milliseconds(), "for_ms of at most a day"},
+		{s.Depth < 0 || s.Blocks < 0 || s.Count < 0, "numbers that are not negative"},
+		{s.WeightShare < 0 || s.WeightShare > 1, "a weight_share from 0 to 1"},
+		{s.WeightShare > 0 && s.Count > 0, "count or weight_share, not both"},
+		{s.Split != nil && !addsUp(s.Split), "a split of 2 to 8 shares that add up to 1, such as 0.5,0.5"},
+		{s.Kind == "bad_block" && !slices.Contains(flaws, s.Flaw), "a flaw: " + strings.Join(flaws, ", ")},
+		{s.Kind == "censor" && s.Account == "", "an account: a devnet index or an address"},
+		{s.Kind == "slow" && s.DelayMs == 0 && s.LossPercent == 0, "delay_ms or loss_percent"},
+		{s.DelayMs < 0 || s.DelayMs > 600_000, "delay_ms from 0 to 600000"},
+		{s.LossPercent < 0 || s.LossPercent > 100, "loss_percent from 0 to 100"},
+		{!slices.Contains([]string{"", "signer", "producer", "gateway", "base", "region", "all"}, s.Role),
+			"a role of signer, producer, gateway, base, region or all"},
+		{!slices.Contains([]string{"", "heaviest", "lightest", "random", "current"}, s.Pick),
+			"a pick of heaviest, lightest, random or current"},
+	} {
+		if rule.broken {
+			return fmt.Errorf("%s needs %s", s.Kind, rule.need)
+		}
+	}
+	return nil
+}
+
+func addsUp(split []float64) bool {
+	sum := 0.0
+	for _, share := range split {
+		sum += share
+	}
+	return len(split) >= 2 && len(split) <= 8 && slices.Min(split) > 0 && math.Abs(sum-1) <= 0.011
+}
+
+func (s Spec) checkKeys(keys []string) error {
+	taken, ok := parameters[s.Kind]
+	if !ok {
+		return fmt.Errorf("there is no fault %q; choose from %s", s.Kind, strings.Join(Kinds(), ", "))
+	}
+	for _, key := range keys {
+		if key != "seed" && !slices.Contains(strings.Fields(taken), key) {
+			return fmt.Errorf("%s takes no %s; it takes %s", s.Kind, key, strings.ReplaceAll(taken, " ", ", "))
+		}
+	}
+	return nil
+}
+
+// fields gives the parameters that are set.
+func (s Spec) fields() map[string]json.RawMessage {
+	var fields map[string]json.RawMessage
+	if data, err := json.Marshal(s); err == nil && json.Unmarshal(data, &fields) == nil {
+		delete(fields, "kind")
+	}
+	return fields
+}
+
+func (s Spec) keys() []string { return slices.Sorted(maps.Keys(s.fields())) }
+
+// String gives the fault as the command line would.
+func (s Spec) String() string {
+	words, fields := []string{s.Kind}, s.fields()
+	for _, key := range s.keys() {
+		value := bytes.ReplaceAll(bytes.Trim(fields[key], "[]"), []byte(`"`), nil)
+		words = append(words, key+"="+string(value))
+	}
+	return strings.Join(words, " ")
+}
+
+// Duration is ForMs as a duration.
+func (s Spec) Duration() time.Duration { return time.Duration(s.ForMs) * time.Millisecond }
