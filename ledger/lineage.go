@@ -1,0 +1,59 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Lineage is every signer set of a chain so far, each vouched for by the one before it.
+type Lineage struct {
+	sets    []*SignerSet
+	heights []uint64 // sets[i] signs up to and including heights[i], its switch block
+}
+
+// FollowSwitches checks a chain's switch blocks, oldest first, starting from its genesis. It cannot
+// tell whether the newest have been left out.
+func FollowSwitches(genesis *Genesis, switches []Signed) (*Lineage, error) {
+	l := &Lineage{sets: []*SignerSet{genesis.Signers}}
+	var last uint64
+	for i := range switches {
+		block := &switches[i]
+		if err := checkSwitch(genesis.ChainID(), l.sets[i], last, block); err != nil {
+			return nil, fmt.Errorf("switch block %d: %w", block.Height, err)
+		}
+		last = block.Height
+		l.sets, l.heights = append(l.sets, block.Switch.Next), append(l.heights, last)
+	}
+	return l, nil
+}
+
+func checkSwitch(chainID Hash, current *SignerSet, after uint64, block *Signed) error {
+	switch {
+	case block.Height <= after:
+		return errors.New("it is out of order")
+	case block.Switch == nil || block.Extras != block.HashExtras() || block.NextSigners != block.Switch.Next.Hash():
+		return errors.New("its header does not name this switch")
+	}
+	if err := current.Verify(chainID, Signing(block.Height, block.Hash()), block.Certificate); err != nil {
+		return err
+	}
+	return block.Switch.Verify(chainID, current)
+}
+
+// followBelow is FollowSwitches for a proof, which may carry no switch that it does not need.
+func followBelow(genesis *Genesis, switches []Signed, height uint64) (*Lineage, error) {
+	if n := len(switches); n > 0 && switches[n-1].Height >= height {
+		return nil, fmt.Errorf("switch block %d has no bearing on block %d", switches[n-1].Height, height)
+	}
+	return FollowSwitches(genesis, switches)
+}
+
+// At returns the set that signs a height.
+func (l *Lineage) At(height uint64) *SignerSet {
+	for i, last := range l.heights {
+		if height <= last {
+			return l.sets[i]
+		}
+	}
+	return l.sets[len(l.sets)-1]
+}

@@ -1,0 +1,228 @@
+package ledger
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/tallyport/quillway/ledger/codec"
+)
+
+const (
+	receiptMark = "QWr1"
+
+	maxPathHashes       = 64
+	maxSwitches         = 1 << 16
+	maxTransactionBytes = 4 << 20
+)
+
+// Receipt proves, to anyone who has the genesis, that a transfer is in a signed block. Its size
+// grows only with the logarithms of the block and of the chain: under 4 KB, switches aside.
+type Receipt struct {
+	Transfer    Transfer
+	Position    uint32 // in its block
+	Path        []Hash // to the header's transfer root
+	Header      Header
+	Certificate Certificate
+	Settlement  *Settlement // once an anchor covers the block
+	Switches    []Signed    // every switch block below the highest block that the receipt names
+}
+
+// Settlement links a block to an anchor, and the anchor to the base blocks that bury it.
+type Settlement struct {
+	Anchored    *Header // the anchor's block; nil if that is the receipt's own
+	HistoryPath []Hash  // from the receipt's block to Anchored.History
+	Transaction []byte  // the base transaction that holds the anchor
+	Position    uint32  // of the transaction in its base block
+	Path        []Hash  // to the root in the first base header
+	BaseHeaders []BaseHeader
+	BaseTip     Hash // of the last base header: the one thing to compare with the base chain
+}
+
+// Proven is what a receipt proves.
+type Proven struct {
+	ID        Hash
+	Transfer  Transfer
+	Height    uint64
+	BlockHash Hash
+	Signers   *SignerSet // that signed the block
+	Weight    uint64     // of those who did
+	Depth     uint64     // of the anchor, up to FinalDepth; 0 if the receipt has none
+	BaseTip   Hash       // the base block at which the anchor is that deep
+	BaseWork  Work       // in the base blocks from the anchor's to BaseTip
+}
+
+// Status is confirmed, anchored or final.
+func (p *Proven) Status() string {
+	switch {
+	case p.Depth >= FinalDepth:
+		return "final"
+	case p.Depth > 0:
+		return "anchored"
+	}
+	return "confirmed"
+}
+
+// Proves says in plain words what the receipt shows.
+func (p *Proven) Proves() []string {
+	t := p.Transfer
+	claims := []string{
+		fmt.Sprintf("%s paid %d to %s, with fee %d and nonce %d, in transfer %s.", t.From().Address(), t.Amount(), t.To().Address(), t.Fee(), t.Nonce(), p.ID),
+		fmt.Sprintf("It is in block %d (%s), signed by weight %d of %d in signer set %d, which follows from the genesis.", p.Height, p.BlockHash, p.Weight, p.Signers.Total(), p.Signers.Epoch),
+	}
+	if p.Depth > 0 {
+		claims = append(claims, fmt.Sprintf("An anchor that covers the block is %d deep at base block %s, under work of %s hashes.", p.Depth, p.BaseTip, p.BaseWork))
+	}
+	return claims
+}
+
+// Assumes says in plain words what no receipt can show.
+func (p *Proven) Assumes() []string {
+	assumptions := []string{
+		"The genesis is that of the network you mean.",
+		fmt.Sprintf("Less than 40%% of the weight of signer set %d, and of each set before it, has signed falsely, even after it was replaced.", p.Signers.Epoch),
+	}
+	if p.Depth > 0 {
+		assumptions = append(assumptions, fmt.Sprintf("Base block %s is on the base chain's heaviest fork, and no earlier anchor there contradicts this one. Ask a base node that you trust.", p.BaseTip))
+	}
+	return assumptions
+}
+
+// ParseReceipt reads a receipt's binary form. It does not check it.
+func ParseReceipt(data []byte) (*Receipt, error) {
+	r := new(Receipt)
+	if err := codec.Decode(data, r); err != nil {
+		return nil, fmt.Errorf("not a receipt: %w", err)
+	}
+	return r, nil
+}
+
+// Bytes returns the binary form.
+func (r *Receipt) Bytes() []byte { return codec.Encode(r) }
+
+// Verify checks every byte of the receipt against the genesis alone.
+func (r *Receipt) Verify(genesis *Genesis) (*Proven, error) {
+	chainID, top := genesis.ChainID(), &r.Header
+	if r.Settlement != nil && r.Settlement.Anchored != nil {
+		top = r.Settlement.Anchored
+	}
+	if _, err := ParseTransfer(r.Transfer); err != nil {
+		return nil, err
+	}
+	if CheckMerklePath(r.Header.TransferRoot, LeafHash(r.Transfer), uint64(r.Position), uint64(r.Header.Count), r.Path) != nil {
+		return nil, errors.New("the transfer is not in the block")
+	}
+	if !r.Transfer.Verify(chainID) {
+		return nil, errors.New("the sender did not sign the transfer for this genesis")
+	}
+	lineage, err := followBelow(genesis, r.Switches, top.Height)
+	if err != nil {
+		return nil, err
+	}
+	p := &Proven{ID: r.Transfer.ID(chainID), Transfer: r.Transfer, Height: r.Header.Height, BlockHash: r.Header.Hash()}
+	p.Signers = lineage.At(p.Height)
+	if err := p.Signers.Verify(chainID, Signing(p.Height, p.BlockHash), r.Certificate); err != nil {
+		return nil, fmt.Errorf("block %d: %w", p.Height, err)
+	}
+	p.Weight = p.Signers.Weight(r.Certificate.Signers)
+	if s := r.Settlement; s != nil {
+		if err := s.checkAnchor(chainID, &r.Header, top, lineage.At(top.Height)); err != nil {
+			return nil, err
+		}
+		if p.BaseWork, err = s.checkBurial(genesis.Base.EasiestBits); err != nil {
+			return nil, err
+		}
+		p.Depth, p.BaseTip = uint64(len(s.BaseHeaders)), s.BaseTip
+	}
+	return p, nil
+}
+
+// checkAnchor checks that the transaction holds a certified anchor of top, which descends from block.
+func (s *Settlement) checkAnchor(chainID Hash, block, top *Header, signers *SignerSet) error {
+	hash := block.Hash()
+	switch {
+	case s.Anchored == nil && len(s.HistoryPath) > 0:
+		return errors.New("the receipt has a path to an anchored block, but no such block")
+	case s.Anchored != nil && CheckMerklePath(top.History, LeafHash(hash[:]), block.Height, top.Height, s.HistoryPath) != nil:
+		return errors.New("the anchored block does not descend from the transfer's")
+	}
+	// An anchor is found by its bytes, so that one rule serves every base chain's transactions.
+	anchor := Anchor{Height: top.Height, Hash: top.Hash(), Certificate: Certificate{Signers: NewBitmap(len(signers.Signers))}}
+	op := anchor.Op()
+	at := bytes.Index(s.Transaction, op[:len(op)-len(codec.Encode(&anchor.Certificate))])
+	if at < 0 || at+len(op) > len(s.Transaction) {
+		return fmt.Errorf("the base transaction holds no anchor of block %d", top.Height)
+	}
+	anchor, err := ParseAnchor(s.Transaction[at : at+len(op)])
+	if err == nil {
+		err = anchor.Verify(chainID, signers)
+	}
+	if err != nil {
+		return fmt.Errorf("the anchor of block %d: %w", top.Height, err)
+	}
+	return nil
+}
+
+// checkBurial checks that the base headers are a chain from the transaction's block to BaseTip.
+func (s *Settlement) checkBurial(easiestBits uint32) (work Work, err error) {
+	if len(s.BaseHeaders) == 0 || !s.inBlock(s.BaseHeaders[0].Root()) {
+		return Work{}, errors.New("the anchor's transaction is not in the first base block")
+	}
+	last := s.BaseHeaders[0].Parent()
+	for i, header := range s.BaseHeaders {
+		if header.Parent() != last {
+			return Work{}, fmt.Errorf("base header %d does not follow the one before it", i)
+		}
+		if err := header.CheckWork(easiestBits); err != nil {
+			return Work{}, err
+		}
+		last, work = header.Hash(), work.Add(header.Work())
+	}
+	if last != s.BaseTip {
+		return Work{}, errors.New("the base headers do not end at the base tip")
+	}
+	return work, nil
+}
+
+// inBlock accepts only one position for a transaction, though Bitcoin's tree pairs the last node
+// of an odd level with itself, and a path ignores the position's higher bits.
+func (s *Settlement) inBlock(root Hash) bool {
+	hash, position := BaseHash(s.Transaction), s.Position
+	for i, sibling := range s.Path {
+		if position%2 == 1 && sibling == hash {
+			return false
+		}
+		hash, position = BaseRootFromPath(hash, position, s.Path[i:i+1]), position/2
+	}
+	return position == 0 && hash == root
+}
+
+// Code implements codec.Value.
+func (r *Receipt) Code(c *codec.Codec) {
+	codeMark(c, receiptMark)
+	c.Bytes((*[]byte)(&r.Transfer), MaxTransferBytes)
+	c.U32(&r.Position)
+	codec.List(c, &r.Path, maxPathHashes)
+	r.Header.Code(c)
+	r.Certificate.Code(c)
+	codec.Optional(c, &r.Settlement)
+	codec.List(c, &r.Switches, maxSwitches)
+}
+
+// Code implements codec.Value.
+func (s *Settlement) Code(c *codec.Codec) {
+	codec.Optional(c, &s.Anchored)
+	codec.List(c, &s.HistoryPath, maxPathHashes)
+	c.Bytes(&s.Transaction, maxTransactionBytes)
+	c.U32(&s.Position)
+	codec.List(c, &s.Path, maxPathHashes)
+	codec.List(c, &s.BaseHeaders, FinalDepth)
+	s.BaseTip.Code(c)
+}
+
+func codeMark(c *codec.Codec, mark string) {
+	found := []byte(mark)
+	if c.Fixed(found); string(found) != mark {
+		c.Fail("it does not start with %s", mark)
+	}
+}

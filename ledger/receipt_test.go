@@ -1,0 +1,147 @@
+package ledger_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/ledgertest"
+)
+
+// finalReceipt is for a transfer in block 2. The signer set changes in block 3, and block 5 is anchored.
+func finalReceipt() (*ledger.Genesis, *ledger.Receipt) {
+	signers := ledgertest.NewSigners(0, 1, 1, 1)
+	genesis := signers.Genesis()
+	chainID, tip := genesis.ChainID(), genesis.Tip()
+	var transfers []ledger.Transfer
+	for nonce := range uint64(5) {
+		transfers = append(transfers, ledger.Payment{Amount: 7, Nonce: nonce, Memo: []byte("rent")}.Sign(chainID, ledger.DevKey(0)))
+	}
+	r := &ledger.Receipt{Transfer: transfers[3], Position: 3, Path: ledger.MerklePath(ledger.TransferLeaves(transfers), 3)}
+	var history []ledger.Hash
+	for tip.Height < 5 {
+		history = append(history, ledger.LeafHash(tip.Hash[:]))
+		block, next := signers.Next(tip, transfers...), signers
+		block.History = ledger.MerkleRoot(history)
+		if block.Height == 3 {
+			next = ledgertest.NewSigners(1, 1, 1)
+			signers.SwitchTo(chainID, &block.Head, next.Set)
+		}
+		tip, signers = tip.After(signers.Sign(chainID, block.Head)), next
+		switch tip.Height {
+		case 2:
+			r.Header, r.Certificate = tip.Header, tip.Certificate
+		case 3:
+			r.Switches = append(r.Switches, tip.Signed)
+		}
+	}
+	anchor := tip.Anchor()
+	r.Settlement = &ledger.Settlement{Anchored: &tip.Header, HistoryPath: ledger.MerklePath(history, 2)}
+	bury(genesis, r.Settlement, anchor.Op())
+	return genesis, r
+}
+
+// bury puts an operation last of three in a base block, where its path pairs it with itself.
+func bury(genesis *ledger.Genesis, s *ledger.Settlement, op []byte) {
+	s.Transaction, s.Position = slices.Concat([]byte("inputs"), op, []byte("change")), 2
+	root, path := ledger.BaseMerkle([]ledger.Hash{{1}, {2}, ledger.BaseHash(s.Transaction)}, 2)
+	s.Path, s.BaseHeaders, s.BaseTip = path, nil, genesis.Base.Header.Hash()
+	for range ledger.FinalDepth {
+		header := ledger.NewBaseHeader(s.BaseTip, root, genesis.Base.Header.Time(), genesis.Base.EasiestBits)
+		for nonce := uint32(0); header.CheckWork(genesis.Base.EasiestBits) != nil; nonce++ {
+			header.SetNonce(nonce)
+		}
+		s.BaseHeaders, s.BaseTip = append(s.BaseHeaders, header), header.Hash()
+	}
+}
+
+func verifyReceipt(genesis *ledger.Genesis, data []byte) (*ledger.Proven, error) {
+	r, err := ledger.ParseReceipt(data)
+	if err != nil {
+		return nil, err
+	}
+	return r.Verify(genesis)
+}
+
+func TestAReceiptProvesNoMoreThanItHolds(t *testing.T) {
+	genesis, r := finalReceipt()
+	status := func() string {
+		proven, err := verifyReceipt(genesis, r.Bytes())
+		require.NoError(t, err)
+		require.Equal(t, r.Transfer.ID(genesis.ChainID()), proven.ID)
+		require.EqualValues(t, 2, proven.Height)
+		return proven.Status()
+	}
+	require.Equal(t, "final", status())
+	r.Settlement.BaseHeaders, r.Settlement.BaseTip = r.Settlement.BaseHeaders[:5], r.Settlement.BaseHeaders[4].Hash()
+	require.Equal(t, "anchored", status())
+	r.Settlement, r.Switches = nil, nil
+	require.Equal(t, "confirmed", status())
+
+	_, err := r.Verify(ledgertest.NewSigners(0, 1, 1, 2).Genesis())
+	require.Error(t, err)
+}
+
+func TestChangingAnyByteOfAReceiptMakesItFail(t *testing.T) {
+	genesis, r := finalReceipt()
+	data := r.Bytes()
+	const parts = 4
+	for part := range parts {
+		t.Run("", func(t *testing.T) {
+			t.Parallel()
+			for i := part; i < len(data); i += parts {
+				changed := bytes.Clone(data)
+				changed[i] ^= 1 << (i / parts % 8)
+				_, err := verifyReceipt(genesis, changed)
+				require.Error(t, err, "byte %d", i)
+			}
+		})
+	}
+}
+
+func TestAReceiptThatHangsTogetherButLiesFails(t *testing.T) {
+	lies := map[string]func(*ledger.Genesis, *ledger.Receipt){
+		"the switch is left out":           func(_ *ledger.Genesis, r *ledger.Receipt) { r.Switches = nil },
+		"the transaction is its own twin":  func(_ *ledger.Genesis, r *ledger.Receipt) { r.Settlement.Position = 3 },
+		"a base header is used many times": func(_ *ledger.Genesis, r *ledger.Receipt) { r.Settlement.BaseHeaders[1] = r.Settlement.BaseHeaders[0] },
+		"retired signers certify the anchor": func(genesis *ledger.Genesis, r *ledger.Receipt) {
+			signed := ledgertest.NewSigners(0, 1, 1, 1).Sign(genesis.ChainID(), ledger.Head{Header: *r.Settlement.Anchored})
+			anchor := signed.Anchor()
+			bury(genesis, r.Settlement, anchor.Op())
+		},
+		"two thirds sign the block": func(genesis *ledger.Genesis, r *ledger.Receipt) {
+			r.Certificate = ledgertest.NewSigners(0, 1, 1, 1).Certify(genesis.ChainID(), ledger.Signing(2, r.Header.Hash()), 0, 1)
+		},
+	}
+	for name, lie := range lies {
+		genesis, r := finalReceipt()
+		lie(genesis, r)
+		_, err := r.Verify(genesis)
+		require.Error(t, err, name)
+	}
+}
+
+func TestAReceiptStaysUnderFourKilobytes(t *testing.T) {
+	_, r := finalReceipt()
+	r.Switches = nil
+	r.Transfer = make(ledger.Transfer, ledger.MaxTransferBytes)
+	r.Path = make([]ledger.Hash, 19) // the largest block
+	r.Certificate.Signers = ledger.NewBitmap(200)
+	r.Settlement.HistoryPath = make([]ledger.Hash, 30) // 68 years of blocks
+	r.Settlement.Path = make([]ledger.Hash, 14)        // a full Bitcoin block
+	r.Settlement.Transaction = make([]byte, 400)
+	require.Less(t, len(r.Bytes()), 4000)
+}
+
+func FuzzReceipt(f *testing.F) {
+	genesis, r := finalReceipt()
+	f.Add(r.Bytes())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if proven, err := verifyReceipt(genesis, data); err == nil {
+			require.Equal(t, r.Transfer, proven.Transfer)
+		}
+	})
+}
