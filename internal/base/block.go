@@ -1,0 +1,170 @@
+package base
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"github.com/tallyport/quillway/internal/sortition"
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
+)
+
+// maxPathHashes bounds a Merkle path: a block holds far fewer than 2^32 transactions.
+const maxPathHashes = 32
+
+// Block is what a checked base block means to Quillway. It never changes.
+type Block struct {
+	Height      uint64
+	Hash        ledger.Hash
+	Work        ledger.Work // from the genesis's base block up to this one, both included
+	Header      ledger.BaseHeader
+	Seed        ledger.Hash
+	Ranking     ledger.Ranking
+	Commitments []ledger.Commitment // signed and paid for, late ones included
+	Anchors     []Anchor            // in base order; well formed, but not yet judged
+}
+
+// Anchor is an anchor with the proof that its base block holds it.
+type Anchor struct {
+	ledger.Anchor
+	Transaction []byte        // without its witness, so that ledger.BaseHash gives its id
+	Index       uint32        // of the transaction in the block
+	Path        []ledger.Hash // for ledger.BaseRootFromPath
+}
+
+// Origin returns the base block that the genesis names. Its own transactions mean nothing.
+func Origin(genesis *ledger.Genesis) *Block {
+	header := genesis.Base.Header
+	return &Block{
+		Height: genesis.Base.Height, Hash: header.Hash(), Work: header.Work(),
+		Header: header, Seed: header.Hash(), Ranking: genesis.Ranking,
+	}
+}
+
+// Turn is the tenure of the block's winner.
+func (b *Block) Turn() ledger.Turn { return ledger.Turn{Work: b.Work, Base: b.Hash} }
+
+// Parse checks a serialised block, and reads it. ancestors starts with its parent, and goes back
+// sortition.Window-1 blocks, or to the origin.
+func Parse(genesis *ledger.Genesis, raw []byte, ancestors []*Block) (*Block, error) {
+	if len(raw) <= len(ledger.BaseHeader{}) || len(raw) > MaxBlockBytes {
+		return nil, fmt.Errorf("a base block cannot have %d bytes", len(raw))
+	}
+	parent, header := ancestors[0], ledger.BaseHeader(raw)
+	if header.Parent() != parent.Hash {
+		return nil, errors.New("the base block has another parent")
+	}
+	if err := header.CheckWork(genesis.Base.EasiestBits); err != nil {
+		return nil, err
+	}
+	transactions, ids, err := parseBody(raw, header.Root())
+	if err != nil {
+		return nil, err
+	}
+	b := &Block{Height: parent.Height + 1, Hash: header.Hash(), Work: parent.Work.Add(header.Work()), Header: header}
+	b.readOps(genesis.ChainID(), transactions, ids)
+
+	landed := [][]ledger.Commitment{b.Commitments}
+	for _, a := range ancestors {
+		if a.Height > genesis.Base.Height {
+			landed = append(landed, a.Commitments)
+		}
+	}
+	b.Seed = sortition.Seed(parent.Seed, b.Hash)
+	b.Ranking = sortition.Rank(b.Height, b.Seed, landed, parent.Ranking)
+	return b, nil
+}
+
+// parseBody returns the one list of transactions that has this root. Bitcoin's tree gives the same
+// root to a list with its end repeated, and to inner nodes posing as transactions; refusing
+// duplicates and demanding a coinbase rules out both.
+func parseBody(raw []byte, root ledger.Hash) ([]*wire.MsgTx, []ledger.Hash, error) {
+	var block wire.MsgBlock
+	if err := block.Deserialize(bytes.NewReader(raw)); err != nil {
+		return nil, nil, fmt.Errorf("the base block is malformed: %w", err)
+	}
+	if len(block.Transactions) == 0 || !IsCoinbase(block.Transactions[0]) {
+		return nil, nil, errors.New("the base block has no coinbase")
+	}
+	ids, distinct := make([]ledger.Hash, len(block.Transactions)), make(map[ledger.Hash]bool)
+	for i, tx := range block.Transactions {
+		ids[i] = ledger.Hash(tx.TxHash())
+		distinct[ids[i]] = true
+	}
+	if got, _ := ledger.BaseMerkle(ids, 0); got != root || len(distinct) != len(ids) {
+		return nil, nil, errors.New("the base block's transactions do not match its header")
+	}
+	return block.Transactions, ids, nil
+}
+
+// IsCoinbase reports whether a transaction is the miner's own, which spends nothing.
+func IsCoinbase(tx *wire.MsgTx) bool {
+	return len(tx.TxIn) == 1 && tx.TxIn[0].PreviousOutPoint == wire.OutPoint{Index: math.MaxUint32}
+}
+
+func (b *Block) readOps(chainID ledger.Hash, transactions []*wire.MsgTx, ids []ledger.Hash) {
+	tree := newMerkleTree(ids)
+	for i, tx := range transactions {
+		op, burnt := OpOf(tx)
+		if anchor, err := ledger.ParseAnchor(slices.Clone(op)); err == nil {
+			var stripped bytes.Buffer
+			_ = tx.SerializeNoWitness(&stripped) // a Buffer takes every write
+			b.Anchors = append(b.Anchors, Anchor{anchor, stripped.Bytes(), uint32(i), tree.path(i)})
+		} else if m, err := ledger.ParseCommitment(chainID, op); err == nil && burnt >= m.Burn && sortition.Counts(&m, b.Height) {
+			b.Commitments = append(b.Commitments, m)
+		}
+	}
+}
+
+// merkleTree holds the levels below Bitcoin's root, so that a block full of anchors is hashed once
+// and not once for each of them.
+type merkleTree [][]ledger.Hash
+
+func newMerkleTree(level []ledger.Hash) (tree merkleTree) {
+	for len(level) > 1 {
+		if len(level)%2 == 1 {
+			level = append(slices.Clip(level), level[len(level)-1])
+		}
+		tree = append(tree, level)
+		above := make([]ledger.Hash, len(level)/2)
+		for i := range above {
+			above[i] = ledger.BaseHash(slices.Concat(level[2*i][:], level[2*i+1][:]))
+		}
+		level = above
+	}
+	return tree
+}
+
+func (t merkleTree) path(index int) (path []ledger.Hash) {
+	for i, level := range t {
+		path = append(path, level[(index>>i)^1])
+	}
+	return path
+}
+
+// Code implements codec.Value.
+func (b *Block) Code(c *codec.Codec) {
+	c.U64(&b.Height)
+	c.Fixed(b.Work[:])
+	b.Header.Code(c)
+	b.Seed.Code(c)
+	b.Ranking.Code(c)
+	codec.List(c, &b.Commitments, MaxBlockBytes)
+	codec.List(c, &b.Anchors, MaxBlockBytes)
+	if c.Decoding() {
+		b.Hash = b.Header.Hash()
+	}
+}
+
+// Code implements codec.Value.
+func (a *Anchor) Code(c *codec.Codec) {
+	a.Anchor.Code(c)
+	c.Bytes(&a.Transaction, MaxCarrierBytes)
+	c.U32(&a.Index)
+	codec.List(c, &a.Path, maxPathHashes)
+}

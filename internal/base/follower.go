@@ -1,0 +1,302 @@
+package base
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tallyport/quillway/internal/sortition"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// retryWait is the pause after the source has failed.
+const retryWait = 250 * time.Millisecond
+
+// Config is what a Follower needs. Log and Metrics may be nil.
+type Config struct {
+	FS      vfs.FS
+	Dir     string
+	Genesis *ledger.Genesis
+	Source  Source
+	Log     *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// Follower keeps the heaviest fork that its source has ever shown it. Of two equally heavy forks
+// it keeps the first, so a new tip always has more work and turns only rise.
+type Follower struct {
+	config  Config
+	metrics metrics
+	store   *store // the one that Run writes; after damage, the fork's is older until this catches up
+
+	mu        sync.Mutex
+	fork      *Fork
+	current   bool
+	changed   chan struct{}
+	interrupt context.CancelFunc // ends Run's wait for the source
+}
+
+// Open reads the copy on disk, and does not wait for the source.
+func Open(config Config) (*Follower, error) {
+	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
+	f := &Follower{config: config, metrics: newMetrics(config.Metrics), changed: make(chan struct{}), interrupt: func() {}}
+	var err error
+	if f.store, err = openStore(config.FS, config.Dir, config.Genesis, f.wake); err != nil {
+		return nil, err
+	}
+	if f.fork, err = newFork(f.store); err != nil {
+		return nil, errors.Join(err, f.store.file.Close())
+	}
+	age := time.Since(time.UnixMilli(int64(f.store.best.atTipMillis)))
+	f.current = age >= 0 && age <= ledger.FinalDepth*config.Genesis.BaseInterval()
+	f.metrics.height.Set(float64(f.fork.Tip().Height))
+	return f, nil
+}
+
+// Close releases the copy on disk, once Run has returned.
+func (f *Follower) Close() error {
+	var err error
+	if old := f.Fork().store; old != f.store {
+		err = old.file.Close()
+	}
+	return errors.Join(err, f.store.file.Close())
+}
+
+// Fork returns the heaviest fork.
+func (f *Follower) Fork() *Fork {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.fork
+}
+
+// Current reports that the source has been read to its tip since Open, or that the copy on disk was
+// then at most six base intervals old. Once true it stays true.
+func (f *Follower) Current() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.current
+}
+
+// Changed returns a channel that is closed when Fork or Current next changes.
+func (f *Follower) Changed() <-chan struct{} {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.changed
+}
+
+// Lookup returns a block of any fork that this node has seen, or nil.
+func (f *Follower) Lookup(hash ledger.Hash) *Block {
+	if r := f.Fork().store.find(hash); r != nil {
+		return &r.Block
+	}
+	return nil
+}
+
+// Recent returns the blocks of the top n heights, side forks included, lowest first: at most 256
+// and the origin.
+func (f *Follower) Recent(n int) []*Block {
+	fork := f.Fork()
+	var blocks []*Block
+	for _, at := range append(fork.store.recentOffsets(), fork.store.origin.at) {
+		if r := fork.store.read(at); r != nil && r.Height <= fork.tip.Height && r.Height+uint64(max(n, 0)) > fork.tip.Height {
+			blocks = append(blocks, &r.Block)
+		}
+	}
+	slices.SortStableFunc(blocks, func(a, b *Block) int { return cmp.Compare(a.Height, b.Height) })
+	return blocks
+}
+
+// Run follows the source until ctx ends, and then returns nil. Only a failed write is an error.
+func (f *Follower) Run(ctx context.Context) error {
+	var known ledger.Hash
+	for failing := false; ctx.Err() == nil; {
+		tip, err := f.step(ctx, known)
+		known = tip
+		switch {
+		case errors.As(err, new(diskError)):
+			return fmt.Errorf("writing the copy of the base chain in %s (is the disk full?): %w", f.config.Dir, err)
+		case err == nil:
+			if failing {
+				f.config.Log.Info("following the base chain again")
+			}
+			failing = false
+			f.metrics.sourceUp.Set(1)
+		case ctx.Err() == nil && !f.store.isBroken():
+			if !failing {
+				f.config.Log.Warn("cannot follow the base chain; check its node and the address in the config", "error", err)
+			}
+			failing = true
+			f.metrics.sourceUp.Set(0)
+			sleep(ctx, retryWait)
+		}
+	}
+	return nil
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+}
+
+// wake makes Run look at its store.
+func (f *Follower) wake() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.interrupt()
+}
+
+// step waits for the source's tip to differ from known, reads up to it, and returns it.
+func (f *Follower) step(ctx context.Context, known ledger.Hash) (ledger.Hash, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	f.mu.Lock()
+	f.interrupt = cancel
+	f.mu.Unlock()
+	if f.store.isBroken() {
+		return ledger.Hash{}, f.startAgain()
+	}
+	height, tip, err := f.config.Source.Tip(ctx, known)
+	if err != nil {
+		return ledger.Hash{}, err
+	}
+	// A fetch that breaks off leaves whole, checked blocks, which count if they are heavier.
+	err = f.fetch(ctx, height, tip)
+	if err = errors.Join(err, f.publish(err == nil)); err != nil {
+		return ledger.Hash{}, err
+	}
+	return tip, nil
+}
+
+// startAgain replaces a damaged store with an empty one. Readers keep the old, unlinked file
+// until the new one is as heavy, so the tip never goes back.
+func (f *Follower) startAgain() error {
+	f.config.Log.Warn("the copy of the base chain is damaged; fetching it again, but check the disk", "dir", f.config.Dir)
+	f.metrics.refetches.Inc()
+	if err := f.config.FS.RemoveAll(f.config.FS.PathJoin(f.config.Dir, storeName)); err != nil {
+		return diskError{err}
+	}
+	fresh, err := openStore(f.config.FS, f.config.Dir, f.config.Genesis, f.wake)
+	if err != nil {
+		return diskError{err}
+	}
+	if f.store != f.Fork().store {
+		_ = f.store.file.Close() // nothing in it is wanted
+	}
+	f.store = fresh
+	return nil
+}
+
+// fetch stores the source's fork up to its tip. Every block costs its miner work, which bounds it.
+func (f *Follower) fetch(ctx context.Context, height uint64, tip ledger.Hash) error {
+	if f.store.find(tip) != nil {
+		return nil
+	}
+	hashAt := func(h uint64) (ledger.Hash, error) {
+		if h == height {
+			return tip, nil
+		}
+		return f.config.Source.HashAt(ctx, h)
+	}
+	r, err := f.findShared(height, hashAt)
+	for err == nil && r.Height < height {
+		var hash ledger.Hash
+		if hash, err = hashAt(r.Height + 1); err == nil {
+			r, err = f.fetchChild(ctx, r, hash, hash == tip)
+		}
+	}
+	return err
+}
+
+// findShared returns a stored block of the source's fork, looking back in steps that double.
+func (f *Follower) findShared(height uint64, hashAt func(uint64) (ledger.Hash, error)) (*record, error) {
+	origin := f.store.origin.Height
+	if height > origin {
+		for h, stride := min(height-1, f.store.best.Height), uint64(1); ; h, stride = h-min(stride, h-origin), 2*stride {
+			hash, err := hashAt(h)
+			if err != nil {
+				return nil, err
+			}
+			if r := f.store.find(hash); r != nil && r.Height == h {
+				return r, nil
+			}
+			if h == origin {
+				break
+			}
+		}
+	}
+	return nil, fmt.Errorf("the source lacks the genesis's base block, at height %d: it is behind, or on another chain", origin)
+}
+
+func (f *Follower) fetchChild(ctx context.Context, parent *record, hash ledger.Hash, isTip bool) (*record, error) {
+	if r := f.store.find(hash); r != nil {
+		if r.Header.Parent() != parent.Hash {
+			return nil, errors.New("the source changed fork while it was being read")
+		}
+		return r, nil
+	}
+	raw, err := f.config.Source.Block(ctx, hash)
+	if err != nil {
+		return nil, err
+	}
+	ancestors, err := f.store.lineage(parent, sortition.Window-1)
+	if err != nil {
+		return nil, err
+	}
+	b, err := Parse(f.config.Genesis, raw, ancestors)
+	if err != nil {
+		return nil, fmt.Errorf("at base height %d: %w", parent.Height+1, err)
+	}
+	if b.Hash != hash {
+		return nil, errors.New("the source sent another block than was asked for")
+	}
+	var atTipMillis uint64
+	if isTip {
+		atTipMillis = uint64(time.Now().UnixMilli())
+	}
+	return f.store.add(b, parent, atTipMillis)
+}
+
+// publish switches to the store's heaviest fork in one step, once that is on disk.
+func (f *Follower) publish(atSourceTip bool) error {
+	old := f.Fork()
+	fork := old
+	if gain := f.store.best.Work.Compare(old.tip.Work); gain > 0 || gain == 0 && f.store != old.store {
+		err := f.store.file.Sync()
+		if err != nil {
+			return diskError{err}
+		}
+		if fork, err = newFork(f.store); err != nil {
+			return err
+		}
+		f.report(old, fork)
+	}
+	f.mu.Lock()
+	if fork != old || atSourceTip && !f.current {
+		f.fork, f.current = fork, f.current || atSourceTip
+		close(f.changed)
+		f.changed = make(chan struct{})
+	}
+	f.mu.Unlock()
+	if fork.store != old.store {
+		_ = old.store.file.Close() // it is damaged and unlinked
+	}
+	return nil
+}
+
+func (f *Follower) report(old, fork *Fork) {
+	f.metrics.height.Set(float64(fork.tip.Height))
+	if depth := old.tip.Height - fork.Shared(old); depth > 0 {
+		f.metrics.reorgs.Inc()
+		f.config.Log.Info("the base chain reorganised", "depth", depth, "height", fork.tip.Height, "tip", fork.tip.Hash.Short())
+	}
+}

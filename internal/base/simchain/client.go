@@ -1,0 +1,136 @@
+package simchain
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/tallyport/quillway/internal/base"
+	"github.com/tallyport/quillway/ledger"
+)
+
+const (
+	callTimeout   = 2 * longPoll
+	maxReplyBytes = 2*base.MaxBlockBytes + 1024
+	maxErrorBytes = 512
+)
+
+// Client is the base.Source for a Chain's Handler.
+type Client struct {
+	url, name string
+	http      *http.Client
+}
+
+// NewClient reaches the simulator at a URL such as http://127.0.0.1:7000. A split picks its sides
+// by name.
+func NewClient(address, name string) *Client {
+	transport := &http.Transport{IdleConnTimeout: time.Minute, MaxIdleConnsPerHost: 4}
+	return &Client{strings.TrimSuffix(address, "/"), name, &http.Client{Transport: transport, Timeout: callTimeout}}
+}
+
+func (c *Client) at(path string) string { return c.url + path + "?client=" + url.QueryEscape(c.name) }
+
+// Tip implements base.Source.
+func (c *Client) Tip(ctx context.Context, known ledger.Hash) (uint64, ledger.Hash, error) {
+	var tip position
+	err := call(ctx, c.http, c.at("/v1/tip")+"&known="+known.String(), nil, &tip)
+	return tip.Height, tip.Hash, err
+}
+
+// HashAt implements base.Source.
+func (c *Client) HashAt(ctx context.Context, height uint64) (ledger.Hash, error) {
+	var p position
+	err := call(ctx, c.http, c.at(fmt.Sprint("/v1/heights/", height)), nil, &p)
+	return p.Hash, err
+}
+
+// Block implements base.Source.
+func (c *Client) Block(ctx context.Context, hash ledger.Hash) ([]byte, error) {
+	var raw Bytes
+	err := call(ctx, c.http, c.at("/v1/blocks/"+hash.String()), nil, &raw)
+	return raw, err
+}
+
+// Post implements base.Source.
+func (c *Client) Post(ctx context.Context, op []byte, burn uint64) error {
+	return call(ctx, c.http, c.at("/v1/ops"), posting{op, burn}, new(any))
+}
+
+// Control is the Controller for a Chain's ControlHandler.
+type Control struct{ http *http.Client }
+
+// NewControl reaches a ControlHandler that is served on a unix socket.
+func NewControl(socket string) *Control {
+	dial := func(ctx context.Context, _, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "unix", socket)
+	}
+	return &Control{&http.Client{Transport: &http.Transport{DialContext: dial, DisableKeepAlives: true}, Timeout: time.Minute}}
+}
+
+func (c *Control) order(ctx context.Context, fault string, o order, reply any) error {
+	return call(ctx, c.http, "http://base/"+fault, o, reply)
+}
+
+// Reorg calls Chain.Reorg.
+func (c *Control) Reorg(ctx context.Context, depth int) (reorg Reorg, err error) {
+	err = c.order(ctx, "reorg", order{Blocks: depth}, &reorg)
+	return reorg, err
+}
+
+// Withhold calls Chain.Withhold.
+func (c *Control) Withhold(ctx context.Context, blocks int) error {
+	return c.order(ctx, "withhold", order{Blocks: blocks}, new(any))
+}
+
+// LateCommit calls Chain.LateCommit.
+func (c *Control) LateCommit(ctx context.Context, blocks int) error {
+	return c.order(ctx, "late_commit", order{Blocks: blocks}, new(any))
+}
+
+// Split calls Chain.Split.
+func (c *Control) Split(ctx context.Context, sides [][]string, d time.Duration) error {
+	return c.order(ctx, "split_base", order{Sides: sides, ForMillis: d.Milliseconds()}, new(any))
+}
+
+// Halt calls Chain.Halt.
+func (c *Control) Halt(ctx context.Context, d time.Duration) error {
+	return c.order(ctx, "halt", order{ForMillis: d.Milliseconds()}, new(any))
+}
+
+// Mine calls Chain.Mine.
+func (c *Control) Mine(ctx context.Context) error { return c.order(ctx, "mine", order{}, new(any)) }
+
+// call makes a POST if there is a body, and otherwise a GET.
+func call(ctx context.Context, client *http.Client, address string, body, reply any) error {
+	method, encoded := http.MethodGet, new(bytes.Buffer)
+	if body != nil {
+		method = http.MethodPost
+		if err := json.NewEncoder(encoded).Encode(body); err != nil {
+			return err
+		}
+	}
+	request, err := http.NewRequestWithContext(ctx, method, address, encoded)
+	if err != nil {
+		return err
+	}
+	response, err := client.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	data, err := io.ReadAll(io.LimitReader(response.Body, maxReplyBytes))
+	if err != nil {
+		return err
+	}
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("the base chain refused: %s", bytes.TrimSpace(data[:min(len(data), maxErrorBytes)]))
+	}
+	return json.Unmarshal(data, reply)
+}

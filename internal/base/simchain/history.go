@@ -1,0 +1,85 @@
+package simchain
+
+import (
+	"bytes"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+const historyName = "blocks.jsonl"
+
+// Shown is a block of any fork, and when a client could first see it. Apart from Raw and the time,
+// its fields are a convenience that an auditor can work out for itself.
+type Shown struct {
+	Height      uint64      `json:"height"`
+	Hash        ledger.Hash `json:"hash"`
+	Parent      ledger.Hash `json:"parent"`
+	ShownMillis int64       `json:"shown_ms"`
+	Raw         Bytes       `json:"raw"`
+}
+
+// Bytes are hex in JSON.
+type Bytes []byte
+
+// MarshalText implements encoding.TextMarshaler.
+func (b Bytes) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, b), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (b *Bytes) UnmarshalText(text []byte) (err error) {
+	*b, err = hex.AppendDecode(nil, text)
+	return err
+}
+
+// openHistory returns the saved blocks, and the file to append to. A torn last line was never
+// shown, and is cut off. Any other damage is an error, because nobody else has the base chain.
+func openHistory(dir string) (*os.File, []Shown, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, nil, err
+	}
+	path := filepath.Join(dir, historyName)
+	data, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, nil, err
+	}
+	data = data[:bytes.LastIndexByte(data, '\n')+1]
+	var history []Shown
+	for line := range bytes.Lines(data) {
+		var shown Shown
+		if err := json.Unmarshal(line, &shown); err != nil {
+			return nil, nil, fmt.Errorf("line %d of %s is damaged; start a new network: %w", len(history)+1, path, err)
+		}
+		history = append(history, shown)
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := errors.Join(file.Truncate(int64(len(data))), syncDir(dir)); err != nil {
+		return nil, nil, errors.Join(err, file.Close())
+	}
+	return file, history, nil
+}
+
+func syncDir(name string) error {
+	dir, err := os.Open(name)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+func appendHistory(file *os.File, blocks []Shown) error {
+	lines := json.NewEncoder(file)
+	for _, shown := range blocks {
+		if err := lines.Encode(shown); err != nil {
+			return err
+		}
+	}
+	return file.Sync()
+}

@@ -1,0 +1,152 @@
+package simchain
+
+import (
+	"encoding/json"
+	"errors"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/tallyport/quillway/internal/base"
+	"github.com/tallyport/quillway/ledger"
+)
+
+const (
+	maxRequestBytes = 64 << 10
+	maxNameBytes    = 128
+)
+
+type position struct {
+	Height uint64      `json:"height"`
+	Hash   ledger.Hash `json:"hash"`
+}
+
+type posting struct {
+	Op   Bytes  `json:"op"`
+	Burn uint64 `json:"burn,string"`
+}
+
+// order is the body of every control call; each reads the fields that it needs.
+type order struct {
+	Blocks    int        `json:"blocks,omitempty"`
+	Sides     [][]string `json:"sides,omitempty"`
+	ForMillis int64      `json:"for_ms,omitempty"`
+}
+
+// Handler serves nodes and auditors; docs/formats.md lists its calls. It has no controls.
+func (c *Chain) Handler() http.Handler {
+	mux := http.NewServeMux()
+	handle := func(pattern string, serve func(*http.Request, base.Source) (any, error)) {
+		mux.Handle(pattern, endpoint(func(r *http.Request) (any, error) {
+			client := r.URL.Query().Get("client")
+			if len(client) > maxNameBytes {
+				return nil, errors.New("the client's name is too long")
+			}
+			return serve(r, c.Source(client))
+		}))
+	}
+	handle("GET /v1/tip", serveTip)
+	handle("GET /v1/heights/{height}", serveHashAt)
+	handle("GET /v1/blocks/{hash}", serveBlock)
+	handle("POST /v1/ops", servePost)
+	mux.HandleFunc("GET /v1/history", c.serveHistory)
+	return mux
+}
+
+// endpoint replies with JSON, or with an error in plain text.
+type endpoint func(*http.Request) (any, error)
+
+func (e endpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	r.Body = http.MaxBytesReader(w, r.Body, maxRequestBytes)
+	reply, err := e(r)
+	switch {
+	case err == nil:
+		w.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(w).Encode(reply) // only the client can be at fault
+	case errors.Is(err, errNoBlock):
+		http.Error(w, err.Error(), http.StatusNotFound)
+	case errors.Is(err, ErrFull):
+		http.Error(w, err.Error(), http.StatusTooManyRequests)
+	default:
+		http.Error(w, err.Error(), http.StatusBadRequest)
+	}
+}
+
+func serveTip(r *http.Request, source base.Source) (any, error) {
+	var known ledger.Hash
+	if text := r.URL.Query().Get("known"); text != "" {
+		if err := known.UnmarshalText([]byte(text)); err != nil {
+			return nil, err
+		}
+	}
+	height, hash, err := source.Tip(r.Context(), known)
+	return position{height, hash}, err
+}
+
+func serveHashAt(r *http.Request, source base.Source) (any, error) {
+	height, err := strconv.ParseUint(r.PathValue("height"), 10, 64)
+	if err != nil {
+		return nil, err
+	}
+	hash, err := source.HashAt(r.Context(), height)
+	return position{height, hash}, err
+}
+
+func serveBlock(r *http.Request, source base.Source) (any, error) {
+	var hash ledger.Hash
+	if err := hash.UnmarshalText([]byte(r.PathValue("hash"))); err != nil {
+		return nil, err
+	}
+	raw, err := source.Block(r.Context(), hash)
+	return Bytes(raw), err
+}
+
+func servePost(r *http.Request, source base.Source) (any, error) {
+	var p posting
+	if err := json.NewDecoder(r.Body).Decode(&p); err != nil {
+		return nil, err
+	}
+	return nil, source.Post(r.Context(), p.Op, p.Burn)
+}
+
+func (c *Chain) serveHistory(w http.ResponseWriter, r *http.Request) {
+	skip, _ := strconv.Atoi(r.URL.Query().Get("skip")) // anything else means 0
+	w.Header().Set("Content-Type", "application/jsonl")
+	lines := json.NewEncoder(w)
+	for _, shown := range c.History(skip) {
+		if lines.Encode(shown) != nil {
+			return
+		}
+	}
+}
+
+// ControlHandler serves a Control. It asks for no credentials: serve it on a unix socket that only
+// its owner can reach.
+func (c *Chain) ControlHandler() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("POST /{fault}", endpoint(c.obey))
+	return mux
+}
+
+func (c *Chain) obey(r *http.Request) (any, error) {
+	var o order
+	if err := json.NewDecoder(r.Body).Decode(&o); err != nil {
+		return nil, err
+	}
+	ctx, d := r.Context(), time.Duration(o.ForMillis)*time.Millisecond
+	switch r.PathValue("fault") {
+	case "reorg":
+		return c.Reorg(ctx, o.Blocks)
+	case "withhold":
+		return nil, c.Withhold(ctx, o.Blocks)
+	case "late_commit":
+		return nil, c.LateCommit(ctx, o.Blocks)
+	case "split_base":
+		return nil, c.Split(ctx, o.Sides, d)
+	case "halt":
+		return nil, c.Halt(ctx, d)
+	case "mine":
+		return nil, c.Mine(ctx)
+	}
+	return nil, errors.New("the base chain has no such fault")
+}

@@ -1,0 +1,83 @@
+package simchain
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tallyport/quillway/internal/base"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// longPoll is how long Tip waits for a change.
+const longPoll = 5 * time.Second
+
+var errNoBlock = errors.New("there is no such base block")
+
+// Source returns the chain as one named client sees it, with no network between.
+func (c *Chain) Source(client string) base.Source { return view{c, client} }
+
+type view struct {
+	*Chain
+	client string
+}
+
+func (v view) ownTip() *block {
+	for _, side := range v.sides {
+		if slices.Contains(side.clients, v.client) {
+			return side.tip
+		}
+	}
+	return v.tip()
+}
+
+func (v view) Tip(ctx context.Context, known ledger.Hash) (uint64, ledger.Hash, error) {
+	timeout := time.After(longPoll)
+	for {
+		v.mu.Lock()
+		tip, changed := v.ownTip(), v.changed
+		v.mu.Unlock()
+		if tip.Hash != known {
+			return tip.Height, tip.Hash, nil
+		}
+		select {
+		case <-changed:
+		case <-timeout:
+			return tip.Height, tip.Hash, nil
+		case <-ctx.Done():
+			return 0, ledger.Hash{}, ctx.Err()
+		}
+	}
+}
+
+func (v view) HashAt(_ context.Context, height uint64) (ledger.Hash, error) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	b, origin := v.ownTip(), v.best[0].Height
+	if height < origin || height > b.Height {
+		return ledger.Hash{}, errNoBlock
+	}
+	for ; b.Height > height; b = b.parent {
+		if v.best[b.Height-origin] == b {
+			return v.best[height-origin].Hash, nil
+		}
+	}
+	return b.Hash, nil
+}
+
+func (v view) Block(_ context.Context, hash ledger.Hash) ([]byte, error) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if b := v.blocks[hash]; b != nil && b.raw != nil {
+		return slices.Clone(b.raw), nil
+	}
+	return nil, errNoBlock
+}
+
+func (v view) Post(_ context.Context, op []byte, burn uint64) error {
+	if v.mempool == nil {
+		return errors.New("this base chain takes only real transactions; post them to its Bitcoin node")
+	}
+	return v.mempool.post(v.client, op, burn)
+}
