@@ -1,0 +1,188 @@
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+)
+
+const (
+	// The pause before dialling again doubles from minRedial to maxRedial.
+	minRedial = 100 * time.Millisecond
+	maxRedial = 800 * time.Millisecond
+	// TCP backs off when a connection attempt goes unanswered, so a fresh one starts every
+	// probeInterval. Each goes on for probeLimit, in case the path is only slow.
+	probeInterval = 500 * time.Millisecond
+	probeLimit    = 4 * time.Second
+	// complainAfter is how long a member must be out of reach before the log says so.
+	complainAfter = 30 * time.Second
+)
+
+// A member is a peer that this node keeps a link to.
+type member struct {
+	Member
+	passes     func() (passes, error) // computed on first use
+	handshakes *rate.Limiter
+	dismiss    context.CancelFunc
+}
+
+// enrol starts dialling a member. The caller holds m.mu.
+func (m *Mesh) enrol(wanted Member) *member {
+	ctx, cancel := context.WithCancel(m.ctx)
+	enrolled := &member{
+		Member:     wanted,
+		handshakes: rate.NewLimiter(memberHandshakesPerSecond, memberHandshakeBurst),
+		dismiss:    cancel,
+		passes:     sync.OnceValues(func() (passes, error) { return m.id.passes(wanted.Key) }),
+	}
+	if wanted.Address != "" {
+		m.workers.Go(func() { m.keepDialling(ctx, enrolled) })
+	}
+	return enrolled
+}
+
+func (m *Mesh) keepDialling(ctx context.Context, to *member) {
+	for ctx.Err() == nil {
+		l := m.reach(ctx, to)
+		if l == nil {
+			return
+		}
+		select {
+		case <-ctx.Done():
+		case <-l.ctx.Done():
+			sleep(ctx, jitter(minRedial))
+		}
+	}
+}
+
+// reach dials until there is a link, whoever made it. It returns nil once ctx ends.
+func (m *Mesh) reach(ctx context.Context, to *member) *link {
+	began, complained := time.Now(), false
+	for pause := minRedial; ; pause = min(2*pause, maxRedial) {
+		if l := m.link(to.Key); l.alive() {
+			return l
+		}
+		err := m.dial(ctx, to)
+		if err != nil && !complained && time.Since(began) > complainAfter {
+			complained = true
+			m.log.Warn("cannot reach a peer, and will keep trying", "peer", to.Key, "address", to.Address, "error", err)
+		}
+		if !sleep(ctx, jitter(pause)) {
+			return nil
+		}
+	}
+}
+
+// jitter keeps nodes that lost each other at one moment from dialling at one moment.
+func jitter(pause time.Duration) time.Duration { return pause/2 + rand.N(pause/2) }
+
+// dial makes one attempt at a link.
+func (m *Mesh) dial(ctx context.Context, to *member) error {
+	if m.shuns(to.Key) {
+		return errShunned
+	}
+	first, err := m.probe(ctx, to.Address)
+	if err != nil {
+		return err
+	}
+	if m.link(to.Key).alive() {
+		return first.Close()
+	}
+	ctx, cancel := context.WithTimeout(ctx, handshakeLimit)
+	defer cancel()
+
+	var wires bundle
+	var roundTrips [laneCount]time.Duration
+	var lanes errgroup.Group
+	attempt := rand.Uint64()
+	for lane := range laneCount {
+		lanes.Go(func() (err error) {
+			conn := first
+			if lane != Votes {
+				if conn, err = m.sockets.Dial(ctx, to.Address); err != nil {
+					return err
+				}
+			}
+			wires[lane] = newWire(conn, tls.Client, m.id.tls)
+			roundTrips[lane], err = m.introduce(ctx, wires[lane], to, hello{lane: lane, attempt: attempt})
+			return err
+		})
+	}
+	if err := lanes.Wait(); err != nil {
+		wires.close()
+		return err
+	}
+	if m.link(to.Key).alive() {
+		wires.close()
+		return nil
+	}
+	return m.join(to.Key, wires, min(roundTrips[Votes], roundTrips[Bulk], roundTrips[calls]))
+}
+
+// probe returns the outcome of the first of overlapping connection attempts to have one.
+func (m *Mesh) probe(ctx context.Context, address string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, probeLimit)
+	defer cancel()
+	type outcome struct {
+		conn net.Conn
+		err  error
+	}
+	outcomes := make(chan outcome)
+	for {
+		m.workers.Go(func() {
+			conn, err := m.sockets.Dial(ctx, address)
+			select {
+			case outcomes <- outcome{conn, err}:
+			case <-ctx.Done():
+				if err == nil {
+					_ = conn.Close()
+				}
+			}
+		})
+		select {
+		case first := <-outcomes:
+			return first.conn, first.err
+		case <-ctx.Done():
+			return nil, fmt.Errorf("no answer from %s: %w", address, ctx.Err())
+		case <-time.After(probeInterval):
+		}
+	}
+}
+
+// A hello is the first thing a dialler says under TLS: which connection of which bundle this is.
+type hello struct {
+	lane    Lane
+	attempt uint64
+}
+
+const helloBytes = 9
+
+// introduce is the dialler's half of a connection's handshake. It returns how long TLS took, which
+// is about one round trip.
+func (m *Mesh) introduce(ctx context.Context, w *wire, to *member, h hello) (time.Duration, error) {
+	passes, err := to.passes()
+	if err != nil {
+		return 0, err
+	}
+	began := time.Now()
+	if err := w.SetDeadline(began.Add(handshakeLimit)); err != nil {
+		return 0, err
+	}
+	if _, err := w.socket.Write(slices.Concat(m.id.key[:], passes.ours[:])); err != nil {
+		return 0, err
+	}
+	if err := m.id.secure(ctx, w.Conn, to.Key); err != nil {
+		return 0, err
+	}
+	took := time.Since(began)
+	return took, w.flush(binary.BigEndian.AppendUint64([]byte{byte(h.lane)}, h.attempt))
+}

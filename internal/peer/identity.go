@@ -1,0 +1,98 @@
+package peer
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"math/big"
+
+	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+	"github.com/oasisprotocol/curve25519-voi/primitives/x25519"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+// An identity proves this node's key and chain to others, and checks theirs.
+type identity struct {
+	key      ledger.Key
+	protocol string // the ALPN name, which puts the chain id under both sides' signatures
+	tls      *tls.Config
+	exchange []byte // the node key as an X25519 scalar
+}
+
+func newIdentity(chainID ledger.Hash, private ed25519.PrivateKey) (*identity, error) {
+	if len(private) != ed25519.PrivateKeySize {
+		return nil, errors.New("the node key is not an ed25519 private key")
+	}
+	// The certificate only carries the key: nobody looks at its names, dates or issuer.
+	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, private.Public(), private)
+	if err != nil {
+		return nil, fmt.Errorf("make a TLS certificate from the node key: %w", err)
+	}
+	protocol := fmt.Sprintf("quillway/1/%x", chainID[:])
+	return &identity{
+		key:      ledger.KeyOf(private),
+		protocol: protocol,
+		exchange: x25519.EdPrivateKeyToX25519(voi.PrivateKey(private)),
+		tls: &tls.Config{
+			MinVersion:                  tls.VersionTLS13,
+			Certificates:                []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: private}},
+			NextProtos:                  []string{protocol},
+			CurvePreferences:            []tls.CurveID{tls.X25519},
+			ClientAuth:                  tls.RequireAnyClientCert,
+			InsecureSkipVerify:          true, // TLS proves that the peer holds its key; secure checks which key
+			SessionTicketsDisabled:      true,
+			DynamicRecordSizingDisabled: true,
+		},
+	}, nil
+}
+
+// secure runs the TLS handshake, and succeeds only if the other end holds the key want and is on
+// this chain.
+func (id *identity) secure(ctx context.Context, conn *tls.Conn, want ledger.Key) error {
+	if err := conn.HandshakeContext(ctx); err != nil {
+		return fmt.Errorf("TLS handshake (do both nodes have the same genesis?): %w", err)
+	}
+	state := conn.ConnectionState()
+	if state.NegotiatedProtocol != id.protocol {
+		return errors.New("the peer did not name this chain")
+	}
+	got, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
+	if !ok || ledger.Key(got) != want {
+		return errors.New("the peer holds another key than expected; check its address")
+	}
+	return nil
+}
+
+// A pass is shown before TLS begins, so that a listener can tell a member from a stranger without
+// spending anything. Only the two nodes can compute it. It buys a place in the members' queue for a
+// handshake and proves nothing more.
+type pass [16]byte
+
+// passes are what this node shows to another, and what that one shows to it.
+type passes struct{ ours, theirs pass }
+
+func (id *identity) passes(other ledger.Key) (passes, error) {
+	point, ok := x25519.EdPublicKeyToX25519(other[:])
+	if !ok {
+		return passes{}, errors.New("the key is not a point on the curve")
+	}
+	secret, err := x25519.X25519(id.exchange, point)
+	if err != nil {
+		return passes{}, fmt.Errorf("the key has small order: %w", err)
+	}
+	shownBy := func(key ledger.Key) pass {
+		mac := hmac.New(sha256.New, secret)
+		mac.Write([]byte(id.protocol))
+		mac.Write(key[:])
+		return pass(mac.Sum(nil))
+	}
+	return passes{ours: shownBy(id.key), theirs: shownBy(other)}, nil
+}

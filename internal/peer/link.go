@@ -1,0 +1,167 @@
+package peer
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+// A link is the live connection to one peer.
+type link struct {
+	mesh   *Mesh
+	key    ledger.Key
+	life   life
+	origin netip.Prefix
+	born   time.Time
+	wires  bundle
+	queues [laneCount]*queue
+
+	ctx   context.Context // ends when the link is dropped
+	drop  context.CancelCauseFunc
+	ended chan struct{} // closed once the handler has heard Down
+
+	stranger   atomic.Bool
+	allowance  *rate.Limiter // what the peer may send while it is a stranger
+	delivering atomic.Bool   // the votes lane's reader is not listening, through no fault of the peer
+	pulse      pulse
+	calls      callTable
+	serving    atomic.Int32
+}
+
+func newLink(m *Mesh, key ledger.Key, theirs life, wires bundle, roundTrip time.Duration) *link {
+	l := &link{
+		mesh: m, key: key, life: theirs, wires: wires,
+		origin:    originOf(wires[Votes].RemoteAddr()),
+		born:      time.Now(),
+		ended:     make(chan struct{}),
+		allowance: rate.NewLimiter(strangerBytesPerSecond, strangerBurstBytes),
+		pulse:     pulse{least: roundTrip},
+		calls:     newCallTable(),
+	}
+	l.ctx, l.drop = context.WithCancelCause(m.ctx)
+	for lane := range laneCount {
+		l.queues[lane] = newQueue(maxQueuedBytes[lane])
+	}
+	return l
+}
+
+func (l *link) alive() bool { return l != nil && l.ctx.Err() == nil }
+
+// run lasts as long as the link. It starts once the peer's previous link, if any, has ended.
+func (l *link) run(previous *link) {
+	context.AfterFunc(l.ctx, l.wires.close)
+	var workers sync.WaitGroup
+	for lane := range laneCount {
+		workers.Go(func() { l.drop(l.write(lane)) })
+	}
+	if previous != nil {
+		<-previous.ended
+	}
+	l.delivering.Store(true)
+	l.mesh.handler.Up(l.key)
+	l.delivering.Store(false)
+	for lane := range laneCount {
+		workers.Go(func() { l.drop(l.read(lane)) })
+	}
+	workers.Wait()
+	l.mesh.handler.Down(l.key)
+}
+
+func (l *link) send(lane Lane, m message) bool {
+	if !l.queues[lane].push(m) {
+		l.mesh.metrics.lanes[lane].dropped.Inc()
+		return false
+	}
+	l.mesh.metrics.lanes[lane].sentBytes.Add(float64(headerBytes + len(m.body)))
+	return true
+}
+
+func (l *link) write(lane Lane) error {
+	q := l.queues[lane]
+	for {
+		select {
+		case <-l.ctx.Done():
+			return nil
+		case <-q.ready:
+		}
+		if batch := q.take(); len(batch) > 0 {
+			if err := l.wires[lane].write(batch); err != nil {
+				return err
+			}
+			q.release(batch)
+		}
+	}
+}
+
+func (l *link) read(lane Lane) error {
+	var header [headerBytes]byte
+	for l.alive() {
+		if _, err := io.ReadFull(l.wires[lane], header[:]); err != nil {
+			return err
+		}
+		m, size, err := parseHeader(lane, &header)
+		if err != nil {
+			return err
+		}
+		if err := l.readMessage(lane, m, size); err != nil {
+			return err
+		}
+		l.mesh.metrics.lanes[lane].receivedBytes.Add(float64(headerBytes + size))
+	}
+	return nil
+}
+
+func (l *link) readMessage(lane Lane, m message, size int) (err error) {
+	trustedBytes := MaxBulkFrameBytes
+	if l.stranger.Load() {
+		trustedBytes = upFrontBytes
+		if err := l.allowance.WaitN(l.ctx, min(size+strangerMessageBytes, strangerBurstBytes)); err != nil {
+			return err
+		}
+	}
+	if m.kind == kindReply && !l.calls.awaits(m.call) {
+		_, err := io.CopyN(io.Discard, l.wires[lane], int64(size))
+		return err
+	}
+	if m.body, err = readBody(l.wires[lane], size, trustedBytes); err != nil {
+		return err
+	}
+	switch m.kind {
+	case kindFrame:
+		return l.deliver(lane, m.body)
+	case kindPing:
+		return l.hearPing(m.body)
+	case kindRequest:
+		l.serve(m)
+	case kindReply, kindRefusal:
+		l.calls.answer(m)
+	}
+	return nil
+}
+
+func (l *link) deliver(lane Lane, frame []byte) error {
+	if len(frame) == 0 {
+		return errors.New("the peer sent an empty frame")
+	}
+	if lane == Votes {
+		l.delivering.Store(true)
+		defer l.delivering.Store(false)
+	}
+	l.mesh.handler.Receive(l.key, frame)
+	return nil
+}
+
+func (l *link) queuedBytes() (total int) {
+	for _, q := range l.queues {
+		total += q.size()
+	}
+	return total
+}

@@ -1,0 +1,207 @@
+package peer
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+// maxShunned bounds the strangers that are remembered as shunned. One can make a new key anyway.
+const maxShunned = 4096
+
+// A Mesh is a node's links to its peers.
+type Mesh struct {
+	id       *identity
+	life     life
+	sockets  Sockets
+	listener net.Listener // nil if the node only dials
+	handler  Handler
+	log      *slog.Logger
+	metrics  *metrics
+
+	ctx     context.Context
+	stop    context.CancelFunc
+	workers sync.WaitGroup
+
+	door          *door
+	strangerCalls *semaphore.Weighted
+
+	mu      sync.RWMutex
+	links   map[ledger.Key]*link // a dropped link stays until the handler has heard Down
+	members map[ledger.Key]*member
+	shunned map[ledger.Key]time.Time
+}
+
+var _ Network = (*Mesh)(nil)
+
+// Listen starts a Mesh. It accepts peers at once, and dials those named to Want.
+func Listen(config Config, handler Handler) (*Mesh, error) {
+	id, err := newIdentity(config.ChainID, config.Key)
+	if err != nil {
+		return nil, err
+	}
+	m := &Mesh{
+		id:            id,
+		sockets:       config.Sockets,
+		handler:       handler,
+		log:           cmp.Or(config.Log, slog.New(slog.DiscardHandler)),
+		metrics:       newMetrics(config.Metrics),
+		door:          newDoor(),
+		strangerCalls: semaphore.NewWeighted(maxStrangerCalls),
+		links:         map[ledger.Key]*link{},
+		shunned:       map[ledger.Key]time.Time{},
+	}
+	if m.sockets == nil {
+		m.sockets = TCP{}
+	}
+	if config.Listen != "" {
+		if m.listener, err = m.sockets.Listen(config.Listen); err != nil {
+			return nil, fmt.Errorf("listen for peers (is another node using that address?): %w", err)
+		}
+	}
+	_, _ = rand.Read(m.life[:]) // it never fails
+	m.ctx, m.stop = context.WithCancel(context.Background())
+	m.workers.Go(m.keepBeating)
+	if m.listener != nil {
+		m.workers.Go(m.keepAccepting)
+	}
+	return m, nil
+}
+
+// Address is where the Mesh listens, or empty.
+func (m *Mesh) Address() string {
+	if m.listener == nil {
+		return ""
+	}
+	return m.listener.Addr().String()
+}
+
+// Close implements Network.
+func (m *Mesh) Close() error {
+	m.mu.Lock() // workers that no other worker starts are started under this lock, if ctx is live
+	m.stop()
+	m.mu.Unlock()
+	if m.listener != nil {
+		_ = m.listener.Close() // it fails only if it is closed already
+	}
+	m.workers.Wait()
+	return nil
+}
+
+// Send implements Network.
+func (m *Mesh) Send(to ledger.Key, lane Lane, frame []byte) {
+	if len(frame) == 0 || len(frame) > maxBodyBytes[lane][kindFrame] {
+		m.log.Error("dropped a frame that does not fit its lane; please report this bug", "lane", lane, "bytes", len(frame))
+		return
+	}
+	if l := m.link(to); l != nil {
+		l.send(lane, message{kind: kindFrame, body: frame})
+	}
+}
+
+// Want implements Network.
+func (m *Mesh) Want(members []Member) {
+	addresses := make(map[ledger.Key]string, len(members))
+	for _, wanted := range members {
+		addresses[wanted.Key] = cmp.Or(addresses[wanted.Key], wanted.Address)
+	}
+	delete(addresses, m.id.key)
+
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.ctx.Err() != nil {
+		return
+	}
+	former := m.members
+	m.members = make(map[ledger.Key]*member, len(addresses))
+	for key, address := range addresses {
+		if known := former[key]; known != nil && known.Address == address {
+			m.members[key] = known
+			delete(former, key)
+		} else {
+			m.members[key] = m.enrol(Member{Key: key, Address: address})
+		}
+	}
+	for _, gone := range former {
+		gone.dismiss()
+	}
+	for key, l := range m.links {
+		l.stranger.Store(m.members[key] == nil)
+	}
+}
+
+// Connected implements Network.
+func (m *Mesh) Connected() []ledger.Key {
+	links := m.liveLinks()
+	keys := make([]ledger.Key, len(links))
+	for i, l := range links {
+		keys[i] = l.key
+	}
+	return keys
+}
+
+// RoundTrip implements Network.
+func (m *Mesh) RoundTrip(key ledger.Key) time.Duration {
+	if l := m.link(key); l.alive() {
+		return l.pulse.roundTrip()
+	}
+	return 0
+}
+
+// Shun implements Network.
+func (m *Mesh) Shun(key ledger.Key, period time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	now := time.Now()
+	maps.DeleteFunc(m.shunned, func(_ ledger.Key, until time.Time) bool { return now.After(until) })
+	if until := now.Add(period); until.After(m.shunned[key]) && (len(m.shunned) < maxShunned || m.members[key] != nil) {
+		m.shunned[key] = until
+	}
+	if l := m.links[key]; l != nil {
+		l.drop(errShunned)
+	}
+}
+
+func (m *Mesh) shuns(key ledger.Key) bool {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return time.Now().Before(m.shunned[key])
+}
+
+func (m *Mesh) link(key ledger.Key) *link {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.links[key]
+}
+
+func (m *Mesh) liveLinks() []*link {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	links := make([]*link, 0, len(m.links))
+	for _, l := range m.links {
+		if l.alive() {
+			links = append(links, l)
+		}
+	}
+	return links
+}
+
+// sleep reports whether the period passed before ctx ended.
+func sleep(ctx context.Context, period time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(period):
+		return true
+	}
+}

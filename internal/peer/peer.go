@@ -1,0 +1,104 @@
+// Package peer owns the connections between nodes. It knows who is at the other end of each,
+// and nothing of what they say.
+//
+// Two nodes share one link: three TLS 1.3 connections, for votes, bulk data and calls, so that
+// neither a queue nor a lost packet of one kind delays another. They come up and go down
+// together. A frame is lost only if its queue is full or the link goes down.
+//
+// Members, the nodes named by Want, are dialled and always have room. Anyone else is a stranger,
+// and all strangers together get a bounded share of slots, memory and processor time.
+package peer
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"log/slog"
+	"net"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+// A Lane is one connection of a link, with its own queue. Frames keep their order within a lane.
+type Lane uint8
+
+const (
+	// Votes is for small frames that a block waits for.
+	Votes Lane = iota
+	// Bulk is for transfers and chunks of blocks.
+	Bulk
+	calls
+	laneCount
+)
+
+func (l Lane) String() string { return [laneCount]string{"votes", "bulk", "calls"}[l] }
+
+// The largest frames, requests and replies. A peer that sends more loses its link.
+const (
+	MaxVotesFrameBytes = 512 << 10
+	MaxBulkFrameBytes  = 2 << 20
+	MaxRequestBytes    = 64 << 10
+	MaxReplyBytes      = 64 << 20
+)
+
+// ErrNotConnected is Call's error when there is no link, or it went down before the reply came.
+var ErrNotConnected = errors.New("not connected to that peer; ask another, or try again")
+
+// A Member is a node to stay connected to. One without an Address has room kept for it, but is
+// not dialled.
+type Member struct {
+	Key     ledger.Key
+	Address string
+}
+
+// Network is what the rest of a node sees of a Mesh.
+type Network interface {
+	// Send queues a frame and never blocks. The frame must not change afterwards, and may be
+	// shared between peers. It is dropped if it is empty or too large, the queue is full, or there
+	// is no link. A node has no link to itself.
+	Send(to ledger.Key, lane Lane, frame []byte)
+	// Call returns what the peer's Handler.Serve makes of request. Give ctx a deadline: a live peer
+	// need not answer.
+	Call(ctx context.Context, to ledger.Key, request []byte) ([]byte, error)
+	// Want replaces the set of members. A former member keeps its link, as a stranger.
+	Want(members []Member)
+	// Connected lists the peers that have a link, strangers included, in no order.
+	Connected() []ledger.Key
+	// RoundTrip is the least of the link's recent round trips, or 0 if there is no link.
+	RoundTrip(ledger.Key) time.Duration
+	// Shun drops a peer's link and refuses it another for a while.
+	Shun(ledger.Key, time.Duration)
+	// Close drops every link, and returns once no Handler method is running.
+	Close() error
+}
+
+// A Handler hears from peers, from the moment Listen is called. For one peer, Up and Down
+// alternate and every Receive lies between them. Its methods may use the Network, except to Close it.
+type Handler interface {
+	Up(ledger.Key)
+	Down(ledger.Key)
+	// Receive owns frame, which is never empty. It runs on the lane's reader, so while it blocks
+	// that lane of that peer waits.
+	Receive(from ledger.Key, frame []byte)
+	// Serve answers a Call, on a goroutine of its own. The caller is shown the text of an error.
+	Serve(ctx context.Context, from ledger.Key, request []byte) ([]byte, error)
+}
+
+// Sockets makes the TCP connections of a Mesh.
+type Sockets interface {
+	Dial(ctx context.Context, address string) (net.Conn, error)
+	Listen(address string) (net.Listener, error)
+}
+
+// Config describes one node's end of the mesh.
+type Config struct {
+	ChainID ledger.Hash
+	Key     ed25519.PrivateKey
+	Listen  string                // empty for a node that only dials
+	Sockets Sockets               // nil means TCP
+	Log     *slog.Logger          // may be nil
+	Metrics prometheus.Registerer // may be nil
+}

@@ -1,0 +1,62 @@
+package peer
+
+import "sync"
+
+// maxQueuedBytes bounds what waits for one peer on each lane.
+var maxQueuedBytes = [laneCount]int{Votes: 4 << 20, Bulk: 32 << 20, calls: 2*MaxReplyBytes + 1<<20}
+
+// slotBytes is charged for each message besides its body, so that the bound holds for tiny ones too.
+const slotBytes = 64
+
+// A queue holds a lane's messages from push until they have been written.
+type queue struct {
+	maxBytes int
+	ready    chan struct{} // holds a token while there may be something to take
+
+	mu      sync.Mutex
+	waiting []message
+	bytes   int
+}
+
+func newQueue(maxBytes int) *queue {
+	return &queue{maxBytes: maxBytes, ready: make(chan struct{}, 1)}
+}
+
+// push reports whether there was room.
+func (q *queue) push(m message) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.bytes+len(m.body)+slotBytes > q.maxBytes {
+		return false
+	}
+	q.bytes += len(m.body) + slotBytes
+	q.waiting = append(q.waiting, m)
+	select {
+	case q.ready <- struct{}{}:
+	default:
+	}
+	return true
+}
+
+// take returns all that waits. It counts against the bound until it is released.
+func (q *queue) take() []message {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	batch := q.waiting
+	q.waiting = nil
+	return batch
+}
+
+func (q *queue) release(batch []message) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for _, m := range batch {
+		q.bytes -= len(m.body) + slotBytes
+	}
+}
+
+func (q *queue) size() int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.bytes
+}

@@ -1,0 +1,29 @@
+package peer
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"syscall"
+)
+
+// TCP is the real network. Its keep-alives are off because links send their own pings.
+type TCP struct{}
+
+// Dial implements Sockets.
+func (TCP) Dial(ctx context.Context, address string) (net.Conn, error) {
+	dialer := net.Dialer{KeepAlive: -1, Control: tune}
+	return dialer.DialContext(ctx, "tcp", address)
+}
+
+// Listen implements Sockets.
+func (TCP) Listen(address string) (net.Listener, error) {
+	config := net.ListenConfig{KeepAlive: -1, Control: tune}
+	config.SetMultipathTCP(false)
+	return config.Listen(context.Background(), "tcp", address)
+}
+
+func tune(_, address string, socket syscall.RawConn) error {
+	target, _ := netip.ParseAddrPort(address)
+	return socket.Control(func(fd uintptr) { tuneSocket(int(fd), target.Addr().IsLoopback()) })
+}
