@@ -1,0 +1,125 @@
+package accounts
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+// ErrSupply means that the opening balances add up to too much.
+var ErrSupply = errors.New("the balances add up to more than 2^63-1")
+
+var errNoAccounts = errors.New("a network needs at least one opening balance")
+
+// A DuplicateError names the earlier row, counted from 0, that has the same key.
+type DuplicateError struct{ Row uint64 }
+
+func (e *DuplicateError) Error() string { return "the account already has an opening balance" }
+
+// Derive returns the state at height 0 of a devnet with so many accounts.
+func Derive(accounts uint64, dev ledger.DevOpening, minFee uint64) (*State, error) {
+	switch {
+	case accounts == 0:
+		return nil, errNoAccounts
+	case accounts >= ledger.MaxAccounts:
+		return nil, ErrFull
+	case dev.Balance > math.MaxInt64/accounts:
+		return nil, fmt.Errorf("%d accounts of %d each: %w", accounts, dev.Balance, ErrSupply)
+	}
+	return assemble(uint32(accounts), minFee, func(page int, records []byte) error {
+		// A key takes long to derive, and a few pages may hold all of them.
+		const perTask = 1 << 10
+		count := uint32(len(records) / ledger.AccountBytes)
+		spread(int(count+perTask-1)/perTask, func(task int) {
+			for slot := uint32(task) * perTask; slot < min(count, uint32(task+1)*perTask); slot++ {
+				r := recordIn(records, slot)
+				*r.key() = devAccount(uint64(page)*pageAccounts+uint64(slot), dev.Keyed)
+				r.setAccount(Account{Balance: dev.Balance})
+			}
+		})
+		return nil
+	}, nil)
+}
+
+func devAccount(i, keyed uint64) ledger.Key {
+	if i < keyed {
+		return ledger.KeyOf(ledger.DevKey(i))
+	}
+	return ledger.IdleAccount(i)
+}
+
+// DevOpening returns the opening for the genesis of a devnet. Unless balances is
+// nil it also writes a balances file there, which loads faster than keys are derived.
+func DevOpening(accounts uint64, dev ledger.DevOpening, balances io.Writer) (ledger.Opening, error) {
+	s, err := Derive(accounts, dev, 0)
+	if err != nil {
+		return ledger.Opening{}, err
+	}
+	defer s.Close()
+	if balances != nil {
+		if _, err := s.WriteTo(balances); err != nil {
+			return ledger.Opening{}, err
+		}
+	}
+	return ledger.Opening{Accounts: accounts, Supply: accounts * dev.Balance, Root: s.Root(), Dev: &dev}, nil
+}
+
+// A Builder makes an opening from rows of key and balance. It holds them in
+// about 64 bytes each, until Close.
+type Builder struct {
+	state  *State
+	supply uint64
+}
+
+// NewBuilder returns a builder with no rows.
+func NewBuilder() (*Builder, error) {
+	s, err := assemble(0, 0, nil, nil)
+	if err != nil {
+		return nil, err
+	}
+	return &Builder{state: s}, nil
+}
+
+// Add adds a row, or refuses it with a *DuplicateError, ErrSupply or ErrFull.
+func (b *Builder) Add(key ledger.Key, balance uint64) error {
+	s := b.state
+	if position, ok := s.index.find(&s.pages, key); ok {
+		return &DuplicateError{Row: uint64(position)}
+	}
+	if balance > math.MaxInt64-b.supply {
+		return ErrSupply
+	}
+	if s.count+1 >= ledger.MaxAccounts {
+		return ErrFull
+	}
+	if err := s.makeRoom(s.count + 1); err != nil {
+		return err
+	}
+	r := s.pages.at(s.count)
+	*r.key() = key
+	r.setAccount(Account{Balance: balance})
+	s.count++
+	b.supply += balance
+	s.indexNewAccounts()
+	return nil
+}
+
+// Finish writes the balances file, and returns the opening for the genesis.
+func (b *Builder) Finish(balances io.Writer) (ledger.Opening, error) {
+	s := b.state
+	if s.count == 0 {
+		return ledger.Opening{}, errNoAccounts
+	}
+	spread(pagesFor(s.count), func(number int) { s.pages.all[number].hash(accountsIn(number, s.count)) })
+	opening := ledger.Opening{Accounts: uint64(s.count), Supply: b.supply, Root: s.raiseCrown()}
+	if _, err := s.WriteTo(balances); err != nil {
+		return ledger.Opening{}, err
+	}
+	return opening, nil
+}
+
+// Close gives the builder's memory back. It cannot be used afterwards.
+func (b *Builder) Close() { b.state.Close() }

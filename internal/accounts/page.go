@@ -1,0 +1,157 @@
+package accounts
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"unsafe"
+
+	"github.com/prysmaticlabs/gohashtree"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+// A page is the unit of parallel work, and of snapshots. The state root does
+// not depend on its size.
+const (
+	pageDepth    = 13
+	pageLeaves   = 1 << pageDepth
+	pageAccounts = pageLeaves * ledger.AccountsPerLeaf
+	crownDepth   = ledger.StateDepth - pageDepth
+
+	// pagesPerMapping makes each mapping a whole number of 2 MiB huge pages.
+	pagesPerMapping = 16
+)
+
+// A record is an account exactly as it is hashed, saved and sent.
+type record [ledger.AccountBytes]byte
+
+func (r *record) key() *ledger.Key { return (*ledger.Key)(r[:32]) }
+
+func (r *record) account() Account {
+	return Account{Balance: binary.BigEndian.Uint64(r[32:]), Nonce: binary.BigEndian.Uint64(r[40:])}
+}
+
+func (r *record) setAccount(a Account) {
+	binary.BigEndian.PutUint64(r[32:], a.Balance)
+	binary.BigEndian.PutUint64(r[40:], a.Nonce)
+}
+
+// recordIn returns the record in the given slot of a run of records.
+func recordIn(records []byte, slot uint32) *record {
+	return (*record)(records[slot*ledger.AccountBytes:])
+}
+
+// A page is a run of accounts and the subtree over them. Node 1 is its root and
+// the children of node n are 2n and 2n+1. A node with no account under it is
+// zero, so fresh memory is an empty page.
+type page struct {
+	records [pageAccounts * ledger.AccountBytes]byte
+	nodes   [2 * pageLeaves]ledger.Hash
+}
+
+func (p *page) root() ledger.Hash { return p.nodes[1] }
+
+func (p *page) leaf(i uint32) *[ledger.LeafBytes]byte {
+	return (*[ledger.LeafBytes]byte)(p.records[i*ledger.LeafBytes:])
+}
+
+// hash computes the whole subtree over the page's first accounts.
+func (p *page) hash(accounts uint32) {
+	width := (accounts + ledger.AccountsPerLeaf - 1) / ledger.AccountsPerLeaf
+	for i := range width {
+		p.nodes[pageLeaves+i] = sha256.Sum256(p.leaf(i)[:])
+	}
+	for first := uint32(pageLeaves); first > 1; first /= 2 {
+		width = (width + 1) / 2
+		hashPairs(p.nodes[first/2:][:width], p.nodes[first:][:2*width])
+	}
+}
+
+// hashPairs sets each parent to the SHA-256 of its two children.
+func hashPairs(parents, children []ledger.Hash) {
+	if len(parents) > 0 {
+		gohashtree.HashChunks(asArrays(parents), asArrays(children[:2*len(parents)]))
+	}
+}
+
+func asArrays(hashes []ledger.Hash) [][32]byte {
+	return unsafe.Slice((*[32]byte)(&hashes[0]), len(hashes))
+}
+
+func pagesFor(accounts uint32) int { return int((accounts + pageAccounts - 1) / pageAccounts) }
+
+// accountsIn returns how many of a state's accounts lie in the given page.
+func accountsIn(page int, accounts uint32) uint32 {
+	return min(pageAccounts, accounts-uint32(page)*pageAccounts)
+}
+
+// pages is the array of all accounts. Growing it moves nothing.
+type pages struct {
+	all      []*page
+	mappings [][]byte
+}
+
+func (p *pages) at(position uint32) *record {
+	return recordIn(p.all[position/pageAccounts].records[:], position%pageAccounts)
+}
+
+func (p *pages) grow(want int) error {
+	for len(p.all) < want {
+		// A small state touches little of its first mapping, and should pay for little.
+		memory, err := mapMemory(pagesPerMapping*int(unsafe.Sizeof(page{})), want > pagesPerMapping/2)
+		if err != nil {
+			return err
+		}
+		p.mappings = append(p.mappings, memory)
+		fresh := (*[pagesPerMapping]page)(unsafe.Pointer(&memory[0]))
+		for i := range fresh {
+			p.all = append(p.all, &fresh[i])
+		}
+	}
+	return nil
+}
+
+func (p *pages) free() {
+	for _, memory := range p.mappings {
+		unmapMemory(memory)
+	}
+	*p = pages{}
+}
+
+// A crown is the tree above the pages: level 0 holds their roots. At 40 million
+// accounts it is some 600 hashes, so each block simply makes a new one.
+type crown [crownDepth + 1][]ledger.Hash
+
+func newCrown(roots []ledger.Hash) crown {
+	c := crown{roots}
+	for level := range crownDepth {
+		c[level+1] = parentsOf(c[level])
+	}
+	return c
+}
+
+// parentsOf returns the level above; a last node without a sibling is paired with zeros.
+func parentsOf(children []ledger.Hash) []ledger.Hash {
+	if len(children)%2 == 1 {
+		children = append(children, ledger.Hash{})
+	}
+	parents := make([]ledger.Hash, len(children)/2)
+	hashPairs(parents, children)
+	return parents
+}
+
+func (c *crown) node(level, i int) ledger.Hash {
+	if i >= len(c[level]) {
+		return ledger.Hash{}
+	}
+	return c[level][i]
+}
+
+func (c *crown) top() ledger.Hash { return c.node(crownDepth, 0) }
+
+func (c *crown) path(page int) (siblings [crownDepth]ledger.Hash) {
+	for level := range siblings {
+		siblings[level] = c.node(level, page>>level^1)
+	}
+	return siblings
+}

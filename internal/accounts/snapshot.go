@@ -1,0 +1,219 @@
+package accounts
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+// A snapshot is the state's pages in order, each as a piece that can be checked
+// alone against the state root:
+//
+//	piece = accounts:u64 | index:u32 | siblings:15×32 | records
+const (
+	pieceHeaderBytes = 8 + 4 + crownDepth*32
+	// PieceBytes is the size of every piece of a snapshot but the last.
+	PieceBytes = pieceHeaderBytes + pageAccounts*ledger.AccountBytes
+)
+
+// ErrBadPiece means that some bytes are not part of the state they claim to be.
+var ErrBadPiece = errors.New("the snapshot does not match the state root")
+
+// PieceHeader says where a piece belongs.
+type PieceHeader struct {
+	Accounts uint64 // in the whole state
+	Index    uint32
+	Siblings [crownDepth]ledger.Hash
+}
+
+// Pieces returns how many pieces a snapshot of so many accounts has.
+func Pieces(accounts uint64) uint32 { return uint32(pagesFor(uint32(accounts))) }
+
+// CheckPiece returns the header of a piece if it is part of the state with this root.
+func CheckPiece(piece []byte, root ledger.Hash) (PieceHeader, error) {
+	var h PieceHeader
+	if _, err := binary.Decode(piece, binary.BigEndian, &h); err != nil {
+		return PieceHeader{}, ErrBadPiece
+	}
+	records := piece[pieceHeaderBytes:]
+	if h.Accounts > ledger.MaxAccounts || h.Index >= Pieces(h.Accounts) ||
+		len(records) != int(accountsIn(int(h.Index), uint32(h.Accounts)))*ledger.AccountBytes {
+		return PieceHeader{}, ErrBadPiece
+	}
+	if ledger.StateRoot(h.Accounts, ledger.ClimbState(rootOfRecords(records), uint64(h.Index), h.Siblings[:])) != root {
+		return PieceHeader{}, ErrBadPiece
+	}
+	return h, nil
+}
+
+// rootOfRecords returns the root that a page of these records would have.
+func rootOfRecords(records []byte) ledger.Hash {
+	nodes := make([]ledger.Hash, 0, len(records)/ledger.LeafBytes+2)
+	for chunk := range slices.Chunk(records, ledger.LeafBytes) {
+		var leaf [ledger.LeafBytes]byte
+		copy(leaf[:], chunk)
+		nodes = append(nodes, sha256.Sum256(leaf[:]))
+	}
+	for range pageDepth {
+		nodes = parentsOf(nodes)
+	}
+	return nodes[0]
+}
+
+// ReadPiece reads one piece of a snapshot and checks it.
+func ReadPiece(snapshot io.ReaderAt, index uint32, root ledger.Hash) ([]byte, PieceHeader, error) {
+	piece := make([]byte, PieceBytes)
+	n, err := snapshot.ReadAt(piece, int64(index)*PieceBytes)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, PieceHeader{}, err
+	}
+	h, err := CheckPiece(piece[:n], root)
+	if err != nil || h.Index != index {
+		return nil, PieceHeader{}, fmt.Errorf("piece %d: %w", index, ErrBadPiece)
+	}
+	return piece[:n], h, nil
+}
+
+// Load reads a snapshot of the state at a height, on every core, and checks it
+// against that height's root.
+func Load(snapshot io.ReaderAt, height uint64, root ledger.Hash, minFee uint64) (*State, error) {
+	_, first, err := ReadPiece(snapshot, 0, root) // proves the size before memory is spent on it
+	if err != nil {
+		return nil, err
+	}
+	s, err := assemble(uint32(first.Accounts), minFee, func(page int, records []byte) error {
+		if n, err := snapshot.ReadAt(records, int64(page)*PieceBytes+pieceHeaderBytes); n < len(records) {
+			return fmt.Errorf("piece %d: %w", page, err)
+		}
+		return nil
+	}, &root)
+	if err != nil {
+		return nil, err
+	}
+	s.version.height = height
+	return s, nil
+}
+
+// assemble makes a state from pages that fill writes in parallel. With a root
+// to check, it checks before it indexes: a damaged file can hold millions of
+// equal keys, which would take an index hours.
+func assemble(count uint32, minFee uint64, fill func(page int, records []byte) error, want *ledger.Hash) (*State, error) {
+	index, err := newIndex(count)
+	if err != nil {
+		return nil, err
+	}
+	s := &State{minFee: minFee, count: count, index: index}
+	if err := s.pages.grow(pagesFor(count)); err != nil {
+		s.Close()
+		return nil, err
+	}
+	errs := make([]error, pagesFor(count))
+	spread(len(errs), func(number int) {
+		page, accounts := s.pages.all[number], accountsIn(number, count)
+		errs[number] = fill(number, page.records[:accounts*ledger.AccountBytes])
+		page.hash(accounts)
+	})
+	if root := s.raiseCrown(); want != nil && root != *want {
+		errs = append(errs, ErrBadPiece)
+	}
+	if i := slices.IndexFunc(errs, func(err error) bool { return err != nil }); i >= 0 {
+		s.Close()
+		return nil, errs[i]
+	}
+	s.index.extend(&s.pages, count)
+	return s, nil
+}
+
+// Frozen is the state as it was at one height, kept readable while later blocks
+// are committed. It costs memory only for the accounts that change before their
+// piece is read. It is for one goroutine.
+type Frozen struct {
+	state *State
+	count uint32
+	crown crown
+	next  int                  // pages below this have been read
+	was   []map[uint32]Account // for each page, what its changed slots held
+}
+
+// Freeze freezes the state as it is now, and releases any earlier Frozen.
+func (s *State) Freeze() *Frozen {
+	s.treeMu.Lock()
+	defer s.treeMu.Unlock()
+	s.frozen = &Frozen{state: s, count: s.count, crown: s.crown, was: make([]map[uint32]Account, pagesFor(s.count))}
+	return s.frozen
+}
+
+// preserve saves what a patch is about to overwrite.
+func (f *Frozen) preserve(p *patch, old *page) {
+	if p.page < f.next || p.page >= len(f.was) {
+		return
+	}
+	if f.was[p.page] == nil {
+		f.was[p.page] = make(map[uint32]Account, len(p.edits))
+	}
+	was, accounts := f.was[p.page], accountsIn(p.page, f.count)
+	for _, e := range p.edits {
+		if _, saved := was[e.slot()]; !saved && e.slot() < accounts {
+			was[e.slot()] = recordIn(old.records[:], e.slot()).account()
+		}
+	}
+}
+
+// NextPiece returns the next piece, reusing buffer. It returns io.EOF after the
+// last, and ErrStale if f has been released or its state closed.
+func (f *Frozen) NextPiece(buffer []byte) ([]byte, error) {
+	s := f.state
+	s.treeMu.RLock()
+	defer s.treeMu.RUnlock()
+	if s.frozen != f {
+		return nil, ErrStale
+	}
+	if f.next == len(f.was) {
+		return nil, io.EOF
+	}
+	header := PieceHeader{Accounts: uint64(f.count), Index: uint32(f.next), Siblings: f.crown.path(f.next)}
+	piece, err := binary.Append(buffer[:0], binary.BigEndian, &header)
+	if err != nil {
+		return nil, err
+	}
+	piece = append(piece, s.pages.all[f.next].records[:accountsIn(f.next, f.count)*ledger.AccountBytes]...)
+	for slot, account := range f.was[f.next] {
+		recordIn(piece[pieceHeaderBytes:], slot).setAccount(account)
+	}
+	f.was[f.next] = nil
+	f.next++
+	return piece, nil
+}
+
+// Release stops preserving the frozen state.
+func (f *Frozen) Release() {
+	s := f.state
+	s.treeMu.Lock()
+	defer s.treeMu.Unlock()
+	if s.frozen == f {
+		s.frozen = nil
+	}
+}
+
+// WriteTo writes a snapshot of the state as it is now.
+func (s *State) WriteTo(w io.Writer) (written int64, err error) {
+	frozen := s.Freeze()
+	defer frozen.Release()
+	var piece []byte
+	for {
+		if piece, err = frozen.NextPiece(piece); errors.Is(err, io.EOF) {
+			return written, nil
+		} else if err != nil {
+			return written, err
+		}
+		n, err := w.Write(piece)
+		if written += int64(n); err != nil {
+			return written, err
+		}
+	}
+}

@@ -1,0 +1,214 @@
+// Package chain owns a node's copy of the signed chain: its blocks on disk, the
+// accounts that they lead to, and the snapshots that keep a restart short.
+//
+// A block arrives in two steps. Hold checks it and puts it on disk; Commit, given
+// its certificate, makes it the tip. Together the two logs, of bodies and of
+// heads, are the write-ahead log of the accounts: Open loads the newest good
+// snapshot and replays them for as far as they are intact. Whatever the disk has
+// lost, the result is a true, if older, chain.
+//
+// The package trusts its callers with the signatures of transfers and the
+// certificates of blocks, and with nothing else. It never talks to a peer.
+package chain
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyport/quillway/internal/accounts"
+	"github.com/tallyport/quillway/internal/store"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// How many heights share a segment file. Both are part of the format on disk.
+const (
+	headsPerSegment  = 1024
+	bodiesPerSegment = 32
+)
+
+var (
+	// ErrInvalid means that a block, head or piece can never be part of this chain.
+	ErrInvalid = errors.New("invalid")
+	// ErrStale means that a call was meant for another tip than the present one.
+	ErrStale = errors.New("the chain's tip is elsewhere")
+	// ErrNotFound means that the chain has not reached a height, or has no such snapshot.
+	ErrNotFound = errors.New("this node does not have it")
+	// ErrPruned means that a block's transfers were dropped, or skipped by a snapshot.
+	ErrPruned = errors.New("this node no longer keeps the block's transfers; ask a gateway that keeps them all")
+	// ErrDamaged means that the disk lost something. Damaged lists it until it is repaired.
+	ErrDamaged = errors.New("damaged on this node's disk; it will be fetched again from peers")
+)
+
+// Config says where a chain lives.
+type Config struct {
+	FS      vfs.FS
+	Dir     string
+	Genesis *ledger.Genesis
+	// Balances is the path of the opening balances. Without it they are derived
+	// on a devnet, and otherwise have to be installed from peers.
+	Balances   string
+	KeepBodies bool
+	Log        *slog.Logger
+	Metrics    prometheus.Registerer // may be nil
+}
+
+// A view is the chain at one height. It never changes, but its state moves on.
+type view struct {
+	*trail
+	state   *accounts.State
+	recent  []*ledger.Block // up to recentBlocks, ending with the tip
+	changed chan struct{}   // closed when the view is replaced
+	missing bool            // the opening balances have not been installed
+}
+
+// Chain is safe for concurrent use.
+type Chain struct {
+	config  Config
+	log     *slog.Logger
+	metrics *metrics
+	heads   *store.Log
+	bodies  *store.Log
+
+	view      atomic.Pointer[view]
+	ahead     atomic.Pointer[trail] // heads above the tip, on the way to a snapshot; or nil
+	final     atomic.Uint64
+	firstBody atomic.Uint64
+
+	hasBalances  atomic.Bool // the balances file loaded, and can be served
+	scrubFrom    uint64      // the tip at Open
+	droppedBelow uint64      // belongs to keepSnapshots
+
+	writeMu  sync.Mutex // one change of the tip or the heads at a time
+	schedule schedule
+
+	stateMu sync.RWMutex // holds readers back while a snapshot replaces the state
+
+	held      heldBlocks
+	snapshots *snapshots
+	damage    damage
+	signers   signerCache
+}
+
+// Open recovers the chain in a folder, or starts one. Damage costs blocks, which
+// peers can supply again; it is never a reason to fail.
+func Open(config Config) (*Chain, error) {
+	if config.Genesis.Opening.Accounts == 0 {
+		return nil, errors.New("the genesis has no opening balances")
+	}
+	c := &Chain{config: config, log: config.Log}
+	if c.log == nil {
+		c.log = slog.New(slog.DiscardHandler)
+	}
+	fs := config.FS
+	var err error
+	if c.snapshots, err = openSnapshots(fs, fs.PathJoin(config.Dir, "snapshots")); err != nil {
+		return nil, err
+	}
+	if c.heads, err = store.Open(fs, fs.PathJoin(config.Dir, "heads"), headsPerSegment); err != nil {
+		return nil, err
+	}
+	if c.bodies, err = store.Open(fs, fs.PathJoin(config.Dir, "bodies"), bodiesPerSegment); err != nil {
+		return nil, errors.Join(err, c.heads.Close())
+	}
+	if err := c.recover(); err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	c.scrubFrom = c.Tip().Height
+	c.metrics = newMetrics(config.Metrics, c)
+	return c, nil
+}
+
+// Run takes snapshots, drops old bodies and looks for damage. It returns nil
+// when ctx ends, or the error of a failed write.
+func (c *Chain) Run(ctx context.Context) error {
+	group, inner := errgroup.WithContext(ctx)
+	group.Go(func() error { return c.keepSnapshots(inner) })
+	group.Go(func() error { return c.resume(inner) })
+	group.Go(func() error { return c.scrub(inner) })
+	if err := group.Wait(); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+// Close ends all writing; call it after Run has returned. Reads go on giving true
+// answers, so the accounts' memory is freed only when the Chain is unreachable.
+func (c *Chain) Close() error {
+	c.writeMu.Lock()
+	defer c.writeMu.Unlock()
+	return errors.Join(c.heads.Close(), c.bodies.Close())
+}
+
+// publish replaces the view, and wakes those who wait for a change.
+func (c *Chain) publish(v *view) {
+	v.changed = make(chan struct{})
+	if old := c.view.Swap(v); old != nil {
+		close(old.changed)
+	}
+}
+
+// Changed returns a channel that is closed when the tip next changes.
+func (c *Chain) Changed() <-chan struct{} { return c.view.Load().changed }
+
+// Tip returns the highest committed block.
+func (c *Chain) Tip() *ledger.Tip { return c.view.Load().tip }
+
+// History returns the history root for the header after the tip.
+func (c *Chain) History() ledger.Hash { return c.view.Load().history.root() }
+
+// Draft returns an empty draft of the block after the tip.
+func (c *Chain) Draft() *accounts.Draft { return c.view.Load().state.Draft() }
+
+// Next returns Tip, History and Draft for one and the same height.
+func (c *Chain) Next() (*ledger.Tip, ledger.Hash, *accounts.Draft) {
+	for {
+		v := c.view.Load()
+		if draft := v.state.Draft(); c.view.Load() == v {
+			return v.tip, v.history.root(), draft
+		}
+	}
+}
+
+// NeedsSnapshot reports whether the chain lacks even the opening balances. Until
+// a snapshot is installed it holds no block, and knows nothing of any account.
+func (c *Chain) NeedsSnapshot() bool { return c.view.Load().missing }
+
+// Account returns an account and the height that it reflects, which is the tip's
+// at some moment during the call.
+func (c *Chain) Account(key ledger.Key) (accounts.Account, uint64) {
+	c.stateMu.RLock()
+	defer c.stateMu.RUnlock()
+	return c.view.Load().state.Account(key)
+}
+
+// ProveAccount returns a proof of an account and the block whose state root it
+// leads to, or accounts.ErrUnknownAccount.
+func (c *Chain) ProveAccount(key ledger.Key) (*ledger.AccountProof, *ledger.Signed, error) {
+	c.stateMu.RLock()
+	defer c.stateMu.RUnlock()
+	proof, height, err := c.view.Load().state.Prove(key)
+	if err != nil {
+		return nil, nil, err
+	}
+	signed, err := c.Signed(height)
+	return proof, signed, err
+}
+
+// SetFinal says that blocks up to a height are final. No others are ever dropped.
+func (c *Chain) SetFinal(height uint64) {
+	if c.final.Swap(height) != height {
+		c.snapshots.wake()
+	}
+}
+
+func invalid(height uint64, why error) error {
+	return fmt.Errorf("block %d is %w: %w", height, ErrInvalid, why)
+}

@@ -1,0 +1,82 @@
+package chain
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"io"
+	"math"
+
+	"github.com/tallyport/quillway/internal/store"
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
+)
+
+// maxCheckpointBytes would last two centuries of 2 s blocks.
+const maxCheckpointBytes = 256 << 20
+
+// A checkpoint is the trail at a snapshot's height. It lets a node start without
+// reading, or depending on, any older head.
+type checkpoint struct {
+	*trail
+	chainID   ledger.Hash
+	firstBody uint64
+}
+
+// Code implements codec.Value.
+func (p *checkpoint) Code(c *codec.Codec) {
+	if c.Decoding() {
+		p.trail = &trail{tip: &ledger.Tip{Signers: new(ledger.SignerSet)}}
+	}
+	p.chainID.Code(c)
+	c.U64(&p.firstBody)
+	p.tip.Signed.Code(c)
+	p.tip.Signers.Code(c)
+	codec.Optional(c, &p.tip.Tenure)
+	codec.List(c, &p.history.peaks, 64)
+	codec.List(c, &p.history.upper, math.MaxInt32)
+	switches := c.Length(len(p.switches), math.MaxInt32)
+	if c.Decoding() {
+		p.switches = make([]uint64, switches)
+	}
+	for i := range p.switches {
+		c.U64(&p.switches[i])
+	}
+}
+
+func (s *snapshots) writeCheckpoint(t *trail, firstBody uint64) error {
+	data := codec.Encode(&checkpoint{trail: t, chainID: t.tip.Genesis.ChainID(), firstBody: firstBody})
+	sum := sha256.Sum256(data)
+	return store.WriteFile(s.fs, s.path(t.tip.Height, checkpointSuffix), append(data, sum[:]...))
+}
+
+func (s *snapshots) readCheckpoint(height uint64, genesis *ledger.Genesis) (*checkpoint, error) {
+	file, err := s.fs.Open(s.path(height, checkpointSuffix))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	data, err := io.ReadAll(io.LimitReader(file, maxCheckpointBytes))
+	if err != nil {
+		return nil, err
+	}
+	return parseCheckpoint(data, height, genesis)
+}
+
+func parseCheckpoint(data []byte, height uint64, genesis *ledger.Genesis) (*checkpoint, error) {
+	body := data[:max(0, len(data)-sha256.Size)]
+	if sum := sha256.Sum256(body); !bytes.Equal(sum[:], data[len(body):]) {
+		return nil, errors.New("the checkpoint's checksum is wrong")
+	}
+	p := new(checkpoint)
+	switch err := codec.Decode(body, p); {
+	case err != nil:
+		return nil, err
+	case p.chainID != genesis.ChainID():
+		return nil, errOtherChain
+	case p.tip.Height != height:
+		return nil, errors.New("the checkpoint is of another height")
+	}
+	p.tip.Hash, p.tip.Genesis, p.history.size = p.tip.Header.Hash(), genesis, height+1
+	return p, nil
+}

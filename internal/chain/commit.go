@@ -1,0 +1,239 @@
+package chain
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallyport/quillway/internal/accounts"
+	"github.com/tallyport/quillway/internal/store"
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
+)
+
+const (
+	// maxHeldInMemory bounds the rival blocks of one height that keep their drafts.
+	// Any others are still on disk, and are executed again if they are wanted.
+	maxHeldInMemory = 4
+	// recentBlocks are kept in memory, for those who follow the tip.
+	recentBlocks = 4
+	// recommitWindow is how far back Commit recognises a block that it already has.
+	recommitWindow = 256
+)
+
+var errWrongBody = errors.New("its transfers are not the ones in its header")
+
+// A heldBlock is valid, on disk, and executed on top of a view.
+type heldBlock struct {
+	on    *view
+	hash  ledger.Hash
+	block *ledger.Block
+	draft *accounts.Draft
+}
+
+type heldBlocks struct {
+	mu     sync.Mutex
+	blocks []*heldBlock // oldest first
+}
+
+func (h *heldBlocks) find(on *view, hash ledger.Hash) *heldBlock {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if i := slices.IndexFunc(h.blocks, func(b *heldBlock) bool { return b.on == on && b.hash == hash }); i >= 0 {
+		return h.blocks[i]
+	}
+	return nil
+}
+
+func (h *heldBlocks) add(b *heldBlock) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.blocks = slices.DeleteFunc(h.blocks, func(old *heldBlock) bool { return old.block.Height < b.block.Height })
+	if len(h.blocks) == maxHeldInMemory {
+		h.blocks = slices.Delete(h.blocks, 0, 1)
+	}
+	h.blocks = append(h.blocks, b)
+}
+
+// Hold checks that a block extends the tip, and returns once it is safely on
+// disk. The caller has checked the signatures of its transfers, and must not
+// change it afterwards.
+//
+// If the caller has applied the transfers to a draft, finished or not, passing it
+// saves doing so again; a draft that turns out not to fit is ignored. An error is
+// ErrInvalid, ErrStale, or else a failure of this machine.
+func (c *Chain) Hold(b *ledger.Block, executed *accounts.Draft) error {
+	began, v, hash := time.Now(), c.view.Load(), b.Hash()
+	if b.Height != v.tip.Height+1 || v.missing {
+		return ErrStale
+	}
+	if held := c.held.find(v, hash); held != nil && (held.block == b || b.Whole()) {
+		return nil
+	}
+	if err := v.checkShape(b); err != nil {
+		return err
+	}
+	// The write need not wait for the verdict, because nothing that is read back
+	// is believed unchecked.
+	written := make(chan error, 1)
+	go func() { written <- c.writeBody(b) }()
+	draft, err := v.check(b, executed)
+	if writeErr := <-written; writeErr != nil {
+		return writeErr
+	}
+	if c.view.Load() != v {
+		return ErrStale // whatever err says, it may come from reading a later state
+	}
+	if err != nil {
+		return err
+	}
+	c.held.add(&heldBlock{on: v, hash: hash, block: b, draft: draft})
+	c.metrics.hold.Observe(time.Since(began).Seconds())
+	return nil
+}
+
+// checkShape makes the checks that cost next to nothing.
+func (v *view) checkShape(b *ledger.Block) error {
+	if size, limit := ledger.TransferBytes(b.Transfers), v.tip.Genesis.MaxBlockBytes; uint64(size) > limit {
+		return invalid(b.Height, fmt.Errorf("its transfers take %d bytes; the limit is %d", size, limit))
+	}
+	return v.checkLink(&b.Head)
+}
+
+// check makes the costly checks side by side, and returns the finished draft.
+func (v *view) check(b *ledger.Block, executed *accounts.Draft) (*accounts.Draft, error) {
+	var headErr error
+	var whole bool
+	var checks sync.WaitGroup
+	checks.Go(func() { headErr = v.tip.CheckNext(&b.Head) })
+	checks.Go(func() { whole = b.Whole() })
+	draft, err := v.execute(b, executed)
+	checks.Wait()
+	switch {
+	case headErr != nil:
+		return nil, invalid(b.Height, headErr)
+	case !whole:
+		return nil, invalid(b.Height, errWrongBody)
+	}
+	return draft, err
+}
+
+func (v *view) execute(b *ledger.Block, executed *accounts.Draft) (*accounts.Draft, error) {
+	if executed != nil && v.state.Owns(executed) && executed.Height() == b.Height && executed.Transfers() == len(b.Transfers) {
+		if root, err := executed.Finish(b.Producer); err == nil && root == b.StateRoot {
+			return executed, nil
+		}
+	}
+	draft, applyErr := apply(v.state, b)
+	// Only Finish can tell a transfer that fails from a state that has moved on.
+	switch root, err := draft.Finish(b.Producer); {
+	case errors.Is(err, accounts.ErrStale) || draft.Height() != b.Height:
+		return nil, ErrStale
+	case err != nil || applyErr != nil:
+		return nil, invalid(b.Height, errors.Join(applyErr, err))
+	case root != b.StateRoot:
+		return nil, invalid(b.Height, errors.New("its state root is wrong"))
+	}
+	return draft, nil
+}
+
+func apply(state *accounts.State, b *ledger.Block) (*accounts.Draft, error) {
+	draft := state.Draft()
+	draft.Reserve(2 * len(b.Transfers))
+	for i, t := range b.Transfers {
+		if err := draft.Apply(t); err != nil {
+			return draft, fmt.Errorf("transfer %d: %w", i, err)
+		}
+	}
+	return draft, nil
+}
+
+func (c *Chain) writeBody(b *ledger.Block) error {
+	const usualHeadBytes = 4 << 10
+	data := codec.Append(make([]byte, 0, usualHeadBytes+ledger.TransferBytes(b.Transfers)), b)
+	return c.bodies.Append(store.Record{Height: b.Height, Hash: b.Hash(), Data: data})
+}
+
+// Held returns a block that is held for the height after the tip, or nil. Held
+// blocks survive a restart.
+func (c *Chain) Held(hash ledger.Hash) *ledger.Block {
+	if held := c.findHeld(c.view.Load(), hash); held != nil {
+		return held.block
+	}
+	return nil
+}
+
+func (c *Chain) findHeld(v *view, hash ledger.Hash) *heldBlock {
+	if held := c.held.find(v, hash); held != nil || v.missing {
+		return held
+	}
+	b, err := c.readBody(v.tip.Height+1, hash)
+	if err != nil || v.checkShape(b) != nil {
+		return nil
+	}
+	draft, err := v.check(b, nil)
+	if err != nil {
+		return nil
+	}
+	held := &heldBlock{on: v, hash: hash, block: b, draft: draft}
+	c.held.add(held)
+	return held
+}
+
+// Commit makes a held block the tip, and returns once that would survive a power
+// loss. The caller has verified the certificate. Committing a recent block again
+// does nothing; any other block that is not held gives ErrStale.
+func (c *Chain) Commit(hash ledger.Hash, certificate ledger.Certificate) error {
+	c.writeMu.Lock()
+	defer c.writeMu.Unlock()
+	began, v := time.Now(), c.view.Load()
+	held := c.findHeld(v, hash)
+	if held == nil {
+		if _, ok := c.heightOf(hash); ok {
+			return nil
+		}
+		return fmt.Errorf("block %s is not held: %w", hash.Short(), ErrStale)
+	}
+	signed := ledger.Signed{Head: held.block.Head, Certificate: certificate}
+	if err := c.writeHeads([]*ledger.Signed{&signed}); err != nil {
+		return err
+	}
+	// A crash from here on is made good by replay.
+	next := &view{trail: v.after(signed), state: v.state}
+	next.recent = append(slices.Clone(v.recent[max(0, len(v.recent)+1-recentBlocks):]), held.block)
+	if err := v.state.Commit(held.draft, func() { c.publish(next) }); err != nil {
+		return err
+	}
+	if ahead := c.ahead.Load(); ahead != nil && ahead.tip.Height <= signed.Height {
+		c.ahead.Store(nil)
+	}
+	if c.schedule.due(&signed.Header, v.state.Len()) {
+		c.snapshots.offer(next.trail, v.state)
+	}
+	c.metrics.commit.Observe(time.Since(began).Seconds())
+	return nil
+}
+
+// writeHeads saves consecutive heads above the tip. Some may be there already,
+// from AddHeads or from before damage set the tip back; if those are of another
+// chain they go first, so that a height never has two. It needs writeMu.
+func (c *Chain) writeHeads(heads []*ledger.Signed) error {
+	records := make([]store.Record, 0, len(heads))
+	for _, head := range heads {
+		hash := head.Hash()
+		switch saved, err := c.heads.Hash(head.Height); {
+		case errors.Is(err, store.ErrMissing):
+		case err != nil:
+			return err
+		case saved != hash:
+			c.ahead.Store(nil)
+			if err := c.heads.DropFrom(head.Height); err != nil {
+				return err
+			}
+		}
+		records = append(records, store.Record{Height: head.Height, Hash: hash, Data: codec.Encode(head)})
+	}
+	return c.heads.Append(records...)
+}

@@ -1,0 +1,162 @@
+package chain
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/tallyport/quillway/internal/store"
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
+)
+
+const (
+	// maxDamage bounds the list of damage. What does not fit is found again later.
+	maxDamage = 4096
+
+	scrubBytesPerSecond = 8 << 20
+	scrubBytesPerHead   = 8 << 10 // what reading a head costs, as if it were so many bytes
+)
+
+// Damage is a part of a committed block that the disk has lost.
+type Damage struct {
+	Height uint64
+	Head   bool // its head and certificate, for RepairHead; otherwise its body, for RepairBody
+}
+
+type damage struct {
+	mu    sync.Mutex
+	known map[Damage]struct{}
+}
+
+func (c *Chain) noteDamage(d Damage) error {
+	c.damage.mu.Lock()
+	defer c.damage.mu.Unlock()
+	if len(c.damage.known) == 0 {
+		c.damage.known = map[Damage]struct{}{}
+		c.log.Warn("a block is damaged on disk and will be fetched again; check the disk", "height", d.Height)
+	}
+	if len(c.damage.known) < maxDamage {
+		c.damage.known[d] = struct{}{}
+	}
+	return fmt.Errorf("block %d: %w", d.Height, ErrDamaged)
+}
+
+func (c *Chain) forgetDamage(mended func(Damage) bool) {
+	c.damage.mu.Lock()
+	defer c.damage.mu.Unlock()
+	maps.DeleteFunc(c.damage.known, func(d Damage, _ struct{}) bool { return mended(d) })
+}
+
+// Damaged lists the damage found so far, highest first. Repair it in that order:
+// a lost head is recognised by the one after it.
+func (c *Chain) Damaged() []Damage {
+	c.damage.mu.Lock()
+	defer c.damage.mu.Unlock()
+	return slices.SortedFunc(maps.Keys(c.damage.known), func(a, b Damage) int { return cmp.Compare(b.Height, a.Height) })
+}
+
+// RepairHead puts back the head of a committed block. It checks everything, the
+// certificate too. ErrDamaged means that it cannot tell until more is repaired.
+func (c *Chain) RepairHead(signed *ledger.Signed) error {
+	hash, err := c.recognise(&signed.Head)
+	if err != nil {
+		return err
+	}
+	signers, err := c.SignersAt(signed.Height)
+	if err != nil {
+		return err
+	}
+	if err := signers.Verify(c.config.Genesis.ChainID(), ledger.Signing(signed.Height, hash), signed.Certificate); err != nil {
+		return invalid(signed.Height, err)
+	}
+	if err := c.heads.Append(store.Record{Height: signed.Height, Hash: hash, Data: codec.Encode(signed)}); err != nil {
+		return err
+	}
+	c.forgetDamage(func(d Damage) bool { return d == Damage{Height: signed.Height, Head: true} })
+	return nil
+}
+
+// RepairBody puts back a committed block's transfers, after checking them against its hash.
+func (c *Chain) RepairBody(b *ledger.Block) error {
+	if _, err := c.recognise(&b.Head); err != nil {
+		return err
+	}
+	if !b.Whole() {
+		return invalid(b.Height, errWrongBody)
+	}
+	if err := c.writeBody(b); err != nil {
+		return err
+	}
+	c.forgetDamage(func(d Damage) bool { return d == Damage{Height: b.Height} })
+	return nil
+}
+
+// recognise returns the hash of a head if it is the committed one at its height.
+func (c *Chain) recognise(head *ledger.Head) (ledger.Hash, error) {
+	hash, err := c.HashAt(head.Height)
+	if err == nil && (hash != head.Hash() || head.Extras != head.HashExtras()) {
+		err = invalid(head.Height, errors.New("it is not the block that was committed"))
+	}
+	return hash, err
+}
+
+// scrub reads back, slowly and once for each start, every block that is kept,
+// so that damage is found while peers still have a copy.
+func (c *Chain) scrub(ctx context.Context) error {
+	pace := rate.NewLimiter(scrubBytesPerSecond, ledger.MaxBlockBytes+scrubBytesPerHead)
+	for height := c.scrubFrom; height > 0; height-- {
+		cost := scrubBytesPerHead
+		if _, err := c.readHead(height); errors.Is(err, store.ErrMissing) {
+			_ = c.noteDamage(Damage{Height: height, Head: true})
+		}
+		if height >= c.FirstBody() {
+			if b, err := c.Block(height); err == nil { // which notes any damage
+				cost += ledger.TransferBytes(b.Transfers)
+			}
+		}
+		if err := pace.WaitN(ctx, cost); err != nil {
+			return ctx.Err() // the limiter also refuses a wait that would outlast ctx
+		}
+		for c.damage.count() >= maxDamage/2 {
+			select {
+			case <-ctx.Done():
+				return nil
+			case <-time.After(time.Second):
+			}
+		}
+	}
+	return nil
+}
+
+func (d *damage) count() int {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return len(d.known)
+}
+
+// resume moves the tip over blocks that are already on disk with their
+// certificates. They lie beyond a gap that damage left, and once a peer has
+// filled that, this node may be the only one that has them.
+func (c *Chain) resume(ctx context.Context) error {
+	for {
+		v := c.view.Load()
+		if next, err := c.readHead(v.tip.Height + 1); err == nil && c.ahead.Load() == nil {
+			if err := c.Commit(next.Hash(), next.Certificate); err != nil && !errors.Is(err, ErrStale) {
+				return err
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-v.changed:
+		}
+	}
+}

@@ -1,0 +1,238 @@
+package chain
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallyport/quillway/internal/accounts"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// To jump to a peer's snapshot: AddHeads until LastHead has reached its height,
+// BeginInstall, Put every piece, and Finish.
+
+// LastHead returns the end of the heads given to AddHeads, or the tip if that is as high.
+func (c *Chain) LastHead() *ledger.Tip {
+	if ahead := c.ahead.Load(); ahead != nil {
+		return ahead.tip
+	}
+	return c.Tip()
+}
+
+// AddHeads saves consecutive heads whose blocks a snapshot will skip. The first
+// follows LastHead, or else the tip, which forgets the heads added so far;
+// otherwise the error is ErrStale. The caller has verified their certificates,
+// as Tip.Extend does. They are shown to nobody until the tip reaches them.
+func (c *Chain) AddHeads(heads []*ledger.Signed) error {
+	c.writeMu.Lock()
+	defer c.writeMu.Unlock()
+	t := c.view.Load().trail
+	for len(heads) > 0 && heads[0].Height <= t.tip.Height {
+		heads = heads[1:]
+	}
+	if len(heads) == 0 {
+		return nil
+	}
+	if ahead := c.ahead.Load(); ahead != nil && heads[0].Height == ahead.tip.Height+1 {
+		t = ahead
+	}
+	if heads[0].Height != t.tip.Height+1 {
+		return ErrStale
+	}
+	for _, head := range heads {
+		if err := t.checkLink(&head.Head); err != nil {
+			return err
+		}
+		t = t.after(*head)
+	}
+	if err := c.writeHeads(heads); err != nil {
+		return err
+	}
+	c.ahead.Store(t)
+	return nil
+}
+
+// An Install is a snapshot on its way from peers to the disk. It is safe for
+// concurrent use, and must end with Finish or Abort.
+type Install struct {
+	chain *Chain
+	to    *trail
+
+	fileMu sync.RWMutex // shared by writers of pieces
+	file   vfs.File     // nil once ended
+
+	mu   sync.Mutex
+	have []bool // nil until a piece has proved how many there are
+}
+
+var errInstallEnded = fmt.Errorf("the install has ended: %w", ErrStale)
+
+// BeginInstall starts to install the snapshot at a height above the tip and at
+// most LastHead's; a chain that NeedsSnapshot also takes height 0. Any other
+// height gives ErrStale, as does an install that is already under way.
+func (c *Chain) BeginInstall(height uint64) (*Install, error) {
+	to, err := c.trailTo(height)
+	if err != nil {
+		return nil, err
+	}
+	s := c.snapshots
+	if !s.beginInstall() {
+		return nil, fmt.Errorf("another snapshot is being installed: %w", ErrStale)
+	}
+	file, err := s.create(height)
+	if err != nil {
+		s.endInstall()
+		return nil, err
+	}
+	return &Install{chain: c, to: to, file: file}, nil
+}
+
+func (c *Chain) trailTo(height uint64) (*trail, error) {
+	c.writeMu.Lock()
+	defer c.writeMu.Unlock()
+	v, ahead := c.view.Load(), c.ahead.Load()
+	switch {
+	case v.missing && height == 0:
+		return v.trail, nil
+	case ahead == nil || height <= v.tip.Height || height > ahead.tip.Height:
+		return nil, ErrStale
+	case height == ahead.tip.Height:
+		return ahead, nil
+	}
+	t, err := c.walk(v.trail, height)
+	if err != nil {
+		c.ahead.Store(nil)
+		return nil, fmt.Errorf("%w: add the heads again: %w", ErrStale, err)
+	}
+	return t, nil
+}
+
+// beginInstall takes the folder away from the writer of this node's own snapshots.
+func (s *snapshots) beginInstall() bool {
+	s.mu.Lock()
+	already := s.installing
+	s.installing = true
+	if s.writing != nil {
+		s.writing()
+	}
+	s.mu.Unlock()
+	if !already {
+		s.filesMu.Lock()
+	}
+	return !already
+}
+
+func (s *snapshots) endInstall() {
+	s.filesMu.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.installing = false
+	s.wake()
+}
+
+// Missing lists the pieces still to be Put. Until one has been, it lists only
+// piece 0, since a peer's word for how many there are proves nothing.
+func (in *Install) Missing() []uint32 {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.have == nil {
+		return []uint32{0}
+	}
+	var missing []uint32
+	for index, have := range in.have {
+		if !have {
+			missing = append(missing, uint32(index))
+		}
+	}
+	return missing
+}
+
+// Put checks that a piece is the one with this index under the signed state root,
+// and saves it. ErrInvalid means that whoever sent it lied.
+func (in *Install) Put(index uint32, piece []byte) error {
+	header, err := accounts.CheckPiece(piece, in.to.tip.StateRoot)
+	if err != nil || header.Index != index {
+		return fmt.Errorf("piece %d of snapshot %d is %w", index, in.to.tip.Height, ErrInvalid)
+	}
+	in.fileMu.RLock()
+	defer in.fileMu.RUnlock()
+	if in.file == nil {
+		return errInstallEnded
+	}
+	if err := writePiece(in.file, index, piece); err != nil {
+		return err
+	}
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.have == nil {
+		in.have = make([]bool, accounts.Pieces(header.Accounts))
+	}
+	in.have[index] = true
+	return nil
+}
+
+// end returns the file to the first caller, who must then call endInstall.
+func (in *Install) end() vfs.File {
+	in.fileMu.Lock()
+	defer in.fileMu.Unlock()
+	file := in.file
+	in.file = nil
+	return file
+}
+
+// Abort gives up. After Finish it does nothing.
+func (in *Install) Abort() {
+	if file := in.end(); file != nil {
+		defer in.chain.snapshots.endInstall()
+		in.chain.snapshots.discard(file)
+	}
+}
+
+// discard ignores errors: what it leaves behind goes before the next snapshot is written.
+func (s *snapshots) discard(file vfs.File) {
+	_ = file.Close()
+	_ = s.makeRoom()
+}
+
+// Finish moves the tip to the snapshot's height, or gives ErrStale if blocks have
+// got there first. Reads of accounts wait while it loads: a node has memory for
+// only one state.
+func (in *Install) Finish() error {
+	if missing := in.Missing(); len(missing) > 0 {
+		return fmt.Errorf("%d pieces of snapshot %d are still missing", len(missing), in.to.tip.Height)
+	}
+	c, file, height := in.chain, in.end(), in.to.tip.Height
+	if file == nil {
+		return errInstallEnded
+	}
+	defer c.snapshots.endInstall()
+	c.writeMu.Lock()
+	defer c.writeMu.Unlock()
+	old := c.view.Load()
+	saved, _ := c.heads.Hash(height) // the heads may have been replaced meanwhile
+	if (!old.missing && old.tip.Height >= height) || (height > 0 && saved != in.to.tip.Hash) {
+		c.snapshots.discard(file)
+		return ErrStale
+	}
+	if err := c.snapshots.complete(file, in.to, height+1); err != nil {
+		return err
+	}
+	// From here on it is just a restart.
+	c.stateMu.Lock()
+	defer c.stateMu.Unlock()
+	old.state.Close()
+	if err := c.recover(); err != nil {
+		c.publishMissing()
+		return err
+	}
+	if ahead := c.ahead.Load(); ahead != nil && ahead.tip.Height <= c.Tip().Height {
+		c.ahead.Store(nil)
+	}
+	if c.NeedsSnapshot() || c.Tip().Height < height {
+		return errors.New("the disk did not give back the snapshot that was just written; replace it")
+	}
+	return nil
+}

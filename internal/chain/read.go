@@ -1,0 +1,162 @@
+package chain
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/tallyport/quillway/internal/store"
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
+)
+
+// Signed returns the head of a committed block, with its certificate.
+func (c *Chain) Signed(height uint64) (*ledger.Signed, error) {
+	switch tip := c.Tip(); {
+	case height > tip.Height:
+		return nil, ErrNotFound
+	case height == tip.Height:
+		return &tip.Signed, nil
+	case height == 0:
+		return &c.config.Genesis.Tip().Signed, nil
+	}
+	signed, err := c.readHead(height)
+	if errors.Is(err, store.ErrMissing) {
+		return nil, c.noteDamage(Damage{Height: height, Head: true})
+	}
+	return signed, err
+}
+
+func (c *Chain) readHead(height uint64) (signed *ledger.Signed, err error) {
+	err = c.heads.Read(height, nil, func(r store.Record) bool {
+		signed = new(ledger.Signed)
+		return codec.Decode(r.Data, signed) == nil && signed.Height == height && signed.Hash() == r.Hash
+	})
+	if err != nil {
+		return nil, err
+	}
+	return signed, nil
+}
+
+// HashAt returns the hash of a committed block.
+func (c *Chain) HashAt(height uint64) (ledger.Hash, error) {
+	switch tip := c.Tip(); {
+	case height > tip.Height:
+		return ledger.Hash{}, ErrNotFound
+	case height == tip.Height:
+		return tip.Hash, nil
+	case height == 0:
+		return c.config.Genesis.Tip().Hash, nil
+	}
+	hash, err := c.heads.Hash(height)
+	if !errors.Is(err, store.ErrMissing) {
+		return hash, err
+	}
+	damaged := c.noteDamage(Damage{Height: height, Head: true})
+	child, err := c.Signed(height + 1)
+	if err != nil {
+		return ledger.Hash{}, damaged
+	}
+	return child.Parent, nil
+}
+
+// heightOf looks for a hash among the last recommitWindow committed blocks.
+func (c *Chain) heightOf(hash ledger.Hash) (uint64, bool) {
+	tip := c.Tip().Height
+	for back := range min(tip, recommitWindow) {
+		if at, err := c.HashAt(tip - back); err == nil && at == hash {
+			return tip - back, true
+		}
+	}
+	return 0, false
+}
+
+// Block returns a committed block, which the caller must not change. It may give
+// ErrNotFound, ErrPruned or ErrDamaged.
+func (c *Chain) Block(height uint64) (*ledger.Block, error) {
+	for _, b := range c.view.Load().recent {
+		if b.Height == height {
+			return b, nil
+		}
+	}
+	if height == 0 {
+		return &ledger.Block{Head: c.config.Genesis.Tip().Head}, nil
+	}
+	hash, err := c.HashAt(height)
+	if err != nil {
+		return nil, err
+	}
+	b, err := c.readBody(height, hash)
+	switch {
+	case !errors.Is(err, store.ErrMissing):
+		return b, err
+	case height < c.FirstBody():
+		return nil, fmt.Errorf("block %d: %w", height, ErrPruned)
+	}
+	return nil, c.noteDamage(Damage{Height: height})
+}
+
+// BlockByHash returns a held or recently committed block, or nil.
+func (c *Chain) BlockByHash(hash ledger.Hash) *ledger.Block {
+	if b := c.Held(hash); b != nil {
+		return b
+	}
+	if height, ok := c.heightOf(hash); ok {
+		b, _ := c.Block(height) // the caller can ask someone else
+		return b
+	}
+	return nil
+}
+
+// readBody checks the transfers against the hash. A checksum would not do: Hold
+// also writes blocks that turn out to have the right head and the wrong body.
+func (c *Chain) readBody(height uint64, hash ledger.Hash) (b *ledger.Block, err error) {
+	err = c.bodies.Read(height, (*[32]byte)(&hash), func(r store.Record) bool {
+		b = new(ledger.Block)
+		return codec.Decode(r.Data, b) == nil && b.Hash() == hash && b.Whole()
+	})
+	if err != nil {
+		return nil, err
+	}
+	return b, nil
+}
+
+// FirstBody returns the height from which the chain means to have every block's transfers.
+func (c *Chain) FirstBody() uint64 { return c.firstBody.Load() }
+
+// Switches returns the heights of the switch blocks, rising.
+func (c *Chain) Switches() []uint64 { return slices.Clone(c.view.Load().switches) }
+
+// signerCache keeps the last retired set that was asked for. Callers tend to ask
+// for one many times, and its keys are slow to unpack.
+type signerCache struct {
+	mu       sync.Mutex
+	switched uint64 // the height of the block that brought it in
+	set      *ledger.SignerSet
+}
+
+// SignersAt returns the set that signs a height, up to the one after the tip.
+func (c *Chain) SignersAt(height uint64) (*ledger.SignerSet, error) {
+	v := c.view.Load()
+	before, _ := slices.BinarySearch(v.switches, height)
+	switch {
+	case height > v.tip.Height+1:
+		return nil, ErrNotFound
+	case before == len(v.switches):
+		return v.tip.Signers, nil
+	case before == 0:
+		return c.config.Genesis.Signers, nil
+	}
+	cache, switched := &c.signers, v.switches[before-1]
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	if cache.switched != switched {
+		signed, err := c.Signed(switched)
+		if err != nil {
+			return nil, err
+		}
+		cache.switched, cache.set = switched, signed.Switch.Next
+	}
+	return cache.set, nil
+}

@@ -1,0 +1,208 @@
+package chain
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"syscall"
+
+	"github.com/tallyport/quillway/internal/accounts"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// replayAhead is how many blocks are read and checked while an earlier one is executed.
+const replayAhead = 4
+
+var errOtherChain = errors.New("the data folder belongs to another chain; check the genesis file, or use an empty folder")
+
+// recover makes the view out of the best that the disk holds: the newest snapshot
+// that loads, or else the opening balances, and then the blocks after that.
+// Nobody else may be changing the chain.
+func (c *Chain) recover() error {
+	saved, err := c.snapshots.onDisk()
+	if err != nil {
+		return err
+	}
+	for i, height := range slices.Backward(saved) {
+		start, state, err := c.loadSnapshot(height)
+		if errors.Is(err, errOtherChain) || errors.Is(err, syscall.ENOMEM) {
+			return err
+		} else if err != nil {
+			c.log.Warn("a snapshot is damaged; falling back to what came before", "height", height, "error", err)
+			continue
+		}
+		// A snapshot from before the last install leads nowhere: the blocks after it were skipped.
+		useful := slices.DeleteFunc(saved[max(0, i+1-keptSnapshots):i+1], func(h uint64) bool { return h+1 < start.firstBody })
+		c.snapshots.reset(c.describe(useful))
+		return c.replay(start, state)
+	}
+	c.snapshots.reset(nil)
+	state, err := c.loadOpening()
+	if state == nil {
+		c.publishMissing()
+		return err
+	}
+	return c.replay(&checkpoint{trail: genesisTrail(c.config.Genesis), firstBody: 1}, state)
+}
+
+func (c *Chain) publishMissing() {
+	c.firstBody.Store(1)
+	c.publish(&view{trail: genesisTrail(c.config.Genesis), state: accounts.Unknown(), missing: true})
+}
+
+func (c *Chain) loadSnapshot(height uint64) (*checkpoint, *accounts.State, error) {
+	start, err := c.checkpointAt(height)
+	if err != nil {
+		return nil, nil, err
+	}
+	state, err := c.loadState(c.snapshots.path(height, accountsSuffix), start.tip)
+	return start, state, err
+}
+
+// checkpointAt reads a snapshot's checkpoint, or else works it out from the heads.
+func (c *Chain) checkpointAt(height uint64) (*checkpoint, error) {
+	start, err := c.snapshots.readCheckpoint(height, c.config.Genesis)
+	if err == nil || errors.Is(err, errOtherChain) {
+		return start, err
+	}
+	t, err := c.walk(genesisTrail(c.config.Genesis), height)
+	return &checkpoint{trail: t, firstBody: 1}, err
+}
+
+// walk extends a trail to a height by the heads on disk.
+func (c *Chain) walk(t *trail, height uint64) (*trail, error) {
+	for t.tip.Height < height {
+		next, err := c.readHead(t.tip.Height + 1)
+		if err == nil {
+			err = t.checkLink(&next.Head)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("head %d: %w", t.tip.Height+1, err)
+		}
+		t = t.after(*next)
+	}
+	return t, nil
+}
+
+func (c *Chain) loadState(path string, at *ledger.Tip) (*accounts.State, error) {
+	file, err := c.config.FS.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return accounts.Load(file, at.Height, at.StateRoot, c.config.Genesis.MinFee)
+}
+
+// loadOpening returns nil if the opening balances have to come from peers.
+func (c *Chain) loadOpening() (*accounts.State, error) {
+	genesis := c.config.Genesis
+	if c.config.Balances != "" {
+		state, err := c.loadState(c.config.Balances, genesis.Tip())
+		c.hasBalances.Store(err == nil)
+		if err == nil || errors.Is(err, syscall.ENOMEM) {
+			return state, err
+		}
+		c.log.Warn("cannot use the balances file; is it this genesis's? Carrying on without it", "path", c.config.Balances, "error", err)
+	}
+	if genesis.Opening.Dev == nil {
+		return nil, nil
+	}
+	state, err := accounts.Derive(genesis.Opening.Accounts, *genesis.Opening.Dev, genesis.MinFee)
+	if err == nil && state.Root() != genesis.Opening.Root {
+		state.Close()
+		return nil, errors.New("the genesis's opening root does not match its devnet accounts")
+	}
+	return state, err
+}
+
+// replay executes the blocks after a checkpoint for as far as they are intact,
+// and publishes the result. It hashes the accounts only at the end, and where a
+// snapshot was due: the crash may have cut that one short.
+func (c *Chain) replay(start *checkpoint, state *accounts.State) error {
+	runtime.AddCleanup(c, (*accounts.State).Close, state)
+	if err := c.findFirstBody(start); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	t := start.trail
+	c.schedule = schedule{}
+	for result := range c.readAhead(ctx, t.tip.Height+1) {
+		next := <-result
+		if next.block == nil || t.checkLink(&next.signed.Head) != nil {
+			break
+		}
+		draft, err := apply(state, next.block)
+		if err == nil {
+			err = state.Replay(draft, next.block.Producer)
+		}
+		if err != nil {
+			return fmt.Errorf("replaying block %d: %w", next.block.Height, err)
+		}
+		t = t.after(*next.signed)
+		if c.schedule.due(&t.tip.Header, state.Len()) {
+			if err := rehash(state, t.tip); err != nil {
+				return err
+			}
+			c.snapshots.offer(t, state)
+		}
+	}
+	if err := rehash(state, t.tip); err != nil {
+		return err
+	}
+	c.publish(&view{trail: t, state: state})
+	return nil
+}
+
+// rehash can fail only through a fault in this program or in the machine's
+// memory, since the snapshot and every block have been checked against hashes.
+func rehash(state *accounts.State, tip *ledger.Tip) error {
+	if state.Rehash() != tip.StateRoot {
+		return fmt.Errorf("replaying to block %d gave the wrong state root; test this machine's memory, and report it if that is sound", tip.Height)
+	}
+	return nil
+}
+
+func (c *Chain) findFirstBody(start *checkpoint) error {
+	first := start.firstBody
+	if !c.config.KeepBodies {
+		onDisk, err := c.bodies.First() // more may have been dropped since the checkpoint
+		if err != nil {
+			return err
+		}
+		first = max(first, min(onDisk, start.tip.Height+1))
+	}
+	c.firstBody.Store(first)
+	return nil
+}
+
+// A savedBlock has no block if the disk has none, or a damaged one.
+type savedBlock struct {
+	signed *ledger.Signed
+	block  *ledger.Block
+}
+
+// readAhead yields the blocks from a height on, in order, until ctx ends.
+func (c *Chain) readAhead(ctx context.Context, height uint64) <-chan chan savedBlock {
+	results := make(chan chan savedBlock, replayAhead)
+	go func() {
+		for ; ; height++ {
+			result := make(chan savedBlock, 1)
+			select {
+			case <-ctx.Done():
+				return
+			case results <- result:
+			}
+			go func(height uint64) {
+				var saved savedBlock
+				if saved.signed, _ = c.readHead(height); saved.signed != nil {
+					saved.block, _ = c.readBody(height, saved.signed.Hash())
+				}
+				result <- saved
+			}(height)
+		}
+	}()
+	return results
+}

@@ -1,0 +1,328 @@
+package chain
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
+
+	"github.com/tallyport/quillway/internal/accounts"
+	"github.com/tallyport/quillway/internal/store"
+	"github.com/tallyport/quillway/ledger"
+)
+
+const (
+	accountsSuffix   = ".accounts"
+	checkpointSuffix = ".checkpoint"
+
+	// keptSnapshots counts the one being written: disks are sized for this many.
+	keptSnapshots = 2
+	// snapshotBytesPerSecond leaves the disk free for the fsyncs that votes wait on.
+	snapshotBytesPerSecond = 48 << 20
+
+	// A snapshot is due after so many blocks, once they have as many transfers as
+	// the state has accounts, or as many as can be replayed in a few seconds.
+	minBlocksPerSnapshot    = 64
+	maxTransfersPerSnapshot = 2_000_000
+	transfersLikeABlock     = 1000 // what fetching and committing an empty block costs
+)
+
+// A schedule counts what has happened since a snapshot was last due. It depends
+// only on the chain, so all nodes take their snapshots at the same heights, and
+// a new node can fetch pieces of one from all of them.
+type schedule struct{ blocks, transfers uint64 }
+
+func (s *schedule) due(next *ledger.Header, accounts uint64) bool {
+	s.blocks++
+	s.transfers += uint64(next.Count) + transfersLikeABlock
+	if s.blocks < minBlocksPerSnapshot || s.transfers < min(accounts, maxTransfersPerSnapshot) {
+		return false
+	}
+	*s = schedule{}
+	return true
+}
+
+// Snapshot describes a snapshot that this node can serve.
+type Snapshot struct {
+	Height uint64
+	Pieces uint32
+	root   ledger.Hash
+	path   string
+}
+
+// snapshots is the folder of snapshots.
+type snapshots struct {
+	fs     vfs.FS
+	dir    string
+	wakeup chan struct{}
+
+	// filesMu belongs to whoever is adding a snapshot, for as long as that takes.
+	filesMu sync.Mutex
+
+	mu         sync.Mutex
+	kept       []Snapshot // oldest first
+	waiting    *pending   // frozen, and not yet being written
+	writing    context.CancelFunc
+	installing bool
+}
+
+// A pending snapshot exists only in memory so far.
+type pending struct {
+	*trail
+	frozen *accounts.Frozen
+	pieces uint32
+}
+
+func openSnapshots(fs vfs.FS, dir string) (*snapshots, error) {
+	if err := store.MakeDir(fs, dir); err != nil {
+		return nil, err
+	}
+	return &snapshots{fs: fs, dir: dir, wakeup: make(chan struct{}, 1)}, store.SyncDir(fs, dir)
+}
+
+func (s *snapshots) path(height uint64, suffix string) string {
+	return s.fs.PathJoin(s.dir, fmt.Sprintf("%012d%s", height, suffix))
+}
+
+// onDisk returns the heights of the snapshots that were completed, rising.
+func (s *snapshots) onDisk() ([]uint64, error) {
+	names, err := s.fs.List(s.dir)
+	var heights []uint64
+	for _, name := range names {
+		digits, ok := strings.CutSuffix(name, accountsSuffix)
+		if height, err := strconv.ParseUint(digits, 10, 64); ok && err == nil {
+			heights = append(heights, height)
+		}
+	}
+	slices.Sort(heights)
+	return heights, err
+}
+
+// describe leaves out any snapshot that cannot be served.
+func (c *Chain) describe(heights []uint64) (described []Snapshot) {
+	for _, height := range heights {
+		path := c.snapshots.path(height, accountsSuffix)
+		if start, err := c.checkpointAt(height); err == nil {
+			if info, err := c.config.FS.Stat(path); err == nil {
+				pieces := uint32((info.Size() + accounts.PieceBytes - 1) / accounts.PieceBytes)
+				described = append(described, Snapshot{Height: height, Pieces: pieces, root: start.tip.StateRoot, path: path})
+			}
+		}
+	}
+	return described
+}
+
+func (s *snapshots) list() []Snapshot {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Clone(s.kept)
+}
+
+func (s *snapshots) reset(kept []Snapshot) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.kept, s.waiting = kept, nil
+}
+
+func (s *snapshots) wake() {
+	select {
+	case s.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+// offer freezes the state for a snapshot. A node that is still writing the last
+// one, as it may be while it catches up, goes without.
+func (s *snapshots) offer(t *trail, state *accounts.State) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.writing == nil {
+		s.waiting = &pending{trail: t, frozen: state.Freeze(), pieces: accounts.Pieces(state.Len())}
+		s.wake()
+	}
+}
+
+// makeRoom deletes all but the newest kept snapshot, and whatever else a crash or
+// damage has left in the folder. It needs filesMu.
+func (s *snapshots) makeRoom() error {
+	s.mu.Lock()
+	s.kept = s.kept[max(0, len(s.kept)+1-keptSnapshots):]
+	var keep []string
+	for _, kept := range s.kept {
+		keep = append(keep, kept.path, s.path(kept.Height, checkpointSuffix))
+	}
+	s.mu.Unlock()
+	names, err := s.fs.List(s.dir)
+	for _, name := range names {
+		if path := s.fs.PathJoin(s.dir, name); !slices.Contains(keep, path) {
+			err = errors.Join(err, s.fs.RemoveAll(path))
+		}
+	}
+	return err
+}
+
+// create opens the file of a new snapshot. It needs filesMu.
+func (s *snapshots) create(height uint64) (vfs.File, error) {
+	if err := s.makeRoom(); err != nil {
+		return nil, err
+	}
+	return s.fs.Create(s.path(height, accountsSuffix+store.TemporarySuffix), vfs.WriteCategoryUnspecified)
+}
+
+// complete closes the file. The rename comes last: a crash before it leaves only litter.
+func (s *snapshots) complete(file vfs.File, t *trail, firstBody uint64) error {
+	if err := s.writeCheckpoint(t, firstBody); err != nil {
+		return errors.Join(err, file.Close())
+	}
+	path := s.path(t.tip.Height, accountsSuffix)
+	return store.Publish(s.fs, file, path+store.TemporarySuffix, path)
+}
+
+// writePiece syncs each piece, so that the kernel never has gigabytes to flush
+// in front of a vote.
+func writePiece(file vfs.File, index uint32, piece []byte) error {
+	if _, err := file.WriteAt(piece, int64(index)*accounts.PieceBytes); err != nil {
+		return err
+	}
+	return file.SyncData()
+}
+
+func (c *Chain) keepSnapshots(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-c.snapshots.wakeup:
+		}
+		if err := c.writeWaiting(ctx); err != nil {
+			return fmt.Errorf("cannot write a snapshot in %s; free some space or replace the disk, then start again: %w", c.snapshots.dir, err)
+		}
+		if err := c.dropBodies(); err != nil {
+			return err
+		}
+	}
+}
+
+// writeWaiting writes the waiting snapshot, unless an install gets in its way.
+func (c *Chain) writeWaiting(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	s := c.snapshots
+	s.mu.Lock()
+	p := s.waiting
+	if p == nil || s.installing {
+		s.mu.Unlock()
+		return nil
+	}
+	s.waiting, s.writing = nil, cancel
+	s.mu.Unlock()
+
+	s.filesMu.Lock()
+	defer s.filesMu.Unlock()
+	err := c.writeSnapshot(ctx, p)
+	p.frozen.Release()
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.writing = nil
+	if err == nil {
+		height := p.tip.Height
+		s.kept = append(s.kept, Snapshot{Height: height, Pieces: p.pieces, root: p.tip.StateRoot, path: s.path(height, accountsSuffix)})
+	} else if ctx.Err() == nil && !errors.Is(err, errInterrupted) {
+		return err
+	}
+	return nil
+}
+
+var errInterrupted = errors.New("the snapshot was interrupted")
+
+func (c *Chain) writeSnapshot(ctx context.Context, p *pending) error {
+	if ctx.Err() != nil {
+		return errInterrupted
+	}
+	file, err := c.snapshots.create(p.tip.Height)
+	if err != nil {
+		return err
+	}
+	pace := rate.NewLimiter(snapshotBytesPerSecond, accounts.PieceBytes)
+	var piece []byte
+	for index := uint32(0); ; index++ {
+		if piece, err = p.frozen.NextPiece(piece); errors.Is(err, io.EOF) {
+			return c.snapshots.complete(file, p.trail, c.FirstBody())
+		}
+		if err != nil || pace.WaitN(ctx, len(piece)) != nil {
+			return errors.Join(errInterrupted, file.Close())
+		}
+		if err := writePiece(file, index, piece); err != nil {
+			return errors.Join(err, file.Close())
+		}
+	}
+}
+
+// dropBodies drops the bodies that are final and that neither snapshot needs.
+func (c *Chain) dropBodies() error {
+	kept := c.snapshots.list()
+	if c.config.KeepBodies || len(kept) < keptSnapshots {
+		return nil
+	}
+	first := (min(c.final.Load(), kept[0].Height) + 1) / bodiesPerSegment * bodiesPerSegment
+	if first <= c.droppedBelow {
+		return nil
+	}
+	c.droppedBelow = first
+	if known := c.FirstBody(); first > known {
+		c.firstBody.CompareAndSwap(known, first) // before the files go, so that no reader calls it damage
+	}
+	c.forgetDamage(func(d Damage) bool { return !d.Head && d.Height < first })
+	return c.bodies.DropBelow(first)
+}
+
+// Snapshots lists the snapshots that this node can serve, newest first. The
+// balances file counts as one, at height 0, until there is a later one.
+func (c *Chain) Snapshots() []Snapshot {
+	kept := c.snapshots.list()
+	if opening := c.config.Genesis.Opening; len(kept) == 0 && c.hasBalances.Load() {
+		return []Snapshot{{Pieces: accounts.Pieces(opening.Accounts), root: opening.Root, path: c.config.Balances}}
+	}
+	slices.Reverse(kept)
+	return kept
+}
+
+// SnapshotPiece returns at most accounts.PieceBytes, for a peer's Install.Put. If
+// the piece is damaged, the snapshot is no longer offered.
+func (c *Chain) SnapshotPiece(height uint64, index uint32) ([]byte, error) {
+	offered := c.Snapshots()
+	i := slices.IndexFunc(offered, func(s Snapshot) bool { return s.Height == height })
+	if i < 0 || index >= offered[i].Pieces {
+		return nil, ErrNotFound
+	}
+	file, err := c.config.FS.Open(offered[i].path)
+	if err != nil {
+		return nil, errors.Join(ErrNotFound, err)
+	}
+	defer file.Close()
+	piece, _, err := accounts.ReadPiece(file, index, offered[i].root)
+	if errors.Is(err, accounts.ErrBadPiece) {
+		c.log.Warn("a snapshot is damaged, and will be replaced by the next; check the disk", "path", offered[i].path, "piece", index)
+		c.withdraw(offered[i])
+		return nil, fmt.Errorf("snapshot %d: %w", height, ErrDamaged)
+	}
+	return piece, err
+}
+
+func (c *Chain) withdraw(damaged Snapshot) {
+	if damaged.path == c.config.Balances {
+		c.hasBalances.Store(false)
+	}
+	s := c.snapshots
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.kept = slices.DeleteFunc(s.kept, func(kept Snapshot) bool { return kept == damaged })
+}

@@ -1,0 +1,129 @@
+package chain
+
+import (
+	"errors"
+	"math/bits"
+	"slices"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+// A trail is all that must be remembered of a chain of heads in order to extend
+// it, and to find things in it. It never changes.
+type trail struct {
+	tip      *ledger.Tip
+	history  history  // of blocks 0 to the tip
+	switches []uint64 // heights of the switch blocks, rising
+}
+
+func genesisTrail(genesis *ledger.Genesis) *trail {
+	tip := genesis.Tip()
+	return &trail{tip: tip, history: history{}.with(tip.Hash)}
+}
+
+// checkLink checks all that can be told of the next head without checking a signature.
+func (t *trail) checkLink(next *ledger.Head) error {
+	if err := t.tip.CheckLink(next); err != nil {
+		return invalid(next.Height, err)
+	}
+	if next.History != t.history.root() {
+		return invalid(next.Height, errors.New("its history root is wrong"))
+	}
+	return nil
+}
+
+// after returns the trail that ends with a head that has been checked.
+func (t *trail) after(next ledger.Signed) *trail {
+	after := &trail{tip: t.tip.After(next), switches: t.switches}
+	after.history = t.history.with(after.tip.Hash)
+	if next.Switch != nil {
+		after.switches = append(slices.Clip(t.switches), next.Height)
+	}
+	return after
+}
+
+// tileDepth splits the history tree. Nodes from this level up stay in memory, at
+// a megabyte for each year of 2 s blocks; lower ones are recomputed from one
+// segment of heads.
+const tileDepth = 10
+
+// A history is the RFC 6962 log of block hashes. It never changes.
+type history struct {
+	size  uint64
+	peaks []ledger.Hash // of the complete subtrees along its right edge, largest first
+	upper []ledger.Hash // every complete node from tileDepth up, in tlog's order
+}
+
+func (h history) with(block ledger.Hash) history {
+	next := history{size: h.size + 1, peaks: slices.Clone(h.peaks), upper: slices.Clip(h.upper)}
+	node := ledger.LeafHash(block[:])
+	for level := 1; level <= bits.TrailingZeros64(next.size); level++ {
+		last := len(next.peaks) - 1
+		node, next.peaks = join(next.peaks[last], node), next.peaks[:last]
+		if level >= tileDepth {
+			next.upper = append(next.upper, node)
+		}
+	}
+	next.peaks = append(next.peaks, node)
+	return next
+}
+
+func (h history) root() ledger.Hash {
+	root := h.peaks[len(h.peaks)-1]
+	for _, peak := range slices.Backward(h.peaks[:len(h.peaks)-1]) {
+		root = join(peak, root)
+	}
+	return root
+}
+
+func join(left, right ledger.Hash) ledger.Hash {
+	return ledger.Hash(tlog.NodeHash(tlog.Hash(left), tlog.Hash(right)))
+}
+
+// ProveHistory returns the path from a block to the history root in a later
+// header. It is checked by
+//
+//	ledger.CheckMerklePath(later.History, ledger.LeafHash(hash[:]), height, later.Height, path)
+func (c *Chain) ProveHistory(height, inHeaderAt uint64) ([]ledger.Hash, error) {
+	h := c.view.Load().history
+	if height >= inHeaderAt || inHeaderAt > h.size {
+		return nil, ErrNotFound
+	}
+	proof, err := tlog.ProveRecord(int64(inHeaderAt), int64(height), tlog.HashReaderFunc(func(indexes []int64) ([]tlog.Hash, error) {
+		nodes := make([]tlog.Hash, len(indexes))
+		for i, index := range indexes {
+			node, err := c.historyNode(h, index)
+			if err != nil {
+				return nil, err
+			}
+			nodes[i] = tlog.Hash(node)
+		}
+		return nodes, nil
+	}))
+	if err != nil {
+		return nil, err
+	}
+	path := make([]ledger.Hash, len(proof))
+	for i, node := range proof {
+		path[i] = ledger.Hash(node)
+	}
+	return path, nil
+}
+
+func (c *Chain) historyNode(h history, index int64) (ledger.Hash, error) {
+	level, n := tlog.SplitStoredHashIndex(index)
+	if level >= tileDepth {
+		return h.upper[tlog.StoredHashIndex(level-tileDepth, n)], nil
+	}
+	leaves := make([]ledger.Hash, 1<<level)
+	for i := range leaves {
+		hash, err := c.HashAt(uint64(n)<<level + uint64(i))
+		if err != nil {
+			return ledger.Hash{}, err
+		}
+		leaves[i] = ledger.LeafHash(hash[:])
+	}
+	return ledger.MerkleRoot(leaves), nil
+}

@@ -1,0 +1,245 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// A segment file is a run of frames:
+//
+//	frame = magic:4 | height:u64 | hash:32 | length:u32 | CRC of data:u32 | CRC of all before:u32 | data
+const (
+	magic       = "QWL1"
+	headerBytes = 4 + 8 + 32 + 4 + 4 + 4
+	// MaxRecordBytes bounds a record, and so what a read may allocate.
+	MaxRecordBytes = 256 << 20
+	windowBytes    = 64 << 10
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func checksum(data []byte) uint32 { return crc32.Checksum(data, castagnoli) }
+
+// A frame says where a record's data lies.
+type frame struct {
+	Height   uint64
+	Hash     [32]byte
+	offset   int64
+	length   uint32
+	checksum uint32
+}
+
+func (f frame) end() int64 { return f.offset + int64(f.length) }
+
+func (f frame) appendHeader(to []byte) []byte {
+	start := len(to)
+	to = binary.BigEndian.AppendUint64(append(to, magic...), f.Height)
+	to = binary.BigEndian.AppendUint32(append(to, f.Hash[:]...), f.length)
+	to = binary.BigEndian.AppendUint32(to, f.checksum)
+	return binary.BigEndian.AppendUint32(to, checksum(to[start:]))
+}
+
+// parseHeader reads the header that lies at offset in its file.
+func parseHeader(b []byte, offset int64) (frame, bool) {
+	if len(b) < headerBytes || string(b[:4]) != magic || checksum(b[:52]) != binary.BigEndian.Uint32(b[52:]) {
+		return frame{}, false
+	}
+	f := frame{
+		Height: binary.BigEndian.Uint64(b[4:]), Hash: [32]byte(b[12:44]), offset: offset + headerBytes,
+		length: binary.BigEndian.Uint32(b[44:]), checksum: binary.BigEndian.Uint32(b[48:]),
+	}
+	return f, f.length <= MaxRecordBytes
+}
+
+// data returns nil if the frame's data is damaged or cannot be read.
+func (f frame) data(file io.ReaderAt) []byte {
+	data := make([]byte, f.length)
+	if n, _ := file.ReadAt(data, f.offset); n < len(data) || checksum(data) != f.checksum {
+		return nil
+	}
+	return data
+}
+
+// A segment is what a scan found in one file, plus what was appended since.
+type segment struct {
+	fs     vfs.FS
+	path   string
+	number uint64
+
+	mu     sync.Mutex
+	loaded bool
+	frames []frame // by height, and then oldest first
+	end    int64   // where the next frame goes
+}
+
+func (s *segment) load() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.loaded {
+		return nil
+	}
+	file, err := s.fs.Open(s.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		s.loaded = true
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	s.frames, s.end = scan(file, info.Size())
+	slices.SortStableFunc(s.frames, func(a, b frame) int { return cmp.Compare(a.Height, b.Height) })
+	s.loaded = true
+	return nil
+}
+
+// scan finds the frames in a file, and the offset from which more can be added.
+//
+// It hops from header to header. A torn tail stays where it is, and the next
+// frame goes after the length that it claims. After a damaged header the scan
+// searches for the next, and from then on believes a header only if its data is
+// intact too: it may be looking at a memo that was written to look like one.
+func scan(file io.ReaderAt, size int64) (frames []frame, end int64) {
+	buffer := make([]byte, windowBytes)
+	var window []byte // the file's bytes from end on
+	for searching := false; end+headerBytes <= size; {
+		if len(window) < headerBytes {
+			window = buffer[:min(windowBytes, size-end)]
+			n, _ := file.ReadAt(window, end)
+			clear(window[n:]) // a sector that cannot be read is damage like any other
+		}
+		var skip int64
+		if f, ok := parseHeader(window, end); ok && (!searching || f.end() <= size && f.data(file) != nil) {
+			frames, skip = append(frames, f), f.end()-end
+		} else if next := bytes.Index(window[1:], []byte(magic)); next >= 0 {
+			searching, skip = true, int64(1+next)
+		} else {
+			searching, skip = true, int64(len(window)-len(magic)+1)
+		}
+		end, window = end+skip, window[min(skip, int64(len(window))):]
+	}
+	return frames, end // what is left is too short for a header, and may be overwritten
+}
+
+func (s *segment) search(height uint64) int {
+	i, _ := slices.BinarySearchFunc(s.frames, height, func(f frame, h uint64) int { return cmp.Compare(f.Height, h) })
+	return i
+}
+
+// at returns the frames of one height, oldest first.
+func (s *segment) at(height uint64) ([]frame, error) {
+	if err := s.load(); err != nil {
+		return nil, err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	first := s.search(height)
+	last := first
+	for last < len(s.frames) && s.frames[last].Height == height {
+		last++
+	}
+	return slices.Clone(s.frames[first:last]), nil
+}
+
+// read returns nil data if the record is damaged or its file is gone.
+func (s *segment) read(f frame) ([]byte, error) {
+	file, err := s.fs.Open(s.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return f.data(file), nil
+}
+
+// append shows the records to readers only once they are synced.
+func (s *segment) append(file vfs.File, records []Record) error {
+	w := frameWriter{file: file, offset: s.end}
+	frames := make([]frame, len(records))
+	for i, r := range records {
+		if len(r.Data) > MaxRecordBytes {
+			return fmt.Errorf("the record at height %d has %d bytes; the limit is %d", r.Height, len(r.Data), MaxRecordBytes)
+		}
+		frames[i] = w.add(r)
+	}
+	if err := w.flush(); err != nil {
+		return err
+	}
+	if err := file.SyncData(); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, f := range frames {
+		s.frames = slices.Insert(s.frames, s.search(f.Height+1), f)
+	}
+	s.end = w.offset
+	return nil
+}
+
+// copyBelow returns the contents of a file with only the intact records below a height.
+func (s *segment) copyBelow(height uint64) ([]byte, error) {
+	if err := s.load(); err != nil {
+		return nil, err
+	}
+	var contents []byte
+	for _, f := range s.frames[:s.search(height)] { // no append runs beside this
+		data, err := s.read(f)
+		if err != nil {
+			return nil, err
+		}
+		if data != nil {
+			contents = append(f.appendHeader(contents), data...)
+		}
+	}
+	return contents, nil
+}
+
+// A frameWriter gathers small records into one write, and spares large ones a copy.
+type frameWriter struct {
+	file    io.WriterAt
+	offset  int64 // where pending goes
+	pending []byte
+	err     error
+}
+
+func (w *frameWriter) add(r Record) frame {
+	f := frame{
+		Height: r.Height, Hash: r.Hash, offset: w.offset + int64(len(w.pending)) + headerBytes,
+		length: uint32(len(r.Data)), checksum: checksum(r.Data),
+	}
+	w.pending = f.appendHeader(w.pending)
+	if len(r.Data) < windowBytes {
+		w.pending = append(w.pending, r.Data...)
+	} else if w.flush() == nil {
+		w.write(r.Data)
+	}
+	return f
+}
+
+func (w *frameWriter) write(data []byte) {
+	if w.err == nil && len(data) > 0 {
+		_, w.err = w.file.WriteAt(data, w.offset)
+		w.offset += int64(len(data))
+	}
+}
+
+func (w *frameWriter) flush() error {
+	w.write(w.pending)
+	w.pending = w.pending[:0]
+	return w.err
+}
