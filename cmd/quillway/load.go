@@ -1,0 +1,207 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"runtime/debug"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/tallyport/quillway/internal/lab/load"
+	"github.com/tallyport/quillway/ledger"
+)
+
+func init() { register(groupLab, newLoadCommand) }
+
+// targetFlags name a network: a devnet on this machine, or gateways anywhere.
+type targetFlags struct {
+	dir, genesis string
+	gateways     []string
+}
+
+func (f *targetFlags) bind(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&f.dir, "dir", "", "the folder of a running devnet")
+	cmd.Flags().StringSliceVar(&f.gateways, "gateways", nil, "gateways' URLs, in place of --dir")
+	cmd.Flags().StringVar(&f.genesis, "genesis", "", "with --gateways: the genesis file (default: ask a gateway for it)")
+	cmd.MarkFlagsOneRequired("dir", "gateways")
+	cmd.MarkFlagsMutuallyExclusive("dir", "gateways")
+}
+
+// loadConfig fills in what the load needs to know of the network.
+func (f *targetFlags) loadConfig(ctx context.Context) (load.Config, error) {
+	if f.dir != "" {
+		return load.OnDevnet(f.dir)
+	}
+	data, err := f.genesisBytes(ctx)
+	if err != nil {
+		return load.Config{}, err
+	}
+	genesis, err := ledger.ParseGenesis(data)
+	return load.Config{Gateways: f.gateways, Genesis: genesis}, err
+}
+
+func (f *targetFlags) genesisBytes(ctx context.Context) ([]byte, error) {
+	if f.genesis != "" {
+		return os.ReadFile(f.genesis)
+	}
+	failures := errors.New("no gateway gave the genesis; check --gateways, or give --genesis")
+	for _, url := range f.gateways {
+		data, err := downloadGenesis(ctx, strings.TrimRight(url, "/")+"/v1/genesis")
+		if err == nil {
+			return data, nil
+		}
+		failures = errors.Join(failures, err)
+	}
+	return nil, failures
+}
+
+func downloadGenesis(ctx context.Context, url string) ([]byte, error) {
+	const timeout, maxBytes = 10 * time.Second, 16 << 20
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := (&http.Client{Timeout: timeout}).Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("GET %s: %s", url, response.Status)
+	}
+	return io.ReadAll(io.LimitReader(response.Body, maxBytes))
+}
+
+// bindTraffic adds the flags that shape generated traffic, with t's values as defaults.
+func bindTraffic(flags *pflag.FlagSet, t *load.Traffic) {
+	flags.IntVar(&t.Rate, "rate", t.Rate, "transfers a second")
+	flags.DurationVar(&t.Duration, "duration", t.Duration, "how long to send, after any warm-up")
+	flags.Uint64Var(&t.Seed, "seed", t.Seed, "of the traffic (default: a new one)")
+	flags.IntVar(&t.ReadRate, "reads", t.ReadRate, "balance reads a second; -1 is 4 for each transfer")
+	flags.IntVar(&t.JunkRate, "junk", t.JunkRate, "junk requests a second")
+	flags.Uint64Var(&t.Accounts, "active", t.Accounts, "how many devnet accounts take part (default: all)")
+	flags.Uint64Var(&t.FirstAccount, "first-account", t.FirstAccount, "the first of them; loads that share a network need separate ranges")
+	flags.IntVar(&t.Clients, "clients", t.Clients, "how many clients there are, each with its own token")
+	flags.Float64Var(&t.SingleShare, "singles", t.SingleShare, "share of transfers sent one at a time; the rest are bulk senders' batches")
+	flags.Float64Var(&t.NervousShare, "nervous", t.NervousShare, "share of single transfers that are sent twice")
+	flags.Float64Var(&t.RivalShare, "rivals", t.RivalShare, "share of single transfers that race another for one nonce")
+	flags.IntVar(&t.HotSenderRate, "hot-sender", t.HotSenderRate, "transfers a second, of --rate, from one sender, out of order and across gateways")
+	flags.Float64Var(&t.HotReceiverShare, "hot-receiver", t.HotReceiverShare, "share of transfers that go to one account")
+	flags.Float64Var(&t.NewAccountShare, "new-accounts", t.NewAccountShare, "share of transfers that create an account")
+}
+
+// figureFlags say where the load's figures go.
+type figureFlags struct {
+	series string
+	asJSON bool
+}
+
+func (f *figureFlags) bind(flags *pflag.FlagSet) {
+	flags.StringVar(&f.series, "series", "", "write each second's waits to this file, as JSON Lines")
+	flags.BoolVar(&f.asJSON, "json", false, "print the figures as one line of JSON")
+}
+
+func (f *figureFlags) show(w io.Writer, result *load.Result) error {
+	if !f.asJSON {
+		result.Print(w)
+	} else if err := json.NewEncoder(w).Encode(result); err != nil {
+		return err
+	}
+	if f.series == "" {
+		return nil
+	}
+	var lines bytes.Buffer
+	for _, second := range result.Series {
+		if err := json.NewEncoder(&lines).Encode(second); err != nil {
+			return err
+		}
+	}
+	return os.WriteFile(f.series, lines.Bytes(), 0o644)
+}
+
+func newLoadCommand() *cobra.Command {
+	var (
+		target  targetFlags
+		figures figureFlags
+		chosen  = load.Config{Traffic: load.DefaultTraffic(0, 0)}
+	)
+	cmd := &cobra.Command{
+		Use:   "load (--dir D | --gateways URL,...) (--rate N --duration T | --trace FILE)",
+		Short: "Send transfers and reads, and measure how long wallets wait",
+		Long: `Load plays wallets against a network, open loop. A wait runs from when a transfer
+was due until its wallet knows that it is confirmed, refusals and retries included.
+
+Generated traffic is uneven: bulk senders with batches, a few busy people among
+many, bursts, nervous retries and some rivals for one nonce. It begins at the
+accounts' present nonces, so it can be run again on the same chain.`,
+		Example: `  quillway load --dir devnet --rate 5000 --duration 1m --history run.jsonl
+  quillway load --dir devnet --trace trace.jsonl --json
+  quillway load --gateways http://a:8080,http://b:8080 --rate 25000 --duration 3m \
+      --reads 0 --singles 0.05 --first-account 1500000 --active 1500000`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			network, err := target.loadConfig(cmd.Context())
+			if err != nil {
+				return err
+			}
+			chosen.Gateways, chosen.Genesis = network.Gateways, network.Genesis
+			chosen.Fault, chosen.SignerPIDs, chosen.Progress = network.Fault, network.SignerPIDs, cmd.ErrOrStderr()
+			if os.Getenv("GOGC") == "" {
+				debug.SetGCPercent(300) // nearly all of the load's heap is garbage
+			}
+			result, err := load.Run(cmd.Context(), chosen)
+			if result != nil {
+				err = errors.Join(err, figures.show(cmd.OutOrStdout(), result))
+			}
+			return err
+		},
+	}
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	target.bind(cmd)
+	bindTraffic(flags, &chosen.Traffic)
+	flags.StringVar(&chosen.Trace, "trace", "", "play this file in place of generated traffic")
+	flags.IntVar(&chosen.Subscribers, "subscribers", 2, "clients that follow the event stream, moving between gateways")
+	flags.DurationVar(&chosen.WarmUp, "warm-up", 0, "leave this much of the beginning out of the figures")
+	flags.TimeVar(&chosen.StartAt, "start-at", time.Time{}, []string{time.RFC3339}, "begin at this time (RFC 3339), together with other machines")
+	flags.StringVar(&chosen.History, "history", "", "record every request and answer in this file; a name ending in .zst compresses it")
+	figures.bind(flags)
+	cmd.MarkFlagsOneRequired("rate", "trace")
+	cmd.MarkFlagsMutuallyExclusive("rate", "trace")
+	cmd.MarkFlagsRequiredTogether("rate", "duration")
+	cmd.AddCommand(newLoadSummaryCommand())
+	return cmd
+}
+
+func newLoadSummaryCommand() *cobra.Command {
+	var (
+		figures      figureFlags
+		skip, length time.Duration
+	)
+	cmd := &cobra.Command{
+		Use:     "summary HISTORY...",
+		Short:   "Work out the figures of several loads together, or of part of a run",
+		Example: `  quillway load summary east.jsonl west.jsonl --from 60s --for 30s --json`,
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, histories []string) error {
+			result, err := load.Summarise(cmd.Context(), histories, skip, length)
+			if err != nil {
+				return err
+			}
+			return figures.show(cmd.OutOrStdout(), result)
+		},
+	}
+	cmd.Flags().DurationVar(&skip, "from", 0, "count only what was due this long after the warm-up, or later")
+	cmd.Flags().DurationVar(&length, "for", 0, "and only for this long (default: to the end)")
+	figures.bind(cmd.Flags())
+	return cmd
+}

@@ -1,0 +1,166 @@
+package load
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A gateway serves each HTTP/2 connection from one goroutine, so each kind
+	// of traffic is dealt over poolsPerLane pools.
+	poolsPerLane = 4
+	// maxConnections of one pool. Each carries as many requests as its gateway allows.
+	maxConnections = 256
+	// fullPoolPause is how long a request waits before it looks for room again.
+	fullPoolPause = 5 * time.Millisecond
+)
+
+// A lane is a set of connections. Wallets do not share connections with each
+// other in real life, so a read must not queue behind a batch or junk here.
+type lane int
+
+const (
+	laneSubmit lane = iota
+	laneRead
+	laneJunk
+	laneWatch
+	laneCount
+)
+
+type gateway struct {
+	index   int
+	url     string
+	address string // host and port
+	failed  atomic.Bool
+	turn    atomic.Uint32
+	pools   [laneCount][poolsPerLane]*pool
+}
+
+type gateways []*gateway
+
+func newGateways(urls []string) (gateways, error) {
+	if len(urls) == 0 {
+		return nil, errors.New("give at least one gateway")
+	}
+	transport := &http.Transport{
+		Protocols:          new(http.Protocols),
+		DisableCompression: true,
+		HTTP2:              &http.HTTP2Config{SendPingTimeout: 2 * answerTimeout, PingTimeout: answerTimeout},
+	}
+	transport.Protocols.SetHTTP2(true)
+	transport.Protocols.SetUnencryptedHTTP2(true)
+
+	var all gateways
+	for i, text := range urls {
+		u, err := url.Parse(text)
+		if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+			return nil, fmt.Errorf("%q is not a gateway's URL; write it like http://127.0.0.1:8080", text)
+		}
+		g := &gateway{index: i, url: strings.TrimRight(text, "/")}
+		g.address = net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), u.Scheme))
+		for l := range g.pools {
+			for p := range g.pools[l] {
+				g.pools[l][p] = &pool{transport: transport, scheme: u.Scheme, address: g.address, guard: make(chan struct{}, 1)}
+			}
+		}
+		all = append(all, g)
+	}
+	return all, nil
+}
+
+// pick returns the gateway via, or the first after it that has not failed.
+func (all gateways) pick(via int) *gateway {
+	for i := range all {
+		if g := all[(via+i)%len(all)]; !g.failed.Load() {
+			return g
+		}
+	}
+	return all[via%len(all)]
+}
+
+func (all gateways) close() {
+	var closing sync.WaitGroup
+	for _, g := range all {
+		for _, pools := range g.pools {
+			for _, p := range pools {
+				closing.Go(p.close)
+			}
+		}
+	}
+	closing.Wait()
+}
+
+func (g *gateway) roundTrip(l lane, request *http.Request) (*http.Response, error) {
+	conn, err := g.pools[l][g.turn.Add(1)%poolsPerLane].reserve(request.Context())
+	if err != nil {
+		return nil, err
+	}
+	return conn.RoundTrip(request)
+}
+
+// A pool dials one connection at a time, and only when all are full. An
+// http.Transport would dial one for each request of a burst.
+type pool struct {
+	transport       *http.Transport
+	scheme, address string
+
+	guard chan struct{} // a lock that a request can give up on
+	conns []*http.ClientConn
+	next  int // where there was room last
+}
+
+// reserve returns a connection with room for one request.
+func (p *pool) reserve(ctx context.Context) (*http.ClientConn, error) {
+	for {
+		select {
+		case p.guard <- struct{}{}:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		conn, err := p.findRoom(ctx)
+		<-p.guard
+		if conn != nil || err != nil {
+			return conn, err
+		}
+		sleep(ctx, fullPoolPause)
+	}
+}
+
+func (p *pool) findRoom(ctx context.Context) (*http.ClientConn, error) {
+	for range p.conns {
+		p.next %= len(p.conns)
+		if conn := p.conns[p.next]; conn.Reserve() == nil {
+			return conn, nil
+		}
+		p.next++
+	}
+	p.conns = slices.DeleteFunc(p.conns, func(c *http.ClientConn) bool { return c.Err() != nil })
+	if len(p.conns) == maxConnections {
+		return nil, nil
+	}
+	conn, err := p.transport.NewClientConn(ctx, p.scheme, p.address)
+	if err != nil {
+		return nil, err
+	}
+	p.next, p.conns = len(p.conns), append(p.conns, conn)
+	return conn, conn.Reserve()
+}
+
+func (p *pool) close() {
+	p.guard <- struct{}{}
+	defer func() { <-p.guard }()
+	for _, conn := range p.conns {
+		_ = conn.Close() // nothing is waiting on it
+	}
+	p.conns = nil
+}

@@ -1,0 +1,251 @@
+// Package load plays wallets against the gateways of a network, and records
+// what they were told.
+//
+// The load is open loop: what is sent, and when, never depends on the answers.
+// A wait runs from when a transfer was due until its wallet knows that it is
+// confirmed, so refusals, retries and the load's own lateness all count.
+//
+// A plan (generated traffic or a trace) yields one second of operations at a
+// time. They are signed ahead of time, and then sent as they fall due. Every
+// outcome becomes a history.Record, and all figures are made from those.
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tallyport/quillway/internal/lab/fault"
+	"github.com/tallyport/quillway/internal/lab/history"
+	"github.com/tallyport/quillway/ledger"
+)
+
+const (
+	// DefaultPatience is how long wallets go on waiting after the last transfer was due.
+	DefaultPatience = 30 * time.Second
+
+	// At these bounds transfers are sent late, which counts in their wait.
+	maxOpenTransfers   = 2_000_000
+	maxOpenSubmissions = 200_000
+	// At these bounds reads and junk are shed, so that they never delay a transfer.
+	maxOpenReads = 100_000
+	maxOpenJunk  = 20_000
+
+	// plannedAhead is how many seconds of operations wait, signed, for their time.
+	plannedAhead = 2
+)
+
+// Config describes a run. Gateways, Genesis, and Traffic or Trace are required.
+type Config struct {
+	Gateways []string
+	Genesis  *ledger.Genesis
+
+	Traffic Traffic
+	Trace   string // a file to play in place of Traffic
+
+	// WarmUp is left out of the figures, but not out of the history. Generated
+	// traffic runs for WarmUp and then for its Duration.
+	WarmUp      time.Duration
+	Patience    time.Duration // 0 means DefaultPatience
+	Subscribers int           // to the event stream
+	History     string        // a file to write, if not empty
+	Progress    io.Writer     // gets a line every few seconds, if not nil
+
+	// StartAt lets several machines begin together. Zero means when ready.
+	StartAt time.Time
+	// Started, if not nil, is called with the time at which the plan begins. It must not block.
+	Started func(time.Time)
+	// Stop, once closed, ends the plan early. What was sent is still waited for.
+	Stop <-chan struct{}
+
+	// Fault injects a fault of a trace, and returns once it has begun.
+	Fault func(context.Context, fault.Spec) error
+	// SignerPIDs, if not nil, gives the signers' present processes on this machine.
+	SignerPIDs func() []int
+}
+
+// A run is the state of one call of Run.
+type run struct {
+	Config
+	chainID  ledger.Hash
+	gateways gateways
+	clients  sync.Map // name -> *client
+	signer   *signer
+	checker  *checker
+	tally    *tally
+	history  *history.Writer // nil if none is kept
+
+	epoch   time.Time // of the clock
+	startUs int64
+
+	openTransfers, openSubmissions, openReads, openJunk, openSlow *semaphore.Weighted
+
+	requests sync.WaitGroup // what the end of the run waits for
+	extras   sync.WaitGroup // what it cuts off: junk, subscribers, watchers
+	abort    context.CancelCauseFunc
+}
+
+// Run plays the load and returns its figures. If ctx ends or a fault cannot be
+// injected, it returns the figures so far together with the error.
+func Run(ctx context.Context, config Config) (*Result, error) {
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
+	r, err := newRun(config, abort)
+	if err != nil {
+		return nil, err
+	}
+	defer r.gateways.close()
+	plan, err := r.plan(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if config.History != "" {
+		if r.history, err = history.Create(config.History); err != nil {
+			return nil, err
+		}
+	}
+	result := r.play(ctx, plan)
+	err = context.Cause(ctx)
+	if r.history != nil {
+		err = errors.Join(err, r.history.Close())
+	}
+	return result, err
+}
+
+func newRun(config Config, abort context.CancelCauseFunc) (*run, error) {
+	if config.Genesis == nil || config.Genesis.Opening.Dev == nil {
+		return nil, errors.New("the load spends from devnet accounts, and this network's genesis has none")
+	}
+	gateways, err := newGateways(config.Gateways)
+	if err != nil {
+		return nil, err
+	}
+	if config.Patience == 0 {
+		config.Patience = DefaultPatience
+	}
+	r := &run{
+		Config:          config,
+		chainID:         config.Genesis.ChainID(),
+		gateways:        gateways,
+		checker:         &checker{},
+		epoch:           time.Now(),
+		openTransfers:   semaphore.NewWeighted(maxOpenTransfers),
+		openSubmissions: semaphore.NewWeighted(maxOpenSubmissions),
+		openReads:       semaphore.NewWeighted(maxOpenReads),
+		openJunk:        semaphore.NewWeighted(maxOpenJunk),
+		openSlow:        semaphore.NewWeighted(maxSlowConnections),
+		abort:           abort,
+	}
+	r.signer = newSigner(r.chainID, config.Genesis.MinFee)
+	return r, nil
+}
+
+// plan checks the trace, or learns where generated traffic must begin.
+func (r *run) plan(ctx context.Context) (plan, error) {
+	status, err := r.checkChain(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if r.Trace != "" {
+		return tracePlan(r.Trace, r.Fault != nil)
+	}
+	traffic, err := r.Traffic.complete(r.Genesis.Opening.Dev.Keyed)
+	if err != nil {
+		return nil, err
+	}
+	r.Traffic = traffic
+	traffic.Duration += r.WarmUp
+	shape := shape{Traffic: traffic, gateways: len(r.gateways), balance: r.Genesis.Opening.Dev.Balance}
+	nonces, err := r.presentNonces(ctx, shape, status.Height)
+	if err != nil {
+		return nil, err
+	}
+	return shape.plan(nonces), nil
+}
+
+func (r *run) play(ctx context.Context, plan plan) *Result {
+	planning, stopPlanning := context.WithCancel(ctx)
+	defer stopPlanning()
+	seconds := r.signAhead(planning, plan)
+	first := <-seconds
+	r.begin(ctx)
+
+	waiting, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	cpu := &cpuMeter{pids: r.SignerPIDs}
+	r.watch(waiting, first.ops)
+	r.extras.Go(func() { cpu.run(waiting, r.timeOf(r.tally.fromUs)) })
+	r.extras.Go(func() { r.showProgress(waiting) })
+
+	endUs := r.dispatch(waiting, first, seconds)
+	stopPlanning()
+	patience := time.AfterFunc(r.Patience, giveUp)
+	defer patience.Stop()
+	r.requests.Wait()
+	giveUp()
+	r.extras.Wait()
+	r.record(&history.Record{Op: history.OpEnd, DueUs: endUs, DoneUs: r.nowUs()})
+
+	result := r.tally.result()
+	result.Seed = r.Traffic.Seed
+	result.SignerCPUUsPerTransfer = cpu.perTransferUs(result.Confirmed)
+	return result
+}
+
+// begin fixes the time from which every operation's due time is counted.
+func (r *run) begin(ctx context.Context) {
+	r.startUs = r.nowUs()
+	if !r.StartAt.IsZero() {
+		if late := time.Since(r.StartAt); late > 0 {
+			r.abort(fmt.Errorf("the load was ready %v after its start time; choose a later one", late.Round(time.Millisecond)))
+		}
+		r.startUs = r.StartAt.UnixMicro()
+		r.sleepUntil(ctx, r.startUs)
+	}
+	fromUs := r.startUs + r.WarmUp.Microseconds()
+	r.tally = newTally(fromUs, forever)
+	r.record(&history.Record{Op: history.OpStart, DueUs: r.startUs, Run: &history.Run{
+		Version:       history.Version,
+		ChainID:       r.chainID.String(),
+		Gateways:      r.Gateways,
+		Seed:          r.Traffic.Seed,
+		MeasureFromUs: fromUs,
+	}})
+	if r.Started != nil {
+		r.Started(r.timeOf(r.startUs))
+	}
+}
+
+func (r *run) record(record *history.Record) {
+	r.tally.add(record)
+	if r.history != nil {
+		r.history.Write(record)
+	}
+}
+
+// nowUs reads the monotonic clock, as Unix microseconds.
+func (r *run) nowUs() int64 { return r.epoch.UnixMicro() + time.Since(r.epoch).Microseconds() }
+
+func (r *run) timeOf(us int64) time.Time {
+	return r.epoch.Add(time.Duration(us-r.epoch.UnixMicro()) * time.Microsecond)
+}
+
+// sleepUntil reports false if ctx has ended.
+func (r *run) sleepUntil(ctx context.Context, us int64) bool {
+	return sleep(ctx, time.Until(r.timeOf(us)))
+}
+
+func sleep(ctx context.Context, d time.Duration) bool {
+	if d > 0 {
+		select {
+		case <-time.After(d):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
+}

@@ -1,0 +1,166 @@
+package load
+
+import (
+	"context"
+	"iter"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/lab/fault"
+	"github.com/tallyport/quillway/internal/lab/history"
+)
+
+const (
+	secondUs = int64(time.Second / time.Microsecond)
+	// tickUs is the least time between two rounds of sending, and so the most
+	// that a transfer waits for others to share its batch.
+	tickUs = 1000
+	// signingShare is how many operations a signing goroutine takes at a time.
+	signingShare = 64
+)
+
+// An op is one thing to do at one time.
+type op struct {
+	kind   string // history.OpTransfer, OpRead, OpJunk or OpFault
+	atUs   int64  // from the start
+	via    int
+	client string
+
+	from, to      uint64 // devnet indexes; a read is of from
+	amount, nonce uint64
+	group         string
+	batched       bool  // may share a request with its sender's others
+	rival         bool  // another op has the same nonce
+	resendAfterUs int64 // if not 0, a nervous wallet sends it again
+
+	name  string // of the junk or the fault
+	fault *fault.Spec
+
+	// Filled in by the signer, in hex.
+	payload string // the transfer, or the account to read
+	id      string
+}
+
+// A second is the operations that are due in one second, in order.
+type second struct {
+	ops   []op
+	endUs int64 // the plan lasts at least until then
+}
+
+// A plan yields every second of a run. An error ends it.
+type plan iter.Seq2[second, error]
+
+// signAhead runs the plan a little ahead of the clock, so that signing is not
+// part of any wait unless it falls behind.
+func (r *run) signAhead(ctx context.Context, plan plan) <-chan second {
+	seconds := make(chan second, plannedAhead-1)
+	go func() {
+		defer close(seconds)
+		for s, err := range plan {
+			if err != nil {
+				r.abort(err)
+				return
+			}
+			r.signAll(s.ops)
+			select {
+			case seconds <- s:
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return seconds
+}
+
+// signAll leaves half of the cores alone, and yields often: replies that wait
+// for a core would make the network look slower than it is.
+func (r *run) signAll(ops []op) {
+	shares := make(chan []op)
+	var workers sync.WaitGroup
+	for range max(1, runtime.GOMAXPROCS(0)/2) {
+		workers.Go(func() {
+			for share := range shares {
+				for i := range share {
+					r.signer.fill(&share[i])
+				}
+				runtime.Gosched()
+			}
+		})
+	}
+	for share := range slices.Chunk(ops, signingShare) {
+		shares <- share
+	}
+	close(shares)
+	workers.Wait()
+}
+
+// dispatch starts each operation when it is due, and returns when the plan ended.
+func (r *run) dispatch(ctx context.Context, s second, rest <-chan second) (endUs int64) {
+	for more := true; more; s, more = <-rest {
+		for ops := s.ops; len(ops) > 0; {
+			if !r.sleepUntil(ctx, roundUp(r.startUs+ops[0].atUs, tickUs)) || r.stopped() {
+				return r.nowUs()
+			}
+			elapsedUs, due := r.nowUs()-r.startUs, 0
+			for due < len(ops) && ops[due].atUs <= elapsedUs {
+				due++
+			}
+			r.launch(ctx, ops[:due])
+			ops = ops[due:]
+		}
+		endUs = r.startUs + s.endUs
+	}
+	r.sleepUntil(ctx, endUs)
+	return min(endUs, r.nowUs())
+}
+
+func (r *run) stopped() bool {
+	select {
+	case <-r.Stop:
+		return true
+	default:
+		return false
+	}
+}
+
+func roundUp(n, step int64) int64 { return (n + step - 1) / step * step }
+
+// launch starts operations that are due. A batch is answered when all of it is
+// confirmed, so only one sender's transfers share one: they wait for each other anyway.
+func (r *run) launch(ctx context.Context, ops []op) {
+	type route struct {
+		from   uint64
+		via    int
+		client string
+	}
+	batches := map[route][]*op{}
+	for i := range ops {
+		switch o := &ops[i]; {
+		case o.kind == history.OpRead:
+			r.startRead(ctx, o)
+		case o.kind == history.OpJunk:
+			r.startJunk(ctx, o)
+		case o.kind == history.OpFault:
+			r.startFault(ctx, o)
+		case o.batched:
+			key := route{o.from, o.via % len(r.gateways), o.client}
+			batches[key] = append(batches[key], o)
+		default:
+			r.startTransfers(ctx, []*op{o})
+		}
+	}
+	for _, all := range batches {
+		for batch := range slices.Chunk(all, api.MaxBatch) {
+			r.startTransfers(ctx, batch)
+		}
+	}
+}
+
+// newRecord begins the record of an operation. Nothing that outlives launch may
+// keep the op itself, which would keep its whole second in memory.
+func (r *run) newRecord(o *op) *history.Record {
+	return &history.Record{Op: o.kind, DueUs: r.startUs + o.atUs, Client: o.client, ID: o.id, Kind: o.name}
+}

@@ -1,0 +1,123 @@
+package load
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+)
+
+// Result holds the figures of a run, warm-up left out.
+//
+// Two rivals for one nonce count as one transfer, which is confirmed when
+// either is. The other is counted in RivalsRejected.
+type Result struct {
+	Sent        int64 `json:"sent"`
+	Confirmed   int64 `json:"confirmed"`
+	Rejected    int64 `json:"rejected"`
+	Unconfirmed int64 `json:"unconfirmed"`
+	// PerSecond is Confirmed over the length of the plan, or over the time from
+	// the first confirmation to the last if that is longer.
+	PerSecond float64 `json:"per_second"`
+	Waits
+	ReadP99Ms         float64 `json:"read_p99_ms"`
+	LongestBlockGapMs float64 `json:"longest_block_gap_ms"`
+	// SignerCPUUsPerTransfer is nil unless the signers run on this machine.
+	SignerCPUUsPerTransfer *float64 `json:"signer_cpu_us_per_transfer,omitempty"`
+
+	Reads          int64 `json:"reads"`
+	ReadsFailed    int64 `json:"reads_failed"` // each counts as a wait of at least DefaultPatience
+	Retries        int64 `json:"retries"`      // of transfers
+	RivalsRejected int64 `json:"rivals_rejected"`
+	Events         int64 `json:"events"`
+	// LateP99Ms is how late the load itself began to send. It is part of the waits.
+	LateP99Ms float64 `json:"late_p99_ms"`
+	Seed      uint64  `json:"seed,omitempty"`
+
+	Groups   map[string]Waits `json:"groups,omitempty"`   // if there is a special one
+	Refusals map[string]int64 `json:"refusals,omitempty"` // tries of transfers and reads, by code
+	Junk     map[string]int64 `json:"junk,omitempty"`     // by the code or status that it got
+
+	// From is when the figures begin, and Series has each second from then on.
+	From   time.Time `json:"-"`
+	Series []Second  `json:"-"`
+}
+
+// Waits sums up how long transfers waited. One that was never confirmed counts
+// with the time its wallet had waited when it gave up; a rejected one does not count.
+type Waits struct {
+	P50Ms float64 `json:"p50_ms"`
+	P99Ms float64 `json:"p99_ms"`
+	MaxMs float64 `json:"max_ms"`
+}
+
+// A Second holds the waits of the transfers that were due in it.
+type Second struct {
+	Second int   `json:"second"`
+	UnixMs int64 `json:"unix_ms"`
+	Count  int64 `json:"count"`
+	Waits
+	// Buckets are pairs of a wait in ms, at most 1% too high, and how many had
+	// it. Unlike percentiles, they can be added up over any window.
+	Buckets [][2]int64 `json:"buckets"`
+}
+
+// Window returns the waits of the transfers that were due in the seconds that
+// overlap the given time.
+func (r *Result) Window(from time.Time, length time.Duration) Waits {
+	waits := newCoarseHistogram()
+	for _, s := range r.Series {
+		if at := time.UnixMilli(s.UnixMs); at.Add(time.Second).After(from) && at.Before(from.Add(length)) {
+			for _, bucket := range s.Buckets {
+				_ = waits.RecordValues(bucket[0], bucket[1]) // it came from a histogram of this range
+			}
+		}
+	}
+	return waitsOf(waits, time.Millisecond)
+}
+
+func waitsOf(h *hdrhistogram.Histogram, unit time.Duration) Waits {
+	ms := func(value int64) float64 { return tenths(float64(value) * float64(unit) / float64(time.Millisecond)) }
+	return Waits{P50Ms: ms(h.ValueAtPercentile(50)), P99Ms: ms(h.ValueAtPercentile(99)), MaxMs: ms(h.Max())}
+}
+
+func tenths(x float64) float64 { return math.Round(x*10) / 10 }
+
+func (w Waits) String() string {
+	return fmt.Sprintf("p50 %.0f ms, p99 %.0f ms, max %.0f ms", w.P50Ms, w.P99Ms, w.MaxMs)
+}
+
+// Print writes the figures for people.
+func (r *Result) Print(w io.Writer) {
+	line := func(label, format string, args ...any) {
+		_, _ = fmt.Fprintf(w, "%-14s%s\n", label, fmt.Sprintf(format, args...))
+	}
+	line("transfers", "%d sent, %d confirmed (%.0f a second), %d rejected, %d unconfirmed", r.Sent, r.Confirmed, r.PerSecond, r.Rejected, r.Unconfirmed)
+	line("wait", "%v", r.Waits)
+	for _, name := range slices.Sorted(maps.Keys(r.Groups)) {
+		line("", "%s: %v", name, r.Groups[name])
+	}
+	line("reads", "%d, of which %d failed; p99 %.1f ms", r.Reads, r.ReadsFailed, r.ReadP99Ms)
+	line("blocks", "longest gap %.0f ms", r.LongestBlockGapMs)
+	if len(r.Refusals) > 0 {
+		line("refusals", "%s", counts(r.Refusals))
+	}
+	if len(r.Junk) > 0 {
+		line("junk", "%s", counts(r.Junk))
+	}
+	if r.SignerCPUUsPerTransfer != nil {
+		line("signer CPU", "%.1f µs a transfer", *r.SignerCPUUsPerTransfer)
+	}
+	line("own lateness", "p99 %.1f ms, which is part of the wait", r.LateP99Ms)
+}
+
+func counts(byName map[string]int64) (text string) {
+	for _, name := range slices.Sorted(maps.Keys(byName)) {
+		text += fmt.Sprintf(", %d %s", byName[name], name)
+	}
+	return text[len(", "):]
+}

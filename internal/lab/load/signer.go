@@ -1,0 +1,92 @@
+package load
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"math/rand/v2"
+	"strconv"
+	"sync"
+
+	"github.com/tallyport/quillway/internal/lab/history"
+	"github.com/tallyport/quillway/ledger"
+)
+
+const (
+	keyShards = 64
+	// maxCachedKeys take about 300 MB. Others are derived each time they are needed.
+	maxCachedKeys = 4 << 20
+)
+
+// A signer turns devnet indexes into keys, and operations into bytes. Deriving
+// a key costs as much as signing with it, so it remembers them.
+type signer struct {
+	chainID ledger.Hash
+	fee     uint64
+	shards  [keyShards]struct {
+		sync.Mutex
+		keys map[uint64]ledger.Key
+	}
+}
+
+func newSigner(chainID ledger.Hash, fee uint64) *signer {
+	s := &signer{chainID: chainID, fee: fee}
+	for i := range s.shards {
+		s.shards[i].keys = map[uint64]ledger.Key{}
+	}
+	return s
+}
+
+func (s *signer) key(index uint64) ledger.Key {
+	if index >= firstUnfunded {
+		return ledger.IdleAccount(index) // it only ever receives
+	}
+	shard := &s.shards[index%keyShards]
+	shard.Lock()
+	key, ok := shard.keys[index]
+	shard.Unlock()
+	if ok {
+		return key
+	}
+	key = ledger.KeyOf(ledger.DevKey(index))
+	shard.Lock()
+	defer shard.Unlock()
+	if len(shard.keys) < maxCachedKeys/keyShards {
+		shard.keys[index] = key
+	}
+	return key
+}
+
+// sign is ledger.DevKey and Payment.Sign, without deriving the public key again.
+func (s *signer) sign(chainID ledger.Hash, o *op) ledger.Transfer {
+	payment := ledger.Payment{To: s.key(o.to), Amount: o.amount, Fee: s.fee, Nonce: o.nonce}
+	if o.from >= firstUnfunded {
+		return payment.Sign(chainID, ledger.DevKey(o.from))
+	}
+	seed, key := sha256.Sum256(strconv.AppendUint([]byte("quillway/dev/"), o.from, 10)), s.key(o.from)
+	return payment.Sign(chainID, append(seed[:], key[:]...))
+}
+
+// fill works out an operation's payload and id.
+func (s *signer) fill(o *op) {
+	var t ledger.Transfer
+	switch {
+	case o.kind == history.OpRead:
+		o.payload = s.key(o.from).String()
+		return
+	case o.kind == history.OpFault, o.name == junkOversized, o.name == junkSlow:
+		return
+	case o.name == junkGarbage:
+		noise := sha256.Sum256(strconv.AppendUint(nil, o.to, 10))
+		o.payload = hex.EncodeToString(noise[:1+rand.IntN(len(noise))])
+		return
+	case o.name == junkWrongChain:
+		t = s.sign(ledger.Hash{1}, o)
+	case o.name == junkBadSignature:
+		// Changing the amount leaves a signature that takes a whole check to refuse.
+		t = s.sign(s.chainID, o)
+		t[1+2*len(ledger.Key{})+7] ^= 2
+	default:
+		t = s.sign(s.chainID, o)
+	}
+	o.payload, o.id = hex.EncodeToString(t), t.ID(s.chainID).String()
+}

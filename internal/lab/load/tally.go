@@ -1,0 +1,249 @@
+package load
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+
+	"github.com/tallyport/quillway/internal/lab/history"
+)
+
+const (
+	forever       = math.MaxInt64
+	longestWait   = 2 * time.Hour // longer ones count as this
+	progressEvery = 2 * time.Second
+)
+
+// newFineHistogram counts microseconds to three digits, and newCoarseHistogram
+// milliseconds to two, in 17 KiB.
+func newFineHistogram() *hdrhistogram.Histogram {
+	return hdrhistogram.New(1, longestWait.Microseconds(), 3)
+}
+
+func newCoarseHistogram() *hdrhistogram.Histogram {
+	return hdrhistogram.New(1, longestWait.Milliseconds(), 2)
+}
+
+func count(h *hdrhistogram.Histogram, value int64) {
+	_ = h.RecordValue(min(max(value, 0), h.HighestTrackableValue())) // in range, so it cannot fail
+}
+
+// A tally turns records, in any order, into the figures for what was due from
+// fromUs until untilUs. It is safe for concurrent use.
+type tally struct {
+	fromUs, untilUs int64
+
+	mu                      sync.Mutex
+	counts                  Result
+	waits, reads, lateness  *hdrhistogram.Histogram
+	groups                  map[string]*hdrhistogram.Histogram
+	seconds                 map[int]*hdrhistogram.Histogram
+	shownUs                 map[uint64]int64 // when any gateway first showed each height
+	firstDoneUs, lastDoneUs int64            // of confirmations
+	endUs                   int64
+
+	// For progress, warm-up included.
+	open, confirmed int
+	height          uint64
+	recent          *hdrhistogram.Histogram
+}
+
+func newTally(fromUs, untilUs int64) *tally {
+	return &tally{
+		fromUs: fromUs, untilUs: untilUs, firstDoneUs: forever,
+		counts: Result{Refusals: map[string]int64{}, Junk: map[string]int64{}},
+		waits:  newFineHistogram(), reads: newFineHistogram(), lateness: newFineHistogram(), recent: newFineHistogram(),
+		groups:  map[string]*hdrhistogram.Histogram{},
+		seconds: map[int]*hdrhistogram.Histogram{},
+		shownUs: map[uint64]int64{},
+	}
+}
+
+func (t *tally) opened(transfers int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.open += transfers
+}
+
+func (t *tally) add(r *history.Record) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	last := r.Last()
+	switch {
+	case r.Op == history.OpEnd:
+		t.endUs = max(t.endUs, r.DueUs)
+	case r.Op == history.OpStatus && last.Hash != "":
+		t.shownUs[last.Height] = min(r.DoneUs, cmp.Or(t.shownUs[last.Height], forever))
+		t.height = max(t.height, last.Height)
+	case r.Op == history.OpTransfer:
+		t.open--
+		if last.Saved() {
+			t.confirmed++
+			count(t.recent, r.DoneUs-r.DueUs)
+		}
+	}
+	if r.DueUs < t.fromUs || r.DueUs >= t.untilUs {
+		return
+	}
+	switch r.Op {
+	case history.OpTransfer:
+		t.addTries(r)
+		t.addTransfer(r, last)
+	case history.OpRead:
+		t.addTries(r)
+		t.addRead(r, last)
+	case history.OpJunk:
+		t.counts.Junk[cmp.Or(last.Code, last.Status)]++
+	case history.OpEvent:
+		t.counts.Events++
+	}
+}
+
+func (t *tally) addTries(r *history.Record) {
+	for i, try := range r.Tries {
+		if i == 0 {
+			count(t.lateness, try.SentUs-r.DueUs)
+		}
+		if try.Code != "" && !(r.Rival && try.Never()) {
+			t.counts.Refusals[try.Code]++
+		}
+	}
+}
+
+func (t *tally) addTransfer(r *history.Record, last history.Answer) {
+	t.counts.Retries += int64(max(len(r.Tries)-1, 0))
+	switch {
+	case last.Saved():
+		t.counts.Confirmed++
+		t.firstDoneUs, t.lastDoneUs = min(t.firstDoneUs, r.DoneUs), max(t.lastDoneUs, r.DoneUs)
+	case last.Never() && r.Rival:
+		t.counts.RivalsRejected++
+		return
+	case last.Never():
+		t.counts.Rejected++
+		return
+	default:
+		t.counts.Unconfirmed++
+	}
+	waitUs := r.DoneUs - r.DueUs
+	count(t.waits, waitUs)
+	count(entry(t.groups, cmp.Or(r.Group, GroupPlain), newFineHistogram), waitUs)
+	count(entry(t.seconds, int((r.DueUs-t.fromUs)/secondUs), newCoarseHistogram), roundUp(waitUs, 1000)/1000)
+}
+
+func (t *tally) addRead(r *history.Record, last history.Answer) {
+	t.counts.Reads++
+	waitUs := r.DoneUs - r.DueUs
+	if last.Code != "" {
+		t.counts.ReadsFailed++
+		waitUs = max(waitUs, DefaultPatience.Microseconds())
+	}
+	count(t.reads, waitUs)
+}
+
+func entry[K comparable, V any](m map[K]*V, key K, create func() *V) *V {
+	if m[key] == nil {
+		m[key] = create()
+	}
+	return m[key]
+}
+
+func (t *tally) result() *Result {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	r := t.counts
+	r.From = time.UnixMicro(t.fromUs)
+	r.Sent = r.Confirmed + r.Rejected + r.Unconfirmed
+	endUs := min(t.endUs, t.untilUs)
+	if r.Confirmed > 0 {
+		r.PerSecond = tenths(float64(r.Confirmed) * 1e6 / float64(max(endUs-t.fromUs, t.lastDoneUs-t.firstDoneUs, 1)))
+	}
+	r.Waits = waitsOf(t.waits, time.Microsecond)
+	r.ReadP99Ms = waitsOf(t.reads, time.Microsecond).P99Ms
+	r.LateP99Ms = waitsOf(t.lateness, time.Microsecond).P99Ms
+	r.LongestBlockGapMs = tenths(float64(t.longestGapUs(endUs)) / 1000)
+	if len(t.groups) > 1 || len(t.groups) == 1 && t.groups[GroupPlain] == nil {
+		r.Groups = map[string]Waits{}
+		for name, waits := range t.groups {
+			r.Groups[name] = waitsOf(waits, time.Microsecond)
+		}
+	}
+	for _, i := range slices.Sorted(maps.Keys(t.seconds)) {
+		waits := t.seconds[i]
+		s := Second{Second: i, UnixMs: t.fromUs/1000 + int64(i)*1000, Count: waits.TotalCount(), Waits: waitsOf(waits, time.Millisecond)}
+		for _, bar := range waits.Distribution() {
+			if bar.Count > 0 {
+				s.Buckets = append(s.Buckets, [2]int64{bar.To, bar.Count})
+			}
+		}
+		r.Series = append(r.Series, s)
+	}
+	return &r
+}
+
+// longestGapUs is the longest time, of those that overlap the figures, in which
+// no gateway showed a new block. One that never ended lasts until endUs or the last confirmation.
+func (t *tally) longestGapUs(endUs int64) (longestUs int64) {
+	nextUs := max(endUs, t.lastDoneUs)
+	for i, height := range slices.Backward(slices.Sorted(maps.Keys(t.shownUs))) {
+		shownUs := t.shownUs[height]
+		if i == len(t.shownUs)-1 {
+			nextUs = max(nextUs, shownUs)
+		}
+		if shownUs < endUs && nextUs > t.fromUs {
+			longestUs = max(longestUs, nextUs-shownUs)
+		}
+		nextUs = min(nextUs, shownUs)
+	}
+	return longestUs
+}
+
+func (r *run) showProgress(ctx context.Context) {
+	for t := r.tally; r.Progress != nil && sleep(ctx, progressEvery); {
+		t.mu.Lock()
+		line := fmt.Sprintf("%5ds  block %d  confirmed %d  waiting %d", (r.nowUs()-r.startUs)/secondUs, t.height, t.confirmed, t.open)
+		if t.recent.TotalCount() > 0 {
+			line += "  latest: " + waitsOf(t.recent, time.Microsecond).String()
+		}
+		t.recent.Reset()
+		t.mu.Unlock()
+		_, _ = fmt.Fprintln(r.Progress, line)
+	}
+}
+
+// Summarise makes the figures of histories that were recorded at the same time,
+// as if one load had sent it all. They begin at skip after the last warm-up
+// ended, and cover length, or all the rest if that is 0.
+func Summarise(ctx context.Context, paths []string, skip, length time.Duration) (*Result, error) {
+	if len(paths) == 0 {
+		return nil, errors.New("give at least one history")
+	}
+	var readers []*history.Reader
+	var fromUs int64
+	for _, path := range paths {
+		reader, err := history.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		defer reader.Close()
+		readers, fromUs = append(readers, reader), max(fromUs, reader.Run.MeasureFromUs+skip.Microseconds())
+	}
+	t := newTally(fromUs, forever)
+	if length > 0 {
+		t.untilUs = fromUs + length.Microseconds()
+	}
+	for _, reader := range readers {
+		if err := reader.Scan(ctx, func(_ int, r *history.Record) { t.add(r) }); err != nil {
+			return nil, err
+		}
+	}
+	return t.result(), nil
+}

@@ -1,0 +1,136 @@
+package load
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/lab/history"
+)
+
+const (
+	// watchEvery is how often each gateway is asked for its status, and so how
+	// exactly gaps between blocks are known.
+	watchEvery = 25 * time.Millisecond
+	checkEvery = 100 * time.Millisecond
+	// maxSamples bounds the transfers that the checker follows to finality.
+	maxSamples  = 4096
+	checkerName = "checker"
+)
+
+// watch starts the clients that only look on.
+func (r *run) watch(ctx context.Context, first []op) {
+	for _, g := range r.gateways {
+		r.extras.Go(func() { r.watchGateway(ctx, g) })
+	}
+	r.extras.Go(func() { r.check(ctx) })
+	for i := range r.Subscribers {
+		s := r.newSubscriber(i, first)
+		r.extras.Go(func() { s.run(ctx) })
+	}
+}
+
+// watchGateway records each change of a gateway's status, and notices when a
+// failed gateway answers again.
+func (r *run) watchGateway(ctx context.Context, g *gateway) {
+	var last history.Answer
+	for {
+		try := r.askStatus(ctx, g, nil)
+		if ctx.Err() != nil {
+			return
+		}
+		if try.Code == "" {
+			g.failed.Store(false)
+		}
+		if try.Answer != last {
+			r.recordTry(&history.Record{Op: history.OpStatus}, try)
+		}
+		last = try.Answer
+		sleep(ctx, watchEvery)
+	}
+}
+
+func (r *run) askStatus(ctx context.Context, g *gateway, c *client) history.Try {
+	var status api.Status
+	try := r.try(ctx, g, request{lane: laneWatch, client: c, path: "/v1/status"}, &status)
+	if try.Code == "" {
+		try.Answer = history.Answer{
+			Height: status.Height, Hash: status.Hash,
+			AnchoredHeight: status.AnchoredHeight, FinalHeight: status.FinalHeight,
+			BaseHeight: status.Base.Height, BaseHash: status.Base.Hash,
+		}
+	}
+	return try
+}
+
+// recordTry records a request that was sent when due, and only once.
+func (r *run) recordTry(record *history.Record, try history.Try) {
+	record.DueUs, record.Tries = try.SentUs, []history.Try{try}
+	r.finish(record, try.AtUs)
+}
+
+// A checker is the client most likely to catch a gateway out. It moves to the
+// next gateway for every request, and asks about the transfers on either side
+// of finality: the newest that it was told is final, and the oldest that is not.
+type checker struct {
+	mu      sync.Mutex
+	samples []string // ids, at most one for each height, oldest first
+	height  uint64   // of the newest sample
+	final   string
+}
+
+func (c *checker) offer(id string, height uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if height > c.height && len(c.samples) < maxSamples {
+		c.samples, c.height = append(c.samples, id), height
+	}
+}
+
+// questions returns the ids to ask about next.
+func (c *checker) questions() (ids []string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.final != "" {
+		ids = append(ids, c.final)
+	}
+	if n := len(c.samples); n > 0 {
+		ids = append(ids, c.samples[0], c.samples[n-1])
+	}
+	return ids
+}
+
+func (c *checker) toldFinal(id string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.samples) > 0 && c.samples[0] == id {
+		c.final, c.samples = id, c.samples[1:]
+	}
+}
+
+// check follows each round of lookups with a status, which names the base tip
+// that the audit needs in order to judge any "final" among them.
+func (r *run) check(ctx context.Context) {
+	c, via := r.client(checkerName), 0
+	next := func() *gateway {
+		g := r.gateways.pick(via)
+		via = g.index + 1
+		return g
+	}
+	for sleep(ctx, checkEvery) {
+		for _, id := range r.checker.questions() {
+			var t api.Transfer
+			try := r.try(ctx, next(), request{lane: laneWatch, client: c, path: "/v1/transfers/" + id}, &t)
+			if try.Code == "" {
+				try.Answer = history.Answer{Status: t.Status, Height: t.Height, Hash: t.BlockHash, Depth: t.Depth}
+			}
+			r.recordTry(&history.Record{Op: history.OpLookup, Client: checkerName, ID: id}, try)
+			if try.Status == api.Final {
+				r.checker.toldFinal(id)
+			}
+		}
+		r.recordTry(&history.Record{Op: history.OpStatus, Client: checkerName}, r.askStatus(ctx, next(), c))
+		via++ // so that no question is always put to the same gateway
+	}
+}
