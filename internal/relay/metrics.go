@@ -1,0 +1,23 @@
+package relay
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	payloadBytes, sentBytes, receivedBytes, asked, forged prometheus.Counter
+}
+
+func newMetrics(registry prometheus.Registerer) *metrics {
+	counter := func(name, help string) prometheus.Counter {
+		return promauto.With(registry).NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	return &metrics{
+		payloadBytes:  counter("quillway_relay_payload_bytes_total", "Payload of distinct chunks, published or received."),
+		sentBytes:     counter("quillway_relay_sent_bytes_total", "Bytes sent to spread and repair chunks."),
+		receivedBytes: counter("quillway_relay_received_bytes_total", "Bytes received, second copies included."),
+		asked:         counter("quillway_relay_asked_total", "Chunks asked for because they had not come."),
+		forged:        counter("quillway_relay_forged_total", "Chunks whose signature was not the producer's."),
+	}
+}

@@ -1,0 +1,149 @@
+package relay
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/tallyport/quillway/internal/peer"
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
+)
+
+// ignorePeriod is how long the sender of a forged chunk goes unheard. It keeps its link, and so its vote.
+const ignorePeriod = 10 * time.Second
+
+// Receive takes a frame of one of this package's kinds, and owns it. It never calls Deliver.
+func (r *Relay) Receive(from ledger.Key, frame []byte) {
+	if len(frame) == 0 {
+		return
+	}
+	r.metrics.receivedBytes.Add(float64(len(frame)))
+	switch frame[0] {
+	case kindChunk:
+		r.receiveChunk(from, frame)
+	case kindEnd:
+		r.receiveEnd(from, frame)
+	case kindAsk:
+		var a ask
+		if codec.Decode(frame, &a) == nil {
+			r.answer(from, a)
+		}
+	}
+}
+
+func (r *Relay) receiveEnd(from ledger.Key, frame []byte) {
+	var e end
+	if codec.Decode(frame, &e) != nil {
+		return
+	}
+	if s, v := r.admit(from, e.stream, frame); s != nil && from == v.producer {
+		r.Expect(e.stream, e.last+1)
+	}
+}
+
+func (r *Relay) receiveChunk(from ledger.Key, frame []byte) {
+	chunk, err := ParseChunk(frame)
+	if err != nil {
+		return
+	}
+	s, v := r.admit(from, chunk.Stream, frame)
+	if s == nil {
+		return
+	}
+	if chunk.Route != nil { // a copy, so that what is kept is no more than what is counted
+		frame = bytes.Clone(frame[:chunkOverheadBytes+len(chunk.Payload)])
+	}
+	h := r.hold(s, v, from, chunk, frame)
+	if h == nil || !bytes.Equal(h.frame, frame) {
+		return
+	}
+	r.mu.Lock()
+	forward := from == v.producer && chunk.Route != nil && !h.forwarded
+	h.forwarded = h.forwarded || forward
+	if from != v.producer {
+		r.helpers[from] = true
+	}
+	r.mu.Unlock()
+	if forward {
+		r.forward(v, chunk.Route, h.frame)
+	}
+}
+
+// admit returns the stream that a frame is for, if that is wanted and the sender is to be heard.
+// A frame that may be wanted soon is put by.
+func (r *Relay) admit(from ledger.Key, id Stream, frame []byte) (*stream, view) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	v, now := r.view, time.Now()
+	switch {
+	case v.passed(id):
+		return nil, v
+	case !v.wants(id):
+		r.early.add(arrival{from: from, stream: id, frame: frame, at: now})
+		return nil, v
+	case v.producer == r.self, from != v.producer && !v.isSigner(from), now.Before(r.ignored[from]):
+		return nil, v
+	}
+	return r.stream(id), v
+}
+
+// hold returns what the stream has at the chunk's index, which is this chunk if it had nothing and
+// the signature is good.
+func (r *Relay) hold(s *stream, v view, from ledger.Key, chunk *Chunk, frame []byte) *held {
+	s.checking.Lock()
+	defer s.checking.Unlock()
+	r.mu.Lock()
+	h, oversized := s.chunks[chunk.Index], s.oversized
+	r.mu.Unlock()
+	if h != nil || oversized {
+		return h
+	}
+	good := chunk.signedBy(r.config.ChainID, v.producer)
+
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !good {
+		r.metrics.forged.Inc()
+		r.ignored[from] = time.Now().Add(ignorePeriod)
+		delete(r.helpers, from)
+		return nil
+	}
+	r.metrics.payloadBytes.Add(float64(len(chunk.Payload)))
+	r.poke()
+	return s.keep(chunk.Index, frame, r.config.MaxStreamBytes)
+}
+
+// forward serves signers first, the heaviest too if the set is in order of weight.
+func (r *Relay) forward(v view, route *Route, frame []byte) {
+	for i, signer := range v.signers.Signers {
+		if route.Signers.Has(i) {
+			r.send(signer.Key, frame)
+		}
+	}
+	sent := make(map[ledger.Key]bool, len(route.Followers))
+	for _, follower := range route.Followers {
+		if !sent[follower] {
+			sent[follower] = true
+			r.send(follower, frame)
+		}
+	}
+}
+
+func (r *Relay) send(to ledger.Key, frame []byte) {
+	r.metrics.sentBytes.Add(float64(len(frame)))
+	r.config.Network.Send(to, peer.Bulk, frame)
+}
+
+// admitEarly takes in the frames whose streams have come to be wanted.
+func (r *Relay) admitEarly() {
+	r.mu.Lock()
+	due := r.early.take(r.view, time.Now())
+	r.mu.Unlock()
+	for _, a := range due {
+		if a.frame[0] == kindEnd {
+			r.receiveEnd(a.from, a.frame)
+		} else {
+			r.receiveChunk(a.from, a.frame)
+		}
+	}
+}

@@ -1,0 +1,62 @@
+package relay
+
+import (
+	"sync"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+// A stream is what a node has of one Stream. The Relay's lock guards all but checking.
+type stream struct {
+	id           Stream
+	chunks       map[uint32]*held
+	payloadBytes int
+	next         uint32 // the first chunk not yet delivered
+	known        uint32 // how many chunks are known to exist
+	oversized    bool   // the producer went past the bound, so there is no use in asking for more
+
+	// checking is held while a signature is checked, so that of two copies that come together only
+	// one is.
+	checking sync.Mutex
+
+	search        search
+	repairedBytes int // sent in answer to asks
+}
+
+// A held chunk has a good signature. The first to come for an index stays, even if the producer
+// signed another.
+type held struct {
+	frame     []byte // with no route
+	forwarded bool
+	repaired  ledger.Bitmap // signers that have asked for it and been sent it
+}
+
+// keep returns nil if the chunk does not fit.
+func (s *stream) keep(index uint32, frame []byte, maxBytes int) *held {
+	size := len(frame) - chunkOverheadBytes
+	if s.payloadBytes+size > maxBytes {
+		s.oversized = true
+		return nil
+	}
+	s.payloadBytes += size
+	s.chunks[index] = &held{frame: frame}
+	s.learn(index + 1)
+	return s.chunks[index]
+}
+
+// learn reports whether it is news that there are this many chunks.
+func (s *stream) learn(chunks uint32) bool {
+	news := chunks > s.known
+	s.known = max(s.known, chunks)
+	return news
+}
+
+// missing returns the first few chunks below limit that have not come.
+func (s *stream) missing(limit uint32) (indexes []index) {
+	for i := s.next; i < limit && len(indexes) < maxAsked && !s.oversized; i++ {
+		if s.chunks[i] == nil {
+			indexes = append(indexes, index(i))
+		}
+	}
+	return indexes
+}

@@ -1,0 +1,155 @@
+package relay
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+const (
+	// maxDirect is the largest audience that the producer serves by itself.
+	maxDirect = 24
+	// maxRelays is how many copies of a chunk the producer sends otherwise.
+	maxRelays = 18
+	// minRelays is how many of those each region gets at least. If they all fail, the chunk has to
+	// be fetched from far away.
+	minRelays = 3
+	// regionGap is the least difference in round trip that tells two regions apart.
+	regionGap = 4 * time.Millisecond
+)
+
+// A listener is a connected peer, as the producer sees it.
+type listener struct {
+	key       ledger.Key
+	signer    int // its index, or follower
+	roundTrip time.Duration
+}
+
+const follower = -1
+
+// audience returns the connected peers, nearest first.
+func (r *Relay) audience(signers *ledger.SignerSet) []listener {
+	connected := r.config.Network.Connected()
+	listeners := make([]listener, len(connected))
+	for i, key := range connected {
+		listeners[i] = listener{key: key, signer: follower, roundTrip: r.config.Network.RoundTrip(key)}
+		if index, ok := signers.Index(key); ok {
+			listeners[i].signer = index
+		}
+	}
+	slices.SortFunc(listeners, func(a, b listener) int {
+		return cmp.Or(cmp.Compare(a.roundTrip, b.roundTrip), bytes.Compare(a.key[:], b.key[:]))
+	})
+	return listeners
+}
+
+// A branch is one copy that the producer sends.
+type branch struct {
+	relay ledger.Key
+	route *Route // nil if it has no children
+}
+
+// plan draws the tree for one chunk, farthest branches first since they take longest. Listeners are
+// nearest first.
+func plan(listeners []listener, signerCount, rotation int) (branches []branch) {
+	if len(listeners) <= maxDirect {
+		for _, l := range slices.Backward(listeners) {
+			branches = append(branches, branch{relay: l.key})
+		}
+		return branches
+	}
+	for _, reg := range slices.Backward(regionsOf(listeners)) {
+		branches = append(branches, reg.branches(signerCount, rotation)...)
+	}
+	return branches
+}
+
+// A region is listeners that are about as far from the producer, and so probably near each other.
+// A wrong guess costs time and nothing else.
+type region struct {
+	signers, followers []listener
+	relays             int
+}
+
+// regionsOf cuts the signers where their round trips differ most, and shares out the relays.
+func regionsOf(listeners []listener) []*region {
+	signers := slices.DeleteFunc(slices.Clone(listeners), func(l listener) bool { return l.signer == follower })
+	if len(signers) == 0 {
+		return nil
+	}
+	var regions []*region
+	spare, from := maxRelays, 0
+	for _, to := range append(cuts(signers), len(signers)) {
+		reg := &region{signers: signers[from:to], relays: min(minRelays, to-from)}
+		regions, spare, from = append(regions, reg), spare-reg.relays, to
+	}
+	for _, l := range listeners {
+		if l.signer == follower {
+			nearest := slices.MinFunc(regions, func(a, b *region) int { return cmp.Compare(a.distance(l), b.distance(l)) })
+			nearest.followers = append(nearest.followers, l)
+		}
+	}
+	for range spare {
+		busiest := slices.MaxFunc(regions, func(a, b *region) int { return cmp.Compare(a.load(), b.load()) })
+		busiest.relays = min(busiest.relays+1, len(busiest.signers))
+	}
+	return regions
+}
+
+// cuts returns, in order, where the widest gaps between round trips are.
+func cuts(signers []listener) (at []int) {
+	gap := func(i int) time.Duration { return signers[i].roundTrip - signers[i-1].roundTrip }
+	for i := 1; i < len(signers); i++ {
+		if gap(i) >= regionGap {
+			at = append(at, i)
+		}
+	}
+	slices.SortStableFunc(at, func(i, j int) int { return cmp.Compare(gap(j), gap(i)) })
+	at = at[:min(len(at), maxRelays/minRelays-1)]
+	slices.Sort(at)
+	return at
+}
+
+func (reg *region) distance(l listener) time.Duration {
+	return (reg.signers[len(reg.signers)/2].roundTrip - l.roundTrip).Abs()
+}
+
+// load is how many signers there are for each relay, not counting relays.
+func (reg *region) load() float64 {
+	return float64(len(reg.signers)-reg.relays) / float64(reg.relays)
+}
+
+// branches takes the next few signers as relays, and gives everyone else to two of them. All pairs
+// are used, so that two bad relays cut off only a few, whose neighbours have the chunk.
+func (reg *region) branches(signerCount, rotation int) []branch {
+	signers := slices.SortedFunc(slices.Values(reg.signers), func(a, b listener) int { return cmp.Compare(a.signer, b.signer) })
+	first := rotation * reg.relays % len(signers)
+	ordered := slices.Concat(signers[first:], signers[:first], reg.followers)
+
+	branches := make([]branch, reg.relays)
+	for i := range branches {
+		branches[i].relay = ordered[i].key
+	}
+	for i, child := range ordered[reg.relays:] {
+		branches[i%reg.relays].adopt(child, signerCount)
+		if reg.relays > 1 {
+			step := 1 + i/reg.relays%(reg.relays-1)
+			branches[(i+step)%reg.relays].adopt(child, signerCount)
+		}
+	}
+	return branches
+}
+
+func (b *branch) adopt(child listener, signerCount int) {
+	if b.route == nil {
+		b.route = &Route{Signers: ledger.NewBitmap(signerCount)}
+	}
+	if child.signer != follower {
+		b.route.Signers.Set(child.signer)
+	} else if len(b.route.Followers) < maxFollowers {
+		b.route.Followers = append(b.route.Followers, child.key)
+	}
+}
