@@ -1,0 +1,154 @@
+package tenure
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+const (
+	maxOffers   = 64                    // proposals remembered, in case a rival to one turns up
+	maxEvidence = 4 * ledger.MaxSigners // one piece for each author
+	maxOffences = 4                     // after which distrust lasts no longer
+)
+
+// court knows who has lied. Equivocation is proved by evidence, and convicts for good. A forged
+// signature proves nothing to anyone else, and only makes this node deaf to its sender for a while.
+type court struct {
+	evidence  []ledger.Evidence
+	convicted map[ledger.Key]bool
+	offers    []authoredOffer
+	forgers   map[ledger.Key]forger
+}
+
+type authoredOffer struct {
+	*Offer
+	author ledger.Key
+}
+
+type forger struct {
+	offences int
+	until    time.Time
+}
+
+func newCourt(evidence []ledger.Evidence) court {
+	c := court{evidence: slices.Clone(evidence), convicted: map[ledger.Key]bool{}, forgers: map[ledger.Key]forger{}}
+	for _, e := range evidence {
+		c.convicted[e.Author] = true
+	}
+	return c
+}
+
+func (c *court) distrusts(peer ledger.Key, now time.Time) bool {
+	return len(c.forgers) > 0 && now.Before(c.forgers[peer].until)
+}
+
+func (c *court) forget(peer ledger.Key) { delete(c.forgers, peer) }
+
+func (m *Machine) distrust(peer ledger.Key) {
+	if f := m.court.forgers[peer]; !m.now.Before(f.until) {
+		m.court.forgers[peer] = forger{min(f.offences+1, maxOffences), m.now.Add(m.timing.Distrust << f.offences)}
+	}
+}
+
+func (c *court) lastOffer() *Offer {
+	if len(c.offers) == 0 {
+		return nil
+	}
+	return c.offers[len(c.offers)-1].Offer
+}
+
+func (c *court) offerIn(s slot) (authoredOffer, bool) {
+	for _, known := range slices.Backward(c.offers) {
+		if slotOf(known.Statement) == s {
+			return known, true
+		}
+	}
+	return authoredOffer{}, false
+}
+
+// noteOffer remembers a checked proposal. It reports false for a second one in a turn and height.
+func (m *Machine) noteOffer(author ledger.Key, offer *Offer) bool {
+	if first, known := m.court.offerIn(slotOf(offer.Statement)); known {
+		m.compareOffers(author, offer)
+		return first.Hash == offer.Hash
+	}
+	if len(m.court.offers) == maxOffers {
+		m.court.offers = slices.Delete(m.court.offers, 0, 1)
+	}
+	m.court.offers = append(m.court.offers, authoredOffer{offer, author})
+	return true
+}
+
+// compareOffers holds a proposal that a peer saw against the one that this node saw.
+func (m *Machine) compareOffers(from ledger.Key, other *Offer) {
+	if first, known := m.court.offerIn(slotOf(other.Statement)); known && first.Hash != other.Hash {
+		m.try(from, ledger.Evidence{
+			Author: first.author, Statement: first.Statement, Signature: first.Signature[:],
+			OtherHash: other.Hash, OtherSignature: other.Signature[:],
+		}, true)
+	}
+}
+
+func (m *Machine) compareBallots(signer ledger.Key, vote *Vote, first ballot) {
+	if vote.Hash != first.hash {
+		m.try(signer, ledger.Evidence{
+			Author: signer, Statement: vote.Statement, Signature: vote.Signature[:],
+			OtherHash: first.hash, OtherSignature: first.signature[:],
+		}, true)
+	}
+}
+
+// onAccusation hears charges only against those who matter, since anyone can make keys and convict them.
+func (m *Machine) onAccusation(from ledger.Key, a *Accusation) {
+	if m.isSigner(a.Author) || m.mandate != nil && m.mandate.Ranking.Has(a.Author) || m.base != nil && m.base.Ranking.Has(a.Author) {
+		m.try(from, a.Evidence, false)
+	}
+}
+
+// try checks evidence, unless it would change nothing, and then keeps it and passes it on.
+func (m *Machine) try(from ledger.Key, e ledger.Evidence, found bool) {
+	endsTurn := e.Statement.Kind == ledger.KindPropose && m.inForce() && m.watch.fault == healthy &&
+		e.Statement.Turn == m.mandate.Turn && e.Author == m.mandate.Producer().Key
+	news := !m.court.convicted[e.Author] && len(m.court.evidence) < maxEvidence
+	if !news && !endsTurn {
+		return
+	}
+	if !m.proves(&e) {
+		// An honest peer may pass on evidence against a vote key that has since been replaced.
+		if found || e.Statement.Kind == ledger.KindPropose || m.signers().Epoch == 0 {
+			m.distrust(from)
+		}
+		return
+	}
+	if news {
+		m.court.evidence, m.court.convicted[e.Author] = append(m.court.evidence, e), true
+		m.emit(Keep{e})
+	}
+	switch {
+	case endsTurn:
+		m.blame(e.Statement.Turn, ledger.CauseEquivocated)
+		m.send(m.peers, &Accusation{e})
+	case found:
+		// Gateways show it to the world; signers need not hurry, and have it by gossip.
+		m.send(m.peersWhere(func(peer ledger.Key) bool { return !m.isSigner(peer) }), &Accusation{e})
+	}
+}
+
+func (m *Machine) proves(e *ledger.Evidence) bool {
+	return e.Statement.Hash != e.OtherHash && m.said(e.Author, e.Statement, e.Signature) && m.said(e.Author, e.Other(), e.OtherSignature)
+}
+
+func (m *Machine) said(author ledger.Key, s ledger.Statement, signature []byte) bool {
+	switch s.Kind {
+	case ledger.KindPropose:
+		return len(signature) == len(ledger.Signature{}) && m.crypto.Verify(author, s, ledger.Signature(signature))
+	case ledger.KindPledge, ledger.KindLock, ledger.KindSign:
+		signer, member := m.signers().Index(author)
+		return member && len(signature) == len(ledger.VoteSignature{}) &&
+			m.crypto.VerifySum(m.signers(), s, []int{signer}, ledger.VoteSignature(signature))
+	default:
+		return false
+	}
+}

@@ -1,0 +1,136 @@
+package tenure
+
+import "github.com/tallyport/quillway/ledger"
+
+// Event is something that happened outside the machine.
+type Event interface{ apply(*Machine) }
+
+type (
+	// Tick says only that time has passed.
+	Tick struct{}
+
+	// Received is a message from an authenticated peer. Nothing in it has been checked.
+	Received struct {
+		From    ledger.Key
+		Message Message
+	}
+
+	// Connected says that a peer can be reached.
+	Connected struct{ Peer ledger.Key }
+
+	// Disconnected says that it no longer can.
+	Disconnected struct{ Peer ledger.Key }
+
+	// BaseMoved gives attempt 0 of the base chain's new tip.
+	BaseMoved struct {
+		Turn    ledger.Turn
+		Ranking ledger.Ranking
+	}
+
+	// Anchored gives the base chain's judgement.
+	Anchored struct {
+		Settled bool   // the base chain has been read far enough to trust Needed
+		Needed  uint64 // the height of the newest anchor
+		Halted  bool   // a rival chain exists, so nothing more may be confirmed
+	}
+
+	// Checked answers Obtain, and follows Sealed. A valid block is on disk.
+	Checked struct {
+		Head  ledger.Head
+		Valid bool
+	}
+
+	// Sealed answers Seal.
+	Sealed struct {
+		Head   ledger.Head
+		Chunks uint32
+	}
+
+	// Signed answers Sign.
+	Signed struct{ Vote Vote }
+
+	// Advanced says that a certified block is on disk as the tip, by Commit or by catching up.
+	Advanced struct{ Tip *ledger.Tip }
+
+	// Censored says that the producer of a turn left out a transfer that this signer watched.
+	Censored struct{ Turn ledger.Turn }
+)
+
+func (Tick) apply(*Machine)             {}
+func (e Received) apply(m *Machine)     { m.receive(e.From, e.Message) }
+func (e Connected) apply(m *Machine)    { m.connect(e.Peer) }
+func (e Disconnected) apply(m *Machine) { m.disconnect(e.Peer) }
+func (e BaseMoved) apply(m *Machine)    { m.moveBase(e) }
+func (e Anchored) apply(m *Machine)     { m.anchors = e }
+func (e Checked) apply(m *Machine)      { m.checked(e.Head, e.Valid) }
+func (e Sealed) apply(m *Machine)       { m.sealed(e.Head, e.Chunks) }
+func (e Signed) apply(m *Machine)       { m.signed(e.Vote) }
+func (e Advanced) apply(m *Machine)     { m.advance(e.Tip) }
+func (e Censored) apply(m *Machine)     { m.blame(e.Turn, ledger.CauseCensored) }
+
+// Output is the result of a step. Save must be on disk before any of the effects is carried out.
+type Output struct {
+	Save    *Record
+	Effects []Effect
+}
+
+// Effect is something that the machine wants done.
+type Effect interface{ effect() }
+
+type (
+	// Send passes a message to peers. It may be lost.
+	Send struct {
+		To      []ledger.Key
+		Message Message
+	}
+
+	// Obtain asks for a block of the next height to be found, checked and put on disk, and for
+	// Checked then. It holds until the tip moves.
+	Obtain struct {
+		Height   uint64
+		Hash     ledger.Hash
+		From     ledger.Key // likely has it
+		Streamed *Proposal  // if its transfers were sent as chunks
+	}
+
+	// Sign asks the guard for a signature, and for Signed then.
+	Sign struct {
+		Height uint64
+		Hash   ledger.Hash
+	}
+
+	// Commit makes a block that is on disk the tip. Advanced follows.
+	Commit struct {
+		Hash        ledger.Hash
+		Certificate ledger.Certificate
+	}
+
+	// Lead starts filling and streaming blocks in a turn, or stops if Mandate is nil.
+	Lead struct{ Mandate *ledger.Mandate }
+
+	// Seal closes the block that is being filled on top of Parent, and asks for Sealed.
+	Seal struct {
+		Parent     *ledger.Tip
+		Mandate    *ledger.Mandate
+		TimeMillis uint64
+	}
+
+	// Compare reports a peer's unchecked claim of a tip other than ours: it is behind, or we are,
+	// or it is on a rival chain.
+	Compare struct {
+		Peer ledger.Key
+		Tip  ledger.Anchor
+	}
+
+	// Keep stores checked evidence.
+	Keep struct{ Evidence ledger.Evidence }
+)
+
+func (Send) effect()    {}
+func (Obtain) effect()  {}
+func (Sign) effect()    {}
+func (Commit) effect()  {}
+func (Lead) effect()    {}
+func (Seal) effect()    {}
+func (Compare) effect() {}
+func (Keep) effect()    {}

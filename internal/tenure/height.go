@@ -1,0 +1,220 @@
+package tenure
+
+import (
+	"maps"
+	"time"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+// height is what a node knows of the height after its tip: the only one at which it votes.
+type height struct {
+	blocks []*block // each came with a proposal or a certificate, so there are few
+
+	proposal *Proposal // of the current turn
+	proposed *block
+	refusing bool // this signer's lock is against the proposal
+
+	decided   *Proof // a lock certificate
+	certified *Proof // a signature certificate
+
+	cast       []*Vote // this signer's votes that may need repeating
+	castAt     time.Time
+	signing    bool
+	committing bool
+}
+
+// block is a candidate for the next height.
+type block struct {
+	hash    ledger.Hash
+	head    *ledger.Head // set once the block is known to be valid and is on disk
+	invalid bool
+	pledged *Proof // its latest pledge certificate
+}
+
+func (h *height) find(hash ledger.Hash) *block {
+	for _, b := range h.blocks {
+		if b.hash == hash {
+			return b
+		}
+	}
+	return nil
+}
+
+// holds reports whether the block that a proof is about is valid and on disk.
+func (h *height) holds(proof *Proof) bool { return proof != nil && h.find(proof.Hash).head != nil }
+
+// latestPledged returns the block with the latest pledge certificate, among those on disk or all.
+func (h *height) latestPledged(onDisk bool) (found *block) {
+	for _, b := range h.blocks {
+		if b.pledged != nil && (b.head != nil || !onDisk) && (found == nil || b.pledged.Turn.After(found.pledged.Turn)) {
+			found = b
+		}
+	}
+	return found
+}
+
+// pledge is the vote that the proposal asks for.
+func (h *height) pledge() ledger.Statement {
+	return ledger.Statement{Kind: ledger.KindPledge, Turn: h.proposal.Mandate.Turn, Height: h.proposal.Head.Height, Hash: h.proposed.hash}
+}
+
+// beginHeight starts the height after the tip, with whatever the record and recovery know of it.
+func (m *Machine) beginHeight() {
+	m.next = height{}
+	for _, proof := range []*Proof{m.record.Lock, m.record.Decided, m.recovery.highest} {
+		if proof != nil && m.isNews(proof.Statement) {
+			m.learn(proof, m.self)
+		}
+	}
+}
+
+func (m *Machine) replayEarly() {
+	early, found := m.early[m.tip.Height+1]
+	maps.DeleteFunc(m.early, func(height uint64, _ Received) bool { return height <= m.tip.Height+1 })
+	if found {
+		early.Message.receive(m, early.From)
+	}
+	m.countEarly()
+}
+
+// want returns a candidate, and sends for it if it is new.
+func (m *Machine) want(hash ledger.Hash, from ledger.Key, streamed *Proposal) *block {
+	b := m.next.find(hash)
+	if b == nil {
+		b = &block{hash: hash}
+		m.next.blocks = append(m.next.blocks, b)
+		m.emit(Obtain{Height: m.tip.Height + 1, Hash: hash, From: from, Streamed: streamed})
+	}
+	return b
+}
+
+func (m *Machine) checked(head ledger.Head, valid bool) {
+	b := m.next.find(head.Hash())
+	switch {
+	case b == nil:
+	case valid:
+		b.head = &head
+	default:
+		b.invalid = true
+		if b == m.next.proposed {
+			m.blame(m.mandate.Turn, ledger.CauseInvalid)
+		}
+	}
+}
+
+func (m *Machine) onProposal(from ledger.Key, p *Proposal) {
+	m.onMandate(from, &p.Mandate)
+	if !m.inForce() || p.Mandate.Turn != m.mandate.Turn || p.Head.Height > m.tip.Height+heightsAhead {
+		return
+	}
+	offer, producer := Offer{p.Statement(), p.Signature}, m.mandate.Producer().Key
+	if m.next.proposal != nil && m.next.proposal.Statement() == offer.Statement {
+		return
+	}
+	// The signature does not cover the chunk count or the pledge certificate, so only the producer
+	// can be blamed for those; from anyone else, a proposal serves only as evidence.
+	if from != producer || p.Head.Height <= m.tip.Height {
+		m.compareOffers(from, &offer)
+		return
+	}
+	if !m.crypto.Verify(producer, offer.Statement, offer.Signature) {
+		m.distrust(from)
+		return
+	}
+	if !m.noteOffer(producer, &offer) {
+		return
+	}
+	if p.Head.Height > m.tip.Height+1 {
+		m.early[p.Head.Height] = Received{from, p}
+	} else if m.next.proposal == nil {
+		m.consider(p)
+	}
+}
+
+// consider takes up the current turn's proposal for the next height.
+func (m *Machine) consider(p *Proposal) {
+	turn, producer := m.mandate.Turn, m.mandate.Producer().Key
+	if !m.wellProposed(p) {
+		m.blame(turn, ledger.CauseInvalid)
+		return
+	}
+	m.watch.blockProposed(m.now)
+	m.next.proposal = p
+	if p.Pledged == nil {
+		m.next.proposed = m.want(p.Head.Hash(), producer, p)
+	} else {
+		m.next.proposed = m.want(p.Head.Hash(), producer, nil)
+		m.learn(p.Pledged, producer)
+	}
+	if m.next.proposed.invalid {
+		m.blame(turn, ledger.CauseInvalid)
+	}
+}
+
+// wellProposed checks the rules that hold for a proposal, as opposed to its block: the block is new
+// in this turn, or was pledged by a quorum in an earlier one.
+func (m *Machine) wellProposed(p *Proposal) bool {
+	if m.tip.CheckLink(&p.Head) != nil {
+		return false
+	}
+	if p.Pledged == nil {
+		return p.Head.Turn == m.mandate.Turn && p.Head.Producer == m.mandate.Producer().Key &&
+			!p.Head.Time().After(m.now.Add(m.timing.Drift))
+	}
+	return p.Pledged.Kind == ledger.KindPledge && p.Pledged.Height == p.Head.Height && p.Pledged.Hash == p.Head.Hash() &&
+		m.mandate.Turn.After(p.Pledged.Turn) && m.certified(p.Pledged.Statement, p.Pledged.Certificate)
+}
+
+// isNews reports whether a certificate of this statement would tell the machine anything. It
+// spares the cost of checking those that would not.
+func (m *Machine) isNews(s ledger.Statement) bool {
+	if s.Height != m.tip.Height+1 {
+		return false
+	}
+	switch s.Kind {
+	case ledger.KindPledge:
+		b := m.next.find(s.Hash)
+		return b == nil || b.pledged == nil || s.Turn.After(b.pledged.Turn)
+	case ledger.KindLock:
+		return m.next.decided == nil
+	case ledger.KindSign:
+		return m.next.certified == nil
+	default:
+		return false
+	}
+}
+
+// learn takes in a checked certificate for the next height.
+func (m *Machine) learn(proof *Proof, from ledger.Key) {
+	if !m.isNews(proof.Statement) {
+		return
+	}
+	m.checkOwnVote(proof.Statement, proof.Certificate)
+	b := m.want(proof.Hash, from, nil)
+	switch proof.Kind {
+	case ledger.KindPledge:
+		b.pledged = proof
+	case ledger.KindLock:
+		m.next.decided = proof
+	default:
+		m.next.certified = proof
+	}
+	if m.lead != nil {
+		// Liars may have voted to some and not to others. The certificate puts them all level.
+		status := m.status()
+		if proof.Kind == ledger.KindSign {
+			status.Tip = ledger.Anchor{Height: proof.Height, Hash: proof.Hash, Certificate: proof.Certificate}
+		} else if proof.Kind == ledger.KindPledge {
+			status.Pledged = proof
+		}
+		m.send(m.peers, status)
+	}
+}
+
+func (m *Machine) commit() {
+	if certified := m.next.certified; m.next.holds(certified) && !m.next.committing {
+		m.next.committing = true
+		m.emit(Commit{Hash: certified.Hash, Certificate: certified.Certificate})
+	}
+}

@@ -1,0 +1,123 @@
+package tenure
+
+import (
+	"time"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+// lead is the acting producer's state.
+type lead struct {
+	gatherUntil time.Time // signers' locks and gateways' transfers are on their way until then
+	planned     bool      // it took over from a healthy tenure
+	reported    ledger.Bitmap
+
+	sealing  bool
+	proposal *Proposal // for the next height: the only one in this turn
+	sentAt   time.Time
+	refusing ledger.Bitmap
+}
+
+func newLead(gatherUntil time.Time, planned bool, signers int) *lead {
+	return &lead{gatherUntil: gatherUntil, planned: planned, reported: ledger.NewBitmap(signers), refusing: ledger.NewBitmap(signers)}
+}
+
+func (l *lead) nextHeight() {
+	l.sealing, l.proposal = false, nil
+	clear(l.refusing)
+}
+
+func (m *Machine) standDown() {
+	if m.lead != nil {
+		m.lead = nil
+		m.emit(Lead{})
+	}
+}
+
+// heartbeat keeps the turn alive, or resigns one that is this node's but that it does not lead.
+func (m *Machine) heartbeat() {
+	if m.role != Producer || !m.inForce() || m.mandate.Producer().Key != m.self {
+		return
+	}
+	m.send(m.peers, &Heartbeat{Turn: m.mandate.Turn, Resigned: m.lead == nil})
+	if l := m.lead; l != nil && l.proposal != nil && m.next.decided == nil && m.now.Sub(l.sentAt) >= m.timing.Resend {
+		l.sentAt = m.now
+		m.send(m.peers, l.proposal)
+	}
+}
+
+// onReport notes a signer that has entered this turn. If too much weight is locked against its
+// proposal, the producer passes on what it has learnt and resigns: it may not propose twice.
+func (m *Machine) onReport(from ledger.Key, s *Status) {
+	set := m.signers()
+	signer, member := set.Index(from)
+	if !member || s.Mandate == nil || s.Mandate.Turn != m.mandate.Turn {
+		return
+	}
+	m.lead.reported.Set(signer)
+	if !s.Refusing || s.Tip.Height != m.tip.Height || m.lead.proposal == nil {
+		return
+	}
+	m.lead.refusing.Set(signer)
+	if !set.IsQuorum(set.Total() - set.Weight(m.lead.refusing)) {
+		m.send(m.peers, m.status())
+		m.standDown()
+		m.blame(m.mandate.Turn, ledger.CauseResigned)
+		m.heartbeat()
+	}
+}
+
+// proposeAt returns when the next proposal is due, if one is still to be made.
+func (m *Machine) proposeAt() (at time.Time, waiting bool) {
+	l := m.lead
+	if l == nil || l.sealing || l.proposal != nil || m.next.decided != nil || m.next.certified != nil {
+		return time.Time{}, false
+	}
+	if !l.planned || !m.signers().IsQuorum(m.signers().Weight(l.reported)) {
+		at = l.gatherUntil
+	}
+	onDisk := m.next.latestPledged(true)
+	if onDisk != m.next.latestPledged(false) {
+		// A reported lock counts only once its block is here. It is worth a wait, but not for ever.
+		return l.gatherUntil.Add(m.watch.patient(m.timing.Late) / 2), true
+	}
+	if onDisk != nil {
+		return at, true
+	}
+	// If this clock is behind the last producer's, go by when the tip was seen to be proposed.
+	parentAt := m.tip.Time()
+	if parentAt.After(m.watch.parentAt) {
+		parentAt = m.watch.parentAt
+	}
+	return latest(at, parentAt.Add(m.tip.Genesis.BlockInterval())), true
+}
+
+// propose offers again the block with the latest pledge certificate, or else seals a new one.
+func (m *Machine) propose() {
+	if at, waiting := m.proposeAt(); !waiting || m.now.Before(at) {
+		return
+	}
+	if b := m.next.latestPledged(true); b != nil {
+		m.offer(&Proposal{Head: *b.head, Pledged: b.pledged})
+		return
+	}
+	m.lead.sealing = true
+	earliest := m.tip.TimeMillis + m.tip.Genesis.BlockIntervalMillis
+	m.emit(Seal{Parent: m.tip, Mandate: m.mandate, TimeMillis: max(earliest, uint64(m.now.UnixMilli()))})
+}
+
+func (m *Machine) sealed(head ledger.Head, chunks uint32) {
+	if m.lead == nil || m.lead.proposal != nil || head.Turn != m.mandate.Turn || head.Parent != m.tip.Hash {
+		return
+	}
+	m.next.blocks = append(m.next.blocks, &block{hash: head.Hash()}) // Checked follows unasked
+	m.offer(&Proposal{Head: head, Chunks: chunks})
+}
+
+func (m *Machine) offer(p *Proposal) {
+	p.Mandate = *m.mandate
+	p.Signature = m.crypto.Sign(p.Statement())
+	m.lead.proposal, m.lead.sentAt = p, m.now
+	m.send(m.peers, p)
+	m.consider(p)
+}

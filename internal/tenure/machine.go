@@ -1,0 +1,267 @@
+// Package tenure holds the rules by which nodes agree: turns and hand-off, the three steps that
+// sign a block, and coming back after a restart. docs/protocol.md gives the reasons for them.
+//
+// The rules are a pure state machine: an event goes in, and out come a record to save and effects
+// to carry out once it is saved. They touch no clock, socket, disk or goroutine, and never see a
+// transfer, so the same code runs in a node and in the seeded simulator.
+//
+// A step has two halves. The event only adds to what the machine knows; then act does whatever that
+// knowledge now allows. So the order in which messages arrive matters as little as it can.
+package tenure
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+// Role is what a node may do. Every role follows the chain in the same way.
+type Role uint8
+
+// The roles.
+const (
+	Follower Role = iota // only watches
+	Signer               // votes, at the heights whose signer set includes it
+	Producer             // proposes, in its turns
+)
+
+// Config is what a machine starts with.
+type Config struct {
+	Self     ledger.Key
+	Role     Role
+	Crypto   Crypto
+	Timing   Timing
+	Nonce    ledger.Hash       // fresh on every start
+	Tip      *ledger.Tip       // the last block on disk
+	Record   Record            // the last one saved
+	Evidence []ledger.Evidence // gathered before
+
+	// Collect sends votes to the producer alone, which passes the certificates on.
+	Collect bool
+}
+
+// Machine is one node's view of the protocol. It is not safe for concurrent use.
+type Machine struct {
+	self    ledger.Key
+	role    Role
+	crypto  Crypto
+	timing  Timing
+	collect bool
+
+	now     time.Time
+	out     Output
+	record  Record
+	tip     *ledger.Tip
+	mandate *ledger.Mandate // the latest known; nil until the first
+	base    *BaseMoved
+	anchors Anchored
+	peers   []ledger.Key // connected, in order
+
+	recovery recovery
+	next     height
+	tallies  map[slot]*tally
+	early    map[uint64]Received // proposals for heights after next
+	watch    watch
+	asked    map[ledger.Statement]*request
+	readies  map[int][]ready // by signer
+	claim    *ready          // the highest turn that had a quorum of them
+	lead     *lead           // nil unless this node is the acting producer
+	court    court
+
+	beatAt time.Time
+	beats  int
+}
+
+// New returns a machine that has just come back, and knows only what was on its disk.
+func New(now time.Time, config Config) *Machine {
+	m := &Machine{
+		self: config.Self, role: config.Role, crypto: config.Crypto, timing: config.Timing, collect: config.Collect,
+		now: now, record: config.Record, tip: config.Tip, mandate: config.Record.Mandate,
+		tallies: map[slot]*tally{},
+		early:   map[uint64]Received{},
+		asked:   map[ledger.Statement]*request{},
+		readies: map[int][]ready{},
+		watch:   newWatch(now),
+		court:   newCourt(config.Evidence),
+		beatAt:  now,
+	}
+	if later(m.tip.Tenure, m.mandate) {
+		m.mandate = m.tip.Tenure
+	}
+	m.startAsking(config.Nonce)
+	m.beginHeight()
+	return m
+}
+
+// Step applies one event.
+func (m *Machine) Step(now time.Time, event Event) Output {
+	m.now = now
+	event.apply(m)
+	m.act()
+	out := m.out
+	m.out = Output{}
+	return out
+}
+
+// Wake is the latest time for the next Tick.
+func (m *Machine) Wake() time.Time {
+	wake := m.now.Add(m.timing.Tick)
+	if at, waiting := m.proposeAt(); waiting && at.After(m.now) && at.Before(wake) {
+		return at
+	}
+	return wake
+}
+
+// act does everything that the present state allows. It is safe to call at any time.
+func (m *Machine) act() {
+	if m.anchors.Halted {
+		m.standDown()
+		return
+	}
+	m.recover()
+	m.claimTurn()
+	m.propose()
+	m.vote()
+	m.commit()
+	m.askForTurns()
+	if !m.now.Before(m.beatAt) {
+		m.beat()
+	}
+}
+
+// beat repeats what may have been lost. Nothing that the machine sends is sent only once.
+func (m *Machine) beat() {
+	m.beatAt = m.now.Add(m.timing.Heartbeat)
+	m.beats++
+	m.heartbeat()
+	m.askAgain()
+	m.reportAgain()
+	m.repeatVotes()
+	m.gossip()
+}
+
+func (m *Machine) receive(from ledger.Key, message Message) {
+	if m.court.distrusts(from, m.now) {
+		return
+	}
+	if m.inForce() && from == m.mandate.Producer().Key {
+		m.watch.heardAt = m.now
+	}
+	message.receive(m, from)
+}
+
+func (m *Machine) connect(peer ledger.Key) {
+	if i, known := m.findPeer(peer); !known {
+		m.peers = slices.Insert(m.peers, i, peer)
+	}
+	m.sendTo(peer, m.status())
+	m.ask(peer)
+	for _, vote := range m.next.cast {
+		m.sendTo(peer, vote)
+	}
+}
+
+func (m *Machine) disconnect(peer ledger.Key) {
+	if i, known := m.findPeer(peer); known {
+		m.peers = slices.Delete(m.peers, i, i+1)
+	}
+	if !m.isSigner(peer) {
+		m.court.forget(peer)
+	}
+}
+
+// advance moves to a tip that is now on disk. It may be many blocks on.
+func (m *Machine) advance(tip *ledger.Tip) {
+	if tip.Height <= m.tip.Height {
+		return
+	}
+	m.checkOwnVote(ledger.Signing(tip.Height, tip.Hash), tip.Certificate)
+	switched := tip.Signers.Epoch != m.tip.Signers.Epoch
+	m.tip = tip
+	m.watch.blockSigned(m.now, tip.Producer)
+	m.forgetVotes(func(s slot) bool { return switched || s.height <= tip.Height })
+	m.beginHeight()
+	if switched {
+		m.changeSigners()
+	}
+	if later(tip.Tenure, m.mandate) {
+		m.enter(tip.Tenure)
+	}
+	if m.lead != nil {
+		m.lead.nextHeight()
+		m.send(m.peers, m.status())
+	}
+	m.takeOver()
+	m.replayEarly()
+}
+
+func (m *Machine) changeSigners() {
+	m.standDown()
+	clear(m.readies)
+	m.claim = nil
+	if m.recovery.phase != Active {
+		m.startAsking(m.recovery.nextNonce())
+	}
+}
+
+func (m *Machine) signers() *ledger.SignerSet { return m.tip.Signers }
+
+func (m *Machine) isSigner(key ledger.Key) bool {
+	_, member := m.signers().Index(key)
+	return member
+}
+
+// votes reports whether this node is one of the signers of the next height.
+func (m *Machine) votes() bool { return m.role == Signer && m.isSigner(m.self) }
+
+func (m *Machine) findPeer(peer ledger.Key) (int, bool) {
+	return slices.BinarySearchFunc(m.peers, peer, func(a, b ledger.Key) int { return bytes.Compare(a[:], b[:]) })
+}
+
+func (m *Machine) peersWhere(keep func(ledger.Key) bool) (peers []ledger.Key) {
+	for _, peer := range m.peers {
+		if keep(peer) {
+			peers = append(peers, peer)
+		}
+	}
+	return peers
+}
+
+func (m *Machine) emit(effect Effect) { m.out.Effects = append(m.out.Effects, effect) }
+
+func (m *Machine) send(to []ledger.Key, message Message) {
+	if len(to) > 0 {
+		m.emit(Send{To: slices.Clone(to), Message: message})
+	}
+}
+
+func (m *Machine) sendTo(to ledger.Key, message Message) {
+	m.emit(Send{To: []ledger.Key{to}, Message: message})
+}
+
+// save puts the record on disk before any effect of this step.
+func (m *Machine) save() {
+	record := m.record
+	m.out.Save = &record
+}
+
+// State is what the machine would tell an operator.
+type State struct {
+	Phase   Phase
+	Height  uint64          // of the signed tip
+	Target  uint64          // the height to reach before the phase can be Active
+	Mandate *ledger.Mandate // nil if no turn is open under the present signer set
+	Leading bool
+	Trouble ledger.Cause // why the turn should end; CauseElected when it should not
+}
+
+// State describes the machine as of its last step.
+func (m *Machine) State() State {
+	state := State{Phase: m.recovery.phase, Height: m.tip.Height, Target: m.target(), Leading: m.lead != nil, Trouble: m.watch.cause}
+	if m.inForce() {
+		state.Mandate = m.mandate
+	}
+	return state
+}

@@ -1,0 +1,236 @@
+package tenure
+
+import (
+	"fmt"
+
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
+)
+
+// Message is what one machine tells another. It must not change once it has been sent.
+type Message interface {
+	codec.Value
+	frameKind() byte
+	receive(m *Machine, from ledger.Key)
+}
+
+// A frame is one of these bytes and then the message.
+const (
+	frameHeartbeat byte = iota + 1
+	frameReady
+	frameProposal
+	frameVote
+	frameStatus
+	frameQuery
+	frameAnswer
+	frameAccusation
+
+	// MaxFrameKind is the highest first byte that is set aside for this package.
+	MaxFrameKind = 0x1f
+)
+
+// Encode returns the frame for a message.
+func Encode(message Message) []byte {
+	return codec.Append(append(make([]byte, 0, 256), message.frameKind()), message)
+}
+
+// Decode reads a frame.
+func Decode(frame []byte) (Message, error) {
+	if len(frame) == 0 {
+		return nil, fmt.Errorf("%w: empty frame", codec.ErrMalformed)
+	}
+	var message Message
+	switch frame[0] {
+	case frameHeartbeat:
+		message = new(Heartbeat)
+	case frameReady:
+		message = new(Ready)
+	case frameProposal:
+		message = new(Proposal)
+	case frameVote:
+		message = new(Vote)
+	case frameStatus:
+		message = new(Status)
+	case frameQuery:
+		message = new(Query)
+	case frameAnswer:
+		message = new(Answer)
+	case frameAccusation:
+		message = new(Accusation)
+	default:
+		return nil, fmt.Errorf("%w: unknown frame kind %#x", codec.ErrMalformed, frame[0])
+	}
+	return message, codec.Decode(frame[1:], message)
+}
+
+// Heartbeat is a producer's sign of life in its turn, or its resignation.
+type Heartbeat struct {
+	Turn     ledger.Turn
+	Resigned bool
+}
+
+// Code implements codec.Value.
+func (h *Heartbeat) Code(c *codec.Codec) {
+	h.Turn.Code(c)
+	c.Bool(&h.Resigned)
+}
+
+// Ready is a signer's vote for a turn to begin, sent to that turn's producer. It binds nobody.
+type Ready struct {
+	Turn      ledger.Turn
+	Ranking   ledger.Ranking
+	Signers   ledger.Hash
+	Cause     ledger.Cause
+	Signature ledger.VoteSignature
+}
+
+// Statement is what the signature covers.
+func (r *Ready) Statement() ledger.Statement { return ledger.Ready(r.Turn, r.Ranking, r.Signers) }
+
+// Code implements codec.Value.
+func (r *Ready) Code(c *codec.Codec) {
+	r.Turn.Code(c)
+	r.Ranking.Code(c)
+	r.Signers.Code(c)
+	c.U8((*uint8)(&r.Cause))
+	c.Fixed(r.Signature[:])
+}
+
+// Proposal offers a block for the next height.
+type Proposal struct {
+	Mandate   ledger.Mandate
+	Head      ledger.Head
+	Chunks    uint32 // in which a new block was streamed
+	Pledged   *Proof // for a block that is proposed again: its latest pledge certificate
+	Signature ledger.Signature
+}
+
+// Statement is what the signature covers.
+func (p *Proposal) Statement() ledger.Statement {
+	return ledger.Statement{Kind: ledger.KindPropose, Turn: p.Mandate.Turn, Height: p.Head.Height, Hash: p.Head.Hash()}
+}
+
+// Code implements codec.Value.
+func (p *Proposal) Code(c *codec.Codec) {
+	p.Mandate.Code(c)
+	p.Head.Code(c)
+	c.U32(&p.Chunks)
+	codec.Optional(c, &p.Pledged)
+	c.Fixed(p.Signature[:])
+}
+
+// Vote is the sender's pledge, lock or signature.
+type Vote struct {
+	ledger.Statement
+	Signature ledger.VoteSignature
+}
+
+// Code implements codec.Value.
+func (v *Vote) Code(c *codec.Codec) {
+	v.Statement.Code(c)
+	c.Fixed(v.Signature[:])
+}
+
+// Proof is a statement with its certificate.
+type Proof struct {
+	ledger.Statement
+	Certificate ledger.Certificate
+}
+
+// Code implements codec.Value.
+func (p *Proof) Code(c *codec.Codec) {
+	p.Statement.Code(c)
+	p.Certificate.Code(c)
+}
+
+// Offer is the signed part of a proposal: enough to convict a producer that made two.
+type Offer struct {
+	ledger.Statement
+	Signature ledger.Signature
+}
+
+// Code implements codec.Value.
+func (o *Offer) Code(c *codec.Codec) {
+	o.Statement.Code(c)
+	c.Fixed(o.Signature[:])
+}
+
+// Status is how far the sender has got, with the certificates that prove it.
+type Status struct {
+	Tip      ledger.Anchor
+	Mandate  *ledger.Mandate
+	Pledged  *Proof // the latest pledge certificate above the tip, and so no older than its lock
+	Decided  *Proof // a lock certificate above the tip
+	Offer    *Offer // the last proposal that it saw
+	Refusing bool   // its lock keeps it from pledging for that proposal
+	Reply    bool   // to a status; a reply gets no reply
+}
+
+// Highest returns the proof of the highest decided block: a lock or a signature certificate.
+func (s *Status) Highest() Proof {
+	if s.Decided != nil && s.Decided.Kind == ledger.KindLock && s.Decided.Height > s.Tip.Height {
+		return *s.Decided
+	}
+	return signatureProof(s.Tip)
+}
+
+func signatureProof(a ledger.Anchor) Proof {
+	return Proof{ledger.Signing(a.Height, a.Hash), a.Certificate}
+}
+
+// Code implements codec.Value.
+func (s *Status) Code(c *codec.Codec) {
+	s.Tip.Code(c)
+	codec.Optional(c, &s.Mandate)
+	codec.Optional(c, &s.Pledged)
+	codec.Optional(c, &s.Decided)
+	codec.Optional(c, &s.Offer)
+	c.Bool(&s.Refusing)
+	c.Bool(&s.Reply)
+}
+
+// Query asks a signer how far it has got. The nonce shows that the answer is fresh.
+type Query struct{ Nonce ledger.Hash }
+
+// Code implements codec.Value.
+func (q *Query) Code(c *codec.Codec) { q.Nonce.Code(c) }
+
+// Answer is a signer's word that it has signed nothing above its status.
+type Answer struct {
+	Nonce     ledger.Hash
+	Status    Status
+	Signature ledger.Signature
+}
+
+// Statement is what the signature covers.
+func (a *Answer) Statement() ledger.Statement {
+	return ledger.Statement{Kind: ledger.KindAnswer, Height: a.Status.Highest().Height, Hash: a.Nonce}
+}
+
+// Code implements codec.Value.
+func (a *Answer) Code(c *codec.Codec) {
+	a.Nonce.Code(c)
+	a.Status.Code(c)
+	c.Fixed(a.Signature[:])
+}
+
+// Accusation passes evidence on.
+type Accusation struct{ ledger.Evidence }
+
+func (*Heartbeat) frameKind() byte  { return frameHeartbeat }
+func (*Ready) frameKind() byte      { return frameReady }
+func (*Proposal) frameKind() byte   { return frameProposal }
+func (*Vote) frameKind() byte       { return frameVote }
+func (*Status) frameKind() byte     { return frameStatus }
+func (*Query) frameKind() byte      { return frameQuery }
+func (*Answer) frameKind() byte     { return frameAnswer }
+func (*Accusation) frameKind() byte { return frameAccusation }
+
+func (h *Heartbeat) receive(m *Machine, from ledger.Key)  { m.onHeartbeat(from, h) }
+func (r *Ready) receive(m *Machine, from ledger.Key)      { m.onReady(from, r) }
+func (p *Proposal) receive(m *Machine, from ledger.Key)   { m.onProposal(from, p) }
+func (v *Vote) receive(m *Machine, from ledger.Key)       { m.onVote(from, v) }
+func (s *Status) receive(m *Machine, from ledger.Key)     { m.onStatus(from, s) }
+func (q *Query) receive(m *Machine, from ledger.Key)      { m.onQuery(from, q) }
+func (a *Answer) receive(m *Machine, from ledger.Key)     { m.onAnswer(from, a) }
+func (a *Accusation) receive(m *Machine, from ledger.Key) { m.onAccusation(from, a) }

@@ -1,0 +1,74 @@
+package tenure
+
+import (
+	"cmp"
+
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
+)
+
+// Record is all that a node must remember of its own words. A signer votes in rising order of
+// height and turn, so its last vote of each step stands for all earlier ones, and the record never
+// grows. The zero Record belongs to a key that has never voted.
+type Record struct {
+	Mandate *ledger.Mandate  // of the latest turn in which it voted or led
+	Pledge  ledger.Statement // its last pledge
+	Lock    *Proof           // the pledge certificate on which it last locked
+	Decided *Proof           // the lock certificate on which it last signed
+
+	Lost     bool          // it may have cast votes that are not recorded here
+	Floor    ledger.Anchor // the block signed without it after it lost its votes; it never votes this low
+	Accepted bool          // an operator has accepted the loss, and it has not caught up since
+	Excused  uint64        // the height up to which that acceptance reaches
+}
+
+// Code implements codec.Value.
+func (r *Record) Code(c *codec.Codec) {
+	codec.Optional(c, &r.Mandate)
+	r.Pledge.Code(c)
+	codec.Optional(c, &r.Lock)
+	codec.Optional(c, &r.Decided)
+	c.Bool(&r.Lost)
+	r.Floor.Code(c)
+	c.Bool(&r.Accepted)
+	c.U64(&r.Excused)
+}
+
+// last returns the latest recorded vote of one step, or the zero statement.
+func (r *Record) last(kind ledger.Kind) ledger.Statement {
+	switch {
+	case kind == ledger.KindPledge:
+		return r.Pledge
+	case kind == ledger.KindLock && r.Lock != nil:
+		return ledger.Statement{Kind: kind, Turn: r.Lock.Turn, Height: r.Lock.Height, Hash: r.Lock.Hash}
+	case kind == ledger.KindSign && r.Decided != nil:
+		return ledger.Signing(r.Decided.Height, r.Decided.Hash)
+	}
+	return ledger.Statement{}
+}
+
+// height is where the record ends.
+func (r *Record) height() uint64 {
+	return max(r.Floor.Height, r.Pledge.Height, r.last(ledger.KindLock).Height, r.last(ledger.KindSign).Height)
+}
+
+func compareVotes(a, b ledger.Statement) int {
+	return cmp.Or(cmp.Compare(a.Height, b.Height), a.Turn.Compare(b.Turn))
+}
+
+// allows reports whether a pledge or lock would be the signer's first of that step in its turn,
+// and in no lower turn or height than a vote before.
+func (r *Record) allows(vote ledger.Statement) bool {
+	return vote.Height > r.Floor.Height && vote.Height >= r.height() &&
+		compareVotes(vote, r.last(vote.Kind)) > 0 &&
+		compareVotes(vote, r.Pledge) >= 0 && compareVotes(vote, r.last(ledger.KindLock)) >= 0
+}
+
+// explains reports whether the signer can have cast this vote, given what it recorded.
+func (r *Record) explains(vote ledger.Statement) bool {
+	if r.Accepted || vote.Height <= max(r.Floor.Height, r.Excused) {
+		return true
+	}
+	last := r.last(vote.Kind)
+	return vote == last || compareVotes(vote, last) < 0
+}

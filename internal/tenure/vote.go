@@ -1,0 +1,107 @@
+package tenure
+
+import "github.com/tallyport/quillway/ledger"
+
+// vote takes each of the three steps that is due. Every vote is in the record, and its block on
+// disk, before it leaves the node.
+func (m *Machine) vote() {
+	if !m.votes() || m.next.certified != nil {
+		return
+	}
+	if m.recovery.phase == Active && m.inForce() {
+		m.pledge()
+		m.lock()
+	}
+	if m.maySign() {
+		m.sign()
+	}
+}
+
+// pledge backs the current turn's proposal, unless the signer is locked on another block and the
+// proposal shows no later pledge certificate.
+func (m *Machine) pledge() {
+	p := m.next.proposal
+	if p == nil || m.next.refusing || !m.record.allows(m.next.pledge()) {
+		return
+	}
+	vote, lock := m.next.pledge(), m.record.Lock
+	lockedElsewhere := lock != nil && lock.Height == vote.Height && lock.Hash != vote.Hash
+	if lockedElsewhere && (p.Pledged == nil || !p.Pledged.Turn.After(lock.Turn)) {
+		m.next.refusing = true
+		m.sendTo(m.mandate.Producer().Key, m.status())
+		return
+	}
+	if m.next.proposed.head != nil {
+		m.record.Mandate, m.record.Pledge = m.mandate, vote
+		m.save()
+		m.cast(&Vote{vote, m.crypto.Vote(vote)})
+	}
+}
+
+// lock holds to a block that a quorum pledged in the current turn.
+func (m *Machine) lock() {
+	b := m.next.latestPledged(true)
+	if b == nil || b.pledged.Turn != m.mandate.Turn {
+		return
+	}
+	vote := b.pledged.Statement
+	vote.Kind = ledger.KindLock
+	if m.record.allows(vote) {
+		m.record.Mandate, m.record.Lock = m.mandate, b.pledged
+		m.save()
+		m.cast(&Vote{vote, m.crypto.Vote(vote)})
+	}
+}
+
+// sign asks the guard to sign a block that a quorum locked in any turn: nothing can displace it now.
+func (m *Machine) sign() {
+	decided := m.next.decided
+	if !m.next.holds(decided) || m.next.signing || decided.Height <= m.record.Floor.Height {
+		return
+	}
+	switch last := m.record.last(ledger.KindSign); {
+	case last.Height < decided.Height:
+		m.record.Decided = decided
+		m.save()
+	case last != ledger.Signing(decided.Height, decided.Hash):
+		return
+	}
+	m.next.signing = true
+	m.emit(Sign{Height: decided.Height, Hash: decided.Hash})
+}
+
+func (m *Machine) signed(vote Vote) {
+	if vote.Height == m.tip.Height+1 {
+		m.cast(&vote)
+	}
+}
+
+func (m *Machine) cast(vote *Vote) {
+	m.next.cast, m.next.castAt = append(m.next.cast, vote), m.now
+	if m.collect && m.inForce() && m.watch.cause == healthy {
+		m.sendTo(m.mandate.Producer().Key, vote)
+	} else {
+		m.send(m.audience(vote), vote)
+	}
+	m.onVote(m.self, vote)
+}
+
+// audience is who counts a vote. Everyone counts signatures, so a gateway has the certificate as
+// soon as any signer does.
+func (m *Machine) audience(vote *Vote) []ledger.Key {
+	if vote.Kind == ledger.KindSign || !m.inForce() {
+		return m.peers
+	}
+	producer := m.mandate.Producer().Key
+	return m.peersWhere(func(peer ledger.Key) bool { return peer == producer || m.isSigner(peer) })
+}
+
+func (m *Machine) repeatVotes() {
+	if m.next.certified != nil || m.now.Sub(m.next.castAt) < m.timing.Resend {
+		return
+	}
+	m.next.castAt = m.now
+	for _, vote := range m.next.cast {
+		m.send(m.audience(vote), vote)
+	}
+}
