@@ -1,0 +1,133 @@
+package pool
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/tallyport/quillway/internal/peer"
+	"github.com/tallyport/quillway/ledger"
+)
+
+const (
+	// forwardEvery is the least time between two flushes, so that a busy gateway sends batches. A
+	// transfer that finds the gateway idle goes at once.
+	forwardEvery = 2 * time.Millisecond
+	reviewEvery  = 500 * time.Millisecond
+	// A sender is overdue when its next transfer could have executed in this many blocks, over
+	// this much time. In calm running none is: a transfer misses one block at most.
+	overdueBlocks = 2
+	overdueWait   = 2 * time.Second
+	// maxResendDoublings caps the growth of overdueWait for a sender that resending does not help.
+	maxResendDoublings = 4
+)
+
+// Run checks signatures, forwards, resends, and shows signers what is overdue, until ctx ends.
+func (o *Outbox) Run(ctx context.Context) error {
+	var checking sync.WaitGroup
+	defer checking.Wait()
+	checking.Go(func() { o.checker.run(ctx) })
+	review := time.NewTicker(reviewEvery)
+	defer review.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-review.C:
+			o.review()
+		case <-o.wake:
+		}
+		if o.flush() {
+			time.Sleep(forwardEvery)
+		}
+	}
+}
+
+// Direct names the producer to forward to. A new turn may mean a new process with an empty pool,
+// so everything pending goes again, even to the same key.
+func (o *Outbox) Direct(turn ledger.Turn, producer ledger.Key) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if c := &o.courier; !c.directed || turn != c.turn || producer != c.producer {
+		c.directed, c.turn, c.producer = true, turn, producer
+		c.startOver(o.book.now())
+		signal(o.wake)
+	}
+}
+
+// Up takes news of a fresh link. What was sent on the old one may be lost.
+func (o *Outbox) Up(key ledger.Key) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.courier.directed && key == o.courier.producer {
+		o.courier.startOver(o.book.now())
+		signal(o.wake)
+	}
+}
+
+// Receive takes the producer's acknowledgements. Without them forwarding stops.
+func (o *Outbox) Receive(from ledger.Key, frame []byte) {
+	m, ok := decode(frame)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if ok && m.kind == kindAck && from == o.courier.producer {
+		o.courier.acknowledged(m.serial, m.full, o.book.now())
+		signal(o.wake)
+	}
+}
+
+// flush sends as much as the window allows, and reports whether it sent anything.
+func (o *Outbox) flush() (sent bool) {
+	for {
+		o.mu.Lock()
+		batch, producer := o.courier.nextBatch(o.book.now()), o.courier.producer
+		o.mu.Unlock()
+		if len(batch.transfers) == 0 {
+			return sent
+		}
+		o.config.Network.Send(producer, peer.Bulk, batch.encode())
+		o.metrics.forwarded.Add(float64(len(batch.transfers)))
+		sent = true
+	}
+}
+
+func (o *Outbox) review() {
+	o.mu.Lock()
+	now := o.book.now()
+	o.courier.expire(now)
+	shown := o.chaseOverdue(now)
+	o.mu.Unlock()
+	if len(shown) == 0 {
+		return
+	}
+	frame := message{kind: kindShow, transfers: shown}.encode()
+	for _, signer := range o.config.Ledger.Tip().Signers.Signers {
+		o.config.Network.Send(signer.Key, peer.Bulk, frame)
+	}
+}
+
+// chaseOverdue queues again what overdue senders have, since the producer may have evicted it, and
+// returns the transfers that have waited longest. A sender with no run is never overdue, so junk is
+// never resent.
+func (o *Outbox) chaseOverdue(now moment) (longestWaiting []ledger.Transfer) {
+	for s := range o.line.all {
+		if !now.after(s.progressed, overdueBlocks, overdueWait) {
+			break
+		}
+		if head := s.head(); head != nil && len(longestWaiting) < maxShownTransfers {
+			longestWaiting = append(longestWaiting, head.transfer())
+		}
+		if !now.after(o.courier.started, overdueBlocks, overdueWait) {
+			if len(longestWaiting) == maxShownTransfers {
+				break
+			}
+			continue // everything has just been sent
+		}
+		if now.time >= s.resendAt {
+			s.resends = min(s.resends+1, maxResendDoublings)
+			s.resendAt = now.time + overdueWait<<s.resends
+			o.courier.again(s.entries)
+		}
+	}
+	return longestWaiting
+}

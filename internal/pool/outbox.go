@@ -1,0 +1,275 @@
+package pool
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/tallyport/quillway/internal/accounts"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// MaxNonceAhead bounds one sender's queue: over a minute's worth at 2,000 transfers a second.
+const MaxNonceAhead = 1 << 17
+
+// Why Submit refuses a transfer. The first four are for good; the rest may pass.
+var (
+	ErrBadSignature = errors.New("the signature is not the sender's, or is for another chain")
+	ErrFeeTooLow    = accounts.ErrFeeTooLow
+	ErrExpired      = accounts.ErrExpired
+	// ErrNonceUsed does not say by which transfer. It may be this very one, confirmed.
+	ErrNonceUsed = accounts.ErrNonceUsed
+
+	ErrInsufficientFunds = errors.New("the balance does not cover this transfer and the sender's earlier pending ones")
+	ErrNonceTooFar       = errors.New("the nonce is too far ahead of the sender's next; send the earlier ones first")
+	ErrOverloaded        = errors.New("this gateway has no room for the transfer; try again shortly, or try another")
+)
+
+const (
+	// A stranded transfer is safe from eviction for this long, while the chain moves. An honest
+	// sender's missing nonces are on their way through other gateways, and arrive well before.
+	strandedBlocks = 10
+	strandedWait   = 20 * time.Second
+	// maxRejections is how many Rejected remembers.
+	maxRejections = 1 << 16
+)
+
+// Wait is what a pending transfer waits for.
+type Wait uint8
+
+// What a transfer can wait for.
+const (
+	WaitBlock Wait = iota // nothing but its place in a block
+	WaitNonce             // an earlier nonce that this gateway does not hold, though another may
+	WaitFunds             // a payment to its sender
+)
+
+func (w Wait) String() string { return [...]string{"block", "nonce", "funds"}[w] }
+
+// Pending is a transfer that an Outbox holds.
+type Pending struct {
+	Transfer ledger.Transfer
+	Wait     Wait
+	Nonce    uint64 // unless it waits for a block: the first that is missing or unfunded
+}
+
+// A Rejection is a transfer that was pending and can never be confirmed.
+type Rejection struct {
+	ID       ledger.Hash
+	Transfer ledger.Transfer
+	Reason   error  // ErrExpired, or ErrNonceUsed by another transfer
+	Height   uint64 // of the block that ruled it out
+}
+
+// An Outbox holds the transfers that a gateway has accepted, and gets them to the producer. It
+// never drops one that can execute. A stranded one goes only when its room is needed and it has
+// been stranded for long. It is safe for concurrent use.
+type Outbox struct {
+	config  Config
+	checker *checker
+	metrics outboxMetrics
+	wake    chan struct{}
+
+	mu         sync.Mutex
+	book       *book
+	byID       map[ledger.Hash]*entry
+	line       list[sender] // those with a run, longest without progress first
+	courier    courier
+	rejections rejections
+	unreported []Rejection
+	onRejected func([]Rejection)
+}
+
+// NewOutbox returns an empty outbox. Submit waits until Run runs.
+func NewOutbox(config Config) *Outbox {
+	o := &Outbox{
+		config: config.withDefaults(), checker: newChecker(config.Genesis.ChainID()),
+		wake: make(chan struct{}, 1), byID: map[ledger.Hash]*entry{},
+	}
+	o.book = newBook(o.config, o)
+	o.metrics = newOutboxMetrics(config.Metrics, &o.mu, o.book)
+	return o
+}
+
+// Submit returns, for each transfer, nil if it is now pending or already was, and otherwise one of
+// this package's errors. It keeps no reference to the transfers.
+func (o *Outbox) Submit(ctx context.Context, transfers []ledger.Transfer) []error {
+	errs := make([]error, len(transfers))
+	fresh, places := o.sift(transfers, errs)
+	signed := o.checker.check(ctx, fresh)
+	entries := make([]*entry, len(fresh))
+	for i, t := range fresh {
+		switch {
+		case signed == nil:
+			errs[places[i]] = ErrOverloaded
+		case !signed[i]:
+			errs[places[i]] = ErrBadSignature
+		default:
+			entries[i] = newEntry(t)
+			entries[i].id = t.ID(o.config.Genesis.ChainID())
+		}
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	now := o.book.now()
+	for i, e := range entries {
+		if e != nil {
+			errs[places[i]] = o.admit(e, now)
+		}
+	}
+	signal(o.wake)
+	return errs
+}
+
+// sift returns the transfers that need a signature check, and their places. Only the very same
+// bytes are known to be signed: a forged copy has the same id.
+func (o *Outbox) sift(transfers []ledger.Transfer, errs []error) (fresh []ledger.Transfer, places []int) {
+	fresh, places = make([]ledger.Transfer, 0, len(transfers)), make([]int, 0, len(transfers))
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	noRoom := o.book.count >= o.book.capacity && o.book.stranded.length == 0
+	for i, t := range transfers {
+		switch e := o.book.find(t); {
+		case e != nil && bytes.Equal(e.transfer(), t):
+		case noRoom && !o.spent(t):
+			errs[i] = ErrOverloaded
+		default:
+			fresh, places = append(fresh, t), append(places, i)
+		}
+	}
+	return fresh, places
+}
+
+func (o *Outbox) spent(t ledger.Transfer) bool {
+	account, _ := o.config.Ledger.Account(t.From())
+	return t.Nonce() < account.Nonce
+}
+
+func (o *Outbox) admit(e *entry, now moment) error {
+	if o.byID[e.id] != nil {
+		return nil
+	}
+	t := e.transfer()
+	s, height := o.book.sender(t.From(), now)
+	switch {
+	case t.Fee() < o.config.Genesis.MinFee:
+		return ErrFeeTooLow
+	case e.nonce < s.account.Nonce: // before expiry: it may have been confirmed in time
+		return ErrNonceUsed
+	case t.ExpiredAt(height + 1):
+		return ErrExpired
+	case e.nonce-s.account.Nonce >= MaxNonceAhead:
+		return ErrNonceTooFar
+	case t.Cost() > s.account.Balance, e.nonce >= s.runEnd.Nonce && t.Cost() > s.runEnd.Balance:
+		return ErrInsufficientFunds
+	case len(s.at(e.nonce)) >= maxRivals, !o.book.add(s, e, now):
+		return ErrOverloaded
+	}
+	o.byID[e.id] = e
+	o.courier.accept(e, o.book.count)
+	return nil
+}
+
+// Lookup finds a pending transfer. One leaves the outbox as soon as Committed sees its block.
+func (o *Outbox) Lookup(id ledger.Hash) (Pending, bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	e := o.byID[id]
+	if e == nil {
+		return Pending{}, false
+	}
+	switch obstacle := e.sender.runEnd.Nonce; {
+	case e.nonce < obstacle:
+		return Pending{Transfer: e.transfer()}, true
+	case len(e.sender.at(obstacle)) == 0:
+		return Pending{e.transfer(), WaitNonce, obstacle}, true
+	default:
+		return Pending{e.transfer(), WaitFunds, obstacle}, true
+	}
+}
+
+// Rejected finds one of the latest rejections. It knows of each from the instant that Lookup
+// stops finding it.
+func (o *Outbox) Rejected(id ledger.Hash) (Rejection, bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	rejection, ok := o.rejections.byID[id]
+	return rejection, ok
+}
+
+// OnRejected has Committed call report, with no lock held, whenever a block rules out transfers.
+// When heights jump, those whose nonces were used in the gap just leave: only an index can tell
+// whether they were confirmed.
+func (o *Outbox) OnRejected(report func([]Rejection)) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.onRejected = report
+}
+
+// Committed takes each new signed block, in order. Heights may jump.
+func (o *Outbox) Committed(block *ledger.Block) {
+	o.mu.Lock()
+	o.book.settle(block)
+	o.courier.blockSigned(o.book.count)
+	rejected, report := o.unreported, o.onRejected
+	o.unreported = nil
+	o.mu.Unlock()
+	signal(o.wake)
+	if report != nil && len(rejected) > 0 {
+		report(rejected)
+	}
+}
+
+// Len is the number of pending transfers.
+func (o *Outbox) Len() int {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.book.count
+}
+
+func (o *Outbox) removed(e *entry, why fate) {
+	delete(o.byID, e.id)
+	if why != fateOutrun && why != fateExpired {
+		return
+	}
+	rejection := Rejection{e.id, e.transfer(), ErrNonceUsed, o.book.height}
+	if why == fateExpired {
+		rejection.Reason = ErrExpired
+	}
+	o.rejections.add(rejection)
+	o.unreported = append(o.unreported, rejection)
+}
+
+func (o *Outbox) changed(s *sender) {
+	waits := len(s.entries) > 0 && s.hasRun()
+	if !waits || s.progressed != s.joined {
+		o.line.remove(&s.line)
+	}
+	if waits {
+		s.joined = s.progressed
+		o.line.pushBack(&s.line, s)
+	}
+}
+
+func (o *Outbox) evictable(e *entry, now moment) bool {
+	return now.after(e.since, strandedBlocks, strandedWait)
+}
+
+// rejections remembers the last maxRejections.
+type rejections struct {
+	byID  map[ledger.Hash]Rejection
+	order []ledger.Hash
+}
+
+func (r *rejections) add(rejection Rejection) {
+	if r.byID == nil {
+		r.byID = map[ledger.Hash]Rejection{}
+	}
+	if len(r.order) == maxRejections {
+		delete(r.byID, r.order[0])
+		r.order = r.order[1:]
+	}
+	r.byID[rejection.ID], r.order = rejection, append(r.order, rejection.ID)
+}

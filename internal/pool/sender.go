@@ -1,0 +1,138 @@
+package pool
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/tallyport/quillway/internal/accounts"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// A moment is read on both clocks that matter. Time alone passes while the chain is stalled, and
+// a few blocks alone can pass within one round trip.
+type moment struct {
+	height uint64
+	time   time.Duration // since the book was opened
+}
+
+// after reports whether at least so many blocks and so much time lie between then and m.
+func (m moment) after(then moment, blocks uint64, wait time.Duration) bool {
+	return m.height >= then.height+blocks && m.time-then.time >= wait
+}
+
+// An entry is a transfer with a good signature. It holds its own copy of the bytes, so that it
+// costs one allocation and keeps no frame or request alive.
+type entry struct {
+	sender   *sender // nil once it has left the book
+	stranded link[entry]
+	since    moment // when it was stranded
+	nonce    uint64
+	expiryAt int32       // its place in book.expiring, if it has a last height
+	id       ledger.Hash // in an Outbox
+	onItsWay bool        // in an Outbox: queued for the producer, or sent and not acknowledged
+	size     uint8
+	bytes    [ledger.MaxTransferBytes]byte
+}
+
+func newEntry(t ledger.Transfer) *entry {
+	e := &entry{nonce: t.Nonce(), size: uint8(len(t))}
+	copy(e.bytes[:], t)
+	return e
+}
+
+func (e *entry) transfer() ledger.Transfer { return e.bytes[:e.size:e.size] }
+
+func (e *entry) gone() bool { return e.sender == nil }
+
+// A sender is one account's entries, in order of nonce. Rivals, which share a nonce, are in order
+// of arrival.
+//
+// Its run is the entries that could execute one after another on the signed tip, with no help
+// from anyone. The rest are stranded, behind a missing nonce or a lack of funds.
+type sender struct {
+	entries []*entry
+	inline  [1]*entry // most senders never have a second entry
+	line    link[sender]
+	peak    int // the most entries that the array has held
+
+	key        ledger.Key
+	account    accounts.Account
+	runEnd     accounts.Account // the account as the run would leave it
+	progressed moment           // when it came, or its nonce last rose, or its run last began
+	touched    bool             // by the block being settled
+	joined     moment           // in an Outbox: the progress that its place in the line dates from
+	resends    uint8            // in an Outbox: since it progressed
+	resendAt   time.Duration    // in an Outbox: no sooner than this
+}
+
+func (s *sender) progress(now moment) { s.progressed, s.resends, s.resendAt = now, 0, 0 }
+
+// index returns the place of the first entry with this nonce or a higher one.
+func (s *sender) index(nonce uint64) int {
+	if n := len(s.entries); n == 0 || s.entries[n-1].nonce < nonce {
+		return n
+	}
+	return sort.Search(len(s.entries), func(i int) bool { return s.entries[i].nonce >= nonce })
+}
+
+// rivalsFrom returns the entries with this nonce, given its index.
+func (s *sender) rivalsFrom(i int, nonce uint64) []*entry {
+	end := i
+	for end < len(s.entries) && s.entries[end].nonce == nonce {
+		end++
+	}
+	return s.entries[i:end]
+}
+
+func (s *sender) at(nonce uint64) []*entry { return s.rivalsFrom(s.index(nonce), nonce) }
+
+// find returns the entry that has t's id.
+func (s *sender) find(t ledger.Transfer) *entry {
+	for _, e := range s.at(t.Nonce()) {
+		if sameID(e.transfer(), t) {
+			return e
+		}
+	}
+	return nil
+}
+
+// head returns an entry that the next block could execute, if there is one.
+func (s *sender) head() *entry { return affordable(s.at(s.account.Nonce), s.account.Balance) }
+
+func (s *sender) hasRun() bool { return s.runEnd.Nonce > s.account.Nonce }
+
+func (s *sender) insert(e *entry) {
+	i := s.index(e.nonce)
+	s.entries = slices.Insert(s.entries, i+len(s.rivalsFrom(i, e.nonce)), e)
+}
+
+func (s *sender) remove(e *entry) {
+	if s.entries[0] == e { // the usual case, which must not move a deep queue
+		s.entries[0], s.entries = nil, s.entries[1:]
+	} else {
+		i := s.index(e.nonce)
+		i += slices.Index(s.entries[i:], e)
+		s.entries = slices.Delete(s.entries, i, i+1)
+	}
+	// A queue that was once deep must not keep its array for the sake of a few entries.
+	if s.peak = max(s.peak, len(s.entries)+1); s.peak > 64 && len(s.entries) < s.peak/4 {
+		s.entries, s.peak = slices.Clone(s.entries), 0
+	}
+}
+
+func affordable(rivals []*entry, balance uint64) *entry {
+	for _, e := range rivals {
+		if e.transfer().Cost() <= balance {
+			return e
+		}
+	}
+	return nil
+}
+
+// sameID compares all but the signatures, as an id does.
+func sameID(a, b ledger.Transfer) bool {
+	const signatureBytes = len(ledger.Signature{})
+	return bytes.Equal(a[:len(a)-signatureBytes], b[:len(b)-signatureBytes])
+}

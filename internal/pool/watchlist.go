@@ -1,0 +1,175 @@
+package pool
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallyport/quillway/internal/peer"
+	"github.com/tallyport/quillway/ledger"
+)
+
+const (
+	// A producer censors if it leaves an urged transfer out of censorBlocks blocks, over at least
+	// censorWait. Quick blocks must not turn one slow or lost frame into a hand-off.
+	censorBlocks = 3
+	censorWait   = 3 * time.Second
+	// A block counts only if it was sealed urgeTransit after the urging. The producer chooses that
+	// time, so backdatingLimit after the urging, by this signer's clock, every block counts.
+	urgeTransit     = time.Second
+	backdatingLimit = 10 * time.Second
+	// urgeEvery is the least time between two urgings.
+	urgeEvery = 400 * time.Millisecond
+	// maxWatches leaves room for every peer that can be connected.
+	maxWatches = maxPeers
+)
+
+// watchSlots is how many transfers each signer may urge at once. Even if no two signers urge the
+// same, they fill an eighth of a block, so an honest producer can always comply.
+func watchSlots(genesis *ledger.Genesis, signers *ledger.SignerSet) int {
+	blockTransfers := int(genesis.MaxBlockBytes) / ledger.MaxTransferBytes
+	return min(max(blockTransfers/8/len(signers.Signers), 1), maxUrgedTransfers)
+}
+
+type watch struct {
+	peer     ledger.Key
+	transfer ledger.Transfer
+	urgedAt  time.Time // zero until this turn's producer has been urged
+	missed   int       // blocks
+}
+
+// A Watchlist tells a signer when the producer censors. It is safe for concurrent use.
+//
+// It watches only what the next block could execute. Such a transfer stays executable until it
+// expires or its nonce is used, because nobody else can lower its sender's balance, and either of
+// those ends the watch. An honest Pool takes what is urged before all else, so a backlog is no excuse.
+//
+// Each peer has one watch, and nothing displaces it: a stranger cannot crowd out a gateway. If
+// there are more watches than slots they are urged in order of arrival.
+type Watchlist struct {
+	config  Config
+	metrics watchMetrics
+
+	mu       sync.Mutex
+	directed bool
+	turn     ledger.Turn
+	producer ledger.Key
+	watches  []*watch // oldest first
+	urgedAt  time.Time
+	showers  turnstile
+}
+
+// NewWatchlist returns an empty watchlist. It needs no goroutine.
+func NewWatchlist(config Config) *Watchlist {
+	return &Watchlist{config: config.withDefaults(), metrics: newWatchMetrics(config.Metrics)}
+}
+
+// Receive takes a frame from a gateway. It checks one signature at most.
+func (w *Watchlist) Receive(from ledger.Key, frame []byte) {
+	m, ok := decode(frame)
+	if !ok || m.kind != kindShow {
+		return
+	}
+	w.mu.Lock()
+	wanted := w.showers.admit(from, reviewEvery/2) && !w.watchesFor(from)
+	w.mu.Unlock()
+	// The gateway may be behind, so the first few may be confirmed already.
+	i := slices.IndexFunc(m.transfers, w.executable)
+	wanted = wanted && i >= 0 && m.transfers[i].Verify(w.config.Genesis.ChainID())
+
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if wanted && !w.watchesFor(from) && w.makeRoom() {
+		w.watches = append(w.watches, &watch{peer: from, transfer: bytes.Clone(m.transfers[i])})
+	}
+	w.urge()
+}
+
+func (w *Watchlist) watchesFor(key ledger.Key) bool {
+	return slices.ContainsFunc(w.watches, func(x *watch) bool { return x.peer == key })
+}
+
+func (w *Watchlist) executable(t ledger.Transfer) bool {
+	account, height := w.config.Ledger.Account(t.From())
+	return t.Nonce() == account.Nonce && t.Cost() <= account.Balance &&
+		t.Fee() >= w.config.Genesis.MinFee && !t.ExpiredAt(height+1)
+}
+
+// makeRoom frees, once slots are scarce, those of peers that have left. Keys cost nothing, but
+// connections are bounded.
+func (w *Watchlist) makeRoom() bool {
+	if len(w.watches) >= w.slots() {
+		connected := map[ledger.Key]bool{}
+		for _, key := range w.config.Network.Connected() {
+			connected[key] = true
+		}
+		w.watches = slices.DeleteFunc(w.watches, func(x *watch) bool { return !connected[x.peer] })
+	}
+	return len(w.watches) < maxWatches
+}
+
+func (w *Watchlist) slots() int { return watchSlots(w.config.Genesis, w.config.Ledger.Tip().Signers) }
+
+// urge repeats the whole list, so that a lost frame or an abandoned draft costs the producer nothing.
+func (w *Watchlist) urge() {
+	if !w.directed || len(w.watches) == 0 || time.Since(w.urgedAt) < urgeEvery {
+		return
+	}
+	w.urgedAt = time.Now()
+	if !slices.Contains(w.config.Network.Connected(), w.producer) {
+		w.forgive() // it cannot be urged; a producer that stays out of reach is passed over anyway
+		return
+	}
+	m := message{kind: kindUrge}
+	for _, x := range w.watches[:min(len(w.watches), w.slots())] {
+		if x.urgedAt.IsZero() {
+			x.urgedAt = w.urgedAt
+		}
+		m.transfers = append(m.transfers, x.transfer)
+	}
+	w.config.Network.Send(w.producer, peer.Bulk, m.encode())
+}
+
+func (w *Watchlist) forgive() {
+	for _, x := range w.watches {
+		x.urgedAt, x.missed = time.Time{}, 0
+	}
+}
+
+// Direct names the current turn's producer, which starts with a clean record.
+func (w *Watchlist) Direct(turn ledger.Turn, producer ledger.Key) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if !w.directed || turn != w.turn || producer != w.producer {
+		w.directed, w.turn, w.producer, w.urgedAt = true, turn, producer, time.Time{}
+		w.forgive()
+		w.urge()
+	}
+}
+
+// Committed takes each new signed block, in order, and reports whether it shows that the current
+// turn's producer censors.
+func (w *Watchlist) Committed(block *ledger.Block) (censored bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.watches = slices.DeleteFunc(w.watches, func(x *watch) bool { return !w.executable(x.transfer) })
+	w.urge()
+	w.metrics.watched.Set(float64(len(w.watches)))
+	if block.Turn != w.turn {
+		return false // sealed by an earlier producer
+	}
+	for _, x := range w.watches {
+		waited := time.Since(x.urgedAt)
+		if x.urgedAt.IsZero() || block.Time().Before(x.urgedAt.Add(urgeTransit)) && waited < backdatingLimit {
+			continue
+		}
+		if x.missed++; x.missed >= censorBlocks && waited >= censorWait && !censored {
+			censored = true
+			w.metrics.censored.Inc()
+			w.config.Log.Warn("the producer keeps leaving out a transfer that it was urged to include",
+				"producer", w.producer.Short(), "sender", x.transfer.From().Short(), "nonce", x.transfer.Nonce(), "blocks", x.missed)
+		}
+	}
+	return censored
+}
