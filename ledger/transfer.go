@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"sync"
 
 	"github.com/tallyport/quillway/ledger/codec"
 )
@@ -174,7 +175,21 @@ func TransferLeaves(transfers []Transfer) []Hash {
 }
 
 // TransferRoot is the root that a header holds for these transfers.
-func TransferRoot(transfers []Transfer) Hash { return MerkleRoot(TransferLeaves(transfers)) }
+func TransferRoot(transfers []Transfer) Hash {
+	// Every signer needs it between seal and vote, so subtrees are hashed on all cores. Runs of a
+	// power of two are subtrees of the whole.
+	const perSubtree = 1024
+	if len(transfers) <= perSubtree {
+		return MerkleRoot(TransferLeaves(transfers))
+	}
+	roots := make([]Hash, (len(transfers)+perSubtree-1)/perSubtree)
+	var hashers sync.WaitGroup
+	for i := range roots {
+		hashers.Go(func() { roots[i] = TransferRoot(transfers[i*perSubtree : min(len(transfers), (i+1)*perSubtree)]) })
+	}
+	hashers.Wait()
+	return MerkleRoot(roots)
+}
 
 // TransferBytes is the size of the transfers laid end to end, which is what a block's limit counts.
 func TransferBytes(transfers []Transfer) (size int) {

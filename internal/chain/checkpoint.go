@@ -35,13 +35,7 @@ func (p *checkpoint) Code(c *codec.Codec) {
 	codec.Optional(c, &p.tip.Tenure)
 	codec.List(c, &p.history.peaks, 64)
 	codec.List(c, &p.history.upper, math.MaxInt32)
-	switches := c.Length(len(p.switches), math.MaxInt32)
-	if c.Decoding() {
-		p.switches = make([]uint64, switches)
-	}
-	for i := range p.switches {
-		c.U64(&p.switches[i])
-	}
+	codec.List(c, &p.switches, math.MaxInt32)
 }
 
 func (s *snapshots) writeCheckpoint(t *trail, firstBody uint64) error {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -18,7 +19,7 @@ import (
 )
 
 const (
-	// maxDamage bounds the list of damage. What does not fit is found again later.
+	// maxDamage bounds the list of damage, switch blocks aside. What does not fit is found again later.
 	maxDamage = 4096
 
 	scrubBytesPerSecond = 8 << 20
@@ -43,7 +44,7 @@ func (c *Chain) noteDamage(d Damage) error {
 		c.damage.known = map[Damage]struct{}{}
 		c.log.Warn("a block is damaged on disk and will be fetched again; check the disk", "height", d.Height)
 	}
-	if len(c.damage.known) < maxDamage {
+	if _, isSwitch := c.view.Load().switchesBelow(d.Height); isSwitch || len(c.damage.known) < maxDamage {
 		c.damage.known[d] = struct{}{}
 	}
 	return fmt.Errorf("block %d: %w", d.Height, ErrDamaged)
@@ -55,12 +56,20 @@ func (c *Chain) forgetDamage(mended func(Damage) bool) {
 	maps.DeleteFunc(c.damage.known, func(d Damage, _ struct{}) bool { return mended(d) })
 }
 
-// Damaged lists the damage found so far, highest first. Repair it in that order:
-// a lost head is recognised by the one after it.
+// Damaged lists the damage found so far, in the order to repair it in. Switch
+// blocks come first, rising, since a certificate is checked with the signers of
+// the last one. The rest fall, since a lost head is recognised by the one after it.
 func (c *Chain) Damaged() []Damage {
+	v := c.view.Load()
+	rank := func(d Damage) int64 {
+		if i, isSwitch := v.switchesBelow(d.Height); isSwitch {
+			return math.MinInt64 + int64(i)
+		}
+		return -int64(d.Height)
+	}
 	c.damage.mu.Lock()
 	defer c.damage.mu.Unlock()
-	return slices.SortedFunc(maps.Keys(c.damage.known), func(a, b Damage) int { return cmp.Compare(b.Height, a.Height) })
+	return slices.SortedFunc(maps.Keys(c.damage.known), func(a, b Damage) int { return cmp.Compare(rank(a), rank(b)) })
 }
 
 // RepairHead puts back the head of a committed block. It checks everything, the

@@ -3,7 +3,6 @@ package chain
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 
 	"github.com/tallyport/quillway/internal/store"
@@ -54,6 +53,10 @@ func (c *Chain) HashAt(height uint64) (ledger.Hash, error) {
 		return hash, err
 	}
 	damaged := c.noteDamage(Damage{Height: height, Head: true})
+	v := c.view.Load()
+	if i, isSwitch := v.switchesBelow(height); isSwitch {
+		return v.switches[i].hash, nil
+	}
 	child, err := c.Signed(height + 1)
 	if err != nil {
 		return ledger.Hash{}, damaged
@@ -126,7 +129,13 @@ func (c *Chain) readBody(height uint64, hash ledger.Hash) (b *ledger.Block, err 
 func (c *Chain) FirstBody() uint64 { return c.firstBody.Load() }
 
 // Switches returns the heights of the switch blocks, rising.
-func (c *Chain) Switches() []uint64 { return slices.Clone(c.view.Load().switches) }
+func (c *Chain) Switches() []uint64 {
+	var heights []uint64
+	for _, s := range c.view.Load().switches {
+		heights = append(heights, s.height)
+	}
+	return heights
+}
 
 // signerCache keeps the last retired set that was asked for. Callers tend to ask
 // for one many times, and its keys are slow to unpack.
@@ -139,7 +148,7 @@ type signerCache struct {
 // SignersAt returns the set that signs a height, up to the one after the tip.
 func (c *Chain) SignersAt(height uint64) (*ledger.SignerSet, error) {
 	v := c.view.Load()
-	before, _ := slices.BinarySearch(v.switches, height)
+	before, _ := v.switchesBelow(height)
 	switch {
 	case height > v.tip.Height+1:
 		return nil, ErrNotFound
@@ -148,7 +157,7 @@ func (c *Chain) SignersAt(height uint64) (*ledger.SignerSet, error) {
 	case before == 0:
 		return c.config.Genesis.Signers, nil
 	}
-	cache, switched := &c.signers, v.switches[before-1]
+	cache, switched := &c.signers, v.switches[before-1].height
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	if cache.switched != switched {

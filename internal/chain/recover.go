@@ -135,10 +135,11 @@ func (c *Chain) replay(start *checkpoint, state *accounts.State) error {
 			break
 		}
 		draft, err := apply(state, next.block)
-		if err == nil {
-			err = state.Replay(draft, next.block.Producer)
-		}
 		if err != nil {
+			c.log.Error("a certified block on disk is invalid; stopping before it", "height", next.block.Height, "error", err)
+			break
+		}
+		if err := state.Replay(draft, next.block.Producer); err != nil {
 			return fmt.Errorf("replaying block %d: %w", next.block.Height, err)
 		}
 		t = t.after(*next.signed)

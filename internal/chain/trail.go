@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"errors"
 	"math/bits"
 	"slices"
@@ -8,14 +9,33 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
 )
 
 // A trail is all that must be remembered of a chain of heads in order to extend
 // it, and to find things in it. It never changes.
 type trail struct {
 	tip      *ledger.Tip
-	history  history  // of blocks 0 to the tip
-	switches []uint64 // heights of the switch blocks, rising
+	history  history       // of blocks 0 to the tip
+	switches []switchBlock // rising
+}
+
+// A switchBlock keeps its hash because the heads after it cannot be repaired
+// without it, so it must be recognisable without them.
+type switchBlock struct {
+	height uint64
+	hash   ledger.Hash
+}
+
+// Code implements codec.Value.
+func (s *switchBlock) Code(c *codec.Codec) {
+	c.U64(&s.height)
+	s.hash.Code(c)
+}
+
+// switchesBelow counts the switch blocks below a height, and reports whether it is one itself.
+func (t *trail) switchesBelow(height uint64) (int, bool) {
+	return slices.BinarySearchFunc(t.switches, height, func(s switchBlock, h uint64) int { return cmp.Compare(s.height, h) })
 }
 
 func genesisTrail(genesis *ledger.Genesis) *trail {
@@ -39,7 +59,7 @@ func (t *trail) after(next ledger.Signed) *trail {
 	after := &trail{tip: t.tip.After(next), switches: t.switches}
 	after.history = t.history.with(after.tip.Hash)
 	if next.Switch != nil {
-		after.switches = append(slices.Clip(t.switches), next.Height)
+		after.switches = append(slices.Clip(t.switches), switchBlock{next.Height, after.tip.Hash})
 	}
 	return after
 }

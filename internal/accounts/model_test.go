@@ -1,0 +1,139 @@
+package accounts
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+// pay makes an unsigned transfer; this package never looks at signatures.
+func pay(from, to ledger.Key, amount, fee, nonce, validUntil uint64) ledger.Transfer {
+	t := append(append(append(make([]byte, 0, ledger.MinTransferBytes), 1), from[:]...), to[:]...)
+	for _, field := range []uint64{amount, fee, nonce, validUntil} {
+		t = binary.BigEndian.AppendUint64(t, field)
+	}
+	return t[:cap(t)]
+}
+
+// A model is the ledger as docs/formats.md tells it, with a plain map and no shared code.
+type model struct {
+	order    []ledger.Key
+	accounts map[ledger.Key]Account
+	fees     uint64
+}
+
+func newModel(accounts int, balance uint64) *model {
+	m := &model{accounts: map[ledger.Key]Account{}}
+	for i := range accounts {
+		m.credit(ledger.IdleAccount(uint64(i)), balance)
+	}
+	return m
+}
+
+func (m *model) clone() *model {
+	return &model{order: slices.Clone(m.order), accounts: maps.Clone(m.accounts)}
+}
+
+func (m *model) credit(key ledger.Key, amount uint64) {
+	a, known := m.accounts[key]
+	if !known {
+		m.order = append(m.order, key)
+	}
+	m.accounts[key] = Account{Balance: a.Balance + amount, Nonce: a.Nonce}
+}
+
+func (m *model) apply(t ledger.Transfer, height, minFee uint64) bool {
+	from := m.accounts[t.From()]
+	if t.Nonce() != from.Nonce || t.Fee() < minFee || t.ValidUntil() != 0 && height > t.ValidUntil() ||
+		t.Amount() > from.Balance || t.Fee() > from.Balance-t.Amount() {
+		return false
+	}
+	m.accounts[t.From()] = Account{Balance: from.Balance - t.Amount() - t.Fee(), Nonce: from.Nonce + 1}
+	m.credit(t.To(), t.Amount())
+	m.fees += t.Fee()
+	return true
+}
+
+func (m *model) finish(producer ledger.Key) ledger.Hash {
+	if m.fees > 0 {
+		m.credit(producer, m.fees)
+	}
+	m.fees = 0
+	var level [][32]byte
+	for keys := range slices.Chunk(m.order, 8) {
+		leaf := make([]byte, 0, 384)
+		for _, key := range keys {
+			leaf = binary.BigEndian.AppendUint64(append(leaf, key[:]...), m.accounts[key].Balance)
+			leaf = binary.BigEndian.AppendUint64(leaf, m.accounts[key].Nonce)
+		}
+		level = append(level, sha256.Sum256(leaf[:384]))
+	}
+	for range 28 {
+		var above [][32]byte
+		for pair := range slices.Chunk(level, 2) {
+			pair = append(pair, [32]byte{})
+			above = append(above, sha256.Sum256(slices.Concat(pair[0][:], pair[1][:])))
+		}
+		level = above
+	}
+	return sha256.Sum256(slices.Concat([]byte("quillway/state/v1"), binary.BigEndian.AppendUint64(nil, uint64(len(m.order))), level[0][:]))
+}
+
+func TestStateAgreesWithAPlainMap(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		opening, minFee := rapid.IntRange(1, 20).Draw(t, "accounts"), rapid.Uint64Range(0, 1).Draw(t, "minFee")
+		s, err := Derive(uint64(opening), ledger.DevOpening{Balance: 100}, minFee)
+		require.NoError(t, err)
+		defer s.Close()
+		key := rapid.Map(rapid.Uint64Range(0, 40), ledger.IdleAccount)
+		committed, d := newModel(opening, 100), s.Draft()
+		require.Equal(t, committed.finish(ledger.Key{}), s.Root())
+		drafted := committed.clone()
+		var uncommitted *Draft // the parent of d, if it is finished but not yet committed
+		commit := func() {
+			if uncommitted != nil {
+				require.NoError(t, s.Commit(uncommitted, nil))
+				uncommitted = nil
+			}
+		}
+		t.Repeat(map[string]func(*rapid.T){
+			"transfer": func(t *rapid.T) {
+				from := key.Draw(t, "from")
+				amount := rapid.SampledFrom([]uint64{1, 2, 7, 30, 100, 1<<64 - 1}).Draw(t, "amount")
+				nonce := drafted.accounts[from].Nonce + uint64(rapid.SampledFrom([]int{0, 0, 0, 0, 1, -1}).Draw(t, "skew"))
+				until := rapid.SampledFrom([]uint64{0, 0, d.Height() - 1, d.Height()}).Draw(t, "until")
+				transfer := pay(from, key.Draw(t, "to"), amount, rapid.Uint64Range(0, 2).Draw(t, "fee"), nonce, until)
+				require.Equal(t, drafted.apply(transfer, d.Height(), minFee), d.Apply(transfer) == nil)
+			},
+			"finish": func(t *rapid.T) {
+				commit()
+				producer := key.Draw(t, "producer")
+				root, err := d.Finish(producer)
+				require.NoError(t, err)
+				require.Equal(t, drafted.finish(producer), root)
+				committed, uncommitted, d = drafted.clone(), d, d.Next()
+			},
+			"commit": func(t *rapid.T) {
+				commit()
+				k := key.Draw(t, "read")
+				account, _ := s.Account(k)
+				require.Equal(t, committed.accounts[k], account)
+			},
+			"abandon": func(*rapid.T) {
+				commit()
+				drafted, d = committed.clone(), s.Draft()
+			},
+			"": func(t *rapid.T) {
+				k := key.Draw(t, "peek")
+				require.Equal(t, drafted.accounts[k], d.Account(k))
+			},
+		})
+	})
+}

@@ -1,0 +1,226 @@
+package chain
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+)
+
+// fillsUp lets so many writing calls through, and then fails them all.
+func fillsUp(disk vfs.FS, calls int) vfs.FS {
+	var made atomic.Int64
+	return errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && made.Add(1) > int64(calls) {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+}
+
+// atEveryCall runs work on copies of a disk that fills up one call later each
+// time, until it succeeds. After each failure it cuts the power, in three ways,
+// and checks that the folder reopens with all that had been shown and can go on.
+func (s *story) atEveryCall(t *testing.T, start *vfs.MemFS, work func(*Chain) error) {
+	random := rand.New(rand.NewPCG(3, 3))
+	for calls := 0; ; calls++ {
+		disk, shown := start.CrashClone(vfs.CrashCloneCfg{}), uint64(0)
+		c, err := Open(Config{FS: fillsUp(disk, calls), Dir: "chain", Genesis: s.genesis})
+		if err == nil {
+			err, shown = work(c), c.Tip().Height
+		}
+		for _, percent := range []int{0, 50, 100} {
+			c := s.open(t, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random}))
+			require.GreaterOrEqual(t, c.Tip().Height, shown, "call %d", calls)
+			s.requireTrue(t, s.tell(t, c, c.Tip().Height+2))
+			require.Empty(t, c.Damaged(), "call %d", calls)
+		}
+		if err == nil {
+			require.Greater(t, calls, 20)
+			return
+		}
+		require.ErrorIs(t, err, syscall.ENOSPC)
+	}
+}
+
+func TestAFullDiskAndPowerLossLoseNoCommittedBlock(t *testing.T) {
+	s, disk := theStory(t), vfs.NewCrashableMem()
+	s.tell(t, s.open(t, disk), 3*every-2)
+	s.atEveryCall(t, disk, func(c *Chain) (err error) { // through a new segment, a snapshot and dropping
+		c.SetFinal(150)
+		for err == nil && c.Tip().Height <= 3*every {
+			err = s.step(c)
+		}
+		return err
+	})
+}
+
+func TestAnInterruptedInstallLeavesTheOldTipOrTheNew(t *testing.T) {
+	s, disk := theStory(t), vfs.NewCrashableMem()
+	peer := s.tell(t, s.open(t, vfs.NewMem()), 2*every)
+	s.tell(t, s.open(t, disk), every+2)
+	s.atEveryCall(t, disk, func(c *Chain) error { return s.install(c, peer, 2*every) })
+}
+
+func TestWhatWasShownAfterACrashSurvivesALaterPowerLoss(t *testing.T) {
+	s, disk := theStory(t), vfs.NewCrashableMem()
+	var killed atomic.Bool
+	c := s.open(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if killed.Load() && op.Kind == errorfs.OpFileSyncData {
+			return syscall.EIO
+		}
+		return nil
+	})))
+	require.NoError(t, s.tell(t, c, 2).Hold(s.blocks[3], nil))
+	killed.Store(true)
+	require.ErrorIs(t, c.Commit(s.signed[3].Hash(), s.signed[3].Certificate), syscall.EIO)
+	require.EqualValues(t, 2, c.Tip().Height)
+	require.EqualValues(t, 3, s.open(t, disk).Tip().Height, "the head was written, though never synced")
+	require.EqualValues(t, 3, s.open(t, disk.CrashClone(vfs.CrashCloneCfg{})).Tip().Height)
+}
+
+func filesOf(t *testing.T, disk vfs.FS) (paths []string) {
+	for _, dir := range []string{"chain/heads/", "chain/bodies/", "chain/snapshots/"} {
+		names, err := disk.List(dir)
+		require.NoError(t, err)
+		for _, name := range names {
+			paths = append(paths, dir+name)
+		}
+	}
+	slices.Sort(paths)
+	return paths
+}
+
+func spoil(t *testing.T, disk vfs.FS, path string, random *rand.Rand) {
+	if random.IntN(6) == 0 {
+		require.NoError(t, disk.Remove(path))
+		return
+	}
+	rewrite(t, disk, path, func(data []byte) []byte {
+		at := random.IntN(len(data))
+		switch random.IntN(4) {
+		case 0:
+			return data[:at]
+		case 1:
+			clear(data[at:min(len(data), at+4096)])
+		case 2:
+			copy(data[at:], data) // a write that went to the wrong place
+		default:
+			data[at] ^= 1 << random.IntN(8)
+		}
+		return data
+	})
+}
+
+// repair does what fetching from peers does.
+func (s *story) repair(t *testing.T, c *Chain) {
+	for _, d := range c.Damaged() {
+		if d.Head {
+			if err := c.RepairHead(s.signed[d.Height]); !errors.Is(err, ErrDamaged) {
+				require.NoError(t, err)
+			}
+		} else if err := c.RepairBody(s.blocks[d.Height]); !errors.Is(err, ErrDamaged) {
+			require.NoError(t, err)
+		}
+	}
+}
+
+func TestDamageCostsTimeButNeverARightAnswer(t *testing.T) {
+	const top = 2*every + 12
+	s, whole := theStory(t), vfs.NewCrashableMem()
+	s.tell(t, s.open(t, whole, keepBodies), top)
+	setBack := 0
+	for seed := range uint64(40) {
+		random, disk := rand.New(rand.NewPCG(seed, 4)), whole.CrashClone(vfs.CrashCloneCfg{})
+		for _, path := range filesOf(t, disk) {
+			if random.IntN(3) == 0 {
+				spoil(t, disk, path, random)
+			}
+		}
+		c := s.open(t, disk, keepBodies)
+		s.requireTrue(t, c)
+		if c.Tip().Height < top {
+			setBack++
+		}
+		s.tell(t, c, top+1)
+		for round := 0; ; round++ {
+			if s.requireTrue(t, c); len(c.Damaged()) == 0 {
+				break
+			}
+			require.Less(t, round, 5, "seed %d: repairs do not converge: %v", seed, c.Damaged())
+			s.repair(t, c)
+		}
+		c = s.open(t, disk, keepBodies)
+		s.requireTrue(t, c)
+		require.EqualValues(t, top+1, c.Tip().Height, "seed %d", seed)
+		require.Empty(t, c.Damaged(), "seed %d", seed)
+	}
+	require.Positive(t, setBack)
+}
+
+func TestEveryHeadCanBeRepairedThoughSwitchBlocksAreAmongThem(t *testing.T) {
+	s, disk := theStory(t), vfs.NewMem()
+	s.tell(t, s.open(t, disk), 2*every)
+	require.NoError(t, disk.RemoveAll("chain/heads"))
+	c := s.open(t, disk)
+	s.requireTrue(t, c)
+	require.Len(t, c.Damaged(), 2*every-1)
+	s.repair(t, c)
+	s.requireTrue(t, c)
+	require.Empty(t, c.Damaged())
+}
+
+func TestAnyOneDamagedSnapshotFileCostsNoBlock(t *testing.T) {
+	s, whole := theStory(t), vfs.NewCrashableMem()
+	c := s.open(t, whole)
+	c.SetFinal(200)
+	s.tell(t, c, 200)
+	for _, path := range filesOf(t, whole) {
+		if strings.Contains(path, "snapshots") {
+			disk := whole.CrashClone(vfs.CrashCloneCfg{})
+			rewrite(t, disk, path, func(data []byte) []byte { data[len(data)-40]++; return data })
+			c := s.open(t, disk)
+			require.EqualValues(t, 200, c.Tip().Height, path)
+			s.requireTrue(t, s.tell(t, c, 201))
+			_, err := c.SnapshotPiece(3*every, 0)
+			require.NoError(t, err, "the newest is written again")
+		}
+	}
+	rewrite(t, whole, c.Snapshots()[0].path, func(data []byte) []byte { return data[1:] })
+	_, err := c.SnapshotPiece(3*every, 0)
+	require.ErrorIs(t, err, ErrDamaged)
+	require.Equal(t, []uint64{2 * every}, heightsOf(c.Snapshots()))
+}
+
+func TestRunFindsOldDamageAndResumesBeyondAGap(t *testing.T) {
+	const top = every + 40
+	s, disk := theStory(t), vfs.NewMem()
+	s.tell(t, s.open(t, disk), top)
+	for _, path := range []string{"chain/bodies/000000000032.log", "chain/bodies/000000000096.log"} {
+		rewrite(t, disk, path, func(data []byte) []byte { data[100]++; return data })
+	}
+	c := s.open(t, disk)
+	require.EqualValues(t, 95, c.Tip().Height)
+	run(t, c)
+	require.Eventually(t, func() bool { return slices.Equal(c.Damaged(), []Damage{{Height: 32}}) }, patience, time.Millisecond)
+
+	wrong := *s.blocks[32]
+	wrong.Transfers = s.blocks[33].Transfers
+	require.ErrorIs(t, c.RepairBody(&wrong), ErrInvalid)
+	uncertified := *s.signed[32]
+	uncertified.Certificate = s.signed[33].Certificate
+	require.ErrorIs(t, c.RepairHead(&uncertified), ErrInvalid)
+
+	require.NoError(t, c.Hold(s.blocks[96], nil))
+	require.NoError(t, c.Commit(s.signed[96].Hash(), s.signed[96].Certificate))
+	require.Eventually(t, func() bool { return c.Tip().Height == top }, patience, time.Millisecond)
+	s.requireTrue(t, c)
+}
