@@ -1,0 +1,176 @@
+package catchup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
+)
+
+const (
+	// Bodies that are on their way, or waiting to be committed, stay within both bounds.
+	windowBlocks = 32
+	windowBytes  = 64 << 20
+	// checkedAtOnce blocks have their signatures checked, each on every core. More would only make
+	// the first one late.
+	checkedAtOnce = 2
+	// fetchRetry is short, since a hand-off may be waiting.
+	fetchRetry = 20 * time.Millisecond
+)
+
+// FetchBlock returns a block that this node or some peer holds or has recently committed, asking
+// hint first. Only its hash and transfer root are checked. It keeps trying until ctx ends.
+func (s *Syncer) FetchBlock(ctx context.Context, hash ledger.Hash, hint ledger.Key) (*ledger.Block, error) {
+	for {
+		if block := s.chain.BlockByHash(hash); block != nil {
+			return block, nil
+		}
+		block, err := s.fetchBlock(ctx, 0, hash, bodyBytes(&s.chain.Tip().Header), hint)
+		if err == nil {
+			return block, nil
+		}
+		if !sleep(ctx, fetchRetry, nil) {
+			return nil, fmt.Errorf("block %s: %w", hash.Short(), errors.Join(err, ctx.Err()))
+		}
+	}
+}
+
+func (s *Syncer) fetchBlock(ctx context.Context, height uint64, hash ledger.Hash, bytes int, hint ledger.Key) (*ledger.Block, error) {
+	var block *ledger.Block
+	err := s.ask(ctx, question{
+		request: request{kind: kindBlock, height: height, hash: hash},
+		bytes:   bytes,
+		hint:    hint,
+		take: func(_ ledger.Key, reply []byte) error {
+			block = new(ledger.Block)
+			if err := codec.Decode(reply, block); err != nil || block.Hash() != hash || !block.Whole() {
+				return errLie
+			}
+			return nil
+		},
+	})
+	if err != nil {
+		return nil, err
+	}
+	return block, nil
+}
+
+// bodyBytes is about the size of a block's transfers.
+func bodyBytes(header *ledger.Header) int {
+	return min(int(header.Count)*ledger.MinTransferBytes, ledger.MaxBlockBytes)
+}
+
+// fetchBody returns the block behind a checked head.
+func (s *Syncer) fetchBody(ctx context.Context, head *ledger.Head) (*ledger.Block, error) {
+	if head.Count == 0 {
+		return &ledger.Block{Head: *head}, nil
+	}
+	return s.fetchBlock(ctx, head.Height, head.Hash(), bodyBytes(&head.Header), ledger.Key{})
+}
+
+// A body is the promise of a block whose transfers bear their senders' signatures.
+type body struct {
+	tip   *ledger.Tip
+	done  chan struct{}
+	block *ledger.Block
+	err   error
+}
+
+// replay commits the blocks behind checked heads, fetching and checking later ones meanwhile.
+func (s *Syncer) replay(ctx context.Context, tips []*ledger.Tip) error {
+	var fetchers sync.WaitGroup
+	defer fetchers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	room, checkers := semaphore.NewWeighted(windowBytes), semaphore.NewWeighted(checkedAtOnce)
+	bodies := make(chan *body, windowBlocks)
+	fetchers.Go(func() {
+		defer close(bodies)
+		for _, tip := range tips {
+			if room.Acquire(ctx, roomFor(tip)) != nil {
+				return
+			}
+			b := &body{tip: tip, done: make(chan struct{})}
+			bodies <- b // never waits, since each takes a share of room
+			fetchers.Go(func() {
+				defer close(b.done)
+				b.block, b.err = s.checkedBody(ctx, tip, checkers)
+			})
+		}
+	})
+	for b := range bodies {
+		if err := s.commit(b); err != nil {
+			return err
+		}
+		room.Release(roomFor(b.tip))
+	}
+	return ctx.Err()
+}
+
+func roomFor(tip *ledger.Tip) int64 {
+	return int64(max(bodyBytes(&tip.Header), windowBytes/windowBlocks))
+}
+
+func (s *Syncer) checkedBody(ctx context.Context, tip *ledger.Tip, checkers *semaphore.Weighted) (*ledger.Block, error) {
+	if own := s.chain.Tip(); tip.Height <= own.Height {
+		return nil, chain.ErrStale
+	} else if held := s.chain.Held(tip.Hash); held != nil {
+		return held, nil // its signatures were checked before it was held
+	}
+	block, err := s.fetchBody(ctx, &tip.Head)
+	if err != nil {
+		return nil, fmt.Errorf("block %d: %w", tip.Height, err)
+	}
+	if err := checkers.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer checkers.Release(1)
+	if !ledger.AllSignedParallel(s.genesis.ChainID(), block.Transfers) {
+		return nil, fmt.Errorf("block %d is certified but %w: it holds a forged transfer, so its signers lied", tip.Height, chain.ErrInvalid)
+	}
+	return block, nil
+}
+
+// commit waits for a body and makes it the tip, unless the node gets there first by itself.
+func (s *Syncer) commit(b *body) error {
+	for waiting := true; waiting; {
+		committed := s.chain.Changed()
+		if s.chain.Tip().Height >= b.tip.Height {
+			return nil
+		}
+		select {
+		case <-b.done:
+			waiting = false
+		case <-committed:
+		}
+	}
+	err := b.err
+	if err == nil {
+		err = s.holdAndCommit(b)
+	}
+	if errors.Is(err, chain.ErrStale) && s.chain.Tip().Height >= b.tip.Height {
+		return nil
+	}
+	return err
+}
+
+func (s *Syncer) holdAndCommit(b *body) error {
+	if err := s.chain.Hold(b.block, nil); err != nil {
+		return fromChain(err)
+	}
+	if !s.judge.Admits(b.tip.Height, b.tip.Hash) { // an anchor may have come since its head was checked
+		return errNotAdmitted
+	}
+	if err := s.chain.Commit(b.tip.Hash, b.tip.Certificate); err != nil {
+		return fromChain(err)
+	}
+	s.committed.Inc()
+	return nil
+}

@@ -1,0 +1,178 @@
+package catchup
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyport/quillway/internal/finality"
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
+)
+
+const (
+	// fewHeads is fewer than an honest peer sends when it has more. One that doles heads out so
+	// is not lying, but others are asked first.
+	fewHeads       = 8
+	usualHeadBytes = 400
+)
+
+var errNotAdmitted = errors.New("the base chain does not admit it, or not yet")
+
+// nextHeads returns the checked heads that follow the chain's tip.
+func (s *Syncer) nextHeads(ctx context.Context) ([]*ledger.Tip, error) {
+	tip := s.chain.Tip()
+	// The producer may have died with the only copy of the certificate but the base chain's.
+	if next := s.judge.View().Next; next != nil {
+		if held := s.chain.Held(next.Hash); held != nil {
+			if tips, err := s.checkHeads(ledger.Key{}, tip, []ledger.Signed{{Head: held.Head, Certificate: next.Certificate}}); err == nil {
+				return tips, nil
+			}
+		}
+	}
+	return s.fetchHeads(ctx, tip)
+}
+
+// fetchHeads returns at least one checked head after a tip.
+func (s *Syncer) fetchHeads(ctx context.Context, after *ledger.Tip) (tips []*ledger.Tip, err error) {
+	goal := max(s.judge.View().Goal, after.Height)
+	err = s.ask(ctx, question{
+		request:       request{kind: kindHeads, height: after.Height + 1, number: maxHeads},
+		bytes:         usualHeadBytes * int(min(goal-after.Height, maxHeads)),
+		claimantsOnly: goal == after.Height && !s.chain.NeedsSnapshot(),
+		take: func(from ledger.Key, reply []byte) (err error) {
+			var heads signedList
+			if err := codec.Decode(reply, &heads); err != nil || len(heads) == 0 {
+				return errLie
+			}
+			if len(heads) < fewHeads && after.Height+fewHeads <= goal {
+				s.peers.rest(from, restAfterLacking)
+			}
+			tips, err = s.checkHeads(from, after, heads)
+			return err
+		},
+	})
+	return tips, err
+}
+
+// checkHeads returns the tips that follow from heads, as far as the judge admits them.
+func (s *Syncer) checkHeads(from ledger.Key, after *ledger.Tip, heads []ledger.Signed) ([]*ledger.Tip, error) {
+	tips := []*ledger.Tip{after}
+	for _, head := range heads {
+		last := tips[len(tips)-1]
+		if err := last.CheckLink(&head.Head); err != nil {
+			s.judge.Rival(from, head.Anchor())
+			return nil, lie(err)
+		}
+		if !s.judge.Admits(head.Height, head.Hash()) {
+			break
+		}
+		tips = append(tips, last.After(head))
+	}
+	if len(tips) == 1 {
+		return nil, s.refusal(from, &heads[0])
+	}
+	group, failed := errgroup.WithContext(context.Background())
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for i := 1; i < len(tips) && failed.Err() == nil; i++ {
+		group.Go(func() error {
+			_, err := tips[i-1].Extend(tips[i].Signed)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, lie(err)
+	}
+	return tips[1:], nil
+}
+
+// refusal says what to make of a head that the judge does not admit. Under a valid anchor, or our
+// own tip, another peer may have the right one.
+func (s *Syncer) refusal(from ledger.Key, head *ledger.Signed) error {
+	if head.Height > max(s.judge.View().Goal, s.chain.Tip().Height) {
+		return errNotAdmitted
+	}
+	s.judge.Rival(from, head.Anchor())
+	return errors.Join(errLacking, errNotAdmitted)
+}
+
+// traceWanted fetches the heads that the judge wants, each chain on its own so that one which is
+// withheld holds up no other.
+func (s *Syncer) traceWanted(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	running := map[ledger.Hash]context.CancelFunc{}
+	for ctx.Err() == nil {
+		judged, wanted := s.judge.Changed(), s.judge.View().Wanted
+		maps.DeleteFunc(running, func(hash ledger.Hash, cancel context.CancelFunc) bool {
+			done := !slices.ContainsFunc(wanted, func(w finality.Want) bool { return w.Hash == hash })
+			if done {
+				cancel()
+			}
+			return done
+		})
+		for _, want := range wanted {
+			if running[want.Hash] == nil {
+				tracing, cancel := context.WithCancel(ctx)
+				running[want.Hash] = cancel
+				group.Go(func() error { return s.trace(tracing, want) })
+			}
+		}
+		select {
+		case <-judged:
+		case <-ctx.Done():
+		}
+	}
+	return group.Wait()
+}
+
+// trace shows the judge some heads for a want, again and again until ctx ends.
+func (s *Syncer) trace(ctx context.Context, want finality.Want) error {
+	for retry := firstRetry; ctx.Err() == nil; retry = min(2*retry, lastRetry) {
+		if heads := s.fetchTrace(ctx, want); heads != nil {
+			if err := s.judge.Show(heads); err != nil {
+				return err
+			}
+		}
+		sleep(ctx, retry, nil)
+	}
+	return nil
+}
+
+func (s *Syncer) fetchTrace(ctx context.Context, want finality.Want) (heads headList) {
+	if held := s.chain.Held(want.Hash); held != nil {
+		return headList{held.Head}
+	}
+	err := s.ask(ctx, question{
+		request: request{kind: kindTrace, height: want.Height, hash: want.Hash, number: want.From},
+		hint:    want.Hint,
+		take: func(from ledger.Key, reply []byte) error {
+			if err := codec.Decode(reply, &heads); err != nil || !leadsTo(heads, want) {
+				return errLie
+			}
+			if lowest := heads[0].Height; lowest > want.From && want.Height-lowest < fewHeads {
+				s.peers.rest(from, restAfterLacking)
+			}
+			return nil
+		},
+	})
+	if err != nil {
+		return nil
+	}
+	return heads
+}
+
+// leadsTo reports whether heads are one chain that includes the wanted head.
+func leadsTo(heads []ledger.Head, want finality.Want) (found bool) {
+	for i := range heads {
+		hash := heads[i].Hash()
+		if i+1 < len(heads) && (heads[i+1].Parent != hash || heads[i+1].Height != heads[i].Height+1) {
+			return false
+		}
+		found = found || hash == want.Hash && heads[i].Height == want.Height
+	}
+	return found
+}

@@ -1,0 +1,190 @@
+package catchup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyport/quillway/internal/accounts"
+	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
+)
+
+// Costs, as so many transfers replayed.
+const (
+	blockCost    = 1000
+	pieceCost    = 6000
+	snapshotCost = 200_000 // besides its pieces: high enough that a short absence skips no block
+)
+
+const (
+	// surveyPeers are asked for their snapshots. Honest nodes take theirs at the same heights.
+	surveyPeers = 5
+	// surveyGrace is how long the others have once one has answered.
+	surveyGrace = 300 * time.Millisecond
+	// piecesAtOnce is 48 MiB in flight, which fills 2 Gbit/s across the world.
+	piecesAtOnce = 16
+	// pieceTries rounds of all peers may fail before a snapshot that has begun is given up.
+	pieceTries = 8
+)
+
+var errNoSnapshot = errors.New("no peer offers a snapshot that would help")
+
+// savings returns the test for a snapshot that is quicker than replay, or nil if none can be.
+func (s *Syncer) savings(next []*ledger.Tip) func(offer) bool {
+	from, total := next[0].Height-1, uint64(0)
+	for _, tip := range next {
+		total += uint64(tip.Count) + blockCost
+	}
+	each := total / uint64(len(next))
+	if known := max(s.judge.View().Goal, next[len(next)-1].Height); known-from <= snapshotCost/each {
+		return nil
+	}
+	return func(o offer) bool { return o.height-from > (snapshotCost+uint64(o.pieces)*pieceCost)/each }
+}
+
+// jump installs the best snapshot above the tip that passes a test and can be had.
+func (s *Syncer) jump(ctx context.Context, worthwhile func(offer) bool) error {
+	err := errNoSnapshot
+	for _, o := range s.survey(ctx) {
+		if (o.height > s.chain.Tip().Height || s.chain.NeedsSnapshot()) && worthwhile(o) {
+			if err = s.install(ctx, o.height); err == nil || isFatal(err) {
+				return err
+			}
+			err = fmt.Errorf("snapshot %d: %w", o.height, err)
+		}
+	}
+	return err
+}
+
+// survey returns what some peers offer: first what most of them do, and then the newest.
+func (s *Syncer) survey(ctx context.Context) []offer {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var mu sync.Mutex
+	var askers sync.WaitGroup
+	backers, heard := map[offer]int{}, map[ledger.Key]bool{}
+	take := func(from ledger.Key, reply []byte) error {
+		var offers offerList
+		if err := codec.Decode(reply, &offers); err != nil {
+			return lie(err)
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		if heard[from] {
+			return nil
+		} else if len(heard) == 0 {
+			time.AfterFunc(surveyGrace, cancel)
+		}
+		heard[from] = true
+		s.peers.rest(from, surveyGrace) // so that the next asker picks another
+		for i, o := range offers {
+			if !slices.Contains(offers[:i], o) {
+				backers[o]++
+			}
+		}
+		return nil
+	}
+	for range surveyPeers {
+		askers.Go(func() { _ = s.ask(ctx, question{request: request{kind: kindOffers}, take: take}) }) // no answer is no offer
+	}
+	askers.Wait()
+	return slices.SortedFunc(maps.Keys(backers), func(a, b offer) int {
+		if s.keepBodies { // the lowest skips the fewest blocks
+			return cmp.Compare(a.height, b.height)
+		}
+		return cmp.Or(cmp.Compare(backers[b], backers[a]), cmp.Compare(b.height, a.height))
+	})
+}
+
+func (s *Syncer) install(ctx context.Context, height uint64) error {
+	if err := s.addHeads(ctx, height); err != nil {
+		return err
+	}
+	last := s.chain.LastHead()
+	install, err := s.chain.BeginInstall(height)
+	if err != nil {
+		return fromChain(err)
+	}
+	defer install.Abort()
+	began := time.Now()
+	// The first piece proves that the snapshot exists, and how many more there are.
+	if err := s.fetchPiece(ctx, install, height, 0, 1); err != nil {
+		return err
+	}
+	missing := install.Missing()
+	s.log.Info("fetching a snapshot from peers", "height", height, "pieces", len(missing)+1)
+	group, inner := errgroup.WithContext(ctx)
+	group.SetLimit(piecesAtOnce)
+	for _, index := range missing {
+		group.Go(func() error { return s.fetchPiece(inner, install, height, index, pieceTries) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	if height > 0 && !s.judge.Admits(last.Height, last.Hash) {
+		return errNotAdmitted
+	}
+	if err := install.Finish(); err != nil {
+		return fromChain(err)
+	}
+	s.installed.Inc()
+	s.log.Info("installed a snapshot", "height", height, "took", time.Since(began).Round(time.Millisecond))
+	return nil
+}
+
+// addHeads gives the chain every head up to a height.
+func (s *Syncer) addHeads(ctx context.Context, height uint64) error {
+	last := s.chain.LastHead()
+	if !s.judge.Admits(last.Height, last.Hash) {
+		last = s.chain.Tip() // an anchor has overtaken those of an earlier try
+	}
+	for last.Height < height {
+		tips, err := s.fetchHeads(ctx, last)
+		if err != nil {
+			return err
+		}
+		tips = tips[:min(uint64(len(tips)), height-last.Height)]
+		heads := make([]*ledger.Signed, len(tips))
+		for i, tip := range tips {
+			heads[i] = &tip.Signed
+		}
+		if err := s.chain.AddHeads(heads); err != nil {
+			return fromChain(err)
+		}
+		last = tips[len(tips)-1]
+	}
+	return nil
+}
+
+func (s *Syncer) fetchPiece(ctx context.Context, install *chain.Install, height uint64, index uint32, tries int) error {
+	q := question{
+		request: request{kind: kindPiece, height: height, number: uint64(index)},
+		bytes:   accounts.PieceBytes,
+		take: func(_ ledger.Key, piece []byte) error {
+			err := install.Put(index, piece)
+			if errors.Is(err, chain.ErrInvalid) {
+				return lie(err)
+			}
+			return fromChain(err)
+		},
+	}
+	for {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		err := s.ask(ctx, q)
+		if tries--; err == nil || isFatal(err) || tries == 0 {
+			return err
+		}
+		sleep(ctx, lastRetry, nil)
+	}
+}

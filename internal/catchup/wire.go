@@ -1,0 +1,65 @@
+package catchup
+
+import (
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
+)
+
+// The kinds of request. An empty reply says that the peer does not have what was asked for.
+const (
+	kindHeads  = 0x40 + iota // number signed heads from height on
+	kindTrace                // the head with this height and hash, its ancestors down to number, and some descendants
+	kindBlock                // the block with this hash, at this height unless that is 0
+	kindOffers               // the snapshots that the peer can serve
+	kindPiece                // piece number of the snapshot at height
+)
+
+const (
+	// A list of heads ends at either bound. Most heads take 400 bytes, and a switch block far more.
+	maxHeads      = 512
+	maxHeadsBytes = 4 << 20
+	maxOffers     = 8
+)
+
+// A request has one layout for every kind. Fields that its kind does not use are zero.
+type request struct {
+	kind   uint8
+	height uint64
+	hash   ledger.Hash
+	number uint64
+}
+
+// Code implements codec.Value.
+func (r *request) Code(c *codec.Codec) {
+	c.U8(&r.kind)
+	c.U64(&r.height)
+	r.hash.Code(c)
+	c.U64(&r.number)
+}
+
+type signedList []ledger.Signed
+
+// Code implements codec.Value.
+func (l *signedList) Code(c *codec.Codec) { codec.List(c, (*[]ledger.Signed)(l), maxHeads) }
+
+type headList []ledger.Head
+
+// Code implements codec.Value.
+func (l *headList) Code(c *codec.Codec) { codec.List(c, (*[]ledger.Head)(l), maxHeads) }
+
+// An offer is a peer's word that it can serve a snapshot.
+type offer struct {
+	height uint64
+	pieces uint32
+}
+
+// Code implements codec.Value.
+func (o *offer) Code(c *codec.Codec) {
+	c.U64(&o.height)
+	c.U32(&o.pieces)
+}
+
+type offerList []offer
+
+// Code implements codec.Value.
+func (l *offerList) Code(c *codec.Codec) { codec.List(c, (*[]offer)(l), maxOffers) }

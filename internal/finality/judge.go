@@ -1,0 +1,287 @@
+// Package finality makes the base chain the judge of the signed chain. It reads anchors in base
+// order, and says what is anchored, what is final, which blocks may be committed, and when to stop.
+//
+// An anchor is valid if the signer set in force after the last valid anchor certified it, and it
+// extends that anchor. Showing that takes heads which this node may lack. The package talks to no
+// peer: a View says which heads are wanted, and whoever has them calls Show.
+//
+// The rules are in docket.go and inquiry.go, and are pure. Judge runs them against clock and disk.
+package finality
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tallyport/quillway/internal/base"
+	"github.com/tallyport/quillway/internal/store"
+	"github.com/tallyport/quillway/ledger"
+)
+
+const (
+	// tick is how late the end of the judge's patience may be noticed.
+	tick = 250 * time.Millisecond
+	// maxReports bounds the peers' reports of rivals that wait to be checked, one to a peer. They
+	// are checked once a tick, which bounds what false ones cost.
+	maxReports = 8
+)
+
+// Chain is what the judge needs of this node's signed chain.
+type Chain interface {
+	Tip() *ledger.Tip
+	Changed() <-chan struct{}
+	HashAt(height uint64) (ledger.Hash, error)
+	Signed(height uint64) (*ledger.Signed, error)
+	SignersAt(height uint64) (*ledger.SignerSet, error)
+	Switches() []uint64
+	SetFinal(height uint64)
+}
+
+// Base is what the judge needs of a base.Follower.
+type Base interface {
+	Fork() *base.Fork
+	Current() bool
+	Changed() <-chan struct{}
+}
+
+// Config describes a Judge.
+type Config struct {
+	Genesis *ledger.Genesis
+	Chain   Chain
+	Base    Base
+	FS      vfs.FS
+	Dir     string                // holds the final height, the alarms and the rivals
+	Log     *slog.Logger          // may be nil
+	Metrics prometheus.Registerer // may be nil
+}
+
+// A Judge is safe for concurrent use. Only Show waits for the rules or the disk.
+type Judge struct {
+	config  Config
+	current atomic.Pointer[edition]
+
+	mu     sync.Mutex
+	docket *docket
+	saved  record
+	failed error
+
+	reportsMu sync.Mutex
+	reports   []report
+}
+
+// An edition is a View, and the channel that is closed when a different one follows it.
+type edition struct {
+	view    *View
+	changed chan struct{}
+}
+
+// New returns a judge that has already ruled on the base blocks on disk, as far as it can alone.
+func New(config Config) (*Judge, error) {
+	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
+	if err := store.MakeDir(config.FS, config.Dir); err != nil {
+		return nil, err
+	}
+	j := &Judge{config: config}
+	for _, err := range []error{
+		load(config.FS, j.path(finalFile), &j.saved.final),
+		load(config.FS, j.path(findingsFile), &j.saved.findings),
+	} {
+		if errors.Is(err, errDamaged) {
+			config.Log.Warn("judging again from the base chain; rivals that it does not hold are forgotten", "why", err)
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	j.docket = newDocket(config.Genesis, config.Chain, j.saved)
+	if err := j.sit(nil, nil); err != nil {
+		return nil, err
+	}
+	return j, j.register()
+}
+
+func (j *Judge) path(name string) string { return j.config.FS.PathJoin(j.config.Dir, name) }
+
+// View returns the newest View. It is never nil.
+func (j *Judge) View() *View { return j.current.Load().view }
+
+// Changed is closed at the next change of the View.
+func (j *Judge) Changed() <-chan struct{} { return j.current.Load().changed }
+
+// Admits reports whether a block may be committed: the base chain has been read, the block
+// contradicts no anchor that is or may be valid, and the node is not halted. The answer may turn
+// to true at a later View.
+func (j *Judge) Admits(height uint64, hash ledger.Hash) bool {
+	view := j.View() // before the tip, so that its trail reaches down to it
+	if height <= j.config.Chain.Tip().Height {
+		ours, err := j.config.Chain.HashAt(height)
+		return view.gate.open && !view.Halted && err == nil && ours == hash
+	}
+	return view.gate.admits(height, hash)
+}
+
+// Rival reports a certificate for a block that is not ours at its height. It never blocks, and the
+// certificate need not have been checked.
+func (j *Judge) Rival(from ledger.Key, anchor ledger.Anchor) {
+	j.reportsMu.Lock()
+	defer j.reportsMu.Unlock()
+	if len(j.reports) < maxReports && !slices.ContainsFunc(j.reports, func(r report) bool { return r.from == from }) {
+		anchor.Certificate.Signers = slices.Clone(anchor.Certificate.Signers) // or it would pin a whole frame
+		j.reports = append(j.reports, report{from, anchor})
+	}
+}
+
+// Show gives the judge unchecked heads of consecutive heights, and returns once the View reflects
+// them. Heads above those Wanted may answer its next questions too.
+func (j *Judge) Show(heads []ledger.Head) error { return j.sit(heads, nil) }
+
+// RivalHeads returns the kept heads of an anchored rival, from the lowest up to the given one.
+// Without them, a node that starts after the forger has left would wait at that anchor for ever.
+func (j *Judge) RivalHeads(height uint64, hash ledger.Hash) []ledger.Head {
+	for _, r := range j.View().Rivals {
+		if above := r.Height - height; above < uint64(len(r.heads)) {
+			if heads := r.heads[:len(r.heads)-int(above)]; heads[len(heads)-1].Hash() == hash {
+				return heads
+			}
+		}
+	}
+	return nil
+}
+
+// Run keeps the View up to date until ctx ends or a write fails.
+func (j *Judge) Run(ctx context.Context) error {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	var reports []report
+	for {
+		baseChanged, chainChanged := j.config.Base.Changed(), j.config.Chain.Changed()
+		if err := j.sit(nil, reports); err != nil {
+			return err
+		}
+		reports = nil
+		select {
+		case <-baseChanged:
+		case <-chainChanged:
+		case <-ticker.C:
+			j.reportsMu.Lock()
+			reports, j.reports = j.reports, nil
+			j.reportsMu.Unlock()
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// sit runs the rules once, saves what they found, and only then shows it.
+func (j *Judge) sit(heads []ledger.Head, reports []report) error {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if j.failed != nil {
+		return j.failed
+	}
+	current := j.config.Base.Current() // before the fork, which is then at least as new
+	view := j.docket.hear(hearing{now: time.Now(), fork: j.config.Base.Fork(), current: current, heads: heads, reports: reports})
+	if j.failed = j.save(j.docket.record); j.failed != nil {
+		return j.failed
+	}
+	j.publish(view)
+	j.config.Chain.SetFinal(min(view.FinalHeight, j.docket.tip.Height))
+	return nil
+}
+
+// save writes the findings first: a final mark vouches that every anchor before it was judged.
+func (j *Judge) save(r record) error {
+	if r.edits != j.saved.edits {
+		if err := save(j.config.FS, j.path(findingsFile), &r.findings); err != nil {
+			return err
+		}
+	}
+	if r.final != j.saved.final {
+		if err := save(j.config.FS, j.path(finalFile), &r.final); err != nil {
+			return err
+		}
+	}
+	j.saved = r
+	return nil
+}
+
+func (j *Judge) publish(view *View) {
+	old := j.current.Load()
+	if old != nil && alike(old.view, view) {
+		return
+	}
+	j.current.Store(&edition{view, make(chan struct{})})
+	if old == nil {
+		j.announce(&View{Rivals: view.Rivals}, view)
+		return
+	}
+	close(old.changed)
+	j.announce(old.view, view)
+}
+
+// alike reports whether two Views give the same answers.
+func alike(a, b *View) bool {
+	sameRival := func(a, b Rival) bool { return a.Hash == b.Hash && a.Verdict == b.Verdict && a.Anchored == b.Anchored }
+	return a.Fork.Tip().Hash == b.Fork.Tip().Hash && a.AnchoredHeight == b.AnchoredHeight && a.FinalHeight == b.FinalHeight &&
+		a.Needed == b.Needed && a.Settled == b.Settled && a.Next == b.Next && a.gate.alike(&b.gate) &&
+		slices.Equal(a.Alarms, b.Alarms) && slices.Equal(a.Wanted, b.Wanted) && slices.EqualFunc(a.Rivals, b.Rivals, sameRival)
+}
+
+func (g *gate) alike(other *gate) bool {
+	last, _ := g.trail.at(g.trail.end)
+	otherLast, _ := other.trail.at(other.trail.end)
+	return g.open == other.open && g.lenient == other.lenient && g.awaited == other.awaited &&
+		g.trail.end == other.trail.end && last == otherLast
+}
+
+func (j *Judge) announce(old, view *View) {
+	for _, alarm := range view.Alarms {
+		if !slices.Contains(old.Alarms, alarm) {
+			j.config.Log.Error("alarm: "+alarm.Detail, "kind", alarm.Kind, "halted", view.Halted)
+		}
+	}
+	for _, rival := range view.Rivals[min(len(old.Rivals), len(view.Rivals)):] {
+		j.config.Log.Warn("kept a rival block as evidence", "height", rival.Height, "hash", rival.Hash, "verdict", rival.Verdict)
+	}
+	if old.Halted && !view.Halted {
+		j.config.Log.Info("the missing heads have come, so this node confirms again")
+	}
+}
+
+func (j *Judge) register() error {
+	if j.config.Metrics == nil {
+		return nil
+	}
+	var errs []error
+	gauge := func(name, help string, labels prometheus.Labels, value func(*View) uint64) {
+		options := prometheus.GaugeOpts{Name: "quillway_" + name, Help: help, ConstLabels: labels}
+		errs = append(errs, j.config.Metrics.Register(prometheus.NewGaugeFunc(options, func() float64 { return float64(value(j.View())) })))
+	}
+	gauge("anchored_height", "Height of the last valid anchor.", nil, func(v *View) uint64 { return v.AnchoredHeight })
+	gauge("final_height", "Height of the last final block.", nil, func(v *View) uint64 { return v.FinalHeight })
+	gauge("anchor_lag_blocks", "Signed blocks that no anchor covers yet.", nil, func(v *View) uint64 {
+		return max(j.config.Chain.Tip().Height, v.AnchoredHeight) - v.AnchoredHeight
+	})
+	gauge("rivals", "Certified blocks of other chains that are kept as evidence.", nil, func(v *View) uint64 { return uint64(len(v.Rivals)) })
+	gauge("halted", "1 while an alarm keeps this node from confirming.", nil, func(v *View) uint64 { return one(v.Halted) })
+	for _, kind := range []AlarmKind{RivalChain, RivalWithheld, FinalDropped, HeadsMissing, BlocksMissing} {
+		gauge("alarm", "1 while an alarm of this kind is raised.", prometheus.Labels{"kind": string(kind)}, func(v *View) uint64 {
+			return one(slices.ContainsFunc(v.Alarms, func(a Alarm) bool { return a.Kind == kind }))
+		})
+	}
+	return errors.Join(errs...)
+}
+
+func one(is bool) uint64 {
+	if is {
+		return 1
+	}
+	return 0
+}

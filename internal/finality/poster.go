@@ -1,0 +1,120 @@
+package finality
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+const (
+	// refreshes is how many anchors the acting producer posts in a usual base interval, each of which
+	// may cost a fee. The next base block then finds one that is a quarter of an interval old at most.
+	refreshes = 4
+	// maxPosts bounds the anchors posted on one base tip, however long it lasts.
+	maxPosts = 3 * refreshes
+	// standbyBaseBlocks is how many base blocks may pass with no anchor before a standby posts one.
+	standbyBaseBlocks = 2
+
+	postLimit  = 10 * time.Second
+	retryDelay = 500 * time.Millisecond
+)
+
+// A Poster keeps an anchor of the newest block waiting for the next base block. The producer of
+// that block does the work; the others step in if anchors stop landing.
+type Poster struct {
+	Judge  *Judge
+	Key    ledger.Key // of this producer
+	Source interface {
+		Post(ctx context.Context, op []byte, burn uint64) error
+	}
+	Log *slog.Logger // may be nil
+}
+
+// Run posts anchors until ctx ends.
+func (p Poster) Run(ctx context.Context) error {
+	chain := p.Judge.config.Chain
+	plan := schedule{key: p.Key, spacing: p.Judge.config.Genesis.BaseInterval() / refreshes}
+	ticker := time.NewTicker(max(plan.spacing/refreshes, time.Millisecond))
+	defer ticker.Stop()
+	for failing := false; ctx.Err() == nil; {
+		judged, committed := p.Judge.Changed(), chain.Changed()
+		view, now := p.Judge.View(), time.Now()
+		if height, due := plan.due(now, view, chain.Tip(), chain.Switches()); due {
+			err := p.post(ctx, height)
+			plan.note(now, view, height, err == nil)
+			if err != nil && !failing && ctx.Err() == nil && p.Log != nil {
+				p.Log.Warn("cannot post an anchor, and will keep trying; check the base source", "error", err)
+			}
+			failing = err != nil
+		}
+		select {
+		case <-judged:
+		case <-committed:
+		case <-ticker.C:
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+func (p Poster) post(ctx context.Context, height uint64) error {
+	signed, err := p.Judge.config.Chain.Signed(height)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, postLimit)
+	defer cancel()
+	anchor := signed.Anchor()
+	return p.Source.Post(ctx, anchor.Op(), 0)
+}
+
+// A schedule is the rules for when to post which anchor. They are pure.
+type schedule struct {
+	key     ledger.Key
+	spacing time.Duration
+
+	base   ledger.Hash // the base tip at the last post
+	posts  int         // on that tip
+	height uint64      // of the last post
+	at     time.Time   // of the last post
+	retry  time.Time   // after one that failed
+}
+
+// due returns the height to anchor now, if any.
+func (s *schedule) due(now time.Time, view *View, tip *ledger.Tip, switches []uint64) (uint64, bool) {
+	if !view.Settled || tip.Height <= view.Goal || now.Before(s.retry) {
+		return 0, false
+	}
+	// A later anchor would be ignored: the set that certified it is not in force until this one lands.
+	height, switching := tip.Height, false
+	for i := len(switches) - 1; i >= 0 && switches[i] > view.Goal; i-- {
+		height, switching = switches[i], true
+	}
+	// A new base tip means that the last post landed, was dropped, or is late. Each calls for another.
+	newTip := view.Fork.Tip().Hash != s.base
+	if tip.Producer != s.key {
+		return height, newTip && view.sinceAnchor(tip.Genesis) >= standbyBaseBlocks
+	}
+	return height, newTip || height != s.height && (switching || s.posts < maxPosts && now.Sub(s.at) >= s.spacing)
+}
+
+func (s *schedule) note(now time.Time, view *View, height uint64, posted bool) {
+	if !posted {
+		s.retry = now.Add(retryDelay)
+		return
+	}
+	if tip := view.Fork.Tip().Hash; tip != s.base {
+		s.base, s.posts = tip, 0
+	}
+	s.posts, s.height, s.at = s.posts+1, height, now
+}
+
+// sinceAnchor counts the base blocks that follow the last one with a valid anchor.
+func (v *View) sinceAnchor(genesis *ledger.Genesis) uint64 {
+	if len(v.rulings) == 0 {
+		return v.Fork.Tip().Height - genesis.Base.Height
+	}
+	return v.Fork.Tip().Height - v.rulings[len(v.rulings)-1].baseHeight
+}

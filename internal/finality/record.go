@@ -1,0 +1,181 @@
+package finality
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallyport/quillway/internal/base"
+	"github.com/tallyport/quillway/internal/store"
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
+)
+
+const (
+	maxRivals      = 32
+	maxAlarms      = 16 // of each kind
+	maxDetailBytes = 1024
+	maxFileBytes   = maxRivals*(maxKeptHeadBytes+1024) + 1<<20
+
+	// Two files, since one changes with every base block and the other can be large.
+	finalFile    = "final"
+	findingsFile = "findings"
+)
+
+// A record is what the judge could not work out again after a restart.
+type record struct {
+	final finalMark
+	findings
+}
+
+// A finalMark is the highest anchor that has been shown as final.
+type finalMark struct {
+	height     uint64
+	baseHeight uint64
+	baseHash   ledger.Hash
+	baseWork   ledger.Work
+}
+
+// findings are shared with Views, so their lists are replaced and never changed in place.
+type findings struct {
+	alarms  []Alarm
+	rivals  []Rival
+	missing ledger.Hash // of the last anchored block whose heads were overdue
+	edits   int         // since it was read
+}
+
+func (r *record) finalize(last ruling, fork *base.Fork) {
+	if block := fork.At(last.baseHeight); block != nil && last.height >= r.final.height {
+		r.final = finalMark{last.height, block.Height, block.Hash, block.Work}
+	}
+}
+
+func (f *findings) raise(kind AlarmKind, format string, args ...any) {
+	alarm, ofKind := Alarm{kind, fmt.Sprintf(format, args...)}, 0
+	for _, a := range f.alarms {
+		if a.Kind == kind {
+			ofKind++
+		}
+	}
+	if ofKind < maxAlarms && !slices.Contains(f.alarms, alarm) {
+		f.alarms = append(slices.Clip(f.alarms), alarm)
+		f.edits++
+	}
+}
+
+func (f *findings) halted() bool {
+	return slices.ContainsFunc(f.alarms, func(a Alarm) bool { return a.Kind.halts() })
+}
+
+func (f *findings) miss(hash ledger.Hash) {
+	if f.missing != hash {
+		f.missing = hash
+		f.edits++
+	}
+}
+
+func (f *findings) rival(hash ledger.Hash) *Rival {
+	if i := slices.IndexFunc(f.rivals, func(r Rival) bool { return r.Hash == hash }); i >= 0 {
+		return &f.rivals[i]
+	}
+	return nil
+}
+
+// keep stores a rival if there is room, and reports whether it is news. What an operator has
+// acknowledged is not.
+func (f *findings) keep(rival Rival) bool {
+	known := f.rival(rival.Hash)
+	if known != nil && (known.Anchored || !rival.Anchored) && (known.Verdict != Untraced || rival.Verdict == Untraced) {
+		return false
+	}
+	others := slices.DeleteFunc(slices.Clone(f.rivals), func(r Rival) bool { return r.Hash == rival.Hash })
+	// Half the room is kept for rivals that needed heads to judge: retired keys cannot make those.
+	if len(others) < maxRivals/2 || len(others) < maxRivals && (len(rival.heads) > 0 || rival.Verdict != ContradictsFinal) {
+		f.rivals = append(others, rival)
+		f.edits++
+	}
+	return true
+}
+
+// Code implements codec.Value.
+func (m *finalMark) Code(c *codec.Codec) {
+	c.U64(&m.height)
+	c.U64(&m.baseHeight)
+	m.baseHash.Code(c)
+	c.Fixed(m.baseWork[:])
+}
+
+// Code implements codec.Value.
+func (f *findings) Code(c *codec.Codec) {
+	codec.List(c, &f.alarms, 3*maxAlarms)
+	codec.List(c, &f.rivals, maxRivals)
+	f.missing.Code(c)
+}
+
+// Code implements codec.Value.
+func (a *Alarm) Code(c *codec.Codec) {
+	c.String((*string)(&a.Kind), maxDetailBytes)
+	c.String(&a.Detail, maxDetailBytes)
+}
+
+// Code implements codec.Value.
+func (r *Rival) Code(c *codec.Codec) {
+	r.Anchor.Code(c)
+	c.Bool(&r.Anchored)
+	c.U8((*uint8)(&r.Verdict))
+	if r.Verdict > Untraced {
+		c.Fail("there is no verdict %d", r.Verdict)
+	}
+	codec.List(c, &r.heads, maxKeptHeadBytes)
+}
+
+var errDamaged = errors.New("is damaged")
+
+// load reads a file into v. A missing or damaged file leaves v as it is.
+func load[T any, P codec.Pointer[T]](disk vfs.FS, path string, v *T) error {
+	file, err := disk.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	contents, err := io.ReadAll(io.LimitReader(file, maxFileBytes))
+	if err := errors.Join(err, file.Close()); err != nil {
+		return fmt.Errorf("read %s: %w", path, err)
+	}
+	var read T
+	body := contents[min(sha256.Size, len(contents)):]
+	if sum := sha256.Sum256(body); !bytes.HasPrefix(contents, sum[:]) || codec.Decode(body, P(&read)) != nil {
+		return fmt.Errorf("%s %w", path, errDamaged)
+	}
+	*v = read
+	return nil
+}
+
+func save(disk vfs.FS, path string, v codec.Value) error {
+	body := codec.Encode(v)
+	sum := sha256.Sum256(body)
+	if err := store.WriteFile(disk, path, append(sum[:], body...)); err != nil {
+		return fmt.Errorf("save %s (check the disk, then restart): %w", path, err)
+	}
+	return nil
+}
+
+// Acknowledge clears the alarms in a stopped judge's folder and returns them. The rivals stay as
+// evidence, and do not raise them again. A node whose chain contradicts a valid anchor stays halted.
+func Acknowledge(disk vfs.FS, dir string) ([]Alarm, error) {
+	var f findings
+	path := disk.PathJoin(dir, findingsFile)
+	if err := load(disk, path, &f); err != nil || len(f.alarms) == 0 {
+		return nil, err
+	}
+	cleared := f.alarms
+	f.alarms = nil
+	return cleared, save(disk, path, &f)
+}

@@ -1,0 +1,240 @@
+package finality
+
+import (
+	"sort"
+
+	"github.com/tallyport/quillway/internal/base"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// A View is all that one base fork says about this node's chain. It never changes, so rankings,
+// anchors and depths that come from one View always agree.
+type View struct {
+	// Fork is the heaviest base fork, less any newest blocks whose anchors name blocks that this
+	// node has yet to commit. So two nodes whose Forks have one tip say the same about anchors.
+	// While Halted it is the whole fork.
+	Fork *base.Fork
+	// AnchoredHeight is that of the last valid anchor in Fork. A reorg may lower it.
+	AnchoredHeight uint64
+	// FinalHeight is on disk before it is shown, and never falls.
+	FinalHeight uint64
+	// Needed is the height to reach before voting or answering. It does not rise for an anchor that
+	// is just ahead of a Settled node.
+	Needed uint64
+	// Settled says that, since the start, the base chain has been read to its tip and every anchor
+	// in it has been judged.
+	Settled bool
+	// Halted says to confirm nothing and to go on serving what is final, Settled or not. It lifts
+	// by itself if the only alarm is HeadsMissing and the heads turn up.
+	Halted bool
+	Alarms []Alarm
+	Rivals []Rival
+	// Wanted is the heads that the judge needs in order to go on. See Judge.Show.
+	Wanted []Want
+	// Goal is the height of the last valid anchor, whether or not this node has reached it.
+	Goal uint64
+	// Next is a valid anchor of the block after the tip, or nil. No peer may have its certificate.
+	Next *ledger.Anchor
+
+	rulings []ruling // those in Fork
+	gate    gate
+}
+
+// A Cover is a valid anchor as one View sees it.
+type Cover struct {
+	*base.Anchor
+	Base  *base.Block // holds the anchor
+	Depth uint64      // 1 if Base is the tip
+}
+
+// Cover returns the first valid anchor that covers a height. A final height lacks one only from
+// a reorg that drops its anchor until the next anchor, or while its base block is damaged on disk.
+func (v *View) Cover(height uint64) (Cover, bool) {
+	i := firstCovering(v.rulings, height)
+	if i == len(v.rulings) {
+		return Cover{}, false
+	}
+	return v.rulings[i].cover(v.Fork)
+}
+
+func (r ruling) cover(fork *base.Fork) (Cover, bool) {
+	block := fork.At(r.baseHeight)
+	if block == nil {
+		return Cover{}, false
+	}
+	return Cover{Anchor: &block.Anchors[r.index], Base: block, Depth: fork.Tip().Height - r.baseHeight + 1}, true
+}
+
+func covers(rulings []ruling, fork *base.Fork) (list []Cover) {
+	for _, r := range rulings {
+		if cover, ok := r.cover(fork); ok {
+			list = append(list, cover)
+		}
+	}
+	return list
+}
+
+// Orphaned reports whether a turn's base block has lost to this fork. A turn with more work than
+// the fork is merely news.
+func (v *View) Orphaned(turn ledger.Turn) bool {
+	return turn.Work.Compare(v.Fork.Tip().Work) <= 0 && !v.Fork.Contains(turn.Base)
+}
+
+// A Change is what happened between two Views, in the order of its fields.
+type Change struct {
+	Dropped    uint64  // base blocks that a reorg took away
+	KeptHeight uint64  // what was still anchored after that
+	Anchored   []Cover // anchors that are new
+	Final      []Cover // anchors that became final
+}
+
+// Since compares v with an earlier View, at a cost that depends only on what changed.
+func (v *View) Since(old *View) Change {
+	shared := old.Fork.Shared(v.Fork)
+	kept := min(countThrough(v.rulings, shared), countThrough(old.rulings, shared))
+	final := v.rulings[:countFinal(v.rulings, v.Fork)]
+	return Change{
+		Dropped:    old.Fork.Tip().Height - shared,
+		KeptHeight: heightOf(v.rulings[:kept]),
+		Anchored:   covers(v.rulings[kept:], v.Fork),
+		Final:      covers(final[firstCovering(final, old.FinalHeight+1):], v.Fork),
+	}
+}
+
+// A ruling is a valid anchor. Lists of them are in base order, and so in order of height too. It
+// points to no base block, so that old ones can stay on disk.
+type ruling struct {
+	height     uint64
+	hash       ledger.Hash
+	baseHeight uint64
+	index      int               // among that block's anchors
+	signers    *ledger.SignerSet // in force after the anchored block
+}
+
+func heightOf(rulings []ruling) uint64 {
+	if len(rulings) == 0 {
+		return 0
+	}
+	return rulings[len(rulings)-1].height
+}
+
+func firstCovering(rulings []ruling, height uint64) int {
+	return sort.Search(len(rulings), func(i int) bool { return rulings[i].height >= height })
+}
+
+// countThrough returns how many rulings lie in base blocks up to a height.
+func countThrough(rulings []ruling, baseHeight uint64) int {
+	return sort.Search(len(rulings), func(i int) bool { return rulings[i].baseHeight > baseHeight })
+}
+
+func countFinal(rulings []ruling, fork *base.Fork) int {
+	if fork.Tip().Height < ledger.FinalDepth {
+		return 0
+	}
+	return countThrough(rulings, fork.Tip().Height-ledger.FinalDepth+1)
+}
+
+// An AlarmKind names something that cannot happen while the protocol's assumptions hold.
+type AlarmKind string
+
+// The first three stay, across restarts, until Acknowledge. The last two end with their cause, for
+// a node that is cut off from its peers raises them too.
+const (
+	RivalChain    AlarmKind = "rival_chain"    // a certified chain forks from ours above the final height; halts
+	RivalWithheld AlarmKind = "rival_withheld" // a rival is anchored, and its heads cannot be had; halts
+	FinalDropped  AlarmKind = "final_dropped"  // a base reorg took away a final anchor
+	HeadsMissing  AlarmKind = "heads_missing"  // the heads behind a well-certified anchor cannot be had; halts
+	BlocksMissing AlarmKind = "blocks_missing" // the blocks behind a valid anchor cannot be had
+)
+
+func (k AlarmKind) halts() bool { return k == RivalChain || k == RivalWithheld || k == HeadsMissing }
+
+// An Alarm says what happened, and what an operator should do.
+type Alarm struct {
+	Kind   AlarmKind
+	Detail string
+}
+
+// A Rival is a block with a valid certificate that is not on this node's chain. Together with our
+// own block at its height, if there is one, it convicts the signers of both.
+type Rival struct {
+	ledger.Anchor
+	Anchored bool // it was posted on the base chain
+	Verdict  Verdict
+
+	heads []ledger.Head // from where it was judged up to the rival itself, for nodes that come later
+}
+
+// A Verdict is where a rival's chain leaves ours.
+type Verdict uint8
+
+// The verdicts on a rival.
+const (
+	ContradictsFinal Verdict = iota // so it changes nothing
+	ForksAboveFinal
+	Untraced // its heads could not be had
+)
+
+func (v Verdict) String() string {
+	return [...]string{"contradicts_final", "forks_above_final", "untraced"}[v]
+}
+
+// A Want asks for the head with this height and hash, and its ancestors down to height From.
+type Want struct {
+	Height uint64
+	Hash   ledger.Hash
+	From   uint64
+	Hint   ledger.Key // a peer that should have them, or zero
+}
+
+// A gate decides which blocks may be committed.
+type gate struct {
+	open    bool           // the base chain has been read, and no rival has halted the node
+	trail   trail          // what valid anchors have fixed
+	awaited *ledger.Anchor // well certified, but not yet known to be valid
+	lenient bool           // blocks that no anchor speaks of yet may pass
+}
+
+// admits is for a height above the chain's tip.
+func (g *gate) admits(height uint64, hash ledger.Hash) bool {
+	if !g.open {
+		return false
+	}
+	if height <= g.trail.end {
+		fixed, _ := g.trail.at(height)
+		return hash == fixed
+	}
+	if g.awaited != nil && height == g.awaited.Height {
+		return hash == g.awaited.Hash
+	}
+	return g.lenient
+}
+
+// A trail is the hashes of the blocks that lead from the chain's tip to the last valid anchor.
+// Views share its array, so hashes are only ever dropped from the front or added at the end.
+type trail struct {
+	end    uint64
+	hashes []ledger.Hash // the last is for height end
+}
+
+func (t trail) at(height uint64) (ledger.Hash, bool) {
+	if height > t.end || t.end-height >= uint64(len(t.hashes)) {
+		return ledger.Hash{}, false
+	}
+	return t.hashes[len(t.hashes)-1-int(t.end-height)], true
+}
+
+// above drops the hashes up to a height.
+func (t trail) above(height uint64) trail {
+	if height >= t.end {
+		return trail{end: t.end}
+	}
+	keep := min(int(t.end-height), len(t.hashes))
+	return trail{t.end, t.hashes[len(t.hashes)-keep:]}
+}
+
+// through drops the hashes above a height, which is at most end.
+func (t trail) through(height uint64) trail {
+	keep := max(0, len(t.hashes)-int(t.end-height))
+	return trail{height, t.hashes[:keep:keep]}
+}
