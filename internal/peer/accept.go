@@ -2,7 +2,6 @@ package peer
 
 import (
 	"context"
-	"crypto/subtle"
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
@@ -44,9 +43,15 @@ func (m *Mesh) welcome(g *guest) error {
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { _ = g.conn.Close() })()
 
-	key, err := m.hearKnock(g)
+	key, known, err := m.hearKnock(g)
 	if err != nil {
 		return err
+	}
+	if known != nil {
+		if !known.beginIncoming(m.decides(key)) {
+			return errCrossed
+		}
+		defer known.endIncoming()
 	}
 	w, began := newWire(g.conn, tls.Server, m.id.tls), time.Now()
 	if err := m.id.secure(ctx, w.Conn, key); err != nil {
@@ -68,34 +73,28 @@ func (m *Mesh) welcome(g *guest) error {
 	return m.join(key, wires, roundTrip)
 }
 
-// hearKnock returns the key that the guest claims, if a handshake can be spared for it.
-func (m *Mesh) hearKnock(g *guest) (ledger.Key, error) {
+// hearKnock returns the key that the guest claims, and the member if it showed that one's pass. It
+// fails if no handshake can be spared.
+func (m *Mesh) hearKnock(g *guest) (key ledger.Key, known *member, err error) {
 	var knock [knockBytes]byte
 	if _, err := io.ReadFull(g.conn, knock[:]); err != nil {
-		return ledger.Key{}, err
+		return key, nil, err
 	}
-	key := ledger.Key(knock[:])
-	if key == m.id.key || m.shuns(key) {
-		return key, errShunned
+	if key = ledger.Key(knock[:]); key == m.id.key || m.shuns(key) {
+		return key, nil, errShunned
 	}
 	m.mu.RLock()
 	claimed := m.members[key]
 	m.mu.RUnlock()
 
-	if claimed != nil && claimed.shows(knock[len(key):]) {
+	if claimed != nil && claimed.shows(knock[len(key):]) && claimed.handshakes.Allow() {
 		m.door.favour(g)
-		if !claimed.handshakes.Allow() {
-			return key, errTooOften
-		}
-	} else if !m.door.allowStranger(g) {
-		return key, errTooOften
+		return key, claimed, nil
 	}
-	return key, nil
-}
-
-func (m *member) shows(shown []byte) bool {
-	passes, err := m.passes()
-	return err == nil && subtle.ConstantTimeCompare(shown, passes.theirs[:]) == 1
+	if !m.door.allowStranger(g) {
+		return key, nil, errTooOften
+	}
+	return key, nil, nil
 }
 
 func readHello(r io.Reader) (hello, error) {

@@ -27,14 +27,6 @@ const (
 	complainAfter = 30 * time.Second
 )
 
-// A member is a peer that this node keeps a link to.
-type member struct {
-	Member
-	passes     func() (passes, error) // computed on first use
-	handshakes *rate.Limiter
-	dismiss    context.CancelFunc
-}
-
 // enrol starts dialling a member. The caller holds m.mu.
 func (m *Mesh) enrol(wanted Member) *member {
 	ctx, cancel := context.WithCancel(m.ctx)
@@ -94,9 +86,15 @@ func (m *Mesh) dial(ctx context.Context, to *member) error {
 	if err != nil {
 		return err
 	}
-	if m.link(to.Key).alive() {
+	if m.link(to.Key).alive() || !to.beginOutgoing() {
 		return first.Close()
 	}
+	defer to.endOutgoing()
+	return m.connect(ctx, to, first)
+}
+
+// connect makes a link of a first connection and two more.
+func (m *Mesh) connect(ctx context.Context, to *member, first net.Conn) error {
 	ctx, cancel := context.WithTimeout(ctx, handshakeLimit)
 	defer cancel()
 

@@ -50,7 +50,7 @@ func (m *Mesh) join(key ledger.Key, wires bundle, roundTrip time.Duration) (err 
 		}
 	}()
 	defer context.AfterFunc(m.ctx, wires.close)()
-	decides := bytes.Compare(m.id.key[:], key[:]) < 0
+	decides := m.decides(key)
 	if !decides {
 		if err := m.offer(key, wires); err != nil {
 			return err
@@ -68,6 +68,8 @@ func (m *Mesh) join(key ledger.Key, wires bundle, roundTrip time.Duration) (err 
 	}
 	return m.adopt(key, theirs, wires, roundTrip, decides)
 }
+
+func (m *Mesh) decides(other ledger.Key) bool { return bytes.Compare(m.id.key[:], other[:]) < 0 }
 
 func (m *Mesh) offer(key ledger.Key, wires bundle) error {
 	m.mu.RLock()

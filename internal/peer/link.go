@@ -31,7 +31,7 @@ type link struct {
 	stranger   atomic.Bool
 	allowance  *rate.Limiter // what the peer may send while it is a stranger
 	delivering atomic.Bool   // the votes lane's reader is not listening, through no fault of the peer
-	pulse      pulse
+	pulse      *pulse
 	calls      callTable
 	serving    atomic.Int32
 }
@@ -43,7 +43,7 @@ func newLink(m *Mesh, key ledger.Key, theirs life, wires bundle, roundTrip time.
 		born:      time.Now(),
 		ended:     make(chan struct{}),
 		allowance: rate.NewLimiter(strangerBytesPerSecond, strangerBurstBytes),
-		pulse:     pulse{least: roundTrip},
+		pulse:     newPulse(roundTrip),
 		calls:     newCallTable(),
 	}
 	l.ctx, l.drop = context.WithCancelCause(m.ctx)
@@ -76,12 +76,19 @@ func (l *link) run(previous *link) {
 }
 
 func (l *link) send(lane Lane, m message) bool {
+	l.note(m)
 	if !l.queues[lane].push(m) {
 		l.mesh.metrics.lanes[lane].dropped.Inc()
 		return false
 	}
 	l.mesh.metrics.lanes[lane].sentBytes.Add(float64(headerBytes + len(m.body)))
 	return true
+}
+
+func (l *link) note(m message) {
+	if !m.kind.isPulse() {
+		l.pulse.used.Store(true)
+	}
 }
 
 func (l *link) write(lane Lane) error {
@@ -111,6 +118,7 @@ func (l *link) read(lane Lane) error {
 		if err != nil {
 			return err
 		}
+		l.note(m)
 		if err := l.readMessage(lane, m, size); err != nil {
 			return err
 		}
@@ -137,8 +145,8 @@ func (l *link) readMessage(lane Lane, m message, size int) (err error) {
 	switch m.kind {
 	case kindFrame:
 		return l.deliver(lane, m.body)
-	case kindPing:
-		return l.hearPing(m.body)
+	case kindPing, kindPong:
+		return l.hearClocks(m)
 	case kindRequest:
 		l.serve(m)
 	case kindReply, kindRefusal:

@@ -294,16 +294,39 @@ func TestAPeerIsNotBlamedWhileOurOwnHandlerIsBusy(t *testing.T) {
 	a.Send(b.key, Votes, []byte("vote"))
 	<-busy
 	l := b.link(a.key)
-	for range 2 * maxSilentBeats {
-		l.beat()
+	for range 3 * answerBeats {
+		l.beat(1)
 	}
 	require.True(t, l.alive())
+}
+
+func TestALinkInUseIsWatchedCloselyAndAnIdleOneCheaply(t *testing.T) {
+	beatsToDie := func(p *pulse) (beats int) {
+		for dead := false; !dead; beats++ {
+			_, dead = p.beat(false, maxRoutineBeats)
+		}
+		return beats
+	}
+	var inUse, idle, healthy pulse
+	inUse.used.Store(true)
+	require.Equal(t, quietBeats+answerBeats, beatsToDie(&inUse))
+	require.Equal(t, maxRoutineBeats+answerBeats, beatsToDie(&idle))
+
+	pings, answered := 0, false
+	for range 10 * maxRoutineBeats {
+		ping, dead := healthy.beat(answered, maxRoutineBeats)
+		require.False(t, dead)
+		if answered = ping; ping {
+			pings++
+		}
+	}
+	require.Equal(t, 10, pings)
 }
 
 func TestPingsMeasureTheRoundTripWhateverTheClocksAndTheWaits(t *testing.T) {
 	const oneWay, skew = 35 * time.Millisecond, time.Hour
 	var a, b pulse
-	b.hear(skew+time.Second+oneWay, [pingBytes]byte(a.ping(time.Second)))
-	a.hear(1700*time.Millisecond+oneWay, [pingBytes]byte(b.ping(skew+1700*time.Millisecond)))
+	b.hear(skew+time.Second+oneWay, [pingBytes]byte(a.clocks(time.Second)))
+	a.hear(1700*time.Millisecond+oneWay, [pingBytes]byte(b.clocks(skew+1700*time.Millisecond)))
 	require.Equal(t, 2*oneWay, a.roundTrip())
 }

@@ -35,10 +35,13 @@ type kind uint8
 const (
 	kindFrame kind = iota + 1
 	kindPing
+	kindPong
 	kindRequest
 	kindReply
 	kindRefusal
 )
+
+func (k kind) isPulse() bool { return k == kindPing || k == kindPong }
 
 const (
 	headerBytes     = 9
@@ -47,7 +50,7 @@ const (
 
 // maxBodyBytes says which kinds may travel on which lane, and how large they may be.
 var maxBodyBytes = [laneCount]map[kind]int{
-	Votes: {kindFrame: MaxVotesFrameBytes, kindPing: pingBytes},
+	Votes: {kindFrame: MaxVotesFrameBytes, kindPing: pingBytes, kindPong: pingBytes},
 	Bulk:  {kindFrame: MaxBulkFrameBytes},
 	calls: {kindRequest: MaxRequestBytes, kindReply: MaxReplyBytes, kindRefusal: maxRefusalBytes},
 }

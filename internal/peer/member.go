@@ -1,0 +1,62 @@
+package peer
+
+import (
+	"context"
+	"crypto/subtle"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+// A member is a peer that this node keeps a link to.
+type member struct {
+	Member
+	passes     func() (passes, error) // computed on first use
+	handshakes *rate.Limiter
+	dismiss    context.CancelFunc
+
+	// Handshakes are most of what it costs to form a mesh, so two members avoid making them both ways
+	// at once. This only saves work: join settles the crossings that remain.
+	mu       sync.Mutex
+	incoming int       // its connections to us that are in their handshake
+	outgoing time.Time // when ours began, if they are in theirs
+}
+
+// beginOutgoing reports whether to go ahead.
+func (m *member) beginOutgoing() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.incoming == 0 {
+		m.outgoing = time.Now()
+	}
+	return m.incoming == 0
+}
+
+func (m *member) endOutgoing() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.outgoing = time.Time{}
+}
+
+// beginIncoming reports whether to go ahead. The end that decides prefers its own, unless they stall.
+func (m *member) beginIncoming(decides bool) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if decides && time.Since(m.outgoing) < crossingWindow {
+		return false
+	}
+	m.incoming++
+	return true
+}
+
+func (m *member) endIncoming() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.incoming--
+}
+
+func (m *member) shows(shown []byte) bool {
+	passes, err := m.passes()
+	return err == nil && subtle.ConstantTimeCompare(shown, passes.theirs[:]) == 1
+}
