@@ -11,7 +11,7 @@ import (
 
 const (
 	// patience is how long a chunk may be known to be missing before it is asked for, and how much
-	// longer than a round trip the first answer may take. It grows by half with each ask that fails,
+	// longer than a round trip the first answer may take. It grows by a quarter with each ask that fails,
 	// up to maxPatience, so that a network that is only slow is not made slower.
 	patience    = 15 * time.Millisecond
 	maxPatience = time.Second
@@ -22,7 +22,7 @@ const (
 	followerRepairBytesPerSecond = 32 << 20
 )
 
-// A search is the hunt for the chunks that a stream lacked when it began. One ask is out at a time.
+// A search is the hunt for the chunks that a stream lacked when it began. It asks one peer at a time.
 type search struct {
 	below uint32 // 0 if there is no search
 	due   time.Time
@@ -58,40 +58,47 @@ func (r *Relay) ask(s *stream, missing []index, now time.Time) {
 	} else {
 		hunt.asks = 0
 	}
-	hunt.first, hunt.asked = missing[0], r.whomToAsk(hunt.asks)
+	signers := slices.DeleteFunc(r.audience(r.view.signers), func(l listener) bool { return l.signer == follower })
+	hunt.first, hunt.asked = missing[0], r.whomToAsk(signers, hunt.asks)
 	r.send(hunt.asked, codec.Encode(&ask{stream: s.id, indexes: missing}))
 	r.metrics.asked.Add(float64(len(missing)))
 
+	// The next ask does not wait for a far answer: a neighbour may get the chunk first.
 	wait := patience
 	for i := 0; i < hunt.asks && wait < maxPatience; i++ {
-		wait += wait / 2
+		wait += wait / 4
 	}
-	hunt.due = now.Add(min(r.config.Network.RoundTrip(hunt.asked)+wait, maxPatience))
+	if len(signers) > 0 {
+		wait += signers[0].roundTrip
+	}
+	hunt.due = now.Add(min(wait, maxPatience))
 	hunt.asks++
 }
 
-// whomToAsk tries near signers that have been helpful, and in between the producer and any signer
-// at all, in case the whole region went without.
-func (r *Relay) whomToAsk(failures int) ledger.Key {
-	signers := slices.DeleteFunc(r.audience(r.view.signers), func(l listener) bool { return l.signer == follower })
-	helpers := slices.DeleteFunc(slices.Clone(signers), func(l listener) bool { return !r.helpers[l.key] })
-	switch step := failures % 5; {
-	case step == 2 || len(signers) == 0:
+// whomToAsk mostly tries neighbours, helpful ones if there are any. In between it looks ever farther,
+// in case the whole region went without. Signers are nearest first.
+func (r *Relay) whomToAsk(signers []listener, failures int) ledger.Key {
+	step := failures % 9
+	if len(signers) == 0 || step == 5 {
 		return r.view.producer
-	case step == 4:
-		return signers[rand.N(len(signers))].key
-	case len(helpers) > 0 && helpers[0].roundTrip <= signers[0].roundTrip+nearEnough:
-		return oneOfNearest(helpers)
 	}
-	return oneOfNearest(signers)
+	near, far := splitNearest(signers)
+	if step == 8 {
+		near = signers
+	} else if step == 2 && len(far) > 0 {
+		near, _ = splitNearest(far)
+	} else if helpful := slices.DeleteFunc(slices.Clone(near), func(l listener) bool { return !r.helpers[l.key] }); len(helpful) > 0 {
+		near = helpful
+	}
+	return near[rand.N(len(near))].key
 }
 
-func oneOfNearest(listeners []listener) ledger.Key {
-	near := 1
-	for near < len(listeners) && listeners[near].roundTrip <= listeners[0].roundTrip+nearEnough {
-		near++
+func splitNearest(listeners []listener) (near, far []listener) {
+	n := 1
+	for n < len(listeners) && listeners[n].roundTrip <= listeners[0].roundTrip+nearEnough {
+		n++
 	}
-	return listeners[rand.N(near)].key
+	return listeners[:n], listeners[n:]
 }
 
 func (r *Relay) answer(to ledger.Key, a ask) {
