@@ -1,0 +1,158 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/tallyport/quillway/internal/lab/wan"
+	"github.com/tallyport/quillway/internal/peer"
+	"github.com/tallyport/quillway/internal/relay"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// drainPeriod is how long nodes wait for chunks after the last was due to be published.
+const drainPeriod = 3 * time.Second
+
+var turn = ledger.Turn{Work: ledger.WorkOf(1)}
+
+type spreader interface {
+	Follow(ledger.Turn, ledger.Key, *ledger.SignerSet, uint64)
+	Publish(relay.Stream, uint32, []byte, bool)
+	Receive(ledger.Key, []byte)
+	Run(context.Context) error
+}
+
+// A node is the handler of its mesh, and the network of its relay.
+type node struct {
+	*peer.Mesh
+	relay                spreader
+	mute                 atomic.Bool
+	sent, received, lost atomic.Int64
+
+	mu       sync.Mutex
+	complete map[uint64]time.Time
+}
+
+func runNode() (err error) {
+	name, key := fmt.Sprint(*nodeIndex), ledger.DevKey(uint64(*nodeIndex))
+	sockets, n := wan.New(name), &node{complete: map[uint64]time.Time{}}
+	config := relay.Config{Key: key, Network: n, Deliver: n.deliver, MaxStreamBytes: 64 << 20}
+	if n.relay = relay.New(config); *shards {
+		n.relay = relay.NewShards(config)
+	}
+	if n.Mesh, err = peer.Listen(peer.Config{Key: key, Listen: "127.0.0.1:0", Sockets: sockets}, n); err != nil {
+		return err
+	}
+	go func() { _ = n.relay.Run(context.Background()) }()
+	self := wan.Node{Name: name, Key: ledger.KeyOf(key), Address: n.Address()}
+	if *regions {
+		self.Region = wan.Regions[*nodeIndex%len(wan.Regions)]
+	}
+
+	in, out := json.NewDecoder(os.Stdin), json.NewEncoder(os.Stdout)
+	step := func(heard any, do func() any) {
+		if err == nil {
+			if err = in.Decode(heard); err == nil {
+				err = out.Encode(do())
+			}
+		}
+	}
+	var c cast
+	var period time.Duration
+	step(new(any), func() any { return self })
+	step(&c, func() any { sockets.Set(wan.Conditions{Nodes: c.Nodes}); n.form(c); return n.read() })
+	step(&period, func() any { time.Sleep(period); return n.read() })
+	step(&period, func() any { time.Sleep(period); return n.read() })
+	step(new(any), func() any { n.stream(c); return n.read() })
+	_ = in.Decode(new(any)) // the links stay up until every node has been read
+	return err
+}
+
+func (n *node) form(c cast) {
+	n.mute.Store(slices.Contains(c.Mute, *nodeIndex))
+	var members []peer.Member
+	for _, other := range append(c.Nodes[:*signers:*signers], c.Nodes[len(c.Nodes)-1]) {
+		members = append(members, peer.Member{Key: other.Key, Address: other.Address})
+	}
+	n.Want(members)
+	n.relay.Follow(turn, c.Nodes[len(c.Nodes)-1].Key, signerSet(c), 0)
+	peers := len(c.Nodes) - 1
+	if *nodeIndex >= *signers && *nodeIndex < peers {
+		peers = len(members)
+	}
+	for len(n.Connected()) < peers {
+		time.Sleep(50 * time.Millisecond)
+	}
+}
+
+func chunksPerBlock() uint32 { return uint32(blockInterval / *chunkGap) }
+
+// stream moves the tip along by the clock, a block behind, and on the producer publishes the chunks.
+func (n *node) stream(c cast) {
+	producer, set, due := c.Nodes[len(c.Nodes)-1].Key, signerSet(c), time.Now()
+	payload := make([]byte, int(*megabytes*1e6*chunkGap.Seconds()))
+	for height := uint64(1); height <= uint64(*blocks); height++ {
+		n.relay.Follow(turn, producer, set, max(height, 2)-2)
+		for index := range chunksPerBlock() {
+			due = due.Add(*chunkGap)
+			if *nodeIndex == len(c.Nodes)-1 {
+				time.Sleep(time.Until(due))
+				id := relay.Stream{Turn: turn, Height: height}
+				n.deliver(id, index, nil)
+				n.relay.Publish(id, index, payload, index == chunksPerBlock()-1)
+			}
+		}
+		time.Sleep(time.Until(due))
+	}
+	time.Sleep(drainPeriod)
+}
+
+func (n *node) deliver(id relay.Stream, index uint32, _ []byte) {
+	if index == chunksPerBlock()-1 {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.complete[id.Height] = time.Now()
+	}
+}
+
+func (n *node) read() reading {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only for a bad argument
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return reading{
+		CPU: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), ResidentBytes: usage.Maxrss << 10,
+		LinksLost: int(n.lost.Load()), SentBytes: int(n.sent.Load()), ReceivedBytes: int(n.received.Load()),
+		Complete: maps.Clone(n.complete),
+	}
+}
+
+func (n *node) Send(to ledger.Key, lane peer.Lane, frame []byte) {
+	if !n.mute.Load() {
+		n.sent.Add(int64(len(frame)))
+		n.Mesh.Send(to, lane, frame)
+	}
+}
+
+func (n *node) Up(ledger.Key)   {}
+func (n *node) Down(ledger.Key) { n.lost.Add(1) }
+
+func (n *node) Receive(from ledger.Key, frame []byte) {
+	n.received.Add(int64(len(frame)))
+	n.relay.Receive(from, frame)
+}
+
+func (n *node) Serve(context.Context, ledger.Key, []byte) ([]byte, error) {
+	return nil, errors.ErrUnsupported
+}
