@@ -14,6 +14,8 @@ import (
 const (
 	// hedgeDelay, with the usual time for the answer, is how long one peer has a question to itself.
 	hedgeDelay = 50 * time.Millisecond
+	// lapDelay is how soon a peer may be asked the same again.
+	lapDelay = 100 * time.Millisecond
 	// largeBytes is the size from which a second copy of an answer is a burden.
 	largeBytes = 256 << 10
 	// How many peers may have one question at once.
@@ -26,6 +28,7 @@ const (
 
 var (
 	errLie        = errors.New("a peer's answer is false")
+	errAgain      = errors.New("the answer is good, but another peer's is wanted")
 	errLacking    = errors.New("no peer that answered has it")
 	errUnanswered = errors.New("no peer has answered; check this node's connections")
 )
@@ -38,7 +41,7 @@ type question struct {
 	bytes         int        // about how large the answer is
 	hint          ledger.Key // is asked first
 	claimantsOnly bool       // only peers that claim the request's height are asked
-	// take checks an answer and uses it. After errLie or errLacking other peers are tried.
+	// take checks an answer and uses it. After errLie, errLacking or errAgain other peers are tried.
 	take func(from ledger.Key, reply []byte) error
 }
 
@@ -55,7 +58,7 @@ type answer struct {
 	err   error
 }
 
-// A round puts one question to one peer after another, each once, until an answer is taken. It does
+// A round puts one question to one peer after another until an answer is taken. It does
 // not wait for a slow peer before trying the next, so a dead or lying one costs little.
 type round struct {
 	*Syncer
@@ -65,21 +68,22 @@ type round struct {
 	answers chan answer
 	hedges  int
 	lacking int
+	lacked  []ledger.Key // in this lap
+	lapped  time.Time
 }
 
 // ask returns nil, errLacking, errUnanswered, or an error of take or ctx.
 func (s *Syncer) ask(ctx context.Context, q question) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	r := round{Syncer: s, question: &q, asked: map[ledger.Key]bool{}, answers: make(chan answer)}
+	r := round{Syncer: s, question: &q, asked: map[ledger.Key]bool{}, answers: make(chan answer), lapped: time.Now()}
 	defer r.restLaggards()
 	for r.launch(ctx); len(r.open) > 0; {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-time.After(max(time.Until(r.open[len(r.open)-1].due), hedgeDelay/2)):
-			r.hedges++
-			r.launch(ctx)
+			r.hedge(ctx)
 		case a := <-r.answers:
 			if done, err := r.weigh(a); done {
 				return err
@@ -96,6 +100,19 @@ func (s *Syncer) ask(ctx context.Context, q question) error {
 	return errUnanswered
 }
 
+// hedge tries another peer because the last one is overdue. When all have been tried, those that
+// lacked the answer may have it by now, and must not wait on one that hangs.
+func (r *round) hedge(ctx context.Context) {
+	if r.launch(ctx) {
+		r.hedges++
+	} else if time.Since(r.lapped) >= lapDelay {
+		for _, key := range r.lacked {
+			delete(r.asked, key)
+		}
+		r.lacked, r.lapped = nil, time.Now()
+	}
+}
+
 func (r *round) maxCalls() int {
 	if r.bytes >= largeBytes {
 		return maxLargeCalls
@@ -104,10 +121,10 @@ func (r *round) maxCalls() int {
 }
 
 // launch calls the next peer, if there is one, in place of the oldest call if there is no room.
-func (r *round) launch(ctx context.Context) {
+func (r *round) launch(ctx context.Context) bool {
 	to, ok := r.peers.pick(r.question, r.chain.Tip().Signers, r.asked)
 	if !ok {
-		return
+		return false
 	}
 	if len(r.open) == r.maxCalls() {
 		r.open[0].cancel()
@@ -129,6 +146,7 @@ func (r *round) launch(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}()
+	return true
 }
 
 // weigh reports whether an answer ends the round.
@@ -144,6 +162,8 @@ func (r *round) weigh(a answer) (done bool, err error) {
 		err = r.take(a.to, a.reply)
 	}
 	switch {
+	case errors.Is(err, errAgain):
+		return false, nil
 	case errors.Is(err, errLie):
 		r.count("false", len(a.reply))
 		r.log.Debug("a peer gave a false answer", "peer", a.to, "error", err)
@@ -151,7 +171,7 @@ func (r *round) weigh(a answer) (done bool, err error) {
 	case errors.Is(err, errLacking):
 		r.count("lacking", len(a.reply))
 		r.peers.rest(a.to, restAfterLacking)
-		r.lacking++
+		r.lacking, r.lacked = r.lacking+1, append(r.lacked, a.to)
 	default:
 		r.count("good", len(a.reply))
 		r.peers.answered(a.to, took, len(a.reply))

@@ -53,25 +53,35 @@ func (s *Syncer) savings(next []*ledger.Tip) func(offer) bool {
 
 // jump installs the best snapshot above the tip that passes a test and can be had.
 func (s *Syncer) jump(ctx context.Context, worthwhile func(offer) bool) error {
+	backers := s.survey(ctx)
+	best := slices.SortedFunc(maps.Keys(backers), func(a, b offer) int {
+		if s.keepBodies { // the lowest skips the fewest blocks
+			return cmp.Compare(a.height, b.height)
+		}
+		return cmp.Or(cmp.Compare(len(backers[b]), len(backers[a])), cmp.Compare(b.height, a.height))
+	})
 	err := errNoSnapshot
-	for _, o := range s.survey(ctx) {
-		if (o.height > s.chain.Tip().Height || s.chain.NeedsSnapshot()) && worthwhile(o) {
-			if err = s.install(ctx, o.height); err == nil || isFatal(err) {
-				return err
-			}
-			err = fmt.Errorf("snapshot %d: %w", o.height, err)
+	for _, o := range best {
+		if o.height <= s.chain.Tip().Height && !s.chain.NeedsSnapshot() || !worthwhile(o) {
+			continue
+		}
+		if err = s.install(ctx, o.height); err == nil || isFatal(err) {
+			return err
+		}
+		err = fmt.Errorf("snapshot %d: %w", o.height, err)
+		for _, key := range backers[o] {
+			s.peers.rest(key, restAfterFailing) // so that the next survey hears others
 		}
 	}
 	return err
 }
 
-// survey returns what some peers offer: first what most of them do, and then the newest.
-func (s *Syncer) survey(ctx context.Context) []offer {
+// survey asks a few peers for their snapshots, and returns who offers each.
+func (s *Syncer) survey(ctx context.Context) map[offer][]ledger.Key {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var mu sync.Mutex
-	var askers sync.WaitGroup
-	backers, heard := map[offer]int{}, map[ledger.Key]bool{}
+	backers, heard := map[offer][]ledger.Key{}, map[ledger.Key]bool{}
 	take := func(from ledger.Key, reply []byte) error {
 		var offers offerList
 		if err := codec.Decode(reply, &offers); err != nil {
@@ -80,29 +90,24 @@ func (s *Syncer) survey(ctx context.Context) []offer {
 		mu.Lock()
 		defer mu.Unlock()
 		if heard[from] {
-			return nil
+			return errAgain
 		} else if len(heard) == 0 {
 			time.AfterFunc(surveyGrace, cancel)
 		}
 		heard[from] = true
-		s.peers.rest(from, surveyGrace) // so that the next asker picks another
-		for i, o := range offers {
-			if !slices.Contains(offers[:i], o) {
-				backers[o]++
+		for _, o := range offers {
+			if s.Heard(from, o.height); !slices.Contains(backers[o], from) {
+				backers[o] = append(backers[o], from)
 			}
 		}
 		return nil
 	}
+	var askers sync.WaitGroup
 	for range surveyPeers {
 		askers.Go(func() { _ = s.ask(ctx, question{request: request{kind: kindOffers}, take: take}) }) // no answer is no offer
 	}
 	askers.Wait()
-	return slices.SortedFunc(maps.Keys(backers), func(a, b offer) int {
-		if s.keepBodies { // the lowest skips the fewest blocks
-			return cmp.Compare(a.height, b.height)
-		}
-		return cmp.Or(cmp.Compare(backers[b], backers[a]), cmp.Compare(b.height, a.height))
-	})
+	return backers
 }
 
 func (s *Syncer) install(ctx context.Context, height uint64) error {

@@ -141,76 +141,81 @@ func fromChain(err error) error {
 
 func isFatal(err error) bool { return errors.As(err, new(diskError)) }
 
-// A streak is a run of failures at one height.
-type streak struct {
+// A vigil is the wait for whatever follows one height.
+type vigil struct {
 	height       uint64
-	since        time.Time
+	probed       time.Time // or when the height was reached
+	since        time.Time // the first failure
 	lackingSince time.Time // no peer has had the next body since
 	retry        time.Duration
 }
 
 // follow keeps the chain up with the peers' claims and the valid anchors.
 func (s *Syncer) follow(ctx context.Context) error {
-	var failures streak
+	wait := vigil{probed: time.Now()}
 	for ctx.Err() == nil {
 		judged, committed := s.judge.Changed(), s.chain.Changed()
 		tip, view := s.chain.Tip(), s.judge.View()
 		target := s.target(view)
-		if tip.Height != failures.height || target <= tip.Height && !s.chain.NeedsSnapshot() {
-			failures = streak{height: tip.Height}
+		if tip.Height != wait.height {
+			wait = vigil{height: tip.Height, probed: time.Now()}
 			s.stalled.Store(nil)
 		}
-		switch {
-		case s.chain.NeedsSnapshot():
-		case target <= tip.Height:
-			s.idle(ctx, judged, committed)
-			continue
-		case target == tip.Height+1 && !sleep(ctx, headStart, committed):
+		// Heads come first: until the anchors are judged, nobody can tell which snapshot or blocks to want.
+		if !view.Settled && !view.Halted || target <= tip.Height && !s.chain.NeedsSnapshot() {
+			wait = vigil{height: tip.Height, probed: wait.probed}
+			s.stalled.Store(nil)
+			s.idle(ctx, &wait, judged, committed)
 			continue
 		}
-		err := s.advance(ctx, &failures)
+		if target == tip.Height+1 && !sleep(ctx, headStart, committed) {
+			continue
+		}
+		err := s.advance(ctx, &wait)
 		if isFatal(err) {
 			return err
 		}
 		if err != nil && s.chain.Tip().Height == tip.Height && ctx.Err() == nil {
-			s.noteFailure(&failures, err)
-			sleep(ctx, failures.retry, judged)
+			s.noteFailure(&wait, err)
+			sleep(ctx, wait.retry, judged)
 		}
 	}
 	return nil
 }
 
-// target is the height worth fetching to. Until every anchor is judged, that is only as far as the valid ones.
+// target is the height worth fetching to. A halted node may still fetch what valid anchors cover.
 func (s *Syncer) target(view *finality.View) uint64 {
-	if !view.Settled || view.Halted {
+	if view.Halted {
 		return view.Goal
 	}
 	return max(view.Goal, s.peers.highestClaim())
 }
 
 // idle waits for news. If none comes, it may have been lost, so some peer is taken to have a block more.
-func (s *Syncer) idle(ctx context.Context, judged, committed <-chan struct{}) {
+func (s *Syncer) idle(ctx context.Context, wait *vigil, judged, committed <-chan struct{}) {
 	select {
 	case <-ctx.Done():
 	case <-judged:
 	case <-committed:
 	case <-s.heard:
-	case <-time.After(time.Second + s.genesis.BlockInterval()):
+	case <-time.After(time.Second + s.genesis.BlockInterval() - time.Since(wait.probed)):
+		wait.probed = time.Now()
 		if connected := s.network.Connected(); len(connected) > 0 {
 			s.Heard(connected[rand.IntN(len(connected))], s.chain.Tip().Height+1)
 		}
 	}
 }
 
-func (s *Syncer) noteFailure(failures *streak, err error) {
-	if failures.since.IsZero() {
-		failures.since = time.Now()
+func (s *Syncer) noteFailure(wait *vigil, err error) {
+	if wait.since.IsZero() {
+		wait.since = time.Now()
 	}
-	failures.retry = min(max(2*failures.retry, firstRetry), lastRetry)
-	// A peer's bare claim is no reason to worry anyone.
-	proven := s.judge.View().Goal > failures.height || s.chain.NeedsSnapshot() || errors.Is(err, chain.ErrInvalid)
-	if proven && time.Since(failures.since) >= stallPatience {
-		why := fmt.Errorf("waiting for what follows block %d: %w", failures.height, err)
+	wait.retry = min(max(2*wait.retry, firstRetry), lastRetry)
+	if s.judge.View().Goal <= wait.height && !s.chain.NeedsSnapshot() && !errors.Is(err, chain.ErrInvalid) {
+		// A peer's bare claim is no reason to worry anyone, nor to keep the next claim waiting.
+		wait.retry = min(wait.retry, headStart)
+	} else if time.Since(wait.since) >= stallPatience {
+		why := fmt.Errorf("waiting for what follows block %d: %w", wait.height, err)
 		if s.stalled.Swap(&why) == nil {
 			s.log.Warn("cannot catch up, and will keep trying", "error", why)
 		}
@@ -218,7 +223,7 @@ func (s *Syncer) noteFailure(failures *streak, err error) {
 }
 
 // advance moves the tip by a batch of blocks or by a snapshot.
-func (s *Syncer) advance(ctx context.Context, failures *streak) error {
+func (s *Syncer) advance(ctx context.Context, wait *vigil) error {
 	if s.chain.NeedsSnapshot() {
 		return s.jump(ctx, func(offer) bool { return true })
 	}
@@ -231,14 +236,14 @@ func (s *Syncer) advance(ctx context.Context, failures *streak) error {
 			return err
 		}
 	}
-	if err = s.replay(ctx, tips); !errors.Is(err, errLacking) || s.chain.Tip().Height != failures.height {
-		failures.lackingSince = time.Time{}
+	if err = s.replay(ctx, tips); !errors.Is(err, errLacking) || s.chain.Tip().Height != wait.height {
+		wait.lackingSince = time.Time{}
 		return err
 	}
-	if failures.lackingSince.IsZero() {
-		failures.lackingSince = time.Now()
+	if wait.lackingSince.IsZero() {
+		wait.lackingSince = time.Now()
 	}
-	if s.keepBodies && time.Since(failures.lackingSince) < stallPatience {
+	if s.keepBodies && time.Since(wait.lackingSince) < stallPatience {
 		return err
 	}
 	if jumpErr := s.jump(ctx, func(offer) bool { return true }); jumpErr != nil {

@@ -223,7 +223,7 @@ func (d *docket) dismissedBefore(block *base.Block, a *ledger.Anchor) bool {
 		return true
 	}
 	final := d.record.final
-	return block.Height <= final.baseHeight && d.tip.Height >= final.height && d.fork.Contains(final.baseHash)
+	return block.Height < final.baseHeight && d.tip.Height >= final.height && d.fork.Contains(final.baseHash)
 }
 
 // ignore passes over an invalid anchor, unless it proves that the signers of its height lied.
