@@ -1,0 +1,125 @@
+package pool
+
+import (
+	"context"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/internal/accounts"
+	"github.com/tallyport/quillway/ledger"
+)
+
+const benchTransfers = 100_000 // one block at 50,000 a second
+
+func benchLedger(b *testing.B) testLedger {
+	state, err := accounts.Derive(benchTransfers+1, ledger.DevOpening{Keyed: 1, Balance: 1 << 40}, 0)
+	require.NoError(b, err)
+	b.Cleanup(state.Close)
+	return testLedger{state, genesis}
+}
+
+// BenchmarkPool is a transfer's whole stay in a producer's pool, without its signature check.
+func BenchmarkPool(b *testing.B) {
+	idle := make([]ledger.Key, benchTransfers)
+	for i := range idle {
+		idle[i] = ledger.IdleAccount(uint64(i + 1))
+	}
+	shapes := map[string]func(i int, round uint64) ledger.Transfer{
+		"distinct senders": func(i int, round uint64) ledger.Transfer {
+			return unsigned(idle[i], idle[(i+7)%benchTransfers], 1, round, 0)
+		},
+		"one receiver": func(i int, round uint64) ledger.Transfer { return unsigned(idle[i], idle[0], 1, round, 0) },
+		"one sender out of order": func(i int, round uint64) ledger.Transfer {
+			return unsigned(idle[0], idle[i], 1, round*benchTransfers+uint64(i), 0)
+		},
+	}
+	for name, shape := range shapes {
+		b.Run(name, func(b *testing.B) {
+			l := benchLedger(b)
+			p := NewPool(Config{Genesis: genesis, Ledger: l, Network: nowhere{}})
+			for round := uint64(0); b.Loop(); round++ {
+				b.StopTimer()
+				transfers := make([]ledger.Transfer, benchTransfers)
+				for i := range transfers {
+					transfers[i] = shape(i, round)
+				}
+				for part := range slices.Chunk(transfers, 2000) {
+					rand.Shuffle(len(part), func(i, j int) { part[i], part[j] = part[j], part[i] })
+				}
+				d := l.Draft()
+				d.Reserve(benchTransfers)
+				b.StartTimer()
+				for batch := range slices.Chunk(transfers, maxBatchTransfers) {
+					fresh, _ := p.sift([]message{{transfers: batch}})
+					p.add(fresh)
+				}
+				taken := p.Take(d, ample, ample)
+				b.StopTimer()
+				require.Len(b, taken, benchTransfers)
+				block := l.commit(b, taken...)
+				b.StartTimer()
+				p.Committed(block)
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*benchTransfers), "ns/transfer")
+		})
+	}
+}
+
+// BenchmarkHandOff is the time from Direct until a block's worth of backlog has been sent, with a
+// producer that acknowledges at once. It also reports the memory that a pending transfer takes.
+func BenchmarkHandOff(b *testing.B) {
+	o := NewOutbox(Config{Genesis: genesis, Ledger: benchLedger(b), Network: nowhere{}})
+	before := heapBytes()
+	for i := range uint64(benchTransfers) {
+		e := newEntry(unsigned(ledger.IdleAccount(i+1), ledger.Key{}, 1, 0, 0))
+		e.id = e.transfer().ID(genesis.ChainID())
+		require.NoError(b, o.admit(e, moment{}))
+	}
+	held := heapBytes() - before
+	for turn := (ledger.Turn{}); b.Loop(); turn.Attempt++ {
+		o.Direct(turn, ledger.Key{})
+		for o.flush() {
+			for len(o.courier.parcels) > 0 {
+				o.courier.acknowledged(o.courier.parcels[0].serial, false, moment{})
+			}
+		}
+	}
+	b.ReportMetric(float64(held)/benchTransfers, "B/pending")
+}
+
+func heapBytes() uint64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return stats.HeapAlloc
+}
+
+// BenchmarkSubmit includes the signature checks, on as many cores as -cpu gives.
+func BenchmarkSubmit(b *testing.B) {
+	const count = 8192
+	honest := payments(0, 0, count)
+	for name, size := range map[string]int{"singles": 1, "batches of 64": 64, "one batch": count} {
+		b.Run(name, func(b *testing.B) {
+			l := benchLedger(b)
+			for b.Loop() {
+				o := NewOutbox(Config{Genesis: genesis, Ledger: l, Network: nowhere{}})
+				ctx, stop := context.WithCancel(b.Context())
+				var running, callers sync.WaitGroup
+				running.Go(func() { _ = o.Run(ctx) })
+				for batch := range slices.Chunk(honest, size) {
+					callers.Go(func() { o.Submit(ctx, batch) })
+				}
+				callers.Wait()
+				stop()
+				running.Wait()
+				require.Equal(b, count, o.Len())
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*count), "ns/transfer")
+		})
+	}
+}

@@ -1,0 +1,291 @@
+package pool
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+func (r *rig) pending(gateway int, t ledger.Transfer) (Pending, bool) {
+	return r.gateways[gateway].Lookup(t.ID(r.genesis.ChainID()))
+}
+
+func TestEachRefusalHasItsError(t *testing.T) {
+	g := signers.Genesis()
+	g.MinFee = 1
+	withRig(t, options{genesis: g}, func(r *rig) {
+		sign := func(from int, p ledger.Payment) ledger.Transfer {
+			p.Amount = max(p.Amount, 1)
+			return p.Sign(g.ChainID(), devKeys[from])
+		}
+		confirmed := sign(0, ledger.Payment{Fee: 1, ValidUntil: 1})
+		r.blockOf(confirmed)
+		require.ErrorIs(r, r.refusal(confirmed), ErrNonceUsed)
+		require.ErrorIs(r, r.refusal(forged(confirmed)), ErrBadSignature)
+		require.ErrorIs(r, r.refusal(pay(1, 0)), ErrBadSignature, "signed for another chain")
+		require.ErrorIs(r, r.refusal(sign(1, ledger.Payment{})), ErrFeeTooLow)
+		require.ErrorIs(r, r.refusal(sign(1, ledger.Payment{Fee: 1, ValidUntil: 1})), ErrExpired)
+		require.ErrorIs(r, r.refusal(sign(1, ledger.Payment{Fee: 1, Nonce: MaxNonceAhead})), ErrNonceTooFar)
+		require.ErrorIs(r, r.refusal(sign(1, ledger.Payment{Fee: 1, Amount: balance})), ErrInsufficientFunds)
+		require.ErrorIs(r, r.refusal(sign(1, ledger.Payment{Fee: 1 << 63, Amount: 1 << 63})), ErrInsufficientFunds)
+		require.NoError(r, r.refusal(sign(1, ledger.Payment{Fee: 1, Amount: balance - 1, ValidUntil: 2})))
+		require.ErrorIs(r, r.refusal(sign(1, ledger.Payment{Fee: 1, Nonce: 1})), ErrInsufficientFunds)
+	})
+}
+
+func TestAPendingTransferSaysWhatItWaitsFor(t *testing.T) {
+	withRig(t, options{}, func(r *rig) {
+		last, all := pay(0, 2), sign(0, ledger.Payment{Nonce: 1, Amount: balance})
+		expect := func(wait Wait, nonce uint64) {
+			pending, _ := r.pending(0, last)
+			require.Equal(r, Pending{last, wait, nonce}, pending)
+		}
+		r.submit(0, last, all)
+		expect(WaitNonce, 0)
+		r.submit(0, pay(0, 0))
+		expect(WaitFunds, 1)
+		r.blockOf(sign(1, ledger.Payment{To: key(0), Amount: 2}))
+		expect(WaitBlock, 0)
+		require.Len(r, r.block(), 3)
+	})
+}
+
+func TestOnlyWhatCanNeverBeConfirmedIsRejected(t *testing.T) {
+	withRig(t, options{}, func(r *rig) {
+		var told []Rejection
+		o := r.gateways[0]
+		o.OnRejected(func(rejections []Rejection) { told = append(told, rejections...) })
+		winner, loser := pay(0, 0), sign(0, ledger.Payment{Amount: 2})
+		justInTime, late := sign(1, ledger.Payment{ValidUntil: 2}), sign(2, ledger.Payment{ValidUntil: 2})
+		unseen := sign(3, ledger.Payment{ValidUntil: 3})
+		r.submit(0, loser, winner, justInTime, late, unseen)
+
+		// The ledger is ahead of every block by the time the outbox hears of it, and block 3 is skipped.
+		blocks := []*ledger.Block{r.commit(r, winner), r.commit(r, justInTime), r.commit(r, unseen), r.commit(r)}
+		for _, block := range slices.Delete(blocks, 2, 3) {
+			o.Committed(block)
+		}
+		id := func(t ledger.Transfer) ledger.Hash { return t.ID(genesis.ChainID()) }
+		require.Equal(r, []Rejection{{id(loser), loser, ErrNonceUsed, 1}, {id(late), late, ErrExpired, 2}}, told)
+		rejection, _ := o.Rejected(id(late))
+		require.Equal(r, told[1], rejection)
+		require.Zero(r, o.Len())
+	})
+}
+
+func TestInCalmRunningEachTransferIsSentOnce(t *testing.T) {
+	for _, interval := range []time.Duration{100 * time.Millisecond, 2 * time.Second} {
+		withRig(t, options{}, func(r *rig) {
+			r.interval = interval
+			r.setDelay(120 * time.Millisecond)
+			r.submit(0, pay(1, 7)) // stranded for good
+			const rounds = 30
+			for nonce := uint64(0); nonce < 2*rounds; nonce += 2 {
+				r.submit(0, pay(0, nonce+1))
+				r.submit(1, pay(0, nonce))
+				r.block()
+			}
+			r.block()
+			require.Equal(r, 1, r.gateways[0].Len()+r.gateways[1].Len())
+			require.Equal(r, 2*rounds+1, r.sent())
+		})
+	}
+}
+
+func TestAfterAHandOffEverythingArrivesAtOnceOldestFirstAndJunkLast(t *testing.T) {
+	withRig(t, options{}, func(r *rig) {
+		junk, honest := pay(7, 5), []ledger.Transfer{pay(3, 0), pay(1, 0), pay(2, 1), pay(0, 0)}
+		r.submit(0, junk)
+		for range idleBlocks {
+			r.block()
+		}
+		r.submit(0, honest...)
+		r.settle()
+		var arrived []ledger.Transfer
+		r.setTamper(func(frame []byte) []byte {
+			m, _ := decode(frame)
+			arrived = append(arrived, m.transfers...)
+			return frame
+		})
+		r.handOff(0)
+		r.settle()
+		require.Equal(r, append(honest, junk), arrived)
+		require.Equal(r, 5, r.pool.Len())
+	})
+}
+
+func TestAProducerThatReconnectsGetsEverythingAtOnce(t *testing.T) {
+	withRig(t, options{}, func(r *rig) {
+		r.submit(0, payments(0, 0, 3)...)
+		r.settle()
+		r.restartProducer(0)
+		r.gateways[0].Up(r.producer)
+		r.settle()
+		require.Equal(r, 3, r.pool.Len())
+	})
+}
+
+func TestALostFrameIsSentAgainWithoutWaitingForABlock(t *testing.T) {
+	withRig(t, options{}, func(r *rig) {
+		r.setTamper(func([]byte) []byte { return nil })
+		r.submit(0, pay(0, 0))
+		r.settle()
+		r.setTamper(nil)
+		r.submit(0, pay(1, 0))
+		r.pass(ackWait + reviewEvery)
+		require.Equal(r, 2, r.pool.Len())
+		require.Equal(r, 3, r.sent())
+	})
+}
+
+func TestWhatTheProducerEvictedIsSentAgainOnceItCanExecute(t *testing.T) {
+	withRig(t, options{pool: 20}, func(r *rig) {
+		r.setTamper(func(frame []byte) []byte { // no help from the signer
+			if frame[0] == kindShow {
+				return nil
+			}
+			return frame
+		})
+		r.submit(0, payments(0, 1, 5)...)
+		r.settle()
+		r.inject(0, payments(funded, 0, 10)...)
+		r.submit(1, pay(0, 0))
+		require.Len(r, r.block(), 1)
+		for range overdueBlocks + 1 {
+			r.block()
+		}
+		require.Zero(r, r.gateways[0].Len())
+	})
+}
+
+func TestABacklogGoesNoFasterThanItIsAcknowledged(t *testing.T) {
+	var c courier
+	const backlog = 5 * window
+	owner := new(sender)
+	for nonce := range uint64(backlog) {
+		c.accept(&entry{sender: owner, nonce: nonce}, backlog)
+	}
+	c.directed = true
+	send := func(now moment) (serials []uint64, count int) {
+		for m := c.nextBatch(now); len(m.transfers) > 0; m = c.nextBatch(now) {
+			serials, count = append(serials, m.serial), count+len(m.transfers)
+		}
+		return serials, count
+	}
+	_, count := send(moment{})
+	require.Equal(t, window, count)
+
+	now := moment{time: ackWait}
+	c.expire(now)
+	serials, count := send(now)
+	require.Equal(t, maxBatchTransfers, count, "a silent producer is only probed")
+	require.Zero(t, c.parcels[0].entries[0].nonce)
+
+	total := count
+	for len(serials) > 0 {
+		for _, serial := range slices.Backward(serials) {
+			c.acknowledged(serial, false, now)
+		}
+		serials, count = send(now)
+		require.LessOrEqual(t, count, window)
+		total += count
+	}
+	require.Equal(t, backlog, total)
+}
+
+func TestJunkCannotShutOutHonestTransfers(t *testing.T) {
+	withRig(t, options{outbox: 40}, func(r *rig) {
+		r.submit(0, payments(0, 1, 20)...)
+		require.ErrorIs(r, r.refusal(pay(0, 21)), ErrOverloaded)
+		r.submit(0, payments(1, 0, 20)...)
+		require.ErrorIs(r, r.refusal(pay(2, 0)), ErrOverloaded)
+		r.blockSize = 0
+		r.setTamper(func([]byte) []byte { return nil })
+		for range strandedBlocks {
+			r.block()
+		}
+		r.submit(0, payments(2, 0, 20)...) // in place of the junk, now that it is old
+		require.ErrorIs(r, r.refusal(pay(3, 0)), ErrOverloaded)
+		for _, t := range payments(1, 0, 20) {
+			_, held := r.pending(0, t)
+			require.True(r, held)
+		}
+	})
+}
+
+func TestBulkSendersCannotShutOutWallets(t *testing.T) {
+	const capacity = deepQueue * 4 / 3
+	withRig(t, options{outbox: capacity}, func(r *rig) {
+		r.submit(0, payments(0, 0, deepQueue)...)
+		require.ErrorIs(r, r.refusal(pay(0, deepQueue)), ErrOverloaded)
+		r.submit(0, pay(1, 0))
+	})
+}
+
+func TestConcurrentCallersGetTheirOwnVerdicts(t *testing.T) {
+	withRig(t, options{}, func(r *rig) {
+		var callers sync.WaitGroup
+		errs := make([]error, 300)
+		for i, t := range payments(0, 0, len(errs)) {
+			if i%3 == 0 {
+				t = forged(t)
+			}
+			callers.Go(func() { errs[i] = r.refusal(t) })
+		}
+		callers.Wait()
+		for i, err := range errs {
+			require.Equal(r, i%3 == 0, err != nil)
+		}
+	})
+}
+
+func TestNoAcceptedTransferIsDroppedOnTheWay(t *testing.T) {
+	var transfers []ledger.Transfer
+	for account := range 4 {
+		transfers = append(transfers, payments(account, 0, 10<<account)...)
+	}
+	junk := payments(funded, 0, 30)
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			const poolSize = 30
+			withRig(t, options{pool: poolSize}, func(r *rig) {
+				random, loss := rand.New(rand.NewPCG(seed, 0)), rand.New(rand.NewPCG(seed, 1))
+				r.setDelay(100 * time.Millisecond)
+				r.setTamper(func(frame []byte) []byte {
+					if frame[0] == kindShow || loss.IntN(4) == 0 {
+						return nil
+					}
+					return frame
+				})
+				for _, i := range random.Perm(len(transfers)) {
+					r.submit(random.IntN(2), transfers[i])
+					switch random.IntN(30) {
+					case 0:
+						r.handOff(poolSize)
+					case 1:
+						r.restartProducer(poolSize)
+					case 2:
+						r.inject(0, junk...)
+					case 3, 4:
+						r.block()
+					}
+				}
+				for blocks := 0; r.gateways[0].Len()+r.gateways[1].Len() > 0; blocks++ {
+					require.Less(r, blocks, 300)
+					r.block()
+				}
+				for account := range 4 {
+					state, _ := r.Account(key(account))
+					require.EqualValues(r, 10<<account, state.Nonce)
+				}
+			})
+		})
+	}
+}

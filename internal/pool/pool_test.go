@@ -1,0 +1,214 @@
+package pool
+
+import (
+	"slices"
+	"testing"
+
+	dto "github.com/prometheus/client_model/go"
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/tallyport/quillway/internal/accounts"
+	"github.com/tallyport/quillway/ledger"
+)
+
+func TestADeepQueueGetsNoMoreOfAFullBlockThanAnyoneElse(t *testing.T) {
+	withRig(t, options{}, func(r *rig) {
+		r.inject(0, payments(0, 0, 100)...)
+		r.inject(0, pay(1, 0), pay(2, 0), pay(1, 1))
+		r.blockSize = 5
+		require.Equal(r, []ledger.Transfer{pay(0, 0), pay(1, 0), pay(2, 0), pay(0, 1), pay(1, 1)}, r.block())
+		require.Len(r, r.pool.Take(r.Draft(), ample, 3*ledger.MinTransferBytes+1), 3)
+	})
+}
+
+func TestAPaymentCanBeSpentInTheSameBlock(t *testing.T) {
+	withRig(t, options{}, func(r *rig) {
+		spend, fund := pay(funded, 0), sign(0, ledger.Payment{To: key(funded)})
+		r.inject(0, spend, fund)
+		require.Equal(r, []ledger.Transfer{fund, spend}, r.block())
+	})
+}
+
+func TestAForgedCopyNeitherDisplacesNorFailsTheRealOne(t *testing.T) {
+	withRig(t, options{}, func(r *rig) {
+		real := pay(0, 0)
+		r.inject(1, forged(real))
+		require.ErrorIs(r, r.refusal(forged(real)), ErrBadSignature)
+		require.Equal(r, []error{ErrBadSignature, nil, ErrBadSignature, nil},
+			r.gateways[0].Submit(r.Context(), []ledger.Transfer{forged(real), real, forged(real), real}))
+		r.settle()
+		r.inject(2, forged(real))
+		require.ErrorIs(r, r.refusal(forged(real)), ErrBadSignature)
+		require.Equal(r, []ledger.Transfer{real}, r.block())
+		require.Equal(r, []ledger.Key{{'s', 1}}, r.shunned)
+	})
+}
+
+func TestWhatIsHeldOrConfirmedIsNotCheckedAgain(t *testing.T) {
+	withRig(t, options{}, func(r *rig) {
+		r.blockOf(payments(0, 0, 5)...)
+		r.inject(0, payments(0, 0, 8)...)
+		r.inject(1, payments(0, 0, 8)...)
+		var checked dto.Metric
+		require.NoError(r, r.pool.metrics.checked.Write(&checked))
+		require.EqualValues(r, 3, checked.GetCounter().GetValue())
+	})
+}
+
+func TestJunkMakesRoomForWhatCanExecute(t *testing.T) {
+	withRig(t, options{pool: 40}, func(r *rig) {
+		r.inject(0, payments(0, 1, 100)...)
+		r.inject(0, payments(funded, 0, 100)...)
+		require.Equal(r, 20, r.pool.Len())
+		r.inject(1, payments(1, 0, 40)...)
+		r.inject(0, payments(0, 200, 100)...)
+		require.Equal(r, payments(1, 0, 40), r.block())
+	})
+}
+
+type countingDraft struct {
+	*accounts.Draft
+	looks int
+}
+
+func (d *countingDraft) Account(key ledger.Key) accounts.Account {
+	d.looks++
+	return d.Draft.Account(key)
+}
+
+func TestJunkCostsTakeOneLook(t *testing.T) {
+	withRig(t, options{}, func(r *rig) {
+		r.inject(0, slices.Concat(payments(0, 1, 50), payments(funded, 0, 50))...)
+		d := &countingDraft{Draft: r.Draft()}
+		for range 10 {
+			require.Empty(r, r.pool.Take(d, ample, ample))
+		}
+		require.Equal(r, 2, d.looks)
+	})
+}
+
+func TestAFloodingPeerNeitherDelaysNorCrowdsOutAnother(t *testing.T) {
+	in, batch := newIntake(), message{transfers: make([]ledger.Transfer, maxBatchTransfers)}
+	const flooders = 20
+	for range 2 * maxPeerIntake / maxBatchTransfers {
+		for flooder := range byte(flooders) {
+			in.put(ledger.Key{flooder}, batch)
+		}
+	}
+	honest := ledger.Key{'h'}
+	in.put(honest, batch)
+	require.LessOrEqual(t, in.charge, maxIntake)
+	var served []ledger.Key
+	for range flooders + 1 {
+		from, _ := in.take()
+		served = append(served, from)
+	}
+	require.Contains(t, served, honest)
+}
+
+// The producer here drafts up to two blocks ahead, abandons drafts, loses heights to others, and
+// hears of blocks late or not at all.
+func TestTakeLeavesNothingThatCouldExecute(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		l := newLedger(t, genesis)
+		defer l.Close()
+		p := NewPool(Config{Genesis: genesis, Ledger: l, Network: nowhere{}, MaxTransfers: 24})
+		draft := l.Draft()
+		var taken []ledger.Transfer
+		var unheard []*ledger.Block
+		account := rapid.SampledFrom([]ledger.Key{key(0), key(1), key(funded), key(funded + 1)})
+		drawTransfer := func(t *rapid.T) ledger.Transfer {
+			from := account.Draw(t, "from")
+			state, height := l.Account(from)
+			return unsigned(from, account.Draw(t, "to"), rapid.SampledFrom([]uint64{1, 2, balance / 2, balance}).Draw(t, "amount"),
+				state.Nonce+rapid.Uint64Range(0, 4).Draw(t, "ahead"), rapid.SampledFrom([]uint64{0, 0, height + 1, height + 3}).Draw(t, "until"))
+		}
+		hear := func(t *rapid.T) {
+			for i, block := range unheard {
+				if i == len(unheard)-1 || rapid.Bool().Draw(t, "heard") {
+					p.Committed(block)
+				}
+			}
+			unheard = nil
+		}
+		t.Repeat(map[string]func(*rapid.T){
+			"add":  func(t *rapid.T) { p.add(rapid.SliceOfN(rapid.Custom(drawTransfer), 1, 6).Draw(t, "batch")) },
+			"take": func(t *rapid.T) { taken = append(taken, p.Take(draft, rapid.IntRange(0, 3).Draw(t, "most"), ample)...) },
+			"hear": hear,
+			"sign the draft": func(t *rapid.T) {
+				_, err := draft.Finish(ledger.Key{})
+				require.NoError(t, err)
+				next := draft.Next()
+				ahead := p.Take(next, rapid.IntRange(0, 3).Draw(t, "ahead"), ample)
+				unheard, draft, taken = append(unheard, l.commit(t, taken...)), next, ahead
+			},
+			"lose the height": func(t *rapid.T) {
+				var theirs []ledger.Transfer
+				if transfer := drawTransfer(t); l.Draft().Apply(transfer) == nil {
+					theirs = append(theirs, transfer)
+				}
+				unheard = append(unheard, l.commit(t, theirs...))
+				p.Rewind()
+				draft, taken = l.Draft(), nil
+			},
+			"drain": func(t *rapid.T) {
+				hear(t)
+				taken = append(taken, p.Take(draft, ample, ample)...)
+				for _, s := range p.book.senders {
+					for _, e := range s.entries {
+						require.GreaterOrEqual(t, e.nonce, s.account.Nonce)
+						require.Error(t, draft.Apply(e.transfer()))
+					}
+				}
+			},
+			"": func(t *rapid.T) { checkBook(t, p.book) },
+		})
+	})
+}
+
+func checkBook(t require.TestingT, b *book) {
+	count, stranded, expiring := 0, 0, 0
+	for _, s := range b.senders {
+		require.NotEmpty(t, s.entries)
+		run := s.account
+		for next := affordable(s.at(run.Nonce), run.Balance); next != nil; next = affordable(s.at(run.Nonce), run.Balance) {
+			run = accounts.Account{Nonce: run.Nonce + 1, Balance: run.Balance - next.transfer().Cost()}
+		}
+		require.Equal(t, run, s.runEnd)
+		for i, e := range s.entries {
+			require.True(t, i == 0 || s.entries[i-1].nonce <= e.nonce)
+			require.True(t, e.nonce < s.account.Nonce || e.stranded.linked() == (e.nonce >= run.Nonce))
+			if count++; e.stranded.linked() {
+				stranded++
+			}
+			if e.transfer().ValidUntil() != 0 {
+				expiring++
+				require.Same(t, e, b.expiring[e.expiryAt])
+			}
+		}
+	}
+	require.Equal(t, []int{count, stranded, expiring}, []int{b.count, b.stranded.length, len(b.expiring)})
+	require.LessOrEqual(t, count, b.capacity)
+}
+
+func FuzzReceive(f *testing.F) {
+	for _, kind := range []uint8{kindBatch, kindAck, kindShow, kindUrge} {
+		f.Add(message{kind: kind, serial: 1, transfers: payments(0, 0, 2)}.encode())
+	}
+	l := newLedger(f, genesis)
+	defer l.Close()
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		if m, ok := decode(frame); ok {
+			require.Equal(t, frame, m.encode())
+		}
+		config, from := Config{Genesis: genesis, Ledger: l, Network: nowhere{}}, signers.Set.Signers[0].Key
+		outbox, pool := NewOutbox(config), NewPool(config)
+		outbox.Direct(ledger.Turn{}, from)
+		outbox.Receive(from, frame)
+		NewWatchlist(config).Receive(from, frame)
+		pool.Receive(from, frame)
+		pool.admit(pool.intake.take())
+		require.True(t, ledger.AllSigned(genesis.ChainID(), pool.Take(l.Draft(), ample, ample)))
+	})
+}

@@ -1,0 +1,289 @@
+package pool
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/binary"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/internal/accounts"
+	"github.com/tallyport/quillway/internal/peer"
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/ledgertest"
+)
+
+const (
+	funded  = 8 // accounts from this index on have nothing
+	balance = 1_000_000
+	ample   = 1 << 30
+)
+
+var (
+	signers = ledgertest.NewSigners(0, 1)
+	genesis = signers.Genesis()
+	devKeys = func() (keys []ed25519.PrivateKey) {
+		for i := range uint64(2 * funded) {
+			keys = append(keys, ledger.DevKey(i))
+		}
+		return keys
+	}()
+)
+
+func key(account int) ledger.Key { return ledger.KeyOf(devKeys[account]) }
+
+func sign(from int, p ledger.Payment) ledger.Transfer {
+	p.Amount = max(p.Amount, 1)
+	return p.Sign(genesis.ChainID(), devKeys[from])
+}
+
+func pay(from int, nonce uint64) ledger.Transfer { return sign(from, ledger.Payment{Nonce: nonce}) }
+
+func payments(from int, firstNonce uint64, count int) (transfers []ledger.Transfer) {
+	for i := range uint64(count) {
+		transfers = append(transfers, pay(from, firstNonce+i))
+	}
+	return transfers
+}
+
+func forged(t ledger.Transfer) ledger.Transfer {
+	t = slices.Clone(t)
+	t[len(t)-10]++
+	return t
+}
+
+// testLedger is real accounts with no chain around them.
+type testLedger struct {
+	*accounts.State
+	genesis *ledger.Genesis
+}
+
+func newLedger(t require.TestingT, g *ledger.Genesis) testLedger {
+	state, err := accounts.Derive(funded, ledger.DevOpening{Keyed: funded, Balance: balance}, g.MinFee)
+	require.NoError(t, err)
+	return testLedger{state, g}
+}
+
+func (l testLedger) Tip() *ledger.Tip {
+	tip := &ledger.Tip{Signers: l.genesis.Signers}
+	_, tip.Height = l.Account(ledger.Key{})
+	return tip
+}
+
+func (l testLedger) commit(t require.TestingT, transfers ...ledger.Transfer) *ledger.Block {
+	d := l.Draft()
+	for _, transfer := range transfers {
+		require.NoError(t, d.Apply(transfer))
+	}
+	block := &ledger.Block{Transfers: transfers}
+	block.Height, block.TimeMillis = d.Height(), uint64(time.Now().UnixMilli())
+	_, err := d.Finish(block.Producer)
+	require.NoError(t, err)
+	require.NoError(t, l.Commit(d, nil))
+	return block
+}
+
+// A rig is two gateways, a signer and a producer on one ledger, in a synctest bubble.
+type rig struct {
+	*testing.T
+	testLedger
+	gateways  [2]*Outbox
+	watchlist *Watchlist
+	pool      *Pool
+	producer  ledger.Key
+	turn      ledger.Turn
+	interval  time.Duration
+	blockSize int
+	censored  bool
+
+	mu        sync.Mutex
+	receivers map[ledger.Key]func(ledger.Key, []byte)
+	delay     time.Duration
+	tamper    func(frame []byte) []byte // nil loses the frame
+	forwarded int
+	shunned   []ledger.Key
+}
+
+type options struct {
+	outbox, pool int
+	genesis      *ledger.Genesis
+}
+
+func withRig(t *testing.T, o options, test func(*rig)) {
+	synctest.Test(t, func(t *testing.T) {
+		if o.genesis == nil {
+			o.genesis = genesis
+		}
+		r := &rig{T: t, testLedger: newLedger(t, o.genesis), interval: 2 * time.Second, blockSize: ample}
+		r.receivers = map[ledger.Key]func(ledger.Key, []byte){}
+		defer r.Close()
+		for i := range r.gateways {
+			name := ledger.Key{'g', byte(i)}
+			r.gateways[i] = NewOutbox(r.config(name, o.outbox))
+			r.start(name, r.gateways[i].Receive, r.gateways[i].Run)
+		}
+		r.watchlist = NewWatchlist(r.config(signers.Set.Signers[0].Key, 0))
+		r.start(signers.Set.Signers[0].Key, r.watchlist.Receive, func(context.Context) error { return nil })
+		r.handOff(o.pool)
+		test(r)
+		r.setTamper(func([]byte) []byte { return nil })
+		r.pass(time.Minute) // lets frames in flight land
+	})
+}
+
+func (r *rig) config(name ledger.Key, capacity int) Config {
+	return Config{Genesis: r.genesis, Ledger: r.testLedger, Network: port{r, name}, MaxTransfers: capacity}
+}
+
+func (r *rig) start(name ledger.Key, receive func(ledger.Key, []byte), run func(context.Context) error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.receivers[name] = receive
+	go func() { _ = run(r.Context()) }()
+}
+
+// handOff gives the next turn to a producer with an empty pool.
+func (r *rig) handOff(capacity int) {
+	r.turn.Attempt++
+	r.producer = ledger.Key{'p', byte(r.turn.Attempt)}
+	r.restartProducer(capacity)
+	for _, gateway := range r.gateways {
+		gateway.Direct(r.turn, r.producer)
+	}
+	r.watchlist.Direct(r.turn, r.producer)
+}
+
+func (r *rig) restartProducer(capacity int) {
+	r.pool = NewPool(r.config(r.producer, capacity))
+	r.start(r.producer, r.pool.Receive, r.pool.Run)
+}
+
+func (r *rig) pass(d time.Duration) {
+	time.Sleep(d)
+	synctest.Wait()
+}
+
+// settle lets frames flow for a few forwarding periods: far less than any timeout.
+func (r *rig) settle() { r.pass(20 * forwardEvery) }
+
+// block waits an interval and signs what the producer's pool gives.
+func (r *rig) block() []ledger.Transfer {
+	r.pass(r.interval)
+	return r.blockOf(r.pool.Take(r.Draft(), r.blockSize, ample)...)
+}
+
+func (r *rig) blockOf(transfers ...ledger.Transfer) []ledger.Transfer {
+	block := r.commit(r, transfers...)
+	block.Turn = r.turn
+	r.pool.Committed(block)
+	for _, gateway := range r.gateways {
+		gateway.Committed(block)
+	}
+	r.censored = r.watchlist.Committed(block) || r.censored
+	return transfers
+}
+
+func (r *rig) submit(gateway int, transfers ...ledger.Transfer) {
+	r.Helper()
+	require.Equal(r, make([]error, len(transfers)), r.gateways[gateway].Submit(r.Context(), transfers))
+}
+
+func (r *rig) refusal(t ledger.Transfer) error {
+	return r.gateways[0].Submit(r.Context(), []ledger.Transfer{t})[0]
+}
+
+// inject hands the producer a batch from a stranger.
+func (r *rig) inject(stranger byte, transfers ...ledger.Transfer) {
+	r.pool.Receive(ledger.Key{'s', stranger}, message{kind: kindBatch, transfers: transfers}.encode())
+	synctest.Wait()
+}
+
+// show hands the signer a stranger's complaint.
+func (r *rig) show(stranger byte, transfers ...ledger.Transfer) {
+	name := ledger.Key{'s', stranger}
+	r.start(name, func(ledger.Key, []byte) {}, func(context.Context) error { return nil })
+	r.watchlist.Receive(name, message{kind: kindShow, transfers: transfers}.encode())
+}
+
+func (r *rig) setTamper(tamper func([]byte) []byte) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.tamper = tamper
+}
+
+func (r *rig) setDelay(delay time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.delay = delay
+}
+
+func (r *rig) censor(account int) {
+	r.setTamper(func(frame []byte) []byte {
+		if frame[0] == kindShow {
+			return frame
+		}
+		return Filter(frame, func(t ledger.Transfer) bool { return t.From() != key(account) })
+	})
+}
+
+func (r *rig) sent() int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.forwarded
+}
+
+// A port is one node's view of the rig's network.
+type port struct {
+	*rig
+	name ledger.Key
+}
+
+func (p port) Send(to ledger.Key, _ peer.Lane, frame []byte) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if m, _ := decode(frame); m.kind == kindBatch {
+		p.forwarded += len(m.transfers)
+	}
+	if p.tamper != nil {
+		frame = p.tamper(frame)
+	}
+	if receive := p.receivers[to]; receive != nil && frame != nil {
+		time.AfterFunc(p.delay, func() { receive(p.name, frame) })
+	}
+}
+
+func (p port) Connected() (keys []ledger.Key) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for key := range p.receivers {
+		keys = append(keys, key)
+	}
+	return keys
+}
+
+func (p port) Shun(key ledger.Key, _ time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.shunned = append(p.shunned, key)
+}
+
+// nowhere is a network with no peers.
+type nowhere struct{}
+
+func (nowhere) Send(ledger.Key, peer.Lane, []byte) {}
+func (nowhere) Connected() []ledger.Key            { return nil }
+func (nowhere) Shun(ledger.Key, time.Duration)     {}
+
+// unsigned is for what does not pass a signature check, where signing would take most of the time.
+func unsigned(from, to ledger.Key, amount, nonce, validUntil uint64) ledger.Transfer {
+	t := append(append(append(make(ledger.Transfer, 0, ledger.MinTransferBytes), 1), from[:]...), to[:]...)
+	for _, field := range []uint64{amount, 0, nonce, validUntil} {
+		t = binary.BigEndian.AppendUint64(t, field)
+	}
+	return t[:ledger.MinTransferBytes]
+}
