@@ -74,38 +74,39 @@ func NewControl(socket string) *Control {
 	return &Control{&http.Client{Transport: &http.Transport{DialContext: dial, DisableKeepAlives: true}, Timeout: time.Minute}}
 }
 
-func (c *Control) order(ctx context.Context, fault string, o order, reply any) error {
+// Send makes a control call by name.
+func (c *Control) Send(ctx context.Context, fault string, o Order, reply any) error {
 	return call(ctx, c.http, "http://base/"+fault, o, reply)
 }
 
 // Reorg calls Chain.Reorg.
 func (c *Control) Reorg(ctx context.Context, depth int) (reorg Reorg, err error) {
-	err = c.order(ctx, "reorg", order{Blocks: depth}, &reorg)
+	err = c.Send(ctx, "reorg", Order{Blocks: depth}, &reorg)
 	return reorg, err
 }
 
 // Withhold calls Chain.Withhold.
 func (c *Control) Withhold(ctx context.Context, blocks int) error {
-	return c.order(ctx, "withhold", order{Blocks: blocks}, new(any))
+	return c.Send(ctx, "withhold", Order{Blocks: blocks}, new(any))
 }
 
 // LateCommit calls Chain.LateCommit.
 func (c *Control) LateCommit(ctx context.Context, blocks int) error {
-	return c.order(ctx, "late_commit", order{Blocks: blocks}, new(any))
+	return c.Send(ctx, "late_commit", Order{Blocks: blocks}, new(any))
 }
 
 // Split calls Chain.Split.
 func (c *Control) Split(ctx context.Context, sides [][]string, d time.Duration) error {
-	return c.order(ctx, "split_base", order{Sides: sides, ForMillis: d.Milliseconds()}, new(any))
+	return c.Send(ctx, "split_base", Order{Sides: sides, ForMillis: d.Milliseconds()}, new(any))
 }
 
 // Halt calls Chain.Halt.
 func (c *Control) Halt(ctx context.Context, d time.Duration) error {
-	return c.order(ctx, "halt", order{ForMillis: d.Milliseconds()}, new(any))
+	return c.Send(ctx, "halt", Order{ForMillis: d.Milliseconds()}, new(any))
 }
 
 // Mine calls Chain.Mine.
-func (c *Control) Mine(ctx context.Context) error { return c.order(ctx, "mine", order{}, new(any)) }
+func (c *Control) Mine(ctx context.Context) error { return c.Send(ctx, "mine", Order{}, new(any)) }
 
 // call makes a POST if there is a body, and otherwise a GET.
 func call(ctx context.Context, client *http.Client, address string, body, reply any) error {

@@ -26,18 +26,21 @@ type posting struct {
 	Burn uint64 `json:"burn,string"`
 }
 
-// order is the body of every control call; each reads the fields that it needs.
-type order struct {
+// Order is the body of every control call; each reads the fields that it needs.
+type Order struct {
 	Blocks    int        `json:"blocks,omitempty"`
 	Sides     [][]string `json:"sides,omitempty"`
 	ForMillis int64      `json:"for_ms,omitempty"`
 }
 
+// Duration is how long the fault lasts.
+func (o Order) Duration() time.Duration { return time.Duration(o.ForMillis) * time.Millisecond }
+
 // Handler serves nodes and auditors; docs/formats.md lists its calls. It has no controls.
 func (c *Chain) Handler() http.Handler {
 	mux := http.NewServeMux()
 	handle := func(pattern string, serve func(*http.Request, base.Source) (any, error)) {
-		mux.Handle(pattern, endpoint(func(r *http.Request) (any, error) {
+		mux.Handle(pattern, Endpoint(func(r *http.Request) (any, error) {
 			client := r.URL.Query().Get("client")
 			if len(client) > maxNameBytes {
 				return nil, errors.New("the client's name is too long")
@@ -53,10 +56,10 @@ func (c *Chain) Handler() http.Handler {
 	return mux
 }
 
-// endpoint replies with JSON, or with an error in plain text.
-type endpoint func(*http.Request) (any, error)
+// Endpoint replies with JSON, or with an error in plain text.
+type Endpoint func(*http.Request) (any, error)
 
-func (e endpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+func (e Endpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	r.Body = http.MaxBytesReader(w, r.Body, maxRequestBytes)
 	reply, err := e(r)
 	switch {
@@ -124,16 +127,16 @@ func (c *Chain) serveHistory(w http.ResponseWriter, r *http.Request) {
 // its owner can reach.
 func (c *Chain) ControlHandler() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("POST /{fault}", endpoint(c.obey))
+	mux.Handle("POST /{fault}", Endpoint(c.obey))
 	return mux
 }
 
 func (c *Chain) obey(r *http.Request) (any, error) {
-	var o order
+	var o Order
 	if err := json.NewDecoder(r.Body).Decode(&o); err != nil {
 		return nil, err
 	}
-	ctx, d := r.Context(), time.Duration(o.ForMillis)*time.Millisecond
+	ctx, d := r.Context(), o.Duration()
 	switch r.PathValue("fault") {
 	case "reorg":
 		return c.Reorg(ctx, o.Blocks)

@@ -1,0 +1,98 @@
+// Package bitcoin is the base.Source for a real Bitcoin node. It speaks JSON-RPC, and posts
+// operations in transactions that burn coins and pay fees. It needs no wallet or index in the node.
+package bitcoin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+const (
+	pollInterval   = 250 * time.Millisecond
+	longPoll       = 5 * time.Second
+	defaultFeeRate = 10
+	maxFeeRate     = 10_000
+)
+
+// Config says where the node is, and what to pay with. Only a producer needs more than the URL.
+type Config struct {
+	URL          string // such as http://user:password@127.0.0.1:8332
+	Key          *Key   // owns the coins, which only this Source may spend
+	FundedHeight uint64 // no coin reached the key below this height
+	FeeRate      uint64 // satoshis for each virtual byte; 0 means 10
+}
+
+// Source implements base.Source. A burn is in satoshis.
+type Source struct {
+	rpc    *RPC
+	wallet *wallet // nil without a key
+}
+
+// New does not contact the node.
+func New(config Config) (*Source, error) {
+	if config.FeeRate > maxFeeRate {
+		return nil, errors.New("the fee rate is in satoshis for each virtual byte, and at most 10,000")
+	}
+	s := &Source{rpc: NewRPC(config.URL)}
+	if config.Key != nil {
+		s.wallet = newWallet(s, *config.Key, config.FundedHeight, int64(cmp.Or(config.FeeRate, defaultFeeRate)))
+	}
+	return s, nil
+}
+
+// Tip implements base.Source. It polls, which every Bitcoin node allows.
+func (s *Source) Tip(ctx context.Context, known ledger.Hash) (uint64, ledger.Hash, error) {
+	for deadline := time.Now().Add(longPoll); ; {
+		height, hash, err := s.tip(ctx)
+		if err != nil || hash != known || time.Now().After(deadline) {
+			return height, hash, err
+		}
+		select {
+		case <-ctx.Done():
+			return 0, ledger.Hash{}, ctx.Err()
+		case <-time.After(pollInterval):
+		}
+	}
+}
+
+func (s *Source) tip(ctx context.Context) (uint64, ledger.Hash, error) {
+	var info struct {
+		Height  uint64 `json:"blocks"`
+		Hash    string `json:"bestblockhash"`
+		Syncing bool   `json:"initialblockdownload"`
+	}
+	if err := s.rpc.Call(ctx, &info, "getblockchaininfo"); err != nil {
+		return 0, ledger.Hash{}, err
+	}
+	if info.Syncing { // its tip would pass for the chain's, and hide the anchors above it
+		return 0, ledger.Hash{}, errors.New("the Bitcoin node is still downloading the chain")
+	}
+	var hash chainhash.Hash
+	err := chainhash.Decode(&hash, info.Hash)
+	return info.Height, ledger.Hash(hash), err
+}
+
+// HashAt implements base.Source.
+func (s *Source) HashAt(ctx context.Context, height uint64) (ledger.Hash, error) {
+	hash, err := s.rpc.callForHash(ctx, "getblockhash", height)
+	return ledger.Hash(hash), err
+}
+
+// Block implements base.Source.
+func (s *Source) Block(ctx context.Context, hash ledger.Hash) ([]byte, error) {
+	return s.rpc.callForBytes(ctx, "getblock", chainhash.Hash(hash).String(), 0)
+}
+
+// Post implements base.Source. It is safe to call again after any error: nothing is burnt twice.
+func (s *Source) Post(ctx context.Context, op []byte, burn uint64) error {
+	if s.wallet == nil {
+		return errors.New("posting to Bitcoin needs a funded key; name one in the config")
+	}
+	return s.wallet.post(ctx, op, burn)
+}

@@ -1,0 +1,259 @@
+package bitcoin
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"github.com/tallyport/quillway/internal/base"
+	"github.com/tallyport/quillway/ledger"
+)
+
+const (
+	undoBlocks       = 100  // a deeper reorg makes the wallet read the chain again
+	coinbaseMaturity = 100  // blocks before a miner's reward may be spent
+	minCoinSatoshis  = 1000 // less is not worth spending, and is not tracked
+	witnessVBytes    = 28   // of one P2WPKH input
+	markBytes        = 3    // the start of an operation, which names its kind
+)
+
+// wallet spends one key's coins. It stores nothing and assumes nothing about what it has sent:
+// before each payment it works out its coins from the node's blocks and mempool. So a reorg, a lost
+// reply, an evicted transaction and a restart all take the ordinary path.
+type wallet struct {
+	source         *Source
+	key            Key
+	public, script []byte
+	fundedHeight   uint64
+	feeRate        int64
+
+	mu      sync.Mutex
+	settled purse                  // as of the block below recent
+	recent  []scanned              // oldest first
+	next    uint64                 // the height to scan next
+	waiting map[string]*wire.MsgTx // the node's mempool, with nil for what does not concern this key
+}
+
+// scanned holds the transactions of a block that concern this key.
+type scanned struct {
+	height       uint64
+	hash         ledger.Hash
+	transactions []*wire.MsgTx
+}
+
+type purse map[wire.OutPoint]coin
+
+type coin struct {
+	at        wire.OutPoint
+	satoshis  int64
+	kind      string // of the operation whose change it is, if any
+	waiting   bool   // no block holds it yet
+	spendFrom uint64 // the first height that may spend it
+}
+
+func newWallet(source *Source, key Key, fundedHeight uint64, feeRate int64) *wallet {
+	return &wallet{
+		source: source, key: key, public: key.public(), script: key.Script(),
+		fundedHeight: fundedHeight, feeRate: feeRate, settled: purse{}, next: fundedHeight,
+	}
+}
+
+func (w *wallet) post(ctx context.Context, op []byte, burn uint64) error {
+	output, err := base.OpOutput(op, burn)
+	if err != nil {
+		return err
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if err := w.refresh(ctx); err != nil {
+		return err
+	}
+	if w.posted(op, burn) {
+		return nil
+	}
+	tx, err := w.pay(output, kindOf(op))
+	if err != nil {
+		return err
+	}
+	var raw bytes.Buffer
+	if err := tx.Serialize(&raw); err != nil {
+		return err
+	}
+	return w.source.rpc.Call(ctx, new(string), "sendrawtransaction", hex.EncodeToString(raw.Bytes()))
+}
+
+// refresh reads the blocks and the mempool as they were at one tip.
+func (w *wallet) refresh(ctx context.Context) error {
+	height, tip, err := w.source.tip(ctx)
+	if err != nil {
+		return err
+	}
+	if err := w.rewind(ctx, height); err != nil {
+		return err
+	}
+	for w.next <= height {
+		if err := w.scanNext(ctx); err != nil {
+			return err
+		}
+	}
+	waiting, err := w.source.rpc.Mempool(ctx, w.waiting)
+	if err != nil {
+		return err
+	}
+	for id, tx := range waiting {
+		if tx != nil && !w.signed(tx) { // what others pay counts once it is in a block
+			waiting[id] = nil
+		}
+	}
+	w.waiting = waiting
+	_, now, err := w.source.tip(ctx)
+	if err == nil && now != tip {
+		return errMoved
+	}
+	return err
+}
+
+var errMoved = errors.New("the Bitcoin node's tip moved while the wallet was reading it; post again")
+
+// rewind forgets the scanned blocks that the node's best fork no longer holds.
+func (w *wallet) rewind(ctx context.Context, height uint64) error {
+	for len(w.recent) > 0 {
+		last := w.recent[len(w.recent)-1]
+		if last.height <= height {
+			if hash, err := w.source.HashAt(ctx, last.height); err != nil || hash == last.hash {
+				return err
+			}
+		}
+		w.recent, w.next = w.recent[:len(w.recent)-1], last.height
+	}
+	w.settled, w.next = purse{}, w.fundedHeight
+	return nil
+}
+
+func (w *wallet) scanNext(ctx context.Context) error {
+	hash, err := w.source.HashAt(ctx, w.next)
+	if err != nil {
+		return err
+	}
+	raw, err := w.source.Block(ctx, hash)
+	if err != nil {
+		return err
+	}
+	var block wire.MsgBlock
+	if err := block.Deserialize(bytes.NewReader(raw)); err != nil {
+		return fmt.Errorf("bitcoin block %d: %w", w.next, err)
+	}
+	if n := len(w.recent); n > 0 && w.recent[n-1].hash != ledger.Hash(block.Header.PrevBlock) {
+		return errMoved
+	}
+	own := slices.DeleteFunc(block.Transactions, func(tx *wire.MsgTx) bool {
+		return !w.signed(tx) && !slices.ContainsFunc(tx.TxOut, w.owns)
+	})
+	w.recent = append(w.recent, scanned{w.next, hash, slices.Clone(own)})
+	w.next++
+	if len(w.recent) > undoBlocks {
+		w.apply(w.settled, w.recent[0].transactions, w.recent[0].height)
+		w.recent = w.recent[1:]
+	}
+	return nil
+}
+
+func (w *wallet) owns(output *wire.TxOut) bool {
+	return output.Value >= minCoinSatoshis && bytes.Equal(output.PkScript, w.script)
+}
+
+// signed reports whether a transaction spends a coin of this key.
+func (w *wallet) signed(tx *wire.MsgTx) bool {
+	return slices.ContainsFunc(tx.TxIn, func(in *wire.TxIn) bool {
+		return len(in.Witness) == 2 && bytes.Equal(in.Witness[1], w.public)
+	})
+}
+
+// apply adds every output before it takes away any input, so the order does not matter.
+func (w *wallet) apply(coins purse, transactions []*wire.MsgTx, height uint64) {
+	for _, tx := range transactions {
+		c := coin{at: wire.OutPoint{Hash: tx.TxHash()}, waiting: height == w.next}
+		if op, _ := base.OpOf(tx); w.signed(tx) {
+			c.kind = kindOf(op)
+		} else if base.IsCoinbase(tx) {
+			c.spendFrom = height + coinbaseMaturity
+		}
+		for i, output := range tx.TxOut {
+			if w.owns(output) {
+				c.at.Index, c.satoshis = uint32(i), output.Value
+				coins[c.at] = c
+			}
+		}
+	}
+	for _, tx := range transactions {
+		for _, input := range tx.TxIn {
+			delete(coins, input.PreviousOutPoint)
+		}
+	}
+}
+
+func kindOf(op []byte) string { return string(op[:min(len(op), markBytes)]) }
+
+func (w *wallet) ownWaiting() []*wire.MsgTx {
+	return slices.DeleteFunc(slices.Collect(maps.Values(w.waiting)), func(tx *wire.MsgTx) bool { return tx == nil })
+}
+
+// posted reports whether an operation is waiting, or has lately burnt coins on the best fork.
+func (w *wallet) posted(op []byte, burn uint64) bool {
+	transactions := w.ownWaiting()
+	if burn > 0 {
+		for _, block := range w.recent {
+			transactions = append(transactions, block.transactions...)
+		}
+	}
+	return slices.ContainsFunc(transactions, func(tx *wire.MsgTx) bool {
+		carried, burnt := base.OpOf(tx)
+		return burnt == burn && bytes.Equal(carried, op)
+	})
+}
+
+// pay builds and signs a transaction of one coin, the given output and the change.
+func (w *wallet) pay(output *wire.TxOut, kind string) (*wire.MsgTx, error) {
+	change := wire.NewTxOut(0, w.script)
+	tx := &wire.MsgTx{Version: 2, TxIn: []*wire.TxIn{{Sequence: wire.MaxTxInSequenceNum}}, TxOut: []*wire.TxOut{output, change}}
+	fee := w.feeRate * int64(tx.SerializeSizeStripped()+witnessVBytes)
+
+	coins := maps.Clone(w.settled)
+	for _, block := range w.recent {
+		w.apply(coins, block.transactions, block.height)
+	}
+	w.apply(coins, w.ownWaiting(), w.next)
+	maps.DeleteFunc(coins, func(_ wire.OutPoint, c coin) bool {
+		return c.spendFrom > w.next || c.satoshis-fee-minCoinSatoshis < output.Value
+	})
+	if len(coins) == 0 {
+		return nil, fmt.Errorf("no coin covers a burn of %d and a fee of %d satoshis; pay one to the script %x", output.Value, fee, w.script)
+	}
+	spent := slices.MaxFunc(slices.Collect(maps.Values(coins)), func(a, b coin) int {
+		return cmp.Or(cmp.Compare(a.fitness(kind), b.fitness(kind)), cmp.Compare(a.satoshis, b.satoshis))
+	})
+	tx.TxIn[0].PreviousOutPoint, change.Value = spent.at, spent.satoshis-output.Value-fee
+	return tx, w.key.sign(tx, spent.satoshis)
+}
+
+// fitness prefers the change of the last operation of the same kind, which makes them land in
+// order, and avoids that of another kind, so that a commitment never waits behind anchors.
+func (c coin) fitness(kind string) int {
+	switch {
+	case c.kind == kind && c.waiting:
+		return 3
+	case c.kind == kind:
+		return 2
+	case c.kind == "":
+		return 1
+	}
+	return 0
+}
