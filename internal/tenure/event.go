@@ -101,6 +101,7 @@ type (
 
 	// Commit makes a block that is on disk the tip. Advanced follows.
 	Commit struct {
+		Height      uint64
 		Hash        ledger.Hash
 		Certificate ledger.Certificate
 	}

@@ -215,6 +215,6 @@ func (m *Machine) learn(proof *Proof, from ledger.Key) {
 func (m *Machine) commit() {
 	if certified := m.next.certified; m.next.holds(certified) && !m.next.committing {
 		m.next.committing = true
-		m.emit(Commit{Hash: certified.Hash, Certificate: certified.Certificate})
+		m.emit(Commit{Height: certified.Height, Hash: certified.Hash, Certificate: certified.Certificate})
 	}
 }

@@ -1,0 +1,92 @@
+package node
+
+import (
+	"context"
+
+	"github.com/tallyport/quillway/internal/tenure"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// maxBlocksReplayed bounds how many blocks the pool is shown after a leap of the tip.
+const maxBlocksReplayed = 256
+
+// follow calls look now, and after each change.
+func follow(ctx context.Context, changed func() <-chan struct{}, look func()) error {
+	for {
+		next := changed()
+		look()
+		select {
+		case <-next:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (n *Node) followTip(ctx context.Context) error {
+	return follow(ctx, n.chain.Changed, func() { n.inbox.post(tenure.Advanced{Tip: n.chain.Tip()}) })
+}
+
+func (n *Node) followBase(ctx context.Context) error {
+	return follow(ctx, n.base.Changed, func() {
+		if !n.base.Current() {
+			return
+		}
+		tip := n.base.Fork().Tip()
+		n.wantMembers()
+		n.inbox.post(tenure.BaseMoved{Turn: tip.Turn(), Ranking: tip.Ranking})
+		if m := n.rules().Mandate; m != nil {
+			n.checkMandate(m)
+		}
+	})
+}
+
+func (n *Node) followJudge(ctx context.Context) error {
+	return follow(ctx, n.judge.Changed, func() {
+		view := n.judge.View()
+		n.inbox.post(tenure.Anchored{Settled: view.Settled, Needed: view.Needed, Halted: view.Halted})
+	})
+}
+
+// followBlocks is apart from followTip, so that the rules never wait for the pool.
+func (n *Node) followBlocks(ctx context.Context) error {
+	shown := n.chain.Tip().Height
+	return follow(ctx, n.chain.Changed, func() {
+		tip := n.chain.Tip().Height
+		for shown = max(shown, tip-min(tip, maxBlocksReplayed)); shown < tip; shown++ {
+			if block, err := n.chain.Block(shown + 1); err == nil {
+				n.committed(block)
+			}
+		}
+		n.passOnSwitch()
+	})
+}
+
+func (n *Node) committed(block *ledger.Block) {
+	if block.Mandate != nil {
+		n.checkMandate(block.Mandate)
+	}
+	switch n.config.Role {
+	case Gateway:
+		n.outbox.Committed(block)
+	case Producer:
+		n.pool.Committed(block)
+		n.builder.Committed(block)
+	case Signer:
+		if m := n.rules().Mandate; n.watchlist.Committed(block) && m != nil {
+			n.inbox.post(tenure.Censored{Turn: m.Turn})
+		}
+	}
+}
+
+// checkMandate holds a mandate against its base block, if this node has seen that. A mismatch
+// means that a quorum lied, since each honest signer works the ranking out for itself.
+func (n *Node) checkMandate(m *ledger.Mandate) {
+	block := n.base.Lookup(m.Turn.Base)
+	if block == nil || block.Work == m.Turn.Work && block.Ranking.Hash() == m.Ranking.Hash() {
+		return
+	}
+	if n.cases.keepMandate(*m) {
+		n.log.Error("a quorum of signers gave a mandate that contradicts the base chain; see /v1/evidence", "turn", m.Turn)
+	}
+}

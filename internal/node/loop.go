@@ -1,0 +1,205 @@
+package node
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/internal/guard"
+	"github.com/tallyport/quillway/internal/peer"
+	"github.com/tallyport/quillway/internal/tenure"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// loop is the goroutine that owns the rules: it feeds them events and carries out their effects.
+type loop struct {
+	*Node
+	machine *tenure.Machine
+	group   *errgroup.Group
+	shown   tenure.State // what the other parts were last told
+	tip     *ledger.Tip  // as the rules have it
+
+	height    context.Context // ends when the tip moves, and with it all work on that height
+	endHeight context.CancelFunc
+}
+
+func newLoop(n *Node, group *errgroup.Group) *loop {
+	c, tip := n.config, n.chain.Tip()
+	config := tenure.Config{
+		Self: n.self, Role: c.Role, Timing: tenure.DefaultTiming, Tip: tip, Record: n.votes.record, Evidence: n.Evidence(),
+		Crypto:  tenure.Keys{ChainID: c.Genesis.ChainID(), Node: c.Key, Secret: c.VoteSecret},
+		Collect: os.Getenv("QUILLWAY_COLLECT_VOTES") != "",
+	}
+	_, _ = rand.Read(config.Nonce[:]) // it never fails
+	return &loop{Node: n, group: group, tip: tip, machine: tenure.New(time.Now(), config)}
+}
+
+func (l *loop) run(ctx context.Context) error {
+	l.height, l.endHeight = context.WithCancel(ctx)
+	defer func() { l.endHeight() }()
+	l.wantMembers()
+	timer := time.NewTimer(0)
+	for ctx.Err() == nil {
+		event := l.inbox.urgent()
+		if event == nil {
+			timer.Reset(time.Until(l.machine.Wake()))
+			select {
+			case event = <-l.inbox.local:
+			case event = <-l.inbox.members:
+			case event = <-l.inbox.strangers:
+			case <-timer.C:
+				event = tenure.Tick{}
+			case <-ctx.Done():
+				return nil
+			}
+		}
+		if advanced, ok := event.(tenure.Advanced); ok && advanced.Tip.Height > l.tip.Height {
+			l.endHeight()
+			l.height, l.endHeight = context.WithCancel(ctx)
+			l.tip = advanced.Tip
+		}
+		if err := l.step(event); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *loop) step(event tenure.Event) error {
+	out := l.machine.Step(time.Now(), event)
+	if out.Save != nil {
+		// A crash before this returns leaves a vote that was never sent. There is no way to send
+		// one that was never saved.
+		if err := l.votes.save(out.Save); err != nil {
+			return fmt.Errorf("saving the vote journal: %w", err)
+		}
+	}
+	l.metrics.observe(event, out)
+	l.show(l.machine.State())
+	for _, effect := range out.Effects {
+		if err := l.carryOut(effect); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *loop) carryOut(effect tenure.Effect) error {
+	switch e := effect.(type) {
+	case tenure.Send:
+		frame := tenure.Encode(e.Message)
+		for _, to := range e.To {
+			l.network.Send(to, peer.Votes, frame)
+		}
+	case tenure.Obtain:
+		l.atThisHeight(func(ctx context.Context) error { return l.obtain(ctx, e) })
+	case tenure.Sign:
+		return l.sign(e)
+	case tenure.Commit:
+		l.atThisHeight(func(ctx context.Context) error { return l.commit(ctx, e) })
+	case tenure.Lead:
+		l.builder.Lead(e.Mandate)
+	case tenure.Seal:
+		l.builder.Seal(e)
+	case tenure.Compare:
+		l.compare(e)
+	case tenure.Keep:
+		l.log.Warn("convicted of signing two statements that conflict", "author", e.Evidence.Author.Short(),
+			"kind", e.Evidence.Statement.Kind, "height", e.Evidence.Statement.Height)
+		l.cases.keepEvidence(e.Evidence)
+	}
+	return nil
+}
+
+func (l *loop) atThisHeight(work func(context.Context) error) {
+	ctx := l.height
+	l.group.Go(func() error { return work(ctx) })
+}
+
+func (l *loop) sign(e tenure.Sign) error {
+	signature, err := l.votes.guard.Sign(e.Height, e.Hash)
+	if errors.Is(err, guard.ErrRefused) {
+		l.log.Error("the guard refused to sign a decided block; keep this node's folders and report it", "height", e.Height, "why", err)
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("signing block %d: %w", e.Height, err)
+	}
+	return l.step(tenure.Signed{Vote: tenure.Vote{Statement: ledger.Signing(e.Height, e.Hash), Signature: signature}})
+}
+
+func (n *Node) obtain(ctx context.Context, want tenure.Obtain) error {
+	checked, err := n.assembler.Obtain(ctx, want)
+	if checked != nil {
+		n.inbox.post(checked)
+	}
+	return err
+}
+
+// commit lets the base chain overrule even a certificate. followTip reports the new tip.
+func (n *Node) commit(ctx context.Context, e tenure.Commit) error {
+	for changed := n.judge.Changed(); !n.judge.Admits(e.Height, e.Hash); changed = n.judge.Changed() {
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+	if err := n.chain.Commit(e.Hash, e.Certificate); err != nil && !errors.Is(err, chain.ErrStale) {
+		return fmt.Errorf("committing block %d: %w", e.Height, err)
+	}
+	return nil
+}
+
+func (n *Node) compare(e tenure.Compare) {
+	if e.Tip.Height > n.chain.Tip().Height {
+		n.syncer.Heard(e.Peer, e.Tip.Height)
+	} else if ours, err := n.chain.HashAt(e.Tip.Height); err == nil && ours != e.Tip.Hash {
+		n.judge.Rival(e.Peer, e.Tip)
+	}
+}
+
+// show tells the other parts of a new turn, tip or phase.
+func (l *loop) show(state tenure.State) {
+	before := l.shown
+	if state == before {
+		return
+	}
+	l.shown = state
+	if m := state.Mandate; m != nil && (m != before.Mandate || state.Height != before.Height) {
+		l.assembler.Follow(m.Turn, state.Height)
+		l.relay.Follow(m.Turn, m.Producer().Key, l.tip.Signers, state.Height)
+	}
+	l.publish(state)
+	if state.Mandate != before.Mandate || l.tip.Switch != nil || state.Height > before.Height+1 {
+		l.wantMembers()
+	}
+	if state.Mandate != before.Mandate && state.Mandate != nil {
+		l.entered(state.Mandate)
+	}
+	if state.Phase != before.Phase {
+		l.log.Info("coming back", "phase", state.Phase, "height", state.Height, "target", state.Target)
+	}
+}
+
+func (n *Node) entered(m *ledger.Mandate) {
+	producer := m.Producer().Key
+	switch n.config.Role {
+	case Gateway:
+		n.outbox.Direct(m.Turn, producer)
+	case Producer:
+		n.builder.Entered(m)
+	case Signer:
+		n.watchlist.Direct(m.Turn, producer)
+	}
+	n.checkMandate(m)
+	n.metrics.turns.WithLabelValues(m.Cause.String()).Inc()
+	if m.Cause >= ledger.CauseSilent {
+		n.log.Info("hand-off", "turn", m.Turn, "producer", producer.Short(), "cause", m.Cause)
+	}
+}

@@ -1,0 +1,232 @@
+// Package node runs the rules of package tenure against a real clock, disk and network, and wires
+// them to the parts that handle transfers, blocks and the base chain. It makes no decision of its
+// own about what to vote for.
+//
+// One goroutine owns the rules (loop.go). Everything else reaches them as events, and nothing that
+// grows with a block is done on that goroutine.
+package node
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyport/quillway/internal/base"
+	"github.com/tallyport/quillway/internal/catchup"
+	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/internal/finality"
+	"github.com/tallyport/quillway/internal/peer"
+	"github.com/tallyport/quillway/internal/pool"
+	"github.com/tallyport/quillway/internal/relay"
+	"github.com/tallyport/quillway/internal/stream"
+	"github.com/tallyport/quillway/internal/tenure"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// Role is what a node does.
+type Role = tenure.Role
+
+// The roles.
+const (
+	Gateway  = tenure.Follower
+	Signer   = tenure.Signer
+	Producer = tenure.Producer
+)
+
+// FinalityDir is the folder, inside Config.Dir, that holds the final height and the alarms.
+const FinalityDir = "finality"
+
+// Config describes a node.
+type Config struct {
+	Role    Role
+	Genesis *ledger.Genesis
+
+	FS         vfs.FS
+	Dir        string // for all that can be fetched again
+	VotesDir   string // for the vote journal, which cannot; a gateway has none
+	Balances   string // the opening balances, if there is a file of them
+	KeepBodies bool
+
+	Key        ed25519.PrivateKey
+	VoteSecret *ledger.VoteSecret // a signer's
+	Advertise  string             // a producer's address, for its commitments
+	Burn       uint64             // a producer's bid for each base block
+
+	Source  base.Source
+	Peers   []peer.Member // to stay connected to, besides the signers and ranked producers
+	Connect func(peer.Handler) (peer.Network, error)
+
+	Log     *slog.Logger
+	Metrics prometheus.Registerer // may be nil
+}
+
+// Node is one signer, producer or gateway.
+type Node struct {
+	config  Config
+	self    ledger.Key
+	log     *slog.Logger
+	metrics *metrics
+
+	chain     *chain.Chain
+	base      *base.Follower
+	judge     *finality.Judge
+	network   peer.Network
+	syncer    *catchup.Syncer
+	relay     *relay.Relay
+	assembler *stream.Assembler
+	votes     *votes
+	cases     *casebook
+
+	// Each role has its own part in getting transfers into blocks; the others are nil.
+	outbox    *pool.Outbox
+	pool      *pool.Pool
+	builder   *stream.Builder
+	watchlist *pool.Watchlist
+
+	inbox   inbox
+	wanting sync.Mutex // orders changes of members
+	members atomic.Pointer[map[ledger.Key]bool]
+	change  atomic.Pointer[ledger.Switch] // offered, and not yet in a block
+	closers []io.Closer
+
+	mu      sync.Mutex
+	state   tenure.State
+	votedAt map[ledger.Key]uint64 // the height of each signer's last vote
+	changed chan struct{}
+}
+
+// Open recovers what is on disk and starts to listen. The caller must then call Run.
+func Open(config Config) (*Node, error) {
+	n := &Node{
+		config: config, self: ledger.KeyOf(config.Key), log: config.Log,
+		inbox: newInbox(), votedAt: map[ledger.Key]uint64{}, changed: make(chan struct{}),
+	}
+	n.members.Store(&map[ledger.Key]bool{})
+	if err := n.openDisk(); err != nil {
+		return nil, errors.Join(err, n.close())
+	}
+	if err := n.openNetwork(); err != nil {
+		return nil, errors.Join(err, n.close())
+	}
+	n.metrics = newMetrics(config.Metrics, n)
+	return n, nil
+}
+
+func (n *Node) openDisk() (err error) {
+	c := n.config
+	if n.votes, err = openVotes(c); err != nil {
+		return fmt.Errorf("opening the vote journal: %w", err)
+	}
+	n.closers = append(n.closers, n.votes)
+	n.chain, err = chain.Open(chain.Config{
+		FS: c.FS, Dir: c.FS.PathJoin(c.Dir, "chain"), Genesis: c.Genesis,
+		Balances: c.Balances, KeepBodies: c.KeepBodies, Log: c.Log, Metrics: c.Metrics,
+	})
+	if err != nil {
+		return fmt.Errorf("opening the chain: %w", err)
+	}
+	n.closers = append(n.closers, n.chain)
+	n.base, err = base.Open(base.Config{
+		FS: c.FS, Dir: c.FS.PathJoin(c.Dir, "base"), Genesis: c.Genesis, Source: c.Source, Log: c.Log, Metrics: c.Metrics,
+	})
+	if err != nil {
+		return fmt.Errorf("opening the copy of the base chain: %w", err)
+	}
+	n.closers = append(n.closers, n.base)
+	n.judge, err = finality.New(finality.Config{
+		Genesis: c.Genesis, Chain: n.chain, Base: n.base, FS: c.FS, Dir: c.FS.PathJoin(c.Dir, FinalityDir), Log: c.Log, Metrics: c.Metrics,
+	})
+	if err != nil {
+		return fmt.Errorf("reading the anchors: %w", err)
+	}
+	n.cases = openCasebook(c.FS, c.Dir)
+	return nil
+}
+
+func (n *Node) openNetwork() (err error) {
+	c := n.config
+	if n.network, err = c.Connect((*handler)(n)); err != nil {
+		return fmt.Errorf("listening for peers: %w", err)
+	}
+	n.closers = append(n.closers, n.network)
+	n.syncer = catchup.New(catchup.Config{
+		Genesis: c.Genesis, Chain: n.chain, Judge: n.judge, Network: n.network, KeepBodies: c.KeepBodies, Log: c.Log, Metrics: c.Metrics,
+	})
+	n.relay = relay.New(relay.Config{
+		ChainID: c.Genesis.ChainID(), Key: c.Key, Network: n.network, Log: c.Log, Metrics: c.Metrics,
+		Deliver:        func(id relay.Stream, index uint32, payload []byte) { n.assembler.Deliver(id, index, payload) },
+		MaxStreamBytes: 2*int(c.Genesis.MaxBlockBytes) + stream.MaxOverheadBytes,
+	})
+	n.assembler = stream.NewAssembler(n.chain, n.relay.Expect, n.syncer.FetchBlock, c.Log)
+
+	waiting := pool.Config{Genesis: c.Genesis, Ledger: n.chain, Network: n.network, Log: c.Log, Metrics: c.Metrics}
+	switch c.Role {
+	case Gateway:
+		n.outbox = pool.NewOutbox(waiting)
+	case Producer:
+		n.pool = pool.NewPool(waiting)
+		n.builder = stream.NewBuilder(n.chain, n.pool, n.relay, n.inbox.post)
+	case Signer:
+		n.watchlist = pool.NewWatchlist(waiting)
+	}
+	return nil
+}
+
+// Run works until ctx ends, or until a failed write makes it unsafe to go on. It then closes all
+// that Open opened.
+func (n *Node) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	context.AfterFunc(ctx, n.inbox.close)
+	parts := []func(context.Context) error{
+		newLoop(n, group).run, n.chain.Run, n.base.Run, n.judge.Run, n.syncer.Run, n.relay.Run, n.cases.run,
+		n.followTip, n.followBlocks, n.followBase, n.followJudge,
+	}
+	switch c := n.config; c.Role {
+	case Gateway:
+		parts = append(parts, n.outbox.Run)
+	case Producer:
+		bidder := base.Bidder{Genesis: c.Genesis, Base: n.base, Source: c.Source, Key: c.Key, Address: c.Advertise, Burn: c.Burn, Log: c.Log}
+		poster := finality.Poster{Judge: n.judge, Key: n.self, Source: c.Source, Log: c.Log}
+		parts = append(parts, n.pool.Run, n.builder.Run, bidder.Run, poster.Run)
+	}
+	for _, run := range parts {
+		group.Go(func() error { return run(ctx) })
+	}
+	n.inbox.open()
+	err := group.Wait()
+	n.assembler.Close()
+	if errors.Is(err, context.Canceled) {
+		err = nil
+	}
+	return errors.Join(err, n.close())
+}
+
+func (n *Node) close() (err error) {
+	n.inbox.close()
+	for _, closer := range slices.Backward(n.closers) {
+		err = errors.Join(err, closer.Close())
+	}
+	return err
+}
+
+// Chain is the node's signed chain.
+func (n *Node) Chain() *chain.Chain { return n.chain }
+
+// Base is the node's copy of the base chain.
+func (n *Node) Base() *base.Follower { return n.base }
+
+// Judge says what is anchored and final.
+func (n *Node) Judge() *finality.Judge { return n.judge }
+
+// Outbox takes wallets' transfers. Only a gateway has one.
+func (n *Node) Outbox() *pool.Outbox { return n.outbox }

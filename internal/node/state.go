@@ -1,0 +1,86 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/tallyport/quillway/internal/tenure"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// votingWindow is how many heights back a signer's last vote may be for it to count as voting.
+const votingWindow = 5
+
+// State is what the node would tell an operator.
+type State struct {
+	CaughtUp  bool // it may vote, propose and answer clients
+	Phase     tenure.Phase
+	Height    uint64          // of the signed tip
+	Target    uint64          // that it must reach to be caught up
+	Mandate   *ledger.Mandate // of the current turn; nil if none is open
+	Leading   bool
+	Trouble   ledger.Cause // why the turn should end; CauseElected when it should not
+	Connected []ledger.Key
+}
+
+// Presence is what this node has lately seen of one signer.
+type Presence struct {
+	ledger.Signer
+	Connected   bool
+	VotedHeight uint64 // of its last vote; a gateway is sent only signatures
+	Voting      bool   // that was within the last few heights
+}
+
+// State describes the node now.
+func (n *Node) State() State {
+	s := n.rules()
+	return State{
+		CaughtUp: s.Phase == tenure.Active, Phase: s.Phase, Height: s.Height, Target: s.Target,
+		Mandate: s.Mandate, Leading: s.Leading, Trouble: s.Trouble, Connected: n.network.Connected(),
+	}
+}
+
+// CaughtUp is State().CaughtUp, cheap enough for every request.
+func (n *Node) CaughtUp() bool { return n.rules().Phase == tenure.Active }
+
+// Changed returns a channel that is closed when the phase, the turn or the tip next changes.
+func (n *Node) Changed() <-chan struct{} {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.changed
+}
+
+// Signers says who of the present set is connected and voting.
+func (n *Node) Signers() []Presence {
+	tip, connected := n.chain.Tip(), append(n.network.Connected(), n.self)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	presence := make([]Presence, len(tip.Signers.Signers))
+	for i, signer := range tip.Signers.Signers {
+		voted := n.votedAt[signer.Key]
+		if signer.Key == n.self && n.state.Phase == tenure.Active {
+			voted = tip.Height + 1
+		}
+		presence[i] = Presence{signer, slices.Contains(connected, signer.Key), voted, voted > 0 && voted+votingWindow > tip.Height}
+	}
+	return presence
+}
+
+func (n *Node) rules() tenure.State {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.state
+}
+
+func (n *Node) publish(state tenure.State) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.state = state
+	close(n.changed)
+	n.changed = make(chan struct{})
+}
+
+func (n *Node) noteVote(signer ledger.Key, height uint64) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.votedAt[signer] = height
+}

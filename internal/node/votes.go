@@ -1,0 +1,89 @@
+package node
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallyport/quillway/internal/guard"
+	"github.com/tallyport/quillway/internal/journal"
+	"github.com/tallyport/quillway/internal/tenure"
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
+)
+
+// votes is the part of the disk that no peer can replace. A gateway's is empty.
+type votes struct {
+	record  tenure.Record // as it was found
+	journal *journal.Journal
+	guard   *guard.Guard // only a signer's
+}
+
+func openVotes(c Config) (v *votes, err error) {
+	v = new(votes)
+	if c.Role == Gateway {
+		return v, nil
+	}
+	// A producer that has forgotten its turn loses nothing by it: it only ever leads in new ones.
+	ifLost := tenure.Record{Lost: c.Role == Signer}
+	if v.journal, v.record, err = openJournal(c.FS, c.VotesDir, ledger.KeyOf(c.Key), ifLost); err != nil {
+		return nil, err
+	}
+	if v.record.Lost {
+		c.Log.Warn("this signer's vote journal is missing, damaged or a copy; it will sit out until the others have signed a block without it")
+	}
+	if c.Role == Signer {
+		if v.guard, err = guard.Open(c.FS, c.VotesDir, c.Genesis.ChainID(), c.VoteSecret); err != nil {
+			return nil, errors.Join(err, v.journal.Close())
+		}
+	}
+	return v, nil
+}
+
+// openJournal replaces a journal that cannot be trusted with one that holds ifLost.
+func openJournal(disk vfs.FS, dir string, key ledger.Key, ifLost tenure.Record) (*journal.Journal, tenure.Record, error) {
+	var record tenure.Record
+	j, saved, err := journal.Open(disk, dir, key)
+	switch {
+	case err == nil && (len(saved) == 0 || codec.Decode(saved, &record) == nil):
+		return j, record, nil
+	case err == nil:
+		err = j.Close()
+	case errors.Is(err, journal.ErrLost):
+		err = nil
+	}
+	if err != nil {
+		return nil, ifLost, err
+	}
+	j, err = journal.Recreate(disk, dir, key, codec.Encode(&ifLost))
+	return j, ifLost, err
+}
+
+func (v *votes) save(record *tenure.Record) error { return v.journal.Save(codec.Encode(record)) }
+
+func (v *votes) Close() (err error) {
+	if v.journal != nil {
+		err = v.journal.Close()
+	}
+	if v.guard != nil {
+		err = errors.Join(err, v.guard.Close())
+	}
+	return err
+}
+
+// ErrVotesIntact is AcceptLostVotes's answer to a signer that has lost nothing.
+var ErrVotesIntact = errors.New("this signer has not lost its votes, so there is nothing to accept; just start it")
+
+// AcceptLostVotes lets a stopped signer that lost its votes count itself again. For one height, its
+// weight may then act as a liar's would.
+func AcceptLostVotes(disk vfs.FS, votesDir string, key ledger.Key) error {
+	j, record, err := openJournal(disk, votesDir, key, tenure.Record{Lost: true})
+	if err != nil {
+		return err
+	}
+	if !record.Lost {
+		return errors.Join(ErrVotesIntact, j.Close())
+	}
+	record.Lost, record.Accepted = false, true
+	return errors.Join(j.Save(codec.Encode(&record)), j.Close())
+}

@@ -1,0 +1,135 @@
+package stream
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/internal/relay"
+	"github.com/tallyport/quillway/internal/tenure"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// chunkPatience is how long a proposed block's stream may stand still, repairs and all, before the
+// block is fetched whole instead.
+const chunkPatience = 750 * time.Millisecond
+
+// Fetch finds a whole block among peers. It keeps trying until ctx ends.
+type Fetch func(ctx context.Context, hash ledger.Hash, hint ledger.Key) (*ledger.Block, error)
+
+// An Assembler turns chunks into checked blocks on disk. It is safe for concurrent use.
+type Assembler struct {
+	chain  *chain.Chain
+	expect func(relay.Stream, uint32)
+	fetch  Fetch
+	log    *slog.Logger
+
+	mu      sync.Mutex
+	turn    ledger.Turn
+	tip     uint64
+	streams map[relay.Stream]*assembly // as many as the relay follows
+}
+
+// NewAssembler returns an assembler that calls expect with the length of each proposed stream.
+func NewAssembler(c *chain.Chain, expect func(relay.Stream, uint32), fetch Fetch, log *slog.Logger) *Assembler {
+	return &Assembler{chain: c, expect: expect, fetch: fetch, log: log, streams: map[relay.Stream]*assembly{}}
+}
+
+// Follow drops the streams of other turns, and of heights that are signed.
+func (a *Assembler) Follow(turn ledger.Turn, tip uint64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.turn, a.tip = turn, tip
+	for id, s := range a.streams {
+		if id.Turn != turn || id.Height <= tip {
+			s.abandon()
+			delete(a.streams, id)
+		} else {
+			s.poke() // its parent may be committed now
+		}
+	}
+}
+
+// Close drops every stream.
+func (a *Assembler) Close() { a.Follow(ledger.Turn{}, 1<<63) }
+
+// stream returns nil for one that is not followed.
+func (a *Assembler) stream(id relay.Stream) *assembly {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.streams[id] == nil && id.Turn == a.turn && id.Height > a.tip {
+		a.streams[id] = startAssembly(a.chain, id.Height)
+	}
+	return a.streams[id]
+}
+
+// Deliver takes a stream's next chunk.
+func (a *Assembler) Deliver(id relay.Stream, _ uint32, payload []byte) {
+	if s := a.stream(id); s != nil {
+		s.add(payload)
+	}
+}
+
+// Obtain finds a block, checks every signature in it, executes it and puts it on disk. It returns no
+// event if ctx ends or the tip moves first. An error is a failure of this machine.
+func (a *Assembler) Obtain(ctx context.Context, want tenure.Obtain) (tenure.Event, error) {
+	if block := a.chain.Held(want.Hash); block != nil {
+		return tenure.Checked{Head: block.Head, Valid: true}, nil
+	}
+	if want.Streamed != nil {
+		if block, err := a.fromStream(ctx, want.Streamed); block != nil {
+			return a.verdict(block, err)
+		}
+	}
+	block, err := a.fetch(ctx, want.Hash, want.From)
+	if err != nil {
+		return nil, nil //nolint:nilerr // only the end of ctx stops a fetch
+	}
+	if !ledger.AllSignedParallel(a.chain.Tip().Genesis.ChainID(), block.Transfers) {
+		return a.verdict(block, errForged)
+	}
+	return a.verdict(block, a.chain.Hold(block, nil))
+}
+
+// fromStream returns no block if the chunks do not add up to the one proposed. That says nothing
+// about the block, which others may have been sent whole.
+func (a *Assembler) fromStream(ctx context.Context, p *tenure.Proposal) (*ledger.Block, error) {
+	id := relay.Stream{Turn: p.Mandate.Turn, Height: p.Head.Height}
+	s := a.stream(id)
+	if s == nil {
+		return nil, nil
+	}
+	a.expect(id, p.Chunks)
+	body := s.finish(ctx, p)
+	if body == nil || len(body.transfers) != int(p.Head.Count) {
+		return nil, nil
+	}
+	block, err := &ledger.Block{Head: p.Head, Transfers: body.transfers}, errForged
+	if !body.forged.Load() {
+		err = a.chain.Hold(block, body.draft)
+	}
+	if isInvalid(err) && !block.Whole() {
+		return nil, nil
+	}
+	return block, err
+}
+
+func (a *Assembler) verdict(block *ledger.Block, err error) (tenure.Event, error) {
+	switch {
+	case err == nil:
+		return tenure.Checked{Head: block.Head, Valid: true}, nil
+	case isInvalid(err):
+		a.log.Warn("refusing an invalid block", "height", block.Height, "producer", block.Producer.Short(), "why", err)
+		return tenure.Checked{Head: block.Head}, nil
+	case errors.Is(err, chain.ErrStale):
+		return nil, nil
+	default:
+		return nil, fmt.Errorf("keeping block %d: %w", block.Height, err)
+	}
+}
+
+func isInvalid(err error) bool { return errors.Is(err, errForged) || errors.Is(err, chain.ErrInvalid) }

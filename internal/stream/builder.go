@@ -1,0 +1,195 @@
+package stream
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/tallyport/quillway/internal/accounts"
+	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/internal/pool"
+	"github.com/tallyport/quillway/internal/relay"
+	"github.com/tallyport/quillway/internal/tenure"
+	"github.com/tallyport/quillway/ledger"
+)
+
+const (
+	chunkPeriod     = 50 * time.Millisecond
+	chunksPerPeriod = 2 // paces a backlog, so that it does not overflow the queues to the relays
+)
+
+// A Builder fills, streams and seals a producer's blocks. Its orders never block, so the rules
+// never wait for it.
+type Builder struct {
+	chain  *chain.Chain
+	pool   *pool.Pool
+	relay  *relay.Relay
+	report func(tenure.Event)
+	wake   chan struct{}
+
+	mu      sync.Mutex
+	mandate *ledger.Mandate
+	seal    *tenure.Seal
+	change  *ledger.Switch
+	budget  budget
+
+	open *filling // owned by Run
+}
+
+// filling is a block that has not been sealed.
+type filling struct {
+	mandate *ledger.Mandate
+	height  uint64
+	parent  ledger.Hash // may not be signed yet
+	draft   *accounts.Draft
+
+	transfers []ledger.Transfer
+	leaves    []ledger.Hash
+	bytes     int
+	chunks    uint32
+	restart   bool // the next chunk voids those before it
+}
+
+// NewBuilder returns a builder that answers each Seal by reporting Sealed and then Checked.
+func NewBuilder(c *chain.Chain, p *pool.Pool, r *relay.Relay, report func(tenure.Event)) *Builder {
+	return &Builder{chain: c, pool: p, relay: r, report: report, wake: make(chan struct{}, 1), budget: restingBudget}
+}
+
+func (b *Builder) order(change func()) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	change()
+	select {
+	case b.wake <- struct{}{}:
+	default:
+	}
+}
+
+// Lead starts filling blocks in a turn, or stops if mandate is nil.
+func (b *Builder) Lead(mandate *ledger.Mandate) { b.order(func() { b.mandate, b.seal = mandate, nil }) }
+
+// Seal closes the block that is being filled.
+func (b *Builder) Seal(seal tenure.Seal) { b.order(func() { b.seal = &seal }) }
+
+// Offer puts a verified switch into the next block that this producer seals, if it still applies.
+func (b *Builder) Offer(change *ledger.Switch) { b.order(func() { b.change = change }) }
+
+// Committed sizes later blocks by how long this one took.
+func (b *Builder) Committed(block *ledger.Block) {
+	b.order(func() { b.budget.signed(len(block.Transfers), time.Since(block.Time())) })
+}
+
+// Entered makes later blocks smaller if the last turn's could not be signed in time.
+func (b *Builder) Entered(mandate *ledger.Mandate) {
+	if mandate.Cause == ledger.CauseStuck {
+		b.order(b.budget.stuck)
+	}
+}
+
+// Run works until ctx ends or the disk fails.
+func (b *Builder) Run(ctx context.Context) error {
+	ticker := time.NewTicker(min(chunkPeriod, b.chain.Tip().Genesis.BlockInterval()/3))
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+		case <-b.wake:
+		}
+		b.mu.Lock()
+		mandate, seal, change, limit := b.mandate, b.seal, b.change, int(b.budget)
+		b.seal = nil
+		b.mu.Unlock()
+
+		if mandate == nil {
+			b.open = nil
+			continue
+		}
+		tip, history := b.follow(mandate)
+		b.fill(limit)
+		if seal != nil && seal.Parent.Hash == tip.Hash && b.open.parent == tip.Hash {
+			if err := b.close(seal, history, change); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// follow starts the open block again if its turn has ended, or if it no longer leads on from the tip.
+func (b *Builder) follow(mandate *ledger.Mandate) (*ledger.Tip, ledger.Hash) {
+	tip, history, draft := b.chain.Next()
+	old := b.open
+	if old != nil && old.mandate == mandate && (old.height == tip.Height+2 || old.parent == tip.Hash) {
+		return tip, history
+	}
+	b.pool.Rewind()
+	b.open = &filling{mandate: mandate, height: tip.Height + 1, parent: tip.Hash, draft: draft}
+	if old != nil && old.mandate.Turn == mandate.Turn && old.height == b.open.height {
+		b.open.chunks, b.open.restart = old.chunks, true
+	}
+	return tip, history
+}
+
+// fill moves transfers from the pool into the open block, and sends them on their way.
+func (b *Builder) fill(limit int) {
+	f, maxBytes := b.open, int(b.chain.Tip().Genesis.MaxBlockBytes)
+	for range chunksPerPeriod {
+		taken := b.pool.Take(f.draft, max(limit-len(f.transfers), 0), min(maxBytes-f.bytes, relay.MaxChunkBytes-1))
+		if len(taken) == 0 && !f.restart {
+			return
+		}
+		payload := Payload(f.restart, taken)
+		b.relay.Publish(relay.Stream{Turn: f.mandate.Turn, Height: f.height}, f.chunks, payload, false)
+		f.chunks, f.restart, f.bytes = f.chunks+1, false, f.bytes+len(payload)-1
+		f.transfers, f.leaves = append(f.transfers, taken...), append(f.leaves, ledger.TransferLeaves(taken)...)
+		if len(payload) < relay.MaxChunkBytes-ledger.MaxTransferBytes {
+			return
+		}
+	}
+}
+
+// close seals the open block and opens the next on top of it, to fill while this one is signed.
+func (b *Builder) close(seal *tenure.Seal, history ledger.Hash, change *ledger.Switch) error {
+	f := b.open
+	block := &ledger.Block{Head: f.head(seal, history, change), Transfers: f.transfers}
+	var roots sync.WaitGroup
+	roots.Go(func() { block.TransferRoot = ledger.MerkleRoot(f.leaves) })
+	stateRoot, err := f.draft.Finish(block.Producer)
+	roots.Wait()
+	if errors.Is(err, accounts.ErrStale) {
+		return nil // another block has just taken the height
+	} else if err != nil {
+		return fmt.Errorf("sealing block %d: %w", f.height, err)
+	}
+	block.StateRoot = stateRoot
+	b.report(tenure.Sealed{Head: block.Head, Chunks: f.chunks})
+	b.open = &filling{mandate: f.mandate, height: f.height + 1, parent: block.Hash(), draft: f.draft.Next()}
+
+	switch err := b.chain.Hold(block, f.draft); {
+	case err == nil:
+		b.report(tenure.Checked{Head: block.Head, Valid: true})
+	case !errors.Is(err, chain.ErrStale):
+		return fmt.Errorf("keeping own block %d: %w", f.height, err)
+	}
+	return nil
+}
+
+// head fills in all but the two roots.
+func (f *filling) head(seal *tenure.Seal, history ledger.Hash, change *ledger.Switch) ledger.Head {
+	tip := seal.Parent
+	head := ledger.Head{Header: ledger.Header{
+		Height: f.height, Parent: f.parent, Turn: f.mandate.Turn, Producer: f.mandate.Producer().Key,
+		TimeMillis: seal.TimeMillis, Count: uint32(len(f.transfers)), History: history, NextSigners: tip.Signers.Hash(),
+	}}
+	if tip.NeedsMandate(head.Turn) {
+		head.Mandate = f.mandate
+	}
+	if change != nil && change.Next.Epoch == tip.Signers.Epoch+1 {
+		head.Switch, head.NextSigners = change, change.Next.Hash()
+	}
+	head.Extras = head.HashExtras()
+	return head
+}
