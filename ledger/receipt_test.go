@@ -145,3 +145,15 @@ func FuzzReceipt(f *testing.F) {
 		}
 	})
 }
+
+func FuzzBalanceProof(f *testing.F) {
+	genesis, r := finalReceipt()
+	f.Add((&ledger.BalanceProof{Header: r.Header, Certificate: r.Certificate}).Bytes())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if proof, err := ledger.ParseBalanceProof(data); err == nil {
+			require.Equal(t, data, proof.Bytes())
+			_, _, err = proof.Verify(genesis, ledger.Key{})
+			require.Error(t, err, "this chain has no accounts")
+		}
+	})
+}

@@ -81,16 +81,18 @@ type Signers struct {
 	Hash        string   `json:"hash"`
 	TotalWeight uint64   `json:"total_weight"`
 	Signers     []Signer `json:"signers" nullable:"false"`
-	Switches    []Switch `json:"switches" nullable:"false" doc:"Every change of the set since the genesis, oldest first."`
+	Switches    []Switch `json:"switches" nullable:"false" doc:"Every change from the genesis to this set, oldest first."`
 }
 
 // Signer is a member of a signer set.
 type Signer struct {
-	Index   int    `json:"index"`
-	Key     string `json:"key"`
-	VoteKey string `json:"vote_key"`
-	Weight  uint64 `json:"weight"`
-	Address string `json:"address" doc:"Where peers reach it."`
+	Index      int    `json:"index"`
+	Name       string `json:"name"`
+	Key        string `json:"key"`
+	VoteKey    string `json:"vote_key"`
+	Possession string `json:"possession" doc:"Proves that it has the vote key's secret."`
+	Weight     uint64 `json:"weight"`
+	Address    string `json:"address" doc:"Where peers reach it."`
 }
 
 // Switch is a block that changed the signer set.
@@ -137,7 +139,8 @@ type EvidenceList struct {
 
 // Evidence proves that somebody lied.
 type Evidence struct {
-	Kind      string   `json:"kind"`
+	Kind      string   `json:"kind" enum:"propose,pledge,lock,sign,rival" doc:"The statement that was signed twice, or rival for a certified block of another chain."`
+	Verdict   string   `json:"verdict,omitempty" enum:"contradicts_final,forks_above_final,untraced" doc:"Of a rival."`
 	Height    uint64   `json:"height"`
 	Turn      Turn     `json:"turn"`
 	Hashes    []string `json:"hashes" nullable:"false" doc:"The two things that were signed."`

@@ -100,6 +100,16 @@ func (c *Chain) Block(height uint64) (*ledger.Block, error) {
 	return nil, c.noteDamage(Damage{Height: height})
 }
 
+// TransferBytes returns part of a committed block's transfers, laid end to end, from a
+// distance before their end. It is unchecked: a caller whose own checksum fails asks Block.
+func (c *Chain) TransferBytes(height uint64, fromEnd, length uint32) ([]byte, error) {
+	hash, err := c.HashAt(height)
+	if err != nil {
+		return nil, err
+	}
+	return c.bodies.ReadPart(height, hash, fromEnd, length)
+}
+
 // BlockByHash returns a held or recently committed block, or nil.
 func (c *Chain) BlockByHash(hash ledger.Hash) *ledger.Block {
 	if b := c.Held(hash); b != nil {

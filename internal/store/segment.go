@@ -166,6 +166,19 @@ func (s *segment) read(f frame) ([]byte, error) {
 	return f.data(file), nil
 }
 
+func (s *segment) readAt(offset int64, length uint32) ([]byte, error) {
+	file, err := s.fs.Open(s.path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	data := make([]byte, length)
+	if n, err := file.ReadAt(data, offset); n < len(data) {
+		return nil, err
+	}
+	return data, nil
+}
+
 // append shows the records to readers only once they are synced.
 func (s *segment) append(file vfs.File, records []Record) error {
 	w := frameWriter{file: file, offset: s.end}

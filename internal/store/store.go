@@ -128,6 +128,22 @@ func (l *Log) Read(height uint64, hash *[32]byte, accept func(Record) bool) erro
 	return ErrMissing
 }
 
+// ReadPart returns some bytes of the newest record with a height and hash, from a
+// distance before its end. Unlike Read it checks nothing: that is left to the caller.
+func (l *Log) ReadPart(height uint64, hash [32]byte, fromEnd, length uint32) ([]byte, error) {
+	s := l.segment(height / l.heightsPerSegment)
+	frames, err := s.at(height)
+	if err != nil {
+		return nil, err
+	}
+	for _, f := range slices.Backward(frames) {
+		if f.Hash == hash && length <= fromEnd && fromEnd <= f.length {
+			return s.readAt(f.end()-int64(fromEnd), length)
+		}
+	}
+	return nil, ErrMissing
+}
+
 // Hash returns the hash of the newest record at a height without reading its data.
 func (l *Log) Hash(height uint64) ([32]byte, error) {
 	frames, err := l.segment(height / l.heightsPerSegment).at(height)

@@ -1,0 +1,98 @@
+package index
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
+)
+
+// maxScanKeys bounds the work of one History call, whatever its filter passes over.
+const maxScanKeys = 100_000
+
+// scan shows visit the places from low up to but excluding high. It needs every block below high.
+func (x *Index) scan(tag byte, fingerprint uint64, low, high Place, backward bool, visit func(Place, []byte) bool) error {
+	if low >= high {
+		return nil
+	}
+	return x.read((high - 1).Height(), appendKey(nil, tag, fingerprint, low), appendKey(nil, tag, fingerprint, high), backward,
+		func(key, value []byte) bool { return visit(placeOf(key), value) })
+}
+
+// Candidates returns the places up to a height where the transfer with this id may be.
+func (x *Index) Candidates(id ledger.Hash, through uint64) (places []Place, err error) {
+	err = x.scan(tagID, idFingerprint(id), 0, At(through+1, 0), false, func(p Place, _ []byte) bool {
+		places = append(places, p)
+		return true
+	})
+	return places, err
+}
+
+// Query asks for part of an account's history.
+type Query struct {
+	Account   ledger.Key
+	Memo      []byte // if not empty, only transfers with this memo
+	Low, High Place  // from Low up to but excluding High
+	Backward  bool
+	Limit     int
+}
+
+// Matches tells a true candidate from one that only shares its fingerprints.
+func (q Query) Matches(t ledger.Transfer) bool {
+	return (t.From() == q.Account || t.To() == q.Account) && (len(q.Memo) == 0 || bytes.Equal(t.Memo(), q.Memo))
+}
+
+// History returns candidates for a query. Unless those were the last, it also returns the query
+// for the rest.
+func (x *Index) History(q Query) (places []Place, rest *Query, err error) {
+	memo, scanned := appendMemoFingerprint(nil, q.Memo), 0
+	err = x.scan(tagAccount, accountFingerprint(q.Account), q.Low, q.High, q.Backward, func(p Place, value []byte) bool {
+		if scanned++; len(places) == q.Limit || scanned > maxScanKeys {
+			if rest = &q; q.Backward {
+				rest.High = p + 1
+			} else {
+				rest.Low = p
+			}
+			return false
+		}
+		if len(memo) == 0 || bytes.Equal(memo, value) {
+			places = append(places, p)
+		}
+		return true
+	})
+	return places, rest, err
+}
+
+// Page returns the page that holds a place.
+func (x *Index) Page(place Place) (page Page, err error) {
+	found := false
+	err = x.scan(tagPage, 0, place-place%PageTransfers, place+1, false, func(_ Place, value []byte) bool {
+		found = codec.Decode(value, &page) == nil
+		return false
+	})
+	if err == nil && !found {
+		err = fmt.Errorf("block %d has no transfer %d", place.Height(), place.Position())
+	}
+	return page, err
+}
+
+// Tenures returns the heights of the last blocks up to a height that carry a mandate, newest first.
+func (x *Index) Tenures(through uint64, limit int) (heights []uint64, err error) {
+	err = x.scan(tagTenure, 0, 0, At(through+1, 0), true, func(p Place, _ []byte) bool {
+		heights = append(heights, p.Height())
+		return len(heights) < limit
+	})
+	return heights, err
+}
+
+// NextTenure returns the height of the first block above one height, and up to another, that
+// carries a mandate. If there is none it returns the height after through.
+func (x *Index) NextTenure(above, through uint64) (height uint64, err error) {
+	height = through + 1
+	err = x.scan(tagTenure, 0, At(above+1, 0), At(through+1, 0), false, func(p Place, _ []byte) bool {
+		height = p.Height()
+		return false
+	})
+	return height, err
+}
