@@ -3,6 +3,7 @@ package accounts
 import (
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/tallyport/quillway/ledger"
 )
@@ -157,6 +158,22 @@ func (d *Draft) Apply(t ledger.Transfer) error {
 	d.fees += t.Fee()
 	d.transfers++
 	return nil
+}
+
+// ApplyAll applies transfers in order until one fails, and returns how many it
+// applied. On a large state it is quicker than Apply, which waits for memory four
+// times for each transfer, one after another.
+func (d *Draft) ApplyAll(transfers []ledger.Transfer) (applied int, err error) {
+	for batch := range slices.Chunk(transfers, warmBatch) {
+		d.state.warm(batch)
+		for _, t := range batch {
+			if err := d.Apply(t); err != nil {
+				return applied, err
+			}
+			applied++
+		}
+	}
+	return applied, nil
 }
 
 // Finish pays the fees to the producer and returns the state root. The draft's

@@ -52,6 +52,7 @@ func (p *patch) hash(old *page, changes []change) ledger.Hash {
 		most += min(width, len(p.edits))
 	}
 	p.numbers, p.hashes = make([]uint16, 0, most), make([]ledger.Hash, 0, most)
+	p.warm(old)
 	p.hashLeaves(old, changes)
 	children := make([]ledger.Hash, 0, 2*len(p.numbers))
 	for level, start := 0, 0; level < pageDepth; level++ {

@@ -131,11 +131,7 @@ func benchBlock(b *testing.B, c *Chain, signers *ledgertest.Signers, took timing
 	block.History = history
 	took.time("finish", func() { block.StateRoot, _ = producing.Finish(block.Producer) })
 	certificate := signers.Sign(tip.Genesis.ChainID(), block.Head).Certificate
-	took.time("apply", func() {
-		for _, t := range transfers {
-			_ = checking.Apply(t)
-		}
-	})
+	took.time("apply", func() { _, _ = checking.ApplyAll(transfers) })
 	took.time("hold", func() { require.NoError(b, c.Hold(block, checking)) })
 	took.time("commit", func() { require.NoError(b, c.Commit(block.Hash(), certificate)) })
 }

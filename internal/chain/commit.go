@@ -142,10 +142,8 @@ func (v *view) execute(b *ledger.Block, executed *accounts.Draft) (*accounts.Dra
 func apply(state *accounts.State, b *ledger.Block) (*accounts.Draft, error) {
 	draft := state.Draft()
 	draft.Reserve(2 * len(b.Transfers))
-	for i, t := range b.Transfers {
-		if err := draft.Apply(t); err != nil {
-			return draft, fmt.Errorf("transfer %d: %w", i, err)
-		}
+	if applied, err := draft.ApplyAll(b.Transfers); err != nil {
+		return draft, fmt.Errorf("transfer %d: %w", applied, err)
 	}
 	return draft, nil
 }
