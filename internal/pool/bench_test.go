@@ -2,6 +2,7 @@ package pool
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -103,21 +104,24 @@ func heapBytes() uint64 {
 func BenchmarkSubmit(b *testing.B) {
 	const count = 8192
 	honest := payments(0, 0, count)
-	for name, size := range map[string]int{"singles": 1, "batches of 64": 64, "one batch": count} {
-		b.Run(name, func(b *testing.B) {
-			l := benchLedger(b)
+	for _, shape := range []struct{ size, forgeEvery int }{{1, 0}, {64, 0}, {count, 0}, {1, 2}, {64, 256}, {count, 2}} {
+		b.Run(fmt.Sprintf("calls of %d, forged 1 in %d", shape.size, shape.forgeEvery), func(b *testing.B) {
+			l, transfers, good := benchLedger(b), slices.Clone(honest), count
+			for i := 0; shape.forgeEvery > 0 && i < count; i += shape.forgeEvery {
+				transfers[i], good = forged(transfers[i]), good-1
+			}
 			for b.Loop() {
 				o := NewOutbox(Config{Genesis: genesis, Ledger: l, Network: nowhere{}})
 				ctx, stop := context.WithCancel(b.Context())
 				var running, callers sync.WaitGroup
 				running.Go(func() { _ = o.Run(ctx) })
-				for batch := range slices.Chunk(honest, size) {
+				for batch := range slices.Chunk(transfers, shape.size) {
 					callers.Go(func() { o.Submit(ctx, batch) })
 				}
 				callers.Wait()
 				stop()
 				running.Wait()
-				require.Equal(b, count, o.Len())
+				require.Equal(b, good, o.Len())
 			}
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N*count), "ns/transfer")
 		})
