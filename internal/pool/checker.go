@@ -24,8 +24,8 @@ type piece struct {
 	done      *sync.WaitGroup
 }
 
-// A checker checks the signatures of many callers on a few cores. It waits for nothing to fill a
-// batch: batches grow by themselves when the workers fall behind, which is when they pay.
+// A checker checks the signatures of many callers on a few cores. It never waits to fill a batch,
+// and joins only the callers that are already queued.
 type checker struct {
 	chainID   ledger.Hash
 	pieces    chan piece // unbuffered: callers queue on it in order, one piece each

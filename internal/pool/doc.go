@@ -25,7 +25,7 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-// DefaultMaxTransfers is about 500 MB when full: 100 s of a gateway's share, or 20 s of the
+// DefaultMaxTransfers is up to 700 MB when full: 100 s of one gateway in five, or 20 s of the
 // whole network's load, at 50,000 transfers a second. What a Pool cannot hold waits in the Outboxes.
 const DefaultMaxTransfers = 1 << 20
 
