@@ -1,0 +1,87 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyport/quillway/internal/lab/audit"
+	"github.com/tallyport/quillway/internal/lab/devnet"
+)
+
+func init() { register(groupLab, newAuditCommand) }
+
+// auditConfig fills in what the audit needs to know of the network.
+func (f *targetFlags) auditConfig(ctx context.Context) (audit.Config, error) {
+	network, err := f.loadConfig(ctx)
+	config := audit.Config{Genesis: network.Genesis, Gateways: network.Gateways}
+	if err != nil || f.dir == "" {
+		return config, err
+	}
+	manifest, err := devnet.ReadManifest(f.dir)
+	if err == nil {
+		config.Base = audit.Simulator(manifest.Base)
+	}
+	return config, err
+}
+
+func newAuditCommand() *cobra.Command {
+	var (
+		target                 targetFlags
+		histories              []string
+		baseURL, bitcoinURL    string
+		finalWait, gatewayWait time.Duration
+		asJSON                 bool
+	)
+	cmd := &cobra.Command{
+		Use:   "audit (--dir D | --gateways URL,...) --history FILE",
+		Short: "Check what clients were told against the promises",
+		Long: `Audit checks a running network against its promises, from the histories that
+"quillway load" recorded, the gateways' chains and the base chain. It shares no
+rules with the nodes: it checks every certificate, replays every block, and works
+out sortition and finality by itself.
+
+It says what it checked and what it could not. It exits non-zero if a promise was
+broken, or if it could not finish.`,
+		Example: `  quillway audit --dir devnet --history run.jsonl --wait-final 3m
+  quillway audit --gateways http://a:8080,http://b:8080 --base http://c:7000 \
+      --history east.jsonl --history west.jsonl --json`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			config, err := target.auditConfig(cmd.Context())
+			if err != nil {
+				return err
+			}
+			if baseURL != "" {
+				config.Base = audit.Simulator(baseURL)
+			} else if bitcoinURL != "" {
+				config.Base = audit.Bitcoin(bitcoinURL)
+			}
+			config.Histories, config.FinalWait, config.GatewayWait, config.Progress = histories, finalWait, gatewayWait, cmd.ErrOrStderr()
+			report, err := audit.Run(cmd.Context(), config)
+			if report == nil {
+				return err
+			}
+			if asJSON {
+				err = errors.Join(err, json.NewEncoder(cmd.OutOrStdout()).Encode(report))
+			} else {
+				report.Print(cmd.OutOrStdout())
+			}
+			return errors.Join(err, report.Err())
+		},
+	}
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	target.bind(cmd)
+	flags.StringSliceVar(&histories, "history", nil, "a history to check; repeat it for several")
+	flags.StringVar(&baseURL, "base", "", "with --gateways: the URL of the simulated base chain")
+	flags.StringVar(&bitcoinURL, "bitcoin", "", "or that of a Bitcoin node, as http://USER:PASSWORD@HOST:PORT")
+	flags.DurationVar(&finalWait, "wait-final", 0, "wait up to this long for the last confirmation to become final")
+	flags.DurationVar(&gatewayWait, "wait-gateways", audit.DefaultGatewayWait, "wait up to this long for a gateway that does not answer")
+	flags.BoolVar(&asJSON, "json", false, "print the report as one line of JSON")
+	cmd.MarkFlagsMutuallyExclusive("base", "bitcoin")
+	return cmd
+}

@@ -1,0 +1,128 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+const finalDepth = 6
+
+// checkBase holds mandates, and all that was said of anchors, to the base chain.
+func (a *auditor) checkBase(ctx context.Context, t *baseTree) error {
+	if t == nil {
+		return nil
+	}
+	if err := a.checkMandates(ctx, t); err != nil {
+		return err
+	}
+	for _, s := range a.said.statuses {
+		if _, err := t.block(ctx, parseHash(s.BaseHash)); err != nil && !errors.Is(err, errNotFound) {
+			return err
+		}
+	}
+	verdicts := map[string]bool{}
+	for _, b := range t.order {
+		a.readAnchors(b, verdicts)
+	}
+	for _, s := range a.said.statuses {
+		a.checkStatus(t, s)
+	}
+
+	a.finalHeight = t.tip().buried().anchored
+	if a.said.final > 0 {
+		a.require(CheckFinalKept, a.said.final <= a.finalHeight,
+			"%v: block %d was called final, but on the heaviest base fork only those up to %d are", a.said.finalBy, a.said.final, a.finalHeight)
+	}
+	if last := a.said.lastConfirmed.Load(); last > a.finalHeight {
+		a.skip("that the confirmations in blocks %d to %d become final: they are not yet; --wait-final waits for that", a.finalHeight+1, last)
+	}
+	return nil
+}
+
+func (a *auditor) checkMandates(ctx context.Context, t *baseTree) error {
+	var orphaned bool // the tenure of the block in hand
+	for _, block := range a.chain.blocks {
+		if m := block.Mandate; m != nil {
+			b, err := t.block(ctx, m.Turn.Base)
+			if err != nil && !errors.Is(err, errNotFound) {
+				return err
+			}
+			if a.require(CheckMandate, b != nil, "the mandate in block %d names %s, which the base chain never had", block.Height, m.Turn.Base) {
+				a.require(CheckMandate, slices.Equal(m.Ranking, b.ranking),
+					"the mandate in block %d has the ranking %v, but sortition at base height %d gives %v", block.Height, m.Ranking, b.height, b.ranking)
+				a.require(CheckMandate, m.Turn.Work.Big().Cmp(b.work) == 0,
+					"the mandate in block %d claims the work %v, but its base block has %v", block.Height, m.Turn.Work, b.work)
+			}
+			if orphaned = b != nil && t.orphaned(b); orphaned {
+				a.orphanedTenures++
+			}
+		}
+		if orphaned {
+			a.adoptedTransfers += int(block.Count)
+		}
+	}
+	return nil
+}
+
+// readAnchors works out how far a block's fork is anchored, from its parent's.
+// An anchor is valid if the set in force after the last valid one certified it,
+// and it extends that one.
+func (a *auditor) readAnchors(b *baseBlock, verdicts map[string]bool) {
+	b.anchored, b.anchoredIn = b.parent.anchored, b.parent.anchoredIn
+	for _, anchor := range b.anchors {
+		certifiedBy := func(signers *jury) bool {
+			key := string(anchor.Op()) + signers.Hash().String() // forks repeat anchors
+			if _, ok := verdicts[key]; !ok {
+				verdicts[key] = signers.certified(ledger.Signing(anchor.Height, anchor.Hash), anchor.Certificate) == nil
+			}
+			return verdicts[key]
+		}
+		if anchor.Height > a.chain.height() {
+			if certifiedBy(a.chain.next) {
+				a.skip("a certified anchor above the gateways' chains")
+			}
+			continue
+		}
+		ours := a.chain.blocks[anchor.Height].hash
+		a.require(CheckOneCertificate, anchor.Hash == ours || !certifiedBy(a.chain.juryOf(anchor.Height)),
+			"base block %d holds a certificate for %s at height %d, where the chain has %s", b.height, anchor.Hash, anchor.Height, ours)
+		if anchor.Hash == ours && anchor.Height > b.anchored && certifiedBy(a.chain.juryOf(b.anchored+1)) {
+			b.anchored, b.anchoredIn = anchor.Height, b
+		}
+	}
+}
+
+// buried returns the block that is finalDepth deep when b is the tip, or the genesis's.
+func (b *baseBlock) buried() *baseBlock {
+	for depth := 1; depth < finalDepth && b.parent != nil; depth++ {
+		b = b.parent
+	}
+	return b
+}
+
+// checkStatus judges a status on the base fork that it named.
+func (a *auditor) checkStatus(t *baseTree, s status) {
+	tip := t.blocks[parseHash(s.BaseHash)]
+	if !a.require(CheckDepth, tip != nil && tip.height == s.BaseHeight, "%v: the base chain never had the block %s at height %d", s.from, s.BaseHash, s.BaseHeight) {
+		return
+	}
+	if tip.work.IsUint64() {
+		s.client.saw(baseWork, s.from, s.Try, tip.work.Uint64())
+	} else if s.client != nil {
+		a.skip("whether a client saw base work go back: it does not fit in 64 bits")
+	}
+	if s.AnchoredHeight > a.chain.height() && a.chain.halted {
+		return // reaches has noted it
+	}
+	buried := tip.buried()
+	a.require(CheckDepth, s.AnchoredHeight <= tip.anchored,
+		"%v: block %d was called anchored, but at base block %s only those up to %d were", s.from, s.AnchoredHeight, tip.hash, tip.anchored)
+	a.require(CheckDepth, s.FinalHeight <= buried.anchored,
+		"%v: block %d was called final, but at base block %s only those up to %d had an anchor %d deep", s.from, s.FinalHeight, tip.hash, buried.anchored, finalDepth)
+	if in := buried.anchoredIn; in != nil && s.FinalHeight > in.parent.anchored {
+		a.require(CheckFinalKept, !t.orphaned(in), "%v: block %d was called final, but the base chain has dropped its anchor", s.from, s.FinalHeight)
+	}
+}

@@ -1,0 +1,144 @@
+// Package audit checks a network against its promises, from what its clients
+// were told, what its gateways serve, and the base chain.
+//
+// It is a second opinion, so it imports none of the nodes' code. From package
+// ledger it takes only formats: how to decode things, and what bytes are hashed
+// and signed. Quorums, execution, the state root, sortition and the reading of
+// anchors are written again here, from the documents.
+//
+// It reads the chain first, keeping where each transfer is and each account's
+// past. Histories then stream past that, in any order and on every core. What
+// they say about finality is kept for last, when the base chain is read.
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+const (
+	// DefaultGatewayWait lets a gateway that has just restarted catch up.
+	DefaultGatewayWait = 15 * time.Second
+	// pollEvery is the pause between two questions to a gateway that is not ready.
+	pollEvery = 250 * time.Millisecond
+)
+
+// Config says what to audit. Genesis and Gateways are required; whatever else is
+// missing, the report names as unchecked.
+type Config struct {
+	Genesis   *ledger.Genesis
+	Gateways  []string
+	Histories []string
+	Base      BaseChain
+
+	// Lab, if not nil, is asked late in the audit for what only a lab can know.
+	Lab func(context.Context) (*LabRecord, error)
+
+	// FinalWait is the longest to wait for the last confirmation to become final.
+	FinalWait time.Duration
+	// GatewayWait is the longest to wait for a gateway that does not answer.
+	GatewayWait time.Duration
+	Progress    io.Writer // may be nil
+}
+
+// An auditor is the state of one call of Run.
+type auditor struct {
+	Config
+	*findings
+	chainID ledger.Hash
+	chain   *chain
+	said    *testimony
+	shown   time.Time // when progress was last reported
+}
+
+// Run audits a network. An error means that the audit could not be finished;
+// broken promises are in the report, which then holds what was found so far.
+func Run(ctx context.Context, config Config) (*Report, error) {
+	if config.Genesis == nil || len(config.Gateways) == 0 {
+		return nil, errors.New("an audit needs the genesis and at least one gateway")
+	}
+	a := &auditor{Config: config, findings: newFindings(), chainID: config.Genesis.ChainID(), said: newTestimony()}
+	err := a.run(ctx)
+	a.checkClients() // however far the audit got
+	return a.report(), err
+}
+
+func (a *auditor) run(ctx context.Context) error {
+	a.progress("working out the opening balances")
+	a.openChain()
+	if err := a.readChain(ctx); err != nil {
+		return err
+	}
+	if err := a.readHistories(ctx); err != nil {
+		return err
+	}
+	if err := a.awaitFinality(ctx); err != nil {
+		return err
+	}
+
+	// These name blocks, so the chain is read again after them.
+	base, err := a.openBase(ctx)
+	if err != nil {
+		return err
+	}
+	lab, err := a.readLab(ctx)
+	if err != nil {
+		return err
+	}
+	balances := a.sampleBalances(ctx)
+	if err := a.readChain(ctx); err != nil {
+		return err
+	}
+
+	a.checkBalances(balances)
+	a.checkSupply()
+	a.checkStreams()
+	a.checkLab(lab)
+	a.checkEvidence(ctx, lab)
+	if err := a.checkBase(ctx, base); err != nil {
+		return err
+	}
+	return ctx.Err()
+}
+
+// awaitFinality takes a gateway's word for when to stop waiting. Whether that
+// word is true is checked afterwards, against the base chain.
+func (a *auditor) awaitFinality(ctx context.Context) error {
+	deadline, wanted := time.Now().Add(a.FinalWait), a.said.lastConfirmed.Load()
+	for time.Now().Before(deadline) {
+		var final uint64
+		for _, g := range a.askGateways(ctx, 0) {
+			final = max(final, g.status.FinalHeight)
+		}
+		if final >= wanted {
+			break
+		}
+		a.progress("waiting for block %d to be final; %d is", wanted, final)
+		if !sleep(ctx, pollEvery) {
+			break
+		}
+	}
+	return ctx.Err()
+}
+
+// progress reports at most one line every two seconds.
+func (a *auditor) progress(format string, args ...any) {
+	if a.Progress != nil && time.Since(a.shown) > 2*time.Second {
+		a.shown = time.Now()
+		_, _ = fmt.Fprintf(a.Progress, format+"\n", args...)
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

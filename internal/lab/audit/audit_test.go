@@ -1,0 +1,322 @@
+package audit
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"go/build"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/lab/history"
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
+)
+
+func TestAnHonestNetworkPassesEveryCheck(t *testing.T) {
+	report, err := Run(t.Context(), newWorld(t, plot{}).config())
+	require.NoError(t, err)
+	require.Empty(t, report.Violations)
+	for _, check := range checks {
+		require.Positive(t, report.Checked[check], check)
+	}
+	require.EqualValues(t, []uint64{6, 6, 4}, []uint64{report.Height, report.LastConfirmedHeight, report.FinalHeight})
+	require.Len(t, report.Unchecked, 1)
+	require.Contains(t, report.Unchecked[0], "blocks 5 to 6 become final")
+}
+
+func after(doctor func(*world)) plot { return plot{after: doctor} }
+
+// inBlock puts one more transfer into block 5.
+func inBlock(transfer func(*world) ledger.Transfer) plot {
+	return plot{block: func(w *world, b *ledger.Block) { b.Transfers = append(b.Transfers, transfer(w)) }}
+}
+
+func (w *world) recertify(height uint64, voters ...int) {
+	w.served[1][height] = describe(w.blocks[height], w.certify(height, w.blocks[height].Hash(), voters...))
+}
+
+func (w *world) rival(height uint64) *ledger.Block {
+	rival := *w.blocks[height]
+	rival.TimeMillis++
+	return &rival
+}
+
+func (w *world) doubleSignature(signer int) api.Evidence {
+	one, other := ledger.Signing(2, ledger.Hash{1}), ledger.Signing(2, ledger.Hash{2})
+	first, second := w.sets[0].Secrets[signer].Vote(w.chainID, one), w.sets[0].Secrets[signer].Vote(w.chainID, other)
+	return api.Evidence{Raw: hex.EncodeToString(codec.Encode(&ledger.Evidence{
+		Author: w.sets[0].Set.Signers[signer].Key, Statement: one, Signature: first[:], OtherHash: other.Hash, OtherSignature: second[:],
+	}))}
+}
+
+var doctored = []struct {
+	name   string
+	check  Check
+	detail string
+	plot   plot
+}{
+	{"69% of weight, though most heads", CheckCertificate, "69 of 100", after(func(w *world) { w.recertify(2, 0, 2, 3, 4) })},
+	{"a certificate that names a signer who did not vote", CheckCertificate, "not that of the signers", after(func(w *world) {
+		certificate := w.certify(2, w.blocks[2].Hash(), 0, 1)
+		certificate.Signers.Set(2)
+		w.served[0][2] = describe(w.blocks[2], certificate)
+	})},
+	{"retired signers' certificate", CheckCertificate, "for block 4", after(func(w *world) {
+		w.served[0][4] = describe(w.blocks[4], w.sets[0].Sign(w.chainID, w.blocks[4].Head).Certificate)
+	})},
+	{"a switch without approval", CheckCertificate, "the switch in block 5", plot{block: func(w *world, b *ledger.Block) {
+		w.sets[0].SwitchTo(w.chainID, &b.Head, &ledger.SignerSet{Epoch: 2, Signers: w.sets[1].Set.Signers})
+	}}},
+	{"gateways with two certified blocks", CheckOneCertificate, "at height 6", after(func(w *world) {
+		w.served[1][6] = describe(w.rival(6), w.certify(6, w.rival(6).Hash()))
+	})},
+	{"a second certificate in an anchor", CheckOneCertificate, "base block 8", after(func(w *world) {
+		w.mine((&ledger.Anchor{Height: 5, Hash: ledger.Hash{1}, Certificate: w.certify(5, ledger.Hash{1})}).Op())
+	})},
+	{"two votes at one height", CheckOneSignature, "signed both", after(func(w *world) {
+		key := w.lab.Signatures[0].Signer
+		w.lab.Signatures = append(w.lab.Signatures, Signature{key, 7, ledger.Hash{1}}, Signature{key, 7, ledger.Hash{2}})
+	})},
+	{"a vote for a block that lost", CheckOneSignature, "where the chain has", after(func(w *world) { w.lab.Signatures[1].Hash[0]++ })},
+	{"evidence against an honest signer", CheckOneSignature, "holds proof", after(func(w *world) { w.evidence = append(w.evidence, w.doubleSignature(1)) })},
+
+	{"a lost transfer", CheckSaved, "not in the chain", after(func(w *world) {
+		w.toldOf(history.OpTransfer, w.pay(9, dev(1), 1, 0), w.saved(api.Confirmed, 6, 0))
+	})},
+	{"both rivals confirmed", CheckSaved, "not in the chain", after(func(w *world) {
+		w.toldOf(history.OpTransfer, w.pay(0, dev(2), 10, 5), w.saved(api.Confirmed, 6, 0))
+	})},
+	{"junk confirmed", CheckSaved, "not in the chain", after(func(w *world) {
+		w.toldOf(history.OpJunk, w.pay(500, dev(2), 10, 0), w.saved(api.Confirmed, 6, 0))
+	})},
+	{"a transfer that moved", CheckSaved, "but it is in block 2", after(func(w *world) {
+		w.toldOf(history.OpTransfer, w.blocks[2].Transfers[1], w.saved(api.Confirmed, 3, 0))
+	})},
+	{"a lost block", CheckSaved, "chains end at 5", after(func(w *world) { w.served[0], w.served[1] = w.served[0][:6], w.served[1][:6] })},
+	{"rejected, and confirmed after all", CheckRejected, "it is in block 2", after(func(w *world) {
+		w.toldOf(history.OpTransfer, w.blocks[2].Transfers[1], history.Answer{Code: api.CodeNonceUsed})
+	})},
+	{"rejected, though still possible", CheckRejected, "can still be confirmed", after(func(w *world) {
+		w.toldOf(history.OpTransfer, w.pay(9, dev(1), 1, 0), history.Answer{Status: api.Rejected})
+	})},
+
+	{"a transfer twice", CheckOrder, "again in block 5", inBlock(func(w *world) ledger.Transfer { return w.blocks[1].Transfers[1] })},
+	{"a nonce twice", CheckOrder, "has nonce 4", inBlock(func(w *world) ledger.Transfer { return w.pay(0, dev(3), 1, 4) })},
+	{"a nonce skipped", CheckOrder, "has nonce 1", inBlock(func(w *world) ledger.Transfer { return w.pay(9, dev(3), 1, 1) })},
+	{"an overdraft by the fee", CheckReplay, "overdraws", inBlock(func(w *world) ledger.Transfer { return w.pay(9, dev(3), balance, 0) })},
+	{"an overdraft by overflow", CheckReplay, "overdraws", inBlock(func(w *world) ledger.Transfer { return w.pay(9, dev(3), 1<<64-1, 0) })},
+	{"a forged transfer", CheckReplay, "did not sign", inBlock(func(w *world) ledger.Transfer {
+		return ledger.Payment{To: dev(3), Amount: 1, Fee: fee}.Sign(ledger.Hash{}, ledger.DevKey(9))
+	})},
+	{"an expired transfer", CheckReplay, "expired", inBlock(func(w *world) ledger.Transfer {
+		return ledger.Payment{To: dev(3), Amount: 1, Fee: fee, ValidUntil: 4}.Sign(w.chainID, ledger.DevKey(9))
+	})},
+	{"a wrong state root", CheckReplay, "block 5 has the state root", plot{block: func(_ *world, b *ledger.Block) { b.StateRoot[0]++ }}},
+	{"more money than the supply", CheckSupply, "add up to 20000", plot{genesis: func(g *ledger.Genesis) { g.Opening.Supply-- }}},
+	{"a wrong balance read", CheckBalance, "at height 3", after(func(w *world) { w.find(history.OpRead, "", 3).Tries[0].Balance++ })},
+	{"a wrong balance now", CheckBalance, "http://", after(func(w *world) { w.balances = func(a *api.Account) { a.Nonce++ } })},
+
+	{"gateways that disagree", CheckPrefix, "as block 6", after(func(w *world) {
+		w.served[1][6] = describe(w.rival(6), w.certify(6, w.rival(6).Hash(), 0))
+	})},
+	{"transfers that are not the header's", CheckPrefix, "not those of its header", after(func(w *world) { w.served[0][2].Transfers = nil })},
+	{"a signer on another chain", CheckPrefix, "signer-0", after(func(w *world) { w.lab.Tips[0].Hash[0]++ })},
+	{"a status from another chain", CheckPrefix, "was shown as", after(func(w *world) { w.toldStatus("", 7, 4, 4).Tries[0].Hash = w.rival(6).Hash().String() })},
+	{"an older balance", CheckFresh, "height of at most 5", after(func(w *world) { w.toldBalance("wallet", 5) })},
+	{"pending after confirmed", CheckFresh, "height of at most 5", after(func(w *world) {
+		w.toldOf(history.OpResend, w.blocks[6].Transfers[0], history.Answer{Status: api.Pending})
+	})},
+	{"an older base tip", CheckFresh, "base work", after(func(w *world) { w.toldStatus("new", 4, 4, 0); w.toldStatus("new", 3, 4, 0) })},
+	{"a gateway that answers before catching up", CheckFresh, "gateway 99", after(func(w *world) {
+		w.toldStatus("", 7, 4, 4).Tries[0].Via = 99
+		old := &w.toldStatus("", 7, 4, 4).Tries[0]
+		old.Via, old.Height, old.Hash = 99, 5, w.blocks[5].Hash().String()
+	})},
+	{"a skipped event", CheckStream, "in block 3", after(func(w *world) { w.find(history.OpEvent, api.EventTransfer, 3).Kind = api.EventTenure })},
+
+	{"a producer with no mandate", CheckMandate, "has no mandate", plot{block: func(_ *world, b *ledger.Block) { b.Producer = dev(1) }}},
+	{"a mandate of half the weight", CheckMandate, "2 of 4", plot{block: func(w *world, b *ledger.Block) { w.mandate(b, w.genesis.Ranking, 0, 1) }}},
+	{"a ranking that sortition did not give", CheckMandate, "sortition", plot{block: func(w *world, b *ledger.Block) {
+		w.mandate(b, append(slices.Clone(w.genesis.Ranking), ledger.Producer{Key: dev(1)}))
+	}}},
+	{"a mandate with invented work", CheckMandate, "claims the work", plot{block: func(w *world, b *ledger.Block) {
+		b.Turn.Work = ledger.WorkOf(999)
+		w.mandate(b, w.genesis.Ranking)
+	}}},
+	{"a mandate of an invented base block", CheckMandate, "never had", plot{block: func(w *world, b *ledger.Block) {
+		b.Turn.Base = ledger.Hash{0xff}
+		w.mandate(b, w.genesis.Ranking)
+	}}},
+
+	{"final at depth 5", CheckDepth, "only those up to 2 had", after(func(w *world) { w.toldStatus("", 6, 4, 4) })},
+	{"final at depth 5, by its own account", CheckDepth, "at depth 5", after(func(w *world) {
+		w.toldOf(history.OpLookup, w.blocks[4].Transfers[0], w.saved(api.Final, 4, 5))
+	})},
+	{"anchored by too little weight", CheckDepth, "called anchored", after(func(w *world) {
+		anchor := w.anchor(5)
+		anchor.Certificate = w.certify(5, anchor.Hash, 0, 1)
+		w.mine(anchor.Op())
+		w.toldStatus("", 8, 5, 4)
+	})},
+	{"anchored past a switch that is not", CheckDepth, "called anchored", after(func(w *world) {
+		w.remine(2, w.anchor(4).Op())
+		w.toldStatus("", 2, 4, 0)
+	})},
+	{"final, then anchored", CheckFinalKept, "final height of at most 3", after(func(w *world) {
+		w.toldOf(history.OpLookup, w.blocks[4].Transfers[0], w.saved(api.Anchored, 4, 5))
+	})},
+	{"final with no anchor", CheckFinalKept, "block 6 was called final", after(func(w *world) {
+		w.toldOf(history.OpTransfer, w.blocks[6].Transfers[0], w.saved(api.Final, 6, 0))
+	})},
+	{"a final event that the status denies", CheckFinalKept, "same gateway", after(func(w *world) {
+		w.find(history.OpEvent, api.EventFinal, 4).Tries = w.toldStatus("", 6, 4, 2).Tries
+	})},
+	{"a reorg past a final anchor", CheckFinalKept, "dropped its anchor", after(func(w *world) { w.remine(2, w.anchor(3).Op(), w.anchor(4).Op()) })},
+}
+
+func TestEachBrokenPromiseIsFound(t *testing.T) {
+	for _, test := range doctored {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			report, err := Run(t.Context(), newWorld(t, test.plot).config())
+			require.NoError(t, err)
+			require.Error(t, report.Err())
+			found := slices.ContainsFunc(report.Violations, func(v Violation) bool { return v.Check == test.check && strings.Contains(v.Detail, test.detail) })
+			require.True(t, found, "%v", report.Violations)
+		})
+	}
+}
+
+func TestWhatIsAllowedIsNotAViolation(t *testing.T) {
+	for name, allow := range map[string]func(*world){
+		"exactly 70%, in another certificate than the other gateway's": func(w *world) { w.recertify(2, 0, 1, 2) },
+		"a gateway that is behind":                                     func(w *world) { w.served[0] = w.served[0][:3] },
+		"an older answer to a request that was already under way":      func(w *world) { w.toldBalance("wallet", 1).Tries[0].SentUs = 1 },
+		"an older answer to a request with no token":                   func(w *world) { w.toldBalance("", 6); w.toldBalance("", 1) },
+		"a reorg that drops an anchor that is not final": func(w *world) {
+			w.mine(w.anchor(6).Op())
+			w.toldStatus("wallet", 8, 6, 4)
+			w.fork = w.fork[:8]
+			w.mine()
+			w.mine()
+			w.toldStatus("wallet", 9, 4, 4)
+		},
+		"a rival anchored with retired keys": func(w *world) {
+			w.mine((&ledger.Anchor{Height: 5, Hash: ledger.Hash{1}, Certificate: w.sets[0].Certify(w.chainID, ledger.Signing(5, ledger.Hash{1}))}).Op())
+		},
+		"the lab's own liar": func(w *world) {
+			w.lab.Liars, w.evidence = []ledger.Key{w.lab.Signatures[1].Signer}, []api.Evidence{w.doubleSignature(0)}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			report, err := Run(t.Context(), newWorld(t, after(allow)).config())
+			require.NoError(t, err)
+			require.Empty(t, report.Violations)
+		})
+	}
+}
+
+func TestWhatCannotBeCheckedIsSaid(t *testing.T) {
+	config := newWorld(t, plot{}).config()
+	dead := httptest.NewServer(nil)
+	dead.Close()
+	config.Gateways, config.Base, config.Lab, config.Histories = append(config.Gateways, dead.URL), nil, nil, nil
+	report, err := Run(t.Context(), config)
+	require.NoError(t, err)
+	for _, reason := range []string{"does not answer", "no base chain", "no lab's record", "no history"} {
+		require.Contains(t, strings.Join(report.Unchecked, "\n"), reason)
+	}
+}
+
+func TestAChainThatCannotBeReadToItsEndIsNoPass(t *testing.T) {
+	w := newWorld(t, after(func(w *world) { w.served[0][3].Transfers, w.served[1][3].Transfers = nil, nil }))
+	_, err := Run(t.Context(), w.config())
+	require.ErrorContains(t, err, "no gateway serves a block 3")
+}
+
+func TestABitcoinNodeCanBeTheBaseChain(t *testing.T) {
+	w := newWorld(t, plot{})
+	node := httptest.NewServer(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+		var call struct{ Params []any }
+		if user, _, _ := r.BasicAuth(); user != "user" || json.NewDecoder(r.Body).Decode(&call) != nil {
+			return
+		}
+		tip := w.base.tip
+		slices.Reverse(tip[:])
+		result := tip[:]
+		if len(call.Params) > 0 {
+			hash := parseHash(call.Params[0].(string))
+			slices.Reverse(hash[:])
+			result = w.base.blocks[hash]
+		}
+		_, _ = fmt.Fprintf(out, `{"result":"%x","error":null}`, result)
+	}))
+	defer node.Close()
+	config := w.config()
+	config.Base = Bitcoin(strings.Replace(node.URL, "//", "//user:secret@", 1))
+	report, err := Run(t.Context(), config)
+	require.NoError(t, err)
+	require.EqualValues(t, 4, report.FinalHeight)
+}
+
+func TestTheStateRootIsTheOneThatBalanceProofsLeadTo(t *testing.T) {
+	s := newDevState(3000, &ledger.DevOpening{Keyed: 5, Balance: 7})
+	for i := range uint64(pageAccounts) { // past a page, and several times past the index's size
+		s.credit(ledger.IdleAccount(1e6+i), 1+i)
+	}
+	s.seal(1)
+	last := s.count - 1
+	proof := ledger.AccountProof{Accounts: uint64(s.count), Position: uint64(last)}
+	for i := range uint32(leafAccounts) {
+		a := s.at(last/leafAccounts*leafAccounts + i)
+		copy(proof.Leaf[48*i:], fmt.Sprintf("%s%s", a.key[:], codec.Encode(&ledger.DevOpening{Keyed: a.balance, Balance: a.nonce})))
+	}
+	for depth := range proof.Path {
+		proof.Path[depth] = s.node(depth, last/leafAccounts>>depth^1)
+	}
+	held, _, err := proof.Check(s.root(), ledger.IdleAccount(1e6+pageAccounts-1))
+	require.NoError(t, err)
+	require.EqualValues(t, pageAccounts, held)
+}
+
+func TestTheRankingFollowsTheDocument(t *testing.T) {
+	a, b, c, d := ledger.Producer{Key: ledger.Key{1}}, ledger.Producer{Key: ledger.Key{2}}, ledger.Producer{Key: ledger.Key{3}}, ledger.Producer{Key: ledger.Key{4}}
+	tip := &baseBlock{ranking: ledger.Ranking{d}}
+	next := func(point byte, commitments ...ledger.Commitment) ledger.Ranking {
+		tip = &baseBlock{parent: tip, height: tip.height + 1, seed: ledger.Hash{31: point}, commitments: commitments}
+		tip.ranking = rank(tip)
+		return tip.ranking
+	}
+	bid := func(p ledger.Producer, burn, height uint64) ledger.Commitment {
+		return ledger.Commitment{Producer: p, Burn: burn, BaseHeight: height}
+	}
+	require.Equal(t, ledger.Ranking{a, b, d}, next(9, bid(b, 20, 1), bid(a, 10, 1)), "a owns the points 0 to 9")
+	require.Equal(t, ledger.Ranking{b, a, c, d}, next(41, bid(a, 10, 2), bid(b, 20, 2), bid(c, 1e9, 2)), "c's huge burn weighs 1, so the total is 31")
+	require.Equal(t, ledger.Ranking{b, c, a, d}, next(0, bid(c, 50, 2)), "a late commitment cannot win, but ranks a standby")
+}
+
+func TestTheAuditSharesNoCodeWithTheNodes(t *testing.T) {
+	for _, dir := range []string{".", "../history"} {
+		p, err := build.ImportDir(dir, 0)
+		require.NoError(t, err)
+		for _, path := range p.Imports {
+			require.False(t, strings.Contains(path, "quillway/internal/") && !strings.HasSuffix(path, "/lab/history"), path)
+		}
+	}
+}
+
+func FuzzBaseBlock(f *testing.F) {
+	header := ledger.BaseHeader{}
+	f.Add(append(header[:], 0))
+	f.Fuzz(func(_ *testing.T, raw []byte) {
+		_, _ = readCarrier(raw, ledger.BaseHash(raw[:min(len(raw), len(header))]), 0x207fffff)
+	})
+}

@@ -1,0 +1,239 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+// blocksAhead is how many blocks are fetched and have their signatures checked at once.
+const blocksAhead = 16
+
+// A chain is the signed chain, as far as the audit has read it.
+type chain struct {
+	blocks []block // by height
+	next   *jury   // signs the next height
+	state  *state  // nil if the opening balances are not known
+	places map[shortID]place
+	// halted is whether every gateway has stopped showing what is not final.
+	halted bool
+}
+
+type block struct {
+	ledger.Head
+	hash   ledger.Hash
+	jury   *jury           // signed it
+	tenure *ledger.Mandate // the last that a block carried
+}
+
+// A shortID is half of an id: too long to collide, and cheaper to keep for millions.
+type shortID [16]byte
+
+func shorten(id ledger.Hash) shortID { return shortID(id[:]) }
+
+// A place is where a transfer is, and the positions of its accounts.
+type place struct {
+	height   uint64
+	from, to uint32
+}
+
+func (c *chain) height() uint64 { return uint64(len(c.blocks) - 1) }
+
+// juryOf returns the set that signs a height, taking the newest for one not yet read.
+func (c *chain) juryOf(height uint64) *jury {
+	if height > c.height() {
+		return c.next
+	}
+	return c.blocks[height].jury
+}
+
+func (a *auditor) openChain() {
+	tip, opening := a.Genesis.Tip(), a.Genesis.Opening
+	first, err := newJury(a.chainID, a.Genesis.Signers)
+	a.require(CheckCertificate, err == nil, "the genesis's signer set: %v", err)
+	a.chain = &chain{blocks: []block{{Head: tip.Head, hash: tip.Hash, jury: first}}, next: first, places: map[shortID]place{}}
+	if opening.Dev == nil || opening.Accounts >= uint64(absent) {
+		a.skip("nonces, balances, state roots, the supply and event streams: only a devnet's opening balances can be derived")
+		return
+	}
+	a.chain.state = newDevState(opening.Accounts, opening.Dev)
+	root := a.chain.state.root()
+	a.require(CheckReplay, root == opening.Root, "the genesis has the state root %s, but its accounts give %s", opening.Root, root)
+}
+
+// readChain reads on, to the highest block that any gateway has.
+func (a *auditor) readChain(ctx context.Context) error {
+	gateways, top, err := a.surveyGateways(ctx)
+	if err != nil {
+		return err
+	}
+	ctx, stop := context.WithCancel(ctx)
+	fetched := make(chan chan []*served, blocksAhead)
+	go func(next uint64) {
+		defer close(fetched)
+		for ; next <= top && ctx.Err() == nil; next++ {
+			copies, height := make(chan []*served, 1), next
+			fetched <- copies
+			go func() { copies <- a.fetchBlock(ctx, gateways, height) }()
+		}
+	}(a.chain.height() + 1)
+
+	var certificates errgroup.Group
+	certificates.SetLimit(runtime.GOMAXPROCS(0))
+	for copies := range fetched {
+		if copies := <-copies; err == nil {
+			a.progress("replaying block %d of %d", a.chain.height()+1, top)
+			a.checkCertificates(&certificates, copies)
+			err = a.extend(copies)
+		}
+		if err != nil {
+			stop() // and go on, to drain what was begun
+		}
+	}
+	_ = certificates.Wait() // they report through the findings
+	defer stop()
+	if err != nil || ctx.Err() != nil {
+		return errors.Join(err, context.Cause(ctx))
+	}
+	for _, g := range gateways {
+		a.checkHash(source{name: g.url}, g.status.Height, g.status.Hash)
+	}
+	return nil
+}
+
+// surveyGateways returns those that answer, and the highest of their heights.
+func (a *auditor) surveyGateways(ctx context.Context) (gateways []*gateway, top uint64, err error) {
+	gateways = a.askGateways(ctx, a.GatewayWait)
+	if len(gateways) == 0 {
+		return nil, 0, errors.Join(errors.New("no gateway answers; the audit needs the network to be running"), ctx.Err())
+	}
+	for _, url := range a.Gateways {
+		if !slices.ContainsFunc(gateways, func(g *gateway) bool { return g.url == strings.TrimRight(url, "/") }) {
+			a.skip("the chain of %s: it does not answer", url)
+		}
+	}
+	a.chain.halted = true
+	for _, g := range gateways {
+		if g.status.ChainID != a.chainID.String() {
+			return nil, 0, fmt.Errorf("%s serves the chain %s, but the genesis is that of %s", g.url, g.status.ChainID, a.chainID)
+		}
+		for _, alarm := range g.status.Alarms {
+			a.alarms[fmt.Sprintf("%s: %s: %s", g.url, alarm.Kind, alarm.Detail)] = true
+		}
+		top, a.chain.halted = max(top, g.status.Height), a.chain.halted && g.status.Halted
+	}
+	return gateways, top, nil
+}
+
+// checkCertificates checks, in the background, each different certificate that
+// was served for the next height.
+func (a *auditor) checkCertificates(group *errgroup.Group, copies []*served) {
+	signers, height := a.chain.next, a.chain.height()+1
+	group.Go(func() error {
+		var certified []ledger.Hash
+		for i, s := range copies {
+			if slices.ContainsFunc(copies[:i], func(other *served) bool { return other.raw == s.raw }) {
+				continue
+			}
+			err := signers.certified(ledger.Signing(height, s.hash), s.Certificate)
+			if a.require(CheckCertificate, err == nil, "the certificate that %s has for block %d: %v", s.by, height, err) {
+				certified = append(certified, s.hash)
+			}
+		}
+		certified = slices.Compact(certified)
+		a.require(CheckOneCertificate, len(certified) <= 1, "gateways hold certificates for %v, all at height %d", certified, height)
+		return nil
+	})
+}
+
+// extend adds the next block to the chain, and replays it.
+func (a *auditor) extend(copies []*served) error {
+	c := a.chain
+	tip := c.blocks[c.height()]
+	var next *served
+	for _, s := range copies {
+		follows := a.require(CheckPrefix, s.Height == tip.Height+1 && s.Parent == tip.hash, "block %d of %s does not follow block %d (%s)", s.Height, s.by, tip.Height, tip.hash)
+		a.require(CheckPrefix, s.hash == copies[0].hash, "%s has %s as block %d, but %s has %s", s.by, s.hash, s.Height, copies[0].by, copies[0].hash)
+		if follows && s.body != nil {
+			next = s
+		}
+	}
+	if next == nil {
+		return fmt.Errorf("no gateway serves a block %d that follows the one before, with its transfers", tip.Height+1)
+	}
+	b := block{Head: next.Head, hash: next.hash, jury: c.next, tenure: tip.tenure}
+	if b.Mandate != nil {
+		b.tenure = b.Mandate
+	}
+	c.blocks = append(c.blocks, b)
+	a.checkTenure(&b, &tip)
+	a.followSwitch(&b)
+	a.require(CheckReplay, !next.body.forged, "block %d holds a transfer that its sender did not sign", b.Height)
+	a.replay(&b.Header, next.body)
+	return nil
+}
+
+// checkTenure checks that a block's producer had a mandate. Whether the
+// mandate's ranking is the right one is for the base chain to say.
+func (a *auditor) checkTenure(b, parent *block) {
+	m := b.tenure
+	a.require(CheckMandate, m != nil && m.Turn == b.Turn && m.Signers == b.jury.Hash() && m.Ranking[b.Turn.Attempt%uint32(len(m.Ranking))].Key == b.Producer,
+		"the producer of block %d has no mandate from its signers for turn %v", b.Height, b.Turn)
+	if b.Mandate == nil {
+		return
+	}
+	err := b.jury.certified(ledger.Ready(m.Turn, m.Ranking, b.jury.Hash()), m.Certificate)
+	a.require(CheckMandate, err == nil, "the mandate in block %d: %v", b.Height, err)
+	a.require(CheckMandate, !parent.Turn.After(b.Turn), "the turn of block %d is before its parent's", b.Height)
+}
+
+func (a *auditor) followSwitch(b *block) {
+	if s := b.Switch; s != nil {
+		next, unfit := newJury(a.chainID, s.Next)
+		err := errors.Join(unfit, b.jury.certified(ledger.Approving(s.Next), s.Approval))
+		a.require(CheckCertificate, err == nil, "the switch in block %d: %v", b.Height, err)
+		a.require(CheckCertificate, s.Next.Epoch == b.jury.Epoch+1, "the switch in block %d goes from epoch %d to %d", b.Height, b.jury.Epoch, s.Next.Epoch)
+		a.chain.next = next
+	}
+	if b.NextSigners != a.chain.next.Hash() {
+		a.violate(CheckCertificate, "block %d names another signer set for the next height than the one in force", b.Height)
+	}
+}
+
+// reaches reports whether the chain has a height that somebody was shown.
+func (a *auditor) reaches(check Check, from source, height uint64) bool {
+	switch {
+	case height <= a.chain.height():
+		return true
+	case a.chain.halted:
+		a.skip("what was said of a block that the gateways, being halted, no longer show")
+	default:
+		a.violate(check, "%v: it was shown block %d, but the gateways' chains end at %d", from, height, a.chain.height())
+	}
+	return false
+}
+
+// checkHash compares a block that somebody was shown with the chain's.
+func (a *auditor) checkHash(from source, height uint64, hash string) {
+	if !a.reaches(CheckPrefix, from, height) {
+		return
+	}
+	if ours := a.chain.blocks[height].hash; a.fails(CheckPrefix, parseHash(hash) == ours) {
+		a.violate(CheckPrefix, "%v: block %d was shown as %s, but it is %s", from, height, hash, ours)
+	}
+}
+
+// parseHash gives, for text that is not a hash, one that matches nothing.
+func parseHash(text string) (h ledger.Hash) {
+	if h.UnmarshalText([]byte(text)) != nil {
+		return ledger.Hash{}
+	}
+	return h
+}

@@ -1,0 +1,106 @@
+package audit
+
+import (
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/tallyport/quillway/internal/lab/history"
+)
+
+// A measure is something that must never go back, in one client's eyes.
+type measure int
+
+const (
+	signedHeight measure = iota
+	finalHeight
+	baseWork
+	measures
+)
+
+var measureRules = [measures]struct {
+	name  string
+	check Check
+}{
+	signedHeight: {"height", CheckFresh},
+	finalHeight:  {"final height", CheckFinalKept},
+	baseWork:     {"base work", CheckFresh},
+}
+
+// A client is what one client was shown. It saw an older state if it was shown
+// some value, and a request that it sent after that was answered with less. So
+// two times for each value are enough, in whatever order its answers are read:
+// when it was first shown that much, and when it last asked and got no more.
+//
+// The nil client kept no token, and was promised nothing.
+type client struct {
+	mu              sync.Mutex
+	atLeast, atMost [measures]map[uint64]sighting
+	answers         [measures]int64
+}
+
+type sighting struct {
+	us   int64
+	from source
+}
+
+func (c *client) saw(m measure, from source, try history.Try, value uint64) {
+	c.sawAtLeast(m, from, try, value)
+	c.sawAtMost(m, from, try, value)
+}
+
+func (c *client) sawAtLeast(m measure, from source, try history.Try, value uint64) {
+	if c == nil {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.atLeast[m] == nil {
+		c.atLeast[m] = map[uint64]sighting{}
+	}
+	if first, ok := c.atLeast[m][value]; !ok || try.AtUs < first.us {
+		c.atLeast[m][value] = sighting{try.AtUs, from}
+	}
+}
+
+func (c *client) sawAtMost(m measure, from source, try history.Try, value uint64) {
+	if c == nil {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.atMost[m] == nil {
+		c.atMost[m] = map[uint64]sighting{}
+	}
+	c.answers[m]++
+	if try.SentUs > c.atMost[m][value].us {
+		c.atMost[m][value] = sighting{try.SentUs, from}
+	}
+}
+
+func (a *auditor) checkClients() {
+	for name, c := range a.said.clients.Range {
+		for m := range measures {
+			a.checkClient(name.(clientName).name, c.(*client), m)
+		}
+	}
+}
+
+// checkClient goes down the values, keeping the first time that anything higher was shown.
+func (a *auditor) checkClient(name string, c *client, m measure) {
+	rule, shown := measureRules[m], slices.Sorted(maps.Keys(c.atLeast[m]))
+	a.checked[rule.check].Add(c.answers[m])
+	var first sighting
+	var higher uint64 // the value of first; 0 if there is none yet
+	for _, value := range slices.Backward(slices.Sorted(maps.Keys(c.atMost[m]))) {
+		for ; len(shown) > 0 && shown[len(shown)-1] > value; shown = shown[:len(shown)-1] {
+			if top := shown[len(shown)-1]; higher == 0 || c.atLeast[m][top].us < first.us {
+				first, higher = c.atLeast[m][top], top
+			}
+		}
+		if last := c.atMost[m][value]; higher != 0 && first.us < last.us {
+			a.violate(rule.check, "%v: client %s was answered from a %s of at most %d, when it had been shown %d %d µs before it asked (%v)",
+				last.from, name, rule.name, value, higher, last.us-first.us, first.from)
+		}
+	}
+}

@@ -1,0 +1,214 @@
+package audit
+
+import (
+	"context"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
+)
+
+const (
+	// maxReplyBytes holds the largest block, in hex.
+	maxReplyBytes  = 3 * ledger.MaxBlockBytes
+	statusTimeout  = 5 * time.Second
+	requestTimeout = time.Minute
+	// maxFetchTries is how often a gateway is asked for one block.
+	maxFetchTries  = 4
+	signatureBatch = 1024
+)
+
+var (
+	httpClient  = &http.Client{Timeout: requestTimeout, Transport: &http.Transport{MaxIdleConnsPerHost: blocksAhead, IdleConnTimeout: time.Second}}
+	errNotFound = errors.New("not found")
+)
+
+// get decodes the JSON at a URL. A refusal is an *api.Problem or errNotFound, if it can be.
+func get(ctx context.Context, url string, reply any) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return err
+	}
+	response, err := httpClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	body := json.NewDecoder(io.LimitReader(response.Body, maxReplyBytes))
+	problem := new(api.Problem)
+	switch {
+	case response.StatusCode == http.StatusOK:
+		return body.Decode(reply)
+	case response.StatusCode == http.StatusNotFound:
+		return errNotFound
+	case body.Decode(problem) == nil && problem.Code != "":
+		return &api.Problem{Code: problem.Code, Detail: "refused"} // without details, equal refusals count together
+	}
+	return errors.New(response.Status)
+}
+
+// A gateway is one that has answered, with what it said.
+type gateway struct {
+	url    string
+	status api.Status
+	lost   atomic.Bool // it has stopped answering since
+}
+
+// askGateways returns those that give their status within wait.
+func (a *auditor) askGateways(ctx context.Context, wait time.Duration) []*gateway {
+	gateways, deadline := make([]*gateway, len(a.Gateways)), time.Now().Add(wait)
+	var asking sync.WaitGroup
+	for i, url := range a.Gateways {
+		asking.Go(func() {
+			g := &gateway{url: strings.TrimRight(url, "/")}
+			for g.askStatus(ctx) != nil {
+				if time.Now().After(deadline) || !sleep(ctx, pollEvery) {
+					return
+				}
+			}
+			gateways[i] = g
+		})
+	}
+	asking.Wait()
+	return slices.DeleteFunc(gateways, func(g *gateway) bool { return g == nil })
+}
+
+func (g *gateway) askStatus(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	return get(ctx, g.url+"/v1/status", &g.status)
+}
+
+// A served block is one gateway's copy.
+type served struct {
+	by   string
+	raw  string // of signed
+	hash ledger.Hash
+	ledger.Signed
+	body *body // nil if it was not asked for
+}
+
+// A body is a block's transfers, with all that can be worked out of them alone.
+type body struct {
+	transfers []ledger.Transfer
+	ids       []ledger.Hash
+	root      ledger.Hash
+	forged    bool
+}
+
+// fetchBlock asks every gateway that has a height for its head, and one of them for the transfers too.
+func (a *auditor) fetchBlock(ctx context.Context, gateways []*gateway, height uint64) (copies []*served) {
+	needBody := true
+	for i := range gateways {
+		g := gateways[(int(height)+i)%len(gateways)]
+		if g.status.Height < height {
+			continue
+		}
+		s, err := a.fetchCopy(ctx, g, height, needBody)
+		if err != nil && needBody {
+			s, err = a.fetchCopy(ctx, g, height, false) // it may keep heads only
+		}
+		if err != nil {
+			a.skip("a block of %s: %v", g.url, err)
+			continue
+		}
+		copies, needBody = append(copies, s), needBody && s.body == nil
+	}
+	return copies
+}
+
+func (a *auditor) fetchCopy(ctx context.Context, g *gateway, height uint64, withBody bool) (*served, error) {
+	var block api.Block
+	if err := g.fetch(ctx, fmt.Sprintf("/v1/blocks/%d?transfers=%t", height, withBody), &block); err != nil {
+		return nil, err
+	}
+	s := &served{by: g.url, raw: block.Signed}
+	raw, err := hex.DecodeString(block.Signed)
+	if err == nil {
+		err = codec.Decode(raw, &s.Signed)
+	}
+	if err == nil && withBody {
+		s.body, err = a.readBody(block.Transfers)
+	}
+	if err != nil {
+		a.violate(CheckPrefix, "%s serves a block %d that cannot be read: %v", g.url, height, err)
+		return nil, errors.New("it cannot be read")
+	}
+	s.hash = s.Hash()
+	a.require(CheckPrefix, describes(&block, s), "what %s says of block %d is not what its raw header and certificate say", g.url, height)
+	if withBody && !a.require(CheckPrefix, s.body.root == s.TransferRoot && len(s.body.transfers) == int(s.Count),
+		"the transfers that %s serves for block %d are not those of its header", g.url, height) {
+		s.body = nil
+	}
+	return s, nil
+}
+
+// describes compares the fields that most clients read with the raw block.
+func describes(block *api.Block, s *served) bool {
+	return block.Height == s.Height && block.Hash == s.hash.String() && block.Parent == s.Parent.String() &&
+		block.Producer == s.Producer.String() && block.Header == hex.EncodeToString(codec.Encode(&s.Header)) &&
+		block.Certificate.Signature == hex.EncodeToString(s.Certificate.Signature[:]) &&
+		slices.Equal(block.Certificate.Signers, s.Certificate.Signers.Indexes())
+}
+
+func (g *gateway) fetch(ctx context.Context, path string, reply any) error {
+	for tries := 1; !g.lost.Load(); tries++ {
+		err := get(ctx, g.url+path, reply)
+		var problem *api.Problem
+		refused := errors.As(err, &problem)
+		if err == nil || errors.Is(err, errNotFound) || refused && (problem.Code == api.CodeUnavailable || tries == maxFetchTries) {
+			return err
+		}
+		if tries == maxFetchTries || !sleep(ctx, pollEvery) {
+			g.lost.Store(true)
+		}
+	}
+	return errors.New("it stopped answering")
+}
+
+func (a *auditor) readBody(texts []string) (*body, error) {
+	b := &body{transfers: make([]ledger.Transfer, len(texts)), ids: make([]ledger.Hash, len(texts))}
+	for i, text := range texts {
+		raw, err := hex.DecodeString(text)
+		if err == nil {
+			b.transfers[i], err = ledger.ParseTransfer(raw)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("transfer %d: %w", i, err)
+		}
+		b.ids[i] = b.transfers[i].ID(a.chainID)
+	}
+	b.root = ledger.TransferRoot(b.transfers)
+	b.forged = !allSigned(a.chainID, b.transfers)
+	return b, nil
+}
+
+// zip215 is the rule for transfers' signatures, but that a small-order sender is refused.
+var zip215 = &ed25519.Options{Verify: &ed25519.VerifyOptions{AllowSmallOrderR: true, AllowNonCanonicalA: true, AllowNonCanonicalR: true}}
+
+func allSigned(chainID ledger.Hash, transfers []ledger.Transfer) bool {
+	for some := range slices.Chunk(transfers, signatureBatch) {
+		batch := ed25519.NewBatchVerifierWithCapacity(len(some)).ForceNoPublicKeyExpansion()
+		for _, t := range some {
+			from, signature := t.From(), t.Signature()
+			batch.AddWithOptions(from[:], t.AppendMessage(nil, chainID), signature[:], zip215)
+		}
+		if !batch.VerifyBatchOnly(nil) {
+			return false
+		}
+	}
+	return true
+}

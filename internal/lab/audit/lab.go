@@ -1,0 +1,103 @@
+package audit
+
+import (
+	"context"
+	"encoding/hex"
+	"fmt"
+	"slices"
+
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
+)
+
+// A LabRecord is what a lab knows of its nodes that no client can see.
+type LabRecord struct {
+	Signatures []Signature  // every `sign` vote of the signers' own code, not of a liar around it
+	Liars      []ledger.Key // signers whose keys the lab has lied with
+	Tips       []Tip        // of signers and producers
+	Missing    []string     // what the lab could not find out
+}
+
+// A Signature is a signer's vote that a block is the one at its height.
+type Signature struct {
+	Signer ledger.Key
+	Height uint64
+	Hash   ledger.Hash
+}
+
+// A Tip is the newest signed block of a node.
+type Tip struct {
+	Node   string
+	Height uint64
+	Hash   ledger.Hash
+}
+
+func (a *auditor) readLab(ctx context.Context) (*LabRecord, error) {
+	if a.Lab == nil {
+		a.skip("signers' votes beyond certificates and evidence, and the chains of signers and producers: there is no lab's record")
+		return &LabRecord{}, nil
+	}
+	record, err := a.Lab(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("read the lab's record: %w", err)
+	}
+	for _, text := range record.Missing {
+		a.skip("%s", text)
+	}
+	return record, nil
+}
+
+func (a *auditor) checkLab(lab *LabRecord) {
+	for _, tip := range lab.Tips {
+		if tip.Height > a.chain.height() {
+			a.skip("the tip of a signer or producer that is ahead of every gateway")
+			continue
+		}
+		a.checkHash(source{name: tip.Node}, tip.Height, tip.Hash.String())
+	}
+
+	type seat struct {
+		signer ledger.Key
+		height uint64
+	}
+	signed := map[seat]ledger.Hash{}
+	for _, s := range lab.Signatures {
+		first, again := signed[seat{s.Signer, s.Height}]
+		signed[seat{s.Signer, s.Height}] = s.Hash
+		switch {
+		case a.fails(CheckOneSignature, !again || first == s.Hash):
+			a.violate(CheckOneSignature, "signer %s signed both %s and %s at height %d", s.Signer, first, s.Hash, s.Height)
+		case s.Height <= a.chain.height() && a.chain.blocks[s.Height].hash != s.Hash:
+			// Only a decided block is signed, so another could never have been certified.
+			a.violate(CheckOneSignature, "signer %s signed %s at height %d, where the chain has %s", s.Signer, s.Hash, s.Height, a.chain.blocks[s.Height].hash)
+		}
+	}
+}
+
+// checkEvidence looks for two signatures at one height among the gateways' proofs of lying.
+func (a *auditor) checkEvidence(ctx context.Context, lab *LabRecord) {
+	for _, g := range a.askGateways(ctx, 0) {
+		var list api.EvidenceList
+		if err := g.fetch(ctx, "/v1/evidence", &list); err != nil {
+			a.skip("the evidence of %s: %v", g.url, err)
+		}
+		for _, item := range list.Evidence {
+			var e ledger.Evidence
+			raw, _ := hex.DecodeString(item.Raw)
+			if codec.Decode(raw, &e) == nil && e.Statement.Kind == ledger.KindSign && !slices.Contains(lab.Liars, e.Author) {
+				a.require(CheckOneSignature, !a.signedBoth(&e), "%s holds proof that signer %s signed two blocks at height %d", g.url, e.Author, e.Statement.Height)
+			}
+		}
+	}
+}
+
+func (a *auditor) signedBoth(e *ledger.Evidence) bool {
+	signers := a.chain.juryOf(e.Statement.Height)
+	author := slices.IndexFunc(signers.Signers, func(s ledger.Signer) bool { return s.Key == e.Author })
+	signed := func(hash ledger.Hash, signature []byte) bool {
+		return len(signature) == len(ledger.VoteSignature{}) &&
+			signers.voted(ledger.Signing(e.Statement.Height, hash), []int{author}, ledger.VoteSignature(signature)) == nil
+	}
+	return author >= 0 && e.Statement.Hash != e.OtherHash && signed(e.Statement.Hash, e.Signature) && signed(e.OtherHash, e.OtherSignature)
+}

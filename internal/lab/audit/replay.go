@@ -1,0 +1,132 @@
+package audit
+
+import (
+	"context"
+	"maps"
+	"math/big"
+	"math/bits"
+
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/lab/history"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// sampledAccounts is how many balances the audit itself asks each gateway for.
+const sampledAccounts = 200
+
+// replay executes a block. A transfer that cannot succeed is left out.
+func (a *auditor) replay(head *ledger.Header, body *body) {
+	c := a.chain
+	var fees uint64
+	for i, t := range body.transfers {
+		id := body.ids[i]
+		if earlier, twice := c.places[shorten(id)]; a.fails(CheckOrder, !twice) {
+			a.violate(CheckOrder, "transfer %s is in block %d, and again in block %d", id, earlier.height, head.Height)
+			continue
+		}
+		p := place{height: head.Height, from: absent, to: absent}
+		if c.state != nil && a.canSucceed(t, id, head.Height) {
+			p.from = c.state.find(t.From())
+			sender := c.state.change(p.from)
+			sender.balance -= t.Amount() + t.Fee()
+			sender.nonce++
+			p.to = c.state.credit(t.To(), t.Amount())
+			fees += t.Fee()
+		}
+		c.places[shorten(id)] = p
+	}
+	if c.state == nil {
+		return
+	}
+	if fees > 0 {
+		c.state.credit(head.Producer, fees)
+	}
+	c.state.seal(head.Height)
+	root := c.state.root()
+	a.require(CheckReplay, root == head.StateRoot, "block %d has the state root %s, but replaying it gives %s", head.Height, head.StateRoot, root)
+}
+
+func (a *auditor) canSucceed(t ledger.Transfer, id ledger.Hash, height uint64) bool {
+	var sender holding
+	if position := a.chain.state.find(t.From()); position != absent {
+		sender = a.chain.state.at(position).holding
+	}
+	cost, overflow := bits.Add64(t.Amount(), t.Fee(), 0)
+	switch {
+	case t.Nonce() != sender.nonce:
+		a.violate(CheckOrder, "transfer %s in block %d has nonce %d, but its sender's next was %d", id, height, t.Nonce(), sender.nonce)
+	case a.fails(CheckReplay, overflow == 0 && cost <= sender.balance):
+		a.violate(CheckReplay, "transfer %s in block %d overdraws a balance of %d", id, height, sender.balance)
+	case t.Fee() < a.Genesis.MinFee:
+		a.violate(CheckReplay, "transfer %s in block %d pays less than the least fee", id, height)
+	case t.ValidUntil() != 0 && t.ValidUntil() < height:
+		a.violate(CheckReplay, "transfer %s in block %d expired after block %d", id, height, t.ValidUntil())
+	default:
+		return true
+	}
+	return false
+}
+
+// checkSupply adds up the replayed accounts. The state roots tie the sum to the nodes' accounts.
+func (a *auditor) checkSupply() {
+	s := a.chain.state
+	if s == nil {
+		return
+	}
+	var high, low uint64
+	for position := range s.count {
+		var carry uint64
+		low, carry = bits.Add64(low, s.at(position).balance, 0)
+		high += carry
+	}
+	sum := new(big.Int).Lsh(new(big.Int).SetUint64(high), 64)
+	sum.Add(sum, new(big.Int).SetUint64(low))
+	a.require(CheckSupply, high == 0 && low == a.Genesis.Opening.Supply, "the balances add up to %v, but the supply is %d", sum, a.Genesis.Opening.Supply)
+}
+
+// A sample is a balance that the audit read for itself.
+type sample struct {
+	gateway string
+	key     ledger.Key
+	answer  history.Answer
+}
+
+// sampleBalances reads some of the accounts that have changed, so that the
+// gateways' balances are checked even if no history has a read.
+func (a *auditor) sampleBalances(ctx context.Context) (samples []sample) {
+	if a.chain.state == nil {
+		return nil
+	}
+	for _, g := range a.askGateways(ctx, 0) {
+		left := sampledAccounts
+		for position := range maps.Keys(a.chain.state.versions) { // in a new random order each time
+			var reply api.Account
+			key := a.chain.state.at(position).key
+			if err := get(ctx, g.url+"/v1/accounts/"+key.String(), &reply); err != nil {
+				a.skip("the present balances of %s: %v", g.url, err)
+				break
+			}
+			samples = append(samples, sample{g.url, key, history.Answer{Height: reply.Height, Balance: reply.Balance, Nonce: reply.Nonce}})
+			if left--; left == 0 {
+				break
+			}
+		}
+	}
+	return samples
+}
+
+func (a *auditor) checkBalances(samples []sample) {
+	for _, s := range samples {
+		a.checkBalance(source{name: s.gateway}, s.key, s.answer)
+	}
+}
+
+func (a *auditor) checkBalance(from source, key ledger.Key, told history.Answer) {
+	if a.chain.state == nil || !a.reaches(CheckBalance, from, told.Height) {
+		return
+	}
+	if held := a.chain.state.heldAt(key, told.Height); a.fails(CheckBalance, held == holding{told.Balance, told.Nonce}) {
+		a.violate(CheckBalance, "%v: account %s was shown with balance %d and nonce %d at height %d, but the replay gives %d and %d",
+			from, key, told.Balance, told.Nonce, told.Height, held.balance, held.nonce)
+	}
+}

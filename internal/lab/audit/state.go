@@ -1,0 +1,215 @@
+package audit
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"hash/maphash"
+	"runtime"
+	"slices"
+	"sort"
+	"sync"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+const (
+	leafAccounts = 8
+	treeDepth    = 28
+	pageAccounts = 1 << 16
+	// absent is the position of an account that does not exist.
+	absent = ^uint32(0)
+)
+
+type account struct {
+	key ledger.Key
+	holding
+}
+
+type holding struct{ balance, nonce uint64 }
+
+// A version is what an account held from some height on.
+type version struct {
+	height uint64
+	holding
+}
+
+// A state is the list of accounts in the order they were first paid, the Merkle
+// tree over it, and the past of every account that has changed. It takes about
+// 70 bytes for an account and 24 for a version.
+type state struct {
+	pages [][]account // so that growing copies nothing
+	count uint32
+
+	seed  maphash.Seed
+	slots []uint32 // open addressing, at most half full: a position plus one
+
+	levels  [treeDepth + 1][]ledger.Hash // the leaves first
+	changed []uint32                     // since the last seal
+
+	opening  uint32 // how many accounts the genesis has
+	opened   holding
+	versions map[uint32][]version
+}
+
+// newDevState derives a devnet's opening accounts.
+func newDevState(accounts uint64, dev *ledger.DevOpening) *state {
+	s := &state{seed: maphash.MakeSeed(), count: uint32(accounts), opening: uint32(accounts), opened: holding{balance: dev.Balance}, versions: map[uint32][]version{}}
+	for len(s.pages)*pageAccounts < int(accounts) {
+		s.pages = append(s.pages, make([]account, pageAccounts))
+	}
+	inParallel(int(accounts), func(i int) {
+		a := s.at(uint32(i))
+		if a.holding = s.opened; uint64(i) < dev.Keyed {
+			a.key = ledger.KeyOf(ledger.DevKey(uint64(i)))
+		} else {
+			a.key = ledger.IdleAccount(uint64(i))
+		}
+	})
+	s.reindex()
+	leaves := make([]uint32, (accounts+leafAccounts-1)/leafAccounts)
+	for i := range leaves {
+		leaves[i] = uint32(i)
+	}
+	s.rehash(leaves)
+	return s
+}
+
+func (s *state) at(position uint32) *account {
+	return &s.pages[position/pageAccounts][position%pageAccounts]
+}
+
+// slot returns where a key's position is kept, or would be.
+func (s *state) slot(key ledger.Key) *uint32 {
+	for i := maphash.Bytes(s.seed, key[:]); ; i++ {
+		if slot := &s.slots[i%uint64(len(s.slots))]; *slot == 0 || s.at(*slot-1).key == key {
+			return slot
+		}
+	}
+}
+
+func (s *state) reindex() {
+	s.slots = make([]uint32, 3*int(s.count)+1024)
+	for position := range s.count {
+		*s.slot(s.at(position).key) = position + 1
+	}
+}
+
+// find returns an account's position, or absent.
+func (s *state) find(key ledger.Key) uint32 { return *s.slot(key) - 1 }
+
+// credit pays an account, which it creates if need be, and returns its position.
+func (s *state) credit(key ledger.Key, amount uint64) uint32 {
+	slot := s.slot(key)
+	if *slot == 0 {
+		if s.count%pageAccounts == 0 {
+			s.pages = append(s.pages, make([]account, pageAccounts))
+		}
+		s.at(s.count).key = key
+		s.count++
+		*slot = s.count
+	}
+	position := *slot - 1
+	s.change(position).balance += amount
+	if 2*int(s.count) > len(s.slots) {
+		s.reindex()
+	}
+	return position
+}
+
+// change returns an account that the caller is about to change.
+func (s *state) change(position uint32) *account {
+	s.changed = append(s.changed, position)
+	return s.at(position)
+}
+
+// seal ends the block at a height.
+func (s *state) seal(height uint64) {
+	slices.Sort(s.changed)
+	changed := slices.Compact(s.changed)
+	for i, position := range changed {
+		s.versions[position] = append(s.versions[position], version{height, s.at(position).holding})
+		changed[i] /= leafAccounts
+	}
+	s.rehash(slices.Compact(changed))
+	s.changed = s.changed[:0]
+}
+
+// heldAt returns what an account held after the block at a height.
+func (s *state) heldAt(key ledger.Key, height uint64) holding {
+	position := s.find(key)
+	versions := s.versions[position]
+	if later := sort.Search(len(versions), func(i int) bool { return versions[i].height > height }); later > 0 {
+		return versions[later-1].holding
+	}
+	if position < s.opening {
+		return s.opened
+	}
+	return holding{}
+}
+
+// rehash works out some leaves, given in order, and all that is above them.
+func (s *state) rehash(nodes []uint32) {
+	width := (int(s.count) + leafAccounts - 1) / leafAccounts
+	for depth := range s.levels {
+		level := append(s.levels[depth], make([]ledger.Hash, width-len(s.levels[depth]))...)
+		inParallel(len(nodes), func(i int) { level[nodes[i]] = s.hashNode(depth, nodes[i]) })
+		for i := range nodes {
+			nodes[i] /= 2
+		}
+		s.levels[depth], nodes, width = level, slices.Compact(nodes), (width+1)/2
+	}
+}
+
+func (s *state) hashNode(depth int, index uint32) ledger.Hash {
+	if depth > 0 {
+		return hashPair(s.node(depth-1, 2*index), s.node(depth-1, 2*index+1))
+	}
+	leaf := make([]byte, 0, leafAccounts*48)
+	for i := range uint32(leafAccounts) {
+		a := s.at(index*leafAccounts + i) // zeros past the last
+		leaf = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(append(leaf, a.key[:]...), a.balance), a.nonce)
+	}
+	return sha256.Sum256(leaf)
+}
+
+func (s *state) node(depth int, index uint32) ledger.Hash {
+	if int(index) < len(s.levels[depth]) {
+		return s.levels[depth][index]
+	}
+	return emptyNodes()[depth]
+}
+
+// emptyNodes are the hashes of subtrees that hold no account, by height.
+var emptyNodes = sync.OnceValue(func() (empty [treeDepth + 1]ledger.Hash) {
+	empty[0] = sha256.Sum256(make([]byte, leafAccounts*48))
+	for depth := range treeDepth {
+		empty[depth+1] = hashPair(empty[depth], empty[depth])
+	}
+	return empty
+})
+
+func hashPair(left, right ledger.Hash) ledger.Hash {
+	return sha256.Sum256(append(append(make([]byte, 0, 64), left[:]...), right[:]...))
+}
+
+func (s *state) root() ledger.Hash {
+	top := s.node(treeDepth, 0)
+	return sha256.Sum256(append(binary.BigEndian.AppendUint64([]byte("quillway/state/v1"), uint64(s.count)), top[:]...))
+}
+
+// inParallel calls do with each number below n, on every core if there are many.
+func inParallel(n int, do func(i int)) {
+	const share = 256
+	workers := min(runtime.GOMAXPROCS(0), (n+share-1)/share)
+	var group sync.WaitGroup
+	for worker := range workers {
+		group.Go(func() {
+			for first := worker * share; first < n; first += workers * share {
+				for i := first; i < min(first+share, n); i++ {
+					do(i)
+				}
+			}
+		})
+	}
+	group.Wait()
+}

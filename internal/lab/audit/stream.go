@@ -1,0 +1,95 @@
+package audit
+
+import (
+	"sync"
+
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/lab/history"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// A subscriber is what one client got from the event stream, over all its connections.
+type subscriber struct {
+	mu          sync.Mutex
+	accounts    []string
+	transfers   map[shortID]bool
+	first, last uint64 // the lowest and highest block that it heard of
+}
+
+func (a *auditor) hearSubscriber(from source, r *history.Record) {
+	s := entryOf[subscriber](&a.said.subscribers, clientName{from.name, r.Client})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if r.Stream != nil {
+		s.accounts = r.Stream.Accounts
+	}
+	if r.Event == nil {
+		return
+	}
+	switch event := *r.Event; {
+	case r.Kind == api.EventBlock:
+		a.checkHash(from, event.Height, event.Hash)
+		a.checkDepth(from, event)
+		s.heardOf(event.Height)
+	case r.Kind == api.EventTransfer && event.Saved():
+		a.checkSaved(from, r.ID, event)
+		a.checkDepth(from, event)
+		s.heardOf(event.Height)
+		if s.transfers == nil {
+			s.transfers = map[shortID]bool{}
+		}
+		s.transfers[shorten(parseHash(r.ID))] = true
+	case r.Kind == api.EventAnchor:
+		a.checkHash(from, event.Height, event.Hash)
+	case r.Kind == api.EventFinal:
+		a.hearFinalEvent(from, event, r.Tries)
+	}
+}
+
+func (s *subscriber) heardOf(height uint64) {
+	if s.last == 0 || height < s.first {
+		s.first = height
+	}
+	s.last = max(s.last, height)
+}
+
+// hearFinalEvent holds a gateway to the status that it gave just after the event.
+func (a *auditor) hearFinalEvent(from source, event history.Answer, statuses []history.Try) {
+	event.Status = api.Final
+	a.checkHash(from, event.Height, event.Hash)
+	a.checkDepth(from, event)
+	a.said.toldFinal(from, event.Height)
+	for _, try := range statuses {
+		if try.Code == "" {
+			a.require(CheckFinalKept, try.FinalHeight >= event.Height,
+				"%v: block %d was called final, and then the same gateway's final height was %d", from, event.Height, try.FinalHeight)
+			a.hearStatus(from, nil, try)
+		}
+	}
+}
+
+// checkStreams looks for each subscriber's transfers in the blocks between the
+// first and the last that it heard of. Of those two it may have only a part.
+func (a *auditor) checkStreams() {
+	if a.chain.state == nil {
+		return
+	}
+	for key, value := range a.said.subscribers.Range {
+		name, s := key.(clientName), value.(*subscriber)
+		if s.last == 0 {
+			a.skip("the event stream of %s in %s: it got no block", name.name, name.history)
+			continue
+		}
+		watched := map[uint32]bool{}
+		for _, account := range s.accounts {
+			watched[a.chain.state.find(ledger.Key(parseHash(account)))] = true
+		}
+		delete(watched, absent)
+		for id, p := range a.chain.places {
+			if p.height > s.first && p.height < s.last && (watched[p.from] || watched[p.to]) && a.fails(CheckStream, s.transfers[id]) {
+				a.violate(CheckStream, "%s: %s heard of blocks %d to %d, but not of its transfer %x… in block %d",
+					name.history, name.name, s.first, s.last, id, p.height)
+			}
+		}
+	}
+}
