@@ -37,8 +37,8 @@ func writeCopy(t testing.TB, fs vfs.FS, at int, data []byte) {
 }
 
 func TestTheHeaviestForkWinsWhateverTheSourcePrefers(t *testing.T) {
-	w := newWorld(t)
-	f, _ := w.follow(vfs.NewMem())
+	w, fs := newWorld(t), vfs.NewMem()
+	f, _ := w.follow(fs)
 	long := w.show(w.grow(w.origin(), 10, easyBits))
 	reaches(t, f, long)
 
@@ -49,6 +49,7 @@ func TestTheHeaviestForkWinsWhateverTheSourcePrefers(t *testing.T) {
 		require.NotNil(t, f.Lookup(last(notHeavier)))
 	}
 	require.Len(t, f.Recent(3), 3+3+1)
+	require.Equal(t, last(long), w.open(fs).Fork().Tip().Hash, "a restart must not pick the other of two equal forks")
 
 	shortButHeavy := w.show(w.grow(long[:3], 1, hardBits))
 	requireFork(t, shortButHeavy, reaches(t, f, shortButHeavy))
@@ -173,6 +174,20 @@ func TestDamageAnywhereInTheCopyIsFetchedAgainAtStart(t *testing.T) {
 	}
 }
 
+func TestRecordsLeftBehindAfterDamageAreNotJoinedToAnotherFork(t *testing.T) {
+	w, fs := newWorld(t), vfs.NewMem()
+	f, stop := w.follow(fs)
+	reaches(t, f, w.show(w.grow(w.origin(), 8, easyBits)))
+	stop()
+	writeCopy(t, fs, 16, []byte{0xff})
+
+	rival := w.show(w.grow(w.origin(), 3, easyBits)) // its records are as long as those they overwrite
+	f, stop = w.follow(fs)
+	reaches(t, f, rival)
+	stop()
+	requireFork(t, rival, w.open(fs).Fork())
+}
+
 func TestDamageFoundWhileRunningIsFetchedAgainAndTheTipNeverGoesBack(t *testing.T) {
 	w, fs := newWorld(t), vfs.NewMem()
 	fork := w.show(w.grow(w.origin(), 600, easyBits))
@@ -281,7 +296,7 @@ func FuzzCopyOnDisk(f *testing.F) {
 	})
 }
 
-func TestTheBidderBidsForEachNextHeightThroughReorgsAndOutages(t *testing.T) {
+func TestTheBidderBidsForEachNextHeightThroughReorgsAndRefusals(t *testing.T) {
 	w := newWorld(t)
 	f, _ := w.follow(vfs.NewMem())
 	run(t, base.Bidder{Genesis: w.genesis, Base: f, Source: flaky{w, new(atomic.Int32)}, Key: ledgertest.Key("a"), Burn: 7}.Run)
