@@ -1,0 +1,406 @@
+package finality
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/ledgertest"
+)
+
+func TestABlockIsAnchoredAtDepthOneAndFinalAtSix(t *testing.T) {
+	w := newWorld(t)
+	c := w.court(w.honest.Grow(9).Height())
+	w.mine(w.honest.Anchor(3))
+	for depth := uint64(1); depth < ledger.FinalDepth; depth++ {
+		v := c.view()
+		requireHeights(t, v, 3, 0)
+		cover, ok := v.Cover(2)
+		require.True(t, ok)
+		require.Equal(t, depth, cover.Depth)
+		require.Equal(t, cover.Base.Header.Root(), ledger.BaseRootFromPath(ledger.BaseHash(cover.Transaction), cover.Index, cover.Path))
+		_, ok = v.Cover(4)
+		require.False(t, ok)
+		w.mine()
+	}
+	requireHeights(t, c.view(), 3, 3)
+
+	w.mine(w.honest.Anchor(8))
+	first, _ := c.view().Cover(3)
+	require.EqualValues(t, 3, first.Height, "the first anchor that covers a block is the one that counts")
+}
+
+func TestJunkAnchorsChangeNothing(t *testing.T) {
+	w := newWorld(t)
+	c := w.court(w.honest.Grow(6).Height())
+	strangers := ledgertest.NewSigners(9, 1)
+	foreign := func(height uint64, hash ledger.Hash) ledger.Anchor {
+		return ledger.Anchor{Height: height, Hash: hash, Certificate: strangers.Certify(w.honest.Genesis.ChainID(), ledger.Signing(height, hash))}
+	}
+	moved := w.honest.Anchor(5)
+	moved.Height = 6
+	w.mine(w.honest.Anchor(3), w.honest.Anchor(2), moved, ledger.Anchor{}, ledger.Anchor{Height: 1<<64 - 1},
+		foreign(5, w.honest.Hash(5)), foreign(2, ledger.Hash{1}), foreign(5, ledger.Hash{1}), foreign(1<<40, ledger.Hash{1}))
+	v := c.wait(time.Hour)
+	requireCalm(t, v)
+	requireHeights(t, v, 3, 0)
+	require.Empty(t, v.Rivals)
+	require.Empty(t, v.Wanted)
+	require.EqualValues(t, 3, v.Goal)
+}
+
+func TestAReorgTakesAnchorsAwayInOneStep(t *testing.T) {
+	w := newWorld(t)
+	c := w.court(w.honest.Grow(9).Height())
+	for height := uint64(2); height <= 8; height += 2 {
+		w.mine(w.honest.Anchor(height))
+	}
+	before := c.view()
+	orphan := before.Fork.Tip().Turn()
+	w.reorg(3)
+	w.mine(w.honest.Anchor(9))
+	after := c.view()
+
+	requireCalm(t, after)
+	requireHeights(t, after, 9, 2)
+	change := after.Since(before)
+	require.EqualValues(t, 3, change.Dropped)
+	require.EqualValues(t, 2, change.KeptHeight)
+	require.Len(t, change.Anchored, 1)
+	require.Len(t, change.Final, 1)
+	require.Zero(t, after.Since(after).Dropped)
+	require.Empty(t, after.Since(after).Final)
+
+	require.True(t, after.Orphaned(orphan))
+	require.False(t, before.Orphaned(orphan))
+	require.False(t, before.Orphaned(after.Fork.Tip().Turn()), "a turn from a heavier fork is only news")
+	old, _ := before.Cover(3)
+	require.EqualValues(t, 4, old.Height, "a View never changes")
+}
+
+func TestAnAnchorJustAheadCausesNoAlarmAndNoPause(t *testing.T) {
+	w := newWorld(t)
+	w.honest.Grow(6)
+	c := w.court(3)
+	before := c.view()
+	w.mine(w.honest.Anchor(5))
+
+	for height := uint64(4); height <= 5; height++ {
+		v := c.wait(time.Second)
+		requireCalm(t, v)
+		require.True(t, v.Settled)
+		require.LessOrEqual(t, v.Needed, c.chain.Tip().Height)
+		require.Equal(t, before.Fork.Tip().Hash, v.Fork.Tip().Hash, "a base block is shown with its anchors, or not at all")
+		require.True(t, c.admits(w.honest, height))
+		require.False(t, v.gate.admits(5, ledger.Hash{1}))
+		w.honest.Tell(c.chain, height)
+	}
+	requireHeights(t, c.wait(time.Hour), 5, 0)
+	requireCalm(t, c.view())
+}
+
+func TestANewNodeCommitsNothingBeforeItHasReadTheBaseChain(t *testing.T) {
+	w := newWorld(t)
+	w.honest.Grow(2)
+	c := w.court(0)
+	c.unread = true
+	require.False(t, c.restart().Settled)
+	require.False(t, c.admits(w.honest, 1))
+	c.unread = false
+	require.True(t, c.admits(w.honest, 1))
+}
+
+// forgery anchors an honest chain for good, and then a longer one that forks below it.
+func forgery(t *testing.T) (w *world, running *court) {
+	w = newWorld(t)
+	running = w.court(w.honest.Grow(12).Height())
+	w.mine(w.honest.Anchor(6))
+	w.bury()
+	requireHeights(t, running.view(), 6, 6)
+	return w, running
+}
+
+func TestEverySignersKeyCannotRewriteWhatIsFinal(t *testing.T) {
+	for _, length := range []uint64{5, 10, 30} { // ending below the final height, below the tip, and above it
+		w, running := forgery(t)
+		forged := w.honest.Branch(2).Grow(length)
+		w.mine(forged.Anchor(length))
+		w.mine(w.honest.Anchor(12))
+
+		fresh := w.court(0)
+		require.False(t, fresh.show(forged).Settled)
+		require.False(t, fresh.admits(forged, 1), "not even a shared block passes before the first anchor's heads are in")
+		for _, c := range []*court{running, fresh} {
+			v := c.show(w.honest, forged)
+			requireCalm(t, v)
+			require.True(t, v.Settled)
+			require.EqualValues(t, 12, v.Goal)
+			requireRival(t, v, forged.Anchor(length), ContradictsFinal)
+		}
+		require.EqualValues(t, 12, fresh.view().Needed)
+		require.False(t, fresh.admits(forged, 3))
+		require.True(t, fresh.admits(w.honest, 3))
+
+		running.restart() // the forger has gone, and its heads with it
+		requireCalm(t, running.wait(time.Hour))
+		requireHeights(t, running.view(), 12, 6)
+	}
+}
+
+func TestANodeWaitsAndSaysSoWhenHeadsOrBlocksCannotBeHad(t *testing.T) {
+	w, c := forgery(t)
+	w.honest.Grow(40)
+	w.mine(w.honest.Anchor(40))
+	requireCalm(t, c.view())
+	require.Equal(t, []Want{{Height: 40, Hash: w.honest.Hash(40), From: 13}}, c.view().Wanted)
+	require.False(t, c.admits(w.honest, 13))
+
+	requireAlarm(t, c.wait(headsPatience), HeadsMissing, true)
+	requireAlarm(t, c.restart(), HeadsMissing, true)
+	requireHeights(t, c.view(), 6, 6)
+
+	// It was only cut off, so nobody has to step in.
+	requireCalm(t, c.show(w.honest))
+	require.True(t, c.admits(w.honest, 13))
+	requireAlarm(t, c.wait(blocksPatience), BlocksMissing, false)
+	w.honest.Tell(c.chain, 40)
+	requireCalm(t, c.view())
+	requireHeights(t, c.view(), 40, 6)
+}
+
+func TestAnAnchoredRivalWithWithheldHeadsHalts(t *testing.T) {
+	for _, honestAnchor := range []uint64{7, 12} { // the rival could be valid, or comes too late to be
+		w, c := forgery(t)
+		rival := w.honest.Branch(2).Grow(10)
+		w.mine(w.honest.Anchor(honestAnchor), rival.Anchor(10))
+		requireCalm(t, c.view())
+		requireAlarm(t, c.wait(headsPatience), RivalWithheld, true)
+		requireAlarm(t, c.restart(), RivalWithheld, true)
+		requireRival(t, c.view(), rival.Anchor(10), Untraced)
+		require.False(t, c.admits(w.honest.Grow(13), 13))
+		_, served := c.view().Cover(6)
+		require.True(t, served)
+	}
+}
+
+func TestAReportedRivalIsJudgedByWhereItForks(t *testing.T) {
+	for shared, verdict := range map[uint64]Verdict{5: ContradictsFinal, 6: ForksAboveFinal, 9: ForksAboveFinal} {
+		w, c := forgery(t)
+		rival := w.honest.Branch(shared).Grow(10)
+		require.Equal(t, ledger.Key{7}, c.report(rival.Anchor(10)).Wanted[0].Hint)
+		c.show(rival)
+		for _, v := range []*View{c.view(), c.restart()} {
+			requireRival(t, v, rival.Anchor(10), verdict)
+			require.Equal(t, verdict == ForksAboveFinal, v.Halted)
+			require.Equal(t, !v.Halted, c.admits(w.honest.Grow(13), 13))
+			requireHeights(t, v, 6, 6)
+		}
+	}
+}
+
+func TestAReportAloneHaltsNobody(t *testing.T) {
+	w, c := forgery(t)
+	rival := w.honest.Branch(9).Grow(10)
+	uncertified := rival.Anchor(10)
+	uncertified.Certificate = w.honest.Anchor(10).Certificate
+	require.Empty(t, c.report(uncertified).Wanted)
+	require.Empty(t, c.report(w.honest.Anchor(10)).Wanted)
+	c.report(w.honest.Grow(14).Anchor(14))
+	require.Empty(t, c.show(w.honest).Rivals)
+
+	c.report(rival.Anchor(10))
+	requireCalm(t, c.wait(headsPatience))
+	requireRival(t, c.view(), rival.Anchor(10), Untraced)
+}
+
+func TestAChainThatContradictsAValidAnchorIsNeverAnchored(t *testing.T) {
+	w, c := forgery(t)
+	rival := w.honest.Branch(8).Grow(10)
+	w.mine(rival.Anchor(10), w.honest.Anchor(12))
+	w.bury()
+	requireAlarm(t, c.show(rival), RivalChain, true)
+	requireHeights(t, c.view(), 6, 6)
+
+	c.docket.record.alarms = nil // acknowledged
+	c.restart()
+	requireAlarm(t, c.show(rival), RivalChain, true)
+	requireHeights(t, c.view(), 6, 6)
+
+	fresh := w.court(0)
+	fresh.show(w.honest, rival)
+	require.True(t, fresh.admits(rival, 9), "the base chain is the judge")
+	require.False(t, fresh.admits(w.honest, 9))
+}
+
+func TestARivalThatSlipsPastTheGateIsCaught(t *testing.T) {
+	w, c := forgery(t)
+	rival := w.honest.Branch(12).Grow(13)
+	w.mine(w.honest.Grow(15).Anchor(15))
+	c.show(w.honest)
+	rival.Tell(c.chain, 13)
+	requireHeights(t, c.view(), 6, 6)
+	requireAlarm(t, c.show(w.honest), RivalChain, true)
+}
+
+func TestADroppedFinalAnchorRaisesAnAlarmAndTakesNothingBack(t *testing.T) {
+	for _, asleep := range []bool{false, true} {
+		w, c := forgery(t)
+		w.reorg(ledger.FinalDepth)
+		if asleep {
+			c.restart()
+		}
+		requireAlarm(t, c.view(), FinalDropped, false)
+		requireHeights(t, c.view(), 0, 6)
+		require.True(t, c.admits(w.honest.Grow(13), 13))
+
+		// The new fork has no anchor that a rewritten history would have to extend.
+		forged := w.honest.Branch(2).Grow(20)
+		w.mine(forged.Anchor(4), forged.Anchor(20), w.honest.Anchor(12))
+		requireAlarm(t, c.show(forged), FinalDropped, false)
+		requireHeights(t, c.view(), 12, 6)
+		w.bury()
+		requireHeights(t, c.view(), 12, 12)
+	}
+}
+
+func TestANewSetCountsOnlyAfterItsSwitchBlockIsAnchored(t *testing.T) {
+	w := newWorld(t)
+	w.honest.Grow(2).Switch().Grow(5).Switch().Grow(8) // switches at 3 and 6
+	c := w.court(8)
+	for range 2 {
+		w.mine(w.honest.Anchor(5), w.honest.Anchor(6), w.honest.Anchor(8))
+		requireHeights(t, c.view(), 0, 0)
+		w.mine(w.honest.Anchor(3), w.honest.Anchor(8))
+		requireHeights(t, c.view(), 3, 0)
+		w.mine(w.honest.Anchor(6), w.honest.Anchor(8))
+		requireHeights(t, c.view(), 8, 0)
+
+		fresh := w.court(0).show(w.honest)
+		require.EqualValues(t, 8, fresh.Goal)
+		require.Empty(t, fresh.Rivals)
+
+		w.reorg(3)
+		requireCalm(t, c.wait(time.Hour))
+	}
+}
+
+func TestRetiredKeysCanNeitherForkNorStallAnyone(t *testing.T) {
+	w := newWorld(t)
+	w.honest.Grow(3).Switch().Grow(8)
+	running, asleep := w.court(8), w.court(2)
+	w.mine(w.honest.Anchor(4))
+	w.bury()
+
+	forged := w.honest.Branch(3).Grow(30) // as if there had been no switch
+	lies := []ledger.Anchor{forged.Anchor(4), forged.Anchor(5), forged.Anchor(9), forged.Anchor(30)}
+	w.mine(lies...)
+	w.mine(w.honest.Anchor(8))
+	for _, c := range []*court{running, asleep, w.court(0)} {
+		c.show(w.honest) // and the forged heads are withheld
+		for _, lie := range lies {
+			c.report(lie)
+		}
+		v := c.wait(headsPatience)
+		requireCalm(t, v)
+		require.True(t, v.Settled)
+		require.Empty(t, v.Wanted)
+		require.EqualValues(t, 8, v.Goal)
+		requireRival(t, v, forged.Anchor(4), ContradictsFinal)
+		require.False(t, c.admits(forged, 4))
+	}
+}
+
+func TestTheOldSetIsTrustedUntilItsSwitchIsFinal(t *testing.T) {
+	w := newWorld(t)
+	c := w.court(w.honest.Grow(3).Switch().Grow(6).Height())
+	forged := w.honest.Branch(3).Grow(4)
+	w.mine(w.honest.Anchor(4), forged.Anchor(4))
+	requireAlarm(t, c.show(forged), RivalChain, true)
+}
+
+func TestFalseHeadsMisleadNoInquiry(t *testing.T) {
+	w := newWorld(t)
+	w.honest.Grow(2).Switch().Grow(4)
+	w.mine(w.honest.Anchor(3), w.honest.Anchor(4))
+	c := w.court(0)
+	heads := w.honest.Heads()
+	heads[2].Switch = &ledger.Switch{Next: ledgertest.NewSigners(7, 1).Set}
+	require.Zero(t, c.hear(hearing{heads: heads}).Goal)
+	require.Zero(t, c.show(w.honest.Branch(1).Grow(4)).Goal)
+	require.EqualValues(t, 4, c.show(w.honest).Goal)
+}
+
+// A spy counts the reads of a chain, and may have lost one head.
+type spy struct {
+	*chain.Chain
+	reads int
+	lost  uint64
+}
+
+func (s *spy) HashAt(height uint64) (ledger.Hash, error) {
+	if s.reads++; height == s.lost && height > 0 {
+		return ledger.Hash{}, chain.ErrDamaged
+	}
+	return s.Chain.HashAt(height)
+}
+
+func TestADamagedHeadIsWaitedForAndBlamedOnNobody(t *testing.T) {
+	w := newWorld(t)
+	c := w.court(w.honest.Grow(2).Switch().Grow(6).Height())
+	w.mine(w.honest.Anchor(3), w.honest.Anchor(6))
+	disk := &spy{Chain: c.chain, lost: 3}
+	c.docket = newDocket(w.honest.Genesis, disk, record{})
+	c.show(w.honest)
+	requireCalm(t, c.wait(time.Hour))
+	require.False(t, c.view().Settled)
+	disk.lost = 0
+	requireHeights(t, c.view(), 6, 0)
+}
+
+func TestWorkForABaseBlockDoesNotGrowWithHistory(t *testing.T) {
+	w := newWorld(t)
+	c := w.court(w.honest.Grow(100).Height())
+	disk := &spy{Chain: c.chain}
+	c.docket = newDocket(w.honest.Genesis, disk, record{})
+	var reads []int
+	for height := uint64(1); height <= 100; height++ {
+		w.mine(w.honest.Anchor(height))
+		disk.reads = 0
+		require.Equal(t, height, c.view().AnchoredHeight)
+		reads = append(reads, disk.reads)
+	}
+	require.Equal(t, reads[10], reads[99])
+	cover, _ := c.view().Cover(1)
+	require.EqualValues(t, 100, cover.Depth)
+}
+
+// BenchmarkAnchor measures a base block of 500 anchors, and reports the cost of one.
+func BenchmarkAnchor(b *testing.B) {
+	const count = 500
+	for name, spoil := range map[string]func(a *ledger.Anchor){
+		"honest":         func(*ledger.Anchor) {},
+		"no quorum":      func(a *ledger.Anchor) { a.Hash[0]++; a.Certificate.Signers = ledger.NewBitmap(1) },
+		"not a point":    func(a *ledger.Anchor) { a.Hash[0]++; a.Certificate.Signature[47]++ },
+		"real signature": func(a *ledger.Anchor) { a.Hash[0]++ },
+	} {
+		b.Run(name, func(b *testing.B) {
+			w := newWorld(b)
+			own := w.honest.Grow(count).Open(vfs.NewMem())
+			w.honest.Tell(own, count)
+			anchors := make([]ledger.Anchor, count)
+			for i := range anchors {
+				anchors[i] = w.honest.Anchor(uint64(i + 1))
+				spoil(&anchors[i])
+			}
+			w.mine(anchors...)
+			for b.Loop() {
+				newDocket(w.honest.Genesis, own, record{}).hear(hearing{fork: w.follower.Fork()})
+			}
+			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*count), "µs/anchor")
+		})
+	}
+}

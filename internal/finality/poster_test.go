@@ -1,0 +1,73 @@
+package finality
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+// posts returns the heights that a schedule posts while some blocks come, one a second.
+func (c *court) posts(s *schedule, blocks int) (heights []uint64) {
+	for range blocks {
+		next := c.chain.Tip().Height + 1
+		c.honest.Grow(next).Tell(c.chain, next)
+		view := c.wait(time.Second)
+		if height, due := s.due(c.now, view, c.chain.Tip(), c.chain.Switches()); due {
+			s.note(c.now, view, height, true)
+			heights = append(heights, height)
+		}
+	}
+	return heights
+}
+
+func (w *world) producer() ledger.Key { return w.honest.Genesis.Ranking[0].Key }
+
+func TestTheNewestBlockWaitsWithoutFloodingTheBaseChain(t *testing.T) {
+	w := newWorld(t)
+	c, s := w.court(0), &schedule{key: w.producer(), spacing: 3 * time.Second}
+	require.Equal(t, []uint64{1, 4, 7}, c.posts(s, 8))
+	require.Len(t, c.posts(s, 60), maxPosts-3, "a base block that is long in coming costs no more than this")
+	w.mine(w.honest.Anchor(7))
+	require.Equal(t, []uint64{69}, c.posts(s, 2))
+}
+
+func TestAStandbyPostsOnlyWhenAnchorsStopLanding(t *testing.T) {
+	w := newWorld(t)
+	c, s := w.court(w.honest.Grow(1).Height()), &schedule{key: ledger.Key{1}, spacing: time.Second}
+	w.mine(w.honest.Anchor(1))
+	for range standbyBaseBlocks {
+		require.Empty(t, c.posts(s, 2))
+		w.mine()
+	}
+	require.Equal(t, []uint64{6}, c.posts(s, 5))
+}
+
+func TestASwitchBlockIsAnchoredFirstAndAgainAfterAReorg(t *testing.T) {
+	w := newWorld(t)
+	c := w.court(w.honest.Grow(2).Switch().Grow(4).Switch().Grow(7).Height())
+	j := w.judge(vfs.NewMem(), c.chain)
+	run(t, j.Run)
+	run(t, Poster{Judge: j, Key: w.producer(), Source: w.miner.Source("producer")}.Run)
+
+	for range 2 {
+		var landed []uint64
+		eventually(t, func() bool {
+			if v := j.View(); v.Fork.Tip().Hash == w.miner.Tip().Hash && v.AnchoredHeight < 7 {
+				w.mine()
+			}
+			return j.View().AnchoredHeight == 7
+		})
+		for _, height := range []uint64{1, 4, 6} {
+			cover, _ := j.View().Cover(height)
+			landed = append(landed, cover.Height)
+		}
+		require.Equal(t, []uint64{3, 5, 7}, landed)
+		first, _ := j.View().Cover(1)
+		w.reorg(int(first.Depth))
+		eventually(t, func() bool { return !j.View().Fork.Contains(first.Base.Hash) })
+	}
+}
