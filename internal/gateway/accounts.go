@@ -1,0 +1,125 @@
+package gateway
+
+import (
+	"cmp"
+	"encoding/hex"
+	"errors"
+	"strconv"
+
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/accounts"
+	"github.com/tallyport/quillway/internal/gateway/index"
+	"github.com/tallyport/quillway/ledger"
+)
+
+type accountInput struct {
+	SeenParam
+	Address string `path:"address" doc:"Bech32m, or 64 hex digits."`
+	Proof   bool   `query:"proof" doc:"Add a proof that can be checked offline."`
+}
+
+func (c *call) account(in *accountInput) (reply api.Account, err error) {
+	key, err := ledger.ParseAddress(in.Address)
+	if err != nil {
+		return reply, malformed("%v", err)
+	}
+	// Balances come straight from the chain, which may be a moment ahead of the state.
+	if c.seen.height > c.chain.Tip().Height {
+		if _, err := c.blocks(); err != nil {
+			return reply, err
+		}
+	}
+	account, height := c.chain.Account(key)
+	reply = api.Account{Balance: account.Balance, Nonce: account.Nonce, Height: height}
+	if in.Proof {
+		if proven, err := c.proveAccount(key); err == nil {
+			reply = proven
+		} else if !errors.Is(err, accounts.ErrUnknownAccount) {
+			return reply, err
+		}
+	}
+	if s := c.now(); s.view.Halted && reply.Height > s.finalHeight() {
+		return reply, errHalted
+	}
+	return reply, nil
+}
+
+func (c *call) proveAccount(key ledger.Key) (reply api.Account, err error) {
+	path, signed, err := c.chain.ProveAccount(key)
+	if err != nil {
+		return reply, err
+	}
+	proof := ledger.BalanceProof{Account: *path, Header: signed.Header, Certificate: signed.Certificate}
+	if proof.Switches, err = c.switchesBelow(signed.Height); err != nil {
+		return reply, err
+	}
+	reply.Height, reply.Proof = signed.Height, hex.EncodeToString(proof.Bytes())
+	reply.Balance, reply.Nonce, err = path.Check(signed.StateRoot, key)
+	return reply, err
+}
+
+type historyInput struct {
+	SeenParam
+	Address string `path:"address" doc:"Bech32m, or 64 hex digits."`
+	Memo    string `query:"memo" doc:"Only transfers with exactly this memo, in hex."`
+	Order   string `query:"order" enum:"newest,oldest" default:"newest" doc:"Which come first."`
+	Cursor  string `query:"cursor" doc:"The next_cursor of the page before."`
+	Limit   int    `query:"limit" minimum:"1" maximum:"1000" default:"100"`
+}
+
+func (in *historyInput) query() (q index.Query, err error) {
+	q = index.Query{Backward: in.Order == "newest", Limit: in.Limit}
+	if q.Account, err = ledger.ParseAddress(in.Address); err != nil {
+		return q, malformed("%v", err)
+	}
+	if q.Memo, err = hex.DecodeString(in.Memo); err != nil || len(q.Memo) > ledger.MaxMemoBytes {
+		return q, malformed("the memo must be the hex of at most %d bytes", ledger.MaxMemoBytes)
+	}
+	cursor, ok := parsePlace(cmp.Or(in.Cursor, "0"))
+	if !ok {
+		return q, malformed("the cursor is not one that a gateway gave")
+	}
+	if q.Backward {
+		q.High = cursor
+	} else {
+		q.Low = cursor
+	}
+	return q, nil
+}
+
+// Cursors and event ids are places, which mean the same on every gateway.
+func formatPlace(p index.Place) string { return strconv.FormatUint(uint64(p), 16) }
+
+func parsePlace(text string) (index.Place, bool) {
+	n, err := strconv.ParseUint(text, 16, 64)
+	return index.Place(n), err == nil
+}
+
+func (c *call) accountHistory(in *historyInput) (reply api.History, err error) {
+	q, err := in.query()
+	if err != nil {
+		return reply, err
+	}
+	c.seen.height = max(c.seen.height, q.Low.Height(), q.High.Height())
+	s, err := c.anchors()
+	if err != nil {
+		return reply, err
+	}
+	if end := index.At(s.shownHeight()+1, 0); q.High == 0 || q.High > end {
+		q.High = end
+	}
+	entries, rest, err := c.history(s, q)
+	if err != nil {
+		return reply, err
+	}
+	reply = api.History{Height: s.shownHeight(), Transfers: make([]api.Transfer, len(entries))}
+	for i, e := range entries {
+		reply.Transfers[i] = c.describeEntry(s, e)
+	}
+	if rest != nil && q.Backward {
+		reply.Next = formatPlace(rest.High)
+	} else if rest != nil {
+		reply.Next = formatPlace(rest.Low)
+	}
+	return reply, nil
+}

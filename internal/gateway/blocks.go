@@ -1,0 +1,198 @@
+package gateway
+
+import (
+	"context"
+	"encoding/hex"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/base"
+	"github.com/tallyport/quillway/internal/finality"
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
+)
+
+func (c *call) status(*SeenParam) (api.Status, error) {
+	s := c.now()
+	if !s.view.Halted { // the alarms are for everyone to read, whatever they have seen elsewhere
+		var err error
+		if s, err = c.anchors(); err != nil {
+			return api.Status{}, err
+		}
+	}
+	reply := api.Status{
+		ChainID: c.chainID.String(), Height: s.tip.Height, Hash: s.tip.Hash.String(), TimeMs: s.tip.TimeMillis,
+		AnchoredHeight: max(s.view.AnchoredHeight, s.finalHeight()), FinalHeight: s.finalHeight(), Base: describeBaseTip(s.view.Fork.Tip()),
+		SignerEpoch: s.tip.Signers.Epoch, Halted: s.view.Halted, Alarms: []api.Alarm{}, Devnet: c.config.Extra != nil,
+	}
+	mandate := c.node.State().Mandate
+	if mandate == nil || s.tip.Turn.After(mandate.Turn) {
+		mandate = s.tip.Tenure
+	}
+	if mandate == nil {
+		mandate = &ledger.Mandate{Turn: s.view.Fork.Tip().Turn(), Ranking: s.view.Fork.Tip().Ranking}
+	}
+	reply.Producer, reply.Turn = mandate.Producer().Key.String(), describeTurn(mandate.Turn)
+	for _, alarm := range s.view.Alarms {
+		reply.Alarms = append(reply.Alarms, api.Alarm{Kind: string(alarm.Kind), Detail: alarm.Detail})
+	}
+	return reply, nil
+}
+
+type blockInput struct {
+	SeenParam
+	Height    uint64 `path:"height"`
+	Transfers bool   `query:"transfers" doc:"Add the block's transfers."`
+}
+
+func (c *call) block(in *blockInput) (reply api.Block, err error) {
+	s, err := c.anchors()
+	switch {
+	case err != nil:
+		return reply, err
+	case in.Height > s.shownHeight() && s.view.Halted:
+		return reply, errHalted
+	case in.Height > s.tip.Height:
+		return reply, notFound("there is no block %d yet; the newest is %d", in.Height, s.tip.Height)
+	}
+	if reply, err = c.describeBlock(s, in.Height); err != nil || !in.Transfers {
+		return reply, err
+	}
+	reply.Transfers = make([]string, 0, reply.TransferCount)
+	if reply.TransferCount == 0 {
+		return reply, nil
+	}
+	block, err := c.chain.Block(in.Height)
+	if err != nil {
+		return reply, err
+	}
+	for _, t := range block.Transfers {
+		reply.Transfers = append(reply.Transfers, hex.EncodeToString(t))
+	}
+	return reply, nil
+}
+
+// fewWithTransfers bounds the whole blocks in memory, until their replies have been written.
+func (g *Gateway) fewWithTransfers(op *huma.Operation) {
+	op.Middlewares = append(op.Middlewares, func(ctx huma.Context, next func(huma.Context)) {
+		if wanted := ctx.Query("transfers"); wanted != "" && wanted != "false" {
+			queue, cancel := context.WithTimeout(ctx.Context(), headerTimeout)
+			defer cancel()
+			if g.limits.blockSends.Acquire(queue, 1) != nil {
+				_, w := humago.Unwrap(ctx)
+				writeProblem(w, errOverloaded)
+				return
+			}
+			defer g.limits.blockSends.Release(1)
+		}
+		next(ctx)
+	})
+}
+
+// PageParams page backwards through the chain.
+type PageParams struct {
+	SeenParam
+	Before uint64 `query:"before" doc:"Only those that start below this height."`
+	Limit  int    `query:"limit" minimum:"1" maximum:"1000" default:"100"`
+}
+
+// top is the highest height that the page may hold.
+func (p *PageParams) top(s *state) uint64 { return min(p.Before-1, s.shownHeight()) }
+
+func (c *call) listBlocks(in *PageParams) (reply api.Blocks, err error) {
+	s, err := c.anchors()
+	if err != nil {
+		return reply, err
+	}
+	top := in.top(s)
+	reply.Blocks = make([]api.Block, min(uint64(in.Limit), top+1))
+	for i := range reply.Blocks {
+		if reply.Blocks[i], err = c.describeBlock(s, top-uint64(i)); err != nil {
+			return reply, err
+		}
+	}
+	return reply, nil
+}
+
+func (g *Gateway) describeBlock(s *state, height uint64) (api.Block, error) {
+	b, err := g.chain.Signed(height)
+	if err != nil {
+		return api.Block{}, err
+	}
+	described := api.Block{
+		Height: height, Hash: b.Hash().String(), Parent: b.Parent.String(), Producer: b.Producer.String(), Turn: describeTurn(b.Turn),
+		TimeMs: b.TimeMillis, Status: s.status(height), StateRoot: b.StateRoot.String(), TransferCount: b.Count,
+		Header: raw(&b.Header), Signed: raw(b), Certificate: api.Certificate{Signers: b.Certificate.Signers.Indexes()},
+	}
+	if height == 0 {
+		return described, nil
+	}
+	described.Certificate.Signature = hex.EncodeToString(b.Certificate.Signature[:])
+	if cover, ok := s.view.Cover(height); ok {
+		described.Depth, described.Anchor = cover.Depth, new(describeCover(cover))
+	}
+	return described, nil
+}
+
+type baseInput struct {
+	SeenParam
+	Limit int `query:"limit" minimum:"1" maximum:"200" default:"24" doc:"How many heights to go back."`
+}
+
+func (c *call) baseBlocks(in *baseInput) (api.Base, error) {
+	s, err := c.anchors()
+	if err != nil {
+		return api.Base{}, err
+	}
+	fork := s.view.Fork
+	reply := api.Base{Tip: describeBaseTip(fork.Tip()), Blocks: []api.BaseBlock{}}
+	for _, b := range c.node.Base().Recent(in.Limit) {
+		if b.Work.Compare(fork.Tip().Work) <= 0 { // one with more has yet to be judged
+			reply.Blocks = append(reply.Blocks, describeBaseBlock(fork, b))
+		}
+	}
+	return reply, nil
+}
+
+func describeBaseBlock(fork *base.Fork, b *base.Block) api.BaseBlock {
+	described := api.BaseBlock{
+		Height: b.Height, Hash: b.Hash.String(), Parent: b.Header.Parent().String(), Work: hex.EncodeToString(b.Work[:]),
+		TimeMs: uint64(b.Header.Time().UnixMilli()), Orphaned: !fork.Contains(b.Hash), Header: raw(&b.Header),
+		Ranking: describeRanking(b.Ranking), Commitments: []api.Commitment{}, Anchors: []api.Anchor{},
+	}
+	for _, m := range b.Commitments {
+		described.Commitments = append(described.Commitments, api.Commitment{Producer: m.Key.String(), Burn: m.Burn, Late: m.BaseHeight < b.Height})
+	}
+	for i := range b.Anchors {
+		cover := finality.Cover{Anchor: &b.Anchors[i], Base: b}
+		if !described.Orphaned {
+			cover.Depth = fork.Tip().Height - b.Height + 1
+		}
+		described.Anchors = append(described.Anchors, describeCover(cover))
+	}
+	return described
+}
+
+func describeCover(cover finality.Cover) api.Anchor {
+	return api.Anchor{Height: cover.Height, Hash: cover.Hash.String(), Base: describeBaseTip(cover.Base), Depth: cover.Depth}
+}
+
+func describeBaseTip(b *base.Block) api.BaseTip {
+	return api.BaseTip{Height: b.Height, Hash: b.Hash.String()}
+}
+
+func describeTurn(t ledger.Turn) api.Turn {
+	return api.Turn{Work: hex.EncodeToString(t.Work[:]), Base: t.Base.String(), Attempt: t.Attempt}
+}
+
+func describeRanking(ranking ledger.Ranking) []string {
+	keys := make([]string, len(ranking))
+	for i, producer := range ranking {
+		keys[i] = producer.Key.String()
+	}
+	return keys
+}
+
+func raw(v codec.Value) string { return hex.EncodeToString(codec.Encode(v)) }

@@ -1,0 +1,108 @@
+// Package gateway serves wallets: the HTTP API, the event stream, and the index behind them.
+//
+// It only reads what its node has put on disk, and hands new transfers to the node's outbox. Two
+// loops follow the chain. One publishes a state for each new block, with the block's ids in memory,
+// and that alone answers those who wait. The other writes the index behind it, and may lag, be lost
+// or be rebuilt without delaying a confirmation.
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyport/quillway/internal/base"
+	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/internal/finality"
+	"github.com/tallyport/quillway/internal/gateway/index"
+	"github.com/tallyport/quillway/internal/node"
+	"github.com/tallyport/quillway/internal/pool"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// Node is what a gateway needs of a *node.Node.
+type Node interface {
+	Chain() *chain.Chain
+	Base() *base.Follower
+	Judge() *finality.Judge
+	Outbox() *pool.Outbox
+	State() node.State
+	Changed() <-chan struct{}
+	Evidence() []ledger.Evidence
+	OfferSwitch(*ledger.Switch) error
+}
+
+// Config describes a Gateway.
+type Config struct {
+	Node    Node
+	Genesis *ledger.Genesis
+	FS      vfs.FS
+	Dir     string               // the gateway's own; all in it can be made again from the chain
+	Log     *slog.Logger         // may be nil
+	Metrics *prometheus.Registry // shown at /metrics; may be nil
+	Extra   http.Handler         // serves /v1/devnet/; nil except on a devnet
+}
+
+// Gateway is safe for concurrent use.
+type Gateway struct {
+	config  Config
+	chainID ledger.Hash
+	node    Node
+	chain   *chain.Chain
+	index   *index.Index
+	metrics *metrics
+	mux     *http.ServeMux
+	limits  *limits
+
+	state     atomic.Pointer[state]
+	indexed   atomic.Pointer[chan struct{}] // closed when the index next grows
+	pageRoots pageRootCache
+	stopped   chan struct{}
+}
+
+// New opens the index. Run closes it.
+func New(config Config) (*Gateway, error) {
+	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
+	if config.Metrics == nil {
+		config.Metrics = prometheus.NewRegistry()
+	}
+	g := &Gateway{
+		config: config, chainID: config.Genesis.ChainID(), node: config.Node, chain: config.Node.Chain(),
+		limits: newLimits(), stopped: make(chan struct{}),
+	}
+	var err error
+	if g.index, err = index.Open(config.FS, config.FS.PathJoin(config.Dir, "index"), config.Log); err != nil {
+		return nil, err
+	}
+	if err := g.checkIndex(); err != nil {
+		return nil, errors.Join(err, g.index.Close())
+	}
+	g.announceIndex()
+	g.publish()
+	g.metrics = newMetrics(config.Metrics, g)
+	g.mux = g.routes()
+	return g, nil
+}
+
+// Handler serves the API. NewServer gives it the bounds that a handler cannot set for itself.
+func (g *Gateway) Handler() http.Handler { return http.HandlerFunc(g.serve) }
+
+// Run follows the chain until ctx ends or the index cannot be written. Then it answers all who
+// wait and ends every event stream, so that a server can shut down at once.
+func (g *Gateway) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		defer close(g.stopped)
+		g.follow(ctx)
+		return nil
+	})
+	group.Go(func() error { return g.keepIndex(ctx) })
+	return errors.Join(group.Wait(), g.index.Close())
+}

@@ -1,0 +1,135 @@
+package gateway
+
+import (
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/finality"
+	"github.com/tallyport/quillway/internal/gateway/index"
+	"github.com/tallyport/quillway/ledger"
+)
+
+func (c *call) receipt(in *transferInput) (reply api.Receipt, err error) {
+	t, v, err := c.lookUp(in)
+	if err != nil {
+		return reply, err
+	}
+	if t.entry == nil {
+		return reply, notFound("the transfer is %s, and only a confirmed one has a receipt; wait=confirmed waits for that", v.Status)
+	}
+	r, err := c.buildReceipt(v.state, t.entry)
+	if err != nil {
+		return reply, err
+	}
+	var proven ledger.Proven
+	if r.Settlement != nil {
+		proven.Depth = uint64(len(r.Settlement.BaseHeaders))
+	}
+	return api.Receipt{ID: v.ID, Status: proven.Status(), Height: v.Height, BlockHash: v.BlockHash, Receipt: hex.EncodeToString(r.Bytes())}, nil
+}
+
+func (c *call) buildReceipt(s *state, e *entry) (*ledger.Receipt, error) {
+	height := e.place.Height()
+	signed, err := c.chain.Signed(height)
+	if err != nil {
+		return nil, err
+	}
+	r := &ledger.Receipt{Transfer: e.transfer, Position: uint32(e.place.Position()), Header: signed.Header, Certificate: signed.Certificate}
+	if r.Path, err = c.transferPath(s, e.place); err != nil {
+		return nil, err
+	}
+	top := height
+	if cover, ok := s.view.Cover(height); ok {
+		if r.Settlement, err = c.settlement(s, height, cover); err != nil {
+			return nil, err
+		}
+		top = cover.Height
+	}
+	r.Switches, err = c.switchesBelow(top)
+	return r, err
+}
+
+func (c *call) settlement(s *state, height uint64, cover finality.Cover) (*ledger.Settlement, error) {
+	settlement := &ledger.Settlement{Transaction: cover.Transaction, Position: cover.Index, Path: cover.Path}
+	if cover.Height > height {
+		anchored, err := c.chain.Signed(cover.Height)
+		if err != nil {
+			return nil, err
+		}
+		settlement.Anchored = &anchored.Header
+		if settlement.HistoryPath, err = c.chain.ProveHistory(height, cover.Height); err != nil {
+			return nil, err
+		}
+	}
+	for above := range min(cover.Depth, ledger.FinalDepth) {
+		block := s.view.Fork.At(cover.Base.Height + above)
+		if block == nil {
+			return nil, fmt.Errorf("base block %d cannot be read from this gateway's disk; try again", cover.Base.Height+above)
+		}
+		settlement.BaseHeaders, settlement.BaseTip = append(settlement.BaseHeaders, block.Header), block.Hash
+	}
+	return settlement, nil
+}
+
+func (g *Gateway) switchesBelow(height uint64) (switches []ledger.Signed, err error) {
+	for _, at := range g.chain.Switches() {
+		if at >= height {
+			break
+		}
+		signed, err := g.chain.Signed(at)
+		if err != nil {
+			return nil, err
+		}
+		switches = append(switches, *signed)
+	}
+	return switches, nil
+}
+
+// A page holds a power of two of transfers, so it is a whole subtree of its block's Merkle tree. With
+// the roots of a block's pages at hand, a path costs one page and not the block.
+type pageRoots struct {
+	height uint64
+	roots  []ledger.Hash
+}
+
+// pageRootCache has one slot for each height modulo its length: at most 48 MiB.
+type pageRootCache [256]atomic.Pointer[pageRoots]
+
+func (c *call) transferPath(s *state, place index.Place) ([]ledger.Hash, error) {
+	page, err := c.pageAt(s, place)
+	if err != nil {
+		return nil, err
+	}
+	roots, err := c.rootsOfPages(s, place.Height())
+	if err != nil {
+		return nil, err
+	}
+	within := ledger.MerklePath(ledger.TransferLeaves(page), place.Position()%index.PageTransfers)
+	return append(within, ledger.MerklePath(roots, place.Position()/index.PageTransfers)...), nil
+}
+
+func (c *call) rootsOfPages(s *state, height uint64) (roots []ledger.Hash, err error) {
+	slot := &c.pageRoots[height%uint64(len(c.pageRoots))]
+	cached := func() bool {
+		if p := slot.Load(); p != nil && p.height == height {
+			roots = p.roots
+		}
+		return roots != nil
+	}
+	if cached() {
+		return roots, nil
+	}
+	err = c.withBlock(s, height, func(block *ledger.Block) error {
+		if !cached() { // by a call that was ahead in the queue
+			for page := range slices.Chunk(block.Transfers, index.PageTransfers) {
+				roots = append(roots, ledger.TransferRoot(page))
+			}
+			slot.Store(&pageRoots{height, roots})
+		}
+		return nil
+	})
+	return roots, err
+}

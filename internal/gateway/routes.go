@@ -1,0 +1,186 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/tallyport/quillway/client/api"
+)
+
+const devnetPrefix = "/v1/devnet/"
+
+const overview = `Fast confirmations that settle on a base chain. Hashes, keys and raw bytes are hex; amounts are decimal strings.
+
+Every reply has the header Quillway-Seen. A request that sends it back is never answered from an older state, on any gateway: it waits briefly or gets 503 behind.
+
+Errors are RFC 9457 problem documents with a code, and with retry saying whether the same request may succeed later.`
+
+// Huma makes its own errors, such as for a parameter out of range, through this one variable.
+func init() {
+	huma.NewError = func(status int, message string, causes ...error) huma.StatusError {
+		if p, ok := errors.AsType[*api.Problem](errors.Join(causes...)); ok {
+			return p
+		}
+		for _, cause := range causes {
+			if detail, ok := cause.(*huma.ErrorDetail); ok { // its Error would echo the whole body
+				if detail.Message == errTooMany.Error() {
+					return errTooMany
+				}
+				message += "; " + detail.Location + ": " + detail.Message
+			}
+		}
+		switch status {
+		case http.StatusRequestEntityTooLarge:
+			return api.NewProblem(api.CodeTooLarge, message)
+		case http.StatusRequestTimeout, http.StatusInternalServerError:
+			return api.NewProblem(api.CodeUnavailable, message)
+		}
+		return malformed("%.500s", message)
+	}
+}
+
+// jsonFormat counts values before it decodes them: millions of empty strings take far more memory
+// than the bytes that a request is charged for.
+var jsonFormat = huma.Format{
+	Marshal: huma.DefaultJSONFormat.Marshal,
+	Unmarshal: func(data []byte, v any) error {
+		if bytes.Count(data, []byte{','}) > 2*api.MaxBatch {
+			return errTooMany
+		}
+		return json.Unmarshal(data, v)
+	},
+}
+
+func (g *Gateway) routes() *http.ServeMux {
+	mux := http.NewServeMux()
+	config := huma.DefaultConfig("Quillway", "1")
+	config.Info.Description = overview
+	config.DocsPath, config.SchemasPath, config.CreateHooks = "", "", nil // no outside host, and no $schema in replies
+	config.AllowAdditionalPropertiesByDefault = true
+	config.Formats = map[string]huma.Format{"application/json": jsonFormat, "json": jsonFormat}
+	r := router{g, humago.New(mux, config)}
+
+	route(r, "POST /v1/transfers", "submit", "Submit a transfer. Sending it again, anywhere, is always safe.", (*call).submit, body(16<<10))
+	route(r, "POST /v1/transfers/batch", "submitBatch", "Submit up to 8,192 transfers.", (*call).submitBatch, body(8<<20))
+	route(r, "GET /v1/transfers/{id}", "getTransfer", "A transfer and its status.", (*call).transfer)
+	route(r, "GET /v1/transfers/{id}/receipt", "getReceipt", "A proof of a transfer that can be checked offline.", (*call).receipt)
+	route(r, "GET /v1/accounts/{address}", "getAccount", "A balance and nonce. An unknown account has zeros.", (*call).account)
+	route(r, "GET /v1/accounts/{address}/transfers", "getHistory", "What an account sent and received.", (*call).accountHistory)
+	route(r, "GET /v1/status", "getStatus", "The tip, what is anchored and final, and any alarm.", (*call).status)
+	route(r, "GET /v1/blocks", "listBlocks", "Recent blocks, without their transfers.", (*call).listBlocks)
+	route(r, "GET /v1/blocks/{height}", "getBlock", "A block.", (*call).block, g.fewWithTransfers)
+	route(r, "GET /v1/signers", "getSigners", "A signer set, and the switches that lead to it from the genesis.", (*call).signers)
+	route(r, "POST /v1/signers/switch", "offerSwitch", "Offer an approved change of the signer set.", (*call).offerSwitch, body(1<<20))
+	route(r, "GET /v1/tenures", "listTenures", "The turns that made blocks.", (*call).listTenures)
+	route(r, "GET /v1/evidence", "listEvidence", "Proofs of lying.", (*call).listEvidence)
+	route(r, "GET /v1/base", "getBase", "Recent base blocks, with their forks.", (*call).baseBlocks)
+	r.events(mux)
+	r.genesis()
+
+	mux.Handle("GET /metrics", promhttp.HandlerFor(g.config.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "ok\n") })
+	mux.HandleFunc("GET /readyz", g.ready)
+	if g.config.Extra != nil {
+		mux.Handle(devnetPrefix, g.config.Extra)
+	}
+	mux.HandleFunc("/", unrouted)
+	return mux
+}
+
+// SeenParam is part of every input. Huma sees only exported fields.
+type SeenParam struct {
+	Seen string `header:"Quillway-Seen" doc:"The token of the last reply. The answer is never from an older state."`
+}
+
+func (p *SeenParam) token() string { return p.Seen }
+
+type output[T any] struct{ Body T }
+
+type router struct {
+	gateway *Gateway
+	api     huma.API
+}
+
+// route serves and describes one operation, whose handler is a method of call.
+func route[In, Out any, P interface {
+	*In
+	token() string
+}](r router, pattern, id, summary string, handle func(*call, P) (Out, error), options ...func(*huma.Operation)) {
+	method, path, _ := strings.Cut(pattern, " ")
+	op := huma.Operation{Method: method, Path: path, OperationID: id, Summary: summary, Responses: map[string]*huma.Response{}}
+	for _, option := range options {
+		option(&op)
+	}
+	huma.Register(r.api, op, func(ctx context.Context, in *In) (*output[Out], error) {
+		c, err := r.gateway.begin(ctx, P(in).token())
+		if err != nil {
+			return nil, err
+		}
+		body, err := handle(c, in)
+		if err != nil {
+			return nil, problem(err)
+		}
+		return &output[Out]{body}, nil
+	})
+	for _, response := range op.Responses {
+		response.Headers = map[string]*huma.Param{api.SeenHeader: {Description: "Send it with the next request.", Schema: &huma.Schema{Type: huma.TypeString}}}
+	}
+}
+
+// body bounds a request's body. Its handler checks it, which spares parsing it twice.
+func body(maxBytes int64) func(*huma.Operation) {
+	return func(op *huma.Operation) {
+		op.MaxBodyBytes, op.BodyReadTimeout, op.SkipValidateBody = maxBytes, bodyTimeout, true
+	}
+}
+
+// genesis is served while catching up too: it is the one thing that cannot be out of date.
+func (r router) genesis() {
+	huma.Register(r.api, huma.Operation{
+		Method: http.MethodGet, Path: "/v1/genesis", OperationID: "getGenesis",
+		Summary: "The genesis file. Compare its chain id with one that you trust.",
+	}, func(context.Context, *struct{}) (*output[any], error) {
+		return &output[any]{r.gateway.config.Genesis}, nil
+	})
+}
+
+// ready tells a load balancer whether every route can answer.
+func (g *Gateway) ready(w http.ResponseWriter, _ *http.Request) {
+	switch s := g.now(); {
+	case !s.caughtUp:
+		writeProblem(w, errCatchingUp)
+	case s.view.Halted:
+		writeProblem(w, errHalted)
+	case g.index.Reach().Height < s.beforeRecent():
+		writeProblem(w, errIndexing)
+	default:
+		_, _ = io.WriteString(w, "ok\n")
+	}
+}
+
+// unrouted answers a browser's preflight for any route, and refuses all else.
+func unrouted(w http.ResponseWriter, r *http.Request) {
+	if r.Method != http.MethodOptions {
+		writeProblem(w, notFound("there is no %.10s %.100s; /openapi.json lists the routes", r.Method, r.URL.Path))
+		return
+	}
+	w.Header().Set("Access-Control-Allow-Methods", "GET, POST")
+	w.Header().Set("Access-Control-Allow-Headers", "Content-Type, Last-Event-ID, "+api.SeenHeader)
+	w.Header().Set("Access-Control-Max-Age", "86400")
+	w.WriteHeader(http.StatusNoContent)
+}
+
+func writeProblem(w http.ResponseWriter, p *api.Problem) {
+	w.Header().Set("Content-Type", p.ContentType(""))
+	w.WriteHeader(p.Status)
+	_ = json.NewEncoder(w).Encode(p) // the client has gone
+}

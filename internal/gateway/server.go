@@ -1,0 +1,197 @@
+package gateway
+
+import (
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tallyport/quillway/client/api"
+)
+
+// The bounds on clients. Waiters get only part of the requests, so that reads go on when blocks
+// do not; and requests only part of the connections, so that a client hears why it was refused.
+const (
+	maxConnections = 65_536
+	maxRequests    = 50_000
+	maxWaiters     = 40_000
+	maxStreams     = 4_096
+	maxBodiesBytes = 256 << 20 // of all requests that have not been answered
+	maxBlockReads  = 2         // whole blocks being read or hashed
+	maxBlockSends  = 8         // whole blocks being sent
+
+	maxHeaderBytes = 96 << 10 // an event stream names its accounts in the URL
+	maxWait        = 10 * time.Minute
+	headerTimeout  = 5 * time.Second
+	bodyTimeout    = 15 * time.Second
+	writeTimeout   = 30 * time.Second
+	idleTimeout    = 2 * time.Minute
+)
+
+// NewServer returns a server for HTTP/1.1 and cleartext HTTP/2 that no client can tie up.
+func NewServer(handler http.Handler) *http.Server {
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	protocols.SetUnencryptedHTTP2(true)
+	connections := quota{most: connectionLimit()}
+	return &http.Server{
+		Handler: handler, Protocols: &protocols, MaxHeaderBytes: maxHeaderBytes,
+		ReadHeaderTimeout: headerTimeout, ReadTimeout: bodyTimeout, IdleTimeout: idleTimeout,
+		WriteTimeout: maxWait + writeTimeout,
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams: 16_384, WriteByteTimeout: writeTimeout, SendPingTimeout: writeTimeout,
+			MaxReadFrameSize: 64 << 10, MaxReceiveBufferPerConnection: 4 << 20, MaxReceiveBufferPerStream: 1 << 20,
+		},
+		ConnState: func(conn net.Conn, state http.ConnState) {
+			switch state {
+			case http.StateNew:
+				if connections.used.Add(1) > connections.most {
+					_ = conn.Close()
+				}
+			case http.StateClosed, http.StateHijacked:
+				connections.give(1)
+			}
+		},
+		ErrorLog: log.New(panicsOnly{log.Writer()}, "", 0),
+	}
+}
+
+// panicsOnly keeps clients that break their connections from filling the log.
+type panicsOnly struct{ io.Writer }
+
+func (p panicsOnly) Write(line []byte) (int, error) {
+	if strings.Contains(string(line), "panic") {
+		return p.Writer.Write(line)
+	}
+	return len(line), nil
+}
+
+// connectionLimit leaves the node a quarter of the process's files: it stops if it cannot open one.
+func connectionLimit() int64 {
+	var files syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) != nil {
+		return maxConnections
+	}
+	return int64(min(maxConnections, files.Cur/4*3))
+}
+
+// A quota refuses at once what it has no room for.
+type quota struct {
+	most int64
+	used atomic.Int64
+}
+
+func (q *quota) take(n int64) bool {
+	if q.used.Add(n) > q.most {
+		q.give(n)
+		return false
+	}
+	return true
+}
+
+func (q *quota) give(n int64) { q.used.Add(-n) }
+
+type limits struct {
+	requests, waiters, streams, bodyBytes quota
+	blockReads, blockSends                *semaphore.Weighted
+}
+
+func newLimits() *limits {
+	return &limits{
+		requests: quota{most: maxRequests}, waiters: quota{most: maxWaiters}, streams: quota{most: maxStreams},
+		bodyBytes:  quota{most: maxBodiesBytes},
+		blockReads: semaphore.NewWeighted(maxBlockReads), blockSends: semaphore.NewWeighted(maxBlockSends),
+	}
+}
+
+var (
+	anyOrigin      = []string{"*"}
+	exposedHeaders = []string{api.SeenHeader + ", Retry-After"}
+	jsonType       = []string{"application/json"}
+)
+
+// serve does what every route has in common: bounds, tokens, CORS and metrics.
+func (g *Gateway) serve(w http.ResponseWriter, r *http.Request) {
+	x := &exchange{ResponseWriter: w, gateway: g, seen: r.Header.Get(api.SeenHeader)}
+	defer x.finish(time.Now())
+	// The API holds no secret and takes no cookie. A devnet's controls are for its own pages only.
+	if !strings.HasPrefix(r.URL.Path, devnetPrefix) {
+		w.Header()["Access-Control-Allow-Origin"], w.Header()["Access-Control-Expose-Headers"] = anyOrigin, exposedHeaders
+		if r.Method == http.MethodPost {
+			r.Header["Content-Type"] = jsonType // as curl -d would not say
+		}
+	}
+	if !g.limits.requests.take(1) {
+		writeProblem(x, errOverloaded)
+		return
+	}
+	defer g.limits.requests.give(1)
+	if r.Method == http.MethodPost {
+		x.body = meteredBody{ReadCloser: r.Body, quota: &g.limits.bodyBytes}
+		r = r.WithContext(r.Context()) // a copy: the server still needs the body that it made
+		r.Body = &x.body
+	}
+	g.mux.ServeHTTP(x, r)
+	x.route = r.Pattern
+}
+
+// An exchange is a reply being written.
+type exchange struct {
+	http.ResponseWriter
+	gateway *Gateway
+	seen    string
+	body    meteredBody
+	route   string
+	status  int
+}
+
+func (x *exchange) WriteHeader(status int) {
+	x.status = status
+	x.Header()[api.SeenHeader] = x.gateway.stamp(x.seen)
+	if status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable {
+		x.Header().Set("Retry-After", "1")
+	}
+	x.ResponseWriter.WriteHeader(status)
+}
+
+func (x *exchange) Write(data []byte) (int, error) {
+	const fitsInSocketBytes = 16 << 10
+	if x.status == 0 {
+		x.WriteHeader(http.StatusOK)
+	}
+	if len(data) > fitsInSocketBytes {
+		_ = http.NewResponseController(x).SetWriteDeadline(time.Now().Add(writeTimeout)) // a recorder has no deadlines
+	}
+	return x.ResponseWriter.Write(data)
+}
+
+// Unwrap serves http.ResponseController.
+func (x *exchange) Unwrap() http.ResponseWriter { return x.ResponseWriter }
+
+func (x *exchange) finish(began time.Time) {
+	x.gateway.limits.bodyBytes.give(x.body.bytes)
+	x.gateway.metrics.requests.WithLabelValues(x.route, strconv.Itoa(x.status)).Observe(time.Since(began).Seconds())
+}
+
+// A meteredBody is charged for bytes as they arrive, so that promising many costs others nothing.
+type meteredBody struct {
+	io.ReadCloser
+	quota *quota
+	bytes int64
+}
+
+func (b *meteredBody) Read(buffer []byte) (int, error) {
+	n, err := b.ReadCloser.Read(buffer)
+	if !b.quota.take(int64(n)) {
+		return 0, errOverloaded
+	}
+	b.bytes += int64(n)
+	return n, err
+}

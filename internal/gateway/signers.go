@@ -1,0 +1,111 @@
+package gateway
+
+import (
+	"encoding/hex"
+	"fmt"
+
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/finality"
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
+)
+
+type signersInput struct {
+	SeenParam
+	Height uint64 `query:"height" doc:"Give the set that signs this height, in place of the one that signs the next block."`
+}
+
+func (c *call) signers(in *signersInput) (reply api.Signers, err error) {
+	s, err := c.blocks()
+	if err != nil {
+		return reply, err
+	}
+	next, height := s.shownHeight()+1, in.Height
+	if height == 0 {
+		height = next
+	} else if height > next {
+		return reply, notFound("who signs block %d is not known yet; the next is %d", height, next)
+	}
+	set, err := c.chain.SignersAt(height)
+	if err != nil {
+		return reply, err
+	}
+	reply = api.Signers{Epoch: set.Epoch, Hash: set.Hash().String(), TotalWeight: set.Total(), Switches: []api.Switch{}}
+	for i, signer := range set.Signers {
+		reply.Signers = append(reply.Signers, api.Signer{
+			Index: i, Name: signer.Name, Key: signer.Key.String(), VoteKey: hex.EncodeToString(signer.VoteKey[:]),
+			Possession: hex.EncodeToString(signer.Possession[:]), Weight: signer.Weight, Address: signer.Address,
+		})
+	}
+	switches, err := c.switchesBelow(height)
+	for _, block := range switches {
+		reply.Switches = append(reply.Switches, api.Switch{Height: block.Height, Epoch: block.Switch.Next.Epoch, Signed: raw(&block)})
+	}
+	return reply, err
+}
+
+type switchInput struct {
+	SeenParam
+	Body api.SwitchRequest
+}
+
+func (c *call) offerSwitch(in *switchInput) (reply api.SwitchReply, err error) {
+	offered := new(ledger.Switch)
+	data, err := hex.DecodeString(in.Body.Switch)
+	if err == nil {
+		err = codec.Decode(data, offered)
+	}
+	if err != nil {
+		return reply, malformed("the switch: %v", err)
+	}
+	s, err := c.blocks()
+	reply.Epoch = offered.Next.Epoch
+	switch {
+	case err != nil:
+		return reply, err
+	case s.view.Halted:
+		return reply, errHalted
+	case offered.Next.Hash() == s.tip.Signers.Hash():
+		return reply, nil
+	}
+	if err := offered.Verify(c.chainID, s.tip.Signers); err != nil {
+		return reply, api.NewProblem(api.CodeBadSignature, fmt.Sprintf("signer set %d cannot take this switch: %v", s.tip.Signers.Epoch, err))
+	}
+	return reply, c.node.OfferSwitch(offered)
+}
+
+func (c *call) listEvidence(*SeenParam) (api.EvidenceList, error) {
+	reply := api.EvidenceList{Evidence: []api.Evidence{}}
+	for _, e := range c.node.Evidence() {
+		reply.Evidence = append(reply.Evidence, api.Evidence{
+			Kind: e.Statement.Kind.String(), Height: e.Statement.Height, Turn: describeTurn(e.Statement.Turn),
+			Hashes: []string{e.Statement.Hash.String(), e.OtherHash.String()}, Convicted: []string{e.Author.String()}, Raw: raw(&e),
+		})
+	}
+	for _, rival := range c.now().view.Rivals {
+		reply.Evidence = append(reply.Evidence, c.describeRival(rival))
+	}
+	return reply, nil
+}
+
+// describeRival convicts those who signed both the rival and this node's block at its height.
+func (g *Gateway) describeRival(rival finality.Rival) api.Evidence {
+	e := api.Evidence{
+		Kind: "rival", Verdict: rival.Verdict.String(), Height: rival.Height, Turn: describeTurn(ledger.Turn{}),
+		Hashes: []string{rival.Hash.String()}, Convicted: []string{}, Raw: raw(&rival.Anchor),
+	}
+	ours, err := g.chain.Signed(rival.Height)
+	if err != nil {
+		return e
+	}
+	e.Hashes = append(e.Hashes, ours.Hash().String())
+	// A rival may be the work of another set than ours at that height, whose indexes mean other signers.
+	if set, err := g.chain.SignersAt(rival.Height); err == nil && rival.Verify(g.chainID, set) == nil {
+		for i, signer := range set.Signers {
+			if rival.Certificate.Signers.Has(i) && ours.Certificate.Signers.Has(i) {
+				e.Convicted = append(e.Convicted, signer.Key.String())
+			}
+		}
+	}
+	return e
+}

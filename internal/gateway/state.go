@@ -1,0 +1,162 @@
+package gateway
+
+import (
+	"context"
+	"runtime"
+	"slices"
+	"sync"
+
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/finality"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// The blocks kept in memory. The tip always is; others make room once they are indexed, and
+// without waiting for that at four times these bounds.
+const (
+	recentBlocks    = 64
+	recentTransfers = 200_000
+	lagAllowance    = 4
+)
+
+// A state is everything that a reply may reflect, apart from balances. It never changes.
+type state struct {
+	tip      *ledger.Tip
+	view     *finality.View // speaks of no block above tip
+	caughtUp bool
+	recent   []*recentBlock // consecutive and ending with the tip, or none
+
+	token     token
+	tokenText []string      // as a header's value
+	replaced  chan struct{} // closed when there is a newer state
+}
+
+type recentBlock struct {
+	*ledger.Block
+	hash      ledger.Hash
+	ids       []ledger.Hash
+	positions map[ledger.Hash]uint32
+}
+
+// beforeRecent is the highest block that is not in memory.
+func (s *state) beforeRecent() uint64 { return s.tip.Height - uint64(len(s.recent)) }
+
+// block returns a block if it is in memory, or nil.
+func (s *state) block(height uint64) *recentBlock {
+	if height <= s.beforeRecent() || height > s.tip.Height {
+		return nil
+	}
+	return s.recent[height-s.beforeRecent()-1]
+}
+
+func (s *state) finalHeight() uint64 { return min(s.view.FinalHeight, s.tip.Height) }
+
+// shownHeight is the highest block that may be served.
+func (s *state) shownHeight() uint64 {
+	if s.view.Halted {
+		return s.finalHeight()
+	}
+	return s.tip.Height
+}
+
+// status is that of a committed block, and of the transfers in it.
+func (s *state) status(height uint64) string {
+	switch {
+	case height <= s.view.FinalHeight:
+		return api.Final
+	case height <= s.view.AnchoredHeight:
+		return api.Anchored
+	}
+	return api.Confirmed
+}
+
+func (g *Gateway) now() *state { return g.state.Load() }
+
+func (g *Gateway) follow(ctx context.Context) {
+	for {
+		chainChanged, viewChanged, nodeChanged := g.chain.Changed(), g.node.Judge().Changed(), g.node.Changed()
+		g.publish()
+		select {
+		case <-chainChanged:
+		case <-viewChanged:
+		case <-nodeChanged:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// publish replaces the state if the node has moved on.
+func (g *Gateway) publish() {
+	// The tip is read last, so that it is at least as new as what the others say about it.
+	s := &state{caughtUp: g.node.State().CaughtUp, view: g.node.Judge().View(), replaced: make(chan struct{})}
+	s.tip = g.chain.Tip()
+	s.token = token{height: s.tip.Height, work: s.view.Fork.Tip().Work}
+	old := g.now()
+	if old != nil {
+		if s.tip.Height == old.tip.Height && s.view == old.view && s.caughtUp == old.caughtUp {
+			return
+		}
+		defer close(old.replaced)
+		s.token = s.token.merge(old.token)
+		if s.caughtUp {
+			s.recent = g.trim(g.extend(old, s.tip.Height))
+		}
+	}
+	s.tokenText = []string{s.token.String()}
+	g.state.Store(s)
+}
+
+// extend returns the blocks of an old state and those that followed them. After a leap, or a block
+// that cannot be read, it starts afresh and leaves the gap to the index.
+func (g *Gateway) extend(old *state, height uint64) []*recentBlock {
+	const maxLeapBlocks = 8
+	recent, from := slices.Clone(old.recent), old.tip.Height+1
+	if height-old.tip.Height > maxLeapBlocks {
+		recent, from = nil, height
+	}
+	for ; from <= height; from++ {
+		block, err := g.chain.Block(from)
+		if err != nil {
+			recent = nil
+			continue
+		}
+		b := &recentBlock{Block: block, hash: block.Hash(), ids: g.ids(block), positions: make(map[ledger.Hash]uint32, block.Count)}
+		for position, id := range b.ids {
+			b.positions[id] = uint32(position)
+		}
+		recent = append(recent, b)
+	}
+	return recent
+}
+
+func (g *Gateway) trim(recent []*recentBlock) []*recentBlock {
+	indexed, transfers := g.index.Reach().Height, 0
+	for i, b := range slices.Backward(recent) {
+		transfers += len(b.ids)
+		allowance, blocks := 1, len(recent)-i
+		if b.Height > indexed {
+			allowance = lagAllowance
+		}
+		if blocks > 1 && (blocks > allowance*recentBlocks || transfers > allowance*recentTransfers) {
+			return slices.Delete(recent, 0, i+1)
+		}
+	}
+	return recent
+}
+
+// ids hashes a block's transfers on every core, since all who wait for them wait for this.
+func (g *Gateway) ids(block *ledger.Block) []ledger.Hash {
+	ids := make([]ledger.Hash, len(block.Transfers))
+	share := max(2048, len(ids)/runtime.GOMAXPROCS(0)+1)
+	var workers sync.WaitGroup
+	for from := 0; from < len(ids); from += share {
+		workers.Go(func() {
+			for i := from; i < min(from+share, len(ids)); i++ {
+				ids[i] = block.Transfers[i].ID(g.chainID)
+			}
+		})
+	}
+	workers.Wait()
+	return ids
+}

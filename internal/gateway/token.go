@@ -1,0 +1,64 @@
+package gateway
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"strings"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+// A token says how much a client has been shown. Its text is what api.Newer expects: the height in
+// 16 hex digits, a dash, and the work in hex with no leading zeros.
+type token struct {
+	height uint64
+	work   ledger.Work
+}
+
+func (t token) String() string {
+	return fmt.Sprintf("%016x-%s", t.height, strings.TrimLeft(hex.EncodeToString(t.work[:]), "0"))
+}
+
+// parseToken takes no text for the token of a client that has seen nothing.
+func parseToken(text string) (t token, ok bool) {
+	if text == "" {
+		return token{}, true
+	}
+	const heightDigits, workDigits = 16, 2 * len(t.work)
+	height, work, found := strings.Cut(text, "-")
+	if !found || len(height) != heightDigits || len(work) > workDigits {
+		return token{}, false
+	}
+	var digits [heightDigits + workDigits]byte
+	for i := range digits {
+		digits[i] = '0'
+	}
+	copy(digits[:], height)
+	copy(digits[len(digits)-len(work):], work)
+	var raw [len(digits) / 2]byte
+	if _, err := hex.Decode(raw[:], digits[:]); err != nil {
+		return token{}, false
+	}
+	return token{height: binary.BigEndian.Uint64(raw[:]), work: ledger.Work(raw[8:])}, true
+}
+
+func (t token) merge(other token) token {
+	if other.work.Compare(t.work) > 0 {
+		t.work = other.work
+	}
+	t.height = max(t.height, other.height)
+	return t
+}
+
+// stamp returns the token for a reply that is about to leave. The chain only grows, so this is no
+// older than anything the reply reflects; and it is never older than what the client sent, so that
+// a client may simply keep the last one, even from a refusal.
+func (g *Gateway) stamp(sent string) []string {
+	s := g.now()
+	t, _ := parseToken(sent)
+	if t = t.merge(s.token).merge(token{height: g.chain.Tip().Height}); t == s.token {
+		return s.tokenText
+	}
+	return []string{t.String()}
+}
