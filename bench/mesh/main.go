@@ -1,7 +1,8 @@
 //go:build linux
 
 // Command mesh measures what a full mesh costs on one machine, with a process for each node and real
-// TLS on loopback: how long it takes to form, what it costs when idle, and how chunks spread over it.
+// TLS on loopback: how long it takes to form, what it costs when idle, how chunks spread over it, and
+// how it heals.
 //
 //	go run ./bench/mesh -signers 200 -regions -megabytes 0.8
 //
@@ -35,6 +36,7 @@ var (
 	blocks    = flag.Int("blocks", 5, "how many blocks of two seconds")
 	mute      = flag.Float64("mute", 0, "the share of signers that stay connected but relay nothing")
 	shards    = flag.Bool("shards", false, "spread by erasure-coded shards, not by the tree")
+	partition = flag.Duration("partition", 0, "at the end, cut the nodes in two halves for this long")
 	nodeIndex = flag.Int("node", -1, "run as this node; the benchmark sets it")
 )
 
@@ -51,6 +53,7 @@ type cast struct {
 
 // A reading is a node's running totals.
 type reading struct {
+	At                       time.Time
 	CPU                      time.Duration
 	ResidentBytes            int64
 	LinksLost                int
@@ -177,6 +180,25 @@ func measure(processes []*process, c cast) error {
 		quorum, followers := waits(c, loaded, height+1)
 		fmt.Printf("block %d: 70%% of weight after %s, gateways after %s\n", height+1, quorum, followers)
 	}
+	return measureHealing(processes)
+}
+
+func measureHealing(processes []*process) error {
+	if *partition == 0 {
+		return nil
+	}
+	cut, err := exchange[reading](processes, *partition)
+	if err != nil {
+		return err
+	}
+	began := time.Now()
+	healed, err := exchange[reading](processes, nil)
+	if err != nil {
+		return err
+	}
+	fmt.Printf("healed: the producer in %.1f s, all in %.1f s, for %.0f CPU-s; %d links had been lost, and %d more were\n",
+		healed[len(healed)-1].At.Sub(began).Seconds(), time.Since(began).Seconds(), (total(healed).CPU - total(cut).CPU).Seconds(),
+		total(cut).LinksLost/2, (total(healed).LinksLost-total(cut).LinksLost)/2)
 	return nil
 }
 

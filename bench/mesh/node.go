@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"slices"
@@ -75,8 +76,21 @@ func runNode() (err error) {
 	step(&period, func() any { time.Sleep(period); return n.read() })
 	step(&period, func() any { time.Sleep(period); return n.read() })
 	step(new(any), func() any { n.stream(c); return n.read() })
-	_ = in.Decode(new(any)) // the links stay up until every node has been read
+	step(&period, func() any { sockets.Set(halves(c)); time.Sleep(period); return n.read() })
+	step(new(any), func() any { sockets.Set(wan.Conditions{Nodes: c.Nodes}); n.form(c); return n.read() })
+	step(new(any), func() any { return nil }) // the links stay up until every node has been read
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
 	return err
+}
+
+func halves(c cast) wan.Conditions {
+	sides := make([][]string, 2)
+	for i, n := range c.Nodes {
+		sides[i%2] = append(sides[i%2], n.Name)
+	}
+	return wan.Conditions{Nodes: c.Nodes, Partitions: []wan.Partition{{Sides: sides}}}
 }
 
 func (n *node) form(c cast) {
@@ -132,7 +146,7 @@ func (n *node) read() reading {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return reading{
-		CPU: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), ResidentBytes: usage.Maxrss << 10,
+		At: time.Now(), CPU: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), ResidentBytes: usage.Maxrss << 10,
 		LinksLost: int(n.lost.Load()), SentBytes: int(n.sent.Load()), ReceivedBytes: int(n.received.Load()),
 		Complete: maps.Clone(n.complete),
 	}
