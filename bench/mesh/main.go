@@ -35,7 +35,6 @@ var (
 	chunkGap  = flag.Duration("chunk-gap", 100*time.Millisecond, "time between chunks")
 	blocks    = flag.Int("blocks", 5, "how many blocks of two seconds")
 	mute      = flag.Float64("mute", 0, "the share of signers that stay connected but relay nothing")
-	shards    = flag.Bool("shards", false, "spread by erasure-coded shards, not by the tree")
 	partition = flag.Duration("partition", 0, "at the end, cut the nodes in two halves for this long")
 	nodeIndex = flag.Int("node", -1, "run as this node; the benchmark sets it")
 )

@@ -27,17 +27,10 @@ const drainPeriod = 3 * time.Second
 
 var turn = ledger.Turn{Work: ledger.WorkOf(1)}
 
-type spreader interface {
-	Follow(ledger.Turn, ledger.Key, *ledger.SignerSet, uint64)
-	Publish(relay.Stream, uint32, []byte, bool)
-	Receive(ledger.Key, []byte)
-	Run(context.Context) error
-}
-
 // A node is the handler of its mesh, and the network of its relay.
 type node struct {
 	*peer.Mesh
-	relay                spreader
+	relay                *relay.Relay
 	mute                 atomic.Bool
 	sent, received, lost atomic.Int64
 
@@ -48,10 +41,7 @@ type node struct {
 func runNode() (err error) {
 	name, key := fmt.Sprint(*nodeIndex), ledger.DevKey(uint64(*nodeIndex))
 	sockets, n := wan.New(name), &node{complete: map[uint64]time.Time{}}
-	config := relay.Config{Key: key, Network: n, Deliver: n.deliver, MaxStreamBytes: 64 << 20}
-	if n.relay = relay.New(config); *shards {
-		n.relay = relay.NewShards(config)
-	}
+	n.relay = relay.New(relay.Config{Key: key, Network: n, Deliver: n.deliver, MaxStreamBytes: 64 << 20})
 	if n.Mesh, err = peer.Listen(peer.Config{Key: key, Listen: "127.0.0.1:0", Sockets: sockets}, n); err != nil {
 		return err
 	}

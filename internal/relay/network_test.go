@@ -28,15 +28,6 @@ var roundTripMS = [5][5]time.Duration{
 	{215, 170, 155, 60, 1},
 }
 
-// A spreader is what a node sees of a Relay.
-type spreader interface {
-	Follow(ledger.Turn, ledger.Key, *ledger.SignerSet, uint64)
-	Publish(Stream, uint32, []byte, bool)
-	Expect(Stream, uint32)
-	Receive(ledger.Key, []byte)
-	Run(context.Context) error
-}
-
 type conduct int
 
 const (
@@ -59,7 +50,7 @@ type network struct {
 
 type node struct {
 	peer.Network // only for the methods that a Relay never calls
-	spreader
+	*Relay
 	net     *network
 	private ed25519.PrivateKey
 	key     ledger.Key
@@ -76,10 +67,7 @@ type node struct {
 type shape struct {
 	signers, followers, producerRegion int
 	gigabits                           float64
-	build                              func(Config) spreader
 }
-
-func tree(config Config) spreader { return New(config) }
 
 const testStreamBytes = 32 << 20
 
@@ -96,7 +84,7 @@ func newNetwork(tb testing.TB, s shape) *network {
 	for i := range s.signers + s.followers + 1 {
 		n := &node{net: w, private: ledgertest.Key(fmt.Sprint(i)), region: i % len(roundTripMS), delivered: map[Stream][][]byte{}}
 		n.key = ledger.KeyOf(n.private)
-		n.spreader = s.build(Config{Key: n.private, Network: n, MaxStreamBytes: testStreamBytes, Deliver: func(id Stream, index uint32, payload []byte) {
+		n.Relay = New(Config{Key: n.private, Network: n, MaxStreamBytes: testStreamBytes, Deliver: func(id Stream, index uint32, payload []byte) {
 			w.mu.Lock()
 			defer w.mu.Unlock()
 			if int(index) != len(n.delivered[id]) {

@@ -21,7 +21,7 @@ var firstStream = Stream{Turn: firstTurn, Height: 1}
 // scene runs a test on a network that follows the first turn. Sleeping in it costs no real time.
 func scene(t *testing.T, signers int, test func(*testing.T, *network)) {
 	synctest.Test(t, func(t *testing.T) {
-		w := newNetwork(t, shape{signers: signers, followers: 5, gigabits: 10, build: tree})
+		w := newNetwork(t, shape{signers: signers, followers: 5, gigabits: 10})
 		w.follow(firstTurn, 0)
 		test(t, w)
 	})
@@ -146,7 +146,7 @@ func TestOnlyTheProducerCanMakeANodeForwardAndOnlyOnce(t *testing.T) {
 
 func TestAnEquivocatingOrEndlessProducerBloatsNothing(t *testing.T) {
 	scene(t, 7, func(t *testing.T, w *network) {
-		victim, r := w.nodes[0], w.nodes[0].spreader.(*Relay)
+		victim, r := w.nodes[0], w.nodes[0].Relay
 		victim.Receive(w.producer.key, w.producer.signed(firstStream, 0, "one", nil))
 		victim.Receive(w.producer.key, w.producer.signed(firstStream, 0, "other", nil))
 		large := string(make([]byte, MaxChunkBytes))
@@ -227,7 +227,7 @@ func TestATreeReachesEveryoneWhateverTheRoundTrips(t *testing.T) {
 }
 
 func FuzzReceive(f *testing.F) {
-	w := newNetwork(f, shape{signers: 3, gigabits: 10, build: tree})
+	w := newNetwork(f, shape{signers: 3, gigabits: 10})
 	f.Add(w.producer.signed(firstStream, 0, "chunk", nil))
 	f.Add(w.producer.signed(firstStream, 7, "chunk", &Route{Signers: ledger.Bitmap{0xff}, Followers: []ledger.Key{{1}}}))
 	f.Add(codec.Encode(&end{stream: firstStream, last: MaxChunks - 1}))

@@ -15,11 +15,11 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var measure = flag.Bool("measure", false, "print how chunks spread among 200 signers; takes some minutes")
+var measure = flag.Bool("measure", false, "print how chunks spread among 200 signers")
 
 // TestMeasureSpreading is a benchmark, which has to be a test to get a simulated clock:
 //
-//	go test ./internal/relay -run Measure -measure -timeout 30m -v
+//	go test ./internal/relay -run Measure -measure -v
 //
 // Each row is one block of a second, in ten chunks, from a producer in each region in turn, with other
 // bad signers each time. Times are the network's alone, from the last chunk's Publish, as mean/worst.
@@ -28,30 +28,22 @@ func TestMeasureSpreading(t *testing.T) {
 	if !*measure {
 		t.Skip("a benchmark; pass -measure")
 	}
-	designs := []struct {
-		name  string
-		build func(Config) spreader
-	}{{"tree", tree}, {"shards", func(c Config) spreader { return NewShards(c) }}}
-	fmt.Println("| design | MB/s | uplink Gbit/s | bad relays | 70% of weight, ms | gateways, ms | received, mean/most | producer sends | frames a chunk | CPU ms a node a second |")
+	fmt.Println("| MB/s | uplink Gbit/s | bad relays | 70% of weight, ms | gateways, ms | received, mean/most | producer sends | frames a chunk | CPU ms a node a second |")
 	for _, load := range []struct{ megabytes, gigabits float64 }{{0.8, 1}, {8, 10}, {8, 1}} {
 		for _, fault := range []struct {
 			name     string
 			share    float64
 			conducts []conduct
 		}{{"none", 0, nil}, {"30% dead", 0.3, []conduct{dead}}, {"30% lying", 0.3, []conduct{forging}}} {
-			for _, design := range designs {
-				t.Run(design.name, func(t *testing.T) {
-					var trials []trial
-					for region := range roundTripMS {
-						synctest.Test(t, func(t *testing.T) {
-							w := newNetwork(t, shape{signers: 200, followers: 5, producerRegion: region, gigabits: load.gigabits, build: design.build})
-							w.spoilAtMost30PercentOfWeight(uint64(region), fault.share, fault.conducts)
-							trials = append(trials, w.spread(t, int(load.megabytes*1e6)))
-						})
-					}
-					fmt.Printf("| %s | %v | %v | %s | %s\n", design.name, load.megabytes, load.gigabits, fault.name, summarise(trials))
+			var trials []trial
+			for region := range roundTripMS {
+				synctest.Test(t, func(t *testing.T) {
+					w := newNetwork(t, shape{signers: 200, followers: 5, producerRegion: region, gigabits: load.gigabits})
+					w.spoilAtMost30PercentOfWeight(uint64(region), fault.share, fault.conducts)
+					trials = append(trials, w.spread(t, int(load.megabytes*1e6)))
 				})
 			}
+			fmt.Printf("| %v | %v | %s | %s\n", load.megabytes, load.gigabits, fault.name, summarise(trials))
 		}
 	}
 }
