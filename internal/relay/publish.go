@@ -1,37 +1,23 @@
 package relay
 
 import (
-	"errors"
+	"time"
 
 	"github.com/tallyport/quillway/ledger/codec"
 )
 
-var errTooMuch = errors.New("the chunk is too large, repeats an index, or makes its stream too long")
-
-// Publish signs a chunk and spreads it to the signers and to every other connected peer. It does
-// nothing unless Follow has named this node the producer and the stream is wanted. The caller keeps
-// the payload.
+// Publish signs a chunk and spreads it to the signers and to every other connected peer, once Follow
+// has named this node the producer and the stream is wanted. The caller keeps the payload. Saying
+// that a chunk is the last lets its repair begin before the proposal is out.
 func (r *Relay) Publish(id Stream, index uint32, payload []byte, last bool) {
+	if len(payload) > MaxChunkBytes || index >= MaxChunks {
+		r.log.Error("did not publish a chunk that is out of bounds; please report this bug", "index", index, "bytes", len(payload))
+		return
+	}
 	chunk := Chunk{Stream: id, Index: index, Payload: payload}
 	chunk.Sign(r.config.ChainID, r.config.Key)
-	bare := chunk.Frame()
+	listeners := r.spread(&chunk, chunk.Frame())
 
-	v, rotation, err := r.keepOwn(&chunk, bare)
-	if err != nil {
-		r.log.Error("did not publish a chunk; please report this bug", "height", id.Height, "index", index, "error", err)
-		return
-	}
-	if !v.wants(id) || v.producer != r.self {
-		return
-	}
-	listeners := r.audience(v.signers)
-	for _, b := range plan(listeners, len(v.signers.Signers), rotation) {
-		if chunk.Route = b.route; b.route == nil {
-			r.send(b.relay, bare)
-		} else {
-			r.send(b.relay, chunk.Frame())
-		}
-	}
 	// A gap shows when a later chunk comes. Nothing comes after the last, so everyone is told of it.
 	if last && len(listeners) > maxDirect {
 		notice := codec.Encode(&end{stream: id, last: index})
@@ -41,20 +27,41 @@ func (r *Relay) Publish(id Stream, index uint32, payload []byte, last bool) {
 	}
 }
 
-// keepOwn holds the producer's own chunk, for repairs.
-func (r *Relay) keepOwn(chunk *Chunk, frame []byte) (v view, rotation int, err error) {
+// spread sends this node's own chunk down a new tree, and returns who is in it.
+func (r *Relay) spread(chunk *Chunk, frame []byte) []listener {
+	v, rotation, ok := r.keepOwn(chunk, frame)
+	if !ok {
+		return nil
+	}
+	listeners := r.audience(v.signers)
+	for _, b := range plan(listeners, len(v.signers.Signers), rotation) {
+		if chunk.Route = b.route; b.route == nil {
+			r.send(b.relay, frame)
+		} else {
+			r.send(b.relay, chunk.Frame())
+		}
+	}
+	return listeners
+}
+
+// keepOwn holds a chunk for repairs, and reports whether it is to be sent now.
+func (r *Relay) keepOwn(chunk *Chunk, frame []byte) (v view, rotation int, ok bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	s := r.stream(chunk.Stream)
-	if s == nil || r.view.producer != r.self {
-		return r.view, 0, nil
+	if s == nil && !r.view.passed(chunk.Stream) {
+		r.early.add(arrival{from: r.self, stream: chunk.Stream, frame: frame, at: time.Now()})
 	}
-	if len(chunk.Payload) > MaxChunkBytes || chunk.Index >= MaxChunks || s.chunks[chunk.Index] != nil ||
-		s.keep(chunk.Index, frame, r.config.MaxStreamBytes) == nil {
-		return r.view, 0, errTooMuch
+	if s == nil || r.view.producer != r.self {
+		return v, 0, false
+	}
+	if s.chunks[chunk.Index] != nil || s.keep(chunk.Index, frame, r.config.MaxStreamBytes) == nil {
+		r.log.Error("did not publish a chunk that repeats an index or overfills its stream; please report this bug",
+			"height", chunk.Stream.Height, "index", chunk.Index)
+		return v, 0, false
 	}
 	s.next = MaxChunks // nothing to deliver, and nothing to ask for
 	r.metrics.payloadBytes.Add(float64(len(chunk.Payload)))
 	r.rotation++
-	return r.view, r.rotation, nil
+	return r.view, r.rotation, true
 }

@@ -113,7 +113,7 @@ func (r *Relay) hold(s *stream, v view, from ledger.Key, chunk *Chunk, frame []b
 	return s.keep(chunk.Index, frame, r.config.MaxStreamBytes)
 }
 
-// forward serves signers first, the heaviest too if the set is in order of weight.
+// forward serves signers before followers, since a block waits only for them.
 func (r *Relay) forward(v view, route *Route, frame []byte) {
 	for i, signer := range v.signers.Signers {
 		if route.Signers.Has(i) {
@@ -142,8 +142,10 @@ func (r *Relay) admitEarly() {
 	for _, a := range due {
 		if a.frame[0] == kindEnd {
 			r.receiveEnd(a.from, a.frame)
-		} else {
+		} else if a.from != r.self {
 			r.receiveChunk(a.from, a.frame)
+		} else if own, err := ParseChunk(a.frame); err == nil {
+			r.spread(own, a.frame)
 		}
 	}
 }

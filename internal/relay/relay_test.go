@@ -98,6 +98,16 @@ func TestChunksThatOutrunTheirTurnAreKept(t *testing.T) {
 	})
 }
 
+func TestChunksPublishedBeforeFollowGoOutAfterIt(t *testing.T) {
+	scene(t, 30, func(t *testing.T, w *network) {
+		next := Stream{Turn: ledger.Turn{Work: ledger.WorkOf(2)}, Height: 1}
+		payloads := w.publish(next, 3, 100, 0)
+		require.Zero(t, w.producer.sentBytes)
+		w.follow(next.Turn, 0)
+		w.requireHonestHave(t, next, payloads)
+	})
+}
+
 func TestANodeThatMissedAWholeStreamGetsItOnExpect(t *testing.T) {
 	for _, signers := range []int{1, 7} {
 		scene(t, signers, func(t *testing.T, w *network) {

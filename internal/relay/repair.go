@@ -110,7 +110,7 @@ func (r *Relay) answer(to ledger.Key, a ask) {
 	}
 	for _, i := range a.indexes {
 		if h := s.chunks[uint32(i)]; h != nil && r.affords(s, h, to) {
-			s.repairedBytes += len(h.frame) - chunkOverheadBytes
+			s.repairedBytes += len(h.frame)
 			r.send(to, h.frame)
 		}
 	}
@@ -119,7 +119,7 @@ func (r *Relay) answer(to ledger.Key, a ask) {
 // affords keeps asks from being a way to use up a node's bandwidth. A signer gets each chunk once,
 // followers share a rate, and the producer spends on repairs no more than one copy of the stream.
 func (r *Relay) affords(s *stream, h *held, to ledger.Key) bool {
-	if r.view.producer == r.self && s.repairedBytes+len(h.frame)-chunkOverheadBytes > s.payloadBytes {
+	if r.view.producer == r.self && s.repairedBytes+len(h.frame) > s.payloadBytes+len(s.chunks)*chunkOverheadBytes {
 		return false
 	}
 	signer, ok := r.view.signers.Index(to)
