@@ -63,12 +63,14 @@ func (m *Mesh) reach(ctx context.Context, to *member) *link {
 		if l := m.link(to.Key); l.alive() {
 			return l
 		}
+		tried := time.Now()
 		err := m.dial(ctx, to)
 		if err != nil && !complained && time.Since(began) > complainAfter {
 			complained = true
 			m.log.Warn("cannot reach a peer, and will keep trying", "peer", to.Key, "address", to.Address, "error", err)
 		}
-		if !sleep(ctx, jitter(pause)) {
+		// The attempt counts towards the pause, so that there is no lull in probing a partition.
+		if !sleep(ctx, jitter(pause)-time.Since(tried)) || ctx.Err() != nil {
 			return nil
 		}
 	}
