@@ -37,6 +37,13 @@ func (r *request) Code(c *codec.Codec) {
 	c.U64(&r.number)
 }
 
+// BlockAskedFor returns the hash in a call for a block, whose reply is the encoded block.
+func BlockAskedFor(call []byte) (hash ledger.Hash, ok bool) {
+	var r request
+	ok = codec.Decode(call, &r) == nil && r.kind == kindBlock
+	return r.hash, ok
+}
+
 type signedList []ledger.Signed
 
 // Code implements codec.Value.

@@ -37,7 +37,7 @@ func Listen(path string) (net.Listener, error) {
 	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	listener, err := byShortPath(path, func(short string) (*net.UnixListener, error) {
+	listener, err := ByShortPath(path, func(short string) (*net.UnixListener, error) {
 		return net.ListenUnix("unix", &net.UnixAddr{Name: short})
 	})
 	if err != nil {
@@ -110,7 +110,7 @@ func Transport(path string) http.RoundTripper {
 	return &http.Transport{
 		DisableKeepAlives: true,
 		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
-			conn, err := byShortPath(path, func(short string) (net.Conn, error) {
+			conn, err := ByShortPath(path, func(short string) (net.Conn, error) {
 				return new(net.Dialer).DialContext(ctx, "unix", short)
 			})
 			if err != nil {
@@ -121,9 +121,9 @@ func Transport(path string) http.RoundTripper {
 	}
 }
 
-// byShortPath calls use with a name for path that fits a socket address,
+// ByShortPath calls use with a name for path that fits a socket address,
 // through a passing symbolic link if need be.
-func byShortPath[T any](path string, use func(string) (T, error)) (result T, err error) {
+func ByShortPath[T any](path string, use func(string) (T, error)) (result T, err error) {
 	if len(path) <= maxSocketPathBytes {
 		return use(path)
 	}

@@ -1,2 +1,330 @@
-// Package devnet runs a whole network on one machine.
+// Package devnet runs a whole network on one machine, each node in a process
+// of its own on real sockets and a real disk, and carries out faults on it.
+//
+// A node that dies of no fault stays down and is reported: starting it again
+// would hide a bug.
 package devnet
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallyport/quillway/internal/lab/control"
+	"github.com/tallyport/quillway/internal/lab/fault"
+	"github.com/tallyport/quillway/internal/service"
+	"github.com/tallyport/quillway/ledger"
+)
+
+const (
+	// startTimeout is generous: a busy machine may have to load tens of
+	// millions of accounts many times over.
+	startTimeout = 10 * time.Minute
+	stopTimeout  = 10 * time.Second
+	pollInterval = 50 * time.Millisecond
+)
+
+// A Devnet is a running network.
+type Devnet struct {
+	Dir     string // absolute
+	Genesis *ledger.Genesis
+
+	program string
+	log     *slog.Logger
+	plan    *Manifest
+	held    []io.Closer // the folder's lock and the ports
+
+	life  context.Context // ends at Stop
+	end   context.CancelFunc
+	tasks sync.WaitGroup
+	stop  sync.Once
+
+	mu      sync.Mutex
+	members []*member // the slice itself never changes
+	ready   bool
+	faults  []*injection // by rising id
+	lastID  int
+	crashes []error
+}
+
+// A member is a node and its process. The fields but Node are under Devnet.mu.
+type member struct {
+	Node
+	process    *process // nil while it is down
+	paused     bool
+	died       bool   // of itself; it stays down until a fault's end starts it
+	conditions []byte // as last written
+}
+
+// Start runs the devnet in options.Dir, founding it first if there is none, and
+// returns once it confirms transfers. ctx bounds only the start: call Stop.
+func Start(ctx context.Context, options Options) (_ *Devnet, err error) {
+	d := &Devnet{program: options.Program, log: cmp.Or(options.Log, slog.New(slog.DiscardHandler))}
+	d.life, d.end = context.WithCancel(context.WithoutCancel(ctx))
+	defer func() {
+		if err != nil {
+			_ = d.Stop() // err already says what Stop would
+		}
+	}()
+	if err := d.open(ctx, options); err != nil {
+		return nil, err
+	}
+	if err := d.change(func() error { return nil }); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	if err := d.AwaitReady(ctx); err != nil {
+		return nil, err
+	}
+	if err := d.serve(); err != nil {
+		return nil, err
+	}
+	return d, d.change(func() error { d.ready = true; return nil })
+}
+
+func (d *Devnet) open(ctx context.Context, options Options) (err error) {
+	if d.program == "" {
+		if d.program, err = os.Executable(); err != nil {
+			return err
+		}
+	}
+	if options.Dir == "" {
+		if options.Dir, err = os.MkdirTemp("", "quillway-devnet-"); err != nil {
+			return err
+		}
+	}
+	if d.Dir, err = filepath.Abs(options.Dir); err != nil {
+		return err
+	}
+	lock, err := service.LockFolder(vfs.Default, filepath.Join(d.Dir, labFolder))
+	if err != nil {
+		return fmt.Errorf("is a devnet already running in %s? %w", d.Dir, err)
+	}
+	d.held = append(d.held, lock)
+	if err := d.withdrawManifest(); err != nil {
+		return err
+	}
+	if err := d.openPlan(ctx, options); err != nil {
+		return err
+	}
+	for _, node := range d.plan.Nodes {
+		node.Dir = filepath.Join(d.Dir, node.Dir)
+		d.members = append(d.members, &member{Node: node})
+		if err := os.MkdirAll(RigFolder(d.Dir, node.Name), 0o700); err != nil {
+			return err
+		}
+	}
+	past, err := fault.ReadLog(d.Dir)
+	for _, report := range past {
+		d.lastID = max(d.lastID, report.ID)
+	}
+	if err != nil {
+		return err
+	}
+	d.Genesis, err = service.LoadGenesis(GenesisFile(d.Dir))
+	return errors.Join(err, os.MkdirAll(filepath.Join(d.Dir, logFolder), 0o755))
+}
+
+// openPlan takes the ports of the devnet in d.Dir, or founds one on free ports.
+func (d *Devnet) openPlan(ctx context.Context, options Options) error {
+	var saved plan
+	err := readJSON(planFile(d.Dir), &saved)
+	if errors.Is(err, fs.ErrNotExist) {
+		options = options.WithDefaults()
+		if err := options.check(); err != nil {
+			return err
+		}
+		first, ports, err := claimFreePorts(options.ports())
+		if err != nil {
+			return err
+		}
+		d.held, options.Dir = append(d.held, ports), d.Dir
+		d.plan, err = Layout(ctx, options, Placement{FirstPort: first})
+		return err
+	} else if err != nil {
+		return err
+	}
+	if saved.Ports == 0 {
+		return fmt.Errorf("%s was laid out for several machines; run each node from its own folder, or choose another --dir", d.Dir)
+	}
+	ports, err := claimPorts(saved.FirstPort, saved.Ports)
+	if err != nil {
+		return fmt.Errorf("the genesis in %s names ports that are now taken (%w); stop what holds them, or choose another --dir", d.Dir, err)
+	}
+	d.held, d.plan = append(d.held, ports), &saved.Manifest
+	return nil
+}
+
+func (d *Devnet) serve() error {
+	listener, err := control.Listen(fault.Socket(d.Dir))
+	if err != nil {
+		return err
+	}
+	mux := http.NewServeMux()
+	control.Handle(mux, "inject", d.Inject)
+	control.Handle(mux, "await", d.Await)
+	d.tasks.Go(func() {
+		if err := control.Serve(d.life, listener, mux); err != nil {
+			d.log.Error("the devnet can take no more faults", "error", err)
+		}
+	})
+	return nil
+}
+
+// Stop ends every fault and every node, and returns Err.
+func (d *Devnet) Stop() error {
+	d.stop.Do(func() {
+		d.mu.Lock()
+		d.end()
+		d.mu.Unlock()
+		d.tasks.Wait()
+
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		if d.ready {
+			d.crashes = append(d.crashes, d.withdrawManifest())
+		}
+		d.stopProcesses()
+		for _, held := range d.held {
+			d.crashes = append(d.crashes, held.Close())
+		}
+	})
+	return d.Err()
+}
+
+// stopProcesses stops the base chain last, so that no node has cause to complain of it.
+func (d *Devnet) stopProcesses() {
+	for _, base := range []bool{false, true} {
+		var stopping sync.WaitGroup
+		for _, m := range d.members {
+			if p := m.process; p != nil && (m.Role == "base") == base {
+				m.process = nil
+				stopping.Go(func() { d.stopProcess(m.Name, p) })
+			}
+		}
+		stopping.Wait()
+	}
+}
+
+func (d *Devnet) stopProcess(name string, p *process) {
+	p.signal(syscall.SIGTERM)
+	p.signal(syscall.SIGCONT)
+	select {
+	case <-p.exited:
+	case <-time.After(stopTimeout):
+		d.log.Warn("killing a node that is slow to stop", "node", name)
+		p.signal(syscall.SIGKILL)
+		<-p.exited
+	}
+}
+
+// Err names every node that has died of no fault, with the end of its log.
+func (d *Devnet) Err() error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return errors.Join(d.crashes...)
+}
+
+// Manifest describes the devnet as it is now.
+func (d *Devnet) Manifest() *Manifest {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.manifest()
+}
+
+func (d *Devnet) manifest() *Manifest {
+	manifest := *d.plan
+	manifest.Nodes = nil
+	for _, m := range d.members {
+		node := m.Node
+		if m.process != nil {
+			node.PID = m.process.Pid
+		}
+		manifest.Nodes = append(manifest.Nodes, node)
+	}
+	return &manifest
+}
+
+func (d *Devnet) withdrawManifest() error {
+	if err := os.Remove(ManifestFile(d.Dir)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+func (d *Devnet) member(name string) *member {
+	return d.members[slices.IndexFunc(d.members, func(m *member) bool { return m.Name == name })]
+}
+
+// launch starts a member's process. The caller holds d.mu.
+func (d *Devnet) launch(m *member) error {
+	command := exec.Command(d.program, "devnet", "node", "--config", filepath.Join(m.Dir, configFile), "--supervised")
+	command.Env = os.Environ()
+	if m.Role == "signer" && os.Getenv("GOMAXPROCS") == "" {
+		command.Env = append(command.Env, "GOMAXPROCS="+strconv.Itoa(d.threadsPerSigner()))
+	}
+	p, err := startProcess(command, LogFile(d.Dir, m.Name))
+	if err != nil {
+		return fmt.Errorf("starting %s: %w", m.Name, err)
+	}
+	m.process = p
+	d.tasks.Go(func() {
+		select {
+		case <-p.exited:
+			d.mu.Lock()
+			defer d.mu.Unlock()
+			d.noticeExit(m, p)
+		case <-d.life.Done():
+		}
+	})
+	return nil
+}
+
+// threadsPerSigner shares the cores out, twice over. If each of 200 signers
+// took the machine for its own, their idle threads and collectors would use it up.
+func (d *Devnet) threadsPerSigner() int {
+	cores := runtime.GOMAXPROCS(0)
+	return min(max(2*cores/len(d.Genesis.Signers.Signers), 2), cores)
+}
+
+// noticeExit records an exit that the devnet did not bring about. The caller holds d.mu.
+func (d *Devnet) noticeExit(m *member, p *process) {
+	if m.process != p {
+		return
+	}
+	m.process, m.paused, m.died = nil, false, true
+	if f := d.faultOn(m, "full_disk"); f != nil && p.state.ExitCode() == 1 {
+		f.count("stopped_cleanly", 1)
+	} else {
+		log := LogFile(d.Dir, m.Name)
+		d.crashes = append(d.crashes, fmt.Errorf("%s died (%s); %s ends:\n%s", m.Name, p.state, log, logTail(log, 12)))
+		d.log.Error("a node died; `quillway fault heal` starts it again", "node", m.Name, "how", p.state.String(), "log", log)
+	}
+	if err := d.publish(); err != nil {
+		d.log.Error("devnet.json is out of date", "error", err)
+	}
+}
+
+func (d *Devnet) publish() error {
+	if !d.ready {
+		return nil
+	}
+	return writeJSON(ManifestFile(d.Dir), d.manifest())
+}

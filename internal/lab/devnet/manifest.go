@@ -9,6 +9,16 @@ import (
 	"path/filepath"
 )
 
+// Names in a devnet's folder, and in each node's.
+const (
+	labFolder   = "lab"
+	logFolder   = "logs"
+	configFile  = "config.toml"
+	keyFile     = "node.key"
+	dataFolder  = "data"
+	votesFolder = "votes"
+)
+
 // A Manifest is the content of devnet.json, which exists only while the devnet
 // runs and has been able to confirm transfers. It is written again whenever a
 // node's process changes.
@@ -41,6 +51,12 @@ func ManifestFile(dir string) string { return filepath.Join(dir, "devnet.json") 
 // GenesisFile is the path of a devnet's genesis.
 func GenesisFile(dir string) string { return filepath.Join(dir, "genesis.json") }
 
+// LogFile is the path of a node's log.
+func LogFile(dir, name string) string { return filepath.Join(dir, logFolder, name+".log") }
+
+// RigFolder holds what the lab keeps about a node, out of reach of faults on its disk.
+func RigFolder(dir, name string) string { return filepath.Join(dir, labFolder, name) }
+
 // ReadManifest describes the devnet that runs in dir.
 func ReadManifest(dir string) (*Manifest, error) {
 	var manifest Manifest
@@ -61,4 +77,20 @@ func readJSON(path string, value any) error {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
+}
+
+func writeJSON(path string, value any) error {
+	data, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
+	}
+	return replaceFile(path, append(data, '\n'))
+}
+
+// replaceFile lets no reader see half a file.
+func replaceFile(path string, data []byte) error {
+	if err := os.WriteFile(path+".new", data, 0o644); err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path)
 }

@@ -22,9 +22,11 @@ type Spec struct {
 	Blocks       int       `json:"blocks,omitempty"`
 	Split        []float64 `json:"split,omitempty"`
 	ProducerSide Word      `json:"producer_side,omitempty"` // a side's number, or "all"
+	Liars        string    `json:"liars,omitempty"`         // "all" if lying signers are to reach every side
 	Flaw         string    `json:"flaw,omitempty"`
 	Account      Word      `json:"account,omitempty"` // a devnet index or an address
-	DelayMs      float64   `json:"delay_ms,omitempty"`
+	Journal      string    `json:"journal,omitempty"` // whether a restored one is "visible" as a copy, or "hidden"
+	DelayMs      int       `json:"delay_ms,omitempty"`
 	LossPercent  float64   `json:"loss_percent,omitempty"`
 
 	// The victims are Nodes if given, and else chosen by the other four.
@@ -61,17 +63,18 @@ var parameters = map[string]string{
 	"reorg":            "depth",
 	"withhold":         "blocks",
 	"split_base":       "split for_ms",
+	"halt_base":        "for_ms",
 	"late_commit":      "blocks",
 	"silence_producer": "for_ms",
 	"equivocate":       "split for_ms",
 	"bad_block":        "flaw for_ms",
 	"censor":           "account for_ms",
 	"lying_signers":    victimKeys + " for_ms",
-	"partition":        "split producer_side for_ms",
+	"partition":        "split producer_side liars for_ms",
 	"kill":             victimKeys + " for_ms",
 	"pause":            victimKeys + " for_ms",
 	"wipe":             victimKeys + " for_ms",
-	"restore":          victimKeys + " for_ms",
+	"restore":          victimKeys + " journal for_ms",
 	"corrupt":          victimKeys + " for_ms",
 	"full_disk":        victimKeys + " for_ms",
 	"slow":             victimKeys + " delay_ms loss_percent for_ms",
@@ -106,7 +109,7 @@ func Parse(kind string, pairs ...string) (Spec, error) {
 
 func jsonValue(key, value string) any {
 	switch key {
-	case "producer_side", "flaw", "account", "role", "pick":
+	case "producer_side", "flaw", "account", "journal", "liars", "role", "pick":
 		return value
 	case "nodes":
 		return strings.Split(value, ",")
@@ -132,6 +135,9 @@ func (s Spec) Check() error {
 		{s.WeightShare > 0 && s.Count > 0, "count or weight_share, not both"},
 		{s.Split != nil && !addsUp(s.Split), "a split of 2 to 8 shares that add up to 1, such as 0.5,0.5"},
 		{s.Kind == "bad_block" && !slices.Contains(flaws, s.Flaw), "a flaw: " + strings.Join(flaws, ", ")},
+		{s.Kind == "split_base" && s.ForMs == 0, "for_ms"},
+		{!slices.Contains([]string{"", "visible", "hidden"}, s.Journal), "a journal that is visible or hidden"},
+		{s.Liars != "" && s.Liars != "all", "liars=all, or no liars"},
 		{s.Kind == "censor" && s.Account == "", "an account: a devnet index or an address"},
 		{s.Kind == "slow" && s.DelayMs == 0 && s.LossPercent == 0, "delay_ms or loss_percent"},
 		{s.DelayMs < 0 || s.DelayMs > 600_000, "delay_ms from 0 to 600000"},

@@ -1,0 +1,177 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"log/slog"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/tallyport/quillway/internal/lab/devnet"
+)
+
+func init() { register(groupLab, newDevnetCommand) }
+
+// addDevnetFlags adds the flags that shape a network. Their defaults are the
+// options' values, or else a plain devnet's.
+func addDevnetFlags(flags *pflag.FlagSet, o *devnet.Options) {
+	d := o.WithDefaults()
+	flags.StringVar(&o.Dir, "dir", d.Dir, "the network's `folder` (default: a new temporary one)")
+	flags.IntVar(&o.Signers, "signers", d.Signers, "how many signers")
+	flags.IntVar(&o.Producers, "producers", d.Producers, "how many producers")
+	flags.IntVar(&o.Gateways, "gateways", d.Gateways, "how many gateways")
+	flags.Uint64Var(&o.Accounts, "accounts", d.Accounts, "how many funded accounts, with keys that everyone knows")
+	flags.Uint64Var(&o.IdleAccounts, "idle-accounts", d.IdleAccounts, "how many more accounts, that only take up room")
+	flags.Uint64Var(&o.Balance, "balance", d.Balance, "the opening balance of each account")
+	flags.DurationVar(&o.BaseInterval, "base-interval", d.BaseInterval, "the time between base blocks")
+	flags.DurationVar(&o.BlockInterval, "block-interval", d.BlockInterval, "the time between fast blocks")
+	flags.Uint64Var(&o.MaxBlockBytes, "max-block-bytes", d.MaxBlockBytes, "the most bytes of transfers in a block")
+	flags.BoolVar(&o.Regions, "regions", d.Regions, "spread the nodes over five regions, with their delays and skewed weights")
+	flags.Var(weightsFlag{o}, "weights", "each signer's weight, such as 29,29,21,21, or skewed (default: equal)")
+}
+
+type weightsFlag struct{ *devnet.Options }
+
+func (weightsFlag) Type() string   { return "list" }
+func (weightsFlag) String() string { return "" }
+
+func (w weightsFlag) Set(text string) error {
+	if w.Weights, w.Skewed = nil, text == "skewed"; w.Skewed || text == "equal" {
+		return nil
+	}
+	for field := range strings.SplitSeq(text, ",") {
+		weight, err := strconv.ParseUint(field, 10, 64)
+		if err != nil {
+			return fmt.Errorf("%q is not a whole number", field)
+		}
+		w.Weights = append(w.Weights, weight)
+	}
+	w.Signers = len(w.Weights)
+	return nil
+}
+
+func newDevnetCommand() *cobra.Command {
+	var options devnet.Options
+	command := &cobra.Command{
+		Use:   "devnet",
+		Short: "Run a whole network on this machine",
+		Long: `Run a whole network on this machine, each node in a process of its own, until
+SIGINT or SIGTERM. Once transfers can be confirmed, devnet.json in its folder
+lists the gateways and nodes.
+
+Run again on the same folder, it carries on with the same chain, and the flags
+that shape a network no longer matter.`,
+		Example: `  quillway devnet --dir devnet
+  quillway devnet --signers 50 --regions --base-interval 5s`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			out := cmd.OutOrStdout()
+			options.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+			fmt.Fprintln(out, "Starting the nodes...")
+			network, err := devnet.Start(cmd.Context(), options)
+			if err != nil {
+				return err
+			}
+			describeDevnet(out, network)
+			<-cmd.Context().Done()
+			fmt.Fprintln(out, "Stopping the nodes...")
+			_ = network.Stop() // each death was logged when it happened
+			return nil
+		},
+	}
+	addDevnetFlags(command.Flags(), &options)
+	command.AddCommand(newLayoutCommand(), newNodeCommand())
+	return command
+}
+
+func describeDevnet(out io.Writer, network *devnet.Devnet) {
+	manifest, genesis := network.Manifest(), network.Genesis
+	fmt.Fprintf(out, `Chain %s is confirming transfers, with %d signers and a block every %s.
+
+  gateways  %s
+  folder    %s
+
+Open a gateway in a browser to watch, or try:
+
+  quillway load --dir %[5]s --rate 1000 --duration 30s
+  quillway fault --dir %[5]s kill role=producer pick=current for_ms=10000
+
+Ctrl-C stops it.
+`, genesis.ChainID().Short(), len(genesis.Signers.Signers), genesis.BlockInterval(), strings.Join(manifest.Gateways, "  "), network.Dir)
+}
+
+func newLayoutCommand() *cobra.Command {
+	var options devnet.Options
+	placement := devnet.Placement{Hosts: map[string][]string{}}
+	hosts := map[string]*[]string{}
+	command := &cobra.Command{
+		Use:   "layout",
+		Short: "Write a test network's genesis, configs and keys, for several machines",
+		Long: `Write a test network's genesis, and a folder with the config and keys of each
+node. Nothing is started. Nodes are dealt round the hosts of their role; there is
+one for each host unless a count is given. layout.json lists them.
+
+Copy each folder to its machine, and run its role there:
+
+  quillway signer accept-lost-votes --config signer-0/config.toml   (once)
+  quillway signer --config signer-0/config.toml
+
+The first step is for signers only: a vote journal that has been copied counts
+as lost. Do not repeat it when a machine is replaced. For a real network, each
+operator makes its own keys.`,
+		Example: "  quillway devnet layout --dir net --base-host a --producer-hosts a,b --signer-hosts c,d,e,f --gateway-hosts g",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			for role, count := range map[string]*int{"signer": &options.Signers, "producer": &options.Producers, "gateway": &options.Gateways} {
+				if !cmd.Flags().Changed(role+"s") && (role != "signer" || options.Weights == nil) {
+					*count = len(*hosts[role])
+				}
+			}
+			for role, list := range hosts {
+				placement.Hosts[role] = *list
+			}
+			manifest, err := devnet.Layout(cmd.Context(), options, placement)
+			if err != nil {
+				return err
+			}
+			table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
+			for _, node := range manifest.Nodes {
+				fmt.Fprintf(table, "%s\t%s\t%s\n", filepath.Join(options.Dir, node.Dir), node.Role, node.URL)
+			}
+			return table.Flush()
+		},
+	}
+	flags := command.Flags()
+	addDevnetFlags(flags, &options)
+	flags.IntVar(&placement.FirstPort, "first-port", 7000, "the first port that each machine uses")
+	for role, flag := range map[string]string{"base": "base-host", "signer": "signer-hosts", "producer": "producer-hosts", "gateway": "gateway-hosts"} {
+		hosts[role] = flags.StringSlice(flag, nil, "the machines for the "+role+" role")
+		cobra.CheckErr(command.MarkFlagRequired(flag))
+	}
+	flags.Lookup("dir").Usage = "the `folder` to write"
+	flags.Lookup("regions").Usage = "skew the weights, and name a region for each node in layout.json"
+	cobra.CheckErr(command.MarkFlagRequired("dir"))
+	return command
+}
+
+func newNodeCommand() *cobra.Command {
+	var config string
+	var supervised bool
+	command := &cobra.Command{
+		Use:    "node",
+		Short:  "Run one node of a test network, open to faults",
+		Hidden: true,
+		Args:   cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return devnet.RunNode(cmd.Context(), config, supervised)
+		},
+	}
+	command.Flags().StringVarP(&config, "config", "c", "config.toml", "the config `file`")
+	command.Flags().BoolVar(&supervised, "supervised", false, "die when standard input ends")
+	return command
+}

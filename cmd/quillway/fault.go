@@ -1,0 +1,107 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyport/quillway/internal/lab/fault"
+)
+
+func init() { register(groupLab, newFaultCommand) }
+
+const faultHelp = `Inject a fault into a running devnet, and return once it has begun. Faults may
+overlap. faults.jsonl, in the devnet's folder, records what each really did.
+
+The base chain:
+  reorg             depth             a longer fork, with no anchors, replaces the top blocks
+  withhold          blocks            the next blocks are hidden, then shown at once
+  split_base        split for_ms      shares of the signers see different tips
+  late_commit       blocks            commitments land one block late
+  halt_base         for_ms            no block comes
+
+The acting producer:
+  silence_producer  for_ms            sends heartbeats and mandates, but no blocks
+  equivocate        split for_ms      sends each side its own version of every block
+  bad_block         flaw for_ms       proposes an overdraft, bad_signature, bad_root or omit_orphaned
+  censor            account for_ms    leaves out a sender, given by index or address
+
+The network:
+  partition         split for_ms      producer_side=0|1|all; liars=all lets lying signers reach all
+  slow              VICTIMS for_ms    delay_ms and loss_percent disturb what they send
+
+Any node:
+  lying_signers     VICTIMS for_ms    vote for everything, and send bad votes and bad relays
+  kill              VICTIMS for_ms    lose power, and with it unsynced writes
+  pause             VICTIMS for_ms    freeze
+  wipe              VICTIMS for_ms    lose all but keys, configuration and genesis
+  corrupt           VICTIMS for_ms    have half their files damaged
+  full_disk         VICTIMS for_ms    can write nothing
+  backup            VICTIMS           have their disk copied, for a later restore
+  restore           VICTIMS for_ms    go back to that copy, or to one made two blocks earlier;
+                                      journal=hidden|visible says whether they can tell
+
+  heal              id                ends that fault; or ends all, and starts nodes that died
+
+split is a list such as 0.5,0.5. VICTIMS are nodes=NAME,... or else role (signer,
+producer, gateway, base, region, all), count or weight_share, and pick (heaviest,
+lightest, random, current). seed repeats a random choice. Without for_ms a fault
+lasts until it is healed; wipe, corrupt and restore start their victims at once.`
+
+func newFaultCommand() *cobra.Command {
+	var dir string
+	var asJSON, wait bool
+	command := &cobra.Command{
+		Use:   "fault KIND [key=value ...]",
+		Short: "Inject a fault into a running devnet",
+		Long:  faultHelp,
+		Example: `  quillway fault --dir devnet reorg depth=3
+  quillway fault --dir devnet kill role=signer weight_share=0.25 pick=heaviest for_ms=10000
+  quillway fault --dir devnet partition split=0.5,0.5 producer_side=all for_ms=9000
+  quillway fault --dir devnet equivocate for_ms=9000 --wait`,
+		Args: cobra.MinimumNArgs(1),
+		ValidArgsFunction: func(_ *cobra.Command, args []string, _ string) ([]string, cobra.ShellCompDirective) {
+			if len(args) > 0 {
+				return nil, cobra.ShellCompDirectiveNoFileComp
+			}
+			return fault.Kinds(), cobra.ShellCompDirectiveNoFileComp
+		},
+		RunE: func(cmd *cobra.Command, args []string) error {
+			spec, err := fault.Parse(args[0], args[1:]...)
+			if err != nil {
+				return err
+			}
+			report, err := fault.Inject(cmd.Context(), dir, spec)
+			if err == nil && wait && report.EndedMs == 0 {
+				report, err = fault.Await(cmd.Context(), dir, report.ID)
+			}
+			if err != nil {
+				return err
+			}
+			if asJSON {
+				return json.NewEncoder(cmd.OutOrStdout()).Encode(report)
+			}
+			describeFault(cmd.OutOrStdout(), report)
+			return nil
+		},
+	}
+	command.Flags().StringVar(&dir, "dir", "", "the devnet's `folder`")
+	command.Flags().BoolVar(&asJSON, "json", false, "print the report as JSON")
+	command.Flags().BoolVar(&wait, "wait", false, "return when the fault has ended, with all that it did")
+	cobra.CheckErr(command.MarkFlagRequired("dir"))
+	return command
+}
+
+func describeFault(out io.Writer, report fault.Report) {
+	if report.ID != 0 {
+		fmt.Fprintf(out, "fault %d, %s: ", report.ID, report.Spec.Kind)
+	}
+	fmt.Fprintln(out, report.Summary)
+	for _, what := range slices.Sorted(maps.Keys(report.Counts)) {
+		fmt.Fprintf(out, "  %s: %d\n", what, report.Counts[what])
+	}
+}

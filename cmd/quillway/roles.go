@@ -1,0 +1,84 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyport/quillway/internal/service"
+)
+
+func init() {
+	register(groupOperate, newSignerCommand,
+		func() *cobra.Command {
+			return newRoleCommand(service.Producer, "Bid for tenures, and order transfers into blocks")
+		},
+		func() *cobra.Command {
+			return newRoleCommand(service.Gateway, "Follow and check the chain, and serve wallets")
+		},
+		func() *cobra.Command { return newRoleCommand(service.Base, "Mine the simulated base chain") },
+	)
+}
+
+func newRoleCommand(role service.Role, short string) *cobra.Command {
+	command := &cobra.Command{
+		Use:     string(role),
+		Short:   short,
+		Long:    short + ".\n\nIt runs from one config file, until SIGINT or SIGTERM. It is also safe to kill.",
+		Example: fmt.Sprintf("  quillway %s --config /etc/quillway/%[1]s.toml", role),
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			config, err := loadRoleConfig(cmd, role)
+			if err != nil {
+				return err
+			}
+			return service.Run(cmd.Context(), config, service.Env{})
+		},
+	}
+	command.PersistentFlags().StringP("config", "c", "config.toml", "the config `file`")
+	return command
+}
+
+// loadRoleConfig reads the file named by the --config flag of a role's command.
+func loadRoleConfig(cmd *cobra.Command, role service.Role) (*service.Config, error) {
+	path := cmd.Flag("config").Value.String()
+	config, err := service.LoadConfig(path)
+	if err == nil && config.Role != role {
+		return nil, fmt.Errorf("%s is a %s's config; run `quillway %[2]s --config %[1]s`", path, config.Role)
+	}
+	return config, err
+}
+
+func newSignerCommand() *cobra.Command {
+	command := newRoleCommand(service.Signer, "Check, store and sign blocks")
+	command.AddCommand(newAcceptLostVotesCommand())
+	return command
+}
+
+func newAcceptLostVotesCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "accept-lost-votes",
+		Short: "Let a signer that lost its vote journal vote again at once",
+		Long: `A signer whose vote journal is missing, damaged or a copy comes back by itself,
+once 70% of the weight has signed a block without it. This command is for when
+the others cannot make 70%, so that the chain is waiting.
+
+The signer may then contradict a vote that it has forgotten. For one height it
+counts towards the 40% of weight that may lie without a fork, so agree with the
+other operators first. Stop the signer, run this, and start it again.`,
+		Example: "  quillway signer accept-lost-votes --config signer.toml",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			config, err := loadRoleConfig(cmd, service.Signer)
+			if err != nil {
+				return err
+			}
+			if err := service.AcceptLostVotes(config); err != nil {
+				return err
+			}
+			fmt.Fprintln(cmd.OutOrStdout(), "Accepted. Start the signer; it will catch up and then vote.")
+			return nil
+		},
+	}
+	return command
+}

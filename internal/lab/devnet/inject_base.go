@@ -1,0 +1,89 @@
+package devnet
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tallyport/quillway/internal/base/simchain"
+	"github.com/tallyport/quillway/internal/lab/control"
+	"github.com/tallyport/quillway/internal/lab/rig"
+)
+
+// ControlBase lends out the controls of the base chain.
+func (d *Devnet) ControlBase(use func(simchain.Controller) error) error {
+	_, err := control.ByShortPath(rig.Socket(RigFolder(d.Dir, "base")), func(socket string) (any, error) {
+		return nil, use(simchain.NewControl(socket))
+	})
+	return err
+}
+
+func (d *Devnet) summarise(f *injection, format string, values ...any) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	f.Summary = fmt.Sprintf(format, values...)
+}
+
+func (d *Devnet) count(f *injection, what string, n int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	f.count(what, n)
+}
+
+func (d *Devnet) reorg(ctx context.Context, f *injection) error {
+	return d.ControlBase(func(base simchain.Controller) error {
+		reorg, err := base.Reorg(ctx, f.Spec.Depth)
+		if err != nil {
+			return err
+		}
+		anchors := 0
+		for _, block := range reorg.Orphaned {
+			anchors += block.Anchors
+		}
+		d.count(f, "base_blocks_orphaned", len(reorg.Orphaned))
+		d.count(f, "anchors_dropped", anchors)
+		tip := reorg.Fork[len(reorg.Fork)-1]
+		d.summarise(f, "base blocks %d to %d and their %d anchors gave way to a fork of %d, whose tip %s won",
+			reorg.Orphaned[0].Height, tip.Height-1, anchors, len(reorg.Fork), d.NameOf(tip.Winner))
+		return nil
+	})
+}
+
+func (d *Devnet) withhold(ctx context.Context, f *injection) error {
+	d.summarise(f, "the next %d base blocks will be shown at once", f.Spec.Blocks)
+	return d.ControlBase(func(base simchain.Controller) error { return base.Withhold(ctx, f.Spec.Blocks) })
+}
+
+func (d *Devnet) lateCommit(ctx context.Context, f *injection) error {
+	d.summarise(f, "commitments for the next %d base blocks will land one block late", f.Spec.Blocks)
+	return d.ControlBase(func(base simchain.Controller) error { return base.LateCommit(ctx, f.Spec.Blocks) })
+}
+
+func (d *Devnet) splitBase(ctx context.Context, f *injection) error {
+	sides := make([][]string, len(f.Sides))
+	for i, side := range f.Sides {
+		for _, name := range side.Nodes {
+			sides[i] = append(sides[i], d.member(name).Key) // which is how a node names itself to the base chain
+		}
+	}
+	return d.ControlBase(func(base simchain.Controller) error { return base.Split(ctx, sides, f.Spec.Duration()) })
+}
+
+func (d *Devnet) haltBase(ctx context.Context, f *injection) error {
+	d.summarise(f, "no base block comes")
+	return d.ControlBase(func(base simchain.Controller) error { return base.Halt(ctx, 24*time.Hour) })
+}
+
+func (d *Devnet) resumeBase(ctx context.Context, f *injection) error {
+	d.mu.Lock()
+	f.inForce = false
+	d.mu.Unlock()
+	for _, other := range d.faultsWith(0) {
+		if other.Spec.Kind == f.Spec.Kind {
+			return nil // the last to end lifts the halt
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	return d.ControlBase(func(base simchain.Controller) error { return base.Halt(ctx, 0) })
+}

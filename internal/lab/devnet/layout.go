@@ -1,0 +1,266 @@
+package devnet
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyport/quillway/internal/accounts"
+	"github.com/tallyport/quillway/internal/base/simchain"
+	"github.com/tallyport/quillway/internal/lab/wan"
+	"github.com/tallyport/quillway/internal/service"
+	"github.com/tallyport/quillway/ledger"
+)
+
+const (
+	loopback     = "127.0.0.1"
+	balancesFile = "balances.bin"
+	producerBurn = 10_000
+)
+
+// Placement says where a network's nodes will run.
+type Placement struct {
+	// Hosts lists the machines of each role, which its nodes are dealt round.
+	// Nil puts every node on loopback.
+	Hosts map[string][]string
+	// FirstPort is the first that each machine uses.
+	FirstPort int
+}
+
+// A plan is the content of layout.json. It is written last, so its presence
+// says that the folder is complete.
+type plan struct {
+	Manifest      // with each Dir relative to the folder
+	FirstPort int `json:"first_port"`
+	Ports     int `json:"ports,omitempty"` // how many, if all are on loopback
+}
+
+func planFile(dir string) string { return filepath.Join(dir, "layout.json") }
+
+// Layout writes a network's genesis, and a folder with the config and keys of
+// each node, into options.Dir. It starts nothing.
+//
+// For several machines, each node's folder is all that it needs. A vote journal
+// that has been copied counts as lost, so each signer must accept that once.
+func Layout(ctx context.Context, options Options, placement Placement) (*Manifest, error) {
+	l := &layout{Options: options.WithDefaults(), Placement: placement, nextPort: map[string]int{}}
+	if err := l.check(); err != nil {
+		return nil, err
+	}
+	if err := l.place(); err != nil {
+		return nil, err
+	}
+	if err := l.makeFolders(); err != nil {
+		return nil, errors.Join(err, l.undo())
+	}
+	if err := l.write(ctx); err != nil {
+		return nil, errors.Join(err, l.undo())
+	}
+	return &l.plan.Manifest, nil
+}
+
+type layout struct {
+	Options
+	Placement
+	nextPort map[string]int // for each host
+	plan     plan
+	configs  []service.Config // in the order of plan.Nodes
+	made     []string         // to remove if it fails
+}
+
+// place names the nodes, and gives each its addresses and its config.
+func (l *layout) place() error {
+	l.plan.FirstPort = l.FirstPort
+	if l.Hosts == nil {
+		l.plan.Ports = l.ports()
+	}
+	for _, role := range []struct {
+		service.Role
+		count int
+	}{{service.Base, 1}, {service.Producer, l.Producers}, {service.Signer, l.Signers}, {service.Gateway, l.Gateways}} {
+		hosts := []string{loopback}
+		if l.Hosts != nil {
+			hosts = l.Hosts[string(role.Role)]
+		}
+		if len(hosts) == 0 {
+			return fmt.Errorf("name a host for the %s role", role.Role)
+		}
+		for i := range role.count {
+			l.add(role.Role, i, hosts[i%len(hosts)])
+		}
+	}
+	return nil
+}
+
+func (l *layout) add(role service.Role, index int, host string) {
+	node := Node{Name: fmt.Sprintf("%s-%d", role, index), Role: string(role)}
+	config := service.Config{Role: role, Genesis: "genesis.json", Data: dataFolder}
+	var public string
+	switch role {
+	case service.Base:
+		node.Name = "base"
+		config.API, public = l.port(host)
+		l.plan.Base = "http://" + public
+	case service.Gateway:
+		config.API, public = l.port(host)
+		l.plan.Gateways = append(l.plan.Gateways, "http://"+public)
+	case service.Producer, service.Signer:
+		config.Listen, node.Address = l.port(host)
+		config.Admin, public = l.port(host)
+		config.Votes = votesFolder
+	}
+	node.Dir, node.URL = node.Name, "http://"+public
+	if role == service.Producer {
+		config.Advertise, config.Burn = node.Address, producerBurn
+	}
+	if role == service.Signer {
+		node.Weight = l.weights()[index]
+	}
+	if role != service.Base {
+		config.Key, config.Base.URL = keyFile, l.plan.Base
+		if l.Hosts == nil {
+			config.Balances = filepath.Join("..", balancesFile)
+		}
+		if l.Regions {
+			node.Region = wan.Regions[l.rank(role, index)%len(wan.Regions)]
+		}
+	}
+	l.plan.Nodes, l.configs = append(l.plan.Nodes, node), append(l.configs, config)
+}
+
+// rank counts the nodes that come before this one when signers are put in order of weight.
+func (l *layout) rank(role service.Role, index int) (rank int) {
+	if role != service.Signer {
+		return index
+	}
+	weights := l.weights()
+	for i, weight := range weights {
+		if cmp.Or(cmp.Compare(weights[index], weight), cmp.Compare(i, index)) < 0 {
+			rank++
+		}
+	}
+	return rank
+}
+
+// port takes a host's next port, and gives the address to listen on and the one to dial.
+func (l *layout) port(host string) (listen, public string) {
+	port := strconv.Itoa(l.FirstPort + l.nextPort[host])
+	l.nextPort[host]++
+	if l.Hosts == nil {
+		return net.JoinHostPort(host, port), net.JoinHostPort(host, port)
+	}
+	return net.JoinHostPort("0.0.0.0", port), net.JoinHostPort(host, port)
+}
+
+func (l *layout) makeFolders() error {
+	if err := os.MkdirAll(l.Dir, 0o755); err != nil {
+		return err
+	}
+	if _, err := os.Stat(GenesisFile(l.Dir)); err == nil {
+		return fmt.Errorf("%s already holds a genesis; choose another --dir", l.Dir)
+	}
+	for _, node := range l.plan.Nodes {
+		dir := filepath.Join(l.Dir, node.Dir)
+		if err := os.Mkdir(dir, 0o700); errors.Is(err, fs.ErrExist) {
+			return fmt.Errorf("%s is in the way, and is not part of a complete devnet; choose another --dir", dir)
+		} else if err != nil {
+			return err
+		}
+		l.made = append(l.made, dir)
+	}
+	return nil
+}
+
+func (l *layout) undo() (err error) {
+	for _, path := range l.made {
+		err = errors.Join(err, os.RemoveAll(path))
+	}
+	return err
+}
+
+func (l *layout) write(ctx context.Context) (err error) {
+	genesis := &ledger.Genesis{
+		Name:                "devnet",
+		BlockIntervalMillis: uint64(l.BlockInterval.Milliseconds()),
+		MaxBlockBytes:       l.MaxBlockBytes,
+		Signers:             new(ledger.SignerSet),
+	}
+	if err := l.writeNodes(genesis); err != nil {
+		return err
+	}
+	if genesis.Opening, err = l.writeOpening(); err != nil {
+		return err
+	}
+	genesis.TimeMillis, genesis.Base = uint64(time.Now().UnixMilli()), simchain.NewGenesis(l.BaseInterval)
+	if err := cmp.Or(ctx.Err(), genesis.Validate()); err != nil {
+		return err
+	}
+	l.plan.ChainID = genesis.ChainID().String()
+	l.made = append(l.made, GenesisFile(l.Dir))
+	for _, dir := range slices.Concat([]Node{{Dir: "."}}, l.plan.Nodes) {
+		if err := writeJSON(GenesisFile(filepath.Join(l.Dir, dir.Dir)), genesis); err != nil {
+			return err
+		}
+	}
+	return writeJSON(planFile(l.Dir), l.plan)
+}
+
+// writeNodes writes every config and key, and enters the keys in the genesis.
+func (l *layout) writeNodes(genesis *ledger.Genesis) error {
+	keys := make([]*service.Keys, len(l.configs))
+	var writing errgroup.Group
+	writing.SetLimit(16)
+	for i, config := range l.configs {
+		dir := filepath.Join(l.Dir, l.plan.Nodes[i].Dir)
+		writing.Go(func() (err error) {
+			if config.Role != service.Base {
+				keys[i], err = service.CreateKeys(config.Role, filepath.Join(dir, keyFile), filepath.Join(dir, votesFolder))
+			}
+			return errors.Join(err, config.Write(filepath.Join(dir, configFile)))
+		})
+	}
+	if err := writing.Wait(); err != nil {
+		return err
+	}
+	for i, k := range keys {
+		node := &l.plan.Nodes[i]
+		if k != nil {
+			node.Key = k.Key().String()
+		}
+		if node.Role == "signer" {
+			genesis.Signers.Signers = append(genesis.Signers.Signers, k.Signer(node.Name, node.Address, node.Weight))
+		}
+		if node.Role == "producer" && len(genesis.Ranking) < ledger.MaxRanking {
+			genesis.Ranking = append(genesis.Ranking, ledger.Producer{Key: k.Key(), Address: node.Address})
+		}
+	}
+	return nil
+}
+
+// writeOpening gives the nodes of one machine a balances file to share. On a
+// machine of its own, a node derives the balances sooner than they could be copied.
+func (l *layout) writeOpening() (ledger.Opening, error) {
+	count, dev := l.Accounts+l.IdleAccounts, ledger.DevOpening{Keyed: l.Accounts, Balance: l.Balance}
+	if l.Hosts != nil {
+		return accounts.DevOpening(count, dev, nil)
+	}
+	file, err := os.Create(filepath.Join(l.Dir, balancesFile))
+	if err != nil {
+		return ledger.Opening{}, err
+	}
+	l.made = append(l.made, file.Name())
+	buffered := bufio.NewWriterSize(file, 1<<20)
+	opening, err := accounts.DevOpening(count, dev, buffered)
+	return opening, errors.Join(err, buffered.Flush(), file.Close())
+}

@@ -1,0 +1,89 @@
+package devnet
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+// Options describe a new devnet. One that already exists keeps its shape, and
+// heeds only Dir, Program and Log. WithDefaults says what zero means.
+type Options struct {
+	Dir string // empty picks a new temporary folder
+
+	Signers, Producers, Gateways int
+	// Weights are the signers' own, and so also give their number. Without
+	// them, weights are equal, or skewed by rank if Regions or Skewed is set.
+	Weights []uint64
+	Skewed  bool
+	Regions bool // spreads the nodes over five regions, with their delays
+
+	Accounts     uint64 // whose keys are ledger.DevKey(i)
+	IdleAccounts uint64 // that only take up room
+	Balance      uint64 // of each
+
+	BaseInterval, BlockInterval time.Duration
+	MaxBlockBytes               uint64
+
+	Program string       // the quillway binary; empty means this one
+	Log     *slog.Logger // for faults and crashes; may be nil
+}
+
+// WithDefaults fills in what is not set, as a plain `quillway devnet` has it.
+func (o Options) WithDefaults() Options {
+	o.Signers = cmp.Or(o.Signers, len(o.Weights), 7)
+	o.Producers = cmp.Or(o.Producers, 3)
+	o.Gateways = cmp.Or(o.Gateways, 2)
+	o.Accounts = cmp.Or(o.Accounts, 10_000)
+	o.Balance = cmp.Or(o.Balance, 100_000_000_000)
+	o.BaseInterval = cmp.Or(o.BaseInterval, 20*time.Second)
+	o.BlockInterval = cmp.Or(o.BlockInterval, 2*time.Second)
+	o.MaxBlockBytes = cmp.Or(o.MaxBlockBytes, 32<<20)
+	return o
+}
+
+const maxOtherNodes = 64 // of each role
+
+func (o Options) check() error {
+	switch {
+	case o.Signers < 1 || o.Signers > ledger.MaxSigners:
+		return fmt.Errorf("--signers must be from 1 to %d", ledger.MaxSigners)
+	case min(o.Producers, o.Gateways) < 1 || max(o.Producers, o.Gateways) > maxOtherNodes:
+		return fmt.Errorf("--producers and --gateways must be from 1 to %d", maxOtherNodes)
+	case len(o.Weights) > 0 && len(o.Weights) != o.Signers:
+		return fmt.Errorf("there are %d weights for %d signers; give --weights alone", len(o.Weights), o.Signers)
+	case min(o.BaseInterval, o.BlockInterval) < time.Millisecond:
+		return errors.New("the intervals must be at least 1ms")
+	case max(o.Accounts, o.IdleAccounts) > math.MaxUint32 || o.Balance > math.MaxInt64/(o.Accounts+o.IdleAccounts):
+		return errors.New("the supply would not fit in 63 bits; lower --balance or the number of accounts")
+	}
+	return nil
+}
+
+// ports counts one for the base chain and each gateway, and two for the others.
+func (o Options) ports() int { return 1 + o.Gateways + 2*(o.Signers+o.Producers) }
+
+// weights gives the signer of rank r a weight of 1000000/r^0.8 if they are to
+// be skewed. A set so small that its first would hold over 30% stays equal.
+func (o Options) weights() []uint64 {
+	if len(o.Weights) > 0 {
+		return o.Weights
+	}
+	const heaviest = 1_000_000
+	weights, total := make([]uint64, o.Signers), uint64(0)
+	for i := range weights {
+		// The margin keeps an exact power, such as 32^0.8, from rounding down.
+		weights[i] = uint64(heaviest/math.Pow(float64(i+1), 0.8) + 1e-6)
+		total += weights[i]
+	}
+	if !o.Regions && !o.Skewed || 10*heaviest > 3*total {
+		return slices.Repeat([]uint64{heaviest}, o.Signers)
+	}
+	return weights
+}

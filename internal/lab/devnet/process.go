@@ -1,0 +1,93 @@
+package devnet
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"os"
+	"os/exec"
+	"runtime"
+	"sync"
+	"syscall"
+)
+
+// A process is one run of a node.
+type process struct {
+	*os.Process
+	exited chan struct{}
+	state  *os.ProcessState // once exited is closed
+}
+
+// startProcess runs a command that cannot outlive this process. Its standard
+// input ends when this process does, which tells a running node to exit; where
+// the kernel offers it, a frozen one is killed too.
+func startProcess(command *exec.Cmd, logPath string) (*process, error) {
+	log, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return nil, err
+	}
+	defer log.Close()
+	command.Stdout, command.Stderr = log, log
+	if _, err := command.StdinPipe(); err != nil {
+		return nil, err
+	}
+	// In a group of its own it does not see the terminal's Ctrl-C, so that the
+	// devnet can tell a stop from a crash.
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	dieWithParent(command.SysProcAttr)
+
+	started := make(chan error)
+	lastingThread() <- func() { started <- command.Start() }
+	if err := <-started; err != nil {
+		return nil, err
+	}
+	p := &process{Process: command.Process, exited: make(chan struct{})}
+	go func() {
+		_ = command.Wait() // the state tells all
+		p.state = command.ProcessState
+		close(p.exited)
+	}()
+	return p, nil
+}
+
+// lastingThread runs functions on a thread that never exits. Linux takes a
+// child's parent to be the thread that started it.
+var lastingThread = sync.OnceValue(func() chan<- func() {
+	calls := make(chan func())
+	go func() {
+		runtime.LockOSThread()
+		for call := range calls {
+			call()
+		}
+	}()
+	return calls
+})
+
+// signal ignores that the process may have exited, which its watcher reports.
+func (p *process) signal(signal syscall.Signal) { _ = p.Signal(signal) }
+
+func (p *process) running() bool {
+	select {
+	case <-p.exited:
+		return false
+	default:
+		return true
+	}
+}
+
+// logTail returns the last lines of a log, for an error message.
+func logTail(path string, lines int) string {
+	const maxBytes = 8 << 10
+	file, err := os.Open(path)
+	if err != nil {
+		return err.Error()
+	}
+	defer file.Close()
+	size, _ := file.Seek(0, io.SeekEnd)
+	tail := make([]byte, min(size, maxBytes))
+	if _, err := file.ReadAt(tail, size-int64(len(tail))); err != nil && !errors.Is(err, io.EOF) {
+		return err.Error()
+	}
+	all := bytes.Split(bytes.TrimSpace(tail), []byte("\n"))
+	return string(bytes.Join(all[max(len(all)-lines, 0):], []byte("\n")))
+}

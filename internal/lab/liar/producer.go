@@ -1,0 +1,181 @@
+package liar
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallyport/quillway/internal/catchup"
+	"github.com/tallyport/quillway/internal/peer"
+	"github.com/tallyport/quillway/internal/relay"
+	"github.com/tallyport/quillway/internal/tenure"
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
+)
+
+const (
+	maxPlots = 8
+	// holdTimeout bounds the wait for the host to store the block that it proposed.
+	holdTimeout = 5 * time.Second
+)
+
+type producerState struct {
+	plots  []*plot          // the latest, oldest first
+	honest ledger.Statement // the last proposal that went out as it was
+}
+
+// A plot is what goes out in place of one of the host's proposals.
+type plot struct {
+	lie      *Lie
+	honest   ledger.Statement
+	versions []version    // nil while they are being forged
+	waiting  []ledger.Key // for the versions
+}
+
+// A version is a block with the frames that propose it.
+type version struct {
+	block    *ledger.Block
+	chunk    []byte // what it adds to the host's stream, if anything
+	proposal []byte
+	encoded  func() []byte
+}
+
+func newVersion(block *ledger.Block) version {
+	return version{block: block, encoded: sync.OnceValue(func() []byte { return codec.Encode(block) })}
+}
+
+func (l *Liar) producerSends(to ledger.Key, frame []byte) []byte {
+	silence := l.lie("silence_producer")
+	p := decode[tenure.Proposal](proposalFrame, frame)
+	switch {
+	case silence != nil && p != nil:
+		l.count(silence, "proposals_withheld")
+		return nil
+	case silence != nil && isChunk(frame):
+		return nil
+	case p != nil && l.replace(to, p):
+		return nil
+	}
+	return l.hideTraces(frame)
+}
+
+func isChunk(frame []byte) bool {
+	_, err := relay.ParseChunk(frame)
+	return err == nil
+}
+
+// replace reports whether a plot takes the place of the proposal. A plot
+// outlasts its lie, since the host goes on repeating the proposal.
+func (l *Liar) replace(to ledger.Key, p *tenure.Proposal) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	state, statement := &l.producer, p.Statement()
+	i := slices.IndexFunc(state.plots, func(plot *plot) bool { return plot.honest == statement })
+	if i < 0 {
+		lie := l.lieAbout(p)
+		if lie == nil {
+			state.honest = statement
+			return false
+		}
+		state.plots = append(state.plots[max(len(state.plots)+1-maxPlots, 0):], &plot{lie: lie, honest: statement})
+		i = len(state.plots) - 1
+		go l.hatch(state.plots[i], p)
+	}
+	if plot := state.plots[i]; plot.versions != nil {
+		l.sendVersions(plot, to)
+	} else if !slices.Contains(plot.waiting, to) {
+		plot.waiting = append(plot.waiting, to)
+	}
+	return true
+}
+
+func (l *Liar) lieAbout(p *tenure.Proposal) *Lie {
+	// A bad block after a good one would be a different lie: equivocation.
+	if lie := l.lie("bad_block"); lie != nil && l.producer.honest != p.Statement() && (!lie.OnlyAfterReorg || l.wonByReorg(p)) {
+		return lie
+	}
+	return l.lie("equivocate")
+}
+
+func (l *Liar) wonByReorg(p *tenure.Proposal) bool {
+	last := l.chain().Tip().Tenure
+	return p.Mandate.Turn.Attempt == 0 && last != nil && last.Turn.Base != p.Mandate.Turn.Base && !l.fork().Contains(last.Turn.Base)
+}
+
+// hatch forges a plot's versions and sends them. If the chain moves on first,
+// nobody needs them.
+func (l *Liar) hatch(plot *plot, p *tenure.Proposal) {
+	var block *ledger.Block
+	for deadline := time.Now().Add(holdTimeout); block == nil && time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		block = l.chain().BlockByHash(plot.honest.Hash)
+	}
+	if block == nil {
+		return
+	}
+	forge, deed := l.twins, "blocks_with_twins"
+	if plot.lie.Kind == "bad_block" {
+		forge, deed = l.spoil, "bad_blocks"
+	}
+	versions, err := forge(plot.lie, p, block)
+	if err != nil {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.did(plot.lie, deed)
+	plot.versions = versions
+	for _, to := range plot.waiting {
+		l.sendVersions(plot, to)
+	}
+}
+
+func (l *Liar) sendVersions(plot *plot, to ledger.Key) {
+	for side, v := range plot.versions {
+		if side == plot.lie.sideOf(to) || slices.Contains(plot.lie.Accomplices, to) {
+			if v.chunk != nil {
+				l.network.Send(to, peer.Bulk, v.chunk)
+			}
+			l.network.Send(to, peer.Votes, v.proposal)
+		}
+	}
+}
+
+// hideTraces keeps the host, which is honest, from giving a plot away, and
+// from learning of one and turning itself in.
+func (l *Liar) hideTraces(frame []byte) []byte {
+	if len(frame) == 0 || frame[0] != statusFrame && frame[0] != accusationFrame {
+		return frame
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.producer.plots) == 0 {
+		return frame
+	}
+	if a := decode[tenure.Accusation](accusationFrame, frame); a != nil && a.Author == l.self {
+		return nil
+	}
+	s := decode[tenure.Status](statusFrame, frame)
+	if s == nil || s.Offer == nil || !slices.ContainsFunc(l.producer.plots, func(p *plot) bool { return p.honest.Turn == s.Offer.Turn }) {
+		return frame
+	}
+	s.Offer = nil
+	return tenure.Encode(s)
+}
+
+// serveForged answers a request for a block that the host does not have.
+func (l *Liar) serveForged(request []byte) []byte {
+	hash, ok := catchup.BlockAskedFor(request)
+	if !ok {
+		return nil
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, plot := range l.producer.plots {
+		for _, v := range plot.versions {
+			if v.block.Hash() == hash {
+				return v.encoded()
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,189 @@
+// Package rig runs one node of a devnet: the ordinary service, on a disk that
+// loses unsynced writes, on sockets that can be slowed or cut, and inside a
+// liar. It takes its orders from a folder of its own, which holds a unix socket
+// and the node's conditions.
+package rig
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyport/quillway/internal/base/simchain"
+	"github.com/tallyport/quillway/internal/lab/control"
+	"github.com/tallyport/quillway/internal/lab/liar"
+	"github.com/tallyport/quillway/internal/lab/lossy"
+	"github.com/tallyport/quillway/internal/lab/wan"
+	"github.com/tallyport/quillway/internal/node"
+	"github.com/tallyport/quillway/internal/peer"
+	"github.com/tallyport/quillway/internal/service"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// Conditions are all the faults that act on a node from within its process.
+type Conditions struct {
+	Network  wan.Conditions `json:"network"`
+	FullDisk bool           `json:"full_disk,omitempty"`
+	Lies     []liar.Lie     `json:"lies,omitempty"`
+}
+
+// Status is how a node is.
+type Status struct {
+	CaughtUp bool        `json:"caught_up"`
+	Phase    string      `json:"phase"`
+	Height   uint64      `json:"height"`
+	Hash     ledger.Hash `json:"hash"`
+	SealedAt time.Time   `json:"sealed_at"` // the time of that block
+	Turn     ledger.Turn `json:"turn"`
+	Producer ledger.Key  `json:"producer"` // of that turn
+	Deeds    liar.Deeds  `json:"deeds,omitempty"`
+}
+
+// Socket is where the node of a rig folder takes orders. The base chain's
+// serves its own controls.
+func Socket(folder string) string { return filepath.Join(folder, "control.sock") }
+
+// ConditionsFile holds Conditions as JSON. A node reads it when it starts and
+// at Reload. If there is none, all is well.
+func ConditionsFile(folder string) string { return filepath.Join(folder, "conditions.json") }
+
+// Reload returns once the node has put its conditions file into effect.
+func Reload(ctx context.Context, folder string) error {
+	_, err := control.Call[any](ctx, Socket(folder), "reload", nil)
+	return err
+}
+
+// Ask returns a node's status, or an error while it is still opening its disk.
+func Ask(ctx context.Context, folder string) (Status, error) {
+	return control.Call[Status](ctx, Socket(folder), "status", nil)
+}
+
+type rig struct {
+	folder  string
+	disk    *lossy.FS
+	sockets *wan.Sockets
+	fail    context.CancelCauseFunc
+
+	mu   sync.Mutex
+	lies []liar.Lie
+	liar *liar.Liar // once the keys are loaded
+	node *node.Node // once it is open
+}
+
+// Run plays a config's role until ctx ends. The last element of folder is the
+// node's name in its conditions. extra may be nil.
+func Run(ctx context.Context, config *service.Config, folder string, extra http.Handler) error {
+	listener, err := control.Listen(Socket(folder))
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	r := &rig{folder: folder, disk: lossy.New(), sockets: wan.New(filepath.Base(folder)), fail: fail}
+	if _, err := r.reload(ctx, nil); err != nil {
+		return err
+	}
+
+	group, running := errgroup.WithContext(ctx)
+	takeOrders := func(orders http.Handler) {
+		group.Go(func() error { return control.Serve(running, listener, orders) })
+	}
+	if config.Role != service.Base {
+		takeOrders(r.orders())
+	}
+	group.Go(func() error {
+		return service.Run(running, config, service.Env{
+			FS: r.disk, Sockets: r.sockets, Extra: extra, Wrap: r.wrap,
+			OnBase: func(chain *simchain.Chain) { takeOrders(chain.ControlHandler()) },
+			OnNode: func(n *node.Node) { go r.attach(n).Run(running) },
+		})
+	})
+	err = group.Wait()
+	if cause := context.Cause(ctx); errors.Is(cause, errWitness) {
+		err = errors.Join(err, cause)
+	}
+	// A process that exits by itself loses nothing on a real machine.
+	return errors.Join(err, r.disk.Flush())
+}
+
+func (r *rig) orders() http.Handler {
+	mux := http.NewServeMux()
+	control.Handle(mux, "reload", r.reload)
+	control.Handle(mux, "status", r.status)
+	return mux
+}
+
+var errWitness = errors.New("a signature could not be recorded")
+
+// wrap puts the witness nearest to the node, and the liar outside it.
+func (r *rig) wrap(keys *service.Keys, connect service.Connect) service.Connect {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	l := liar.New(liar.Config{Key: keys.Node, VoteSecret: keys.Vote})
+	l.Set(r.lies)
+	r.liar = l
+	return func(handler peer.Handler) (peer.Network, error) {
+		network, err := l.Connect(handler, connect)
+		if err != nil || keys.Vote == nil {
+			return network, err
+		}
+		file, err := os.OpenFile(SignedFile(r.folder), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+		if err != nil {
+			return nil, errors.Join(err, network.Close())
+		}
+		return &witness{Network: network, file: file, fail: func(err error) { r.fail(errors.Join(errWitness, err)) }}, nil
+	}
+}
+
+func (r *rig) attach(n *node.Node) *liar.Liar {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.node = n
+	r.liar.Attach(n)
+	return r.liar
+}
+
+func (r *rig) reload(context.Context, any) (any, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var conditions Conditions
+	data, err := os.ReadFile(ConditionsFile(r.folder))
+	if err == nil {
+		err = json.Unmarshal(data, &conditions)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	r.sockets.Set(conditions.Network)
+	r.disk.SetFull(conditions.FullDisk)
+	if r.lies = conditions.Lies; r.liar != nil {
+		r.liar.Set(r.lies)
+	}
+	return nil, nil
+}
+
+func (r *rig) status(context.Context, any) (Status, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.node == nil {
+		return Status{}, errors.New("the node is still opening its disk")
+	}
+	state, tip := r.node.State(), r.node.Chain().Tip()
+	status := Status{
+		CaughtUp: state.CaughtUp, Phase: state.Phase.String(),
+		Height: tip.Height, Hash: tip.Hash, SealedAt: tip.Time(), Deeds: r.liar.Deeds(),
+	}
+	if state.Mandate != nil {
+		status.Turn, status.Producer = state.Mandate.Turn, state.Mandate.Producer().Key
+	}
+	return status, nil
+}

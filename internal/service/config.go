@@ -1,0 +1,226 @@
+package service
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+// A Role is what a process does for the network.
+type Role string
+
+// The roles.
+const (
+	Base     Role = "base"
+	Producer Role = "producer"
+	Signer   Role = "signer"
+	Gateway  Role = "gateway"
+)
+
+// Config is a role's config file. The comment tags document each setting in
+// the file that Write makes.
+type Config struct {
+	Role    Role   `toml:"role" comment:"base, producer, signer or gateway. Paths below may be relative to this file."`
+	Genesis string `toml:"genesis" comment:"The network's genesis file."`
+	Data    string `toml:"data" comment:"The folder for the chain and its indexes. A node whose folder is lost fetches it all again."`
+
+	Key   string `toml:"key,omitempty" comment:"This node's secret keys, readable by its owner alone. A gateway makes its own if there is none."`
+	Votes string `toml:"votes,omitempty" comment:"The folder for the vote journal, which was made with the key. Never restore it from a backup."`
+
+	Listen    string `toml:"listen,omitempty" comment:"Where to listen for peers, as host:port. A gateway needs none."`
+	Advertise string `toml:"advertise,omitempty" comment:"Where signers and gateways reach this producer. It goes into its commitments."`
+	API       string `toml:"api,omitempty" comment:"Where to serve HTTP to wallets and the explorer, or, for the base chain, to nodes."`
+	Admin     string `toml:"admin,omitempty" comment:"Optional: where to serve /metrics, /healthz, /readyz, /state and /debug/pprof. Keep it private."`
+
+	Burn      uint64 `toml:"burn,omitempty" comment:"What this producer burns in each commitment. Its chance of a tenure follows its burn."`
+	Balances  string `toml:"balances,omitempty" comment:"Optional: the opening balances, read at the first start. Without them it asks its peers."`
+	Retention string `toml:"retention,omitempty" comment:"Which block bodies to keep: all (a gateway's default), or recent, which drops those below a final snapshot."`
+	LogLevel  string `toml:"log_level,omitempty" comment:"debug, info (the default), warn or error."`
+	LogFormat string `toml:"log_format,omitempty" comment:"text (the default) or json."`
+
+	Base  BaseConfig `toml:"base,omitempty" comment:"The base chain that this node follows."`
+	Peers []Peer     `toml:"peers,omitempty" comment:"Optional: more nodes to stay connected to, such as present signers once those of the genesis have retired."`
+}
+
+// A Peer is another node. Without an address it is not dialled, but always has room.
+type Peer struct {
+	Key     ledger.Key `toml:"key"`
+	Address string     `toml:"address,omitempty"`
+}
+
+// BaseConfig says where a node reads the base chain.
+type BaseConfig struct {
+	Source string `toml:"source,omitempty" comment:"simchain (the default): a process in the base role."`
+	URL    string `toml:"url,omitempty" comment:"Where it answers."`
+}
+
+// settings lists what each role needs, and what else it may be given. Every
+// role needs genesis and data, and takes the log settings.
+var settings = map[Role]struct{ needed, optional string }{
+	Base:     {"api", ""},
+	Producer: {"key votes listen advertise burn base.url", "admin balances retention"},
+	Signer:   {"key votes listen base.url", "admin balances retention"},
+	Gateway:  {"key api base.url", "listen admin balances retention"},
+}
+
+// LoadConfig reads and checks a config file, and makes its paths absolute.
+func LoadConfig(path string) (*Config, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("%w; name the config file with --config", err)
+	}
+	folder, err := filepath.Abs(filepath.Dir(path))
+	if err != nil {
+		return nil, err
+	}
+	c, err := parseConfig(data, folder)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return c, nil
+}
+
+func parseConfig(data []byte, folder string) (*Config, error) {
+	c := new(Config)
+	if err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(c); err != nil {
+		return nil, explain(err)
+	}
+	for _, path := range []*string{&c.Genesis, &c.Data, &c.Key, &c.Votes, &c.Balances} {
+		if *path != "" && !filepath.IsAbs(*path) {
+			*path = filepath.Join(folder, *path)
+		}
+	}
+	return c, errors.Join(c.checkSettings(), c.checkValues())
+}
+
+func explain(err error) error {
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok && len(unknown.Errors) > 0 {
+		line, _ := unknown.Errors[0].Position()
+		return fmt.Errorf("line %d: there is no setting %q; correct or remove it", line, strings.Join(unknown.Errors[0].Key(), "."))
+	}
+	if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := syntax.Position()
+		return fmt.Errorf("line %d: %w", line, err)
+	}
+	return err
+}
+
+func (c *Config) checkSettings() error {
+	role, ok := settings[c.Role]
+	if !ok {
+		return fmt.Errorf("set role to base, producer, signer or gateway, not %q", c.Role)
+	}
+	needed, optional := strings.Fields("genesis data "+role.needed), strings.Fields(role.optional)
+	var problems []error
+	for _, setting := range []struct {
+		name string
+		set  bool
+	}{
+		{"genesis", c.Genesis != ""}, {"data", c.Data != ""}, {"key", c.Key != ""}, {"votes", c.Votes != ""},
+		{"listen", c.Listen != ""}, {"advertise", c.Advertise != ""}, {"api", c.API != ""}, {"admin", c.Admin != ""},
+		{"burn", c.Burn != 0}, {"balances", c.Balances != ""}, {"retention", c.Retention != ""}, {"base.url", c.Base.URL != ""},
+	} {
+		switch isNeeded := slices.Contains(needed, setting.name); {
+		case isNeeded && !setting.set:
+			problems = append(problems, fmt.Errorf("a %s needs the setting %s; add it", c.Role, setting.name))
+		case !isNeeded && setting.set && !slices.Contains(optional, setting.name):
+			problems = append(problems, fmt.Errorf("a %s has no use for the setting %s; remove it", c.Role, setting.name))
+		}
+	}
+	return errors.Join(problems...)
+}
+
+func (c *Config) checkValues() error {
+	problems := []error{
+		checkAddress("listen", c.Listen), checkAddress("advertise", c.Advertise),
+		checkAddress("api", c.API), checkAddress("admin", c.Admin),
+		checkChoice("retention", c.Retention, "all", "recent"),
+		checkChoice("log_level", c.LogLevel, "debug", "info", "warn", "error"),
+		checkChoice("log_format", c.LogFormat, "text", "json"),
+		checkChoice("base.source", c.Base.Source, "simchain"),
+	}
+	if u, err := url.Parse(c.Base.URL); c.Base.URL != "" && (err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https") {
+		problems = append(problems, errors.New("set base.url to a URL such as http://127.0.0.1:7000"))
+	}
+	if host, _, err := net.SplitHostPort(c.Advertise); err == nil && (host == "" || net.ParseIP(host).IsUnspecified() || len(c.Advertise) > ledger.MaxAddressBytes) {
+		problems = append(problems, fmt.Errorf("set advertise to an address that other machines can dial, of at most %d bytes", ledger.MaxAddressBytes))
+	}
+	for _, p := range c.Peers {
+		problems = append(problems, checkAddress("the address of peer "+p.Key.Short(), p.Address))
+	}
+	for _, irreplaceable := range []string{c.Votes, c.Key} {
+		if irreplaceable != "" && c.Data != "" && (within(irreplaceable, c.Data) || within(c.Data, irreplaceable)) {
+			problems = append(problems, fmt.Errorf("keep %s apart from the data folder, which may be erased or restored", irreplaceable))
+		}
+	}
+	return errors.Join(problems...)
+}
+
+func checkAddress(setting, address string) error {
+	_, port, _ := net.SplitHostPort(address)
+	if _, err := strconv.ParseUint(port, 10, 16); address != "" && err != nil {
+		return fmt.Errorf("set %s to host:port, not %q", setting, address)
+	}
+	return nil
+}
+
+func checkChoice(setting, value string, choices ...string) error {
+	if value != "" && !slices.Contains(choices, value) {
+		return fmt.Errorf("set %s to %s, not %q", setting, strings.Join(choices, " or "), value)
+	}
+	return nil
+}
+
+func within(path, folder string) bool {
+	relative, err := filepath.Rel(folder, path)
+	return err == nil && filepath.IsLocal(relative)
+}
+
+// Write saves the config, with a comment on each setting.
+func (c *Config) Write(path string) error {
+	data, err := toml.Marshal(c)
+	if err != nil {
+		return err
+	}
+	data = bytes.ReplaceAll(data, []byte("\n#"), []byte("\n\n#"))
+	return os.WriteFile(path, bytes.ReplaceAll(data, []byte("\n\n\n"), []byte("\n\n")), 0o644)
+}
+
+func (c *Config) keepsBodies() bool {
+	return c.Retention == "all" || c.Retention == "" && c.Role == Gateway
+}
+
+func (c *Config) logger() *slog.Logger {
+	var level slog.Level
+	_ = level.UnmarshalText([]byte(c.LogLevel)) // only the empty string fails, and leaves info
+	options := &slog.HandlerOptions{Level: level}
+	if c.LogFormat == "json" {
+		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+	}
+	return slog.New(slog.NewTextHandler(os.Stderr, options))
+}
+
+// LoadGenesis reads and checks a genesis file.
+func LoadGenesis(path string) (*ledger.Genesis, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("%w; get the genesis file from whoever founded the network", err)
+	}
+	genesis, err := ledger.ParseGenesis(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return genesis, nil
+}

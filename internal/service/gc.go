@@ -1,0 +1,46 @@
+package service
+
+import (
+	"context"
+	"os"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+)
+
+// Bounds on how far the heap may grow between two collections. Go's default,
+// to double it, collects a small heap many times a second under load, and
+// doubles the memory that a large one needs.
+const (
+	minHeadroomBytes = 64 << 20
+	maxHeadroomBytes = 512 << 20
+)
+
+// paceCollector keeps the headroom within its bounds, unless the operator has
+// set GOGC.
+func paceCollector(ctx context.Context) {
+	if os.Getenv("GOGC") != "" {
+		return
+	}
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	ticker := time.NewTicker(time.Second)
+	defer ticker.Stop()
+	for percent := 100; ; {
+		metrics.Read(live)
+		// A new setting stops the world, so small changes are not worth it.
+		if wanted := collectorPercent(live[0].Value.Uint64()); 4*wanted < 3*percent || 3*wanted > 4*percent {
+			percent = wanted
+			debug.SetGCPercent(percent)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+	}
+}
+
+func collectorPercent(liveBytes uint64) int {
+	liveBytes = max(liveBytes, minHeadroomBytes/8)
+	return int(max(100*min(max(liveBytes, minHeadroomBytes), maxHeadroomBytes)/liveBytes, 1))
+}

@@ -1,0 +1,132 @@
+package service
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallyport/quillway/internal/journal"
+	"github.com/tallyport/quillway/internal/register"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// Keys are a node's secrets.
+type Keys struct {
+	Node ed25519.PrivateKey // its identity; a producer also signs proposals with it
+	Vote *ledger.VoteSecret // nil but for a signer
+}
+
+// keyFile is the JSON form of Keys. The public key guards against damage.
+type keyFile struct {
+	Role     Role        `json:"role"`
+	Key      ledger.Key  `json:"key"`
+	NodeSeed ledger.Hash `json:"node_seed"`
+	VoteSeed ledger.Hash `json:"vote_seed,omitzero"`
+}
+
+func (f *keyFile) keys() *Keys {
+	keys := &Keys{Node: ed25519.NewKeyFromSeed(f.NodeSeed[:])}
+	if f.Role == Signer {
+		keys.Vote = ledger.NewVoteSecret(f.VoteSeed)
+	}
+	return keys
+}
+
+// Key is the node's public key.
+func (k *Keys) Key() ledger.Key { return ledger.KeyOf(k.Node) }
+
+// Signer is the public description of a signer with these keys.
+func (k *Keys) Signer(name, address string, weight uint64) ledger.Signer {
+	return ledger.Signer{
+		Name: name, Address: address, Weight: weight,
+		Key: k.Key(), VoteKey: k.Vote.Key(), Possession: k.Vote.Possession(),
+	}
+}
+
+// CreateKeys makes new keys at path and, but for a gateway, their empty vote
+// journal in the folder votes. Nothing else makes an empty journal: it says
+// "this key has never voted", which is only certain of a new key.
+func CreateKeys(role Role, path, votes string) (*Keys, error) {
+	if _, err := os.Lstat(path); err == nil {
+		return nil, fmt.Errorf("%s already holds a key; choose another place for the new one: %w", path, fs.ErrExist)
+	}
+	file := keyFile{Role: role}
+	rand.Read(file.NodeSeed[:])
+	if role == Signer {
+		rand.Read(file.VoteSeed[:])
+	}
+	keys := file.keys()
+	file.Key = keys.Key()
+	// The journal goes first, so that a crash leaves no key without one.
+	if role != Gateway {
+		if err := journal.Create(vfs.Default, votes, file.Key); err != nil {
+			return nil, err
+		}
+	}
+	data, err := json.MarshalIndent(file, "", "  ")
+	if err != nil {
+		return nil, err
+	}
+	return keys, writeSecret(path, append(data, '\n'))
+}
+
+// writeSecret makes a file that only its owner can read, whole or not at all,
+// and never in place of another.
+func writeSecret(path string, data []byte) error {
+	folder := filepath.Dir(path)
+	if err := os.MkdirAll(folder, 0o700); err != nil {
+		return err
+	}
+	file, err := os.CreateTemp(folder, ".key-*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	_, err = file.Write(data)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := os.Link(file.Name(), path); err != nil {
+		return err
+	}
+	return register.SyncDir(vfs.Default, folder)
+}
+
+// LoadKeys reads the keys that CreateKeys made for this role.
+func LoadKeys(role Role, path string) (*Keys, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, fmt.Errorf("%w; point the setting key at this %s's key file", err, role)
+	}
+	if info.Mode().Perm()&0o077 != 0 {
+		return nil, fmt.Errorf("other users can read or change the key file; run: chmod 600 %s", path)
+	}
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	keys, err := parseKeys(role, data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return keys, nil
+}
+
+func parseKeys(role Role, data []byte) (*Keys, error) {
+	var file keyFile
+	// The parser's own error might quote a secret.
+	if json.Unmarshal(data, &file) != nil || file.keys().Key() != file.Key {
+		return nil, errors.New("it is damaged, or not a node's key file; bring the key back from its backup")
+	}
+	if file.Role != role {
+		return nil, fmt.Errorf("it holds a %.16s's key, not a %s's; give each node a key of its own", file.Role, role)
+	}
+	return file.keys(), nil
+}

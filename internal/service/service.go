@@ -1,0 +1,210 @@
+// Package service starts one role from its config file. It owns the files that
+// an operator handles: the config, the keys, and the data folder with its label
+// and lock. It decides nothing about the chain.
+package service
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyport/quillway/internal/base/simchain"
+	"github.com/tallyport/quillway/internal/gateway"
+	"github.com/tallyport/quillway/internal/node"
+	"github.com/tallyport/quillway/internal/peer"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// Connect opens a node's network.
+type Connect = func(peer.Handler) (peer.Network, error)
+
+// Env is the world that a role runs in. The zero Env is the real one.
+type Env struct {
+	FS      vfs.FS
+	Sockets peer.Sockets
+	Wrap    func(*Keys, Connect) Connect // puts something between the node and its peers
+	Extra   http.Handler                 // serves /v1/devnet/ on a gateway
+
+	// The role's node or base chain is shown to these just before it runs.
+	OnNode func(*node.Node)
+	OnBase func(*simchain.Chain)
+}
+
+// Run plays the role of a config until ctx ends, or until it is unsafe to go on.
+func Run(ctx context.Context, config *Config, env Env) (err error) {
+	s := &service{config: config, env: env, log: config.logger(), metrics: prometheus.NewRegistry()}
+	s.env.FS = cmp.Or(env.FS, vfs.Default)
+	if s.genesis, err = LoadGenesis(config.Genesis); err != nil {
+		return err
+	}
+	lock, err := openData(s.env.FS, config.Data, config.Role, s.genesis.ChainID())
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, lock.Close()) }()
+
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go paceCollector(ctx)
+	s.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	if config.Role == Base {
+		return s.runBase(ctx)
+	}
+	return s.runNode(ctx)
+}
+
+type service struct {
+	config  *Config
+	env     Env
+	genesis *ledger.Genesis
+	log     *slog.Logger
+	metrics *prometheus.Registry
+}
+
+func (s *service) runBase(ctx context.Context) error {
+	chain, err := simchain.Open(simchain.Config{Genesis: s.genesis, Dir: s.config.Data, Log: s.log})
+	if err != nil {
+		return err
+	}
+	if s.env.OnBase != nil {
+		s.env.OnBase(chain)
+	}
+	s.log.Info("started", "role", Base, "chain", s.genesis.ChainID().Short(), "height", chain.Tip().Height)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return chain.Run(ctx) })
+	group.Go(func() error { return serve(ctx, "api", s.config.API, plainServer(ctx, chain.Handler())) })
+	return errors.Join(group.Wait(), chain.Close())
+}
+
+func (s *service) runNode(ctx context.Context) (err error) {
+	keys, err := s.keys()
+	if err != nil {
+		return err
+	}
+	if s.config.Votes != "" {
+		lock, err := LockFolder(s.env.FS, s.config.Votes)
+		if err != nil {
+			return err
+		}
+		defer lock.Close()
+	}
+	n, err := node.Open(s.nodeConfig(keys))
+	if err != nil {
+		return err
+	}
+	if s.env.OnNode != nil {
+		s.env.OnNode(n)
+	}
+	s.log.Info("started", "role", s.config.Role, "chain", s.genesis.ChainID().Short(), "key", keys.Key().Short(), "height", n.Chain().Tip().Height)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return n.Run(ctx) })
+	if s.config.Role == Gateway {
+		group.Go(func() error { return s.runGateway(ctx, n) })
+	}
+	if s.config.Admin != "" {
+		group.Go(func() error { return serve(ctx, "admin", s.config.Admin, plainServer(ctx, s.admin(n, keys.Key()))) })
+	}
+	return group.Wait()
+}
+
+// keys makes a gateway's if it has none: nobody needs to know them in advance.
+func (s *service) keys() (*Keys, error) {
+	if _, err := os.Stat(s.config.Key); errors.Is(err, fs.ErrNotExist) && s.config.Role == Gateway {
+		return CreateKeys(Gateway, s.config.Key, "")
+	}
+	return LoadKeys(s.config.Role, s.config.Key)
+}
+
+func (s *service) nodeConfig(keys *Keys) node.Config {
+	c := s.config
+	var connect Connect = func(handler peer.Handler) (peer.Network, error) {
+		return peer.Listen(peer.Config{
+			ChainID: s.genesis.ChainID(), Key: keys.Node, Listen: c.Listen, Sockets: s.env.Sockets, Log: s.log, Metrics: s.metrics,
+		}, handler)
+	}
+	if s.env.Wrap != nil {
+		connect = s.env.Wrap(keys, connect)
+	}
+	var peers []peer.Member
+	for _, p := range c.Peers {
+		peers = append(peers, peer.Member(p))
+	}
+	return node.Config{
+		Role:    map[Role]node.Role{Producer: node.Producer, Signer: node.Signer, Gateway: node.Gateway}[c.Role],
+		Genesis: s.genesis,
+		FS:      s.env.FS, Dir: c.Data, VotesDir: c.Votes, Balances: c.Balances, KeepBodies: c.keepsBodies(),
+		Key: keys.Node, VoteSecret: keys.Vote, Advertise: c.Advertise, Burn: c.Burn,
+		Source: simchain.NewClient(c.Base.URL, keys.Key().String()), Peers: peers, Connect: connect,
+		Log: s.log, Metrics: s.metrics,
+	}
+}
+
+func (s *service) runGateway(ctx context.Context, n *node.Node) error {
+	g, err := gateway.New(gateway.Config{
+		Node: n, Genesis: s.genesis, FS: s.env.FS, Dir: s.env.FS.PathJoin(s.config.Data, "gateway"),
+		Log: s.log, Metrics: s.metrics, Extra: s.env.Extra,
+	})
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return g.Run(ctx) })
+	group.Go(func() error { return serve(ctx, "api", s.config.API, gateway.NewServer(g.Handler())) })
+	return group.Wait()
+}
+
+// plainServer's requests end with ctx, so that a long poll does not hold up a stop.
+func plainServer(ctx context.Context, handler http.Handler) *http.Server {
+	return &http.Server{
+		Handler: handler, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
+		BaseContext: func(net.Listener) context.Context { return ctx },
+	}
+}
+
+// serve answers until ctx ends, and then gives replies that are under way a moment to finish.
+func serve(ctx context.Context, setting, address string, server *http.Server) error {
+	const grace = time.Second
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return fmt.Errorf("%w; free that address, or change the setting %s", err, setting)
+	}
+	failed := make(chan error, 1)
+	go func() { failed <- server.Serve(listener) }()
+	select {
+	case err := <-failed:
+		return err
+	case <-ctx.Done():
+	}
+	graceful, cancel := context.WithTimeout(context.WithoutCancel(ctx), grace)
+	defer cancel()
+	if server.Shutdown(graceful) != nil {
+		return server.Close()
+	}
+	return nil
+}
+
+// AcceptLostVotes lets a stopped signer whose votes are lost vote again without
+// waiting for 70% of the others.
+func AcceptLostVotes(config *Config) error {
+	keys, err := LoadKeys(Signer, config.Key)
+	if err != nil {
+		return err
+	}
+	lock, err := LockFolder(vfs.Default, config.Votes)
+	if err != nil {
+		return err
+	}
+	return errors.Join(node.AcceptLostVotes(vfs.Default, config.Votes, keys.Key()), lock.Close())
+}
