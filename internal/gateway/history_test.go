@@ -1,0 +1,186 @@
+package gateway
+
+import (
+	"bufio"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
+	"github.com/tallyport/quillway/ledger/ledgertest"
+)
+
+// trade seals blocks of payments to, from and past account 0, and returns the ids of its own.
+func (w *world) trade(blocks int) (ids []string) {
+	for range blocks {
+		nonce := w.chain.Tip().Height
+		own := []ledger.Transfer{w.pay(1, 0, nonce, memo("rent")), w.pay(0, 0, 2*nonce), w.pay(0, 1, 2*nonce+1, memo("tip"))}
+		w.seal(own[0], w.pay(2, 3, nonce, memo("rent")), own[1], own[2])
+		ids = append(ids, w.id(own[0]), w.id(own[1]), w.id(own[2]))
+	}
+	return ids
+}
+
+func TestHistoryPagesMissNothingAcrossGateways(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	sites := []*site{w.open(), w.open()}
+	want := w.trade(recentBlocks + 6)
+	read := func(query string) (ids []string) {
+		for page, cursor := 0, ""; page == 0 || cursor != ""; page++ {
+			history := as[api.History](sites[page%2].settle().get("/v1/accounts/" + key(0).Address() + "/transfers?limit=7&cursor=" + cursor + query))
+			for _, transfer := range history.Transfers {
+				ids = append(ids, transfer.ID)
+			}
+			cursor = history.Next
+		}
+		return ids
+	}
+	require.Equal(t, want, read("&order=oldest"))
+	slices.Reverse(want)
+	require.Equal(t, want, read(""))
+	var rent []string
+	for three := range slices.Chunk(want, 3) {
+		rent = append(rent, three[2])
+	}
+	require.Equal(t, rent, read("&memo="+hex.EncodeToString([]byte("rent"))))
+}
+
+type event struct{ id, name, data string }
+
+// listen returns a function that gives the stream's next event with a name, and one that closes it.
+func (s *site) listen(query, lastID string) (next func(name string) event, hangUp func()) {
+	request, err := http.NewRequestWithContext(s.t.Context(), http.MethodGet, s.url+"/v1/events"+query, nil)
+	require.NoError(s.t, err)
+	request.Header.Set("Last-Event-ID", lastID)
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(s.t, err)
+	require.Equal(s.t, "text/event-stream", response.Header.Get("Content-Type"))
+	lines := bufio.NewScanner(response.Body)
+	return func(name string) (e event) {
+		for e.name != name || e.data == "" {
+			require.True(s.t, lines.Scan(), "the stream ended before a %s event", name)
+			switch field, value, _ := strings.Cut(lines.Text(), ": "); field {
+			case "id":
+				e = event{id: value}
+			case "event":
+				e.name = value
+			case "data":
+				e.data = value
+			}
+		}
+		return e
+	}, func() { _ = response.Body.Close() }
+}
+
+func dataOf[T any](t *testing.T, e event) (data T) {
+	require.NoError(t, json.Unmarshal([]byte(e.data), &data))
+	return data
+}
+
+func TestAStreamResumesAnywhereWithNoTransferMissedOrRepeated(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	sites := []*site{w.open(), w.open()}
+	w.trade(1)
+	query := fmt.Sprintf("?account=%s,%s", key(0), key(1).Address())
+	next, hangUp := sites[0].listen(query, "")
+	last := next(api.EventBlock).id
+	hangUp()
+	for i, want := range w.trade(5) {
+		next, hangUp := sites[i%2].settle().listen(query, last)
+		e := next(api.EventTransfer)
+		require.Equal(t, want, dataOf[api.Transfer](t, e).ID)
+		last = e.id
+		hangUp()
+	}
+	next, _ = sites[0].listen(query, last)
+	for _, want := range w.trade(2) {
+		require.Equal(t, want, dataOf[api.Transfer](t, next(api.EventTransfer)).ID)
+	}
+}
+
+func TestAReorgAndItsAdoptionShowInEventsAndTenures(t *testing.T) {
+	t.Parallel()
+	s := newWorld(t).open()
+	next, _ := s.listen("", "")
+	s.trade(1)
+	s.anchor(1)
+	s.trade(2)
+	s.anchor(1)
+	require.EqualValues(t, 1, dataOf[api.Anchor](t, next(api.EventAnchor)).Height)
+	require.EqualValues(t, 2, dataOf[api.Tenure](t, next(api.EventTenure)).FirstHeight)
+	before := next(api.EventAnchor)
+
+	s.reorg(2)
+	resumed, _ := s.listen("", before.id)
+	for _, e := range []event{next(api.EventReorg), resumed(api.EventReorg)} {
+		reorg := dataOf[api.Reorg](t, e)
+		require.Equal(t, []uint64{2, 0}, []uint64{reorg.Depth, reorg.AnchoredHeight})
+	}
+	tenures := func(query string) (lines []string) {
+		for _, x := range as[api.Tenures](s.settle().get("/v1/tenures" + query)).Tenures {
+			lines = append(lines, fmt.Sprintf("%d-%d orphaned=%t adopted=%t", x.FirstHeight, x.LastHeight, x.Orphaned, x.Adopted))
+		}
+		return lines
+	}
+	require.Equal(t, []string{"2-3 orphaned=true adopted=false", "1-1 orphaned=false adopted=false"}, tenures(""))
+	require.Equal(t, api.Confirmed, as[api.Block](s.get("/v1/blocks/3")).Status)
+
+	s.trade(1)
+	s.anchor(6)
+	require.Equal(t, []string{"2-3 orphaned=true adopted=true"}, tenures("?before=3&limit=1"))
+	require.EqualValues(t, 4, dataOf[api.Anchor](t, next(api.EventFinal)).Height)
+	forks := as[api.Base](s.get("/v1/base")).Blocks
+	require.Len(t, slices.DeleteFunc(forks, func(b api.BaseBlock) bool { return !b.Orphaned }), 2)
+}
+
+func TestAClientCanFollowBlocksAndSignersFromTheGenesis(t *testing.T) {
+	t.Parallel()
+	s := newWorld(t).open()
+	s.trade(1)
+	var head ledger.Head
+	s.signers.SwitchTo(s.genesis.ChainID(), &head, ledgertest.NewSigners(1, 1, 1).Set)
+	offer := api.SwitchRequest{Switch: raw(head.Switch)}
+	require.EqualValues(t, 1, as[api.SwitchReply](s.post("/v1/signers/switch", offer)).Epoch)
+	require.Equal(t, head.NextSigners, s.offered.Load().Next.Hash())
+	head.Switch.Next.Signers[0].Weight++
+	require.Equal(t, api.CodeBadSignature, s.post("/v1/signers/switch", api.SwitchRequest{Switch: raw(head.Switch)}).Code)
+	s.switchSigners()
+	s.seal()
+	require.Empty(t, s.post("/v1/signers/switch", offer).Code, "offering it again is safe")
+
+	tip := s.genesis.Tip()
+	for tip.Height < 3 {
+		reply := as[api.Block](s.get(fmt.Sprintf("/v1/blocks/%d?transfers=true", tip.Height+1)))
+		var signed ledger.Signed
+		require.NoError(t, codec.Decode(unhex(t, reply.Signed), &signed))
+		block := ledger.Block{Head: signed.Head}
+		require.NotNil(t, reply.Transfers)
+		for _, transfer := range reply.Transfers {
+			block.Transfers = append(block.Transfers, unhex(t, transfer))
+		}
+		require.True(t, block.Whole())
+		var err error
+		tip, err = tip.Extend(signed)
+		require.NoError(t, err)
+	}
+	require.Equal(t, api.CodeNotFound, s.get("/v1/blocks/4").Code)
+	require.Len(t, as[api.Blocks](s.get("/v1/blocks")).Blocks, 4)
+
+	signers := as[api.Signers](s.get("/v1/signers"))
+	switches := make([]ledger.Signed, 1)
+	require.NoError(t, codec.Decode(unhex(t, signers.Switches[0].Signed), &switches[0]))
+	lineage, err := ledger.FollowSwitches(s.genesis, switches)
+	require.NoError(t, err)
+	require.Equal(t, lineage.At(4).Hash().String(), signers.Hash)
+	require.Equal(t, lineage.At(2).Hash().String(), as[api.Signers](s.get("/v1/signers?height=2")).Hash)
+}

@@ -1,0 +1,96 @@
+package index
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+func open(t testing.TB, disk vfs.FS, dir string) *Index {
+	x, err := Open(disk, dir, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, x.Close()) })
+	return x
+}
+
+// block makes unsigned transfers between so many accounts, with ids that differ at every place.
+func block(height uint64, transfers int, accounts uint64) (*ledger.Block, []ledger.Hash) {
+	b, ids := &ledger.Block{}, make([]ledger.Hash, transfers)
+	b.Height, b.Count = height, uint32(transfers)
+	for i := range ids {
+		t := make(ledger.Transfer, ledger.MinTransferBytes)
+		binary.BigEndian.PutUint64(t[1:], rand.Uint64N(accounts))
+		binary.BigEndian.PutUint64(t[33:], rand.Uint64N(accounts))
+		b.Transfers, ids[i] = append(b.Transfers, t), sha256.Sum256(binary.BigEndian.AppendUint64(nil, uint64(At(height, i))))
+	}
+	return b, ids
+}
+
+func TestIDsThatShareAFingerprintAreAllFound(t *testing.T) {
+	x := open(t, vfs.NewMem(), "index")
+	b, _ := block(1, 3, 1)
+	require.NoError(t, x.Add(b, []ledger.Hash{{31: 1}, {0: 1}, {31: 2}}))
+	places, err := x.Candidates(ledger.Hash{31: 2}, 1)
+	require.NoError(t, err)
+	require.Equal(t, []Place{At(1, 0), At(1, 2)}, places)
+	_, err = x.Candidates(ledger.Hash{}, 2)
+	require.ErrorIs(t, err, ErrNotReached)
+}
+
+func TestAfterAPowerLossTheIndexHoldsAllThatItClaims(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	x := open(t, disk, "index")
+	var last []ledger.Hash
+	for height := uint64(1); height <= 20; height++ {
+		b, ids := block(height, 100, 10)
+		require.NoError(t, x.Add(b, ids))
+		if last = append(last, ids[99]); height == 5 {
+			require.NoError(t, x.db.Flush())
+		} else if height%3 == 0 {
+			require.NoError(t, x.Flush())
+		}
+		after := open(t, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: rand.New(rand.NewPCG(height, 0))}), "index")
+		for i, id := range last[:after.Reach().Height] {
+			places, err := after.Candidates(id, after.Reach().Height)
+			require.NoError(t, err)
+			require.Equal(t, []Place{At(uint64(i+1), 99)}, places)
+		}
+	}
+	require.GreaterOrEqual(t, open(t, disk.CrashClone(vfs.CrashCloneCfg{}), "index").Reach().Height, uint64(5))
+}
+
+func TestAFilterThatMatchesNothingDoesBoundedWork(t *testing.T) {
+	x := open(t, vfs.NewMem(), "index")
+	require.NoError(t, x.Add(block(1, maxScanKeys+5, 1)))
+	places, rest, err := x.History(Query{Memo: []byte("rent"), High: At(2, 0), Limit: 10})
+	require.NoError(t, err)
+	require.Empty(t, places)
+	require.Equal(t, At(1, maxScanKeys), rest.Low)
+}
+
+func TestAPrunedBlockRaisesTheFloor(t *testing.T) {
+	x := open(t, vfs.NewMem(), "index")
+	pruned, _ := block(1, 3, 1)
+	require.NoError(t, x.Add(&ledger.Block{Head: pruned.Head}, nil))
+	require.NoError(t, x.Add(block(2, 0, 1)))
+	require.EqualValues(t, 1, x.Reach().Floor)
+}
+
+func BenchmarkAdd(b *testing.B) {
+	const transfers = 100_000
+	x := open(b, vfs.Default, b.TempDir())
+	for b.Loop() {
+		b.StopTimer()
+		next, ids := block(x.Reach().Height+1, transfers, 3_000_000)
+		b.StartTimer()
+		require.NoError(b, x.Add(next, ids))
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*transfers), "ns/transfer")
+}

@@ -1,0 +1,200 @@
+package gateway
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/gateway/index"
+	"github.com/tallyport/quillway/ledger"
+)
+
+func TestATokenIsNeverAnsweredFromAnOlderState(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	ahead, behind := w.open(), w.open()
+	behind.cutOff()
+	transfer := w.pay(0, 1, 0)
+	w.seal(transfer)
+	account := "/v1/accounts/" + key(1).String()
+	seen := ahead.get(account).seen
+
+	var refusals []func() answer
+	for _, path := range []string{account, account + "/transfers", "/v1/status", "/v1/blocks/1", "/v1/transfers/" + w.id(transfer), "/v1/events", "/v1/tenures"} {
+		refusals = append(refusals, later(func() answer { return behind.get(path, seen) }))
+	}
+	for _, refusal := range append(refusals, func() answer { return behind.send(transfer, "", seen) }) {
+		a := refusal()
+		require.Equal(t, []any{api.CodeBehind, 503, true, seen}, []any{a.Code, a.Status, a.Retry, a.seen})
+	}
+	behind.catchUp()
+	require.EqualValues(t, openingBalance+10, as[api.Account](behind.get(account, seen)).Balance)
+	require.Equal(t, api.CodeMalformed, behind.get(account, "junk").Code)
+}
+
+func TestOnlyWhatIsSaidAboutAnchorsWaitsForTheBaseChain(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	ahead, blind := w.open(), w.open()
+	old, fresh := w.pay(0, 1, 0), w.pay(0, 1, 1)
+	w.seal(old)
+	blind.stopBase()
+	blind.cutOff()
+	w.anchor(1)
+	anchored := ahead.about(old, "")
+	require.Equal(t, api.Anchored, as[api.Transfer](anchored).Status)
+
+	require.Equal(t, api.CodeBehind, blind.send(old, "", anchored.seen).Code)
+	balance := blind.get("/v1/accounts/"+key(1).String(), anchored.seen)
+	require.Equal(t, []string{"", anchored.seen}, []string{balance.Code, balance.seen})
+	reply := later(func() answer { return blind.send(fresh, "?wait=confirmed&timeout=5m", anchored.seen) })
+	blind.awaitWaiters(1)
+	w.seal(fresh)
+	blind.catchUp()
+	require.Equal(t, api.Confirmed, as[api.Result](reply()).Status)
+}
+
+func TestNothingIsAnsweredWhileCatchingUp(t *testing.T) {
+	t.Parallel()
+	s := newWorld(t).open()
+	s.behind.Store(true)
+	s.changed <- struct{}{}
+	s.eventually(func() bool { return !s.now().caughtUp })
+	for _, path := range []string{"/v1/status", "/v1/accounts/" + key(0).String(), "/v1/blocks/0", "/v1/events", "/readyz"} {
+		require.Equal(t, api.CodeCatchingUp, s.get(path).Code, path)
+	}
+	require.Equal(t, api.CodeCatchingUp, s.send(s.pay(0, 1, 0), "").Code)
+	require.Empty(t, s.get("/healthz").Code)
+	genesis, err := ledger.ParseGenesis(s.get("/v1/genesis").body)
+	require.NoError(t, err)
+	require.Equal(t, s.genesis.ChainID(), genesis.ChainID())
+}
+
+func TestAHaltedGatewayServesOnlyWhatIsFinal(t *testing.T) {
+	t.Parallel()
+	s := newWorld(t).open()
+	final, doubtful := s.pay(0, 1, 0), s.pay(0, 1, 1)
+	s.seal(final)
+	s.anchor(6)
+	rival := s.signers.Sign(s.genesis.ChainID(), s.draft().Head)
+	s.seal(doubtful)
+	s.eventually(func() bool {
+		s.judge.Rival(ledger.Key{1}, rival.Anchor())
+		return s.judge.Show([]ledger.Head{rival.Head}) == nil && s.now().view.Halted
+	})
+
+	require.Equal(t, api.Final, as[api.Result](s.settle().send(final, "")).Status)
+	require.Len(t, as[api.History](s.get("/v1/accounts/"+key(0).String()+"/transfers")).Transfers, 1)
+	for _, a := range []answer{
+		s.about(doubtful, ""), s.send(doubtful, "?wait=final"), s.send(s.pay(1, 0, 0), "?wait=confirmed"),
+		s.get("/v1/blocks/2"), s.get("/v1/accounts/" + key(0).String()), s.get("/readyz"),
+	} {
+		require.Equal(t, api.CodeHalted, a.Code)
+	}
+	require.Equal(t, "rival_chain", as[api.Status](s.get("/v1/status")).Alarms[0].Kind)
+	require.Len(t, as[api.EvidenceList](s.get("/v1/evidence")).Evidence[0].Convicted, 3)
+}
+
+// flipBytes damages every file in a folder whose name has a suffix, and reports whether there was one.
+func flipBytes(t *testing.T, disk vfs.FS, dir, suffix string, offset int64) (found bool) {
+	names, err := disk.List(dir)
+	require.NoError(t, err)
+	for _, name := range names {
+		if strings.HasSuffix(name, suffix) {
+			file, err := disk.OpenReadWrite(disk.PathJoin(dir, name), vfs.WriteCategoryUnspecified)
+			require.NoError(t, err)
+			_, err = file.WriteAt([]byte("damage"), offset)
+			require.NoError(t, err)
+			require.NoError(t, file.Close())
+			found = true
+		}
+	}
+	return found
+}
+
+// savedSite has some transfers in its first block, far from the tip, and its index on disk.
+func savedSite(t *testing.T) (*site, []ledger.Transfer) {
+	s := newWorld(t).open()
+	var transfers []ledger.Transfer
+	for nonce := range uint64(300) {
+		transfers = append(transfers, s.pay(0, 1, nonce))
+	}
+	s.seal(transfers...)
+	for range 8 {
+		s.seal()
+	}
+	s.settle().stop()
+	x, err := index.Open(s.disk, "gateway/index", s.config.Log)
+	require.NoError(t, err)
+	for height := x.Reach().Height + 1; height <= s.blocks.Tip().Height; height++ {
+		block, err := s.world.chain.Block(height)
+		require.NoError(t, err)
+		require.NoError(t, x.Add(block, s.ids(block)))
+	}
+	require.NoError(t, x.Flush())
+	require.NoError(t, x.Close())
+	return s, transfers
+}
+
+func TestALostOrDamagedIndexIsRebuiltAndNeverMisleads(t *testing.T) {
+	t.Parallel()
+	for name, harm := range map[string]func(*testing.T, vfs.FS){
+		"intact":           func(*testing.T, vfs.FS) {},
+		"lost":             func(t *testing.T, disk vfs.FS) { require.NoError(t, disk.RemoveAll("gateway")) },
+		"damaged table":    func(t *testing.T, disk vfs.FS) { require.True(t, flipBytes(t, disk, "gateway/index", ".sst", 100)) },
+		"damaged all over": func(t *testing.T, disk vfs.FS) { require.True(t, flipBytes(t, disk, "gateway/index", "", 10)) },
+		"older chain":      func(t *testing.T, disk vfs.FS) { require.NoError(t, disk.RemoveAll("chain")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			old, transfers := savedSite(t)
+			harm(t, old.disk)
+			s := old.openOn(old.disk)
+			answered := func(ask func() answer) (a answer) {
+				s.eventually(func() bool { a = ask(); return !a.Retry })
+				return a
+			}
+			history := answered(func() answer { return s.get("/v1/accounts/" + key(1).String() + "/transfers?limit=1000") })
+			require.Len(t, as[api.History](history).Transfers, len(transfers))
+			for _, transfer := range transfers {
+				require.EqualValues(t, 1, as[api.Result](answered(func() answer { return s.send(transfer, "") })).Height)
+			}
+		})
+	}
+}
+
+func TestConfirmationsGoOnWhileTheIndexIsStuck(t *testing.T) {
+	t.Parallel()
+	old, transfers := savedSite(t)
+	s := old.openOn(old.disk, func(g *Gateway) {
+		require.NoError(t, g.index.Reset())
+		require.True(t, flipBytes(t, old.disk, "chain/bodies", ".log", 5000))
+	})
+	require.Equal(t, api.CodeCatchingUp, s.send(transfers[0], "").Code, "it cannot tell confirmed from nonce_used")
+	require.Equal(t, api.CodeCatchingUp, s.get("/readyz").Code)
+
+	fresh := s.pay(1, 2, 0)
+	reply := later(func() answer { return s.send(fresh, "?wait=confirmed&timeout=5m") })
+	s.eventually(func() bool { return s.outbox.Len() == 1 })
+	s.seal(fresh)
+	require.Equal(t, api.Confirmed, as[api.Result](reply()).Status)
+	require.Zero(t, s.index.Reach().Height)
+
+	block, err := s.world.chain.Block(1)
+	require.NoError(t, err)
+	require.NoError(t, s.blocks.RepairBody(block))
+	require.EqualValues(t, 1, as[api.Result](s.settle().send(transfers[0], "")).Height)
+}
+
+func TestADamagedTransferIsNeverShown(t *testing.T) {
+	t.Parallel()
+	old, _ := savedSite(t)
+	s := old.openOn(old.disk).settle()
+	require.True(t, flipBytes(t, s.disk, "chain/bodies", ".log", 5000))
+	history := s.get("/v1/accounts/" + key(1).String() + "/transfers?order=oldest")
+	require.Equal(t, []any{api.CodeUnavailable, true}, []any{history.Code, history.Retry})
+	require.NotEmpty(t, s.blocks.Damaged(), "the chain is to fetch it again")
+}

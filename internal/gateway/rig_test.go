@@ -1,0 +1,322 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"encoding/hex"
+	"encoding/json"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/accounts"
+	"github.com/tallyport/quillway/internal/base"
+	"github.com/tallyport/quillway/internal/base/simchain"
+	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/internal/finality"
+	"github.com/tallyport/quillway/internal/node"
+	"github.com/tallyport/quillway/internal/peer"
+	"github.com/tallyport/quillway/internal/pool"
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/ledgertest"
+)
+
+const openingBalance = 1_000_000
+
+// A world is a network whose blocks, of both chains, come when a test says so.
+type world struct {
+	t       testing.TB
+	genesis *ledger.Genesis
+	signers *ledgertest.Signers
+	miner   *simchain.Chain
+	chain   *chain.Chain // the producer's
+	live    []*site      // get each block at once
+}
+
+func newWorld(t testing.TB) *world {
+	w := &world{t: t, signers: ledgertest.NewSigners(0, 1, 1, 1)}
+	w.genesis = w.signers.Genesis()
+	w.genesis.Base, w.genesis.MinFee = simchain.NewGenesis(time.Hour), 1
+	var err error
+	w.genesis.Opening, err = accounts.DevOpening(100, ledger.DevOpening{Keyed: 100, Balance: openingBalance}, nil)
+	require.NoError(t, err)
+	w.miner, err = simchain.Open(simchain.Config{Genesis: w.genesis})
+	require.NoError(t, err)
+	w.chain = w.openChain(vfs.NewMem())
+	return w
+}
+
+func (w *world) openChain(disk vfs.FS) *chain.Chain {
+	c, err := chain.Open(chain.Config{FS: disk, Dir: "chain", Genesis: w.genesis, KeepBodies: true})
+	require.NoError(w.t, err)
+	return c
+}
+
+func key(account uint64) ledger.Key { return ledger.KeyOf(ledger.DevKey(account)) }
+
+// pay signs a payment of 10, with a fee of 1, which edits may change.
+func (w *world) pay(from, to, nonce uint64, edits ...func(*ledger.Payment)) ledger.Transfer {
+	p := ledger.Payment{To: key(to), Amount: 10, Fee: 1, Nonce: nonce}
+	for _, edit := range edits {
+		edit(&p)
+	}
+	return p.Sign(w.genesis.ChainID(), ledger.DevKey(from))
+}
+
+func memo(text string) func(*ledger.Payment) {
+	return func(p *ledger.Payment) { p.Memo = []byte(text) }
+}
+
+func (w *world) id(t ledger.Transfer) string { return t.ID(w.genesis.ChainID()).String() }
+
+// draft makes the next block, in the tenure of the base tip.
+func (w *world) draft(transfers ...ledger.Transfer) *ledger.Block {
+	tip, history, draft := w.chain.Next()
+	for _, t := range transfers {
+		require.NoError(w.t, draft.Apply(t))
+	}
+	b := w.signers.Next(tip, transfers...)
+	if b.Turn, b.Mandate = w.miner.Tip().Turn(), nil; tip.NeedsMandate(b.Turn) {
+		b.Mandate = &ledger.Mandate{Turn: b.Turn, Ranking: w.genesis.Ranking, Epoch: tip.Signers.Epoch, Signers: tip.Signers.Hash()}
+		b.Mandate.Certificate = w.signers.Certify(w.genesis.ChainID(), b.Mandate.Statement())
+	}
+	root, err := draft.Finish(b.Producer)
+	require.NoError(w.t, err)
+	b.StateRoot, b.History, b.Extras = root, history, b.HashExtras()
+	return b
+}
+
+func (w *world) commit(b *ledger.Block) {
+	require.NoError(w.t, w.chain.Hold(b, nil))
+	require.NoError(w.t, w.chain.Commit(b.Hash(), w.signers.Sign(w.genesis.ChainID(), b.Head).Certificate))
+	for _, s := range w.live {
+		s.catchUp()
+	}
+}
+
+func (w *world) seal(transfers ...ledger.Transfer) { w.commit(w.draft(transfers...)) }
+
+func (w *world) switchSigners() {
+	b, next := w.draft(), ledgertest.NewSigners(w.signers.Set.Epoch+1, 1, 1)
+	w.signers.SwitchTo(w.genesis.ChainID(), &b.Head, next.Set)
+	w.commit(b)
+	w.signers = next
+}
+
+// anchor anchors the tip, and buries it to a depth.
+func (w *world) anchor(depth int) {
+	anchor := w.chain.Tip().Anchor()
+	require.NoError(w.t, w.miner.Source("producer").Post(w.t.Context(), anchor.Op(), 0))
+	w.mine(depth)
+}
+
+func (w *world) mine(blocks int) {
+	for range blocks {
+		require.NoError(w.t, w.miner.Mine(w.t.Context()))
+	}
+	w.awaitBase()
+}
+
+func (w *world) reorg(depth int) {
+	_, err := w.miner.Reorg(w.t.Context(), depth)
+	require.NoError(w.t, err)
+	w.awaitBase()
+}
+
+func (w *world) awaitBase() {
+	for _, s := range w.live {
+		w.eventually(func() bool { return s.now().view.Fork.Tip().Hash == w.miner.Tip().Hash })
+	}
+}
+
+func (w *world) eventually(condition func() bool) {
+	w.t.Helper()
+	require.Eventually(w.t, condition, time.Minute, time.Millisecond)
+}
+
+// A site is a gateway on the real parts of a node, with the test in place of its peers.
+type site struct {
+	*Gateway
+	*world
+	*parts
+	disk vfs.FS
+	url  string
+	stop func()
+}
+
+type parts struct {
+	blocks   *chain.Chain
+	follower *base.Follower
+	judge    *finality.Judge
+	outbox   *pool.Outbox
+	behind   atomic.Bool
+	changed  chan struct{}
+	offered  atomic.Pointer[ledger.Switch]
+
+	stopBase context.CancelFunc
+}
+
+func (p *parts) Chain() *chain.Chain                { return p.blocks }
+func (p *parts) Base() *base.Follower               { return p.follower }
+func (p *parts) Judge() *finality.Judge             { return p.judge }
+func (p *parts) Outbox() *pool.Outbox               { return p.outbox }
+func (p *parts) State() node.State                  { return node.State{CaughtUp: !p.behind.Load()} }
+func (p *parts) Changed() <-chan struct{}           { return p.changed }
+func (p *parts) Evidence() []ledger.Evidence        { return nil }
+func (p *parts) OfferSwitch(s *ledger.Switch) error { p.offered.Store(s); return nil }
+
+type noPeers struct{ peer.Network }
+
+func (noPeers) Send(ledger.Key, peer.Lane, []byte) {}
+
+// open starts a gateway that follows the world.
+func (w *world) open() *site { return w.openOn(vfs.NewMem()) }
+
+func (w *world) openOn(disk vfs.FS, edits ...func(*Gateway)) *site {
+	p := &parts{blocks: w.openChain(disk), changed: make(chan struct{})}
+	var err error
+	p.follower, err = base.Open(base.Config{FS: disk, Dir: "base", Genesis: w.genesis, Source: w.miner.Source("gateway")})
+	require.NoError(w.t, err)
+	p.judge, err = finality.New(finality.Config{Genesis: w.genesis, Chain: p.blocks, Base: p.follower, FS: disk, Dir: "finality"})
+	require.NoError(w.t, err)
+	p.outbox = pool.NewOutbox(pool.Config{Genesis: w.genesis, Ledger: p.blocks, Network: noPeers{}})
+	g, err := New(Config{Node: p, Genesis: w.genesis, FS: disk, Dir: "gateway"})
+	require.NoError(w.t, err)
+	for _, edit := range edits {
+		edit(g)
+	}
+	s := &site{Gateway: g, world: w, parts: p, disk: disk}
+	s.run()
+	s.catchUp()
+	w.live = append(w.live, s)
+	w.awaitBase()
+	return s
+}
+
+func (s *site) run() {
+	ctx, cancel := context.WithCancel(context.Background())
+	baseCtx, stopBase := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	running.Go(func() { assert.NoError(s.t, s.follower.Run(baseCtx)) })
+	for _, run := range []func(context.Context) error{s.judge.Run, s.outbox.Run, s.Run} {
+		running.Go(func() { assert.NoError(s.t, run(ctx)) })
+	}
+	server := httptest.NewUnstartedServer(nil)
+	server.Config = NewServer(s.Handler())
+	server.Start()
+	s.url, s.stopBase = server.URL, stopBase
+	s.stop = sync.OnceFunc(func() {
+		s.cutOff()
+		cancel()
+		running.Wait()
+		server.Close()
+		assert.NoError(s.t, s.blocks.Close())
+	})
+	s.t.Cleanup(s.stop)
+}
+
+// cutOff keeps new blocks from the site, until it is told to catch up.
+func (s *site) cutOff() {
+	s.live = slices.DeleteFunc(s.live, func(other *site) bool { return other == s })
+}
+
+func (s *site) catchUp() {
+	for height := s.blocks.Tip().Height + 1; height <= s.world.chain.Tip().Height; height++ {
+		b, err := s.world.chain.Block(height)
+		require.NoError(s.t, err)
+		signed, err := s.world.chain.Signed(height)
+		require.NoError(s.t, err)
+		require.NoError(s.t, s.blocks.Hold(b, nil))
+		require.NoError(s.t, s.blocks.Commit(b.Hash(), signed.Certificate))
+		s.outbox.Committed(b)
+	}
+}
+
+// settle waits until the site has indexed all that it has.
+func (s *site) settle() *site {
+	s.eventually(func() bool { return s.index.Reach().Height == s.blocks.Tip().Height && !s.index.Damaged() })
+	return s
+}
+
+func (s *site) awaitWaiters(n int64) {
+	s.eventually(func() bool { return s.limits.waiters.used.Load() == n })
+}
+
+// An answer is a reply, which is known to have a token and, if it is an error, a problem document.
+type answer struct {
+	t testing.TB
+	api.Problem
+	header http.Header
+	seen   string
+	body   []byte
+}
+
+func (s *site) request(method, path string, body []byte, seen ...string) answer {
+	request, err := http.NewRequest(method, s.url+path, bytes.NewReader(body))
+	require.NoError(s.t, err)
+	request.Header[api.SeenHeader] = seen
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(s.t, err)
+	defer response.Body.Close()
+	a := answer{t: s.t, header: response.Header, seen: response.Header.Get(api.SeenHeader)}
+	a.body, err = io.ReadAll(response.Body)
+	require.NoError(s.t, err)
+	require.NotEmpty(s.t, a.seen)
+	if response.StatusCode >= http.StatusBadRequest {
+		require.Equal(s.t, "application/problem+json", response.Header.Get("Content-Type"))
+		require.NoError(s.t, json.Unmarshal(a.body, &a.Problem))
+		require.Equal(s.t, response.StatusCode, a.Status)
+	}
+	return a
+}
+
+func (s *site) get(path string, seen ...string) answer {
+	return s.request(http.MethodGet, path, nil, seen...)
+}
+
+func (s *site) post(path string, body any, seen ...string) answer {
+	encoded, err := json.Marshal(body)
+	require.NoError(s.t, err)
+	return s.request(http.MethodPost, path, encoded, seen...)
+}
+
+func (s *site) send(t ledger.Transfer, query string, seen ...string) answer {
+	return s.post("/v1/transfers"+query, api.SubmitRequest{Transfer: hex.EncodeToString(t)}, seen...)
+}
+
+func (s *site) about(t ledger.Transfer, rest string, seen ...string) answer {
+	return s.get("/v1/transfers/"+s.id(t)+rest, seen...)
+}
+
+func as[T any](a answer) (reply T) {
+	a.t.Helper()
+	require.Empty(a.t, a.Code, a.Detail)
+	require.NoError(a.t, json.Unmarshal(a.body, &reply))
+	return reply
+}
+
+// later makes a request while the test goes on.
+func later(request func() answer) func() answer {
+	done := make(chan answer, 1)
+	go func() {
+		defer close(done)
+		done <- request()
+	}()
+	return func() answer { return <-done }
+}
+
+func unhex(t testing.TB, text string) []byte {
+	data, err := hex.DecodeString(text)
+	require.NoError(t, err)
+	return data
+}
