@@ -16,22 +16,28 @@ func init() { register(groupLab, newAuditCommand) }
 
 // auditConfig fills in what the audit needs to know of the network.
 func (f *targetFlags) auditConfig(ctx context.Context) (audit.Config, error) {
+	if f.dir != "" {
+		return devnet.AuditConfig(f.dir)
+	}
 	network, err := f.loadConfig(ctx)
-	config := audit.Config{Genesis: network.Genesis, Gateways: network.Gateways}
-	if err != nil || f.dir == "" {
-		return config, err
+	return audit.Config{Genesis: network.Genesis, Gateways: network.Gateways}, err
+}
+
+// fetchedVotes is the lab's record of signers on other machines, from copies of their lab folders.
+func fetchedVotes(folders []string) (*audit.LabRecord, error) {
+	record := &audit.LabRecord{Missing: []string{"the chains of signers and producers: they are on other machines"}}
+	for _, folder := range folders {
+		if err := devnet.AddSignatures(record, folder, folder); err != nil {
+			return nil, err
+		}
 	}
-	manifest, err := devnet.ReadManifest(f.dir)
-	if err == nil {
-		config.Base = audit.Simulator(manifest.Base)
-	}
-	return config, err
+	return record, nil
 }
 
 func newAuditCommand() *cobra.Command {
 	var (
 		target                 targetFlags
-		histories              []string
+		histories, votes       []string
 		baseURL, bitcoinURL    string
 		finalWait, gatewayWait time.Duration
 		asJSON                 bool
@@ -60,6 +66,9 @@ broken, or if it could not finish.`,
 			} else if bitcoinURL != "" {
 				config.Base = audit.Bitcoin(bitcoinURL)
 			}
+			if len(votes) > 0 {
+				config.Lab = func(context.Context) (*audit.LabRecord, error) { return fetchedVotes(votes) }
+			}
 			config.Histories, config.FinalWait, config.GatewayWait, config.Progress = histories, finalWait, gatewayWait, cmd.ErrOrStderr()
 			report, err := audit.Run(cmd.Context(), config)
 			if report == nil {
@@ -79,6 +88,7 @@ broken, or if it could not finish.`,
 	flags.StringSliceVar(&histories, "history", nil, "a history to check; repeat it for several")
 	flags.StringVar(&baseURL, "base", "", "with --gateways: the URL of the simulated base chain")
 	flags.StringVar(&bitcoinURL, "bitcoin", "", "or that of a Bitcoin node, as http://USER:PASSWORD@HOST:PORT")
+	flags.StringSliceVar(&votes, "votes", nil, "with --gateways: folders that each hold one signer's signed.jsonl")
 	flags.DurationVar(&finalWait, "wait-final", 0, "wait up to this long for the last confirmation to become final")
 	flags.DurationVar(&gatewayWait, "wait-gateways", audit.DefaultGatewayWait, "wait up to this long for a gateway that does not answer")
 	flags.BoolVar(&asJSON, "json", false, "print the report as one line of JSON")

@@ -81,8 +81,7 @@ var doctored = []struct {
 		w.mine((&ledger.Anchor{Height: 5, Hash: ledger.Hash{1}, Certificate: w.certify(5, ledger.Hash{1})}).Op())
 	})},
 	{"two votes at one height", CheckOneSignature, "signed both", after(func(w *world) {
-		key := w.lab.Signatures[0].Signer
-		w.lab.Signatures = append(w.lab.Signatures, Signature{key, 7, ledger.Hash{1}}, Signature{key, 7, ledger.Hash{2}})
+		w.lab.Signatures = append(w.lab.Signatures, Signature{"signer-0", 7, ledger.Hash{1}}, Signature{"signer-0", 7, ledger.Hash{2}})
 	})},
 	{"a vote for a block that lost", CheckOneSignature, "where the chain has", after(func(w *world) { w.lab.Signatures[1].Hash[0]++ })},
 	{"evidence against an honest signer", CheckOneSignature, "holds proof", after(func(w *world) { w.evidence = append(w.evidence, w.doubleSignature(1)) })},
@@ -212,7 +211,7 @@ func TestWhatIsAllowedIsNotAViolation(t *testing.T) {
 			w.mine((&ledger.Anchor{Height: 5, Hash: ledger.Hash{1}, Certificate: w.sets[0].Certify(w.chainID, ledger.Signing(5, ledger.Hash{1}))}).Op())
 		},
 		"the lab's own liar": func(w *world) {
-			w.lab.Liars, w.evidence = []ledger.Key{w.lab.Signatures[1].Signer}, []api.Evidence{w.doubleSignature(0)}
+			w.lab.Liars, w.evidence = []ledger.Key{w.sets[0].Set.Signers[0].Key}, []api.Evidence{w.doubleSignature(0)}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -21,7 +21,7 @@ type LabRecord struct {
 
 // A Signature is a signer's vote that a block is the one at its height.
 type Signature struct {
-	Signer ledger.Key
+	Signer string // its name
 	Height uint64
 	Hash   ledger.Hash
 }
@@ -58,7 +58,7 @@ func (a *auditor) checkLab(lab *LabRecord) {
 	}
 
 	type seat struct {
-		signer ledger.Key
+		signer string
 		height uint64
 	}
 	signed := map[seat]ledger.Hash{}
@@ -67,10 +67,10 @@ func (a *auditor) checkLab(lab *LabRecord) {
 		signed[seat{s.Signer, s.Height}] = s.Hash
 		switch {
 		case a.fails(CheckOneSignature, !again || first == s.Hash):
-			a.violate(CheckOneSignature, "signer %s signed both %s and %s at height %d", s.Signer, first, s.Hash, s.Height)
+			a.violate(CheckOneSignature, "%s signed both %s and %s at height %d", s.Signer, first, s.Hash, s.Height)
 		case s.Height <= a.chain.height() && a.chain.blocks[s.Height].hash != s.Hash:
 			// Only a decided block is signed, so another could never have been certified.
-			a.violate(CheckOneSignature, "signer %s signed %s at height %d, where the chain has %s", s.Signer, s.Hash, s.Height, a.chain.blocks[s.Height].hash)
+			a.violate(CheckOneSignature, "%s signed %s at height %d, where the chain has %s", s.Signer, s.Hash, s.Height, a.chain.blocks[s.Height].hash)
 		}
 	}
 }

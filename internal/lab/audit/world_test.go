@@ -237,7 +237,7 @@ func (w *world) writeHistory() {
 		w.toldBalance("wallet", b.Height)
 		event(api.EventTransfer, b.Transfers[0].ID(w.chainID).String(), confirmed)
 		event(api.EventBlock, "", confirmed)
-		w.lab.Signatures = append(w.lab.Signatures, Signature{w.sets[0].Set.Signers[0].Key, b.Height, b.Hash()})
+		w.lab.Signatures = append(w.lab.Signatures, Signature{"signer-0", b.Height, b.Hash()})
 	}
 	w.toldOf(history.OpTransfer, w.pay(0, dev(2), 1, 0), history.Answer{Status: api.Rejected})
 	w.toldStatus("wallet", 5, 4, 0)
