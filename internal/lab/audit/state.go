@@ -176,17 +176,8 @@ func (s *state) node(depth int, index uint32) ledger.Hash {
 	if int(index) < len(s.levels[depth]) {
 		return s.levels[depth][index]
 	}
-	return emptyNodes()[depth]
+	return ledger.Hash{}
 }
-
-// emptyNodes are the hashes of subtrees that hold no account, by height.
-var emptyNodes = sync.OnceValue(func() (empty [treeDepth + 1]ledger.Hash) {
-	empty[0] = sha256.Sum256(make([]byte, leafAccounts*48))
-	for depth := range treeDepth {
-		empty[depth+1] = hashPair(empty[depth], empty[depth])
-	}
-	return empty
-})
 
 func hashPair(left, right ledger.Hash) ledger.Hash {
 	return sha256.Sum256(append(append(make([]byte, 0, 64), left[:]...), right[:]...))
