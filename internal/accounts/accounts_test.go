@@ -56,9 +56,9 @@ func snapshotOf(t testing.TB, s *State) []byte {
 }
 
 func TestTheDocumentedExampleRoot(t *testing.T) {
-	opening, err := DevOpening(10, ledger.DevOpening{Keyed: 3, Balance: 1000}, nil)
+	opening, err := DevOpening(10, ledger.DevOpening{Balance: 1000}, nil)
 	require.NoError(t, err)
-	require.Equal(t, "68f11dc875f17a54bc193c1ceb959b774addc013aa6afc8ec86f3036b6ee44ac", opening.Root.String())
+	require.Equal(t, "da98a68840a024cc13f2c456f50b2abf98ad60cfc425ca65a9152d7a646e3b26", opening.Root.String())
 }
 
 func TestEachRefusalHasItsReasonAndChangesNothing(t *testing.T) {

@@ -49,7 +49,8 @@ func (t timings) report(b *testing.B) {
 }
 
 // BenchmarkFullSize is a signer's life on a real disk, without signatures: it
-// commits b.N blocks beside snapshots and a reader, and then restarts.
+// commits b.N blocks beside snapshots and a reader, restarts, and then has an empty
+// node install its newest snapshot.
 //
 //	go test ./internal/chain -run - -bench FullSize -benchtime 360x -accounts 40000000 -active 3000000
 func BenchmarkFullSize(b *testing.B) {
@@ -96,8 +97,23 @@ func BenchmarkFullSize(b *testing.B) {
 	var usage syscall.Rusage
 	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	b.ReportMetric(float64(usage.Maxrss)/(1<<20), "peak-GiB") // Linux counts KiB
+	benchInstall(b, c, took)
 	took.report(b)
 	reads.report(b)
+}
+
+func benchInstall(b *testing.B, from *Chain, took timings) {
+	height, told := from.Snapshots()[0].Height, &story{genesis: from.config.Genesis}
+	if height == 0 {
+		return
+	}
+	for h := range height + 1 {
+		signed, err := from.Signed(h)
+		require.NoError(b, err)
+		told.signed = append(told.signed, signed)
+	}
+	empty := told.open(b, vfs.Default, func(config *Config) { config.Dir = b.TempDir() })
+	took.time("install", func() { require.NoError(b, told.install(empty, from, height)) })
 }
 
 func writeBalances(b *testing.B, path string) ledger.Opening {
