@@ -165,7 +165,8 @@ func (s *assembly) execute(b *body) {
 		draft.Reserve(int(tip.Count))
 		b.draft = draft
 	}
-	for ; b.applied < len(b.transfers) && !b.failed; b.applied++ {
-		b.failed = b.draft.Apply(b.transfers[b.applied]) != nil
+	if !b.failed {
+		_, err := b.draft.ApplyAll(b.transfers[b.applied:])
+		b.applied, b.failed = len(b.transfers), err != nil
 	}
 }
