@@ -73,13 +73,14 @@ func (p panicsOnly) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
-// connectionLimit leaves the node a quarter of the process's files: it stops if it cannot open one.
+// connectionLimit leaves the node files for its index and its peers: it stops if it cannot open one.
 func connectionLimit() int64 {
+	const reservedFiles = 2500
 	var files syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) != nil {
 		return maxConnections
 	}
-	return int64(min(maxConnections, files.Cur/4*3))
+	return int64(min(maxConnections, files.Cur-min(reservedFiles, files.Cur/2)))
 }
 
 // A quota refuses at once what it has no room for.
