@@ -162,6 +162,7 @@ func measure(processes []*process, c cast) error {
 	// Long enough for round trips to have been measured since the handshakes ended.
 	settled, settleErr := exchange[reading](processes, idlePeriod)
 	idle, idleErr := exchange[reading](processes, idlePeriod)
+	began = time.Now()
 	loaded, loadErr := exchange[reading](processes, nil)
 	if err := errors.Join(settleErr, idleErr, loadErr); err != nil {
 		return err
@@ -177,7 +178,8 @@ func measure(processes []*process, c cast) error {
 		float64(most.ReceivedBytes)/payloadBytes, float64(loaded[len(loaded)-1].SentBytes)/payloadBytes, total(loaded).LinksLost/2)
 	for height := range uint64(*blocks) {
 		quorum, followers := waits(c, loaded, height+1)
-		fmt.Printf("block %d: 70%% of weight after %s, gateways after %s\n", height+1, quorum, followers)
+		late := loaded[len(loaded)-1].Complete[height+1].Sub(began) - time.Duration(height+1)*blockInterval
+		fmt.Printf("block %d: published %v late; 70%% of weight after %s, gateways after %s\n", height+1, late.Round(time.Millisecond), quorum, followers)
 	}
 	return measureHealing(processes)
 }
