@@ -1,0 +1,88 @@
+# Spreading blocks: a tree with repair, against erasure-coded shards
+
+## The problem
+
+At 5,000 transfers a second, a copy for each of 200 signers is 1.3 Gbit/s from the producer. The budget is 20 times the
+payload sent by the producer and 3 times received by a signer. The time that counts runs from the last chunk of a
+block to 70% of weight having them all. Dead or lying relays must cost little, and 200 signers must fit on one machine.
+
+## The two designs
+
+**The tree.** The producer cuts its peers into regions where their round trips differ most, and sends each chunk to
+18 signers, at least 3 in a region, different ones each time. Everyone else is the child of two relays of its region.
+A node that has lacked a chunk for 15 ms asks a neighbour. An audience of up to 24 is served directly.
+
+**Shards.** The producer codes each chunk into 200 shards of which any 80 rebuild it (Leopard Reed-Solomon), signs their
+Merkle root, and gives each signer one to send to everyone. There is no repair.
+
+Shards came in with commit `564d9f7`, which has both designs and both benchmarks, and went out with `dcfbe54`.
+
+## On a simulated network
+
+`go test ./internal/relay -run Measure -measure -timeout 30m -v` at `564d9f7`. The real code runs on a simulated clock:
+200 signers with skewed weights, 5 gateways, the five regions, a limited uplink for each node, no time for computing. A
+row is five blocks of ten chunks, one from a producer in each region. Bad relays are 30% by head count and stay
+connected. Times are mean / worst in ms; bytes are multiples of the payload. Repair picks peers at random, so a second
+run moved the tree's means with bad relays by up to 31 ms.
+
+| MB/s, uplink | Bad relays | Design | 70% of weight | Gateways | Received, mean / most | Producer sends |
+|---|---|---|---|---|---|---|
+| 0.8, 1 Gbit/s | none | tree | 93 / 101 | 121 / 128 | 1.92 / 2.00 | 18.1 |
+| | | shards | 91 / 98 | 110 / 115 | **3.63** | 3.6 |
+| | dead | tree | 160 / 205 | 162 / 281 | 1.46 / 1.90 | 19.0 |
+| | | shards | 140 / 158 | 141 / 159 | 2.54 | 3.6 |
+| | lying | tree | 145 / 192 | 176 / 281 | 2.02 / 2.51 | 19.1 |
+| | | shards | 140 / 158 | 141 / 159 | **3.63** | 3.6 |
+| 8, 10 Gbit/s | none | tree | 93 / 101 | 121 / 128 | 1.91 / 2.00 | 18.0 |
+| | | shards | 90 / 98 | 109 / 114 | 2.62 | 2.6 |
+| | dead | tree | 160 / 211 | 159 / 281 | 1.45 / 1.90 | 19.0 |
+| | | shards | 139 / 158 | 140 / 158 | 1.83 | 2.6 |
+| | lying | tree | 158 / 210 | 146 / 197 | 2.01 / 2.60 | 19.0 |
+| | | shards | 139 / 158 | 140 / 158 | 2.62 | 2.6 |
+| 8, 1 Gbit/s | none | tree | **285** / 289 | 382 / 385 | 1.95 / 2.20 | 18.0 |
+| | | shards | 107 / 113 | 137 / 140 | 2.62 | 2.6 |
+| | dead | tree | **410** / 446 | 455 / 522 | 1.54 / 2.40 | 19.0 |
+| | | shards | 156 / 180 | 167 / 186 | 1.83 | 2.6 |
+| | lying | tree | **417** / 446 | 434 / 470 | 2.11 / **3.60** | 19.0 |
+| | | shards | 156 / 180 | 167 / 186 | 2.62 | 2.6 |
+
+A node gets 2 frames for each chunk from the tree, and 200 from shards.
+
+## On real sockets
+
+`go run ./bench/mesh -regions -blocks 3`, with `-shards` and `-mute 0.3`, on the same code: 206 processes with TLS on a
+32-core virtual machine that had other work on it. 0.8 MB/s in ten chunks a second. One run each; the range is over its blocks.
+
+| Mute relays | Design | 70% of weight, ms | Gateways, ms | Cores, all nodes | Most received | Producer sends |
+|---|---|---|---|---|---|---|
+| none | tree | 98 to 104 | 111 to 112 | 8.1 | 2.07 | 18.0 |
+| | shards | 198 to 328 | 210 to 309 | 26.8 | 3.63 | 3.6 |
+| 30% | tree | 110 to 128 | 109 to 111 | 6.8 | 1.65 | 18.1 |
+| | shards | 217 to 298 | 211 to 278 | 28.1 | 2.56 | 3.6 |
+
+At 8 MB/s in twenty chunks a second, the tree took 98 to 107 ms with 50 signers. With 200 it filled the machine: 243 to
+401 ms on 24.8 cores in one run, and in another, with more work beside it, two of three blocks never reached 70% before
+the benchmark moved on.
+
+## Why the tree
+
+Shards are as quick on an idle network and quicker with bad relays, but 40,000 frames for each chunk take the whole
+machine before one transfer has been checked. They also miss the limit of 3 at peak load, because each 1 KB shard
+carries 425 bytes of header, signature and Merkle path.
+
+What the tree costs: at 8 MB/s the producer sends 1.15 Gbit/s, so a 1 Gbit/s uplink cannot keep up, and there shards
+win clearly. The last three rows of the tree are for a block of one second; under lasting load they would grow.
+
+## Wrong guesses
+
+- We expected shards to be slower, since they cross the world twice. They are not: the nearest 40% are enough.
+- The first repair waited a round trip for each ask, went to the producer on the third, and backed off by half each time.
+  With 30% bad relays it took 264 to 310 ms, and up to 600. When the honest are barely a quorum, the time is that of the
+  unluckiest node, which sat waiting on a far producer while its neighbours got the chunk. Not waiting for far answers,
+  trying the next region before the producer, and backing off by a quarter gave the figures above.
+
+## Not measured
+
+Regions are guessed from the producer's round trips alone, which the five test regions make easy. On a real network two
+places may be equally far from the producer and far from each other; their chunks would then take one more long hop.
+A liar can bring that about too, by reporting round trips that bridge two regions.
