@@ -74,6 +74,14 @@ func eventually(t testing.TB, condition func() bool) {
 // A responder is the far end of a call.
 type responder func(ctx context.Context, r request) ([]byte, error)
 
+func (far responder) call(ctx context.Context, call []byte) ([]byte, error) {
+	var r request
+	if err := codec.Decode(call, &r); err != nil {
+		return nil, err
+	}
+	return far(ctx, r)
+}
+
 // A node has a chain, a judge and a syncer, and is its own network.
 type node struct {
 	peer.Network // only calls are made
