@@ -36,7 +36,38 @@ func newRoleCommand(role service.Role, short string) *cobra.Command {
 		},
 	}
 	command.PersistentFlags().StringP("config", "c", "config.toml", "the config `file`")
+	if role != service.Base {
+		command.AddCommand(newAcknowledgeAlarmsCommand(role))
+	}
 	return command
+}
+
+func newAcknowledgeAlarmsCommand(role service.Role) *cobra.Command {
+	return &cobra.Command{
+		Use:   "acknowledge-alarms",
+		Short: "Clear the alarms of a stopped node, so that it confirms again",
+		Long: `A rival chain halts a node, across restarts, because at least 40% of signer weight
+has lied. Agree with the other operators which chain goes on, stop the node, run
+this, and start it again. The evidence is kept. A node whose chain contradicts a
+valid anchor halts again.`,
+		Example: fmt.Sprintf("  quillway %s acknowledge-alarms --config %[1]s.toml", role),
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			config, err := loadRoleConfig(cmd, role)
+			if err != nil {
+				return err
+			}
+			cleared, err := service.AcknowledgeAlarms(config)
+			if err != nil {
+				return err
+			}
+			for _, alarm := range cleared {
+				fmt.Fprintf(cmd.OutOrStdout(), "%s: %s\n", alarm.Kind, alarm.Detail)
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "Alarms cleared: %d.\n", len(cleared))
+			return nil
+		},
+	}
 }
 
 // loadRoleConfig reads the file named by the --config flag of a role's command.

@@ -43,6 +43,8 @@ type question struct {
 	claimantsOnly bool       // only peers that claim the request's height are asked
 	// take checks an answer and uses it. After errLie, errLacking or errAgain other peers are tried.
 	take func(from ledger.Key, reply []byte) error
+	// denied, if it is set, hears of each peer that says it lacks the answer.
+	denied func(by ledger.Key)
 }
 
 type call struct {
@@ -160,6 +162,8 @@ func (r *round) weigh(a answer) (done bool, err error) {
 	}
 	if err = errLacking; len(a.reply) > 0 {
 		err = r.take(a.to, a.reply)
+	} else if r.denied != nil {
+		r.denied(a.to)
 	}
 	switch {
 	case errors.Is(err, errAgain):

@@ -132,23 +132,24 @@ func (s *Syncer) traceWanted(ctx context.Context) error {
 // trace shows the judge some heads for a want, again and again until ctx ends.
 func (s *Syncer) trace(ctx context.Context, want finality.Want) error {
 	for retry := firstRetry; ctx.Err() == nil; retry = min(2*retry, lastRetry) {
-		if heads := s.fetchTrace(ctx, want); heads != nil {
-			if err := s.judge.Show(heads); err != nil {
-				return err
-			}
+		if err := s.traceOnce(ctx, want); err != nil {
+			return err
 		}
 		sleep(ctx, retry, nil)
 	}
 	return nil
 }
 
-func (s *Syncer) fetchTrace(ctx context.Context, want finality.Want) (heads headList) {
+func (s *Syncer) traceOnce(ctx context.Context, want finality.Want) error {
 	if held := s.chain.Held(want.Hash); held != nil {
-		return headList{held.Head}
+		return s.judge.Show(headList{held.Head})
 	}
+	var heads headList
+	var lacking []ledger.Key
 	err := s.ask(ctx, question{
 		request: request{kind: kindTrace, height: want.Height, hash: want.Hash, number: want.From},
 		hint:    want.Hint,
+		denied:  func(by ledger.Key) { lacking = append(lacking, by) },
 		take: func(from ledger.Key, reply []byte) error {
 			if err := codec.Decode(reply, &heads); err != nil || !leadsTo(heads, want) {
 				return errLie
@@ -160,9 +161,9 @@ func (s *Syncer) fetchTrace(ctx context.Context, want finality.Want) (heads head
 		},
 	})
 	if err != nil {
-		return nil
+		return s.judge.Lacking(want.Hash, lacking)
 	}
-	return heads
+	return s.judge.Show(heads)
 }
 
 // leadsTo reports whether heads are one chain that includes the wanted head.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tallyport/quillway/internal/accounts"
 	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/internal/finality"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
@@ -114,7 +115,6 @@ func (s *Syncer) install(ctx context.Context, height uint64) error {
 	if err := s.addHeads(ctx, height); err != nil {
 		return err
 	}
-	last := s.chain.LastHead()
 	install, err := s.chain.BeginInstall(height)
 	if err != nil {
 		return fromChain(err)
@@ -135,22 +135,40 @@ func (s *Syncer) install(ctx context.Context, height uint64) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	if height > 0 && !s.judge.Admits(last.Height, last.Hash) {
+	if height > 0 && !s.ahead.admitted(s.judge) {
 		return errNotAdmitted
 	}
 	if err := install.Finish(); err != nil {
 		return fromChain(err)
 	}
+	s.ahead = stretch{}
 	s.installed.Inc()
 	s.log.Info("installed a snapshot", "height", height, "took", time.Since(began).Round(time.Millisecond))
 	return nil
 }
 
+// A stretch is the hashes of the heads that lead from a tip towards a snapshot.
+type stretch struct {
+	from   uint64 // the tip's height
+	hashes []ledger.Hash
+}
+
+// admitted asks about every head: a new anchor may contradict a low one, and say nothing of the last.
+func (s *stretch) admitted(judge *finality.Judge) bool {
+	for i, hash := range s.hashes {
+		if !judge.Admits(s.from+1+uint64(i), hash) {
+			return false
+		}
+	}
+	return true
+}
+
 // addHeads gives the chain every head up to a height.
 func (s *Syncer) addHeads(ctx context.Context, height uint64) error {
 	last := s.chain.LastHead()
-	if !s.judge.Admits(last.Height, last.Hash) {
-		last = s.chain.Tip() // an anchor has overtaken those of an earlier try
+	if n := len(s.ahead.hashes); n == 0 || s.ahead.hashes[n-1] != last.Hash || !s.ahead.admitted(s.judge) {
+		last = s.chain.Tip() // those of an earlier try are of no use
+		s.ahead = stretch{from: last.Height}
 	}
 	for last.Height < height {
 		tips, err := s.fetchHeads(ctx, last)
@@ -165,7 +183,9 @@ func (s *Syncer) addHeads(ctx context.Context, height uint64) error {
 		if err := s.chain.AddHeads(heads); err != nil {
 			return fromChain(err)
 		}
-		last = tips[len(tips)-1]
+		for _, last = range tips {
+			s.ahead.hashes = append(s.ahead.hashes, last.Hash)
+		}
 	}
 	return nil
 }

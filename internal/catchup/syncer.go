@@ -62,6 +62,7 @@ type Syncer struct {
 	heard   chan struct{}
 	stalled atomic.Pointer[error]
 	server  *server
+	ahead   stretch // belongs to follow
 
 	answers      *prometheus.CounterVec
 	fetchedBytes prometheus.Counter

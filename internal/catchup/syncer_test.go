@@ -1,9 +1,11 @@
 package catchup
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -11,11 +13,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/internal/accounts"
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/finality"
 	"github.com/tallyport/quillway/internal/store"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
+	"github.com/tallyport/quillway/ledger/ledgertest"
 )
 
 func TestANewNodeReachesTheTipThroughSwitches(t *testing.T) {
@@ -158,6 +162,83 @@ func TestACertifiedBlockWithAForgedTransferIsRefused(t *testing.T) {
 	n.reaches(2)
 }
 
+func TestAnAnchorThatItsSignersLackHaltsTheNode(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2)
+	w.settle(w.honest.Grow(8).Anchor(4))
+	w.mine(w.honest.Branch(2).Grow(30).Anchor(30))
+	n := w.holder(w.honest, 8)
+	n.links[w.honest.Genesis.Signers.Signers[0].Key] = w.holder(w.honest, 8).respond
+	n.start()
+	eventually(t, func() bool { return n.judge.View().Halted })
+	require.Equal(t, finality.HeadsWithheld, n.judge.View().Alarms[0].Kind)
+	require.EqualValues(t, 4, n.judge.View().FinalHeight)
+}
+
+func TestHeadsNeedTheirCertificatesAndTheJudgesConsent(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2)
+	w.mine(w.honest.Grow(4).Anchor(4))
+	forged, n := w.honest.Branch(1).Grow(3), w.holder(w.honest, 0)
+	run(t, n.follower.Run)
+	eventually(t, func() bool { return n.judge.Show(w.honest.Heads()) == nil && n.judge.View().Goal == 4 })
+
+	tips, err := n.checkHeads(ledger.Key{}, n.chain.Tip(), signedList{*forged.Signed[1], *forged.Signed[2], *forged.Signed[3]})
+	require.NoError(t, err)
+	require.Len(t, tips, 1, "only the block that the chains share")
+
+	uncertified := ledger.Signed{Head: w.honest.Signed[2].Head, Certificate: forged.Signed[2].Certificate}
+	_, err = n.checkHeads(ledger.Key{}, n.chain.Tip(), signedList{*w.honest.Signed[1], uncertified})
+	require.ErrorIs(t, err, errLie)
+}
+
+func TestAnAnchorThatLandsDuringAFetchOverrulesIt(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []uint8{kindBlock, kindPiece} {
+		w := newWorld(t, 2)
+		anchored := w.honest.Grow(smallSnapshot).Branch(0).Grow(2)
+		server, n := w.snapshotter(smallSnapshot), w.holder(w.honest, 0)
+		land := sync.OnceFunc(func() {
+			w.mine(anchored.Anchor(2))
+			eventually(t, func() bool { return n.judge.Show(anchored.Heads()) == nil && n.judge.View().Goal == 2 })
+		})
+		n.Heard(n.link(func(ctx context.Context, r request) ([]byte, error) {
+			if r.kind == kind {
+				land()
+			} else if r.kind == kindBlock {
+				return nil, nil
+			}
+			return server.respond(ctx, r)
+		}), smallSnapshot)
+		run(t, n.follower.Run)
+		eventually(t, func() bool { return n.judge.View().Settled })
+		require.ErrorIs(t, n.advance(t.Context(), new(vigil)), errNotAdmitted)
+		require.Zero(t, n.chain.Tip().Height)
+	}
+}
+
+func TestANodeWithNoBalancesGetsThemFromPeers(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2)
+	disk, genesis := vfs.NewMem(), ledgertest.NewSigners(0, 1).Genesis()
+	var balances bytes.Buffer
+	opening, err := accounts.DevOpening(2, ledger.DevOpening{Keyed: 1, Balance: 7}, &balances)
+	require.NoError(t, err)
+	require.NoError(t, store.WriteFile(disk, "balances", balances.Bytes()))
+	opening.Dev = nil
+	genesis.Opening, genesis.Base, w.honest.Genesis = opening, w.honest.Genesis.Base, genesis
+	founder, err := chain.Open(chain.Config{FS: disk, Dir: "chain", Genesis: genesis, Balances: "balances"})
+	require.NoError(t, err)
+
+	n := w.node(w.honest.Open(vfs.NewMem()), true)
+	require.True(t, n.chain.NeedsSnapshot())
+	n.link(w.node(founder, true).respond)
+	n.start()
+	eventually(t, func() bool { return !n.chain.NeedsSnapshot() })
+	account, _ := n.chain.Account(ledger.KeyOf(ledger.DevKey(0)))
+	require.EqualValues(t, 7, account.Balance)
+}
+
 func TestAHeldBlockIsNotFetchedAgain(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 2)
@@ -187,12 +268,13 @@ func TestFetchBlockGetsPastAHungHintToWhoeverComesToHoldIt(t *testing.T) {
 	holder, n := w.holder(w.honest.Grow(3), 2), w.holder(w.honest, 2)
 	hint, late := n.link(hang), n.link(holder.respond)
 	n.link(tamper(w.holder(w.honest, 3).respond))
-	fetched := make(chan *ledger.Block)
+	n.link(func(context.Context, request) ([]byte, error) { return codec.Encode(w.honest.Blocks[2]), nil })
+	fetched := make(chan *ledger.Block, 1)
 	go func() {
 		block, _ := n.FetchBlock(t.Context(), w.honest.Hash(3), hint)
 		fetched <- block
 	}()
-	eventually(t, func() bool { return n.asked(kindBlock, late) > 1 })
+	eventually(t, func() bool { return n.asked(kindBlock, late) > 1 || len(fetched) > 0 })
 	require.NoError(t, holder.chain.Hold(w.honest.Blocks[3], nil))
 	require.Equal(t, codec.Encode(w.honest.Blocks[3]), codec.Encode(<-fetched))
 

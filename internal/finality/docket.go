@@ -63,6 +63,9 @@ type hearing struct {
 	current bool
 	heads   []ledger.Head // of consecutive heights, and unchecked
 	reports []report
+	// These nodes have said that they lack this head.
+	lacking []ledger.Key
+	lacked  ledger.Hash
 }
 
 // A report is a peer's word that a block which is not ours has a certificate.
@@ -82,6 +85,7 @@ func (d *docket) hear(h hearing) *View {
 	}
 	d.now, d.tip, d.current = h.now, tip, h.current
 	d.follow(h.fork)
+	d.noteLacking(h.lacked, h.lacking)
 	d.compareChain()
 	d.readAnchors(h.heads)
 	d.compareChain()
@@ -182,7 +186,7 @@ func (d *docket) tryAwaited(heads []ledger.Head) bool {
 	finding, shared := d.pursue(q, heads)
 	switch finding {
 	case undecided:
-		d.overdue(q)
+		d.giveUp(q)
 		return false
 	case extendsOurs:
 		if !d.accept(q, shared) {
@@ -332,7 +336,7 @@ func (d *docket) sumUp() *View {
 	if q := d.awaited; q != nil {
 		// Committing under an anchor that is just ahead is no worse than seeing its base block a moment later.
 		v.gate.awaited = &q.anchor
-		v.gate.lenient = v.gate.lenient && q.anchor.Height > d.end() && q.anchor.Height <= d.tip.Height+nearBlocks
+		v.gate.lenient = v.gate.lenient && !d.isOverdue(q) && q.anchor.Height > d.end() && q.anchor.Height <= d.tip.Height+nearBlocks
 	}
 	return v
 }
@@ -360,10 +364,15 @@ func (d *docket) alarms() []Alarm {
 	if d.overrule != nil {
 		alarms = append(alarms, *d.overrule)
 	}
-	if q := d.awaited; q != nil && q.anchor.Hash == d.record.missing {
-		alarms = append(alarms, Alarm{HeadsMissing, fmt.Sprintf("base block %d anchors block %d (%s) with a valid certificate, "+
-			"and no peer has shown its heads. This node is cut off, or the signers lied; it confirms nothing until it has them",
-			d.next.baseHeight, q.anchor.Height, q.anchor.Hash.Short())})
+	if q := d.awaited; q != nil {
+		anchored := fmt.Sprintf("base block %d anchors block %d (%s) with a valid certificate", d.next.baseHeight, q.anchor.Height, q.anchor.Hash.Short())
+		if q.anchor.Hash == d.record.withheld {
+			alarms = append(alarms, Alarm{HeadsWithheld, anchored + ", yet 70% of signer weight does not have it. Signers lied, or their keys " +
+				"were stolen; this node confirms nothing until some peer shows where that chain forks"})
+		} else if d.isOverdue(q) {
+			alarms = append(alarms, Alarm{HeadsMissing, anchored + ", and no peer has shown its heads. Check this node's connections; " +
+				"it waits until one does"})
+		}
 	}
 	if d.now.Sub(d.advanced) >= blocksPatience {
 		alarms = append(alarms, Alarm{BlocksMissing, fmt.Sprintf("a valid anchor covers block %d, and no peer has given it or a later "+

@@ -110,6 +110,9 @@ func TestANewNodeCommitsNothingBeforeItHasReadTheBaseChain(t *testing.T) {
 	c.unread = true
 	require.False(t, c.restart().Settled)
 	require.False(t, c.admits(w.honest, 1))
+	w.mine(w.honest.Anchor(2))
+	c.show(w.honest)
+	require.False(t, c.admits(w.honest, 1), "what has been read so far may be a lighter fork")
 	c.unread = false
 	require.True(t, c.admits(w.honest, 1))
 }
@@ -159,8 +162,10 @@ func TestANodeWaitsAndSaysSoWhenHeadsOrBlocksCannotBeHad(t *testing.T) {
 	require.Equal(t, []Want{{Height: 40, Hash: w.honest.Hash(40), From: 13}}, c.view().Wanted)
 	require.False(t, c.admits(w.honest, 13))
 
-	requireAlarm(t, c.wait(headsPatience), HeadsMissing, true)
-	requireAlarm(t, c.restart(), HeadsMissing, true)
+	c.hear(hearing{lacked: w.honest.Hash(40), lacking: []ledger.Key{{1}, {2}}}) // who are no signers
+	requireAlarm(t, c.wait(headsPatience), HeadsMissing, false)
+	require.False(t, c.restart().Settled)
+	require.False(t, c.admits(w.honest, 13))
 	requireHeights(t, c.view(), 6, 6)
 
 	// It was only cut off, so nobody has to step in.
@@ -170,6 +175,27 @@ func TestANodeWaitsAndSaysSoWhenHeadsOrBlocksCannotBeHad(t *testing.T) {
 	w.honest.Tell(c.chain, 40)
 	requireCalm(t, c.view())
 	requireHeights(t, c.view(), 40, 6)
+}
+
+func TestAnAnchorJustAheadIsNotTrustedForLong(t *testing.T) {
+	w, c := forgery(t)
+	w.mine(w.honest.Grow(14).Anchor(14))
+	require.True(t, c.admits(w.honest, 13))
+	requireAlarm(t, c.wait(headsPatience), HeadsMissing, false)
+	require.False(t, c.admits(w.honest, 13))
+}
+
+func TestAnAnchorThatItsOwnSignersLackHalts(t *testing.T) {
+	w, c := forgery(t)
+	forged := w.honest.Branch(2).Grow(30)
+	w.mine(forged.Anchor(30))
+	c.view()
+	requireCalm(t, c.hear(hearing{lacked: forged.Hash(30), lacking: []ledger.Key{w.honest.Genesis.Signers.Signers[0].Key}}))
+	requireAlarm(t, c.wait(headsPatience), HeadsWithheld, true)
+	requireAlarm(t, c.restart(), HeadsWithheld, true)
+	requireHeights(t, c.view(), 6, 6)
+	requireCalm(t, c.show(forged))
+	requireRival(t, c.view(), forged.Anchor(30), ContradictsFinal)
 }
 
 func TestAnAnchoredRivalWithWithheldHeadsHalts(t *testing.T) {
@@ -257,8 +283,12 @@ func TestADroppedFinalAnchorRaisesAnAlarmAndTakesNothingBack(t *testing.T) {
 		requireHeights(t, c.view(), 0, 6)
 		require.True(t, c.admits(w.honest.Grow(13), 13))
 
-		// The new fork has no anchor that a rewritten history would have to extend.
-		forged := w.honest.Branch(2).Grow(20)
+		w.mine(w.honest.Anchor(3))
+		w.bury()
+		requireHeights(t, c.view(), 3, 6)
+
+		// The new fork has no anchor that rules out a history rewritten from block 4 on.
+		forged := w.honest.Branch(3).Grow(20)
 		w.mine(forged.Anchor(4), forged.Anchor(20), w.honest.Anchor(12))
 		requireAlarm(t, c.show(forged), FinalDropped, false)
 		requireHeights(t, c.view(), 12, 6)

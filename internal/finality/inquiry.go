@@ -30,6 +30,7 @@ type inquiry struct {
 	switched  *ledger.SignerSet // by the highest switch block seen
 	heads     []ledger.Head     // downwards, while they fit
 	headBytes int
+	lacking   map[ledger.Key]bool // signers that have said they lack a wanted head
 }
 
 // A finding is where an inquiry has led.
@@ -43,7 +44,7 @@ const (
 )
 
 func (d *docket) inquire(a ledger.Anchor, anchored bool, hint ledger.Key) *inquiry {
-	return &inquiry{anchor: a, anchored: anchored, hint: hint, opened: d.now, hashes: []ledger.Hash{a.Hash}}
+	return &inquiry{anchor: a, anchored: anchored, hint: hint, opened: d.now, hashes: []ledger.Hash{a.Hash}, lacking: map[ledger.Key]bool{}}
 }
 
 func (q *inquiry) lowest() uint64 { return q.anchor.Height - uint64(len(q.hashes)-1) }
@@ -106,27 +107,54 @@ func (d *docket) pursue(q *inquiry, heads []ledger.Head) (finding, uint64) {
 	return forksAboveFinal, shared
 }
 
-// overdue acts on an inquiry whose heads have not come, and reports whether its time is up.
-func (d *docket) overdue(q *inquiry) bool {
-	if d.now.Sub(q.opened) < headsPatience {
+func (d *docket) isOverdue(q *inquiry) bool { return d.now.Sub(q.opened) >= headsPatience }
+
+// giveUp acts on an inquiry whose heads have not come, and reports whether its time is up.
+func (d *docket) giveUp(q *inquiry) bool {
+	if !d.isOverdue(q) {
 		return false
 	}
-	if q == d.awaited {
-		d.record.miss(q.anchor.Hash)
-	}
 	// Above our chain, a withheld rival looks just like an honest block to a node that is cut off.
+	// But an honest block is held by the quorum that signed it, and any other quorum overlaps that.
+	if q == d.awaited && (q.lackedBy(d.signersAfter(d.rulings)) || q.lackedBy(d.tip.Signers)) {
+		d.record.withhold(q.anchor.Hash)
+	}
 	if _, contradicted := d.hashAt(q.anchor.Height); contradicted && d.record.keep(q.rival(Untraced)) && q.anchored {
 		d.record.raise(RivalWithheld, "the base chain holds a valid certificate for a rival to block %d (%s), and no peer has "+
-			"shown its heads. At least 40%% of signer weight lied; this node confirms nothing until an operator acknowledges it",
+			"shown its heads. At least 40%% of signer weight lied; this node confirms nothing until an operator runs acknowledge-alarms",
 			q.anchor.Height, q.anchor.Hash.Short())
 	}
 	return true
 }
 
+// noteLacking keeps the word of signers that they lack the head which the awaited anchor leads to.
+func (d *docket) noteLacking(hash ledger.Hash, peers []ledger.Key) {
+	q := d.awaited
+	if q == nil || hash != q.hashAt(q.lowest()) {
+		return
+	}
+	for _, key := range peers {
+		_, certified := d.signersAfter(d.rulings).Index(key)
+		if _, signs := d.tip.Signers.Index(key); certified || signs {
+			q.lacking[key] = true
+		}
+	}
+}
+
+func (q *inquiry) lackedBy(signers *ledger.SignerSet) bool {
+	var weight uint64
+	for _, signer := range signers.Signers {
+		if q.lacking[signer.Key] {
+			weight += signer.Weight
+		}
+	}
+	return signers.IsQuorum(weight)
+}
+
 func (d *docket) haltOnFork(q *inquiry, shared uint64) {
 	if d.record.keep(q.rival(ForksAboveFinal)) {
 		d.record.raise(RivalChain, "a certified chain, with block %d (%s), forks from this node's at block %d, which is not final. "+
-			"At least 40%% of signer weight lied; this node confirms nothing until an operator acknowledges it",
+			"At least 40%% of signer weight lied; this node confirms nothing until an operator runs acknowledge-alarms",
 			q.anchor.Height, q.anchor.Hash.Short(), shared+1)
 	}
 }
@@ -168,7 +196,7 @@ func (d *docket) suspect(a ledger.Anchor, anchored bool, hint ledger.Key) {
 		d.suspects = append(d.suspects, q)
 	case anchored:
 		q.opened = time.Time{}
-		d.overdue(q)
+		d.giveUp(q)
 	}
 }
 
@@ -176,7 +204,7 @@ func (d *docket) suspect(a ledger.Anchor, anchored bool, hint ledger.Key) {
 func (d *docket) trySuspect(q *inquiry, heads []ledger.Head) bool {
 	switch finding, shared := d.pursue(q, heads); finding {
 	case undecided:
-		return d.overdue(q)
+		return d.giveUp(q)
 	case contradictsFinal:
 		d.record.keep(q.rival(ContradictsFinal))
 	case forksAboveFinal:

@@ -55,6 +55,7 @@ type Base interface {
 // Config describes a Judge.
 type Config struct {
 	Genesis *ledger.Genesis
+	Self    ledger.Key // this node's key, which counts if it is a signer's
 	Chain   Chain
 	Base    Base
 	FS      vfs.FS
@@ -63,7 +64,7 @@ type Config struct {
 	Metrics prometheus.Registerer // may be nil
 }
 
-// A Judge is safe for concurrent use. Only Show waits for the rules or the disk.
+// A Judge is safe for concurrent use. Only Show and Lacking wait for the rules or the disk.
 type Judge struct {
 	config  Config
 	current atomic.Pointer[edition]
@@ -101,7 +102,7 @@ func New(config Config) (*Judge, error) {
 		}
 	}
 	j.docket = newDocket(config.Genesis, config.Chain, j.saved)
-	if err := j.sit(nil, nil); err != nil {
+	if err := j.sit(hearing{}); err != nil {
 		return nil, err
 	}
 	return j, j.register()
@@ -140,7 +141,12 @@ func (j *Judge) Rival(from ledger.Key, anchor ledger.Anchor) {
 
 // Show gives the judge unchecked heads of consecutive heights, and returns once the View reflects
 // them. Heads above those Wanted may answer its next questions too.
-func (j *Judge) Show(heads []ledger.Head) error { return j.sit(heads, nil) }
+func (j *Judge) Show(heads []ledger.Head) error { return j.sit(hearing{heads: heads}) }
+
+// Lacking tells the judge which peers have said that they lack a Wanted head.
+func (j *Judge) Lacking(hash ledger.Hash, peers []ledger.Key) error {
+	return j.sit(hearing{lacked: hash, lacking: append(slices.Clip(peers), j.config.Self)})
+}
 
 // RivalHeads returns the kept heads of an anchored rival, from the lowest up to the given one.
 // Without them, a node that starts after the forger has left would wait at that anchor for ever.
@@ -162,7 +168,7 @@ func (j *Judge) Run(ctx context.Context) error {
 	var reports []report
 	for {
 		baseChanged, chainChanged := j.config.Base.Changed(), j.config.Chain.Changed()
-		if err := j.sit(nil, reports); err != nil {
+		if err := j.sit(hearing{reports: reports}); err != nil {
 			return err
 		}
 		reports = nil
@@ -180,14 +186,15 @@ func (j *Judge) Run(ctx context.Context) error {
 }
 
 // sit runs the rules once, saves what they found, and only then shows it.
-func (j *Judge) sit(heads []ledger.Head, reports []report) error {
+func (j *Judge) sit(h hearing) error {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	if j.failed != nil {
 		return j.failed
 	}
-	current := j.config.Base.Current() // before the fork, which is then at least as new
-	view := j.docket.hear(hearing{now: time.Now(), fork: j.config.Base.Fork(), current: current, heads: heads, reports: reports})
+	h.current = j.config.Base.Current() // before the fork, which is then at least as new
+	h.now, h.fork = time.Now(), j.config.Base.Fork()
+	view := j.docket.hear(h)
 	if j.failed = j.save(j.docket.record); j.failed != nil {
 		return j.failed
 	}
@@ -250,8 +257,8 @@ func (j *Judge) announce(old, view *View) {
 	for _, rival := range view.Rivals[min(len(old.Rivals), len(view.Rivals)):] {
 		j.config.Log.Warn("kept a rival block as evidence", "height", rival.Height, "hash", rival.Hash, "verdict", rival.Verdict)
 	}
-	if old.Halted && !view.Halted {
-		j.config.Log.Info("the missing heads have come, so this node confirms again")
+	if len(old.Alarms) > 0 && len(view.Alarms) == 0 {
+		j.config.Log.Info("the alarm is over: this node no longer lacks what an anchor names")
 	}
 }
 
@@ -271,7 +278,7 @@ func (j *Judge) register() error {
 	})
 	gauge("rivals", "Certified blocks of other chains that are kept as evidence.", nil, func(v *View) uint64 { return uint64(len(v.Rivals)) })
 	gauge("halted", "1 while an alarm keeps this node from confirming.", nil, func(v *View) uint64 { return one(v.Halted) })
-	for _, kind := range []AlarmKind{RivalChain, RivalWithheld, FinalDropped, HeadsMissing, BlocksMissing} {
+	for _, kind := range []AlarmKind{RivalChain, RivalWithheld, FinalDropped, HeadsWithheld, HeadsMissing, BlocksMissing} {
 		gauge("alarm", "1 while an alarm of this kind is raised.", prometheus.Labels{"kind": string(kind)}, func(v *View) uint64 {
 			return one(slices.ContainsFunc(v.Alarms, func(a Alarm) bool { return a.Kind == kind }))
 		})

@@ -48,7 +48,7 @@ func TestAHaltSurvivesAPowerLossUntilItIsAcknowledged(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, cleared, 1)
 	j = w.judge(disk, c.chain)
-	require.NoError(t, j.sit(rival.Heads(), []report{{anchor: rival.Anchor(10)}}))
+	require.NoError(t, j.sit(hearing{heads: rival.Heads(), reports: []report{{anchor: rival.Anchor(10)}}}))
 	requireCalm(t, j.View())
 	requireRival(t, j.View(), rival.Anchor(10), ForksAboveFinal)
 	require.True(t, j.Admits(13, w.honest.Hash(13)))

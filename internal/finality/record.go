@@ -44,10 +44,10 @@ type finalMark struct {
 
 // findings are shared with Views, so their lists are replaced and never changed in place.
 type findings struct {
-	alarms  []Alarm
-	rivals  []Rival
-	missing ledger.Hash // of the last anchored block whose heads were overdue
-	edits   int         // since it was read
+	alarms   []Alarm
+	rivals   []Rival
+	withheld ledger.Hash // of the last anchored block whose heads a quorum lacked
+	edits    int         // since it was read
 }
 
 func (r *record) finalize(last ruling, fork *base.Fork) {
@@ -73,9 +73,9 @@ func (f *findings) halted() bool {
 	return slices.ContainsFunc(f.alarms, func(a Alarm) bool { return a.Kind.halts() })
 }
 
-func (f *findings) miss(hash ledger.Hash) {
-	if f.missing != hash {
-		f.missing = hash
+func (f *findings) withhold(hash ledger.Hash) {
+	if f.withheld != hash {
+		f.withheld = hash
 		f.edits++
 	}
 }
@@ -115,7 +115,7 @@ func (m *finalMark) Code(c *codec.Codec) {
 func (f *findings) Code(c *codec.Codec) {
 	codec.List(c, &f.alarms, 3*maxAlarms)
 	codec.List(c, &f.rivals, maxRivals)
-	f.missing.Code(c)
+	f.withheld.Code(c)
 }
 
 // Code implements codec.Value.

@@ -25,7 +25,7 @@ type View struct {
 	// in it has been judged.
 	Settled bool
 	// Halted says to confirm nothing and to go on serving what is final, Settled or not. It lifts
-	// by itself if the only alarm is HeadsMissing and the heads turn up.
+	// by itself if the only cause is HeadsWithheld and the heads turn up.
 	Halted bool
 	Alarms []Alarm
 	Rivals []Rival
@@ -134,20 +134,21 @@ func countFinal(rulings []ruling, fork *base.Fork) int {
 	return countThrough(rulings, fork.Tip().Height-ledger.FinalDepth+1)
 }
 
-// An AlarmKind names something that cannot happen while the protocol's assumptions hold.
+// An AlarmKind names something that an operator must know of.
 type AlarmKind string
 
-// The first three stay, across restarts, until Acknowledge. The last two end with their cause, for
-// a node that is cut off from its peers raises them too.
+// The first three stay, across restarts, until Acknowledge; the others end with their cause. A node
+// that is merely cut off from its peers can raise the last two.
 const (
 	RivalChain    AlarmKind = "rival_chain"    // a certified chain forks from ours above the final height; halts
 	RivalWithheld AlarmKind = "rival_withheld" // a rival is anchored, and its heads cannot be had; halts
 	FinalDropped  AlarmKind = "final_dropped"  // a base reorg took away a final anchor
-	HeadsMissing  AlarmKind = "heads_missing"  // the heads behind a well-certified anchor cannot be had; halts
+	HeadsWithheld AlarmKind = "heads_withheld" // a quorum of signers lacks the heads behind a well-certified anchor; halts
+	HeadsMissing  AlarmKind = "heads_missing"  // no peer within reach has them
 	BlocksMissing AlarmKind = "blocks_missing" // the blocks behind a valid anchor cannot be had
 )
 
-func (k AlarmKind) halts() bool { return k == RivalChain || k == RivalWithheld || k == HeadsMissing }
+func (k AlarmKind) halts() bool { return k == RivalChain || k == RivalWithheld || k == HeadsWithheld }
 
 // An Alarm says what happened, and what an operator should do.
 type Alarm struct {

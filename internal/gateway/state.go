@@ -91,6 +91,8 @@ func (g *Gateway) publish() {
 	// The tip is read last, so that it is at least as new as what the others say about it.
 	s := &state{caughtUp: g.node.State().CaughtUp, view: g.node.Judge().View(), replaced: make(chan struct{})}
 	s.tip = g.chain.Tip()
+	// A node that starts halted never catches up, but what it knows to be final is still true.
+	s.caughtUp = s.caughtUp || s.view.Halted && s.tip.Height >= s.view.FinalHeight
 	s.token = token{height: s.tip.Height, work: s.view.Fork.Tip().Work}
 	old := g.now()
 	if old != nil {

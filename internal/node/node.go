@@ -144,7 +144,8 @@ func (n *Node) openDisk() (err error) {
 	}
 	n.closers = append(n.closers, n.base)
 	n.judge, err = finality.New(finality.Config{
-		Genesis: c.Genesis, Chain: n.chain, Base: n.base, FS: c.FS, Dir: c.FS.PathJoin(c.Dir, FinalityDir), Log: c.Log, Metrics: c.Metrics,
+		Genesis: c.Genesis, Self: n.self, Chain: n.chain, Base: n.base,
+		FS: c.FS, Dir: c.FS.PathJoin(c.Dir, FinalityDir), Log: c.Log, Metrics: c.Metrics,
 	})
 	if err != nil {
 		return fmt.Errorf("reading the anchors: %w", err)

@@ -22,6 +22,7 @@ import (
 
 	"github.com/tallyport/quillway/internal/base/simchain"
 	"github.com/tallyport/quillway/internal/gateway"
+	"github.com/tallyport/quillway/internal/finality"
 	"github.com/tallyport/quillway/internal/node"
 	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/ledger"
@@ -193,6 +194,16 @@ func serve(ctx context.Context, setting, address string, server *http.Server) er
 		return server.Close()
 	}
 	return nil
+}
+
+// AcknowledgeAlarms clears a stopped node's alarms, and returns them.
+func AcknowledgeAlarms(config *Config) ([]finality.Alarm, error) {
+	lock, err := LockFolder(vfs.Default, config.Data)
+	if err != nil {
+		return nil, err
+	}
+	cleared, err := finality.Acknowledge(vfs.Default, vfs.Default.PathJoin(config.Data, node.FinalityDir))
+	return cleared, errors.Join(err, lock.Close())
 }
 
 // AcceptLostVotes lets a stopped signer whose votes are lost vote again without
