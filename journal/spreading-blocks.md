@@ -68,7 +68,7 @@ the benchmark moved on.
 
 Shards are as quick on an idle network and quicker with bad relays, but 40,000 frames for each chunk take the whole
 machine before one transfer has been checked. They also miss the limit of 3 at peak load, because each 1 KB shard
-carries 425 bytes of header, signature and Merkle path.
+carries 430 bytes of header, signature and Merkle path.
 
 What the tree costs: at 8 MB/s the producer sends 1.15 Gbit/s, so a 1 Gbit/s uplink cannot keep up, and there shards
 win clearly. The last three rows of the tree are for a block of one second; under lasting load they would grow.
