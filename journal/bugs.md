@@ -5,3 +5,6 @@
   folder. Checkpoints now keep the hashes of switch blocks, which are repaired first. `TestEveryHeadCanBeRepairedThoughSwitchBlocksAreAmongThem`.
 - **A link could take over 2 s to come back after a partition.** The dialler paused between rounds of connection attempts, and a
   healing could fall in the pause. An attempt now counts towards the pause. `TestLinksNoticeAPartitionAndDoNotWaitForTCPToHeal`.
+- **A snapshot could be installed over an anchor that landed while it was fetched.** Only the snapshot's own head was put to the
+  judge again, and an anchor of a lower, rival block says nothing about that height. Found by a test written after a planted bug
+  survived. Every head on the way is now asked about. `TestAnAnchorThatLandsDuringAFetchOverrulesIt`.

@@ -388,7 +388,7 @@ func TestWithheldBlocksAreWaitedForAndNamed(t *testing.T) {
 func TestDamagedHeadsAndBodiesAreFetchedAgain(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 2)
-	w.honest.Grow(9).Switch().Grow(smallSnapshot + 2)
+	w.honest.Grow(9).Switch().Grow(19).Switch().Grow(smallSnapshot + 2)
 	w.mine(w.honest.Anchor(10), w.honest.Anchor(20))
 	server, disk := w.holder(w.honest, w.honest.Height()), vfs.NewMem()
 	before := w.honest.Open(disk)
