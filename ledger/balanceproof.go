@@ -32,8 +32,13 @@ func (p *BalanceProof) Bytes() []byte { return codec.Encode(p) }
 
 // Verify returns what the proof shows for an account.
 func (p *BalanceProof) Verify(genesis *Genesis, account Key) (balance, nonce uint64, err error) {
-	height, hash := p.Header.Height, p.Header.Hash()
-	lineage, err := followBelow(genesis, p.Switches, height)
+	return NewVerifier(genesis).Balance(p, account)
+}
+
+// Balance returns what a proof shows for an account.
+func (v *Verifier) Balance(p *BalanceProof, account Key) (balance, nonce uint64, err error) {
+	genesis, height, hash := v.genesis, p.Header.Height, p.Header.Hash()
+	lineage, err := v.followBelow(p.Switches, height)
 	switch {
 	case err != nil:
 		return 0, 0, err

@@ -40,14 +40,6 @@ func checkSwitch(chainID Hash, current *SignerSet, after uint64, block *Signed) 
 	return block.Switch.Verify(chainID, current)
 }
 
-// followBelow is FollowSwitches for a proof, which may carry no switch that it does not need.
-func followBelow(genesis *Genesis, switches []Signed, height uint64) (*Lineage, error) {
-	if n := len(switches); n > 0 && switches[n-1].Height >= height {
-		return nil, fmt.Errorf("switch block %d has no bearing on block %d", switches[n-1].Height, height)
-	}
-	return FollowSwitches(genesis, switches)
-}
-
 // At returns the set that signs a height.
 func (l *Lineage) At(height uint64) *SignerSet {
 	for i, last := range l.heights {

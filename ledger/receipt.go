@@ -101,8 +101,11 @@ func ParseReceipt(data []byte) (*Receipt, error) {
 func (r *Receipt) Bytes() []byte { return codec.Encode(r) }
 
 // Verify checks every byte of the receipt against the genesis alone.
-func (r *Receipt) Verify(genesis *Genesis) (*Proven, error) {
-	chainID, top := genesis.ChainID(), &r.Header
+func (r *Receipt) Verify(genesis *Genesis) (*Proven, error) { return NewVerifier(genesis).Receipt(r) }
+
+// Receipt checks a receipt.
+func (v *Verifier) Receipt(r *Receipt) (*Proven, error) {
+	chainID, top := v.genesis.ChainID(), &r.Header
 	if r.Settlement != nil && r.Settlement.Anchored != nil {
 		top = r.Settlement.Anchored
 	}
@@ -115,7 +118,7 @@ func (r *Receipt) Verify(genesis *Genesis) (*Proven, error) {
 	if !r.Transfer.Verify(chainID) {
 		return nil, errors.New("the sender did not sign the transfer for this genesis")
 	}
-	lineage, err := followBelow(genesis, r.Switches, top.Height)
+	lineage, err := v.followBelow(r.Switches, top.Height)
 	if err != nil {
 		return nil, err
 	}
@@ -129,7 +132,7 @@ func (r *Receipt) Verify(genesis *Genesis) (*Proven, error) {
 		if err := s.checkAnchor(chainID, &r.Header, top, lineage.At(top.Height)); err != nil {
 			return nil, err
 		}
-		if p.BaseWork, err = s.checkBurial(genesis.Base.EasiestBits); err != nil {
+		if p.BaseWork, err = s.checkBurial(v.genesis.Base.EasiestBits); err != nil {
 			return nil, err
 		}
 		p.Depth, p.BaseTip = uint64(len(s.BaseHeaders)), s.BaseTip

@@ -1,0 +1,256 @@
+// Package client is the Go client of a Quillway network. It takes no gateway's word for anything
+// that can be proven: a balance, a confirmation and a rejection are each checked against the genesis.
+//
+// A Client reads, and sees signed transfers through. A Wallet adds a key: it chooses nonces, and
+// writes each transfer down before it leaves, so that no crash or retry can pay twice.
+//
+// Every call moves on to the next gateway when one fails, lags or lies, and keeps trying until its
+// context ends: give it a deadline. docs/wallets.md is the guide.
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"regexp"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/ledger"
+)
+
+const (
+	defaultPatience = 4 * time.Second
+	// timePerTransfer is added to the patience for each one sent or fetched: a link of 3 Mbit/s.
+	timePerTransfer = time.Millisecond
+	// maxReplyBytes has room for the largest block, in hex.
+	maxReplyBytes = 2*ledger.MaxBlockBytes + 8<<20
+)
+
+// Config says how to reach a network.
+type Config struct {
+	// Gateways are URLs, tried in order. Name those of more than one operator.
+	Gateways []string
+	// Genesis is all that the client trusts.
+	Genesis *ledger.Genesis
+	// Token is what Client.Token last gave, if reads must not go back across a restart.
+	Token string
+	// Patience is how long one gateway gets to answer, and how long to confirm a transfer, before
+	// the next is tried. Zero means 4 s.
+	Patience time.Duration
+	HTTP     *http.Client // nil means http.DefaultClient
+}
+
+// A Client talks to the gateways of one network. It is safe for concurrent use.
+type Client struct {
+	config    Config
+	verifier  *ledger.Verifier
+	preferred atomic.Uint64 // the gateway to try first, modulo their number
+
+	mu     sync.Mutex
+	token  string
+	proven uint64 // the highest block that a proof has shown
+}
+
+// New returns a client. It sends nothing yet.
+func New(config Config) (*Client, error) {
+	if config.Genesis == nil {
+		return nil, errors.New("a client needs the network's genesis; see ledger.ParseGenesis and FetchGenesis")
+	}
+	c, err := connect(config)
+	if err != nil {
+		return nil, err
+	}
+	c.verifier = ledger.NewVerifier(config.Genesis)
+	return c, nil
+}
+
+func connect(config Config) (*Client, error) {
+	if len(config.Gateways) == 0 {
+		return nil, errors.New("a client needs the URL of at least one gateway")
+	}
+	var gateways []string
+	for _, gateway := range config.Gateways {
+		if u, err := url.Parse(gateway); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+			return nil, fmt.Errorf("the gateway %q is not a URL such as https://gateway.example", gateway)
+		}
+		gateways = append(gateways, strings.TrimRight(gateway, "/"))
+	}
+	config.Gateways = gateways
+	config.Patience, config.HTTP = cmp.Or(config.Patience, defaultPatience), cmp.Or(config.HTTP, http.DefaultClient)
+	c := &Client{config: config}
+	c.keepToken(config.Token)
+	return c, nil
+}
+
+// FetchGenesis asks the gateways for the genesis with this chain id, which is its hash.
+func FetchGenesis(ctx context.Context, gateways []string, chainID ledger.Hash) (genesis *ledger.Genesis, err error) {
+	c, err := connect(Config{Gateways: gateways})
+	if err != nil {
+		return nil, err
+	}
+	_, err = call(ctx, c, request{path: "/v1/genesis"}, func(reply *json.RawMessage) (err error) {
+		if genesis, err = ledger.ParseGenesis(*reply); err == nil && genesis.ChainID() != chainID {
+			return api.NewProblem(api.CodeNotFound, fmt.Sprintf("it serves chain %s, not %s", genesis.ChainID(), chainID))
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return genesis, nil
+}
+
+// Genesis returns the network's genesis.
+func (c *Client) Genesis() *ledger.Genesis { return c.config.Genesis }
+
+// Token returns the read token: how much this client has been shown.
+func (c *Client) Token() string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.token
+}
+
+var tokenForm = regexp.MustCompile(`^[0-9a-f]{16}-[0-9a-f]{0,32}$`)
+
+// keepToken ignores a token that other gateways would refuse as malformed.
+func (c *Client) keepToken(token string) {
+	if tokenForm.MatchString(token) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.token = api.Newer(c.token, token)
+	}
+}
+
+// prove records that a block exists, and returns the highest known to.
+func (c *Client) prove(height uint64) uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.proven = max(c.proven, height)
+	return c.proven
+}
+
+// A request is a GET, or a POST if it has a body.
+type request struct {
+	path  string
+	body  []byte
+	extra time.Duration // how long an honest gateway may take, beyond the usual patience
+	// paying marks a step of a payment, whose safety rests on proofs and not on the token. A token
+	// cannot be checked, so one gateway could otherwise stop all payments with a token from the future.
+	paying bool
+}
+
+// call asks each gateway in turn until one gives a reply that passes check. A refusal for good is
+// only that gateway's opinion, so it counts once all the others have had their chance.
+func call[T any](ctx context.Context, c *Client, r request, check func(*T) error) (*T, error) {
+	var last error
+	for lap := 0; ctx.Err() == nil; lap++ {
+		var refusal error
+		first, count := c.preferred.Load(), uint64(len(c.config.Gateways))
+		for i := first; i < first+count && ctx.Err() == nil; i++ {
+			reply, gateway := new(T), c.config.Gateways[i%count]
+			err := c.ask(ctx, gateway, r, lap == 0 || !r.paying, reply)
+			if err == nil && check != nil {
+				err = check(reply)
+			}
+			if err == nil {
+				c.preferred.CompareAndSwap(first, i)
+				return reply, nil
+			}
+			if ctx.Err() == nil || last == nil {
+				last = fmt.Errorf("%s: %w", gateway, err)
+			}
+			if isRefusal(err) {
+				refusal = last
+			}
+		}
+		if refusal != nil && ctx.Err() == nil {
+			return nil, refusal
+		}
+		c.pause(ctx, lap)
+	}
+	if last == nil {
+		return nil, ctx.Err()
+	}
+	// Not %w: a refusal that the other gateways had no time to overrule must not pass for one.
+	return nil, fmt.Errorf("no gateway gave a good answer (%w); the last was %v", ctx.Err(), last)
+}
+
+func isRefusal(err error) bool {
+	problem, ok := errors.AsType[*api.Problem](err)
+	return ok && !problem.Retry
+}
+
+// IsNotFound reports whether an error says that no gateway that answered knows the thing asked for.
+// That proves nothing about a transfer: Client.Check does.
+func IsNotFound(err error) bool {
+	problem, ok := errors.AsType[*api.Problem](err)
+	return ok && problem.Code == api.CodeNotFound
+}
+
+// pause waits longer after each failure in a row, up to half the patience, and at random, so that
+// the clients of a gateway that comes back do not all arrive together.
+func (c *Client) pause(ctx context.Context, failures int) {
+	longest := c.config.Patience / 32 << min(failures, 4)
+	select {
+	case <-ctx.Done():
+	case <-time.After(longest/2 + rand.N(longest/2+1)):
+	}
+}
+
+func (c *Client) ask(ctx context.Context, gateway string, r request, withToken bool, reply any) error {
+	ctx, cancel := context.WithTimeout(ctx, c.config.Patience+r.extra)
+	defer cancel()
+	response, err := c.open(ctx, gateway, r, withToken)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	data, err := io.ReadAll(io.LimitReader(response.Body, maxReplyBytes))
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(data, reply)
+}
+
+// open returns a successful response, or else the gateway's problem if it gave one.
+func (c *Client) open(ctx context.Context, gateway string, r request, withToken bool) (*http.Response, error) {
+	method := http.MethodGet
+	if r.body != nil {
+		method = http.MethodPost
+	}
+	outgoing, err := http.NewRequestWithContext(ctx, method, gateway+r.path, bytes.NewReader(r.body))
+	if err != nil {
+		return nil, err
+	}
+	if r.body != nil {
+		outgoing.Header.Set("Content-Type", "application/json")
+	}
+	if token := c.Token(); withToken && token != "" {
+		outgoing.Header.Set(api.SeenHeader, token)
+	}
+	response, err := c.config.HTTP.Do(outgoing)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode == http.StatusOK {
+		c.keepToken(response.Header.Get(api.SeenHeader))
+		return response, nil
+	}
+	defer response.Body.Close()
+	problem := new(api.Problem)
+	if json.NewDecoder(io.LimitReader(response.Body, 1<<16)).Decode(problem) != nil || problem.Code == "" {
+		return nil, fmt.Errorf("it answered %s", response.Status)
+	}
+	return nil, problem
+}

@@ -1,0 +1,204 @@
+package client
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/ledger"
+)
+
+const (
+	// streamSilence ends a stream that brings no event: a gateway in step sends one for each block.
+	streamSilence = 15 * time.Second
+	maxEventBytes = 4 << 20 // a switch block of the largest signer set, in hex, with room to spare
+)
+
+// A Subscription says which events to stream.
+type Subscription struct {
+	Accounts []ledger.Key // whose transfers to include; up to 1,000
+	From     uint64       // the height to start at; zero means the newest block
+	After    string       // the ID of the last event handled; it overrides From
+}
+
+// An Event is news from a gateway. Nothing in it is proven.
+type Event struct {
+	ID   string
+	Name string          // api.EventBlock and so on
+	Data json.RawMessage // its type is given beside the name
+}
+
+// Events streams until the context ends or the gateways refuse the subscription, and yields that
+// error last. When a gateway fails it resumes on the next, with no transfer missed or repeated.
+func (c *Client) Events(ctx context.Context, s Subscription) iter.Seq2[Event, error] {
+	return func(yield func(Event, error) bool) {
+		count := uint64(len(c.config.Gateways))
+		var failures, refusals uint64
+		for i := c.preferred.Load(); ctx.Err() == nil; i++ {
+			stopped := false
+			err := c.stream(ctx, c.config.Gateways[i%count], s, func(event Event) bool {
+				s.After, failures, refusals = event.ID, 0, 0
+				stopped = !yield(event, nil)
+				return !stopped
+			})
+			if stopped {
+				return
+			}
+			if refusals++; !isRefusal(err) {
+				refusals = 0
+			} else if refusals == count {
+				yield(Event{}, err)
+				return
+			}
+			c.pause(ctx, int(failures/count))
+			failures++
+		}
+		yield(Event{}, ctx.Err())
+	}
+}
+
+func (s Subscription) path() string {
+	query := url.Values{}
+	for _, account := range s.Accounts {
+		query.Add("account", account.String())
+	}
+	if s.After != "" {
+		query.Set("last_event_id", s.After)
+	} else if s.From > 0 {
+		query.Set("from", strconv.FormatUint(s.From, 10))
+	}
+	return "/v1/events?" + query.Encode()
+}
+
+// stream reads one connection until it ends or falls silent, or deliver says to stop.
+func (c *Client) stream(ctx context.Context, gateway string, s Subscription, deliver func(Event) bool) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	watchdog := time.AfterFunc(c.config.Patience, cancel)
+	defer watchdog.Stop()
+	response, err := c.open(ctx, gateway, request{path: s.path()}, true)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	silence := max(streamSilence, 3*c.config.Genesis.BlockInterval())
+	watchdog.Reset(silence)
+	return readEvents(response.Body, func(event Event) bool {
+		watchdog.Stop()
+		defer watchdog.Reset(silence)
+		return deliver(event)
+	})
+}
+
+// readEvents parses server-sent events as gateways write them. Only a blank line completes one, so
+// an event that a broken connection cut short is not delivered.
+func readEvents(r io.Reader, deliver func(Event) bool) error {
+	lines := bufio.NewScanner(r)
+	lines.Buffer(nil, maxEventBytes)
+	for event := (Event{}); lines.Scan(); {
+		switch field, value, _ := strings.Cut(lines.Text(), ": "); {
+		case field == "id":
+			event.ID = value
+		case field == "event":
+			event.Name = value
+		case field == "data":
+			event.Data = json.RawMessage(value)
+		case len(lines.Bytes()) == 0:
+			if event.ID != "" && event.Data != nil && !deliver(event) {
+				return nil
+			}
+			event = Event{}
+		}
+	}
+	return cmp.Or(lines.Err(), io.ErrUnexpectedEOF)
+}
+
+// A Cursor is a place in the chain: the block at Height, from its transfer number Index on.
+type Cursor struct {
+	Height uint64 `json:"height"`
+	Index  uint32 `json:"index"`
+}
+
+// Next is the place just after the receipt's transfer.
+func (r *Receipt) Next() Cursor { return Cursor{r.Height, r.Proof.Position + 1} }
+
+// Incoming yields the receipt of each payment to an account from others, from a cursor on, in the
+// chain's order, once it has the status wait. To credit each exactly once, store Receipt.Next in the
+// same transaction as the credit, and start from it after a restart.
+//
+// A gateway cannot invent, alter or repeat a payment. It could leave one out, which shows as a
+// proven balance above the sum of the credits.
+func (c *Client) Incoming(ctx context.Context, account ledger.Key, from Cursor, wait Status) iter.Seq2[*Receipt, error] {
+	return func(yield func(*Receipt, error) bool) {
+		err := wait.checkGoal()
+		for lies := 0; err == nil; lies++ {
+			if err = c.credit(ctx, account, &from, wait, yield); errors.Is(err, errInvented) {
+				c.moveOn(ctx, time.Now(), lies)
+				err = nil
+			} else if err == nil {
+				return
+			}
+		}
+		yield(nil, err)
+	}
+}
+
+var errInvented = errors.New("a gateway announced a transfer that has no receipt")
+
+// credit follows one stream. It returns nil only if yield said to stop.
+func (c *Client) credit(ctx context.Context, account ledger.Key, cursor *Cursor, wait Status, yield func(*Receipt, error) bool) error {
+	for event, err := range c.Events(ctx, Subscription{Accounts: []ledger.Key{account}, From: max(cursor.Height, 1)}) {
+		if err != nil {
+			return err
+		}
+		if event.Name != api.EventTransfer {
+			continue
+		}
+		receipt, err := c.proveIncoming(ctx, account, event)
+		if err != nil {
+			return err
+		}
+		if receipt == nil || cmp.Or(cmp.Compare(receipt.Height, cursor.Height), cmp.Compare(receipt.Proof.Position, cursor.Index)) < 0 {
+			continue
+		}
+		if !Status(receipt.Status()).Reached(wait) {
+			if receipt, err = c.Receipt(ctx, receipt.ID, wait); err != nil {
+				return err
+			}
+		}
+		if *cursor = receipt.Next(); !yield(receipt, nil) {
+			break
+		}
+	}
+	return nil
+}
+
+// proveIncoming returns no receipt for a transfer that brings the account nothing.
+func (c *Client) proveIncoming(ctx context.Context, account ledger.Key, event Event) (*Receipt, error) {
+	var announced api.Transfer
+	if err := json.Unmarshal(event.Data, &announced); err != nil {
+		return nil, fmt.Errorf("%w: %w", errInvented, err)
+	}
+	t, err := fromHex(announced.Raw, ledger.ParseTransfer)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errInvented, err)
+	}
+	if t.To() != account || t.From() == account {
+		return nil, nil
+	}
+	receipt, err := c.receipt(ctx, t.ID(c.config.Genesis.ChainID()), "", false)
+	if isRefusal(err) {
+		return nil, errInvented
+	}
+	return receipt, err
+}

@@ -1,0 +1,84 @@
+package client
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// Status is what has been proven about a transfer.
+type Status string
+
+const (
+	// Pending means that nothing has been proven. The transfer may be confirmed already, or later, so
+	// it must not be paid again in another.
+	Pending Status = api.Pending
+	// Confirmed means that signers with 70% of the weight signed its block.
+	Confirmed Status = api.Confirmed
+	// Anchored means confirmed, and covered by an anchor 1 to 5 base blocks deep.
+	Anchored Status = api.Anchored
+	// Final means confirmed, and covered by an anchor at least 6 base blocks deep.
+	Final Status = api.Final
+	// Rejected means that it can never be confirmed. Only now is it safe to pay again.
+	Rejected Status = api.Rejected
+)
+
+var ladder = []Status{Confirmed, Anchored, Final}
+
+// Reached reports whether a transfer with this status is paid, and at least as settled as goal.
+func (s Status) Reached(goal Status) bool {
+	return slices.Index(ladder, s) >= max(slices.Index(ladder, goal), 0)
+}
+
+func (s Status) checkGoal() error {
+	if s != "" && !slices.Contains(ladder, s) {
+		return fmt.Errorf("cannot wait for %q: only for confirmed, anchored or final", s)
+	}
+	return nil
+}
+
+// An Outcome is what has become of a transfer.
+type Outcome struct {
+	Transfer ledger.Transfer
+	ID       ledger.Hash
+	Status   Status
+	// Reason says why it was rejected: expired, nonce_used or fee_too_low. While it is pending, this
+	// is the last thing heard about it, for people, and unproven.
+	Reason    string
+	Height    uint64      // of its block, once confirmed
+	BlockHash ledger.Hash // of its block, once confirmed
+	// Receipt proves the Status of a confirmed transfer. It may be nil for one of several, which are
+	// proven a block at a time; Client.Receipt fetches it.
+	Receipt *Receipt
+}
+
+// Paid reports whether the transfer is confirmed, anchored or final.
+func (o Outcome) Paid() bool { return o.Status.Reached(Confirmed) }
+
+// confirm takes a receipt for this transfer, or for another that is proven to share its block.
+func (o *Outcome) confirm(r *Receipt) {
+	o.Status, o.Reason, o.Height, o.BlockHash, o.Receipt = Status(r.Status()), "", r.Height, r.BlockHash, nil
+	if r.ID == o.ID {
+		o.Receipt = r
+	}
+}
+
+func (o *Outcome) reject(reason string) { o.Status, o.Reason = Rejected, reason }
+
+// Options say how long to stay with transfers. The context says for how long at most.
+type Options struct {
+	Wait Status // Confirmed if empty
+	// Progress, if set, is told now and then how many transfers are no longer pending.
+	Progress func(decided, total int)
+}
+
+func pendingOf(outcomes []*Outcome) (pending []*Outcome) {
+	for _, o := range outcomes {
+		if o.Status == Pending {
+			pending = append(pending, o)
+		}
+	}
+	return pending
+}

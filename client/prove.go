@@ -1,0 +1,124 @@
+package client
+
+import (
+	"context"
+	"math"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/ledger"
+)
+
+const (
+	// transfersPerReceipt is about how many of a block's transfers cost as much to fetch and check
+	// as one receipt does.
+	transfersPerReceipt = 100
+	maxReceiptsAtOnce   = 4
+	// maxSearchPages bounds the search for the transfer that used a nonce: a million entries.
+	maxSearchPages = 1000
+)
+
+// proveConfirmed confirms transfers that are said to share a block. The first one's receipt proves
+// the header; the rest are proven by the block's transfers, or by receipts if that is cheaper.
+func (c *Client) proveConfirmed(ctx context.Context, claimed []*Outcome) error {
+	receipt, err := c.receipt(ctx, claimed[0].ID, "", true)
+	if err != nil {
+		return err
+	}
+	claimed[0].confirm(receipt)
+	header, rest := &receipt.Proof.Header, claimed[1:]
+	if len(rest)*transfersPerReceipt < int(header.Count) {
+		group, ctx := errgroup.WithContext(ctx)
+		group.SetLimit(maxReceiptsAtOnce)
+		for i := range rest {
+			group.Go(func() error { return c.proveConfirmed(ctx, rest[i:i+1]) })
+		}
+		return group.Wait()
+	}
+	transfers, err := c.blockTransfers(ctx, header)
+	if err != nil {
+		return err
+	}
+	included := make(map[ledger.Hash]bool, len(transfers))
+	for _, t := range transfers {
+		included[t.ID(c.config.Genesis.ChainID())] = true
+	}
+	for _, o := range rest {
+		if included[o.ID] {
+			o.confirm(receipt)
+		}
+	}
+	return nil
+}
+
+// proveRejected looks for proof that a sender's transfers can never be confirmed. There are two
+// kinds: a balance proof that shows the nonce still unused when the transfer had expired, and proof
+// that another transfer with that nonce is confirmed. A used nonce alone proves nothing, since this
+// very transfer may have used it.
+func (c *Client) proveRejected(ctx context.Context, sender ledger.Key, claimed []*Outcome) error {
+	account, err := c.account(ctx, sender, true)
+	if err != nil || account.Proof == nil {
+		return err
+	}
+	used := map[uint64][]*Outcome{}
+	for _, o := range claimed {
+		if nonce := o.Transfer.Nonce(); nonce < account.Nonce {
+			used[nonce] = append(used[nonce], o)
+		} else if o.Transfer.ExpiredAt(account.Height + 1) {
+			o.reject(api.CodeExpired)
+		}
+	}
+	blocks, err := c.findUsers(ctx, sender, used)
+	for _, users := range blocks {
+		if err == nil {
+			err = c.proveConfirmed(ctx, users)
+		}
+		for _, user := range users {
+			for _, o := range used[user.Transfer.Nonce()] {
+				o.yieldTo(user)
+			}
+		}
+	}
+	return err
+}
+
+// yieldTo draws the conclusion from what became of a transfer with the same sender and nonce.
+func (o *Outcome) yieldTo(user *Outcome) {
+	switch {
+	case !user.Paid():
+	case user.ID == o.ID:
+		*o = *user
+	default:
+		o.reject(api.CodeNonceUsed)
+	}
+}
+
+// findUsers returns the transfers that are said to have used some of a sender's nonces, by the
+// height of their block. None is proven yet.
+func (c *Client) findUsers(ctx context.Context, sender ledger.Key, nonces map[uint64][]*Outcome) (map[uint64][]*Outcome, error) {
+	blocks, query := map[uint64][]*Outcome{}, HistoryQuery{Limit: 1000}
+	lowest, reached := uint64(math.MaxUint64), uint64(math.MaxUint64)
+	for nonce := range nonces {
+		lowest = min(lowest, nonce)
+	}
+	for page := 0; page < maxSearchPages && reached > lowest; page++ {
+		history, err := call[api.History](ctx, c, request{path: query.path(sender), paying: true}, nil)
+		if err != nil {
+			return nil, err
+		}
+		for _, entry := range history.Transfers {
+			t, err := fromHex(entry.Raw, ledger.ParseTransfer)
+			if err != nil || t.From() != sender || t.Nonce() >= reached {
+				continue
+			}
+			if reached = t.Nonce(); nonces[reached] != nil {
+				blocks[entry.Height] = append(blocks[entry.Height], new(c.newOutcome(t)))
+			}
+		}
+		if query.Cursor = history.Next; query.Cursor == "" {
+			break
+		}
+	}
+	return blocks, nil
+}

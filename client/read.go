@@ -1,0 +1,192 @@
+package client
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"net/url"
+	"strconv"
+	"time"
+
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// Status returns a gateway's account of the chain. Nothing in it is proven.
+func (c *Client) Status(ctx context.Context) (*api.Status, error) {
+	return call(ctx, c, request{path: "/v1/status"}, func(status *api.Status) error {
+		if ours := c.config.Genesis.ChainID().String(); status.ChainID != ours {
+			return api.NewProblem(api.CodeNotFound, fmt.Sprintf("it serves chain %.64s, not %s", status.ChainID, ours))
+		}
+		return nil
+	})
+}
+
+// An Account is a balance and the next nonce to confirm, after the block at Height.
+type Account struct {
+	Balance, Nonce, Height uint64
+	// Proof has been checked. It is nil, and all else is zero, if no gateway that answered knows the
+	// account: there is no proof that one does not exist.
+	Proof *ledger.BalanceProof
+}
+
+// Account returns a proven balance, no older than any block that this client has been shown.
+func (c *Client) Account(ctx context.Context, key ledger.Key) (Account, error) {
+	return c.account(ctx, key, false)
+}
+
+var errNoAccount = api.NewProblem(api.CodeNotFound, "it knows no such account")
+
+func (c *Client) account(ctx context.Context, key ledger.Key, paying bool) (account Account, err error) {
+	r, floor := request{path: "/v1/accounts/" + key.String() + "?proof=true", paying: paying}, c.prove(0)
+	_, err = call(ctx, c, r, func(reply *api.Account) error {
+		if reply.Proof == "" {
+			if reply.Balance != 0 || reply.Nonce != 0 {
+				return errors.New("it gave a balance without a proof")
+			}
+			return errNoAccount
+		}
+		proof, err := fromHex(reply.Proof, ledger.ParseBalanceProof)
+		if err != nil {
+			return err
+		}
+		if proof.Header.Height < floor {
+			return fmt.Errorf("its proof is from block %d, and block %d has been seen", proof.Header.Height, floor)
+		}
+		account = Account{Height: proof.Header.Height, Proof: proof}
+		account.Balance, account.Nonce, err = c.verifier.Balance(proof, key)
+		return err
+	})
+	switch {
+	case errors.Is(err, errNoAccount):
+		return Account{}, nil
+	case err != nil:
+		return Account{}, err
+	}
+	c.prove(account.Height)
+	return account, nil
+}
+
+// A Receipt is a receipt that has been checked, and what it proves.
+type Receipt struct {
+	*ledger.Proven
+	Proof *ledger.Receipt // Proof.Bytes() is what to keep, and to show to others
+}
+
+// Receipt returns a checked receipt once the transfer has the status wait. If wait is empty it does
+// not wait, and for a transfer that is not confirmed its error satisfies IsNotFound.
+func (c *Client) Receipt(ctx context.Context, id ledger.Hash, wait Status) (*Receipt, error) {
+	if err := wait.checkGoal(); err != nil {
+		return nil, err
+	}
+	for misses := 0; ; misses++ {
+		began := time.Now()
+		receipt, err := c.receipt(ctx, id, wait, false)
+		switch {
+		case err == nil && Status(receipt.Status()).Reached(wait):
+			return receipt, nil
+		case err != nil && (wait == "" || !isRefusal(err)):
+			return nil, err
+		}
+		c.moveOn(ctx, began, misses)
+	}
+}
+
+// receipt waits for a status only as long as the patience, and may return a lower one.
+func (c *Client) receipt(ctx context.Context, id ledger.Hash, wait Status, paying bool) (*Receipt, error) {
+	r := c.waiting(request{path: "/v1/transfers/" + id.String() + "/receipt", paying: paying}, wait)
+	receipt := new(Receipt)
+	_, err := call(ctx, c, r, func(reply *api.Receipt) (err error) {
+		if receipt.Proof, err = fromHex(reply.Receipt, ledger.ParseReceipt); err != nil {
+			return err
+		}
+		if receipt.Proven, err = c.verifier.Receipt(receipt.Proof); err == nil && receipt.ID != id {
+			return errors.New("its receipt is for another transfer")
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	c.prove(receipt.Height)
+	return receipt, nil
+}
+
+// waiting has the gateway hold its reply until a status is reached.
+func (c *Client) waiting(r request, wait Status) request {
+	if wait != "" {
+		r.path += fmt.Sprintf("?wait=%s&timeout=%dms", wait, c.config.Patience.Milliseconds())
+		r.extra += c.config.Patience
+	}
+	return r
+}
+
+// moveOn follows a wait that came to nothing. The gateway may be cut off or holding back, so the
+// next is tried; and one that answered at once must not make the client spin.
+func (c *Client) moveOn(ctx context.Context, began time.Time, misses int) {
+	c.preferred.Add(1)
+	if time.Since(began) < c.config.Patience/2 {
+		c.pause(ctx, misses)
+	}
+}
+
+// blockTransfers returns the transfers under a header that has been checked.
+func (c *Client) blockTransfers(ctx context.Context, header *ledger.Header) (transfers []ledger.Transfer, err error) {
+	r := request{path: fmt.Sprintf("/v1/blocks/%d?transfers=true", header.Height), extra: time.Duration(header.Count) * timePerTransfer, paying: true}
+	_, err = call(ctx, c, r, func(block *api.Block) (err error) {
+		if len(block.Transfers) != int(header.Count) {
+			return errors.New("its block has the wrong number of transfers")
+		}
+		transfers = make([]ledger.Transfer, header.Count)
+		for i, text := range block.Transfers {
+			if transfers[i], err = fromHex(text, ledger.ParseTransfer); err != nil {
+				return err
+			}
+		}
+		if ledger.TransferRoot(transfers) != header.TransferRoot {
+			return errors.New("its transfers are not the block's")
+		}
+		return nil
+	})
+	return transfers, err
+}
+
+// A HistoryQuery picks one page of an account's history.
+type HistoryQuery struct {
+	Memo        []byte // only transfers with exactly this memo
+	OldestFirst bool
+	Cursor      string // the Next of the page before
+	Limit       int    // up to 1,000; zero means 100
+}
+
+// History returns what a gateway says that an account sent and received. It is for showing: before
+// acting on an entry, get its Receipt, or use Incoming.
+func (c *Client) History(ctx context.Context, key ledger.Key, q HistoryQuery) (*api.History, error) {
+	return call[api.History](ctx, c, request{path: q.path(key)}, nil)
+}
+
+func (q HistoryQuery) path(key ledger.Key) string {
+	query := url.Values{}
+	if len(q.Memo) > 0 {
+		query.Set("memo", hex.EncodeToString(q.Memo))
+	}
+	if q.OldestFirst {
+		query.Set("order", "oldest")
+	}
+	if q.Cursor != "" {
+		query.Set("cursor", q.Cursor)
+	}
+	if q.Limit > 0 {
+		query.Set("limit", strconv.Itoa(q.Limit))
+	}
+	return "/v1/accounts/" + key.String() + "/transfers?" + query.Encode()
+}
+
+func fromHex[T any](text string, parse func([]byte) (T, error)) (value T, err error) {
+	data, err := hex.DecodeString(text)
+	if err != nil {
+		return value, err
+	}
+	return parse(data)
+}

@@ -1,0 +1,171 @@
+package client
+
+import (
+	"bufio"
+	"context"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+// A Record is a transfer that a wallet signed, and the Ref of its payment if that had one.
+type Record struct {
+	Ref      string
+	Transfer ledger.Transfer
+}
+
+// A Store keeps all that one wallet has signed on one chain. A wallet calls it from one goroutine
+// at a time. FileStore is one; a service can put its own database behind it.
+type Store interface {
+	// Save returns only once the records would survive a crash.
+	Save([]Record) error
+	// Find returns the transfer saved under a ref, or nil.
+	Find(ref string) (ledger.Transfer, error)
+	// Since returns the transfers with this nonce or a later one, in the order they were saved.
+	Since(nonce uint64) ([]ledger.Transfer, error)
+}
+
+// refs is the store of a wallet that outlives no process. That wallet knows its open transfers itself.
+type refs map[string]ledger.Transfer
+
+func (m refs) Save(records []Record) error {
+	for _, r := range records {
+		if r.Ref != "" {
+			m[r.Ref] = r.Transfer
+		}
+	}
+	return nil
+}
+
+func (m refs) Find(ref string) (ledger.Transfer, error) { return m[ref], nil }
+func (refs) Since(uint64) ([]ledger.Transfer, error)    { return nil, nil }
+
+// A FileStore is a Store in one file of JSON lines, which only grows. It also holds them in memory.
+type FileStore struct {
+	refs
+	transfers []ledger.Transfer
+	lock      *flock.Flock
+	file      *os.File
+	failure   error // after a failed write, only reading the file again tells what it holds
+}
+
+type storedLine struct {
+	Ref      string `json:"ref"`
+	Transfer string `json:"transfer"`
+	CRC      uint32 `json:"crc"`
+}
+
+func (l storedLine) sum() uint32 { return crc32.ChecksumIEEE([]byte(l.Ref + " " + l.Transfer)) }
+
+// OpenFileStore opens or creates a store, waiting while another process has it open.
+func OpenFileStore(ctx context.Context, path string) (_ *FileStore, err error) {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return nil, err
+	}
+	s := &FileStore{refs: refs{}, lock: flock.New(path + ".lock")}
+	if _, err := s.lock.TryLockContext(ctx, 20*time.Millisecond); err != nil {
+		return nil, fmt.Errorf("another process is paying from this account, and holds %s: %w", s.lock.Path(), err)
+	}
+	if s.file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600); err == nil {
+		err = s.load()
+	}
+	if err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	return s, nil
+}
+
+// load drops a last line that was cut short: its Save never returned, so it was never sent. Any other
+// damage may hide a payment that was. It then syncs what a killed process wrote and did not.
+func (s *FileStore) load() error {
+	var whole int64
+	for reader, number := bufio.NewReader(s.file), 1; ; number++ {
+		line, err := reader.ReadSlice('\n')
+		if errors.Is(err, io.EOF) {
+			break
+		}
+		var record Record
+		if err == nil {
+			record, err = parseLine(line)
+		}
+		if err != nil {
+			return fmt.Errorf("line %d of %s is damaged (%w); compare the file with the account's history before paying again", number, s.file.Name(), err)
+		}
+		s.remember([]Record{record})
+		whole += int64(len(line))
+	}
+	if err := s.file.Truncate(whole); err != nil {
+		return err
+	}
+	folder, err := os.Open(filepath.Dir(s.file.Name()))
+	if err != nil {
+		return err
+	}
+	return errors.Join(s.file.Sync(), folder.Sync(), folder.Close())
+}
+
+func parseLine(data []byte) (Record, error) {
+	var line storedLine
+	if err := json.Unmarshal(data, &line); err != nil {
+		return Record{}, err
+	}
+	if line.CRC != line.sum() {
+		return Record{}, errors.New("wrong checksum")
+	}
+	t, err := fromHex(line.Transfer, ledger.ParseTransfer)
+	return Record{line.Ref, t}, err
+}
+
+func (s *FileStore) remember(records []Record) {
+	_ = s.refs.Save(records) // it cannot fail
+	for _, r := range records {
+		s.transfers = append(s.transfers, r.Transfer)
+	}
+}
+
+// Save implements Store.
+func (s *FileStore) Save(records []Record) error {
+	if s.failure != nil {
+		return s.failure
+	}
+	writer := bufio.NewWriter(s.file)
+	for _, r := range records {
+		line := storedLine{Ref: r.Ref, Transfer: hex.EncodeToString(r.Transfer)}
+		line.CRC = line.sum()
+		_ = json.NewEncoder(writer).Encode(line) // Flush reports it
+	}
+	if err := errors.Join(writer.Flush(), s.file.Sync()); err != nil {
+		s.failure = fmt.Errorf("%w; open the store again", err)
+		return s.failure
+	}
+	s.remember(records)
+	return nil
+}
+
+// Since implements Store.
+func (s *FileStore) Since(nonce uint64) (transfers []ledger.Transfer, err error) {
+	for _, t := range s.transfers {
+		if t.Nonce() >= nonce {
+			transfers = append(transfers, t)
+		}
+	}
+	return transfers, s.failure
+}
+
+// Close lets another process open the store.
+func (s *FileStore) Close() error {
+	if s.file == nil {
+		return s.lock.Unlock()
+	}
+	return errors.Join(s.file.Close(), s.lock.Unlock())
+}

@@ -1,0 +1,185 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// Submit sends signed transfers, and sends the same bytes again as often as it takes, until each has
+// the status waited for or is rejected, or the context ends. Calling it again is always safe.
+//
+// An error means that this call sent nothing. A timeout is not an error: it leaves outcomes Pending.
+func (c *Client) Submit(ctx context.Context, transfers []ledger.Transfer, options Options) ([]Outcome, error) {
+	if err := options.Wait.checkGoal(); err != nil {
+		return nil, err
+	}
+	for i, t := range transfers {
+		if err := c.checkSigned(t); err != nil {
+			return nil, fmt.Errorf("transfer %d: %w", i, err)
+		}
+	}
+	return c.pursue(ctx, transfers, options, func(context.Context) {}), nil
+}
+
+// Check says what has become of a transfer, without sending it or waiting for it.
+func (c *Client) Check(ctx context.Context, t ledger.Transfer) (Outcome, error) {
+	if err := c.checkSigned(t); err != nil {
+		return Outcome{}, err
+	}
+	outcome := c.newOutcome(t)
+	if outcome.Status != Pending {
+		return outcome, nil
+	}
+	err := c.proveConfirmed(ctx, []*Outcome{&outcome})
+	if isRefusal(err) {
+		err = c.proveRejected(ctx, t.From(), []*Outcome{&outcome})
+	}
+	return outcome, err
+}
+
+func (c *Client) checkSigned(t ledger.Transfer) error {
+	if _, err := ledger.ParseTransfer(t); err != nil {
+		return err
+	}
+	if !t.Verify(c.config.Genesis.ChainID()) {
+		return errors.New("its sender did not sign it for this chain")
+	}
+	return nil
+}
+
+func (c *Client) newOutcome(t ledger.Transfer) Outcome {
+	o := Outcome{Transfer: t, ID: t.ID(c.config.Genesis.ChainID()), Status: Pending}
+	if t.Fee() < c.config.Genesis.MinFee {
+		o.reject(api.CodeFeeTooLow)
+	}
+	return o
+}
+
+// pursue decides each transfer, and then waits for those confirmed to settle. It calls stuck after
+// each pass that decided nothing.
+func (c *Client) pursue(ctx context.Context, transfers []ledger.Transfer, options Options, stuck func(context.Context)) []Outcome {
+	outcomes, all := make([]Outcome, len(transfers)), make([]*Outcome, len(transfers))
+	for i, t := range transfers {
+		outcomes[i], all[i] = c.newOutcome(t), &outcomes[i]
+	}
+	// By nonce, so that no batch waits for a later one.
+	slices.SortStableFunc(all, func(a, b *Outcome) int { return cmp.Compare(a.Transfer.Nonce(), b.Transfer.Nonce()) })
+	for pending, misses := pendingOf(all), 0; len(pending) > 0 && ctx.Err() == nil; pending = pendingOf(pending) {
+		began, left := time.Now(), len(pending)
+		for batch := range slices.Chunk(pending, api.MaxBatch) {
+			c.decide(ctx, batch)
+			if left -= len(batch) - len(pendingOf(batch)); options.Progress != nil {
+				options.Progress(len(all)-left, len(all))
+			}
+		}
+		if left < len(pending) {
+			misses = 0
+			continue
+		}
+		c.moveOn(ctx, began, misses)
+		misses++
+		stuck(ctx)
+	}
+	c.settle(ctx, all, options.Wait)
+	return outcomes
+}
+
+// decide sends a batch once. The gateway's results decide nothing: they only say which proofs to ask for.
+func (c *Client) decide(ctx context.Context, batch []*Outcome) {
+	transfers := make([]ledger.Transfer, len(batch))
+	for i, o := range batch {
+		transfers[i] = o.Transfer
+	}
+	results, err := c.post(ctx, transfers, Confirmed)
+	if err != nil {
+		explain(batch, err)
+		return
+	}
+	blocks, senders := map[uint64][]*Outcome{}, map[ledger.Key][]*Outcome{}
+	for i, result := range results {
+		o := batch[i]
+		switch status := Status(result.Status); {
+		case status.Reached(Confirmed):
+			o.Reason, blocks[result.Height] = "", append(blocks[result.Height], o)
+		case status == Rejected || result.Code == api.CodeExpired || result.Code == api.CodeNonceUsed:
+			o.Reason = fmt.Sprintf("a gateway says %.40s, which is not proven", cmp.Or(result.Reason, result.Code))
+			senders[o.Transfer.From()] = append(senders[o.Transfer.From()], o)
+		case status == Pending:
+			o.Reason = fmt.Sprintf("waiting for %.80s", result.WaitingFor)
+		default:
+			o.Reason = fmt.Sprintf("refused for now: %.200s", cmp.Or(result.Detail, result.Code))
+		}
+	}
+	for _, claimed := range blocks {
+		if err := c.proveConfirmed(ctx, claimed); err != nil {
+			explain(claimed, err)
+			break // a liar could name a block for each transfer
+		}
+	}
+	for sender, claimed := range senders {
+		explain(claimed, c.proveRejected(ctx, sender, claimed))
+	}
+}
+
+// explain gives an error as the reason for those still pending, unless they have a better one.
+func explain(outcomes []*Outcome, err error) {
+	for _, o := range pendingOf(outcomes) {
+		if err != nil && o.Reason == "" {
+			o.Reason = err.Error()
+		}
+	}
+}
+
+func (c *Client) post(ctx context.Context, transfers []ledger.Transfer, wait Status) ([]api.Result, error) {
+	var batch api.BatchRequest
+	for _, t := range transfers {
+		batch.Transfers = append(batch.Transfers, hex.EncodeToString(t))
+	}
+	body, err := json.Marshal(batch)
+	if err != nil {
+		return nil, err
+	}
+	r := request{path: "/v1/transfers/batch", body: body, extra: time.Duration(len(transfers)) * timePerTransfer, paying: true}
+	reply, err := call(ctx, c, c.waiting(r, wait), func(reply *api.BatchReply) error {
+		if len(reply.Results) != len(transfers) {
+			return fmt.Errorf("it gave %d results for %d transfers", len(reply.Results), len(transfers))
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return reply.Results, nil
+}
+
+// settle waits for the confirmed transfers to reach a status. One receipt speaks for a whole block.
+func (c *Client) settle(ctx context.Context, outcomes []*Outcome, goal Status) {
+	blocks := map[uint64][]*Outcome{}
+	for _, o := range outcomes {
+		if o.Paid() && !o.Status.Reached(goal) {
+			blocks[o.Height] = append(blocks[o.Height], o)
+		}
+	}
+	for _, block := range blocks {
+		for misses := 0; ctx.Err() == nil && !block[0].Status.Reached(goal); misses++ {
+			began := time.Now()
+			if receipt, err := c.receipt(ctx, block[0].ID, goal, true); err == nil {
+				for _, o := range block {
+					o.confirm(receipt)
+				}
+			}
+			if !block[0].Status.Reached(goal) {
+				c.moveOn(ctx, began, misses)
+			}
+		}
+	}
+}

@@ -1,0 +1,209 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+	"sync/atomic"
+	"unicode/utf8"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+const maxRefBytes = 256
+
+// Why a wallet refuses to sign.
+var (
+	ErrInsufficientFunds = errors.New("insufficient funds")
+	ErrRefReused         = errors.New("the ref already names another payment")
+)
+
+// A Payment is an order to a Wallet.
+type Payment struct {
+	// Ref is your own name for the payment, such as an order number. It is not sent. A wallet signs
+	// one transfer for each Ref, ever: ordering it again only finds out what became of the first.
+	Ref        string
+	To         ledger.Key
+	Amount     uint64
+	Fee        uint64 // raised to the genesis's min_fee
+	Memo       []byte // public; at most 64 bytes
+	ValidUntil uint64 // the last height that may include it, or 0 for none
+}
+
+// A Wallet pays from one account. It is safe for concurrent use, and must be the only one that
+// uses its key: two would sign the same nonces.
+type Wallet struct {
+	client *Client
+	key    ed25519.PrivateKey
+	store  Store
+
+	unblocking sync.Mutex  // one caller at a time does it for all
+	leftOver   atomic.Bool // the store held open transfers, which may never have been sent
+
+	mu      sync.Mutex
+	account Account // the newest that was proven
+	// open has, by nonce, what was signed and could still be confirmed after that. A nonce has a
+	// second transfer only after Cancel.
+	open   map[uint64][]ledger.Transfer
+	loaded bool // open has all that the store has
+}
+
+// NewWallet returns the wallet of a key. With a nil store it remembers only until the process ends.
+func (c *Client) NewWallet(key ed25519.PrivateKey, store Store) *Wallet {
+	if store == nil {
+		store = refs{}
+	}
+	return &Wallet{client: c, key: key, store: store, open: map[uint64][]ledger.Transfer{}}
+}
+
+// Key returns the wallet's account.
+func (w *Wallet) Key() ledger.Key { return ledger.KeyOf(w.key) }
+
+// Send pays, and waits until the payment is proven confirmed or rejected, or the context ends.
+//
+// An error means that this call sent nothing. A timeout is not an error: the outcome is then Pending,
+// and Send with the same Ref takes it up again.
+func (w *Wallet) Send(ctx context.Context, payment Payment, options Options) (Outcome, error) {
+	outcomes, err := w.SendAll(ctx, []Payment{payment}, options)
+	if err != nil {
+		return Outcome{}, err
+	}
+	return outcomes[0], nil
+}
+
+// SendAll is Send for many payments, with outcomes in their order. It signs all or none.
+func (w *Wallet) SendAll(ctx context.Context, payments []Payment, options Options) ([]Outcome, error) {
+	if err := options.Wait.checkGoal(); err != nil {
+		return nil, err
+	}
+	transfers, err := w.sign(ctx, payments)
+	if err != nil {
+		return nil, err
+	}
+	if w.leftOver.Swap(false) {
+		w.unblock(ctx)
+	}
+	return w.client.pursue(ctx, transfers, options, w.unblock), nil
+}
+
+// Cancel races a pending transfer with a payment of 1 to the wallet itself, under the same nonce, and
+// returns what became of the transfer: Rejected, or confirmed after all.
+func (w *Wallet) Cancel(ctx context.Context, t ledger.Transfer) (Outcome, error) {
+	outcome, err := w.client.Check(ctx, t)
+	switch {
+	case err != nil || outcome.Status != Pending:
+		return outcome, err
+	case t.From() != w.Key():
+		return outcome, errors.New("only a transfer's sender can cancel it")
+	}
+	if err := w.refresh(ctx); err != nil {
+		return outcome, err
+	}
+	rival := w.filler(t.Nonce())
+	w.mu.Lock()
+	err = w.save([]Record{{Transfer: rival}})
+	w.mu.Unlock()
+	if err != nil {
+		return outcome, err
+	}
+	w.client.pursue(ctx, []ledger.Transfer{rival}, Options{}, w.unblock)
+	if after, err := w.client.Check(ctx, t); err == nil {
+		outcome = after
+	}
+	return outcome, nil
+}
+
+// sign returns each payment's transfer, which is in the store by then.
+func (w *Wallet) sign(ctx context.Context, payments []Payment) ([]ledger.Transfer, error) {
+	if err := checkPayments(payments); err != nil {
+		return nil, err
+	}
+	transfers := make([]ledger.Transfer, len(payments))
+	// What was all signed before needs no gateway: its outcome is Pending at worst, never an error.
+	w.mu.Lock()
+	missing, err := w.recall(payments, transfers)
+	w.mu.Unlock()
+	if err != nil || missing == 0 {
+		return transfers, err
+	}
+	if err := w.refresh(ctx); err != nil {
+		return nil, err
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	// Again, since a concurrent call may have signed for the same refs.
+	if _, err := w.recall(payments, transfers); err != nil {
+		return nil, err
+	}
+	return transfers, w.signMissing(payments, transfers)
+}
+
+func checkPayments(payments []Payment) error {
+	seen := map[string]bool{}
+	for i, p := range payments {
+		switch {
+		case p.Amount == 0:
+			return fmt.Errorf("payment %d: the amount must be above 0", i+1)
+		case len(p.Memo) > ledger.MaxMemoBytes:
+			return fmt.Errorf("payment %d: a memo has at most %d bytes", i+1, ledger.MaxMemoBytes)
+		case len(p.Ref) > maxRefBytes || !utf8.ValidString(p.Ref):
+			return fmt.Errorf("payment %d: a ref is UTF-8 text of at most %d bytes", i+1, maxRefBytes)
+		case seen[p.Ref]:
+			return fmt.Errorf("payment %d: %w: %q", i+1, ErrRefReused, p.Ref)
+		}
+		seen[p.Ref] = p.Ref != ""
+	}
+	return nil
+}
+
+// recall fills in the transfers that were signed before, and counts the others. The caller holds w.mu.
+func (w *Wallet) recall(payments []Payment, transfers []ledger.Transfer) (missing int, err error) {
+	for i, p := range payments {
+		if p.Ref != "" && transfers[i] == nil {
+			if transfers[i], err = w.store.Find(p.Ref); err != nil {
+				return 0, err
+			}
+		}
+		if t := transfers[i]; t == nil {
+			missing++
+		} else if t.From() != w.Key() || t.To() != p.To || t.Amount() != p.Amount || !bytes.Equal(t.Memo(), p.Memo) {
+			return 0, fmt.Errorf("%w: %q paid %d to %s with memo %q", ErrRefReused, p.Ref, t.Amount(), t.To().Address(), t.Memo())
+		}
+	}
+	return missing, nil
+}
+
+// signMissing gives each new payment the lowest free nonce. It signs nothing that the balance does
+// not cover, since that would hold up every later nonce, and go through whenever funds came. The
+// caller holds w.mu.
+func (w *Wallet) signMissing(payments []Payment, transfers []ledger.Transfer) error {
+	if err := w.review(); err != nil {
+		return err
+	}
+	var records []Record
+	genesis, nonce, cost := w.client.Genesis(), w.account.Nonce, uint64(0)
+	for i, p := range payments {
+		if transfers[i] != nil {
+			continue
+		}
+		if p.ValidUntil != 0 && p.ValidUntil <= w.account.Height {
+			return fmt.Errorf("payment %d is valid until block %d, and the chain is at %d", i+1, p.ValidUntil, w.account.Height)
+		}
+		for w.open[nonce] != nil {
+			nonce++
+		}
+		transfers[i] = ledger.Payment{
+			To: p.To, Amount: p.Amount, Fee: max(p.Fee, genesis.MinFee), Nonce: nonce, ValidUntil: p.ValidUntil, Memo: p.Memo,
+		}.Sign(genesis.ChainID(), w.key)
+		records, nonce = append(records, Record{p.Ref, transfers[i]}), nonce+1
+		cost += min(transfers[i].Cost(), math.MaxUint64-cost)
+	}
+	if free := w.spendable(); cost > free {
+		return fmt.Errorf("%w: %s has %d to spend, and this needs %d", ErrInsufficientFunds, w.Key().Address(), free, cost)
+	}
+	return w.save(records)
+}

@@ -1,0 +1,60 @@
+package ledger
+
+import (
+	"fmt"
+	"sync"
+)
+
+// A Verifier checks proofs against a genesis, and remembers the switch blocks that they carry. So
+// it checks each new signer set once, and having seen a set retire it takes that set's word for no
+// later block. It is safe for concurrent use.
+type Verifier struct {
+	genesis *Genesis
+
+	mu     sync.Mutex
+	known  Lineage // only ever appended to
+	hashes []Hash  // of its switch blocks
+}
+
+// NewVerifier returns a verifier that knows only the first signer set.
+func NewVerifier(genesis *Genesis) *Verifier {
+	return &Verifier{genesis: genesis, known: Lineage{sets: []*SignerSet{genesis.Signers}}}
+}
+
+// followBelow checks that a proof carries the switch blocks below a height, and no others.
+func (v *Verifier) followBelow(switches []Signed, height uint64) (*Lineage, error) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for i := range switches {
+		if block := &switches[i]; block.Height >= height {
+			return nil, fmt.Errorf("switch block %d has no bearing on block %d", block.Height, height)
+		} else if err := v.learn(i, block); err != nil {
+			return nil, fmt.Errorf("switch block %d: %w", block.Height, err)
+		}
+	}
+	known := v.known
+	if n := len(switches); n < len(known.heights) && known.heights[n] < height {
+		return nil, fmt.Errorf("the proof leaves out switch block %d, which retired signer set %d", known.heights[n], n)
+	}
+	return &known, nil
+}
+
+// learn takes the chain's i-th switch block, after all those before it.
+func (v *Verifier) learn(i int, block *Signed) error {
+	l := &v.known
+	if i < len(v.hashes) {
+		if block.Hash() != v.hashes[i] {
+			return fmt.Errorf("it contradicts switch block %d, which an earlier proof carried", l.heights[i])
+		}
+		return nil
+	}
+	var after uint64
+	if i > 0 {
+		after = l.heights[i-1]
+	}
+	if err := checkSwitch(v.genesis.ChainID(), l.sets[i], after, block); err != nil {
+		return err
+	}
+	l.sets, l.heights, v.hashes = append(l.sets, block.Switch.Next), append(l.heights, block.Height), append(v.hashes, block.Hash())
+	return nil
+}
