@@ -8,3 +8,11 @@
 - **A snapshot could be installed over an anchor that landed while it was fetched.** Only the snapshot's own head was put to the
   judge again, and an anchor of a lower, rival block says nothing about that height. Found by a test written after a planted bug
   survived. Every head on the way is now asked about. `TestAnAnchorThatLandsDuringAFetchOverrulesIt`.
+- **A signer with a whole journal took its votes for lost after catching up across a switch.** It read the new tip's certificate by
+  the signer set of its old tip, and so found its own bit where another signer's was. It then sat out and answered nobody; over 30%
+  doing so would stop the chain for good. Simulator seeds 38 and 338, about one seed in fifty. The certificate is now read by the set
+  that made it. `TestASignerThatSleptThroughSwitchesKeepsItsVotes`.
+- **A signer that had slept through a switch signed a rival block.** It came back at height 1 with height 4 anchored. Retired keys
+  showed it a lock certificate for another block 2, and catching up includes signing a decided block. The judge would have refused
+  the commit, but the signature was out. Simulator seed 972. No vote is now cast at a height that an anchor covers.
+  `TestRetiredKeysGetNoSignatureFromASleeper`.

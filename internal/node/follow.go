@@ -44,7 +44,7 @@ func (n *Node) followBase(ctx context.Context) error {
 func (n *Node) followJudge(ctx context.Context) error {
 	return follow(ctx, n.judge.Changed, func() {
 		view := n.judge.View()
-		n.inbox.post(tenure.Anchored{Settled: view.Settled, Needed: view.Needed, Halted: view.Halted})
+		n.inbox.post(tenure.Anchored{Settled: view.Settled, Needed: view.Needed, Covered: view.Goal, Halted: view.Halted})
 	})
 }
 

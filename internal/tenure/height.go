@@ -190,7 +190,7 @@ func (m *Machine) learn(proof *Proof, from ledger.Key) {
 	if !m.isNews(proof.Statement) {
 		return
 	}
-	m.checkOwnVote(proof.Statement, proof.Certificate)
+	m.checkOwnVote(m.signers(), proof.Statement, proof.Certificate)
 	b := m.want(proof.Hash, from, nil)
 	switch proof.Kind {
 	case ledger.KindPledge:

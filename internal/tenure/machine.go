@@ -177,7 +177,7 @@ func (m *Machine) advance(tip *ledger.Tip) {
 	if tip.Height <= m.tip.Height {
 		return
 	}
-	m.checkOwnVote(ledger.Signing(tip.Height, tip.Hash), tip.Certificate)
+	m.checkOwnSignature(tip)
 	switched := tip.Signers.Epoch != m.tip.Signers.Epoch
 	m.tip = tip
 	m.watch.blockSigned(m.now, tip.Producer)

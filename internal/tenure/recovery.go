@@ -74,7 +74,7 @@ func (m *Machine) onAnswer(from ledger.Key, a *Answer) {
 		if !m.certified(highest.Statement, highest.Certificate) {
 			return // a lie, or from beyond a switch block, after which we shall ask again
 		}
-		if m.checkOwnVote(highest.Statement, highest.Certificate); a.Nonce != r.nonce {
+		if m.checkOwnVote(m.signers(), highest.Statement, highest.Certificate); a.Nonce != r.nonce {
 			return
 		}
 		r.highest = &highest
@@ -85,14 +85,25 @@ func (m *Machine) onAnswer(from ledger.Key, a *Answer) {
 }
 
 // checkOwnVote looks in a checked certificate for a vote of this signer's that its record lacks.
-func (m *Machine) checkOwnVote(statement ledger.Statement, certificate ledger.Certificate) {
-	signer, member := m.signers().Index(m.self)
+func (m *Machine) checkOwnVote(set *ledger.SignerSet, statement ledger.Statement, certificate ledger.Certificate) {
+	signer, member := set.Index(m.self)
 	if m.role != Signer || !member || m.record.Lost || !certificate.Signers.Has(signer) || m.record.explains(statement) {
 		return
 	}
 	m.record.Lost = true
 	m.save()
 	m.startAsking(m.recovery.nextNonce())
+}
+
+// checkOwnSignature reads a new tip's certificate by the set that made it. After a leap to a switch
+// block that may be a set which the machine has never seen.
+func (m *Machine) checkOwnSignature(tip *ledger.Tip) {
+	signing := ledger.Signing(tip.Height, tip.Hash)
+	if tip.Switch == nil {
+		m.checkOwnVote(tip.Signers, signing, tip.Certificate)
+	} else if tip.Signers.Epoch == m.signers().Epoch+1 {
+		m.checkOwnVote(m.signers(), signing, tip.Certificate)
+	}
 }
 
 // target is the height that the node must have on disk before it votes, proposes or answers clients.

@@ -5,7 +5,8 @@ import "github.com/tallyport/quillway/ledger"
 // vote takes each of the three steps that is due. Every vote is in the record, and its block on
 // disk, before it leaves the node.
 func (m *Machine) vote() {
-	if !m.votes() || m.next.certified != nil {
+	// Below an anchor the signer set may have left office, and its certificates prove nothing.
+	if !m.votes() || m.next.certified != nil || m.tip.Height < m.anchors.Covered {
 		return
 	}
 	if m.recovery.phase == Active && m.inForce() {
