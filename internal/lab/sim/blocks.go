@@ -1,0 +1,159 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyport/quillway/internal/tenure"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// retry is how long a node waits before it looks again for a block.
+const retry = 250 * time.Millisecond
+
+// block is a head, and the verdict that executing its transfers would give.
+type block struct {
+	head  ledger.Head
+	valid bool
+}
+
+// makeBlock fills in a head as stream.Builder does. No two are alike.
+func (w *world) makeBlock(order tenure.Seal, valid bool) *block {
+	tip := order.Parent
+	head := ledger.Head{Header: ledger.Header{
+		Height: tip.Height + 1, Parent: tip.Hash, Turn: order.Mandate.Turn, Producer: order.Mandate.Producer().Key,
+		TimeMillis: order.TimeMillis, TransferRoot: w.dice.hash(), NextSigners: tip.Signers.Hash(),
+	}}
+	if tip.NeedsMandate(head.Turn) {
+		head.Mandate = order.Mandate
+	}
+	if tip.Signers.Epoch < w.epoch {
+		head.Switch = &ledger.Switch{Next: w.sets[tip.Signers.Epoch+1]}
+		head.NextSigners = head.Switch.Next.Hash()
+	}
+	head.Extras = head.HashExtras()
+	b := &block{head, valid}
+	w.blocks[head.Hash()] = b
+	return b
+}
+
+func (n *node) writeTime() time.Duration { return n.world.dice.between(0, n.world.diskTime) }
+
+// seal reports a block before it is on disk, as the real builder does.
+func (n *node) seal(order tenure.Seal) {
+	n.later(n.writeTime(), func() {
+		if n.disk.tip().Hash != order.Parent.Hash {
+			return
+		}
+		b := n.world.makeBlock(order, true)
+		n.sealed = b.head.Hash()
+		n.later(n.writeTime(), func() { n.hold(b) })
+		n.step(tenure.Sealed{Head: b.head})
+	})
+}
+
+func (n *node) hold(b *block) {
+	if tip := n.disk.tip(); b.head.Height == tip.Height+1 {
+		valid := b.valid && tip.CheckLink(&b.head) == nil
+		if valid {
+			n.disk.held[b.head.Hash()] = true
+		}
+		n.step(tenure.Checked{Head: b.head, Valid: valid})
+	}
+}
+
+// serves reports whether the node would hand over a block.
+func (n *node) serves(b *block, hash ledger.Hash) bool {
+	chain, height := n.disk.chain, b.head.Height
+	return n.disk.held[hash] || n.sealed == hash || height < uint64(len(chain)) && chain[height].Hash == hash
+}
+
+// obtain looks for a block until it is found or the tip moves.
+func (n *node) obtain(want tenure.Obtain) {
+	w, b := n.world, n.world.blocks[want.Hash]
+	if b == nil || want.Height != n.disk.tip().Height+1 {
+		return
+	}
+	if n.disk.held[want.Hash] {
+		n.later(0, func() { n.hold(b) })
+		return
+	}
+	for _, peer := range w.nodes {
+		if (peer.serves(b, want.Hash) || w.plot.serves(peer, want.Hash)) && w.canFetch(n, peer) {
+			n.later(w.delay()+n.writeTime(), func() { n.hold(b) })
+			return
+		}
+	}
+	n.later(retry, func() { n.obtain(want) })
+}
+
+// admits models the judge: nothing is committed before the base chain is read, or against an anchor.
+func (n *node) admits(height uint64, hash ledger.Hash) bool {
+	return n.settled && (height > n.disk.base.anchored || n.world.oracle.chain[height].Hash == hash)
+}
+
+func (n *node) commit(e tenure.Commit) {
+	n.later(n.writeTime(), func() {
+		switch tip := n.disk.tip(); {
+		case e.Height != tip.Height+1:
+		case !n.admits(e.Height, e.Hash):
+			n.later(retry, func() { n.commit(e) })
+		case !n.disk.held[e.Hash]:
+			n.world.fail("P5", "%s commits block %d (%s), which is not on its disk", n.name, e.Height, e.Hash.Short())
+		default:
+			n.extend(tip.After(ledger.Signed{Head: n.world.blocks[e.Hash].head, Certificate: e.Certificate}))
+		}
+	})
+}
+
+// extend tells the rules of a new tip a moment later, so they may miss some on the way.
+func (n *node) extend(tip *ledger.Tip) {
+	n.world.oracle.committed(n, tip)
+	n.disk.chain = append(n.disk.chain, tip)
+	clear(n.disk.held)
+	n.later(n.world.dice.upTo(time.Millisecond), func() { n.step(tenure.Advanced{Tip: n.disk.tip()}) })
+	n.world.spring(n, committing)
+}
+
+// catchUp models package catchup: told of a higher tip, it takes some blocks from any peer.
+func (n *node) catchUp(height uint64) {
+	w := n.world
+	if height <= n.disk.tip().Height || n.fetching {
+		return
+	}
+	n.fetching = true
+	n.later(2*w.delay()+w.dice.upTo(retry), func() {
+		if n.fetching = false; n.settled {
+			n.catchUp(max(n.fetchChain(), n.fetchAnchored()))
+		}
+	})
+}
+
+// fetchChain returns the height of the peer that it fetched from.
+func (n *node) fetchChain() uint64 {
+	w := n.world
+	for _, peer := range w.nodes {
+		if len(peer.disk.chain) > len(n.disk.chain) && w.canFetch(n, peer) {
+			missing := peer.disk.chain[len(n.disk.chain):]
+			for _, tip := range missing[:min(len(missing), pick(w.dice, 1, 4, 64))] {
+				n.extend(tip)
+			}
+			return peer.disk.tip().Height
+		}
+	}
+	return 0
+}
+
+// fetchAnchored returns the newest anchor's height. That block need only be held somewhere, since
+// its certificate is on the base chain.
+func (n *node) fetchAnchored() uint64 {
+	w, anchored := n.world, n.disk.base.anchored
+	if anchored == n.disk.tip().Height+1 {
+		tip := w.oracle.chain[anchored]
+		holds := func(peer *node) bool { return peer.disk.held[tip.Hash] && (peer == n || w.canFetch(n, peer)) }
+		if slices.ContainsFunc(w.nodes, holds) {
+			n.extend(tip)
+		}
+	}
+	return anchored
+}

@@ -1,0 +1,184 @@
+package sim
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tallyport/quillway/internal/tenure"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// group is a set of members, one bit each.
+type group uint64
+
+const everyone = ^group(0)
+
+func (g group) has(id int) bool { return g>>id&1 == 1 }
+
+// member is whoever holds one key. It runs one node, or two if it lies with twins.
+type member struct {
+	id    int
+	name  string
+	key   ledger.Key
+	role  tenure.Role
+	lies  lies
+	nodes []*node
+}
+
+func (m *member) alone() group { return 1 << m.id }
+
+// idOf reads the member's number that every key here ends in.
+func idOf(key ledger.Key) int { return int(key[len(key)-1]) }
+
+// cast is who takes part in a run.
+type cast struct {
+	members  []*member
+	sets     []*ledger.SignerSet // the first, and those that may follow
+	interval time.Duration       // between blocks
+
+	// Together these two hold under 40% of every set.
+	liars     group
+	forgetful group // may run on an old disk, or have a loss of votes accepted
+}
+
+func (c *cast) add(d dice, role tenure.Role) *member {
+	title := [...]string{tenure.Follower: "gateway", tenure.Signer: "signer", tenure.Producer: "producer"}[role]
+	m := &member{id: len(c.members), name: fmt.Sprint(title, len(c.withRole(role))), key: ledger.Key(d.hash()), role: role}
+	m.key[len(m.key)-1] = byte(m.id)
+	c.members = append(c.members, m)
+	return m
+}
+
+func (c *cast) addMany(d dice, role tenure.Role, count int) (added []*member) {
+	for range count {
+		added = append(added, c.add(d, role))
+	}
+	return added
+}
+
+func (c *cast) addSet(signers []*member, weights []uint64) {
+	set := &ledger.SignerSet{Epoch: uint64(len(c.sets))}
+	for i, m := range signers {
+		set.Signers = append(set.Signers, ledger.Signer{Name: m.name, Key: m.key, Weight: weights[i]})
+	}
+	c.sets = append(c.sets, set)
+}
+
+func (c *cast) withRole(role tenure.Role) []*member {
+	return slices.DeleteFunc(slices.Clone(c.members), func(m *member) bool { return m.role != role })
+}
+
+// weigh does its own arithmetic, so that the checks share none with the rules.
+func weigh(g group, set *ledger.SignerSet) (weight, total uint64) {
+	for i := range set.Signers {
+		total += set.Signers[i].Weight
+		if g.has(idOf(set.Signers[i].Key)) {
+			weight += set.Signers[i].Weight
+		}
+	}
+	return weight, total
+}
+
+func isQuorum(g group, set *ledger.SignerSet) bool {
+	weight, total := weigh(g, set)
+	return 10*weight >= 7*total
+}
+
+// canSpare reports whether every set has a quorum without this group.
+func (c *cast) canSpare(g group) bool {
+	return !slices.ContainsFunc(c.sets, func(set *ledger.SignerSet) bool { return !isQuorum(^g, set) })
+}
+
+// canBear reports whether this group holds under 40% of every set.
+func (c *cast) canBear(g group) bool {
+	return !slices.ContainsFunc(c.sets, func(set *ledger.SignerSet) bool {
+		weight, total := weigh(g, set)
+		return 10*weight >= 4*total
+	})
+}
+
+func drawCast(d dice) *cast {
+	c := &cast{interval: pick(d, 300*time.Millisecond, time.Second, 2*time.Second, 2*time.Second)}
+	signers := c.addMany(d, tenure.Signer, pick(d, 1, 3, 4, 4, 4, 5, 5, 5, 6, 7, 7, 10))
+	c.addSet(signers, drawWeights(d, len(signers)))
+	for range pick(d, 0, 0, 0, 0, 1, 2, 3) {
+		signers = shuffled(d, c.changeSigners(d, signers))
+		c.addSet(signers, drawWeights(d, len(signers)))
+	}
+	producers := c.addMany(d, tenure.Producer, pick(d, 1, 2, 2, 3, 3, 4))
+	c.addMany(d, tenure.Follower, d.IntN(2))
+	if d.chance(50) {
+		for _, m := range producers[d.IntN(len(producers))+1:] {
+			m.lies = drawLies(d, producerLies)
+			c.liars |= m.alone()
+		}
+	}
+	c.drawFaultySigners(d)
+	return c
+}
+
+// changeSigners adds, removes or replaces signers, or none; the next set is weighed afresh anyway.
+func (c *cast) changeSigners(d dice, signers []*member) []*member {
+	const maxSigners = 14 // in all sets together, to keep a run quick
+	room, kept := maxSigners-len(c.members), shuffled(d, signers)
+	leaving, joining := 0, 0
+	switch d.IntN(5) {
+	case 0:
+		joining = 1 + d.IntN(2)
+	case 1:
+		leaving = d.IntN(len(kept))
+	case 2:
+		leaving, joining = 1, 1
+	case 3:
+		leaving, joining = len(kept)-1, 3
+	}
+	return append(kept[leaving:], c.addMany(d, tenure.Signer, min(joining, room))...)
+}
+
+// drawWeights deals out a hundred points, so that shares of exactly 30, 39 and 70% are common.
+func drawWeights(d dice, count int) []uint64 {
+	weights := slices.Repeat([]uint64{1}, count)
+	if d.chance(25) {
+		return weights
+	}
+	skew := pick(d, 1.0, 2, 4)
+	for left := 100 - count; left > 0; {
+		if i := int(float64(count) * math.Pow(d.Float64(), skew)); count < 4 || weights[i] < 30 {
+			weights[i]++
+			left--
+		}
+	}
+	return weights
+}
+
+// drawFaultySigners takes the heaviest of a few groups that the promises allow.
+func (c *cast) drawFaultySigners(d dice) {
+	allowed := pick(d, func(group) bool { return false }, c.canSpare, c.canBear, c.canBear)
+	var faulty group
+	var heaviest uint64
+	for range 4 {
+		var g group
+		for _, m := range shuffled(d, c.withRole(tenure.Signer)) {
+			if allowed(g | m.alone()) {
+				g |= m.alone()
+			}
+		}
+		if weight, _ := weigh(g, c.sets[0]); weight > heaviest {
+			faulty, heaviest = g, weight
+		}
+	}
+	c.forgetful = faulty & pick(d, 0, 0, d.some(), everyone)
+	lying, lies := faulty&^c.forgetful, drawLies(d, signerLies)
+	if !c.canSpare(lying) {
+		// The calm will need these liars' votes, and nodes rightly stay deaf to a forger for a minute.
+		lies &^= forges
+	}
+	for _, m := range c.members {
+		if lying.has(m.id) {
+			m.lies = lies
+		}
+	}
+	c.liars |= lying
+}

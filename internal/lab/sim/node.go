@@ -1,0 +1,274 @@
+package sim
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tallyport/quillway/internal/tenure"
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
+)
+
+// disk is what survives a crash.
+type disk struct {
+	record   tenure.Record
+	guard    ledger.Statement // the last signature
+	chain    []*ledger.Tip    // by height
+	held     map[ledger.Hash]bool
+	evidence []ledger.Evidence
+	base     *baseBlock // nil if it has no copy of the base chain
+}
+
+func (d disk) clone() disk {
+	d.chain, d.held, d.evidence = slices.Clone(d.chain), maps.Clone(d.held), slices.Clone(d.evidence)
+	return d
+}
+
+func (d *disk) tip() *ledger.Tip { return d.chain[len(d.chain)-1] }
+
+// node drives one machine as package node does: one event at a time, deaf while it writes to disk.
+type node struct {
+	*member
+	world  *world
+	disk   disk
+	backup disk
+	skew   time.Duration // of its clock at dawn
+	drift  int64         // of its clock, in parts per thousand
+	hears  group         // everyone, unless it is a twin
+	life   int           // rises at each start and crash
+	process
+}
+
+// process is what a crash loses.
+type process struct {
+	machine *tenure.Machine // nil while the node is down
+	state   tenure.State
+	paused  bool
+	writing bool
+	effects []tenure.Effect // of steps taken, still to carry out
+	inbox   []task          // that came while it was paused or writing
+	wakeAt  time.Duration
+	alarmAt time.Duration // of the earliest tick on the agenda
+
+	links    map[int]int // the members that it takes to be connected, and in which of their lives
+	settled  bool        // it has read the base chain
+	needed   uint64      // the highest anchor that it has seen, on any fork
+	fetching bool
+	sealed   ledger.Hash
+	mustHave uint64 // the highest signed block when it started
+}
+
+func (w *world) addNode(m *member) {
+	n := &node{member: m, world: w, hears: everyone, drift: w.dice.Int64N(11) - 5}
+	n.skew = w.dice.upTo(1500*time.Millisecond) * pick[time.Duration](w.dice, -1, 1)
+	n.disk = w.emptyDisk()
+	n.disk.base = w.base.tip
+	n.backup = n.disk.clone()
+	m.nodes, w.nodes = append(m.nodes, n), append(w.nodes, n)
+}
+
+func (w *world) emptyDisk() disk {
+	return disk{chain: []*ledger.Tip{w.genesis}, held: map[ledger.Hash]bool{}}
+}
+
+func (n *node) up() bool { return n.machine != nil }
+
+func (n *node) honest() bool { return !n.world.liars.has(n.id) }
+
+func (n *node) clock() time.Time {
+	now := n.world.now
+	return dawn.Add(now + n.skew + now/1000*time.Duration(n.drift))
+}
+
+func (n *node) start() {
+	w := n.world
+	if n.up() {
+		return
+	}
+	var record tenure.Record
+	if err := codec.Decode(codec.Encode(&n.disk.record), &record); err != nil {
+		w.fail("P5", "%s cannot read its own record: %v", n.name, err)
+	}
+	if !n.honest() {
+		record.Lost, record.Excused = false, math.MaxUint64 // a liar is not troubled by its own extra votes
+	}
+	n.log("starts at height %d", n.disk.tip().Height)
+	n.life++
+	n.process = process{links: map[int]int{}, alarmAt: math.MaxInt64, mustHave: w.oracle.height()}
+	n.machine = tenure.New(n.clock(), tenure.Config{
+		Self: n.key, Role: n.role, Crypto: keys{n.key}, Timing: tenure.DefaultTiming, Nonce: w.dice.hash(),
+		Tip: n.disk.tip(), Record: record, Evidence: n.disk.evidence,
+	})
+	n.post(0, tenure.Tick{})
+	n.openBase()
+	w.rewire()
+}
+
+func (n *node) crash() {
+	if n.up() {
+		n.log("crashes")
+		if n.writing {
+			n.world.counts["crash during a write"]++
+		}
+		n.life++
+		n.process = process{}
+		n.world.rewire()
+	}
+}
+
+func (n *node) pause() {
+	if n.up() {
+		n.log("is paused")
+		n.paused = true
+	}
+}
+
+func (n *node) resume() {
+	if n.paused {
+		n.log("resumes")
+		n.paused = false
+		n.work()
+	}
+}
+
+// later runs part of the node's work, unless it crashes first.
+func (n *node) later(wait time.Duration, do func()) {
+	n.world.agenda.push(task{at: n.world.now + wait, node: n, life: n.life, do: do})
+}
+
+func (n *node) post(wait time.Duration, event tenure.Event) {
+	n.world.agenda.push(task{at: n.world.now + wait, node: n, life: n.life, event: event})
+}
+
+func (n *node) handle(t task) {
+	switch {
+	case t.life != n.life || !n.up():
+	case n.paused || n.writing:
+		n.inbox = append(n.inbox, t)
+	default:
+		n.perform(t)
+		n.work()
+	}
+}
+
+func (n *node) perform(t task) {
+	switch {
+	case t.do != nil:
+		t.do()
+	case t.event != nil:
+		n.step(t.event)
+	case t.at == n.alarmAt:
+		if n.alarmAt = math.MaxInt64; n.world.now >= n.wakeAt {
+			n.step(tenure.Tick{})
+		}
+	}
+}
+
+// work goes on until the node must wait for its disk, or has nothing to do.
+func (n *node) work() {
+	for n.up() && !n.paused && !n.writing {
+		switch {
+		case len(n.effects) > 0:
+			effect := n.effects[0]
+			n.effects = n.effects[1:]
+			n.carryOut(effect)
+		case len(n.inbox) > 0:
+			t := n.inbox[0]
+			n.inbox = n.inbox[1:]
+			n.perform(t)
+		default:
+			if n.wakeAt < n.alarmAt {
+				n.alarmAt = max(n.wakeAt, n.world.now)
+				n.post(n.alarmAt-n.world.now, nil)
+			}
+			return
+		}
+	}
+}
+
+func (n *node) step(event tenure.Event) {
+	w, now := n.world, n.clock()
+	if n.lies&ignoresLocks != 0 {
+		event = withoutLocks(event)
+	}
+	if w.trace != nil {
+		n.logEvent(event)
+	}
+	w.steps++
+	out := n.machine.Step(now, event)
+	n.wakeAt = w.now + n.machine.Wake().Sub(now)
+	n.effects = append(out.Effects, n.effects...)
+	if out.Save == nil {
+		n.show()
+		return
+	}
+	n.write(func() {
+		w.oracle.saved(n, out.Save)
+		n.disk.record = *out.Save
+	}, n.show)
+}
+
+// write blocks the node for a while. The data lands at some moment within it, so a crash may leave
+// nothing, or leave the data with nobody told of it.
+func (n *node) write(land, then func()) {
+	w, life := n.world, n.life
+	took := w.dice.between(0, w.diskTime)
+	n.writing = true
+	w.after(w.dice.between(0, took), func() {
+		if n.life == life {
+			land()
+		}
+	})
+	w.after(took+1, func() {
+		if n.life == life {
+			n.writing = false
+			then()
+			n.work()
+		}
+	})
+	w.spring(n, writing)
+}
+
+func (n *node) show() {
+	if state := n.machine.State(); state != n.state {
+		before := n.state
+		n.state = state
+		n.logState(before)
+		n.world.oracle.showed(n, before)
+	}
+}
+
+func (n *node) carryOut(effect tenure.Effect) {
+	switch e := effect.(type) {
+	case tenure.Send:
+		n.send(e.To, e.Message)
+	case tenure.Obtain:
+		n.obtain(e)
+	case tenure.Sign:
+		n.sign(ledger.Signing(e.Height, e.Hash))
+	case tenure.Commit:
+		n.commit(e)
+	case tenure.Seal:
+		n.seal(e)
+	case tenure.Compare:
+		n.catchUp(e.Tip.Height)
+	case tenure.Keep:
+		n.world.oracle.convicted(n, e.Evidence)
+		n.disk.evidence = append(n.disk.evidence, e.Evidence)
+	}
+}
+
+// sign models package guard: one hash for a height, never a lower height, and on disk first.
+func (n *node) sign(s ledger.Statement) {
+	signed := func() { n.step(tenure.Signed{Vote: tenure.Vote{Statement: s, Signature: keys{n.key}.Vote(s)}}) }
+	switch {
+	case s.Height > n.disk.guard.Height:
+		n.write(func() { n.disk.guard = s }, signed)
+	case s == n.disk.guard:
+		signed()
+	case n.honest():
+		n.world.fail("P1", "only its guard kept %s from signing %s after %s", n.name, describe(s), describe(n.disk.guard))
+	}
+}

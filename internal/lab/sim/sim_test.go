@@ -1,0 +1,56 @@
+package sim
+
+import (
+	"bytes"
+	"runtime"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestThePromisesHoldAndBlocksFlowAgain(t *testing.T) {
+	seeds := uint64(2000)
+	if testing.Short() || raceDetector {
+		seeds = 100
+	}
+	counts := map[string]int{}
+	Sweep(t.Context(), 1, seeds, runtime.GOMAXPROCS(0), func(result Result) {
+		if result.Violation != nil {
+			t.Errorf("%s\nsee how with: go run ./cmd/quillway simulate --trace --from %d", result.Violation, result.Seed)
+		}
+		for name, count := range result.Counts {
+			counts[name] += count
+		}
+	})
+
+	// Passing means nothing unless the faults took place and had an effect.
+	for _, f := range faults {
+		require.Positive(t, counts["fault: "+f.name], f.name)
+	}
+	for _, name := range []string{"switch", "conviction", "crash during a write", "disk wiped", "old disk put back", "message forged"} {
+		require.Positive(t, counts[name], name)
+	}
+}
+
+// A change to the simulator gives a seed another story, so each bug has a scenario as well.
+func TestEverySeedThatOnceFailed(t *testing.T) {
+	for _, seed := range []uint64{
+		38, 338, // a signer read a certificate by the wrong set, and took its votes for lost
+		972,  // a signer that had slept signed a rival block that retired keys had decided
+		1392, // the check of a proposal against the saved turn was itself wrong
+	} {
+		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) { require.Nil(t, Run(seed, nil).Violation) })
+	}
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	for seed := range uint64(10) {
+		var first, second bytes.Buffer
+		traced := Run(seed, &first)
+		Run(seed, &second)
+		require.NotZero(t, first.Len())
+		require.True(t, bytes.Equal(first.Bytes(), second.Bytes()), "seed %d has two traces", seed)
+		require.Equal(t, traced, Run(seed, nil), "tracing changes seed %d", seed)
+	}
+}
