@@ -23,15 +23,33 @@ type Keys struct {
 	Vote *ledger.VoteSecret // nil but for a signer
 }
 
-// keyFile is the JSON form of Keys. The public key guards against damage.
+// keyFile is the JSON form of Keys. The public keys guard against damage.
 type keyFile struct {
-	Role     Role        `json:"role"`
-	Key      ledger.Key  `json:"key"`
-	NodeSeed ledger.Hash `json:"node_seed"`
-	VoteSeed ledger.Hash `json:"vote_seed,omitzero"`
+	Role     Role           `json:"role"`
+	Key      ledger.Key     `json:"key"`
+	VoteKey  ledger.VoteKey `json:"vote_key,omitzero"`
+	NodeSeed ledger.Hash    `json:"node_seed"`
+	VoteSeed ledger.Hash    `json:"vote_seed,omitzero"`
 }
 
-func (f *keyFile) keys() *Keys {
+func newKeyFile(role Role) keyFile {
+	f := keyFile{Role: role}
+	rand.Read(f.NodeSeed[:])
+	if role == Signer {
+		rand.Read(f.VoteSeed[:])
+	}
+	return f.withPublicKeys()
+}
+
+func (f keyFile) withPublicKeys() keyFile {
+	keys := f.keys()
+	if f.Key = keys.Key(); keys.Vote != nil {
+		f.VoteKey = keys.Vote.Key()
+	}
+	return f
+}
+
+func (f keyFile) keys() *Keys {
 	keys := &Keys{Node: ed25519.NewKeyFromSeed(f.NodeSeed[:])}
 	if f.Role == Signer {
 		keys.Vote = ledger.NewVoteSecret(f.VoteSeed)
@@ -57,13 +75,7 @@ func CreateKeys(role Role, path, votes string) (*Keys, error) {
 	if _, err := os.Lstat(path); err == nil {
 		return nil, fmt.Errorf("%s already holds a key; choose another place for the new one: %w", path, fs.ErrExist)
 	}
-	file := keyFile{Role: role}
-	rand.Read(file.NodeSeed[:])
-	if role == Signer {
-		rand.Read(file.VoteSeed[:])
-	}
-	keys := file.keys()
-	file.Key = keys.Key()
+	file := newKeyFile(role)
 	// The journal goes first, so that a crash leaves no key without one.
 	if role != Gateway {
 		if err := journal.Create(vfs.Default, votes, file.Key); err != nil {
@@ -74,7 +86,7 @@ func CreateKeys(role Role, path, votes string) (*Keys, error) {
 	if err != nil {
 		return nil, err
 	}
-	return keys, writeSecret(path, append(data, '\n'))
+	return file.keys(), writeSecret(path, append(data, '\n'))
 }
 
 // writeSecret makes a file that only its owner can read, whole or not at all,
@@ -122,7 +134,7 @@ func LoadKeys(role Role, path string) (*Keys, error) {
 func parseKeys(role Role, data []byte) (*Keys, error) {
 	var file keyFile
 	// The parser's own error might quote a secret.
-	if json.Unmarshal(data, &file) != nil || file.keys().Key() != file.Key {
+	if json.Unmarshal(data, &file) != nil || file.withPublicKeys() != file {
 		return nil, errors.New("it is damaged, or not a node's key file; bring the key back from its backup")
 	}
 	if file.Role != role {

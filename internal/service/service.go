@@ -130,7 +130,7 @@ func (s *service) keys() (*Keys, error) {
 
 func (s *service) nodeConfig(keys *Keys) node.Config {
 	c := s.config
-	var connect Connect = func(handler peer.Handler) (peer.Network, error) {
+	connect := func(handler peer.Handler) (peer.Network, error) {
 		return peer.Listen(peer.Config{
 			ChainID: s.genesis.ChainID(), Key: keys.Node, Listen: c.Listen, Sockets: s.env.Sockets, Log: s.log, Metrics: s.metrics,
 		}, handler)

@@ -1,0 +1,293 @@
+package devnet_test
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/internal/lab/audit"
+	"github.com/tallyport/quillway/internal/lab/devnet"
+	"github.com/tallyport/quillway/internal/lab/devnet/devnettest"
+	"github.com/tallyport/quillway/internal/lab/fault"
+	"github.com/tallyport/quillway/internal/lab/load"
+	"github.com/tallyport/quillway/internal/lab/rig"
+)
+
+func TestMain(m *testing.M) { devnettest.Main(m) }
+
+// A bench is a devnet under test.
+type bench struct {
+	*devnet.Devnet
+	t   *testing.T
+	ctx context.Context
+}
+
+func newBench(t *testing.T, options devnet.Options) bench {
+	network := devnettest.Start(t, options)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*devnettest.Patience)
+	t.Cleanup(cancel)
+	return bench{network, t, ctx}
+}
+
+// inject goes through the socket, as the command line does.
+func (b bench) inject(line string) fault.Report {
+	b.t.Helper()
+	words := strings.Fields(line)
+	spec, err := fault.Parse(words[0], words[1:]...)
+	require.NoError(b.t, err)
+	report, err := fault.Inject(b.ctx, b.Dir, spec)
+	require.NoError(b.t, err)
+	return report
+}
+
+func (b bench) heal(report fault.Report) fault.Report {
+	b.t.Helper()
+	_, err := b.Inject(b.ctx, fault.Spec{Kind: "heal", ID: report.ID})
+	require.NoError(b.t, err)
+	report, err = fault.Await(b.ctx, b.Dir, report.ID)
+	require.NoError(b.t, err)
+	return report
+}
+
+func (b bench) await(what string, condition func() bool) {
+	b.t.Helper()
+	require.Eventually(b.t, condition, devnettest.Patience, 20*time.Millisecond, what)
+}
+
+func (b bench) awaitReady() {
+	b.t.Helper()
+	require.NoError(b.t, b.AwaitReady(b.ctx))
+}
+
+func (b bench) node(name string) devnet.Node {
+	manifest, err := devnet.ReadManifest(b.Dir)
+	require.NoError(b.t, err)
+	return manifest.Nodes[slices.IndexFunc(manifest.Nodes, func(n devnet.Node) bool { return n.Name == name })]
+}
+
+// get returns nothing if the node does not answer.
+func (b bench) get(name, path string) string {
+	response, err := http.Get(b.node(name).URL + path)
+	if err != nil {
+		return ""
+	}
+	defer response.Body.Close()
+	body, _ := io.ReadAll(response.Body)
+	return string(body)
+}
+
+// underLoad runs story while wallets send, and then audits all that they were told.
+func (b bench) underLoad(finalWait time.Duration, story func()) *audit.Report {
+	b.t.Helper()
+	config, err := load.OnDevnet(b.Dir)
+	require.NoError(b.t, err)
+	started, stop, done := make(chan struct{}), make(chan struct{}), make(chan error, 1)
+	config.Traffic = load.DefaultTraffic(50, time.Hour)
+	config.History, config.Subscribers = filepath.Join(b.t.TempDir(), "history.jsonl"), 1
+	config.Started, config.Stop, config.Patience = func(time.Time) { close(started) }, stop, devnettest.Patience
+	var result *load.Result
+	go func() {
+		var err error
+		result, err = load.Run(b.ctx, config)
+		done <- err
+	}()
+	select {
+	case <-started:
+	case err := <-done:
+		require.FailNow(b.t, "the load did not start", "%v", err)
+	}
+	story()
+	close(stop)
+	require.NoError(b.t, <-done)
+	require.Positive(b.t, result.Confirmed)
+	require.Zero(b.t, result.Unconfirmed)
+
+	b.awaitReady()
+	check, err := devnet.AuditConfig(b.Dir)
+	require.NoError(b.t, err)
+	check.Histories, check.FinalWait = []string{config.History}, finalWait
+	report, err := audit.Run(b.ctx, check)
+	require.NoError(b.t, err)
+	require.Empty(b.t, report.Violations)
+	require.Positive(b.t, report.Checked[audit.CheckOneSignature])
+	return report
+}
+
+func TestNothingConfirmedIsLostThroughAHandOffAReorgAndAPowerCut(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, devnet.Options{})
+	report := b.underLoad(devnettest.Patience, func() {
+		killed := b.inject("kill role=producer pick=current")
+		b.await("another producer to take over", func() bool { return b.Acting(b.ctx) != killed.Victims[0] })
+		b.heal(killed)
+		b.awaitReady()
+
+		b.await("three base blocks", func() bool { return strings.Contains(b.get("base", "/v1/heights/3"), "hash") })
+		require.EqualValues(t, 3, b.inject("reorg depth=3").Counts["base_blocks_orphaned"])
+		b.awaitReady()
+
+		require.EqualValues(t, 8, b.inject("kill role=all for_ms=1").Counts["killed"])
+		b.awaitReady()
+	})
+	require.Positive(t, report.OrphanedTenures)
+	require.GreaterOrEqual(t, report.FinalHeight, report.LastConfirmedHeight)
+}
+
+func TestEveryRoleComesBackFromEveryFaultOfItsDisk(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, devnet.Options{})
+	b.underLoad(0, func() {
+		const victims = " nodes=signer-1,producer-1,gateway-1"
+		b.inject("backup" + victims)
+		b.awaitReady()
+		for _, step := range [][2]string{
+			{"restore", "files_restored"}, {"restore journal=visible", "files_restored"},
+			{"corrupt seed=1", "files_damaged"}, {"wipe", "files_erased"},
+		} {
+			require.Positive(t, b.inject(step[0] + victims).Counts[step[1]])
+			b.awaitReady()
+		}
+		full := b.inject("full_disk" + victims)
+		b.await("the victims to stop", func() bool {
+			return b.node("signer-1").PID == 0 && b.node("producer-1").PID == 0 && b.node("gateway-1").PID == 0
+		})
+		require.EqualValues(t, 3, b.heal(full).Counts["stopped_cleanly"])
+	})
+}
+
+func TestSignersSeeThroughEachLieOfAProducer(t *testing.T) {
+	for lie, trace := range map[string]string{
+		"silence_producer":             "",
+		"equivocate":                   "convicted",
+		"bad_block flaw=overdraft":     "balance does not cover",
+		"bad_block flaw=bad_signature": "lacks its sender's signature",
+		"bad_block flaw=bad_root":      "state root is wrong",
+		"bad_block flaw=omit_orphaned": "",
+	} {
+		t.Run(lie, func(t *testing.T) {
+			t.Parallel()
+			// With no base block coming, only a hand-off can end the liar's turn.
+			b := newBench(t, devnet.Options{Gateways: 1, BaseInterval: time.Hour})
+			b.underLoad(0, func() {
+				report := b.inject(lie)
+				var liar string
+				b.await("the lie", func() bool {
+					for name, status := range b.Statuses(b.ctx) {
+						if len(status.Deeds[report.ID]) > 0 {
+							liar = name
+						}
+					}
+					return liar != ""
+				})
+				b.await("a hand-off", func() bool { return b.Acting(b.ctx) != liar })
+				b.awaitReady()
+				b.await("a signer to say "+trace, func() bool {
+					logs, _ := filepath.Glob(devnet.LogFile(b.Dir, "signer-*"))
+					return slices.ContainsFunc(logs, func(path string) bool {
+						log, _ := os.ReadFile(path)
+						return strings.Contains(string(log), trace)
+					})
+				})
+				require.NotEmpty(t, b.heal(report).Counts)
+			})
+		})
+	}
+}
+
+func TestBlocksFlowBesideLyingSigners(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, devnet.Options{Weights: []uint64{30, 24, 23, 23}})
+	b.underLoad(0, func() {
+		report := b.inject("lying_signers weight_share=0.3")
+		require.Equal(t, []string{"signer-0"}, report.Victims)
+		b.await("evidence against the liar", func() bool {
+			return strings.Contains(b.get("gateway-0", "/v1/evidence"), b.node("signer-0").Key)
+		})
+		from := b.Statuses(b.ctx)["signer-1"].Height
+		b.await("more blocks", func() bool { return b.Statuses(b.ctx)["signer-1"].Height > from+5 })
+		require.Positive(t, b.heal(report).Counts["forged_votes"])
+	})
+}
+
+func TestAVictimOfOverlappingFaultsStaysDownUntilTheLastEnds(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, devnet.Options{Gateways: 1})
+	before := b.node("signer-2").PID
+	pause, first, second := b.inject("pause nodes=signer-2"), b.inject("kill nodes=signer-2"), b.inject("kill nodes=signer-2")
+	require.ErrorIs(t, syscall.Kill(before, 0), syscall.ESRCH)
+	b.heal(first)
+	b.heal(pause)
+	require.Zero(t, b.node("signer-2").PID)
+	b.heal(second)
+	require.NotZero(t, b.node("signer-2").PID)
+	b.awaitReady()
+
+	log, err := fault.ReadLog(b.Dir)
+	require.NoError(t, err)
+	require.Len(t, log, 3)
+	require.Positive(t, log[2].EndedMs)
+}
+
+func TestAPartitionOutlastsARestartAndStopsTheChain(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, devnet.Options{Gateways: 1})
+	partition := b.inject("partition split=0.5,0.5 producer_side=0")
+	require.InDelta(t, 0.5, partition.Sides[0].WeightShare, 0)
+	b.heal(b.inject("kill role=all"))
+	b.await("every node to be back", func() bool { return len(b.Statuses(b.ctx)) == 7 })
+	require.Never(t, func() bool { return b.Statuses(b.ctx)["signer-0"].CaughtUp }, time.Second, 50*time.Millisecond)
+	b.heal(partition)
+	b.awaitReady()
+}
+
+func TestAFaultThatDoesNotTakePlaceIsAnError(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, devnet.Options{Gateways: 1, BaseInterval: time.Hour})
+	for _, spec := range []fault.Spec{
+		{Kind: "reorg", Depth: 3}, {Kind: "kill", Count: 5}, {Kind: "kill", Role: "region"}, {Kind: "wipe", Role: "base"},
+	} {
+		_, err := fault.Inject(b.ctx, b.Dir, spec)
+		require.ErrorContains(t, err, "could not be injected", "%s", spec)
+	}
+	_, err := fault.Await(b.ctx, b.Dir, b.inject("censor account=5 for_ms=1").ID)
+	require.ErrorContains(t, err, "never had a chance")
+}
+
+func TestADevnetCarriesOnWithTheSameChain(t *testing.T) {
+	t.Parallel()
+	first := newBench(t, devnet.Options{Gateways: 1})
+	_, err := devnet.Start(first.ctx, devnet.Options{Dir: first.Dir})
+	require.ErrorContains(t, err, "already running")
+	tip := first.Statuses(first.ctx)["gateway-0"]
+	require.NoError(t, first.Stop())
+	require.NoFileExists(t, devnet.ManifestFile(first.Dir))
+
+	second := newBench(t, devnet.Options{Dir: first.Dir, Signers: 9})
+	require.Equal(t, first.Genesis.ChainID(), second.Genesis.ChainID())
+	require.Contains(t, second.get("gateway-0", "/v1/blocks"), tip.Hash.String())
+	require.Contains(t, second.get("signer-0", "/state"), `"caught_up":true`)
+	require.Contains(t, second.get("signer-0", "/metrics"), "quillway_")
+	signed, err := rig.ReadSigned(devnet.RigFolder(second.Dir, "signer-0"))
+	require.NoError(t, err)
+	require.NotEmpty(t, signed)
+}
+
+func TestANodeThatDiesOfNoFaultIsReported(t *testing.T) {
+	t.Parallel()
+	network, err := devnet.Start(t.Context(), devnet.Options{Dir: t.TempDir(), Program: devnettest.Program(t), Signers: 1, Producers: 1, Gateways: 1})
+	require.NoError(t, err)
+	b := bench{network, t, t.Context()}
+	defer network.Stop() //nolint:errcheck // checked below
+	require.NoError(t, syscall.Kill(b.node("gateway-0").PID, syscall.SIGKILL))
+	b.await("the death to be noticed", func() bool { return network.Err() != nil })
+	require.ErrorContains(t, network.Stop(), "gateway-0 died")
+}
