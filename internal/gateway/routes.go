@@ -31,7 +31,7 @@ func init() {
 			return p
 		}
 		for _, cause := range causes {
-			if detail, ok := cause.(*huma.ErrorDetail); ok { // its Error would echo the whole body
+			if detail, ok := errors.AsType[*huma.ErrorDetail](cause); ok { // its Error would echo the whole body
 				if detail.Message == errTooMany.Error() {
 					return errTooMany
 				}

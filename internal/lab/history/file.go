@@ -121,7 +121,7 @@ func (r *Reader) Scan(ctx context.Context, visit func(line int, r *Record)) erro
 		first := next
 		next += bytes.Count(chunk, []byte{'\n'})
 		group.Go(func() error { return r.parse(chunk, first, visit) })
-		if err == io.EOF || errors.Is(err, io.ErrUnexpectedEOF) {
+		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 			return group.Wait()
 		}
 		if err != nil {
