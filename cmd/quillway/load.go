@@ -116,6 +116,10 @@ func (f *figureFlags) show(w io.Writer, result *load.Result) error {
 	} else if err := json.NewEncoder(w).Encode(result); err != nil {
 		return err
 	}
+	return f.writeSeries(result)
+}
+
+func (f *figureFlags) writeSeries(result *load.Result) error {
 	if f.series == "" {
 		return nil
 	}

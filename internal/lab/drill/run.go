@@ -1,0 +1,174 @@
+package drill
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/tallyport/quillway/internal/base/simchain"
+	"github.com/tallyport/quillway/internal/lab/audit"
+	"github.com/tallyport/quillway/internal/lab/devnet"
+	"github.com/tallyport/quillway/internal/lab/fault"
+	"github.com/tallyport/quillway/internal/lab/load"
+)
+
+const (
+	// longestLoad only bounds the plan: the script's end stops it.
+	longestLoad = 12 * time.Hour
+	// ownAccounts are the first devnet accounts. The load leaves them to scripts.
+	ownAccounts = 8
+)
+
+// A Run is one performance of a drill. Only the script's goroutine may use it.
+type Run struct {
+	Config
+	Net    *devnet.Devnet
+	Random *rand.Rand
+
+	ctx    context.Context
+	began  time.Time
+	watch  *watch
+	report *Report
+	scene  string
+	// later works out the figures that need the load's result.
+	later []func(*load.Result)
+	err   error // why the script was cut short
+}
+
+// Run performs the drill. An error means that it could not be carried out;
+// broken promises are in the report, which is nil only if nothing was started.
+// A temporary folder is removed unless something went wrong.
+func (d *Drill) Run(ctx context.Context, config Config) (_ *Report, err error) {
+	if config.Network, err = d.weigh(config.Network); err != nil {
+		return nil, err
+	}
+	if dir := config.Network.Dir; dir != "" {
+		if _, err := os.Stat(devnet.GenesisFile(dir)); err == nil {
+			return nil, fmt.Errorf("%s already holds a network, and a drill needs a new one; choose another --dir", dir)
+		}
+	}
+	traffic := &config.Load.Traffic
+	traffic.Seed = cmp.Or(traffic.Seed, uint64(rand.Uint32())+1)
+	traffic.FirstAccount = max(traffic.FirstAccount, ownAccounts)
+	config.Progress = cmp.Or(config.Progress, io.Discard)
+	r := &Run{
+		Config: config, Random: rand.New(rand.NewPCG(traffic.Seed, 0)),
+		ctx: ctx, began: time.Now(), report: &Report{Drill: d.Name, Figures: []*Figure{}, Missed: []string{}},
+	}
+	r.Say("starting %d signers, with seed %d", config.Network.Signers, traffic.Seed)
+	if r.Net, err = devnet.Start(ctx, config.Network); err != nil {
+		return nil, err
+	}
+	err = r.perform(d)
+	err = errors.Join(err, r.Net.Stop())
+	if config.Network.Dir == "" && (ctx.Err() != nil || err == nil && r.report.Err() == nil) {
+		return r.report, errors.Join(err, os.RemoveAll(r.Net.Dir))
+	}
+	r.Say("the logs and the history are in %s", r.Net.Dir)
+	return r.report, err
+}
+
+func (r *Run) perform(d *Drill) (err error) {
+	r.Load.History = cmp.Or(r.Load.History, filepath.Join(r.Net.Dir, "history.jsonl.zst"))
+	r.watch = startWatch(r.ctx, r.Net)
+	defer r.watch.stop()
+	if r.report.Result, err = r.underLoad(d.Script); err != nil {
+		return errors.Join(r.err, err)
+	}
+	r.figureLoad()
+	scriptErr := r.err
+	if scriptErr == nil {
+		r.play(awaitFinality)
+	}
+	err = errors.Join(r.err, r.audit(!d.RaisesAlarms))
+	r.report.Faults, _ = fault.ReadLog(r.Net.Dir) // the audit has read it too, and says if it is damaged
+	return err
+}
+
+// underLoad plays the script between the load's warm-up and its end.
+func (r *Run) underLoad(script func(*Run)) (result *load.Result, err error) {
+	target, err := load.OnDevnet(r.Net.Dir)
+	if err != nil {
+		return nil, err
+	}
+	config, started, stop := r.Load, make(chan time.Time, 1), make(chan struct{})
+	config.Gateways, config.Genesis, config.SignerPIDs = target.Gateways, target.Genesis, target.SignerPIDs
+	config.Traffic.Duration, config.Stop = longestLoad, stop
+	config.Started = func(at time.Time) { started <- at }
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		result, err = load.Run(r.ctx, config)
+	}()
+	select {
+	case at := <-started:
+		r.play(func(r *Run) {
+			r.SleepUntil(at.Add(config.WarmUp))
+			script(r)
+			r.SleepUntil(at.Add(config.WarmUp + r.Load.Traffic.Duration))
+		})
+	case <-ended:
+	}
+	close(stop)
+	_, healErr := r.Net.Inject(r.ctx, fault.Spec{Kind: "heal"}) // whatever a script that was cut short left behind
+	<-ended
+	return result, errors.Join(err, healErr)
+}
+
+// play gives a script a goroutine of its own, which Must may end.
+func (r *Run) play(script func(*Run)) {
+	var playing sync.WaitGroup
+	playing.Go(func() { script(r) })
+	playing.Wait()
+	r.scene = ""
+}
+
+// awaitFinality hurries the base chain, so that the audit can check every
+// confirmation as final without waiting six base intervals.
+func awaitFinality(r *Run) {
+	const pace = 500 * time.Millisecond // enough for a producer to post an anchor
+	last, mined := r.Status().Height, time.Now()
+	r.Await(fmt.Sprintf("block %d to be final", last), func() bool {
+		if time.Since(mined) > pace {
+			r.Must(r.Net.ControlBase(func(base simchain.Controller) error { return base.Mine(r.ctx) }))
+			mined = time.Now()
+		}
+		status := r.Status()
+		return status.FinalHeight >= last || status.Halted
+	})
+}
+
+func (r *Run) audit(forbidAlarms bool) error {
+	config, err := devnet.AuditConfig(r.Net.Dir)
+	if err != nil {
+		return err
+	}
+	r.Say("auditing")
+	config.Histories, config.GatewayWait = []string{r.Load.History}, patience
+	found, err := audit.Run(r.ctx, config)
+	if found == nil {
+		return err
+	}
+	if forbidAlarms {
+		r.Require(len(found.Alarms) == 0, "gateways raised alarms: %v", found.Alarms)
+		r.Require(err != nil || r.err != nil || found.FinalHeight >= found.LastConfirmedHeight,
+			"block %d was said to be final, but the base chain bears out only %d", found.LastConfirmedHeight, found.FinalHeight)
+	}
+	r.report.addAudit(found)
+	return err
+}
+
+// Context ends when the drill is interrupted.
+func (r *Run) Context() context.Context { return r.ctx }
+
+// Say tells whoever is watching.
+func (r *Run) Say(format string, args ...any) {
+	_, _ = fmt.Fprintf(r.Progress, "%6.1fs  %s\n", time.Since(r.began).Seconds(), fmt.Sprintf(format, args...))
+}

@@ -1,0 +1,236 @@
+package drill
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"runtime"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/lab/audit"
+	"github.com/tallyport/quillway/internal/lab/fault"
+	"github.com/tallyport/quillway/internal/lab/load"
+)
+
+const (
+	// patience is how long a script waits for what must happen. Only a failing
+	// drill waits that long, so it can allow for a very busy machine.
+	patience  = 3 * time.Minute
+	pollEvery = 20 * time.Millisecond
+	onePoint  = 0.01 + 1e-9
+)
+
+// Must ends the script if there is an error.
+func (r *Run) Must(err error) {
+	if err != nil {
+		r.err = fmt.Errorf("%s%w", r.where(), err)
+		r.Say("%v", r.err)
+		runtime.Goexit()
+	}
+}
+
+// Prove ends the script unless its fault took place as planned.
+func (r *Run) Prove(holds bool, format string, args ...any) {
+	if !holds {
+		r.Must(fmt.Errorf("the fault did not take place: "+format, args...))
+	}
+}
+
+// Require records a violation unless a promise holds. The script goes on.
+func (r *Run) Require(holds bool, format string, args ...any) {
+	if !holds {
+		violation := audit.Violation{Check: CheckDrill, Detail: r.where() + fmt.Sprintf(format, args...)}
+		r.Say("VIOLATION: %s", violation.Detail)
+		r.report.broken = append(r.report.broken, violation)
+	}
+}
+
+func (r *Run) where() string {
+	if r.scene == "" {
+		return ""
+	}
+	return r.scene + ": "
+}
+
+// Scene plays one fault and the recovery from it, which is over when every
+// node is at the tip. It reports the longest gap between blocks, and the waits
+// of the transfers that were due in the Window from its beginning.
+func (r *Run) Scene(name string, targets Targets, play func()) {
+	r.scene = name
+	r.Say("== %s", name)
+	from := time.Now()
+	play()
+	r.AwaitBlocks(2)
+	r.Await("every node to be at the tip", r.atTip(r.Status().Height))
+	r.SleepUntil(from.Add(r.Window))
+
+	r.Time("longest_gap", r.watch.longestGap(from), targets.Gap)
+	p99 := r.Time("p99", 0, targets.P99)
+	r.later = append(r.later, func(result *load.Result) { p99.Value = result.Window(from, r.Window).P99Ms })
+	r.scene = ""
+}
+
+func (r *Run) atTip(height uint64) func() bool {
+	var behind []string
+	for _, node := range r.Net.Manifest().Nodes {
+		if node.Role != "base" && node.PID != 0 {
+			behind = append(behind, node.Name)
+		}
+	}
+	return func() bool {
+		statuses := r.Net.Statuses(r.ctx, behind...)
+		behind = slices.DeleteFunc(behind, func(name string) bool { return statuses[name].CaughtUp && statuses[name].Height >= height })
+		return len(behind) == 0
+	}
+}
+
+// Inject begins a fault, given as `quillway fault` takes it. It reports the
+// shares of weight that the fault reached, and proves that they are within one
+// point of those asked for.
+func (r *Run) Inject(format string, args ...any) fault.Report {
+	words := strings.Fields(fmt.Sprintf(format, args...))
+	spec, err := fault.Parse(words[0], words[1:]...)
+	r.Must(err)
+	f := r.inject(spec)
+	if spec.WeightShare > 0 {
+		r.reached("weight_share", f.WeightShare, spec.WeightShare)
+	}
+	if spec.Liars == "" { // or else the split is of the honest weight alone
+		for i, share := range spec.Split {
+			r.reached(fmt.Sprintf("%s_side_%d", spec.Kind, i), f.Sides[i].WeightShare, share)
+		}
+	}
+	return f
+}
+
+func (r *Run) inject(spec fault.Spec) fault.Report {
+	words := spec.String()
+	spec.Seed = r.Random.Uint64N(math.MaxUint32) + 1
+	f, err := r.Net.Inject(r.ctx, spec)
+	r.Must(err)
+	r.Say("%s: %s", words, f.Summary)
+	return f
+}
+
+func (r *Run) reached(name string, share, asked float64) {
+	r.Figure(name, math.Round(share*1e4)/100, "%", 0)
+	r.Prove(math.Abs(share-asked) <= onePoint, "these weights give a share of %.3f for %.3f; leave out --weights, or add signers", share, asked)
+}
+
+// Heal ends a fault and returns its last report. A liar that never got to lie ends the script.
+func (r *Run) Heal(f fault.Report) fault.Report {
+	_, err := r.Net.Inject(r.ctx, fault.Spec{Kind: "heal", ID: f.ID})
+	r.Must(err)
+	f, err = r.Net.Await(r.ctx, f.ID)
+	r.Must(err)
+	r.Say("%s has ended %v", f.Spec.Kind, f.Counts)
+	return f
+}
+
+// Await returns once a condition holds. If that takes too long, or a node dies
+// of no fault, it ends the script and says how each node is.
+func (r *Run) Await(what string, holds func() bool) {
+	deadline := time.Now().Add(patience + 10*r.Net.Genesis.BlockInterval() + 6*r.Network.BaseInterval)
+	for !holds() {
+		if r.Net.Err() != nil {
+			r.Must(fmt.Errorf("a node died in the wait for %s", what))
+		}
+		if time.Now().After(deadline) {
+			r.Must(fmt.Errorf("waited in vain for %s; the nodes that answer are:%s", what, r.describeNodes()))
+		}
+		r.SleepUntil(time.Now().Add(pollEvery))
+	}
+}
+
+func (r *Run) describeNodes() (text string) {
+	statuses := r.Net.Statuses(r.ctx)
+	for _, name := range slices.Sorted(maps.Keys(statuses)) {
+		s := statuses[name]
+		text += fmt.Sprintf("\n  %s: %s at block %d, in turn %v of %s", name, s.Phase, s.Height, s.Turn, r.Net.NameOf(s.Producer))
+	}
+	return text
+}
+
+// SleepUntil lets a fault, or the load, go on for a time.
+func (r *Run) SleepUntil(at time.Time) {
+	select {
+	case <-time.After(time.Until(at)):
+	case <-r.ctx.Done():
+		r.Must(r.ctx.Err())
+	}
+}
+
+// Sleep lets so many block intervals pass, whether or not blocks come.
+func (r *Run) Sleep(intervals int) {
+	r.SleepUntil(time.Now().Add(time.Duration(intervals) * r.Net.Genesis.BlockInterval()))
+}
+
+// Status is the latest that a gateway at the highest block has said.
+func (r *Run) Status() api.Status {
+	r.Await("a gateway to answer", func() bool { return r.watch.latest().Height > 0 })
+	return r.watch.latest()
+}
+
+// AwaitBlocks returns when wallets have been shown so many more blocks.
+func (r *Run) AwaitBlocks(n uint64) {
+	height := r.Status().Height + n
+	r.Await(fmt.Sprintf("block %d", height), func() bool { return r.Status().Height >= height })
+}
+
+// AwaitBaseBlocks returns when the base chain is so many blocks higher.
+func (r *Run) AwaitBaseBlocks(n uint64) {
+	height := r.Status().Base.Height + n
+	r.Await(fmt.Sprintf("base block %d", height), func() bool { return r.Status().Base.Height >= height })
+}
+
+// AwaitHandOff returns once another producer than this one has made a block.
+func (r *Run) AwaitHandOff(from string) {
+	height := r.Status().Height
+	r.Await("a block from another producer than "+from, func() bool {
+		now := r.Status().Height
+		return now > height && r.Block(now).Producer != r.key(from)
+	})
+}
+
+// Steady halts the base chain, and returns once the producer that its tip named
+// is at work. Until the halt is healed, only a failure changes the producer.
+func (r *Run) Steady() (halt fault.Report) {
+	halt = r.Inject("halt_base")
+	r.AwaitBlocks(1)
+	r.Await("a block in the base tip's tenure", func() bool {
+		status := r.Status()
+		return status.Turn.Base == status.Base.Hash && r.Block(status.Height).Turn == status.Turn
+	})
+	return halt
+}
+
+// Stopped requires that no block sealed since a fault began has been signed.
+// One that was sealed earlier may have had its votes on the way.
+func (r *Run) Stopped(f fault.Report) {
+	status := r.Status()
+	r.Require(int64(status.TimeMs) <= f.BeganMs, "block %d was sealed %d ms into the %s, and signed without a quorum",
+		status.Height, int64(status.TimeMs)-f.BeganMs, f.Spec.Kind)
+}
+
+// Resume heals a fault that has stopped the chain, and reports how soon blocks
+// came again and how soon all that was sent in the meantime was confirmed.
+func (r *Run) Resume(f fault.Report, within time.Duration) {
+	healed := time.Now()
+	r.Heal(f)
+	r.AwaitBlocks(1)
+	r.Time("resumed", r.watch.firstAfter(healed).Sub(healed), within)
+	backlog := r.Time("backlog_cleared", 0, backlogTarget)
+	r.later = append(r.later, func(result *load.Result) { backlog.Value = backlogMs(result, healed) })
+}
+
+func (r *Run) key(name string) string {
+	for _, node := range r.Net.Manifest().Nodes {
+		if node.Name == name {
+			return node.Key
+		}
+	}
+	return ""
+}
