@@ -16,3 +16,6 @@
   showed it a lock certificate for another block 2, and catching up includes signing a decided block. The judge would have refused
   the commit, but the signature was out. Simulator seed 972. No vote is now cast at a height that an anchor covers.
   `TestRetiredKeysGetNoSignatureFromASleeper`.
+- **A wiped gateway lost old blocks for good.** Signers had dropped them, and a devnet's gateways did not know each other, so it
+  waited 10 s and settled for a snapshot; damage to the other gateway then left no copy. Found by the audit after `wipe` and
+  `corrupt` on a devnet. Gateways now list each other as peers; `internal/lab/devnet/layout_test.go` checks it.

@@ -39,7 +39,7 @@ type Config struct {
 	Key   string `toml:"key,omitempty" comment:"This node's secret keys, readable by its owner alone. A gateway makes its own if there is none."`
 	Votes string `toml:"votes,omitempty" comment:"The folder for the vote journal, which was made with the key. Never restore it from a backup."`
 
-	Listen    string `toml:"listen,omitempty" comment:"Where to listen for peers, as host:port. A gateway needs none."`
+	Listen    string `toml:"listen,omitempty" comment:"Where to listen for peers, as host:port. A gateway needs it only for other gateways."`
 	Advertise string `toml:"advertise,omitempty" comment:"Where signers and gateways reach this producer. It goes into its commitments."`
 	API       string `toml:"api,omitempty" comment:"Where to serve HTTP to wallets and the explorer, or, for the base chain, to nodes."`
 	Admin     string `toml:"admin,omitempty" comment:"Optional: where to serve /metrics, /healthz, /readyz, /state and /debug/pprof. Keep it private."`
@@ -51,7 +51,7 @@ type Config struct {
 	LogFormat string `toml:"log_format,omitempty" comment:"text (the default) or json."`
 
 	Base  BaseConfig `toml:"base,omitempty" comment:"The base chain that this node follows."`
-	Peers []Peer     `toml:"peers,omitempty" comment:"Optional: more nodes to stay connected to, such as present signers once those of the genesis have retired."`
+	Peers []Peer     `toml:"peers,omitempty" comment:"Optional: more nodes to stay connected to, such as present signers once those of the genesis have retired. A gateway should list other gateways: signers drop old blocks, so only they can replace its own."`
 }
 
 // A Peer is another node. Without an address it is not dialled, but always has room.

@@ -99,6 +99,12 @@ func (l *layout) place() error {
 		for i := range role.count {
 			l.add(role.Role, i, hosts[i%len(hosts)])
 		}
+		if role.Role == service.Gateway {
+			for i := range role.count { // after all their API ports, which so stay in a row
+				at := len(l.configs) - role.count + i
+				l.configs[at].Listen, l.plan.Nodes[at].Address = l.port(hosts[i%len(hosts)])
+			}
+		}
 	}
 	return nil
 }
@@ -227,7 +233,7 @@ func (l *layout) writeNodes(genesis *ledger.Genesis) error {
 			if config.Role != service.Base {
 				keys[i], err = service.CreateKeys(config.Role, filepath.Join(dir, keyFile), filepath.Join(dir, votesFolder))
 			}
-			return errors.Join(err, config.Write(filepath.Join(dir, configFile)))
+			return err
 		})
 	}
 	if err := writing.Wait(); err != nil {
@@ -237,6 +243,15 @@ func (l *layout) writeNodes(genesis *ledger.Genesis) error {
 		node := &l.plan.Nodes[i]
 		if k != nil {
 			node.Key = k.Key().String()
+		}
+		// Only gateways keep old blocks, so only from each other can they get them back.
+		for j, other := range l.plan.Nodes {
+			if i != j && node.Role == "gateway" && other.Role == "gateway" {
+				l.configs[i].Peers = append(l.configs[i].Peers, service.Peer{Key: keys[j].Key(), Address: other.Address})
+			}
+		}
+		if err := l.configs[i].Write(filepath.Join(l.Dir, node.Dir, configFile)); err != nil {
+			return err
 		}
 		if node.Role == "signer" {
 			genesis.Signers.Signers = append(genesis.Signers.Signers, k.Signer(node.Name, node.Address, node.Weight))

@@ -67,7 +67,7 @@ func (o Options) check() error {
 }
 
 // ports counts one for the base chain and each gateway, and two for the others.
-func (o Options) ports() int { return 1 + o.Gateways + 2*(o.Signers+o.Producers) }
+func (o Options) ports() int { return 1 + 2*(o.Gateways+o.Signers+o.Producers) }
 
 // weights gives the signer of rank r a weight of 1000000/r^0.8 if they are to
 // be skewed. A set so small that its first would hold over 30% stays equal.
