@@ -63,6 +63,8 @@ type Gateway struct {
 
 	state     atomic.Pointer[state]
 	indexed   atomic.Pointer[chan struct{}] // closed when the index next grows
+	prompt    line                          // of those who expect the next blocks to confirm their transfers
+	patient   line                          // of those who wait for anchors or have been passed over, and must not delay the others
 	pageRoots pageRootCache
 	stopped   chan struct{}
 }
@@ -103,6 +105,8 @@ func (g *Gateway) Run(ctx context.Context) error {
 		g.follow(ctx)
 		return nil
 	})
+	group.Go(func() error { return g.keepWaking(ctx, &g.prompt) })
+	group.Go(func() error { return g.keepWaking(ctx, &g.patient) })
 	group.Go(func() error { return g.keepIndex(ctx) })
 	return errors.Join(group.Wait(), g.index.Close())
 }

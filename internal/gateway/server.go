@@ -27,6 +27,10 @@ const (
 	maxBlockReads  = 2         // whole blocks being read or hashed
 	maxBlockSends  = 8         // whole blocks being sent
 
+	// Go's HTTP/2 server walks a connection's open streams for each frame that it writes, so many
+	// waits cost less on several connections than on one.
+	maxConnectionStreams = 500
+
 	maxHeaderBytes = 96 << 10 // an event stream names its accounts in the URL
 	maxWait        = 10 * time.Minute
 	headerTimeout  = 5 * time.Second
@@ -46,7 +50,7 @@ func NewServer(handler http.Handler) *http.Server {
 		ReadHeaderTimeout: headerTimeout, ReadTimeout: bodyTimeout, IdleTimeout: idleTimeout,
 		WriteTimeout: maxWait + writeTimeout,
 		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams: 16_384, WriteByteTimeout: writeTimeout, SendPingTimeout: writeTimeout,
+			MaxConcurrentStreams: maxConnectionStreams, WriteByteTimeout: writeTimeout, SendPingTimeout: writeTimeout,
 			MaxReadFrameSize: 64 << 10, MaxReceiveBufferPerConnection: 4 << 20, MaxReceiveBufferPerStream: 1 << 20,
 		},
 		ConnState: func(conn net.Conn, state http.ConnState) {

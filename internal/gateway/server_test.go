@@ -55,7 +55,7 @@ func TestOneCleartextConnectionCarriesManyWaits(t *testing.T) {
 	defer client.CloseIdleConnections()
 	transfer := s.pay(0, 1, 0)
 	var wallets sync.WaitGroup
-	for range 500 {
+	for range maxConnectionStreams {
 		wallets.Go(func() {
 			response, err := client.Get(s.url + "/v1/transfers/" + s.id(transfer) + "?wait=confirmed&timeout=5m")
 			if assert.NoError(t, err) {
@@ -64,7 +64,7 @@ func TestOneCleartextConnectionCarriesManyWaits(t *testing.T) {
 			}
 		})
 	}
-	s.awaitWaiters(500)
+	s.awaitWaiters(maxConnectionStreams)
 	s.seal(transfer)
 	wallets.Wait()
 }
