@@ -5,6 +5,7 @@ import (
 	"log"
 	"net"
 	"net/http"
+	"runtime"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -30,6 +31,9 @@ const (
 	// Go's HTTP/2 server walks a connection's open streams for each frame that it writes, so many
 	// waits cost less on several connections than on one.
 	maxConnectionStreams = 500
+	// A reply that an HTTP/2 client will not take outlives its handler, and its place among the
+	// requests. Only its goroutine shows it. Honest clients cannot make this many.
+	maxGoroutines = 3 * maxRequests
 
 	maxHeaderBytes = 96 << 10 // an event stream names its accounts in the URL
 	maxWait        = 10 * time.Minute
@@ -124,6 +128,9 @@ var (
 
 // serve does what every route has in common: bounds, tokens, CORS and metrics.
 func (g *Gateway) serve(w http.ResponseWriter, r *http.Request) {
+	if runtime.NumGoroutine() > maxGoroutines {
+		panic(http.ErrAbortHandler) // resets the stream, where even a refusal could be left untaken
+	}
 	x := &exchange{ResponseWriter: w, gateway: g, seen: r.Header.Get(api.SeenHeader)}
 	defer x.finish(time.Now())
 	// The API holds no secret and takes no cookie. A devnet's controls are for its own pages only.
@@ -171,7 +178,8 @@ func (x *exchange) Write(data []byte) (int, error) {
 	if x.status == 0 {
 		x.WriteHeader(http.StatusOK)
 	}
-	if len(data) > fitsInSocketBytes {
+	// A deadline costs HTTP/2 a hand-over between goroutines, so small replies get one only in a crowd.
+	if len(data) > fitsInSocketBytes || runtime.NumGoroutine() > maxRequests {
 		_ = http.NewResponseController(x).SetWriteDeadline(time.Now().Add(writeTimeout)) // a recorder has no deadlines
 	}
 	return x.ResponseWriter.Write(data)
