@@ -46,6 +46,28 @@ func (c *Client) Check(ctx context.Context, t ledger.Transfer) (Outcome, error) 
 	return outcome, err
 }
 
+// Lookup is Check for one who has only the id. If no gateway has the transfer's bytes either, the
+// outcome is Pending, with no Transfer: nothing can be proven about an id alone.
+func (c *Client) Lookup(ctx context.Context, id ledger.Hash) (Outcome, error) {
+	var t ledger.Transfer
+	reply, err := call(ctx, c, request{path: "/v1/transfers/" + id.String()}, func(reply *api.Transfer) (err error) {
+		if t, err = fromHex(reply.Raw, ledger.ParseTransfer); err == nil && t.ID(c.config.Genesis.ChainID()) != id {
+			return errors.New("it gave another transfer")
+		}
+		return cmp.Or(err, c.checkSigned(t))
+	})
+	if IsNotFound(err) {
+		return Outcome{ID: id, Status: Pending, Reason: "no gateway that answered knows it"}, nil
+	} else if err != nil {
+		return Outcome{}, err
+	}
+	outcome, err := c.Check(ctx, t)
+	if outcome.Status == Pending && reply.WaitingFor != "" {
+		outcome.Reason = fmt.Sprintf("waiting for %.80s", reply.WaitingFor)
+	}
+	return outcome, err
+}
+
 func (c *Client) checkSigned(t ledger.Transfer) error {
 	if _, err := ledger.ParseTransfer(t); err != nil {
 		return err

@@ -77,6 +77,7 @@ that shape a network no longer matter.`,
 			if err != nil {
 				return err
 			}
+			rememberDevnet(network.Dir)
 			describeDevnet(out, network)
 			<-cmd.Context().Done()
 			fmt.Fprintln(out, "Stopping the nodes...")
@@ -98,6 +99,8 @@ func describeDevnet(out io.Writer, network *devnet.Devnet) {
 
 Open a gateway in a browser to watch, or try:
 
+  quillway faucet
+  quillway send dev:1 250
   quillway load --dir %[5]s --rate 1000 --duration 30s
   quillway fault --dir %[5]s kill role=producer pick=current for_ms=10000
 

@@ -80,6 +80,9 @@ func main() {
 		os.Exit(130) // as a shell reports an interrupted command
 	default:
 		fmt.Fprintln(os.Stderr, "quillway:", err)
+		if exit, ok := errors.AsType[exitError](err); ok {
+			os.Exit(exit.status)
+		}
 		os.Exit(1)
 	}
 }

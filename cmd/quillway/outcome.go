@@ -1,0 +1,91 @@
+package main
+
+import (
+	"cmp"
+	"encoding/hex"
+	"errors"
+	"fmt"
+
+	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// The exit statuses by which a script tells outcomes apart. Any other failure is 1.
+const (
+	exitUndecided = 2
+	exitRejected  = 3
+)
+
+const exitHelp = `Exit status: 0, proven paid; 2, not yet, but still possible, so do not pay it
+another way; 3, proven never to be paid; 1, this run signed and sent nothing.`
+
+// An exitError ends the program with a status of its own.
+type exitError struct {
+	error
+	status int
+}
+
+type outcomeReport struct {
+	ID         ledger.Hash   `json:"id"`
+	Status     client.Status `json:"status"`
+	Reason     string        `json:"reason,omitempty"`
+	Height     uint64        `json:"height,omitempty"`
+	BlockHash  ledger.Hash   `json:"block_hash,omitzero"`
+	From       string        `json:"from,omitempty"`
+	To         string        `json:"to,omitempty"`
+	Amount     uint64        `json:"amount,string,omitempty"`
+	Fee        uint64        `json:"fee,string"`
+	Nonce      uint64        `json:"nonce"`
+	ValidUntil uint64        `json:"valid_until,omitempty"`
+	Memo       string        `json:"memo,omitempty"` // in hex
+	Transfer   string        `json:"transfer,omitempty"`
+}
+
+func reportOutcome(o client.Outcome) outcomeReport {
+	r := outcomeReport{ID: o.ID, Status: o.Status, Reason: o.Reason, Height: o.Height, BlockHash: o.BlockHash}
+	if t := o.Transfer; t != nil {
+		r.From, r.To, r.Amount, r.Fee = t.From().Address(), t.To().Address(), t.Amount(), t.Fee()
+		r.Nonce, r.ValidUntil, r.Memo, r.Transfer = t.Nonce(), t.ValidUntil(), hex.EncodeToString(t.Memo()), hex.EncodeToString(t)
+	}
+	return r
+}
+
+func describeOutcome(o client.Outcome) string {
+	text := fmt.Sprintf("%s (%s)", o.Status, cmp.Or(o.Reason, "no block is known to hold it"))
+	if o.Paid() {
+		text = fmt.Sprintf("%s in block %d, checked against the genesis", o.Status, o.Height)
+	}
+	if t := o.Transfer; t != nil {
+		text += fmt.Sprintf("\n  amount  %d\n  from    %s\n  to      %s", t.Amount(), t.From().Address(), t.To().Address())
+		if len(t.Memo()) > 0 {
+			text += fmt.Sprintf("\n  memo    %q", t.Memo())
+		}
+	}
+	return text + fmt.Sprintf("\n  id      %s\n", o.ID)
+}
+
+// verdict is the exit status for some outcomes. One that is still open outranks one that is rejected.
+func verdict(goal client.Status, outcomes ...client.Outcome) (err error) {
+	for _, o := range outcomes {
+		switch {
+		case o.Status == client.Rejected:
+			err = exitError{errors.New("what is rejected can never be confirmed, so it is safe to pay it anew"), exitRejected}
+		case !o.Status.Reached(goal):
+			return exitError{fmt.Errorf("not %s yet; run the same command again to carry on, which pays nothing twice", goal), exitUndecided}
+		}
+	}
+	return err
+}
+
+// statusFlag is the value of --wait.
+type statusFlag struct{ *client.Status }
+
+func (statusFlag) Type() string     { return "status" }
+func (f statusFlag) String() string { return string(*f.Status) }
+
+func (f statusFlag) Set(text string) error {
+	if *f.Status = client.Status(text); !f.Reached(client.Confirmed) {
+		return errors.New("it must be confirmed, anchored or final")
+	}
+	return nil
+}

@@ -1,0 +1,257 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/lab/devnet"
+	"github.com/tallyport/quillway/internal/service"
+	"github.com/tallyport/quillway/ledger"
+)
+
+func init() {
+	register(groupWallet, newBalanceCommand, newStatusCommand, newReceiptCommand, newVerifyCommand)
+}
+
+func newBalanceCommand() *cobra.Command {
+	var f networkFlags
+	command := &cobra.Command{
+		Use:               "balance [ACCOUNT]",
+		Short:             "Show a balance, checked against the genesis",
+		Example:           "  quillway balance\n  quillway balance alice\n  quillway balance qw1... --json",
+		Args:              cobra.MaximumNArgs(1),
+		ValidArgsFunction: completeKeys,
+		RunE: f.run(func(ctx context.Context, cmd *cobra.Command, c *client.Client, args []string) error {
+			key, err := resolveAccount(nameOr(args))
+			if err != nil {
+				return err
+			}
+			account, err := c.Account(ctx, key)
+			if err != nil {
+				return err
+			}
+			report := struct {
+				Address string `json:"address"`
+				api.Account
+			}{key.Address(), api.Account{Balance: account.Balance, Nonce: account.Nonce, Height: account.Height}}
+			if account.Proof == nil {
+				return show(cmd, f.asJSON, report, "0\n  no gateway knows of a payment to %s, though that cannot be proven\n", key.Address())
+			}
+			report.Proof = hex.EncodeToString(account.Proof.Bytes())
+			return show(cmd, f.asJSON, report, "%d\n  in %s, proven at block %d; next nonce %d\n", account.Balance, key.Address(), account.Height, account.Nonce)
+		}),
+	}
+	f.bind(command, 30*time.Second)
+	return command
+}
+
+func newStatusCommand() *cobra.Command {
+	var f networkFlags
+	command := &cobra.Command{
+		Use:   "status [ID | TRANSFER]",
+		Short: "Show what became of a transfer, or how the network is doing",
+		Long: `Show what can be proven about a transfer, given its id or its signed bytes in hex.
+Gateways forget rejected transfers, but with the bytes a rejection stays provable.
+With no argument, show a gateway's view of the chain.
+
+Exit status, for a transfer: 0, proven paid; 2, still possible; 3, never.`,
+		Example: "  quillway status\n  quillway status 9f2c... --json",
+		Args:    cobra.MaximumNArgs(1),
+		RunE: f.run(func(ctx context.Context, cmd *cobra.Command, c *client.Client, args []string) error {
+			if len(args) == 0 {
+				return showNetwork(ctx, cmd, c, f.asJSON)
+			}
+			outcome, err := lookUpTransfer(ctx, c, args[0])
+			if err != nil {
+				return err
+			}
+			if err := show(cmd, f.asJSON, reportOutcome(outcome), "%s", describeOutcome(outcome)); err != nil {
+				return err
+			}
+			if outcome.Status == client.Pending {
+				return exitError{errors.New("it may yet be confirmed, so do not pay it another way"), exitUndecided}
+			}
+			return verdict(client.Confirmed, outcome)
+		}),
+	}
+	f.bind(command, 30*time.Second)
+	return command
+}
+
+func lookUpTransfer(ctx context.Context, c *client.Client, text string) (client.Outcome, error) {
+	switch data, err := hex.DecodeString(text); {
+	case err == nil && len(data) == len(ledger.Hash{}):
+		return c.Lookup(ctx, ledger.Hash(data))
+	case err == nil && len(data) >= ledger.MinTransferBytes:
+		return c.Check(ctx, data)
+	}
+	return client.Outcome{}, fmt.Errorf("%.80q is neither a transfer's id, of 64 hex digits, nor a transfer in hex", text)
+}
+
+func showNetwork(ctx context.Context, cmd *cobra.Command, c *client.Client, asJSON bool) error {
+	s, err := c.Status(ctx)
+	if err != nil {
+		return err
+	}
+	age := max(time.Since(time.UnixMilli(int64(s.TimeMs))), 0).Round(100 * time.Millisecond)
+	text := fmt.Sprintf("chain      %s\nconfirmed  block %d, %s ago\nanchored   block %d\nfinal      block %d\nbase       block %d\nproducer   %s\n",
+		s.ChainID, s.Height, age, s.AnchoredHeight, s.FinalHeight, s.Base.Height, s.Producer)
+	for _, alarm := range s.Alarms {
+		text += fmt.Sprintf("ALARM      %s: %s\n", alarm.Kind, alarm.Detail)
+	}
+	return show(cmd, asJSON, s, "%s", text)
+}
+
+func newReceiptCommand() *cobra.Command {
+	var f networkFlags
+	var output string
+	var wait client.Status
+	command := &cobra.Command{
+		Use:   "receipt ID",
+		Short: "Fetch the proof of a payment",
+		Long: `Fetch a transfer's receipt, check it, and save it. Anyone who has the genesis can
+check it again, offline, with "quillway verify". With --json it is printed in place
+of being saved, unless --output is given too.`,
+		Example: "  quillway receipt 9f2c...\n  quillway receipt 9f2c... --wait final --timeout 2h -o rent.receipt",
+		Args:    cobra.ExactArgs(1),
+		RunE: f.run(func(ctx context.Context, cmd *cobra.Command, c *client.Client, args []string) error {
+			var id ledger.Hash
+			if err := id.UnmarshalText([]byte(args[0])); err != nil {
+				return fmt.Errorf("the transfer's id: %w", err)
+			}
+			receipt, err := c.Receipt(ctx, id, wait)
+			if err != nil {
+				return err
+			}
+			data := receipt.Proof.Bytes()
+			if output == "" && !f.asJSON {
+				output = id.Short() + ".receipt"
+			}
+			if output != "" {
+				if err := os.WriteFile(output, data, 0o644); err != nil {
+					return err
+				}
+			}
+			report := api.Receipt{ID: id.String(), Status: receipt.Status(), Height: receipt.Height, BlockHash: receipt.BlockHash.String(), Receipt: hex.EncodeToString(data)}
+			return show(cmd, f.asJSON, report, "Saved %s, %d bytes, which proves the transfer %s in block %d.\n", output, len(data), report.Status, report.Height)
+		}),
+	}
+	f.bind(command, 5*time.Minute)
+	command.Flags().StringVarP(&output, "output", "o", "", "the `file` to write (default: the id's first digits and .receipt)")
+	command.Flags().Var(statusFlag{&wait}, "wait", "wait for this status first: confirmed, anchored or final")
+	return command
+}
+
+func newVerifyCommand() *cobra.Command {
+	var genesisFile string
+	var asJSON bool
+	command := &cobra.Command{
+		Use:   "verify RECEIPT",
+		Short: "Check a receipt offline",
+		Long: `Check a receipt against a genesis, asking no gateway, and say what it proves and
+what it assumes. RECEIPT is a file, or - for standard input. It may hold the binary
+form, its hex, or a gateway's JSON reply, all of whose fields are then checked too.`,
+		Example: `  quillway verify rent.receipt --genesis genesis.json
+  curl -s $GATEWAY/v1/transfers/$ID/receipt | quillway verify - --genesis genesis.json`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			genesis, err := genesisToVerifyWith(cmd.Context(), genesisFile)
+			if err != nil {
+				return err
+			}
+			data, err := readArgument(cmd, args[0])
+			if err != nil {
+				return err
+			}
+			proven, err := verifyReceipt(data, genesis)
+			if err == nil {
+				return showProven(cmd, asJSON, genesis, proven)
+			}
+			return errors.Join(fmt.Errorf("the receipt is NOT valid: %w", err), show(cmd, asJSON, map[string]any{"valid": false, "error": err.Error()}, ""))
+		},
+	}
+	command.Flags().StringVar(&genesisFile, "genesis", "", "the network's genesis `file` (default: $QUILLWAY_GENESIS, or the running devnet's)")
+	command.Flags().BoolVar(&asJSON, "json", false, "print one JSON object")
+	return command
+}
+
+func genesisToVerifyWith(ctx context.Context, file string) (*ledger.Genesis, error) {
+	if file == "" {
+		file = os.Getenv("QUILLWAY_GENESIS")
+	}
+	if file == "" {
+		dir, err := findDevnet(ctx, "")
+		if err != nil {
+			return nil, errors.New("add --genesis, with the network's genesis file from a source that you trust")
+		}
+		file = devnet.GenesisFile(dir)
+	}
+	return service.LoadGenesis(file)
+}
+
+func readArgument(cmd *cobra.Command, path string) ([]byte, error) {
+	if path == "-" {
+		return io.ReadAll(cmd.InOrStdin())
+	}
+	return os.ReadFile(path)
+}
+
+// verifyReceipt takes any of a receipt's three forms. What the JSON one says beside the proof is
+// what a person would read, so it must be true as well.
+func verifyReceipt(data []byte, genesis *ledger.Genesis) (*ledger.Proven, error) {
+	var said *api.Receipt
+	text := bytes.TrimSpace(data)
+	if bytes.HasPrefix(text, []byte("{")) {
+		decoder := json.NewDecoder(bytes.NewReader(text))
+		decoder.DisallowUnknownFields()
+		if err := decoder.Decode(&said); err != nil {
+			return nil, err
+		}
+		text = []byte(said.Receipt)
+	}
+	if decoded, err := hex.AppendDecode(nil, text); err == nil {
+		data = decoded
+	}
+	receipt, err := ledger.ParseReceipt(data)
+	if err != nil {
+		return nil, err
+	}
+	p, err := receipt.Verify(genesis)
+	if err != nil {
+		return nil, err
+	}
+	if said != nil && *said != (api.Receipt{ID: p.ID.String(), Status: p.Status(), Height: p.Height, BlockHash: p.BlockHash.String(), Receipt: said.Receipt}) {
+		return nil, fmt.Errorf("its fields are not what its proof shows: transfer %s, %s in block %d (%s)", p.ID, p.Status(), p.Height, p.BlockHash)
+	}
+	return p, nil
+}
+
+func showProven(cmd *cobra.Command, asJSON bool, genesis *ledger.Genesis, p *ledger.Proven) error {
+	outcome := client.Outcome{Transfer: p.Transfer, ID: p.ID, Status: client.Status(p.Status()), Height: p.Height, BlockHash: p.BlockHash}
+	report := struct {
+		Valid   bool        `json:"valid"`
+		ChainID ledger.Hash `json:"chain_id"`
+		outcomeReport
+		Depth   uint64      `json:"depth"`
+		BaseTip ledger.Hash `json:"base_tip,omitzero"`
+		Proves  []string    `json:"proves"`
+		Assumes []string    `json:"assumes"`
+	}{true, genesis.ChainID(), reportOutcome(outcome), p.Depth, p.BaseTip, p.Proves(), p.Assumes()}
+	if memo := p.Transfer.Memo(); len(memo) > 0 {
+		report.Proves = append(report.Proves, fmt.Sprintf("Its memo is %q.", memo))
+	}
+	return show(cmd, asJSON, report, "Valid: the transfer is %s on chain %s (%s).\n\nIt proves:\n  - %s\n\nIt assumes:\n  - %s\n",
+		p.Status(), genesis.ChainID().Short(), genesis.Name, strings.Join(report.Proves, "\n  - "), strings.Join(report.Assumes, "\n  - "))
+}

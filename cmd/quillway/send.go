@@ -1,0 +1,357 @@
+package main
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/internal/keyring"
+	"github.com/tallyport/quillway/internal/payout"
+	"github.com/tallyport/quillway/ledger"
+)
+
+func init() { register(groupWallet, newSendCommand, newCancelCommand, newFaucetCommand) }
+
+// A payer is a key's wallet, with its record on disk locked against other processes.
+type payer struct {
+	*client.Wallet
+	folder keyring.Account
+	store  *client.FileStore
+}
+
+func openPayer(ctx context.Context, c *client.Client, name string) (*payer, error) {
+	ring, err := keyring.Default()
+	if err != nil {
+		return nil, err
+	}
+	key, err := ring.Load(name)
+	if err != nil {
+		return nil, err
+	}
+	p := &payer{folder: ring.Account(c.Genesis().ChainID(), ledger.KeyOf(key))}
+	if p.store, err = client.OpenFileStore(ctx, p.folder.StorePath()); err != nil {
+		return nil, err
+	}
+	p.Wallet = c.NewWallet(key, p.store)
+	return p, nil
+}
+
+func bindKey(cmd *cobra.Command, key *string) {
+	cmd.Flags().StringVar(key, "from", defaultKey, "the `key` that pays: a name, a file, or dev:N")
+	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("from", func(cmd *cobra.Command, _ []string, text string) ([]string, cobra.ShellCompDirective) {
+		return completeKeys(cmd, nil, text)
+	}))
+}
+
+type sendFlags struct {
+	networkFlags
+	key, memo, ref, csv string
+	fee, validFor       uint64
+	wait                client.Status
+}
+
+func newSendCommand() *cobra.Command {
+	f := &sendFlags{wait: client.Confirmed}
+	command := &cobra.Command{
+		Use:   "send (TO AMOUNT | --csv FILE)",
+		Short: "Pay someone, or everyone in a CSV file",
+		Long: `Pay, and wait for proof that it is confirmed. Each transfer is written to disk
+before it is sent. After a crash or a timeout, run the same command again: it
+carries on, and pays nobody twice.
+
+A script should give each payment a --ref, such as an order number. That ref is
+then paid once, ever.
+
+A CSV file has the columns to,amount and perhaps memo and ref, with or without a
+header. Each row is paid once, ever, even if the file is sorted or added to. Rows
+with no ref belong to the payout named by --ref, or else by the file's name; so to
+pay the same people again next month, give a new --ref.
+
+` + exitHelp,
+		Example: `  quillway send alice 250 --memo "lunch"
+  quillway send qw1... 250 --from shop --ref order-1042 --wait final --timeout 2h
+  quillway send --csv payroll.csv --ref 2027-01`,
+		ValidArgsFunction: completeKeys,
+		Args: func(_ *cobra.Command, args []string) error {
+			if f.csv == "" && len(args) != 2 || f.csv != "" && len(args) != 0 {
+				return errors.New("give a receiver and an amount, or else --csv; see `quillway send --help`")
+			}
+			return nil
+		},
+		RunE: f.run(func(ctx context.Context, cmd *cobra.Command, c *client.Client, args []string) error {
+			terms, err := f.terms(ctx, c)
+			if err != nil {
+				return err
+			}
+			p, err := openPayer(ctx, c, f.key)
+			if err != nil {
+				return err
+			}
+			defer p.store.Close()
+			if f.csv != "" {
+				return f.sendFile(ctx, cmd, p, terms)
+			}
+			return f.sendOne(ctx, cmd, p, terms, args[0], args[1])
+		}),
+	}
+	f.bind(command, 5*time.Minute)
+	bindKey(command, &f.key)
+	flags := command.Flags()
+	flags.StringVar(&f.csv, "csv", "", "pay every row of this `file`")
+	flags.StringVar(&f.memo, "memo", "", "a public note of up to 64 bytes")
+	flags.StringVar(&f.ref, "ref", "", "your own `name` for this payment or payout")
+	flags.Uint64Var(&f.fee, "fee", 0, "the fee of each transfer (default: the network's least)")
+	flags.Uint64Var(&f.validFor, "valid-for", 0, "let it expire after this many `blocks` (default: never)")
+	flags.Var(statusFlag{&f.wait}, "wait", "the status to wait for: confirmed, anchored or final")
+	command.MarkFlagsMutuallyExclusive("csv", "memo")
+	return command
+}
+
+// terms returns what the flags say about every payment.
+func (f *sendFlags) terms(ctx context.Context, c *client.Client) (client.Payment, error) {
+	terms := client.Payment{Ref: f.ref, Fee: f.fee, Memo: []byte(f.memo)}
+	if f.validFor > 0 {
+		status, err := c.Status(ctx)
+		if err != nil {
+			return terms, err
+		}
+		terms.ValidUntil = status.Height + f.validFor
+	}
+	return terms, nil
+}
+
+// sendOne gives a payment with no ref one that lasts until its end has been printed, so that the same
+// command carries on if the last was cut short, and otherwise pays anew.
+func (f *sendFlags) sendOne(ctx context.Context, cmd *cobra.Command, p *payer, payment client.Payment, to, amount string) (err error) {
+	if payment.To, err = resolveAccount(to); err != nil {
+		return err
+	}
+	if payment.Amount, err = payout.ParseAmount(amount); err != nil {
+		return err
+	}
+	order := fmt.Appendf(nil, "send %s %d %x", payment.To, payment.Amount, payment.Memo)
+	if f.ref == "" {
+		if payment.Ref, err = p.folder.Ref(order, rand.Text()); err != nil {
+			return err
+		}
+	}
+	if earlier, _ := p.store.Find(payment.Ref); earlier != nil {
+		cmd.PrintErrln("An earlier run signed this payment. Following that one, and not paying again.")
+	}
+	outcome, err := p.Send(ctx, payment, client.Options{Wait: f.wait})
+	if err != nil {
+		return err
+	}
+	if err := show(cmd, f.asJSON, reportOutcome(outcome), "%s", describeOutcome(outcome)); err != nil {
+		return exitError{err, exitUndecided}
+	}
+	if f.ref == "" && (outcome.Status == client.Rejected || outcome.Status.Reached(f.wait)) {
+		if err := p.folder.Forget(order); err != nil {
+			cmd.PrintErrf("The same command would follow this payment again; give it a --ref to pay anew: %v\n", err)
+		}
+	}
+	return verdict(f.wait, outcome)
+}
+
+type payoutReport struct {
+	Name          string      `json:"name"`
+	Paid          int         `json:"paid"`
+	Pending       int         `json:"pending"`
+	Rejected      int         `json:"rejected"`
+	SignedEarlier int         `json:"signed_earlier"`
+	Rows          []rowReport `json:"rows"`
+}
+
+type rowReport struct {
+	Line int `json:"line"`
+	outcomeReport
+}
+
+func (f *sendFlags) sendFile(ctx context.Context, cmd *cobra.Command, p *payer, terms client.Payment) error {
+	name, rows, err := f.readPayout(p)
+	if err != nil {
+		return err
+	}
+	report, payments := payoutReport{Name: name}, make([]client.Payment, len(rows))
+	for i, row := range rows {
+		payments[i] = row.Payment
+		payments[i].Fee, payments[i].ValidUntil = terms.Fee, terms.ValidUntil
+		if earlier, _ := p.store.Find(row.Ref); earlier != nil {
+			report.SignedEarlier++
+		}
+	}
+	cmd.PrintErrf("Payout %q has %d rows, of which %d were signed by an earlier run.\n", name, len(rows), report.SignedEarlier)
+	outcomes, err := p.SendAll(ctx, payments, client.Options{Wait: f.wait, Progress: func(decided, total int) {
+		cmd.PrintErrf("  %d of %d done\n", decided, total)
+	}})
+	if errors.Is(err, client.ErrRefReused) {
+		return fmt.Errorf("%w; put that row back as it was, or name a new payout with --ref", err)
+	} else if err != nil {
+		return err
+	}
+	if err := show(cmd, f.asJSON, &report, "%s", report.tally(rows, outcomes)); err != nil {
+		return exitError{err, exitUndecided}
+	}
+	return verdict(f.wait, outcomes...)
+}
+
+// readPayout knows a file that was run before under another name by its contents.
+func (f *sendFlags) readPayout(p *payer) (name string, rows []payout.Row, err error) {
+	data, err := os.ReadFile(f.csv)
+	if err != nil {
+		return "", nil, err
+	}
+	if name = f.ref; name == "" {
+		name = filepath.Base(f.csv)
+	}
+	first, err := p.folder.Ref(data, name)
+	if err != nil {
+		return "", nil, err
+	}
+	if f.ref == "" {
+		name = first
+	}
+	if rows, err = payout.Parse(data, name); err != nil {
+		return "", nil, fmt.Errorf("%s: %w", f.csv, err)
+	}
+	return name, rows, nil
+}
+
+// tally fills in the report, and returns it in words.
+func (r *payoutReport) tally(rows []payout.Row, outcomes []client.Outcome) string {
+	const maxPendingShown = 10
+	var text strings.Builder
+	for i, o := range outcomes {
+		r.Rows = append(r.Rows, rowReport{rows[i].Line, reportOutcome(o)})
+		switch {
+		case o.Paid():
+			r.Paid++
+			continue
+		case o.Status == client.Rejected:
+			r.Rejected++
+		default:
+			if r.Pending++; r.Pending > maxPendingShown {
+				continue
+			}
+		}
+		fmt.Fprintf(&text, "line %d: %s (%s), id %s\n", rows[i].Line, o.Status, o.Reason, o.ID)
+	}
+	fmt.Fprintf(&text, "%d paid, %d pending, %d rejected.\n", r.Paid, r.Pending, r.Rejected)
+	if r.SignedEarlier == len(rows) {
+		text.WriteString("This run signed nothing new. To pay these people again, name a new payout with --ref.\n")
+	}
+	return text.String()
+}
+
+func newCancelCommand() *cobra.Command {
+	var f networkFlags
+	var key string
+	command := &cobra.Command{
+		Use:   "cancel ID",
+		Short: "Try to stop a pending transfer",
+		Long: `Race a pending transfer with a payment of 1 to yourself under the same nonce, and
+say which won. It succeeds only if the transfer is proven rejected.`,
+		Example: "  quillway cancel 9f2c... --from shop",
+		Args:    cobra.ExactArgs(1),
+		RunE: f.run(func(ctx context.Context, cmd *cobra.Command, c *client.Client, args []string) error {
+			p, err := openPayer(ctx, c, key)
+			if err != nil {
+				return err
+			}
+			defer p.store.Close()
+			signed, err := p.store.Since(0)
+			if err != nil {
+				return err
+			}
+			i := slices.IndexFunc(signed, func(t ledger.Transfer) bool { return t.ID(c.Genesis().ChainID()).String() == args[0] })
+			if i < 0 {
+				return fmt.Errorf("the key %q signed no such transfer on this machine; name its sender with --from", key)
+			}
+			outcome, err := p.Cancel(ctx, signed[i])
+			if err == nil {
+				err = show(cmd, f.asJSON, reportOutcome(outcome), "%s", describeOutcome(outcome))
+			}
+			switch {
+			case err == nil && outcome.Paid():
+				return errors.New("it is too late: the transfer is confirmed")
+			case err == nil && outcome.Status == client.Pending:
+				return exitError{errors.New("it is still possible; run the same command again"), exitUndecided}
+			}
+			return err
+		}),
+	}
+	f.bind(command, time.Minute)
+	bindKey(command, &key)
+	return command
+}
+
+func newFaucetCommand() *cobra.Command {
+	var f networkFlags
+	var amount uint64
+	command := &cobra.Command{
+		Use:               "faucet [TO]",
+		Short:             "Get play money on a devnet",
+		Long:              "Get play money from a devnet's last funded account. With no receiver it pays your\ndefault key, and makes that if you have none.",
+		Example:           "  quillway faucet\n  quillway faucet alice --amount 5000",
+		Args:              cobra.MaximumNArgs(1),
+		ValidArgsFunction: completeKeys,
+		RunE: f.run(func(ctx context.Context, cmd *cobra.Command, c *client.Client, args []string) error {
+			dev := c.Genesis().Opening.Dev
+			if dev == nil || dev.Keyed == 0 {
+				return errors.New("only a devnet has a faucet")
+			}
+			to, err := faucetReceiver(cmd, args)
+			if err != nil {
+				return err
+			}
+			p, err := openPayer(ctx, c, fmt.Sprint(keyring.DevPrefix, dev.Keyed-1))
+			if err != nil {
+				return err
+			}
+			defer p.store.Close()
+			// Everyone has this key, so another's transfer may take the nonce; the memo keeps theirs from being ours.
+			payment := client.Payment{To: to, Amount: amount, Memo: []byte("faucet " + rand.Text()[:8])}
+			outcome := client.Outcome{Status: client.Rejected}
+			for outcome.Status == client.Rejected {
+				if outcome, err = p.Send(ctx, payment, client.Options{}); err != nil {
+					return err
+				}
+			}
+			if err := show(cmd, f.asJSON, reportOutcome(outcome), "%s", describeOutcome(outcome)); err != nil || outcome.Paid() {
+				return err
+			}
+			return exitError{errors.New("not confirmed yet; `quillway status` shows whether blocks are flowing"), exitUndecided}
+		}),
+	}
+	f.bind(command, time.Minute)
+	command.Flags().Uint64Var(&amount, "amount", 1_000_000, "how much")
+	return command
+}
+
+func faucetReceiver(cmd *cobra.Command, args []string) (ledger.Key, error) {
+	to, err := resolveAccount(nameOr(args))
+	if len(args) > 0 || !errors.Is(err, fs.ErrNotExist) {
+		return to, err
+	}
+	ring, err := keyring.Default()
+	if err != nil {
+		return to, err
+	}
+	_, key, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return to, err
+	}
+	cmd.PrintErrf("Making your default key, in %s.\n", ring.Path(defaultKey))
+	return ledger.KeyOf(key), ring.Create(defaultKey, key)
+}

@@ -1,0 +1,199 @@
+// Package keyring owns the folder of the command-line wallet: its keys, what each has signed, and the
+// refs that let an interrupted command be run again. Only its owner can read anything in it.
+//
+//	keys/NAME.key                  a private seed, in hex
+//	chains/CHAIN/ADDRESS.jsonl     a client.FileStore
+//	chains/CHAIN/ADDRESS.refs/     one small file for each order that is to be recognised
+package keyring
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"runtime"
+	"strconv"
+	"strings"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+const (
+	keySuffix = ".key"
+	// DevPrefix starts the name of a devnet account, such as dev:7.
+	DevPrefix = "dev:"
+)
+
+// A Keyring is the path of the folder.
+type Keyring string
+
+// Default is $QUILLWAY_HOME, or else quillway in the user's configuration folder.
+func Default() (Keyring, error) {
+	if home := os.Getenv("QUILLWAY_HOME"); home != "" {
+		return Keyring(home), nil
+	}
+	config, err := os.UserConfigDir()
+	if err != nil {
+		return "", fmt.Errorf("set QUILLWAY_HOME to a folder for the wallet: %w", err)
+	}
+	return Keyring(filepath.Join(config, "quillway")), nil
+}
+
+// A name is too short to be taken for an address.
+var nameForm = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_-]{0,31}$`)
+
+// Path returns the file of a key. Anything but a plain name is taken to be a path already.
+func (k Keyring) Path(name string) string {
+	if nameForm.MatchString(name) {
+		return filepath.Join(string(k), "keys", name+keySuffix)
+	}
+	return name
+}
+
+// Names lists the keys, sorted.
+func (k Keyring) Names() (names []string, err error) {
+	entries, err := os.ReadDir(filepath.Join(string(k), "keys"))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, entry := range entries {
+		if name, ok := strings.CutSuffix(entry.Name(), keySuffix); ok && nameForm.MatchString(name) {
+			names = append(names, name)
+		}
+	}
+	return names, err
+}
+
+// Create saves a key. It never replaces one.
+func (k Keyring) Create(name string, key ed25519.PrivateKey) error {
+	if strings.HasPrefix(name, DevPrefix) {
+		return fmt.Errorf("names that start with %s are a devnet's accounts; choose another", DevPrefix)
+	}
+	err := createFile(k.Path(name), fmt.Appendf(nil, "%x\n", key.Seed()))
+	if errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("there is a key at %s already; choose another name: %w", k.Path(name), fs.ErrExist)
+	}
+	return err
+}
+
+// Load returns a key by name or path, or a devnet account. It refuses a file that others can read.
+func (k Keyring) Load(name string) (ed25519.PrivateKey, error) {
+	if number, ok := strings.CutPrefix(name, DevPrefix); ok {
+		i, err := strconv.ParseUint(number, 10, 64)
+		if err != nil {
+			return nil, fmt.Errorf("%q is not a devnet account such as %s7", name, DevPrefix)
+		}
+		return ledger.DevKey(i), nil
+	}
+	path := k.Path(name)
+	info, err := os.Stat(path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, fmt.Errorf("there is no key %q; make one with `quillway keys new %[1]s`: %w", name, fs.ErrNotExist)
+	case err != nil:
+		return nil, err
+	case info.Mode().Perm()&0o077 != 0 && runtime.GOOS != "windows":
+		return nil, fmt.Errorf("others have access to the key in %s; run `chmod 600 %[1]s`", path)
+	}
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	key, err := ParseSeed(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return key, nil
+}
+
+// ParseSeed reads the contents of a key file.
+func ParseSeed(text []byte) (ed25519.PrivateKey, error) {
+	seed, err := hex.AppendDecode(nil, bytes.TrimSpace(text))
+	if err != nil || len(seed) != ed25519.SeedSize {
+		return nil, errors.New("an account's key is its private seed, in 64 hex digits")
+	}
+	return ed25519.NewKeyFromSeed(seed), nil
+}
+
+// Resolve returns the account that a person means by an address, or by anything that Load takes.
+func (k Keyring) Resolve(text string) (ledger.Key, error) {
+	account, notAddress := ledger.ParseAddress(text)
+	if notAddress == nil {
+		return account, nil
+	}
+	key, err := k.Load(text)
+	switch {
+	case errors.Is(err, fs.ErrNotExist) && !nameForm.MatchString(text):
+		return ledger.Key{}, notAddress
+	case err != nil:
+		return ledger.Key{}, err
+	}
+	return ledger.KeyOf(key), nil
+}
+
+// An Account is the part of the folder for one account on one chain.
+type Account string
+
+// Account returns where an account's payments are recorded.
+func (k Keyring) Account(chainID ledger.Hash, key ledger.Key) Account {
+	return Account(filepath.Join(string(k), "chains", chainID.String(), key.Address()))
+}
+
+// StorePath is the file of the account's client.FileStore, whose lock also guards Ref and Forget.
+func (a Account) StorePath() string { return string(a) + ".jsonl" }
+
+func (a Account) refPath(order []byte) string {
+	return filepath.Join(string(a)+".refs", fmt.Sprintf("%x", sha256.Sum256(order)))
+}
+
+// Ref returns the ref that an order was first given, durably giving it this one if it is new.
+func (a Account) Ref(order []byte, ref string) (string, error) {
+	stored, err := os.ReadFile(a.refPath(order))
+	if errors.Is(err, fs.ErrNotExist) {
+		return ref, createFile(a.refPath(order), []byte(ref))
+	}
+	return string(stored), err
+}
+
+// Forget makes the same order a new one next time.
+func (a Account) Forget(order []byte) error {
+	if err := os.Remove(a.refPath(order)); err != nil {
+		return err
+	}
+	return syncFolder(filepath.Dir(a.refPath(order)))
+}
+
+// createFile makes a whole file appear durably, or fails with fs.ErrExist.
+func createFile(path string, content []byte) error {
+	folder := filepath.Dir(path)
+	if err := os.MkdirAll(folder, 0o700); err != nil {
+		return err
+	}
+	file, err := os.CreateTemp(folder, ".new-") // with mode 0600
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	_, err = file.Write(content)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := os.Link(file.Name(), path); err != nil {
+		return err
+	}
+	return syncFolder(folder)
+}
+
+func syncFolder(path string) error {
+	folder, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
+}
