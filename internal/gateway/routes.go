@@ -85,6 +85,7 @@ func (g *Gateway) routes() *http.ServeMux {
 	route(r, "GET /v1/base", "getBase", "Recent base blocks, with their forks.", (*call).baseBlocks)
 	r.events(mux)
 	r.genesis()
+	describeAmounts(config.Components.Schemas)
 
 	mux.Handle("GET /metrics", promhttp.HandlerFor(g.config.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "ok\n") })
@@ -151,6 +152,17 @@ func (r router) genesis() {
 	}, func(context.Context, *struct{}) (*output[any], error) {
 		return &output[any]{r.gateway.config.Genesis}, nil
 	})
+}
+
+// describeAmounts corrects huma, which overlooks the string option of a json tag.
+func describeAmounts(registry huma.Registry) {
+	for name, schema := range registry.Map() {
+		for field := range registry.TypeFromRef("#/components/schemas/" + name).Fields() {
+			if property, ok := strings.CutSuffix(field.Tag.Get("json"), ",string"); ok {
+				schema.Properties[property] = &huma.Schema{Type: huma.TypeString, Pattern: "^[0-9]+$", Description: "An amount, in decimal."}
+			}
+		}
+	}
 }
 
 // ready tells a load balancer whether every route can answer.

@@ -79,8 +79,12 @@ func TestBrowsersMayCallAndTheRoutesAreDescribed(t *testing.T) {
 
 	type parameter struct{ Name string }
 	description := as[struct {
-		Paths map[string]map[string]struct{ Parameters []parameter }
+		Paths      map[string]map[string]struct{ Parameters []parameter }
+		Components struct {
+			Schemas map[string]struct{ Properties map[string]struct{ Type any } }
+		}
 	}](s.get("/openapi.json"))
+	require.Equal(t, "string", description.Components.Schemas["Account"].Properties["balance"].Type)
 	require.Contains(t, description.Paths, "/v1/events")
 	require.Subset(t, description.Paths["/v1/transfers/batch"]["post"].Parameters, []parameter{{"wait"}, {"timeout"}, {api.SeenHeader}})
 }
