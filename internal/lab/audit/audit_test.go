@@ -225,9 +225,7 @@ func TestWhatIsAllowedIsNotAViolation(t *testing.T) {
 
 func TestWhatCannotBeCheckedIsSaid(t *testing.T) {
 	config := newWorld(t, plot{}).config()
-	dead := httptest.NewServer(nil)
-	dead.Close()
-	config.Gateways, config.Base, config.Lab, config.Histories = append(config.Gateways, dead.URL), nil, nil, nil
+	config.Gateways, config.Base, config.Lab, config.Histories = append(config.Gateways, "http://127.0.0.1:1"), nil, nil, nil
 	report, err := Run(t.Context(), config)
 	require.NoError(t, err)
 	for _, reason := range []string{"does not answer", "no base chain", "no lab's record", "no history"} {

@@ -1,12 +1,14 @@
 package load
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -108,9 +110,7 @@ func TestAGatewayThatNeverAnswersIsLeftAfterFiveSeconds(t *testing.T) {
 func TestADeadGatewayIsAvoided(t *testing.T) {
 	t.Parallel()
 	n := newFakeNetwork(10)
-	dead := n.gateway(t, nil)
-	dead.Close()
-	config := traceConfig(t, n, oneTransfer, dead.URL, n.gateway(t, nil).URL)
+	config := traceConfig(t, n, oneTransfer, "http://127.0.0.1:1", n.gateway(t, nil).URL)
 	_, err := Run(t.Context(), config)
 	require.NoError(t, err)
 	tries := recorded(t, config.History, history.OpTransfer)[0].Tries
@@ -247,6 +247,14 @@ func TestTheSignerUsesDevnetKeys(t *testing.T) {
 	chainID := ledger.Hash{7}
 	want := ledger.Payment{To: ledger.KeyOf(ledger.DevKey(4)), Amount: 5, Fee: 2, Nonce: 6}.Sign(chainID, ledger.DevKey(3))
 	require.Equal(t, want, newSigner(chainID, 2).sign(chainID, &op{from: 3, to: 4, amount: 5, nonce: 6}))
+}
+
+func TestAnEventThatIsCutShortIsNotTaken(t *testing.T) {
+	lines := bufio.NewScanner(strings.NewReader(": hello\n\nevent: block\nid: 7\ndata: {}\n\nevent: block\nid: 8\ndata: {"))
+	name, id, data, ok := nextEvent(lines)
+	require.Equal(t, []any{"block", "7", "{}", true}, []any{name, id, data, ok})
+	_, _, _, ok = nextEvent(lines)
+	require.False(t, ok, "resuming from its id would skip it")
 }
 
 func FuzzTraceLine(f *testing.F) {

@@ -1,0 +1,28 @@
+# An audit that is a second opinion
+
+An audit that calls the nodes' code agrees with their bugs. This one was written from the promises and
+docs/formats.md without reading the nodes' rules, sortition, finality or accounts, and a test keeps it
+from importing them. That also tests the documents: the ranking matched the nodes' on the first run. The
+state root did not, because it was written before its section was, on the guess that a missing subtree
+hashes like one of empty accounts. It is 32 zero bytes. The document's example is now a test.
+
+**Histories are read in any order.** Ten million transfers come with 40 million reads, too many to sort
+by client and time. But a client saw an older state exactly if it was shown some height before it sent a
+request that was answered with a lower one. Two times for each client and height decide that: when it was
+first shown, and when it last asked. So lines are parsed on every core and forgotten. This needs the
+load to note the time of sending before it reads the token, and the time of the reply after it keeps it.
+
+**Finality is judged without clocks.** Comparing the time of a `final` with base blocks' times would need
+synchronised machines and honest timestamps. A status names its base tip, so it can be judged on that very
+fork, orphaned or not. Lookups and events name none, so the load follows each with a status that may not
+say less.
+
+**The chain is read before the histories,** keeping each transfer's height and each account's past, so
+that every read is compared with the replay at its own height, not only at the end.
+
+## What it costs
+
+On a shared 32-core machine with other work running. `BenchmarkReplay`, 10 million transfers among 3
+million of 40 million accounts: 56 s, and 6.6 GB at the peak. That leaves out signatures and the
+histories, which use all cores. A whole audit of 764,450 transfers and 258,000 reads over 3 million
+accounts took 13 s.
