@@ -183,7 +183,7 @@ func call[T any](ctx context.Context, c *Client, r request, check func(*T) error
 		return nil, ctx.Err()
 	}
 	// Not %w: a refusal that the other gateways had no time to overrule must not pass for one.
-	return nil, fmt.Errorf("no gateway gave a good answer (%w); the last was %v", ctx.Err(), last)
+	return nil, fmt.Errorf("no gateway gave a good answer (%w); the last was %v", ctx.Err(), last) //nolint:errorlint // an old refusal must not pass for the outcome
 }
 
 func isRefusal(err error) bool {

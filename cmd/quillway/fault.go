@@ -35,7 +35,8 @@ The network:
   slow              VICTIMS for_ms    delay_ms and loss_percent disturb what they send
 
 Any node:
-  lying_signers     VICTIMS for_ms    vote for everything, and send bad votes and bad relays
+  lying_signers     VICTIMS for_ms    vote for everything, and send bad votes and bad relays;
+                                      with quiet=true or beside equivocate, they only vote
   kill              VICTIMS for_ms    lose power, and with it unsynced writes
   pause             VICTIMS for_ms    freeze
   wipe              VICTIMS for_ms    lose all but keys, configuration and genesis

@@ -61,7 +61,7 @@ func (s *site) listen(query, lastID string) (next func(name string) event, hangU
 	request, err := http.NewRequestWithContext(s.t.Context(), http.MethodGet, s.url+"/v1/events"+query, nil)
 	require.NoError(s.t, err)
 	request.Header.Set("Last-Event-ID", lastID)
-	response, err := http.DefaultClient.Do(request)
+	response, err := http.DefaultClient.Do(request) //nolint:bodyclose // hangUp closes it
 	require.NoError(s.t, err)
 	require.Equal(s.t, "text/event-stream", response.Header.Get("Content-Type"))
 	lines := bufio.NewScanner(response.Body)

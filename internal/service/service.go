@@ -21,8 +21,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyport/quillway/internal/base/simchain"
-	"github.com/tallyport/quillway/internal/gateway"
 	"github.com/tallyport/quillway/internal/finality"
+	"github.com/tallyport/quillway/internal/gateway"
 	"github.com/tallyport/quillway/internal/node"
 	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/ledger"

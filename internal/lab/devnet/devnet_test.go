@@ -2,6 +2,8 @@ package devnet_test
 
 import (
 	"context"
+	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -14,12 +16,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/lab/audit"
 	"github.com/tallyport/quillway/internal/lab/devnet"
 	"github.com/tallyport/quillway/internal/lab/devnet/devnettest"
 	"github.com/tallyport/quillway/internal/lab/fault"
 	"github.com/tallyport/quillway/internal/lab/load"
 	"github.com/tallyport/quillway/internal/lab/rig"
+	"github.com/tallyport/quillway/ledger"
 )
 
 func TestMain(m *testing.M) { devnettest.Main(m) }
@@ -216,6 +220,38 @@ func TestBlocksFlowBesideLyingSigners(t *testing.T) {
 		b.await("more blocks", func() bool { return b.Statuses(b.ctx)["signer-1"].Height > from+5 })
 		require.Positive(t, b.heal(report).Counts["forged_votes"])
 	})
+}
+
+// The drills show that 39% of liars cannot fork the chain. That means something
+// only because the same attack, with one point more, does.
+func TestTheLiarsAreStrongEnoughToForkTheChainAtFortyPercent(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, devnet.Options{Weights: []uint64{30, 30, 20, 20}, BaseInterval: time.Hour})
+	b.inject("lying_signers nodes=signer-2,signer-3 quiet=true")
+	b.inject("partition producer_side=all liars=all")
+	b.inject("equivocate")
+	b.await("the two honest signers to sign different blocks at one height", func() bool {
+		left, _ := rig.ReadSigned(devnet.RigFolder(b.Dir, "signer-0"))
+		right, _ := rig.ReadSigned(devnet.RigFolder(b.Dir, "signer-1"))
+		return slices.ContainsFunc(left, func(l rig.Signature) bool {
+			return slices.ContainsFunc(right, func(r rig.Signature) bool { return l.Height == r.Height && l.Hash != r.Hash })
+		})
+	})
+}
+
+func TestACensoredSenderGetsThroughByAHandOff(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, devnet.Options{Gateways: 1, BaseInterval: time.Hour})
+	report := b.inject("censor account=5")
+	transfer := ledger.Payment{Amount: 1}.Sign(b.Genesis.ChainID(), ledger.DevKey(5))
+	response, err := http.Post(b.node("gateway-0").URL+"/v1/transfers?wait=confirmed&timeout="+devnettest.Patience.String(),
+		"application/json", strings.NewReader(fmt.Sprintf(`{"transfer": "%x"}`, []byte(transfer))))
+	require.NoError(t, err)
+	defer response.Body.Close()
+	var result api.Result
+	require.NoError(t, json.NewDecoder(response.Body).Decode(&result))
+	require.NotZero(t, result.Height)
+	require.Positive(t, b.heal(report).Counts["transfers_dropped"])
 }
 
 func TestAVictimOfOverlappingFaultsStaysDownUntilTheLastEnds(t *testing.T) {

@@ -108,7 +108,7 @@ func (d *Devnet) aimLyingSigners(ctx context.Context, f *injection, roster fault
 			return fmt.Errorf("%s is not a signer", name)
 		}
 	}
-	d.assignLies(f, liar.Lie{ID: f.ID, Kind: f.Spec.Kind})
+	d.assignLies(f, liar.Lie{ID: f.ID, Kind: f.Spec.Kind, Quiet: f.Spec.Quiet})
 	return nil
 }
 

@@ -23,6 +23,7 @@ type Spec struct {
 	Split        []float64 `json:"split,omitempty"`
 	ProducerSide Word      `json:"producer_side,omitempty"` // a side's number, or "all"
 	Liars        string    `json:"liars,omitempty"`         // "all" if lying signers are to reach every side
+	Quiet        bool      `json:"quiet,omitempty"`         // lying signers forge nothing, so that they are still believed
 	Flaw         string    `json:"flaw,omitempty"`
 	Account      Word      `json:"account,omitempty"` // a devnet index or an address
 	Journal      string    `json:"journal,omitempty"` // whether a restored one is "visible" as a copy, or "hidden"
@@ -69,7 +70,7 @@ var parameters = map[string]string{
 	"equivocate":       "split for_ms",
 	"bad_block":        "flaw for_ms",
 	"censor":           "account for_ms",
-	"lying_signers":    victimKeys + " for_ms",
+	"lying_signers":    victimKeys + " quiet for_ms",
 	"partition":        "split producer_side liars for_ms",
 	"kill":             victimKeys + " for_ms",
 	"pause":            victimKeys + " for_ms",

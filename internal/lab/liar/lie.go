@@ -14,6 +14,8 @@ type Lie struct {
 	// Sides say who gets which version of a block; anyone else gets the first.
 	// Lying signers that are given them back each version before its own side.
 	Sides [][]ledger.Key `json:"sides,omitempty"`
+	// Quiet has a lying signer lie low, as it does once it has Sides.
+	Quiet bool `json:"quiet,omitempty"`
 	// Accomplices are lying signers, who get every version.
 	Accomplices []ledger.Key `json:"accomplices,omitempty"`
 

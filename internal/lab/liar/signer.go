@@ -33,7 +33,7 @@ type signerState struct {
 	mandate *ledger.Mandate    // the latest that it has heard of
 }
 
-func (l *Lie) colluding() bool { return len(l.Sides) > 0 }
+func (l *Lie) colluding() bool { return l.Quiet || len(l.Sides) > 0 }
 
 func (l *Liar) signerSends(frame []byte) []byte {
 	lie := l.lie("lying_signers")
