@@ -74,6 +74,7 @@ func newNamedDrillCommand(d *drill.Drill) *cobra.Command {
 	addDevnetFlags(flags, &config.Network)
 	bindTraffic(flags, &config.Load.Traffic)
 	flags.Lookup("duration").Usage = "the least time for which to send; the drill may need longer"
+	flags.Lookup("junk").Usage = "junk requests a second; -1 is 2 for each transfer"
 	flags.Lookup("seed").Usage = "of the traffic and the faults (default: a new one)"
 	flags.DurationVar(&config.Window, "window", config.Window, "the time after each fault for which waits are reported")
 	flags.IntVar(&config.Load.Subscribers, "subscribers", config.Load.Subscribers, "clients that follow the event stream, moving between gateways")

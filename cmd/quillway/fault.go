@@ -38,6 +38,7 @@ Any node:
   lying_signers     VICTIMS for_ms    vote for everything, and send bad votes and bad relays;
                                       with quiet=true or beside equivocate, they only vote
   kill              VICTIMS for_ms    lose power, and with it unsynced writes
+  stop              VICTIMS for_ms    shut down cleanly
   pause             VICTIMS for_ms    freeze
   wipe              VICTIMS for_ms    lose all but keys, configuration and genesis
   corrupt           VICTIMS for_ms    have half their files damaged

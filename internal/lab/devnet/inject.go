@@ -73,6 +73,7 @@ var kinds = map[string]kind{
 	"partition":        {aim: (*Devnet).aimPartition, lasting: true},
 	"slow":             {aim: aimVictims, lasting: true},
 	"kill":             {aim: aimVictims, lasting: true},
+	"stop":             {aim: aimVictims, strike: (*Devnet).stopVictims, lasting: true},
 	"pause":            {aim: aimVictims, lasting: true},
 	"full_disk":        {aim: aimVictims, lift: (*Devnet).proveFullDisk, lasting: true},
 	"wipe":             {aim: aimVictims, strike: (*Devnet).wipe},

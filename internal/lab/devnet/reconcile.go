@@ -66,6 +66,22 @@ func (d *Devnet) killVictims() {
 	}
 }
 
+// stopVictims asks each victim to stop, as its operator would.
+func (d *Devnet) stopVictims(_ context.Context, f *injection) error {
+	return d.change(func() error {
+		for _, name := range f.Victims {
+			m := d.member(name)
+			if p := m.process; p != nil {
+				m.process, m.paused = nil, false
+				if d.stopProcess(name, p); p.state.Success() {
+					f.count("stopped_cleanly", 1)
+				}
+			}
+		}
+		return nil
+	})
+}
+
 func (d *Devnet) pauseVictims() (err error) {
 	for _, m := range d.members {
 		f := d.faultOn(m, "pause")
@@ -84,7 +100,7 @@ func (d *Devnet) pauseVictims() (err error) {
 
 func (d *Devnet) launchMissing() (err error) {
 	for _, m := range d.members {
-		if m.process == nil && !m.died && d.faultOn(m, powerCuts...) == nil && d.faultOn(m, "pause") == nil {
+		if m.process == nil && !m.died && d.faultOn(m, powerCuts...) == nil && d.faultOn(m, "pause", "stop") == nil {
 			err = errors.Join(err, d.launch(m))
 		}
 	}

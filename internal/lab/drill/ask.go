@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/lab/devnet"
 )
 
 const (
@@ -19,33 +21,45 @@ const (
 
 // call makes one request: a POST of body, or a GET if that is nil.
 func call(ctx context.Context, url string, body, reply any) error {
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	return callWithin(ctx, askTimeout, url, body, reply)
+}
+
+func callWithin(ctx context.Context, timeout time.Duration, url string, body, reply any) error {
+	data, err := fetch(ctx, timeout, url, body)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(data, reply)
+}
+
+func fetch(ctx context.Context, timeout time.Duration, url string, body any) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	method, content := http.MethodGet, new(bytes.Buffer)
 	if body != nil {
 		method = http.MethodPost
 		if err := json.NewEncoder(content).Encode(body); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	request, err := http.NewRequestWithContext(ctx, method, url, content)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	request.Header.Set("Content-Type", "application/json")
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer response.Body.Close()
 	data, err := io.ReadAll(io.LimitReader(response.Body, maxReplyBytes))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if response.StatusCode >= http.StatusMultipleChoices {
-		return fmt.Errorf("%s %s: %s: %.200s", method, url, response.Status, data)
+		return nil, fmt.Errorf("%s %s: %s: %.200s", method, url, response.Status, data)
 	}
-	return json.Unmarshal(data, reply)
+	return data, nil
 }
 
 // Get decodes the answer of the first gateway that gives one.
@@ -79,3 +93,20 @@ func (r *Run) baseBlocks() []api.BaseBlock {
 	r.Get("/v1/base", &base)
 	return base.Blocks
 }
+
+// named returns the nodes of a role.
+func (r *Run) named(role string) (names []string) {
+	for _, node := range r.Net.Manifest().Nodes {
+		if node.Role == role {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}
+
+func (r *Run) node(name string) devnet.Node {
+	nodes := r.Net.Manifest().Nodes
+	return nodes[slices.IndexFunc(nodes, func(node devnet.Node) bool { return node.Name == name })]
+}
+
+func (r *Run) key(name string) string { return r.node(name).Key }

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/lab/fault"
+	"github.com/tallyport/quillway/internal/service"
 )
 
 func init() {
@@ -15,6 +17,12 @@ func init() {
 			config.Load.Traffic.Duration = time.Minute
 		}},
 		&Drill{Name: "reorg", About: "Two base reorgs, 3 deep, one upon the other, at peak load", Script: reorg, Tune: atPeak},
+		&Drill{Name: "late-commit", About: "Commitments land late, so that a tenure is extended; also a dead producer's", Script: lateCommit},
+		&Drill{Name: "withhold", About: "Base blocks are hidden and then shown at once; also while the producer is silent", Script: withhold},
+		&Drill{
+			Name: "split-base", About: "Signers see different base tips; also while the producer is dead",
+			Script: splitBase, Weights: quarters, MinSigners: 4,
+		},
 	)
 }
 
@@ -84,4 +92,69 @@ func (r *Run) orphanTenures(which string) {
 // orphaned returns the latest tenures whose base blocks have lost, newest first.
 func (r *Run) orphaned() []api.Tenure {
 	return slices.DeleteFunc(r.Tenures(), func(t api.Tenure) bool { return !t.Orphaned })
+}
+
+func lateCommit(r *Run) {
+	const blocks = 2
+	late := func(meanwhile func()) {
+		halt := r.Steady()
+		first := r.Status().Base.Height + 1
+		r.Inject("late_commit blocks=%d", blocks)
+		r.Heal(halt)
+		meanwhile()
+		r.Await("the late commitments to land", func() bool { return r.Status().Base.Height >= first+blocks })
+		r.Prove(slices.ContainsFunc(r.baseBlocks(), func(b api.BaseBlock) bool {
+			return b.Height > first && slices.ContainsFunc(b.Commitments, func(c api.Commitment) bool { return c.Late })
+		}), "no commitment landed late")
+	}
+	r.Scene("the tenure is extended", Unnoticed, func() { late(func() {}) })
+	r.Scene("a dead producer's tenure is extended", HandOff, func() {
+		var kill fault.Report
+		late(func() { kill = r.Inject("kill role=producer pick=current") })
+		r.Restart(kill)
+	})
+}
+
+func withhold(r *Run) {
+	const blocks = 2
+	hidden := func(meanwhile func()) {
+		halt := r.Steady()
+		tip := r.Status().Base.Height
+		r.Inject("withhold blocks=%d", blocks)
+		r.Heal(halt)
+		meanwhile()
+		r.Await("the hidden base blocks", func() bool { return r.Status().Base.Height >= tip+blocks })
+		// Had the first been shown when it was mined, its winner would have had a tenure.
+		r.Prove(!slices.ContainsFunc(r.Tenures(), func(t api.Tenure) bool { return t.BaseHeight != nil && *t.BaseHeight == tip+1 }),
+			"base block %d had a tenure", tip+1)
+	}
+	r.Scene("shown at once", Unnoticed, func() { hidden(func() {}) })
+	r.Scene("and the producer is silent", HandOff, func() {
+		hidden(func() { r.Heal(r.replaced(r.Inject("silence_producer"))) })
+	})
+}
+
+func splitBase(r *Run) {
+	split := func(shares string, meanwhile func()) {
+		halt := r.Steady() // so that the forks stay one block deep, and the split's end decides
+		f := r.Inject("split_base split=%s for_ms=%d", shares, (10 * r.Net.Genesis.BlockInterval()).Milliseconds())
+		r.Await("signers to see different base tips", func() bool {
+			return r.baseTipOf(f.Sides[0].Nodes[0]) != r.baseTipOf(f.Sides[1].Nodes[0])
+		})
+		meanwhile()
+		r.Heal(f)
+		r.Heal(halt)
+		r.AwaitBaseBlocks(1)
+	}
+	r.Scene("two halves", Unnoticed, func() { split("0.5,0.5", func() {}) })
+	r.Scene("a quorum sees the fork that loses", Unnoticed, func() { split("0.3,0.7", func() {}) })
+	r.Scene("two halves, and the producer dies", HandOff, func() {
+		split("0.5,0.5", func() { r.Restart(r.replaced(r.Inject("kill role=producer pick=current"))) })
+	})
+}
+
+func (r *Run) baseTipOf(signer string) string {
+	var state service.State
+	r.Await(signer+" to answer", func() bool { return call(r.ctx, r.node(signer).URL+"/state", nil, &state) == nil })
+	return state.BaseHash.String()
 }

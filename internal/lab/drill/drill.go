@@ -91,6 +91,9 @@ func (d *Drill) weigh(options devnet.Options) (devnet.Options, error) {
 // weightPerPercent is large enough that rounding moves no share noticeably.
 const weightPerPercent = 100_000
 
+// quarters can be split 50/50, 55/45, 70/30 and 75/25.
+var quarters = inGroups(30, 25, 25, 20)
+
 // inGroups deals signers round groups that hold the given percentages of weight.
 func inGroups(percents ...float64) func(signers int) []uint64 {
 	return func(signers int) (weights []uint64) {

@@ -18,7 +18,6 @@ func small(t *testing.T, d *Drill) Config {
 	network.Program, network.Dir = devnettest.Program(t), t.TempDir()
 	network.Signers, network.Accounts = max(4, d.MinSigners), 1000
 	network.BlockInterval, network.BaseInterval = 500*time.Millisecond, 3*time.Second
-	traffic.JunkRate = traffic.JunkRate * 100 / traffic.Rate
 	traffic.Rate, traffic.ReadRate, traffic.Duration = 100, 100, 0
 	config.Load.WarmUp, config.Load.Patience = 0, patience
 	config.Window, config.Progress = time.Second, t.Output()

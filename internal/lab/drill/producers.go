@@ -1,10 +1,13 @@
 package drill
 
 import (
+	"encoding/hex"
 	"slices"
+	"time"
 
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/lab/fault"
+	"github.com/tallyport/quillway/ledger"
 )
 
 func init() {
@@ -12,8 +15,10 @@ func init() {
 		&Drill{Name: "silent-producer", About: "The producer goes silent, dies, or freezes and wakes; also when no base block comes", Script: silentProducer},
 		&Drill{
 			Name: "equivocation", About: "The producer sends two versions of a block, with and without a partition, at peak load",
-			Script: equivocation, Tune: atPeak, Weights: inGroups(30, 25, 25, 20), MinSigners: 4,
+			Script: equivocation, Tune: atPeak, Weights: quarters, MinSigners: 4,
 		},
+		&Drill{Name: "bad-block", About: "The producer proposes each kind of invalid block", Script: badBlock},
+		&Drill{Name: "censor", About: "The producer leaves out one sender, and no base block comes to replace it", Script: censor},
 	)
 }
 
@@ -78,16 +83,64 @@ func (r *Run) equivocate(split string) {
 	r.Heal(halt)
 }
 
+func badBlock(r *Run) {
+	for _, flaw := range []string{"overdraft", "bad_signature", "bad_root"} {
+		r.Scene(flaw, HandOff, func() {
+			halt := r.Steady()
+			lie := r.Inject("bad_block flaw=%s", flaw)
+			r.awaitDeed(lie, "bad_blocks")
+			r.Heal(r.replaced(lie))
+			r.Heal(halt)
+		})
+	}
+	r.AwaitBaseBlocks(1)
+	r.Scene("omit_orphaned", HandOff, func() {
+		halt := r.Steady()
+		lie := r.Inject("bad_block flaw=omit_orphaned")
+		r.awaitDeed(lie, "bad_blocks")
+		r.replaced(lie)
+		// That was a block beside the newest. Now the winner of a reorg tries it on a whole tenure.
+		r.AwaitBlocks(2)
+		told := r.deeds(lie, "bad_blocks")
+		r.Inject("reorg depth=1")
+		r.Await("the reorg's winner to leave out the orphaned blocks", func() bool { return r.deeds(lie, "bad_blocks") > told })
+		r.AwaitBlocks(2)
+		r.Heal(lie)
+		r.Heal(halt)
+	})
+}
+
+func censor(r *Run) {
+	const sender, within = 0, 20 * time.Second
+	r.Scene("one sender is left out", HandOff, func() {
+		halt := r.Steady()
+		lie := r.Inject("censor account=%d", sender)
+		payment := ledger.Payment{To: ledger.KeyOf(ledger.DevKey(sender + 1)), Amount: 1, Fee: r.Net.Genesis.MinFee}
+		request := api.SubmitRequest{Transfer: hex.EncodeToString(payment.Sign(r.Net.Genesis.ChainID(), ledger.DevKey(sender)))}
+		var result api.Result
+		sent := time.Now()
+		r.Must(call(r.ctx, r.Net.Manifest().Gateways[0]+"/v1/transfers", request, &result))
+		r.Await("the censored transfer to be confirmed", func() bool {
+			return call(r.ctx, r.Net.Manifest().Gateways[0]+"/v1/transfers/"+result.ID, nil, &result) == nil && result.Height > 0
+		})
+		r.Time("censored_wait", time.Since(sent), within)
+		lie = r.Heal(lie)
+		r.Prove(r.Block(result.Height).Producer != r.key(lie.Victims[0]), "the censor included the transfer itself")
+		r.Heal(halt)
+	})
+}
+
 // awaitDeed returns once a liar has told its lie.
 func (r *Run) awaitDeed(f fault.Report, deed string) {
-	r.Await("the liar's first "+deed, func() bool {
-		for _, status := range r.Net.Statuses(r.ctx, r.named("producer")...) {
-			if status.Deeds[f.ID][deed] > 0 {
-				return true
-			}
-		}
-		return false
-	})
+	r.Await("the liar's first "+deed, func() bool { return r.deeds(f, deed) > 0 })
+}
+
+// deeds counts how often producers have told a fault's lie.
+func (r *Run) deeds(f fault.Report, deed string) (count uint64) {
+	for _, status := range r.Net.Statuses(r.ctx, r.named("producer")...) {
+		count += status.Deeds[f.ID][deed]
+	}
+	return count
 }
 
 // awaitEvidence returns once every gateway shows a proof that convicts the node.
@@ -99,14 +152,4 @@ func (r *Run) awaitEvidence(liar string) {
 			return call(r.ctx, gateway+"/v1/evidence", nil, &list) == nil && slices.ContainsFunc(list.Evidence, convicts)
 		})
 	}
-}
-
-// named returns the nodes of a role.
-func (r *Run) named(role string) (names []string) {
-	for _, node := range r.Net.Manifest().Nodes {
-		if node.Role == role {
-			names = append(names, node.Name)
-		}
-	}
-	return names
 }

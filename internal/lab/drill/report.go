@@ -35,6 +35,7 @@ var (
 const (
 	afterPartition = 5 * time.Second // for blocks to resume
 	afterRestart   = 8 * time.Second
+	backTarget     = 20 * time.Second // for a node to catch up
 	backlogTarget  = 15 * time.Second
 )
 
@@ -61,8 +62,14 @@ type Figure struct {
 
 func (f *Figure) missed() bool { return f.Target > 0 && f.Value > f.Target }
 
-// Figure reports a value of the present scene.
+// Figure reports a value of the present scene. Of several with one name, the highest counts.
 func (r *Run) Figure(name string, value float64, unit string, target float64) *Figure {
+	for _, figure := range r.report.Figures {
+		if figure.Scene == r.scene && figure.Name == name {
+			figure.Value = max(figure.Value, value)
+			return figure
+		}
+	}
 	figure := &Figure{r.scene, name, value, unit, target}
 	r.report.Figures = append(r.report.Figures, figure)
 	return figure

@@ -57,6 +57,9 @@ func (d *Drill) Run(ctx context.Context, config Config) (_ *Report, err error) {
 	traffic := &config.Load.Traffic
 	traffic.Seed = cmp.Or(traffic.Seed, uint64(rand.Uint32())+1)
 	traffic.FirstAccount = max(traffic.FirstAccount, ownAccounts)
+	if traffic.JunkRate < 0 {
+		traffic.JunkRate = junkPerTransfer * traffic.Rate
+	}
 	config.Progress = cmp.Or(config.Progress, io.Discard)
 	r := &Run{
 		Config: config, Random: rand.New(rand.NewPCG(traffic.Seed, 0)),
@@ -134,6 +137,9 @@ func (r *Run) play(script func(*Run)) {
 // confirmation as final without waiting six base intervals.
 func awaitFinality(r *Run) {
 	const pace = 500 * time.Millisecond // enough for a producer to post an anchor
+	for _, gateway := range r.Net.Manifest().Gateways {
+		r.watch.poll(r.ctx, gateway) // the load may have heard of a block before the watch did
+	}
 	last, mined := r.Status().Height, time.Now()
 	r.Await(fmt.Sprintf("block %d to be final", last), func() bool {
 		if time.Since(mined) > pace {

@@ -96,7 +96,7 @@ func (r *Run) Inject(format string, args ...any) fault.Report {
 	r.Must(err)
 	f := r.inject(spec)
 	if spec.WeightShare > 0 {
-		r.reached("weight_share", f.WeightShare, spec.WeightShare)
+		r.reached(spec.Kind+"_share", f.WeightShare, spec.WeightShare)
 	}
 	if spec.Liars == "" { // or else the split is of the honest weight alone
 		for i, share := range spec.Split {
@@ -126,8 +126,15 @@ func (r *Run) Heal(f fault.Report) fault.Report {
 	r.Must(err)
 	f, err = r.Net.Await(r.ctx, f.ID)
 	r.Must(err)
-	r.Say("%s has ended %v", f.Spec.Kind, f.Counts)
+	r.Say("%s has ended%s", f.Spec.Kind, describeCounts(f.Counts))
 	return f
+}
+
+func describeCounts(counts map[string]uint64) (text string) {
+	for _, what := range slices.Sorted(maps.Keys(counts)) {
+		text += fmt.Sprintf("; %s: %d", what, counts[what])
+	}
+	return text
 }
 
 // Await returns once a condition holds. If that takes too long, or a node dies
@@ -219,18 +226,17 @@ func (r *Run) Stopped(f fault.Report) {
 // came again and how soon all that was sent in the meantime was confirmed.
 func (r *Run) Resume(f fault.Report, within time.Duration) {
 	healed := time.Now()
-	r.Heal(f)
+	if f.Spec.Kind == "partition" {
+		r.Heal(f)
+	} else {
+		r.Restart(f)
+	}
+	r.resumed(healed, within)
+}
+
+func (r *Run) resumed(healed time.Time, within time.Duration) {
 	r.AwaitBlocks(1)
 	r.Time("resumed", r.watch.firstAfter(healed).Sub(healed), within)
 	backlog := r.Time("backlog_cleared", 0, backlogTarget)
 	r.later = append(r.later, func(result *load.Result) { backlog.Value = backlogMs(result, healed) })
-}
-
-func (r *Run) key(name string) string {
-	for _, node := range r.Net.Manifest().Nodes {
-		if node.Name == name {
-			return node.Key
-		}
-	}
-	return ""
 }

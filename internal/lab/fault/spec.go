@@ -73,6 +73,7 @@ var parameters = map[string]string{
 	"lying_signers":    victimKeys + " quiet for_ms",
 	"partition":        "split producer_side liars for_ms",
 	"kill":             victimKeys + " for_ms",
+	"stop":             victimKeys + " for_ms",
 	"pause":            victimKeys + " for_ms",
 	"wipe":             victimKeys + " for_ms",
 	"restore":          victimKeys + " journal for_ms",
