@@ -22,7 +22,7 @@ func (w *world) calm() time.Duration {
 		return 0
 	}
 	w.log("calm")
-	w.calmed, w.network.weather, w.network.cuts, w.base.withheld = true, weather{}, nil, w.dice.IntN(2)
+	w.calmed, w.network, w.base.withheld = true, network{latency: w.network.latency}, w.dice.IntN(2)
 	if w.oracle.height() == 0 && w.base.rival != nil {
 		w.reorg(0) // with no turn to fall back on, signers must agree on a base tip
 	}

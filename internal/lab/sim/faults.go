@@ -25,6 +25,10 @@ var faults = []fault{
 	{"bad weather", (*world).spoilWeather},
 	{"partition", func(w *world, _ *node) func() { return w.partition(w.dice.some(), w.drawOutage()) }},
 	{"isolation", func(w *world, n *node) func() { return w.partition(n.alone(), w.drawOutage()) }},
+	{"two audiences", func(w *world, _ *node) func() { return w.divide(w.plot.favoured) }},
+	{"defection", (*world).defect},
+	{"fickle votes", (*world).makeFickle},
+	{"fickle votes", (*world).makeFickle},
 	{"one-way cut", func(w *world, _ *node) func() {
 		return w.sever(cut{w.dice.some(), w.dice.some(), allTraffic &^ connections})
 	}},
@@ -65,6 +69,7 @@ func (w *world) storm() {
 		w.after(d.between(time.Second, 3*time.Second), pick(d, w.nodes...).crash)
 	}
 	w.keepMining(baseInterval)
+	w.plot.tidy = d.chance(30)
 	w.keepPlotting()
 	for range w.sets[1:] {
 		w.after(d.between(0, switchesBy), w.offerSwitch)
@@ -119,6 +124,37 @@ func (w *world) blackout(*node) func() {
 		n.crash()
 	}
 	return w.startAll
+}
+
+// divide is a partition that the liars straddle.
+func (w *world) divide(side group) (heal func()) {
+	one, other, kinds := side&^w.liars, ^side&^w.liars, w.drawOutage()
+	out, in := w.sever(cut{one, other, kinds}), w.sever(cut{other, one, kinds})
+	return func() { out(); in() }
+}
+
+// defect lets some nodes fall behind, and then has one from the other side come back among them.
+func (w *world) defect(n *node) func() {
+	behind := w.dice.some() &^ n.alone()
+	heal := w.divide(behind)
+	w.after(w.dice.between(time.Second, 6*time.Second), func() {
+		heal()
+		w.strike(fault{"defection", func(w *world, n *node) func() {
+			if w.dice.chance(70) {
+				w.wipe(n)
+			}
+			n.crash()
+			n.start()
+			return w.divide(behind | n.alone())
+		}}, n)
+	})
+	return nil
+}
+
+// makeFickle lasts for the rest of the storm, since it takes several turns to tell.
+func (w *world) makeFickle(*node) func() {
+	w.network.fickle = w.dice.Uint64() | 1
+	return nil
 }
 
 // loneWitness lets one node alone see a step's votes, and tell nobody: the story behind every lock.

@@ -81,13 +81,33 @@ func (w *world) useRetiredKeys() {
 	for _, m := range w.withRole(tenure.Signer) {
 		serves := func(set *ledger.SignerSet) bool { _, member := set.Index(m.key); return member }
 		if !w.plot.retired.has(m.id) && !slices.ContainsFunc(inOffice, serves) {
-			w.log("%s is retired, and its key is sold", m.name)
-			w.plot.retired, w.liars, m.lies = w.plot.retired|m.alone(), w.liars|m.alone(), understates
+			w.retire(m, final)
 		}
 	}
 	for _, n := range w.nodes {
 		n.temptSleepers()
 	}
+}
+
+// retire may instead switch a signer off for good, if its successors have the chain.
+func (w *world) retire(m *member, final uint64) {
+	w.plot.retired, w.liars, m.lies = w.plot.retired|m.alone(), w.liars|m.alone(), understates
+	var informed group
+	for _, n := range w.nodes {
+		if n.disk.tip().Height >= final {
+			informed |= n.alone()
+		}
+	}
+	if !isQuorum(informed, w.oracle.chain[final].Signers) || !w.plot.tidy {
+		w.log("%s is retired, and its key is sold", m.name)
+		return
+	}
+	w.log("%s is retired, and switched off", m.name)
+	m.lies = 0
+	for _, n := range m.nodes {
+		n.hears = 0
+	}
+	w.rewire()
 }
 
 func (n *node) temptSleepers() {

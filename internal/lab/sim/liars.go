@@ -37,6 +37,7 @@ type plot struct {
 	pledged   []*tenure.Proof  // certificates seen, for later misuse
 	overheard []tenure.Message // a sample of all that was said
 	retired   group            // keys that the base chain has finally put out of office
+	tidy      bool             // retired signers are switched off, where otherwise their keys are sold
 }
 
 func (p *plot) shuns(liar *node, id int) bool { return liar.lies&shuns != 0 && !p.favoured.has(id) }
@@ -59,6 +60,9 @@ func (w *world) keepPlotting() {
 // reformSigners has the lying signers follow the rules from now on.
 func (w *world) reformSigners() {
 	for _, m := range w.withRole(tenure.Signer) {
+		if w.plot.retired.has(m.id) {
+			continue
+		}
 		m.lies, m.nodes[0].hears = 0, everyone
 		for _, twin := range m.nodes[1:] {
 			twin.hears = 0

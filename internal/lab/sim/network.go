@@ -65,6 +65,40 @@ type network struct {
 	latency time.Duration // at most, one way; messages overtake each other within it
 	weather weather
 	cuts    []*cut
+	fickle  uint64 // unless zero, draws an audience for each step of each turn
+}
+
+// audience is who may hear a message. A fickle network shows each step's votes, and the certificate
+// of them, to a few nodes only, so that turn after turn ends with the signers locked differently.
+func (net *network) audience(message tenure.Message) group {
+	if net.fickle == 0 {
+		return everyone
+	}
+	switch m := message.(type) {
+	case *tenure.Vote:
+		return net.audienceOf(m.Statement)
+	case *tenure.Status:
+		if m.Decided != nil {
+			return net.audienceOf(m.Decided.Statement)
+		} else if m.Pledged != nil {
+			return net.audienceOf(m.Pledged.Statement)
+		}
+	}
+	return everyone
+}
+
+func (net *network) audienceOf(step ledger.Statement) group {
+	step.Hash = ledger.Hash{}
+	a := mix(net.fickle, digest(step))
+	b, c := mix(a, 1), mix(a, 2)
+	switch choice := mix(a, 3) % 4; {
+	case step.Kind == ledger.KindSign:
+		return everyone
+	case step.Kind == ledger.KindPledge:
+		return group([]uint64{a & b, a, a | b, a | b | c}[choice])
+	default:
+		return group([]uint64{0, a & b & c, a & b, a}[choice])
+	}
 }
 
 func (w *world) delay() time.Duration {
@@ -155,11 +189,11 @@ func (n *node) send(to []ledger.Key, message tenure.Message) {
 }
 
 func (n *node) transmit(to []ledger.Key, message tenure.Message) {
-	w, kind := n.world, trafficOf(message)
+	w, kind, audience := n.world, trafficOf(message), n.world.network.audience(message)
 	var event tenure.Event = tenure.Received{From: n.key, Message: message}
 	for _, key := range to {
 		for _, peer := range w.members[idOf(key)].nodes {
-			if n.links[peer.id] == 0 || !w.passes(n, peer, kind) || w.dice.chance(w.network.weather.lossPercent) {
+			if n.links[peer.id] == 0 || !audience.has(peer.id) || !w.passes(n, peer, kind) || w.dice.chance(w.network.weather.lossPercent) {
 				continue
 			}
 			peer.post(w.delay(), event)

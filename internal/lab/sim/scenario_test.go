@@ -1,0 +1,309 @@
+package sim
+
+import (
+	"bytes"
+	"regexp"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/internal/tenure"
+	"github.com/tallyport/quillway/ledger"
+)
+
+const interval = 2 * time.Second
+
+// script runs a world in which nothing goes wrong unless the test says so. The promises are checked
+// at every step, as in a seeded run, and a failure prints the story.
+type script struct {
+	*world
+	t                  *testing.T
+	signers, producers []*node
+}
+
+// newScript starts three producers and some signers. Each list of weights is a signer set, where 0
+// leaves a signer out.
+func newScript(t *testing.T, sets ...[]uint64) *script {
+	d, c, trace := newDice(1), &cast{interval: interval}, new(bytes.Buffer)
+	signers := c.addMany(d, tenure.Signer, len(sets[0]))
+	c.addMany(d, tenure.Producer, 3)
+	for _, weights := range sets {
+		c.addSet(slices.DeleteFunc(slices.Clone(signers), func(m *member) bool { return weights[m.id] == 0 }),
+			slices.DeleteFunc(slices.Clone(weights), func(weight uint64) bool { return weight == 0 }))
+	}
+	w := newWorld(d, c, trace)
+	w.network.latency, w.diskTime = 40*time.Millisecond, 5*time.Millisecond
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Logf("\n%s", regexp.MustCompile(`.*<-.*\n`).ReplaceAll(trace.Bytes(), nil))
+		}
+	})
+	s := &script{w, t, w.nodes[:len(signers)], w.nodes[len(signers):]}
+	s.startAll()
+	s.blocksFlow(3)
+	return s
+}
+
+func equal(signers int) []uint64 { return slices.Repeat([]uint64{1}, signers) }
+
+func groupOf(nodes ...*node) (g group) {
+	for _, n := range nodes {
+		g |= n.alone()
+	}
+	return g
+}
+
+// until returns how much simulated time it took.
+func (s *script) until(what string, done func() bool) time.Duration {
+	s.t.Helper()
+	began := s.now
+	reached := s.runUntil(CalmBound, done)
+	require.Nil(s.t, s.violation)
+	require.True(s.t, reached, "it never came about that %s:%s", what, s.rollCall())
+	return s.now - began
+}
+
+// blocksFlow returns the longest wait for one of them.
+func (s *script) blocksFlow(count int) (longest time.Duration) {
+	s.t.Helper()
+	for range count {
+		height := s.oracle.height()
+		longest = max(longest, s.until("a block is signed", func() bool { return s.oracle.height() > height }))
+	}
+	return longest
+}
+
+func (s *script) nothingIsSigned(span time.Duration) {
+	s.t.Helper()
+	height := s.oracle.height()
+	s.runFor(span)
+	require.Nil(s.t, s.violation)
+	require.Equal(s.t, height, s.oracle.height())
+}
+
+func (s *script) becomes(n *node, phase tenure.Phase) {
+	s.t.Helper()
+	s.until(n.name+" is "+phase.String(), func() bool { return n.up() && n.state.Phase == phase })
+}
+
+func (s *script) tip() *ledger.Tip { return s.oracle.chain[s.oracle.height()] }
+
+func (s *script) producer() *node { return s.members[idOf(s.tip().Producer)].nodes[0] }
+
+func (s *script) turnsLiar(n *node, lies lies) { n.lies, s.liars = lies, s.liars|n.alone() }
+
+func TestAPlannedChangeOfTenureLeavesNoGap(t *testing.T) {
+	s := newScript(t, equal(7))
+	producers := map[*node]bool{}
+	for range 10 {
+		s.reorg(0)
+		require.Less(t, s.blocksFlow(4), interval+200*time.Millisecond)
+		require.Equal(t, s.base.tip.turn, s.tip().Turn)
+		producers[s.producer()] = true
+	}
+	require.Greater(t, len(producers), 1)
+}
+
+func TestAReorgAdoptsTheOrphanedTenures(t *testing.T) {
+	s := newScript(t, equal(7))
+	for range 3 {
+		s.reorg(0)
+		s.blocksFlow(4)
+	}
+	orphan := s.tip()
+
+	s.reorg(3)
+	require.Less(t, s.blocksFlow(4), interval+200*time.Millisecond)
+	require.Equal(t, s.base.tip.turn, s.tip().Turn)
+	require.Equal(t, orphan.Hash, s.producer().disk.chain[orphan.Height].Hash)
+}
+
+func TestAFailedProducerIsReplacedWithoutABaseBlock(t *testing.T) {
+	for _, failure := range []struct {
+		name  string
+		fail  func(*script, *node)
+		cause ledger.Cause
+	}{
+		{"frozen", func(_ *script, n *node) { n.pause() }, ledger.CauseSilent},
+		{"dead", func(_ *script, n *node) { n.crash() }, ledger.CauseSilent},
+		{"restarted", func(_ *script, n *node) { n.crash(); n.start() }, ledger.CauseResigned},
+		{"only heartbeats", func(s *script, n *node) { s.sever(cut{n.alone(), everyone, proposals}) }, ledger.CauseLate},
+		{"withholding its block", func(s *script, n *node) { s.sever(cut{n.alone(), everyone, bodies}) }, ledger.CauseStuck},
+		{"invalid", func(s *script, n *node) { s.turnsLiar(n, spoils) }, ledger.CauseInvalid},
+	} {
+		t.Run(failure.name, func(t *testing.T) {
+			s := newScript(t, equal(7))
+			s.runFor(interval / 2)
+			failed, gap := s.producer(), interval/2
+
+			failure.fail(s, failed)
+			for blocks := 0; s.producer() == failed && blocks < 20; blocks++ {
+				gap += s.blocksFlow(1)
+				require.Less(t, gap, 5*time.Second)
+				gap = 0
+			}
+			require.NotSame(t, failed, s.producer())
+			require.Equal(t, failure.cause, s.tip().Tenure.Cause)
+		})
+	}
+}
+
+func TestTwoBlocksForTwoHalvesCostOnlyTime(t *testing.T) {
+	s := newScript(t, equal(10))
+	s.runFor(interval / 2)
+	liar, half := s.producer(), groupOf(s.signers[:5]...)
+
+	s.turnsLiar(liar, equivocates)
+	s.plot.favoured = half
+	heal := s.divide(half)
+	s.nothingIsSigned(30 * time.Second)
+	one, other := s.signers[0].disk.record.Pledge, s.signers[9].disk.record.Pledge
+	require.Equal(t, one.Height, other.Height)
+	require.NotEqual(t, one.Hash, other.Hash)
+
+	heal()
+	require.Less(t, s.blocksFlow(3), 5*time.Second)
+	require.NotSame(t, liar, s.producer())
+	require.Equal(t, liar.key, s.signers[0].disk.evidence[0].Author)
+}
+
+func TestABlockThatOneSignerSignedIsTheOneThatWins(t *testing.T) {
+	s := newScript(t, equal(4))
+	s.runFor(interval / 2)
+	witness, height := s.signers[0], s.oracle.height()+1
+
+	heal := s.sever(cut{everyone, ^witness.alone(), locks})
+	s.sever(cut{witness.alone(), everyone, statuses})
+	s.until("the witness signs", func() bool { return witness.disk.guard.Height == height })
+	witness.crash()
+	s.producer().crash()
+	s.runFor(time.Second / 2)
+	heal()
+
+	s.blocksFlow(2)
+	require.Equal(t, witness.disk.guard.Hash, s.oracle.chain[height].Hash)
+}
+
+func TestQuorumsGoByWeight(t *testing.T) {
+	s := newScript(t, []uint64{30, 30, 10, 10, 10, 9, 1})
+	s.runFor(interval / 2)
+
+	for _, n := range s.signers[3:] {
+		n.crash()
+	}
+	s.blocksFlow(3) // three of seven, with 70%
+	s.runFor(interval / 2)
+
+	s.signers[2].crash()
+	s.signers[5].start()
+	s.nothingIsSigned(20 * time.Second) // 69%
+
+	s.signers[6].start()
+	s.blocksFlow(3)
+}
+
+func TestAWipedSignerSitsOutOneHeight(t *testing.T) {
+	s := newScript(t, equal(4))
+	wiped, height := s.signers[0], s.oracle.height()+1
+	heal := s.sever(cut{everyone, everyone, pledges})
+	s.until("it pledges", func() bool { return wiped.disk.record.Pledge.Height == height })
+
+	wiped.erase(true, true)
+	wiped.start()
+	s.becomes(wiped, tenure.SittingOut)
+	s.signers[1].pause()
+	heal()
+	s.nothingIsSigned(20 * time.Second) // it would be the third of four, but it may have voted already
+
+	s.signers[1].resume()
+	s.becomes(wiped, tenure.Active)
+	require.GreaterOrEqual(t, wiped.state.Height, height)
+	s.signers[1].pause()
+	s.blocksFlow(3)
+}
+
+func TestALoneWipedSignerWaitsForItsOperator(t *testing.T) {
+	s := newScript(t, equal(1))
+	s.runFor(interval / 2)
+
+	s.signers[0].erase(true, true)
+	s.signers[0].start()
+	s.nothingIsSigned(30 * time.Second)
+
+	s.signers[0].acceptLostVotes()
+	s.blocksFlow(3)
+}
+
+func TestAWholeClusterRestartsAtAnyMomentOfSigning(t *testing.T) {
+	for moment := time.Duration(0); moment < 160*time.Millisecond; moment += 4 * time.Millisecond {
+		s := newScript(t, equal(4))
+		height := s.oracle.height() + 1
+		s.until("the first pledge is saved", func() bool {
+			return slices.ContainsFunc(s.signers, func(n *node) bool { return n.disk.record.Pledge.Height == height })
+		})
+		s.runFor(moment)
+
+		restart := s.blackout(nil)
+		restart()
+		require.Less(t, s.blocksFlow(2), 8*time.Second)
+	}
+}
+
+func TestANewSignerSetTakesOverWithoutTheOld(t *testing.T) {
+	s := newScript(t, []uint64{1, 1, 1, 1, 0, 0, 0}, []uint64{0, 0, 0, 3, 3, 2, 2})
+
+	s.offerSwitch()
+	require.Less(t, s.blocksFlow(1), interval+200*time.Millisecond)
+	require.NotNil(t, s.tip().Switch)
+	s.runFor(interval / 4)
+	for _, n := range s.signers[:3] {
+		n.crash()
+	}
+	require.Less(t, s.blocksFlow(3), interval+200*time.Millisecond)
+}
+
+func TestASignerThatSleptThroughSwitchesKeepsItsVotes(t *testing.T) {
+	s := newScript(t, []uint64{0, 1, 1, 1, 1}, []uint64{1, 1, 1, 1, 1}, []uint64{2, 1, 2, 2, 2})
+	sleeper := s.signers[1] // first in its old set; in the new ones that bit is another signer's
+	sleeper.crash()
+	s.offerSwitch()
+	s.offerSwitch()
+	s.blocksFlow(4)
+
+	sleeper.start()
+	s.becomes(sleeper, tenure.Active)
+	require.Zero(t, s.counts["old disk exposed"])
+}
+
+func TestRetiredKeysGetNoSignatureFromASleeper(t *testing.T) {
+	s := newScript(t, []uint64{1, 1, 1, 1, 0, 0, 0}, []uint64{0, 0, 0, 1, 1, 1, 1})
+	sleeper := s.signers[3]
+	sleeper.crash()
+	s.offerSwitch()
+	for range 2 + ledger.FinalDepth {
+		s.blocksFlow(2)
+		s.reorg(0)
+	}
+	s.useRetiredKeys()
+	retired := groupOf(s.signers[:3]...)
+	require.Equal(t, retired, s.plot.retired)
+
+	for _, n := range s.signers[:3] {
+		n.disk.chain = n.disk.chain[:1] // they will not hand over the true chain
+		n.crash()
+		n.start()
+	}
+	rejoin := s.partition(retired|sleeper.alone(), allTraffic)
+	sleeper.start()
+	s.becomes(sleeper, tenure.CatchingUp)
+	for range 20 {
+		s.useRetiredKeys()
+		s.runFor(time.Second / 2)
+	}
+	require.Positive(t, s.counts["rival certified by retired keys"])
+
+	rejoin()
+	s.becomes(sleeper, tenure.Active)
+}
