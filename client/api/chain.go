@@ -60,6 +60,12 @@ type Blocks struct {
 	Blocks []Block `json:"blocks" nullable:"false" doc:"Newest first."`
 }
 
+// BlockTransfers answers GET /v1/blocks/{height}/transfers.
+type BlockTransfers struct {
+	Transfers     []Transfer `json:"transfers" nullable:"false" doc:"In the block's order."`
+	TransferCount uint32     `json:"transfer_count" doc:"Of the whole block."`
+}
+
 // Certificate is the sum of the votes of 70% of weight.
 type Certificate struct {
 	Signers   []int  `json:"signers" nullable:"false" doc:"Indexes into the signer set."`
@@ -139,12 +145,12 @@ type EvidenceList struct {
 
 // Evidence proves that somebody lied.
 type Evidence struct {
-	Kind      string   `json:"kind" enum:"propose,pledge,lock,sign,rival" doc:"The statement that was signed twice, or rival for a certified block of another chain."`
+	Kind      string   `json:"kind" enum:"propose,pledge,lock,sign,rival,mandate" doc:"The statement that was signed twice; rival for a certified block of another chain; or mandate for one whose ranking contradicts its base block."`
 	Verdict   string   `json:"verdict,omitempty" enum:"contradicts_final,forks_above_final,untraced" doc:"Of a rival."`
 	Height    uint64   `json:"height"`
 	Turn      Turn     `json:"turn"`
-	Hashes    []string `json:"hashes" nullable:"false" doc:"The two things that were signed."`
-	Convicted []string `json:"convicted" nullable:"false" doc:"The keys of those who signed both."`
+	Hashes    []string `json:"hashes" nullable:"false" doc:"The two things that were signed. Of a mandate: its ranking and, while this gateway has the base block, the true one."`
+	Convicted []string `json:"convicted" nullable:"false" doc:"The keys of those who signed both, or who signed the mandate."`
 	Raw       string   `json:"raw" doc:"The proof itself."`
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/base"
 	"github.com/tallyport/quillway/internal/finality"
+	"github.com/tallyport/quillway/internal/gateway/index"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
@@ -70,6 +71,31 @@ func (c *call) block(in *blockInput) (reply api.Block, err error) {
 	}
 	for _, t := range block.Transfers {
 		reply.Transfers = append(reply.Transfers, hex.EncodeToString(t))
+	}
+	return reply, nil
+}
+
+type blockTransfersInput struct {
+	SeenParam
+	Height uint64 `path:"height"`
+	From   uint32 `query:"from" doc:"The position in the block to start at."`
+	Limit  int    `query:"limit" minimum:"1" maximum:"100" default:"100"`
+}
+
+// blockTransfers spares a reader the whole block, which can be megabytes.
+func (c *call) blockTransfers(in *blockTransfersInput) (reply api.BlockTransfers, err error) {
+	block, err := c.block(&blockInput{Height: in.Height})
+	if err != nil {
+		return reply, err
+	}
+	s, end := c.now(), min(int(in.From)+in.Limit, int(block.TransferCount))
+	reply = api.BlockTransfers{Transfers: []api.Transfer{}, TransferCount: block.TransferCount}
+	for position := int(in.From); position < end; position++ {
+		e, err := c.entryAt(s, index.At(in.Height, position))
+		if err != nil {
+			return reply, err
+		}
+		reply.Transfers = append(reply.Transfers, c.describeEntry(s, e))
 	}
 	return reply, nil
 }

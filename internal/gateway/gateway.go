@@ -36,6 +36,7 @@ type Node interface {
 	State() node.State
 	Changed() <-chan struct{}
 	Evidence() []ledger.Evidence
+	FalseMandates() []ledger.Mandate
 	OfferSwitch(*ledger.Switch) error
 }
 

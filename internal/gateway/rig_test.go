@@ -162,6 +162,7 @@ type parts struct {
 	behind   atomic.Bool
 	changed  chan struct{}
 	offered  atomic.Pointer[ledger.Switch]
+	lies     []ledger.Mandate
 
 	stopBase context.CancelFunc
 }
@@ -173,6 +174,7 @@ func (p *parts) Outbox() *pool.Outbox               { return p.outbox }
 func (p *parts) State() node.State                  { return node.State{CaughtUp: !p.behind.Load()} }
 func (p *parts) Changed() <-chan struct{}           { return p.changed }
 func (p *parts) Evidence() []ledger.Evidence        { return nil }
+func (p *parts) FalseMandates() []ledger.Mandate    { return p.lies }
 func (p *parts) OfferSwitch(s *ledger.Switch) error { p.offered.Store(s); return nil }
 
 type noPeers struct{ peer.Network }

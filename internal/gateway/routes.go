@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/gateway/explorer"
 )
 
 const devnetPrefix = "/v1/devnet/"
@@ -78,6 +79,7 @@ func (g *Gateway) routes() *http.ServeMux {
 	route(r, "GET /v1/status", "getStatus", "The tip, what is anchored and final, and any alarm.", (*call).status)
 	route(r, "GET /v1/blocks", "listBlocks", "Recent blocks, without their transfers.", (*call).listBlocks)
 	route(r, "GET /v1/blocks/{height}", "getBlock", "A block.", (*call).block, g.fewWithTransfers)
+	route(r, "GET /v1/blocks/{height}/transfers", "listBlockTransfers", "A page of a block's transfers, with their fields.", (*call).blockTransfers)
 	route(r, "GET /v1/signers", "getSigners", "A signer set, and the switches that lead to it from the genesis.", (*call).signers)
 	route(r, "POST /v1/signers/switch", "offerSwitch", "Offer an approved change of the signer set.", (*call).offerSwitch, body(1<<20))
 	route(r, "GET /v1/tenures", "listTenures", "The turns that made blocks.", (*call).listTenures)
@@ -87,6 +89,7 @@ func (g *Gateway) routes() *http.ServeMux {
 	r.genesis()
 	describeAmounts(config.Components.Schemas)
 
+	explorer.Mount(mux)
 	mux.Handle("GET /metrics", promhttp.HandlerFor(g.config.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "ok\n") })
 	mux.HandleFunc("GET /readyz", g.ready)

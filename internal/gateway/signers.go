@@ -82,10 +82,35 @@ func (c *call) listEvidence(*SeenParam) (api.EvidenceList, error) {
 			Hashes: []string{e.Statement.Hash.String(), e.OtherHash.String()}, Convicted: []string{e.Author.String()}, Raw: raw(&e),
 		})
 	}
+	for _, mandate := range c.node.FalseMandates() {
+		reply.Evidence = append(reply.Evidence, c.describeFalseMandate(&mandate))
+	}
 	for _, rival := range c.now().view.Rivals {
 		reply.Evidence = append(reply.Evidence, c.describeRival(rival))
 	}
 	return reply, nil
+}
+
+// describeFalseMandate convicts those who signed for a ranking that the base block did not yield.
+func (g *Gateway) describeFalseMandate(mandate *ledger.Mandate) api.Evidence {
+	e := api.Evidence{
+		Kind: "mandate", Turn: describeTurn(mandate.Turn), Hashes: []string{mandate.Ranking.Hash().String()},
+		Convicted: []string{}, Raw: raw(mandate),
+	}
+	if block := g.node.Base().Lookup(mandate.Turn.Base); block != nil {
+		e.Hashes = append(e.Hashes, block.Ranking.Hash().String())
+	}
+	// The set of each epoch signs from the block after the switch that named it.
+	for _, switched := range append([]uint64{0}, g.chain.Switches()...) {
+		if set, err := g.chain.SignersAt(switched + 1); err == nil && set.Hash() == mandate.Signers {
+			for i, signer := range set.Signers {
+				if mandate.Certificate.Signers.Has(i) {
+					e.Convicted = append(e.Convicted, signer.Key.String())
+				}
+			}
+		}
+	}
+	return e
 }
 
 // describeRival convicts those who signed both the rival and this node's block at its height.

@@ -1,0 +1,85 @@
+// The first page: how things stand, the picture, and the same story in words.
+
+import {blockTable} from './blocks.js';
+import {controls} from './devnet.js';
+import {html} from './dom.js';
+import {chain, recentBlocks} from './network.js';
+import {FINAL_DEPTH, ago, blockLink, card, counted, duration, empty, icon, link, number, producerLink, stat, sum} from './parts.js';
+import {picture} from './picture.js';
+import {forks, handOff} from './story.js';
+
+const ENTRIES = 6;
+
+export function livePage() {
+  return [
+    html('h1.unseen', 'Live'),
+    stats(),
+    card('The chain, live', chain.status.devnet && controls(), picture(), legend()),
+    html('div.columns',
+      card('What happened', undefined, activity()),
+      card('Latest blocks', link('blocks', 'All blocks'), blockTable(recentBlocks(8).reverse()))),
+  ];
+}
+
+function stats() {
+  const {status} = chain;
+  const [first, ...rest] = recentBlocks(6).filter(block => block.height > 0);
+  const rate = rest.length ? 1000 * sum(rest, block => block.transfer_count) / (rest.at(-1).time_ms - first.time_ms) : 0;
+  return html('div.stats',
+    stat('Confirmed', blockLink(status.height), ago(status.time_ms), 'confirmed'),
+    stat('Anchored', blockLink(status.anchored_height), `${counted(status.height - status.anchored_height, 'block')} behind`, 'anchored'),
+    stat('Final', blockLink(status.final_height), `${counted(status.height - status.final_height, 'block')} behind`, 'final'),
+    stat('Transfers / s', rate > 0 && rate < 10 ? rate.toFixed(1) : number(Math.round(rate)), `last ${counted(rest.length, 'block')}`),
+    stat('Producer', producerLink(status.producer), status.turn.attempt ? 'by hand-off' : 'by election'),
+    stat('Base height', link(`base/${status.base.hash}`, number(status.base.height)), `one every ${duration(chain.genesis.base.interval_ms)}`));
+}
+
+function legend() {
+  const entry = (kind, name, meaning) => html(`li.${kind}`, html('b', name), ` ${meaning}`);
+  return html('ul.legend',
+    entry('final', 'Final', `its anchor is ${FINAL_DEPTH} base blocks deep`),
+    entry('anchored', 'Anchored', 'written into the base chain'),
+    entry('confirmed', 'Confirmed', 'signed by 70% of weight, and saved'),
+    entry('orphaned', 'Orphaned', 'its base block lost to a heavier fork'));
+}
+
+// activity gives reorgs and hand-offs the room first, since elections soon push them out.
+function activity() {
+  const entries = [...chain.tenures.map(tenureEntry), ...forks().map(reorgEntry)].sort((a, b) => b.height - a.height);
+  const notable = entries.filter(entry => entry.kind !== 'election').slice(0, ENTRIES - 1);
+  const routine = entries.filter(entry => entry.kind === 'election').slice(0, ENTRIES - notable.length);
+  const shown = entries.filter(entry => notable.includes(entry) || routine.includes(entry));
+  if (shown.length === 0) return empty('Nothing yet', 'The first tenure has not begun.');
+  return html('ol.activity', shown.map(({key, kind, symbol, title, text, height}) => {
+    const block = chain.blocks.get(Math.round(height));
+    return html(`li.${kind}`, {'data-key': key},
+      html('span.symbol', icon(symbol)), html('p', html('b', title), ' ', text), html('time.muted', block && ago(block.time_ms)));
+  }));
+}
+
+function tenureEntry(tenure) {
+  const entry = {key: tenure.first_height, height: tenure.first_height};
+  const producer = producerLink(tenure.producer);
+  const began = handOff(tenure);
+  if (began) {
+    const text = [began.from ? producerLink(began.from) : 'The producer', ` ${began.failure}. `, producer, ' took over at block ',
+      blockLink(tenure.first_height), began.gapMs ? `, ${duration(began.gapMs)} after the last.` : '.'];
+    return {...entry, kind: 'handoff', symbol: 'handoff', title: 'Hand-off.', text};
+  }
+  const base = tenure.base_height === undefined ? 'a base block' : ['base block ', link(`base/${tenure.turn.base}`, number(tenure.base_height))];
+  const how = tenure.cause === 'switched' ? ' has the mandate of a new signer set'
+    : [tenure.turn.attempt ? ' stood in for the winner of ' : ' won ', base];
+  return {...entry, kind: 'election', symbol: 'star', title: 'Tenure.', text: [producer, how, ' and began at block ', blockLink(tenure.first_height), '.']};
+}
+
+function reorgEntry({blocks, tenures, adopter, fastBlocks, transfers}) {
+  const held = counted(fastBlocks, 'fast block') + (transfers ? ` and ${counted(transfers, 'transfer')}` : '');
+  const outcome = tenures.length === 0 ? 'It had made no fast blocks.'
+    : adopter ? [producerLink(adopter.producer), ` adopted its ${held}, unchanged.`]
+      : `Its ${held} stay confirmed, and the next tenure must adopt them.`;
+  const before = tenures.at(-1) ?? chain.tenures.findLast(tenure => tenure.base_height <= blocks.at(-1).height);
+  return {
+    key: blocks[0].hash, kind: 'orphaned', symbol: 'fork', title: 'Reorg.', height: (before?.last_height ?? 0) + 0.25,
+    text: [`A fork of ${counted(blocks.length, 'base block')} lost. `, outcome],
+  };
+}

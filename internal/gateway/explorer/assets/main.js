@@ -1,0 +1,139 @@
+// Chooses the page that the address names, and draws it again whenever the chain has been read.
+
+import {basePage, blockPage, blocksPage} from './blocks.js';
+import {html, show} from './dom.js';
+import {livePage} from './live.js';
+import {Problem, chain, follow, get} from './network.js';
+import {ago, empty, icon, link, sentence, short, untrusted} from './parts.js';
+import {referencePage} from './reference.js';
+import {evidencePage, signersPage} from './signers.js';
+import {accountPage, transferPage} from './transfers.js';
+
+// A page is called with the rest of its path, its query, and once (see visit).
+const PAGES = new Map([
+  ['', livePage], ['blocks', blocksPage], ['block', blockPage], ['base', basePage], ['transfer', transferPage],
+  ['account', accountPage], ['signers', signersPage], ['evidence', evidencePage], ['api', referencePage], ['search', searchPage],
+]);
+const STALL_MS = 10_000; // more than a hand-off takes
+
+const main = document.querySelector('main');
+let current;
+
+// visit begins a stay at one address. Its once fetches what cannot change a single time.
+function visit() {
+  const [path, query] = location.hash.replace(/^#\/?/, '').split('?');
+  const [name, subject = ''] = path.split('/');
+  const fetched = new Map();
+  const once = async (key, fetch) => {
+    if (!fetched.has(key)) fetched.set(key, await fetch());
+    return fetched.get(key);
+  };
+  if (current?.path !== path) scrollTo(0, 0);
+  current = {path, name, draw: () => (PAGES.get(name) ?? missingPage)(subject, new URLSearchParams(query), once)};
+  for (const tab of document.querySelectorAll('nav a')) {
+    tab.ariaCurrent = [`#/${name}`, `#/${name}s`].includes(tab.hash) ? 'page' : null;
+  }
+  drawPage();
+}
+
+async function drawPage() {
+  const stay = current;
+  if (stay.drawing || !(chain.status || stay.name === 'api')) return;
+  stay.drawing = true;
+  let content;
+  try {
+    content = await stay.draw();
+    stay.drawn = true;
+  } catch (problem) {
+    if (!(problem instanceof Problem)) throw problem;
+    if (stay.drawn && problem.code === 'unreachable') return; // the notice above says that it is old
+    content = html('section.card', empty(problem.retry ? 'Not available right now' : 'Not found', sentence(problem.message)));
+  } finally {
+    stay.drawing = false;
+  }
+  if (stay !== current) return;
+  show(main, html('div.page', {'data-key': stay.path}, content));
+  document.title = [main.querySelector('h1')?.firstChild.textContent.trim(), 'Quillway'].filter(Boolean).join(' · ');
+}
+
+function missingPage() {
+  throw new Problem({code: 'not_found', detail: 'the explorer has no such page'});
+}
+
+async function searchPage(_, query) {
+  const stay = current;
+  const text = (query.get('q') ?? '').trim();
+  const path = await find(text.toLowerCase().replace(/^(#|0x)/, '').replaceAll(',', ''));
+  if (!path) {
+    return html('section.card', empty('Nothing matches', untrusted(text),
+      " is not a block's height, an address, a signer's name, or the id of a transfer that this gateway knows."));
+  }
+  if (stay === current) location.replace(`#/${path}`);
+  return [];
+}
+
+async function find(text) {
+  if (/^\d{1,15}$/.test(text)) return `block/${text}`;
+  if (text.startsWith('qw1')) return `account/${encodeURIComponent(text)}`;
+  const {signers} = await get('v1/signers');
+  if (signers.some(signer => signer.name.toLowerCase().includes(text) || signer.key === text)) return `signers?${new URLSearchParams({q: text})}`;
+  return /^[0-9a-f]{64}$/.test(text) ? findHash(text) : undefined;
+}
+
+// Ids, hashes and keys all look alike, and any key is an account, so an unused one is no match.
+async function findHash(hash) {
+  const block = [...chain.blocks.values()].find(block => block.hash === hash);
+  if (block) return `block/${block.height}`;
+  if (chain.base.some(block => block.hash === hash)) return `base/${hash}`;
+  const account = await get(`v1/accounts/${hash}`);
+  if (account.balance !== '0' || account.nonce > 0) return `account/${hash}`;
+  try {
+    return `transfer/${(await get(`v1/transfers/${hash}`)).id}`;
+  } catch (problem) {
+    if (problem.code !== 'not_found') throw problem;
+    return undefined;
+  }
+}
+
+let newest = {}; // the tip and when this page first saw it, since the reader's clock may be wrong
+
+function notices() {
+  const {status, problem, genesis} = chain;
+  const notice = (kind, title, ...text) => html(`div.notice.${kind}`, icon('warning'), html('p', html('b', title), ' ', text));
+  if (newest.height !== status?.height) newest = {height: status.height, seenMs: performance.now()};
+  const stalled = status && !problem && !status.halted && performance.now() - newest.seenMs > STALL_MS + genesis.block_interval_ms;
+  return [
+    status?.halted && notice('orphaned', 'This gateway has halted.', 'It serves only what is final. Do not act on anything newer.'),
+    status?.alarms.map(alarm => notice('orphaned', `Alarm: ${alarm.kind.replaceAll('_', ' ')}.`, sentence(alarm.detail))),
+    problem && notice('handoff', 'Not live.', sentence(problem.message), ' This page keeps trying.'),
+    stalled && notice('handoff', 'Blocks are delayed.', `The newest was made ${ago(status.time_ms)}. What was confirmed stays confirmed.`),
+  ];
+}
+
+function drawAll() {
+  const {status, genesis, problem} = chain;
+  show(document.getElementById('alarms'), notices());
+  show(document.getElementById('network'), genesis && html(`span.badge.pulse.${problem || status?.halted ? 'pending' : 'final'}`, untrusted(genesis.name)));
+  show(document.querySelector('footer'), status && html('p.muted',
+    'Chain ', html('code', {title: status.chain_id}, short(status.chain_id)), ", as this gateway tells it. A receipt needs nobody's word: see the ", link('api', 'API'), '.'));
+  drawPage();
+}
+
+document.getElementById('search').onsubmit = event => {
+  event.preventDefault();
+  const query = new URLSearchParams(new FormData(event.target));
+  if (query.get('q').trim()) location.hash = `#/search?${query}`;
+  event.target.reset();
+};
+
+const root = document.documentElement;
+root.dataset.theme = localStorage.getItem('theme') ?? '';
+document.getElementById('theme').onclick = () => {
+  const dark = root.dataset.theme ? root.dataset.theme === 'dark' : matchMedia('(prefers-color-scheme: dark)').matches;
+  root.dataset.theme = dark ? 'light' : 'dark';
+  localStorage.setItem('theme', root.dataset.theme);
+};
+
+addEventListener('hashchange', visit);
+visit();
+follow(drawAll);

@@ -1,0 +1,111 @@
+// Talks to the gateway, and keeps what is known of the recent chain.
+
+const BASE_HEIGHTS = 20;
+const TENURES = 60;
+const BLOCKS = 240;
+const TIMEOUT_MS = 15_000;
+const QUIET_MS = 1000; // a base block with no anchor brings no event, and nor does an alarm
+const REST_MS = 200; // between readings, however fast events come
+
+// A Problem is a refusal by the gateway, or a failure to reach it.
+export class Problem extends Error {
+  constructor({code, detail, retry}) {
+    super(detail);
+    Object.assign(this, {code, retry});
+  }
+}
+
+// Behind a load balancer each reply may be from another gateway. The read token keeps any of them
+// from showing an older state than the last.
+let seen = '';
+
+// A token is a height and a base work. Replies overtake each other, so keep the greater of each.
+function remember(token) {
+  const greater = (a = '', b = '') => (a.length > b.length || (a.length === b.length && a > b) ? a : b);
+  const [ours, theirs] = [seen.split('-'), token.split('-')];
+  seen = theirs.map((part, i) => greater(part, ours[i])).join('-');
+}
+
+export const get = path => request(path, {});
+export const post = (path, body = {}) => request(path, {method: 'POST', body: JSON.stringify(body)});
+
+async function request(path, options) {
+  let reply, body;
+  try {
+    reply = await fetch(path, {...options, headers: {'Quillway-Seen': seen}, signal: AbortSignal.timeout(TIMEOUT_MS)});
+    body = await reply.json();
+  } catch {
+    throw new Problem({code: 'unreachable', detail: 'the gateway does not answer', retry: true});
+  }
+  if (!reply.ok) throw new Problem(body);
+  if (reply.headers.has('Quillway-Seen')) remember(reply.headers.get('Quillway-Seen'));
+  return body;
+}
+
+// chain is what every page may read. Its status is absent until the first reading.
+export const chain = {
+  genesis: undefined,
+  status: undefined,
+  base: [], // lowest first, of every fork
+  tenures: [], // oldest first
+  blocks: new Map(), // by height, lowest first. A block never changes, but its status does: see statusOf.
+  problem: undefined, // why the last reading failed
+};
+
+export function statusOf(height) {
+  if (height <= chain.status.final_height) return 'final';
+  return height <= chain.status.anchored_height ? 'anchored' : 'confirmed';
+}
+
+export const recentBlocks = count => [...chain.blocks.values()].slice(-count);
+
+async function read() {
+  chain.genesis ??= await get('v1/genesis');
+  const status = await get('v1/status');
+  if (chain.status && chain.status.chain_id !== status.chain_id) location.reload();
+  try {
+    await readRecent(status);
+  } finally {
+    chain.status = status; // its alarms matter most when nothing else can be read
+  }
+}
+
+async function readRecent(status) {
+  const missing = Math.min(BLOCKS, status.height - (recentBlocks(1)[0]?.height ?? -1));
+  const before = status.height + 1;
+  const [base, {tenures}, {blocks}] = await Promise.all([
+    get(`v1/base?limit=${BASE_HEIGHTS}`),
+    get(`v1/tenures?limit=${TENURES}&before=${before}`),
+    missing > 0 ? get(`v1/blocks?limit=${missing}&before=${before}`) : {blocks: []},
+  ]);
+  chain.base = base.blocks;
+  chain.tenures = tenures.reverse();
+  for (const block of blocks.reverse()) chain.blocks.set(block.height, block);
+  chain.blocks = new Map([...chain.blocks].slice(-BLOCKS));
+}
+
+// follow reads the chain for ever, and calls changed after each reading. Events only say when to
+// read, so one that is lost costs a second and can never leave the picture wrong.
+export async function follow(changed) {
+  let events, wake;
+  for (;;) {
+    const woken = new Promise(resolve => { wake = resolve; });
+    if (document.hidden && chain.status) {
+      events?.close(); // a browser has only six connections to a host, for all its tabs
+    } else {
+      if (!events || events.readyState === EventSource.CLOSED) events = listen(() => wake());
+      chain.problem = await read().catch(problem => problem);
+      changed();
+    }
+    await sleep(REST_MS);
+    await Promise.race([woken, sleep(QUIET_MS)]);
+  }
+}
+
+function listen(wake) {
+  const events = new EventSource('v1/events');
+  for (const name of ['block', 'anchor', 'final', 'reorg']) events.addEventListener(name, wake);
+  return events;
+}
+
+const sleep = ms => new Promise(resolve => setTimeout(resolve, ms));

@@ -1,0 +1,61 @@
+// Works out what happened from the recent chain alone, so that a page opened after a reorg tells
+// the same story as one that watched it.
+
+import {chain} from './network.js';
+import {sum} from './parts.js';
+
+// Why the producer before lost its turn, by the cause that its successor's mandate gives.
+const FAILURES = {
+  silent: 'went silent',
+  late: 'sent no block in time',
+  stuck: 'could not get its block signed',
+  resigned: 'resigned',
+  invalid: 'proposed an invalid block',
+  equivocated: 'proposed two blocks for one height',
+  censored: 'censored a transfer',
+};
+
+// handOff describes how a tenure began, if the producer before it failed.
+export function handOff(tenure) {
+  if (!Object.hasOwn(FAILURES, tenure.cause)) return undefined;
+  const [last, first] = [chain.blocks.get(tenure.first_height - 1), chain.blocks.get(tenure.first_height)];
+  return {failure: FAILURES[tenure.cause], from: last?.producer, gapMs: last && first && first.time_ms - last.time_ms};
+}
+
+// forks returns each run of orphaned base blocks, lowest first, with the tenures that it elected.
+export function forks() {
+  const runs = [];
+  for (const block of chain.base.filter(block => block.orphaned)) {
+    const run = runs.find(run => run.at(-1).hash === block.parent);
+    if (run) run.push(block);
+    else runs.push([block]);
+  }
+  return runs.map(blocks => {
+    const tenures = chain.tenures.filter(tenure => blocks.some(block => block.hash === tenure.turn.base));
+    return {blocks, ...adoption(tenures)};
+  });
+}
+
+// adoptions returns each run of orphaned tenures. One run may span several forks.
+export function adoptions() {
+  const runs = [];
+  chain.tenures.forEach((tenure, i) => {
+    if (tenure.orphaned && chain.tenures[i - 1]?.orphaned) runs.at(-1).push(tenure);
+    else if (tenure.orphaned) runs.push([tenure]);
+  });
+  return runs.map(adoption);
+}
+
+function adoption(tenures) {
+  const last = tenures.at(-1);
+  const fastBlocks = sum(tenures, tenure => tenure.blocks);
+  const known = [...chain.blocks.values()].filter(block => tenures.some(tenure => holds(tenure, block.height)));
+  return {
+    tenures,
+    fastBlocks,
+    transfers: known.length === fastBlocks ? sum(known, block => block.transfer_count) : undefined,
+    adopter: last?.adopted ? chain.tenures.find(tenure => !tenure.orphaned && tenure.first_height > last.last_height) : undefined,
+  };
+}
+
+const holds = (tenure, height) => tenure.first_height <= height && height <= tenure.last_height;

@@ -1,0 +1,95 @@
+// The pages of a transfer and of an account.
+
+import {html} from './dom.js';
+import {get} from './network.js';
+import {
+  FINAL_DEPTH, accountLink, badge, blockLink, card, copyable, empty, facts, heading, icon, link, memo, number, pager, raw, short,
+  stat, table, toHex,
+} from './parts.js';
+
+const PAGE = 25;
+const REJECTIONS = {expired: 'It expired.', nonce_used: 'Another transfer used its nonce.'};
+
+const idColumn = ['Transfer', transfer => link(`transfer/${transfer.id}`, html('code', short(transfer.id)))];
+const memoColumn = ['Memo', transfer => memo(transfer.memo), 'wide.clipped'];
+
+export function transferTable(transfers) {
+  return table(transfers, transfer => transfer.id, idColumn,
+    ['From', transfer => accountLink(transfer.from_address), 'wide'],
+    ['To', transfer => accountLink(transfer.to_address), 'wide'],
+    memoColumn,
+    ['Amount', transfer => number(transfer.amount), 'right']);
+}
+
+// progress shows how far a transfer or a block has come.
+export function progress({status, height, depth, waiting_for: waitingFor}) {
+  const steps = [
+    ['confirmed', status === 'pending' ? `Not saved yet; waiting for: ${waitingFor ?? 'block'}` : ['Saved in block ', blockLink(height)]],
+    ['anchored', depth > 0 ? 'Written into the base chain' : 'Waiting for a base block'],
+    ['final', depth >= FINAL_DEPTH ? `${number(depth)} base blocks deep` : `${depth} of ${FINAL_DEPTH} base blocks deep`],
+  ];
+  const reached = steps.findIndex(([name]) => name === status);
+  return html('ol.card.progress', steps.map(([name, note], i) => html(`li.${name}.${i <= reached ? 'reached' : ''}`,
+    html('span.symbol', i <= reached && icon('check')), html('p', html('b', name), html('span.muted', note)))));
+}
+
+export async function transferPage(id) {
+  const transfer = await get(`v1/transfers/${encodeURIComponent(id)}`);
+  const party = address => copyable(address, link(`account/${address}`, html('code', address)));
+  const receipt = transfer.height && html('a.button', {href: `v1/transfers/${transfer.id}/receipt`, download: 'receipt.json'}, 'Download receipt');
+  return [
+    heading(['Transfer ', badge(transfer.status)], copyable(transfer.id), receipt),
+    transfer.status === 'rejected'
+      ? html('div.notice.orphaned', icon('warning'), html('p', html('b', 'It can never be confirmed. '), REJECTIONS[transfer.reason]))
+      : progress(transfer),
+    card('Details', undefined, facts(
+      ['Amount', html('b', number(transfer.amount))],
+      ['From', party(transfer.from_address)],
+      ['To', party(transfer.to_address)],
+      ['Memo', memo(transfer.memo)],
+      ['Fee', number(transfer.fee)],
+      ['Nonce', number(transfer.nonce)],
+      ['Valid until', transfer.valid_until ? `Block ${number(transfer.valid_until)}` : 'No limit'],
+      transfer.height && ['Block', blockLink(transfer.height), `, at position ${number(transfer.index)}`],
+    ), raw('The signed transfer, in hex', transfer.transfer)),
+  ];
+}
+
+export async function accountPage(given, query) {
+  const address = encodeURIComponent(given.toLowerCase());
+  const filter = query.get('memo') ?? '';
+  const search = new URLSearchParams({limit: PAGE, cursor: query.get('cursor') ?? '', memo: toHex(new TextEncoder().encode(filter))});
+  const [account, history] = await Promise.all([
+    get(`v1/accounts/${address}`),
+    get(`v1/accounts/${address}/transfers?${search}`).catch(problem => ({transfers: [], problem})),
+  ]);
+  const at = parameters => `account/${address}?${new URLSearchParams(parameters)}`;
+  const onsubmit = event => {
+    event.preventDefault();
+    location.hash = `#/${at(new FormData(event.target))}`;
+  };
+  return [
+    heading('Account', copyable(address)),
+    html('div.stats',
+      stat('Balance', number(account.balance), ['after block ', blockLink(account.height)]),
+      stat('Transfers sent', number(account.nonce), 'which is its next nonce')),
+    card('History',
+      html('div.actions',
+        html('form', {onsubmit}, html('input', {name: 'memo', type: 'search', value: filter, placeholder: 'Exact memo', 'aria-label': 'Filter by memo'})),
+        pager(['Newest', query.has('cursor') && at({memo: filter})], ['Older', history.next_cursor && at({memo: filter, cursor: history.next_cursor})])),
+      historyTable(address, history)),
+  ];
+}
+
+function historyTable(address, {transfers, problem, next_cursor: more}) {
+  if (problem) return empty('Not available here', problem.message);
+  if (transfers.length === 0) return empty('No transfers', more ? 'There may be older ones.' : 'Those that it sends or receives appear here once confirmed.');
+  const sent = transfer => address === transfer.from || address === transfer.from_address;
+  const amount = transfer => html(sent(transfer) ? 'span' : 'span.gain', transfer.from === transfer.to ? '±' : sent(transfer) ? '−' : '+', number(transfer.amount));
+  return table(transfers, transfer => transfer.id, idColumn,
+    ['Status', transfer => badge(transfer.status)],
+    ['Block', transfer => blockLink(transfer.height), 'wide'],
+    ['With', transfer => accountLink(sent(transfer) ? transfer.to_address : transfer.from_address), 'wide'],
+    memoColumn,
+    ['Amount', amount, 'right']);
+}
