@@ -19,3 +19,8 @@
 - **A wiped gateway lost old blocks for good.** Signers had dropped them, and a devnet's gateways did not know each other, so it
   waited 10 s and settled for a snapshot; damage to the other gateway then left no copy. Found by the audit after `wipe` and
   `corrupt` on a devnet. Gateways now list each other as peers; `internal/lab/devnet/layout_test.go` checks it.
+- **The chain stopped for good after 39% of liars were reformed** (in the lab, found by the drill `lying-signers`). Their hosts were
+  restarted with journals that looked intact, and then met their liars' last votes in a certificate. They rightly sat out, and the other
+  61% were no quorum. The devnet now discards a liar's journal in any case. `TestLiarsWhoAreNeededForAQuorumGiveUpTheirJournals`.
+- **A gateway that stopped on a full disk was reported as a crash** (in the lab, found by `mixed`, seeds 2 and 4). It gives its clients a
+  second to finish, and the fault ended within it. `TestANodeThatIsStillStoppingWhenItsDiskHasRoomAgainComesBack`.

@@ -20,6 +20,7 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -68,8 +69,9 @@ type member struct {
 	Node
 	process    *process // nil while it is down
 	paused     bool
-	died       bool   // of itself; it stays down until a fault's end starts it
-	conditions []byte // as last written
+	died       bool       // of itself; it stays down until a fault's end starts it
+	starved    *injection // the last fault that filled its disk
+	conditions []byte     // as last written
 }
 
 // Start runs the devnet in options.Dir, founding it first if there is none, and
@@ -290,7 +292,12 @@ func (d *Devnet) launch(m *member) error {
 		case <-p.exited:
 			d.mu.Lock()
 			defer d.mu.Unlock()
-			d.noticeExit(m, p)
+			if d.noticeExit(m, p); d.life.Err() != nil {
+				return
+			}
+			if err := errors.Join(d.launchMissing(), d.publish()); err != nil {
+				d.log.Error("a node could not be started again", "node", m.Name, "error", err)
+			}
 		case <-d.life.Done():
 		}
 	})
@@ -310,10 +317,12 @@ func (d *Devnet) noticeExit(m *member, p *process) {
 		return
 	}
 	m.process, m.paused, m.died = nil, false, true
-	if f := d.faultOn(m, "full_disk"); f != nil && p.state.ExitCode() == 1 {
+	log := LogFile(d.Dir, m.Name)
+	if f := m.starved; f != nil && p.state.ExitCode() == 1 && strings.Contains(logTail(log, 12), syscall.ENOSPC.Error()) {
 		f.count("stopped_cleanly", 1)
+		// Stopping takes a while, in which the disk may have been given room again.
+		m.died = d.faultOn(m, "full_disk") != nil
 	} else {
-		log := LogFile(d.Dir, m.Name)
 		d.crashes = append(d.crashes, fmt.Errorf("%s died (%s); %s ends:\n%s", m.Name, p.state, log, logTail(log, 12)))
 		d.log.Error("a node died; `quillway fault heal` starts it again", "node", m.Name, "how", p.state.String(), "log", log)
 	}

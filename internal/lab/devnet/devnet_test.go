@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -326,4 +327,34 @@ func TestANodeThatDiesOfNoFaultIsReported(t *testing.T) {
 	require.NoError(t, syscall.Kill(b.node("gateway-0").PID, syscall.SIGKILL))
 	b.await("the death to be noticed", func() bool { return network.Err() != nil })
 	require.ErrorContains(t, network.Stop(), "gateway-0 died")
+}
+
+func TestANodeThatIsStillStoppingWhenItsDiskHasRoomAgainComesBack(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, devnet.Options{})
+	address := strings.TrimPrefix(b.node("gateway-0").URL, "http://")
+	lingering, err := net.Dial("tcp", address) // which the gateway gives a second to finish
+	require.NoError(t, err)
+	defer lingering.Close()
+
+	full := b.inject("full_disk nodes=gateway-0")
+	b.await("the gateway to begin stopping", func() bool {
+		conn, err := net.Dial("tcp", address)
+		return err != nil || conn.Close() != nil
+	})
+	_, err = b.Inject(b.ctx, fault.Spec{Kind: "heal", ID: full.ID})
+	require.NoError(t, err)
+	b.awaitReady()
+}
+
+func TestLiarsWhoAreNeededForAQuorumGiveUpTheirJournals(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, devnet.Options{Weights: []uint64{20, 19, 30, 30, 1}})
+	// Their hosts have had no time to notice a vote that they never cast.
+	liars := b.inject("lying_signers nodes=signer-0,signer-1")
+	_, err := b.Inject(b.ctx, fault.Spec{Kind: "heal", ID: liars.ID})
+	require.NoError(t, err)
+	liars, _ = b.Await(b.ctx, liars.ID) // they may have had no chance to lie, either
+	require.EqualValues(t, 2, liars.Counts["lost_votes_accepted"])
+	b.awaitReady()
 }

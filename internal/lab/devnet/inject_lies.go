@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -145,11 +146,8 @@ func (d *Devnet) reformSigners(ctx context.Context, f *injection) error {
 				p.signal(syscall.SIGKILL)
 				<-p.exited
 			}
-			if config, loadErr := service.LoadConfig(filepath.Join(m.Dir, configFile)); loadErr != nil {
-				err = errors.Join(err, loadErr)
-			} else if service.AcceptLostVotes(config) == nil { // it refuses if none were lost
-				f.count("lost_votes_accepted", 1)
-			}
+			err = errors.Join(err, disownVotes(m))
+			f.count("lost_votes_accepted", 1)
 		}
 		return err
 	})
@@ -157,6 +155,19 @@ func (d *Devnet) reformSigners(ctx context.Context, f *injection) error {
 		return err
 	}
 	return errors.Join(err, changeErr)
+}
+
+// disownVotes discards a liar's journal even if its host has not yet found it
+// wanting: the last lies may still be on their way into a certificate.
+func disownVotes(m *member) error {
+	config, err := service.LoadConfig(filepath.Join(m.Dir, configFile))
+	if err != nil {
+		return err
+	}
+	if err := os.RemoveAll(config.Votes); err != nil {
+		return err
+	}
+	return service.AcceptLostVotes(config)
 }
 
 // collectDeeds brings a fault's counts up to date, and says if there are any.

@@ -116,7 +116,10 @@ func (d *Devnet) applyConditions() error {
 		if m.Role == "base" {
 			continue
 		}
-		conditions := rig.Conditions{Network: network, FullDisk: d.faultOn(m, "full_disk") != nil}
+		conditions := rig.Conditions{Network: network}
+		if f := d.faultOn(m, "full_disk"); f != nil {
+			conditions.FullDisk, m.starved = true, f
+		}
 		for _, f := range d.faults {
 			if lie, ok := f.lies[m.Name]; ok && f.inForce {
 				conditions.Lies = append(conditions.Lies, d.conspire(lie))

@@ -68,7 +68,7 @@ func noQuorum(r *Run) {
 		r.Stopped(kill)
 		r.Resume(kill, afterRestart)
 	})
-	r.Scene("just over 70% are cut off from the producer", HandOff, func() {
+	r.Scene("just over 70% are cut off from the producer", GatewayLost, func() {
 		partition := r.Inject("partition split=0.705,0.295 producer_side=1")
 		r.AwaitBlocks(5)
 		r.Heal(partition)
