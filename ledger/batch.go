@@ -2,11 +2,13 @@ package ledger
 
 import (
 	"crypto/rand"
+	"crypto/sha512"
 	"runtime"
 	"slices"
 	"sync/atomic"
 
-	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+	"github.com/oasisprotocol/curve25519-voi/curve"
+	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 	"golang.org/x/sync/errgroup"
 )
 
@@ -21,12 +23,85 @@ func AllSigned(chainID Hash, transfers []Transfer) bool {
 	case 1:
 		return transfers[0].Verify(chainID)
 	}
-	batch := voi.NewBatchVerifierWithCapacity(len(transfers)).ForceNoPublicKeyExpansion()
-	message := make([]byte, 0, maxMessageBytes)
+	sum := newEquation(len(transfers))
 	for _, t := range transfers {
-		batch.AddWithOptions(voi.PublicKey(t[fromAt:toAt]), t.AppendMessage(message, chainID), t[t.signatureAt():], zip215)
+		if !sum.add(chainID, t) {
+			return false
+		}
 	}
-	return batch.VerifyBatchOnly(rand.Reader)
+	return sum.holds()
+}
+
+// equation is the usual batch check, with a random 128-bit z for each signature (R, s) by key A:
+//
+//	8·( Σ z·R + Σ (z·h)·A − (Σ z·s)·B ) = 0,  where h = SHA-512(R | A | message)
+//
+// It is written out here, on the library's curve arithmetic, for one reason: all of a sender's
+// transfers can share one term for A. That term is over half of the cost, and at peak load most
+// transfers come from bulk senders. It accepts exactly what Key.Verify does.
+type equation struct {
+	points  []curve.EdwardsPoint // B, and then each R and each distinct A
+	scalars []scalar.Scalar
+	senders map[Key]int // their places in points
+	random  []byte
+}
+
+const randomBytes = 16
+
+func newEquation(signatures int) *equation {
+	e := &equation{
+		points:  make([]curve.EdwardsPoint, 1, 1+2*signatures),
+		scalars: make([]scalar.Scalar, 1, 1+2*signatures),
+		senders: make(map[Key]int, signatures),
+		random:  make([]byte, randomBytes*signatures),
+	}
+	e.points[0].Set(curve.ED25519_BASEPOINT_POINT)
+	_, _ = rand.Read(e.random) // it never fails
+	return e
+}
+
+// term adds a point with a scalar of zero, and returns its place.
+func (e *equation) term(compressed [32]byte) (place int, ok bool) {
+	place = len(e.points)
+	e.points, e.scalars = e.points[:place+1], e.scalars[:place+1]
+	_, err := e.points[place].SetCompressedY((*curve.CompressedEdwardsY)(&compressed))
+	return place, err == nil
+}
+
+// add reports false for a signature that cannot be valid.
+func (e *equation) add(chainID Hash, t Transfer) bool {
+	from, signature := t.From(), t.Signature()
+	a, ok := e.senders[from]
+	if !ok {
+		if a, ok = e.term(from); !ok || e.points[a].IsSmallOrder() {
+			return false
+		}
+		e.senders[from] = a
+	}
+	var s, h scalar.Scalar
+	r, ok := e.term([32]byte(signature[:]))
+	if _, err := s.SetCanonicalBytes(signature[32:]); !ok || err != nil {
+		return false
+	}
+	hashed := append(append(make([]byte, 0, 64+maxMessageBytes), signature[:32]...), from[:]...)
+	digest := sha512.Sum512(t.AppendMessage(hashed, chainID))
+
+	var padded [scalar.ScalarSize]byte
+	e.random = e.random[copy(padded[:randomBytes], e.random):]
+	z := &e.scalars[r]
+	_, _ = z.SetBits(padded[:]) // these two fail only for other lengths
+	_, _ = h.SetBytesModOrderWide(digest[:])
+	e.scalars[a].Add(&e.scalars[a], h.Mul(&h, z))
+	e.scalars[0].Sub(&e.scalars[0], s.Mul(&s, z))
+	return true
+}
+
+func (e *equation) holds() bool {
+	points, scalars := make([]*curve.EdwardsPoint, len(e.points)), make([]*scalar.Scalar, len(e.points))
+	for i := range points {
+		points[i], scalars[i] = &e.points[i], &e.scalars[i]
+	}
+	return new(curve.EdwardsPoint).MultiscalarMulVartime(scalars, points).IsSmallOrder()
 }
 
 // AllSignedParallel is AllSigned on every core, for a whole block.
