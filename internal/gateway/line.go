@@ -11,8 +11,8 @@ import (
 
 const (
 	cohortWaiters = 16
-	// replyBudget is the time on one core that a line allows for each waiter that it wakes: about
-	// three times what a reply costs, which leaves the rest for reads.
+	// replyBudget is the time on one core that a line allows for each waiter that it wakes: more
+	// than its reply costs, which leaves the rest for reads.
 	replyBudget = 120 * time.Microsecond
 )
 

@@ -1,0 +1,38 @@
+# Ten thousand waiting requests
+
+**The problem.** One 4-core gateway is to carry 5,000 single waiting submissions and 20,000 reads a second, with the
+reads' 99th percentile under 50 ms. Each block then ends ten thousand waits at once.
+
+All runs below were 10 to 20 s on a shared 32-core machine whose load average was between 25 and 500. The times are
+those of a starved machine, and say only which way a change points. **No run met the 50 ms.**
+
+**Huma stays.** I expected its reflection to need hand-written handlers on the hot routes. `BenchmarkHandler` gives 3.7 µs for
+a read, 8.4 µs for a submission and 3.1 µs a transfer in a batch, signatures aside. Under the full load the whole process
+used about 2.8 cores, or 110 µs a request. In its profile huma and all our handlers were 15%, single signature checks 10%,
+and most of the rest Go's HTTP/2 server with its scheduling and system calls.
+
+**Waiters are not listed by transfer.** After each block a waiter looks for its own. Nearly all are in that block, so a
+table of ids would save nothing, and there is no second account of a transfer's fate to keep in step with the chain.
+
+**They are woken in order, at a pace.** At first one closed channel woke them all, and reads queued behind them. Now a line
+wakes the oldest first, about 33,000 a second on 4 cores. Those who wait for anchors, or have been passed over three times,
+stand in a second line. With 5,000 submissions and 5,000 reads a second, a separate probe of reads saw:
+
+| Streams a connection | All at once, p90 / p99 ms | In a line |
+|---|---|---|
+| 500 | 391 / 797 | 84 / 236 |
+| 16,384 | 144 / 301 | 37 / 123 |
+
+With 20,000 reads over HTTP/1.1, the load's own read p99 showed no difference: 409 and 707 ms against 503 and 618.
+
+**Streams a connection.** Go's HTTP/2 server walks a connection's open streams for each frame it writes: 5% of the profile
+with thousands of waits on each. A limit of 500 did not make that go away. The table above favours 16,384. Under the full
+load, on a machine with little to spare, 500 kept confirmations' p99 to 7.6 s where 2,000 and 16,384 gave 15 and 14 s
+and reads that failed, so it is 500. It should be measured again on a quiet machine.
+
+**HTTP/2 is the weak part.** A request passes between several goroutines, and one goroutine serves each connection, so a
+connection slows with the run queue. In eight pairs of runs, sending only the reads over HTTP/1.1 lowered the confirmations'
+p99 every time, to between 2.3 and 3.0 s in seven of them, from between 4.0 and 16 s. A refusal costs most of what an answer
+does, so a lone gateway that is pushed over its capacity stays there while clients retry: once its memory reached 3.6 GB and it
+showed no block for 28 s, before the clients gave up and it recovered. A leaner HTTP/2 server, or not reading sockets while
+the run queue is long, is what I would try next. Neither was built.
