@@ -2,6 +2,7 @@ package devnet
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"os"
@@ -72,6 +73,16 @@ func (p *process) running() bool {
 		return false
 	default:
 		return true
+	}
+}
+
+// exitsBefore allows for a process that has hung up because it is on its way out.
+func (p *process) exitsBefore(ctx context.Context) bool {
+	select {
+	case <-p.exited:
+		return true
+	case <-ctx.Done():
+		return !p.running()
 	}
 }
 

@@ -143,7 +143,7 @@ func (d *Devnet) tell(m *member, conditions rig.Conditions) error {
 		ctx, cancel := context.WithTimeout(d.life, 4*askTimeout)
 		defer cancel()
 		// A node listens before it reads the file, so one that does not listen yet misses nothing.
-		if err := rig.Reload(ctx, folder); err != nil && !errors.Is(err, control.ErrNobodyListens) && m.process.running() {
+		if err := rig.Reload(ctx, folder); err != nil && !errors.Is(err, control.ErrNobodyListens) && !m.process.exitsBefore(ctx) {
 			return fmt.Errorf("%s did not take its conditions: %w", m.Name, err)
 		}
 	}

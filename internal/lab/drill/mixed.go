@@ -39,15 +39,31 @@ func mixed(r *Run) {
 			r.SleepUntil(time.Now().Add(gap))
 		}
 		tookPlace := 0
-		for _, f := range begun {
-			if _, err := r.Net.Await(r.ctx, f.ID); err == nil {
+		for i, f := range begun {
+			var err error
+			if begun[i], err = r.Net.Await(r.ctx, f.ID); err == nil {
 				tookPlace++
 			}
 		}
 		r.Figure("faults", float64(tookPlace), "", 0)
 		r.Prove(2*tookPlace > len(begun), "only %d of %d came to anything", tookPlace, len(begun))
 		r.resumed(time.Now(), afterRestart)
+		r.Time("longest_stall_with_no_fault", longestStall(r.watch.times(), begun), afterRestart)
 	})
+}
+
+// longestStall is the longest that a block took to come once no fault was in force.
+func longestStall(shown []time.Time, faults []fault.Report) (longest time.Duration) {
+	for i := 1; i < len(shown); i++ {
+		fromMs, untilMs := shown[i-1].UnixMilli(), shown[i].UnixMilli()
+		for _, f := range faults {
+			if f.BeganMs < untilMs {
+				fromMs = max(fromMs, f.EndedMs)
+			}
+		}
+		longest = max(longest, time.Duration(untilMs-fromMs)*time.Millisecond)
+	}
+	return longest
 }
 
 // drawFault returns the next fault and the time to the one after. What it draws

@@ -63,8 +63,10 @@ func (r *Run) Scene(name string, targets Targets, play func()) {
 	r.Say("== %s", name)
 	from := time.Now()
 	play()
-	r.AwaitBlocks(2)
+	played := time.Now()
 	r.Await("every node to be at the tip", r.atTip(r.Status().Height))
+	r.Time("all_at_tip", time.Since(played), 0)
+	r.AwaitBlocks(2)
 	r.SleepUntil(from.Add(r.Window))
 
 	r.Time("longest_gap", r.watch.longestGap(from), targets.Gap)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -110,6 +111,12 @@ func (w *watch) latest() api.Status {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.status
+}
+
+func (w *watch) times() []time.Time {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return slices.Clone(w.shown)
 }
 
 // longestGap is the longest time without a new block that ended after from, or has not ended.
