@@ -27,7 +27,7 @@ const (
 )
 
 func drawLies(d dice, among lies) lies {
-	return among & (lies(d.Uint32()&d.Uint32()) | pick(d, 0, echoes|ignoresLocks, echoes|equivocates))
+	return among & (lies(d.Uint32()&d.Uint32()) | pick(d, 0, echoes|ignoresLocks|understates, echoes|equivocates))
 }
 
 // plot is what the liars know and have agreed, all together.
@@ -142,7 +142,7 @@ func (n *node) sendLies(to []ledger.Key, message tenure.Message) {
 		return
 	case *tenure.Status:
 		if n.lies&understates != 0 {
-			message = &tenure.Status{Tip: m.Tip, Mandate: m.Mandate, Refusing: w.dice.chance(50), Reply: m.Reply}
+			message = &tenure.Status{Tip: w.genesis.Anchor(), Mandate: m.Mandate, Refusing: w.dice.chance(50), Reply: m.Reply}
 		}
 	case *tenure.Answer:
 		if n.lies&understates != 0 {

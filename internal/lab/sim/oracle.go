@@ -168,6 +168,10 @@ func (o *oracle) showed(n *node, before tenure.State) {
 	if !n.honest() {
 		return
 	}
+	// Only the set that signed a block can be expected to tell of it.
+	if state.Phase != tenure.Asking && max(state.Target, state.Height) < n.mustHave && o.chain[state.Height].Signers == o.chain[n.mustHave].Signers {
+		w.fail("P5", "%s has finished asking, and aims for height %d, though %d was signed before it started", n.name, state.Target, n.mustHave)
+	}
 	if state.Phase == tenure.Active && before.Phase != tenure.Active {
 		if state.Height < n.mustHave {
 			w.fail("P3", "%s is active at height %d, though %d was signed before it started", n.name, state.Height, n.mustHave)

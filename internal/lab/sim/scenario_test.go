@@ -224,6 +224,19 @@ func TestAWipedSignerSitsOutOneHeight(t *testing.T) {
 	s.blocksFlow(3)
 }
 
+func TestAWipedSignerDoesNotCountItself(t *testing.T) {
+	s := newScript(t, equal(4))
+	s.signers[1].pause()
+
+	s.signers[0].erase(true, true)
+	s.signers[0].start()
+	s.runFor(20 * time.Second)
+	require.Equal(t, tenure.Asking, s.signers[0].state.Phase)
+
+	s.signers[1].resume()
+	s.becomes(s.signers[0], tenure.Active)
+}
+
 func TestALoneWipedSignerWaitsForItsOperator(t *testing.T) {
 	s := newScript(t, equal(1))
 	s.runFor(interval / 2)
