@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/tallyport/quillway/internal/lab/devnet"
+	"github.com/tallyport/quillway/internal/service"
 )
 
 func init() { register(groupLab, newDevnetCommand) }
@@ -28,6 +29,7 @@ func addDevnetFlags(flags *pflag.FlagSet, o *devnet.Options) {
 	flags.Uint64Var(&o.Accounts, "accounts", d.Accounts, "how many funded accounts, with keys that everyone knows")
 	flags.Uint64Var(&o.IdleAccounts, "idle-accounts", d.IdleAccounts, "how many more accounts, that only take up room")
 	flags.Uint64Var(&o.Balance, "balance", d.Balance, "the opening balance of each account")
+	flags.StringVar(&o.Base, "base", d.Base, "the base chain: simchain, or bitcoin for a btcd node in regtest mode, which the go command builds")
 	flags.DurationVar(&o.BaseInterval, "base-interval", d.BaseInterval, "the time between base blocks")
 	flags.DurationVar(&o.BlockInterval, "block-interval", d.BlockInterval, "the time between fast blocks")
 	flags.Uint64Var(&o.MaxBlockBytes, "max-block-bytes", d.MaxBlockBytes, "the most bytes of transfers in a block")
@@ -86,7 +88,7 @@ that shape a network no longer matter.`,
 		},
 	}
 	addDevnetFlags(command.Flags(), &options)
-	command.AddCommand(newLayoutCommand(), newNodeCommand())
+	command.AddCommand(newAddCommand(), newRetireCommand(), newLayoutCommand(), newNodeCommand())
 	return command
 }
 
@@ -106,6 +108,62 @@ Open a gateway in a browser to watch, or try:
 
 Ctrl-C stops it.
 `, genesis.ChainID().Short(), len(genesis.Signers.Signers), genesis.BlockInterval(), strings.Join(manifest.Gateways, "  "), network.Dir)
+}
+
+func newAddCommand() *cobra.Command {
+	var dir string
+	command := &cobra.Command{
+		Use:   "add signer|gateway",
+		Short: "Start one more node in a running devnet",
+		Long: `Start one more node in a running devnet, with new keys and an empty disk.
+
+A signer follows the chain, and votes once a change of the signer set includes it.
+Its descriptor, for ` + "`quillway signers propose --add`" + `, is in its folder.`,
+		Example:   "  quillway devnet add signer --dir devnet",
+		ValidArgs: []string{"signer", "gateway"},
+		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
+			if dir, err = findDevnet(cmd.Context(), dir); err != nil {
+				return err
+			}
+			node, err := devnet.Add(cmd.Context(), dir, service.Role(args[0]))
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "%s has started, at %s.\n", node.Name, node.URL)
+			if node.Role == "signer" {
+				fmt.Fprintf(cmd.OutOrStdout(), "Its descriptor is %s\n", node.DescriptorFile())
+			}
+			return nil
+		},
+	}
+	command.Flags().StringVar(&dir, "dir", "", "the devnet's `folder` (default: that of the one that is running)")
+	return command
+}
+
+func newRetireCommand() *cobra.Command {
+	var dir string
+	command := &cobra.Command{
+		Use:     "retire NAME...",
+		Short:   "Stop, for good, signers of a running devnet that have left the set",
+		Example: "  quillway devnet retire signer-0 --dir devnet",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, names []string) (err error) {
+			if dir, err = findDevnet(cmd.Context(), dir); err != nil {
+				return err
+			}
+			for _, name := range names {
+				node, err := devnet.Retire(cmd.Context(), dir, name)
+				if err != nil {
+					return err
+				}
+				fmt.Fprintf(cmd.OutOrStdout(), "%s has stopped. Its keys are still in %s\n", name, node.Dir)
+			}
+			return nil
+		},
+	}
+	command.Flags().StringVar(&dir, "dir", "", "the devnet's `folder` (default: that of the one that is running)")
+	return command
 }
 
 func newLayoutCommand() *cobra.Command {

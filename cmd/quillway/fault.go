@@ -23,6 +23,8 @@ The base chain:
   split_base        split for_ms      shares of the signers see different tips
   late_commit       blocks            commitments land one block late
   halt_base         for_ms            no block comes
+  break_rpc         depth for_ms      with --base bitcoin: every reply is cut short; given a
+                                      depth, from the middle of such a reorg on
 
 The acting producer:
   silence_producer  for_ms            sends heartbeats and mandates, but no blocks
@@ -31,7 +33,8 @@ The acting producer:
   censor            account for_ms    leaves out a sender, given by index or address
 
 The network:
-  partition         split for_ms      producer_side=0|1|all; liars=all lets lying signers reach all
+  partition         split for_ms      producer_side=0|1|all; liars=all lets lying signers reach all;
+                                      nodes=NAME,... in place of split cuts those off from the rest
   slow              VICTIMS for_ms    delay_ms and loss_percent disturb what they send
 
 Any node:

@@ -60,12 +60,6 @@ type Peer struct {
 	Address string     `toml:"address,omitempty"`
 }
 
-// BaseConfig says where a node reads the base chain.
-type BaseConfig struct {
-	Source string `toml:"source,omitempty" comment:"simchain (the default): a process in the base role."`
-	URL    string `toml:"url,omitempty" comment:"Where it answers."`
-}
-
 // settings lists what each role needs, and what else it may be given. Every
 // role needs genesis and data, and takes the log settings.
 var settings = map[Role]struct{ needed, optional string }{
@@ -97,7 +91,7 @@ func parseConfig(data []byte, folder string) (*Config, error) {
 	if err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(c); err != nil {
 		return nil, explain(err)
 	}
-	for _, path := range []*string{&c.Genesis, &c.Data, &c.Key, &c.Votes, &c.Balances} {
+	for _, path := range []*string{&c.Genesis, &c.Data, &c.Key, &c.Votes, &c.Balances, &c.Base.Key} {
 		if *path != "" && !filepath.IsAbs(*path) {
 			*path = filepath.Join(folder, *path)
 		}
@@ -149,7 +143,7 @@ func (c *Config) checkValues() error {
 		checkChoice("retention", c.Retention, "all", "recent"),
 		checkChoice("log_level", c.LogLevel, "debug", "info", "warn", "error"),
 		checkChoice("log_format", c.LogFormat, "text", "json"),
-		checkChoice("base.source", c.Base.Source, "simchain"),
+		checkChoice("base.source", c.Base.Source, Simchain, Bitcoin), c.Base.checkWallet(c.Role),
 	}
 	if u, err := url.Parse(c.Base.URL); c.Base.URL != "" && (err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https") {
 		problems = append(problems, errors.New("set base.url to a URL such as http://127.0.0.1:7000"))
@@ -160,7 +154,7 @@ func (c *Config) checkValues() error {
 	for _, p := range c.Peers {
 		problems = append(problems, checkAddress("the address of peer "+p.Key.Short(), p.Address))
 	}
-	for _, irreplaceable := range []string{c.Votes, c.Key} {
+	for _, irreplaceable := range []string{c.Votes, c.Key, c.Base.Key} {
 		if irreplaceable != "" && c.Data != "" && (within(irreplaceable, c.Data) || within(c.Data, irreplaceable)) {
 			problems = append(problems, fmt.Errorf("keep %s apart from the data folder, which may be erased or restored", irreplaceable))
 		}

@@ -111,16 +111,21 @@ func writeSecret(path string, data []byte) error {
 	return register.SyncDir(vfs.Default, folder)
 }
 
-// LoadKeys reads the keys that CreateKeys made for this role.
-func LoadKeys(role Role, path string) (*Keys, error) {
+// readSecret refuses a file that is no longer secret.
+func readSecret(path, ifMissing string) ([]byte, error) {
 	info, err := os.Stat(path)
 	if err != nil {
-		return nil, fmt.Errorf("%w; point the setting key at this %s's key file", err, role)
+		return nil, fmt.Errorf("%w; %s", err, ifMissing)
 	}
 	if info.Mode().Perm()&0o077 != 0 {
 		return nil, fmt.Errorf("other users can read or change the key file; run: chmod 600 %s", path)
 	}
-	data, err := os.ReadFile(path)
+	return os.ReadFile(path)
+}
+
+// LoadKeys reads the keys that CreateKeys made for this role.
+func LoadKeys(role Role, path string) (*Keys, error) {
+	data, err := readSecret(path, fmt.Sprintf("point the setting key at this %s's key file", role))
 	if err != nil {
 		return nil, err
 	}

@@ -20,7 +20,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tallyport/quillway/internal/base/simchain"
+	"github.com/tallyport/quillway/internal/base"
 	"github.com/tallyport/quillway/internal/finality"
 	"github.com/tallyport/quillway/internal/gateway"
 	"github.com/tallyport/quillway/internal/node"
@@ -38,9 +38,9 @@ type Env struct {
 	Wrap    func(*Keys, Connect) Connect // puts something between the node and its peers
 	Extra   http.Handler                 // serves /v1/devnet/ on a gateway
 
-	// The role's node or base chain is shown to these just before it runs.
-	OnNode func(*node.Node)
-	OnBase func(*simchain.Chain)
+	OnNode func(*node.Node) // is shown the role's node just before it runs
+	// OpenBase opens what the base role serves, in place of a plain simulator.
+	OpenBase func(context.Context, *ledger.Genesis, *slog.Logger) (BaseChain, error)
 }
 
 // Run plays the role of a config until ctx ends, or until it is unsafe to go on.
@@ -74,21 +74,6 @@ type service struct {
 	metrics *prometheus.Registry
 }
 
-func (s *service) runBase(ctx context.Context) error {
-	chain, err := simchain.Open(simchain.Config{Genesis: s.genesis, Dir: s.config.Data, Log: s.log})
-	if err != nil {
-		return err
-	}
-	if s.env.OnBase != nil {
-		s.env.OnBase(chain)
-	}
-	s.log.Info("started", "role", Base, "chain", s.genesis.ChainID().Short(), "height", chain.Tip().Height)
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return chain.Run(ctx) })
-	group.Go(func() error { return serve(ctx, "api", s.config.API, plainServer(ctx, chain.Handler())) })
-	return errors.Join(group.Wait(), chain.Close())
-}
-
 func (s *service) runNode(ctx context.Context) (err error) {
 	keys, err := s.keys()
 	if err != nil {
@@ -101,7 +86,11 @@ func (s *service) runNode(ctx context.Context) (err error) {
 		}
 		defer lock.Close()
 	}
-	n, err := node.Open(s.nodeConfig(keys))
+	source, err := s.config.Base.open(keys.Key())
+	if err != nil {
+		return err
+	}
+	n, err := node.Open(s.nodeConfig(keys, source))
 	if err != nil {
 		return err
 	}
@@ -128,7 +117,7 @@ func (s *service) keys() (*Keys, error) {
 	return LoadKeys(s.config.Role, s.config.Key)
 }
 
-func (s *service) nodeConfig(keys *Keys) node.Config {
+func (s *service) nodeConfig(keys *Keys, source base.Source) node.Config {
 	c := s.config
 	connect := func(handler peer.Handler) (peer.Network, error) {
 		return peer.Listen(peer.Config{
@@ -147,7 +136,7 @@ func (s *service) nodeConfig(keys *Keys) node.Config {
 		Genesis: s.genesis,
 		FS:      s.env.FS, Dir: c.Data, VotesDir: c.Votes, Balances: c.Balances, KeepBodies: c.keepsBodies(),
 		Key: keys.Node, VoteSecret: keys.Vote, Advertise: c.Advertise, Burn: c.Burn,
-		Source: simchain.NewClient(c.Base.URL, keys.Key().String()), Peers: peers, Connect: connect,
+		Source: source, Peers: peers, Connect: connect,
 		Log: s.log, Metrics: s.metrics,
 	}
 }

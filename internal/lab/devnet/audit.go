@@ -24,11 +24,15 @@ func AuditConfig(dir string) (audit.Config, error) {
 	if err != nil {
 		return audit.Config{}, err
 	}
+	var base audit.BaseChain = audit.Simulator(manifest.Base)
+	if manifest.Bitcoin {
+		base = audit.Bitcoin(manifest.Base)
+	}
 	genesis, err := ledger.ParseGenesis(data)
 	return audit.Config{
 		Genesis:     genesis,
 		Gateways:    manifest.Gateways,
-		Base:        audit.Simulator(manifest.Base),
+		Base:        base,
 		GatewayWait: audit.DefaultGatewayWait,
 		Lab:         func(ctx context.Context) (*audit.LabRecord, error) { return labRecord(ctx, dir, manifest.Nodes) },
 	}, err
@@ -53,7 +57,7 @@ func labRecord(ctx context.Context, dir string, nodes []Node) (*audit.LabRecord,
 		if key, err := ledger.ParseAddress(node.Key); err == nil && slices.ContainsFunc(faults, lied) {
 			record.Liars = append(record.Liars, key)
 		}
-		if node.Role == "signer" || node.Role == "producer" {
+		if node.Role == "signer" && !node.Retired || node.Role == "producer" {
 			addTip(ctx, record, node.Name, folder)
 		}
 	}

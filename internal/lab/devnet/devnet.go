@@ -22,6 +22,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -48,8 +49,7 @@ type Devnet struct {
 
 	program string
 	log     *slog.Logger
-	plan    *Manifest
-	held    []io.Closer // the folder's lock and the ports
+	roll    atomic.Pointer[[]*member] // replaced, under mu, when a node is added
 
 	life  context.Context // ends at Stop
 	end   context.CancelFunc
@@ -57,14 +57,16 @@ type Devnet struct {
 	stop  sync.Once
 
 	mu      sync.Mutex
-	members []*member // the slice itself never changes
+	plan    *plan
+	held    []io.Closer // the folder's lock and the ports
+	epoch   uint64      // of the signer set that the weights are from
 	ready   bool
 	faults  []*injection // by rising id
 	lastID  int
 	crashes []error
 }
 
-// A member is a node and its process. The fields but Node are under Devnet.mu.
+// A member is a node and its process. Its Weight, Retired, and the fields but Node are under Devnet.mu.
 type member struct {
 	Node
 	process    *process // nil while it is down
@@ -78,6 +80,7 @@ type member struct {
 // returns once it confirms transfers. ctx bounds only the start: call Stop.
 func Start(ctx context.Context, options Options) (_ *Devnet, err error) {
 	d := &Devnet{program: options.Program, log: cmp.Or(options.Log, slog.New(slog.DiscardHandler))}
+	d.roll.Store(new([]*member))
 	d.life, d.end = context.WithCancel(context.WithoutCancel(ctx))
 	defer func() {
 		if err != nil {
@@ -127,9 +130,7 @@ func (d *Devnet) open(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	for _, node := range d.plan.Nodes {
-		node.Dir = filepath.Join(d.Dir, node.Dir)
-		d.members = append(d.members, &member{Node: node})
-		if err := os.MkdirAll(RigFolder(d.Dir, node.Name), 0o700); err != nil {
+		if err := d.enrol(node); err != nil {
 			return err
 		}
 	}
@@ -158,8 +159,10 @@ func (d *Devnet) openPlan(ctx context.Context, options Options) error {
 			return err
 		}
 		d.held, options.Dir = append(d.held, ports), d.Dir
-		d.plan, err = Layout(ctx, options, Placement{FirstPort: first})
-		return err
+		if _, err := Layout(ctx, options, Placement{FirstPort: first}); err != nil {
+			return err
+		}
+		return readJSON(planFile(d.Dir), &d.plan)
 	} else if err != nil {
 		return err
 	}
@@ -170,7 +173,13 @@ func (d *Devnet) openPlan(ctx context.Context, options Options) error {
 	if err != nil {
 		return fmt.Errorf("the genesis in %s names ports that are now taken (%w); stop what holds them, or choose another --dir", d.Dir, err)
 	}
-	d.held, d.plan = append(d.held, ports), &saved.Manifest
+	d.held, d.plan = append(d.held, ports), &saved
+	for _, first := range saved.AddedPorts {
+		if ports, err = claimPorts(first, portsPerNode); err != nil {
+			return fmt.Errorf("a node that was added to %s needs ports that are now taken (%w); stop what holds them", d.Dir, err)
+		}
+		d.held = append(d.held, ports)
+	}
 	return nil
 }
 
@@ -182,6 +191,13 @@ func (d *Devnet) serve() error {
 	mux := http.NewServeMux()
 	control.Handle(mux, "inject", d.Inject)
 	control.Handle(mux, "await", d.Await)
+	control.Handle(mux, "add", d.Add)
+	control.Handle(mux, "retire", d.Retire)
+	d.tasks.Go(func() {
+		for sleep(d.life, time.Second) == nil {
+			d.reweigh(d.life)
+		}
+	})
 	d.tasks.Go(func() {
 		if err := control.Serve(d.life, listener, mux); err != nil {
 			d.log.Error("the devnet can take no more faults", "error", err)
@@ -215,7 +231,7 @@ func (d *Devnet) Stop() error {
 func (d *Devnet) stopProcesses() {
 	for _, base := range []bool{false, true} {
 		var stopping sync.WaitGroup
-		for _, m := range d.members {
+		for _, m := range d.members() {
 			if p := m.process; p != nil && (m.Role == "base") == base {
 				m.process = nil
 				stopping.Go(func() { d.stopProcess(m.Name, p) })
@@ -252,9 +268,9 @@ func (d *Devnet) Manifest() *Manifest {
 }
 
 func (d *Devnet) manifest() *Manifest {
-	manifest := *d.plan
+	manifest := d.plan.Manifest
 	manifest.Nodes = nil
-	for _, m := range d.members {
+	for _, m := range d.members() {
 		node := m.Node
 		if m.process != nil {
 			node.PID = m.process.Pid
@@ -272,8 +288,11 @@ func (d *Devnet) withdrawManifest() error {
 }
 
 func (d *Devnet) member(name string) *member {
-	return d.members[slices.IndexFunc(d.members, func(m *member) bool { return m.Name == name })]
+	members := d.members()
+	return members[slices.IndexFunc(members, func(m *member) bool { return m.Name == name })]
 }
+
+func (d *Devnet) members() []*member { return *d.roll.Load() }
 
 // launch starts a member's process. The caller holds d.mu.
 func (d *Devnet) launch(m *member) error {

@@ -65,6 +65,7 @@ var kinds = map[string]kind{
 	"late_commit":      {strike: (*Devnet).lateCommit},
 	"split_base":       {aim: aimSplit, strike: (*Devnet).splitBase},
 	"halt_base":        {strike: (*Devnet).haltBase, lift: (*Devnet).resumeBase, lasting: true},
+	"break_rpc":        {strike: (*Devnet).breakRPC, lift: (*Devnet).mendRPC, lasting: true},
 	"silence_producer": lyingProducer,
 	"equivocate":       lyingProducer,
 	"bad_block":        lyingProducer,
@@ -120,7 +121,7 @@ func withDefaults(spec fault.Spec) fault.Spec {
 	case "late_commit":
 		spec.Blocks = cmp.Or(spec.Blocks, 1)
 	case "partition", "split_base":
-		if spec.Split == nil {
+		if spec.Split == nil && spec.Nodes == nil {
 			spec.Split = []float64{0.5, 0.5}
 		}
 	}
@@ -258,7 +259,7 @@ func (d *Devnet) heal(ctx context.Context, spec fault.Spec) (fault.Report, error
 	now := time.Now().UnixMilli()
 	return fault.Report{Spec: spec, BeganMs: now, EndedMs: now, Summary: fmt.Sprintf("faults ended: %d", len(faults))},
 		d.change(func() error {
-			for _, m := range d.members {
+			for _, m := range d.members() {
 				m.died = m.died && spec.ID != 0
 			}
 			return nil

@@ -2,13 +2,19 @@ package devnet
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tallyport/quillway/internal/base/simchain"
 	"github.com/tallyport/quillway/internal/lab/control"
+	"github.com/tallyport/quillway/internal/lab/regtest"
 	"github.com/tallyport/quillway/internal/lab/rig"
 )
+
+// untilLifted outlasts any fault.
+const untilLifted = 24 * time.Hour
 
 // ControlBase lends out the controls of the base chain.
 func (d *Devnet) ControlBase(use func(simchain.Controller) error) error {
@@ -36,16 +42,56 @@ func (d *Devnet) reorg(ctx context.Context, f *injection) error {
 		if err != nil {
 			return err
 		}
-		anchors := 0
-		for _, block := range reorg.Orphaned {
-			anchors += block.Anchors
-		}
-		d.count(f, "base_blocks_orphaned", len(reorg.Orphaned))
-		d.count(f, "anchors_dropped", anchors)
-		tip := reorg.Fork[len(reorg.Fork)-1]
-		d.summarise(f, "base blocks %d to %d and their %d anchors gave way to a fork of %d, whose tip %s won",
-			reorg.Orphaned[0].Height, tip.Height-1, anchors, len(reorg.Fork), d.NameOf(tip.Winner))
+		d.describeReorg(f, reorg)
 		return nil
+	})
+}
+
+func (d *Devnet) describeReorg(f *injection, reorg simchain.Reorg) {
+	anchors := 0
+	for _, block := range reorg.Orphaned {
+		anchors += block.Anchors
+	}
+	d.count(f, "base_blocks_orphaned", len(reorg.Orphaned))
+	d.count(f, "anchors_dropped", anchors)
+	tip := reorg.Fork[len(reorg.Fork)-1]
+	d.summarise(f, "base blocks %d to %d and their %d anchors gave way to a fork of %d, whose tip %s won",
+		reorg.Orphaned[0].Height, tip.Height-1, anchors, len(reorg.Fork), d.NameOf(tip.Winner))
+}
+
+func (d *Devnet) controlBitcoin(use func(regtest.Control) error) error {
+	if !d.Manifest().Bitcoin {
+		return errors.New("it needs a devnet that was started with --base bitcoin")
+	}
+	_, err := control.ByShortPath(rig.Socket(RigFolder(d.Dir, "base")), func(socket string) (any, error) {
+		return nil, use(regtest.NewControl(socket))
+	})
+	return err
+}
+
+func (d *Devnet) breakRPC(ctx context.Context, f *injection) error {
+	return d.controlBitcoin(func(node regtest.Control) error {
+		if f.Spec.Depth == 0 {
+			d.summarise(f, "every reply of the Bitcoin node is cut short")
+			return node.BreakRPC(ctx, untilLifted)
+		}
+		reorg, err := node.BrokenReorg(ctx, f.Spec.Depth, untilLifted)
+		if err == nil {
+			d.describeReorg(f, reorg)
+		}
+		return err
+	})
+}
+
+func (d *Devnet) mendRPC(ctx context.Context, f *injection) error {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	return d.controlBitcoin(func(node regtest.Control) error {
+		cut, err := node.RepliesCut(ctx)
+		if d.count(f, "replies_cut", cut); err != nil || !d.lastOfItsKind(f) {
+			return err
+		}
+		return node.BreakRPC(ctx, 0)
 	})
 }
 
@@ -71,17 +117,20 @@ func (d *Devnet) splitBase(ctx context.Context, f *injection) error {
 
 func (d *Devnet) haltBase(ctx context.Context, f *injection) error {
 	d.summarise(f, "no base block comes")
-	return d.ControlBase(func(base simchain.Controller) error { return base.Halt(ctx, 24*time.Hour) })
+	return d.ControlBase(func(base simchain.Controller) error { return base.Halt(ctx, untilLifted) })
+}
+
+// lastOfItsKind ends a fault, and reports whether no other like it goes on.
+func (d *Devnet) lastOfItsKind(f *injection) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	f.inForce = false
+	return !slices.ContainsFunc(d.faults, func(other *injection) bool { return other.inForce && other.Spec.Kind == f.Spec.Kind })
 }
 
 func (d *Devnet) resumeBase(ctx context.Context, f *injection) error {
-	d.mu.Lock()
-	f.inForce = false
-	d.mu.Unlock()
-	for _, other := range d.faultsWith(0) {
-		if other.Spec.Kind == f.Spec.Kind {
-			return nil // the last to end lifts the halt
-		}
+	if !d.lastOfItsKind(f) {
+		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()

@@ -44,7 +44,7 @@ func (d *Devnet) aimLyingProducer(_ context.Context, f *injection, roster fault.
 // other producer a reorg may elect.
 func (d *Devnet) assignLies(f *injection, lie liar.Lie) {
 	f.lies = map[string]liar.Lie{}
-	for _, m := range d.members {
+	for _, m := range d.members() {
 		lie.OnlyAfterReorg = !slices.Contains(f.Victims, m.Name)
 		if !lie.OnlyAfterReorg || m.Role == "producer" && lie.Kind == "bad_block" {
 			f.lies[m.Name] = lie

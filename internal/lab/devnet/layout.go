@@ -17,7 +17,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyport/quillway/internal/accounts"
+	"github.com/tallyport/quillway/internal/base/bitcoin"
 	"github.com/tallyport/quillway/internal/base/simchain"
+	"github.com/tallyport/quillway/internal/lab/regtest"
 	"github.com/tallyport/quillway/internal/lab/wan"
 	"github.com/tallyport/quillway/internal/service"
 	"github.com/tallyport/quillway/ledger"
@@ -44,6 +46,8 @@ type plan struct {
 	Manifest      // with each Dir relative to the folder
 	FirstPort int `json:"first_port"`
 	Ports     int `json:"ports,omitempty"` // how many, if all are on loopback
+	// AddedPorts has the first port of each node that came after the founding.
+	AddedPorts []int `json:"added_ports,omitempty"`
 }
 
 func planFile(dir string) string { return filepath.Join(dir, "layout.json") }
@@ -81,7 +85,7 @@ type layout struct {
 
 // place names the nodes, and gives each its addresses and its config.
 func (l *layout) place() error {
-	l.plan.FirstPort = l.FirstPort
+	l.plan.FirstPort, l.plan.Bitcoin = l.FirstPort, l.Base == service.Bitcoin
 	if l.Hosts == nil {
 		l.plan.Ports = l.ports()
 	}
@@ -112,6 +116,9 @@ func (l *layout) place() error {
 func (l *layout) add(role service.Role, index int, host string) {
 	node := Node{Name: fmt.Sprintf("%s-%d", role, index), Role: string(role)}
 	config := service.Config{Role: role, Genesis: "genesis.json", Data: dataFolder}
+	if l.plan.Bitcoin {
+		config.Base.Source = service.Bitcoin
+	}
 	var public string
 	switch role {
 	case service.Base:
@@ -129,6 +136,9 @@ func (l *layout) add(role service.Role, index int, host string) {
 	node.Dir, node.URL = node.Name, "http://"+public
 	if role == service.Producer {
 		config.Advertise, config.Burn = node.Address, producerBurn
+		if l.plan.Bitcoin {
+			config.Base.Key = bitcoinKeyFile
+		}
 	}
 	if role == service.Signer {
 		node.Weight = l.weights()[index]
@@ -139,11 +149,13 @@ func (l *layout) add(role service.Role, index int, host string) {
 			config.Balances = filepath.Join("..", balancesFile)
 		}
 		if l.Regions {
-			node.Region = wan.Regions[l.rank(role, index)%len(wan.Regions)]
+			node.Region = regionOf(l.rank(role, index))
 		}
 	}
 	l.plan.Nodes, l.configs = append(l.plan.Nodes, node), append(l.configs, config)
 }
+
+func regionOf(rank int) string { return wan.Regions[rank%len(wan.Regions)] }
 
 // rank counts the nodes that come before this one when signers are put in order of weight.
 func (l *layout) rank(role service.Role, index int) (rank int) {
@@ -208,7 +220,10 @@ func (l *layout) write(ctx context.Context) (err error) {
 	if genesis.Opening, err = l.writeOpening(); err != nil {
 		return err
 	}
-	genesis.TimeMillis, genesis.Base = uint64(time.Now().UnixMilli()), simchain.NewGenesis(l.BaseInterval)
+	if genesis.Base, err = l.writeBase(ctx); err != nil {
+		return err
+	}
+	genesis.TimeMillis = uint64(time.Now().UnixMilli())
 	if err := cmp.Or(ctx.Err(), genesis.Validate()); err != nil {
 		return err
 	}
@@ -261,6 +276,28 @@ func (l *layout) writeNodes(genesis *ledger.Genesis) error {
 		}
 	}
 	return nil
+}
+
+// writeBase founds the base chain. On Bitcoin, each producer gets a key with coins.
+func (l *layout) writeBase(ctx context.Context) (ledger.BaseGenesis, error) {
+	if !l.plan.Bitcoin {
+		return simchain.NewGenesis(l.BaseInterval), nil
+	}
+	// Here a failure can be explained; in the base chain's process it would be a crash.
+	if _, err := regtest.Build(ctx); err != nil {
+		return ledger.BaseGenesis{}, err
+	}
+	var wallets []bitcoin.Key
+	for i, config := range l.configs {
+		if config.Base.Key != "" {
+			wallet, err := service.CreateBitcoinKey(filepath.Join(l.Dir, l.plan.Nodes[i].Dir, config.Base.Key))
+			if err != nil {
+				return ledger.BaseGenesis{}, err
+			}
+			wallets = append(wallets, wallet)
+		}
+	}
+	return regtest.NewGenesis(filepath.Join(l.Dir, "base", dataFolder), l.BaseInterval, wallets)
 }
 
 // writeOpening gives the nodes of one machine a balances file to share. On a

@@ -11,12 +11,13 @@ import (
 
 // Names in a devnet's folder, and in each node's.
 const (
-	labFolder   = "lab"
-	logFolder   = "logs"
-	configFile  = "config.toml"
-	keyFile     = "node.key"
-	dataFolder  = "data"
-	votesFolder = "votes"
+	labFolder      = "lab"
+	logFolder      = "logs"
+	configFile     = "config.toml"
+	keyFile        = "node.key"
+	bitcoinKeyFile = "bitcoin.key"
+	dataFolder     = "data"
+	votesFolder    = "votes"
 )
 
 // A Manifest is the content of devnet.json, which exists only while the devnet
@@ -24,8 +25,9 @@ const (
 // node's process changes.
 type Manifest struct {
 	ChainID  string   `json:"chain_id"`
-	Gateways []string `json:"gateways"` // URLs
-	Base     string   `json:"base"`     // URL of the base chain
+	Gateways []string `json:"gateways"`          // URLs
+	Base     string   `json:"base"`              // URL of the base chain
+	Bitcoin  bool     `json:"bitcoin,omitempty"` // that URL is a Bitcoin node's JSON-RPC
 	Nodes    []Node   `json:"nodes"`
 }
 
@@ -37,6 +39,8 @@ type Node struct {
 	Dir    string `json:"dir"`
 	Weight uint64 `json:"weight"`
 	Region string `json:"region"`
+	// A retired signer has left the set, and is never started again.
+	Retired bool `json:"retired,omitempty"`
 
 	Key     string `json:"key,omitempty"`     // in hex
 	Address string `json:"address,omitempty"` // where peers reach it

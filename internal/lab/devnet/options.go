@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyport/quillway/internal/service"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -28,6 +29,7 @@ type Options struct {
 	IdleAccounts uint64 // that only take up room
 	Balance      uint64 // of each
 
+	Base                        string // service.Simchain, or service.Bitcoin for btcd in regtest mode
 	BaseInterval, BlockInterval time.Duration
 	MaxBlockBytes               uint64
 
@@ -42,6 +44,7 @@ func (o Options) WithDefaults() Options {
 	o.Gateways = cmp.Or(o.Gateways, 2)
 	o.Accounts = cmp.Or(o.Accounts, 10_000)
 	o.Balance = cmp.Or(o.Balance, 100_000_000_000)
+	o.Base = cmp.Or(o.Base, service.Simchain)
 	o.BaseInterval = cmp.Or(o.BaseInterval, 20*time.Second)
 	o.BlockInterval = cmp.Or(o.BlockInterval, 2*time.Second)
 	o.MaxBlockBytes = cmp.Or(o.MaxBlockBytes, 32<<20)
@@ -58,6 +61,8 @@ func (o Options) check() error {
 		return fmt.Errorf("--producers and --gateways must be from 1 to %d", maxOtherNodes)
 	case len(o.Weights) > 0 && len(o.Weights) != o.Signers:
 		return fmt.Errorf("there are %d weights for %d signers; give --weights alone", len(o.Weights), o.Signers)
+	case o.Base != service.Simchain && o.Base != service.Bitcoin:
+		return fmt.Errorf("--base must be %s or %s", service.Simchain, service.Bitcoin)
 	case min(o.BaseInterval, o.BlockInterval) < time.Millisecond:
 		return errors.New("the intervals must be at least 1ms")
 	case max(o.Accounts, o.IdleAccounts) > math.MaxUint32 || o.Balance > math.MaxInt64/(o.Accounts+o.IdleAccounts):
@@ -66,8 +71,10 @@ func (o Options) check() error {
 	return nil
 }
 
-// ports counts one for the base chain and each gateway, and two for the others.
-func (o Options) ports() int { return 1 + 2*(o.Gateways+o.Signers+o.Producers) }
+const portsPerNode = 2 // for peers, and for HTTP
+
+// ports counts one more for the base chain.
+func (o Options) ports() int { return 1 + portsPerNode*(o.Gateways+o.Signers+o.Producers) }
 
 // weights gives the signer of rank r a weight of 1000000/r^0.8 if they are to
 // be skewed. A set so small that its first would hold over 30% stays equal.

@@ -51,7 +51,7 @@ func (d *Devnet) faultOn(m *member, kinds ...string) *injection {
 // killVictims signals all before it waits for any, so that they die together.
 func (d *Devnet) killVictims() {
 	var dying []*process
-	for _, m := range d.members {
+	for _, m := range d.members() {
 		if m.process != nil && !m.process.running() {
 			d.noticeExit(m, m.process)
 		}
@@ -83,7 +83,7 @@ func (d *Devnet) stopVictims(_ context.Context, f *injection) error {
 }
 
 func (d *Devnet) pauseVictims() (err error) {
-	for _, m := range d.members {
+	for _, m := range d.members() {
 		f := d.faultOn(m, "pause")
 		switch {
 		case m.process == nil || m.paused == (f != nil):
@@ -99,8 +99,8 @@ func (d *Devnet) pauseVictims() (err error) {
 }
 
 func (d *Devnet) launchMissing() (err error) {
-	for _, m := range d.members {
-		if m.process == nil && !m.died && d.faultOn(m, powerCuts...) == nil && d.faultOn(m, "pause", "stop") == nil {
+	for _, m := range d.members() {
+		if m.process == nil && !m.died && !m.Retired && d.faultOn(m, powerCuts...) == nil && d.faultOn(m, "pause", "stop") == nil {
 			err = errors.Join(err, d.launch(m))
 		}
 	}
@@ -112,7 +112,7 @@ func (d *Devnet) launchMissing() (err error) {
 func (d *Devnet) applyConditions() error {
 	network := d.networkConditions()
 	var nodes errgroup.Group
-	for _, m := range d.members {
+	for _, m := range d.members() {
 		if m.Role == "base" {
 			continue
 		}
@@ -152,8 +152,8 @@ func (d *Devnet) tell(m *member, conditions rig.Conditions) error {
 }
 
 func (d *Devnet) networkConditions() (network wan.Conditions) {
-	for _, m := range d.members {
-		if m.Role != "base" {
+	for _, m := range d.members() {
+		if m.Role != "base" && !m.Retired {
 			network.Nodes = append(network.Nodes, wan.Node{Name: m.Name, Key: m.key(), Address: m.Address, Region: m.Region})
 		}
 	}

@@ -44,7 +44,7 @@ func (d *Devnet) Statuses(ctx context.Context, names ...string) map[string]rig.S
 func (d *Devnet) awake() []*member {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return slices.DeleteFunc(slices.Clone(d.members), func(m *member) bool { return m.process == nil || m.paused })
+	return slices.DeleteFunc(slices.Clone(d.members()), func(m *member) bool { return m.process == nil || m.paused })
 }
 
 // newest asks the producers and a few signers, and returns the highest block
@@ -75,7 +75,7 @@ func (d *Devnet) Acting(ctx context.Context) string { return d.NameOf(d.newest(c
 
 // NameOf names the node with this key, or nobody.
 func (d *Devnet) NameOf(key ledger.Key) string {
-	for _, m := range d.members {
+	for _, m := range d.members() {
 		if m.Key == key.String() {
 			return m.Name
 		}
@@ -85,7 +85,8 @@ func (d *Devnet) NameOf(key ledger.Key) string {
 
 func (d *Devnet) roster(ctx context.Context) fault.Roster {
 	roster := fault.Roster{Acting: d.Acting(ctx)}
-	for _, m := range d.members {
+	d.reweigh(ctx)
+	for _, m := range d.serving() {
 		roster.Nodes = append(roster.Nodes, fault.Node{Name: m.Name, Role: m.Role, Region: m.Region, Weight: m.Weight})
 	}
 	return roster
@@ -94,8 +95,8 @@ func (d *Devnet) roster(ctx context.Context) fault.Roster {
 // AwaitReady returns once every node has caught up and holds a block that was
 // signed after the call, and every gateway serves wallets.
 func (d *Devnet) AwaitReady(ctx context.Context) error {
-	waiting := map[string]*member{}
-	for _, m := range d.members {
+	waiting := map[string]Node{}
+	for _, m := range d.serving() {
 		if m.Role != "base" {
 			waiting[m.Name] = m
 		}

@@ -45,10 +45,9 @@ func reorg(r *Run) {
 	})
 }
 
-// orphanTenures reorgs the base chain, and returns as soon as the blocks that
-// lost their tenures are adopted and anchored again.
-func (r *Run) orphanTenures(which string) {
-	halt := r.Steady()
+// steadyWithAnchor is Steady, at a base tip where a reorg would drop an anchor.
+func (r *Run) steadyWithAnchor() (halt fault.Report) {
+	halt = r.Steady()
 	r.Await("an anchor that the reorg will drop", func() bool {
 		status := r.Status()
 		if !slices.ContainsFunc(r.baseBlocks(), func(b api.BaseBlock) bool {
@@ -61,6 +60,13 @@ func (r *Run) orphanTenures(which string) {
 		}
 		return true
 	})
+	return halt
+}
+
+// orphanTenures reorgs the base chain, and returns as soon as the blocks that
+// lost their tenures are adopted and anchored again.
+func (r *Run) orphanTenures(which string) {
+	halt := r.steadyWithAnchor()
 	before, known := r.Status(), r.orphaned()
 	f := r.Inject("reorg depth=%d", reorgDepth)
 	r.Heal(halt)

@@ -125,8 +125,13 @@ func (r Roster) Split(shares []float64) ([]Side, error) {
 
 // Partition divides the signers by weight, and deals gateways and standbys
 // round the sides. The acting producer is on the side asked for, or on none if
-// it is to reach all.
+// it is to reach all. If nodes are named, they are one side and the rest the other.
 func (r Roster) Partition(s Spec) ([]Side, error) {
+	if len(s.Nodes) > 0 {
+		named, err := r.Victims(s)
+		rest := slices.DeleteFunc(names(r.withRole("all")), func(name string) bool { return slices.Contains(named, name) })
+		return []Side{{Nodes: named}, {Nodes: rest}}, err
+	}
 	sides, err := r.Split(s.Split)
 	if err != nil {
 		return nil, err

@@ -63,6 +63,11 @@ func (c *Chain) ControlHandler() http.Handler {
 		}
 		return c.BrokenReorg(r.Context(), o.Blocks, o.Duration())
 	}))
+	mux.Handle("POST /replies_cut", simchain.Endpoint(func(*http.Request) (any, error) {
+		c.proxy.mu.Lock()
+		defer c.proxy.mu.Unlock()
+		return c.proxy.cut, nil
+	}))
 	return mux
 }
 
@@ -75,6 +80,12 @@ func NewControl(socket string) Control { return Control{simchain.NewControl(sock
 // BreakRPC calls Chain.BreakRPC.
 func (c Control) BreakRPC(ctx context.Context, d time.Duration) error {
 	return c.Send(ctx, "break_rpc", simchain.Order{ForMillis: d.Milliseconds()}, new(any))
+}
+
+// RepliesCut counts the replies that the present break has cut short.
+func (c Control) RepliesCut(ctx context.Context) (cut int, err error) {
+	err = c.Send(ctx, "replies_cut", simchain.Order{}, &cut)
+	return cut, err
 }
 
 // BrokenReorg calls Chain.BrokenReorg.

@@ -13,8 +13,10 @@ import (
 
 const maxRequestBytes = 1 << 20
 
-// sourceMethods is all that a bitcoin.Source calls. The rest of btcd's RPC would control the chain.
-var sourceMethods = []string{"getblockchaininfo", "getblockhash", "getblock", "getrawmempool", "getrawtransaction", "sendrawtransaction"}
+// sourceMethods is all that a bitcoin.Source and the audit call. The rest of btcd's RPC would control the chain.
+var sourceMethods = []string{
+	"getblockchaininfo", "getblockhash", "getblock", "getrawmempool", "getrawtransaction", "sendrawtransaction", "getbestblockhash",
+}
 
 // proxy stands between the nodes and btcd. While it is broken, btcd still acts on each call, but
 // the connection is cut halfway through the reply: the worst case, as the caller cannot know.
@@ -24,6 +26,7 @@ type proxy struct {
 	mu          sync.Mutex
 	brokenUntil time.Time
 	trap        *trap
+	cut         int // replies, since the proxy was last whole
 }
 
 // trap breaks the proxy when someone fetches the block that it waits for.
@@ -75,5 +78,10 @@ func (p *proxy) broken(method string, params []any) bool {
 		p.brokenUntil, p.trap = time.Now().Add(t.d), nil
 		close(t.sprung)
 	}
-	return time.Now().Before(p.brokenUntil)
+	if !time.Now().Before(p.brokenUntil) {
+		p.cut = 0
+		return false
+	}
+	p.cut++
+	return true
 }

@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
+	"log/slog"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -21,6 +22,7 @@ import (
 	"github.com/tallyport/quillway/internal/lab/control"
 	"github.com/tallyport/quillway/internal/lab/liar"
 	"github.com/tallyport/quillway/internal/lab/lossy"
+	"github.com/tallyport/quillway/internal/lab/regtest"
 	"github.com/tallyport/quillway/internal/lab/wan"
 	"github.com/tallyport/quillway/internal/node"
 	"github.com/tallyport/quillway/internal/peer"
@@ -66,6 +68,11 @@ func Ask(ctx context.Context, folder string) (Status, error) {
 	return control.Call[Status](ctx, Socket(folder), "status", nil)
 }
 
+// SignersAfter returns a node's present signer set if that is later than an epoch, or else nil.
+func SignersAfter(ctx context.Context, folder string, epoch uint64) (*ledger.SignerSet, error) {
+	return control.Call[*ledger.SignerSet](ctx, Socket(folder), "signers", epoch)
+}
+
 type rig struct {
 	folder  string
 	disk    *lossy.FS
@@ -102,8 +109,14 @@ func Run(ctx context.Context, config *service.Config, folder string, extra http.
 	}
 	group.Go(func() error {
 		return service.Run(running, config, service.Env{
+			OpenBase: func(ctx context.Context, genesis *ledger.Genesis, log *slog.Logger) (service.BaseChain, error) {
+				chain, orders, err := openBase(ctx, config, genesis, log)
+				if err == nil {
+					takeOrders(orders)
+				}
+				return chain, err
+			},
 			FS: r.disk, Sockets: r.sockets, Extra: extra, Wrap: r.wrap,
-			OnBase: func(chain *simchain.Chain) { takeOrders(chain.ControlHandler()) },
 			OnNode: func(n *node.Node) { go r.attach(n).Run(running) },
 		})
 	})
@@ -115,10 +128,29 @@ func Run(ctx context.Context, config *service.Config, folder string, extra http.
 	return errors.Join(err, r.disk.Flush())
 }
 
+// openBase returns a base chain and its controls.
+func openBase(ctx context.Context, config *service.Config, genesis *ledger.Genesis, log *slog.Logger) (service.BaseChain, http.Handler, error) {
+	var chain interface {
+		service.BaseChain
+		ControlHandler() http.Handler
+	}
+	var err error
+	if config.Base.Source == service.Bitcoin {
+		chain, err = regtest.Open(ctx, regtest.Config{Genesis: genesis, Dir: config.Data, Log: log})
+	} else {
+		chain, err = simchain.Open(simchain.Config{Genesis: genesis, Dir: config.Data, Log: log})
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	return chain, chain.ControlHandler(), nil
+}
+
 func (r *rig) orders() http.Handler {
 	mux := http.NewServeMux()
 	control.Handle(mux, "reload", r.reload)
 	control.Handle(mux, "status", r.status)
+	control.Handle(mux, "signers", r.signers)
 	return mux
 }
 
@@ -169,6 +201,15 @@ func (r *rig) reload(context.Context, any) (any, error) {
 		r.liar.Set(r.lies)
 	}
 	return nil, nil
+}
+
+func (r *rig) signers(_ context.Context, after uint64) (set *ledger.SignerSet, _ error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.node != nil && r.node.Chain().Tip().Signers.Epoch > after {
+		set = r.node.Chain().Tip().Signers
+	}
+	return set, nil
 }
 
 func (r *rig) status(context.Context, any) (Status, error) {

@@ -1,0 +1,187 @@
+package devnet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"github.com/tallyport/quillway/internal/lab/control"
+	"github.com/tallyport/quillway/internal/lab/fault"
+	"github.com/tallyport/quillway/internal/lab/rig"
+	"github.com/tallyport/quillway/internal/service"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// Add asks the devnet that runs in dir for one more node.
+func Add(ctx context.Context, dir string, role service.Role) (Node, error) {
+	return control.Call[Node](ctx, fault.Socket(dir), "add", role)
+}
+
+// Retire asks the devnet that runs in dir to retire a signer.
+func Retire(ctx context.Context, dir, name string) (Node, error) {
+	return control.Call[Node](ctx, fault.Socket(dir), "retire", name)
+}
+
+// ConfigFile is the path of a node's config.
+func (n Node) ConfigFile() string { return filepath.Join(n.Dir, configFile) }
+
+// DescriptorFile is the path of the public description of a signer that was added.
+func (n Node) DescriptorFile() string { return filepath.Join(n.Dir, "signer.json") }
+
+// Keys reads a node's secrets.
+func (n Node) Keys() (*service.Keys, error) {
+	return service.LoadKeys(service.Role(n.Role), filepath.Join(n.Dir, keyFile))
+}
+
+// Program is the path of the quillway binary that the nodes run.
+func (d *Devnet) Program() string { return d.program }
+
+// Add starts a signer or a gateway with new keys and an empty disk. It knows of
+// the network only what the genesis says, and a gateway of the other gateways.
+// A signer has no weight until a switch gives it some.
+func (d *Devnet) Add(_ context.Context, role service.Role) (added Node, err error) {
+	if role != service.Signer && role != service.Gateway {
+		return added, fmt.Errorf("a devnet can add a signer or a gateway, not a %.16s", role)
+	}
+	err = d.change(func() error {
+		first, ports, err := claimFreePorts(portsPerNode)
+		if err != nil {
+			return err
+		}
+		d.held = append(d.held, ports)
+		node, err := d.layOut(role, first)
+		if err != nil {
+			return err
+		}
+		if role == service.Gateway {
+			d.plan.Gateways = append(slices.Clip(d.plan.Gateways), node.URL)
+		}
+		d.plan.Nodes, d.plan.AddedPorts = append(d.plan.Nodes, node), append(d.plan.AddedPorts, first)
+		if err := errors.Join(d.enrol(node), d.savePlan()); err != nil {
+			return err
+		}
+		added = d.member(node.Name).Node
+		return nil
+	})
+	return added, err
+}
+
+// layOut writes the folder of a node that is like the others of its role. The caller holds d.mu.
+func (d *Devnet) layOut(role service.Role, firstPort int) (Node, error) {
+	kin := slices.DeleteFunc(slices.Clone(d.plan.Nodes), func(n Node) bool { return n.Role != string(role) })
+	address := func(port int) string { return net.JoinHostPort(loopback, strconv.Itoa(port)) }
+	name, web := fmt.Sprintf("%s-%d", role, len(kin)), address(firstPort+1)
+	node := Node{Name: name, Role: string(role), Dir: name, Address: address(firstPort), URL: "http://" + web}
+	if kin[0].Region != "" {
+		node.Region = regionOf(len(kin))
+	}
+	config := service.Config{
+		Role: role, Genesis: "genesis.json", Data: dataFolder, Key: keyFile, Listen: node.Address, Base: service.BaseConfig{URL: d.plan.Base},
+	}
+	if d.plan.Bitcoin {
+		config.Base.Source = service.Bitcoin
+	}
+	if role == service.Signer {
+		config.Admin, config.Votes = web, votesFolder
+	} else {
+		config.API = web
+		for _, other := range kin {
+			config.Peers = append(config.Peers, service.Peer{Key: other.key(), Address: other.Address})
+		}
+	}
+	placed := Node{Dir: filepath.Join(d.Dir, name)}
+	if err := os.Mkdir(placed.Dir, 0o700); err != nil {
+		return node, err
+	}
+	keys, err := service.CreateKeys(role, filepath.Join(placed.Dir, keyFile), filepath.Join(placed.Dir, votesFolder))
+	if err != nil {
+		return node, err
+	}
+	if node.Key = keys.Key().String(); role == service.Signer {
+		err = writeJSON(placed.DescriptorFile(), keys.Signer(name, node.Address, d.Genesis.Signers.Total()/uint64(len(d.Genesis.Signers.Signers))))
+	}
+	return node, errors.Join(err, config.Write(placed.ConfigFile()), writeJSON(GenesisFile(placed.Dir), d.Genesis))
+}
+
+// enrol makes a member of a node in the plan. The caller holds d.mu.
+func (d *Devnet) enrol(node Node) error {
+	node.Dir = filepath.Join(d.Dir, node.Dir)
+	d.roll.Store(new(append(slices.Clip(d.members()), &member{Node: node})))
+	return os.MkdirAll(RigFolder(d.Dir, node.Name), 0o700)
+}
+
+// savePlan lets the next run of the devnet start as this one is. The caller holds d.mu.
+func (d *Devnet) savePlan() error {
+	for i, m := range d.members() {
+		d.plan.Nodes[i].Weight, d.plan.Nodes[i].Retired = m.Weight, m.Retired
+	}
+	return writeJSON(planFile(d.Dir), d.plan)
+}
+
+// Retire stops a signer that is not in the set, for good. Its folder stays.
+func (d *Devnet) Retire(ctx context.Context, name string) (retired Node, err error) {
+	d.reweigh(ctx)
+	err = d.change(func() error {
+		if !slices.ContainsFunc(d.members(), func(m *member) bool { return m.Name == name && m.Role == "signer" }) {
+			return fmt.Errorf("there is no signer %.64q; devnet.json lists them", name)
+		}
+		m := d.member(name)
+		if m.Weight > 0 {
+			return fmt.Errorf("%s is in the signer set; take it out with `quillway signers propose --remove`, or stop it with `quillway fault kill`", name)
+		}
+		if p := m.process; p != nil {
+			m.process, m.paused = nil, false
+			d.stopProcess(name, p)
+		}
+		m.Retired = true
+		retired = m.Node
+		return d.savePlan()
+	})
+	return retired, err
+}
+
+// serving lists the nodes that have not retired.
+func (d *Devnet) serving() []Node {
+	return slices.DeleteFunc(d.Manifest().Nodes, func(n Node) bool { return n.Retired })
+}
+
+// reweigh takes the signers' weights from the newest set that a producer knows,
+// so that faults choose their victims by it, whoever made the change.
+func (d *Devnet) reweigh(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	for _, m := range d.awake() {
+		if m.Role != "producer" {
+			continue
+		}
+		d.mu.Lock()
+		epoch := d.epoch
+		d.mu.Unlock()
+		if set, _ := rig.SignersAfter(ctx, RigFolder(d.Dir, m.Name), epoch); set != nil { // another may answer, or this one later
+			d.weighBy(set)
+		}
+	}
+}
+
+func (d *Devnet) weighBy(set *ledger.SignerSet) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if set.Epoch <= d.epoch || d.life.Err() != nil {
+		return
+	}
+	d.epoch = set.Epoch
+	for _, m := range d.members() {
+		m.Weight = 0
+		if i, member := set.Index(m.key()); member {
+			m.Weight = set.Signers[i].Weight
+		}
+	}
+	if err := errors.Join(d.savePlan(), d.publish()); err != nil {
+		d.log.Error("devnet.json is out of date", "error", err)
+	}
+}
