@@ -97,7 +97,7 @@ func (c *call) reach(t token) (*state, error) {
 			return s, nil
 		case s.view.Halted && s.tip.Height >= c.chain.Tip().Height:
 			return nil, errHalted
-		case !c.pause(s.replaced):
+		case s.leftBehind(t.height), !c.pause(s.replaced):
 			return nil, errBehind
 		}
 	}

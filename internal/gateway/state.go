@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/finality"
@@ -24,6 +25,7 @@ type state struct {
 	tip      *ledger.Tip
 	view     *finality.View // speaks of no block above tip
 	caughtUp bool
+	movedAt  time.Time      // when the tip last did
 	recent   []*recentBlock // consecutive and ending with the tip, or none
 
 	token     token
@@ -47,6 +49,12 @@ func (s *state) block(height uint64) *recentBlock {
 		return nil
 	}
 	return s.recent[height-s.beforeRecent()-1]
+}
+
+// leftBehind reports whether others have gone on by blocks while this gateway stood still. It is
+// probably cut off, so waiting would only keep the client from a better one.
+func (s *state) leftBehind(seenHeight uint64) bool {
+	return seenHeight > s.tip.Height+1 && time.Since(s.movedAt) > patience+s.tip.Genesis.BlockInterval()
 }
 
 func (s *state) finalHeight() uint64 { return min(s.view.FinalHeight, s.tip.Height) }
@@ -94,8 +102,12 @@ func (g *Gateway) publish() {
 	// A node that starts halted never catches up, but what it knows to be final is still true.
 	s.caughtUp = s.caughtUp || s.view.Halted && s.tip.Height >= s.view.FinalHeight
 	s.token = token{height: s.tip.Height, work: s.view.Fork.Tip().Work}
+	s.movedAt = time.Now()
 	old := g.now()
 	if old != nil {
+		if s.tip.Height == old.tip.Height {
+			s.movedAt = old.movedAt
+		}
 		if s.tip.Height == old.tip.Height && s.view == old.view && s.caughtUp == old.caughtUp {
 			return
 		}

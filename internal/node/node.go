@@ -168,7 +168,7 @@ func (n *Node) openNetwork() (err error) {
 		Deliver:        func(id relay.Stream, index uint32, payload []byte) { n.assembler.Deliver(id, index, payload) },
 		MaxStreamBytes: 2*int(c.Genesis.MaxBlockBytes) + stream.MaxOverheadBytes,
 	})
-	n.assembler = stream.NewAssembler(n.chain, n.relay.Expect, n.syncer.FetchBlock, c.Log)
+	n.assembler = stream.NewAssembler(n.chain, stream.Sources{Expect: n.relay.Expect, Report: n.reportProgress, Fetch: n.syncer.FetchBlock}, c.Log)
 
 	waiting := pool.Config{Genesis: c.Genesis, Ledger: n.chain, Network: n.network, Log: c.Log, Metrics: c.Metrics}
 	switch c.Role {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyport/quillway/internal/peer"
+	"github.com/tallyport/quillway/internal/stream"
 	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
@@ -18,6 +19,7 @@ const (
 	lastRelayFrame = 0x2f
 	lastPoolFrame  = 0x3f
 	frameSwitch    = 0x50
+	frameProgress  = 0x51
 )
 
 // shunPeriod is how long a peer stays cut off after a frame that no honest node would send.
@@ -61,6 +63,8 @@ func (h *handler) Receive(from ledger.Key, frame []byte) {
 		n.receiveTransfers(from, frame)
 	case frame[0] == frameSwitch:
 		err = n.receiveSwitch(frame[1:])
+	case frame[0] == frameProgress:
+		err = n.receiveProgress(from, frame[1:])
 	}
 	if err != nil {
 		h.log.Debug("shunning a peer", "peer", from.Short(), "why", err)
@@ -93,6 +97,21 @@ func (n *Node) receiveTransfers(from ledger.Key, frame []byte) {
 	case Signer:
 		n.watchlist.Receive(from, frame)
 	}
+}
+
+func (n *Node) reportProgress(p stream.Progress) {
+	if m := n.rules().Mandate; n.config.Role == Signer && m != nil && m.Turn == p.Stream.Turn {
+		n.network.Send(m.Producer().Key, peer.Votes, codec.Append([]byte{frameProgress}, &p))
+	}
+}
+
+func (n *Node) receiveProgress(from ledger.Key, body []byte) error {
+	var p stream.Progress
+	err := codec.Decode(body, &p)
+	if err == nil && n.builder != nil {
+		n.builder.Hear(from, p)
+	}
+	return err
 }
 
 // producers lists those that may have a turn soon: the base tip's and the current turn's.

@@ -18,15 +18,21 @@ import (
 // block is fetched whole instead.
 const chunkPatience = 750 * time.Millisecond
 
-// Fetch finds a whole block among peers. It keeps trying until ctx ends.
-type Fetch func(ctx context.Context, hash ledger.Hash, hint ledger.Key) (*ledger.Block, error)
+// Sources is where an Assembler gets blocks from.
+type Sources struct {
+	// Expect gives the length of a proposed stream, so that missing chunks are asked for.
+	Expect func(id relay.Stream, chunks uint32)
+	// Report tells the producer how far the checks have got.
+	Report func(Progress)
+	// Fetch finds a whole block among peers. It keeps trying until ctx ends.
+	Fetch func(ctx context.Context, hash ledger.Hash, hint ledger.Key) (*ledger.Block, error)
+}
 
 // An Assembler turns chunks into checked blocks on disk. It is safe for concurrent use.
 type Assembler struct {
-	chain  *chain.Chain
-	expect func(relay.Stream, uint32)
-	fetch  Fetch
-	log    *slog.Logger
+	chain   *chain.Chain
+	sources Sources
+	log     *slog.Logger
 
 	mu      sync.Mutex
 	turn    ledger.Turn
@@ -34,9 +40,9 @@ type Assembler struct {
 	streams map[relay.Stream]*assembly // as many as the relay follows
 }
 
-// NewAssembler returns an assembler that calls expect with the length of each proposed stream.
-func NewAssembler(c *chain.Chain, expect func(relay.Stream, uint32), fetch Fetch, log *slog.Logger) *Assembler {
-	return &Assembler{chain: c, expect: expect, fetch: fetch, log: log, streams: map[relay.Stream]*assembly{}}
+// NewAssembler returns an assembler that follows no turn yet.
+func NewAssembler(c *chain.Chain, sources Sources, log *slog.Logger) *Assembler {
+	return &Assembler{chain: c, sources: sources, log: log, streams: map[relay.Stream]*assembly{}}
 }
 
 // Follow drops the streams of other turns, and of heights that are signed.
@@ -62,7 +68,7 @@ func (a *Assembler) stream(id relay.Stream) *assembly {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.streams[id] == nil && id.Turn == a.turn && id.Height > a.tip {
-		a.streams[id] = startAssembly(a.chain, id.Height)
+		a.streams[id] = startAssembly(a.chain, id, a.sources.Report)
 	}
 	return a.streams[id]
 }
@@ -84,8 +90,11 @@ func (a *Assembler) Obtain(ctx context.Context, want tenure.Obtain) (tenure.Even
 		if block, err := a.fromStream(ctx, want.Streamed); block != nil {
 			return a.verdict(block, err)
 		}
+		if ctx.Err() == nil {
+			a.log.Info("a proposed block's chunks did not add up to it, so it is fetched whole", "height", want.Height)
+		}
 	}
-	block, err := a.fetch(ctx, want.Hash, want.From)
+	block, err := a.sources.Fetch(ctx, want.Hash, want.From)
 	if err != nil {
 		return nil, nil //nolint:nilerr // only the end of ctx stops a fetch
 	}
@@ -103,7 +112,7 @@ func (a *Assembler) fromStream(ctx context.Context, p *tenure.Proposal) (*ledger
 	if s == nil {
 		return nil, nil
 	}
-	a.expect(id, p.Chunks)
+	a.sources.Expect(id, p.Chunks)
 	body := s.finish(ctx, p)
 	if body == nil || len(body.transfers) != int(p.Head.Count) {
 		return nil, nil

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyport/quillway/internal/accounts"
 	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/internal/relay"
 	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -20,7 +21,9 @@ const minBatch = 128
 // An assembly is one stream, with a goroutine that works on its chunks as they come.
 type assembly struct {
 	chain   *chain.Chain
-	height  uint64
+	id      relay.Stream
+	report  func(Progress)
+	checked atomic.Uint32 // signatures, across restarts
 	ctx     context.Context
 	abandon context.CancelFunc
 	wake    chan struct{}
@@ -43,8 +46,8 @@ type body struct {
 	failed    bool // a transfer did not apply; Hold will say why
 }
 
-func startAssembly(c *chain.Chain, height uint64) *assembly {
-	s := &assembly{chain: c, height: height, wake: make(chan struct{}, 1), done: make(chan *body, 1)}
+func startAssembly(c *chain.Chain, id relay.Stream, report func(Progress)) *assembly {
+	s := &assembly{chain: c, id: id, report: report, wake: make(chan struct{}, 1), done: make(chan *body, 1)}
 	s.ctx, s.abandon = context.WithCancel(context.Background())
 	go func() { s.done <- s.run() }()
 	return s
@@ -151,6 +154,8 @@ func (s *assembly) check(b *body, all bool) {
 				b.skipped.Store(true)
 			} else if !ledger.AllSigned(chainID, batch) {
 				b.forged.Store(true)
+			} else if checked := s.checked.Add(uint32(len(batch))); !all && checked%progressStep == 0 {
+				s.report(Progress{s.id, checked})
 			}
 		})
 	}
@@ -159,7 +164,7 @@ func (s *assembly) check(b *body, all bool) {
 func (s *assembly) execute(b *body) {
 	if b.draft == nil {
 		tip, _, draft := s.chain.Next()
-		if tip.Height+1 != s.height {
+		if tip.Height+1 != s.id.Height {
 			return
 		}
 		draft.Reserve(int(tip.Count))

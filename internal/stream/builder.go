@@ -33,7 +33,7 @@ type Builder struct {
 	mandate *ledger.Mandate
 	seal    *tenure.Seal
 	change  *ledger.Switch
-	budget  budget
+	window  window
 
 	open *filling // owned by Run
 }
@@ -50,11 +50,12 @@ type filling struct {
 	bytes     int
 	chunks    uint32
 	restart   bool // the next chunk voids those before it
+	voided    int  // transfers streamed before a restart
 }
 
 // NewBuilder returns a builder that answers each Seal by reporting Sealed and then Checked.
 func NewBuilder(c *chain.Chain, p *pool.Pool, r *relay.Relay, report func(tenure.Event)) *Builder {
-	return &Builder{chain: c, pool: p, relay: r, report: report, wake: make(chan struct{}, 1), budget: restingBudget}
+	return &Builder{chain: c, pool: p, relay: r, report: report, wake: make(chan struct{}, 1), window: newWindow()}
 }
 
 func (b *Builder) order(change func()) {
@@ -76,15 +77,24 @@ func (b *Builder) Seal(seal tenure.Seal) { b.order(func() { b.seal = &seal }) }
 // Offer puts a verified switch into the next block that this producer seals, if it still applies.
 func (b *Builder) Offer(change *ledger.Switch) { b.order(func() { b.change = change }) }
 
-// Committed sizes later blocks by how long this one took.
-func (b *Builder) Committed(block *ledger.Block) {
-	b.order(func() { b.budget.signed(len(block.Transfers), time.Since(block.Time())) })
+// Hear takes a peer's report of its progress through a stream.
+func (b *Builder) Hear(from ledger.Key, p Progress) {
+	if _, signer := b.chain.Tip().Signers.Index(from); signer {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.window.hear(from, p)
+	}
 }
 
-// Entered makes later blocks smaller if the last turn's could not be signed in time.
+// Committed adjusts the window by how long a block took.
+func (b *Builder) Committed(block *ledger.Block) {
+	b.order(func() { b.window.signed(len(block.Transfers), time.Since(block.Time())) })
+}
+
+// Entered narrows the window if the last turn's block could not be signed in time.
 func (b *Builder) Entered(mandate *ledger.Mandate) {
 	if mandate.Cause == ledger.CauseStuck {
-		b.order(b.budget.stuck)
+		b.order(b.window.shrink)
 	}
 }
 
@@ -100,7 +110,7 @@ func (b *Builder) Run(ctx context.Context) error {
 		case <-b.wake:
 		}
 		b.mu.Lock()
-		mandate, seal, change, limit := b.mandate, b.seal, b.change, int(b.budget)
+		mandate, seal, change := b.mandate, b.seal, b.change
 		b.seal = nil
 		b.mu.Unlock()
 
@@ -109,7 +119,7 @@ func (b *Builder) Run(ctx context.Context) error {
 			continue
 		}
 		tip, history := b.follow(mandate)
-		b.fill(limit)
+		b.fill(tip)
 		if seal != nil && seal.Parent.Hash == tip.Hash && b.open.parent == tip.Hash {
 			if err := b.close(seal, history, change); err != nil {
 				return err
@@ -128,21 +138,25 @@ func (b *Builder) follow(mandate *ledger.Mandate) (*ledger.Tip, ledger.Hash) {
 	b.pool.Rewind()
 	b.open = &filling{mandate: mandate, height: tip.Height + 1, parent: tip.Hash, draft: draft}
 	if old != nil && old.mandate.Turn == mandate.Turn && old.height == b.open.height {
-		b.open.chunks, b.open.restart = old.chunks, true
+		b.open.chunks, b.open.restart, b.open.voided = old.chunks, true, old.voided+len(old.transfers)
 	}
 	return tip, history
 }
 
 // fill moves transfers from the pool into the open block, and sends them on their way.
-func (b *Builder) fill(limit int) {
-	f, maxBytes := b.open, int(b.chain.Tip().Genesis.MaxBlockBytes)
+func (b *Builder) fill(tip *ledger.Tip) {
+	f, maxBytes := b.open, int(tip.Genesis.MaxBlockBytes)
+	id := relay.Stream{Turn: f.mandate.Turn, Height: f.height}
+	b.mu.Lock()
+	limit := b.window.limit(id, tip.Signers) - f.voided
+	b.mu.Unlock()
 	for range chunksPerPeriod {
 		taken := b.pool.Take(f.draft, max(limit-len(f.transfers), 0), min(maxBytes-f.bytes, relay.MaxChunkBytes-1))
 		if len(taken) == 0 && !f.restart {
 			return
 		}
 		payload := Payload(f.restart, taken)
-		b.relay.Publish(relay.Stream{Turn: f.mandate.Turn, Height: f.height}, f.chunks, payload, false)
+		b.relay.Publish(id, f.chunks, payload, false)
 		f.chunks, f.restart, f.bytes = f.chunks+1, false, f.bytes+len(payload)-1
 		f.transfers, f.leaves = append(f.transfers, taken...), append(f.leaves, ledger.TransferLeaves(taken)...)
 		if len(payload) < relay.MaxChunkBytes-ledger.MaxTransferBytes {

@@ -158,6 +158,9 @@ func (m *Machine) connect(peer ledger.Key) {
 	}
 	m.sendTo(peer, m.status())
 	m.ask(peer)
+	if m.lead != nil && m.lead.proposal != nil {
+		m.sendTo(peer, m.lead.proposal)
+	}
 	for _, vote := range m.next.cast {
 		m.sendTo(peer, vote)
 	}

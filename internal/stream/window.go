@@ -1,0 +1,88 @@
+package stream
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tallyport/quillway/internal/relay"
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
+)
+
+// A backlog may be more than signers can check in time, and a block that ends its turn helps
+// nobody. So signers report their progress through a stream, and the producer stays within a window
+// of what a quorum has checked. A block then holds as much as the signers can take, whatever
+// machines they are, and at most one window of work is left when it is sealed.
+const (
+	progressStep  = 2 * ledger.BatchSize // transfers between two reports
+	minWindow     = 2 * progressStep
+	restingWindow = 12 * progressStep // 80,000 transfers a second across the widest round trip
+
+	// The window opens while blocks are signed quickly, and closes when they come near the time
+	// that signers allow a proposal.
+	quickSigning = 750 * time.Millisecond
+	slowSigning  = 1500 * time.Millisecond
+)
+
+// Progress is a signer's word for how many of a stream's transfers it has checked. A liar gains
+// nothing by it: the producer goes by a quorum.
+type Progress struct {
+	Stream  relay.Stream
+	Checked uint32
+}
+
+// Code implements codec.Value.
+func (p *Progress) Code(c *codec.Codec) {
+	p.Stream.Code(c)
+	c.U32(&p.Checked)
+}
+
+// window is the producer's side of that exchange.
+type window struct {
+	size    int
+	stream  relay.Stream
+	checked map[ledger.Key]int // by signer
+}
+
+func newWindow() window { return window{size: restingWindow, checked: map[ledger.Key]int{}} }
+
+// hear takes a report from a signer.
+func (w *window) hear(signer ledger.Key, p Progress) {
+	if p.Stream == w.stream {
+		w.checked[signer] = max(w.checked[signer], int(p.Checked))
+	}
+}
+
+// limit is how many transfers a stream may have carried by now.
+func (w *window) limit(stream relay.Stream, signers *ledger.SignerSet) int {
+	if stream != w.stream {
+		w.stream = stream
+		clear(w.checked)
+	}
+	if len(w.checked) == 0 {
+		return w.size
+	}
+	furthestFirst := slices.SortedFunc(slices.Values(signers.Signers), func(a, b ledger.Signer) int {
+		return cmp.Compare(w.checked[b.Key], w.checked[a.Key])
+	})
+	var weight uint64
+	for _, signer := range furthestFirst {
+		if weight += signer.Weight; signers.IsQuorum(weight) {
+			return w.checked[signer.Key] + w.size
+		}
+	}
+	return w.size
+}
+
+// signed learns from a block, whoever made it.
+func (w *window) signed(transfers int, took time.Duration) {
+	switch {
+	case took <= quickSigning:
+		w.size = max(min(2*w.size, restingWindow), transfers/3)
+	case took > slowSigning && transfers > w.size/2:
+		w.shrink()
+	}
+}
+
+func (w *window) shrink() { w.size = max(w.size/2, minWindow) }
