@@ -6,7 +6,7 @@ GOLANGCI := bin/golangci-lint-$(GOLANGCI_VERSION)
 RELEASE ?= $(shell git describe --tags --always --dirty 2>/dev/null)
 FUZZTIME ?= 10s
 
-.PHONY: help build demo test test-short race lint format fuzz clean
+.PHONY: help build demo test test-short race lint format fuzz screenshot clean
 
 help: ## list the targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  %-11s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
@@ -42,6 +42,9 @@ fuzz: ## run each fuzz test for FUZZTIME
 			$(GO) test -run '^$$' -fuzz "^$$target$$" -fuzztime $(FUZZTIME) $$package; \
 		done; \
 	done
+
+screenshot: build ## take docs/images/explorer.png again; needs Chromium
+	$(GO) run ./internal/lab/browser/screenshot bin/quillway docs/images/explorer.png
 
 clean: ## remove what was built
 	rm -rf bin

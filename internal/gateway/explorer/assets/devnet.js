@@ -8,6 +8,11 @@ const MAX_MEMO_BYTES = 64;
 const ED25519_PKCS8_PREFIX = '302e020100300506032b657004220420'; // WebCrypto takes no bare seed
 const BECH32_ALPHABET = 'qpzry9x8gf2tvdw0s3jn54khce6mua7l';
 
+const BEGUN = {
+  silence: 'The producer has gone silent. Watch the signers pass its turn on.',
+  reorg: 'A heavier fork has replaced the top of the base chain. Watch it adopt the fast blocks.',
+};
+
 const dialog = document.getElementById('payment');
 const form = dialog.querySelector('form');
 const utf8 = text => new TextEncoder().encode(text);
@@ -21,7 +26,8 @@ export function controls() {
 
 async function inject(fault) {
   try {
-    toast(sentence((await post(`v1/devnet/${fault}`)).summary));
+    await post(`v1/devnet/${fault}`);
+    toast(BEGUN[fault]);
   } catch (problem) {
     toast(sentence(problem.message));
   }

@@ -136,7 +136,7 @@ function bars(plan) {
     const status = statusOf(last);
     const name = first === last ? `Block ${number(last)}` : `Blocks ${number(first)} to ${number(last)}`;
     const held = load === undefined ? '' : `, ${counted(Math.round(load), 'transfer')}${first === last ? '' : ' each'}`;
-    return svg(`a.bar.${status}`, {'data-key': first, href: `#/block/${last}`, tabindex: -1},
+    return svg(`a.bar.${status}.${load === undefined ? 'unread' : ''}`, {'data-key': first, href: `#/block/${last}`, tabindex: -1},
       svg('title', `${name}: ${status}${held}`),
       svg('rect', {x, y: plan.rows.floor - height, width: plan.pitch - 3, height, rx: 2.5}));
   });
@@ -145,10 +145,11 @@ function bars(plan) {
 // ranges underline the final, anchored and confirmed blocks, and say how far each reaches.
 function ranges(plan) {
   const y = plan.rows.floor + 12;
+  const reach = {final: chain.status.final_height, anchored: chain.status.anchored_height, confirmed: chain.status.height};
   return [...Map.groupBy(plan.bars, bar => statusOf(bar.last))].map(([status, run]) => {
     const [left, right] = [run[0].x, run.at(-1).x + plan.pitch - 3];
     const newest = status === 'confirmed'; // it has the margin to write in, however few its blocks
-    const label = fit((newest ? plan.width : right) - left - 6, `${status} to ${number(run.at(-1).last)}`, status);
+    const label = fit((newest ? plan.width : right) - left - 6, `${status} to ${number(reach[status])}`, status);
     return svg(`g.range.${status}`, {'data-key': status},
       svg('path', {d: `M${left + 1} ${y}H${right - 1}`}),
       svg(`text.strong.${newest ? '' : 'end'}`, {x: newest ? left + 6 : right - 6, y: y + 16}, label));

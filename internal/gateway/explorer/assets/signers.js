@@ -23,7 +23,8 @@ export function weightBar(set, signed) {
   const pieces = set.signers.toSorted((a, b) => signed.has(b.index) - signed.has(a.index)).map(signer => {
     const share = signer.weight / set.total_weight;
     x += share;
-    return svg(`rect.${signed.has(signer.index) ? 'signed' : ''}`, {x: `${100 * (x - share)}%`, y: 4, width: `${100 * share}%`, height: 28, rx: 3},
+    return svg(`rect.${signed.has(signer.index) ? 'signed' : ''}.${share < 0.01 ? 'sliver' : ''}`,
+      {x: `${100 * (x - share)}%`, y: 4, width: `${100 * share}%`, height: 28},
       svg('title', `${signer.name}: ${percent(share)}`));
   });
   const mark = `${100 * QUORUM}%`;

@@ -1,0 +1,197 @@
+package browser_test
+
+import (
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/lab/fault"
+	"github.com/tallyport/quillway/ledger"
+)
+
+const hostile = `<img src=x onerror=alert(1)><b id=owned>é</b>`
+
+func TestThePictureShowsAHandOffAndAReorgWithItsAdoption(t *testing.T) {
+	t.Parallel()
+	v := visit(t)
+	v.open("")
+	for _, status := range []string{"confirmed", "anchored", "final"} {
+		v.see(".picture .bar."+status, status)
+	}
+
+	// With no base block to elect another, only a hand-off can replace a silent producer.
+	halt := v.inject(fault.Spec{Kind: "halt_base"})
+	before := ask[api.Status](v, "/v1/status").Height
+	v.press("#silence")
+	v.see("#toast", "has gone silent")
+	v.see(fmt.Sprintf(".picture .handoff:is(%s)", linksToBlocks(before+1, 100)), "Hand-off")
+	v.see(".activity .handoff", `took over at block`)
+
+	// A quick base chain would soon carry the reorg out of the picture, so it stays halted.
+	v.press("#reorg")
+	v.see(".picture .reorg", "3 deep")
+	v.see(".picture .adoption.done", "Adopted")
+	var orphaned []string
+	for _, block := range ask[api.Base](v, "/v1/base").Blocks {
+		if block.Orphaned {
+			orphaned = append(orphaned, block.Hash)
+			v.see(`.picture .base.orphaned[href$="`+block.Hash+`"]`, "")
+		}
+	}
+	require.Len(t, orphaned, 3)
+	require.Len(t, v.texts(".picture .base.orphaned"), 3)
+	var adopted, lastAdopted uint64
+	for _, tenure := range ask[api.Tenures](v, "/v1/tenures").Tenures {
+		if slices.Contains(orphaned, tenure.Turn.Base) {
+			adopted, lastAdopted = adopted+tenure.Blocks, max(lastAdopted, tenure.LastHeight)
+		}
+	}
+	v.see(".activity .orphaned", fmt.Sprintf("adopted its %d fast blocks", adopted))
+
+	// The last adopted block has no anchor on the winning fork, until the base chain moves again.
+	bar := fmt.Sprintf(`[href="#/block/%d"]`, lastAdopted)
+	v.see(".picture .bar.confirmed"+bar, "")
+	v.open(fmt.Sprintf("block/%d", lastAdopted))
+	v.see(".facts", "orphaned adopted")
+	v.inject(fault.Spec{Kind: "heal", ID: halt.ID})
+	v.seeExactly("h1 .badge", "final")
+}
+
+func linksToBlocks(first, count uint64) string {
+	var selectors []string
+	for i := range count {
+		selectors = append(selectors, fmt.Sprintf(`[href="#/block/%d"]`, first+i))
+	}
+	return strings.Join(selectors, ",")
+}
+
+func TestAPaymentCanBeSentFollowedAndFoundOnAPhone(t *testing.T) {
+	t.Parallel()
+	v := visit(t)
+	require.NoError(t, phone.Show(v.page))
+	fits := func() {
+		t.Helper()
+		require.Equal(t, strconv.Itoa(phone.Width), v.evaluate(`() => document.documentElement.scrollWidth`), "the page scrolls sideways")
+		require.Empty(t, v.texts("#owned, main img"), "a memo became markup")
+	}
+	sender, receiver := ledger.KeyOf(ledger.DevKey(7)), ledger.KeyOf(ledger.DevKey(123_456))
+
+	v.open("")
+	v.press("#pay")
+	fits()
+	v.fill("#payment [name=from]", "7")
+	v.fill("#payment [name=amount]", "1234567")
+	v.fill("#payment [name=memo]", hostile)
+	v.fill("#payment [name=to]", strings.Replace(receiver.Address(), "qw1", "qw1q", 1))
+	v.press("#payment [name=send]")
+	v.see("#payment output", "address")
+	v.fill("#payment [name=to]", receiver.Address())
+	v.press("#payment [name=send]")
+
+	v.seeExactly(".memo", hostile)
+	id := v.see(".heading code", "^[0-9a-f]{64}$")[0]
+	v.seeExactly("h1 .badge", "final")
+	fits()
+	sent := ask[api.Transfer](v, "/v1/transfers/"+id)
+	require.Equal(t, []any{sender.String(), receiver.String(), uint64(1234567), hex.EncodeToString([]byte(hostile))},
+		[]any{sent.From, sent.To, sent.Amount, sent.Memo})
+
+	v.search(receiver.Address())
+	v.seeExactly(".stat strong", "1,234,567")
+	v.seeExactly("td .gain", "+1,234,567")
+	fits()
+	v.fill("[name=memo][type=search]", "another")
+	v.press("[name=memo][type=search]")
+	v.see(".empty", "No transfers")
+
+	v.search(strconv.FormatUint(sent.Height, 10))
+	v.seeExactly(".facts code", sent.BlockHash)
+	v.see(`td a[href$="`+id+`"]`, "")
+	fits()
+	v.search(sender.String())
+	v.seeExactly("td", "−1,234,567")
+	v.search(id)
+	v.see("h1", "^Transfer")
+	v.search(ask[api.Status](v, "/v1/status").Base.Hash)
+	v.see("h1", "^Base block")
+	fits()
+	v.search(hostile)
+	v.seeExactly(".empty bdi", hostile)
+	fits()
+	v.search("999999999")
+	v.see(".empty", "There is no block 999999999 yet")
+
+	for tab, title := range map[string]string{"blocks": "Blocks", "signers": "Signers", "evidence": "Evidence", "api": "API reference"} {
+		v.press(`nav [href="#/` + tab + `"]`)
+		v.seeExactly("h1", title)
+		fits()
+	}
+}
+
+func TestLiesAlarmsAndOutagesAreShown(t *testing.T) {
+	t.Parallel()
+	v := visit(t)
+	v.open("evidence")
+	v.see(".empty", "Nobody has been caught lying")
+	v.inject(fault.Spec{Kind: "equivocate", Split: []float64{0.5, 0.5}, ForMs: 5000})
+	v.seeExactly(".card h2", "Two proposals in one turn")
+	v.see(`.facts [href$="`+ask[api.EvidenceList](v, "/v1/evidence").Evidence[0].Convicted[0]+`"]`, "")
+
+	v.open("")
+	v.see(".picture .bar.final", "")
+	outage := v.inject(fault.Spec{Kind: "kill", Role: "gateway", Count: 1})
+	v.see("#alarms", "Not live")
+	v.inject(fault.Spec{Kind: "heal", ID: outage.ID})
+	height := ask[api.Status](v, "/v1/status").Height
+	v.see(fmt.Sprintf(".picture .bar:is(%s)", linksToBlocks(height+1, 1000)), "")
+	require.NotContains(t, v.texts("#alarms")[0], "Not live")
+
+	edit(v, "/v1/status", func(status *api.Status) {
+		status.Devnet, status.Halted, status.Alarms = false, true, []api.Alarm{{Kind: "rival_chain", Detail: "a rival forks at block 9"}}
+	})
+	v.open("")
+	v.see("#alarms", `This gateway has halted.*Alarm: rival chain\. A rival forks at block 9`)
+	v.see(".picture", "")
+	require.Empty(t, v.texts("main button"), "only a devnet has controls")
+}
+
+func TestTwoHundredSignersAndEveryRouteAreListed(t *testing.T) {
+	t.Parallel()
+	v := visit(t)
+	edit(v, "/v1/signers", func(set *api.Signers) {
+		set.Signers, set.TotalWeight = nil, 200*201/2
+		for i := range 200 {
+			set.Signers = append(set.Signers, api.Signer{Index: i, Name: fmt.Sprint("bank ", i), Key: fmt.Sprintf("%064x", i), Weight: uint64(i + 1)})
+		}
+		set.Signers[199].Name = hostile + "\u202e"
+	})
+	v.open("signers")
+	v.seeExactly("tbody tr:first-child bdi", hostile+"\ufffd")
+	require.Len(t, v.texts("tbody tr"), 200)
+	require.Empty(t, v.texts("#owned"))
+	require.Equal(t, []string{"200", "91", "33", "46"}, v.texts(".stat strong"), "all, and the fewest with 70%, over 30% and 40%")
+	v.fill(".card input", "bank 42")
+	v.seeExactly("tbody tr:only-child bdi", "bank 42")
+
+	v.open("api")
+	v.seeExactly("h1", "API reference")
+	var routes []string
+	for path, methods := range ask[struct{ Paths map[string]map[string]any }](v, "/openapi.json").Paths {
+		for range methods {
+			routes = append(routes, path)
+		}
+	}
+	require.Contains(t, routes, "/v1/transfers")
+	require.ElementsMatch(t, routes, v.texts(".operation > summary code"))
+
+	background := `() => getComputedStyle(document.body).backgroundColor`
+	light := v.evaluate(background)
+	v.press("#theme")
+	require.NotEqual(t, light, v.evaluate(background))
+}
