@@ -23,4 +23,5 @@ to be hashed in the page, which browsers allow only over HTTPS or on loopback. `
 
 **What only screenshots showed.** The line of a hand-off ran through the label of an adoption; a tenure of one block was too
 narrow to name the adopter; and with 200 skewed weights on a phone, the gaps in the certificate's bar were wider than
-the light signers, who vanished.
+the light signers, who vanished. A 7-deep reorg over an earlier fork was labelled 6 deep, because the block that
+the two forks shared went to the first that claimed it; the browser test now makes such a pair.

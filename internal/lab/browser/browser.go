@@ -38,7 +38,7 @@ func Find() (string, error) {
 func Open(ctx context.Context, program string) (page *rod.Page, stop func(), err error) {
 	// Chromium cannot start its sandbox as root. Leakless would unpack a program and run it.
 	chromium := launcher.New().Bin(program).Leakless(false).NoSandbox(os.Geteuid() == 0)
-	for _, flag := range []flags.Flag{"disable-gpu", "disable-quic", "disable-background-networking", "disable-component-update", "disable-sync"} {
+	for _, flag := range []flags.Flag{"disable-gpu", "disable-quic", "disable-background-networking", "disable-component-update", "disable-sync", "hide-scrollbars"} {
 		chromium.Set(flag)
 	}
 	address, err := chromium.Launch()

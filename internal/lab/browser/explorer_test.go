@@ -54,6 +54,11 @@ func TestThePictureShowsAHandOffAndAReorgWithItsAdoption(t *testing.T) {
 	}
 	v.see(".activity .orphaned", fmt.Sprintf("adopted its %d fast blocks", adopted))
 
+	// A deeper reorg takes the first one's winner, and the block that it forked from.
+	v.inject(fault.Spec{Kind: "reorg", Depth: 5})
+	v.see(".picture .reorg", "5 deep")
+	require.ElementsMatch(t, []string{"Reorg3 deep", "Reorg5 deep"}, v.texts(".picture .reorg"))
+
 	// The last adopted block has no anchor on the winning fork, until the base chain moves again.
 	bar := fmt.Sprintf(`[href="#/block/%d"]`, lastAdopted)
 	v.see(".picture .bar.confirmed"+bar, "")

@@ -23,14 +23,15 @@ export function handOff(tenure) {
 }
 
 // forks returns each run of orphaned base blocks, lowest first, with the tenures that it elected.
+// Blocks that two forks share go to the higher: it was the last to lose, and took them with it.
 export function forks() {
   const runs = [];
-  for (const block of chain.base.filter(block => block.orphaned)) {
-    const run = runs.find(run => run.at(-1).hash === block.parent);
-    if (run) run.push(block);
+  for (const block of chain.base.filter(block => block.orphaned).reverse()) {
+    const run = runs.find(run => run[0].parent === block.hash);
+    if (run) run.unshift(block);
     else runs.push([block]);
   }
-  return runs.map(blocks => {
+  return runs.sort((a, b) => a[0].height - b[0].height).map(blocks => {
     const tenures = chain.tenures.filter(tenure => blocks.some(block => block.hash === tenure.turn.base));
     return {blocks, ...adoption(tenures)};
   });
