@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"runtime"
 	"slices"
 	"syscall"
@@ -104,7 +105,11 @@ func (c *Chain) loadOpening() (*accounts.State, error) {
 		if err == nil || errors.Is(err, syscall.ENOMEM) {
 			return state, err
 		}
-		c.log.Warn("cannot use the balances file; is it this genesis's? Carrying on without it", "path", c.config.Balances, "error", err)
+		if errors.Is(err, fs.ErrNotExist) {
+			c.log.Info("there is no balances file; carrying on without it", "path", c.config.Balances)
+		} else {
+			c.log.Warn("cannot use the balances file; is it this genesis's? Carrying on without it", "path", c.config.Balances, "error", err)
+		}
 	}
 	if genesis.Opening.Dev == nil {
 		return nil, nil

@@ -100,7 +100,7 @@ func (g *Gateway) publish() {
 	s := &state{caughtUp: g.node.State().CaughtUp, view: g.node.Judge().View(), replaced: make(chan struct{})}
 	s.tip = g.chain.Tip()
 	// A node that starts halted never catches up, but what it knows to be final is still true.
-	s.caughtUp = s.caughtUp || s.view.Halted && s.tip.Height >= s.view.FinalHeight
+	s.caughtUp = s.caughtUp || s.view.Halted && s.tip.Height >= s.view.FinalHeight && !g.chain.NeedsSnapshot()
 	s.token = token{height: s.tip.Height, work: s.view.Fork.Tip().Work}
 	s.movedAt = time.Now()
 	old := g.now()

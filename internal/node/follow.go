@@ -41,7 +41,23 @@ func (n *Node) followBase(ctx context.Context) error {
 	})
 }
 
+// awaitOpening returns once the node knows the accounts, or ctx has ended.
+func (n *Node) awaitOpening(ctx context.Context) {
+	for changed := n.chain.Changed(); n.chain.NeedsSnapshot(); changed = n.chain.Changed() {
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
 func (n *Node) followJudge(ctx context.Context) error {
+	// The rules know only heights, and would take a node without accounts for one that is at
+	// block 0. Until they hear of the anchors they neither vote nor count as caught up.
+	if n.awaitOpening(ctx); ctx.Err() != nil {
+		return nil
+	}
 	return follow(ctx, n.judge.Changed, func() {
 		view := n.judge.View()
 		n.inbox.post(tenure.Anchored{Settled: view.Settled, Needed: view.Needed, Covered: view.Goal, Halted: view.Halted})

@@ -134,6 +134,7 @@ func (l *loop) sign(e tenure.Sign) error {
 }
 
 func (n *Node) obtain(ctx context.Context, want tenure.Obtain) error {
+	n.awaitOpening(ctx)
 	checked, err := n.assembler.Obtain(ctx, want)
 	if checked != nil {
 		n.inbox.post(checked)

@@ -77,6 +77,9 @@ func (n *Node) receiveMessage(from ledger.Key, frame []byte) error {
 	if err != nil {
 		return err
 	}
+	if _, asks := message.(*tenure.Query); !asks && n.chain.NeedsSnapshot() {
+		return nil // without accounts it would find every block invalid; all that matters is repeated
+	}
 	queue := n.inbox.strangers
 	if (*n.members.Load())[from] {
 		queue = n.inbox.members

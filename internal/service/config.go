@@ -96,8 +96,11 @@ func parseConfig(data []byte, folder string) (*Config, error) {
 			*path = filepath.Join(folder, *path)
 		}
 	}
-	return c, errors.Join(c.checkSettings(), c.checkValues())
+	return c, c.Check()
 }
+
+// Check says all that is wrong with a config.
+func (c *Config) Check() error { return errors.Join(c.checkSettings(), c.checkValues()) }
 
 func explain(err error) error {
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok && len(unknown.Errors) > 0 {

@@ -1,0 +1,217 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+	"golang.org/x/time/rate"
+
+	"github.com/tallyport/quillway/internal/base/bitcoin"
+	"github.com/tallyport/quillway/internal/base/simchain"
+	"github.com/tallyport/quillway/internal/founding"
+	"github.com/tallyport/quillway/internal/service"
+	"github.com/tallyport/quillway/ledger"
+)
+
+func init() { register(groupOperate, newInitCommand, newGenesisCommand) }
+
+func newInitCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "init",
+		Short: "Make a new node's keys, config and public descriptor",
+		Long: `Make a new node's folder: its keys, vote journal, config and public descriptor.
+
+Run it on the machine and disk that will run the node, since a vote journal that
+has been copied counts as lost. Only the descriptor need ever leave the machine.`,
+	}
+	command.AddCommand(
+		newInitRoleCommand(service.Signer, "--name acme --weight 100 --address signer.acme.example:7100 --base-url http://base.example:7000"),
+		newInitRoleCommand(service.Producer, "--address producer.acme.example:7200 --base-url http://base.example:7000"),
+		newInitRoleCommand(service.Gateway, "--address gateway.acme.example:7300 --base-url http://base.example:7000"),
+		newInitRoleCommand(service.Base, "--api :7000"),
+	)
+	return command
+}
+
+func newInitRoleCommand(role service.Role, example string) *cobra.Command {
+	node := founding.Node{Role: role}
+	command := &cobra.Command{
+		Use:     string(role),
+		Short:   fmt.Sprintf("Make the folder of a new %s node", role),
+		Example: fmt.Sprintf("  quillway init %s %s", role, example),
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			made, err := founding.Init(node)
+			if err == nil {
+				printNextSteps(cmd.OutOrStdout(), node, made)
+			}
+			return err
+		},
+	}
+	addNodeFlags(command.Flags(), &node)
+	return command
+}
+
+func addNodeFlags(flags *pflag.FlagSet, n *founding.Node) {
+	flags.StringVar(&n.Dir, "dir", string(n.Role), "the `folder` to make")
+	switch n.Role {
+	case service.Base:
+		flags.StringVar(&n.API, "api", ":7000", "the `host:port` on which to serve nodes")
+		return
+	case service.Signer:
+		flags.StringVar(&n.Name, "name", "", "what other operators will call it")
+		flags.Uint64Var(&n.Weight, "weight", 100, "its weight, as the operators have agreed")
+	case service.Producer:
+		flags.Uint64Var(&n.Burn, "burn", 10_000, "what it burns in each commitment")
+		flags.Uint64Var(&n.Base.FundedHeight, "funded-height", 0, "on Bitcoin: the present height, since its new key has no coins below that")
+	case service.Gateway:
+		flags.StringVar(&n.API, "api", ":8080", "the `host:port` on which to serve wallets")
+	}
+	// Each role has a port of its own, so that one machine can run all three.
+	admin := map[service.Role]string{service.Signer: "127.0.0.1:7101", service.Producer: "127.0.0.1:7201", service.Gateway: "127.0.0.1:7301"}
+	flags.StringVar(&n.Address, "address", "", "the `host:port` at which other machines reach it")
+	flags.StringVar(&n.Listen, "listen", "", "the `host:port` on which to listen for them (default: that port, on every interface)")
+	flags.StringVar(&n.Admin, "admin", admin[n.Role], "the private `host:port` for metrics and the doctor")
+	flags.StringVar(&n.Base.Source, "base", service.Simchain, "the base chain: simchain or bitcoin")
+	flags.StringVar(&n.Base.URL, "base-url", "", "the `URL` of its node")
+}
+
+func printNextSteps(w io.Writer, node founding.Node, made founding.Made) {
+	fmt.Fprintf(w, "Made a %s node in %s.\n\n", node.Role, node.Dir)
+	switch node.Role {
+	case service.Signer, service.Producer:
+		fmt.Fprintf(w, "- Its key is %s. Back up node.key, but never the folder votes.\n", made.Key.Short())
+		fmt.Fprintf(w, "- Send %s to the other operators. It holds no secret.\n", made.Descriptor)
+	case service.Gateway:
+		fmt.Fprintf(w, "- Have other gateways append %s to their config, and append theirs to yours.\n", made.Descriptor)
+	}
+	if made.Wallet != nil {
+		fmt.Fprintf(w, "- Back up bitcoin.key, and pay two coins to the script %x.\n", made.Wallet.Script())
+	}
+	fmt.Fprintf(w, "- Put the network's %s in the folder, and run: quillway %s --config %s\n",
+		founding.GenesisFile, node.Role, filepath.Join(node.Dir, founding.ConfigFile))
+}
+
+type genesisFlags struct {
+	genesis                     ledger.Genesis
+	balances, out               string
+	blockInterval, baseInterval time.Duration
+	bitcoinURL                  string
+}
+
+func newGenesisCommand() *cobra.Command {
+	var f genesisFlags
+	command := &cobra.Command{
+		Use:   "genesis DESCRIPTOR...",
+		Short: "Found a network from its operators' descriptors and a CSV of balances",
+		Long: `Found a network from the descriptors that "quillway init" made for its signers and
+first producers, and a CSV of opening balances in rows of address,amount.
+
+It writes genesis.json, which every node and wallet needs, and balances.bin. A
+node that is not given balances.bin fetches the accounts from one that was.`,
+		Example: "  quillway genesis --name tallyport --balances balances.csv --out network descriptors/*.json",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, descriptors []string) error {
+			if err := f.settle(cmd.Context()); err != nil {
+				return err
+			}
+			if err := founding.Found(cmd.Context(), &f.genesis, descriptors, withProgress(cmd, f.balances), f.out); err != nil {
+				return err
+			}
+			printGenesis(cmd.OutOrStdout(), &f.genesis)
+			fmt.Fprintf(cmd.OutOrStdout(), "\nWrote %s and %s in %s.\n", founding.GenesisFile, founding.BalancesFile, f.out)
+			return nil
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&f.genesis.Name, "name", "", "the network's name")
+	flags.StringVar(&f.balances, "balances", "", "the CSV `file` of opening balances")
+	flags.StringVar(&f.out, "out", ".", "the `folder` to write into")
+	flags.Uint64Var(&f.genesis.MinFee, "min-fee", 0, "the least fee of a transfer")
+	flags.Uint64Var(&f.genesis.MaxBlockBytes, "max-block-bytes", 32<<20, "the most bytes of transfers in a block")
+	flags.DurationVar(&f.blockInterval, "block-interval", 2*time.Second, "the time between fast blocks")
+	flags.DurationVar(&f.baseInterval, "base-interval", 20*time.Second, "the time between base blocks")
+	flags.StringVar(&f.bitcoinURL, "bitcoin-url", "", "settle on the chain of the Bitcoin node at this `URL`, and not on the simulator")
+	flags.Uint32Var(&f.genesis.Base.EasiestBits, "easiest-bits", 0, "on Bitcoin: the least work that a base block may ever show, such as 0x207fffff on regtest")
+	command.MarkFlagsRequiredTogether("bitcoin-url", "easiest-bits")
+	_ = errors.Join(command.MarkFlagRequired("name"), command.MarkFlagRequired("balances")) // both exist
+	command.AddCommand(newGenesisCheckCommand())
+	return command
+}
+
+// settle fills in the genesis's times and its base chain.
+func (f *genesisFlags) settle(ctx context.Context) error {
+	g := &f.genesis
+	g.TimeMillis, g.BlockIntervalMillis = uint64(time.Now().UnixMilli()), uint64(f.blockInterval.Milliseconds())
+	if f.bitcoinURL == "" {
+		g.Base = simchain.NewGenesis(f.baseInterval)
+		return nil
+	}
+	source, err := bitcoin.New(bitcoin.Config{URL: f.bitcoinURL})
+	if err != nil {
+		return err
+	}
+	g.Base.IntervalMillis = uint64(f.baseInterval.Milliseconds())
+	return founding.StartOn(ctx, source, &g.Base)
+}
+
+func newGenesisCheckCommand() *cobra.Command {
+	var balances string
+	command := &cobra.Command{
+		Use:   "check GENESIS",
+		Short: "Show what a genesis says, and check it against the agreed balances",
+		Long: `Show what a genesis says. Find your own key and weight in it, and compare the chain
+id with the other operators: it is the hash of all the rest.
+
+With --balances it also checks the opening balances against that CSV, and writes
+balances.bin beside the genesis.`,
+		Example: "  quillway genesis check signer/genesis.json --balances balances.csv",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			genesis, err := service.LoadGenesis(args[0])
+			if err != nil {
+				return err
+			}
+			if printGenesis(cmd.OutOrStdout(), genesis); balances == "" {
+				return nil
+			}
+			if err := founding.Check(cmd.Context(), genesis, withProgress(cmd, balances), filepath.Dir(args[0])); err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "\nThe balances match. Wrote %s beside the genesis.\n", founding.BalancesFile)
+			return nil
+		},
+	}
+	command.Flags().StringVar(&balances, "balances", "", "the CSV `file` of opening balances")
+	return command
+}
+
+func withProgress(cmd *cobra.Command, csv string) founding.Balances {
+	sometimes := rate.Sometimes{Interval: 2 * time.Second}
+	sometimes.Do(func() {}) // a file that is read at once needs no progress
+	return founding.Balances{CSV: csv, Progress: func(rows uint64, share float64) {
+		sometimes.Do(func() { fmt.Fprintf(cmd.ErrOrStderr(), "read %d balances (%.0f%%)\n", rows, 100*share) })
+	}}
+}
+
+func printGenesis(out io.Writer, g *ledger.Genesis) {
+	fmt.Fprintf(out, "Network   %q\nChain id  %s\n", g.Name, g.ChainID())
+	fmt.Fprintf(out, "Opening   %d accounts, which hold %d\n", g.Opening.Accounts, g.Opening.Supply)
+	fmt.Fprintf(out, "Blocks    every %s, of up to %d bytes; the least fee is %d\n", g.BlockInterval(), g.MaxBlockBytes, g.MinFee)
+	fmt.Fprintf(out, "Base      every %s, from block %d; the easiest bits are %#x\n\n", g.BaseInterval(), g.Base.Height, g.Base.EasiestBits)
+	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	defer w.Flush()
+	for _, s := range g.Signers.Signers {
+		fmt.Fprintf(w, "signer\t%s\t%s\t%q, weight %d (%.1f%%)\n", s.Key, s.Address, s.Name, s.Weight, 100*float64(s.Weight)/float64(g.Signers.Total()))
+	}
+	for _, p := range g.Ranking {
+		fmt.Fprintf(w, "producer\t%s\t%s\t\n", p.Key, p.Address)
+	}
+}

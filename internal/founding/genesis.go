@@ -1,0 +1,149 @@
+package founding
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/tallyport/quillway/internal/base"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// startDepth is how many base blocks lie on the one that a genesis names, so
+// that no reorg within the assumptions can take it away.
+const startDepth = 6
+
+// Found completes a genesis that has its settings with the descriptors and the
+// balances, and writes it into dir beside the balances file.
+func Found(ctx context.Context, genesis *ledger.Genesis, descriptors []string, balances Balances, dir string) error {
+	path := filepath.Join(dir, GenesisFile)
+	if _, err := os.Lstat(path); err == nil {
+		return fmt.Errorf("%s exists, and a new genesis is a new network; choose another --out", path)
+	}
+	if err := enrol(genesis, descriptors); err != nil {
+		return err
+	}
+	// All that can be checked is checked before the balances, which take minutes.
+	if err := genesis.Validate(); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	err := balances.convert(ctx, filepath.Join(dir, BalancesFile), func(opening ledger.Opening) error {
+		genesis.Opening = opening
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return writeWhole(path, func(w io.Writer) error {
+		data, err := indented(genesis)
+		if err == nil {
+			_, err = w.Write(data)
+		}
+		return err
+	})
+}
+
+// Check proves that a genesis opens with these balances, and writes their file into dir.
+func Check(ctx context.Context, genesis *ledger.Genesis, balances Balances, dir string) error {
+	return balances.convert(ctx, filepath.Join(dir, BalancesFile), func(got ledger.Opening) error {
+		if want := genesis.Opening; got != want {
+			return fmt.Errorf("the genesis was not made from these rows in this order: it has %d accounts, supply %d and root %s, but %s has %d, %d and %s",
+				want.Accounts, want.Supply, want.Root.Short(), balances.CSV, got.Accounts, got.Supply, got.Root.Short())
+		}
+		return nil
+	})
+}
+
+// enrol enters signers and producers in the order of their files.
+func enrol(genesis *ledger.Genesis, descriptors []string) error {
+	genesis.Signers = new(ledger.SignerSet)
+	taken := map[string]string{} // a key, name or address, and the file that has it
+	for _, path := range descriptors {
+		d, err := readDescriptor(path)
+		if err != nil {
+			return err
+		}
+		claims := []string{"key " + d.Key.String(), "address " + d.Address}
+		if isProducer(d) {
+			genesis.Ranking = append(genesis.Ranking, ledger.Producer{Key: d.Key, Address: d.Address})
+		} else {
+			genesis.Signers.Signers, claims = append(genesis.Signers.Signers, d), append(claims, "name "+d.Name)
+		}
+		for _, claim := range claims {
+			if other, ok := taken[claim]; ok {
+				return fmt.Errorf("%s and %s both have the %s; each node needs its own", other, path, claim)
+			}
+			taken[claim] = path
+		}
+	}
+	if count := len(genesis.Ranking); count == 0 || count > ledger.MaxRanking {
+		return fmt.Errorf("give the descriptors of 1 to %d producers, not %d; any others join by bidding", ledger.MaxRanking, count)
+	}
+	return nil
+}
+
+func readDescriptor(path string) (ledger.Signer, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return ledger.Signer{}, err
+	}
+	d, err := parseDescriptor(data)
+	if err != nil {
+		return d, fmt.Errorf("%s: %w; ask its operator for the signer.json or producer.json that `quillway init` made", path, err)
+	}
+	return d, nil
+}
+
+// parseDescriptor also reads a producer's, whose fields are two of a signer's.
+func parseDescriptor(data []byte) (d ledger.Signer, err error) {
+	if bytes.Contains(data, []byte(`"node_seed"`)) {
+		return d, errors.New("this is a secret key, which must never leave its machine, so that node needs a new one")
+	}
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&d); err != nil {
+		return d, err
+	}
+	if d.Key == (ledger.Key{}) {
+		return d, errors.New("it has no key")
+	}
+	if err := checkDialable(d.Address); err != nil || isProducer(d) {
+		return d, err
+	}
+	alone := ledger.SignerSet{Signers: []ledger.Signer{d}}
+	return d, errors.Unwrap(alone.Validate())
+}
+
+func isProducer(d ledger.Signer) bool { return d == ledger.Signer{Key: d.Key, Address: d.Address} }
+
+// StartOn fills in the base block at which a network starts on an existing base chain.
+func StartOn(ctx context.Context, source base.Source, section *ledger.BaseGenesis) error {
+	tip, _, err := source.Tip(ctx, ledger.Hash{})
+	if err != nil {
+		return fmt.Errorf("reading the base chain: %w", err)
+	}
+	section.Height = tip - min(tip, startDepth)
+	hash, err := source.HashAt(ctx, section.Height)
+	if err != nil {
+		return fmt.Errorf("reading the base chain: %w", err)
+	}
+	block, err := source.Block(ctx, hash)
+	if err != nil {
+		return fmt.Errorf("reading the base chain: %w", err)
+	}
+	if copy(section.Header[:], block); section.Header.Hash() != hash {
+		return errors.New("the base chain's node gave a block other than the one asked for")
+	}
+	if err := section.Header.CheckWork(section.EasiestBits); err != nil {
+		return fmt.Errorf("base block %d has the bits %#x: %w; correct --easiest-bits", section.Height, section.Header.Bits(), err)
+	}
+	return nil
+}
