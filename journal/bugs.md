@@ -24,3 +24,7 @@
   61% were no quorum. The devnet now discards a liar's journal in any case. `TestLiarsWhoAreNeededForAQuorumGiveUpTheirJournals`.
 - **A gateway that stopped on a full disk was reported as a crash** (in the lab, found by `mixed`, seeds 2 and 4). It gives its clients a
   second to finish, and the fault ended within it. `TestANodeThatIsStillStoppingWhenItsDiskHasRoomAgainComesBack`.
+- **A gateway full of waiters kept out the transfers that they waited for, and would not say that others were confirmed.** It took a
+  waiter's place before it looked at a submission. Found by `equivocation` at 5,000 a second on a starved machine: all 675,092 transfers
+  were in the chain, yet wallets had heard of only 186,242, after 2.1 million `overloaded` and 5.2 million timeouts. Now only the wait
+  is refused. `TestAGatewayFullOfWaitersStillTakesTransfersAndTellsOfConfirmedOnes`.

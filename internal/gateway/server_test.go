@@ -134,3 +134,20 @@ func FuzzRequest(f *testing.F) {
 		}
 	})
 }
+
+func TestAGatewayFullOfWaitersStillTakesTransfersAndTellsOfConfirmedOnes(t *testing.T) {
+	t.Parallel()
+	s := newWorld(t).openOn(vfs.NewMem(), func(g *Gateway) { g.limits.waiters.most = 1 })
+	missing, stranded := s.pay(0, 1, 0), s.pay(0, 1, 1)
+	reply := later(func() answer { return s.send(stranded, "?wait=confirmed&timeout=5m") })
+	s.awaitWaiters(1)
+
+	require.Equal(t, api.CodeOverloaded, s.send(missing, "?wait=confirmed").Code)
+	require.Equal(t, 2, s.outbox.Len(), "the waiter keeps out the very nonce that it waits for")
+	s.seal(missing)
+	require.Equal(t, api.Confirmed, as[api.Result](s.send(missing, "?wait=confirmed")).Status)
+	require.Equal(t, api.Confirmed, as[api.Transfer](s.about(missing, "?wait=confirmed")).Status)
+
+	s.seal(stranded)
+	require.Equal(t, api.Confirmed, as[api.Result](reply()).Status)
+}

@@ -79,8 +79,7 @@ type goal struct {
 	deadline time.Time
 }
 
-// aim reads a goal, and takes a waiter's place for it. The caller must call release.
-func (c *call) aim(p WaitParams) (goal, error) {
+func (p WaitParams) goal() (goal, error) {
 	if p.Wait == "" {
 		return goal{}, nil
 	}
@@ -88,16 +87,7 @@ func (c *call) aim(p WaitParams) (goal, error) {
 	if err != nil || timeout < 0 {
 		return goal{}, malformed("the timeout %.40q is not a duration such as 30s", p.Timeout)
 	}
-	if !c.limits.waiters.take(1) {
-		return goal{}, errOverloaded
-	}
 	return goal{p.Wait, time.Now().Add(min(timeout, maxWait))}, nil
-}
-
-func (c *call) release(g goal) {
-	if g.status != "" {
-		c.limits.waiters.give(1)
-	}
 }
 
 // met reports whether there is nothing more to wait for.
@@ -115,6 +105,17 @@ func (c *call) await(g goal, tracks []*track) {
 	if g.status == "" {
 		return
 	}
+	// Only the wait is refused. After an outage those who wait are waiting for nonces that others
+	// are trying to hand in, and most who ask again can be told at once that they are confirmed.
+	if !c.limits.waiters.take(1) {
+		for _, t := range tracks {
+			if c.advance(t); t.open() {
+				t.refusal = errOverloaded
+			}
+		}
+		return
+	}
+	defer c.limits.waiters.give(1)
 	defer c.renew()
 	const promptBlocks = 3
 	began := c.now().tip.Height

@@ -64,11 +64,10 @@ func (c *call) submitBatch(in *batchInput) (api.BatchReply, error) {
 
 // accept hands the transfers that are new to the outbox, and waits as the client asked.
 func (c *call) accept(texts []string, params WaitParams) ([]*track, error) {
-	goal, err := c.aim(params)
+	goal, err := params.goal()
 	if err != nil {
 		return nil, err
 	}
-	defer c.release(goal)
 	s, err := c.reach(token{height: c.seen.height})
 	if err != nil {
 		return nil, err
@@ -202,11 +201,10 @@ func (c *call) lookUp(in *transferInput) (*track, verdict, error) {
 	if err := t.id.UnmarshalText([]byte(in.ID)); err != nil {
 		return nil, verdict{}, malformed("the id: %v", err)
 	}
-	goal, err := c.aim(in.WaitParams)
+	goal, err := in.goal()
 	if err != nil {
 		return nil, verdict{}, err
 	}
-	defer c.release(goal)
 	if _, err := c.reach(token{height: c.seen.height}); err != nil {
 		return nil, verdict{}, err
 	}
