@@ -97,7 +97,7 @@ func run(program, file string) (err error) {
 }
 
 func stage(ctx context.Context, network *devnet.Devnet, page *rod.Page, file string) error {
-	screen := browser.Screen{Width: 1400, Height: 1128, Scale: 1.5}
+	screen := browser.Screen{Width: 1400, Height: 1116, Scale: 1.5}
 	if err := errors.Join(screen.Show(page), page.Navigate(network.Manifest().Gateways[0])); err != nil {
 		return err
 	}
