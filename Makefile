@@ -20,7 +20,7 @@ demo: ## watch a small network survive a crash and a reorg
 # Tests on real processes build the program themselves, so Go's cache of test
 # results cannot tell when it has changed.
 test: ## run every test, those on real processes included
-	$(GO) test -count=1 ./...
+	$(GO) test -count=1 -timeout 30m ./...
 	@$(GO) test -count=1 -short -v ./internal/lab/browser | grep -m1 -o 'the explorer was not tested.*' || true
 
 test-short: ## run only the quick tests

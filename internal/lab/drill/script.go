@@ -241,4 +241,5 @@ func (r *Run) resumed(healed time.Time, within time.Duration) {
 	r.Time("resumed", r.watch.firstAfter(healed).Sub(healed), within)
 	backlog := r.Time("backlog_cleared", 0, backlogTarget)
 	r.later = append(r.later, func(result *load.Result) { backlog.Value = backlogMs(result, healed) })
+	r.SleepUntil(healed.Add(min(r.Window, backlogTarget))) // or the next fault would add to it
 }
