@@ -36,9 +36,10 @@ func TestThePromisesHoldAndBlocksFlowAgain(t *testing.T) {
 // A change to the simulator gives a seed another story, so each bug has a scenario as well.
 func TestEverySeedThatOnceFailed(t *testing.T) {
 	for _, seed := range []uint64{
-		38, 338, // a signer read a certificate by the wrong set, and took its votes for lost
-		972,  // a signer that had slept signed a rival block that retired keys had decided
-		1392, // the check of a proposal against the saved turn was itself wrong
+		38, 137, 338, // a signer read a certificate by the wrong set, and took its votes for lost
+		972, 1387, // a signer that had slept signed a rival block that retired keys had decided
+		1392,     // the check of a proposal against the saved turn was itself wrong
+		576, 701, // so was the first check of the height that a node aims for
 	} {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) { require.Nil(t, Run(seed, nil).Violation) })
 	}
