@@ -29,6 +29,7 @@ type block struct {
 	hash    ledger.Hash
 	head    *ledger.Head // set once the block is known to be valid and is on disk
 	invalid bool
+	foreign bool   // it has another parent than the tip
 	pledged *Proof // its latest pledge certificate
 }
 
@@ -100,7 +101,22 @@ func (m *Machine) checked(head ledger.Head, valid bool) {
 		if b == m.next.proposed {
 			m.blame(m.mandate.Turn, ledger.CauseInvalid)
 		}
+		if head.Parent != m.tip.Hash {
+			m.dismiss(b)
+		}
 	}
+}
+
+// dismiss forgets the certificates of a block from another history. They name only a height and a
+// hash, so they passed for this one's. What that history means is for the base chain to say.
+func (m *Machine) dismiss(b *block) {
+	b.foreign, b.pledged = true, nil
+	for _, proof := range []**Proof{&m.next.decided, &m.next.certified} {
+		if *proof != nil && (*proof).Hash == b.hash {
+			*proof = nil
+		}
+	}
+	m.countEarly()
 }
 
 func (m *Machine) onProposal(from ledger.Key, p *Proposal) {
@@ -169,12 +185,12 @@ func (m *Machine) wellProposed(p *Proposal) bool {
 // isNews reports whether a certificate of this statement would tell the machine anything. It
 // spares the cost of checking those that would not.
 func (m *Machine) isNews(s ledger.Statement) bool {
-	if s.Height != m.tip.Height+1 {
+	b := m.next.find(s.Hash)
+	if s.Height != m.tip.Height+1 || b != nil && b.foreign {
 		return false
 	}
 	switch s.Kind {
 	case ledger.KindPledge:
-		b := m.next.find(s.Hash)
 		return b == nil || b.pledged == nil || s.Turn.After(b.pledged.Turn)
 	case ledger.KindLock:
 		return m.next.decided == nil
@@ -190,7 +206,9 @@ func (m *Machine) learn(proof *Proof, from ledger.Key) {
 	if !m.isNews(proof.Statement) {
 		return
 	}
-	m.checkOwnVote(m.signers(), proof.Statement, proof.Certificate)
+	if proof.Kind != ledger.KindSign { // which ends all voting here, and so can wait for its block
+		m.checkOwnVote(m.signers(), proof.Statement, proof.Certificate)
+	}
 	b := m.want(proof.Hash, from, nil)
 	switch proof.Kind {
 	case ledger.KindPledge:
@@ -215,6 +233,7 @@ func (m *Machine) learn(proof *Proof, from ledger.Key) {
 func (m *Machine) commit() {
 	if certified := m.next.certified; m.next.holds(certified) && !m.next.committing {
 		m.next.committing = true
+		m.checkOwnVote(m.signers(), certified.Statement, certified.Certificate)
 		m.emit(Commit{Height: certified.Height, Hash: certified.Hash, Certificate: certified.Certificate})
 	}
 }
