@@ -16,12 +16,9 @@ import (
 )
 
 func (c *call) status(*SeenParam) (api.Status, error) {
-	s := c.now()
-	if !s.view.Halted { // the alarms are for everyone to read, whatever they have seen elsewhere
-		var err error
-		if s, err = c.anchors(); err != nil {
-			return api.Status{}, err
-		}
+	s, err := c.anchors()
+	if err != nil {
+		return api.Status{}, err
 	}
 	reply := api.Status{
 		ChainID: c.chainID.String(), Height: s.tip.Height, Hash: s.tip.Hash.String(), TimeMs: s.tip.TimeMillis,

@@ -18,7 +18,7 @@ var (
 	errBehind     = api.NewProblem(api.CodeBehind, "this gateway has not yet seen all that you have; try again, or ask another")
 	errCatchingUp = api.NewProblem(api.CodeCatchingUp, "this gateway is catching up with the chain; try again, or ask another")
 	errIndexing   = api.NewProblem(api.CodeCatchingUp, "this gateway is still indexing the chain; try again, or ask another")
-	errHalted     = api.NewProblem(api.CodeHalted, "an alarm has halted this gateway, so it serves only what is final; see /v1/status")
+	errHalted     = api.NewProblem(api.CodeHalted, "an alarm has halted this gateway, so it serves only what is final; /v1/status, asked with no token, says why")
 	errOverloaded = api.NewProblem(api.CodeOverloaded, "this gateway is doing all it can; try again, or ask another")
 )
 

@@ -98,6 +98,39 @@ func TestAHaltedGatewayServesOnlyWhatIsFinal(t *testing.T) {
 	require.Len(t, as[api.EvidenceList](s.get("/v1/evidence")).Evidence[0].Convicted, 3)
 }
 
+func TestAHaltedGatewayDoesNotAnswerATokenFromAnOlderState(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	ahead, halted := w.open(), w.open()
+	rival := w.signers.Sign(w.genesis.ChainID(), w.draft().Head)
+	w.seal(w.pay(0, 1, 0))
+	w.eventually(func() bool {
+		halted.judge.Rival(ledger.Key{1}, rival.Anchor())
+		return halted.judge.Show([]ledger.Head{rival.Head}) == nil && halted.now().view.Halted
+	})
+	halted.cutOff()
+	w.seal()
+	require.Equal(t, api.CodeHalted, halted.get("/v1/status", ahead.get("/v1/status").seen).Code)
+	require.NotEmpty(t, as[api.Status](halted.get("/v1/status")).Alarms)
+}
+
+func TestAGatewayThatIsBehindDoesNotAnswerBecauseHeadsAreWithheld(t *testing.T) {
+	t.Parallel()
+	s := newWorld(t).open()
+	s.behind.Store(true)
+	s.cutOff()
+	s.seal()
+	signed, err := s.world.chain.Signed(1)
+	require.NoError(t, err)
+	var everyone []ledger.Key
+	for _, signer := range s.genesis.Signers.Signers {
+		everyone = append(everyone, signer.Key)
+	}
+	s.anchor(1)
+	s.eventually(func() bool { return s.judge.Lacking(signed.Hash(), everyone) == nil && s.now().view.Halted })
+	require.Equal(t, api.CodeCatchingUp, s.get("/v1/status").Code)
+}
+
 // flipBytes damages every file in a folder whose name has a suffix, and reports whether there was one.
 func flipBytes(t *testing.T, disk vfs.FS, dir, suffix string, offset int64) (found bool) {
 	names, err := disk.List(dir)

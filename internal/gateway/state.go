@@ -100,7 +100,8 @@ func (g *Gateway) publish() {
 	s := &state{caughtUp: g.node.State().CaughtUp, view: g.node.Judge().View(), replaced: make(chan struct{})}
 	s.tip = g.chain.Tip()
 	// A node that starts halted never catches up, but what it knows to be final is still true.
-	s.caughtUp = s.caughtUp || s.view.Halted && s.tip.Height >= s.view.FinalHeight && !g.chain.NeedsSnapshot()
+	// Retired keys can make one that is far behind miss heads, though, and it must not answer for that.
+	s.caughtUp = s.caughtUp || slices.ContainsFunc(s.view.Alarms, namesRival) && s.tip.Height >= s.view.FinalHeight && !g.chain.NeedsSnapshot()
 	s.token = token{height: s.tip.Height, work: s.view.Fork.Tip().Work}
 	s.movedAt = time.Now()
 	old := g.now()
@@ -119,6 +120,10 @@ func (g *Gateway) publish() {
 	}
 	s.tokenText = []string{s.token.String()}
 	g.state.Store(s)
+}
+
+func namesRival(a finality.Alarm) bool {
+	return a.Kind == finality.RivalChain || a.Kind == finality.RivalWithheld
 }
 
 // extend returns the blocks of an old state and those that followed them. After a leap, or a block
