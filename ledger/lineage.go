@@ -1,8 +1,11 @@
 package ledger
 
 import (
+	"encoding/hex"
 	"errors"
 	"fmt"
+
+	"github.com/tallyport/quillway/ledger/codec"
 )
 
 // Lineage is every signer set of a chain so far, each vouched for by the one before it.
@@ -25,6 +28,22 @@ func FollowSwitches(genesis *Genesis, switches []Signed) (*Lineage, error) {
 		l.sets, l.heights = append(l.sets, block.Switch.Next), append(l.heights, last)
 	}
 	return l, nil
+}
+
+// ParseSwitches reads switch blocks from their hex. It does not check them.
+func ParseSwitches(texts []string) (switches []Signed, err error) {
+	for i, text := range texts {
+		var block Signed
+		data, err := hex.DecodeString(text)
+		if err == nil {
+			err = codec.Decode(data, &block)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("switch %d: %w", i+1, err)
+		}
+		switches = append(switches, block)
+	}
+	return switches, nil
 }
 
 func checkSwitch(chainID Hash, current *SignerSet, after uint64, block *Signed) error {

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"math"
 	"sync"
 )
 
@@ -19,6 +20,16 @@ type Verifier struct {
 // NewVerifier returns a verifier that knows only the first signer set.
 func NewVerifier(genesis *Genesis) *Verifier {
 	return &Verifier{genesis: genesis, known: Lineage{sets: []*SignerSet{genesis.Signers}}}
+}
+
+// Signers returns the set that follows a chain's switch blocks. They must include every one that
+// the verifier has seen.
+func (v *Verifier) Signers(switches []Signed) (*SignerSet, error) {
+	lineage, err := v.followBelow(switches, math.MaxUint64)
+	if err != nil {
+		return nil, err
+	}
+	return lineage.At(math.MaxUint64), nil
 }
 
 // followBelow checks that a proof carries the switch blocks below a height, and no others.

@@ -53,6 +53,8 @@ func TestABadConfigIsRefusedWithAdvice(t *testing.T) {
 		{`[base]`, "burn = 5\n[base]", "no use for the setting burn"},
 		{`127.0.0.1:0`, `127.0.0.1`, "set listen to host:port"},
 		{`http://`, ``, "set base.url"},
+		{`[base]`, "[base]\nsource = 'litecoin'", "set base.source to simchain or bitcoin"},
+		{`[base]`, "[base]\nsource = 'bitcoin'\nkey = 'coins.key'", "only a producer"},
 		{`"error"`, `"loud"`, "set log_level"},
 		{`"data"`, `"data`, "line 3"},
 	} {

@@ -1,0 +1,43 @@
+package client
+
+import (
+	"context"
+	"encoding/hex"
+	"encoding/json"
+
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
+)
+
+// Signers returns the signer set in office, and the switch blocks that prove its descent from the
+// genesis. A gateway can leave out the newest, unless this client has been shown them.
+func (c *Client) Signers(ctx context.Context) (set *ledger.SignerSet, switches []ledger.Signed, err error) {
+	_, err = call(ctx, c, request{path: "/v1/signers"}, func(reply *api.Signers) (err error) {
+		var raw []string
+		for _, block := range reply.Switches {
+			raw = append(raw, block.Signed)
+		}
+		if switches, err = ledger.ParseSwitches(raw); err == nil {
+			set, err = c.verifier.Signers(switches)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	return set, switches, nil
+}
+
+// OfferSwitch hands an approved change of the signer set to a gateway, which passes it to the
+// producers. Offering it again is safe. Signers tells when it has taken effect.
+func (c *Client) OfferSwitch(ctx context.Context, change *ledger.Switch) error {
+	body, err := json.Marshal(api.SwitchRequest{Switch: hex.EncodeToString(codec.Encode(change))})
+	if err != nil {
+		return err
+	}
+	// The next offer goes to another gateway, in case this one keeps it to itself.
+	defer c.preferred.Add(1)
+	_, err = call[api.SwitchReply](ctx, c, request{path: "/v1/signers/switch", body: body}, nil)
+	return err
+}

@@ -1,0 +1,374 @@
+package main
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/internal/service"
+	"github.com/tallyport/quillway/internal/succession"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// rollCallPatience is how long signers get to say how far they are.
+const rollCallPatience = 5 * time.Second
+
+func init() { register(groupOperate, newSignersCommand) }
+
+func newSignersCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "signers",
+		Short: "Show the signer set, or change it without stopping the network",
+		Long: `Show the signer set, or change it without stopping the network.
+
+Anyone may propose a change. Each signer approves it on its own machine, and once
+70% of the weight has, anyone may submit it. The files that pass between them are
+public. docs/changing-signers.md is the guide.`,
+		Example: `  quillway signers propose --add carol.json --remove bob --out proposal.json
+  quillway signers approve proposal.json --config signer.toml --out alice.approval
+  quillway signers submit proposal.json *.approval`,
+	}
+	command.AddCommand(newShowSignersCommand(), newProposeCommand(), newApproveCommand(), newSubmitCommand())
+	return command
+}
+
+func newShowSignersCommand() *cobra.Command {
+	var network networkFlags
+	command := &cobra.Command{
+		Use:   "show [PROPOSAL [APPROVAL...]]",
+		Short: "Show the signers in office, or how far a proposal has got",
+		Example: `  quillway signers show
+  quillway signers show proposal.json *.approval`,
+		RunE: network.run(func(ctx context.Context, cmd *cobra.Command, c *client.Client, files []string) error {
+			if len(files) > 0 {
+				return showProposal(ctx, cmd, c, network.asJSON, files)
+			}
+			set, _, err := c.Signers(ctx)
+			if err != nil {
+				return err
+			}
+			return show(cmd, network.asJSON, set, "Signer set %d, with hash %s:\n\n%s", set.Epoch, set.Hash(), succession.List(set, nil))
+		}),
+	}
+	network.bind(command, time.Minute)
+	return command
+}
+
+func showProposal(ctx context.Context, cmd *cobra.Command, c *client.Client, asJSON bool, files []string) error {
+	proposal, tally, err := readPaperwork(c.Genesis(), files[0], files[1:])
+	if err != nil {
+		return err
+	}
+	roll, err := callRoll(ctx, c, proposal.Next)
+	if err != nil {
+		return err
+	}
+	inOffice, officeErr := tookOffice(ctx, c, proposal)
+	_, tallyErr := tally.Switch()
+	verdict := "It is ready to submit."
+	if obstacle := cmp.Or(officeErr, errors.Join(tallyErr, roll.Err())); inOffice {
+		verdict = "It has taken effect."
+	} else if obstacle != nil {
+		verdict = "It cannot be submitted now: " + obstacle.Error()
+	}
+	return show(cmd, asJSON, map[string]any{
+		"signer_set": proposal.Next, "hash": proposal.Next.Hash(), "approved": tallyErr == nil, "following": roll.Err() == nil, "in_office": inOffice,
+	}, "%s\n%s\nApproved by %s of the old weight. Following the chain: %s of the new.\n%s\n",
+		proposal.Describe(), succession.List(proposal.Next, roll.Notes), tally.Share(), roll.Share(), verdict)
+}
+
+// editFlags are a succession.Edits as the command line gives it.
+type editFlags struct {
+	add, remove                 []string
+	replace, weights, addresses map[string]string
+}
+
+func (f *editFlags) read() (succession.Edits, error) {
+	edits := succession.Edits{Remove: f.remove, Addresses: f.addresses, Replace: map[string]ledger.Signer{}, Weights: map[string]uint64{}}
+	for _, path := range f.add {
+		signer, err := readDocument(path, succession.ParseDescriptor)
+		if err != nil {
+			return edits, err
+		}
+		edits.Add = append(edits.Add, signer)
+	}
+	var err error
+	for who, path := range f.replace {
+		if edits.Replace[who], err = readDocument(path, succession.ParseDescriptor); err != nil {
+			return edits, err
+		}
+	}
+	for who, text := range f.weights {
+		if edits.Weights[who], err = strconv.ParseUint(text, 10, 64); err != nil {
+			return edits, fmt.Errorf("the weight %q is not a whole number", text)
+		}
+	}
+	return edits, nil
+}
+
+func newProposeCommand() *cobra.Command {
+	var network networkFlags
+	var flags editFlags
+	var out string
+	command := &cobra.Command{
+		Use:   "propose",
+		Short: "Write a proposal for the next signer set",
+		Long:  "Write a proposal for the next signer set. It needs no key. A SIGNER is a name or a key.",
+		Example: `  quillway signers propose --add carol.json --weight carol=1000 --remove bob
+  quillway signers propose --replace alice=alice-2027.json`,
+		Args: cobra.NoArgs,
+		RunE: network.run(func(ctx context.Context, cmd *cobra.Command, c *client.Client, _ []string) error {
+			edits, err := flags.read()
+			if err != nil {
+				return err
+			}
+			_, switches, err := c.Signers(ctx)
+			if err != nil {
+				return err
+			}
+			proposal, err := succession.Propose(c.Genesis(), switches, edits)
+			if err != nil {
+				return err
+			}
+			if err := writeDocument(out, proposal.Bytes()); err != nil {
+				return err
+			}
+			return show(cmd, network.asJSON, map[string]any{"file": out, "epoch": proposal.Next.Epoch, "hash": proposal.Next.Hash()},
+				"%s\nSend %s to the present signers, for `quillway signers approve`.\n", proposal.Describe(), out)
+		}),
+	}
+	command.Flags().StringArrayVar(&flags.add, "add", nil, "a new signer's `DESCRIPTOR` file")
+	command.Flags().StringArrayVar(&flags.remove, "remove", nil, "a `SIGNER` that leaves")
+	command.Flags().StringToStringVar(&flags.replace, "replace", nil, "`SIGNER=DESCRIPTOR` passes a signer's weight to new keys")
+	command.Flags().StringToStringVar(&flags.weights, "weight", nil, "`SIGNER=WEIGHT`, also for one that is added")
+	command.Flags().StringToStringVar(&flags.addresses, "address", nil, "`SIGNER=HOST:PORT` moves a signer")
+	command.Flags().StringVarP(&out, "out", "o", "proposal.json", "the `file` to write")
+	network.bind(command, time.Minute)
+	return command
+}
+
+func newApproveCommand() *cobra.Command {
+	var out, hash string
+	command := &cobra.Command{
+		Use:   "approve PROPOSAL",
+		Short: "See what a proposal changes, and sign an approval of it",
+		Long: `See what a proposal changes, and sign an approval of it with this signer's key.
+
+It uses no network, and the signer may be running. An approval cannot be
+withdrawn: it is good until the set next changes.`,
+		Example: "  quillway signers approve proposal.json --config signer.toml",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			keys, proposal, err := readAsSigner(cmd, args[0])
+			if err != nil {
+				return err
+			}
+			if _, err := proposal.Approver(keys.Key()); err != nil {
+				return err
+			}
+			fmt.Fprintln(cmd.OutOrStdout(), proposal.Describe())
+			if err := confirmSet(cmd, proposal.Next.Hash(), hash); err != nil {
+				return err
+			}
+			approval, err := proposal.Approve(keys.Key(), keys.Vote)
+			if err != nil {
+				return err
+			}
+			out = cmp.Or(out, fmt.Sprintf("%s-%s.approval", approval.Next.Short(), approval.Signer.Short()))
+			if err := writeDocument(out, approval.Bytes()); err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "Approved. Send %s to whoever will submit the proposal.\n", out)
+			return nil
+		},
+	}
+	command.Flags().StringP("config", "c", "config.toml", "this signer's config `file`")
+	command.Flags().StringVarP(&out, "out", "o", "", "the `file` to write (default: one named for the set and the signer)")
+	command.Flags().StringVar(&hash, "hash", "", "approve without asking, if this is the new set's hash")
+	return command
+}
+
+func readAsSigner(cmd *cobra.Command, path string) (*service.Keys, *succession.Proposal, error) {
+	config, err := service.LoadConfig(cmd.Flag("config").Value.String())
+	if err != nil {
+		return nil, nil, err
+	}
+	if config.Role != service.Signer {
+		return nil, nil, fmt.Errorf("only a signer can approve, and --config names a %s", config.Role)
+	}
+	genesis, err := service.LoadGenesis(config.Genesis)
+	if err != nil {
+		return nil, nil, err
+	}
+	proposal, _, err := readPaperwork(genesis, path, nil)
+	if err != nil {
+		return nil, nil, err
+	}
+	keys, err := service.LoadKeys(service.Signer, config.Key)
+	return keys, proposal, err
+}
+
+// confirmSet has no plain --yes: a script must say which set it means to approve.
+func confirmSet(cmd *cobra.Command, set ledger.Hash, expected string) error {
+	if expected != "" {
+		if !strings.EqualFold(expected, set.String()) {
+			return errors.New("nothing was approved: that is not the hash given with --hash")
+		}
+		return nil
+	}
+	fmt.Fprint(cmd.OutOrStdout(), "Approve this change? It cannot be withdrawn. Type yes: ")
+	line := make(chan string, 1)
+	go func() {
+		text, _ := bufio.NewReader(cmd.InOrStdin()).ReadString('\n') // no answer is no
+		line <- text
+	}()
+	select {
+	case <-cmd.Context().Done():
+		return cmd.Context().Err()
+	case text := <-line:
+		if strings.TrimSpace(text) != "yes" {
+			return errors.New("nothing was approved")
+		}
+		return nil
+	}
+}
+
+func newSubmitCommand() *cobra.Command {
+	var network networkFlags
+	var force bool
+	command := &cobra.Command{
+		Use:   "submit PROPOSAL APPROVAL...",
+		Short: "Put an approved proposal into effect",
+		Long: `Put an approved proposal into effect, and wait until its switch block is signed.
+
+It needs no key, and running it again is safe. It first asks the new signers how
+far they have got, and stops unless 70% of their weight is following the chain.`,
+		Example: "  quillway signers submit proposal.json *.approval",
+		Args:    cobra.MinimumNArgs(2),
+		RunE: network.run(func(ctx context.Context, cmd *cobra.Command, c *client.Client, files []string) error {
+			proposal, tally, err := readPaperwork(c.Genesis(), files[0], files[1:])
+			if err != nil {
+				return err
+			}
+			change, err := tally.Switch()
+			if err != nil {
+				return err
+			}
+			if err := submitSwitch(ctx, c, proposal, change, force); err != nil {
+				return err
+			}
+			_, switches, err := c.Signers(ctx)
+			if err != nil {
+				return err
+			}
+			height := switches[proposal.Current.Epoch].Height
+			return show(cmd, network.asJSON, map[string]any{"epoch": change.Next.Epoch, "hash": change.Next.Hash(), "height": height},
+				"Signer set %d took over after block %d. Guard the keys that left it until that block is final.\n", change.Next.Epoch, height)
+		}),
+	}
+	command.Flags().BoolVar(&force, "force", false, "do not ask the new signers; if they never sign, the chain stops for good")
+	network.bind(command, 2*time.Minute)
+	return command
+}
+
+func submitSwitch(ctx context.Context, c *client.Client, proposal *succession.Proposal, change *ledger.Switch, force bool) error {
+	if done, err := tookOffice(ctx, c, proposal); done || err != nil {
+		return err
+	}
+	if !force {
+		roll, err := callRoll(ctx, c, proposal.Next)
+		if err != nil {
+			return err
+		}
+		if err := roll.Err(); err != nil {
+			return fmt.Errorf("nothing was submitted: %w. Start them, or let them catch up", err)
+		}
+	}
+	for {
+		// A refusal may only mean that the set has changed meanwhile.
+		offerErr := c.OfferSwitch(ctx, change)
+		select {
+		case <-time.After(c.Genesis().BlockInterval() / 4):
+		case <-ctx.Done():
+		}
+		done, err := tookOffice(ctx, c, proposal)
+		switch {
+		case done:
+			return nil
+		case ctx.Err() != nil:
+			return fmt.Errorf("no block carries the switch yet, and one still may; run this again to find out: %w", ctx.Err())
+		case err != nil || offerErr != nil:
+			return cmp.Or(err, offerErr)
+		}
+	}
+}
+
+// tookOffice fails if another set has taken the proposal's place.
+func tookOffice(ctx context.Context, c *client.Client, proposal *succession.Proposal) (bool, error) {
+	_, switches, err := c.Signers(ctx)
+	if err != nil || uint64(len(switches)) < proposal.Next.Epoch {
+		return false, err
+	}
+	if block := switches[proposal.Current.Epoch]; block.NextSigners != proposal.Next.Hash() {
+		return false, fmt.Errorf("another change made signer set %d, in block %d; propose this one again", proposal.Next.Epoch, block.Height)
+	}
+	return true, nil
+}
+
+func callRoll(ctx context.Context, c *client.Client, set *ledger.SignerSet) (*succession.Roll, error) {
+	status, err := c.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, rollCallPatience)
+	defer cancel()
+	return succession.CallRoll(ctx, c.Genesis().ChainID(), set, status.Height)
+}
+
+func readPaperwork(genesis *ledger.Genesis, path string, approvals []string) (*succession.Proposal, *succession.Tally, error) {
+	proposal, err := readDocument(path, func(data []byte) (*succession.Proposal, error) { return succession.ParseProposal(genesis, data) })
+	if err != nil {
+		return nil, nil, err
+	}
+	tally := proposal.NewTally()
+	for _, path := range approvals {
+		approval, err := readDocument(path, succession.ParseApproval)
+		if err != nil {
+			return nil, nil, err
+		}
+		if err := tally.Add(approval); err != nil {
+			return nil, nil, fmt.Errorf("leave out %s: %w", path, err)
+		}
+	}
+	return proposal, tally, nil
+}
+
+func readDocument[T any](path string, parse func([]byte) (T, error)) (document T, err error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return document, err
+	}
+	if document, err = parse(data); err != nil {
+		return document, fmt.Errorf("%s: %w", path, err)
+	}
+	return document, nil
+}
+
+// writeDocument never replaces a file: a slip of --out could name a key.
+func writeDocument(path string, data []byte) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	if err != nil {
+		return fmt.Errorf("%w; choose another --out", err)
+	}
+	_, err = file.Write(data)
+	return errors.Join(err, file.Close())
+}

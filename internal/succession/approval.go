@@ -1,0 +1,89 @@
+package succession
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+// An Approval is one signer's vote for a proposal.
+type Approval struct {
+	Signer    ledger.Key           `json:"signer"`
+	Next      ledger.Hash          `json:"signer_set"`
+	Signature ledger.VoteSignature `json:"signature"`
+}
+
+// Bytes returns the approval's file.
+func (a Approval) Bytes() []byte { return encode(a) }
+
+// ParseApproval reads an approval's file. Tally.Add checks it.
+func ParseApproval(data []byte) (a Approval, err error) {
+	if err := decode(data, &a); err != nil {
+		return a, fmt.Errorf("not an approval: %w", err)
+	}
+	return a, nil
+}
+
+// Approver returns the signer with this key, if its approval would count.
+func (p *Proposal) Approver(key ledger.Key) (ledger.Signer, error) {
+	i, member := p.Current.Index(key)
+	if !member {
+		return ledger.Signer{}, fmt.Errorf("the key %s is not in signer set %d, and only that set's approvals count", key.Short(), p.Current.Epoch)
+	}
+	return p.Current.Signers[i], nil
+}
+
+// Approve votes for the proposal. The vote binds nobody to anything else, so it
+// needs no journal; but it cannot be withdrawn while the current set is in office.
+func (p *Proposal) Approve(key ledger.Key, secret *ledger.VoteSecret) (Approval, error) {
+	a := Approval{Signer: key, Next: p.Next.Hash(), Signature: secret.Vote(p.chainID, ledger.Approving(p.Next))}
+	return a, p.NewTally().Add(a)
+}
+
+// A Tally gathers the approvals of one proposal.
+type Tally struct {
+	proposal *Proposal
+	signers  ledger.Bitmap
+	votes    []ledger.VoteSignature
+}
+
+// NewTally returns an empty tally.
+func (p *Proposal) NewTally() *Tally {
+	return &Tally{proposal: p, signers: ledger.NewBitmap(len(p.Current.Signers))}
+}
+
+// Add checks an approval, and counts its signer once.
+func (t *Tally) Add(a Approval) error {
+	p := t.proposal
+	if a.Next != p.Next.Hash() {
+		return fmt.Errorf("it approves the set %s, and the proposal is for %s", a.Next.Short(), p.Next.Hash().Short())
+	}
+	if _, err := p.Approver(a.Signer); err != nil {
+		return err
+	}
+	i, _ := p.Current.Index(a.Signer)
+	if p.Current.VerifyVotes(p.chainID, ledger.Approving(p.Next), []int{i}, a.Signature) != nil {
+		return errors.New("its signature is not that signer's, for this set and chain")
+	}
+	if !t.signers.Has(i) {
+		t.signers.Set(i)
+		t.votes = append(t.votes, a.Signature)
+	}
+	return nil
+}
+
+// Share says how much of the current weight has approved.
+func (t *Tally) Share() string {
+	return percent(t.proposal.Current.Weight(t.signers), t.proposal.Current)
+}
+
+// Switch adds the approvals up, or says whose are missing.
+func (t *Tally) Switch() (*ledger.Switch, error) {
+	current := t.proposal.Current
+	if !current.IsQuorum(current.Weight(t.signers)) {
+		return nil, fmt.Errorf("%s of the weight has approved, and 70%% must; still missing are %s", t.Share(), absent(current, t.signers))
+	}
+	sum, err := ledger.SumVotes(t.votes)
+	return &ledger.Switch{Next: t.proposal.Next, Approval: ledger.Certificate{Signers: t.signers, Signature: sum}}, err
+}

@@ -1,0 +1,111 @@
+package succession
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+// Describe says, for an approver, every way in which the two sets differ but
+// their order, which means nothing.
+func (p *Proposal) Describe() string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "On chain %s, signer set %d would give way to set %d:\n\n", p.chainID.Short(), p.Current.Epoch, p.Next.Epoch)
+	var unchanged int
+	var freshWeight uint64
+	for _, old := range p.Current.Signers {
+		if _, stays := p.Next.Index(old.Key); !stays {
+			fmt.Fprintf(&text, "  - %s leaves\n", printable(old.Name))
+			text.WriteString(details(fieldsOf(old, p.Current), nil))
+		}
+	}
+	for _, next := range p.Next.Signers {
+		i, stays := p.Current.Index(next.Key)
+		switch {
+		case !stays:
+			fmt.Fprintf(&text, "  + %s joins\n", printable(next.Name))
+			text.WriteString(details(fieldsOf(next, p.Next), nil))
+		case p.Current.Signers[i] != next:
+			fmt.Fprintf(&text, "  ~ %s changes\n", printable(p.Current.Signers[i].Name))
+			text.WriteString(details(fieldsOf(p.Current.Signers[i], p.Current), fieldsOf(next, p.Next)))
+		default:
+			unchanged++
+		}
+		if !stays || p.Current.Signers[i].VoteKey != next.VoteKey {
+			freshWeight += next.Weight
+		}
+	}
+	fmt.Fprintf(&text, "\nUnchanged signers: %d. Total weight: %d, from %d. New keys would hold %s of it.\nThe new set's hash is %s\n",
+		unchanged, p.Next.Total(), p.Current.Total(), percent(freshWeight, p.Next), p.Next.Hash())
+	return text.String()
+}
+
+type field struct{ name, value string }
+
+// fieldsOf leaves out only the proof of possession, of which a vote key has one.
+func fieldsOf(s ledger.Signer, set *ledger.SignerSet) []field {
+	return []field{
+		{"name", printable(s.Name)},
+		{"weight", fmt.Sprintf("%d (%s)", s.Weight, percent(s.Weight, set))},
+		{"address", printable(s.Address)},
+		{"key", s.Key.String()},
+		{"vote key", fmt.Sprintf("%x", s.VoteKey[:])},
+	}
+}
+
+// details lists a signer's fields or, given their new values, those that differ.
+func details(old, next []field) (text string) {
+	for i, f := range old {
+		switch {
+		case next == nil && f.name != "name":
+			text += fmt.Sprintf("      %-9s %s\n", f.name, f.value)
+		case next != nil && next[i] != f:
+			text += fmt.Sprintf("      %-9s %s -> %s\n", f.name, f.value, next[i].value)
+		}
+	}
+	return text
+}
+
+// List shows a set as a table, with a last column for each signer if there are notes.
+func List(set *ledger.SignerSet, notes []string) string {
+	var text strings.Builder
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	for i, s := range set.Signers {
+		row := []string{printable(s.Name), strconv.FormatUint(s.Weight, 10), percent(s.Weight, set), printable(s.Address), s.Key.String()}
+		if notes != nil {
+			row = append(row, notes[i])
+		}
+		_, _ = fmt.Fprintln(table, "  "+strings.Join(row, "\t"))
+	}
+	_ = table.Flush() // a Builder takes anything
+	return text.String()
+}
+
+// absent names the signers that are not in a bitmap.
+func absent(set *ledger.SignerSet, present ledger.Bitmap) string {
+	var names []string
+	for i, s := range set.Signers {
+		if !present.Has(i) {
+			names = append(names, fmt.Sprintf("%s (%s)", printable(s.Name), percent(s.Weight, set)))
+		}
+	}
+	return strings.Join(names, ", ")
+}
+
+// percent rounds down, so that what is short of a quorum never reads as 70%.
+func percent(weight uint64, set *ledger.SignerSet) string {
+	// The nudge keeps an exact share from rounding down too.
+	tenths := int(float64(weight)/float64(set.Total())*1000 + 1e-9)
+	return fmt.Sprintf("%d.%d%%", tenths/10, tenths%10)
+}
+
+// printable keeps a proposer's text from moving the cursor, or passing for other text.
+func printable(text string) string {
+	if quoted := strconv.QuoteToASCII(text); quoted != `"`+text+`"` || text == "" || strings.Contains(text, " ") {
+		return quoted
+	}
+	return text
+}

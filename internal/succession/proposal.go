@@ -1,0 +1,171 @@
+// Package succession owns the paperwork of changing the signer set: a proposal,
+// the approvals of its signers, and the switch that they add up to.
+//
+// Both documents are public, and are checked against the genesis alone, so they
+// may travel by any means and be approved on a machine with no network.
+package succession
+
+import (
+	"bytes"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
+)
+
+// A Proposal is a signer set that is fit to follow the current one.
+type Proposal struct {
+	Current, Next *ledger.SignerSet
+
+	chainID  ledger.Hash
+	switches []ledger.Signed
+}
+
+// proposalFile does not say what changes, or what the current set is: an
+// approver works both out from the switches, and so need not trust the proposer.
+type proposalFile struct {
+	ChainID  ledger.Hash       `json:"chain_id"`
+	Next     *ledger.SignerSet `json:"signer_set"`
+	Switches []string          `json:"switches"`
+}
+
+// Edits turn one set into the next. They name a signer by its name or its key.
+type Edits struct {
+	Remove    []string
+	Replace   map[string]ledger.Signer // new keys and address, with the old weight
+	Add       []ledger.Signer
+	Weights   map[string]uint64 // applied last, so they may name a signer that was added
+	Addresses map[string]string
+}
+
+// Propose edits the set that a chain's switch blocks lead to.
+func Propose(genesis *ledger.Genesis, switches []ledger.Signed, edits Edits) (*Proposal, error) {
+	p, err := follow(genesis, switches)
+	if err != nil {
+		return nil, err
+	}
+	signers, err := edits.apply(slices.Clone(p.Current.Signers))
+	if err != nil {
+		return nil, err
+	}
+	if slices.Equal(signers, p.Current.Signers) {
+		return nil, errors.New("that would change nothing; add, remove, replace or re-weight a signer")
+	}
+	p.Next = &ledger.SignerSet{Epoch: p.Current.Epoch + 1, Signers: signers}
+	return p, p.check()
+}
+
+func follow(genesis *ledger.Genesis, switches []ledger.Signed) (*Proposal, error) {
+	lineage, err := ledger.FollowSwitches(genesis, switches)
+	if err != nil {
+		return nil, err
+	}
+	return &Proposal{Current: lineage.At(math.MaxUint64), chainID: genesis.ChainID(), switches: switches}, nil
+}
+
+func (e Edits) apply(signers []ledger.Signer) ([]ledger.Signer, error) {
+	var problems []error
+	edit := func(who string, change func(i int)) {
+		if i, err := find(signers, who); err != nil {
+			problems = append(problems, err)
+		} else {
+			change(i)
+		}
+	}
+	for _, who := range e.Remove {
+		edit(who, func(i int) { signers = slices.Delete(signers, i, i+1) })
+	}
+	for who, heir := range e.Replace {
+		edit(who, func(i int) { heir.Weight = signers[i].Weight; signers[i] = heir })
+	}
+	signers = append(signers, e.Add...)
+	for who, weight := range e.Weights {
+		edit(who, func(i int) { signers[i].Weight = weight })
+	}
+	for who, address := range e.Addresses {
+		edit(who, func(i int) { signers[i].Address = address })
+	}
+	return signers, errors.Join(problems...)
+}
+
+func find(signers []ledger.Signer, who string) (int, error) {
+	is := func(s ledger.Signer) bool { return s.Name == who || s.Key.String() == who }
+	i := slices.IndexFunc(signers, is)
+	switch {
+	case i < 0:
+		return 0, fmt.Errorf("no signer has the name or key %.80q", who)
+	case slices.ContainsFunc(signers[i+1:], is):
+		return 0, fmt.Errorf("several signers have the name %.80q; give a key", who)
+	}
+	return i, nil
+}
+
+func (p *Proposal) check() error {
+	if p.Next == nil || p.Next.Epoch != p.Current.Epoch+1 {
+		return fmt.Errorf("it holds no signer set with epoch %d", p.Current.Epoch+1)
+	}
+	if err := p.Next.Validate(); err != nil {
+		return fmt.Errorf("the new set is not fit to sign: %w", err)
+	}
+	// The chain allows this, but approvers go by names.
+	for _, signer := range p.Next.Signers {
+		if _, err := find(p.Next.Signers, signer.Name); err != nil {
+			return fmt.Errorf("two signers of the new set have the name %q; change it in one descriptor", signer.Name)
+		}
+	}
+	return nil
+}
+
+// Bytes returns the proposal's file.
+func (p *Proposal) Bytes() []byte {
+	file := proposalFile{ChainID: p.chainID, Next: p.Next, Switches: []string{}}
+	for i := range p.switches {
+		file.Switches = append(file.Switches, hex.EncodeToString(codec.Encode(&p.switches[i])))
+	}
+	return encode(file)
+}
+
+// ParseProposal reads a proposal's file, and checks all of it against the genesis.
+func ParseProposal(genesis *ledger.Genesis, data []byte) (*Proposal, error) {
+	var file proposalFile
+	if err := decode(data, &file); err != nil {
+		return nil, fmt.Errorf("not a proposal: %w", err)
+	}
+	if file.ChainID != genesis.ChainID() {
+		return nil, fmt.Errorf("it is for chain %s, and this is chain %s", file.ChainID.Short(), genesis.ChainID().Short())
+	}
+	switches, err := ledger.ParseSwitches(file.Switches)
+	if err != nil {
+		return nil, err
+	}
+	p, err := follow(genesis, switches)
+	if err != nil {
+		return nil, err
+	}
+	p.Next = file.Next
+	return p, p.check()
+}
+
+// ParseDescriptor reads the public description of a signer.
+func ParseDescriptor(data []byte) (signer ledger.Signer, err error) {
+	if err := decode(data, &signer); err != nil {
+		return signer, fmt.Errorf("not a signer's descriptor: %w", err)
+	}
+	return signer, nil
+}
+
+func encode(document any) []byte {
+	data, _ := json.MarshalIndent(document, "", "  ") // it holds only text and integers
+	return append(data, '\n')
+}
+
+func decode(data []byte, document any) error {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	return decoder.Decode(document)
+}
