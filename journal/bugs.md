@@ -28,3 +28,13 @@
   waiter's place before it looked at a submission. Found by `equivocation` at 5,000 a second on a starved machine: all 675,092 transfers
   were in the chain, yet wallets had heard of only 186,242, after 2.1 million `overloaded` and 5.2 million timeouts. Now only the wait
   is refused. `TestAGatewayFullOfWaitersStillTakesTransfersAndTellsOfConfirmedOnes`.
+- **A rival history from below a final anchor stopped the chain for good.** A certificate names a height and a hash, but no parent.
+  When the real chain reached the rival's length, every node took the rival's last certificate for that of its own next block and
+  waited on it; and every signer, finding its own key there, marked its votes as lost. Found by the `long-range` drill. Certificates of
+  a block with another parent are now forgotten, and a signature is held against the journal only once its block has been checked.
+  `TestACertificateFromAnotherHistoryNeitherStopsASignerNorLosesItsVotes`.
+- **Retired keys made a gateway answer from the distant past.** It had slept through three switches and could reach only the first
+  set, which denied having the anchored heads. That halted it, and a halted gateway answered without catching up: `/v1/status` even
+  ignored the token. Found by the audit of the `signer-change` drill. The token now always counts, and only a rival lets a gateway serve
+  before it has caught up. `TestAHaltedGatewayDoesNotAnswerATokenFromAnOlderState`,
+  `TestAGatewayThatIsBehindDoesNotAnswerBecauseHeadsAreWithheld`.

@@ -31,6 +31,12 @@ func (a *auditor) checkBase(ctx context.Context, t *baseTree) error {
 		a.checkStatus(t, s)
 	}
 
+	if a.said.shallow > 0 {
+		old := t.blocks[a.Beyond.Rewritten]
+		a.require(CheckDepth, old != nil && a.said.shallow <= old.buried().anchored,
+			"%v: block %d was called final at too little depth, and had not been final before the base chain was rewritten", a.said.shallowBy, a.said.shallow)
+	}
+
 	a.finalHeight = t.tip().buried().anchored
 	if a.said.final > 0 {
 		a.require(CheckFinalKept, a.said.final <= a.finalHeight,
@@ -87,7 +93,7 @@ func (a *auditor) readAnchors(b *baseBlock, verdicts map[string]bool) {
 			continue
 		}
 		ours := a.chain.blocks[anchor.Height].hash
-		a.require(CheckOneCertificate, anchor.Hash == ours || !certifiedBy(a.chain.juryOf(anchor.Height)),
+		a.require(CheckOneCertificate, anchor.Hash == ours || slices.Contains(a.Beyond.Forged, anchor.Hash) || !certifiedBy(a.chain.juryOf(anchor.Height)),
 			"base block %d holds a certificate for %s at height %d, where the chain has %s", b.height, anchor.Hash, anchor.Height, ours)
 		if anchor.Hash == ours && anchor.Height > b.anchored && certifiedBy(a.chain.juryOf(b.anchored+1)) {
 			b.anchored, b.anchoredIn = anchor.Height, b
@@ -117,12 +123,19 @@ func (a *auditor) checkStatus(t *baseTree, s status) {
 	if s.AnchoredHeight > a.chain.height() && a.chain.halted {
 		return // reaches has noted it
 	}
+	var kept, excused uint64 // final before a deep reorg; and the same, if the status is from after it
+	if old := t.blocks[a.Beyond.Rewritten]; old != nil {
+		if kept = old.buried().anchored; tip.work.Cmp(old.work) > 0 {
+			excused = kept
+			a.require(CheckFinalKept, s.FinalHeight >= kept, "%v: block %d was final before the base chain was rewritten, and now only %d is", s.from, kept, s.FinalHeight)
+		}
+	}
 	buried := tip.buried()
-	a.require(CheckDepth, s.AnchoredHeight <= tip.anchored,
+	a.require(CheckDepth, s.AnchoredHeight <= max(tip.anchored, excused),
 		"%v: block %d was called anchored, but at base block %s only those up to %d were", s.from, s.AnchoredHeight, tip.hash, tip.anchored)
-	a.require(CheckDepth, s.FinalHeight <= buried.anchored,
+	a.require(CheckDepth, s.FinalHeight <= max(buried.anchored, excused),
 		"%v: block %d was called final, but at base block %s only those up to %d had an anchor %d deep", s.from, s.FinalHeight, tip.hash, buried.anchored, finalDepth)
-	if in := buried.anchoredIn; in != nil && s.FinalHeight > in.parent.anchored {
+	if in := buried.anchoredIn; in != nil && s.FinalHeight > max(in.parent.anchored, kept) {
 		a.require(CheckFinalKept, !t.orphaned(in), "%v: block %d was called final, but the base chain has dropped its anchor", s.from, s.FinalHeight)
 	}
 }

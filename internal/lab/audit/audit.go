@@ -39,11 +39,24 @@ type Config struct {
 	// Lab, if not nil, is asked late in the audit for what only a lab can know.
 	Lab func(context.Context) (*LabRecord, error)
 
+	Beyond Beyond
+
 	// FinalWait is the longest to wait for the last confirmation to become final.
 	FinalWait time.Duration
 	// GatewayWait is the longest to wait for a gateway that does not answer.
 	GatewayWait time.Duration
 	Progress    io.Writer // may be nil
+}
+
+// Beyond names what a lab has done on purpose that the promises assume nobody can.
+// It excuses those acts themselves, and nothing that a node made of them.
+type Beyond struct {
+	// Forged blocks were certified with stolen keys, so the base chain may hold their anchors.
+	Forged []ledger.Hash
+	// Rewritten is the base tip that a reorg of six blocks or more replaced, soon after
+	// RewrittenAt. What was final there has lost its anchor, and must stay final all the same.
+	Rewritten   ledger.Hash
+	RewrittenAt time.Time
 }
 
 // An auditor is the state of one call of Run.

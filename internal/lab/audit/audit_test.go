@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -321,4 +322,42 @@ func FuzzBaseBlock(f *testing.F) {
 	f.Fuzz(func(_ *testing.T, raw []byte) {
 		_, _ = readCarrier(raw, ledger.BaseHash(raw[:min(len(raw), len(header))]), 0x207fffff)
 	})
+}
+
+func TestWhatALabOwnsUpToIsExcusedAndNothingElse(t *testing.T) {
+	audit := func(then func(*world, *Beyond)) (excused, unexcused []Violation) {
+		w := newWorld(t, plot{})
+		beyond := Beyond{Forged: []ledger.Hash{{1}}, Rewritten: w.base.tip, RewrittenAt: time.UnixMicro(int64(10*len(w.records) + 6))}
+		w.remine(2, (&ledger.Anchor{Height: 5, Hash: ledger.Hash{1}, Certificate: w.certify(5, ledger.Hash{1})}).Op())
+		w.mine()
+		w.toldStatus("wallet", 8, 4, 4)
+		w.toldOf(history.OpLookup, w.blocks[4].Transfers[0], w.saved(api.Final, 4, 0))
+		w.mine(w.anchor(3).Op(), w.anchor(6).Op())
+		for range finalDepth {
+			w.mine()
+		}
+		then(w, &beyond)
+		config := w.config()
+		plain, err := Run(t.Context(), config)
+		require.NoError(t, err)
+		config.Beyond = beyond
+		told, err := Run(t.Context(), config)
+		require.NoError(t, err)
+		return told.Violations, plain.Violations
+	}
+	excused, unexcused := audit(func(*world, *Beyond) {})
+	require.Empty(t, excused)
+	require.NotEmpty(t, unexcused)
+	for name, then := range map[string]func(*world, *Beyond){
+		"another forgery":   func(_ *world, b *Beyond) { b.Forged = []ledger.Hash{{2}} },
+		"too early, before": func(_ *world, b *Beyond) { b.RewrittenAt = time.Now() },
+		"too early, afterwards": func(w *world, _ *Beyond) {
+			w.toldOf(history.OpLookup, w.blocks[5].Transfers[0], w.saved(api.Final, 5, 1))
+		},
+		"final ahead":      func(w *world, _ *Beyond) { w.toldStatus("", 9, 6, 6) },
+		"final taken back": func(w *world, _ *Beyond) { w.toldStatus("", 8, 2, 2) },
+	} {
+		found, _ := audit(then)
+		require.NotEmpty(t, found, name)
+	}
 }

@@ -29,11 +29,11 @@ func (a *auditor) hearSubscriber(from source, r *history.Record) {
 	switch event := *r.Event; {
 	case r.Kind == api.EventBlock:
 		a.checkHash(from, event.Height, event.Hash)
-		a.checkDepth(from, event)
+		a.checkDepth(from, event, r.DueUs)
 		s.heardOf(event.Height)
 	case r.Kind == api.EventTransfer && event.Saved():
 		a.checkSaved(from, r.ID, event)
-		a.checkDepth(from, event)
+		a.checkDepth(from, event, r.DueUs)
 		s.heardOf(event.Height)
 		if s.transfers == nil {
 			s.transfers = map[shortID]bool{}
@@ -42,7 +42,7 @@ func (a *auditor) hearSubscriber(from source, r *history.Record) {
 	case r.Kind == api.EventAnchor:
 		a.checkHash(from, event.Height, event.Hash)
 	case r.Kind == api.EventFinal:
-		a.hearFinalEvent(from, event, r.Tries)
+		a.hearFinalEvent(from, event, r)
 	}
 }
 
@@ -54,12 +54,12 @@ func (s *subscriber) heardOf(height uint64) {
 }
 
 // hearFinalEvent holds a gateway to the status that it gave just after the event.
-func (a *auditor) hearFinalEvent(from source, event history.Answer, statuses []history.Try) {
+func (a *auditor) hearFinalEvent(from source, event history.Answer, r *history.Record) {
 	event.Status = api.Final
 	a.checkHash(from, event.Height, event.Hash)
-	a.checkDepth(from, event)
+	a.checkDepth(from, event, r.DueUs)
 	a.said.toldFinal(from, event.Height)
-	for _, try := range statuses {
+	for _, try := range r.Tries {
 		if try.Code == "" {
 			a.require(CheckFinalKept, try.FinalHeight >= event.Height,
 				"%v: block %d was called final, and then the same gateway's final height was %d", from, event.Height, try.FinalHeight)

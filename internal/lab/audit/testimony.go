@@ -36,6 +36,9 @@ type testimony struct {
 	statuses []status
 	final    uint64 // the highest block that was called final
 	finalBy  source
+	// shallow is the highest that was called final at too little depth, after Beyond.RewrittenAt.
+	shallow   uint64
+	shallowBy source
 }
 
 // A clientName is unique among all histories.
@@ -61,6 +64,14 @@ func (t *testimony) toldFinal(from source, height uint64) {
 	defer t.mu.Unlock()
 	if height > t.final {
 		t.final, t.finalBy = height, from
+	}
+}
+
+func (t *testimony) toldShallow(from source, height uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if height > t.shallow {
+		t.shallow, t.shallowBy = height, from
 	}
 }
 
@@ -150,7 +161,7 @@ func (a *auditor) hearOfTransfer(from source, c *client, r *history.Record, try 
 			c.sawAtMost(finalHeight, from, try, try.Height-1)
 		}
 		if r.Op == history.OpLookup {
-			a.checkDepth(from, try.Answer)
+			a.checkDepth(from, try.Answer, try.AtUs)
 		}
 	case r.Op == history.OpJunk:
 		// A forged copy has the real transfer's id, so its refusal says nothing of that.
@@ -185,8 +196,12 @@ func (a *auditor) checkSaved(from source, id string, told history.Answer) {
 }
 
 // checkDepth checks that a status goes with the depth that came with it.
-func (a *auditor) checkDepth(from source, told history.Answer) {
+func (a *auditor) checkDepth(from source, told history.Answer, atUs int64) {
 	early := told.Status == api.Final && told.Depth < finalDepth || told.Status == api.Anchored && told.Depth == 0
+	if since := a.Beyond.RewrittenAt; early && told.Status == api.Final && !since.IsZero() && atUs >= since.UnixMicro() {
+		a.said.toldShallow(from, told.Height)
+		return
+	}
 	if a.fails(CheckDepth, !early) {
 		a.violate(CheckDepth, "%v: block %d was called %s at depth %d", from, told.Height, told.Status, told.Depth)
 	}

@@ -71,6 +71,7 @@ type member struct {
 	Node
 	process    *process // nil while it is down
 	paused     bool
+	waiting    bool       // for its first start
 	died       bool       // of itself; it stays down until a fault's end starts it
 	starved    *injection // the last fault that filled its disk
 	conditions []byte     // as last written

@@ -100,7 +100,8 @@ func (d *Devnet) pauseVictims() (err error) {
 
 func (d *Devnet) launchMissing() (err error) {
 	for _, m := range d.members() {
-		if m.process == nil && !m.died && !m.Retired && d.faultOn(m, powerCuts...) == nil && d.faultOn(m, "pause", "stop") == nil {
+		due := m.process == nil && !m.died && !m.waiting && !m.Retired
+		if due && d.faultOn(m, powerCuts...) == nil && d.faultOn(m, "pause", "stop") == nil {
 			err = errors.Join(err, d.launch(m))
 		}
 	}

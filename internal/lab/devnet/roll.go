@@ -44,7 +44,21 @@ func (d *Devnet) Program() string { return d.program }
 // Add starts a signer or a gateway with new keys and an empty disk. It knows of
 // the network only what the genesis says, and a gateway of the other gateways.
 // A signer has no weight until a switch gives it some.
-func (d *Devnet) Add(_ context.Context, role service.Role) (added Node, err error) {
+func (d *Devnet) Add(_ context.Context, role service.Role) (Node, error) {
+	node, err := d.Prepare(role)
+	if err != nil {
+		return node, err
+	}
+	return node, d.Launch(node.Name)
+}
+
+// Launch starts a node that Prepare made.
+func (d *Devnet) Launch(name string) error {
+	return d.change(func() error { d.member(name).waiting = false; return nil })
+}
+
+// Prepare is Add without the start, so that a fault can be in force from a node's first moment.
+func (d *Devnet) Prepare(role service.Role) (added Node, err error) {
 	if role != service.Signer && role != service.Gateway {
 		return added, fmt.Errorf("a devnet can add a signer or a gateway, not a %.16s", role)
 	}
@@ -65,7 +79,8 @@ func (d *Devnet) Add(_ context.Context, role service.Role) (added Node, err erro
 		if err := errors.Join(d.enrol(node), d.savePlan()); err != nil {
 			return err
 		}
-		added = d.member(node.Name).Node
+		m := d.member(node.Name)
+		added, m.waiting = m.Node, true
 		return nil
 	})
 	return added, err

@@ -9,10 +9,10 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
-	"github.com/tallyport/quillway/internal/base/simchain"
 	"github.com/tallyport/quillway/internal/lab/audit"
 	"github.com/tallyport/quillway/internal/lab/devnet"
 	"github.com/tallyport/quillway/internal/lab/fault"
@@ -39,7 +39,10 @@ type Run struct {
 	scene  string
 	// later works out the figures that need the load's result.
 	later []func(*load.Result)
-	err   error // why the script was cut short
+	// beyond tells the audit what the script did that no promise covers.
+	beyond  audit.Beyond
+	closers []func() error
+	err     error // why the script was cut short
 }
 
 // Run performs the drill. An error means that it could not be carried out;
@@ -130,8 +133,15 @@ func (r *Run) play(script func(*Run)) {
 	var playing sync.WaitGroup
 	playing.Go(func() { script(r) })
 	playing.Wait()
+	for _, end := range slices.Backward(r.closers) {
+		r.err = errors.Join(r.err, end())
+	}
+	r.closers = nil
 	r.scene = ""
 }
+
+// atEnd closes something when the script ends, however it does.
+func (r *Run) atEnd(end func() error) { r.closers = append(r.closers, end) }
 
 // awaitFinality hurries the base chain, so that the audit can check every
 // confirmation as final without waiting six base intervals.
@@ -143,7 +153,7 @@ func awaitFinality(r *Run) {
 	last, mined := r.Status().Height, time.Now()
 	r.Await(fmt.Sprintf("block %d to be final", last), func() bool {
 		if time.Since(mined) > pace {
-			r.Must(r.Net.ControlBase(func(base simchain.Controller) error { return base.Mine(r.ctx) }))
+			r.mine()
 			mined = time.Now()
 		}
 		status := r.Status()
@@ -157,7 +167,7 @@ func (r *Run) audit(forbidAlarms bool) error {
 		return err
 	}
 	r.Say("auditing")
-	config.Histories, config.GatewayWait = []string{r.Load.History}, patience
+	config.Histories, config.GatewayWait, config.Beyond = []string{r.Load.History}, patience, r.beyond
 	found, err := audit.Run(r.ctx, config)
 	if found == nil {
 		return err

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyport/quillway/internal/base/simchain"
+	"github.com/tallyport/quillway/internal/finality"
 	"github.com/tallyport/quillway/internal/lab/control"
 	"github.com/tallyport/quillway/internal/lab/liar"
 	"github.com/tallyport/quillway/internal/lab/lossy"
@@ -39,14 +40,15 @@ type Conditions struct {
 
 // Status is how a node is.
 type Status struct {
-	CaughtUp bool        `json:"caught_up"`
-	Phase    string      `json:"phase"`
-	Height   uint64      `json:"height"`
-	Hash     ledger.Hash `json:"hash"`
-	SealedAt time.Time   `json:"sealed_at"` // the time of that block
-	Turn     ledger.Turn `json:"turn"`
-	Producer ledger.Key  `json:"producer"` // of that turn
-	Deeds    liar.Deeds  `json:"deeds,omitempty"`
+	CaughtUp bool                 `json:"caught_up"`
+	Phase    string               `json:"phase"`
+	Height   uint64               `json:"height"`
+	Hash     ledger.Hash          `json:"hash"`
+	SealedAt time.Time            `json:"sealed_at"` // the time of that block
+	Turn     ledger.Turn          `json:"turn"`
+	Producer ledger.Key           `json:"producer"` // of that turn
+	Alarms   []finality.AlarmKind `json:"alarms,omitempty"`
+	Deeds    liar.Deeds           `json:"deeds,omitempty"`
 }
 
 // Socket is where the node of a rig folder takes orders. The base chain's
@@ -222,6 +224,9 @@ func (r *rig) status(context.Context, any) (Status, error) {
 	status := Status{
 		CaughtUp: state.CaughtUp, Phase: state.Phase.String(),
 		Height: tip.Height, Hash: tip.Hash, SealedAt: tip.Time(), Deeds: r.liar.Deeds(),
+	}
+	for _, alarm := range r.node.Judge().View().Alarms {
+		status.Alarms = append(status.Alarms, alarm.Kind)
 	}
 	if state.Mandate != nil {
 		status.Turn, status.Producer = state.Mandate.Turn, state.Mandate.Producer().Key
