@@ -32,11 +32,12 @@ type Run struct {
 	Net    *devnet.Devnet
 	Random *rand.Rand
 
-	ctx    context.Context
-	began  time.Time
-	watch  *watch
-	report *Report
-	scene  string
+	ctx       context.Context
+	began     time.Time
+	watch     *watch
+	report    *Report
+	scene     string
+	windowEnd time.Time // of the last scene
 	// later works out the figures that need the load's result.
 	later []func(*load.Result)
 	// beyond tells the audit what the script did that no promise covers.

@@ -21,6 +21,8 @@ const (
 	patience  = 3 * time.Minute
 	pollEvery = 20 * time.Millisecond
 	onePoint  = 0.01 + 1e-9
+
+	needsStandby = "a hand-off needs a standby; give --producers 2"
 )
 
 // Must ends the script if there is an error.
@@ -59,6 +61,10 @@ func (r *Run) where() string {
 // node is at the tip. It reports the longest gap between blocks, and the waits
 // of the transfers that were due in the Window from its beginning.
 func (r *Run) Scene(name string, targets Targets, play func()) {
+	if !r.windowEnd.IsZero() { // what was due at the end of the last window must not be caught in this fault
+		r.SleepUntil(r.windowEnd.Add(time.Second))
+		r.AwaitBlocks(2)
+	}
 	r.scene = name
 	r.Say("== %s", name)
 	from := time.Now()
@@ -67,7 +73,8 @@ func (r *Run) Scene(name string, targets Targets, play func()) {
 	r.Await("every node to be at the tip", r.atTip(r.Status().Height))
 	r.Time("all_at_tip", time.Since(played), 0)
 	r.AwaitBlocks(2)
-	r.SleepUntil(from.Add(r.Window))
+	r.windowEnd = from.Add(r.Window)
+	r.SleepUntil(r.windowEnd)
 
 	r.Time("longest_gap", r.watch.longestGap(from), targets.Gap)
 	p99 := r.Time("p99", 0, targets.P99)
@@ -96,6 +103,8 @@ func (r *Run) Inject(format string, args ...any) fault.Report {
 	words := strings.Fields(fmt.Sprintf(format, args...))
 	spec, err := fault.Parse(words[0], words[1:]...)
 	r.Must(err)
+	r.Prove(spec.Role != "gateway" || r.Network.Gateways > 1, "wallets need another gateway to turn to; give --gateways 2")
+	r.Prove(spec.Pick != "current" || r.Network.Producers > 1, needsStandby)
 	f := r.inject(spec)
 	if spec.WeightShare > 0 {
 		r.reached(spec.Kind+"_share", f.WeightShare, spec.WeightShare)
@@ -197,6 +206,7 @@ func (r *Run) AwaitBaseBlocks(n uint64) {
 
 // AwaitHandOff returns once another producer than this one has made a block.
 func (r *Run) AwaitHandOff(from string) {
+	r.Prove(r.Network.Producers > 1, needsStandby)
 	height := r.Status().Height
 	r.Await("a block from another producer than "+from, func() bool {
 		now := r.Status().Height
