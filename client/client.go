@@ -145,8 +145,8 @@ type request struct {
 	path  string
 	body  []byte
 	extra time.Duration // how long an honest gateway may take, beyond the usual patience
-	// paying marks a step of a payment, whose safety rests on proofs and not on the token. A token
-	// cannot be checked, so one gateway could otherwise stop all payments with a token from the future.
+	// paying marks a step of a payment, which goes without the token. Its safety rests on proofs; and a
+	// token cannot be checked, so one gateway could stop all payments with a token from the future.
 	paying bool
 }
 
@@ -159,7 +159,7 @@ func call[T any](ctx context.Context, c *Client, r request, check func(*T) error
 		first, count := c.preferred.Load(), uint64(len(c.config.Gateways))
 		for i := first; i < first+count && ctx.Err() == nil; i++ {
 			reply, gateway := new(T), c.config.Gateways[i%count]
-			err := c.ask(ctx, gateway, r, lap == 0 || !r.paying, reply)
+			err := c.ask(ctx, gateway, r, reply)
 			if err == nil && check != nil {
 				err = check(reply)
 			}
@@ -208,10 +208,10 @@ func (c *Client) pause(ctx context.Context, failures int) {
 	}
 }
 
-func (c *Client) ask(ctx context.Context, gateway string, r request, withToken bool, reply any) error {
+func (c *Client) ask(ctx context.Context, gateway string, r request, reply any) error {
 	ctx, cancel := context.WithTimeout(ctx, c.config.Patience+r.extra)
 	defer cancel()
-	response, err := c.open(ctx, gateway, r, withToken)
+	response, err := c.open(ctx, gateway, r)
 	if err != nil {
 		return err
 	}
@@ -224,7 +224,7 @@ func (c *Client) ask(ctx context.Context, gateway string, r request, withToken b
 }
 
 // open returns a successful response, or else the gateway's problem if it gave one.
-func (c *Client) open(ctx context.Context, gateway string, r request, withToken bool) (*http.Response, error) {
+func (c *Client) open(ctx context.Context, gateway string, r request) (*http.Response, error) {
 	method := http.MethodGet
 	if r.body != nil {
 		method = http.MethodPost
@@ -236,7 +236,7 @@ func (c *Client) open(ctx context.Context, gateway string, r request, withToken 
 	if r.body != nil {
 		outgoing.Header.Set("Content-Type", "application/json")
 	}
-	if token := c.Token(); withToken && token != "" {
+	if token := c.Token(); !r.paying && token != "" {
 		outgoing.Header.Set(api.SeenHeader, token)
 	}
 	response, err := c.config.HTTP.Do(outgoing)

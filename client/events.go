@@ -86,7 +86,7 @@ func (c *Client) stream(ctx context.Context, gateway string, s Subscription, del
 	defer cancel()
 	watchdog := time.AfterFunc(c.config.Patience, cancel)
 	defer watchdog.Stop()
-	response, err := c.open(ctx, gateway, request{path: s.path()}, true)
+	response, err := c.open(ctx, gateway, request{path: s.path()})
 	if err != nil {
 		return err
 	}

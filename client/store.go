@@ -11,6 +11,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -85,13 +86,16 @@ func OpenFileStore(ctx context.Context, path string) (_ *FileStore, err error) {
 	return s, nil
 }
 
+// damagedEnd matches a whole line whose newline has become something else.
+var damagedEnd = regexp.MustCompile(`(?s)"crc":\d+}.`)
+
 // load drops a last line that was cut short: its Save never returned, so it was never sent. Any other
 // damage may hide a payment that was. It then syncs what a killed process wrote and did not.
 func (s *FileStore) load() error {
 	var whole int64
 	for reader, number := bufio.NewReader(s.file), 1; ; number++ {
 		line, err := reader.ReadSlice('\n')
-		if errors.Is(err, io.EOF) {
+		if errors.Is(err, io.EOF) && !damagedEnd.Match(line) {
 			break
 		}
 		var record Record

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 	"sync"
@@ -13,8 +14,8 @@ type Verifier struct {
 	genesis *Genesis
 
 	mu     sync.Mutex
-	known  Lineage // only ever appended to
-	hashes []Hash  // of its switch blocks
+	known  Lineage  // only ever appended to
+	blocks []Anchor // its switch blocks
 }
 
 // NewVerifier returns a verifier that knows only the first signer set.
@@ -53,11 +54,15 @@ func (v *Verifier) followBelow(switches []Signed, height uint64) (*Lineage, erro
 // learn takes the chain's i-th switch block, after all those before it.
 func (v *Verifier) learn(i int, block *Signed) error {
 	l := &v.known
-	if i < len(v.hashes) {
-		if block.Hash() != v.hashes[i] {
-			return fmt.Errorf("it contradicts switch block %d, which an earlier proof carried", l.heights[i])
+	if i < len(v.blocks) {
+		switch known, shown := v.blocks[i], block.Anchor(); {
+		case shown.Hash != known.Hash:
+			return fmt.Errorf("it contradicts switch block %d, which an earlier proof carried", known.Height)
+		case bytes.Equal(shown.Op(), known.Op()):
+			return nil
+		default: // another certificate, which must hold too if the proof is to convince anyone else
+			return shown.Verify(v.genesis.ChainID(), l.sets[i])
 		}
-		return nil
 	}
 	var after uint64
 	if i > 0 {
@@ -66,6 +71,6 @@ func (v *Verifier) learn(i int, block *Signed) error {
 	if err := checkSwitch(v.genesis.ChainID(), l.sets[i], after, block); err != nil {
 		return err
 	}
-	l.sets, l.heights, v.hashes = append(l.sets, block.Switch.Next), append(l.heights, block.Height), append(v.hashes, block.Hash())
+	l.sets, l.heights, v.blocks = append(l.sets, block.Switch.Next), append(l.heights, block.Height), append(v.blocks, block.Anchor())
 	return nil
 }

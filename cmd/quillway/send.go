@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -142,7 +143,7 @@ func (f *sendFlags) sendOne(ctx context.Context, cmd *cobra.Command, p *payer, p
 	}
 	order := fmt.Appendf(nil, "send %s %d %x", payment.To, payment.Amount, payment.Memo)
 	if f.ref == "" {
-		if payment.Ref, err = p.folder.Ref(order, rand.Text()); err != nil {
+		if payment.Ref, err = p.folder.Ref(rand.Text(), order); err != nil {
 			return err
 		}
 	}
@@ -206,22 +207,17 @@ func (f *sendFlags) sendFile(ctx context.Context, cmd *cobra.Command, p *payer, 
 	return verdict(f.wait, outcomes...)
 }
 
-// readPayout knows a file that was run before under another name by its contents.
+// readPayout knows a file that was run before by its contents, or else by its name.
 func (f *sendFlags) readPayout(p *payer) (name string, rows []payout.Row, err error) {
 	data, err := os.ReadFile(f.csv)
 	if err != nil {
 		return "", nil, err
 	}
-	if name = f.ref; name == "" {
-		name = filepath.Base(f.csv)
-	}
-	first, err := p.folder.Ref(data, name)
-	if err != nil {
+	file := filepath.Base(f.csv)
+	if name, err = p.folder.Ref(cmp.Or(f.ref, file), data, []byte("file "+file)); err != nil {
 		return "", nil, err
 	}
-	if f.ref == "" {
-		name = first
-	}
+	name = cmp.Or(f.ref, name)
 	if rows, err = payout.Parse(data, name); err != nil {
 		return "", nil, fmt.Errorf("%s: %w", f.csv, err)
 	}
@@ -248,7 +244,9 @@ func (r *payoutReport) tally(rows []payout.Row, outcomes []client.Outcome) strin
 		fmt.Fprintf(&text, "line %d: %s (%s), id %s\n", rows[i].Line, o.Status, o.Reason, o.ID)
 	}
 	fmt.Fprintf(&text, "%d paid, %d pending, %d rejected.\n", r.Paid, r.Pending, r.Rejected)
-	if r.SignedEarlier == len(rows) {
+	if r.Rejected > 0 {
+		text.WriteString("To pay the rejected rows, put those alone in a new payout.\n")
+	} else if r.SignedEarlier == len(rows) && r.Paid == len(rows) {
 		text.WriteString("This run signed nothing new. To pay these people again, name a new payout with --ref.\n")
 	}
 	return text.String()

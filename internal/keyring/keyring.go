@@ -18,6 +18,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -148,25 +149,38 @@ func (k Keyring) Account(chainID ledger.Hash, key ledger.Key) Account {
 // StorePath is the file of the account's client.FileStore, whose lock also guards Ref and Forget.
 func (a Account) StorePath() string { return string(a) + ".jsonl" }
 
-func (a Account) refPath(order []byte) string {
-	return filepath.Join(string(a)+".refs", fmt.Sprintf("%x", sha256.Sum256(order)))
+func (a Account) refPath(mark []byte) string {
+	return filepath.Join(string(a)+".refs", fmt.Sprintf("%x", sha256.Sum256(mark)))
 }
 
-// Ref returns the ref that an order was first given, durably giving it this one if it is new.
-func (a Account) Ref(order []byte, ref string) (string, error) {
-	stored, err := os.ReadFile(a.refPath(order))
-	if errors.Is(err, fs.ErrNotExist) {
-		return ref, createFile(a.refPath(order), []byte(ref))
+// Ref returns the ref that an order was given before, or else durably gives it this one. An order may
+// be known by several marks: the first that has a ref decides, and those that have none learn it.
+func (a Account) Ref(ref string, marks ...[]byte) (string, error) {
+	var unknown []string
+	for _, mark := range slices.Backward(marks) {
+		switch stored, err := os.ReadFile(a.refPath(mark)); {
+		case err == nil:
+			ref = string(stored)
+		case errors.Is(err, fs.ErrNotExist):
+			unknown = append(unknown, a.refPath(mark))
+		default:
+			return "", err
+		}
 	}
-	return string(stored), err
+	for _, path := range unknown {
+		if err := createFile(path, []byte(ref)); err != nil {
+			return "", err
+		}
+	}
+	return ref, nil
 }
 
-// Forget makes the same order a new one next time.
-func (a Account) Forget(order []byte) error {
-	if err := os.Remove(a.refPath(order)); err != nil {
+// Forget makes an order with this mark a new one next time.
+func (a Account) Forget(mark []byte) error {
+	if err := os.Remove(a.refPath(mark)); err != nil {
 		return err
 	}
-	return syncFolder(filepath.Dir(a.refPath(order)))
+	return syncFolder(filepath.Dir(a.refPath(mark)))
 }
 
 // createFile makes a whole file appear durably, or fails with fs.ErrExist.

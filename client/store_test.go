@@ -1,0 +1,101 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+func record(ref string, nonce uint64) Record {
+	return Record{ref, ledger.Payment{Amount: 1, Nonce: nonce}.Sign(ledger.Hash{}, ledger.DevKey(0))}
+}
+
+// savedFile returns the path and contents of a closed store that holds the refs a and b.
+func savedFile(t testing.TB) (string, []byte) {
+	path := filepath.Join(t.TempDir(), "store")
+	store, err := OpenFileStore(t.Context(), path)
+	require.NoError(t, err)
+	require.NoError(t, store.Save([]Record{record("a", 0), record("b", 1)}))
+	require.NoError(t, store.Close())
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+	return path, data
+}
+
+func TestAStoreCutShortByACrashKeepsItsWholeLines(t *testing.T) {
+	path, data := savedFile(t)
+	require.NoError(t, os.WriteFile(path, data[:len(data)-1], 0o600))
+	for _, want := range [][]ledger.Transfer{{record("a", 0).Transfer}, {record("a", 0).Transfer, record("c", 2).Transfer}} {
+		store, err := OpenFileStore(t.Context(), path)
+		require.NoError(t, err)
+		held, err := store.Since(0)
+		require.NoError(t, err)
+		require.Equal(t, want, held)
+		require.NoError(t, store.Save([]Record{record("c", 2)}))
+		require.NoError(t, store.Close())
+	}
+}
+
+func TestADamagedStoreIsRefusedAndLeftAsItIs(t *testing.T) {
+	path, data := savedFile(t)
+	for _, damaged := range [][]byte{
+		bytes.Replace(data, []byte(`"b"`), []byte(`"c"`), 1),
+		append(make([]byte, 10), data[10:]...),
+		append(data[:len(data)-1:len(data)-1], 'x'),
+	} {
+		require.NoError(t, os.WriteFile(path, damaged, 0o600))
+		_, err := OpenFileStore(t.Context(), path)
+		require.ErrorContains(t, err, "is damaged")
+		left, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.Equal(t, damaged, left)
+	}
+}
+
+func TestAStoreHasOneUserAtATime(t *testing.T) {
+	path, _ := savedFile(t)
+	store, err := OpenFileStore(t.Context(), path)
+	require.NoError(t, err)
+	defer store.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	_, err = OpenFileStore(ctx, path)
+	require.ErrorContains(t, err, "another process")
+}
+
+func FuzzStoredLine(f *testing.F) {
+	_, data := savedFile(f)
+	f.Add(data[:bytes.IndexByte(data, '\n')])
+	f.Fuzz(func(t *testing.T, line []byte) {
+		if r, err := parseLine(line); err == nil {
+			require.NotZero(t, r.Transfer.Amount())
+		}
+	})
+}
+
+// Wherever a connection breaks, what was delivered is the start of what would have been.
+func FuzzEventsCutShort(f *testing.F) {
+	const stream = "retry: 1000\n\nid: 1\nevent: block\ndata: {}\n\n: no news\n\nid: 2\nevent: transfer\ndata: {\"a\":1}\n\n"
+	for cut := range uint(len(stream)) {
+		f.Add(stream, cut)
+	}
+	read := func(text string) []Event {
+		events := []Event{}
+		_ = readEvents(strings.NewReader(text), func(e Event) bool { events = append(events, e); return true })
+		return events
+	}
+	require.Len(f, read(stream), 2)
+	f.Fuzz(func(t *testing.T, text string, cut uint) {
+		text = strings.ReplaceAll(text, "\r", "")
+		some := read(text[:min(cut, uint(len(text)))])
+		require.Equal(t, read(text)[:len(some)], some)
+	})
+}

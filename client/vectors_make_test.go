@@ -1,0 +1,292 @@
+package client_test
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"crypto/sha512"
+	"encoding/binary"
+	"encoding/json"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/btcsuite/btcd/btcutil/bech32"
+	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/ledgertest"
+)
+
+func dev(i uint64) ledger.Key { return ledger.KeyOf(ledger.DevKey(i)) }
+
+func makeVectors(t *testing.T) (v vectors) {
+	c := newPaperChain()
+	genesis, err := json.Marshal(c.genesis)
+	require.NoError(t, err)
+	v.Genesis, v.ChainID = genesis, c.genesis.ChainID()
+	for _, i := range []uint64{0, 1, 39_999_999} {
+		v.Keys = append(v.Keys, keyVector{i, ledger.DevKey(i).Seed(), dev(i), dev(i).Address()})
+	}
+	v.BadAddresses = badAddresses(t)
+	for _, p := range []paymentVector{
+		{To: dev(1), Amount: 1},
+		{From: 1, To: dev(0), Amount: 250, Fee: 3, Nonce: 17, ValidUntil: 1000, Memo: []byte("café ☕")},
+		{From: 2, To: dev(2), Amount: math.MaxUint64, Fee: math.MaxInt64, Nonce: 1<<53 - 1, ValidUntil: 1<<53 - 1, Memo: bytes.Repeat([]byte{0xff}, 64)},
+	} {
+		p.Transfer, p.ID = hexBytes(p.sign(v.ChainID)), p.sign(v.ChainID).ID(v.ChainID)
+		v.Payments = append(v.Payments, p)
+	}
+	v.Transfers = oddTransfers(t, v.ChainID)
+	v.Tokens = [][3]string{
+		{"", "0000000000000009-ff", "0000000000000009-ff"},
+		{"0000000000000009-ff", "000000000000000a-ff", "000000000000000a-ff"},
+		{"0000000000000009-100", "000000000000000a-ff", "000000000000000a-100"},
+		{"0000000000000009-", "0000000000000001-a", "0000000000000009-a"},
+	}
+	v.Proofs = slices.Concat(c.trueReceipts(), c.falseReceipts(), c.balanceProofs())
+	return v
+}
+
+func badAddresses(t *testing.T) []string {
+	key := dev(0)
+	encode := func(encoder func(string, []byte) (string, error), prefix string, data []byte) string {
+		groups, err := bech32.ConvertBits(data, 8, 5, true)
+		require.NoError(t, err)
+		address, err := encoder(prefix, groups)
+		require.NoError(t, err)
+		return address
+	}
+	address := key.Address()
+	return []string{
+		"", key.String()[1:], "0x" + key.String(), address[:len(address)-1], address[:9] + address[10:11] + address[9:10] + address[11:],
+		strings.ToUpper(address[:20]) + address[20:], " " + address,
+		encode(bech32.Encode, "qw", key[:]), encode(bech32.EncodeM, "bc", key[:]), encode(bech32.EncodeM, "qw", key[1:]),
+	}
+}
+
+func oddTransfers(t *testing.T, chainID ledger.Hash) []transferVector {
+	payment := ledger.Payment{To: dev(1), Amount: 5, ValidUntil: math.MaxUint64, Memo: []byte("hi")}
+	good := payment.Sign(chainID, ledger.DevKey(0))
+	changed := func(at int, with ...byte) hexBytes {
+		return hexBytes(slices.Concat(good[:at], with, good[at+len(with):]))
+	}
+	signatureAt := len(good) - 64
+	identity := append([]byte{1}, make([]byte, 31)...)
+	unreducedIdentity := slices.Concat([]byte{0xee}, bytes.Repeat([]byte{0xff}, 30), []byte{0x7f})
+
+	// With R the identity, S = H(R, A, message) times the secret scalar.
+	expanded, challenge := sha512.Sum512(ledger.DevKey(0).Seed()), sha512.Sum512(good.AppendMessage(slices.Concat(unreducedIdentity, good[1:33]), chainID))
+	expanded[0], expanded[31] = expanded[0]&248, expanded[31]&127|64
+	secret, err := scalar.NewFromBytesModOrder(expanded[:32])
+	require.NoError(t, err)
+	s, err := scalar.NewFromBytesModOrderWide(challenge[:])
+	require.NoError(t, err)
+	sBytes, err := s.Mul(s, secret).MarshalBinary()
+	require.NoError(t, err)
+
+	return []transferVector{
+		{"it is valid until the last height", hexBytes(good), "valid"},
+		{"R is small and not canonical, as ZIP-215 allows", changed(signatureAt, slices.Concat(unreducedIdentity, sBytes)...), "valid"},
+		{"anyone can sign for its small-order sender", slices.Concat(changed(1, identity...)[:signatureAt], identity, make([]byte, 32)), "bad_signature"},
+		{"it is signed for another chain", hexBytes(payment.Sign(ledger.Hash{1}, ledger.DevKey(0))), "bad_signature"},
+		{"its amount was changed", changed(72, 6), "bad_signature"},
+		{"its amount is zero", changed(72, 0), "malformed"},
+		{"its version is unknown", changed(0, 2), "malformed"},
+		{"it is cut short", hexBytes(good[:len(good)-1]), "malformed"},
+		{"a byte follows it", slices.Concat(hexBytes(good), hexBytes{0}), "malformed"},
+		{"its memo has 65 bytes", slices.Concat(changed(97, 65), make([]byte, 63)), "malformed"},
+	}
+}
+
+// A paperChain is seven blocks made by hand, each with the same five transfers and the same state.
+// Blocks 1 and 5 change the signer set, and carry a mandate and none.
+type paperChain struct {
+	genesis   *ledger.Genesis
+	sets      []*ledgertest.Signers
+	blocks    []ledger.Signed
+	history   []ledger.Hash
+	transfers []ledger.Transfer
+	account   ledger.AccountProof // of dev(3)
+}
+
+func newPaperChain() *paperChain {
+	c := &paperChain{sets: []*ledgertest.Signers{
+		ledgertest.NewSigners(0, 30, 30, 20, 10, 9, 1), ledgertest.NewSigners(1, 2, 1), ledgertest.NewSigners(2, 5, 5, 5, 5, 5, 5, 5, 5, 5),
+	}}
+	c.account = ledger.AccountProof{Accounts: 45, Position: 43}
+	for i := range c.account.Path {
+		c.account.Path[i] = sha256.Sum256([]byte{byte(i)})
+	}
+	key := dev(3)
+	copy(c.account.Leaf[3*ledger.AccountBytes:], binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(key[:], math.MaxInt64), 12))
+
+	c.genesis = c.sets[0].Genesis()
+	c.genesis.Name, c.genesis.MinFee = "vectors ✓", 2
+	root := ledger.StateRoot(45, ledger.ClimbState(sha256.Sum256(c.account.Leaf[:]), 43/ledger.AccountsPerLeaf, c.account.Path[:]))
+	c.genesis.Opening = ledger.Opening{Accounts: 45, Supply: math.MaxInt64, Root: root}
+	chainID, tip := c.genesis.ChainID(), c.genesis.Tip()
+	for nonce := range uint64(5) {
+		c.transfers = append(c.transfers, ledger.Payment{To: dev(1), Amount: 7, Fee: 2, Nonce: nonce, Memo: []byte("rent")}.Sign(chainID, ledger.DevKey(0)))
+	}
+	for c.blocks = append(c.blocks, tip.Signed); tip.Height < 7; c.blocks = append(c.blocks, tip.Signed) {
+		c.history = append(c.history, ledger.LeafHash(tip.Hash[:]))
+		signers := c.sets[tip.Signers.Epoch]
+		block := signers.Next(tip, c.transfers...)
+		if block.History = ledger.MerkleRoot(c.history); block.Height == 1 || block.Height == 5 {
+			signers.SwitchTo(chainID, &block.Head, c.sets[tip.Signers.Epoch+1].Set)
+		}
+		tip = tip.After(signers.Sign(chainID, block.Head))
+	}
+	return c
+}
+
+func (c *paperChain) switchesBelow(height uint64) []ledger.Signed {
+	return slices.DeleteFunc(slices.Clone(c.blocks[:height]), func(b ledger.Signed) bool { return b.Switch == nil })
+}
+
+// receipt is for a transfer in one block, under an anchor of another at some depth.
+func (c *paperChain) receipt(position int, height, anchored uint64, depth int) *ledger.Receipt {
+	r := &ledger.Receipt{
+		Transfer: c.transfers[position], Position: uint32(position), Path: ledger.MerklePath(ledger.TransferLeaves(c.transfers), position),
+		Header: c.blocks[height].Header, Certificate: c.blocks[height].Certificate, Switches: c.switchesBelow(anchored),
+	}
+	if depth > 0 {
+		r.Settlement = new(ledger.Settlement)
+		c.bury(r.Settlement, c.blocks[anchored].Anchor(), depth, c.genesis.Base.EasiestBits)
+	}
+	if anchored > height {
+		r.Settlement.Anchored, r.Settlement.HistoryPath = &c.blocks[anchored].Header, ledger.MerklePath(c.history[:anchored], int(height))
+	}
+	return r
+}
+
+// bury puts an anchor last of three in a base block, where its path pairs it with itself.
+func (c *paperChain) bury(s *ledger.Settlement, anchor ledger.Anchor, depth int, bits uint32) {
+	s.Transaction, s.Position = slices.Concat([]byte("inputs"), anchor.Op(), []byte("change")), 2
+	root, path := ledger.BaseMerkle([]ledger.Hash{{1}, {2}, ledger.BaseHash(s.Transaction)}, 2)
+	s.Path, s.BaseHeaders, s.BaseTip = path, nil, c.genesis.Base.Header.Hash()
+	for range depth {
+		header := ledger.NewBaseHeader(s.BaseTip, root, c.genesis.Base.Header.Time(), bits)
+		for nonce := uint32(0); header.CheckWork(bits) != nil; nonce++ {
+			header.SetNonce(nonce)
+		}
+		s.BaseHeaders, s.BaseTip = append(s.BaseHeaders, header), header.Hash()
+	}
+}
+
+func (c *paperChain) certify(epoch int, header ledger.Header, signers ...int) ledger.Certificate {
+	return c.sets[epoch].Certify(c.genesis.ChainID(), ledger.Signing(header.Height, header.Hash()), signers...)
+}
+
+func (c *paperChain) trueReceipts() (proofs []proofVector) {
+	add := func(name string, r *ledger.Receipt, f facts) {
+		f.Height, f.ID, f.BlockHash, f.BaseWork = r.Header.Height, r.Transfer.ID(c.genesis.ChainID()), r.Header.Hash(), 2*f.Depth
+		proofs = append(proofs, proofVector{Name: name, Proof: r.Bytes(), Proves: &f})
+	}
+	barely := c.receipt(0, 1, 1, 0)
+	barely.Certificate = c.certify(0, barely.Header, 0, 1, 3)
+	add("confirmed by exactly 70%", barely, facts{Status: "confirmed", Weight: 70})
+	add("anchored in its own block", c.receipt(4, 1, 1, 1), facts{Status: "anchored", Weight: 100, Depth: 1})
+	add("five deep", c.receipt(2, 1, 1, 5), facts{Status: "anchored", Weight: 100, Depth: 5})
+	add("in a switch block", c.receipt(1, 5, 5, 0), facts{Status: "confirmed", Epoch: 1, Weight: 3})
+	add("after two switches", c.receipt(1, 6, 6, 0), facts{Status: "confirmed", Epoch: 2, Weight: 45})
+	add("final, with a switch before its anchor", c.receipt(3, 3, 7, 6), facts{Status: "final", Epoch: 1, Weight: 3, Depth: 6})
+
+	// Retired keys can fool a verifier that has not heard of their retirement, and no other.
+	retired := c.receipt(0, 6, 6, 0)
+	retired.Certificate, retired.Switches = c.certify(1, retired.Header), retired.Switches[:1]
+	add("signed by a retired set, unbeknown", retired, facts{Status: "confirmed", Epoch: 1, Weight: 3})
+	older, rival := proofs[3], c.receipt(0, 2, 2, 0)
+	older.Name, older.After = "an older block, after a switch was seen", "after two switches"
+	rival.Switches[0].TimeMillis++
+	rival.Switches[0].Certificate = c.certify(0, rival.Switches[0].Header)
+	other, spoilt := c.receipt(0, 2, 2, 0), c.receipt(0, 2, 2, 0)
+	other.Switches[0].Certificate, spoilt.Switches[0].Certificate = barely.Certificate, c.certify(0, barely.Header, 0)
+	add("a known switch with another certificate", other, facts{Status: "confirmed", Epoch: 1, Weight: 3})
+	proofs[len(proofs)-1].After = "after two switches"
+	return append(proofs, older,
+		proofVector{Name: "a known switch with a bad certificate", After: "after two switches", Proof: spoilt.Bytes()},
+		proofVector{Name: "signed by a set known to be retired", After: "after two switches", Proof: retired.Bytes()},
+		proofVector{Name: "a rival of a known switch", After: "after two switches", Proof: rival.Bytes()})
+}
+
+// falseReceipts hang together, and each tell one lie.
+func (c *paperChain) falseReceipts() (proofs []proofVector) {
+	chainID, bits := c.genesis.ChainID(), c.genesis.Base.EasiestBits
+	add := func(name string, r *ledger.Receipt, lie func(*ledger.Receipt, *ledger.Settlement)) {
+		lie(r, r.Settlement)
+		proofs = append(proofs, proofVector{Name: name, Proof: r.Bytes()})
+	}
+	type (
+		R = *ledger.Receipt
+		S = *ledger.Settlement
+	)
+	first, second := func() R { return c.receipt(3, 1, 1, 2) }, func() R { return c.receipt(3, 2, 3, 2) }
+	add("69% signed", first(), func(r R, _ S) { r.Certificate = c.certify(0, r.Header, 0, 1, 4) })
+	add("it counts a signer who did not sign", first(), func(r R, _ S) {
+		r.Certificate = c.certify(0, r.Header, 0, 1, 4)
+		r.Certificate.Signers.Set(5)
+	})
+	add("it counts a signer who does not exist", first(), func(r R, _ S) { r.Certificate.Signers = ledger.Bitmap{0x7f} })
+	add("the votes are locks", first(), func(r R, _ S) {
+		r.Certificate = c.sets[0].Certify(chainID, ledger.Statement{Kind: ledger.KindLock, Height: 1, Hash: r.Header.Hash()})
+	})
+	add("the transfer is another", first(), func(r R, _ S) { r.Transfer = c.transfers[2] })
+	add("the path is too long", first(), func(r R, _ S) { r.Path = append(r.Path, ledger.Hash{}) })
+	add("the transaction is its own twin", first(), func(_ R, s S) { s.Position = 3 })
+	add("the position has bits to spare", first(), func(_ R, s S) { s.Position = 6 })
+	add("a base header is used twice", first(), func(_ R, s S) { s.BaseHeaders[1], s.BaseTip = s.BaseHeaders[0], s.BaseHeaders[0].Hash() })
+	add("there is no base header", first(), func(_ R, s S) { s.BaseHeaders = nil })
+	add("the base blocks are too easy", first(), func(_ R, s S) { c.bury(s, c.blocks[1].Anchor(), 2, 0x2100ffff) })
+	add("a base block has no work", first(), func(_ R, s S) {
+		for nonce := uint32(0); s.BaseHeaders[1].CheckWork(bits) == nil; nonce++ {
+			s.BaseHeaders[1].SetNonce(nonce)
+		}
+		s.BaseTip = s.BaseHeaders[1].Hash()
+	})
+	add("the anchor is of an earlier block", second(), func(_ R, s S) {
+		s.Anchored, s.HistoryPath = nil, nil
+		c.bury(s, c.blocks[1].Anchor(), 2, bits)
+	})
+	add("the anchored block does not descend from it", second(), func(_ R, s S) { s.HistoryPath = ledger.MerklePath(c.history[:3], 1) })
+	add("retired signers certify the anchor", c.receipt(3, 1, 3, 2), func(_ R, s S) {
+		c.bury(s, ledger.Anchor{Height: 3, Hash: s.Anchored.Hash(), Certificate: c.certify(0, *s.Anchored)}, 2, bits)
+	})
+	add("the switch is left out", second(), func(r R, _ S) { r.Switches = nil })
+	add("it has a switch that it does not need", first(), func(r R, _ S) { r.Switches = c.switchesBelow(2) })
+	add("the new set signed its own switch", second(), func(r R, _ S) { r.Switches[0].Certificate = c.certify(1, r.Switches[0].Header) })
+
+	// Each of these is a switch block that the old set did sign.
+	switchTo := func(r R, epoch uint64, change func(next *ledger.SignerSet), approvers ...int) {
+		next, head := &ledger.SignerSet{Epoch: epoch, Signers: slices.Clone(c.sets[1].Set.Signers)}, r.Switches[0].Head
+		change(next)
+		head.Switch = &ledger.Switch{Next: next, Approval: c.sets[0].Certify(chainID, ledger.Approving(next), approvers...)}
+		head.NextSigners, head.Extras = next.Hash(), head.HashExtras()
+		r.Switches[0] = c.sets[0].Sign(chainID, head)
+	}
+	add("69% approved the switch", second(), func(r R, _ S) { switchTo(r, 1, func(*ledger.SignerSet) {}, 0, 1, 4) })
+	add("the switch skips an epoch", second(), func(r R, _ S) { switchTo(r, 2, func(*ledger.SignerSet) {}) })
+	add("a new signer has no proof of possession", second(), func(r R, _ S) {
+		switchTo(r, 1, func(next *ledger.SignerSet) { next.Signers[0].Possession = next.Signers[1].Possession })
+	})
+	return proofs
+}
+
+func (c *paperChain) balanceProofs() []proofVector {
+	proof := func(height uint64, lie func(*ledger.BalanceProof)) hexBytes {
+		p := &ledger.BalanceProof{Account: c.account, Header: c.blocks[height].Header, Certificate: c.blocks[height].Certificate, Switches: c.switchesBelow(height)}
+		lie(p)
+		return p.Bytes()
+	}
+	truth := func(*ledger.BalanceProof) {}
+	return []proofVector{
+		{Name: "an opening balance", Account: dev(3), Proof: proof(0, truth), Proves: &facts{Balance: math.MaxInt64, Nonce: 12}},
+		{Name: "a balance after a switch", Account: dev(3), Proof: proof(2, truth), Proves: &facts{Height: 2, Balance: math.MaxInt64, Nonce: 12}},
+		{Name: "another's balance", Account: dev(4), Proof: proof(1, truth)},
+		{Name: "an altered nonce", Account: dev(3), Proof: proof(1, func(p *ledger.BalanceProof) { p.Account.Leaf[4*ledger.AccountBytes-1]++ })},
+		{Name: "a false block 0", Account: dev(3), Proof: proof(0, func(p *ledger.BalanceProof) { p.Header.TimeMillis++ })},
+		{Name: "a balance that 69% signed", Account: dev(3), Proof: proof(1, func(p *ledger.BalanceProof) { p.Certificate = c.certify(0, p.Header, 0, 1, 4) })},
+	}
+}

@@ -1,0 +1,165 @@
+package client_test
+
+import (
+	"bytes"
+	"encoding/hex"
+	"encoding/json"
+	"flag"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/ledger"
+)
+
+const vectorsFile = "testdata/vectors.json"
+
+var update = flag.Bool("update", false, "write "+vectorsFile+" anew")
+
+// vectors are what every client must agree on. sdk/typescript/test/vectors.test.ts reads them too.
+type vectors struct {
+	Genesis      json.RawMessage  `json:"genesis"`
+	ChainID      ledger.Hash      `json:"chain_id"`
+	Keys         []keyVector      `json:"keys"`
+	BadAddresses []string         `json:"bad_addresses"`
+	Payments     []paymentVector  `json:"payments"`
+	Transfers    []transferVector `json:"transfers"`
+	Tokens       [][3]string      `json:"tokens"` // two tokens, and the one to keep
+	Proofs       []proofVector    `json:"proofs"`
+}
+
+type keyVector struct {
+	Dev     uint64     `json:"dev"`
+	Seed    hexBytes   `json:"seed"`
+	Key     ledger.Key `json:"key"`
+	Address string     `json:"address"`
+}
+
+type paymentVector struct {
+	From       uint64      `json:"from_dev"`
+	To         ledger.Key  `json:"to"`
+	Amount     uint64      `json:"amount,string"`
+	Fee        uint64      `json:"fee,string"`
+	Nonce      uint64      `json:"nonce"`
+	ValidUntil uint64      `json:"valid_until"`
+	Memo       hexBytes    `json:"memo"`
+	Transfer   hexBytes    `json:"transfer"`
+	ID         ledger.Hash `json:"id"`
+}
+
+func (p paymentVector) sign(chainID ledger.Hash) ledger.Transfer {
+	return ledger.Payment{To: p.To, Amount: p.Amount, Fee: p.Fee, Nonce: p.Nonce, ValidUntil: p.ValidUntil, Memo: p.Memo}.Sign(chainID, ledger.DevKey(p.From))
+}
+
+type transferVector struct {
+	Name     string   `json:"name"`
+	Transfer hexBytes `json:"transfer"`
+	Verdict  string   `json:"verdict"` // valid, malformed or bad_signature
+}
+
+// A proofVector is a receipt, or else a balance proof for Account.
+type proofVector struct {
+	Name    string     `json:"name"`
+	After   string     `json:"after,omitempty"` // the name of a proof that the same verifier is shown first
+	Account ledger.Key `json:"account,omitzero"`
+	Proof   hexBytes   `json:"proof"`
+	Proves  *facts     `json:"proves"` // null if it must fail
+}
+
+type facts struct {
+	Height    uint64      `json:"height"`
+	ID        ledger.Hash `json:"id,omitzero"`
+	BlockHash ledger.Hash `json:"block_hash,omitzero"`
+	Status    string      `json:"status,omitempty"`
+	Epoch     uint64      `json:"epoch,omitempty"`
+	Weight    uint64      `json:"weight,omitempty"`
+	Depth     uint64      `json:"depth,omitempty"`
+	BaseWork  uint64      `json:"base_work,omitempty"`
+	Balance   uint64      `json:"balance,string,omitempty"`
+	Nonce     uint64      `json:"nonce,omitempty"`
+}
+
+type hexBytes []byte
+
+func (b hexBytes) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, b), nil }
+
+func (b *hexBytes) UnmarshalText(text []byte) (err error) {
+	*b, err = hex.AppendDecode(nil, text)
+	return err
+}
+
+// check returns what a proof proves, or nil.
+func (p proofVector) check(verifier *ledger.Verifier) *facts {
+	if p.Account != (ledger.Key{}) {
+		proof, err := ledger.ParseBalanceProof(p.Proof)
+		if err != nil {
+			return nil
+		}
+		balance, nonce, err := verifier.Balance(proof, p.Account)
+		if err != nil {
+			return nil
+		}
+		return &facts{Height: proof.Header.Height, Balance: balance, Nonce: nonce}
+	}
+	receipt, err := ledger.ParseReceipt(p.Proof)
+	if err != nil {
+		return nil
+	}
+	r, err := verifier.Receipt(receipt)
+	if err != nil {
+		return nil
+	}
+	return &facts{
+		Height: r.Height, ID: r.ID, BlockHash: r.BlockHash, Status: r.Status(),
+		Epoch: r.Signers.Epoch, Weight: r.Weight, Depth: r.Depth, BaseWork: r.BaseWork.Big().Uint64(),
+	}
+}
+
+func TestTheSharedVectorsPass(t *testing.T) {
+	made, err := json.MarshalIndent(makeVectors(t), "", " ")
+	require.NoError(t, err)
+	if *update {
+		require.NoError(t, os.WriteFile(vectorsFile, append(made, '\n'), 0o644))
+	}
+	data, err := os.ReadFile(vectorsFile)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(made, bytes.TrimSpace(data)), "a format has changed; if that is meant, run `go test ./client -run Vectors -update`")
+
+	var v vectors
+	require.NoError(t, json.Unmarshal(data, &v))
+	genesis, err := ledger.ParseGenesis(v.Genesis)
+	require.NoError(t, err)
+	require.Equal(t, v.ChainID, genesis.ChainID())
+	for _, k := range v.Keys {
+		key, err := ledger.ParseAddress(k.Address)
+		require.NoError(t, err)
+		require.Equal(t, k.Key, key)
+	}
+	for _, address := range v.BadAddresses {
+		_, err := ledger.ParseAddress(address)
+		require.Error(t, err, address)
+	}
+	for _, x := range v.Transfers {
+		verdict := "valid"
+		if transfer, err := ledger.ParseTransfer(x.Transfer); err != nil {
+			verdict = "malformed"
+		} else if !transfer.Verify(v.ChainID) {
+			verdict = "bad_signature"
+		}
+		require.Equal(t, x.Verdict, verdict, x.Name)
+	}
+	for _, tokens := range v.Tokens {
+		require.Equal(t, tokens[2], api.Newer(tokens[0], tokens[1]))
+		require.Equal(t, tokens[2], api.Newer(tokens[1], tokens[0]))
+	}
+	byName := map[string]proofVector{}
+	for _, p := range v.Proofs {
+		verifier := ledger.NewVerifier(genesis)
+		if byName[p.Name] = p; p.After != "" {
+			require.NotNil(t, byName[p.After].check(verifier), p.Name)
+		}
+		require.Equal(t, p.Proves, p.check(verifier), p.Name)
+	}
+}

@@ -1,0 +1,258 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/lab/devnet"
+	"github.com/tallyport/quillway/internal/lab/devnet/devnettest"
+	"github.com/tallyport/quillway/ledger"
+)
+
+func TestMain(m *testing.M) { devnettest.Main(m) }
+
+// A shell is a person with an empty home, in a folder that has a running devnet in ./devnet.
+type shell struct {
+	*testing.T
+	network *devnet.Devnet
+	dir     string
+	env     []string
+}
+
+func TestTheWallet(t *testing.T) {
+	t.Parallel()
+	network := devnettest.Start(t, devnet.Options{BaseInterval: time.Second})
+	for name, test := range map[string]func(*shell){
+		"does what the guide says in a shell":        guideInAShell,
+		"does what the guide says in Go":             guideInGo,
+		"pays a payout once however often it dies":   killedPayout,
+		"pays once when the same send is run again":  interruptedSend,
+		"tells never from still possible":            neverOrPossible,
+		"verifies every form, and no altered one":    verifying,
+		"says what to do when it knows of no devnet": noNetwork,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			dir := t.TempDir()
+			require.NoError(t, os.Symlink(network.Dir, filepath.Join(dir, "devnet")))
+			path := filepath.Dir(devnettest.Program(t)) + string(os.PathListSeparator) + os.Getenv("PATH")
+			test(&shell{t, network, dir, []string{"PATH=" + path, "HOME=" + dir}})
+		})
+	}
+}
+
+func (s *shell) command(ctx context.Context, program string, args ...string) *exec.Cmd {
+	command := exec.CommandContext(ctx, program, args...)
+	command.Dir, command.Env = s.dir, s.env
+	return command
+}
+
+// expect runs a command, checks its exit status, and returns its output and then its errors.
+func (s *shell) expect(status int, command *exec.Cmd) string {
+	s.Helper()
+	var stderr bytes.Buffer
+	command.Stderr = &stderr
+	stdout, _ := command.Output()
+	output := string(stdout) + stderr.String()
+	require.Equal(s, status, command.ProcessState.ExitCode(), output)
+	return output
+}
+
+func (s *shell) quillway(status int, line string) string {
+	s.Helper()
+	return s.expect(status, s.command(s.Context(), devnettest.Program(s), strings.Fields(line)...))
+}
+
+func (s *shell) json(status int, line string, into any) {
+	s.Helper()
+	require.NoError(s, json.NewDecoder(strings.NewReader(s.quillway(status, line+" --json"))).Decode(into))
+}
+
+func (s *shell) write(name, content string) {
+	require.NoError(s, os.WriteFile(filepath.Join(s.dir, name), []byte(content), 0o600))
+}
+
+// spent checks what an account has paid. Its wallet's next payment is confirmed only after all
+// that it signed before, so one is made first, to itself.
+func (s *shell) spent(account string, amount, transfers uint64) {
+	s.Helper()
+	s.quillway(0, fmt.Sprintf("send %s 1 --from %[1]s", account))
+	var got api.Account
+	s.json(0, "balance "+account, &got)
+	require.Equal(s, [2]uint64{amount, transfers + 1}, [2]uint64{s.network.Genesis.Opening.Dev.Balance - got.Balance, got.Nonce})
+}
+
+// cutShort runs a command through a gateway that ends it by a signal when it first posts, having
+// passed that post on or not.
+func (s *shell) cutShort(signal os.Signal, passOn bool, line string) (status int, stdout []byte) {
+	target, err := url.Parse(s.network.Manifest().Gateways[0])
+	require.NoError(s, err)
+	gateway, posted, ended := httputil.NewSingleHostReverseProxy(target), make(chan struct{}, 1), make(chan struct{})
+	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodPost {
+			gateway.ServeHTTP(w, r)
+			return
+		} else if passOn {
+			gateway.ServeHTTP(httptest.NewRecorder(), r)
+		}
+		select {
+		case posted <- struct{}{}:
+		default:
+		}
+		<-ended
+	}))
+	defer front.Close()
+	defer close(ended)
+	ctx, cancel := context.WithCancel(s.Context())
+	defer cancel()
+	go func() {
+		select {
+		case <-posted:
+			cancel()
+		case <-ended:
+		}
+	}()
+	command := s.command(ctx, devnettest.Program(s), strings.Fields(line+" --genesis devnet/genesis.json --gateways "+front.URL)...)
+	command.Cancel = func() error { return command.Process.Signal(signal) }
+	stdout, _ = command.Output()
+	require.Error(s, ctx.Err(), "it ended before it posted")
+	return command.ProcessState.ExitCode(), stdout
+}
+
+func killedPayout(s *shell) {
+	const rows, send = api.MaxBatch + 100, "send --from dev:10 --csv "
+	var file strings.Builder
+	for i := range uint64(rows) {
+		fmt.Fprintf(&file, "%s,2\n", ledger.IdleAccount(i%1000).Address())
+	}
+	s.write("pay.csv", file.String())
+	s.write("renamed.csv", file.String())
+	s.cutShort(os.Kill, false, send+"pay.csv")
+	s.cutShort(os.Kill, true, send+"pay.csv")
+	require.Contains(s, s.quillway(0, send+"renamed.csv"), fmt.Sprintf("%d of %[1]d done", rows))
+
+	var report struct{ Paid int }
+	s.write("renamed.csv", fmt.Sprintf("%s,5\n%s", ledger.Key{7}, &file))
+	s.json(0, send+"renamed.csv", &report)
+	require.Equal(s, rows+1, report.Paid)
+	s.write("pay.csv", fmt.Sprintf("%s,6\n", ledger.Key{7}))
+	require.Contains(s, s.quillway(1, send+"pay.csv"), "--ref")
+	s.quillway(0, send+"pay.csv --ref bonus")
+	s.spent("dev:10", 2*rows+5+6, rows+2)
+}
+
+func interruptedSend(s *shell) {
+	const send = "send dev:20 7 --from dev:11"
+	s.cutShort(os.Kill, true, send)
+	require.Contains(s, s.quillway(0, send), "not paying again")
+	require.NotContains(s, s.quillway(0, send), "not paying again")
+	s.quillway(0, send+" --ref once")
+	s.quillway(0, send+" --ref once")
+	s.spent("dev:11", 3*7, 3)
+}
+
+func neverOrPossible(s *shell) {
+	var sent struct{ ID, Status, Transfer string }
+	status, stdout := s.cutShort(os.Interrupt, false, "send dev:20 7 --from dev:12 --json")
+	require.Equal(s, exitUndecided, status)
+	require.NoError(s, json.Unmarshal(stdout, &sent))
+	s.quillway(exitUndecided, "status "+sent.ID)
+	s.quillway(exitUndecided, "status "+sent.Transfer)
+	s.quillway(0, "cancel --from dev:12 "+sent.ID)
+	require.Contains(s, s.quillway(exitRejected, "status "+sent.Transfer), "nonce_used")
+	s.quillway(exitRejected, "send dev:20 7 --from dev:12")
+	s.spent("dev:12", 0, 1)
+}
+
+func verifying(s *shell) {
+	var sent struct{ ID string }
+	var receipt api.Receipt
+	s.json(0, "send dev:20 7 --from dev:13", &sent)
+	s.json(0, "receipt -o binary --wait confirmed "+sent.ID, &receipt)
+	asJSON := func(change func(*api.Receipt)) string {
+		changed := receipt
+		change(&changed)
+		data, err := json.Marshal(changed)
+		require.NoError(s, err)
+		return string(data)
+	}
+	s.write("hex", receipt.Receipt+"\n")
+	s.write("json", asJSON(func(*api.Receipt) {}))
+	for _, form := range []string{"binary", "hex", "json"} {
+		require.Contains(s, s.quillway(0, "verify --genesis devnet/genesis.json "+form), "It assumes")
+	}
+	for _, change := range []func(*api.Receipt){
+		func(r *api.Receipt) { r.Height++ },
+		func(r *api.Receipt) { r.Status = "paid" },
+		func(r *api.Receipt) { r.ID = r.BlockHash },
+		func(r *api.Receipt) {
+			r.Receipt = strings.Replace(r.Receipt, "0000000000000007", "0000000000000070", 1)
+		},
+	} {
+		s.write("altered", asJSON(change))
+		require.Contains(s, s.quillway(1, "verify altered --json"), `"valid":false`)
+	}
+}
+
+func noNetwork(s *shell) {
+	require.NoError(s, os.Remove(filepath.Join(s.dir, "devnet")))
+	require.Contains(s, s.quillway(1, "status"), "quillway devnet")
+	gateway := " --gateways " + s.network.Manifest().Gateways[0]
+	require.Contains(s, s.quillway(1, "status"+gateway), "--genesis")
+	s.quillway(0, fmt.Sprint("status", gateway, " --genesis ", s.network.Genesis.ChainID()))
+}
+
+// examples returns the guide's blocks in one language, joined.
+func (s *shell) examples(language string) (program string) {
+	guide, err := os.ReadFile("../../docs/wallets.md")
+	require.NoError(s, err)
+	for _, block := range regexp.MustCompile("(?ms)^```"+language+"\n(.*?)^```").FindAllSubmatch(guide, -1) {
+		program += string(block[1])
+	}
+	return program
+}
+
+// printsAsItSays checks that each "prints:" comment starts a line of the output, in order.
+func (s *shell) printsAsItSays(program string, command *exec.Cmd) {
+	output, promises := "\n"+s.expect(0, command), regexp.MustCompile(`prints: (.*)`).FindAllStringSubmatch(program, -1)
+	require.NotEmpty(s, promises)
+	for _, promise := range promises {
+		at := regexp.MustCompile(`\n` + regexp.QuoteMeta(promise[1]) + `\s`).FindStringIndex(output)
+		require.NotNil(s, at, "%q is not in:%s", promise[1], output)
+		output = output[at[1]-1:]
+	}
+}
+
+func guideInAShell(s *shell) {
+	script := s.examples("sh")
+	s.printsAsItSays(script, s.command(s.Context(), "sh", "-ec", script))
+}
+
+func guideInGo(s *shell) {
+	body := s.examples("go")
+	s.write("guide.go", `package main
+import ("context"; "fmt"; "os"; "strings"; "time"; "github.com/tallyport/quillway/client"; "github.com/tallyport/quillway/ledger")
+func check(err error) { if err != nil { panic(err) } }
+func main() {
+`+body+"}\n")
+	program := filepath.Join(s.dir, "guide")
+	s.expect(0, exec.Command("go", "build", "-o", program, program+".go"))
+	s.env = append(s.env, "QUILLWAY_GATEWAYS="+strings.Join(s.network.Manifest().Gateways, ","), "QUILLWAY_GENESIS=devnet/genesis.json")
+	s.printsAsItSays(body, s.command(s.Context(), program))
+}

@@ -1,0 +1,60 @@
+package payout
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+var addresses = strings.NewReplacer("ANN", ledger.Key{1}.Address(), "ann", ledger.Key{1}.String(), "BOB", ledger.Key{2}.Address())
+
+func parse(text, name string) ([]Row, error) { return Parse([]byte(addresses.Replace(text)), name) }
+
+func refs(t *testing.T, text, name string) (refs []string) {
+	rows, err := parse(text, name)
+	require.NoError(t, err)
+	for _, row := range rows {
+		refs = append(refs, row.Ref)
+	}
+	return refs
+}
+
+func TestARowKeepsItsRefWhenTheFileIsEdited(t *testing.T) {
+	first := refs(t, "ANN,5\nANN,5\n", "pay")
+	require.NotEqual(t, first[0], first[1], "two equal rows are two payments")
+	require.Equal(t, first, refs(t, "\ufeffAmount, Address\r\n1,BOB\r\n\r\n5,ann\r\n7,ANN\r\n", "pay")[1:])
+	require.NotEqual(t, first, refs(t, "ANN,5\nANN,5\n", "another"))
+	require.Equal(t, []string{"r1"}, refs(t, "to,amount,ref\nANN,5,r1", "any"))
+}
+
+func TestAnErrorNamesItsLine(t *testing.T) {
+	for text, want := range map[string]string{
+		"ANN,5\nBOBx,5":                       "line 2",
+		"ANN,5\n\nBOB,0":                      "line 3",
+		"ANN,1.50":                            "line 1",
+		"to,amount\nANN,1,000":                "line 2",
+		"to,amount,fee\nANN,1,1":              "line 1",
+		"ANN,5,,r1\nBOB,5,,r1":                "line 2: line 1",
+		"ANN,5," + strings.Repeat("memo", 17): "line 1",
+		"to,amount\n":                         "no payments",
+	} {
+		_, err := parse(text, "pay")
+		require.ErrorContains(t, err, want, text)
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	f.Add("to,amount,memo,ref\nANN,5,\"a,b\",r1\nBOB,6")
+	f.Fuzz(func(t *testing.T, text string) {
+		rows, _ := parse(text, "pay")
+		seen := map[string]bool{"": true}
+		for _, row := range rows {
+			require.NotZero(t, row.Amount)
+			require.False(t, seen[row.Ref])
+			seen[row.Ref] = true
+		}
+	})
+}
