@@ -5,8 +5,10 @@ GOLANGCI_VERSION := v2.12.2
 GOLANGCI := bin/golangci-lint-$(GOLANGCI_VERSION)
 RELEASE ?= $(shell git describe --tags --always --dirty 2>/dev/null)
 FUZZTIME ?= 10s
+SDK := sdk/typescript
+SDK_PACKAGES := $(SDK)/node_modules/.package-lock.json
 
-.PHONY: help build demo test test-short race lint format fuzz screenshot clean
+.PHONY: help build demo test test-go test-sdk test-short race lint format fuzz screenshot clean
 
 help: ## list the targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  %-11s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
@@ -17,11 +19,16 @@ build: ## build bin/quillway
 demo: ## watch a small network survive a crash and a reorg
 	$(GO) run ./cmd/quillway demo
 
+test: test-go test-sdk ## run every test, those on real processes included
+
 # Tests on real processes build the program themselves, so Go's cache of test
 # results cannot tell when it has changed.
-test: ## run every test, those on real processes included
+test-go: ## run the Go tests
 	$(GO) test -count=1 -timeout 30m ./...
 	@$(GO) test -count=1 -short -v ./internal/lab/browser | grep -m1 -o 'the explorer was not tested.*' || true
+
+test-sdk: $(SDK_PACKAGES) ## run the TypeScript client's tests; needs Node 20.19 or later
+	npm test --prefix $(SDK)
 
 test-short: ## run only the quick tests
 	$(GO) test -short ./...
@@ -30,11 +37,13 @@ race: ## run the quick tests, and one devnet through its faults, under the race 
 	$(GO) test -race -short ./...
 	$(GO) test -race -count=1 -run TestNothingConfirmedIsLost ./internal/lab/devnet
 
-lint: $(GOLANGCI) ## run the linters
+lint: $(GOLANGCI) $(SDK_PACKAGES) ## run the linters
 	$(GOLANGCI) run
+	npm run lint --prefix $(SDK)
 
-format: $(GOLANGCI) ## format the code
+format: $(GOLANGCI) $(SDK_PACKAGES) ## format the code
 	$(GOLANGCI) fmt
+	npm run format --prefix $(SDK)
 
 fuzz: ## run each fuzz test for FUZZTIME
 	@set -e; for package in $$($(GO) list ./...); do \
@@ -48,7 +57,10 @@ screenshot: build ## take docs/images/explorer.png again; needs Chromium
 	$(GO) run ./internal/lab/browser/screenshot bin/quillway docs/images/explorer.png
 
 clean: ## remove what was built
-	rm -rf bin
+	rm -rf bin $(SDK)/dist
+
+$(SDK_PACKAGES): $(SDK)/package-lock.json
+	npm ci --prefix $(SDK) --no-audit --no-fund
 
 $(GOLANGCI):
 	GOBIN=$(CURDIR)/bin $(GO) install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_VERSION)

@@ -1,0 +1,22 @@
+// Short names for the types generated from the gateway's OpenAPI description.
+
+import type { components } from "./openapi.js";
+
+type Schemas = components["schemas"];
+
+export type Account = Schemas["Account"];
+export type Anchor = Schemas["Anchor"];
+export type BatchReply = Schemas["BatchReply"];
+export type BatchRequest = Schemas["BatchRequest"];
+export type Block = Schemas["Block"];
+export type History = Schemas["History"];
+export type Problem = Schemas["Problem"];
+export type Receipt = Schemas["Receipt"];
+export type Reorg = Schemas["Reorg"];
+export type Result = Schemas["Result"];
+export type Status = Schemas["Status"];
+export type Tenure = Schemas["Tenure"];
+export type Transfer = Schemas["Transfer"];
+
+/** The most transfers that one batch may hold. */
+export const MAX_BATCH = 8192;

@@ -1,0 +1,202 @@
+import type * as api from "./api.js";
+import { demand, equal, toHex } from "./codec.js";
+import { type Deadline, within } from "./deadline.js";
+import { type Event, resume, type Subscription } from "./events.js";
+import { type GatewayConfig, Gateways, isNotFound, isRefusal, notFound } from "./gateways.js";
+import { Genesis, type GenesisFile } from "./genesis.js";
+import { parseAddress, type PrivateKey } from "./keys.js";
+import { checkGoal, type Outcome, reached, type SendOptions } from "./outcome.js";
+import { accountPath, checkId, Prover } from "./prover.js";
+import { MemoryStore, type Store } from "./store.js";
+import { pursue } from "./submit.js";
+import { memoBytes, Transfer } from "./transfer.js";
+import type { Account, Paid, Receipt } from "./verifier.js";
+import { Wallet } from "./wallet.js";
+
+export interface HistoryQuery extends Deadline {
+  /** Only transfers with exactly this memo. */
+  memo?: Uint8Array | string;
+  order?: "newest" | "oldest";
+  /** The `next_cursor` of the page before. */
+  cursor?: string;
+  /** Up to 1,000; 100 by default. */
+  limit?: number;
+}
+
+/** A place in the chain: the block at `height`, from its transfer number `index` on. */
+export interface Cursor {
+  height: number;
+  index: number;
+}
+
+export interface IncomingOptions {
+  /** The `next` of the last payment credited; the start of the chain by default. */
+  from?: Cursor;
+  /** The status that each must have; `confirmed` by default. */
+  wait?: Paid;
+  /** Ends the stream. */
+  signal?: AbortSignal;
+}
+
+/**
+ * Talks to the gateways of one network, and takes no gateway's word for anything that can be proven.
+ * Every call moves on to the next gateway when one fails, lags or lies, until its deadline.
+ */
+export class Client {
+  readonly genesis: Genesis;
+  readonly #gateways: Gateways;
+  readonly #prover: Prover;
+
+  constructor(config: GatewayConfig & { genesis: Genesis }) {
+    this.genesis = config.genesis;
+    this.#gateways = new Gateways(config);
+    this.#prover = new Prover(this.#gateways, config.genesis);
+  }
+
+  /** Makes a client from the chain id alone, which is the hash of the genesis that it fetches. */
+  static async connect(config: GatewayConfig & Deadline & { chainId: string }): Promise<Client> {
+    const check = (file: GenesisFile) => {
+      const genesis = new Genesis(file);
+      if (genesis.chainId !== config.chainId)
+        throw notFound(`it serves chain ${genesis.chainId}, not ${config.chainId}`);
+      return genesis;
+    };
+    const genesis = await within(config, (signal) => new Gateways(config).call({ path: "/v1/genesis" }, signal, check));
+    return new Client({ ...config, genesis });
+  }
+
+  /** The read token: how much this client has been shown. */
+  get token(): string {
+    return this.#gateways.token;
+  }
+
+  /** The wallet of a key. Without a store it remembers only until the process or page ends. */
+  wallet(key: PrivateKey, store: Store = new MemoryStore()): Wallet {
+    return new Wallet(this, this.#prover, key, store);
+  }
+
+  /** A gateway's account of the chain. Nothing in it is proven. */
+  status(deadline: Deadline = {}): Promise<api.Status> {
+    const check = (status: api.Status) => {
+      if (status.chain_id !== this.genesis.chainId)
+        throw notFound(`it serves chain ${status.chain_id}, not ${this.genesis.chainId}`);
+      return status;
+    };
+    return within(deadline, (signal) => this.#gateways.call({ path: "/v1/status" }, signal, check));
+  }
+
+  /** A proven balance, no older than any block that this client has been shown. */
+  account(address: string, deadline: Deadline = {}): Promise<Account> {
+    return within(deadline, (signal) => this.#prover.account(address, false, signal));
+  }
+
+  /** What a gateway says that an account sent and received. Before acting on an entry, get its receipt. */
+  history(address: string, query: HistoryQuery = {}): Promise<api.History> {
+    const { order = "newest", cursor = "", limit = 100 } = query;
+    const search = new URLSearchParams({ memo: toHex(memoBytes(query)), order, cursor, limit: String(limit) });
+    return within(query, (signal) =>
+      this.#gateways.call({ path: `${accountPath(address)}/transfers?${search}` }, signal, (page: api.History) => page),
+    );
+  }
+
+  /** A checked receipt, once the transfer has the status `wait`. Without that, one not yet confirmed gives `not_found`. */
+  receipt(id: string, { wait, ...deadline }: Deadline & { wait?: Paid } = {}): Promise<Receipt> {
+    return within(deadline, async (signal) => {
+      checkGoal(wait);
+      for (let misses = 0; ; misses++) {
+        const began = performance.now();
+        try {
+          const receipt = await this.#prover.receipt(checkId(id), { wait }, signal);
+          if (reached(receipt.status, wait)) return receipt;
+        } catch (error) {
+          if (!wait || !isRefusal(error)) throw error;
+        }
+        await this.#gateways.moveOn(began, misses, signal);
+      }
+    });
+  }
+
+  /**
+   * Sends signed transfers, and sends the same bytes again as often as it takes, until each has the
+   * status waited for or is rejected. Calling it again is always safe.
+   *
+   * If it throws, it sent nothing. A timeout does not throw: it leaves outcomes `pending`.
+   */
+  async submit(transfers: Transfer[], options: SendOptions = {}): Promise<Outcome[]> {
+    checkGoal(options.wait);
+    for (const transfer of transfers) this.#checkSigned(transfer);
+    return within(options, (signal) => pursue(this.#prover, transfers, options, signal));
+  }
+
+  /** Says what has become of a transfer, without sending it or waiting for it. */
+  check(transfer: Transfer, deadline: Deadline = {}): Promise<Outcome> {
+    return within(deadline, async (signal) => {
+      const outcome = this.#prover.newOutcome(this.#checkSigned(transfer));
+      try {
+        if (outcome.status === "pending") await this.#prover.proveConfirmed([outcome], signal);
+      } catch (error) {
+        if (!isRefusal(error)) throw error;
+        await this.#prover.proveRejected(transfer.from, [outcome], signal);
+      }
+      return outcome;
+    });
+  }
+
+  /** `check`, for one who has only the id. Undefined if no gateway has the transfer, which may still be possible. */
+  lookup(id: string, deadline: Deadline = {}): Promise<Outcome | undefined> {
+    const parse = (reply: api.Transfer) => {
+      const transfer = this.#checkSigned(Transfer.parse(reply.transfer));
+      demand(transfer.id(this.genesis.chainId) === checkId(id), "it gave another transfer");
+      return transfer;
+    };
+    return within(deadline, (signal) =>
+      this.#gateways.call({ path: `/v1/transfers/${checkId(id)}` }, signal, parse).then(
+        (transfer) => this.check(transfer, { signal }),
+        (error) => (isNotFound(error) ? undefined : Promise.reject(error)),
+      ),
+    );
+  }
+
+  #checkSigned(transfer: Transfer): Transfer {
+    demand(transfer.verify(this.genesis.chainId), "the transfer's sender did not sign it for this chain");
+    return transfer;
+  }
+
+  /** Streams events. When a gateway fails it resumes on the next, with no transfer missed or repeated. */
+  events(subscription: Subscription = {}): AsyncGenerator<Event> {
+    // A gateway in step sends an event for each block.
+    return resume(this.#gateways, subscription, Math.max(15_000, 3 * this.genesis.file.block_interval_ms));
+  }
+
+  /**
+   * Yields the receipt of each payment to an account from others, in the chain's order. To credit each
+   * exactly once, store `next` in the same transaction as the credit, and start from it after a restart.
+   *
+   * A gateway cannot invent, alter or repeat a payment. It could leave one out, which shows as a proven
+   * balance above the sum of the credits.
+   */
+  async *incoming(address: string, options: IncomingOptions = {}): AsyncGenerator<Receipt & { next: Cursor }> {
+    const { wait, signal = new AbortController().signal } = options;
+    const key = parseAddress(address);
+    checkGoal(wait);
+    let next = options.from ?? { height: 0, index: 0 };
+    for (let lies = 0; !signal.aborted; lies++) {
+      for await (const event of this.events({ accounts: [address], from: Math.max(next.height, 1), signal })) {
+        if (event.name !== "transfer") continue;
+        let receipt: Receipt;
+        try {
+          const transfer = Transfer.parse(event.data.transfer);
+          if (!equal(transfer.toKey, key) || equal(transfer.fromKey, key)) continue;
+          receipt = await this.#prover.receipt(transfer.id(this.genesis.chainId), {}, signal);
+          if ((receipt.height - next.height || receipt.index - next.index) < 0) continue;
+          if (!reached(receipt.status, wait)) receipt = await this.receipt(receipt.id, { wait, signal });
+        } catch {
+          break; // it has no receipt, so the gateway made it up; or else the signal has aborted
+        }
+        next = { height: receipt.height, index: receipt.index + 1 };
+        yield { ...receipt, next: { ...next } };
+      }
+      await this.#gateways.moveOn(performance.now(), lies, signal);
+    }
+  }
+}

@@ -1,0 +1,54 @@
+/** How long a call keeps trying. With neither field, one minute. */
+export interface Deadline {
+  timeoutMs?: number;
+  signal?: AbortSignal;
+}
+
+const DEFAULT_TIMEOUT_MS = 60_000;
+const LONGEST_TIMER_MS = 2 ** 31 - 1; // any longer fires at once
+
+/** An abort signal that follows a parent, with a timer that can be set again. Close it when done. */
+export class Watchdog {
+  readonly #controller = new AbortController();
+  readonly #parent?: AbortSignal;
+  readonly #follow = () => this.#controller.abort(this.#parent?.reason);
+  #timer?: ReturnType<typeof setTimeout>;
+  readonly signal = this.#controller.signal;
+
+  constructor(parent: AbortSignal | undefined, ms: number) {
+    this.#parent = parent;
+    if (parent?.aborted) this.#follow();
+    parent?.addEventListener("abort", this.#follow);
+    this.reset(ms);
+  }
+
+  reset(ms: number): void {
+    clearTimeout(this.#timer);
+    if (ms <= LONGEST_TIMER_MS) {
+      this.#timer = setTimeout(() => this.#controller.abort(new DOMException("time is up", "TimeoutError")), ms);
+    }
+  }
+
+  close(): void {
+    clearTimeout(this.#timer);
+    this.#parent?.removeEventListener("abort", this.#follow);
+    this.#controller.abort();
+  }
+}
+
+/** Runs work with a signal that aborts at the deadline. */
+export async function within<T>(
+  { signal, timeoutMs }: Deadline,
+  work: (signal: AbortSignal) => Promise<T>,
+): Promise<T> {
+  const watchdog = new Watchdog(signal, timeoutMs ?? (signal ? Infinity : DEFAULT_TIMEOUT_MS));
+  try {
+    return await work(watchdog.signal);
+  } finally {
+    watchdog.close();
+  }
+}
+
+/** Waits for a time, or until the signal aborts. It never throws. */
+export const sleep = (timeoutMs: number, signal?: AbortSignal): Promise<unknown> =>
+  within({ signal, timeoutMs }, async (s) => s.aborted || new Promise((wake) => s.addEventListener("abort", wake)));

@@ -1,0 +1,76 @@
+import { createParser, type EventSourceMessage } from "eventsource-parser";
+
+import type * as api from "./api.js";
+import { toHex } from "./codec.js";
+import { Watchdog } from "./deadline.js";
+import { type Gateways, isRefusal, readText } from "./gateways.js";
+import { parseAddress } from "./keys.js";
+
+/** A switch block of the largest signer set, in hex, with room to spare. */
+const MAX_EVENT_BYTES = 4 << 20;
+
+export interface Subscription {
+  /** Whose transfers to include; up to 1,000. */
+  accounts?: string[];
+  /** The height to start at; the newest block by default. */
+  from?: number;
+  /** The id of the last event handled. It overrides `from`. */
+  after?: string;
+  /** Ends the stream. */
+  signal?: AbortSignal;
+}
+
+/** News from a gateway. Nothing in it is proven. */
+export type Event = { id: string } & (
+  | { name: "block"; data: api.Block }
+  | { name: "transfer"; data: api.Transfer }
+  | { name: "tenure"; data: api.Tenure }
+  | { name: "anchor" | "final"; data: api.Anchor }
+  | { name: "reorg"; data: api.Reorg }
+);
+
+/** Streams from one gateway after another. A stream with no event for silenceMs counts as broken. */
+export async function* resume(
+  gateways: Gateways,
+  subscription: Subscription,
+  silenceMs: number,
+): AsyncGenerator<Event> {
+  const { accounts = [], from, signal } = subscription;
+  const query = new URLSearchParams(accounts.map((address) => ["account", toHex(parseAddress(address))]));
+  if (from) query.set("from", String(from));
+  if (subscription.after) query.set("last_event_id", subscription.after);
+  for (let i = gateways.preferred, failures = 0, refusals = 0; !signal?.aborted; i++) {
+    const watchdog = new Watchdog(signal, gateways.patienceMs);
+    try {
+      const response = await gateways.open(i, { path: `/v1/events?${query}` }, watchdog.signal);
+      watchdog.reset(silenceMs);
+      for await (const event of readEvents(response)) {
+        query.set("last_event_id", event.id);
+        failures = refusals = 0;
+        watchdog.reset(Infinity);
+        yield event;
+        watchdog.reset(silenceMs);
+      }
+    } catch (error) {
+      refusals = isRefusal(error) ? refusals + 1 : 0;
+      if (refusals === gateways.urls.length) throw error;
+    } finally {
+      watchdog.close();
+    }
+    await gateways.pause(Math.floor(failures++ / gateways.urls.length), signal);
+  }
+}
+
+async function* readEvents(response: Response): AsyncGenerator<Event> {
+  const messages: EventSourceMessage[] = [];
+  const parser = createParser({ onEvent: (message) => messages.push(message) });
+  let unfinished = 0;
+  for await (const chunk of readText(response)) {
+    parser.feed(chunk);
+    unfinished = messages.length > 0 ? 0 : unfinished + chunk.length;
+    if (unfinished > MAX_EVENT_BYTES) throw new Error("an event is too large");
+    for (const { id, event, data } of messages.splice(0)) {
+      if (id) yield { id, name: event, data: JSON.parse(data) } as Event;
+    }
+  }
+}

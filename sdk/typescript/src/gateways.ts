@@ -1,0 +1,168 @@
+// Failing over between gateways, and carrying the read token.
+
+import type * as api from "./api.js";
+import { sleep, within } from "./deadline.js";
+
+const SEEN_HEADER = "Quillway-Seen";
+const TOKEN_FORM = /^[0-9a-f]{16}-[0-9a-f]{0,32}$/;
+/** Room for the largest block, in hex. */
+const MAX_REPLY_BYTES = 128 << 20;
+
+/** A gateway's refusal: an RFC 9457 problem document. */
+export class ProblemError extends Error {
+  override name = "ProblemError";
+  readonly code: api.Problem["code"];
+  /** Whether the same request may succeed later. */
+  readonly retry: boolean;
+
+  constructor({ code, detail, retry }: Pick<api.Problem, "code" | "detail" | "retry">) {
+    super(`${code}: ${detail}`);
+    this.code = code;
+    this.retry = retry;
+  }
+}
+
+/** The deadline came before any gateway gave a good answer. `cause` is the last bad one. */
+export class UnreachableError extends Error {
+  override name = "UnreachableError";
+}
+
+export const isRefusal = (error: unknown): error is ProblemError => error instanceof ProblemError && !error.retry;
+/** No gateway that answered knows the thing. That proves nothing about a transfer: `Client.check` does. */
+export const isNotFound = (error: unknown): boolean => isRefusal(error) && error.code === "not_found";
+export const notFound = (detail: string) => new ProblemError({ code: "not_found", detail, retry: false });
+
+/** The token to keep of two: the greater height, and the greater base work. One that is malformed is ignored. */
+export function newerToken(a: string, b: string): string {
+  if (!TOKEN_FORM.test(b)) return a;
+  if (!TOKEN_FORM.test(a)) return b;
+  const greater = (x: string, y: string) => (x.length > y.length || (x.length === y.length && x > y) ? x : y);
+  return greater(a.slice(0, 17), b.slice(0, 17)) + greater(a.slice(17), b.slice(17));
+}
+
+export interface GatewayConfig {
+  /** URLs, tried in order. Name those of more than one operator. */
+  gateways: string[];
+  /** What `Client.token` last was, if reads must not go back across a restart. */
+  token?: string;
+  /** How long one gateway gets to answer, and how long to confirm a transfer, before the next is tried. 4 s by default. */
+  patienceMs?: number;
+  fetch?: typeof fetch;
+}
+
+/** A GET, or a POST if it has a body. */
+export interface Request {
+  path: string;
+  body?: string;
+  /** Has the gateway hold its reply until this status is reached, for as long as the patience. */
+  wait?: string;
+  /** How many transfers it carries either way. Each adds 1 ms to the patience: a link of 3 Mbit/s. */
+  transfers?: number;
+  /**
+   * Marks a step of a payment, which goes without the token. Its safety rests on proofs; and a token
+   * cannot be checked, so one gateway could stop all payments with a token from the future.
+   */
+  paying?: boolean;
+}
+
+export class Gateways {
+  readonly urls: string[];
+  readonly patienceMs: number;
+  readonly #fetch: typeof fetch;
+  token: string;
+  /** The gateway to try first, modulo their number. */
+  preferred = 0;
+
+  constructor(config: GatewayConfig) {
+    if (config.gateways.length === 0 || !config.gateways.every((url) => /^https?:\/\/./.test(url))) {
+      throw new TypeError("a client needs the URL of at least one gateway, such as https://gateway.example");
+    }
+    this.urls = config.gateways.map((url) => url.replace(/\/+$/, ""));
+    this.patienceMs = config.patienceMs ?? 4000;
+    this.#fetch = (config.fetch ?? fetch).bind(globalThis);
+    this.token = newerToken("", config.token ?? "");
+  }
+
+  /**
+   * Asks each gateway in turn until `check` accepts a reply. A refusal for good is only that gateway's
+   * opinion, so it counts once all the others have had their chance.
+   */
+  async call<Reply, T>(request: Request, signal: AbortSignal, check: (reply: Reply) => T): Promise<T> {
+    let last: unknown;
+    for (let lap = 0; !signal.aborted; lap++) {
+      let refusal: unknown;
+      const first = this.preferred;
+      for (let i = first; i < first + this.urls.length && !signal.aborted; i++) {
+        try {
+          const value = check((await this.#ask(i, request, signal)) as Reply);
+          if (this.preferred === first) this.preferred = i;
+          return value;
+        } catch (error) {
+          if (!signal.aborted) last = error;
+          if (isRefusal(error)) refusal = error;
+        }
+      }
+      if (refusal && !signal.aborted) throw refusal;
+      await this.pause(lap, signal);
+    }
+    throw new UnreachableError(`no gateway gave a good answer in time; the last was ${last ?? "none"}`, {
+      cause: last,
+    });
+  }
+
+  /** Waits longer after each failure in a row, and at random, so that clients do not all come back together. */
+  pause(failures: number, signal?: AbortSignal): Promise<unknown> {
+    const longestMs = (this.patienceMs / 32) * 2 ** Math.min(failures, 4);
+    return sleep((longestMs * (1 + Math.random())) / 2, signal);
+  }
+
+  /** Follows a wait that came to nothing: the gateway may be cut off or holding back. */
+  async moveOn(began: number, misses: number, signal?: AbortSignal): Promise<void> {
+    this.preferred++;
+    if (performance.now() - began < this.patienceMs / 2) await this.pause(misses, signal);
+  }
+
+  #ask(gateway: number, request: Request, signal: AbortSignal): Promise<unknown> {
+    const { wait, transfers = 0 } = request;
+    const path = wait ? `${request.path}?wait=${wait}&timeout=${this.patienceMs}ms` : request.path;
+    const timeoutMs = this.patienceMs * (wait ? 2 : 1) + transfers;
+    return within({ signal, timeoutMs }, async (s) => readJSON(await this.open(gateway, { ...request, path }, s)));
+  }
+
+  /** Returns a successful response, or else throws the gateway's problem if it gave one. */
+  async open(gateway: number, { path, body, paying }: Request, signal: AbortSignal): Promise<Response> {
+    const url = this.urls[gateway % this.urls.length]!;
+    const headers = new Headers();
+    if (body) headers.set("Content-Type", "application/json");
+    if (!paying && this.token) headers.set(SEEN_HEADER, this.token);
+    const response = await this.#fetch(url + path, {
+      method: body ? "POST" : "GET",
+      headers,
+      body,
+      signal,
+      cache: "no-store",
+    });
+    if (response.status === 200) {
+      this.token = newerToken(this.token, response.headers.get(SEEN_HEADER) ?? "");
+      return response;
+    }
+    const problem = (await readJSON(response).catch(() => undefined)) as api.Problem | undefined;
+    throw problem?.code ? new ProblemError(problem) : new Error(`${url} answered ${response.status}`);
+  }
+}
+
+/** Yields a response's text as it arrives. Aborting the request's signal ends the connection. */
+export async function* readText(response: Response): AsyncGenerator<string> {
+  const [reader, decoder] = [response.body?.getReader(), new TextDecoder()];
+  for (let chunk = await reader?.read(); chunk?.value; chunk = await reader?.read()) {
+    yield decoder.decode(chunk.value, { stream: true });
+  }
+}
+
+async function readJSON(response: Response): Promise<unknown> {
+  let all = "";
+  for await (const chunk of readText(response)) {
+    if ((all += chunk).length > MAX_REPLY_BYTES) throw new Error("the reply is too large");
+  }
+  return JSON.parse(all);
+}

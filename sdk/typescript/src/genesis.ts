@@ -1,0 +1,80 @@
+import { concat, fromHex, hashOf, InvalidError, Reader, text, toHex, u32, u64 } from "./codec.js";
+import { merkleRoot } from "./merkle.js";
+import { SignerSet, TURN_BYTES } from "./signers.js";
+
+/** The contents of genesis.json. */
+export interface GenesisFile {
+  name: string;
+  time_ms: number;
+  block_interval_ms: number;
+  max_block_bytes: number;
+  min_fee: string;
+  base: { header: string; height: number; easiest_bits: number; interval_ms: number };
+  opening: { accounts: number; supply: string; root: string; dev?: { keyed: number; balance: string } };
+  ranking: { key: string; address: string }[];
+  signer_set: {
+    epoch: number;
+    signers: { name: string; key: string; vote_key: string; possession: string; weight: number; address: string }[];
+  };
+}
+
+/** Fixed sizes keep a forged file from shifting bytes between fields under the same chain id. */
+function fixed(hex: string, size: number): Uint8Array {
+  if (hex.length !== 2 * size) throw new Error(`want ${2 * size} hex digits, got ${hex.length}`);
+  return fromHex(hex);
+}
+
+const list = <T>(items: T[], encode: (item: T) => Uint8Array[]) => concat(u32(items.length), ...items.flatMap(encode));
+
+function encodeSigners({ epoch, signers }: GenesisFile["signer_set"]): Uint8Array {
+  return concat(
+    u64(epoch),
+    list(signers, (s) => [
+      text(s.name),
+      fixed(s.key, 32),
+      fixed(s.vote_key, 96),
+      fixed(s.possession, 48),
+      u64(s.weight),
+      text(s.address),
+    ]),
+  );
+}
+
+function encode({ base, opening, opening: { dev }, ...g }: GenesisFile): Uint8Array {
+  return concat(
+    text(g.name),
+    ...[g.time_ms, g.block_interval_ms, g.max_block_bytes, g.min_fee].map(u64),
+    concat(fixed(base.header, 80), u64(base.height), u32(base.easiest_bits), u64(base.interval_ms)),
+    concat(u64(opening.accounts), u64(opening.supply), fixed(opening.root, 32)),
+    dev ? concat(Uint8Array.of(1), u64(dev.keyed), u64(dev.balance)) : Uint8Array.of(0),
+    list(g.ranking, (producer) => [fixed(producer.key, 32), text(producer.address)]),
+    encodeSigners(g.signer_set),
+  );
+}
+
+/** What founds a network, and all that a client trusts. */
+export class Genesis {
+  readonly file: GenesisFile;
+  /** The hash of the genesis, in hex. Every signed message names it. */
+  readonly chainId: string;
+  readonly minFee: bigint;
+  readonly signers: SignerSet;
+  /** Of block 0, which needs no certificate. */
+  readonly blockHash: Uint8Array;
+
+  /** Takes the text of genesis.json, or what it parses to. */
+  constructor(file: string | GenesisFile) {
+    try {
+      const g = (this.file = typeof file === "string" ? (JSON.parse(file) as GenesisFile) : file);
+      const chainId = hashOf("genesis", encode(g));
+      const [zeros, empty] = [(n: number) => new Uint8Array(n), merkleRoot([])];
+      this.chainId = toHex(chainId);
+      this.minFee = BigInt(g.min_fee);
+      this.signers = Reader.whole(encodeSigners(g.signer_set), (r) => new SignerSet(r));
+      const roots = concat(empty, fromHex(g.opening.root), empty, this.signers.hash, zeros(32));
+      this.blockHash = hashOf("header", u64(0), chainId, zeros(TURN_BYTES + 32), u64(g.time_ms), u32(0), roots);
+    } catch (cause) {
+      throw new InvalidError(`this is not a genesis file: ${cause}`, { cause });
+    }
+  }
+}

@@ -1,0 +1,16 @@
+// The TypeScript client of a Quillway network, for Node and browsers. It takes no gateway's word for
+// anything that can be proven. docs/wallets.md is the guide.
+
+export type * as api from "./api.js";
+export { Client, type Cursor, type HistoryQuery, type IncomingOptions } from "./client.js";
+export { fromHex, InvalidError, toHex } from "./codec.js";
+export type { Deadline } from "./deadline.js";
+export type { Event, Subscription } from "./events.js";
+export { type GatewayConfig, isNotFound, newerToken, ProblemError, UnreachableError } from "./gateways.js";
+export { Genesis, type GenesisFile } from "./genesis.js";
+export { parseAddress, PrivateKey, toAddress } from "./keys.js";
+export { type Outcome, reached, type SendOptions, type Status } from "./outcome.js";
+export { BrowserStore, MemoryStore, type Signed, type Store } from "./store.js";
+export { type Terms, Transfer } from "./transfer.js";
+export { type Account, type Paid, type Receipt, Verifier, verifyReceipt } from "./verifier.js";
+export { InsufficientFundsError, type Payment, RefReusedError, Wallet } from "./wallet.js";

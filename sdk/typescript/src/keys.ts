@@ -1,0 +1,60 @@
+import { ed25519 } from "@noble/curves/ed25519.js";
+import { sha256 } from "@noble/hashes/sha2.js";
+import { bech32m } from "@scure/base";
+
+import { demand, fromHex, InvalidError, utf8 } from "./codec.js";
+
+const PREFIX = "qw";
+
+/** The form of a public key that people see: bech32m with the prefix qw. */
+export const toAddress = (key: Uint8Array): string => bech32m.encode(PREFIX, bech32m.toWords(key));
+
+/** Reads a bech32m address, or 64 hex digits. */
+export function parseAddress(address: string): Uint8Array {
+  if (/^[0-9a-f]{64}$/i.test(address)) return fromHex(address);
+  const decoded = bech32m.decodeUnsafe(address);
+  const key = decoded?.prefix === PREFIX ? bech32m.fromWordsUnsafe(decoded.words) : undefined;
+  if (key?.length === 32) return key;
+  throw new InvalidError(
+    `"${address.slice(0, 80)}" is not an address: check for a typo; it should be qw1... or 64 hex digits`,
+  );
+}
+
+/** An account's private key. Logging it, or turning it into JSON, shows only what is public. */
+export class PrivateKey {
+  readonly #seed: Uint8Array;
+  readonly publicKey: Uint8Array;
+  readonly address: string;
+
+  /** Takes the 32-byte seed, or its hex as a key file holds it. */
+  constructor(seed: Uint8Array | string) {
+    this.#seed = typeof seed === "string" ? fromHex(seed.trim()) : Uint8Array.from(seed);
+    demand(this.#seed.length === 32, "a private seed has 32 bytes");
+    this.publicKey = ed25519.getPublicKey(this.#seed);
+    this.address = toAddress(this.publicKey);
+  }
+
+  static generate(): PrivateKey {
+    return new PrivateKey(ed25519.utils.randomSecretKey());
+  }
+
+  /** The key of devnet account i. Everyone knows it. */
+  static dev(i: number): PrivateKey {
+    return new PrivateKey(sha256(utf8(`quillway/dev/${i}`)));
+  }
+
+  exportSeed(): Uint8Array {
+    return this.#seed.slice();
+  }
+
+  sign(message: Uint8Array): Uint8Array {
+    return ed25519.sign(message, this.#seed);
+  }
+}
+
+/** The nodes' rule: ZIP-215, but with no small-order keys, for which anyone can sign. */
+export function verifySignature(key: Uint8Array, message: Uint8Array, signature: Uint8Array): boolean {
+  return (
+    ed25519.verify(signature, message, key, { zip215: true }) && !ed25519.Point.fromBytes(key, true).isSmallOrder()
+  );
+}

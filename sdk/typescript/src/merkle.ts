@@ -1,0 +1,56 @@
+// The three trees that proofs climb: RFC 6962 for transfers and block hashes, a tree of fixed depth
+// for accounts, and Bitcoin's for base transactions.
+
+import { sha256 } from "@noble/hashes/sha2.js";
+
+import { concat, equal } from "./codec.js";
+
+export const leafHash = (data: Uint8Array): Uint8Array => sha256(concat(Uint8Array.of(0), data));
+const nodeHash = (left: Uint8Array, right: Uint8Array): Uint8Array => sha256(concat(Uint8Array.of(1), left, right));
+
+/** The largest power of two below n. */
+function leftSize(n: number): number {
+  let size = 1;
+  while (2 * size < n) size *= 2;
+  return size;
+}
+
+export function merkleRoot(leaves: Uint8Array[]): Uint8Array {
+  if (leaves.length <= 1) return leaves[0] ?? sha256(new Uint8Array());
+  const split = leftSize(leaves.length);
+  return nodeHash(merkleRoot(leaves.slice(0, split)), merkleRoot(leaves.slice(split)));
+}
+
+/** Whether leaf is number index of the count leaves under root. The path runs from the bottom up. */
+export function onPath(root: Uint8Array, leaf: Uint8Array, index: number, count: number, path: Uint8Array[]): boolean {
+  if (index >= count || !Number.isSafeInteger(count)) return false;
+  const isRight: boolean[] = [];
+  while (count > 1) {
+    const split = leftSize(count);
+    isRight.unshift(index >= split);
+    [index, count] = index >= split ? [index - split, count - split] : [index, split];
+  }
+  const top = path.reduce((node, sibling, i) => (isRight[i] ? nodeHash(sibling, node) : nodeHash(node, sibling)), leaf);
+  return path.length === isRight.length && equal(top, root);
+}
+
+export function climbState(node: Uint8Array, index: number, path: Uint8Array[]): Uint8Array {
+  for (const sibling of path) {
+    node = sha256(index % 2 ? concat(sibling, node) : concat(node, sibling));
+    index = Math.floor(index / 2);
+  }
+  return node;
+}
+
+export const baseHash = (data: Uint8Array): Uint8Array => sha256(sha256(data));
+
+/** Accepts one position only, though Bitcoin's tree pairs the last node of an odd level with itself. */
+export function inBaseBlock(root: Uint8Array, transaction: Uint8Array, position: number, path: Uint8Array[]): boolean {
+  let node = baseHash(transaction);
+  for (const sibling of path) {
+    if (position % 2 && equal(sibling, node)) return false;
+    node = baseHash(position % 2 ? concat(sibling, node) : concat(node, sibling));
+    position >>>= 1;
+  }
+  return position === 0 && equal(node, root);
+}

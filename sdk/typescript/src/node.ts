@@ -1,0 +1,109 @@
+// What only Node can offer.
+
+import { type FileHandle, mkdir, open } from "node:fs/promises";
+import { dirname } from "node:path";
+import { crc32 } from "node:zlib";
+
+import { lock } from "proper-lockfile";
+
+import { demand } from "./codec.js";
+import { MemoryStore, type Signed } from "./store.js";
+import { Transfer } from "./transfer.js";
+
+/** Node has no flock, so the lock is a folder that its holder touches. A dead holder's lapses after this long. */
+const LOCK_LAPSE_MS = 10_000;
+
+const checksum = (ref: string, hex: string) => crc32(`${ref} ${hex}`);
+
+/** A store in one file of JSON lines, which only grows. It also holds them in memory. */
+export class FileStore extends MemoryStore {
+  readonly #file: FileHandle;
+  #size = 0;
+  #unlock?: () => Promise<void>;
+  /** After a failed write or a lost lock, only reading the file again tells what it holds. */
+  #failure?: Error;
+
+  private constructor(file: FileHandle) {
+    super();
+    this.#file = file;
+  }
+
+  /** Opens or creates a store. It waits a little while another process has it open, and then throws. */
+  static async open(path: string): Promise<FileStore> {
+    await mkdir(dirname(path), { recursive: true, mode: 0o700 });
+    const store = new FileStore(await open(path, "a+", 0o600));
+    try {
+      store.#unlock = await lock(path, {
+        stale: LOCK_LAPSE_MS,
+        retries: { retries: LOCK_LAPSE_MS / 50, factor: 1, minTimeout: 100 },
+        onCompromised: (cause) => store.#fail(cause),
+      });
+      await store.#load(path);
+      return store;
+    } catch (error) {
+      await store.close();
+      throw error;
+    }
+  }
+
+  /**
+   * Drops a last line that was cut short: its save never resolved, so it was never sent. Any other damage
+   * may hide a payment that was. It then syncs what a killed process wrote and did not.
+   */
+  async #load(path: string): Promise<void> {
+    const data = await this.#file.readFile();
+    for (let number = 1, end; (end = data.indexOf("\n", this.#size)) >= 0; number++, this.#size = end + 1) {
+      try {
+        const { ref, transfer, crc } = JSON.parse(data.toString("utf8", this.#size, end));
+        demand(crc === checksum(ref, transfer), "wrong checksum");
+        this.remember([{ ref, transfer: Transfer.parse(transfer) }]);
+      } catch (cause) {
+        throw new Error(
+          `line ${number} of ${path} is damaged; compare the file with the account's history before paying again`,
+          { cause },
+        );
+      }
+    }
+    demand(
+      !/"crc":\d+}./s.test(data.toString("utf8", this.#size)),
+      `the last line of ${path} is damaged: its newline is gone`,
+    );
+    await this.#file.truncate(this.#size);
+    await this.#file.sync();
+    if (process.platform === "win32") return; // where a folder cannot be opened, nor needs to be
+    const folder = await open(dirname(path));
+    await folder.sync().finally(() => folder.close());
+  }
+
+  #fail(cause: unknown): Error {
+    return (this.#failure ??= new Error(`the store failed (${cause}); open it again`, { cause }));
+  }
+
+  override async save(records: Signed[]): Promise<void> {
+    if (this.#failure) throw this.#failure;
+    const lines = records.map(
+      ({ ref = "", transfer: { hex } }) => JSON.stringify({ ref, transfer: hex, crc: checksum(ref, hex) }) + "\n",
+    );
+    const data = Buffer.from(lines.join(""));
+    try {
+      await this.#file.appendFile(data);
+      await this.#file.sync();
+      // A process that was frozen until its lock lapsed must not send what it chose in ignorance.
+      demand((await this.#file.stat()).size === (this.#size += data.length), "another process has written to it");
+    } catch (cause) {
+      throw this.#fail(cause);
+    }
+    this.remember(records);
+  }
+
+  override async since(nonce: number): Promise<Transfer[]> {
+    if (this.#failure) throw this.#failure;
+    return super.since(nonce);
+  }
+
+  /** Lets another process open the store. */
+  async close(): Promise<void> {
+    await this.#file.close();
+    await this.#unlock?.();
+  }
+}

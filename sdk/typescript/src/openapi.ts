@@ -1,0 +1,1497 @@
+// Made from a gateway's /openapi.json by `npm run generate`. Do not edit.
+
+export interface paths {
+    "/v1/accounts/{address}": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** A balance and nonce. An unknown account has zeros. */
+        get: operations["getAccount"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/accounts/{address}/transfers": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** What an account sent and received. */
+        get: operations["getHistory"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/base": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** Recent base blocks, with their forks. */
+        get: operations["getBase"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/blocks": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** Recent blocks, without their transfers. */
+        get: operations["listBlocks"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/blocks/{height}": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** A block. */
+        get: operations["getBlock"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/blocks/{height}/transfers": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** A page of a block's transfers, with their fields. */
+        get: operations["listBlockTransfers"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/events": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /**
+         * Server-sent events.
+         * @description For each block, in order: a tenure event if it starts one, a transfer event for each transfer of the given accounts, and then the block event. Between blocks come reorg, anchor and final events. A stream opens with the present anchor and final events, so one of those may repeat.
+         *
+         *     Sending the last id as Last-Event-ID, to any gateway, resumes with no transfer missed or repeated.
+         */
+        get: operations["streamEvents"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/evidence": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** Proofs of lying. */
+        get: operations["listEvidence"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/genesis": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** The genesis file. Compare its chain id with one that you trust. */
+        get: operations["getGenesis"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/signers": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** A signer set, and the switches that lead to it from the genesis. */
+        get: operations["getSigners"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/signers/switch": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** Offer an approved change of the signer set. */
+        post: operations["offerSwitch"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/status": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** The tip, what is anchored and final, and any alarm. */
+        get: operations["getStatus"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/tenures": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** The turns that made blocks. */
+        get: operations["listTenures"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/transfers": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** Submit a transfer. Sending it again, anywhere, is always safe. */
+        post: operations["submit"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/transfers/batch": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** Submit up to 8,192 transfers. */
+        post: operations["submitBatch"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/transfers/{id}": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** A transfer and its status. */
+        get: operations["getTransfer"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/transfers/{id}/receipt": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** A proof of a transfer that can be checked offline. */
+        get: operations["getReceipt"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+}
+export type webhooks = Record<string, never>;
+export interface components {
+    schemas: {
+        Account: {
+            /** @description An amount, in decimal. */
+            balance: string;
+            /**
+             * Format: int64
+             * @description The block after which this was so.
+             */
+            height: number;
+            /**
+             * Format: int64
+             * @description The next to confirm.
+             */
+            nonce: number;
+            /** @description With proof=true, for an account that exists: the binary balance proof, in hex. */
+            proof?: string;
+        } & {
+            [key: string]: unknown;
+        };
+        Alarm: {
+            detail: string;
+            kind: string;
+        } & {
+            [key: string]: unknown;
+        };
+        Anchor: {
+            /** @description The base block that holds it. */
+            base: components["schemas"]["BaseTip"];
+            /** Format: int64 */
+            depth: number;
+            hash: string;
+            /**
+             * Format: int64
+             * @description It covers all blocks up to this one.
+             */
+            height: number;
+        } & {
+            [key: string]: unknown;
+        };
+        Base: {
+            /** @description Recent base blocks of every fork that this gateway saw, lowest first. */
+            blocks: components["schemas"]["BaseBlock"][];
+            tip: components["schemas"]["BaseTip"];
+        } & {
+            [key: string]: unknown;
+        };
+        BaseBlock: {
+            /** @description As posted, valid or not. */
+            anchors: components["schemas"]["Anchor"][];
+            commitments: components["schemas"]["Commitment"][];
+            hash: string;
+            /** @description Raw. */
+            header: string;
+            /** Format: int64 */
+            height: number;
+            /** @description It is not on the heaviest fork. */
+            orphaned: boolean;
+            parent: string;
+            /** @description The producers' keys, the winner first. */
+            ranking: string[];
+            /**
+             * Format: int64
+             * @description In Unix milliseconds.
+             */
+            time_ms: number;
+            /** @description Cumulative, in hex. */
+            work: string;
+        } & {
+            [key: string]: unknown;
+        };
+        BaseTip: {
+            hash: string;
+            /** Format: int64 */
+            height: number;
+        } & {
+            [key: string]: unknown;
+        };
+        BatchReply: {
+            /** @description In the order of the request. */
+            results: components["schemas"]["Result"][];
+        } & {
+            [key: string]: unknown;
+        };
+        BatchRequest: {
+            /** @description Signed transfers, in hex. */
+            transfers: string[];
+        } & {
+            [key: string]: unknown;
+        };
+        Block: {
+            /** @description The first anchor that covers it. */
+            anchor?: components["schemas"]["Anchor"];
+            /** @description Empty for block 0, which is the genesis. */
+            certificate: components["schemas"]["Certificate"];
+            /**
+             * Format: int64
+             * @description Of the first anchor that covers it; 0 if there is none.
+             */
+            depth: number;
+            hash: string;
+            /** @description Raw. */
+            header: string;
+            /** Format: int64 */
+            height: number;
+            parent: string;
+            producer: string;
+            /** @description Raw: the header, any mandate or switch, and the certificate. */
+            signed: string;
+            state_root: string;
+            /** @enum {string} */
+            status: "confirmed" | "anchored" | "final";
+            /**
+             * Format: int64
+             * @description In Unix milliseconds.
+             */
+            time_ms: number;
+            /** Format: int32 */
+            transfer_count: number;
+            /** @description With transfers=true: raw. */
+            transfers?: string[];
+            turn: components["schemas"]["Turn"];
+        } & {
+            [key: string]: unknown;
+        };
+        BlockTransfers: {
+            /**
+             * Format: int32
+             * @description Of the whole block.
+             */
+            transfer_count: number;
+            /** @description In the block's order. */
+            transfers: components["schemas"]["Transfer"][];
+        } & {
+            [key: string]: unknown;
+        };
+        Blocks: {
+            /** @description Newest first. */
+            blocks: components["schemas"]["Block"][];
+        } & {
+            [key: string]: unknown;
+        };
+        Certificate: {
+            signature: string;
+            /** @description Indexes into the signer set. */
+            signers: number[];
+        } & {
+            [key: string]: unknown;
+        };
+        Commitment: {
+            /** @description An amount, in decimal. */
+            burn: string;
+            late: boolean;
+            producer: string;
+        } & {
+            [key: string]: unknown;
+        };
+        Evidence: {
+            /** @description The keys of those who signed both, or who signed the mandate. */
+            convicted: string[];
+            /** @description The two things that were signed. Of a mandate: its ranking and, while this gateway has the base block, the true one. */
+            hashes: string[];
+            /** Format: int64 */
+            height: number;
+            /**
+             * @description The statement that was signed twice; rival for a certified block of another chain; or mandate for one whose ranking contradicts its base block.
+             * @enum {string}
+             */
+            kind: "propose" | "pledge" | "lock" | "sign" | "rival" | "mandate";
+            /** @description The proof itself. */
+            raw: string;
+            turn: components["schemas"]["Turn"];
+            /**
+             * @description Of a rival.
+             * @enum {string}
+             */
+            verdict?: "contradicts_final" | "forks_above_final" | "untraced";
+        } & {
+            [key: string]: unknown;
+        };
+        EvidenceList: {
+            evidence: components["schemas"]["Evidence"][];
+        } & {
+            [key: string]: unknown;
+        };
+        History: {
+            /**
+             * Format: int64
+             * @description The history is complete up to this block.
+             */
+            height: number;
+            /** @description Send it as cursor, to any gateway, for the next page. Absent at the end. A page may be short or empty before the end. */
+            next_cursor?: string;
+            transfers: components["schemas"]["Transfer"][];
+        } & {
+            [key: string]: unknown;
+        };
+        Problem: {
+            /** @enum {string} */
+            code: "malformed" | "bad_signature" | "too_large" | "fee_too_low" | "expired" | "nonce_used" | "not_found" | "insufficient_funds" | "nonce_too_far" | "overloaded" | "behind" | "catching_up" | "halted" | "unavailable";
+            /** @description What happened and what to do next. */
+            detail: string;
+            /** @description Whether the same request may succeed later. */
+            retry: boolean;
+            /**
+             * Format: int64
+             * @description The HTTP status.
+             */
+            status: number;
+            title: string;
+            /** @description Always about:blank; code tells problems apart. */
+            type: string;
+        } & {
+            [key: string]: unknown;
+        };
+        Receipt: {
+            block_hash: string;
+            /** Format: int64 */
+            height: number;
+            id: string;
+            /** @description The binary receipt, in hex: the transfer, its Merkle path, the header and the certificate; once anchored, also the path to the anchor and the base headers that bury it. */
+            receipt: string;
+            /**
+             * @description What the receipt proves.
+             * @enum {string}
+             */
+            status: "confirmed" | "anchored" | "final";
+        } & {
+            [key: string]: unknown;
+        };
+        Reorg: {
+            /**
+             * Format: int64
+             * @description Blocks above it are confirmed again until they get a new anchor.
+             */
+            anchored_height: number;
+            /**
+             * Format: int64
+             * @description How many base blocks were dropped.
+             */
+            depth: number;
+            new: components["schemas"]["BaseTip"];
+            old: components["schemas"]["BaseTip"];
+        } & {
+            [key: string]: unknown;
+        };
+        Result: {
+            /** @description Of its block, once confirmed. */
+            block_hash?: string;
+            /** @description In a batch: why it was refused, as in a problem document. */
+            code?: string;
+            /** @description With code: the same, for people. */
+            detail?: string;
+            /**
+             * Format: int64
+             * @description Of its block, once confirmed.
+             */
+            height?: number;
+            /** @description Absent only if the transfer could not be parsed. */
+            id?: string;
+            /**
+             * @description Why it was rejected.
+             * @enum {string}
+             */
+            reason?: "expired" | "nonce_used";
+            /** @description With code: whether the same bytes may succeed later. */
+            retry?: boolean;
+            /** @enum {string} */
+            status?: "pending" | "confirmed" | "anchored" | "final" | "rejected";
+            /** @description While pending: block, nonce N (which this gateway lacks) or funds for nonce N. */
+            waiting_for?: string;
+        } & {
+            [key: string]: unknown;
+        };
+        Signer: {
+            /** @description Where peers reach it. */
+            address: string;
+            /** Format: int64 */
+            index: number;
+            key: string;
+            name: string;
+            /** @description Proves that it has the vote key's secret. */
+            possession: string;
+            vote_key: string;
+            /** Format: int64 */
+            weight: number;
+        } & {
+            [key: string]: unknown;
+        };
+        Signers: {
+            /** Format: int64 */
+            epoch: number;
+            hash: string;
+            signers: components["schemas"]["Signer"][];
+            /** @description Every change from the genesis to this set, oldest first. */
+            switches: components["schemas"]["Switch"][];
+            /** Format: int64 */
+            total_weight: number;
+        } & {
+            [key: string]: unknown;
+        };
+        Status: {
+            alarms: components["schemas"]["Alarm"][];
+            /** Format: int64 */
+            anchored_height: number;
+            base: components["schemas"]["BaseTip"];
+            chain_id: string;
+            /** @description The routes under /v1/devnet/ exist. */
+            devnet: boolean;
+            /** Format: int64 */
+            final_height: number;
+            /** @description An alarm has stopped this gateway from showing anything that is not final. */
+            halted: boolean;
+            hash: string;
+            /** Format: int64 */
+            height: number;
+            /** @description The key of the producer whose turn it is. */
+            producer: string;
+            /**
+             * Format: int64
+             * @description Of the set that signs the next block.
+             */
+            signer_epoch: number;
+            /**
+             * Format: int64
+             * @description Of the newest block, in Unix milliseconds.
+             */
+            time_ms: number;
+            turn: components["schemas"]["Turn"];
+        } & {
+            [key: string]: unknown;
+        };
+        SubmitRequest: {
+            /** @description The signed transfer, in hex. */
+            transfer: string;
+        } & {
+            [key: string]: unknown;
+        };
+        Switch: {
+            /**
+             * Format: int64
+             * @description Of the set that signs from the next height on.
+             */
+            epoch: number;
+            /** Format: int64 */
+            height: number;
+            /** @description Raw: the header, the new set with its approval, and the old set's certificate. */
+            signed: string;
+        } & {
+            [key: string]: unknown;
+        };
+        SwitchReply: {
+            /**
+             * Format: int64
+             * @description The switch is in force once /v1/signers shows this epoch. Until then, sending it again is safe.
+             */
+            epoch: number;
+        } & {
+            [key: string]: unknown;
+        };
+        SwitchRequest: {
+            /** @description Raw: the new set with the approval of 70% of the old weight. */
+            switch: string;
+        } & {
+            [key: string]: unknown;
+        };
+        Tenure: {
+            /** @description It is orphaned, and a tenure of the heaviest fork has built on its blocks. */
+            adopted: boolean;
+            /**
+             * Format: int64
+             * @description Absent if this gateway does not know the turn's base block.
+             */
+            base_height?: number;
+            /**
+             * Format: int64
+             * @description How many it made.
+             */
+            blocks: number;
+            /** @description Why the turn began. */
+            cause: string;
+            /** Format: int64 */
+            first_height: number;
+            /** Format: int64 */
+            last_height: number;
+            /** @description Its base block is not on the heaviest fork. */
+            orphaned: boolean;
+            producer: string;
+            /** @description The producers' keys, the winner first. */
+            ranking: string[];
+            turn: components["schemas"]["Turn"];
+        } & {
+            [key: string]: unknown;
+        };
+        Tenures: {
+            /**
+             * Format: int64
+             * @description Send it as before for the next page. Absent at the end.
+             */
+            next_before?: number;
+            /** @description Newest first. */
+            tenures: components["schemas"]["Tenure"][];
+        } & {
+            [key: string]: unknown;
+        };
+        Transfer: {
+            /** @description An amount, in decimal. */
+            amount: string;
+            /** @description Of its block, once confirmed. */
+            block_hash?: string;
+            /**
+             * Format: int64
+             * @description Of the first anchor that covers it; 0 if there is none.
+             */
+            depth: number;
+            /** @description An amount, in decimal. */
+            fee: string;
+            from: string;
+            /** @description The sender in bech32m. */
+            from_address: string;
+            /**
+             * Format: int64
+             * @description Of its block, once confirmed.
+             */
+            height?: number;
+            id: string;
+            /**
+             * Format: int32
+             * @description Its position in its block, once confirmed.
+             */
+            index: number;
+            /** @description In hex. */
+            memo: string;
+            /** Format: int64 */
+            nonce: number;
+            /**
+             * @description Why it was rejected.
+             * @enum {string}
+             */
+            reason?: "expired" | "nonce_used";
+            /** @enum {string} */
+            status: "pending" | "confirmed" | "anchored" | "final" | "rejected";
+            to: string;
+            /** @description The receiver in bech32m. */
+            to_address: string;
+            /** @description The signed transfer, in hex. */
+            transfer: string;
+            /**
+             * Format: int64
+             * @description The last height that may include it, or 0 for none.
+             */
+            valid_until: number;
+            /** @description While pending: block, nonce N (which this gateway lacks) or funds for nonce N. */
+            waiting_for?: string;
+        } & {
+            [key: string]: unknown;
+        };
+        Turn: {
+            /**
+             * Format: int32
+             * @description 0 for the winner; later attempts are hand-offs.
+             */
+            attempt: number;
+            /** @description Hash of the base block. */
+            base: string;
+            /** @description Cumulative work of the base block, in hex. */
+            work: string;
+        } & {
+            [key: string]: unknown;
+        };
+    };
+    responses: never;
+    parameters: never;
+    requestBodies: never;
+    headers: never;
+    pathItems: never;
+}
+export type $defs = Record<string, never>;
+export interface operations {
+    getAccount: {
+        parameters: {
+            query?: {
+                /** @description Add a proof that can be checked offline. */
+                proof?: boolean;
+            };
+            header?: {
+                /** @description The token of the last reply. The answer is never from an older state. */
+                "Quillway-Seen"?: string;
+            };
+            path: {
+                /** @description Bech32m, or 64 hex digits. */
+                address: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    /** @description Send it with the next request. */
+                    "Quillway-Seen"?: string;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Account"];
+                };
+            };
+            /** @description Error */
+            default: {
+                headers: {
+                    /** @description Send it with the next request. */
+                    "Quillway-Seen"?: string;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    getHistory: {
+        parameters: {
+            query?: {
+                /** @description Only transfers with exactly this memo, in hex. */
+                memo?: string;
+                /** @description Which come first. */
+                order?: "newest" | "oldest";
+                /** @description The next_cursor of the page before. */
+                cursor?: string;
+                limit?: number;
+            };
+            header?: {
+                /** @description The token of the last reply. The answer is never from an older state. */
+                "Quillway-Seen"?: string;
+            };
+            path: {
+                /** @description Bech32m, or 64 hex digits. */
+                address: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    /** @description Send it with the next request. */
+                    "Quillway-Seen"?: string;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["History"];
+                };
+            };
+            /** @description Error */
+            default: {
+                headers: {
+                    /** @description Send it with the next request. */
+                    "Quillway-Seen"?: string;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    getBase: {
+        parameters: {
+            query?: {
+                /** @description How many heights to go back. */
+                limit?: number;
+            };
+            header?: {
+                /** @description The token of the last reply. The answer is never from an older state. */
+                "Quillway-Seen"?: string;
+            };
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    /** @description Send it with the next request. */
+                    "Quillway-Seen"?: string;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Base"];
+                };
+            };
+            /** @description Error */
+            default: {
+                headers: {
+                    /** @description Send it with the next request. */
+                    "Quillway-Seen"?: string;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    listBlocks: {
+        parameters: {
+            query?: {
+                /** @description Only those that start below this height. */
+                before?: number;
+                limit?: number;
+            };
+            header?: {
+                /** @description The token of the last reply. The answer is never from an older state. */
+                "Quillway-Seen"?: string;
+            };
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    /** @description Send it with the next request. */
+                    "Quillway-Seen"?: string;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Blocks"];
+                };
+            };
+            /** @description Error */
+            default: {
+                headers: {
+                    /** @description Send it with the next request. */
+                    "Quillway-Seen"?: string;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    getBlock: {
+        parameters: {
+            query?: {
+                /** @description Add the block's transfers. */
+                transfers?: boolean;
+            };
+            header?: {
+                /** @description The token of the last reply. The answer is never from an older state. */
+                "Quillway-Seen"?: string;
+            };
+            path: {
+                height: number;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    /** @description Send it with the next request. */
+                    "Quillway-Seen"?: string;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Block"];
+                };
+            };
+            /** @description Error */
+            default: {
+                headers: {
+                    /** @description Send it with the next request. */
+                    "Quillway-Seen"?: string;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    listBlockTransfers: {
+        parameters: {
+            query?: {
+                /** @description The position in the block to start at. */
+                from?: number;
+                limit?: number;
+            };
+            header?: {
+                /** @description The token of the last reply. The answer is never from an older state. */
+                "Quillway-Seen"?: string;
+            };
+            path: {
+                height: number;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    /** @description Send it with the next request. */
+                    "Quillway-Seen"?: string;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["BlockTransfers"];
+                };
+            };
+            /** @description Error */
+            default: {
+                headers: {
+                    /** @description Send it with the next request. */
+                    "Quillway-Seen"?: string;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    streamEvents: {
+        parameters: {
+            query?: {
+                /** @description Up to 1,000 addresses whose transfers to send: repeat it, or separate them with commas. */
+                account?: string;
+                /** @description The height to start at. By default a stream opens with the newest block's event, and its transfers start after it. */
+                from?: number;
+                /** @description Last-Event-ID, for clients that cannot set a header. */
+                last_event_id?: string;
+            };
+            header?: {
+                "Last-Event-ID"?: string;
+                "Quillway-Seen"?: string;
+            };
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "text/event-stream": {
+                        data: components["schemas"]["Block"];
+                        /** @enum {string} */
+                        event: "block";
+                        id: string;
+                    } | {
+                        data: components["schemas"]["Transfer"];
+                        /** @enum {string} */
+                        event: "transfer";
+                        id: string;
+                    } | {
+                        data: components["schemas"]["Tenure"];
+                        /** @enum {string} */
+                        event: "tenure";
+                        id: string;
+                    } | {
+                        data: components["schemas"]["Anchor"];
+                        /** @enum {string} */
+                        event: "anchor";
+                        id: string;
+                    } | {
+                        data: components["schemas"]["Anchor"];
+                        /** @enum {string} */
+                        event: "final";
+                        id: string;
+                    } | {
+                        data: components["schemas"]["Reorg"];
+                        /** @enum {string} */
+                        event: "reorg";
+                        id: string;
+                    };
+                };
+            };
+            /** @description Error */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    listEvidence: {
+        parameters: {
+            query?: never;
+            header?: {
+                /** @description The token of the last reply. The answer is never from an older state. */
+                "Quillway-Seen"?: string;
+            };
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    /** @description Send it with the next request. */
+                    "Quillway-Seen"?: string;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["EvidenceList"];
+                };
+            };
+            /** @description Error */
+            default: {
+                headers: {
+                    /** @description Send it with the next request. */
+                    "Quillway-Seen"?: string;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    getGenesis: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": unknown;
+                };
+            };
+            /** @description Error */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    getSigners: {
+        parameters: {
+            query?: {
+                /** @description Give the set that signs this height, in place of the one that signs the next block. */
+                height?: number;
+            };
+            header?: {
+                /** @description The token of the last reply. The answer is never from an older state. */
+                "Quillway-Seen"?: string;
+            };
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    /** @description Send it with the next request. */
+                    "Quillway-Seen"?: string;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Signers"];
+                };
+            };
+            /** @description Error */
+            default: {
+                headers: {
+                    /** @description Send it with the next request. */
+                    "Quillway-Seen"?: string;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    offerSwitch: {
+        parameters: {
+            query?: never;
+            header?: {
+                /** @description The token of the last reply. The answer is never from an older state. */
+                "Quillway-Seen"?: string;
+            };
+            path?: never;
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["SwitchRequest"];
+            };
+        };
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    /** @description Send it with the next request. */
+                    "Quillway-Seen"?: string;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["SwitchReply"];
+                };
+            };
+            /** @description Error */
+            default: {
+                headers: {
+                    /** @description Send it with the next request. */
+                    "Quillway-Seen"?: string;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    getStatus: {
+        parameters: {
+            query?: never;
+            header?: {
+                /** @description The token of the last reply. The answer is never from an older state. */
+                "Quillway-Seen"?: string;
+            };
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    /** @description Send it with the next request. */
+                    "Quillway-Seen"?: string;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Status"];
+                };
+            };
+            /** @description Error */
+            default: {
+                headers: {
+                    /** @description Send it with the next request. */
+                    "Quillway-Seen"?: string;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    listTenures: {
+        parameters: {
+            query?: {
+                /** @description Only those that start below this height. */
+                before?: number;
+                limit?: number;
+            };
+            header?: {
+                /** @description The token of the last reply. The answer is never from an older state. */
+                "Quillway-Seen"?: string;
+            };
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    /** @description Send it with the next request. */
+                    "Quillway-Seen"?: string;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Tenures"];
+                };
+            };
+            /** @description Error */
+            default: {
+                headers: {
+                    /** @description Send it with the next request. */
+                    "Quillway-Seen"?: string;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    submit: {
+        parameters: {
+            query?: {
+                /** @description Reply once this status, or rejected, is reached. */
+                wait?: "confirmed" | "anchored" | "final";
+                /** @description How long to wait before replying with the present status, such as 500ms or 2m. More than 10m counts as 10m. */
+                timeout?: string;
+            };
+            header?: {
+                /** @description The token of the last reply. The answer is never from an older state. */
+                "Quillway-Seen"?: string;
+            };
+            path?: never;
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["SubmitRequest"];
+            };
+        };
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    /** @description Send it with the next request. */
+                    "Quillway-Seen"?: string;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Result"];
+                };
+            };
+            /** @description Error */
+            default: {
+                headers: {
+                    /** @description Send it with the next request. */
+                    "Quillway-Seen"?: string;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    submitBatch: {
+        parameters: {
+            query?: {
+                /** @description Reply once this status, or rejected, is reached. */
+                wait?: "confirmed" | "anchored" | "final";
+                /** @description How long to wait before replying with the present status, such as 500ms or 2m. More than 10m counts as 10m. */
+                timeout?: string;
+            };
+            header?: {
+                /** @description The token of the last reply. The answer is never from an older state. */
+                "Quillway-Seen"?: string;
+            };
+            path?: never;
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["BatchRequest"];
+            };
+        };
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    /** @description Send it with the next request. */
+                    "Quillway-Seen"?: string;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["BatchReply"];
+                };
+            };
+            /** @description Error */
+            default: {
+                headers: {
+                    /** @description Send it with the next request. */
+                    "Quillway-Seen"?: string;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    getTransfer: {
+        parameters: {
+            query?: {
+                /** @description Reply once this status, or rejected, is reached. */
+                wait?: "confirmed" | "anchored" | "final";
+                /** @description How long to wait before replying with the present status, such as 500ms or 2m. More than 10m counts as 10m. */
+                timeout?: string;
+            };
+            header?: {
+                /** @description The token of the last reply. The answer is never from an older state. */
+                "Quillway-Seen"?: string;
+            };
+            path: {
+                /** @description In hex. */
+                id: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    /** @description Send it with the next request. */
+                    "Quillway-Seen"?: string;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Transfer"];
+                };
+            };
+            /** @description Error */
+            default: {
+                headers: {
+                    /** @description Send it with the next request. */
+                    "Quillway-Seen"?: string;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    getReceipt: {
+        parameters: {
+            query?: {
+                /** @description Reply once this status, or rejected, is reached. */
+                wait?: "confirmed" | "anchored" | "final";
+                /** @description How long to wait before replying with the present status, such as 500ms or 2m. More than 10m counts as 10m. */
+                timeout?: string;
+            };
+            header?: {
+                /** @description The token of the last reply. The answer is never from an older state. */
+                "Quillway-Seen"?: string;
+            };
+            path: {
+                /** @description In hex. */
+                id: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    /** @description Send it with the next request. */
+                    "Quillway-Seen"?: string;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Receipt"];
+                };
+            };
+            /** @description Error */
+            default: {
+                headers: {
+                    /** @description Send it with the next request. */
+                    "Quillway-Seen"?: string;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+}

@@ -1,0 +1,64 @@
+import type { Deadline } from "./deadline.js";
+import type { Transfer } from "./transfer.js";
+import type { Paid, Receipt } from "./verifier.js";
+
+/**
+ * What has been proven about a transfer. `pending` means nothing has: it may be confirmed already, or
+ * later, so it must not be paid again in another. Only after `rejected` is that safe.
+ */
+export type Status = "pending" | Paid | "rejected";
+
+const LADDER: Status[] = ["confirmed", "anchored", "final"];
+
+/** Whether a transfer with this status is paid, and at least as settled as the goal. */
+export const reached = (status: string | undefined, goal: Paid = "confirmed"): boolean =>
+  LADDER.indexOf(status as Status) >= LADDER.indexOf(goal);
+
+export function checkGoal(goal: Paid = "confirmed"): void {
+  if (!LADDER.includes(goal)) throw new TypeError(`cannot wait for "${goal}": only for confirmed, anchored or final`);
+}
+
+/** What has become of a transfer. */
+export interface Outcome {
+  transfer: Transfer;
+  id: string;
+  status: Status;
+  /** Why it was rejected: expired, nonce_used or fee_too_low. While pending, the last thing heard, unproven. */
+  reason?: string;
+  /** Of its block, once confirmed. */
+  height?: number;
+  blockHash?: string;
+  /** Proves the status. It may be absent for one of several, which are proven a block at a time. */
+  receipt?: Receipt;
+}
+
+export interface SendOptions extends Deadline {
+  /** The status to wait for; `confirmed` by default. */
+  wait?: Paid;
+  /** Told now and then how many transfers are no longer pending. */
+  onProgress?: (decided: number, total: number) => void;
+}
+
+/** Takes a receipt for this transfer, or for another that is proven to share its block. */
+export function confirm(outcome: Outcome, receipt: Receipt): void {
+  const { status, height, blockHash } = receipt;
+  Object.assign(outcome, {
+    status,
+    height,
+    blockHash,
+    reason: undefined,
+    receipt: receipt.id === outcome.id ? receipt : undefined,
+  });
+}
+
+export function reject(outcome: Outcome, reason: "expired" | "nonce_used" | "fee_too_low"): void {
+  Object.assign(outcome, { status: "rejected", reason });
+}
+
+export const pendingOf = (outcomes: Outcome[]) => outcomes.filter((o) => o.status === "pending");
+
+export function addTo<K, V>(groups: Map<K, V[]>, key: K, value: V): void {
+  const group = groups.get(key);
+  if (group) group.push(value);
+  else groups.set(key, [value]);
+}

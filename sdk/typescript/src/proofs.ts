@@ -1,0 +1,98 @@
+// The layouts of receipts and balance proofs. Nothing here checks what they claim.
+
+import { demand, equal, hashOf, type Reader } from "./codec.js";
+import { type Certificate, MAX_ADDRESS_BYTES, readCertificate, SignerSet, TURN_BYTES } from "./signers.js";
+import { MAX_TRANSFER_BYTES, Transfer } from "./transfer.js";
+
+export const FINAL_DEPTH = 6;
+export const ACCOUNT_BYTES = 32 + 8 + 8;
+export const ACCOUNTS_PER_LEAF = 8;
+export const STATE_DEPTH = 28;
+
+const MAX_SWITCHES = 1 << 16;
+const readPath = (r: Reader) => r.list(64, r.hash);
+
+export function readHeader(r: Reader) {
+  const [fields, bytes] = r.spanned(() => ({
+    height: r.count(),
+    parent: r.hash(),
+    turn: r.take(TURN_BYTES),
+    producer: r.hash(),
+    timeMs: r.count(),
+    count: r.u32(),
+    transferRoot: r.hash(),
+    stateRoot: r.hash(),
+    history: r.hash(),
+    nextSigners: r.hash(),
+    extras: r.hash(),
+  }));
+  return { ...fields, hash: hashOf("header", bytes) };
+}
+export type Header = ReturnType<typeof readHeader>;
+
+/** A mandate matters to a client only through the header's hash of it. */
+function skipMandate(r: Reader): void {
+  r.take(TURN_BYTES);
+  r.list(8, () => [r.hash(), r.bytes(MAX_ADDRESS_BYTES)]);
+  r.take(8 + 32 + 1);
+  readCertificate(r);
+}
+
+export interface SwitchBlock {
+  header: Header;
+  next: SignerSet;
+  approval: Certificate;
+  certificate: Certificate;
+}
+
+function readSwitchBlock(r: Reader): SwitchBlock {
+  const header = readHeader(r);
+  const [change, extras] = r.spanned(() => {
+    r.optional(skipMandate);
+    return r.optional(() => ({ next: new SignerSet(r), approval: readCertificate(r) }));
+  });
+  demand(
+    change && equal(header.extras, hashOf("extras", extras)) && equal(header.nextSigners, change.next.hash),
+    `the header of block ${header.height} does not name this switch`,
+  );
+  return { header, ...change, certificate: readCertificate(r) };
+}
+
+function readSettlement(r: Reader) {
+  return {
+    anchored: r.optional(readHeader),
+    historyPath: readPath(r),
+    transaction: r.bytes(4 << 20),
+    position: r.u32(),
+    path: readPath(r),
+    baseHeaders: r.list(FINAL_DEPTH, () => r.take(80)),
+    baseTip: r.hash(),
+  };
+}
+export type Settlement = ReturnType<typeof readSettlement>;
+
+export function readReceipt(r: Reader) {
+  r.mark("QWr1");
+  return {
+    transfer: Transfer.parse(r.bytes(MAX_TRANSFER_BYTES)),
+    position: r.u32(),
+    path: readPath(r),
+    header: readHeader(r),
+    certificate: readCertificate(r),
+    settlement: r.optional(readSettlement),
+    switches: r.list(MAX_SWITCHES, readSwitchBlock),
+  };
+}
+
+export function readBalanceProof(r: Reader) {
+  r.mark("QWb1");
+  return {
+    accounts: r.count(),
+    position: r.count(),
+    leaf: r.take(ACCOUNTS_PER_LEAF * ACCOUNT_BYTES),
+    path: Array.from({ length: STATE_DEPTH }, r.hash),
+    header: readHeader(r),
+    certificate: readCertificate(r),
+    switches: r.list(MAX_SWITCHES, readSwitchBlock),
+  };
+}

@@ -1,0 +1,152 @@
+// Fetching proofs, and drawing conclusions from them alone.
+
+import type * as api from "./api.js";
+import { demand, equal, fromHex, toHex } from "./codec.js";
+import { type Gateways, notFound } from "./gateways.js";
+import type { Genesis } from "./genesis.js";
+import { parseAddress } from "./keys.js";
+import { leafHash, merkleRoot } from "./merkle.js";
+import { addTo, confirm, type Outcome, reached, reject } from "./outcome.js";
+import type { Header } from "./proofs.js";
+import { Transfer } from "./transfer.js";
+import { type Account, type Paid, type Receipt, Verifier } from "./verifier.js";
+
+/** About how many of a block's transfers cost as much to fetch and check as one receipt does. */
+const TRANSFERS_PER_RECEIPT = 100;
+/** Bounds the search for the transfer that used a nonce: a million entries. */
+const MAX_SEARCH_PAGES = 1000;
+
+export const accountPath = (address: string) => `/v1/accounts/${toHex(parseAddress(address))}`;
+
+export function checkId(id: string): string {
+  demand(/^[0-9a-f]{64}$/i.test(id), "a transfer's id has 64 hex digits");
+  return id.toLowerCase();
+}
+
+export class Prover {
+  readonly gateways: Gateways;
+  readonly genesis: Genesis;
+  readonly #verifier: Verifier;
+  /** The highest block that a proof has shown. */
+  #proven = 0;
+
+  constructor(gateways: Gateways, genesis: Genesis) {
+    this.gateways = gateways;
+    this.genesis = genesis;
+    this.#verifier = new Verifier(genesis);
+  }
+
+  newOutcome(transfer: Transfer): Outcome {
+    const outcome: Outcome = { transfer, id: transfer.id(this.genesis.chainId), status: "pending" };
+    if (transfer.fee < this.genesis.minFee) reject(outcome, "fee_too_low");
+    return outcome;
+  }
+
+  async account(address: string, paying: boolean, signal: AbortSignal): Promise<Account> {
+    const [floor, unknown] = [this.#proven, notFound("it knows no such account")];
+    try {
+      return await this.gateways.call(
+        { path: `${accountPath(address)}?proof=true`, paying },
+        signal,
+        (reply: api.Account) => {
+          if (!reply.proof) {
+            demand(reply.balance === "0" && reply.nonce === 0, "it gave a balance without a proof");
+            throw unknown;
+          }
+          const account = this.#verifier.balance(reply.proof, address);
+          demand(
+            account.height >= floor,
+            `its proof is from block ${account.height}, and block ${floor} has been seen`,
+          );
+          this.#proven = Math.max(this.#proven, account.height);
+          return account;
+        },
+      );
+    } catch (error) {
+      if (error === unknown) return { balance: 0n, nonce: 0, height: 0 };
+      throw error;
+    }
+  }
+
+  /** Waits for a status only as long as the patience, and may return a lower one. */
+  receipt(id: string, how: { wait?: Paid; paying?: boolean }, signal: AbortSignal): Promise<Receipt> {
+    return this.gateways.call({ path: `/v1/transfers/${id}/receipt`, ...how }, signal, (reply: api.Receipt) => {
+      const receipt = this.#verifier.receipt(reply.receipt);
+      demand(receipt.id === id, "its receipt is for another transfer");
+      this.#proven = Math.max(this.#proven, receipt.height);
+      return receipt;
+    });
+  }
+
+  /**
+   * Confirms transfers that are said to share a block. The first one's receipt proves the header; the
+   * rest are proven by the block's transfers, or by receipts if that is cheaper.
+   */
+  async proveConfirmed([first, ...rest]: Outcome[], signal: AbortSignal): Promise<void> {
+    if (!first) return;
+    const receipt = await this.receipt(first.id, { paying: true }, signal);
+    confirm(first, receipt);
+    if (rest.length * TRANSFERS_PER_RECEIPT < receipt.header.count) {
+      for (const outcome of rest) await this.proveConfirmed([outcome], signal);
+      return;
+    }
+    const included = await this.#blockIds(receipt.header, signal);
+    for (const outcome of rest) if (included.has(outcome.id)) confirm(outcome, receipt);
+  }
+
+  #blockIds({ height, count, transferRoot }: Header, signal: AbortSignal): Promise<Set<string>> {
+    const request = { path: `/v1/blocks/${height}?transfers=true`, transfers: count, paying: true };
+    return this.gateways.call(request, signal, (block: api.Block) => {
+      demand(block.transfers?.length === count, "its block has the wrong number of transfers");
+      const transfers = block.transfers.map((hex) => fromHex(hex));
+      demand(equal(merkleRoot(transfers.map(leafHash)), transferRoot), "its transfers are not the block's");
+      return new Set(transfers.map((bytes) => Transfer.parse(bytes).id(this.genesis.chainId)));
+    });
+  }
+
+  /**
+   * Looks for proof that a sender's transfers can never be confirmed. There are two kinds: a balance
+   * proof that shows the nonce still unused when the transfer had expired, and proof that another
+   * transfer with that nonce is confirmed. A used nonce alone proves nothing, since this very transfer
+   * may have used it.
+   */
+  async proveRejected(sender: string, claimed: Outcome[], signal: AbortSignal): Promise<void> {
+    const account = await this.account(sender, true, signal);
+    if (!account.proof) return;
+    const used = new Map<number, Outcome[]>();
+    for (const outcome of claimed) {
+      if (outcome.transfer.nonce < account.nonce) addTo(used, outcome.transfer.nonce, outcome);
+      else if (outcome.transfer.expiredAt(account.height + 1)) reject(outcome, "expired");
+    }
+    for (const users of await this.#findUsers(sender, new Set(used.keys()), signal)) {
+      await this.proveConfirmed(users, signal);
+      for (const user of users.filter((u) => reached(u.status))) {
+        for (const outcome of used.get(user.transfer.nonce) ?? []) {
+          if (outcome.id === user.id) Object.assign(outcome, user);
+          else reject(outcome, "nonce_used");
+        }
+      }
+    }
+  }
+
+  /** Returns the transfers that are said to have used some of a sender's nonces, block by block. None is proven yet. */
+  async #findUsers(sender: string, nonces: Set<number>, signal: AbortSignal): Promise<Iterable<Outcome[]>> {
+    const [blocks, key] = [new Map<number | undefined, Outcome[]>(), parseAddress(sender)];
+    const lowest = [...nonces].reduce((a, b) => Math.min(a, b), Infinity);
+    for (let page = 0, at = Infinity, cursor = ""; page < MAX_SEARCH_PAGES && at > lowest; page++) {
+      const path = `${accountPath(sender)}/transfers?limit=1000&cursor=${encodeURIComponent(cursor)}`;
+      const history = await this.gateways.call({ path, paying: true }, signal, (reply: api.History) => ({
+        next: reply.next_cursor,
+        entries: reply.transfers.map((entry) => [entry.height, Transfer.parse(entry.transfer)] as const),
+      }));
+      for (const [height, transfer] of history.entries) {
+        if (!equal(transfer.fromKey, key) || transfer.nonce >= at) continue;
+        at = transfer.nonce;
+        if (nonces.has(at)) addTo(blocks, height, this.newOutcome(transfer));
+      }
+      if (!history.next) break;
+      cursor = history.next;
+    }
+    return blocks.values();
+  }
+}

@@ -1,0 +1,95 @@
+import { Transfer } from "./transfer.js";
+
+/** A transfer that a wallet signed, and the ref of its payment if that had one. */
+export interface Signed {
+  ref?: string;
+  transfer: Transfer;
+}
+
+/** Keeps all that one wallet has signed on one chain. A wallet makes one call at a time. */
+export interface Store {
+  /** Resolves only once the records would survive a crash. */
+  save(records: Signed[]): Promise<void>;
+  /** The transfer saved under a ref. */
+  find(ref: string): Promise<Transfer | undefined>;
+  /** The transfers with this nonce or a later one, in the order they were saved. */
+  since(nonce: number): Promise<Transfer[]>;
+}
+
+/** A store that outlives no process, and the copy in memory of those that do. */
+export class MemoryStore implements Store {
+  readonly #refs = new Map<string, Transfer>();
+  readonly #transfers: Transfer[] = [];
+
+  async save(records: Signed[]): Promise<void> {
+    this.remember(records);
+  }
+
+  protected remember(records: Signed[]): void {
+    for (const { ref, transfer } of records) {
+      if (ref) this.#refs.set(ref, transfer);
+      this.#transfers.push(transfer);
+    }
+  }
+
+  async find(ref: string): Promise<Transfer | undefined> {
+    return this.#refs.get(ref);
+  }
+
+  async since(nonce: number): Promise<Transfer[]> {
+    return this.#transfers.filter((transfer) => transfer.nonce >= nonce);
+  }
+}
+
+const RECORDS = "records";
+
+const settled = <T>(request: IDBRequest<T>) =>
+  new Promise<T>((resolve, reject) => {
+    request.onsuccess = () => resolve(request.result);
+    request.onerror = () => reject(request.error);
+  });
+
+/** A store for browsers, in IndexedDB. One tab at a time can have it open. */
+export class BrowserStore extends MemoryStore {
+  readonly #database: IDBDatabase;
+  readonly #unlock: () => void;
+
+  private constructor(database: IDBDatabase, unlock: () => void) {
+    super();
+    this.#database = database;
+    this.#unlock = unlock;
+  }
+
+  /** Opens or creates a store, waiting while another tab has it. Name it for the chain and the account. */
+  static async open(name: string, { signal }: { signal?: AbortSignal } = {}): Promise<BrowserStore> {
+    const unlock = await new Promise<() => void>((locked, failed) => {
+      navigator.locks.request(`quillway/${name}`, { signal }, () => new Promise<void>(locked)).catch(failed);
+    });
+    try {
+      const opening = indexedDB.open(`quillway/${name}`);
+      opening.onupgradeneeded = () => opening.result.createObjectStore(RECORDS, { autoIncrement: true });
+      const store = new BrowserStore(await settled(opening), unlock);
+      const rows = await settled(store.#database.transaction(RECORDS).objectStore(RECORDS).getAll());
+      store.remember(rows.map(({ ref, hex }) => ({ ref, transfer: Transfer.parse(hex) })));
+      return store;
+    } catch (error) {
+      unlock();
+      throw error;
+    }
+  }
+
+  override async save(records: Signed[]): Promise<void> {
+    const transaction = this.#database.transaction(RECORDS, "readwrite", { durability: "strict" });
+    for (const { ref, transfer } of records) transaction.objectStore(RECORDS).add({ ref, hex: transfer.hex });
+    await new Promise((resolve, reject) => {
+      transaction.oncomplete = resolve;
+      transaction.onabort = () => reject(transaction.error);
+    });
+    this.remember(records);
+  }
+
+  close(): void {
+    this.#database.close();
+    this.#unlock();
+  }
+}

@@ -1,0 +1,253 @@
+import { MAX_BATCH } from "./api.js";
+import type { Client } from "./client.js";
+import { demand, equal, utf8 } from "./codec.js";
+import { type Deadline, sleep, within } from "./deadline.js";
+import { parseAddress, type PrivateKey } from "./keys.js";
+import { addTo, checkGoal, type Outcome, type SendOptions } from "./outcome.js";
+import type { Prover } from "./prover.js";
+import type { Signed, Store } from "./store.js";
+import { post, pursue } from "./submit.js";
+import { memoBytes, type Terms, Transfer } from "./transfer.js";
+import type { Account } from "./verifier.js";
+
+const MAX_REF_BYTES = 256;
+/** How many transfers are signed before timers and the page get a turn. */
+const SIGNATURES_PER_TASK = 128;
+
+/** An order to a wallet. A fee below the genesis's `min_fee` is raised to it. */
+export interface Payment extends Terms {
+  /**
+   * Your own name for the payment, such as an order number. It is not sent. A wallet signs one transfer
+   * for each ref, ever: ordering it again only finds out what became of the first.
+   */
+  ref?: string;
+}
+
+export class InsufficientFundsError extends Error {
+  override name = "InsufficientFundsError";
+}
+
+/** The ref already names another payment. */
+export class RefReusedError extends Error {
+  override name = "RefReusedError";
+}
+
+const larger = (a: bigint, b: bigint) => (a > b ? a : b);
+
+/**
+ * Pays from one account, writing each transfer down before it leaves. Calls may overlap. It must be the
+ * only wallet that uses its key: two would sign the same nonces. `Client.wallet` makes one.
+ */
+export class Wallet {
+  readonly address: string;
+  readonly #client: Client;
+  readonly #prover: Prover;
+  readonly #key: PrivateKey;
+  readonly #store: Store;
+
+  /** The newest that was proven. */
+  #account: Account = { balance: 0n, nonce: 0, height: 0 };
+  /** By nonce, what was signed and could still be confirmed. A nonce has a second transfer only after `cancel`. */
+  readonly #open = new Map<number, Transfer[]>();
+  /** Whether #open has all that the store has. */
+  #loaded = false;
+  /** The store held open transfers, which may never have been sent. */
+  #leftOver = false;
+  #unblocking = false;
+  #lastTurn: Promise<unknown> = Promise.resolve();
+
+  constructor(client: Client, prover: Prover, key: PrivateKey, store: Store) {
+    this.address = key.address;
+    this.#client = client;
+    this.#prover = prover;
+    this.#key = key;
+    this.#store = store;
+  }
+
+  /**
+   * Pays, and waits until the payment is proven confirmed or rejected, or the deadline comes.
+   *
+   * If it throws, it sent nothing. A timeout does not throw: the outcome is then `pending`, and `send`
+   * with the same ref takes it up again.
+   */
+  async send(payment: Payment, options: SendOptions = {}): Promise<Outcome> {
+    return (await this.sendAll([payment], options))[0]!;
+  }
+
+  /** `send` for many payments, with outcomes in their order. It signs all or none. */
+  sendAll(payments: Payment[], options: SendOptions = {}): Promise<Outcome[]> {
+    return within(options, async (signal) => {
+      checkGoal(options.wait);
+      const transfers = await this.#sign(payments, signal);
+      if (this.#leftOver) await this.#unblock(signal);
+      return pursue(this.#prover, transfers, options, signal, () => this.#unblock(signal));
+    });
+  }
+
+  /**
+   * Races a pending transfer with a payment of 1 to the wallet itself, under the same nonce, and returns
+   * what became of the transfer: rejected, or confirmed after all.
+   */
+  cancel(transfer: Transfer, deadline: Deadline = {}): Promise<Outcome> {
+    return within(deadline, async (signal) => {
+      demand(transfer.from === this.address, "only a transfer's sender can cancel it");
+      const before = await this.#client.check(transfer, { signal });
+      if (before.status !== "pending") return before;
+      const rival = this.#filler(transfer.nonce);
+      await this.#inTurn(() => this.#save([{ transfer: rival }]));
+      await pursue(this.#prover, [rival], {}, signal, () => this.#unblock(signal));
+      return this.#client.check(transfer, { signal }).catch(() => before);
+    });
+  }
+
+  /** Runs work once all earlier work has ended. The store, #account and #open are used only in a turn. */
+  #inTurn<T>(work: () => Promise<T>): Promise<T> {
+    const turn = this.#lastTurn.then(work);
+    this.#lastTurn = turn.catch(() => undefined);
+    return turn;
+  }
+
+  /** Returns each payment's transfer, which is in the store by then. */
+  async #sign(payments: Payment[], signal: AbortSignal): Promise<Transfer[]> {
+    checkRefs(payments);
+    // What was all signed before needs no gateway: its outcome is pending at worst, never an error.
+    const earlier = await this.#inTurn(() => this.#recall(payments));
+    if (earlier.every((transfer) => transfer !== undefined)) return earlier;
+    const account = await this.#prover.account(this.address, true, signal);
+    return this.#inTurn(async () => {
+      await this.#review(account);
+      // Again, since an overlapping call may have signed for the same refs.
+      return this.#signMissing(payments, await this.#recall(payments));
+    });
+  }
+
+  async #recall(payments: Payment[]): Promise<(Transfer | undefined)[]> {
+    const transfers = [];
+    for (const p of payments) {
+      const t = p.ref ? await this.#store.find(p.ref) : undefined;
+      if (
+        t &&
+        !(
+          equal(t.fromKey, this.#key.publicKey) &&
+          equal(t.toKey, parseAddress(p.to)) &&
+          t.amount === BigInt(p.amount) &&
+          equal(t.memo, memoBytes(p))
+        )
+      ) {
+        throw new RefReusedError(`the ref "${p.ref}" already names another payment, of ${t.amount} to ${t.to}`);
+      }
+      transfers.push(t);
+    }
+    return transfers;
+  }
+
+  /**
+   * Gives each new payment the lowest free nonce. It signs nothing that the balance does not cover, since
+   * that would hold up every later nonce, and go through whenever funds came.
+   */
+  async #signMissing(payments: Payment[], transfers: (Transfer | undefined)[]): Promise<Transfer[]> {
+    const { chainId, minFee } = this.#prover.genesis;
+    const records: Signed[] = [];
+    let { nonce, height } = this.#account;
+    for (const [i, p] of payments.entries()) {
+      if (transfers[i]) continue;
+      demand(
+        !p.validUntil || p.validUntil > height,
+        `payment ${i + 1} is valid until block ${p.validUntil}, and the chain is at ${height}`,
+      );
+      while (this.#open.has(nonce)) nonce++;
+      const transfer = Transfer.sign(chainId, this.#key, { ...p, fee: larger(p.fee ?? 0n, minFee), nonce: nonce++ });
+      transfers[i] = transfer;
+      if (records.push({ ref: p.ref, transfer }) % SIGNATURES_PER_TASK === 0) await sleep(0);
+    }
+    const [cost, free] = [records.reduce((sum, r) => sum + r.transfer.cost, 0n), this.#spendable()];
+    if (cost > free) throw new InsufficientFundsError(`${this.address} has ${free} to spend, and this needs ${cost}`);
+    await this.#save(records);
+    return transfers as Transfer[];
+  }
+
+  /** The balance less what open transfers may take. */
+  #spendable(): bigint {
+    let free = this.#account.balance;
+    for (const rivals of this.#open.values()) free -= rivals.map((t) => t.cost).reduce(larger);
+    return larger(free, 0n);
+  }
+
+  /** Brings the open transfers up to date. A nonce is freed only by proof that its transfer expired. */
+  async #review(account: Account): Promise<void> {
+    if (account.proof && account.height >= this.#account.height) this.#account = account;
+    const { nonce: next, height } = this.#account;
+    if (!this.#loaded) {
+      const stored = await this.#store.since(next);
+      for (const transfer of stored) this.#hold(transfer);
+      [this.#loaded, this.#leftOver] = [true, stored.length > 0];
+    }
+    for (const [nonce, rivals] of this.#open) {
+      const live = rivals.filter((transfer) => nonce >= next && !transfer.expiredAt(height + 1));
+      if (live.length > 0) this.#open.set(nonce, live);
+      else this.#open.delete(nonce);
+    }
+  }
+
+  #hold(transfer: Transfer): void {
+    if (!this.#open.get(transfer.nonce)?.some((held) => equal(held.bytes, transfer.bytes)))
+      addTo(this.#open, transfer.nonce, transfer);
+  }
+
+  /** Must succeed before a transfer may leave. */
+  async #save(records: Signed[]): Promise<void> {
+    if (records.length === 0) return;
+    try {
+      await this.#store.save(records);
+    } catch (cause) {
+      this.#loaded = false; // it may have kept some, whose nonces are then taken
+      throw new Error(`the payment may have been stored, so try again only with the same ref: ${cause}`, { cause });
+    }
+    for (const { transfer } of records) this.#hold(transfer);
+  }
+
+  /** Uses up a nonce and moves no money, but for the least fee. */
+  #filler(nonce: number): Transfer {
+    const { chainId, minFee } = this.#prover.genesis;
+    return Transfer.sign(chainId, this.#key, { to: this.address, amount: 1n, fee: minFee, nonce });
+  }
+
+  /** Sends what a payment may be queued behind: earlier transfers that nobody waits for, and that a gateway may have lost. */
+  async #unblock(signal: AbortSignal): Promise<void> {
+    if (this.#unblocking) return;
+    [this.#unblocking, this.#leftOver] = [true, false];
+    try {
+      const account = await this.#prover.account(this.address, true, signal);
+      const queue = await this.#inTurn(() => this.#review(account).then(() => this.#queue()));
+      if (queue.length > 0) await post(this.#prover, queue, undefined, signal);
+    } catch {
+      // This costs only time: a payment that is still stuck calls it again.
+    } finally {
+      this.#unblocking = false;
+    }
+  }
+
+  /** Returns the first batch of open transfers, having filled the gaps that expired ones left. */
+  async #queue(): Promise<Transfer[]> {
+    const queue: Transfer[] = [];
+    const last = [...this.#open.keys()].reduce((a, b) => Math.max(a, b), -1);
+    for (let nonce = this.#account.nonce; nonce <= last && queue.length < MAX_BATCH; nonce++) {
+      queue.push(this.#open.get(nonce)?.at(-1) ?? this.#filler(nonce));
+    }
+    await this.#save(queue.filter((t) => !this.#open.has(t.nonce)).map((transfer) => ({ transfer })));
+    return queue;
+  }
+}
+
+function checkRefs(payments: Payment[]): void {
+  const seen = new Set<string>();
+  for (const { ref } of payments) {
+    if (!ref) continue;
+    demand(
+      typeof ref === "string" && utf8(ref).length <= MAX_REF_BYTES,
+      `a ref is text of at most ${MAX_REF_BYTES} bytes`,
+    );
+    if (seen.has(ref)) throw new RefReusedError(`two payments have the ref "${ref}"`);
+    seen.add(ref);
+  }
+}

@@ -1,0 +1,300 @@
+// These share one healthy devnet. Each has an account of its own, and its own gateway to blame.
+
+import assert from "node:assert/strict";
+import { mkdirSync, readFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { after, describe, it } from "node:test";
+
+import {
+  Client,
+  InsufficientFundsError,
+  isNotFound,
+  MemoryStore,
+  type Outcome,
+  type Payment,
+  PrivateKey,
+  reached,
+  RefReusedError,
+  type Signed,
+  toHex,
+} from "../src/index.js";
+import { FileStore } from "../src/node.js";
+import { findChromium, runInBrowser } from "./browser.js";
+import { here, OPENING, PATIENCE_MS, run, startDevnet, typesOf } from "./devnet.js";
+
+const devnet = await startDevnet();
+const honest = devnet.connect();
+const { gateways, genesis } = devnet;
+
+/** Answers a request in the first gateway's place, or returns nothing to let that gateway answer. */
+type Trick = (path: string, forward: () => Promise<Response>) => Response | undefined | Promise<Response | undefined>;
+
+const saying =
+  (replies: Record<string, unknown>): Trick =>
+  (path) => {
+    const suffix = Object.keys(replies).find((s) => path.endsWith(s));
+    return suffix ? Response.json(replies[suffix]) : undefined;
+  };
+
+/**
+ * A client whose first gateway plays a trick. Its signal aborts when it posts for the n-th time, by when
+ * it has drawn every conclusion from the replies to the others. That post goes nowhere.
+ */
+function tricked(trick: Trick = () => undefined, timesOutAtPost = Infinity) {
+  const timeout = new AbortController();
+  const front: typeof fetch = async (url, init) => {
+    if (init?.method === "POST" && --timesOutAtPost === 0) timeout.abort();
+    const forward = () => fetch(url, init);
+    const { origin, pathname } = new URL(String(url));
+    return (origin === gateways[0] && !timeout.signal.aborted && (await trick(pathname, forward))) || forward();
+  };
+  return { client: new Client({ gateways, genesis, patienceMs: 1000, fetch: front }), signal: timeout.signal };
+}
+
+async function holds(address: string, balance: bigint, nonce: number, last?: Outcome): Promise<void> {
+  if (last) await honest.receipt(last.id, { wait: "confirmed" });
+  const account = await honest.account(address);
+  assert.deepEqual([account.balance, account.nonce], [balance, nonce]);
+}
+
+let accounts = 10; // the guide uses the first few
+
+/** Defines a test with a funded key, and an address that nobody has paid. */
+function promise(name: string, body: (me: PrivateKey, to: string) => Promise<void>): void {
+  const me = PrivateKey.dev(accounts++);
+  it(name, { timeout: PATIENCE_MS }, () => body(me, PrivateKey.generate().address));
+}
+
+/** Has a wallet sign and store a payment that reaches no gateway, and returns the store as a new process would find it. */
+async function strand(me: PrivateKey, payment: Payment): Promise<[Outcome, FileStore]> {
+  const [path, { client, signal }] = [join(devnet.dir, "stores", me.address), tricked(undefined, 1)];
+  const store = await FileStore.open(path);
+  const outcome = await client.wallet(me, store).send(payment, { signal });
+  assert.equal(outcome.status, "pending");
+  await store.close();
+  return [outcome, await FileStore.open(path)];
+}
+
+describe("a client", () => {
+  after(() => devnet.stop());
+
+  it("has the types of the gateway's present OpenAPI description", async () => {
+    assert.ok(
+      readFileSync(here("src/openapi.ts"), "utf8") === (await typesOf(gateways[0])),
+      "the API has changed; run `npm run generate` in sdk/typescript",
+    );
+  });
+
+  promise("gives overlapping payments a nonce each, and pays a ref once", async (me, to) => {
+    const wallet = honest.wallet(me);
+    const outcomes = await Promise.all(
+      Array.from({ length: 10 }, (_, i) => wallet.send({ ref: `${i >> 1}`, to, amount: 1n })),
+    );
+    outcomes.forEach((outcome, i) => assert.equal(outcome.receipt?.id, outcomes[i ^ 1]?.id));
+    await assert.rejects(wallet.send({ ref: "0", to, amount: 2n }), RefReusedError);
+    await holds(me.address, OPENING - 5n, 5);
+  });
+
+  promise("pays once though replies are lost", async (me, to) => {
+    const { client, signal } = tricked(
+      async (path, forward) => (path.endsWith("/batch") ? forward().then(() => Response.error()) : undefined),
+      2,
+    );
+    const outcome = await client.wallet(me).send({ to, amount: 5n }, { signal });
+    assert.equal(outcome.status, "pending");
+    await holds(to, 5n, 0, outcome);
+    assert.ok(reached((await honest.check(outcome.transfer)).status));
+    assert.ok(reached((await honest.lookup(outcome.id))?.status));
+  });
+
+  promise("carries on after a crash, and signs nothing that it cannot cover", async (me, to) => {
+    const payment = { ref: "first", to, amount: OPENING - 10n };
+    const [stranded, store] = await strand(me, payment);
+    assert.equal((await honest.check(stranded.transfer)).status, "pending");
+    assert.equal(await honest.lookup(stranded.id), undefined);
+    const [wallet, six] = [honest.wallet(me, store), { to, amount: 6n }];
+    await assert.rejects(wallet.sendAll([six, six]), InsufficientFundsError);
+    assert.equal((await wallet.send(six)).receipt?.transfer.nonce, 1);
+    assert.equal((await wallet.send(payment)).receipt?.id, stranded.id);
+    await holds(me.address, 4n, 2);
+    await store.close();
+  });
+
+  promise("drops a stored line that a crash cut short, and refuses any other damage", async (me, to) => {
+    await (await strand(me, { ref: "rent", to, amount: 1n }))[1].close();
+    const path = join(devnet.dir, "stores", me.address);
+    const line = readFileSync(path, "utf8");
+    for (const damaged of [line.replace("rent", "rant"), line.replace("\n", "x")]) {
+      writeFileSync(path, damaged);
+      await assert.rejects(FileStore.open(path), /is damaged/);
+    }
+    writeFileSync(path, line + line.slice(0, -1));
+    await (await FileStore.open(path)).close();
+    assert.equal(readFileSync(path, "utf8"), line);
+  });
+
+  promise("sends nothing that it could not store", async (me, to) => {
+    for (const keeps of [false, true]) {
+      let failures = 1;
+      class ShakyStore extends MemoryStore {
+        override async save(records: Signed[]) {
+          if (keeps || failures < 1) await super.save(records);
+          if (failures-- > 0) throw new Error("disk full");
+        }
+      }
+      const [wallet, payment] = [honest.wallet(me, new ShakyStore()), { ref: "a", to, amount: 10n }];
+      await assert.rejects(wallet.send(payment), /disk full/);
+      for (const p of [{ to, amount: 1n }, payment]) assert.ok(reached((await wallet.send(p)).status));
+    }
+    await holds(me.address, OPENING - 22n, 4);
+  });
+
+  promise("proves expiry and fills the gap", async (me, to) => {
+    const [expired, store] = [devnet.sign(me, { to, amount: 100n, nonce: 0, validUntil: 1 }), new MemoryStore()];
+    await store.save([
+      { transfer: expired },
+      { ref: "queued", transfer: devnet.sign(me, { to, amount: 5n, nonce: 1 }) },
+    ]);
+    assert.equal((await honest.submit([expired]))[0]?.reason, "expired");
+    assert.ok(reached((await honest.wallet(me, store).send({ ref: "queued", to, amount: 5n })).status));
+    await holds(me.address, OPENING - 5n, 2);
+  });
+
+  promise("pays in bulk, proves which of two rivals won, and cancels", async (me, to) => {
+    const [wallet, progress] = [honest.wallet(me), [] as number[]];
+    const payments = Array.from({ length: 1100 }, (_, i) => ({ to, amount: 1n, memo: `row ${i}` }));
+    const outcomes = await wallet.sendAll(payments, { onProgress: (decided) => progress.push(decided) });
+    assert.ok(outcomes.every((outcome) => reached(outcome.status)));
+    assert.equal(progress.at(-1), 1100);
+    assert.deepEqual(
+      (await honest.history(to, { memo: "row 7" })).transfers.map((t) => t.id),
+      [outcomes[7]?.id],
+    );
+    // The winner is more than a page back in its sender's history.
+    const [loser] = await honest.submit([devnet.sign(me, { to, amount: 2n, nonce: 3 })]);
+    assert.deepEqual([loser?.status, loser?.reason], ["rejected", "nonce_used"]);
+    assert.ok(reached((await wallet.cancel(outcomes[0]!.transfer)).status));
+    assert.equal((await wallet.cancel(devnet.sign(me, { to, amount: 5n, nonce: 1100 }))).status, "rejected");
+    await holds(me.address, OPENING - 1100n, 1101);
+  });
+
+  promise("believes no false confirmation, block or rejection", async (me, to) => {
+    const paid = await honest.wallet(me).send({ to, amount: 1n });
+    const [open, rival] = [
+      devnet.sign(me, { to, amount: 5n, nonce: 1, validUntil: 2 ** 40 }),
+      devnet.sign(me, { to, amount: 2n, nonce: 0 }),
+    ];
+    const [confirmed, receipt] = [{ status: "final", height: paid.height }, toHex(paid.receipt!.bytes)];
+    const statuses = async (results: object[], more: Record<string, unknown>) => {
+      const { client, signal } = tricked(saying({ "/batch": { results }, ...more }), 2);
+      return (await client.submit([paid.transfer, open], { signal })).map(
+        (outcome) => reached(outcome.status) || outcome.status,
+      );
+    };
+    for (const lie of [receipt, receipt.replace(paid.transfer.hex, open.hex)]) {
+      assert.deepEqual(await statuses([{ status: "pending" }, confirmed], { "/receipt": { receipt: lie } }), [
+        "pending",
+        "pending",
+      ]);
+    }
+    assert.deepEqual(
+      await statuses([confirmed, confirmed], { [`/blocks/${paid.height}`]: { transfers: [open.hex] } }),
+      [true, "pending"],
+    );
+    const history = { transfers: [{ transfer: rival.hex, height: paid.height }] };
+    assert.deepEqual(await statuses([{ status: "rejected" }, { code: "expired" }], { "/transfers": history }), [
+      "pending",
+      "pending",
+    ]);
+  });
+
+  promise("believes no false or stale balance", async (me, to) => {
+    const stale = toHex((await honest.account(me.address)).proof!);
+    const paid = await honest.wallet(me).send({ to, amount: 1n });
+    const key = toHex(me.publicKey);
+    const forged = toHex((await honest.account(me.address)).proof!).replace(`${key}00`, `${key}01`);
+    for (const lie of [{ balance: "0", nonce: 0 }, { balance: "7", nonce: 0 }, { proof: stale }, { proof: forged }]) {
+      const { client } = tricked(saying({ [key]: lie }));
+      await client.receipt(paid.id, { wait: "confirmed" });
+      assert.equal((await client.account(me.address)).balance, OPENING - 1n);
+    }
+    assert.deepEqual(await honest.account(PrivateKey.generate().address), { balance: 0n, nonce: 0, height: 0 });
+  });
+
+  promise("gets past a gateway that swallows transfers and forges tokens", async (me, to) => {
+    const headers = { "Quillway-Seen": "00000000ffffffff-ff" };
+    const { client } = tricked((path) =>
+      path.endsWith("/batch") ? Response.json({ results: [{ status: "pending" }] }, { headers }) : undefined,
+    );
+    assert.ok(reached((await client.wallet(me).send({ to, amount: 5n })).status));
+  });
+
+  promise("credits no invented or repeated payment", async (me, to) => {
+    const [first] = await honest.wallet(me).sendAll([1n, 2n, 3n].map((amount) => ({ to, amount })));
+    const lies = [first!.transfer, first!.transfer, devnet.sign(me, { to, amount: 1000n, nonce: 9 })];
+    const stream = lies.map((t) => `id: 1\nevent: transfer\ndata: {"transfer":"${t.hex}"}\n\n`).join("");
+    const amounts = [];
+    for await (const receipt of tricked((path) =>
+      path.endsWith("/events") ? new Response(stream) : undefined,
+    ).client.incoming(to)) {
+      if (amounts.push(receipt.transfer.amount) === 3) break;
+    }
+    assert.deepEqual(amounts, [1n, 2n, 3n]);
+  });
+
+  it("carries the read token, and takes only the genesis it asked for", async () => {
+    const sent: (string | null)[] = [];
+    const watching: typeof fetch = (url, init) => (
+      sent.push(new Headers(init?.headers).get("Quillway-Seen")),
+      fetch(url, init)
+    );
+    const client = await Client.connect({ gateways, chainId: genesis.chainId, fetch: watching });
+    await client.status();
+    const token = client.token;
+    await client.status();
+    assert.equal(sent.at(-1), token);
+    await assert.rejects(Client.connect({ gateways, chainId: "00".repeat(32) }), isNotFound);
+  });
+
+  it("does what the guide's examples say", { timeout: PATIENCE_MS }, async () => {
+    const guide = readFileSync(here("../../docs/wallets.md"), "utf8");
+    const program = [...guide.matchAll(/^```ts\n(.*?)^```/gms)].map((block) => block[1]).join("\n");
+    mkdirSync(here("dist/guide"), { recursive: true });
+    writeFileSync(here("dist/guide/guide.ts"), program);
+    const flags = "--strict --skipLibCheck --module nodenext --target es2022".split(" ");
+    await run(here("node_modules/.bin/tsc"), [...flags, "dist/guide/guide.ts"], { cwd: here("") }).catch((e) =>
+      assert.fail(e.stdout),
+    );
+    const env = {
+      ...process.env,
+      QUILLWAY_GATEWAYS: gateways.join(),
+      QUILLWAY_GENESIS: join(devnet.dir, "genesis.json"),
+    };
+    const { stdout } = await run(process.execPath, [here("dist/guide/guide.js")], { cwd: devnet.dir, env });
+    assert.deepEqual(
+      stdout.trim().split("\n"),
+      [...program.matchAll(/\/\/ prints: (.*)/g)].map((line) => line[1]),
+    );
+  });
+
+  const chromium = findChromium();
+  it(
+    "works in a browser, and remembers across a reload",
+    { skip: !chromium && "there is no Chromium", timeout: PATIENCE_MS },
+    async () => {
+      const to = PrivateKey.generate().address;
+      const report = await runInBrowser(chromium!, devnet.dir, {
+        gateways: gateways.join(),
+        chainId: genesis.chainId,
+        to,
+      });
+      assert.deepEqual(report, {
+        status: "final",
+        sameTransfer: true,
+        credited: "250",
+        balance: "250",
+        hasToken: true,
+      });
+    },
+  );
+});

@@ -1,0 +1,71 @@
+// A real devnet for tests.
+
+import { execFile, spawn } from "node:child_process";
+import { once } from "node:events";
+import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { createServer, type RequestListener, type Server } from "node:http";
+import type { AddressInfo } from "node:net";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
+
+import openapiTS, { astToString } from "openapi-typescript";
+
+import { Client, Genesis, PrivateKey, type Terms, Transfer } from "../src/index.js";
+
+/** The path of a file, from the package's folder. */
+export const here = (path: string) => fileURLToPath(new URL(`../../${path}`, import.meta.url));
+export const run = promisify(execFile);
+
+/** Long enough for a busy machine; tests wait for conditions, not for this. */
+export const PATIENCE_MS = 180_000;
+export const OPENING = 100_000_000_000n;
+
+const SHAPE = "--signers 4 --producers 2 --accounts 100 --block-interval 250ms --base-interval 1s".split(" ");
+
+export async function startDevnet() {
+  const dir = mkdtempSync(join(tmpdir(), "quillway-sdk-"));
+  const child = spawn(here("dist/quillway"), ["devnet", "--dir", dir, ...SHAPE], {
+    stdio: ["ignore", "ignore", "pipe"],
+    env: { ...process.env, HOME: dir, XDG_CACHE_HOME: dir }, // or wallet commands would take it for the user's own
+  });
+  const exited = once(child, "exit");
+  let log = "";
+  child.stderr.on("data", (chunk) => (log += chunk));
+  process.on("exit", () => child.kill());
+  while (!existsSync(join(dir, "devnet.json"))) {
+    if (child.exitCode !== null) throw new Error(`the devnet did not start: ${log}`);
+    await sleep(50);
+  }
+  const gateways: [string, string] = JSON.parse(readFileSync(join(dir, "devnet.json"), "utf8")).gateways;
+  const genesis = new Genesis(readFileSync(join(dir, "genesis.json"), "utf8"));
+  return {
+    dir,
+    gateways,
+    genesis,
+    connect: (...urls: string[]) => new Client({ gateways: urls.length ? urls : gateways, genesis, patienceMs: 1000 }),
+    sign: (from: PrivateKey, terms: Terms & { nonce: number }) => Transfer.sign(genesis.chainId, from, terms),
+    fault: (line: string) => run(here("dist/quillway"), ["fault", "--dir", dir, ...line.split(" ")]),
+    async stop() {
+      child.kill();
+      await exited;
+      rmSync(dir, { recursive: true });
+      if (log.includes("a node died")) throw new Error(log);
+    },
+  };
+}
+export type Devnet = Awaited<ReturnType<typeof startDevnet>>;
+
+/** What src/openapi.ts must hold. */
+export async function typesOf(gateway: string): Promise<string> {
+  const types = astToString(await openapiTS(await (await fetch(`${gateway}/openapi.json`)).text()));
+  return `// Made from a gateway's /openapi.json by \`npm run generate\`. Do not edit.\n\n${types}`;
+}
+
+export async function serve(listener: RequestListener): Promise<{ url: string; server: Server }> {
+  const server = createServer(listener).listen(0, "127.0.0.1");
+  await once(server, "listening");
+  return { url: `http://127.0.0.1:${(server.address() as AddressInfo).port}`, server };
+}

@@ -1,0 +1,31 @@
+// A web wallet that pays, reloads, orders the same payment again, and sees it credited.
+
+import { BrowserStore, Client, PrivateKey } from "../src/index.js";
+
+async function main(): Promise<object | undefined> {
+  const { gateways, chainId, to } = Object.fromEntries(new URLSearchParams(location.search)) as Record<
+    "gateways" | "chainId" | "to",
+    string
+  >;
+  const client = await Client.connect({ gateways: gateways.split(","), chainId });
+  const wallet = client.wallet(PrivateKey.dev(9), await BrowserStore.open(chainId));
+  const { id } = await wallet.send({ ref: "order-1", to, amount: 250n });
+  const first = sessionStorage.getItem("id");
+  if (!first) {
+    sessionStorage.setItem("id", id);
+    return void location.reload();
+  }
+  for await (const { status, transfer } of client.incoming(to, { wait: "final" })) {
+    const { balance } = await client.account(to);
+    return {
+      status,
+      sameTransfer: id === first,
+      credited: `${transfer.amount}`,
+      balance: `${balance}`,
+      hasToken: client.token !== "",
+    };
+  }
+}
+
+const report = await main().catch((error) => ({ error: String(error) }));
+if (report) await fetch("/", { method: "POST", body: JSON.stringify(report) });
