@@ -18,6 +18,7 @@ import (
 const (
 	chunkPeriod     = 50 * time.Millisecond
 	chunksPerPeriod = 2 // paces a backlog, so that it does not overflow the queues to the relays
+	spareChunks     = 8 // at the end of a stream, kept for restarts
 )
 
 // A Builder fills, streams and seals a producer's blocks. Its orders never block, so the rules
@@ -115,7 +116,7 @@ func (b *Builder) Run(ctx context.Context) error {
 		b.mu.Unlock()
 
 		if mandate == nil {
-			b.open = nil
+			b.open = b.open.void()
 			continue
 		}
 		tip, history := b.follow(mandate)
@@ -126,6 +127,15 @@ func (b *Builder) Run(ctx context.Context) error {
 			}
 		}
 	}
+}
+
+// void keeps only the block's place in its stream. After a switch block the same turn may be taken
+// up again, and peers still have the chunks.
+func (f *filling) void() *filling {
+	if f == nil || f.draft == nil {
+		return f
+	}
+	return &filling{mandate: f.mandate, height: f.height, chunks: f.chunks, voided: f.voided + len(f.transfers)}
 }
 
 // follow starts the open block again if its turn has ended, or if it no longer leads on from the tip.
@@ -150,6 +160,9 @@ func (b *Builder) fill(tip *ledger.Tip) {
 	b.mu.Lock()
 	limit := b.window.limit(id, tip.Signers) - f.voided
 	b.mu.Unlock()
+	if f.chunks >= relay.MaxChunks-spareChunks {
+		limit = 0 // only a long stall gets here; the rest waits for the next block
+	}
 	for range chunksPerPeriod {
 		taken := b.pool.Take(f.draft, max(limit-len(f.transfers), 0), min(maxBytes-f.bytes, relay.MaxChunkBytes-1))
 		if len(taken) == 0 && !f.restart {
