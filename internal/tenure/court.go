@@ -20,6 +20,9 @@ type court struct {
 	convicted map[ledger.Key]bool
 	offers    []authoredOffer
 	forgers   map[ledger.Key]forger
+
+	doubted      map[ledger.Key]bool // peers whose charges failed, and are not heard for now
+	doubtedUntil time.Time
 }
 
 type authoredOffer struct {
@@ -47,9 +50,20 @@ func (c *court) distrusts(peer ledger.Key, now time.Time) bool {
 func (c *court) forget(peer ledger.Key) { delete(c.forgers, peer) }
 
 func (m *Machine) distrust(peer ledger.Key) {
+	if _, connected := m.findPeer(peer); !connected && !m.isSigner(peer) {
+		return // it has gone, so nothing would ever clear its entry
+	}
 	if f := m.court.forgers[peer]; !m.now.Before(f.until) {
 		m.court.forgers[peer] = forger{min(f.offences+1, maxOffences), m.now.Add(m.timing.Distrust << f.offences)}
 	}
+}
+
+// doubt spares the machine a peer's charges for a while, since each costs a pairing to refute.
+func (m *Machine) doubt(peer ledger.Key) {
+	if c := &m.court; !m.now.Before(c.doubtedUntil) {
+		c.doubted, c.doubtedUntil = map[ledger.Key]bool{}, m.now.Add(m.timing.Distrust)
+	}
+	m.court.doubted[peer] = true
 }
 
 func (c *court) lastOffer() *Offer {
@@ -102,6 +116,9 @@ func (m *Machine) compareBallots(signer ledger.Key, vote *Vote, first ballot) {
 
 // onAccusation hears charges only against those who matter, since anyone can make keys and convict them.
 func (m *Machine) onAccusation(from ledger.Key, a *Accusation) {
+	if a.Statement.Kind != ledger.KindPropose && m.court.doubted[from] && m.now.Before(m.court.doubtedUntil) {
+		return
+	}
 	if m.isSigner(a.Author) || m.mandate != nil && m.mandate.Ranking.Has(a.Author) || m.base != nil && m.base.Ranking.Has(a.Author) {
 		m.try(from, a.Evidence, false)
 	}
@@ -116,9 +133,10 @@ func (m *Machine) try(from ledger.Key, e ledger.Evidence, found bool) {
 		return
 	}
 	if !m.proves(&e) {
-		// An honest peer may pass on evidence against a vote key that has since been replaced.
-		if found || e.Statement.Kind == ledger.KindPropose || m.signers().Epoch == 0 {
+		if found || e.Statement.Kind == ledger.KindPropose {
 			m.distrust(from)
+		} else {
+			m.doubt(from) // it may be honest, and the vote key be that of an earlier or later set
 		}
 		return
 	}
