@@ -38,3 +38,18 @@
   ignored the token. Found by the audit of the `signer-change` drill. The token now always counts, and only a rival lets a gateway serve
   before it has caught up. `TestAHaltedGatewayDoesNotAnswerATokenFromAnOlderState`,
   `TestAGatewayThatIsBehindDoesNotAnswerBecauseHeadsAreWithheld`.
+- **One lying signer could slow every vote, and shut gateways out.** Members shared one queue of 1,024 messages, and strangers were
+  read only when it was empty, so a flood put 1,025 messages ahead of each vote and a starting gateway's nonce was never answered.
+  Found in review. A member now has 8 places, and strangers get one event in 64. `TestAFloodingSignerHardlyDelaysAnotherMember`,
+  `TestAFloodingSignerCannotShutGatewaysOut`.
+- **After a switch, false accusations were free, and before one, true ones could cost trust.** Each made the rules do a pairing, and
+  nobody was held to blame, since it might concern a replaced vote key; a node still at epoch 0 did blame the bearer. Found in review.
+  A failed charge now silences that peer's charges, and nothing else, for up to 4 s. `TestFalseAccusationsCannotKeepTheRulesBusy`,
+  `TestEvidenceFromALaterEpochCostsItsBearerNoTrust`.
+- **A stranger that forged and left was remembered for ever.** Its message was read after the news that it had gone. Found in review.
+  `TestStrangersThatForgeAndLeaveAreForgotten`.
+- **A censor's successor could be blamed for it.** The charge named the rules' turn, which changes a moment before the watchlist's.
+  Found in review. It now names the block's. `TestCensoringIsNeverHeldAgainstTheCensorsSuccessor`.
+- **The first block after a switch did not match its stream.** The producer stood down, took the same turn up again, and numbered its
+  chunks from 0, so every node fetched the block whole. A long stall did the same by running past the last index. Found in review.
+  `TestAStreamRestartsWhenItsTurnIsTakenUpAgain`, `TestALongStallDoesNotOverrunTheStream`.

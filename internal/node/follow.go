@@ -89,8 +89,8 @@ func (n *Node) committed(block *ledger.Block) {
 		n.pool.Committed(block)
 		n.builder.Committed(block)
 	case Signer:
-		if m := n.rules().Mandate; n.watchlist.Committed(block) && m != nil {
-			n.inbox.post(tenure.Censored{Turn: m.Turn})
+		if n.watchlist.Committed(block) {
+			n.inbox.post(tenure.Censored{Turn: block.Turn}) // the rules may be in a later turn by now
 		}
 	}
 }

@@ -6,12 +6,38 @@ import (
 	"github.com/tallyport/quillway/internal/tenure"
 )
 
+const (
+	// placesPerMember bounds the messages of one member that wait at once, and so how many of a
+	// liar's an honest vote can find ahead of it. It is more than a signer sends for one block.
+	placesPerMember = 8
+	// strangersShare gives strangers one event in so many, however busy the members keep the rules.
+	strangersShare = 64
+)
+
+// places holds a token for each of one member's messages that is waiting.
+type places chan struct{}
+
+// A letter is an event in the members' queue, and the places of its sender if it took one.
+type letter struct {
+	event  tenure.Event
+	places places
+}
+
+// open frees the letter's place.
+func (l letter) open() tenure.Event {
+	if l.places != nil {
+		<-l.places
+	}
+	return l.event
+}
+
 // inbox is the way in to the rules. A full queue makes its senders wait, in the order they came, so
 // a peer that floods slows only its own connection.
 type inbox struct {
 	local     chan tenure.Event // from this node's own parts
-	members   chan tenure.Event // from signers and ranked producers
-	strangers chan tenure.Event // from anyone else; read only when the others are empty
+	members   chan letter       // from signers and ranked producers
+	strangers chan tenure.Event // from anyone else; mostly read when the others are empty
+	looks     int               // calls of urgent, which only the loop makes
 
 	opened, closed chan struct{}
 	open, close    func()
@@ -21,7 +47,7 @@ func newInbox() inbox {
 	opened, closed := make(chan struct{}), make(chan struct{})
 	return inbox{
 		local:     make(chan tenure.Event, 256),
-		members:   make(chan tenure.Event, 1024),
+		members:   make(chan letter, 1024),
 		strangers: make(chan tenure.Event, 16),
 		opened:    opened,
 		closed:    closed,
@@ -30,11 +56,24 @@ func newInbox() inbox {
 	}
 }
 
-func (in *inbox) post(event tenure.Event) { in.postTo(in.local, event) }
+func (in *inbox) post(event tenure.Event) { enqueue(in, in.local, event) }
 
-func (in *inbox) postTo(queue chan<- tenure.Event, event tenure.Event) {
+// postLink keeps news of a link in order with the messages that came over it.
+func (in *inbox) postLink(event tenure.Event) { enqueue(in, in.members, letter{event: event}) }
+
+// postMessage takes the sender's places, or nil for a stranger.
+func (in *inbox) postMessage(message tenure.Received, sender places) {
+	if sender == nil {
+		enqueue(in, in.strangers, tenure.Event(message))
+		return
+	}
+	enqueue(in, sender, struct{}{})
+	enqueue(in, in.members, letter{message, sender})
+}
+
+func enqueue[T any](in *inbox, queue chan<- T, item T) {
 	select {
-	case queue <- event:
+	case queue <- item:
 	case <-in.closed:
 	}
 }
@@ -54,16 +93,19 @@ func (in *inbox) ready() bool {
 	}
 }
 
-// urgent returns an event that should not wait behind a stranger's, or nil.
+// urgent returns the event that should come next, or nil if at most strangers are waiting.
 func (in *inbox) urgent() tenure.Event {
+	if in.looks++; in.looks%strangersShare == 0 && len(in.strangers) > 0 {
+		return <-in.strangers
+	}
 	select {
 	case event := <-in.local:
 		return event
 	default:
 	}
 	select {
-	case event := <-in.members:
-		return event
+	case letter := <-in.members:
+		return letter.open()
 	default:
 		return nil
 	}

@@ -51,7 +51,8 @@ func (l *loop) run(ctx context.Context) error {
 			timer.Reset(time.Until(l.machine.Wake()))
 			select {
 			case event = <-l.inbox.local:
-			case event = <-l.inbox.members:
+			case letter := <-l.inbox.members:
+				event = letter.open()
 			case event = <-l.inbox.strangers:
 			case <-timer.C:
 				event = tenure.Tick{}

@@ -95,7 +95,7 @@ type Node struct {
 
 	inbox   inbox
 	wanting sync.Mutex // orders changes of members
-	members atomic.Pointer[map[ledger.Key]bool]
+	members atomic.Pointer[map[ledger.Key]places]
 	change  atomic.Pointer[ledger.Switch] // offered, and not yet in a block
 	closers []io.Closer
 
@@ -111,7 +111,7 @@ func Open(config Config) (*Node, error) {
 		config: config, self: ledger.KeyOf(config.Key), log: config.Log,
 		inbox: newInbox(), votedAt: map[ledger.Key]uint64{}, changed: make(chan struct{}),
 	}
-	n.members.Store(&map[ledger.Key]bool{})
+	n.members.Store(&map[ledger.Key]places{})
 	if err := n.openDisk(); err != nil {
 		return nil, errors.Join(err, n.close())
 	}

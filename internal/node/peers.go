@@ -32,14 +32,14 @@ func (h *handler) Up(key ledger.Key) {
 	if !h.inbox.ready() {
 		return
 	}
-	h.inbox.postTo(h.inbox.members, tenure.Connected{Peer: key})
+	h.inbox.postLink(tenure.Connected{Peer: key})
 	if h.outbox != nil {
 		h.outbox.Up(key)
 	}
 }
 
 func (h *handler) Down(key ledger.Key) {
-	h.inbox.postTo(h.inbox.members, tenure.Disconnected{Peer: key})
+	h.inbox.postLink(tenure.Disconnected{Peer: key})
 }
 
 func (h *handler) Serve(ctx context.Context, from ledger.Key, request []byte) ([]byte, error) {
@@ -80,14 +80,11 @@ func (n *Node) receiveMessage(from ledger.Key, frame []byte) error {
 	if _, asks := message.(*tenure.Query); !asks && n.chain.NeedsSnapshot() {
 		return nil // without accounts it would find every block invalid; all that matters is repeated
 	}
-	queue := n.inbox.strangers
-	if (*n.members.Load())[from] {
-		queue = n.inbox.members
-		if vote, ok := message.(*tenure.Vote); ok {
-			n.noteVote(from, vote.Height)
-		}
+	member := (*n.members.Load())[from]
+	if vote, ok := message.(*tenure.Vote); ok && member != nil {
+		n.noteVote(from, vote.Height)
 	}
-	n.inbox.postTo(queue, tenure.Received{From: from, Message: message})
+	n.inbox.postMessage(tenure.Received{From: from, Message: message}, member)
 	return nil
 }
 
@@ -133,10 +130,14 @@ func (n *Node) wantMembers() {
 	n.wanting.Lock()
 	defer n.wanting.Unlock()
 	var members []peer.Member
-	keys := map[ledger.Key]bool{}
+	former, keys := *n.members.Load(), map[ledger.Key]places{}
 	add := func(key ledger.Key, address string) {
-		if key != n.self && !keys[key] {
-			members, keys[key] = append(members, peer.Member{Key: key, Address: address}), true
+		if key == n.self || keys[key] != nil {
+			return
+		}
+		members = append(members, peer.Member{Key: key, Address: address})
+		if keys[key] = former[key]; keys[key] == nil {
+			keys[key] = make(places, placesPerMember)
 		}
 	}
 	for _, known := range n.config.Peers {

@@ -1,0 +1,201 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/internal/accounts"
+	"github.com/tallyport/quillway/internal/base/simchain"
+	"github.com/tallyport/quillway/internal/journal"
+	"github.com/tallyport/quillway/internal/peer"
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/ledgertest"
+)
+
+// A cluster is whole nodes in one process, on disks and links in memory. Tests run it in a synctest
+// bubble, so a busy machine cannot stretch its timeouts.
+type cluster struct {
+	t                 testing.TB
+	genesis           *ledger.Genesis
+	keys              *ledgertest.Signers
+	signers           []*host
+	producer, gateway *host
+
+	mu      sync.Mutex
+	sockets map[ledger.Key]*socket
+	shunned []ledger.Key
+}
+
+// A host is a node's keys and disk, and the node while it runs.
+type host struct {
+	*Node
+	cluster *cluster
+	config  Config
+	stop    func()
+}
+
+func newCluster(t testing.TB, weights ...uint64) *cluster {
+	c := &cluster{t: t, keys: ledgertest.NewSigners(0, weights...), sockets: map[ledger.Key]*socket{}}
+	c.genesis = c.keys.Genesis()
+	c.genesis.TimeMillis, c.genesis.Base = uint64(time.Now().UnixMilli()), simchain.NewGenesis(time.Hour)
+	var err error
+	c.genesis.Opening, err = accounts.DevOpening(2, ledger.DevOpening{Keyed: 2, Balance: 1000}, nil)
+	require.NoError(t, err)
+	baseChain, err := simchain.Open(simchain.Config{Genesis: c.genesis})
+	require.NoError(t, err)
+
+	add := func(role Role, key ed25519.PrivateKey, secret *ledger.VoteSecret) *host {
+		h := &host{cluster: c, stop: func() {}, config: Config{
+			Role: role, Genesis: c.genesis, FS: vfs.NewMem(), Dir: "data", VotesDir: "votes", Key: key, VoteSecret: secret,
+			Burn: 1, Source: baseChain.Source("all"), Log: slog.New(slog.DiscardHandler),
+		}}
+		h.config.Connect = func(handler peer.Handler) (peer.Network, error) { return c.plug(h.key(), handler), nil }
+		require.NoError(t, journal.Create(h.config.FS, h.config.VotesDir, h.key()))
+		t.Cleanup(func() { h.stop() })
+		return h
+	}
+	for i, key := range c.keys.Keys {
+		c.signers = append(c.signers, add(Signer, key, c.keys.Secrets[i]))
+	}
+	c.producer, c.gateway = add(Producer, ledgertest.Key("producer"), nil), add(Gateway, ledgertest.Key("gateway"), nil)
+	return c
+}
+
+func (c *cluster) hosts() []*host { return append(slices.Clone(c.signers), c.producer, c.gateway) }
+
+func (c *cluster) start() {
+	for _, h := range c.hosts() {
+		h.start()
+	}
+}
+
+func (c *cluster) until(what string, done func() bool) {
+	c.t.Helper()
+	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(10 * time.Millisecond) {
+		require.True(c.t, time.Now().Before(deadline), "gave up waiting until %s", what)
+	}
+}
+
+// confirm returns once the gateway shows a transfer as confirmed.
+func (c *cluster) confirm(nonce uint64) {
+	c.t.Helper()
+	c.until("the gateway has caught up", c.gateway.CaughtUp)
+	require.NoError(c.t, c.gateway.Outbox().Submit(c.t.Context(), []ledger.Transfer{c.payment(nonce)})[0])
+	c.until("the transfer is confirmed", func() bool { return c.gateway.nonce() > nonce })
+}
+
+func (c *cluster) payment(nonce uint64) ledger.Transfer {
+	return ledger.Payment{To: ledger.Key{1}, Amount: 1, Nonce: nonce}.Sign(c.genesis.ChainID(), ledger.DevKey(0))
+}
+
+func (h *host) key() ledger.Key { return ledger.KeyOf(h.config.Key) }
+
+func (h *host) nonce() uint64 {
+	account, _ := h.Chain().Account(ledger.KeyOf(ledger.DevKey(0)))
+	return account.Nonce
+}
+
+func (h *host) open() {
+	var err error
+	h.Node, err = Open(h.config)
+	require.NoError(h.cluster.t, err)
+}
+
+func (h *host) start() {
+	h.open()
+	ctx, cancel := context.WithCancel(context.Background())
+	ended := make(chan error)
+	go func(n *Node) { ended <- n.Run(ctx) }(h.Node)
+	h.stop = sync.OnceFunc(func() {
+		cancel()
+		require.NoError(h.cluster.t, <-ended)
+	})
+}
+
+// wipe stops the node, and leaves it only its keys.
+func (h *host) wipe() {
+	h.stop()
+	h.config.FS = vfs.NewMem()
+}
+
+// A socket joins one node to every other. All that happens to it passes through one queue.
+type socket struct {
+	cluster *cluster
+	key     ledger.Key
+	handler peer.Handler
+	arrived chan func()
+	drained chan struct{}
+}
+
+func (c *cluster) plug(key ledger.Key, handler peer.Handler) *socket {
+	s := &socket{c, key, handler, make(chan func(), 1<<12), make(chan struct{})}
+	go func() {
+		defer close(s.drained)
+		for deliver := range s.arrived {
+			deliver()
+		}
+	}()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, other := range c.sockets {
+		s.arrived <- func() { handler.Up(other.key) }
+		other.arrived <- func() { other.handler.Up(key) }
+	}
+	c.sockets[key] = s
+	return s
+}
+
+func (s *socket) Close() error {
+	s.cluster.mu.Lock()
+	delete(s.cluster.sockets, s.key)
+	for _, other := range s.cluster.sockets {
+		other.arrived <- func() { other.handler.Down(s.key) }
+	}
+	s.cluster.mu.Unlock()
+	close(s.arrived)
+	<-s.drained
+	return nil
+}
+
+func (s *socket) Send(to ledger.Key, _ peer.Lane, frame []byte) {
+	s.cluster.mu.Lock()
+	defer s.cluster.mu.Unlock()
+	if other := s.cluster.sockets[to]; other != nil && other != s {
+		other.arrived <- func() { other.handler.Receive(s.key, bytes.Clone(frame)) }
+	}
+}
+
+func (s *socket) Call(ctx context.Context, to ledger.Key, request []byte) ([]byte, error) {
+	s.cluster.mu.Lock()
+	other := s.cluster.sockets[to]
+	s.cluster.mu.Unlock()
+	if other == nil {
+		return nil, peer.ErrNotConnected
+	}
+	return other.handler.Serve(ctx, s.key, request)
+}
+
+func (s *socket) Connected() []ledger.Key {
+	s.cluster.mu.Lock()
+	defer s.cluster.mu.Unlock()
+	return slices.DeleteFunc(slices.Collect(maps.Keys(s.cluster.sockets)), func(key ledger.Key) bool { return key == s.key })
+}
+
+func (s *socket) Shun(key ledger.Key, _ time.Duration) {
+	s.cluster.mu.Lock()
+	defer s.cluster.mu.Unlock()
+	s.cluster.shunned = append(s.cluster.shunned, key)
+}
+
+func (s *socket) Want([]peer.Member)                 {}
+func (s *socket) RoundTrip(ledger.Key) time.Duration { return 0 }

@@ -1,0 +1,219 @@
+package node
+
+import (
+	"bytes"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/internal/stream"
+	"github.com/tallyport/quillway/internal/tenure"
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
+	"github.com/tallyport/quillway/ledger/ledgertest"
+)
+
+// aWhile is longer than every timeout in the rules.
+const aWhile = 20 * time.Second
+
+func TestWhatWasConfirmedSurvivesARestartOfEveryNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, 1, 1, 1)
+		c.start()
+		c.confirm(0)
+		for _, h := range c.hosts() {
+			h.stop()
+		}
+		c.start()
+		for _, h := range c.hosts() {
+			c.until("it has caught up", h.CaughtUp)
+			require.EqualValues(t, 1, h.nonce())
+		}
+		c.confirm(1)
+		for _, h := range c.hosts() {
+			require.Empty(t, h.Evidence())
+		}
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		require.Empty(t, c.shunned)
+	})
+}
+
+func TestAWipedSignerVotesOnlyOnceABlockIsSignedWithoutIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, 1, 1, 1)
+		c.start()
+		c.confirm(0)
+		c.producer.stop()
+		wiped := c.signers[0]
+		wiped.wipe()
+		for range 2 { // the loss is remembered across a restart
+			wiped.stop()
+			wiped.start()
+			time.Sleep(aWhile)
+			require.Equal(t, tenure.SittingOut, wiped.State().Phase)
+		}
+
+		c.producer.start()
+		c.until("it votes again", wiped.CaughtUp)
+		c.signers[1].stop() // so that its votes are needed
+		c.confirm(1)
+	})
+}
+
+func TestTheChainWaitsForAnOperatorToAcceptLostVotes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, 1)
+		c.start()
+		c.confirm(0)
+		wiped, intact := c.signers[0], c.signers[1]
+		accept := func(h *host) error { return AcceptLostVotes(h.config.FS, h.config.VotesDir, h.key()) }
+		wiped.wipe()
+		intact.stop()
+		c.gateway.stop()
+		require.ErrorIs(t, accept(intact), ErrVotesIntact)
+
+		for _, h := range []*host{wiped, intact, c.gateway} {
+			h.start()
+		}
+		time.Sleep(aWhile)
+		for _, h := range []*host{wiped, intact, c.gateway} {
+			require.Equal(t, tenure.Asking, h.State().Phase, "a signer that lost its votes answers nobody")
+		}
+
+		wiped.stop()
+		require.NoError(t, accept(wiped))
+		wiped.start()
+		c.confirm(1)
+	})
+}
+
+func TestTheSameProducerGoesOnAfterASwitchOfSigners(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, 1)
+		c.start()
+		c.confirm(0)
+		next := &ledger.SignerSet{Epoch: 1, Signers: c.keys.Set.Signers[1:]}
+		require.Error(t, c.gateway.OfferSwitch(&ledger.Switch{Next: next, Approval: c.keys.Certify(c.genesis.ChainID(), ledger.Approving(next), 1)}))
+		require.NoError(t, c.gateway.OfferSwitch(&ledger.Switch{Next: next, Approval: c.keys.Certify(c.genesis.ChainID(), ledger.Approving(next))}))
+		c.until("the set has changed", func() bool { return c.gateway.Chain().Tip().Signers.Epoch == 1 })
+		c.signers[0].stop()
+		c.confirm(1)
+	})
+}
+
+// The rules enter a turn a moment before the watchlist hears of it.
+func TestCensoringIsNeverHeldAgainstTheCensorsSuccessor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		n := c.signers[0]
+		n.open()
+		c.producer.open()
+		defer func() { require.NoError(t, n.close()); require.NoError(t, c.producer.close()) }()
+
+		block := c.keys.Next(c.genesis.Tip())
+		n.entered(block.Mandate)
+		n.watchlist.Receive(c.gateway.key(), append([]byte{0x32, 0, 0, 0, 1}, c.payment(0)...))
+		successor := *block.Mandate
+		successor.Turn.Attempt++
+		n.publish(tenure.State{Mandate: &successor})
+		for range 3 {
+			time.Sleep(aWhile)
+			n.committed(block)
+		}
+		require.Equal(t, tenure.Censored{Turn: block.Turn}, <-n.inbox.local)
+	})
+}
+
+func equivocation(chainID ledger.Hash) ledger.Evidence {
+	key := ledgertest.Key("producer")
+	e := ledger.Evidence{Author: ledger.KeyOf(key), Statement: ledger.Statement{Kind: ledger.KindPropose, Height: 1}, OtherHash: ledger.Hash{1}}
+	first, second := ledger.Sign(key, e.Statement.Message(chainID)), ledger.Sign(key, e.Other().Message(chainID))
+	e.Signature, e.OtherSignature = first[:], second[:]
+	return e
+}
+
+func TestEvidenceIsPassedOnAndSurvivesARestart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		c.start()
+		c.confirm(0)
+		proof := equivocation(c.genesis.ChainID())
+		(*handler)(c.signers[0].Node).Receive(ledger.Key{9}, tenure.Encode(&tenure.Accusation{Evidence: proof}))
+		c.until("the gateway has it", func() bool { return len(c.gateway.Evidence()) > 0 })
+		for _, h := range c.hosts() {
+			h.stop()
+		}
+		c.gateway.start()
+		require.Equal(t, []ledger.Evidence{proof}, c.gateway.Evidence())
+	})
+}
+
+func FuzzEvidenceFile(f *testing.F) {
+	signers := ledgertest.NewSigners(0, 1)
+	saved := cases{[]ledger.Evidence{equivocation(ledger.Hash{})}, []ledger.Mandate{*signers.Next(signers.Genesis().Tip()).Mandate}}
+	f.Add(codec.Encode(&saved), true)
+	f.Add(codec.Encode(&saved), false)
+	f.Add(codec.Encode(&saved)[:300], true)
+	f.Fuzz(func(t *testing.T, body []byte, summed bool) {
+		disk, contents := vfs.NewMem(), bytes.Clone(body)
+		if sum := ledger.LeafHash(body); summed {
+			contents = append(sum[:], body...)
+		}
+		file, err := disk.Create("evidence", vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		_, err = file.Write(contents)
+		require.NoError(t, err)
+		require.NoError(t, file.Close())
+
+		if read := openCasebook(disk, "").cases; summed && codec.Decode(body, new(cases)) == nil {
+			require.Equal(t, body, codec.Encode(&read))
+		} else {
+			require.Zero(t, read)
+		}
+	})
+}
+
+// Each frame goes to every role, from a stranger, a signer and the producer. The signer that it
+// seems to come from is not needed for a quorum.
+func FuzzFrames(f *testing.F) {
+	keys := ledgertest.NewSigners(0, 9, 1)
+	block := keys.Next(keys.Genesis().Tip())
+	proof := &tenure.Proof{Statement: ledger.Statement{Kind: ledger.KindLock, Height: 2}, Certificate: block.Mandate.Certificate}
+	for _, message := range []tenure.Message{
+		&tenure.Heartbeat{Resigned: true},
+		&tenure.Ready{Ranking: block.Mandate.Ranking, Signers: keys.Set.Hash()},
+		&tenure.Proposal{Mandate: *block.Mandate, Head: block.Head, Pledged: proof},
+		&tenure.Vote{Statement: ledger.Signing(2, ledger.Hash{1})},
+		&tenure.Status{Tip: ledger.Anchor{Height: 1<<64 - 1}, Decided: proof},
+		&tenure.Answer{},
+		&tenure.Accusation{Evidence: equivocation(ledger.Hash{})},
+	} {
+		f.Add(tenure.Encode(message))
+	}
+	f.Add(codec.Append([]byte{frameSwitch}, &ledger.Switch{Next: &ledger.SignerSet{Epoch: 1}}))
+	f.Add(codec.Append([]byte{frameProgress}, &stream.Progress{Checked: 1<<32 - 1}))
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		if len(frame) == 0 {
+			return // no link carries one
+		}
+		synctest.Test(t, func(t *testing.T) {
+			c := newCluster(t, 9, 1)
+			liar := c.signers[1].key()
+			c.signers = c.signers[:1]
+			c.start()
+			c.confirm(0)
+			for _, h := range c.hosts() {
+				for _, from := range []ledger.Key{{9}, liar, c.producer.key()} {
+					if from != h.key() {
+						(*handler)(h.Node).Receive(from, bytes.Clone(frame))
+					}
+				}
+			}
+			c.confirm(1)
+		})
+	})
+}
