@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/internal/founding"
 	"github.com/tallyport/quillway/internal/service"
 	"github.com/tallyport/quillway/internal/succession"
 	"github.com/tallyport/quillway/ledger"
@@ -95,7 +96,7 @@ type editFlags struct {
 func (f *editFlags) read() (succession.Edits, error) {
 	edits := succession.Edits{Remove: f.remove, Addresses: f.addresses, Replace: map[string]ledger.Signer{}, Weights: map[string]uint64{}}
 	for _, path := range f.add {
-		signer, err := readDocument(path, succession.ParseDescriptor)
+		signer, err := founding.ReadDescriptor(path)
 		if err != nil {
 			return edits, err
 		}
@@ -103,7 +104,7 @@ func (f *editFlags) read() (succession.Edits, error) {
 	}
 	var err error
 	for who, path := range f.replace {
-		if edits.Replace[who], err = readDocument(path, succession.ParseDescriptor); err != nil {
+		if edits.Replace[who], err = founding.ReadDescriptor(path); err != nil {
 			return edits, err
 		}
 	}
@@ -272,7 +273,7 @@ far they have got, and stops unless 70% of their weight is following the chain.`
 			}
 			height := switches[proposal.Current.Epoch].Height
 			return show(cmd, network.asJSON, map[string]any{"epoch": change.Next.Epoch, "hash": change.Next.Hash(), "height": height},
-				"Signer set %d took over after block %d. Guard the keys that left it until that block is final.\n", change.Next.Epoch, height)
+				"Signer set %d took over after block %d. Guard the keys that left it until that block is final, and then destroy them.\n", change.Next.Epoch, height)
 		}),
 	}
 	command.Flags().BoolVar(&force, "force", false, "do not ask the new signers; if they never sign, the chain stops for good")

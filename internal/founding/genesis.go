@@ -67,7 +67,7 @@ func enrol(genesis *ledger.Genesis, descriptors []string) error {
 	genesis.Signers = new(ledger.SignerSet)
 	taken := map[string]string{} // a key, name or address, and the file that has it
 	for _, path := range descriptors {
-		d, err := readDescriptor(path)
+		d, err := ReadDescriptor(path)
 		if err != nil {
 			return err
 		}
@@ -90,7 +90,8 @@ func enrol(genesis *ledger.Genesis, descriptors []string) error {
 	return nil
 }
 
-func readDescriptor(path string) (ledger.Signer, error) {
+// ReadDescriptor reads the public file that Init made for a signer or producer.
+func ReadDescriptor(path string) (ledger.Signer, error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return ledger.Signer{}, err

@@ -151,14 +151,6 @@ func ParseProposal(genesis *ledger.Genesis, data []byte) (*Proposal, error) {
 	return p, p.check()
 }
 
-// ParseDescriptor reads the public description of a signer.
-func ParseDescriptor(data []byte) (signer ledger.Signer, err error) {
-	if err := decode(data, &signer); err != nil {
-		return signer, fmt.Errorf("not a signer's descriptor: %w", err)
-	}
-	return signer, nil
-}
-
 func encode(document any) []byte {
 	data, _ := json.MarshalIndent(document, "", "  ") // it holds only text and integers
 	return append(data, '\n')

@@ -145,16 +145,12 @@ func FuzzDocuments(f *testing.F) {
 	f.Add(proposal.Bytes())
 	f.Add(bytes.Replace(proposal.Bytes(), []byte("[]"), []byte(`["00"]`), 1))
 	f.Add(approve(f, proposal, 0).Bytes())
-	f.Add(encode(heirs.Set.Signers[0]))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if p, err := ParseProposal(genesis, data); err == nil {
 			require.NotContains(t, p.Describe(), "\x1b")
 		}
 		if approval, err := ParseApproval(data); err == nil {
 			_ = proposal.NewTally().Add(approval)
-		}
-		if signer, err := ParseDescriptor(data); err == nil {
-			_, _ = Propose(genesis, nil, Edits{Add: []ledger.Signer{signer}})
 		}
 	})
 }
