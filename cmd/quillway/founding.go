@@ -194,7 +194,7 @@ balances.bin beside the genesis.`,
 }
 
 func withProgress(cmd *cobra.Command, csv string) founding.Balances {
-	sometimes := rate.Sometimes{Interval: 2 * time.Second}
+	sometimes := rate.Sometimes{Interval: 5 * time.Second}
 	sometimes.Do(func() {}) // a file that is read at once needs no progress
 	return founding.Balances{CSV: csv, Progress: func(rows uint64, share float64) {
 		sometimes.Do(func() { fmt.Fprintf(cmd.ErrOrStderr(), "read %d balances (%.0f%%)\n", rows, 100*share) })

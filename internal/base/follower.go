@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -36,6 +37,8 @@ type Follower struct {
 	config  Config
 	metrics metrics
 	store   *store // the one that Run writes; after damage, the fork's is older until this catches up
+
+	failure atomic.Pointer[error] // of the last try to read the source
 
 	mu        sync.Mutex
 	fork      *Fork
@@ -114,26 +117,32 @@ func (f *Follower) Recent(n int) []*Block {
 	return blocks
 }
 
+// Failing says why the source cannot be followed, or is nil.
+func (f *Follower) Failing() error {
+	if why := f.failure.Load(); why != nil {
+		return *why
+	}
+	return nil
+}
+
 // Run follows the source until ctx ends, and then returns nil. Only a failed write is an error.
 func (f *Follower) Run(ctx context.Context) error {
 	var known ledger.Hash
-	for failing := false; ctx.Err() == nil; {
+	for ctx.Err() == nil {
 		tip, err := f.step(ctx, known)
 		known = tip
 		switch {
 		case errors.As(err, new(diskError)):
 			return fmt.Errorf("writing the copy of the base chain in %s (is the disk full?): %w", f.config.Dir, err)
 		case err == nil:
-			if failing {
+			if f.failure.Swap(nil) != nil {
 				f.config.Log.Info("following the base chain again")
 			}
-			failing = false
 			f.metrics.sourceUp.Set(1)
 		case ctx.Err() == nil && !f.store.isBroken():
-			if !failing {
+			if f.failure.Swap(&err) == nil {
 				f.config.Log.Warn("cannot follow the base chain; check its node and the address in the config", "error", err)
 			}
-			failing = true
 			f.metrics.sourceUp.Set(0)
 			sleep(ctx, retryWait)
 		}

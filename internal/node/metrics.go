@@ -23,7 +23,7 @@ func newMetrics(registry prometheus.Registerer, n *Node) *metrics {
 	if registry != nil {
 		registry.MustRegister(collector{n})
 	}
-	return &metrics{
+	m := &metrics{
 		turns: promauto.With(registry).NewCounterVec(prometheus.CounterOpts{
 			Name: "quillway_turns_total", Help: "Turns entered, by why the one before ended.",
 		}, []string{"cause"}),
@@ -33,6 +33,11 @@ func newMetrics(registry prometheus.Registerer, n *Node) *metrics {
 			Buckets: prometheus.ExponentialBuckets(0.001, 2, 14),
 		}, []string{"stage"}),
 	}
+	// A counter that first appears at 1 hides that increase from Prometheus.
+	for cause := range ledger.CauseCensored + 1 {
+		m.turns.WithLabelValues(cause.String())
+	}
+	return m
 }
 
 // observe times the stages of a block by what goes in and out of the rules.
@@ -69,48 +74,56 @@ func (m *metrics) passed(stage string) {
 	}
 }
 
-var (
-	caughtUpDesc     = prometheus.NewDesc("quillway_caught_up", "1 once the node may vote, propose and answer.", nil, nil)
-	leadingDesc      = prometheus.NewDesc("quillway_leading", "1 while the node is the acting producer.", nil, nil)
-	blockAgeDesc     = prometheus.NewDesc("quillway_tip_age_seconds", "Time since the signed tip was sealed.", nil, nil)
-	evidenceDesc     = prometheus.NewDesc("quillway_evidence", "Proofs of lying that the node holds.", nil, nil)
-	signedWeightDesc = prometheus.NewDesc("quillway_signed_weight_ratio", "Share of weight in the tip's certificate, which closes at 70%.", nil, nil)
-	votingWeightDesc = prometheus.NewDesc("quillway_voting_weight_ratio", "Share of weight that is connected and has voted lately.", nil, nil)
-	marginDesc       = prometheus.NewDesc("quillway_quorum_margin_ratio", "Share of weight that could still be lost before blocks stop.", nil, nil)
-	votingDesc       = prometheus.NewDesc("quillway_signer_voting", "1 if the signer is connected and has voted lately.", []string{"signer", "key"}, nil)
-)
-
-// collector reads the node's state when it is scraped.
+// collector reads the node's state when it is scraped. It describes nothing in
+// advance, which a registry allows, because what it has to say depends on the role.
 type collector struct{ *Node }
 
-func (collector) Describe(descriptions chan<- *prometheus.Desc) {
-	for _, d := range []*prometheus.Desc{caughtUpDesc, leadingDesc, blockAgeDesc, evidenceDesc, signedWeightDesc, votingWeightDesc, marginDesc, votingDesc} {
-		descriptions <- d
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+// gauges is where a scrape's samples go.
+type gauges chan<- prometheus.Metric
+
+func (g gauges) set(name string, value float64, help string) { g.setFor(nil, name, value, help) }
+
+func (g gauges) setFor(labels prometheus.Labels, name string, value float64, help string) {
+	g <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, labels), prometheus.GaugeValue, value)
+}
+
+var oneIf = map[bool]float64{true: 1}
+
+func (c collector) Collect(samples chan<- prometheus.Metric) {
+	g, state, tip, view := gauges(samples), c.rules(), c.chain.Tip(), c.judge.View()
+	g.set("quillway_caught_up", oneIf[state.Phase == tenure.Active], "1 once the node may vote, propose and answer.")
+	g.set("quillway_votes_lost", oneIf[state.LostVotes], "1 while a signer that lost its vote journal sits out.")
+	g.set("quillway_leading", oneIf[state.Leading], "1 while the node is the acting producer.")
+	g.set("quillway_evidence", float64(len(c.Evidence())+len(c.FalseMandates())), "Proofs of lying that the node holds.")
+	g.set("quillway_tip_age_seconds", time.Since(tip.Time()).Seconds(), "Time since the signed tip was sealed.")
+	g.set("quillway_anchor_lag_seconds", c.Lag(view.AnchoredHeight).Seconds(), "Age of the oldest block that is not anchored.")
+	g.set("quillway_final_lag_seconds", c.Lag(view.FinalHeight).Seconds(), "Age of the oldest block that is not final.")
+	g.set("quillway_base_tip_age_seconds", time.Since(c.base.Fork().Tip().Header.Time()).Seconds(), "Age of the base tip, by its header.")
+	g.set("quillway_block_interval_seconds", tip.Genesis.BlockInterval().Seconds(), "The genesis's time between blocks.")
+	g.set("quillway_base_interval_seconds", tip.Genesis.BaseInterval().Seconds(), "The genesis's time between base blocks.")
+	if set, err := c.chain.SignersAt(tip.Height); err == nil {
+		g.set("quillway_signed_weight_ratio", float64(set.Weight(tip.Certificate.Signers))/float64(set.Total()),
+			"Share of weight in the tip's certificate, which closes at 70%.")
+	}
+	if c.config.Role != Gateway { // it is sent too few of the votes to tell
+		g.setParticipation(c.Signers())
 	}
 }
 
-func (c collector) Collect(samples chan<- prometheus.Metric) {
-	gauge := func(d *prometheus.Desc, value float64, labels ...string) {
-		samples <- prometheus.MustNewConstMetric(d, prometheus.GaugeValue, value, labels...)
-	}
-	oneIf := map[bool]float64{true: 1}
-	state, tip := c.rules(), c.chain.Tip()
-	gauge(caughtUpDesc, oneIf[state.Phase == tenure.Active])
-	gauge(leadingDesc, oneIf[state.Leading])
-	gauge(blockAgeDesc, time.Since(tip.Time()).Seconds())
-	gauge(evidenceDesc, float64(len(c.Evidence())+len(c.FalseMandates())))
-	if set, err := c.chain.SignersAt(tip.Height); err == nil {
-		gauge(signedWeightDesc, float64(set.Weight(tip.Certificate.Signers))/float64(set.Total()))
-	}
-	if c.config.Role == Gateway {
-		return // it is sent too few of the votes to tell
-	}
+func (g gauges) setParticipation(signers []Presence) {
 	var voting, total float64
-	for _, signer := range c.Signers() {
-		present := oneIf[signer.Connected && signer.Voting]
-		gauge(votingDesc, present, strings.ToValidUTF8(signer.Name, "?"), signer.Key.String())
-		voting, total = voting+present*float64(signer.Weight), total+float64(signer.Weight)
+	for _, signer := range signers {
+		total += float64(signer.Weight)
 	}
-	gauge(votingWeightDesc, voting/total)
-	gauge(marginDesc, voting/total-0.7)
+	for _, signer := range signers {
+		labels := prometheus.Labels{"signer": strings.ToValidUTF8(signer.Name, "?"), "key": signer.Key.String()}
+		present := oneIf[signer.Connected && signer.Voting]
+		g.setFor(labels, "quillway_signer_voting", present, "1 if the signer is connected and has voted lately.")
+		g.setFor(labels, "quillway_signer_weight_ratio", float64(signer.Weight)/total, "The signer's share of weight.")
+		voting += present * float64(signer.Weight)
+	}
+	g.set("quillway_voting_weight_ratio", voting/total, "Share of weight that is connected and has voted lately.")
+	g.set("quillway_quorum_margin_ratio", voting/total-0.7, "Share of weight that could still be lost before blocks stop.")
 }

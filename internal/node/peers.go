@@ -20,6 +20,7 @@ const (
 	lastPoolFrame  = 0x3f
 	frameSwitch    = 0x50
 	frameProgress  = 0x51
+	callCondition  = 0x5f
 )
 
 // shunPeriod is how long a peer stays cut off after a frame that no honest node would send.
@@ -39,12 +40,16 @@ func (h *handler) Up(key ledger.Key) {
 }
 
 func (h *handler) Down(key ledger.Key) {
+	(*Node)(h).forgetVote(key)
 	h.inbox.postLink(tenure.Disconnected{Peer: key})
 }
 
 func (h *handler) Serve(ctx context.Context, from ledger.Key, request []byte) ([]byte, error) {
 	if !h.inbox.ready() {
 		return nil, errors.New("this node is stopping")
+	}
+	if len(request) > 0 && request[0] == callCondition {
+		return codec.Encode(new((*Node)(h).Condition())), nil
 	}
 	return h.syncer.Serve(ctx, from, request)
 }

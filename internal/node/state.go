@@ -2,6 +2,7 @@ package node
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/ledger"
@@ -83,4 +84,20 @@ func (n *Node) noteVote(signer ledger.Key, height uint64) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.votedAt[signer] = height
+}
+
+// forgetVote keeps a signer that comes back unable to vote from passing for one that does.
+func (n *Node) forgetVote(signer ledger.Key) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	delete(n.votedAt, signer)
+}
+
+// Lag is the age of the block after a height, or 0 if there is none.
+func (n *Node) Lag(height uint64) time.Duration {
+	next, err := n.chain.Signed(height + 1)
+	if err != nil {
+		return 0
+	}
+	return max(time.Since(next.Time()), 0)
 }

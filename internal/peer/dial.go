@@ -23,8 +23,6 @@ const (
 	// probeInterval. Each goes on for probeLimit, in case the path is only slow.
 	probeInterval = 500 * time.Millisecond
 	probeLimit    = 4 * time.Second
-	// complainAfter is how long a member must be out of reach before the log says so.
-	complainAfter = 30 * time.Second
 )
 
 // enrol starts dialling a member. The caller holds m.mu.
@@ -58,16 +56,15 @@ func (m *Mesh) keepDialling(ctx context.Context, to *member) {
 
 // reach dials until there is a link, whoever made it. It returns nil once ctx ends.
 func (m *Mesh) reach(ctx context.Context, to *member) *link {
-	began, complained := time.Now(), false
+	began := time.Now()
+	defer to.absent.Store(nil)
 	for pause := minRedial; ; pause = min(2*pause, maxRedial) {
 		if l := m.link(to.Key); l.alive() {
 			return l
 		}
 		tried := time.Now()
-		err := m.dial(ctx, to)
-		if err != nil && !complained && time.Since(began) > complainAfter {
-			complained = true
-			m.log.Warn("cannot reach a peer, and will keep trying", "peer", to.Key, "address", to.Address, "error", err)
+		if err := m.dial(ctx, to); err != nil && time.Since(began) > complainAfter {
+			to.absent.Store(&err)
 		}
 		// The attempt counts towards the pause, so that there is no lull in probing a partition.
 		if !sleep(ctx, jitter(pause)-time.Since(tried)) || ctx.Err() != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/subtle"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -15,6 +16,7 @@ type member struct {
 	passes     func() (passes, error) // computed on first use
 	handshakes *rate.Limiter
 	dismiss    context.CancelFunc
+	absent     atomic.Pointer[error] // why, once it has long been out of reach
 
 	// Handshakes are most of what it costs to form a mesh, so two members avoid making them both ways
 	// at once. This only saves work: join settles the crossings that remain.

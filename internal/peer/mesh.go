@@ -72,6 +72,7 @@ func Listen(config Config, handler Handler) (*Mesh, error) {
 	_, _ = rand.Read(m.life[:]) // it never fails
 	m.ctx, m.stop = context.WithCancel(context.Background())
 	m.workers.Go(m.keepBeating)
+	m.workers.Go(m.keepReportingAbsence)
 	if m.listener != nil {
 		m.workers.Go(m.keepAccepting)
 	}

@@ -42,7 +42,7 @@ type Config struct {
 	Listen    string `toml:"listen,omitempty" comment:"Where to listen for peers, as host:port. A gateway needs it only for other gateways."`
 	Advertise string `toml:"advertise,omitempty" comment:"Where signers and gateways reach this producer. It goes into its commitments."`
 	API       string `toml:"api,omitempty" comment:"Where to serve HTTP to wallets and the explorer, or, for the base chain, to nodes."`
-	Admin     string `toml:"admin,omitempty" comment:"Optional: where to serve /metrics, /healthz, /readyz, /state and /debug/pprof. Keep it private."`
+	Admin     string `toml:"admin,omitempty" comment:"Optional: where to serve the doctor, /metrics, /healthz, /readyz, /state and /debug/pprof. Keep it private."`
 
 	Burn      uint64 `toml:"burn,omitempty" comment:"What this producer burns in each commitment. Its chance of a tenure follows its burn."`
 	Balances  string `toml:"balances,omitempty" comment:"Optional: the opening balances, read at the first start. Without them it asks its peers."`

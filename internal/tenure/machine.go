@@ -258,11 +258,14 @@ type State struct {
 	Mandate *ledger.Mandate // nil if no turn is open under the present signer set
 	Leading bool
 	Trouble ledger.Cause // why the turn should end; CauseElected when it should not
+
+	LostVotes bool
 }
 
 // State describes the machine as of its last step.
 func (m *Machine) State() State {
 	state := State{Phase: m.recovery.phase, Height: m.tip.Height, Target: m.target(), Leading: m.lead != nil, Trouble: m.watch.cause}
+	state.LostVotes = m.record.Lost
 	if m.inForce() {
 		state.Mandate = m.mandate
 	}

@@ -1,0 +1,118 @@
+# Alert rules for Quillway nodes. Times are in units of the genesis's intervals where they depend on them.
+# Each rule has a test in alerts_test.yml.
+groups:
+  - name: quillway
+    rules:
+      # By Little's law: those that wait, over the rate at which they are confirmed.
+      - record: quillway:confirmation_wait_seconds:mean5m
+        expr: |
+          (avg_over_time(quillway_outbox_transfers[5m]) - avg_over_time(quillway_outbox_stranded_transfers[5m]))
+          / ignoring (fate) (rate(quillway_outbox_left_total{fate="confirmed"}[5m]) > 1)
+
+      - alert: QuillwayNodeDown
+        expr: up{job="quillway"} == 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: The node does not answer. Read its log.
+
+      - alert: QuillwayBlocksStopped
+        expr: quillway_tip_age_seconds > 10 + 5 * quillway_block_interval_seconds
+        for: 15s
+        labels: { severity: page }
+        annotations:
+          summary: No block is being signed here. Run quillway doctor.
+
+      - alert: QuillwayNotCaughtUp
+        expr: quillway_caught_up == 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: The node neither votes nor answers. Run quillway doctor.
+
+      - alert: QuillwayVotesLost
+        expr: quillway_votes_lost == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: The signer lost its vote journal, and waits for a block that is signed without it.
+
+      - alert: QuillwayAlarm
+        expr: quillway_alarm == 1
+        labels: { severity: page }
+        annotations:
+          summary: The alarm {{ $labels.kind }} is raised. Read the log, and Alarms in docs/operating.md.
+
+      - alert: QuillwayQuorumThin
+        expr: quillway_quorum_margin_ratio < 0.1
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: Losing another tenth of the weight would stop the chain. Restart no signer; run quillway doctor.
+
+      - alert: QuillwaySignerAbsent
+        expr: max by (signer) (quillway_signer_voting) == 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: None of our nodes sees {{ $labels.signer }} vote. Tell its operator.
+
+      - alert: QuillwayHandOffsFrequent
+        expr: sum without (cause) (increase(quillway_turns_total{cause!~"elected|switched"}[10m])) > 5
+        labels: { severity: ticket }
+        annotations:
+          summary: Producers keep failing. The log gives the cause of each hand-off.
+
+      - alert: QuillwayProducerMisbehaved
+        expr: increase(quillway_turns_total{cause=~"invalid|equivocated|censored"}[10m]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: A producer was passed over with the cause {{ $labels.cause }}.
+
+      - alert: QuillwayNewEvidence
+        expr: delta(quillway_evidence[1h]) > 0 or delta(quillway_rivals[1h]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: Somebody signed two statements that conflict. See /v1/evidence on a gateway.
+
+      - alert: QuillwayBaseUnreachable
+        expr: quillway_base_source_up == 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: The node cannot follow the base chain. Check its base node.
+
+      - alert: QuillwayBaseStalled
+        expr: quillway_base_tip_age_seconds > 10 * quillway_base_interval_seconds
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: No base block has come for ten intervals, so nothing becomes final.
+
+      - alert: QuillwayAnchorsLagging
+        expr: quillway_anchor_lag_seconds - quillway_base_tip_age_seconds > 6 * quillway_base_interval_seconds
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: Base blocks come without anchors. Check the producers' funds and base nodes.
+
+      - alert: QuillwayTransfersWaiting
+        expr: quillway:confirmation_wait_seconds:mean5m > 3 * quillway_block_interval_seconds
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: Transfers wait several blocks at this gateway. Look at the depth of the pool.
+
+      - alert: QuillwayOverloaded
+        expr: rate(quillway_gateway_refused_transfers_total{code="overloaded"}[5m]) > 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: The gateway turns transfers away.
+
+      - alert: QuillwayDiskDamaged
+        expr: quillway_chain_damaged_records > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: Damaged blocks have not been replaced. Check the disk, and that some peer keeps all blocks.

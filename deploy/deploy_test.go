@@ -1,0 +1,52 @@
+// Package deploy holds the files that an operator installs beside the program, and their tests.
+package deploy
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// run skips the test if the tool is not installed, unless the environment insists.
+func run(t *testing.T, what, tool string, args ...string) string {
+	if _, err := exec.LookPath(tool); err != nil && os.Getenv("QUILLWAY_REQUIRE_TOOLS") == "" {
+		t.Skipf("%s not tested, because %s is not installed", what, tool)
+	}
+	output, err := exec.CommandContext(t.Context(), tool, args...).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return string(output)
+}
+
+func read(t *testing.T, path string) string {
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+	return string(data)
+}
+
+func TestAlertsFireWhenTheyShouldAndOnlyThen(t *testing.T) {
+	run(t, "the alert rules were", "promtool", "check", "config", "prometheus.yml")
+	run(t, "the alert rules were", "promtool", "test", "rules", "alerts_test.yml")
+}
+
+func TestEveryAlertHasATest(t *testing.T) {
+	alerts := regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(read(t, "alerts.yml"), -1)
+	require.NotEmpty(t, alerts)
+	for _, alert := range alerts {
+		require.Contains(t, read(t, "alerts_test.yml"), "- alertname: "+alert[1]+"\n")
+	}
+}
+
+func TestSystemdTakesTheUnitWithoutComplaint(t *testing.T) {
+	// It insists that the program exists, so this test's own stands in.
+	program, err := os.Executable()
+	require.NoError(t, err)
+	unit := filepath.Join(t.TempDir(), "quillway@signer.service")
+	require.NoError(t, os.WriteFile(unit, []byte(strings.Replace(read(t, "quillway@.service"), "/usr/local/bin/quillway", program, 1)), 0o644))
+	// A setting that it does not know is only a warning.
+	require.NotContains(t, run(t, "the systemd unit was", "systemd-analyze", "verify", unit), "quillway@")
+}

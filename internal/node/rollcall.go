@@ -1,0 +1,138 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallyport/quillway/internal/tenure"
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
+)
+
+const rollCallLimit = 3 * time.Second
+
+// Condition is a node's own account of itself. Nothing proves it, so it serves
+// only to tell people where to look: no rule may act on it.
+type Condition struct {
+	Phase         tenure.Phase `json:"phase"`
+	Height        uint64       `json:"height"`
+	BaseHeight    uint64       `json:"base_height"`
+	TimeMillis    uint64       `json:"time_ms"`   // by its clock
+	BaseRead      bool         `json:"base_read"` // it has read the base chain, and judged its anchors
+	NeedsAccounts bool         `json:"needs_accounts"`
+	LostVotes     bool         `json:"lost_votes"`
+	Halted        bool         `json:"halted"`
+}
+
+// Code implements codec.Value.
+func (s *Condition) Code(c *codec.Codec) {
+	c.U8((*uint8)(&s.Phase))
+	c.U64(&s.Height)
+	c.U64(&s.BaseHeight)
+	c.U64(&s.TimeMillis)
+	c.Bool(&s.BaseRead)
+	c.Bool(&s.NeedsAccounts)
+	c.Bool(&s.LostVotes)
+	c.Bool(&s.Halted)
+	if s.Phase > tenure.Active {
+		c.Fail("there is no phase %d", uint8(s.Phase))
+	}
+}
+
+// Condition describes this node now.
+func (n *Node) Condition() Condition {
+	rules, view := n.rules(), n.judge.View()
+	return Condition{
+		Phase: rules.Phase, Height: n.chain.Tip().Height, BaseHeight: n.base.Fork().Tip().Height, TimeMillis: uint64(time.Now().UnixMilli()),
+		BaseRead: view.Settled, NeedsAccounts: n.chain.NeedsSnapshot(), LostVotes: rules.LostVotes, Halted: view.Halted,
+	}
+}
+
+// Member is what a roll call found of one signer or producer.
+type Member struct {
+	Name      string        `json:"name,omitempty"`
+	Key       ledger.Key    `json:"key"`
+	Address   string        `json:"address"`
+	Weight    uint64        `json:"weight,omitempty"`
+	Connected bool          `json:"connected"`
+	Condition *Condition    `json:"condition,omitempty"`      // nil if it did not answer
+	Ahead     time.Duration `json:"clock_ahead_ns,omitempty"` // of this node's clock, at least; negative if behind
+}
+
+// RollCall asks every signer, and every producer that may have a turn soon, for its condition.
+// Votes cannot tell who is missing once blocks have stopped, since then nobody casts any.
+func (n *Node) RollCall(ctx context.Context) (signers, producers []Member) {
+	for _, s := range n.chain.Tip().Signers.Signers {
+		signers = append(signers, Member{Name: s.Name, Key: s.Key, Address: s.Address, Weight: s.Weight})
+	}
+	for _, p := range n.producers() {
+		if !slices.ContainsFunc(producers, func(m Member) bool { return m.Key == p.Key }) {
+			producers = append(producers, Member{Key: p.Key, Address: p.Address})
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, rollCallLimit)
+	defer cancel()
+	connected := append(n.network.Connected(), n.self)
+	var calls sync.WaitGroup
+	for _, members := range [][]Member{signers, producers} {
+		for i := range members {
+			if members[i].Connected = slices.Contains(connected, members[i].Key); members[i].Connected {
+				calls.Go(func() { n.call(ctx, &members[i]) })
+			}
+		}
+	}
+	calls.Wait()
+	return signers, producers
+}
+
+func (n *Node) call(ctx context.Context, m *Member) {
+	if m.Key == n.self {
+		m.Condition = new(n.Condition())
+		return
+	}
+	asked, condition := time.Now(), new(Condition)
+	reply, err := n.network.Call(ctx, m.Key, []byte{callCondition})
+	if err != nil || codec.Decode(reply, condition) != nil {
+		return
+	}
+	// Its clock was read at some moment of the call, so only what lies outside the call is skew.
+	theirs := time.UnixMilli(int64(condition.TimeMillis))
+	m.Condition, m.Ahead = condition, max(time.Until(theirs), 0)+min(theirs.Sub(asked), 0)
+}
+
+// Stalled says what the node has long been unable to fetch, or is nil.
+func (n *Node) Stalled() error { return n.syncer.Stalled() }
+
+// Flowing reports whether the tip is as fresh as a hand-off allows.
+func (n *Node) Flowing() bool {
+	tip := n.chain.Tip()
+	return tip.Height > 0 && time.Since(tip.Time()) < 5*time.Second+2*n.config.Genesis.BlockInterval()
+}
+
+// reportFlow logs one line when blocks stop, and one when they go on.
+func (n *Node) reportFlow(ctx context.Context) error {
+	ticker := time.NewTicker(time.Second)
+	defer ticker.Stop()
+	// A node that has just started has an old tip, so the first looks do not count.
+	const looksToWorry = 5
+	for looks, height := 0, n.chain.Tip().Height; ; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+		}
+		switch tip := n.chain.Tip(); {
+		case tip.Height > height && looks >= looksToWorry:
+			n.log.Info("blocks are flowing again", "height", tip.Height)
+			fallthrough
+		case tip.Height > height:
+			looks, height = 0, tip.Height
+		case !n.Flowing():
+			if looks++; looks == looksToWorry {
+				n.log.Warn("no new block is being signed; `quillway doctor` says why", "height", height, "age", time.Since(tip.Time()).Round(time.Second))
+			}
+		}
+	}
+}

@@ -1,0 +1,54 @@
+package service
+
+import (
+	"context"
+	"time"
+
+	"github.com/tallyport/quillway/internal/finality"
+	"github.com/tallyport/quillway/internal/node"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// Checkup is the reply to GET /checkup on a node's admin address: all that a
+// diagnosis needs. Unlike /state it asks the node's peers, and may take seconds.
+type Checkup struct {
+	Role    Role        `json:"role"`
+	Key     ledger.Key  `json:"key"`
+	ChainID ledger.Hash `json:"chain_id"`
+	node.Condition
+
+	Flowing   bool             `json:"flowing"`
+	TipAge    time.Duration    `json:"tip_age_ns"`
+	Trouble   ledger.Cause     `json:"trouble"` // why this node wants the turn to end
+	Stalled   string           `json:"stalled,omitempty"`
+	Alarms    []finality.Alarm `json:"alarms,omitempty"`
+	Convicted int              `json:"convicted"` // proofs of lying that it holds
+
+	BaseError    string        `json:"base_error,omitempty"`
+	BaseAge      time.Duration `json:"base_age_ns"`
+	BaseInterval time.Duration `json:"base_interval_ns"`
+	AnchorLag    time.Duration `json:"anchor_lag_ns"`
+
+	Signers   []node.Member `json:"signers"`
+	Producers []node.Member `json:"producers"`
+}
+
+func (s *service) checkup(ctx context.Context, n *node.Node, key ledger.Key) Checkup {
+	signers, producers := n.RollCall(ctx)
+	view := n.Judge().View()
+	return Checkup{
+		Role: s.config.Role, Key: key, ChainID: s.genesis.ChainID(), Condition: n.Condition(),
+		Flowing: n.Flowing(), TipAge: time.Since(n.Chain().Tip().Time()), Trouble: n.State().Trouble,
+		Stalled: textOf(n.Stalled()), Alarms: view.Alarms, Convicted: len(n.Evidence()) + len(n.FalseMandates()),
+		BaseError: textOf(n.Base().Failing()), BaseAge: time.Since(n.Base().Fork().Tip().Header.Time()),
+		BaseInterval: s.genesis.BaseInterval(), AnchorLag: n.Lag(view.AnchoredHeight),
+		Signers: signers, Producers: producers,
+	}
+}
+
+func textOf(err error) string {
+	if err == nil {
+		return ""
+	}
+	return err.Error()
+}
