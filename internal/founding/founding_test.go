@@ -1,9 +1,11 @@
 package founding
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/accounts"
+	"github.com/tallyport/quillway/internal/base"
 	"github.com/tallyport/quillway/internal/base/simchain"
 	"github.com/tallyport/quillway/internal/service"
 	"github.com/tallyport/quillway/ledger"
@@ -169,4 +172,33 @@ func FuzzBalances(f *testing.F) {
 		defer builder.Close()
 		_ = (&table{builder: builder}).read(t.Context(), strings.NewReader(text), func(int64) {})
 	})
+}
+
+// A stack is a base chain's blocks, from height 0.
+type stack struct {
+	base.Source
+	headers []ledger.BaseHeader
+}
+
+func (s stack) Tip(context.Context, ledger.Hash) (uint64, ledger.Hash, error) {
+	return uint64(len(s.headers) - 1), s.headers[len(s.headers)-1].Hash(), nil
+}
+
+func (s stack) HashAt(_ context.Context, height uint64) (ledger.Hash, error) {
+	return s.headers[height].Hash(), nil
+}
+
+func (s stack) Block(_ context.Context, hash ledger.Hash) ([]byte, error) {
+	return s.headers[slices.IndexFunc(s.headers, func(h ledger.BaseHeader) bool { return h.Hash() == hash })][:], nil
+}
+
+func TestANetworkStartsOnABaseBlockThatNoReorgCanTake(t *testing.T) {
+	var chain stack
+	for range 9 {
+		chain.headers = append(chain.headers, simchain.NewGenesis(time.Second).Header)
+	}
+	section := ledger.BaseGenesis{EasiestBits: simchain.EasyBits}
+	require.NoError(t, StartOn(t.Context(), chain, &section))
+	require.Equal(t, ledger.BaseGenesis{Header: chain.headers[2], Height: 2, EasiestBits: simchain.EasyBits}, section)
+	require.ErrorContains(t, StartOn(t.Context(), chain, &ledger.BaseGenesis{EasiestBits: 0x1d00ffff}), "--easiest-bits")
 }
