@@ -26,6 +26,7 @@ test: test-go test-sdk ## run every test, those on real processes included
 test-go: ## run the Go tests
 	$(GO) test -count=1 -timeout 30m ./...
 	@$(GO) test -count=1 -short -v ./internal/lab/browser | grep -m1 -o 'the explorer was not tested.*' || true
+	@$(GO) test -count=1 -v ./deploy | grep -o 'the .* not tested, because.*' || true
 
 test-sdk: $(SDK_PACKAGES) ## run the TypeScript client's tests; needs Node 20.19 or later
 	npm test --prefix $(SDK)

@@ -53,3 +53,7 @@
 - **The first block after a switch did not match its stream.** The producer stood down, took the same turn up again, and numbered its
   chunks from 0, so every node fetched the block whole. A long stall did the same by running past the last index. Found in review.
   `TestAStreamRestartsWhenItsTurnIsTakenUpAgain`, `TestALongStallDoesNotOverrunTheStream`.
+- **A node that lacked the opening balances called itself caught up** (found by reading, while the founding guide was written; no
+  devnet could show it, since a devnet's nodes can derive their balances). The rules know only heights, and at block 0 it had the
+  right one. Its gateway answered 200 with a balance of 0 for a funded account. Until it has the accounts, a node now tells the rules
+  of no anchors and passes them no message but a nonce. `TestOperatorsWhoFollowTheGuideFoundANetworkThatConfirms`.
