@@ -168,25 +168,15 @@ func TestABlockStreamsWhileItsParentIsSigned(t *testing.T) {
 // Checks that have not begun are dropped with their turn. They must not pass for ones that succeeded.
 func TestAStreamThatIsAbandonedHalfCheckedCountsForNothing(t *testing.T) {
 	story := storyOf(t, 3)
-	block := &ledger.Block{Head: story.Blocks[1].Head, Transfers: withForgery(story.Blocks[1].Transfers, 1)}
-	block.TransferRoot = ledger.TransferRoot(block.Transfers)
-	c := newChecker(t, story)
-	for range cap(checkers) {
-		checkers <- struct{}{}
+	block := story.Blocks[1]
+	s := &assembly{
+		chain: story.Open(vfs.NewMem()), id: relay.Stream{Turn: block.Turn, Height: 1},
+		payloads: [][]byte{Payload(false, withForgery(block.Transfers, 1))},
+		proposal: &tenure.Proposal{Head: block.Head, Chunks: 1},
 	}
-	c.sources.Expect = func(relay.Stream, uint32) {
-		s := c.Assembler.stream(relay.Stream{Turn: block.Turn, Height: 1})
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.proposal = &tenure.Proposal{Head: block.Head, Chunks: 1}
-		s.payloads = append(s.payloads, Payload(false, block.Transfers))
-		s.abandon()
-		for range cap(checkers) {
-			<-checkers
-		}
-	}
-	require.False(t, c.finds(block, 1))
-	require.Equal(t, 1, c.fetches)
+	s.ctx, s.abandon = context.WithCancel(t.Context())
+	s.abandon()
+	require.Nil(t, s.run())
 }
 
 func FuzzParsePayload(f *testing.F) {
