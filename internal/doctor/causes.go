@@ -30,7 +30,7 @@ func ownCauses(c *service.Checkup) (causes []string) {
 	}
 	if c.Stalled != "" {
 		causes = append(causes, fmt.Sprintf("This node cannot fetch what it lacks (%s). "+
-			"If the signers of the genesis have retired, name a present one under peers in its config.", printable(c.Stalled)))
+			"Check its connections, or name a node that has it under peers in its config.", printable(c.Stalled)))
 	}
 	return causes
 }

@@ -11,7 +11,6 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -52,7 +51,7 @@ func newMachine(t *testing.T, role, name, baseURL string) *machine {
 	m.vars = map[string]string{
 		"PATH": filepath.Dir(devnettest.Program(t)) + ":" + os.Getenv("PATH"), "HOME": m.home, "GORACE": os.Getenv("GORACE"),
 		"ROLE": role, "DIR": role, "NAME": name, "WEIGHT": "100", "BASE_URL": baseURL,
-		"ADDRESS": freeAddress(), "ADMIN": freeAddress(), "API": freeAddress(),
+		"ADDRESS": freeAddress(t), "ADMIN": freeAddress(t), "API": freeAddress(t),
 	}
 	t.Cleanup(func() {
 		m.signal(syscall.SIGKILL)
@@ -63,17 +62,17 @@ func newMachine(t *testing.T, role, name, baseURL string) *machine {
 	return m
 }
 
-// Ports lie below a devnet's, and below those that kernels hand out.
-var portsUsed, firstPort = new(atomic.Int32), 10_000 + 200*rand.Int32N(30)
-
-func freeAddress() string {
+// freeAddress lies below a devnet's ports, and below those that kernels hand out. Holding
+// the UDP port of the same number keeps other tests off it while its node is down.
+func freeAddress(t *testing.T) string {
 	for {
-		address := fmt.Sprint("127.0.0.1:", firstPort+portsUsed.Add(1))
-		conn, err := net.Dial("tcp", address)
-		if err != nil {
+		address := fmt.Sprint("127.0.0.1:", 10_000+rand.IntN(6000))
+		if conn, err := net.Dial("tcp", address); err == nil {
+			conn.Close()
+		} else if claim, err := net.ListenPacket("udp", address); err == nil {
+			t.Cleanup(func() { claim.Close() })
 			return address
 		}
-		conn.Close()
 	}
 }
 
