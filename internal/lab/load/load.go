@@ -29,9 +29,10 @@ const (
 	// DefaultPatience is how long wallets go on waiting after the last transfer was due.
 	DefaultPatience = 30 * time.Second
 
-	// At these bounds transfers are sent late, which counts in their wait.
-	maxOpenTransfers   = 2_000_000
+	// At this bound transfers are sent late, which counts in their wait.
 	maxOpenSubmissions = 200_000
+	// At this bound they are not sent at all, and count as unconfirmed.
+	maxOpenTransfers = 2_000_000
 	// At these bounds reads and junk are shed, so that they never delay a transfer.
 	maxOpenReads = 100_000
 	maxOpenJunk  = 20_000
@@ -83,7 +84,8 @@ type run struct {
 	epoch   time.Time // of the clock
 	startUs int64
 
-	openTransfers, openSubmissions, openReads, openJunk, openSlow *semaphore.Weighted
+	openTransfers, openReads, openJunk, openSlow *semaphore.Weighted
+	submissions                                  backlog
 
 	requests sync.WaitGroup // what the end of the run waits for
 	extras   sync.WaitGroup // what it cuts off: junk, subscribers, watchers
@@ -129,17 +131,17 @@ func newRun(config Config, abort context.CancelCauseFunc) (*run, error) {
 		config.Patience = DefaultPatience
 	}
 	r := &run{
-		Config:          config,
-		chainID:         config.Genesis.ChainID(),
-		gateways:        gateways,
-		checker:         &checker{},
-		epoch:           time.Now(),
-		openTransfers:   semaphore.NewWeighted(maxOpenTransfers),
-		openSubmissions: semaphore.NewWeighted(maxOpenSubmissions),
-		openReads:       semaphore.NewWeighted(maxOpenReads),
-		openJunk:        semaphore.NewWeighted(maxOpenJunk),
-		openSlow:        semaphore.NewWeighted(maxSlowConnections),
-		abort:           abort,
+		Config:        config,
+		chainID:       config.Genesis.ChainID(),
+		gateways:      gateways,
+		checker:       &checker{},
+		epoch:         time.Now(),
+		openTransfers: semaphore.NewWeighted(maxOpenTransfers),
+		submissions:   backlog{room: maxOpenSubmissions},
+		openReads:     semaphore.NewWeighted(maxOpenReads),
+		openJunk:      semaphore.NewWeighted(maxOpenJunk),
+		openSlow:      semaphore.NewWeighted(maxSlowConnections),
+		abort:         abort,
 	}
 	r.signer = newSigner(r.chainID, config.Genesis.MinFee)
 	return r, nil
@@ -184,7 +186,8 @@ func (r *run) play(ctx context.Context, plan plan) *Result {
 
 	endUs := r.dispatch(waiting, first, seconds)
 	stopPlanning()
-	patience := time.AfterFunc(r.Patience, giveUp)
+	// Even a load that fell behind its plan gives its last requests one try.
+	patience := time.AfterFunc(max(time.Until(r.timeOf(endUs))+r.Patience, min(r.Patience, answerTimeout)), giveUp)
 	defer patience.Stop()
 	r.requests.Wait()
 	giveUp()

@@ -134,6 +134,9 @@ func (t *tally) addTransfer(r *history.Record, last history.Answer) {
 		t.counts.Unconfirmed++
 	}
 	waitUs := r.DoneUs - r.DueUs
+	if last.Code == history.CodeShed {
+		waitUs = max(waitUs, DefaultPatience.Microseconds())
+	}
 	count(t.waits, waitUs)
 	count(entry(t.groups, cmp.Or(r.Group, GroupPlain), newFineHistogram), waitUs)
 	count(entry(t.seconds, int((r.DueUs-t.fromUs)/secondUs), newCoarseHistogram), roundUp(waitUs, 1000)/1000)

@@ -11,8 +11,8 @@ import (
 // stuck transfer does not hide the answers for the rest of its batch.
 const waitQuery = "?wait=confirmed&timeout=4800ms"
 
-// startTransfers submits one client's transfers together. It blocks while too
-// many are open.
+// startTransfers submits one client's transfers together. It never blocks, so
+// the plan ends on time whatever the gateways do.
 func (r *run) startTransfers(ctx context.Context, ops []*op) {
 	open := make([]*history.Record, len(ops))
 	for i, o := range ops {
@@ -24,12 +24,13 @@ func (r *run) startTransfers(ctx context.Context, ops []*op) {
 	}
 	r.tally.opened(len(open))
 	count, via := int64(len(open)), ops[0].via
-	if r.openTransfers.Acquire(ctx, count) != nil || r.openSubmissions.Acquire(ctx, 1) != nil {
-		r.giveUp(open)
+	if !r.openTransfers.TryAcquire(count) {
+		for _, record := range open {
+			r.shed(record)
+		}
 		return
 	}
-	r.requests.Go(func() {
-		defer r.openSubmissions.Release(1)
+	r.submissions.run(&r.requests, func() {
 		defer r.openTransfers.Release(count)
 		r.submitUntilSettled(ctx, open, via)
 	})
@@ -38,7 +39,7 @@ func (r *run) startTransfers(ctx context.Context, ops []*op) {
 // submitUntilSettled sends what is still open to one gateway after another.
 func (r *run) submitUntilSettled(ctx context.Context, open []*history.Record, via int) {
 	c := r.client(open[0].Client)
-	for {
+	for ctx.Err() == nil {
 		g := r.gateways.pick(via)
 		try, results := r.submit(ctx, g, c, open, waitQuery)
 		still := open[:0]
@@ -59,14 +60,8 @@ func (r *run) submitUntilSettled(ctx context.Context, open []*history.Record, vi
 		if open, via = still, g.index+1; len(open) == 0 {
 			return
 		}
-		if !r.sleepUntil(ctx, try.SentUs+retryGapUs) {
-			r.giveUp(open)
-			return
-		}
+		r.sleepUntil(ctx, try.SentUs+retryGapUs)
 	}
-}
-
-func (r *run) giveUp(open []*history.Record) {
 	for _, record := range open {
 		r.finish(record, r.nowUs())
 	}

@@ -1,0 +1,29 @@
+package load
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/lab/history"
+)
+
+func TestALoadThatIsFullStillEndsAndCountsWhatItCouldNotSend(t *testing.T) {
+	t.Parallel()
+	n := newFakeNetwork(200)
+	config := Config{Genesis: n.genesis, Gateways: []string{n.gateway(t, refuseSubmissions(api.CodeOverloaded)).URL}, Patience: time.Second}
+	config.Traffic = Traffic{Rate: 100, Duration: time.Second, Clients: 1, SingleShare: 1}
+	r, err := newRun(config, func(err error) { t.Error(err) })
+	require.NoError(t, err)
+	defer r.gateways.close()
+	r.submissions.room, r.openTransfers = 5, semaphore.NewWeighted(40)
+	plan, err := r.plan(t.Context())
+	require.NoError(t, err)
+
+	result := r.play(t.Context(), plan)
+	require.EqualValues(t, []int64{100, 100, 60}, []int64{result.Sent, result.Unconfirmed, result.Refusals[history.CodeShed]})
+	require.GreaterOrEqual(t, result.P50Ms, float64(DefaultPatience.Milliseconds()), "what was never sent must not look quick")
+}
