@@ -31,6 +31,7 @@ func longRange(r *Run) {
 	r.Scene("an anchored rival with its heads withheld", Outage, func() { r.rivalWithheld(thieves) })
 	r.Scene("an anchor above the tip with its heads withheld", Outage, func() { r.headsWithheld(thieves) })
 	r.Scene("a reorg past a final anchor", Unnoticed, r.reorgPastFinal)
+	r.AwaitBlocks(2) // so that the restart delays none of the last scene's transfers
 	r.Scene("all alarms acknowledged", Outage, r.acknowledgeAlarms)
 }
 
