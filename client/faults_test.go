@@ -137,7 +137,8 @@ func TestReceiptsFollowAChangeOfSigners(t *testing.T) {
 
 	offer, sent := r.reweighting(), uint64(1)
 	for after := before; after.Receipt.Signers.Epoch == 0; sent++ {
-		response := must(http.Post(r.gateways[0]+"/v1/signers/switch", "application/json", bytes.NewReader(offer)))
+		response, err := http.Post(r.gateways[0]+"/v1/signers/switch", "application/json", bytes.NewReader(offer))
+		require.NoError(t, err)
 		require.NoError(t, response.Body.Close())
 		after = must(wallet.Send(r.ctx, payment, plainly))
 		require.True(t, after.Paid(), after.Reason)

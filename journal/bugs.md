@@ -57,3 +57,6 @@
   devnet could show it, since a devnet's nodes can derive their balances). The rules know only heights, and at block 0 it had the
   right one. Its gateway answered 200 with a balance of 0 for a funded account. Until it has the accounts, a node now tells the rules
   of no anchors and passes them no message but a nonce. `TestOperatorsWhoFollowTheGuideFoundANetworkThatConfirms`.
+- **One gateway could stop a client's payments for good,** by swallowing them and handing out a read token from the future, which the
+  honest gateways then refused. Found by a test with a lying gateway, in both clients. Payments now go without the token.
+  `TestAClient/gets_past_a_gateway_that_swallows_transfers_and_forges_tokens`.

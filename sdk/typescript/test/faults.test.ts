@@ -2,8 +2,8 @@ import assert from "node:assert/strict";
 import { EventEmitter, once } from "node:events";
 import { test } from "node:test";
 
-import { type Cursor, type Outcome, PrivateKey, reached } from "../src/index.js";
-import { OPENING, PATIENCE_MS, startDevnet } from "./devnet.js";
+import { type Cursor, type Outcome, PrivateKey, reached, verifyReceipt } from "../src/index.js";
+import { here, OPENING, PATIENCE_MS, run, startDevnet } from "./devnet.js";
 
 const LAST_AMOUNT = 1_000_000n;
 
@@ -76,4 +76,25 @@ test("every payment is made and credited once, through kills and a reorg", { tim
   assert.ok(reorgs > 0);
   assert.equal((await client.account(to)).balance, total);
   assert.equal((await client.account(me.address)).balance, OPENING - total);
+});
+
+test("receipts follow a change of signers", { timeout: PATIENCE_MS }, async (t) => {
+  const devnet = await startDevnet();
+  t.after(() => devnet.stop());
+  const signers = (line: string) =>
+    run(here("dist/quillway"), ["signers", ...line.split(" ")], { cwd: devnet.dir, signal: t.signal });
+  const [client, payment] = [devnet.connect(), { to: PrivateKey.generate().address, amount: 1n }];
+  const wallet = client.wallet(PrivateKey.dev(0));
+  const before = await wallet.send(payment, { signal: t.signal });
+
+  const { hash } = JSON.parse((await signers("propose --remove signer-0 --out proposal.json --dir . --json")).stdout);
+  for (const i of [1, 2, 3])
+    await signers(`approve proposal.json --config signer-${i}/config.toml --hash ${hash} --out ${i}.approval`);
+  await signers("submit proposal.json 1.approval 2.approval 3.approval --dir .");
+
+  const after = await wallet.send(payment, { wait: "final", signal: t.signal });
+  const proven = verifyReceipt(after.receipt!.bytes, devnet.genesis);
+  assert.deepEqual([proven.status, proven.signers.epoch], ["final", 1]);
+  assert.equal((await client.receipt(before.id, { wait: "final", signal: t.signal })).signers.epoch, 0);
+  assert.equal((await client.account(payment.to)).balance, 2n);
 });
