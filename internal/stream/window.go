@@ -13,11 +13,12 @@ import (
 // A backlog may be more than signers can check in time, and a block that ends its turn helps
 // nobody. So signers report their progress through a stream, and the producer stays within a window
 // of what a quorum has checked. A block then holds as much as the signers can take, whatever
-// machines they are, and at most one window of work is left when it is sealed.
+// machines they are. The window widens by half of what has been checked, so a long round trip does
+// not cap the rate, and what is left at the seal is the resting window and half an interval's work.
 const (
 	progressStep  = 2 * ledger.BatchSize // transfers between two reports
 	minWindow     = 2 * progressStep
-	restingWindow = 12 * progressStep // 80,000 transfers a second across the widest round trip
+	restingWindow = 12 * progressStep // holds the backlog of a hand-off at peak load
 
 	// The window opens while blocks are signed quickly, and closes when they come near the time
 	// that signers allow a proposal.
@@ -69,7 +70,7 @@ func (w *window) limit(stream relay.Stream, signers *ledger.SignerSet) int {
 	var weight uint64
 	for _, signer := range furthestFirst {
 		if weight += signer.Weight; signers.IsQuorum(weight) {
-			return w.checked[signer.Key] + w.size
+			return w.checked[signer.Key]*3/2 + w.size
 		}
 	}
 	return w.size

@@ -20,8 +20,8 @@ func TestTheProducerKeepsPaceWithAQuorumAndNotWithLiars(t *testing.T) {
 	require.Equal(t, restingWindow, w.limit(id, set))
 	require.Zero(t, report(0, 1<<30), "a boast moves nothing")
 	require.Zero(t, report(1, 8192), "60% is no quorum")
-	require.Equal(t, 2048, report(3, 2048))
-	require.Equal(t, 6144, report(2, 6144), "nor do the slowest 30% hold it back")
+	require.Equal(t, 3072, report(3, 2048))
+	require.Equal(t, 9216, report(2, 6144), "nor do the slowest 30% hold it back")
 	require.Equal(t, restingWindow, w.limit(relay.Stream{Height: 2}, set), "each stream starts afresh")
 }
 
