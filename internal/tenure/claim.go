@@ -52,7 +52,7 @@ func (m *Machine) gather(r ready) *claim {
 	for signer := range m.signers().Signers {
 		for _, other := range m.readies[signer] {
 			if other.statement == r.statement && m.now.Sub(other.heardAt) <= m.timing.Fresh {
-				c.ballots = append(c.ballots, ballot{signer, r.statement.Hash, other.Signature})
+				c.ballots = append(c.ballots, ballot{signer: signer, hash: r.statement.Hash, signature: other.Signature})
 				c.causes[other.Cause] += m.signers().Signers[signer].Weight
 				weight += m.signers().Signers[signer].Weight
 			}

@@ -32,7 +32,8 @@ type authoredOffer struct {
 
 type forger struct {
 	offences int
-	until    time.Time
+	until    time.Time // it is not heard at all
+	suspect  bool      // and after that, its votes are counted only when they are needed
 }
 
 func newCourt(evidence []ledger.Evidence) court {
@@ -49,12 +50,22 @@ func (c *court) distrusts(peer ledger.Key, now time.Time) bool {
 
 func (c *court) forget(peer ledger.Key) { delete(c.forgers, peer) }
 
+func (c *court) hasForged(peer ledger.Key) bool { return c.forgers[peer].suspect }
+
+// pardon is for a past forger whose vote has proved genuine. Its offences still count if it forges again.
+func (c *court) pardon(peer ledger.Key, now time.Time) {
+	if f := c.forgers[peer]; f.suspect && !now.Before(f.until) {
+		f.suspect = false
+		c.forgers[peer] = f
+	}
+}
+
 func (m *Machine) distrust(peer ledger.Key) {
 	if _, connected := m.findPeer(peer); !connected && !m.isSigner(peer) {
 		return // it has gone, so nothing would ever clear its entry
 	}
 	if f := m.court.forgers[peer]; !m.now.Before(f.until) {
-		m.court.forgers[peer] = forger{min(f.offences+1, maxOffences), m.now.Add(m.timing.Distrust << f.offences)}
+		m.court.forgers[peer] = forger{min(f.offences+1, maxOffences), m.now.Add(m.timing.Distrust << f.offences), true}
 	}
 }
 

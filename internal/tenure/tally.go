@@ -19,11 +19,12 @@ type slot struct {
 
 func slotOf(s ledger.Statement) slot { return slot{s.Kind, s.Turn, s.Height} }
 
-// ballot is a vote that came over its signer's own connection, with its signature still unchecked.
+// ballot is a vote that came over its signer's own connection, and whose signature may be forged.
 type ballot struct {
 	signer    int
 	hash      ledger.Hash
 	signature ledger.VoteSignature
+	genuine   bool // a search for forgeries has passed it
 }
 
 // tally holds the first ballot of each signer in one slot.
@@ -35,7 +36,7 @@ type tally struct {
 
 func (m *Machine) onVote(from ledger.Key, vote *Vote) {
 	signer, member := m.signers().Index(from)
-	if !member || !m.expects(vote.Statement) {
+	if !member || !m.expects(vote.Statement) || m.court.hasForged(from) && !m.needsEveryVote() {
 		return
 	}
 	t := m.tallies[slotOf(vote.Statement)]
@@ -47,12 +48,19 @@ func (m *Machine) onVote(from ledger.Key, vote *Vote) {
 		m.compareBallots(from, vote, t.ballots[i])
 		return
 	}
-	t.ballots = append(t.ballots, ballot{signer, vote.Hash, vote.Signature})
+	t.ballots = append(t.ballots, ballot{signer: signer, hash: vote.Hash, signature: vote.Signature})
 	t.weights[vote.Hash] += m.signers().Signers[signer].Weight
 	if p := m.next.proposal; p != nil && slotOf(vote.Statement) == slotOf(m.next.pledge()) && vote.Hash != m.next.proposed.hash {
 		m.sendTo(from, m.status()) // it may have been offered another block: let it see both
 	}
 	m.count(vote.Statement, from)
+}
+
+// needsEveryVote reports whether the next height has waited so long that votes are being repeated.
+// Until then those of past forgers are not worth the search that they may cause.
+func (m *Machine) needsEveryVote() bool {
+	return m.watch.cause != healthy || m.watch.proposedAt.IsZero() && len(m.next.cast) > 0 ||
+		!m.watch.proposedAt.IsZero() && m.now.Sub(m.watch.proposedAt) >= m.timing.Resend
 }
 
 // expects bounds the tallies: three steps, one turn, a few heights.
@@ -81,6 +89,12 @@ func (m *Machine) count(statement ledger.Statement, from ledger.Key) {
 	for _, b := range forged {
 		t.ballots = slices.DeleteFunc(t.ballots, func(other ballot) bool { return other == b })
 		t.weights[b.hash] -= m.signers().Signers[b.signer].Weight
+	}
+	for i, b := range t.ballots {
+		if b.hash == statement.Hash {
+			t.ballots[i].genuine = true
+			m.court.pardon(m.signers().Signers[b.signer].Key, m.now)
+		}
 	}
 	if certificate != nil {
 		t.done = true
@@ -112,7 +126,7 @@ func (m *Machine) forgetVotes(where func(slot) bool) {
 func (m *Machine) certify(statement ledger.Statement, ballots []ballot) (certificate *ledger.Certificate, forged []ballot) {
 	sum, valid := m.sum(statement, ballots)
 	if !valid {
-		forged = m.findForged(statement, ballots)
+		forged = m.findForged(statement, slices.DeleteFunc(slices.Clone(ballots), func(b ballot) bool { return b.genuine }))
 		for _, b := range forged {
 			m.distrust(m.signers().Signers[b.signer].Key)
 		}
@@ -135,7 +149,7 @@ func (m *Machine) certify(statement ledger.Statement, ballots []ballot) (certifi
 
 // findForged halves a list of ballots whose sum is known to be wrong.
 func (m *Machine) findForged(statement ledger.Statement, ballots []ballot) (forged []ballot) {
-	if len(ballots) == 1 {
+	if len(ballots) <= 1 {
 		return slices.Clone(ballots)
 	}
 	for _, half := range [][]ballot{ballots[:len(ballots)/2], ballots[len(ballots)/2:]} {

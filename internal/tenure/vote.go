@@ -87,14 +87,17 @@ func (m *Machine) cast(vote *Vote) {
 	m.onVote(m.self, vote)
 }
 
-// audience is who counts a vote. Everyone counts signatures, so a gateway has the certificate as
-// soon as any signer does.
+// audience is who is waiting for a vote. Signers wait for pledges and locks, and gateways for
+// signatures. Signers need the signature certificate only by the next proposal, so while the
+// producer is well they leave it to the producer to bring.
 func (m *Machine) audience(vote *Vote) []ledger.Key {
-	if vote.Kind == ledger.KindSign || !m.inForce() {
+	if !m.inForce() || m.watch.cause != healthy {
 		return m.peers
 	}
 	producer := m.mandate.Producer().Key
-	return m.peersWhere(func(peer ledger.Key) bool { return peer == producer || m.isSigner(peer) })
+	return m.peersWhere(func(peer ledger.Key) bool {
+		return peer == producer || m.isSigner(peer) != (vote.Kind == ledger.KindSign)
+	})
 }
 
 func (m *Machine) repeatVotes() {
@@ -103,6 +106,6 @@ func (m *Machine) repeatVotes() {
 	}
 	m.next.castAt = m.now
 	for _, vote := range m.next.cast {
-		m.send(m.audience(vote), vote)
+		m.send(m.peers, vote)
 	}
 }
