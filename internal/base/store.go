@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tallyport/quillway/internal/durable"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
@@ -103,18 +104,10 @@ func createDurably(fs vfs.FS, dir string) (vfs.File, error) {
 		return nil, err
 	}
 	_, err = file.WriteAt([]byte(storeMagic), 0)
-	if err = errors.Join(err, file.Sync(), syncDir(fs, dir), syncDir(fs, fs.PathDir(dir))); err != nil {
+	if err = errors.Join(err, file.Sync(), durable.SyncDir(fs, dir), durable.SyncDir(fs, fs.PathDir(dir))); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return file, nil
-}
-
-func syncDir(fs vfs.FS, name string) error {
-	dir, err := fs.OpenDir(name)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }
 
 func (s *store) checksum(at offset, payload []byte) uint32 {

@@ -15,8 +15,8 @@ import (
 
 	"github.com/tallyport/quillway/internal/accounts"
 	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/internal/durable"
 	"github.com/tallyport/quillway/internal/finality"
-	"github.com/tallyport/quillway/internal/store"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 	"github.com/tallyport/quillway/ledger/ledgertest"
@@ -224,7 +224,7 @@ func TestANodeWithNoBalancesGetsThemFromPeers(t *testing.T) {
 	var balances bytes.Buffer
 	opening, err := accounts.DevOpening(2, ledger.DevOpening{Keyed: 1, Balance: 7}, &balances)
 	require.NoError(t, err)
-	require.NoError(t, store.WriteFile(disk, "balances", balances.Bytes()))
+	require.NoError(t, durable.WriteFile(disk, "balances", balances.Bytes()))
 	opening.Dev = nil
 	genesis.Opening, genesis.Base, w.honest.Genesis = opening, w.honest.Genesis.Base, genesis
 	founder, err := chain.Open(chain.Config{FS: disk, Dir: "chain", Genesis: genesis, Balances: "balances"})
@@ -403,7 +403,7 @@ func TestDamagedHeadsAndBodiesAreFetchedAgain(t *testing.T) {
 	for _, dir := range []string{"chain/heads", "chain/bodies"} {
 		names, err := disk.List(dir)
 		require.NoError(t, err)
-		require.NoError(t, store.WriteFile(disk, disk.PathJoin(dir, slices.Min(names)), []byte(strings.Repeat("?", 4096))))
+		require.NoError(t, durable.WriteFile(disk, disk.PathJoin(dir, slices.Min(names)), []byte(strings.Repeat("?", 4096))))
 	}
 
 	n := w.node(w.honest.Open(disk), true)

@@ -7,7 +7,7 @@ import (
 	"io"
 	"math"
 
-	"github.com/tallyport/quillway/internal/store"
+	"github.com/tallyport/quillway/internal/durable"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
@@ -41,7 +41,7 @@ func (p *checkpoint) Code(c *codec.Codec) {
 func (s *snapshots) writeCheckpoint(t *trail, firstBody uint64) error {
 	data := codec.Encode(&checkpoint{trail: t, chainID: t.tip.Genesis.ChainID(), firstBody: firstBody})
 	sum := sha256.Sum256(data)
-	return store.WriteFile(s.fs, s.path(t.tip.Height, checkpointSuffix), append(data, sum[:]...))
+	return durable.WriteFile(s.fs, s.path(t.tip.Height, checkpointSuffix), append(data, sum[:]...))
 }
 
 func (s *snapshots) readCheckpoint(height uint64, genesis *ledger.Genesis) (*checkpoint, error) {

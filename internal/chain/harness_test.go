@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/accounts"
-	"github.com/tallyport/quillway/internal/store"
+	"github.com/tallyport/quillway/internal/durable"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/ledgertest"
 )
@@ -123,7 +123,7 @@ func keepBodies(config *Config) { config.KeepBodies = true }
 
 func (s *story) openWithBalances(t testing.TB) *Chain {
 	fs := vfs.NewMem()
-	require.NoError(t, store.WriteFile(fs, "balances", s.balances))
+	require.NoError(t, durable.WriteFile(fs, "balances", s.balances))
 	return s.open(t, fs, func(config *Config) { config.Balances = "balances" })
 }
 
@@ -214,5 +214,5 @@ func rewrite(t testing.TB, fs vfs.FS, path string, change func([]byte) []byte) {
 	data, err := io.ReadAll(file)
 	require.NoError(t, err)
 	require.NoError(t, file.Close())
-	require.NoError(t, store.WriteFile(fs, path, change(data)))
+	require.NoError(t, durable.WriteFile(fs, path, change(data)))
 }

@@ -14,7 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tallyport/quillway/internal/accounts"
-	"github.com/tallyport/quillway/internal/store"
+	"github.com/tallyport/quillway/internal/durable"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -81,10 +81,10 @@ type pending struct {
 }
 
 func openSnapshots(fs vfs.FS, dir string) (*snapshots, error) {
-	if err := store.MakeDir(fs, dir); err != nil {
+	if err := durable.MakeDir(fs, dir); err != nil {
 		return nil, err
 	}
-	return &snapshots{fs: fs, dir: dir, wakeup: make(chan struct{}, 1)}, store.SyncDir(fs, dir)
+	return &snapshots{fs: fs, dir: dir, wakeup: make(chan struct{}, 1)}, durable.SyncDir(fs, dir)
 }
 
 func (s *snapshots) path(height uint64, suffix string) string {
@@ -173,7 +173,7 @@ func (s *snapshots) create(height uint64) (vfs.File, error) {
 	if err := s.makeRoom(); err != nil {
 		return nil, err
 	}
-	return s.fs.Create(s.path(height, accountsSuffix+store.TemporarySuffix), vfs.WriteCategoryUnspecified)
+	return s.fs.Create(s.path(height, accountsSuffix+durable.TemporarySuffix), vfs.WriteCategoryUnspecified)
 }
 
 // complete closes the file. The rename comes last: a crash before it leaves only litter.
@@ -182,7 +182,7 @@ func (s *snapshots) complete(file vfs.File, t *trail, firstBody uint64) error {
 		return errors.Join(err, file.Close())
 	}
 	path := s.path(t.tip.Height, accountsSuffix)
-	return store.Publish(s.fs, file, path+store.TemporarySuffix, path)
+	return durable.Publish(s.fs, file, path+durable.TemporarySuffix, path)
 }
 
 // writePiece syncs each piece, so that the kernel never has gigabytes to flush

@@ -22,7 +22,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tallyport/quillway/internal/base"
-	"github.com/tallyport/quillway/internal/store"
+	"github.com/tallyport/quillway/internal/durable"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -87,7 +87,7 @@ type edition struct {
 // New returns a judge that has already ruled on the base blocks on disk, as far as it can alone.
 func New(config Config) (*Judge, error) {
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
-	if err := store.MakeDir(config.FS, config.Dir); err != nil {
+	if err := durable.MakeDir(config.FS, config.Dir); err != nil {
 		return nil, err
 	}
 	j := &Judge{config: config}

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/chain"
-	"github.com/tallyport/quillway/internal/store"
+	"github.com/tallyport/quillway/internal/durable"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
@@ -83,8 +83,8 @@ func TestADamagedRecordIsWorkedOutAgain(t *testing.T) {
 	w, c := forgery(t)
 	disk := vfs.NewMem()
 	w.judge(disk, c.chain)
-	require.NoError(t, store.WriteFile(disk, "finality/final", make([]byte, 96)))
-	require.NoError(t, store.WriteFile(disk, "finality/findings", []byte("?")))
+	require.NoError(t, durable.WriteFile(disk, "finality/final", make([]byte, 96)))
+	require.NoError(t, durable.WriteFile(disk, "finality/findings", []byte("?")))
 	requireHeights(t, w.judge(disk, c.chain).View(), 6, 6)
 }
 

@@ -12,7 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallyport/quillway/internal/base"
-	"github.com/tallyport/quillway/internal/store"
+	"github.com/tallyport/quillway/internal/durable"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
@@ -161,7 +161,7 @@ func load[T any, P codec.Pointer[T]](disk vfs.FS, path string, v *T) error {
 func save(disk vfs.FS, path string, v codec.Value) error {
 	body := codec.Encode(v)
 	sum := sha256.Sum256(body)
-	if err := store.WriteFile(disk, path, append(sum[:], body...)); err != nil {
+	if err := durable.WriteFile(disk, path, append(sum[:], body...)); err != nil {
 		return fmt.Errorf("save %s (check the disk, then restart): %w", path, err)
 	}
 	return nil

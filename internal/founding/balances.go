@@ -16,7 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallyport/quillway/internal/accounts"
-	"github.com/tallyport/quillway/internal/register"
+	"github.com/tallyport/quillway/internal/durable"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -173,5 +173,5 @@ func writeWhole(path string, write func(io.Writer) error) error {
 	if err := os.Rename(file.Name(), path); err != nil {
 		return err
 	}
-	return register.SyncDir(vfs.Default, filepath.Dir(path))
+	return durable.SyncDir(vfs.Default, filepath.Dir(path))
 }

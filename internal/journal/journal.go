@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tallyport/quillway/internal/durable"
 	"github.com/tallyport/quillway/internal/guard"
 	"github.com/tallyport/quillway/internal/register"
 	"github.com/tallyport/quillway/ledger"
@@ -100,5 +101,5 @@ func makeDir(disk vfs.FS, dir string) error {
 	if err := disk.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	return register.SyncDir(disk, disk.PathDir(dir))
+	return durable.SyncDir(disk, disk.PathDir(dir))
 }

@@ -22,6 +22,9 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallyport/quillway/internal/durable"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -76,7 +79,7 @@ func (k Keyring) Create(name string, key ed25519.PrivateKey) error {
 	if strings.HasPrefix(name, DevPrefix) {
 		return fmt.Errorf("names that start with %s are a devnet's accounts; choose another", DevPrefix)
 	}
-	err := createFile(k.Path(name), fmt.Appendf(nil, "%x\n", key.Seed()))
+	err := durable.CreateSecret(k.Path(name), fmt.Appendf(nil, "%x\n", key.Seed()))
 	if errors.Is(err, fs.ErrExist) {
 		return fmt.Errorf("there is a key at %s already; choose another name: %w", k.Path(name), fs.ErrExist)
 	}
@@ -168,7 +171,7 @@ func (a Account) Ref(ref string, marks ...[]byte) (string, error) {
 		}
 	}
 	for _, path := range unknown {
-		if err := createFile(path, []byte(ref)); err != nil {
+		if err := durable.CreateSecret(path, []byte(ref)); err != nil {
 			return "", err
 		}
 	}
@@ -180,34 +183,5 @@ func (a Account) Forget(mark []byte) error {
 	if err := os.Remove(a.refPath(mark)); err != nil {
 		return err
 	}
-	return syncFolder(filepath.Dir(a.refPath(mark)))
-}
-
-// createFile makes a whole file appear durably, or fails with fs.ErrExist.
-func createFile(path string, content []byte) error {
-	folder := filepath.Dir(path)
-	if err := os.MkdirAll(folder, 0o700); err != nil {
-		return err
-	}
-	file, err := os.CreateTemp(folder, ".new-") // with mode 0600
-	if err != nil {
-		return err
-	}
-	defer os.Remove(file.Name())
-	_, err = file.Write(content)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := os.Link(file.Name(), path); err != nil {
-		return err
-	}
-	return syncFolder(folder)
-}
-
-func syncFolder(path string) error {
-	folder, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(folder.Sync(), folder.Close())
+	return durable.SyncDir(vfs.Default, filepath.Dir(a.refPath(mark)))
 }

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -10,7 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tallyport/quillway/internal/register"
+	"github.com/tallyport/quillway/internal/durable"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
@@ -103,16 +102,8 @@ func (b *casebook) write() error {
 	b.mu.Lock()
 	data := codec.Encode(&b.cases)
 	b.mu.Unlock()
-	sum, temporary := ledger.LeafHash(data), b.path()+".new"
-	file, err := b.disk.Create(temporary, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(append(sum[:], data...))
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	return errors.Join(b.disk.Rename(temporary, b.path()), register.SyncDir(b.disk, b.dir))
+	sum := ledger.LeafHash(data)
+	return durable.WriteFile(b.disk, b.path(), append(sum[:], data...))
 }
 
 // Evidence returns a proof against each author known to have equivocated.

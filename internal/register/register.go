@@ -14,6 +14,8 @@ import (
 	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallyport/quillway/internal/durable"
 )
 
 // ErrLost means that the file is missing, damaged or visibly a copy, so that
@@ -37,24 +39,17 @@ func Create(disk vfs.FS, path string, capacityBytes int, value []byte) error {
 	if len(value) > capacityBytes {
 		return tooLarge(path, len(value), capacityBytes)
 	}
-	draft := path + ".new"
+	draft := path + durable.TemporarySuffix
 	file, err := disk.Create(draft, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	// Every sector is written now, so that no save has to allocate space and
 	// an unreadable sector always means damage.
-	_, err = file.Write(layout{capacityBytes}.image(originOf(file).prefix(value)))
-	if err == nil {
-		err = file.Sync()
+	if _, err := file.Write(layout{capacityBytes}.image(originOf(file).prefix(value))); err != nil {
+		return errors.Join(err, file.Close())
 	}
-	if err := errors.Join(err, file.Close()); err != nil {
-		return err
-	}
-	if err := disk.Rename(draft, path); err != nil {
-		return err
-	}
-	return SyncDir(disk, disk.PathDir(path))
+	return durable.Publish(disk, file, draft, path)
 }
 
 // Open returns the register at path and its value, which is then surely on disk.
@@ -101,7 +96,7 @@ func (r *Register) load() ([]byte, error) {
 // finished, held only by the page cache or by one twin, and the caller is about
 // to act on it. And a sector left unsound would turn the next torn save into damage.
 func (r *Register) mend(disk vfs.FS, value []byte) error {
-	if err := errors.Join(r.file.Sync(), SyncDir(disk, disk.PathDir(r.path))); err != nil {
+	if err := errors.Join(r.file.Sync(), durable.SyncDir(disk, disk.PathDir(r.path))); err != nil {
 		return err
 	}
 	for range 2 {
@@ -144,15 +139,6 @@ func (r *Register) write(value []byte, bytes int) error {
 
 // Close releases the file. Every finished Save is already on disk.
 func (r *Register) Close() error { return r.file.Close() }
-
-// SyncDir makes the creations, renames and removals in dir durable.
-func SyncDir(disk vfs.FS, dir string) error {
-	d, err := disk.OpenDir(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(d.Sync(), d.Close())
-}
 
 func tooLarge(path string, bytes, capacityBytes int) error {
 	return fmt.Errorf("%s holds at most %d bytes, not %d", path, capacityBytes, bytes)

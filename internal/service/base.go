@@ -11,6 +11,7 @@ import (
 	"github.com/tallyport/quillway/internal/base"
 	"github.com/tallyport/quillway/internal/base/bitcoin"
 	"github.com/tallyport/quillway/internal/base/simchain"
+	"github.com/tallyport/quillway/internal/durable"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -61,7 +62,7 @@ func (c BaseConfig) open(self ledger.Key) (base.Source, error) {
 // CreateBitcoinKey makes a new key at path, for the setting base.key.
 func CreateBitcoinKey(path string) (bitcoin.Key, error) {
 	key := bitcoin.NewKey()
-	return key, writeSecret(path, fmt.Appendf(nil, "%x\n", key[:]))
+	return key, durable.CreateSecret(path, fmt.Appendf(nil, "%x\n", key[:]))
 }
 
 // A BaseChain is what the base role runs: a stand-in for the outside world.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tallyport/quillway/internal/register"
+	"github.com/tallyport/quillway/internal/durable"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -63,7 +63,7 @@ func checkLabel(disk vfs.FS, dir string, role Role, chainID ledger.Hash) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.Sync(), file.Close(), register.SyncDir(disk, dir), register.SyncDir(disk, disk.PathDir(dir)))
+	return errors.Join(file.Sync(), file.Close(), durable.SyncDir(disk, dir), durable.SyncDir(disk, disk.PathDir(dir)))
 }
 
 func compareLabel(dir string, found []string, role Role, chainID ledger.Hash) error {

@@ -8,12 +8,11 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tallyport/quillway/internal/durable"
 	"github.com/tallyport/quillway/internal/journal"
-	"github.com/tallyport/quillway/internal/register"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -86,29 +85,7 @@ func CreateKeys(role Role, path, votes string) (*Keys, error) {
 	if err != nil {
 		return nil, err
 	}
-	return file.keys(), writeSecret(path, append(data, '\n'))
-}
-
-// writeSecret makes a file that only its owner can read, whole or not at all,
-// and never in place of another.
-func writeSecret(path string, data []byte) error {
-	folder := filepath.Dir(path)
-	if err := os.MkdirAll(folder, 0o700); err != nil {
-		return err
-	}
-	file, err := os.CreateTemp(folder, ".key-*")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(file.Name())
-	_, err = file.Write(data)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := os.Link(file.Name(), path); err != nil {
-		return err
-	}
-	return register.SyncDir(vfs.Default, folder)
+	return file.keys(), durable.CreateSecret(path, append(data, '\n'))
 }
 
 // readSecret refuses a file that is no longer secret.

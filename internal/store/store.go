@@ -19,6 +19,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallyport/quillway/internal/durable"
 )
 
 const (
@@ -56,7 +58,7 @@ type Log struct {
 
 // Open opens the log in dir, creating it if need be.
 func Open(fsys vfs.FS, dir string, heightsPerSegment uint64) (*Log, error) {
-	if err := MakeDir(fsys, dir); err != nil {
+	if err := durable.MakeDir(fsys, dir); err != nil {
 		return nil, err
 	}
 	l := &Log{fs: fsys, dir: dir, heightsPerSegment: heightsPerSegment}
@@ -187,7 +189,7 @@ func (l *Log) DropFrom(height uint64) error {
 			return err
 		}
 		defer l.forget(last)
-		return WriteFile(l.fs, l.path(last), kept)
+		return durable.WriteFile(l.fs, l.path(last), kept)
 	})
 }
 
@@ -222,7 +224,7 @@ func (l *Log) writeTo(number uint64) error {
 		return err
 	}
 	l.writing, l.file = s, file
-	return SyncDir(l.fs, l.dir)
+	return durable.SyncDir(l.fs, l.dir)
 }
 
 func (l *Log) stopWriting() error {
@@ -253,7 +255,7 @@ func (l *Log) remove(doomed func(number uint64) bool) error {
 		}
 		l.forget(number)
 	}
-	return SyncDir(l.fs, l.dir)
+	return durable.SyncDir(l.fs, l.dir)
 }
 
 // segments lists the segments on disk, in order.

@@ -10,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/internal/durable"
 )
 
 const (
@@ -50,8 +52,8 @@ func contents(t testing.TB, fs vfs.FS) []byte {
 
 func diskWith(t testing.TB, segment []byte) vfs.FS {
 	fs := vfs.NewMem()
-	require.NoError(t, MakeDir(fs, dir))
-	require.NoError(t, WriteFile(fs, firstSegment, segment))
+	require.NoError(t, durable.MakeDir(fs, dir))
+	require.NoError(t, durable.WriteFile(fs, firstSegment, segment))
 	return fs
 }
 

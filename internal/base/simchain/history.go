@@ -9,6 +9,9 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallyport/quillway/internal/durable"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -60,18 +63,10 @@ func openHistory(dir string) (*os.File, []Shown, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := errors.Join(file.Truncate(int64(len(data))), syncDir(dir)); err != nil {
+	if err := errors.Join(file.Truncate(int64(len(data))), durable.SyncDir(vfs.Default, dir)); err != nil {
 		return nil, nil, errors.Join(err, file.Close())
 	}
 	return file, history, nil
-}
-
-func syncDir(name string) error {
-	dir, err := os.Open(name)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }
 
 func appendHistory(file *os.File, blocks []Shown) error {

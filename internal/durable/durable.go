@@ -1,0 +1,85 @@
+// Package durable changes files and folders so that a power loss leaves the old state or the whole
+// new one. It knows nothing of what they hold.
+package durable
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// TemporarySuffix marks a file that is not complete. A crash may leave one behind.
+const TemporarySuffix = ".tmp"
+
+// SyncDir makes the names in a folder survive a power loss.
+func SyncDir(disk vfs.FS, dir string) error {
+	d, err := disk.OpenDir(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(d.Sync(), d.Close())
+}
+
+// MakeDir creates a folder and its parents so that they survive a power loss.
+func MakeDir(disk vfs.FS, dir string) error {
+	if _, err := disk.Stat(dir); err != nil {
+		if parent := disk.PathDir(dir); parent != dir {
+			if _, err := disk.Stat(parent); err != nil {
+				if err := MakeDir(disk, parent); err != nil {
+					return err
+				}
+			}
+		}
+		if err := disk.MkdirAll(dir, 0o750); err != nil {
+			return err
+		}
+	}
+	return SyncDir(disk, disk.PathDir(dir))
+}
+
+// WriteFile replaces a file. After a crash it is either as it was or as given.
+func WriteFile(disk vfs.FS, path string, contents []byte) error {
+	file, err := disk.Create(path+TemporarySuffix, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if _, err := file.WriteAt(contents, 0); err != nil {
+		return errors.Join(err, file.Close())
+	}
+	return Publish(disk, file, path+TemporarySuffix, path)
+}
+
+// Publish syncs and closes a finished file, and then gives it its real name.
+func Publish(disk vfs.FS, file vfs.File, temporary, path string) error {
+	if err := errors.Join(file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := disk.Rename(temporary, path); err != nil {
+		return err
+	}
+	return SyncDir(disk, disk.PathDir(path))
+}
+
+// CreateSecret makes a file on the real disk that only its owner can read, whole or not at all. It
+// never replaces another: then it fails with fs.ErrExist.
+func CreateSecret(path string, contents []byte) error {
+	folder := filepath.Dir(path)
+	if err := os.MkdirAll(folder, 0o700); err != nil {
+		return err
+	}
+	file, err := os.CreateTemp(folder, ".new-") // with mode 0600
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	_, err = file.Write(contents)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := os.Link(file.Name(), path); err != nil {
+		return err
+	}
+	return SyncDir(vfs.Default, folder)
+}
