@@ -7,9 +7,9 @@ import (
 	"io"
 	"os"
 	"os/exec"
-	"runtime"
-	"sync"
 	"syscall"
+
+	"github.com/tallyport/quillway/internal/lab/child"
 )
 
 // A process is one run of a node.
@@ -35,11 +35,7 @@ func startProcess(command *exec.Cmd, logPath string) (*process, error) {
 	// In a group of its own it does not see the terminal's Ctrl-C, so that the
 	// devnet can tell a stop from a crash.
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	dieWithParent(command.SysProcAttr)
-
-	started := make(chan error)
-	lastingThread() <- func() { started <- command.Start() }
-	if err := <-started; err != nil {
+	if err := child.Start(command); err != nil {
 		return nil, err
 	}
 	p := &process{Process: command.Process, exited: make(chan struct{})}
@@ -50,19 +46,6 @@ func startProcess(command *exec.Cmd, logPath string) (*process, error) {
 	}()
 	return p, nil
 }
-
-// lastingThread runs functions on a thread that never exits. Linux takes a
-// child's parent to be the thread that started it.
-var lastingThread = sync.OnceValue(func() chan<- func() {
-	calls := make(chan func())
-	go func() {
-		runtime.LockOSThread()
-		for call := range calls {
-			call()
-		}
-	}()
-	return calls
-})
 
 // signal ignores that the process may have exited, which its watcher reports.
 func (p *process) signal(signal syscall.Signal) { _ = p.Signal(signal) }

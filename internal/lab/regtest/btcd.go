@@ -18,6 +18,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"github.com/tallyport/quillway/internal/base/bitcoin"
+	"github.com/tallyport/quillway/internal/lab/child"
 )
 
 // btcd is a tool dependency in a module file of its own, so that the product does not inherit its
@@ -86,8 +87,7 @@ func startBtcd(ctx context.Context, dir string) (*btcd, error) {
 	defer output.Close()
 	command := exec.Command(binary, "--regtest", "--nolisten", "--notls", "--nocfilters", "--configfile", configPath, "--datadir", dir, "--logdir", dir)
 	command.Env, command.Stdout, command.Stderr = append(os.Environ(), "HOME="+dir), output, output
-	command.SysProcAttr = dieWithParent()
-	if err := command.Start(); err != nil {
+	if err := child.Start(command); err != nil {
 		return nil, err
 	}
 	b.process = command.Process
