@@ -17,6 +17,7 @@ import (
 	"github.com/tallyport/quillway/internal/founding"
 	"github.com/tallyport/quillway/internal/service"
 	"github.com/tallyport/quillway/internal/succession"
+	"github.com/tallyport/quillway/internal/wait"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -297,10 +298,7 @@ func submitSwitch(ctx context.Context, c *client.Client, proposal *succession.Pr
 	for {
 		// A refusal may only mean that the set has changed meanwhile.
 		offerErr := c.OfferSwitch(ctx, change)
-		select {
-		case <-time.After(c.Genesis().BlockInterval() / 4):
-		case <-ctx.Done():
-		}
+		wait.For(ctx, c.Genesis().BlockInterval()/4)
 		done, err := tookOffice(ctx, c, proposal)
 		switch {
 		case done:

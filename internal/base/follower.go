@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tallyport/quillway/internal/sortition"
+	"github.com/tallyport/quillway/internal/wait"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -144,17 +145,10 @@ func (f *Follower) Run(ctx context.Context) error {
 				f.config.Log.Warn("cannot follow the base chain; check its node and the address in the config", "error", err)
 			}
 			f.metrics.sourceUp.Set(0)
-			sleep(ctx, retryWait)
+			wait.For(ctx, retryWait)
 		}
 	}
 	return nil
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
 }
 
 // wake makes Run look at its store.

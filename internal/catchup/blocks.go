@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/internal/wait"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
@@ -36,7 +37,7 @@ func (s *Syncer) FetchBlock(ctx context.Context, hash ledger.Hash, hint ledger.K
 		if err == nil {
 			return block, nil
 		}
-		if !sleep(ctx, fetchRetry, nil) {
+		if !wait.For(ctx, fetchRetry) {
 			return nil, fmt.Errorf("block %s: %w", hash.Short(), errors.Join(err, ctx.Err()))
 		}
 	}

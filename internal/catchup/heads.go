@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyport/quillway/internal/finality"
+	"github.com/tallyport/quillway/internal/wait"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
@@ -135,7 +136,7 @@ func (s *Syncer) trace(ctx context.Context, want finality.Want) error {
 		if err := s.traceOnce(ctx, want); err != nil {
 			return err
 		}
-		sleep(ctx, retry, nil)
+		wait.For(ctx, retry)
 	}
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/internal/wait"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
@@ -20,14 +21,14 @@ const (
 
 // A setback is a repair that failed.
 type setback struct {
-	wait time.Duration
-	next time.Time
+	retry time.Duration
+	next  time.Time
 }
 
 // repair replaces what the chain finds damaged. It needs no judge: the chain knows each hash.
 func (s *Syncer) repair(ctx context.Context) error {
 	setbacks := map[chain.Damage]setback{}
-	for sleep(ctx, repairInterval, nil) {
+	for wait.For(ctx, repairInterval) {
 		damaged := s.chain.Damaged()
 		pending := make(map[chain.Damage]bool, len(damaged))
 		for _, d := range damaged {
@@ -42,8 +43,8 @@ func (s *Syncer) repair(ctx context.Context) error {
 			case isFatal(err):
 				return err
 			case errors.Is(err, errLacking):
-				wait := min(max(2*setbacks[d].wait, lastRetry), lastRepairRetry)
-				setbacks[d] = setback{wait, time.Now().Add(wait)}
+				retry := min(max(2*setbacks[d].retry, lastRetry), lastRepairRetry)
+				setbacks[d] = setback{retry, time.Now().Add(retry)}
 			}
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/tallyport/quillway/internal/accounts"
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/finality"
+	"github.com/tallyport/quillway/internal/wait"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
@@ -210,6 +211,6 @@ func (s *Syncer) fetchPiece(ctx context.Context, install *chain.Install, height 
 		if tries--; err == nil || isFatal(err) || tries == 0 {
 			return err
 		}
-		sleep(ctx, lastRetry, nil)
+		wait.For(ctx, lastRetry)
 	}
 }

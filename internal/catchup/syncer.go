@@ -23,6 +23,7 @@ import (
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/finality"
 	"github.com/tallyport/quillway/internal/peer"
+	"github.com/tallyport/quillway/internal/wait"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -153,32 +154,32 @@ type vigil struct {
 
 // follow keeps the chain up with the peers' claims and the valid anchors.
 func (s *Syncer) follow(ctx context.Context) error {
-	wait := vigil{probed: time.Now()}
+	v := vigil{probed: time.Now()}
 	for ctx.Err() == nil {
 		judged, committed := s.judge.Changed(), s.chain.Changed()
 		tip, view := s.chain.Tip(), s.judge.View()
 		target := s.target(view)
-		if tip.Height != wait.height {
-			wait = vigil{height: tip.Height, probed: time.Now()}
+		if tip.Height != v.height {
+			v = vigil{height: tip.Height, probed: time.Now()}
 			s.stalled.Store(nil)
 		}
 		// Heads come first: until the anchors are judged, nobody can tell which snapshot or blocks to want.
 		if !view.Settled && !view.Halted || target <= tip.Height && !s.chain.NeedsSnapshot() {
-			wait = vigil{height: tip.Height, probed: wait.probed}
+			v = vigil{height: tip.Height, probed: v.probed}
 			s.stalled.Store(nil)
-			s.idle(ctx, &wait, judged, committed)
+			s.idle(ctx, &v, judged, committed)
 			continue
 		}
-		if target == tip.Height+1 && !sleep(ctx, headStart, committed) {
+		if target == tip.Height+1 && !wait.Unless(ctx, headStart, committed) {
 			continue
 		}
-		err := s.advance(ctx, &wait)
+		err := s.advance(ctx, &v)
 		if isFatal(err) {
 			return err
 		}
 		if err != nil && s.chain.Tip().Height == tip.Height && ctx.Err() == nil {
-			s.noteFailure(&wait, err)
-			sleep(ctx, wait.retry, judged)
+			s.noteFailure(&v, err)
+			wait.Unless(ctx, v.retry, judged)
 		}
 	}
 	return nil
@@ -193,30 +194,30 @@ func (s *Syncer) target(view *finality.View) uint64 {
 }
 
 // idle waits for news. If none comes, it may have been lost, so some peer is taken to have a block more.
-func (s *Syncer) idle(ctx context.Context, wait *vigil, judged, committed <-chan struct{}) {
+func (s *Syncer) idle(ctx context.Context, v *vigil, judged, committed <-chan struct{}) {
 	select {
 	case <-ctx.Done():
 	case <-judged:
 	case <-committed:
 	case <-s.heard:
-	case <-time.After(time.Second + s.genesis.BlockInterval() - time.Since(wait.probed)):
-		wait.probed = time.Now()
+	case <-time.After(time.Second + s.genesis.BlockInterval() - time.Since(v.probed)):
+		v.probed = time.Now()
 		if connected := s.network.Connected(); len(connected) > 0 {
 			s.Heard(connected[rand.IntN(len(connected))], s.chain.Tip().Height+1)
 		}
 	}
 }
 
-func (s *Syncer) noteFailure(wait *vigil, err error) {
-	if wait.since.IsZero() {
-		wait.since = time.Now()
+func (s *Syncer) noteFailure(v *vigil, err error) {
+	if v.since.IsZero() {
+		v.since = time.Now()
 	}
-	wait.retry = min(max(2*wait.retry, firstRetry), lastRetry)
-	if s.judge.View().Goal <= wait.height && !s.chain.NeedsSnapshot() && !errors.Is(err, chain.ErrInvalid) {
+	v.retry = min(max(2*v.retry, firstRetry), lastRetry)
+	if s.judge.View().Goal <= v.height && !s.chain.NeedsSnapshot() && !errors.Is(err, chain.ErrInvalid) {
 		// A peer's bare claim is no reason to worry anyone, nor to keep the next claim waiting.
-		wait.retry = min(wait.retry, headStart)
-	} else if time.Since(wait.since) >= stallPatience {
-		why := fmt.Errorf("waiting for what follows block %d: %w", wait.height, err)
+		v.retry = min(v.retry, headStart)
+	} else if time.Since(v.since) >= stallPatience {
+		why := fmt.Errorf("waiting for what follows block %d: %w", v.height, err)
 		if s.stalled.Swap(&why) == nil {
 			s.log.Warn("cannot catch up, and will keep trying", "error", why)
 		}
@@ -224,7 +225,7 @@ func (s *Syncer) noteFailure(wait *vigil, err error) {
 }
 
 // advance moves the tip by a batch of blocks or by a snapshot.
-func (s *Syncer) advance(ctx context.Context, wait *vigil) error {
+func (s *Syncer) advance(ctx context.Context, v *vigil) error {
 	if s.chain.NeedsSnapshot() {
 		return s.jump(ctx, func(offer) bool { return true })
 	}
@@ -237,29 +238,18 @@ func (s *Syncer) advance(ctx context.Context, wait *vigil) error {
 			return err
 		}
 	}
-	if err = s.replay(ctx, tips); !errors.Is(err, errLacking) || s.chain.Tip().Height != wait.height {
-		wait.lackingSince = time.Time{}
+	if err = s.replay(ctx, tips); !errors.Is(err, errLacking) || s.chain.Tip().Height != v.height {
+		v.lackingSince = time.Time{}
 		return err
 	}
-	if wait.lackingSince.IsZero() {
-		wait.lackingSince = time.Now()
+	if v.lackingSince.IsZero() {
+		v.lackingSince = time.Now()
 	}
-	if s.keepBodies && time.Since(wait.lackingSince) < stallPatience {
+	if s.keepBodies && time.Since(v.lackingSince) < stallPatience {
 		return err
 	}
 	if jumpErr := s.jump(ctx, func(offer) bool { return true }); jumpErr != nil {
 		return errors.Join(err, jumpErr)
 	}
 	return nil
-}
-
-// sleep reports whether the whole time passed before ctx ended or interrupt was closed.
-func sleep(ctx context.Context, length time.Duration, interrupt <-chan struct{}) bool {
-	select {
-	case <-time.After(length):
-		return true
-	case <-interrupt:
-	case <-ctx.Done():
-	}
-	return false
 }

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tallyport/quillway/internal/store"
+	"github.com/tallyport/quillway/internal/wait"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
@@ -135,10 +136,8 @@ func (c *Chain) scrub(ctx context.Context) error {
 			return ctx.Err() // the limiter also refuses a wait that would outlast ctx
 		}
 		for c.damage.count() >= maxDamage/2 {
-			select {
-			case <-ctx.Done():
+			if !wait.For(ctx, time.Second) {
 				return nil
-			case <-time.After(time.Second):
 			}
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/internal/wait"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -35,11 +36,7 @@ func (g *Gateway) keepIndex(ctx context.Context) error {
 		s := g.now()
 		block, ids, ok := g.nextToIndex(s)
 		if !ok {
-			select {
-			case <-s.replaced:
-			case <-time.After(indexRetry):
-			case <-ctx.Done():
-			}
+			wait.Unless(ctx, indexRetry, s.replaced)
 			continue
 		}
 		if err := g.index.Add(block, ids); err != nil {

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tallyport/quillway/internal/wait"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -22,7 +23,7 @@ const (
 // keepReportingAbsence logs the members that are out of reach together, since they are lost by the region.
 func (m *Mesh) keepReportingAbsence() {
 	var reported absence
-	for sleep(m.ctx, absenceReview) {
+	for wait.For(m.ctx, absenceReview) {
 		absent := absence{}
 		m.mu.RLock()
 		for key, member := range m.members {

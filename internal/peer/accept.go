@@ -8,6 +8,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/tallyport/quillway/internal/wait"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -20,7 +21,7 @@ func (m *Mesh) keepAccepting() {
 	for m.ctx.Err() == nil {
 		conn, err := m.listener.Accept()
 		if err != nil {
-			if sleep(m.ctx, time.Second) {
+			if wait.For(m.ctx, time.Second) {
 				m.log.Warn("cannot accept peers; is the limit on open files too low?", "error", err)
 			}
 			continue

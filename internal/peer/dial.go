@@ -13,6 +13,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
+
+	"github.com/tallyport/quillway/internal/wait"
 )
 
 const (
@@ -49,7 +51,7 @@ func (m *Mesh) keepDialling(ctx context.Context, to *member) {
 		select {
 		case <-ctx.Done():
 		case <-l.ctx.Done():
-			sleep(ctx, jitter(minRedial))
+			wait.For(ctx, jitter(minRedial))
 		}
 	}
 }
@@ -67,7 +69,7 @@ func (m *Mesh) reach(ctx context.Context, to *member) *link {
 			to.absent.Store(&err)
 		}
 		// The attempt counts towards the pause, so that there is no lull in probing a partition.
-		if !sleep(ctx, jitter(pause)-time.Since(tried)) || ctx.Err() != nil {
+		if !wait.For(ctx, jitter(pause)-time.Since(tried)) {
 			return nil
 		}
 	}

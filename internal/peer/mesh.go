@@ -196,13 +196,3 @@ func (m *Mesh) liveLinks() []*link {
 	}
 	return links
 }
-
-// sleep reports whether the period passed before ctx ended.
-func sleep(ctx context.Context, period time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(period):
-		return true
-	}
-}

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/tallyport/quillway/internal/wait"
 )
 
 // Time on a link is counted in beats and not by the clock, so that a node which was itself frozen
@@ -135,7 +137,7 @@ func (l *link) beat(routineBeats int) {
 
 // keepBeating serves all links from one timer, so that an idle node wakes seldom.
 func (m *Mesh) keepBeating() {
-	for sleep(m.ctx, beatInterval) {
+	for wait.For(m.ctx, beatInterval) {
 		links := m.liveLinks()
 		for _, l := range links {
 			l.beat(min(1+len(links)/routinePings, maxRoutineBeats))

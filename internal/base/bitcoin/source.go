@@ -10,6 +10,7 @@ import (
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 
+	"github.com/tallyport/quillway/internal/wait"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -53,10 +54,8 @@ func (s *Source) Tip(ctx context.Context, known ledger.Hash) (uint64, ledger.Has
 		if err != nil || hash != known || time.Now().After(deadline) {
 			return height, hash, err
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.For(ctx, pollInterval) {
 			return 0, ledger.Hash{}, ctx.Err()
-		case <-time.After(pollInterval):
 		}
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/tallyport/quillway/internal/lab/devnet"
 	"github.com/tallyport/quillway/internal/lab/fault"
 	"github.com/tallyport/quillway/internal/lab/load"
+	"github.com/tallyport/quillway/internal/wait"
 )
 
 const (
@@ -258,7 +259,7 @@ func (d *demo) nameOf(key string) string {
 
 func (d *demo) keepLiveLine(ctx context.Context) {
 	defer d.screen.setLiveLine("")
-	for d.screen.live && sleep(ctx, 4*pollInterval) == nil {
+	for d.screen.live && wait.For(ctx, 4*pollInterval) {
 		if status, err := get[api.Status](ctx, d.wallet, "/v1/status"); err == nil {
 			d.screen.setLiveLine(d.screen.chainStrip(status, d.nameOf(status.Producer)))
 		}

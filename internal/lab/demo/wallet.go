@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/wait"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -62,8 +63,8 @@ func await[Reply any](ctx context.Context, w *wallet, path string, done func(Rep
 		if err != nil || done(reply) {
 			return reply, err
 		}
-		if err := sleep(ctx, pollInterval); err != nil {
-			return reply, err
+		if !wait.For(ctx, pollInterval) {
+			return reply, ctx.Err()
 		}
 	}
 }
@@ -89,13 +90,4 @@ func call[Reply any](ctx context.Context, method, url string, body []byte) (repl
 		return reply, fmt.Errorf("%s %s: %s", method, url, body)
 	}
 	return reply, json.Unmarshal(body, &reply)
-}
-
-func sleep(ctx context.Context, period time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(period):
-		return nil
-	}
 }

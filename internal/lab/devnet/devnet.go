@@ -31,6 +31,7 @@ import (
 	"github.com/tallyport/quillway/internal/lab/control"
 	"github.com/tallyport/quillway/internal/lab/fault"
 	"github.com/tallyport/quillway/internal/service"
+	"github.com/tallyport/quillway/internal/wait"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -195,7 +196,7 @@ func (d *Devnet) serve() error {
 	control.Handle(mux, "add", d.Add)
 	control.Handle(mux, "retire", d.Retire)
 	d.tasks.Go(func() {
-		for sleep(d.life, time.Second) == nil {
+		for wait.For(d.life, time.Second) {
 			d.reweigh(d.life)
 		}
 	})

@@ -16,6 +16,7 @@ import (
 
 	"github.com/tallyport/quillway/internal/lab/fault"
 	"github.com/tallyport/quillway/internal/lab/liar"
+	"github.com/tallyport/quillway/internal/wait"
 )
 
 // maxFaults bounds how many faults one run of a devnet remembers.
@@ -172,7 +173,7 @@ func (d *Devnet) sustain(lasts context.Context, f *injection) {
 		defer time.AfterFunc(f.Spec.Duration(), f.heal).Stop()
 	}
 	if follow := kinds[f.Spec.Kind].follow; follow != nil {
-		for sleep(lasts, 2*pollInterval) == nil {
+		for wait.For(lasts, 2*pollInterval) {
 			follow(d, lasts, f)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tallyport/quillway/internal/lab/fault"
+	"github.com/tallyport/quillway/internal/wait"
 )
 
 // onDisks changes the disk of each victim, and counts the files that this touched.
@@ -90,7 +91,7 @@ func (d *Devnet) aimRestore(ctx context.Context, f *injection, roster fault.Rost
 	// Another fault may have stopped the chain.
 	ageing, cancel := context.WithTimeout(ctx, 3*d.Genesis.BlockInterval()+time.Second)
 	defer cancel()
-	for old := d.newest(ctx).Height; d.newest(ageing).Height < old+2 && sleep(ageing, pollInterval) == nil; {
+	for old := d.newest(ctx).Height; d.newest(ageing).Height < old+2 && wait.For(ageing, pollInterval); {
 	}
 	return ctx.Err()
 }

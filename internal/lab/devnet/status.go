@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallyport/quillway/internal/lab/fault"
 	"github.com/tallyport/quillway/internal/lab/rig"
+	"github.com/tallyport/quillway/internal/wait"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -107,8 +108,8 @@ func (d *Devnet) AwaitReady(ctx context.Context) error {
 		if err := d.Err(); err != nil {
 			return err
 		}
-		if err := sleep(ctx, pollInterval+time.Duration(len(names))*2*time.Millisecond); err != nil {
-			return fmt.Errorf("still waiting for %.200s; see the logs in %s: %w", strings.Join(names, ", "), d.Dir, err)
+		if !wait.For(ctx, pollInterval+time.Duration(len(names))*2*time.Millisecond) {
+			return fmt.Errorf("still waiting for %.200s; see the logs in %s: %w", strings.Join(names, ", "), d.Dir, ctx.Err())
 		}
 		for name, status := range d.Statuses(ctx, names...) {
 			m := waiting[name]
@@ -134,13 +135,4 @@ func isReady(ctx context.Context, gateway string) bool {
 	}
 	defer response.Body.Close()
 	return response.StatusCode == http.StatusOK
-}
-
-func sleep(ctx context.Context, period time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(period):
-		return nil
-	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/tallyport/quillway/internal/lab/audit"
 	"github.com/tallyport/quillway/internal/lab/fault"
 	"github.com/tallyport/quillway/internal/lab/load"
+	"github.com/tallyport/quillway/internal/wait"
 )
 
 const (
@@ -174,11 +175,8 @@ func (r *Run) describeNodes() (text string) {
 
 // SleepUntil lets a fault, or the load, go on for a time.
 func (r *Run) SleepUntil(at time.Time) {
-	select {
-	case <-time.After(time.Until(at)):
-	case <-r.ctx.Done():
-		r.Must(r.ctx.Err())
-	}
+	wait.For(r.ctx, time.Until(at))
+	r.Must(r.ctx.Err())
 }
 
 // Sleep lets so many block intervals pass, whether or not blocks come.

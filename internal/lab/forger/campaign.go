@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/internal/tenure"
+	"github.com/tallyport/quillway/internal/wait"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -147,10 +148,7 @@ func (v *voice) press(ctx context.Context) {
 			v.mesh.Send(node, peer.Votes, tenure.Encode(new(v.status())))
 			v.count(node, func(d *Deeds) { d.Told++ })
 		}
-		select {
-		case <-time.After(pressEvery):
-		case <-ctx.Done():
-		}
+		wait.For(ctx, pressEvery)
 	}
 }
 

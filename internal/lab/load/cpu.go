@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+
+	"github.com/tallyport/quillway/internal/wait"
 )
 
 // cpuSampleEvery bounds how much of a killed signer's CPU time goes uncounted.
@@ -19,12 +21,12 @@ type cpuMeter struct {
 }
 
 func (m *cpuMeter) run(ctx context.Context, from time.Time) {
-	if m.pids == nil || !sleep(ctx, time.Until(from)) {
+	if m.pids == nil || !wait.For(ctx, time.Until(from)) {
 		return
 	}
 	m.before, m.latest = map[int]float64{}, map[int]float64{}
 	m.sample(m.before)
-	for sleep(ctx, cpuSampleEvery) {
+	for wait.For(ctx, cpuSampleEvery) {
 		m.sample(m.latest)
 	}
 	m.sample(m.latest)

@@ -13,6 +13,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/tallyport/quillway/internal/wait"
 )
 
 const (
@@ -132,7 +134,7 @@ func (p *pool) reserve(ctx context.Context) (*http.ClientConn, error) {
 		if conn != nil || err != nil {
 			return conn, err
 		}
-		sleep(ctx, fullPoolPause)
+		wait.For(ctx, fullPoolPause)
 	}
 }
 

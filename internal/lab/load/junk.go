@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/lab/history"
+	"github.com/tallyport/quillway/internal/wait"
 )
 
 // The kinds of junk.
@@ -93,7 +94,7 @@ func (r *run) dribble(ctx context.Context, g *gateway) history.Try {
 		defer conn.Close()
 		_, err = io.WriteString(conn, opening)
 	}
-	for i := 0; err == nil && i < slowSeconds && sleep(ctx, time.Second); i++ {
+	for i := 0; err == nil && i < slowSeconds && wait.For(ctx, time.Second); i++ {
 		_, err = io.WriteString(conn, " ")
 	}
 	if err != nil {

@@ -22,6 +22,7 @@ import (
 
 	"github.com/tallyport/quillway/internal/lab/fault"
 	"github.com/tallyport/quillway/internal/lab/history"
+	"github.com/tallyport/quillway/internal/wait"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -240,15 +241,5 @@ func (r *run) timeOf(us int64) time.Time {
 
 // sleepUntil reports false if ctx has ended.
 func (r *run) sleepUntil(ctx context.Context, us int64) bool {
-	return sleep(ctx, time.Until(r.timeOf(us)))
-}
-
-func sleep(ctx context.Context, d time.Duration) bool {
-	if d > 0 {
-		select {
-		case <-time.After(d):
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
+	return wait.For(ctx, time.Until(r.timeOf(us)))
 }

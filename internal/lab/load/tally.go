@@ -14,6 +14,7 @@ import (
 	"github.com/HdrHistogram/hdrhistogram-go"
 
 	"github.com/tallyport/quillway/internal/lab/history"
+	"github.com/tallyport/quillway/internal/wait"
 )
 
 const (
@@ -210,7 +211,7 @@ func (t *tally) longestGapUs(endUs int64) (longestUs int64) {
 }
 
 func (r *run) showProgress(ctx context.Context) {
-	for t := r.tally; r.Progress != nil && sleep(ctx, progressEvery); {
+	for t := r.tally; r.Progress != nil && wait.For(ctx, progressEvery); {
 		t.mu.Lock()
 		line := fmt.Sprintf("%5ds  block %d  confirmed %d  waiting %d", (r.nowUs()-r.startUs)/secondUs, t.height, t.confirmed, t.open)
 		if t.recent.TotalCount() > 0 {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/lab/history"
+	"github.com/tallyport/quillway/internal/wait"
 )
 
 const (
@@ -47,7 +48,7 @@ func (r *run) watchGateway(ctx context.Context, g *gateway) {
 			r.recordTry(&history.Record{Op: history.OpStatus}, try)
 		}
 		last = try.Answer
-		sleep(ctx, watchEvery)
+		wait.For(ctx, watchEvery)
 	}
 }
 
@@ -118,7 +119,7 @@ func (r *run) check(ctx context.Context) {
 		via = g.index + 1
 		return g
 	}
-	for sleep(ctx, checkEvery) {
+	for wait.For(ctx, checkEvery) {
 		for _, id := range r.checker.questions() {
 			var t api.Transfer
 			try := r.try(ctx, next(), request{lane: laneWatch, client: c, path: "/v1/transfers/" + id}, &t)

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tallyport/quillway/internal/peer"
+	"github.com/tallyport/quillway/internal/wait"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -60,13 +61,13 @@ func (s *Sockets) Set(conditions Conditions) {
 func (s *Sockets) Dial(ctx context.Context, address string) (net.Conn, error) {
 	route := func() path { return s.routes.Load().byAddress[address] }
 	for retry := time.Second; route().cut; retry *= 2 {
-		if err := sleep(ctx, retry); err != nil {
-			return nil, err
+		if !wait.For(ctx, retry) {
+			return nil, ctx.Err()
 		}
 	}
 	if p := route(); p.roundTrip > 0 || p.loss > 0 {
-		if err := sleep(ctx, p.roundTrip+p.stall(1)); err != nil {
-			return nil, err
+		if !wait.For(ctx, p.roundTrip+p.stall(1)) {
+			return nil, ctx.Err()
 		}
 	}
 	raw, err := s.under.Dial(ctx, address)
@@ -121,13 +122,4 @@ func (c *caller) Read(p []byte) (int, error) {
 		}
 	}
 	return n, err
-}
-
-func sleep(ctx context.Context, period time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(period):
-		return nil
-	}
 }
