@@ -12,8 +12,6 @@ import (
 	"github.com/tallyport/quillway/internal/lab/devnet"
 )
 
-func init() { register(groupLab, newAuditCommand) }
-
 // auditConfig fills in what the audit needs to know of the network.
 func (f *targetFlags) auditConfig(ctx context.Context) (audit.Config, error) {
 	if f.dir != "" {

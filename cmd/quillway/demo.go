@@ -8,8 +8,6 @@ import (
 	"github.com/tallyport/quillway/internal/lab/demo"
 )
 
-func init() { register(groupLab, newDemoCommand) }
-
 func newDemoCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "demo",

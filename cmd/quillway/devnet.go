@@ -16,8 +16,6 @@ import (
 	"github.com/tallyport/quillway/internal/service"
 )
 
-func init() { register(groupLab, newDevnetCommand) }
-
 // addDevnetFlags adds the flags that shape a network. Their defaults are the
 // options' values, or else a plain devnet's.
 func addDevnetFlags(flags *pflag.FlagSet, o *devnet.Options) {

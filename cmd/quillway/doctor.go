@@ -17,8 +17,6 @@ import (
 	"github.com/tallyport/quillway/internal/service"
 )
 
-func init() { register(groupOperate, newDoctorCommand) }
-
 func newDoctorCommand() *cobra.Command {
 	var config, admin string
 	var asJSON bool

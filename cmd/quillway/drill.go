@@ -12,8 +12,6 @@ import (
 	"github.com/tallyport/quillway/internal/lab/drill"
 )
 
-func init() { register(groupLab, newDrillCommand) }
-
 func newDrillCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "drill NAME",

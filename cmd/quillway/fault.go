@@ -12,8 +12,6 @@ import (
 	"github.com/tallyport/quillway/internal/lab/fault"
 )
 
-func init() { register(groupLab, newFaultCommand) }
-
 const faultHelp = `Inject a fault into a running devnet, and return once it has begun. Faults may
 overlap. faults.jsonl, in the devnet's folder, records what each really did.
 

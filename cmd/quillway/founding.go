@@ -20,8 +20,6 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-func init() { register(groupOperate, newInitCommand, newGenesisCommand) }
-
 func newInitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "init",

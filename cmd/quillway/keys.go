@@ -12,8 +12,6 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-func init() { register(groupWallet, newKeysCommand) }
-
 const defaultKey = "default"
 
 type keyReport struct {

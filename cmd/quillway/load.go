@@ -20,8 +20,6 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-func init() { register(groupLab, newLoadCommand) }
-
 // targetFlags name a network: a devnet on this machine, or gateways anywhere.
 type targetFlags struct {
 	dir, genesis string

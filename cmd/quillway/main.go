@@ -1,8 +1,8 @@
 // Quillway runs every role of a Quillway network, a wallet, and the lab that
 // tests them.
 //
-// This package holds flags and wiring only. Each file adds one group of
-// commands with register.
+// This package holds flags and wiring only. Each file defines a few related
+// commands, and newRootCommand lists them all.
 package main
 
 import (
@@ -14,25 +14,9 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/tallyport/quillway/internal/service"
 )
-
-// A group is a heading of the top-level help.
-type group string
-
-const (
-	groupWallet  group = "wallet"
-	groupOperate group = "operate"
-	groupLab     group = "lab"
-)
-
-// constructors build the top-level commands of each group. They are functions
-// so that every root, and so every test, gets flags of its own.
-var constructors = map[group][]func() *cobra.Command{}
-
-// register adds top-level commands. Call it from a file's init function.
-func register(g group, commands ...func() *cobra.Command) {
-	constructors[g] = append(constructors[g], commands...)
-}
 
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
@@ -52,20 +36,31 @@ and a block counts once signers holding 70% of the weight have signed it.`,
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see `%s --help`", err, cmd.CommandPath())
 	})
-	root.AddGroup(
-		&cobra.Group{ID: string(groupWallet), Title: "Use a network:"},
-		&cobra.Group{ID: string(groupOperate), Title: "Run a network:"},
-		&cobra.Group{ID: string(groupLab), Title: "Try it, and try to break it:"},
+	addGroup(root, "Use a network:",
+		newKeysCommand(), newSendCommand(), newCancelCommand(), newFaucetCommand(),
+		newBalanceCommand(), newStatusCommand(), newReceiptCommand(), newVerifyCommand(),
 	)
-	for g, commands := range constructors {
-		for _, newCommand := range commands {
-			command := newCommand()
-			command.GroupID = string(g)
-			root.AddCommand(command)
-		}
-	}
+	addGroup(root, "Run a network:",
+		newInitCommand(), newGenesisCommand(), newSignersCommand(), newDoctorCommand(), newSignerCommand(),
+		newRoleCommand(service.Producer, "Bid for tenures, and order transfers into blocks"),
+		newRoleCommand(service.Gateway, "Follow and check the chain, and serve wallets"),
+		newRoleCommand(service.Base, "Mine the simulated base chain"),
+	)
+	addGroup(root, "Try it, and try to break it:",
+		newDemoCommand(), newDevnetCommand(), newFaultCommand(), newLoadCommand(),
+		newAuditCommand(), newDrillCommand(), newSimulateCommand(),
+	)
 	root.AddCommand(newVersionCommand())
 	return root
+}
+
+// addGroup puts commands under one heading of the top-level help.
+func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title})
+	for _, command := range commands {
+		command.GroupID = title
+		root.AddCommand(command)
+	}
 }
 
 func main() {

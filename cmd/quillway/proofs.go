@@ -21,10 +21,6 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-func init() {
-	register(groupWallet, newBalanceCommand, newStatusCommand, newReceiptCommand, newVerifyCommand)
-}
-
 func newBalanceCommand() *cobra.Command {
 	var f networkFlags
 	command := &cobra.Command{

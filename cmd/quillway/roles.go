@@ -8,18 +8,6 @@ import (
 	"github.com/tallyport/quillway/internal/service"
 )
 
-func init() {
-	register(groupOperate, newSignerCommand,
-		func() *cobra.Command {
-			return newRoleCommand(service.Producer, "Bid for tenures, and order transfers into blocks")
-		},
-		func() *cobra.Command {
-			return newRoleCommand(service.Gateway, "Follow and check the chain, and serve wallets")
-		},
-		func() *cobra.Command { return newRoleCommand(service.Base, "Mine the simulated base chain") },
-	)
-}
-
 func newRoleCommand(role service.Role, short string) *cobra.Command {
 	command := &cobra.Command{
 		Use:     string(role),

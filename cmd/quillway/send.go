@@ -22,8 +22,6 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-func init() { register(groupWallet, newSendCommand, newCancelCommand, newFaucetCommand) }
-
 // A payer is a key's wallet, with its record on disk locked against other processes.
 type payer struct {
 	*client.Wallet

@@ -24,8 +24,6 @@ import (
 // rollCallPatience is how long signers get to say how far they are.
 const rollCallPatience = 5 * time.Second
 
-func init() { register(groupOperate, newSignersCommand) }
-
 func newSignersCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "signers",

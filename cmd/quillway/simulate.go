@@ -15,8 +15,6 @@ import (
 	"github.com/tallyport/quillway/internal/lab/sim"
 )
 
-func init() { register(groupLab, newSimulateCommand) }
-
 func newSimulateCommand() *cobra.Command {
 	var (
 		seeds, first uint64
