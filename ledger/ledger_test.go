@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"encoding/json"
 	"testing"
 
@@ -136,4 +137,28 @@ func FuzzWhatDecodesHasOnlyOneEncoding(f *testing.F) {
 			require.Equal(t, transfer.Verify(chainID), ledger.AllSigned(chainID, []ledger.Transfer{transfer, block.Transfers[0]}))
 		}
 	})
+}
+
+func TestEvidenceConvictsOnlyTheAuthorOfTwoStatementsThatDiffer(t *testing.T) {
+	signers, producer := ledgertest.NewSigners(0, 1, 1, 1, 1), ledgertest.Key("producer")
+	for kind, author := range map[ledger.Kind]ledger.Key{ledger.KindPropose: ledger.KeyOf(producer), ledger.KindLock: signers.Set.Signers[2].Key} {
+		sign := func(statement ledger.Statement) []byte {
+			if kind == ledger.KindPropose {
+				return ed25519.Sign(producer, statement.Message(chainID))
+			}
+			vote := signers.Certify(chainID, statement, 2).Signature
+			return vote[:]
+		}
+		proof := ledger.Evidence{Author: author, Statement: ledger.Statement{Kind: kind, Height: 7, Hash: ledger.Hash{1}}, OtherHash: ledger.Hash{2}}
+		proof.Signature, proof.OtherSignature = sign(proof.Statement), sign(proof.Other())
+		require.NoError(t, proof.Verify(chainID, signers.Set))
+
+		framed, repeated, halved := proof, proof, proof
+		framed.Author = signers.Set.Signers[0].Key
+		repeated.OtherHash, repeated.OtherSignature = proof.Statement.Hash, proof.Signature
+		halved.OtherSignature = proof.Signature
+		for _, unsound := range []ledger.Evidence{framed, repeated, halved} {
+			require.Error(t, unsound.Verify(chainID, signers.Set))
+		}
+	}
 }

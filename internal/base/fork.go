@@ -21,9 +21,6 @@ func newFork(s *store) (*Fork, error) {
 // Tip returns the newest block.
 func (f *Fork) Tip() *Block { return f.held[0] }
 
-// Origin returns the block that the genesis names.
-func (f *Fork) Origin() *Block { return &f.store.origin.Block }
-
 // At returns the block at a height, or nil outside the fork. An old block is read from disk; if
 // that fails At returns nil too, and the Follower fetches a new copy and announces a new Fork.
 func (f *Fork) At(height uint64) *Block {

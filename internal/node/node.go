@@ -38,7 +38,7 @@ type Role = tenure.Role
 
 // The roles.
 const (
-	Gateway  = tenure.Follower
+	Gateway  = tenure.Gateway
 	Signer   = tenure.Signer
 	Producer = tenure.Producer
 )

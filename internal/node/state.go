@@ -26,9 +26,8 @@ type State struct {
 // Presence is what this node has lately seen of one signer.
 type Presence struct {
 	ledger.Signer
-	Connected   bool
-	VotedHeight uint64 // of its last vote; a gateway is sent only signatures
-	Voting      bool   // that was within the last few heights
+	Connected bool
+	Voting    bool // within the last few heights; a gateway is sent only signatures
 }
 
 // State describes the node now.
@@ -61,7 +60,7 @@ func (n *Node) Signers() []Presence {
 		if signer.Key == n.self && n.state.Phase == tenure.Active {
 			voted = tip.Height + 1
 		}
-		presence[i] = Presence{signer, slices.Contains(connected, signer.Key), voted, voted > 0 && voted+votingWindow > tip.Height}
+		presence[i] = Presence{signer, slices.Contains(connected, signer.Key), voted > 0 && voted+votingWindow > tip.Height}
 	}
 	return presence
 }

@@ -22,7 +22,7 @@ type Role uint8
 
 // The roles.
 const (
-	Follower Role = iota // only watches
+	Gateway  Role = iota // only watches
 	Signer               // votes, at the heights whose signer set includes it
 	Producer             // proposes, in its turns
 )

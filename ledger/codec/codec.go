@@ -92,9 +92,6 @@ func integer[T uint8 | uint16 | uint32 | uint64](c *Codec, v *T, size int) {
 // U8 codes one byte.
 func (c *Codec) U8(v *uint8) { integer(c, v, 1) }
 
-// U16 codes two bytes.
-func (c *Codec) U16(v *uint16) { integer(c, v, 2) }
-
 // U32 codes four bytes.
 func (c *Codec) U32(v *uint32) { integer(c, v, 4) }
 

@@ -182,9 +182,6 @@ func (r *Run) audit(forbidAlarms bool) error {
 	return err
 }
 
-// Context ends when the drill is interrupted.
-func (r *Run) Context() context.Context { return r.ctx }
-
 // Say tells whoever is watching.
 func (r *Run) Say(format string, args ...any) {
 	_, _ = fmt.Fprintf(r.Progress, "%6.1fs  %s\n", time.Since(r.began).Seconds(), fmt.Sprintf(format, args...))

@@ -44,7 +44,7 @@ type cast struct {
 }
 
 func (c *cast) add(d dice, role tenure.Role) *member {
-	title := [...]string{tenure.Follower: "gateway", tenure.Signer: "signer", tenure.Producer: "producer"}[role]
+	title := [...]string{tenure.Gateway: "gateway", tenure.Signer: "signer", tenure.Producer: "producer"}[role]
 	m := &member{id: len(c.members), name: fmt.Sprint(title, len(c.withRole(role))), key: ledger.Key(d.hash()), role: role}
 	m.key[len(m.key)-1] = byte(m.id)
 	c.members = append(c.members, m)
@@ -108,7 +108,7 @@ func drawCast(d dice) *cast {
 		c.addSet(signers, drawWeights(d, len(signers)))
 	}
 	producers := c.addMany(d, tenure.Producer, pick(d, 1, 2, 2, 3, 3, 4))
-	c.addMany(d, tenure.Follower, d.IntN(2))
+	c.addMany(d, tenure.Gateway, d.IntN(2))
 	if d.chance(50) {
 		for _, m := range producers[d.IntN(len(producers))+1:] {
 			m.lies = drawLies(d, producerLies)
