@@ -89,7 +89,7 @@ func (c *cluster) until(what string, done func() bool) {
 // confirm returns once the gateway shows a transfer as confirmed.
 func (c *cluster) confirm(nonce uint64) {
 	c.t.Helper()
-	c.until("the gateway has caught up", c.gateway.CaughtUp)
+	c.until("the gateway has caught up", c.gateway.caughtUp)
 	require.NoError(c.t, c.gateway.Outbox().Submit(c.t.Context(), []ledger.Transfer{c.payment(nonce)})[0])
 	c.until("the transfer is confirmed", func() bool { return c.gateway.nonce() > nonce })
 }
@@ -99,6 +99,8 @@ func (c *cluster) payment(nonce uint64) ledger.Transfer {
 }
 
 func (h *host) key() ledger.Key { return ledger.KeyOf(h.config.Key) }
+
+func (h *host) caughtUp() bool { return h.State().CaughtUp }
 
 func (h *host) nonce() uint64 {
 	account, _ := h.Chain().Account(ledger.KeyOf(ledger.DevKey(0)))

@@ -29,7 +29,7 @@ func TestWhatWasConfirmedSurvivesARestartOfEveryNode(t *testing.T) {
 		}
 		c.start()
 		for _, h := range c.hosts() {
-			c.until("it has caught up", h.CaughtUp)
+			c.until("it has caught up", h.caughtUp)
 			require.EqualValues(t, 1, h.nonce())
 		}
 		c.confirm(1)
@@ -58,7 +58,7 @@ func TestAWipedSignerVotesOnlyOnceABlockIsSignedWithoutIt(t *testing.T) {
 		}
 
 		c.producer.start()
-		c.until("it votes again", wiped.CaughtUp)
+		c.until("it votes again", wiped.caughtUp)
 		c.signers[1].stop() // so that its votes are needed
 		c.confirm(1)
 	})

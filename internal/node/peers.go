@@ -3,8 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
-	"slices"
 	"time"
 
 	"github.com/tallyport/quillway/internal/peer"
@@ -117,88 +115,4 @@ func (n *Node) receiveProgress(from ledger.Key, body []byte) error {
 		n.builder.Hear(from, p)
 	}
 	return err
-}
-
-// producers lists those that may have a turn soon: the base tip's and the current turn's.
-func (n *Node) producers() ledger.Ranking {
-	producers := slices.Clone(n.base.Fork().Tip().Ranking)
-	for _, m := range []*ledger.Mandate{n.rules().Mandate, n.chain.Tip().Tenure} {
-		if m != nil {
-			producers = append(producers, m.Ranking...)
-		}
-	}
-	return producers
-}
-
-// wantMembers keeps the node connected to every signer and ranked producer.
-func (n *Node) wantMembers() {
-	n.wanting.Lock()
-	defer n.wanting.Unlock()
-	var members []peer.Member
-	former, keys := *n.members.Load(), map[ledger.Key]places{}
-	add := func(key ledger.Key, address string) {
-		if key == n.self || keys[key] != nil {
-			return
-		}
-		members = append(members, peer.Member{Key: key, Address: address})
-		if keys[key] = former[key]; keys[key] == nil {
-			keys[key] = make(places, placesPerMember)
-		}
-	}
-	for _, known := range n.config.Peers {
-		add(known.Key, known.Address)
-	}
-	for _, signer := range n.chain.Tip().Signers.Signers {
-		add(signer.Key, signer.Address)
-	}
-	for _, producer := range n.producers() {
-		add(producer.Key, producer.Address)
-	}
-	n.members.Store(&keys)
-	n.network.Want(members)
-}
-
-// OfferSwitch checks an approved change of the signer set, and passes it to the producers after each
-// block until one includes it.
-func (n *Node) OfferSwitch(change *ledger.Switch) error {
-	tip := n.chain.Tip()
-	if change.Next.Hash() == tip.Signers.Hash() {
-		return nil
-	}
-	if err := change.Verify(tip.Genesis.ChainID(), tip.Signers); err != nil {
-		return err
-	}
-	n.change.Store(change)
-	n.passOnSwitch()
-	return nil
-}
-
-func (n *Node) passOnSwitch() {
-	change := n.change.Load()
-	if change == nil || change.Next.Epoch != n.chain.Tip().Signers.Epoch+1 {
-		return
-	}
-	if n.builder != nil {
-		n.builder.Offer(change)
-		return
-	}
-	frame := codec.Append([]byte{frameSwitch}, change)
-	for _, producer := range n.producers() {
-		n.network.Send(producer.Key, peer.Bulk, frame)
-	}
-}
-
-func (n *Node) receiveSwitch(body []byte) error {
-	var change ledger.Switch
-	if err := codec.Decode(body, &change); err != nil {
-		return err
-	}
-	epoch, held := n.chain.Tip().Signers.Epoch, n.change.Load()
-	if n.builder == nil || change.Next.Epoch != epoch+1 || held != nil && held.Next.Epoch == epoch+1 {
-		return nil
-	}
-	if err := n.OfferSwitch(&change); err != nil && n.chain.Tip().Signers.Epoch == epoch {
-		return fmt.Errorf("a switch of signers: %w", err)
-	}
-	return nil
 }

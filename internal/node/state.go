@@ -39,9 +39,6 @@ func (n *Node) State() State {
 	}
 }
 
-// CaughtUp is State().CaughtUp, cheap enough for every request.
-func (n *Node) CaughtUp() bool { return n.rules().Phase == tenure.Active }
-
 // Changed returns a channel that is closed when the phase, the turn or the tip next changes.
 func (n *Node) Changed() <-chan struct{} {
 	n.mu.Lock()
