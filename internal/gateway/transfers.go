@@ -139,8 +139,7 @@ func (c *call) held(id ledger.Hash) ledger.Transfer {
 	if pending, ok := c.node.Outbox().Lookup(id); ok {
 		return pending.Transfer
 	}
-	rejection, _ := c.node.Outbox().Rejected(id)
-	return rejection.Transfer
+	return c.node.Outbox().Rejected(id)
 }
 
 func (c *call) handOver(fresh []*track) {

@@ -55,14 +55,6 @@ type Pending struct {
 	Nonce    uint64 // unless it waits for a block: the first that is missing or unfunded
 }
 
-// A Rejection is a transfer that was pending and can never be confirmed.
-type Rejection struct {
-	ID       ledger.Hash
-	Transfer ledger.Transfer
-	Reason   error  // ErrExpired, or ErrNonceUsed by another transfer
-	Height   uint64 // of the block that ruled it out
-}
-
 // An Outbox holds the transfers that a gateway has accepted, and gets them to the producer. It
 // never drops one that can execute. A stranded one goes only when its room is needed and it has
 // been stranded for long. It is safe for concurrent use.
@@ -78,8 +70,6 @@ type Outbox struct {
 	line       list[sender] // those with a run, longest without progress first
 	courier    courier
 	rejections rejections
-	unreported []Rejection
-	onRejected func([]Rejection)
 }
 
 // NewOutbox returns an empty outbox. Submit waits until Run runs.
@@ -190,22 +180,13 @@ func (o *Outbox) Lookup(id ledger.Hash) (Pending, bool) {
 	}
 }
 
-// Rejected finds one of the latest rejections. It knows of each from the instant that Lookup
-// stops finding it.
-func (o *Outbox) Rejected(id ledger.Hash) (Rejection, bool) {
+// Rejected returns a transfer that was pending until a recent block ruled it out, or nil. When
+// heights jump, those whose nonces were used in the gap just leave: only an index can tell whether
+// they were confirmed.
+func (o *Outbox) Rejected(id ledger.Hash) ledger.Transfer {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	rejection, ok := o.rejections.byID[id]
-	return rejection, ok
-}
-
-// OnRejected has Committed call report, with no lock held, whenever a block rules out transfers.
-// When heights jump, those whose nonces were used in the gap just leave: only an index can tell
-// whether they were confirmed.
-func (o *Outbox) OnRejected(report func([]Rejection)) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	o.onRejected = report
+	return o.rejections.byID[id]
 }
 
 // Committed takes each new signed block, in order. Heights may jump.
@@ -213,13 +194,8 @@ func (o *Outbox) Committed(block *ledger.Block) {
 	o.mu.Lock()
 	o.book.settle(block)
 	o.courier.blockSigned(o.book.count)
-	rejected, report := o.unreported, o.onRejected
-	o.unreported = nil
 	o.mu.Unlock()
 	signal(o.wake)
-	if report != nil && len(rejected) > 0 {
-		report(rejected)
-	}
 }
 
 // Len is the number of pending transfers.
@@ -231,15 +207,9 @@ func (o *Outbox) Len() int {
 
 func (o *Outbox) removed(e *entry, why fate) {
 	delete(o.byID, e.id)
-	if why != fateOutrun && why != fateExpired {
-		return
+	if why == fateOutrun || why == fateExpired {
+		o.rejections.add(e.id, e.transfer())
 	}
-	rejection := Rejection{e.id, e.transfer(), ErrNonceUsed, o.book.height}
-	if why == fateExpired {
-		rejection.Reason = ErrExpired
-	}
-	o.rejections.add(rejection)
-	o.unreported = append(o.unreported, rejection)
 }
 
 func (o *Outbox) changed(s *sender) {
@@ -259,17 +229,17 @@ func (o *Outbox) evictable(e *entry, now moment) bool {
 
 // rejections remembers the last maxRejections.
 type rejections struct {
-	byID  map[ledger.Hash]Rejection
+	byID  map[ledger.Hash]ledger.Transfer
 	order []ledger.Hash
 }
 
-func (r *rejections) add(rejection Rejection) {
+func (r *rejections) add(id ledger.Hash, t ledger.Transfer) {
 	if r.byID == nil {
-		r.byID = map[ledger.Hash]Rejection{}
+		r.byID = map[ledger.Hash]ledger.Transfer{}
 	}
 	if len(r.order) == maxRejections {
 		delete(r.byID, r.order[0])
 		r.order = r.order[1:]
 	}
-	r.byID[rejection.ID], r.order = rejection, append(r.order, rejection.ID)
+	r.byID[id], r.order = t, append(r.order, id)
 }

@@ -59,9 +59,7 @@ func TestAPendingTransferSaysWhatItWaitsFor(t *testing.T) {
 
 func TestOnlyWhatCanNeverBeConfirmedIsRejected(t *testing.T) {
 	withRig(t, options{}, func(r *rig) {
-		var told []Rejection
 		o := r.gateways[0]
-		o.OnRejected(func(rejections []Rejection) { told = append(told, rejections...) })
 		winner, loser := pay(0, 0), sign(0, ledger.Payment{Amount: 2})
 		justInTime, late := sign(1, ledger.Payment{ValidUntil: 2}), sign(2, ledger.Payment{ValidUntil: 2})
 		unseen := sign(3, ledger.Payment{ValidUntil: 3})
@@ -72,10 +70,12 @@ func TestOnlyWhatCanNeverBeConfirmedIsRejected(t *testing.T) {
 		for _, block := range slices.Delete(blocks, 2, 3) {
 			o.Committed(block)
 		}
-		id := func(t ledger.Transfer) ledger.Hash { return t.ID(genesis.ChainID()) }
-		require.Equal(r, []Rejection{{id(loser), loser, ErrNonceUsed, 1}, {id(late), late, ErrExpired, 2}}, told)
-		rejection, _ := o.Rejected(id(late))
-		require.Equal(r, told[1], rejection)
+		for _, t := range []ledger.Transfer{loser, late} {
+			require.Equal(r, t, o.Rejected(t.ID(genesis.ChainID())))
+		}
+		for _, t := range []ledger.Transfer{winner, justInTime, unseen} {
+			require.Nil(r, o.Rejected(t.ID(genesis.ChainID())))
+		}
 		require.Zero(r, o.Len())
 	})
 }

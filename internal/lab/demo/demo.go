@@ -32,9 +32,8 @@ const (
 
 // Config says where the demo is shown.
 type Config struct {
-	Out     io.Writer
-	Live    bool   // Out is a terminal, so use colour and keep a live line
-	Program string // the quillway binary; empty means this one
+	Out  io.Writer
+	Live bool // Out is a terminal, so use colour and keep a live line
 }
 
 type demo struct {
@@ -56,7 +55,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	d := &demo{screen: newScreen(config.Out, config.Live)}
 	d.screen.title("Quillway: confirmed in seconds, settled on a slow base chain")
 	d.screen.note("Starting 7 signers, 3 producers, 2 gateways and a base chain, each in its own process.")
-	d.network, err = devnet.Start(ctx, devnet.Options{Dir: dir, Program: config.Program, BaseInterval: baseInterval, BlockInterval: blockInterval})
+	d.network, err = devnet.Start(ctx, devnet.Options{Dir: dir, BaseInterval: baseInterval, BlockInterval: blockInterval})
 	if err != nil {
 		return err
 	}
