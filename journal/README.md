@@ -1,0 +1,49 @@
+# The journal
+
+One entry for each decision: the problem, what was tried and measured, and what failed. Figures are as they were on the
+day; [the current ones](../docs/performance.md) are elsewhere. [Bugs](bugs.md) lists what the tests, drills, simulator
+and audit found.
+
+| Agreeing | Chosen |
+|---|---|
+| [The rules as a machine](rules-as-a-machine.md) | A pure step that first learns and then acts, and cannot send before it saves. |
+| [Gathering votes](gathering-votes.md) | All to all, measured against gathering through the producer. |
+| [The vote journal](vote-journal.md) | A serial number in every sector, so that one fsync tells a torn write from damage. |
+| [Changing the signers](changing-signers.md) | Proposals that are checked offline, and a roll call of the new set first. |
+
+| Settling | Chosen |
+|---|---|
+| [The base chain](base-chain.md) | Raw Bitcoin blocks from both sources, kept in one append-only file. |
+| [Sortition](sortition.md) | The lower median of six burns; copies and order count for nothing. |
+| [Judging anchors](judging-anchors.md) | Follow heads down from the anchor, and halt only when somebody must have lied. |
+
+| Moving transfers | Chosen |
+|---|---|
+| [The pool](pool.md) | No gossip: the gateway remembers and resends, and only stranded transfers are evicted. |
+| [Checking signatures](checking-signatures.md) | A batch equation with one term for each sender. |
+| [Spreading blocks](spreading-blocks.md) | A tree with repair, over erasure-coded shards. |
+| [Sizing blocks](sizing-blocks.md) | A window on what a quorum has checked, over a budget learnt block by block. |
+| [Links between peers](peer-links.md) | A full mesh with few pings, and a pass before TLS. |
+
+| Keeping state | Chosen |
+|---|---|
+| [Accounts](accounts.md) | A flat array off the heap, in pages with their own subtrees. |
+| [The block log](block-log.md) | Segments with no index on disk, and snapshots scheduled by count of transfers. |
+| [Catching up](catching-up.md) | Heads first, and one routine that asks another peer as soon as one is overdue. |
+
+| Serving people | Chosen |
+|---|---|
+| [The gateway's index](gateway-index.md) | Pebble with no log, off the path of a confirmation. |
+| [Waiting requests](gateway-waits.md) | Waiters look for their own transfers, and are woken in order at a pace. |
+| [Clients](clients.md) | A proof for "paid" and for "never"; a timeout is an outcome. |
+| [The explorer](explorer.md) | A column for each base height, drawn from state, with no framework. |
+| [Operating](operating.md) | A roll call to find the missing weight, and a guide that is run as a test. |
+
+| Doubting it | Chosen |
+|---|---|
+| [The simulator](simulator.md) | The real rules in seeded worlds, sharpened with planted bugs. |
+| [The devnet's faults](devnet-faults.md) | A list of faults that processes are made to match; liars wrap honest nodes. |
+| [Power loss](power-loss.md) | A file system that holds writes in the process until they are synced. |
+| [Load](load.md) | Figures from records, with nothing dropped from the tail. |
+| [The audit](audit.md) | Written from the documents, without the nodes' code. |
+| [Drills](drills.md) | Prove the fault, require the promise, and only report the speed. |
