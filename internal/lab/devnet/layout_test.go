@@ -19,13 +19,21 @@ func TestEachFolderOfALayoutIsAllThatItsMachineNeeds(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []string{"http://d:7000", "http://d:7001"}, manifest.Gateways)
 
+	listensIf := func(needed bool, address string) {
+		if needed {
+			require.Regexp(t, `^0\.0\.0\.0:70\d\d$`, address)
+		} else {
+			require.Empty(t, address)
+		}
+	}
 	for _, node := range manifest.Nodes {
 		machine := filepath.Join(t.TempDir(), "node")
 		require.NoError(t, os.Rename(filepath.Join(dir, node.Dir), machine))
 		config, err := service.LoadConfig(filepath.Join(machine, configFile))
 		require.NoError(t, err)
 		require.Empty(t, config.Balances)
-		require.Regexp(t, `^(0\.0\.0\.0:70\d\d)+$`, config.Listen+config.API)
+		listensIf(node.Role != "base", config.Listen)
+		listensIf(node.Role == "base" || node.Role == "gateway", config.API)
 		require.Equal(t, node.Role == "gateway", len(config.Peers) == 1, "gateways can fetch old blocks from each other")
 		genesis, err := service.LoadGenesis(config.Genesis)
 		require.NoError(t, err)

@@ -175,9 +175,9 @@ func (r *Run) audit(forbidAlarms bool) error {
 	}
 	if forbidAlarms {
 		r.Require(len(found.Alarms) == 0, "gateways raised alarms: %v", found.Alarms)
-		r.Require(err != nil || r.err != nil || found.FinalHeight >= found.LastConfirmedHeight,
-			"block %d was said to be final, but the base chain bears out only %d", found.LastConfirmedHeight, found.FinalHeight)
 	}
+	r.Require(err != nil || r.err != nil || found.FinalHeight >= found.LastConfirmedHeight,
+		"block %d was confirmed, but the base chain makes only those up to %d final", found.LastConfirmedHeight, found.FinalHeight)
 	r.report.addAudit(found)
 	return err
 }

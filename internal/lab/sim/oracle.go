@@ -20,7 +20,7 @@ type oracle struct {
 
 // account is what one member has done, whatever its disk now says.
 type account struct {
-	said   map[ledger.Statement]ledger.Hash // by the statement without its hash
+	said   map[ledger.Statement]ledger.Hash // since it last forgot, by the statement without its hash
 	voted  uint64                           // the highest height
 	signed uint64                           // the highest height
 	turn   ledger.Turn                      // of its last pledge or lock
@@ -59,9 +59,11 @@ func (o *oracle) wiped(n *node, votes bool) {
 	}
 }
 
+// forgot lets a member contradict what it has said so far, but nothing that it says from now on.
 func (o *oracle) forgot(n *node) {
 	a := &o.accounts[n.id]
 	a.forgot, a.lost, a.excused = true, false, a.voted
+	clear(a.said)
 }
 
 // said checks a message as it leaves a node that runs the rules.
@@ -95,7 +97,7 @@ func (o *oracle) isNew(n *node, s ledger.Statement) bool {
 		return false
 	}
 	n.log("sends %s", describe(s))
-	if repeated && s.Height > a.excused {
+	if repeated {
 		o.world.fail("P1", "%s sent %s, and before that the same for %s", n.name, describe(s), before.Short())
 	}
 	if s.Kind == ledger.KindPledge || s.Kind == ledger.KindLock {

@@ -1,0 +1,70 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/internal/tenure"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// signersLag returns how long after the next block is signed the last signer has it.
+func (s *script) signersLag() time.Duration {
+	s.t.Helper()
+	s.blocksFlow(1)
+	height := s.oracle.height()
+	return s.until("every signer has the block", func() bool {
+		for _, n := range s.signers {
+			if n.up() && n.state.Height < height {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+// forgesOnce has a signer show everyone a false certificate, and then follow the rules.
+func (s *script) forgesOnce(n *node) {
+	var everybody []ledger.Key
+	for _, other := range s.nodes {
+		everybody = append(everybody, other.key)
+	}
+	s.signersLag()
+	n.transmit(everybody, s.forgeStatus(s.tip(), everyone, n.alone()))
+}
+
+func TestSignersNeedNoProducerToLearnThatABlockIsSigned(t *testing.T) {
+	s := newScript(t, equal(7))
+	require.Less(t, s.signersLag(), 100*time.Millisecond)
+
+	// It goes on proposing, but only the signers' own signatures can now move them on.
+	producer := s.producer()
+	s.sever(cut{groupOf(s.producers...), everyone, statuses})
+	for range 5 {
+		require.Less(t, s.signersLag(), tenure.DefaultTiming.Resend+2*tenure.DefaultTiming.Heartbeat)
+	}
+	require.Same(t, producer, s.producer())
+}
+
+func TestAPastForgerIsCountedOnceAQuorumNeedsIt(t *testing.T) {
+	s := newScript(t, equal(7))
+	forger, turn := s.signers[0], s.tip().Turn
+	s.forgesOnce(forger)
+	for range 5 { // which outlasts the time for which it is not heard at all
+		require.Less(t, s.blocksFlow(1), interval+200*time.Millisecond)
+		require.False(t, s.tip().Certificate.Signers.Has(forger.id), "its vote was not set aside")
+	}
+
+	s.sever(cut{forger.alone(), everyone, statuses}) // or it would pass on the certificates that it makes itself
+	s.signers[1].crash()
+	s.signers[2].crash()
+	require.Less(t, s.blocksFlow(1), interval+2*tenure.DefaultTiming.Resend)
+	require.True(t, s.tip().Certificate.Signers.Has(forger.id))
+	for range 5 {
+		s.blocksFlow(1)
+		require.Less(t, s.producer().clock().Sub(s.tip().Time()), tenure.DefaultTiming.Resend/2, "it was not pardoned")
+	}
+	require.Equal(t, turn, s.tip().Turn, "the producer was blamed")
+}
