@@ -1,0 +1,118 @@
+// What an outsider needs to talk to Quillway: the bytes of a transfer, HTTP/1.1, and the command line.
+// It uses only Node's own library, and none of the project's code.
+'use strict'
+const { spawn } = require('node:child_process')
+const crypto = require('node:crypto')
+const fs = require('node:fs')
+const os = require('node:os')
+const path = require('node:path')
+const { setTimeout: sleep } = require('node:timers/promises')
+
+const sha256 = (...parts) => crypto.createHash('sha256').update(Buffer.concat(parts.map((p) => Buffer.from(p)))).digest()
+const hex = (text) => Buffer.from(text, 'hex')
+const u64 = (n) => hex(BigInt(n).toString(16).padStart(16, '0'))
+const DOMAIN = 'quillway/transfer/v1'
+const PKCS8_ED25519 = hex('302e020100300506032b657004220420')
+
+function devAccount(index) {
+  const der = Buffer.concat([PKCS8_ED25519, sha256(`quillway/dev/${index}`)])
+  const secret = crypto.createPrivateKey({ key: der, format: 'der', type: 'pkcs8' })
+  const key = crypto.createPublicKey(secret).export({ format: 'der', type: 'spki' }).subarray(-32).toString('hex')
+  return { secret, key }
+}
+
+function sign(chainID, from, { to, amount = 1, fee = 0, nonce = 0, validUntil = 0, memo = '', version = 1 }) {
+  const numbers = [amount, fee, nonce, validUntil].map(u64)
+  const body = Buffer.concat([Buffer.of(version), hex(from.key), hex(to), ...numbers, Buffer.of(memo.length), Buffer.from(memo)])
+  const message = Buffer.concat([Buffer.from(DOMAIN), hex(chainID), body])
+  return { id: sha256(message).toString('hex'), raw: Buffer.concat([body, crypto.sign(null, message, from.secret)]).toString('hex') }
+}
+
+function parse(chainID, raw) {
+  const bytes = hex(raw)
+  const [amount, fee, nonce] = [65, 73, 81].map((at) => bytes.readBigUInt64BE(at))
+  const id = sha256(DOMAIN, hex(chainID), bytes.subarray(0, -64)).toString('hex')
+  return { id, from: raw.slice(2, 66), to: raw.slice(66, 130), amount, fee, nonce: Number(nonce) }
+}
+
+// call never throws: a connection that fails or times out has status 0.
+async function call(url, { body, token, timeoutMs = 45_000 } = {}) {
+  try {
+    const reply = await fetch(url, {
+      method: body === undefined ? 'GET' : 'POST',
+      body: typeof body === 'object' ? JSON.stringify(body) : body,
+      headers: { 'Content-Type': 'application/json', ...(token && { 'Quillway-Seen': token }) },
+      signal: AbortSignal.timeout(timeoutMs),
+    })
+    const text = await reply.text()
+    const json = reply.headers.get('Content-Type')?.includes('json') ? JSON.parse(text) : {}
+    return { status: reply.status, ok: reply.ok, headers: reply.headers, token: reply.headers.get('Quillway-Seen'), text, json }
+  } catch (error) {
+    return { status: 0, ok: false, text: String(error), json: {} }
+  }
+}
+
+async function until(what, done, patienceMs = 60_000) {
+  for (const deadline = Date.now() + patienceMs; Date.now() < deadline; await sleep(100)) {
+    const result = await done()
+    if (result) return result
+  }
+  throw new Error(`waited ${patienceMs / 1000} s for ${what}`)
+}
+
+// A Lab is a temporary folder and the processes started in it. None outlives the script.
+class Lab {
+  folder = fs.mkdtempSync(path.join(os.tmpdir(), 'quillway-outside-'))
+  dir = path.join(this.folder, 'net')
+  program = process.env.QUILLWAY ? path.resolve(process.env.QUILLWAY) : path.join(this.folder, 'quillway')
+  #children = new Set()
+
+  static async run(script) {
+    const lab = new Lab()
+    for (const signal of ['SIGINT', 'SIGTERM']) process.on(signal, () => process.exit(130))
+    process.on('exit', () => lab.#children.forEach((child) => child.kill()))
+    try {
+      if (!process.env.QUILLWAY) await lab.#start('go', ['build', '-o', lab.program, './cmd/quillway'], path.join(__dirname, '../..')).must()
+      await script(lab)
+      await lab.devnet?.stop()
+      if (!process.env.KEEP) fs.rmSync(lab.folder, { recursive: true })
+      process.exit(0)
+    } catch (error) {
+      console.error(`FAILED: ${error.stack}\nThe logs and records are in ${lab.folder}`)
+      process.exit(1)
+    }
+  }
+
+  #start(program, args, cwd) {
+    const child = spawn(program, args.map(String), { cwd, stdio: ['ignore', 'pipe', 'pipe'] })
+    const output = { out: '', err: '' }
+    child.stdout.on('data', (data) => (output.out += data))
+    child.stderr.on('data', (data) => (output.err += data))
+    this.#children.add(child)
+    const ended = new Promise((resolve) => child.on('close', (code) => resolve({ code, ...output })))
+    ended.then(() => this.#children.delete(child))
+    const must = async () => {
+      const { code, out, err } = await ended
+      if (code !== 0) throw new Error(`${args.join(' ')}: exit ${code}\n${out.slice(-3000)}${err.slice(-3000)}`)
+      return out
+    }
+    const json = async () => JSON.parse((await must()).trim().split('\n').at(-1))
+    return { ended, output, must, json, stop: (signal) => (child.kill(signal), must()) }
+  }
+
+  quillway(...args) {
+    return this.#start(this.program, args, this.folder)
+  }
+
+  manifest() {
+    return JSON.parse(fs.readFileSync(path.join(this.dir, 'devnet.json')))
+  }
+
+  async startDevnet(...flags) {
+    this.devnet = this.quillway('devnet', '--dir', this.dir, ...flags)
+    await Promise.race([this.devnet.must(), until('devnet.json', () => fs.existsSync(path.join(this.dir, 'devnet.json')))])
+    return this.manifest()
+  }
+}
+
+module.exports = { Lab, call, devAccount, parse, sign, sleep, until }
