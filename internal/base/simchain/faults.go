@@ -80,8 +80,11 @@ func summarise(blocks []*block) (summaries []Summary) {
 func (c *Chain) Reorg(ctx context.Context, depth int) (Reorg, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if most := min(len(c.best)-1+len(c.hidden), maxFaultBlocks); depth < 1 || depth > most {
-		return Reorg{}, fmt.Errorf("cannot reorg %d deep: the base chain allows 1 to %d now", depth, most)
+	if depth < 1 || depth > maxFaultBlocks {
+		return Reorg{}, fmt.Errorf("cannot reorg %d deep: give a depth of 1 to %d", depth, maxFaultBlocks)
+	}
+	if height := len(c.best) - 1 + len(c.hidden); depth > height {
+		return Reorg{}, fmt.Errorf("cannot reorg %d deep at base height %d: wait for more base blocks", depth, height)
 	}
 	if err := c.reveal(ctx); err != nil {
 		return Reorg{}, err

@@ -138,7 +138,7 @@ func TestAFaultThatCannotBeginIsAnError(t *testing.T) {
 	r := newRig(t, time.Hour)
 	r.mine(2)
 	_, err := r.control.Reorg(t.Context(), 3)
-	require.ErrorContains(t, err, "allows 1 to 2")
+	require.ErrorContains(t, err, "at base height 2")
 	require.Error(t, r.control.Withhold(t.Context(), 0))
 	require.Error(t, r.control.LateCommit(t.Context(), -1))
 	require.Error(t, r.control.Split(t.Context(), [][]string{{"a"}}, time.Hour))
