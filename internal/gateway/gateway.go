@@ -61,6 +61,7 @@ type Gateway struct {
 	metrics *metrics
 	mux     *http.ServeMux
 	limits  *limits
+	lanes   *lanes
 
 	state     atomic.Pointer[state]
 	indexed   atomic.Pointer[chan struct{}] // closed when the index next grows
@@ -78,7 +79,7 @@ func New(config Config) (*Gateway, error) {
 	}
 	g := &Gateway{
 		config: config, chainID: config.Genesis.ChainID(), node: config.Node, chain: config.Node.Chain(),
-		limits: newLimits(), stopped: make(chan struct{}),
+		limits: newLimits(), lanes: newLanes(), stopped: make(chan struct{}),
 	}
 	var err error
 	if g.index, err = index.Open(config.FS, config.FS.PathJoin(config.Dir, "index"), config.Log); err != nil {
@@ -94,7 +95,7 @@ func New(config Config) (*Gateway, error) {
 	return g, nil
 }
 
-// Handler serves the API. NewServer gives it the bounds that a handler cannot set for itself.
+// Handler serves the API. NewServer adds admission, and the bounds that a handler cannot set for itself.
 func (g *Gateway) Handler() http.Handler { return http.HandlerFunc(g.serve) }
 
 // Run follows the chain until ctx ends or the index cannot be written. Then it answers all who

@@ -8,6 +8,7 @@ import (
 type metrics struct {
 	requests *prometheus.HistogramVec
 	refusals *prometheus.CounterVec
+	shed     prometheus.Counter
 }
 
 func newMetrics(registry prometheus.Registerer, g *Gateway) *metrics {
@@ -17,6 +18,9 @@ func newMetrics(registry prometheus.Registerer, g *Gateway) *metrics {
 	}
 	gauge("waiters", "Requests that wait for a transfer's status.", g.limits.waiters.used.Load)
 	gauge("streams", "Open event streams.", g.limits.streams.used.Load)
+	gauge("queued_requests", "Requests that wait to be let in.", func() int64 {
+		return int64(g.lanes.checks.Len() + g.lanes.submissions.Len() + g.lanes.reads.Len())
+	})
 	gauge("index_lag_blocks", "Committed blocks that are not indexed yet.", func() int64 {
 		indexed := g.index.Reach().Height
 		return int64(g.chain.Tip().Height - indexed)
@@ -29,5 +33,8 @@ func newMetrics(registry prometheus.Registerer, g *Gateway) *metrics {
 		refusals: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "quillway_gateway_refused_transfers_total", Help: "Submitted transfers that were answered with a code.",
 		}, []string{"code"}),
+		shed: factory.NewCounter(prometheus.CounterOpts{
+			Name: "quillway_gateway_shed_requests_total", Help: "Requests that were answered overloaded for lack of processor time.",
+		}),
 	}
 }

@@ -6,8 +6,8 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"io"
+	"net"
 	"net/http"
-	"net/http/httptest"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -213,15 +213,16 @@ func (s *site) run() {
 	for _, run := range []func(context.Context) error{s.judge.Run, s.outbox.Run, s.Run} {
 		running.Go(func() { assert.NoError(s.t, run(ctx)) })
 	}
-	server := httptest.NewUnstartedServer(nil)
-	server.Config = NewServer(s.Handler())
-	server.Start()
-	s.url, s.stopBase = server.URL, stopBase
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(s.t, err)
+	server := NewServer(s.Gateway)
+	go func() { assert.ErrorIs(s.t, server.Serve(listener), http.ErrServerClosed) }()
+	s.url, s.stopBase = "http://"+listener.Addr().String(), stopBase
 	s.stop = sync.OnceFunc(func() {
 		s.cutOff()
 		cancel()
 		running.Wait()
-		server.Close()
+		assert.NoError(s.t, server.Shutdown(context.Background()))
 		assert.NoError(s.t, s.blocks.Close())
 	})
 	s.t.Cleanup(s.stop)

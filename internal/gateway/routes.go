@@ -71,7 +71,7 @@ func (g *Gateway) routes() *http.ServeMux {
 	r := router{g, humago.New(mux, config)}
 
 	route(r, "POST /v1/transfers", "submit", "Submit a transfer. Sending it again, anywhere, is always safe.", (*call).submit, body(16<<10))
-	route(r, "POST /v1/transfers/batch", "submitBatch", "Submit up to 8,192 transfers.", (*call).submitBatch, body(8<<20))
+	route(r, "POST /v1/transfers/batch", "submitBatch", "Submit up to 8,192 transfers.", (*call).submitBatch, body(maxBodyBytes))
 	route(r, "GET /v1/transfers/{id}", "getTransfer", "A transfer and its status.", (*call).transfer)
 	route(r, "GET /v1/transfers/{id}/receipt", "getReceipt", "A proof of a transfer that can be checked offline.", (*call).receipt)
 	route(r, "GET /v1/accounts/{address}", "getAccount", "A balance and nonce. An unknown account has zeros.", (*call).account)

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"io"
 	"log"
 	"net"
@@ -15,6 +16,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/gateway/h2"
 )
 
 // The bounds on clients. Waiters get only part of the requests, so that reads go on when blocks
@@ -24,12 +26,12 @@ const (
 	maxRequests    = 50_000
 	maxWaiters     = 40_000
 	maxStreams     = 4_096
+	maxBodyBytes   = 8 << 20
 	maxBodiesBytes = 256 << 20 // of all requests that have not been answered
 	maxBlockReads  = 2         // whole blocks being read or hashed
 	maxBlockSends  = 8         // whole blocks being sent
 
-	// Go's HTTP/2 server walks a connection's open streams for each frame that it writes, so many
-	// waits cost less on several connections than on one.
+	// It bounds the refusals that one connection can be owed, and the handlers that it can leave behind.
 	maxConnectionStreams = 500
 	// A reply that an HTTP/2 client will not take outlives its handler, and its place among the
 	// requests. Only its goroutine shows it. Honest clients cannot make this many.
@@ -43,32 +45,78 @@ const (
 	idleTimeout    = 2 * time.Minute
 )
 
-// NewServer returns a server for HTTP/1.1 and cleartext HTTP/2 that no client can tie up.
-func NewServer(handler http.Handler) *http.Server {
-	var protocols http.Protocols
-	protocols.SetHTTP1(true)
-	protocols.SetUnencryptedHTTP2(true)
-	connections := quota{most: connectionLimit()}
-	return &http.Server{
-		Handler: handler, Protocols: &protocols, MaxHeaderBytes: maxHeaderBytes,
+// A Server serves a gateway over HTTP/1.1 and cleartext HTTP/2, so that no client can tie it up.
+type Server struct {
+	gateway *Gateway
+	http1   http.Server
+	http2   h2.Config
+
+	http2Connections atomic.Int64
+	leaving, closed  context.Context
+	leave, close     context.CancelFunc
+}
+
+// NewServer returns a server that is used as an http.Server is.
+func NewServer(g *Gateway) *Server {
+	s := &Server{gateway: g}
+	s.http1 = http.Server{
+		Handler: http.HandlerFunc(s.dispatch), MaxHeaderBytes: maxHeaderBytes,
 		ReadHeaderTimeout: headerTimeout, ReadTimeout: bodyTimeout, IdleTimeout: idleTimeout,
 		WriteTimeout: maxWait + writeTimeout,
-		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams: maxConnectionStreams, WriteByteTimeout: writeTimeout, SendPingTimeout: writeTimeout,
-			MaxReadFrameSize: 64 << 10, MaxReceiveBufferPerConnection: 4 << 20, MaxReceiveBufferPerStream: 1 << 20,
-		},
-		ConnState: func(conn net.Conn, state http.ConnState) {
-			switch state {
-			case http.StateNew:
-				if connections.used.Add(1) > connections.most {
-					_ = conn.Close()
-				}
-			case http.StateClosed, http.StateHijacked:
-				connections.give(1)
-			}
-		},
-		ErrorLog: log.New(panicsOnly{log.Writer()}, "", 0),
+		ErrorLog:     log.New(panicsOnly{log.Writer()}, "", 0),
 	}
+	s.http2 = h2.Config{
+		Open: g.admitStream, MaxStreams: maxConnectionStreams, MaxHeaderBytes: maxHeaderBytes,
+		BodyTimeout: bodyTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout / 2,
+	}
+	s.closed, s.close = context.WithCancel(context.Background())
+	s.leaving, s.leave = context.WithCancel(s.closed)
+	return s
+}
+
+// Serve answers a listener's connections until Shutdown or Close.
+func (s *Server) Serve(listener net.Listener) error {
+	return s.http1.Serve(&pacedListener{Listener: listener, lanes: s.gateway.lanes, open: quota{most: connectionLimit()}})
+}
+
+// Shutdown takes no new requests, and waits until the others are answered or ctx ends.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.leave()
+	err := s.http1.Shutdown(ctx)
+	for ; err == nil && s.http2Connections.Load() > 0; err = ctx.Err() {
+		time.Sleep(10 * time.Millisecond)
+	}
+	return err
+}
+
+// Close ends every connection at once.
+func (s *Server) Close() error {
+	s.close()
+	return s.http1.Close()
+}
+
+// dispatch tells the protocols apart. To net/http, HTTP/2's preface begins as a request does.
+func (s *Server) dispatch(w http.ResponseWriter, r *http.Request) {
+	if r.Method != "PRI" || r.ProtoMajor != 2 {
+		s.gateway.admitRequest(w, r)
+		return
+	}
+	s.http2Connections.Add(1)
+	defer s.http2Connections.Add(-1)
+	conn, buffered, err := http.NewResponseController(w).Hijack()
+	if err != nil {
+		return
+	}
+	const restOfPreface = "SM\r\n\r\n"
+	rest := make([]byte, len(restOfPreface))
+	_ = conn.SetReadDeadline(time.Now().Add(headerTimeout))
+	if _, err := io.ReadFull(buffered, rest); err != nil || string(rest) != restOfPreface {
+		_ = conn.Close()
+		return
+	}
+	_ = conn.SetReadDeadline(time.Time{})
+	defer context.AfterFunc(s.closed, func() { _ = conn.Close() })()
+	h2.Serve(s.leaving, conn, buffered, &s.http2)
 }
 
 // panicsOnly keeps clients that break their connections from filling the log.
@@ -126,16 +174,19 @@ var (
 	jsonType       = []string{"application/json"}
 )
 
+const retryAfterSeconds = "1"
+
+func allowAnyOrigin(h http.Header) {
+	h["Access-Control-Allow-Origin"], h["Access-Control-Expose-Headers"] = anyOrigin, exposedHeaders
+}
+
 // serve does what every route has in common: bounds, tokens, CORS and metrics.
 func (g *Gateway) serve(w http.ResponseWriter, r *http.Request) {
-	if runtime.NumGoroutine() > maxGoroutines {
-		panic(http.ErrAbortHandler) // resets the stream, where even a refusal could be left untaken
-	}
 	x := &exchange{ResponseWriter: w, gateway: g, seen: r.Header.Get(api.SeenHeader)}
 	defer x.finish(time.Now())
 	// The API holds no secret and takes no cookie. A devnet's controls are for its own pages only.
 	if !strings.HasPrefix(r.URL.Path, devnetPrefix) {
-		w.Header()["Access-Control-Allow-Origin"], w.Header()["Access-Control-Expose-Headers"] = anyOrigin, exposedHeaders
+		allowAnyOrigin(w.Header())
 		if r.Method == http.MethodPost {
 			r.Header["Content-Type"] = jsonType // as curl -d would not say
 		}
@@ -168,7 +219,7 @@ func (x *exchange) WriteHeader(status int) {
 	x.status = status
 	x.Header()[api.SeenHeader] = x.gateway.stamp(x.seen)
 	if status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable {
-		x.Header().Set("Retry-After", "1")
+		x.Header().Set("Retry-After", retryAfterSeconds)
 	}
 	x.ResponseWriter.WriteHeader(status)
 }
@@ -178,7 +229,7 @@ func (x *exchange) Write(data []byte) (int, error) {
 	if x.status == 0 {
 		x.WriteHeader(http.StatusOK)
 	}
-	// A deadline costs HTTP/2 a hand-over between goroutines, so small replies get one only in a crowd.
+	// A deadline is not free, so small replies get one only in a crowd.
 	if len(data) > fitsInSocketBytes || runtime.NumGoroutine() > maxRequests {
 		_ = http.NewResponseController(x).SetWriteDeadline(time.Now().Add(writeTimeout)) // a recorder has no deadlines
 	}

@@ -151,7 +151,7 @@ func (s *service) runGateway(ctx context.Context, n *node.Node) error {
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return g.Run(ctx) })
-	group.Go(func() error { return serve(ctx, "api", s.config.API, gateway.NewServer(g.Handler())) })
+	group.Go(func() error { return serve(ctx, "api", s.config.API, gateway.NewServer(g)) })
 	return group.Wait()
 }
 
@@ -163,8 +163,15 @@ func plainServer(ctx context.Context, handler http.Handler) *http.Server {
 	}
 }
 
+// An httpServer is an *http.Server or a *gateway.Server.
+type httpServer interface {
+	Serve(net.Listener) error
+	Shutdown(context.Context) error
+	Close() error
+}
+
 // serve answers until ctx ends, and then gives replies that are under way a moment to finish.
-func serve(ctx context.Context, setting, address string, server *http.Server) error {
+func serve(ctx context.Context, setting, address string, server httpServer) error {
 	const grace = time.Second
 	listener, err := net.Listen("tcp", address)
 	if err != nil {

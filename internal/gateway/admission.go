@@ -1,0 +1,161 @@
+package gateway
+
+import (
+	"encoding/json"
+	"net"
+	"net/http"
+	"runtime"
+	"strings"
+	"sync"
+
+	"golang.org/x/net/http2/hpack"
+
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/gateway/door"
+	"github.com/tallyport/quillway/internal/gateway/h2"
+)
+
+// What work costs at the door, where a plain request costs 1.
+const (
+	bytesPerCost    = 1 << 10 // of a body, and of what is read from a socket
+	unknownBodyCost = 16
+	// An HTTP/1.1 refusal takes about as long as an answer, so refusals must get the smaller share.
+	slowRefusalCost = 4
+	connectionCost  = 4
+	// A read counts as this many bytes more, or a client could have any number for nothing.
+	readOverheadBytes = 256
+
+	// How much a connection reads between two turns. With thousands of them it must be little.
+	calmTurnBytes    = 64 << 10
+	crowdedTurnBytes = 4 << 10
+	turnConnections  = 16 // accepted between two turns
+)
+
+// lanes are all the ways in which clients can make the process work. No flood shuts out another lane.
+type lanes struct {
+	door.Door
+	checks, submissions, reads *door.Lane // requests
+	slowRefusals               *door.Lane
+	connections, sockets       *door.Lane // a client that waits here is held back by TCP
+}
+
+func newLanes() *lanes {
+	l := new(lanes)
+	l.checks, l.submissions, l.reads = l.NewLane(), l.NewLane(), l.NewLane()
+	l.slowRefusals, l.connections, l.sockets = l.NewLane(), l.NewLane(), l.NewLane()
+	return l
+}
+
+// enter queues a request. Those that ask how the gateway is doing get an answer when it is doing worst.
+func (l *lanes) enter(method, target string, bodyBytes int64, admit, refuse func()) {
+	lane, cost := l.reads, 1+int(min(bodyBytes, maxBodyBytes)/bytesPerCost)
+	switch {
+	case method == http.MethodPost:
+		lane = l.submissions
+	case bodyBytes == 0 && (target == "/v1/status" || target == "/healthz" || target == "/readyz" || target == "/metrics"):
+		lane = l.checks
+	}
+	if bodyBytes < 0 {
+		cost = unknownBodyCost
+	}
+	lane.Enter(door.Ticket{Cost: cost, Admit: admit, Refuse: refuse})
+}
+
+// admitStream decides on an HTTP/2 request, which has no goroutine until it is let in.
+func (g *Gateway) admitStream(s *h2.Stream) {
+	refuse := func() {
+		g.metrics.shed.Inc()
+		s.Reply(errOverloaded.Status, []hpack.HeaderField{
+			{Name: "content-type", Value: errOverloaded.ContentType("")},
+			{Name: "retry-after", Value: retryAfterSeconds},
+			{Name: "access-control-allow-origin", Value: anyOrigin[0]},
+			{Name: "access-control-expose-headers", Value: exposedHeaders[0]},
+			{Name: seenField, Value: g.stamp(s.Header(seenField))[0]},
+		}, overloadedBody)
+	}
+	if runtime.NumGoroutine() > maxGoroutines {
+		refuse()
+		return
+	}
+	g.lanes.enter(s.Method, s.Target, s.Length, func() { s.Start(g.Handler()) }, refuse)
+}
+
+var (
+	seenField         = strings.ToLower(api.SeenHeader)
+	overloadedBody, _ = json.Marshal(errOverloaded)
+)
+
+// admitRequest decides on an HTTP/1.1 request. Its connection brings no other until it is answered,
+// so a refusal that has to wait for its turn also slows the client down.
+func (g *Gateway) admitRequest(w http.ResponseWriter, r *http.Request) {
+	admitted := make(chan bool, 1)
+	g.lanes.enter(r.Method, r.RequestURI, r.ContentLength, func() { admitted <- true }, func() {
+		g.lanes.slowRefusals.Enter(door.Ticket{Cost: slowRefusalCost, Admit: func() { admitted <- false }})
+	})
+	if <-admitted {
+		g.serve(w, r)
+		return
+	}
+	g.metrics.shed.Inc()
+	allowAnyOrigin(w.Header())
+	writeProblem(&exchange{ResponseWriter: w, gateway: g, seen: r.Header.Get(api.SeenHeader)}, errOverloaded)
+}
+
+// A pacedListener takes turns at the door, and bounds the connections that are open.
+type pacedListener struct {
+	net.Listener
+	lanes    *lanes
+	open     quota
+	accepted int
+}
+
+func (l *pacedListener) Accept() (net.Conn, error) {
+	for {
+		if l.accepted++; l.accepted%turnConnections == 0 {
+			l.lanes.connections.Wait(turnConnections * connectionCost)
+		}
+		conn, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		if l.open.take(1) {
+			return &pacedConn{Conn: conn, listener: l}, nil
+		}
+		_ = conn.Close()
+	}
+}
+
+// A pacedConn pays at the door for what it reads. That covers every flood that makes no request:
+// pings, settings, endless headers, and streams that are reset as soon as they are opened.
+type pacedConn struct {
+	net.Conn
+	listener  *pacedListener
+	owedBytes int
+	closed    sync.Once
+}
+
+func (c *pacedConn) Read(buffer []byte) (int, error) {
+	n, err := c.Conn.Read(buffer)
+	if n == 0 {
+		return n, err
+	}
+	c.owedBytes += n + readOverheadBytes
+	if l := c.listener.lanes; c.owedBytes >= calmTurnBytes || c.owedBytes >= crowdedTurnBytes && l.Crowded() {
+		l.sockets.Wait(c.owedBytes / bytesPerCost)
+		c.owedBytes = 0
+	}
+	return n, err
+}
+
+func (c *pacedConn) Close() error {
+	c.closed.Do(func() { c.listener.open.give(1) })
+	return c.Conn.Close()
+}
+
+// CloseWrite lets net/http deliver its refusal of a body that it has not read.
+func (c *pacedConn) CloseWrite() error {
+	if tcp, ok := c.Conn.(*net.TCPConn); ok {
+		return tcp.CloseWrite()
+	}
+	return nil
+}
