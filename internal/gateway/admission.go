@@ -17,18 +17,21 @@ import (
 
 // What work costs at the door, where a plain request costs 1.
 const (
-	bytesPerCost    = 1 << 10 // of a body, and of what is read from a socket
-	unknownBodyCost = 16
+	bodyBytesPerCost = 1 << 10
+	unknownBodyCost  = 16
 	// An HTTP/1.1 refusal takes about as long as an answer, so refusals must get the smaller share.
 	slowRefusalCost = 4
 	connectionCost  = 4
-	// A read counts as this many bytes more, or a client could have any number for nothing.
-	readOverheadBytes = 256
+	turnConnections = 16 // accepted between two turns
 
+	// Reading is cheap on purpose. What is left in a socket cannot be refused, and by the time it is
+	// answered its client has gone. Each read and each stream counts as some bytes more.
+	socketBytesPerCost  = 32 << 10
+	readOverheadBytes   = 2 << 10
+	streamOverheadBytes = 512
 	// How much a connection reads between two turns. With thousands of them it must be little.
-	calmTurnBytes    = 64 << 10
-	crowdedTurnBytes = 4 << 10
-	turnConnections  = 16 // accepted between two turns
+	calmTurnBytes    = 8 * socketBytesPerCost
+	crowdedTurnBytes = socketBytesPerCost
 )
 
 // lanes are all the ways in which clients can make the process work. No flood shuts out another lane.
@@ -48,7 +51,7 @@ func newLanes() *lanes {
 
 // enter queues a request. Those that ask how the gateway is doing get an answer when it is doing worst.
 func (l *lanes) enter(method, target string, bodyBytes int64, admit, refuse func()) {
-	lane, cost := l.reads, 1+int(min(bodyBytes, maxBodyBytes)/bytesPerCost)
+	lane, cost := l.reads, 1+int(min(bodyBytes, maxBodyBytes)/bodyBytesPerCost)
 	switch {
 	case method == http.MethodPost:
 		lane = l.submissions
@@ -141,8 +144,8 @@ func (c *pacedConn) Read(buffer []byte) (int, error) {
 	}
 	c.owedBytes += n + readOverheadBytes
 	if l := c.listener.lanes; c.owedBytes >= calmTurnBytes || c.owedBytes >= crowdedTurnBytes && l.Crowded() {
-		l.sockets.Wait(c.owedBytes / bytesPerCost)
-		c.owedBytes = 0
+		l.sockets.Wait(c.owedBytes / socketBytesPerCost)
+		c.owedBytes %= socketBytesPerCost
 	}
 	return n, err
 }

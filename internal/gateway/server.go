@@ -66,7 +66,7 @@ func NewServer(g *Gateway) *Server {
 		ErrorLog:     log.New(panicsOnly{log.Writer()}, "", 0),
 	}
 	s.http2 = h2.Config{
-		Open: g.admitStream, MaxStreams: maxConnectionStreams, MaxHeaderBytes: maxHeaderBytes,
+		MaxStreams: maxConnectionStreams, MaxHeaderBytes: maxHeaderBytes,
 		BodyTimeout: bodyTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout / 2,
 	}
 	s.closed, s.close = context.WithCancel(context.Background())
@@ -116,7 +116,10 @@ func (s *Server) dispatch(w http.ResponseWriter, r *http.Request) {
 	}
 	_ = conn.SetReadDeadline(time.Time{})
 	defer context.AfterFunc(s.closed, func() { _ = conn.Close() })()
-	h2.Serve(s.leaving, conn, buffered, &s.http2)
+	h2.Serve(s.leaving, conn, buffered, &s.http2, func(stream *h2.Stream) {
+		conn.(*pacedConn).owedBytes += streamOverheadBytes
+		s.gateway.admitStream(stream)
+	})
 }
 
 // panicsOnly keeps clients that break their connections from filling the log.

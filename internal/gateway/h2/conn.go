@@ -5,7 +5,8 @@
 // server with more requests than it can answer has more than it can refuse. Here a refusal is a few
 // bytes added to a buffer, and all that is in the buffer leaves in one write.
 //
-// It has no push, no priorities and no interim replies, and it drops trailers.
+// It has no push, no priorities and no interim replies, and it drops trailers. Frames for a stream
+// that is not open are ignored, even where RFC 9113 calls them an error.
 package h2
 
 import (
@@ -34,7 +35,7 @@ const (
 	streamWindowBytes     = 1 << 20
 	connectionWindowBytes = 4 << 20
 
-	readBufferBytes = 8 << 10
+	readBufferBytes = 16 << 10
 	// Handlers wait while fullUnsentBytes do. What cannot wait goes on top, and reaches
 	// maxUnsentBytes only if the client keeps asking and never reads.
 	fullUnsentBytes = 32 << 10
@@ -43,10 +44,6 @@ const (
 
 // Config describes how connections are served. Every field is required.
 type Config struct {
-	// Open is given each new stream, on the goroutine that reads the connection. It must see to it
-	// that Start or Reply is called, once.
-	Open func(*Stream)
-
 	MaxStreams     int // one that the client has reset counts until its handler returns
 	MaxHeaderBytes int
 	BodyTimeout    time.Duration // for all of a request's body
@@ -77,7 +74,10 @@ type conn struct {
 
 // Serve reads a connection from just after the client's preface, which is where input must be, until
 // the connection ends. Once ctx does, no more streams are opened.
-func Serve(ctx context.Context, socket net.Conn, input io.Reader, config *Config) {
+//
+// Each new stream is given to open, on the goroutine that reads. It must see to it that the stream's
+// Start or Reply is called, once.
+func Serve(ctx context.Context, socket net.Conn, input io.Reader, config *Config, open func(*Stream)) {
 	c := &conn{
 		config: config, socket: socket, streams: map[uint32]*Stream{},
 		sendWindow: firstWindowBytes, streamSendWindow: firstWindowBytes, receiveWindow: window{size: connectionWindowBytes},
@@ -92,7 +92,7 @@ func Serve(ctx context.Context, socket net.Conn, input io.Reader, config *Config
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go c.leaveWhenDone(ctx)
-	c.end(c.read())
+	c.end(c.read(open))
 }
 
 func (c *conn) greet() {
@@ -147,7 +147,7 @@ func (c *conn) end(cause error) {
 	c.flushSoon()
 }
 
-func (c *conn) read() error {
+func (c *conn) read(open func(*Stream)) error {
 	for {
 		frame, err := c.framer.ReadFrame()
 		var opened *Stream
@@ -164,7 +164,7 @@ func (c *conn) read() error {
 			return err
 		}
 		if opened != nil {
-			c.config.Open(opened)
+			open(opened)
 		}
 	}
 }
