@@ -104,11 +104,11 @@ groups:
           summary: Transfers wait several blocks at this gateway. Look at the depth of the pool.
 
       - alert: QuillwayOverloaded
-        expr: rate(quillway_gateway_refused_transfers_total{code="overloaded"}[5m]) > 1
+        expr: rate(quillway_gateway_refused_transfers_total{code="overloaded"}[5m]) > 1 or rate(quillway_gateway_shed_requests_total[5m]) > 1
         for: 5m
         labels: { severity: ticket }
         annotations:
-          summary: The gateway turns transfers away.
+          summary: The gateway turns clients away.
 
       - alert: QuillwayDiskDamaged
         expr: quillway_chain_damaged_records > 0

@@ -208,7 +208,20 @@ tests:
         exp_alerts:
           - exp_labels: { severity: ticket, instance: "n", code: overloaded }
             exp_annotations:
-              summary: The gateway turns transfers away.
+              summary: The gateway turns clients away.
+
+  - name: Overloaded fires when requests are shed
+    interval: 1m
+    input_series:
+      - { series: 'quillway_gateway_shed_requests_total{instance="n"}', values: 0x10 600+600x20 }
+    alert_rule_test:
+      - { alertname: QuillwayOverloaded, eval_time: 10m }
+      - alertname: QuillwayOverloaded
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { severity: ticket, instance: "n" }
+            exp_annotations:
+              summary: The gateway turns clients away.
 
   - name: DiskDamaged is quiet through damage that was mended
     interval: 1m

@@ -28,7 +28,7 @@ const (
 	// answered its client has gone. Each read and each stream counts as some bytes more.
 	socketBytesPerCost  = 32 << 10
 	readOverheadBytes   = 2 << 10
-	streamOverheadBytes = 512
+	streamOverheadBytes = 1 << 10
 	// How much a connection reads between two turns. With thousands of them it must be little.
 	calmTurnBytes    = 8 * socketBytesPerCost
 	crowdedTurnBytes = socketBytesPerCost

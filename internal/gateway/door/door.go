@@ -25,7 +25,7 @@ const (
 	shortLane = 32
 	// MaxTickets bounds each lane's tickets that can be refused. The others each stand for a
 	// connection that is not being read.
-	MaxTickets = 1 << 14
+	MaxTickets = 1 << 15
 	// The door is crowded while tickets wait for longer than crowdedWait.
 	crowdedWait = MaxWait / 10
 )

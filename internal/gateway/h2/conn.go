@@ -35,6 +35,7 @@ const (
 	streamWindowBytes     = 1 << 20
 	connectionWindowBytes = 4 << 20
 
+	maxFields       = 128 // of a request: one byte on the wire can be a whole field in memory
 	readBufferBytes = 16 << 10
 	// Handlers wait while fullUnsentBytes do. What cannot wait goes on top, and reaches
 	// maxUnsentBytes only if the client keeps asking and never reads.

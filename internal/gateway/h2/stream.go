@@ -46,7 +46,7 @@ func (c *conn) newStream(f *http2.MetaHeadersFrame) (*Stream, error) {
 		receiveWindow: window{size: streamWindowBytes},
 	}
 	s.mayRead.L = &c.mu
-	if f.Truncated || s.Method == "" || s.Target == "" {
+	if f.Truncated || len(s.fields) > maxFields || s.Method == "" || s.Target == "" {
 		return nil, s.violation(http2.ErrCodeProtocol)
 	}
 	if text := s.Header("content-length"); text != "" {
