@@ -85,7 +85,7 @@ func (c *call) accept(texts []string, params WaitParams) ([]*track, error) {
 	}
 	clear(texts) // not to be kept through the wait
 	if !s.view.Halted {
-		c.handOver(fresh)
+		c.toOutbox(fresh)
 	}
 	c.await(goal, tracks)
 	return tracks, nil
@@ -142,7 +142,7 @@ func (c *call) held(id ledger.Hash) ledger.Transfer {
 	return c.node.Outbox().Rejected(id)
 }
 
-func (c *call) handOver(fresh []*track) {
+func (c *call) toOutbox(fresh []*track) {
 	if len(fresh) == 0 {
 		return
 	}

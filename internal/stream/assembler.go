@@ -96,7 +96,7 @@ func (a *Assembler) Obtain(ctx context.Context, want tenure.Obtain) (tenure.Even
 	}
 	block, err := a.sources.Fetch(ctx, want.Hash, want.From)
 	if err != nil {
-		return nil, nil //nolint:nilerr // only the end of ctx stops a fetch
+		return nil, nil // only the end of ctx stops a fetch
 	}
 	if !ledger.AllSignedParallel(a.chain.Tip().Genesis.ChainID(), block.Transfers) {
 		return a.verdict(block, errForged)

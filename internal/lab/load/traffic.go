@@ -144,7 +144,7 @@ func (s shape) plan(nonces map[uint64]uint64) plan {
 func (s shape) senders() map[uint64]uint64 {
 	senders := map[uint64]uint64{s.junkSender(): 0}
 	s.ReadRate, s.JunkRate = 0, 0
-	for range s.plan(senders) { //nolint:revive // running the plan fills in senders
+	for range s.plan(senders) { // running the plan fills in senders
 	}
 	return senders
 }
