@@ -169,6 +169,20 @@ func TestEveryRoleComesBackFromEveryFaultOfItsDisk(t *testing.T) {
 	})
 }
 
+func TestOldBlocksOutliveTheDisksOfEveryGateway(t *testing.T) {
+	t.Parallel()
+	const signersHaveDropped = 150 // two snapshots, 64 blocks apart, and both final
+	b := newBench(t, devnet.Options{BlockInterval: 50 * time.Millisecond, BaseInterval: 300 * time.Millisecond})
+	b.underLoad(0, func() {
+		b.await("signers to drop the first blocks", func() bool {
+			var status api.Status
+			return json.Unmarshal([]byte(b.get("gateway-0", "/v1/status")), &status) == nil && status.FinalHeight > signersHaveDropped
+		})
+		b.inject("wipe role=gateway count=2")
+		b.awaitReady()
+	})
+}
+
 func TestSignersSeeThroughEachLieOfAProducer(t *testing.T) {
 	for lie, trace := range map[string]string{
 		"silence_producer":             "",

@@ -136,6 +136,7 @@ func (l *layout) add(role service.Role, index int, host string) {
 	node.Dir, node.URL = node.Name, "http://"+public
 	if role == service.Producer {
 		config.Advertise, config.Burn = node.Address, producerBurn
+		config.Retention = "all" // a devnet has so few gateways that one fault can wipe them all
 		if l.plan.Bitcoin {
 			config.Base.Key = bitcoinKeyFile
 		}
