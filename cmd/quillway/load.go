@@ -5,9 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
-	"net/http"
 	"os"
 	"runtime/debug"
 	"strings"
@@ -17,6 +15,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/tallyport/quillway/internal/lab/load"
+	"github.com/tallyport/quillway/internal/lab/web"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -63,20 +62,9 @@ func (f *targetFlags) genesisBytes(ctx context.Context) ([]byte, error) {
 }
 
 func downloadGenesis(ctx context.Context, url string) ([]byte, error) {
-	const timeout, maxBytes = 10 * time.Second, 16 << 20
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil {
-		return nil, err
-	}
-	response, err := (&http.Client{Timeout: timeout}).Do(request)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("GET %s: %s", url, response.Status)
-	}
-	return io.ReadAll(io.LimitReader(response.Body, maxBytes))
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	return web.Fetch(ctx, url, nil)
 }
 
 // bindTraffic adds the flags that shape generated traffic, with t's values as defaults.

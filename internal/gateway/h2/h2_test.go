@@ -51,15 +51,15 @@ func dial(ctx context.Context, t *testing.T, open func(*Stream)) *http.ClientCon
 	return client
 }
 
-func call(ctx context.Context, client *http.ClientConn, method, target string, body []byte) (*http.Response, []byte, error) {
+func call(ctx context.Context, client *http.ClientConn, method, target string, body []byte) (http.Response, []byte, error) {
 	request, _ := http.NewRequestWithContext(ctx, method, "http://gateway"+target, bytes.NewReader(body))
 	response, err := client.RoundTrip(request)
 	if err != nil {
-		return nil, nil, err
+		return http.Response{}, nil, err
 	}
 	defer response.Body.Close()
 	reply, err := io.ReadAll(response.Body)
-	return response, reply, err
+	return *response, reply, err
 }
 
 // A raw client writes frames of its own choosing, into a pipe that holds nothing.
@@ -140,7 +140,7 @@ func TestAFlushIsHeardAndSoIsAClientThatGoes(t *testing.T) {
 		<-r.Context().Done()
 		close(gone)
 	}))
-	request, _ := http.NewRequestWithContext(t.Context(), "GET", "http://gateway/", nil)
+	request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://gateway/", nil)
 	response, err := client.RoundTrip(request)
 	require.NoError(t, err)
 	_, err = io.ReadFull(response.Body, make([]byte, len("news")))

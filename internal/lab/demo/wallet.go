@@ -1,24 +1,18 @@
 package demo
 
 import (
-	"bytes"
 	"context"
 	"encoding/hex"
-	"encoding/json"
 	"fmt"
-	"io"
-	"net/http"
 	"time"
 
 	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/lab/web"
 	"github.com/tallyport/quillway/internal/wait"
 	"github.com/tallyport/quillway/ledger"
 )
 
-const (
-	pollInterval  = 50 * time.Millisecond
-	maxReplyBytes = 1 << 20
-)
+const pollInterval = 50 * time.Millisecond
 
 // A person of the cast owns a devnet account, and pays once.
 type person struct {
@@ -37,11 +31,8 @@ type wallet struct {
 // pay returns once the payment is confirmed.
 func (w *wallet) pay(ctx context.Context, from, to person, amount uint64) (api.Result, error) {
 	transfer := ledger.Payment{To: ledger.KeyOf(ledger.DevKey(to.account)), Amount: amount}.Sign(w.chainID, ledger.DevKey(from.account))
-	body, err := json.Marshal(api.SubmitRequest{Transfer: hex.EncodeToString(transfer)})
-	if err != nil {
-		return api.Result{}, err
-	}
-	result, err := call[api.Result](ctx, http.MethodPost, w.gateway+"/v1/transfers?wait=confirmed&timeout=2m", body)
+	var result api.Result
+	err := web.Call(ctx, w.gateway+"/v1/transfers?wait=confirmed&timeout=2m", api.SubmitRequest{Transfer: hex.EncodeToString(transfer)}, &result)
 	if err == nil && result.Height == 0 {
 		err = fmt.Errorf("%s's payment is %s", from.name, result.Status)
 	}
@@ -69,25 +60,7 @@ func await[Reply any](ctx context.Context, w *wallet, path string, done func(Rep
 	}
 }
 
-func get[Reply any](ctx context.Context, w *wallet, path string) (Reply, error) {
-	return call[Reply](ctx, http.MethodGet, w.gateway+path, nil)
-}
-
-func call[Reply any](ctx context.Context, method, url string, body []byte) (reply Reply, err error) {
-	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
-	if err != nil {
-		return reply, err
-	}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return reply, err
-	}
-	defer response.Body.Close()
-	if body, err = io.ReadAll(io.LimitReader(response.Body, maxReplyBytes)); err != nil {
-		return reply, err
-	}
-	if response.StatusCode/100 != 2 {
-		return reply, fmt.Errorf("%s %s: %s", method, url, body)
-	}
-	return reply, json.Unmarshal(body, &reply)
+func get[Reply any](ctx context.Context, w *wallet, path string) (reply Reply, err error) {
+	err = web.Call(ctx, w.gateway+path, nil, &reply)
+	return reply, err
 }

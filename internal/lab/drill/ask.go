@@ -1,23 +1,17 @@
 package drill
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
 	"fmt"
-	"io"
-	"net/http"
 	"slices"
 	"time"
 
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/lab/devnet"
+	"github.com/tallyport/quillway/internal/lab/web"
 )
 
-const (
-	askTimeout    = 10 * time.Second
-	maxReplyBytes = 16 << 20
-)
+const askTimeout = 10 * time.Second
 
 // call makes one request: a POST of body, or a GET if that is nil.
 func call(ctx context.Context, url string, body, reply any) error {
@@ -25,41 +19,9 @@ func call(ctx context.Context, url string, body, reply any) error {
 }
 
 func callWithin(ctx context.Context, timeout time.Duration, url string, body, reply any) error {
-	data, err := fetch(ctx, timeout, url, body)
-	if err != nil {
-		return err
-	}
-	return json.Unmarshal(data, reply)
-}
-
-func fetch(ctx context.Context, timeout time.Duration, url string, body any) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	method, content := http.MethodGet, new(bytes.Buffer)
-	if body != nil {
-		method = http.MethodPost
-		if err := json.NewEncoder(content).Encode(body); err != nil {
-			return nil, err
-		}
-	}
-	request, err := http.NewRequestWithContext(ctx, method, url, content)
-	if err != nil {
-		return nil, err
-	}
-	request.Header.Set("Content-Type", "application/json")
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	data, err := io.ReadAll(io.LimitReader(response.Body, maxReplyBytes))
-	if err != nil {
-		return nil, err
-	}
-	if response.StatusCode >= http.StatusMultipleChoices {
-		return nil, fmt.Errorf("%s %s: %s: %.200s", method, url, response.Status, data)
-	}
-	return data, nil
+	return web.Call(ctx, url, body, reply)
 }
 
 // Get decodes the answer of the first gateway that gives one.

@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"context"
 	"encoding/hex"
 	"regexp"
 	"sync"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/lab/load"
+	"github.com/tallyport/quillway/internal/lab/web"
 	"github.com/tallyport/quillway/internal/pool"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -46,7 +48,9 @@ func junkFlood(r *Run) {
 }
 
 func (r *Run) hasEvicted(gateway string) bool {
-	metrics, err := fetch(r.ctx, askTimeout, gateway+"/metrics", nil)
+	ctx, cancel := context.WithTimeout(r.ctx, askTimeout)
+	defer cancel()
+	metrics, err := web.Fetch(ctx, gateway+"/metrics", nil)
 	r.Must(err)
 	return regexp.MustCompile(`quillway_outbox_left_total\{fate="evicted"\} [1-9]`).Match(metrics)
 }

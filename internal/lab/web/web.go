@@ -1,0 +1,51 @@
+// Package web makes the lab's plain requests to gateways: once, with no retry, token or proof.
+package web
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+)
+
+const maxReplyBytes = 16 << 20
+
+// Call is Fetch for a reply in JSON.
+func Call(ctx context.Context, url string, body, reply any) error {
+	data, err := Fetch(ctx, url, body)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(data, reply)
+}
+
+// Fetch makes a POST of body in JSON, or a GET if that is nil. A refusal is an error.
+func Fetch(ctx context.Context, url string, body any) ([]byte, error) {
+	method, content := http.MethodGet, new(bytes.Buffer)
+	if body != nil {
+		method = http.MethodPost
+		if err := json.NewEncoder(content).Encode(body); err != nil {
+			return nil, err
+		}
+	}
+	request, err := http.NewRequestWithContext(ctx, method, url, content)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Content-Type", "application/json")
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	data, err := io.ReadAll(io.LimitReader(response.Body, maxReplyBytes))
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode >= http.StatusMultipleChoices {
+		return nil, fmt.Errorf("%s %s: %s: %.200s", method, url, response.Status, data)
+	}
+	return data, nil
+}
