@@ -50,7 +50,7 @@ func newLanes() *lanes {
 }
 
 // enter queues a request. Those that ask how the gateway is doing get an answer when it is doing worst.
-func (l *lanes) enter(method, target string, bodyBytes int64, admit, refuse func()) {
+func (l *lanes) enter(method, target string, bodyBytes int64, admit, refuse func()) bool {
 	lane, cost := l.reads, 1+int(min(bodyBytes, maxBodyBytes)/bodyBytesPerCost)
 	switch {
 	case method == http.MethodPost:
@@ -61,7 +61,7 @@ func (l *lanes) enter(method, target string, bodyBytes int64, admit, refuse func
 	if bodyBytes < 0 {
 		cost = unknownBodyCost
 	}
-	lane.Enter(door.Ticket{Cost: cost, Admit: admit, Refuse: refuse})
+	return lane.Enter(door.Ticket{Cost: cost, Admit: admit, Refuse: refuse})
 }
 
 // admitStream decides on an HTTP/2 request, which has no goroutine until it is let in.
@@ -78,9 +78,11 @@ func (g *Gateway) admitStream(s *h2.Stream) {
 	}
 	if runtime.NumGoroutine() > maxGoroutines {
 		refuse()
+	} else if g.lanes.enter(s.Method, s.Target, s.Length, func() { s.Start(g.Handler()) }, refuse) {
 		return
 	}
-	g.lanes.enter(s.Method, s.Target, s.Length, func() { s.Start(g.Handler()) }, refuse)
+	// A client that asks again at once would otherwise have the process do little but refuse it.
+	g.lanes.slowRefusals.Wait(1)
 }
 
 var (

@@ -28,6 +28,8 @@ const (
 	MaxTickets = 1 << 15
 	// The door is crowded while tickets wait for longer than crowdedWait.
 	crowdedWait = MaxWait / 10
+	// Tickets are refused many at a time, since refusals that share a write are far cheaper.
+	sweepEvery = MaxWait / 10
 )
 
 // A Ticket is one piece of work. Exactly one of its functions is called, and neither may block.
@@ -45,6 +47,7 @@ type Door struct {
 	lanes   []*Lane
 	clock   int  // what the lane that was served last had spent
 	staffed bool // work is running
+	sweptAt time.Time
 	crowded atomic.Bool
 	gauges  [2]metrics.Sample // work's own
 }
@@ -68,15 +71,15 @@ func (d *Door) NewLane() *Lane {
 // Crowded reports whether work is coming faster than it is let in.
 func (d *Door) Crowded() bool { return d.crowded.Load() }
 
-// Enter queues a ticket, or refuses it at once if the lane is full.
-func (l *Lane) Enter(t Ticket) {
+// Enter queues a ticket, or refuses it at once and reports false if the lane is full.
+func (l *Lane) Enter(t Ticket) bool {
 	d := l.door
 	t.since = time.Now()
 	d.mu.Lock()
 	if t.Refuse != nil && len(l.tickets) >= MaxTickets {
 		d.mu.Unlock()
 		t.Refuse()
-		return
+		return false
 	}
 	defer d.mu.Unlock()
 	l.tickets, l.spent = append(l.tickets, t), max(l.spent, d.clock) // an empty lane saves nothing up
@@ -84,6 +87,7 @@ func (l *Lane) Enter(t Ticket) {
 		d.staffed = true
 		go d.work()
 	}
+	return true
 }
 
 // Wait blocks until it is the caller's turn.
@@ -128,7 +132,19 @@ func (d *Door) room() int {
 func (d *Door) round(calls []func(), room int) []func() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	now, crowded := time.Now(), false
+	if now := time.Now(); now.Sub(d.sweptAt) >= sweepEvery {
+		calls, d.sweptAt = d.sweep(calls, now), now
+	}
+	for l := d.next(); l != nil && room > 0; l = d.next() {
+		t := l.pop()
+		d.clock, l.spent = l.spent, l.spent+t.Cost
+		calls, room = append(calls, t.Admit), room-t.Cost
+	}
+	return calls
+}
+
+func (d *Door) sweep(calls []func(), now time.Time) []func() {
+	crowded := false
 	for _, l := range d.lanes {
 		for len(l.tickets) > shortLane && l.tickets[0].Refuse != nil && now.Sub(l.tickets[0].since) > MaxWait {
 			calls = append(calls, l.pop().Refuse)
@@ -136,11 +152,6 @@ func (d *Door) round(calls []func(), room int) []func() {
 		crowded = crowded || len(l.tickets) > 0 && now.Sub(l.tickets[0].since) > crowdedWait
 	}
 	d.crowded.Store(crowded)
-	for l := d.next(); l != nil && room > 0; l = d.next() {
-		t := l.pop()
-		d.clock, l.spent = l.spent, l.spent+t.Cost
-		calls, room = append(calls, t.Admit), room-t.Cost
-	}
 	return calls
 }
 
