@@ -101,13 +101,33 @@ func badBlock(r *Run) {
 		r.replaced(lie)
 		// That was a block beside the newest. Now the winner of a reorg tries it on a whole tenure.
 		r.AwaitBlocks(2)
-		told := r.deeds(lie, "bad_blocks")
-		r.Inject("reorg depth=1")
-		r.Await("the reorg's winner to leave out the orphaned blocks", func() bool { return r.deeds(lie, "bad_blocks") > told })
+		r.reorgUntilTheWinnerLies(lie)
 		r.AwaitBlocks(2)
 		r.Heal(lie)
 		r.Heal(halt)
 	})
+}
+
+// reorgUntilTheWinnerLies returns once a reorg's winner has proposed a bad block.
+// A winner that is slow to see the new fork, or to take its turn, loses its chance
+// to lie, and with the base chain halted only another reorg gives anyone a new one.
+func (r *Run) reorgUntilTheWinnerLies(lie fault.Report) {
+	const maxReorgs = 5
+	told := r.deeds(lie, "bad_blocks")
+	lied := func() bool { return r.deeds(lie, "bad_blocks") > told }
+	for range maxReorgs {
+		orphaned := r.Status().Base.Hash
+		r.Inject("reorg depth=1")
+		r.Await("a block on the new fork", func() bool {
+			status := r.Status()
+			return status.Base.Hash != orphaned && r.Block(status.Height).Turn.Base == status.Base.Hash
+		})
+		if lied() {
+			return
+		}
+		r.Say("the new fork has a block of attempt %d, and its winner has not lied", r.Block(r.Status().Height).Turn.Attempt)
+	}
+	r.Prove(lied(), "none of %d reorgs' winners left out the orphaned blocks", maxReorgs)
 }
 
 func censor(r *Run) {
