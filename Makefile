@@ -46,11 +46,14 @@ format: $(GOLANGCI) $(SDK_PACKAGES) ## format the code
 	$(GOLANGCI) fmt
 	npm run format --prefix $(SDK)
 
+# When its time runs out, Go's fuzzer now and then reports just that as a failure.
 fuzz: ## run each fuzz test for FUZZTIME
 	@set -e; for package in $$($(GO) list ./...); do \
 		for target in $$($(GO) test -list '^Fuzz' $$package | grep '^Fuzz'); do \
 			echo "$$package $$target"; \
-			$(GO) test -run '^$$' -fuzz "^$$target$$" -fuzztime $(FUZZTIME) $$package; \
+			output=$$($(GO) test -run '^$$' -fuzz "^$$target$$" -fuzztime $(FUZZTIME) -fuzzminimizetime 100x $$package 2>&1) || \
+				[ "$$(echo "$$output" | grep '^ ')" = '    context deadline exceeded' ] || { echo "$$output"; exit 1; }; \
+			echo "$$output" | grep '^fuzz:' | tail -n 1; \
 		done; \
 	done
 

@@ -60,3 +60,6 @@
 - **One gateway could stop a client's payments for good,** by swallowing them and handing out a read token from the future, which the
   honest gateways then refused. Found by a test with a lying gateway, in both clients. Payments now go without the token.
   `TestAClient/gets_past_a_gateway_that_swallows_transfers_and_forges_tokens`.
+- **The `bad-block` drill could wait for a lie that nobody could tell any more.** On a busy machine a reorg's winner was passed over
+  before it proposed, as a slow one should be, and with the base chain halted no other winner came. The fault was the drill's. Found
+  by repeating `make test`, and seen again in 1 of 18 runs on starved cores. It now reorgs up to five times, and still fails if no winner lies.
