@@ -35,4 +35,4 @@ connection slows with the run queue. In eight pairs of runs, sending only the re
 p99 every time, to between 2.3 and 3.0 s in seven of them, from between 4.0 and 16 s. A refusal costs most of what an answer
 does, so a lone gateway that is pushed over its capacity stays there while clients retry: once its memory reached 3.6 GB and it
 showed no block for 28 s, before the clients gave up and it recovered. A leaner HTTP/2 server, or not reading sockets while
-the run queue is long, is what I would try next. Neither was built.
+the run queue is long, is what I would try next. Both were [built later](gateway-overload.md).

@@ -1,0 +1,70 @@
+# A gateway with three times too much to do
+
+**The problem.** On quiet machines, a 4-core gateway that was sent 25,000 single transfers and 40,000 reads a second stopped
+following the chain for minutes, and had not recovered after eight. There were two causes.
+
+- Go's scheduler has no priorities. Every request became a goroutine that was ready to run, and each step of the node waited
+  behind them all. The bound on requests was checked inside those goroutines, too late.
+- In net/http's HTTP/2 server a refusal costs [most of what an answer does](gateway-waits.md). At three times capacity, refusing
+  everything would still take more than the machine.
+
+**The door** (`internal/gateway/door`). Work waits in a queue where it is not ready to run, and is let in while fewer than 32
+goroutines a core are. That is a count, not a rate or a delay, so nothing is tuned to a machine. Checks, submissions, reads, new
+connections and the reading of sockets have a lane each, and equal shares. A request that has waited 500 ms is refused. A
+connection pays for what it reads, which covers pings and reset streams with no rule of their own.
+
+**Our own HTTP/2 streams** (`internal/gateway/h2`), on x/net's frames and header compression. A stream has no goroutine until it is
+let in, and replies share writes. Only pausing the sockets under net/http's server was the other option. I did not build it: clients
+would get timeouts and not `overloaded`, and what was read late would be answered to nobody. The price is some 750 lines of protocol
+to own. h2spec 2.2.1 passes 128 of its 145 cases and skips one. In the other 16 the client breaks the protocol, and we ignore the
+frame, serve the request or answer in HTTP/1.1 where the RFC wants an HTTP/2 error.
+
+## Numbers
+
+Single runs, on a 32-core machine that others kept at a load average of 25 to 600. The gateway was pinned, but its cores were not its own.
+**None of this has been repeated on a quiet machine.** Rows marked † are from before the last two changes below.
+
+`quillway load --singles 1`, with the gateway on two cores:
+
+| Transfers and reads a second | | Processor it got | Confirmed | Longest gap the load saw | Peak memory |
+|---|---|---|---|---|---|
+| 8,000 and 16,000, for 15 s | before | 1.8 cores | 1,249 of 120,251 | 47 s | 3.1 GB |
+| | after † | 1.7 | all 120,000, within 5 s of the end | 3.2 s | 683 MB |
+| | after | 0.9 | 47,217 | 19 s | 779 MB |
+| | after | 0.5 | 9,477 | 9.7 s | 396 MB |
+| 1,500 and 6,000, for 10 s | before | 10.1 s in all | all, p99 2.35 s | 2.2 s | 210 MB |
+| | after † | 6.4 s in all | all, p99 2.18 s | 2.1 s | 206 MB |
+
+A separate probe asked for `/v1/status` every 2 s. Before, it got no answer in 2 s throughout the overload. After, it always did, at the
+height of an idle gateway; so the long gaps in the starved runs were not the node's. The load was itself 2 to 11 s late in them.
+
+One core, 300 honest transfers a second, and for 10 s a flood of reads that asks again as soon as it is answered:
+
+| Flood | Reads answered a second, before / after | Honest p99 | Longest gap | Peak memory, MB |
+|---|---|---|---|---|
+| HTTP/2, 1,920 at once † | 12,975 / 30,255 | 2.4 / 2.1 s | 2.5 / 2.2 s | 179 / 171 |
+| HTTP/2, 48,000 at once | 6,964 / 15,040, and 58,670 refused | 11.8 / 2.0 s | 8.6 / 2.0 s | 694 / 168 |
+| 100 connections resetting streams † | | 15.0 / 2.6 s | 15.0 / 2.1 s | 502 / 206 |
+| HTTP/1.1, 15,000 connections † | 10,307 / 9,248, and 1,802 refused | 7.2 / 3.5 s | 4.8 / 3.3 s | 385 / 590 |
+
+For HTTP/1.1 under capacity, the door was about 5% of a profile.
+
+## What went wrong on the way
+
+- **Reading was priced too high.** At one request's worth for each KiB, it got 18% of a core that was sent 42,000 requests a second. The
+  sockets fell behind, everything read was stale, and confirmations stopped altogether while the node kept up. At 32 KiB, 2.2 million
+  tries got `overloaded` and 0.4 million timed out, where it had been 0.7 and 1.3 million.
+- **Favouring some senders did nothing.** Refusing at random strands a sender's later nonces, so I hashed senders into 32 groups and
+  served whole groups first. With 6,000 transfers and 6,000 reads a second on one core it confirmed 2,428 a second, against 2,462. Removed.
+- **A quick refusal invites the next request.** With a lane full, the flood of 48,000 got 210,658 refusals a second and 7,074 answers.
+  Making its connections wait a turn after each gave 55,310 and 3,303. Refusing in batches, every 50 ms, gave 207,111 and 6,996.
+  Only both together helped: 58,670 and 15,040.
+
+## What is left
+
+The node keeps up and memory stays bounded however much is sent, but **goodput does not stay at capacity.** Wallets that retry each second
+multiply the load, and a refusal still costs several microseconds. The flood of 48,000 left a third to a half of the reads that a smaller one
+got. With 6,000 transfers and 6,000 reads a second for 12 s on one core, confirmations ran at about 1,300 a second until the retries
+thinned, and the backlog took 18 s more to clear. With 12,000 and 30,000 it had not cleared after 30 s.
+
+Lanes are not fair between clients: a flood of reads has honest reads refused at the same rate as its own.
