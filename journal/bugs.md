@@ -63,3 +63,8 @@
 - **The `bad-block` drill could wait for a lie that nobody could tell any more.** On a busy machine a reorg's winner was passed over
   before it proposed, as a slow one should be, and with the base chain halted no other winner came. The fault was the drill's. Found
   by repeating `make test`, and seen again in 1 of 18 runs on starved cores. It now reorgs up to five times, and still fails if no winner lies.
+- **An overloaded gateway stopped following the chain for minutes.** Every request became a goroutine that was ready to run, and its node
+  waited behind them. Found by a load of three times its capacity. Work is now [let in as the scheduler keeps up](gateway-overload.md).
+  `TestAFloodGetsOverloadedWhileTheGatewayGoesOn`.
+- **A load with 200,000 submissions open never ended** (in the lab, found by the same run). Its plan blocked, and its patience began only
+  when the plan had ended. `TestALoadThatIsFullStillEndsAndCountsWhatItCouldNotSend`.

@@ -22,7 +22,8 @@ frame, serve the request or answer in HTTP/1.1 where the RFC wants an HTTP/2 err
 ## Numbers
 
 Single runs, on a 32-core machine that others kept at a load average of 25 to 600. The gateway was pinned, but its cores were not its own.
-**None of this has been repeated on a quiet machine.** Rows marked † are from before the last two changes below.
+**None of this has been repeated on a quiet machine.** Rows marked † lack one or both of the last two changes below, and so do the
+figures for backlogs at the end.
 
 `quillway load --singles 1`, with the gateway on two cores:
 
