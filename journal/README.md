@@ -7,7 +7,7 @@ and audit found.
 | Agreeing | Chosen |
 |---|---|
 | [The rules as a machine](rules-as-a-machine.md) | A pure step that first learns and then acts, and cannot send before it saves. |
-| [Gathering votes](gathering-votes.md) | All to all, measured against gathering through the producer. |
+| [Gathering votes](gathering-votes.md) | All to all, with gathering through the producer built and measured beside it. |
 | [The vote journal](vote-journal.md) | A serial number in every sector, so that one fsync tells a torn write from damage. |
 | [Changing the signers](changing-signers.md) | Proposals that are checked offline, and a roll call of the new set first. |
 
