@@ -68,3 +68,10 @@
   `TestAFloodGetsOverloadedWhileTheGatewayGoesOn`.
 - **A load with 200,000 submissions open never ended** (in the lab, found by the same run). Its plan blocked, and its patience began only
   when the plan had ended. `TestALoadThatIsFullStillEndsAndCountsWhatItCouldNotSend`.
+- **Wiping both gateways of a devnet lost its old blocks for good.** Signers and producers had dropped them, and one wallet never
+  learnt what became of its transfer. Found by asking what one `wipe` could take from P5, and trying it. A devnet's producers now
+  keep every block; a real network must keep enough copies of its own. `TestOldBlocksOutliveTheDisksOfEveryGateway`.
+- **A gateway on an old disk took over a minute to come back on an overloaded machine** (`bench/promises 8102`, at a load average
+  over 500). It answered nothing wrong, but replayed 2.5 blocks a second while the chain made about one. Each block cost two fsyncs in a
+  row; I took that for the cause, and did not measure the disk. Small bodies now share one: 64 fsyncs for 60 blocks, from 120. Each head
+  still has its own. `TestSmallBlocksShareTheirWritesToASlowDisk`.

@@ -18,7 +18,7 @@ the rules ask for a save before each vote; that the real loop then waits for the
 only as "the signed chain grows and every node ends on it, through reorgs", not as depths and statuses.
 
 Liars and signers that may forget (an old disk, an accepted loss) together hold under 40% of every set. A producer that has lost
-its journal is excused a second proposal at a height where it had proposed, since nothing can tell it which turns it used.
+its journal may contradict a proposal from before the loss, since nothing can tell it which turns it used, but none from after it.
 
 ## Calm
 

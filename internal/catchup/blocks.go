@@ -22,6 +22,8 @@ const (
 	// checkedAtOnce blocks have their signatures checked, each on every core. More would only make
 	// the first one late.
 	checkedAtOnce = 2
+	// Blocks up to stowBytes cost less than their fsync, so they share one.
+	stowBytes = 256 << 10
 	// fetchRetry is short, since a hand-off may be waiting.
 	fetchRetry = 20 * time.Millisecond
 )
@@ -82,6 +84,8 @@ type body struct {
 	done  chan struct{}
 	block *ledger.Block
 	err   error
+
+	stowed bool // it is on disk already
 }
 
 // replay commits the blocks behind checked heads, fetching and checking later ones meanwhile.
@@ -106,11 +110,18 @@ func (s *Syncer) replay(ctx context.Context, tips []*ledger.Tip) error {
 			})
 		}
 	})
-	for b := range bodies {
-		if err := s.commit(b); err != nil {
-			return err
+	for first := range bodies {
+		queue := []*body{first}
+		for range len(bodies) {
+			queue = append(queue, <-bodies)
 		}
-		room.Release(roomFor(b.tip))
+		for i, b := range queue {
+			if err := s.commit(b, queue[i+1:]); err != nil {
+				return err
+			}
+			queue[i] = nil // its memory goes with its room
+			room.Release(roomFor(b.tip))
+		}
 	}
 	return ctx.Err()
 }
@@ -140,7 +151,7 @@ func (s *Syncer) checkedBody(ctx context.Context, tip *ledger.Tip, checkers *sem
 }
 
 // commit waits for a body and makes it the tip, unless the node gets there first by itself.
-func (s *Syncer) commit(b *body) error {
+func (s *Syncer) commit(b *body, later []*body) error {
 	for waiting := true; waiting; {
 		committed := s.chain.Changed()
 		if s.chain.Tip().Height >= b.tip.Height {
@@ -153,6 +164,9 @@ func (s *Syncer) commit(b *body) error {
 		}
 	}
 	err := b.err
+	if err == nil && !b.stowed {
+		err = s.stow(append([]*body{b}, later...))
+	}
 	if err == nil {
 		err = s.holdAndCommit(b)
 	}
@@ -162,9 +176,30 @@ func (s *Syncer) commit(b *body) error {
 	return err
 }
 
+// stow writes the small bodies that have come. Without it, a node on a slow disk would replay
+// blocks little faster than the signers make them.
+func (s *Syncer) stow(bodies []*body) error {
+	var blocks []*ledger.Block
+	for _, b := range bodies {
+		select {
+		case <-b.done:
+			if b.err == nil && !b.stowed && bodyBytes(&b.tip.Header) <= stowBytes && s.chain.Held(b.tip.Hash) == nil {
+				b.stowed, blocks = true, append(blocks, b.block)
+			}
+		default:
+		}
+	}
+	if len(blocks) == 0 {
+		return nil
+	}
+	return fromChain(s.chain.Stow(blocks...))
+}
+
 func (s *Syncer) holdAndCommit(b *body) error {
-	if err := s.chain.Hold(b.block, nil); err != nil {
-		return fromChain(err)
+	if !b.stowed || s.chain.Held(b.tip.Hash) == nil { // Hold says what is wrong with it
+		if err := s.chain.Hold(b.block, nil); err != nil {
+			return fromChain(err)
+		}
 	}
 	if !s.judge.Admits(b.tip.Height, b.tip.Hash) { // an anchor may have come since its head was checked
 		return errNotAdmitted

@@ -78,7 +78,7 @@ func (c *Chain) Hold(b *ledger.Block, executed *accounts.Draft) error {
 	// The write need not wait for the verdict, because nothing that is read back
 	// is believed unchecked.
 	written := make(chan error, 1)
-	go func() { written <- c.writeBody(b) }()
+	go func() { written <- c.Stow(b) }()
 	draft, err := v.check(b, executed)
 	if writeErr := <-written; writeErr != nil {
 		return writeErr
@@ -148,10 +148,17 @@ func apply(state *accounts.State, b *ledger.Block) (*accounts.Draft, error) {
 	return draft, nil
 }
 
-func (c *Chain) writeBody(b *ledger.Block) error {
+// Stow puts blocks on disk together, which spares an fsync for each. Each counts
+// as held once its parent is the tip, if it is valid then. As for Hold, the caller
+// has checked the signatures of their transfers.
+func (c *Chain) Stow(blocks ...*ledger.Block) error {
 	const usualHeadBytes = 4 << 10
-	data := codec.Append(make([]byte, 0, usualHeadBytes+ledger.TransferBytes(b.Transfers)), b)
-	return c.bodies.Append(store.Record{Height: b.Height, Hash: b.Hash(), Data: data})
+	records := make([]store.Record, len(blocks))
+	for i, b := range blocks {
+		data := codec.Append(make([]byte, 0, usualHeadBytes+ledger.TransferBytes(b.Transfers)), b)
+		records[i] = store.Record{Height: b.Height, Hash: b.Hash(), Data: data}
+	}
+	return c.bodies.Append(records...)
 }
 
 // Held returns a block that is held for the height after the tip, or nil. Held

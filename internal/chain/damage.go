@@ -102,7 +102,7 @@ func (c *Chain) RepairBody(b *ledger.Block) error {
 	if !b.Whole() {
 		return invalid(b.Height, errWrongBody)
 	}
-	if err := c.writeBody(b); err != nil {
+	if err := c.Stow(b); err != nil {
 		return err
 	}
 	c.forgetDamage(func(d Damage) bool { return d == Damage{Height: b.Height} })
