@@ -75,3 +75,5 @@
   over 500). It answered nothing wrong, but replayed 2.5 blocks a second while the chain made about one. Each block cost two fsyncs in a
   row; I took that for the cause, and did not measure the disk. Small bodies now share one: 64 fsyncs for 60 blocks, from 120. Each head
   still has its own. `TestSmallBlocksShareTheirWritesToASlowDisk`.
+- **A drill showed a p99 of 0 ms as within its target.** On two starved cores the load ran 99 s late, and ended before it had reached
+  the scene's window. Such a figure is now "not measured", and a miss. `TestAWindowWithNoTransfersMissesItsTarget`.

@@ -107,3 +107,11 @@ func TestAStallCountsFromTheEndOfTheLastFault(t *testing.T) {
 	faults := []fault.Report{{BeganMs: 100, EndedMs: 7000}, {BeganMs: 200, EndedMs: 300}, {BeganMs: 11_000, EndedMs: 20_000}}
 	require.Equal(t, 3*time.Second, longestStall(shown, faults))
 }
+
+func TestAWindowWithNoTransfersMissesItsTarget(t *testing.T) {
+	p99 := Figure{Target: 2800}
+	p99.setP99(new(load.Result).Window(time.UnixMilli(0), time.Minute))
+	require.True(t, p99.missed())
+	p99.setP99(load.Waits{P99Ms: 2000})
+	require.False(t, p99.missed())
+}

@@ -58,9 +58,14 @@ type Figure struct {
 	Value  float64 `json:"value"`
 	Unit   string  `json:"unit,omitempty"`
 	Target float64 `json:"target,omitempty"` // the most that it should be
+	// Unmeasured says that there was nothing to take the value from.
+	Unmeasured bool `json:"unmeasured,omitempty"`
 }
 
-func (f *Figure) missed() bool { return f.Target > 0 && f.Value > f.Target }
+func (f *Figure) missed() bool { return f.Target > 0 && (f.Unmeasured || f.Value > f.Target) }
+
+// setP99 gives no credit for a window that a load which ran late never reached.
+func (f *Figure) setP99(waits load.Waits) { f.Value, f.Unmeasured = waits.P99Ms, waits == load.Waits{} }
 
 // Figure reports a value of the present scene. Of several with one name, the highest counts.
 func (r *Run) Figure(name string, value float64, unit string, target float64) *Figure {
@@ -70,7 +75,7 @@ func (r *Run) Figure(name string, value float64, unit string, target float64) *F
 			return figure
 		}
 	}
-	figure := &Figure{r.scene, name, value, unit, target}
+	figure := &Figure{Scene: r.scene, Name: name, Value: value, Unit: unit, Target: target}
 	r.report.Figures = append(r.report.Figures, figure)
 	return figure
 }
@@ -149,7 +154,11 @@ func (r *Report) Print(w io.Writer) {
 		if f.missed() {
 			verdict += "  MISSED"
 		}
-		_, _ = fmt.Fprintf(table, "%s\t%s\t%s %s\t%s\n", heading, f.Name, strconv.FormatFloat(f.Value, 'f', -1, 64), f.Unit, verdict)
+		value := strconv.FormatFloat(f.Value, 'f', -1, 64) + " " + f.Unit
+		if f.Unmeasured {
+			value = "not measured"
+		}
+		_, _ = fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", heading, f.Name, value, verdict)
 	}
 	_ = table.Flush()
 	if r.Report != nil {

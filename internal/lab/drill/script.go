@@ -79,7 +79,7 @@ func (r *Run) Scene(name string, targets Targets, play func()) {
 
 	r.Time("longest_gap", r.watch.longestGap(from), targets.Gap)
 	p99 := r.Time("p99", 0, targets.P99)
-	r.later = append(r.later, func(result *load.Result) { p99.Value = result.Window(from, r.Window).P99Ms })
+	r.later = append(r.later, func(result *load.Result) { p99.setP99(result.Window(from, r.Window)) })
 	r.scene = ""
 }
 
