@@ -77,3 +77,17 @@
   still has its own. `TestSmallBlocksShareTheirWritesToASlowDisk`.
 - **A drill showed a p99 of 0 ms as within its target.** On two starved cores the load ran 99 s late, and ended before it had reached
   the scene's window. Such a figure is now "not measured", and a miss. `TestAWindowWithNoTransfersMissesItsTarget`.
+- **Unread HTTP/2 bodies were bounded only for each connection,** at 4 MiB, and a waiting GET could keep its own for ten minutes. Found,
+  like the next seven, by a review of the HTTP/2 server. `TestUnreadBodiesAreBoundedAcrossConnections`.
+- **Waiting requests could each keep 96 KiB of URL and headers,** which is 4 GB in all. `TestLargeHeadsOfWaitingRequestsAreBounded`.
+- **A frame of 13 bytes woke every reply that waited on its connection,** up to 500 goroutines that the door never saw. A hundred such
+  frames woke 50 replies 4,806 times. Now only one that can write is woken. `TestCreditThatNobodyCanUseWakesNobody`.
+- **Compressed headers were paid for by their size on the wire,** though each byte can stand for 4 KiB that must be checked.
+  `TestHeadersArePaidForAsDecodedEvenIfTheyOpenNothing`.
+- **A hundred connections that sent no bodies, or took no replies, could hold every place among the requests** for 15 or 30 s, and
+  `/healthz` was then refused too. `TestStreamsThatStallInACrowdLoseTheirPlaces`, `TestProbesAreAnsweredWhenNoOtherRequestIs`.
+- **A client whose window was used up got a bare reset for `overloaded`,** with no token. `TestARefusalWaitsForRoomInTheClientsWindow`.
+- **A stopping gateway closed its sockets on replies not yet delivered,** so the client's next frame reset the connection.
+  `TestTheLastReplyOutlivesTheConnection`.
+- **curl 7.88 never saw the refusal of a large batch.** It drops a reply that is followed by the reset that RFC 9113 suggests. The rest
+  of the body is now thrown away instead. `TestAReplyThatComesBeforeTheBodyIsNotFollowedByAReset`.

@@ -15,9 +15,9 @@ connection pays for what it reads, which covers pings and reset streams with no 
 
 **Our own HTTP/2 streams** (`internal/gateway/h2`), on x/net's frames and header compression. A stream has no goroutine until it is
 let in, and replies share writes. Only pausing the sockets under net/http's server was the other option. I did not build it: clients
-would get timeouts and not `overloaded`, and what was read late would be answered to nobody. The price is some 750 lines of protocol
-to own. h2spec 2.2.1 passes 128 of its 145 cases and skips one. In the other 16 the client breaks the protocol, and we ignore the
-frame, serve the request or answer in HTTP/1.1 where the RFC wants an HTTP/2 error.
+would get timeouts and not `overloaded`, and what was read late would be answered to nobody. The price is some 900 lines of protocol
+to own. h2spec 2.2.1 passes 141 of its 145 cases and skips one. In the other three the client breaks the protocol: we ignore
+data for a closed stream, and answer a bad preface in HTTP/1.1. The numbers below predate [a review's fixes](bugs.md).
 
 ## Numbers
 

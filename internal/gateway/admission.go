@@ -28,7 +28,7 @@ const (
 	// answered its client has gone. Each read and each stream counts as some bytes more.
 	socketBytesPerCost  = 32 << 10
 	readOverheadBytes   = 2 << 10
-	streamOverheadBytes = 1 << 10
+	streamOverheadBytes = 512 // and its headers, as decoded, come to about as much again
 	// How much a connection reads between two turns. With thousands of them it must be little.
 	calmTurnBytes    = 8 * socketBytesPerCost
 	crowdedTurnBytes = socketBytesPerCost
@@ -37,14 +37,14 @@ const (
 // lanes are all the ways in which clients can make the process work. No flood shuts out another lane.
 type lanes struct {
 	door.Door
-	checks, submissions, reads *door.Lane // requests
-	slowRefusals               *door.Lane
-	connections, sockets       *door.Lane // a client that waits here is held back by TCP
+	probes, checks, submissions, reads *door.Lane // requests
+	slowRefusals                       *door.Lane
+	connections, sockets               *door.Lane // a client that waits here is held back by TCP
 }
 
 func newLanes() *lanes {
 	l := new(lanes)
-	l.checks, l.submissions, l.reads = l.NewLane(), l.NewLane(), l.NewLane()
+	l.probes, l.checks, l.submissions, l.reads = l.NewLane(), l.NewLane(), l.NewLane(), l.NewLane()
 	l.slowRefusals, l.connections, l.sockets = l.NewLane(), l.NewLane(), l.NewLane()
 	return l
 }
@@ -55,7 +55,9 @@ func (l *lanes) enter(method, target string, bodyBytes int64, admit, refuse func
 	switch {
 	case method == http.MethodPost:
 		lane = l.submissions
-	case bodyBytes == 0 && (target == "/v1/status" || target == "/healthz" || target == "/readyz" || target == "/metrics"):
+	case bodyBytes == 0 && isProbe(method, target):
+		lane = l.probes
+	case bodyBytes == 0 && (target == "/v1/status" || target == "/metrics"):
 		lane = l.checks
 	}
 	if bodyBytes < 0 {
@@ -64,18 +66,15 @@ func (l *lanes) enter(method, target string, bodyBytes int64, admit, refuse func
 	return lane.Enter(door.Ticket{Cost: cost, Admit: admit, Refuse: refuse})
 }
 
+// isProbe picks out the requests whose refusal would have a busy gateway taken for a dead one. They
+// wait for nothing, so they need no place among the requests.
+func isProbe(method, target string) bool {
+	return (method == http.MethodGet || method == http.MethodHead) && (target == "/healthz" || target == "/readyz")
+}
+
 // admitStream decides on an HTTP/2 request, which has no goroutine until it is let in.
 func (g *Gateway) admitStream(s *h2.Stream) {
-	refuse := func() {
-		g.metrics.shed.Inc()
-		s.Reply(errOverloaded.Status, []hpack.HeaderField{
-			{Name: "content-type", Value: errOverloaded.ContentType("")},
-			{Name: "retry-after", Value: retryAfterSeconds},
-			{Name: "access-control-allow-origin", Value: anyOrigin[0]},
-			{Name: "access-control-expose-headers", Value: exposedHeaders[0]},
-			{Name: seenField, Value: g.stamp(s.Header(seenField))[0]},
-		}, overloadedBody)
-	}
+	refuse := func() { g.refuseStream(s) }
 	if runtime.NumGoroutine() > maxGoroutines {
 		refuse()
 	} else if g.lanes.enter(s.Method, s.Target, s.Length, func() { s.Start(g.Handler()) }, refuse) {
@@ -83,6 +82,25 @@ func (g *Gateway) admitStream(s *h2.Stream) {
 	}
 	// A client that asks again at once would otherwise have the process do little but refuse it.
 	g.lanes.slowRefusals.Wait(1)
+}
+
+func (g *Gateway) refuseStream(s *h2.Stream) {
+	g.metrics.shed.Inc()
+	switch {
+	case s.Reply(errOverloaded.Status, []hpack.HeaderField{
+		{Name: "content-type", Value: errOverloaded.ContentType("")},
+		{Name: "retry-after", Value: retryAfterSeconds},
+		{Name: "access-control-allow-origin", Value: anyOrigin[0]},
+		{Name: "access-control-expose-headers", Value: exposedHeaders[0]},
+		{Name: seenField, Value: g.stamp(s.Header(seenField))[0]},
+	}, overloadedBody):
+	case runtime.NumGoroutine() > maxGoroutines:
+		s.Refuse()
+	default: // other replies have used up the client's window, and it takes a goroutine to wait for more
+		g.lanes.slowRefusals.Enter(door.Ticket{
+			Cost: slowRefusalCost, Admit: func() { s.Start(http.HandlerFunc(g.writeOverloaded)) }, Refuse: s.Refuse,
+		})
+	}
 }
 
 var (
@@ -102,6 +120,10 @@ func (g *Gateway) admitRequest(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	g.metrics.shed.Inc()
+	g.writeOverloaded(w, r)
+}
+
+func (g *Gateway) writeOverloaded(w http.ResponseWriter, r *http.Request) {
 	allowAnyOrigin(w.Header())
 	writeProblem(&exchange{ResponseWriter: w, gateway: g, seen: r.Header.Get(api.SeenHeader)}, errOverloaded)
 }
@@ -141,15 +163,19 @@ type pacedConn struct {
 
 func (c *pacedConn) Read(buffer []byte) (int, error) {
 	n, err := c.Conn.Read(buffer)
-	if n == 0 {
-		return n, err
+	if n > 0 {
+		c.pay(n + readOverheadBytes)
 	}
-	c.owedBytes += n + readOverheadBytes
+	return n, err
+}
+
+// pay is for the goroutine that reads, and holds it back once it owes a turn.
+func (c *pacedConn) pay(bytes int) {
+	c.owedBytes += bytes
 	if l := c.listener.lanes; c.owedBytes >= calmTurnBytes || c.owedBytes >= crowdedTurnBytes && l.Crowded() {
 		l.sockets.Wait(c.owedBytes / socketBytesPerCost)
 		c.owedBytes %= socketBytesPerCost
 	}
-	return n, err
 }
 
 func (c *pacedConn) Close() error {

@@ -1,11 +1,14 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"io"
+	"net"
 	"net/http"
 	"runtime"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -14,8 +17,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
 
 	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/gateway/h2"
 )
 
 const floodClients = 1000
@@ -104,4 +110,57 @@ func protocols(http2 bool) *http.Protocols {
 	p.SetHTTP1(!http2)
 	p.SetUnencryptedHTTP2(http2)
 	return p
+}
+
+func TestProbesAreAnsweredWhenNoOtherRequestIs(t *testing.T) {
+	t.Parallel()
+	s := newWorld(t).open()
+	require.True(t, s.limits.requests.take(maxRequests/2))
+	s.eventually(func() bool { return s.limits.requests.take(maxRequests / 2) })
+	require.Equal(t, api.CodeOverloaded, s.get("/v1/blocks").Code)
+	require.Equal(t, "ok\n", string(s.get("/healthz").body))
+	require.Equal(t, "ok\n", string(s.get("/readyz").body))
+}
+
+func TestLargeHeadsOfWaitingRequestsAreBounded(t *testing.T) {
+	t.Parallel()
+	s := newWorld(t).openOn(vfs.NewMem(), func(g *Gateway) { g.limits.headBytes.most = 3 * usualHeadBytes })
+	transfer, padding := s.pay(0, 1, 0), "&x="+strings.Repeat("x", 2*usualHeadBytes)
+	reply := later(func() answer { return s.send(transfer, "?wait=confirmed&timeout=5m"+padding) })
+	s.awaitWaiters(1)
+	require.Equal(t, api.CodeOverloaded, s.get("/v1/blocks?limit=1"+padding).Code)
+	require.Empty(t, s.get("/v1/blocks?limit=1").Code)
+	s.seal(transfer)
+	require.Equal(t, api.Confirmed, as[api.Result](reply()).Status)
+	s.eventually(func() bool { return s.limits.headBytes.used.Load() == 0 })
+}
+
+func TestARefusalWaitsForRoomInTheClientsWindow(t *testing.T) {
+	t.Parallel()
+	s := newWorld(t).open()
+	near, far := net.Pipe()
+	defer near.Close()
+	go h2.Serve(t.Context(), far, far, &NewServer(s.Gateway).http2, s.refuseStream, func(int) {})
+	var block bytes.Buffer
+	for name, value := range map[string]string{":method": "GET", ":scheme": "http", ":path": "/v1/blocks"} {
+		require.NoError(t, hpack.NewEncoder(&block).WriteField(hpack.HeaderField{Name: name, Value: value}))
+	}
+	framer := http2.NewFramer(near, near)
+	framer.ReadMetaHeaders = hpack.NewDecoder(4096, nil)
+	require.NoError(t, framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize}))
+	require.NoError(t, framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: block.Bytes(), EndStream: true, EndHeaders: true}))
+	for {
+		frame, err := framer.ReadFrame()
+		require.NoError(t, err)
+		switch f := frame.(type) {
+		case *http2.RSTStreamFrame:
+			require.Fail(t, "the client was not told why")
+		case *http2.MetaHeadersFrame:
+			require.Contains(t, f.Fields, hpack.HeaderField{Name: seenField, Value: s.stamp("")[0]})
+			require.NoError(t, framer.WriteWindowUpdate(1, 1000))
+		case *http2.DataFrame:
+			require.JSONEq(t, string(overloadedBody), string(f.Data()))
+			return
+		}
+	}
 }

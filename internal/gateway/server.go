@@ -28,11 +28,16 @@ const (
 	maxStreams     = 4_096
 	maxBodyBytes   = 8 << 20
 	maxBodiesBytes = 256 << 20 // of all requests that have not been answered
-	maxBlockReads  = 2         // whole blocks being read or hashed
-	maxBlockSends  = 8         // whole blocks being sent
+	maxHeadsBytes  = 512 << 20 // of their URLs and headers, where those are larger than usualHeadBytes
+	usualHeadBytes = 4 << 10
+	maxBlockReads  = 2 // whole blocks being read or hashed
+	maxBlockSends  = 8 // whole blocks being sent
 
 	// It bounds the refusals that one connection can be owed, and the handlers that it can leave behind.
 	maxConnectionStreams = 500
+	// HTTP/2 handlers that may keep waiting for slow clients; any more get crowdedTimeout. With the
+	// waiters and the event streams, they still leave some of the requests.
+	maxStalled = 5_000
 	// A reply that an HTTP/2 client will not take outlives its handler, and its place among the
 	// requests. Only its goroutine shows it. Honest clients cannot make this many.
 	maxGoroutines = 3 * maxRequests
@@ -42,6 +47,7 @@ const (
 	headerTimeout  = 5 * time.Second
 	bodyTimeout    = 15 * time.Second
 	writeTimeout   = 30 * time.Second
+	crowdedTimeout = 2 * time.Second
 	idleTimeout    = 2 * time.Minute
 )
 
@@ -68,6 +74,8 @@ func NewServer(g *Gateway) *Server {
 	s.http2 = h2.Config{
 		MaxStreams: maxConnectionStreams, MaxHeaderBytes: maxHeaderBytes,
 		BodyTimeout: bodyTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout / 2,
+		MaxUnreadBytes: maxBodiesBytes, ErrOverloaded: errOverloaded,
+		MaxStalled: maxStalled, MaxUntaken: maxRequests, CrowdedTimeout: crowdedTimeout,
 	}
 	s.closed, s.close = context.WithCancel(context.Background())
 	s.leaving, s.leave = context.WithCancel(s.closed)
@@ -116,10 +124,11 @@ func (s *Server) dispatch(w http.ResponseWriter, r *http.Request) {
 	}
 	_ = conn.SetReadDeadline(time.Time{})
 	defer context.AfterFunc(s.closed, func() { _ = conn.Close() })()
+	pay := conn.(*pacedConn).pay
 	h2.Serve(s.leaving, conn, buffered, &s.http2, func(stream *h2.Stream) {
-		conn.(*pacedConn).owedBytes += streamOverheadBytes
 		s.gateway.admitStream(stream)
-	})
+		pay(streamOverheadBytes)
+	}, pay)
 }
 
 // panicsOnly keeps clients that break their connections from filling the log.
@@ -159,14 +168,14 @@ func (q *quota) take(n int64) bool {
 func (q *quota) give(n int64) { q.used.Add(-n) }
 
 type limits struct {
-	requests, waiters, streams, bodyBytes quota
-	blockReads, blockSends                *semaphore.Weighted
+	requests, waiters, streams, bodyBytes, headBytes quota
+	blockReads, blockSends                           *semaphore.Weighted
 }
 
 func newLimits() *limits {
 	return &limits{
 		requests: quota{most: maxRequests}, waiters: quota{most: maxWaiters}, streams: quota{most: maxStreams},
-		bodyBytes:  quota{most: maxBodiesBytes},
+		bodyBytes: quota{most: maxBodiesBytes}, headBytes: quota{most: maxHeadsBytes},
 		blockReads: semaphore.NewWeighted(maxBlockReads), blockSends: semaphore.NewWeighted(maxBlockSends),
 	}
 }
@@ -194,11 +203,20 @@ func (g *Gateway) serve(w http.ResponseWriter, r *http.Request) {
 			r.Header["Content-Type"] = jsonType // as curl -d would not say
 		}
 	}
-	if !g.limits.requests.take(1) {
-		writeProblem(x, errOverloaded)
-		return
+	if !isProbe(r.Method, r.RequestURI) {
+		if !g.limits.requests.take(1) {
+			writeProblem(x, errOverloaded)
+			return
+		}
+		defer g.limits.requests.give(1)
 	}
-	defer g.limits.requests.give(1)
+	if n := headBytes(r); n > usualHeadBytes {
+		if !g.limits.headBytes.take(n) {
+			writeProblem(x, errOverloaded)
+			return
+		}
+		defer g.limits.headBytes.give(n)
+	}
 	if r.Method == http.MethodPost {
 		x.body = meteredBody{ReadCloser: r.Body, quota: &g.limits.bodyBytes}
 		r = r.WithContext(r.Context()) // a copy: the server still needs the body that it made
@@ -206,6 +224,18 @@ func (g *Gateway) serve(w http.ResponseWriter, r *http.Request) {
 	}
 	g.mux.ServeHTTP(x, r)
 	x.route = r.Pattern
+}
+
+// headBytes is about what a request's URL and headers take up for as long as it waits.
+func headBytes(r *http.Request) int64 {
+	const fieldOverheadBytes = 64
+	n := len(r.RequestURI) + len(r.Host)
+	for name, values := range r.Header {
+		for _, value := range values {
+			n += len(name) + len(value) + fieldOverheadBytes
+		}
+	}
+	return int64(n)
 }
 
 // An exchange is a reply being written.

@@ -20,7 +20,10 @@ import (
 )
 
 func generous() *Config {
-	return &Config{MaxStreams: 50, MaxHeaderBytes: 96 << 10, BodyTimeout: time.Hour, WriteTimeout: time.Hour, IdleTimeout: time.Hour}
+	return &Config{
+		MaxStreams: 50, MaxHeaderBytes: 96 << 10, BodyTimeout: time.Hour, WriteTimeout: time.Hour, IdleTimeout: time.Hour,
+		MaxUnreadBytes: 1 << 30, ErrOverloaded: errOverloaded, MaxStalled: 1000, MaxUntaken: 1000, CrowdedTimeout: time.Hour,
+	}
 }
 
 func starting(handler http.HandlerFunc) func(*Stream) { return func(s *Stream) { s.Start(handler) } }
@@ -40,7 +43,7 @@ func dial(ctx context.Context, t *testing.T, open func(*Stream)) *http.ClientCon
 		defer listener.Close()
 		if socket, err := listener.Accept(); err == nil {
 			_, _ = io.CopyN(io.Discard, socket, int64(len(http2.ClientPreface)))
-			Serve(ctx, socket, socket, generous(), open)
+			Serve(ctx, socket, socket, generous(), open, func(int) {})
 		}
 	}()
 	transport := &http.Transport{Protocols: new(http.Protocols), HTTP2: &http.HTTP2Config{MaxReceiveBufferPerConnection: 100_000, MaxReceiveBufferPerStream: 70_000}}
@@ -65,27 +68,32 @@ func call(ctx context.Context, client *http.ClientConn, method, target string, b
 // A raw client writes frames of its own choosing, into a pipe that holds nothing.
 type raw struct {
 	*http2.Framer
-	socket net.Conn
-	ended  chan struct{}
+	socket    net.Conn
+	ended     chan struct{}
+	paidBytes *atomic.Int64
 }
 
 func dialRaw(t testing.TB, config *Config, open func(*Stream)) raw {
 	near, far := net.Pipe()
-	r := raw{http2.NewFramer(near, near), near, make(chan struct{})}
+	r := raw{http2.NewFramer(near, near), near, make(chan struct{}), new(atomic.Int64)}
 	go func() {
 		defer close(r.ended)
-		Serve(context.Background(), far, far, config, open)
+		Serve(context.Background(), far, far, config, open, func(n int) { r.paidBytes.Add(int64(n)) })
 	}()
 	require.NoError(t, near.SetDeadline(time.Now().Add(time.Minute)))
 	t.Cleanup(func() { _ = near.Close() })
 	return r
 }
 
-func writeRequest(f *http2.Framer, id uint32, whole bool) error {
+func writeRequest(f *http2.Framer, id uint32, whole bool, extra ...hpack.HeaderField) error {
 	var block bytes.Buffer
 	encoder := hpack.NewEncoder(&block)
 	_ = encoder.WriteField(hpack.HeaderField{Name: ":method", Value: "POST"})
 	_ = encoder.WriteField(hpack.HeaderField{Name: ":path", Value: "/"})
+	_ = encoder.WriteField(hpack.HeaderField{Name: ":scheme", Value: "http"})
+	for _, field := range extra {
+		_ = encoder.WriteField(field)
+	}
 	return f.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: block.Bytes(), EndStream: whole, EndHeaders: true})
 }
 
@@ -239,6 +247,7 @@ func FuzzServe(f *testing.F) {
 			if w := c.receiveWindow; w.used <= w.size {
 				require.Equal(t, w.used, w.released, "every byte that arrived was given back")
 			}
+			require.Zero(t, c.config.unreadBytes.Load())
 		}
 	})
 }

@@ -3,6 +3,7 @@ package h2
 import (
 	"cmp"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -60,6 +61,7 @@ func (w *response) finish() {
 	fields := w.fields(true)
 	w.stream.conn.mu.Lock()
 	defer w.stream.conn.mu.Unlock()
+	w.stream.returned = true
 	if w.send(fields, true); w.err != nil {
 		w.stream.close(http2.ErrCodeCancel)
 		return
@@ -98,10 +100,11 @@ func (w *response) send(fields []hpack.HeaderField, last bool) {
 		data = nil
 	}
 	deadline := cmp.Or(w.deadline, time.Now().Add(c.config.WriteTimeout))
+	defer c.wakeWriter()
 	for more := true; more && w.err == nil; more = len(data) > 0 {
 		// Headers do not wait for a window: a client may open none until it has seen them.
-		w.err = s.await(&c.mayWrite, deadline, func() bool { return !c.full() && (!w.begun || len(data) == 0 || s.sendWindow() > 0) })
-		if w.err != nil {
+		s.needsWindow = w.begun && len(data) > 0
+		if w.err = s.awaitRoom(deadline); w.err != nil {
 			return
 		}
 		if !w.begun {
@@ -114,6 +117,18 @@ func (w *response) send(fields []hpack.HeaderField, last bool) {
 		s.writeData(data[:n], last && n == len(data))
 		data = data[n:]
 	}
+}
+
+func (s *Stream) writable() bool { return !s.conn.full() && (!s.needsWindow || s.sendWindow() > 0) }
+
+func (s *Stream) awaitRoom(deadline time.Time) error {
+	if s.err != nil || s.writable() {
+		return s.err
+	}
+	c := s.conn
+	c.writers = append(c.writers, s)
+	defer func() { c.writers = slices.DeleteFunc(c.writers, func(other *Stream) bool { return other == s }) }()
+	return s.await(&s.mayWrite, deadline, s.writable)
 }
 
 func (s *Stream) sendWindow() int {
