@@ -7,10 +7,12 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/lab/devnet/devnettest"
 	"github.com/tallyport/quillway/internal/lab/fault"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -27,7 +29,7 @@ func TestThePictureShowsAHandOffAndAReorgWithItsAdoption(t *testing.T) {
 
 	// With no base block to elect another, only a hand-off can replace a silent producer.
 	halt := v.inject(fault.Spec{Kind: "halt_base"})
-	before := ask[api.Status](v, "/v1/status").Height
+	before := v.awaitSettledTenure()
 	v.press("#silence")
 	v.see("#toast", "has gone silent")
 	v.see(fmt.Sprintf(".picture .handoff:is(%s)", linksToBlocks(before+1, 100)), "Hand-off")
@@ -66,6 +68,23 @@ func TestThePictureShowsAHandOffAndAReorgWithItsAdoption(t *testing.T) {
 	v.see(".facts", "orphaned adopted")
 	v.inject(fault.Spec{Kind: "heal", ID: halt.ID})
 	v.seeExactly("h1 .badge", "final")
+}
+
+// awaitSettledTenure returns the height once several blocks in a row are of the base tip's tenure. A producer
+// that falls silent as its tenure is ending is replaced by the next winner, which is no hand-off.
+func (v *visitor) awaitSettledTenure() (height uint64) {
+	v.t.Helper()
+	const settledBlocks = 4 // by when the gateway has read the last base block too
+	since := ask[api.Status](v, "/v1/status")
+	require.Eventually(v.t, func() bool {
+		now := ask[api.Status](v, "/v1/status")
+		if now.Turn != since.Turn || now.Turn.Base != now.Base.Hash {
+			since = now
+		}
+		height = now.Height
+		return height >= since.Height+settledBlocks
+	}, devnettest.Patience, 25*time.Millisecond)
+	return height
 }
 
 func linksToBlocks(first, count uint64) string {
