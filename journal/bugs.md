@@ -91,3 +91,6 @@
   `TestTheLastReplyOutlivesTheConnection`.
 - **curl 7.88 never saw the refusal of a large batch.** It drops a reply that is followed by the reset that RFC 9113 suggests. The rest
   of the body is now thrown away instead. `TestAReplyThatComesBeforeTheBodyIsNotFollowedByAReset`.
+- **The explorer's test once waited in vain for a hand-off.** It silenced the producer just after a base block, when a tenure is
+  ending anyway, and a successor that was elected is no hand-off. That cause is inferred: the failure did not come again, but the
+  tenure changed under the test in 5 of 25 runs. It now lets the base tip's tenure settle first.
