@@ -129,7 +129,7 @@ func (m *Machine) publish(c *claim, cause ledger.Cause, planned bool) {
 	m.enter(mandate)
 	m.record.Mandate = mandate
 	m.save()
-	m.lead = newLead(m.now.Add(m.watch.patient(m.timing.Gather)), planned, len(m.signers().Signers))
+	m.lead = newLead(m.now.Add(m.timing.Gather), m.now.Add(m.watch.patient(m.timing.Gather)), planned, len(m.signers().Signers))
 	m.send(m.peers, m.status())
 	m.emit(Lead{mandate})
 }

@@ -1,6 +1,7 @@
 package tenure
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tallyport/quillway/ledger"
@@ -8,7 +9,8 @@ import (
 
 // lead is the acting producer's state.
 type lead struct {
-	gatherUntil time.Time // signers' locks and gateways' transfers are on their way until then
+	fillUntil   time.Time // gateways' transfers are on their way until then
+	gatherUntil time.Time // and signers' locks, for longer while turns keep failing
 	planned     bool      // it took over from a healthy tenure
 	reported    ledger.Bitmap
 
@@ -18,8 +20,11 @@ type lead struct {
 	refusing ledger.Bitmap
 }
 
-func newLead(gatherUntil time.Time, planned bool, signers int) *lead {
-	return &lead{gatherUntil: gatherUntil, planned: planned, reported: ledger.NewBitmap(signers), refusing: ledger.NewBitmap(signers)}
+func newLead(fillUntil, gatherUntil time.Time, planned bool, signers int) *lead {
+	return &lead{
+		fillUntil: fillUntil, gatherUntil: gatherUntil, planned: planned,
+		reported: ledger.NewBitmap(signers), refusing: ledger.NewBitmap(signers),
+	}
 }
 
 func (l *lead) nextHeight() {
@@ -67,15 +72,32 @@ func (m *Machine) onReport(from ledger.Key, s *Status) {
 	}
 }
 
+// gatheredAt is when the producer will know enough of the signers' locks to make its first proposal.
+func (m *Machine) gatheredAt() time.Time {
+	l, set := m.lead, m.signers()
+	unheard := func(peer ledger.Key) bool {
+		signer, member := set.Index(peer)
+		return member && !l.reported.Has(signer)
+	}
+	switch {
+	case m.now.After(l.gatherUntil) || !set.IsQuorum(set.Weight(l.reported)):
+		return l.gatherUntil
+	case l.planned:
+		return time.Time{}
+	case slices.ContainsFunc(m.peers, unheard):
+		return l.gatherUntil
+	default:
+		return l.fillUntil
+	}
+}
+
 // proposeAt returns when the next proposal is due, if one is still to be made.
 func (m *Machine) proposeAt() (at time.Time, waiting bool) {
 	l := m.lead
 	if l == nil || l.sealing || l.proposal != nil || m.next.decided != nil || m.next.certified != nil {
 		return time.Time{}, false
 	}
-	if !l.planned || !m.signers().IsQuorum(m.signers().Weight(l.reported)) {
-		at = l.gatherUntil
-	}
+	at = m.gatheredAt()
 	onDisk := m.next.latestPledged(true)
 	if onDisk != m.next.latestPledged(false) {
 		// A reported lock counts only once its block is here. It is worth a wait, but not for ever.
