@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"os"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -33,8 +32,7 @@ func newLoop(n *Node, group *errgroup.Group) *loop {
 	c, tip := n.config, n.chain.Tip()
 	config := tenure.Config{
 		Self: n.self, Role: c.Role, Timing: tenure.DefaultTiming, Tip: tip, Record: n.votes.record, Evidence: n.Evidence(),
-		Crypto:  tenure.Keys{ChainID: c.Genesis.ChainID(), Node: c.Key, Secret: c.VoteSecret},
-		Collect: os.Getenv("QUILLWAY_COLLECT_VOTES") != "",
+		Crypto: tenure.Keys{ChainID: c.Genesis.ChainID(), Node: c.Key, Secret: c.VoteSecret},
 	}
 	_, _ = rand.Read(config.Nonce[:]) // it never fails
 	return &loop{Node: n, group: group, tip: tip, machine: tenure.New(time.Now(), config)}

@@ -37,18 +37,14 @@ type Config struct {
 	Tip      *ledger.Tip       // the last block on disk
 	Record   Record            // the last one saved
 	Evidence []ledger.Evidence // gathered before
-
-	// Collect sends votes to the producer alone, which passes the certificates on.
-	Collect bool
 }
 
 // Machine is one node's view of the protocol. It is not safe for concurrent use.
 type Machine struct {
-	self    ledger.Key
-	role    Role
-	crypto  Crypto
-	timing  Timing
-	collect bool
+	self   ledger.Key
+	role   Role
+	crypto Crypto
+	timing Timing
 
 	now     time.Time
 	out     Output
@@ -77,7 +73,7 @@ type Machine struct {
 // New returns a machine that has just come back, and knows only what was on its disk.
 func New(now time.Time, config Config) *Machine {
 	m := &Machine{
-		self: config.Self, role: config.Role, crypto: config.Crypto, timing: config.Timing, collect: config.Collect,
+		self: config.Self, role: config.Role, crypto: config.Crypto, timing: config.Timing,
 		now: now, record: config.Record, tip: config.Tip, mandate: config.Record.Mandate,
 		tallies: map[slot]*tally{},
 		early:   map[uint64]Received{},

@@ -79,11 +79,7 @@ func (m *Machine) signed(vote Vote) {
 
 func (m *Machine) cast(vote *Vote) {
 	m.next.cast, m.next.castAt = append(m.next.cast, vote), m.now
-	if m.collect && m.inForce() && m.watch.cause == healthy {
-		m.sendTo(m.mandate.Producer().Key, vote)
-	} else {
-		m.send(m.audience(vote), vote)
-	}
+	m.send(m.audience(vote), vote)
 	m.onVote(m.self, vote)
 }
 
