@@ -94,3 +94,5 @@
 - **The explorer's test once waited in vain for a hand-off.** It silenced the producer just after a base block, when a tenure is
   ending anyway, and a successor that was elected is no hand-off. That cause is inferred: the failure did not come again, but the
   tenure changed under the test in 5 of 25 runs. It now lets the base tip's tenure settle first.
+- **A gateway that a test had blinded could still read one base block,** because the rig cancelled its follower and did not wait for
+  it. It then rightly said `anchored` where the test expected `behind`: in 6 of 2,420 runs on starved cores, and none of 2,439 with the wait.

@@ -164,7 +164,7 @@ type parts struct {
 	offered  atomic.Pointer[ledger.Switch]
 	lies     []ledger.Mandate
 
-	stopBase context.CancelFunc
+	stopBase func() // returns once no more base blocks can be read
 }
 
 func (p *parts) Chain() *chain.Chain                { return p.blocks }
@@ -209,7 +209,11 @@ func (s *site) run() {
 	ctx, cancel := context.WithCancel(context.Background())
 	baseCtx, stopBase := context.WithCancel(ctx)
 	var running sync.WaitGroup
-	running.Go(func() { assert.NoError(s.t, s.follower.Run(baseCtx)) })
+	baseStopped := make(chan struct{})
+	running.Go(func() {
+		defer close(baseStopped)
+		assert.NoError(s.t, s.follower.Run(baseCtx))
+	})
 	for _, run := range []func(context.Context) error{s.judge.Run, s.outbox.Run, s.Run} {
 		running.Go(func() { assert.NoError(s.t, run(ctx)) })
 	}
@@ -217,7 +221,11 @@ func (s *site) run() {
 	require.NoError(s.t, err)
 	server := NewServer(s.Gateway)
 	go func() { assert.ErrorIs(s.t, server.Serve(listener), http.ErrServerClosed) }()
-	s.url, s.stopBase = "http://"+listener.Addr().String(), stopBase
+	s.url = "http://" + listener.Addr().String()
+	s.stopBase = func() {
+		stopBase()
+		<-baseStopped
+	}
 	s.stop = sync.OnceFunc(func() {
 		s.cutOff()
 		cancel()
