@@ -96,3 +96,6 @@
   tenure changed under the test in 5 of 25 runs. It now lets the base tip's tenure settle first.
 - **A gateway that a test had blinded could still read one base block,** because the rig cancelled its follower and did not wait for
   it. It then rightly said `anchored` where the test expected `behind`: in 6 of 2,420 runs on starved cores, and none of 2,439 with the wait.
+- **The `equivocation` drill called a sound block a violation.** On a busy machine a hand-off fell between the partition and the lie, so
+  the producer that reached both sides was honest, and carried votes across. The drill now checks that the liar is that producer, and
+  sets the scene again if not. The test that 40% can fork failed in the same run; it has the same race, and now has a single producer.

@@ -241,7 +241,8 @@ func TestBlocksFlowBesideLyingSigners(t *testing.T) {
 // only because the same attack, with one point more, does.
 func TestTheLiarsAreStrongEnoughToForkTheChainAtFortyPercent(t *testing.T) {
 	t.Parallel()
-	b := newBench(t, devnet.Options{Weights: []uint64{30, 30, 20, 20}, BaseInterval: time.Hour})
+	// With one producer, no hand-off can pass the turn to one that reaches a single side.
+	b := newBench(t, devnet.Options{Weights: []uint64{30, 30, 20, 20}, Producers: 1, BaseInterval: time.Hour})
 	b.inject("lying_signers nodes=signer-2,signer-3 quiet=true")
 	b.inject("partition producer_side=all liars=all")
 	b.inject("equivocate")

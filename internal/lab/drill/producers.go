@@ -63,15 +63,36 @@ func equivocation(r *Run) {
 }
 
 func (r *Run) equivocateInPartition(split string, intervals int) {
-	halt := r.Steady()
-	partition := r.Inject("partition split=%s producer_side=all", split)
-	lie := r.Inject("equivocate")
-	r.Heal(halt)
-	r.awaitDeed(lie, "blocks_with_twins")
+	partition, lie := r.lieAcrossPartition(split)
 	r.Sleep(intervals)
 	r.Stopped(lie)
 	r.Resume(partition, afterPartition)
 	r.awaitEvidence(r.Heal(lie).Victims[0])
+}
+
+// lieAcrossPartition returns once the one producer that reaches both sides has equivocated.
+// A hand-off just as the faults begin gives the lie to another, and leaves an honest producer
+// to carry votes across, with which blocks are rightly signed. The scene is then set again.
+func (r *Run) lieAcrossPartition(split string) (partition, lie fault.Report) {
+	const maxSettings = 5
+	for range maxSettings {
+		halt := r.Steady()
+		partition = r.Inject("partition split=%s producer_side=all", split)
+		lie = r.Inject("equivocate")
+		r.Heal(halt)
+		r.awaitDeed(lie, "blocks_with_twins")
+		bridges := slices.DeleteFunc(r.named("producer"), func(name string) bool {
+			return slices.ContainsFunc(partition.Sides, func(side fault.Side) bool { return slices.Contains(side.Nodes, name) })
+		})
+		if r.Net.Statuses(r.ctx, bridges[0])[bridges[0]].Deeds[lie.ID]["blocks_with_twins"] > 0 {
+			return partition, lie
+		}
+		r.Say("the liar is not %s, which reaches both sides", bridges[0])
+		r.Heal(partition)
+		r.Heal(lie)
+	}
+	r.Prove(false, "in %d partitions, the liar never was the producer that reached both sides", maxSettings)
+	return partition, lie
 }
 
 func (r *Run) equivocate(split string) {
