@@ -8,6 +8,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	mathrand "math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
@@ -102,12 +103,19 @@ func startBtcd(ctx context.Context, dir string) (*btcd, error) {
 	return b, nil
 }
 
+// freeAddress picks a port below a devnet's, and so below those that kernels give
+// to outgoing connections, one of which could take it before btcd listens.
 func freeAddress() (string, error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		return "", err
+	const lowestPort, ports, tries = 10_000, 2_000, 100
+	for range tries {
+		address := fmt.Sprint("127.0.0.1:", lowestPort+mathrand.IntN(ports))
+		conn, err := net.Dial("tcp", address)
+		if err != nil {
+			return address, nil
+		}
+		_ = conn.Close() // another program listens there
 	}
-	return listener.Addr().String(), listener.Close()
+	return "", fmt.Errorf("found no free port for btcd from %d to %d", lowestPort, lowestPort+ports-1)
 }
 
 func (b *btcd) awaitRPC(ctx context.Context) error {
@@ -125,7 +133,11 @@ func (b *btcd) awaitRPC(ctx context.Context) error {
 	return nil
 }
 
-func (b *btcd) exitError() error { return fmt.Errorf("btcd has stopped; see %s", b.logPath) }
+func (b *btcd) exitError() error {
+	const tailBytes = 500
+	output, _ := os.ReadFile(b.logPath) // the path is of use even so
+	return fmt.Errorf("btcd has stopped; %s ends:\n%s", b.logPath, output[max(len(output)-tailBytes, 0):])
+}
 
 func (b *btcd) stop() {
 	_ = b.process.Kill() // it may have exited
