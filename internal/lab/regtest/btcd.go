@@ -103,10 +103,10 @@ func startBtcd(ctx context.Context, dir string) (*btcd, error) {
 	return b, nil
 }
 
-// freeAddress picks a port below a devnet's, and so below those that kernels give
+// freeAddress picks a port below those of devnets and tests, and of what kernels give
 // to outgoing connections, one of which could take it before btcd listens.
 func freeAddress() (string, error) {
-	const lowestPort, ports, tries = 10_000, 2_000, 100
+	const lowestPort, ports, tries = 8_400, 1_600, 100
 	for range tries {
 		address := fmt.Sprint("127.0.0.1:", lowestPort+mathrand.IntN(ports))
 		conn, err := net.Dial("tcp", address)
