@@ -101,3 +101,6 @@
   sets the scene again if not. The test that 40% can fork failed in the same run; it has the same race, and now has a single producer.
 - **btcd stopped as it started,** in two tests of one run, with the kernel's ports for outgoing connections nearly used up. Its RPC port
   was one of those, found free and then let go. Its log was lost, so the cause is inferred. The port is now below that range, and the error quotes the log.
+- **`bench/acceptance` expected a clean audit by `--gateways` after it had made two signers lie.** The audit rightly reported their
+  double signatures. A node keeps only the first proof against a liar, so the check passed unless that was of a signature. It now
+  demands a clean audit before the faults, and after them exactly the accusations that the gateways hold against those liars.
