@@ -104,3 +104,5 @@
 - **`bench/acceptance` expected a clean audit by `--gateways` after it had made two signers lie.** The audit rightly reported their
   double signatures. A node keeps only the first proof against a liar, so the check passed unless that was of a signature. It now
   demands a clean audit before the faults, and after them exactly the accusations that the gateways hold against those liars.
+- **A test of the event stream hung on a busy machine.** It passed over events until an anchor, and then waited for a tenure. A stream that
+  lags sends its blocks first, so the tenure had gone by. It now reads the anchor before it makes more blocks, and its streams have a deadline.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bufio"
+	"context"
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -58,7 +60,9 @@ type event struct{ id, name, data string }
 
 // listen returns a function that gives the stream's next event with a name, and one that closes it.
 func (s *site) listen(query, lastID string) (next func(name string) event, hangUp func()) {
-	request, err := http.NewRequestWithContext(s.t.Context(), http.MethodGet, s.url+"/v1/events"+query, nil)
+	ctx, cancel := context.WithTimeout(s.t.Context(), 2*time.Minute) // or a missing event would hang the test
+	s.t.Cleanup(cancel)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, s.url+"/v1/events"+query, nil)
 	require.NoError(s.t, err)
 	request.Header.Set("Last-Event-ID", lastID)
 	response, err := http.DefaultClient.Do(request) //nolint:bodyclose // hangUp closes it
@@ -114,9 +118,10 @@ func TestAReorgAndItsAdoptionShowInEventsAndTenures(t *testing.T) {
 	next, _ := s.listen("", "")
 	s.trade(1)
 	s.anchor(1)
+	// Read now, since a stream that lags sends all its blocks before their anchors.
+	require.EqualValues(t, 1, dataOf[api.Anchor](t, next(api.EventAnchor)).Height)
 	s.trade(2)
 	s.anchor(1)
-	require.EqualValues(t, 1, dataOf[api.Anchor](t, next(api.EventAnchor)).Height)
 	require.EqualValues(t, 2, dataOf[api.Tenure](t, next(api.EventTenure)).FirstHeight)
 	before := next(api.EventAnchor)
 
