@@ -26,3 +26,25 @@ Here there is no distance and each signer has a sixth of a core, so this shows w
 not what the extra hops cost: all to all takes about 50 ms of each signer's CPU for each block. Liars
 hurt both ways. They forge votes, and whoever adds votes up must search for the forged ones at a pairing
 a step: 200 nodes at once, or the producer alone until the turn is in trouble.
+
+## Making all to all cheaper
+
+Signers do not need each other's signatures in a hurry: they need the certificate only by the next proposal.
+Since 91eeb18 they send signatures to gateways and producers alone, and the producer brings them the
+certificate. That is a third of the messages, at no cost to a wallet. The same commit sets a past forger's
+votes aside until a height has waited a second, so that the search is not repeated for nothing. On one
+machine calm p99 became 2,671, 2,751 and 3,142 ms, and with liars 26 s.
+
+## Across regions
+
+200 signers on 25 machines in five regions, 5,000 transfers a second, one run each:
+
+| | All to all (1e7cc3e) | Through the producer (a47c90c) |
+|---|---|---|
+| p50 | 1,489 ms | 1,631 ms |
+| p99 | 2,445 ms | 2,630 ms |
+
+**All to all stays.** It loses on one crowded machine and wins by 185 ms where wallets actually wait, and there
+its cost is a few percent of a core. It also finishes a block without the producer, and shows every signer who
+is voting. Gathering through the producer came in 49e9641 and was removed in de25591. Regional collectors were
+not built. Liars were not measured across regions.

@@ -34,4 +34,4 @@ inside costs three pairings a block. It also lets the simulator send forgeries t
   cannot verify; the chain is the same for all.
 - After a hand-off the producer always waits 300 ms, and does not stop early when every signer has
   reported. Gateways are sending their transfers again in that time, and one that misses the block
-  waits a whole interval more.
+  waits a whole interval more. (Half of this was [a mistake](hand-off.md).)
