@@ -106,3 +106,5 @@
   demands a clean audit before the faults, and after them exactly the accusations that the gateways hold against those liars.
 - **A test of the event stream hung on a busy machine.** It passed over events until an anchor, and then waited for a tenure. A stream that
   lags sends its blocks first, so the tenure had gone by. It now reads the anchor before it makes more blocks, and its streams have a deadline.
+- **A devnet that was restarted at once found its ports claimed.** The likely holder is another test's child between fork and exec, with
+  a copy of the closed socket. A restart now tries for 5 s. `TestARestartOutwaitsItsLastClaim`.

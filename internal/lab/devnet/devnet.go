@@ -171,13 +171,13 @@ func (d *Devnet) openPlan(ctx context.Context, options Options) error {
 	if saved.Ports == 0 {
 		return fmt.Errorf("%s was laid out for several machines; run each node from its own folder, or choose another --dir", d.Dir)
 	}
-	ports, err := claimPorts(saved.FirstPort, saved.Ports)
+	ports, err := reclaimPorts(saved.FirstPort, saved.Ports)
 	if err != nil {
 		return fmt.Errorf("the genesis in %s names ports that are now taken (%w); stop what holds them, or choose another --dir", d.Dir, err)
 	}
 	d.held, d.plan = append(d.held, ports), &saved
 	for _, first := range saved.AddedPorts {
-		if ports, err = claimPorts(first, portsPerNode); err != nil {
+		if ports, err = reclaimPorts(first, portsPerNode); err != nil {
 			return fmt.Errorf("a node that was added to %s needs ports that are now taken (%w); stop what holds them", d.Dir, err)
 		}
 		d.held = append(d.held, ports)

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -63,4 +64,13 @@ func TestTwoDevnetsNeverClaimOnePort(t *testing.T) {
 	defer held.Close()
 	_, err = claimPorts(first+3*portsPerClaim, 5)
 	require.Error(t, err)
+}
+
+func TestARestartOutwaitsItsLastClaim(t *testing.T) {
+	first, last, err := claimFreePorts(5)
+	require.NoError(t, err)
+	time.AfterFunc(100*time.Millisecond, func() { _ = last.Close() })
+	again, err := reclaimPorts(first, 5)
+	require.NoError(t, err)
+	require.NoError(t, again.Close())
 }

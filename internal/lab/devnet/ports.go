@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"strconv"
+	"time"
 )
 
 // A devnet's ports lie above those of a layout for several machines, and below
@@ -39,6 +40,17 @@ func claimFreePorts(count int) (first int, c claim, err error) {
 		}
 	}
 	return 0, nil, fmt.Errorf("found no %d free ports in a row: %w", count, err)
+}
+
+// reclaimPorts allows for a claim that has only just been closed: a process
+// that was being started at that moment holds a copy of it until its exec.
+func reclaimPorts(first, count int) (claim, error) {
+	const patience, pause = 5 * time.Second, 50 * time.Millisecond
+	for deadline := time.Now().Add(patience); ; time.Sleep(pause) {
+		if c, err := claimPorts(first, count); err == nil || time.Now().After(deadline) {
+			return c, err
+		}
+	}
 }
 
 func claimPorts(first, count int) (c claim, err error) {
