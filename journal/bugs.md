@@ -98,7 +98,7 @@
   it. It then rightly said `anchored` where the test expected `behind`: in 6 of 2,420 runs on starved cores, and none of 2,439 with the wait.
 - **The `equivocation` drill called a sound block a violation.** On a busy machine a hand-off fell between the partition and the lie, so
   the producer that reached both sides was honest, and carried votes across. The drill now checks that the liar is that producer, and
-  sets the scene again if not. The test that 40% can fork failed in the same run; it has the same race, and now has a single producer.
+  sets the scene again if not. The test that 40% can fork failed in the same run; it has the same race, and now makes the same check.
 - **btcd stopped as it started,** in two tests of one run, with the kernel's ports for outgoing connections nearly used up. Its RPC port
   was one of those, found free and then let go. Its log was lost, so the cause is inferred. The port is now below that range, and the error quotes the log.
 - **`bench/acceptance` expected a clean audit by `--gateways` after it had made two signers lie.** The audit rightly reported their

@@ -237,15 +237,37 @@ func TestBlocksFlowBesideLyingSigners(t *testing.T) {
 	})
 }
 
+// lieAcrossPartition reports whether the producer that reaches both sides has
+// equivocated. If a hand-off came first, it lifts both faults.
+func (b bench) lieAcrossPartition() bool {
+	partition := b.inject("partition producer_side=all liars=all")
+	lie := b.inject("equivocate")
+	liar := lie.Victims[0]
+	if !slices.ContainsFunc(partition.Sides, func(side fault.Side) bool { return slices.Contains(side.Nodes, liar) }) {
+		lied := func() bool { return b.Statuses(b.ctx, liar)[liar].Deeds[lie.ID]["blocks_with_twins"] > 0 }
+		b.await("the lie or a hand-off", func() bool { return lied() || b.Acting(b.ctx) != liar })
+		if lied() {
+			return true
+		}
+	}
+	b.heal(partition)
+	_, err := b.Inject(b.ctx, fault.Spec{Kind: "heal", ID: lie.ID})
+	require.NoError(b.t, err)
+	_, _ = b.Await(b.ctx, lie.ID) // it may have had no chance
+	b.awaitReady()
+	return false
+}
+
 // The drills show that 39% of liars cannot fork the chain. That means something
 // only because the same attack, with one point more, does.
 func TestTheLiarsAreStrongEnoughToForkTheChainAtFortyPercent(t *testing.T) {
 	t.Parallel()
-	// With one producer, no hand-off can pass the turn to one that reaches a single side.
-	b := newBench(t, devnet.Options{Weights: []uint64{30, 30, 20, 20}, Producers: 1, BaseInterval: time.Hour})
+	b := newBench(t, devnet.Options{Weights: []uint64{30, 30, 20, 20}, BaseInterval: time.Hour})
 	b.inject("lying_signers nodes=signer-2,signer-3 quiet=true")
-	b.inject("partition producer_side=all liars=all")
-	b.inject("equivocate")
+	const maxSettings = 5
+	for setting := 1; !b.lieAcrossPartition(); setting++ {
+		require.Less(t, setting, maxSettings, "the liar never was the producer that reached both sides")
+	}
 	b.await("the two honest signers to sign different blocks at one height", func() bool {
 		left, _ := rig.ReadSigned(devnet.RigFolder(b.Dir, "signer-0"))
 		right, _ := rig.ReadSigned(devnet.RigFolder(b.Dir, "signer-1"))

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"strconv"
+	"syscall"
 	"time"
 )
 
@@ -44,10 +45,11 @@ func claimFreePorts(count int) (first int, c claim, err error) {
 
 // reclaimPorts allows for a claim that has only just been closed: a process
 // that was being started at that moment holds a copy of it until its exec.
+// A listener is refused at once, since it may be a node that outlived its devnet.
 func reclaimPorts(first, count int) (claim, error) {
 	const patience, pause = 5 * time.Second, 50 * time.Millisecond
 	for deadline := time.Now().Add(patience); ; time.Sleep(pause) {
-		if c, err := claimPorts(first, count); err == nil || time.Now().After(deadline) {
+		if c, err := claimPorts(first, count); !errors.Is(err, syscall.EADDRINUSE) || time.Now().After(deadline) {
 			return c, err
 		}
 	}
