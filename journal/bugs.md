@@ -108,3 +108,14 @@
   lags sends its blocks first, so the tenure had gone by. It now reads the anchor before it makes more blocks, and its streams have a deadline.
 - **A devnet that was restarted at once found its ports claimed.** The likely holder is another test's child between fork and exec, with
   a copy of the closed socket. A restart now tries for 5 s. `TestARestartOutwaitsItsLastClaim`.
+- **The linter failed in a fresh clone, on a file of another checkout.** Its cache is shared by default, and that checkout had been
+  deleted along with the comment that excused the finding. Each checkout now has its own cache.
+
+## Still open
+
+- **`TestAFloodGetsOverloadedWhileTheGatewayGoesOn/HTTP2` fails on starved cores.** It allows 250 handlers inside at once. A quiet
+  machine shows about 65; one run of the suite under heavy load showed 263, and a quarter of a core showed 359 or timed out. I guessed
+  that handlers parked by the collector were hidden from the door, but with the collector off it still reached 219. The door
+  always admits one ticket a round, which is the next thing to look at. The limit has not been touched.
+- **Two drills prove less than they could.** The 39% scene of `lying-signers` does not check that the lying producer is the one that
+  reaches both sides, as `equivocation` now does. `bad-block` tries another reorg even when the winner made an honest block.
