@@ -110,6 +110,9 @@
   a copy of the closed socket. A restart now tries for 5 s. `TestARestartOutwaitsItsLastClaim`.
 - **The linter failed in a fresh clone, on a file of another checkout.** Its cache is shared by default, and that checkout had been
   deleted along with the comment that excused the finding. Each checkout now has its own cache.
+- **btcd found its port taken in CI.** It drew one of 1,600 ports and checked that nobody listened yet, which another btcd that was still
+  starting would pass too. A test of the mesh and three of devnets also let go of ports that they wanted back. Every port that is chosen
+  before it is bound is now [claimed in one way](devnet-faults.md#ports). `TestTwoClaimsNeverShareAPort`, `TestKeptPortsAreNotGivenToAnother`.
 
 ## Still open
 

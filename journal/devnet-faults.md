@@ -43,3 +43,7 @@ base blocks that would spoil one fault in ten, so until it has been told, a lie 
 Signers' addresses are in the genesis, so ports cannot be left to the kernel. A port that was free at the
 start may also be taken while its node is down, by an outgoing connection or another devnet. So devnets use
 ports below the kernel's range, and hold the first UDP port of every 32 as a claim on the TCP ones.
+
+btcd and the tests of the founding guide each grew a copy of this, and btcd's had no claim, so it failed in CI. All now use
+`internal/lab/ports`. On Linux it also binds each TCP port without listening, which keeps outgoing connections off it
+even where their range has been widened. A test that stops a devnet and starts it again keeps the ports in between.

@@ -3,8 +3,6 @@ package founding_test
 import (
 	"fmt"
 	"io"
-	"math/rand/v2"
-	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -19,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/lab/devnet/devnettest"
+	"github.com/tallyport/quillway/internal/lab/ports"
 )
 
 func TestMain(m *testing.M) { devnettest.Main(m) }
@@ -47,11 +46,14 @@ type machine struct {
 }
 
 func newMachine(t *testing.T, role, name, baseURL string) *machine {
+	claim, err := ports.Find(3)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, claim.Close()) })
 	m := &machine{t: t, home: t.TempDir()}
 	m.vars = map[string]string{
 		"PATH": filepath.Dir(devnettest.Program(t)) + ":" + os.Getenv("PATH"), "HOME": m.home, "GORACE": os.Getenv("GORACE"),
 		"ROLE": role, "DIR": role, "NAME": name, "WEIGHT": "100", "BASE_URL": baseURL,
-		"ADDRESS": freeAddress(t), "ADMIN": freeAddress(t), "API": freeAddress(t),
+		"ADDRESS": claim.Address(0), "ADMIN": claim.Address(1), "API": claim.Address(2),
 	}
 	t.Cleanup(func() {
 		m.signal(syscall.SIGKILL)
@@ -60,20 +62,6 @@ func newMachine(t *testing.T, role, name, baseURL string) *machine {
 		}
 	})
 	return m
-}
-
-// freeAddress lies below a devnet's ports, and below those that kernels hand out. Holding
-// the UDP port of the same number keeps other tests off it while its node is down.
-func freeAddress(t *testing.T) string {
-	for {
-		address := fmt.Sprint("127.0.0.1:", 10_000+rand.IntN(6000))
-		if conn, err := net.Dial("tcp", address); err == nil {
-			conn.Close()
-		} else if claim, err := net.ListenPacket("udp", address); err == nil {
-			t.Cleanup(func() { claim.Close() })
-			return address
-		}
-	}
 }
 
 func (m *machine) path(names ...string) string { return filepath.Join(m.home, filepath.Join(names...)) }

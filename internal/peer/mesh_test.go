@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/internal/lab/ports"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -185,11 +186,15 @@ func TestARestartedPeerReplacesItsOldLink(t *testing.T) {
 
 func TestAMemberIsDialledAgainWhenItComesBack(t *testing.T) {
 	t.Parallel()
-	a, b := start(t, 1), start(t, 2)
+	port, err := ports.Find(1)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, port.Close()) })
+	onPort := func(_ *node, c *Config) { c.Listen = port.Address(0) }
+	a, b := start(t, 1), start(t, 2, onPort)
 	connect(a, b)
 	require.NoError(t, b.Close())
 	a.await("Down", func() bool { return !a.up[b.key] })
-	awaitLink(a, start(t, 2, func(_ *node, c *Config) { c.Listen = b.Address() }))
+	awaitLink(a, start(t, 2, onPort))
 }
 
 func TestAStuckLaneDelaysNoOtherLaneOrPeerAndItsQueueIsBounded(t *testing.T) {

@@ -30,6 +30,7 @@ import (
 
 	"github.com/tallyport/quillway/internal/lab/control"
 	"github.com/tallyport/quillway/internal/lab/fault"
+	"github.com/tallyport/quillway/internal/lab/ports"
 	"github.com/tallyport/quillway/internal/service"
 	"github.com/tallyport/quillway/internal/wait"
 	"github.com/tallyport/quillway/ledger"
@@ -156,12 +157,12 @@ func (d *Devnet) openPlan(ctx context.Context, options Options) error {
 		if err := options.check(); err != nil {
 			return err
 		}
-		first, ports, err := claimFreePorts(options.ports())
+		claim, err := ports.Find(options.ports())
 		if err != nil {
 			return err
 		}
-		d.held, options.Dir = append(d.held, ports), d.Dir
-		if _, err := Layout(ctx, options, Placement{FirstPort: first}); err != nil {
+		d.held, options.Dir = append(d.held, claim), d.Dir
+		if _, err := Layout(ctx, options, Placement{FirstPort: claim.First}); err != nil {
 			return err
 		}
 		return readJSON(planFile(d.Dir), &d.plan)
@@ -171,18 +172,33 @@ func (d *Devnet) openPlan(ctx context.Context, options Options) error {
 	if saved.Ports == 0 {
 		return fmt.Errorf("%s was laid out for several machines; run each node from its own folder, or choose another --dir", d.Dir)
 	}
-	ports, err := reclaimPorts(saved.FirstPort, saved.Ports)
+	claim, err := ports.Reclaim(saved.FirstPort, saved.Ports)
 	if err != nil {
 		return fmt.Errorf("the genesis in %s names ports that are now taken (%w); stop what holds them, or choose another --dir", d.Dir, err)
 	}
-	d.held, d.plan = append(d.held, ports), &saved
+	d.held, d.plan = append(d.held, claim), &saved
 	for _, first := range saved.AddedPorts {
-		if ports, err = reclaimPorts(first, portsPerNode); err != nil {
+		if claim, err = ports.Reclaim(first, portsPerNode); err != nil {
 			return fmt.Errorf("a node that was added to %s needs ports that are now taken (%w); stop what holds them", d.Dir, err)
 		}
-		d.held = append(d.held, ports)
+		d.held = append(d.held, claim)
 	}
 	return nil
+}
+
+// KeepPorts saves the devnet's ports for its next run, until the results are closed.
+func (d *Devnet) KeepPorts() (kept []io.Closer, err error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, held := range d.held {
+		if claim, ok := held.(*ports.Claim); ok {
+			if claim, err = claim.Keep(); err != nil {
+				break
+			}
+			kept = append(kept, claim)
+		}
+	}
+	return kept, err
 }
 
 func (d *Devnet) serve() error {

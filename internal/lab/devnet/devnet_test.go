@@ -342,7 +342,7 @@ func TestADevnetCarriesOnWithTheSameChain(t *testing.T) {
 	_, err := devnet.Start(first.ctx, devnet.Options{Dir: first.Dir})
 	require.ErrorContains(t, err, "already running")
 	tip := first.Statuses(first.ctx)["gateway-0"]
-	require.NoError(t, first.Stop())
+	devnettest.Suspend(t, first.Devnet)
 	require.NoFileExists(t, devnet.ManifestFile(first.Dir))
 
 	second := newBench(t, devnet.Options{Dir: first.Dir, Signers: 9})

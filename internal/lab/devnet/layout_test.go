@@ -4,7 +4,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -56,21 +55,4 @@ func TestWeightsAreSkewedByRankUnlessTheSetIsSmall(t *testing.T) {
 	require.Equal(t, []uint64{1_000_000, 574_349, 62_500, 14_426}, []uint64{weights[0], weights[1], weights[31], weights[199]})
 	small := Options{Signers: 7, Regions: true}.weights()
 	require.Equal(t, small[0], small[6])
-}
-
-func TestTwoDevnetsNeverClaimOnePort(t *testing.T) {
-	first, held, err := claimFreePorts(100)
-	require.NoError(t, err)
-	defer held.Close()
-	_, err = claimPorts(first+3*portsPerClaim, 5)
-	require.Error(t, err)
-}
-
-func TestARestartOutwaitsItsLastClaim(t *testing.T) {
-	first, last, err := claimFreePorts(5)
-	require.NoError(t, err)
-	time.AfterFunc(100*time.Millisecond, func() { _ = last.Close() })
-	again, err := reclaimPorts(first, 5)
-	require.NoError(t, err)
-	require.NoError(t, again.Close())
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallyport/quillway/internal/lab/control"
 	"github.com/tallyport/quillway/internal/lab/fault"
+	"github.com/tallyport/quillway/internal/lab/ports"
 	"github.com/tallyport/quillway/internal/lab/rig"
 	"github.com/tallyport/quillway/internal/service"
 	"github.com/tallyport/quillway/ledger"
@@ -63,19 +64,19 @@ func (d *Devnet) Prepare(role service.Role) (added Node, err error) {
 		return added, fmt.Errorf("a devnet can add a signer or a gateway, not a %.16s", role)
 	}
 	err = d.change(func() error {
-		first, ports, err := claimFreePorts(portsPerNode)
+		claim, err := ports.Find(portsPerNode)
 		if err != nil {
 			return err
 		}
-		d.held = append(d.held, ports)
-		node, err := d.layOut(role, first)
+		d.held = append(d.held, claim)
+		node, err := d.layOut(role, claim.First)
 		if err != nil {
 			return err
 		}
 		if role == service.Gateway {
 			d.plan.Gateways = append(slices.Clip(d.plan.Gateways), node.URL)
 		}
-		d.plan.Nodes, d.plan.AddedPorts = append(d.plan.Nodes, node), append(d.plan.AddedPorts, first)
+		d.plan.Nodes, d.plan.AddedPorts = append(d.plan.Nodes, node), append(d.plan.AddedPorts, claim.First)
 		if err := errors.Join(d.enrol(node), d.savePlan()); err != nil {
 			return err
 		}

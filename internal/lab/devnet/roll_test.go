@@ -68,7 +68,7 @@ func TestOperatorsChangeTheSignersAndTheDevnetCarriesOn(t *testing.T) {
 	require.NoError(t, network.AwaitReady(t.Context()))
 	run("devnet retire signer-0 --dir .")
 
-	require.NoError(t, network.Stop())
+	devnettest.Suspend(t, network)
 	for _, node := range devnettest.Start(t, devnet.Options{Dir: dir}).Manifest().Nodes {
 		retired := node.Name == "signer-0"
 		require.Equal(t, []bool{retired, retired}, []bool{node.Retired, node.PID == 0}, node.Name)
@@ -90,6 +90,6 @@ func TestADevnetOnBitcoinCarriesOnAfterARestart(t *testing.T) {
 		}, devnettest.Patience, 50*time.Millisecond)
 	}
 	awaitAnchor(network)
-	require.NoError(t, network.Stop())
+	devnettest.Suspend(t, network)
 	awaitAnchor(devnettest.Start(t, devnet.Options{Dir: network.Dir}))
 }

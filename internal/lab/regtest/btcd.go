@@ -8,8 +8,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	mathrand "math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -20,6 +18,7 @@ import (
 
 	"github.com/tallyport/quillway/internal/base/bitcoin"
 	"github.com/tallyport/quillway/internal/lab/child"
+	"github.com/tallyport/quillway/internal/lab/ports"
 )
 
 // btcd is a tool dependency in a module file of its own, so that the product does not inherit its
@@ -58,6 +57,7 @@ func Build(ctx context.Context) (string, error) {
 // btcd is a running node. It implements simchain.Backend.
 type btcd struct {
 	url     string
+	port    *ports.Claim
 	rpc     *bitcoin.RPC
 	process *os.Process
 	exited  chan struct{}
@@ -65,21 +65,27 @@ type btcd struct {
 }
 
 // startBtcd starts a node with an empty chain: on regtest, btcd forgets everything when it stops.
-func startBtcd(ctx context.Context, dir string) (*btcd, error) {
+func startBtcd(ctx context.Context, dir string) (_ *btcd, err error) {
 	binary, err := Build(ctx)
 	if err != nil {
 		return nil, err
 	}
-	address, err := freeAddress()
+	port, err := ports.Find(1)
 	if err != nil {
 		return nil, err
 	}
+	defer func() {
+		if err != nil {
+			_ = port.Close() // err says more
+		}
+	}()
+	address := port.Address(0)
 	password, configPath := rand.Text(), filepath.Join(dir, "btcd.conf")
 	config := fmt.Sprintf("[Application Options]\nrpclisten=%s\nrpcuser=lab\nrpcpass=%s\nrpcmaxclients=4096\n", address, password)
 	if err := errors.Join(os.RemoveAll(dir), os.MkdirAll(dir, 0o700), os.WriteFile(configPath, []byte(config), 0o600)); err != nil {
 		return nil, err
 	}
-	b := &btcd{url: "http://lab:" + password + "@" + address, exited: make(chan struct{}), logPath: filepath.Join(dir, "output.log")}
+	b := &btcd{url: "http://lab:" + password + "@" + address, port: port, exited: make(chan struct{}), logPath: filepath.Join(dir, "output.log")}
 	b.rpc = bitcoin.NewRPC(b.url)
 	output, err := os.Create(b.logPath)
 	if err != nil {
@@ -101,21 +107,6 @@ func startBtcd(ctx context.Context, dir string) (*btcd, error) {
 		return nil, err
 	}
 	return b, nil
-}
-
-// freeAddress picks a port below those of devnets and tests, and of what kernels give
-// to outgoing connections, one of which could take it before btcd listens.
-func freeAddress() (string, error) {
-	const lowestPort, ports, tries = 8_400, 1_600, 100
-	for range tries {
-		address := fmt.Sprint("127.0.0.1:", lowestPort+mathrand.IntN(ports))
-		conn, err := net.Dial("tcp", address)
-		if err != nil {
-			return address, nil
-		}
-		_ = conn.Close() // another program listens there
-	}
-	return "", fmt.Errorf("found no free port for btcd from %d to %d", lowestPort, lowestPort+ports-1)
 }
 
 func (b *btcd) awaitRPC(ctx context.Context) error {
@@ -142,6 +133,7 @@ func (b *btcd) exitError() error {
 func (b *btcd) stop() {
 	_ = b.process.Kill() // it may have exited
 	<-b.exited
+	_ = b.port.Close() // its sockets hold no data
 }
 
 // Publish has btcd check a block by all of Bitcoin's rules, and switch to it if its fork is heavier.

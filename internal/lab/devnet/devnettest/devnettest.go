@@ -85,3 +85,14 @@ func Start(t testing.TB, options devnet.Options) *devnet.Devnet {
 	t.Cleanup(func() { require.NoError(t, network.Stop()) })
 	return network
 }
+
+// Suspend stops a devnet that the test will start again, and keeps other tests off its ports meanwhile.
+func Suspend(t testing.TB, network *devnet.Devnet) {
+	t.Helper()
+	kept, err := network.KeepPorts()
+	for _, ports := range kept {
+		t.Cleanup(func() { require.NoError(t, ports.Close()) })
+	}
+	require.NoError(t, err)
+	require.NoError(t, network.Stop())
+}
