@@ -95,7 +95,7 @@ func (b *Builder) Committed(block *ledger.Block) {
 // Entered narrows the window if the last turn's block could not be signed in time.
 func (b *Builder) Entered(mandate *ledger.Mandate) {
 	if mandate.Cause == ledger.CauseStuck {
-		b.order(b.window.shrink)
+		b.order(func() { b.window.stuck(time.Now()) })
 	}
 }
 

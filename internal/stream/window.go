@@ -24,6 +24,8 @@ const (
 	// that signers allow a proposal.
 	quickSigning = 750 * time.Millisecond
 	slowSigning  = 1500 * time.Millisecond
+	// A block that took longer than this sat out a fault, and says nothing about the signers' speed.
+	stalledSigning = 8 * time.Second
 )
 
 // Progress is a signer's word for how many of a stream's transfers it has checked. A liar gains
@@ -44,6 +46,7 @@ type window struct {
 	size    int
 	stream  relay.Stream
 	checked map[ledger.Key]int // by signer
+	stuckAt time.Time
 }
 
 func newWindow() window { return window{size: restingWindow, checked: map[ledger.Key]int{}} }
@@ -81,7 +84,16 @@ func (w *window) signed(transfers int, took time.Duration) {
 	switch {
 	case took <= quickSigning:
 		w.size = max(min(2*w.size, restingWindow), transfers/3)
-	case took > slowSigning && transfers > w.size/2:
+	case took > slowSigning && took < stalledSigning && transfers > w.size/2:
+		w.shrink()
+	}
+}
+
+// stuck learns from a turn that could not get its block signed. When a partition heals, several
+// mandates come at once for what was one failure.
+func (w *window) stuck(now time.Time) {
+	if now.Sub(w.stuckAt) > slowSigning {
+		w.stuckAt = now
 		w.shrink()
 	}
 }

@@ -38,3 +38,14 @@ func TestTheWindowClosesOnSlowBlocksAndOpensAgain(t *testing.T) {
 	w.signed(100, time.Minute)
 	require.Equal(t, restingWindow, w.size, "a small block that was slow says nothing about the signers' speed")
 }
+
+func TestAPartitionClosesTheWindowOnlyOnce(t *testing.T) {
+	w, healed := newWindow(), time.Now()
+	for range 3 {
+		w.stuck(healed)
+	}
+	w.signed(restingWindow, 30*time.Second)
+	require.Equal(t, restingWindow/2, w.size)
+	w.stuck(healed.Add(2 * time.Second))
+	require.Equal(t, restingWindow/4, w.size, "a turn that had its time and failed counts again")
+}
