@@ -7,7 +7,8 @@ junk, and without gossip. One design was built; the alternatives below were set 
 Everything goes again on a new turn or link, a batch goes again when its ack is missing, and a sender's queue
 goes again when its next transfer could have executed in 2 blocks and 2 s and did not. That last rule covers
 evictions without a message for them; taken out, the test with lossy links and a tiny pool fails. Resending on
-a plain timer would have resent junk for ever. In the test of calm running each transfer is sent exactly once.
+a plain timer would have resent junk for ever. In the test of calm running each transfer is sent exactly once
+to the producer. A second copy goes to its heir; [hand-off.md](hand-off.md) says why.
 
 **Junk is what is stranded.** A sender's *run* is what could execute on the tip, in order, unaided; the rest is
 stranded. Stranded transfers are free to make, so they get half the room and only they are evicted, oldest first.

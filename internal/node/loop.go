@@ -182,6 +182,9 @@ func (l *loop) show(state tenure.State) {
 	if state.Mandate != before.Mandate && state.Mandate != nil {
 		l.entered(state.Mandate)
 	}
+	if m := state.Mandate; l.outbox != nil && m != nil && (m != before.Mandate || state.Heir != before.Heir) {
+		l.outbox.Direct(m.Turn, m.Producer().Key, state.Heir)
+	}
 	if state.Phase != before.Phase {
 		l.log.Info("coming back", "phase", state.Phase, "height", state.Height, "target", state.Target)
 	}
@@ -190,8 +193,6 @@ func (l *loop) show(state tenure.State) {
 func (n *Node) entered(m *ledger.Mandate) {
 	producer := m.Producer().Key
 	switch n.config.Role {
-	case Gateway:
-		n.outbox.Direct(m.Turn, producer)
 	case Producer:
 		n.builder.Entered(m)
 	case Signer:

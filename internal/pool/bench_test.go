@@ -83,10 +83,10 @@ func BenchmarkHandOff(b *testing.B) {
 	}
 	held := heapBytes() - before
 	for turn := (ledger.Turn{}); b.Loop(); turn.Attempt++ {
-		o.Direct(turn, ledger.Key{})
+		o.Direct(turn, ledger.Key{'p', byte(turn.Attempt)}, ledger.Key{})
 		for o.flush() {
-			for len(o.courier.parcels) > 0 {
-				o.courier.acknowledged(o.courier.parcels[0].serial, false, moment{})
+			for len(o.couriers[0].parcels) > 0 {
+				o.couriers[0].acknowledged(o.couriers[0].parcels[0].serial, false, moment{})
 			}
 		}
 	}

@@ -26,15 +26,14 @@ type parcel struct {
 	sentAt  time.Duration
 }
 
-// A courier decides what an Outbox sends to the producer next. It has no socket and no clock.
+// A courier decides what an Outbox sends to one producer next. It has no socket and no clock.
 //
 // An entry that is on its way is in exactly one of prompt, later and parcels. Entries that have
 // left the book are skipped, and swept out before they can outnumber the rest.
 type courier struct {
-	directed bool
-	turn     ledger.Turn
-	producer ledger.Key
-	started  moment // when everything was last queued
+	number   int        // among its outbox's
+	producer ledger.Key // zero while there is none
+	started  moment     // when everything was last queued
 
 	arrivals []*entry // all, oldest first
 	prompt   []*entry
@@ -49,7 +48,7 @@ type courier struct {
 }
 
 func (c *courier) accept(e *entry, held int) {
-	e.onItsWay = true
+	e.onItsWay[c.number] = true
 	c.arrivals, c.prompt = append(c.arrivals, e), append(c.prompt, e)
 	c.sweep(held)
 }
@@ -70,9 +69,17 @@ func (c *courier) sweep(held int) {
 // again queues entries that were acknowledged once.
 func (c *courier) again(entries []*entry) {
 	for _, e := range entries {
-		if !e.onItsWay {
-			e.onItsWay, c.later = true, append(c.later, e)
+		if !e.onItsWay[c.number] {
+			e.onItsWay[c.number], c.later = true, append(c.later, e)
 		}
+	}
+}
+
+// direct turns to another producer, which has nothing yet.
+func (c *courier) direct(producer ledger.Key, now moment) {
+	if producer != c.producer {
+		c.producer = producer
+		c.startOver(now)
 	}
 }
 
@@ -84,7 +91,7 @@ func (c *courier) startOver(now moment) {
 		if e.gone() {
 			continue
 		}
-		e.onItsWay = true
+		e.onItsWay[c.number] = true
 		if e.stranded.linked() && now.after(e.since, idleBlocks, idleWait) && now.after(e.sender.progressed, idleBlocks, idleWait) {
 			c.later = append(c.later, e)
 		} else {
@@ -95,7 +102,7 @@ func (c *courier) startOver(now moment) {
 
 // nextBatch returns a batch to send now, which may be empty.
 func (c *courier) nextBatch(now moment) message {
-	if !c.directed || c.inFlight+maxBatchTransfers > window || c.silences > 0 && len(c.parcels) > 0 {
+	if c.producer == (ledger.Key{}) || c.inFlight+maxBatchTransfers > window || c.silences > 0 && len(c.parcels) > 0 {
 		return message{}
 	}
 	entries := takeBatch(&c.prompt)
@@ -142,7 +149,7 @@ func (c *courier) acknowledged(serial uint64, full bool, now moment) {
 		c.advancedAt = now.time
 	}
 	for _, e := range entries {
-		e.onItsWay = false
+		e.onItsWay[c.number] = false
 	}
 	if full {
 		c.paused = true

@@ -43,45 +43,59 @@ func (o *Outbox) Run(ctx context.Context) error {
 	}
 }
 
-// Direct names the producer to forward to. A new turn may mean a new process with an empty pool,
-// so everything pending goes again, even to the same key.
-func (o *Outbox) Direct(turn ledger.Turn, producer ledger.Key) {
+// Direct names the producer to forward to, and the one that is likely to follow it, if any. That
+// heir gets every transfer too, so that its first block after a hand-off holds the whole backlog.
+func (o *Outbox) Direct(turn ledger.Turn, producer, heir ledger.Key) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if c := &o.courier; !c.directed || turn != c.turn || producer != c.producer {
-		c.directed, c.turn, c.producer = true, turn, producer
-		c.startOver(o.book.now())
-		signal(o.wake)
+	if o.couriers[1].producer == producer || o.couriers[0].producer == heir {
+		o.couriers[0], o.couriers[1] = o.couriers[1], o.couriers[0]
 	}
+	now, acting := o.book.now(), o.couriers[0]
+	acting.direct(producer, now)
+	o.couriers[1].direct(heir, now)
+	if turn != o.turn {
+		// It should have them all, but nothing has shown that it kept them.
+		o.turn, acting.started = turn, now
+		acting.again(acting.arrivals)
+	}
+	signal(o.wake)
 }
 
 // Up takes news of a fresh link. What was sent on the old one may be lost.
 func (o *Outbox) Up(key ledger.Key) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.courier.directed && key == o.courier.producer {
-		o.courier.startOver(o.book.now())
+	if c := o.courierTo(key); c != nil {
+		c.startOver(o.book.now())
 		signal(o.wake)
 	}
 }
 
-// Receive takes the producer's acknowledgements. Without them forwarding stops.
+// Receive takes the producers' acknowledgements. Without them forwarding stops.
 func (o *Outbox) Receive(from ledger.Key, frame []byte) {
 	m, ok := decode(frame)
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if ok && m.kind == kindAck && from == o.courier.producer {
-		o.courier.acknowledged(m.serial, m.full, o.book.now())
+	if c := o.courierTo(from); c != nil && ok && m.kind == kindAck {
+		c.acknowledged(m.serial, m.full, o.book.now())
 		signal(o.wake)
 	}
 }
 
-// flush sends as much as the window allows, and reports whether it sent anything.
+func (o *Outbox) courierTo(key ledger.Key) *courier {
+	for _, c := range o.couriers {
+		if c.producer == key {
+			return c
+		}
+	}
+	return nil
+}
+
+// flush sends as much as the windows allow, and reports whether it sent anything.
 func (o *Outbox) flush() (sent bool) {
 	for {
-		o.mu.Lock()
-		batch, producer := o.courier.nextBatch(o.book.now()), o.courier.producer
-		o.mu.Unlock()
+		producer, batch := o.nextBatch()
 		if len(batch.transfers) == 0 {
 			return sent
 		}
@@ -91,10 +105,24 @@ func (o *Outbox) flush() (sent bool) {
 	}
 }
 
+// nextBatch serves the heir only when there is nothing to send to the acting producer.
+func (o *Outbox) nextBatch() (to ledger.Key, batch message) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, c := range o.couriers {
+		if to, batch = c.producer, c.nextBatch(o.book.now()); len(batch.transfers) > 0 {
+			break
+		}
+	}
+	return to, batch
+}
+
 func (o *Outbox) review() {
 	o.mu.Lock()
 	now := o.book.now()
-	o.courier.expire(now)
+	for _, c := range o.couriers {
+		c.expire(now)
+	}
 	shown := o.chaseOverdue(now)
 	o.mu.Unlock()
 	if len(shown) == 0 {
@@ -110,6 +138,7 @@ func (o *Outbox) review() {
 // returns the transfers that have waited longest. A sender with no run is never overdue, so junk is
 // never resent.
 func (o *Outbox) chaseOverdue(now moment) (longestWaiting []ledger.Transfer) {
+	acting := o.couriers[0]
 	for s := range o.line.all {
 		if !now.after(s.progressed, overdueBlocks, overdueWait) {
 			break
@@ -117,7 +146,7 @@ func (o *Outbox) chaseOverdue(now moment) (longestWaiting []ledger.Transfer) {
 		if head := s.head(); head != nil && len(longestWaiting) < maxShownTransfers {
 			longestWaiting = append(longestWaiting, head.transfer())
 		}
-		if !now.after(o.courier.started, overdueBlocks, overdueWait) {
+		if !now.after(acting.started, overdueBlocks, overdueWait) {
 			if len(longestWaiting) == maxShownTransfers {
 				break
 			}
@@ -126,7 +155,7 @@ func (o *Outbox) chaseOverdue(now moment) (longestWaiting []ledger.Transfer) {
 		if now.time >= s.resendAt {
 			s.resends = min(s.resends+1, maxResendDoublings)
 			s.resendAt = now.time + overdueWait<<s.resends
-			o.courier.again(s.entries)
+			acting.again(s.entries)
 		}
 	}
 	return longestWaiting

@@ -55,9 +55,9 @@ type Pending struct {
 	Nonce    uint64 // unless it waits for a block: the first that is missing or unfunded
 }
 
-// An Outbox holds the transfers that a gateway has accepted, and gets them to the producer. It
-// never drops one that can execute. A stranded one goes only when its room is needed and it has
-// been stranded for long. It is safe for concurrent use.
+// An Outbox holds the transfers that a gateway has accepted, and gets them to the producer and
+// to its heir. It never drops one that can execute. A stranded one goes only when its room is needed
+// and it has been stranded for long. It is safe for concurrent use.
 type Outbox struct {
 	config  Config
 	checker *checker
@@ -68,7 +68,8 @@ type Outbox struct {
 	book       *book
 	byID       map[ledger.Hash]*entry
 	line       list[sender] // those with a run, longest without progress first
-	courier    courier
+	turn       ledger.Turn
+	couriers   [2]*courier // to the acting producer, and to its heir
 	rejections rejections
 }
 
@@ -76,7 +77,7 @@ type Outbox struct {
 func NewOutbox(config Config) *Outbox {
 	o := &Outbox{
 		config: config.withDefaults(), checker: newChecker(config.Genesis.ChainID()),
-		wake: make(chan struct{}, 1), byID: map[ledger.Hash]*entry{},
+		wake: make(chan struct{}, 1), byID: map[ledger.Hash]*entry{}, couriers: [2]*courier{{number: 0}, {number: 1}},
 	}
 	o.book = newBook(o.config, o)
 	o.metrics = newOutboxMetrics(config.Metrics, &o.mu, o.book)
@@ -158,7 +159,9 @@ func (o *Outbox) admit(e *entry, now moment) error {
 		return ErrOverloaded
 	}
 	o.byID[e.id] = e
-	o.courier.accept(e, o.book.count)
+	for _, c := range o.couriers {
+		c.accept(e, o.book.count)
+	}
 	return nil
 }
 
@@ -193,7 +196,9 @@ func (o *Outbox) Rejected(id ledger.Hash) ledger.Transfer {
 func (o *Outbox) Committed(block *ledger.Block) {
 	o.mu.Lock()
 	o.book.settle(block)
-	o.courier.blockSigned(o.book.count)
+	for _, c := range o.couriers {
+		c.blockSigned(o.book.count)
+	}
 	o.mu.Unlock()
 	signal(o.wake)
 }

@@ -121,6 +121,37 @@ func TestAfterAHandOffEverythingArrivesAtOnceOldestFirstAndJunkLast(t *testing.T
 	})
 }
 
+func TestTheHeirHoldsEverythingBeforeItsTurn(t *testing.T) {
+	withRig(t, options{}, func(r *rig) {
+		r.submit(0, payments(0, 0, 3)...)
+		r.settle()
+		heir := r.nameHeir(ledger.Key{'h'})
+		r.submit(0, pay(1, 0))
+		r.settle()
+		require.Equal(r, 4, heir.Len())
+		require.Equal(r, 2*4, r.sent())
+
+		r.turn.Attempt++
+		r.gateways[0].Direct(r.turn, ledger.Key{'h'}, r.producer)
+		r.submit(0, pay(2, 0))
+		r.settle()
+		require.Equal(r, 5, heir.Len())
+		require.Equal(r, 5, r.pool.Len(), "the former producer is now the heir")
+	})
+}
+
+func TestASilentHeirDoesNotHoldUpTheProducer(t *testing.T) {
+	withRig(t, options{}, func(r *rig) {
+		r.gateways[0].Direct(r.turn, r.producer, ledger.Key{'h'})
+		for nonce := range uint64(5) {
+			r.submit(0, pay(0, nonce))
+			r.settle()
+			require.Equal(r, 1, r.pool.Len())
+			r.block()
+		}
+	})
+}
+
 func TestAProducerThatReconnectsGetsEverythingAtOnce(t *testing.T) {
 	withRig(t, options{}, func(r *rig) {
 		r.submit(0, payments(0, 0, 3)...)
@@ -172,7 +203,7 @@ func TestABacklogGoesNoFasterThanItIsAcknowledged(t *testing.T) {
 	for nonce := range uint64(backlog) {
 		c.accept(&entry{sender: owner, nonce: nonce}, backlog)
 	}
-	c.directed = true
+	c.producer = ledger.Key{'p'}
 	send := func(now moment) (serials []uint64, count int) {
 		for m := c.nextBatch(now); len(m.transfers) > 0; m = c.nextBatch(now) {
 			serials, count = append(serials, m.serial), count+len(m.transfers)

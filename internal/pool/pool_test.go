@@ -204,7 +204,7 @@ func FuzzReceive(f *testing.F) {
 		}
 		config, from := Config{Genesis: genesis, Ledger: l, Network: nowhere{}}, signers.Set.Signers[0].Key
 		outbox, pool := NewOutbox(config), NewPool(config)
-		outbox.Direct(ledger.Turn{}, from)
+		outbox.Direct(ledger.Turn{}, from, ledger.Key{})
 		outbox.Receive(from, frame)
 		NewWatchlist(config).Receive(from, frame)
 		pool.Receive(from, frame)

@@ -153,9 +153,17 @@ func (r *rig) handOff(capacity int) {
 	r.producer = ledger.Key{'p', byte(r.turn.Attempt)}
 	r.restartProducer(capacity)
 	for _, gateway := range r.gateways {
-		gateway.Direct(r.turn, r.producer)
+		gateway.Direct(r.turn, r.producer, ledger.Key{})
 	}
 	r.watchlist.Direct(r.turn, r.producer)
+}
+
+// nameHeir has the first gateway send to a second producer too.
+func (r *rig) nameHeir(name ledger.Key) *Pool {
+	heir := NewPool(r.config(name, 0))
+	r.start(name, heir.Receive, heir.Run)
+	r.gateways[0].Direct(r.turn, r.producer, name)
+	return heir
 }
 
 func (r *rig) restartProducer(capacity int) {

@@ -31,7 +31,7 @@ type entry struct {
 	nonce    uint64
 	expiryAt int32       // its place in book.expiring, if it has a last height
 	id       ledger.Hash // in an Outbox
-	onItsWay bool        // in an Outbox: queued for the producer, or sent and not acknowledged
+	onItsWay [2]bool     // in an Outbox, for each courier: queued, or sent and not acknowledged
 	size     uint8
 	bytes    [ledger.MaxTransferBytes]byte
 }

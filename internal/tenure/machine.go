@@ -142,7 +142,7 @@ func (m *Machine) receive(from ledger.Key, message Message) {
 	if m.court.distrusts(from, m.now) {
 		return
 	}
-	if m.inForce() && from == m.mandate.Producer().Key {
+	if m.isActing(from) {
 		m.watch.heardAt = m.now
 	}
 	message.receive(m, from)
@@ -151,6 +151,9 @@ func (m *Machine) receive(from ledger.Key, message Message) {
 func (m *Machine) connect(peer ledger.Key) {
 	if i, known := m.findPeer(peer); !known {
 		m.peers = slices.Insert(m.peers, i, peer)
+	}
+	if m.isActing(peer) {
+		m.watch.heardAt = m.now
 	}
 	m.sendTo(peer, m.status())
 	m.ask(peer)
@@ -168,6 +171,9 @@ func (m *Machine) disconnect(peer ledger.Key) {
 	}
 	if !m.isSigner(peer) {
 		m.court.forget(peer)
+	}
+	if m.isActing(peer) {
+		m.watch.linkLost(m.now, m.timing)
 	}
 }
 
@@ -206,6 +212,10 @@ func (m *Machine) changeSigners() {
 }
 
 func (m *Machine) signers() *ledger.SignerSet { return m.tip.Signers }
+
+func (m *Machine) isActing(key ledger.Key) bool {
+	return m.inForce() && key == m.mandate.Producer().Key
+}
 
 func (m *Machine) isSigner(key ledger.Key) bool {
 	_, member := m.signers().Index(key)
@@ -252,6 +262,7 @@ type State struct {
 	Height  uint64          // of the signed tip
 	Target  uint64          // the height to reach before the phase can be Active
 	Mandate *ledger.Mandate // nil if no turn is open under the present signer set
+	Heir    ledger.Key      // at a gateway: who is likely to lead next, if anyone
 	Leading bool
 	Trouble ledger.Cause // why the turn should end; CauseElected when it should not
 
@@ -264,6 +275,9 @@ func (m *Machine) State() State {
 	state.LostVotes = m.record.Lost
 	if m.inForce() {
 		state.Mandate = m.mandate
+		if m.role == Gateway {
+			state.Heir = m.heir()
+		}
 	}
 	return state
 }

@@ -157,6 +157,22 @@ func (m *Machine) worthWaitingOn(first ledger.Turn, ranking ledger.Ranking) (wai
 	return waitsOn
 }
 
+// heir is the producer that signers would wait on next, other than the acting one. It is only a
+// guess, by this node's own links and clocks, and zero if there is nobody.
+func (m *Machine) heir() ledger.Key {
+	first, ranking := m.mandate.Turn, m.mandate.Ranking
+	first.Attempt++
+	if m.base != nil && m.opens(m.base.Turn) {
+		first, ranking = m.base.Turn, m.base.Ranking
+	}
+	for rung, waits := range m.worthWaitingOn(first, ranking) {
+		if producer := ranking.At(first.Attempt + uint32(rung)).Key; waits && producer != m.mandate.Producer().Key {
+			return producer
+		}
+	}
+	return ledger.Key{}
+}
+
 // latelyFailed reports whether this signer gave up on the producer's last turn. Winning a base
 // block since then earns it another chance, but not in the middle of a stall.
 func (m *Machine) latelyFailed(producer ledger.Key, winner bool, work ledger.Work) bool {

@@ -75,6 +75,14 @@ func (w *watch) turnEntered(now time.Time, gather time.Duration) {
 	w.heardAt, w.awaitsFirst, w.fault, w.cause = now, true, healthy, healthy
 }
 
+// linkLost leaves the producer one heartbeat to be heard from again. A process that has died
+// closes its links, and there is no need to wait out its silence.
+func (w *watch) linkLost(now time.Time, timing Timing) {
+	if asIfHeard := now.Add(timing.Heartbeat - timing.Silent); asIfHeard.Before(w.heardAt) {
+		w.heardAt = asIfHeard
+	}
+}
+
 func (w *watch) gaveUpOn(producer ledger.Key, base ledger.Work) {
 	if len(w.failed) >= maxFailedProducers {
 		clear(w.failed)

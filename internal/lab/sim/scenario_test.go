@@ -150,6 +150,14 @@ func TestAFailedProducerIsReplacedWithoutABaseBlock(t *testing.T) {
 	}
 }
 
+func TestAProducerThatDiesEarlyInAnIntervalCostsNoTime(t *testing.T) {
+	s := newScript(t, equal(7))
+	const lived = interval / 2
+	s.runFor(lived)
+	s.producer().crash()
+	require.Less(t, lived+s.blocksFlow(1), interval+100*time.Millisecond)
+}
+
 func TestTwoBlocksForTwoHalvesCostOnlyTime(t *testing.T) {
 	s := newScript(t, equal(10))
 	s.runFor(interval / 2)
