@@ -53,6 +53,20 @@ func (s *Syncer) savings(next []*ledger.Tip) func(offer) bool {
 	return func(o offer) bool { return o.height-from > (snapshotCost+uint64(o.pieces)*pieceCost)/each }
 }
 
+// getAccounts gives a chain its first state. It builds the opening balances only if the network has
+// nothing later, which at the founding it can tell without a peer: nothing is anchored yet.
+func (s *Syncer) getAccounts(ctx context.Context) error {
+	if !s.chain.OpeningDeferred() {
+		return s.jump(ctx, func(offer) bool { return true })
+	}
+	if s.judge.View().Goal > 0 {
+		if err := s.jump(ctx, func(o offer) bool { return o.height > 0 }); err == nil || isFatal(err) || ctx.Err() != nil {
+			return err
+		}
+	}
+	return fromChain(s.chain.BuildOpening())
+}
+
 // jump installs the best snapshot above the tip that passes a test and can be had.
 func (s *Syncer) jump(ctx context.Context, worthwhile func(offer) bool) error {
 	backers := s.survey(ctx)

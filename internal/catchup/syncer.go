@@ -227,7 +227,7 @@ func (s *Syncer) noteFailure(v *vigil, err error) {
 // advance moves the tip by a batch of blocks or by a snapshot.
 func (s *Syncer) advance(ctx context.Context, v *vigil) error {
 	if s.chain.NeedsSnapshot() {
-		return s.jump(ctx, func(offer) bool { return true })
+		return s.getAccounts(ctx)
 	}
 	tips, err := s.nextHeads(ctx)
 	if err != nil {

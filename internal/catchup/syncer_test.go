@@ -239,6 +239,35 @@ func TestANodeWithNoBalancesGetsThemFromPeers(t *testing.T) {
 	require.EqualValues(t, 7, account.Balance)
 }
 
+func TestAnEmptyNodeBuildsTheOpeningOnlyIfNoPeerHasALaterState(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2)
+	empty := func() *node {
+		c, err := chain.Open(chain.Config{FS: vfs.NewMem(), Dir: "chain", Genesis: w.honest.Genesis, DeferOpening: true})
+		require.NoError(t, err)
+		require.True(t, c.NeedsSnapshot())
+		return w.node(c, false)
+	}
+	founder := empty().start()
+	eventually(t, func() bool { return !founder.chain.NeedsSnapshot() })
+
+	w.mine(w.honest.Grow(smallSnapshot + 2).Anchor(smallSnapshot))
+	server := w.snapshotter(smallSnapshot)
+	for name, c := range map[string]struct {
+		far       responder
+		firstBody uint64
+	}{
+		"a snapshot":            {server.respond, smallSnapshot + 1},
+		"no snapshot":           {lacks(server.respond, kindOffers, 0), 1},
+		"an offer and no piece": {lacks(server.respond, kindPiece, smallSnapshot), 1},
+	} {
+		n := empty()
+		n.Heard(n.link(c.far), w.honest.Height())
+		n.start().reaches(w.honest.Height())
+		require.Equal(t, c.firstBody, n.chain.FirstBody(), name)
+	}
+}
+
 func TestAHeldBlockIsNotFetchedAgain(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 2)

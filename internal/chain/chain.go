@@ -54,10 +54,13 @@ type Config struct {
 	Genesis *ledger.Genesis
 	// Balances is the path of the opening balances. Without it they are derived
 	// on a devnet, and otherwise have to be installed from peers.
-	Balances   string
-	KeepBodies bool
-	Log        *slog.Logger
-	Metrics    prometheus.Registerer // may be nil
+	Balances string
+	// DeferOpening leaves a chain that has no use for the opening balances yet without them,
+	// until BuildOpening or an install. They take long to build, and peers may have moved on.
+	DeferOpening bool
+	KeepBodies   bool
+	Log          *slog.Logger
+	Metrics      prometheus.Registerer // may be nil
 }
 
 // A view is the chain at one height. It never changes, but its state moves on.
@@ -83,6 +86,7 @@ type Chain struct {
 	firstBody atomic.Uint64
 
 	hasBalances  atomic.Bool // the balances file loaded, and can be served
+	deferred     atomic.Bool // the opening balances were put off, and BuildOpening has not tried them
 	scrubFrom    uint64      // the tip at Open
 	droppedBelow uint64      // belongs to keepSnapshots
 

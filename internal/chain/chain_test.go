@@ -285,6 +285,17 @@ func TestOpeningBalancesCanComeFromAPeer(t *testing.T) {
 	s.requireTrue(t, c)
 }
 
+func TestTheOpeningIsNotDeferredOnceABlockIsHeld(t *testing.T) {
+	s, disk := theStory(t), vfs.NewMem()
+	deferring := func(config *Config) { config.DeferOpening = true }
+	c := s.open(t, disk, deferring)
+	require.True(t, c.OpeningDeferred())
+	require.ErrorIs(t, c.Hold(s.blocks[1], nil), ErrStale)
+	require.NoError(t, c.BuildOpening())
+	require.NoError(t, c.Hold(s.blocks[1], nil))
+	require.NotNil(t, s.open(t, disk, deferring).Held(s.blocks[1].Hash()))
+}
+
 func TestTheFolderOfAnotherChainIsRefused(t *testing.T) {
 	s, disk := theStory(t), vfs.NewMem()
 	s.tell(t, s.open(t, disk), every)

@@ -10,6 +10,7 @@ import (
 	"syscall"
 
 	"github.com/tallyport/quillway/internal/accounts"
+	"github.com/tallyport/quillway/internal/store"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -40,6 +41,32 @@ func (c *Chain) recover() error {
 		return c.replay(start, state)
 	}
 	c.snapshots.reset(nil)
+	// A first block on disk may be one that this node voted for, and that nobody else has.
+	if _, err := c.bodies.Hash(1); c.config.DeferOpening && errors.Is(err, store.ErrMissing) {
+		c.deferred.Store(true)
+		c.publishMissing()
+		return nil
+	}
+	return c.startFromOpening()
+}
+
+// OpeningDeferred reports whether the chain NeedsSnapshot only because of Config.DeferOpening, as
+// far as it knows.
+func (c *Chain) OpeningDeferred() bool { return c.deferred.Load() && c.NeedsSnapshot() }
+
+// BuildOpening does what Config.DeferOpening put off. A chain that turns out to have no opening
+// balances of its own still NeedsSnapshot.
+func (c *Chain) BuildOpening() error {
+	c.writeMu.Lock()
+	defer c.writeMu.Unlock()
+	if !c.OpeningDeferred() {
+		return nil
+	}
+	defer c.deferred.Store(false)
+	return c.startFromOpening()
+}
+
+func (c *Chain) startFromOpening() error {
 	state, err := c.loadOpening()
 	if state == nil {
 		c.publishMissing()

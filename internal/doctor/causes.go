@@ -20,7 +20,7 @@ func ownCauses(c *service.Checkup) (causes []string) {
 	if !c.BaseRead && !c.Halted {
 		causes = append(causes, "This node has not yet read the base chain and judged its anchors, and does nothing until it has.")
 	}
-	if c.NeedsAccounts {
+	if c.NeedsAccounts && c.BaseRead {
 		causes = append(causes, "This node does not have the opening balances. It fetches them from any peer that does; "+
 			"if none does, put the network's balances.bin where the setting balances says, and restart it.")
 	}

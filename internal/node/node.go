@@ -130,7 +130,7 @@ func (n *Node) openDisk() (err error) {
 	n.closers = append(n.closers, n.votes)
 	n.chain, err = chain.Open(chain.Config{
 		FS: c.FS, Dir: c.FS.PathJoin(c.Dir, "chain"), Genesis: c.Genesis,
-		Balances: c.Balances, KeepBodies: c.KeepBodies, Log: c.Log, Metrics: c.Metrics,
+		Balances: c.Balances, DeferOpening: !c.KeepBodies, KeepBodies: c.KeepBodies, Log: c.Log, Metrics: c.Metrics,
 	})
 	if err != nil {
 		return fmt.Errorf("opening the chain: %w", err)

@@ -113,6 +113,7 @@ func TestCensoringIsNeverHeldAgainstTheCensorsSuccessor(t *testing.T) {
 		n.open()
 		c.producer.open()
 		defer func() { require.NoError(t, n.close()); require.NoError(t, c.producer.close()) }()
+		require.NoError(t, n.chain.BuildOpening())
 
 		block := c.keys.Next(c.genesis.Tip())
 		n.entered(block.Mandate)
