@@ -113,14 +113,11 @@
 - **btcd found its port taken in CI.** It drew one of 1,600 ports and checked that nobody listened yet, which another btcd that was still
   starting would pass too. A test of the mesh and three of devnets also let go of ports that they wanted back. Every port that is chosen
   before it is bound is now [claimed in one way](devnet-faults.md#ports). `TestTwoClaimsNeverShareAPort`, `TestKeptPortsAreNotGivenToAnother`.
+- **On starved cores a flood got up to 558 handlers past the door,** where its test allows 250. There were two leaks, and I had dismissed
+  each because closing it alone did not help. A new worker let one ticket in without waiting its turn, and handlers parked where the
+  collector starts were not counted as ready to run. Requests now also need [a place](gateway-overload.md#places). `TestParkedHandlersDoNotLetAFloodIn`.
 
 ## Still open
 
-- **`TestAFloodGetsOverloadedWhileTheGatewayGoesOn/HTTP2` fails on starved cores.** It allows 250 handlers inside at once. A quiet
-  machine shows about 65; one run of the suite under heavy load showed 263, and a quarter of a core showed 359 or timed out. I guessed
-  that handlers parked by the collector were hidden from the door, but with the collector off it still reached 219. I then guessed
-  that a trickle of tickets got past the door, since each new worker admits one at once. Making it wait its turn first left the
-  worst at 374, against 558 before (32 and 50 runs on half a core), so that is not the whole cause, and it was not kept. Handlers blocked
-  on a lock, which the door cannot see, are the next suspect. The limit has not been touched.
 - **Two drills prove less than they could.** The 39% scene of `lying-signers` does not check that the lying producer is the one that
   reaches both sides, as `equivocation` now does. `bad-block` tries another reorg even when the winner made an honest block.

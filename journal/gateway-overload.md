@@ -61,6 +61,22 @@ For HTTP/1.1 under capacity, the door was about 5% of a profile.
   Making its connections wait a turn after each gave 55,310 and 3,303. Refusing in batches, every 50 ms, gave 207,111 and 6,996.
   Only both together helped: 58,670 and 15,040.
 
+## Places
+
+The scheduler's count was not enough. With the flood test on half a core, goroutine dumps showed up to 42 admitted handlers parked at
+their first allocation, behind a collection that was starting, and counters showed 131 of the door's first 142 rounds letting a ticket
+in with no room. So a request now holds one of its lane's places until it ends or begins to wait, and only a worker that has been
+through the scheduler's queue may force a ticket in.
+
+| Places a core | Most handlers inside; the test allows 250 | On a quarter of a core |
+|---|---|---|
+| No such bound | 266 and 399 in 2 of 28 runs on half a core | |
+| 32, as many as may be ready to run | 64 in 28 runs on half a core | 51 of 56 runs timed out |
+| 16 | 35 in 112 runs on a quarter of a core, half of them HTTP/1.1 | all passed |
+
+The timeouts were an honest client behind the flood's thousand connections, each accepted at the price of four slow reads. With fewer
+places than room, one lane cannot fill the queues, and the others need not share with it.
+
 ## What is left
 
 The node keeps up and memory stays bounded however much is sent, but **goodput does not stay at capacity.** Wallets that retry each second

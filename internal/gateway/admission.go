@@ -50,7 +50,7 @@ func newLanes() *lanes {
 }
 
 // enter queues a request. Those that ask how the gateway is doing get an answer when it is doing worst.
-func (l *lanes) enter(method, target string, bodyBytes int64, admit, refuse func()) bool {
+func (l *lanes) enter(method, target string, bodyBytes int64, t door.Ticket) bool {
 	lane, cost := l.reads, 1+int(min(bodyBytes, maxBodyBytes)/bodyBytesPerCost)
 	switch {
 	case method == http.MethodPost:
@@ -63,7 +63,8 @@ func (l *lanes) enter(method, target string, bodyBytes int64, admit, refuse func
 	if bodyBytes < 0 {
 		cost = unknownBodyCost
 	}
-	return lane.Enter(door.Ticket{Cost: cost, Admit: admit, Refuse: refuse})
+	t.Cost = cost
+	return lane.Enter(t)
 }
 
 // isProbe picks out the requests whose refusal would have a busy gateway taken for a dead one. They
@@ -74,10 +75,16 @@ func isProbe(method, target string) bool {
 
 // admitStream decides on an HTTP/2 request, which has no goroutine until it is let in.
 func (g *Gateway) admitStream(s *h2.Stream) {
+	x := &exchange{gateway: g}
 	refuse := func() { g.refuseStream(s) }
+	admit := func() {
+		if !s.Start(x) {
+			x.place.Leave()
+		}
+	}
 	if runtime.NumGoroutine() > maxGoroutines {
 		refuse()
-	} else if g.lanes.enter(s.Method, s.Target, s.Length, func() { s.Start(g.Handler()) }, refuse) {
+	} else if g.lanes.enter(s.Method, s.Target, s.Length, door.Ticket{Admit: admit, Refuse: refuse, Place: &x.place}) {
 		return
 	}
 	// A client that asks again at once would otherwise have the process do little but refuse it.
@@ -111,12 +118,13 @@ var (
 // admitRequest decides on an HTTP/1.1 request. Its connection brings no other until it is answered,
 // so a refusal that has to wait for its turn also slows the client down.
 func (g *Gateway) admitRequest(w http.ResponseWriter, r *http.Request) {
-	admitted := make(chan bool, 1)
-	g.lanes.enter(r.Method, r.RequestURI, r.ContentLength, func() { admitted <- true }, func() {
+	x, admitted := &exchange{gateway: g}, make(chan bool, 1)
+	refuse := func() {
 		g.lanes.slowRefusals.Enter(door.Ticket{Cost: slowRefusalCost, Admit: func() { admitted <- false }})
-	})
+	}
+	g.lanes.enter(r.Method, r.RequestURI, r.ContentLength, door.Ticket{Admit: func() { admitted <- true }, Refuse: refuse, Place: &x.place})
 	if <-admitted {
-		g.serve(w, r)
+		x.ServeHTTP(w, r)
 		return
 	}
 	g.metrics.shed.Inc()

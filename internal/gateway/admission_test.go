@@ -105,6 +105,32 @@ func TestAFloodGetsOverloadedWhileTheGatewayGoesOn(t *testing.T) {
 	}
 }
 
+// Parked handlers stand for those that wait on a lock or for the collector, which the scheduler does
+// not count. They would all become ready at once.
+func TestParkedHandlersDoNotLetAFloodIn(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	var inside atomic.Int64
+	unpark := make(chan struct{})
+	s := newWorld(t).openOn(vfs.NewMem(), func(g *Gateway) {
+		g.mux.HandleFunc("GET /costly", func(http.ResponseWriter, *http.Request) {
+			inside.Add(1)
+			<-unpark
+		})
+	})
+	client := &http.Client{Transport: &http.Transport{Protocols: protocols(true)}}
+	var f flood
+	var clients sync.WaitGroup
+	defer client.CloseIdleConnections()
+	defer clients.Wait()
+	defer close(unpark)
+	for range floodClients {
+		clients.Go(func() { f.ask(t, client, s.url) })
+	}
+	s.eventually(func() bool { return f.refused.Load() > 0 || inside.Load() == floodClients })
+	require.Positive(t, f.refused.Load())
+	require.Empty(t, s.send(s.pay(0, 1, 0), "").Code, "other lanes have their own places")
+}
+
 func protocols(http2 bool) *http.Protocols {
 	p := new(http.Protocols)
 	p.SetHTTP1(!http2)

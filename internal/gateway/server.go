@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/gateway/door"
 	"github.com/tallyport/quillway/internal/gateway/h2"
 )
 
@@ -192,9 +193,14 @@ func allowAnyOrigin(h http.Header) {
 	h["Access-Control-Allow-Origin"], h["Access-Control-Expose-Headers"] = anyOrigin, exposedHeaders
 }
 
-// serve does what every route has in common: bounds, tokens, CORS and metrics.
 func (g *Gateway) serve(w http.ResponseWriter, r *http.Request) {
-	x := &exchange{ResponseWriter: w, gateway: g, seen: r.Header.Get(api.SeenHeader)}
+	(&exchange{gateway: g}).ServeHTTP(w, r)
+}
+
+// ServeHTTP does what every route has in common: bounds, tokens, CORS and metrics.
+func (x *exchange) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	g := x.gateway
+	x.ResponseWriter, x.seen = w, r.Header.Get(api.SeenHeader)
 	defer x.finish(time.Now())
 	// The API holds no secret and takes no cookie. A devnet's controls are for its own pages only.
 	if !strings.HasPrefix(r.URL.Path, devnetPrefix) {
@@ -217,9 +223,9 @@ func (g *Gateway) serve(w http.ResponseWriter, r *http.Request) {
 		}
 		defer g.limits.headBytes.give(n)
 	}
+	r = r.WithContext(placedContext{r.Context(), &x.place}) // a copy: the server still needs the body that it made
 	if r.Method == http.MethodPost {
-		x.body = meteredBody{ReadCloser: r.Body, quota: &g.limits.bodyBytes}
-		r = r.WithContext(r.Context()) // a copy: the server still needs the body that it made
+		x.body = meteredBody{ReadCloser: r.Body, quota: &g.limits.bodyBytes, place: &x.place}
 		r.Body = &x.body
 	}
 	g.mux.ServeHTTP(x, r)
@@ -238,10 +244,24 @@ func headBytes(r *http.Request) int64 {
 	return int64(n)
 }
 
-// An exchange is a reply being written.
+// A placedContext gives up its request's place when it is asked for Done, as it is by all who are
+// about to wait.
+type placedContext struct {
+	context.Context
+	place *door.Place
+}
+
+func (c placedContext) Done() <-chan struct{} {
+	c.place.Leave()
+	return c.Context.Done()
+}
+
+// An exchange is one request and its reply. It leaves its place at the door before anything that a
+// client can make slow: a wait, a read of the body, or a write.
 type exchange struct {
 	http.ResponseWriter
 	gateway *Gateway
+	place   door.Place
 	seen    string
 	body    meteredBody
 	route   string
@@ -249,6 +269,7 @@ type exchange struct {
 }
 
 func (x *exchange) WriteHeader(status int) {
+	x.place.Leave()
 	x.status = status
 	x.Header()[api.SeenHeader] = x.gateway.stamp(x.seen)
 	if status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable {
@@ -273,6 +294,7 @@ func (x *exchange) Write(data []byte) (int, error) {
 func (x *exchange) Unwrap() http.ResponseWriter { return x.ResponseWriter }
 
 func (x *exchange) finish(began time.Time) {
+	x.place.Leave()
 	x.gateway.limits.bodyBytes.give(x.body.bytes)
 	x.gateway.metrics.requests.WithLabelValues(x.route, strconv.Itoa(x.status)).Observe(time.Since(began).Seconds())
 }
@@ -281,10 +303,12 @@ func (x *exchange) finish(began time.Time) {
 type meteredBody struct {
 	io.ReadCloser
 	quota *quota
+	place *door.Place
 	bytes int64
 }
 
 func (b *meteredBody) Read(buffer []byte) (int, error) {
+	b.place.Leave()
 	n, err := b.ReadCloser.Read(buffer)
 	if !b.quota.take(int64(n)) {
 		return 0, errOverloaded

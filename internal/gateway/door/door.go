@@ -5,12 +5,16 @@
 // where it is not ready to run, and is let in while the scheduler's queues are short. What is already
 // inside, and all that the node does by itself, is then never more than a few handlers from a core.
 //
+// The scheduler does not count a handler that is parked on a lock or by the collector, and hundreds of
+// those would all become ready at once. So a request also needs a Place, and a lane has only so many.
+//
 // Nothing is tuned to a machine: a process that has less of one simply opens its door less often.
 package door
 
 import (
 	"runtime"
 	"runtime/metrics"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +23,9 @@ import (
 const (
 	// runnablePerCore is how long the scheduler's queues may get: a millisecond or two of handlers.
 	runnablePerCore = 32
+	// placesPerCore is how many requests of one lane may be at work. They cannot fill those queues,
+	// so however slow they are, the other lanes have room.
+	placesPerCore = runnablePerCore / 2
 	// MaxWait is how long a ticket waits before it is refused: time for a burst or a block to pass.
 	MaxWait = 500 * time.Millisecond
 	// A lane no longer than shortLane refuses nobody, since such a wait is a pause and not a crowd.
@@ -37,6 +44,7 @@ type Ticket struct {
 	Cost   int // in plain requests; at least 1
 	Admit  func()
 	Refuse func() // if nil, it waits for as long as it takes
+	Place  *Place // if not nil, it is held from just before Admit
 
 	since time.Time
 }
@@ -45,9 +53,12 @@ type Ticket struct {
 type Door struct {
 	mu      sync.Mutex
 	lanes   []*Lane
-	clock   int  // what the lane that was served last had spent
-	staffed bool // work is running
+	clock   int         // what the lane that was served last had spent
+	staffed bool        // work is running
+	stalled atomic.Bool // work sleeps until a place is left
+	wake    chan struct{}
 	sweptAt time.Time
+	agedAt  time.Time
 	crowded atomic.Bool
 	gauges  [2]metrics.Sample // work's own
 }
@@ -57,13 +68,18 @@ type Lane struct {
 	door    *Door
 	tickets []Ticket
 	spent   int
+	// The places held, in two generations. Those of older ones have lapsed.
+	young, old *atomic.Int32
 }
 
 // NewLane adds a lane.
 func (d *Door) NewLane() *Lane {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	l := &Lane{door: d}
+	if d.wake == nil {
+		d.wake = make(chan struct{}, 1)
+	}
+	l := &Lane{door: d, young: new(atomic.Int32), old: new(atomic.Int32)}
 	d.lanes = append(d.lanes, l)
 	return l
 }
@@ -87,6 +103,7 @@ func (l *Lane) Enter(t Ticket) bool {
 		d.staffed = true
 		go d.work()
 	}
+	d.rouse()
 	return true
 }
 
@@ -105,39 +122,45 @@ func (l *Lane) Len() int {
 }
 
 // work runs while tickets wait. After each round it goes to the back of the scheduler's queue, so it
-// comes round as often as the cores do.
+// comes round as often as the cores do. Having waited there, it may let one ticket in however long
+// the queue is, so that nothing can shut clients out.
 func (d *Door) work() {
 	var calls []func()
-	for {
-		calls = d.round(calls[:0], d.room())
+	for least := 0; ; least = 1 {
+		cores, runnable := d.gauge()
+		calls = d.round(calls[:0], max(cores*runnablePerCore-runnable, least), cores*placesPerCore)
 		for _, call := range calls {
 			call()
 		}
 		if d.rest() {
 			return
 		}
+		d.awaitPlace(cores * placesPerCore)
 		runtime.Gosched()
 	}
 }
 
-// room is the cost that a round may let in. It is never 0, so that nothing can shut clients out.
-func (d *Door) room() int {
+func (d *Door) gauge() (cores, runnable int) {
 	d.gauges[0].Name, d.gauges[1].Name = "/sched/gomaxprocs:threads", "/sched/goroutines/runnable:goroutines"
 	metrics.Read(d.gauges[:])
-	cores, runnable := int(d.gauges[0].Value.Uint64()), int(d.gauges[1].Value.Uint64())
-	return max(cores*runnablePerCore-runnable, 1)
+	return int(d.gauges[0].Value.Uint64()), int(d.gauges[1].Value.Uint64())
 }
 
-// round adds to calls the refusals of tickets that have waited too long, and then the admissions.
-func (d *Door) round(calls []func(), room int) []func() {
+// round adds to calls the refusals of tickets that have waited too long, and then admissions that
+// cost up to room.
+func (d *Door) round(calls []func(), room, places int) []func() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if now := time.Now(); now.Sub(d.sweptAt) >= sweepEvery {
 		calls, d.sweptAt = d.sweep(calls, now), now
+		d.age(now)
 	}
-	for l := d.next(); l != nil && room > 0; l = d.next() {
+	for l := d.next(places); l != nil && room > 0; l = d.next(places) {
 		t := l.pop()
-		d.clock, l.spent = l.spent, l.spent+t.Cost
+		if t.Place != nil {
+			t.Place.take(l)
+		}
+		d.clock, l.spent = max(d.clock, l.spent), max(d.clock, l.spent)+t.Cost
 		calls, room = append(calls, t.Admit), room-t.Cost
 	}
 	return calls
@@ -155,10 +178,10 @@ func (d *Door) sweep(calls []func(), now time.Time) []func() {
 	return calls
 }
 
-// next returns the lane that has spent least of those with tickets, or nil.
-func (d *Door) next() (next *Lane) {
+// next returns the lane that has spent least of those with tickets and a free place, or nil.
+func (d *Door) next(places int) (next *Lane) {
 	for _, l := range d.lanes {
-		if len(l.tickets) > 0 && (next == nil || l.spent < next.spent) {
+		if len(l.tickets) > 0 && l.held() < places && (next == nil || l.spent < next.spent) {
 			next = l
 		}
 	}
@@ -169,7 +192,7 @@ func (d *Door) next() (next *Lane) {
 func (d *Door) rest() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.staffed = d.next() != nil; !d.staffed {
+	if d.staffed = slices.ContainsFunc(d.lanes, func(l *Lane) bool { return len(l.tickets) > 0 }); !d.staffed {
 		d.crowded.Store(false)
 	}
 	return !d.staffed

@@ -24,7 +24,7 @@ func (p *porter) send(l *Lane, name string, tickets, cost int) {
 
 func (p *porter) open(room int) string {
 	p.log = nil
-	for _, call := range p.round(nil, room) {
+	for _, call := range p.round(nil, room, 2) {
 		call()
 	}
 	return strings.Join(p.log, "")
@@ -48,6 +48,27 @@ func TestOnlyACrowdThatHasWaitedIsRefused(t *testing.T) {
 	}
 	require.Equal(t, "--aa", p.open(2))
 	require.True(t, p.Crowded())
+}
+
+func TestALaneLetsInNoMoreThanItHasPlaces(t *testing.T) {
+	p := newPorter()
+	a, b := p.NewLane(), p.NewLane()
+	var places [5]Place
+	for i := range places {
+		a.Enter(Ticket{Cost: 1, Admit: func() { p.log = append(p.log, "a") }, Place: &places[i]})
+	}
+	p.agedAt = time.Now().Add(time.Hour)
+	p.send(b, "b", 3, 1)
+	require.Equal(t, "ababb", p.open(100))
+
+	places[0].Leave()
+	places[0].Leave()
+	require.Equal(t, "a", p.open(100))
+
+	p.age(p.agedAt.Add(MaxWait))
+	require.Empty(t, p.open(100))
+	p.age(p.agedAt.Add(MaxWait))
+	require.Equal(t, "aa", p.open(100), "the places that were never left have lapsed")
 }
 
 func TestAFullLaneRefusesAtOnce(t *testing.T) {

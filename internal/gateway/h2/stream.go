@@ -232,25 +232,27 @@ func (s *Stream) Refuse() {
 	s.close(http2.ErrCodeRefusedStream)
 }
 
-// Start runs a handler on a new goroutine, unless the client has gone.
-func (s *Stream) Start(handler http.Handler) {
+// Start runs a handler on a new goroutine. It reports false if it has ended the stream instead,
+// because the client has gone or the target is no URL.
+func (s *Stream) Start(handler http.Handler) bool {
+	target, err := url.ParseRequestURI(s.Target)
+	if err != nil {
+		s.Reply(http.StatusBadRequest, nil, nil)
+		return false
+	}
 	s.conn.mu.Lock()
 	defer s.conn.mu.Unlock()
 	if s.err != nil {
 		s.close(http2.ErrCodeCancel)
-		return
+		return false
 	}
 	var ctx context.Context
 	ctx, s.cancel = context.WithCancel(context.Background())
-	go s.serve(ctx, handler)
+	go s.serve(ctx, target, handler)
+	return true
 }
 
-func (s *Stream) serve(ctx context.Context, handler http.Handler) {
-	target, err := url.ParseRequestURI(s.Target)
-	if err != nil {
-		s.Reply(http.StatusBadRequest, nil, nil)
-		return
-	}
+func (s *Stream) serve(ctx context.Context, target *url.URL, handler http.Handler) {
 	request := http.Request{
 		Method: s.Method, URL: target, RequestURI: s.Target, Host: s.host, Proto: "HTTP/2.0", ProtoMajor: 2,
 		Header: make(http.Header, len(s.fields)), ContentLength: s.Length,
