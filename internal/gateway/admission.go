@@ -75,6 +75,9 @@ func isProbe(method, target string) bool {
 
 // admitStream decides on an HTTP/2 request, which has no goroutine until it is let in.
 func (g *Gateway) admitStream(s *h2.Stream) {
+	if g.answerBalance(s) {
+		return
+	}
 	x := &exchange{gateway: g}
 	refuse := func() { g.refuseStream(s) }
 	admit := func() {

@@ -107,8 +107,12 @@ func (g *Gateway) Run(ctx context.Context) error {
 		g.follow(ctx)
 		return nil
 	})
-	group.Go(func() error { return g.keepWaking(ctx, &g.prompt) })
-	group.Go(func() error { return g.keepWaking(ctx, &g.patient) })
+	for _, l := range []*line{&g.prompt, &g.patient} {
+		group.Go(func() error {
+			g.keepWaking(l)
+			return nil
+		})
+	}
 	group.Go(func() error { return g.keepIndex(ctx) })
 	return errors.Join(group.Wait(), g.index.Close())
 }

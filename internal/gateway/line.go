@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"runtime"
 	"slices"
 	"sync"
@@ -10,7 +9,7 @@ import (
 )
 
 const (
-	cohortWaiters = 16
+	cohortWaiters = 16 // woken together
 	// replyBudget is the time on one core that a line allows for each waiter that it wakes: more
 	// than its reply costs, which leaves the rest for reads.
 	replyBudget = 120 * time.Microsecond
@@ -20,56 +19,62 @@ const (
 // ten thousand waits, and waking them at once would put every read behind them all. Since the
 // longest waits end first, the pace adds nothing to the worst of them.
 type line struct {
-	mu      sync.Mutex
-	cohorts []*cohort
+	mu    sync.Mutex
+	bells []*bell
 }
 
-type cohort struct {
-	woken   chan struct{}
-	joined  int // under the line's lock
-	present atomic.Int32
+// A bell wakes one waiter once, whoever rings it first, and then keeps nothing of it.
+type bell struct{ wake atomic.Pointer[func()] }
+
+func newBell(wake func()) *bell {
+	b := new(bell)
+	b.wake.Store(&wake)
+	return b
 }
 
-// join takes a place in the line. The caller must call leave.
-func (l *line) join() *cohort {
+func (b *bell) ring() {
+	if wake := b.wake.Swap(nil); wake != nil {
+		(*wake)()
+	}
+}
+
+func (b *bell) rung() bool { return b.wake.Load() == nil }
+
+func (l *line) join(b *bell) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if n := len(l.cohorts); n == 0 || l.cohorts[n-1].joined == cohortWaiters {
-		if n == cap(l.cohorts) { // so that a long stall keeps nothing of those who gave up
-			l.cohorts = slices.DeleteFunc(l.cohorts, func(c *cohort) bool { return c.present.Load() == 0 })
-		}
-		l.cohorts = append(l.cohorts, &cohort{woken: make(chan struct{})})
+	if len(l.bells) == cap(l.bells) { // so that a long stall keeps nothing of those who gave up
+		l.bells = slices.DeleteFunc(l.bells, (*bell).rung)
+		l.bells = slices.Grow(l.bells, len(l.bells))
 	}
-	c := l.cohorts[len(l.cohorts)-1]
-	c.joined++
-	c.present.Add(1)
-	return c
+	l.bells = append(l.bells, b)
 }
 
-func (c *cohort) leave() { c.present.Add(-1) }
-
-// wake wakes all who are in the line now.
-func (l *line) wake() {
+// wake wakes all who are in the line now, and allows each of them some time.
+func (l *line) wake(each time.Duration) {
 	l.mu.Lock()
-	cohorts := l.cohorts
-	l.cohorts = nil
+	bells := l.bells
+	l.bells = nil
 	l.mu.Unlock()
-	due, each := time.Now(), replyBudget/time.Duration(runtime.GOMAXPROCS(0))
-	for _, c := range cohorts {
+	due := time.Now()
+	for cohort := range slices.Chunk(slices.DeleteFunc(bells, (*bell).rung), cohortWaiters) {
 		time.Sleep(time.Until(due))
-		due = due.Add(each * time.Duration(c.present.Load()))
-		close(c.woken)
+		due = due.Add(each * cohortWaiters)
+		for _, b := range cohort {
+			b.ring()
+		}
 	}
 }
 
-func (g *Gateway) keepWaking(ctx context.Context, l *line) error {
+func (g *Gateway) keepWaking(l *line) {
 	for {
 		s := g.now()
-		l.wake()
+		l.wake(replyBudget / time.Duration(runtime.GOMAXPROCS(0)))
 		select {
 		case <-s.replaced:
-		case <-ctx.Done():
-			return nil
+		case <-g.stopped:
+			l.wake(0)
+			return
 		}
 	}
 }

@@ -8,13 +8,15 @@ import (
 
 func TestALineForgetsThoseWhoLeftAndWakesThoseWhoStayed(t *testing.T) {
 	var l line
-	first := l.join()
+	var woken []string
+	l.join(newBell(func() { woken = append(woken, "first") }))
 	for range 100_000 {
-		l.join().leave()
+		b := newBell(func() {})
+		l.join(b)
+		b.ring()
 	}
-	last := l.join()
-	require.Less(t, len(l.cohorts), 10)
-	l.wake()
-	<-first.woken
-	<-last.woken
+	l.join(newBell(func() { woken = append(woken, "last") }))
+	require.Less(t, len(l.bells), 10)
+	l.wake(0)
+	require.Equal(t, []string{"first", "last"}, woken)
 }

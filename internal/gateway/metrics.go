@@ -9,6 +9,8 @@ type metrics struct {
 	requests *prometheus.HistogramVec
 	refusals *prometheus.CounterVec
 	shed     prometheus.Counter
+
+	balanceReads prometheus.Observer // the busiest of requests
 }
 
 func newMetrics(registry prometheus.Registerer, g *Gateway) *metrics {
@@ -25,7 +27,7 @@ func newMetrics(registry prometheus.Registerer, g *Gateway) *metrics {
 		indexed := g.index.Reach().Height
 		return int64(g.chain.Tip().Height - indexed)
 	})
-	return &metrics{
+	m := &metrics{
 		requests: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "quillway_gateway_request_seconds", Help: "Time to answer a request, with any wait that it asked for.",
 			Buckets: []float64{.001, .005, .02, .05, .25, 1, 2, 2.5, 3, 4, 6, 10, 30},
@@ -37,4 +39,6 @@ func newMetrics(registry prometheus.Registerer, g *Gateway) *metrics {
 			Name: "quillway_gateway_shed_requests_total", Help: "Requests that were answered overloaded for lack of processor time.",
 		}),
 	}
+	m.balanceReads = m.requests.WithLabelValues(accountRoute, "200")
+	return m
 }

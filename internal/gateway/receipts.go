@@ -12,11 +12,9 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-func (c *call) receipt(in *transferInput) (reply api.Receipt, err error) {
-	t, v, err := c.lookUp(in)
-	if err != nil {
-		return reply, err
-	}
+func (c *call) receipt(in *transferInput) (api.Receipt, error) { return lookUp(c, in, c.receiptOf) }
+
+func (c *call) receiptOf(t *track, v verdict) (reply api.Receipt, err error) {
 	if t.entry == nil {
 		return reply, notFound("the transfer is %s, and only a confirmed one has a receipt; wait=confirmed waits for that", v.Status)
 	}

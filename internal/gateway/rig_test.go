@@ -149,9 +149,10 @@ type site struct {
 	*Gateway
 	*world
 	*parts
-	disk vfs.FS
-	url  string
-	stop func()
+	disk   vfs.FS
+	url    string
+	client *http.Client
+	stop   func()
 }
 
 type parts struct {
@@ -197,7 +198,7 @@ func (w *world) openOn(disk vfs.FS, edits ...func(*Gateway)) *site {
 	for _, edit := range edits {
 		edit(g)
 	}
-	s := &site{Gateway: g, world: w, parts: p, disk: disk}
+	s := &site{Gateway: g, world: w, parts: p, disk: disk, client: http.DefaultClient}
 	s.run()
 	s.catchUp()
 	w.live = append(w.live, s)
@@ -234,6 +235,14 @@ func (s *site) run() {
 		assert.NoError(s.t, s.blocks.Close())
 	})
 	s.t.Cleanup(s.stop)
+}
+
+// over returns the site as a client of one protocol reaches it.
+func (s *site) over(http2 bool) *site {
+	other := *s
+	other.client = &http.Client{Transport: &http.Transport{Protocols: protocols(http2)}}
+	s.t.Cleanup(other.client.CloseIdleConnections)
+	return &other
 }
 
 // cutOff keeps new blocks from the site, until it is told to catch up.
@@ -276,7 +285,7 @@ func (s *site) request(method, path string, body []byte, seen ...string) answer 
 	request, err := http.NewRequest(method, s.url+path, bytes.NewReader(body))
 	require.NoError(s.t, err)
 	request.Header[api.SeenHeader] = seen
-	response, err := http.DefaultClient.Do(request)
+	response, err := s.client.Do(request)
 	require.NoError(s.t, err)
 	defer response.Body.Close()
 	a := answer{t: s.t, header: response.Header, seen: response.Header.Get(api.SeenHeader)}

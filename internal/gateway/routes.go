@@ -74,7 +74,7 @@ func (g *Gateway) routes() *http.ServeMux {
 	route(r, "POST /v1/transfers/batch", "submitBatch", "Submit up to 8,192 transfers.", (*call).submitBatch, body(maxBodyBytes))
 	route(r, "GET /v1/transfers/{id}", "getTransfer", "A transfer and its status.", (*call).transfer)
 	route(r, "GET /v1/transfers/{id}/receipt", "getReceipt", "A proof of a transfer that can be checked offline.", (*call).receipt)
-	route(r, "GET /v1/accounts/{address}", "getAccount", "A balance and nonce. An unknown account has zeros.", (*call).account)
+	route(r, accountRoute, "getAccount", "A balance and nonce. An unknown account has zeros.", (*call).account)
 	route(r, "GET /v1/accounts/{address}/transfers", "getHistory", "What an account sent and received.", (*call).accountHistory)
 	route(r, "GET /v1/status", "getStatus", "The tip, what is anchored and final, and any alarm.", (*call).status)
 	route(r, "GET /v1/blocks", "listBlocks", "Recent blocks, without their transfers.", (*call).listBlocks)

@@ -6,8 +6,6 @@ import (
 	"log"
 	"net"
 	"net/http"
-	"runtime"
-	"strconv"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -15,8 +13,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/tallyport/quillway/client/api"
-	"github.com/tallyport/quillway/internal/gateway/door"
 	"github.com/tallyport/quillway/internal/gateway/h2"
 )
 
@@ -179,140 +175,4 @@ func newLimits() *limits {
 		bodyBytes: quota{most: maxBodiesBytes}, headBytes: quota{most: maxHeadsBytes},
 		blockReads: semaphore.NewWeighted(maxBlockReads), blockSends: semaphore.NewWeighted(maxBlockSends),
 	}
-}
-
-var (
-	anyOrigin      = []string{"*"}
-	exposedHeaders = []string{api.SeenHeader + ", Retry-After"}
-	jsonType       = []string{"application/json"}
-)
-
-const retryAfterSeconds = "1"
-
-func allowAnyOrigin(h http.Header) {
-	h["Access-Control-Allow-Origin"], h["Access-Control-Expose-Headers"] = anyOrigin, exposedHeaders
-}
-
-func (g *Gateway) serve(w http.ResponseWriter, r *http.Request) {
-	(&exchange{gateway: g}).ServeHTTP(w, r)
-}
-
-// ServeHTTP does what every route has in common: bounds, tokens, CORS and metrics.
-func (x *exchange) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	g := x.gateway
-	x.ResponseWriter, x.seen = w, r.Header.Get(api.SeenHeader)
-	defer x.finish(time.Now())
-	// The API holds no secret and takes no cookie. A devnet's controls are for its own pages only.
-	if !strings.HasPrefix(r.URL.Path, devnetPrefix) {
-		allowAnyOrigin(w.Header())
-		if r.Method == http.MethodPost {
-			r.Header["Content-Type"] = jsonType // as curl -d would not say
-		}
-	}
-	if !isProbe(r.Method, r.RequestURI) {
-		if !g.limits.requests.take(1) {
-			writeProblem(x, errOverloaded)
-			return
-		}
-		defer g.limits.requests.give(1)
-	}
-	if n := headBytes(r); n > usualHeadBytes {
-		if !g.limits.headBytes.take(n) {
-			writeProblem(x, errOverloaded)
-			return
-		}
-		defer g.limits.headBytes.give(n)
-	}
-	r = r.WithContext(placedContext{r.Context(), &x.place}) // a copy: the server still needs the body that it made
-	if r.Method == http.MethodPost {
-		x.body = meteredBody{ReadCloser: r.Body, quota: &g.limits.bodyBytes, place: &x.place}
-		r.Body = &x.body
-	}
-	g.mux.ServeHTTP(x, r)
-	x.route = r.Pattern
-}
-
-// headBytes is about what a request's URL and headers take up for as long as it waits.
-func headBytes(r *http.Request) int64 {
-	const fieldOverheadBytes = 64
-	n := len(r.RequestURI) + len(r.Host)
-	for name, values := range r.Header {
-		for _, value := range values {
-			n += len(name) + len(value) + fieldOverheadBytes
-		}
-	}
-	return int64(n)
-}
-
-// A placedContext gives up its request's place when it is asked for Done, as it is by all who are
-// about to wait.
-type placedContext struct {
-	context.Context
-	place *door.Place
-}
-
-func (c placedContext) Done() <-chan struct{} {
-	c.place.Leave()
-	return c.Context.Done()
-}
-
-// An exchange is one request and its reply. It leaves its place at the door before anything that a
-// client can make slow: a wait, a read of the body, or a write.
-type exchange struct {
-	http.ResponseWriter
-	gateway *Gateway
-	place   door.Place
-	seen    string
-	body    meteredBody
-	route   string
-	status  int
-}
-
-func (x *exchange) WriteHeader(status int) {
-	x.place.Leave()
-	x.status = status
-	x.Header()[api.SeenHeader] = x.gateway.stamp(x.seen)
-	if status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable {
-		x.Header().Set("Retry-After", retryAfterSeconds)
-	}
-	x.ResponseWriter.WriteHeader(status)
-}
-
-func (x *exchange) Write(data []byte) (int, error) {
-	const fitsInSocketBytes = 16 << 10
-	if x.status == 0 {
-		x.WriteHeader(http.StatusOK)
-	}
-	// A deadline is not free, so small replies get one only in a crowd.
-	if len(data) > fitsInSocketBytes || runtime.NumGoroutine() > maxRequests {
-		_ = http.NewResponseController(x).SetWriteDeadline(time.Now().Add(writeTimeout)) // a recorder has no deadlines
-	}
-	return x.ResponseWriter.Write(data)
-}
-
-// Unwrap serves http.ResponseController.
-func (x *exchange) Unwrap() http.ResponseWriter { return x.ResponseWriter }
-
-func (x *exchange) finish(began time.Time) {
-	x.place.Leave()
-	x.gateway.limits.bodyBytes.give(x.body.bytes)
-	x.gateway.metrics.requests.WithLabelValues(x.route, strconv.Itoa(x.status)).Observe(time.Since(began).Seconds())
-}
-
-// A meteredBody is charged for bytes as they arrive, so that promising many costs others nothing.
-type meteredBody struct {
-	io.ReadCloser
-	quota *quota
-	place *door.Place
-	bytes int64
-}
-
-func (b *meteredBody) Read(buffer []byte) (int, error) {
-	b.place.Leave()
-	n, err := b.ReadCloser.Read(buffer)
-	if !b.quota.take(int64(n)) {
-		return 0, errOverloaded
-	}
-	b.bytes += int64(n)
-	return n, err
 }

@@ -3,7 +3,6 @@ package gateway
 import (
 	"bytes"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/tallyport/quillway/client/api"
@@ -97,52 +96,6 @@ func (g goal) met(s *state, t *track) bool {
 	}
 	status := s.status(t.entry.place.Height())
 	return g.status == api.Confirmed || status == g.status || status == api.Final
-}
-
-// await returns when every track has met the goal, or time is up. Nobody lists what is waited for:
-// after each new state a waiter looks for its own transfers, and nearly all are in the next block.
-func (c *call) await(g goal, tracks []*track) {
-	if g.status == "" {
-		return
-	}
-	// Only the wait is refused. After an outage those who wait are waiting for nonces that others
-	// are trying to hand in, and most who ask again can be told at once that they are confirmed.
-	if !c.limits.waiters.take(1) {
-		for _, t := range tracks {
-			if c.advance(t); t.open() {
-				t.refusal = errOverloaded
-			}
-		}
-		return
-	}
-	defer c.limits.waiters.give(1)
-	defer c.renew()
-	const promptBlocks = 3
-	began := c.now().tip.Height
-	for waiting := slices.Clone(tracks); ; c.renew() {
-		s := c.now()
-		waiting = slices.DeleteFunc(waiting, func(t *track) bool {
-			c.advance(t)
-			return g.met(s, t)
-		})
-		l := &c.patient
-		if s.tip.Height < began+promptBlocks && slices.ContainsFunc(waiting, (*track).open) {
-			l = &c.prompt
-		}
-		if len(waiting) == 0 || s.view.Halted || !s.caughtUp || !c.queue(l, s, g.deadline) {
-			return
-		}
-	}
-}
-
-// queue waits in a line for a state after s, and reports false if the wait is over first.
-func (c *call) queue(l *line, s *state, deadline time.Time) bool {
-	cohort := l.join()
-	defer cohort.leave()
-	if c.now() != s {
-		return time.Now().Before(deadline)
-	}
-	return c.sleep(cohort.woken, time.Until(deadline))
 }
 
 // A verdict is a track as a client is told it.

@@ -18,16 +18,18 @@ type submitInput struct {
 }
 
 func (c *call) submit(in *submitInput) (api.Result, error) {
-	tracks, err := c.accept([]string{in.Body.Transfer}, in.WaitParams)
+	tracks, goal, err := c.accept([]string{in.Body.Transfer}, in.WaitParams)
 	if err != nil {
 		return api.Result{}, err
 	}
-	v, refusal := c.conclude(tracks[0])
-	if refusal != nil {
-		c.metrics.refusals.WithLabelValues(refusal.Code).Inc()
-		return api.Result{}, refusal
-	}
-	return v.Result, nil
+	return await(c, goal, tracks, func() (api.Result, error) {
+		v, refusal := c.conclude(tracks[0])
+		if refusal != nil {
+			c.metrics.refusals.WithLabelValues(refusal.Code).Inc()
+			return api.Result{}, refusal
+		}
+		return v.Result, nil
+	})
 }
 
 type batchInput struct {
@@ -44,10 +46,14 @@ func (c *call) submitBatch(in *batchInput) (api.BatchReply, error) {
 	case len(texts) > api.MaxBatch:
 		return api.BatchReply{}, errTooMany
 	}
-	tracks, err := c.accept(texts, in.WaitParams)
+	tracks, goal, err := c.accept(texts, in.WaitParams)
 	if err != nil {
 		return api.BatchReply{}, err
 	}
+	return await(c, goal, tracks, func() (api.BatchReply, error) { return api.BatchReply{Results: c.results(tracks)}, nil })
+}
+
+func (c *call) results(tracks []*track) []api.Result {
 	results := make([]api.Result, len(tracks))
 	for i, t := range tracks {
 		v, refusal := c.conclude(t)
@@ -59,18 +65,18 @@ func (c *call) submitBatch(in *batchInput) (api.BatchReply, error) {
 			}
 		}
 	}
-	return api.BatchReply{Results: results}, nil
+	return results
 }
 
-// accept hands the transfers that are new to the outbox, and waits as the client asked.
-func (c *call) accept(texts []string, params WaitParams) ([]*track, error) {
-	goal, err := params.goal()
+// accept hands the transfers that are new to the outbox.
+func (c *call) accept(texts []string, params WaitParams) ([]*track, goal, error) {
+	g, err := params.goal()
 	if err != nil {
-		return nil, err
+		return nil, g, err
 	}
 	s, err := c.reach(token{height: c.seen.height})
 	if err != nil {
-		return nil, err
+		return nil, g, err
 	}
 	tracks := make([]*track, len(texts))
 	var fresh []*track
@@ -87,8 +93,7 @@ func (c *call) accept(texts []string, params WaitParams) ([]*track, error) {
 	if !s.view.Halted {
 		c.toOutbox(fresh)
 	}
-	c.await(goal, tracks)
-	return tracks, nil
+	return tracks, g, nil
 }
 
 func (c *call) parse(text string) *track {
@@ -182,38 +187,37 @@ type transferInput struct {
 }
 
 func (c *call) transfer(in *transferInput) (api.Transfer, error) {
-	t, v, err := c.lookUp(in)
-	switch {
-	case err != nil:
-		return api.Transfer{}, err
-	case t.entry != nil:
-		return c.describeEntry(v.state, t.entry), nil
-	}
-	described := describeTransfer(t.id, t.transfer)
-	described.Status, described.WaitingFor, described.Reason = v.Status, v.WaitingFor, v.Reason
-	return described, nil
+	return lookUp(c, in, func(t *track, v verdict) (api.Transfer, error) {
+		if t.entry != nil {
+			return c.describeEntry(v.state, t.entry), nil
+		}
+		described := describeTransfer(t.id, t.transfer)
+		described.Status, described.WaitingFor, described.Reason = v.Status, v.WaitingFor, v.Reason
+		return described, nil
+	})
 }
 
 // lookUp finds a transfer by its id. It waits for an unknown one too, which another gateway may hold.
-func (c *call) lookUp(in *transferInput) (*track, verdict, error) {
+func lookUp[Out any](c *call, in *transferInput, reply func(*track, verdict) (Out, error)) (none Out, err error) {
 	t := new(track)
 	if err := t.id.UnmarshalText([]byte(in.ID)); err != nil {
-		return nil, verdict{}, malformed("the id: %v", err)
+		return none, malformed("the id: %v", err)
 	}
 	goal, err := in.goal()
 	if err != nil {
-		return nil, verdict{}, err
+		return none, err
 	}
 	if _, err := c.reach(token{height: c.seen.height}); err != nil {
-		return nil, verdict{}, err
+		return none, err
 	}
 	t.transfer = c.held(t.id)
-	c.await(goal, []*track{t})
-	v, refusal := c.conclude(t)
-	if refusal != nil {
-		return nil, verdict{}, refusal
-	}
-	return t, v, nil
+	return await(c, goal, []*track{t}, func() (none Out, err error) {
+		v, refusal := c.conclude(t)
+		if refusal != nil {
+			return none, refusal
+		}
+		return reply(t, v)
+	})
 }
 
 func describeTransfer(id ledger.Hash, t ledger.Transfer) api.Transfer {

@@ -22,6 +22,29 @@ type response struct {
 	begun    bool      // the headers have been written
 	deadline time.Time // zero unless the handler has set one
 	err      error
+
+	sleep  func(wake func()) // not nil once the handler has suspended itself
+	resume func()
+}
+
+// A Suspender is a ResponseWriter whose handler can wait without a goroutine.
+type Suspender interface {
+	// Suspend keeps the reply open when the handler returns. Then sleep is called, and must see to it
+	// that wake is, once, even if the client goes. That runs resume as the rest of the handler.
+	Suspend(sleep func(wake func()), resume func())
+}
+
+func (w *response) Suspend(sleep func(wake func()), resume func()) { w.sleep, w.resume = sleep, resume }
+
+func (w *response) run(handler func()) {
+	defer w.stream.abortOnPanic()
+	handler()
+	if sleep := w.sleep; sleep != nil {
+		w.sleep = nil
+		sleep(func() { go w.run(w.resume) })
+		return
+	}
+	w.finish()
 }
 
 func (w *response) Header() http.Header { return w.header }

@@ -261,10 +261,8 @@ func (s *Stream) serve(ctx context.Context, target *url.URL, handler http.Handle
 	for _, field := range s.fields {
 		request.Header.Add(field.Name, field.Value)
 	}
-	defer s.abortOnPanic()
 	w := &response{stream: s, header: http.Header{}}
-	handler.ServeHTTP(w, request.WithContext(ctx))
-	w.finish()
+	w.run(func() { handler.ServeHTTP(w, request.WithContext(ctx)) })
 }
 
 func (s *Stream) abortOnPanic() {

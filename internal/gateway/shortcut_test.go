@@ -1,0 +1,39 @@
+package gateway
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/client/api"
+)
+
+func TestTheShortcutForBalancesAnswersAsTheRouteDoes(t *testing.T) {
+	t.Parallel()
+	s := newWorld(t).open()
+	s.seal(s.pay(0, 1, 0))
+	s.eventually(func() bool { return s.now().tip.Height == 1 })
+	short := s.over(true)
+	compare := func(rest string, seen ...string) string {
+		want, got := s.get(accountPrefix+rest, seen...), short.get(accountPrefix+rest, seen...)
+		require.NotEmpty(t, got.header.Get("Date"))
+		want.header.Del("Date")
+		got.header.Del("Date")
+		require.Equal(t, want.header, got.header, rest)
+		require.Equal(t, string(want.body), string(got.body), rest)
+		return got.Code
+	}
+	account := key(0).String()
+	for _, rest := range []string{account, key(1).Address(), key(1000).String(), account + "?x"} {
+		require.Empty(t, compare(rest))
+	}
+	require.Empty(t, compare(account, s.now().token.String()))
+	require.Equal(t, api.CodeMalformed, compare("qw1"))
+	require.Equal(t, api.CodeMalformed, compare(account, "no token"))
+	require.Equal(t, api.CodeBehind, compare(account, token{height: 2}.String()))
+
+	require.True(t, s.limits.requests.take(maxRequests/2))
+	s.eventually(func() bool { return s.limits.requests.take(maxRequests / 2) })
+	require.Equal(t, api.CodeOverloaded, s.get(accountPrefix+account).Code)
+	require.EqualValues(t, 1, as[api.Account](short.get(accountPrefix+account)).Nonce, "it needs no place among the requests")
+}

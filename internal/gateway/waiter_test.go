@@ -1,0 +1,76 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+	"runtime/pprof"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/ledger"
+)
+
+const longWait = "?wait=confirmed&timeout=5m"
+
+func TestAWaitEndsWithItsBlockItsTimeItsClientOrItsGateway(t *testing.T) {
+	t.Parallel()
+	for name, http2 := range map[string]bool{"HTTP1": false, "HTTP2": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newWorld(t).open().over(http2)
+			first, second := s.pay(0, 1, 0), s.pay(0, 1, 1)
+
+			reply := later(func() answer { return s.send(first, longWait) })
+			s.awaitWaiters(1)
+			for range promptBlocks + 1 {
+				s.seal()
+			}
+			s.seal(first)
+			confirmed := reply()
+			require.Equal(t, api.Confirmed, as[api.Result](confirmed).Status)
+			require.Equal(t, jsonType, confirmed.header["Content-Type"])
+			require.Equal(t, s.now().token.String(), confirmed.seen)
+
+			require.Equal(t, api.CodeNotFound, s.about(second, "?wait=confirmed&timeout=10ms").Code)
+			require.Equal(t, api.Pending, as[api.Result](s.send(second, "?wait=confirmed&timeout=10ms")).Status)
+
+			ctx, hangUp := context.WithCancel(t.Context())
+			request, err := http.NewRequestWithContext(ctx, http.MethodGet, s.url+"/v1/transfers/"+s.id(second)+longWait, nil)
+			require.NoError(t, err)
+			go s.client.Do(request) //nolint:errcheck // it gets no reply
+			s.awaitWaiters(1)
+			hangUp()
+			s.awaitWaiters(0)
+
+			reply = later(func() answer { return s.send(second, longWait) })
+			s.awaitWaiters(1)
+			s.stop()
+			require.Equal(t, api.Pending, as[api.Result](reply()).Status)
+			s.eventually(func() bool { return s.limits.requests.used.Load() == 0 && s.limits.bodyBytes.used.Load() == 0 })
+		})
+	}
+}
+
+// It is not parallel, since it looks at every goroutine.
+func TestWaitersOverHTTP2HaveNoGoroutines(t *testing.T) {
+	s := newWorld(t).open().over(true)
+	var transfers []ledger.Transfer
+	var replies []func() answer
+	for from := range uint64(50) {
+		transfer := s.pay(from, 1, 0)
+		transfers, replies = append(transfers, transfer), append(replies, later(func() answer { return s.send(transfer, longWait) }))
+		s.awaitWaiters(int64(len(replies)))
+	}
+	s.eventually(func() bool {
+		var stacks strings.Builder
+		return pprof.Lookup("goroutine").WriteTo(&stacks, 1) == nil && !strings.Contains(stacks.String(), "(*exchange)")
+	})
+	s.seal(transfers...)
+	for i, reply := range replies {
+		result := as[api.Result](reply())
+		require.Equal(t, []string{s.id(transfers[i]), api.Confirmed}, []string{result.ID, result.Status})
+	}
+}
