@@ -161,6 +161,7 @@ accounts' present nonces, so it can be run again on the same chain.`,
 	bindTraffic(flags, &chosen.Traffic)
 	flags.StringVar(&chosen.Trace, "trace", "", "play this file in place of generated traffic")
 	flags.IntVar(&chosen.Subscribers, "subscribers", 2, "clients that follow the event stream, moving between gateways")
+	flags.BoolVar(&chosen.HTTP1, "http1", false, "speak HTTP/1.1, with a connection for each open request")
 	flags.DurationVar(&chosen.WarmUp, "warm-up", 0, "leave this much of the beginning out of the figures")
 	flags.TimeVar(&chosen.StartAt, "start-at", time.Time{}, []string{time.RFC3339}, "begin at this time (RFC 3339), together with other machines")
 	flags.StringVar(&chosen.History, "history", "", "record every request and answer in this file; a name ending in .zst compresses it")

@@ -23,6 +23,8 @@ const (
 	poolsPerLane = 4
 	// maxConnections of one pool. Each carries as many requests as its gateway allows.
 	maxConnections = 256
+	// maxIdleHTTP1 is more than the connections that one block sets free.
+	maxIdleHTTP1 = 1 << 16
 	// fullPoolPause is how long a request waits before it looks for room again.
 	fullPoolPause = 5 * time.Millisecond
 )
@@ -46,11 +48,12 @@ type gateway struct {
 	failed  atomic.Bool
 	turn    atomic.Uint32
 	pools   [laneCount][poolsPerLane]*pool
+	http1   *http.Transport // if not nil, it is used in place of the pools
 }
 
 type gateways []*gateway
 
-func newGateways(urls []string) (gateways, error) {
+func newGateways(urls []string, http1 bool) (gateways, error) {
 	if len(urls) == 0 {
 		return nil, errors.New("give at least one gateway")
 	}
@@ -70,6 +73,10 @@ func newGateways(urls []string) (gateways, error) {
 		}
 		g := &gateway{index: i, url: strings.TrimRight(text, "/")}
 		g.address = net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), u.Scheme))
+		if http1 {
+			g.http1 = &http.Transport{Protocols: new(http.Protocols), DisableCompression: true, MaxIdleConnsPerHost: maxIdleHTTP1}
+			g.http1.Protocols.SetHTTP1(true)
+		}
 		for l := range g.pools {
 			for p := range g.pools[l] {
 				g.pools[l][p] = &pool{transport: transport, scheme: u.Scheme, address: g.address, guard: make(chan struct{}, 1)}
@@ -93,6 +100,9 @@ func (all gateways) pick(via int) *gateway {
 func (all gateways) close() {
 	var closing sync.WaitGroup
 	for _, g := range all {
+		if g.http1 != nil {
+			g.http1.CloseIdleConnections()
+		}
 		for _, pools := range g.pools {
 			for _, p := range pools {
 				closing.Go(p.close)
@@ -103,6 +113,9 @@ func (all gateways) close() {
 }
 
 func (g *gateway) roundTrip(l lane, request *http.Request) (*http.Response, error) {
+	if g.http1 != nil {
+		return g.http1.RoundTrip(request)
+	}
 	conn, err := g.pools[l][g.turn.Add(1)%poolsPerLane].reserve(request.Context())
 	if err != nil {
 		return nil, err

@@ -55,6 +55,7 @@ type Config struct {
 	WarmUp      time.Duration
 	Patience    time.Duration // 0 means DefaultPatience
 	Subscribers int           // to the event stream
+	HTTP1       bool          // a connection for each open request, in place of HTTP/2
 	History     string        // a file to write, if not empty
 	Progress    io.Writer     // gets a line every few seconds, if not nil
 
@@ -124,7 +125,7 @@ func newRun(config Config, abort context.CancelCauseFunc) (*run, error) {
 	if config.Genesis == nil || config.Genesis.Opening.Dev == nil {
 		return nil, errors.New("the load spends from devnet accounts, and this network's genesis has none")
 	}
-	gateways, err := newGateways(config.Gateways)
+	gateways, err := newGateways(config.Gateways, config.HTTP1)
 	if err != nil {
 		return nil, err
 	}
