@@ -105,13 +105,25 @@ func (s *SignerSet) Weight(signers Bitmap) (weight uint64) {
 
 // Verify checks that a quorum of this set voted for the statement.
 func (s *SignerSet) Verify(chainID Hash, statement Statement, certificate Certificate) error {
-	if len(certificate.Signers) != (len(s.Signers)+7)/8 {
-		return errors.New("the certificate is for a signer set of another size")
-	}
-	if weight := s.Weight(certificate.Signers); !s.IsQuorum(weight) {
-		return fmt.Errorf("the certificate has weight %d of %d, which is under 70%%", weight, s.Total())
+	if err := s.checkQuorum(certificate.Signers); err != nil {
+		return err
 	}
 	return s.VerifyVotes(chainID, statement, certificate.Signers.Indexes(), certificate.Signature)
+}
+
+func (s *SignerSet) checkQuorum(signers Bitmap) error {
+	if len(signers) != (len(s.Signers)+7)/8 {
+		return errors.New("the certificate is for a signer set of another size")
+	}
+	for i := len(s.Signers); i < 8*len(signers); i++ {
+		if signers.Has(i) {
+			return fmt.Errorf("there is no signer %d", i)
+		}
+	}
+	if weight := s.Weight(signers); !s.IsQuorum(weight) {
+		return fmt.Errorf("the certificate has weight %d of %d, which is under 70%%", weight, s.Total())
+	}
+	return nil
 }
 
 // VerifyVotes checks that signature is the sum of these signers' votes, whatever their weight.

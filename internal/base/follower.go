@@ -19,8 +19,12 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-// retryWait is the pause after the source has failed.
-const retryWait = 250 * time.Millisecond
+const (
+	// retryWait is the pause after the source has failed.
+	retryWait = 250 * time.Millisecond
+	// BlocksAtOnce are asked of a source, which is fewer than the calls that a Bitcoin node takes at once.
+	BlocksAtOnce = 8
+)
 
 // Config is what a Follower needs. Log and Metrics may be nil.
 type Config struct {
@@ -212,12 +216,36 @@ func (f *Follower) fetch(ctx context.Context, height uint64, tip ledger.Hash) er
 	}
 	r, err := f.findShared(height, hashAt)
 	for err == nil && r.Height < height {
-		var hash ledger.Hash
-		if hash, err = hashAt(r.Height + 1); err == nil {
-			r, err = f.fetchChild(ctx, r, hash, hash == tip)
+		for _, d := range f.download(ctx, r.Height+1, height, hashAt) {
+			if err = cmp.Or(err, d.err); err == nil {
+				r, err = f.addChild(r, d, d.hash == tip)
+			}
 		}
 	}
 	return err
+}
+
+// A delivery is what the source gave for one height, unchecked.
+type delivery struct {
+	hash ledger.Hash
+	raw  []byte // nil if the block is stored already
+	err  error
+}
+
+// download asks for the first few blocks of a range, side by side.
+func (f *Follower) download(ctx context.Context, from, through uint64, hashAt func(uint64) (ledger.Hash, error)) []delivery {
+	deliveries := make([]delivery, min(through-from+1, BlocksAtOnce))
+	var calls sync.WaitGroup
+	for i := range deliveries {
+		calls.Go(func() {
+			d := &deliveries[i]
+			if d.hash, d.err = hashAt(from + uint64(i)); d.err == nil && f.store.find(d.hash) == nil {
+				d.raw, d.err = f.config.Source.Block(ctx, d.hash)
+			}
+		})
+	}
+	calls.Wait()
+	return deliveries
 }
 
 // findShared returns a stored block of the source's fork, looking back in steps that double.
@@ -240,26 +268,22 @@ func (f *Follower) findShared(height uint64, hashAt func(uint64) (ledger.Hash, e
 	return nil, fmt.Errorf("the source lacks the genesis's base block, at height %d: it is behind, or on another chain", origin)
 }
 
-func (f *Follower) fetchChild(ctx context.Context, parent *record, hash ledger.Hash, isTip bool) (*record, error) {
-	if r := f.store.find(hash); r != nil {
+func (f *Follower) addChild(parent *record, d delivery, isTip bool) (*record, error) {
+	if r := f.store.find(d.hash); r != nil {
 		if r.Header.Parent() != parent.Hash {
 			return nil, errors.New("the source changed fork while it was being read")
 		}
 		return r, nil
 	}
-	raw, err := f.config.Source.Block(ctx, hash)
-	if err != nil {
-		return nil, err
-	}
 	ancestors, err := f.store.lineage(parent, sortition.Window-1)
 	if err != nil {
 		return nil, err
 	}
-	b, err := Parse(f.config.Genesis, raw, ancestors)
+	b, err := Parse(f.config.Genesis, d.raw, ancestors)
 	if err != nil {
 		return nil, fmt.Errorf("at base height %d: %w", parent.Height+1, err)
 	}
-	if b.Hash != hash {
+	if b.Hash != d.hash {
 		return nil, errors.New("the source sent another block than was asked for")
 	}
 	var atTipMillis uint64

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"runtime"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -35,11 +34,12 @@ func (s *Syncer) nextHeads(ctx context.Context) ([]*ledger.Tip, error) {
 			}
 		}
 	}
-	return s.fetchHeads(ctx, tip)
+	tips, _, err := s.fetchHeads(ctx, tip, s.checkHeads)
+	return tips, err
 }
 
-// fetchHeads returns at least one checked head after a tip.
-func (s *Syncer) fetchHeads(ctx context.Context, after *ledger.Tip) (tips []*ledger.Tip, err error) {
+// fetchHeads returns at least one head after a tip, as check has passed them.
+func (s *Syncer) fetchHeads(ctx context.Context, after *ledger.Tip, check headCheck) (tips []*ledger.Tip, giver ledger.Key, err error) {
 	goal := max(s.judge.View().Goal, after.Height)
 	err = s.ask(ctx, question{
 		request:       request{kind: kindHeads, height: after.Height + 1, number: maxHeads},
@@ -53,42 +53,67 @@ func (s *Syncer) fetchHeads(ctx context.Context, after *ledger.Tip) (tips []*led
 			if len(heads) < fewHeads && after.Height+fewHeads <= goal {
 				s.peers.rest(from, restAfterLacking)
 			}
-			tips, err = s.checkHeads(from, after, heads)
+			giver = from
+			tips, err = check(from, after, heads)
 			return err
 		},
 	})
-	return tips, err
+	return tips, giver, err
 }
 
-// checkHeads returns the tips that follow from heads, as far as the judge admits them.
+// A headCheck returns the tips that follow from a peer's heads, as far as the judge admits them.
+type headCheck func(from ledger.Key, after *ledger.Tip, heads []ledger.Signed) ([]*ledger.Tip, error)
+
+// checkHeads is the headCheck that checks everything.
 func (s *Syncer) checkHeads(from ledger.Key, after *ledger.Tip, heads []ledger.Signed) ([]*ledger.Tip, error) {
-	tips := []*ledger.Tip{after}
+	tips, err := s.linkHeads(from, after, heads)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkSignatures(after, tips); err != nil {
+		return nil, lie(err)
+	}
+	return tips, nil
+}
+
+// linkHeads is the headCheck that leaves checkSignatures to its caller.
+func (s *Syncer) linkHeads(from ledger.Key, after *ledger.Tip, heads []ledger.Signed) (tips []*ledger.Tip, err error) {
 	for _, head := range heads {
-		last := tips[len(tips)-1]
-		if err := last.CheckLink(&head.Head); err != nil {
+		if err := after.CheckLink(&head.Head); err != nil {
 			s.judge.Rival(from, head.Anchor())
 			return nil, lie(err)
 		}
-		if !s.judge.Admits(head.Height, head.Hash()) {
+		if after = after.After(head); !s.judge.Admits(after.Height, after.Hash) {
 			break
 		}
-		tips = append(tips, last.After(head))
+		tips = append(tips, after)
 	}
-	if len(tips) == 1 {
+	if len(tips) == 0 {
 		return nil, s.refusal(from, &heads[0])
 	}
-	group, failed := errgroup.WithContext(context.Background())
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for i := 1; i < len(tips) && failed.Err() == nil; i++ {
-		group.Go(func() error {
-			_, err := tips[i-1].Extend(tips[i].Signed)
-			return err
-		})
+	return tips, nil
+}
+
+// checkSignatures checks the certificates, mandates and switches of linked heads. The certificates
+// of one signer set are checked together.
+func checkSignatures(after *ledger.Tip, tips []*ledger.Tip) error {
+	var unchecked []ledger.Anchor
+	for i, tip := range tips {
+		if tip.Mandate != nil || tip.Switch != nil {
+			if err := after.CheckNext(&tip.Head); err != nil {
+				return err
+			}
+		}
+		unchecked = append(unchecked, ledger.Anchor{Height: tip.Height, Hash: tip.Hash, Certificate: tip.Certificate})
+		if tip.Switch != nil || i == len(tips)-1 {
+			if err := after.Signers.VerifyAll(after.Genesis.ChainID(), unchecked); err != nil {
+				return err
+			}
+			unchecked = nil
+		}
+		after = tip
 	}
-	if err := group.Wait(); err != nil {
-		return nil, lie(err)
-	}
-	return tips[1:], nil
+	return nil
 }
 
 // refusal says what to make of a head that the judge does not admit. Under a valid anchor, or our
@@ -147,8 +172,13 @@ func (s *Syncer) traceOnce(ctx context.Context, want finality.Want) error {
 	}
 	var heads headList
 	var lacking []ledger.Key
+	var bytes int
+	if !s.judge.View().Settled { // the node may be far behind, and then every answer is full
+		bytes = maxHeads * usualHeadBytes
+	}
 	err := s.ask(ctx, question{
 		request: request{kind: kindTrace, height: want.Height, hash: want.Hash, number: want.From},
+		bytes:   bytes,
 		hint:    want.Hint,
 		denied:  func(by ledger.Key) { lacking = append(lacking, by) },
 		take: func(from ledger.Key, reply []byte) error {

@@ -14,7 +14,6 @@ import (
 
 	"github.com/tallyport/quillway/internal/accounts"
 	"github.com/tallyport/quillway/internal/chain"
-	"github.com/tallyport/quillway/internal/finality"
 	"github.com/tallyport/quillway/internal/wait"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
@@ -159,49 +158,6 @@ func (s *Syncer) install(ctx context.Context, height uint64) error {
 	s.ahead = stretch{}
 	s.installed.Inc()
 	s.log.Info("installed a snapshot", "height", height, "took", time.Since(began).Round(time.Millisecond))
-	return nil
-}
-
-// A stretch is the hashes of the heads that lead from a tip towards a snapshot.
-type stretch struct {
-	from   uint64 // the tip's height
-	hashes []ledger.Hash
-}
-
-// admitted asks about every head: a new anchor may contradict a low one, and say nothing of the last.
-func (s *stretch) admitted(judge *finality.Judge) bool {
-	for i, hash := range s.hashes {
-		if !judge.Admits(s.from+1+uint64(i), hash) {
-			return false
-		}
-	}
-	return true
-}
-
-// addHeads gives the chain every head up to a height.
-func (s *Syncer) addHeads(ctx context.Context, height uint64) error {
-	last := s.chain.LastHead()
-	if n := len(s.ahead.hashes); n == 0 || s.ahead.hashes[n-1] != last.Hash || !s.ahead.admitted(s.judge) {
-		last = s.chain.Tip() // those of an earlier try are of no use
-		s.ahead = stretch{from: last.Height}
-	}
-	for last.Height < height {
-		tips, err := s.fetchHeads(ctx, last)
-		if err != nil {
-			return err
-		}
-		tips = tips[:min(uint64(len(tips)), height-last.Height)]
-		heads := make([]*ledger.Signed, len(tips))
-		for i, tip := range tips {
-			heads[i] = &tip.Signed
-		}
-		if err := s.chain.AddHeads(heads); err != nil {
-			return fromChain(err)
-		}
-		for _, last = range tips {
-			s.ahead.hashes = append(s.ahead.hashes, last.Hash)
-		}
-	}
 	return nil
 }
 

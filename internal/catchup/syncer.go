@@ -167,6 +167,9 @@ func (s *Syncer) follow(ctx context.Context) error {
 		if !view.Settled && !view.Halted || target <= tip.Height && !s.chain.NeedsSnapshot() {
 			v = vigil{height: tip.Height, probed: v.probed}
 			s.stalled.Store(nil)
+			if err := s.runAhead(ctx, view); isFatal(err) {
+				return err
+			}
 			s.idle(ctx, &v, judged, committed)
 			continue
 		}

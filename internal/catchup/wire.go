@@ -16,7 +16,7 @@ const (
 
 const (
 	// A list of heads ends at either bound. Most heads take 400 bytes, and a switch block far more.
-	maxHeads      = 512
+	maxHeads      = 2048
 	maxHeadsBytes = 4 << 20
 	maxOffers     = 8
 )

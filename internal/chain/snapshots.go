@@ -32,6 +32,9 @@ const (
 	minBlocksPerSnapshot    = 64
 	maxTransfersPerSnapshot = 2_000_000
 	transfersLikeABlock     = 1000 // what fetching and committing an empty block costs
+
+	// MaxBlocksPerSnapshot is how far apart snapshots are when blocks are empty.
+	MaxBlocksPerSnapshot = maxTransfersPerSnapshot / transfersLikeABlock
 )
 
 // A schedule counts what has happened since a snapshot was last due. It depends

@@ -85,6 +85,9 @@ func (d *docket) hear(h hearing) *View {
 	}
 	d.now, d.tip, d.current = h.now, tip, h.current
 	d.follow(h.fork)
+	if d.view == nil && !d.followPrecedents() {
+		d.record.precedents = precedents{}
+	}
 	d.noteLacking(h.lacked, h.lacking)
 	d.compareChain()
 	d.readAnchors(h.heads)
@@ -319,6 +322,7 @@ func (d *docket) sumUp() *View {
 	v.AnchoredHeight = heightOf(v.rulings)
 	if n := countFinal(v.rulings, v.Fork); n > 0 {
 		d.record.finalize(v.rulings[n-1], v.Fork)
+		d.record.precedents.extend(v.rulings[:n], v.Fork)
 	}
 	if d.held < len(d.rulings) && d.rulings[d.held].height == d.tip.Height+1 {
 		if cover, ok := d.rulings[d.held].cover(d.fork); ok {

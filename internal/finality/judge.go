@@ -94,6 +94,7 @@ func New(config Config) (*Judge, error) {
 	for _, err := range []error{
 		load(config.FS, j.path(finalFile), &j.saved.final),
 		load(config.FS, j.path(findingsFile), &j.saved.findings),
+		load(config.FS, j.path(precedentsFile), &j.saved.precedents),
 	} {
 		if errors.Is(err, errDamaged) {
 			config.Log.Warn("judging again from the base chain; rivals that it does not hold are forgotten", "why", err)
@@ -212,6 +213,11 @@ func (j *Judge) save(r record) error {
 	}
 	if r.final != j.saved.final {
 		if err := save(j.config.FS, j.path(finalFile), &r.final); err != nil {
+			return err
+		}
+	}
+	if r.precedents.baseHash != j.saved.precedents.baseHash {
+		if err := save(j.config.FS, j.path(precedentsFile), &r.precedents); err != nil {
 			return err
 		}
 	}

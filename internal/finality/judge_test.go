@@ -103,6 +103,58 @@ func TestAnAnchoredRivalsHeadsAreKeptForNodesThatComeLater(t *testing.T) {
 	require.True(t, fresh.hear(hearing{heads: j.RivalHeads(20, forged.Hash(20))}).Settled)
 }
 
+// A forgetfulChain has lost its heads below a height.
+type forgetfulChain struct {
+	*chain.Chain
+	below uint64
+}
+
+func (c forgetfulChain) HashAt(height uint64) (ledger.Hash, error) {
+	if height < c.below {
+		return ledger.Hash{}, chain.ErrDamaged
+	}
+	return c.Chain.HashAt(height)
+}
+
+func TestARestartReadsNoOldHeadAndRulesAsBeforeUnlessEitherChainHasChanged(t *testing.T) {
+	const last = rulingsPerSave + 2
+	w, disk := newWorld(t), vfs.NewCrashableMem()
+	w.honest.Grow(9).Switch().Grow(last)
+	for height := uint64(2); height <= last; height += 2 {
+		junk := w.honest.Anchor(height - 1)
+		junk.Certificate = w.honest.Anchor(height).Certificate
+		w.mine(junk, w.honest.Anchor(height-1), w.honest.Anchor(height))
+	}
+	w.bury()
+	whole := w.court(last).chain
+	before := w.judge(disk, whole).View()
+	requireHeights(t, before, last, last)
+	restart := func(c Chain) *View {
+		j, err := New(Config{Genesis: w.honest.Genesis, Chain: c, Base: w.follower, FS: disk.CrashClone(vfs.CrashCloneCfg{}), Dir: "finality"})
+		require.NoError(t, err)
+		return j.View()
+	}
+
+	after := restart(forgetfulChain{whole, last})
+	require.True(t, after.Settled)
+	require.Equal(t, before.rulings, after.rulings)
+	require.EqualValues(t, 6, restart(w.court(6).chain).AnchoredHeight, "a chain that was set back")
+	rival := w.honest.Open(vfs.NewMem())
+	w.honest.Branch(6).Grow(last).Tell(rival, last)
+	require.EqualValues(t, 6, restart(rival).AnchoredHeight, "a rival chain")
+	w.reorg(ledger.FinalDepth)
+	require.EqualValues(t, last-2, restart(whole).AnchoredHeight, "another base fork")
+}
+
+func FuzzPrecedents(f *testing.F) {
+	f.Add(codec.Encode(&precedents{rulings: []ruling{{height: 1, baseHeight: 2, index: 3}}}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if read := new(precedents); codec.Decode(data, read) == nil {
+			require.Equal(t, data, codec.Encode(read))
+		}
+	})
+}
+
 func FuzzFindings(f *testing.F) {
 	f.Add(codec.Encode(&findings{alarms: []Alarm{{RivalChain, "why"}}, rivals: []Rival{{heads: make([]ledger.Head, 1)}}}))
 	f.Fuzz(func(t *testing.T, data []byte) {

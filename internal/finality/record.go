@@ -23,14 +23,16 @@ const (
 	maxDetailBytes = 1024
 	maxFileBytes   = maxRivals*(maxKeptHeadBytes+1024) + 1<<20
 
-	// Two files, since one changes with every base block and the other can be large.
-	finalFile    = "final"
-	findingsFile = "findings"
+	// The first changes with every base block, and the others can be large.
+	finalFile      = "final"
+	findingsFile   = "findings"
+	precedentsFile = "precedents"
 )
 
-// A record is what the judge could not work out again after a restart.
+// A record is what the judge could not work out again after a restart, or not quickly.
 type record struct {
-	final finalMark
+	final      finalMark
+	precedents precedents
 	findings
 }
 

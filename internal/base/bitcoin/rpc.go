@@ -13,6 +13,8 @@ import (
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
+
+	"github.com/tallyport/quillway/internal/base"
 )
 
 const (
@@ -29,7 +31,7 @@ type RPC struct {
 
 // NewRPC reaches the node at a URL such as http://user:password@127.0.0.1:8332.
 func NewRPC(url string) *RPC {
-	return &RPC{url, &http.Client{Transport: &http.Transport{IdleConnTimeout: 10 * time.Second}, Timeout: callTimeout}}
+	return &RPC{url, &http.Client{Transport: &http.Transport{IdleConnTimeout: 10 * time.Second, MaxIdleConnsPerHost: base.BlocksAtOnce}, Timeout: callTimeout}}
 }
 
 // refusal is an error that the node itself gave.

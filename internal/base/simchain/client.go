@@ -31,7 +31,7 @@ type Client struct {
 // NewClient reaches the simulator at a URL such as http://127.0.0.1:7000. A split picks its sides
 // by name.
 func NewClient(address, name string) *Client {
-	transport := &http.Transport{IdleConnTimeout: time.Minute, MaxIdleConnsPerHost: 4}
+	transport := &http.Transport{IdleConnTimeout: time.Minute, MaxIdleConnsPerHost: base.BlocksAtOnce}
 	return &Client{strings.TrimSuffix(address, "/"), name, &http.Client{Transport: transport, Timeout: callTimeout}}
 }
 

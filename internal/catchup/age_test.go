@@ -1,0 +1,240 @@
+package catchup
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"math/big"
+	"math/bits"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+	blst "github.com/supranational/blst/bindings/go"
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/tallyport/quillway/internal/accounts"
+	"github.com/tallyport/quillway/internal/base"
+	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/internal/finality"
+	"github.com/tallyport/quillway/internal/peer"
+	"github.com/tallyport/quillway/internal/wait"
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
+	"github.com/tallyport/quillway/ledger/ledgertest"
+)
+
+const (
+	blocksPerDay    = 43_200
+	blocksPerTenure = 300 // ten minutes
+	peerRoundTrip   = 70 * time.Millisecond
+	baseRoundTrip   = 5 * time.Millisecond
+)
+
+func TestHeadsAreFetchedWhileAnchorsAreJudgedAndNoFalseCertificateIsKept(t *testing.T) {
+	t.Parallel()
+	const height = 30 * blocksPerTenure
+	w := newWorld(t, 2)
+	server := w.node(w.age(height, 4), false)
+	empty, err := chain.Open(chain.Config{FS: vfs.NewMem(), Dir: "chain", Genesis: w.honest.Genesis, DeferOpening: true})
+	require.NoError(t, err)
+	n := w.node(empty, false)
+
+	// The honest peer gives no certificate until the liar has, and the last anchor waits for the heads.
+	var lied atomic.Bool
+	n.link(func(ctx context.Context, r request) ([]byte, error) {
+		if r.kind != kindHeads {
+			return nil, nil
+		}
+		defer lied.Store(true)
+		reply, err := server.respond(ctx, r)
+		var heads signedList
+		if err != nil || codec.Decode(reply, &heads) != nil {
+			return nil, err
+		}
+		heads[0].Certificate = heads[len(heads)-1].Certificate
+		return codec.Encode(&heads), nil
+	})
+	n.link(func(ctx context.Context, r request) ([]byte, error) {
+		if r.kind == kindHeads && !lied.Load() || r.kind == kindTrace && r.height > height-maxHeads && n.chain.LastHead().Height == 0 {
+			return nil, nil
+		}
+		return server.respond(ctx, r)
+	})
+	n.start()
+	eventually(t, func() bool { return n.chain.Tip().Height == height })
+	for h := uint64(1); h <= height; h++ {
+		want, _ := server.chain.Signed(h)
+		got, _ := n.chain.Signed(h)
+		require.Equal(t, want.Certificate, got.Certificate)
+	}
+}
+
+// BenchmarkAge times what a chain's age adds to coming back, from an empty disk and then from a full
+// one. The chain has 200 signers, ten-minute base blocks and next to no accounts. The four peers'
+// work is in the time, since they share the process. Use -benchtime 1x -cpu 2.
+func BenchmarkAge(b *testing.B) {
+	for _, days := range []uint64{1, 7, 14, 30} {
+		b.Run(fmt.Sprint("days=", days), func(b *testing.B) {
+			w, dir := newWorld(b, 2), b.TempDir()
+			source := w.age(days*blocksPerDay, 200)
+			for b.Loop() {
+				w.comeBack(b, "empty", dir, source)
+				w.comeBack(b, "restart", dir, source)
+			}
+		})
+	}
+}
+
+// A distantSource is a base node on another machine.
+type distantSource struct{ base.Source }
+
+func (s distantSource) HashAt(ctx context.Context, height uint64) (ledger.Hash, error) {
+	wait.For(ctx, baseRoundTrip)
+	return s.Source.HashAt(ctx, height)
+}
+
+func (s distantSource) Block(ctx context.Context, hash ledger.Hash) ([]byte, error) {
+	wait.For(ctx, baseRoundTrip)
+	return s.Source.Block(ctx, hash)
+}
+
+// comeBack runs a node on a folder until it is where source is, and reports the time and the most heap.
+func (w *world) comeBack(b *testing.B, name, dir string, source *chain.Chain) {
+	mesh, self := w.mesh(handler{})
+	var members []peer.Member
+	for range 4 {
+		far := w.node(source, true)
+		server, member := w.mesh(handler{serve: func(ctx context.Context, from ledger.Key, call []byte) ([]byte, error) {
+			wait.For(ctx, peerRoundTrip)
+			return far.Serve(ctx, from, call)
+		}})
+		server.Want([]peer.Member{{Key: self.Key}})
+		members = append(members, member)
+	}
+	mesh.Want(members)
+	eventually(b, func() bool { return len(mesh.Connected()) == len(members) })
+	runtime.GC()
+	genesis, before, began := w.honest.Genesis, heapBytes(), time.Now()
+
+	own, err := chain.Open(chain.Config{FS: vfs.Default, Dir: dir + "/chain", Genesis: genesis, DeferOpening: true})
+	require.NoError(b, err)
+	follower, err := base.Open(base.Config{FS: vfs.Default, Dir: dir + "/base", Genesis: genesis, Source: distantSource{w.miner.Source("node")}})
+	require.NoError(b, err)
+	judge, err := finality.New(finality.Config{Genesis: genesis, Chain: own, Base: follower, FS: vfs.Default, Dir: dir + "/finality"})
+	require.NoError(b, err)
+	ctx, stop := context.WithCancel(b.Context())
+	var running sync.WaitGroup
+	for _, task := range []func(context.Context) error{follower.Run, judge.Run, New(Config{Genesis: genesis, Chain: own, Judge: judge, Network: mesh}).Run} {
+		running.Go(func() { require.NoError(b, task(ctx)) })
+	}
+	most := heapBytes()
+	for ; !judge.View().Settled || judge.View().AnchoredHeight < source.Tip().Height; time.Sleep(20 * time.Millisecond) {
+		most = max(most, heapBytes())
+	}
+	b.ReportMetric(time.Since(began).Seconds(), name+"-s")
+	b.ReportMetric(float64(most-before)/(1<<20), name+"-MiB")
+	stop()
+	running.Wait()
+	require.NoError(b, own.Close())
+	require.NoError(b, follower.Close())
+}
+
+func heapBytes() int64 {
+	var stats runtime.MemStats
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc)
+}
+
+// age returns a chain of so many heads with a snapshot at the last, and anchors each tenure.
+func (w *world) age(height uint64, signerCount int) *chain.Chain {
+	signers := ledgertest.NewSigners(0, slices.Repeat([]uint64{1}, signerCount)...)
+	genesis := signers.Genesis()
+	genesis.Opening, genesis.Base, w.honest.Genesis = w.honest.Genesis.Opening, w.honest.Genesis.Base, genesis
+	c, err := chain.Open(chain.Config{FS: vfs.Default, Dir: w.t.TempDir(), Genesis: genesis})
+	require.NoError(w.t, err)
+
+	quorums, tip, history := newQuorums(signers), genesis.Tip(), peaks{}
+	for tip.Height < height {
+		mandate := &ledger.Mandate{Turn: ledger.Turn{Work: ledger.WorkOf(tip.Height + 1)}, Ranking: genesis.Ranking, Signers: signers.Set.Hash()}
+		mandate.Certificate = quorums.certify(genesis.ChainID(), mandate.Statement())
+		var heads []*ledger.Signed
+		var signing sync.WaitGroup
+		for head := (ledger.Head{Header: tip.Header, Mandate: mandate}); len(heads) < blocksPerTenure; head.Mandate = nil {
+			head.Height, head.Parent, head.TimeMillis = tip.Height+1, tip.Hash, tip.TimeMillis+genesis.BlockIntervalMillis
+			head.Turn, head.Producer, head.Extras = mandate.Turn, mandate.Producer().Key, head.HashExtras()
+			head.History = history.add(head.Height, tip.Hash)
+			signed := &ledger.Signed{Head: head}
+			tip, heads = tip.After(*signed), append(heads, signed)
+			signing.Go(func() {
+				signed.Certificate = quorums.certify(genesis.ChainID(), ledger.Signing(signed.Height, signed.Hash()))
+			})
+		}
+		signing.Wait()
+		require.NoError(w.t, c.AddHeads(heads))
+		// The producer's certificate is seldom the one that another node gathered.
+		w.mine(ledger.Anchor{Height: tip.Height, Hash: tip.Hash, Certificate: quorums.certify(genesis.ChainID(), ledger.Signing(tip.Height, tip.Hash))})
+	}
+
+	state, err := accounts.Derive(genesis.Opening.Accounts, *genesis.Opening.Dev, 0)
+	require.NoError(w.t, err)
+	defer state.Close()
+	piece, err := state.Freeze().NextPiece(nil)
+	require.NoError(w.t, err)
+	install, err := c.BeginInstall(height)
+	require.NoError(w.t, err)
+	require.NoError(w.t, install.Put(0, piece))
+	require.NoError(w.t, install.Finish())
+	return c
+}
+
+// peaks are the complete subtrees of a history log.
+type peaks []tlog.Hash
+
+// add takes the block that brings the log to a size, and returns its root.
+func (p *peaks) add(size uint64, block ledger.Hash) ledger.Hash {
+	node := tlog.Hash(ledger.LeafHash(block[:]))
+	for range bits.TrailingZeros64(size) {
+		node, *p = tlog.NodeHash((*p)[len(*p)-1], node), (*p)[:len(*p)-1]
+	}
+	root := node
+	for _, peak := range slices.Backward(*p) {
+		root = tlog.NodeHash(peak, root)
+	}
+	*p = append(*p, node)
+	return ledger.Hash(root)
+}
+
+// A quorum signs once, with the sum of its members' secrets.
+type quorum struct {
+	signers ledger.Bitmap
+	secret  *blst.SecretKey
+}
+
+type quorums []quorum
+
+func newQuorums(s *ledgertest.Signers) (list quorums) {
+	order, _ := new(big.Int).SetString("73eda753299d7d483339d80809a1d80553bda402fffe5bfeffffffff00000001", 16)
+	for range 256 {
+		signers, sum := ledger.NewBitmap(len(s.Secrets)), new(big.Int)
+		for _, i := range rand.Perm(len(s.Secrets))[:(len(s.Secrets)*7+9)/10] {
+			seed := sha256.Sum256([]byte("vote " + s.Set.Signers[i].Name))
+			signers.Set(i)
+			sum.Add(sum, new(big.Int).SetBytes(blst.KeyGen(seed[:]).Serialize()))
+		}
+		list = append(list, quorum{signers, new(blst.SecretKey).Deserialize(sum.Mod(sum, order).FillBytes(make([]byte, 32)))})
+	}
+	return list
+}
+
+func (list quorums) certify(chainID ledger.Hash, statement ledger.Statement) ledger.Certificate {
+	q := list[rand.IntN(len(list))]
+	vote := new(blst.P1Affine).Sign(q.secret, statement.Message(chainID), []byte("BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"))
+	return ledger.Certificate{Signers: q.signers, Signature: ledger.VoteSignature(vote.Compress())}
+}
