@@ -76,17 +76,20 @@ func TestHeadsAreFetchedWhileAnchorsAreJudgedAndNoFalseCertificateIsKept(t *test
 	}
 }
 
-// BenchmarkAge times what a chain's age adds to coming back, from an empty disk and then from a full
-// one. The chain has 200 signers, ten-minute base blocks and next to no accounts. The four peers'
-// work is in the time, since they share the process. Use -benchtime 1x -cpu 2.
+// BenchmarkAge times what a chain's age adds to coming back, from an empty disk, from a full one, and
+// from one that has lost the judge's precedents. The chain has 200 signers, ten-minute base blocks
+// and next to no accounts. The four peers' work is in the time, since they share the process.
+// Use -benchtime 1x -timeout 1h, on two cores.
 func BenchmarkAge(b *testing.B) {
-	for _, days := range []uint64{1, 7, 14, 30} {
+	for _, days := range []uint64{1, 7, 30} {
 		b.Run(fmt.Sprint("days=", days), func(b *testing.B) {
 			w, dir := newWorld(b, 2), b.TempDir()
 			source := w.age(days*blocksPerDay, 200)
 			for b.Loop() {
 				w.comeBack(b, "empty", dir, source)
 				w.comeBack(b, "restart", dir, source)
+				require.NoError(b, vfs.Default.Remove(dir+"/finality/precedents"))
+				w.comeBack(b, "rejudge", dir, source)
 			}
 		})
 	}

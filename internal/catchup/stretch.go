@@ -91,11 +91,11 @@ func (s *Syncer) saveHeads(tips []*ledger.Tip) error {
 	return nil
 }
 
-// runAhead gives an empty chain the heads that anchors have fixed so far, while later anchors are
-// being judged. It stays below any snapshot that peers may still offer.
+// runAhead gives a chain that is far behind the heads that anchors have fixed so far, while later
+// anchors are being judged. It stays below any snapshot that peers may still offer.
 func (s *Syncer) runAhead(ctx context.Context, view *finality.View) error {
 	const margin = 2 * chain.MaxBlocksPerSnapshot
-	if !s.chain.NeedsSnapshot() || s.keepBodies || view.Goal < s.chain.LastHead().Height+margin+maxHeads {
+	if s.keepBodies || view.Goal < s.chain.LastHead().Height+margin+maxHeads {
 		return nil
 	}
 	return s.addHeads(ctx, view.Goal-margin)
