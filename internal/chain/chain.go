@@ -181,8 +181,8 @@ func (c *Chain) Next() (*ledger.Tip, ledger.Hash, *accounts.Draft) {
 	}
 }
 
-// NeedsSnapshot reports whether the chain lacks even the opening balances. Until
-// a snapshot is installed it holds no block, and knows nothing of any account.
+// NeedsSnapshot reports whether the chain lacks even the opening balances. Until they
+// are built or a snapshot is installed it holds no block, and knows nothing of any account.
 func (c *Chain) NeedsSnapshot() bool { return c.view.Load().missing }
 
 // Account returns an account and the height that it reflects, which is the tip's
