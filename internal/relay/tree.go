@@ -13,10 +13,12 @@ const (
 	// maxDirect is the largest audience that the producer serves by itself.
 	maxDirect = 24
 	// maxRelays is how many copies of a chunk the producer sends otherwise.
-	maxRelays = 18
-	// minRelays is how many of those each region gets at least. If they all fail, the chunk has to
-	// be fetched from far away.
+	maxRelays = 15
+	// minRelays is how many of those each region gets at least, if there are enough to go round. If
+	// they all fail, the chunk has to be fetched from far away.
 	minRelays = 3
+	// maxRegions leaves at least two relays for each.
+	maxRegions = 6
 	// regionGap is the least difference in round trip that tells two regions apart.
 	regionGap = 4 * time.Millisecond
 )
@@ -81,9 +83,9 @@ func regionsOf(listeners []listener) []*region {
 		return nil
 	}
 	var regions []*region
-	spare, from := maxRelays, 0
-	for _, to := range append(cuts(signers), len(signers)) {
-		reg := &region{signers: signers[from:to], relays: min(minRelays, to-from)}
+	spare, from, ends := maxRelays, 0, append(cuts(signers), len(signers))
+	for _, to := range ends {
+		reg := &region{signers: signers[from:to], relays: min(minRelays, maxRelays/len(ends), to-from)}
 		regions, spare, from = append(regions, reg), spare-reg.relays, to
 	}
 	for _, l := range listeners {
@@ -108,7 +110,7 @@ func cuts(signers []listener) (at []int) {
 		}
 	}
 	slices.SortStableFunc(at, func(i, j int) int { return cmp.Compare(gap(j), gap(i)) })
-	at = at[:min(len(at), maxRelays/minRelays-1)]
+	at = at[:min(len(at), maxRegions-1)]
 	slices.Sort(at)
 	return at
 }
