@@ -27,7 +27,7 @@ type State struct {
 type Presence struct {
 	ledger.Signer
 	Connected bool
-	Voting    bool // within the last few heights; a gateway is sent only signatures
+	Voting    bool // within the last few heights; a signer that is no teller is sent no votes, and cannot tell
 }
 
 // State describes the node now.

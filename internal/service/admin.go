@@ -44,7 +44,7 @@ type SignerState struct {
 	Key       ledger.Key `json:"key"`
 	Weight    uint64     `json:"weight"`
 	Connected bool       `json:"connected"`
-	Voting    bool       `json:"voting"`
+	Voting    bool       `json:"voting"` // false for all others at a signer that is no teller, which is sent no votes
 }
 
 func (s *service) admin(n *node.Node, key ledger.Key) http.Handler {

@@ -11,6 +11,8 @@ const (
 	maxOffers   = 64                    // proposals remembered, in case a rival to one turns up
 	maxEvidence = 4 * ledger.MaxSigners // one piece for each author
 	maxOffences = 4                     // after which distrust lasts no longer
+	maxTrials   = 8                     // of votes in a row; after that there is one for each beat
+	maxPending  = ledger.MaxSigners     // charges that wait for a trial
 )
 
 // court knows who has lied. Equivocation is proved by evidence, and convicts for good. A forged
@@ -23,6 +25,16 @@ type court struct {
 
 	doubted      map[ledger.Key]bool // peers whose charges failed, and are not heard for now
 	doubtedUntil time.Time
+
+	trials  int      // of votes, that have not been made up for by a beat
+	pending []charge // oldest first, and one from each peer
+}
+
+// charge is evidence that has not been checked.
+type charge struct {
+	ledger.Evidence
+	from  ledger.Key
+	found bool // by this node, in what the peer sent
 }
 
 type authoredOffer struct {
@@ -52,7 +64,7 @@ func (c *court) forget(peer ledger.Key) { delete(c.forgers, peer) }
 
 func (c *court) hasForged(peer ledger.Key) bool { return c.forgers[peer].suspect }
 
-// pardon is for a past forger whose vote has proved genuine. Its offences still count if it forges again.
+// pardon is for a past forger whose vote was needed, and genuine. Its offences still count if it forges again.
 func (c *court) pardon(peer ledger.Key, now time.Time) {
 	if f := c.forgers[peer]; f.suspect && !now.Before(f.until) {
 		f.suspect = false
@@ -143,6 +155,9 @@ func (m *Machine) try(from ledger.Key, e ledger.Evidence, found bool) {
 	if !news && !endsTurn {
 		return
 	}
+	if e.Statement.Kind != ledger.KindPropose && m.court.adjourns(charge{e, from, found}) {
+		return
+	}
 	if !m.proves(&e) {
 		if found || e.Statement.Kind == ledger.KindPropose {
 			m.distrust(from)
@@ -162,6 +177,28 @@ func (m *Machine) try(from ledger.Key, e ledger.Evidence, found bool) {
 	case found:
 		// Gateways show it to the world; signers need not hurry, and have it by gossip.
 		m.send(m.peersWhere(func(peer ledger.Key) bool { return !m.isSigner(peer) }), &Accusation{e})
+	}
+}
+
+// adjourns reports whether a charge of voting twice must wait. Each costs two pairings and no block
+// depends on it, so many liars at once must not be able to hold up the votes behind them.
+func (c *court) adjourns(next charge) bool {
+	if c.trials < maxTrials {
+		c.trials++
+		return false
+	}
+	if len(c.pending) < maxPending && !slices.ContainsFunc(c.pending, func(p charge) bool { return p.from == next.from }) {
+		c.pending = append(c.pending, next)
+	}
+	return true
+}
+
+func (m *Machine) tryPending() {
+	c := &m.court
+	for c.trials = max(c.trials-1, 0); c.trials < maxTrials && len(c.pending) > 0; {
+		next := c.pending[0]
+		c.pending = c.pending[1:]
+		m.try(next.from, next.Evidence, next.found)
 	}
 }
 

@@ -18,6 +18,8 @@ type height struct {
 	decided   *Proof // a lock certificate
 	certified *Proof // a signature certificate
 
+	recountAt time.Time // when the votes of past forgers become needed; zero if none wait
+
 	cast       []*Vote // this signer's votes that may need repeating
 	castAt     time.Time
 	signing    bool
@@ -218,16 +220,7 @@ func (m *Machine) learn(proof *Proof, from ledger.Key) {
 	default:
 		m.next.certified = proof
 	}
-	if m.lead != nil {
-		// Liars may have voted to some and not to others. The certificate puts them all level.
-		status := m.status()
-		if proof.Kind == ledger.KindSign {
-			status.Tip = ledger.Anchor{Height: proof.Height, Hash: proof.Hash, Certificate: proof.Certificate}
-		} else if proof.Kind == ledger.KindPledge {
-			status.Pledged = proof
-		}
-		m.send(m.peers, status)
-	}
+	m.announce(proof, from)
 }
 
 func (m *Machine) commit() {

@@ -11,6 +11,7 @@ package tenure
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -33,6 +34,7 @@ type Config struct {
 	Role     Role
 	Crypto   Crypto
 	Timing   Timing
+	Tellers  int               // how many signers add up votes for the others; 0 means DefaultTellers
 	Nonce    ledger.Hash       // fresh on every start
 	Tip      *ledger.Tip       // the last block on disk
 	Record   Record            // the last one saved
@@ -41,10 +43,11 @@ type Config struct {
 
 // Machine is one node's view of the protocol. It is not safe for concurrent use.
 type Machine struct {
-	self   ledger.Key
-	role   Role
-	crypto Crypto
-	timing Timing
+	self       ledger.Key
+	role       Role
+	crypto     Crypto
+	timing     Timing
+	maxTellers int
 
 	now     time.Time
 	out     Output
@@ -54,6 +57,7 @@ type Machine struct {
 	base    *BaseMoved
 	anchors Anchored
 	peers   []ledger.Key // connected, in order
+	tellers map[ledger.Key]bool
 
 	recovery recovery
 	next     height
@@ -75,17 +79,20 @@ func New(now time.Time, config Config) *Machine {
 	m := &Machine{
 		self: config.Self, role: config.Role, crypto: config.Crypto, timing: config.Timing,
 		now: now, record: config.Record, tip: config.Tip, mandate: config.Record.Mandate,
-		tallies: map[slot]*tally{},
-		early:   map[uint64]Received{},
-		asked:   map[ledger.Statement]*request{},
-		readies: map[int][]ready{},
-		watch:   newWatch(now),
-		court:   newCourt(config.Evidence),
-		beatAt:  now,
+		maxTellers: cmp.Or(config.Tellers, DefaultTellers),
+		tellers:    map[ledger.Key]bool{},
+		tallies:    map[slot]*tally{},
+		early:      map[uint64]Received{},
+		asked:      map[ledger.Statement]*request{},
+		readies:    map[int][]ready{},
+		watch:      newWatch(now),
+		court:      newCourt(config.Evidence),
+		beatAt:     now,
 	}
 	if later(m.tip.Tenure, m.mandate) {
 		m.mandate = m.tip.Tenure
 	}
+	m.chooseTellers()
 	m.startAsking(config.Nonce)
 	m.beginHeight()
 	return m
@@ -116,6 +123,7 @@ func (m *Machine) act() {
 		m.standDown()
 		return
 	}
+	m.countOverdue()
 	m.recover()
 	m.claimTurn()
 	m.propose()
@@ -136,6 +144,7 @@ func (m *Machine) beat() {
 	m.reportAgain()
 	m.repeatVotes()
 	m.gossip()
+	m.tryPending()
 }
 
 func (m *Machine) receive(from ledger.Key, message Message) {
@@ -151,6 +160,7 @@ func (m *Machine) receive(from ledger.Key, message Message) {
 func (m *Machine) connect(peer ledger.Key) {
 	if i, known := m.findPeer(peer); !known {
 		m.peers = slices.Insert(m.peers, i, peer)
+		m.chooseTellers()
 	}
 	if m.isActing(peer) {
 		m.watch.heardAt = m.now
@@ -168,6 +178,7 @@ func (m *Machine) connect(peer ledger.Key) {
 func (m *Machine) disconnect(peer ledger.Key) {
 	if i, known := m.findPeer(peer); known {
 		m.peers = slices.Delete(m.peers, i, i+1)
+		m.chooseTellers()
 	}
 	if !m.isSigner(peer) {
 		m.court.forget(peer)
@@ -204,6 +215,7 @@ func (m *Machine) advance(tip *ledger.Tip) {
 
 func (m *Machine) changeSigners() {
 	m.standDown()
+	m.chooseTellers()
 	clear(m.readies)
 	m.claim = nil
 	if m.recovery.phase != Active {
@@ -264,6 +276,7 @@ type State struct {
 	Mandate *ledger.Mandate // nil if no turn is open under the present signer set
 	Heir    ledger.Key      // at a gateway: who is likely to lead next, if anyone
 	Leading bool
+	Teller  bool         // every signer should be sending it votes
 	Trouble ledger.Cause // why the turn should end; CauseElected when it should not
 
 	LostVotes bool
@@ -272,7 +285,7 @@ type State struct {
 // State describes the machine as of its last step.
 func (m *Machine) State() State {
 	state := State{Phase: m.recovery.phase, Height: m.tip.Height, Target: m.target(), Leading: m.lead != nil, Trouble: m.watch.cause}
-	state.LostVotes = m.record.Lost
+	state.Teller, state.LostVotes = m.tellers[m.self], m.record.Lost
 	if m.inForce() {
 		state.Mandate = m.mandate
 		if m.role == Gateway {

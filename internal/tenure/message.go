@@ -24,6 +24,7 @@ const (
 	frameQuery
 	frameAnswer
 	frameAccusation
+	frameProof
 
 	// MaxFrameKind is the highest first byte that is set aside for this package.
 	MaxFrameKind = 0x1f
@@ -57,6 +58,8 @@ func Decode(frame []byte) (Message, error) {
 		message = new(Answer)
 	case frameAccusation:
 		message = new(Accusation)
+	case frameProof:
+		message = new(Proof)
 	default:
 		return nil, fmt.Errorf("%w: unknown frame kind %#x", codec.ErrMalformed, frame[0])
 	}
@@ -131,7 +134,7 @@ func (v *Vote) Code(c *codec.Codec) {
 	c.Fixed(v.Signature[:])
 }
 
-// Proof is a statement with its certificate.
+// Proof is a statement with its certificate. As a message, it announces a step of the next height.
 type Proof struct {
 	ledger.Statement
 	Certificate ledger.Certificate
@@ -225,6 +228,7 @@ func (*Status) frameKind() byte     { return frameStatus }
 func (*Query) frameKind() byte      { return frameQuery }
 func (*Answer) frameKind() byte     { return frameAnswer }
 func (*Accusation) frameKind() byte { return frameAccusation }
+func (*Proof) frameKind() byte      { return frameProof }
 
 func (h *Heartbeat) receive(m *Machine, from ledger.Key)  { m.onHeartbeat(from, h) }
 func (r *Ready) receive(m *Machine, from ledger.Key)      { m.onReady(from, r) }
@@ -234,3 +238,4 @@ func (s *Status) receive(m *Machine, from ledger.Key)     { m.onStatus(from, s) 
 func (q *Query) receive(m *Machine, from ledger.Key)      { m.onQuery(from, q) }
 func (a *Answer) receive(m *Machine, from ledger.Key)     { m.onAnswer(from, a) }
 func (a *Accusation) receive(m *Machine, from ledger.Key) { m.onAccusation(from, a) }
+func (p *Proof) receive(m *Machine, from ledger.Key)      { m.onProof(from, p.Kind, p) }

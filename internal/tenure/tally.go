@@ -3,6 +3,7 @@ package tenure
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/tallyport/quillway/ledger"
 )
@@ -24,24 +25,33 @@ type ballot struct {
 	signer    int
 	hash      ledger.Hash
 	signature ledger.VoteSignature
-	genuine   bool // a search for forgeries has passed it
 }
 
 // tally holds the first ballot of each signer in one slot.
 type tally struct {
 	ballots []ballot
 	weights map[ledger.Hash]uint64
+	piles   map[ledger.Hash]*pile // for those that have had the weight of a quorum
 	done    bool
+}
+
+// pile is the votes for one statement that have passed a check. It only grows, so no vote is checked
+// twice, and two forgeries that cancel out can never be parted.
+type pile struct {
+	statement ledger.Statement
+	begunAt   time.Time
+	signers   ledger.Bitmap
+	sums      []ledger.VoteSignature // one for each group that passed
 }
 
 func (m *Machine) onVote(from ledger.Key, vote *Vote) {
 	signer, member := m.signers().Index(from)
-	if !member || !m.expects(vote.Statement) || m.court.hasForged(from) && !m.needsEveryVote() {
+	if !member || !m.expects(vote.Statement) {
 		return
 	}
 	t := m.tallies[slotOf(vote.Statement)]
 	if t == nil {
-		t = &tally{weights: map[ledger.Hash]uint64{}}
+		t = &tally{weights: map[ledger.Hash]uint64{}, piles: map[ledger.Hash]*pile{}}
 		m.tallies[slotOf(vote.Statement)] = t
 	}
 	if i := slices.IndexFunc(t.ballots, func(b ballot) bool { return b.signer == signer }); i >= 0 {
@@ -54,13 +64,6 @@ func (m *Machine) onVote(from ledger.Key, vote *Vote) {
 		m.sendTo(from, m.status()) // it may have been offered another block: let it see both
 	}
 	m.count(vote.Statement, from)
-}
-
-// needsEveryVote reports whether the next height has waited so long that votes are being repeated.
-// Until then those of past forgers are not worth the search that they may cause.
-func (m *Machine) needsEveryVote() bool {
-	return m.watch.cause != healthy || m.watch.proposedAt.IsZero() && len(m.next.cast) > 0 ||
-		!m.watch.proposedAt.IsZero() && m.now.Sub(m.watch.proposedAt) >= m.timing.Resend
 }
 
 // expects bounds the tallies: three steps, one turn, a few heights.
@@ -84,21 +87,68 @@ func (m *Machine) count(statement ledger.Statement, from ledger.Key) {
 	if t.done || !m.signers().IsQuorum(t.weights[statement.Hash]) || !m.isNews(statement) {
 		return
 	}
-	agreeing := slices.DeleteFunc(slices.Clone(t.ballots), func(b ballot) bool { return b.hash != statement.Hash })
-	certificate, forged := m.certify(statement, agreeing)
+	if t.piles[statement.Hash] == nil {
+		t.piles[statement.Hash] = m.newPile(statement)
+	}
+	p := t.piles[statement.Hash]
+	forged := m.sift(p, t.ballots)
 	for _, b := range forged {
 		t.ballots = slices.DeleteFunc(t.ballots, func(other ballot) bool { return other == b })
 		t.weights[b.hash] -= m.signers().Signers[b.signer].Weight
 	}
-	for i, b := range t.ballots {
-		if b.hash == statement.Hash {
-			t.ballots[i].genuine = true
+	if certificate := m.certificateOf(p); certificate != nil {
+		t.done = true
+		m.learn(&Proof{statement, *certificate}, from)
+	} else if len(forged) > 0 {
+		m.count(statement, from) // what is left may still be a quorum
+	}
+}
+
+// sift adds ballots to a pile, and returns those that are forged. A past forger's is never mixed with
+// others, so it cannot cause a second search. It is checked alone, and only while a quorum has long
+// waited for it; if it is then genuine, it has earned its signer a pardon.
+func (m *Machine) sift(p *pile, ballots []ballot) (forged []ballot) {
+	trusted, suspect, weight := m.unchecked(p, ballots)
+	if neededAt := p.begunAt.Add(m.timing.Grace); !m.signers().IsQuorum(weight) && m.now.Before(neededAt) {
+		if m.next.recountAt.IsZero() || neededAt.Before(m.next.recountAt) {
+			m.next.recountAt = neededAt
+		}
+		return nil
+	}
+	forged = m.check(p, trusted)
+	for _, b := range suspect {
+		if len(forged) > 0 || m.isQuorum(p) {
+			break
+		}
+		if forged = m.check(p, []ballot{b}); forged == nil {
 			m.court.pardon(m.signers().Signers[b.signer].Key, m.now)
 		}
 	}
-	if certificate != nil {
-		t.done = true
-		m.learn(&Proof{statement, *certificate}, from)
+	return forged
+}
+
+// unchecked sorts the ballots that a pile lacks, and says what it would weigh with the trusted ones.
+func (m *Machine) unchecked(p *pile, ballots []ballot) (trusted, suspect []ballot, weight uint64) {
+	for _, b := range ballots {
+		switch {
+		case b.hash != p.statement.Hash:
+			continue
+		case p.signers.Has(b.signer):
+		case m.court.hasForged(m.signers().Signers[b.signer].Key):
+			suspect = append(suspect, b)
+			continue
+		default:
+			trusted = append(trusted, b)
+		}
+		weight += m.signers().Signers[b.signer].Weight
+	}
+	return trusted, suspect, weight
+}
+
+func (m *Machine) countOverdue() {
+	if at := m.next.recountAt; !at.IsZero() && !m.now.Before(at) {
+		m.next.recountAt = time.Time{}
+		m.countEarly()
 	}
 }
 
@@ -121,43 +171,48 @@ func (m *Machine) forgetVotes(where func(slot) bool) {
 	maps.DeleteFunc(m.tallies, func(s slot, _ *tally) bool { return where(s) })
 }
 
-// certify adds ballots up and checks the sum once. Only if that fails does it search for the forged
-// ones. The certificate is nil if the others are no quorum.
+// certify makes a certificate of ballots, or returns nil if those that are not forged are no quorum.
 func (m *Machine) certify(statement ledger.Statement, ballots []ballot) (certificate *ledger.Certificate, forged []ballot) {
-	sum, valid := m.sum(statement, ballots)
-	if !valid {
-		forged = m.findForged(statement, slices.DeleteFunc(slices.Clone(ballots), func(b ballot) bool { return b.genuine }))
-		for _, b := range forged {
-			m.distrust(m.signers().Signers[b.signer].Key)
-		}
-		ballots = slices.DeleteFunc(slices.Clone(ballots), func(b ballot) bool { return slices.Contains(forged, b) })
-	}
-	signers := ledger.NewBitmap(len(m.signers().Signers))
-	for _, b := range ballots {
-		signers.Set(b.signer)
-	}
-	if !m.signers().IsQuorum(m.signers().Weight(signers)) {
-		return nil, forged
-	}
-	if !valid {
-		if sum, valid = m.sum(statement, ballots); !valid {
-			return nil, forged
-		}
-	}
-	return &ledger.Certificate{Signers: signers, Signature: sum}, forged
+	p := m.newPile(statement)
+	forged = m.check(p, ballots)
+	return m.certificateOf(p), forged
 }
 
-// findForged halves a list of ballots whose sum is known to be wrong.
-func (m *Machine) findForged(statement ledger.Statement, ballots []ballot) (forged []ballot) {
-	if len(ballots) <= 1 {
-		return slices.Clone(ballots)
+func (m *Machine) newPile(statement ledger.Statement) *pile {
+	return &pile{statement: statement, begunAt: m.now, signers: ledger.NewBitmap(len(m.signers().Signers))}
+}
+
+func (m *Machine) isQuorum(p *pile) bool { return m.signers().IsQuorum(m.signers().Weight(p.signers)) }
+
+// check adds ballots up and checks the sum once. Only if that fails does it halve them in search of
+// the forged ones. Nobody is blamed but for its own ballot, checked alone.
+func (m *Machine) check(p *pile, ballots []ballot) (forged []ballot) {
+	if len(ballots) == 0 {
+		return nil
 	}
-	for _, half := range [][]ballot{ballots[:len(ballots)/2], ballots[len(ballots)/2:]} {
-		if _, valid := m.sum(statement, half); !valid {
-			forged = append(forged, m.findForged(statement, half)...)
+	if sum, valid := m.sum(p.statement, ballots); valid {
+		for _, b := range ballots {
+			p.signers.Set(b.signer)
 		}
+		p.sums = append(p.sums, sum)
+		return nil
 	}
-	return forged
+	if half := len(ballots) / 2; half > 0 {
+		return append(m.check(p, ballots[:half]), m.check(p, ballots[half:])...)
+	}
+	m.distrust(m.signers().Signers[ballots[0].signer].Key)
+	return []ballot{ballots[0]}
+}
+
+func (m *Machine) certificateOf(p *pile) *ledger.Certificate {
+	if !m.isQuorum(p) {
+		return nil
+	}
+	sum, err := m.crypto.Sum(p.sums)
+	if err != nil {
+		return nil
+	}
+	return &ledger.Certificate{Signers: p.signers, Signature: sum}
 }
 
 func (m *Machine) sum(statement ledger.Statement, ballots []ballot) (ledger.VoteSignature, bool) {

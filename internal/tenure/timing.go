@@ -19,6 +19,7 @@ type Timing struct {
 	Drift    time.Duration // that a new block's time may be ahead of a signer's clock
 	Wary     time.Duration // that a signer whose record ends early waits to be exposed
 	Distrust time.Duration // that a peer is ignored after its first forgery
+	Grace    time.Duration // that a quorum waits for other votes before it checks those of past forgers
 }
 
 // DefaultTiming suits signers on several continents.
@@ -38,6 +39,7 @@ var DefaultTiming = Timing{
 	Drift:    5 * time.Second,
 	Wary:     5 * time.Second,
 	Distrust: 4 * time.Second,
+	Grace:    500 * time.Millisecond,
 }
 
 func latest(a, b time.Time) time.Time {

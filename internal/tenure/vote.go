@@ -83,25 +83,12 @@ func (m *Machine) cast(vote *Vote) {
 	m.onVote(m.self, vote)
 }
 
-// audience is who is waiting for a vote. Signers wait for pledges and locks, and gateways for
-// signatures. Signers need the signature certificate only by the next proposal, so while the
-// producer is well they leave it to the producer to bring.
-func (m *Machine) audience(vote *Vote) []ledger.Key {
-	if !m.inForce() || m.watch.cause != healthy {
-		return m.peers
-	}
-	producer := m.mandate.Producer().Key
-	return m.peersWhere(func(peer ledger.Key) bool {
-		return peer == producer || m.isSigner(peer) != (vote.Kind == ledger.KindSign)
-	})
-}
-
 func (m *Machine) repeatVotes() {
 	if m.next.certified != nil || m.now.Sub(m.next.castAt) < m.timing.Resend {
 		return
 	}
 	m.next.castAt = m.now
 	for _, vote := range m.next.cast {
-		m.send(m.peers, vote)
+		m.send(m.counters(), vote)
 	}
 }

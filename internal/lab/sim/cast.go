@@ -37,6 +37,7 @@ type cast struct {
 	members  []*member
 	sets     []*ledger.SignerSet // the first, and those that may follow
 	interval time.Duration       // between blocks
+	tellers  int                 // few enough, in some runs, for sets this small to have signers that are none
 
 	// Together these two hold under 40% of every set.
 	liars     group
@@ -116,6 +117,7 @@ func drawCast(d dice) *cast {
 		}
 	}
 	c.drawFaultySigners(d)
+	c.tellers = pick(d, 1, 2, 3, tenure.DefaultTellers)
 	return c
 }
 

@@ -29,6 +29,7 @@ func FuzzNoFrameBreaksAPromise(f *testing.F) {
 	w := newEavesdropped()
 	samples := map[traffic]int{}
 	for _, message := range append(w.plot.overheard, w.nodes[0].frame(w.members[1]), w.forgeStatus(w.nodes[1].disk.tip(), everyone, w.liars),
+		w.nodes[1].disk.record.Lock,
 		&tenure.Heartbeat{Turn: w.nodes[1].state.Mandate.Turn, Resigned: true},
 		&tenure.Proposal{Mandate: *w.nodes[1].state.Mandate, Head: w.oracle.chain[1].Head, Pledged: w.nodes[1].disk.record.Lock},
 	) {

@@ -123,6 +123,10 @@ func withoutLocks(event tenure.Event) tenure.Event {
 		if m.Kind != ledger.KindSign {
 			return tenure.Tick{}
 		}
+	case *tenure.Proof:
+		if m.Kind != ledger.KindSign {
+			return tenure.Tick{}
+		}
 	case *tenure.Status:
 		return tenure.Received{From: received.From, Message: &tenure.Status{Tip: m.Tip, Mandate: m.Mandate, Reply: true}}
 	}
@@ -143,6 +147,10 @@ func (n *node) sendLies(to []ledger.Key, message tenure.Message) {
 	case *tenure.Status:
 		if n.lies&understates != 0 {
 			message = &tenure.Status{Tip: w.genesis.Anchor(), Mandate: m.Mandate, Refusing: w.dice.chance(50), Reply: m.Reply}
+		}
+	case *tenure.Proof:
+		if n.lies&understates != 0 {
+			return
 		}
 	case *tenure.Answer:
 		if n.lies&understates != 0 {

@@ -40,7 +40,7 @@ func trafficOf(message tenure.Message) traffic {
 		return readies
 	case *tenure.Proposal:
 		return proposals
-	case *tenure.Status:
+	case *tenure.Status, *tenure.Proof:
 		return statuses
 	case *tenure.Heartbeat:
 		return heartbeats

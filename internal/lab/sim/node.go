@@ -98,7 +98,7 @@ func (n *node) start() {
 	n.life++
 	n.process = process{links: map[int]int{}, alarmAt: math.MaxInt64, mustHave: w.oracle.height()}
 	n.machine = tenure.New(n.clock(), tenure.Config{
-		Self: n.key, Role: n.role, Crypto: keys{n.key}, Timing: tenure.DefaultTiming, Nonce: w.dice.hash(),
+		Self: n.key, Role: n.role, Crypto: keys{n.key}, Timing: tenure.DefaultTiming, Tellers: w.tellers, Nonce: w.dice.hash(),
 		Tip: n.disk.tip(), Record: record, Evidence: n.disk.evidence,
 	})
 	n.post(0, tenure.Tick{})

@@ -23,7 +23,7 @@ func (w *world) describe() {
 	if w.trace == nil {
 		return
 	}
-	w.log("blocks every %s, latency up to %s, writes up to %s", w.interval, w.network.latency, w.diskTime)
+	w.log("blocks every %s, latency up to %s, writes up to %s, tellers %d", w.interval, w.network.latency, w.diskTime, w.tellers)
 	for _, set := range w.sets {
 		var weights []string
 		for _, s := range set.Signers {
@@ -59,7 +59,7 @@ func (n *node) logEvent(event tenure.Event) {
 }
 
 func (n *node) logState(before tenure.State) {
-	if before.Target = n.state.Target; n.world.trace != nil && before != n.state {
+	if before.Target, before.Teller = n.state.Target, n.state.Teller; n.world.trace != nil && before != n.state {
 		n.log("is %s", n.world.describeState(n.state))
 	}
 }
@@ -97,6 +97,8 @@ func describeMessage(message tenure.Message) string {
 		return describe(m.Statement)
 	case *tenure.Status:
 		return "status " + describeStatus(m)
+	case *tenure.Proof:
+		return "certified " + describe(m.Statement)
 	case *tenure.Answer:
 		return "answer " + describeStatus(&m.Status)
 	case *tenure.Accusation:

@@ -1,0 +1,60 @@
+package tenure
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+// DefaultTellers is enough to put a teller near most signers of a set that spans the world.
+const DefaultTellers = 16
+
+// chooseTellers picks the signers that add up votes for the others: the heaviest that can be reached.
+// If all 200 did, each step would take 40,000 messages.
+//
+// Nodes need not agree on them, and nobody takes their word: a certificate proves itself. Nor does a
+// block depend on them, since the producer adds up votes too, only from farther away.
+func (m *Machine) chooseTellers() {
+	reachable := slices.DeleteFunc(slices.Clone(m.signers().Signers), func(s ledger.Signer) bool {
+		_, connected := m.findPeer(s.Key)
+		return !connected && s.Key != m.self
+	})
+	slices.SortStableFunc(reachable, func(a, b ledger.Signer) int { return cmp.Compare(b.Weight, a.Weight) })
+	clear(m.tellers)
+	for _, s := range reachable[:min(m.maxTellers, len(reachable))] {
+		m.tellers[s.Key] = true
+	}
+}
+
+// audience is who is waiting for a vote. Tellers wait for pledges and locks, and gateways for
+// signatures. Signers need the signature certificate only by the next proposal, so while the
+// producer is well they leave it to the producer to bring.
+func (m *Machine) audience(vote *Vote) []ledger.Key {
+	if !m.inForce() || m.watch.cause != healthy {
+		return m.counters()
+	}
+	if vote.Kind == ledger.KindSign {
+		return m.peersWhere(func(peer ledger.Key) bool { return m.isActing(peer) || !m.isSigner(peer) })
+	}
+	return m.peersWhere(func(peer ledger.Key) bool { return m.isActing(peer) || m.tellers[peer] })
+}
+
+// counters is all who add up votes of any step.
+func (m *Machine) counters() []ledger.Key {
+	return m.peersWhere(func(peer ledger.Key) bool { return m.isActing(peer) || m.tellers[peer] || !m.isSigner(peer) })
+}
+
+// announce passes on a new certificate. The producer tells everyone, because liars may have voted to
+// some and not to others. A teller does not rely on another teller having told the rest.
+func (m *Machine) announce(proof *Proof, from ledger.Key) {
+	switch {
+	case m.lead != nil:
+		m.send(m.peers, proof)
+	case !m.tellers[m.self] || m.isActing(from):
+	case proof.Kind == ledger.KindSign: // other tellers too: whoever has it stops repeating its signature
+		m.send(m.peersWhere(m.isSigner), proof)
+	default:
+		m.send(m.peersWhere(func(peer ledger.Key) bool { return m.isSigner(peer) && !m.tellers[peer] }), proof)
+	}
+}
