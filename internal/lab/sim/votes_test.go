@@ -68,3 +68,43 @@ func TestAPastForgerIsCountedOnceAQuorumNeedsIt(t *testing.T) {
 	}
 	require.Equal(t, turn, s.tip().Turn, "the producer was blamed")
 }
+
+// withTellers restarts a network so that only its first few signers are tellers.
+func (s *script) withTellers(count int) {
+	s.tellers = count
+	for _, n := range s.nodes {
+		n.crash()
+	}
+	s.startAll()
+	s.blocksFlow(3)
+}
+
+func (s *script) blocksAreNotDelayed() {
+	s.t.Helper()
+	turn := s.tip().Turn
+	for range 5 {
+		s.blocksFlow(1)
+		require.Less(s.t, s.producer().clock().Sub(s.tip().Time()), tenure.DefaultTiming.Resend/2)
+	}
+	require.Equal(s.t, turn, s.tip().Turn, "the producer was blamed")
+}
+
+func TestTellersBringCertificatesWithoutTheProducerAndAreReplacedWhenTheyDie(t *testing.T) {
+	s := newScript(t, equal(10))
+	s.withTellers(2)
+	s.sever(cut{everyone, groupOf(s.producers...), pledges | locks})
+	s.sever(cut{everyone, groupOf(s.producers...), statuses})
+	s.blocksAreNotDelayed()
+
+	s.signers[0].crash()
+	s.signers[1].crash()
+	s.blocksFlow(2)
+	s.blocksAreNotDelayed()
+}
+
+func TestBlocksNeedNoTeller(t *testing.T) {
+	s := newScript(t, equal(10))
+	s.withTellers(2)
+	s.sever(cut{groupOf(s.signers[:2]...), everyone, allTraffic &^ connections})
+	s.blocksAreNotDelayed()
+}
