@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"strings"
 	"time"
@@ -118,6 +119,16 @@ func (f *figureFlags) writeSeries(result *load.Result) error {
 	return os.WriteFile(f.series, lines.Bytes(), 0o644)
 }
 
+// collectRarely gives the load room for some ten seconds of garbage. A collection walks the stack of
+// every waiting wallet, and the reads that are due meanwhile would be blamed on the gateway. The
+// ballast that it returns is never touched, and only makes the heap look larger.
+func collectRarely(t load.Traffic) (ballast []byte) {
+	const ballastBytesPerRate, maxBallastBytes = 128 << 10, 512 << 20
+	debug.SetGCPercent(300)
+	singles := int(float64(t.Rate) * t.SingleShare)
+	return make([]byte, min(max(singles, 0), maxBallastBytes/ballastBytesPerRate)*ballastBytesPerRate)
+}
+
 func newLoadCommand() *cobra.Command {
 	var (
 		target  targetFlags
@@ -146,7 +157,7 @@ accounts' present nonces, so it can be run again on the same chain.`,
 			chosen.Gateways, chosen.Genesis = network.Gateways, network.Genesis
 			chosen.Fault, chosen.SignerPIDs, chosen.Progress = network.Fault, network.SignerPIDs, cmd.ErrOrStderr()
 			if os.Getenv("GOGC") == "" {
-				debug.SetGCPercent(300) // nearly all of the load's heap is garbage
+				defer runtime.KeepAlive(collectRarely(chosen.Traffic))
 			}
 			result, err := load.Run(cmd.Context(), chosen)
 			if result != nil {

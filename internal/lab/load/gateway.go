@@ -23,8 +23,9 @@ const (
 	poolsPerLane = 4
 	// maxConnections of one pool. Each carries as many requests as its gateway allows.
 	maxConnections = 256
-	// maxIdleHTTP1 is more than the connections that one block sets free.
-	maxIdleHTTP1 = 1 << 16
+	// maxWaitingHTTP1 is the connections of the submissions' lane over HTTP/1.1. Past half of its
+	// 28,000 ports for one address, Linux searches for each, and dialling takes every core.
+	maxWaitingHTTP1 = 13_000
 	// fullPoolPause is how long a request waits before it looks for room again.
 	fullPoolPause = 5 * time.Millisecond
 )
@@ -48,7 +49,7 @@ type gateway struct {
 	failed  atomic.Bool
 	turn    atomic.Uint32
 	pools   [laneCount][poolsPerLane]*pool
-	http1   *http.Transport // if not nil, it is used in place of the pools
+	http1   []*http.Transport // for each lane; if not nil, they are used in place of the pools
 }
 
 type gateways []*gateway
@@ -74,8 +75,7 @@ func newGateways(urls []string, http1 bool) (gateways, error) {
 		g := &gateway{index: i, url: strings.TrimRight(text, "/")}
 		g.address = net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), u.Scheme))
 		if http1 {
-			g.http1 = &http.Transport{Protocols: new(http.Protocols), DisableCompression: true, MaxIdleConnsPerHost: maxIdleHTTP1}
-			g.http1.Protocols.SetHTTP1(true)
+			g.http1 = http1Transports()
 		}
 		for l := range g.pools {
 			for p := range g.pools[l] {
@@ -85,6 +85,20 @@ func newGateways(urls []string, http1 bool) (gateways, error) {
 		all = append(all, g)
 	}
 	return all, nil
+}
+
+// http1Transports bounds each lane's connections, or any pause would have every request dial.
+func http1Transports() (transports []*http.Transport) {
+	for l := range laneCount {
+		most := maxConnections
+		if l == laneSubmit {
+			most = maxWaitingHTTP1
+		}
+		transport := &http.Transport{Protocols: new(http.Protocols), DisableCompression: true, MaxConnsPerHost: most, MaxIdleConnsPerHost: most}
+		transport.Protocols.SetHTTP1(true)
+		transports = append(transports, transport)
+	}
+	return transports
 }
 
 // pick returns the gateway via, or the first after it that has not failed.
@@ -100,8 +114,8 @@ func (all gateways) pick(via int) *gateway {
 func (all gateways) close() {
 	var closing sync.WaitGroup
 	for _, g := range all {
-		if g.http1 != nil {
-			g.http1.CloseIdleConnections()
+		for _, transport := range g.http1 {
+			transport.CloseIdleConnections()
 		}
 		for _, pools := range g.pools {
 			for _, p := range pools {
@@ -114,7 +128,7 @@ func (all gateways) close() {
 
 func (g *gateway) roundTrip(l lane, request *http.Request) (*http.Response, error) {
 	if g.http1 != nil {
-		return g.http1.RoundTrip(request)
+		return g.http1[l].RoundTrip(request)
 	}
 	conn, err := g.pools[l][g.turn.Add(1)%poolsPerLane].reserve(request.Context())
 	if err != nil {
