@@ -64,6 +64,11 @@ func (x *exchange) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		writeProblem(x, errOverloaded)
 		return
 	}
+	if body := x.gateway.plainBalance(r.Method, r.RequestURI, x.seen); body != nil {
+		x.route, w.Header()["Content-Type"] = accountRoute, jsonType
+		_, _ = x.Write(body) // the client has gone
+		return
+	}
 	r = r.WithContext(exchangeContext{r.Context(), x}) // a copy: the server still needs the body that it made
 	if r.Method == http.MethodPost {
 		x.body = meteredBody{ReadCloser: r.Body, quota: &x.gateway.limits.bodyBytes, place: &x.place}

@@ -13,6 +13,8 @@ const (
 	// replyBudget is the time on one core that a line allows for each waiter that it wakes: more
 	// than its reply costs, which leaves the rest for reads.
 	replyBudget = 120 * time.Microsecond
+	// While reads queue at the door it allows this much, and no more, so that no flood can stop it.
+	yieldingReplyBudget = 3 * replyBudget
 )
 
 // A line wakes waiters after each new state, in the order they came, a few at a time. A block ends
@@ -51,7 +53,7 @@ func (l *line) join(b *bell) {
 }
 
 // wake wakes all who are in the line now, and allows each of them some time.
-func (l *line) wake(each time.Duration) {
+func (l *line) wake(each func() time.Duration) {
 	l.mu.Lock()
 	bells := l.bells
 	l.bells = nil
@@ -59,21 +61,31 @@ func (l *line) wake(each time.Duration) {
 	due := time.Now()
 	for cohort := range slices.Chunk(slices.DeleteFunc(bells, (*bell).rung), cohortWaiters) {
 		time.Sleep(time.Until(due))
-		due = due.Add(each * cohortWaiters)
+		due = due.Add(each() * cohortWaiters)
 		for _, b := range cohort {
 			b.ring()
 		}
 	}
 }
 
+func atOnce() time.Duration { return 0 }
+
+func (g *Gateway) replyPace() time.Duration {
+	budget := replyBudget
+	if g.lanes.reads.Len() > cohortWaiters {
+		budget = yieldingReplyBudget
+	}
+	return budget / time.Duration(runtime.GOMAXPROCS(0))
+}
+
 func (g *Gateway) keepWaking(l *line) {
 	for {
 		s := g.now()
-		l.wake(replyBudget / time.Duration(runtime.GOMAXPROCS(0)))
+		l.wake(g.replyPace)
 		select {
 		case <-s.replaced:
 		case <-g.stopped:
-			l.wake(0)
+			l.wake(atOnce)
 			return
 		}
 	}

@@ -17,6 +17,6 @@ func TestALineForgetsThoseWhoLeftAndWakesThoseWhoStayed(t *testing.T) {
 	}
 	l.join(newBell(func() { woken = append(woken, "last") }))
 	require.Less(t, len(l.bells), 10)
-	l.wake(0)
+	l.wake(atOnce)
 	require.Equal(t, []string{"first", "last"}, woken)
 }

@@ -19,26 +19,35 @@ const (
 	maxAddressBytes = 90 // bech32m's limit
 )
 
-// answerBalance answers a plain read of a balance on the goroutine that reads its connection. That
-// is most of what wallets ask, and costs about what a refusal does, so it does not queue at the door.
-// It reports false for any other request, or any other outcome, and the route then deals with it.
-func (g *Gateway) answerBalance(s *h2.Stream) bool {
-	address, ok := strings.CutPrefix(s.Target, accountPrefix)
-	if !ok || s.Method != http.MethodGet || s.Length != 0 || len(address) > maxAddressBytes {
-		return false
+// plainBalance is a shortcut for most of what wallets ask. It returns the body of the reply to a read
+// of a balance that needs no proof, no wait and no refusal. For all else it returns nil, and the
+// routes deal with that.
+func (g *Gateway) plainBalance(method, target, seen string) []byte {
+	address, ok := strings.CutPrefix(target, accountPrefix)
+	if !ok || method != http.MethodGet || len(address) > maxAddressBytes {
+		return nil
 	}
-	began, seen := time.Now(), s.Header(seenField)
 	c, err := g.begin(context.Background(), seen)
 	if err != nil {
-		return false
+		return nil
 	}
-	c.givesUp = began // the whole connection would wait with it
+	c.givesUp = time.Unix(0, 0)
 	account, err := c.account(&accountInput{Address: address})
 	if err != nil {
-		return false
+		return nil
 	}
 	body, _ := json.Marshal(account) // it has only numbers and strings
-	body = append(body, '\n')
+	return append(body, '\n')
+}
+
+// answerBalance takes the shortcut on the goroutine that reads the stream's connection, and reports
+// whether it could. That costs about what a refusal does, so it does not queue at the door.
+func (g *Gateway) answerBalance(s *h2.Stream) bool {
+	began, seen := time.Now(), s.Header(seenField)
+	body := g.plainBalance(s.Method, s.Target, seen)
+	if body == nil {
+		return false
+	}
 	if !s.Reply(http.StatusOK, []hpack.HeaderField{
 		{Name: "date", Value: began.UTC().Format(http.TimeFormat)},
 		{Name: "content-type", Value: jsonType[0]},

@@ -15,16 +15,18 @@ func TestTheShortcutForBalancesAnswersAsTheRouteDoes(t *testing.T) {
 	s.eventually(func() bool { return s.now().tip.Height == 1 })
 	short := s.over(true)
 	compare := func(rest string, seen ...string) string {
-		want, got := s.get(accountPrefix+rest, seen...), short.get(accountPrefix+rest, seen...)
-		require.NotEmpty(t, got.header.Get("Date"))
+		want := s.get(accountPrefix+rest+"?proof=false", seen...) // only the route reads a query
 		want.header.Del("Date")
-		got.header.Del("Date")
-		require.Equal(t, want.header, got.header, rest)
-		require.Equal(t, string(want.body), string(got.body), rest)
-		return got.Code
+		for _, got := range []answer{s.get(accountPrefix+rest, seen...), short.get(accountPrefix+rest, seen...)} {
+			require.NotEmpty(t, got.header.Get("Date"))
+			got.header.Del("Date")
+			require.Equal(t, want.header, got.header, rest)
+			require.Equal(t, string(want.body), string(got.body), rest)
+		}
+		return want.Code
 	}
 	account := key(0).String()
-	for _, rest := range []string{account, key(1).Address(), key(1000).String(), account + "?x"} {
+	for _, rest := range []string{account, key(1).Address(), key(1000).String()} {
 		require.Empty(t, compare(rest))
 	}
 	require.Empty(t, compare(account, s.now().token.String()))
