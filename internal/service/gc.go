@@ -14,6 +14,9 @@ import (
 const (
 	minHeadroomBytes = 64 << 20
 	maxHeadroomBytes = 512 << 20
+	// While the collector walks thousands of stacks, every goroutine that allocates has to help it,
+	// and requests stall. So a gateway with that many HTTP/1.1 connections collects less often.
+	headroomPerStackByte = 16
 )
 
 // paceCollector keeps the headroom within its bounds, unless the operator has
@@ -22,13 +25,13 @@ func paceCollector(ctx context.Context) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
 	ticker := time.NewTicker(time.Second)
 	defer ticker.Stop()
 	for percent := 100; ; {
 		metrics.Read(live)
 		// A new setting stops the world, so small changes are not worth it.
-		if wanted := collectorPercent(live[0].Value.Uint64()); 4*wanted < 3*percent || 3*wanted > 4*percent {
+		if wanted := collectorPercent(live[0].Value.Uint64(), live[1].Value.Uint64()); 4*wanted < 3*percent || 3*wanted > 4*percent {
 			percent = wanted
 			debug.SetGCPercent(percent)
 		}
@@ -40,7 +43,7 @@ func paceCollector(ctx context.Context) {
 	}
 }
 
-func collectorPercent(liveBytes uint64) int {
+func collectorPercent(liveBytes, stackBytes uint64) int {
 	liveBytes = max(liveBytes, minHeadroomBytes/8)
-	return int(max(100*min(max(liveBytes, minHeadroomBytes), maxHeadroomBytes)/liveBytes, 1))
+	return int(max(100*min(max(liveBytes, headroomPerStackByte*stackBytes, minHeadroomBytes), maxHeadroomBytes)/liveBytes, 1))
 }

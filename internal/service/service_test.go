@@ -148,9 +148,11 @@ func TestARunningSignerKeepsOthersOffItsDataAndItsVotes(t *testing.T) {
 
 func TestTheCollectorsHeadroomStaysWithinItsBounds(t *testing.T) {
 	for _, live := range []uint64{8 << 20, 200 << 20, 3 << 30} {
-		headroom := live * uint64(collectorPercent(live)) / 100
-		require.GreaterOrEqual(t, headroom, uint64(minHeadroomBytes))
-		require.LessOrEqual(t, headroom, uint64(maxHeadroomBytes))
+		for _, stacks := range []uint64{0, 1 << 30} {
+			headroom := live * uint64(collectorPercent(live, stacks)) / 100
+			require.GreaterOrEqual(t, headroom, uint64(minHeadroomBytes))
+			require.LessOrEqual(t, headroom, uint64(maxHeadroomBytes))
+		}
 	}
 }
 
