@@ -180,7 +180,7 @@ func (l *loop) show(state tenure.State) {
 		l.wantMembers()
 	}
 	if state.Mandate != before.Mandate && state.Mandate != nil {
-		l.entered(state.Mandate)
+		l.entered(state.Mandate, before.Mandate)
 	}
 	if m := state.Mandate; l.outbox != nil && m != nil && (m != before.Mandate || state.Heir != before.Heir) {
 		l.outbox.Direct(m.Turn, m.Producer().Key, state.Heir)
@@ -190,12 +190,12 @@ func (l *loop) show(state tenure.State) {
 	}
 }
 
-func (n *Node) entered(m *ledger.Mandate) {
+func (n *Node) entered(m, former *ledger.Mandate) {
 	producer := m.Producer().Key
-	switch n.config.Role {
-	case Producer:
-		n.builder.Entered(m)
-	case Signer:
+	switch {
+	case n.config.Role == Producer && m.Cause == ledger.CauseStuck && former != nil:
+		n.builder.Stuck(former.Producer().Key)
+	case n.config.Role == Signer:
 		n.watchlist.Direct(m.Turn, producer)
 	}
 	n.checkMandate(m)

@@ -16,9 +16,12 @@ import (
 )
 
 const (
-	chunkPeriod     = 50 * time.Millisecond
-	chunksPerPeriod = 2 // paces a backlog, so that it does not overflow the queues to the relays
-	spareChunks     = 8 // at the end of a stream, kept for restarts
+	chunkPeriod = 50 * time.Millisecond
+	// Each chunk goes down a different tree. Small ones so spread a backlog over every link, where
+	// large ones would queue on a few whose TCP windows have never had to carry so much.
+	chunkBytes      = 48 << 10
+	chunksPerPeriod = 40 // paces a backlog, so that it does not overflow the queues to the relays
+	spareChunks     = 8  // at the end of a stream, kept for restarts
 )
 
 // A Builder fills, streams and seals a producer's blocks. Its orders never block, so the rules
@@ -92,11 +95,9 @@ func (b *Builder) Committed(block *ledger.Block) {
 	b.order(func() { b.window.signed(len(block.Transfers), time.Since(block.Time())) })
 }
 
-// Entered narrows the window if the last turn's block could not be signed in time.
-func (b *Builder) Entered(mandate *ledger.Mandate) {
-	if mandate.Cause == ledger.CauseStuck {
-		b.order(func() { b.window.stuck(time.Now()) })
-	}
+// Stuck narrows the window, because a producer could not get its block signed in time.
+func (b *Builder) Stuck(producer ledger.Key) {
+	b.order(func() { b.window.stuck(producer, time.Now()) })
 }
 
 // Run works until ctx ends or the disk fails.
@@ -160,11 +161,11 @@ func (b *Builder) fill(tip *ledger.Tip) {
 	b.mu.Lock()
 	limit := b.window.limit(id, tip.Signers) - f.voided
 	b.mu.Unlock()
-	if f.chunks >= relay.MaxChunks-spareChunks {
+	if f.chunks >= relay.MaxChunks-chunksPerPeriod-spareChunks {
 		limit = 0 // only a long stall gets here; the rest waits for the next block
 	}
 	for range chunksPerPeriod {
-		taken := b.pool.Take(f.draft, max(limit-len(f.transfers), 0), min(maxBytes-f.bytes, relay.MaxChunkBytes-1))
+		taken := b.pool.Take(f.draft, max(limit-len(f.transfers), 0), min(maxBytes-f.bytes, chunkBytes))
 		if len(taken) == 0 && !f.restart {
 			return
 		}
@@ -172,7 +173,7 @@ func (b *Builder) fill(tip *ledger.Tip) {
 		b.relay.Publish(id, f.chunks, payload, false)
 		f.chunks, f.restart, f.bytes = f.chunks+1, false, f.bytes+len(payload)-1
 		f.transfers, f.leaves = append(f.transfers, taken...), append(f.leaves, ledger.TransferLeaves(taken)...)
-		if len(payload) < relay.MaxChunkBytes-ledger.MaxTransferBytes {
+		if len(payload) <= chunkBytes-ledger.MaxTransferBytes {
 			return
 		}
 	}

@@ -47,6 +47,7 @@ type window struct {
 	stream  relay.Stream
 	checked map[ledger.Key]int // by signer
 	stuckAt time.Time
+	stuckBy ledger.Key // since the last block
 }
 
 func newWindow() window { return window{size: restingWindow, checked: map[ledger.Key]int{}} }
@@ -81,6 +82,7 @@ func (w *window) limit(stream relay.Stream, signers *ledger.SignerSet) int {
 
 // signed learns from a block, whoever made it.
 func (w *window) signed(transfers int, took time.Duration) {
+	w.stuckBy = ledger.Key{}
 	switch {
 	case took <= quickSigning:
 		w.size = max(min(2*w.size, restingWindow), transfers/3)
@@ -89,11 +91,11 @@ func (w *window) signed(transfers int, took time.Duration) {
 	}
 }
 
-// stuck learns from a turn that could not get its block signed. When a partition heals, several
-// mandates come at once for what was one failure.
-func (w *window) stuck(now time.Time) {
-	if now.Sub(w.stuckAt) > slowSigning {
-		w.stuckAt = now
+// stuck learns from a turn that could not get its block signed. One failure counts once: several
+// mandates come together when a partition heals, and a liar may fail again and again on purpose.
+func (w *window) stuck(producer ledger.Key, now time.Time) {
+	if producer != w.stuckBy && now.Sub(w.stuckAt) > slowSigning {
+		w.stuckBy, w.stuckAt = producer, now
 		w.shrink()
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/relay"
+	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/ledgertest"
 )
 
@@ -41,11 +42,12 @@ func TestTheWindowClosesOnSlowBlocksAndOpensAgain(t *testing.T) {
 
 func TestAPartitionClosesTheWindowOnlyOnce(t *testing.T) {
 	w, healed := newWindow(), time.Now()
-	for range 3 {
-		w.stuck(healed)
+	for producer := range byte(3) {
+		w.stuck(ledger.Key{'p', producer}, healed)
 	}
+	w.stuck(ledger.Key{'p', 0}, healed.Add(2*time.Second))
 	w.signed(restingWindow, 30*time.Second)
 	require.Equal(t, restingWindow/2, w.size)
-	w.stuck(healed.Add(2 * time.Second))
+	w.stuck(ledger.Key{'p', 1}, healed.Add(4*time.Second))
 	require.Equal(t, restingWindow/4, w.size, "a turn that had its time and failed counts again")
 }
