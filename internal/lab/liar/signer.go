@@ -129,8 +129,26 @@ func (l *Liar) versionOf(offer ledger.Statement) (version int) {
 	return version
 }
 
+const (
+	plainVote = iota
+	forgedVote
+	doubleVote
+	treatments
+)
+
+// treatmentOf says how the ith peer is lied to. A peer that has caught a forgery stops
+// listening, so the first is sent none, and is always there to witness a double vote.
+func treatmentOf(i int, height uint64) uint64 {
+	if i == 0 {
+		return doubleVote
+	}
+	return (uint64(i) + height) % treatments
+}
+
+func compareKeys(a, b ledger.Key) int { return bytes.Compare(a[:], b[:]) }
+
 func (l *Liar) voteFor(lie *Lie, offer ledger.Statement) {
-	version := l.versionOf(offer)
+	version, peers := l.versionOf(offer), slices.SortedFunc(slices.Values(l.network.Connected()), compareKeys)
 	pledge, lock := offer, offer
 	pledge.Kind, lock.Kind = ledger.KindPledge, ledger.KindLock
 	for _, statement := range []ledger.Statement{pledge, lock, ledger.Signing(offer.Height, offer.Hash)} {
@@ -138,13 +156,13 @@ func (l *Liar) voteFor(lie *Lie, offer ledger.Statement) {
 		invented.Hash = ledger.LeafHash(statement.Hash[:])
 		vote, double := l.vote(statement), l.vote(invented)
 		forged := &tenure.Vote{Statement: statement, Signature: double.Signature}
-		for _, to := range l.network.Connected() {
-			switch treatment := (uint64(to[0]) + offer.Height) % 3; {
+		for i, to := range peers {
+			switch treatment := treatmentOf(i, offer.Height); {
 			case lie.colluding() && lie.sideOf(to) != version:
-			case lie.colluding() || treatment == 0:
+			case lie.colluding() || treatment == plainVote:
 				l.say(to, vote)
 				l.count(lie, "unchecked_votes")
-			case treatment == 1:
+			case treatment == forgedVote:
 				l.say(to, forged)
 				l.count(lie, "forged_votes")
 			default:
