@@ -53,8 +53,8 @@ func (a *auditor) openBase(ctx context.Context) (*baseTree, error) {
 	origin := a.Genesis.Base
 	first := &baseBlock{hash: origin.Header.Hash(), height: origin.Height, work: origin.Header.Work().Big(), ranking: a.Genesis.Ranking}
 	first.seed = first.hash
-	t := &baseTree{source: a.Base, genesis: a.Genesis, blocks: map[ledger.Hash]*baseBlock{first.hash: first}}
-	hash, err := a.Base.Tip(ctx)
+	t := &baseTree{source: persistent{a.Base}, genesis: a.Genesis, blocks: map[ledger.Hash]*baseBlock{first.hash: first}}
+	hash, err := t.source.Tip(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("read the base chain: %w", err)
 	}

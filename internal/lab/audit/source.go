@@ -5,9 +5,11 @@ import (
 	"context"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 
@@ -20,6 +22,27 @@ type BaseChain interface {
 	Tip(ctx context.Context) (ledger.Hash, error)
 	// Block returns a block of any fork, serialised as Bitcoin does.
 	Block(ctx context.Context, hash ledger.Hash) ([]byte, error)
+}
+
+// persistent asks again when a connection fails, since one lost request should not end a long audit.
+type persistent struct{ BaseChain }
+
+func (p persistent) Tip(ctx context.Context) (ledger.Hash, error) {
+	return persist(ctx, func() (ledger.Hash, error) { return p.BaseChain.Tip(ctx) })
+}
+
+func (p persistent) Block(ctx context.Context, hash ledger.Hash) ([]byte, error) {
+	return persist(ctx, func() ([]byte, error) { return p.BaseChain.Block(ctx, hash) })
+}
+
+func persist[T any](ctx context.Context, ask func() (T, error)) (T, error) {
+	const maxTries = 3
+	for try := 1; ; try++ {
+		reply, err := ask()
+		if !errors.As(err, new(*url.Error)) || try == maxTries || !sleep(ctx, pollEvery) {
+			return reply, err
+		}
+	}
 }
 
 // Simulator is the URL of a base chain that a devnet serves.
