@@ -12,6 +12,8 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
+	"syscall"
 	"time"
 
 	"github.com/btcsuite/btcd/wire/v2"
@@ -19,6 +21,7 @@ import (
 	"github.com/tallyport/quillway/internal/base/bitcoin"
 	"github.com/tallyport/quillway/internal/lab/child"
 	"github.com/tallyport/quillway/internal/lab/ports"
+	"github.com/tallyport/quillway/internal/wait"
 )
 
 // btcd is a tool dependency in a module file of its own, so that the product does not inherit its
@@ -30,10 +33,52 @@ var (
 	btcdSum []byte
 )
 
-const startTimeout = time.Minute
+const (
+	startTimeout = time.Minute
+	pollInterval = 50 * time.Millisecond
+)
 
 // Build returns the path of btcd in Go's build cache. The first call downloads and compiles it.
 func Build(ctx context.Context) (string, error) {
+	built.Lock()
+	defer built.Unlock()
+	if built.path != "" {
+		return built.path, nil
+	}
+	cache, err := lockBuildCache(ctx)
+	if err != nil {
+		return "", fmt.Errorf("building btcd, which needs the go command: %w", err)
+	}
+	defer cache.Close()
+	built.path, err = build(ctx)
+	return built.path, err
+}
+
+var built struct {
+	sync.Mutex
+	path string
+}
+
+// lockBuildCache makes processes take turns. Two that built btcd at once would do all the
+// work twice, and one could still be writing the cached program when the other starts it.
+func lockBuildCache(ctx context.Context) (*os.File, error) {
+	path, err := exec.CommandContext(ctx, "go", "env", "GOCACHE").Output()
+	if err != nil {
+		return nil, err
+	}
+	cache, err := os.Open(strings.TrimSpace(string(path)))
+	if err != nil {
+		return nil, err
+	}
+	for errors.Is(syscall.Flock(int(cache.Fd()), syscall.LOCK_EX|syscall.LOCK_NB), syscall.EWOULDBLOCK) {
+		if !wait.For(ctx, pollInterval) {
+			return nil, errors.Join(ctx.Err(), cache.Close())
+		}
+	}
+	return cache, nil
+}
+
+func build(ctx context.Context) (string, error) {
 	dir, err := os.MkdirTemp("", "quillway-btcd-")
 	if err != nil {
 		return "", err
@@ -45,9 +90,9 @@ func Build(ctx context.Context) (string, error) {
 	var path []byte
 	for range 2 { // a run that has to link names its own temporary file, and only the next one the cache's
 		var complaints bytes.Buffer
-		build := exec.CommandContext(ctx, "go", "tool", "-n", "btcd")
-		build.Dir, build.Env, build.Stderr = dir, append(os.Environ(), "GOWORK=off"), &complaints
-		if path, err = build.Output(); err != nil {
+		tool := exec.CommandContext(ctx, "go", "tool", "-n", "btcd")
+		tool.Dir, tool.Env, tool.Stderr = dir, append(os.Environ(), "GOWORK=off"), &complaints
+		if path, err = tool.Output(); err != nil {
 			return "", fmt.Errorf("building btcd, which needs the go command and its module proxy: %w\n%s", err, &complaints)
 		}
 	}
@@ -118,7 +163,7 @@ func (b *btcd) awaitRPC(ctx context.Context) error {
 			return fmt.Errorf("btcd did not answer; see %s: %w", b.logPath, ctx.Err())
 		case <-b.exited:
 			return b.exitError()
-		case <-time.After(50 * time.Millisecond):
+		case <-time.After(pollInterval):
 		}
 	}
 	return nil
