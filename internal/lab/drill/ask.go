@@ -15,11 +15,7 @@ const askTimeout = 10 * time.Second
 
 // call makes one request: a POST of body, or a GET if that is nil.
 func call(ctx context.Context, url string, body, reply any) error {
-	return callWithin(ctx, askTimeout, url, body, reply)
-}
-
-func callWithin(ctx context.Context, timeout time.Duration, url string, body, reply any) error {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	return web.Call(ctx, url, body, reply)
 }

@@ -3,6 +3,7 @@ package drill
 import (
 	"context"
 	"encoding/hex"
+	"errors"
 	"regexp"
 	"sync"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/tallyport/quillway/internal/lab/load"
 	"github.com/tallyport/quillway/internal/lab/web"
 	"github.com/tallyport/quillway/internal/pool"
+	"github.com/tallyport/quillway/internal/wait"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -79,8 +81,8 @@ func (r *Run) flood(gateway string) (map[string]int, error) {
 					payment.Nonce++
 					batch.Transfers = append(batch.Transfers, hex.EncodeToString(payment.Sign(chainID, key)))
 				}
-				var reply api.BatchReply
-				if err := callWithin(r.ctx, patience, gateway+"/v1/transfers/batch", batch, &reply); err != nil {
+				reply, err := postBatch(r.ctx, gateway, batch)
+				if err != nil {
 					return err
 				}
 				mu.Lock()
@@ -94,4 +96,18 @@ func (r *Run) flood(gateway string) (map[string]int, error) {
 	}
 	err := senders.Wait()
 	return answers, err
+}
+
+// postBatch comes back if a gateway that is short of CPU turns the whole request away. That
+// says nothing of its room for transfers, so only the answers to those are counted.
+func postBatch(ctx context.Context, gateway string, batch api.BatchRequest) (reply api.BatchReply, err error) {
+	const retryAfter = time.Second
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for {
+		err = web.Call(ctx, gateway+"/v1/transfers/batch", batch, &reply)
+		if !errors.Is(err, web.ErrOverloaded) || !wait.For(ctx, retryAfter) {
+			return reply, err
+		}
+	}
 }

@@ -5,12 +5,16 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 )
 
 const maxReplyBytes = 16 << 20
+
+// ErrOverloaded is in the error for a request that was turned away whole, to be sent again later.
+var ErrOverloaded = errors.New(http.StatusText(http.StatusTooManyRequests))
 
 // Call is Fetch for a reply in JSON.
 func Call(ctx context.Context, url string, body, reply any) error {
@@ -43,6 +47,9 @@ func Fetch(ctx context.Context, url string, body any) ([]byte, error) {
 	data, err := io.ReadAll(io.LimitReader(response.Body, maxReplyBytes))
 	if err != nil {
 		return nil, err
+	}
+	if response.StatusCode == http.StatusTooManyRequests {
+		return nil, fmt.Errorf("%s %s: %w: %.200s", method, url, ErrOverloaded, data)
 	}
 	if response.StatusCode >= http.StatusMultipleChoices {
 		return nil, fmt.Errorf("%s %s: %s: %.200s", method, url, response.Status, data)
