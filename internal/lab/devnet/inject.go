@@ -232,6 +232,17 @@ func (d *Devnet) Await(ctx context.Context, id int) (fault.Report, error) {
 	return f.report(), nil
 }
 
+// Latest brings a fault's report up to date. A producer's lie may have passed to another victim.
+func (d *Devnet) Latest(report fault.Report) fault.Report {
+	faults := d.faultsWith(report.ID)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if len(faults) == 1 {
+		return faults[0].report()
+	}
+	return report
+}
+
 // faultsWith gives the fault with this id, or for zero all that are in force.
 func (d *Devnet) faultsWith(id int) []*injection {
 	d.mu.Lock()

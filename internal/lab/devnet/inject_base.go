@@ -7,10 +7,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyport/quillway/internal/base/bitcoin"
 	"github.com/tallyport/quillway/internal/base/simchain"
 	"github.com/tallyport/quillway/internal/lab/control"
 	"github.com/tallyport/quillway/internal/lab/regtest"
 	"github.com/tallyport/quillway/internal/lab/rig"
+	"github.com/tallyport/quillway/ledger"
 )
 
 // untilLifted outlasts any fault.
@@ -22,6 +24,20 @@ func (d *Devnet) ControlBase(use func(simchain.Controller) error) error {
 		return nil, use(simchain.NewControl(socket))
 	})
 	return err
+}
+
+// BaseTip asks the base chain itself for its tip, which nodes may not have read yet.
+func (d *Devnet) BaseTip(ctx context.Context) (tip ledger.Hash, err error) {
+	manifest := d.Manifest()
+	if !manifest.Bitcoin {
+		_, tip, err = simchain.NewClient(manifest.Base, "lab").Tip(ctx, ledger.Hash{})
+		return tip, err
+	}
+	node, err := bitcoin.New(bitcoin.Config{URL: manifest.Base})
+	if err == nil {
+		_, tip, err = node.Tip(ctx, ledger.Hash{})
+	}
+	return tip, err
 }
 
 func (d *Devnet) summarise(f *injection, format string, values ...any) {

@@ -47,10 +47,15 @@ func silentProducer(r *Run) {
 }
 
 // replaced returns once the producer that a fault fell on has been passed over.
+// Which one that is, is settled only when the fault has done something.
 func (r *Run) replaced(f fault.Report) fault.Report {
+	r.Await("the "+f.Spec.Kind+" to take effect", func() bool { f = r.Net.Latest(f); return len(f.Counts) > 0 })
 	r.AwaitHandOff(f.Victims[0])
 	return f
 }
+
+// maxSettings bounds how often a scene is set, if hand-offs that a busy machine causes keep getting in its way.
+const maxSettings = 5
 
 // partitionIntervals makes a partition last 30 s.
 const partitionIntervals = 15
@@ -63,42 +68,56 @@ func equivocation(r *Run) {
 }
 
 func (r *Run) equivocateInPartition(split string, intervals int) {
-	partition, lie := r.lieAcrossPartition(split)
+	p := r.lieAcrossPartition(split, 0)
 	r.Sleep(intervals)
-	r.Stopped(lie)
-	r.Resume(partition, afterPartition)
-	r.awaitEvidence(r.Heal(lie).Victims[0])
+	r.Stopped(p.lie)
+	r.Resume(p.partition, afterPartition)
+	r.awaitEvidence(r.Heal(p.lie).Victims[0])
 }
+
+// A plot is an equivocating producer, a partition, and perhaps lying signers that reach both sides.
+type plot struct{ accomplices, partition, lie fault.Report }
 
 // lieAcrossPartition returns once the one producer that reaches both sides has equivocated.
 // A hand-off just as the faults begin gives the lie to another, and leaves an honest producer
 // to carry votes across, with which blocks are rightly signed. The scene is then set again.
-func (r *Run) lieAcrossPartition(split string) (partition, lie fault.Report) {
-	const maxSettings = 5
+func (r *Run) lieAcrossPartition(split string, accomplicesShare float64) (p plot) {
 	for range maxSettings {
-		halt := r.Steady()
-		partition = r.Inject("partition split=%s producer_side=all", split)
-		lie = r.Inject("equivocate")
-		r.Heal(halt)
-		r.awaitDeed(lie, "blocks_with_twins")
-		bridges := slices.DeleteFunc(r.named("producer"), func(name string) bool {
-			return slices.ContainsFunc(partition.Sides, func(side fault.Side) bool { return slices.Contains(side.Nodes, name) })
-		})
-		if r.Net.Statuses(r.ctx, bridges[0])[bridges[0]].Deeds[lie.ID]["blocks_with_twins"] > 0 {
-			return partition, lie
+		p = r.hatch(split, accomplicesShare)
+		bridge := slices.DeleteFunc(r.named("producer"), func(name string) bool {
+			return slices.ContainsFunc(p.partition.Sides, func(side fault.Side) bool { return slices.Contains(side.Nodes, name) })
+		})[0]
+		if p.lie.Victims[0] == bridge {
+			return p
 		}
-		r.Say("the liar is not %s, which reaches both sides", bridges[0])
-		r.Heal(partition)
-		r.Heal(lie)
+		r.Say("the liar is not %s, which reaches both sides", bridge)
+		r.Heal(p.partition)
+		r.Heal(p.lie)
+		if accomplicesShare > 0 {
+			r.lift(p.accomplices)
+		}
 	}
 	r.Prove(false, "in %d partitions, the liar never was the producer that reached both sides", maxSettings)
-	return partition, lie
+	return p
+}
+
+// hatch returns once some producer has equivocated. Accomplices are quiet, or
+// a forged vote just before the lie would make honest signers deaf to them.
+func (r *Run) hatch(split string, accomplicesShare float64) (p plot) {
+	halt, liars := r.Steady(), ""
+	if accomplicesShare > 0 {
+		p.accomplices, liars = r.Inject("lying_signers weight_share=%v quiet=true", accomplicesShare), "liars=all"
+	}
+	p.partition = r.Inject("partition split=%s producer_side=all %s", split, liars)
+	p.lie = r.Inject("equivocate")
+	r.Heal(halt)
+	p.lie = r.awaitDeed(p.lie, "blocks_with_twins")
+	return p
 }
 
 func (r *Run) equivocate(split string) {
 	halt := r.Steady()
-	lie := r.Inject("equivocate split=%s", split)
-	r.awaitDeed(lie, "blocks_with_twins")
+	lie := r.awaitDeed(r.Inject("equivocate split=%s", split), "blocks_with_twins")
 	r.awaitEvidence(lie.Victims[0])
 	r.Heal(r.replaced(lie))
 	r.Heal(halt)
@@ -130,50 +149,67 @@ func badBlock(r *Run) {
 }
 
 // reorgUntilTheWinnerLies returns once a reorg's winner has proposed a bad block.
-// A winner that is slow to see the new fork, or to take its turn, loses its chance
-// to lie, and with the base chain halted only another reorg gives anyone a new one.
+// A winner that is slow to see the new fork, or to take its turn, is passed over, and with
+// the base chain halted only another reorg gives anyone a new chance. Nothing else excuses it.
 func (r *Run) reorgUntilTheWinnerLies(lie fault.Report) {
-	const maxReorgs = 5
-	told := r.deeds(lie, "bad_blocks")
-	lied := func() bool { return r.deeds(lie, "bad_blocks") > told }
-	for range maxReorgs {
+	for range maxSettings {
 		orphaned := r.Status().Base.Hash
 		r.Inject("reorg depth=1")
+		var first api.Block
 		r.Await("a block on the new fork", func() bool {
 			status := r.Status()
-			return status.Base.Hash != orphaned && r.Block(status.Height).Turn.Base == status.Base.Hash
+			first = r.Block(status.Height)
+			return status.Base.Hash != orphaned && first.Turn.Base == status.Base.Hash
 		})
-		if lied() {
+		for parent := r.Block(first.Height - 1); parent.Turn.Base == first.Turn.Base; parent = r.Block(first.Height - 1) {
+			first = parent
+		}
+		r.Prove(first.Turn.Attempt > 0, "the reorg's winner made block %d, and it was signed", first.Height)
+		if r.deeds(lie, "bad_blocks_after_reorg") > 0 {
 			return
 		}
-		r.Say("the new fork has a block of attempt %d, and its winner has not lied", r.Block(r.Status().Height).Turn.Attempt)
+		r.Say("the reorg's winner was passed over before it lied, for attempt %d", first.Turn.Attempt)
 	}
-	r.Prove(lied(), "none of %d reorgs' winners left out the orphaned blocks", maxReorgs)
+	r.Prove(false, "none of %d reorgs' winners left out the orphaned blocks", maxSettings)
 }
 
 func censor(r *Run) {
-	const sender, within = 0, 20 * time.Second
 	r.Scene("one sender is left out", HandOff, func() {
 		halt := r.Steady()
-		lie := r.Inject("censor account=%d", sender)
-		payment := ledger.Payment{To: ledger.KeyOf(ledger.DevKey(sender + 1)), Amount: 1, Fee: r.Net.Genesis.MinFee}
-		request := api.SubmitRequest{Transfer: hex.EncodeToString(payment.Sign(r.Net.Genesis.ChainID(), ledger.DevKey(sender)))}
-		var result api.Result
-		sent := time.Now()
-		r.Must(call(r.ctx, r.Net.Manifest().Gateways[0]+"/v1/transfers", request, &result))
-		r.Await("the censored transfer to be confirmed", func() bool {
-			return call(r.ctx, r.Net.Manifest().Gateways[0]+"/v1/transfers/"+result.ID, nil, &result) == nil && result.Height > 0
-		})
-		r.Time("censored_wait", time.Since(sent), within)
-		lie = r.Heal(lie)
-		r.Prove(r.Block(result.Height).Producer != r.key(lie.Victims[0]), "the censor included the transfer itself")
+		for nonce := uint64(0); !r.censorOne(nonce); nonce++ {
+			r.Prove(nonce+1 < maxSettings, "%d times, the censor lost its turn before the transfer reached it", maxSettings)
+		}
 		r.Heal(halt)
 	})
 }
 
-// awaitDeed returns once a liar has told its lie.
-func (r *Run) awaitDeed(f fault.Report, deed string) {
-	r.Await("the liar's first "+deed, func() bool { return r.deeds(f, deed) > 0 })
+// censorOne gets a transfer past a censor. It reports false if a hand-off came before there was anything to censor.
+func (r *Run) censorOne(nonce uint64) bool {
+	const sender, within = 0, 20 * time.Second
+	lie := r.Inject("censor account=%d", sender)
+	payment := ledger.Payment{To: ledger.KeyOf(ledger.DevKey(sender + 1)), Amount: 1, Fee: r.Net.Genesis.MinFee, Nonce: nonce}
+	request := api.SubmitRequest{Transfer: hex.EncodeToString(payment.Sign(r.Net.Genesis.ChainID(), ledger.DevKey(sender)))}
+	var result api.Result
+	sent := time.Now()
+	r.Must(call(r.ctx, r.Net.Manifest().Gateways[0]+"/v1/transfers", request, &result))
+	r.Await("the censored transfer to be confirmed", func() bool {
+		return call(r.ctx, r.Net.Manifest().Gateways[0]+"/v1/transfers/"+result.ID, nil, &result) == nil && result.Height > 0
+	})
+	waited, includer := time.Since(sent), r.Block(result.Height).Producer
+	r.Prove(includer != r.key(lie.Victims[0]) || r.Net.Latest(lie).Victims[0] != lie.Victims[0], "the censor included the transfer itself")
+	if lie = r.lift(lie); len(lie.Counts) == 0 || includer == r.key(lie.Victims[0]) {
+		r.Say("a hand-off came before the transfer reached the censor")
+		return false
+	}
+	r.Time("censored_wait", waited, within)
+	return true
+}
+
+// awaitDeed returns once a liar has told its lie, and names that liar: until
+// then, a hand-off passes the lie on to the next producer.
+func (r *Run) awaitDeed(f fault.Report, deed string) fault.Report {
+	r.Await("the liar's first "+deed, func() bool { f = r.Net.Latest(f); return f.Counts[deed] > 0 })
+	return f
 }
 
 // deeds counts how often producers have told a fault's lie.

@@ -134,10 +134,17 @@ func (r *Run) reached(name string, share, asked float64) {
 
 // Heal ends a fault and returns its last report. A liar that never got to lie ends the script.
 func (r *Run) Heal(f fault.Report) fault.Report {
+	f = r.lift(f)
+	_, err := r.Net.Await(r.ctx, f.ID)
+	r.Must(err)
+	return f
+}
+
+// lift is Heal for a fault that may have come to nothing, in a scene that is then set again.
+func (r *Run) lift(f fault.Report) fault.Report {
 	_, err := r.Net.Inject(r.ctx, fault.Spec{Kind: "heal", ID: f.ID})
 	r.Must(err)
-	f, err = r.Net.Await(r.ctx, f.ID)
-	r.Must(err)
+	f = r.Net.Latest(f)
 	r.Say("%s has ended%s", f.Spec.Kind, describeCounts(f.Counts))
 	return f
 }
@@ -216,10 +223,18 @@ func (r *Run) AwaitHandOff(from string) {
 // is at work. Until the halt is healed, only a failure changes the producer.
 func (r *Run) Steady() (halt fault.Report) {
 	halt = r.Inject("halt_base")
+	tip, err := r.Net.BaseTip(r.ctx)
+	r.Must(err)
+	for _, gateway := range r.Net.Manifest().Gateways { // any of which Status may quote
+		r.Await(gateway+" to read the base tip", func() bool {
+			var status api.Status
+			return call(r.ctx, gateway+"/v1/status", nil, &status) != nil || status.Base.Hash == tip.String()
+		})
+	}
 	r.AwaitBlocks(1)
 	r.Await("a block in the base tip's tenure", func() bool {
 		status := r.Status()
-		return status.Turn.Base == status.Base.Hash && r.Block(status.Height).Turn == status.Turn
+		return status.Base.Hash == tip.String() && status.Turn.Base == status.Base.Hash && r.Block(status.Height).Turn == status.Turn
 	})
 	return halt
 }

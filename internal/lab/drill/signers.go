@@ -18,17 +18,12 @@ func init() {
 
 func lyingSigners(r *Run) {
 	r.Scene("39% back both versions across a partition", Outage, func() {
-		halt := r.Steady()
-		liars := r.Inject("lying_signers weight_share=0.39")
-		partition := r.Inject("partition split=0.5,0.5 producer_side=all liars=all")
-		lie := r.Inject("equivocate")
-		r.Heal(halt)
-		r.awaitDeed(lie, "blocks_with_twins")
+		p := r.lieAcrossPartition("0.5,0.5", 0.39)
 		r.Sleep(partitionIntervals / 2)
-		r.Heal(partition)
+		r.Heal(p.partition)
 		r.Sleep(2)
-		r.Heal(lie)
-		r.Prove(r.Heal(liars).Counts["unchecked_votes"] > 0, "the liars cast no vote")
+		r.Heal(p.lie)
+		r.Prove(r.Heal(p.accomplices).Counts["unchecked_votes"] > 0, "the liars cast no vote")
 	})
 	r.Scene("30% send bad votes and bad relays", Unnoticed, func() {
 		liars := r.Inject("lying_signers weight_share=0.3")

@@ -28,6 +28,7 @@ type producerState struct {
 type plot struct {
 	lie      *Lie
 	honest   ledger.Statement
+	byReorg  bool         // the host won its turn in a reorg
 	versions []version    // nil while they are being forged
 	waiting  []ledger.Key // for the versions
 }
@@ -72,12 +73,15 @@ func (l *Liar) replace(to ledger.Key, p *tenure.Proposal) bool {
 	state, statement := &l.producer, p.Statement()
 	i := slices.IndexFunc(state.plots, func(plot *plot) bool { return plot.honest == statement })
 	if i < 0 {
+		if state.honest != statement && l.cannotTellYet(p) {
+			return true // the host will repeat it
+		}
 		lie := l.lieAbout(p)
 		if lie == nil {
 			state.honest = statement
 			return false
 		}
-		state.plots = append(state.plots[max(len(state.plots)+1-maxPlots, 0):], &plot{lie: lie, honest: statement})
+		state.plots = append(state.plots[max(len(state.plots)+1-maxPlots, 0):], &plot{lie: lie, honest: statement, byReorg: l.wonByReorg(p)})
 		i = len(state.plots) - 1
 		go l.hatch(state.plots[i], p)
 	}
@@ -102,6 +106,12 @@ func (l *Liar) wonByReorg(p *tenure.Proposal) bool {
 	return p.Mandate.Turn.Attempt == 0 && last != nil && last.Turn.Base != p.Mandate.Turn.Base && !l.fork().Contains(last.Turn.Base)
 }
 
+// cannotTellYet reports whether a lie waits for a reorg, and the host has won a base block that it has not read.
+func (l *Liar) cannotTellYet(p *tenure.Proposal) bool {
+	lie, turn := l.lie("bad_block"), p.Mandate.Turn
+	return lie != nil && lie.OnlyAfterReorg && turn.Attempt == 0 && l.fork().Tip().Work.Compare(turn.Work) < 0
+}
+
 // hatch forges a plot's versions and sends them. If the chain moves on first,
 // nobody needs them.
 func (l *Liar) hatch(plot *plot, p *tenure.Proposal) {
@@ -123,6 +133,9 @@ func (l *Liar) hatch(plot *plot, p *tenure.Proposal) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.did(plot.lie, deed)
+	if plot.byReorg && plot.lie.Kind == "bad_block" {
+		l.did(plot.lie, "bad_blocks_after_reorg")
+	}
 	plot.versions = versions
 	for _, to := range plot.waiting {
 		l.sendVersions(plot, to)
