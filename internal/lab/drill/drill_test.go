@@ -1,8 +1,11 @@
 package drill
 
 import (
+	"flag"
 	"fmt"
+	"runtime"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -13,7 +16,13 @@ import (
 	"github.com/tallyport/quillway/internal/lab/load"
 )
 
-func TestMain(m *testing.M) { devnettest.Main(m) }
+// A drill mostly waits for blocks, so even two cores can play four at once. A -parallel flag still has the last word.
+func TestMain(m *testing.M) {
+	if err := flag.Set("test.parallel", strconv.Itoa(max(4, runtime.GOMAXPROCS(0)))); err != nil {
+		panic(err)
+	}
+	devnettest.Main(m)
+}
 
 // small fits a drill on a busy laptop.
 func small(t *testing.T, d *Drill) Config {
@@ -51,7 +60,7 @@ func TestABlockSignedInAnOutageIsAViolation(t *testing.T) {
 	t.Parallel()
 	d := &Drill{Name: "mistaken", Script: func(r *Run) {
 		kill := r.Inject("kill count=1") // which leaves a quorum
-		r.AwaitBlocks(3)
+		r.Await("a block sealed since the kill", func() bool { return int64(r.Status().TimeMs) > kill.BeganMs })
 		r.Stopped(kill)
 	}}
 	report, err := d.Run(t.Context(), small(t, d))
