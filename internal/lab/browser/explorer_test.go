@@ -70,19 +70,15 @@ func TestThePictureShowsAHandOffAndAReorgWithItsAdoption(t *testing.T) {
 	v.seeExactly("h1 .badge", "final")
 }
 
-// awaitSettledTenure returns the height once several blocks in a row are of the base tip's tenure. A producer
+// awaitSettledTenure returns the height once a block is of the halted base tip's tenure. A producer
 // that falls silent as its tenure is ending is replaced by the next winner, which is no hand-off.
 func (v *visitor) awaitSettledTenure() (height uint64) {
 	v.t.Helper()
-	const settledBlocks = 4 // by when the gateway has read the last base block too
-	since := ask[api.Status](v, "/v1/status")
+	tip, err := v.network.BaseTip(v.t.Context())
+	require.NoError(v.t, err)
 	require.Eventually(v.t, func() bool {
-		now := ask[api.Status](v, "/v1/status")
-		if now.Turn != since.Turn || now.Turn.Base != now.Base.Hash {
-			since = now
-		}
-		height = now.Height
-		return height >= since.Height+settledBlocks
+		height = ask[api.Status](v, "/v1/status").Height
+		return ask[api.Block](v, fmt.Sprint("/v1/blocks/", height)).Turn.Base == tip.String()
 	}, devnettest.Patience, 25*time.Millisecond)
 	return height
 }
@@ -163,8 +159,9 @@ func TestLiesAlarmsAndOutagesAreShown(t *testing.T) {
 	v := visit(t)
 	v.open("evidence")
 	v.see(".empty", "Nobody has been caught lying")
-	v.inject(fault.Spec{Kind: "equivocate", Split: []float64{0.5, 0.5}, ForMs: 5000})
+	lie := v.inject(fault.Spec{Kind: "equivocate", Split: []float64{0.5, 0.5}})
 	v.seeExactly(".card h2", "Two proposals in one turn")
+	v.inject(fault.Spec{Kind: "heal", ID: lie.ID})
 	v.see(`.facts [href$="`+ask[api.EvidenceList](v, "/v1/evidence").Evidence[0].Convicted[0]+`"]`, "")
 
 	v.open("")

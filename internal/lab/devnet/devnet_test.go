@@ -29,6 +29,9 @@ import (
 
 func TestMain(m *testing.M) { devnettest.Main(m) }
 
+// maxSettings bounds how often a scene is set, if hand-offs that a busy machine causes keep getting in its way.
+const maxSettings = 5
+
 // A bench is a devnet under test.
 type bench struct {
 	*devnet.Devnet
@@ -174,10 +177,12 @@ func TestOldBlocksOutliveTheDisksOfEveryGateway(t *testing.T) {
 	const signersHaveDropped = 150 // two snapshots, 64 blocks apart, and both final
 	b := newBench(t, devnet.Options{BlockInterval: 50 * time.Millisecond, BaseInterval: 300 * time.Millisecond})
 	b.underLoad(0, func() {
-		b.await("signers to drop the first blocks", func() bool {
-			var status api.Status
-			return json.Unmarshal([]byte(b.get("gateway-0", "/v1/status")), &status) == nil && status.FinalHeight > signersHaveDropped
-		})
+		for status := (api.Status{}); status.FinalHeight <= signersHaveDropped; { // however long that takes on this machine
+			before := status.FinalHeight
+			b.await("another block to be final", func() bool {
+				return json.Unmarshal([]byte(b.get("gateway-0", "/v1/status")), &status) == nil && status.FinalHeight > before
+			})
+		}
 		b.inject("wipe role=gateway count=2")
 		b.awaitReady()
 	})
@@ -237,59 +242,67 @@ func TestBlocksFlowBesideLyingSigners(t *testing.T) {
 	})
 }
 
-// lieAcrossPartition reports whether the producer that reaches both sides has
-// equivocated. If a hand-off came first, it lifts both faults.
-func (b bench) lieAcrossPartition() bool {
+// forks attacks a new devnet with 40% of liars, and reports whether its two honest signers signed
+// different blocks at one height. It gives up only if a hand-off takes the turn from the
+// producer that reaches both sides, and no devnet can be used again after that: the liars' hosts sit out.
+func forks(t *testing.T) bool {
+	b := newBench(t, devnet.Options{Weights: []uint64{30, 30, 20, 20}, BaseInterval: time.Hour})
+	defer func() { require.NoError(t, b.Stop()) }()
+	b.inject("lying_signers nodes=signer-2,signer-3 quiet=true")
 	partition := b.inject("partition producer_side=all liars=all")
-	lie := b.inject("equivocate")
-	liar := lie.Victims[0]
-	if !slices.ContainsFunc(partition.Sides, func(side fault.Side) bool { return slices.Contains(side.Nodes, liar) }) {
-		lied := func() bool { return b.Statuses(b.ctx, liar)[liar].Deeds[lie.ID]["blocks_with_twins"] > 0 }
-		b.await("the lie or a hand-off", func() bool { return lied() || b.Acting(b.ctx) != liar })
-		if lied() {
-			return true
-		}
+	liar := b.inject("equivocate").Victims[0]
+	if slices.ContainsFunc(partition.Sides, func(side fault.Side) bool { return slices.Contains(side.Nodes, liar) }) {
+		return false
 	}
-	b.heal(partition)
-	_, err := b.Inject(b.ctx, fault.Spec{Kind: "heal", ID: lie.ID})
-	require.NoError(b.t, err)
-	_, _ = b.Await(b.ctx, lie.ID) // it may have had no chance
-	b.awaitReady()
-	return false
+	forked := func() bool {
+		left, _ := rig.ReadSigned(devnet.RigFolder(b.Dir, "signer-0"))
+		right, _ := rig.ReadSigned(devnet.RigFolder(b.Dir, "signer-1"))
+		return slices.ContainsFunc(left, func(l rig.Signature) bool {
+			return slices.ContainsFunc(right, func(r rig.Signature) bool { return l.Height == r.Height && l.Hash != r.Hash })
+		})
+	}
+	b.await("a fork or a hand-off", func() bool { return forked() || b.Acting(b.ctx) != liar })
+	return forked()
 }
 
 // The drills show that 39% of liars cannot fork the chain. That means something
 // only because the same attack, with one point more, does.
 func TestTheLiarsAreStrongEnoughToForkTheChainAtFortyPercent(t *testing.T) {
 	t.Parallel()
-	b := newBench(t, devnet.Options{Weights: []uint64{30, 30, 20, 20}, BaseInterval: time.Hour})
-	b.inject("lying_signers nodes=signer-2,signer-3 quiet=true")
-	const maxSettings = 5
-	for setting := 1; !b.lieAcrossPartition(); setting++ {
-		require.Less(t, setting, maxSettings, "the liar never was the producer that reached both sides")
+	for setting := 1; !forks(t); setting++ {
+		t.Log("a hand-off came before any fork")
+		require.Less(t, setting, maxSettings)
 	}
-	b.await("the two honest signers to sign different blocks at one height", func() bool {
-		left, _ := rig.ReadSigned(devnet.RigFolder(b.Dir, "signer-0"))
-		right, _ := rig.ReadSigned(devnet.RigFolder(b.Dir, "signer-1"))
-		return slices.ContainsFunc(left, func(l rig.Signature) bool {
-			return slices.ContainsFunc(right, func(r rig.Signature) bool { return l.Height == r.Height && l.Hash != r.Hash })
-		})
-	})
 }
 
 func TestACensoredSenderGetsThroughByAHandOff(t *testing.T) {
 	t.Parallel()
 	b := newBench(t, devnet.Options{Gateways: 1, BaseInterval: time.Hour})
-	report := b.inject("censor account=5")
-	transfer := ledger.Payment{Amount: 1}.Sign(b.Genesis.ChainID(), ledger.DevKey(5))
+	// A busy machine may hand off by itself before the transfer reaches the censor.
+	for nonce := uint64(0); ; nonce++ {
+		require.Less(t, nonce, uint64(maxSettings), "no censor ever saw a transfer")
+		report := b.inject("censor account=5")
+		includer := b.confirm(ledger.Payment{Amount: 1, Nonce: nonce}.Sign(b.Genesis.ChainID(), ledger.DevKey(5))).Producer
+		_, err := b.Inject(b.ctx, fault.Spec{Kind: "heal", ID: report.ID})
+		require.NoError(t, err)
+		if b.Latest(report).Counts["transfers_dropped"] > 0 {
+			return
+		}
+		require.NotEqual(t, b.node(report.Victims[0]).Key, includer, "the censor dropped nothing, and kept its turn")
+	}
+}
+
+// confirm sends a transfer, and returns the block that holds it.
+func (b bench) confirm(transfer ledger.Transfer) (block api.Block) {
 	response, err := http.Post(b.node("gateway-0").URL+"/v1/transfers?wait=confirmed&timeout="+devnettest.Patience.String(),
 		"application/json", strings.NewReader(fmt.Sprintf(`{"transfer": "%x"}`, []byte(transfer))))
-	require.NoError(t, err)
+	require.NoError(b.t, err)
 	defer response.Body.Close()
 	var result api.Result
-	require.NoError(t, json.NewDecoder(response.Body).Decode(&result))
-	require.NotZero(t, result.Height)
-	require.Positive(t, b.heal(report).Counts["transfers_dropped"])
+	require.NoError(b.t, json.NewDecoder(response.Body).Decode(&result))
+	require.NotZero(b.t, result.Height)
+	require.NoError(b.t, json.Unmarshal([]byte(b.get("gateway-0", fmt.Sprint("/v1/blocks/", result.Height))), &block))
+	return block
 }
 
 func TestAVictimOfOverlappingFaultsStaysDownUntilTheLastEnds(t *testing.T) {

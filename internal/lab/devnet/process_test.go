@@ -52,6 +52,7 @@ func TestNoNodeOutlivesItsDevnet(t *testing.T) {
 			t.Parallel()
 			dir := filepath.Join(t.TempDir(), strings.Repeat("longer-than-a-socket-address-", 4))
 			command := exec.CommandContext(t.Context(), devnettest.Program(t), "devnet", "--dir", dir, "--signers", "1", "--producers", "1", "--gateways", "1")
+			command.Env = append(os.Environ(), "HOME="+dir, "XDG_CACHE_HOME="+dir) // or wallet commands would take it for the user's own
 			require.NoError(t, command.Start())
 			manifest := awaitManifest(t, dir)
 			_, err := fault.Inject(t.Context(), dir, fault.Spec{Kind: "pause", Role: "gateway"})
@@ -75,7 +76,7 @@ func TestTheDemoLeavesNothingAfterCtrlC(t *testing.T) {
 	for lines := bufio.NewScanner(out); !strings.Contains(lines.Text(), "Alice pays"); {
 		require.True(t, lines.Scan())
 	}
-	dirs, err := filepath.Glob(filepath.Join(temp, "*"))
+	dirs, err := filepath.Glob(filepath.Join(temp, "quillway-demo-*"))
 	require.NoError(t, err)
 	manifest := awaitManifest(t, dirs[0])
 
