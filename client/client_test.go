@@ -214,7 +214,7 @@ func falseConfirmation(r *rig, me uint64) {
 		ctx, cancel := context.WithCancel(r.ctx)
 		liar := r.front(saying(map[string]any{"/batch": results(api.Result{Status: api.Final, Height: other.Height}), "/receipt": receipt}))
 		honest := r.front(endingAtAPost(cancel))
-		require.Equal(r, client.Pending, must(r.connect(liar, honest).Submit(ctx, []ledger.Transfer{transfer}, plainly))[0].Status)
+		require.Equal(r, client.Pending, must(r.connectPatiently(liar, honest).Submit(ctx, []ledger.Transfer{transfer}, plainly))[0].Status)
 		cancel()
 	}
 }
@@ -232,7 +232,7 @@ func falseBlock(r *rig, me uint64) {
 	defer cancel()
 	lie := saying(map[string]any{"/batch": claims, fmt.Sprint("/blocks/", paid.Height): block})
 	honest := r.front(endingAtAPost(cancel))
-	outcomes := must(r.connect(r.front(lie), honest).Submit(ctx, append(transfers, paid.Transfer), plainly))
+	outcomes := must(r.connectPatiently(r.front(lie), honest).Submit(ctx, append(transfers, paid.Transfer), plainly))
 	require.True(r, outcomes[50].Paid())
 	require.False(r, slices.ContainsFunc(outcomes[:50], client.Outcome.Paid))
 }

@@ -40,7 +40,17 @@ func newRig(t *testing.T, network *devnet.Devnet) *rig {
 }
 
 func (r *rig) connect(gateways ...string) *client.Client {
-	c, err := client.New(client.Config{Gateways: gateways, Genesis: r.Genesis, Patience: time.Second})
+	return r.connectWith(time.Second, gateways...)
+}
+
+// connectPatiently is for a test that counts on the client hearing each reply. If it
+// gave up on a slow one, it would post again without having been told the lie.
+func (r *rig) connectPatiently(gateways ...string) *client.Client {
+	return r.connectWith(30*time.Second, gateways...)
+}
+
+func (r *rig) connectWith(patience time.Duration, gateways ...string) *client.Client {
+	c, err := client.New(client.Config{Gateways: gateways, Genesis: r.Genesis, Patience: patience})
 	require.NoError(r, err)
 	return c
 }
@@ -119,7 +129,7 @@ func (r *rig) timingOut(n int, play trick) (*client.Client, context.Context) {
 	ctx, cancel := context.WithCancel(r.ctx)
 	r.Cleanup(cancel)
 	posts := make(chan struct{}, n-1)
-	return r.connect(r.front(func(w http.ResponseWriter, request *http.Request, gateway http.Handler) bool {
+	return r.connectPatiently(r.front(func(w http.ResponseWriter, request *http.Request, gateway http.Handler) bool {
 		if request.Method == http.MethodPost {
 			select {
 			case posts <- struct{}{}:

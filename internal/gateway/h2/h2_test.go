@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -209,17 +210,19 @@ func TestSendingPastAWindowIsRefused(t *testing.T) {
 }
 
 func TestSlowClientsRunOutOfTime(t *testing.T) {
-	config := generous()
-	config.BodyTimeout, config.WriteTimeout, config.IdleTimeout = time.Millisecond, time.Second, time.Second
-	r := dialRaw(t, config, starting(func(w http.ResponseWriter, r *http.Request) {
-		_, err := io.ReadAll(r.Body)
-		_, _ = io.WriteString(w, err.Error())
-	}))
-	require.NoError(t, r.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize}))
-	require.NoError(t, writeRequest(r.Framer, 1, false))
-	require.Equal(t, http2.ErrCodeCancel, next[*http2.RSTStreamFrame](t, r).ErrCode, "it sent no body, and took no reply")
-	require.Equal(t, http2.ErrCodeNo, next[*http2.GoAwayFrame](t, r).ErrCode)
-	<-r.ended
+	synctest.Test(t, func(t *testing.T) {
+		config := generous()
+		config.BodyTimeout, config.WriteTimeout, config.IdleTimeout = time.Millisecond, time.Second, time.Second
+		r := dialRaw(t, config, starting(func(w http.ResponseWriter, r *http.Request) {
+			_, err := io.ReadAll(r.Body)
+			_, _ = io.WriteString(w, err.Error())
+		}))
+		require.NoError(t, r.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize}))
+		require.NoError(t, writeRequest(r.Framer, 1, false))
+		require.Equal(t, http2.ErrCodeCancel, next[*http2.RSTStreamFrame](t, r).ErrCode, "it sent no body, and took no reply")
+		require.Equal(t, http2.ErrCodeNo, next[*http2.GoAwayFrame](t, r).ErrCode)
+		<-r.ended
+	})
 }
 
 func FuzzServe(f *testing.F) {

@@ -120,7 +120,7 @@ func (n *fakeNetwork) gateway(t *testing.T, interfere func(*http.Request) *api.P
 	server.Config.Protocols = new(http.Protocols)
 	server.Config.Protocols.SetHTTP1(true)
 	server.Config.Protocols.SetUnencryptedHTTP2(true)
-	server.Config.ReadHeaderTimeout = time.Second
+	server.Config.ReadHeaderTimeout = time.Minute
 	server.Start()
 	t.Cleanup(server.Close)
 	return server

@@ -48,7 +48,9 @@ function tricked(trick: Trick = () => undefined, timesOutAtPost = Infinity) {
     const { origin, pathname } = new URL(String(url));
     return (origin === gateways[0] && !timeout.signal.aborted && (await trick(pathname, forward))) || forward();
   };
-  return { client: new Client({ gateways, genesis, patienceMs: 1000, fetch: front }), signal: timeout.signal };
+  // If it gave up on a slow reply, it would use up a post without having heard the trick.
+  const patienceMs = timesOutAtPost === Infinity ? 1000 : 30_000;
+  return { client: new Client({ gateways, genesis, patienceMs, fetch: front }), signal: timeout.signal };
 }
 
 async function holds(address: string, balance: bigint, nonce: number, last?: Outcome): Promise<void> {

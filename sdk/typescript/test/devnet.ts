@@ -36,7 +36,7 @@ export async function startDevnet() {
   child.stderr.on("data", (chunk) => (log += chunk));
   process.on("exit", () => child.kill());
   while (!existsSync(join(dir, "devnet.json"))) {
-    if (child.exitCode !== null) throw new Error(`the devnet did not start: ${log}`);
+    if ((child.exitCode ?? child.signalCode) !== null) throw new Error(`the devnet did not start: ${log}`);
     await sleep(50);
   }
   const gateways: [string, string] = JSON.parse(readFileSync(join(dir, "devnet.json"), "utf8")).gateways;
@@ -51,7 +51,7 @@ export async function startDevnet() {
     async stop() {
       child.kill();
       await exited;
-      rmSync(dir, { recursive: true });
+      rmSync(dir, { recursive: true, maxRetries: 10 }); // Chromium's helpers may still be writing
       if (log.includes("a node died")) throw new Error(log);
     },
   };
