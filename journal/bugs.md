@@ -116,8 +116,23 @@
 - **On starved cores a flood got up to 558 handlers past the door,** where its test allows 250. There were two leaks, and I had dismissed
   each because closing it alone did not help. A new worker let one ticket in without waiting its turn, and handlers parked where the
   collector starts were not counted as ready to run. Requests now also need [a place](gateway-overload.md#places). `TestParkedHandlersDoNotLetAFloodIn`.
+- **A lying signer could go unconvicted for ever** (in the lab). It sent each peer a true, a forged and a double vote in turn, and a node
+  that catches a forgery stops listening. So the keys decided whether anyone heard a double vote first. One run of
+  `TestBlocksFlowBesideLyingSigners` failed, and 2 of 4 with every peer in step. One peer is now sent only double votes.
+- **Two drills proved less than they could.** The 39% scene of `lying-signers` did not check that the liar was the producer that reached
+  both sides, and its accomplices could lose their audience by forging before the lie. `bad-block` tried another reorg even when the winner
+  had made an honest block, as one did that led before it had read the new fork. Such a liar now waits, and an honest block fails the drill.
+- **The test that 40% can fork could not set its scene again.** It waited for the liars' hosts to be ready, and they rightly sit out.
+  Found by freezing nodes at random for up to 2 s. Each setting now has a new devnet.
+- **`junk-flood` took a busy gateway for a failure.** On starved cores the door turned a whole batch away, in 2 of 2 runs. It is now sent again.
+- **One lost request to the base chain ended an audit,** with 24 drills on four cores. `TestABaseChainThatHangsUpOnceIsAskedAgain`.
+- **Races found by reading the tests, and not seen to fail.** Drills took a gateway's word for the halted base tip, and waited on a lie's first
+  victim though it passes on at a hand-off. A hand-off could come before a censor saw its transfer. Clients that gave up on a reply after 1 s
+  used up the posts that their tests count. Every test built btcd for itself, and could start it while another was writing it.
+- **A client's test asked a gateway for a block that only the other had yet,** in 1 of 10 runs with nodes frozen at random. That cause is
+  inferred: its proxies all stand before the first gateway. It now waits for that one.
 
 ## Still open
 
-- **Two drills prove less than they could.** The 39% scene of `lying-signers` does not check that the lying producer is the one that
-  reaches both sides, as `equivocation` now does. `bad-block` tries another reorg even when the winner made an honest block.
+- **A producer's lie can come too late for any signer to look at it.** A producer that stalls for a second just as it lies is passed over
+  first, and tests that halt the base chain would then wait in vain for a conviction. This was found by reading; no run has shown it.
