@@ -221,6 +221,8 @@ func falseConfirmation(r *rig, me uint64) {
 
 func falseBlock(r *rig, me uint64) {
 	paid := r.submit(r.honest, r.sign(me, ledger.Payment{To: r.stranger(), Amount: 1}))
+	must(r.connect(r.gateways[0]).Receipt(r.ctx, paid.ID, client.Confirmed)) // both fronts stand before this one, which may lag
+
 	var transfers []ledger.Transfer // enough of them that the client asks for the block
 	claims := results(api.Result{Status: api.Confirmed, Height: paid.Height})
 	for nonce := range uint64(50) {
