@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"io"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -283,6 +284,21 @@ func TestOpeningBalancesCanComeFromAPeer(t *testing.T) {
 	require.EqualValues(t, 2, c.Tip().Height)
 	require.EqualValues(t, 3, c.Snapshots()[0].Pieces)
 	s.requireTrue(t, c)
+}
+
+func TestALargeDevOpeningIsDerivedOnlyOnce(t *testing.T) {
+	genesis, disk := ledgertest.NewSigners(0, 1).Genesis(), vfs.NewMem()
+	var err error
+	genesis.Opening, err = accounts.DevOpening(manyDevKeys+1, ledger.DevOpening{Keyed: manyDevKeys + 1, Balance: 1}, io.Discard)
+	require.NoError(t, err)
+	c, err := Open(Config{FS: disk, Dir: "chain", Genesis: genesis})
+	require.NoError(t, err)
+	require.NoError(t, c.writeWaiting(t.Context()))
+
+	c, err = Open(Config{FS: disk, Dir: "chain", Genesis: genesis, DeferOpening: true})
+	require.NoError(t, err)
+	require.False(t, c.NeedsSnapshot())
+	require.Equal(t, []uint64{0}, heightsOf(c.Snapshots()))
 }
 
 func TestTheOpeningIsNotDeferredOnceABlockIsHeld(t *testing.T) {

@@ -17,6 +17,10 @@ import (
 // replayAhead is how many blocks are read and checked while an earlier one is executed.
 const replayAhead = 4
 
+// manyDevKeys take a core over a second to derive. An opening with more is saved as a snapshot, so
+// that a restart before the first ordinary one does not derive them again.
+const manyDevKeys = 100_000
+
 var errOtherChain = errors.New("the data folder belongs to another chain; check the genesis file, or use an empty folder")
 
 // recover makes the view out of the best that the disk holds: the newest snapshot
@@ -142,11 +146,17 @@ func (c *Chain) loadOpening() (*accounts.State, error) {
 		return nil, nil
 	}
 	state, err := accounts.Derive(genesis.Opening.Accounts, *genesis.Opening.Dev, genesis.MinFee)
-	if err == nil && state.Root() != genesis.Opening.Root {
+	if err != nil {
+		return nil, err
+	}
+	if state.Root() != genesis.Opening.Root {
 		state.Close()
 		return nil, errors.New("the genesis's opening root does not match its devnet accounts")
 	}
-	return state, err
+	if genesis.Opening.Dev.Keyed > manyDevKeys {
+		c.snapshots.offer(genesisTrail(genesis), state)
+	}
+	return state, nil
 }
 
 // replay executes the blocks after a checkpoint for as far as they are intact,
