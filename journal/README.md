@@ -7,7 +7,7 @@ and audit found.
 | Agreeing | Chosen |
 |---|---|
 | [The rules as a machine](rules-as-a-machine.md) | A pure step that first learns and then acts, and cannot send before it saves. |
-| [Gathering votes](gathering-votes.md) | All to all, over gathering through the producer: 185 ms less across regions. |
+| [Gathering votes](gathering-votes.md) | Sixteen tellers, over all to all and over the producer alone; and what a forger costs. |
 | [Hand-off](hand-off.md) | Where its seconds go, and a shortcut that cost one of them. |
 | [The vote journal](vote-journal.md) | A serial number in every sector, so that one fsync tells a torn write from damage. |
 | [Changing the signers](changing-signers.md) | Proposals that are checked offline, and a roll call of the new set first. |

@@ -9,7 +9,7 @@ block to 70% of weight having them all. Dead or lying relays must cost little, a
 ## The two designs
 
 **The tree.** The producer cuts its peers into regions where their round trips differ most, and sends each chunk to
-18 signers, at least 3 in a region, different ones each time. Everyone else is the child of two relays of its region.
+18 signers ([now 15](#slack-for-the-producer)), at least 3 in a region, different ones each time. Everyone else is the child of two relays of its region.
 A node that has lacked a chunk for 15 ms asks a neighbour. An audience of up to 24 is served directly.
 
 **Shards.** The producer codes each chunk into 200 shards of which any 80 rebuild it (Leopard Reed-Solomon), signs their
@@ -72,6 +72,22 @@ carries 430 bytes of header, signature and Merkle path.
 
 What the tree costs: at 8 MB/s the producer sends 1.15 Gbit/s, so a 1 Gbit/s uplink cannot keep up, and there shards
 win clearly. The last three rows of the tree are for a block of one second; under lasting load they would grow.
+
+## Slack for the producer
+
+With 200 signers, 5 gateways and 3 producers at 2,000 transfers a second, the producers sent 19.8 times the transfers' bytes,
+which looked within the limit. With TLS, TCP, IP and Ethernet it was not. Beside 18 copies of each chunk, a whole status went to
+every peer four times a block. Now there are 15 copies, which is still three for each of five regions and adds no hop, and three of
+those statuses are bare certificates. With six regions, some get only two relays.
+
+| `bench/row scale`, alternately | 84a0c15 | [e2ef2e4](gathering-votes.md#tellers) |
+|---|---|---|
+| Frames | 19.70, 19.84, 19.94 | 16.17, 16.26, 16.07 |
+| With all framing | 22.36, 22.50, 22.74 | 18.34, 18.53, 18.27 |
+
+Framing is the kernel's count of bytes and segments for the producers' sockets, with 66 bytes for each segment and for
+each 1,448 bytes besides, which is the most that packets of 1,500 bytes could add. Heartbeats and certificates do not shrink with
+the load, so the multiple is larger at lower rates. The tables above are of 18 copies.
 
 ## Wrong guesses
 
