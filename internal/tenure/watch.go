@@ -1,6 +1,7 @@
 package tenure
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tallyport/quillway/ledger"
@@ -111,6 +112,13 @@ func (m *Machine) updateCause() bool {
 	return m.watch.cause != before
 }
 
+// blameless reports whether a producer is within reach, and has nothing held against it.
+func (m *Machine) blameless(p ledger.Producer) bool {
+	_, connected := m.findPeer(p.Key)
+	_, failed := m.watch.failed[p.Key]
+	return connected && !failed && !m.court.convicted[p.Key]
+}
+
 // findCause says why the current turn should end.
 func (m *Machine) findCause() ledger.Cause {
 	w := &m.watch
@@ -120,6 +128,9 @@ func (m *Machine) findCause() ledger.Cause {
 		return ledger.CauseSwitched
 	case w.fault != healthy:
 		return w.fault
+	case m.court.convicted[m.mandate.Producer().Key] && slices.ContainsFunc(m.mandate.Ranking, m.blameless):
+		// It can open a turn with readies from before it was caught, or by winning a base block.
+		return ledger.CauseEquivocated
 	case m.lead == nil && m.now.Sub(w.heardAt) > w.patient(m.timing.Silent):
 		return ledger.CauseSilent
 	case m.next.decided != nil || m.next.certified != nil:

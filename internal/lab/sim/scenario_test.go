@@ -177,6 +177,25 @@ func TestTwoBlocksForTwoHalvesCostOnlyTime(t *testing.T) {
 	require.Equal(t, liar.key, s.signers[0].disk.evidence[0].Author)
 }
 
+func TestAConvictedProducerCostsNoMoreTime(t *testing.T) {
+	s := newScript(t, equal(7))
+	s.runFor(interval / 2)
+	liar := s.producer()
+	s.turnsLiar(liar, equivocates)
+	s.plot.favoured = groupOf(s.signers[:3]...)
+	s.until("the liar is caught and replaced", func() bool { return len(s.signers[0].disk.evidence) > 0 && s.producer() != liar })
+
+	s.sever(cut{liar.alone(), everyone, proposals})
+	for s.reorg(0); s.base.tip.ranking[0].Key != liar.key; s.reorg(0) {
+		s.blocksFlow(3)
+	}
+
+	heal := s.sever(cut{everyone, groupOf(s.producers...) &^ liar.alone(), readies})
+	s.until("the liar opens the turn that it has won", func() bool { return liar.machine.State().Leading })
+	heal()
+	require.Less(t, s.blocksFlow(2), interval+200*time.Millisecond)
+}
+
 func TestABlockThatOneSignerSignedIsTheOneThatWins(t *testing.T) {
 	s := newScript(t, equal(4))
 	s.runFor(interval / 2)
