@@ -31,6 +31,7 @@ and audit found.
 | [Accounts](accounts.md) | A flat array off the heap, in pages with their own subtrees. |
 | [The block log](block-log.md) | Segments with no index on disk, and snapshots scheduled by count of transfers. |
 | [Catching up](catching-up.md) | Heads first, and one routine that asks another peer as soon as one is overdue. |
+| [Coming back](coming-back.md) | No opening balances if peers have moved on, old certificates checked together, and final rulings kept. |
 
 | Serving people | Chosen |
 |---|---|

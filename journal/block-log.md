@@ -41,4 +41,5 @@ Serving, checking, syncing and loading all 611 pieces, one at a time with no net
 **What failed.** The first version could not repair a run of lost heads with two switch blocks in it; see `bugs.md`.
 
 **Known limits.** A node that is still writing one snapshot when the next is due skips that one, which can happen while
-it catches up; a crash then replays more. An empty node must fetch every head since the genesis before it installs a snapshot.
+it catches up; a crash then replays more. An empty node must fetch every head since the genesis before it installs a snapshot:
+see [coming back](coming-back.md).

@@ -131,6 +131,8 @@
   used up the posts that their tests count. Every test built btcd for itself, and could start it while another was writing it.
 - **A client's test asked a gateway for a block that only the other had yet,** in 1 of 10 runs with nodes frozen at random. That cause is
   inferred: its proxies all stand before the first gateway. It now waits for that one.
+- **Every restart checked a certificate for each anchor since the genesis,** which `BenchmarkAge` put at 6.7 s on a chain a month old.
+  Final rulings are now [kept](coming-back.md#a-restart). `TestARestartReadsNoOldHeadAndRulesAsBeforeUnlessEitherChainHasChanged`.
 
 ## Still open
 

@@ -12,7 +12,7 @@ each peer only once, so a single hung peer kept the others from being asked agai
 
 **Heads first.** The first version began to fetch blocks as soon as one anchor was valid. But a snapshot above the
 anchors judged so far is not admitted, so a new node could start on 512 full blocks that it was about to skip. It
-now judges every anchor first. One answer carries up to 512 heads, which settle all the anchors among them.
+now judges every anchor first. One answer carries up to 2,048 heads, which settle all the anchors among them.
 
 **Replay or snapshot.** A snapshot is taken if the blocks that it skips hold more than 200,000 transfers and 6,000
 for each piece, counting a block as 1,000. These are estimates, and were not tuned.
@@ -29,5 +29,5 @@ which two hang, one sends nonsense and one alters every answer. One run each, on
 | `BenchmarkReplay`: 100 blocks of 10,000 transfers from one sender, every signature checked | 1.8 s | 2.3 s |
 | `BenchmarkSnapshot`: 40 million accounts fetched, checked, synced and loaded | 8.3 s | 8.6 s |
 
-Four servers at 64 MiB/s need 7 s for the snapshot, so the serving limit sets that figure. Neither was measured
-over a wide-area network.
+Four servers at 64 MiB/s need 7 s for the snapshot, so the serving limit sets that figure. [Coming back](coming-back.md) has
+real processes, and a wide-area network.

@@ -35,7 +35,8 @@ well-certified anchors is the false one.
 | Junk whose signature is not in the group | 50 |
 | Junk with a real signature of something else | 1,264 |
 
-The first row is why a restart can judge all of history again, with no list of valid anchors on disk. The last is one
+The first row made us think that a restart could judge all of history again, with no list of valid anchors on disk;
+[it cannot](coming-back.md#a-restart). The last is one
 pairing, and we found no way round it for a height that is not final: capping the checks in a base block would let
 junk crowd out the real anchor. Its poster pays the base chain's fee, and it delays anchors, never confirmations.
 At final heights, where an anchor can only be evidence, a base block gets four checks.
