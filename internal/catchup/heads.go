@@ -106,7 +106,7 @@ func checkSignatures(after *ledger.Tip, tips []*ledger.Tip) error {
 		}
 		unchecked = append(unchecked, ledger.Anchor{Height: tip.Height, Hash: tip.Hash, Certificate: tip.Certificate})
 		if tip.Switch != nil || i == len(tips)-1 {
-			if err := after.Signers.VerifyAll(after.Genesis.ChainID(), unchecked); err != nil {
+			if err := checkCertificates(after, unchecked); err != nil {
 				return err
 			}
 			unchecked = nil
@@ -114,6 +114,17 @@ func checkSignatures(after *ledger.Tip, tips []*ledger.Tip) error {
 		after = tip
 	}
 	return nil
+}
+
+// checkCertificates checks those of linked heads that the signers after a tip must have made. The
+// last goes first and alone: it vouches for every hash below it, so heads that a stranger has
+// invented cost one check to refute, and not a whole batch.
+func checkCertificates(after *ledger.Tip, linked []ledger.Anchor) error {
+	chainID, last := after.Genesis.ChainID(), len(linked)-1
+	if err := linked[last].Verify(chainID, after.Signers); err != nil {
+		return err
+	}
+	return after.Signers.VerifyAll(chainID, linked[:last])
 }
 
 // refusal says what to make of a head that the judge does not admit. Under a valid anchor, or our
