@@ -133,6 +133,12 @@
   inferred: its proxies all stand before the first gateway. It now waits for that one.
 - **Every restart checked a certificate for each anchor since the genesis,** which `BenchmarkAge` put at 6.7 s on a chain a month old.
   Final rulings are now [kept](coming-back.md#a-restart). `TestARestartReadsNoOldHeadAndRulesAsBeforeUnlessEitherChainHasChanged`.
+- **Checking certificates together made invented heads dear to refute.** A stranger could claim a height and answer with 2,048 linked heads,
+  as often as it liked. With 200 signers each answer took 650 to 710 ms of a core, since a batch fails only at its end. The last certificate now
+  goes first and alone, which takes 3 to 12 ms. Found by review. `TestInventedHeadsCostNoMoreToRefuteForBeingMany`.
+- **False charges could keep a double voter from conviction.** Strangers could fill the queue of trials, and a liar could take its own place in it
+  with a false charge; the double vote was then dropped. Signers' charges now go first, and what a node finds has a place of its own.
+  Found by review. `TestFalseChargesCannotCrowdOutADoubleVote`.
 
 ## Still open
 

@@ -95,7 +95,7 @@ the next forgery began another search. That account is from reading the code; th
   for it. Only that earns a pardon, so voting truly now and then buys a liar nothing. One that is needed, is pardoned and
   forges again costs another search, and is then unheard for twice as long, up to about a minute.
 - Nobody is blamed but for its own vote, from its own link, checked alone.
-- After eight charges of voting twice in a row, one is tried every 250 ms, and the rest wait.
+- After eight charges of voting twice in a row, one is tried every 250 ms, and the rest wait, signers' before strangers'.
 
 The first search is still on a block's path. In `bench/row liars` the lying begins before the warm-up, so its p99 shows
 what liars go on costing, and not that first block. Those liars also still send their votes to everyone, from the same 32 cores.

@@ -12,7 +12,7 @@ const (
 	maxEvidence = 4 * ledger.MaxSigners // one piece for each author
 	maxOffences = 4                     // after which distrust lasts no longer
 	maxTrials   = 8                     // of votes in a row; after that there is one for each beat
-	maxPending  = ledger.MaxSigners     // charges that wait for a trial
+	maxPending  = ledger.MaxSigners     // charges that wait for a trial, beyond which only signers' may
 )
 
 // court knows who has lied. Equivocation is proved by evidence, and convicts for good. A forged
@@ -27,14 +27,15 @@ type court struct {
 	doubtedUntil time.Time
 
 	trials  int      // of votes, that have not been made up for by a beat
-	pending []charge // oldest first, and one from each peer
+	pending []charge // signers' first, then oldest first; from each peer one that it made and one against it
 }
 
 // charge is evidence that has not been checked.
 type charge struct {
 	ledger.Evidence
-	from  ledger.Key
-	found bool // by this node, in what the peer sent
+	from     ledger.Key
+	found    bool // by this node, in what the peer sent
+	stranger bool // the peer is no signer
 }
 
 type authoredOffer struct {
@@ -155,7 +156,7 @@ func (m *Machine) try(from ledger.Key, e ledger.Evidence, found bool) {
 	if !news && !endsTurn {
 		return
 	}
-	if e.Statement.Kind != ledger.KindPropose && m.court.adjourns(charge{e, from, found}) {
+	if e.Statement.Kind != ledger.KindPropose && m.court.adjourns(charge{e, from, found, !m.isSigner(from)}) {
 		return
 	}
 	if !m.proves(&e) {
@@ -187,7 +188,11 @@ func (c *court) adjourns(next charge) bool {
 		c.trials++
 		return false
 	}
-	if len(c.pending) < maxPending && !slices.ContainsFunc(c.pending, func(p charge) bool { return p.from == next.from }) {
+	switch firstStranger := slices.IndexFunc(c.pending, func(p charge) bool { return p.stranger }); {
+	case slices.ContainsFunc(c.pending, func(p charge) bool { return p.from == next.from && p.found == next.found }):
+	case !next.stranger && firstStranger >= 0: // strangers' keys cost nothing, so they could fill any queue
+		c.pending = slices.Insert(c.pending, firstStranger, next)
+	case !next.stranger || len(c.pending) < maxPending:
 		c.pending = append(c.pending, next)
 	}
 	return true

@@ -107,3 +107,20 @@ func TestManyDoubleVotesAreAllTriedButNotAtOnce(t *testing.T) {
 	}
 	require.Len(t, c.court.evidence, liars)
 }
+
+func TestFalseChargesCannotCrowdOutADoubleVote(t *testing.T) {
+	c := newCounter(t)
+	liar, junk := c.signers.Set.Signers[1].Key, signedTwice(c.Machine, c.signers.Secrets[1])
+	for i := range maxTrials + maxPending {
+		c.Step(c.now, Received{ledger.Key{byte(i), byte(i >> 8)}, junk})
+	}
+	c.Step(c.now, Received{liar, junk})
+
+	c.vote(1, 2)
+	double := ledger.Signing(1, ledger.Hash{2})
+	c.hear(1, double, double)
+	for range 2 {
+		c.Step(c.now.Add(c.timing.Heartbeat), Tick{})
+	}
+	require.True(t, c.court.convicted[liar])
+}
