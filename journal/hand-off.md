@@ -40,7 +40,7 @@ fetched the block whole. Each chunk goes down one tree, so a few links, which ha
 had to grow their TCP windows while the rest stood idle. Chunks are now 48 KiB (66051c3), and a backlog takes every link.
 
 I first tried that on a network that had just run at 50,000 a second, and it showed nothing: gaps of 3.24 and 3.27 s with
-large chunks, and 3.23, 3.28 and 3.30 s with small ones. The links were warm by then. SMALLCHUNKS
+large chunks, and 3.23, 3.28 and 3.30 s with small ones. The links were warm by then.
 
 ## After a partition with an equivocating producer
 
@@ -60,4 +60,4 @@ no gap, where it left 3.1 s.
 **The backlog** took 11 to 14 s to clear. I had two suspects: wallets' retries, and [the window](sizing-blocks.md), which
 each `stuck` mandate halved. The blocks gave it away. The liar reaches both sides, so it succeeds itself five times during
 the partition, and the two blocks after the first held 14,000 transfers each, of 160,000 that were waiting. So any one liar
-could throttle its successors. A producer's failures now close the window once (66051c3). F2RESULT
+could throttle its successors. A producer's failures now close the window once (66051c3).

@@ -83,6 +83,16 @@ func (c *courier) direct(producer ledger.Key, now moment) {
 	}
 }
 
+// promote is for a producer whose turn has begun. It should have everything, but nothing has shown
+// that it kept it. And it is evidently alive, however long it has left a batch unanswered.
+func (c *courier) promote(now moment) {
+	if c.silences > 0 {
+		c.startOver(now)
+	}
+	c.started = now
+	c.again(c.arrivals)
+}
+
 // startOver queues everything, oldest first, but with old junk behind all else.
 func (c *courier) startOver(now moment) {
 	c.prompt, c.later, c.parcels = make([]*entry, 0, len(c.arrivals)), nil, nil

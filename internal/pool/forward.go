@@ -55,9 +55,8 @@ func (o *Outbox) Direct(turn ledger.Turn, producer, heir ledger.Key) {
 	acting.direct(producer, now)
 	o.couriers[1].direct(heir, now)
 	if turn != o.turn {
-		// It should have them all, but nothing has shown that it kept them.
-		o.turn, acting.started = turn, now
-		acting.again(acting.arrivals)
+		o.turn = turn
+		acting.promote(now)
 	}
 	signal(o.wake)
 }

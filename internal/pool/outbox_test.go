@@ -140,7 +140,7 @@ func TestTheHeirHoldsEverythingBeforeItsTurn(t *testing.T) {
 	})
 }
 
-func TestASilentHeirDoesNotHoldUpTheProducer(t *testing.T) {
+func TestASilentHeirHoldsUpNeitherTheProducerNorItsOwnTurn(t *testing.T) {
 	withRig(t, options{}, func(r *rig) {
 		r.gateways[0].Direct(r.turn, r.producer, ledger.Key{'h'})
 		for nonce := range uint64(5) {
@@ -149,6 +149,14 @@ func TestASilentHeirDoesNotHoldUpTheProducer(t *testing.T) {
 			require.Equal(r, 1, r.pool.Len())
 			r.block()
 		}
+
+		r.submit(0, payments(1, 0, 3)...)
+		r.settle()
+		heir := r.nameHeir(ledger.Key{'h'}) // it wakes, and takes over
+		r.turn.Attempt++
+		r.gateways[0].Direct(r.turn, ledger.Key{'h'}, ledger.Key{})
+		r.settle()
+		require.Equal(r, 3, heir.Len())
 	})
 }
 
