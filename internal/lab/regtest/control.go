@@ -24,13 +24,15 @@ func (c *Chain) BreakRPC(_ context.Context, d time.Duration) error {
 }
 
 // BrokenReorg is a Reorg in the middle of which the RPC breaks for d: as soon as a node asks for the
-// new fork's second block. It returns once that has happened.
+// new fork's second block and the first has been served. It returns once that has happened.
 func (c *Chain) BrokenReorg(ctx context.Context, depth int, d time.Duration) (simchain.Reorg, error) {
-	t := &trap{d: d, sprung: make(chan struct{})}
+	t := newTrap(d)
+	defer t.arm()     // so that no call is held back for ever
 	c.proxy.mu.Lock() // no reply leaves until the trap is set
 	reorg, err := c.Reorg(ctx, depth)
 	if err == nil {
-		t.block, c.proxy.trap = chainhash.Hash(reorg.Fork[1].Hash).String(), t
+		t.first, t.second = chainhash.Hash(reorg.Fork[0].Hash).String(), chainhash.Hash(reorg.Fork[1].Hash).String()
+		c.proxy.trap = t
 	}
 	c.proxy.mu.Unlock()
 	if err != nil {

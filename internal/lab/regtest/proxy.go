@@ -2,6 +2,7 @@ package regtest
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"io"
 	"net/http"
@@ -29,11 +30,19 @@ type proxy struct {
 	cut         int // replies, since the proxy was last whole
 }
 
-// trap breaks the proxy when someone fetches the block that it waits for.
+// trap breaks the proxy when someone fetches a fork's second block, but
+// not before the first has been served: a node may ask for both at once.
 type trap struct {
-	block  string // its hash, as Bitcoin's RPC writes it
-	d      time.Duration
-	sprung chan struct{}
+	first, second string // their hashes, as Bitcoin's RPC writes them
+	d             time.Duration
+	armed         chan struct{}
+	arm           func()
+	sprung        chan struct{}
+}
+
+func newTrap(d time.Duration) *trap {
+	armed := make(chan struct{})
+	return &trap{d: d, armed: armed, arm: sync.OnceFunc(func() { close(armed) }), sprung: make(chan struct{})}
 }
 
 func (p *proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -52,7 +61,14 @@ func (p *proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	w.Header().Set("Content-Length", strconv.Itoa(len(reply)))
-	if p.broken(call.Method, call.Params) {
+	var block any
+	if call.Method == "getblock" && len(call.Params) > 0 {
+		block = call.Params[0]
+	}
+	if !p.awaitTurn(r.Context(), block) {
+		return
+	}
+	if p.broken(block) {
 		reply = reply[:len(reply)/2] // the server closes a connection whose reply is short
 	}
 	_, _ = w.Write(reply) // only the caller can be at fault
@@ -71,10 +87,28 @@ func (p *proxy) forward(r *http.Request, body []byte) ([]byte, error) {
 	return io.ReadAll(response.Body)
 }
 
-func (p *proxy) broken(method string, params []any) bool {
+// awaitTurn holds back a trap's second block, and reports false if its caller gives up.
+func (p *proxy) awaitTurn(ctx context.Context, block any) bool {
+	p.mu.Lock()
+	t := p.trap
+	p.mu.Unlock()
+	if t == nil || block != t.second {
+		return true
+	}
+	select {
+	case <-t.armed:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func (p *proxy) broken(block any) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if t := p.trap; t != nil && method == "getblock" && len(params) > 0 && params[0] == t.block {
+	if t := p.trap; t != nil && block == t.first {
+		t.arm()
+	} else if t != nil && block == t.second {
 		p.brokenUntil, p.trap = time.Now().Add(t.d), nil
 		close(t.sprung)
 	}

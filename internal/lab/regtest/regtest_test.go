@@ -132,6 +132,7 @@ func TestNodesAndWalletsSurviveAThreeDeepReorgThatBreaksTheRPC(t *testing.T) {
 	reorg, err := r.chain.BrokenReorg(t.Context(), 3, time.Hour)
 	require.NoError(t, err)
 	require.Error(t, r.sources[0].Post(t.Context(), r.bid(0), burnSatoshis))
+	require.Eventually(t, func() bool { return f.Failing() != nil }, time.Minute, time.Millisecond)
 	require.NotNil(t, f.Lookup(reorg.Fork[0].Hash), "the follower was part of the way through the fork")
 	require.Same(t, before, f.Fork())
 
