@@ -6,6 +6,7 @@ import (
 	"errors"
 	"regexp"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -106,7 +107,9 @@ func postBatch(ctx context.Context, gateway string, batch api.BatchRequest) (rep
 	defer cancel()
 	for {
 		err = web.Call(ctx, gateway+"/v1/transfers/batch", batch, &reply)
-		if !errors.Is(err, web.ErrOverloaded) || !wait.For(ctx, retryAfter) {
+		// Over HTTP/1, a refusal that leaves a large body unread may arrive as a broken connection.
+		refused := errors.Is(err, web.ErrOverloaded) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
+		if !refused || !wait.For(ctx, retryAfter) {
 			return reply, err
 		}
 	}
