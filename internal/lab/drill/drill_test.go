@@ -1,11 +1,8 @@
 package drill
 
 import (
-	"flag"
 	"fmt"
-	"runtime"
 	"slices"
-	"strconv"
 	"testing"
 	"time"
 
@@ -16,13 +13,7 @@ import (
 	"github.com/tallyport/quillway/internal/lab/load"
 )
 
-// A drill mostly waits for blocks, so even two cores can play four at once. A -parallel flag still has the last word.
-func TestMain(m *testing.M) {
-	if err := flag.Set("test.parallel", strconv.Itoa(max(4, runtime.GOMAXPROCS(0)))); err != nil {
-		panic(err)
-	}
-	devnettest.Main(m)
-}
+func TestMain(m *testing.M) { devnettest.Main(m) }
 
 // small fits a drill on a busy laptop.
 func small(t *testing.T, d *Drill) Config {
