@@ -202,29 +202,37 @@ func TestSignersSeeThroughEachLieOfAProducer(t *testing.T) {
 			// With no base block coming, only a hand-off can end the liar's turn.
 			b := newBench(t, devnet.Options{Gateways: 1, BaseInterval: time.Hour})
 			b.underLoad(0, func() {
-				report := b.inject(lie)
-				var liar string
-				b.await("the lie", func() bool {
-					for name, status := range b.Statuses(b.ctx) {
-						if len(status.Deeds[report.ID]) > 0 {
-							liar = name
-						}
-					}
-					return liar != ""
-				})
-				b.await("a hand-off", func() bool { return b.Acting(b.ctx) != liar })
-				b.awaitReady()
-				b.await("a signer to say "+trace, func() bool {
-					logs, _ := filepath.Glob(devnet.LogFile(b.Dir, "signer-*"))
-					return slices.ContainsFunc(logs, func(path string) bool {
-						log, _ := os.ReadFile(path)
-						return strings.Contains(string(log), trace)
-					})
-				})
-				require.NotEmpty(t, b.heal(report).Counts)
+				for setting := 1; b.handOffFrom(lie) && !b.aSignerSaid(trace); setting++ {
+					require.Less(t, setting, maxSettings, "liars lose their turns for being slow, and not for their lies")
+				}
+				b.await("a signer to say "+trace, func() bool { return b.aSignerSaid(trace) })
 			})
 		})
 	}
+}
+
+// handOffFrom has the producer lie until it is replaced. It reports whether that was
+// for being slow, in which case signers may have left its turn before they saw the lie.
+func (b bench) handOffFrom(lie string) (slow bool) {
+	report := b.inject(lie)
+	b.await("the lie", func() bool { report = b.Latest(report); return len(report.Counts) > 0 })
+	b.await("a hand-off", func() bool { return b.Acting(b.ctx) != report.Victims[0] })
+	b.awaitReady()
+	var page api.Tenures
+	b.await("the tenures", func() bool {
+		return json.Unmarshal([]byte(b.get("gateway-0", "/v1/tenures")), &page) == nil && len(page.Tenures) > 0
+	})
+	b.heal(report)
+	cause := page.Tenures[0].Cause
+	return cause == ledger.CauseLate.String() || cause == ledger.CauseSilent.String()
+}
+
+func (b bench) aSignerSaid(text string) bool {
+	logs, _ := filepath.Glob(devnet.LogFile(b.Dir, "signer-*"))
+	return slices.ContainsFunc(logs, func(path string) bool {
+		log, _ := os.ReadFile(path)
+		return strings.Contains(string(log), text)
+	})
 }
 
 func TestBlocksFlowBesideLyingSigners(t *testing.T) {

@@ -117,10 +117,22 @@ func (r *Run) hatch(split string, accomplicesShare float64) (p plot) {
 
 func (r *Run) equivocate(split string) {
 	halt := r.Steady()
-	lie := r.awaitDeed(r.Inject("equivocate split=%s", split), "blocks_with_twins")
+	lie := r.replaced(r.Inject("equivocate split=%s", split))
+	for setting := 1; r.cameTooLate() && !r.convicted(lie.Victims[0], r.Net.Manifest().Gateways[0]); setting++ {
+		r.Prove(setting < maxSettings, "%d liars lost their turns for being slow, and not for their lies", maxSettings)
+		r.Say("%s was passed over for being slow, so signers may not have looked at its lie", lie.Victims[0])
+		r.Heal(lie)
+		lie = r.replaced(r.Inject("equivocate split=%s", split))
+	}
 	r.awaitEvidence(lie.Victims[0])
-	r.Heal(r.replaced(lie))
+	r.Heal(lie)
 	r.Heal(halt)
+}
+
+// cameTooLate reports whether the last producer was passed over before signers had its proposal.
+func (r *Run) cameTooLate() bool {
+	cause := r.Tenures()[0].Cause
+	return cause == ledger.CauseLate.String() || cause == ledger.CauseSilent.String()
 }
 
 func badBlock(r *Run) {
@@ -222,11 +234,13 @@ func (r *Run) deeds(f fault.Report, deed string) (count uint64) {
 
 // awaitEvidence returns once every gateway shows a proof that convicts the node.
 func (r *Run) awaitEvidence(liar string) {
-	convicts := func(e api.Evidence) bool { return slices.Contains(e.Convicted, r.key(liar)) }
 	for _, gateway := range r.Net.Manifest().Gateways {
-		r.Await("evidence against "+liar+" at "+gateway, func() bool {
-			var list api.EvidenceList
-			return call(r.ctx, gateway+"/v1/evidence", nil, &list) == nil && slices.ContainsFunc(list.Evidence, convicts)
-		})
+		r.Await("evidence against "+liar+" at "+gateway, func() bool { return r.convicted(liar, gateway) })
 	}
+}
+
+func (r *Run) convicted(liar, gateway string) bool {
+	var list api.EvidenceList
+	return call(r.ctx, gateway+"/v1/evidence", nil, &list) == nil &&
+		slices.ContainsFunc(list.Evidence, func(e api.Evidence) bool { return slices.Contains(e.Convicted, r.key(liar)) })
 }
