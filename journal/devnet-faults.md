@@ -47,3 +47,10 @@ ports below the kernel's range, and hold the first UDP port of every 32 as a cla
 btcd and the tests of the founding guide each grew a copy of this, and btcd's had no claim, so it failed in CI. All now use
 `internal/lab/ports`. On Linux it also binds each TCP port without listening, which keeps outgoing connections off it
 even where their range has been widened. A test that stops a devnet and starts it again keeps the ports in between.
+
+## How long the tests take
+
+On two cores the drills dominate: each waits through half a minute or more of real blocks, and `junk-flood` also signs and checks
+655,355 transfers, which took 47 s with both cores to itself. I guessed that drills mostly sleep, and played four at once. The Go
+tests then took 12 minutes with warm caches, but kept both cores busy (22.5 minutes of CPU), and a starved `junk-flood` ran for 361 s
+and failed. A drill's load does not slow down with the machine, so starving it adds work. That was not kept.
