@@ -36,7 +36,7 @@ and audit found.
 | Serving people | Chosen |
 |---|---|
 | [The gateway's index](gateway-index.md) | Pebble with no log, off the path of a confirmation. |
-| [Waiting requests](gateway-waits.md) | Waiters look for their own transfers, and are woken in order at a pace. |
+| [Waiting requests](gateway-waits.md) | Waiters have no goroutine, look for their own transfers, and are woken in order at a pace. |
 | [Overload](gateway-overload.md) | Requests are let in while the scheduler keeps up, and refused before they have a goroutine. |
 | [Clients](clients.md) | A proof for "paid" and for "never"; a timeout is an outcome. |
 | [The explorer](explorer.md) | A column for each base height, drawn from state, with no framework. |

@@ -84,4 +84,15 @@ multiply the load, and a refusal still costs several microseconds. The flood of 
 got. With 6,000 transfers and 6,000 reads a second for 12 s on one core, confirmations ran at about 1,300 a second until the retries
 thinned, and the backlog took 18 s more to clear. With 12,000 and 30,000 it had not cleared after 30 s.
 
-Lanes are not fair between clients: a flood of reads has honest reads refused at the same rate as its own.
+Two ways of reading less were tried, once each, with 7,000 transfers and 10,000 reads a second for 16 s on one core of a busy machine.
+Neither was kept: each trades one kind of client for another. The second row's run also had the signature checkers yield before they gather a
+batch; that alone left 46,300 unconfirmed, and the checks still went one at a time.
+
+| | Unconfirmed when the load gave up, of the last 70,000 | A separate probe's read p99 | Tries that got `overloaded`, and that timed out |
+|---|---|---|---|
+| As it is | 32,397 | 0.5 s | 1.39 and 0.11 million |
+| Reading at four times the price | 0 | 3.1 s | 0.45 and 0.08 million |
+| A connection pays for what it adds to a crowd | 47,529 | 0.07 s | 0.31 and 0.47 million |
+
+Lanes are not fair between clients: a flood of reads has honest reads refused at the same rate as its own. The exception is plain reads
+of balances over HTTP/2, which are [answered as they are read](gateway-waits.md#it-was-the-collector), a connection at a time.

@@ -32,5 +32,8 @@ One shared 32-core machine, with other work running (load average 18 to 95), 3 m
 | 5,000 single transfers and 20,000 reads a second | 34 to 40 s | 0.55 GB |
 
 In a profile of the second, signing was 8% and the rest was spread thinly over Go's HTTP/2 client, the
-scheduler and the collector, so nothing was tuned. A history takes 670 bytes a transfer, or about 150
+scheduler and the collector, so nothing was tuned. Its collections later turned out to be
+[part of the reads' p99](gateway-waits.md#it-was-the-collector), so it now lets garbage grow by 0.5 MB for each
+single transfer a second, up to 2 GB, on top of the table's memory. With `--http1` and no bound on connections it
+dialled until it had no ports, and confirmed almost nothing. A history takes 670 bytes a transfer, or about 150
 when compressed.
