@@ -84,6 +84,16 @@ multiply the load, and a refusal still costs several microseconds. The flood of 
 got. With 6,000 transfers and 6,000 reads a second for 12 s on one core, confirmations ran at about 1,300 a second until the retries
 thinned, and the backlog took 18 s more to clear. With 12,000 and 30,000 it had not cleared after 30 s.
 
+[Cheaper reads and waits](gateway-waits.md#it-was-the-collector) did not cure it. In the three alternate rounds described there, 25,000 single
+transfers and 40,000 reads a second for 8 s on 4 cores were all confirmed in the end:
+
+| | 8dbbdf3 | 5c64ebd |
+|---|---|---|
+| Confirmed a second | 8,139, 7,860, 7,496 | 8,674, 6,027, 13,300 |
+| p99, s | 27, 32, 26 | 25, 34, 15 |
+| Longest gap between blocks shown, s | 7.8, 5.7, 3.6 | 3.1, 8.4, 2.3 |
+| Reads that failed, of 320,000 | 164,641, 247,636, 199,805 | 65,877, 17,935, 0 |
+
 Two ways of reading less were tried, once each, with 7,000 transfers and 10,000 reads a second for 16 s on one core of a busy machine.
 Neither was kept: each trades one kind of client for another. The second row's run also had the signature checkers yield before they gather a
 batch; that alone left 46,300 unconfirmed, and the checks still went one at a time.

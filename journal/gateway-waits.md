@@ -52,6 +52,25 @@ stalls in the middle of blocks too. A gateway with a backlog of waiters stalled 
   measuring and no gain, so the table below has both loads.
 - **HTTP/1.1 keeps two goroutines for each wait,** which are net/http's, and each reply is a system call. There the replies do crowd
   out reads, so the line goes at a third of its pace while reads queue. In single runs the probe's p99 went from 197 to 108 and 56 ms.
-  Not shrinking stacks made no difference to a collection's 200 ms.
+  Not shrinking stacks made no difference to a collection's 200 ms. A node with many stacks now collects less often, for up to 512 MiB.
 
-Those figures are single runs on a busy machine.
+Those figures are single runs on a busy machine. These are 8dbbdf3 and 5c64ebd, alternately, on a 32-core AMD EPYC machine that ran nothing
+else; other changes lie between them too. Its host was not quiet: in each commit's second round its processors waited 418 and 314 s for
+the host's, against 6 and 60 s in the first and under 1 s in the third. Every audit was clean, and nothing was left unconfirmed.
+
+    bench/measure --net '--gateways 1 --accounts 1000000' --load '--rate 5000 --singles 1' --gateway-cores 4
+
+| Gateway's cores, load, seconds | Read p99 before, ms | After | Confirmation p99 before, ms | After |
+|---|---|---|---|---|
+| 4, the old load, 20 | 27, 15, 17 | 10, **1,707**, 9 | 2,090, 2,078, 2,072 | 2,081, 3,105, 2,076 |
+| 4, the new load, 20 | 381, 1,472, 12 | 12, 9, 8 | 2,109, 2,308, 2,070 | 2,071, 2,088, 2,066 |
+| 2, the new load, 12 | 104, failed, 147 | 26, **2,877**, 26 | 2,243, 8,520, 2,277 | 2,245, 2,396, 2,253 |
+| 4, `--http1`, 14 | 1,168, 349, 133 | 30, **65**, 21 | 2,171, 2,181, 2,124 | 2,107, 2,128, 2,118 |
+| The same, collecting as often as before | | 98, 72, 36 | | 2,161, 2,140, 2,179 |
+
+In the run of 1,707 ms the load itself sent 932 ms late, and in that of 2,877 ms, 105. On 4 cores over HTTP/2 the gateway used 1.7 to 1.9
+of them, where it had used 2.0 to 2.3. The median confirmation over HTTP/1.1 was 1,259 to 1,331 ms, against 1,221 to 1,337.
+
+On the slower, busy machine, with the new load on seven cores of its own, three alternate runs of 14 s gave 85, 82 and 77 ms before, and
+16, 64 and 56 after. The separate probe saw 81, 19 and 63 against 4, 13 and 9, so what is left there is mostly the load's.
+**HTTP/1.1 did not meet the target on that machine:** 315 ms in the one run of the final design, when a collection stalled it.
