@@ -102,6 +102,12 @@ what liars go on costing, and not that first block. Those liars also still send 
 
 ## Not done
 
+**Recovery from a partition among 200 has not been shown to gain, and may have lost.** `bench/row equivocation` ran to its end
+once, on 26d4c0b, with no old run beside it. It passed and resumed in 4.2 s, but the first backlog took 76 s, the worst on record;
+only that scene's figures were kept. The host was contended: its processors waited 232 s in all, against 1 to 14 s in the runs above.
+Another suspect is that a signer which lags drops a certificate that comes early, where it used to keep early votes. Three runs before
+it were cut off by too short a time limit, during their audits, and left no figures.
+
 Hashing to the curve, decompressing points and fsyncs were left alone: each was about 3% of a signer's profile or less. Transfers'
 signatures were a quarter. The longest stage is now the check of the block, 154 to 176 ms, which includes the last, partly
 filled batch of signatures.
