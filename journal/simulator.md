@@ -71,6 +71,10 @@ needed. On commit 2e03591:
 These are single draws, and they move when the simulator changes: "40% lie" needed 3,990, then 442, then 14,160 in three versions.
 Five of the bugs need over a thousand seeds, and three of those more than the 2,000 that CI runs. After a change to the rules, run many more.
 
+**Open: since tellers came in, "a stale pledge certificate unlocks" is not found in 30,000 seeds,** so `-planted` fails. The other
+twenty are found. Three runs in four now draw one to three tellers, which may leave signers locked differently less often; that is a
+guess. The simulator needs a fault that brings this about again.
+
 ## What made it sharper
 
 - Each run draws a few kinds of fault and strikes with them often, and most faults wait in ambush for a vote, a write or a commit.
