@@ -45,10 +45,6 @@ type exchange struct {
 	suspended bool    // its goroutine has ended, but it has not
 }
 
-func (g *Gateway) serve(w http.ResponseWriter, r *http.Request) {
-	(&exchange{gateway: g}).ServeHTTP(w, r)
-}
-
 // ServeHTTP does what every route has in common: bounds, tokens, CORS and metrics.
 func (x *exchange) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	x.ResponseWriter, x.began, x.seen = w, time.Now(), r.Header.Get(api.SeenHeader)

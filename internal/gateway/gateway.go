@@ -4,6 +4,9 @@
 // loops follow the chain. One publishes a state for each new block, with the block's ids in memory,
 // and that alone answers those who wait. The other writes the index behind it, and may lag, be lost
 // or be rebuilt without delaying a confirmation.
+//
+// A request queues at the door (admission.go), becomes an exchange, and is routed to a method of call.
+// If it must wait, it leaves a waiter in a line, and over HTTP/2 gives up its goroutine.
 package gateway
 
 import (
@@ -51,7 +54,7 @@ type Config struct {
 	Extra   http.Handler         // serves /v1/devnet/; nil except on a devnet
 }
 
-// Gateway is safe for concurrent use.
+// Gateway is safe for concurrent use. NewServer serves it.
 type Gateway struct {
 	config  Config
 	chainID ledger.Hash
@@ -94,9 +97,6 @@ func New(config Config) (*Gateway, error) {
 	g.mux = g.routes()
 	return g, nil
 }
-
-// Handler serves the API. NewServer adds admission, and the bounds that a handler cannot set for itself.
-func (g *Gateway) Handler() http.Handler { return http.HandlerFunc(g.serve) }
 
 // Run follows the chain until ctx ends or the index cannot be written. Then it answers all who
 // wait and ends every event stream, so that a server can shut down at once.

@@ -340,3 +340,8 @@ func unhex(t testing.TB, text string) []byte {
 	require.NoError(t, err)
 	return data
 }
+
+// serve answers a request that has not been through the door.
+func (g *Gateway) serve(w http.ResponseWriter, r *http.Request) {
+	(&exchange{gateway: g}).ServeHTTP(w, r)
+}

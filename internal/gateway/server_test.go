@@ -126,7 +126,7 @@ func FuzzRequest(f *testing.F) {
 		}
 		request.Header.Set(api.SeenHeader, seen)
 		reply := httptest.NewRecorder()
-		s.Handler().ServeHTTP(reply, request)
+		s.serve(reply, request)
 		require.NotEmpty(t, reply.Header().Get(api.SeenHeader))
 		require.NotContains(t, reply.Body.String(), `"code":"unavailable"`)
 		if reply.Code >= http.StatusBadRequest {

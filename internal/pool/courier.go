@@ -31,7 +31,7 @@ type parcel struct {
 // An entry that is on its way is in exactly one of prompt, later and parcels. Entries that have
 // left the book are skipped, and swept out before they can outnumber the rest.
 type courier struct {
-	number   int        // among its outbox's
+	number   int        // its index in entry.onItsWay, which stays when it changes places
 	producer ledger.Key // zero while there is none
 	started  moment     // when everything was last queued
 

@@ -48,12 +48,12 @@ func (o *Outbox) Run(ctx context.Context) error {
 func (o *Outbox) Direct(turn ledger.Turn, producer, heir ledger.Key) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.couriers[1].producer == producer || o.couriers[0].producer == heir {
-		o.couriers[0], o.couriers[1] = o.couriers[1], o.couriers[0]
+	if o.couriers[toHeir].producer == producer || o.couriers[toActing].producer == heir {
+		o.couriers[toActing], o.couriers[toHeir] = o.couriers[toHeir], o.couriers[toActing]
 	}
-	now, acting := o.book.now(), o.couriers[0]
+	now, acting := o.book.now(), o.couriers[toActing]
 	acting.direct(producer, now)
-	o.couriers[1].direct(heir, now)
+	o.couriers[toHeir].direct(heir, now)
 	if turn != o.turn {
 		o.turn = turn
 		acting.promote(now)
@@ -137,7 +137,7 @@ func (o *Outbox) review() {
 // returns the transfers that have waited longest. A sender with no run is never overdue, so junk is
 // never resent.
 func (o *Outbox) chaseOverdue(now moment) (longestWaiting []ledger.Transfer) {
-	acting := o.couriers[0]
+	acting := o.couriers[toActing]
 	for s := range o.line.all {
 		if !now.after(s.progressed, overdueBlocks, overdueWait) {
 			break

@@ -55,6 +55,13 @@ type Pending struct {
 	Nonce    uint64 // unless it waits for a block: the first that is missing or unfunded
 }
 
+// An Outbox's couriers, by whom they serve now. They change places when the heir begins to act.
+const (
+	toActing = iota
+	toHeir
+	courierCount
+)
+
 // An Outbox holds the transfers that a gateway has accepted, and gets them to the producer and
 // to its heir. It never drops one that can execute. A stranded one goes only when its room is needed
 // and it has been stranded for long. It is safe for concurrent use.
@@ -69,7 +76,7 @@ type Outbox struct {
 	byID       map[ledger.Hash]*entry
 	line       list[sender] // those with a run, longest without progress first
 	turn       ledger.Turn
-	couriers   [2]*courier // to the acting producer, and to its heir
+	couriers   [courierCount]*courier
 	rejections rejections
 }
 
@@ -77,7 +84,8 @@ type Outbox struct {
 func NewOutbox(config Config) *Outbox {
 	o := &Outbox{
 		config: config.withDefaults(), checker: newChecker(config.Genesis.ChainID()),
-		wake: make(chan struct{}, 1), byID: map[ledger.Hash]*entry{}, couriers: [2]*courier{{number: 0}, {number: 1}},
+		wake: make(chan struct{}, 1), byID: map[ledger.Hash]*entry{},
+		couriers: [courierCount]*courier{{number: 0}, {number: 1}},
 	}
 	o.book = newBook(o.config, o)
 	o.metrics = newOutboxMetrics(config.Metrics, &o.mu, o.book)

@@ -29,9 +29,9 @@ type entry struct {
 	stranded link[entry]
 	since    moment // when it was stranded
 	nonce    uint64
-	expiryAt int32       // its place in book.expiring, if it has a last height
-	id       ledger.Hash // in an Outbox
-	onItsWay [2]bool     // in an Outbox, for each courier: queued, or sent and not acknowledged
+	expiryAt int32              // its place in book.expiring, if it has a last height
+	id       ledger.Hash        // in an Outbox
+	onItsWay [courierCount]bool // in an Outbox, for each courier: queued, or sent and not acknowledged
 	size     uint8
 	bytes    [ledger.MaxTransferBytes]byte
 }
