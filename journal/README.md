@@ -8,7 +8,7 @@ and audit found.
 |---|---|
 | [The rules as a machine](rules-as-a-machine.md) | A pure step that first learns and then acts, and cannot send before it saves. |
 | [Gathering votes](gathering-votes.md) | Sixteen tellers, over all to all and over the producer alone; and what a forger costs. |
-| [Hand-off](hand-off.md) | Where its seconds go, and a shortcut that cost one of them. |
+| [Hand-off](hand-off.md) | Where its seconds go: an heir that has the backlog, small chunks, and no turn for a convicted producer. |
 | [The vote journal](vote-journal.md) | A serial number in every sector, so that one fsync tells a torn write from damage. |
 | [Changing the signers](changing-signers.md) | Proposals that are checked offline, and a roll call of the new set first. |
 
@@ -50,3 +50,4 @@ and audit found.
 | [Load](load.md) | Figures from records, with nothing dropped from the tail. |
 | [The audit](audit.md) | Written from the documents, without the nodes' code. |
 | [Drills](drills.md) | Prove the fault, require the promise, and only report the speed. |
+| [Measuring on one machine](one-machine.md) | Quiet cores and a tuned peer; two ideas for the read tail that failed. |
