@@ -145,3 +145,9 @@
 - **The lab broke a Bitcoin node's RPC before a reorg, not in the middle of it,** once nodes fetched base blocks side by side: the second
   block's request could overtake the first's. `TestNodesAndWalletsSurviveAThreeDeepReorgThatBreaksTheRPC` failed 12 of 24 runs on two busy
   cores. The proxy now serves the first block before it breaks, and the test waits for the follower to finish its attempt.
+
+## Still open
+
+- **A signer can take itself for a teller, and raise `QuillwayQuorumThin` falsely.** Each node picks the tellers by its own links. If the
+  17th heaviest signer alone cannot reach one of the 16, it reports who votes, though nobody sends it votes. Blocks are not affected,
+  and a producer's figure is right. This was found by reading; no run has shown it.
