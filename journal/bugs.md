@@ -151,3 +151,6 @@
 - **A signer can take itself for a teller, and raise `QuillwayQuorumThin` falsely.** Each node picks the tellers by its own links. If the
   17th heaviest signer alone cannot reach one of the 16, it reports who votes, though nobody sends it votes. Blocks are not affected,
   and a producer's figure is right. This was found by reading; no run has shown it.
+- **The simulator no longer finds one planted bug,** "a stale pledge certificate unlocks", in 30,000 seeds: see [its entry](simulator.md).
+- **One backlog took 76 s to clear after a partition among 200 signers with tellers,** on a contended host. The cause is
+  [not known](gathering-votes.md#not-done).
