@@ -145,6 +145,8 @@
 - **The lab broke a Bitcoin node's RPC before a reorg, not in the middle of it,** once nodes fetched base blocks side by side: the second
   block's request could overtake the first's. `TestNodesAndWalletsSurviveAThreeDeepReorgThatBreaksTheRPC` failed 12 of 24 runs on two busy
   cores. The proxy now serves the first block before it breaks, and the test waits for the follower to finish its attempt.
+- **The TypeScript package was packed with no code in it.** `.npmrc` turns hooks off, so the `prepack` that should have built it never ran.
+  Found by following its README from a fresh clone; the tests had always built it first. The README now says to build, and the hook is gone.
 
 ## Still open
 

@@ -25,8 +25,8 @@ func newDoctorCommand() *cobra.Command {
 		Short: "Say why blocks are not flowing, and whose weight is missing",
 		Long: `Say why blocks are not flowing, and whose weight is missing.
 
-It has a running node of any role ask every signer and producer how it is. It
-exits with 0 only if blocks are flowing and that node is caught up.`,
+It has a running signer, producer or gateway ask every signer and producer how it
+is. It exits with 0 only if blocks are flowing and that node is caught up.`,
 		Example: "  quillway doctor --config signer/config.toml\n  quillway doctor --admin 127.0.0.1:7101 --json",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {

@@ -177,6 +177,7 @@ func (d *Devnet) openPlan(ctx context.Context, options Options) error {
 		return fmt.Errorf("the genesis in %s names ports that are now taken (%w); stop what holds them, or choose another --dir", d.Dir, err)
 	}
 	d.held, d.plan = append(d.held, claim), &saved
+	d.log.Info("carrying on with the network that this folder holds, whatever the flags say; for a new one, choose another --dir", "dir", d.Dir)
 	for _, first := range saved.AddedPorts {
 		if claim, err = ports.Reclaim(first, portsPerNode); err != nil {
 			return fmt.Errorf("a node that was added to %s needs ports that are now taken (%w); stop what holds them", d.Dir, err)
