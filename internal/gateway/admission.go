@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"encoding/json"
+	"io"
 	"net/http"
 	"runtime"
 	"strings"
@@ -108,7 +109,7 @@ var (
 // admitRequest decides on an HTTP/1.1 request. Its connection brings no other until it is answered,
 // so a refusal that has to wait for its turn also slows the client down.
 func (g *Gateway) admitRequest(w http.ResponseWriter, r *http.Request) {
-	x, admitted := &exchange{gateway: g}, make(chan bool, 1)
+	x, admitted := &exchange{gateway: g, http1Body: r.Body}, make(chan bool, 1)
 	refuse := func() {
 		g.lanes.slowRefusals.Enter(door.Ticket{Cost: slowRefusalCost, Admit: func() { admitted <- false }})
 	}
@@ -117,8 +118,20 @@ func (g *Gateway) admitRequest(w http.ResponseWriter, r *http.Request) {
 		x.ServeHTTP(w, r)
 		return
 	}
+	g.refuseRequest(w, r)
+}
+
+func (g *Gateway) refuseRequest(w http.ResponseWriter, r *http.Request) {
 	g.metrics.shed.Inc()
+	discard(r.Body)
 	g.writeOverloaded(w, r)
+}
+
+// discard reads what is left of a refused HTTP/1.1 request. Otherwise the connection is closed on
+// a client that is still sending, which then sees a broken pipe and not the refusal. It keeps
+// nothing, pays at the door like any read, and ends with the body's timeout.
+func discard(body io.Reader) {
+	_, _ = io.CopyN(io.Discard, body, maxBodyBytes) // the refusal is tried either way
 }
 
 func (g *Gateway) writeOverloaded(w http.ResponseWriter, r *http.Request) {

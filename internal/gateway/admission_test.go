@@ -1,12 +1,14 @@
 package gateway
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"encoding/json"
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"runtime"
 	"strings"
 	"sync"
@@ -159,6 +161,37 @@ func TestLargeHeadsOfWaitingRequestsAreBounded(t *testing.T) {
 	s.seal(transfer)
 	require.Equal(t, api.Confirmed, as[api.Result](reply()).Status)
 	s.eventually(func() bool { return s.limits.headBytes.used.Load() == 0 })
+}
+
+// Many clients read nothing until they have sent everything, and this body is more than sockets hold.
+func TestALargeRequestIsToldThatItIsRefused(t *testing.T) {
+	t.Parallel()
+	for name, overload := range map[string]func(*Gateway){
+		"no room for requests": func(g *Gateway) { g.limits.requests.most = 0 },
+		"no room for bodies":   func(g *Gateway) { g.limits.bodyBytes.most = 0 },
+		"at the door":          nil,
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newWorld(t).open()
+			server := httptest.NewUnstartedServer(http.HandlerFunc(s.refuseRequest))
+			if overload != nil {
+				overload(s.Gateway)
+				server.Config.Handler = http.HandlerFunc(s.admitRequest)
+			}
+			server.Start()
+			defer server.Close()
+			conn, err := net.Dial("tcp", server.Listener.Addr().String())
+			require.NoError(t, err)
+			defer conn.Close()
+			request, err := http.NewRequest(http.MethodPost, server.URL+"/v1/transfers/batch", bytes.NewReader(make([]byte, maxBodyBytes)))
+			require.NoError(t, err)
+			require.NoError(t, request.Write(conn))
+			response, err := http.ReadResponse(bufio.NewReader(conn), request)
+			require.NoError(t, err)
+			defer response.Body.Close()
+			require.Equal(t, http.StatusTooManyRequests, response.StatusCode)
+		})
+	}
 }
 
 func TestARefusalWaitsForRoomInTheClientsWindow(t *testing.T) {

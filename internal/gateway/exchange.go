@@ -37,6 +37,8 @@ type exchange struct {
 	route   string
 	status  int
 
+	http1Body io.Reader // nil over HTTP/2, where a reply can overtake its request
+
 	// What it has taken of the quotas.
 	requests, headBytes int64
 	body                meteredBody
@@ -67,8 +69,8 @@ func (x *exchange) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	r = r.WithContext(exchangeContext{r.Context(), x}) // a copy: the server still needs the body that it made
 	if r.Method == http.MethodPost {
-		x.body = meteredBody{ReadCloser: r.Body, quota: &x.gateway.limits.bodyBytes, place: &x.place}
-		r.Body = &x.body
+		x.body = meteredBody{Reader: r.Body, quota: &x.gateway.limits.bodyBytes, place: &x.place}
+		r.Body = io.NopCloser(&x.body) // the server closes it, and until then a refusal can discard the rest
 	}
 	x.gateway.mux.ServeHTTP(x, r)
 	if x.route = r.Pattern; x.waiter != nil {
@@ -167,6 +169,9 @@ func (x *exchange) WriteHeader(status int) {
 	if x.place.Leave(); x.waiter != nil {
 		return
 	}
+	if status == http.StatusTooManyRequests && x.http1Body != nil {
+		discard(x.http1Body)
+	}
 	x.status = status
 	x.Header()[api.SeenHeader] = x.gateway.stamp(x.seen)
 	if status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable {
@@ -206,7 +211,7 @@ func (x *exchange) finish() {
 
 // A meteredBody is charged for bytes as they arrive, so that promising many costs others nothing.
 type meteredBody struct {
-	io.ReadCloser
+	io.Reader
 	quota *quota
 	place *door.Place
 	bytes int64
@@ -214,7 +219,7 @@ type meteredBody struct {
 
 func (b *meteredBody) Read(buffer []byte) (int, error) {
 	b.place.Leave()
-	n, err := b.ReadCloser.Read(buffer)
+	n, err := b.Reader.Read(buffer)
 	if !b.quota.take(int64(n)) {
 		return 0, errOverloaded
 	}

@@ -5,8 +5,8 @@ import (
 	"encoding/hex"
 	"errors"
 	"regexp"
+	"strconv"
 	"sync"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -45,17 +45,27 @@ func junkFlood(r *Run) {
 		r.Figure("held", float64(answers[api.Pending]), "", 0)
 		r.Figure("overloaded", float64(answers[api.CodeOverloaded]), "", 0)
 		r.Require(answers[api.Pending]+answers[api.CodeOverloaded] == floodSenders*floodNonces, "the flood was answered with %v", answers)
-		r.Require(answers[api.CodeOverloaded] > 0 || r.hasEvicted(gateway), "the gateway kept more than it has room for")
+		r.Require(answers[api.CodeOverloaded] > 0 || r.counter(gateway, `quillway_outbox_left_total{fate="evicted"}`) > 0,
+			"the gateway kept more than it has room for")
+		r.Require(answers[turnedAway] == 0 || float64(answers[turnedAway]) <= r.counter(gateway, "quillway_gateway_shed_requests_total"),
+			"%d batches were turned away whole, and not all for lack of processor time", answers[turnedAway])
 		r.AwaitBlocks(3)
 	})
 }
 
-func (r *Run) hasEvicted(gateway string) bool {
+// counter reads one series of a gateway's metrics. One that is not there yet is 0.
+func (r *Run) counter(gateway, series string) float64 {
 	ctx, cancel := context.WithTimeout(r.ctx, askTimeout)
 	defer cancel()
 	metrics, err := web.Fetch(ctx, gateway+"/metrics", nil)
 	r.Must(err)
-	return regexp.MustCompile(`quillway_outbox_left_total\{fate="evicted"\} [1-9]`).Match(metrics)
+	match := regexp.MustCompile(`(?m)^` + regexp.QuoteMeta(series) + ` (\S+)$`).FindSubmatch(metrics)
+	if match == nil {
+		return 0
+	}
+	value, err := strconv.ParseFloat(string(match[1]), 64)
+	r.Must(err)
+	return value
 }
 
 // The flood is a quarter more than a gateway keeps of transfers that wait for a
@@ -64,6 +74,9 @@ const (
 	floodNonces  = pool.MaxNonceAhead - 1
 	floodSenders = pool.DefaultMaxTransfers / 2 / pool.MaxNonceAhead * 5 / 4
 )
+
+// turnedAway counts the batches that got no answer for each transfer, and were sent again.
+const turnedAway = "turned_away"
 
 // flood sends every nonce but the first of some funded accounts, as fast as the
 // gateway takes them, and counts its answers.
@@ -82,11 +95,12 @@ func (r *Run) flood(gateway string) (map[string]int, error) {
 					payment.Nonce++
 					batch.Transfers = append(batch.Transfers, hex.EncodeToString(payment.Sign(chainID, key)))
 				}
-				reply, err := postBatch(r.ctx, gateway, batch)
+				reply, refusals, err := postBatch(r.ctx, gateway, batch)
 				if err != nil {
 					return err
 				}
 				mu.Lock()
+				answers[turnedAway] += refusals
 				for _, result := range reply.Results {
 					answers[result.Status+result.Code]++
 				}
@@ -99,18 +113,15 @@ func (r *Run) flood(gateway string) (map[string]int, error) {
 	return answers, err
 }
 
-// postBatch comes back if a gateway that is short of CPU turns the whole request away. That
-// says nothing of its room for transfers, so only the answers to those are counted.
-func postBatch(ctx context.Context, gateway string, batch api.BatchRequest) (reply api.BatchReply, err error) {
+// postBatch comes back if the gateway turns the whole request away, and says how often it did.
+func postBatch(ctx context.Context, gateway string, batch api.BatchRequest) (reply api.BatchReply, refusals int, err error) {
 	const retryAfter = time.Second
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	for {
+	for ; ; refusals++ {
 		err = web.Call(ctx, gateway+"/v1/transfers/batch", batch, &reply)
-		// Over HTTP/1, a refusal that leaves a large body unread may arrive as a broken connection.
-		refused := errors.Is(err, web.ErrOverloaded) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
-		if !refused || !wait.For(ctx, retryAfter) {
-			return reply, err
+		if !errors.Is(err, web.ErrOverloaded) || !wait.For(ctx, retryAfter) {
+			return reply, refusals, err
 		}
 	}
 }
