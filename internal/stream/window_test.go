@@ -36,6 +36,7 @@ func TestTheWindowClosesOnSlowBlocksAndOpensAgain(t *testing.T) {
 		w.signed(100, 100*time.Millisecond)
 	}
 	require.Equal(t, restingWindow, w.size)
+	w.signed(100, 2*time.Second)
 	w.signed(100, time.Minute)
 	require.Equal(t, restingWindow, w.size, "a small block that was slow says nothing about the signers' speed")
 }
