@@ -125,7 +125,10 @@
 - **The test that 40% can fork could not set its scene again.** It waited for the liars' hosts to be ready, and they rightly sit out.
   Found by freezing nodes at random for up to 2 s. Each setting now has a new devnet.
 - **`junk-flood` took a busy gateway for a failure.** On starved cores the door turned a whole batch away, in 2 of 2 runs. It is now sent again,
-  also when the refusal arrives as a broken pipe, as it did in a `make test` on two cores.
+  and the door's own count must account for each refusal.
+- **Over HTTP/1.1, a large request that was refused got a broken pipe and not `overloaded`.** The gateway closed the connection on a body that
+  was still coming. `junk-flood` found it in a `make test` on two cores, and was at first wrongly taught to put up with it. The gateway
+  now reads the body first, and a broken connection fails the drill again. `TestALargeRequestIsToldThatItIsRefused`.
 - **One lost request to the base chain ended an audit,** with 24 drills on four cores. `TestABaseChainThatHangsUpOnceIsAskedAgain`.
 - **Races found by reading the tests, and not seen to fail.** Drills took a gateway's word for the halted base tip, and waited on a lie's first
   victim though it passes on at a hand-off. A hand-off could come before a censor saw its transfer. Clients that gave up on a reply after 1 s
@@ -141,7 +144,8 @@
   with a false charge; the double vote was then dropped. Signers' charges now go first, and what a node finds has a place of its own.
   Found by review. `TestFalseChargesCannotCrowdOutADoubleVote`.
 - **A producer's lie could come too late for any signer to look at it** (found by reading). One that stalls as it lies is passed over first,
-  and with the base chain halted no conviction would come. The scene is now set again, only if the hand-off's cause is `late` or `silent`.
+  and with the base chain halted no conviction would come. The scene is now set again, only if the hand-off's cause is `late` or `silent`
+  and the liar's own clock agrees. On the cause alone, the test passed with every first lie dropped on its way to the signers.
 - **The lab broke a Bitcoin node's RPC before a reorg, not in the middle of it,** once nodes fetched base blocks side by side: the second
   block's request could overtake the first's. `TestNodesAndWalletsSurviveAThreeDeepReorgThatBreaksTheRPC` failed 12 of 24 runs on two busy
   cores. The proxy now serves the first block before it breaks, and the test waits for the follower to finish its attempt.

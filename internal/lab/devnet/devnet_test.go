@@ -211,8 +211,8 @@ func TestSignersSeeThroughEachLieOfAProducer(t *testing.T) {
 	}
 }
 
-// handOffFrom has the producer lie until it is replaced. It reports whether that was
-// for being slow, in which case signers may have left its turn before they saw the lie.
+// handOffFrom has the producer lie until it is replaced. It reports whether that was for being slow,
+// by the liar's own clock as well as by the signers' word. They may then have left before the lie came.
 func (b bench) handOffFrom(lie string) (slow bool) {
 	report := b.inject(lie)
 	b.await("the lie", func() bool { report = b.Latest(report); return len(report.Counts) > 0 })
@@ -222,9 +222,8 @@ func (b bench) handOffFrom(lie string) (slow bool) {
 	b.await("the tenures", func() bool {
 		return json.Unmarshal([]byte(b.get("gateway-0", "/v1/tenures")), &page) == nil && len(page.Tenures) > 0
 	})
-	b.heal(report)
-	cause := page.Tenures[0].Cause
-	return cause == ledger.CauseLate.String() || cause == ledger.CauseSilent.String()
+	inTime, cause := b.heal(report).Counts["lies_in_time"], page.Tenures[0].Cause
+	return inTime == 0 && (cause == ledger.CauseLate.String() || cause == ledger.CauseSilent.String())
 }
 
 func (b bench) aSignerSaid(text string) bool {

@@ -118,7 +118,7 @@ func (r *Run) hatch(split string, accomplicesShare float64) (p plot) {
 func (r *Run) equivocate(split string) {
 	halt := r.Steady()
 	lie := r.replaced(r.Inject("equivocate split=%s", split))
-	for setting := 1; r.cameTooLate() && !r.convicted(lie.Victims[0], r.Net.Manifest().Gateways[0]); setting++ {
+	for setting := 1; r.cameTooLate(lie) && !r.convicted(lie.Victims[0], r.Net.Manifest().Gateways[0]); setting++ {
 		r.Prove(setting < maxSettings, "%d liars lost their turns for being slow, and not for their lies", maxSettings)
 		r.Say("%s was passed over for being slow, so signers may not have looked at its lie", lie.Victims[0])
 		r.Heal(lie)
@@ -129,10 +129,11 @@ func (r *Run) equivocate(split string) {
 	r.Heal(halt)
 }
 
-// cameTooLate reports whether the last producer was passed over before signers had its proposal.
-func (r *Run) cameTooLate() bool {
+// cameTooLate reports whether a liar was passed over before signers had its proposal. Their word
+// is not enough, since signers that ignored a lie would say the same: its own clock must agree.
+func (r *Run) cameTooLate(lie fault.Report) bool {
 	cause := r.Tenures()[0].Cause
-	return cause == ledger.CauseLate.String() || cause == ledger.CauseSilent.String()
+	return r.Net.Latest(lie).Counts["lies_in_time"] == 0 && (cause == ledger.CauseLate.String() || cause == ledger.CauseSilent.String())
 }
 
 func badBlock(r *Run) {
@@ -207,13 +208,13 @@ func (r *Run) censorOne(nonce uint64) bool {
 	r.Await("the censored transfer to be confirmed", func() bool {
 		return call(r.ctx, r.Net.Manifest().Gateways[0]+"/v1/transfers/"+result.ID, nil, &result) == nil && result.Height > 0
 	})
-	waited, includer := time.Since(sent), r.Block(result.Height).Producer
+	r.Time("censored_wait", time.Since(sent), within)
+	includer := r.Block(result.Height).Producer
 	r.Prove(includer != r.key(lie.Victims[0]) || r.Net.Latest(lie).Victims[0] != lie.Victims[0], "the censor included the transfer itself")
 	if lie = r.lift(lie); len(lie.Counts) == 0 || includer == r.key(lie.Victims[0]) {
 		r.Say("a hand-off came before the transfer reached the censor")
 		return false
 	}
-	r.Time("censored_wait", waited, within)
 	return true
 }
 
