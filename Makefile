@@ -15,8 +15,9 @@ SDK_PACKAGES := $(SDK)/node_modules/.package-lock.json
 help: ## list the targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  %-11s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
 
+# No -trimpath: with it, nothing that the demo or the tests have compiled could be used again.
 build: ## build bin/quillway
-	$(GO) build -trimpath -ldflags "-X main.release=$(RELEASE)" -o bin/quillway ./cmd/quillway
+	$(GO) build -ldflags "-X main.release=$(RELEASE)" -o bin/quillway ./cmd/quillway
 
 demo: ## watch a small network survive a crash and a reorg
 	$(GO) run ./cmd/quillway demo
