@@ -107,7 +107,7 @@ func (c collector) Collect(samples chan<- prometheus.Metric) {
 		g.set("quillway_signed_weight_ratio", float64(set.Weight(tip.Certificate.Signers))/float64(set.Total()),
 			"Share of weight in the tip's certificate, which closes at 70%.")
 	}
-	if c.config.Role == Producer || state.Teller { // others are sent too few of the votes to tell
+	if c.config.Role == Producer || state.HearsAll { // others are sent too few of the votes to tell
 		g.setParticipation(c.Signers())
 	}
 }

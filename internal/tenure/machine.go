@@ -57,7 +57,9 @@ type Machine struct {
 	base    *BaseMoved
 	anchors Anchored
 	peers   []ledger.Key // connected, in order
-	tellers map[ledger.Key]bool
+
+	tellers  map[ledger.Key]bool
+	hearsAll bool // this node is a teller to every signer that reaches it, whomever else they reach
 
 	recovery recovery
 	next     height
@@ -270,14 +272,14 @@ func (m *Machine) save() {
 
 // State is what the machine would tell an operator.
 type State struct {
-	Phase   Phase
-	Height  uint64          // of the signed tip
-	Target  uint64          // the height to reach before the phase can be Active
-	Mandate *ledger.Mandate // nil if no turn is open under the present signer set
-	Heir    ledger.Key      // at a gateway: who is likely to lead next, if anyone
-	Leading bool
-	Teller  bool         // every signer should be sending it votes
-	Trouble ledger.Cause // why the turn should end; CauseElected when it should not
+	Phase    Phase
+	Height   uint64          // of the signed tip
+	Target   uint64          // the height to reach before the phase can be Active
+	Mandate  *ledger.Mandate // nil if no turn is open under the present signer set
+	Heir     ledger.Key      // at a gateway: who is likely to lead next, if anyone
+	Leading  bool
+	HearsAll bool         // it is among the heaviest signers, so all that reach it send it their votes
+	Trouble  ledger.Cause // why the turn should end; CauseElected when it should not
 
 	LostVotes bool
 }
@@ -285,7 +287,7 @@ type State struct {
 // State describes the machine as of its last step.
 func (m *Machine) State() State {
 	state := State{Phase: m.recovery.phase, Height: m.tip.Height, Target: m.target(), Leading: m.lead != nil, Trouble: m.watch.cause}
-	state.Teller, state.LostVotes = m.tellers[m.self], m.record.Lost
+	state.HearsAll, state.LostVotes = m.hearsAll, m.record.Lost
 	if m.inForce() {
 		state.Mandate = m.mandate
 		if m.role == Gateway {

@@ -16,14 +16,15 @@ const DefaultTellers = 16
 // Nodes need not agree on them, and nobody takes their word: a certificate proves itself. Nor does a
 // block depend on them, since the producer adds up votes too, only from farther away.
 func (m *Machine) chooseTellers() {
-	reachable := slices.DeleteFunc(slices.Clone(m.signers().Signers), func(s ledger.Signer) bool {
-		_, connected := m.findPeer(s.Key)
-		return !connected && s.Key != m.self
-	})
-	slices.SortStableFunc(reachable, func(a, b ledger.Signer) int { return cmp.Compare(b.Weight, a.Weight) })
+	heaviestFirst := slices.Clone(m.signers().Signers)
+	slices.SortStableFunc(heaviestFirst, func(a, b ledger.Signer) int { return cmp.Compare(b.Weight, a.Weight) })
+	// One that stands in for a heavier signer may be alone in missing it, and then is sent nothing.
+	m.hearsAll = slices.ContainsFunc(heaviestFirst[:min(m.maxTellers, len(heaviestFirst))], func(s ledger.Signer) bool { return s.Key == m.self })
 	clear(m.tellers)
-	for _, s := range reachable[:min(m.maxTellers, len(reachable))] {
-		m.tellers[s.Key] = true
+	for _, s := range heaviestFirst {
+		if _, connected := m.findPeer(s.Key); len(m.tellers) < m.maxTellers && (connected || s.Key == m.self) {
+			m.tellers[s.Key] = true
+		}
 	}
 }
 

@@ -59,7 +59,7 @@ func (n *node) logEvent(event tenure.Event) {
 }
 
 func (n *node) logState(before tenure.State) {
-	if before.Target, before.Teller = n.state.Target, n.state.Teller; n.world.trace != nil && before != n.state {
+	if before.Target, before.HearsAll = n.state.Target, n.state.HearsAll; n.world.trace != nil && before != n.state {
 		n.log("is %s", n.world.describeState(n.state))
 	}
 }

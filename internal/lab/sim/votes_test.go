@@ -108,3 +108,14 @@ func TestBlocksNeedNoTeller(t *testing.T) {
 	s.sever(cut{groupOf(s.signers[:2]...), everyone, allTraffic &^ connections})
 	s.blocksAreNotDelayed()
 }
+
+func TestASignerThatAloneMissesATellerDoesNotClaimToHearEveryVote(t *testing.T) {
+	s := newScript(t, equal(10))
+	s.withTellers(2)
+	s.sever(cut{s.signers[0].alone(), s.signers[2].alone(), allTraffic})
+	s.blocksFlow(3)
+	require.Zero(t, s.signers[2].links[s.signers[0].id])
+	for i, n := range s.signers {
+		require.Equal(t, i < 2, n.state.HearsAll, n.name)
+	}
+}
