@@ -160,6 +160,9 @@ func (b *Builder) fill(tip *ledger.Tip) {
 	id := relay.Stream{Turn: f.mandate.Turn, Height: f.height}
 	b.mu.Lock()
 	limit := b.window.limit(id, tip.Signers) - f.voided
+	if f.parent != tip.Hash && b.window.narrowed() {
+		limit = 0 // signers that are short of time should spend it on the block that is proposed
+	}
 	b.mu.Unlock()
 	if f.chunks >= relay.MaxChunks-chunksPerPeriod-spareChunks {
 		limit = 0 // only a long stall gets here; the rest waits for the next block

@@ -153,3 +153,27 @@ func TestALongStallDoesNotOverrunTheStream(t *testing.T) {
 		require.LessOrEqual(t, chunks, uint32(relay.MaxChunks))
 	})
 }
+
+func TestSlowSignersAreSentNoMoreUntilTheProposedBlockIsSigned(t *testing.T) {
+	story := storyOf(t, 1)
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorkshop(t, story)
+		chunks := func() int {
+			w.heard.Lock()
+			defer w.heard.Unlock()
+			return len(w.chunks)
+		}
+		w.sealNext(t)
+		w.pay(0)
+		require.Equal(t, 1, chunks(), "quick signers work ahead")
+
+		w.Stuck(ledger.Key{'p'})
+		w.pay(1)
+		require.Equal(t, 1, chunks())
+
+		story.Tell(w.chain, 1)
+		w.tipMoved()
+		w.pay(2)
+		w.requireStreamed(t, 2)
+	})
+}

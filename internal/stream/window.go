@@ -100,4 +100,7 @@ func (w *window) stuck(producer ledger.Key, now time.Time) {
 	}
 }
 
+// narrowed reports whether signers have lately been too slow.
+func (w *window) narrowed() bool { return w.size < restingWindow }
+
 func (w *window) shrink() { w.size = max(w.size/2, minWindow) }
