@@ -77,6 +77,8 @@ func (net *network) audience(message tenure.Message) group {
 	switch m := message.(type) {
 	case *tenure.Vote:
 		return net.audienceOf(m.Statement)
+	case *tenure.Proof:
+		return net.audienceOf(m.Statement)
 	case *tenure.Status:
 		if m.Decided != nil {
 			return net.audienceOf(m.Decided.Statement)

@@ -13,9 +13,10 @@ import (
 // message, and nothing inside a machine.
 type oracle struct {
 	world    *world
-	chain    []*ledger.Tip          // the first block committed at each height
-	signed   map[uint64]ledger.Hash // the first that an honest signer signed
-	accounts []account              // by member
+	chain    []*ledger.Tip              // the first block committed at each height
+	signed   map[uint64]ledger.Hash     // the first that an honest signer signed
+	pledges  map[ledger.Statement]group // who has saved each
+	accounts []account                  // by member
 }
 
 // account is what one member has done, whatever its disk now says.
@@ -33,7 +34,7 @@ type account struct {
 }
 
 func newOracle(w *world) oracle {
-	o := oracle{world: w, chain: []*ledger.Tip{w.genesis}, signed: map[uint64]ledger.Hash{}}
+	o := oracle{world: w, chain: []*ledger.Tip{w.genesis}, signed: map[uint64]ledger.Hash{}, pledges: map[ledger.Statement]group{}}
 	for range w.members {
 		o.accounts = append(o.accounts, account{said: map[ledger.Statement]ledger.Hash{}})
 	}
@@ -150,7 +151,28 @@ func isSaved(d *disk, vote ledger.Statement) bool {
 	}
 }
 
+// pledged lets a signer go against its lock only for a block that a quorum may have pledged in a
+// later turn. The split that a wrong pledge allows needs much more bad luck, and so is seldom seen.
+func (o *oracle) pledged(n *node, vote ledger.Statement) {
+	w, lock := o.world, n.disk.record.Lock
+	o.pledges[vote] |= n.alone()
+	if lock == nil || lock.Height != vote.Height || lock.Hash == vote.Hash {
+		return
+	}
+	w.counts["pledge against a lock"]++
+	for s, voters := range o.pledges {
+		if s.Hash == vote.Hash && s.Turn.After(lock.Turn) && vote.Turn.After(s.Turn) &&
+			isQuorum(voters|w.liars|w.plot.retired, o.chain[vote.Height-1].Signers) {
+			return
+		}
+	}
+	w.fail("P1", "%s saved %s, though it locked on %s in turn %s and no quorum has pledged otherwise since", n.name, describe(vote), lock.Hash.Short(), lock.Turn)
+}
+
 func (o *oracle) saved(n *node, record *tenure.Record) {
+	if n.honest() && record.Pledge != n.disk.record.Pledge {
+		o.pledged(n, record.Pledge)
+	}
 	if !record.Lost || n.disk.record.Lost || !n.honest() {
 		return
 	}
