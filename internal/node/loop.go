@@ -26,6 +26,7 @@ type loop struct {
 
 	height    context.Context // ends when the tip moves, and with it all work on that height
 	endHeight context.CancelFunc
+	obtaining map[ledger.Hash]context.CancelFunc // at this height
 }
 
 func newLoop(n *Node, group *errgroup.Group) *loop {
@@ -35,7 +36,7 @@ func newLoop(n *Node, group *errgroup.Group) *loop {
 		Crypto: tenure.Keys{ChainID: c.Genesis.ChainID(), Node: c.Key, Secret: c.VoteSecret},
 	}
 	_, _ = rand.Read(config.Nonce[:]) // it never fails
-	return &loop{Node: n, group: group, tip: tip, machine: tenure.New(time.Now(), config)}
+	return &loop{Node: n, group: group, tip: tip, machine: tenure.New(time.Now(), config), obtaining: map[ledger.Hash]context.CancelFunc{}}
 }
 
 func (l *loop) run(ctx context.Context) error {
@@ -60,6 +61,7 @@ func (l *loop) run(ctx context.Context) error {
 		}
 		if advanced, ok := event.(tenure.Advanced); ok && advanced.Tip.Height > l.tip.Height {
 			l.endHeight()
+			clear(l.obtaining)
 			l.height, l.endHeight = context.WithCancel(ctx)
 			l.tip = advanced.Tip
 		}
@@ -97,11 +99,19 @@ func (l *loop) carryOut(effect tenure.Effect) error {
 			l.network.Send(to, peer.Votes, frame)
 		}
 	case tenure.Obtain:
-		l.atThisHeight(func(ctx context.Context) error { return l.obtain(ctx, e) })
+		ctx, abandon := context.WithCancel(l.height)
+		l.obtaining[e.Hash] = abandon
+		l.group.Go(func() error { return l.obtain(ctx, e) })
+	case tenure.Abandon:
+		if abandon := l.obtaining[e.Hash]; abandon != nil {
+			abandon()
+			delete(l.obtaining, e.Hash)
+		}
 	case tenure.Sign:
 		return l.sign(e)
 	case tenure.Commit:
-		l.atThisHeight(func(ctx context.Context) error { return l.commit(ctx, e) })
+		ctx := l.height
+		l.group.Go(func() error { return l.commit(ctx, e) })
 	case tenure.Lead:
 		l.builder.Lead(e.Mandate)
 	case tenure.Seal:
@@ -114,11 +124,6 @@ func (l *loop) carryOut(effect tenure.Effect) error {
 		l.cases.keepEvidence(e.Evidence)
 	}
 	return nil
-}
-
-func (l *loop) atThisHeight(work func(context.Context) error) {
-	ctx := l.height
-	l.group.Go(func() error { return work(ctx) })
 }
 
 func (l *loop) sign(e tenure.Sign) error {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -90,16 +91,23 @@ func (a *Assembler) Obtain(ctx context.Context, want tenure.Obtain) (tenure.Even
 		if block, err := a.fromStream(ctx, want.Streamed); block != nil {
 			return a.verdict(block, err)
 		}
-		if ctx.Err() == nil {
-			a.log.Info("a proposed block's chunks did not add up to it, so it is fetched whole", "height", want.Height)
+		if ctx.Err() != nil {
+			return nil, nil
 		}
+		a.log.Info("a proposed block's chunks did not add up to it, so it is fetched whole", "height", want.Height)
 	}
 	block, err := a.sources.Fetch(ctx, want.Hash, want.From)
 	if err != nil {
 		return nil, nil // only the end of ctx stops a fetch
 	}
-	if !ledger.AllSignedParallel(a.chain.Tip().Genesis.ChainID(), block.Transfers) {
-		return a.verdict(block, errForged)
+	// A batch for each core at a time, so that little is spent on a block that is no longer wanted.
+	for part := range slices.Chunk(block.Transfers, ledger.BatchSize*cap(checkers)) {
+		if ctx.Err() != nil {
+			return nil, nil
+		}
+		if !ledger.AllSignedParallel(a.chain.Tip().Genesis.ChainID(), part) {
+			return a.verdict(block, errForged)
+		}
 	}
 	return a.verdict(block, a.chain.Hold(block, nil))
 }

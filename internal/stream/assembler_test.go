@@ -190,3 +190,19 @@ func FuzzParsePayload(f *testing.F) {
 		}
 	})
 }
+
+func TestABlockThatIsNoLongerWantedIsNeitherFetchedNorChecked(t *testing.T) {
+	story := storyOf(t, 3)
+	c, block := newChecker(t, story), story.Blocks[1]
+	c.served = block
+	ctx, abandon := context.WithCancel(t.Context())
+	abandon()
+	proposal := &tenure.Proposal{Mandate: ledger.Mandate{Turn: block.Turn}, Head: block.Head, Chunks: 1}
+	for fetches, streamed := range []*tenure.Proposal{proposal, nil} {
+		event, err := c.Obtain(ctx, tenure.Obtain{Height: block.Height, Hash: block.Hash(), Streamed: streamed})
+		require.NoError(t, err)
+		require.Nil(t, event)
+		require.Equal(t, fetches, c.fetches)
+	}
+	require.True(t, c.finds(block, 0), "it can be wanted again")
+}

@@ -86,13 +86,16 @@ type (
 	}
 
 	// Obtain asks for a block of the next height to be found, checked and put on disk, and for
-	// Checked then. It holds until the tip moves.
+	// Checked then. It holds until the tip moves, or until Abandon.
 	Obtain struct {
 		Height   uint64
 		Hash     ledger.Hash
 		From     ledger.Key // likely has it
 		Streamed *Proposal  // if its transfers were sent as chunks
 	}
+
+	// Abandon ends an Obtain. Its Checked may still come.
+	Abandon struct{ Hash ledger.Hash }
 
 	// Sign asks the guard for a signature, and for Signed then.
 	Sign struct {
@@ -130,6 +133,7 @@ type (
 
 func (Send) effect()    {}
 func (Obtain) effect()  {}
+func (Abandon) effect() {}
 func (Sign) effect()    {}
 func (Commit) effect()  {}
 func (Lead) effect()    {}

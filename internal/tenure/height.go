@@ -2,6 +2,7 @@ package tenure
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/tallyport/quillway/ledger"
@@ -90,6 +91,17 @@ func (m *Machine) want(hash ledger.Hash, from ledger.Key, streamed *Proposal) *b
 		m.emit(Obtain{Height: m.tip.Height + 1, Hash: hash, From: from, Streamed: streamed})
 	}
 	return b
+}
+
+// abandon stops the work on a past turn's block, which would hold up the next turn's. One that has a
+// certificate is still wanted, and one that gets a certificate later is sent for again.
+func (m *Machine) abandon(b *block) {
+	about := func(proof *Proof) bool { return proof != nil && proof.Hash == b.hash }
+	if b == nil || b.head != nil || b.invalid || b.pledged != nil || about(m.next.decided) || about(m.next.certified) {
+		return
+	}
+	m.next.blocks = slices.DeleteFunc(m.next.blocks, func(other *block) bool { return other == b })
+	m.emit(Abandon{b.hash})
 }
 
 func (m *Machine) checked(head ledger.Head, valid bool) {

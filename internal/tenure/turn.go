@@ -43,6 +43,7 @@ func (m *Machine) enter(mandate *ledger.Mandate) {
 	}
 	m.watch.turnEntered(m.now, m.timing.Gather)
 	m.mandate = mandate
+	m.abandon(m.next.proposed)
 	m.next.proposal, m.next.proposed, m.next.refusing = nil, nil, false
 	m.next.cast = slices.DeleteFunc(m.next.cast, func(v *Vote) bool { return v.Kind != ledger.KindSign })
 	m.forgetVotes(func(s slot) bool { return s.kind != ledger.KindSign })

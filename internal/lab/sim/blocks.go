@@ -68,10 +68,10 @@ func (n *node) serves(b *block, hash ledger.Hash) bool {
 	return n.disk.held[hash] || n.sealed == hash || height < uint64(len(chain)) && chain[height].Hash == hash
 }
 
-// obtain looks for a block until it is found or the tip moves.
+// obtain looks for a block until it is found or abandoned, or the tip moves.
 func (n *node) obtain(want tenure.Obtain) {
 	w, b := n.world, n.world.blocks[want.Hash]
-	if b == nil || want.Height != n.disk.tip().Height+1 {
+	if b == nil || !n.wanted[want.Hash] || want.Height != n.disk.tip().Height+1 {
 		return
 	}
 	if n.disk.held[want.Hash] {
@@ -80,7 +80,11 @@ func (n *node) obtain(want tenure.Obtain) {
 	}
 	for _, peer := range w.nodes {
 		if (peer.serves(b, want.Hash) || w.plot.serves(peer, want.Hash)) && w.canFetch(n, peer) {
-			n.later(w.delay()+n.writeTime(), func() { n.hold(b) })
+			n.later(w.delay()+n.writeTime(), func() {
+				if n.wanted[want.Hash] {
+					n.hold(b)
+				}
+			})
 			return
 		}
 	}

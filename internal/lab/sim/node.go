@@ -56,6 +56,7 @@ type process struct {
 	settled  bool        // it has read the base chain
 	needed   uint64      // the highest anchor that it has seen, on any fork
 	fetching bool
+	wanted   map[ledger.Hash]bool
 	sealed   ledger.Hash
 	mustHave uint64 // the highest signed block when it started
 }
@@ -96,7 +97,7 @@ func (n *node) start() {
 	}
 	n.log("starts at height %d", n.disk.tip().Height)
 	n.life++
-	n.process = process{links: map[int]int{}, alarmAt: math.MaxInt64, mustHave: w.oracle.height()}
+	n.process = process{links: map[int]int{}, wanted: map[ledger.Hash]bool{}, alarmAt: math.MaxInt64, mustHave: w.oracle.height()}
 	n.machine = tenure.New(n.clock(), tenure.Config{
 		Self: n.key, Role: n.role, Crypto: keys{n.key}, Timing: tenure.DefaultTiming, Tellers: w.tellers, Nonce: w.dice.hash(),
 		Tip: n.disk.tip(), Record: record, Evidence: n.disk.evidence,
@@ -245,7 +246,10 @@ func (n *node) carryOut(effect tenure.Effect) {
 	case tenure.Send:
 		n.send(e.To, e.Message)
 	case tenure.Obtain:
+		n.wanted[e.Hash] = true
 		n.obtain(e)
+	case tenure.Abandon:
+		delete(n.wanted, e.Hash)
 	case tenure.Sign:
 		n.sign(ledger.Signing(e.Height, e.Hash))
 	case tenure.Commit:

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -118,4 +120,22 @@ func TestASignerThatAloneMissesATellerDoesNotClaimToHearEveryVote(t *testing.T) 
 	for i, n := range s.signers {
 		require.Equal(t, i < 2, n.state.HearsAll, n.name)
 	}
+}
+
+func TestASignerStopsLookingForTheBlockOfAFailedTurn(t *testing.T) {
+	s := newScript(t, equal(7))
+	late, turn := s.signers[6], s.tip().Turn
+	clear(late.wanted)
+	heal := s.sever(cut{everyone, late.alone(), bodies})
+	healVotes := s.sever(cut{everyone, everyone, pledges})
+	s.until("it looks for the proposed block", func() bool { return len(late.wanted) > 0 })
+	first := slices.Collect(maps.Keys(late.wanted))[0]
+	s.until("the turn fails", func() bool { return late.state.Mandate.Turn != turn })
+	s.runFor(tenure.DefaultTiming.Tick)
+	require.NotContains(t, late.wanted, first)
+
+	heal()
+	healVotes()
+	s.blocksFlow(2)
+	s.until("it follows", func() bool { return late.state.Height == s.oracle.height() })
 }
