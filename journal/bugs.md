@@ -151,12 +151,15 @@
   cores. The proxy now serves the first block before it breaks, and the test waits for the follower to finish its attempt.
 - **The TypeScript package was packed with no code in it.** `.npmrc` turns hooks off, so the `prepack` that should have built it never ran.
   Found by following its README from a fresh clone; the tests had always built it first. The README now says to build, and the hook is gone.
+- **A backlog took 76 and 85 s to clear after a partition among 200.** Signers with no time to spare were checking a failed turn's block,
+  and one streamed ahead, while the proposed one waited: [the account](gathering-votes.md#after-a-partition-among-200).
+  `TestSlowSignersAreSentNoMoreUntilTheProposedBlockIsSigned`, `TestASignerStopsLookingForTheBlockOfAFailedTurn`.
+- **A signer could take itself for a teller, and raise `QuillwayQuorumThin` falsely,** if it alone could not reach one of the 16. Found by reading.
+  Only the 16 heaviest of the whole set now report who votes. `TestASignerThatAloneMissesATellerDoesNotClaimToHearEveryVote`.
+- **The simulator stopped finding a planted bug,** "a stale pledge certificate unlocks". It now [checks each pledge](simulator.md#what-made-it-sharper).
 
 ## Still open
 
-- **A signer can take itself for a teller, and raise `QuillwayQuorumThin` falsely.** Each node picks the tellers by its own links. If the
-  17th heaviest signer alone cannot reach one of the 16, it reports who votes, though nobody sends it votes. Blocks are not affected,
-  and a producer's figure is right. This was found by reading; no run has shown it.
-- **The simulator no longer finds one planted bug,** "a stale pledge certificate unlocks", in 30,000 seeds: see [its entry](simulator.md).
-- **One backlog took 76 s to clear after a partition among 200 signers with tellers,** on a contended host. The cause is
-  [not known](gathering-votes.md#not-done).
+- **A devnet of 200 signers held to 8 cores once failed to start.** Tried again, it took 88 s, where 84a0c15 had taken 86 s. Over half of the
+  signers' time went on TLS handshakes, of which there are 60,000, and under 3% on the rules. Many ran out of their 6 s and began again.
+  On busier cores that may never end, but that is a guess. Nothing bounds how many peers a node dials at once.

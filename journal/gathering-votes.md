@@ -100,13 +100,45 @@ the next forgery began another search. That account is from reading the code; th
 The first search is still on a block's path. In `bench/row liars` the lying begins before the warm-up, so its p99 shows
 what liars go on costing, and not that first block. Those liars also still send their votes to everyone, from the same 32 cores.
 
-## Not done
+## After a partition among 200
 
-**Recovery from a partition among 200 has not been shown to gain, and may have lost.** `bench/row equivocation` ran to its end
-once, on 26d4c0b, with no old run beside it. It passed and resumed in 4.2 s, but the first backlog took 76 s, the worst on record;
-only that scene's figures were kept. The host was contended: its processors waited 232 s in all, against 1 to 14 s in the runs above.
-Another suspect is that a signer which lags drops a certificate that comes early, where it used to keep early votes. Three runs before
-it were cut off by too short a time limit, during their audits, and left no figures.
+The first `bench/row equivocation` with tellers (26d4c0b) took 76 s to clear its first backlog, on a contended host. It was not only
+contention. On 28 cores of another machine (Intel Xeon), whose host took next to nothing, 23949b0 took 85 s. The blocks showed where the time
+went. Each row is one run of the first scene, with 60,000 to 70,000 transfers waiting:
+
+| | First block | From its seal to the next one's | Hand-off for `late` | Transfers sealed within 10 s of the first |
+|---|---|---|---|---|
+| Before tellers (84a0c15) | 10,240 | 2.4 s | no | 69,632 |
+| 23949b0 | 12,288 | 9.6 s | yes | 24,576 |
+| 23949b0 again | 12,288 | 7.0 s | yes | 24,576 |
+| Nothing streamed ahead | 12,288 | 5.4 s | no | 40,792 |
+| And failed turns' blocks abandoned | 18,432 | 3.2 s | no | 70,488 |
+| The same again | 12,288 | 3.9 s | yes | 64,344 |
+
+The simulator ran beside the first four at idle priority. In a profile of nine signers during the wait, 69% of the time went on transfers'
+signatures, and 2% on the rules. By the logs, much of that was for two blocks that were never signed:
+
+- **The next block.** The producer streamed it while its parent still waited for votes, and each report of progress drew more. With every
+  core busy the votes crawled, the producer was then `late`, and the stream was thrown away. Now, while [the window](sizing-blocks.md) is
+  narrowed, nothing is streamed ahead of a proposed block. Signers that keep up are sent work ahead as before.
+- **The liar's last block.** A signer went on fetching and checking it after its turn had ended. Now it is abandoned, unless a certificate names it.
+
+Both wastes are older than tellers. The liar's blocks have been larger since 66051c3, and tellers add a hop to each step, which is dear
+on a machine with no core free; which of the two exposed the waste was not measured. The 76 s came before 66051c3, so neither its window nor its
+small chunks caused that run. My other suspect, that a lagging signer drops a certificate that comes early, was not tested, and is unchanged.
+
+The drill makes a slow recovery look worse: it begins its second partition about 30 s after the first heals, and what is left of the backlog
+sits that out too. Whole drills, one run each, with clean audits:
+
+| | Resumed | Backlog cleared | p99 with no partition |
+|---|---|---|---|
+| 23949b0 | 11.6 and 10.1 s | 85.0 and 44.5 s | 14.9 and 4.3 s |
+| With both changes | 4.4 and 3.7 s | 23.7 and 8.4 s | 3.2 and 3.6 s |
+
+The first backlog still misses its 15 s: every transfer is checked 200 times on the same cores, and the load, which shares them, ran
+up to 4.4 s late (p99). Neither change has been timed on separate machines.
+
+## Not done
 
 Hashing to the curve, decompressing points and fsyncs were left alone: each was about 3% of a signer's profile or less. Transfers'
 signatures were a quarter. The longest stage is now the check of the block, 154 to 176 ms, which includes the last, partly

@@ -71,9 +71,8 @@ needed. On commit 2e03591:
 These are single draws, and they move when the simulator changes: "40% lie" needed 3,990, then 442, then 14,160 in three versions.
 Five of the bugs need over a thousand seeds, and three of those more than the 2,000 that CI runs. After a change to the rules, run many more.
 
-**Open: since tellers came in, "a stale pledge certificate unlocks" is not found in 30,000 seeds,** so `-planted` fails. The other
-twenty are found. Three runs in four now draw one to three tellers, which may leave signers locked differently less often; that is a
-guess. The simulator needs a fault that brings this about again.
+Since tellers and the check of each pledge, all 21 are found again. The slowest are "a signer votes below an anchor" (6,489 seeds), "a wiped
+signer counts itself" (5,393), the stale certificate (3,154) and "40% lie" (1,906). Ignored locks take 47.
 
 ## What made it sharper
 
@@ -82,6 +81,10 @@ guess. The simulator needs a fault that brings this about again.
 - Bugs about locks need several failed turns at one height, each ending with the signers locked differently. A network that shows
   each step's votes to a random few was added for that, with partitions that liars straddle. The stale certificate went from
   11,448 seeds to 3,577; ignored locks did not move (1,002, then 1,030).
+- With tellers, the stale certificate was not found in 30,000 seeds. Certificates had got a message of their own, which that network
+  showed to everyone; but hiding it too gave no split in 10,000. The simulator now checks each pledge that goes against its signer's
+  lock: a quorum must have been able to pledge that block since. That fails 10 of the first 10,000 seeds, six of them with three tellers
+  or fewer. So it finds the wrong pledge, and no longer the split that could follow.
 - "A wiped signer counts itself" survived 30,000 seeds three times. Neither a fault built for it (a signer is wiped and comes back among
   nodes that have fallen behind) nor a sharper check helped. The liars lied in their answers but gossiped their true tip, so the nodes
   that should have lagged caught up from them. Once they hid that too, and lied so more often, it took 2,206.

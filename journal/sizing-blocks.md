@@ -22,6 +22,9 @@ the window, and p99 rose to 9 s. A wider fixed window would bring back the probl
 the window now widens by half of what has been checked. That much is at most half an interval of work at
 the pace that the signers have just shown.
 
+**While the window is narrowed,** nothing is streamed ahead of a block that waits to be signed. Slow signers
+[spent their time on the wrong block](gathering-votes.md#after-a-partition-among-200).
+
 **What is left.** In the second run a producer's first block ever was short too, with almost no reports
 in over a second. Later changes of tenure showed nothing, so the likely cause is TCP's receive buffers
 growing from nothing on links that had never carried bulk data. I did not confirm that.
