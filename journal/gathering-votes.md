@@ -109,13 +109,14 @@ went. Each row is one run of the first scene, with 60,000 to 70,000 transfers wa
 | | First block | From its seal to the next one's | Hand-off for `late` | Transfers sealed within 10 s of the first |
 |---|---|---|---|---|
 | Before tellers (84a0c15) | 10,240 | 2.4 s | no | 69,632 |
+| 84a0c15 again | 4,096 | 2.0 s | no | 60,416 |
 | 23949b0 | 12,288 | 9.6 s | yes | 24,576 |
 | 23949b0 again | 12,288 | 7.0 s | yes | 24,576 |
 | Nothing streamed ahead | 12,288 | 5.4 s | no | 40,792 |
 | And failed turns' blocks abandoned | 18,432 | 3.2 s | no | 70,488 |
 | The same again | 12,288 | 3.9 s | yes | 64,344 |
 
-The simulator ran beside the first four at idle priority. In a profile of nine signers during the wait, 69% of the time went on transfers'
+The simulator ran at idle priority beside the first, third, fourth and fifth. In a profile of nine signers during the wait, 69% of the time went on transfers'
 signatures, and 2% on the rules. By the logs, much of that was for two blocks that were never signed:
 
 - **The next block.** The producer streamed it while its parent still waited for votes, and each report of progress drew more. With every
@@ -132,6 +133,7 @@ sits that out too. Whole drills, one run each, with clean audits:
 
 | | Resumed | Backlog cleared | p99 with no partition |
 |---|---|---|---|
+| Before tellers (84a0c15) | 5.4 and 6.3 s | 21.7 and 14.2 s | 3.9 and 4.1 s |
 | 23949b0 | 11.6 and 10.1 s | 85.0 and 44.5 s | 14.9 and 4.3 s |
 | With both changes | 4.4 and 3.7 s | 23.7 and 8.4 s | 3.2 and 3.6 s |
 
