@@ -136,8 +136,9 @@ sits that out too. Whole drills, one run each, with clean audits:
 | Before tellers (84a0c15) | 5.4 and 6.3 s | 21.7 and 14.2 s | 3.9 and 4.1 s |
 | 23949b0 | 11.6 and 10.1 s | 85.0 and 44.5 s | 14.9 and 4.3 s |
 | With both changes | 4.4 and 3.7 s | 23.7 and 8.4 s | 3.2 and 3.6 s |
+| The same again | 7.1 and 7.6 s | 23.3 and 13.4 s | 3.4 and 3.0 s |
 
-The first backlog still misses its 15 s: every transfer is checked 200 times on the same cores, and the load, which shares them, ran
+So recovery is back to what it was before tellers, and no better. The first backlog still misses its 15 s: every transfer is checked 200 times on the same cores, and the load, which shares them, ran
 up to 4.4 s late (p99). Neither change has been timed on separate machines.
 
 ## Not done
