@@ -157,9 +157,15 @@
 - **A signer could take itself for a teller, and raise `QuillwayQuorumThin` falsely,** if it alone could not reach one of the 16. Found by reading.
   Only the 16 heaviest of the whole set now report who votes. `TestASignerThatAloneMissesATellerDoesNotClaimToHearEveryVote`.
 - **The simulator stopped finding a planted bug,** "a stale pledge certificate unlocks". It now [checks each pledge](simulator.md#what-made-it-sharper).
+- **A young network's nodes took up to 48 s to restart** at full size. With no snapshot yet, each derived a devnet's three million keys again.
+  A large derived opening is now saved at once. `TestALargeDevOpeningIsDerivedOnlyOnce`.
+- **A convicted producer went on costing time,** and one liar could close every successor's window: [the account](hand-off.md#after-a-partition-with-an-equivocating-producer).
+  `TestAConvictedProducerCostsNoMoreTime`, `TestAPartitionClosesTheWindowOnlyOnce`.
 
 ## Still open
 
+- **When forty nodes come back from a partition, the others' memory rises by about 600 MiB** for half a minute, at full size. It stayed within
+  a signer's 3.5 GiB, by 114 MiB. Serving blocks is bounded well below that, so the cause is not known.
 - **A devnet of 200 signers held to 8 cores once failed to start.** Tried again, it took 88 s, where 84a0c15 had taken 86 s. Over half of the
   signers' time went on TLS handshakes, of which there are 60,000, and under 3% on the rules. Many ran out of their 6 s and began again.
   On busier cores that may never end, but that is a guess. Nothing bounds how many peers a node dials at once.

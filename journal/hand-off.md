@@ -40,7 +40,9 @@ fetched the block whole. Each chunk goes down one tree, so a few links, which ha
 had to grow their TCP windows while the rest stood idle. Chunks are now 48 KiB (66051c3), and a backlog takes every link.
 
 I first tried that on a network that had just run at 50,000 a second, and it showed nothing: gaps of 3.24 and 3.27 s with
-large chunks, and 3.23, 3.28 and 3.30 s with small ones. The links were warm by then.
+large chunks, and 3.23, 3.28 and 3.30 s with small ones. The links were warm by then. On a second network, as fresh as
+the first had been, the first silent producer left a gap of 3.3 s and a worst wait of 3.8 s, and nobody fetched the block whole. That is one
+run each, and other changes lie between them.
 
 ## After a partition with an equivocating producer
 
@@ -57,7 +59,9 @@ back (a47c90c), and 300 ms as the floor, blocks resumed in under 4.8 s.
 a convicted producer's turn, if a blameless one is within reach (7a60220). In the simulator a turn that it wins then leaves
 no gap, where it left 3.1 s.
 
-**The backlog** took 11 to 14 s to clear. I had two suspects: wallets' retries, and [the window](sizing-blocks.md), which
+**The backlog** took 10 to 14 s to clear. I had two suspects: wallets' retries, and [the window](sizing-blocks.md), which
 each `stuck` mandate halved. The blocks gave it away. The liar reaches both sides, so it succeeds itself five times during
 the partition, and the two blocks after the first held 14,000 transfers each, of 160,000 that were waiting. So any one liar
 could throttle its successors. A producer's failures now close the window once (66051c3).
+That alone did not show: the next run took 13 s, in which the convicted liar had its two turns. With both changes, on 8a8de91, blocks resumed in 2.5 s,
+the second block held 138,000 transfers, and the backlog was gone in 7.3 s.
