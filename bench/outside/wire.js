@@ -4,6 +4,7 @@
 const { spawn } = require('node:child_process')
 const crypto = require('node:crypto')
 const fs = require('node:fs')
+const net = require('node:net')
 const os = require('node:os')
 const path = require('node:path')
 const { setTimeout: sleep } = require('node:timers/promises')
@@ -50,6 +51,29 @@ async function call(url, { body, token, timeoutMs = 45_000 } = {}) {
   } catch (error) {
     return { status: 0, ok: false, text: String(error), json: {} }
   }
+}
+
+// flood sends a gateway more bodies at once than it has room for, from clients that read nothing until they
+// have sent everything. It counts the HTTP statuses that they hear, and the errors of those that hear none.
+async function flood(gateway) {
+  const [clients, bodyBytes] = [60, 7 << 20]
+  const { hostname, port } = new URL(gateway)
+  const body = Buffer.from('{"transfers":["00"]}'.padStart(bodyBytes))
+  const sockets = Array.from({ length: clients }, () => net.connect(port, hostname).pause().setTimeout(45_000))
+  const heard = sockets.map((socket) => new Promise((resolve) => {
+    socket.on('data', (data) => resolve(data.toString().split(' ')[1])).on('error', (error) => resolve(error.code))
+    for (const event of ['close', 'timeout']) socket.on(event, () => resolve(event))
+  }))
+  const send = (data) => Promise.all(sockets.map((socket) => new Promise((resolve) => socket.write(data, resolve))))
+  await send(`POST /v1/transfers/batch HTTP/1.1\r\nHost: ${hostname}\r\nContent-Length: ${bodyBytes}\r\n\r\n`)
+  await send(body.subarray(0, -1))
+  await sleep(2000)
+  await send(body.subarray(-1))
+  for (const socket of sockets) socket.resume()
+  const answers = {}
+  for (const answer of await Promise.all(heard)) answers[answer] = (answers[answer] ?? 0) + 1
+  for (const socket of sockets) socket.destroy()
+  return answers
 }
 
 async function until(what, done, patienceMs = 60_000) {
@@ -115,4 +139,4 @@ class Lab {
   }
 }
 
-module.exports = { Lab, call, devAccount, parse, sign, sleep, until }
+module.exports = { Lab, call, devAccount, flood, parse, sign, sleep, until }
