@@ -156,14 +156,14 @@ func (r *rig) reweighting() []byte {
 	next := &ledger.SignerSet{Epoch: 1, Signers: slices.Clone(r.Genesis.Signers.Signers)}
 	next.Signers[0].Weight++
 	slices.Reverse(next.Signers)
-	change, votes := ledger.Switch{Next: next}, []ledger.VoteSignature{}
+	change, votes := ledger.Switch{Next: next, Settings: &r.Genesis.Settings}, []ledger.VoteSignature{}
 	change.Approval.Signers = ledger.NewBitmap(len(next.Signers))
 	for _, node := range r.Manifest().Nodes {
 		if node.Role == "signer" {
 			keys := must(service.LoadKeys(service.Signer, must(service.LoadConfig(filepath.Join(node.Dir, "config.toml"))).Key))
 			i, _ := r.Genesis.Signers.Index(keys.Key())
 			change.Approval.Signers.Set(i)
-			votes = append(votes, keys.Vote.Vote(r.Genesis.ChainID(), ledger.Approving(next)))
+			votes = append(votes, keys.Vote.Vote(r.Genesis.ChainID(), change.Statement()))
 		}
 	}
 	change.Approval.Signature = must(ledger.SumVotes(votes))

@@ -86,7 +86,7 @@ func (w *Wallet) save(records []Record) error {
 // filler uses up a nonce and moves no money, but for the least fee.
 func (w *Wallet) filler(nonce uint64) ledger.Transfer {
 	genesis := w.client.Genesis()
-	return ledger.Payment{To: w.Key(), Amount: 1, Fee: genesis.MinFee, Nonce: nonce}.Sign(genesis.ChainID(), w.key)
+	return ledger.Payment{To: w.Key(), Amount: 1, Fee: genesis.Settings.MinFee, Nonce: nonce}.Sign(genesis.ChainID(), w.key)
 }
 
 // unblock sends what a payment may be queued behind: earlier transfers that nobody waits for any

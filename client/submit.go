@@ -80,7 +80,7 @@ func (c *Client) checkSigned(t ledger.Transfer) error {
 
 func (c *Client) newOutcome(t ledger.Transfer) Outcome {
 	o := Outcome{Transfer: t, ID: t.ID(c.config.Genesis.ChainID()), Status: Pending}
-	if t.Fee() < c.config.Genesis.MinFee {
+	if t.Fee() < c.config.Genesis.Settings.MinFee {
 		o.reject(api.CodeFeeTooLow)
 	}
 	return o

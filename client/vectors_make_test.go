@@ -123,7 +123,7 @@ func newPaperChain() *paperChain {
 	copy(c.account.Leaf[3*ledger.AccountBytes:], binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(key[:], math.MaxInt64), 12))
 
 	c.genesis = c.sets[0].Genesis()
-	c.genesis.Name, c.genesis.MinFee = "vectors ✓", 2
+	c.genesis.Name, c.genesis.Settings.MinFee = "vectors ✓", 2
 	root := ledger.StateRoot(45, ledger.ClimbState(sha256.Sum256(c.account.Leaf[:]), 43/ledger.AccountsPerLeaf, c.account.Path[:]))
 	c.genesis.Opening = ledger.Opening{Accounts: 45, Supply: math.MaxInt64, Root: root}
 	chainID, tip := c.genesis.ChainID(), c.genesis.Tip()
@@ -262,8 +262,7 @@ func (c *paperChain) falseReceipts() (proofs []proofVector) {
 	switchTo := func(r R, epoch uint64, change func(next *ledger.SignerSet), approvers ...int) {
 		next, head := &ledger.SignerSet{Epoch: epoch, Signers: slices.Clone(c.sets[1].Set.Signers)}, r.Switches[0].Head
 		change(next)
-		head.Switch = &ledger.Switch{Next: next, Approval: c.sets[0].Certify(chainID, ledger.Approving(next), approvers...)}
-		head.NextSigners, head.Extras = next.Hash(), head.HashExtras()
+		head.SetSwitch(c.sets[0].Approve(chainID, next, &c.genesis.Settings, approvers...))
 		r.Switches[0] = c.sets[0].Sign(chainID, head)
 	}
 	add("69% approved the switch", second(), func(r R, _ S) { switchTo(r, 1, func(*ledger.SignerSet) {}, 0, 1, 4) })

@@ -197,7 +197,7 @@ func (w *Wallet) signMissing(payments []Payment, transfers []ledger.Transfer) er
 			nonce++
 		}
 		transfers[i] = ledger.Payment{
-			To: p.To, Amount: p.Amount, Fee: max(p.Fee, genesis.MinFee), Nonce: nonce, ValidUntil: p.ValidUntil, Memo: p.Memo,
+			To: p.To, Amount: p.Amount, Fee: max(p.Fee, genesis.Settings.MinFee), Nonce: nonce, ValidUntil: p.ValidUntil, Memo: p.Memo,
 		}.Sign(genesis.ChainID(), w.key)
 		records, nonce = append(records, Record{p.Ref, transfers[i]}), nonce+1
 		cost += min(transfers[i].Cost(), math.MaxUint64-cost)

@@ -20,6 +20,7 @@ type Header struct {
 	StateRoot    Hash // after its transfers and fees
 	History      Hash // the root of the Merkle log of all earlier block hashes
 	NextSigners  Hash // of the set that signs the next height
+	NextSettings Hash // of the settings in force at the next height
 	Extras       Hash // of the mandate and switch that the block carries; zero for neither
 }
 
@@ -41,6 +42,7 @@ func (h *Header) Code(c *codec.Codec) {
 	h.StateRoot.Code(c)
 	h.History.Code(c)
 	h.NextSigners.Code(c)
+	h.NextSettings.Code(c)
 	h.Extras.Code(c)
 }
 
@@ -65,6 +67,12 @@ func (h *Head) HashExtras() Hash {
 		return Hash{}
 	}
 	return hashOf("extras", (*extras)(h))
+}
+
+// SetSwitch makes this the head of a switch block.
+func (h *Head) SetSwitch(change *Switch) {
+	h.Switch, h.NextSigners, h.NextSettings = change, change.Next.Hash(), change.Settings.Hash()
+	h.Extras = h.HashExtras()
 }
 
 // Code implements codec.Value. A decoded head carries exactly the extras that its header names.
@@ -114,10 +122,11 @@ func (s *Signed) Code(c *codec.Codec) {
 // It never changes.
 type Tip struct {
 	Signed
-	Hash    Hash
-	Signers *SignerSet // signs the next height
-	Tenure  *Mandate   // the last one that a block carried; nil at the genesis
-	Genesis *Genesis
+	Hash     Hash
+	Signers  *SignerSet // signs the next height
+	Settings *Settings  // in force at the next height
+	Tenure   *Mandate   // the last one that a block carried; nil at the genesis
+	Genesis  *Genesis
 }
 
 // NeedsMandate reports whether the next block, if it is new in this turn, must carry its mandate.
@@ -160,6 +169,8 @@ func (t *Tip) CheckLink(next *Head) error {
 		return errors.New("its turn or producer is not its mandate's")
 	case next.NextSigners != after.Signers.Hash():
 		return errors.New("it names the wrong signer set for the next height")
+	case next.NextSettings != after.Settings.Hash():
+		return errors.New("it names the wrong settings for the next height")
 	}
 	return nil
 }
@@ -177,12 +188,12 @@ func (t *Tip) Extend(next Signed) (*Tip, error) {
 
 // After returns the tip that follows from a head that has already been checked.
 func (t *Tip) After(next Signed) *Tip {
-	after := &Tip{Signed: next, Hash: next.Hash(), Signers: t.Signers, Tenure: t.Tenure, Genesis: t.Genesis}
+	after := &Tip{Signed: next, Hash: next.Hash(), Signers: t.Signers, Settings: t.Settings, Tenure: t.Tenure, Genesis: t.Genesis}
 	if next.Mandate != nil {
 		after.Tenure = next.Mandate
 	}
 	if next.Switch != nil {
-		after.Signers = next.Switch.Next
+		after.Signers, after.Settings = next.Switch.Next, next.Switch.Settings
 	}
 	return after
 }

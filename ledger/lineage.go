@@ -4,20 +4,22 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tallyport/quillway/ledger/codec"
 )
 
-// Lineage is every signer set of a chain so far, each vouched for by the one before it.
+// Lineage is every signer set of a chain so far with its settings, each vouched for by the set before.
 type Lineage struct {
-	sets    []*SignerSet
-	heights []uint64 // sets[i] signs up to and including heights[i], its switch block
+	sets     []*SignerSet
+	settings []*Settings
+	heights  []uint64 // sets[i] signs up to and including heights[i], its switch block
 }
 
 // FollowSwitches checks a chain's switch blocks, oldest first, starting from its genesis. It cannot
 // tell whether the newest have been left out.
 func FollowSwitches(genesis *Genesis, switches []Signed) (*Lineage, error) {
-	l := &Lineage{sets: []*SignerSet{genesis.Signers}}
+	l := &Lineage{sets: []*SignerSet{genesis.Signers}, settings: []*Settings{&genesis.Settings}}
 	var last uint64
 	for i := range switches {
 		block := &switches[i]
@@ -26,6 +28,7 @@ func FollowSwitches(genesis *Genesis, switches []Signed) (*Lineage, error) {
 		}
 		last = block.Height
 		l.sets, l.heights = append(l.sets, block.Switch.Next), append(l.heights, last)
+		l.settings = append(l.settings, block.Switch.Settings)
 	}
 	return l, nil
 }
@@ -50,7 +53,8 @@ func checkSwitch(chainID Hash, current *SignerSet, after uint64, block *Signed) 
 	switch {
 	case block.Height <= after:
 		return errors.New("it is out of order")
-	case block.Switch == nil || block.Extras != block.HashExtras() || block.NextSigners != block.Switch.Next.Hash():
+	case block.Switch == nil || block.Extras != block.HashExtras() || block.NextSigners != block.Switch.Next.Hash() ||
+		block.NextSettings != block.Switch.Settings.Hash():
 		return errors.New("its header does not name this switch")
 	}
 	if err := current.Verify(chainID, Signing(block.Height, block.Hash()), block.Certificate); err != nil {
@@ -60,11 +64,12 @@ func checkSwitch(chainID Hash, current *SignerSet, after uint64, block *Signed) 
 }
 
 // At returns the set that signs a height.
-func (l *Lineage) At(height uint64) *SignerSet {
-	for i, last := range l.heights {
-		if height <= last {
-			return l.sets[i]
-		}
-	}
-	return l.sets[len(l.sets)-1]
+func (l *Lineage) At(height uint64) *SignerSet { return l.sets[l.epoch(height)] }
+
+// SettingsAt returns the settings in force at a height.
+func (l *Lineage) SettingsAt(height uint64) *Settings { return l.settings[l.epoch(height)] }
+
+func (l *Lineage) epoch(height uint64) int {
+	switchesBelow, _ := slices.BinarySearch(l.heights, height)
+	return switchesBelow
 }

@@ -172,23 +172,33 @@ func (s *SignerSet) validateSigner(i int, voteKeyTaken bool) error {
 	return nil
 }
 
-// Switch replaces the signer set from the height after the block that carries it.
+// Switch replaces the signer set and the settings from the height after the block that carries it.
+// It raises the epoch even if the signers stay the same.
 type Switch struct {
 	Next     *SignerSet
+	Settings *Settings
 	Approval Certificate // by the set that it replaces
 }
 
-// Approving is the statement by which a signer lets next follow its own set. The epoch in next
-// keeps an approval from being used twice.
-func Approving(next *SignerSet) Statement { return Statement{Kind: KindApprove, Hash: next.Hash()} }
+// Approving is the statement by which a signer lets these signers and settings follow the current
+// ones. The epoch in next keeps an approval from being used twice.
+func Approving(next *SignerSet, settings *Settings) Statement {
+	return Statement{Kind: KindApprove, Hash: MerkleRoot([]Hash{next.Hash(), settings.Hash()})}
+}
 
-// Verify checks that the current set approved a successor that is fit to sign.
+// Statement is what the approval covers.
+func (s *Switch) Statement() Statement { return Approving(s.Next, s.Settings) }
+
+// Verify checks that the current set approved the switch, and that a network could run after it.
 func (s *Switch) Verify(chainID Hash, current *SignerSet) error {
 	if s.Next.Epoch != current.Epoch+1 {
 		return fmt.Errorf("the new signer set has epoch %d, but the next one is %d", s.Next.Epoch, current.Epoch+1)
 	}
-	if err := current.Verify(chainID, Approving(s.Next), s.Approval); err != nil {
+	if err := current.Verify(chainID, s.Statement(), s.Approval); err != nil {
 		return fmt.Errorf("approval of the new signer set: %w", err)
+	}
+	if err := s.Settings.Validate(); err != nil {
+		return err
 	}
 	return s.Next.Validate()
 }
@@ -196,8 +206,9 @@ func (s *Switch) Verify(chainID Hash, current *SignerSet) error {
 // Code implements codec.Value.
 func (s *Switch) Code(c *codec.Codec) {
 	if c.Decoding() {
-		s.Next = new(SignerSet)
+		s.Next, s.Settings = new(SignerSet), new(Settings)
 	}
 	s.Next.Code(c)
+	s.Settings.Code(c)
 	s.Approval.Code(c)
 }

@@ -26,12 +26,13 @@ type checkpoint struct {
 // Code implements codec.Value.
 func (p *checkpoint) Code(c *codec.Codec) {
 	if c.Decoding() {
-		p.trail = &trail{tip: &ledger.Tip{Signers: new(ledger.SignerSet)}}
+		p.trail = &trail{tip: &ledger.Tip{Signers: new(ledger.SignerSet), Settings: new(ledger.Settings)}}
 	}
 	p.chainID.Code(c)
 	c.U64(&p.firstBody)
 	p.tip.Signed.Code(c)
 	p.tip.Signers.Code(c)
+	p.tip.Settings.Code(c)
 	codec.Optional(c, &p.tip.Tenure)
 	codec.List(c, &p.history.peaks, 64)
 	codec.List(c, &p.history.upper, math.MaxInt32)

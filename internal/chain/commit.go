@@ -96,7 +96,7 @@ func (c *Chain) Hold(b *ledger.Block, executed *accounts.Draft) error {
 
 // checkShape makes the checks that cost next to nothing.
 func (v *view) checkShape(b *ledger.Block) error {
-	if size, limit := ledger.TransferBytes(b.Transfers), v.tip.Genesis.MaxBlockBytes; uint64(size) > limit {
+	if size, limit := ledger.TransferBytes(b.Transfers), v.tip.Settings.MaxBlockBytes; uint64(size) > limit {
 		return invalid(b.Height, fmt.Errorf("its transfers take %d bytes; the limit is %d", size, limit))
 	}
 	return v.checkLink(&b.Head)

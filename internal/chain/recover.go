@@ -124,7 +124,7 @@ func (c *Chain) loadState(path string, at *ledger.Tip) (*accounts.State, error) 
 		return nil, err
 	}
 	defer file.Close()
-	return accounts.Load(file, at.Height, at.StateRoot, c.config.Genesis.MinFee)
+	return accounts.Load(file, at.Height, at.StateRoot, c.config.Genesis.Settings.MinFee)
 }
 
 // loadOpening returns nil if the opening balances have to come from peers.
@@ -145,7 +145,7 @@ func (c *Chain) loadOpening() (*accounts.State, error) {
 	if genesis.Opening.Dev == nil {
 		return nil, nil
 	}
-	state, err := accounts.Derive(genesis.Opening.Accounts, *genesis.Opening.Dev, genesis.MinFee)
+	state, err := accounts.Derive(genesis.Opening.Accounts, *genesis.Opening.Dev, genesis.Settings.MinFee)
 	if err != nil {
 		return nil, err
 	}

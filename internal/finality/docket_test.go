@@ -358,7 +358,7 @@ func TestFalseHeadsMisleadNoInquiry(t *testing.T) {
 	w.mine(w.honest.Anchor(3), w.honest.Anchor(4))
 	c := w.court(0)
 	heads := w.honest.Heads()
-	heads[2].Switch = &ledger.Switch{Next: ledgertest.NewSigners(7, 1).Set}
+	heads[2].Switch = &ledger.Switch{Next: ledgertest.NewSigners(7, 1).Set, Settings: ledgertest.Settings()}
 	require.Zero(t, c.hear(hearing{heads: heads}).Goal)
 	require.Zero(t, c.show(w.honest.Branch(1).Grow(4)).Goal)
 	require.EqualValues(t, 4, c.show(w.honest).Goal)

@@ -64,7 +64,7 @@ func Check(ctx context.Context, genesis *ledger.Genesis, balances Balances, dir 
 
 // enrol enters signers and producers in the order of their files.
 func enrol(genesis *ledger.Genesis, descriptors []string) error {
-	genesis.Signers = new(ledger.SignerSet)
+	genesis.Signers, genesis.Settings.RuleVersion = new(ledger.SignerSet), ledger.FirstRuleVersion
 	taken := map[string]string{} // a key, name or address, and the file that has it
 	for _, path := range descriptors {
 		d, err := ReadDescriptor(path)
@@ -74,6 +74,9 @@ func enrol(genesis *ledger.Genesis, descriptors []string) error {
 		claims := []string{"key " + d.Key.String(), "address " + d.Address}
 		if isProducer(d) {
 			genesis.Ranking = append(genesis.Ranking, ledger.Producer{Key: d.Key, Address: d.Address})
+			if len(genesis.Settings.Standing) < ledger.MaxStanding {
+				genesis.Settings.Standing = append(genesis.Settings.Standing, ledger.Member{Name: d.Name, Key: d.Key, Address: d.Address})
+			}
 		} else {
 			genesis.Signers.Signers, claims = append(genesis.Signers.Signers, d), append(claims, "name "+d.Name)
 		}

@@ -46,7 +46,7 @@ type world struct {
 func newWorld(t testing.TB) *world {
 	w := &world{t: t, signers: ledgertest.NewSigners(0, 1, 1, 1)}
 	w.genesis = w.signers.Genesis()
-	w.genesis.Base, w.genesis.MinFee = simchain.NewGenesis(time.Hour), 1
+	w.genesis.Base, w.genesis.Settings.MinFee = simchain.NewGenesis(time.Hour), 1
 	var err error
 	w.genesis.Opening, err = accounts.DevOpening(100, ledger.DevOpening{Keyed: 100, Balance: openingBalance}, nil)
 	require.NoError(t, err)

@@ -12,7 +12,7 @@ import (
 // block until one includes it.
 func (n *Node) OfferSwitch(change *ledger.Switch) error {
 	tip := n.chain.Tip()
-	if change.Next.Hash() == tip.Signers.Hash() {
+	if change.Next.Hash() == tip.NextSigners && change.Settings.Hash() == tip.NextSettings {
 		return nil
 	}
 	if err := change.Verify(tip.Genesis.ChainID(), tip.Signers); err != nil {

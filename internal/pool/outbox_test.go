@@ -19,7 +19,7 @@ func (r *rig) pending(gateway int, t ledger.Transfer) (Pending, bool) {
 
 func TestEachRefusalHasItsError(t *testing.T) {
 	g := signers.Genesis()
-	g.MinFee = 1
+	g.Settings.MinFee = 1
 	withRig(t, options{genesis: g}, func(r *rig) {
 		sign := func(from int, p ledger.Payment) ledger.Transfer {
 			p.Amount = max(p.Amount, 1)

@@ -112,7 +112,7 @@ func (p *Pool) sift(batches []message) (fresh []ledger.Transfer, full bool) {
 // seems to lack funds is held as stranded.
 func (p *Pool) usable(t ledger.Transfer, account accounts.Account, height uint64) bool {
 	return t.Nonce() >= account.Nonce && t.Nonce()-account.Nonce < 2*MaxNonceAhead &&
-		t.Fee() >= p.config.Genesis.MinFee && !t.ExpiredAt(height+1)
+		t.Fee() >= p.config.Ledger.Tip().Settings.MinFee && !t.ExpiredAt(height+1)
 }
 
 func (p *Pool) allSigned(from ledger.Key, transfers []ledger.Transfer) bool {

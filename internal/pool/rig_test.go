@@ -64,13 +64,13 @@ type testLedger struct {
 }
 
 func newLedger(t require.TestingT, g *ledger.Genesis) testLedger {
-	state, err := accounts.Derive(funded, ledger.DevOpening{Keyed: funded, Balance: balance}, g.MinFee)
+	state, err := accounts.Derive(funded, ledger.DevOpening{Keyed: funded, Balance: balance}, g.Settings.MinFee)
 	require.NoError(t, err)
 	return testLedger{state, g}
 }
 
 func (l testLedger) Tip() *ledger.Tip {
-	tip := &ledger.Tip{Signers: l.genesis.Signers}
+	tip := &ledger.Tip{Signers: l.genesis.Signers, Settings: &l.genesis.Settings}
 	_, tip.Height = l.Account(ledger.Key{})
 	return tip
 }

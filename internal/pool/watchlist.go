@@ -28,7 +28,7 @@ const (
 // watchSlots is how many transfers each signer may urge at once. Even if no two signers urge the
 // same, they fill an eighth of a block, so an honest producer can always comply.
 func watchSlots(genesis *ledger.Genesis, signers *ledger.SignerSet) int {
-	blockTransfers := int(genesis.MaxBlockBytes) / ledger.MaxTransferBytes
+	blockTransfers := int(genesis.Settings.MaxBlockBytes) / ledger.MaxTransferBytes
 	return min(max(blockTransfers/8/len(signers.Signers), 1), maxUrgedTransfers)
 }
 
@@ -93,7 +93,7 @@ func (w *Watchlist) watchesFor(key ledger.Key) bool {
 func (w *Watchlist) executable(t ledger.Transfer) bool {
 	account, height := w.config.Ledger.Account(t.From())
 	return t.Nonce() == account.Nonce && t.Cost() <= account.Balance &&
-		t.Fee() >= w.config.Genesis.MinFee && !t.ExpiredAt(height+1)
+		t.Fee() >= w.config.Ledger.Tip().Settings.MinFee && !t.ExpiredAt(height+1)
 }
 
 // makeRoom frees, once slots are scarce, those of peers that have left. Keys cost nothing, but

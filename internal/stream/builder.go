@@ -156,7 +156,7 @@ func (b *Builder) follow(mandate *ledger.Mandate) (*ledger.Tip, ledger.Hash) {
 
 // fill moves transfers from the pool into the open block, and sends them on their way.
 func (b *Builder) fill(tip *ledger.Tip) {
-	f, maxBytes := b.open, int(tip.Genesis.MaxBlockBytes)
+	f, maxBytes := b.open, int(tip.Settings.MaxBlockBytes)
 	id := relay.Stream{Turn: f.mandate.Turn, Height: f.height}
 	b.mu.Lock()
 	limit := b.window.limit(id, tip.Signers) - f.voided
@@ -213,13 +213,14 @@ func (f *filling) head(seal *tenure.Seal, history ledger.Hash, change *ledger.Sw
 	tip := seal.Parent
 	head := ledger.Head{Header: ledger.Header{
 		Height: f.height, Parent: f.parent, Turn: f.mandate.Turn, Producer: f.mandate.Producer().Key,
-		TimeMillis: seal.TimeMillis, Count: uint32(len(f.transfers)), History: history, NextSigners: tip.Signers.Hash(),
+		TimeMillis: seal.TimeMillis, Count: uint32(len(f.transfers)), History: history,
+		NextSigners: tip.Signers.Hash(), NextSettings: tip.Settings.Hash(),
 	}}
 	if tip.NeedsMandate(head.Turn) {
 		head.Mandate = f.mandate
 	}
 	if change != nil && change.Next.Epoch == tip.Signers.Epoch+1 {
-		head.Switch, head.NextSigners = change, change.Next.Hash()
+		head.SetSwitch(change)
 	}
 	head.Extras = head.HashExtras()
 	return head

@@ -37,7 +37,7 @@ func (p *Proposal) Approver(key ledger.Key) (ledger.Signer, error) {
 // Approve votes for the proposal. The vote binds nobody to anything else, so it
 // needs no journal; but it cannot be withdrawn while the current set is in office.
 func (p *Proposal) Approve(key ledger.Key, secret *ledger.VoteSecret) (Approval, error) {
-	a := Approval{Signer: key, Next: p.Next.Hash(), Signature: secret.Vote(p.chainID, ledger.Approving(p.Next))}
+	a := Approval{Signer: key, Next: p.Next.Hash(), Signature: secret.Vote(p.chainID, ledger.Approving(p.Next, p.Settings))}
 	return a, p.NewTally().Add(a)
 }
 
@@ -63,7 +63,7 @@ func (t *Tally) Add(a Approval) error {
 		return err
 	}
 	i, _ := p.Current.Index(a.Signer)
-	if p.Current.VerifyVotes(p.chainID, ledger.Approving(p.Next), []int{i}, a.Signature) != nil {
+	if p.Current.VerifyVotes(p.chainID, ledger.Approving(p.Next, p.Settings), []int{i}, a.Signature) != nil {
 		return errors.New("its signature is not that signer's, for this set and chain")
 	}
 	if !t.signers.Has(i) {
@@ -85,5 +85,5 @@ func (t *Tally) Switch() (*ledger.Switch, error) {
 		return nil, fmt.Errorf("%s of the weight has approved, and 70%% must; still missing are %s", t.Share(), absent(current, t.signers))
 	}
 	sum, err := ledger.SumVotes(t.votes)
-	return &ledger.Switch{Next: t.proposal.Next, Approval: ledger.Certificate{Signers: t.signers, Signature: sum}}, err
+	return &ledger.Switch{Next: t.proposal.Next, Settings: t.proposal.Settings, Approval: ledger.Certificate{Signers: t.signers, Signature: sum}}, err
 }

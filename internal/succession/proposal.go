@@ -21,6 +21,7 @@ import (
 // A Proposal is a signer set that is fit to follow the current one.
 type Proposal struct {
 	Current, Next *ledger.SignerSet
+	Settings      *ledger.Settings // from the switch on
 
 	chainID  ledger.Hash
 	switches []ledger.Signed
@@ -65,7 +66,7 @@ func follow(genesis *ledger.Genesis, switches []ledger.Signed) (*Proposal, error
 	if err != nil {
 		return nil, err
 	}
-	return &Proposal{Current: lineage.At(math.MaxUint64), chainID: genesis.ChainID(), switches: switches}, nil
+	return &Proposal{Current: lineage.At(math.MaxUint64), Settings: lineage.SettingsAt(math.MaxUint64), chainID: genesis.ChainID(), switches: switches}, nil
 }
 
 func (e Edits) apply(signers []ledger.Signer) ([]ledger.Signer, error) {

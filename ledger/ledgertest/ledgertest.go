@@ -55,13 +55,21 @@ func (s *Signers) Certify(chainID ledger.Hash, statement ledger.Statement, signe
 	return certificate
 }
 
+// Settings are those of Genesis: no fee, and one standing producer.
+func Settings() *ledger.Settings {
+	return &ledger.Settings{
+		RuleVersion: ledger.FirstRuleVersion, MaxBlockBytes: 32 << 20,
+		Standing: ledger.Members{{Name: "producer", Key: ledger.KeyOf(Key("producer")), Address: "127.0.0.1:1"}},
+	}
+}
+
 // Genesis founds a network with this set and one producer, whose key is Key("producer"). The
 // caller may fill in Opening and Base before using it.
 func (s *Signers) Genesis() *ledger.Genesis {
 	const easiestBits = 0x207fffff
 	start := time.UnixMilli(1_700_000_000_000)
 	return &ledger.Genesis{
-		Name: "test", TimeMillis: uint64(start.UnixMilli()), BlockIntervalMillis: 2000, MaxBlockBytes: 32 << 20,
+		Name: "test", TimeMillis: uint64(start.UnixMilli()), BlockIntervalMillis: 2000, Settings: *Settings(),
 		Base: ledger.BaseGenesis{
 			Header:      ledger.NewBaseHeader(ledger.Hash{}, ledger.Hash{}, start, easiestBits),
 			EasiestBits: easiestBits, IntervalMillis: 20_000,
@@ -79,6 +87,7 @@ func (s *Signers) Next(tip *ledger.Tip, transfers ...ledger.Transfer) *ledger.Bl
 		Height: tip.Height + 1, Parent: tip.Hash, Turn: turn, Producer: genesis.Ranking[0].Key,
 		TimeMillis: tip.TimeMillis + genesis.BlockIntervalMillis, Count: uint32(len(transfers)),
 		TransferRoot: ledger.TransferRoot(transfers), StateRoot: tip.StateRoot, NextSigners: s.Set.Hash(),
+		NextSettings: tip.Settings.Hash(),
 	}
 	if tip.NeedsMandate(turn) {
 		block.Mandate = &ledger.Mandate{Turn: turn, Ranking: genesis.Ranking, Epoch: s.Set.Epoch, Signers: s.Set.Hash()}
@@ -88,10 +97,14 @@ func (s *Signers) Next(tip *ledger.Tip, transfers ...ledger.Transfer) *ledger.Bl
 	return block
 }
 
-// SwitchTo turns a head into a switch block that hands over to next.
+// Approve returns a switch that the given signers approved, or all if none is given.
+func (s *Signers) Approve(chainID ledger.Hash, next *ledger.SignerSet, settings *ledger.Settings, signers ...int) *ledger.Switch {
+	return &ledger.Switch{Next: next, Settings: settings, Approval: s.Certify(chainID, ledger.Approving(next, settings), signers...)}
+}
+
+// SwitchTo turns a head into a switch block that hands over to next, with the default Settings.
 func (s *Signers) SwitchTo(chainID ledger.Hash, head *ledger.Head, next *ledger.SignerSet) {
-	head.Switch = &ledger.Switch{Next: next, Approval: s.Certify(chainID, ledger.Approving(next))}
-	head.NextSigners, head.Extras = next.Hash(), head.HashExtras()
+	head.SetSwitch(s.Approve(chainID, next, Settings()))
 }
 
 // Sign certifies a head.

@@ -197,7 +197,7 @@ func (a *auditor) checkTenure(b, parent *block) {
 func (a *auditor) followSwitch(b *block) {
 	if s := b.Switch; s != nil {
 		next, unfit := newJury(a.chainID, s.Next)
-		err := errors.Join(unfit, b.jury.certified(ledger.Approving(s.Next), s.Approval))
+		err := errors.Join(unfit, b.jury.certified(s.Statement(), s.Approval))
 		a.require(CheckCertificate, err == nil, "the switch in block %d: %v", b.Height, err)
 		a.require(CheckCertificate, s.Next.Epoch == b.jury.Epoch+1, "the switch in block %d goes from epoch %d to %d", b.Height, b.jury.Epoch, s.Next.Epoch)
 		a.chain.next = next

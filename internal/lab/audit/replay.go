@@ -57,7 +57,7 @@ func (a *auditor) canSucceed(t ledger.Transfer, id ledger.Hash, height uint64) b
 		a.violate(CheckOrder, "transfer %s in block %d has nonce %d, but its sender's next was %d", id, height, t.Nonce(), sender.nonce)
 	case a.fails(CheckReplay, overflow == 0 && cost <= sender.balance):
 		a.violate(CheckReplay, "transfer %s in block %d overdraws a balance of %d", id, height, sender.balance)
-	case t.Fee() < a.Genesis.MinFee:
+	case t.Fee() < a.Genesis.Settings.MinFee:
 		a.violate(CheckReplay, "transfer %s in block %d pays less than the least fee", id, height)
 	case t.ValidUntil() != 0 && t.ValidUntil() < height:
 		a.violate(CheckReplay, "transfer %s in block %d expired after block %d", id, height, t.ValidUntil())

@@ -218,7 +218,7 @@ func (a *auditor) checkCannotSucceed(from source, r *history.Record, told histor
 	height := a.chain.height()
 	nonceUsed := t.Nonce() < a.chain.state.heldAt(t.From(), height).nonce
 	expired := t.ValidUntil() != 0 && t.ValidUntil() <= height
-	if !nonceUsed && !expired && t.Fee() >= a.Genesis.MinFee && allSigned(a.chainID, []ledger.Transfer{t}) {
+	if !nonceUsed && !expired && t.Fee() >= a.Genesis.Settings.MinFee && allSigned(a.chainID, []ledger.Transfer{t}) {
 		a.violate(CheckRejected, "%v: transfer %s was refused for good (%s%s), but it can still be confirmed", from, r.ID, told.Status, told.Code)
 	}
 }

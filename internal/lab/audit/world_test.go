@@ -78,7 +78,7 @@ func newWorld(t *testing.T, p plot) *world {
 	w.genesis = w.sets[0].Genesis()
 	opening := &ledger.DevOpening{Keyed: accounts - 3, Balance: balance}
 	s := newDevState(accounts, opening)
-	w.genesis.MinFee, w.genesis.Opening = fee, ledger.Opening{Accounts: accounts, Supply: accounts * balance, Root: s.root(), Dev: opening}
+	w.genesis.Settings.MinFee, w.genesis.Opening = fee, ledger.Opening{Accounts: accounts, Supply: accounts * balance, Root: s.root(), Dev: opening}
 	if p.genesis != nil {
 		p.genesis(w.genesis)
 	}
@@ -118,7 +118,7 @@ func (w *world) nextBlock(s *state, height uint64) *ledger.Block {
 	s.seal(height)
 	b.Header = ledger.Header{
 		Height: height, Parent: w.blocks[height-1].Hash(), Turn: ledger.Turn{Work: origin.Work(), Base: origin.Hash()},
-		Producer: ranking[0].Key, StateRoot: s.root(), NextSigners: signers.Set.Hash(),
+		Producer: ranking[0].Key, StateRoot: s.root(), NextSigners: signers.Set.Hash(), NextSettings: w.genesis.Settings.Hash(),
 	}
 	if height == 1 || height == switchHeight+1 {
 		w.mandate(b, ranking)

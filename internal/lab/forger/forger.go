@@ -100,7 +100,8 @@ func (h *History) Forge(height uint64) error {
 		}
 		block.Header = ledger.Header{
 			Height: tip.Height + 1, Parent: tip.Hash, Turn: tip.Turn, Producer: tip.Producer, TimeMillis: tip.TimeMillis + h.genesis.BlockIntervalMillis,
-			Count: 1, TransferRoot: ledger.TransferRoot(block.Transfers), StateRoot: root, History: history, NextSigners: tip.Signers.Hash(),
+			Count: 1, TransferRoot: ledger.TransferRoot(block.Transfers), StateRoot: root, History: history,
+			NextSigners: tip.Signers.Hash(), NextSettings: tip.Settings.Hash(),
 		}
 		if err := h.Copy(block, h.certify(ledger.Signing(block.Height, block.Hash()))); err != nil {
 			return err

@@ -67,7 +67,7 @@ func (l *Liar) flawedTransfer(flaw string, draft *accounts.Draft) ledger.Transfe
 		victim = ledger.DevKey(dev.Keyed - 1)
 	}
 	account := draft.Account(ledger.KeyOf(victim))
-	payment := ledger.Payment{To: l.self, Amount: 1, Fee: genesis.MinFee, Nonce: account.Nonce}
+	payment := ledger.Payment{To: l.self, Amount: 1, Fee: genesis.Settings.MinFee, Nonce: account.Nonce}
 	if flaw == "overdraft" {
 		payment.Amount = account.Balance + 1
 		return payment.Sign(l.chainID(), victim)
@@ -119,6 +119,7 @@ func (l *Liar) omitOrphaned(p *tenure.Proposal) (*ledger.Block, error) {
 	}
 	block := &ledger.Block{Head: ledger.Head{Header: first.Header, Mandate: &p.Mandate}}
 	block.TimeMillis, block.StateRoot, block.NextSigners = p.Head.TimeMillis, parent.StateRoot, parent.NextSigners
+	block.NextSettings = parent.NextSettings
 	return block, nil
 }
 

@@ -145,7 +145,7 @@ func newRun(config Config, abort context.CancelCauseFunc) (*run, error) {
 		openSlow:      semaphore.NewWeighted(maxSlowConnections),
 		abort:         abort,
 	}
-	r.signer = newSigner(r.chainID, config.Genesis.MinFee)
+	r.signer = newSigner(r.chainID, config.Genesis.Settings.MinFee)
 	return r, nil
 }
 

@@ -22,14 +22,13 @@ func (w *world) makeBlock(order tenure.Seal, valid bool) *block {
 	tip := order.Parent
 	head := ledger.Head{Header: ledger.Header{
 		Height: tip.Height + 1, Parent: tip.Hash, Turn: order.Mandate.Turn, Producer: order.Mandate.Producer().Key,
-		TimeMillis: order.TimeMillis, TransferRoot: w.dice.hash(), NextSigners: tip.Signers.Hash(),
+		TimeMillis: order.TimeMillis, TransferRoot: w.dice.hash(), NextSigners: tip.Signers.Hash(), NextSettings: tip.NextSettings,
 	}}
 	if tip.NeedsMandate(head.Turn) {
 		head.Mandate = order.Mandate
 	}
 	if tip.Signers.Epoch < w.epoch {
-		head.Switch = &ledger.Switch{Next: w.sets[tip.Signers.Epoch+1]}
-		head.NextSigners = head.Switch.Next.Hash()
+		head.SetSwitch(&ledger.Switch{Next: w.sets[tip.Signers.Epoch+1], Settings: tip.Settings})
 	}
 	head.Extras = head.HashExtras()
 	b := &block{head, valid}

@@ -1,14 +1,27 @@
 import { concat, fromHex, hashOf, InvalidError, Reader, text, toHex, u32, u64 } from "./codec.js";
 import { merkleRoot } from "./merkle.js";
+import { readSettings, type Settings } from "./settings.js";
 import { SignerSet, TURN_BYTES } from "./signers.js";
+
+interface Member {
+  name: string;
+  key: string;
+  address: string;
+}
 
 /** The contents of genesis.json. */
 export interface GenesisFile {
   name: string;
   time_ms: number;
   block_interval_ms: number;
-  max_block_bytes: number;
-  min_fee: string;
+  settings: {
+    rule_version: number;
+    max_block_bytes: number;
+    min_fee: string;
+    reserve: string;
+    standing: Member[];
+    gateways: Member[] | null;
+  };
   base: { header: string; height: number; easiest_bits: number; interval_ms: number };
   opening: { accounts: number; supply: string; root: string; dev?: { keyed: number; balance: string } };
   ranking: { key: string; address: string }[];
@@ -40,10 +53,17 @@ function encodeSigners({ epoch, signers }: GenesisFile["signer_set"]): Uint8Arra
   );
 }
 
+function encodeSettings(s: GenesisFile["settings"]): Uint8Array {
+  const members = (all: Member[]) => list(all, (m) => [text(m.name), fixed(m.key, 32), text(m.address)]);
+  const limits = [s.max_block_bytes, s.min_fee, s.reserve].map(u64);
+  return concat(u32(s.rule_version), ...limits, members(s.standing), members(s.gateways ?? []));
+}
+
 function encode({ base, opening, opening: { dev }, ...g }: GenesisFile): Uint8Array {
   return concat(
     text(g.name),
-    ...[g.time_ms, g.block_interval_ms, g.max_block_bytes, g.min_fee].map(u64),
+    ...[g.time_ms, g.block_interval_ms].map(u64),
+    encodeSettings(g.settings),
     concat(fixed(base.header, 80), u64(base.height), u32(base.easiest_bits), u64(base.interval_ms)),
     concat(u64(opening.accounts), u64(opening.supply), fixed(opening.root, 32)),
     dev ? concat(Uint8Array.of(1), u64(dev.keyed), u64(dev.balance)) : Uint8Array.of(0),
@@ -57,7 +77,7 @@ export class Genesis {
   readonly file: GenesisFile;
   /** The hash of the genesis, in hex. Every signed message names it. */
   readonly chainId: string;
-  readonly minFee: bigint;
+  readonly settings: Settings;
   readonly signers: SignerSet;
   /** Of block 0, which needs no certificate. */
   readonly blockHash: Uint8Array;
@@ -69,9 +89,9 @@ export class Genesis {
       const chainId = hashOf("genesis", encode(g));
       const [zeros, empty] = [(n: number) => new Uint8Array(n), merkleRoot([])];
       this.chainId = toHex(chainId);
-      this.minFee = BigInt(g.min_fee);
+      this.settings = Reader.whole(encodeSettings(g.settings), readSettings);
       this.signers = Reader.whole(encodeSigners(g.signer_set), (r) => new SignerSet(r));
-      const roots = concat(empty, fromHex(g.opening.root), empty, this.signers.hash, zeros(32));
+      const roots = concat(empty, fromHex(g.opening.root), empty, this.signers.hash, this.settings.hash, zeros(32));
       this.blockHash = hashOf("header", u64(0), chainId, zeros(TURN_BYTES + 32), u64(g.time_ms), u32(0), roots);
     } catch (cause) {
       throw new InvalidError(`this is not a genesis file: ${cause}`, { cause });

@@ -1,6 +1,7 @@
 // The layouts of receipts and balance proofs. Nothing here checks what they claim.
 
 import { demand, equal, hashOf, type Reader } from "./codec.js";
+import { readSettings, type Settings } from "./settings.js";
 import { type Certificate, MAX_ADDRESS_BYTES, readCertificate, SignerSet, TURN_BYTES } from "./signers.js";
 import { MAX_TRANSFER_BYTES, Transfer } from "./transfer.js";
 
@@ -24,6 +25,7 @@ export function readHeader(r: Reader) {
     stateRoot: r.hash(),
     history: r.hash(),
     nextSigners: r.hash(),
+    nextSettings: r.hash(),
     extras: r.hash(),
   }));
   return { ...fields, hash: hashOf("header", bytes) };
@@ -41,6 +43,7 @@ function skipMandate(r: Reader): void {
 export interface SwitchBlock {
   header: Header;
   next: SignerSet;
+  settings: Settings;
   approval: Certificate;
   certificate: Certificate;
 }
@@ -49,10 +52,13 @@ function readSwitchBlock(r: Reader): SwitchBlock {
   const header = readHeader(r);
   const [change, extras] = r.spanned(() => {
     r.optional(skipMandate);
-    return r.optional(() => ({ next: new SignerSet(r), approval: readCertificate(r) }));
+    return r.optional(() => ({ next: new SignerSet(r), settings: readSettings(r), approval: readCertificate(r) }));
   });
   demand(
-    change && equal(header.extras, hashOf("extras", extras)) && equal(header.nextSigners, change.next.hash),
+    change &&
+      equal(header.extras, hashOf("extras", extras)) &&
+      equal(header.nextSigners, change.next.hash) &&
+      equal(header.nextSettings, change.settings.hash),
     `the header of block ${header.height} does not name this switch`,
   );
   return { header, ...change, certificate: readCertificate(r) };

@@ -38,7 +38,7 @@ export class Prover {
 
   newOutcome(transfer: Transfer): Outcome {
     const outcome: Outcome = { transfer, id: transfer.id(this.genesis.chainId), status: "pending" };
-    if (transfer.fee < this.genesis.minFee) reject(outcome, "fee_too_low");
+    if (transfer.fee < this.genesis.settings.minFee) reject(outcome, "fee_too_low");
     return outcome;
   }
 

@@ -3,6 +3,7 @@
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 
 import { concat, demand, hashOf, type Reader, tagged, toHex, u64 } from "./codec.js";
+import { merkleRoot } from "./merkle.js";
 
 const bls = bls12_381.shortSignatures;
 type VoteKey = ReturnType<typeof bls.getPublicKey>;
@@ -22,8 +23,9 @@ const statement = (chainId: Uint8Array, kind: number, height: number, hash: Uint
 /** The message that confirms a block. */
 export const signing = (chainId: Uint8Array, height: number, hash: Uint8Array) =>
   statement(chainId, KIND_SIGN, height, hash);
-/** The message by which a set lets another follow it. */
-export const approving = (chainId: Uint8Array, next: SignerSet) => statement(chainId, KIND_APPROVE, 0, next.hash);
+/** The message by which a set lets another set, and settings, follow it. */
+export const approving = (chainId: Uint8Array, next: SignerSet, settingsHash: Uint8Array) =>
+  statement(chainId, KIND_APPROVE, 0, merkleRoot([next.hash, settingsHash]));
 
 export interface Certificate {
   /** Signer i is bit i%8 of byte i/8, counting from the lowest. */

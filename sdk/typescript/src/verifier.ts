@@ -152,7 +152,7 @@ export class Verifier {
     const current = this.#signersAt(height);
     demand(block.next.epoch === current.epoch + 1, `switch block ${height} skips or repeats an epoch`);
     current.verify(signing(this.#chainId, height, hash), block.certificate);
-    current.verify(approving(this.#chainId, block.next), block.approval);
+    current.verify(approving(this.#chainId, block.next, block.settings.hash), block.approval);
     block.next.validate();
     this.#switches.push(block);
   }

@@ -146,7 +146,7 @@ export class Wallet {
    * that would hold up every later nonce, and go through whenever funds came.
    */
   async #signMissing(payments: Payment[], transfers: (Transfer | undefined)[]): Promise<Transfer[]> {
-    const { chainId, minFee } = this.#prover.genesis;
+    const { chainId, settings } = this.#prover.genesis;
     const records: Signed[] = [];
     let { nonce, height } = this.#account;
     for (const [i, p] of payments.entries()) {
@@ -156,7 +156,11 @@ export class Wallet {
         `payment ${i + 1} is valid until block ${p.validUntil}, and the chain is at ${height}`,
       );
       while (this.#open.has(nonce)) nonce++;
-      const transfer = Transfer.sign(chainId, this.#key, { ...p, fee: larger(p.fee ?? 0n, minFee), nonce: nonce++ });
+      const transfer = Transfer.sign(chainId, this.#key, {
+        ...p,
+        fee: larger(p.fee ?? 0n, settings.minFee),
+        nonce: nonce++,
+      });
       transfers[i] = transfer;
       if (records.push({ ref: p.ref, transfer }) % SIGNATURES_PER_TASK === 0) await sleep(0);
     }
@@ -208,8 +212,8 @@ export class Wallet {
 
   /** Uses up a nonce and moves no money, but for the least fee. */
   #filler(nonce: number): Transfer {
-    const { chainId, minFee } = this.#prover.genesis;
-    return Transfer.sign(chainId, this.#key, { to: this.address, amount: 1n, fee: minFee, nonce });
+    const { chainId, settings } = this.#prover.genesis;
+    return Transfer.sign(chainId, this.#key, { to: this.address, amount: 1n, fee: settings.minFee, nonce });
   }
 
   /** Sends what a payment may be queued behind: earlier transfers that nobody waits for, and that a gateway may have lost. */

@@ -1,0 +1,92 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/tallyport/quillway/ledger/codec"
+)
+
+// Bounds on the settings.
+const (
+	MaxBlockBytes     = 60 << 20
+	MaxStanding       = 4
+	MaxListedGateways = 64
+)
+
+// FirstRuleVersion is the version of the rules with which Quillway began.
+const FirstRuleVersion = 1
+
+// Member is a producer or a gateway that the settings name.
+type Member struct {
+	Name    string `json:"name"`
+	Key     Key    `json:"key"`
+	Address string `json:"address"` // where other nodes dial it
+}
+
+// Code implements codec.Value.
+func (m *Member) Code(c *codec.Codec) {
+	c.String(&m.Name, maxNameBytes)
+	m.Key.Code(c)
+	c.String(&m.Address, MaxAddressBytes)
+}
+
+// Members is a list of them.
+type Members []Member
+
+// Has reports whether a key is in the list.
+func (l Members) Has(key Key) bool {
+	return slices.ContainsFunc(l, func(m Member) bool { return m.Key == key })
+}
+
+// Settings are the rules that a network chooses for itself. The genesis founds them, and only a
+// Switch changes them. A value never changes once it is in use.
+type Settings struct {
+	RuleVersion   uint32  `json:"rule_version"`
+	MaxBlockBytes uint64  `json:"max_block_bytes"` // of transfers
+	MinFee        uint64  `json:"min_fee,string"`
+	Reserve       uint64  `json:"reserve,string"` // what a new account must receive, and a sender keep
+	Standing      Members `json:"standing"`       // producers that are ranked without bidding
+	Gateways      Members `json:"gateways"`       // are served first, and their backlog ends a turn
+}
+
+// Hash identifies the settings.
+func (s *Settings) Hash() Hash { return hashOf("settings", s) }
+
+// Code implements codec.Value.
+func (s *Settings) Code(c *codec.Codec) {
+	c.U32(&s.RuleVersion)
+	c.U64(&s.MaxBlockBytes)
+	c.U64(&s.MinFee)
+	c.U64(&s.Reserve)
+	codec.List(c, (*[]Member)(&s.Standing), MaxStanding)
+	codec.List(c, (*[]Member)(&s.Gateways), MaxListedGateways)
+}
+
+// Validate checks that a network could run on these settings.
+func (s *Settings) Validate() error {
+	switch {
+	case s.RuleVersion < FirstRuleVersion:
+		return fmt.Errorf("rule_version must be at least %d", FirstRuleVersion)
+	case s.MaxBlockBytes < uint64(MaxTransferBytes) || s.MaxBlockBytes > MaxBlockBytes:
+		return fmt.Errorf("max_block_bytes must be from %d to %d", MaxTransferBytes, MaxBlockBytes)
+	case s.MinFee > math.MaxInt64 || s.Reserve > math.MaxInt64:
+		return errors.New("min_fee and reserve must each fit in 63 bits")
+	case len(s.Standing) == 0 || len(s.Standing) > MaxStanding:
+		return fmt.Errorf("a network needs 1 to %d standing producers, not %d", MaxStanding, len(s.Standing))
+	case len(s.Gateways) > MaxListedGateways:
+		return fmt.Errorf("a network lists at most %d gateways, not %d", MaxListedGateways, len(s.Gateways))
+	}
+	named := slices.Concat(s.Standing, s.Gateways)
+	for i, member := range named {
+		if len(member.Name) > maxNameBytes || len(member.Address) > MaxAddressBytes {
+			return fmt.Errorf("%.64s: a name has at most %d bytes and an address %d", member.Name, maxNameBytes, MaxAddressBytes)
+		}
+		if named[:i].Has(member.Key) {
+			return fmt.Errorf("%s: the settings name its key twice", member.Name)
+		}
+	}
+	return nil
+}
