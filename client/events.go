@@ -40,6 +40,7 @@ type Event struct {
 
 // Events streams until the context ends or the gateways refuse the subscription, and yields that
 // error last. When a gateway fails it resumes on the next, with no transfer missed or repeated.
+// No read after an event is answered from an older state.
 func (c *Client) Events(ctx context.Context, s Subscription) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
 		count := uint64(len(c.config.Gateways))
@@ -47,6 +48,7 @@ func (c *Client) Events(ctx context.Context, s Subscription) iter.Seq2[Event, er
 		for i := c.preferred.Load(); ctx.Err() == nil; i++ {
 			stopped := false
 			err := c.stream(ctx, c.config.Gateways[i%count], s, func(event Event) bool {
+				c.keepToken(api.TokenOf(event.ID))
 				s.After, failures, refusals = event.ID, 0, 0
 				stopped = !yield(event, nil)
 				return !stopped

@@ -1,5 +1,14 @@
 package api
 
+import "strings"
+
+// TokenOf returns the token in an event's id. A client that keeps it is never
+// answered from a state older than the event.
+func TokenOf(eventID string) string {
+	token, _, _ := strings.Cut(eventID, ".")
+	return token
+}
+
 // Newer returns the token to keep of two that gateways gave. Replies to
 // concurrent requests can arrive out of order, and one may be ahead in height
 // while the other is ahead in base work, so the result takes the greater of each.

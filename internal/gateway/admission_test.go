@@ -153,7 +153,7 @@ func TestProbesAreAnsweredWhenNoOtherRequestIs(t *testing.T) {
 func TestLargeHeadsOfWaitingRequestsAreBounded(t *testing.T) {
 	t.Parallel()
 	s := newWorld(t).openOn(vfs.NewMem(), func(g *Gateway) { g.limits.headBytes.most = 3 * usualHeadBytes })
-	transfer, padding := s.pay(0, 1, 0), "&x="+strings.Repeat("x", 2*usualHeadBytes)
+	transfer, padding := s.pay(0, 1, 0), strings.Repeat("&", 2*usualHeadBytes)
 	reply := later(func() answer { return s.send(transfer, "?wait=confirmed&timeout=5m"+padding) })
 	s.awaitWaiters(1)
 	require.Equal(t, api.CodeOverloaded, s.get("/v1/blocks?limit=1"+padding).Code)

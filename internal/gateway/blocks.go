@@ -117,7 +117,7 @@ func (g *Gateway) fewWithTransfers(op *huma.Operation) {
 // PageParams page backwards through the chain.
 type PageParams struct {
 	SeenParam
-	Before uint64 `query:"before" doc:"Only those that start below this height."`
+	Before uint64 `query:"before" minimum:"1" doc:"Only those that start below this height."`
 	Limit  int    `query:"limit" minimum:"1" maximum:"1000" default:"100"`
 }
 

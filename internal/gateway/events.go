@@ -28,19 +28,15 @@ const (
 
 const eventsOverview = `For each block, in order: a tenure event if it starts one, a transfer event for each transfer of the given accounts, and then the block event. Between blocks come reorg, anchor and final events. A stream opens with the present anchor and final events, so one of those may repeat.
 
-Sending the last id as Last-Event-ID, to any gateway, resumes with no transfer missed or repeated.`
+Sending the last id as Last-Event-ID, to any gateway, resumes with no transfer missed or repeated, and never from an older state. Sending an id as Quillway-Seen keeps any other request from being answered from a state older than its event.`
 
 // events serves the stream by hand, since it must be able to refuse with a problem document.
 func (r router) events(mux *http.ServeMux) {
-	mux.HandleFunc("GET /v1/events", func(w http.ResponseWriter, request *http.Request) {
-		if err := r.gateway.streamEvents(w, request); err != nil {
-			writeProblem(w, problem(err))
-		}
-	})
 	schemaOf := func(v any) *huma.Schema {
 		return r.api.OpenAPI().Components.Schemas.Schema(reflect.TypeOf(v), true, "")
 	}
 	text, events := &huma.Schema{Type: huma.TypeString}, &huma.Schema{}
+	texts := &huma.Schema{Type: huma.TypeArray, Items: text}
 	for _, event := range []struct {
 		name string
 		data any
@@ -53,10 +49,11 @@ func (r router) events(mux *http.ServeMux) {
 			Properties: map[string]*huma.Schema{"id": text, "event": {Type: huma.TypeString, Enum: []any{event.name}}, "data": schemaOf(event.data)},
 		})
 	}
-	r.api.OpenAPI().AddOperation(&huma.Operation{
+	op := &huma.Operation{
 		Method: http.MethodGet, Path: "/v1/events", OperationID: "streamEvents", Summary: "Server-sent events.", Description: eventsOverview,
 		Parameters: []*huma.Param{
-			{Name: "account", In: "query", Schema: text, Description: "Up to 1,000 addresses whose transfers to send: repeat it, or separate them with commas."},
+			{Name: "account", In: "query", Schema: texts, Description: "Up to 1,000 addresses whose transfers to send: repeat it, or separate them with commas."},
+			{Name: "accounts", In: "query", Schema: texts, Description: "Another name for account."},
 			{Name: "from", In: "query", Schema: &huma.Schema{Type: huma.TypeInteger}, Description: "The height to start at. By default a stream opens with the newest block's event, and its transfers start after it."},
 			{Name: "last_event_id", In: "query", Schema: text, Description: "Last-Event-ID, for clients that cannot set a header."},
 			{Name: "Last-Event-ID", In: "header", Schema: text},
@@ -66,11 +63,24 @@ func (r router) events(mux *http.ServeMux) {
 			"200":     {Description: "OK", Content: map[string]*huma.MediaType{"text/event-stream": {Schema: events}}},
 			"default": {Description: "Error", Content: map[string]*huma.MediaType{"application/problem+json": {Schema: schemaOf(api.Problem{})}}},
 		},
+	}
+	r.api.OpenAPI().AddOperation(op)
+	mux.HandleFunc("GET /v1/events", func(w http.ResponseWriter, request *http.Request) {
+		refusal := checkQuery(op, request.URL.RawQuery)
+		if refusal != nil {
+			writeProblem(w, refusal)
+			return
+		}
+		err := r.gateway.streamEvents(w, request)
+		if err != nil {
+			writeProblem(w, problem(err))
+		}
 	})
 }
 
 // A stream reads the chain for one client, at that client's pace. Nothing is queued for it, so a
-// slow one costs no memory and misses nothing. Its two marks are the id of every event.
+// slow one costs no memory and misses nothing. The id of every event is the token of all that
+// the client has been shown, then the next place and the base tip, with dots between them.
 type stream struct {
 	*call
 	w        http.ResponseWriter
@@ -124,9 +134,7 @@ func (st *stream) parse(r *http.Request) error {
 		}
 	}
 	if id := cmp.Or(r.Header.Get("Last-Event-ID"), query.Get("last_event_id")); id != "" {
-		place, baseTip, _ := strings.Cut(id, "-")
-		var ok bool
-		if st.next, ok = parsePlace(place); !ok || st.next.Height() == 0 || st.baseTip.UnmarshalText([]byte(baseTip)) != nil {
+		if !st.resumeAfter(id) {
 			return malformed("Last-Event-ID is not an id that a gateway gave")
 		}
 	} else if query.Has("from") {
@@ -137,6 +145,18 @@ func (st *stream) parse(r *http.Request) error {
 		st.next = index.At(max(height, 1), 0)
 	}
 	return nil
+}
+
+// resumeAfter reports whether the id of an event is well formed.
+func (st *stream) resumeAfter(id string) bool {
+	parts := strings.SplitN(id, ".", 3)
+	if len(parts) != 3 {
+		return false
+	}
+	shown, isToken := parseToken(parts[0])
+	next, isPlace := parsePlace(parts[1])
+	st.seen, st.next = st.seen.merge(shown), next
+	return isToken && isPlace && next.Height() > 0 && st.baseTip.UnmarshalText([]byte(parts[2])) == nil
 }
 
 // admit refuses a stream that this gateway could not begin, so that its client tries another.
@@ -157,11 +177,13 @@ func (st *stream) admit() (*state, error) {
 }
 
 func (st *stream) run(s *state) {
+	st.seen = st.seen.merge(s.token)
 	if st.next == 0 {
 		st.baseTip = s.view.Fork.Tip().Hash
 		st.sendBlockEvent(s, s.tip.Height)
 	}
 	for told := (*finality.View)(nil); st.alive() && s.caughtUp; s = st.now() {
+		st.seen = st.seen.merge(s.token)
 		for st.alive() && st.next.Height() <= s.shownHeight() {
 			st.sendBlock(s)
 		}
@@ -274,7 +296,7 @@ func (st *stream) sendChange(old, view *finality.View) {
 func (st *stream) send(name string, data any) {
 	encoded, err := json.Marshal(data)
 	st.fail(err)
-	st.write("id: %s-%s\nevent: %s\ndata: %s\n\n", formatPlace(st.next), st.baseTip, name, encoded)
+	st.write("id: %s.%s.%s\nevent: %s\ndata: %s\n\n", st.seen, formatPlace(st.next), st.baseTip, name, encoded)
 }
 
 // write writes nothing after a failure, so no id can claim more than the client was sent.

@@ -21,7 +21,9 @@ const devnetPrefix = "/v1/devnet/"
 
 const overview = `Fast confirmations that settle on a base chain. Hashes, keys and raw bytes are hex; amounts are decimal strings.
 
-Every reply has the header Quillway-Seen. A request that sends it back is never answered from an older state, on any gateway: it waits briefly or gets 503 behind.
+Every reply has the header Quillway-Seen. A request that sends it back is never answered from an older state, on any gateway: it waits briefly or gets 503 behind. The id of an event may be sent in its place.
+
+A query parameter that a call does not have gets malformed.
 
 Errors are RFC 9457 problem documents with a code, and with retry saying whether the same request may succeed later.`
 
@@ -69,6 +71,7 @@ func (g *Gateway) routes() *http.ServeMux {
 	config.AllowAdditionalPropertiesByDefault = true
 	config.Formats = map[string]huma.Format{"application/json": jsonFormat, "json": jsonFormat}
 	r := router{g, humago.New(mux, config)}
+	r.api.UseMiddleware(requireKnownQuery)
 
 	route(r, "POST /v1/transfers", "submit", "Submit a transfer. Sending it again, anywhere, is always safe.", (*call).submit, body(16<<10))
 	route(r, "POST /v1/transfers/batch", "submitBatch", "Submit up to 8,192 transfers.", (*call).submitBatch, body(maxBodyBytes))

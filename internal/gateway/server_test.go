@@ -112,7 +112,7 @@ func FuzzRequest(f *testing.F) {
 	for _, path := range []string{
 		"/v1/transfers/" + id + "/receipt", "/v1/accounts/" + key(0).Address() + "/transfers?memo=72&cursor=1000001&order=oldest&limit=2",
 		"/v1/accounts/" + key(0).String() + "?proof=true", "/v1/blocks/1?transfers=true", "/v1/blocks?before=2", "/v1/tenures?before=1&limit=1",
-		"/v1/signers?height=1", "/v1/base?limit=1", "/v1/events?from=1&account=" + key(0).String(), "/v1/events?last_event_id=1000001-" + id,
+		"/v1/signers?height=1", "/v1/base?limit=1", "/v1/events?from=1&account=" + key(0).String(), "/v1/events?last_event_id=0000000000000001-1.1000001." + id,
 	} {
 		f.Add(path, token{height: 1}.String(), []byte{})
 	}

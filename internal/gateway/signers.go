@@ -12,7 +12,7 @@ import (
 
 type signersInput struct {
 	SeenParam
-	Height uint64 `query:"height" doc:"Give the set that signs this height, in place of the one that signs the next block."`
+	Height uint64 `query:"height" minimum:"1" doc:"Give the set that signs this height, in place of the one that signs the next block."`
 }
 
 func (c *call) signers(in *signersInput) (reply api.Signers, err error) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -20,13 +21,14 @@ func (t token) String() string {
 	return fmt.Sprintf("%016x-%s", t.height, strings.TrimLeft(hex.EncodeToString(t.work[:]), "0"))
 }
 
-// parseToken takes no text for the token of a client that has seen nothing.
+// parseToken takes no text for the token of a client that has seen nothing, and an event's id
+// for the token that it carries.
 func parseToken(text string) (t token, ok bool) {
 	if text == "" {
 		return token{}, true
 	}
 	const heightDigits, workDigits = 16, 2 * len(t.work)
-	height, work, found := strings.Cut(text, "-")
+	height, work, found := strings.Cut(api.TokenOf(text), "-")
 	if !found || len(height) != heightDigits || len(work) > workDigits {
 		return token{}, false
 	}

@@ -35,6 +35,10 @@ func (c *call) advance(t *track) {
 }
 
 func (c *call) search(t *track) error {
+	if t.transfer == nil {
+		// Its bytes may come at any time during a wait, and only they can show that it is rejected.
+		t.transfer = c.held(t.id)
+	}
 	var through uint64
 	if t.transfer == nil {
 		through = c.chain.Tip().Height
@@ -79,12 +83,12 @@ type goal struct {
 }
 
 func (p WaitParams) goal() (goal, error) {
-	if p.Wait == "" {
-		return goal{}, nil
-	}
 	timeout, err := time.ParseDuration(p.Timeout)
-	if err != nil || timeout < 0 {
+	switch {
+	case err != nil || timeout < 0:
 		return goal{}, malformed("the timeout %.40q is not a duration such as 30s", p.Timeout)
+	case p.Wait == "":
+		return goal{}, nil
 	}
 	return goal{p.Wait, time.Now().Add(min(timeout, maxWait))}, nil
 }

@@ -210,7 +210,6 @@ func lookUp[Out any](c *call, in *transferInput, reply func(*track, verdict) (Ou
 	if _, err := c.reach(token{height: c.seen.height}); err != nil {
 		return none, err
 	}
-	t.transfer = c.held(t.id)
 	return await(c, goal, []*track{t}, func() (none Out, err error) {
 		v, refusal := c.conclude(t)
 		if refusal != nil {

@@ -3,7 +3,7 @@ import { createParser, type EventSourceMessage } from "eventsource-parser";
 import type * as api from "./api.js";
 import { toHex } from "./codec.js";
 import { Watchdog } from "./deadline.js";
-import { type Gateways, isRefusal, readText } from "./gateways.js";
+import { type Gateways, isRefusal, newerToken, readText } from "./gateways.js";
 import { parseAddress } from "./keys.js";
 
 /** A switch block of the largest signer set, in hex, with room to spare. */
@@ -46,6 +46,8 @@ export async function* resume(
       watchdog.reset(silenceMs);
       for await (const event of readEvents(response)) {
         query.set("last_event_id", event.id);
+        // An id begins with a token, so that no read after the event is answered from an older state.
+        gateways.token = newerToken(gateways.token, event.id.split(".", 1)[0]!);
         failures = refusals = 0;
         watchdog.reset(Infinity);
         yield event;

@@ -114,7 +114,7 @@ export interface paths {
          * Server-sent events.
          * @description For each block, in order: a tenure event if it starts one, a transfer event for each transfer of the given accounts, and then the block event. Between blocks come reorg, anchor and final events. A stream opens with the present anchor and final events, so one of those may repeat.
          *
-         *     Sending the last id as Last-Event-ID, to any gateway, resumes with no transfer missed or repeated.
+         *     Sending the last id as Last-Event-ID, to any gateway, resumes with no transfer missed or repeated, and never from an older state. Sending an id as Quillway-Seen keeps any other request from being answered from a state older than its event.
          */
         get: operations["streamEvents"];
         put?: never;
@@ -1031,7 +1031,9 @@ export interface operations {
         parameters: {
             query?: {
                 /** @description Up to 1,000 addresses whose transfers to send: repeat it, or separate them with commas. */
-                account?: string;
+                account?: string[];
+                /** @description Another name for account. */
+                accounts?: string[];
                 /** @description The height to start at. By default a stream opens with the newest block's event, and its transfers start after it. */
                 from?: number;
                 /** @description Last-Event-ID, for clients that cannot set a header. */

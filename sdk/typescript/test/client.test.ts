@@ -258,6 +258,14 @@ describe("a client", () => {
     await assert.rejects(Client.connect({ gateways, chainId: "00".repeat(32) }), isNotFound);
   });
 
+  it("reads no state older than an event that it was shown", async () => {
+    const token = "00000000ffffffff-1";
+    const stream = `id: ${token}.1.00\nevent: block\ndata: {}\n\n`;
+    const { client } = tricked((path) => (path.endsWith("/events") ? new Response(stream) : undefined));
+    for await (const _ of client.events()) break;
+    assert.equal(client.token, token);
+  });
+
   it("does what the guide's examples say", { timeout: PATIENCE_MS }, async () => {
     const guide = readFileSync(here("../../docs/wallets.md"), "utf8");
     const program = [...guide.matchAll(/^```ts\n(.*?)^```/gms)].map((block) => block[1]).join("\n");
