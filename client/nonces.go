@@ -83,10 +83,10 @@ func (w *Wallet) save(records []Record) error {
 	return nil
 }
 
-// filler uses up a nonce and moves no money, but for the least fee.
-func (w *Wallet) filler(nonce uint64) ledger.Transfer {
+// filler uses up a nonce and moves no money, but for the least fee. The caller holds w.mu.
+func (w *Wallet) filler(nonce uint64) (ledger.Transfer, error) {
 	genesis := w.client.Genesis()
-	return ledger.Payment{To: w.Key(), Amount: 1, Fee: genesis.Settings.MinFee, Nonce: nonce}.Sign(genesis.ChainID(), w.key)
+	return ledger.Payment{To: w.Key(), Amount: 1, Fee: genesis.Settings.MinFee, Nonce: nonce}.SignWith(genesis.ChainID(), w.signer)
 }
 
 // unblock sends what a payment may be queued behind: earlier transfers that nobody waits for any
@@ -117,7 +117,10 @@ func (w *Wallet) queue() (queue []ledger.Transfer, err error) {
 		if rivals := w.open[nonce]; rivals != nil {
 			queue = append(queue, rivals[len(rivals)-1])
 		} else {
-			filler := w.filler(nonce)
+			filler, err := w.filler(nonce)
+			if err != nil {
+				return nil, err
+			}
 			queue, fillers = append(queue, filler), append(fillers, Record{Transfer: filler})
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -77,7 +78,7 @@ func OpenFileStore(ctx context.Context, path string) (_ *FileStore, err error) {
 	if _, err := s.lock.TryLockContext(ctx, 20*time.Millisecond); err != nil {
 		return nil, fmt.Errorf("another process is paying from this account, and holds %s: %w", s.lock.Path(), err)
 	}
-	if s.file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600); err == nil {
+	if s.file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600); err == nil {
 		err = s.load()
 	}
 	if err != nil {
@@ -110,6 +111,13 @@ func (s *FileStore) load() error {
 	}
 	if err := s.file.Truncate(whole); err != nil {
 		return err
+	}
+	// Windows can neither truncate a file that was opened to append, nor sync a folder.
+	if _, err := s.file.Seek(whole, io.SeekStart); err != nil {
+		return err
+	}
+	if runtime.GOOS == "windows" {
+		return s.file.Sync()
 	}
 	folder, err := os.Open(filepath.Dir(s.file.Name()))
 	if err != nil {

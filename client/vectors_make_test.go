@@ -233,6 +233,10 @@ func (c *paperChain) falseReceipts() (proofs []proofVector) {
 	add("the votes are locks", first(), func(r R, _ S) {
 		r.Certificate = c.sets[0].Certify(chainID, ledger.Statement{Kind: ledger.KindLock, Height: 1, Hash: r.Header.Hash()})
 	})
+	add("the signature is the point at infinity", first(), func(r R, _ S) { r.Certificate.Signature = ledger.VoteSignature{0xc0} })
+	add("the signature is not marked as compressed", first(), func(r R, _ S) { r.Certificate.Signature[0] &^= 0x80 })
+	add("the signature is negated", first(), func(r R, _ S) { r.Certificate.Signature[0] ^= 0x20 })
+	add("the signature is outside the group", first(), func(r R, _ S) { r.Certificate.Signature = ledger.VoteSignature{0: 0x80, 47: 4} })
 	add("the transfer is another", first(), func(r R, _ S) { r.Transfer = c.transfers[2] })
 	add("the path is too long", first(), func(r R, _ S) { r.Path = append(r.Path, ledger.Hash{}) })
 	add("the transaction is its own twin", first(), func(_ R, s S) { s.Position = 3 })
@@ -267,6 +271,11 @@ func (c *paperChain) falseReceipts() (proofs []proofVector) {
 	}
 	add("69% approved the switch", second(), func(r R, _ S) { switchTo(r, 1, func(*ledger.SignerSet) {}, 0, 1, 4) })
 	add("the switch skips an epoch", second(), func(r R, _ S) { switchTo(r, 2, func(*ledger.SignerSet) {}) })
+	add("a new signer's key is the point at infinity", second(), func(r R, _ S) {
+		switchTo(r, 1, func(next *ledger.SignerSet) {
+			next.Signers[0].VoteKey, next.Signers[0].Possession = ledger.VoteKey{0xc0}, ledger.VoteSignature{0xc0}
+		})
+	})
 	add("a new signer has no proof of possession", second(), func(r R, _ S) {
 		switchTo(r, 1, func(next *ledger.SignerSet) { next.Signers[0].Possession = next.Signers[1].Possession })
 	})

@@ -3,7 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
-	"crypto/ed25519"
+	"crypto"
 	"errors"
 	"fmt"
 	"math"
@@ -38,7 +38,9 @@ type Payment struct {
 // uses its key: two would sign the same nonces.
 type Wallet struct {
 	client *Client
-	key    ed25519.PrivateKey
+	signer crypto.Signer
+	key    ledger.Key
+	badKey error // the signer is not one of ed25519
 	store  Store
 
 	unblocking sync.Mutex  // one caller at a time does it for all
@@ -52,16 +54,19 @@ type Wallet struct {
 	loaded bool // open has all that the store has
 }
 
-// NewWallet returns the wallet of a key. With a nil store it remembers only until the process ends.
-func (c *Client) NewWallet(key ed25519.PrivateKey, store Store) *Wallet {
+// NewWallet returns the wallet of a key: an ed25519.PrivateKey, or any signer of ed25519, such as a
+// hardware module's. The wallet calls it from one goroutine at a time. With a nil store it remembers
+// only until the process ends.
+func (c *Client) NewWallet(signer crypto.Signer, store Store) *Wallet {
 	if store == nil {
 		store = refs{}
 	}
-	return &Wallet{client: c, key: key, store: store, open: map[uint64][]ledger.Transfer{}}
+	key, err := ledger.AccountOf(signer)
+	return &Wallet{client: c, signer: signer, key: key, badKey: err, store: store, open: map[uint64][]ledger.Transfer{}}
 }
 
 // Key returns the wallet's account.
-func (w *Wallet) Key() ledger.Key { return ledger.KeyOf(w.key) }
+func (w *Wallet) Key() ledger.Key { return w.key }
 
 // Send pays, and waits until the payment is proven confirmed or rejected, or the context ends.
 //
@@ -77,7 +82,7 @@ func (w *Wallet) Send(ctx context.Context, payment Payment, options Options) (Ou
 
 // SendAll is Send for many payments, with outcomes in their order. It signs all or none.
 func (w *Wallet) SendAll(ctx context.Context, payments []Payment, options Options) ([]Outcome, error) {
-	if err := options.Wait.checkGoal(); err != nil {
+	if err := errors.Join(w.badKey, options.Wait.checkGoal()); err != nil {
 		return nil, err
 	}
 	transfers, err := w.sign(ctx, payments)
@@ -103,9 +108,11 @@ func (w *Wallet) Cancel(ctx context.Context, t ledger.Transfer) (Outcome, error)
 	if err := w.refresh(ctx); err != nil {
 		return outcome, err
 	}
-	rival := w.filler(t.Nonce())
 	w.mu.Lock()
-	err = w.save([]Record{{Transfer: rival}})
+	rival, err := w.filler(t.Nonce())
+	if err == nil {
+		err = w.save([]Record{{Transfer: rival}})
+	}
 	w.mu.Unlock()
 	if err != nil {
 		return outcome, err
@@ -196,9 +203,13 @@ func (w *Wallet) signMissing(payments []Payment, transfers []ledger.Transfer) er
 		for w.open[nonce] != nil {
 			nonce++
 		}
-		transfers[i] = ledger.Payment{
+		transfer, err := ledger.Payment{
 			To: p.To, Amount: p.Amount, Fee: max(p.Fee, genesis.Settings.MinFee), Nonce: nonce, ValidUntil: p.ValidUntil, Memo: p.Memo,
-		}.Sign(genesis.ChainID(), w.key)
+		}.SignWith(genesis.ChainID(), w.signer)
+		if err != nil {
+			return fmt.Errorf("payment %d: %w", i+1, err)
+		}
+		transfers[i] = transfer
 		records, nonce = append(records, Record{p.Ref, transfers[i]}), nonce+1
 		cost += min(transfers[i].Cost(), math.MaxUint64-cost)
 	}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"crypto"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/hex"
@@ -23,6 +24,15 @@ type Signature [64]byte
 
 // KeyOf returns the public half of a private key.
 func KeyOf(private ed25519.PrivateKey) Key { return Key(private[32:]) }
+
+// AccountOf returns the account that a signer signs for.
+func AccountOf(signer crypto.Signer) (Key, error) {
+	public, ok := signer.Public().(ed25519.PublicKey)
+	if !ok || len(public) != len(Key{}) {
+		return Key{}, fmt.Errorf("an account's key is an ed25519.PublicKey, not a %T", signer.Public())
+	}
+	return Key(public), nil
+}
 
 // Sign signs a message.
 func Sign(private ed25519.PrivateKey, message []byte) Signature {

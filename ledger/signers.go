@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"sync"
 
-	blst "github.com/supranational/blst/bindings/go"
-
 	"github.com/tallyport/quillway/ledger/codec"
 )
 
@@ -48,7 +46,7 @@ type SignerSet struct {
 	indexes   map[Key]int
 
 	decompress sync.Once
-	points     []*blst.P2Affine // nil for a key that is not a point
+	points     []*keyPoint // nil for a key that is not a point
 }
 
 // Code implements codec.Value.
@@ -69,10 +67,10 @@ func (s *SignerSet) summary() *SignerSet {
 	return s
 }
 
-func (s *SignerSet) point(i int) *blst.P2Affine {
+func (s *SignerSet) point(i int) *keyPoint {
 	s.decompress.Do(func() {
 		for _, signer := range s.Signers {
-			s.points = append(s.points, new(blst.P2Affine).Uncompress(signer.VoteKey[:]))
+			s.points = append(s.points, decodeKey(signer.VoteKey))
 		}
 	})
 	return s.points[i]
@@ -128,14 +126,14 @@ func (s *SignerSet) checkQuorum(signers Bitmap) error {
 
 // VerifyVotes checks that signature is the sum of these signers' votes, whatever their weight.
 func (s *SignerSet) VerifyVotes(chainID Hash, statement Statement, signers []int, signature VoteSignature) error {
-	var sum blst.P2Aggregate
+	keys := make([]*keyPoint, 0, len(signers))
 	for _, i := range signers {
 		if i < 0 || i >= len(s.Signers) || s.point(i) == nil {
 			return fmt.Errorf("there is no signer %d", i)
 		}
-		sum.Add(s.point(i), false)
+		keys = append(keys, s.point(i))
 	}
-	return verifyVote(sum.ToAffine(), statement.Message(chainID), voteSuite, signature)
+	return verifyVote(sumKeys(keys), statement.Message(chainID), voteSuite, signature)
 }
 
 // Validate checks that the set is fit to sign. It costs about a millisecond for each signer.
@@ -164,7 +162,7 @@ func (s *SignerSet) validateSigner(i int, voteKeyTaken bool) error {
 		return fmt.Errorf("its weight must be from 1 to %d", uint64(MaxWeight))
 	case len(s.Signers) >= 4 && 10*signer.Weight > 3*s.Total():
 		return errors.New("it holds more than 30% of the weight, so it could stop the chain alone")
-	case s.point(i) == nil || !s.point(i).KeyValidate():
+	case s.point(i) == nil || !isPublicKey(s.point(i)):
 		return errors.New("its vote key is not a BLS public key")
 	case verifyVote(s.point(i), signer.VoteKey[:], possessionSuite, signer.Possession) != nil:
 		return errors.New("its proof of possession does not match its vote key")

@@ -1,7 +1,9 @@
 package ledger
 
 import (
+	"crypto"
 	"crypto/ed25519"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -56,16 +58,43 @@ type Payment struct {
 
 // Sign makes the transfer. It is well formed if the amount is above 0 and the memo fits.
 func (p Payment) Sign(chainID Hash, from ed25519.PrivateKey) Transfer {
+	t := p.unsigned(KeyOf(from))
+	signature := Sign(from, t.AppendMessage(nil, chainID))
+	copy(t[t.signatureAt():], signature[:])
+	return t
+}
+
+// SignWith is Sign for an ed25519 key that is kept elsewhere, as in a hardware module. It checks the
+// signature, since a wallet that stored a wrong one would never get past that nonce.
+func (p Payment) SignWith(chainID Hash, from crypto.Signer) (Transfer, error) {
+	if private, ok := from.(ed25519.PrivateKey); ok {
+		return p.Sign(chainID, private), nil
+	}
+	key, err := AccountOf(from)
+	if err != nil {
+		return nil, err
+	}
+	t := p.unsigned(key)
+	signature, err := from.Sign(rand.Reader, t.AppendMessage(nil, chainID), crypto.Hash(0))
+	if err != nil {
+		return nil, fmt.Errorf("signing: %w", err)
+	}
+	copy(t[t.signatureAt():], signature)
+	if !t.Verify(chainID) {
+		return nil, errors.New("the signer's signature does not match its public key; it must sign the whole message, with plain ed25519")
+	}
+	return t, nil
+}
+
+// unsigned has zeros for its signature.
+func (p Payment) unsigned(from Key) Transfer {
 	t := append(make(Transfer, 0, MinTransferBytes+len(p.Memo)), transferVersion)
-	t = append(append(t, from[32:]...), p.To[:]...)
+	t = append(append(t, from[:]...), p.To[:]...)
 	for _, field := range [...]uint64{p.Amount, p.Fee, p.Nonce, p.ValidUntil} {
 		t = binary.BigEndian.AppendUint64(t, field)
 	}
 	t = append(append(t, byte(len(p.Memo))), p.Memo...)
-	t = t[:cap(t)]
-	signature := Sign(from, t.AppendMessage(nil, chainID))
-	copy(t[t.signatureAt():], signature[:])
-	return t
+	return t[:cap(t)]
 }
 
 // ParseTransfer checks that data is exactly one well-formed transfer. It does not copy.

@@ -3,9 +3,6 @@ package ledger
 import (
 	"encoding/hex"
 	"errors"
-	"fmt"
-
-	blst "github.com/supranational/blst/bindings/go"
 
 	"github.com/tallyport/quillway/ledger/codec"
 )
@@ -83,49 +80,19 @@ func (s VoteSignature) MarshalText() ([]byte, error) { return hex.AppendEncode(n
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (s *VoteSignature) UnmarshalText(text []byte) error { return decodeHex(s[:], text) }
 
-// VoteSecret is a signer's BLS private key.
-type VoteSecret struct{ scalar *blst.SecretKey }
-
-// NewVoteSecret derives a key from 32 secret bytes.
-func NewVoteSecret(seed [32]byte) *VoteSecret { return &VoteSecret{blst.KeyGen(seed[:])} }
-
-// Key returns the public key.
-func (s *VoteSecret) Key() VoteKey { return VoteKey(new(blst.P2Affine).From(s.scalar).Compress()) }
-
 // Possession proves that the key's owner has its secret. Without it, a key made from other
 // signers' keys could forge a sum of their votes.
 func (s *VoteSecret) Possession() VoteSignature {
 	key := s.Key()
-	return VoteSignature(new(blst.P1Affine).Sign(s.scalar, key[:], possessionSuite).Compress())
+	return s.sign(key[:], possessionSuite)
 }
 
 // Vote signs a statement.
 func (s *VoteSecret) Vote(chainID Hash, statement Statement) VoteSignature {
-	return VoteSignature(new(blst.P1Affine).Sign(s.scalar, statement.Message(chainID), voteSuite).Compress())
-}
-
-// SumVotes adds up signatures of one statement. It does not check them.
-func SumVotes(signatures []VoteSignature) (VoteSignature, error) {
-	var sum blst.P1Aggregate
-	var point blst.P1Affine
-	for i := range signatures {
-		if point.Uncompress(signatures[i][:]) == nil || !sum.Add(&point, false) {
-			return VoteSignature{}, fmt.Errorf("vote %d is not a point on the curve", i)
-		}
-	}
-	return VoteSignature(sum.ToAffine().Compress()), nil
+	return s.sign(statement.Message(chainID), voteSuite)
 }
 
 var errBadVote = errors.New("the signature does not match")
-
-// verifyVote stays on the calling goroutine, unlike blst's own Verify.
-func verifyVote(key *blst.P2Affine, message, suite []byte, signature VoteSignature) error {
-	point := new(blst.P1Affine).Uncompress(signature[:])
-	if point == nil || !point.SigValidate(true) || blst.CoreVerifyPkInG2(key, point, true, message, suite) != 0 {
-		return errBadVote
-	}
-	return nil
-}
 
 // Certificate is the sum of a quorum's votes for one statement.
 type Certificate struct {

@@ -40,12 +40,16 @@ has been copied counts as lost. Only the descriptor need ever leave the machine.
 
 func newInitRoleCommand(role service.Role, example string) *cobra.Command {
 	node := founding.Node{Role: role}
+	var encryption encryptionFlags
 	command := &cobra.Command{
 		Use:     string(role),
 		Short:   fmt.Sprintf("Make the folder of a new %s node", role),
 		Example: fmt.Sprintf("  quillway init %s %s", role, example),
 		Args:    cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if node.Recipients, err = encryption.recipients(); err != nil {
+				return err
+			}
 			made, err := founding.Init(node)
 			if err == nil {
 				printNextSteps(cmd.OutOrStdout(), node, made)
@@ -54,6 +58,9 @@ func newInitRoleCommand(role service.Role, example string) *cobra.Command {
 		},
 	}
 	addNodeFlags(command.Flags(), &node)
+	if role != service.Base {
+		encryption.bind(command)
+	}
 	return command
 }
 

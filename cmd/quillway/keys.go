@@ -20,8 +20,8 @@ type keyReport struct {
 	Key     ledger.Key `json:"key"`
 }
 
-func reportKey(name string, key ed25519.PrivateKey) keyReport {
-	return keyReport{Name: name, Address: ledger.KeyOf(key).Address(), Key: ledger.KeyOf(key)}
+func reportKey(name string, key ledger.Key) keyReport {
+	return keyReport{Name: name, Address: key.Address(), Key: key}
 }
 
 // nameOr returns a command's optional argument, which is the default key's name if it is absent.
@@ -36,38 +36,44 @@ in $QUILLWAY_HOME, or else in quillway in your configuration folder. Back up tha
 whole folder: it also records what each key has paid.
 
 Wherever a command takes a key or an address, it takes a key's name, the path of
-a key file, or dev:N for account N of a devnet. With none it takes "default".`,
+a key file, or dev:N for account N of a devnet. With none it takes "default".
+
+` + encryptionHelp,
 		Example: `  quillway keys new
-  quillway keys new alice
+  quillway keys new alice --encrypt
   quillway keys show alice
   quillway keys import shop < seed.txt`,
 	}
 	asJSON := command.PersistentFlags().Bool("json", false, "print JSON")
-	add := func(use, short string, args cobra.PositionalArgs, run func(*cobra.Command, keyring.Keyring, string, bool) error) {
-		command.AddCommand(&cobra.Command{Use: use, Short: short, Args: args, RunE: func(cmd *cobra.Command, args []string) error {
+	add := func(use, short string, args cobra.PositionalArgs, run func(*cobra.Command, keyring.Keyring, string, bool) error) *cobra.Command {
+		verb := &cobra.Command{Use: use, Short: short, Args: args, RunE: func(cmd *cobra.Command, args []string) error {
 			ring, err := keyring.Default()
 			if err != nil {
 				return err
 			}
 			return run(cmd, ring, nameOr(args), *asJSON)
-		}})
+		}}
+		command.AddCommand(verb)
+		return verb
 	}
-	add("new [NAME]", "Make a key", cobra.MaximumNArgs(1), makeKey)
-	add("import [NAME]", "Save a private seed, read in hex from standard input", cobra.MaximumNArgs(1), importKey)
+	encryption := new(encryptionFlags)
+	encryption.bind(add("new [NAME]", "Make a key", cobra.MaximumNArgs(1), encryption.makeKey))
+	encryption.bind(add("import [NAME]", "Save a private seed, read in hex from standard input", cobra.MaximumNArgs(1), encryption.importKey))
 	add("show [NAME]", "Print a key's address", cobra.MaximumNArgs(1), showKey)
 	add("list", "List your keys", cobra.NoArgs, listKeys)
+	command.AddCommand(newEncryptCommand())
 	return command
 }
 
-func makeKey(cmd *cobra.Command, ring keyring.Keyring, name string, asJSON bool) error {
+func (f *encryptionFlags) makeKey(cmd *cobra.Command, ring keyring.Keyring, name string, asJSON bool) error {
 	_, key, err := ed25519.GenerateKey(nil)
 	if err != nil {
 		return err
 	}
-	return saveKey(cmd, ring, name, key, asJSON)
+	return f.saveKey(cmd, ring, name, key, asJSON)
 }
 
-func importKey(cmd *cobra.Command, ring keyring.Keyring, name string, asJSON bool) error {
+func (f *encryptionFlags) importKey(cmd *cobra.Command, ring keyring.Keyring, name string, asJSON bool) error {
 	text, err := io.ReadAll(io.LimitReader(cmd.InOrStdin(), 1024))
 	if err != nil {
 		return err
@@ -76,19 +82,23 @@ func importKey(cmd *cobra.Command, ring keyring.Keyring, name string, asJSON boo
 	if err != nil {
 		return err
 	}
-	return saveKey(cmd, ring, name, key, asJSON)
+	return f.saveKey(cmd, ring, name, key, asJSON)
 }
 
-func saveKey(cmd *cobra.Command, ring keyring.Keyring, name string, key ed25519.PrivateKey, asJSON bool) error {
-	if err := ring.Create(name, key); err != nil {
+func (f *encryptionFlags) saveKey(cmd *cobra.Command, ring keyring.Keyring, name string, key ed25519.PrivateKey, asJSON bool) error {
+	recipients, err := f.recipients()
+	if err != nil {
 		return err
 	}
-	report := reportKey(name, key)
+	if err := ring.Create(name, key, recipients...); err != nil {
+		return err
+	}
+	report := reportKey(name, ledger.KeyOf(key))
 	return show(cmd, asJSON, report, "%s\nIts key is in %s. Nobody can recover it for you.\n", report.Address, ring.Path(name))
 }
 
 func showKey(cmd *cobra.Command, ring keyring.Keyring, name string, asJSON bool) error {
-	key, err := ring.Load(name)
+	key, err := ring.Address(name)
 	if err != nil {
 		return err
 	}
@@ -103,12 +113,12 @@ func listKeys(cmd *cobra.Command, ring keyring.Keyring, _ string, asJSON bool) e
 	}
 	reports, text := []keyReport{}, new(strings.Builder)
 	for _, name := range names {
-		key, err := ring.Load(name)
+		key, err := ring.Address(name)
 		if err != nil {
 			return err
 		}
 		reports = append(reports, reportKey(name, key))
-		fmt.Fprintf(text, "%s  %s\n", ledger.KeyOf(key).Address(), name)
+		fmt.Fprintf(text, "%s  %s\n", key.Address(), name)
 	}
 	if len(names) == 0 {
 		text.WriteString("You have no keys yet; make one with `quillway keys new`.\n")

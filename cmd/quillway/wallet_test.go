@@ -17,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	"filippo.io/age"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/client/api"
@@ -45,6 +46,7 @@ func TestTheWallet(t *testing.T) {
 		"pays once when the same send is run again":  interruptedSend,
 		"tells never from still possible":            neverOrPossible,
 		"verifies every form, and no altered one":    verifying,
+		"pays with an encrypted key":                 encryptedKey,
 		"says what to do when it knows of no devnet": noNetwork,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -208,6 +210,21 @@ func verifying(s *shell) {
 		s.write("altered", asJSON(change))
 		require.Contains(s, s.quillway(1, "verify altered --json"), `"valid":false`)
 	}
+}
+
+func encryptedKey(s *shell) {
+	identity, err := age.GenerateX25519Identity()
+	require.NoError(s, err)
+	s.write("identity", identity.String())
+	s.write("passphrase", "open sesame\n")
+	s.quillway(0, "keys new ann --recipient "+identity.Recipient().String())
+	s.quillway(0, "send ann 9 --from dev:14")
+	require.Contains(s, s.quillway(1, "send dev:20 4 --from ann"), "QUILLWAY_IDENTITY_FILE")
+	s.env = append(s.env, "QUILLWAY_IDENTITY_FILE=identity", "QUILLWAY_PASSPHRASE_FILE=passphrase")
+	s.quillway(0, "send dev:20 4 --from ann")
+	s.quillway(0, "keys encrypt ann")
+	require.NoError(s, os.Remove(filepath.Join(s.dir, "identity")))
+	s.quillway(0, "send dev:20 4 --from ann")
 }
 
 func noNetwork(s *shell) {

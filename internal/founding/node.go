@@ -15,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"filippo.io/age"
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/tallyport/quillway/internal/base/bitcoin"
@@ -43,6 +44,8 @@ type Node struct {
 	Admin   string
 	Burn    uint64
 	Base    service.BaseConfig
+
+	Recipients []age.Recipient // if any, its keys are encrypted to them
 }
 
 // Made says what Init left in a node's folder.
@@ -118,13 +121,13 @@ func (n Node) config() *service.Config {
 }
 
 func (n Node) makeKeys(config *service.Config) (made Made, err error) {
-	keys, err := service.CreateKeys(n.Role, filepath.Join(n.Dir, config.Key), filepath.Join(n.Dir, config.Votes))
+	keys, err := service.CreateKeys(n.Role, filepath.Join(n.Dir, config.Key), filepath.Join(n.Dir, config.Votes), n.Recipients...)
 	if err != nil {
 		return made, err
 	}
 	made.Key = keys.Key()
 	if config.Base.Key != "" {
-		wallet, err := service.CreateBitcoinKey(filepath.Join(n.Dir, config.Base.Key))
+		wallet, err := service.CreateBitcoinKey(filepath.Join(n.Dir, config.Base.Key), n.Recipients...)
 		if err != nil {
 			return made, err
 		}

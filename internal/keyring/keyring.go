@@ -1,7 +1,8 @@
 // Package keyring owns the folder of the command-line wallet: its keys, what each has signed, and the
 // refs that let an interrupted command be run again. Only its owner can read anything in it.
 //
-//	keys/NAME.key                  a private seed, in hex
+//	keys/NAME.key                  a private seed, in hex, and perhaps encrypted
+//	keys/NAME.key.address          the address of an encrypted one, and the hash of that file
 //	chains/CHAIN/ADDRESS.jsonl     a client.FileStore
 //	chains/CHAIN/ADDRESS.refs/     one small file for each order that is to be recognised
 package keyring
@@ -17,19 +18,21 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"runtime"
 	"slices"
 	"strconv"
 	"strings"
 
+	"filippo.io/age"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallyport/quillway/internal/durable"
+	"github.com/tallyport/quillway/internal/secret"
 	"github.com/tallyport/quillway/ledger"
 )
 
 const (
-	keySuffix = ".key"
+	keySuffix     = ".key"
+	addressSuffix = ".address"
 	// DevPrefix starts the name of a devnet account, such as dev:7.
 	DevPrefix = "dev:"
 )
@@ -74,16 +77,57 @@ func (k Keyring) Names() (names []string, err error) {
 	return names, err
 }
 
-// Create saves a key. It never replaces one.
-func (k Keyring) Create(name string, key ed25519.PrivateKey) error {
+// Create saves a key, encrypted if there are recipients. It never replaces one.
+func (k Keyring) Create(name string, key ed25519.PrivateKey, recipients ...age.Recipient) error {
 	if strings.HasPrefix(name, DevPrefix) {
 		return fmt.Errorf("names that start with %s are a devnet's accounts; choose another", DevPrefix)
 	}
-	err := durable.CreateSecret(k.Path(name), fmt.Appendf(nil, "%x\n", key.Seed()))
+	err := secret.Create(k.Path(name), fmt.Appendf(nil, "%x\n", key.Seed()), recipients...)
 	if errors.Is(err, fs.ErrExist) {
 		return fmt.Errorf("there is a key at %s already; choose another name: %w", k.Path(name), fs.ErrExist)
 	}
-	return err
+	if err != nil || len(recipients) == 0 {
+		return err
+	}
+	return k.noteAddress(name, ledger.KeyOf(key))
+}
+
+// Encrypt replaces a key file, of an account or a node, by these contents encrypted.
+func (k Keyring) Encrypt(name string, contents []byte, recipients []age.Recipient) error {
+	if err := secret.Replace(k.Path(name), contents, recipients...); err != nil {
+		return err
+	}
+	key, err := ParseSeed(contents)
+	if err != nil || !nameForm.MatchString(name) {
+		return nil // a Bitcoin key looks like a seed, so only the keyring's own get an address
+	}
+	return k.noteAddress(name, ledger.KeyOf(key))
+}
+
+// noteAddress lets an encrypted key be shown and paid without its passphrase. The note names the
+// file's hash, so that it says nothing about a file that has taken this one's place.
+func (k Keyring) noteAddress(name string, account ledger.Key) error {
+	file, err := os.ReadFile(k.Path(name))
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(k.Path(name)+addressSuffix, fmt.Appendf(nil, "%s %x\n", account.Address(), sha256.Sum256(file)), 0o600)
+}
+
+// Address returns the account of anything that Load takes. It decrypts a key only if it has to.
+func (k Keyring) Address(name string) (ledger.Key, error) {
+	// Without either file, Load gives the answer or the error.
+	file, _ := os.ReadFile(k.Path(name))
+	note, _ := os.ReadFile(k.Path(name) + addressSuffix)
+	address, current := strings.CutSuffix(string(note), fmt.Sprintf(" %x\n", sha256.Sum256(file)))
+	if current {
+		return ledger.ParseAddress(address)
+	}
+	key, err := k.Load(name)
+	if err != nil {
+		return ledger.Key{}, err
+	}
+	return ledger.KeyOf(key), nil
 }
 
 // Load returns a key by name or path, or a devnet account. It refuses a file that others can read.
@@ -96,17 +140,11 @@ func (k Keyring) Load(name string) (ed25519.PrivateKey, error) {
 		return ledger.DevKey(i), nil
 	}
 	path := k.Path(name)
-	info, err := os.Stat(path)
+	text, err := secret.Read(path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil, fmt.Errorf("there is no key %q; make one with `quillway keys new %[1]s`: %w", name, fs.ErrNotExist)
 	case err != nil:
-		return nil, err
-	case info.Mode().Perm()&0o077 != 0 && runtime.GOOS != "windows":
-		return nil, fmt.Errorf("others have access to the key in %s; run `chmod 600 %[1]s`", path)
-	}
-	text, err := os.ReadFile(path)
-	if err != nil {
 		return nil, err
 	}
 	key, err := ParseSeed(text)
@@ -131,14 +169,11 @@ func (k Keyring) Resolve(text string) (ledger.Key, error) {
 	if notAddress == nil {
 		return account, nil
 	}
-	key, err := k.Load(text)
-	switch {
-	case errors.Is(err, fs.ErrNotExist) && !nameForm.MatchString(text):
+	account, err := k.Address(text)
+	if errors.Is(err, fs.ErrNotExist) && !nameForm.MatchString(text) {
 		return ledger.Key{}, notAddress
-	case err != nil:
-		return ledger.Key{}, err
 	}
-	return ledger.KeyOf(key), nil
+	return account, err
 }
 
 // An Account is the part of the folder for one account on one chain.

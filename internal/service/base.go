@@ -6,12 +6,13 @@ import (
 	"fmt"
 	"net/http"
 
+	"filippo.io/age"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyport/quillway/internal/base"
 	"github.com/tallyport/quillway/internal/base/bitcoin"
 	"github.com/tallyport/quillway/internal/base/simchain"
-	"github.com/tallyport/quillway/internal/durable"
+	"github.com/tallyport/quillway/internal/secret"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -60,9 +61,9 @@ func (c BaseConfig) open(self ledger.Key) (base.Source, error) {
 }
 
 // CreateBitcoinKey makes a new key at path, for the setting base.key.
-func CreateBitcoinKey(path string) (bitcoin.Key, error) {
+func CreateBitcoinKey(path string, recipients ...age.Recipient) (bitcoin.Key, error) {
 	key := bitcoin.NewKey()
-	return key, durable.CreateSecret(path, fmt.Appendf(nil, "%x\n", key[:]))
+	return key, secret.Create(path, fmt.Appendf(nil, "%x\n", key[:]), recipients...)
 }
 
 // A BaseChain is what the base role runs: a stand-in for the outside world.

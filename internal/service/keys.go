@@ -9,10 +9,11 @@ import (
 	"io/fs"
 	"os"
 
+	"filippo.io/age"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tallyport/quillway/internal/durable"
 	"github.com/tallyport/quillway/internal/journal"
+	"github.com/tallyport/quillway/internal/secret"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -69,8 +70,9 @@ func (k *Keys) Signer(name, address string, weight uint64) ledger.Signer {
 
 // CreateKeys makes new keys at path and, but for a gateway, their empty vote
 // journal in the folder votes. Nothing else makes an empty journal: it says
-// "this key has never voted", which is only certain of a new key.
-func CreateKeys(role Role, path, votes string) (*Keys, error) {
+// "this key has never voted", which is only certain of a new key. With
+// recipients, the keys are encrypted to them.
+func CreateKeys(role Role, path, votes string, recipients ...age.Recipient) (*Keys, error) {
 	if _, err := os.Lstat(path); err == nil {
 		return nil, fmt.Errorf("%s already holds a key; choose another place for the new one: %w", path, fs.ErrExist)
 	}
@@ -85,19 +87,15 @@ func CreateKeys(role Role, path, votes string) (*Keys, error) {
 	if err != nil {
 		return nil, err
 	}
-	return file.keys(), durable.CreateSecret(path, append(data, '\n'))
+	return file.keys(), secret.Create(path, append(data, '\n'), recipients...)
 }
 
-// readSecret refuses a file that is no longer secret.
 func readSecret(path, ifMissing string) ([]byte, error) {
-	info, err := os.Stat(path)
-	if err != nil {
+	data, err := secret.Read(path)
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w; %s", err, ifMissing)
 	}
-	if info.Mode().Perm()&0o077 != 0 {
-		return nil, fmt.Errorf("other users can read or change the key file; run: chmod 600 %s", path)
-	}
-	return os.ReadFile(path)
+	return data, err
 }
 
 // LoadKeys reads the keys that CreateKeys made for this role.

@@ -4,7 +4,7 @@ import { type Deadline, within } from "./deadline.js";
 import { type Event, resume, type Subscription } from "./events.js";
 import { type GatewayConfig, Gateways, isNotFound, isRefusal, notFound } from "./gateways.js";
 import { Genesis, type GenesisFile } from "./genesis.js";
-import { parseAddress, type PrivateKey } from "./keys.js";
+import { parseAddress, type Signer } from "./keys.js";
 import { checkGoal, type Outcome, reached, type SendOptions } from "./outcome.js";
 import { accountPath, checkId, Prover } from "./prover.js";
 import { MemoryStore, type Store } from "./store.js";
@@ -71,7 +71,7 @@ export class Client {
   }
 
   /** The wallet of a key. Without a store it remembers only until the process or page ends. */
-  wallet(key: PrivateKey, store: Store = new MemoryStore()): Wallet {
+  wallet(key: Signer, store: Store = new MemoryStore()): Wallet {
     return new Wallet(this, this.#prover, key, store);
   }
 

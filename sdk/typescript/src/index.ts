@@ -8,7 +8,7 @@ export type { Deadline } from "./deadline.js";
 export type { Event, Subscription } from "./events.js";
 export { type GatewayConfig, isNotFound, newerToken, ProblemError, UnreachableError } from "./gateways.js";
 export { Genesis, type GenesisFile } from "./genesis.js";
-export { parseAddress, PrivateKey, toAddress } from "./keys.js";
+export { parseAddress, PrivateKey, type Signer, toAddress, webCryptoSigner } from "./keys.js";
 export { type Outcome, reached, type SendOptions, type Status } from "./outcome.js";
 export { BrowserStore, MemoryStore, type Signed, type Store } from "./store.js";
 export { type Terms, Transfer } from "./transfer.js";

@@ -20,8 +20,24 @@ export function parseAddress(address: string): Uint8Array {
   );
 }
 
+/** Signs for an account, with a key that may be kept elsewhere: in WebCrypto, or in a hardware module. */
+export interface Signer {
+  readonly publicKey: Uint8Array;
+  /** Returns the plain ed25519 signature of the whole message. A wallet makes one call at a time. */
+  sign(message: Uint8Array): Uint8Array | Promise<Uint8Array>;
+}
+
+/** Signs with an Ed25519 key pair of WebCrypto, whose private half need not be extractable. */
+export async function webCryptoSigner(pair: CryptoKeyPair): Promise<Signer> {
+  demand(pair.privateKey.algorithm.name === "Ed25519", "an account's key is one of Ed25519");
+  return {
+    publicKey: new Uint8Array(await crypto.subtle.exportKey("raw", pair.publicKey)),
+    sign: async (message) => new Uint8Array(await crypto.subtle.sign("Ed25519", pair.privateKey, message.slice())),
+  };
+}
+
 /** An account's private key. Logging it, or turning it into JSON, shows only what is public. */
-export class PrivateKey {
+export class PrivateKey implements Signer {
   readonly #seed: Uint8Array;
   readonly publicKey: Uint8Array;
   readonly address: string;

@@ -1,5 +1,5 @@
 import { concat, demand, fromHex, hashOf, Reader, tagged, toHex, u64, utf8 } from "./codec.js";
-import { parseAddress, type PrivateKey, toAddress, verifySignature } from "./keys.js";
+import { parseAddress, PrivateKey, type Signer, toAddress, verifySignature } from "./keys.js";
 
 const VERSION = 1;
 const SIGNATURE_BYTES = 64;
@@ -19,6 +19,13 @@ export interface Terms {
 
 export const memoBytes = ({ memo = "" }: Pick<Terms, "memo">): Uint8Array =>
   typeof memo === "string" ? utf8(memo) : memo;
+
+function bodyOf(from: Uint8Array, terms: Terms & { nonce: number }): Uint8Array {
+  const memo = memoBytes(terms);
+  demand(memo.length <= MAX_MEMO_BYTES, `a memo has at most ${MAX_MEMO_BYTES} bytes`);
+  const numbers = [terms.amount, terms.fee ?? 0n, terms.nonce, terms.validUntil ?? 0].map(u64);
+  return concat(Uint8Array.of(VERSION), from, parseAddress(terms.to), ...numbers, Uint8Array.of(memo.length), memo);
+}
 
 /** A well-formed transfer. Its signature may still be wrong. */
 export class Transfer {
@@ -51,18 +58,17 @@ export class Transfer {
 
   /** Signs with a nonce of the caller's choosing. A Wallet chooses them safely. */
   static sign(chainId: string, key: PrivateKey, terms: Terms & { nonce: number }): Transfer {
-    const memo = memoBytes(terms);
-    demand(memo.length <= MAX_MEMO_BYTES, `a memo has at most ${MAX_MEMO_BYTES} bytes`);
-    const numbers = [terms.amount, terms.fee ?? 0n, terms.nonce, terms.validUntil ?? 0].map(u64);
-    const body = concat(
-      Uint8Array.of(VERSION),
-      key.publicKey,
-      parseAddress(terms.to),
-      ...numbers,
-      Uint8Array.of(memo.length),
-      memo,
-    );
+    const body = bodyOf(key.publicKey, terms);
     return Transfer.parse(concat(body, key.sign(tagged("transfer", fromHex(chainId), body))));
+  }
+
+  /** `sign` for any signer. It checks the signature, since a wallet that stored a wrong one would never get past that nonce. */
+  static async signWith(chainId: string, signer: Signer, terms: Terms & { nonce: number }): Promise<Transfer> {
+    if (signer instanceof PrivateKey) return Transfer.sign(chainId, signer, terms);
+    const body = bodyOf(signer.publicKey, terms);
+    const transfer = Transfer.parse(concat(body, await signer.sign(tagged("transfer", fromHex(chainId), body))));
+    demand(transfer.verify(chainId), "the signer's signature does not match its public key");
+    return transfer;
   }
 
   get from(): string {

@@ -2,7 +2,7 @@ import { MAX_BATCH } from "./api.js";
 import type { Client } from "./client.js";
 import { demand, equal, utf8 } from "./codec.js";
 import { type Deadline, sleep, within } from "./deadline.js";
-import { parseAddress, type PrivateKey } from "./keys.js";
+import { parseAddress, type Signer, toAddress } from "./keys.js";
 import { addTo, checkGoal, type Outcome, type SendOptions } from "./outcome.js";
 import type { Prover } from "./prover.js";
 import type { Signed, Store } from "./store.js";
@@ -42,7 +42,7 @@ export class Wallet {
   readonly address: string;
   readonly #client: Client;
   readonly #prover: Prover;
-  readonly #key: PrivateKey;
+  readonly #key: Signer;
   readonly #store: Store;
 
   /** The newest that was proven. */
@@ -56,8 +56,8 @@ export class Wallet {
   #unblocking = false;
   #lastTurn: Promise<unknown> = Promise.resolve();
 
-  constructor(client: Client, prover: Prover, key: PrivateKey, store: Store) {
-    this.address = key.address;
+  constructor(client: Client, prover: Prover, key: Signer, store: Store) {
+    this.address = toAddress(key.publicKey);
     this.#client = client;
     this.#prover = prover;
     this.#key = key;
@@ -93,7 +93,7 @@ export class Wallet {
       demand(transfer.from === this.address, "only a transfer's sender can cancel it");
       const before = await this.#client.check(transfer, { signal });
       if (before.status !== "pending") return before;
-      const rival = this.#filler(transfer.nonce);
+      const rival = await this.#inTurn(() => this.#filler(transfer.nonce));
       await this.#inTurn(() => this.#save([{ transfer: rival }]));
       await pursue(this.#prover, [rival], {}, signal, () => this.#unblock(signal));
       return this.#client.check(transfer, { signal }).catch(() => before);
@@ -156,7 +156,7 @@ export class Wallet {
         `payment ${i + 1} is valid until block ${p.validUntil}, and the chain is at ${height}`,
       );
       while (this.#open.has(nonce)) nonce++;
-      const transfer = Transfer.sign(chainId, this.#key, {
+      const transfer = await Transfer.signWith(chainId, this.#key, {
         ...p,
         fee: larger(p.fee ?? 0n, settings.minFee),
         nonce: nonce++,
@@ -211,9 +211,9 @@ export class Wallet {
   }
 
   /** Uses up a nonce and moves no money, but for the least fee. */
-  #filler(nonce: number): Transfer {
+  #filler(nonce: number): Promise<Transfer> {
     const { chainId, settings } = this.#prover.genesis;
-    return Transfer.sign(chainId, this.#key, { to: this.address, amount: 1n, fee: settings.minFee, nonce });
+    return Transfer.signWith(chainId, this.#key, { to: this.address, amount: 1n, fee: settings.minFee, nonce });
   }
 
   /** Sends what a payment may be queued behind: earlier transfers that nobody waits for, and that a gateway may have lost. */
@@ -236,7 +236,7 @@ export class Wallet {
     const queue: Transfer[] = [];
     const last = [...this.#open.keys()].reduce((a, b) => Math.max(a, b), -1);
     for (let nonce = this.#account.nonce; nonce <= last && queue.length < MAX_BATCH; nonce++) {
-      queue.push(this.#open.get(nonce)?.at(-1) ?? this.#filler(nonce));
+      queue.push(this.#open.get(nonce)?.at(-1) ?? (await this.#filler(nonce)));
     }
     await this.#save(queue.filter((t) => !this.#open.has(t.nonce)).map((transfer) => ({ transfer })));
     return queue;
