@@ -27,6 +27,16 @@ type Sources struct {
 	Report func(Progress)
 	// Fetch finds a whole block among peers. It keeps trying until ctx ends.
 	Fetch func(ctx context.Context, hash ledger.Hash, hint ledger.Key) (*ledger.Block, error)
+	// Unchecked leaves out the transfers whose very bytes this node has already found to be signed.
+	// It is nil at a signer, which checks them all.
+	Unchecked func([]ledger.Transfer) []ledger.Transfer
+}
+
+func (s Sources) allSigned(chainID ledger.Hash, transfers []ledger.Transfer) bool {
+	if s.Unchecked != nil {
+		transfers = s.Unchecked(transfers)
+	}
+	return ledger.AllSignedParallel(chainID, transfers)
 }
 
 // An Assembler turns chunks into checked blocks on disk. It is safe for concurrent use.
@@ -69,7 +79,7 @@ func (a *Assembler) stream(id relay.Stream) *assembly {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.streams[id] == nil && id.Turn == a.turn && id.Height > a.tip {
-		a.streams[id] = startAssembly(a.chain, id, a.sources.Report)
+		a.streams[id] = startAssembly(a.chain, id, a.sources)
 	}
 	return a.streams[id]
 }
@@ -105,7 +115,7 @@ func (a *Assembler) Obtain(ctx context.Context, want tenure.Obtain) (tenure.Even
 		if ctx.Err() != nil {
 			return nil, nil
 		}
-		if !ledger.AllSignedParallel(a.chain.Tip().Genesis.ChainID(), part) {
+		if !a.sources.allSigned(a.chain.Tip().Genesis.ChainID(), part) {
 			return a.verdict(block, errForged)
 		}
 	}
