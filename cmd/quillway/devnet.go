@@ -30,6 +30,7 @@ func addDevnetFlags(flags *pflag.FlagSet, o *devnet.Options) {
 	flags.StringVar(&o.Base, "base", d.Base, "the base chain: simchain, or bitcoin for a btcd node in regtest mode, which the go command builds")
 	flags.DurationVar(&o.BaseInterval, "base-interval", d.BaseInterval, "the time between base blocks")
 	flags.DurationVar(&o.BlockInterval, "block-interval", d.BlockInterval, "the time between fast blocks")
+	flags.IntVar(&o.LibraryEvery, "library-every", d.LibraryEvery, "every `n`th signer checks signatures without AVX-512; a drill's default is 2")
 	flags.Uint64Var(&o.MaxBlockBytes, "max-block-bytes", d.MaxBlockBytes, "the most bytes of transfers in a block")
 	flags.BoolVar(&o.Regions, "regions", d.Regions, "spread the nodes over five regions, with their delays and skewed weights")
 	flags.Var(weightsFlag{o}, "weights", "each signer's weight, such as 29,29,21,21, or skewed (default: equal)")

@@ -44,15 +44,19 @@ type Config struct {
 	API       string `toml:"api,omitempty" comment:"Where to serve HTTP to wallets and the explorer, or, for the base chain, to nodes."`
 	Admin     string `toml:"admin,omitempty" comment:"Optional: where to serve the doctor, /metrics, /healthz, /readyz, /state and /debug/pprof. Keep it private."`
 
-	Burn      uint64 `toml:"burn,omitempty" comment:"What this producer burns in each commitment. Its chance of a tenure follows its burn."`
-	Balances  string `toml:"balances,omitempty" comment:"Optional: the opening balances, read at the first start. Without them it asks its peers."`
-	Retention string `toml:"retention,omitempty" comment:"Which block bodies to keep: all (a gateway's default), or recent, which drops those below a final snapshot."`
-	LogLevel  string `toml:"log_level,omitempty" comment:"debug, info (the default), warn or error."`
-	LogFormat string `toml:"log_format,omitempty" comment:"text (the default) or json."`
+	Burn           uint64 `toml:"burn,omitempty" comment:"What this producer burns in each commitment. Its chance of a tenure follows its burn."`
+	Balances       string `toml:"balances,omitempty" comment:"Optional: the opening balances, read at the first start. Without them it asks its peers."`
+	Retention      string `toml:"retention,omitempty" comment:"Which block bodies to keep: all (a gateway's default), or recent, which drops those below a final snapshot."`
+	SignatureCheck string `toml:"signature_check,omitempty" comment:"auto (the default) uses AVX-512 IFMA where the processor has it. library never does: the same verdicts, at several times the cost."`
+	LogLevel       string `toml:"log_level,omitempty" comment:"debug, info (the default), warn or error."`
+	LogFormat      string `toml:"log_format,omitempty" comment:"text (the default) or json."`
 
 	Base  BaseConfig `toml:"base,omitempty" comment:"The base chain that this node follows."`
 	Peers []Peer     `toml:"peers,omitempty" comment:"Optional: more nodes to stay connected to, such as present signers once those of the genesis have retired. A gateway should list other gateways: signers drop old blocks, so only they can replace its own."`
 }
+
+// LibraryCheck is the signature_check that keeps a node from package wide.
+const LibraryCheck = "library"
 
 // A Peer is another node. Without an address it is not dialled, but always has room.
 type Peer struct {
@@ -144,6 +148,7 @@ func (c *Config) checkValues() error {
 		checkAddress("listen", c.Listen), checkAddress("advertise", c.Advertise),
 		checkAddress("api", c.API), checkAddress("admin", c.Admin),
 		checkChoice("retention", c.Retention, "all", "recent"),
+		checkChoice("signature_check", c.SignatureCheck, "auto", LibraryCheck),
 		checkChoice("log_level", c.LogLevel, "debug", "info", "warn", "error"),
 		checkChoice("log_format", c.LogFormat, "text", "json"),
 		checkChoice("base.source", c.Base.Source, Simchain, Bitcoin), c.Base.checkWallet(c.Role),

@@ -56,6 +56,7 @@ func Run(ctx context.Context, config *Config, env Env) (err error) {
 	}
 	defer func() { err = errors.Join(err, lock.Close()) }()
 
+	ledger.SetWideCheck(config.SignatureCheck != LibraryCheck)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go paceCollector(ctx)

@@ -24,6 +24,8 @@ type Options struct {
 	Weights []uint64
 	Skewed  bool
 	Regions bool // spreads the nodes over five regions, with their delays
+	// LibraryEvery makes every nth signer check signatures with the library alone. 0 makes none.
+	LibraryEvery int
 
 	Accounts     uint64 // whose keys are ledger.DevKey(i)
 	IdleAccounts uint64 // that only take up room

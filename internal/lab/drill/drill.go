@@ -62,8 +62,9 @@ func All() []*Drill {
 // Defaults returns the drill at its usual size.
 func (d *Drill) Defaults() Config {
 	config := Config{
-		Load:   load.Config{Traffic: load.DefaultTraffic(1000, 0), Subscribers: 2, WarmUp: 4 * time.Second},
-		Window: 30 * time.Second,
+		Network: devnet.Options{LibraryEvery: 2}, // so that any disagreement between the two checks shows
+		Load:    load.Config{Traffic: load.DefaultTraffic(1000, 0), Subscribers: 2, WarmUp: 4 * time.Second},
+		Window:  30 * time.Second,
 	}
 	if d.Tune != nil {
 		d.Tune(&config)
