@@ -19,6 +19,10 @@ const (
 // FirstRuleVersion is the version of the rules with which Quillway began.
 const FirstRuleVersion = 1
 
+// NetworkAccount receives the least fee of every transfer. Its bytes encode no point of the curve,
+// so no signature verifies for it under any rules for ed25519, and what it holds is out of use.
+var NetworkAccount = Key(append([]byte("quillway/network-account"), make([]byte, 8)...))
+
 // Member is a producer or a gateway that the settings name.
 type Member struct {
 	Name    string `json:"name"`

@@ -38,11 +38,12 @@ type Result struct {
 	Status     string `json:"status,omitempty" enum:"pending,confirmed,anchored,final,rejected"`
 	Height     uint64 `json:"height,omitempty" doc:"Of its block, once confirmed."`
 	BlockHash  string `json:"block_hash,omitempty" doc:"Of its block, once confirmed."`
-	WaitingFor string `json:"waiting_for,omitempty" doc:"While pending: block, nonce N (which this gateway lacks) or funds for nonce N."`
+	WaitingFor string `json:"waiting_for,omitempty" doc:"While pending: block, nonce N (which this gateway lacks), or funds, a higher fee or the receiver's reserve for nonce N."`
 	Reason     string `json:"reason,omitempty" enum:"expired,nonce_used" doc:"Why it was rejected."`
 	Code       string `json:"code,omitempty" doc:"In a batch: why it was refused, as in a problem document."`
 	Retry      *bool  `json:"retry,omitempty" doc:"With code: whether the same bytes may succeed later."`
 	Detail     string `json:"detail,omitempty" doc:"With code: the same, for people."`
+	Needed     uint64 `json:"needed,omitempty,string" doc:"With fee_too_low, the least fee in force; with below_reserve, the reserve."`
 }
 
 // Retryable reports whether the transfer was refused but may succeed later.
@@ -62,7 +63,7 @@ type Transfer struct {
 	BlockHash   string `json:"block_hash,omitempty" doc:"Of its block, once confirmed."`
 	Index       uint32 `json:"index" doc:"Its position in its block, once confirmed."`
 	Depth       uint64 `json:"depth" doc:"Of the first anchor that covers it; 0 if there is none."`
-	WaitingFor  string `json:"waiting_for,omitempty" doc:"While pending: block, nonce N (which this gateway lacks) or funds for nonce N."`
+	WaitingFor  string `json:"waiting_for,omitempty" doc:"While pending: block, nonce N (which this gateway lacks), or funds, a higher fee or the receiver's reserve for nonce N."`
 	Reason      string `json:"reason,omitempty" enum:"expired,nonce_used" doc:"Why it was rejected."`
 	From        string `json:"from"`
 	To          string `json:"to"`

@@ -101,16 +101,16 @@ type Signer struct {
 	Address    string `json:"address" doc:"Where peers reach it."`
 }
 
-// Switch is a block that changed the signer set.
+// Switch is a block that changed the signer set or the settings.
 type Switch struct {
 	Height uint64 `json:"height"`
 	Epoch  uint64 `json:"epoch" doc:"Of the set that signs from the next height on."`
-	Signed string `json:"signed" doc:"Raw: the header, the new set with its approval, and the old set's certificate."`
+	Signed string `json:"signed" doc:"Raw: the header, the new set and settings with its approval, and the old set's certificate."`
 }
 
 // SwitchRequest is the body of POST /v1/signers/switch.
 type SwitchRequest struct {
-	Switch string `json:"switch" doc:"Raw: the new set with the approval of 70% of the old weight."`
+	Switch string `json:"switch" doc:"Raw: the new set and settings with the approval of 70% of the old weight."`
 }
 
 // SwitchReply answers POST /v1/signers/switch.

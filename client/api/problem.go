@@ -7,11 +7,12 @@ const (
 	CodeMalformed    = "malformed"
 	CodeBadSignature = "bad_signature"
 	CodeTooLarge     = "too_large"
-	CodeFeeTooLow    = "fee_too_low"
 	CodeExpired      = "expired"
 	CodeNonceUsed    = "nonce_used"
 	CodeNotFound     = "not_found"
 
+	CodeFeeTooLow         = "fee_too_low"
+	CodeBelowReserve      = "below_reserve"
 	CodeInsufficientFunds = "insufficient_funds"
 	CodeNonceTooFar       = "nonce_too_far"
 	CodeOverloaded        = "overloaded"
@@ -31,8 +32,9 @@ type Problem struct {
 	Title  string `json:"title"`
 	Status int    `json:"status" doc:"The HTTP status."`
 	Detail string `json:"detail" doc:"What happened and what to do next."`
-	Code   string `json:"code" enum:"malformed,bad_signature,too_large,fee_too_low,expired,nonce_used,not_found,insufficient_funds,nonce_too_far,overloaded,behind,catching_up,halted,unavailable"`
+	Code   string `json:"code" enum:"malformed,bad_signature,too_large,expired,nonce_used,not_found,fee_too_low,below_reserve,insufficient_funds,nonce_too_far,overloaded,behind,catching_up,halted,unavailable"`
 	Retry  bool   `json:"retry" doc:"Whether the same request may succeed later."`
+	Needed uint64 `json:"needed,omitempty,string" doc:"With fee_too_low, the least fee in force; with below_reserve, the reserve."`
 }
 
 // NewProblem returns the problem document for one of the codes above.
@@ -43,7 +45,9 @@ func NewProblem(code, detail string) *Problem {
 		status, retry = http.StatusBadRequest, false
 	case CodeTooLarge:
 		status, retry = http.StatusRequestEntityTooLarge, false
-	case CodeFeeTooLow, CodeExpired:
+	case CodeFeeTooLow, CodeBelowReserve:
+		status = http.StatusUnprocessableEntity
+	case CodeExpired:
 		status, retry = http.StatusUnprocessableEntity, false
 	case CodeNonceUsed:
 		status, retry = http.StatusConflict, false
@@ -55,6 +59,13 @@ func NewProblem(code, detail string) *Problem {
 		status = http.StatusTooManyRequests
 	}
 	return &Problem{Type: "about:blank", Title: http.StatusText(status), Status: status, Detail: detail, Code: code, Retry: retry}
+}
+
+// Needs returns the problem document for a transfer that does not meet a price.
+func Needs(code string, needed uint64, detail string) *Problem {
+	p := NewProblem(code, detail)
+	p.Needed = needed
+	return p
 }
 
 func (p *Problem) Error() string { return p.Code + ": " + p.Detail }

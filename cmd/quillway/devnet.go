@@ -32,6 +32,8 @@ func addDevnetFlags(flags *pflag.FlagSet, o *devnet.Options) {
 	flags.DurationVar(&o.BlockInterval, "block-interval", d.BlockInterval, "the time between fast blocks")
 	flags.IntVar(&o.LibraryEvery, "library-every", d.LibraryEvery, "every `n`th signer checks signatures without AVX-512; a drill's default is 2")
 	flags.Uint64Var(&o.MaxBlockBytes, "max-block-bytes", d.MaxBlockBytes, "the most bytes of transfers in a block")
+	flags.Uint64Var(&o.MinFee, "min-fee", d.MinFee, "the least fee of a transfer, which goes to the network's account")
+	flags.Uint64Var(&o.Reserve, "reserve", d.Reserve, "what a new account must receive, and a sender keep")
 	flags.BoolVar(&o.Regions, "regions", d.Regions, "spread the nodes over five regions, with their delays and skewed weights")
 	flags.Var(weightsFlag{o}, "weights", "each signer's weight, such as 29,29,21,21, or skewed (default: equal)")
 }

@@ -171,6 +171,7 @@ accounts' present nonces, so it can be run again on the same chain.`,
 	target.bind(cmd)
 	bindTraffic(flags, &chosen.Traffic)
 	flags.StringVar(&chosen.Trace, "trace", "", "play this file in place of generated traffic")
+	flags.Uint64Var(&chosen.Fee, "fee", 0, "the fee to pay, if it is above the least in force")
 	flags.IntVar(&chosen.Subscribers, "subscribers", 2, "clients that follow the event stream, moving between gateways")
 	flags.BoolVar(&chosen.HTTP1, "http1", false, "speak HTTP/1.1, with a connection for each open request")
 	flags.DurationVar(&chosen.WarmUp, "warm-up", 0, "leave this much of the beginning out of the figures")

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/ledger"
@@ -24,7 +25,7 @@ var (
 )
 
 func newState(t testing.TB, accounts uint64) *State {
-	s, err := Derive(accounts, ledger.DevOpening{Balance: rich}, 0)
+	s, err := Derive(accounts, ledger.DevOpening{Balance: rich})
 	require.NoError(t, err)
 	t.Cleanup(s.Close)
 	return s
@@ -35,7 +36,7 @@ func churn(t testing.TB, d *Draft, m *model, random *rand.Rand, transfers int, s
 	for range transfers {
 		from := account(random.Uint64N(senders))
 		transfer := pay(from, account(random.Uint64N(receivers)), 1+random.Uint64N(9), 1, d.Account(from).Nonce, 0)
-		if err := d.Apply(transfer); err != nil || m != nil && !m.apply(transfer, 0, 0) {
+		if err := d.Apply(transfer); err != nil || m != nil && !m.apply(transfer, 0) {
 			t.Fatal("a good transfer was refused:", err)
 		}
 	}
@@ -61,14 +62,25 @@ func TestTheDocumentedExampleRoot(t *testing.T) {
 	require.Equal(t, "da98a68840a024cc13f2c456f50b2abf98ad60cfc425ca65a9152d7a646e3b26", opening.Root.String())
 }
 
+// free are settings with no least fee and no reserve.
+var free = new(ledger.Settings)
+
+func TestNoSignatureVerifiesForTheNetworkAccount(t *testing.T) {
+	_, err := new(curve.EdwardsPoint).SetCompressedY((*curve.CompressedEdwardsY)(&ledger.NetworkAccount))
+	require.Error(t, err, "it is a point of the curve, so somebody may be able to sign for it")
+}
+
 func TestEachRefusalHasItsReasonAndChangesNothing(t *testing.T) {
-	s, err := Derive(2, ledger.DevOpening{Balance: 100}, 1)
+	s, err := Derive(2, ledger.DevOpening{Balance: 100})
 	require.NoError(t, err)
 	defer s.Close()
-	a, b, d := account(0), account(7), s.Draft()
+	priced := &ledger.Settings{MinFee: 1, Reserve: 10}
+	a, b, d := account(0), account(7), s.Draft(priced)
 	require.NoError(t, d.Apply(pay(a, a, 50, 1, 0, 1)))
 	before := commit(t, s, d)
-	d = s.Draft()
+	d = s.Draft(priced)
+	require.ErrorIs(t, d.Apply(pay(a, b, 9, 1, 1, 0)), ErrOpensBelowReserve)
+	require.ErrorIs(t, d.Apply(pay(a, b, 89, 1, 1, 0)), ErrSpendsReserve)
 	require.ErrorIs(t, d.Apply(pay(a, b, 1, 0, 1, 0)), ErrFeeTooLow)
 	require.ErrorIs(t, d.Apply(pay(a, b, 1, 1, 0, 0)), ErrNonceUsed)
 	require.ErrorIs(t, d.Apply(pay(a, b, 1, 1, 2, 0)), ErrNonceAhead)
@@ -82,7 +94,7 @@ func TestEachRefusalHasItsReasonAndChangesNothing(t *testing.T) {
 
 func TestApplyDoesNotAllocate(t *testing.T) {
 	const runs = 500
-	d := newState(t, runs+1).Draft()
+	d := newState(t, runs+1).Draft(free)
 	d.Reserve(2 * (runs + 1))
 	var transfers []ledger.Transfer
 	for i := range uint64(runs + 1) {
@@ -96,7 +108,7 @@ func TestGrowthAcrossPagesAndIndexesKeepsEveryAccount(t *testing.T) {
 	s, replayed, m := newState(t, 500), newState(t, 500), newModel(500, rich)
 	// Small blocks grow the index bit by bit, and large ones outrun it.
 	for i, transfers := range []int{150, 80, 20, 20, 20, 300, 30, 30, 30, 5000, 1500, 400, 62_000, 500} {
-		d, again := s.Draft(), replayed.Draft()
+		d, again := s.Draft(free), replayed.Draft(free)
 		churn(t, d, m, rand.New(rand.NewPCG(1, uint64(i))), transfers, 500, 1<<40)
 		churn(t, again, nil, rand.New(rand.NewPCG(1, uint64(i))), transfers, 500, 1<<40)
 		require.Equal(t, m.finish(producer), commit(t, s, d))
@@ -113,13 +125,13 @@ func TestGrowthAcrossPagesAndIndexesKeepsEveryAccount(t *testing.T) {
 
 func TestAStaleDraftNeverFinishes(t *testing.T) {
 	s := newState(t, 10)
-	loser, late, winner := s.Draft(), s.Draft(), s.Draft()
+	loser, late, winner := s.Draft(free), s.Draft(free), s.Draft(free)
 	require.NoError(t, loser.Apply(pay(account(0), account(50), 1, 0, 0, 0)))
 	require.NoError(t, winner.Apply(pay(account(0), account(51), 1, 0, 0, 0)))
-	orphan := winner.Next() // of a draft that is not finished
+	orphan := winner.Next(free) // of a draft that is not finished
 	_, err := loser.Finish(producer)
 	require.NoError(t, err)
-	child := loser.Next()
+	child := loser.Next(free)
 	_, err = child.Finish(producer)
 	require.ErrorIs(t, err, ErrStale, "its parent is not committed")
 	commit(t, s, winner)
@@ -128,7 +140,7 @@ func TestAStaleDraftNeverFinishes(t *testing.T) {
 		require.ErrorIs(t, err, ErrStale)
 		require.ErrorIs(t, s.Commit(d, nil), ErrStale)
 	}
-	d := s.Draft()
+	d := s.Draft(free)
 	s.Close()
 	require.Error(t, d.Apply(pay(account(1), account(2), 1, 0, 0, 0)))
 	_, err = d.Finish(producer)
@@ -152,7 +164,7 @@ func TestReadersSeeWholeBlocksWhileTheyLand(t *testing.T) {
 		})
 	}
 	for height := uint64(1); height <= blocks; height++ {
-		d := s.Draft()
+		d := s.Draft(free)
 		for i := range uint64(senders) {
 			require.NoError(t, d.Apply(pay(account(i), account(height*senders+i), 1, 0, height-1, 0)))
 		}
@@ -170,7 +182,7 @@ func TestAFrozenStateIsUntouchedByLaterBlocks(t *testing.T) {
 	var got []byte
 	for {
 		for range 2 {
-			d := s.Draft()
+			d := s.Draft(free)
 			churn(t, d, nil, random, 2000, opening, opening+5000)
 			commit(t, s, d)
 		}
@@ -185,7 +197,7 @@ func TestAFrozenStateIsUntouchedByLaterBlocks(t *testing.T) {
 	}
 	require.True(t, bytes.Equal(want, got))
 
-	loaded, err := Load(bytes.NewReader(snapshotOf(t, s)), 8, s.Root(), 0)
+	loaded, err := Load(bytes.NewReader(snapshotOf(t, s)), 8, s.Root())
 	require.NoError(t, err)
 	defer loaded.Close()
 	for _, i := range []uint64{0, pageAccounts, opening - 1} {
@@ -235,7 +247,7 @@ func TestADamagedSnapshotDoesNotLoad(t *testing.T) {
 	zeroed := slices.Clone(good)
 	clear(zeroed[PieceBytes:])
 	for _, file := range [][]byte{nil, good[:PieceBytes], good[:len(good)-1], good[PieceBytes:], zeroed} {
-		_, err := Load(bytes.NewReader(file), 0, s.Root(), 0)
+		_, err := Load(bytes.NewReader(file), 0, s.Root())
 		require.Error(t, err)
 	}
 }
@@ -269,7 +281,7 @@ func FuzzLoad(f *testing.F) {
 	good, root := snapshotOf(f, s), s.Root()
 	f.Add(good)
 	f.Fuzz(func(t *testing.T, file []byte) {
-		if loaded, err := Load(bytes.NewReader(file), 0, root, 0); err == nil {
+		if loaded, err := Load(bytes.NewReader(file), 0, root); err == nil {
 			loaded.Close()
 			require.Equal(t, good, file)
 		}

@@ -11,11 +11,13 @@ import (
 // Why Apply refuses a transfer. They are returned bare: a busy pool meets
 // thousands a second.
 var (
-	ErrFeeTooLow         = errors.New("the fee is below this chain's minimum")
+	ErrFeeTooLow         = errors.New("the fee is below the least in force")
 	ErrExpired           = errors.New("the transfer's last valid height has passed")
 	ErrNonceUsed         = errors.New("the sender has already used this nonce")
 	ErrNonceAhead        = errors.New("the sender has an earlier nonce still to use")
 	ErrInsufficientFunds = errors.New("the sender's balance does not cover the amount and the fee")
+	ErrSpendsReserve     = errors.New("the sender would be left with less than the reserve")
+	ErrOpensBelowReserve = errors.New("the first payment to an account must cover the reserve")
 )
 
 var (
@@ -48,6 +50,8 @@ type Draft struct {
 	parent *Draft // answers for its own accounts, committed or not
 	base   version
 
+	settings *ledger.Settings // in force at its height
+
 	changes   []change // in order of first touch, which is the order new accounts are placed in
 	byKey     map[ledger.Key]int32
 	fees      uint64
@@ -61,11 +65,11 @@ type Draft struct {
 	root     ledger.Hash
 }
 
-// Draft returns an empty draft of the next height.
-func (s *State) Draft() *Draft {
+// Draft returns an empty draft of the next height, at which these settings are in force.
+func (s *State) Draft(settings *ledger.Settings) *Draft {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return &Draft{state: s, base: s.version, byKey: map[ledger.Key]int32{}}
+	return &Draft{state: s, base: s.version, settings: settings, byKey: map[ledger.Key]int32{}}
 }
 
 // Owns reports whether d is a draft of this State, stale or not.
@@ -73,8 +77,8 @@ func (s *State) Owns(d *Draft) bool { return d.state == s }
 
 // Next returns an empty draft of the height after d, which can take transfers
 // before d is committed. If d is not finished, it is stale from the start.
-func (d *Draft) Next() *Draft {
-	next := &Draft{state: d.state, base: version{d.Height(), d.root}}
+func (d *Draft) Next(settings *ledger.Settings) *Draft {
+	next := &Draft{state: d.state, base: version{d.Height(), d.root}, settings: settings}
 	if d.finished {
 		next.parent = d
 	}
@@ -91,6 +95,9 @@ func (d *Draft) Reserve(accounts int) {
 
 // Height returns the height of the block being drafted.
 func (d *Draft) Height() uint64 { return d.base.height + 1 }
+
+// Settings returns those that the draft's transfers were checked against.
+func (d *Draft) Settings() *ledger.Settings { return d.settings }
 
 // Transfers returns how many transfers have been applied.
 func (d *Draft) Transfers() int { return d.transfers }
@@ -140,16 +147,19 @@ func (d *Draft) Apply(t ledger.Transfer) error {
 	}
 	sender, i := d.find(t.From())
 	switch {
-	case t.Fee() < d.state.minFee:
-		return ErrFeeTooLow
 	case t.Nonce() < sender.Nonce:
 		return ErrNonceUsed
 	case t.ExpiredAt(d.Height()):
 		return ErrExpired
 	case t.Nonce() > sender.Nonce:
 		return ErrNonceAhead
-	case t.Cost() > sender.Balance:
-		return ErrInsufficientFunds
+	}
+	err := CheckPrice(d.settings, t, d.Account)
+	if err == nil {
+		err = CheckFunds(d.settings, t, sender.Balance)
+	}
+	if err != nil {
+		return err
 	}
 	sender.Balance -= t.Cost()
 	sender.Nonce++
@@ -176,7 +186,7 @@ func (d *Draft) ApplyAll(transfers []ledger.Transfer) (applied int, err error) {
 	return applied, nil
 }
 
-// Finish pays the fees to the producer and returns the state root. The draft's
+// Finish pays the fees and returns the state root. The draft's
 // parent must be committed. Finishing again for the same producer only checks
 // that the draft has not gone stale.
 func (d *Draft) Finish(producer ledger.Key) (ledger.Hash, error) {
@@ -211,12 +221,10 @@ func (d *Draft) Finish(producer ledger.Key) (ledger.Hash, error) {
 // settle ends the draft: it pays the fees, gives each new account its position,
 // and sorts the changes into pages. It needs the state's treeMu.
 func (d *Draft) settle(producer ledger.Key) error {
-	if uint64(d.state.count)+uint64(len(d.changes)) >= ledger.MaxAccounts {
+	if uint64(d.state.count)+uint64(len(d.changes))+1 >= ledger.MaxAccounts {
 		return ErrFull
 	}
-	if d.fees > 0 {
-		d.credit(producer, d.fees)
-	}
+	d.payFees(producer)
 	d.count = d.state.count
 	for i := range d.changes {
 		if d.changes[i].position == unplaced {

@@ -26,11 +26,13 @@ func pay(from, to ledger.Key, amount, fee, nonce, validUntil uint64) ledger.Tran
 type model struct {
 	order    []ledger.Key
 	accounts map[ledger.Key]Account
-	fees     uint64
+	settings *ledger.Settings
+	least    uint64
+	tips     uint64
 }
 
 func newModel(accounts int, balance uint64) *model {
-	m := &model{accounts: map[ledger.Key]Account{}}
+	m := &model{accounts: map[ledger.Key]Account{}, settings: free}
 	for i := range accounts {
 		m.credit(ledger.IdleAccount(uint64(i)), balance)
 	}
@@ -38,7 +40,7 @@ func newModel(accounts int, balance uint64) *model {
 }
 
 func (m *model) clone() *model {
-	return &model{order: slices.Clone(m.order), accounts: maps.Clone(m.accounts)}
+	return &model{order: slices.Clone(m.order), accounts: maps.Clone(m.accounts), settings: m.settings}
 }
 
 func (m *model) credit(key ledger.Key, amount uint64) {
@@ -49,23 +51,34 @@ func (m *model) credit(key ledger.Key, amount uint64) {
 	m.accounts[key] = Account{Balance: a.Balance + amount, Nonce: a.Nonce}
 }
 
-func (m *model) apply(t ledger.Transfer, height, minFee uint64) bool {
+func (m *model) apply(t ledger.Transfer, height uint64) bool {
 	from := m.accounts[t.From()]
-	if t.Nonce() != from.Nonce || t.Fee() < minFee || t.ValidUntil() != 0 && height > t.ValidUntil() ||
+	if t.Nonce() != from.Nonce || t.Fee() < m.settings.MinFee || t.ValidUntil() != 0 && height > t.ValidUntil() ||
 		t.Amount() > from.Balance || t.Fee() > from.Balance-t.Amount() {
+		return false
+	}
+	_, known := m.accounts[t.To()]
+	if from.Balance-t.Amount()-t.Fee() < m.settings.Reserve || !known && t.Amount() < m.settings.Reserve {
 		return false
 	}
 	m.accounts[t.From()] = Account{Balance: from.Balance - t.Amount() - t.Fee(), Nonce: from.Nonce + 1}
 	m.credit(t.To(), t.Amount())
-	m.fees += t.Fee()
+	m.least, m.tips = m.least+m.settings.MinFee, m.tips+t.Fee()-m.settings.MinFee
 	return true
 }
 
 func (m *model) finish(producer ledger.Key) ledger.Hash {
-	if m.fees > 0 {
-		m.credit(producer, m.fees)
+	_, known := m.accounts[producer]
+	if m.tips > 0 && !known && m.tips < m.settings.Reserve {
+		m.least, m.tips = m.least+m.tips, 0
 	}
-	m.fees = 0
+	if m.least > 0 {
+		m.credit(ledger.NetworkAccount, m.least)
+	}
+	if m.tips > 0 {
+		m.credit(producer, m.tips)
+	}
+	m.least, m.tips = 0, 0
 	var level [][32]byte
 	for keys := range slices.Chunk(m.order, 8) {
 		leaf := make([]byte, 0, 384)
@@ -88,12 +101,17 @@ func (m *model) finish(producer ledger.Key) ledger.Hash {
 
 func TestStateAgreesWithAPlainMap(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		opening, minFee := rapid.IntRange(1, 20).Draw(t, "accounts"), rapid.Uint64Range(0, 1).Draw(t, "minFee")
-		s, err := Derive(uint64(opening), ledger.DevOpening{Balance: 100}, minFee)
+		opening := rapid.IntRange(1, 20).Draw(t, "accounts")
+		settings := rapid.Custom(func(t *rapid.T) *ledger.Settings {
+			return &ledger.Settings{MinFee: rapid.Uint64Range(0, 1).Draw(t, "fee"), Reserve: rapid.SampledFrom([]uint64{0, 2, 7, 69}).Draw(t, "reserve")}
+		})
+		s, err := Derive(uint64(opening), ledger.DevOpening{Balance: 100})
 		require.NoError(t, err)
 		defer s.Close()
 		key := rapid.Map(rapid.Uint64Range(0, 40), ledger.IdleAccount)
-		committed, d := newModel(opening, 100), s.Draft()
+		committed := newModel(opening, 100)
+		committed.settings = settings.Draw(t, "settings")
+		d := s.Draft(committed.settings)
 		require.Equal(t, committed.finish(ledger.Key{}), s.Root())
 		drafted := committed.clone()
 		var uncommitted *Draft // the parent of d, if it is finished but not yet committed
@@ -110,7 +128,7 @@ func TestStateAgreesWithAPlainMap(t *testing.T) {
 				nonce := drafted.accounts[from].Nonce + uint64(rapid.SampledFrom([]int{0, 0, 0, 0, 1, -1}).Draw(t, "skew"))
 				until := rapid.SampledFrom([]uint64{0, 0, d.Height() - 1, d.Height()}).Draw(t, "until")
 				transfer := pay(from, key.Draw(t, "to"), amount, rapid.Uint64Range(0, 2).Draw(t, "fee"), nonce, until)
-				require.Equal(t, drafted.apply(transfer, d.Height(), minFee), d.Apply(transfer) == nil)
+				require.Equal(t, drafted.apply(transfer, d.Height()), d.Apply(transfer) == nil)
 			},
 			"finish": func(t *rapid.T) {
 				commit()
@@ -118,7 +136,8 @@ func TestStateAgreesWithAPlainMap(t *testing.T) {
 				root, err := d.Finish(producer)
 				require.NoError(t, err)
 				require.Equal(t, drafted.finish(producer), root)
-				committed, uncommitted, d = drafted.clone(), d, d.Next()
+				drafted.settings = settings.Draw(t, "settings")
+				committed, uncommitted, d = drafted.clone(), d, d.Next(drafted.settings)
 			},
 			"commit": func(t *rapid.T) {
 				commit()
@@ -128,7 +147,7 @@ func TestStateAgreesWithAPlainMap(t *testing.T) {
 			},
 			"abandon": func(*rapid.T) {
 				commit()
-				drafted, d = committed.clone(), s.Draft()
+				drafted, d = committed.clone(), s.Draft(committed.settings)
 			},
 			"": func(t *rapid.T) {
 				k := key.Draw(t, "peek")

@@ -20,7 +20,7 @@ type DuplicateError struct{ Row uint64 }
 func (e *DuplicateError) Error() string { return "the account already has an opening balance" }
 
 // Derive returns the state at height 0 of a devnet with so many accounts.
-func Derive(accounts uint64, dev ledger.DevOpening, minFee uint64) (*State, error) {
+func Derive(accounts uint64, dev ledger.DevOpening) (*State, error) {
 	switch {
 	case accounts == 0:
 		return nil, errNoAccounts
@@ -29,7 +29,7 @@ func Derive(accounts uint64, dev ledger.DevOpening, minFee uint64) (*State, erro
 	case dev.Balance > math.MaxInt64/accounts:
 		return nil, fmt.Errorf("%d accounts of %d each: %w", accounts, dev.Balance, ErrSupply)
 	}
-	return assemble(uint32(accounts), minFee, func(page int, records []byte) error {
+	return assemble(uint32(accounts), func(page int, records []byte) error {
 		// A key takes long to derive, and a few pages may hold all of them.
 		const perTask = 1 << 10
 		count := uint32(len(records) / ledger.AccountBytes)
@@ -54,7 +54,7 @@ func devAccount(i, keyed uint64) ledger.Key {
 // DevOpening returns the opening for the genesis of a devnet. Unless balances is
 // nil it also writes a balances file there, which loads faster than keys are derived.
 func DevOpening(accounts uint64, dev ledger.DevOpening, balances io.Writer) (ledger.Opening, error) {
-	s, err := Derive(accounts, dev, 0)
+	s, err := Derive(accounts, dev)
 	if err != nil {
 		return ledger.Opening{}, err
 	}
@@ -76,7 +76,7 @@ type Builder struct {
 
 // NewBuilder returns a builder with no rows.
 func NewBuilder() (*Builder, error) {
-	s, err := assemble(0, 0, nil, nil)
+	s, err := assemble(0, nil, nil)
 	if err != nil {
 		return nil, err
 	}

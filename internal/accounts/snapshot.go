@@ -81,12 +81,12 @@ func ReadPiece(snapshot io.ReaderAt, index uint32, root ledger.Hash) ([]byte, Pi
 
 // Load reads a snapshot of the state at a height, on every core, and checks it
 // against that height's root.
-func Load(snapshot io.ReaderAt, height uint64, root ledger.Hash, minFee uint64) (*State, error) {
+func Load(snapshot io.ReaderAt, height uint64, root ledger.Hash) (*State, error) {
 	_, first, err := ReadPiece(snapshot, 0, root) // proves the size before memory is spent on it
 	if err != nil {
 		return nil, err
 	}
-	s, err := assemble(uint32(first.Accounts), minFee, func(page int, records []byte) error {
+	s, err := assemble(uint32(first.Accounts), func(page int, records []byte) error {
 		if n, err := snapshot.ReadAt(records, int64(page)*PieceBytes+pieceHeaderBytes); n < len(records) {
 			return fmt.Errorf("piece %d: %w", page, err)
 		}
@@ -102,12 +102,12 @@ func Load(snapshot io.ReaderAt, height uint64, root ledger.Hash, minFee uint64) 
 // assemble makes a state from pages that fill writes in parallel. With a root
 // to check, it checks before it indexes: a damaged file can hold millions of
 // equal keys, which would take an index hours.
-func assemble(count uint32, minFee uint64, fill func(page int, records []byte) error, want *ledger.Hash) (*State, error) {
+func assemble(count uint32, fill func(page int, records []byte) error, want *ledger.Hash) (*State, error) {
 	index, err := newIndex(count)
 	if err != nil {
 		return nil, err
 	}
-	s := &State{minFee: minFee, count: count, index: index}
+	s := &State{count: count, index: index}
 	if err := s.pages.grow(pagesFor(count)); err != nil {
 		s.Close()
 		return nil, err

@@ -27,8 +27,6 @@ type Account struct {
 
 // State is the committed accounts. It is safe for concurrent use.
 type State struct {
-	minFee uint64
-
 	// treeMu is held for the whole of a commit, and shared by those who read
 	// hashes or whole leaves. It is taken before mu.
 	treeMu sync.RWMutex

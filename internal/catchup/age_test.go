@@ -185,7 +185,7 @@ func (w *world) age(height uint64, signerCount int) *chain.Chain {
 		w.mine(ledger.Anchor{Height: tip.Height, Hash: tip.Hash, Certificate: quorums.certify(genesis.ChainID(), ledger.Signing(tip.Height, tip.Hash))})
 	}
 
-	state, err := accounts.Derive(genesis.Opening.Accounts, *genesis.Opening.Dev, 0)
+	state, err := accounts.Derive(genesis.Opening.Accounts, *genesis.Opening.Dev)
 	require.NoError(w.t, err)
 	defer state.Close()
 	piece, err := state.Freeze().NextPiece(nil)

@@ -169,13 +169,16 @@ func (c *Chain) Tip() *ledger.Tip { return c.view.Load().tip }
 func (c *Chain) History() ledger.Hash { return c.view.Load().history.root() }
 
 // Draft returns an empty draft of the block after the tip.
-func (c *Chain) Draft() *accounts.Draft { return c.view.Load().state.Draft() }
+func (c *Chain) Draft() *accounts.Draft {
+	_, _, draft := c.Next()
+	return draft
+}
 
 // Next returns Tip, History and Draft for one and the same height.
 func (c *Chain) Next() (*ledger.Tip, ledger.Hash, *accounts.Draft) {
 	for {
 		v := c.view.Load()
-		if draft := v.state.Draft(); c.view.Load() == v {
+		if draft := v.state.Draft(v.tip.Settings); c.view.Load() == v {
 			return v.tip, v.history.root(), draft
 		}
 	}

@@ -100,7 +100,7 @@ func TestHoldUsesADraftOnlyIfItFits(t *testing.T) {
 	first := executed(c.Draft(), s.blocks[1])
 	require.NoError(t, c.Hold(s.blocks[1], first))
 	require.Same(t, first, c.held.blocks[0].draft)
-	second := executed(first.Next(), s.blocks[2]) // streamed while the first is being signed
+	second := executed(first.Next(c.Tip().Settings), s.blocks[2]) // streamed while the first is being signed
 	require.NoError(t, c.Commit(s.signed[1].Hash(), s.signed[1].Certificate))
 	require.NoError(t, c.Hold(s.blocks[2], second))
 	require.Same(t, second, c.held.blocks[0].draft)

@@ -121,12 +121,13 @@ func (v *view) check(b *ledger.Block, executed *accounts.Draft) (*accounts.Draft
 }
 
 func (v *view) execute(b *ledger.Block, executed *accounts.Draft) (*accounts.Draft, error) {
-	if executed != nil && v.state.Owns(executed) && executed.Height() == b.Height && executed.Transfers() == len(b.Transfers) {
+	if executed != nil && v.state.Owns(executed) && executed.Settings() == v.tip.Settings &&
+		executed.Height() == b.Height && executed.Transfers() == len(b.Transfers) {
 		if root, err := executed.Finish(b.Producer); err == nil && root == b.StateRoot {
 			return executed, nil
 		}
 	}
-	draft, applyErr := apply(v.state, b)
+	draft, applyErr := apply(v.state, v.tip.Settings, b)
 	// Only Finish can tell a transfer that fails from a state that has moved on.
 	switch root, err := draft.Finish(b.Producer); {
 	case errors.Is(err, accounts.ErrStale) || draft.Height() != b.Height:
@@ -139,8 +140,8 @@ func (v *view) execute(b *ledger.Block, executed *accounts.Draft) (*accounts.Dra
 	return draft, nil
 }
 
-func apply(state *accounts.State, b *ledger.Block) (*accounts.Draft, error) {
-	draft := state.Draft()
+func apply(state *accounts.State, settings *ledger.Settings, b *ledger.Block) (*accounts.Draft, error) {
+	draft := state.Draft(settings)
 	draft.Reserve(2 * len(b.Transfers))
 	if applied, err := draft.ApplyAll(b.Transfers); err != nil {
 		return draft, fmt.Errorf("transfer %d: %w", applied, err)

@@ -124,7 +124,7 @@ func (c *Chain) loadState(path string, at *ledger.Tip) (*accounts.State, error) 
 		return nil, err
 	}
 	defer file.Close()
-	return accounts.Load(file, at.Height, at.StateRoot, c.config.Genesis.Settings.MinFee)
+	return accounts.Load(file, at.Height, at.StateRoot)
 }
 
 // loadOpening returns nil if the opening balances have to come from peers.
@@ -145,7 +145,7 @@ func (c *Chain) loadOpening() (*accounts.State, error) {
 	if genesis.Opening.Dev == nil {
 		return nil, nil
 	}
-	state, err := accounts.Derive(genesis.Opening.Accounts, *genesis.Opening.Dev, genesis.Settings.MinFee)
+	state, err := accounts.Derive(genesis.Opening.Accounts, *genesis.Opening.Dev)
 	if err != nil {
 		return nil, err
 	}
@@ -176,7 +176,7 @@ func (c *Chain) replay(start *checkpoint, state *accounts.State) error {
 		if next.block == nil || t.checkLink(&next.signed.Head) != nil {
 			break
 		}
-		draft, err := apply(state, next.block)
+		draft, err := apply(state, t.tip.Settings, next.block)
 		if err != nil {
 			c.log.Error("a certified block on disk is invalid; stopping before it", "height", next.block.Height, "error", err)
 			break

@@ -67,7 +67,7 @@ func TestAGenesisOpensWithExactlyTheRowsOfTheFile(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, ledger.Opening{Accounts: 3, Supply: 12, Root: genesis.Opening.Root}, genesis.Opening)
 
-	state, err := accounts.Load(strings.NewReader(read(t, dir, BalancesFile)), 0, genesis.Opening.Root, 0)
+	state, err := accounts.Load(strings.NewReader(read(t, dir, BalancesFile)), 0, genesis.Opening.Root)
 	require.NoError(t, err)
 	defer state.Close()
 	account, _ := state.Account(ledger.IdleAccount(1))

@@ -84,7 +84,8 @@ func (g *Gateway) routes() *http.ServeMux {
 	route(r, "GET /v1/blocks/{height}", "getBlock", "A block.", (*call).block, g.fewWithTransfers)
 	route(r, "GET /v1/blocks/{height}/transfers", "listBlockTransfers", "A page of a block's transfers, with their fields.", (*call).blockTransfers)
 	route(r, "GET /v1/signers", "getSigners", "A signer set, and the switches that lead to it from the genesis.", (*call).signers)
-	route(r, "POST /v1/signers/switch", "offerSwitch", "Offer an approved change of the signer set.", (*call).offerSwitch, body(1<<20))
+	route(r, "GET /v1/settings", "getSettings", "The network's settings, and the switches that lead to them from the genesis.", (*call).settings)
+	route(r, "POST /v1/signers/switch", "offerSwitch", "Offer an approved change of the signers or the settings.", (*call).offerSwitch, body(1<<20))
 	route(r, "GET /v1/tenures", "listTenures", "The turns that made blocks.", (*call).listTenures)
 	route(r, "GET /v1/evidence", "listEvidence", "Proofs of lying.", (*call).listEvidence)
 	route(r, "GET /v1/base", "getBase", "Recent base blocks, with their forks.", (*call).baseBlocks)
@@ -164,8 +165,9 @@ func (r router) genesis() {
 func describeAmounts(registry huma.Registry) {
 	for name, schema := range registry.Map() {
 		for field := range registry.TypeFromRef("#/components/schemas/" + name).Fields() {
-			if property, ok := strings.CutSuffix(field.Tag.Get("json"), ",string"); ok {
-				schema.Properties[property] = &huma.Schema{Type: huma.TypeString, Pattern: "^[0-9]+$", Description: "An amount, in decimal."}
+			if tag := field.Tag.Get("json"); strings.HasSuffix(tag, ",string") {
+				property, _, _ := strings.Cut(tag, ",")
+				schema.Properties[property] = &huma.Schema{Type: huma.TypeString, Pattern: "^[0-9]+$", Description: strings.TrimSpace("An amount, in decimal. " + field.Tag.Get("doc"))}
 			}
 		}
 	}

@@ -16,21 +16,15 @@ type signersInput struct {
 }
 
 func (c *call) signers(in *signersInput) (reply api.Signers, err error) {
-	s, err := c.blocks()
+	height, err := c.heightOrNext(in.Height)
 	if err != nil {
 		return reply, err
-	}
-	next, height := s.shownHeight()+1, in.Height
-	if height == 0 {
-		height = next
-	} else if height > next {
-		return reply, notFound("who signs block %d is not known yet; the next is %d", height, next)
 	}
 	set, err := c.chain.SignersAt(height)
 	if err != nil {
 		return reply, err
 	}
-	reply = api.Signers{Epoch: set.Epoch, Hash: set.Hash().String(), TotalWeight: set.Total(), Switches: []api.Switch{}}
+	reply = api.Signers{Epoch: set.Epoch, Hash: set.Hash().String(), TotalWeight: set.Total()}
 	for i, signer := range set.Signers {
 		reply.Signers = append(reply.Signers, api.Signer{
 			Index: i, Name: signer.Name, Key: signer.Key.String(), VoteKey: hex.EncodeToString(signer.VoteKey[:]),
@@ -38,9 +32,7 @@ func (c *call) signers(in *signersInput) (reply api.Signers, err error) {
 		})
 	}
 	switches, err := c.switchesBelow(height)
-	for _, block := range switches {
-		reply.Switches = append(reply.Switches, api.Switch{Height: block.Height, Epoch: block.Switch.Next.Epoch, Signed: raw(&block)})
-	}
+	reply.Switches = describeSwitches(switches)
 	return reply, err
 }
 
@@ -65,7 +57,7 @@ func (c *call) offerSwitch(in *switchInput) (reply api.SwitchReply, err error) {
 		return reply, err
 	case s.view.Halted:
 		return reply, errHalted
-	case offered.Next.Hash() == s.tip.Signers.Hash():
+	case offered.Next.Hash() == s.tip.NextSigners && offered.Settings.Hash() == s.tip.NextSettings:
 		return reply, nil
 	}
 	if err := offered.Verify(c.chainID, s.tip.Signers); err != nil {

@@ -159,6 +159,10 @@ func waitingFor(p pool.Pending) string {
 		return fmt.Sprintf("nonce %d", p.Nonce)
 	case pool.WaitFunds:
 		return fmt.Sprintf("funds for nonce %d", p.Nonce)
+	case pool.WaitFee:
+		return fmt.Sprintf("a higher fee for nonce %d", p.Nonce)
+	case pool.WaitReserve:
+		return fmt.Sprintf("the receiver's reserve for nonce %d", p.Nonce)
 	}
 	return "block"
 }

@@ -59,7 +59,7 @@ func (c *call) results(tracks []*track) []api.Result {
 		v, refusal := c.conclude(t)
 		if results[i] = v.Result; refusal != nil {
 			c.metrics.refusals.WithLabelValues(refusal.Code).Inc()
-			results[i] = api.Result{Code: refusal.Code, Retry: &refusal.Retry, Detail: refusal.Detail}
+			results[i] = api.Result{Code: refusal.Code, Retry: &refusal.Retry, Detail: refusal.Detail, Needed: refusal.Needed}
 			if t.transfer != nil {
 				results[i].ID = v.ID
 			}
@@ -121,7 +121,7 @@ var (
 		api.CodeNonceUsed: api.NewProblem(api.CodeNonceUsed, "another transfer has used this nonce; read the account for its next"),
 	}
 	outboxCodes = map[error]string{
-		pool.ErrBadSignature: api.CodeBadSignature, pool.ErrFeeTooLow: api.CodeFeeTooLow, pool.ErrInsufficientFunds: api.CodeInsufficientFunds,
+		pool.ErrBadSignature: api.CodeBadSignature, pool.ErrInsufficientFunds: api.CodeInsufficientFunds,
 		pool.ErrNonceTooFar: api.CodeNonceTooFar, pool.ErrOverloaded: api.CodeOverloaded,
 	}
 )
@@ -164,14 +164,22 @@ func (c *call) toOutbox(fresh []*track) {
 		// A block may have come meanwhile, and it may hold this very transfer.
 		t := fresh[i]
 		if c.advance(t); t.open() {
-			t.refusal = outboxRefusal(err)
+			t.refusal = outboxRefusal(err, c.chain.Tip().Settings)
 		} else {
 			c.vouch(t)
 		}
 	}
 }
 
-func outboxRefusal(err error) *api.Problem {
+func outboxRefusal(err error, settings *ledger.Settings) *api.Problem {
+	switch {
+	case errors.Is(err, pool.ErrFeeTooLow):
+		return api.Needs(api.CodeFeeTooLow, settings.MinFee, fmt.Sprintf(
+			"the least fee is now %d; sign the same nonce again with that fee, and never a new nonce, since this transfer may still confirm if the fee falls", settings.MinFee))
+	case errors.Is(err, pool.ErrSpendsReserve), errors.Is(err, pool.ErrOpensBelowReserve):
+		return api.Needs(api.CodeBelowReserve, settings.Reserve, fmt.Sprintf(
+			"%v, which is now %d; replace the transfer only at the same nonce, since it may still confirm", err, settings.Reserve))
+	}
 	for cause, code := range outboxCodes {
 		if errors.Is(err, cause) {
 			return api.NewProblem(code, err.Error())

@@ -73,7 +73,7 @@ func TestEveryRefusalHasItsCode(t *testing.T) {
 		{api.CodeBadSignature, false, hexOf(forged(s.pay(0, 1, 0)))},
 		{api.CodeBadSignature, false, hexOf(forged(spent))},
 		{api.CodeBadSignature, false, hexOf(ledger.Payment{Amount: 1, Fee: 1}.Sign(ledger.Hash{1}, ledger.DevKey(1)))},
-		{api.CodeFeeTooLow, false, hexOf(s.pay(0, 1, 0, func(p *ledger.Payment) { p.Fee = 0 }))},
+		{api.CodeFeeTooLow, true, hexOf(s.pay(0, 1, 0, func(p *ledger.Payment) { p.Fee = 0 }))},
 		{api.CodeExpired, false, hexOf(s.pay(0, 1, 0, func(p *ledger.Payment) { p.ValidUntil = 1 }))},
 		{api.CodeNonceUsed, false, hexOf(s.pay(1, 2, 0))},
 		{api.CodeInsufficientFunds, true, hexOf(s.pay(0, 1, 0, func(p *ledger.Payment) { p.Amount = 2 * openingBalance }))},

@@ -18,10 +18,10 @@ import (
 const benchTransfers = 100_000 // one block at 50,000 a second
 
 func benchLedger(b *testing.B) testLedger {
-	state, err := accounts.Derive(benchTransfers+1, ledger.DevOpening{Keyed: 1, Balance: 1 << 40}, 0)
+	state, err := accounts.Derive(benchTransfers+1, ledger.DevOpening{Keyed: 1, Balance: 1 << 40})
 	require.NoError(b, err)
 	b.Cleanup(state.Close)
-	return testLedger{state, genesis}
+	return ledgerOn(state, genesis)
 }
 
 // BenchmarkPool is a transfer's whole stay in a producer's pool, without its signature check.

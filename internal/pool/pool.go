@@ -112,7 +112,7 @@ func (p *Pool) sift(batches []message) (fresh []ledger.Transfer, full bool) {
 // seems to lack funds is held as stranded.
 func (p *Pool) usable(t ledger.Transfer, account accounts.Account, height uint64) bool {
 	return t.Nonce() >= account.Nonce && t.Nonce()-account.Nonce < 2*MaxNonceAhead &&
-		t.Fee() >= p.config.Ledger.Tip().Settings.MinFee && !t.ExpiredAt(height+1)
+		checkPrice(p.config.Ledger, p.config.Ledger.Tip().Settings, t) == nil && !t.ExpiredAt(height+1)
 }
 
 func (p *Pool) allSigned(from ledger.Key, transfers []ledger.Transfer) bool {
@@ -136,7 +136,7 @@ func (p *Pool) add(transfers []ledger.Transfer) (room bool) {
 	now, room := p.book.now(), true
 	for i, t := range transfers {
 		s, height := p.book.sender(t.From(), now)
-		if p.usable(t, s.account, height) && s.find(t) == nil && len(s.at(t.Nonce())) < maxRivals {
+		if p.usable(t, s.account, height) && s.find(t) == nil && p.book.makeRoomAt(s, t.Nonce()) {
 			room = p.book.add(s, entries[i], now) && room
 		}
 	}
@@ -147,11 +147,11 @@ func (p *Pool) add(transfers []ledger.Transfer) (room bool) {
 // that leaves these out, so they pass by every queue and bound that strangers can fill: they are
 // checked at once, kept outside the book, and taken first.
 func (p *Pool) heed(signer ledger.Key, transfers []ledger.Transfer) {
-	signers := p.config.Ledger.Tip().Signers
-	if _, ok := signers.Index(signer); !ok {
+	tip := p.config.Ledger.Tip()
+	if _, ok := tip.Signers.Index(signer); !ok {
 		return
 	}
-	transfers = transfers[:min(len(transfers), watchSlots(p.config.Genesis, signers))]
+	transfers = transfers[:min(len(transfers), watchSlots(tip))]
 	p.mu.Lock()
 	admitted := p.urgers.admit(signer, urgeEvery/2)
 	unknown := slices.DeleteFunc(slices.Clone(transfers), func(t ledger.Transfer) bool {

@@ -139,7 +139,7 @@ func TestTakeLeavesNothingThatCouldExecute(t *testing.T) {
 			"sign the draft": func(t *rapid.T) {
 				_, err := draft.Finish(ledger.Key{})
 				require.NoError(t, err)
-				next := draft.Next()
+				next := draft.Next(draft.Settings())
 				ahead := p.Take(next, rapid.IntRange(0, 3).Draw(t, "ahead"), ample)
 				unheard, draft, taken = append(unheard, l.commit(t, taken...)), next, ahead
 			},
@@ -172,7 +172,7 @@ func checkBook(t require.TestingT, b *book) {
 	for _, s := range b.senders {
 		require.NotEmpty(t, s.entries)
 		run := s.account
-		for next := affordable(s.at(run.Nonce), run.Balance); next != nil; next = affordable(s.at(run.Nonce), run.Balance) {
+		for next := b.executable(s.at(run.Nonce), run.Balance); next != nil; next = b.executable(s.at(run.Nonce), run.Balance) {
 			run = accounts.Account{Nonce: run.Nonce + 1, Balance: run.Balance - next.transfer().Cost()}
 		}
 		require.Equal(t, run, s.runEnd)

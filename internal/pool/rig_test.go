@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -60,17 +61,26 @@ func forged(t ledger.Transfer) ledger.Transfer {
 // testLedger is real accounts with no chain around them.
 type testLedger struct {
 	*accounts.State
-	genesis *ledger.Genesis
+	genesis  *ledger.Genesis
+	settings *atomic.Pointer[ledger.Settings]
 }
 
 func newLedger(t require.TestingT, g *ledger.Genesis) testLedger {
-	state, err := accounts.Derive(funded, ledger.DevOpening{Keyed: funded, Balance: balance}, g.Settings.MinFee)
+	state, err := accounts.Derive(funded, ledger.DevOpening{Keyed: funded, Balance: balance})
 	require.NoError(t, err)
-	return testLedger{state, g}
+	return ledgerOn(state, g)
 }
 
+func ledgerOn(state *accounts.State, g *ledger.Genesis) testLedger {
+	l := testLedger{state, g, new(atomic.Pointer[ledger.Settings])}
+	l.settings.Store(&g.Settings)
+	return l
+}
+
+func (l testLedger) Draft() *accounts.Draft { return l.State.Draft(l.settings.Load()) }
+
 func (l testLedger) Tip() *ledger.Tip {
-	tip := &ledger.Tip{Signers: l.genesis.Signers, Settings: &l.genesis.Settings}
+	tip := &ledger.Tip{Signers: l.genesis.Signers, Settings: l.settings.Load()}
 	_, tip.Height = l.Account(ledger.Key{})
 	return tip
 }

@@ -27,9 +27,9 @@ const (
 
 // watchSlots is how many transfers each signer may urge at once. Even if no two signers urge the
 // same, they fill an eighth of a block, so an honest producer can always comply.
-func watchSlots(genesis *ledger.Genesis, signers *ledger.SignerSet) int {
-	blockTransfers := int(genesis.Settings.MaxBlockBytes) / ledger.MaxTransferBytes
-	return min(max(blockTransfers/8/len(signers.Signers), 1), maxUrgedTransfers)
+func watchSlots(tip *ledger.Tip) int {
+	blockTransfers := int(tip.Settings.MaxBlockBytes) / ledger.MaxTransferBytes
+	return min(max(blockTransfers/8/len(tip.Signers.Signers), 1), maxUrgedTransfers)
 }
 
 type watch struct {
@@ -92,8 +92,8 @@ func (w *Watchlist) watchesFor(key ledger.Key) bool {
 
 func (w *Watchlist) executable(t ledger.Transfer) bool {
 	account, height := w.config.Ledger.Account(t.From())
-	return t.Nonce() == account.Nonce && t.Cost() <= account.Balance &&
-		t.Fee() >= w.config.Ledger.Tip().Settings.MinFee && !t.ExpiredAt(height+1)
+	return t.Nonce() == account.Nonce && !t.ExpiredAt(height+1) &&
+		obstacle(w.config.Ledger, w.config.Ledger.Tip().Settings, t, account.Balance) == nil
 }
 
 // makeRoom frees, once slots are scarce, those of peers that have left. Keys cost nothing, but
@@ -109,7 +109,7 @@ func (w *Watchlist) makeRoom() bool {
 	return len(w.watches) < maxWatches
 }
 
-func (w *Watchlist) slots() int { return watchSlots(w.config.Genesis, w.config.Ledger.Tip().Signers) }
+func (w *Watchlist) slots() int { return watchSlots(w.config.Ledger.Tip()) }
 
 // urge repeats the whole list, so that a lost frame or an abandoned draft costs the producer nothing.
 func (w *Watchlist) urge() {

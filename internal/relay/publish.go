@@ -55,7 +55,7 @@ func (r *Relay) keepOwn(chunk *Chunk, frame []byte) (v view, rotation int, ok bo
 	if s == nil || r.view.producer != r.self {
 		return v, 0, false
 	}
-	if s.chunks[chunk.Index] != nil || s.keep(chunk.Index, frame, r.config.MaxStreamBytes) == nil {
+	if s.chunks[chunk.Index] != nil || s.keep(chunk.Index, frame, r.config.MaxStreamBytes()) == nil {
 		r.log.Error("did not publish a chunk that repeats an index or overfills its stream; please report this bug",
 			"height", chunk.Stream.Height, "index", chunk.Index)
 		return v, 0, false

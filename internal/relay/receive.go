@@ -110,7 +110,7 @@ func (r *Relay) hold(s *stream, v view, from ledger.Key, chunk *Chunk, frame []b
 	}
 	r.metrics.payloadBytes.Add(float64(len(chunk.Payload)))
 	r.poke()
-	return s.keep(chunk.Index, frame, r.config.MaxStreamBytes)
+	return s.keep(chunk.Index, frame, r.config.MaxStreamBytes())
 }
 
 // forward serves signers before followers, since a block waits only for them.

@@ -37,8 +37,8 @@ type Config struct {
 	// on Run's goroutine, may call the Relay, and must neither block for long nor change the payload.
 	// A call may still come just after Follow has left its stream behind.
 	Deliver func(stream Stream, index uint32, payload []byte)
-	// MaxStreamBytes bounds the payloads of one stream together.
-	MaxStreamBytes int
+	// MaxStreamBytes bounds the payloads of one stream together. It follows the largest block in force.
+	MaxStreamBytes func() int
 	Log            *slog.Logger          // may be nil
 	Metrics        prometheus.Registerer // may be nil
 }

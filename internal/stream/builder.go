@@ -197,7 +197,8 @@ func (b *Builder) close(seal *tenure.Seal, history ledger.Hash, change *ledger.S
 	}
 	block.StateRoot = stateRoot
 	b.report(tenure.Sealed{Head: block.Head, Chunks: f.chunks})
-	b.open = &filling{mandate: f.mandate, height: f.height + 1, parent: block.Hash(), draft: f.draft.Next()}
+	after := seal.Parent.After(ledger.Signed{Head: block.Head})
+	b.open = &filling{mandate: f.mandate, height: f.height + 1, parent: after.Hash, draft: f.draft.Next(after.Settings)}
 
 	switch err := b.chain.Hold(block, f.draft); {
 	case err == nil:

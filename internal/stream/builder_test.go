@@ -44,7 +44,7 @@ func (w *workshop) Send(_ ledger.Key, _ peer.Lane, frame []byte) {
 // newWorkshop leads in the story's turn, on top of its genesis. It needs a synctest bubble.
 func newWorkshop(t *testing.T, story *chaintest.Story) *workshop {
 	w, c := &workshop{story: story, events: make(chan tenure.Event, 8)}, story.Open(vfs.NewMem())
-	r := relay.New(relay.Config{ChainID: story.Genesis.ChainID(), Key: ledgertest.Key("producer"), Network: w, MaxStreamBytes: 1 << 24})
+	r := relay.New(relay.Config{ChainID: story.Genesis.ChainID(), Key: ledgertest.Key("producer"), Network: w, MaxStreamBytes: func() int { return 1 << 24 }})
 	p := pool.NewPool(pool.Config{Genesis: story.Genesis, Ledger: c, Network: w})
 	w.Builder = NewBuilder(c, p, r, func(event tenure.Event) { w.events <- event })
 	w.tipMoved()

@@ -78,6 +78,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	a := &auditor{Config: config, findings: newFindings(), chainID: config.Genesis.ChainID(), said: newTestimony()}
 	err := a.run(ctx)
 	a.checkClients() // however far the audit got
+	a.checkWaits()
 	return a.report(), err
 }
 

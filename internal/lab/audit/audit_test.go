@@ -112,6 +112,15 @@ var doctored = []struct {
 	{"a nonce skipped", CheckOrder, "has nonce 1", inBlock(func(w *world) ledger.Transfer { return w.pay(9, dev(3), 1, 1) })},
 	{"an overdraft by the fee", CheckReplay, "overdraws", inBlock(func(w *world) ledger.Transfer { return w.pay(9, dev(3), balance, 0) })},
 	{"an overdraft by overflow", CheckReplay, "overdraws", inBlock(func(w *world) ledger.Transfer { return w.pay(9, dev(3), 1<<64-1, 0) })},
+	{"too low a fee", CheckReplay, "least fee", inBlock(func(w *world) ledger.Transfer {
+		return ledger.Payment{To: dev(3), Amount: 1}.Sign(w.chainID, ledger.DevKey(9))
+	})},
+	{"a spent reserve", CheckReplay, "leaves its sender", inBlock(func(w *world) ledger.Transfer { return w.pay(9, dev(3), balance-fee-reserve+1, 0) })},
+	{"an account opened with dust", CheckReplay, "opens an account", inBlock(func(w *world) ledger.Transfer { return w.pay(9, dev(999), reserve-1, 0) })},
+	{"settings that nobody approved", CheckCertificate, "other settings", plot{block: func(_ *world, b *ledger.Block) { b.NextSettings[0]++ }}},
+	{"a low fee refused for good", CheckRejected, "can still be confirmed", after(func(w *world) {
+		w.toldOf(history.OpTransfer, ledger.Payment{To: dev(3), Amount: 1}.Sign(w.chainID, ledger.DevKey(9)), history.Answer{Code: api.CodeFeeTooLow})
+	})},
 	{"a forged transfer", CheckReplay, "did not sign", inBlock(func(w *world) ledger.Transfer {
 		return ledger.Payment{To: dev(3), Amount: 1, Fee: fee}.Sign(ledger.Hash{}, ledger.DevKey(9))
 	})},
@@ -138,6 +147,17 @@ var doctored = []struct {
 		w.toldStatus("", 7, 4, 4).Tries[0].Via = 99
 		old := &w.toldStatus("", 7, 4, 4).Tries[0]
 		old.Via, old.Height, old.Hash = 99, 5, w.blocks[5].Hash().String()
+	})},
+	{"a balance older than an event", CheckFresh, "client subscriber", after(func(w *world) { w.toldBalance("subscriber", 5) })},
+	{"a resumed stream that takes final back", CheckFinalKept, "the stream of subscriber", after(func(w *world) {
+		earlier := w.saved("", 2, 7)
+		w.records = append(w.records, &history.Record{Op: history.OpEvent, DueUs: 1e6, Client: "subscriber", Kind: api.EventFinal, Event: &earlier})
+	})},
+	{"a wait that misses a rejection", CheckRejected, "ended in not_found", after(func(w *world) {
+		loser := w.pay(0, dev(3), 1, 0)
+		wait := w.toldOf(history.OpLookup, loser, history.Answer{Code: api.CodeNotFound})
+		wait.WaitMs, wait.Tries[0].AtUs = 1, wait.Tries[0].SentUs+1000
+		w.toldOf(history.OpTransfer, loser, history.Answer{Status: api.Rejected}).Tries[0].Via = wait.Tries[0].Via
 	})},
 	{"a skipped event", CheckStream, "in block 3", after(func(w *world) { w.find(history.OpEvent, api.EventTransfer, 3).Kind = api.EventTenure })},
 

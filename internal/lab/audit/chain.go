@@ -18,10 +18,11 @@ const blocksAhead = 16
 
 // A chain is the signed chain, as far as the audit has read it.
 type chain struct {
-	blocks []block // by height
-	next   *jury   // signs the next height
-	state  *state  // nil if the opening balances are not known
-	places map[shortID]place
+	blocks   []block          // by height
+	next     *jury            // signs the next height
+	settings *ledger.Settings // in force at the next height
+	state    *state           // nil if the opening balances are not known
+	places   map[shortID]place
 	// halted is whether every gateway has stopped showing what is not final.
 	halted bool
 }
@@ -58,7 +59,7 @@ func (a *auditor) openChain() {
 	tip, opening := a.Genesis.Tip(), a.Genesis.Opening
 	first, err := newJury(a.chainID, a.Genesis.Signers)
 	a.require(CheckCertificate, err == nil, "the genesis's signer set: %v", err)
-	a.chain = &chain{blocks: []block{{Head: tip.Head, hash: tip.Hash, jury: first}}, next: first, places: map[shortID]place{}}
+	a.chain = &chain{blocks: []block{{Head: tip.Head, hash: tip.Hash, jury: first}}, next: first, settings: tip.Settings, places: map[shortID]place{}}
 	if opening.Dev == nil || opening.Accounts >= uint64(absent) {
 		a.skip("nonces, balances, state roots, the supply and event streams: only a devnet's opening balances can be derived")
 		return
@@ -174,9 +175,9 @@ func (a *auditor) extend(copies []*served) error {
 	}
 	c.blocks = append(c.blocks, b)
 	a.checkTenure(&b, &tip)
-	a.followSwitch(&b)
 	a.require(CheckReplay, !next.body.forged, "block %d holds a transfer that its sender did not sign", b.Height)
 	a.replay(&b.Header, next.body)
+	a.followSwitch(&b)
 	return nil
 }
 
@@ -200,10 +201,13 @@ func (a *auditor) followSwitch(b *block) {
 		err := errors.Join(unfit, b.jury.certified(s.Statement(), s.Approval))
 		a.require(CheckCertificate, err == nil, "the switch in block %d: %v", b.Height, err)
 		a.require(CheckCertificate, s.Next.Epoch == b.jury.Epoch+1, "the switch in block %d goes from epoch %d to %d", b.Height, b.jury.Epoch, s.Next.Epoch)
-		a.chain.next = next
+		a.chain.next, a.chain.settings = next, s.Settings
 	}
 	if b.NextSigners != a.chain.next.Hash() {
 		a.violate(CheckCertificate, "block %d names another signer set for the next height than the one in force", b.Height)
+	}
+	if b.NextSettings != a.chain.settings.Hash() {
+		a.violate(CheckCertificate, "block %d names other settings for the next height than those in force", b.Height)
 	}
 }
 

@@ -14,12 +14,15 @@ import (
 // sampledAccounts is how many balances the audit itself asks each gateway for.
 const sampledAccounts = 200
 
+var networkAccount = ledger.Key([]byte("quillway/network-account\x00\x00\x00\x00\x00\x00\x00\x00"))
+
 // replay executes a block. A transfer that cannot succeed is left out.
 func (a *auditor) replay(head *ledger.Header, body *body) {
 	c := a.chain
-	var fees uint64
+	var least, tips, size uint64
 	for i, t := range body.transfers {
 		id := body.ids[i]
+		size += uint64(len(t))
 		if earlier, twice := c.places[shorten(id)]; a.fails(CheckOrder, !twice) {
 			a.violate(CheckOrder, "transfer %s is in block %d, and again in block %d", id, earlier.height, head.Height)
 			continue
@@ -31,15 +34,22 @@ func (a *auditor) replay(head *ledger.Header, body *body) {
 			sender.balance -= t.Amount() + t.Fee()
 			sender.nonce++
 			p.to = c.state.credit(t.To(), t.Amount())
-			fees += t.Fee()
+			least, tips = least+c.settings.MinFee, tips+t.Fee()-c.settings.MinFee
 		}
 		c.places[shorten(id)] = p
 	}
+	a.require(CheckReplay, size <= c.settings.MaxBlockBytes, "block %d has %d bytes of transfers, over the limit in force", head.Height, size)
 	if c.state == nil {
 		return
 	}
-	if fees > 0 {
-		c.state.credit(head.Producer, fees)
+	if c.state.holding(head.Producer) == (holding{}) && tips < c.settings.Reserve {
+		least, tips = least+tips, 0
+	}
+	if least > 0 {
+		c.state.credit(networkAccount, least)
+	}
+	if tips > 0 {
+		c.state.credit(head.Producer, tips)
 	}
 	c.state.seal(head.Height)
 	root := c.state.root()
@@ -47,18 +57,19 @@ func (a *auditor) replay(head *ledger.Header, body *body) {
 }
 
 func (a *auditor) canSucceed(t ledger.Transfer, id ledger.Hash, height uint64) bool {
-	var sender holding
-	if position := a.chain.state.find(t.From()); position != absent {
-		sender = a.chain.state.at(position).holding
-	}
+	sender, settings := a.chain.state.holding(t.From()), a.chain.settings
 	cost, overflow := bits.Add64(t.Amount(), t.Fee(), 0)
 	switch {
 	case t.Nonce() != sender.nonce:
 		a.violate(CheckOrder, "transfer %s in block %d has nonce %d, but its sender's next was %d", id, height, t.Nonce(), sender.nonce)
 	case a.fails(CheckReplay, overflow == 0 && cost <= sender.balance):
 		a.violate(CheckReplay, "transfer %s in block %d overdraws a balance of %d", id, height, sender.balance)
-	case t.Fee() < a.Genesis.Settings.MinFee:
+	case t.Fee() < settings.MinFee:
 		a.violate(CheckReplay, "transfer %s in block %d pays less than the least fee", id, height)
+	case sender.balance-cost < settings.Reserve:
+		a.violate(CheckReplay, "transfer %s in block %d leaves its sender less than the reserve", id, height)
+	case t.Amount() < settings.Reserve && a.chain.state.holding(t.To()) == holding{}:
+		a.violate(CheckReplay, "transfer %s in block %d opens an account with less than the reserve", id, height)
 	case t.ValidUntil() != 0 && t.ValidUntil() < height:
 		a.violate(CheckReplay, "transfer %s in block %d expired after block %d", id, height, t.ValidUntil())
 	default:

@@ -97,6 +97,15 @@ func (s *state) reindex() {
 // find returns an account's position, or absent.
 func (s *state) find(key ledger.Key) uint32 { return *s.slot(key) - 1 }
 
+// holding returns what an account holds now.
+func (s *state) holding(key ledger.Key) holding {
+	position := s.find(key)
+	if position == absent {
+		return holding{}
+	}
+	return s.at(position).holding
+}
+
 // credit pays an account, which it creates if need be, and returns its position.
 func (s *state) credit(key ledger.Key, amount uint64) uint32 {
 	slot := s.slot(key)

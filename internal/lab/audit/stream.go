@@ -16,7 +16,7 @@ type subscriber struct {
 	first, last uint64 // the lowest and highest block that it heard of
 }
 
-func (a *auditor) hearSubscriber(from source, r *history.Record) {
+func (a *auditor) hearSubscriber(from source, c *client, r *history.Record) {
 	s := entryOf[subscriber](&a.said.subscribers, clientName{from.name, r.Client})
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -25,6 +25,14 @@ func (a *auditor) hearSubscriber(from source, r *history.Record) {
 	}
 	if r.Event == nil {
 		return
+	}
+	// An event is shown like any reply. A stream is resumed by its id alone, so final events are held
+	// only to each other, and not to what the client has read besides.
+	shown := history.Try{SentUs: r.DueUs, AtUs: r.DueUs}
+	c.sawAtLeast(signedHeight, from, shown, r.Event.Height)
+	if r.Kind == api.EventFinal {
+		c.sawAtLeast(finalHeight, from, shown, r.Event.Height)
+		entryOf[client](&a.said.clients, clientName{from.name, "(the stream of " + r.Client + ")"}).saw(finalHeight, from, shown, r.Event.Height)
 	}
 	switch event := *r.Event; {
 	case r.Kind == api.EventBlock:

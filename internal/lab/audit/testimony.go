@@ -26,7 +26,7 @@ func (s source) String() string {
 }
 
 // A testimony is what is kept of the histories, for the checks that no single
-// line can settle. It grows with clients and blocks, not with transfers or reads.
+// line can settle. It grows with clients, blocks and rejections, not with transfers or reads.
 type testimony struct {
 	lastConfirmed atomic.Uint64
 	clients       sync.Map // clientName -> *client
@@ -39,6 +39,9 @@ type testimony struct {
 	// shallow is the highest that was called final at too little depth, after Beyond.RewrittenAt.
 	shallow   uint64
 	shallowBy source
+
+	rejectedAtUs map[question][]int64
+	fruitless    map[question][]fruitlessWait
 }
 
 // A clientName is unique among all histories.
@@ -51,7 +54,9 @@ type status struct {
 	history.Try
 }
 
-func newTestimony() *testimony { return &testimony{} }
+func newTestimony() *testimony {
+	return &testimony{rejectedAtUs: map[question][]int64{}, fruitless: map[question][]fruitlessWait{}}
+}
 
 func (t *testimony) toldConfirmed(height uint64) {
 	for last := t.lastConfirmed.Load(); height > last && !t.lastConfirmed.CompareAndSwap(last, height); {
@@ -129,6 +134,7 @@ func (a *auditor) hear(from source, r *history.Record) {
 	case history.OpTransfer, history.OpResend, history.OpLookup, history.OpJunk:
 		for _, try := range r.Tries {
 			a.hearOfTransfer(from, c, r, try)
+			a.said.hearOfWait(from, r, try)
 		}
 	case history.OpRead:
 		for _, try := range r.Tries {
@@ -142,7 +148,7 @@ func (a *auditor) hear(from source, r *history.Record) {
 			a.hearStatus(from, c, try)
 		}
 	case history.OpStream, history.OpEvent:
-		a.hearSubscriber(from, r)
+		a.hearSubscriber(from, c, r)
 	case history.OpFault, history.OpEnd:
 	default:
 		a.skip("a record of %s with the unknown op %.20q", from.name, r.Op)
@@ -165,7 +171,8 @@ func (a *auditor) hearOfTransfer(from source, c *client, r *history.Record, try 
 		}
 	case r.Op == history.OpJunk:
 		// A forged copy has the real transfer's id, so its refusal says nothing of that.
-	case try.Status == api.Pending, try.Code == api.CodeNotFound, try.Code == api.CodeInsufficientFunds, try.Code == api.CodeNonceTooFar:
+	case try.Status == api.Pending, try.Code == api.CodeNotFound, try.Code == api.CodeInsufficientFunds, try.Code == api.CodeNonceTooFar,
+		try.Retry && (try.Code == api.CodeFeeTooLow || try.Code == api.CodeBelowReserve):
 		if inChain {
 			c.sawAtMost(signedHeight, from, try, where.height-1)
 		}
@@ -218,7 +225,7 @@ func (a *auditor) checkCannotSucceed(from source, r *history.Record, told histor
 	height := a.chain.height()
 	nonceUsed := t.Nonce() < a.chain.state.heldAt(t.From(), height).nonce
 	expired := t.ValidUntil() != 0 && t.ValidUntil() <= height
-	if !nonceUsed && !expired && t.Fee() >= a.Genesis.Settings.MinFee && allSigned(a.chainID, []ledger.Transfer{t}) {
+	if !nonceUsed && !expired && allSigned(a.chainID, []ledger.Transfer{t}) {
 		a.violate(CheckRejected, "%v: transfer %s was refused for good (%s%s), but it can still be confirmed", from, r.ID, told.Status, told.Code)
 	}
 }

@@ -28,7 +28,8 @@ const (
 	accounts, balance = 20, 1000
 	worldHeight       = 6
 	switchHeight      = 3
-	fee               = 1
+	leastFee, fee     = 1, 4
+	reserve           = 5
 )
 
 // A world is a small network that kept its promises, until a test doctors it.
@@ -78,7 +79,8 @@ func newWorld(t *testing.T, p plot) *world {
 	w.genesis = w.sets[0].Genesis()
 	opening := &ledger.DevOpening{Keyed: accounts - 3, Balance: balance}
 	s := newDevState(accounts, opening)
-	w.genesis.Settings.MinFee, w.genesis.Opening = fee, ledger.Opening{Accounts: accounts, Supply: accounts * balance, Root: s.root(), Dev: opening}
+	w.genesis.Settings.MinFee, w.genesis.Settings.Reserve = leastFee, reserve
+	w.genesis.Opening = ledger.Opening{Accounts: accounts, Supply: accounts * balance, Root: s.root(), Dev: opening}
 	if p.genesis != nil {
 		p.genesis(w.genesis)
 	}
@@ -114,7 +116,8 @@ func (w *world) nextBlock(s *state, height uint64) *ledger.Block {
 		sender.balance, sender.nonce = sender.balance-t.Cost(), sender.nonce+1
 		s.credit(t.To(), t.Amount())
 	}
-	s.credit(ranking[0].Key, 2*fee)
+	s.credit(ledger.NetworkAccount, 2*leastFee)
+	s.credit(ranking[0].Key, 2*(fee-leastFee))
 	s.seal(height)
 	b.Header = ledger.Header{
 		Height: height, Parent: w.blocks[height-1].Hash(), Turn: ledger.Turn{Work: origin.Work(), Base: origin.Hash()},
@@ -124,7 +127,7 @@ func (w *world) nextBlock(s *state, height uint64) *ledger.Block {
 		w.mandate(b, ranking)
 	}
 	if height == switchHeight {
-		signers.SwitchTo(w.chainID, &b.Head, w.sets[1].Set)
+		b.SetSwitch(signers.Approve(w.chainID, w.sets[1].Set, &w.genesis.Settings))
 	}
 	return b
 }
@@ -227,7 +230,7 @@ func (w *world) toldStatus(client string, baseHeight, anchored, final uint64) *h
 
 func (w *world) writeHistory() {
 	event := func(kind, id string, answer history.Answer) {
-		w.records = append(w.records, &history.Record{Op: history.OpEvent, Client: "subscriber", Kind: kind, ID: id, Event: &answer})
+		w.records = append(w.records, &history.Record{Op: history.OpEvent, DueUs: int64(10 * (len(w.records) + 1)), Client: "subscriber", Kind: kind, ID: id, Event: &answer})
 	}
 	w.records = append(w.records, &history.Record{Op: history.OpStream, Client: "subscriber", Stream: &history.Stream{Accounts: []string{dev(1).String()}}})
 	for _, b := range w.blocks[1:] {

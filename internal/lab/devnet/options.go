@@ -34,6 +34,7 @@ type Options struct {
 	Base                        string // service.Simchain, or service.Bitcoin for btcd in regtest mode
 	BaseInterval, BlockInterval time.Duration
 	MaxBlockBytes               uint64
+	MinFee, Reserve             uint64
 
 	Program string       // the quillway binary; empty means this one
 	Log     *slog.Logger // for faults and crashes; may be nil
@@ -69,6 +70,8 @@ func (o Options) check() error {
 		return errors.New("the intervals must be at least 1ms")
 	case max(o.Accounts, o.IdleAccounts) > math.MaxUint32 || o.Balance > math.MaxInt64/(o.Accounts+o.IdleAccounts):
 		return errors.New("the supply would not fit in 63 bits; lower --balance or the number of accounts")
+	case o.MinFee >= o.Balance || o.Reserve >= o.Balance-o.MinFee:
+		return errors.New("no account could pay; keep --min-fee and --reserve together below --balance")
 	}
 	return nil
 }

@@ -67,7 +67,7 @@ func (l *Liar) flawedTransfer(flaw string, draft *accounts.Draft) ledger.Transfe
 		victim = ledger.DevKey(dev.Keyed - 1)
 	}
 	account := draft.Account(ledger.KeyOf(victim))
-	payment := ledger.Payment{To: l.self, Amount: 1, Fee: genesis.Settings.MinFee, Nonce: account.Nonce}
+	payment := ledger.Payment{To: l.self, Amount: 1, Fee: l.chain().Tip().Settings.MinFee, Nonce: account.Nonce}
 	if flaw == "overdraft" {
 		payment.Amount = account.Balance + 1
 		return payment.Sign(l.chainID(), victim)

@@ -20,6 +20,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/lab/fault"
 	"github.com/tallyport/quillway/internal/lab/history"
 	"github.com/tallyport/quillway/internal/wait"
@@ -54,6 +55,7 @@ type Config struct {
 	// traffic runs for WarmUp and then for its Duration.
 	WarmUp      time.Duration
 	Patience    time.Duration // 0 means DefaultPatience
+	Fee         uint64        // to pay, if it is above the least in force
 	Subscribers int           // to the event stream
 	HTTP1       bool          // a connection for each open request, in place of HTTP/2
 	History     string        // a file to write, if not empty
@@ -145,7 +147,7 @@ func newRun(config Config, abort context.CancelCauseFunc) (*run, error) {
 		openSlow:      semaphore.NewWeighted(maxSlowConnections),
 		abort:         abort,
 	}
-	r.signer = newSigner(r.chainID, config.Genesis.Settings.MinFee)
+	r.signer = newSigner(r.chainID)
 	return r, nil
 }
 
@@ -155,6 +157,12 @@ func (r *run) plan(ctx context.Context) (plan, error) {
 	if err != nil {
 		return nil, err
 	}
+	var settings api.Settings
+	err = r.ask(ctx, 0, "/v1/settings", &settings)
+	if err != nil {
+		return nil, err
+	}
+	r.signer.fee.Store(max(r.Fee, settings.MinFee))
 	if r.Trace != "" {
 		return tracePlan(r.Trace, r.Fault != nil)
 	}
@@ -164,7 +172,7 @@ func (r *run) plan(ctx context.Context) (plan, error) {
 	}
 	r.Traffic = traffic
 	traffic.Duration += r.WarmUp
-	shape := shape{Traffic: traffic, gateways: len(r.gateways), balance: r.Genesis.Opening.Dev.Balance}
+	shape := shape{Traffic: traffic, gateways: len(r.gateways), balance: r.Genesis.Opening.Dev.Balance, reserve: settings.Reserve}
 	nonces, err := r.presentNonces(ctx, shape, status.Height)
 	if err != nil {
 		return nil, err

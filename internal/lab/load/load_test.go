@@ -245,8 +245,8 @@ func TestAGapIsTimeWithNoNewBlockOnAnyGateway(t *testing.T) {
 
 func TestTheSignerUsesDevnetKeys(t *testing.T) {
 	chainID := ledger.Hash{7}
-	want := ledger.Payment{To: ledger.KeyOf(ledger.DevKey(4)), Amount: 5, Fee: 2, Nonce: 6}.Sign(chainID, ledger.DevKey(3))
-	require.Equal(t, want, newSigner(chainID, 2).sign(chainID, &op{from: 3, to: 4, amount: 5, nonce: 6}))
+	want := ledger.Payment{To: ledger.KeyOf(ledger.DevKey(4)), Amount: 5, Nonce: 6}.Sign(chainID, ledger.DevKey(3))
+	require.Equal(t, want, newSigner(chainID).sign(chainID, &op{from: 3, to: 4, amount: 5, nonce: 6}))
 }
 
 func TestAnEventThatIsCutShortIsNotTaken(t *testing.T) {
@@ -261,7 +261,7 @@ func FuzzTraceLine(f *testing.F) {
 	f.Add([]byte(oneTransfer))
 	f.Add([]byte(`{"at_ms":14,"op":"junk","kind":"bad_signature","via":0}`))
 	f.Add([]byte(`{"at_ms":1,"op":"fault","kind":"censor","account":17,"for_ms":5}`))
-	signer := newSigner(ledger.Hash{}, 0)
+	signer := newSigner(ledger.Hash{})
 	f.Fuzz(func(t *testing.T, line []byte) {
 		if o, err := parseTraceLine(line); err == nil {
 			signer.fill(&o)

@@ -100,6 +100,7 @@ func (r *run) signAll(ops []op) {
 // dispatch starts each operation when it is due, and returns when the plan ended.
 func (r *run) dispatch(ctx context.Context, s second, rest <-chan second) (endUs int64) {
 	for more := true; more; s, more = <-rest {
+		r.awaitRivals(ctx, s.ops)
 		for ops := s.ops; len(ops) > 0; {
 			if !r.sleepUntil(ctx, roundUp(r.startUs+ops[0].atUs, tickUs)) || r.stopped() {
 				return r.nowUs()

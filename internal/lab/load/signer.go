@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"strconv"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tallyport/quillway/internal/lab/history"
 	"github.com/tallyport/quillway/ledger"
@@ -21,15 +22,15 @@ const (
 // a key costs as much as signing with it, so it remembers them.
 type signer struct {
 	chainID ledger.Hash
-	fee     uint64
+	fee     atomic.Uint64
 	shards  [keyShards]struct {
 		sync.Mutex
 		keys map[uint64]ledger.Key
 	}
 }
 
-func newSigner(chainID ledger.Hash, fee uint64) *signer {
-	s := &signer{chainID: chainID, fee: fee}
+func newSigner(chainID ledger.Hash) *signer {
+	s := &signer{chainID: chainID}
 	for i := range s.shards {
 		s.shards[i].keys = map[uint64]ledger.Key{}
 	}
@@ -58,7 +59,7 @@ func (s *signer) key(index uint64) ledger.Key {
 
 // sign is ledger.DevKey and Payment.Sign, without deriving the public key again.
 func (s *signer) sign(chainID ledger.Hash, o *op) ledger.Transfer {
-	payment := ledger.Payment{To: s.key(o.to), Amount: o.amount, Fee: s.fee, Nonce: o.nonce}
+	payment := ledger.Payment{To: s.key(o.to), Amount: o.amount, Fee: s.fee.Load(), Nonce: o.nonce}
 	if o.from >= firstUnfunded {
 		return payment.Sign(chainID, ledger.DevKey(o.from))
 	}

@@ -29,11 +29,12 @@ const (
 // A subscriber follows some accounts on the event stream, and keeps moving to
 // the next gateway, resuming from the last event it got.
 type subscriber struct {
-	load     *run
-	name     string
-	accounts []string
-	via      int
-	lastID   string
+	load       *run
+	name       string
+	accounts   []string
+	via        int
+	lastID     string
+	askedAfter uint64 // the height that it last read; earlier blocks' events could show nothing
 }
 
 // newSubscriber draws its accounts from the first operations, so that they are
@@ -93,6 +94,7 @@ func (s *subscriber) stay(ctx context.Context, g *gateway) bool {
 		if !ok {
 			break
 		}
+		s.load.client(s.name).see(api.TokenOf(id))
 		s.receive(ctx, g, name, data)
 		if id != "" {
 			s.lastID = id
@@ -143,4 +145,15 @@ func (s *subscriber) receive(ctx context.Context, g *gateway, name, data string)
 		record.Tries = []history.Try{s.load.askStatus(ctx, g, nil)}
 	}
 	s.load.record(record)
+	if name == api.EventFinal || name == api.EventBlock && event.Height > s.askedAfter {
+		s.askElsewhere(ctx, g)
+	}
+}
+
+// askElsewhere asks another gateway for its status, with only the events' token to keep it from
+// answering with less than they showed.
+func (s *subscriber) askElsewhere(ctx context.Context, g *gateway) {
+	try := s.load.askStatus(ctx, s.load.gateways.pick(g.index+1), s.load.client(s.name))
+	s.askedAfter = max(s.askedAfter, try.Height)
+	s.load.recordTry(&history.Record{Op: history.OpStatus, Client: s.name}, try)
 }

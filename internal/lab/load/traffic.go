@@ -104,6 +104,7 @@ type shape struct {
 	Traffic
 	gateways int
 	balance  uint64
+	reserve  uint64
 }
 
 // A generator makes a shape's operations. Its range of accounts holds, in order:
@@ -293,7 +294,7 @@ func (g *generator) transfer(from uint64, atUs int64) op {
 	case draw < g.HotReceiverShare:
 		o.to, o.group = g.FirstAccount+1, GroupHotReceiver
 	case draw < g.HotReceiverShare+g.NewAccountShare:
-		o.to, o.group = g.unfunded(), GroupNewAccount
+		o.to, o.group, o.amount = g.unfunded(), GroupNewAccount, o.amount+g.reserve
 	default:
 		o.to = g.person()
 	}

@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"time"
 
@@ -26,6 +27,7 @@ func (r *run) watch(ctx context.Context, first []op) {
 		r.extras.Go(func() { r.watchGateway(ctx, g) })
 	}
 	r.extras.Go(func() { r.check(ctx) })
+	r.extras.Go(func() { r.followFee(ctx) })
 	for i := range r.Subscribers {
 		s := r.newSubscriber(i, first)
 		r.extras.Go(func() { s.run(ctx) })
@@ -52,6 +54,18 @@ func (r *run) watchGateway(ctx context.Context, g *gateway) {
 	}
 }
 
+// followFee keeps the load paying the fee in force. What it has signed already it does not replace,
+// so a run through a rise needs a Fee that covers it.
+func (r *run) followFee(ctx context.Context) {
+	for via := 0; wait.For(ctx, time.Second); via++ {
+		var settings api.Settings
+		answer := r.gateways.pick(via).call(ctx, request{lane: laneWatch, client: r.client("setup"), path: "/v1/settings"}, &settings)
+		if answer.Code == "" {
+			r.signer.fee.Store(max(r.Fee, settings.MinFee))
+		}
+	}
+}
+
 func (r *run) askStatus(ctx context.Context, g *gateway, c *client) history.Try {
 	var status api.Status
 	try := r.try(ctx, g, request{lane: laneWatch, client: c, path: "/v1/status"}, &status)
@@ -69,6 +83,31 @@ func (r *run) askStatus(ctx context.Context, g *gateway, c *client) history.Try 
 func (r *run) recordTry(record *history.Record, try history.Try) {
 	record.DueUs, record.Tries = try.SentUs, []history.Try{try}
 	r.finish(record, try.AtUs)
+}
+
+// awaitRivals waits by id for each transfer that will race another, before it has been sent, as a
+// receiver who was told the id would. The audit checks that the loser's wait hears of its rejection.
+func (r *run) awaitRivals(ctx context.Context, ops []op) {
+	const waitMs = 4800
+	for i := range ops {
+		if !ops[i].rival {
+			continue
+		}
+		record, g := &history.Record{Op: history.OpLookup, ID: ops[i].id, WaitMs: waitMs}, r.gateways.pick(ops[i].via)
+		r.extras.Go(func() {
+			path := fmt.Sprintf("/v1/transfers/%s?wait=confirmed&timeout=%dms", record.ID, waitMs)
+			r.recordTry(record, r.lookUp(ctx, g, request{lane: laneSubmit, path: path}))
+		})
+	}
+}
+
+func (r *run) lookUp(ctx context.Context, g *gateway, q request) history.Try {
+	var t api.Transfer
+	try := r.try(ctx, g, q, &t)
+	if try.Code == "" {
+		try.Answer = history.Answer{Status: t.Status, Height: t.Height, Hash: t.BlockHash, Depth: t.Depth}
+	}
+	return try
 }
 
 // A checker is the client most likely to catch a gateway out. It moves to the
@@ -121,11 +160,7 @@ func (r *run) check(ctx context.Context) {
 	}
 	for wait.For(ctx, checkEvery) {
 		for _, id := range r.checker.questions() {
-			var t api.Transfer
-			try := r.try(ctx, next(), request{lane: laneWatch, client: c, path: "/v1/transfers/" + id}, &t)
-			if try.Code == "" {
-				try.Answer = history.Answer{Status: t.Status, Height: t.Height, Hash: t.BlockHash, Depth: t.Depth}
-			}
+			try := r.lookUp(ctx, next(), request{lane: laneWatch, client: c, path: "/v1/transfers/" + id})
 			r.recordTry(&history.Record{Op: history.OpLookup, Client: checkerName, ID: id}, try)
 			if try.Status == api.Final {
 				r.checker.toldFinal(id)

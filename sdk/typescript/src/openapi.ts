@@ -159,6 +159,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/v1/settings": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** The network's settings, and the switches that lead to them from the genesis. */
+        get: operations["getSettings"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/v1/signers": {
         parameters: {
             query?: never;
@@ -185,7 +202,7 @@ export interface paths {
         };
         get?: never;
         put?: never;
-        /** Offer an approved change of the signer set. */
+        /** Offer an approved change of the signers or the settings. */
         post: operations["offerSwitch"];
         delete?: never;
         options?: never;
@@ -494,11 +511,21 @@ export interface components {
         } & {
             [key: string]: unknown;
         };
+        Member: {
+            /** @description Where peers reach it. */
+            address: string;
+            key: string;
+            name: string;
+        } & {
+            [key: string]: unknown;
+        };
         Problem: {
             /** @enum {string} */
-            code: "malformed" | "bad_signature" | "too_large" | "fee_too_low" | "expired" | "nonce_used" | "not_found" | "insufficient_funds" | "nonce_too_far" | "overloaded" | "behind" | "catching_up" | "halted" | "unavailable";
+            code: "malformed" | "bad_signature" | "too_large" | "expired" | "nonce_used" | "not_found" | "fee_too_low" | "below_reserve" | "insufficient_funds" | "nonce_too_far" | "overloaded" | "behind" | "catching_up" | "halted" | "unavailable";
             /** @description What happened and what to do next. */
             detail: string;
+            /** @description An amount, in decimal. With fee_too_low, the least fee in force; with below_reserve, the reserve. */
+            needed?: string;
             /** @description Whether the same request may succeed later. */
             retry: boolean;
             /**
@@ -557,6 +584,8 @@ export interface components {
             height?: number;
             /** @description Absent only if the transfer could not be parsed. */
             id?: string;
+            /** @description An amount, in decimal. With fee_too_low, the least fee in force; with below_reserve, the reserve. */
+            needed?: string;
             /**
              * @description Why it was rejected.
              * @enum {string}
@@ -566,8 +595,43 @@ export interface components {
             retry?: boolean;
             /** @enum {string} */
             status?: "pending" | "confirmed" | "anchored" | "final" | "rejected";
-            /** @description While pending: block, nonce N (which this gateway lacks) or funds for nonce N. */
+            /** @description While pending: block, nonce N (which this gateway lacks), or funds, a higher fee or the receiver's reserve for nonce N. */
             waiting_for?: string;
+        } & {
+            [key: string]: unknown;
+        };
+        Settings: {
+            /** @description The gateways that producers must serve first. */
+            gateways: components["schemas"]["Member"][];
+            /** @description As in the next_settings of the header before height. */
+            hash: string;
+            /**
+             * Format: int64
+             * @description They are in force at this height: by default, that of the next block.
+             */
+            height: number;
+            /**
+             * Format: int64
+             * @description Of transfers.
+             */
+            max_block_bytes: number;
+            /** @description An amount, in decimal. */
+            min_fee: string;
+            /** @description It receives the least fee of each transfer, and nobody can spend from it. */
+            network_account: string;
+            /** @description An amount, in decimal. */
+            reserve: string;
+            /** Format: int32 */
+            rule_version: number;
+            /**
+             * Format: int64
+             * @description They have not changed since this height.
+             */
+            since_height: number;
+            /** @description The producers that are ranked without bidding. */
+            standing: components["schemas"]["Member"][];
+            /** @description Every change of signers or settings below height, oldest first. */
+            switches: components["schemas"]["Switch"][];
         } & {
             [key: string]: unknown;
         };
@@ -643,7 +707,7 @@ export interface components {
             epoch: number;
             /** Format: int64 */
             height: number;
-            /** @description Raw: the header, the new set with its approval, and the old set's certificate. */
+            /** @description Raw: the header, the new set and settings with its approval, and the old set's certificate. */
             signed: string;
         } & {
             [key: string]: unknown;
@@ -658,7 +722,7 @@ export interface components {
             [key: string]: unknown;
         };
         SwitchRequest: {
-            /** @description Raw: the new set with the approval of 70% of the old weight. */
+            /** @description Raw: the new set and settings with the approval of 70% of the old weight. */
             switch: string;
         } & {
             [key: string]: unknown;
@@ -749,7 +813,7 @@ export interface components {
              * @description The last height that may include it, or 0 for none.
              */
             valid_until: number;
-            /** @description While pending: block, nonce N (which this gateway lacks) or funds for nonce N. */
+            /** @description While pending: block, nonce N (which this gateway lacks), or funds, a higher fee or the receiver's reserve for nonce N. */
             waiting_for?: string;
         } & {
             [key: string]: unknown;
@@ -1155,6 +1219,45 @@ export interface operations {
             /** @description Error */
             default: {
                 headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    getSettings: {
+        parameters: {
+            query?: {
+                /** @description Give the settings in force at this height, in place of those of the next block. */
+                height?: number;
+            };
+            header?: {
+                /** @description The token of the last reply. The answer is never from an older state. */
+                "Quillway-Seen"?: string;
+            };
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    /** @description Send it with the next request. */
+                    "Quillway-Seen"?: string;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Settings"];
+                };
+            };
+            /** @description Error */
+            default: {
+                headers: {
+                    /** @description Send it with the next request. */
+                    "Quillway-Seen"?: string;
                     [name: string]: unknown;
                 };
                 content: {

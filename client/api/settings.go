@@ -1,0 +1,24 @@
+package api
+
+// Settings answers GET /v1/settings. Only Switches is proof: the settings are
+// those of the last of them, or of the genesis if there is none.
+type Settings struct {
+	Hash           string   `json:"hash" doc:"As in the next_settings of the header before height."`
+	Height         uint64   `json:"height" doc:"They are in force at this height: by default, that of the next block."`
+	SinceHeight    uint64   `json:"since_height" doc:"They have not changed since this height."`
+	RuleVersion    uint32   `json:"rule_version"`
+	MaxBlockBytes  uint64   `json:"max_block_bytes" doc:"Of transfers."`
+	MinFee         uint64   `json:"min_fee,string"`
+	Reserve        uint64   `json:"reserve,string"`
+	NetworkAccount string   `json:"network_account" doc:"It receives the least fee of each transfer, and nobody can spend from it."`
+	Standing       []Member `json:"standing" nullable:"false" doc:"The producers that are ranked without bidding."`
+	Gateways       []Member `json:"gateways" nullable:"false" doc:"The gateways that producers must serve first."`
+	Switches       []Switch `json:"switches" nullable:"false" doc:"Every change of signers or settings below height, oldest first."`
+}
+
+// Member is a producer or a gateway that the settings name.
+type Member struct {
+	Name    string `json:"name"`
+	Key     string `json:"key"`
+	Address string `json:"address" doc:"Where peers reach it."`
+}
