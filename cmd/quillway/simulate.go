@@ -48,6 +48,7 @@ again once the faults end. A seed always replays exactly.`,
 	cmd.Flags().IntVar(&workers, "workers", runtime.GOMAXPROCS(0), "how many seeds to run at once")
 	cmd.Flags().BoolVar(&trace, "trace", false, "run the first seed alone, and print all that happens")
 	cmd.MarkFlagsMutuallyExclusive("trace", "seeds")
+	cmd.AddCommand(newAttackCommand(), newReplayCommand())
 	return cmd
 }
 

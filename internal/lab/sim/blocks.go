@@ -15,6 +15,7 @@ const retry = 250 * time.Millisecond
 type block struct {
 	head  ledger.Head
 	valid bool
+	upTo  time.Duration // it confirms every transfer that was submitted before this
 }
 
 // makeBlock fills in a head as stream.Builder does. No two are alike.
@@ -31,7 +32,7 @@ func (w *world) makeBlock(order tenure.Seal, valid bool) *block {
 		head.SetSwitch(&ledger.Switch{Next: w.sets[tip.Signers.Epoch+1], Settings: tip.Settings})
 	}
 	head.Extras = head.HashExtras()
-	b := &block{head, valid}
+	b := &block{head: head, valid: valid}
 	w.blocks[head.Hash()] = b
 	return b
 }
@@ -45,7 +46,7 @@ func (n *node) seal(order tenure.Seal) {
 			return
 		}
 		b := n.world.makeBlock(order, true)
-		n.sealed = b.head.Hash()
+		n.sealed, b.upTo = b.head.Hash(), n.world.wallets.forwardedTo(n)
 		n.later(n.writeTime(), func() { n.hold(b) })
 		n.step(tenure.Sealed{Head: b.head})
 	})
@@ -78,7 +79,7 @@ func (n *node) obtain(want tenure.Obtain) {
 		return
 	}
 	for _, peer := range w.nodes {
-		if (peer.serves(b, want.Hash) || w.plot.serves(peer, want.Hash)) && w.canFetch(n, peer) {
+		if (peer.serves(b, want.Hash) || w.plot.serves(peer, n, want.Hash)) && w.canFetch(n, peer) {
 			n.later(w.delay()+n.writeTime(), func() {
 				if n.wanted[want.Hash] {
 					n.hold(b)
@@ -115,13 +116,14 @@ func (n *node) extend(tip *ledger.Tip) {
 	n.disk.chain = append(n.disk.chain, tip)
 	clear(n.disk.held)
 	n.later(n.world.dice.upTo(time.Millisecond), func() { n.step(tenure.Advanced{Tip: n.disk.tip()}) })
+	n.world.wallets.confirm(n, tip)
 	n.world.spring(n, committing)
 }
 
 // catchUp models package catchup: told of a higher tip, it takes some blocks from any peer.
 func (n *node) catchUp(height uint64) {
 	w := n.world
-	if height <= n.disk.tip().Height || n.fetching {
+	if height <= n.disk.tip().Height || n.fetching || n.seized() {
 		return
 	}
 	n.fetching = true

@@ -38,6 +38,8 @@ type cast struct {
 	sets     []*ledger.SignerSet // the first, and those that may follow
 	interval time.Duration       // between blocks
 	tellers  int                 // few enough, in some runs, for sets this small to have signers that are none
+	standing []*member           // producers that the chain names
+	listed   []*member           // gateways that it names
 
 	// Together these two hold under 40% of every set.
 	liars     group

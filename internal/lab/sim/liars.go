@@ -32,17 +32,19 @@ func drawLies(d dice, among lies) lies {
 
 // plot is what the liars know and have agreed, all together.
 type plot struct {
-	favoured  group // get the true proposal and the echoes, and are not shunned
-	blocks    map[ledger.Hash]bool
-	pledged   []*tenure.Proof  // certificates seen, for later misuse
-	overheard []tenure.Message // a sample of all that was said
-	retired   group            // keys that the base chain has finally put out of office
-	tidy      bool             // retired signers are switched off, where otherwise their keys are sold
+	favoured  group                 // get the true proposal and the echoes, and are not shunned
+	blocks    map[ledger.Hash]group // who may fetch each of the liars' blocks
+	pledged   []*tenure.Proof       // certificates seen, for later misuse
+	overheard []tenure.Message      // a sample of all that was said
+	retired   group                 // keys that the base chain has finally put out of office
+	tidy      bool                  // retired signers are switched off, where otherwise their keys are sold
 }
 
 func (p *plot) shuns(liar *node, id int) bool { return liar.lies&shuns != 0 && !p.favoured.has(id) }
 
-func (p *plot) serves(n *node, hash ledger.Hash) bool { return !n.honest() && p.blocks[hash] }
+func (p *plot) serves(from, to *node, hash ledger.Hash) bool {
+	return !from.honest() && p.blocks[hash].has(to.id)
+}
 
 func (w *world) keepPlotting() {
 	w.plot.favoured = pick(w.dice, everyone, w.dice.some(), w.dice.some())
@@ -73,14 +75,18 @@ func (w *world) reformSigners() {
 func (w *world) makeLyingBlock(order tenure.Seal, valid bool) *block {
 	b := w.makeBlock(order, valid)
 	if w.plot.blocks == nil {
-		w.plot.blocks = map[ledger.Hash]bool{}
+		w.plot.blocks = map[ledger.Hash]group{}
 	}
-	w.plot.blocks[b.head.Hash()] = true
+	w.plot.blocks[b.head.Hash()] = everyone
 	return b
 }
 
 // echo has the liars second an honest signer's vote to those who get it, or to that signer alone.
 func (w *world) echo(voter *node, to []ledger.Key, message tenure.Message) {
+	if w.adversary != nil {
+		w.adversary.overhear(message)
+		return
+	}
 	if w.liars == 0 {
 		return
 	}

@@ -78,6 +78,9 @@ func (n *node) up() bool { return n.machine != nil }
 
 func (n *node) honest() bool { return !n.world.liars.has(n.id) }
 
+// seized reports whether the adversary speaks for this node, in place of the rules.
+func (n *node) seized() bool { return n.world.adversary != nil && !n.honest() }
+
 func (n *node) clock() time.Time {
 	now := n.world.now
 	return dawn.Add(now + n.skew + now/1000*time.Duration(n.drift))
@@ -191,6 +194,11 @@ func (n *node) work() {
 
 func (n *node) step(event tenure.Event) {
 	w, now := n.world, n.clock()
+	if n.seized() {
+		n.wakeAt = math.MaxInt64
+		w.adversary.receive(event)
+		return
+	}
 	if n.lies&ignoresLocks != 0 {
 		event = withoutLocks(event)
 	}
@@ -238,6 +246,8 @@ func (n *node) show() {
 		n.state = state
 		n.logState(before)
 		n.world.oracle.showed(n, before)
+		n.world.wallets.redirect(n)
+		n.world.adversary.inspect(n)
 	}
 }
 

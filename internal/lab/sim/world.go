@@ -30,6 +30,9 @@ type world struct {
 	plot     plot
 	calmed   bool
 
+	wallets   *wallets   // nil unless a gateway takes transfers
+	adversary *adversary // nil unless an attack is being played
+
 	oracle    oracle
 	violation *Violation
 	trace     io.Writer

@@ -1,0 +1,178 @@
+package sim
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/tallyport/quillway/internal/tenure"
+)
+
+// An Arena says what the adversary has. The rest of the network is drawn from a seed.
+type Arena struct {
+	Name, About string
+
+	helped     bool          // by 30% of signer weight, and by a listed gateway
+	producers  int           // of its own
+	insiders   []int         // how many of those may be standing producers
+	baseBlocks time.Duration // the mean time between them; if 0, one tenure lasts the whole run
+	winsOften  int           // the percentage of the elections after the first that it wins
+	outage     bool          // the attack begins with a partition, and is measured from its end
+}
+
+// Arenas lists what the adversary can be given. It always wins the first election if it has a producer.
+var Arenas = []Arena{
+	{Name: "alone", About: "one producer, in one long tenure, with no help", producers: 1, insiders: []int{0, 1}},
+	{Name: "loser", About: "one producer that loses every later election, with no help", producers: 1, insiders: []int{0, 1}, baseBlocks: 20 * time.Second},
+	{Name: "outsider", About: "one producer that is not standing, in one long tenure", helped: true, producers: 1, insiders: []int{0}},
+	{Name: "insider", About: "one standing producer, in one long tenure", helped: true, producers: 1, insiders: []int{1}},
+	{Name: "bidder", About: "one producer that wins some elections", helped: true, producers: 1, insiders: []int{0, 1}, baseBlocks: 20 * time.Second, winsOften: 60},
+	{Name: "outsiders", About: "eight producers, none standing, that win every election", helped: true, producers: 8, insiders: []int{0}, baseBlocks: 20 * time.Second, winsOften: 100},
+	{Name: "accomplices", About: "the same, and three of them are standing", helped: true, producers: 8, insiders: []int{3}, baseBlocks: 20 * time.Second, winsOften: 100},
+	{Name: "heal", About: "no producer; measured from the end of a partition", helped: true, insiders: []int{0}, baseBlocks: 20 * time.Second, outage: true},
+	{Name: "hostile-heal", About: "one producer; measured from the end of a partition", helped: true, producers: 1, insiders: []int{0, 1}, baseBlocks: 20 * time.Second, winsOften: 60, outage: true},
+}
+
+// FindArena returns the arena of this name.
+func FindArena(name string) (Arena, error) {
+	var names []string
+	for _, arena := range Arenas {
+		if arena.Name == name {
+			return arena, nil
+		}
+		names = append(names, arena.Name)
+	}
+	return Arena{}, fmt.Errorf("there is no arena %q; choose from %v", name, names)
+}
+
+// An Attack is a strategy and where it is played. It replays exactly.
+type Attack struct {
+	Arena    string   `json:"arena"`
+	Seed     uint64   `json:"seed"`    // of the network
+	Seconds  int      `json:"seconds"` // for which it is measured
+	Strategy Strategy `json:"strategy"`
+}
+
+// Outcome is what came of an attack.
+type Outcome struct {
+	Waits
+	Violation *Violation // nil if every promise but speed was kept
+	conduct
+}
+
+// The network of an attack is as the targets assume: blocks every 2 s, and signers on several continents.
+const (
+	attackInterval = 2 * time.Second
+	attackBegins   = 4 * time.Second // once the nodes have started, and signed a block
+	attackSigners  = 5               // the last may be the adversary's
+	attackSkew     = 250 * time.Millisecond
+)
+
+// Play runs an attack. If trace is not nil, it gets a line for everything that happens.
+func Play(attack *Attack, trace io.Writer) (Outcome, error) {
+	arena, err := FindArena(attack.Arena)
+	if err != nil {
+		return Outcome{}, err
+	}
+	return arena.play(attack, trace), nil
+}
+
+func (arena Arena) play(attack *Attack, trace io.Writer) (outcome Outcome) {
+	// The base chain and the outage have dice of their own, so a change of strategy does not move them.
+	d, fate := newDice(attack.Seed), newDice(^attack.Seed)
+	w := newWorld(d, arena.drawCast(d), nil)
+	w.network.latency, w.diskTime = pick(d, 30*time.Millisecond, 110*time.Millisecond, 150*time.Millisecond), 10*time.Millisecond
+	for _, n := range w.nodes {
+		n.skew = d.between(-attackSkew, attackSkew)
+	}
+	w.trace = trace
+	w.describe()
+	w.wallets = newWallets(w.withRole(tenure.Gateway)[0].nodes[0], attackBegins)
+	w.adversary = newAdversary(w, &attack.Strategy)
+
+	var tenures []time.Duration
+	var elect func()
+	elect = func() {
+		w.holdElection(fate, len(tenures) == 0 || fate.chance(arena.winsOften))
+		tenures = append(tenures, w.now)
+		if arena.baseBlocks > 0 {
+			w.after(fate.between(arena.baseBlocks/4, 7*arena.baseBlocks/4), elect)
+		}
+	}
+	w.play(func() {
+		for _, n := range w.nodes {
+			n.start()
+		}
+		w.runFor(attackBegins)
+		elect()
+		w.adversary.cue(onStart)
+		if arena.outage {
+			w.sufferOutage(fate)
+		}
+		since := w.now
+		w.runFor(time.Duration(attack.Seconds) * time.Second)
+		outcome.Waits = w.wallets.measure(since, tenures)
+	})
+	outcome.Violation, outcome.conduct = w.violation, w.adversary.tally
+	return outcome
+}
+
+// drawCast numbers the honest members first and always alike, so an audience keeps its sense in another seed.
+func (arena Arena) drawCast(d dice) *cast {
+	c := &cast{interval: attackInterval, tellers: pick(d, 1, 2, tenure.DefaultTellers)}
+	signers := c.addMany(d, tenure.Signer, attackSigners)
+	c.addSet(signers, pick(d, []uint64{18, 18, 17, 17, 30}, []uint64{29, 21, 19, 1, 30}, []uint64{25, 15, 15, 15, 30}))
+	c.listed = c.addMany(d, tenure.Gateway, 1)
+	insiders := pick(d, arena.insiders...)
+	honest := c.addMany(d, tenure.Producer, 1+d.IntN(4-insiders))
+	hostile := c.addMany(d, tenure.Producer, arena.producers)
+	c.standing = shuffled(d, slices.Concat(honest, hostile[:insiders]))
+	if arena.helped {
+		c.listed = append(c.listed, c.add(d, tenure.Gateway))
+		hostile = append(hostile, signers[attackSigners-1], c.listed[1])
+	}
+	for _, m := range hostile {
+		c.liars |= m.alone()
+	}
+	return c
+}
+
+// holdElection mines a base block. An adversary that wins it outbids the honest for every other place too.
+func (w *world) holdElection(fate dice, lost bool) {
+	bidders := shuffled(fate, w.withRole(tenure.Producer))
+	behind := func(m *member) int {
+		if w.liars.has(m.id) == lost {
+			return 0
+		}
+		return 1
+	}
+	slices.SortStableFunc(bidders, func(a, b *member) int { return behind(a) - behind(b) })
+	trace := w.trace
+	w.trace = nil // the bids that mineOn draws are not the ones that count
+	b := w.mineOn(w.base.tip)
+	w.trace, b.ranking, w.base.tip = trace, w.rank(b.height, bidders), b
+	var names []string
+	for _, p := range b.ranking {
+		names = append(names, w.nameOf(p.Key))
+	}
+	w.log("base block %s ranks %v", b.turn, names)
+	w.announceBase()
+	w.adversary.cue(onBaseBlock)
+}
+
+// sufferOutage splits the honest nodes so that no block can be signed, for up to a minute. The
+// adversary's nodes reach both sides.
+func (w *world) sufferOutage(fate dice) {
+	w.runFor(fate.between(2*time.Second, 6*time.Second))
+	var producers group
+	for _, m := range w.withRole(tenure.Producer) {
+		producers |= m.alone()
+	}
+	side := pick(fate, producers, 0b0011|fate.some()&^0b1111, 0b0001|fate.some()&^0b1111)
+	one, other, kinds := side&^w.liars, ^side&^w.liars, pick(fate, allTraffic, allTraffic&^connections)
+	out, in := w.sever(cut{one, other, kinds}), w.sever(cut{other, one, kinds})
+	w.runFor(pick(fate, 5*time.Second, 20*time.Second, time.Minute) + fate.between(0, 4*time.Second))
+	out()
+	in()
+}

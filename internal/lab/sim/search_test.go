@@ -1,0 +1,53 @@
+package sim
+
+import (
+	"bytes"
+	"encoding/json"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestWalletsWaitAboutAnIntervalWhileTheAdversaryBehaves(t *testing.T) {
+	for seed := range uint64(8) {
+		outcome, err := Play(&Attack{Arena: "bidder", Seed: seed, Seconds: 60, Strategy: behaving()}, nil)
+		require.NoError(t, err)
+		require.Nil(t, outcome.Violation)
+		require.Positive(t, outcome.ownBlocks, "the adversary's producer made no block")
+		require.InDelta(t, attackInterval+time.Second, outcome.Longest, float64(time.Second), "seed %d", seed)
+	}
+}
+
+func TestASearchFindsWorseThanSilenceAndItsFindingReplaysExactly(t *testing.T) {
+	search := Search{Arena: "outsider", Goal: "wait", Seed: 1, Plays: 4 * generation, Seconds: 12, Workers: runtime.GOMAXPROCS(0)}
+	best, err := search.Run(t.Context())
+	require.NoError(t, err)
+	require.Nil(t, best.Violation)
+	silent, err := Play(&Attack{Arena: search.Arena, Seed: best.Attack.Seed, Seconds: search.Seconds}, nil)
+	require.NoError(t, err)
+	require.Greater(t, best.Longest, silent.Longest)
+
+	saved, err := json.Marshal(best.Attack)
+	require.NoError(t, err)
+	var attack Attack
+	require.NoError(t, json.Unmarshal(saved, &attack))
+	again, err := Play(&attack, new(bytes.Buffer))
+	require.NoError(t, err)
+	require.Equal(t, best.Outcome, again)
+}
+
+func TestTheP99IsThatOfTheWorstWindow(t *testing.T) {
+	const window = int(worstWindow / submitEvery)
+	waits := slices.Repeat([]time.Duration{time.Second}, 4*window)
+	for i := range window / 100 { // 1% of a window, and no more
+		waits[window+i] = 9 * time.Second
+	}
+	waits[3*window] = 8 * time.Second
+	require.Equal(t, time.Second, worstP99(waits))
+	waits[2*window-1] = 5 * time.Second
+	require.Equal(t, 5*time.Second, worstP99(waits))
+	require.Equal(t, 8*time.Second, reachedTwice(waits))
+}
