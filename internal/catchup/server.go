@@ -5,24 +5,22 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/finality"
-	"github.com/tallyport/quillway/internal/peer"
+	"github.com/tallyport/quillway/internal/peer/fair"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
 
 // Serving must leave a signer the cores, disk and bandwidth to vote. And a peer that is replaying
-// history must not delay one that a hand-off waits for, so each kind has a desk of its own.
+// history must not delay one that a hand-off waits for, so each kind has a queue of its own.
 const (
-	// recentBlocks below the tip are served at the prompt desk.
+	// recentBlocks below the tip are served from the prompt queue.
 	recentBlocks         = 4
 	promptSlots          = 2
 	promptBytesPerSecond = 256 << 20
@@ -41,7 +39,7 @@ func (s *Syncer) Serve(ctx context.Context, from ledger.Key, call []byte) ([]byt
 type server struct {
 	chain        *chain.Chain
 	judge        *finality.Judge
-	prompt, bulk *desk
+	prompt, bulk servingQueue
 	servedBytes  prometheus.Counter
 	// lastBlock is shared by the many signers that want the same block in a hand-off.
 	lastBlock atomic.Pointer[encodedBlock]
@@ -55,7 +53,8 @@ type encodedBlock struct {
 func newServer(c *chain.Chain, judge *finality.Judge, servedBytes prometheus.Counter) *server {
 	return &server{
 		chain: c, judge: judge, servedBytes: servedBytes,
-		prompt: newDesk(promptSlots, promptBytesPerSecond), bulk: newDesk(bulkSlots, bulkBytesPerSecond),
+		prompt: servingQueue{fair.NewQueue(promptSlots), promptBytesPerSecond},
+		bulk:   servingQueue{fair.NewQueue(bulkSlots), bulkBytesPerSecond},
 	}
 }
 
@@ -67,13 +66,27 @@ func (s *server) serve(ctx context.Context, from ledger.Key, call []byte) ([]byt
 	if r.kind < kindHeads || r.kind > kindPiece {
 		return nil, fmt.Errorf("requests of kind %#x are unknown here", r.kind)
 	}
-	desk, tip := s.prompt, s.chain.Tip().Height
-	if old := r.height > 0 && r.height < tip-min(tip, recentBlocks); old || r.kind == kindPiece {
-		desk = s.bulk
+	queue := s.prompt
+	if s.reachesBack(r) {
+		queue = s.bulk
 	}
-	reply, err := desk.attend(ctx, from, func() ([]byte, int) { return s.answer(r) })
+	reply, err := queue.serve(ctx, from, func() ([]byte, int) { return s.answer(r) })
 	s.servedBytes.Add(float64(len(reply)))
 	return reply, err
+}
+
+// reachesBack reports whether a request is for more than a hand-off can need.
+func (s *server) reachesBack(r request) bool {
+	lowest := r.height
+	switch {
+	case r.kind == kindPiece:
+		return true
+	case r.kind == kindOffers, r.kind == kindBlock && r.height == 0:
+		return false
+	case r.kind == kindTrace:
+		lowest = min(r.height, r.number)
+	}
+	return s.chain.Tip().Height > max(lowest, lowest+recentBlocks)
 }
 
 // answer returns the reply, and how many heads it took. Whatever cannot be read is lacking.
@@ -162,64 +175,18 @@ func (s *server) block(r request) []byte {
 	return bytes
 }
 
-// A desk serves a few requests at a time, at a bounded rate. Peers take turns: each may have only
-// as many requests in the common queue as there are slots, and keeps the rest in a queue of its own.
-type desk struct {
-	slots *semaphore.Weighted
-	count int64 // of slots
-	pace  *rate.Limiter
-
-	mu     sync.Mutex
-	queues map[ledger.Key]*peerQueue
+// A servingQueue answers a few requests at a time, at a bounded rate, and first those of the peer that
+// has cost least. The mesh lets only a few of all strangers' requests get this far at once.
+type servingQueue struct {
+	*fair.Queue
+	bytesPerSecond time.Duration
 }
 
-type peerQueue struct {
-	places   *semaphore.Weighted
-	requests int // the mesh bounds them
-}
-
-func newDesk(slots int64, bytesPerSecond rate.Limit) *desk {
-	return &desk{
-		slots: semaphore.NewWeighted(slots), count: slots,
-		pace: rate.NewLimiter(bytesPerSecond, burstBytes), queues: map[ledger.Key]*peerQueue{},
-	}
-}
-
-// burstBytes lets a full block or a few pieces through without delay.
-const burstBytes = peer.MaxReplyBytes / 4
-
-func (d *desk) attend(ctx context.Context, from ledger.Key, answer func() (reply []byte, heads int)) ([]byte, error) {
-	queue := d.join(from)
-	defer d.leave(from, queue)
-	for _, turn := range []*semaphore.Weighted{queue.places, d.slots} {
-		if err := turn.Acquire(ctx, 1); err != nil {
-			return nil, err
-		}
-		defer turn.Release(1)
-	}
-	reply, heads := answer()
-	for owed := len(reply) + chargePerAnswerBytes + heads*chargePerHeadBytes; owed > 0; owed -= burstBytes {
-		if err := d.pace.WaitN(ctx, min(owed, burstBytes)); err != nil {
-			return nil, err
-		}
-	}
-	return reply, nil
-}
-
-func (d *desk) join(key ledger.Key) *peerQueue {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.queues[key] == nil {
-		d.queues[key] = &peerQueue{places: semaphore.NewWeighted(d.count)}
-	}
-	d.queues[key].requests++
-	return d.queues[key]
-}
-
-func (d *desk) leave(key ledger.Key, queue *peerQueue) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if queue.requests--; queue.requests == 0 {
-		delete(d.queues, key)
-	}
+func (q servingQueue) serve(ctx context.Context, from ledger.Key, answer func() (reply []byte, heads int)) (reply []byte, err error) {
+	err = q.Do(ctx, fair.Party{Key: from}, func() time.Duration {
+		var heads int
+		reply, heads = answer()
+		return time.Duration(len(reply)+chargePerAnswerBytes+heads*chargePerHeadBytes) * time.Second / q.bytesPerSecond
+	})
+	return reply, err
 }

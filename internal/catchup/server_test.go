@@ -2,58 +2,40 @@ package catchup
 
 import (
 	"context"
-	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/time/rate"
 
 	"github.com/tallyport/quillway/internal/finality"
+	"github.com/tallyport/quillway/internal/peer/fair"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
 
 func TestAGreedyPeerCannotKeepAnotherWaiting(t *testing.T) {
-	d, greedy, modest := newDesk(1, rate.Inf), ledger.Key{1}, ledger.Key{2}
-	queued := func(key ledger.Key) int {
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		if d.queues[key] == nil {
-			return 0
+	synctest.Test(t, func(t *testing.T) {
+		q := servingQueue{fair.NewQueue(1), bulkBytesPerSecond}
+		var answers atomic.Int64
+		ask := func(key ledger.Key) {
+			_, _ = q.serve(t.Context(), key, func() ([]byte, int) { answers.Add(1); return nil, maxHeads })
 		}
-		return d.queues[key].requests
-	}
-	served, next := make(chan ledger.Key), make(chan struct{})
-	ask := func(key ledger.Key) {
-		_, _ = d.attend(t.Context(), key, func() ([]byte, int) { served <- key; <-next; return nil, 0 })
-	}
-	var askers sync.WaitGroup
-	const flood = 50
-	for range flood {
-		askers.Go(func() { ask(greedy) })
-	}
-	eventually(t, func() bool { return queued(greedy) == flood })
-	require.Equal(t, greedy, <-served)
-	askers.Go(func() { ask(modest) })
-	// An empty request is refused only when another is waiting.
-	eventually(t, func() bool { return !d.slots.TryAcquire(0) })
-
-	var order []ledger.Key
-	for range flood {
-		next <- struct{}{}
-		order = append(order, <-served)
-	}
-	close(next)
-	askers.Wait()
-	require.Equal(t, modest, order[0])
-	require.Empty(t, d.queues)
+		for range 50 {
+			go ask(ledger.Key{1})
+		}
+		synctest.Wait()
+		before := answers.Load()
+		ask(ledger.Key{2})
+		require.Equal(t, before+1, answers.Load())
+	})
 }
 
 func TestServingHistoryDoesNotDelayAHandOff(t *testing.T) {
 	w := newWorld(t, 2)
 	n := w.holder(w.honest.Grow(21), 20)
 	require.NoError(t, n.chain.Hold(w.honest.Blocks[21], nil))
-	require.True(t, n.server.bulk.slots.TryAcquire(bulkSlots))
+	n.server.bulk.Queue = fair.NewQueue(0) // as if every slot were taken
 
 	reply, err := n.respond(t.Context(), request{kind: kindBlock, hash: w.honest.Hash(21)})
 	require.NoError(t, err)
@@ -63,6 +45,8 @@ func TestServingHistoryDoesNotDelayAHandOff(t *testing.T) {
 	defer cancel()
 	_, err = n.respond(ctx, request{kind: kindBlock, height: 3, hash: w.honest.Hash(3)})
 	require.ErrorIs(t, err, context.DeadlineExceeded)
+	_, err = n.respond(ctx, request{kind: kindTrace, height: 20, hash: w.honest.Hash(20), number: 1})
+	require.ErrorIs(t, err, context.DeadlineExceeded, "history was served as if it were the tip")
 }
 
 func FuzzServe(f *testing.F) {

@@ -76,22 +76,24 @@ func (l *link) serve(request message) {
 		} else if !l.send(calls, message{kind: kindReply, call: request.call, body: reply}) {
 			l.refuse(request.call, errBusy)
 		}
-		if l.stranger.Load() {
-			l.mesh.shedStrangers()
+		if l.queues[calls].size() > MaxBulkFrameBytes {
+			l.mesh.shed()
 		}
 	})
 }
 
-func (l *link) answer(request []byte) ([]byte, error) {
+func (l *link) answer(request []byte) (reply []byte, err error) {
 	ctx, cancel := context.WithTimeout(l.ctx, serveLimit)
 	defer cancel()
-	if l.stranger.Load() {
-		if err := l.mesh.strangerCalls.Acquire(ctx, 1); err != nil {
-			return nil, errBusy
-		}
-		defer l.mesh.strangerCalls.Release(1)
+	work := func() int {
+		reply, err = l.mesh.handler.Serve(ctx, l.key, request)
+		return len(reply)
 	}
-	reply, err := l.mesh.handler.Serve(ctx, l.key, request)
+	if !l.stranger.Load() {
+		work()
+	} else if l.forStranger(ctx, calls, l.mesh.strangerCalls, work) != nil {
+		return nil, errBusy
+	}
 	if len(reply) > MaxReplyBytes {
 		return nil, errors.New("the reply is too large; ask for less")
 	}

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -29,8 +30,8 @@ type link struct {
 	ended chan struct{} // closed once the handler has heard Down
 
 	stranger   atomic.Bool
-	allowance  *rate.Limiter // what the peer may send while it is a stranger
-	delivering atomic.Bool   // the votes lane's reader is not listening, through no fault of the peer
+	allowances [laneCount]*rate.Limiter // what the peer may send while it is a member
+	delivering atomic.Bool              // the votes lane's reader is not listening, through no fault of the peer
 	pulse      *pulse
 	calls      callTable
 	serving    atomic.Int32
@@ -39,16 +40,16 @@ type link struct {
 func newLink(m *Mesh, key ledger.Key, theirs life, wires bundle, roundTrip time.Duration) *link {
 	l := &link{
 		mesh: m, key: key, life: theirs, wires: wires,
-		origin:    originOf(wires[Votes].RemoteAddr()),
-		born:      time.Now(),
-		ended:     make(chan struct{}),
-		allowance: rate.NewLimiter(strangerBytesPerSecond, strangerBurstBytes),
-		pulse:     newPulse(roundTrip),
-		calls:     newCallTable(),
+		origin: originOf(wires[Votes].RemoteAddr()),
+		born:   time.Now(),
+		ended:  make(chan struct{}),
+		pulse:  newPulse(roundTrip),
+		calls:  newCallTable(),
 	}
 	l.ctx, l.drop = context.WithCancelCause(m.ctx)
 	for lane := range laneCount {
 		l.queues[lane] = newQueue(maxQueuedBytes[lane])
+		l.allowances[lane] = rate.NewLimiter(memberBytesPerSecond[lane], memberBurstBytes)
 	}
 	return l
 }
@@ -128,42 +129,50 @@ func (l *link) read(lane Lane) error {
 }
 
 func (l *link) readMessage(lane Lane, m message, size int) (err error) {
-	trustedBytes := MaxBulkFrameBytes
-	if l.stranger.Load() {
+	stranger, trustedBytes := l.stranger.Load(), MaxBulkFrameBytes
+	if stranger {
 		trustedBytes = upFrontBytes
-		if err := l.allowance.WaitN(l.ctx, min(size+strangerMessageBytes, strangerBurstBytes)); err != nil {
-			return err
-		}
 	}
-	if m.kind == kindReply && !l.calls.awaits(m.call) {
-		_, err := io.CopyN(io.Discard, l.wires[lane], int64(size))
+	awaited := (m.kind == kindReply || m.kind == kindRefusal) && l.calls.awaits(m.call)
+	if m.kind == kindReply && !awaited {
+		_, err = io.CopyN(io.Discard, l.wires[lane], int64(size))
+	} else {
+		m.body, err = readBody(l.wires[lane], size, trustedBytes)
+	}
+	if err != nil {
 		return err
 	}
-	if m.body, err = readBody(l.wires[lane], size, trustedBytes); err != nil {
-		return err
+	if awaited {
+		l.calls.answer(m)
+		return nil
 	}
+	if lane == Votes && (stranger || m.kind == kindFrame) {
+		l.delivering.Store(true)
+		defer l.delivering.Store(false)
+	}
+	if !stranger {
+		return cmp.Or(l.handle(m), l.allowances[lane].WaitN(l.ctx, min(size+messageBytes, memberBurstBytes)))
+	}
+	gaveUp := l.forStranger(l.ctx, lane, l.mesh.strangerMessages[lane], func() int {
+		err = l.handle(m)
+		return size
+	})
+	return cmp.Or(gaveUp, err)
+}
+
+// handle takes a message that this node did not ask for.
+func (l *link) handle(m message) error {
 	switch m.kind {
 	case kindFrame:
-		return l.deliver(lane, m.body)
+		if len(m.body) == 0 {
+			return errors.New("the peer sent an empty frame")
+		}
+		l.mesh.handler.Receive(l.key, m.body)
 	case kindPing, kindPong:
 		return l.hearClocks(m)
 	case kindRequest:
 		l.serve(m)
-	case kindReply, kindRefusal:
-		l.calls.answer(m)
 	}
-	return nil
-}
-
-func (l *link) deliver(lane Lane, frame []byte) error {
-	if len(frame) == 0 {
-		return errors.New("the peer sent an empty frame")
-	}
-	if lane == Votes {
-		l.delivering.Store(true)
-		defer l.delivering.Store(false)
-	}
-	l.mesh.handler.Receive(l.key, frame)
 	return nil
 }
 

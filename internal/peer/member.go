@@ -10,6 +10,19 @@ import (
 	"golang.org/x/time/rate"
 )
 
+// What one member may have. A place in the ranking can be bought and a signer may lie, so members
+// too are held to several times what an honest one needs.
+const (
+	// A message counts as messageBytes besides its size.
+	messageBytes     = 8 << 10
+	memberBurstBytes = 32 << 20
+	// maxMemberReplyBytes is for all members together: the replies that they have not read.
+	maxMemberReplyBytes = 512 << 20
+)
+
+// memberBytesPerSecond is what a member may send on each lane, apart from replies.
+var memberBytesPerSecond = [laneCount]rate.Limit{Votes: 8 << 20, Bulk: 256 << 20, calls: 32 << 20}
+
 // A member is a peer that this node keeps a link to.
 type member struct {
 	Member

@@ -8,11 +8,11 @@ import (
 	"log/slog"
 	"maps"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
+	"github.com/tallyport/quillway/internal/peer/fair"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -33,8 +33,9 @@ type Mesh struct {
 	stop    context.CancelFunc
 	workers sync.WaitGroup
 
-	door          *door
-	strangerCalls *semaphore.Weighted
+	door             *door
+	strangerMessages [laneCount]*fair.Queue
+	strangerCalls    *fair.Queue
 
 	mu      sync.RWMutex
 	links   map[ledger.Key]*link // a dropped link stays until the handler has heard Down
@@ -57,9 +58,12 @@ func Listen(config Config, handler Handler) (*Mesh, error) {
 		log:           cmp.Or(config.Log, slog.New(slog.DiscardHandler)),
 		metrics:       newMetrics(config.Metrics),
 		door:          newDoor(),
-		strangerCalls: semaphore.NewWeighted(maxStrangerCalls),
+		strangerCalls: fair.NewQueue(maxStrangerCalls),
 		links:         map[ledger.Key]*link{},
 		shunned:       map[ledger.Key]time.Time{},
+	}
+	for lane := range laneCount {
+		m.strangerMessages[lane] = fair.NewQueue(1)
 	}
 	if m.sockets == nil {
 		m.sockets = TCP{}
@@ -144,9 +148,18 @@ func (m *Mesh) Want(members []Member) {
 // Connected implements Network.
 func (m *Mesh) Connected() []ledger.Key {
 	links := m.liveLinks()
-	keys := make([]ledger.Key, len(links))
-	for i, l := range links {
-		keys[i] = l.key
+	keys := make([]ledger.Key, 0, len(links))
+	var strangers []*link
+	for _, l := range links {
+		if l.stranger.Load() {
+			strangers = append(strangers, l)
+		} else {
+			keys = append(keys, l.key)
+		}
+	}
+	slices.SortFunc(strangers, func(a, b *link) int { return a.born.Compare(b.born) })
+	for _, l := range strangers {
+		keys = append(keys, l.key)
 	}
 	return keys
 }

@@ -6,9 +6,10 @@ import (
 )
 
 type metrics struct {
-	links         prometheus.Gauge
-	lost, refused prometheus.Counter
-	lanes         [laneCount]struct{ sentBytes, receivedBytes, dropped prometheus.Counter }
+	links           prometheus.Gauge
+	lost, refused   prometheus.Counter
+	strangerSeconds prometheus.Counter
+	lanes           [laneCount]struct{ sentBytes, receivedBytes, dropped prometheus.Counter }
 }
 
 func newMetrics(registry prometheus.Registerer) *metrics {
@@ -20,6 +21,8 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		links:   factory.NewGauge(prometheus.GaugeOpts{Name: "quillway_peer_links", Help: "Peers connected."}),
 		lost:    counter("quillway_peer_links_lost_total", "Links that went down.", nil),
 		refused: counter("quillway_peer_refused_total", "Accepted connections that did not become part of a link.", nil),
+
+		strangerSeconds: counter("quillway_peer_stranger_seconds_total", "Time spent on the frames and calls of peers that the chain does not name.", nil),
 	}
 	for lane := range laneCount {
 		labels := prometheus.Labels{"lane": lane.String()}

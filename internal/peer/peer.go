@@ -6,7 +6,8 @@
 // together. A frame is lost only if its queue is full or the link goes down.
 //
 // Members, the nodes named by Want, are dialled and always have room. Anyone else is a stranger,
-// and all strangers together get a bounded share of slots, memory and processor time.
+// and all strangers together get a bounded share of slots, memory and processor time. They are
+// charged for as long as the Handler takes, so it must do a stranger's work before it returns.
 package peer
 
 import (
@@ -65,7 +66,7 @@ type Network interface {
 	Call(ctx context.Context, to ledger.Key, request []byte) ([]byte, error)
 	// Want replaces the set of members. A former member keeps its link, as a stranger.
 	Want(members []Member)
-	// Connected lists the peers that have a link, strangers included, in no order.
+	// Connected lists the peers that have a link: the members, and then the strangers, oldest first.
 	Connected() []ledger.Key
 	// RoundTrip is the least of the link's recent round trips, or 0 if there is no link.
 	RoundTrip(ledger.Key) time.Duration

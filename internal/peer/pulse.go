@@ -142,6 +142,6 @@ func (m *Mesh) keepBeating() {
 		for _, l := range links {
 			l.beat(min(1+len(links)/routinePings, maxRoutineBeats))
 		}
-		m.shedStrangers()
+		m.shed()
 	}
 }

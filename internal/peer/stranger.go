@@ -1,29 +1,48 @@
 package peer
 
 import (
+	"context"
 	"errors"
 	"net"
 	"net/netip"
+	"time"
 
+	"github.com/tallyport/quillway/internal/peer/fair"
 	"github.com/tallyport/quillway/ledger"
 )
 
-// What strangers may have. Members are held to none of it.
+// What all strangers together may have. Members are held to none of it.
 const (
-	maxStrangers = 256
-	// strangerBytesPerSecond, for each, is about three times what a gateway forwards at 50,000
-	// transfers a second. A message costs strangerMessageBytes besides its size.
-	strangerBytesPerSecond = 32 << 20
-	strangerBurstBytes     = 2 * MaxBulkFrameBytes
-	strangerMessageBytes   = 4 << 10
-	// maxStrangerCalls and maxStrangerQueuedBytes are for all strangers together.
-	maxStrangerCalls       = 8
+	maxStrangers           = 256
 	maxStrangerQueuedBytes = 256 << 20
+	maxStrangerCalls       = 2
+
+	// A message is charged for the time that its handler takes, and for these besides.
+	timePerMessage = 20 * time.Microsecond
+	timePerByte    = 4 * time.Nanosecond
+	// maxCharged keeps a pause of this node from being taken for a stranger's work.
+	maxCharged = 500 * time.Millisecond
 )
+
+// strangersShare is the part of one core that strangers get on each lane: one in so many. That is
+// also at most 125 MB a second of frames, and 62 MB of replies.
+var strangersShare = [laneCount]time.Duration{Votes: 8, Bulk: 2, calls: 4}
+
+// forStranger does the work that a stranger's message causes, in its turn among all strangers. Since
+// the work is timed, no kind of message can be dearer than it looks. It returns the bytes it moved.
+func (l *link) forStranger(ctx context.Context, lane Lane, queue *fair.Queue, work func() (bytes int)) error {
+	return queue.Do(ctx, fair.Party{Origin: l.origin, Key: l.key}, func() time.Duration {
+		began := time.Now()
+		bytes := work()
+		took := min(time.Since(began), maxCharged) + timePerMessage + time.Duration(bytes)*timePerByte
+		l.mesh.metrics.strangerSeconds.Add(took.Seconds())
+		return took * strangersShare[lane]
+	})
+}
 
 var (
 	errCrowded = errors.New("no room for another stranger")
-	errHoarder = errors.New("strangers have too much queued, and this one the most")
+	errHoarder = errors.New("peers have too much queued, and this one the most")
 )
 
 // originOf is the block of addresses that one party can be assumed to control.
@@ -61,24 +80,35 @@ func (m *Mesh) roomForStranger(key ledger.Key, origin netip.Prefix) (displaced *
 	return displaced, displaced != nil
 }
 
-// shedStrangers drops the strangers that are furthest behind in reading, until the rest fit.
-func (m *Mesh) shedStrangers() {
+// shed drops the peers that are furthest behind in reading, until the rest fit. Of members, only
+// replies count: they ask for those, and the rest is bounded by what this node chooses to send.
+func (m *Mesh) shed() {
+	strangers, members := map[*link]int{}, map[*link]int{}
+	for _, l := range m.liveLinks() {
+		if l.stranger.Load() {
+			strangers[l] = l.queuedBytes()
+		} else {
+			members[l] = l.queues[calls].size()
+		}
+	}
+	shedLargest(strangers, maxStrangerQueuedBytes)
+	shedLargest(members, maxMemberReplyBytes)
+}
+
+func shedLargest(queuedBytes map[*link]int, maxBytes int) {
 	for {
-		var worst *link
-		var totalBytes, worstBytes int
-		for _, l := range m.liveLinks() {
-			if !l.stranger.Load() {
-				continue
-			}
-			queued := l.queuedBytes()
+		var largest *link
+		var totalBytes int
+		for l, queued := range queuedBytes {
 			totalBytes += queued
-			if queued > worstBytes {
-				worst, worstBytes = l, queued
+			if queued > queuedBytes[largest] {
+				largest = l
 			}
 		}
-		if totalBytes <= maxStrangerQueuedBytes {
+		if totalBytes <= maxBytes {
 			return
 		}
-		worst.drop(errHoarder)
+		largest.drop(errHoarder)
+		delete(queuedBytes, largest)
 	}
 }

@@ -3,11 +3,13 @@ package peer
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"io"
 	"net"
 	"net/netip"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/iotest"
 	"time"
@@ -101,7 +103,7 @@ func TestStrangersThatDoNotReadTheirRepliesAreShed(t *testing.T) {
 		l.queues[calls].push(message{body: reply})
 	}
 	links[0].queues[calls].push(message{body: reply[:1<<20]})
-	m.shedStrangers()
+	m.shed()
 
 	var totalBytes int
 	for _, l := range m.liveLinks() {
@@ -154,4 +156,76 @@ func FuzzMessage(f *testing.F) {
 			require.Equal(t, raw[:headerBytes+size], append(m.appendHeader(nil), m.body...))
 		}
 	})
+}
+
+// hog starts strangers that each keep as many calls open as they may.
+func hog(t *testing.T, victim *node, strangers int) {
+	for i := range strangers {
+		n := start(t, 100+i, dialOnly)
+		n.Want([]Member{victim.member()})
+		awaitLink(n, victim)
+		for range maxCalls {
+			go func() {
+				for t.Context().Err() == nil {
+					_, _ = n.Call(t.Context(), victim.key, []byte("dear"))
+				}
+			}()
+		}
+	}
+}
+
+func TestStrangersWithDearCallsDoNotKeepAnotherWaiting(t *testing.T) {
+	t.Parallel()
+	var dear atomic.Int64
+	signer := start(t, 1, func(n *node, _ *Config) {
+		n.serve = func(_ context.Context, request []byte) ([]byte, error) {
+			if string(request) == "dear" {
+				dear.Add(1)
+				time.Sleep(20 * time.Millisecond)
+			}
+			return binary.BigEndian.AppendUint64(nil, uint64(dear.Load())), nil
+		}
+	})
+	const hogs = 8
+	began := time.Now()
+	hog(t, signer, hogs)
+	gateway := start(t, 2, dialOnly)
+	gateway.Want([]Member{signer.member()})
+	awaitLink(gateway, signer)
+	signer.await("every hog to be served", func() bool { return dear.Load() > 2*hogs })
+
+	before := dear.Load()
+	reply, err := gateway.Call(t.Context(), signer.key, []byte("cheap"))
+	require.NoError(t, err)
+	require.Less(t, int64(binary.BigEndian.Uint64(reply))-before, int64(hogs*maxCalls/2), "it waited for its turn in one line")
+	require.Less(t, time.Duration(dear.Load())*20*time.Millisecond, time.Since(began)/strangersShare[calls]+time.Second/4)
+}
+
+func TestStrangersTogetherGetABoundedShareOfTimeWhateverTheySend(t *testing.T) {
+	t.Parallel()
+	const each = 5 * time.Millisecond
+	signer := start(t, 1, func(n *node, _ *Config) { n.inspect = func([]byte) { time.Sleep(each) } })
+	began := time.Now()
+	for i := range 4 {
+		n := start(t, 100+i, dialOnly)
+		n.Want([]Member{signer.member()})
+		awaitLink(n, signer)
+		for range 100 {
+			n.Send(signer.key, Votes, []byte("dear"))
+		}
+	}
+	const frames = 40
+	signer.await("some frames", func() bool { return len(signer.frames) >= frames })
+	require.Greater(t, time.Since(began), frames*each*strangersShare[Votes]/2)
+}
+
+func TestMembersThatDoNotReadTheirRepliesAreShed(t *testing.T) {
+	m, links := crowd(t, netip.Prefix{})
+	reply := make([]byte, MaxReplyBytes)
+	for _, l := range links[:20] {
+		l.stranger.Store(false)
+		l.queues[calls].push(message{body: reply})
+	}
+	m.shed()
+	require.Len(t, m.liveLinks(), maxStrangers-20+maxMemberReplyBytes/(MaxReplyBytes+slotBytes))
 }
