@@ -35,7 +35,7 @@ func (l letter) open() tenure.Event {
 // a peer that floods slows only its own connection.
 type inbox struct {
 	local     chan tenure.Event // from this node's own parts
-	members   chan letter       // from signers and ranked producers
+	members   chan letter       // from signers, producers and listed gateways
 	strangers chan tenure.Event // from anyone else; mostly read when the others are empty
 	looks     int               // calls of urgent, which only the loop makes
 
@@ -48,7 +48,7 @@ func newInbox() inbox {
 	return inbox{
 		local:     make(chan tenure.Event, 256),
 		members:   make(chan letter, 1024),
-		strangers: make(chan tenure.Event, 16),
+		strangers: make(chan tenure.Event),
 		opened:    opened,
 		closed:    closed,
 		open:      sync.OnceFunc(func() { close(opened) }),
@@ -64,7 +64,10 @@ func (in *inbox) postLink(event tenure.Event) { enqueue(in, in.members, letter{e
 // postMessage takes the sender's places, or nil for a stranger.
 func (in *inbox) postMessage(message tenure.Received, sender places) {
 	if sender == nil {
+		// The network charges a stranger for as long as this takes. The tick is taken only once the
+		// rules have dealt with the message.
 		enqueue(in, in.strangers, tenure.Event(message))
+		enqueue(in, in.strangers, tenure.Event(tenure.Tick{}))
 		return
 	}
 	enqueue(in, sender, struct{}{})
@@ -95,8 +98,13 @@ func (in *inbox) ready() bool {
 
 // urgent returns the event that should come next, or nil if at most strangers are waiting.
 func (in *inbox) urgent() tenure.Event {
-	if in.looks++; in.looks%strangersShare == 0 && len(in.strangers) > 0 {
-		return <-in.strangers
+	in.looks++
+	if in.looks%strangersShare == 0 {
+		select {
+		case event := <-in.strangers:
+			return event
+		default:
+		}
 	}
 	select {
 	case event := <-in.local:

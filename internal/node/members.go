@@ -18,7 +18,8 @@ func (n *Node) producers() ledger.Ranking {
 	return producers
 }
 
-// wantMembers keeps the node connected to every signer and ranked producer.
+// wantMembers keeps the node connected to every signer and to the ranked and standing producers, and
+// keeps room for the listed gateways. Only gateways dial those, since a gateway need not listen.
 func (n *Node) wantMembers() {
 	n.wanting.Lock()
 	defer n.wanting.Unlock()
@@ -36,12 +37,46 @@ func (n *Node) wantMembers() {
 	for _, known := range n.config.Peers {
 		add(known.Key, known.Address)
 	}
-	for _, signer := range n.chain.Tip().Signers.Signers {
+	tip := n.chain.Tip()
+	for _, signer := range tip.Signers.Signers {
 		add(signer.Key, signer.Address)
+	}
+	for _, producer := range tip.Settings.Standing {
+		add(producer.Key, producer.Address)
+	}
+	for _, gateway := range tip.Settings.Gateways {
+		if n.config.Role != Gateway {
+			gateway.Address = ""
+		}
+		add(gateway.Key, gateway.Address)
 	}
 	for _, producer := range n.producers() {
 		add(producer.Key, producer.Address)
 	}
 	n.members.Store(&keys)
 	n.network.Want(members)
+}
+
+func (n *Node) isMember(key ledger.Key) bool { return (*n.members.Load())[key] != nil }
+
+// maxStrangersInTree bounds the strangers to which a producer has each chunk relayed. The others
+// fetch whole blocks, out of the strangers' share.
+const maxStrangersInTree = 32
+
+// relayNetwork is the network as the relay sees it.
+type relayNetwork struct {
+	peer.Network
+	node *Node
+}
+
+// Connected leaves out all but the strangers of longest standing.
+func (r relayNetwork) Connected() []ledger.Key {
+	strangers := 0
+	return slices.DeleteFunc(r.Network.Connected(), func(key ledger.Key) bool {
+		if r.node.isMember(key) {
+			return false
+		}
+		strangers++
+		return strangers > maxStrangersInTree
+	})
 }

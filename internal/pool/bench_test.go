@@ -56,8 +56,8 @@ func BenchmarkPool(b *testing.B) {
 				d.Reserve(benchTransfers)
 				b.StartTimer()
 				for batch := range slices.Chunk(transfers, maxBatchTransfers) {
-					fresh, _ := p.sift([]message{{transfers: batch}})
-					p.add(fresh)
+					fresh, _ := p.sift(ledger.Key{'g'}, []message{{transfers: batch}})
+					p.add(ledger.Key{'g'}, fresh)
 				}
 				taken := p.Take(d, ample, ample)
 				b.StopTimer()
@@ -79,7 +79,7 @@ func BenchmarkHandOff(b *testing.B) {
 	for i := range uint64(benchTransfers) {
 		e := newEntry(unsigned(ledger.IdleAccount(i+1), ledger.Key{}, 1, 0, 0))
 		e.id = e.transfer().ID(genesis.ChainID())
-		require.NoError(b, o.admit(e, moment{}))
+		require.NoError(b, o.admit(e, Client{}, moment{}))
 	}
 	held := heapBytes() - before
 	for turn := (ledger.Turn{}); b.Loop(); turn.Attempt++ {

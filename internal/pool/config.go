@@ -25,9 +25,14 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-// DefaultMaxTransfers is up to 700 MB when full: 100 s of one gateway in five, or 20 s of the
-// whole network's load, at 50,000 transfers a second. What a Pool cannot hold waits in the Outboxes.
-const DefaultMaxTransfers = 1 << 20
+const (
+	// DefaultMaxTransfers, for a Pool, is up to 800 MB when full: 20 s of the whole network's load at
+	// 50,000 transfers a second. What a Pool cannot hold waits in the Outboxes.
+	DefaultMaxTransfers = 1 << 20
+	// DefaultOutboxTransfers is up to 400 MB: all that wallets send in an outage of 90 s at 5,000 a
+	// second. They try every gateway, so each must have room for it all.
+	DefaultOutboxTransfers = 1 << 19
+)
 
 // Ledger is the signed chain. It may be ahead of the blocks that Committed has been given, but
 // never behind them.
@@ -48,7 +53,7 @@ type Config struct {
 	Genesis      *ledger.Genesis
 	Ledger       Ledger
 	Network      Network
-	MaxTransfers int                   // 0 means DefaultMaxTransfers
+	MaxTransfers int                   // 0 means the default
 	Log          *slog.Logger          // may be nil
 	Metrics      prometheus.Registerer // may be nil
 }

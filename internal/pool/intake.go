@@ -24,7 +24,7 @@ type peerQueue struct {
 	charge  int
 }
 
-// An intake holds unchecked batches, and hands them out peer by peer in turn.
+// An intake holds listed gateways' unchecked batches, and hands them out peer by peer in turn.
 type intake struct {
 	ready chan struct{} // holds a token while there may be work
 

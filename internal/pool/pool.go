@@ -2,6 +2,7 @@ package pool
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"runtime"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/tallyport/quillway/internal/accounts"
 	"github.com/tallyport/quillway/internal/peer"
+	"github.com/tallyport/quillway/internal/peer/fair"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -26,23 +28,35 @@ type Draft interface {
 // A Pool holds a producer's waiting transfers. It accepts them whether or not the producer leads,
 // since gateways may hear of a new turn first. It is safe for concurrent use.
 //
+// Listed gateways come first and share equally: in the checking of signatures, the room here, and
+// the room in a block. Everyone else together gets a bounded part of each.
+//
 // Taking a transfer does not remove it or mark it: the draft's nonces say what has been taken, and
 // only a signed block removes anything.
 type Pool struct {
-	config  Config
-	intake  *intake
-	metrics poolMetrics
+	config         Config
+	intake         *intake     // of listed gateways' batches
+	unlistedChecks *fair.Queue // of all others
+	metrics        poolMetrics
 
-	mu     sync.Mutex
-	book   *book
-	line   list[sender]                     // those who may have something for the draft, served in turn
-	urged  map[ledger.Key][]ledger.Transfer // by signer
-	urgers turnstile
+	mu       sync.Mutex
+	book     *book
+	listed   map[ledger.Key]*holder // of every gateway that has been listed and has sent something
+	unlisted *holder
+	turns    list[holder]
+	urged    map[ledger.Key][]ledger.Transfer // by signer
+	urgers   turnstile
+
+	draft      Draft // that Take was last given
+	takenBytes int   // into it
 }
 
-// NewPool returns an empty pool. It checks batches only while Run runs.
+// NewPool returns an empty pool. It checks listed gateways' batches only while Run runs.
 func NewPool(config Config) *Pool {
-	p := &Pool{config: config.withDefaults(), intake: newIntake(), urged: map[ledger.Key][]ledger.Transfer{}}
+	p := &Pool{
+		config: config.withDefaults(), intake: newIntake(), unlistedChecks: fair.NewQueue(1),
+		listed: map[ledger.Key]*holder{}, unlisted: newSource(false), urged: map[ledger.Key][]ledger.Transfer{},
+	}
 	p.book = newBook(p.config, p)
 	p.metrics = newPoolMetrics(config.Metrics, &p.mu, p.book)
 	return p
@@ -68,19 +82,33 @@ func checkWorkers() int { return min(max(runtime.GOMAXPROCS(0)-1, 1), 16) }
 // Receive takes a frame from a gateway or a signer, and owns it.
 func (p *Pool) Receive(from ledger.Key, frame []byte) {
 	switch m, ok := decode(frame); {
-	case ok && m.kind == kindBatch:
+	case ok && m.kind == kindBatch && p.config.Ledger.Tip().Settings.Gateways.Has(from):
 		p.intake.put(from, m)
+	case ok && m.kind == kindBatch:
+		p.admitUnlisted(from, m)
 	case ok && m.kind == kindUrge:
 		p.heed(from, m.transfers)
 	}
 }
 
+// admitUnlisted holds up the peer's link, and so needs no queue. Such batches get half a core, whether
+// they come from strangers, from signers or from whoever has bought a place in the ranking.
+func (p *Pool) admitUnlisted(from ledger.Key, batch message) {
+	ctx, cancel := context.WithTimeout(context.Background(), ackWait) // after which it is sent again anyway
+	defer cancel()
+	_ = p.unlistedChecks.Do(ctx, fair.Party{Key: from}, func() time.Duration {
+		began := time.Now()
+		p.admit(from, []message{batch})
+		return 2 * min(time.Since(began), ackWait/4)
+	})
+}
+
 func (p *Pool) admit(from ledger.Key, batches []message) {
-	fresh, full := p.sift(batches)
+	fresh, full := p.sift(from, batches)
 	if !p.allSigned(from, fresh) {
 		return
 	}
-	full = !p.add(fresh) || full
+	full = !p.add(from, fresh) || full
 	for _, batch := range batches {
 		p.config.Network.Send(from, peer.Bulk, message{kind: kindAck, serial: batch.serial, full: full}.encode())
 	}
@@ -88,16 +116,19 @@ func (p *Pool) admit(from ledger.Key, batches []message) {
 
 // sift returns the transfers that are worth a signature check. That leaves out all that a gateway
 // sends again needlessly, and a forged copy of anything held.
-func (p *Pool) sift(batches []message) (fresh []ledger.Transfer, full bool) {
+func (p *Pool) sift(peer ledger.Key, batches []message) (fresh []ledger.Transfer, full bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	noRoom := p.book.count >= p.book.capacity && p.book.stranded.length == 0
+	from := p.sourceOf(peer)
+	noRoom := p.book.count >= p.book.capacity && p.book.stranded.length == 0 || !p.hasShare(from) && from.stranded.length == 0
 	for _, batch := range batches {
 		fresh = slices.Grow(fresh, len(batch.transfers))
 		for _, t := range batch.transfers {
-			account, height := p.config.Ledger.Account(t.From())
-			switch {
-			case !p.usable(t, account, height) || p.book.find(t) != nil:
+			if p.holdsEnough(p.book.senders[t.From()], t, from) {
+				continue
+			}
+			switch account, height := p.config.Ledger.Account(t.From()); {
+			case !p.usable(t, account, height):
 			case noRoom:
 				full = true
 			default:
@@ -106,6 +137,33 @@ func (p *Pool) sift(batches []message) (fresh []ledger.Transfer, full bool) {
 		}
 	}
 	return fresh, full
+}
+
+// holdsEnough reports whether a sender, who may be nil, has t here already or can have no more rivals to it.
+func (p *Pool) holdsEnough(s *sender, t ledger.Transfer, from *holder) bool {
+	if s == nil {
+		return false
+	}
+	if e := s.find(t); e != nil {
+		p.vouch(e, from)
+		return true
+	}
+	rivals := s.at(t.Nonce())
+	if len(rivals) < maxRivals {
+		return false
+	}
+	// A listed gateway's is needless only beside another's that can execute whenever it can. Otherwise a
+	// sender could fill its nonce with rivals that cannot, and have the producer blamed.
+	priced := func(e *entry) bool { return checkPrice(p.config.Ledger, p.book.settings, e.transfer()) == nil }
+	if from.listed {
+		return slices.ContainsFunc(rivals, func(e *entry) bool { return e.holder.listed && e.transfer().Cost() <= t.Cost() && priced(e) })
+	}
+	return !slices.ContainsFunc(rivals, func(e *entry) bool { return e.transfer().Fee() < p.book.settings.MinFee })
+}
+
+// hasShare does not count stranded entries against a listed gateway, since they make way.
+func (p *Pool) hasShare(from *holder) bool {
+	return from.hasShare(from.count, p.book.count-p.book.stranded.length, p.book.capacity, len(p.config.Ledger.Tip().Settings.Gateways))
 }
 
 // usable is more lenient than a gateway, which may be some blocks ahead of this producer. What
@@ -126,21 +184,52 @@ func (p *Pool) allSigned(from ledger.Key, transfers []ledger.Transfer) bool {
 }
 
 // add reports whether there was room for them all.
-func (p *Pool) add(transfers []ledger.Transfer) (room bool) {
+func (p *Pool) add(peer ledger.Key, transfers []ledger.Transfer) (room bool) {
 	entries := make([]*entry, len(transfers))
 	for i, t := range transfers {
 		entries[i] = newEntry(t)
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	now, room := p.book.now(), true
+	now, from, room := p.book.now(), p.sourceOf(peer), true
 	for i, t := range transfers {
 		s, height := p.book.sender(t.From(), now)
-		if p.usable(t, s.account, height) && s.find(t) == nil && p.book.makeRoomAt(s, t.Nonce()) {
-			room = p.book.add(s, entries[i], now) && room
+		if p.usable(t, s.account, height) && !p.holdsEnough(s, t, from) {
+			entries[i].holder = from
+			room = p.addEntry(s, entries[i], now) && room
 		}
 	}
 	return room
+}
+
+func (p *Pool) addEntry(s *sender, e *entry, now moment) bool {
+	from := e.holder
+	if !p.hasShare(from) && !p.book.evict(from.stranded.front()) {
+		return false
+	}
+	if !p.book.makeRoomAt(s, e.nonce) {
+		p.book.remove(slices.MaxFunc(s.at(e.nonce), byWorth), fateEvicted)
+		p.book.refresh(s, now)
+	}
+	if from.listed {
+		s.listedBy = from
+	}
+	if !p.book.add(s, e, now) {
+		return false
+	}
+	from.append(e)
+	return true
+}
+
+// byWorth orders rivals: listed gateways' first, and then the cheapest, which is the likeliest to execute.
+func byWorth(a, b *entry) int {
+	if a.holder.listed == b.holder.listed {
+		return cmp.Compare(a.transfer().Cost(), b.transfer().Cost())
+	}
+	if a.holder.listed {
+		return -1
+	}
+	return 1
 }
 
 // heed keeps what a signer urges, in place of what it urged before. A Watchlist blames a producer
@@ -166,89 +255,6 @@ func (p *Pool) heed(signer ledger.Key, transfers []ledger.Transfer) {
 	}
 }
 
-// Take applies waiting transfers to d and returns them: first what signers have urged, then one
-// from each sender in turn. Each draft must follow on from the one before; after abandoning a
-// draft, or finding it stale, call Rewind.
-func (p *Pool) Take(d Draft, maxTransfers, maxBytes int) []ledger.Transfer {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	h := haul{pool: p, draft: d, maxTransfers: maxTransfers, bytesLeft: maxBytes}
-	h.taken = make([]ledger.Transfer, 0, max(0, min(maxTransfers, p.line.length)))
-	for signer, transfers := range p.urged {
-		for ; len(transfers) > 0; transfers = transfers[1:] {
-			if !h.fits(transfers[0]) {
-				p.urged[signer] = transfers
-				return h.taken
-			}
-			if h.apply(transfers[0]) {
-				p.wake(transfers[0].From())
-			}
-		}
-		delete(p.urged, signer)
-	}
-	for p.line.length > 0 && len(h.taken) < maxTransfers && h.serve(p.line.front()) {
-	}
-	return h.taken
-}
-
-// A haul is one call of Take.
-type haul struct {
-	pool         *Pool
-	draft        Draft
-	maxTransfers int
-	bytesLeft    int
-	taken        []ledger.Transfer
-}
-
-func (h *haul) fits(t ledger.Transfer) bool {
-	return len(h.taken) < h.maxTransfers && len(t) <= h.bytesLeft
-}
-
-func (h *haul) apply(t ledger.Transfer) bool {
-	if h.draft.Apply(t) != nil {
-		return false
-	}
-	h.taken, h.bytesLeft = append(h.taken, t), h.bytesLeft-len(t)
-	h.pool.wake(t.To())
-	return true
-}
-
-// serve takes s's next transfer, and reports whether there was room to try. A sender with nothing
-// more to offer leaves the line until something happens to it, so junk costs Take one look.
-func (h *haul) serve(s *sender) (room bool) {
-	more := false
-	for _, e := range s.at(h.draft.Account(s.key).Nonce) {
-		if !h.fits(e.transfer()) {
-			return false
-		}
-		if h.apply(e.transfer()) {
-			more = s.entries[len(s.entries)-1].nonce > e.nonce
-			break
-		}
-	}
-	if h.pool.line.remove(&s.line); more {
-		h.pool.line.pushBack(&s.line, s)
-	}
-	return true
-}
-
-func (p *Pool) wake(key ledger.Key) {
-	if s := p.book.senders[key]; s != nil {
-		p.line.pushBack(&s.line, s)
-	}
-}
-
-// Rewind makes every transfer that was taken, but is in no signed block, wait again at the front.
-func (p *Pool) Rewind() {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for _, s := range p.book.senders {
-		if s.hasRun() {
-			p.line.pushFront(&s.line, s)
-		}
-	}
-}
-
 // Committed takes each new signed block, in order. Heights may jump.
 func (p *Pool) Committed(block *ledger.Block) {
 	p.mu.Lock()
@@ -263,13 +269,13 @@ func (p *Pool) Len() int {
 	return p.book.count
 }
 
-func (p *Pool) removed(*entry, fate) {}
+func (p *Pool) removed(e *entry, _ fate) { e.holder.forget(e) }
 
 func (p *Pool) changed(s *sender) {
 	if len(s.entries) == 0 {
-		p.line.remove(&s.line)
+		s.leaveLine()
 	} else {
-		p.line.pushBack(&s.line, s)
+		p.wake(s)
 	}
 }
 

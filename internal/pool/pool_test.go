@@ -61,7 +61,9 @@ func TestJunkMakesRoomForWhatCanExecute(t *testing.T) {
 		r.inject(0, payments(0, 1, 100)...)
 		r.inject(0, payments(funded, 0, 100)...)
 		require.Equal(r, 20, r.pool.Len())
-		r.inject(1, payments(1, 0, 40)...)
+		r.inject(1, payments(1, 0, 35)...) // the rest of the room is for other gateways
+		r.submit(0, payments(1, 35, 5)...)
+		r.settle()
 		r.inject(0, payments(0, 200, 100)...)
 		require.Equal(r, payments(1, 0, 40), r.block())
 	})
@@ -133,7 +135,9 @@ func TestTakeLeavesNothingThatCouldExecute(t *testing.T) {
 			unheard = nil
 		}
 		t.Repeat(map[string]func(*rapid.T){
-			"add":  func(t *rapid.T) { p.add(rapid.SliceOfN(rapid.Custom(drawTransfer), 1, 6).Draw(t, "batch")) },
+			"add": func(t *rapid.T) {
+				p.add(ledger.Key{'s', rapid.ByteMax(listed).Draw(t, "peer")}, rapid.SliceOfN(rapid.Custom(drawTransfer), 1, 6).Draw(t, "batch"))
+			},
 			"take": func(t *rapid.T) { taken = append(taken, p.Take(draft, rapid.IntRange(0, 3).Draw(t, "most"), ample)...) },
 			"hear": hear,
 			"sign the draft": func(t *rapid.T) {
@@ -168,6 +172,7 @@ func TestTakeLeavesNothingThatCouldExecute(t *testing.T) {
 }
 
 func checkBook(t require.TestingT, b *book) {
+	held := map[*holder][2]int{}
 	count, stranded, expiring := 0, 0, 0
 	for _, s := range b.senders {
 		require.NotEmpty(t, s.entries)
@@ -182,6 +187,11 @@ func checkBook(t require.TestingT, b *book) {
 			if count++; e.stranded.linked() {
 				stranded++
 			}
+			tally := held[e.holder]
+			if tally[0]++; e.stranded.linked() {
+				tally[1]++
+			}
+			held[e.holder] = tally
 			if e.transfer().ValidUntil() != 0 {
 				expiring++
 				require.Same(t, e, b.expiring[e.expiryAt])
@@ -190,6 +200,9 @@ func checkBook(t require.TestingT, b *book) {
 	}
 	require.Equal(t, []int{count, stranded, expiring}, []int{b.count, b.stranded.length, len(b.expiring)})
 	require.LessOrEqual(t, count, b.capacity)
+	for h, tally := range held {
+		require.Equal(t, tally, [2]int{h.count, h.stranded.length})
+	}
 }
 
 func FuzzReceive(f *testing.F) {

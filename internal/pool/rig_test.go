@@ -65,6 +65,9 @@ type testLedger struct {
 	settings *atomic.Pointer[ledger.Settings]
 }
 
+// listed is how many of the peers that inject are listed, besides the two gateways.
+const listed = 2
+
 func newLedger(t require.TestingT, g *ledger.Genesis) testLedger {
 	state, err := accounts.Derive(funded, ledger.DevOpening{Keyed: funded, Balance: balance})
 	require.NoError(t, err)
@@ -73,7 +76,9 @@ func newLedger(t require.TestingT, g *ledger.Genesis) testLedger {
 
 func ledgerOn(state *accounts.State, g *ledger.Genesis) testLedger {
 	l := testLedger{state, g, new(atomic.Pointer[ledger.Settings])}
-	l.settings.Store(&g.Settings)
+	settings := g.Settings
+	settings.Gateways = ledger.Members{{Key: ledger.Key{'g', 0}}, {Key: ledger.Key{'g', 1}}, {Key: ledger.Key{'s', 0}}, {Key: ledger.Key{'s', 1}}}
+	l.settings.Store(&settings)
 	return l
 }
 
@@ -215,7 +220,7 @@ func (r *rig) refusal(t ledger.Transfer) error {
 	return r.gateways[0].Submit(r.Context(), []ledger.Transfer{t})[0]
 }
 
-// inject hands the producer a batch from a stranger.
+// inject hands the producer a batch from a peer, which is a listed gateway if its number is below listed.
 func (r *rig) inject(stranger byte, transfers ...ledger.Transfer) {
 	r.pool.Receive(ledger.Key{'s', stranger}, message{kind: kindBatch, transfers: transfers}.encode())
 	synctest.Wait()

@@ -84,7 +84,11 @@ func newNetwork(tb testing.TB, s shape) *network {
 	for i := range s.signers + s.followers + 1 {
 		n := &node{net: w, private: ledgertest.Key(fmt.Sprint(i)), region: i % len(roundTripMS), delivered: map[Stream][][]byte{}}
 		n.key = ledger.KeyOf(n.private)
-		n.Relay = New(Config{Key: n.private, Network: n, MaxStreamBytes: func() int { return testStreamBytes }, Deliver: func(id Stream, index uint32, payload []byte) {
+		isMember := func(key ledger.Key) bool {
+			_, signer := w.signers.Index(key)
+			return signer || key == w.producer.key
+		}
+		n.Relay = New(Config{Key: n.private, Network: n, IsMember: isMember, MaxStreamBytes: func() int { return testStreamBytes }, Deliver: func(id Stream, index uint32, payload []byte) {
 			w.mu.Lock()
 			defer w.mu.Unlock()
 			if int(index) != len(n.delivered[id]) {

@@ -79,7 +79,9 @@ func (r *Relay) admit(from ledger.Key, id Stream, frame []byte) (*stream, view) 
 	case v.passed(id):
 		return nil, v
 	case !v.wants(id):
-		r.early.add(arrival{from: from, stream: id, frame: frame, at: now})
+		if r.config.IsMember(from) { // strangers could outnumber them, and have no chunk to give
+			r.early.add(arrival{from: from, stream: id, frame: frame, at: now})
+		}
 		return nil, v
 	case v.producer == r.self, from != v.producer && !v.isSigner(from), now.Before(r.ignored[from]):
 		return nil, v

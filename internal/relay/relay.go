@@ -33,6 +33,8 @@ type Config struct {
 	ChainID ledger.Hash
 	Key     ed25519.PrivateKey
 	Network peer.Network
+	// IsMember tells the peers that the chain names from strangers. If it is nil, all are members.
+	IsMember func(ledger.Key) bool
 	// Deliver is given each chunk of a stream once, in order, unless this node published it. It runs
 	// on Run's goroutine, may call the Relay, and must neither block for long nor change the payload.
 	// A call may still come just after Follow has left its stream behind.
@@ -50,7 +52,7 @@ type Relay struct {
 	log       *slog.Logger
 	metrics   *metrics
 	wake      chan struct{}
-	followers *rate.Limiter // repairs for all who are not signers, in bytes
+	followers *rate.Limiter // repairs for all strangers, in bytes
 
 	mu       sync.Mutex
 	view     view
@@ -84,6 +86,9 @@ func (v view) isSigner(key ledger.Key) bool {
 
 // New returns a Relay that follows no turn yet.
 func New(config Config) *Relay {
+	if config.IsMember == nil {
+		config.IsMember = func(ledger.Key) bool { return true }
+	}
 	return &Relay{
 		config:    config,
 		self:      ledger.KeyOf(config.Key),
@@ -156,7 +161,7 @@ func (r *Relay) stream(id Stream) *stream {
 		return nil
 	}
 	if r.streams[id.Height] == nil {
-		r.streams[id.Height] = &stream{id: id, chunks: map[uint32]*held{}}
+		r.streams[id.Height] = &stream{id: id, chunks: map[uint32]*held{}, repairedBytesFor: map[ledger.Key]int{}}
 	}
 	return r.streams[id.Height]
 }

@@ -187,6 +187,20 @@ func TestAFloodOfEarlyFramesPushesOutOnlyItsOwn(t *testing.T) {
 	require.Zero(t, room.bytes)
 }
 
+func TestNobodyCanSpendASignersRepairsAtTheProducer(t *testing.T) {
+	scene(t, 7, func(t *testing.T, w *network) {
+		w.requireHonestHave(t, firstStream, w.publish(firstStream, 4, 1000, 0))
+		spent := func(asker *node, indexes ...index) int {
+			before := w.producer.sentBytes
+			w.producer.Receive(asker.key, codec.Encode(&ask{stream: firstStream, indexes: indexes}))
+			return w.producer.sentBytes - before
+		}
+		require.Zero(t, spent(w.nodes[8], 0, 1, 2, 3), "a stranger")
+		require.NotZero(t, spent(w.nodes[0], 0, 1, 2, 3))
+		require.NotZero(t, spent(w.nodes[1], 2))
+	})
+}
+
 func TestAskingOverAndOverGainsNothing(t *testing.T) {
 	scene(t, 7, func(t *testing.T, w *network) {
 		w.requireHonestHave(t, firstStream, w.publish(firstStream, 1, MaxChunkBytes, 0))

@@ -20,6 +20,8 @@ const (
 	nearEnough = 5 * time.Millisecond
 
 	followerRepairBytesPerSecond = 32 << 20
+	// assuredRepairBytes is how much of a stream each member can always get from its producer.
+	assuredRepairBytes = 100 << 10
 )
 
 // A search is the hunt for the chunks that a stream lacked when it began. It asks one peer at a time.
@@ -116,20 +118,22 @@ func (r *Relay) answer(to ledger.Key, a ask) {
 	}
 }
 
-// affords keeps asks from being a way to use up a node's bandwidth. A signer gets each chunk once,
-// followers share a rate, and the producer spends on repairs no more than one copy of the stream.
+// affords keeps asks from being a way to use up a node's bandwidth, or another's share of it. A member
+// gets each chunk once, and strangers share a rate. The producer repairs only for members: one copy of
+// the stream in all, and then a few chunks for each, since one liar can ask for that whole copy.
 func (r *Relay) affords(s *stream, h *held, to ledger.Key) bool {
-	if r.view.producer == r.self && s.repairedBytes+len(h.frame) > s.payloadBytes+len(s.chunks)*chunkOverheadBytes {
+	producing := r.view.producer == r.self
+	if !r.view.isSigner(to) && !r.config.IsMember(to) {
+		return !producing && r.followers.AllowN(time.Now(), len(h.frame))
+	}
+	spent := producing && s.repairedBytes+len(h.frame) > s.payloadBytes+len(s.chunks)*chunkOverheadBytes
+	if h.repaired[to] || spent && s.repairedBytesFor[to]+len(h.frame) > assuredRepairBytes {
 		return false
 	}
-	signer, ok := r.view.signers.Index(to)
-	if !ok {
-		return r.followers.AllowN(time.Now(), len(h.frame))
-	}
 	if h.repaired == nil {
-		h.repaired = ledger.NewBitmap(ledger.MaxSigners)
+		h.repaired = map[ledger.Key]bool{}
 	}
-	again := h.repaired.Has(signer)
-	h.repaired.Set(signer)
-	return !again
+	h.repaired[to] = true
+	s.repairedBytesFor[to] += len(h.frame)
+	return true
 }

@@ -19,8 +19,9 @@ type stream struct {
 	// one is.
 	checking sync.Mutex
 
-	search        search
-	repairedBytes int // sent in answer to asks
+	search           search
+	repairedBytes    int                // sent in answer to asks
+	repairedBytesFor map[ledger.Key]int // each member
 }
 
 // A held chunk has a good signature. The first to come for an index stays, even if the producer
@@ -28,7 +29,7 @@ type stream struct {
 type held struct {
 	frame     []byte // with no route
 	forwarded bool
-	repaired  ledger.Bitmap // signers that have asked for it and been sent it
+	repaired  map[ledger.Key]bool // members that have asked for it and been sent it
 }
 
 // keep returns nil if the chunk does not fit.

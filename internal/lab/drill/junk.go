@@ -68,7 +68,7 @@ func (r *Run) counter(gateway, series string) float64 {
 	return value
 }
 
-// The flood is a quarter more than a gateway keeps of transfers that wait for a
+// The flood is over twice what a gateway keeps of transfers that wait for a
 // nonce. If it takes long, the gateway drops the oldest instead of refusing.
 const (
 	floodNonces  = pool.MaxNonceAhead - 1

@@ -1,0 +1,69 @@
+package drill
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyport/quillway/internal/lab/intruder"
+)
+
+func init() {
+	register(&Drill{
+		Name: "intruders", About: "Strangers, and then a listed gateway, try to use up the nodes' links, checks and history",
+		Script: intruders, Tune: func(config *Config) { config.Network.Gateways = 3 },
+	})
+}
+
+func intruders(r *Run) {
+	r.Prove(r.Network.Gateways > 2, "one gateway turns hostile and one restarts; give --gateways 3")
+	r.Scene("strangers", Unnoticed, func() { r.withstand(intruder.Target{Genesis: r.Net.Genesis}, everyAttack...) })
+	r.Scene("a gateway restarts among strangers", GatewayLost, func() {
+		stop := r.intrude(intruder.Target{Genesis: r.Net.Genesis}, intruder.History)
+		kill := r.Inject("kill nodes=gateway-0")
+		r.AwaitBlocks(3)
+		r.Restart(kill)
+		r.Await("the gateway to be at the tip", r.atTip(r.Status().Height))
+		r.Must(stop())
+	})
+
+	hostile := r.Net.Manifest().Nodes[len(r.Net.Manifest().Nodes)-1]
+	keys, err := hostile.Keys()
+	r.Must(err)
+	kill := r.Inject("kill nodes=%s", hostile.Name)
+	r.AwaitBlocks(2)
+	for i, attack := range everyAttack[:3] { // a key has one link, so they cannot go on together
+		r.Scene(fmt.Sprintf("a listed gateway, attack %d", i+1), Unnoticed, func() {
+			r.withstand(intruder.Target{Genesis: r.Net.Genesis, Member: keys.Node}, attack)
+		})
+	}
+	r.Restart(kill)
+}
+
+var everyAttack = []intruder.Attack{intruder.JunkBatches, intruder.History, intruder.ForgedFrames, intruder.Crowd}
+
+// withstand lets attacks go on for the window, and for some blocks at least.
+func (r *Run) withstand(target intruder.Target, attacks ...intruder.Attack) {
+	const least = 3 * time.Second
+	stop, began := r.intrude(target, attacks...), time.Now()
+	r.AwaitBlocks(5)
+	r.SleepUntil(began.Add(max(r.Window, least)))
+	r.Must(stop())
+}
+
+// intrude starts attacks on the nodes' peer addresses. The function that it returns ends them.
+func (r *Run) intrude(target intruder.Target, attacks ...intruder.Attack) (stop func() error) {
+	ctx, cancel := context.WithCancel(r.ctx)
+	var running errgroup.Group
+	for _, attack := range attacks {
+		running.Go(func() error { return attack(ctx, target) })
+	}
+	stop = func() error {
+		cancel()
+		return running.Wait()
+	}
+	r.closers = append(r.closers, stop)
+	return stop
+}

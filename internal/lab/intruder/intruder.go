@@ -1,0 +1,133 @@
+// Package intruder attacks a devnet's nodes at their peer addresses, as anyone on the internet could,
+// or with the key of a member. It signs nothing false for the chain: it only tries to use up what
+// honest nodes need.
+package intruder
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyport/quillway/internal/peer"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// origins is how many loopback addresses the strangers come from. Honest nodes use none of them.
+const origins = 4
+
+// A Target is the network to attack.
+type Target struct {
+	Genesis *ledger.Genesis
+	// Member, if it is set, is the only key used: a listed gateway's, a producer's or a signer's.
+	Member ed25519.PrivateKey
+}
+
+// An Attack goes on until ctx ends. It returns an error if the nodes never showed that they heard it.
+type Attack func(context.Context, Target) error
+
+func (t Target) producers() (victims []peer.Member) {
+	for _, p := range t.Genesis.Ranking {
+		victims = append(victims, peer.Member(p))
+	}
+	return victims
+}
+
+// everyone is the producers, the listed gateways and the first few signers.
+func (t Target) everyone() []peer.Member {
+	const maxSigners = 8
+	victims, signers := t.producers(), t.Genesis.Signers.Signers
+	for _, s := range signers[:min(len(signers), maxSigners)] {
+		victims = append(victims, peer.Member{Key: s.Key, Address: s.Address})
+	}
+	for _, g := range t.Genesis.Settings.Gateways {
+		victims = append(victims, peer.Member{Key: g.Key, Address: g.Address})
+	}
+	return victims
+}
+
+// A puppet is one key of an attack, with its links.
+type puppet struct {
+	*peer.Mesh
+	opened  chan struct{} // closed once Mesh is set
+	heard   *atomic.Int64
+	receive func(p *puppet, from ledger.Key, frame []byte)
+}
+
+func (*puppet) Up(ledger.Key)   {}
+func (*puppet) Down(ledger.Key) {}
+
+func (p *puppet) Receive(from ledger.Key, frame []byte) {
+	<-p.opened
+	p.receive(p, from, frame)
+}
+
+// Serve leaves whoever asks a puppet for something waiting.
+func (*puppet) Serve(ctx context.Context, _ ledger.Key, _ []byte) ([]byte, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+// A plan is what each of an attack's puppets does.
+type plan struct {
+	keys    int
+	victims []peer.Member
+	receive func(p *puppet, from ledger.Key, frame []byte)
+	// pester, if it is set, is called again and again for each victim.
+	pester func(ctx context.Context, p *puppet, victim ledger.Key)
+}
+
+func (t Target) play(ctx context.Context, plan plan) error {
+	if t.Member != nil {
+		plan.keys = 1
+	}
+	var heard atomic.Int64
+	var pests sync.WaitGroup
+	for i := range plan.keys {
+		key := t.Member
+		if key == nil {
+			_, key, _ = ed25519.GenerateKey(nil) // it never fails
+		}
+		p := &puppet{opened: make(chan struct{}), heard: &heard, receive: plan.receive}
+		mesh, err := peer.Listen(peer.Config{ChainID: t.Genesis.ChainID(), Key: key, Sockets: origin(i % origins)}, p)
+		if err != nil {
+			return err
+		}
+		defer mesh.Close()
+		p.Mesh = mesh
+		close(p.opened)
+		mesh.Want(plan.victims)
+		for _, victim := range plan.victims {
+			pests.Go(func() {
+				for plan.pester != nil && ctx.Err() == nil {
+					plan.pester(ctx, p, victim.Key)
+				}
+			})
+		}
+	}
+	<-ctx.Done()
+	pests.Wait()
+	if heard.Load() == 0 {
+		return errors.New("no node answered the attack")
+	}
+	return nil
+}
+
+// An origin is sockets that dial from a loopback address of their own, and only to loopback.
+type origin int
+
+func (o origin) Dial(ctx context.Context, address string) (net.Conn, error) {
+	to, err := netip.ParseAddrPort(address)
+	if err != nil || !to.Addr().IsLoopback() {
+		return nil, fmt.Errorf("%s is not on this machine", address)
+	}
+	dialer := net.Dialer{Timeout: 5 * time.Second, LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 66, 0, byte(1+o))}}
+	return dialer.DialContext(ctx, "tcp", address)
+}
+
+func (origin) Listen(string) (net.Listener, error) { return nil, errors.ErrUnsupported }

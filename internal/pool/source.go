@@ -1,0 +1,108 @@
+package pool
+
+import "github.com/tallyport/quillway/ledger"
+
+// A source is where a Pool's entries came from: one listed gateway, or everyone else together.
+type source struct {
+	listed   bool
+	arrivals list[entry]  // oldest first
+	oldest   *link[entry] // the drafts have had their chance at all before it
+	senders  list[sender] // those who may have something for the draft, served in turn
+	turn     link[holder] // among the listed gateways that have such senders
+
+	takenBytes int  // into the present draft
+	byAge      bool // its last turn went to its oldest entry
+}
+
+func newSource(listed bool) *holder { return &holder{weight: 1, source: &source{listed: listed}} }
+
+func (s *source) append(e *entry) {
+	s.arrivals.pushBack(&e.arrived, e)
+	if s.oldest == nil {
+		s.oldest = &e.arrived
+	}
+}
+
+func (s *source) forget(e *entry) {
+	if s.oldest == &e.arrived {
+		s.oldest = e.arrived.next
+	}
+	s.arrivals.remove(&e.arrived)
+}
+
+// hasShare says whether a source that has some of a pool, or of a block, may have more. Unlisted
+// peers get a quarter at most, unless the network lists nobody.
+func (s *source) hasShare(own, used, capacity, listedGateways int) bool {
+	switch {
+	case listedGateways == 0:
+		return true
+	case s.listed:
+		return !crowded(used, capacity) || own < capacity/listedGateways
+	default:
+		return !crowded(used, capacity) && own < capacity/4
+	}
+}
+
+// sourceOf needs p.mu.
+func (p *Pool) sourceOf(peer ledger.Key) *holder {
+	if !p.config.Ledger.Tip().Settings.Gateways.Has(peer) {
+		return p.unlisted
+	}
+	if p.listed[peer] == nil {
+		p.listed[peer] = newSource(true)
+	}
+	return p.listed[peer]
+}
+
+// vouch makes an entry that an unlisted peer brought first a listed gateway's, which would
+// otherwise see it wait and blame the producer.
+func (p *Pool) vouch(e *entry, from *holder) {
+	if !from.listed || e.holder.listed {
+		return
+	}
+	e.holder.forget(e)
+	p.book.reassign(e, from)
+	from.append(e)
+	e.sender.listedBy = from
+	p.wake(e.sender)
+}
+
+// wake gives a sender a place in a line. It may be the wrong line, which its turn puts right.
+func (p *Pool) wake(s *sender) {
+	switch {
+	case s == nil || s.queuedAt != nil && (s.queuedAt.listed || s.listedBy == nil):
+	case s.listedBy != nil:
+		p.queue(s, s.listedBy)
+	default:
+		p.queue(s, p.unlisted)
+	}
+}
+
+// queue puts a sender at the back of a source's line.
+func (p *Pool) queue(s *sender, at *holder) {
+	s.leaveLine()
+	s.queuedAt = at
+	at.senders.pushBack(&s.line, s)
+	if at.listed {
+		p.turns.pushBack(&at.turn, at)
+	}
+}
+
+func (s *sender) leaveLine() {
+	if s.queuedAt != nil {
+		s.queuedAt.senders.remove(&s.line)
+		s.queuedAt = nil
+	}
+}
+
+// rewind puts the senders of a source at the front of its line, in the order that they came.
+func (h *holder) rewind() {
+	h.oldest = h.arrivals.first
+	for k := h.arrivals.last; k != nil; k = k.previous {
+		if s := k.owner.sender; s.hasRun() {
+			s.leaveLine()
+			s.queuedAt = h
+			h.senders.pushFront(&s.line, s)
+		}
+	}
+}
