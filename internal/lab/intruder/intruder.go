@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/tallyport/quillway/internal/peer"
+	"github.com/tallyport/quillway/internal/wait"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -88,7 +89,8 @@ func (t Target) play(ctx context.Context, plan plan) error {
 	}
 	var heard atomic.Int64
 	var pests sync.WaitGroup
-	for i := range plan.keys {
+	// One key after another, or their handshakes would hold up a load that runs in this process.
+	for i := 0; i < plan.keys && wait.For(ctx, 10*time.Millisecond); i++ {
 		key := t.Member
 		if key == nil {
 			_, key, _ = ed25519.GenerateKey(nil) // it never fails
