@@ -41,8 +41,11 @@ const (
 type Config struct {
 	// Gateways are URLs, tried in order. Name those of more than one operator.
 	Gateways []string
-	// Genesis is all that the client trusts.
+	// Genesis is all that the client needs to trust in order to prove a transfer confirmed.
 	Genesis *ledger.Genesis
+	// Base is what proves one anchored or final: the user's own BaseNode, or ledger.Checkpoints.
+	// Without it no status rises above Confirmed.
+	Base ledger.BaseChain
 	// Token is what Client.Token last gave, if reads must not go back across a restart.
 	Token string
 	// Patience is how long one gateway gets to answer, and how long to confirm a transfer, before
@@ -110,6 +113,9 @@ func FetchGenesis(ctx context.Context, gateways []string, chainID ledger.Hash) (
 	}
 	return genesis, nil
 }
+
+// Config returns what the client was made with.
+func (c *Client) Config() Config { return c.config }
 
 // Genesis returns the network's genesis.
 func (c *Client) Genesis() *ledger.Genesis { return c.config.Genesis }

@@ -142,7 +142,7 @@ func (r *Receipt) Next() Cursor { return Cursor{r.Height, r.Proof.Position + 1} 
 // proven balance above the sum of the credits.
 func (c *Client) Incoming(ctx context.Context, account ledger.Key, from Cursor, wait Status) iter.Seq2[*Receipt, error] {
 	return func(yield func(*Receipt, error) bool) {
-		err := wait.checkGoal()
+		err := c.checkGoal(wait)
 		for lies := 0; err == nil; lies++ {
 			if err = c.credit(ctx, account, &from, wait, yield); errors.Is(err, errInvented) {
 				c.moveOn(ctx, time.Now(), lies)

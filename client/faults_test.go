@@ -145,6 +145,7 @@ func TestReceiptsFollowAChangeOfSigners(t *testing.T) {
 	}
 	final := must(wallet.Send(r.ctx, payment, client.Options{Wait: client.Final}))
 	proven := must(must(ledger.ParseReceipt(final.Receipt.Proof.Bytes())).Verify(r.Genesis))
+	require.NoError(t, proven.CheckBase(r.ctx, r.honest.Config().Base))
 	require.Equal(t, api.Final, proven.Status())
 	require.EqualValues(t, 1, proven.Signers.Epoch)
 	require.Zero(t, must(r.honest.Receipt(r.ctx, before.ID, client.Final)).Signers.Epoch)

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/tallyport/quillway/client/api"
@@ -30,13 +29,6 @@ var ladder = []Status{Confirmed, Anchored, Final}
 // Reached reports whether a transfer with this status is paid, and at least as settled as goal.
 func (s Status) Reached(goal Status) bool {
 	return slices.Index(ladder, s) >= max(slices.Index(ladder, goal), 0)
-}
-
-func (s Status) checkGoal() error {
-	if s != "" && !slices.Contains(ladder, s) {
-		return fmt.Errorf("cannot wait for %q: only for confirmed, anchored or final", s)
-	}
-	return nil
 }
 
 // An Outcome is what has become of a transfer.

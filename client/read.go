@@ -77,7 +77,7 @@ type Receipt struct {
 // Receipt returns a checked receipt once the transfer has the status wait. If wait is empty it does
 // not wait, and for a transfer that is not confirmed its error satisfies IsNotFound.
 func (c *Client) Receipt(ctx context.Context, id ledger.Hash, wait Status) (*Receipt, error) {
-	if err := wait.checkGoal(); err != nil {
+	if err := c.checkGoal(wait); err != nil {
 		return nil, err
 	}
 	for misses := 0; ; misses++ {
@@ -104,7 +104,10 @@ func (c *Client) receipt(ctx context.Context, id ledger.Hash, wait Status, payin
 		if receipt.Proven, err = c.verifier.Receipt(receipt.Proof); err == nil && receipt.ID != id {
 			return errors.New("its receipt is for another transfer")
 		}
-		return err
+		if err != nil {
+			return err
+		}
+		return c.checkBase(ctx, receipt, wait)
 	})
 	if err != nil {
 		return nil, err

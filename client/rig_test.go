@@ -50,7 +50,7 @@ func (r *rig) connectPatiently(gateways ...string) *client.Client {
 }
 
 func (r *rig) connectWith(patience time.Duration, gateways ...string) *client.Client {
-	c, err := client.New(client.Config{Gateways: gateways, Genesis: r.Genesis, Patience: patience})
+	c, err := client.New(client.Config{Gateways: gateways, Genesis: r.Genesis, Base: client.BaseNode{URL: r.Manifest().Base}, Patience: patience})
 	require.NoError(r, err)
 	return c
 }

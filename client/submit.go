@@ -19,7 +19,7 @@ import (
 //
 // An error means that this call sent nothing. A timeout is not an error: it leaves outcomes Pending.
 func (c *Client) Submit(ctx context.Context, transfers []ledger.Transfer, options Options) ([]Outcome, error) {
-	if err := options.Wait.checkGoal(); err != nil {
+	if err := c.checkGoal(options.Wait); err != nil {
 		return nil, err
 	}
 	for i, t := range transfers {

@@ -46,7 +46,27 @@ func makeVectors(t *testing.T) (v vectors) {
 		{"0000000000000009-", "0000000000000001-a", "0000000000000009-a"},
 	}
 	v.Proofs = slices.Concat(c.trueReceipts(), c.falseReceipts(), c.balanceProofs())
+	posting := ledger.NewPosting(v.ChainID, ledger.DevKey(0), c.blocks[1].Anchor(), 7)
+	for _, transaction := range append(ledgertest.Carriers(posting.Anchor.Op()), ledgertest.Carrier(posting.Op(), nil)) {
+		v.Carriers = append(v.Carriers, carrierVector{transaction, readings(transaction)})
+	}
 	return v
+}
+
+func readings(transaction []byte) ledger.Hash {
+	all := sha256.New()
+	for i := range 256 * len(transaction) {
+		changed := bytes.Clone(transaction)
+		changed[i/256] = byte(i)
+		op, _ := ledger.CarriedOp(changed)
+		read := []byte{0}
+		a, err := ledger.ParseAnchor(op)
+		if err == nil {
+			read = slices.Concat(a.Hash[:], a.Certificate.Signers, a.Certificate.Signature[:])
+		}
+		all.Write(read)
+	}
+	return ledger.Hash(all.Sum(nil))
 }
 
 func badAddresses(t *testing.T) []string {
@@ -164,7 +184,11 @@ func (c *paperChain) receipt(position int, height, anchored uint64, depth int) *
 
 // bury puts an anchor last of three in a base block, where its path pairs it with itself.
 func (c *paperChain) bury(s *ledger.Settlement, anchor ledger.Anchor, depth int, bits uint32) {
-	s.Transaction, s.Position = slices.Concat([]byte("inputs"), anchor.Op(), []byte("change")), 2
+	c.buryTransaction(s, ledgertest.Carrier(anchor.Op(), nil), depth, bits)
+}
+
+func (c *paperChain) buryTransaction(s *ledger.Settlement, transaction []byte, depth int, bits uint32) {
+	s.Transaction, s.Position = transaction, 2
 	root, path := ledger.BaseMerkle([]ledger.Hash{{1}, {2}, ledger.BaseHash(s.Transaction)}, 2)
 	s.Path, s.BaseHeaders, s.BaseTip = path, nil, c.genesis.Base.Header.Hash()
 	for range depth {
@@ -182,8 +206,11 @@ func (c *paperChain) certify(epoch int, header ledger.Header, signers ...int) le
 
 func (c *paperChain) trueReceipts() (proofs []proofVector) {
 	add := func(name string, r *ledger.Receipt, f facts) {
-		f.Height, f.ID, f.BlockHash, f.BaseWork = r.Header.Height, r.Transfer.ID(c.genesis.ChainID()), r.Header.Hash(), 2*f.Depth
+		f.Height, f.ID, f.BlockHash = r.Header.Height, r.Transfer.ID(c.genesis.ChainID()), r.Header.Hash()
 		proofs = append(proofs, proofVector{Name: name, Proof: r.Bytes(), Proves: &f})
+		if f.Depth > 0 {
+			proofs[len(proofs)-1].Trusted = r.Settlement.BaseHeaders[f.Depth-1].Hash()
+		}
 	}
 	barely := c.receipt(0, 1, 1, 0)
 	barely.Certificate = c.certify(0, barely.Header, 0, 1, 3)
@@ -193,6 +220,13 @@ func (c *paperChain) trueReceipts() (proofs []proofVector) {
 	add("in a switch block", c.receipt(1, 5, 5, 0), facts{Status: "confirmed", Epoch: 1, Weight: 3})
 	add("after two switches", c.receipt(1, 6, 6, 0), facts{Status: "confirmed", Epoch: 2, Weight: 45})
 	add("final, with a switch before its anchor", c.receipt(3, 3, 7, 6), facts{Status: "final", Epoch: 1, Weight: 3, Depth: 6})
+
+	add("six base headers that nobody vouches for", c.receipt(2, 1, 1, 6), facts{Status: "confirmed", Weight: 100})
+	add("six base headers, of which two are trusted", c.receipt(2, 1, 1, 6), facts{Status: "anchored", Weight: 100, Depth: 2})
+	posting := ledger.NewPosting(c.genesis.ChainID(), ledger.DevKey(0), c.blocks[1].Anchor(), 7)
+	decoyed := c.receipt(2, 1, 1, 1)
+	c.buryTransaction(decoyed.Settlement, ledgertest.Carriers(posting.Op())[2], 1, 0x2100ffff)
+	add("a signed posting among decoys, after difficulty has fallen", decoyed, facts{Status: "anchored", Weight: 100, Depth: 1})
 
 	// Retired keys can fool a verifier that has not heard of their retirement, and no other.
 	retired := c.receipt(0, 6, 6, 0)
@@ -243,12 +277,9 @@ func (c *paperChain) falseReceipts() (proofs []proofVector) {
 	add("the position has bits to spare", first(), func(_ R, s S) { s.Position = 6 })
 	add("a base header is used twice", first(), func(_ R, s S) { s.BaseHeaders[1], s.BaseTip = s.BaseHeaders[0], s.BaseHeaders[0].Hash() })
 	add("there is no base header", first(), func(_ R, s S) { s.BaseHeaders = nil })
-	add("the base blocks are too easy", first(), func(_ R, s S) { c.bury(s, c.blocks[1].Anchor(), 2, 0x2100ffff) })
-	add("a base block has no work", first(), func(_ R, s S) {
-		for nonce := uint32(0); s.BaseHeaders[1].CheckWork(bits) == nil; nonce++ {
-			s.BaseHeaders[1].SetNonce(nonce)
-		}
-		s.BaseTip = s.BaseHeaders[1].Hash()
+	add("the anchor is where no node reads it", first(), func(_ R, s S) {
+		op, _ := ledger.CarriedOp(s.Transaction)
+		c.buryTransaction(s, ledgertest.SecondOutput(op), 2, bits)
 	})
 	add("the anchor is of an earlier block", second(), func(_ R, s S) {
 		s.Anchored, s.HistoryPath = nil, nil

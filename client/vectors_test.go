@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"bytes"
+	"context"
 	"encoding/hex"
 	"encoding/json"
 	"flag"
@@ -28,6 +29,15 @@ type vectors struct {
 	Transfers    []transferVector `json:"transfers"`
 	Tokens       [][3]string      `json:"tokens"` // two tokens, and the one to keep
 	Proofs       []proofVector    `json:"proofs"`
+	Carriers     []carrierVector  `json:"carriers"`
+}
+
+// A carrierVector holds every client to the nodes' reading of all base transactions near this one.
+type carrierVector struct {
+	Transaction hexBytes `json:"transaction"`
+	// Readings is the SHA-256 of what is read as each byte in turn takes each value: the hash, the
+	// bitmap and the signature of an anchor, or else one zero byte.
+	Readings ledger.Hash `json:"readings"`
 }
 
 type keyVector struct {
@@ -61,11 +71,12 @@ type transferVector struct {
 
 // A proofVector is a receipt, or else a balance proof for Account.
 type proofVector struct {
-	Name    string     `json:"name"`
-	After   string     `json:"after,omitempty"` // the name of a proof that the same verifier is shown first
-	Account ledger.Key `json:"account,omitzero"`
-	Proof   hexBytes   `json:"proof"`
-	Proves  *facts     `json:"proves"` // null if it must fail
+	Name    string      `json:"name"`
+	After   string      `json:"after,omitempty"` // the name of a proof that the same verifier is shown first
+	Account ledger.Key  `json:"account,omitzero"`
+	Trusted ledger.Hash `json:"trusted,omitzero"` // the one base block that the verifier trusts
+	Proof   hexBytes    `json:"proof"`
+	Proves  *facts      `json:"proves"` // null if it must fail
 }
 
 type facts struct {
@@ -76,7 +87,6 @@ type facts struct {
 	Epoch     uint64      `json:"epoch,omitempty"`
 	Weight    uint64      `json:"weight,omitempty"`
 	Depth     uint64      `json:"depth,omitempty"`
-	BaseWork  uint64      `json:"base_work,omitempty"`
 	Balance   uint64      `json:"balance,string,omitempty"`
 	Nonce     uint64      `json:"nonce,omitempty"`
 }
@@ -111,9 +121,13 @@ func (p proofVector) check(verifier *ledger.Verifier) *facts {
 	if err != nil {
 		return nil
 	}
+	trusted := ledger.Checkpoints{p.Trusted: true}
+	if r.CheckBase(context.Background(), trusted) != nil {
+		return nil
+	}
 	return &facts{
 		Height: r.Height, ID: r.ID, BlockHash: r.BlockHash, Status: r.Status(),
-		Epoch: r.Signers.Epoch, Weight: r.Weight, Depth: r.Depth, BaseWork: r.BaseWork.Big().Uint64(),
+		Epoch: r.Signers.Epoch, Weight: r.Weight, Depth: r.Depth,
 	}
 }
 
@@ -125,7 +139,7 @@ func TestTheSharedVectorsPass(t *testing.T) {
 	}
 	data, err := os.ReadFile(vectorsFile)
 	require.NoError(t, err)
-	require.True(t, bytes.Equal(made, bytes.TrimSpace(data)), "a format has changed; if that is meant, run `go test ./client -run Vectors -update`")
+	require.True(t, bytes.Equal(made, bytes.TrimSpace(data)), "a format has changed; if that is meant, run `go test ./client -run VectorsPass$ -update`")
 
 	var v vectors
 	require.NoError(t, json.Unmarshal(data, &v))

@@ -82,7 +82,7 @@ func (w *Wallet) Send(ctx context.Context, payment Payment, options Options) (Ou
 
 // SendAll is Send for many payments, with outcomes in their order. It signs all or none.
 func (w *Wallet) SendAll(ctx context.Context, payments []Payment, options Options) ([]Outcome, error) {
-	if err := errors.Join(w.badKey, options.Wait.checkGoal()); err != nil {
+	if err := errors.Join(w.badKey, w.client.checkGoal(options.Wait)); err != nil {
 		return nil, err
 	}
 	transfers, err := w.sign(ctx, payments)

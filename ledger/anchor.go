@@ -33,13 +33,13 @@ type Anchor struct {
 }
 
 // ParseAnchor reads an operation from the base chain.
-func ParseAnchor(op []byte) (a Anchor, err error) {
-	err = parseOp(op, anchorMark, &a)
-	return a, err
+func ParseAnchor(op []byte) (Anchor, error) {
+	p, err := ParsePosting(op)
+	return p.Anchor, err
 }
 
 // Op returns the bytes to post on the base chain.
-func (a *Anchor) Op() []byte { return codec.Append([]byte(anchorMark), a) }
+func (a *Anchor) Op() []byte { return (&Posting{Anchor: *a}).Op() }
 
 // Verify checks that a quorum of this set signed the block.
 func (a *Anchor) Verify(chainID Hash, signers *SignerSet) error {
@@ -51,6 +51,51 @@ func (a *Anchor) Code(c *codec.Codec) {
 	c.U64(&a.Height)
 	a.Hash.Code(c)
 	a.Certificate.Code(c)
+}
+
+// A Posting is an anchor as the base chain holds it. A base block has room for only a few anchors,
+// and a producer that signs its posting has a place of its own, which no outsider's junk can take.
+type Posting struct {
+	Anchor
+	Producer   Key    // zero if it is not signed
+	BaseHeight uint64 // of the producer's base tip, so that its older postings cannot displace this one
+	Signature  Signature
+}
+
+// NewPosting signs an anchor as a producer's.
+func NewPosting(chainID Hash, key ed25519.PrivateKey, anchor Anchor, baseHeight uint64) Posting {
+	p := Posting{Anchor: anchor, Producer: KeyOf(key), BaseHeight: baseHeight}
+	p.Signature = Sign(key, p.message(chainID))
+	return p
+}
+
+// ParsePosting reads an operation from the base chain. It checks no signature.
+func ParsePosting(op []byte) (p Posting, err error) {
+	err = parseOp(op, anchorMark, &p)
+	return p, err
+}
+
+// Op returns the bytes to post on the base chain.
+func (p *Posting) Op() []byte { return codec.Append([]byte(anchorMark), p) }
+
+// Signed reports whether the posting's producer signed it for this chain.
+func (p *Posting) Signed(chainID Hash) bool {
+	return p.Producer != (Key{}) && p.Producer.Verify(p.message(chainID), p.Signature)
+}
+
+func (p *Posting) message(chainID Hash) []byte {
+	all := tagged("posting", chainID[:], p)
+	return all[:len(all)-len(p.Signature)]
+}
+
+// Code implements codec.Value. A posting ends its operation, so its length tells whether it is signed.
+func (p *Posting) Code(c *codec.Codec) {
+	p.Anchor.Code(c)
+	if c.Decoding() && len(c.Rest()) > 0 || p.Producer != (Key{}) {
+		p.Producer.Code(c)
+		c.U64(&p.BaseHeight)
+		c.Fixed(p.Signature[:])
+	}
 }
 
 // Commitment is a producer's bid to win the base block at one height.

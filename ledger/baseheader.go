@@ -52,11 +52,25 @@ func (h *BaseHeader) Bits() uint32 { return binary.LittleEndian.Uint32(h[72:]) }
 func (h *BaseHeader) SetNonce(nonce uint32) { binary.LittleEndian.PutUint32(h[76:], nonce) }
 
 // CheckWork checks the proof of work, against a target no easier than easiestBits.
-func (h *BaseHeader) CheckWork(easiestBits uint32) error {
-	hash, limit := h.Hash(), target(h.Bits())
-	slices.Reverse(hash[:])
-	if limit.Sign() == 0 || limit.Cmp(target(easiestBits)) > 0 {
-		return errors.New("the base header's target is easier than the genesis allows")
+func (h *BaseHeader) CheckWork(easiestBits uint32) error { return h.checkWork(target(easiestBits)) }
+
+// CheckWorkAfter checks the proof of work of the block at a height. A target easier than
+// easiestBits passes only as Bitcoin's own can get there: four times easier than its parent's at
+// every 2,016th height, and never between. So a real fall in difficulty is followed, and a base
+// node that lies must still pay for its blocks.
+func (h *BaseHeader) CheckWorkAfter(parent *BaseHeader, height uint64, easiestBits uint32) error {
+	const retargetBlocks, retargetBits = 2016, 2
+	limit := target(parent.Bits())
+	if height%retargetBlocks == 0 {
+		limit.Lsh(limit, retargetBits)
+	}
+	return h.checkWork(slices.MaxFunc([]*big.Int{limit, target(easiestBits)}, (*big.Int).Cmp))
+}
+
+func (h *BaseHeader) checkWork(easiest *big.Int) error {
+	hash, limit := h.Hash().Reversed(), target(h.Bits())
+	if limit.Sign() == 0 || limit.Cmp(easiest) > 0 {
+		return errors.New("the base header's target is easier than the genesis and its parent allow")
 	}
 	if new(big.Int).SetBytes(hash[:]).Cmp(limit) > 0 {
 		return errors.New("the base header's hash does not meet its target")

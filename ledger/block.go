@@ -84,6 +84,17 @@ func (h *Head) Code(c *codec.Codec) {
 	}
 }
 
+// SignersAfter returns the set that follows this head, if the head is one for this set to sign.
+//
+// A certificate does not name its set, and sets may share keys, so votes for a later set's block
+// can be counted as an earlier set's. The head itself says which epoch it belongs to.
+func (h *Head) SignersAfter(signers *SignerSet) (*SignerSet, bool) {
+	if h.Switch == nil {
+		return signers, h.NextSigners == signers.Hash()
+	}
+	return h.Switch.Next, h.Switch.Next.Epoch == signers.Epoch+1 && h.NextSigners == h.Switch.Next.Hash()
+}
+
 // Block is a head and its transfers.
 type Block struct {
 	Head

@@ -1,9 +1,10 @@
 package ledger
 
 import (
-	"bytes"
+	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tallyport/quillway/ledger/codec"
 )
@@ -11,9 +12,8 @@ import (
 const (
 	receiptMark = "QWr1"
 
-	maxPathHashes       = 64
-	maxSwitches         = 1 << 16
-	maxTransactionBytes = 4 << 20
+	maxPathHashes = 64
+	maxSwitches   = 1 << 16
 )
 
 // Receipt proves, to anyone who has the genesis, that a transfer is in a signed block. Its size
@@ -47,17 +47,41 @@ type Proven struct {
 	BlockHash Hash
 	Signers   *SignerSet // that signed the block
 	Weight    uint64     // of those who did
-	Depth     uint64     // of the anchor, up to FinalDepth; 0 if the receipt has none
-	BaseTip   Hash       // the base block at which the anchor is that deep
-	BaseWork  Work       // in the base blocks from the anchor's to BaseTip
+	// BaseBlocks are the hashes of the receipt's base headers, the anchor's block first. They are
+	// only a claim: anyone can make such headers.
+	BaseBlocks []Hash
+	// Depth is how many of them CheckBase has found on the base chain.
+	Depth uint64
 }
 
-// Status is confirmed, anchored or final.
-func (p *Proven) Status() string {
+// CheckBase sets Depth. A base block vouches for those below it, so the highest is asked for first.
+func (p *Proven) CheckBase(ctx context.Context, trusted BaseChain) error {
+	p.Depth = 0
+	for i, block := range slices.Backward(p.BaseBlocks) {
+		held, err := trusted.Holds(ctx, block)
+		if err != nil {
+			return err
+		}
+		if held {
+			p.Depth = uint64(i + 1)
+			break
+		}
+	}
+	return nil
+}
+
+// Status is confirmed, unless CheckBase has shown the transfer to be anchored or final.
+func (p *Proven) Status() string { return StatusAtDepth(p.Depth) }
+
+// Claimed is the status that the receipt would prove if all its BaseBlocks were on the base chain.
+func (p *Proven) Claimed() string { return StatusAtDepth(uint64(len(p.BaseBlocks))) }
+
+// StatusAtDepth is that of a signed block whose anchor is so deep, or which has none.
+func StatusAtDepth(depth uint64) string {
 	switch {
-	case p.Depth >= FinalDepth:
+	case depth >= FinalDepth:
 		return "final"
-	case p.Depth > 0:
+	case depth > 0:
 		return "anchored"
 	}
 	return "confirmed"
@@ -71,9 +95,20 @@ func (p *Proven) Proves() []string {
 		fmt.Sprintf("It is in block %d (%s), signed by weight %d of %d in signer set %d, which follows from the genesis.", p.Height, p.BlockHash, p.Weight, p.Signers.Total(), p.Signers.Epoch),
 	}
 	if p.Depth > 0 {
-		claims = append(claims, fmt.Sprintf("An anchor that covers the block is %d deep at base block %s, under work of %s hashes.", p.Depth, p.BaseTip, p.BaseWork))
+		claims = append(claims, fmt.Sprintf("An anchor that covers the block is %d deep at base block %s, which you trust.", p.Depth, p.BaseBlocks[p.Depth-1]))
 	}
 	return claims
+}
+
+// Unproven says in plain words what the receipt claims beyond its Status, or is empty.
+func (p *Proven) Unproven() string {
+	claimed := len(p.BaseBlocks)
+	if uint64(claimed) == p.Depth {
+		return ""
+	}
+	tip := p.BaseBlocks[claimed-1]
+	return fmt.Sprintf("That an anchor which covers the block is %d deep, and so %s. That holds only if base block %s (%s to Bitcoin's tools) "+
+		"is on the base chain's heaviest fork, and nothing that you trust has said so.", claimed, p.Claimed(), tip, tip.Reversed())
 }
 
 // Assumes says in plain words what no receipt can show.
@@ -83,7 +118,7 @@ func (p *Proven) Assumes() []string {
 		fmt.Sprintf("Less than 40%% of the weight of signer set %d, and of each set before it, has signed falsely, even after it was replaced.", p.Signers.Epoch),
 	}
 	if p.Depth > 0 {
-		assumptions = append(assumptions, fmt.Sprintf("Base block %s is on the base chain's heaviest fork, and no earlier anchor there contradicts this one. Ask a base node that you trust.", p.BaseTip))
+		assumptions = append(assumptions, fmt.Sprintf("Base block %s stays on the base chain's heaviest fork, and no earlier anchor there contradicts this one.", p.BaseBlocks[p.Depth-1]))
 	}
 	return assumptions
 }
@@ -100,7 +135,8 @@ func ParseReceipt(data []byte) (*Receipt, error) {
 // Bytes returns the binary form.
 func (r *Receipt) Bytes() []byte { return codec.Encode(r) }
 
-// Verify checks every byte of the receipt against the genesis alone.
+// Verify checks every byte of the receipt against the genesis alone. That proves the transfer
+// confirmed; Proven.CheckBase can show more.
 func (r *Receipt) Verify(genesis *Genesis) (*Proven, error) { return NewVerifier(genesis).Receipt(r) }
 
 // Receipt checks a receipt.
@@ -132,10 +168,9 @@ func (v *Verifier) Receipt(r *Receipt) (*Proven, error) {
 		if err := s.checkAnchor(chainID, &r.Header, top, lineage.At(top.Height)); err != nil {
 			return nil, err
 		}
-		if p.BaseWork, err = s.checkBurial(v.genesis.Base.EasiestBits); err != nil {
+		if p.BaseBlocks, err = s.checkBurial(); err != nil {
 			return nil, err
 		}
-		p.Depth, p.BaseTip = uint64(len(s.BaseHeaders)), s.BaseTip
 	}
 	return p, nil
 }
@@ -149,42 +184,33 @@ func (s *Settlement) checkAnchor(chainID Hash, block, top *Header, signers *Sign
 	case s.Anchored != nil && CheckMerklePath(top.History, LeafHash(hash[:]), block.Height, top.Height, s.HistoryPath) != nil:
 		return errors.New("the anchored block does not descend from the transfer's")
 	}
-	// An anchor is found by its bytes, so that one rule serves every base chain's transactions.
-	anchor := Anchor{Height: top.Height, Hash: top.Hash(), Certificate: Certificate{Signers: NewBitmap(len(signers.Signers))}}
-	op := anchor.Op()
-	at := bytes.Index(s.Transaction, op[:len(op)-len(codec.Encode(&anchor.Certificate))])
-	if at < 0 || at+len(op) > len(s.Transaction) {
+	op, _ := CarriedOp(s.Transaction)
+	anchor, err := ParseAnchor(op)
+	if err != nil || anchor.Height != top.Height || anchor.Hash != top.Hash() {
 		return fmt.Errorf("the base transaction holds no anchor of block %d", top.Height)
 	}
-	anchor, err := ParseAnchor(s.Transaction[at : at+len(op)])
-	if err == nil {
-		err = anchor.Verify(chainID, signers)
-	}
-	if err != nil {
+	if err := anchor.Verify(chainID, signers); err != nil {
 		return fmt.Errorf("the anchor of block %d: %w", top.Height, err)
 	}
 	return nil
 }
 
-// checkBurial checks that the base headers are a chain from the transaction's block to BaseTip.
-func (s *Settlement) checkBurial(easiestBits uint32) (work Work, err error) {
+// checkBurial checks that the base headers are a chain from the transaction's block to BaseTip,
+// and returns their hashes. It does not look at their work, which only the base chain can judge.
+func (s *Settlement) checkBurial() (blocks []Hash, err error) {
 	if len(s.BaseHeaders) == 0 || !s.inBlock(s.BaseHeaders[0].Root()) {
-		return Work{}, errors.New("the anchor's transaction is not in the first base block")
+		return nil, errors.New("the anchor's transaction is not in the first base block")
 	}
-	last := s.BaseHeaders[0].Parent()
 	for i, header := range s.BaseHeaders {
-		if header.Parent() != last {
-			return Work{}, fmt.Errorf("base header %d does not follow the one before it", i)
+		if i > 0 && header.Parent() != blocks[i-1] {
+			return nil, fmt.Errorf("base header %d does not follow the one before it", i)
 		}
-		if err := header.CheckWork(easiestBits); err != nil {
-			return Work{}, err
-		}
-		last, work = header.Hash(), work.Add(header.Work())
+		blocks = append(blocks, header.Hash())
 	}
-	if last != s.BaseTip {
-		return Work{}, errors.New("the base headers do not end at the base tip")
+	if blocks[len(blocks)-1] != s.BaseTip {
+		return nil, errors.New("the base headers do not end at the base tip")
 	}
-	return work, nil
+	return blocks, nil
 }
 
 // inBlock accepts only one position for a transaction, though Bitcoin's tree pairs the last node
@@ -216,7 +242,7 @@ func (r *Receipt) Code(c *codec.Codec) {
 func (s *Settlement) Code(c *codec.Codec) {
 	codec.Optional(c, &s.Anchored)
 	codec.List(c, &s.HistoryPath, maxPathHashes)
-	c.Bytes(&s.Transaction, maxTransactionBytes)
+	c.Bytes(&s.Transaction, MaxCarrierBytes)
 	c.U32(&s.Position)
 	codec.List(c, &s.Path, maxPathHashes)
 	codec.List(c, &s.BaseHeaders, FinalDepth)

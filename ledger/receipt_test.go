@@ -2,7 +2,6 @@ package ledger_test
 
 import (
 	"bytes"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -40,13 +39,13 @@ func finalReceipt() (*ledger.Genesis, *ledger.Receipt) {
 	}
 	anchor := tip.Anchor()
 	r.Settlement = &ledger.Settlement{Anchored: &tip.Header, HistoryPath: ledger.MerklePath(history, 2)}
-	bury(genesis, r.Settlement, anchor.Op())
+	bury(genesis, r.Settlement, ledgertest.Carrier(anchor.Op(), nil))
 	return genesis, r
 }
 
-// bury puts an operation last of three in a base block, where its path pairs it with itself.
-func bury(genesis *ledger.Genesis, s *ledger.Settlement, op []byte) {
-	s.Transaction, s.Position = slices.Concat([]byte("inputs"), op, []byte("change")), 2
+// bury puts a transaction last of three in a base block, where its path pairs it with itself.
+func bury(genesis *ledger.Genesis, s *ledger.Settlement, transaction []byte) {
+	s.Transaction, s.Position = transaction, 2
 	root, path := ledger.BaseMerkle([]ledger.Hash{{1}, {2}, ledger.BaseHash(s.Transaction)}, 2)
 	s.Path, s.BaseHeaders, s.BaseTip = path, nil, genesis.Base.Header.Hash()
 	for range ledger.FinalDepth {
@@ -68,13 +67,20 @@ func verifyReceipt(genesis *ledger.Genesis, data []byte) (*ledger.Proven, error)
 
 func TestAReceiptProvesNoMoreThanItHolds(t *testing.T) {
 	genesis, r := finalReceipt()
+	trusted := ledger.Checkpoints{}
 	status := func() string {
 		proven, err := verifyReceipt(genesis, r.Bytes())
 		require.NoError(t, err)
 		require.Equal(t, r.Transfer.ID(genesis.ChainID()), proven.ID)
 		require.EqualValues(t, 2, proven.Height)
+		require.Equal(t, "confirmed", proven.Status(), "base headers prove nothing by themselves")
+		require.NoError(t, proven.CheckBase(t.Context(), trusted))
 		return proven.Status()
 	}
+	require.Equal(t, "confirmed", status())
+	trusted[r.Settlement.BaseHeaders[4].Hash()] = true
+	require.Equal(t, "anchored", status())
+	trusted[r.Settlement.BaseTip] = true
 	require.Equal(t, "final", status())
 	r.Settlement.BaseHeaders, r.Settlement.BaseTip = r.Settlement.BaseHeaders[:5], r.Settlement.BaseHeaders[4].Hash()
 	require.Equal(t, "anchored", status())
@@ -83,6 +89,26 @@ func TestAReceiptProvesNoMoreThanItHolds(t *testing.T) {
 
 	_, err := r.Verify(ledgertest.NewSigners(0, 1, 1, 2).Genesis())
 	require.Error(t, err)
+}
+
+func TestNoDecoyInItsTransactionSpoilsAnAnchor(t *testing.T) {
+	genesis, r := finalReceipt()
+	op, _ := ledger.CarriedOp(r.Settlement.Transaction)
+	for _, transaction := range ledgertest.Carriers(op) {
+		bury(genesis, r.Settlement, transaction)
+		_, err := verifyReceipt(genesis, r.Bytes())
+		require.NoError(t, err)
+	}
+}
+
+func TestAHeaderFileMustBeAChain(t *testing.T) {
+	_, r := finalReceipt()
+	h, trusted := r.Settlement.BaseHeaders, ledger.Checkpoints{}
+	for _, file := range [][]byte{nil, h[0][:79], append(h[0][:], h[2][:]...)} {
+		require.Error(t, trusted.AddHeaders(file))
+	}
+	require.NoError(t, trusted.AddHeaders(append(h[0][:], h[1][:]...)))
+	require.Equal(t, ledger.Checkpoints{h[0].Hash(): true, h[1].Hash(): true}, trusted)
 }
 
 func TestChangingAnyByteOfAReceiptMakesItFail(t *testing.T) {
@@ -110,7 +136,7 @@ func TestAReceiptThatHangsTogetherButLiesFails(t *testing.T) {
 		"retired signers certify the anchor": func(genesis *ledger.Genesis, r *ledger.Receipt) {
 			signed := ledgertest.NewSigners(0, 1, 1, 1).Sign(genesis.ChainID(), ledger.Head{Header: *r.Settlement.Anchored})
 			anchor := signed.Anchor()
-			bury(genesis, r.Settlement, anchor.Op())
+			bury(genesis, r.Settlement, ledgertest.Carrier(anchor.Op(), nil))
 		},
 		"two thirds sign the block": func(genesis *ledger.Genesis, r *ledger.Receipt) {
 			r.Certificate = ledgertest.NewSigners(0, 1, 1, 1).Certify(genesis.ChainID(), ledger.Signing(2, r.Header.Hash()), 0, 1)

@@ -144,8 +144,7 @@ node that is not given balances.bin fetches the accounts from one that was.`,
 	flags.DurationVar(&f.blockInterval, "block-interval", 2*time.Second, "the time between fast blocks")
 	flags.DurationVar(&f.baseInterval, "base-interval", 20*time.Second, "the time between base blocks")
 	flags.StringVar(&f.bitcoinURL, "bitcoin-url", "", "settle on the chain of the Bitcoin node at this `URL`, and not on the simulator")
-	flags.Uint32Var(&f.genesis.Base.EasiestBits, "easiest-bits", 0, "on Bitcoin: the least work that a base block may ever show, such as 0x207fffff on regtest")
-	command.MarkFlagsRequiredTogether("bitcoin-url", "easiest-bits")
+	flags.Uint32Var(&f.genesis.Base.EasiestBits, "easiest-bits", 0, "on a Bitcoin test network whose difficulty can drop at any block: its easiest target, such as 0x1d00ffff")
 	_ = errors.Join(command.MarkFlagRequired("name"), command.MarkFlagRequired("balances")) // both exist
 	command.AddCommand(newGenesisCheckCommand())
 	return command

@@ -29,6 +29,7 @@ type networkFlags struct {
 	gateways []string
 	genesis  string
 	dir      string
+	base     baseFlags
 	timeout  time.Duration
 	asJSON   bool
 }
@@ -41,6 +42,7 @@ func (f *networkFlags) bind(cmd *cobra.Command, timeout time.Duration) {
 	flags.DurationVar(&f.timeout, "timeout", timeout, "how long to keep trying")
 	flags.BoolVar(&f.asJSON, "json", false, "print one JSON object")
 	cmd.MarkFlagsMutuallyExclusive("gateways", "dir")
+	f.base.bind(cmd)
 	cmd.Long = cmp.Or(cmd.Long, cmd.Short+".") + "\n" + networkHelp
 }
 
@@ -57,7 +59,11 @@ func (f *networkFlags) run(do func(context.Context, *cobra.Command, *client.Clie
 		if err != nil {
 			return err
 		}
-		return do(ctx, cmd, c, args)
+		err = do(ctx, cmd, c, args)
+		if errors.Is(err, client.ErrNoBase) {
+			return errors.New("a gateway's word cannot prove anchored or final; " + baseAdvice)
+		}
+		return err
 	}
 }
 
@@ -75,6 +81,9 @@ func (f *networkFlags) config(ctx context.Context) (config client.Config, err er
 			return config, err
 		}
 		gateways, genesis = manifest.Gateways, cmp.Or(genesis, devnet.GenesisFile(dir))
+	}
+	if config.Base, err = f.base.trusted(dir); err != nil {
+		return config, err
 	}
 	var chainID ledger.Hash
 	switch genesis = cmp.Or(genesis, os.Getenv("QUILLWAY_GENESIS")); {

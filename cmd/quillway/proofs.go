@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/hex"
 	"encoding/json"
@@ -127,7 +128,7 @@ of being saved, unless --output is given too.`,
 			if err := id.UnmarshalText([]byte(args[0])); err != nil {
 				return fmt.Errorf("the transfer's id: %w", err)
 			}
-			receipt, err := c.Receipt(ctx, id, wait)
+			receipt, err := fetchReceipt(ctx, c.Config(), id, wait)
 			if err != nil {
 				return err
 			}
@@ -141,7 +142,8 @@ of being saved, unless --output is given too.`,
 				}
 			}
 			report := api.Receipt{ID: id.String(), Status: receipt.Status(), Height: receipt.Height, BlockHash: receipt.BlockHash.String(), Receipt: hex.EncodeToString(data)}
-			return show(cmd, f.asJSON, report, "Saved %s, %d bytes, which proves the transfer %s in block %d.\n", output, len(data), report.Status, report.Height)
+			return show(cmd, f.asJSON, report, "Saved %s, %d bytes, which proves the transfer %s in block %d.\n%s",
+				output, len(data), report.Status, report.Height, describeUnproven(receipt.Proven))
 		}),
 	}
 	f.bind(command, 5*time.Minute)
@@ -152,18 +154,28 @@ of being saved, unless --output is given too.`,
 
 func newVerifyCommand() *cobra.Command {
 	var genesisFile string
+	var base baseFlags
 	var asJSON bool
 	command := &cobra.Command{
 		Use:   "verify RECEIPT",
 		Short: "Check a receipt offline",
 		Long: `Check a receipt against a genesis, asking no gateway, and say what it proves and
 what it assumes. RECEIPT is a file, or - for standard input. It may hold the binary
-form, its hex, or a gateway's JSON reply, all of whose fields are then checked too.`,
+form, its hex, or a gateway's JSON reply, all of whose fields are then checked too.
+
+The genesis alone proves a transfer confirmed. Anyone can make up the base headers
+in a receipt, so it is anchored or final only as far as your own base node, header
+file or checkpoint bears them out.`,
 		Example: `  quillway verify rent.receipt --genesis genesis.json
+  quillway verify rent.receipt --genesis genesis.json --base http://user:password@127.0.0.1:8332
   curl -s $GATEWAY/v1/transfers/$ID/receipt | quillway verify - --genesis genesis.json`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			genesis, err := genesisToVerifyWith(cmd.Context(), genesisFile)
+			genesis, devnetDir, err := genesisToVerifyWith(cmd.Context(), genesisFile)
+			if err != nil {
+				return err
+			}
+			trusted, err := base.trusted(devnetDir)
 			if err != nil {
 				return err
 			}
@@ -172,29 +184,34 @@ form, its hex, or a gateway's JSON reply, all of whose fields are then checked t
 				return err
 			}
 			proven, err := verifyReceipt(data, genesis)
-			if err == nil {
-				return showProven(cmd, asJSON, genesis, proven)
+			if err != nil {
+				return errors.Join(fmt.Errorf("the receipt is NOT valid: %w", err), show(cmd, asJSON, map[string]any{"valid": false, "error": err.Error()}, ""))
 			}
-			return errors.Join(fmt.Errorf("the receipt is NOT valid: %w", err), show(cmd, asJSON, map[string]any{"valid": false, "error": err.Error()}, ""))
+			if trusted != nil {
+				if err := proven.CheckBase(cmd.Context(), trusted); err != nil {
+					return fmt.Errorf("the transfer is confirmed, but its anchor could not be checked: %w", err)
+				}
+			}
+			return showProven(cmd, asJSON, genesis, proven)
 		},
 	}
 	command.Flags().StringVar(&genesisFile, "genesis", "", "the network's genesis `file` (default: $QUILLWAY_GENESIS, or the running devnet's)")
 	command.Flags().BoolVar(&asJSON, "json", false, "print one JSON object")
+	base.bind(command)
 	return command
 }
 
-func genesisToVerifyWith(ctx context.Context, file string) (*ledger.Genesis, error) {
+// genesisToVerifyWith also returns the devnet's folder, if the genesis is a running devnet's by default.
+func genesisToVerifyWith(ctx context.Context, file string) (genesis *ledger.Genesis, devnetDir string, err error) {
+	file = cmp.Or(file, os.Getenv("QUILLWAY_GENESIS"))
 	if file == "" {
-		file = os.Getenv("QUILLWAY_GENESIS")
-	}
-	if file == "" {
-		dir, err := findDevnet(ctx, "")
-		if err != nil {
-			return nil, errors.New("add --genesis, with the network's genesis file from a source that you trust")
+		if devnetDir, err = findDevnet(ctx, ""); err != nil {
+			return nil, "", errors.New("add --genesis, with the network's genesis file from a source that you trust")
 		}
-		file = devnet.GenesisFile(dir)
+		file = devnet.GenesisFile(devnetDir)
 	}
-	return service.LoadGenesis(file)
+	genesis, err = service.LoadGenesis(file)
+	return genesis, devnetDir, err
 }
 
 func readArgument(cmd *cobra.Command, path string) ([]byte, error) {
@@ -228,8 +245,14 @@ func verifyReceipt(data []byte, genesis *ledger.Genesis) (*ledger.Proven, error)
 	if err != nil {
 		return nil, err
 	}
-	if said != nil && *said != (api.Receipt{ID: p.ID.String(), Status: p.Status(), Height: p.Height, BlockHash: p.BlockHash.String(), Receipt: said.Receipt}) {
-		return nil, fmt.Errorf("its fields are not what its proof shows: transfer %s, %s in block %d (%s)", p.ID, p.Status(), p.Height, p.BlockHash)
+	if said == nil {
+		return p, nil
+	}
+	// One who saved the receipt may have been able to prove less than it claims.
+	status := client.Status(said.Status)
+	if !status.Reached(client.Confirmed) || !client.Status(p.Claimed()).Reached(status) ||
+		*said != (api.Receipt{ID: p.ID.String(), Status: said.Status, Height: p.Height, BlockHash: p.BlockHash.String(), Receipt: said.Receipt}) {
+		return nil, fmt.Errorf("its fields are not what its proof shows: transfer %s, %s in block %d (%s)", p.ID, p.Claimed(), p.Height, p.BlockHash)
 	}
 	return p, nil
 }
@@ -240,14 +263,23 @@ func showProven(cmd *cobra.Command, asJSON bool, genesis *ledger.Genesis, p *led
 		Valid   bool        `json:"valid"`
 		ChainID ledger.Hash `json:"chain_id"`
 		outcomeReport
-		Depth   uint64      `json:"depth"`
-		BaseTip ledger.Hash `json:"base_tip,omitzero"`
-		Proves  []string    `json:"proves"`
-		Assumes []string    `json:"assumes"`
-	}{true, genesis.ChainID(), reportOutcome(outcome), p.Depth, p.BaseTip, p.Proves(), p.Assumes()}
+		Depth      uint64        `json:"depth"`
+		Claimed    string        `json:"claimed_status"`
+		BaseBlocks []ledger.Hash `json:"claimed_base_blocks,omitempty"`
+		Proves     []string      `json:"proves"`
+		Assumes    []string      `json:"assumes"`
+		Unproven   string        `json:"unproven,omitempty"`
+	}{true, genesis.ChainID(), reportOutcome(outcome), p.Depth, p.Claimed(), p.BaseBlocks, p.Proves(), p.Assumes(), p.Unproven()}
 	if memo := p.Transfer.Memo(); len(memo) > 0 {
 		report.Proves = append(report.Proves, fmt.Sprintf("Its memo is %q.", memo))
 	}
-	return show(cmd, asJSON, report, "Valid: the transfer is %s on chain %s (%s).\n\nIt proves:\n  - %s\n\nIt assumes:\n  - %s\n",
-		p.Status(), genesis.ChainID().Short(), genesis.Name, strings.Join(report.Proves, "\n  - "), strings.Join(report.Assumes, "\n  - "))
+	return show(cmd, asJSON, report, "Valid: the transfer is %s on chain %s (%s).\n\nIt proves:\n  - %s\n\nIt assumes:\n  - %s\n%s",
+		p.Status(), genesis.ChainID().Short(), genesis.Name, strings.Join(report.Proves, "\n  - "), strings.Join(report.Assumes, "\n  - "), describeUnproven(p))
+}
+
+func describeUnproven(p *ledger.Proven) string {
+	if p.Unproven() == "" {
+		return ""
+	}
+	return fmt.Sprintf("\nIt does NOT prove:\n  - %s To check it, %s.\n", p.Unproven(), baseAdvice)
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"context"
+	"encoding/hex"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -47,6 +48,7 @@ func TestTheWallet(t *testing.T) {
 		"tells never from still possible":            neverOrPossible,
 		"verifies every form, and no altered one":    verifying,
 		"pays with an encrypted key":                 encryptedKey,
+		"calls final only what the base chain holds": finalOnlyIfTrusted,
 		"says what to do when it knows of no devnet": noNetwork,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -227,6 +229,38 @@ func encryptedKey(s *shell) {
 	s.quillway(0, "send dev:20 4 --from ann")
 }
 
+func finalOnlyIfTrusted(s *shell) {
+	var sent struct{ ID string }
+	var saved api.Receipt
+	manifest := s.network.Manifest()
+	const genesis = " --genesis devnet/genesis.json"
+	remote := genesis + " --gateways " + manifest.Gateways[0]
+	require.Contains(s, s.quillway(1, "send dev:20 7 --from dev:25 --wait final"+remote), "--base")
+	s.json(0, "send dev:20 7 --from dev:25", &sent)
+	s.json(0, "receipt -o true --wait final "+sent.ID+remote, &saved)
+	require.Equal(s, api.Confirmed, saved.Status)
+
+	data, err := hex.DecodeString(saved.Receipt)
+	require.NoError(s, err)
+	receipt, err := ledger.ParseReceipt(data)
+	require.NoError(s, err)
+	settlement, headers := receipt.Settlement, ""
+	checkpoint := settlement.BaseTip.Reversed()
+	for i := range settlement.BaseHeaders {
+		headers += hex.EncodeToString(settlement.BaseHeaders[i][:]) + "\n"
+		settlement.BaseHeaders[i] = ledger.NewBaseHeader(settlement.BaseTip, settlement.BaseHeaders[i].Root(), time.Now(), s.network.Genesis.Base.EasiestBits)
+		settlement.BaseTip = settlement.BaseHeaders[i].Hash()
+	}
+	s.write("headers", headers)
+	s.write("forged", string(receipt.Bytes()))
+
+	require.Contains(s, s.quillway(0, "verify true"+genesis), "the transfer is confirmed")
+	for _, trust := range []string{"--base " + manifest.Base, "--base-headers headers", "--base-checkpoint " + checkpoint.String()} {
+		require.Contains(s, s.quillway(0, "verify true "+trust+genesis), "the transfer is final")
+		require.Regexp(s, "(?s)the transfer is confirmed.*does NOT prove", s.quillway(0, "verify forged "+trust+genesis))
+	}
+}
+
 func noNetwork(s *shell) {
 	require.NoError(s, os.Remove(filepath.Join(s.dir, "devnet")))
 	require.Contains(s, s.quillway(1, "status"), "quillway devnet")
@@ -270,6 +304,6 @@ func main() {
 `+body+"}\n")
 	program := filepath.Join(s.dir, "guide")
 	s.expect(0, exec.Command("go", "build", "-o", program, program+".go"))
-	s.env = append(s.env, "QUILLWAY_GATEWAYS="+strings.Join(s.network.Manifest().Gateways, ","), "QUILLWAY_GENESIS=devnet/genesis.json")
+	s.env = append(s.env, "QUILLWAY_GATEWAYS="+strings.Join(s.network.Manifest().Gateways, ","), "QUILLWAY_GENESIS=devnet/genesis.json", "QUILLWAY_BASE="+s.network.Manifest().Base)
 	s.printsAsItSays(body, s.command(s.Context(), program))
 }

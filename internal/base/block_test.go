@@ -29,7 +29,7 @@ func TestOnlyWellFormedSignedAndPaidOperationsCount(t *testing.T) {
 	spendable, second, bloated := w.bid("spendable", 5, 5, height), w.bid("second", 5, 5, height), w.anchor(1)
 	spendable.TxOut[0].PkScript = spendable.TxOut[0].PkScript[1:]
 	second.TxOut = []*wire.TxOut{{Value: 5}, second.TxOut[0]}
-	bloated.TxIn[0].SignatureScript = make([]byte, base.MaxCarrierBytes)
+	bloated.TxIn[0].SignatureScript = make([]byte, ledger.MaxCarrierBytes)
 
 	b, err := w.parse(w.first(
 		carrier(t, []byte("QWc junk"), 9), carrier(t, []byte("QWa junk"), 0), carrier(t, otherChain.Op(), 5),

@@ -7,12 +7,14 @@ import (
 	"runtime"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/base"
+	"github.com/tallyport/quillway/internal/base/simchain"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/ledgertest"
 )
@@ -53,6 +55,24 @@ func TestTheHeaviestForkWinsWhateverTheSourcePrefers(t *testing.T) {
 
 	shortButHeavy := w.show(w.grow(long[:3], 1, hardBits))
 	requireFork(t, shortButHeavy, reaches(t, f, shortButHeavy))
+}
+
+func TestDifficultyIsFollowedDownAsFastAsBitcoinCanLowerIt(t *testing.T) {
+	const quarterBits, eighthBits = 0x2003fffc, 0x2007fff8 // of hardBits' work
+	w := newWorld(t)
+	w.genesis.Base.EasiestBits = hardBits
+	child := func(parent *base.Block, bits uint32) (*base.Block, error) {
+		return base.Parse(w.genesis, simchain.Template{Parent: parent.Hash, Bits: bits}.Mine(), []*base.Block{parent})
+	}
+	parent := &base.Block{Height: 2015, Header: ledger.NewBaseHeader(ledger.Hash{}, ledger.Hash{}, time.Now(), hardBits), Ranking: w.genesis.Ranking}
+	_, err := child(parent, eighthBits)
+	require.Error(t, err)
+	parent, err = child(parent, quarterBits)
+	require.NoError(t, err)
+	_, err = child(parent, quarterBits)
+	require.NoError(t, err)
+	_, err = child(parent, eighthBits)
+	require.Error(t, err, "it is not time for another retarget")
 }
 
 func TestBlocksWithoutTheirWorkAreRefused(t *testing.T) {

@@ -1,20 +1,18 @@
 package base
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 
 	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
+
+	"github.com/tallyport/quillway/ledger"
 )
 
-const (
-	// MaxOpBytes is the most that Bitcoin's script pushes at once.
-	MaxOpBytes = txscript.MaxScriptElementSize
-	// MaxCarrierBytes bounds, without its witness, a transaction that carries an operation.
-	// A larger one carries nothing, so that nobody can bloat the receipts of others.
-	MaxCarrierBytes = 1024
-)
+// MaxOpBytes is the most that Bitcoin's script pushes at once.
+const MaxOpBytes = txscript.MaxScriptElementSize
 
 // OpOutput returns the output that carries an operation. It must be its transaction's first.
 // Nobody can spend it, so its value is burnt.
@@ -27,13 +25,15 @@ func OpOutput(op []byte, burn uint64) (*wire.TxOut, error) {
 }
 
 // OpOf returns the operation that a transaction carries and what it really burnt, or nil.
-func OpOf(tx *wire.MsgTx) (op []byte, burn uint64) {
-	if len(tx.TxOut) == 0 || tx.TxOut[0].Value < 0 || tx.SerializeSizeStripped() > MaxCarrierBytes {
-		return nil, 0
+func OpOf(tx *wire.MsgTx) (op []byte, burn uint64) { return ledger.CarriedOp(stripped(tx)) }
+
+// stripped serialises a transaction without its witness, unless it is too large to carry anything.
+func stripped(tx *wire.MsgTx) []byte {
+	size := tx.SerializeSizeStripped()
+	if size > ledger.MaxCarrierBytes {
+		return nil
 	}
-	script := txscript.MakeScriptTokenizer(0, tx.TxOut[0].PkScript)
-	if !script.Next() || script.Opcode() != txscript.OP_RETURN || !script.Next() || !script.Done() {
-		return nil, 0
-	}
-	return script.Data(), uint64(tx.TxOut[0].Value)
+	buffer := bytes.NewBuffer(make([]byte, 0, size))
+	_ = tx.SerializeNoWitness(buffer) // a Buffer takes every write
+	return buffer.Bytes()
 }

@@ -2,7 +2,6 @@ package finality
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -208,12 +207,20 @@ func (d *docket) tryAwaited(heads []ledger.Head) bool {
 	return d.overrule == nil
 }
 
-// accept adds a valid anchor, whose chain is ours up to the shared height. It fails only if the
-// disk has lost a switch block.
+// accept adds an anchor whose chain is ours up to the shared height, unless it skips a switch. It
+// fails only if the disk has lost the anchored head.
 func (d *docket) accept(q *inquiry, shared uint64) bool {
-	a, signers := q.anchor, cmp.Or(q.switched, d.signersAt(shared+1))
-	if signers == nil {
-		return false
+	a, head := q.anchor, q.head
+	if a.Height <= d.tip.Height {
+		signed, err := d.chain.Signed(a.Height)
+		if err != nil {
+			return false
+		}
+		head = &signed.Head
+	}
+	signers, valid := head.SignersAfter(d.signersAfter(d.rulings))
+	if !valid {
+		return true
 	}
 	for height := shared + 1; height <= a.Height; height++ {
 		d.trail.hashes = append(d.trail.hashes, q.hashAt(height))

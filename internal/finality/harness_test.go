@@ -26,10 +26,12 @@ type world struct {
 	follower *base.Follower
 }
 
-func newWorld(t testing.TB) *world {
+func newWorld(t testing.TB) *world { return newWorldOn(t, nil) }
+
+func newWorldOn(t testing.TB, mempool simchain.Backend) *world {
 	w := &world{t: t, honest: chaintest.New(t, simchain.NewGenesis(time.Hour), 2)}
 	var err error
-	w.miner, err = simchain.Open(simchain.Config{Genesis: w.honest.Genesis})
+	w.miner, err = simchain.Open(simchain.Config{Genesis: w.honest.Genesis, Backend: mempool})
 	require.NoError(t, err)
 	w.follower, err = base.Open(base.Config{FS: vfs.NewMem(), Dir: "base", Genesis: w.honest.Genesis, Source: w.miner.Source("node")})
 	require.NoError(t, err)

@@ -26,9 +26,9 @@ type inquiry struct {
 	hint     ledger.Key
 	opened   time.Time
 
-	hashes    []ledger.Hash     // from the anchor's own downwards; the last one's head is wanted
-	switched  *ledger.SignerSet // by the highest switch block seen
-	heads     []ledger.Head     // downwards, while they fit
+	hashes    []ledger.Hash // from the anchor's own downwards; the last one's head is wanted
+	head      *ledger.Head  // the anchored block's, once it has been seen
+	heads     []ledger.Head // downwards, while they fit
 	headBytes int
 	lacking   map[ledger.Key]bool // signers that have said they lack a wanted head
 }
@@ -62,8 +62,8 @@ func (q *inquiry) descend(heads []ledger.Head) bool {
 		return false
 	}
 	q.hashes = append(q.hashes, head.Parent)
-	if q.switched == nil && head.Switch != nil {
-		q.switched = head.Switch.Next
+	if q.head == nil {
+		q.head = new(*head)
 	}
 	// A copy, since a decoded head points into the whole of a peer's reply.
 	if encoded := codec.Encode(head); q.headBytes+len(encoded) <= maxKeptHeadBytes {

@@ -2,8 +2,8 @@
 // order, and says what is anchored, what is final, which blocks may be committed, and when to stop.
 //
 // An anchor is valid if the signer set in force after the last valid anchor certified it, and it
-// extends that anchor. Showing that takes heads which this node may lack. The package talks to no
-// peer: a View says which heads are wanted, and whoever has them calls Show.
+// extends that anchor without skipping a switch. Showing that takes heads which this node may lack.
+// The package talks to no peer: a View says which heads are wanted, and whoever has them calls Show.
 //
 // The rules are in docket.go and inquiry.go, and are pure. Judge runs them against clock and disk.
 package finality

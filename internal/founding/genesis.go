@@ -2,6 +2,7 @@ package founding
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -146,6 +147,7 @@ func StartOn(ctx context.Context, source base.Source, section *ledger.BaseGenesi
 	if copy(section.Header[:], block); section.Header.Hash() != hash {
 		return errors.New("the base chain's node gave a block other than the one asked for")
 	}
+	section.EasiestBits = cmp.Or(section.EasiestBits, section.Header.Bits())
 	if err := section.Header.CheckWork(section.EasiestBits); err != nil {
 		return fmt.Errorf("base block %d has the bits %#x: %w; correct --easiest-bits", section.Height, section.Header.Bits(), err)
 	}

@@ -22,11 +22,11 @@ func (c *call) receiptOf(t *track, v verdict) (reply api.Receipt, err error) {
 	if err != nil {
 		return reply, err
 	}
-	var proven ledger.Proven
+	var depth uint64
 	if r.Settlement != nil {
-		proven.Depth = uint64(len(r.Settlement.BaseHeaders))
+		depth = uint64(len(r.Settlement.BaseHeaders))
 	}
-	return api.Receipt{ID: v.ID, Status: proven.Status(), Height: v.Height, BlockHash: v.BlockHash, Receipt: hex.EncodeToString(r.Bytes())}, nil
+	return api.Receipt{ID: v.ID, Status: ledger.StatusAtDepth(depth), Height: v.Height, BlockHash: v.BlockHash, Receipt: hex.EncodeToString(r.Bytes())}, nil
 }
 
 func (c *call) buildReceipt(s *state, e *entry) (*ledger.Receipt, error) {

@@ -173,7 +173,7 @@ func TestAReceiptVerifiesAtEveryStageAndAcrossSwitches(t *testing.T) {
 			require.NoError(t, err)
 			proven, err := receipt.Verify(s.genesis)
 			require.NoError(t, err)
-			require.Equal(t, []any{status, status, transfers[i]}, []any{reply.Status, proven.Status(), proven.Transfer})
+			require.Equal(t, []any{status, status, transfers[i]}, []any{reply.Status, proven.Claimed(), proven.Transfer})
 		}
 	}
 	check(api.Confirmed)

@@ -53,6 +53,10 @@ func (c *Chain) Handler() http.Handler {
 	handle("GET /v1/blocks/{hash}", serveBlock)
 	handle("POST /v1/ops", servePost)
 	mux.HandleFunc("GET /v1/history", c.serveHistory)
+	mux.HandleFunc("POST /{$}", func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Access-Control-Allow-Origin", "*") // for wallets in browsers
+		Endpoint(c.serveRPC).ServeHTTP(w, r)
+	})
 	return mux
 }
 

@@ -60,8 +60,18 @@ func (s *Story) Grow(height uint64) *Story {
 
 // Switch adds a block that hands over to a set with new keys.
 func (s *Story) Switch() *Story {
+	return s.switchTo(ledgertest.NewSigners(s.Signers[s.Height()].Set.Epoch+1, 1))
+}
+
+// Renew adds a block that hands over to a set with the very same keys, as a change of settings does.
+func (s *Story) Renew() *Story {
+	next := *s.Signers[s.Height()]
+	next.Set = &ledger.SignerSet{Epoch: next.Set.Epoch + 1, Signers: next.Set.Signers}
+	return s.switchTo(&next)
+}
+
+func (s *Story) switchTo(next *ledgertest.Signers) *Story {
 	old := s.Signers[s.Height()]
-	next := ledgertest.NewSigners(old.Set.Epoch+1, 1)
 	s.Add(1, func(b *ledger.Block) { old.SwitchTo(s.Genesis.ChainID(), &b.Head, next.Set) })
 	s.Signers[s.Height()] = next
 	return s

@@ -75,7 +75,7 @@ func (a *auditor) checkMandates(ctx context.Context, t *baseTree) error {
 
 // readAnchors works out how far a block's fork is anchored, from its parent's.
 // An anchor is valid if the set in force after the last valid one certified it,
-// and it extends that one.
+// and it extends that one without skipping a switch.
 func (a *auditor) readAnchors(b *baseBlock, verdicts map[string]bool) {
 	b.anchored, b.anchoredIn = b.parent.anchored, b.parent.anchoredIn
 	for _, anchor := range b.anchors {
@@ -92,10 +92,10 @@ func (a *auditor) readAnchors(b *baseBlock, verdicts map[string]bool) {
 			}
 			continue
 		}
-		ours := a.chain.blocks[anchor.Height].hash
+		ours, inForce := a.chain.blocks[anchor.Height].hash, a.chain.juryOf(b.anchored+1)
 		a.require(CheckOneCertificate, anchor.Hash == ours || slices.Contains(a.Beyond.Forged, anchor.Hash) || !certifiedBy(a.chain.juryOf(anchor.Height)),
 			"base block %d holds a certificate for %s at height %d, where the chain has %s", b.height, anchor.Hash, anchor.Height, ours)
-		if anchor.Hash == ours && anchor.Height > b.anchored && certifiedBy(a.chain.juryOf(b.anchored+1)) {
+		if anchor.Hash == ours && anchor.Height > b.anchored && inForce.Hash() == a.chain.juryOf(anchor.Height).Hash() && certifiedBy(inForce) {
 			b.anchored, b.anchoredIn = anchor.Height, b
 		}
 	}

@@ -340,7 +340,7 @@ func FuzzBaseBlock(f *testing.F) {
 	header := ledger.BaseHeader{}
 	f.Add(append(header[:], 0))
 	f.Fuzz(func(_ *testing.T, raw []byte) {
-		_, _ = readCarrier(raw, ledger.BaseHash(raw[:min(len(raw), len(header))]), 0x207fffff)
+		_, _ = readCarrier(raw, ledger.BaseHash(raw[:min(len(raw), len(header))]))
 	})
 }
 

@@ -86,7 +86,7 @@ func (t *baseTree) block(ctx context.Context, hash ledger.Hash) (*baseBlock, err
 		raw, err := t.source.Block(ctx, hash)
 		var c *carrier
 		if err == nil {
-			c, err = readCarrier(raw, hash, t.genesis.Base.EasiestBits)
+			c, err = readCarrier(raw, hash)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("base block %s: %w", hash, err)
@@ -128,7 +128,7 @@ type operation struct {
 	burnt uint64
 }
 
-func readCarrier(raw []byte, hash ledger.Hash, easiestBits uint32) (*carrier, error) {
+func readCarrier(raw []byte, hash ledger.Hash) (*carrier, error) {
 	var block wire.MsgBlock
 	if err := block.Deserialize(bytes.NewReader(raw)); err != nil {
 		return nil, err
@@ -144,7 +144,7 @@ func readCarrier(raw []byte, hash ledger.Hash, easiestBits uint32) (*carrier, er
 	if root, _ := ledger.BaseMerkle(hashes, 0); c.header.Hash() != hash || c.header.Root() != root {
 		return nil, errors.New("the base chain gave other bytes than those with this hash")
 	}
-	return c, c.header.CheckWork(easiestBits)
+	return c, c.header.CheckWork(c.header.Bits())
 }
 
 func operationOf(tx *wire.MsgTx) (operation, bool) {

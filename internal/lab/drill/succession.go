@@ -225,7 +225,7 @@ func (r *Run) newPayer() *payer {
 }
 
 func (r *Run) newClient() *client.Client {
-	c, err := client.New(client.Config{Gateways: r.Net.Manifest().Gateways, Genesis: r.Net.Genesis})
+	c, err := client.New(client.Config{Gateways: r.Net.Manifest().Gateways, Genesis: r.Net.Genesis, Base: client.BaseNode{URL: r.Net.Manifest().Base}})
 	r.Must(err)
 	return c
 }

@@ -1,17 +1,23 @@
 import type * as api from "./api.js";
+import type { BaseChain } from "./base.js";
 import { demand, equal, toHex } from "./codec.js";
 import { type Deadline, within } from "./deadline.js";
 import { type Event, resume, type Subscription } from "./events.js";
 import { type GatewayConfig, Gateways, isNotFound, isRefusal, notFound } from "./gateways.js";
 import { Genesis, type GenesisFile } from "./genesis.js";
 import { parseAddress, type Signer } from "./keys.js";
-import { checkGoal, type Outcome, reached, type SendOptions } from "./outcome.js";
+import { type Outcome, reached, type SendOptions } from "./outcome.js";
 import { accountPath, checkId, Prover } from "./prover.js";
 import { MemoryStore, type Store } from "./store.js";
 import { pursue } from "./submit.js";
 import { memoBytes, Transfer } from "./transfer.js";
 import type { Account, Paid, Receipt } from "./verifier.js";
 import { Wallet } from "./wallet.js";
+
+export interface ClientConfig extends GatewayConfig {
+  /** What proves a transfer anchored or final: your own `baseNode`. Without it no status rises above `confirmed`. */
+  base?: BaseChain;
+}
 
 export interface HistoryQuery extends Deadline {
   /** Only transfers with exactly this memo. */
@@ -47,14 +53,14 @@ export class Client {
   readonly #gateways: Gateways;
   readonly #prover: Prover;
 
-  constructor(config: GatewayConfig & { genesis: Genesis }) {
+  constructor(config: ClientConfig & { genesis: Genesis }) {
     this.genesis = config.genesis;
     this.#gateways = new Gateways(config);
-    this.#prover = new Prover(this.#gateways, config.genesis);
+    this.#prover = new Prover(this.#gateways, config.genesis, config.base);
   }
 
   /** Makes a client from the chain id alone, which is the hash of the genesis that it fetches. */
-  static async connect(config: GatewayConfig & Deadline & { chainId: string }): Promise<Client> {
+  static async connect(config: ClientConfig & Deadline & { chainId: string }): Promise<Client> {
     const check = (file: GenesisFile) => {
       const genesis = new Genesis(file);
       if (genesis.chainId !== config.chainId)
@@ -102,7 +108,7 @@ export class Client {
   /** A checked receipt, once the transfer has the status `wait`. Without that, one not yet confirmed gives `not_found`. */
   receipt(id: string, { wait, ...deadline }: Deadline & { wait?: Paid } = {}): Promise<Receipt> {
     return within(deadline, async (signal) => {
-      checkGoal(wait);
+      this.#prover.checkGoal(wait);
       for (let misses = 0; ; misses++) {
         const began = performance.now();
         try {
@@ -123,7 +129,7 @@ export class Client {
    * If it throws, it sent nothing. A timeout does not throw: it leaves outcomes `pending`.
    */
   async submit(transfers: Transfer[], options: SendOptions = {}): Promise<Outcome[]> {
-    checkGoal(options.wait);
+    this.#prover.checkGoal(options.wait);
     for (const transfer of transfers) this.#checkSigned(transfer);
     return within(options, (signal) => pursue(this.#prover, transfers, options, signal));
   }
@@ -178,7 +184,7 @@ export class Client {
   async *incoming(address: string, options: IncomingOptions = {}): AsyncGenerator<Receipt & { next: Cursor }> {
     const { wait, signal = new AbortController().signal } = options;
     const key = parseAddress(address);
-    checkGoal(wait);
+    this.#prover.checkGoal(wait);
     let next = options.from ?? { height: 0, index: 0 };
     for (let lies = 0; !signal.aborted; lies++) {
       for await (const event of this.events({ accounts: [address], from: Math.max(next.height, 1), signal })) {

@@ -47,8 +47,12 @@ export class Reader {
   static whole<T>(data: Uint8Array, read: (r: Reader) => T): T {
     const r = new Reader(data);
     const value = read(r);
-    demand(r.#at === data.length, "bytes are left over");
+    demand(r.done, "bytes are left over");
     return value;
+  }
+
+  get done(): boolean {
+    return this.#at === this.#data.length;
   }
 
   take(n: number): Uint8Array {

@@ -2,7 +2,8 @@
 // anything that can be proven. docs/wallets.md is the guide.
 
 export type * as api from "./api.js";
-export { Client, type Cursor, type HistoryQuery, type IncomingOptions } from "./client.js";
+export { type BaseChain, baseHeaders, baseNode, checkpoints } from "./base.js";
+export { Client, type ClientConfig, type Cursor, type HistoryQuery, type IncomingOptions } from "./client.js";
 export { fromHex, InvalidError, toHex } from "./codec.js";
 export type { Deadline } from "./deadline.js";
 export type { Event, Subscription } from "./events.js";
@@ -12,5 +13,5 @@ export { parseAddress, PrivateKey, type Signer, toAddress, webCryptoSigner } fro
 export { type Outcome, reached, type SendOptions, type Status } from "./outcome.js";
 export { BrowserStore, MemoryStore, type Signed, type Store } from "./store.js";
 export { type Terms, Transfer } from "./transfer.js";
-export { type Account, type Paid, type Receipt, Verifier, verifyReceipt } from "./verifier.js";
+export { type Account, checkBase, type Paid, type Receipt, Verifier, verifyReceipt } from "./verifier.js";
 export { InsufficientFundsError, type Payment, RefReusedError, Wallet } from "./wallet.js";

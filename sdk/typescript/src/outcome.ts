@@ -14,10 +14,6 @@ const LADDER: Status[] = ["confirmed", "anchored", "final"];
 export const reached = (status: string | undefined, goal: Paid = "confirmed"): boolean =>
   LADDER.indexOf(status as Status) >= LADDER.indexOf(goal);
 
-export function checkGoal(goal: Paid = "confirmed"): void {
-  if (!LADDER.includes(goal)) throw new TypeError(`cannot wait for "${goal}": only for confirmed, anchored or final`);
-}
-
 /** What has become of a transfer. */
 export interface Outcome {
   transfer: Transfer;

@@ -1,5 +1,6 @@
 // The layouts of receipts and balance proofs. Nothing here checks what they claim.
 
+import { MAX_CARRIER_BYTES } from "./base.js";
 import { demand, equal, hashOf, type Reader } from "./codec.js";
 import { readSettings, type Settings } from "./settings.js";
 import { type Certificate, MAX_ADDRESS_BYTES, readCertificate, SignerSet, TURN_BYTES } from "./signers.js";
@@ -64,11 +65,19 @@ function readSwitchBlock(r: Reader): SwitchBlock {
   return { header, ...change, certificate: readCertificate(r) };
 }
 
+/** An anchor, which its producer may have signed. That signature matters only to nodes. */
+export function readPosting(r: Reader) {
+  r.mark("QWa");
+  const anchor = { height: r.count(), hash: r.hash(), certificate: readCertificate(r) };
+  if (!r.done) r.take(32 + 8 + 64);
+  return anchor;
+}
+
 function readSettlement(r: Reader) {
   return {
     anchored: r.optional(readHeader),
     historyPath: readPath(r),
-    transaction: r.bytes(4 << 20),
+    transaction: r.bytes(MAX_CARRIER_BYTES),
     position: r.u32(),
     path: readPath(r),
     baseHeaders: r.list(FINAL_DEPTH, () => r.take(80)),

@@ -1,6 +1,7 @@
 // Fetching proofs, and drawing conclusions from them alone.
 
 import type * as api from "./api.js";
+import type { BaseChain } from "./base.js";
 import { demand, equal, fromHex, toHex } from "./codec.js";
 import { type Gateways, notFound } from "./gateways.js";
 import type { Genesis } from "./genesis.js";
@@ -9,12 +10,13 @@ import { leafHash, merkleRoot } from "./merkle.js";
 import { addTo, confirm, type Outcome, reached, reject } from "./outcome.js";
 import type { Header } from "./proofs.js";
 import { Transfer } from "./transfer.js";
-import { type Account, type Paid, type Receipt, Verifier } from "./verifier.js";
+import { type Account, checkBase, type Paid, type Receipt, Verifier } from "./verifier.js";
 
 /** About how many of a block's transfers cost as much to fetch and check as one receipt does. */
 const TRANSFERS_PER_RECEIPT = 100;
 /** Bounds the search for the transfer that used a nonce: a million entries. */
 const MAX_SEARCH_PAGES = 1000;
+const BASE_GRACE_MS = 1000;
 
 export const accountPath = (address: string) => `/v1/accounts/${toHex(parseAddress(address))}`;
 
@@ -27,13 +29,24 @@ export class Prover {
   readonly gateways: Gateways;
   readonly genesis: Genesis;
   readonly #verifier: Verifier;
+  readonly #base?: BaseChain;
   /** The highest block that a proof has shown. */
   #proven = 0;
 
-  constructor(gateways: Gateways, genesis: Genesis) {
+  constructor(gateways: Gateways, genesis: Genesis, base?: BaseChain) {
     this.gateways = gateways;
     this.genesis = genesis;
     this.#verifier = new Verifier(genesis);
+    this.#base = base;
+  }
+
+  /** Refuses a status that this client could wait for in vain. */
+  checkGoal(goal: Paid = "confirmed"): void {
+    if (!reached(goal)) throw new TypeError(`cannot wait for "${goal}": only for confirmed, anchored or final`);
+    if (goal !== "confirmed" && !this.#base)
+      throw new TypeError(
+        "anchored and final are proven only against base blocks that you trust; give the client a base",
+      );
   }
 
   newOutcome(transfer: Transfer): Outcome {
@@ -69,13 +82,23 @@ export class Prover {
   }
 
   /** Waits for a status only as long as the patience, and may return a lower one. */
-  receipt(id: string, how: { wait?: Paid; paying?: boolean }, signal: AbortSignal): Promise<Receipt> {
-    return this.gateways.call({ path: `/v1/transfers/${id}/receipt`, ...how }, signal, (reply: api.Receipt) => {
-      const receipt = this.#verifier.receipt(reply.receipt);
-      demand(receipt.id === id, "its receipt is for another transfer");
-      this.#proven = Math.max(this.#proven, receipt.height);
-      return receipt;
-    });
+  async receipt(id: string, how: { wait?: Paid; paying?: boolean }, signal: AbortSignal): Promise<Receipt> {
+    const receipt = await this.gateways.call(
+      { path: `/v1/transfers/${id}/receipt`, ...how },
+      signal,
+      (reply: api.Receipt) => {
+        const receipt = this.#verifier.receipt(reply.receipt);
+        demand(receipt.id === id, "its receipt is for another transfer");
+        this.#proven = Math.max(this.#proven, receipt.height);
+        return receipt;
+      },
+    );
+    if (!this.#base) return receipt;
+    // A confirmation stands without the base node, so it waits only a moment for one that is down.
+    const limit = reached(how.wait, "anchored")
+      ? signal
+      : AbortSignal.any([signal, AbortSignal.timeout(BASE_GRACE_MS)]);
+    return checkBase(receipt, this.#base, limit).catch(() => receipt);
   }
 
   /**

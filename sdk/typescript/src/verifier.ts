@@ -1,7 +1,7 @@
-import { bytesToNumberLE } from "@noble/curves/utils.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 
-import { concat, demand, equal, fromHex, hashOf, Reader, toHex, u32, u64, utf8 } from "./codec.js";
+import { type BaseChain, carriedOp } from "./base.js";
+import { demand, equal, fromHex, hashOf, Reader, toHex, u64 } from "./codec.js";
 import type { Genesis } from "./genesis.js";
 import { parseAddress } from "./keys.js";
 import { baseHash, climbState, inBaseBlock, leafHash, onPath } from "./merkle.js";
@@ -15,12 +15,15 @@ export type Paid = "confirmed" | "anchored" | "final";
 /**
  * What a receipt proves. It assumes that the genesis is the right one, and that less than 40% of the
  * weight of each signer set has signed falsely, even after it was replaced. Beyond `confirmed`, it also
- * assumes that `baseTip` is on the base chain's heaviest fork.
+ * assumes that the base blocks which you trust stay on the heaviest fork.
  */
 export interface Receipt {
   id: string;
   transfer: Transfer;
+  /** `confirmed`, unless `checkBase` has shown more. */
   status: Paid;
+  /** The status that it would prove if all its `baseBlocks` were on the base chain. */
+  claimed: Paid;
   height: number;
   /** The transfer's position in its block. */
   index: number;
@@ -28,12 +31,10 @@ export interface Receipt {
   header: proofs.Header;
   /** The set that signed the block, and how much of its weight did. */
   signers: { epoch: number; weight: bigint; total: bigint };
-  /** Of the anchor, up to 6; 0 if there is none. */
+  /** The hashes of its base headers, the anchor's block first. They are only a claim: anyone can make such headers. */
+  baseBlocks: string[];
+  /** How many of them `checkBase` has found on the base chain. */
   depth: number;
-  /** The base block at which the anchor is that deep. */
-  baseTip?: string;
-  /** In the base blocks from the anchor's to baseTip. */
-  baseWork: bigint;
   /** The proof itself: what to keep, and to show to others. */
   bytes: Uint8Array;
 }
@@ -74,19 +75,19 @@ export class Verifier {
     const set = this.#signersAt(header.height);
     const weight = set.verify(signing(this.#chainId, header.height, header.hash), r.certificate);
     if (settlement) this.#checkAnchor(header, settlement);
-    const depth = settlement?.baseHeaders.length ?? 0;
+    const baseBlocks = settlement ? checkBurial(settlement) : [];
     return {
       id: transfer.id(this.#genesis.chainId),
       transfer,
-      status: depth >= proofs.FINAL_DEPTH ? "final" : depth > 0 ? "anchored" : "confirmed",
+      status: "confirmed",
+      claimed: statusAt(baseBlocks.length),
       height: header.height,
       index: r.position,
       blockHash: toHex(header.hash),
       header,
       signers: { epoch: set.epoch, weight, total: set.total },
-      depth,
-      baseTip: settlement && toHex(settlement.baseTip),
-      baseWork: settlement ? checkBurial(settlement, this.#genesis.file.base.easiest_bits) : 0n,
+      baseBlocks,
+      depth: 0,
       bytes,
     };
   }
@@ -166,46 +167,48 @@ export class Verifier {
       "the anchored block does not descend from the transfer's",
     );
     const { height, hash } = anchored ?? block;
-    const set = this.#signersAt(height);
-    // An anchor is found by its bytes, so that one rule serves every base chain's transactions.
-    const start = concat(utf8("QWa"), u64(height), hash);
-    const at = transaction.findIndex((_, i) => start.every((byte, j) => transaction[i + j] === byte));
-    const rest = transaction.subarray(at + start.length);
+    const anchor = Reader.whole(carriedOp(transaction), proofs.readPosting);
     demand(
-      at >= 0 && equal(rest.subarray(0, 4), u32(set.bitmapBytes)),
+      anchor.height === height && equal(anchor.hash, hash),
       `the base transaction holds no anchor of block ${height}`,
     );
-    const end = 4 + set.bitmapBytes;
-    set.verify(signing(this.#chainId, height, hash), {
-      bitmap: rest.subarray(4, end),
-      signature: rest.subarray(end, end + 48),
-    });
+    this.#signersAt(height).verify(signing(this.#chainId, height, hash), anchor.certificate);
   }
 }
 
-/** Expands Bitcoin's compact bits: a byte of length, a sign bit and 23 bits of digits. */
-const target = (bits: number) => (bits & 0x800000 ? 0n : (BigInt(bits & 0x7fffff) << BigInt(8 * (bits >>> 24))) >> 24n);
+const statusAt = (depth: number): Paid =>
+  depth >= proofs.FINAL_DEPTH ? "final" : depth > 0 ? "anchored" : "confirmed";
 
-/** Checks that the base headers are a chain from the transaction's block to the tip, and returns their work. */
-function checkBurial(s: proofs.Settlement, easiestBits: number): bigint {
+/**
+ * Checks that the base headers are a chain from the transaction's block to the tip, and returns their
+ * hashes. It does not look at their work, which only the base chain can judge.
+ */
+function checkBurial(s: proofs.Settlement): string[] {
   const first = s.baseHeaders[0];
   demand(
     first && inBaseBlock(first.subarray(36, 68), s.transaction, s.position, s.path),
     "the anchor's transaction is not in the first base block",
   );
-  let [last, work] = [first.subarray(4, 36), 0n];
-  for (const header of s.baseHeaders) {
+  let last = first.subarray(4, 36);
+  const blocks = s.baseHeaders.map((header) => {
     demand(equal(header.subarray(4, 36), last), "a base header does not follow the one before it");
     last = baseHash(header);
-    const limit = target(Number(bytesToNumberLE(header.subarray(72, 76))));
-    demand(limit > 0n && limit <= target(easiestBits), "a base header's target is easier than the genesis allows");
-    demand(bytesToNumberLE(last) <= limit, "a base header's hash does not meet its target");
-    work += (1n << 256n) / (limit + 1n);
-  }
+    return toHex(last);
+  });
   demand(equal(last, s.baseTip), "the base headers do not end at the base tip");
-  return work;
+  return blocks;
 }
 
-/** Checks a receipt offline, against the genesis alone, and throws unless it is valid. */
+/** Returns a receipt with the status that the base chain bears out. A base block vouches for those below it. */
+export async function checkBase(receipt: Receipt, trusted: BaseChain, signal?: AbortSignal): Promise<Receipt> {
+  let depth = receipt.baseBlocks.length;
+  while (depth > 0 && !(await trusted.holds(receipt.baseBlocks[depth - 1]!, signal))) depth--;
+  return { ...receipt, depth, status: statusAt(depth) };
+}
+
+/**
+ * Checks a receipt offline, against the genesis alone, and throws unless it is valid. That proves the
+ * transfer `confirmed`; `checkBase` can show more.
+ */
 export const verifyReceipt = (receipt: Uint8Array | string, genesis: Genesis): Receipt =>
   new Verifier(genesis).receipt(receipt);

@@ -3,7 +3,7 @@ import type { Client } from "./client.js";
 import { demand, equal, utf8 } from "./codec.js";
 import { type Deadline, sleep, within } from "./deadline.js";
 import { parseAddress, type Signer, toAddress } from "./keys.js";
-import { addTo, checkGoal, type Outcome, type SendOptions } from "./outcome.js";
+import { addTo, type Outcome, type SendOptions } from "./outcome.js";
 import type { Prover } from "./prover.js";
 import type { Signed, Store } from "./store.js";
 import { post, pursue } from "./submit.js";
@@ -77,7 +77,7 @@ export class Wallet {
   /** `send` for many payments, with outcomes in their order. It signs all or none. */
   sendAll(payments: Payment[], options: SendOptions = {}): Promise<Outcome[]> {
     return within(options, async (signal) => {
-      checkGoal(options.wait);
+      this.#prover.checkGoal(options.wait);
       const transfers = await this.#sign(payments, signal);
       if (this.#leftOver) await this.#unblock(signal);
       return pursue(this.#prover, transfers, options, signal, () => this.#unblock(signal));

@@ -6,6 +6,7 @@ import { join } from "node:path";
 import { after, describe, it } from "node:test";
 
 import {
+  baseNode,
   Client,
   InsufficientFundsError,
   isNotFound,
@@ -50,7 +51,10 @@ function tricked(trick: Trick = () => undefined, timesOutAtPost = Infinity) {
   };
   // If it gave up on a slow reply, it would use up a post without having heard the trick.
   const patienceMs = timesOutAtPost === Infinity ? 1000 : 30_000;
-  return { client: new Client({ gateways, genesis, patienceMs, fetch: front }), signal: timeout.signal };
+  return {
+    client: new Client({ gateways, genesis, base: baseNode(devnet.base), patienceMs, fetch: front }),
+    signal: timeout.signal,
+  };
 }
 
 async function holds(address: string, balance: bigint, nonce: number, last?: Outcome): Promise<void> {
@@ -278,6 +282,7 @@ describe("a client", () => {
     const env = {
       ...process.env,
       QUILLWAY_GATEWAYS: gateways.join(),
+      QUILLWAY_BASE: devnet.base,
       QUILLWAY_GENESIS: join(devnet.dir, "genesis.json"),
     };
     const { stdout } = await run(process.execPath, [here("dist/guide/guide.js")], { cwd: devnet.dir, env });
@@ -296,6 +301,7 @@ describe("a client", () => {
       const report = await runInBrowser(chromium!, devnet.dir, {
         gateways: gateways.join(),
         chainId: genesis.chainId,
+        base: devnet.base,
         to,
       });
       assert.deepEqual(report, {

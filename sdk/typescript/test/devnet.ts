@@ -13,7 +13,7 @@ import { promisify } from "node:util";
 
 import openapiTS, { astToString } from "openapi-typescript";
 
-import { Client, Genesis, PrivateKey, type Terms, Transfer } from "../src/index.js";
+import { baseNode, Client, Genesis, PrivateKey, type Terms, Transfer } from "../src/index.js";
 
 /** The path of a file, from the package's folder. */
 export const here = (path: string) => fileURLToPath(new URL(`../../${path}`, import.meta.url));
@@ -39,13 +39,17 @@ export async function startDevnet() {
     if ((child.exitCode ?? child.signalCode) !== null) throw new Error(`the devnet did not start: ${log}`);
     await sleep(50);
   }
-  const gateways: [string, string] = JSON.parse(readFileSync(join(dir, "devnet.json"), "utf8")).gateways;
+  const { gateways, base }: { gateways: [string, string]; base: string } = JSON.parse(
+    readFileSync(join(dir, "devnet.json"), "utf8"),
+  );
   const genesis = new Genesis(readFileSync(join(dir, "genesis.json"), "utf8"));
   return {
     dir,
     gateways,
+    base,
     genesis,
-    connect: (...urls: string[]) => new Client({ gateways: urls.length ? urls : gateways, genesis, patienceMs: 1000 }),
+    connect: (...urls: string[]) =>
+      new Client({ gateways: urls.length ? urls : gateways, genesis, base: baseNode(base), patienceMs: 1000 }),
     sign: (from: PrivateKey, terms: Terms & { nonce: number }) => Transfer.sign(genesis.chainId, from, terms),
     fault: (line: string) => run(here("dist/quillway"), ["fault", "--dir", dir, ...line.split(" ")]),
     async stop() {

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { EventEmitter, once } from "node:events";
 import { test } from "node:test";
 
-import { type Cursor, type Outcome, PrivateKey, reached, verifyReceipt } from "../src/index.js";
+import { baseNode, checkBase, type Cursor, type Outcome, PrivateKey, reached, verifyReceipt } from "../src/index.js";
 import { here, OPENING, PATIENCE_MS, run, startDevnet } from "./devnet.js";
 
 const LAST_AMOUNT = 1_000_000n;
@@ -93,7 +93,7 @@ test("receipts follow a change of signers", { timeout: PATIENCE_MS }, async (t) 
   await signers("submit proposal.json 1.approval 2.approval 3.approval --dir .");
 
   const after = await wallet.send(payment, { wait: "final", signal: t.signal });
-  const proven = verifyReceipt(after.receipt!.bytes, devnet.genesis);
+  const proven = await checkBase(verifyReceipt(after.receipt!.bytes, devnet.genesis), baseNode(devnet.base));
   assert.deepEqual([proven.status, proven.signers.epoch], ["final", 1]);
   assert.equal((await client.receipt(before.id, { wait: "final", signal: t.signal })).signers.epoch, 0);
   assert.equal((await client.account(payment.to)).balance, 2n);

@@ -1,13 +1,13 @@
 // A web wallet that pays, reloads, orders the same payment again, and sees it credited.
 
-import { BrowserStore, Client, PrivateKey } from "../src/index.js";
+import { baseNode, BrowserStore, Client, PrivateKey } from "../src/index.js";
 
 async function main(): Promise<object | undefined> {
-  const { gateways, chainId, to } = Object.fromEntries(new URLSearchParams(location.search)) as Record<
-    "gateways" | "chainId" | "to",
+  const { gateways, chainId, base, to } = Object.fromEntries(new URLSearchParams(location.search)) as Record<
+    "gateways" | "chainId" | "base" | "to",
     string
   >;
-  const client = await Client.connect({ gateways: gateways.split(","), chainId });
+  const client = await Client.connect({ gateways: gateways.split(","), chainId, base: baseNode(base) });
   const wallet = client.wallet(PrivateKey.dev(9), await BrowserStore.open(chainId));
   const { id } = await wallet.send({ ref: "order-1", to, amount: 250n });
   const first = sessionStorage.getItem("id");

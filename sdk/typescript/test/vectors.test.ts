@@ -1,10 +1,17 @@
 // The vectors that the Go client passes too.
 
 import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 
+import { carriedOp } from "../src/base.js";
+import { Reader } from "../src/codec.js";
 import {
+  baseHeaders,
+  checkBase,
+  checkpoints,
+  Client,
   fromHex,
   Genesis,
   InvalidError,
@@ -15,12 +22,14 @@ import {
   Transfer,
   Verifier,
 } from "../src/index.js";
+import { readPosting, readReceipt } from "../src/proofs.js";
 import { here } from "./devnet.js";
 
 interface ProofVector {
   name: string;
   after?: string;
   account?: string;
+  trusted?: string;
   proof: string;
   proves: object | null;
 }
@@ -68,12 +77,15 @@ test("tokens merge", () => {
 });
 
 /** What a proof proves, in the vectors' form, which leaves out zeros but for the height. */
-function facts(verifier: Verifier, { proof, account }: ProofVector): object {
+async function facts(verifier: Verifier, { proof, account, trusted }: ProofVector): Promise<object> {
   if (account) {
     const { height, balance, nonce } = verifier.balance(proof, account);
     return { height, balance: String(balance), nonce };
   }
-  const { height, id, blockHash, status, signers, depth, baseWork } = verifier.receipt(proof);
+  const { height, id, blockHash, status, signers, depth } = await checkBase(
+    verifier.receipt(proof),
+    trusted ? checkpoints(trusted) : checkpoints(),
+  );
   const all = {
     height,
     id,
@@ -82,17 +94,16 @@ function facts(verifier: Verifier, { proof, account }: ProofVector): object {
     epoch: signers.epoch,
     weight: Number(signers.weight),
     depth,
-    base_work: Number(baseWork),
   };
   return Object.fromEntries(Object.entries(all).filter(([, value]) => value));
 }
 
 for (const vector of proofs) {
-  test(`${vector.proves ? "proves" : "refuses"}: ${vector.name}`, () => {
+  test(`${vector.proves ? "proves" : "refuses"}: ${vector.name}`, async () => {
     const verifier = new Verifier(genesis);
-    if (vector.after) facts(verifier, named(vector.after));
-    if (vector.proves) assert.deepEqual(facts(verifier, vector), vector.proves);
-    else assert.throws(() => facts(verifier, vector), InvalidError);
+    if (vector.after) await facts(verifier, named(vector.after));
+    if (vector.proves) assert.deepEqual(await facts(verifier, vector), vector.proves);
+    else await assert.rejects(facts(verifier, vector), InvalidError);
   });
 }
 
@@ -105,5 +116,31 @@ test("changing any byte of a receipt, or cutting it short anywhere, makes it fai
       `byte ${i}`,
     );
     assert.throws(() => new Verifier(genesis).receipt(bytes.subarray(0, i)), InvalidError, `${i} bytes`);
+  }
+});
+
+test("a receipt is final only on the word of base blocks that are trusted", async () => {
+  const receipt = new Verifier(genesis).receipt(named("six base headers that nobody vouches for").proof);
+  assert.deepEqual([receipt.status, receipt.claimed], ["confirmed", "final"]);
+  const headers = Reader.whole(receipt.bytes, readReceipt).settlement!.baseHeaders.map(toHex);
+  assert.equal((await checkBase(receipt, baseHeaders(headers.join("\n")))).status, "final");
+  assert.throws(() => baseHeaders(headers[0]! + headers[5]!), InvalidError);
+  const client = new Client({ gateways: ["http://127.0.0.1:1"], genesis });
+  await assert.rejects(client.receipt(receipt.id, { wait: "final" }), /base blocks that you trust/);
+});
+
+test("whatever a node reads as an anchor, and nothing else, is one", () => {
+  for (const { transaction, readings } of vectors.carriers) {
+    const [bytes, all] = [fromHex(transaction), createHash("sha256")];
+    for (let i = 0; i < 256 * bytes.length; i++) {
+      try {
+        const { hash, certificate } = Reader.whole(carriedOp(bytes.with(i >> 8, i & 255)), readPosting);
+        all.update(hash).update(certificate.bitmap).update(certificate.signature);
+      } catch (error) {
+        assert(error instanceof InvalidError);
+        all.update(Uint8Array.of(0));
+      }
+    }
+    assert.equal(all.digest("hex"), readings);
   }
 });

@@ -1,0 +1,79 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+// baseTimeout bounds one call to a base node.
+const baseTimeout = 10 * time.Second
+
+// ErrNoBase refuses to wait for a status that only the base chain can prove.
+var ErrNoBase = errors.New("anchored and final are proven only against base blocks that you trust; set Config.Base")
+
+// A BaseNode is a ledger.BaseChain that asks the user's own Bitcoin node, or a devnet's simulator.
+type BaseNode struct {
+	URL  string       // of its JSON-RPC, such as http://user:password@127.0.0.1:8332
+	HTTP *http.Client // nil means http.DefaultClient
+}
+
+// Holds implements ledger.BaseChain.
+func (n BaseNode) Holds(ctx context.Context, block ledger.Hash) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, baseTimeout)
+	defer cancel()
+	body := fmt.Appendf(nil, `{"jsonrpc":"1.0","id":1,"method":"getblockheader","params":["%s",true]}`, block.Reversed())
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, n.URL, bytes.NewReader(body))
+	if err != nil {
+		return false, errors.New("the base node's URL is malformed") // the cause would show the password
+	}
+	response, err := cmp.Or(n.HTTP, http.DefaultClient).Do(request)
+	if err != nil {
+		return false, fmt.Errorf("the base node: %w", err)
+	}
+	defer response.Body.Close()
+	// A block off the heaviest fork gives an error or -1 confirmations, depending on the node.
+	var reply struct {
+		Result *struct{ Confirmations int64 }
+		Error  *struct{ Code int }
+	}
+	err = json.NewDecoder(io.LimitReader(response.Body, 1<<16)).Decode(&reply)
+	if err != nil || reply.Result == nil && reply.Error == nil {
+		return false, fmt.Errorf("the base node answered %s, and not as Bitcoin's JSON-RPC does; check its URL and password", response.Status)
+	}
+	return reply.Result != nil && reply.Result.Confirmations > 0, nil
+}
+
+// checkGoal refuses a status that this client could wait for in vain.
+func (c *Client) checkGoal(wait Status) error {
+	switch {
+	case wait != "" && !wait.Reached(Confirmed):
+		return fmt.Errorf("cannot wait for %q: only for confirmed, anchored or final", wait)
+	case wait.Reached(Anchored) && c.config.Base == nil:
+		return ErrNoBase
+	}
+	return nil
+}
+
+// checkBase raises a receipt's status as far as the base chain bears it out. A base node that is
+// down fails only a wait that needs it: a confirmation stands without it.
+func (c *Client) checkBase(ctx context.Context, receipt *Receipt, wait Status) error {
+	if c.config.Base == nil {
+		return nil
+	}
+	if wait.Reached(Anchored) {
+		return receipt.CheckBase(ctx, c.config.Base)
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.config.Patience/4)
+	defer cancel()
+	_ = receipt.CheckBase(ctx, c.config.Base)
+	return nil
+}

@@ -1,0 +1,94 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/internal/lab/devnet"
+	"github.com/tallyport/quillway/ledger"
+)
+
+const baseAdvice = "name base blocks that you trust, with --base, --base-headers or --base-checkpoint"
+
+// baseFlags say whose word counts for which blocks are on the base chain.
+type baseFlags struct {
+	node        string
+	headers     string
+	checkpoints []string
+}
+
+func (f *baseFlags) bind(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.StringVar(&f.node, "base", "", "the `URL` of your own base node, which proves anchored and final (default: $QUILLWAY_BASE, or the devnet's)")
+	flags.StringVar(&f.headers, "base-headers", "", "in place of --base: a `file` of base headers that you trust, 80 bytes each, end to end or in hex")
+	flags.StringSliceVar(&f.checkpoints, "base-checkpoint", nil, "in place of --base: the `hash` of a base block that you trust")
+	cmd.MarkFlagsMutuallyExclusive("base", "base-headers")
+	cmd.MarkFlagsMutuallyExclusive("base", "base-checkpoint")
+}
+
+// trusted returns nil if the user named nothing, and no devnet runs in devnetDir.
+func (f *baseFlags) trusted(devnetDir string) (ledger.BaseChain, error) {
+	if f.headers != "" || len(f.checkpoints) > 0 {
+		return f.readCheckpoints()
+	}
+	url := f.node
+	if devnetDir != "" {
+		manifest, err := devnet.ReadManifest(devnetDir)
+		if err == nil {
+			url = cmp.Or(url, manifest.Base)
+		}
+	}
+	url = cmp.Or(url, os.Getenv("QUILLWAY_BASE"))
+	if url == "" {
+		return nil, nil
+	}
+	return client.BaseNode{URL: url}, nil
+}
+
+func (f *baseFlags) readCheckpoints() (ledger.Checkpoints, error) {
+	known := ledger.Checkpoints{}
+	for _, hash := range f.checkpoints {
+		if err := known.Add(hash); err != nil {
+			return nil, err
+		}
+	}
+	if f.headers == "" {
+		return known, nil
+	}
+	file, err := os.ReadFile(f.headers)
+	if err != nil {
+		return nil, err
+	}
+	if err := known.AddHeaders(file); err != nil {
+		return nil, fmt.Errorf("%s: %w", f.headers, err)
+	}
+	return known, nil
+}
+
+// anyBaseBlock lets a command wait for a receipt that claims a status, and proves nothing.
+type anyBaseBlock struct{}
+
+func (anyBaseBlock) Holds(context.Context, ledger.Hash) (bool, error) { return true, nil }
+
+// fetchReceipt waits for a status. With no base chain to trust it settles for a receipt that claims
+// the status, which its holder can prove later.
+func fetchReceipt(ctx context.Context, config client.Config, id ledger.Hash, wait client.Status) (*client.Receipt, error) {
+	blind := config.Base == nil
+	if blind {
+		config.Base = anyBaseBlock{}
+	}
+	c, err := client.New(config)
+	if err != nil {
+		return nil, err
+	}
+	receipt, err := c.Receipt(ctx, id, wait)
+	if err == nil && blind {
+		receipt.Depth = 0
+	}
+	return receipt, err
+}

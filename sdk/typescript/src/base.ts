@@ -1,0 +1,95 @@
+// The base chain, as far as a client must know it.
+
+import { bytesToNumberLE } from "@noble/curves/utils.js";
+
+import { demand, equal, fromHex, Reader, toHex } from "./codec.js";
+import { baseHash } from "./merkle.js";
+
+/**
+ * Knows which blocks are on the base chain's heaviest fork. Anyone can mine a few headers that link to
+ * nothing, so those in a receipt count only on the word of one that you have your own reason to trust.
+ */
+export interface BaseChain {
+  /** The hash is in hex, in the reverse of the order that Bitcoin's tools print. */
+  holds(block: string, signal?: AbortSignal): Promise<boolean>;
+}
+
+const HEADER_BYTES = 80;
+const CALL_TIMEOUT_MS = 10_000;
+const reversed = (hash: string) => toHex(fromHex(hash).reverse());
+
+/** Asks your own Bitcoin node, or a devnet's simulator: `http://user:password@127.0.0.1:8332`. */
+export function baseNode(address: string, send: typeof fetch = (...args) => fetch(...args)): BaseChain {
+  const url = new URL(address);
+  const login = `${decodeURIComponent(url.username)}:${decodeURIComponent(url.password)}`;
+  const headers: Record<string, string> = url.username ? { authorization: `Basic ${btoa(login)}` } : {};
+  url.username = url.password = "";
+  return {
+    async holds(block, signal) {
+      const body = JSON.stringify({ jsonrpc: "1.0", id: 1, method: "getblockheader", params: [reversed(block), true] });
+      const limits = [AbortSignal.timeout(CALL_TIMEOUT_MS), ...(signal ? [signal] : [])];
+      const response = await send(url, { method: "POST", headers, body, signal: AbortSignal.any(limits) });
+      // A block off the heaviest fork gives an error or -1 confirmations, depending on the node.
+      const reply = await response.json().catch(() => undefined);
+      if (!reply?.result && !reply?.error)
+        throw new Error(`the base node answered ${response.status}, and not as Bitcoin's JSON-RPC does`);
+      return reply.result?.confirmations > 0;
+    },
+  };
+}
+
+const knowing = (blocks: Set<string>): BaseChain => ({ holds: async (block) => blocks.has(block) });
+
+/** Knows only the blocks with these hashes, in hex in either order. */
+export function checkpoints(...hashes: string[]): BaseChain {
+  for (const hash of hashes) demand(/^[0-9a-f]{64}$/i.test(hash), "a checkpoint is the hash of a base block");
+  return knowing(new Set(hashes.flatMap((hash) => [hash.toLowerCase(), reversed(hash)])));
+}
+
+/** Knows the blocks of a header file: consecutive base headers of 80 bytes, end to end or in hex. */
+export function baseHeaders(file: Uint8Array | string): BaseChain {
+  const bytes = typeof file === "string" ? fromHex(file.replace(/\s/g, "")) : file;
+  demand(bytes.length > 0 && bytes.length % HEADER_BYTES === 0, "a header file holds base headers of 80 bytes");
+  const blocks = new Set<string>();
+  for (let at = 0, last = bytes.subarray(4, 36); at < bytes.length; at += HEADER_BYTES) {
+    const header = bytes.subarray(at, at + HEADER_BYTES);
+    demand(equal(header.subarray(4, 36), last), "a header of the file does not follow the one before it");
+    last = baseHash(header);
+    blocks.add(toHex(last));
+  }
+  return knowing(blocks);
+}
+
+export const MAX_CARRIER_BYTES = 1024;
+const [OP_PUSHDATA1, OP_PUSHDATA4, OP_RETURN] = [0x4c, 0x4e, 0x6a];
+const littleEndian = (r: Reader, bytes: number) => Number(bytesToNumberLE(r.take(bytes)));
+
+/** Reads Bitcoin's count, as far as one that fits in a carrier can go. */
+function compactSize(r: Reader): number {
+  const first = r.u8();
+  if (first < 0xfd) return first;
+  const size = littleEndian(r, 2);
+  demand(
+    first === 0xfd && size >= 0xfd && size <= MAX_CARRIER_BYTES,
+    "a count is too large, or not in its shortest form",
+  );
+  return size;
+}
+
+/** Returns the operation that nodes read in a base transaction: the one push after the OP_RETURN of its first output. */
+export function carriedOp(transaction: Uint8Array): Uint8Array {
+  const [first] = Reader.whole(transaction, (r) => {
+    const repeat = <T>(read: () => T) => Array.from({ length: compactSize(r) }, read);
+    r.take(4);
+    repeat(() => [r.take(36), r.take(compactSize(r)), r.take(4)]);
+    const outputs = repeat(() => ({ value: bytesToNumberLE(r.take(8)), script: r.take(compactSize(r)) }));
+    r.take(4);
+    return outputs;
+  });
+  demand(first && first.value < 1n << 63n, "the base transaction has no first output");
+  return Reader.whole(first.script, (r) => {
+    const [opcode, push] = [r.u8(), r.u8()];
+    demand(opcode === OP_RETURN && push <= OP_PUSHDATA4, "the base transaction's first output carries nothing");
+    return r.take(push < OP_PUSHDATA1 ? push : littleEndian(r, 1 << (push - OP_PUSHDATA1)));
+  });
+}
