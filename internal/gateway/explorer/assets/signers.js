@@ -11,8 +11,8 @@ const WATCHED_BLOCKS = 40;
 const LIARS_TOLERATED = 2 * QUORUM - 1; // what any two quorums share
 
 // signerSet returns the set that signs a height, or by default the next one, heaviest first.
-export async function signerSet(height = 0) {
-  const set = await get(`v1/signers?height=${height}`);
+export async function signerSet(height) {
+  const set = await get(height ? `v1/signers?height=${height}` : 'v1/signers');
   set.signers.sort((a, b) => b.weight - a.weight || a.index - b.index);
   return set;
 }
