@@ -58,7 +58,7 @@ groups:
           summary: None of our nodes sees {{ $labels.signer }} vote. Tell its operator.
 
       - alert: QuillwayHandOffsFrequent
-        expr: sum without (cause) (increase(quillway_turns_total{cause!~"elected|switched"}[10m])) > 5
+        expr: sum without (cause) (increase(quillway_turns_total{cause!~"elected|switched|passed_over"}[10m])) > 5
         labels: { severity: ticket }
         annotations:
           summary: Producers keep failing. The log gives the cause of each hand-off.
@@ -102,6 +102,13 @@ groups:
         labels: { severity: page }
         annotations:
           summary: Transfers wait several blocks at this gateway. Look at the depth of the pool.
+
+      - alert: QuillwayBacklog
+        expr: quillway_backlog_seconds > 0 and quillway_tip_age_seconds < 5 + 2 * quillway_block_interval_seconds
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: Blocks flow, but wallets wait. Run quillway doctor.
 
       - alert: QuillwayOverloaded
         expr: rate(quillway_gateway_refused_transfers_total{code="overloaded"}[5m]) > 1 or rate(quillway_gateway_shed_requests_total[5m]) > 1

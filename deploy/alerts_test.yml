@@ -196,6 +196,22 @@ tests:
             exp_annotations:
               summary: Transfers wait several blocks at this gateway. Look at the depth of the pool.
 
+  - name: Backlog is quiet through a hand-off, and through an outage
+    interval: 30s
+    input_series:
+      - { series: 'quillway_backlog_seconds{instance="n"}', values: 0 4 0 0 20x16 }
+      - { series: 'quillway_tip_age_seconds{instance="n"}', values: 1x3 60x7 1x8 }
+      - { series: 'quillway_block_interval_seconds{instance="n"}', values: 2x20 }
+    alert_rule_test:
+      - { alertname: QuillwayBacklog, eval_time: 90s }
+      - { alertname: QuillwayBacklog, eval_time: 5m }
+      - alertname: QuillwayBacklog
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: { severity: page, instance: "n" }
+            exp_annotations:
+              summary: Blocks flow, but wallets wait. Run quillway doctor.
+
   - name: Overloaded is quiet through junk
     interval: 1m
     input_series:

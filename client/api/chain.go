@@ -12,6 +12,7 @@ type Status struct {
 	Producer       string  `json:"producer" doc:"The key of the producer whose turn it is."`
 	Turn           Turn    `json:"turn"`
 	SignerEpoch    uint64  `json:"signer_epoch" doc:"Of the set that signs the next block."`
+	BacklogMs      uint64  `json:"backlog_ms" doc:"How long the oldest transfer here that could execute has waited. In calm running it stays under the block interval plus 1.5 s."`
 	Halted         bool    `json:"halted" doc:"An alarm has stopped this gateway from showing anything that is not final."`
 	Alarms         []Alarm `json:"alarms" nullable:"false"`
 	Devnet         bool    `json:"devnet" doc:"The routes under /v1/devnet/ exist."`

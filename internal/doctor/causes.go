@@ -92,7 +92,19 @@ var troubles = map[ledger.Cause]string{
 	ledger.CauseResigned:    "the acting producer has given up",
 	ledger.CauseInvalid:     "the acting producer proposed an invalid block",
 	ledger.CauseEquivocated: "the acting producer proposed two blocks for one height",
-	ledger.CauseCensored:    "the acting producer leaves out transfers",
+	ledger.CauseCensored:    "the acting producer leaves out transfers, or an approved change",
+	ledger.CauseBacklog:     "the acting producer keeps a listed gateway's wallets waiting",
+	ledger.CausePassedOver:  "the turn is passing to a standing producer",
+}
+
+// backlogCause is for blocks that flow while wallets wait.
+func backlogCause(c *service.Checkup) string {
+	if c.Role == service.Gateway {
+		return "The producer is leaving this gateway's transfers out, or more is sent than blocks can hold. " +
+			"Signers replace such a producer only if the network's settings list this gateway."
+	}
+	return "A listed gateway says so, and signers hand the job on. If it lasts, the network is overloaded, " +
+		"every standing producer is faulty, or that gateway is: compare backlog_ms in each gateway's /v1/status."
 }
 
 // failingTurns is what is left when everybody seems to be there.

@@ -33,7 +33,7 @@ const (
 
 // A Report is a diagnosis.
 type Report struct {
-	Working  bool     `json:"working"` // blocks are flowing, and this node is caught up with them
+	Working  bool     `json:"working"` // blocks are flowing, this node is caught up with them, and wallets are not kept waiting
 	Verdict  string   `json:"verdict"`
 	Causes   []string `json:"causes,omitempty"` // of its not working, each with what to do
 	Warnings []string `json:"warnings,omitempty"`
@@ -56,6 +56,10 @@ func Diagnose(c *service.Checkup) *Report {
 	r := &Report{Working: c.Flowing && c.Phase == tenure.Active && !c.Halted}
 	r.weigh(c)
 	switch {
+	case r.Working && c.Backlog > 0:
+		r.Working, r.Causes = false, []string{backlogCause(c)}
+		r.Verdict = fmt.Sprintf("Blocks are flowing, but wallets have lately waited %s or more. This %s is at block %d.",
+			c.Backlog.Round(100*time.Millisecond), c.Role, c.Height)
 	case r.Working:
 		r.Verdict = fmt.Sprintf("Blocks are flowing. This %s is at block %d.", c.Role, c.Height)
 	case c.Flowing && !c.Halted || othersAreAhead(c):

@@ -58,15 +58,16 @@ func TestEachCauseIsToldApart(t *testing.T) {
 		"The alarm rival_chain is raised: why": func(c *service.Checkup) {
 			c.Halted, c.Alarms = true, []finality.Alarm{{Kind: finality.RivalChain, Detail: "why"}}
 		},
-		"is halted by an alarm":         func(c *service.Checkup) { c.Signers[0].Condition.Halted = true },
-		"is behind, at block 7":         func(c *service.Checkup) { c.Signers[0].Condition.Height = 7 },
-		"The network is ahead":          func(c *service.Checkup) { c.Height = 7 },
-		"cannot fetch what it lacks":    func(c *service.Checkup) { c.Stalled = "waiting" },
-		"proposed an invalid block":     func(c *service.Checkup) { c.Trouble = ledger.CauseInvalid },
-		"s1 is 9s behind":               func(c *service.Checkup) { c.Signers[1].Ahead = -9 * time.Second },
-		"last base block is 1h0m0s old": func(c *service.Checkup) { c.BaseAge = time.Hour },
-		"is not anchored yet":           func(c *service.Checkup) { c.Flowing, c.AnchorLag = true, time.Hour },
-		`\x1b[2J`:                       func(c *service.Checkup) { c.Signers[0].Name, c.Signers[0].Connected = "\x1b[2J", false },
+		"is halted by an alarm":             func(c *service.Checkup) { c.Signers[0].Condition.Halted = true },
+		"is behind, at block 7":             func(c *service.Checkup) { c.Signers[0].Condition.Height = 7 },
+		"The network is ahead":              func(c *service.Checkup) { c.Height = 7 },
+		"cannot fetch what it lacks":        func(c *service.Checkup) { c.Stalled = "waiting" },
+		"proposed an invalid block":         func(c *service.Checkup) { c.Trouble = ledger.CauseInvalid },
+		"s1 is 9s behind":                   func(c *service.Checkup) { c.Signers[1].Ahead = -9 * time.Second },
+		"last base block is 1h0m0s old":     func(c *service.Checkup) { c.BaseAge = time.Hour },
+		"but wallets have lately waited 9s": func(c *service.Checkup) { c.Flowing, c.Backlog = true, 9*time.Second },
+		"is not anchored yet":               func(c *service.Checkup) { c.Flowing, c.AnchorLag = true, time.Hour },
+		`\x1b[2J`:                           func(c *service.Checkup) { c.Signers[0].Name, c.Signers[0].Connected = "\x1b[2J", false },
 	} {
 		c := stopped(1, 1, 1, 1)
 		require.NotContains(t, say(c), words)

@@ -32,6 +32,8 @@ func (c *call) status(*SeenParam) (api.Status, error) {
 	if mandate == nil {
 		mandate = &ledger.Mandate{Turn: s.view.Fork.Tip().Turn(), Ranking: s.view.Fork.Tip().Ranking}
 	}
+	wait, _ := c.node.Outbox().Backlog()
+	reply.BacklogMs = uint64(wait.Milliseconds())
 	reply.Producer, reply.Turn = mandate.Producer().Key.String(), describeTurn(mandate.Turn)
 	for _, alarm := range s.view.Alarms {
 		reply.Alarms = append(reply.Alarms, api.Alarm{Kind: string(alarm.Kind), Detail: alarm.Detail})

@@ -90,7 +90,7 @@ func (g *Gateway) describeFalseMandate(mandate *ledger.Mandate) api.Evidence {
 		Convicted: []string{}, Raw: raw(mandate),
 	}
 	if block := g.node.Base().Lookup(mandate.Turn.Base); block != nil {
-		e.Hashes = append(e.Hashes, block.Ranking.Hash().String())
+		e.Hashes = append(e.Hashes, block.Ranking.WithStanding(g.chain.Tip().Settings.Standing, block.Height).Hash().String())
 	}
 	// The set of each epoch signs from the block after the switch that named it.
 	for _, switched := range append([]uint64{0}, g.chain.Switches()...) {

@@ -9,7 +9,8 @@ import (
 
 // producers lists those that may have a turn soon: the base tip's and the current turn's.
 func (n *Node) producers() ledger.Ranking {
-	producers := slices.Clone(n.base.Fork().Tip().Ranking)
+	tip := n.base.Fork().Tip()
+	producers := tip.Ranking.WithStanding(n.chain.Tip().Settings.Standing, tip.Height)
 	for _, m := range []*ledger.Mandate{n.rules().Mandate, n.chain.Tip().Tenure} {
 		if m != nil {
 			producers = append(producers, m.Ranking...)

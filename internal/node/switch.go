@@ -4,12 +4,13 @@ import (
 	"fmt"
 
 	"github.com/tallyport/quillway/internal/peer"
+	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
 
-// OfferSwitch checks an approved change of the signer set, and passes it to the producers after each
-// block until one includes it.
+// OfferSwitch checks an approved change of signers or settings, and passes it on after each block
+// until one includes it. Signers get it too, and end the turn of a producer that leaves it out.
 func (n *Node) OfferSwitch(change *ledger.Switch) error {
 	tip := n.chain.Tip()
 	if change.Next.Hash() == tip.NextSigners && change.Settings.Hash() == tip.NextSettings {
@@ -20,6 +21,7 @@ func (n *Node) OfferSwitch(change *ledger.Switch) error {
 	}
 	n.change.Store(change)
 	n.passOnSwitch()
+	n.inbox.post(tenure.Approved{Epoch: change.Next.Epoch})
 	return nil
 }
 
@@ -36,6 +38,11 @@ func (n *Node) passOnSwitch() {
 	for _, producer := range n.producers() {
 		n.network.Send(producer.Key, peer.Bulk, frame)
 	}
+	if n.config.Role == Gateway {
+		for _, signer := range n.chain.Tip().Signers.Signers {
+			n.network.Send(signer.Key, peer.Bulk, frame)
+		}
+	}
 }
 
 func (n *Node) receiveSwitch(body []byte) error {
@@ -44,7 +51,7 @@ func (n *Node) receiveSwitch(body []byte) error {
 		return err
 	}
 	epoch, held := n.chain.Tip().Signers.Epoch, n.change.Load()
-	if n.builder == nil || change.Next.Epoch != epoch+1 || held != nil && held.Next.Epoch == epoch+1 {
+	if n.config.Role == Gateway || change.Next.Epoch != epoch+1 || held != nil && held.Next.Epoch == epoch+1 {
 		return nil
 	}
 	if err := n.OfferSwitch(&change); err != nil && n.chain.Tip().Signers.Epoch == epoch {

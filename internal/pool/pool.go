@@ -271,6 +271,8 @@ func (p *Pool) Len() int {
 
 func (p *Pool) removed(e *entry, _ fate) { e.holder.forget(e) }
 
+func (p *Pool) unblocked(*entry) {}
+
 func (p *Pool) changed(s *sender) {
 	if len(s.entries) == 0 {
 		s.leaveLine()

@@ -19,7 +19,8 @@ type Checkup struct {
 
 	Flowing   bool             `json:"flowing"`
 	TipAge    time.Duration    `json:"tip_age_ns"`
-	Trouble   ledger.Cause     `json:"trouble"` // why this node wants the turn to end
+	Backlog   time.Duration    `json:"backlog_ns,omitempty"` // how long wallets have lately waited, if too long
+	Trouble   ledger.Cause     `json:"trouble"`              // why this node wants the turn to end
 	Stalled   string           `json:"stalled,omitempty"`
 	Alarms    []finality.Alarm `json:"alarms,omitempty"`
 	Convicted int              `json:"convicted"` // proofs of lying that it holds
@@ -39,7 +40,7 @@ func (s *service) checkup(ctx context.Context, n *node.Node, key ledger.Key) Che
 	return Checkup{
 		Role: s.config.Role, Key: key, ChainID: s.genesis.ChainID(), Condition: n.Condition(),
 		Flowing: n.Flowing(), TipAge: time.Since(n.Chain().Tip().Time()), Trouble: n.State().Trouble,
-		Stalled: textOf(n.Stalled()), Alarms: view.Alarms, Convicted: len(n.Evidence()) + len(n.FalseMandates()),
+		Backlog: n.Backlog(), Stalled: textOf(n.Stalled()), Alarms: view.Alarms, Convicted: len(n.Evidence()) + len(n.FalseMandates()),
 		BaseError: textOf(n.Base().Failing()), BaseAge: time.Since(n.Base().Fork().Tip().Header.Time()),
 		BaseInterval: s.genesis.BaseInterval(), AnchorLag: n.Lag(view.AnchoredHeight),
 		Signers: signers, Producers: producers,

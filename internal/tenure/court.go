@@ -143,14 +143,14 @@ func (m *Machine) onAccusation(from ledger.Key, a *Accusation) {
 	if a.Statement.Kind != ledger.KindPropose && m.court.doubted[from] && m.now.Before(m.court.doubtedUntil) {
 		return
 	}
-	if m.isSigner(a.Author) || m.mandate != nil && m.mandate.Ranking.Has(a.Author) || m.base != nil && m.base.Ranking.Has(a.Author) {
+	if m.isSigner(a.Author) || m.mandate != nil && m.mandate.Ranking.Has(a.Author) || m.base != nil && m.rankingOf(m.base).Has(a.Author) {
 		m.try(from, a.Evidence, false)
 	}
 }
 
 // try checks evidence, unless it would change nothing, and then keeps it and passes it on.
 func (m *Machine) try(from ledger.Key, e ledger.Evidence, found bool) {
-	endsTurn := e.Statement.Kind == ledger.KindPropose && m.inForce() && m.watch.fault == healthy &&
+	endsTurn := e.Statement.Kind == ledger.KindPropose && m.inForce() && m.watch.fault == noCause &&
 		e.Statement.Turn == m.mandate.Turn && e.Author == m.mandate.Producer().Key
 	news := !m.court.convicted[e.Author] && len(m.court.evidence) < maxEvidence
 	if !news && !endsTurn {

@@ -50,6 +50,8 @@ func (a *auditor) checkBase(ctx context.Context, t *baseTree) error {
 
 func (a *auditor) checkMandates(ctx context.Context, t *baseTree) error {
 	var orphaned bool // the tenure of the block in hand
+	var last *ledger.Mandate
+	standing := a.Genesis.Settings.Standing
 	for _, block := range a.chain.blocks {
 		if m := block.Mandate; m != nil {
 			b, err := t.block(ctx, m.Turn.Base)
@@ -57,14 +59,22 @@ func (a *auditor) checkMandates(ctx context.Context, t *baseTree) error {
 				return err
 			}
 			if a.require(CheckMandate, b != nil, "the mandate in block %d names %s, which the base chain never had", block.Height, m.Turn.Base) {
-				a.require(CheckMandate, slices.Equal(m.Ranking, b.ranking),
-					"the mandate in block %d has the ranking %v, but sortition at base height %d gives %v", block.Height, m.Ranking, b.height, b.ranking)
+				want := withStanding(b, standing)
+				if last != nil && last.Turn.Base == m.Turn.Base {
+					want = last.Ranking // a tenure keeps its ranking through a switch
+				}
+				a.require(CheckMandate, slices.Equal(m.Ranking, want),
+					"the mandate in block %d has the ranking %v, but sortition at base height %d gives %v", block.Height, m.Ranking, b.height, want)
 				a.require(CheckMandate, m.Turn.Work.Big().Cmp(b.work) == 0,
 					"the mandate in block %d claims the work %v, but its base block has %v", block.Height, m.Turn.Work, b.work)
 			}
 			if orphaned = b != nil && t.orphaned(b); orphaned {
 				a.orphanedTenures++
 			}
+			last = m
+		}
+		if block.Switch != nil {
+			standing = block.Switch.Settings.Standing
 		}
 		if orphaned {
 			a.adoptedTransfers += int(block.Count)

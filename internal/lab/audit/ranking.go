@@ -29,10 +29,21 @@ func rank(b *baseBlock) ledger.Ranking {
 	for _, standby := range bidders {
 		candidates = append(candidates, standby.Producer)
 	}
+	return firstDistinct(append(candidates, b.parent.ranking...))
+}
 
-	var ranking ledger.Ranking
+// withStanding follows "The ranking of a tenure" there.
+func withStanding(b *baseBlock, standing ledger.Members) ledger.Ranking {
+	candidates, first := ledger.Ranking{b.ranking[0]}, b.height%uint64(len(standing))
+	for _, member := range slices.Concat(standing[first:], standing[:first]) {
+		candidates = append(candidates, ledger.Producer{Key: member.Key, Address: member.Address})
+	}
+	return firstDistinct(append(candidates, b.ranking...))
+}
+
+func firstDistinct(candidates ledger.Ranking) (ranking ledger.Ranking) {
 	ranked := map[ledger.Key]bool{}
-	for _, p := range append(candidates, b.parent.ranking...) {
+	for _, p := range candidates {
 		if !ranked[p.Key] && len(ranking) < rankingLength {
 			ranking, ranked[p.Key] = append(ranking, p), true
 		}

@@ -216,7 +216,7 @@ func (l *Liar) sayReady(lie *Lie) {
 	next.Attempt++
 	climb(next, current.Ranking)
 	if tip := l.fork().Tip(); tip.Hash != current.Turn.Base {
-		climb(ledger.Turn{Work: tip.Work, Base: tip.Hash}, tip.Ranking)
+		climb(ledger.Turn{Work: tip.Work, Base: tip.Hash}, tip.Ranking.WithStanding(l.chain().Tip().Settings.Standing, tip.Height))
 	}
 }
 

@@ -121,7 +121,7 @@ func (n *node) readBase() {
 func (n *node) follow(tip *baseBlock) {
 	n.disk.base, n.settled, n.needed = tip, true, max(n.needed, tip.anchored)
 	n.inbox = append(n.inbox,
-		task{event: tenure.BaseMoved{Turn: tip.turn, Ranking: tip.ranking}},
+		task{event: tenure.BaseMoved{Turn: tip.turn, Height: tip.height, Ranking: tip.ranking}},
 		task{event: tenure.Anchored{Settled: true, Needed: n.needed, Covered: tip.anchored}})
 	n.catchUp(tip.anchored)
 }

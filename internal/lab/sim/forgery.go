@@ -49,7 +49,7 @@ func (w *world) forgeStatus(tip *ledger.Tip, named, voters group) *tenure.Status
 	certify := func(s ledger.Statement) ledger.Certificate {
 		return ledger.Certificate{Signers: certificateBy(named, tip.Signers, s).Signers, Signature: certificateBy(voters, tip.Signers, s).Signature}
 	}
-	mandate := &ledger.Mandate{Turn: w.base.tip.turn, Ranking: w.base.tip.ranking, Epoch: tip.Signers.Epoch, Signers: tip.Signers.Hash()}
+	mandate := &ledger.Mandate{Turn: w.base.tip.turn, Ranking: w.base.tip.ranking.WithStanding(tip.Settings.Standing, w.base.tip.height), Epoch: tip.Signers.Epoch, Signers: tip.Signers.Hash()}
 	mandate.Certificate = certify(mandate.Statement())
 	b := w.makeLyingBlock(tenure.Seal{Parent: tip, Mandate: mandate, TimeMillis: tip.TimeMillis + tip.Genesis.BlockIntervalMillis}, true)
 	prove := func(kind ledger.Kind) *tenure.Proof {

@@ -207,7 +207,7 @@ func (o *oracle) showed(n *node, before tenure.State) {
 	}
 	if m := state.Mandate; m != nil && m != before.Mandate {
 		o.checkQuorum(n, w.sets[m.Epoch], m.Statement(), m.Certificate)
-		if b := w.base.blocks[m.Turn.Base]; b == nil || !slices.Equal(b.ranking, m.Ranking) {
+		if b := w.base.blocks[m.Turn.Base]; b == nil || !slices.Equal(b.ranking.WithStanding(w.genesis.Settings.Standing, b.height), m.Ranking) {
 			w.fail("P4", "%s entered turn %s, whose ranking is not the base chain's", n.name, m.Turn)
 		}
 	}

@@ -61,7 +61,7 @@ var plants = []struct {
 		{"ledger/signers.go", "weight += s.Signers[i].Weight", "weight++"},
 		{rules + "tally.go", "m.signers().Signers[signer].Weight", "1"},
 		{rules + "tally.go", "m.signers().Signers[b.signer].Weight", "1"},
-		{rules + "claim.go", "m.signers().Signers[signer].Weight", "1"},
+		{rules + "mandate.go", "signer.Weight", "min(signer.Weight, 1)"},
 		{rules + "recovery.go", "m.signers().Signers[signer].Weight", "min(1, uint64(signer+1))"},
 	}},
 	{"a quorum is 69%", []edit{{"ledger/signers.go", "10*weight >= 7*s.Total()", "100*weight >= 69*s.Total()"}}},

@@ -46,6 +46,9 @@ func newWorld(d dice, c *cast, trace io.Writer) *world {
 	}
 	for _, m := range c.withRole(tenure.Producer) {
 		genesis.Ranking = append(genesis.Ranking, ledger.Producer{Key: m.key})
+		if len(genesis.Settings.Standing) < ledger.MaxStanding {
+			genesis.Settings.Standing = append(genesis.Settings.Standing, ledger.Member{Key: m.key})
+		}
 	}
 	w := &world{
 		cast: c, dice: d, genesis: genesis.Tip(), blocks: map[ledger.Hash]*block{}, trace: trace, counts: map[string]int{},

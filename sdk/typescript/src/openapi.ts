@@ -666,6 +666,11 @@ export interface components {
             alarms: components["schemas"]["Alarm"][];
             /** Format: int64 */
             anchored_height: number;
+            /**
+             * Format: int64
+             * @description How long the oldest transfer here that could execute has waited. In calm running it stays under the block interval plus 1.5 s.
+             */
+            backlog_ms: number;
             base: components["schemas"]["BaseTip"];
             chain_id: string;
             /** @description The routes under /v1/devnet/ exist. */

@@ -12,7 +12,9 @@ const FAILURES = {
   resigned: 'resigned',
   invalid: 'proposed an invalid block',
   equivocated: 'proposed two blocks for one height',
-  censored: 'censored a transfer',
+  censored: 'left out a transfer or an approved change',
+  backlog: 'kept wallets waiting',
+  passed_over: 'lost its turn',
 };
 
 // handOff describes how a tenure began, if the producer before it failed.

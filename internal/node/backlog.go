@@ -1,0 +1,58 @@
+package node
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/tallyport/quillway/internal/tenure"
+)
+
+const (
+	backlogLookEvery = 100 * time.Millisecond
+	// backlogShownFor keeps a backlog that comes and goes with each block in an operator's sight.
+	backlogShownFor = 15 * time.Second
+)
+
+// lastBacklog is the latest wait beyond the limit: a gateway's own, or one that a listed gateway reported.
+type lastBacklog struct {
+	mu   sync.Mutex
+	wait time.Duration
+	at   time.Time
+}
+
+// watchBacklog tells a gateway's rules how long its wallets are waiting.
+func (n *Node) watchBacklog(ctx context.Context) error {
+	ticker := time.NewTicker(backlogLookEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+		}
+		wait, height := n.outbox.Backlog()
+		n.noteBacklog(wait)
+		n.inbox.post(tenure.Waited{Longest: wait, Height: height})
+	}
+}
+
+func (n *Node) noteBacklog(wait time.Duration) {
+	if wait < tenure.DefaultTiming.WaitLimit(n.config.Genesis.BlockInterval()) {
+		return
+	}
+	n.backlog.mu.Lock()
+	defer n.backlog.mu.Unlock()
+	n.backlog.wait, n.backlog.at = wait, time.Now()
+}
+
+// Backlog is how long wallets have lately been kept waiting, or 0 if that was within the limit. A
+// gateway goes by its own transfers, and other nodes by the word of listed gateways.
+func (n *Node) Backlog() time.Duration {
+	n.backlog.mu.Lock()
+	defer n.backlog.mu.Unlock()
+	if time.Since(n.backlog.at) > backlogShownFor {
+		return 0
+	}
+	return n.backlog.wait
+}

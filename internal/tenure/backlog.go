@@ -1,0 +1,89 @@
+package tenure
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+// Signers cannot see what a producer leaves out, so they ask what wallets are getting: a listed
+// gateway complains while one of its transfers has waited too long. One clock thus covers throttling,
+// censoring and limping alike.
+
+// complaints is what a node knows of listed gateways' backlogs.
+type complaints struct {
+	gateways []ledger.Key              // that have complained of this turn
+	accused  map[ledger.Key]ledger.Key // in this tenure: the producer whose hand-off each gateway ended by its word alone
+
+	// At a gateway:
+	cutOffAt time.Time // when it last could not reach a quorum
+	sentAt   time.Time
+}
+
+// waited complains if this is a listed gateway, and its oldest executable transfer has waited too long.
+func (m *Machine) waited(e Waited) {
+	c := &m.complaints
+	if m.recovery.phase != Active || !m.reachesQuorum() {
+		c.cutOffAt = m.now
+	}
+	if e.Longest <= m.waitLimit() || !m.tip.Settings.Gateways.Has(m.self) ||
+		m.now.Sub(c.cutOffAt) < m.timing.Drain || m.now.Sub(c.sentAt) < m.timing.Heartbeat {
+		return
+	}
+	c.sentAt = m.now
+	listens := func(peer ledger.Key) bool { return m.isSigner(peer) || m.tip.Settings.Standing.Has(peer) }
+	m.send(m.peersWhere(listens), &Complaint{Height: e.Height, WaitedMillis: uint32(min(e.Longest, time.Hour).Milliseconds())})
+}
+
+func (m *Machine) waitLimit() time.Duration { return m.timing.WaitLimit(m.tip.Genesis.BlockInterval()) }
+
+// onComplaint takes a listed gateway's word, which nobody can check. So in each tenure it ends the
+// hand-offs of only one producer unless a second gateway agrees. Otherwise a lying gateway could
+// pass the job round the honest producers and back to its accomplice, again and again.
+func (m *Machine) onComplaint(from ledger.Key, complaint *Complaint) {
+	c := &m.complaints
+	if !m.inForce() || !m.tip.Settings.Gateways.Has(from) || !m.answersFor(complaint.Waited(), complaint.Height) {
+		return
+	}
+	if !slices.Contains(c.gateways, from) {
+		c.gateways = append(c.gateways, from)
+	}
+	accused, spent := c.accused[from]
+	if m.mandate.Turn.Attempt == 0 || !spent || accused == m.mandate.Producer().Key || len(c.gateways) > 1 {
+		m.blame(m.mandate.Turn, ledger.CauseBacklog)
+	}
+}
+
+// answersFor reports whether the acting producer is to blame for something that has waited so long,
+// as seen from a tip of this height. A winner is to blame at once, or hostile winners could pass a
+// backlog from one to the next. A hand-off first gets one block of its own, so that complaints alone
+// can never stop blocks.
+func (m *Machine) answersFor(waited time.Duration, height uint64) bool {
+	extra := (m.stretched(m.timing.Slack) - m.timing.Slack) * 3 / 4
+	switch w := &m.watch; {
+	case waited < m.waitLimit()+extra || height+1 < m.tip.Height || !m.hasStandby():
+		return false
+	case m.mandate.Turn.Attempt == 0:
+		return true
+	default:
+		return w.firstBlock > 0 && height >= w.firstBlock && m.now.Sub(w.enteredAt) > extra
+	}
+}
+
+// onLoneWord reports whether one gateway of several is all that this signer has against the turn.
+func (m *Machine) onLoneWord() bool {
+	return m.watch.cause == ledger.CauseBacklog && len(m.complaints.gateways) == 1 && len(m.tip.Settings.Gateways) > 1
+}
+
+// closeComplaints ends those against the current turn, as the next one opens.
+func (m *Machine) closeComplaints(next ledger.Turn) {
+	c := &m.complaints
+	if m.onLoneWord() && m.mandate.Turn.Attempt > 0 {
+		c.accused[c.gateways[0]] = m.mandate.Producer().Key
+	}
+	if next.Base != m.mandate.Turn.Base {
+		clear(c.accused)
+	}
+	c.gateways = nil
+}

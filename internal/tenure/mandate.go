@@ -1,0 +1,91 @@
+package tenure
+
+import (
+	"slices"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+// readiesPerSigner bounds what a liar can make a producer keep. An honest signer repeats two at most.
+const readiesPerSigner = 4
+
+// ready is a signer's request for a turn. It never expires.
+type ready struct {
+	*Ready
+	statement ledger.Statement
+}
+
+// onReady makes the mandate as soon as there is a quorum, whoever's turn it opens. So while one
+// ranked producer is honest, no other can hold a mandate back for a moment of its choosing.
+func (m *Machine) onReady(from ledger.Key, r *Ready) {
+	signer, member := m.signers().Index(from)
+	if !member || m.role != Producer || r.Signers != m.signers().Hash() || m.anchors.Halted {
+		return
+	}
+	if !m.opens(r.Turn) {
+		m.sendTo(from, m.status()) // it has missed a mandate
+		return
+	}
+	heard := ready{r, r.Statement()}
+	kept := slices.DeleteFunc(m.readies[signer], func(old ready) bool { return old.statement == heard.statement })
+	if len(kept) == readiesPerSigner {
+		kept = slices.Delete(kept, 0, 1)
+	}
+	m.readies[signer] = append(kept, heard)
+
+	ballots, cause := m.quorumFor(heard.statement)
+	if ballots == nil {
+		return
+	}
+	certificate, forged := m.certify(heard.statement, ballots)
+	for _, b := range forged {
+		delete(m.readies, b.signer)
+	}
+	if certificate != nil {
+		m.open(&ledger.Mandate{
+			Turn: r.Turn, Ranking: r.Ranking, Epoch: m.signers().Epoch, Signers: r.Signers, Cause: cause, Certificate: *certificate,
+		})
+	}
+}
+
+// quorumFor returns the readies for a turn if they are a quorum, and the cause that most weight gives.
+func (m *Machine) quorumFor(statement ledger.Statement) (ballots []ballot, cause ledger.Cause) {
+	var total uint64
+	causes := map[ledger.Cause]uint64{}
+	for i, signer := range m.signers().Signers {
+		for _, r := range m.readies[i] {
+			if r.statement != statement {
+				continue
+			}
+			ballots = append(ballots, ballot{signer: i, hash: statement.Hash, signature: r.Signature})
+			total += signer.Weight
+			causes[r.Cause] += signer.Weight
+			if causes[r.Cause] > causes[cause] {
+				cause = r.Cause
+			}
+		}
+	}
+	if !m.signers().IsQuorum(total) {
+		return nil, noCause
+	}
+	return ballots, cause
+}
+
+// open enters a turn, and at a producer passes its mandate on. A producer leads only a turn that
+// opens after it has caught up: in an earlier one it may have proposed already, from a disk that it
+// no longer has. It resigns any other with its next heartbeat.
+func (m *Machine) open(mandate *ledger.Mandate) {
+	m.enter(mandate)
+	if m.role != Producer {
+		return
+	}
+	m.send(m.peers, m.status())
+	if mandate.Producer().Key != m.self || m.recovery.phase != Active || m.anchors.Halted {
+		return
+	}
+	m.record.Mandate = mandate
+	m.save()
+	elected := mandate.Turn.Attempt == 0
+	m.lead = newLead(m.now.Add(m.timing.Gather), m.now.Add(m.stretched(m.timing.Gather)), elected, len(m.signers().Signers))
+	m.emit(Lead{mandate})
+}
