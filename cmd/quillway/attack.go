@@ -61,7 +61,8 @@ of signer weight and one listed gateway help it. The arena says which producers 
 		},
 	}
 	flags := cmd.Flags()
-	flags.StringVar(&search.Goal, "goal", "wait", "what to lengthen: a wait, a gap between blocks, or waits lasting through a tenure (wait, gap, lasting)")
+	flags.StringVar(&search.Goal, "goal", "wait", "what to lengthen: wait, lasting (waits that recur in one tenure), gap (between blocks) or resume (the first gap)")
+	flags.IntVar(&search.Standing, "standing", 0, "how many standing producers the network names; by default the search chooses")
 	flags.IntVar(&search.Plays, "plays", 5000, "how many attacks to try")
 	flags.IntVar(&search.Seconds, "seconds", 60, "for how long each is played, in simulated time")
 	flags.Uint64Var(&search.Seed, "seed", 1, "of the search; the same seed finds the same attack")
@@ -111,6 +112,6 @@ func newReplayCommand() *cobra.Command {
 }
 
 func describeWaits(w sim.Waits) string {
-	return fmt.Sprintf("longest wait %.2f s, p99 of the worst 30 s %.2f s, lasting %.2f s, longest gap %.2f s",
-		w.Longest.Seconds(), w.P99.Seconds(), w.Lasting.Seconds(), w.Gap.Seconds())
+	return fmt.Sprintf("longest wait %.2f s, p99 of the worst 30 s %.2f s, lasting %.2f s, longest gap %.2f s, first block after %.2f s",
+		w.Longest.Seconds(), w.P99.Seconds(), w.Lasting.Seconds(), w.Gap.Seconds(), w.Resumed.Seconds())
 }

@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"slices"
 	"time"
 
 	"github.com/tallyport/quillway/internal/tenure"
+	"github.com/tallyport/quillway/ledger"
 )
 
 // An Arena says what the adversary has. The rest of the network is drawn from a seed.
@@ -30,6 +32,7 @@ var Arenas = []Arena{
 	{Name: "bidder", About: "one producer that wins some elections", helped: true, producers: 1, insiders: []int{0, 1}, baseBlocks: 20 * time.Second, winsOften: 60},
 	{Name: "outsiders", About: "eight producers, none standing, that win every election", helped: true, producers: 8, insiders: []int{0}, baseBlocks: 20 * time.Second, winsOften: 100},
 	{Name: "accomplices", About: "the same, and three of them are standing", helped: true, producers: 8, insiders: []int{3}, baseBlocks: 20 * time.Second, winsOften: 100},
+	{Name: "flurry", About: "the same again, with a base block every 6 s", helped: true, producers: 8, insiders: []int{3}, baseBlocks: 6 * time.Second, winsOften: 100},
 	{Name: "heal", About: "no producer; measured from the end of a partition", helped: true, insiders: []int{0}, baseBlocks: 20 * time.Second, outage: true},
 	{Name: "hostile-heal", About: "one producer; measured from the end of a partition", helped: true, producers: 1, insiders: []int{0, 1}, baseBlocks: 20 * time.Second, winsOften: 60, outage: true},
 }
@@ -49,8 +52,9 @@ func FindArena(name string) (Arena, error) {
 // An Attack is a strategy and where it is played. It replays exactly.
 type Attack struct {
 	Arena    string   `json:"arena"`
-	Seed     uint64   `json:"seed"`    // of the network
-	Seconds  int      `json:"seconds"` // for which it is measured
+	Standing int      `json:"standing,omitempty"` // how many producers are standing; if 0, the seed says
+	Seed     uint64   `json:"seed"`               // of the network
+	Seconds  int      `json:"seconds"`            // for which it is measured
 	Strategy Strategy `json:"strategy"`
 }
 
@@ -64,7 +68,7 @@ type Outcome struct {
 // The network of an attack is as the targets assume: blocks every 2 s, and signers on several continents.
 const (
 	attackInterval = 2 * time.Second
-	attackBegins   = 4 * time.Second // once the nodes have started, and signed a block
+	attackBegins   = 9 * time.Second // once the nodes have started, and the gateways may complain
 	attackSigners  = 5               // the last may be the adversary's
 	attackSkew     = 250 * time.Millisecond
 )
@@ -81,7 +85,7 @@ func Play(attack *Attack, trace io.Writer) (Outcome, error) {
 func (arena Arena) play(attack *Attack, trace io.Writer) (outcome Outcome) {
 	// The base chain and the outage have dice of their own, so a change of strategy does not move them.
 	d, fate := newDice(attack.Seed), newDice(^attack.Seed)
-	w := newWorld(d, arena.drawCast(d), nil)
+	w := newWorld(d, arena.drawCast(d, attack.Standing), nil)
 	w.network.latency, w.diskTime = pick(d, 30*time.Millisecond, 110*time.Millisecond, 150*time.Millisecond), 10*time.Millisecond
 	for _, n := range w.nodes {
 		n.skew = d.between(-attackSkew, attackSkew)
@@ -110,27 +114,28 @@ func (arena Arena) play(attack *Attack, trace io.Writer) (outcome Outcome) {
 		if arena.outage {
 			w.sufferOutage(fate)
 		}
-		since := w.now
+		since, height := w.now, w.oracle.height()
 		w.runFor(time.Duration(attack.Seconds) * time.Second)
-		outcome.Waits = w.wallets.measure(since, tenures)
+		outcome.Waits = w.wallets.measure(since, height, tenures)
 	})
 	outcome.Violation, outcome.conduct = w.violation, w.adversary.tally
 	return outcome
 }
 
 // drawCast numbers the honest members first and always alike, so an audience keeps its sense in another seed.
-func (arena Arena) drawCast(d dice) *cast {
+func (arena Arena) drawCast(d dice, standing int) *cast {
 	c := &cast{interval: attackInterval, tellers: pick(d, 1, 2, tenure.DefaultTellers)}
 	signers := c.addMany(d, tenure.Signer, attackSigners)
 	c.addSet(signers, pick(d, []uint64{18, 18, 17, 17, 30}, []uint64{29, 21, 19, 1, 30}, []uint64{25, 15, 15, 15, 30}))
-	c.listed = c.addMany(d, tenure.Gateway, 1)
+	c.listed = c.addMany(d, tenure.Gateway, 2)[:1+d.IntN(2)]
 	insiders := pick(d, arena.insiders...)
-	honest := c.addMany(d, tenure.Producer, 1+d.IntN(4-insiders))
+	standing = cmp.Or(standing, insiders+1+d.IntN(ledger.MaxStanding-insiders))
+	honest := c.addMany(d, tenure.Producer, min(max(standing, insiders+1), ledger.MaxStanding)-insiders)
 	hostile := c.addMany(d, tenure.Producer, arena.producers)
 	c.standing = shuffled(d, slices.Concat(honest, hostile[:insiders]))
 	if arena.helped {
-		c.listed = append(c.listed, c.add(d, tenure.Gateway))
-		hostile = append(hostile, signers[attackSigners-1], c.listed[1])
+		gateway := c.add(d, tenure.Gateway)
+		c.listed, hostile = append(c.listed, gateway), append(hostile, signers[attackSigners-1], gateway)
 	}
 	for _, m := range hostile {
 		c.liars |= m.alone()
@@ -151,9 +156,12 @@ func (w *world) holdElection(fate dice, lost bool) {
 	trace := w.trace
 	w.trace = nil // the bids that mineOn draws are not the ones that count
 	b := w.mineOn(w.base.tip)
-	w.trace, b.ranking, w.base.tip = trace, w.rank(b.height, bidders), b
+	w.trace, b.ranking, w.base.tip = trace, nil, b
+	for _, m := range bidders[:min(len(bidders), ledger.MaxRanking)] {
+		b.ranking = append(b.ranking, ledger.Producer{Key: m.key})
+	}
 	var names []string
-	for _, p := range b.ranking {
+	for _, p := range b.ranking.WithStanding(w.genesis.Settings.Standing, b.height) {
 		names = append(names, w.nameOf(p.Key))
 	}
 	w.log("base block %s ranks %v", b.turn, names)

@@ -15,7 +15,7 @@ const retry = 250 * time.Millisecond
 type block struct {
 	head  ledger.Head
 	valid bool
-	upTo  time.Duration // it confirms every transfer that was submitted before this
+	upTo  time.Duration // with it, the chain has every transfer that was submitted before this
 }
 
 // makeBlock fills in a head as stream.Builder does. No two are alike.
@@ -32,9 +32,16 @@ func (w *world) makeBlock(order tenure.Seal, valid bool) *block {
 		head.SetSwitch(&ledger.Switch{Next: w.sets[tip.Signers.Epoch+1], Settings: tip.Settings})
 	}
 	head.Extras = head.HashExtras()
-	b := &block{head: head, valid: valid}
+	b := &block{head: head, valid: valid, upTo: w.confirmedUpTo(tip)}
 	w.blocks[head.Hash()] = b
 	return b
+}
+
+func (w *world) confirmedUpTo(tip *ledger.Tip) time.Duration {
+	if b := w.blocks[tip.Hash]; b != nil {
+		return b.upTo
+	}
+	return 0
 }
 
 func (n *node) writeTime() time.Duration { return n.world.dice.between(0, n.world.diskTime) }
@@ -46,7 +53,7 @@ func (n *node) seal(order tenure.Seal) {
 			return
 		}
 		b := n.world.makeBlock(order, true)
-		n.sealed, b.upTo = b.head.Hash(), n.world.wallets.forwardedTo(n)
+		n.sealed, b.upTo = b.head.Hash(), max(b.upTo, n.world.wallets.forwardedTo(n))
 		n.later(n.writeTime(), func() { n.hold(b) })
 		n.step(tenure.Sealed{Head: b.head})
 	})

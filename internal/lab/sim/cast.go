@@ -38,7 +38,7 @@ type cast struct {
 	sets     []*ledger.SignerSet // the first, and those that may follow
 	interval time.Duration       // between blocks
 	tellers  int                 // few enough, in some runs, for sets this small to have signers that are none
-	standing []*member           // producers that the chain names
+	standing []*member           // producers that the chain names; if none is given, the first four
 	listed   []*member           // gateways that it names
 
 	// Together these two hold under 40% of every set.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/ledger"
@@ -35,9 +36,7 @@ func (a *adversary) sayOfTurn(c channel, to group) {
 	moment := ledger.Statement{Turn: turn, Height: a.tip.Height}
 	switch {
 	case c == sayComplaint:
-		for _, gateway := range a.nodes[tenure.Gateway] {
-			gateway.complain(turn, a.untold(c, moment, to))
-		}
+		a.complain(to)
 	case c == sayRefusal:
 		to = a.untold(c, moment, to)
 		for _, signer := range a.nodes[tenure.Signer] {
@@ -52,6 +51,19 @@ func (a *adversary) sayOfTurn(c channel, to group) {
 		if p := a.offer(leader, c); p != nil {
 			a.send(leader, a.untold(sayProposal, p.Statement(), to), p)
 		}
+	}
+}
+
+// complain speaks to each node again whenever it has moved on, and at every heartbeat.
+func (a *adversary) complain(to group) {
+	w := a.world
+	for _, n := range w.nodes {
+		if !to.has(n.id) || n.role != tenure.Signer || n.state.Mandate == nil || len(a.nodes[tenure.Gateway]) == 0 {
+			continue
+		}
+		moment := ledger.Statement{Turn: n.state.Mandate.Turn, Height: n.state.Height, Hash: ledger.Hash{byte(w.now / tenure.DefaultTiming.Heartbeat)}}
+		lie := &tenure.Complaint{Height: n.state.Height + 1, WaitedMillis: uint32(time.Hour.Milliseconds())}
+		a.send(a.nodes[tenure.Gateway][0], a.untold(sayComplaint, moment, n.alone()), lie)
 	}
 }
 
@@ -158,7 +170,7 @@ func (a *adversary) offer(leader *node, c channel) *tenure.Proposal {
 	default:
 		date := max(earliest.UnixMilli(), now.Add(a.postdate).UnixMilli())
 		b := w.makeBlock(tenure.Seal{Parent: a.tip, Mandate: a.mandate, TimeMillis: uint64(date)}, true)
-		p.Head, b.upTo = b.head, w.now-max(a.holdBack, 0)
+		p.Head, b.upTo = b.head, max(b.upTo, w.now-max(a.holdBack, 0))
 		a.withheld = append(a.withheld, b.head.Hash())
 	}
 	p.Signature = keys{leader.key}.Sign(p.Statement())

@@ -1,12 +1,16 @@
 package sim
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/tallyport/quillway/ledger"
+)
 
 const (
 	maxRules = 16
 
 	// anybody covers the honest members of any arena.
-	anybody group = 1<<(attackSigners+1+4) - 1
+	anybody group = 1<<(attackSigners+2+ledger.MaxStanding) - 1
 )
 
 // mutate makes one small change.

@@ -17,6 +17,7 @@ import (
 var goals = map[string]func(Waits) (worst, usual time.Duration){
 	"wait":    func(w Waits) (_, _ time.Duration) { return w.Longest, w.mean },
 	"lasting": func(w Waits) (_, _ time.Duration) { return w.Lasting, w.mean },
+	"resume":  func(w Waits) (_, _ time.Duration) { return w.Resumed, w.meanGap },
 	"gap":     func(w Waits) (_, _ time.Duration) { return w.Gap, w.meanGap },
 }
 
@@ -24,12 +25,13 @@ var goals = map[string]func(Waits) (worst, usual time.Duration){
 // behaves and one that says nothing, and breeds from the best attack of each kind that it has met, so
 // that a trick which does not pay yet is kept until it does. The same search always finds the same attack.
 type Search struct {
-	Arena   string
-	Goal    string
-	Seed    uint64
-	Plays   int // attacks to try
-	Seconds int // for which each is measured
-	Workers int
+	Arena    string
+	Goal     string
+	Standing int // as in Attack
+	Seed     uint64
+	Plays    int // attacks to try
+	Seconds  int // for which each is measured
+	Workers  int
 
 	// Improved, if not nil, is told of each new best attack.
 	Improved func(plays int, best Finding)
@@ -117,7 +119,7 @@ func admit(elite []Finding, found Finding) []Finding {
 }
 
 func (s Search) breed(d dice, elite []Finding) *Attack {
-	child := Attack{Arena: s.Arena, Seed: d.Uint64N(1 << 32), Seconds: s.Seconds, Strategy: pick(d, behaving(), Strategy{})}
+	child := Attack{Arena: s.Arena, Standing: s.Standing, Seed: d.Uint64N(1 << 32), Seconds: s.Seconds, Strategy: pick(d, behaving(), Strategy{})}
 	changes := 1 + d.IntN(12)
 	if len(elite) > 0 && d.chance(95) {
 		parent := func() *Attack { return elite[d.IntN(1+d.IntN(len(elite))>>d.IntN(4))].Attack }

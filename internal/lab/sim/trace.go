@@ -103,6 +103,8 @@ func describeMessage(message tenure.Message) string {
 		return "answer " + describeStatus(&m.Status)
 	case *tenure.Accusation:
 		return "accusation over " + describe(m.Statement)
+	case *tenure.Complaint:
+		return fmt.Sprintf("complaint(%d, %s)", m.Height, m.Waited())
 	default:
 		return "query"
 	}

@@ -4,18 +4,22 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/ledger"
 )
 
 const (
-	submitEvery = 50 * time.Millisecond // between transfers
-	worstWindow = 30 * time.Second      // over which a p99 is taken
-	lastingFor  = 15 * time.Second      // after which slowness should have cost a producer its job
+	submitEvery = 50 * time.Millisecond  // between transfers
+	reportEvery = 100 * time.Millisecond // as package node does
+	worstWindow = 30 * time.Second       // over which a p99 is taken
+	lastingFor  = 15 * time.Second       // after which slowness should have cost a producer its job
 )
 
 // wallets submit transfers at a steady rate to one honest, listed gateway, and wait until it has them
 // in a signed block. A block takes the transfers up to some moment, oldest first: a gateway complains
 // of the oldest that was left out, so no other choice of transfers serves a producer better.
+//
+// Any other honest, listed gateway has wallets that fare just the same.
 //
 // The methods that nodes call do nothing on a nil *wallets.
 type wallets struct {
@@ -23,9 +27,7 @@ type wallets struct {
 	openedAt time.Duration   // when the first transfer was submitted
 	waits    []time.Duration // of those confirmed so far, in order of submission
 
-	feeds  map[ledger.Key]feed // by producer
-	turn   ledger.Turn
-	turnAt time.Duration // when the gateway entered it
+	feeds map[ledger.Key]feed // by producer
 
 	blocksAt []time.Duration // when the gateway had each block
 }
@@ -38,7 +40,21 @@ type feed struct {
 }
 
 func newWallets(gateway *node, openedAt time.Duration) *wallets {
-	return &wallets{gateway: gateway, openedAt: openedAt, feeds: map[ledger.Key]feed{}}
+	ws := &wallets{gateway: gateway, openedAt: openedAt, feeds: map[ledger.Key]feed{}}
+	ws.keepReporting()
+	return ws
+}
+
+// keepReporting tells the rules of each honest, listed gateway how long its wallets are waiting.
+func (ws *wallets) keepReporting() {
+	w := ws.gateway.world
+	for _, m := range w.listed {
+		if n := m.nodes[0]; n.honest() && n.up() {
+			tip := n.disk.tip()
+			n.post(0, tenure.Waited{Longest: max(w.now-max(w.confirmedUpTo(tip), ws.openedAt), 0), Height: tip.Height})
+		}
+	}
+	w.after(reportEvery, ws.keepReporting)
 }
 
 // oldest is when the first transfer that is not confirmed was, or will be, submitted.
@@ -54,9 +70,6 @@ func (ws *wallets) redirect(n *node) {
 		return
 	}
 	w, mandate := n.world, n.state.Mandate
-	if mandate.Turn != ws.turn {
-		ws.turn, ws.turnAt = mandate.Turn, w.now
-	}
 	for _, producer := range w.nodes {
 		wanted := producer.key == mandate.Producer().Key || producer.key == n.state.Heir
 		if wanted != ws.feeds[producer.key].open {
@@ -90,7 +103,6 @@ func (ws *wallets) confirm(n *node, tip *ledger.Tip) {
 	if w.trace != nil {
 		n.log("has block %d, which leaves out a transfer that is %.2f s old", tip.Height, max(w.now-ws.oldest(), 0).Seconds())
 	}
-	ws.judge()
 }
 
 // Waits is what wallets went through in one run. A transfer that is still waiting at the end counts
@@ -100,12 +112,13 @@ type Waits struct {
 	P99     time.Duration // of the transfers submitted in the worst 30 s
 	Lasting time.Duration // the longest that was reached twice in one tenure, 15 s or more apart
 	Gap     time.Duration // between two blocks
+	Resumed time.Duration // until the first block that was signed after the measuring began
 
 	mean, meanGap time.Duration // as a transfer meets them
 }
 
-// measure takes the transfers submitted since a moment. Tenures are the times of the base blocks.
-func (ws *wallets) measure(since time.Duration, tenures []time.Duration) Waits {
+// measure takes the transfers submitted since a moment, when the chain had this height. Tenures are the times of the base blocks.
+func (ws *wallets) measure(since time.Duration, height uint64, tenures []time.Duration) Waits {
 	now, all := ws.gateway.world.now, slices.Clone(ws.waits)
 	for ws.submittedAt(len(all)) < now {
 		all = append(all, now-ws.submittedAt(len(all)))
@@ -120,6 +133,10 @@ func (ws *wallets) measure(since time.Duration, tenures []time.Duration) Waits {
 	begun := since
 	for _, end := range append(slices.Clone(tenures), now) {
 		result.Lasting, begun = max(result.Lasting, reachedTwice(all[index(begun):index(end)])), end
+	}
+	result.Resumed = now - since
+	if height < uint64(len(ws.blocksAt)) {
+		result.Resumed = ws.blocksAt[height] - since
 	}
 	last := since
 	for _, at := range append(slices.Clone(ws.blocksAt), now) {

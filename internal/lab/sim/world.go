@@ -46,10 +46,12 @@ func newWorld(d dice, c *cast, trace io.Writer) *world {
 	}
 	for _, m := range c.withRole(tenure.Producer) {
 		genesis.Ranking = append(genesis.Ranking, ledger.Producer{Key: m.key})
-		if len(genesis.Settings.Standing) < ledger.MaxStanding {
-			genesis.Settings.Standing = append(genesis.Settings.Standing, ledger.Member{Key: m.key})
-		}
 	}
+	genesis.Settings.Standing, genesis.Settings.Gateways = named(c.standing), named(c.listed)
+	if len(c.standing) == 0 {
+		genesis.Settings.Standing = named(c.withRole(tenure.Producer)[:min(len(genesis.Ranking), ledger.MaxStanding)])
+	}
+	genesis.Ranking = genesis.Ranking[:min(len(genesis.Ranking), ledger.MaxRanking)]
 	w := &world{
 		cast: c, dice: d, genesis: genesis.Tip(), blocks: map[ledger.Hash]*block{}, trace: trace, counts: map[string]int{},
 		network:  network{latency: pick(d, 2*time.Millisecond, 30*time.Millisecond, 110*time.Millisecond)},
@@ -64,6 +66,13 @@ func newWorld(d dice, c *cast, trace io.Writer) *world {
 	}
 	w.describe()
 	return w
+}
+
+func named(members []*member) (list ledger.Members) {
+	for _, m := range members {
+		list = append(list, ledger.Member{Key: m.key})
+	}
+	return list
 }
 
 func (w *world) startAll() {
