@@ -100,7 +100,7 @@ func (w *Wallet) unblock(ctx context.Context) {
 		return
 	}
 	if queue, err := w.queue(); err == nil && len(queue) > 0 {
-		_, _ = w.client.post(ctx, queue, "")
+		_, _ = w.client.post(ctx, queue, "", 0)
 	}
 }
 

@@ -95,7 +95,7 @@ func (c *Client) Receipt(ctx context.Context, id ledger.Hash, wait Status) (*Rec
 
 // receipt waits for a status only as long as the patience, and may return a lower one.
 func (c *Client) receipt(ctx context.Context, id ledger.Hash, wait Status, paying bool) (*Receipt, error) {
-	r := c.waiting(request{path: "/v1/transfers/" + id.String() + "/receipt", paying: paying}, wait)
+	r := request{path: "/v1/transfers/" + id.String() + "/receipt", paying: paying}.waiting(wait, c.config.Patience)
 	receipt := new(Receipt)
 	_, err := call(ctx, c, r, func(reply *api.Receipt) (err error) {
 		if receipt.Proof, err = fromHex(reply.Receipt, ledger.ParseReceipt); err != nil {
@@ -117,10 +117,10 @@ func (c *Client) receipt(ctx context.Context, id ledger.Hash, wait Status, payin
 }
 
 // waiting has the gateway hold its reply until a status is reached.
-func (c *Client) waiting(r request, wait Status) request {
+func (r request) waiting(wait Status, hold time.Duration) request {
 	if wait != "" {
-		r.path += fmt.Sprintf("?wait=%s&timeout=%dms", wait, c.config.Patience.Milliseconds())
-		r.extra += c.config.Patience
+		r.path += fmt.Sprintf("?wait=%s&timeout=%dms", wait, hold.Milliseconds())
+		r.extra += hold
 	}
 	return r
 }

@@ -98,7 +98,7 @@ func (c *Client) pursue(ctx context.Context, transfers []ledger.Transfer, option
 	for pending, misses := pendingOf(all), 0; len(pending) > 0 && ctx.Err() == nil; pending = pendingOf(pending) {
 		began, left := time.Now(), len(pending)
 		for batch := range slices.Chunk(pending, api.MaxBatch) {
-			c.decide(ctx, batch)
+			c.decide(ctx, batch, misses)
 			if left -= len(batch) - len(pendingOf(batch)); options.Progress != nil {
 				options.Progress(len(all)-left, len(all))
 			}
@@ -116,12 +116,12 @@ func (c *Client) pursue(ctx context.Context, transfers []ledger.Transfer, option
 }
 
 // decide sends a batch once. The gateway's results decide nothing: they only say which proofs to ask for.
-func (c *Client) decide(ctx context.Context, batch []*Outcome) {
+func (c *Client) decide(ctx context.Context, batch []*Outcome, misses int) {
 	transfers := make([]ledger.Transfer, len(batch))
 	for i, o := range batch {
 		transfers[i] = o.Transfer
 	}
-	results, err := c.post(ctx, transfers, Confirmed)
+	results, err := c.post(ctx, transfers, Confirmed, misses)
 	if err != nil {
 		explain(batch, err)
 		return
@@ -161,7 +161,11 @@ func explain(outcomes []*Outcome, err error) {
 	}
 }
 
-func (c *Client) post(ctx context.Context, transfers []ledger.Transfer, wait Status) ([]api.Result, error) {
+var errCutOff = errors.New("it holds the transfer, but is cut off from the chain")
+
+// post waits longer after every second wait that came to nothing. A gateway answers as soon as there is
+// news, so in an outage that costs no time, and spares the gateways most of the asking.
+func (c *Client) post(ctx context.Context, transfers []ledger.Transfer, wait Status, misses int) ([]api.Result, error) {
 	var batch api.BatchRequest
 	for _, t := range transfers {
 		batch.Transfers = append(batch.Transfers, hex.EncodeToString(t))
@@ -171,9 +175,12 @@ func (c *Client) post(ctx context.Context, transfers []ledger.Transfer, wait Sta
 		return nil, err
 	}
 	r := request{path: "/v1/transfers/batch", body: body, extra: time.Duration(len(transfers)) * timePerTransfer, paying: true}
-	reply, err := call(ctx, c, c.waiting(r, wait), func(reply *api.BatchReply) error {
+	reply, err := call(ctx, c, r.waiting(wait, c.config.Patience<<min(misses/2, 2)), func(reply *api.BatchReply) error {
 		if len(reply.Results) != len(transfers) {
 			return fmt.Errorf("it gave %d results for %d transfers", len(reply.Results), len(transfers))
+		}
+		if wait != "" && !slices.ContainsFunc(reply.Results, func(r api.Result) bool { return r.Reason != api.ReasonCutOff }) {
+			return errCutOff // so the same bytes go to the next gateway at once, and after the last there is a pause
 		}
 		return nil
 	})

@@ -21,6 +21,10 @@ const (
 	Rejected  = "rejected"
 )
 
+// ReasonCutOff comes with Pending from a gateway that cannot reach the chain. It keeps the transfer,
+// but another gateway will confirm the same bytes sooner.
+const ReasonCutOff = "cut_off"
+
 // SubmitRequest is the body of POST /v1/transfers.
 type SubmitRequest struct {
 	Transfer string `json:"transfer" doc:"The signed transfer, in hex."`
@@ -39,7 +43,7 @@ type Result struct {
 	Height     uint64 `json:"height,omitempty" doc:"Of its block, once confirmed."`
 	BlockHash  string `json:"block_hash,omitempty" doc:"Of its block, once confirmed."`
 	WaitingFor string `json:"waiting_for,omitempty" doc:"While pending: block, nonce N (which this gateway lacks), or funds, a higher fee or the receiver's reserve for nonce N."`
-	Reason     string `json:"reason,omitempty" enum:"expired,nonce_used" doc:"Why it was rejected."`
+	Reason     string `json:"reason,omitempty" enum:"expired,nonce_used,cut_off" doc:"Why it was rejected; or, while pending, cut_off if this gateway cannot reach the chain and the same bytes should go to another."`
 	Code       string `json:"code,omitempty" doc:"In a batch: why it was refused, as in a problem document."`
 	Retry      *bool  `json:"retry,omitempty" doc:"With code: whether the same bytes may succeed later."`
 	Detail     string `json:"detail,omitempty" doc:"With code: the same, for people."`
@@ -64,7 +68,7 @@ type Transfer struct {
 	Index       uint32 `json:"index" doc:"Its position in its block, once confirmed."`
 	Depth       uint64 `json:"depth" doc:"Of the first anchor that covers it; 0 if there is none."`
 	WaitingFor  string `json:"waiting_for,omitempty" doc:"While pending: block, nonce N (which this gateway lacks), or funds, a higher fee or the receiver's reserve for nonce N."`
-	Reason      string `json:"reason,omitempty" enum:"expired,nonce_used" doc:"Why it was rejected."`
+	Reason      string `json:"reason,omitempty" enum:"expired,nonce_used,cut_off" doc:"Why it was rejected; or, while pending, cut_off if this gateway cannot reach the chain and the same bytes should go to another."`
 	From        string `json:"from"`
 	To          string `json:"to"`
 	FromAddress string `json:"from_address" doc:"The sender in bech32m."`

@@ -14,6 +14,7 @@ type Status struct {
 	SignerEpoch    uint64  `json:"signer_epoch" doc:"Of the set that signs the next block."`
 	BacklogMs      uint64  `json:"backlog_ms" doc:"How long the oldest transfer here that could execute has waited. In calm running it stays under the block interval plus 1.5 s."`
 	Halted         bool    `json:"halted" doc:"An alarm has stopped this gateway from showing anything that is not final."`
+	CutOff         bool    `json:"cut_off" doc:"This gateway cannot reach the chain, which may have gone on without it."`
 	Alarms         []Alarm `json:"alarms" nullable:"false"`
 	Devnet         bool    `json:"devnet" doc:"The routes under /v1/devnet/ exist."`
 }

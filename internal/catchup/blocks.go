@@ -71,11 +71,11 @@ func bodyBytes(header *ledger.Header) int {
 }
 
 // fetchBody returns the block behind a checked head.
-func (s *Syncer) fetchBody(ctx context.Context, head *ledger.Head) (*ledger.Block, error) {
+func (s *Syncer) fetchBody(ctx context.Context, head *ledger.Head, hint ledger.Key) (*ledger.Block, error) {
 	if head.Count == 0 {
 		return &ledger.Block{Head: *head}, nil
 	}
-	return s.fetchBlock(ctx, head.Height, head.Hash(), bodyBytes(&head.Header), ledger.Key{})
+	return s.fetchBlock(ctx, head.Height, head.Hash(), bodyBytes(&head.Header), hint)
 }
 
 // A body is the promise of a block whose transfers bear their senders' signatures.
@@ -89,7 +89,12 @@ type body struct {
 }
 
 // replay commits the blocks behind checked heads, fetching and checking later ones meanwhile.
-func (s *Syncer) replay(ctx context.Context, tips []*ledger.Tip) error {
+func (s *Syncer) replay(ctx context.Context, tips []*ledger.Tip, giver ledger.Key) error {
+	// Whoever gave the heads is asked first for a block or two: it may be the only peer still within
+	// reach. More are better spread over many.
+	if len(tips) > 2 {
+		giver = ledger.Key{}
+	}
 	var fetchers sync.WaitGroup
 	defer fetchers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -106,7 +111,7 @@ func (s *Syncer) replay(ctx context.Context, tips []*ledger.Tip) error {
 			bodies <- b // never waits, since each takes a share of room
 			fetchers.Go(func() {
 				defer close(b.done)
-				b.block, b.err = s.checkedBody(ctx, tip, checkers)
+				b.block, b.err = s.checkedBody(ctx, tip, giver, checkers)
 			})
 		}
 	})
@@ -130,13 +135,13 @@ func roomFor(tip *ledger.Tip) int64 {
 	return int64(max(bodyBytes(&tip.Header), windowBytes/windowBlocks))
 }
 
-func (s *Syncer) checkedBody(ctx context.Context, tip *ledger.Tip, checkers *semaphore.Weighted) (*ledger.Block, error) {
+func (s *Syncer) checkedBody(ctx context.Context, tip *ledger.Tip, hint ledger.Key, checkers *semaphore.Weighted) (*ledger.Block, error) {
 	if own := s.chain.Tip(); tip.Height <= own.Height {
 		return nil, chain.ErrStale
 	} else if held := s.chain.Held(tip.Hash); held != nil {
 		return held, nil // its signatures were checked before it was held
 	}
-	block, err := s.fetchBody(ctx, &tip.Head)
+	block, err := s.fetchBody(ctx, &tip.Head, hint)
 	if err != nil {
 		return nil, fmt.Errorf("block %d: %w", tip.Height, err)
 	}

@@ -23,19 +23,18 @@ const (
 
 var errNotAdmitted = errors.New("the base chain does not admit it, or not yet")
 
-// nextHeads returns the checked heads that follow the chain's tip.
-func (s *Syncer) nextHeads(ctx context.Context) ([]*ledger.Tip, error) {
+// nextHeads returns the checked heads that follow the chain's tip, and who gave them.
+func (s *Syncer) nextHeads(ctx context.Context) ([]*ledger.Tip, ledger.Key, error) {
 	tip := s.chain.Tip()
 	// The producer may have died with the only copy of the certificate but the base chain's.
 	if next := s.judge.View().Next; next != nil {
 		if held := s.chain.Held(next.Hash); held != nil {
 			if tips, err := s.checkHeads(ledger.Key{}, tip, []ledger.Signed{{Head: held.Head, Certificate: next.Certificate}}); err == nil {
-				return tips, nil
+				return tips, ledger.Key{}, nil
 			}
 		}
 	}
-	tips, _, err := s.fetchHeads(ctx, tip, s.checkHeads)
-	return tips, err
+	return s.fetchHeads(ctx, tip, s.checkHeads)
 }
 
 // fetchHeads returns at least one head after a tip, as check has passed them.

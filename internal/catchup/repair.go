@@ -59,7 +59,7 @@ func (s *Syncer) repairOne(ctx context.Context, d chain.Damage, pending map[chai
 	if err != nil {
 		return err
 	}
-	block, err := s.fetchBody(ctx, &signed.Head)
+	block, err := s.fetchBody(ctx, &signed.Head, ledger.Key{})
 	if err != nil {
 		return err
 	}

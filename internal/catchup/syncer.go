@@ -232,7 +232,7 @@ func (s *Syncer) advance(ctx context.Context, v *vigil) error {
 	if s.chain.NeedsSnapshot() {
 		return s.getAccounts(ctx)
 	}
-	tips, err := s.nextHeads(ctx)
+	tips, giver, err := s.nextHeads(ctx)
 	if err != nil {
 		return err
 	}
@@ -241,7 +241,7 @@ func (s *Syncer) advance(ctx context.Context, v *vigil) error {
 			return err
 		}
 	}
-	if err = s.replay(ctx, tips); !errors.Is(err, errLacking) || s.chain.Tip().Height != v.height {
+	if err = s.replay(ctx, tips, giver); !errors.Is(err, errLacking) || s.chain.Tip().Height != v.height {
 		v.lackingSince = time.Time{}
 		return err
 	}

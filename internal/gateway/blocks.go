@@ -23,7 +23,7 @@ func (c *call) status(*SeenParam) (api.Status, error) {
 	reply := api.Status{
 		ChainID: c.chainID.String(), Height: s.tip.Height, Hash: s.tip.Hash.String(), TimeMs: s.tip.TimeMillis,
 		AnchoredHeight: max(s.view.AnchoredHeight, s.finalHeight()), FinalHeight: s.finalHeight(), Base: describeBaseTip(s.view.Fork.Tip()),
-		SignerEpoch: s.tip.Signers.Epoch, Halted: s.view.Halted, Alarms: []api.Alarm{}, Devnet: c.config.Extra != nil,
+		SignerEpoch: s.tip.Signers.Epoch, Halted: s.view.Halted, CutOff: s.cutOff, Alarms: []api.Alarm{}, Devnet: c.config.Extra != nil,
 	}
 	mandate := c.node.State().Mandate
 	if mandate == nil || s.tip.Turn.After(mandate.Turn) {

@@ -180,6 +180,8 @@ func (g *Gateway) ready(w http.ResponseWriter, _ *http.Request) {
 		writeProblem(w, errCatchingUp)
 	case s.view.Halted:
 		writeProblem(w, errHalted)
+	case s.cutOff:
+		writeProblem(w, errCutOff)
 	case g.index.Reach().Height < s.beforeRecent():
 		writeProblem(w, errIndexing)
 	default:

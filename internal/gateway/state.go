@@ -25,6 +25,7 @@ type state struct {
 	tip      *ledger.Tip
 	view     *finality.View // speaks of no block above tip
 	caughtUp bool
+	cutOff   bool
 	movedAt  time.Time      // when the tip last did
 	recent   []*recentBlock // consecutive and ending with the tip, or none
 
@@ -54,7 +55,7 @@ func (s *state) block(height uint64) *recentBlock {
 // leftBehind reports whether others have gone on by blocks while this gateway stood still. It is
 // probably cut off, so waiting would only keep the client from a better one.
 func (s *state) leftBehind(seenHeight uint64) bool {
-	return seenHeight > s.tip.Height+1 && time.Since(s.movedAt) > patience+s.tip.Genesis.BlockInterval()
+	return s.cutOff && seenHeight > s.tip.Height || seenHeight > s.tip.Height+1 && time.Since(s.movedAt) > patience+s.tip.Genesis.BlockInterval()
 }
 
 func (s *state) finalHeight() uint64 { return min(s.view.FinalHeight, s.tip.Height) }
@@ -97,7 +98,8 @@ func (g *Gateway) follow(ctx context.Context) {
 // publish replaces the state if the node has moved on.
 func (g *Gateway) publish() {
 	// The tip is read last, so that it is at least as new as what the others say about it.
-	s := &state{caughtUp: g.node.State().CaughtUp, view: g.node.Judge().View(), replaced: make(chan struct{})}
+	own := g.node.State()
+	s := &state{caughtUp: own.CaughtUp, cutOff: own.CutOff, view: g.node.Judge().View(), replaced: make(chan struct{})}
 	s.tip = g.chain.Tip()
 	// A node that starts halted never catches up, but what it knows to be final is still true.
 	// Retired keys can make one that is far behind miss heads, though, and it must not answer for that.
@@ -109,7 +111,7 @@ func (g *Gateway) publish() {
 		if s.tip.Height == old.tip.Height {
 			s.movedAt = old.movedAt
 		}
-		if s.tip.Height == old.tip.Height && s.view == old.view && s.caughtUp == old.caughtUp {
+		if s.tip.Height == old.tip.Height && s.view == old.view && s.caughtUp == old.caughtUp && s.cutOff == old.cutOff {
 			return
 		}
 		defer close(old.replaced)

@@ -78,8 +78,9 @@ type WaitParams struct {
 
 // A goal is a status to wait for, and until when. The zero goal is not to wait.
 type goal struct {
-	status   string
-	deadline time.Time
+	status    string
+	deadline  time.Time
+	shortened bool // because the gateway was cut off when the wait began
 }
 
 func (p WaitParams) goal() (goal, error) {
@@ -90,7 +91,7 @@ func (p WaitParams) goal() (goal, error) {
 	case p.Wait == "":
 		return goal{}, nil
 	}
-	return goal{p.Wait, time.Now().Add(min(timeout, maxWait))}, nil
+	return goal{status: p.Wait, deadline: time.Now().Add(min(timeout, maxWait))}, nil
 }
 
 // met reports whether there is nothing more to wait for.
@@ -129,6 +130,9 @@ func (c *call) conclude(t *track) (verdict, *api.Problem) {
 		v.Status, v.Reason = api.Rejected, t.rejected
 	case held:
 		v.Status, v.WaitingFor, t.transfer = api.Pending, waitingFor(pending), pending.Transfer
+		if v.state.cutOff {
+			v.Reason = api.ReasonCutOff
+		}
 	case t.transfer != nil:
 		return v, errOverloaded // the outbox needed its room
 	default:

@@ -44,6 +44,7 @@ func await[Out any](c *call, g goal, tracks []*track, reply func() (Out, error))
 		}
 		return reply()
 	}
+	g = c.whileCutOff(g, tracks)
 	w := &waiter{call: c, goal: g, waiting: slices.Clone(tracks), began: c.now().tip.Height}
 	w.reply = func() (any, error) { return reply() }
 	w.timer, w.stopWatch = time.AfterFunc(time.Until(g.deadline), w.ring), context.AfterFunc(c.ctx, w.ring)
@@ -61,7 +62,7 @@ func (w *waiter) over() bool {
 		w.advance(t)
 		return w.goal.met(s, t)
 	})
-	return len(w.waiting) == 0 || s.view.Halted || !s.caughtUp || w.cutShort()
+	return len(w.waiting) == 0 || s.view.Halted || !s.caughtUp || w.cutShort() || w.newlyCutOff(s)
 }
 
 // cutShort reports whether the time, the client or the gateway has gone.

@@ -14,6 +14,7 @@ const votingWindow = 5
 // State is what the node would tell an operator.
 type State struct {
 	CaughtUp  bool // it may vote, propose and answer clients
+	CutOff    bool // it is a gateway, and the chain may well be going on without it
 	Phase     tenure.Phase
 	Height    uint64          // of the signed tip
 	Target    uint64          // that it must reach to be caught up
@@ -35,11 +36,11 @@ func (n *Node) State() State {
 	s := n.rules()
 	return State{
 		CaughtUp: s.Phase == tenure.Active, Phase: s.Phase, Height: s.Height, Target: s.Target,
-		Mandate: s.Mandate, Leading: s.Leading, Trouble: s.Trouble, Connected: n.network.Connected(),
+		Mandate: s.Mandate, Leading: s.Leading, Trouble: s.Trouble, Connected: n.network.Connected(), CutOff: n.lastContact().cutOff,
 	}
 }
 
-// Changed returns a channel that is closed when the phase, the turn or the tip next changes.
+// Changed returns a channel that is closed when the phase, the turn, the tip or CutOff next changes.
 func (n *Node) Changed() <-chan struct{} {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -71,7 +72,17 @@ func (n *Node) rules() tenure.State {
 func (n *Node) publish(state tenure.State) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	if state.Height != n.state.Height {
+		n.contact.blockAt = time.Now()
+	}
 	n.state = state
+	n.announceChange()
+}
+
+func (n *Node) caughtUp() bool { return n.rules().Phase == tenure.Active }
+
+// announceChange needs n.mu.
+func (n *Node) announceChange() {
 	close(n.changed)
 	n.changed = make(chan struct{})
 }

@@ -13,7 +13,9 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-func (r *rig) pending(gateway int, t ledger.Transfer) (Pending, bool) {
+// pending leaves out the age.
+func (r *rig) pending(gateway int, t ledger.Transfer) (p Pending, held bool) {
+	defer func() { p.Age = 0 }()
 	return r.gateways[gateway].Lookup(t.ID(r.genesis.ChainID()))
 }
 
@@ -45,7 +47,7 @@ func TestAPendingTransferSaysWhatItWaitsFor(t *testing.T) {
 		last, all := pay(0, 2), sign(0, ledger.Payment{Nonce: 1, Amount: balance})
 		expect := func(wait Wait, nonce uint64) {
 			pending, _ := r.pending(0, last)
-			require.Equal(r, Pending{last, wait, nonce}, pending)
+			require.Equal(r, Pending{Transfer: last, Wait: wait, Nonce: nonce}, pending)
 		}
 		r.submit(0, last, all)
 		expect(WaitNonce, 0)

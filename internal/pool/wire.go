@@ -10,7 +10,7 @@ import (
 // The kinds of frame. All of 0x30 to 0x3f belong to this package; each part ignores the kinds that
 // are not meant for it.
 const (
-	kindBatch = 0x30 // gateway to producer: transfers for a block
+	kindBatch = 0x30 // gateway to producer, or to its detour: transfers for a block
 	kindAck   = 0x31 // producer to gateway: that batch has been dealt with
 	kindShow  = 0x32 // gateway to signer: these have waited longest
 	kindUrge  = 0x33 // signer to producer: include these or be passed over

@@ -53,8 +53,12 @@ func (s *service) admin(n *node.Node, key ledger.Key) http.Handler {
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
 		state := n.State()
-		if !state.CaughtUp {
+		if !state.CaughtUp || state.CutOff {
 			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+		if state.CutOff {
+			fmt.Fprintln(w, "cut_off")
+			return
 		}
 		fmt.Fprintln(w, state.Phase)
 	})

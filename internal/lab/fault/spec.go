@@ -23,6 +23,7 @@ type Spec struct {
 	Split        []float64 `json:"split,omitempty"`
 	ProducerSide Word      `json:"producer_side,omitempty"` // a side's number, or "all"
 	Liars        string    `json:"liars,omitempty"`         // "all" if lying signers are to reach every side
+	Bridge       string    `json:"bridge,omitempty"`        // a node that the nodes which a partition names can still reach
 	Quiet        bool      `json:"quiet,omitempty"`         // lying signers forge nothing, so that they are still believed
 	Flaw         string    `json:"flaw,omitempty"`
 	Account      Word      `json:"account,omitempty"` // a devnet index or an address
@@ -72,7 +73,7 @@ var parameters = map[string]string{
 	"bad_block":        "flaw for_ms",
 	"censor":           "account for_ms",
 	"lying_signers":    victimKeys + " quiet for_ms",
-	"partition":        "split producer_side liars nodes for_ms",
+	"partition":        "split producer_side liars nodes bridge for_ms",
 	"kill":             victimKeys + " for_ms",
 	"stop":             victimKeys + " for_ms",
 	"pause":            victimKeys + " for_ms",
@@ -112,7 +113,7 @@ func Parse(kind string, pairs ...string) (Spec, error) {
 
 func jsonValue(key, value string) any {
 	switch key {
-	case "producer_side", "flaw", "account", "journal", "liars", "role", "pick":
+	case "producer_side", "flaw", "account", "journal", "liars", "bridge", "role", "pick":
 		return value
 	case "nodes":
 		return strings.Split(value, ",")

@@ -130,6 +130,11 @@ func (r Roster) Partition(s Spec) ([]Side, error) {
 	if len(s.Nodes) > 0 {
 		named, err := r.Victims(s)
 		rest := slices.DeleteFunc(names(r.withRole("all")), func(name string) bool { return slices.Contains(named, name) })
+		if s.Bridge != "" && !slices.Contains(rest, s.Bridge) {
+			return nil, fmt.Errorf("the bridge %q must be a node on the other side", s.Bridge)
+		} else if s.Bridge != "" {
+			named = append(named, s.Bridge)
+		}
 		return []Side{{Nodes: named}, {Nodes: rest}}, err
 	}
 	sides, err := r.Split(s.Split)

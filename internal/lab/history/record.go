@@ -91,6 +91,7 @@ type Answer struct {
 	Retry bool   `json:"retry,omitempty"`
 
 	Status string `json:"status,omitempty"`
+	CutOff bool   `json:"cut_off,omitempty"` // the gateway said that it is
 	Height uint64 `json:"height,omitempty"`
 	Hash   string `json:"hash,omitempty"` // of the block at Height
 	Depth  uint64 `json:"depth,omitempty"`

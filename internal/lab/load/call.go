@@ -25,6 +25,8 @@ const (
 
 // A client keeps the newest token it was given. The nil client keeps none.
 type client struct {
+	region string
+
 	mu    sync.Mutex
 	token string
 }
@@ -35,7 +37,7 @@ func (r *run) client(name string) *client {
 	}
 	c, ok := r.clients.Load(name)
 	if !ok {
-		c, _ = r.clients.LoadOrStore(name, new(client))
+		c, _ = r.clients.LoadOrStore(name, &client{region: regionOf(name)})
 	}
 	return c.(*client)
 }
@@ -57,12 +59,15 @@ type request struct {
 	client *client
 	path   string
 	body   []byte
+	extra  time.Duration // that the answer may take, beyond answerTimeout
 }
 
 // try makes one request. If the try has no Code, reply has been filled in.
 func (r *run) try(ctx context.Context, g *gateway, q request, reply any) history.Try {
 	try := history.Try{Via: g.index, SentUs: r.nowUs()}
+	r.travel(ctx, q.client, g)
 	try.Answer = g.call(ctx, q, reply)
+	r.travel(ctx, q.client, g)
 	try.AtUs = r.nowUs()
 	if q.lane != laneJunk && ctx.Err() == nil && isDown(try.Code) {
 		g.failed.Store(true) // until its watcher gets an answer
@@ -75,7 +80,7 @@ func isDown(code string) bool {
 }
 
 func (g *gateway) call(ctx context.Context, q request, reply any) history.Answer {
-	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
+	ctx, cancel := context.WithTimeout(ctx, answerTimeout+q.extra)
 	defer cancel()
 	status, body, err := g.exchange(ctx, q)
 	var problem api.Problem

@@ -32,7 +32,7 @@ const (
 	DefaultPatience = 30 * time.Second
 
 	// At this bound transfers are sent late, which counts in their wait.
-	maxOpenSubmissions = 200_000
+	maxOpenSubmissions = 400_000
 	// At this bound they are not sent at all, and count as unconfirmed.
 	maxOpenTransfers = 2_000_000
 	// At these bounds reads and junk are shed, so that they never delay a transfer.
@@ -60,6 +60,12 @@ type Config struct {
 	HTTP1       bool          // a connection for each open request, in place of HTTP/2
 	History     string        // a file to write, if not empty
 	Progress    io.Writer     // gets a line every few seconds, if not nil
+
+	// Regions puts the clients in the five regions, and gateway i in region i, as a devnet does. Each
+	// request then takes the round trip between the two.
+	Regions bool
+	// ShippedRetries has wallets try again as the Go and TypeScript clients do, and not at most once a second.
+	ShippedRetries bool
 
 	// StartAt lets several machines begin together. Zero means when ready.
 	StartAt time.Time

@@ -24,6 +24,8 @@ type Result struct {
 	// the first confirmation to the last if that is longer.
 	PerSecond float64 `json:"per_second"`
 	Waits
+	// WorstP99Ms is the highest p99 of the transfers that were due in any 30 s.
+	WorstP99Ms        float64 `json:"worst_30s_p99_ms"`
 	ReadP99Ms         float64 `json:"read_p99_ms"`
 	LongestBlockGapMs float64 `json:"longest_block_gap_ms"`
 	// SignerCPUUsPerTransfer is nil unless the signers run on this machine.
@@ -32,6 +34,7 @@ type Result struct {
 	Reads          int64 `json:"reads"`
 	ReadsFailed    int64 `json:"reads_failed"` // each counts as a wait of at least DefaultPatience
 	Retries        int64 `json:"retries"`      // of transfers
+	CutOff         int64 `json:"cut_off"`      // tries that were answered so, which is no refusal
 	RivalsRejected int64 `json:"rivals_rejected"`
 	Events         int64 `json:"events"`
 	// LateP99Ms is how late the load itself began to send. It is part of the waits.
@@ -80,6 +83,18 @@ func (r *Result) Window(from time.Time, length time.Duration) Waits {
 	return waitsOf(waits, time.Millisecond)
 }
 
+func (r *Result) worstP99Ms() (worst float64) {
+	const window = 30 * time.Second
+	for i, first := range r.Series {
+		from := time.UnixMilli(first.UnixMs)
+		if i > 0 && from.Add(window-time.Second).UnixMilli() > r.Series[len(r.Series)-1].UnixMs {
+			break // a shorter window would have another p99
+		}
+		worst = max(worst, r.Window(from, window).P99Ms)
+	}
+	return worst
+}
+
 func waitsOf(h *hdrhistogram.Histogram, unit time.Duration) Waits {
 	ms := func(value int64) float64 { return tenths(float64(value) * float64(unit) / float64(time.Millisecond)) }
 	return Waits{P50Ms: ms(h.ValueAtPercentile(50)), P99Ms: ms(h.ValueAtPercentile(99)), MaxMs: ms(h.Max())}
@@ -97,12 +112,13 @@ func (r *Result) Print(w io.Writer) {
 		_, _ = fmt.Fprintf(w, "%-14s%s\n", label, fmt.Sprintf(format, args...))
 	}
 	line("transfers", "%d sent, %d confirmed (%.0f a second), %d rejected, %d unconfirmed", r.Sent, r.Confirmed, r.PerSecond, r.Rejected, r.Unconfirmed)
-	line("wait", "%v", r.Waits)
+	line("wait", "%v; p99 of the worst 30 s %.0f ms", r.Waits, r.WorstP99Ms)
 	for _, name := range slices.Sorted(maps.Keys(r.Groups)) {
 		line("", "%s: %v", name, r.Groups[name])
 	}
 	line("reads", "%d, of which %d failed; p99 %.1f ms", r.Reads, r.ReadsFailed, r.ReadP99Ms)
 	line("blocks", "longest gap %.0f ms", r.LongestBlockGapMs)
+	line("retries", "%d, of which %d after cut_off", r.Retries, r.CutOff)
 	if len(r.Refusals) > 0 {
 		line("refusals", "%s", counts(r.Refusals))
 	}

@@ -116,6 +116,9 @@ func (t *tally) addTries(r *history.Record) {
 		if try.Code != "" && !(r.Rival && try.Never()) {
 			t.counts.Refusals[try.Code]++
 		}
+		if try.CutOff {
+			t.counts.CutOff++
+		}
 	}
 }
 
@@ -190,6 +193,7 @@ func (t *tally) result() *Result {
 		}
 		r.Series = append(r.Series, s)
 	}
+	r.WorstP99Ms = r.worstP99Ms()
 	return &r
 }
 

@@ -7,10 +7,6 @@ import (
 	"github.com/tallyport/quillway/internal/lab/history"
 )
 
-// waitQuery ends the gateway's wait just before answerTimeout, so that one
-// stuck transfer does not hide the answers for the rest of its batch.
-const waitQuery = "?wait=confirmed&timeout=4800ms"
-
 // startTransfers submits one client's transfers together. It never blocks, so
 // the plan ends on time whatever the gateways do.
 func (r *run) startTransfers(ctx context.Context, ops []*op) {
@@ -39,13 +35,15 @@ func (r *run) startTransfers(ctx context.Context, ops []*op) {
 // submitUntilSettled sends what is still open to one gateway after another.
 func (r *run) submitUntilSettled(ctx context.Context, open []*history.Record, via int) {
 	c := r.client(open[0].Client)
-	for ctx.Err() == nil {
+	for tries, misses := 1, 0; ctx.Err() == nil; tries++ {
 		g := r.gateways.pick(via)
-		try, results := r.submit(ctx, g, c, open, waitQuery)
+		query, extra := r.waitQuery(misses)
+		try, results := r.submit(ctx, g, request{client: c, path: query, extra: extra}, open)
 		still := open[:0]
 		for i, record := range open {
 			if results != nil {
 				try.Answer = answerOf(results[i])
+				r.noteCutOff(g, results[i])
 			}
 			addTry(record, try)
 			if !try.Saved() && !try.Never() {
@@ -60,22 +58,28 @@ func (r *run) submitUntilSettled(ctx context.Context, open []*history.Record, vi
 		if open, via = still, g.index+1; len(open) == 0 {
 			return
 		}
-		r.sleepUntil(ctx, try.SentUs+retryGapUs)
+		if try.Status == api.Pending && !try.CutOff {
+			misses++
+		}
+		r.pause(ctx, try, tries)
 	}
 	for _, record := range open {
 		r.finish(record, r.nowUs())
 	}
 }
 
-// submit returns a result for each transfer, or none if the whole request failed.
-func (r *run) submit(ctx context.Context, g *gateway, c *client, transfers []*history.Record, query string) (history.Try, []api.Result) {
+// submit completes a request whose path is only a query. It returns a result for each transfer, or
+// none if the whole request failed.
+func (r *run) submit(ctx context.Context, g *gateway, q request, transfers []*history.Record) (history.Try, []api.Result) {
 	var try history.Try
 	var reply api.BatchReply
 	if len(transfers) == 1 {
 		reply.Results = make([]api.Result, 1)
-		try = r.try(ctx, g, request{laneSubmit, c, "/v1/transfers" + query, singleBody(transfers[0].Transfer)}, &reply.Results[0])
+		q.lane, q.path, q.body = laneSubmit, "/v1/transfers"+q.path, singleBody(transfers[0].Transfer)
+		try = r.try(ctx, g, q, &reply.Results[0])
 	} else {
-		try = r.try(ctx, g, request{laneSubmit, c, "/v1/transfers/batch" + query, batchBody(transfers)}, &reply)
+		q.lane, q.path, q.body = laneSubmit, "/v1/transfers/batch"+q.path, batchBody(transfers)
+		try = r.try(ctx, g, q, &reply)
 	}
 	if try.Code == "" && !answers(reply.Results, transfers) {
 		try.Answer = history.Answer{Code: history.CodeBroken, Retry: true}
@@ -100,7 +104,10 @@ func answers(results []api.Result, transfers []*history.Record) bool {
 }
 
 func answerOf(result api.Result) history.Answer {
-	return history.Answer{Code: result.Code, Retry: result.Retryable(), Status: result.Status, Height: result.Height, Hash: result.BlockHash}
+	return history.Answer{
+		Code: result.Code, Retry: result.Retryable(), Status: result.Status, CutOff: result.Reason == api.ReasonCutOff,
+		Height: result.Height, Hash: result.BlockHash,
+	}
 }
 
 // The bodies are put together by hand, since hex needs no escaping.
@@ -126,7 +133,7 @@ func (r *run) startResend(ctx context.Context, o *op) {
 		if !r.sleepUntil(ctx, record.DueUs) {
 			return
 		}
-		try, results := r.submit(ctx, r.gateways.pick(via), r.client(record.Client), []*history.Record{record}, "")
+		try, results := r.submit(ctx, r.gateways.pick(via), request{client: r.client(record.Client)}, []*history.Record{record})
 		if results != nil {
 			try.Answer = answerOf(results[0])
 		}
@@ -151,14 +158,14 @@ func (r *run) startRead(ctx context.Context, o *op) {
 
 func (r *run) readUntilAnswered(ctx context.Context, record *history.Record, via int) {
 	q := request{lane: laneRead, client: r.client(record.Client), path: "/v1/accounts/" + record.Account}
-	for {
+	for tries := 1; ; tries++ {
 		var account api.Account
 		try := r.try(ctx, r.gateways.pick(via), q, &account)
 		if try.Code == "" {
 			try.Answer = history.Answer{Height: account.Height, Balance: account.Balance, Nonce: account.Nonce}
 		}
 		addTry(record, try)
-		if !try.Retry || !r.sleepUntil(ctx, try.SentUs+retryGapUs) {
+		if !try.Retry || !r.pause(ctx, try, tries) {
 			return
 		}
 		via = try.Via + 1

@@ -43,7 +43,7 @@ func (r *run) watchGateway(ctx context.Context, g *gateway) {
 		if ctx.Err() != nil {
 			return
 		}
-		if try.Code == "" {
+		if try.Code == "" && (!try.CutOff || r.ShippedRetries) {
 			g.failed.Store(false)
 		}
 		if try.Answer != last {
@@ -71,7 +71,7 @@ func (r *run) askStatus(ctx context.Context, g *gateway, c *client) history.Try 
 	try := r.try(ctx, g, request{lane: laneWatch, client: c, path: "/v1/status"}, &status)
 	if try.Code == "" {
 		try.Answer = history.Answer{
-			Height: status.Height, Hash: status.Hash,
+			Height: status.Height, Hash: status.Hash, CutOff: status.CutOff,
 			AnchoredHeight: status.AnchoredHeight, FinalHeight: status.FinalHeight,
 			BaseHeight: status.Base.Height, BaseHash: status.Base.Hash,
 		}

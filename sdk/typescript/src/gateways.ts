@@ -54,8 +54,10 @@ export interface GatewayConfig {
 export interface Request {
   path: string;
   body?: string;
-  /** Has the gateway hold its reply until this status is reached, for as long as the patience. */
+  /** Has the gateway hold its reply until this status is reached. */
   wait?: string;
+  /** For how long; the patience by default. */
+  waitMs?: number;
   /** How many transfers it carries either way. Each adds 1 ms to the patience: a link of 3 Mbit/s. */
   transfers?: number;
   /**
@@ -123,9 +125,9 @@ export class Gateways {
   }
 
   #ask(gateway: number, request: Request, signal: AbortSignal): Promise<unknown> {
-    const { wait, transfers = 0 } = request;
-    const path = wait ? `${request.path}?wait=${wait}&timeout=${this.patienceMs}ms` : request.path;
-    const timeoutMs = this.patienceMs * (wait ? 2 : 1) + transfers;
+    const { wait, waitMs = this.patienceMs, transfers = 0 } = request;
+    const path = wait ? `${request.path}?wait=${wait}&timeout=${waitMs}ms` : request.path;
+    const timeoutMs = this.patienceMs + (wait ? waitMs : 0) + transfers;
     return within({ signal, timeoutMs }, async (s) => readJSON(await this.open(gateway, { ...request, path }, s)));
   }
 

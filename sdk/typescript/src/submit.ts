@@ -26,7 +26,7 @@ export async function pursue(
     let left = pending.length;
     for (let i = 0; i < pending.length; i += api.MAX_BATCH) {
       const batch = pending.slice(i, i + api.MAX_BATCH);
-      await decide(prover, batch, signal).catch(explain(batch));
+      await decide(prover, batch, misses, signal).catch(explain(batch));
       left -= batch.length - pendingOf(batch).length;
       // In a task of its own, so that a callback that throws cannot hide what has been sent.
       const decided = outcomes.length - left;
@@ -49,12 +49,13 @@ const explain = (outcomes: Outcome[]) => (error: unknown) => {
 };
 
 /** Sends a batch once. The gateway's results decide nothing: they only say which proofs to ask for. */
-async function decide(prover: Prover, batch: Outcome[], signal: AbortSignal): Promise<void> {
+async function decide(prover: Prover, batch: Outcome[], misses: number, signal: AbortSignal): Promise<void> {
   const results = await post(
     prover,
     batch.map((o) => o.transfer),
     "confirmed",
     signal,
+    misses,
   );
   const [blocks, senders] = [new Map<number | undefined, Outcome[]>(), new Map<string, Outcome[]>()];
   for (const [i, { status, height, code, reason, detail, waiting_for }] of results.entries()) {
@@ -73,16 +74,25 @@ async function decide(prover: Prover, batch: Outcome[], signal: AbortSignal): Pr
   for (const [sender, claimed] of senders) await prover.proveRejected(sender, claimed, signal);
 }
 
+/**
+ * Waits longer after every second wait that came to nothing. A gateway answers as soon as there is news,
+ * so in an outage that costs no time, and spares the gateways most of the asking.
+ */
 export function post(
   prover: Prover,
   transfers: Transfer[],
   wait: Paid | undefined,
   signal: AbortSignal,
+  misses = 0,
 ): Promise<api.Result[]> {
   const body = JSON.stringify({ transfers: transfers.map((t) => t.hex) } satisfies api.BatchRequest);
-  const request = { path: "/v1/transfers/batch", body, wait, transfers: transfers.length, paying: true };
+  const waitMs = prover.gateways.patienceMs * 2 ** Math.min(Math.floor(misses / 2), 2);
+  const request = { path: "/v1/transfers/batch", body, wait, waitMs, transfers: transfers.length, paying: true };
   return prover.gateways.call(request, signal, ({ results }: api.BatchReply) => {
     demand(results.length === transfers.length, `it gave ${results.length} results for ${transfers.length} transfers`);
+    // So the same bytes go to the next gateway at once, and after the last there is a pause.
+    const cutOff = wait && results.every((result) => result.reason === "cut_off");
+    demand(!cutOff, "it holds the transfer, but is cut off from the chain");
     return results;
   });
 }

@@ -1,0 +1,42 @@
+package gateway
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyport/quillway/client/api"
+)
+
+// A gateway that is cut off keeps a transfer and ends its wait at once, so that the wallet can try
+// another. But a wallet that comes back after cutOffGrace has found none better, and probably every
+// gateway is cut off. Its waits then grow to maxCutOffWait, so that even a client which never backs
+// off cannot make a storm of an outage.
+const (
+	cutOffGrace   = 3 * time.Second
+	maxCutOffWait = 4 * time.Second
+)
+
+var errCutOff = api.NewProblem(api.CodeUnavailable, "this gateway is cut_off from the chain; it keeps the transfers that it is given, but another will confirm them sooner")
+
+// whileCutOff returns the goal for a wait that begins now.
+func (c *call) whileCutOff(g goal, tracks []*track) goal {
+	if !c.now().cutOff {
+		return g
+	}
+	first := slices.IndexFunc(tracks, (*track).open)
+	if first < 0 {
+		return g
+	}
+	pending, _ := c.node.Outbox().Lookup(tracks[first].id)
+	end := time.Now().Add(min(pending.Age-cutOffGrace, maxCutOffWait))
+	if end.Before(g.deadline) {
+		g.deadline = end
+	}
+	g.shortened = true
+	return g
+}
+
+// newlyCutOff reports whether the gateway has been cut off since a wait for a block began.
+func (w *waiter) newlyCutOff(s *state) bool {
+	return s.cutOff && !w.goal.shortened && slices.ContainsFunc(w.waiting, (*track).open)
+}

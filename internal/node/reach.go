@@ -1,0 +1,206 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tallyport/quillway/internal/peer"
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
+)
+
+// A gateway that hears nothing must find out whether the chain has stopped or has gone on without it.
+// In the first case its wallets do best to wait, and in the second to go elsewhere at once. Links take
+// five seconds to notice, so it asks. Nothing proves the answers, and they move only wallets: no vote
+// and no status of a transfer depends on them.
+const (
+	// A node is in touch while it hears its producer's heartbeats, and blocks are no more than a little late.
+	heartbeatsMissed = 600 * time.Millisecond
+	blockLate        = 700 * time.Millisecond
+
+	probeTick = 100 * time.Millisecond
+	// ticksToJudge leaves time for a round trip across the world. Ticks are counted, and not the time,
+	// so that a gateway which was itself frozen does not blame the network.
+	ticksToJudge = 5
+	// Gateways are asked more often than signers, since their answers may be the only news of blocks.
+	ticksPerSignerProbe  = 5
+	ticksPerGatewayProbe = 2
+	probeLimit           = 3 * time.Second
+	reportLife           = 1500 * time.Millisecond
+	// ticksPerDetour is how long one gateway is relied on, in case it drops what it is given.
+	ticksPerDetour = 20
+)
+
+// A reachReport answers a probe.
+type reachReport struct {
+	height   uint64
+	inTouch  bool
+	forwards bool // it is a gateway that will pass the asker's transfers on
+}
+
+// Code implements codec.Value.
+func (r *reachReport) Code(c *codec.Codec) {
+	c.U64(&r.height)
+	c.Bool(&r.inTouch)
+	c.Bool(&r.forwards)
+}
+
+// contact is when a node last had signs that its chain is alive. The Node's lock guards it.
+type contact struct {
+	heartbeatAt, blockAt time.Time
+	cutOff               bool
+}
+
+func (c contact) hearsProducer() bool { return time.Since(c.heartbeatAt) < heartbeatsMissed }
+
+func (c contact) inTouch(interval time.Duration) bool {
+	return c.hearsProducer() && time.Since(c.blockAt) < interval+blockLate
+}
+
+func (n *Node) lastContact() contact {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.contact
+}
+
+func (n *Node) noteHeartbeat(from ledger.Key, turn ledger.Turn) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if m := n.state.Mandate; m != nil && m.Turn == turn && m.Producer().Key == from {
+		n.contact.heartbeatAt = time.Now()
+	}
+}
+
+// helps reports whether this node passes on a peer's transfers.
+func (n *Node) helps(key ledger.Key) bool {
+	named := n.chain.Tip().Settings.Gateways.Has(key) || slices.ContainsFunc(n.config.Peers, func(m peer.Member) bool { return m.Key == key })
+	return named && n.outbox != nil && n.caughtUp()
+}
+
+func (n *Node) reportReach(to ledger.Key) *reachReport {
+	inTouch := n.lastContact().inTouch(n.config.Genesis.BlockInterval())
+	return &reachReport{height: n.chain.Tip().Height, inTouch: inTouch, forwards: inTouch && n.helps(to)}
+}
+
+// A survey is what a gateway has found out since it lost touch.
+type survey struct {
+	ticks   int
+	asking  map[ledger.Key]bool
+	reports map[ledger.Key]probed
+}
+
+// probed is the outcome of one probe.
+type probed struct {
+	reachReport
+	peer ledger.Key
+	at   time.Time // zero if there was no answer
+}
+
+// watchReach finds a gateway that is out of touch a detour, or else says whether it is cut off.
+func (n *Node) watchReach(ctx context.Context) error {
+	ticker, outcomes := time.NewTicker(probeTick), make(chan probed)
+	defer ticker.Stop()
+	s := survey{asking: map[ledger.Key]bool{}, reports: map[ledger.Key]probed{}}
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case outcome := <-outcomes:
+			delete(s.asking, outcome.peer)
+			s.reports[outcome.peer] = outcome
+			if outcome.forwards {
+				n.syncer.Heard(outcome.peer, outcome.height)
+			}
+		case <-ticker.C:
+			n.survey(ctx, &s, outcomes)
+		}
+	}
+}
+
+func (n *Node) survey(ctx context.Context, s *survey, outcomes chan<- probed) {
+	tip, c := n.chain.Tip(), n.lastContact()
+	if c.inTouch(tip.Genesis.BlockInterval()) || !n.caughtUp() {
+		s.ticks = 0
+		clear(s.reports)
+		n.outbox.Detour(ledger.Key{})
+		n.setCutOff(false)
+		return
+	}
+	for _, key := range n.network.Connected() {
+		every := ticksPerGatewayProbe
+		if _, signer := tip.Signers.Index(key); signer {
+			every = ticksPerSignerProbe
+		} else if !n.helps(key) {
+			continue
+		}
+		// A peer that has not answered yet is asked at once, so that a link which comes back counts soon.
+		if !s.asking[key] && (s.ticks%every == 0 || s.reports[key].at.IsZero()) {
+			s.asking[key] = true
+			go n.probe(ctx, key, outcomes)
+		}
+	}
+	s.ticks++
+	detour, cutOff := s.judge(tip, c)
+	n.outbox.Detour(detour)
+	n.setCutOff(cutOff)
+}
+
+func (n *Node) probe(ctx context.Context, key ledger.Key, outcomes chan<- probed) {
+	limited, cancel := context.WithTimeout(ctx, probeLimit)
+	defer cancel()
+	outcome := probed{peer: key}
+	reply, err := n.network.Call(limited, key, []byte{callReach})
+	if err == nil && codec.Decode(reply, &outcome.reachReport) == nil {
+		outcome.at = time.Now()
+	}
+	select {
+	case outcomes <- outcome:
+	case <-ctx.Done():
+	}
+}
+
+// judge calls a gateway cut off if the signers that it cannot reach are a quorum, or if a quorum has a
+// producer that it cannot hear. Otherwise no block can be signed without signers that it reaches: the
+// chain is stalled, and no other gateway would do better.
+func (s *survey) judge(tip *ledger.Tip, c contact) (detour ledger.Key, cutOff bool) {
+	var helpers []ledger.Key
+	var reached, inTouch uint64
+	for key, report := range s.reports {
+		index, signer := tip.Signers.Index(key)
+		switch {
+		case time.Since(report.at) > reportLife:
+		case signer && report.inTouch:
+			inTouch += tip.Signers.Signers[index].Weight
+			fallthrough
+		case signer:
+			reached += tip.Signers.Signers[index].Weight
+		case report.forwards:
+			helpers = append(helpers, key)
+		}
+	}
+	if len(helpers) > 0 {
+		slices.SortFunc(helpers, func(a, b ledger.Key) int { return slices.Compare(a[:], b[:]) })
+		detour = helpers[s.ticks/ticksPerDetour%len(helpers)]
+		if time.Since(c.blockAt) < tip.Genesis.BlockInterval()+2*time.Second { // or the detour brings no blocks
+			return detour, false
+		}
+	}
+	isolated := tip.Signers.IsQuorum(tip.Signers.Total()-reached) || tip.Signers.IsQuorum(inTouch) && !c.hearsProducer()
+	return detour, isolated && s.ticks > ticksToJudge
+}
+
+func (n *Node) setCutOff(cutOff bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.contact.cutOff == cutOff {
+		return
+	}
+	n.contact.cutOff = cutOff
+	n.announceChange()
+	if cutOff {
+		n.log.Warn("this gateway is cut off from the chain, and sends wallets elsewhere; `quillway doctor` says whom it cannot reach")
+	} else {
+		n.log.Info("this gateway is no longer cut off")
+	}
+}

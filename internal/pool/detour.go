@@ -1,0 +1,44 @@
+package pool
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/tallyport/quillway/internal/peer"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// detourWeight is the share of an outbox that another gateway's wallets get, as so many clients.
+const detourWeight = 64
+
+// Detour names a gateway to send everything to as well, because the producer seems out of reach. The
+// zero key ends that.
+func (o *Outbox) Detour(gateway ledger.Key) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if c := o.couriers[toDetour]; c.producer != gateway {
+		c.direct(gateway, o.book.now())
+		signal(o.wake)
+	}
+}
+
+// ReceiveDetoured is Receive for a gateway whose detour this one may be. It takes that one's batches
+// as if its wallets had come here, so it checks them, and holds up the link meanwhile.
+func (o *Outbox) ReceiveDetoured(from ledger.Key, frame []byte) {
+	m, ok := decode(frame)
+	if !ok || m.kind != kindBatch {
+		o.Receive(from, frame)
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), ackWait)
+	defer cancel()
+	client := Client{ID: binary.BigEndian.Uint64(from[:]), Weight: detourWeight}
+	refusals := errors.Join(o.SubmitFrom(ctx, m.transfers, slices.Repeat([]Client{client}, len(m.transfers)))...)
+	if errors.Is(refusals, ErrBadSignature) {
+		o.config.Network.Shun(from, forgerShunned)
+		return
+	}
+	o.config.Network.Send(from, peer.Bulk, message{kind: kindAck, serial: m.serial, full: errors.Is(refusals, ErrOverloaded)}.encode())
+}
