@@ -141,7 +141,8 @@ func (n *Node) survey(ctx context.Context, s *survey, outcomes chan<- probed) {
 		}
 	}
 	s.ticks++
-	detour, cutOff := s.judge(tip, c)
+	backlog, _ := n.outbox.Backlog()
+	detour, cutOff := s.judge(tip, c, backlog)
 	n.outbox.Detour(detour)
 	n.setCutOff(cutOff)
 }
@@ -161,9 +162,9 @@ func (n *Node) probe(ctx context.Context, key ledger.Key, outcomes chan<- probed
 }
 
 // judge calls a gateway cut off if the signers that it cannot reach are a quorum, or if a quorum has a
-// producer that it cannot hear. Otherwise no block can be signed without signers that it reaches: the
-// chain is stalled, and no other gateway would do better.
-func (s *survey) judge(tip *ledger.Tip, c contact) (detour ledger.Key, cutOff bool) {
+// producer that it cannot hear and its transfers are being left behind. Otherwise either blocks bring
+// its wallets' transfers, or none can be signed and no other gateway would do better.
+func (s *survey) judge(tip *ledger.Tip, c contact, backlog time.Duration) (detour ledger.Key, cutOff bool) {
 	var helpers []ledger.Key
 	var reached, inTouch uint64
 	for key, report := range s.reports {
@@ -186,8 +187,11 @@ func (s *survey) judge(tip *ledger.Tip, c contact) (detour ledger.Key, cutOff bo
 			return detour, false
 		}
 	}
-	isolated := tip.Signers.IsQuorum(tip.Signers.Total()-reached) || tip.Signers.IsQuorum(inTouch) && !c.hearsProducer()
-	return detour, isolated && s.ticks > ticksToJudge
+	// Silence alone is not enough, or a producer could have every gateway turn its wallets away, and
+	// still give signers no cause.
+	leftBehind := tip.Signers.IsQuorum(inTouch) && !c.hearsProducer() && backlog > tip.Genesis.BlockInterval()+blockLate
+	isolated := tip.Signers.IsQuorum(tip.Signers.Total() - reached)
+	return detour, (isolated || leftBehind) && s.ticks > ticksToJudge
 }
 
 func (n *Node) setCutOff(cutOff bool) {

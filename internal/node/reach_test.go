@@ -17,24 +17,26 @@ func TestAGatewayIsCutOffOnlyIfTheChainCanGoOnWithoutIt(t *testing.T) {
 		contact         contact
 		answering       int // the first so many signers
 		inTouch, helped bool
+		backlog         time.Duration
 		cutOff          bool
 	}{
-		"it reaches nobody":                {cutOff: true},
-		"the rest are a quorum":            {answering: 1, cutOff: true},
-		"the rest are not":                 {answering: 2},
-		"nobody has a producer":            {answering: 4},
-		"liars claim a producer":           {answering: 2, inTouch: true},
-		"only it lacks the producer":       {answering: 4, inTouch: true, cutOff: true},
-		"it is only slow to commit":        {answering: 4, inTouch: true, contact: contact{heartbeatAt: now.Add(time.Hour)}},
-		"another gateway brings it blocks": {helped: true, contact: contact{blockAt: now.Add(time.Hour)}},
-		"another gateway only says so":     {helped: true, cutOff: true},
+		"it reaches nobody":                 {cutOff: true},
+		"the rest are a quorum":             {answering: 1, cutOff: true},
+		"the rest are not":                  {answering: 2},
+		"nobody has a producer":             {answering: 4},
+		"liars claim a producer":            {answering: 2, inTouch: true, backlog: time.Minute},
+		"only it lacks the producer":        {answering: 4, inTouch: true, backlog: time.Minute, cutOff: true},
+		"its transfers get in all the same": {answering: 4, inTouch: true},
+		"it is only slow to commit":         {answering: 4, inTouch: true, backlog: time.Minute, contact: contact{heartbeatAt: now.Add(time.Hour)}},
+		"another gateway brings it blocks":  {helped: true, contact: contact{blockAt: now.Add(time.Hour)}},
+		"another gateway only says so":      {helped: true, cutOff: true},
 	} {
 		s := survey{ticks: ticksToJudge + 1, reports: map[ledger.Key]probed{}}
 		for _, signer := range signers.Set.Signers[:c.answering] {
 			s.reports[signer.Key] = probed{reachReport: reachReport{inTouch: c.inTouch}, at: now.Add(time.Hour)}
 		}
 		s.reports[helper] = probed{reachReport: reachReport{forwards: c.helped}, at: now.Add(time.Hour)}
-		detour, cutOff := s.judge(tip, c.contact)
+		detour, cutOff := s.judge(tip, c.contact, c.backlog)
 		require.Equal(t, c.cutOff, cutOff, name)
 		require.Equal(t, c.helped, detour == helper, name)
 	}

@@ -587,10 +587,10 @@ export interface components {
             /** @description An amount, in decimal. With fee_too_low, the least fee in force; with below_reserve, the reserve. */
             needed?: string;
             /**
-             * @description Why it was rejected.
+             * @description Why it was rejected; or, while pending, cut_off if this gateway cannot reach the chain and the same bytes should go to another.
              * @enum {string}
              */
-            reason?: "expired" | "nonce_used";
+            reason?: "expired" | "nonce_used" | "cut_off";
             /** @description With code: whether the same bytes may succeed later. */
             retry?: boolean;
             /** @enum {string} */
@@ -673,6 +673,8 @@ export interface components {
             backlog_ms: number;
             base: components["schemas"]["BaseTip"];
             chain_id: string;
+            /** @description This gateway cannot reach the chain, which may have gone on without it. */
+            cut_off: boolean;
             /** @description The routes under /v1/devnet/ exist. */
             devnet: boolean;
             /** Format: int64 */
@@ -802,10 +804,10 @@ export interface components {
             /** Format: int64 */
             nonce: number;
             /**
-             * @description Why it was rejected.
+             * @description Why it was rejected; or, while pending, cut_off if this gateway cannot reach the chain and the same bytes should go to another.
              * @enum {string}
              */
-            reason?: "expired" | "nonce_used";
+            reason?: "expired" | "nonce_used" | "cut_off";
             /** @enum {string} */
             status: "pending" | "confirmed" | "anchored" | "final" | "rejected";
             to: string;

@@ -13,7 +13,9 @@ async function posted(urls: string[], misses: number): Promise<string[]> {
     gateways: urls,
     fetch: async (url) => {
       asked.push(String(url));
-      return Response.json({ results: [{ status: "pending", reason: /cut-off/.test(`${url}`) ? "cut_off" : undefined }] });
+      return Response.json({
+        results: [{ status: "pending", reason: /cut-off/.test(`${url}`) ? "cut_off" : undefined }],
+      });
     },
   });
   await post({ gateways } as Prover, [{ hex: "00" } as Transfer], "confirmed", new AbortController().signal, misses);
@@ -29,6 +31,7 @@ test("the same bytes go past a gateway that is cut off", async () => {
 });
 
 test("waits grow in an outage, up to four times the patience", async () => {
-  const timeout = async (misses: number) => new URL((await posted(["http://a"], misses))[0]!).searchParams.get("timeout");
+  const timeout = async (misses: number) =>
+    new URL((await posted(["http://a"], misses))[0]!).searchParams.get("timeout");
   assert.deepEqual(await Promise.all([1, 2, 9].map(timeout)), ["4000ms", "8000ms", "16000ms"]);
 });
