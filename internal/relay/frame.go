@@ -11,9 +11,10 @@ import (
 
 // The first byte of each frame.
 const (
-	kindChunk = 0x20
-	kindEnd   = 0x21
-	kindAsk   = 0x22
+	kindChunk  = 0x20
+	kindEnd    = 0x21
+	kindAsk    = 0x22
+	kindRouted = 0x23
 )
 
 const (
@@ -62,6 +63,14 @@ type Route struct {
 func (r *Route) Code(c *codec.Codec) {
 	c.Bytes((*[]byte)(&r.Signers), ledger.MaxSigners/8)
 	codec.List(c, &r.Followers, maxFollowers)
+}
+
+func (r *Route) add(child listener) {
+	if child.signer != follower {
+		r.Signers.Set(child.signer)
+	} else if len(r.Followers) < maxFollowers {
+		r.Followers = append(r.Followers, child.key)
+	}
 }
 
 // ParseChunk fails for any frame but a well-formed chunk. The chunk points into the frame.

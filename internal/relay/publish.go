@@ -34,6 +34,17 @@ func (r *Relay) spread(chunk *Chunk, frame []byte) []listener {
 		return nil
 	}
 	listeners := r.audience(v.signers)
+	if r.busy(len(frame)) {
+		tree := planDeep(listeners, len(v.signers.Signers), rotation, deepRoots)
+		if tree != nil && r.config.ParityShards > 0 {
+			r.sendShards(v, listeners, rotation, chunk, frame)
+			return listeners
+		}
+		if tree != nil {
+			r.sendDeep(v, tree, deepRoots, frame)
+			return listeners
+		}
+	}
 	for _, b := range plan(listeners, len(v.signers.Signers), rotation) {
 		if chunk.Route = b.route; b.route == nil {
 			r.send(b.relay, frame)
@@ -42,6 +53,12 @@ func (r *Relay) spread(chunk *Chunk, frame []byte) []listener {
 		}
 	}
 	return listeners
+}
+
+func (r *Relay) busy(publishedBytes int) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.pace.add(publishedBytes, time.Now())
 }
 
 // keepOwn holds a chunk for repairs, and reports whether it is to be sent now.

@@ -18,9 +18,17 @@ func (r *Relay) Receive(from ledger.Key, frame []byte) {
 		return
 	}
 	r.metrics.receivedBytes.Add(float64(len(frame)))
+	r.dispatch(from, frame)
+}
+
+func (r *Relay) dispatch(from ledger.Key, frame []byte) {
 	switch frame[0] {
 	case kindChunk:
 		r.receiveChunk(from, frame)
+	case kindRouted:
+		r.receiveRouted(from, frame)
+	case kindShard:
+		r.receiveShard(from, frame, nil, frame)
 	case kindEnd:
 		r.receiveEnd(from, frame)
 	case kindAsk:
@@ -57,15 +65,12 @@ func (r *Relay) receiveChunk(from ledger.Key, frame []byte) {
 	if h == nil || !bytes.Equal(h.frame, frame) {
 		return
 	}
-	r.mu.Lock()
-	forward := from == v.producer && chunk.Route != nil && !h.forwarded
-	h.forwarded = h.forwarded || forward
 	if from != v.producer {
+		r.mu.Lock()
 		r.helpers[from] = true
-	}
-	r.mu.Unlock()
-	if forward {
-		r.forward(v, chunk.Route, h.frame)
+		r.mu.Unlock()
+	} else if chunk.Route != nil && !h.forwarded.Swap(true) {
+		r.forward(v, chunk.Route, h.frame, nil, nil)
 	}
 }
 
@@ -100,25 +105,35 @@ func (r *Relay) hold(s *stream, v view, from ledger.Key, chunk *Chunk, frame []b
 	if h != nil || oversized {
 		return h
 	}
-	good := chunk.signedBy(r.config.ChainID, v.producer)
-
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if !good {
-		r.metrics.forged.Inc()
-		r.ignored[from] = time.Now().Add(ignorePeriod)
-		delete(r.helpers, from)
+	if !chunk.signedBy(r.config.ChainID, v.producer) {
+		r.ignore(from)
 		return nil
 	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	r.metrics.payloadBytes.Add(float64(len(chunk.Payload)))
 	r.poke()
 	return s.keep(chunk.Index, frame, r.config.MaxStreamBytes())
 }
 
-// forward serves signers before followers, since a block waits only for them.
-func (r *Relay) forward(v view, route *Route, frame []byte) {
+// ignore stops hearing the sender of a forgery for a while.
+func (r *Relay) ignore(from ledger.Key) {
+	r.metrics.forged.Inc()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.ignored[from] = time.Now().Add(ignorePeriod)
+	delete(r.helpers, from)
+}
+
+// forward serves signers before followers, since a block waits only for them. Children that have a
+// branch of the tree get the routed frame.
+func (r *Relay) forward(v view, route *Route, frame []byte, tree deepTree, routedFrame []byte) {
 	for i, signer := range v.signers.Signers {
-		if route.Signers.Has(i) {
+		switch {
+		case !route.Signers.Has(i):
+		case tree.route(i) != nil:
+			r.send(signer.Key, routedFrame)
+		default:
 			r.send(signer.Key, frame)
 		}
 	}
@@ -142,10 +157,8 @@ func (r *Relay) admitEarly() {
 	due := r.early.take(r.view, time.Now())
 	r.mu.Unlock()
 	for _, a := range due {
-		if a.frame[0] == kindEnd {
-			r.receiveEnd(a.from, a.frame)
-		} else if a.from != r.self {
-			r.receiveChunk(a.from, a.frame)
+		if a.from != r.self {
+			r.dispatch(a.from, a.frame)
 		} else if own, err := ParseChunk(a.frame); err == nil {
 			r.spread(own, a.frame)
 		}

@@ -18,6 +18,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/klauspost/reedsolomon"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
@@ -41,6 +42,7 @@ type Config struct {
 	Deliver func(stream Stream, index uint32, payload []byte)
 	// MaxStreamBytes bounds the payloads of one stream together. It follows the largest block in force.
 	MaxStreamBytes func() int
+	ParityShards   int                   // if not 0, a busy producer sends shards
 	Log            *slog.Logger          // may be nil
 	Metrics        prometheus.Registerer // may be nil
 }
@@ -61,6 +63,8 @@ type Relay struct {
 	helpers  map[ledger.Key]bool      // signers whose last dealing with us was to send a good chunk
 	ignored  map[ledger.Key]time.Time // senders of a forged chunk, and until when
 	rotation int
+	pace     pace
+	coder    reedsolomon.Encoder
 }
 
 // A view is what Follow was last told. Before the first call it has no signers.
@@ -91,6 +95,7 @@ func New(config Config) *Relay {
 	}
 	return &Relay{
 		config:    config,
+		coder:     newCoder(config.ParityShards),
 		self:      ledger.KeyOf(config.Key),
 		log:       cmp.Or(config.Log, slog.New(slog.DiscardHandler)),
 		metrics:   newMetrics(config.Metrics),
@@ -161,7 +166,7 @@ func (r *Relay) stream(id Stream) *stream {
 		return nil
 	}
 	if r.streams[id.Height] == nil {
-		r.streams[id.Height] = &stream{id: id, chunks: map[uint32]*held{}, repairedBytesFor: map[ledger.Key]int{}}
+		r.streams[id.Height] = &stream{id: id, chunks: map[uint32]*held{}, shards: map[uint32]*shardSet{}, repairedBytesFor: map[ledger.Key]int{}}
 	}
 	return r.streams[id.Height]
 }

@@ -40,10 +40,38 @@ func TestMeasureSpreading(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
 					w := newNetwork(t, shape{signers: 200, followers: 5, producerRegion: region, gigabits: load.gigabits})
 					w.spoilAtMost30PercentOfWeight(uint64(region), fault.share, fault.conducts)
-					trials = append(trials, w.spread(t, int(load.megabytes*1e6)))
+					trials = append(trials, w.spread(t, int(load.megabytes*1e6), 10))
 				})
 			}
 			fmt.Printf("| %v | %v | %s | %s\n", load.megabytes, load.gigabits, fault.name, summarise(trials))
+		}
+	}
+}
+
+// TestMeasureBusySpreading is the same for a second at 200,000 transfers a second, on uplinks of 2 Gbit/s.
+func TestMeasureBusySpreading(t *testing.T) {
+	if !*measure {
+		t.Skip("a benchmark; pass -measure")
+	}
+	for _, design := range []struct{ parityShards, chunks int }{{0, 660}, {4, 82}, {12, 82}} {
+		for name, conducts := range map[string][]conduct{"none": {honest}, "dead": {dead}, "lying": {forging}} {
+			for _, share := range []float64{0.1, 0.3} {
+				if name == "none" && share > 0.1 {
+					continue
+				}
+				t.Run(fmt.Sprintf("parity=%d/%s=%v", design.parityShards, name, share), func(t *testing.T) {
+					var trials []trial
+					for _, region := range []int{0, 3} {
+						synctest.Test(t, func(t *testing.T) {
+							w := newNetwork(t, shape{signers: 200, followers: 5, producerRegion: region, gigabits: 2, parityShards: design.parityShards})
+							w.spoilAtMost30PercentOfWeight(uint64(region), share, conducts)
+							w.producer.busy(2 * busyBytes)
+							trials = append(trials, w.spread(t, 32_400_000, design.chunks))
+						})
+					}
+					fmt.Printf("| %s | %s\n", t.Name(), summarise(trials))
+				})
+			}
 		}
 	}
 }
@@ -71,12 +99,10 @@ type trial struct {
 	quorumMS, gatewaysMS, meanReceived, mostReceived, sent, frames, cpuMS float64
 }
 
-const chunksPerBlock = 10
-
-func (w *network) spread(t *testing.T, blockBytes int) (result trial) {
+func (w *network) spread(t *testing.T, blockBytes, chunksPerBlock int) (result trial) {
 	w.follow(firstTurn, 0)
 	before := cpuTime(t)
-	payloads := w.publish(firstStream, chunksPerBlock, blockBytes/chunksPerBlock, time.Second/chunksPerBlock)
+	payloads := w.publish(firstStream, chunksPerBlock, blockBytes/chunksPerBlock, time.Second/time.Duration(chunksPerBlock))
 	sealed := time.Now()
 	time.Sleep(time.Minute)
 	result.cpuMS = (cpuTime(t) - before).Seconds() * 1000 / float64(len(w.nodes))
@@ -95,7 +121,7 @@ func (w *network) spread(t *testing.T, blockBytes int) (result trial) {
 		}
 		result.meanReceived += copies / float64(len(listeners))
 		result.mostReceived = max(result.mostReceived, copies)
-		result.frames += float64(n.receivedFrames) / chunksPerBlock / float64(len(listeners))
+		result.frames += float64(n.receivedFrames) / float64(chunksPerBlock) / float64(len(listeners))
 	}
 	return result
 }

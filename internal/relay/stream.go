@@ -2,6 +2,7 @@ package relay
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/tallyport/quillway/ledger"
 )
@@ -18,6 +19,7 @@ type stream struct {
 	// checking is held while a signature is checked, so that of two copies that come together only
 	// one is.
 	checking sync.Mutex
+	shards   map[uint32]*shardSet
 
 	search           search
 	repairedBytes    int                // sent in answer to asks
@@ -28,7 +30,7 @@ type stream struct {
 // signed another.
 type held struct {
 	frame     []byte // with no route
-	forwarded bool
+	forwarded atomic.Bool
 	repaired  map[ledger.Key]bool // members that have asked for it and been sent it
 }
 

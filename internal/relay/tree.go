@@ -127,9 +127,7 @@ func (reg *region) load() float64 {
 // branches takes the next few signers as relays, and gives everyone else to two of them. All pairs
 // are used, so that two bad relays cut off only a few, whose neighbours have the chunk.
 func (reg *region) branches(signerCount, rotation int) []branch {
-	signers := slices.SortedFunc(slices.Values(reg.signers), func(a, b listener) int { return cmp.Compare(a.signer, b.signer) })
-	first := rotation * reg.relays % len(signers)
-	ordered := slices.Concat(signers[first:], signers[:first], reg.followers)
+	ordered := append(rotated(reg.signers, rotation*reg.relays), reg.followers...)
 
 	branches := make([]branch, reg.relays)
 	for i := range branches {
@@ -149,9 +147,5 @@ func (b *branch) adopt(child listener, signerCount int) {
 	if b.route == nil {
 		b.route = &Route{Signers: ledger.NewBitmap(signerCount)}
 	}
-	if child.signer != follower {
-		b.route.Signers.Set(child.signer)
-	} else if len(b.route.Followers) < maxFollowers {
-		b.route.Followers = append(b.route.Followers, child.key)
-	}
+	b.route.add(child)
 }
