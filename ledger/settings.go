@@ -11,7 +11,7 @@ import (
 
 // Bounds on the settings.
 const (
-	MaxBlockBytes     = 60 << 20
+	MaxBlockBytes     = 120 << 20
 	MaxStanding       = 4
 	MaxListedGateways = 64
 )

@@ -131,8 +131,9 @@ func (s *Syncer) replay(ctx context.Context, tips []*ledger.Tip, giver ledger.Ke
 	return ctx.Err()
 }
 
+// roomFor lets two blocks be under way however large they are, so that one is fetched while the other is checked.
 func roomFor(tip *ledger.Tip) int64 {
-	return int64(max(bodyBytes(&tip.Header), windowBytes/windowBlocks))
+	return int64(min(max(bodyBytes(&tip.Header), windowBytes/windowBlocks), windowBytes/2))
 }
 
 func (s *Syncer) checkedBody(ctx context.Context, tip *ledger.Tip, hint ledger.Key, checkers *semaphore.Weighted) (*ledger.Block, error) {

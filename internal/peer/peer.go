@@ -42,7 +42,7 @@ const (
 	MaxVotesFrameBytes = 512 << 10
 	MaxBulkFrameBytes  = 2 << 20
 	MaxRequestBytes    = 64 << 10
-	MaxReplyBytes      = 64 << 20
+	MaxReplyBytes      = ledger.MaxBlockBytes + 4<<20 // the largest block, with the largest head
 )
 
 // ErrNotConnected is Call's error when there is no link, or it went down before the reply came.
