@@ -60,6 +60,8 @@ type Config struct {
 	HTTP1       bool          // a connection for each open request, in place of HTTP/2
 	History     string        // a file to write, if not empty
 	Progress    io.Writer     // gets a line every few seconds, if not nil
+	// CheapSignatures lets one machine play a great load.
+	CheapSignatures bool
 
 	// Regions puts the clients in the five regions, and gateway i in region i, as a devnet does. Each
 	// request then takes the round trip between the two.
@@ -154,6 +156,7 @@ func newRun(config Config, abort context.CancelCauseFunc) (*run, error) {
 		abort:         abort,
 	}
 	r.signer = newSigner(r.chainID)
+	r.signer.cheap = config.CheapSignatures
 	return r, nil
 }
 

@@ -23,6 +23,7 @@ const (
 type signer struct {
 	chainID ledger.Hash
 	fee     atomic.Uint64
+	cheap   bool
 	shards  [keyShards]struct {
 		sync.Mutex
 		keys map[uint64]ledger.Key
@@ -64,6 +65,9 @@ func (s *signer) sign(chainID ledger.Hash, o *op) ledger.Transfer {
 		return payment.Sign(chainID, ledger.DevKey(o.from))
 	}
 	seed, key := sha256.Sum256(strconv.AppendUint([]byte("quillway/dev/"), o.from, 10)), s.key(o.from)
+	if s.cheap {
+		return signCheaply(chainID, payment, seed, key)
+	}
 	return payment.Sign(chainID, append(seed[:], key[:]...))
 }
 

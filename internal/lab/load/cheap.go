@@ -1,0 +1,50 @@
+package load
+
+import (
+	"crypto/sha256"
+	"crypto/sha512"
+	"encoding/binary"
+	"slices"
+	"sync"
+
+	"filippo.io/edwards25519"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+// A commitment is the first half of a signature: a secret r, and the point r·B that costs most of signing.
+type commitment struct {
+	secret edwards25519.Scalar
+	point  [32]byte
+}
+
+var commitments = sync.OnceValue(func() *[1 << 16]commitment {
+	all, point := new([1 << 16]commitment), edwards25519.NewIdentityPoint()
+	seed := sha512.Sum512([]byte("quillway/load/commitments"))
+	step, _ := edwards25519.NewScalar().SetUniformBytes(seed[:])
+	stepPoint, secret := new(edwards25519.Point).ScalarBaseMult(step), edwards25519.NewScalar()
+	for i := range all {
+		all[i] = commitment{*secret.Add(secret, step), [32]byte(point.Add(point, stepPoint).Bytes())}
+	}
+	return all
+})
+
+// signCheaply takes the commitment from a table. That gives away the private key, which for a devnet
+// account everyone knows. The signature is valid, and costs a node as much to check as any other.
+func signCheaply(chainID ledger.Hash, p ledger.Payment, seed [32]byte, from ledger.Key) ledger.Transfer {
+	const version, memoLength = 1, 0
+	t := append(append(append(make(ledger.Transfer, 0, ledger.MinTransferBytes), version), from[:]...), p.To[:]...)
+	for _, field := range [...]uint64{p.Amount, p.Fee, p.Nonce, p.ValidUntil} {
+		t = binary.BigEndian.AppendUint64(t, field)
+	}
+	t = append(t, memoLength)
+	draw := sha256.Sum256(t)
+	r := &commitments()[binary.BigEndian.Uint16(draw[:])]
+
+	hashed := append(append(make([]byte, 0, 256), r.point[:]...), from[:]...)
+	digest, expanded := sha512.Sum512(t[:cap(t)].AppendMessage(hashed, chainID)), sha512.Sum512(seed[:])
+	var challenge, private edwards25519.Scalar
+	_, _ = challenge.SetUniformBytes(digest[:]) // these two fail only for other lengths
+	_, _ = private.SetBytesWithClamping(expanded[:32])
+	return append(t, slices.Concat(r.point[:], challenge.MultiplyAdd(&challenge, &private, &r.secret).Bytes())...)
+}
