@@ -203,20 +203,38 @@ func TransferLeaves(transfers []Transfer) []Hash {
 	return leaves
 }
 
-// TransferRoot is the root that a header holds for these transfers.
-func TransferRoot(transfers []Transfer) Hash {
-	// Every signer needs it between seal and vote, so subtrees are hashed on all cores. Runs of a
-	// power of two are subtrees of the whole.
-	const perSubtree = 1024
-	if len(transfers) <= perSubtree {
-		return MerkleRoot(TransferLeaves(transfers))
+// TransferRoot is the root that a header holds for these transfers. It uses every core.
+func TransferRoot(transfers []Transfer) Hash { return new(TransferTree).Root(transfers) }
+
+// A TransferTree hashes a list of transfers while the list grows, so that little is left to do when
+// its root is wanted. It is not safe for concurrent use.
+type TransferTree struct {
+	roots   []*Hash // of each run of subtreeTransfers, which as a power of two is a subtree of the whole
+	hashers sync.WaitGroup
+}
+
+const subtreeTransfers = 1024
+
+// Grow takes all the transfers so far, and hashes the new ones in the background.
+func (t *TransferTree) Grow(transfers []Transfer) {
+	for rest := transfers[len(t.roots)*subtreeTransfers:]; len(rest) >= subtreeTransfers; rest = rest[subtreeTransfers:] {
+		root, run := new(Hash), rest[:subtreeTransfers]
+		t.roots = append(t.roots, root)
+		t.hashers.Go(func() { *root = MerkleRoot(TransferLeaves(run)) })
 	}
-	roots := make([]Hash, (len(transfers)+perSubtree-1)/perSubtree)
-	var hashers sync.WaitGroup
-	for i := range roots {
-		hashers.Go(func() { roots[i] = TransferRoot(transfers[i*perSubtree : min(len(transfers), (i+1)*perSubtree)]) })
+}
+
+// Root takes all the transfers, those that Grow was given included.
+func (t *TransferTree) Root(transfers []Transfer) Hash {
+	t.Grow(transfers)
+	roots := make([]Hash, len(t.roots), len(t.roots)+1)
+	if rest := transfers[len(roots)*subtreeTransfers:]; len(rest) > 0 {
+		roots = append(roots, MerkleRoot(TransferLeaves(rest)))
 	}
-	hashers.Wait()
+	t.hashers.Wait()
+	for i, root := range t.roots {
+		roots[i] = *root
+	}
 	return MerkleRoot(roots)
 }
 

@@ -65,11 +65,20 @@ func (h *heldBlocks) add(b *heldBlock) {
 // saves doing so again; a draft that turns out not to fit is ignored. An error is
 // ErrInvalid, ErrStale, or else a failure of this machine.
 func (c *Chain) Hold(b *ledger.Block, executed *accounts.Draft) error {
+	return c.hold(b, executed, b.Whole)
+}
+
+// HoldHashed is Hold for a caller that has also worked out the root of b.Transfers, as they came.
+func (c *Chain) HoldHashed(b *ledger.Block, executed *accounts.Draft, transferRoot ledger.Hash) error {
+	return c.hold(b, executed, func() bool { return int(b.Count) == len(b.Transfers) && b.TransferRoot == transferRoot })
+}
+
+func (c *Chain) hold(b *ledger.Block, executed *accounts.Draft, isWhole func() bool) error {
 	began, v, hash := time.Now(), c.view.Load(), b.Hash()
 	if b.Height != v.tip.Height+1 || v.missing {
 		return ErrStale
 	}
-	if held := c.held.find(v, hash); held != nil && (held.block == b || b.Whole()) {
+	if held := c.held.find(v, hash); held != nil && (held.block == b || isWhole()) {
 		return nil
 	}
 	if err := v.checkShape(b); err != nil {
@@ -79,7 +88,7 @@ func (c *Chain) Hold(b *ledger.Block, executed *accounts.Draft) error {
 	// is believed unchecked.
 	written := make(chan error, 1)
 	go func() { written <- c.Stow(b) }()
-	draft, err := v.check(b, executed)
+	draft, err := v.check(b, executed, isWhole)
 	if writeErr := <-written; writeErr != nil {
 		return writeErr
 	}
@@ -103,12 +112,12 @@ func (v *view) checkShape(b *ledger.Block) error {
 }
 
 // check makes the costly checks side by side, and returns the finished draft.
-func (v *view) check(b *ledger.Block, executed *accounts.Draft) (*accounts.Draft, error) {
+func (v *view) check(b *ledger.Block, executed *accounts.Draft, isWhole func() bool) (*accounts.Draft, error) {
 	var headErr error
 	var whole bool
 	var checks sync.WaitGroup
 	checks.Go(func() { headErr = v.tip.CheckNext(&b.Head) })
-	checks.Go(func() { whole = b.Whole() })
+	checks.Go(func() { whole = isWhole() })
 	draft, err := v.execute(b, executed)
 	checks.Wait()
 	switch {
@@ -179,7 +188,7 @@ func (c *Chain) findHeld(v *view, hash ledger.Hash) *heldBlock {
 	if err != nil || v.checkShape(b) != nil {
 		return nil
 	}
-	draft, err := v.check(b, nil)
+	draft, err := v.check(b, nil, b.Whole)
 	if err != nil {
 		return nil
 	}

@@ -135,14 +135,14 @@ func (a *Assembler) fromStream(ctx context.Context, p *tenure.Proposal) (*ledger
 	if body == nil || len(body.transfers) != int(p.Head.Count) {
 		return nil, nil
 	}
-	block, err := &ledger.Block{Head: p.Head, Transfers: body.transfers}, errForged
-	if !body.forged.Load() {
-		err = a.chain.Hold(block, body.draft)
-	}
-	if isInvalid(err) && !block.Whole() {
+	block, root := &ledger.Block{Head: p.Head, Transfers: body.transfers}, body.tree.Root(body.transfers)
+	switch {
+	case root != block.TransferRoot:
 		return nil, nil
+	case body.forged.Load():
+		return block, errForged
 	}
-	return block, err
+	return block, a.chain.HoldHashed(block, body.draft, root)
 }
 
 func (a *Assembler) verdict(block *ledger.Block, err error) (tenure.Event, error) {

@@ -20,7 +20,7 @@ const (
 	// Each chunk goes down a different tree. Small ones so spread a backlog over every link, where
 	// large ones would queue on a few whose TCP windows have never had to carry so much.
 	chunkBytes      = 48 << 10
-	chunksPerPeriod = 40 // paces a backlog, so that it does not overflow the queues to the relays
+	chunksPerPeriod = 96 // 580,000 transfers a second: paces a backlog, so that it does not overflow the queues to the relays
 	spareChunks     = 8  // at the end of a stream, kept for restarts
 )
 
@@ -50,7 +50,7 @@ type filling struct {
 	draft   *accounts.Draft
 
 	transfers []ledger.Transfer
-	leaves    []ledger.Hash
+	tree      ledger.TransferTree
 	bytes     int
 	chunks    uint32
 	restart   bool // the next chunk voids those before it
@@ -175,7 +175,8 @@ func (b *Builder) fill(tip *ledger.Tip) {
 		payload := Payload(f.restart, taken)
 		b.relay.Publish(id, f.chunks, payload, false)
 		f.chunks, f.restart, f.bytes = f.chunks+1, false, f.bytes+len(payload)-1
-		f.transfers, f.leaves = append(f.transfers, taken...), append(f.leaves, ledger.TransferLeaves(taken)...)
+		f.transfers = append(f.transfers, taken...)
+		f.tree.Grow(f.transfers)
 		if len(payload) <= chunkBytes-ledger.MaxTransferBytes {
 			return
 		}
@@ -186,10 +187,8 @@ func (b *Builder) fill(tip *ledger.Tip) {
 func (b *Builder) close(seal *tenure.Seal, history ledger.Hash, change *ledger.Switch) error {
 	f := b.open
 	block := &ledger.Block{Head: f.head(seal, history, change), Transfers: f.transfers}
-	var roots sync.WaitGroup
-	roots.Go(func() { block.TransferRoot = ledger.MerkleRoot(f.leaves) })
+	block.TransferRoot = f.tree.Root(f.transfers)
 	stateRoot, err := f.draft.Finish(block.Producer)
-	roots.Wait()
 	if errors.Is(err, accounts.ErrStale) {
 		return nil // another block has just taken the height
 	} else if err != nil {
@@ -200,7 +199,7 @@ func (b *Builder) close(seal *tenure.Seal, history ledger.Hash, change *ledger.S
 	after := seal.Parent.After(ledger.Signed{Head: block.Head})
 	b.open = &filling{mandate: f.mandate, height: f.height + 1, parent: after.Hash, draft: f.draft.Next(after.Settings)}
 
-	switch err := b.chain.Hold(block, f.draft); {
+	switch err := b.chain.HoldHashed(block, f.draft, block.TransferRoot); {
 	case err == nil:
 		b.report(tenure.Checked{Head: block.Head, Valid: true})
 	case !errors.Is(err, chain.ErrStale):
