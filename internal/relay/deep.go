@@ -90,7 +90,7 @@ func (m *routed) message(chainID ledger.Hash) []byte {
 
 // planDeep draws the tree for one chunk. Its first branches are the roots. Listeners are nearest first.
 // It returns nil if there are too few signers.
-func planDeep(listeners []listener, signerCount, rotation, roots int) (tree deepTree) {
+func planDeep(listeners []listener, signerCount, rotation int) (tree deepTree) {
 	regions, connected := regionsOf(listeners), 0
 	for _, reg := range regions {
 		connected += len(reg.signers)
@@ -104,20 +104,20 @@ func planDeep(listeners []listener, signerCount, rotation, roots int) (tree deep
 	// Roots near the producer add next to no distance, but there must be enough to share the work.
 	var near []listener
 	for _, reg := range regions {
-		if len(near) < max(connected/8, 2*roots) {
+		if len(near) < max(connected/8, 2*deepRoots) {
 			near = append(near, reg.signers...)
 		}
 	}
-	for _, root := range rotated(near, rotation*roots)[:roots] {
+	for _, root := range rotated(near, rotation*deepRoots)[:deepRoots] {
 		grow(root)
 	}
 	for _, reg := range regions {
 		signers := slices.DeleteFunc(rotated(reg.signers, rotation*deepRelays), func(l listener) bool { return tree.route(l.signer) != nil })
 		relays := min((len(signers)+len(reg.followers)+deepChildren-1)/deepChildren, deepRelays, len(signers))
-		parents := tree[:roots] // for the followers of a region that has only roots
+		parents := tree[:deepRoots] // for the followers of a region that has only roots
 		for _, relay := range signers[:relays] {
-			tree[len(tree)%roots].route.add(relay)
-			tree[(len(tree)+1)%roots].route.add(relay)
+			tree[len(tree)%deepRoots].route.add(relay)
+			tree[(len(tree)+1)%deepRoots].route.add(relay)
 			grow(relay)
 		}
 		if relays > 0 {
@@ -137,11 +137,11 @@ func rotated(signers []listener, places int) []listener {
 	return slices.Concat(signers[places:], signers[:places])
 }
 
-func (r *Relay) sendDeep(v view, tree deepTree, roots int, chunk []byte) {
+func (r *Relay) sendDeep(v view, tree deepTree, chunk []byte) {
 	m := routed{tree: tree, chunk: chunk}
 	m.signature = ledger.Sign(r.config.Key, m.message(r.config.ChainID))
 	frame := codec.Encode(&m)
-	for _, root := range tree[:roots] {
+	for _, root := range tree[:deepRoots] {
 		r.send(v.signers.Signers[root.relay].Key, frame)
 	}
 }
@@ -149,10 +149,6 @@ func (r *Relay) sendDeep(v view, tree deepTree, roots int, chunk []byte) {
 func (r *Relay) receiveRouted(from ledger.Key, frame []byte) {
 	var m routed
 	if codec.Decode(frame, &m) != nil {
-		return
-	}
-	if len(m.chunk) > 0 && m.chunk[0] == kindShard {
-		r.receiveShard(from, m.chunk, &m, frame)
 		return
 	}
 	chunk, err := ParseChunk(m.chunk)

@@ -67,7 +67,6 @@ type node struct {
 type shape struct {
 	signers, followers, producerRegion int
 	gigabits                           float64
-	parityShards                       int
 }
 
 const testStreamBytes = 32 << 20
@@ -89,7 +88,7 @@ func newNetwork(tb testing.TB, s shape) *network {
 			_, signer := w.signers.Index(key)
 			return signer || key == w.producer.key
 		}
-		n.Relay = New(Config{Key: n.private, Network: n, ParityShards: s.parityShards, IsMember: isMember, MaxStreamBytes: func() int { return testStreamBytes }, Deliver: func(id Stream, index uint32, payload []byte) {
+		n.Relay = New(Config{Key: n.private, Network: n, IsMember: isMember, MaxStreamBytes: func() int { return testStreamBytes }, Deliver: func(id Stream, index uint32, payload []byte) {
 			w.mu.Lock()
 			defer w.mu.Unlock()
 			if int(index) != len(n.delivered[id]) {

@@ -35,13 +35,9 @@ func (r *Relay) spread(chunk *Chunk, frame []byte) []listener {
 	}
 	listeners := r.audience(v.signers)
 	if r.busy(len(frame)) {
-		tree := planDeep(listeners, len(v.signers.Signers), rotation, deepRoots)
-		if tree != nil && r.config.ParityShards > 0 {
-			r.sendShards(v, listeners, rotation, chunk, frame)
-			return listeners
-		}
+		tree := planDeep(listeners, len(v.signers.Signers), rotation)
 		if tree != nil {
-			r.sendDeep(v, tree, deepRoots, frame)
+			r.sendDeep(v, tree, frame)
 			return listeners
 		}
 	}

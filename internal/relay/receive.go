@@ -27,8 +27,6 @@ func (r *Relay) dispatch(from ledger.Key, frame []byte) {
 		r.receiveChunk(from, frame)
 	case kindRouted:
 		r.receiveRouted(from, frame)
-	case kindShard:
-		r.receiveShard(from, frame, nil, frame)
 	case kindEnd:
 		r.receiveEnd(from, frame)
 	case kindAsk:

@@ -4,6 +4,7 @@
 // The producer sends each chunk to a few signers in each part of the world, different ones each
 // time, and names the neighbours that each is to pass it to. Everyone is named twice, so one bad
 // relay costs nothing. A node that still misses a chunk asks a neighbour that served it well before.
+// A busy producer adds a level and names everyone once, to spare its uplink: see deep.go.
 //
 // Chunks are not proposals, and nothing is lost if they fail: a node that cannot put a proposed block
 // together from them fetches it whole.
@@ -18,7 +19,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/klauspost/reedsolomon"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
@@ -42,7 +42,6 @@ type Config struct {
 	Deliver func(stream Stream, index uint32, payload []byte)
 	// MaxStreamBytes bounds the payloads of one stream together. It follows the largest block in force.
 	MaxStreamBytes func() int
-	ParityShards   int                   // if not 0, a busy producer sends shards
 	Log            *slog.Logger          // may be nil
 	Metrics        prometheus.Registerer // may be nil
 }
@@ -64,7 +63,6 @@ type Relay struct {
 	ignored  map[ledger.Key]time.Time // senders of a forged chunk, and until when
 	rotation int
 	pace     pace
-	coder    reedsolomon.Encoder
 }
 
 // A view is what Follow was last told. Before the first call it has no signers.
@@ -95,7 +93,6 @@ func New(config Config) *Relay {
 	}
 	return &Relay{
 		config:    config,
-		coder:     newCoder(config.ParityShards),
 		self:      ledger.KeyOf(config.Key),
 		log:       cmp.Or(config.Log, slog.New(slog.DiscardHandler)),
 		metrics:   newMetrics(config.Metrics),
@@ -166,7 +163,7 @@ func (r *Relay) stream(id Stream) *stream {
 		return nil
 	}
 	if r.streams[id.Height] == nil {
-		r.streams[id.Height] = &stream{id: id, chunks: map[uint32]*held{}, shards: map[uint32]*shardSet{}, repairedBytesFor: map[ledger.Key]int{}}
+		r.streams[id.Height] = &stream{id: id, chunks: map[uint32]*held{}, repairedBytesFor: map[ledger.Key]int{}}
 	}
 	return r.streams[id.Height]
 }

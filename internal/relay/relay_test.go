@@ -254,6 +254,7 @@ func FuzzReceive(f *testing.F) {
 	w := newNetwork(f, shape{signers: 3, gigabits: 10})
 	f.Add(w.producer.signed(firstStream, 0, "chunk", nil))
 	f.Add(w.producer.signed(firstStream, 7, "chunk", &Route{Signers: ledger.Bitmap{0xff}, Followers: []ledger.Key{{1}}}))
+	f.Add(w.producer.routed(w.producer.signed(firstStream, 0, "chunk", nil), deepTree{{0, Route{Signers: ledger.Bitmap{0xff}}}}))
 	f.Add(codec.Encode(&end{stream: firstStream, last: MaxChunks - 1}))
 	f.Add(codec.Encode(&ask{stream: firstStream, indexes: []index{0, 7}}))
 	f.Fuzz(func(t *testing.T, frame []byte) {

@@ -53,26 +53,21 @@ func TestMeasureBusySpreading(t *testing.T) {
 	if !*measure {
 		t.Skip("a benchmark; pass -measure")
 	}
-	for _, design := range []struct{ parityShards, chunks int }{{0, 660}, {4, 82}, {12, 82}} {
-		for name, conducts := range map[string][]conduct{"none": {honest}, "dead": {dead}, "lying": {forging}} {
-			for _, share := range []float64{0.1, 0.3} {
-				if name == "none" && share > 0.1 {
-					continue
-				}
-				t.Run(fmt.Sprintf("parity=%d/%s=%v", design.parityShards, name, share), func(t *testing.T) {
-					var trials []trial
-					for _, region := range []int{0, 3} {
-						synctest.Test(t, func(t *testing.T) {
-							w := newNetwork(t, shape{signers: 200, followers: 5, producerRegion: region, gigabits: 2, parityShards: design.parityShards})
-							w.spoilAtMost30PercentOfWeight(uint64(region), share, conducts)
-							w.producer.busy(2 * busyBytes)
-							trials = append(trials, w.spread(t, 32_400_000, design.chunks))
-						})
-					}
-					fmt.Printf("| %s | %s\n", t.Name(), summarise(trials))
-				})
-			}
+	for _, fault := range []struct {
+		name    string
+		share   float64
+		conduct conduct
+	}{{"none", 0, honest}, {"10% dead", 0.1, dead}, {"10% lying", 0.1, forging}, {"30% dead", 0.3, dead}, {"30% lying", 0.3, forging}} {
+		var trials []trial
+		for _, region := range []int{0, 3} {
+			synctest.Test(t, func(t *testing.T) {
+				w := newNetwork(t, shape{signers: 200, followers: 5, producerRegion: region, gigabits: 2})
+				w.spoilAtMost30PercentOfWeight(uint64(region), fault.share, []conduct{fault.conduct})
+				w.producer.busy(2 * busyBytes)
+				trials = append(trials, w.spread(t, 32_400_000, 660))
+			})
 		}
+		fmt.Printf("| %s | %s\n", fault.name, summarise(trials))
 	}
 }
 

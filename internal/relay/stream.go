@@ -19,7 +19,6 @@ type stream struct {
 	// checking is held while a signature is checked, so that of two copies that come together only
 	// one is.
 	checking sync.Mutex
-	shards   map[uint32]*shardSet
 
 	search           search
 	repairedBytes    int                // sent in answer to asks
