@@ -117,26 +117,24 @@ func (p *Pool) admit(from ledger.Key, batches []message) {
 // sift returns the transfers that are worth a signature check. That leaves out all that a gateway
 // sends again needlessly, and a forged copy of anything held.
 func (p *Pool) sift(peer ledger.Key, batches []message) (fresh []ledger.Transfer, full bool) {
+	// Accounts are read before the lock is taken, since each read waits for memory. That also leaves
+	// them in the cache for add, which must read them under it.
+	for _, batch := range batches {
+		fresh = append(fresh, batch.transfers...)
+	}
+	fresh = slices.DeleteFunc(fresh, func(t ledger.Transfer) bool {
+		account, height := p.config.Ledger.Account(t.From())
+		return !p.usable(t, account, height)
+	})
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	from := p.sourceOf(peer)
+	fresh = slices.DeleteFunc(fresh, func(t ledger.Transfer) bool { return p.holdsEnough(p.book.senders[t.From()], t, from) })
 	noRoom := p.book.count >= p.book.capacity && p.book.stranded.length == 0 || !p.hasShare(from) && from.stranded.length == 0
-	for _, batch := range batches {
-		fresh = slices.Grow(fresh, len(batch.transfers))
-		for _, t := range batch.transfers {
-			if p.holdsEnough(p.book.senders[t.From()], t, from) {
-				continue
-			}
-			switch account, height := p.config.Ledger.Account(t.From()); {
-			case !p.usable(t, account, height):
-			case noRoom:
-				full = true
-			default:
-				fresh = append(fresh, t)
-			}
-		}
+	if noRoom {
+		return nil, len(fresh) > 0
 	}
-	return fresh, full
+	return fresh, false
 }
 
 // holdsEnough reports whether a sender, who may be nil, has t here already or can have no more rivals to it.
