@@ -171,3 +171,8 @@ func (r *Relay) receiveRouted(from ledger.Key, frame []byte) {
 		r.forward(v, route, h.frame, m.tree, frame)
 	}
 }
+
+// CarriesChunk reports whether a frame is of a kind that holds a chunk.
+func CarriesChunk(frame []byte) bool {
+	return len(frame) > 0 && (frame[0] == kindChunk || frame[0] == kindRouted)
+}
