@@ -153,11 +153,11 @@ func TestEvidenceConvictsOnlyTheAuthorOfTwoStatementsThatDiffer(t *testing.T) {
 		proof.Signature, proof.OtherSignature = sign(proof.Statement), sign(proof.Other())
 		require.NoError(t, proof.Verify(chainID, signers.Set))
 
-		framed, repeated, halved := proof, proof, proof
+		framed, repeated, halved, otherHalf := proof, proof, proof, proof
 		framed.Author = signers.Set.Signers[0].Key
 		repeated.OtherHash, repeated.OtherSignature = proof.Statement.Hash, proof.Signature
-		halved.OtherSignature = proof.Signature
-		for _, unsound := range []ledger.Evidence{framed, repeated, halved} {
+		halved.OtherSignature, otherHalf.Signature = proof.Signature, proof.OtherSignature
+		for _, unsound := range []ledger.Evidence{framed, repeated, halved, otherHalf} {
 			require.Error(t, unsound.Verify(chainID, signers.Set))
 		}
 	}

@@ -15,6 +15,7 @@ import (
 func TestABlockIsAnchoredAtDepthOneAndFinalAtSix(t *testing.T) {
 	w := newWorld(t)
 	c := w.court(w.honest.Grow(9).Height())
+	w.bury() // so that the base chain is long enough for anything to be final
 	w.mine(w.honest.Anchor(3))
 	for depth := uint64(1); depth < ledger.FinalDepth; depth++ {
 		v := c.view()

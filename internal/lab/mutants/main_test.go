@@ -1,0 +1,37 @@
+package main
+
+import (
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestOnlyAMutantThatATestCatchesPasses(t *testing.T) {
+	dir := t.TempDir()
+	require.NoError(t, os.Mkdir(filepath.Join(dir, "testdata"), 0o700))
+	for name, text := range map[string]string{
+		"go.mod": "module toy\n",
+		"toy.go": "package toy\nfunc inRange(n int) bool { return n > 0 &&\n\tn < 9 }\n",
+		"toy_test.go": `package toy
+			import "testing"
+			func TestLow(t *testing.T) { if inRange(0) { t.Fail() } }
+			func TestBroken(t *testing.T) { t.Fail() }`,
+		tableName: "[toy.go]\n" +
+			"tested\n  always n > 0\n  run TestLow\n" +
+			"survivor\n  replace && n < 9\n  run TestLow\n" +
+			"stale\n  never n == 5\n" +
+			"garbled\n  replace n > 0\n  with n >\n" +
+			"uncontrolled\n  always n > 0\n  run TestBroken\n",
+	} {
+		require.NoError(t, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600))
+	}
+	err := options{parallel: 2, timeout: time.Minute}.check(t.Context(), io.Discard, []string{dir})
+	require.NotContains(t, err.Error(), "tested")
+	for _, verdict := range []string{"survivor: it SURVIVED", "stale: its text is in the file 0", "garbled: it did not compile", "uncontrolled: its tests fail with no bug"} {
+		require.ErrorContains(t, err, verdict)
+	}
+}
