@@ -23,6 +23,7 @@ func addDevnetFlags(flags *pflag.FlagSet, o *devnet.Options) {
 	flags.StringVar(&o.Dir, "dir", d.Dir, "the network's `folder` (default: a new temporary one)")
 	flags.IntVar(&o.Signers, "signers", d.Signers, "how many signers")
 	flags.IntVar(&o.Producers, "producers", d.Producers, "how many producers")
+	flags.IntVar(&o.Outsiders, "outsiders", d.Outsiders, "how many more producers, which are not standing ones and outbid the rest")
 	flags.IntVar(&o.Gateways, "gateways", d.Gateways, "how many gateways")
 	flags.Uint64Var(&o.Accounts, "accounts", d.Accounts, "how many funded accounts, with keys that everyone knows")
 	flags.Uint64Var(&o.IdleAccounts, "idle-accounts", d.IdleAccounts, "how many more accounts, that only take up room")

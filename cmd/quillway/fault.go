@@ -29,6 +29,9 @@ The acting producer:
   equivocate        split for_ms      sends each side its own version of every block
   bad_block         flaw for_ms       proposes an overdraft, bad_signature, bad_root or omit_orphaned
   censor            account for_ms    leaves out a sender, given by index or address
+  hold_up           tactic for_ms     signs nothing false, but tries to stall, squat, throttle or limp;
+                                      weight_share of the signers help it, and with gateway=true a
+                                      listed gateway; nodes=NAME,... names other producers to do it
 
 The network:
   partition         split for_ms      producer_side=0|1|all; liars=all lets lying signers reach all;

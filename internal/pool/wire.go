@@ -66,6 +66,9 @@ func decode(frame []byte) (m message, ok bool) {
 	return m, ok
 }
 
+// IsBatch reports whether a frame is a gateway's batch of transfers.
+func IsBatch(frame []byte) bool { return len(frame) > 0 && frame[0] == kindBatch }
+
 // Filter returns frame with only the transfers that keep accepts. A frame that is not this
 // package's, or carries no transfers, is returned as it is.
 func Filter(frame []byte, keep func(ledger.Transfer) bool) []byte {

@@ -71,6 +71,7 @@ var kinds = map[string]kind{
 	"equivocate":       lyingProducer,
 	"bad_block":        lyingProducer,
 	"censor":           lyingProducer,
+	"hold_up":          {aim: (*Devnet).aimHoldUp, follow: (*Devnet).followHoldUp, lift: (*Devnet).proveLies, lasting: true},
 	"lying_signers":    {aim: (*Devnet).aimLyingSigners, lift: (*Devnet).reformSigners, lasting: true},
 	"partition":        {aim: (*Devnet).aimPartition, lasting: true},
 	"slow":             {aim: aimVictims, lasting: true},

@@ -100,6 +100,36 @@ func (d *Devnet) followLyingProducer(ctx context.Context, f *injection) {
 	}
 }
 
+// aimHoldUp picks the attackers, which are the victims' first, and those who abet them.
+func (d *Devnet) aimHoldUp(_ context.Context, f *injection, roster fault.Roster) (err error) {
+	if f.Victims, err = roster.Victims(fault.Spec{Nodes: f.Spec.Nodes, Pick: "current"}); err != nil {
+		return err
+	}
+	var helpers []string
+	if f.Spec.WeightShare > 0 {
+		if helpers, err = roster.Victims(fault.Spec{Kind: "kill", WeightShare: f.Spec.WeightShare, Pick: "random", Seed: f.Spec.Seed}); err != nil {
+			return err
+		}
+	}
+	if f.Spec.Gateway {
+		helpers = append(helpers, fmt.Sprint("gateway-", len(d.Manifest().Gateways)-1))
+	}
+	f.lies = map[string]liar.Lie{}
+	for _, name := range f.Victims {
+		if d.member(name).Role != "producer" {
+			return fmt.Errorf("%s is not a producer", name)
+		}
+		f.lies[name] = liar.Lie{ID: f.ID, Kind: f.Spec.Kind, Tactic: f.Spec.Tactic}
+	}
+	for _, name := range helpers {
+		f.lies[name] = liar.Lie{ID: f.ID, Kind: "abet", Accomplices: d.keysOf([]fault.Side{{Nodes: f.Victims}})[0]}
+	}
+	f.Victims = append(f.Victims, helpers...)
+	return nil
+}
+
+func (d *Devnet) followHoldUp(ctx context.Context, f *injection) { d.collectDeeds(ctx, f) }
+
 func (d *Devnet) aimLyingSigners(ctx context.Context, f *injection, roster fault.Roster) error {
 	if err := aimVictims(d, ctx, f, roster); err != nil {
 		return err

@@ -19,6 +19,8 @@ type Options struct {
 	Dir string // empty picks a new temporary folder
 
 	Signers, Producers, Gateways int
+	// Outsiders are more producers, which the genesis does not name, and which outbid the others.
+	Outsiders int
 	// Weights are the signers' own, and so also give their number. Without
 	// them, weights are equal, or skewed by rank if Regions or Skewed is set.
 	Weights []uint64
@@ -62,6 +64,8 @@ func (o Options) check() error {
 		return fmt.Errorf("--signers must be from 1 to %d", ledger.MaxSigners)
 	case min(o.Producers, o.Gateways) < 1 || max(o.Producers, o.Gateways) > maxOtherNodes:
 		return fmt.Errorf("--producers and --gateways must be from 1 to %d", maxOtherNodes)
+	case o.Outsiders < 0 || o.Outsiders > maxOtherNodes:
+		return fmt.Errorf("--outsiders must be from 0 to %d", maxOtherNodes)
 	case len(o.Weights) > 0 && len(o.Weights) != o.Signers:
 		return fmt.Errorf("there are %d weights for %d signers; give --weights alone", len(o.Weights), o.Signers)
 	case o.Base != service.Simchain && o.Base != service.Bitcoin:
@@ -79,7 +83,7 @@ func (o Options) check() error {
 const portsPerNode = 2 // for peers, and for HTTP
 
 // ports counts one more for the base chain.
-func (o Options) ports() int { return 1 + portsPerNode*(o.Gateways+o.Signers+o.Producers) }
+func (o Options) ports() int { return 1 + portsPerNode*(o.Gateways+o.Signers+o.Producers+o.Outsiders) }
 
 // weights gives the signer of rank r a weight of 1000000/r^0.8 if they are to
 // be skewed. A set so small that its first would hold over 30% stays equal.

@@ -26,6 +26,8 @@ type Drill struct {
 	Name, About string
 	Script      func(*Run)
 
+	// Before, if not nil, is played before the load begins.
+	Before func(*Run)
 	// Tune, if not nil, changes the defaults, which flags may change again.
 	Tune func(*Config)
 	// Weights, if not nil, weighs MinSigners or more signers so that the shares

@@ -33,7 +33,7 @@ var (
 )
 
 const (
-	afterPartition = 5 * time.Second // for blocks to resume
+	afterPartition = 3 * time.Second // for blocks to resume
 	afterRestart   = 8 * time.Second
 	backTarget     = 20 * time.Second // for a node to catch up
 	backlogTarget  = 15 * time.Second

@@ -37,7 +37,8 @@ type Run struct {
 	watch     *watch
 	report    *Report
 	scene     string
-	windowEnd time.Time // of the last scene
+	windowEnd time.Time      // of the last scene
+	ambush    []fault.Report // the faults that Before left in force
 	// later works out the figures that need the load's result.
 	later []func(*load.Result)
 	// beyond tells the audit what the script did that no promise covers.
@@ -86,6 +87,13 @@ func (r *Run) perform(d *Drill) (err error) {
 	r.Load.History = cmp.Or(r.Load.History, filepath.Join(r.Net.Dir, "history.jsonl.zst"))
 	r.watch = startWatch(r.ctx, r.Net)
 	defer r.watch.stop()
+	if d.Before != nil {
+		r.Load.WarmUp = 0
+		r.play(d.Before)
+	}
+	if r.err != nil {
+		return r.err
+	}
 	if r.report.Result, err = r.underLoad(d.Script); err != nil {
 		return errors.Join(r.err, err)
 	}

@@ -26,6 +26,8 @@ type Spec struct {
 	Bridge       string    `json:"bridge,omitempty"`        // a node that the nodes which a partition names can still reach
 	Quiet        bool      `json:"quiet,omitempty"`         // lying signers forge nothing, so that they are still believed
 	Flaw         string    `json:"flaw,omitempty"`
+	Tactic       string    `json:"tactic,omitempty"`
+	Gateway      bool      `json:"gateway,omitempty"` // a listed one helps to hold payments up
 	Account      Word      `json:"account,omitempty"` // a devnet index or an address
 	Journal      string    `json:"journal,omitempty"` // whether a restored one is "visible" as a copy, or "hidden"
 	DelayMs      int       `json:"delay_ms,omitempty"`
@@ -58,6 +60,9 @@ func (w *Word) UnmarshalJSON(data []byte) error {
 // The flaws of bad_block.
 var flaws = []string{"overdraft", "bad_signature", "bad_root", "omit_orphaned"}
 
+// The tactics of hold_up.
+var tactics = []string{"stall", "squat", "throttle", "limp"}
+
 const victimKeys = "nodes role count weight_share pick"
 
 // parameters lists the keys that each kind takes, besides seed.
@@ -69,9 +74,10 @@ var parameters = map[string]string{
 	"break_rpc":        "depth for_ms",
 	"late_commit":      "blocks",
 	"silence_producer": "for_ms",
-	"equivocate":       "split for_ms",
+	"equivocate":       "split nodes for_ms",
 	"bad_block":        "flaw for_ms",
 	"censor":           "account for_ms",
+	"hold_up":          "tactic nodes weight_share gateway for_ms",
 	"lying_signers":    victimKeys + " quiet for_ms",
 	"partition":        "split producer_side liars nodes bridge for_ms",
 	"kill":             victimKeys + " for_ms",
@@ -113,7 +119,7 @@ func Parse(kind string, pairs ...string) (Spec, error) {
 
 func jsonValue(key, value string) any {
 	switch key {
-	case "producer_side", "flaw", "account", "journal", "liars", "bridge", "role", "pick":
+	case "producer_side", "flaw", "tactic", "account", "journal", "liars", "bridge", "role", "pick":
 		return value
 	case "nodes":
 		return strings.Split(value, ",")
@@ -139,6 +145,7 @@ func (s Spec) Check() error {
 		{s.WeightShare > 0 && s.Count > 0, "count or weight_share, not both"},
 		{s.Split != nil && !addsUp(s.Split), "a split of 2 to 8 shares that add up to 1, such as 0.5,0.5"},
 		{s.Kind == "bad_block" && !slices.Contains(flaws, s.Flaw), "a flaw: " + strings.Join(flaws, ", ")},
+		{s.Kind == "hold_up" && !slices.Contains(tactics, s.Tactic), "a tactic: " + strings.Join(tactics, ", ")},
 		{s.Split != nil && s.Nodes != nil, "split or nodes, not both"},
 		{s.Kind == "split_base" && s.ForMs == 0, "for_ms"},
 		{!slices.Contains([]string{"", "visible", "hidden"}, s.Journal), "a journal that is visible or hidden"},

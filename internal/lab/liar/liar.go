@@ -9,12 +9,15 @@ import (
 	"maps"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tallyport/quillway/internal/base"
 	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/internal/node"
 	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/internal/pool"
 	"github.com/tallyport/quillway/internal/tenure"
+	"github.com/tallyport/quillway/internal/wait"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -22,6 +25,7 @@ import (
 type Host interface {
 	Chain() *chain.Chain
 	Base() *base.Follower
+	State() node.State
 }
 
 // Config gives a liar its host's identity.
@@ -112,6 +116,12 @@ func (l *Liar) say(to ledger.Key, message tenure.Message) {
 	l.network.Send(to, peer.Votes, tenure.Encode(message))
 }
 
+func (l *Liar) tell(signers []ledger.Signer, frame []byte) {
+	for _, signer := range signers {
+		l.network.Send(signer.Key, peer.Votes, frame)
+	}
+}
+
 // outbound is the network as the host sees it.
 type outbound struct {
 	peer.Network
@@ -121,9 +131,12 @@ type outbound struct {
 func (o outbound) Send(to ledger.Key, lane peer.Lane, frame []byte) {
 	switch l := o.liar; {
 	case l.host.Load() == nil || len(frame) == 0:
+	case l.abet(frame) == nil:
+		return
 	case l.VoteSecret != nil:
 		frame = l.signerSends(frame)
 	default:
+		l.readClocks(frame)
 		frame = l.producerSends(to, frame)
 	}
 	if frame != nil {
@@ -143,7 +156,7 @@ func (i inbound) Receive(from ledger.Key, frame []byte) {
 	case l.VoteSecret != nil:
 		l.signerHears(from, frame)
 	default:
-		frame = l.hideTraces(l.censor(frame))
+		frame = l.hideTraces(l.censor(l.holdUp(frame, func(late []byte) { i.Handler.Receive(from, late) })))
 	}
 	if frame != nil {
 		i.Handler.Receive(from, frame)
@@ -151,8 +164,9 @@ func (i inbound) Receive(from ledger.Key, frame []byte) {
 }
 
 func (i inbound) Serve(ctx context.Context, from ledger.Key, request []byte) ([]byte, error) {
-	if reply := i.liar.serveForged(request); reply != nil {
-		return reply, nil
+	if reply, releaseAt := i.liar.serveForged(request); reply != nil {
+		wait.For(ctx, time.Until(releaseAt))
+		return reply, ctx.Err()
 	}
 	reply, err := i.Handler.Serve(ctx, from, request)
 	return i.liar.garble(reply), err
@@ -192,6 +206,8 @@ func decode[T any, P interface {
 // The first bytes of the frames that liars care about.
 var (
 	proposalFrame   = tenure.Encode(new(tenure.Proposal))[0]
+	readyFrame      = tenure.Encode(new(tenure.Ready))[0]
+	complaintFrame  = tenure.Encode(new(tenure.Complaint))[0]
 	voteFrame       = tenure.Encode(new(tenure.Vote))[0]
 	statusFrame     = tenure.Encode(new(tenure.Status))[0]
 	accusationFrame = tenure.Encode(new(tenure.Accusation))[0]

@@ -9,16 +9,17 @@ import (
 // A Lie is one way in which a node is to misbehave.
 type Lie struct {
 	ID   int    `json:"id"`   // under which its deeds are counted
-	Kind string `json:"kind"` // silence_producer, equivocate, bad_block, censor or lying_signers
+	Kind string `json:"kind"` // silence_producer, equivocate, bad_block, censor, hold_up, abet or lying_signers
 
 	// Sides say who gets which version of a block; anyone else gets the first.
 	// Lying signers that are given them back each version before its own side.
 	Sides [][]ledger.Key `json:"sides,omitempty"`
 	// Quiet has a lying signer lie low, as it does once it has Sides.
 	Quiet bool `json:"quiet,omitempty"`
-	// Accomplices are lying signers, who get every version.
+	// Accomplices are lying signers, who get every version; or the producers that a helper abets.
 	Accomplices []ledger.Key `json:"accomplices,omitempty"`
 
+	Tactic  string     `json:"tactic,omitempty"` // of hold_up
 	Flaw    string     `json:"flaw,omitempty"`
 	Account ledger.Key `json:"account,omitzero"` // to censor
 	// OnlyAfterReorg holds the lie back but in a tenure that a base reorg gave.

@@ -178,8 +178,8 @@ func (l *Liar) vote(statement ledger.Statement) *tenure.Vote {
 	return &tenure.Vote{Statement: statement, Signature: l.VoteSecret.Vote(l.chainID(), statement)}
 }
 
-// Run has a lying signer say ready for turns that nobody has cause to want.
-// It returns when ctx ends.
+// Run has a lying signer say ready for turns that nobody has cause to want, and a lying
+// gateway complain. It returns when ctx ends.
 func (l *Liar) Run(ctx context.Context) {
 	ticker := time.NewTicker(readyInterval)
 	defer ticker.Stop()
@@ -189,9 +189,13 @@ func (l *Liar) Run(ctx context.Context) {
 			return
 		case <-ticker.C:
 		}
-		if lie := l.lie("lying_signers"); lie != nil && l.host.Load() != nil {
+		if l.host.Load() == nil {
+			continue
+		}
+		if lie := l.lie("lying_signers"); lie != nil {
 			l.sayReady(lie)
 		}
+		l.slander()
 	}
 }
 

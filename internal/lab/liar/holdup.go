@@ -1,0 +1,167 @@
+package liar
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyport/quillway/internal/pool"
+	"github.com/tallyport/quillway/internal/tenure"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// A producer that holds payments up signs nothing false, so it is never convicted. It knows the
+// rules' deadlines, and only delays, drops, and picks who hears what. It makes no mandate for anyone.
+// It lies low until it is first sent a transfer, so that it can be leading when a load begins.
+
+// The tactics of the lie hold_up.
+const (
+	// Stall lets no block be signed. It makes one half of the signers complain and then contents
+	// them, and does the same with the other half, so that a quorum never complains at once.
+	Stall = "stall"
+	// Squat proposes an empty block at the last moment, dates it ahead to delay its successor, and
+	// lets it be signed at the last moment.
+	Squat = "squat"
+	// Throttle makes blocks on time, with only what signers urge on it.
+	Throttle = "throttle"
+	// Limp takes every transfer late, but tries to give no gateway cause to complain.
+	Limp = "limp"
+)
+
+// margin is what the attacker leaves of a deadline for one trip across the network.
+const margin = 250 * time.Millisecond
+
+var timing = tenure.DefaultTiming
+
+// clocks follows the signers' own, from the statuses that the host sends.
+type clocks struct {
+	roused              bool
+	height              uint64
+	turn                ledger.Turn
+	signedAt, enteredAt time.Time
+}
+
+func (l *Liar) readClocks(frame []byte) {
+	s := decode[tenure.Status](statusFrame, frame)
+	if s == nil {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	c := &l.producer.clocks
+	if s.Tip.Height > c.height {
+		c.height, c.signedAt = s.Tip.Height, time.Now()
+	}
+	if s.Mandate != nil && s.Mandate.Turn.After(c.turn) {
+		c.turn, c.enteredAt = s.Mandate.Turn, time.Now()
+	}
+}
+
+// due is when signers expect the next block. The caller holds l.mu.
+func (l *Liar) due() time.Time {
+	c := &l.producer.clocks
+	return slices.MaxFunc([]time.Time{c.signedAt.Add(l.chain().Tip().Genesis.BlockInterval()), c.enteredAt.Add(timing.Start)}, time.Time.Compare)
+}
+
+// holdUp returns what the host may see now of a frame, or nil.
+func (l *Liar) holdUp(frame []byte, later func([]byte)) []byte {
+	lie := l.lie("hold_up")
+	if lie == nil || len(frame) == 0 {
+		return frame
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	c := &l.producer.clocks
+	c.roused = c.roused || pool.IsBatch(frame)
+	switch {
+	case c.roused && frame[0] == readyFrame:
+		return nil
+	case !pool.IsBatch(frame):
+		return frame
+	case lie.Tactic == Limp:
+		whole := slices.Clone(frame)
+		time.AfterFunc(timing.Slack*3/4-3*margin, func() { later(whole) })
+	}
+	if l.leads() {
+		l.did(lie, "batches_held_back")
+	}
+	return pool.Filter(frame, func(ledger.Transfer) bool { return false })
+}
+
+func (l *Liar) leads() bool { return (*l.host.Load()).State().Leading }
+
+// dawdle forges an empty block, and returns when its proposal is to go out.
+func (l *Liar) dawdle(plot *plot, p *tenure.Proposal) ([]version, error) {
+	block, draft, err := l.rebuild(p, nil)
+	if err != nil {
+		return nil, err
+	}
+	if block.StateRoot, err = draft.Finish(l.self); err != nil {
+		return nil, err
+	}
+	l.mu.Lock()
+	due := l.due()
+	plot.releaseAt = due.Add(timing.Slack - 3*margin)
+	if plot.lie.Tactic == Stall {
+		plot.releaseAt = due.Add(time.Hour)
+	}
+	l.mu.Unlock()
+	time.Sleep(time.Until(due.Add(timing.Slack/4 - margin)))
+
+	block.TimeMillis = max(block.TimeMillis, uint64(time.Now().Add(timing.Drift-time.Second).UnixMilli()))
+	promised := *p
+	promised.Chunks++ // which never comes, so that signers ask for the block whole
+	v := l.propose(&promised, block, nil)
+	if plot.lie.Tactic == Stall {
+		go l.splitComplaints(v, p.Mandate.Turn)
+		return []version{{block: v.block, encoded: v.encoded}}, nil
+	}
+	return []version{v}, nil
+}
+
+// splitComplaints lets the second half of the signers find the proposal late, and then contents them
+// while it resigns to the first.
+func (l *Liar) splitComplaints(v version, turn ledger.Turn) {
+	signers := l.chain().Tip().Signers.Signers
+	first, second := signers[:len(signers)/2], signers[len(signers)/2:]
+	l.tell(first, v.proposal)
+	time.Sleep(2 * margin)
+	l.tell(second, v.proposal)
+	time.Sleep(timing.Slack * 3 / 4)
+	l.tell(first, tenure.Encode(&tenure.Heartbeat{Turn: turn, Resigned: true}))
+}
+
+// abetting is the lie of a signer or listed gateway that helps, if there is one, and whether one of
+// its accomplices has the turn.
+func (l *Liar) abetting() (lie *Lie, accompliceActs bool) {
+	if lie = l.lie("abet"); lie == nil {
+		return nil, false
+	}
+	mandate := (*l.host.Load()).State().Mandate
+	return lie, mandate != nil && slices.Contains(lie.Accomplices, mandate.Producer().Key)
+}
+
+// abet keeps a helper from ending an accomplice's turn, and from voting in anybody else's.
+func (l *Liar) abet(frame []byte) []byte {
+	lie, accompliceActs := l.abetting()
+	if lie != nil && (frame[0] == readyFrame || frame[0] == complaintFrame || frame[0] == voteFrame && !accompliceActs) {
+		l.count(lie, "messages_withheld")
+		return nil
+	}
+	return frame
+}
+
+// slander has a helping gateway complain of every honest turn, just before its block is due.
+func (l *Liar) slander() {
+	lie, accompliceActs := l.abetting()
+	tip := l.chain().Tip()
+	if lie == nil || accompliceActs || !tip.Settings.Gateways.Has(l.self) {
+		return
+	}
+	l.mu.Lock()
+	signedAt := l.producer.clocks.signedAt
+	l.mu.Unlock()
+	if time.Since(signedAt) > tip.Genesis.BlockInterval()/2 {
+		l.tell(tip.Signers.Signers, tenure.Encode(&tenure.Complaint{Height: tip.Height, WaitedMillis: 60_000}))
+		l.count(lie, "false_complaints")
+	}
+}
