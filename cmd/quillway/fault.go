@@ -26,7 +26,8 @@ The base chain:
 
 The acting producer:
   silence_producer  for_ms            sends heartbeats and mandates, but no blocks
-  equivocate        split for_ms      sends each side its own version of every block
+  equivocate        split for_ms      sends each side its own version of every block;
+                                      nodes=NAME in place of split names the producer, in a partition
   bad_block         flaw for_ms       proposes an overdraft, bad_signature, bad_root or omit_orphaned
   censor            account for_ms    leaves out a sender, given by index or address
   hold_up           tactic for_ms     signs nothing false, but tries to stall, squat, throttle or limp;

@@ -25,7 +25,7 @@ var lyingProducer = kind{
 }
 
 func (d *Devnet) aimLyingProducer(_ context.Context, f *injection, roster fault.Roster) (err error) {
-	if f.Victims, err = roster.Victims(fault.Spec{Pick: "current"}); err != nil {
+	if f.Victims, err = roster.Victims(fault.Spec{Nodes: f.Spec.Nodes, Pick: "current"}); err != nil {
 		return err
 	}
 	lie := liar.Lie{ID: f.ID, Kind: f.Spec.Kind, Flaw: f.Spec.Flaw}
@@ -85,7 +85,7 @@ func (d *Devnet) keysOf(sides []fault.Side) [][]ledger.Key {
 // has had a chance to tell it, which would else be the fate of one fault in ten.
 func (d *Devnet) followLyingProducer(ctx context.Context, f *injection) {
 	acting := d.Acting(ctx)
-	if d.collectDeeds(ctx, f) || acting == "" || ctx.Err() != nil || slices.Contains(f.Victims, acting) {
+	if d.collectDeeds(ctx, f) || f.Spec.Nodes != nil || acting == "" || ctx.Err() != nil || slices.Contains(f.Victims, acting) {
 		return
 	}
 	err := d.change(func() error {

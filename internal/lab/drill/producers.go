@@ -78,38 +78,18 @@ func (r *Run) equivocateInPartition(split string, intervals int) {
 // A plot is an equivocating producer, a partition, and perhaps lying signers that reach both sides.
 type plot struct{ accomplices, partition, lie fault.Report }
 
-// lieAcrossPartition returns once the one producer that reaches both sides has equivocated.
-// A hand-off just as the faults begin gives the lie to another, and leaves an honest producer
-// to carry votes across, with which blocks are rightly signed. The scene is then set again.
+// lieAcrossPartition returns once the one producer that reaches both sides has equivocated. Accomplices
+// are quiet, or a forged vote just before the lie would make honest signers deaf to them.
 func (r *Run) lieAcrossPartition(split string, accomplicesShare float64) (p plot) {
-	for range maxSettings {
-		p = r.hatch(split, accomplicesShare)
-		bridge := slices.DeleteFunc(r.named("producer"), func(name string) bool {
-			return slices.ContainsFunc(p.partition.Sides, func(side fault.Side) bool { return slices.Contains(side.Nodes, name) })
-		})[0]
-		if p.lie.Victims[0] == bridge {
-			return p
-		}
-		r.Say("the liar is not %s, which reaches both sides", bridge)
-		r.Heal(p.partition)
-		r.Heal(p.lie)
-		if accomplicesShare > 0 {
-			r.lift(p.accomplices)
-		}
-	}
-	r.Prove(false, "in %d partitions, the liar never was the producer that reached both sides", maxSettings)
-	return p
-}
-
-// hatch returns once some producer has equivocated. Accomplices are quiet, or
-// a forged vote just before the lie would make honest signers deaf to them.
-func (r *Run) hatch(split string, accomplicesShare float64) (p plot) {
 	halt, liars := r.Steady(), ""
 	if accomplicesShare > 0 {
 		p.accomplices, liars = r.Inject("lying_signers weight_share=%v quiet=true", accomplicesShare), "liars=all"
 	}
 	p.partition = r.Inject("partition split=%s producer_side=all %s", split, liars)
-	p.lie = r.Inject("equivocate")
+	bridge := slices.DeleteFunc(r.named("producer"), func(name string) bool {
+		return slices.ContainsFunc(p.partition.Sides, func(side fault.Side) bool { return slices.Contains(side.Nodes, name) })
+	})[0]
+	p.lie = r.Inject("equivocate nodes=%s", bridge)
 	r.Heal(halt)
 	p.lie = r.awaitDeed(p.lie, "blocks_with_twins")
 	return p
@@ -117,23 +97,10 @@ func (r *Run) hatch(split string, accomplicesShare float64) (p plot) {
 
 func (r *Run) equivocate(split string) {
 	halt := r.Steady()
-	lie := r.replaced(r.Inject("equivocate split=%s", split))
-	for setting := 1; r.cameTooLate(lie) && !r.convicted(lie.Victims[0], r.Net.Manifest().Gateways[0]); setting++ {
-		r.Prove(setting < maxSettings, "%d liars lost their turns for being slow, and not for their lies", maxSettings)
-		r.Say("%s was passed over for being slow, so signers may not have looked at its lie", lie.Victims[0])
-		r.Heal(lie)
-		lie = r.replaced(r.Inject("equivocate split=%s", split))
-	}
+	lie := r.awaitDeed(r.Inject("equivocate split=%s", split), "blocks_with_twins")
 	r.awaitEvidence(lie.Victims[0])
-	r.Heal(lie)
+	r.Heal(r.replaced(lie))
 	r.Heal(halt)
-}
-
-// cameTooLate reports whether a liar was passed over before signers had its proposal. Their word
-// is not enough, since signers that ignored a lie would say the same: its own clock must agree.
-func (r *Run) cameTooLate(lie fault.Report) bool {
-	cause := r.Tenures()[0].Cause
-	return r.Net.Latest(lie).Counts["lies_in_time"] == 0 && (cause == ledger.CauseLate.String() || cause == ledger.CauseSilent.String())
 }
 
 func badBlock(r *Run) {
