@@ -4,11 +4,11 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"encoding/hex"
 	"encoding/json"
 	"io"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"runtime"
 	"strings"
 	"sync"
@@ -19,11 +19,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/net/http2"
-	"golang.org/x/net/http2/hpack"
 
 	"github.com/tallyport/quillway/client/api"
-	"github.com/tallyport/quillway/internal/gateway/h2"
+	"github.com/tallyport/quillway/ledger"
 )
 
 const floodClients = 1000
@@ -100,9 +98,7 @@ func TestAFloodGetsOverloadedWhileTheGatewayGoesOn(t *testing.T) {
 			stop()
 			clients.Wait()
 			require.Empty(t, s.get("/v1/accounts/"+key(0).String()).Code)
-			s.eventually(func() bool {
-				return s.lanes.reads.Len() == 0 && !s.lanes.Crowded() && s.limits.requests.used.Load() == 0
-			})
+			s.awaitNothingHeld()
 		})
 	}
 }
@@ -130,7 +126,9 @@ func TestParkedHandlersDoNotLetAFloodIn(t *testing.T) {
 	}
 	s.eventually(func() bool { return f.refused.Load() > 0 || inside.Load() == floodClients })
 	require.Positive(t, f.refused.Load())
-	require.Empty(t, s.send(s.pay(0, 1, 0), "").Code, "other lanes have their own places")
+	require.Empty(t, s.send(s.pay(0, 1, 0), "").Code, "other classes have their own slots")
+	require.Equal(t, "ok\n", string(s.get("/healthz").body))
+	require.Equal(t, "ok\n", string(s.get("/readyz").body))
 }
 
 func protocols(http2 bool) *http.Protocols {
@@ -140,86 +138,102 @@ func protocols(http2 bool) *http.Protocols {
 	return p
 }
 
-func TestProbesAreAnsweredWhenNoOtherRequestIs(t *testing.T) {
+func TestAWaitKeepsNoneOfItsPadding(t *testing.T) {
 	t.Parallel()
 	s := newWorld(t).open()
-	require.True(t, s.limits.requests.take(maxRequests/2))
-	s.eventually(func() bool { return s.limits.requests.take(maxRequests / 2) })
-	require.Equal(t, api.CodeOverloaded, s.get("/v1/blocks").Code)
-	require.Equal(t, "ok\n", string(s.get("/healthz").body))
-	require.Equal(t, "ok\n", string(s.get("/readyz").body))
+	transfer := s.pay(0, 1, 0)
+	body := `{"transfers":["` + hex.EncodeToString(transfer) + `"]` + strings.Repeat(" ", maxBatchBytes/2) + "}"
+	reply := later(func() answer {
+		return s.request(http.MethodPost, "/v1/transfers/batch"+longWait+strings.Repeat("&", 8<<10), []byte(body))
+	})
+	s.awaitWaiters(1)
+	s.eventually(func() bool { return s.front.Usage().HeldBytes < 4<<10 })
+	s.seal(transfer)
+	require.Equal(t, api.Confirmed, as[api.BatchReply](reply()).Results[0].Status)
+	s.awaitNothingHeld()
 }
 
-func TestLargeHeadsOfWaitingRequestsAreBounded(t *testing.T) {
+func TestTheClientWithMostWaitsGivesWayAndIsToldHowThingsStand(t *testing.T) {
 	t.Parallel()
-	s := newWorld(t).openOn(vfs.NewMem(), func(g *Gateway) { g.limits.headBytes.most = 3 * usualHeadBytes })
-	transfer, padding := s.pay(0, 1, 0), strings.Repeat("&", 2*usualHeadBytes)
-	reply := later(func() answer { return s.send(transfer, "?wait=confirmed&timeout=5m"+padding) })
+	const room = 20
+	s := newWorld(t).openOn(vfs.NewMem(), holding(room*2<<10))
+	honest, hog := s.pay(0, 1, 0), s.pay(1, 0, 0)
+	wallet, other := s.from(2), s.from(3)
+	confirmed := later(func() answer { return wallet.send(honest, longWait) })
 	s.awaitWaiters(1)
-	require.Equal(t, api.CodeOverloaded, s.get("/v1/blocks?limit=1"+padding).Code)
-	require.Empty(t, s.get("/v1/blocks?limit=1").Code)
-	s.seal(transfer)
-	require.Equal(t, api.Confirmed, as[api.Result](reply()).Status)
-	s.eventually(func() bool { return s.limits.headBytes.used.Load() == 0 })
+	statuses := make(chan string, 3*room)
+	for i := range cap(statuses) {
+		go func() { statuses <- as[api.Result](other.send(hog, longWait)).Status }()
+		s.eventually(func() bool { return s.front.Usage().Waits+len(statuses) == i+2 })
+	}
+	require.Equal(t, api.Pending, <-statuses)
+	s.seal(honest)
+	require.Equal(t, api.Confirmed, as[api.Result](confirmed()).Status, "the oldest wait was not the hog's to end")
+	s.seal(hog)
+	s.eventually(func() bool { return len(statuses) == cap(statuses)-1 })
 }
 
 // Many clients read nothing until they have sent everything, and this body is more than sockets hold.
 func TestALargeRequestIsToldThatItIsRefused(t *testing.T) {
 	t.Parallel()
-	for name, overload := range map[string]func(*Gateway){
-		"no room for requests": func(g *Gateway) { g.limits.requests.most = 0 },
-		"no room for bodies":   func(g *Gateway) { g.limits.bodyBytes.most = 0 },
-		"at the door":          nil,
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := newWorld(t).open()
-			server := httptest.NewUnstartedServer(http.HandlerFunc(s.refuseRequest))
-			if overload != nil {
-				overload(s.Gateway)
-				server.Config.Handler = http.HandlerFunc(s.admitRequest)
-			}
-			server.Start()
-			defer server.Close()
-			conn, err := net.Dial("tcp", server.Listener.Addr().String())
-			require.NoError(t, err)
-			defer conn.Close()
-			request, err := http.NewRequest(http.MethodPost, server.URL+"/v1/transfers/batch", bytes.NewReader(make([]byte, maxBodyBytes)))
-			require.NoError(t, err)
-			require.NoError(t, request.Write(conn))
-			response, err := http.ReadResponse(bufio.NewReader(conn), request)
-			require.NoError(t, err)
-			defer response.Body.Close()
-			require.Equal(t, http.StatusTooManyRequests, response.StatusCode)
-		})
+	for status, bodyBytes := range map[int]int{http.StatusTooManyRequests: maxBatchBytes, http.StatusRequestEntityTooLarge: maxBatchBytes + 1} {
+		s := newWorld(t).openOn(vfs.NewMem(), holding(1<<20))
+		conn, err := net.Dial("tcp", strings.TrimPrefix(s.url, "http://"))
+		require.NoError(t, err)
+		request, err := http.NewRequest(http.MethodPost, s.url+"/v1/transfers/batch", bytes.NewReader(make([]byte, bodyBytes)))
+		require.NoError(t, err)
+		require.NoError(t, request.Write(conn))
+		response, err := http.ReadResponse(bufio.NewReader(conn), request)
+		require.NoError(t, err)
+		require.Equal(t, status, response.StatusCode)
+		require.NoError(t, response.Body.Close())
+		require.NoError(t, conn.Close())
+		s.awaitNothingHeld()
 	}
 }
 
-func TestARefusalWaitsForRoomInTheClientsWindow(t *testing.T) {
+func TestAForgersTransfersAreKeptOutOfOthersBatches(t *testing.T) {
 	t.Parallel()
 	s := newWorld(t).open()
-	near, far := net.Pipe()
-	defer near.Close()
-	go h2.Serve(t.Context(), far, far, &NewServer(s.Gateway).http2, s.refuseStream, func(int) {})
-	var block bytes.Buffer
-	for name, value := range map[string]string{":method": "GET", ":scheme": "http", ":path": "/v1/blocks"} {
-		require.NoError(t, hpack.NewEncoder(&block).WriteField(hpack.HeaderField{Name: name, Value: value}))
-	}
-	framer := http2.NewFramer(near, near)
-	framer.ReadMetaHeaders = hpack.NewDecoder(4096, nil)
-	require.NoError(t, framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize}))
-	require.NoError(t, framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: block.Bytes(), EndStream: true, EndHeaders: true}))
-	for {
-		frame, err := framer.ReadFrame()
-		require.NoError(t, err)
-		switch f := frame.(type) {
-		case *http2.RSTStreamFrame:
-			require.Fail(t, "the client was not told why")
-		case *http2.MetaHeadersFrame:
-			require.Contains(t, f.Fields, hpack.HeaderField{Name: seenField, Value: s.stamp("")[0]})
-			require.NoError(t, framer.WriteWindowUpdate(1, 1000))
-		case *http2.DataFrame:
-			require.JSONEq(t, string(overloadedBody), string(f.Data()))
-			return
+	forged := ledger.Transfer(bytes.Clone(s.pay(0, 1, 0)))
+	forged[len(forged)-10]++
+	gathers := func(from *site, transfer ledger.Transfer) bool {
+		s.gatherer.mu.Lock() // so that only a transfer that goes round the gatherer is answered
+		defer s.gatherer.mu.Unlock()
+		answered := make(chan struct{})
+		go func() {
+			defer close(answered)
+			from.send(transfer, "")
+		}()
+		t.Cleanup(func() { <-answered })
+		select {
+		case <-answered:
+			return false
+		case <-time.After(time.Second):
+			return true
 		}
 	}
+	forger := s.from(2)
+	require.Equal(t, api.CodeBadSignature, forger.send(forged, "").Code)
+	require.False(t, gathers(forger, s.pay(1, 0, 0)))
+	require.Equal(t, 1, s.outbox.Len(), "its honest transfers are still taken")
+	require.True(t, gathers(s.from(3), s.pay(2, 0, 0)))
+}
+
+func TestAStreamThatNamesAnAccountOftenSendsEachTransferOnce(t *testing.T) {
+	t.Parallel()
+	s := newWorld(t).open()
+	next, _ := s.listen("?account="+strings.Repeat(key(0).String()+",", maxStreamAccounts-1)+key(1).String(), "")
+	s.eventually(func() bool { u := s.front.Usage(); return u.Streams == 1 && u.HeldBytes < 4<<10 })
+	var transfers []ledger.Transfer
+	for nonce := range uint64(streamStride + 100) {
+		transfers = append(transfers, s.pay(0, 1, nonce))
+	}
+	s.seal(transfers...)
+	for _, transfer := range transfers {
+		require.Equal(t, s.id(transfer), dataOf[api.Transfer](t, next(api.EventTransfer)).ID)
+	}
+	block := as[api.Block](s.get("/v1/blocks/1?transfers=true"))
+	require.Len(t, block.Transfers, len(transfers), "a block that is sent in parts is whole")
+	require.Equal(t, hex.EncodeToString(transfers[streamStride]), block.Transfers[streamStride])
 }

@@ -1,8 +1,9 @@
 package gateway
 
 import (
-	"context"
+	"bytes"
 	"fmt"
+	"time"
 
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/gateway/index"
@@ -85,7 +86,7 @@ func (c *call) entryAt(s *state, place index.Place) (*entry, error) {
 		return nil, err
 	}
 	hash, err := c.chain.HashAt(place.Height())
-	return &entry{page[place.Position()%index.PageTransfers], place, hash}, err
+	return &entry{bytes.Clone(page[place.Position()%index.PageTransfers]), place, hash}, err // a copy, so as not to keep the page
 }
 
 // pageAt returns the page of transfers that holds a place.
@@ -107,12 +108,11 @@ func (c *call) pageAt(s *state, place index.Place) ([]ledger.Transfer, error) {
 		}
 	}
 	// Reading the whole block finds a good copy, or has the chain fetch one.
-	var transfers []ledger.Transfer
-	err = c.withBlock(s, place.Height(), func(block *ledger.Block) (err error) {
-		transfers, err = pageOf(block, place)
-		return err
-	})
-	return transfers, err
+	block, err := c.wholeBlock(s, place.Height())
+	if err != nil {
+		return nil, err
+	}
+	return pageOf(block, place)
 }
 
 func pageOf(block *ledger.Block, place index.Place) ([]ledger.Transfer, error) {
@@ -123,20 +123,25 @@ func pageOf(block *ledger.Block, place index.Place) ([]ledger.Transfer, error) {
 	return block.Transfers[first:min(first+index.PageTransfers, len(block.Transfers))], nil
 }
 
-// withBlock does work on a whole block. Few may at a time, since a block can be megabytes.
-func (c *call) withBlock(s *state, height uint64, work func(*ledger.Block) error) error {
-	ctx, cancel := context.WithTimeout(c.ctx, patience)
-	defer cancel()
-	if c.limits.blockReads.Acquire(ctx, 1) != nil {
-		return errOverloaded
-	}
-	defer c.limits.blockReads.Release(1)
-	if b := s.block(height); b != nil {
-		return work(b.Block)
-	}
-	block, err := c.chain.Block(height)
+// blockTransferBytes is about what a transfer takes in a block that has been read.
+const blockTransferBytes = 256
+
+// wholeBlock charges a call's client for a block, which can be many megabytes. If the client's other
+// requests have taken the room, it waits a while for them.
+func (c *call) wholeBlock(s *state, height uint64) (*ledger.Block, error) {
+	const retryEvery, tries = 100 * time.Millisecond, 50
+	signed, err := c.chain.Signed(height)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return work(block)
+	for try := 1; c.hold(int(signed.Count)*blockTransferBytes) != nil; try++ {
+		if try == tries || c.ctx.Err() != nil {
+			return nil, errOverloaded
+		}
+		c.sleep(nil, retryEvery)
+	}
+	if b := s.block(height); b != nil {
+		return b.Block, nil
+	}
+	return c.chain.Block(height)
 }

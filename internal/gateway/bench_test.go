@@ -1,11 +1,9 @@
 package gateway
 
 import (
-	"bytes"
 	"encoding/hex"
 	"encoding/json"
 	"net/http"
-	"net/http/httptest"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,7 +12,7 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-// BenchmarkHandler times requests without their sockets. Its submissions are already pending, which
+// BenchmarkHandler times requests over one HTTP/1.1 connection, client and all. Its submissions are already pending, which
 // leaves out the check of their signatures.
 func BenchmarkHandler(b *testing.B) {
 	s := newWorld(b).open()
@@ -45,16 +43,12 @@ func BenchmarkHandler(b *testing.B) {
 		b.Run(c.name, func(b *testing.B) {
 			body, err := json.Marshal(c.body)
 			require.NoError(b, err)
-			reader := bytes.NewReader(body)
-			request := httptest.NewRequest(c.method, c.path, reader)
-			request.Header.Set(api.SeenHeader, s.now().token.String())
+			if c.body == nil {
+				body = nil
+			}
 			b.ReportAllocs()
 			for b.Loop() {
-				reader.Reset(body)
-				reply := httptest.NewRecorder()
-				if s.serve(reply, request); reply.Code != http.StatusOK {
-					b.Fatal(reply.Body)
-				}
+				require.Empty(b, s.request(c.method, c.path, body, s.now().tokenText).Code)
 			}
 		})
 	}

@@ -1,15 +1,17 @@
 package gateway
 
 import (
-	"context"
+	"bytes"
+	"cmp"
 	"encoding/hex"
-
-	"github.com/danielgtaylor/huma/v2"
-	"github.com/danielgtaylor/huma/v2/adapters/humago"
+	"net/http"
+	"net/url"
+	"strconv"
 
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/base"
 	"github.com/tallyport/quillway/internal/finality"
+	"github.com/tallyport/quillway/internal/gateway/front"
 	"github.com/tallyport/quillway/internal/gateway/index"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
@@ -47,31 +49,60 @@ type blockInput struct {
 	Transfers bool   `query:"transfers" doc:"Add the block's transfers."`
 }
 
-func (c *call) block(in *blockInput) (reply api.Block, err error) {
-	s, err := c.anchors()
+func (c *call) block(parameter string, query url.Values) front.Result {
+	height, err := strconv.ParseUint(parameter, 10, 64)
+	if err != nil {
+		return c.refuse(malformed("%.40q is not a height", parameter))
+	}
+	withTransfers, err := strconv.ParseBool(cmp.Or(query.Get("transfers"), "false"))
+	if err != nil {
+		return c.refuse(malformed("transfers must be true or false"))
+	}
+	return c.inSlot(front.Reads, func() front.Result {
+		s, described, err := c.shownBlock(height)
+		if err != nil || !withTransfers {
+			return c.reply(described, err)
+		}
+		block := new(ledger.Block)
+		if described.TransferCount > 0 {
+			block, err = c.wholeBlock(s, height)
+		}
+		if err != nil {
+			return c.refuse(err)
+		}
+		opening := append(bytes.TrimSuffix(encode(described), []byte("}\n")), `,"transfers":[`...)
+		rest := listTransfers(opening, block.Transfers, len(block.Transfers)*blockTransferBytes)
+		rest.Response = c.respond(http.StatusOK, jsonType, rest.Body).Response
+		return rest
+	})
+}
+
+// listTransfers ends a block's JSON a part at a time, since the whole can be a hundred megabytes.
+func listTransfers(part []byte, transfers []ledger.Transfer, keptBytes int) front.Result {
+	const partBytes = 128 << 10
+	for i, t := range transfers {
+		if len(part) >= partBytes {
+			resume := func() front.Result { return listTransfers(nil, transfers[i:], keptBytes) }
+			return front.Result{Response: front.Response{Body: part}, Pending: front.Pending{Resume: resume, Class: front.Reads, KeptBytes: keptBytes}}
+		}
+		part = append(hex.AppendEncode(append(part, '"'), t), '"', ',')
+	}
+	return front.Result{Response: front.Response{Body: append(bytes.TrimSuffix(part, []byte(",")), "]}\n"...)}}
+}
+
+// shownBlock describes a block, if it may be served.
+func (c *call) shownBlock(height uint64) (s *state, described api.Block, err error) {
+	s, err = c.anchors()
 	switch {
 	case err != nil:
-		return reply, err
-	case in.Height > s.shownHeight() && s.view.Halted:
-		return reply, errHalted
-	case in.Height > s.tip.Height:
-		return reply, notFound("there is no block %d yet; the newest is %d", in.Height, s.tip.Height)
+	case height > s.shownHeight() && s.view.Halted:
+		err = errHalted
+	case height > s.tip.Height:
+		err = notFound("there is no block %d yet; the newest is %d", height, s.tip.Height)
+	default:
+		described, err = c.describeBlock(s, height)
 	}
-	if reply, err = c.describeBlock(s, in.Height); err != nil || !in.Transfers {
-		return reply, err
-	}
-	reply.Transfers = make([]string, 0, reply.TransferCount)
-	if reply.TransferCount == 0 {
-		return reply, nil
-	}
-	block, err := c.chain.Block(in.Height)
-	if err != nil {
-		return reply, err
-	}
-	for _, t := range block.Transfers {
-		reply.Transfers = append(reply.Transfers, hex.EncodeToString(t))
-	}
-	return reply, nil
+	return s, described, err
 }
 
 type blockTransfersInput struct {
@@ -83,11 +114,11 @@ type blockTransfersInput struct {
 
 // blockTransfers spares a reader the whole block, which can be megabytes.
 func (c *call) blockTransfers(in *blockTransfersInput) (reply api.BlockTransfers, err error) {
-	block, err := c.block(&blockInput{Height: in.Height})
+	s, block, err := c.shownBlock(in.Height)
 	if err != nil {
 		return reply, err
 	}
-	s, end := c.now(), min(int(in.From)+in.Limit, int(block.TransferCount))
+	end := min(int(in.From)+in.Limit, int(block.TransferCount))
 	reply = api.BlockTransfers{Transfers: []api.Transfer{}, TransferCount: block.TransferCount}
 	for position := int(in.From); position < end; position++ {
 		e, err := c.entryAt(s, index.At(in.Height, position))
@@ -97,23 +128,6 @@ func (c *call) blockTransfers(in *blockTransfersInput) (reply api.BlockTransfers
 		reply.Transfers = append(reply.Transfers, c.describeEntry(s, e))
 	}
 	return reply, nil
-}
-
-// fewWithTransfers bounds the whole blocks in memory, until their replies have been written.
-func (g *Gateway) fewWithTransfers(op *huma.Operation) {
-	op.Middlewares = append(op.Middlewares, func(ctx huma.Context, next func(huma.Context)) {
-		if wanted := ctx.Query("transfers"); wanted != "" && wanted != "false" {
-			queue, cancel := context.WithTimeout(ctx.Context(), headerTimeout)
-			defer cancel()
-			if g.limits.blockSends.Acquire(queue, 1) != nil {
-				_, w := humago.Unwrap(ctx)
-				writeProblem(w, errOverloaded)
-				return
-			}
-			defer g.limits.blockSends.Release(1)
-		}
-		next(ctx)
-	})
 }
 
 // PageParams page backwards through the chain.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/gateway/front"
 	"github.com/tallyport/quillway/internal/gateway/index"
 )
 
@@ -42,46 +43,76 @@ func problem(err error) *api.Problem {
 // it will wait for the gateway to have seen as much.
 type call struct {
 	*Gateway
+	request *front.Request
 	ctx     context.Context
+	route   string // as the metrics name it
+	inline  bool   // it runs on the goroutine that reads its connection, so it may not block
 	seen    token
 	givesUp time.Time // zero until it first has to wait
 }
 
 // begin refuses a request unless the gateway has caught up.
-func (g *Gateway) begin(ctx context.Context, seen string) (*call, error) {
-	t, ok := parseToken(seen)
+func (c *call) begin(seen string) error {
+	var ok bool
+	c.seen, ok = parseToken(seen)
 	if !ok {
-		return nil, malformed("the %s header is not a token; send back exactly what a gateway gave", api.SeenHeader)
+		return malformed("the %s header is not a token; send back exactly what a gateway gave", api.SeenHeader)
 	}
-	if !g.now().caughtUp {
-		return nil, errCatchingUp
+	if !c.now().caughtUp {
+		return errCatchingUp
 	}
-	return &call{Gateway: g, ctx: ctx, seen: t}, nil
+	return nil
+}
+
+// inSlot has a call go on once it is its client's turn.
+func (c *call) inSlot(class front.Class, work func() front.Result) front.Result {
+	c.inline = false
+	return front.Result{Pending: front.Pending{Resume: work, Class: class}}
+}
+
+// blocked lets other calls run while this one waits for something that takes none of this machine's time.
+func (c *call) blocked(wait func()) {
+	c.request.ReleaseSlot()
+	defer c.request.AcquireSlot()
+	wait()
+}
+
+// yield lets other clients go first, between the pieces of a long call.
+func (c *call) yield() { c.blocked(func() {}) }
+
+// hold comes before a call takes much memory, which is charged to its client until it returns.
+func (c *call) hold(bytes int) error {
+	if !c.request.Hold(bytes) {
+		return errOverloaded
+	}
+	return nil
 }
 
 // pause waits for an event, and reports false if the call has run out of patience first.
 func (c *call) pause(event <-chan struct{}) bool {
-	if c.givesUp.IsZero() {
+	if c.givesUp.IsZero() && !c.inline {
 		c.givesUp = time.Now().Add(patience)
 	}
 	return c.sleep(event, time.Until(c.givesUp))
 }
 
 // sleep waits for an event, and reports false if the time, the client or the gateway has gone first.
-func (c *call) sleep(event <-chan struct{}, most time.Duration) bool {
-	if most <= 0 {
+func (c *call) sleep(event <-chan struct{}, most time.Duration) (happened bool) {
+	if most <= 0 || c.inline {
 		return false
 	}
 	timer := time.NewTimer(most)
 	defer timer.Stop()
-	select {
-	case <-event:
-		return true
-	case <-timer.C:
-	case <-c.ctx.Done():
-	case <-c.stopped:
-	}
-	return false
+	c.blocked(func() {
+		select {
+		case <-event:
+			happened = true
+		case <-timer.C:
+		case <-c.ctx.Done():
+		case <-c.stopped:
+		}
+	})
+	return happened
 }
 
 // renew gives a call that has waited on purpose its patience back.

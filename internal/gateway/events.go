@@ -1,10 +1,14 @@
 package gateway
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/binary"
+	"encoding/hex"
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"net/url"
 	"reflect"
 	"slices"
 	"strconv"
@@ -15,6 +19,7 @@ import (
 
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/finality"
+	"github.com/tallyport/quillway/internal/gateway/front"
 	"github.com/tallyport/quillway/internal/gateway/index"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -24,14 +29,18 @@ const (
 	// streamStride is how many of a block's positions a stream reads at once, which bounds its memory.
 	streamStride = 4096
 	keepAlive    = 10 * time.Second
+	// A stream that is behind sends this much, or works this long, and then lets others go first.
+	streamPartBytes = 64 << 10
+	streamPartTime  = 5 * time.Millisecond
+	streamBytes     = 400 // what it keeps, apart from its accounts
 )
 
 const eventsOverview = `For each block, in order: a tenure event if it starts one, a transfer event for each transfer of the given accounts, and then the block event. Between blocks come reorg, anchor and final events. A stream opens with the present anchor and final events, so one of those may repeat.
 
 Sending the last id as Last-Event-ID, to any gateway, resumes with no transfer missed or repeated, and never from an older state. Sending an id as Quillway-Seen keeps any other request from being answered from a state older than its event.`
 
-// events serves the stream by hand, since it must be able to refuse with a problem document.
-func (r router) events(mux *http.ServeMux) {
+// events describes the stream by hand, since its reply is not one document.
+func (r router) events() {
 	schemaOf := func(v any) *huma.Schema {
 		return r.api.OpenAPI().Components.Schemas.Schema(reflect.TypeOf(v), true, "")
 	}
@@ -65,17 +74,7 @@ func (r router) events(mux *http.ServeMux) {
 		},
 	}
 	r.api.OpenAPI().AddOperation(op)
-	mux.HandleFunc("GET /v1/events", func(w http.ResponseWriter, request *http.Request) {
-		refusal := checkQuery(op, request.URL.RawQuery)
-		if refusal != nil {
-			writeProblem(w, refusal)
-			return
-		}
-		err := r.gateway.streamEvents(w, request)
-		if err != nil {
-			writeProblem(w, problem(err))
-		}
-	})
+	r.gateway.ownRoutes = append(r.gateway.ownRoutes, ownRoute{"GET /v1/events", op, (*call).streamEvents})
 }
 
 // A stream reads the chain for one client, at that client's pace. Nothing is queued for it, so a
@@ -83,57 +82,55 @@ func (r router) events(mux *http.ServeMux) {
 // the client has been shown, then the next place and the base tip, with dots between them.
 type stream struct {
 	*call
-	w        http.ResponseWriter
 	accounts []ledger.Key
-	next     index.Place // every transfer before it has been sent; 0 to start at the tip
-	baseTip  ledger.Hash // the last that the client was told about
+	next     index.Place    // every transfer before it has been sent; 0 to start at the tip
+	midBlock bool           // what comes before the transfers of the next place's block has been sent
+	baseTip  ledger.Hash    // the last that the client was told about
+	told     *finality.View // of anchors, last
 	written  time.Time
-	err      error // of the first write that failed
+
+	part []byte // of the reply, which is being made
+	err  error  // of the first read that failed
 }
 
-// streamEvents returns an error only before the stream has begun. Later it just ends, and the
-// client resumes.
-func (g *Gateway) streamEvents(w http.ResponseWriter, r *http.Request) error {
-	c, err := g.begin(r.Context(), r.Header.Get(api.SeenHeader))
-	if err != nil {
-		return err
-	}
-	st := &stream{call: c, w: w}
-	if err := st.parse(r); err != nil {
-		return err
-	}
-	if !g.limits.streams.take(1) {
-		return errOverloaded
-	}
-	defer g.limits.streams.give(1)
-	s, err := st.admit()
-	if err != nil {
-		return err
-	}
-	w.Header().Set("Content-Type", "text/event-stream")
-	w.Header().Set("Cache-Control", "no-store")
-	w.Header().Set("X-Accel-Buffering", "no")
-	st.write("retry: 1000\n\n")
-	if r.Method != http.MethodHead {
-		st.run(s)
-	}
-	return nil
+// streamEvents refuses only before the stream has begun. Later it just ends, and the client resumes.
+func (c *call) streamEvents(_ string, query url.Values) front.Result {
+	return c.inSlot(front.Reads, func() front.Result {
+		st := &stream{call: c}
+		err := st.parse(query)
+		if err != nil {
+			return c.refuse(err)
+		}
+		s, err := st.admit()
+		if err != nil {
+			return c.refuse(err)
+		}
+		var first front.Result
+		if c.request.Method != http.MethodHead {
+			first = st.open(s)
+		}
+		first.Response = c.respond(http.StatusOK, "text/event-stream", first.Body).Response
+		first.Header = append(first.Header, front.Field{Name: "cache-control", Value: "no-store"}, front.Field{Name: "x-accel-buffering", Value: "no"})
+		return first
+	})
 }
 
-func (st *stream) parse(r *http.Request) error {
-	query := r.URL.Query()
+func (st *stream) parse(query url.Values) error {
 	for _, list := range slices.Concat(query["account"], query["accounts"]) {
 		for address := range strings.SplitSeq(list, ",") {
 			key, err := ledger.ParseAddress(address)
 			if err != nil {
 				return malformed("%v", err)
 			}
-			if st.accounts = append(st.accounts, key); len(st.accounts) > maxStreamAccounts {
+			st.accounts = append(st.accounts, key)
+			if len(st.accounts) > maxStreamAccounts {
 				return api.NewProblem(api.CodeTooLarge, fmt.Sprintf("a stream follows at most %d accounts; open another", maxStreamAccounts))
 			}
 		}
 	}
-	if id := cmp.Or(r.Header.Get("Last-Event-ID"), query.Get("last_event_id")); id != "" {
+	slices.SortFunc(st.accounts, func(a, b ledger.Key) int { return bytes.Compare(a[:], b[:]) })
+	st.accounts = slices.Clone(slices.Compact(st.accounts))
+	if id := cmp.Or(st.request.Get("last-event-id"), query.Get("last_event_id")); id != "" {
 		if !st.resumeAfter(id) {
 			return malformed("Last-Event-ID is not an id that a gateway gave")
 		}
@@ -176,85 +173,174 @@ func (st *stream) admit() (*state, error) {
 	return s, nil
 }
 
-func (st *stream) run(s *state) {
+func (st *stream) open(s *state) front.Result {
+	st.part = append(st.part, "retry: 1000\n\n"...)
 	st.seen = st.seen.merge(s.token)
 	if st.next == 0 {
 		st.baseTip = s.view.Fork.Tip().Hash
 		st.sendBlockEvent(s, s.tip.Height)
 	}
-	for told := (*finality.View)(nil); st.alive() && s.caughtUp; s = st.now() {
-		st.seen = st.seen.merge(s.token)
-		for st.alive() && st.next.Height() <= s.shownHeight() {
-			st.sendBlock(s)
-		}
-		if s.view.Halted {
-			return
-		}
-		if told == nil {
-			st.sendAnchors(s.view)
-		} else if told != s.view {
-			st.sendChange(told, s.view)
-		}
-		told = s.view
-		st.fail(http.NewResponseController(st.w).Flush())
-		if !st.sleep(s.replaced, keepAlive-time.Since(st.written)) && st.alive() {
-			st.write(": no news\n\n")
-		}
-	}
+	return st.advanceTo(s)
 }
 
-func (st *stream) alive() bool {
-	select {
-	case <-st.stopped:
-		return false
-	default:
-		return st.err == nil && st.ctx.Err() == nil
+func (st *stream) resume() front.Result { return st.advanceTo(st.now()) }
+
+// advanceTo returns the next part of the stream, and says when there may be another.
+func (st *stream) advanceTo(s *state) (result front.Result) {
+	began := time.Now()
+	result.Pending = front.Pending{Resume: st.resume, Class: front.Background, KeptBytes: streamBytes + len(st.accounts)*len(ledger.Key{})}
+	st.seen = st.seen.merge(s.token)
+	behind := func() bool { return s.caughtUp && st.next.Height() <= s.shownHeight() }
+	for behind() && st.err == nil && len(st.part) < streamPartBytes && time.Since(began) < streamPartTime {
+		st.sendMoreOfBlock(s)
 	}
+	switch {
+	case st.err != nil || st.hasStopped() || !s.caughtUp || s.view.Halted && !behind():
+		result.Pending = front.Pending{}
+	case !behind():
+		st.sendView(s.view)
+		if len(st.part) == 0 && began.Sub(st.written) >= keepAlive {
+			st.part = []byte(": no news\n\n")
+		}
+		if len(st.part) > 0 {
+			st.written = began
+		}
+		result.Pending.Event, result.Pending.Deadline = s.forPatient, st.written.Add(keepAlive)
+	}
+	result.Body, st.part = st.part, nil
+	return result
 }
 
-// sendBlock sends what is left of the block that holds the next place.
-func (st *stream) sendBlock(s *state) {
+func (st *stream) sendView(view *finality.View) {
+	if st.told == nil {
+		st.sendAnchors(view)
+	} else if st.told != view {
+		st.sendChange(st.told, view)
+	}
+	st.told = view
+}
+
+// sendMoreOfBlock goes on with the block that holds the next place.
+func (st *stream) sendMoreOfBlock(s *state) {
 	st.renew()
 	height := st.next.Height()
-	signed, err := st.chain.Signed(height)
-	if st.fail(err); err != nil {
+	head, err := st.headAt(s, height)
+	st.fail(err)
+	if err != nil {
 		return
 	}
-	if signed.Mandate != nil && st.next.Position() == 0 {
-		st.send(api.EventTenure, st.describeTenure(s, signed.Mandate, height, height))
+	if head.Mandate != nil && st.next.Position() == 0 && !st.midBlock {
+		st.send(api.EventTenure, st.describeTenure(s, head.Mandate, height, height))
 	}
-	for end := index.At(height, int(signed.Count)); len(st.accounts) > 0 && st.err == nil && st.next < end; {
-		st.sendTransfers(s, min(end, st.next+streamStride))
+	st.midBlock = true
+	if end := index.At(height, int(head.Count)); len(st.accounts) > 0 && st.next < end {
+		st.sendTransfers(s, end)
+		return
 	}
 	st.sendBlockEvent(s, height)
 }
 
-// sendTransfers sends the accounts' transfers from the next place up to but excluding another.
-func (st *stream) sendTransfers(s *state, high index.Place) {
-	var entries []*entry
-	for _, account := range st.accounts {
-		found, _, err := st.history(s, index.Query{Account: account, Low: st.next, High: high, Limit: streamStride})
-		if st.fail(err); err != nil {
+func (st *stream) headAt(s *state, height uint64) (*ledger.Head, error) {
+	if b := s.block(height); b != nil {
+		return &b.Head, nil
+	}
+	signed, err := st.chain.Signed(height)
+	if err != nil {
+		return nil, err
+	}
+	return &signed.Head, nil
+}
+
+// sendTransfers sends some of the accounts' transfers from the next place up to the end of its block.
+func (st *stream) sendTransfers(s *state, end index.Place) {
+	places, high := st.candidates(s, end)
+	slices.Sort(places)
+	for _, place := range slices.Compact(places) { // a transfer may have two of the accounts
+		if len(st.part) >= streamPartBytes || st.err != nil {
 			return
 		}
-		entries = append(entries, found...)
-	}
-	slices.SortFunc(entries, func(a, b *entry) int { return cmp.Compare(a.place, b.place) })
-	for _, e := range entries {
-		if e.place >= st.next { // not again, for the other of its two accounts
-			st.next = e.place + 1
+		e, err := st.entryAt(s, place)
+		st.fail(err)
+		st.next = place + 1
+		if err == nil && (slices.Contains(st.accounts, e.transfer.From()) || slices.Contains(st.accounts, e.transfer.To())) {
 			st.send(api.EventTransfer, st.describeEntry(s, e))
 		}
 	}
 	st.next = high
-	st.renew()
+}
+
+// candidates returns all the places where the accounts may be named, from the next up to but excluding
+// high. For a block that is in memory, that takes no read of the index, and no wait for it.
+func (st *stream) candidates(s *state, end index.Place) (places []index.Place, high index.Place) {
+	height, high := st.next.Height(), min(end, st.next+streamStride)
+	recent := s.block(height)
+	for _, account := range st.accounts {
+		if recent != nil {
+			for _, m := range recent.mentioning(account, st.next.Position(), high.Position()) {
+				places = append(places, index.At(height, int(m.position)))
+			}
+			continue
+		}
+		st.fail(st.consult(func() error {
+			found, _, err := st.index.History(index.Query{Account: account, Low: st.next, High: high, Limit: streamStride})
+			places = append(places, found...)
+			return err
+		}))
+	}
+	if floor := st.index.Reach().Floor; recent == nil && height <= floor {
+		st.fail(prunedThrough(floor))
+	}
+	return places, high
+}
+
+// A mention says that a transfer is from or to an account whose key begins in a certain way.
+type mention struct {
+	account  uint64
+	position uint32
+}
+
+func mentionOf(account ledger.Key, position int) mention {
+	return mention{binary.BigEndian.Uint64(account[:]), uint32(position)}
+}
+
+func (m mention) compare(other mention) int {
+	return cmp.Or(cmp.Compare(m.account, other.account), cmp.Compare(m.position, other.position))
+}
+
+func mentionsIn(block *ledger.Block) []mention {
+	mentions := make([]mention, 0, 2*len(block.Transfers))
+	for position, t := range block.Transfers {
+		mentions = append(mentions, mentionOf(t.From(), position), mentionOf(t.To(), position))
+	}
+	slices.SortFunc(mentions, mention.compare)
+	return mentions
+}
+
+// mentioning returns an account's mentions from one position up to but excluding another.
+func (b *recentBlock) mentioning(account ledger.Key, from, to int) []mention {
+	mentions := b.mentions()
+	first, _ := slices.BinarySearchFunc(mentions, mentionOf(account, from), mention.compare)
+	end, _ := slices.BinarySearchFunc(mentions, mentionOf(account, to), mention.compare)
+	return mentions[first:end]
 }
 
 func (st *stream) sendBlockEvent(s *state, height uint64) {
-	block, err := st.describeBlock(s, height)
+	describe := s.tipEvent
+	if height != s.tip.Height {
+		describe = func() ([]byte, error) { return st.blockEvent(s, height) }
+	}
+	block, err := describe()
 	st.fail(err)
-	st.next = index.At(height+1, 0)
-	st.send(api.EventBlock, block)
+	st.next, st.midBlock = index.At(height+1, 0), false
+	st.write(api.EventBlock, block)
+}
+
+func (g *Gateway) blockEvent(s *state, height uint64) ([]byte, error) {
+	block, err := g.describeBlock(s, height)
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(block)
 }
 
 // sendAnchors opens with a reorg that the client missed while it was away, and how things stand.
@@ -296,15 +382,16 @@ func (st *stream) sendChange(old, view *finality.View) {
 func (st *stream) send(name string, data any) {
 	encoded, err := json.Marshal(data)
 	st.fail(err)
-	st.write("id: %s.%s.%s\nevent: %s\ndata: %s\n\n", st.seen, formatPlace(st.next), st.baseTip, name, encoded)
+	st.write(name, encoded)
 }
 
 // write writes nothing after a failure, so no id can claim more than the client was sent.
-func (st *stream) write(format string, args ...any) {
+func (st *stream) write(name string, data []byte) {
+	const roomForID = 256
 	if st.err == nil {
-		st.written = time.Now()
-		_ = http.NewResponseController(st.w).SetWriteDeadline(st.written.Add(writeTimeout)) // a recorder has no deadlines
-		_, st.err = fmt.Fprintf(st.w, format, args...)
+		st.part = append(slices.Grow(st.part, roomForID+len(data)), "id: "+st.seen.String()+"."+formatPlace(st.next)+"."...)
+		st.part = append(hex.AppendEncode(st.part, st.baseTip[:]), "\nevent: "+name+"\ndata: "...)
+		st.part = append(append(st.part, data...), "\n\n"...)
 	}
 }
 

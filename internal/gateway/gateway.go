@@ -5,8 +5,8 @@
 // and that alone answers those who wait. The other writes the index behind it, and may lag, be lost
 // or be rebuilt without delaying a confirmation.
 //
-// A request queues at the door (admission.go), becomes an exchange, and is routed to a method of call.
-// If it must wait, it leaves a waiter in a line, and over HTTP/2 gives up its goroutine.
+// Package front reads requests and shares the process between clients. Each request becomes a call
+// (server.go), whose handler returns a response, or a pending result that says when to go on.
 package gateway
 
 import (
@@ -24,6 +24,7 @@ import (
 	"github.com/tallyport/quillway/internal/base"
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/finality"
+	"github.com/tallyport/quillway/internal/gateway/front"
 	"github.com/tallyport/quillway/internal/gateway/index"
 	"github.com/tallyport/quillway/internal/node"
 	"github.com/tallyport/quillway/internal/pool"
@@ -50,11 +51,12 @@ type Config struct {
 	FS      vfs.FS
 	Dir     string               // the gateway's own; all in it can be made again from the chain
 	Log     *slog.Logger         // may be nil
-	Metrics *prometheus.Registry // shown at /metrics; may be nil
-	Extra   http.Handler         // serves /v1/devnet/; nil except on a devnet
+	Metrics *prometheus.Registry // may be nil
+	Extra   http.Handler         // serves /v1/devnet/; nil except on a devnet, which alone serves /metrics too
+	Front   front.Config
 }
 
-// Gateway is safe for concurrent use. NewServer serves it.
+// Gateway is safe for concurrent use.
 type Gateway struct {
 	config  Config
 	chainID ledger.Hash
@@ -62,14 +64,15 @@ type Gateway struct {
 	chain   *chain.Chain
 	index   *index.Index
 	metrics *metrics
-	mux     *http.ServeMux
-	limits  *limits
-	lanes   *lanes
+
+	front     *front.Server
+	ownRoutes []ownRoute
+	mux       *http.ServeMux // of the others
+	gatherer  gatherer
+	suspects  suspects
 
 	state     atomic.Pointer[state]
 	indexed   atomic.Pointer[chan struct{}] // closed when the index next grows
-	prompt    line                          // of those who expect the next blocks to confirm their transfers
-	patient   line                          // of those who wait for anchors or have been passed over, and must not delay the others
 	pageRoots pageRootCache
 	stopped   chan struct{}
 }
@@ -82,7 +85,7 @@ func New(config Config) (*Gateway, error) {
 	}
 	g := &Gateway{
 		config: config, chainID: config.Genesis.ChainID(), node: config.Node, chain: config.Node.Chain(),
-		limits: newLimits(), lanes: newLanes(), stopped: make(chan struct{}),
+		gatherer: gatherer{outbox: config.Node.Outbox()}, stopped: make(chan struct{}),
 	}
 	var err error
 	if g.index, err = index.Open(config.FS, config.FS.PathJoin(config.Dir, "index"), config.Log); err != nil {
@@ -95,6 +98,8 @@ func New(config Config) (*Gateway, error) {
 	g.publish()
 	g.metrics = newMetrics(config.Metrics, g)
 	g.mux = g.routes()
+	config.Front.KeepHeader, config.Front.Metrics = seenField, config.Metrics
+	g.front = front.NewServer(config.Front, (*handler)(g))
 	return g, nil
 }
 
@@ -103,16 +108,21 @@ func New(config Config) (*Gateway, error) {
 func (g *Gateway) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		defer close(g.stopped)
 		g.follow(ctx)
+		close(g.stopped)
+		g.now().forPrompt.Fire()
+		g.now().forPatient.Fire()
 		return nil
 	})
-	for _, l := range []*line{&g.prompt, &g.patient} {
-		group.Go(func() error {
-			g.keepWaking(l)
-			return nil
-		})
-	}
 	group.Go(func() error { return g.keepIndex(ctx) })
 	return errors.Join(group.Wait(), g.index.Close())
+}
+
+func (g *Gateway) hasStopped() bool {
+	select {
+	case <-g.stopped:
+		return true
+	default:
+		return false
+	}
 }

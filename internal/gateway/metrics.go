@@ -8,9 +8,6 @@ import (
 type metrics struct {
 	requests *prometheus.HistogramVec
 	refusals *prometheus.CounterVec
-	shed     prometheus.Counter
-
-	balanceReads prometheus.Observer // the busiest of requests
 }
 
 func newMetrics(registry prometheus.Registerer, g *Gateway) *metrics {
@@ -18,16 +15,11 @@ func newMetrics(registry prometheus.Registerer, g *Gateway) *metrics {
 	gauge := func(name, help string, value func() int64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "quillway_gateway_" + name, Help: help}, func() float64 { return float64(value()) })
 	}
-	gauge("waiters", "Requests that wait for a transfer's status.", g.limits.waiters.used.Load)
-	gauge("streams", "Open event streams.", g.limits.streams.used.Load)
-	gauge("queued_requests", "Requests that wait to be let in.", func() int64 {
-		return int64(g.lanes.checks.Len() + g.lanes.submissions.Len() + g.lanes.reads.Len())
-	})
 	gauge("index_lag_blocks", "Committed blocks that are not indexed yet.", func() int64 {
 		indexed := g.index.Reach().Height
 		return int64(g.chain.Tip().Height - indexed)
 	})
-	m := &metrics{
+	return &metrics{
 		requests: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "quillway_gateway_request_seconds", Help: "Time to answer a request, with any wait that it asked for.",
 			Buckets: []float64{.001, .005, .02, .05, .25, 1, 2, 2.5, 3, 4, 6, 10, 30},
@@ -35,10 +27,5 @@ func newMetrics(registry prometheus.Registerer, g *Gateway) *metrics {
 		refusals: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "quillway_gateway_refused_transfers_total", Help: "Submitted transfers that were answered with a code.",
 		}, []string{"code"}),
-		shed: factory.NewCounter(prometheus.CounterOpts{
-			Name: "quillway_gateway_shed_requests_total", Help: "Requests that were answered overloaded for lack of processor time.",
-		}),
 	}
-	m.balanceReads = m.requests.WithLabelValues(accountRoute, "200")
-	return m
 }

@@ -10,32 +10,32 @@ import (
 	"github.com/tallyport/quillway/client/api"
 )
 
-// checkQuery refuses a query that an operation would partly ignore. The reply would be the answer
+// parseQuery refuses a query that an operation would partly ignore. The reply would be the answer
 // to another question, such as today's balance for ?height=10.
-func checkQuery(op *huma.Operation, rawQuery string) *api.Problem {
+func parseQuery(op *huma.Operation, rawQuery string) (url.Values, *api.Problem) {
 	if rawQuery == "" {
-		return nil
+		return nil, nil
 	}
 	query, err := url.ParseQuery(rawQuery)
 	if err != nil {
-		return malformed("the query: %.100v", err)
+		return nil, malformed("the query: %.100v", err)
 	}
 	for name, values := range query {
 		i := slices.IndexFunc(op.Parameters, func(p *huma.Param) bool { return p.In == "query" && p.Name == name })
 		switch {
 		case i < 0:
-			return malformed("this call has no parameter %.40q; /openapi.json lists those that it has", name)
+			return nil, malformed("this call has no parameter %.40q; /openapi.json lists those that it has", name)
 		case len(values) > 1 && op.Parameters[i].Schema.Type != huma.TypeArray:
-			return malformed("give the parameter %q only once", name)
+			return nil, malformed("give the parameter %q only once", name)
 		}
 	}
-	return nil
+	return query, nil
 }
 
-// requireKnownQuery applies checkQuery to every operation that huma serves.
+// requireKnownQuery applies parseQuery to every operation that huma serves.
 func requireKnownQuery(ctx huma.Context, next func(huma.Context)) {
 	r, w := humago.Unwrap(ctx)
-	refusal := checkQuery(ctx.Operation(), r.URL.RawQuery)
+	_, refusal := parseQuery(ctx.Operation(), r.URL.RawQuery)
 	if refusal != nil {
 		writeProblem(w, refusal)
 		return

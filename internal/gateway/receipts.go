@@ -3,16 +3,20 @@ package gateway
 import (
 	"encoding/hex"
 	"fmt"
+	"net/url"
 	"slices"
 	"sync/atomic"
 
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/finality"
+	"github.com/tallyport/quillway/internal/gateway/front"
 	"github.com/tallyport/quillway/internal/gateway/index"
 	"github.com/tallyport/quillway/ledger"
 )
 
-func (c *call) receipt(in *transferInput) (api.Receipt, error) { return lookUp(c, in, c.receiptOf) }
+func (c *call) receipt(id string, query url.Values) front.Result {
+	return c.lookUp(id, query, func(t *track, v verdict) (any, error) { return c.receiptOf(t, v) })
+}
 
 func (c *call) receiptOf(t *track, v verdict) (reply api.Receipt, err error) {
 	if t.entry == nil {
@@ -111,23 +115,16 @@ func (c *call) transferPath(s *state, place index.Place) ([]ledger.Hash, error) 
 
 func (c *call) rootsOfPages(s *state, height uint64) (roots []ledger.Hash, err error) {
 	slot := &c.pageRoots[height%uint64(len(c.pageRoots))]
-	cached := func() bool {
-		if p := slot.Load(); p != nil && p.height == height {
-			roots = p.roots
-		}
-		return roots != nil
+	if p := slot.Load(); p != nil && p.height == height {
+		return p.roots, nil
 	}
-	if cached() {
-		return roots, nil
+	block, err := c.wholeBlock(s, height)
+	if err != nil {
+		return nil, err
 	}
-	err = c.withBlock(s, height, func(block *ledger.Block) error {
-		if !cached() { // by a call that was ahead in the queue
-			for page := range slices.Chunk(block.Transfers, index.PageTransfers) {
-				roots = append(roots, ledger.TransferRoot(page))
-			}
-			slot.Store(&pageRoots{height, roots})
-		}
-		return nil
-	})
-	return roots, err
+	for page := range slices.Chunk(block.Transfers, index.PageTransfers) {
+		roots = append(roots, ledger.TransferRoot(page))
+	}
+	slot.Store(&pageRoots{height, roots})
+	return roots, nil
 }

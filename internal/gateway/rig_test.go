@@ -24,6 +24,7 @@ import (
 	"github.com/tallyport/quillway/internal/base/simchain"
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/finality"
+	"github.com/tallyport/quillway/internal/gateway/front"
 	"github.com/tallyport/quillway/internal/node"
 	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/internal/pool"
@@ -220,7 +221,7 @@ func (s *site) run() {
 	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(s.t, err)
-	server := NewServer(s.Gateway)
+	server := s.Server()
 	go func() { assert.ErrorIs(s.t, server.Serve(listener), http.ErrServerClosed) }()
 	s.url = "http://" + listener.Addr().String()
 	s.stopBase = func() {
@@ -269,7 +270,36 @@ func (s *site) settle() *site {
 }
 
 func (s *site) awaitWaiters(n int64) {
-	s.eventually(func() bool { return s.limits.waiters.used.Load() == n })
+	s.eventually(func() bool { return int64(s.front.Usage().Waits) == n })
+}
+
+// awaitNothingHeld waits until every request has given back all that it was charged for.
+func (s *site) awaitNothingHeld() {
+	s.eventually(func() bool {
+		u := s.front.Usage()
+		return u.HeldBytes+u.Waits+u.Streams+u.Queued == 0
+	})
+}
+
+// holding gives a gateway's requests this much memory in all.
+func holding(bytes int) func(*Gateway) {
+	return func(g *Gateway) {
+		g.front = front.NewServer(front.Config{MaxHeldBytes: bytes, KeepHeader: seenField}, (*handler)(g))
+	}
+}
+
+// from returns the site as a client at another loopback address reaches it.
+func (s *site) from(host byte) *site {
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, host)}}
+	probe, err := net.ListenTCP("tcp", dialer.LocalAddr.(*net.TCPAddr))
+	if err != nil {
+		s.t.Skip("this machine has only one loopback address")
+	}
+	_ = probe.Close()
+	other := *s
+	other.client = &http.Client{Transport: &http.Transport{DialContext: dialer.DialContext}}
+	s.t.Cleanup(other.client.CloseIdleConnections)
+	return &other
 }
 
 // An answer is a reply, which is known to have a token and, if it is an error, a problem document.
@@ -339,9 +369,4 @@ func unhex(t testing.TB, text string) []byte {
 	data, err := hex.DecodeString(text)
 	require.NoError(t, err)
 	return data
-}
-
-// serve answers a request that has not been through the door.
-func (g *Gateway) serve(w http.ResponseWriter, r *http.Request) {
-	(&exchange{gateway: g}).ServeHTTP(w, r)
 }

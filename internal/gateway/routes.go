@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"net/url"
 	"strings"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -15,9 +16,8 @@ import (
 
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/gateway/explorer"
+	"github.com/tallyport/quillway/internal/gateway/front"
 )
-
-const devnetPrefix = "/v1/devnet/"
 
 const overview = `Fast confirmations that settle on a base chain. Hashes, keys and raw bytes are hex; amounts are decimal strings.
 
@@ -51,16 +51,13 @@ func init() {
 	}
 }
 
-// jsonFormat counts values before it decodes them: millions of empty strings take far more memory
-// than the bytes that a request is charged for.
-var jsonFormat = huma.Format{
-	Marshal: huma.DefaultJSONFormat.Marshal,
-	Unmarshal: func(data []byte, v any) error {
-		if bytes.Count(data, []byte{','}) > 2*api.MaxBatch {
-			return errTooMany
-		}
-		return json.Unmarshal(data, v)
-	},
+// decode counts values before it decodes them: millions of empty strings take far more memory than
+// the bytes that a request is charged for.
+func decode(data []byte, v any) error {
+	if bytes.Count(data, []byte{','}) > 2*api.MaxBatch {
+		return errTooMany
+	}
+	return json.Unmarshal(data, v)
 }
 
 func (g *Gateway) routes() *http.ServeMux {
@@ -69,36 +66,39 @@ func (g *Gateway) routes() *http.ServeMux {
 	config.Info.Description = overview
 	config.DocsPath, config.SchemasPath, config.CreateHooks = "", "", nil // no outside host, and no $schema in replies
 	config.AllowAdditionalPropertiesByDefault = true
-	config.Formats = map[string]huma.Format{"application/json": jsonFormat, "json": jsonFormat}
-	r := router{g, humago.New(mux, config)}
+	format := huma.Format{Marshal: huma.DefaultJSONFormat.Marshal, Unmarshal: decode}
+	config.Formats = map[string]huma.Format{jsonType: format, "json": format}
+	r := router{gateway: g, api: humago.New(mux, config), describer: humago.New(http.NewServeMux(), config)}
 	r.api.UseMiddleware(requireKnownQuery)
 
-	route(r, "POST /v1/transfers", "submit", "Submit a transfer. Sending it again, anywhere, is always safe.", (*call).submit, body(16<<10))
-	route(r, "POST /v1/transfers/batch", "submitBatch", "Submit up to 8,192 transfers.", (*call).submitBatch, body(maxBodyBytes))
-	route(r, "GET /v1/transfers/{id}", "getTransfer", "A transfer and its status.", (*call).transfer)
-	route(r, "GET /v1/transfers/{id}/receipt", "getReceipt", "A proof of a transfer that can be checked offline.", (*call).receipt)
+	own[submitInput, api.Result](r, "POST /v1/transfers", "submit", "Submit a transfer. Sending it again, anywhere, is always safe.", (*call).submit)
+	own[batchInput, api.BatchReply](r, "POST /v1/transfers/batch", "submitBatch", "Submit up to 8,192 transfers.", (*call).submitBatch)
+	own[transferInput, api.Transfer](r, "GET /v1/transfers/{id}", "getTransfer", "A transfer and its status.", (*call).transfer)
+	own[transferInput, api.Receipt](r, "GET /v1/transfers/{id}/receipt", "getReceipt", "A proof of a transfer that can be checked offline.", (*call).receipt)
 	route(r, accountRoute, "getAccount", "A balance and nonce. An unknown account has zeros.", (*call).account)
 	route(r, "GET /v1/accounts/{address}/transfers", "getHistory", "What an account sent and received.", (*call).accountHistory)
 	route(r, "GET /v1/status", "getStatus", "The tip, what is anchored and final, and any alarm.", (*call).status)
 	route(r, "GET /v1/blocks", "listBlocks", "Recent blocks, without their transfers.", (*call).listBlocks)
-	route(r, "GET /v1/blocks/{height}", "getBlock", "A block.", (*call).block, g.fewWithTransfers)
+	own[blockInput, api.Block](r, "GET /v1/blocks/{height}", "getBlock", "A block.", (*call).block)
 	route(r, "GET /v1/blocks/{height}/transfers", "listBlockTransfers", "A page of a block's transfers, with their fields.", (*call).blockTransfers)
 	route(r, "GET /v1/signers", "getSigners", "A signer set, and the switches that lead to it from the genesis.", (*call).signers)
 	route(r, "GET /v1/settings", "getSettings", "The network's settings, and the switches that lead to them from the genesis.", (*call).settings)
-	route(r, "POST /v1/signers/switch", "offerSwitch", "Offer an approved change of the signers or the settings.", (*call).offerSwitch, body(1<<20))
+	route(r, "POST /v1/signers/switch", "offerSwitch", "Offer an approved change of the signers or the settings.", (*call).offerSwitch, checksOwnBody)
 	route(r, "GET /v1/tenures", "listTenures", "The turns that made blocks.", (*call).listTenures)
 	route(r, "GET /v1/evidence", "listEvidence", "Proofs of lying.", (*call).listEvidence)
 	route(r, "GET /v1/base", "getBase", "Recent base blocks, with their forks.", (*call).baseBlocks)
-	r.events(mux)
+	r.events()
 	r.genesis()
 	describeAmounts(config.Components.Schemas)
 
 	explorer.Mount(mux)
-	mux.Handle("GET /metrics", promhttp.HandlerFor(g.config.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "ok\n") })
 	mux.HandleFunc("GET /readyz", g.ready)
 	if g.config.Extra != nil {
-		mux.Handle(devnetPrefix, g.config.Extra)
+		mux.Handle("GET /metrics", promhttp.HandlerFor(g.config.Metrics, promhttp.HandlerOpts{}))
+		mux.HandleFunc(devnetPrefix, func(w http.ResponseWriter, r *http.Request) {
+			callOf(r.Context()).blocked(func() { g.config.Extra.ServeHTTP(w, r) })
+		})
 	}
 	mux.HandleFunc("/", unrouted)
 	return mux
@@ -114,22 +114,22 @@ func (p *SeenParam) token() string { return p.Seen }
 type output[T any] struct{ Body T }
 
 type router struct {
-	gateway *Gateway
-	api     huma.API
+	gateway   *Gateway
+	api       huma.API
+	describer huma.API // shares the description, and is never sent a request
 }
 
-// route serves and describes one operation, whose handler is a method of call.
+func callOf(ctx context.Context) *call { return ctx.Value(callKey{}).(*call) }
+
+// route serves and describes an operation that answers at once. Its handler is a method of call, which
+// runs in a slot.
 func route[In, Out any, P interface {
 	*In
 	token() string
 }](r router, pattern, id, summary string, handle func(*call, P) (Out, error), options ...func(*huma.Operation)) {
-	method, path, _ := strings.Cut(pattern, " ")
-	op := huma.Operation{Method: method, Path: path, OperationID: id, Summary: summary, Responses: map[string]*huma.Response{}}
-	for _, option := range options {
-		option(&op)
-	}
-	huma.Register(r.api, op, func(ctx context.Context, in *In) (*output[Out], error) {
-		c, err := r.gateway.begin(ctx, P(in).token())
+	register(r.api, pattern, id, summary, func(ctx context.Context, in *In) (*output[Out], error) {
+		c := callOf(ctx)
+		err := c.begin(P(in).token())
 		if err != nil {
 			return nil, err
 		}
@@ -138,17 +138,61 @@ func route[In, Out any, P interface {
 			return nil, problem(err)
 		}
 		return &output[Out]{body}, nil
-	})
-	for _, response := range op.Responses {
-		response.Headers = map[string]*huma.Param{api.SeenHeader: {Description: "Send it with the next request.", Schema: &huma.Schema{Type: huma.TypeString}}}
-	}
+	}, options...)
 }
 
-// body bounds a request's body. Its handler checks it, which spares parsing it twice.
-func body(maxBytes int64) func(*huma.Operation) {
-	return func(op *huma.Operation) {
-		op.MaxBodyBytes, op.BodyReadTimeout, op.SkipValidateBody = maxBytes, bodyTimeout, true
+// An ownRoute is an operation that may wait or stream, which huma cannot. Its handler is given the one
+// parameter of its path, if it has one. It begins on the goroutine that reads the connection.
+type ownRoute struct {
+	pattern string
+	op      *huma.Operation
+	handle  func(c *call, parameter string, query url.Values) front.Result
+}
+
+// own serves such an operation, and has huma describe it as taking In and giving Out.
+func own[In, Out any](r router, pattern, id, summary string, handle func(*call, string, url.Values) front.Result) {
+	op := register(r.describer, pattern, id, summary, func(context.Context, *In) (*output[Out], error) { return nil, nil })
+	r.gateway.ownRoutes = append(r.gateway.ownRoutes, ownRoute{pattern, op, handle})
+}
+
+func (o *ownRoute) match(path string) (parameter string, ok bool) {
+	prefix, rest, hasParameter := strings.Cut(o.op.Path, "{")
+	if !hasParameter {
+		return "", path == prefix
 	}
+	_, suffix, _ := strings.Cut(rest, "}")
+	parameter, hasPrefix := strings.CutPrefix(path, prefix)
+	parameter, hasSuffix := strings.CutSuffix(parameter, suffix)
+	return parameter, hasPrefix && hasSuffix && parameter != "" && !strings.Contains(parameter, "/")
+}
+
+// register returns the operation as huma has described it.
+func register[In, Out any](to huma.API, pattern, id, summary string, handle func(context.Context, *In) (*Out, error), options ...func(*huma.Operation)) *huma.Operation {
+	method, path, _ := strings.Cut(pattern, " ")
+	op := huma.Operation{Method: method, Path: path, OperationID: id, Summary: summary}
+	for _, option := range options {
+		option(&op)
+	}
+	huma.Register(to, op, handle)
+	described := to.OpenAPI().Paths[path].Get
+	if method == http.MethodPost {
+		described = to.OpenAPI().Paths[path].Post
+	}
+	for _, response := range described.Responses {
+		response.Headers = map[string]*huma.Param{api.SeenHeader: {Description: "Send it with the next request.", Schema: &huma.Schema{Type: huma.TypeString}}}
+	}
+	return described
+}
+
+// checksOwnBody spares parsing a body twice. The front has bounded it, and it is JSON whatever its
+// client says, since curl -d would say otherwise.
+func checksOwnBody(op *huma.Operation) {
+	op.MaxBodyBytes, op.BodyReadTimeout, op.SkipValidateBody = -1, -1, true
+	op.Middlewares = append(op.Middlewares, func(ctx huma.Context, next func(huma.Context)) {
+		r, _ := humago.Unwrap(ctx)
+		r.Header.Set("Content-Type", jsonType)
+		next(ctx)
+	})
 }
 
 // genesis is served while catching up too: it is the one thing that cannot be out of date.

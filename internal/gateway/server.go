@@ -1,178 +1,182 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
-	"io"
-	"log"
-	"net"
+	"encoding/json"
 	"net/http"
+	"slices"
+	"strconv"
 	"strings"
-	"sync/atomic"
-	"syscall"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
-	"github.com/tallyport/quillway/internal/gateway/h2"
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/gateway/front"
 )
 
-// The bounds on clients. Waiters get only part of the requests, so that reads go on when blocks
-// do not; and requests only part of the connections, so that a client hears why it was refused.
+// The bounds on requests' bodies.
 const (
-	maxConnections = 65_536
-	maxRequests    = 50_000
-	maxWaiters     = 40_000
-	maxStreams     = 4_096
-	maxBodyBytes   = 8 << 20
-	maxBodiesBytes = 256 << 20 // of all requests that have not been answered
-	maxHeadsBytes  = 512 << 20 // of their URLs and headers, where those are larger than usualHeadBytes
-	usualHeadBytes = 4 << 10
-	maxBlockReads  = 2 // whole blocks being read or hashed
-	maxBlockSends  = 8 // whole blocks being sent
-
-	// It bounds the refusals that one connection can be owed, and the handlers that it can leave behind.
-	maxConnectionStreams = 500
-	// HTTP/2 handlers that may keep waiting for slow clients; any more get crowdedTimeout. With the
-	// waiters and the event streams, they still leave some of the requests.
-	maxStalled = 5_000
-	// A reply that an HTTP/2 client will not take outlives its handler, and its place among the
-	// requests. Only its goroutine shows it. Honest clients cannot make this many.
-	maxGoroutines = 3 * maxRequests
-
-	maxHeaderBytes = 96 << 10 // an event stream names its accounts in the URL
-	maxWait        = 10 * time.Minute
-	headerTimeout  = 5 * time.Second
-	bodyTimeout    = 15 * time.Second
-	writeTimeout   = 30 * time.Second
-	crowdedTimeout = 2 * time.Second
-	idleTimeout    = 2 * time.Minute
+	maxBodyBytes   = 16 << 10
+	maxBatchBytes  = 8 << 20
+	maxSwitchBytes = 1 << 20
 )
 
-// A Server serves a gateway over HTTP/1.1 and cleartext HTTP/2, so that no client can tie it up.
-type Server struct {
-	gateway *Gateway
-	http1   http.Server
-	http2   h2.Config
+const (
+	jsonType     = "application/json"
+	devnetPrefix = "/v1/devnet/"
+)
 
-	http2Connections atomic.Int64
-	leaving, closed  context.Context
-	leave, close     context.CancelFunc
-}
+var seenField = strings.ToLower(api.SeenHeader)
 
-// NewServer returns a server that is used as an http.Server is.
-func NewServer(g *Gateway) *Server {
-	s := &Server{gateway: g}
-	s.http1 = http.Server{
-		Handler: http.HandlerFunc(s.dispatch), MaxHeaderBytes: maxHeaderBytes,
-		ReadHeaderTimeout: headerTimeout, ReadTimeout: bodyTimeout, IdleTimeout: idleTimeout,
-		WriteTimeout: maxWait + writeTimeout,
-		ErrorLog:     log.New(panicsOnly{log.Writer()}, "", 0),
+// Server returns what serves the gateway to its clients.
+func (g *Gateway) Server() *front.Server { return g.front }
+
+// handler is a gateway as its front sees it.
+type handler Gateway
+
+func (*handler) MaxBodyBytes(r *front.Request) int {
+	switch path, _, _ := strings.Cut(r.Target, "?"); path {
+	case "/v1/transfers/batch":
+		return maxBatchBytes
+	case "/v1/signers/switch":
+		return maxSwitchBytes
 	}
-	s.http2 = h2.Config{
-		MaxStreams: maxConnectionStreams, MaxHeaderBytes: maxHeaderBytes,
-		BodyTimeout: bodyTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout / 2,
-		MaxUnreadBytes: maxBodiesBytes, ErrOverloaded: errOverloaded,
-		MaxStalled: maxStalled, MaxUntaken: maxRequests, CrowdedTimeout: crowdedTimeout,
+	return maxBodyBytes
+}
+
+// Serve routes a request. Those that may wait or stream have handlers of their own, and so does the
+// read of a balance, which costs no more than a refusal. Huma serves the rest.
+func (h *handler) Serve(r *front.Request) front.Result {
+	c := &call{Gateway: (*Gateway)(h), request: r, ctx: r, inline: true}
+	path, query, _ := strings.Cut(r.Target, "?")
+	reads := r.Method == http.MethodGet || r.Method == http.MethodHead
+	if address, ok := strings.CutPrefix(r.Target, accountPrefix); ok && reads && len(address) <= maxAddressBytes {
+		if account, ok := c.plainBalance(address); ok {
+			return c.reply(account, nil)
+		}
 	}
-	s.closed, s.close = context.WithCancel(context.Background())
-	s.leaving, s.leave = context.WithCancel(s.closed)
-	return s
-}
-
-// Serve answers a listener's connections until Shutdown or Close.
-func (s *Server) Serve(listener net.Listener) error {
-	return s.http1.Serve(&pacedListener{Listener: listener, lanes: s.gateway.lanes, open: quota{most: connectionLimit()}})
-}
-
-// Shutdown takes no new requests, and waits until the others are answered or ctx ends.
-func (s *Server) Shutdown(ctx context.Context) error {
-	s.leave()
-	err := s.http1.Shutdown(ctx)
-	for ; err == nil && s.http2Connections.Load() > 0; err = ctx.Err() {
-		time.Sleep(10 * time.Millisecond)
+	for _, route := range h.ownRoutes {
+		parameter, ok := route.match(path)
+		if !ok || route.op.Method != r.Method && (route.op.Method != http.MethodGet || !reads) {
+			continue
+		}
+		c.route = route.pattern
+		values, refusal := parseQuery(route.op, query)
+		if refusal != nil {
+			return c.refuse(refusal)
+		}
+		err := c.begin(r.Get(seenField))
+		if err != nil {
+			return c.refuse(err)
+		}
+		return route.handle(c, parameter, values)
 	}
-	return err
-}
-
-// Close ends every connection at once.
-func (s *Server) Close() error {
-	s.close()
-	return s.http1.Close()
-}
-
-// dispatch tells the protocols apart. To net/http, HTTP/2's preface begins as a request does.
-func (s *Server) dispatch(w http.ResponseWriter, r *http.Request) {
-	if r.Method != "PRI" || r.ProtoMajor != 2 {
-		s.gateway.admitRequest(w, r)
-		return
+	class := front.Reads
+	switch {
+	case r.Method == http.MethodPost:
+		class = front.Submissions
+	case slices.Contains([]string{"/healthz", "/readyz", "/v1/status", "/metrics"}, r.Target):
+		class = front.Checks
 	}
-	s.http2Connections.Add(1)
-	defer s.http2Connections.Add(-1)
-	conn, buffered, err := http.NewResponseController(w).Hijack()
+	return c.inSlot(class, c.serveOrdinary)
+}
+
+const (
+	accountRoute    = "GET /v1/accounts/{address}"
+	accountPrefix   = "/v1/accounts/"
+	maxAddressBytes = 90 // bech32m's limit
+)
+
+// plainBalance reports false for a read that needs a proof, a wait or a refusal.
+func (c *call) plainBalance(address string) (api.Account, bool) {
+	if strings.ContainsAny(address, "/?") || c.begin(c.request.Get(seenField)) != nil {
+		return api.Account{}, false
+	}
+	account, err := c.account(&accountInput{Address: address})
+	c.route = accountRoute
+	return account, err == nil
+}
+
+type callKey struct{}
+
+func (c *call) serveOrdinary() front.Result {
+	response, pattern, ok := c.request.Call(context.WithValue(c.ctx, callKey{}, c), c.mux)
+	if !ok {
+		return c.refuse(malformed("the request's target is not a URL"))
+	}
+	c.route = pattern
+	return front.Result{Response: c.complete(response)}
+}
+
+func (h *handler) Refuse(r *front.Request, reason front.Reason) front.Response {
+	refusal := errOverloaded
+	switch reason {
+	case front.TooLarge:
+		refusal = api.NewProblem(api.CodeTooLarge, "the request is larger than this call takes; /openapi.json says what it does")
+	case front.Malformed:
+		refusal = malformed("this is not an HTTP request")
+	case front.TooSlow:
+		refusal = api.NewProblem(api.CodeUnavailable, "the request's body took too long to arrive; try again")
+	case front.Failed:
+		refusal = api.NewProblem(api.CodeUnavailable, "this gateway failed on the request; ask another")
+	}
+	c := call{Gateway: (*Gateway)(h), request: r}
+	return c.refuse(refusal).Response
+}
+
+// reply makes the whole response to a call.
+func (c *call) reply(body any, err error) front.Result {
 	if err != nil {
-		return
+		return c.refuse(err)
 	}
-	const restOfPreface = "SM\r\n\r\n"
-	rest := make([]byte, len(restOfPreface))
-	_ = conn.SetReadDeadline(time.Now().Add(headerTimeout))
-	if _, err := io.ReadFull(buffered, rest); err != nil || string(rest) != restOfPreface {
-		_ = conn.Close()
-		return
-	}
-	_ = conn.SetReadDeadline(time.Time{})
-	defer context.AfterFunc(s.closed, func() { _ = conn.Close() })()
-	pay := conn.(*pacedConn).pay
-	h2.Serve(s.leaving, conn, buffered, &s.http2, func(stream *h2.Stream) {
-		s.gateway.admitStream(stream)
-		pay(streamOverheadBytes)
-	}, pay)
+	return c.respond(http.StatusOK, jsonType, encode(body))
 }
 
-// panicsOnly keeps clients that break their connections from filling the log.
-type panicsOnly struct{ io.Writer }
+var overloadedBody = encode(errOverloaded)
 
-func (p panicsOnly) Write(line []byte) (int, error) {
-	if strings.Contains(string(line), "panic") {
-		return p.Writer.Write(line)
+func (c *call) refuse(err error) front.Result {
+	p, body := problem(err), overloadedBody
+	if p != errOverloaded {
+		body = encode(p)
 	}
-	return len(line), nil
+	return c.respond(p.Status, p.ContentType(""), body)
 }
 
-// connectionLimit leaves the node files for its index and its peers: it stops if it cannot open one.
-func connectionLimit() int64 {
-	const reservedFiles = 2500
-	var files syscall.Rlimit
-	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) != nil {
-		return maxConnections
+func (c *call) respond(status int, contentType string, body []byte) front.Result {
+	const usualFields = 7
+	header := append(make([]front.Field, 0, usualFields), front.Field{Name: "content-type", Value: contentType})
+	return front.Result{Response: c.complete(front.Response{Status: status, Header: header, Body: body})}
+}
+
+// complete adds what every response has in common, and counts it.
+func (c *call) complete(response front.Response) front.Response {
+	header := append(response.Header, front.Field{Name: seenField, Value: c.stamp(c.request.Get(seenField))})
+	// The API holds no secret and takes no cookie. A devnet's controls are for its own pages only.
+	if !strings.HasPrefix(c.request.Target, devnetPrefix) {
+		header = append(header,
+			front.Field{Name: "access-control-allow-origin", Value: "*"},
+			front.Field{Name: "access-control-expose-headers", Value: api.SeenHeader + ", Retry-After"})
 	}
-	return int64(min(maxConnections, files.Cur-min(reservedFiles, files.Cur/2)))
-}
-
-// A quota refuses at once what it has no room for.
-type quota struct {
-	most int64
-	used atomic.Int64
-}
-
-func (q *quota) take(n int64) bool {
-	if q.used.Add(n) > q.most {
-		q.give(n)
-		return false
+	if response.Status == http.StatusTooManyRequests || response.Status == http.StatusServiceUnavailable {
+		header = append(header, front.Field{Name: "retry-after", Value: "1"})
 	}
-	return true
+	c.metrics.requests.WithLabelValues(c.route, statusText(response.Status)).Observe(time.Since(c.request.Began).Seconds())
+	response.Header = header
+	return response
 }
 
-func (q *quota) give(n int64) { q.used.Add(-n) }
-
-type limits struct {
-	requests, waiters, streams, bodyBytes, headBytes quota
-	blockReads, blockSends                           *semaphore.Weighted
-}
-
-func newLimits() *limits {
-	return &limits{
-		requests: quota{most: maxRequests}, waiters: quota{most: maxWaiters}, streams: quota{most: maxStreams},
-		bodyBytes: quota{most: maxBodiesBytes}, headBytes: quota{most: maxHeadsBytes},
-		blockReads: semaphore.NewWeighted(maxBlockReads), blockSends: semaphore.NewWeighted(maxBlockSends),
+func statusText(status int) string {
+	if status == http.StatusOK {
+		return "200"
 	}
+	return strconv.Itoa(status)
+}
+
+// encode writes JSON as huma does.
+func encode(body any) []byte {
+	var encoded bytes.Buffer
+	encoder := json.NewEncoder(&encoded)
+	encoder.SetEscapeHTML(false)
+	_ = encoder.Encode(body) // replies have only numbers, strings and lists
+	return encoded.Bytes()
 }

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"context"
 	"encoding/hex"
+	"io"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"sync"
 	"testing"
@@ -16,24 +16,22 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/gateway/front"
 	"github.com/tallyport/quillway/ledger"
 )
 
 func TestOverloadIsRefusedAndReadsGoOn(t *testing.T) {
 	t.Parallel()
-	s := newWorld(t).openOn(vfs.NewMem(), func(g *Gateway) { g.limits.waiters.most, g.limits.bodyBytes.most = 1, 4096 })
-	first, second := s.pay(0, 1, 0), s.pay(1, 0, 0)
+	s := newWorld(t).openOn(vfs.NewMem(), holding(64<<10))
+	first := s.pay(0, 1, 0)
 	reply := later(func() answer { return s.send(first, "?wait=confirmed&timeout=5m") })
 	s.awaitWaiters(1)
-	for _, a := range []answer{s.send(second, "?wait=confirmed"), s.post("/v1/transfers/batch", api.BatchRequest{Transfers: make([]string, 2000)})} {
-		require.Equal(t, []any{api.CodeOverloaded, true, "1"}, []any{a.Code, a.Retry, a.header.Get("Retry-After")})
-	}
+	a := s.post("/v1/transfers/batch", api.BatchRequest{Transfers: make([]string, 2000)})
+	require.Equal(t, []any{api.CodeOverloaded, true, "1"}, []any{a.Code, a.Retry, a.header.Get("Retry-After")})
 	require.Empty(t, s.get("/v1/accounts/"+key(0).String()).Code)
 	s.seal(first)
 	require.Equal(t, api.Confirmed, as[api.Result](reply()).Status)
-	s.eventually(func() bool {
-		return s.limits.waiters.used.Load()+s.limits.bodyBytes.used.Load()+s.limits.requests.used.Load() == 0
-	})
+	s.awaitNothingHeld()
 }
 
 func TestStoppingAnswersThoseWhoWait(t *testing.T) {
@@ -55,7 +53,7 @@ func TestOneCleartextConnectionCarriesManyWaits(t *testing.T) {
 	defer client.CloseIdleConnections()
 	transfer := s.pay(0, 1, 0)
 	var wallets sync.WaitGroup
-	for range maxConnectionStreams {
+	for range front.MaxConnectionStreams {
 		wallets.Go(func() {
 			response, err := client.Get(s.url + "/v1/transfers/" + s.id(transfer) + "?wait=confirmed&timeout=5m")
 			if assert.NoError(t, err) {
@@ -64,7 +62,7 @@ func TestOneCleartextConnectionCarriesManyWaits(t *testing.T) {
 			}
 		})
 	}
-	s.awaitWaiters(maxConnectionStreams)
+	s.awaitWaiters(front.MaxConnectionStreams)
 	s.seal(transfer)
 	wallets.Wait()
 }
@@ -75,7 +73,7 @@ func TestBrowsersMayCallAndTheRoutesAreDescribed(t *testing.T) {
 	require.Contains(t, s.request(http.MethodOptions, "/v1/transfers", nil).header.Get("Access-Control-Allow-Headers"), api.SeenHeader)
 	require.Contains(t, s.get("/v1/status").header.Get("Access-Control-Expose-Headers"), api.SeenHeader)
 	require.Empty(t, s.request(http.MethodOptions, devnetPrefix+"fault", nil).header.Get("Access-Control-Allow-Origin"))
-	require.Contains(t, string(s.get("/metrics").body), "quillway_gateway_request_seconds")
+	require.Equal(t, api.CodeNotFound, s.get("/metrics").Code, "they are for the operator alone")
 
 	type parameter struct{ Name string }
 	description := as[struct {
@@ -117,37 +115,40 @@ func FuzzRequest(f *testing.F) {
 		f.Add(path, token{height: 1}.String(), []byte{})
 	}
 	f.Fuzz(func(t *testing.T, path, seen string, body []byte) {
-		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 		defer cancel()
 		method := map[bool]string{true: http.MethodPost, false: http.MethodGet}[len(body) > 0]
-		request, err := http.NewRequestWithContext(ctx, method, path, bytes.NewReader(body))
+		request, err := http.NewRequestWithContext(ctx, method, s.url+path, bytes.NewReader(body))
 		if err != nil || !strings.HasPrefix(path, "/") {
 			return
 		}
 		request.Header.Set(api.SeenHeader, seen)
-		reply := httptest.NewRecorder()
-		s.serve(reply, request)
-		require.NotEmpty(t, reply.Header().Get(api.SeenHeader))
-		require.NotContains(t, reply.Body.String(), `"code":"unavailable"`)
-		if reply.Code >= http.StatusBadRequest {
-			require.Equal(t, "application/problem+json", reply.Header().Get("Content-Type"))
+		reply, err := http.DefaultTransport.RoundTrip(request)
+		if err != nil { // it waits, or the client would not send it
+			return
+		}
+		defer reply.Body.Close()
+		content, _ := io.ReadAll(reply.Body)
+		require.NotEmpty(t, reply.Header.Get(api.SeenHeader))
+		require.NotContains(t, string(content), `"code":"unavailable"`)
+		if reply.StatusCode >= http.StatusBadRequest {
+			require.Equal(t, "application/problem+json", reply.Header.Get("Content-Type"))
 		}
 	})
 }
 
 func TestAGatewayFullOfWaitersStillTakesTransfersAndTellsOfConfirmedOnes(t *testing.T) {
 	t.Parallel()
-	s := newWorld(t).openOn(vfs.NewMem(), func(g *Gateway) { g.limits.waiters.most = 1 })
+	s := newWorld(t).openOn(vfs.NewMem(), holding(3<<10)) // room for one
 	missing, stranded := s.pay(0, 1, 0), s.pay(0, 1, 1)
-	reply := later(func() answer { return s.send(stranded, "?wait=confirmed&timeout=5m") })
+	reply := later(func() answer { return s.send(stranded, longWait) })
 	s.awaitWaiters(1)
 
-	require.Equal(t, api.CodeOverloaded, s.send(missing, "?wait=confirmed").Code)
-	require.Equal(t, 2, s.outbox.Len(), "the waiter keeps out the very nonce that it waits for")
+	second := later(func() answer { return s.send(missing, longWait) })
+	require.Equal(t, api.Pending, as[api.Result](reply()).Status)
+	s.eventually(func() bool { return s.outbox.Len() == 2 }) // the waiter did not keep out the very nonce that it waited for
 	s.seal(missing)
+	require.Equal(t, api.Confirmed, as[api.Result](second()).Status)
 	require.Equal(t, api.Confirmed, as[api.Result](s.send(missing, "?wait=confirmed")).Status)
 	require.Equal(t, api.Confirmed, as[api.Transfer](s.about(missing, "?wait=confirmed")).Status)
-
-	s.seal(stranded)
-	require.Equal(t, api.Confirmed, as[api.Result](reply()).Status)
 }

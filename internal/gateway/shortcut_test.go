@@ -33,9 +33,4 @@ func TestTheShortcutForBalancesAnswersAsTheRouteDoes(t *testing.T) {
 	require.Equal(t, api.CodeMalformed, compare("qw1"))
 	require.Equal(t, api.CodeMalformed, compare(account, "no token"))
 	require.Equal(t, api.CodeBehind, compare(account, token{height: 2}.String()))
-
-	require.True(t, s.limits.requests.take(maxRequests/2))
-	s.eventually(func() bool { return s.limits.requests.take(maxRequests / 2) })
-	require.Equal(t, api.CodeOverloaded, s.get(accountPrefix+account).Code)
-	require.EqualValues(t, 1, as[api.Account](short.get(accountPrefix+account)).Nonce, "it needs no place among the requests")
 }

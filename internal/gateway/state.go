@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/finality"
+	"github.com/tallyport/quillway/internal/gateway/front"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -30,8 +31,12 @@ type state struct {
 	recent   []*recentBlock // consecutive and ending with the tip, or none
 
 	token     token
-	tokenText []string      // as a header's value
-	replaced  chan struct{} // closed when there is a newer state
+	tokenText string
+	tipEvent  func() ([]byte, error) // the tip as JSON, which every stream sends
+	replaced  chan struct{}          // closed when there is a newer state
+	// These fire then too: for those who expect the next block to confirm their transfers, and for
+	// streams and long waits, which must not delay them.
+	forPrompt, forPatient *front.Event
 }
 
 type recentBlock struct {
@@ -39,6 +44,7 @@ type recentBlock struct {
 	hash      ledger.Hash
 	ids       []ledger.Hash
 	positions map[ledger.Hash]uint32
+	mentions  func() []mention // made when a stream first asks
 }
 
 // beforeRecent is the highest block that is not in memory.
@@ -114,14 +120,22 @@ func (g *Gateway) publish() {
 		if s.tip.Height == old.tip.Height && s.view == old.view && s.caughtUp == old.caughtUp && s.cutOff == old.cutOff {
 			return
 		}
-		defer close(old.replaced)
+		defer old.retire()
 		s.token = s.token.merge(old.token)
 		if s.caughtUp {
 			s.recent = g.trim(g.extend(old, s.tip.Height))
 		}
 	}
-	s.tokenText = []string{s.token.String()}
+	s.tokenText, s.forPrompt, s.forPatient = s.token.String(), new(front.Event), new(front.Event)
+	s.tipEvent = sync.OnceValues(func() ([]byte, error) { return g.blockEvent(s, s.tip.Height) })
 	g.state.Store(s)
+}
+
+// retire wakes all who wait for a newer state. There may be very many, so it does not wait for that.
+func (s *state) retire() {
+	close(s.replaced)
+	go s.forPrompt.Fire()
+	go s.forPatient.Fire()
 }
 
 func namesRival(a finality.Alarm) bool {
@@ -146,6 +160,7 @@ func (g *Gateway) extend(old *state, height uint64) []*recentBlock {
 		for position, id := range b.ids {
 			b.positions[id] = uint32(position)
 		}
+		b.mentions = sync.OnceValue(func() []mention { return mentionsIn(block) })
 		recent = append(recent, b)
 	}
 	return recent

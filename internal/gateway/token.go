@@ -56,11 +56,12 @@ func (t token) merge(other token) token {
 // stamp returns the token for a reply that is about to leave. The chain only grows, so this is no
 // older than anything the reply reflects; and it is never older than what the client sent, so that
 // a client may simply keep the last one, even from a refusal.
-func (g *Gateway) stamp(sent string) []string {
+func (g *Gateway) stamp(sent string) string {
 	s := g.now()
 	t, _ := parseToken(sent)
-	if t = t.merge(s.token).merge(token{height: g.chain.Tip().Height}); t == s.token {
+	t = t.merge(s.token).merge(token{height: g.chain.Tip().Height})
+	if t == s.token {
 		return s.tokenText
 	}
-	return []string{t.String()}
+	return t.String()
 }

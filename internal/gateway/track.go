@@ -2,7 +2,9 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
+	"net/url"
 	"time"
 
 	"github.com/tallyport/quillway/client/api"
@@ -70,7 +72,7 @@ func (c *call) search(t *track) error {
 	return nil
 }
 
-// WaitParams are part of the input of every call about transfers.
+// WaitParams describe the query of every call about transfers.
 type WaitParams struct {
 	Wait    string `query:"wait" enum:"confirmed,anchored,final" doc:"Reply once this status, or rejected, is reached."`
 	Timeout string `query:"timeout" default:"30s" doc:"How long to wait before replying with the present status, such as 500ms or 2m. More than 10m counts as 10m."`
@@ -83,15 +85,21 @@ type goal struct {
 	shortened bool // because the gateway was cut off when the wait began
 }
 
-func (p WaitParams) goal() (goal, error) {
-	timeout, err := time.ParseDuration(p.Timeout)
+func parseGoal(query url.Values) (goal, error) {
+	status, text := query.Get("wait"), cmp.Or(query.Get("timeout"), "30s")
+	timeout, err := time.ParseDuration(text)
 	switch {
 	case err != nil || timeout < 0:
-		return goal{}, malformed("the timeout %.40q is not a duration such as 30s", p.Timeout)
-	case p.Wait == "":
+		return goal{}, malformed("the timeout %.40q is not a duration such as 30s", text)
+	case status == "":
 		return goal{}, nil
 	}
-	return goal{status: p.Wait, deadline: time.Now().Add(min(timeout, maxWait))}, nil
+	for _, known := range [...]string{api.Confirmed, api.Anchored, api.Final} {
+		if status == known {
+			return goal{status: known, deadline: time.Now().Add(min(timeout, maxWait))}, nil
+		}
+	}
+	return goal{}, malformed("wait must be confirmed, anchored or final, not %.40q", status)
 }
 
 // met reports whether there is nothing more to wait for.

@@ -5,8 +5,10 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"net/url"
 
 	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/gateway/front"
 	"github.com/tallyport/quillway/internal/pool"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -17,19 +19,83 @@ type submitInput struct {
 	Body api.SubmitRequest
 }
 
-func (c *call) submit(in *submitInput) (api.Result, error) {
-	tracks, goal, err := c.accept([]string{in.Body.Transfer}, in.WaitParams)
+// submit does all that it can as the request is read, since this is the main job.
+func (c *call) submit(_ string, query url.Values) front.Result {
+	g, err := parseGoal(query)
 	if err != nil {
-		return api.Result{}, err
+		return c.refuse(err)
 	}
-	return await(c, goal, tracks, func() (api.Result, error) {
-		v, refusal := c.conclude(tracks[0])
+	t := c.parsePlain(c.request.Body)
+	if t == nil || !c.mayGather(t) {
+		return c.inSlot(front.Submissions, func() front.Result { return c.submitAlone(g) })
+	}
+	linger := waitingLinger
+	if g.status == "" {
+		linger = promptLinger
+	}
+	batch, place := c.gatherer.add(t.transfer, c.request.Client, linger)
+	c.inline = false
+	return front.Result{Pending: front.Pending{Class: front.Replies, Event: &batch.checked, KeptBytes: waiterBytes + trackBytes, Resume: func() front.Result {
+		c.settle(t, batch.errs[place])
+		return c.awaitOne(g, t)
+	}}}
+}
+
+// parsePlain reads a body as every client writes it, and returns nil for any other.
+func (c *call) parsePlain(body []byte) *track {
+	text, opens := bytes.CutPrefix(body, []byte(`{"transfer":`))
+	text, quoted := bytes.CutPrefix(bytes.TrimPrefix(text, []byte(" ")), []byte(`"`))
+	text, closes := bytes.CutSuffix(bytes.TrimSuffix(text, []byte("\n")), []byte(`"}`))
+	if !opens || !quoted || !closes {
+		return nil
+	}
+	if t := c.parse(text); t.open() {
+		return t
+	}
+	return nil
+}
+
+// mayGather reports whether a transfer needs nothing but the outbox: no wait, and no search.
+func (c *call) mayGather(t *track) bool {
+	s := c.now()
+	if s.view.Halted || s.tip.Height < c.seen.height || c.isSuspect() {
+		return false
+	}
+	account, height := c.chain.Account(t.transfer.From())
+	t.absent = height
+	return account.Nonce <= t.transfer.Nonce() && !t.transfer.ExpiredAt(height+1)
+}
+
+func (c *call) submitAlone(g goal) front.Result {
+	var body api.SubmitRequest
+	err := c.decodeBody(&body)
+	if err != nil {
+		return c.refuse(err)
+	}
+	tracks, err := c.accept([]string{body.Transfer})
+	if err != nil {
+		return c.refuse(err)
+	}
+	return c.awaitOne(g, tracks[0])
+}
+
+func (c *call) awaitOne(g goal, t *track) front.Result {
+	return c.await(g, []*track{t}, func() (any, error) {
+		v, refusal := c.conclude(t)
 		if refusal != nil {
 			c.metrics.refusals.WithLabelValues(refusal.Code).Inc()
-			return api.Result{}, refusal
+			return nil, refusal
 		}
-		return v.Result, nil
+		return &v.Result, nil
 	})
+}
+
+func (c *call) decodeBody(body any) error {
+	err := decode(c.request.Body, body)
+	if err != nil && !errors.Is(err, errTooMany) {
+		return malformed("the body is not the JSON that this call takes: %.200v", err)
+	}
+	return err
 }
 
 type batchInput struct {
@@ -38,19 +104,39 @@ type batchInput struct {
 	Body api.BatchRequest
 }
 
-func (c *call) submitBatch(in *batchInput) (api.BatchReply, error) {
-	texts := in.Body.Transfers
-	switch {
-	case texts == nil:
-		return api.BatchReply{}, malformed(`the body needs "transfers", a list`)
-	case len(texts) > api.MaxBatch:
-		return api.BatchReply{}, errTooMany
-	}
-	tracks, goal, err := c.accept(texts, in.WaitParams)
+func (c *call) submitBatch(_ string, query url.Values) front.Result {
+	g, err := parseGoal(query)
 	if err != nil {
-		return api.BatchReply{}, err
+		return c.refuse(err)
 	}
-	return await(c, goal, tracks, func() (api.BatchReply, error) { return api.BatchReply{Results: c.results(tracks)}, nil })
+	return c.inSlot(front.Submissions, func() front.Result {
+		tracks, err := c.acceptBatch()
+		if err != nil {
+			return c.refuse(err)
+		}
+		return c.await(g, tracks, func() (any, error) { return api.BatchReply{Results: c.results(tracks)}, nil })
+	})
+}
+
+func (c *call) acceptBatch() ([]*track, error) {
+	var body api.BatchRequest
+	err := c.hold(len(c.request.Body))
+	if err == nil {
+		err = c.decodeBody(&body)
+	}
+	switch {
+	case err != nil:
+		return nil, err
+	case body.Transfers == nil:
+		return nil, malformed(`the body needs "transfers", a list`)
+	case len(body.Transfers) > api.MaxBatch:
+		return nil, errTooMany
+	}
+	err = c.hold(trackBytes * len(body.Transfers))
+	if err != nil {
+		return nil, err
+	}
+	return c.accept(body.Transfers)
 }
 
 func (c *call) results(tracks []*track) []api.Result {
@@ -68,39 +154,50 @@ func (c *call) results(tracks []*track) []api.Result {
 	return results
 }
 
-// accept hands the transfers that are new to the outbox.
-func (c *call) accept(texts []string, params WaitParams) ([]*track, goal, error) {
-	g, err := params.goal()
-	if err != nil {
-		return nil, g, err
-	}
+// accept hands the transfers that are new to the outbox, a piece at a time so that other clients need
+// not wait for them all. A forger's pieces are smaller, since each of its transfers costs ten times as much.
+func (c *call) accept(texts []string) ([]*track, error) {
+	const pieceTransfers, suspectPieceTransfers = 1024, 128
 	s, err := c.reach(token{height: c.seen.height})
 	if err != nil {
-		return nil, g, err
+		return nil, err
 	}
-	tracks := make([]*track, len(texts))
-	var fresh []*track
-	for i, text := range texts {
-		t := c.parse(text)
-		if c.advance(t); t.open() {
-			fresh = append(fresh, t)
-		} else {
-			c.vouch(t)
+	tracks := make([]*track, 0, len(texts))
+	for len(tracks) < len(texts) {
+		if len(tracks) > 0 {
+			c.yield()
+			if c.ctx.Err() != nil {
+				return nil, errOverloaded
+			}
 		}
-		tracks[i] = t
+		piece := texts[len(tracks):]
+		piece = piece[:min(len(piece), pieceTransfers)]
+		if c.isSuspect() {
+			piece = piece[:min(len(piece), suspectPieceTransfers)]
+		}
+		var fresh []*track
+		for _, text := range piece {
+			t := c.parse([]byte(text))
+			c.advance(t)
+			if t.open() {
+				fresh = append(fresh, t)
+			} else {
+				c.vouch(t)
+			}
+			tracks = append(tracks, t)
+		}
+		if !s.view.Halted {
+			c.toOutbox(fresh)
+		}
 	}
-	clear(texts) // not to be kept through the wait
-	if !s.view.Halted {
-		c.toOutbox(fresh)
-	}
-	return tracks, g, nil
+	return tracks, nil
 }
 
-func (c *call) parse(text string) *track {
+func (c *call) parse(text []byte) *track {
 	if len(text) > 2*ledger.MaxTransferBytes {
 		return &track{refusal: errTooLarge}
 	}
-	data, err := hex.DecodeString(text)
+	data, err := hex.AppendDecode(make([]byte, 0, len(text)/2), text)
 	if err != nil {
 		return &track{refusal: errNotHex}
 	}
@@ -121,8 +218,8 @@ var (
 		api.CodeNonceUsed: api.NewProblem(api.CodeNonceUsed, "another transfer has used this nonce; read the account for its next"),
 	}
 	outboxCodes = map[error]string{
-		pool.ErrBadSignature: api.CodeBadSignature, pool.ErrInsufficientFunds: api.CodeInsufficientFunds,
-		pool.ErrNonceTooFar: api.CodeNonceTooFar, pool.ErrOverloaded: api.CodeOverloaded,
+		pool.ErrInsufficientFunds: api.CodeInsufficientFunds,
+		pool.ErrNonceTooFar:       api.CodeNonceTooFar, pool.ErrOverloaded: api.CodeOverloaded,
 	}
 )
 
@@ -134,6 +231,7 @@ func (c *call) vouch(t *track) {
 	case t.refusal != nil || t.entry != nil && bytes.Equal(t.entry.transfer, t.transfer):
 	case !t.transfer.Verify(c.chainID):
 		t.refusal = errBadSignature
+		c.punishForgery()
 	case t.rejected != "" && c.held(t.id) == nil:
 		t.refusal = errRuledOut[t.rejected]
 	}
@@ -151,23 +249,33 @@ func (c *call) toOutbox(fresh []*track) {
 	if len(fresh) == 0 {
 		return
 	}
-	transfers := make([]ledger.Transfer, len(fresh))
+	transfers, from := make([]ledger.Transfer, len(fresh)), make([]pool.Client, len(fresh))
 	for i, t := range fresh {
-		transfers[i] = t.transfer
+		transfers[i], from[i] = t.transfer, pool.Client(c.request.Client)
 	}
-	errs := c.node.Outbox().Submit(c.ctx, transfers)
+	errs := c.node.Outbox().SubmitFrom(c.ctx, transfers, from)
 	c.renew()
 	for i, err := range errs {
-		if err == nil {
-			continue
-		}
-		// A block may have come meanwhile, and it may hold this very transfer.
-		t := fresh[i]
-		if c.advance(t); t.open() {
-			t.refusal = outboxRefusal(err, c.chain.Tip().Settings)
-		} else {
-			c.vouch(t)
-		}
+		c.settle(fresh[i], err)
+	}
+}
+
+// settle takes the outbox's answer for a transfer.
+func (c *call) settle(t *track, err error) {
+	if err == nil {
+		return
+	}
+	if errors.Is(err, pool.ErrBadSignature) {
+		t.refusal = errBadSignature
+		c.punishForgery()
+		return
+	}
+	// A block may have come meanwhile, and it may hold this very transfer.
+	c.advance(t)
+	if t.open() {
+		t.refusal = outboxRefusal(err, c.chain.Tip().Settings)
+	} else {
+		c.vouch(t)
 	}
 }
 
@@ -194,8 +302,8 @@ type transferInput struct {
 	ID string `path:"id" doc:"In hex."`
 }
 
-func (c *call) transfer(in *transferInput) (api.Transfer, error) {
-	return lookUp(c, in, func(t *track, v verdict) (api.Transfer, error) {
+func (c *call) transfer(id string, query url.Values) front.Result {
+	return c.lookUp(id, query, func(t *track, v verdict) (any, error) {
 		if t.entry != nil {
 			return c.describeEntry(v.state, t.entry), nil
 		}
@@ -206,24 +314,28 @@ func (c *call) transfer(in *transferInput) (api.Transfer, error) {
 }
 
 // lookUp finds a transfer by its id. It waits for an unknown one too, which another gateway may hold.
-func lookUp[Out any](c *call, in *transferInput, reply func(*track, verdict) (Out, error)) (none Out, err error) {
+func (c *call) lookUp(id string, query url.Values, describe func(*track, verdict) (any, error)) front.Result {
 	t := new(track)
-	if err := t.id.UnmarshalText([]byte(in.ID)); err != nil {
-		return none, malformed("the id: %v", err)
-	}
-	goal, err := in.goal()
+	err := t.id.UnmarshalText([]byte(id))
 	if err != nil {
-		return none, err
+		return c.refuse(malformed("the id: %v", err))
 	}
-	if _, err := c.reach(token{height: c.seen.height}); err != nil {
-		return none, err
+	g, err := parseGoal(query)
+	if err != nil {
+		return c.refuse(err)
 	}
-	return await(c, goal, []*track{t}, func() (none Out, err error) {
-		v, refusal := c.conclude(t)
-		if refusal != nil {
-			return none, refusal
+	return c.inSlot(front.Reads, func() front.Result {
+		_, err := c.reach(token{height: c.seen.height})
+		if err != nil {
+			return c.refuse(err)
 		}
-		return reply(t, v)
+		return c.await(g, []*track{t}, func() (any, error) {
+			v, refusal := c.conclude(t)
+			if refusal != nil {
+				return nil, refusal
+			}
+			return describe(t, v)
+		})
 	})
 }
 

@@ -31,7 +31,7 @@ func TestAWaitEndsWithItsBlockItsTimeItsClientOrItsGateway(t *testing.T) {
 			s.seal(first)
 			confirmed := reply()
 			require.Equal(t, api.Confirmed, as[api.Result](confirmed).Status)
-			require.Equal(t, jsonType, confirmed.header["Content-Type"])
+			require.Equal(t, jsonType, confirmed.header.Get("Content-Type"))
 			require.Equal(t, s.now().token.String(), confirmed.seen)
 
 			require.Equal(t, api.CodeNotFound, s.about(second, "?wait=confirmed&timeout=10ms").Code)
@@ -49,13 +49,13 @@ func TestAWaitEndsWithItsBlockItsTimeItsClientOrItsGateway(t *testing.T) {
 			s.awaitWaiters(1)
 			s.stop()
 			require.Equal(t, api.Pending, as[api.Result](reply()).Status)
-			s.eventually(func() bool { return s.limits.requests.used.Load() == 0 && s.limits.bodyBytes.used.Load() == 0 })
+			s.awaitNothingHeld()
 		})
 	}
 }
 
 // It is not parallel, since it looks at every goroutine.
-func TestWaitersOverHTTP2HaveNoGoroutines(t *testing.T) {
+func TestWaitersHaveNoGoroutines(t *testing.T) {
 	s := newWorld(t).open().over(true)
 	var transfers []ledger.Transfer
 	var replies []func() answer
@@ -66,7 +66,7 @@ func TestWaitersOverHTTP2HaveNoGoroutines(t *testing.T) {
 	}
 	s.eventually(func() bool {
 		var stacks strings.Builder
-		return pprof.Lookup("goroutine").WriteTo(&stacks, 1) == nil && !strings.Contains(stacks.String(), "(*exchange)")
+		return pprof.Lookup("goroutine").WriteTo(&stacks, 1) == nil && !strings.Contains(stacks.String(), "(*waiter)")
 	})
 	s.seal(transfers...)
 	for i, reply := range replies {

@@ -152,7 +152,7 @@ func (s *service) runGateway(ctx context.Context, n *node.Node) error {
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return g.Run(ctx) })
-	group.Go(func() error { return serve(ctx, "api", s.config.API, gateway.NewServer(g)) })
+	group.Go(func() error { return serve(ctx, "api", s.config.API, g.Server()) })
 	return group.Wait()
 }
 
@@ -164,7 +164,7 @@ func plainServer(ctx context.Context, handler http.Handler) *http.Server {
 	}
 }
 
-// An httpServer is an *http.Server or a *gateway.Server.
+// An httpServer is an *http.Server or a *front.Server.
 type httpServer interface {
 	Serve(net.Listener) error
 	Shutdown(context.Context) error

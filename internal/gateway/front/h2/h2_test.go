@@ -21,30 +21,82 @@ import (
 )
 
 func generous() *Config {
-	return &Config{
-		MaxStreams: 50, MaxHeaderBytes: 96 << 10, BodyTimeout: time.Hour, WriteTimeout: time.Hour, IdleTimeout: time.Hour,
-		MaxUnreadBytes: 1 << 30, ErrOverloaded: errOverloaded, MaxStalled: 1000, MaxUntaken: 1000, CrowdedTimeout: time.Hour,
+	return &Config{MaxStreams: 50, MaxHeaderBytes: 96 << 10, IdleTimeout: time.Hour}
+}
+
+// A host hands each whole request to a function. Like a real one, it never blocks a writer.
+type host struct {
+	net.Conn
+	answer    func(*Stream, Head, []byte)
+	early     bool // it answers before the body has come
+	writes    chan []byte
+	heldBytes atomic.Int64
+	open      atomic.Int64
+}
+
+func (h *host) Write(data []byte) (int, error) {
+	h.writes <- bytes.Clone(data)
+	return len(data), nil
+}
+
+func (h *host) HangUp()           { close(h.writes) }
+func (h *host) Holding(bytes int) { h.heldBytes.Store(int64(bytes)) }
+
+func (h *host) Open(s *Stream, head Head) Receiver {
+	h.open.Add(1)
+	return &request{host: h, stream: s, head: head}
+}
+
+// serve returns a connection, and a channel that is closed when it has ended.
+func (h *host) serve(socket net.Conn, config *Config) (*Conn, chan struct{}) {
+	h.Conn, h.writes = socket, make(chan []byte, 1<<16)
+	go func() {
+		defer socket.Close()
+		for data := range h.writes {
+			_, _ = socket.Write(data)
+		}
+	}()
+	c, ended := NewConn(h, config), make(chan struct{})
+	go func() {
+		defer close(ended)
+		c.Serve()
+	}()
+	return c, ended
+}
+
+type request struct {
+	*host
+	stream *Stream
+	head   Head
+	body   []byte
+	closed sync.Once
+}
+
+func (r *request) Receive(data []byte, last bool) {
+	r.body = append(r.body, data...)
+	if r.answer != nil && (last || r.early) {
+		r.answer(r.stream, r.head, r.body)
 	}
 }
 
-func starting(handler http.HandlerFunc) func(*Stream) { return func(s *Stream) { s.Start(handler) } }
+func (r *request) Sent()   {}
+func (r *request) Closed() { r.closed.Do(func() { r.open.Add(-1) }) }
 
-func echo(w http.ResponseWriter, r *http.Request) {
-	w.Header().Set("Echo", r.URL.RawQuery)
-	if body, err := io.ReadAll(r.Body); err == nil {
-		_, _ = w.Write(body)
-	}
+func echo(s *Stream, head Head, body []byte) {
+	s.Send(http.StatusOK, []hpack.HeaderField{{Name: "echo", Value: head.Target}}, body, true)
 }
 
 // dial returns net/http's own client, on one connection.
-func dial(ctx context.Context, t *testing.T, open func(*Stream)) *http.ClientConn {
+func dial(t *testing.T, h *host, conns chan *Conn) *http.ClientConn {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	go func() {
 		defer listener.Close()
 		if socket, err := listener.Accept(); err == nil {
 			_, _ = io.CopyN(io.Discard, socket, int64(len(http2.ClientPreface)))
-			Serve(ctx, socket, socket, generous(), open, func(int) {})
+			if c, _ := h.serve(socket, generous()); conns != nil {
+				conns <- c
+			}
 		}
 	}()
 	transport := &http.Transport{Protocols: new(http.Protocols), HTTP2: &http.HTTP2Config{MaxReceiveBufferPerConnection: 100_000, MaxReceiveBufferPerStream: 70_000}}
@@ -69,18 +121,14 @@ func call(ctx context.Context, client *http.ClientConn, method, target string, b
 // A raw client writes frames of its own choosing, into a pipe that holds nothing.
 type raw struct {
 	*http2.Framer
-	socket    net.Conn
-	ended     chan struct{}
-	paidBytes *atomic.Int64
+	socket net.Conn
+	ended  chan struct{}
 }
 
-func dialRaw(t testing.TB, config *Config, open func(*Stream)) raw {
+func dialRaw(t testing.TB, config *Config, h *host) raw {
 	near, far := net.Pipe()
-	r := raw{http2.NewFramer(near, near), near, make(chan struct{}), new(atomic.Int64)}
-	go func() {
-		defer close(r.ended)
-		Serve(context.Background(), far, far, config, open, func(n int) { r.paidBytes.Add(int64(n)) })
-	}()
+	_, ended := h.serve(far, config)
+	r := raw{http2.NewFramer(near, near), near, ended}
 	require.NoError(t, near.SetDeadline(time.Now().Add(time.Minute)))
 	t.Cleanup(func() { _ = near.Close() })
 	return r
@@ -109,14 +157,14 @@ func next[F http2.Frame](t *testing.T, r raw) F {
 }
 
 func TestBodiesAndHeadersOfAnySizeGoBothWays(t *testing.T) {
-	client := dial(t.Context(), t, starting(echo))
+	client := dial(t, &host{answer: echo}, nil)
 	var callers sync.WaitGroup
 	for _, size := range []int{0, 1, frameBytes - 1, frameBytes, frameBytes + 1, 2 * frameBytes, streamWindowBytes + 1, 2 * connectionWindowBytes} {
 		callers.Go(func() {
 			body, query := make([]byte, size), strings.Repeat("~", min(size, 2*frameBytes))
 			_, _ = rand.Read(body)
 			if response, reply, err := call(t.Context(), client, "POST", "/?"+query, body); assert.NoError(t, err) {
-				assert.True(t, bytes.Equal(body, reply) && query == response.Header.Get("Echo"), "%d bytes", size)
+				assert.True(t, bytes.Equal(body, reply) && "/?"+query == response.Header.Get("Echo"), "%d bytes", size)
 			}
 		})
 	}
@@ -127,99 +175,60 @@ func TestBodiesAndHeadersOfAnySizeGoBothWays(t *testing.T) {
 }
 
 func TestUnreadBodiesNeverUseUpAConnection(t *testing.T) {
-	for _, open := range []func(*Stream){
-		func(s *Stream) { s.Reply(http.StatusNotFound, nil, []byte("no")) },
-		starting(http.NotFound),
-	} {
-		client := dial(t.Context(), t, open)
-		for range 200 {
-			response, reply, err := call(t.Context(), client, "POST", "/", make([]byte, connectionWindowBytes/16))
-			require.NoError(t, err)
-			require.Equal(t, http.StatusNotFound, response.StatusCode)
-			require.NotEmpty(t, reply)
-		}
+	client := dial(t, &host{early: true, answer: func(s *Stream, _ Head, _ []byte) { s.Send(http.StatusNotFound, nil, []byte("no"), true) }}, nil)
+	for range 200 {
+		response, reply, err := call(t.Context(), client, "POST", "/", make([]byte, connectionWindowBytes/16))
+		require.NoError(t, err)
+		require.Equal(t, http.StatusNotFound, response.StatusCode)
+		require.NotEmpty(t, reply)
 	}
 }
 
-func TestAFlushIsHeardAndSoIsAClientThatGoes(t *testing.T) {
-	gone := make(chan struct{})
-	client := dial(t.Context(), t, starting(func(w http.ResponseWriter, r *http.Request) {
-		_, _ = io.WriteString(w, "news")
-		assert.NoError(t, http.NewResponseController(w).Flush())
-		<-r.Context().Done()
-		close(gone)
-	}))
+func TestAPartIsHeardAndSoIsAClientThatGoes(t *testing.T) {
+	h := &host{answer: func(s *Stream, _ Head, _ []byte) { s.Send(http.StatusOK, nil, []byte("news"), false) }}
 	request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://gateway/", nil)
-	response, err := client.RoundTrip(request)
+	response, err := dial(t, h, nil).RoundTrip(request)
 	require.NoError(t, err)
 	_, err = io.ReadFull(response.Body, make([]byte, len("news")))
 	require.NoError(t, err)
 	require.NoError(t, response.Body.Close())
-	<-gone
+	require.Eventually(t, func() bool { return h.open.Load() == 0 }, time.Minute, time.Millisecond)
 }
 
 func TestLeavingLetsOpenStreamsFinish(t *testing.T) {
-	ctx, leave := context.WithCancel(t.Context())
 	var client atomic.Pointer[http.ClientConn]
-	client.Store(dial(ctx, t, starting(func(w http.ResponseWriter, r *http.Request) {
-		leave()
-		assert.Eventually(t, func() bool { return client.Load().Available() == 0 }, time.Minute, time.Millisecond)
-		echo(w, r)
-	})))
+	conns := make(chan *Conn, 1)
+	client.Store(dial(t, &host{answer: func(s *Stream, head Head, body []byte) {
+		go func() {
+			(<-conns).Leave()
+			assert.Eventually(t, func() bool { return client.Load().Available() == 0 }, time.Minute, time.Millisecond)
+			echo(s, head, body)
+		}()
+	}}, conns))
 	_, reply, err := call(t.Context(), client.Load(), "POST", "/", []byte("last"))
 	require.NoError(t, err)
 	require.Equal(t, "last", string(reply))
 }
 
-func TestAPanicCostsOnlyItsStream(t *testing.T) {
-	r := dialRaw(t, generous(), starting(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
-	for id := uint32(1); id < 200; id += 2 {
-		require.NoError(t, writeRequest(r.Framer, id, true))
-		require.Equal(t, http2.ErrCodeInternal, next[*http2.RSTStreamFrame](t, r).ErrCode)
-	}
-}
-
-func TestResettingStreamsBuysNoMoreHandlers(t *testing.T) {
-	var opened atomic.Int64
-	r := dialRaw(t, generous(), func(s *Stream) {
-		opened.Add(1)
-		s.Start(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { <-t.Context().Done() }))
-	})
+func TestAStreamThatIsResetIsClosedAndNoMoreThanTheLimitAreOpen(t *testing.T) {
+	h := new(host)
+	r := dialRaw(t, generous(), h)
 	for id := uint32(1); id < 2000; id += 2 {
 		require.NoError(t, writeRequest(r.Framer, id, true))
-		require.NoError(t, r.WriteRSTStream(id, http2.ErrCodeCancel))
+		if id < 1000 {
+			require.NoError(t, r.WriteRSTStream(id, http2.ErrCodeCancel))
+		}
 	}
-	require.EqualValues(t, generous().MaxStreams, opened.Load())
+	r.settle(t)
+	require.EqualValues(t, generous().MaxStreams, h.open.Load())
 }
 
-func TestAClientThatAsksAndNeverReadsIsCutOff(t *testing.T) {
-	r := dialRaw(t, generous(), starting(echo))
-	for pings := 0; r.WritePing(false, [8]byte{}) == nil; pings++ {
-		require.Less(t, pings, maxUnsentBytes/4)
-	}
-	<-r.ended
-}
-
-func TestSendingPastAWindowIsRefused(t *testing.T) {
-	r := dialRaw(t, generous(), func(*Stream) {})
-	require.NoError(t, writeRequest(r.Framer, 1, false))
-	for range streamWindowBytes/frameBytes + 1 {
-		require.NoError(t, r.WriteData(1, false, make([]byte, frameBytes)))
-	}
-	require.Equal(t, http2.ErrCodeFlowControl, next[*http2.RSTStreamFrame](t, r).ErrCode)
-}
-
-func TestSlowClientsRunOutOfTime(t *testing.T) {
+func TestAnIdleConnectionIsClosed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		config := generous()
-		config.BodyTimeout, config.WriteTimeout, config.IdleTimeout = time.Millisecond, time.Second, time.Second
-		r := dialRaw(t, config, starting(func(w http.ResponseWriter, r *http.Request) {
-			_, err := io.ReadAll(r.Body)
-			_, _ = io.WriteString(w, err.Error())
-		}))
-		require.NoError(t, r.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize}))
-		require.NoError(t, writeRequest(r.Framer, 1, false))
-		require.Equal(t, http2.ErrCodeCancel, next[*http2.RSTStreamFrame](t, r).ErrCode, "it sent no body, and took no reply")
+		config.IdleTimeout = time.Second
+		r := dialRaw(t, config, &host{answer: echo})
+		require.NoError(t, writeRequest(r.Framer, 1, true))
 		require.Equal(t, http2.ErrCodeNo, next[*http2.GoAwayFrame](t, r).ErrCode)
 		<-r.ended
 	})
@@ -236,21 +245,12 @@ func FuzzServe(f *testing.F) {
 	_ = framer.WriteRSTStream(3, http2.ErrCodeCancel)
 	f.Add(seed.Bytes())
 	f.Fuzz(func(t *testing.T, frames []byte) {
-		var c *conn
-		r := dialRaw(t, generous(), func(s *Stream) {
-			c = s.conn
-			s.Start(http.HandlerFunc(echo))
-		})
+		h := &host{answer: echo}
+		r := dialRaw(t, generous(), h)
 		go func() { _, _ = io.Copy(io.Discard, r.socket) }()
 		_, _ = r.socket.Write(frames)
 		_ = r.socket.Close()
-		if <-r.ended; c != nil {
-			c.mu.Lock()
-			defer c.mu.Unlock()
-			if w := c.receiveWindow; w.used <= w.size {
-				require.Equal(t, w.used, w.released, "every byte that arrived was given back")
-			}
-			require.Zero(t, c.config.unreadBytes.Load())
-		}
+		<-r.ended
+		require.Eventually(t, func() bool { return h.open.Load() == 0 }, time.Minute, time.Millisecond, "every stream was closed")
 	})
 }

@@ -1,0 +1,235 @@
+package front
+
+import (
+	"bufio"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/pires/go-proxyproto"
+	"golang.org/x/net/http2"
+
+	"github.com/tallyport/quillway/internal/gateway/front/fair"
+	"github.com/tallyport/quillway/internal/gateway/front/h2"
+)
+
+const (
+	readBufferBytes   = 4 << 10
+	maxHandshakeBytes = 16 << 10
+)
+
+// A conn is one connection, with one goroutine that reads it.
+type conn struct {
+	server *Server
+	socket socket
+	stream net.Conn // the socket, or TLS upon it
+	owner  atomic.Pointer[fair.Client]
+	place  fair.Holding // among the connections
+	closed chan struct{}
+
+	// The reader's own.
+	input         *bufio.Reader
+	forwards      bool // it is a trusted proxy's, and its requests name their clients
+	tlsBytes      int  // what its buffers take beyond the usual, in TLS and in HTTP
+	protocolBytes int
+	activeAt      time.Time
+
+	mu    sync.Mutex
+	leave func() // ends it once it has no request open; nil until it speaks HTTP
+	ended bool
+}
+
+func (c *conn) client() fair.Client { return *c.owner.Load() }
+
+// belongTo is for the reader. It reports false if the client has too many connections for another.
+func (c *conn) belongTo(client fair.Client) bool {
+	c.owner.Store(&client)
+	c.socket.slot.Release()
+	c.socket.slot = c.server.queues[transport].Slot(client)
+	return c.claim()
+}
+
+// claim renews the connection's place, so that its client's idle ones give way before it does.
+func (c *conn) claim() bool {
+	c.activeAt = time.Now()
+	c.mu.Lock()
+	held := !c.ended && c.server.connections.Set(&c.place, c.client(), ConnectionBytes+c.tlsBytes+c.protocolBytes, 0)
+	c.mu.Unlock()
+	if !held {
+		c.evict()
+	}
+	return held
+}
+
+// noteRead is told the room that each read was offered. TLS keeps the largest buffer that it has had,
+// and offers only the part that is free.
+func (c *conn) noteRead(roomBytes int) {
+	if c.server.config.TLS != nil && roomBytes > readBufferBytes && 2*roomBytes > c.tlsBytes {
+		c.tlsBytes = 2 * roomBytes
+		c.claim()
+	} else if time.Since(c.activeAt) > time.Second {
+		c.claim()
+	}
+}
+
+func (c *conn) evict() { c.closeFor(NoConnection) }
+
+func (c *conn) closeFor(reason Reason) {
+	if c.end() {
+		c.server.count(reason)
+	}
+}
+
+func (c *conn) close() { c.end() }
+
+// end reports whether the connection was still open.
+func (c *conn) end() bool {
+	c.mu.Lock()
+	was := !c.ended
+	c.ended = true
+	c.mu.Unlock()
+	if was {
+		_ = c.socket.Close()
+		close(c.closed)
+		c.server.connections.Release(&c.place)
+		c.server.forget(c)
+	}
+	return was
+}
+
+func (c *conn) serve() {
+	defer c.socket.afterBacklog(c.close)
+	defer func() { c.socket.slot.Release() }()
+	_ = c.socket.SetReadDeadline(time.Now().Add(headerTimeout))
+	if c.forwards && !c.readProxyHeader() || c.server.config.TLS != nil && !c.handshake() {
+		return
+	}
+	c.input = bufio.NewReaderSize(c.stream, readBufferBytes)
+	if !c.readPreface() {
+		newHTTP1(c).serve()
+		return
+	}
+	_ = c.socket.SetReadDeadline(time.Time{})
+	streams := h2.NewConn((*http2Host)(c), &c.server.http2)
+	c.onLeave(streams.Leave)
+	streams.Serve()
+}
+
+// readProxyHeader gives the connection to the client that its PROXY header names, if it has one.
+func (c *conn) readProxyHeader() bool {
+	input := bufio.NewReaderSize(&c.socket, 1<<10)
+	header, err := proxyproto.Read(input)
+	c.socket.unread, _ = input.Peek(input.Buffered())
+	if err != nil {
+		return errors.Is(err, proxyproto.ErrNoProxyProtocol)
+	}
+	c.forwards = false // a client could write that header itself
+	source, _, ok := header.TCPAddrs()
+	if !ok || header.Command.IsLocal() { // the proxy's own health check
+		return true
+	}
+	if !c.belongTo(c.server.identifier.ofAddress(addressOf(source))) {
+		return false
+	}
+	c.socket.slot.Acquire()
+	return true
+}
+
+func (c *conn) handshake() bool {
+	secure := tls.Server(&c.socket, c.server.config.TLS)
+	c.stream, c.socket.handshakeLeft = secure, maxHandshakeBytes
+	err := secure.Handshake()
+	c.socket.handshakeLeft = 0
+	if err != nil && !errors.Is(err, io.EOF) {
+		c.server.count(BadHandshake)
+	}
+	return err == nil
+}
+
+// readPreface reports whether the client speaks HTTP/2, and consumes nothing if it does not.
+func (c *conn) readPreface() bool {
+	for n := 1; n <= len(http2.ClientPreface); n++ {
+		start, err := c.input.Peek(n)
+		if err != nil || string(start) != http2.ClientPreface[:n] {
+			return false
+		}
+	}
+	_, _ = c.input.Discard(len(http2.ClientPreface))
+	return true
+}
+
+func (c *conn) onLeave(leave func()) {
+	c.mu.Lock()
+	c.leave = leave
+	c.mu.Unlock()
+	if c.server.leaving.Load() {
+		leave()
+	}
+}
+
+func (c *conn) shutDown() {
+	c.mu.Lock()
+	leave := c.leave
+	c.mu.Unlock()
+	if leave == nil {
+		leave = c.close
+	}
+	leave()
+}
+
+// hangUp has the reader go on for a while. A closed socket answers the client's next bytes with a
+// reset, and throws away what it had yet to deliver: the end of the last replies.
+func (c *conn) hangUp() {
+	if secure, ok := c.stream.(*tls.Conn); ok {
+		_ = secure.CloseWrite()
+	}
+	c.socket.afterBacklog(func() {
+		_ = c.socket.CloseWrite()
+		time.AfterFunc(lingerTimeout, c.close)
+	})
+}
+
+// open makes a request, and works out whose it is.
+func (c *conn) open(out responder, head h2.Head) *receiver {
+	r := &Request{Head: head, Client: c.client(), Began: time.Now(), conn: c, out: out}
+	identifier := c.server.identifier
+	if partner, ok := identifier.ofPartner(r); ok {
+		r.Client = partner
+		if !c.forwards && c.client() != partner {
+			c.belongTo(partner)
+			c.socket.slot.Acquire()
+		}
+	} else if c.forwards {
+		if address, ok := identifier.forwarded(r); ok {
+			r.Client = identifier.ofAddress(address)
+		}
+	}
+	return (*receiver)(r)
+}
+
+// http2Host is a connection as package h2 sees it.
+type http2Host conn
+
+// Read lets go of the buffer that the preface came in, since h2 has its own.
+func (h *http2Host) Read(buffer []byte) (int, error) {
+	if h.input != nil && h.input.Buffered() > 0 {
+		return h.input.Read(buffer)
+	}
+	h.input = nil
+	return h.stream.Read(buffer)
+}
+
+func (h *http2Host) Write(data []byte) (int, error) { return h.stream.Write(data) }
+
+func (h *http2Host) HangUp() { (*conn)(h).hangUp() }
+
+func (h *http2Host) Holding(bytes int) {
+	h.protocolBytes = bytes
+	(*conn)(h).claim()
+}
+
+func (h *http2Host) Open(s *h2.Stream, head h2.Head) h2.Receiver { return (*conn)(h).open(s, head) }

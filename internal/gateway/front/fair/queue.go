@@ -1,0 +1,327 @@
+package fair
+
+import (
+	"container/heap"
+	"container/list"
+	"maps"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// MaxWait is how long a task waits before it is refused: time for a burst or a block to pass.
+	MaxWait = 500 * time.Millisecond
+	// A client with no more tasks than this is refused none, since its wait is a pause and no flood.
+	shortQueue = 32
+	// Tasks are refused many at a time, since refusals that share a write are far cheaper.
+	shedEvery = MaxWait / 10
+	// Go's scheduler has no priorities, and would let each holder of a slot run for 10 ms while the
+	// node's own goroutines wait. They give up the processor this often instead.
+	yieldEvery = time.Millisecond
+	// tasksPerWorker keeps a burst of small tasks from waking every core.
+	tasksPerWorker = 64
+)
+
+// A Queue lets a few tasks run at a time, and shares their time between clients by start-time fair
+// queueing. A client is charged for as long as it holds a slot, whether for the processor or the disk,
+// so no request needs a price list. The next free slot goes to the client that has been charged least.
+//
+// Tasks that wait are not ready to run, so however many there are, the node's own work competes only
+// with the few that hold slots.
+type Queue struct {
+	mu          sync.Mutex
+	slots, free int
+	maxCharge   time.Duration
+	flows       map[Client]*flow
+	waiting     ordered[*flow] // the flows that have tasks
+	queued      int            // tasks
+	clock       time.Duration  // what a client that had been busy all along would have been charged
+	sweepAt     int            // the number of flows at which idle ones are next forgotten
+	shedding    bool           // shed is due
+}
+
+// A flow is one client's part of a queue.
+type flow struct {
+	client    Client
+	charged   time.Duration // divided by its weight
+	lastCost  time.Duration // which is charged in advance, or one client could take every slot at once
+	tasks     list.List
+	refusable int // of those
+	running   int
+	index     int // in the heap, while it has tasks
+}
+
+// NewQueue returns a queue that charges at most maxCharge each time a slot is held.
+func NewQueue(slots int, maxCharge time.Duration) *Queue {
+	return &Queue{slots: slots, free: slots, maxCharge: maxCharge, flows: map[Client]*flow{}}
+}
+
+// A Task is one piece of work. Unless it is removed, exactly one of its functions is called each time
+// it is added.
+type Task struct {
+	Client Client
+	Run    func(*Slot) // must return with the slot held
+	Refuse func()      // if nil, it waits for as long as it takes
+
+	element *list.Element // while it is queued
+	added   time.Time
+	blocked *Slot // in place of Run: the slot that a goroutine waits to acquire
+}
+
+// A Slot is the right to run. It belongs to one goroutine.
+type Slot struct {
+	queue   *Queue
+	client  Client
+	flow    *flow // nil unless it is held
+	since   time.Time
+	advance time.Duration // charged when it was acquired
+	worked  time.Duration // since its goroutine last yielded
+	granted chan struct{}
+}
+
+// Slot returns a slot for a client, which is not held yet.
+func (q *Queue) Slot(client Client) Slot { return Slot{queue: q, client: client} }
+
+// Len is how many tasks wait.
+func (q *Queue) Len() int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.queued
+}
+
+// Add queues a task. Dispatch must follow, once for any number of them.
+func (q *Queue) Add(t *Task) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.add(t)
+}
+
+// Dispatch starts tasks in the slots that are free.
+func (q *Queue) Dispatch() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for range min(q.free, (q.queued+tasksPerWorker-1)/tasksPerWorker) {
+		q.startNext()
+	}
+}
+
+// Remove takes a task out of the queue, and reports false if it is too late for that.
+func (q *Queue) Remove(t *Task) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if t.element == nil {
+		return false
+	}
+	q.remove(q.flows[t.Client], t)
+	return true
+}
+
+// Charge adds to what a client has been charged, as if it had held a slot for that long.
+func (q *Queue) Charge(client Client, cost time.Duration) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.charge(q.flowOf(client), cost)
+}
+
+// Acquire blocks until the slot is held.
+func (s *Slot) Acquire() {
+	q := s.queue
+	q.mu.Lock()
+	if q.free > 0 && q.queued == 0 {
+		q.take(s, q.flowOf(s.client))
+		q.mu.Unlock()
+	} else {
+		if s.granted == nil {
+			s.granted = make(chan struct{}, 1)
+		}
+		q.add(&Task{Client: s.client, blocked: s})
+		if q.free > 0 {
+			q.startNext()
+		}
+		q.mu.Unlock()
+		<-s.granted
+	}
+	s.since = time.Now()
+}
+
+// Release gives the slot up, if it is held. It must come before anything that a client can make slow.
+func (s *Slot) Release() {
+	if s.flow == nil {
+		return
+	}
+	q := s.queue
+	q.mu.Lock()
+	q.give(s)
+	if q.queued > 0 {
+		q.startNext()
+	}
+	q.mu.Unlock()
+	s.yield()
+}
+
+func (s *Slot) yield() {
+	if s.worked >= yieldEvery {
+		s.worked = 0
+		runtime.Gosched()
+	}
+}
+
+func (q *Queue) add(t *Task) {
+	f := q.flowOf(t.Client)
+	t.element = f.tasks.PushBack(t)
+	q.queued++
+	if f.tasks.Len() == 1 {
+		heap.Push(&q.waiting, f)
+	}
+	if t.Refuse == nil {
+		return
+	}
+	t.added = time.Now()
+	f.refusable++
+	if f.refusable > shortQueue && !q.shedding {
+		q.shedding = true
+		time.AfterFunc(shedEvery, q.shed)
+	}
+}
+
+func (q *Queue) remove(f *flow, t *Task) {
+	f.tasks.Remove(t.element)
+	t.element = nil
+	q.queued--
+	if t.Refuse != nil {
+		f.refusable--
+	}
+	if f.tasks.Len() == 0 {
+		heap.Remove(&q.waiting, f.index)
+	}
+}
+
+// flowOf returns a client's flow. One that was idle has saved nothing up.
+func (q *Queue) flowOf(client Client) *flow {
+	f := q.flows[client]
+	if f == nil {
+		q.sweep()
+		f = &flow{client: client}
+		q.flows[client] = f
+	}
+	if f.tasks.Len() == 0 {
+		f.charged = max(f.charged, q.clock)
+	}
+	return f
+}
+
+// sweep forgets the idle clients that owe nothing. While a slot is free, nobody does.
+func (q *Queue) sweep() {
+	const fewFlows = 1024
+	if len(q.flows) < q.sweepAt {
+		return
+	}
+	maps.DeleteFunc(q.flows, func(_ Client, f *flow) bool {
+		return f.tasks.Len()+f.running == 0 && (f.charged <= q.clock || q.free > 0)
+	})
+	q.sweepAt = 2*len(q.flows) + fewFlows
+}
+
+func (q *Queue) charge(f *flow, cost time.Duration) {
+	f.charged += cost / time.Duration(f.client.Weight)
+	if f.tasks.Len() > 0 {
+		heap.Fix(&q.waiting, f.index)
+	}
+}
+
+func (q *Queue) take(s *Slot, f *flow) {
+	q.free--
+	f.running++
+	q.clock = max(q.clock, f.charged)
+	s.client, s.flow, s.advance = f.client, f, f.lastCost
+	q.charge(f, s.advance)
+}
+
+func (q *Queue) give(s *Slot) {
+	f, cost := s.flow, min(time.Since(s.since), q.maxCharge)
+	q.free++
+	f.running--
+	f.lastCost, s.flow, s.worked = cost, nil, s.worked+cost
+	q.charge(f, cost-s.advance)
+	// The clock moves even if every task is a newcomer's. Otherwise an attacker with endless
+	// addresses would always be ahead of a client that has been served once.
+	if len(q.waiting) > 0 && q.waiting[0].charged <= q.clock {
+		q.clock += cost / time.Duration((len(q.waiting)+q.slots)*int(f.client.Weight))
+	}
+}
+
+// next gives a free slot to the first task of the client that has been charged least. A goroutine
+// that waited for it is woken. Any other task is returned, with s held for it.
+func (q *Queue) next(s *Slot) *Task {
+	f := q.waiting[0]
+	t := f.tasks.Front().Value.(*Task)
+	q.remove(f, t)
+	if t.blocked == nil {
+		q.take(s, f)
+		return t
+	}
+	q.take(t.blocked, f)
+	t.blocked.granted <- struct{}{}
+	return nil
+}
+
+func (q *Queue) startNext() {
+	s := &Slot{queue: q}
+	if t := q.next(s); t != nil {
+		go q.work(s, t)
+	}
+}
+
+// work runs tasks for as long as there are any, which spares each a new goroutine and its stack.
+func (q *Queue) work(s *Slot, t *Task) {
+	for t != nil {
+		s.yield()
+		s.since = time.Now()
+		t.Run(s)
+		q.mu.Lock()
+		q.give(s)
+		t = nil
+		if q.queued > 0 {
+			t = q.next(s)
+		}
+		if q.free > 0 && q.queued > 0 && s.worked >= yieldEvery { // the burst was not so small
+			q.startNext()
+		}
+		q.mu.Unlock()
+	}
+}
+
+// shed refuses the tasks that have waited too long behind their own client's.
+func (q *Queue) shed() {
+	var refusals []func()
+	q.mu.Lock()
+	q.shedding = false
+	for _, f := range slices.Clone(q.waiting) {
+		for e := f.tasks.Front(); f.refusable > shortQueue; {
+			t := e.Value.(*Task)
+			e = e.Next()
+			if t.Refuse == nil {
+				continue
+			}
+			if time.Since(t.added) < MaxWait {
+				q.shedding = true
+				break
+			}
+			q.remove(f, t)
+			refusals = append(refusals, t.Refuse)
+		}
+	}
+	if q.shedding {
+		time.AfterFunc(shedEvery, q.shed)
+	}
+	q.mu.Unlock()
+	for _, refuse := range refusals {
+		refuse()
+	}
+}
+
+func (f *flow) Before(other *flow) bool { return f.charged < other.charged }
+
+func (f *flow) MoveTo(index int) { f.index = index }

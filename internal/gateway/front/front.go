@@ -1,0 +1,162 @@
+// Package front stands between a gateway and the internet. It owns the sockets, TLS and both versions
+// of HTTP, tells clients apart, and shares the process between them. It knows nothing of the chain.
+//
+// A request goes forward. Its Handler returns a Result, which is a response, or something Pending that
+// says when to go on and with what, or both for a stream. A pending request is data, with no goroutine.
+//
+// Three things are scarce, and each is shared by package fair. Connections are one Limit. All that
+// requests keep in memory is another: bodies, waits, streams, and replies that are not being taken. Time
+// on the processor and the disk is a Queue for each Class of work.
+package front
+
+import (
+	"cmp"
+	"crypto/tls"
+	"net/netip"
+	"runtime"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/net/http2/hpack"
+
+	"github.com/tallyport/quillway/internal/gateway/front/fair"
+)
+
+// The defaults of a Config.
+const (
+	DefaultMaxConnections = 65_536
+	DefaultMaxHeldBytes   = 320 << 20
+)
+
+// ConnectionBytes is the memory allowed for each connection. One that needs more counts as several.
+const ConnectionBytes = 32 << 10
+
+// MaxConnectionStreams is how many requests one HTTP/2 connection may have open.
+const MaxConnectionStreams = 500
+
+const (
+	maxHeaderBytes = 96 << 10 // an event stream names its accounts in the URL
+
+	// These only tidy up. It is the limits that keep a slow client from harming others.
+	headerTimeout = 5 * time.Second
+	bodyTimeout   = 15 * time.Second
+	writeTimeout  = 30 * time.Second
+	idleTimeout   = 2 * time.Minute
+	lingerTimeout = 5 * time.Second // for a client to hang up, once it has been sent everything
+)
+
+// Config describes a Server. The zero Config serves cleartext, and trusts nobody.
+type Config struct {
+	TLS            *tls.Config // if not nil, every connection must use it
+	MaxConnections int
+	MaxHeldBytes   int // of all requests together
+
+	// A connection from TrustedProxies may begin with a PROXY header. If it does not, its requests
+	// name their clients in ForwardedHeader, which is X-Forwarded-For by default.
+	TrustedProxies  []netip.Prefix
+	ForwardedHeader string
+	Partners        []Partner
+
+	// KeepHeader is the one header that a request still has once it has begun to wait, in lower case.
+	KeepHeader string
+	Metrics    prometheus.Registerer // may be nil
+}
+
+// A Handler gives requests their meaning. Its methods run on goroutines that read connections, so
+// they must be quick and never block. Anything else is work for a Pending.
+type Handler interface {
+	// MaxBodyBytes is asked before a request's body is read.
+	MaxBodyBytes(*Request) int
+	// Serve is given each request that has arrived whole.
+	Serve(*Request) Result
+	// Refuse words a refusal.
+	Refuse(*Request, Reason) Response
+}
+
+// A Reason is why a request was refused, or a connection closed.
+type Reason string
+
+// The reasons, as the metrics name them.
+const (
+	NoTime       Reason = "processor"
+	NoMemory     Reason = "memory"
+	NoConnection Reason = "connections"
+	TooLarge     Reason = "too_large"
+	TooSlow      Reason = "too_slow"
+	Malformed    Reason = "malformed"
+	BadHandshake Reason = "handshake"
+	Failed       Reason = "panic"
+)
+
+// A Field is one header, with its name in lower case.
+type Field = hpack.HeaderField
+
+// A Response is a reply, or a part of one. Only the first part has a Status and a Header.
+type Response struct {
+	Status int
+	Header []Field // the server adds the date and the length
+	Body   []byte
+}
+
+// A Result is what comes next for a request. Its Response is sent, and is the end unless something is Pending.
+type Result struct {
+	Response
+	Pending Pending
+}
+
+// Pending is the rest of a request's work. Once any response has left, and Event has fired or Deadline
+// has passed, Resume is queued for a slot of its Class. It may be resumed early.
+//
+// A request that waits with a Deadline loses its target, its body and its header. If its memory is
+// needed, it is resumed at once and told so by CutShort.
+type Pending struct {
+	Resume    func() Result
+	Class     Class
+	Event     *Event    // nil not to wait
+	Deadline  time.Time // may be zero
+	KeptBytes int       // what Resume keeps alive
+}
+
+// A Class is a kind of work. Each has its own slots, so that no flood of one shuts out another.
+type Class uint8
+
+// The classes. A request whose first work waits too long is refused.
+const (
+	Checks      Class = iota // how the gateway is doing, which matters most when it is doing worst
+	Submissions              // that could not be dealt with as they were read
+	Reads
+	Replies    // to those whom a block has probably confirmed
+	Background // long waits and streams
+	transport  // reading connections, with all that Handler.Serve does
+	classes
+)
+
+func newQueues() (queues [classes]*fair.Queue) {
+	// A slot's time includes any that its goroutine spent waiting for a core. What one read of a
+	// connection brings cannot take long, so there the excess is not the client's doing.
+	const maxReadCharge, maxTaskCharge = 2 * time.Millisecond, 10 * time.Second
+	cores := runtime.GOMAXPROCS(0)
+	for class := range classes {
+		switch class {
+		case transport:
+			queues[class] = fair.NewQueue(max(cores, 2), maxReadCharge)
+		case Submissions, Reads:
+			queues[class] = fair.NewQueue(max(cores, 2), maxTaskCharge)
+		default:
+			queues[class] = fair.NewQueue(max(cores/2, 2), maxTaskCharge)
+		}
+	}
+	return queues
+}
+
+// connectionLimit leaves the node files for its index and its peers: it stops if it cannot open one.
+func connectionLimit(wanted int) int {
+	const reservedFiles = 2500
+	wanted = cmp.Or(wanted, DefaultMaxConnections)
+	var files syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) != nil {
+		return wanted
+	}
+	return int(min(uint64(wanted), files.Cur-min(reservedFiles, files.Cur/2)))
+}

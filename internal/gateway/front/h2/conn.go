@@ -1,0 +1,428 @@
+// Package h2 serves the streams of an HTTP/2 connection, with no goroutine for any of them. Frames
+// and header compression are x/net's.
+//
+// It exists because net/http's server keeps goroutines for each request, and spends nearly as much on
+// a refusal as on an answer. Here a reply is a few bytes added to a buffer, and all that is in the
+// buffer leaves in one write. It keeps no bodies and bounds no memory: its caller does both.
+//
+// It has no push, no priorities and no interim replies, and it drops trailers. It remembers nothing of a
+// stream that has closed, so late frames for one are ignored, even where RFC 9113 calls them an error.
+package h2
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"io"
+	"math"
+	"sync"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+)
+
+const (
+	// What every HTTP/2 peer begins with.
+	frameBytes       = 16 << 10
+	firstWindowBytes = 1<<16 - 1
+	tableBytes       = 4 << 10
+
+	// How much of the requests' bodies may be on its way.
+	streamWindowBytes     = 1 << 20
+	connectionWindowBytes = 4 << 20
+
+	unwantedBytes = 1 << 30 // of a body that comes after its reply, and is thrown away
+
+	// MaxFields bounds a request's headers: one byte on the wire can be a whole field in memory.
+	MaxFields       = 128
+	smallFrameBytes = 2 << 10
+
+	// A connection with busyStreams holds replies back for flushDelay, so that they share a write.
+	busyStreams = 8
+	flushDelay  = time.Millisecond
+	flushBytes  = 32 << 10
+)
+
+// Config describes how connections are served. Every field is required.
+type Config struct {
+	MaxStreams     int
+	MaxHeaderBytes int
+	IdleTimeout    time.Duration // a connection with no stream is closed within twice this
+}
+
+// A Host is the socket beneath a connection, and the server above it. Only Read may block.
+type Host interface {
+	io.ReadWriter
+	// HangUp closes the socket once the client has had all that was written.
+	HangUp()
+	// Holding says how much more than usual the connection's buffers now take.
+	Holding(bytes int)
+	// Open is given each new stream, on the goroutine that reads. It must see to it that the stream
+	// is sent a whole reply or is reset. If the request has no body, the Receiver is told so next.
+	Open(*Stream, Head) Receiver
+}
+
+// A Conn is one connection.
+type Conn struct {
+	config *Config
+	host   Host
+	framer *http2.Framer // read by Serve alone, and written under mu
+
+	mu      sync.Mutex
+	streams map[uint32]*Stream
+	lastID  uint32
+	leaving bool // it has said GOAWAY, and closes when its streams have ended
+	hungUp  bool // it has sent all that it ever will
+
+	unsent     *bytes.Buffer // nil if empty
+	reading    bool          // Serve has frames in hand, and will flush after them
+	flushDue   bool
+	flushTimer *time.Timer
+	writers    []*Stream // that wait for a window
+	changed    []*Stream // whose receivers are to be told, once mu is unlocked
+	encoder    *hpack.Encoder
+	encoded    bytes.Buffer
+
+	sendWindow       int64
+	streamSendWindow int64 // the client's setting, to which each stream adds its own credit
+	receiveWindow    window
+
+	idleTimer *time.Timer
+	quietAt   int64 // the last id when the connection was last seen with no stream, or -1
+}
+
+// NewConn greets a client whose preface has been read. Serve must follow.
+func NewConn(host Host, config *Config) *Conn {
+	c := &Conn{
+		config: config, host: host, streams: map[uint32]*Stream{},
+		sendWindow: firstWindowBytes, streamSendWindow: firstWindowBytes, receiveWindow: window{size: connectionWindowBytes},
+	}
+	c.encoder = hpack.NewEncoder(&c.encoded)
+	c.framer = http2.NewFramer((*output)(c), bufio.NewReader((*input)(c)))
+	c.framer.ReadMetaHeaders, c.framer.MaxHeaderListSize = hpack.NewDecoder(tableBytes, nil), uint32(config.MaxHeaderBytes)
+	c.framer.SetMaxReadFrameSize(frameBytes)
+	c.framer.SetReuseFrames()
+
+	c.mu.Lock()
+	defer c.unlock()
+	c.idleTimer = time.AfterFunc(config.IdleTimeout, c.leaveIfIdle)
+	_ = c.framer.WriteSettings(
+		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: uint32(config.MaxStreams)},
+		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: uint32(config.MaxHeaderBytes)},
+		http2.Setting{ID: http2.SettingInitialWindowSize, Val: streamWindowBytes},
+	)
+	_ = c.framer.WriteWindowUpdate(0, connectionWindowBytes-firstWindowBytes)
+	return c
+}
+
+// Serve reads the connection until it ends. Then it closes every stream, and tells the client why.
+func (c *Conn) Serve() {
+	cause := c.read()
+	code, _ := errors.AsType[http2.ConnectionError](cause)
+	if errors.Is(cause, http2.ErrFrameTooLarge) {
+		code = http2.ConnectionError(http2.ErrCodeFrameSize)
+	}
+	c.mu.Lock()
+	defer c.unlock()
+	for _, s := range c.streams {
+		s.close()
+	}
+	c.reading = false
+	c.leave(http2.ErrCode(code))
+}
+
+// Leave opens no more streams, and hangs up once the open ones have ended.
+func (c *Conn) Leave() {
+	c.mu.Lock()
+	defer c.unlock()
+	c.leave(http2.ErrCodeNo)
+}
+
+func (c *Conn) leaveIfIdle() {
+	c.mu.Lock()
+	defer c.unlock()
+	if c.leaving || c.quietAt == int64(c.lastID) {
+		c.leave(http2.ErrCodeNo)
+		return
+	}
+	c.quietAt = -1
+	if len(c.streams) == 0 {
+		c.quietAt = int64(c.lastID)
+	}
+	c.idleTimer.Reset(c.config.IdleTimeout)
+}
+
+func (c *Conn) leave(code http2.ErrCode) {
+	if !c.leaving {
+		c.leaving = true
+		c.idleTimer.Stop()
+		_ = c.framer.WriteGoAway(c.lastID, code, nil)
+	}
+}
+
+// An arrival is what a frame brought for the host.
+type arrival struct {
+	stream *Stream
+	head   Head // if it opens the stream
+	body   []byte
+	last   bool
+}
+
+func (c *Conn) read() error {
+	for heldBytes := 0; ; {
+		header, err := c.framer.ReadFrameHeader()
+		if err != nil {
+			return err
+		}
+		if header.Length > smallFrameBytes && heldBytes == 0 {
+			heldBytes = 2 * frameBytes // the framer and the decoder keep their largest buffers
+			c.host.Holding(heldBytes)
+		}
+		// A client can make headers that go on in further frames take as long as it likes, and both
+		// they and the decoder's buffer can be many times their size on the wire.
+		if header.Type == http2.FrameHeaders && !header.Flags.Has(http2.FlagHeadersEndHeaders) {
+			heldBytes = 4 * c.config.MaxHeaderBytes
+			c.host.Holding(heldBytes)
+		}
+		frame, err := c.framer.ReadFrameForHeader(header)
+		var a arrival
+		c.mu.Lock()
+		if err == nil {
+			a, err = c.receive(frame)
+		} else if header.Type == http2.FrameHeaders {
+			err = c.badHeaders(err)
+		}
+		if e, ok := err.(http2.StreamError); ok { //nolint:errorlint // the framer never wraps one
+			c.reset(e.StreamID, e.Code)
+			err = nil
+		}
+		c.unlock()
+		if err != nil {
+			return err
+		}
+		c.deliver(a)
+	}
+}
+
+func (c *Conn) deliver(a arrival) {
+	if a.head.Method != "" {
+		a.stream.receiver = c.host.Open(a.stream, a.head)
+	}
+	if a.stream != nil {
+		a.stream.receiver.Receive(a.body, a.last)
+	}
+}
+
+// badHeaders says what becomes of a stream whose headers the framer would not take.
+func (c *Conn) badHeaders(err error) error {
+	if e, ok := err.(http2.StreamError); ok { //nolint:errorlint // the framer never wraps one
+		// With no cause they were not even decoded, so the client's table is no longer ours.
+		if e.Cause == nil || e.StreamID%2 == 0 {
+			return errProtocol
+		}
+		if !c.leaving {
+			c.lastID = max(c.lastID, e.StreamID)
+		}
+	}
+	return err
+}
+
+var (
+	errProtocol    = http2.ConnectionError(http2.ErrCodeProtocol)
+	errFlowControl = http2.ConnectionError(http2.ErrCodeFlowControl)
+)
+
+// receive acts on a frame.
+func (c *Conn) receive(frame http2.Frame) (none arrival, err error) {
+	switch h := frame.Header(); h.Type {
+	case http2.FrameData, http2.FrameRSTStream, http2.FrameWindowUpdate:
+		if h.StreamID > c.lastID && !c.leaving { // it was never opened
+			return none, errProtocol
+		}
+	}
+	switch f := frame.(type) {
+	case *http2.MetaHeadersFrame:
+		return c.receiveHeaders(f)
+	case *http2.DataFrame:
+		c.replenish(0, &c.receiveWindow, int(f.Length))
+		if s := c.streams[f.StreamID]; s != nil {
+			return s.receive(f.Data(), int(f.Length), f.StreamEnded())
+		}
+	case *http2.SettingsFrame:
+		return none, c.receiveSettings(f)
+	case *http2.WindowUpdateFrame:
+		return none, c.receiveCredit(f)
+	case *http2.RSTStreamFrame:
+		if s := c.streams[f.StreamID]; s != nil {
+			s.close()
+		}
+	case *http2.PingFrame:
+		if !f.IsAck() {
+			return none, c.framer.WritePing(true, f.Data)
+		}
+	case *http2.PriorityFrame:
+		if f.StreamDep == f.StreamID {
+			return none, errProtocol
+		}
+	case *http2.PushPromiseFrame:
+		return none, errProtocol
+	}
+	return none, nil
+}
+
+func (c *Conn) receiveHeaders(f *http2.MetaHeadersFrame) (none arrival, err error) {
+	id := f.StreamID
+	switch s := c.streams[id]; {
+	case id%2 == 0 || f.Priority.StreamDep == id:
+		return none, errProtocol
+	case s != nil && s.complete:
+		return none, s.violation(http2.ErrCodeStreamClosed)
+	case s != nil && (!f.StreamEnded() || len(f.PseudoFields()) > 0):
+		return none, s.violation(http2.ErrCodeProtocol)
+	case s != nil:
+		return s.receive(nil, 0, true) // trailers
+	case id <= c.lastID && len(f.PseudoFields()) > 0:
+		return none, errProtocol // a request that would otherwise wait for ever
+	case id <= c.lastID || c.leaving:
+		return none, nil // sent before the client had heard
+	}
+	c.lastID = id
+	if len(c.streams) >= c.config.MaxStreams {
+		return none, http2.StreamError{StreamID: id, Code: http2.ErrCodeRefusedStream}
+	}
+	return c.open(f)
+}
+
+func (c *Conn) receiveSettings(f *http2.SettingsFrame) error {
+	if f.IsAck() {
+		return nil
+	}
+	err := f.ForeachSetting(func(setting http2.Setting) error {
+		switch setting.ID {
+		case http2.SettingInitialWindowSize:
+			c.streamSendWindow = int64(setting.Val)
+		case http2.SettingHeaderTableSize:
+			c.encoder.SetMaxDynamicTableSize(setting.Val)
+		}
+		return setting.Valid()
+	})
+	if err != nil {
+		return err
+	}
+	c.resumeWriters()
+	return c.framer.WriteSettingsAck()
+}
+
+func (c *Conn) receiveCredit(f *http2.WindowUpdateFrame) error {
+	defer c.resumeWriters()
+	if f.StreamID == 0 {
+		if c.sendWindow += int64(f.Increment); c.sendWindow > math.MaxInt32 {
+			return errFlowControl
+		}
+	} else if s := c.streams[f.StreamID]; s != nil {
+		if s.sendCredit += int64(f.Increment); c.streamSendWindow+s.sendCredit > math.MaxInt32 {
+			return http2.StreamError{StreamID: s.id, Code: http2.ErrCodeFlowControl}
+		}
+	}
+	return nil
+}
+
+func (c *Conn) reset(id uint32, code http2.ErrCode) {
+	if s := c.streams[id]; s != nil {
+		s.close()
+	}
+	_ = c.framer.WriteRSTStream(id, code)
+}
+
+// A window counts the bytes that a client has sent since it was last told that it may send more.
+type window struct{ size, used int }
+
+// replenish gives bytes straight back to a window, once they are worth a frame.
+func (c *Conn) replenish(id uint32, w *window, n int) {
+	w.used += n
+	if w.used >= w.size/8 {
+		_ = c.framer.WriteWindowUpdate(id, uint32(w.used))
+		w.used = 0
+	}
+}
+
+// unlock ends every hold of mu. It sees that what was written leaves, and then tells receivers what
+// has become of their streams, so that they may use the connection in turn.
+func (c *Conn) unlock() {
+	switch {
+	case c.leaving && len(c.streams) == 0 && !c.hungUp:
+		c.flush()
+		c.hungUp = true
+		c.host.HangUp()
+	case c.unsent == nil || c.reading:
+	case len(c.streams) < busyStreams:
+		c.flush()
+	case c.flushTimer == nil:
+		c.flushDue, c.flushTimer = true, time.AfterFunc(flushDelay, c.flushLate)
+	case !c.flushDue:
+		c.flushDue = true
+		c.flushTimer.Reset(flushDelay)
+	}
+	changed := c.changed
+	c.changed = nil
+	c.mu.Unlock()
+	for _, s := range changed {
+		if s.closed.Load() {
+			s.receiver.Closed()
+		} else {
+			s.receiver.Sent()
+		}
+	}
+}
+
+func (c *Conn) flushLate() {
+	c.mu.Lock()
+	defer c.unlock()
+	c.flushDue = false
+	c.flush()
+}
+
+var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+func (c *Conn) flush() {
+	if c.unsent != nil {
+		_, _ = c.unsent.WriteTo(c.host) // a broken socket ends the reading, and that ends the streams
+		c.unsent.Reset()
+		buffers.Put(c.unsent)
+		c.unsent = nil
+	}
+}
+
+// output takes the framer's frames, under mu.
+type output Conn
+
+func (o *output) Write(frame []byte) (int, error) {
+	if o.hungUp {
+		return len(frame), nil
+	}
+	if o.unsent == nil {
+		o.unsent = buffers.Get().(*bytes.Buffer)
+	}
+	o.unsent.Write(frame)
+	if o.unsent.Len() >= flushBytes {
+		(*Conn)(o).flush()
+	}
+	return len(frame), nil
+}
+
+// input sends the replies to all that has been read, in one write, before it waits for more.
+type input Conn
+
+func (i *input) Read(buffer []byte) (int, error) {
+	c := (*Conn)(i)
+	c.mu.Lock()
+	c.reading = false
+	c.flush()
+	c.unlock()
+	n, err := c.host.Read(buffer)
+	c.mu.Lock()
+	c.reading = true
+	c.unlock()
+	return n, err
+}

@@ -1,0 +1,219 @@
+package h2
+
+import (
+	"bytes"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync/atomic"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+)
+
+// A Head is what a request begins with.
+type Head struct {
+	Method, Host string
+	Target       string              // the path and query, as sent
+	Header       []hpack.HeaderField // with names in lower case
+	Length       int64               // of the body; -1 if the client has not said
+}
+
+// Get returns the first value of a header, whose name must be given in lower case.
+func (h *Head) Get(name string) string {
+	for _, field := range h.Header {
+		if field.Name == name {
+			return field.Value
+		}
+	}
+	return ""
+}
+
+// A Receiver hears what becomes of a stream. None of its methods may block.
+type Receiver interface {
+	// Receive is given each piece of the request's body, which it must not keep. The first call comes
+	// with the head, and has no data. Until then nothing may be sent.
+	Receive(data []byte, last bool)
+	// Sent says that a part of the reply that was not the last has all been written.
+	Sent()
+	// Closed says that the whole reply has been written, or never will be. It may be said twice.
+	Closed()
+}
+
+// A Stream is the way to reply to a request.
+type Stream struct {
+	conn     *Conn
+	receiver Receiver
+	id       uint32
+	headOnly bool
+	closed   atomic.Bool
+
+	// Under the connection's lock.
+	complete, last bool // the request has all arrived; unsent ends the reply
+	expectedBytes  int64
+	receiveWindow  window
+	sendCredit     int64
+	unsent         []byte
+}
+
+func (c *Conn) open(f *http2.MetaHeadersFrame) (none arrival, err error) {
+	head := Head{Method: f.PseudoValue("method"), Target: f.PseudoValue("path"), Host: f.PseudoValue("authority"), Header: f.RegularFields(), Length: -1}
+	s := &Stream{conn: c, id: f.StreamID, headOnly: head.Method == http.MethodHead, receiveWindow: window{size: streamWindowBytes}}
+	if f.Truncated || len(head.Header) > MaxFields || head.Method == "" || head.Target == "" || f.PseudoValue("scheme") == "" ||
+		slices.ContainsFunc(head.Header, onlyForHTTP1) {
+		return none, s.violation(http2.ErrCodeProtocol)
+	}
+	if text := head.Get("content-length"); text != "" {
+		length, err := strconv.ParseUint(text, 10, 63)
+		if err != nil || length > 0 && f.StreamEnded() {
+			return none, s.violation(http2.ErrCodeProtocol)
+		}
+		head.Length = int64(length)
+	}
+	if f.StreamEnded() {
+		s.complete, head.Length = true, 0
+	}
+	s.expectedBytes, c.streams[s.id] = head.Length, s
+	return arrival{stream: s, head: head, last: s.complete}, nil
+}
+
+func onlyForHTTP1(field hpack.HeaderField) bool {
+	switch field.Name {
+	case "connection", "keep-alive", "proxy-connection", "transfer-encoding", "upgrade":
+		return true
+	}
+	return field.Name == "te" && field.Value != "trailers"
+}
+
+func (s *Stream) violation(code http2.ErrCode) error {
+	return http2.StreamError{StreamID: s.id, Code: code}
+}
+
+// receive takes a piece of the body, which with its padding took up frameLength of the windows.
+func (s *Stream) receive(data []byte, frameLength int, last bool) (none arrival, err error) {
+	if s.complete {
+		return none, s.violation(http2.ErrCodeStreamClosed)
+	}
+	if s.expectedBytes >= 0 {
+		s.expectedBytes -= int64(len(data))
+		if s.expectedBytes < 0 || last && s.expectedBytes > 0 {
+			return none, s.violation(http2.ErrCodeProtocol)
+		}
+	}
+	s.complete = last
+	if !last {
+		s.conn.replenish(s.id, &s.receiveWindow, frameLength)
+	}
+	return arrival{stream: s, body: data, last: last}, nil
+}
+
+// Send sends a part of the reply, and never blocks. Only the first has a status and a header, whose
+// names must be in lower case. It keeps the body until the client's windows have room for it; then the
+// receiver hears Sent or Closed, and only then may there be another part.
+func (s *Stream) Send(status int, header []hpack.HeaderField, body []byte, last bool) {
+	c := s.conn
+	c.mu.Lock()
+	defer c.unlock()
+	if s.closed.Load() {
+		return
+	}
+	if s.headOnly {
+		body = nil
+	}
+	s.unsent, s.last = body, last
+	// Headers do not wait for a window: a client may open none until it has seen them.
+	if status != 0 {
+		s.writeHeaders(status, header, last && len(body) == 0)
+	} else if last && len(body) == 0 {
+		_ = c.framer.WriteData(s.id, true, nil)
+	}
+	if len(body) == 0 {
+		s.finishPart()
+		return
+	}
+	for s.writeFrame() { //nolint:revive // it does the work
+	}
+	if len(s.unsent) > 0 {
+		c.writers = append(c.writers, s)
+	}
+}
+
+// Reset ends the stream without a whole reply.
+func (s *Stream) Reset() {
+	s.conn.mu.Lock()
+	defer s.conn.unlock()
+	if !s.closed.Load() {
+		s.conn.reset(s.id, http2.ErrCodeCancel)
+	}
+}
+
+// writeFrame reports whether there was anything to write, and room for some of it.
+func (s *Stream) writeFrame() bool {
+	c := s.conn
+	n := min(int64(len(s.unsent)), frameBytes, c.sendWindow, c.streamSendWindow+s.sendCredit)
+	if n <= 0 {
+		return false
+	}
+	c.sendWindow -= n
+	s.sendCredit -= n
+	_ = c.framer.WriteData(s.id, s.last && n == int64(len(s.unsent)), s.unsent[:n])
+	s.unsent = s.unsent[n:]
+	if len(s.unsent) == 0 {
+		s.finishPart()
+	}
+	return true
+}
+
+// resumeWriters gives each a frame in turn, so that a small reply need not wait for a large one.
+func (c *Conn) resumeWriters() {
+	for wrote := true; wrote; {
+		wrote = false
+		for _, s := range c.writers {
+			wrote = s.writeFrame() || wrote
+		}
+		c.writers = slices.DeleteFunc(c.writers, func(s *Stream) bool { return len(s.unsent) == 0 })
+	}
+}
+
+func (s *Stream) finishPart() {
+	s.unsent = nil
+	if !s.last {
+		s.conn.changed = append(s.conn.changed, s)
+		return
+	}
+	if !s.complete { // RFC 9113 would have a reset here, but then curl 7 throws the reply away
+		_ = s.conn.framer.WriteWindowUpdate(s.id, unwantedBytes)
+	}
+	s.close()
+}
+
+// close gives up a stream's place. It must come under the same hold of the lock as the last frame,
+// since a client may use the place again as soon as it has seen that.
+func (s *Stream) close() {
+	c := s.conn
+	if len(s.unsent) > 0 {
+		s.unsent, c.writers = nil, slices.DeleteFunc(c.writers, func(other *Stream) bool { return other == s })
+	}
+	s.closed.Store(true)
+	delete(c.streams, s.id)
+	c.changed = append(c.changed, s)
+}
+
+func (s *Stream) writeHeaders(status int, fields []hpack.HeaderField, last bool) {
+	c := s.conn
+	c.encoded.Reset()
+	_ = c.encoder.WriteField(hpack.HeaderField{Name: ":status", Value: strconv.Itoa(status)})
+	for _, field := range fields {
+		_ = c.encoder.WriteField(field)
+	}
+	large := c.encoded.Len() > smallFrameBytes // a redirect can repeat a long URL
+	first := c.encoded.Next(frameBytes)
+	_ = c.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: s.id, BlockFragment: first, EndStream: last, EndHeaders: c.encoded.Len() == 0})
+	for c.encoded.Len() > 0 {
+		next := c.encoded.Next(frameBytes)
+		_ = c.framer.WriteContinuation(s.id, c.encoded.Len() == 0, next)
+	}
+	if large {
+		c.encoded = bytes.Buffer{}
+	}
+}

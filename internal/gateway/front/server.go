@@ -1,0 +1,218 @@
+package front
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sys/unix"
+
+	"github.com/tallyport/quillway/internal/gateway/front/fair"
+	"github.com/tallyport/quillway/internal/gateway/front/h2"
+)
+
+// A Server serves a Handler over HTTP/1.1 and HTTP/2. It is used as an http.Server is.
+type Server struct {
+	config     Config
+	handler    Handler
+	http2      h2.Config
+	identifier *identifier
+
+	connections, memory *fair.Limit
+	queues              [classes]*fair.Queue
+
+	waits, streams atomic.Int64
+	refusals       *prometheus.CounterVec
+	shed           prometheus.Counter
+	today          atomic.Pointer[stampedDate]
+
+	leaving  atomic.Bool
+	mu       sync.Mutex
+	listener net.Listener
+	open     map[*conn]struct{}
+}
+
+// NewServer returns a server that is not listening yet.
+func NewServer(config Config, handler Handler) *Server {
+	config.MaxConnections, config.MaxHeldBytes = connectionLimit(config.MaxConnections), cmp.Or(config.MaxHeldBytes, DefaultMaxHeldBytes)
+	if config.TLS != nil {
+		config.TLS = config.TLS.Clone()
+		config.TLS.NextProtos = []string{"h2", "http/1.1"}
+	}
+	s := &Server{
+		config: config, handler: handler, identifier: newIdentifier(config), open: map[*conn]struct{}{},
+		http2:       h2.Config{MaxStreams: MaxConnectionStreams, MaxHeaderBytes: maxHeaderBytes, IdleTimeout: idleTimeout / 2},
+		connections: fair.NewLimit(config.MaxConnections * ConnectionBytes), memory: fair.NewLimit(config.MaxHeldBytes), queues: newQueues(),
+	}
+	s.register(promauto.With(config.Metrics))
+	return s
+}
+
+// Usage is what clients hold of a server.
+type Usage struct{ Connections, HeldBytes, Waits, Streams, Queued int }
+
+// Usage returns what clients hold now.
+func (s *Server) Usage() Usage {
+	s.mu.Lock()
+	u := Usage{Connections: len(s.open), Waits: int(s.waits.Load()), Streams: int(s.streams.Load())}
+	s.mu.Unlock()
+	u.HeldBytes = s.memory.Used()
+	for _, queue := range s.queues[:transport] {
+		u.Queued += queue.Len()
+	}
+	return u
+}
+
+// Penalize charges a client for time that it did not take. Under contention, its work waits for that.
+func (s *Server) Penalize(client fair.Client, class Class, cost time.Duration) {
+	s.queues[class].Charge(client, cost)
+}
+
+func (s *Server) register(factory promauto.Factory) {
+	gauge := func(name, help string, value func() int) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "quillway_gateway_" + name, Help: help}, func() float64 { return float64(value()) })
+	}
+	gauge("waiters", "Requests that wait for a transfer's status.", func() int { return s.Usage().Waits })
+	gauge("streams", "Open event streams.", func() int { return s.Usage().Streams })
+	gauge("queued_requests", "Requests that wait for a slot.", func() int { return s.Usage().Queued })
+	gauge("connections", "Open connections of clients.", func() int { return s.Usage().Connections })
+	gauge("max_connections", "The most that there may be.", func() int { return s.config.MaxConnections })
+	gauge("held_bytes", "Memory that requests, waits, streams and untaken replies hold.", s.memory.Used)
+	gauge("max_held_bytes", "The most that they may hold.", func() int { return s.config.MaxHeldBytes })
+	s.shed = factory.NewCounter(prometheus.CounterOpts{
+		Name: "quillway_gateway_shed_requests_total", Help: "Requests that were answered overloaded for lack of processor time.",
+	})
+	s.refusals = factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "quillway_gateway_turned_away_total", Help: "Requests that were refused or cut short, and connections that were closed, before any handler's say.",
+	}, []string{"reason"})
+	for _, reason := range []Reason{NoTime, NoMemory, NoConnection, TooLarge, TooSlow, Malformed, BadHandshake, Failed} {
+		s.refusals.WithLabelValues(string(reason))
+	}
+}
+
+func (s *Server) count(reason Reason) {
+	s.refusals.WithLabelValues(string(reason)).Inc()
+	if reason == NoTime {
+		s.shed.Inc()
+	}
+}
+
+func (s *Server) dispatch() {
+	for _, queue := range s.queues[:transport] {
+		queue.Dispatch()
+	}
+}
+
+type stampedDate struct {
+	second int64
+	text   string
+}
+
+func (s *Server) date() string {
+	now, last := time.Now(), s.today.Load()
+	if last == nil || last.second != now.Unix() {
+		last = &stampedDate{now.Unix(), now.UTC().Format(http.TimeFormat)}
+		s.today.Store(last)
+	}
+	return last.text
+}
+
+// Serve answers a TCP listener's connections until Shutdown or Close.
+func (s *Server) Serve(listener net.Listener) error {
+	defer listener.Close()
+	s.mu.Lock()
+	s.listener = listener
+	s.mu.Unlock()
+	for !s.leaving.Load() {
+		accepted, err := listener.Accept()
+		switch {
+		case err == nil:
+			s.accept(accepted.(*net.TCPConn))
+		case errors.Is(err, net.ErrClosed) && !s.leaving.Load():
+			return err
+		default: // out of files, or the client has gone already
+			time.Sleep(5 * time.Millisecond)
+		}
+	}
+	return http.ErrServerClosed
+}
+
+// accept never leaves a client in the kernel's queue, where nobody can tell it from an attacker.
+func (s *Server) accept(tcp *net.TCPConn) {
+	const closingFiles = 256 // evicted, and not closed yet
+	c := &conn{server: s, closed: make(chan struct{})}
+	c.socket.TCPConn, c.socket.conn, c.stream = tcp, c, &c.socket
+	c.place.Evict, c.socket.memory.Evict = c.evict, func() { c.closeFor(NoMemory) }
+	c.socket.raw, _ = tcp.SyscallConn() // it fails only for a nil connection
+	s.mu.Lock()
+	s.open[c] = struct{}{}
+	crowded := len(s.open) > s.config.MaxConnections+closingFiles
+	s.mu.Unlock()
+	if crowded || s.leaving.Load() {
+		c.evict()
+		return
+	}
+	address := addressOf(tcp.RemoteAddr())
+	client := s.identifier.ofAddress(address)
+	c.forwards = s.identifier.isProxy(address)
+	if c.forwards {
+		client.Weight = proxyWeight
+	}
+	if c.belongTo(client) {
+		limitUnsent(c)
+		go c.serve()
+	}
+}
+
+// limitUnsent keeps a client that does not read from parking megabytes in the kernel, uncharged.
+func limitUnsent(c *conn) {
+	const unsentBytes = 64 << 10
+	_ = c.socket.raw.Control(func(fd uintptr) {
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes) // only an older kernel refuses
+	})
+}
+
+func (s *Server) forget(c *conn) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.open, c)
+}
+
+// stopListening returns the connections that are still open.
+func (s *Server) stopListening() []*conn {
+	s.leaving.Store(true)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.listener != nil {
+		_ = s.listener.Close()
+	}
+	return slices.Collect(maps.Keys(s.open))
+}
+
+// Shutdown takes no new requests, and waits until the others are answered or ctx ends.
+func (s *Server) Shutdown(ctx context.Context) error {
+	for _, c := range s.stopListening() {
+		c.shutDown()
+	}
+	for s.Usage().Connections > 0 && ctx.Err() == nil {
+		time.Sleep(10 * time.Millisecond)
+	}
+	return ctx.Err()
+}
+
+// Close ends every connection at once.
+func (s *Server) Close() error {
+	for _, c := range s.stopListening() {
+		c.close()
+	}
+	return nil
+}

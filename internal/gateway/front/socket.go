@@ -1,0 +1,167 @@
+package front
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/tallyport/quillway/internal/gateway/front/fair"
+)
+
+// A socket is a TCP connection whose writes never block, so that any goroutine can reply without
+// waiting for a client. What the kernel has no room for is a backlog, which the client is charged for.
+//
+// Its reader holds a slot whenever it is not waiting for bytes. So a client pays for whatever its
+// bytes make the process do: handshakes, pings, endless headers, and streams reset as they are opened.
+type socket struct {
+	*net.TCPConn
+	conn *conn
+	raw  syscall.RawConn
+
+	// The reader's own.
+	slot          fair.Slot
+	unread        []byte // that came with a PROXY header
+	handshakeLeft int    // how much more it may read, if above 0
+
+	mu           sync.Mutex
+	backlog      [][]byte
+	backlogBytes int
+	memory       fair.Holding
+	drained      *Event // nil unless there is a backlog
+	whenDrained  func()
+	closed       bool
+}
+
+var errLongHandshake = errors.New("the TLS handshake is too long")
+
+func (s *socket) Read(buffer []byte) (n int, err error) {
+	if len(s.unread) > 0 {
+		n = copy(buffer, s.unread)
+		s.unread = s.unread[n:]
+		return n, nil
+	}
+	s.slot.Release()
+	n, err = s.TCPConn.Read(buffer)
+	if n == 0 {
+		return 0, err
+	}
+	s.slot.Acquire()
+	s.conn.noteRead(len(buffer))
+	if s.handshakeLeft > 0 {
+		s.handshakeLeft -= n
+		if s.handshakeLeft <= 0 {
+			return 0, errLongHandshake
+		}
+	}
+	return n, err
+}
+
+func (s *socket) Write(data []byte) (int, error) {
+	const chunkBytes = 64 << 10
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closed {
+		return 0, net.ErrClosed
+	}
+	rest := data
+	if s.drained == nil {
+		rest = data[s.writeWhatFits(data):]
+		if len(rest) == 0 {
+			return len(data), nil
+		}
+		s.drained = new(Event)
+		go s.drain()
+	}
+	if !s.charge(backlogCost(rest)) {
+		s.conn.server.count(NoMemory)
+		s.closed = true
+		go s.conn.close()
+		return 0, net.ErrClosed
+	}
+	for chunk := range slices.Chunk(rest, chunkBytes) {
+		s.backlog = append(s.backlog, bytes.Clone(chunk))
+		s.backlogBytes += backlogCost(chunk)
+	}
+	return len(data), nil
+}
+
+func backlogCost(chunk []byte) int { return len(chunk) + 64 }
+
+// writeWhatFits leaves any error for drain to find.
+func (s *socket) writeWhatFits(data []byte) (n int) {
+	_ = s.raw.Write(func(fd uintptr) bool {
+		n, _ = syscall.Write(int(fd), data)
+		return true
+	})
+	return max(n, 0)
+}
+
+func (s *socket) charge(moreBytes int) bool {
+	bytes := goroutineBytes/4 + s.backlogBytes + moreBytes
+	return s.conn.server.memory.Set(&s.memory, s.conn.client(), bytes, rankOf(bytes))
+}
+
+// drain runs while there is a backlog.
+func (s *socket) drain() {
+	s.mu.Lock()
+	for len(s.backlog) > 0 && !s.closed {
+		chunk := s.backlog[0]
+		s.backlog[0], s.backlog = nil, s.backlog[1:]
+		s.mu.Unlock()
+		_ = s.TCPConn.SetWriteDeadline(time.Now().Add(writeTimeout))
+		_, err := s.TCPConn.Write(chunk)
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			s.conn.server.count(TooSlow)
+		}
+		s.mu.Lock()
+		s.backlogBytes -= backlogCost(chunk)
+		s.closed = s.closed || err != nil || !s.charge(0)
+	}
+	_ = s.TCPConn.SetWriteDeadline(time.Time{})
+	s.conn.server.memory.Release(&s.memory)
+	drained, then := s.drained, s.whenDrained
+	if s.closed {
+		then = s.conn.close
+	}
+	s.backlog, s.backlogBytes, s.drained, s.whenDrained = nil, 0, nil, nil
+	s.mu.Unlock()
+	if then != nil {
+		then()
+	}
+	drained.Fire()
+}
+
+// backlogged returns the event of the backlog's end, or nil if there is none.
+func (s *socket) backlogged() *Event {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.drained
+}
+
+// afterBacklog does something once all that was written has gone to the kernel. It replaces whatever
+// was to be done then.
+func (s *socket) afterBacklog(then func()) {
+	s.mu.Lock()
+	backlogged := s.drained != nil
+	if backlogged {
+		s.whenDrained = then
+	}
+	s.mu.Unlock()
+	if !backlogged {
+		then()
+	}
+}
+
+// SetWriteDeadline does nothing, since no write waits.
+func (*socket) SetWriteDeadline(time.Time) error { return nil }
+
+// discard reads until the connection ends.
+func (s *socket) discard() {
+	_, _ = io.Copy(io.Discard, struct{ io.Reader }{s}) // without the TCPConn's WriteTo, which would hold no slot
+}

@@ -1,0 +1,98 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyport/quillway/internal/gateway/front"
+	"github.com/tallyport/quillway/internal/gateway/front/fair"
+	"github.com/tallyport/quillway/internal/pool"
+	"github.com/tallyport/quillway/ledger"
+)
+
+const (
+	gatheredTransfers = 256
+	// A wallet that is about to wait two seconds for a block loses little by waiting for company.
+	waitingLinger = 10 * time.Millisecond
+	promptLinger  = time.Millisecond
+
+	// A forgery costs its neighbours in a batch more than it costs its sender. So the sender's client is
+	// charged many times what checking it took, and for a while its transfers are checked apart.
+	forgeryPenalty = time.Millisecond
+	suspectFor     = time.Minute
+)
+
+// A gatherer hands single transfers to the outbox in batches, where a signature costs a tenth as much.
+//
+// Whoever fills a batch hands it over, while it should be reading its connection. So transfers are
+// not read faster than they are checked, and the gatherer needs no bound and refuses nothing.
+type gatherer struct {
+	outbox *pool.Outbox
+
+	mu   sync.Mutex
+	open *gathering
+}
+
+// A gathering is one batch.
+type gathering struct {
+	transfers []ledger.Transfer
+	from      []pool.Client
+	due       time.Time
+	timer     *time.Timer
+
+	checked front.Event
+	errs    []error // once it has fired
+}
+
+// add returns the batch that a transfer has joined, and its place there.
+func (g *gatherer) add(t ledger.Transfer, from fair.Client, linger time.Duration) (*gathering, int) {
+	due := time.Now().Add(linger)
+	g.mu.Lock()
+	batch := g.open
+	switch {
+	case batch == nil:
+		batch = &gathering{due: due}
+		g.open, batch.timer = batch, time.AfterFunc(linger, func() { g.submit(batch) })
+	case due.Before(batch.due):
+		batch.due = due
+		batch.timer.Reset(linger)
+	}
+	place := len(batch.transfers)
+	batch.transfers, batch.from = append(batch.transfers, t), append(batch.from, pool.Client(from))
+	g.mu.Unlock()
+	if place+1 >= gatheredTransfers {
+		g.submit(batch)
+	}
+	return batch, place
+}
+
+func (g *gatherer) submit(batch *gathering) {
+	g.mu.Lock()
+	mine := g.open == batch
+	if mine {
+		g.open = nil
+	}
+	g.mu.Unlock()
+	if mine {
+		batch.timer.Stop()
+		batch.errs = g.outbox.SubmitFrom(context.Background(), batch.transfers, batch.from)
+		batch.checked.Fire()
+	}
+}
+
+// suspects has the time until which each client is suspected of forging. Clients that share a slot
+// share the suspicion, which costs an innocent one only a slower check.
+type suspects [1 << 16]atomic.Int64
+
+func (s *suspects) of(client fair.Client) *atomic.Int64 { return &s[client.ID%uint64(len(s))] }
+
+func (c *call) isSuspect() bool {
+	return c.suspects.of(c.request.Client).Load() > c.request.Began.Unix()
+}
+
+func (c *call) punishForgery() {
+	c.suspects.of(c.request.Client).Store(time.Now().Add(suspectFor).Unix())
+	c.front.Penalize(c.request.Client, front.Submissions, forgeryPenalty)
+}
