@@ -43,6 +43,7 @@ type Result struct {
 	Height     uint64 `json:"height,omitempty" doc:"Of its block, once confirmed."`
 	BlockHash  string `json:"block_hash,omitempty" doc:"Of its block, once confirmed."`
 	WaitingFor string `json:"waiting_for,omitempty" doc:"While pending: block, nonce N (which this gateway lacks), or funds, a higher fee or the receiver's reserve for nonce N."`
+	TimeMs     uint64 `json:"time_ms,omitempty" doc:"When its block was sealed, in Unix milliseconds, once confirmed."`
 	Reason     string `json:"reason,omitempty" enum:"expired,nonce_used,cut_off" doc:"Why it was rejected; or, while pending, cut_off if this gateway cannot reach the chain and the same bytes should go to another."`
 	Code       string `json:"code,omitempty" doc:"In a batch: why it was refused, as in a problem document."`
 	Retry      *bool  `json:"retry,omitempty" doc:"With code: whether the same bytes may succeed later."`
@@ -65,6 +66,7 @@ type Transfer struct {
 	Status      string `json:"status" enum:"pending,confirmed,anchored,final,rejected"`
 	Height      uint64 `json:"height,omitempty" doc:"Of its block, once confirmed."`
 	BlockHash   string `json:"block_hash,omitempty" doc:"Of its block, once confirmed."`
+	TimeMs      uint64 `json:"time_ms,omitempty" doc:"When its block was sealed, in Unix milliseconds, once confirmed."`
 	Index       uint32 `json:"index" doc:"Its position in its block, once confirmed."`
 	Depth       uint64 `json:"depth" doc:"Of the first anchor that covers it; 0 if there is none."`
 	WaitingFor  string `json:"waiting_for,omitempty" doc:"While pending: block, nonce N (which this gateway lacks), or funds, a higher fee or the receiver's reserve for nonce N."`
@@ -88,6 +90,7 @@ type Receipt struct {
 	Status    string `json:"status" enum:"confirmed,anchored,final" doc:"What the receipt proves."`
 	Height    uint64 `json:"height"`
 	BlockHash string `json:"block_hash"`
+	TimeMs    uint64 `json:"time_ms" doc:"When its block was sealed, in Unix milliseconds."`
 	Receipt   string `json:"receipt" doc:"The binary receipt, in hex: the transfer, its Merkle path, the header and the certificate; once anchored, also the path to the anchor and the base headers that bury it."`
 }
 
@@ -101,7 +104,10 @@ type Account struct {
 
 // History answers GET /v1/accounts/{address}/transfers.
 type History struct {
-	Transfers []Transfer `json:"transfers" nullable:"false"`
-	Next      string     `json:"next_cursor,omitempty" doc:"Send it as cursor, to any gateway, for the next page. Absent at the end. A page may be short or empty before the end."`
-	Height    uint64     `json:"height" doc:"The history is complete up to this block."`
+	Transfers  []Transfer `json:"transfers" nullable:"false"`
+	Next       string     `json:"next_cursor,omitempty" doc:"Send it as cursor, to any gateway, for the next page. Absent at the end. A page may be short or empty before the end."`
+	Height     uint64     `json:"height" doc:"The history is complete up to this block."`
+	TimeMs     uint64     `json:"time_ms" doc:"Of that block. A period that ends later may yet get more transfers."`
+	FromHeight uint64     `json:"from_height" doc:"The first block of the period that was asked for."`
+	ToHeight   uint64     `json:"to_height" doc:"Its last block so far. It is below from_height if the period has none."`
 }

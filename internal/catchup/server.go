@@ -33,6 +33,9 @@ const (
 
 // Serve answers a peer's call, whose first byte is from 0x40 to 0x4f.
 func (s *Syncer) Serve(ctx context.Context, from ledger.Key, call []byte) ([]byte, error) {
+	if len(call) > 0 && call[0] == kindCustody {
+		return codec.Encode(s.custody()), nil
+	}
 	return s.server.serve(ctx, from, call)
 }
 

@@ -46,10 +46,22 @@ func (s *Syncer) savings(next []*ledger.Tip) func(offer) bool {
 		total += uint64(tip.Count) + blockCost
 	}
 	each := total / uint64(len(next))
-	if known := max(s.judge.View().Goal, next[len(next)-1].Height); known-from <= snapshotCost/each {
+	if known := max(s.judge.View().Goal, next[len(next)-1].Height); known-from <= max(snapshotCost/each, s.leastSkip()) {
 		return nil
 	}
-	return func(o offer) bool { return o.height-from > (snapshotCost+uint64(o.pieces)*pieceCost)/each }
+	return func(o offer) bool {
+		return o.height-from > max((snapshotCost+uint64(o.pieces)*pieceCost)/each, s.leastSkip())
+	}
+}
+
+// leastSkip is how many blocks the node would rather replay than skip. One that keeps bodies has to
+// fetch them anyway, and lacks history until it has.
+func (s *Syncer) leastSkip() uint64 {
+	const keeperReplayBlocks = 256
+	if s.keepBodies {
+		return keeperReplayBlocks
+	}
+	return 0
 }
 
 // getAccounts gives a chain its first state. It builds the opening balances only if the network has
@@ -58,8 +70,8 @@ func (s *Syncer) getAccounts(ctx context.Context) error {
 	if !s.chain.OpeningDeferred() {
 		return s.jump(ctx, func(offer) bool { return true })
 	}
-	if s.judge.View().Goal > 0 {
-		if err := s.jump(ctx, func(o offer) bool { return o.height > 0 }); err == nil || isFatal(err) || ctx.Err() != nil {
+	if s.judge.View().Goal > s.leastSkip() {
+		if err := s.jump(ctx, func(o offer) bool { return o.height > s.leastSkip() }); err == nil || isFatal(err) || ctx.Err() != nil {
 			return err
 		}
 	}
@@ -70,9 +82,6 @@ func (s *Syncer) getAccounts(ctx context.Context) error {
 func (s *Syncer) jump(ctx context.Context, worthwhile func(offer) bool) error {
 	backers := s.survey(ctx)
 	best := slices.SortedFunc(maps.Keys(backers), func(a, b offer) int {
-		if s.keepBodies { // the lowest skips the fewest blocks
-			return cmp.Compare(a.height, b.height)
-		}
 		return cmp.Or(cmp.Compare(len(backers[b]), len(backers[a])), cmp.Compare(b.height, a.height))
 	})
 	err := errNoSnapshot

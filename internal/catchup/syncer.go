@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tallyport/quillway/internal/alarm"
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/finality"
 	"github.com/tallyport/quillway/internal/peer"
@@ -33,8 +34,7 @@ const (
 	// After a failure the wait doubles from firstRetry to lastRetry.
 	firstRetry = 25 * time.Millisecond
 	lastRetry  = 500 * time.Millisecond
-	// stallPatience is how long the syncer fails before it says so, and before a node that keeps
-	// every body settles for a snapshot.
+	// stallPatience is how long the syncer fails before it says so.
 	stallPatience = 10 * time.Second
 )
 
@@ -44,10 +44,13 @@ type Config struct {
 	Chain   *chain.Chain
 	Judge   *finality.Judge
 	Network peer.Network
-	// KeepBodies makes the node replay every block, unless no peer has them.
+	// KeepBodies makes the node fetch the transfers of every block that a snapshot skips.
 	KeepBodies bool
-	Log        *slog.Logger          // may be nil
-	Metrics    prometheus.Registerer // may be nil
+	// HoldForGateways has the syncer Release the chain's bodies as the listed gateways take them.
+	HoldForGateways bool
+	Alarms          *alarm.Board          // may be nil
+	Log             *slog.Logger          // may be nil
+	Metrics         prometheus.Registerer // may be nil
 }
 
 // A Syncer is safe for concurrent use.
@@ -57,6 +60,8 @@ type Syncer struct {
 	judge      *finality.Judge
 	network    peer.Network
 	keepBodies bool
+	holds      bool
+	alarms     *alarm.Board
 	log        *slog.Logger
 
 	peers   roster
@@ -79,6 +84,8 @@ func New(config Config) *Syncer {
 	}
 	return &Syncer{
 		genesis: config.Genesis, chain: config.Chain, judge: config.Judge, network: config.Network, keepBodies: config.KeepBodies,
+		holds:  config.HoldForGateways,
+		alarms: cmp.Or(config.Alarms, alarm.NewBoard(nil, nil)),
 		log:    cmp.Or(config.Log, slog.New(slog.DiscardHandler)),
 		peers:  roster{network: config.Network, standings: map[ledger.Key]*standing{}},
 		heard:  make(chan struct{}, 1),
@@ -122,6 +129,10 @@ func (s *Syncer) Run(ctx context.Context) error {
 	group.Go(func() error { return s.traceWanted(inner) })
 	group.Go(func() error { return s.follow(inner) })
 	group.Go(func() error { return s.repair(inner) })
+	group.Go(func() error { return s.fillGaps(inner) })
+	if s.holds {
+		group.Go(func() error { return s.holdForGateways(inner) })
+	}
 	if err := group.Wait(); ctx.Err() == nil {
 		return err
 	}
@@ -145,11 +156,10 @@ func isFatal(err error) bool { return errors.As(err, new(diskError)) }
 
 // A vigil is the wait for whatever follows one height.
 type vigil struct {
-	height       uint64
-	probed       time.Time // or when the height was reached
-	since        time.Time // the first failure
-	lackingSince time.Time // no peer has had the next body since
-	retry        time.Duration
+	height uint64
+	probed time.Time // or when the height was reached
+	since  time.Time // the first failure
+	retry  time.Duration
 }
 
 // follow keeps the chain up with the peers' claims and the valid anchors.
@@ -236,19 +246,12 @@ func (s *Syncer) advance(ctx context.Context, v *vigil) error {
 	if err != nil {
 		return err
 	}
-	if saves := s.savings(tips); saves != nil && !s.keepBodies {
+	if saves := s.savings(tips); saves != nil {
 		if err := s.jump(ctx, saves); err == nil || isFatal(err) {
 			return err
 		}
 	}
 	if err = s.replay(ctx, tips, giver); !errors.Is(err, errLacking) || s.chain.Tip().Height != v.height {
-		v.lackingSince = time.Time{}
-		return err
-	}
-	if v.lackingSince.IsZero() {
-		v.lackingSince = time.Now()
-	}
-	if s.keepBodies && time.Since(v.lackingSince) < stallPatience {
 		return err
 	}
 	if jumpErr := s.jump(ctx, func(offer) bool { return true }); jumpErr != nil {

@@ -383,21 +383,6 @@ func TestASnapshotIsUsedOnlyWhereItIsQuickerOrTheOnlyWay(t *testing.T) {
 	}
 }
 
-func TestANodeThatKeepsBodiesGivesThemUpOnlyAfterAWait(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 2)
-	w.honest.Grow(smallSnapshot)
-	n := w.node(w.honest.Open(vfs.NewMem()), true)
-	n.Heard(n.link(lacks(w.snapshotter(smallSnapshot).respond, kindBlock, smallSnapshot)), smallSnapshot)
-	run(t, n.follower.Run)
-	eventually(t, func() bool { return n.judge.View().Settled })
-	var wait vigil
-	require.ErrorIs(t, n.advance(t.Context(), &wait), errLacking)
-	wait.lackingSince = wait.lackingSince.Add(-stallPatience)
-	require.NoError(t, n.advance(t.Context(), &wait))
-	n.reaches(smallSnapshot)
-}
-
 func TestWithheldBlocksAreWaitedForAndNamed(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 2)

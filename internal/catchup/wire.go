@@ -12,6 +12,8 @@ const (
 	kindBlock                // the block with this hash, at this height unless that is 0
 	kindOffers               // the snapshots that the peer can serve
 	kindPiece                // piece number of the snapshot at height
+
+	kindCustody = 0x4e // which blocks' transfers the peer keeps safe
 )
 
 const (

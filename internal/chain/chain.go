@@ -58,9 +58,10 @@ type Config struct {
 	// DeferOpening leaves a chain that has no use for the opening balances yet without them,
 	// until BuildOpening or an install. They take long to build, and peers may have moved on.
 	DeferOpening bool
-	KeepBodies   bool
-	Log          *slog.Logger
-	Metrics      prometheus.Registerer // may be nil
+	// KeepBodies stops the chain from dropping any body that Release has not allowed it to.
+	KeepBodies bool
+	Log        *slog.Logger
+	Metrics    prometheus.Registerer // may be nil
 }
 
 // A view is the chain at one height. It never changes, but its state moves on.
@@ -84,6 +85,7 @@ type Chain struct {
 	ahead     atomic.Pointer[trail] // heads above the tip, on the way to a snapshot; or nil
 	final     atomic.Uint64
 	firstBody atomic.Uint64
+	released  atomic.Uint64
 
 	hasBalances  atomic.Bool // the balances file loaded, and can be served
 	deferred     atomic.Bool // the opening balances were put off, and BuildOpening has not tried them

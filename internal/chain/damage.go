@@ -94,18 +94,32 @@ func (c *Chain) RepairHead(signed *ledger.Signed) error {
 	return nil
 }
 
-// RepairBody puts back a committed block's transfers, after checking them against its hash.
+// RepairBody puts back a committed block's transfers.
 func (c *Chain) RepairBody(b *ledger.Block) error {
+	if err := c.FillGap(b); err != nil {
+		return err
+	}
+	c.forgetDamage(func(d Damage) bool { return d == Damage{Height: b.Height} })
+	return nil
+}
+
+// FillGap saves committed blocks whose transfers the disk lacks, after checking each against its hash.
+func (c *Chain) FillGap(blocks ...*ledger.Block) error {
+	for _, b := range blocks {
+		if err := c.checkCommitted(b); err != nil {
+			return err
+		}
+	}
+	return c.Stow(blocks...)
+}
+
+func (c *Chain) checkCommitted(b *ledger.Block) error {
 	if _, err := c.recognise(&b.Head); err != nil {
 		return err
 	}
 	if !b.Whole() {
 		return invalid(b.Height, errWrongBody)
 	}
-	if err := c.Stow(b); err != nil {
-		return err
-	}
-	c.forgetDamage(func(d Damage) bool { return d == Damage{Height: b.Height} })
 	return nil
 }
 

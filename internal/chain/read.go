@@ -135,9 +135,6 @@ func (c *Chain) readBody(height uint64, hash ledger.Hash) (b *ledger.Block, err 
 	return b, nil
 }
 
-// FirstBody returns the height from which the chain means to have every block's transfers.
-func (c *Chain) FirstBody() uint64 { return c.firstBody.Load() }
-
 // Switches returns the heights of the switch blocks, rising.
 func (c *Chain) Switches() []uint64 {
 	var heights []uint64

@@ -209,15 +209,11 @@ func rehash(state *accounts.State, tip *ledger.Tip) error {
 }
 
 func (c *Chain) findFirstBody(start *checkpoint) error {
-	first := start.firstBody
-	if !c.config.KeepBodies {
-		onDisk, err := c.bodies.First() // more may have been dropped since the checkpoint
-		if err != nil {
-			return err
-		}
-		first = max(first, min(onDisk, start.tip.Height+1))
+	onDisk, err := c.bodies.First() // more may have been dropped since the checkpoint
+	if err != nil {
+		return err
 	}
-	c.firstBody.Store(first)
+	c.firstBody.Store(max(start.firstBody, min(onDisk, start.tip.Height+1)))
 	return nil
 }
 

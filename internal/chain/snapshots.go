@@ -269,24 +269,6 @@ func (c *Chain) writeSnapshot(ctx context.Context, p *pending) error {
 	}
 }
 
-// dropBodies drops the bodies that are final and that neither snapshot needs.
-func (c *Chain) dropBodies() error {
-	kept := c.snapshots.list()
-	if c.config.KeepBodies || len(kept) < keptSnapshots {
-		return nil
-	}
-	first := (min(c.final.Load(), kept[0].Height) + 1) / bodiesPerSegment * bodiesPerSegment
-	if first <= c.droppedBelow {
-		return nil
-	}
-	c.droppedBelow = first
-	if known := c.FirstBody(); first > known {
-		c.firstBody.CompareAndSwap(known, first) // before the files go, so that no reader calls it damage
-	}
-	c.forgetDamage(func(d Damage) bool { return !d.Head && d.Height < first })
-	return c.bodies.DropBelow(first)
-}
-
 // Snapshots lists the snapshots that this node can serve, newest first. The
 // balances file counts as one, at height 0, until there is a later one.
 func (c *Chain) Snapshots() []Snapshot {

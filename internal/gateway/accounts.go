@@ -60,6 +60,7 @@ func (c *call) proveAccount(key ledger.Key) (reply api.Account, err error) {
 
 type historyInput struct {
 	SeenParam
+	PeriodParams
 	Address string `path:"address" doc:"Bech32m, or 64 hex digits."`
 	Memo    string `query:"memo" doc:"Only transfers with exactly this memo, in hex."`
 	Order   string `query:"order" enum:"newest,oldest" default:"newest" doc:"Which come first."`
@@ -105,14 +106,23 @@ func (c *call) accountHistory(in *historyInput) (reply api.History, err error) {
 	if err != nil {
 		return reply, err
 	}
-	if end := index.At(s.shownHeight()+1, 0); q.High == 0 || q.High > end {
-		q.High = end
+	span, err := c.heights(s, in.PeriodParams)
+	if err != nil {
+		return reply, err
 	}
+	newest, err := c.signed(s.shownHeight())
+	if err != nil {
+		return reply, err
+	}
+	end := index.At(span.Last+1, 0)
+	q.Low, q.High = max(q.Low, index.At(span.First, 0)), min(cmp.Or(q.High, end), end)
 	entries, rest, err := c.history(s, q)
 	if err != nil {
 		return reply, err
 	}
-	reply = api.History{Height: s.shownHeight(), Transfers: make([]api.Transfer, len(entries))}
+	reply = api.History{
+		Height: newest.Height, TimeMs: newest.TimeMillis, FromHeight: span.First, ToHeight: span.Last, Transfers: make([]api.Transfer, len(entries)),
+	}
 	for i, e := range entries {
 		reply.Transfers[i] = c.describeEntry(s, e)
 	}

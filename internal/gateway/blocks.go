@@ -40,6 +40,9 @@ func (c *call) status(*SeenParam) (api.Status, error) {
 	for _, alarm := range s.view.Alarms {
 		reply.Alarms = append(reply.Alarms, api.Alarm{Kind: string(alarm.Kind), Detail: alarm.Detail})
 	}
+	for _, alarm := range c.node.Alarms().List() {
+		reply.Alarms = append(reply.Alarms, api.Alarm{Kind: string(alarm.Kind), Detail: alarm.Detail})
+	}
 	return reply, nil
 }
 

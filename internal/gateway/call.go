@@ -9,6 +9,7 @@ import (
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/gateway/front"
 	"github.com/tallyport/quillway/internal/gateway/index"
+	"github.com/tallyport/quillway/ledger"
 )
 
 // patience is how long a request waits, in all, for this gateway to reach what it is about. One
@@ -49,6 +50,8 @@ type call struct {
 	inline  bool   // it runs on the goroutine that reads its connection, so it may not block
 	seen    token
 	givesUp time.Time // zero until it first has to wait
+
+	lastHead *ledger.Signed // a page of history names one block many times
 }
 
 // begin refuses a request unless the gateway has caught up.
@@ -152,7 +155,11 @@ func (c *call) consult(read func() error) error {
 		if err := read(); !errors.Is(err, index.ErrNotReached) {
 			return err
 		}
-		if !c.pause(grown) {
+		switch {
+		case c.pause(grown):
+		case c.node.Gap().Len() > 0:
+			return c.errGap()
+		default:
 			return errIndexing
 		}
 	}

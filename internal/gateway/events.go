@@ -162,7 +162,7 @@ func (st *stream) admit() (*state, error) {
 		st.seen.height = max(st.seen.height, (st.next - 1).Height())
 	}
 	s, err := st.anchors()
-	switch floor := st.index.Reach().Floor; {
+	switch floor := max(st.index.Floor(), st.gapTop()); {
 	case err != nil:
 		return nil, err
 	case s.view.Halted && (st.next == 0 || st.next.Height() > s.finalHeight()):
@@ -286,9 +286,6 @@ func (st *stream) candidates(s *state, end index.Place) (places []index.Place, h
 			places = append(places, found...)
 			return err
 		}))
-	}
-	if floor := st.index.Reach().Floor; recent == nil && height <= floor {
-		st.fail(prunedThrough(floor))
 	}
 	return places, high
 }

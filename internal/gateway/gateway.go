@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tallyport/quillway/internal/alarm"
 	"github.com/tallyport/quillway/internal/base"
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/finality"
@@ -39,6 +40,8 @@ type Node interface {
 	Outbox() *pool.Outbox
 	State() node.State
 	Changed() <-chan struct{}
+	Alarms() *alarm.Board
+	Gap() chain.Span
 	Evidence() []ledger.Evidence
 	FalseMandates() []ledger.Mandate
 	OfferSwitch(*ledger.Switch) error
@@ -88,7 +91,7 @@ func New(config Config) (*Gateway, error) {
 		gatherer: gatherer{outbox: config.Node.Outbox()}, stopped: make(chan struct{}),
 	}
 	var err error
-	if g.index, err = index.Open(config.FS, config.FS.PathJoin(config.Dir, "index"), config.Log); err != nil {
+	if g.index, err = index.Open(config.FS, config.FS.PathJoin(config.Dir, "index"), partTransfers, config.Log); err != nil {
 		return nil, err
 	}
 	if err := g.checkIndex(); err != nil {

@@ -189,3 +189,39 @@ func TestAClientCanFollowBlocksAndSignersFromTheGenesis(t *testing.T) {
 	require.Equal(t, lineage.At(4).Hash().String(), signers.Hash)
 	require.Equal(t, lineage.At(2).Hash().String(), as[api.Signers](s.get("/v1/signers?height=2")).Hash)
 }
+
+func TestHistoryCanBeAskedForByTimeAndByHeight(t *testing.T) {
+	t.Parallel()
+	s := newWorld(t).open()
+	times := []uint64{0}
+	for nonce := range uint64(6) {
+		s.seal(s.pay(0, 1, nonce))
+		times = append(times, s.world.chain.Tip().TimeMillis)
+	}
+	date := func(millis uint64, later time.Duration) string {
+		return time.UnixMilli(int64(millis)).Add(later).UTC().Format(time.RFC3339Nano)
+	}
+	for query, want := range map[string][]uint64{
+		fmt.Sprintf("since=%d&until=%d", times[2], times[5]):     {2, 3, 4},
+		fmt.Sprintf("since=%d&until=%d", times[2]+1, times[5]+1): {3, 4, 5},
+		"since=" + date(times[4], time.Microsecond):              {5, 6},
+		"from_height=2&to_height=3":                              {2, 3},
+		"from_height=5&to_height=18446744073709551615":           {5, 6},
+		"from_height=18446744073709551615":                       nil,
+		"since=2999-01-01":                                       nil,
+		"until=1970-01-01":                                       nil,
+	} {
+		var heights []uint64
+		for cursor := "0"; cursor != ""; {
+			page := as[api.History](s.get("/v1/accounts/" + key(1).String() + "/transfers?limit=2&cursor=" + cursor + "&" + query))
+			for _, transfer := range page.Transfers {
+				require.Equal(t, times[transfer.Height], transfer.TimeMs)
+				heights = slices.Insert(heights, 0, transfer.Height)
+			}
+			require.Len(t, want, max(0, int(page.ToHeight+1-page.FromHeight)), query)
+			cursor = page.Next
+		}
+		require.Equal(t, want, heights, query)
+	}
+	require.Equal(t, api.CodeMalformed, s.get("/v1/accounts/"+key(1).String()+"/transfers?since=yesterday").Code)
+}

@@ -2,10 +2,8 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"time"
 
-	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/wait"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -16,26 +14,26 @@ const (
 	flushBlocks = 1024
 	// indexRetry is how soon a repaired block, or damage to the index, is noticed with no new block.
 	indexRetry = 250 * time.Millisecond
+	// partTransfers take about a minute to index again.
+	partTransfers = 16_000_000
 )
 
-// checkIndex empties an index that speaks of blocks which the chain does not have.
+// checkIndex empties what speaks of blocks which the chain does not have.
 func (g *Gateway) checkIndex() error {
-	reach := g.index.Reach()
-	if hash, err := g.chain.HashAt(reach.Height); reach.Height == 0 || err == nil && hash == reach.Hash {
-		return nil
-	}
-	g.config.Log.Warn("the index does not match the chain; rebuilding it", "height", reach.Height)
-	return g.index.Reset()
+	return g.index.Check(g.chain.Tip().Height, func(height uint64, hash ledger.Hash) bool {
+		ours, err := g.chain.HashAt(height)
+		return err == nil && ours == hash
+	})
 }
 
 func (g *Gateway) keepIndex(ctx context.Context) error {
 	for ctx.Err() == nil {
-		if err := g.mendIndex(); err != nil {
+		if err := g.fitIndex(); err != nil {
 			return err
 		}
 		s := g.now()
-		block, ids, ok := g.nextToIndex(s)
-		if !ok {
+		block, ids := g.nextToIndex(s)
+		if block == nil {
 			wait.Unless(ctx, indexRetry, s.replaced)
 			continue
 		}
@@ -52,34 +50,39 @@ func (g *Gateway) keepIndex(ctx context.Context) error {
 	return nil
 }
 
-func (g *Gateway) mendIndex() error {
-	if !g.index.Damaged() {
-		return g.index.Failure()
+// fitIndex makes the index want the blocks that are on disk or on their way there, and no others.
+func (g *Gateway) fitIndex() error {
+	if err := g.index.Mend(); err != nil {
+		return err
 	}
-	g.config.Log.Warn("the index is damaged; rebuilding it from the chain")
-	return g.index.Reset()
-}
-
-// nextToIndex returns the block after the index's reach, if it can be had now. A damaged block
-// cannot, until the chain has fetched it again.
-func (g *Gateway) nextToIndex(s *state) (block *ledger.Block, ids []ledger.Hash, ok bool) {
-	height := g.index.Reach().Height + 1
-	if height > s.tip.Height {
-		return nil, nil, false
-	}
-	if b := s.block(height); b != nil {
-		return b.Block, b.ids, true
-	}
-	block, err := g.chain.Block(height)
-	if err == nil {
-		return block, g.ids(block), true
-	}
-	if errors.Is(err, chain.ErrPruned) {
-		if signed, err := g.chain.Signed(height); err == nil {
-			return &ledger.Block{Head: signed.Head}, nil, true
+	gap := g.node.Gap()
+	if gap.Last > g.index.Height() { // new blocks must not wait for those that a snapshot skipped
+		if err := g.index.Begin(gap.Last + 1); err != nil {
+			return err
 		}
 	}
-	return nil, nil, false
+	first := min(gap.First, gap.Last+1)
+	if g.index.Floor() >= first {
+		return g.index.Begin(first)
+	}
+	return g.index.Drop(first - 1)
+}
+
+// nextToIndex returns the newest block that the index wants and that can be had now, or nil. A damaged
+// or skipped block cannot, until the chain has fetched it.
+func (g *Gateway) nextToIndex(s *state) (*ledger.Block, []ledger.Hash) {
+	for _, height := range g.index.Wanted() {
+		if height > s.tip.Height {
+			continue
+		}
+		if b := s.block(height); b != nil {
+			return b.Block, b.ids
+		}
+		if block, err := g.chain.Block(height); err == nil {
+			return block, g.ids(block)
+		}
+	}
+	return nil, nil
 }
 
 func (g *Gateway) announceIndex() {

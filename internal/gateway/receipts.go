@@ -30,7 +30,10 @@ func (c *call) receiptOf(t *track, v verdict) (reply api.Receipt, err error) {
 	if r.Settlement != nil {
 		depth = uint64(len(r.Settlement.BaseHeaders))
 	}
-	return api.Receipt{ID: v.ID, Status: ledger.StatusAtDepth(depth), Height: v.Height, BlockHash: v.BlockHash, Receipt: hex.EncodeToString(r.Bytes())}, nil
+	return api.Receipt{
+		ID: v.ID, Status: ledger.StatusAtDepth(depth), Height: v.Height, BlockHash: v.BlockHash, TimeMs: r.Header.TimeMillis,
+		Receipt: hex.EncodeToString(r.Bytes()),
+	}, nil
 }
 
 func (c *call) buildReceipt(s *state, e *entry) (*ledger.Receipt, error) {

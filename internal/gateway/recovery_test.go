@@ -148,6 +148,8 @@ func flipBytes(t *testing.T, disk vfs.FS, dir, suffix string, offset int64) (fou
 	return found
 }
 
+const firstPart = "gateway/index/000000000001"
+
 // savedSite has some transfers in its first block, far from the tip, and its index on disk.
 func savedSite(t *testing.T) (*site, []ledger.Transfer) {
 	s := newWorld(t).open()
@@ -160,9 +162,9 @@ func savedSite(t *testing.T) (*site, []ledger.Transfer) {
 		s.seal()
 	}
 	s.settle().stop()
-	x, err := index.Open(s.disk, "gateway/index", s.config.Log)
+	x, err := index.Open(s.disk, "gateway/index", partTransfers, s.config.Log)
 	require.NoError(t, err)
-	for height := x.Reach().Height + 1; height <= s.blocks.Tip().Height; height++ {
+	for height := x.Height() + 1; height <= s.blocks.Tip().Height; height++ {
 		block, err := s.world.chain.Block(height)
 		require.NoError(t, err)
 		require.NoError(t, x.Add(block, s.ids(block)))
@@ -177,8 +179,8 @@ func TestALostOrDamagedIndexIsRebuiltAndNeverMisleads(t *testing.T) {
 	for name, harm := range map[string]func(*testing.T, vfs.FS){
 		"intact":           func(*testing.T, vfs.FS) {},
 		"lost":             func(t *testing.T, disk vfs.FS) { require.NoError(t, disk.RemoveAll("gateway")) },
-		"damaged table":    func(t *testing.T, disk vfs.FS) { require.True(t, flipBytes(t, disk, "gateway/index", ".sst", 100)) },
-		"damaged all over": func(t *testing.T, disk vfs.FS) { require.True(t, flipBytes(t, disk, "gateway/index", "", 10)) },
+		"damaged table":    func(t *testing.T, disk vfs.FS) { require.True(t, flipBytes(t, disk, firstPart, ".sst", 100)) },
+		"damaged all over": func(t *testing.T, disk vfs.FS) { require.True(t, flipBytes(t, disk, firstPart, "", 10)) },
 		"older chain":      func(t *testing.T, disk vfs.FS) { require.NoError(t, disk.RemoveAll("chain")) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -203,7 +205,7 @@ func TestConfirmationsGoOnWhileTheIndexIsStuck(t *testing.T) {
 	t.Parallel()
 	old, transfers := savedSite(t)
 	s := old.openOn(old.disk, func(g *Gateway) {
-		require.NoError(t, g.index.Reset())
+		require.NoError(t, g.index.Check(old.blocks.Tip().Height, func(uint64, ledger.Hash) bool { return false }))
 		require.True(t, flipBytes(t, old.disk, "chain/bodies", ".log", 5000))
 	})
 	require.Equal(t, api.CodeCatchingUp, s.send(transfers[0], "").Code, "it cannot tell confirmed from nonce_used")
@@ -214,7 +216,7 @@ func TestConfirmationsGoOnWhileTheIndexIsStuck(t *testing.T) {
 	s.eventually(func() bool { return s.outbox.Len() == 1 })
 	s.seal(fresh)
 	require.Equal(t, api.Confirmed, as[api.Result](reply()).Status)
-	require.Zero(t, s.index.Reach().Height)
+	require.Zero(t, s.index.Height())
 
 	block, err := s.world.chain.Block(1)
 	require.NoError(t, err)

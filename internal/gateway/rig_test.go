@@ -20,6 +20,7 @@ import (
 
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/accounts"
+	"github.com/tallyport/quillway/internal/alarm"
 	"github.com/tallyport/quillway/internal/base"
 	"github.com/tallyport/quillway/internal/base/simchain"
 	"github.com/tallyport/quillway/internal/chain"
@@ -161,6 +162,7 @@ type parts struct {
 	follower *base.Follower
 	judge    *finality.Judge
 	outbox   *pool.Outbox
+	alarms   *alarm.Board
 	behind   atomic.Bool
 	changed  chan struct{}
 	offered  atomic.Pointer[ledger.Switch]
@@ -179,6 +181,9 @@ func (p *parts) Evidence() []ledger.Evidence        { return nil }
 func (p *parts) FalseMandates() []ledger.Mandate    { return p.lies }
 func (p *parts) OfferSwitch(s *ledger.Switch) error { p.offered.Store(s); return nil }
 
+func (p *parts) Alarms() *alarm.Board { return p.alarms }
+func (p *parts) Gap() chain.Span      { return chain.Span{First: 1, Last: p.blocks.FirstBody() - 1} }
+
 type noPeers struct{ peer.Network }
 
 func (noPeers) Send(ledger.Key, peer.Lane, []byte) {}
@@ -187,7 +192,7 @@ func (noPeers) Send(ledger.Key, peer.Lane, []byte) {}
 func (w *world) open() *site { return w.openOn(vfs.NewMem()) }
 
 func (w *world) openOn(disk vfs.FS, edits ...func(*Gateway)) *site {
-	p := &parts{blocks: w.openChain(disk), changed: make(chan struct{})}
+	p := &parts{blocks: w.openChain(disk), alarms: alarm.NewBoard(nil, nil), changed: make(chan struct{})}
 	var err error
 	p.follower, err = base.Open(base.Config{FS: disk, Dir: "base", Genesis: w.genesis, Source: w.miner.Source("gateway")})
 	require.NoError(w.t, err)
@@ -265,7 +270,7 @@ func (s *site) catchUp() {
 
 // settle waits until the site has indexed all that it has.
 func (s *site) settle() *site {
-	s.eventually(func() bool { return s.index.Reach().Height == s.blocks.Tip().Height && !s.index.Damaged() })
+	s.eventually(func() bool { return s.index.Whole(s.blocks.Tip().Height) })
 	return s
 }
 

@@ -226,7 +226,9 @@ func (g *Gateway) ready(w http.ResponseWriter, _ *http.Request) {
 		writeProblem(w, errHalted)
 	case s.cutOff:
 		writeProblem(w, errCutOff)
-	case g.index.Reach().Height < s.beforeRecent():
+	case g.node.Gap().Len() > 0:
+		writeProblem(w, g.errGap())
+	case !g.index.Whole(s.beforeRecent()):
 		writeProblem(w, errIndexing)
 	default:
 		_, _ = io.WriteString(w, "ok\n")

@@ -167,7 +167,7 @@ func (g *Gateway) extend(old *state, height uint64) []*recentBlock {
 }
 
 func (g *Gateway) trim(recent []*recentBlock) []*recentBlock {
-	indexed, transfers := g.index.Reach().Height, 0
+	indexed, transfers := g.index.Height(), 0
 	for i, b := range slices.Backward(recent) {
 		transfers += len(b.ids)
 		allowance, blocks := 1, len(recent)-i

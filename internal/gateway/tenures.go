@@ -50,7 +50,7 @@ func (c *call) listTenures(in *PageParams) (reply api.Tenures, err error) {
 
 func (c *call) tenureStarts(through uint64, limit int) (heights []uint64, err error) {
 	err = c.consult(func() (err error) {
-		heights, err = c.index.Tenures(through, limit)
+		heights, err = c.index.Tenures(max(c.index.Floor(), c.gapTop()), through, limit)
 		return err
 	})
 	return heights, err

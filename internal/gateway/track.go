@@ -150,7 +150,7 @@ func (c *call) conclude(t *track) (verdict, *api.Problem) {
 }
 
 func (c *call) concludeConfirmed(v verdict, e *entry) (verdict, *api.Problem) {
-	v.Height, v.BlockHash = e.place.Height(), e.blockHash.String()
+	v.Height, v.BlockHash, v.TimeMs = e.place.Height(), e.blockHash.String(), e.timeMillis
 	// The client may have seen an anchor of this block. One that is news to it waits for no base block.
 	if v.Height <= c.seen.height {
 		var err error

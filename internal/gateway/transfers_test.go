@@ -32,7 +32,7 @@ func TestEachWaitEndsAtItsStatus(t *testing.T) {
 	s.awaitWaiters(3)
 
 	s.seal(transfer)
-	require.Equal(t, api.Result{ID: s.id(transfer), Status: api.Confirmed, Height: 1, BlockHash: s.blocks.Tip().Hash.String()}, as[api.Result](confirmed()))
+	require.Equal(t, api.Result{ID: s.id(transfer), Status: api.Confirmed, Height: 1, BlockHash: s.blocks.Tip().Hash.String(), TimeMs: s.world.chain.Tip().TimeMillis}, as[api.Result](confirmed()))
 	s.anchor(5)
 	require.Equal(t, api.Anchored, as[api.Result](anchored()).Status)
 	require.Equal(t, api.Anchored, as[api.Transfer](s.about(transfer, "")).Status, "5 deep is not final")

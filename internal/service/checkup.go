@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/tallyport/quillway/internal/finality"
@@ -37,10 +38,14 @@ type Checkup struct {
 func (s *service) checkup(ctx context.Context, n *node.Node, key ledger.Key) Checkup {
 	signers, producers := n.RollCall(ctx)
 	view := n.Judge().View()
+	alarms := slices.Clone(view.Alarms)
+	for _, a := range n.Alarms().List() {
+		alarms = append(alarms, finality.Alarm{Kind: finality.AlarmKind(a.Kind), Detail: a.Detail})
+	}
 	return Checkup{
 		Role: s.config.Role, Key: key, ChainID: s.genesis.ChainID(), Condition: n.Condition(),
 		Flowing: n.Flowing(), TipAge: time.Since(n.Chain().Tip().Time()), Trouble: n.State().Trouble,
-		Backlog: n.Backlog(), Stalled: textOf(n.Stalled()), Alarms: view.Alarms, Convicted: len(n.Evidence()) + len(n.FalseMandates()),
+		Backlog: n.Backlog(), Stalled: textOf(n.Stalled()), Alarms: alarms, Convicted: len(n.Evidence()) + len(n.FalseMandates()),
 		BaseError: textOf(n.Base().Failing()), BaseAge: time.Since(n.Base().Fork().Tip().Header.Time()),
 		BaseInterval: s.genesis.BaseInterval(), AnchorLag: n.Lag(view.AnchoredHeight),
 		Signers: signers, Producers: producers,

@@ -1,6 +1,9 @@
-// Package index tells where in the signed chain a transfer, an account's history or the start of a
-// tenure lies. It holds places, never transfers, and all of it can be made again from the chain: so
-// it keeps no write-ahead log, and answers damage by starting afresh.
+// Package index tells where in the blocks on a gateway's disk a transfer, an account's history or the
+// start of a tenure lies. It holds places, never transfers, and all of it can be made again from the
+// chain, so it keeps no write-ahead log.
+//
+// It is cut by height into parts, each a database of its own. So the oldest can be dropped whole,
+// writing does not slow down with age, and damage costs the rebuilding of one part.
 //
 // Keys hold 8-byte fingerprints in place of ids and accounts. A place that the index gives is only
 // a candidate, which the caller compares with the transfer that is there; no place is ever missed.
@@ -10,201 +13,214 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
-	"sync"
+	"slices"
+	"strconv"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tallyport/quillway/internal/durable"
 	"github.com/tallyport/quillway/ledger"
-	"github.com/tallyport/quillway/ledger/codec"
 )
 
+const cacheBytes = 128 << 20
+
 // ErrNotReached means that the index does not hold the blocks that a question is about: it is
-// behind, being rebuilt, or closed.
+// behind, being rebuilt, or closed, or it has dropped them.
 var ErrNotReached = errors.New("the index has not reached that block")
 
-// Reach is how far the index goes.
-type Reach struct {
-	Height uint64
-	Hash   ledger.Hash // of the block at Height; zero for an empty index
-	Floor  uint64      // the transfers of blocks up to here may be missing, because they were pruned
-}
-
-// Code implements codec.Value.
-func (r *Reach) Code(c *codec.Codec) {
-	c.U64(&r.Height)
-	r.Hash.Code(c)
-	c.U64(&r.Floor)
-}
-
-// Index may be read by many goroutines, while one calls Add, Flush, Reset and Close.
+// Index may be read by many goroutines, while one calls the methods that change it.
 type Index struct {
-	fs  vfs.FS
-	dir string
-	log *slog.Logger
-
-	mu      sync.RWMutex // written only to replace db
-	db      *pebble.DB
-	reach   atomic.Pointer[Reach]
-	damaged atomic.Bool
-	failure atomic.Pointer[error]
+	fs            vfs.FS
+	dir           string
+	log           *slog.Logger
+	partTransfers uint64
+	cache         *pebble.Cache
+	parts         atomic.Pointer[parts]
 }
 
-// Open opens the index in dir, which is its alone. One that cannot be read is emptied.
-func Open(fs vfs.FS, dir string, log *slog.Logger) (*Index, error) {
-	x := &Index{fs: fs, dir: dir, log: log}
-	if err := x.open(); err != nil {
-		log.Warn("the index cannot be read; rebuilding it from the chain", "error", err)
-		if err := x.Reset(); err != nil {
-			return nil, err
+// parts rise, and there is always one. Each answers for the heights below the next one's first.
+type parts []*part
+
+// end is the height after the last that a part answers for.
+func (ps parts) end(i int) uint64 {
+	if i == len(ps)-1 {
+		return MaxHeight + 1
+	}
+	return ps[i+1].first
+}
+
+// Open opens the index in dir, which is its alone. A part that cannot be read is emptied, and a new
+// one is begun when the last has partTransfers.
+func Open(fs vfs.FS, dir string, partTransfers uint64, log *slog.Logger) (*Index, error) {
+	if err := durable.MakeDir(fs, dir); err != nil {
+		return nil, err
+	}
+	names, err := fs.List(dir)
+	if err != nil {
+		return nil, err
+	}
+	x := &Index{fs: fs, dir: dir, log: log, partTransfers: partTransfers, cache: pebble.NewCache(cacheBytes)}
+	x.parts.Store(new(parts))
+	for _, name := range names {
+		first, parseErr := strconv.ParseUint(name, 10, 64)
+		if parseErr != nil || first == 0 || first > MaxHeight || name != partName(first) {
+			err = errors.Join(err, fs.RemoveAll(fs.PathJoin(dir, name)))
+		} else {
+			err = errors.Join(err, x.Begin(first))
 		}
+	}
+	if err == nil && len(x.list()) == 0 {
+		err = x.Begin(1)
+	}
+	if err != nil {
+		return nil, errors.Join(err, x.Close())
 	}
 	return x, nil
 }
 
-func (x *Index) open() (err error) {
-	x.reach.Store(new(Reach))
-	if x.db, err = pebble.Open(x.dir, x.options()); err != nil {
-		return err
+func partName(first uint64) string { return fmt.Sprintf("%012d", first) }
+
+func (x *Index) list() parts { return *x.parts.Load() }
+
+// Begin makes a part begin at a height, so that the blocks from there on can be added before earlier ones.
+func (x *Index) Begin(first uint64) error {
+	old := x.list()
+	i := slices.IndexFunc(old, func(p *part) bool { return p.first >= first })
+	if i < 0 {
+		i = len(old)
+	} else if old[i].first == first {
+		return nil
 	}
-	value, closer, err := x.db.Get([]byte{tagReach})
-	if errors.Is(err, pebble.ErrNotFound) {
-		return x.checkEmpty()
-	} else if err != nil {
-		return err
+	p := &part{fs: x.fs, dir: x.fs.PathJoin(x.dir, partName(first)), log: x.log, cache: x.cache, first: first}
+	if err := p.open(); err != nil {
+		x.log.Warn("part of the index cannot be read; rebuilding it from the chain", "first_height", first, "error", err)
+		if err := p.reset(); err != nil {
+			return err
+		}
 	}
-	defer closer.Close()
-	reach := new(Reach)
-	if err := codec.Decode(value, reach); err != nil {
-		return err
-	}
-	x.reach.Store(reach)
+	x.parts.Store(new(slices.Insert(slices.Clone(old), i, p)))
 	return nil
 }
 
-// checkEmpty refuses keys without a reach: they are of another format, or of an unknown chain.
-func (x *Index) checkEmpty() error {
-	iter, err := x.db.NewIter(nil)
-	if err != nil {
-		return err
-	}
-	if iter.First() {
-		err = errors.New("it does not say how far it goes")
-	}
-	return errors.Join(err, iter.Close())
+// Floor is the highest height that the index does not answer for.
+func (x *Index) Floor() uint64 { return x.list()[0].first - 1 }
+
+// Height is that of the last block in the newest part.
+func (x *Index) Height() uint64 {
+	parts := x.list()
+	return parts[len(parts)-1].height()
 }
 
-// options suit a stream of small random keys that is seldom read. Fingerprints do not compress.
-func (x *Index) options() *pebble.Options {
-	o := &pebble.Options{
-		FS: x.fs, Logger: logger{x.log}, DisableWAL: true, FormatMajorVersion: pebble.FormatTableFormatV6,
-		CacheSize: 128 << 20, MemTableSize: 32 << 20, MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold: 8, L0StopWritesThreshold: 64, LBaseMaxBytes: 512 << 20,
-		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
-		EventListener: &pebble.EventListener{
-			DataCorruption:  func(pebble.DataCorruptionInfo) { x.damaged.Store(true) },
-			BackgroundError: x.backgroundError,
-		},
+// Wanted returns the next height for each part that lacks one, newest first. The first is above Height.
+func (x *Index) Wanted() (heights []uint64) {
+	parts := x.list()
+	for i, p := range slices.Backward(parts) {
+		if p.height()+1 < parts.end(i) {
+			heights = append(heights, p.height()+1)
+		}
 	}
-	o.TargetFileSizes[0] = 16 << 20
-	for i := range o.Levels {
-		o.Levels[i].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
-	}
-	return o
+	return heights
 }
 
-func (x *Index) backgroundError(err error) {
-	if pebble.IsCorruptionError(err) || errors.Is(err, os.ErrNotExist) {
-		x.damaged.Store(true)
-		return
-	}
-	x.failure.CompareAndSwap(nil, &err)
+// Whole reports whether the index can answer for every block above Floor, up to a height.
+func (x *Index) Whole(through uint64) bool {
+	return x.Height() >= through && len(x.Wanted()) == 1 && !slices.ContainsFunc(x.list(), func(p *part) bool { return p.damaged.Load() })
 }
 
-// Reach returns how far the index goes.
-func (x *Index) Reach() Reach { return *x.reach.Load() }
+// Add indexes a block at a Wanted height, given the ids of its transfers.
+func (x *Index) Add(block *ledger.Block, ids []ledger.Hash) error {
+	parts := x.list()
+	for i, p := range slices.Backward(parts) {
+		if p.height()+1 != block.Height || block.Height >= parts.end(i) {
+			continue
+		}
+		if err := p.add(block, ids); err != nil {
+			return err
+		}
+		if block.Height+1 < parts.end(i) && p.reach.Load().transfers < x.partTransfers {
+			return nil
+		}
+		return errors.Join(p.flush(), x.Begin(block.Height+1))
+	}
+	return fmt.Errorf("block %d follows no part of the index", block.Height)
+}
 
-// Damaged reports whether a read has failed since the last Reset.
-func (x *Index) Damaged() bool { return x.damaged.Load() }
-
-// Failure returns the first write that failed in the background.
-func (x *Index) Failure() error {
-	if err := x.failure.Load(); err != nil {
-		return fmt.Errorf("cannot write to %s; free some space or replace the disk, then start again: %w", x.dir, *err)
+// Drop forgets as much as it can of the blocks up to a height, which are no longer to be had. A part
+// that still wants one of them goes too, and is begun again above them.
+func (x *Index) Drop(through uint64) error {
+	for x.Floor() < through {
+		parts := x.list()
+		if parts.end(0) > through+1 {
+			if parts[0].height() >= through {
+				return nil
+			}
+			if err := x.Begin(through + 1); err != nil {
+				return err
+			}
+		}
+		x.parts.Store(new(slices.Clone(x.list()[1:])))
+		if err := parts[0].remove(); err != nil {
+			return err
+		}
 	}
 	return nil
 }
 
-// Reset empties the index.
-func (x *Index) Reset() error {
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	if x.db != nil {
-		_ = x.db.Close() // whatever it could not save is about to be deleted
-		x.db = nil
+// Mend empties each part that a read has found damaged. Its error is that of a failed write.
+func (x *Index) Mend() error {
+	for _, p := range x.list() {
+		if p.damaged.Load() {
+			x.log.Warn("part of the index is damaged; rebuilding it from the chain", "first_height", p.first)
+			if err := p.reset(); err != nil {
+				return err
+			}
+		} else if err := p.failure.Load(); err != nil {
+			return fmt.Errorf("cannot write to %s; free some space or replace the disk, then start again: %w", x.dir, *err)
+		}
 	}
-	if err := x.fs.RemoveAll(x.dir); err != nil {
-		return fmt.Errorf("emptying the index: %w", err)
-	}
-	x.damaged.Store(false)
-	x.failure.Store(nil)
-	return x.open()
+	return nil
 }
 
-// Flush starts to save what was added. A crash loses the rest, and the reach with it.
-func (x *Index) Flush() error {
-	_, err := x.db.AsyncFlush()
+// Check removes the parts beyond the chain's tip, and empties each whose last block is not the chain's.
+func (x *Index) Check(tip uint64, isOurs func(height uint64, hash ledger.Hash) bool) error {
+	for parts := x.list(); parts[len(parts)-1].first > tip+1; parts = x.list() {
+		if len(parts) == 1 {
+			if err := x.Begin(tip + 1); err != nil {
+				return err
+			}
+			continue
+		}
+		x.parts.Store(new(parts[:len(parts)-1]))
+		if err := parts[len(parts)-1].remove(); err != nil {
+			return err
+		}
+	}
+	for _, p := range x.list() {
+		if last := p.reach.Load(); last.height >= p.first && !isOurs(last.height, last.hash) {
+			p.damaged.Store(true)
+		}
+	}
+	return x.Mend()
+}
+
+// Flush starts to save what was added. A crash loses the rest.
+func (x *Index) Flush() (err error) {
+	for _, p := range x.list() {
+		err = errors.Join(err, p.flush())
+	}
 	return err
 }
 
 // Close closes the index. What was not flushed is lost, as in a crash.
-func (x *Index) Close() error {
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	db := x.db
-	if db == nil {
-		return nil
+func (x *Index) Close() (err error) {
+	for _, p := range x.list() {
+		err = errors.Join(err, p.close())
 	}
-	x.db = nil
-	return db.Close()
-}
-
-// read shows visit the keys from low up to but excluding high, until it returns false. It fails
-// unless the index holds every block up to through.
-func (x *Index) read(through uint64, low, high []byte, backward bool, visit func(key, value []byte) bool) error {
-	x.mu.RLock()
-	defer x.mu.RUnlock()
-	if x.db == nil || x.Damaged() || x.Reach().Height < through {
-		return ErrNotReached
+	if x.cache != nil {
+		x.cache.Unref()
+		x.cache = nil
 	}
-	iter, err := x.db.NewIter(&pebble.IterOptions{LowerBound: low, UpperBound: high})
-	if err == nil {
-		first, next := iter.First, iter.Next
-		if backward {
-			first, next = iter.Last, iter.Prev
-		}
-		for more := first(); more && visit(iter.Key(), iter.Value()); {
-			more = next()
-		}
-		err = iter.Close()
-	}
-	if err != nil {
-		x.damaged.Store(true)
-		return fmt.Errorf("%w: it is damaged: %w", ErrNotReached, err)
-	}
-	return nil
-}
-
-type logger struct{ *slog.Logger }
-
-func (l logger) Infof(format string, args ...any)  { l.Debug(fmt.Sprintf(format, args...)) }
-func (l logger) Errorf(format string, args ...any) { l.Warn(fmt.Sprintf(format, args...)) }
-
-// Fatalf must not return. Pebble calls it when it cannot write its list of files.
-func (l logger) Fatalf(format string, args ...any) {
-	l.Error("cannot write the index; free some space or replace the disk, then start again", "error", fmt.Sprintf(format, args...))
-	os.Exit(1)
+	return err
 }

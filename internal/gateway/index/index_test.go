@@ -13,8 +13,10 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
+const testPartTransfers = 1_000_000
+
 func open(t testing.TB, disk vfs.FS, dir string) *Index {
-	x, err := Open(disk, dir, slog.New(slog.DiscardHandler))
+	x, err := Open(disk, dir, testPartTransfers, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, x.Close()) })
 	return x
@@ -37,10 +39,10 @@ func TestIDsThatShareAFingerprintAreAllFound(t *testing.T) {
 	x := open(t, vfs.NewMem(), "index")
 	b, _ := block(1, 3, 1)
 	require.NoError(t, x.Add(b, []ledger.Hash{{31: 1}, {0: 1}, {31: 2}}))
-	places, err := x.Candidates(ledger.Hash{31: 2}, 1)
+	places, err := x.Candidates(ledger.Hash{31: 2}, 0, 1)
 	require.NoError(t, err)
 	require.Equal(t, []Place{At(1, 0), At(1, 2)}, places)
-	_, err = x.Candidates(ledger.Hash{}, 2)
+	_, err = x.Candidates(ledger.Hash{}, 0, 2)
 	require.ErrorIs(t, err, ErrNotReached)
 }
 
@@ -52,18 +54,18 @@ func TestAfterAPowerLossTheIndexHoldsAllThatItClaims(t *testing.T) {
 		b, ids := block(height, 100, 10)
 		require.NoError(t, x.Add(b, ids))
 		if last = append(last, ids[99]); height == 5 {
-			require.NoError(t, x.db.Flush())
+			require.NoError(t, x.list()[0].db.Flush())
 		} else if height%3 == 0 {
 			require.NoError(t, x.Flush())
 		}
 		after := open(t, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: rand.New(rand.NewPCG(height, 0))}), "index")
-		for i, id := range last[:after.Reach().Height] {
-			places, err := after.Candidates(id, after.Reach().Height)
+		for i, id := range last[:after.Height()] {
+			places, err := after.Candidates(id, 0, after.Height())
 			require.NoError(t, err)
 			require.Equal(t, []Place{At(uint64(i+1), 99)}, places)
 		}
 	}
-	require.GreaterOrEqual(t, open(t, disk.CrashClone(vfs.CrashCloneCfg{}), "index").Reach().Height, uint64(5))
+	require.GreaterOrEqual(t, open(t, disk.CrashClone(vfs.CrashCloneCfg{}), "index").Height(), uint64(5))
 }
 
 func TestAFilterThatMatchesNothingDoesBoundedWork(t *testing.T) {
@@ -75,12 +77,56 @@ func TestAFilterThatMatchesNothingDoesBoundedWork(t *testing.T) {
 	require.Equal(t, At(1, maxScanKeys), rest.Low)
 }
 
-func TestAPrunedBlockRaisesTheFloor(t *testing.T) {
-	x := open(t, vfs.NewMem(), "index")
-	pruned, _ := block(1, 3, 1)
-	require.NoError(t, x.Add(&ledger.Block{Head: pruned.Head}, nil))
-	require.NoError(t, x.Add(block(2, 0, 1)))
-	require.EqualValues(t, 1, x.Reach().Floor)
+// inParts has three parts of two blocks each, and returns an id from each block.
+func inParts(t *testing.T) (x *Index, ids map[uint64]ledger.Hash) {
+	x, ids = open(t, vfs.NewMem(), "index"), map[uint64]ledger.Hash{}
+	x.partTransfers = 6
+	for height := uint64(1); height <= 6; height++ {
+		b, all := block(height, 3, 1)
+		require.NoError(t, x.Add(b, all))
+		ids[height] = all[0]
+	}
+	return x, ids
+}
+
+func TestDamageCostsOnePartAndTheOthersGoOnAnswering(t *testing.T) {
+	x, ids := inParts(t)
+	x.list()[1].damaged.Store(true)
+	require.NoError(t, x.Mend())
+	require.Equal(t, []uint64{7, 3}, x.Wanted())
+	for height, id := range ids {
+		places, err := x.Candidates(id, 0, 6)
+		require.ErrorIs(t, err, ErrNotReached, "it cannot say that there are no others")
+		require.Equal(t, height < 3 || height > 4, len(places) == 1)
+	}
+	places, rest, err := x.History(Query{High: At(7, 0), Backward: true, Limit: 5})
+	require.NoError(t, err)
+	require.Equal(t, []Place{At(6, 2), At(6, 1), At(6, 0), At(5, 2), At(5, 1)}, places)
+	_, _, err = x.History(*rest)
+	require.ErrorIs(t, err, ErrNotReached)
+
+	require.NoError(t, x.Add(block(3, 3, 1)))
+	require.NoError(t, x.Add(block(4, 3, 1)))
+	require.True(t, x.Whole(6))
+	places, _, err = x.History(Query{High: At(7, 0), Limit: 100})
+	require.NoError(t, err)
+	require.Len(t, places, 18)
+}
+
+func TestOnlyWholePartsAreDroppedAndNothingIsSaidOfThem(t *testing.T) {
+	x, ids := inParts(t)
+	require.NoError(t, x.Drop(3))
+	require.EqualValues(t, 2, x.Floor())
+	_, err := x.Candidates(ids[1], 0, 6)
+	require.ErrorIs(t, err, ErrNotReached)
+	places, err := x.Candidates(ids[3], 2, 6)
+	require.NoError(t, err)
+	require.Equal(t, []Place{At(3, 0)}, places)
+
+	require.NoError(t, x.Drop(100))
+	require.Equal(t, []uint64{101}, x.Wanted())
+	require.NoError(t, x.Check(10, func(uint64, ledger.Hash) bool { return true }))
+	require.Equal(t, []uint64{11}, x.Wanted())
 }
 
 func BenchmarkAdd(b *testing.B) {
@@ -88,7 +134,7 @@ func BenchmarkAdd(b *testing.B) {
 	x := open(b, vfs.Default, b.TempDir())
 	for b.Loop() {
 		b.StopTimer()
-		next, ids := block(x.Reach().Height+1, transfers, 3_000_000)
+		next, ids := block(x.Height()+1, transfers, 3_000_000)
 		b.StartTimer()
 		require.NoError(b, x.Add(next, ids))
 	}

@@ -2,6 +2,7 @@ package index
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 
 	"github.com/tallyport/quillway/ledger"
@@ -11,21 +12,48 @@ import (
 // maxScanKeys bounds the work of one History call, whatever its filter passes over.
 const maxScanKeys = 100_000
 
-// scan shows visit the places from low up to but excluding high. It needs every block below high.
+// scan shows visit the places from low up to but excluding high, until it returns false. It fails
+// when it comes to a block that the index does not hold.
 func (x *Index) scan(tag byte, fingerprint uint64, low, high Place, backward bool, visit func(Place, []byte) bool) error {
-	if low >= high {
-		return nil
+	parts, more := x.list(), true
+	if low < high && max(low.Height(), 1) < parts[0].first {
+		return ErrNotReached
 	}
-	return x.read((high - 1).Height(), appendKey(nil, tag, fingerprint, low), appendKey(nil, tag, fingerprint, high), backward,
-		func(key, value []byte) bool { return visit(placeOf(key), value) })
+	for n := 0; n < len(parts) && more; n++ {
+		i := n
+		if backward {
+			i = len(parts) - 1 - n
+		}
+		from, to := max(low, At(parts[i].first, 0)), min(high, At(parts.end(i), 0))
+		if from >= to {
+			continue
+		}
+		err := parts[i].read((to - 1).Height(), appendKey(nil, tag, fingerprint, from), appendKey(nil, tag, fingerprint, to), backward,
+			func(key, value []byte) bool {
+				more = visit(placeOf(key), value)
+				return more
+			})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-// Candidates returns the places up to a height where the transfer with this id may be.
-func (x *Index) Candidates(id ledger.Hash, through uint64) (places []Place, err error) {
-	err = x.scan(tagID, idFingerprint(id), 0, At(through+1, 0), false, func(p Place, _ []byte) bool {
-		places = append(places, p)
-		return true
-	})
+// Candidates returns the places above one height and up to another where the transfer with this id
+// may be. With an error, it still returns those from the parts that could be read.
+func (x *Index) Candidates(id ledger.Hash, above, through uint64) (places []Place, err error) {
+	parts := x.list()
+	for i, p := range parts {
+		low, high := At(above+1, 0), At(min(through+1, parts.end(i)), 0)
+		if i > 0 {
+			low = max(low, At(p.first, 0))
+		}
+		err = cmp.Or(err, x.scan(tagID, idFingerprint(id), low, high, false, func(place Place, _ []byte) bool {
+			places = append(places, place)
+			return true
+		}))
+	}
 	return places, err
 }
 
@@ -77,9 +105,9 @@ func (x *Index) Page(place Place) (page Page, err error) {
 	return page, err
 }
 
-// Tenures returns the heights of the last blocks up to a height that carry a mandate, newest first.
-func (x *Index) Tenures(through uint64, limit int) (heights []uint64, err error) {
-	err = x.scan(tagTenure, 0, 0, At(through+1, 0), true, func(p Place, _ []byte) bool {
+// Tenures returns the last heights, above one and up to another, whose blocks carry a mandate, newest first.
+func (x *Index) Tenures(above, through uint64, limit int) (heights []uint64, err error) {
+	err = x.scan(tagTenure, 0, At(above+1, 0), At(through+1, 0), true, func(p Place, _ []byte) bool {
 		heights = append(heights, p.Height())
 		return len(heights) < limit
 	})

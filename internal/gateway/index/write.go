@@ -3,7 +3,6 @@ package index
 import (
 	"cmp"
 	"encoding/binary"
-	"fmt"
 	"hash/crc32"
 	"slices"
 
@@ -21,7 +20,7 @@ const (
 	tagID      = 'i'
 	tagPage    = 'p' // fingerprint 0, and the page's first place; the value is a Page
 	tagTenure  = 't' // fingerprint 0, and the first place of a block that carries a mandate
-	tagReach   = 'z'
+	tagReach   = 'y'
 
 	keyBytes = 1 + 8 + 8
 )
@@ -83,21 +82,13 @@ func appendMemoFingerprint(to, memo []byte) []byte {
 	return binary.BigEndian.AppendUint32(to, uint32(xxhash.Sum64(memo)))
 }
 
-// Add indexes the block after the reach, given the ids of its transfers. A block whose transfers
-// were pruned is given without them.
-func (x *Index) Add(block *ledger.Block, ids []ledger.Hash) error {
-	reach := x.Reach()
-	if block.Height != reach.Height+1 {
-		return fmt.Errorf("block %d does not follow the index, which ends at %d", block.Height, reach.Height)
-	}
-	reach.Height, reach.Hash = block.Height, block.Hash()
-	if len(block.Transfers) < int(block.Count) {
-		reach.Floor = block.Height
-	}
+// add indexes the block after the part's reach, given the ids of its transfers.
+func (p *part) add(block *ledger.Block, ids []ledger.Hash) error {
+	next := reach{height: block.Height, hash: block.Hash(), transfers: p.reach.Load().transfers + uint64(len(ids))}
 
 	// The reach is in the same batch as the keys, so no crash leaves one without the other.
 	const bytesPerTransfer = 3 * (keyBytes + 7)
-	w := writer{batch: x.db.NewBatchWithSize(256 + bytesPerTransfer*len(ids)), block: block}
+	w := writer{batch: p.db.NewBatchWithSize(256 + bytesPerTransfer*len(ids)), block: block}
 	defer w.batch.Close()
 	w.accounts()
 	w.ids(ids)
@@ -105,11 +96,11 @@ func (x *Index) Add(block *ledger.Block, ids []ledger.Hash) error {
 	if block.Mandate != nil {
 		w.set(tagTenure, entry{}, nil)
 	}
-	_ = w.batch.Set([]byte{tagReach}, codec.Encode(&reach), nil) // only an indexed batch can fail
+	_ = w.batch.Set([]byte{tagReach}, codec.Encode(&next), nil) // only an indexed batch can fail
 	if err := w.batch.Commit(pebble.NoSync); err != nil {
 		return err
 	}
-	x.reach.Store(&reach)
+	p.reach.Store(&next)
 	return nil
 }
 

@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+
+	"github.com/tallyport/quillway/client/api"
 )
 
 const maxReplyBytes = 16 << 20
@@ -52,6 +54,10 @@ func Fetch(ctx context.Context, url string, body any) ([]byte, error) {
 		return nil, fmt.Errorf("%s %s: %w: %.200s", method, url, ErrOverloaded, data)
 	}
 	if response.StatusCode >= http.StatusMultipleChoices {
+		problem := new(api.Problem)
+		if json.Unmarshal(data, problem) == nil && problem.Code != "" {
+			return nil, fmt.Errorf("%s %s: %s: %w", method, url, response.Status, problem)
+		}
 		return nil, fmt.Errorf("%s %s: %s: %.200s", method, url, response.Status, data)
 	}
 	return data, nil

@@ -502,11 +502,26 @@ export interface components {
         History: {
             /**
              * Format: int64
+             * @description The first block of the period that was asked for.
+             */
+            from_height: number;
+            /**
+             * Format: int64
              * @description The history is complete up to this block.
              */
             height: number;
             /** @description Send it as cursor, to any gateway, for the next page. Absent at the end. A page may be short or empty before the end. */
             next_cursor?: string;
+            /**
+             * Format: int64
+             * @description Of that block. A period that ends later may yet get more transfers.
+             */
+            time_ms: number;
+            /**
+             * Format: int64
+             * @description Its last block so far. It is below from_height if the period has none.
+             */
+            to_height: number;
             transfers: components["schemas"]["Transfer"][];
         } & {
             [key: string]: unknown;
@@ -551,6 +566,11 @@ export interface components {
              * @enum {string}
              */
             status: "confirmed" | "anchored" | "final";
+            /**
+             * Format: int64
+             * @description When its block was sealed, in Unix milliseconds.
+             */
+            time_ms: number;
         } & {
             [key: string]: unknown;
         };
@@ -595,6 +615,11 @@ export interface components {
             retry?: boolean;
             /** @enum {string} */
             status?: "pending" | "confirmed" | "anchored" | "final" | "rejected";
+            /**
+             * Format: int64
+             * @description When its block was sealed, in Unix milliseconds, once confirmed.
+             */
+            time_ms?: number;
             /** @description While pending: block, nonce N (which this gateway lacks), or funds, a higher fee or the receiver's reserve for nonce N. */
             waiting_for?: string;
         } & {
@@ -810,6 +835,11 @@ export interface components {
             reason?: "expired" | "nonce_used" | "cut_off";
             /** @enum {string} */
             status: "pending" | "confirmed" | "anchored" | "final" | "rejected";
+            /**
+             * Format: int64
+             * @description When its block was sealed, in Unix milliseconds, once confirmed.
+             */
+            time_ms?: number;
             to: string;
             /** @description The receiver in bech32m. */
             to_address: string;
@@ -892,6 +922,14 @@ export interface operations {
     getHistory: {
         parameters: {
             query?: {
+                /** @description Only blocks sealed at or after this time: Unix milliseconds, RFC 3339, or a date in UTC such as 2027-01-31. */
+                since?: string;
+                /** @description Only blocks sealed before this time. */
+                until?: string;
+                /** @description Only blocks at or above this height. */
+                from_height?: number;
+                /** @description Only blocks at or below this height. */
+                to_height?: number;
                 /** @description Only transfers with exactly this memo, in hex. */
                 memo?: string;
                 /** @description Which come first. */

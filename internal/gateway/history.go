@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/gateway/index"
 	"github.com/tallyport/quillway/ledger"
@@ -12,9 +13,10 @@ import (
 
 // An entry is a transfer in its block.
 type entry struct {
-	transfer  ledger.Transfer
-	place     index.Place
-	blockHash ledger.Hash
+	transfer   ledger.Transfer
+	place      index.Place
+	blockHash  ledger.Hash
+	timeMillis uint64
 }
 
 // find looks for a transfer in the blocks above a height. It returns nil only if it is in none.
@@ -22,29 +24,54 @@ func (c *call) find(s *state, id ledger.Hash, above uint64) (*entry, error) {
 	for height := s.tip.Height; height > max(above, s.beforeRecent()); height-- {
 		b := s.block(height)
 		if position, ok := b.positions[id]; ok {
-			return &entry{b.Transfers[position], index.At(height, int(position)), b.hash}, nil
+			return &entry{b.Transfers[position], index.At(height, int(position)), b.hash, b.TimeMillis}, nil
 		}
 	}
 	if above >= s.beforeRecent() {
 		return nil, nil
 	}
-	var places []index.Place
-	err := c.consult(func() (err error) {
-		places, err = c.index.Candidates(id, s.beforeRecent())
-		return err
+	var found *entry
+	var floor uint64
+	err := c.consult(func() error {
+		floor = c.index.Floor()
+		places, partial := c.index.Candidates(id, max(above, floor), s.beforeRecent())
+		for _, place := range places {
+			e, err := c.entryAt(s, place)
+			if err != nil || e.transfer.ID(c.chainID) == id {
+				found = e
+				return err
+			}
+		}
+		return partial
 	})
 	if err != nil {
 		return nil, err
 	}
-	for _, place := range places {
-		if e, err := c.entryAt(s, place); err != nil || e.transfer.ID(c.chainID) == id {
-			return e, err
-		}
-	}
-	if floor := c.index.Reach().Floor; above < floor {
+	if found == nil && above < floor {
 		return nil, prunedThrough(floor)
 	}
-	return nil, nil
+	return found, nil
+}
+
+// gapTop is the highest block that the node is still fetching, or 0.
+func (g *Gateway) gapTop() uint64 {
+	if gap := g.node.Gap(); gap.Len() > 0 {
+		return gap.Last
+	}
+	return 0
+}
+
+func (g *Gateway) errGap() *api.Problem {
+	gap := g.node.Gap()
+	return api.NewProblem(api.CodeUnavailable, fmt.Sprintf("this gateway is still fetching blocks %d to %d; try again, or ask another", gap.First, gap.Last))
+}
+
+// signed returns the head of a committed block.
+func (c *call) signed(height uint64) (signed *ledger.Signed, err error) {
+	if c.lastHead == nil || c.lastHead.Height != height {
+		c.lastHead, err = c.chain.Signed(height)
+	}
+	return c.lastHead, err
 }
 
 func prunedThrough(height uint64) error {
@@ -54,8 +81,12 @@ func prunedThrough(height uint64) error {
 // history returns a page of an account's transfers and, unless it was the last, the query for the rest.
 func (c *call) history(s *state, q index.Query) (entries []*entry, rest *index.Query, err error) {
 	var places []index.Place
+	var floor uint64
 	err = c.consult(func() (err error) {
-		places, rest, err = c.index.History(q)
+		floor = c.index.Floor()
+		local := q
+		local.Low = max(q.Low, index.At(floor+1, 0))
+		places, rest, err = c.index.History(local)
 		return err
 	})
 	if err != nil {
@@ -74,7 +105,7 @@ func (c *call) history(s *state, q index.Query) (entries []*entry, rest *index.Q
 	if q.Backward && rest != nil {
 		q.Low = rest.High
 	}
-	if floor := c.index.Reach().Floor; floor > 0 && q.Low < q.High && q.Low.Height() <= floor {
+	if floor > 0 && q.Low < q.High && q.Low.Height() <= floor {
 		return nil, nil, prunedThrough(floor)
 	}
 	return entries, rest, nil
@@ -85,8 +116,15 @@ func (c *call) entryAt(s *state, place index.Place) (*entry, error) {
 	if err != nil {
 		return nil, err
 	}
-	hash, err := c.chain.HashAt(place.Height())
-	return &entry{bytes.Clone(page[place.Position()%index.PageTransfers]), place, hash}, err // a copy, so as not to keep the page
+	transfer := bytes.Clone(page[place.Position()%index.PageTransfers]) // so as not to keep the page
+	if b := s.block(place.Height()); b != nil {
+		return &entry{transfer, place, b.hash, b.TimeMillis}, nil
+	}
+	signed, err := c.signed(place.Height())
+	if err != nil {
+		return nil, err
+	}
+	return &entry{transfer, place, signed.Hash(), signed.TimeMillis}, nil
 }
 
 // pageAt returns the page of transfers that holds a place.

@@ -1,0 +1,92 @@
+// Package alarm keeps the conditions that need an operator and that end with their cause. It shows
+// them in the log and the metrics, and decides nothing.
+package alarm
+
+import (
+	"cmp"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+// A Kind names a condition.
+type Kind string
+
+// The kinds. None halts a node.
+const (
+	HistoryGap     Kind = "history_gap"     // a node that keeps all history lacks some blocks' transfers
+	DiskFilling    Kind = "disk_filling"    // blocks that cannot be dropped will soon fill the disk
+	ArchiveFailing Kind = "archive_failing" // the bucket cannot be read or written
+	ArchiveDamaged Kind = "archive_damaged" // the bucket has lost or changed something
+)
+
+// An Alarm says what is wrong, and what to do about it.
+type Alarm struct {
+	Kind   Kind
+	Detail string
+}
+
+// A Board is safe for concurrent use.
+type Board struct {
+	log *slog.Logger
+
+	mu     sync.Mutex
+	raised map[Kind]string
+}
+
+// NewBoard returns an empty Board. Either argument may be nil.
+func NewBoard(log *slog.Logger, metrics prometheus.Registerer) *Board {
+	b := &Board{log: cmp.Or(log, slog.New(slog.DiscardHandler)), raised: map[Kind]string{}}
+	for _, kind := range []Kind{HistoryGap, DiskFilling, ArchiveFailing, ArchiveDamaged} {
+		promauto.With(metrics).NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "quillway_alarm", Help: "1 while an alarm of this kind is raised.", ConstLabels: prometheus.Labels{"kind": string(kind)},
+		}, func() float64 {
+			if b.Raised(kind) {
+				return 1
+			}
+			return 0
+		})
+	}
+	return b
+}
+
+// Raise raises an alarm, or brings its detail up to date. Only the first is logged.
+func (b *Board) Raise(kind Kind, detail string) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.raised[kind] == "" {
+		b.log.Error("alarm: "+detail, "kind", kind)
+	}
+	b.raised[kind] = detail
+}
+
+// Clear ends an alarm, if it is raised.
+func (b *Board) Clear(kind Kind) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.raised[kind] != "" {
+		b.log.Info("the alarm is over", "kind", kind)
+	}
+	delete(b.raised, kind)
+}
+
+// Raised reports whether an alarm is raised.
+func (b *Board) Raised(kind Kind) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.raised[kind] != ""
+}
+
+// List returns the raised alarms, in the order of their kinds' names.
+func (b *Board) List() (alarms []Alarm) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, kind := range slices.Sorted(maps.Keys(b.raised)) {
+		alarms = append(alarms, Alarm{kind, b.raised[kind]})
+	}
+	return alarms
+}

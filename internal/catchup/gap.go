@@ -1,0 +1,140 @@
+package catchup
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallyport/quillway/internal/alarm"
+	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/internal/wait"
+	"github.com/tallyport/quillway/ledger"
+)
+
+const (
+	// gapBatch blocks are fetched together and share an fsync, if they fit in gapBatchBytes.
+	gapBatch      = 16
+	gapBatchBytes = 16 << 20
+	// After a pass that leaves part of a gap, the wait doubles up to lastGapRetry.
+	lastGapRetry = 5 * time.Second
+)
+
+// Gap returns the heights whose transfers a node with KeepBodies may lack, because a snapshot took it
+// past them. It ends just below FirstBody, and is empty for any other node.
+func (s *Syncer) Gap() chain.Span {
+	first := s.chain.FirstBody()
+	if !s.keepBodies {
+		return chain.Span{First: first, Last: first - 1}
+	}
+	return chain.Span{First: 1, Last: first - 1}
+}
+
+// fillGaps fetches what a snapshot skipped, for as long as it takes, and keeps an alarm raised meanwhile.
+func (s *Syncer) fillGaps(ctx context.Context) error {
+	for retry := firstRetry; ctx.Err() == nil; {
+		committed, gap := s.chain.Changed(), s.Gap()
+		if gap.Len() == 0 {
+			s.alarms.Clear(alarm.HistoryGap)
+			retry = firstRetry
+			wait.Unless(ctx, time.Second, committed)
+			continue
+		}
+		s.raiseGap(gap)
+		filled, err := s.fill(ctx, gap)
+		if err != nil {
+			return err
+		}
+		if filled.Len() > 0 {
+			s.chain.CloseGap(filled)
+		}
+		if filled != gap {
+			retry = min(2*retry, lastGapRetry)
+			wait.For(ctx, retry)
+		}
+	}
+	return nil
+}
+
+func (s *Syncer) raiseGap(gap chain.Span) {
+	s.alarms.Raise(alarm.HistoryGap, fmt.Sprintf("this node lacks transfers of blocks %d to %d, and is fetching them from peers; "+
+		"if that does not end, name a gateway that has them under peers", gap.First, gap.Last))
+}
+
+// fill makes one pass over a gap, from the bottom since peers drop the oldest first. It returns the
+// top part, which is now whole. An error is the disk's.
+func (s *Syncer) fill(ctx context.Context, gap chain.Span) (filled chain.Span, err error) {
+	filled = gap
+	// A long run that nobody has costs a few questions, and a random stride finds any part that somebody does.
+	var failures uint64
+	for height := gap.First; height <= gap.Last; {
+		if ctx.Err() != nil {
+			return chain.Span{First: 1}, nil
+		}
+		next, missing, err := s.fillBatch(ctx, height, gap.Last, failures > 0)
+		if err != nil {
+			return filled, err
+		}
+		if missing == 0 {
+			height, failures = next, 0
+			continue
+		}
+		failures++
+		skip := rand.Uint64N(min(failures*failures, (gap.Last+1-next)/2+1))
+		filled.First, height = missing+1, next+skip
+		if skip > 0 {
+			filled.First = height
+		}
+	}
+	return filled, nil
+}
+
+// fillBatch fetches some missing bodies from a height on. It returns the height after them, and the
+// highest that it could not get, or 0.
+func (s *Syncer) fillBatch(ctx context.Context, height, last uint64, justOne bool) (next, missing uint64, err error) {
+	var heads []*ledger.Head
+	for bytes := 0; height <= last && len(heads) < gapBatch && bytes < gapBatchBytes && (!justOne || len(heads) == 0); height++ {
+		if s.chain.HasBody(height) {
+			continue
+		}
+		signed, _ := s.chain.Signed(height)
+		if signed == nil { // until it is repaired
+			return height + 1, height, nil
+		}
+		heads, bytes = append(heads, &signed.Head), bytes+bodyBytes(&signed.Header)
+	}
+	blocks := make([]*ledger.Block, len(heads))
+	var fetchers sync.WaitGroup
+	for i, head := range heads {
+		fetchers.Go(func() { blocks[i], _ = s.FetchBody(ctx, head) }) // the alarm says all that there is to say
+	}
+	fetchers.Wait()
+	for i, head := range heads {
+		if blocks[i] == nil {
+			missing = head.Height
+		}
+	}
+	err = fromChain(s.chain.FillGap(slices.DeleteFunc(blocks, func(b *ledger.Block) bool { return b == nil })...))
+	if err != nil && !isFatal(err) {
+		return height, height - 1, nil
+	}
+	return height, missing, err
+}
+
+// FetchBody returns the block behind a committed head. Few peers keep old blocks, so a listed gateway is asked first.
+func (s *Syncer) FetchBody(ctx context.Context, head *ledger.Head) (*ledger.Block, error) {
+	return s.fetchBody(ctx, head, s.someGateway())
+}
+
+// someGateway returns a listed gateway that is connected, or zero.
+func (s *Syncer) someGateway() ledger.Key {
+	gateways, connected := s.chain.Tip().Settings.Gateways, s.network.Connected()
+	for _, i := range rand.Perm(len(gateways)) {
+		if slices.Contains(connected, gateways[i].Key) {
+			return gateways[i].Key
+		}
+	}
+	return ledger.Key{}
+}

@@ -1,0 +1,67 @@
+package catchup
+
+import (
+	"context"
+	"math"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/internal/alarm"
+	"github.com/tallyport/quillway/internal/chain"
+)
+
+func TestAnArchiveFillsWhatASnapshotSkippedAndRaisesAnAlarmUntilItHas(t *testing.T) {
+	t.Parallel()
+	const middle = smallSnapshot / 2
+	w := newWorld(t, 2)
+	w.honest.Grow(smallSnapshot + 3)
+	full := w.snapshotter(smallSnapshot)
+	n := w.node(w.honest.Open(vfs.NewMem()), true)
+	n.Heard(n.link(lacks(full.respond, kindBlock, smallSnapshot)), w.honest.Height())
+	n.start().reaches(w.honest.Height())
+	eventually(t, func() bool { return n.alarms.Raised(alarm.HistoryGap) })
+	require.Equal(t, chain.Span{First: 1, Last: smallSnapshot}, n.Gap())
+
+	// One block that nobody has does not keep it from fetching the others.
+	n.link(tamper(full.respond))
+	n.link(func(ctx context.Context, r request) ([]byte, error) {
+		if r.kind == kindBlock && r.height == middle {
+			return nil, nil
+		}
+		return full.respond(ctx, r)
+	})
+	eventually(t, func() bool { return n.Gap().Last == middle && n.chain.HasBody(1) && n.chain.HasBody(middle-1) })
+	require.True(t, n.alarms.Raised(alarm.HistoryGap))
+
+	n.link(full.respond)
+	eventually(t, func() bool { return !n.alarms.Raised(alarm.HistoryGap) })
+	for height := uint64(1); height <= w.honest.Height(); height++ {
+		block, err := n.chain.Block(height)
+		require.NoError(t, err)
+		require.Equal(t, w.honest.Blocks[height].Transfers, block.Transfers)
+	}
+}
+
+func TestASignerReleasesOnlyWhatEnoughGatewaysKeep(t *testing.T) {
+	keeps := func(first, last uint64) custody { return custody{true, chain.Span{First: first, Last: last}} }
+	away, keepsNothing := custody{keepsAll: true}, custody{}
+	for name, c := range map[string]struct {
+		gateways []custody
+		copies   int
+		below    uint64
+	}{
+		"the second furthest":         {[]custody{keeps(1, 90), keeps(1, 50), keeps(1, 70)}, 2, 71},
+		"one lies":                    {[]custody{keeps(1, math.MaxUint64), keeps(1, 50)}, 2, 51},
+		"one is away":                 {[]custody{keeps(1, 90), away}, 2, 1},
+		"one is away, with low disk":  {[]custody{keeps(1, 90), away}, 1, 91},
+		"all are away, with low disk": {[]custody{away, away}, 1, 1},
+		"a gap that the signer fills": {[]custody{keeps(1, 90), keeps(41, 90)}, 2, 0},
+		"a gap that it cannot fill":   {[]custody{keeps(40, 90), keeps(40, 90)}, 2, 91},
+		"only one keeps history":      {[]custody{keeps(1, 90), keepsNothing}, 2, 91},
+		"none is listed":              {nil, 2, math.MaxUint64},
+	} {
+		require.Equal(t, c.below, releasable(c.gateways, 40, c.copies), name)
+	}
+}
