@@ -48,8 +48,16 @@ func Create(path string) (*Writer, error) {
 }
 
 // Write appends a record. A failure to write is reported by Close.
-func (w *Writer) Write(r *Record) {
+func (w *Writer) Write(r *Record) { w.WriteLine(r.Line()) }
+
+// Line is the record as a history has it, without the end of the line.
+func (r *Record) Line() []byte {
 	line, _ := json.Marshal(r) // a Record holds nothing that JSON cannot
+	return line
+}
+
+// WriteLine is Write for a caller that has made the Line elsewhere.
+func (w *Writer) WriteLine(line []byte) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	_, _ = w.buffer.Write(line)

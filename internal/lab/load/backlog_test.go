@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/lab/history"
@@ -19,7 +18,7 @@ func TestALoadThatIsFullStillEndsAndCountsWhatItCouldNotSend(t *testing.T) {
 	r, err := newRun(config, func(err error) { t.Error(err) })
 	require.NoError(t, err)
 	defer r.gateways.close()
-	r.submissions.room, r.openTransfers = 5, semaphore.NewWeighted(40)
+	r.submissions.room, r.openTransfers = 5, &quota{most: 40}
 	plan, err := r.plan(t.Context())
 	require.NoError(t, err)
 

@@ -65,9 +65,9 @@ type request struct {
 // try makes one request. If the try has no Code, reply has been filled in.
 func (r *run) try(ctx context.Context, g *gateway, q request, reply any) history.Try {
 	try := history.Try{Via: g.index, SentUs: r.nowUs()}
-	r.travel(ctx, q.client, g)
+	r.travel(q.client, g)
 	try.Answer = g.call(ctx, q, reply)
-	r.travel(ctx, q.client, g)
+	r.travel(q.client, g)
 	try.AtUs = r.nowUs()
 	if q.lane != laneJunk && ctx.Err() == nil && isDown(try.Code) {
 		g.failed.Store(true) // until its watcher gets an answer

@@ -143,7 +143,8 @@ type pool struct {
 	transport       *http.Transport
 	scheme, address string
 
-	guard chan struct{} // a lock that a request can give up on
+	last  atomic.Pointer[http.ClientConn] // that had room; most requests need look no further
+	guard chan struct{}                   // a lock that a request can give up on
 	conns []*http.ClientConn
 	next  int // where there was room last
 }
@@ -151,12 +152,16 @@ type pool struct {
 // reserve returns a connection with room for one request.
 func (p *pool) reserve(ctx context.Context) (*http.ClientConn, error) {
 	for {
+		if conn := p.last.Load(); conn != nil && conn.Reserve() == nil {
+			return conn, nil
+		}
 		select {
 		case p.guard <- struct{}{}:
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
 		conn, err := p.findRoom(ctx)
+		p.last.Store(conn)
 		<-p.guard
 		if conn != nil || err != nil {
 			return conn, err

@@ -47,12 +47,12 @@ func (r *run) startJunk(ctx context.Context, o *op) {
 	if o.name == junkSlow {
 		room = r.openSlow
 	}
-	if !room.TryAcquire(1) {
+	if !room.take(1) {
 		r.shed(record)
 		return
 	}
 	r.extras.Go(func() {
-		defer room.Release(1)
+		defer room.give(1)
 		if record.Kind == junkSlow {
 			addTry(record, r.dribble(ctx, g))
 		} else {

@@ -18,8 +18,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/lab/fault"
 	"github.com/tallyport/quillway/internal/lab/history"
@@ -91,12 +89,13 @@ type run struct {
 	signer   *signer
 	checker  *checker
 	tally    *tally
+	recorder *recorder
 	history  *history.Writer // nil if none is kept
 
 	epoch   time.Time // of the clock
 	startUs int64
 
-	openTransfers, openReads, openJunk, openSlow *semaphore.Weighted
+	openTransfers, openReads, openJunk, openSlow *quota
 	submissions                                  backlog
 
 	requests sync.WaitGroup // what the end of the run waits for
@@ -148,11 +147,11 @@ func newRun(config Config, abort context.CancelCauseFunc) (*run, error) {
 		gateways:      gateways,
 		checker:       &checker{},
 		epoch:         time.Now(),
-		openTransfers: semaphore.NewWeighted(maxOpenTransfers),
-		submissions:   backlog{room: maxOpenSubmissions},
-		openReads:     semaphore.NewWeighted(maxOpenReads),
-		openJunk:      semaphore.NewWeighted(maxOpenJunk),
-		openSlow:      semaphore.NewWeighted(maxSlowConnections),
+		openTransfers: &quota{most: maxOpenTransfers},
+		submissions:   backlog{room: maxOpenSubmissions, waiting: make(chan func(), maxOpenTransfers)},
+		openReads:     &quota{most: maxOpenReads},
+		openJunk:      &quota{most: maxOpenJunk},
+		openSlow:      &quota{most: maxSlowConnections},
 		abort:         abort,
 	}
 	r.signer = newSigner(r.chainID)
@@ -213,6 +212,7 @@ func (r *run) play(ctx context.Context, plan plan) *Result {
 	r.extras.Wait()
 	r.record(&history.Record{Op: history.OpEnd, DueUs: endUs, DoneUs: r.nowUs()})
 
+	r.recorder.stop()
 	result := r.tally.result()
 	result.Seed = r.Traffic.Seed
 	result.SignerCPUUsPerTransfer = cpu.perTransferUs(result.Confirmed)
@@ -231,6 +231,7 @@ func (r *run) begin(ctx context.Context) {
 	}
 	fromUs := r.startUs + r.WarmUp.Microseconds()
 	r.tally = newTally(fromUs, forever)
+	r.recorder = startRecorder(r.tally, r.history)
 	r.record(&history.Record{Op: history.OpStart, DueUs: r.startUs, Run: &history.Run{
 		Version:       history.Version,
 		ChainID:       r.chainID.String(),
@@ -243,12 +244,7 @@ func (r *run) begin(ctx context.Context) {
 	}
 }
 
-func (r *run) record(record *history.Record) {
-	r.tally.add(record)
-	if r.history != nil {
-		r.history.Write(record)
-	}
-}
+func (r *run) record(record *history.Record) { r.recorder.record(record) }
 
 // nowUs reads the monotonic clock, as Unix microseconds.
 func (r *run) nowUs() int64 { return r.epoch.UnixMicro() + time.Since(r.epoch).Microseconds() }

@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"iter"
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"sync"
@@ -99,6 +100,7 @@ func (r *run) signAll(ops []op) {
 
 // dispatch starts each operation when it is due, and returns when the plan ended.
 func (r *run) dispatch(ctx context.Context, s second, rest <-chan second) (endUs int64) {
+	contexts := spread(ctx)
 	for more := true; more; s, more = <-rest {
 		r.awaitRivals(ctx, s.ops)
 		for ops := s.ops; len(ops) > 0; {
@@ -109,7 +111,7 @@ func (r *run) dispatch(ctx context.Context, s second, rest <-chan second) (endUs
 			for due < len(ops) && ops[due].atUs <= elapsedUs {
 				due++
 			}
-			r.launch(ctx, ops[:due])
+			r.launch(contexts[rand.IntN(len(contexts))], ops[:due])
 			ops = ops[due:]
 		}
 		endUs = r.startUs + s.endUs

@@ -9,7 +9,6 @@ import (
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/lab/history"
 	"github.com/tallyport/quillway/internal/lab/wan"
-	"github.com/tallyport/quillway/internal/wait"
 )
 
 // shippedPatience is how long the Go and TypeScript clients wait at a gateway, at first.
@@ -49,8 +48,8 @@ func regionOf(client string) string {
 }
 
 // travel takes as long as a request, or its answer, is on its way.
-func (r *run) travel(ctx context.Context, c *client, g *gateway) {
+func (r *run) travel(c *client, g *gateway) {
 	if r.Regions && c != nil {
-		wait.For(ctx, wan.RoundTrip(c.region, wan.Regions[g.index%len(wan.Regions)])/2)
+		time.Sleep(wan.RoundTrip(c.region, wan.Regions[g.index%len(wan.Regions)]) / 2)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
@@ -52,9 +53,10 @@ type tally struct {
 	endUs                   int64
 
 	// For progress, warm-up included.
-	open, confirmed int
-	height          uint64
-	recent          *hdrhistogram.Histogram
+	open      atomic.Int64
+	confirmed int
+	height    uint64
+	recent    *hdrhistogram.Histogram
 }
 
 func newTally(fromUs, untilUs int64) *tally {
@@ -68,12 +70,6 @@ func newTally(fromUs, untilUs int64) *tally {
 	}
 }
 
-func (t *tally) opened(transfers int) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.open += transfers
-}
-
 func (t *tally) add(r *history.Record) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -85,7 +81,7 @@ func (t *tally) add(r *history.Record) {
 		t.shownUs[last.Height] = min(r.DoneUs, cmp.Or(t.shownUs[last.Height], forever))
 		t.height = max(t.height, last.Height)
 	case r.Op == history.OpTransfer:
-		t.open--
+		t.open.Add(-1)
 		if last.Saved() {
 			t.confirmed++
 			count(t.recent, r.DoneUs-r.DueUs)
@@ -217,7 +213,7 @@ func (t *tally) longestGapUs(endUs int64) (longestUs int64) {
 func (r *run) showProgress(ctx context.Context) {
 	for t := r.tally; r.Progress != nil && wait.For(ctx, progressEvery); {
 		t.mu.Lock()
-		line := fmt.Sprintf("%5ds  block %d  confirmed %d  waiting %d", (r.nowUs()-r.startUs)/secondUs, t.height, t.confirmed, t.open)
+		line := fmt.Sprintf("%5ds  block %d  confirmed %d  waiting %d", (r.nowUs()-r.startUs)/secondUs, t.height, t.confirmed, t.open.Load())
 		if t.recent.TotalCount() > 0 {
 			line += "  latest: " + waitsOf(t.recent, time.Microsecond).String()
 		}

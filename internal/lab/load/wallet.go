@@ -18,16 +18,16 @@ func (r *run) startTransfers(ctx context.Context, ops []*op) {
 			r.startResend(ctx, o)
 		}
 	}
-	r.tally.opened(len(open))
+	r.tally.open.Add(int64(len(open)))
 	count, via := int64(len(open)), ops[0].via
-	if !r.openTransfers.TryAcquire(count) {
+	if !r.openTransfers.take(count) {
 		for _, record := range open {
 			r.shed(record)
 		}
 		return
 	}
 	r.submissions.run(&r.requests, func() {
-		defer r.openTransfers.Release(count)
+		defer r.openTransfers.give(count)
 		r.submitUntilSettled(ctx, open, via)
 	})
 }
@@ -145,12 +145,12 @@ func (r *run) startResend(ctx context.Context, o *op) {
 func (r *run) startRead(ctx context.Context, o *op) {
 	record, via := r.newRecord(o), o.via
 	record.Account = o.payload
-	if !r.openReads.TryAcquire(1) {
+	if !r.openReads.take(1) {
 		r.shed(record)
 		return
 	}
 	r.requests.Go(func() {
-		defer r.openReads.Release(1)
+		defer r.openReads.give(1)
 		r.readUntilAnswered(ctx, record, via)
 		r.finish(record, r.nowUs())
 	})
