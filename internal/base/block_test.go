@@ -48,10 +48,10 @@ func TestEveryAnchorComesWithItsProof(t *testing.T) {
 	w := newWorld(t)
 	var anchors []*wire.MsgTx
 	for n := range 9 {
-		anchors = append(anchors, w.anchor(uint64(n)))
+		anchors = append(anchors, carrier(t, (&ledger.Anchor{Height: uint64(n)}).Op(), uint64(n)))
 		b, err := w.parse(w.first(anchors...))
 		require.NoError(t, err)
-		require.Len(t, b.Anchors, n+1)
+		require.Len(t, b.Anchors, min(n+1, base.OpenPlaces))
 		for _, a := range b.Anchors {
 			require.True(t, bytes.Contains(a.Transaction, a.Op()))
 			require.Equal(t, b.Header.Root(), ledger.BaseRootFromPath(ledger.BaseHash(a.Transaction), a.Index, a.Path))

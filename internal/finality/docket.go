@@ -17,9 +17,6 @@ const (
 	blocksPatience = 2 * time.Minute
 	// nearBlocks is how far an anchor may run ahead of a node that is merely a moment behind.
 	nearBlocks = 8
-	// maxStaleChecks bounds the certificates checked, in one base block, for anchors at final
-	// heights. Those can be evidence and nothing more.
-	maxStaleChecks = 4
 )
 
 // A docket is the judge's rules and all that they remember. It touches no clock, socket, file or
@@ -50,9 +47,8 @@ type docket struct {
 
 // A place is a position among the anchors of a fork.
 type place struct {
-	baseHeight  uint64
-	index       int
-	staleChecks int // made so far in this base block
+	baseHeight uint64
+	index      int
 }
 
 // A hearing is everything that the rules are told.
@@ -244,11 +240,6 @@ func (d *docket) dismissedBefore(block *base.Block, a *ledger.Anchor) bool {
 func (d *docket) ignore(a *ledger.Anchor, ours bool, failed *ledger.SignerSet) {
 	if ours || failed != nil && d.signs(failed, a.Height) {
 		return
-	}
-	if d.isFinal(a.Height) {
-		if d.next.staleChecks++; d.next.staleChecks > maxStaleChecks {
-			return
-		}
 	}
 	// Above our chain this may be an honest anchor of a new set that came before its switch block's.
 	if a.Height <= d.end() {

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/chain"
@@ -44,8 +43,9 @@ func TestJunkAnchorsChangeNothing(t *testing.T) {
 	}
 	moved := w.honest.Anchor(5)
 	moved.Height = 6
-	w.mine(w.honest.Anchor(3), w.honest.Anchor(2), moved, ledger.Anchor{}, ledger.Anchor{Height: 1<<64 - 1},
-		foreign(5, w.honest.Hash(5)), foreign(2, ledger.Hash{1}), foreign(5, ledger.Hash{1}), foreign(1<<40, ledger.Hash{1}))
+	w.mine(w.honest.Anchor(3), w.honest.Anchor(2), moved, ledger.Anchor{})
+	w.mine(ledger.Anchor{Height: 1<<64 - 1}, foreign(5, w.honest.Hash(5)), foreign(2, ledger.Hash{1}))
+	w.mine(foreign(5, ledger.Hash{1}), foreign(1<<40, ledger.Hash{1}))
 	v := c.wait(time.Hour)
 	requireCalm(t, v)
 	requireHeights(t, v, 3, 0)
@@ -407,31 +407,4 @@ func TestWorkForABaseBlockDoesNotGrowWithHistory(t *testing.T) {
 	require.Equal(t, reads[10], reads[99])
 	cover, _ := c.view().Cover(1)
 	require.EqualValues(t, 100, cover.Depth)
-}
-
-// BenchmarkAnchor measures a base block of 500 anchors, and reports the cost of one.
-func BenchmarkAnchor(b *testing.B) {
-	const count = 500
-	for name, spoil := range map[string]func(a *ledger.Anchor){
-		"honest":         func(*ledger.Anchor) {},
-		"no quorum":      func(a *ledger.Anchor) { a.Hash[0]++; a.Certificate.Signers = ledger.NewBitmap(1) },
-		"not a point":    func(a *ledger.Anchor) { a.Hash[0]++; a.Certificate.Signature[47]++ },
-		"real signature": func(a *ledger.Anchor) { a.Hash[0]++ },
-	} {
-		b.Run(name, func(b *testing.B) {
-			w := newWorld(b)
-			own := w.honest.Grow(count).Open(vfs.NewMem())
-			w.honest.Tell(own, count)
-			anchors := make([]ledger.Anchor, count)
-			for i := range anchors {
-				anchors[i] = w.honest.Anchor(uint64(i + 1))
-				spoil(&anchors[i])
-			}
-			w.mine(anchors...)
-			for b.Loop() {
-				newDocket(w.honest.Genesis, own, record{}).hear(hearing{fork: w.follower.Fork()})
-			}
-			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*count), "µs/anchor")
-		})
-	}
 }

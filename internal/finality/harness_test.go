@@ -66,6 +66,7 @@ func (w *world) await() {
 
 // mine adds a base block with these anchors, in this order.
 func (w *world) mine(anchors ...ledger.Anchor) {
+	require.LessOrEqual(w.t, len(anchors), base.OpenPlaces)
 	for _, a := range anchors {
 		require.NoError(w.t, w.miner.Source("anyone").Post(w.t.Context(), a.Op(), 0))
 	}

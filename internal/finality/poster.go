@@ -2,6 +2,7 @@ package finality
 
 import (
 	"context"
+	"crypto/ed25519"
 	"log/slog"
 	"time"
 
@@ -25,7 +26,7 @@ const (
 // that block does the work; the others step in if anchors stop landing.
 type Poster struct {
 	Judge  *Judge
-	Key    ledger.Key // of this producer
+	Key    ed25519.PrivateKey // of this producer
 	Source interface {
 		Post(ctx context.Context, op []byte, burn uint64) error
 	}
@@ -35,14 +36,14 @@ type Poster struct {
 // Run posts anchors until ctx ends.
 func (p Poster) Run(ctx context.Context) error {
 	chain := p.Judge.config.Chain
-	plan := schedule{key: p.Key, spacing: p.Judge.config.Genesis.BaseInterval() / refreshes}
+	plan := schedule{key: ledger.KeyOf(p.Key), spacing: p.Judge.config.Genesis.BaseInterval() / refreshes}
 	ticker := time.NewTicker(max(plan.spacing/refreshes, time.Millisecond))
 	defer ticker.Stop()
 	for failing := false; ctx.Err() == nil; {
 		judged, committed := p.Judge.Changed(), chain.Changed()
 		view, now := p.Judge.View(), time.Now()
 		if height, due := plan.due(now, view, chain.Tip(), chain.Switches()); due {
-			err := p.post(ctx, height)
+			err := p.post(ctx, height, view.Fork.Tip().Height)
 			plan.note(now, view, height, err == nil)
 			if err != nil && !failing && ctx.Err() == nil && p.Log != nil {
 				p.Log.Warn("cannot post an anchor, and will keep trying; check the base source", "error", err)
@@ -59,15 +60,15 @@ func (p Poster) Run(ctx context.Context) error {
 	return nil
 }
 
-func (p Poster) post(ctx context.Context, height uint64) error {
+func (p Poster) post(ctx context.Context, height, baseHeight uint64) error {
 	signed, err := p.Judge.config.Chain.Signed(height)
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, postLimit)
 	defer cancel()
-	anchor := signed.Anchor()
-	return p.Source.Post(ctx, anchor.Op(), 0)
+	posting := ledger.NewPosting(p.Judge.config.Genesis.ChainID(), p.Key, signed.Anchor(), baseHeight)
+	return p.Source.Post(ctx, posting.Op(), 0)
 }
 
 // A schedule is the rules for when to post which anchor. They are pure.

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/ledgertest"
 )
 
 // posts returns the heights that a schedule posts while some blocks come, one a second.
@@ -51,7 +52,7 @@ func TestASwitchBlockIsAnchoredFirstAndAgainAfterAReorg(t *testing.T) {
 	c := w.court(w.honest.Grow(2).Switch().Grow(4).Switch().Grow(7).Height())
 	j := w.judge(vfs.NewMem(), c.chain)
 	run(t, j.Run)
-	run(t, Poster{Judge: j, Key: w.producer(), Source: w.miner.Source("producer")}.Run)
+	run(t, Poster{Judge: j, Key: ledgertest.Key("producer"), Source: w.miner.Source("producer")}.Run)
 
 	for range 2 {
 		var landed []uint64

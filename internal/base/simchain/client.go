@@ -60,7 +60,12 @@ func (c *Client) Block(ctx context.Context, hash ledger.Hash) ([]byte, error) {
 
 // Post implements base.Source.
 func (c *Client) Post(ctx context.Context, op []byte, burn uint64) error {
-	return call(ctx, c.http, c.at("/v1/ops"), posting{op, burn}, new(any))
+	return call(ctx, c.http, c.at("/v1/ops"), posting{Op: op, Burn: burn}, new(any))
+}
+
+// PostWithInput chooses the script of the transaction's input too, as anyone can on Bitcoin.
+func (c *Client) PostWithInput(ctx context.Context, op, script []byte) error {
+	return call(ctx, c.http, c.at("/v1/ops"), posting{Op: op, Input: script}, new(any))
 }
 
 // Control is the Controller for a Chain's ControlHandler.

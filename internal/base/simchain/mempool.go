@@ -12,12 +12,16 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"github.com/tallyport/quillway/internal/base"
+	"github.com/tallyport/quillway/ledger"
 )
 
 // Bounds on the operations that wait for a block. All of them together fit in one.
 const (
 	maxWaiting          = 4096
 	maxWaitingPerClient = 1024
+	// maxWaitingPerProducer is room apart from the rest. Posting is free here, so this stands in for
+	// the fee with which a producer would outbid junk.
+	maxWaitingPerProducer = 64
 )
 
 // ErrFull refuses an operation until the next block.
@@ -39,12 +43,21 @@ type mempool struct {
 }
 
 type waiting struct {
-	client string
+	poster poster
 	tx     *wire.MsgTx
 }
 
-func (m *mempool) post(client string, op []byte, burn uint64) error {
-	output, err := base.OpOutput(op, burn)
+// A poster is a producer that has signed what it posts, or else a client's name, which nobody checks.
+type poster struct {
+	producer ledger.Key
+	client   string
+}
+
+func (m *mempool) post(from poster, p posting) error {
+	output, err := base.OpOutput(p.Op, p.Burn)
+	if len(p.Input) > base.MaxOpBytes-len(p.Op) {
+		err = errors.New("the input's script is too long")
+	}
 	if err != nil {
 		return err
 	}
@@ -55,17 +68,21 @@ func (m *mempool) post(client string, op []byte, burn uint64) error {
 		if other := w.tx.TxOut[0]; other.Value == output.Value && bytes.Equal(other.PkScript, output.PkScript) {
 			return nil
 		}
-		if w.client == client {
+		if w.poster == from {
 			own++
 		}
 	}
-	if len(m.waiting) >= maxWaiting || own >= maxWaitingPerClient {
+	full := own >= maxWaitingPerProducer
+	if from.producer == (ledger.Key{}) {
+		full = len(m.waiting) >= maxWaiting || own >= maxWaitingPerClient
+	}
+	if full {
 		return ErrFull
 	}
 	tx := wire.NewMsgTx(wire.TxVersion)
-	tx.AddTxIn(wire.NewTxIn(&wire.OutPoint{Hash: chainhash.HashH([]byte(rand.Text()))}, nil, nil))
+	tx.AddTxIn(wire.NewTxIn(&wire.OutPoint{Hash: chainhash.HashH([]byte(rand.Text()))}, p.Input, nil))
 	tx.AddTxOut(output)
-	m.waiting = append(m.waiting, waiting{client, tx})
+	m.waiting = append(m.waiting, waiting{from, tx})
 	return nil
 }
 

@@ -76,8 +76,26 @@ func (v view) Block(_ context.Context, hash ledger.Hash) ([]byte, error) {
 }
 
 func (v view) Post(_ context.Context, op []byte, burn uint64) error {
+	return v.post(posting{Op: op, Burn: burn})
+}
+
+func (v view) post(p posting) error {
 	if v.mempool == nil {
 		return errors.New("this base chain takes only real transactions; post them to its Bitcoin node")
 	}
-	return v.mempool.post(v.client, op, burn)
+	return v.mempool.post(v.posterOf(p.Op), p)
+}
+
+// posterOf takes only an operation for the next block as its producer's, since anyone can repeat an older one.
+func (v view) posterOf(op []byte) poster {
+	tip, chainID := v.Chain.Tip(), v.genesis.ChainID()
+	anchor, err := ledger.ParsePosting(op)
+	if err == nil && anchor.BaseHeight >= tip.Height && base.HasPlace(v.genesis, tip, anchor.Producer) && anchor.Signed(chainID) {
+		return poster{producer: anchor.Producer}
+	}
+	bid, err := ledger.ParseCommitment(chainID, op)
+	if err == nil && bid.BaseHeight > tip.Height && base.HasPlace(v.genesis, tip, bid.Key) {
+		return poster{producer: bid.Key}
+	}
+	return poster{client: v.client}
 }

@@ -2,9 +2,11 @@ package audit
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/big"
 	"slices"
 
@@ -37,7 +39,7 @@ type baseBlock struct {
 	seed   ledger.Hash
 
 	commitments []ledger.Commitment // those that count, in base order
-	anchors     []ledger.Anchor     // valid or not
+	anchors     []ledger.Anchor     // those that count, valid or not
 	ranking     ledger.Ranking
 
 	anchored   uint64     // the height of the last valid anchor of its fork
@@ -95,26 +97,57 @@ func (t *baseTree) block(ctx context.Context, hash ledger.Hash) (*baseBlock, err
 	}
 	b := t.blocks[hash]
 	for _, c := range slices.Backward(unread) {
-		b = b.child(c, t.genesis.ChainID())
+		b = b.child(c, t.genesis)
 		t.blocks[b.hash], t.order = b, append(t.order, b)
 	}
 	return b, nil
 }
 
-func (b *baseBlock) child(c *carrier, chainID ledger.Hash) *baseBlock {
+func (b *baseBlock) child(c *carrier, genesis *ledger.Genesis) *baseBlock {
 	next := &baseBlock{hash: c.header.Hash(), parent: b, height: b.height + 1, work: new(big.Int).Add(b.work, c.header.Work().Big())}
 	next.seed = hashPair(b.seed, next.hash)
+	next.anchors = countedAnchors(c.ops, b.ranking, genesis)
 	for _, op := range c.ops {
-		if anchor, err := ledger.ParseAnchor(op.data); err == nil {
-			next.anchors = append(next.anchors, anchor)
-		}
-		m, err := ledger.ParseCommitment(chainID, op.data)
+		m, err := ledger.ParseCommitment(genesis.ChainID(), op.data)
 		if err == nil && m.Burn >= 1 && m.Burn <= op.burnt && m.BaseHeight <= next.height && next.height-m.BaseHeight < window {
 			next.commitments = append(next.commitments, m)
 		}
 	}
 	next.ranking = rank(next)
 	return next
+}
+
+// countedAnchors returns, in base order, the newest anchor that each producer with a place has
+// signed, and the four others that burnt the most.
+func countedAnchors(ops []operation, ranking ledger.Ranking, genesis *ledger.Genesis) (anchors []ledger.Anchor) {
+	const openPlaces = 4
+	postings, newest := make([]ledger.Posting, len(ops)), map[ledger.Key]int{}
+	var open []int
+	for i, op := range ops {
+		p, err := ledger.ParsePosting(op.data)
+		postings[i] = p
+		rival, known := newest[p.Producer]
+		switch {
+		case err != nil:
+		case p.Producer == ledger.Key{} || !ranking.Has(p.Producer) && !genesis.Settings.Standing.Has(p.Producer):
+			open = append(open, i)
+		case !p.Signed(genesis.ChainID()):
+		case !known || cmp.Or(cmp.Compare(p.BaseHeight, postings[rival].BaseHeight), cmp.Compare(p.Height, postings[rival].Height)) > 0:
+			newest[p.Producer] = i
+		}
+	}
+	slices.SortStableFunc(open, func(a, b int) int { return cmp.Compare(ops[b].burnt, ops[a].burnt) })
+	counted, seen := slices.Collect(maps.Values(newest)), map[string]bool{}
+	for _, i := range open {
+		if len(seen) < openPlaces && !seen[string(ops[i].data)] {
+			counted, seen[string(ops[i].data)] = append(counted, i), true
+		}
+	}
+	slices.Sort(counted)
+	for _, i := range counted {
+		anchors = append(anchors, postings[i].Anchor)
+	}
+	return anchors
 }
 
 // A carrier is a base block, cut down to its header and operations.
