@@ -10,7 +10,7 @@ FUZZTIME ?= 10s
 SDK := sdk/typescript
 SDK_PACKAGES := $(SDK)/node_modules/.package-lock.json
 
-.PHONY: help build demo test test-go test-sdk test-short race mutants lint format fuzz screenshot clean
+.PHONY: help build release demo test test-go test-sdk test-short race mutants lint format fuzz screenshot clean
 
 help: ## list the targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  %-11s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
@@ -18,6 +18,9 @@ help: ## list the targets
 # No -trimpath: with it, nothing that the demo or the tests have compiled could be used again.
 build: ## build bin/quillway
 	$(GO) build -ldflags "-X main.release=$(RELEASE)" -o bin/quillway ./cmd/quillway
+
+release: ## build archives and Debian packages, with checksums, in dist/
+	GO=$(GO) deploy/release $(or $(RELEASE),development)
 
 demo: ## watch a small network survive a crash and a reorg
 	$(GO) run ./cmd/quillway demo
@@ -29,7 +32,7 @@ test: test-go test-sdk ## run every test, those on real processes included
 test-go: ## run the Go tests
 	$(GO) test -count=1 -timeout 30m ./...
 	@$(GO) test -count=1 -short -v ./internal/lab/browser | grep -m1 -o 'the explorer was not tested.*' || true
-	@$(GO) test -count=1 -v ./deploy | grep -o 'the .* not tested, because.*' || true
+	@$(GO) test -count=1 -v -skip Released ./deploy | grep -o 'the .* not tested, because.*' || true
 
 test-sdk: $(SDK_PACKAGES) ## run the TypeScript client's tests; needs Node 20.19 or later
 	npm test --prefix $(SDK)
@@ -67,7 +70,7 @@ screenshot: build ## take docs/images/explorer.png again; needs Chromium
 	$(GO) run ./internal/lab/browser/screenshot bin/quillway docs/images/explorer.png
 
 clean: ## remove what was built
-	rm -rf bin $(SDK)/dist
+	rm -rf bin dist $(SDK)/dist
 
 $(SDK_PACKAGES): $(SDK)/package-lock.json
 	npm ci --prefix $(SDK) --no-audit --no-fund

@@ -46,7 +46,7 @@ func TestSystemdTakesTheUnitWithoutComplaint(t *testing.T) {
 	program, err := os.Executable()
 	require.NoError(t, err)
 	unit := filepath.Join(t.TempDir(), "quillway@signer.service")
-	require.NoError(t, os.WriteFile(unit, []byte(strings.Replace(read(t, "quillway@.service"), "/usr/local/bin/quillway", program, 1)), 0o644))
+	require.NoError(t, os.WriteFile(unit, []byte(strings.Replace(read(t, "quillway@.service"), "/usr/bin/quillway", program, 1)), 0o644))
 	// A setting that it does not know is only a warning.
 	require.NotContains(t, run(t, "the systemd unit was", "systemd-analyze", "verify", unit), "quillway@")
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 )
 
-// release is set by `make build`, with -ldflags "-X main.release=...".
+// release is set by `make build` and `make release`, with -ldflags "-X main.release=...".
 var release string
 
 // version names this build as exactly as the way it was built allows.
