@@ -10,7 +10,6 @@ import (
 	"net/http/httptest"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -45,7 +44,8 @@ func TestAClient(t *testing.T) {
 		{"believes no false rejection", falseRejection},
 		{"believes no false or stale balance", falseBalance},
 		{"gets past a gateway that swallows transfers and forges tokens", swallowing},
-		{"credits no invented or repeated payment", falseEvents},
+		{"credits no invented or repeated payment", falseCredits},
+		{"credits thousands, each with a receipt of its own", manyCredits},
 		{"takes only the genesis it asked for", fetchingGenesis},
 	} {
 		t.Run(promise.name, func(t *testing.T) {
@@ -277,29 +277,6 @@ func swallowing(r *rig, me uint64) {
 	wallet := r.connect(liar, r.gateways[1]).NewWallet(ledger.DevKey(me), nil)
 	outcome := must(wallet.Send(r.ctx, client.Payment{To: r.stranger(), Amount: 5}, plainly))
 	require.True(r, outcome.Paid(), outcome.Reason)
-}
-
-func falseEvents(r *rig, me uint64) {
-	payments := []client.Payment{{To: r.stranger(), Amount: 1}, {To: r.stranger(), Amount: 2}, {To: r.stranger(), Amount: 3}}
-	paid := must(r.honest.NewWallet(ledger.DevKey(me), nil).SendAll(r.ctx, payments, plainly))
-	invented := r.sign(me, ledger.Payment{To: r.stranger(), Amount: 1000, Nonce: 9})
-	liar := r.front(func(w http.ResponseWriter, request *http.Request, _ http.Handler) bool {
-		if !strings.HasSuffix(request.URL.Path, "/events") {
-			return false
-		}
-		for _, t := range []ledger.Transfer{paid[0].Transfer, paid[0].Transfer, invented} {
-			fmt.Fprintf(w, "id: 1\nevent: transfer\ndata: {\"status\":\"final\",\"transfer\":\"%x\"}\n\n", t)
-		}
-		return true
-	})
-	var amounts []uint64
-	for receipt, err := range r.connect(liar, r.gateways[1]).Incoming(r.ctx, r.stranger(), client.Cursor{}, client.Confirmed) {
-		require.NoError(r, err)
-		if amounts = append(amounts, receipt.Transfer.Amount()); len(amounts) == 3 {
-			break
-		}
-	}
-	require.Equal(r, []uint64{1, 2, 3}, amounts)
 }
 
 func fetchingGenesis(r *rig, _ uint64) {

@@ -5,8 +5,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
-	"fmt"
 	"io"
 	"iter"
 	"net/url"
@@ -123,84 +121,4 @@ func readEvents(r io.Reader, deliver func(Event) bool) error {
 		}
 	}
 	return cmp.Or(lines.Err(), io.ErrUnexpectedEOF)
-}
-
-// A Cursor is a place in the chain: the block at Height, from its transfer number Index on.
-type Cursor struct {
-	Height uint64 `json:"height"`
-	Index  uint32 `json:"index"`
-}
-
-// Next is the place just after the receipt's transfer.
-func (r *Receipt) Next() Cursor { return Cursor{r.Height, r.Proof.Position + 1} }
-
-// Incoming yields the receipt of each payment to an account from others, from a cursor on, in the
-// chain's order, once it has the status wait. To credit each exactly once, store Receipt.Next in the
-// same transaction as the credit, and start from it after a restart.
-//
-// A gateway cannot invent, alter or repeat a payment. It could leave one out, which shows as a
-// proven balance above the sum of the credits.
-func (c *Client) Incoming(ctx context.Context, account ledger.Key, from Cursor, wait Status) iter.Seq2[*Receipt, error] {
-	return func(yield func(*Receipt, error) bool) {
-		err := c.checkGoal(wait)
-		for lies := 0; err == nil; lies++ {
-			if err = c.credit(ctx, account, &from, wait, yield); errors.Is(err, errInvented) {
-				c.moveOn(ctx, time.Now(), lies)
-				err = nil
-			} else if err == nil {
-				return
-			}
-		}
-		yield(nil, err)
-	}
-}
-
-var errInvented = errors.New("a gateway announced a transfer that has no receipt")
-
-// credit follows one stream. It returns nil only if yield said to stop.
-func (c *Client) credit(ctx context.Context, account ledger.Key, cursor *Cursor, wait Status, yield func(*Receipt, error) bool) error {
-	for event, err := range c.Events(ctx, Subscription{Accounts: []ledger.Key{account}, From: max(cursor.Height, 1)}) {
-		if err != nil {
-			return err
-		}
-		if event.Name != api.EventTransfer {
-			continue
-		}
-		receipt, err := c.proveIncoming(ctx, account, event)
-		if err != nil {
-			return err
-		}
-		if receipt == nil || cmp.Or(cmp.Compare(receipt.Height, cursor.Height), cmp.Compare(receipt.Proof.Position, cursor.Index)) < 0 {
-			continue
-		}
-		if !Status(receipt.Status()).Reached(wait) {
-			if receipt, err = c.Receipt(ctx, receipt.ID, wait); err != nil {
-				return err
-			}
-		}
-		if *cursor = receipt.Next(); !yield(receipt, nil) {
-			break
-		}
-	}
-	return nil
-}
-
-// proveIncoming returns no receipt for a transfer that brings the account nothing.
-func (c *Client) proveIncoming(ctx context.Context, account ledger.Key, event Event) (*Receipt, error) {
-	var announced api.Transfer
-	if err := json.Unmarshal(event.Data, &announced); err != nil {
-		return nil, fmt.Errorf("%w: %w", errInvented, err)
-	}
-	t, err := fromHex(announced.Raw, ledger.ParseTransfer)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", errInvented, err)
-	}
-	if t.To() != account || t.From() == account {
-		return nil, nil
-	}
-	receipt, err := c.receipt(ctx, t.ID(c.config.Genesis.ChainID()), "", false)
-	if isRefusal(err) {
-		return nil, errInvented
-	}
-	return receipt, err
 }

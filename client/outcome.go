@@ -2,6 +2,7 @@ package client
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/ledger"
@@ -41,6 +42,7 @@ type Outcome struct {
 	Reason    string
 	Height    uint64      // of its block, once confirmed
 	BlockHash ledger.Hash // of its block, once confirmed
+	Time      time.Time   // of its block, once confirmed
 	// Receipt proves the Status of a confirmed transfer. It may be nil for one of several, which are
 	// proven a block at a time; Client.Receipt fetches it.
 	Receipt *Receipt
@@ -52,6 +54,7 @@ func (o Outcome) Paid() bool { return o.Status.Reached(Confirmed) }
 // confirm takes a receipt for this transfer, or for another that is proven to share its block.
 func (o *Outcome) confirm(r *Receipt) {
 	o.Status, o.Reason, o.Height, o.BlockHash, o.Receipt = Status(r.Status()), "", r.Height, r.BlockHash, nil
+	o.Time = r.Time
 	if r.ID == o.ID {
 		o.Receipt = r
 	}

@@ -69,10 +69,7 @@ func (c *Client) account(ctx context.Context, key ledger.Key, paying bool) (acco
 }
 
 // A Receipt is a receipt that has been checked, and what it proves.
-type Receipt struct {
-	*ledger.Proven
-	Proof *ledger.Receipt // Proof.Bytes() is what to keep, and to show to others
-}
+type Receipt ledger.Verified
 
 // Receipt returns a checked receipt once the transfer has the status wait. If wait is empty it does
 // not wait, and for a transfer that is not confirmed its error satisfies IsNotFound.
@@ -157,6 +154,9 @@ func (c *Client) blockTransfers(ctx context.Context, header *ledger.Header) (tra
 
 // A HistoryQuery picks one page of an account's history.
 type HistoryQuery struct {
+	Period
+	FromHeight, ToHeight uint64 // both are included; zero is no limit
+
 	Memo        []byte // only transfers with exactly this memo
 	OldestFirst bool
 	Cursor      string // the Next of the page before
@@ -173,6 +173,18 @@ func (q HistoryQuery) path(key ledger.Key) string {
 	query := url.Values{}
 	if len(q.Memo) > 0 {
 		query.Set("memo", hex.EncodeToString(q.Memo))
+	}
+	if !q.Since.IsZero() {
+		query.Set("since", strconv.FormatInt(max(q.Since.UnixMilli(), 0), 10))
+	}
+	if !q.Until.IsZero() {
+		query.Set("until", strconv.FormatInt(max(q.Until.UnixMilli(), 0), 10))
+	}
+	if q.FromHeight > 0 {
+		query.Set("from_height", strconv.FormatUint(q.FromHeight, 10))
+	}
+	if q.ToHeight > 0 {
+		query.Set("to_height", strconv.FormatUint(q.ToHeight, 10))
 	}
 	if q.OldestFirst {
 		query.Set("order", "oldest")

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
 	"github.com/tallyport/quillway/ledger/ledgertest"
 )
 
@@ -46,6 +47,7 @@ func makeVectors(t *testing.T) (v vectors) {
 		{"0000000000000009-", "0000000000000001-a", "0000000000000009-a"},
 	}
 	v.Proofs = slices.Concat(c.trueReceipts(), c.falseReceipts(), c.balanceProofs())
+	v.Bundles = c.bundles(v.Transfers)
 	posting := ledger.NewPosting(v.ChainID, ledger.DevKey(0), c.blocks[1].Anchor(), 7)
 	for _, transaction := range append(ledgertest.Carriers(posting.Anchor.Op()), ledgertest.Carrier(posting.Op(), nil)) {
 		v.Carriers = append(v.Carriers, carrierVector{transaction, readings(transaction)})
@@ -328,4 +330,62 @@ func (c *paperChain) balanceProofs() []proofVector {
 		{Name: "a false block 0", Account: dev(3), Proof: proof(0, func(p *ledger.BalanceProof) { p.Header.TimeMillis++ })},
 		{Name: "a balance that 69% signed", Account: dev(3), Proof: proof(1, func(p *ledger.BalanceProof) { p.Certificate = c.certify(0, p.Header, 0, 1, 4) })},
 	}
+}
+
+// bundled returns some of a block's transfers, with all that their receipts share.
+func bundled(all []ledger.Transfer, shared *ledger.Receipt, positions ...int) ledger.BundledBlock {
+	b := ledger.BundledBlock{Header: shared.Header, Certificate: shared.Certificate, Settlement: shared.Settlement}
+	for _, position := range positions {
+		b.Transfers = append(b.Transfers, ledger.Placed{Position: uint32(position), Transfer: all[position]})
+	}
+	for _, subtree := range ledger.OtherSubtrees(len(all), b.Transfers) {
+		b.Hashes = append(b.Hashes, ledger.TransferRoot(all[subtree[0]:subtree[1]]))
+	}
+	return b
+}
+
+func (c *paperChain) bundles(odd []transferVector) (bundles []bundleVector) {
+	add := func(name string, lie func(*ledger.Bundle), receipts ...*ledger.Receipt) {
+		b := &ledger.Bundle{Switches: c.switchesBelow(7), Blocks: []ledger.BundledBlock{
+			bundled(c.transfers, c.receipt(0, 1, 1, 0), 4), bundled(c.transfers, c.receipt(0, 3, 7, 6), 0, 1, 3),
+		}}
+		lie(b)
+		vector := bundleVector{Name: name, Bundle: codec.Encode(b)}
+		for _, r := range receipts {
+			vector.Receipts = append(vector.Receipts, r.Bytes())
+		}
+		bundles = append(bundles, vector)
+	}
+	type B = *ledger.Bundle
+	add("two blocks, one of them under an anchor", func(B) {}, c.receipt(4, 1, 1, 0), c.receipt(0, 3, 7, 6), c.receipt(1, 3, 7, 6), c.receipt(3, 3, 7, 6))
+	add("a later transfer is another", func(b B) { b.Blocks[1].Transfers[2].Transfer = c.transfers[2] })
+	add("a transfer comes twice", func(b B) { b.Blocks[0].Transfers = slices.Repeat(b.Blocks[0].Transfers, 2) })
+	add("a position is beyond the block", func(b B) { b.Blocks[0].Transfers[0].Position = 5 })
+	add("a hash is missing", func(b B) { b.Blocks[1].Hashes = b.Blocks[1].Hashes[:1] })
+	add("a hash is left over", func(b B) { b.Blocks[1].Hashes = append(b.Blocks[1].Hashes, ledger.Hash{}) })
+	add("a block has no transfer", func(b B) { b.Blocks[0] = bundled(c.transfers, c.receipt(0, 1, 1, 0)) })
+	add("a block comes twice", func(b B) { b.Blocks[1] = b.Blocks[0] })
+	add("a later block has another's certificate", func(b B) { b.Blocks[1].Certificate = c.blocks[2].Certificate })
+	add("a switch is left out", func(b B) { b.Switches = b.Switches[:1] })
+
+	// Signers who lie could put these in a block, after one that is sound.
+	for _, vector := range odd {
+		if vector.Verdict == "malformed" {
+			continue
+		}
+		all := []ledger.Transfer{c.transfers[0], ledger.Transfer(vector.Transfer)}
+		block := c.sets[0].Sign(c.genesis.ChainID(), c.sets[0].Next(c.genesis.Tip(), all...).Head)
+		var receipts []*ledger.Receipt
+		for i, t := range all {
+			receipts = append(receipts, &ledger.Receipt{
+				Transfer: t, Position: uint32(i), Path: ledger.MerklePath(ledger.TransferLeaves(all), i), Header: block.Header, Certificate: block.Certificate,
+			})
+		}
+		only := bundled(all, receipts[0], 0, 1)
+		if vector.Verdict != "valid" {
+			receipts = nil
+		}
+		add("of its second transfer: "+vector.Name, func(b B) { *b = ledger.Bundle{Blocks: []ledger.BundledBlock{only}} }, receipts...)
+	}
+	return bundles
 }

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"flag"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -29,6 +30,7 @@ type vectors struct {
 	Transfers    []transferVector `json:"transfers"`
 	Tokens       [][3]string      `json:"tokens"` // two tokens, and the one to keep
 	Proofs       []proofVector    `json:"proofs"`
+	Bundles      []bundleVector   `json:"bundles"`
 	Carriers     []carrierVector  `json:"carriers"`
 }
 
@@ -77,6 +79,25 @@ type proofVector struct {
 	Trusted ledger.Hash `json:"trusted,omitzero"` // the one base block that the verifier trusts
 	Proof   hexBytes    `json:"proof"`
 	Proves  *facts      `json:"proves"` // null if it must fail
+}
+
+type bundleVector struct {
+	Name     string     `json:"name"`
+	Bundle   hexBytes   `json:"bundle"`
+	Receipts []hexBytes `json:"receipts"` // that it stands for; null if it must fail
+}
+
+// open returns the receipts in a bundle, or nil.
+func (b bundleVector) open(verifier *ledger.Verifier) (receipts []hexBytes) {
+	bundle, err := ledger.ParseBundle(b.Bundle)
+	if err != nil {
+		return nil
+	}
+	blocks, _ := verifier.Bundle(bundle)
+	for _, receipt := range slices.Concat(blocks...) {
+		receipts = append(receipts, receipt.Proof.Bytes())
+	}
+	return receipts
 }
 
 type facts struct {
@@ -167,6 +188,9 @@ func TestTheSharedVectorsPass(t *testing.T) {
 	for _, tokens := range v.Tokens {
 		require.Equal(t, tokens[2], api.Newer(tokens[0], tokens[1]))
 		require.Equal(t, tokens[2], api.Newer(tokens[1], tokens[0]))
+	}
+	for _, b := range v.Bundles {
+		require.Equal(t, b.Receipts, b.open(ledger.NewVerifier(genesis)), b.Name)
 	}
 	byName := map[string]proofVector{}
 	for _, p := range v.Proofs {

@@ -27,6 +27,9 @@ type Header struct {
 // Hash is the block's identity.
 func (h *Header) Hash() Hash { return hashOf("header", h) }
 
+// TimeLayout is how people are shown a block's time: RFC 3339, to the millisecond.
+const TimeLayout = "2006-01-02T15:04:05.000Z07:00"
+
 // Time is when the producer sealed the block.
 func (h *Header) Time() time.Time { return time.UnixMilli(int64(h.TimeMillis)) }
 

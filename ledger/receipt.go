@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tallyport/quillway/ledger/codec"
 )
@@ -45,6 +46,7 @@ type Proven struct {
 	Transfer  Transfer
 	Height    uint64
 	BlockHash Hash
+	Time      time.Time  // when the producer sealed the block, by its own clock
 	Signers   *SignerSet // that signed the block
 	Weight    uint64     // of those who did
 	// BaseBlocks are the hashes of the receipt's base headers, the anchor's block first. They are
@@ -92,7 +94,7 @@ func (p *Proven) Proves() []string {
 	t := p.Transfer
 	claims := []string{
 		fmt.Sprintf("%s paid %d to %s, with fee %d and nonce %d, in transfer %s.", t.From().Address(), t.Amount(), t.To().Address(), t.Fee(), t.Nonce(), p.ID),
-		fmt.Sprintf("It is in block %d (%s), signed by weight %d of %d in signer set %d, which follows from the genesis.", p.Height, p.BlockHash, p.Weight, p.Signers.Total(), p.Signers.Epoch),
+		fmt.Sprintf("It is in block %d (%s), dated %s and signed by weight %d of %d in signer set %d, which follows from the genesis.", p.Height, p.BlockHash, p.Time.UTC().Format(TimeLayout), p.Weight, p.Signers.Total(), p.Signers.Epoch),
 	}
 	if p.Depth > 0 {
 		claims = append(claims, fmt.Sprintf("An anchor that covers the block is %d deep at base block %s, which you trust.", p.Depth, p.BaseBlocks[p.Depth-1]))
@@ -158,7 +160,7 @@ func (v *Verifier) Receipt(r *Receipt) (*Proven, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &Proven{ID: r.Transfer.ID(chainID), Transfer: r.Transfer, Height: r.Header.Height, BlockHash: r.Header.Hash()}
+	p := &Proven{ID: r.Transfer.ID(chainID), Transfer: r.Transfer, Height: r.Header.Height, BlockHash: r.Header.Hash(), Time: r.Header.Time()}
 	p.Signers = lineage.At(p.Height)
 	if err := p.Signers.Verify(chainID, Signing(p.Height, p.BlockHash), r.Certificate); err != nil {
 		return nil, fmt.Errorf("block %d: %w", p.Height, err)

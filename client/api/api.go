@@ -94,6 +94,14 @@ type Receipt struct {
 	Receipt   string `json:"receipt" doc:"The binary receipt, in hex: the transfer, its Merkle path, the header and the certificate; once anchored, also the path to the anchor and the base headers that bury it."`
 }
 
+// Bundle answers GET /v1/accounts/{address}/receipts. Only Bundle is proof.
+type Bundle struct {
+	Bundle     string `json:"bundle" doc:"The binary bundle of receipts, in hex, in the chain's order. It may hold none."`
+	NextHeight uint64 `json:"next_height" doc:"Send it as from_height to go on. That nothing before it was left out is only this gateway's word."`
+	NextIndex  uint32 `json:"next_index" doc:"Send it as from_index."`
+	More       bool   `json:"more" doc:"There may be more already. Otherwise ask again after a part of the block interval."`
+}
+
 // Account answers GET /v1/accounts/{address}.
 type Account struct {
 	Balance uint64 `json:"balance,string"`

@@ -38,7 +38,7 @@ and a block counts once signers holding 70% of the weight have signed it.`,
 	})
 	addGroup(root, "Use a network:",
 		newKeysCommand(), newSendCommand(), newCancelCommand(), newFaucetCommand(),
-		newBalanceCommand(), newStatusCommand(), newReceiptCommand(), newVerifyCommand(),
+		newBalanceCommand(), newStatementCommand(), newStatusCommand(), newReceiptCommand(), newVerifyCommand(),
 	)
 	addGroup(root, "Run a network:",
 		newInitCommand(), newGenesisCommand(), newSignersCommand(), newDoctorCommand(), newSignerCommand(),

@@ -31,6 +31,7 @@ type outcomeReport struct {
 	Reason     string        `json:"reason,omitempty"`
 	Height     uint64        `json:"height,omitempty"`
 	BlockHash  ledger.Hash   `json:"block_hash,omitzero"`
+	TimeMs     int64         `json:"time_ms,omitempty"`
 	From       string        `json:"from,omitempty"`
 	To         string        `json:"to,omitempty"`
 	Amount     uint64        `json:"amount,string,omitempty"`
@@ -43,6 +44,9 @@ type outcomeReport struct {
 
 func reportOutcome(o client.Outcome) outcomeReport {
 	r := outcomeReport{ID: o.ID, Status: o.Status, Reason: o.Reason, Height: o.Height, BlockHash: o.BlockHash}
+	if o.Paid() {
+		r.TimeMs = o.Time.UnixMilli()
+	}
 	if t := o.Transfer; t != nil {
 		r.From, r.To, r.Amount, r.Fee = t.From().Address(), t.To().Address(), t.Amount(), t.Fee()
 		r.Nonce, r.ValidUntil, r.Memo, r.Transfer = t.Nonce(), t.ValidUntil(), hex.EncodeToString(t.Memo()), hex.EncodeToString(t)
@@ -53,7 +57,7 @@ func reportOutcome(o client.Outcome) outcomeReport {
 func describeOutcome(o client.Outcome) string {
 	text := fmt.Sprintf("%s (%s)", o.Status, cmp.Or(o.Reason, "no block is known to hold it"))
 	if o.Paid() {
-		text = fmt.Sprintf("%s in block %d, checked against the genesis", o.Status, o.Height)
+		text = fmt.Sprintf("%s in block %d, checked against the genesis\n  time    %s", o.Status, o.Height, formatTime(o.Time))
 	}
 	if t := o.Transfer; t != nil {
 		text += fmt.Sprintf("\n  amount  %d\n  from    %s\n  to      %s", t.Amount(), t.From().Address(), t.To().Address())

@@ -258,7 +258,7 @@ func verifyReceipt(data []byte, genesis *ledger.Genesis) (*ledger.Proven, error)
 }
 
 func showProven(cmd *cobra.Command, asJSON bool, genesis *ledger.Genesis, p *ledger.Proven) error {
-	outcome := client.Outcome{Transfer: p.Transfer, ID: p.ID, Status: client.Status(p.Status()), Height: p.Height, BlockHash: p.BlockHash}
+	outcome := client.Outcome{Transfer: p.Transfer, ID: p.ID, Status: client.Status(p.Status()), Height: p.Height, BlockHash: p.BlockHash, Time: p.Time}
 	report := struct {
 		Valid   bool        `json:"valid"`
 		ChainID ledger.Hash `json:"chain_id"`

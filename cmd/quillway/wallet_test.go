@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"context"
+	"encoding/csv"
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
@@ -49,6 +50,7 @@ func TestTheWallet(t *testing.T) {
 		"verifies every form, and no altered one":    verifying,
 		"pays with an encrypted key":                 encryptedKey,
 		"calls final only what the base chain holds": finalOnlyIfTrusted,
+		"gives a statement that is safe to open":     csvStatement,
 		"says what to do when it knows of no devnet": noNetwork,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -259,6 +261,27 @@ func finalOnlyIfTrusted(s *shell) {
 		require.Contains(s, s.quillway(0, "verify true "+trust+genesis), "the transfer is final")
 		require.Regexp(s, "(?s)the transfer is confirmed.*does NOT prove", s.quillway(0, "verify forged "+trust+genesis))
 	}
+}
+
+func csvStatement(s *shell) {
+	var first, second struct {
+		TimeMs int64 `json:"time_ms"`
+	}
+	s.quillway(0, "keys new shop")
+	s.json(0, "send shop 30 --from dev:15", &first)
+	s.json(0, "send shop 12 --from dev:15 --memo =cmd()", &second)
+	s.quillway(0, "send dev:20 5 --from shop --fee 1 --memo rent")
+	since := time.UnixMilli(second.TimeMs).In(time.FixedZone("", 3600)).Format(time.RFC3339Nano)
+	output, err := s.command(s.Context(), devnettest.Program(s), "statement", "shop", "--csv", "--since", since).Output()
+	require.NoError(s, err)
+	rows, err := csv.NewReader(bytes.NewReader(output)).ReadAll()
+	require.NoError(s, err)
+	var got []string
+	for _, row := range rows[1:] {
+		got = append(got, strings.Join(append(row[2:7], row[8]), ","))
+	}
+	require.Equal(s, []string{"opening,,,,30,", "received,12,0,0,42,0x3d636d642829", "sent,0,5,1,36,rent", "closing,,,,36,"}, got)
+	require.Contains(s, s.quillway(0, fmt.Sprint("statement shop --until ", first.TimeMs+1)), "Opening 0 + in 30 - out 0 - fees 0 = closing 30")
 }
 
 func noNetwork(s *shell) {

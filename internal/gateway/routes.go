@@ -77,6 +77,7 @@ func (g *Gateway) routes() *http.ServeMux {
 	own[transferInput, api.Receipt](r, "GET /v1/transfers/{id}/receipt", "getReceipt", "A proof of a transfer that can be checked offline.", (*call).receipt)
 	route(r, accountRoute, "getAccount", "A balance and nonce. An unknown account has zeros.", (*call).account)
 	route(r, "GET /v1/accounts/{address}/transfers", "getHistory", "What an account sent and received.", (*call).accountHistory)
+	route(r, "GET /v1/accounts/{address}/receipts", "listReceipts", "The receipts of an account's transfers, thousands at a time, from a place in the chain on.", (*call).bundle)
 	route(r, "GET /v1/status", "getStatus", "The tip, what is anchored and final, and any alarm.", (*call).status)
 	route(r, "GET /v1/blocks", "listBlocks", "Recent blocks, without their transfers.", (*call).listBlocks)
 	own[blockInput, api.Block](r, "GET /v1/blocks/{height}", "getBlock", "A block.", (*call).block)

@@ -9,6 +9,7 @@ export type Anchor = Schemas["Anchor"];
 export type BatchReply = Schemas["BatchReply"];
 export type BatchRequest = Schemas["BatchRequest"];
 export type Block = Schemas["Block"];
+export type Bundle = Schemas["Bundle"];
 export type History = Schemas["History"];
 export type Problem = Schemas["Problem"];
 export type Receipt = Schemas["Receipt"];
@@ -16,6 +17,7 @@ export type Reorg = Schemas["Reorg"];
 export type Result = Schemas["Result"];
 export type Status = Schemas["Status"];
 export type Tenure = Schemas["Tenure"];
+export type Tenures = Schemas["Tenures"];
 export type Transfer = Schemas["Transfer"];
 
 /** The most transfers that one batch may hold. */

@@ -1,13 +1,15 @@
 import type * as api from "./api.js";
 import type { BaseChain } from "./base.js";
-import { demand, equal, toHex } from "./codec.js";
+import { demand, toHex } from "./codec.js";
 import { type Deadline, within } from "./deadline.js";
 import { type Event, resume, type Subscription } from "./events.js";
 import { type GatewayConfig, Gateways, isNotFound, isRefusal, notFound } from "./gateways.js";
 import { Genesis, type GenesisFile } from "./genesis.js";
-import { parseAddress, type Signer } from "./keys.js";
+import { after, type Cursor, feed } from "./incoming.js";
+import type { Signer } from "./keys.js";
 import { type Outcome, reached, type SendOptions } from "./outcome.js";
 import { accountPath, checkId, Prover } from "./prover.js";
+import { type Period, type Statement, statementOf } from "./statement.js";
 import { MemoryStore, type Store } from "./store.js";
 import { pursue } from "./submit.js";
 import { memoBytes, Transfer } from "./transfer.js";
@@ -19,7 +21,10 @@ export interface ClientConfig extends GatewayConfig {
   base?: BaseChain;
 }
 
-export interface HistoryQuery extends Deadline {
+export interface HistoryQuery extends Period, Deadline {
+  /** Both are included. */
+  fromHeight?: number;
+  toHeight?: number;
   /** Only transfers with exactly this memo. */
   memo?: Uint8Array | string;
   order?: "newest" | "oldest";
@@ -27,12 +32,6 @@ export interface HistoryQuery extends Deadline {
   cursor?: string;
   /** Up to 1,000; 100 by default. */
   limit?: number;
-}
-
-/** A place in the chain: the block at `height`, from its transfer number `index` on. */
-export interface Cursor {
-  height: number;
-  index: number;
 }
 
 export interface IncomingOptions {
@@ -100,6 +99,9 @@ export class Client {
   history(address: string, query: HistoryQuery = {}): Promise<api.History> {
     const { order = "newest", cursor = "", limit = 100 } = query;
     const search = new URLSearchParams({ memo: toHex(memoBytes(query)), order, cursor, limit: String(limit) });
+    const limits = { since: query.since, until: query.until, from_height: query.fromHeight, to_height: query.toHeight };
+    for (const [name, value] of Object.entries(limits))
+      if (value !== undefined) search.set(name, String(Number(value)));
     return within(query, (signal) =>
       this.#gateways.call({ path: `${accountPath(address)}/transfers?${search}` }, signal, (page: api.History) => page),
     );
@@ -182,27 +184,25 @@ export class Client {
    * balance above the sum of the credits.
    */
   async *incoming(address: string, options: IncomingOptions = {}): AsyncGenerator<Receipt & { next: Cursor }> {
-    const { wait, signal = new AbortController().signal } = options;
-    const key = parseAddress(address);
+    const { from = { height: 0, index: 0 }, wait = "confirmed", signal = new AbortController().signal } = options;
     this.#prover.checkGoal(wait);
-    let next = options.from ?? { height: 0, index: 0 };
-    for (let lies = 0; !signal.aborted; lies++) {
-      for await (const event of this.events({ accounts: [address], from: Math.max(next.height, 1), signal })) {
-        if (event.name !== "transfer") continue;
-        let receipt: Receipt;
-        try {
-          const transfer = Transfer.parse(event.data.transfer);
-          if (!equal(transfer.toKey, key) || equal(transfer.fromKey, key)) continue;
-          receipt = await this.#prover.receipt(transfer.id(this.genesis.chainId), {}, signal);
-          if ((receipt.height - next.height || receipt.index - next.index) < 0) continue;
-          if (!reached(receipt.status, wait)) receipt = await this.receipt(receipt.id, { wait, signal });
-        } catch {
-          break; // it has no receipt, so the gateway made it up; or else the signal has aborted
+    try {
+      for await (const receipts of feed(this.#prover, { address, from, wait, incoming: true }, signal)) {
+        for (const receipt of receipts) {
+          if (signal.aborted) return;
+          yield Object.assign(receipt, { next: after(receipt) });
         }
-        next = { height: receipt.height, index: receipt.index + 1 };
-        yield { ...receipt, next: { ...next } };
       }
-      await this.#gateways.moveOn(performance.now(), lies, signal);
+    } catch (error) {
+      if (!signal.aborted) throw error;
     }
+  }
+
+  /**
+   * An account's books for a period. It proves the latest balance, and every movement from the start of
+   * the period up to that, so give a long one a long deadline.
+   */
+  statement(address: string, options: Period & Deadline = {}): Promise<Statement> {
+    return within(options, (signal) => statementOf(this.#prover, address, options, signal));
   }
 }

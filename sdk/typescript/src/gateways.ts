@@ -96,7 +96,7 @@ export class Gateways {
       const first = this.preferred;
       for (let i = first; i < first + this.urls.length && !signal.aborted; i++) {
         try {
-          const value = check((await this.#ask(i, request, signal)) as Reply);
+          const value = check((await this.ask(i, request, signal)) as Reply);
           if (this.preferred === first) this.preferred = i;
           return value;
         } catch (error) {
@@ -124,7 +124,8 @@ export class Gateways {
     if (performance.now() - began < this.patienceMs / 2) await this.pause(misses, signal);
   }
 
-  #ask(gateway: number, request: Request, signal: AbortSignal): Promise<unknown> {
+  /** Asks one gateway, once. */
+  ask(gateway: number, request: Request, signal: AbortSignal): Promise<unknown> {
     const { wait, waitMs = this.patienceMs, transfers = 0 } = request;
     const path = wait ? `${request.path}?wait=${wait}&timeout=${waitMs}ms` : request.path;
     const timeoutMs = this.patienceMs + (wait ? waitMs : 0) + transfers;

@@ -3,14 +3,16 @@
 
 export type * as api from "./api.js";
 export { type BaseChain, baseHeaders, baseNode, checkpoints } from "./base.js";
-export { Client, type ClientConfig, type Cursor, type HistoryQuery, type IncomingOptions } from "./client.js";
+export { Client, type ClientConfig, type HistoryQuery, type IncomingOptions } from "./client.js";
 export { fromHex, InvalidError, toHex } from "./codec.js";
 export type { Deadline } from "./deadline.js";
 export type { Event, Subscription } from "./events.js";
 export { type GatewayConfig, isNotFound, newerToken, ProblemError, UnreachableError } from "./gateways.js";
 export { Genesis, type GenesisFile } from "./genesis.js";
+export type { Cursor } from "./incoming.js";
 export { parseAddress, PrivateKey, type Signer, toAddress, webCryptoSigner } from "./keys.js";
 export { type Outcome, reached, type SendOptions, type Status } from "./outcome.js";
+export type { Movement, Period, Statement } from "./statement.js";
 export { BrowserStore, MemoryStore, type Signed, type Store } from "./store.js";
 export { type Terms, Transfer } from "./transfer.js";
 export { type Account, checkBase, type Paid, type Receipt, Verifier, verifyReceipt } from "./verifier.js";

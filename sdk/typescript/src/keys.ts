@@ -1,4 +1,5 @@
-import { ed25519 } from "@noble/curves/ed25519.js";
+import { ed25519, ED25519_TORSION_SUBGROUP } from "@noble/curves/ed25519.js";
+import { bytesToNumberLE } from "@noble/curves/utils.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bech32m } from "@scure/base";
 
@@ -73,4 +74,26 @@ export function verifySignature(key: Uint8Array, message: Uint8Array, signature:
   return (
     ed25519.verify(signature, message, key, { zip215: true }) && !ed25519.Point.fromBytes(key, true).isSmallOrder()
   );
+}
+
+/** The y of each point of small order, without the sign of x. */
+const SMALL_ORDER = new Set(ED25519_TORSION_SUBGROUP.map((point) => yOf(fromHex(point))));
+
+function yOf(point: Uint8Array): bigint {
+  return BigInt.asUintN(255, bytesToNumberLE(point)) % ed25519.Point.Fp.ORDER;
+}
+
+/**
+ * `verifySignature`, many times faster where WebCrypto has Ed25519. That accepts less than ZIP-215 does,
+ * small-order keys aside, so only its refusals need a second opinion.
+ */
+export async function verifyQuickly(key: Uint8Array, message: Uint8Array, signature: Uint8Array): Promise<boolean> {
+  try {
+    const imported = await crypto.subtle.importKey("raw", key.slice(), "Ed25519", false, ["verify"]);
+    if (await crypto.subtle.verify("Ed25519", imported, signature.slice(), message.slice()))
+      return !SMALL_ORDER.has(yOf(key));
+  } catch {
+    // There is no WebCrypto here, or it has no Ed25519.
+  }
+  return verifySignature(key, message, signature);
 }

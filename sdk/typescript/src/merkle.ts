@@ -3,7 +3,7 @@
 
 import { sha256 } from "@noble/hashes/sha2.js";
 
-import { concat, equal } from "./codec.js";
+import { concat, demand, equal } from "./codec.js";
 
 export const leafHash = (data: Uint8Array): Uint8Array => sha256(concat(Uint8Array.of(0), data));
 const nodeHash = (left: Uint8Array, right: Uint8Array): Uint8Array => sha256(concat(Uint8Array.of(1), left, right));
@@ -32,6 +32,40 @@ export function onPath(root: Uint8Array, leaf: Uint8Array, index: number, count:
   }
   const top = path.reduce((node, sibling, i) => (isRight[i] ? nodeHash(sibling, node) : nodeHash(node, sibling)), leaf);
   return path.length === isRight.length && equal(top, root);
+}
+
+/**
+ * Returns the path of each of some leaves, whose positions rise, or throws unless they are under root. The
+ * hashes are the roots of the largest subtrees that hold none of them, from left to right.
+ */
+export function pathsOf(
+  root: Uint8Array,
+  count: number,
+  leaves: { position: number; hash: Uint8Array }[],
+  hashes: Uint8Array[],
+): Uint8Array[][] {
+  demand(
+    leaves.length > 0 &&
+      leaves.every(({ position }, i) => position < count && position > (leaves[i - 1]?.position ?? -1)),
+    "the positions do not rise within the block",
+  );
+  const paths = leaves.map((): Uint8Array[] => []);
+  let [leaf, used] = [0, 0];
+  const climb = (low: number, high: number): Uint8Array => {
+    if ((leaves[leaf]?.position ?? Infinity) >= high) {
+      demand(used < hashes.length, "the hashes do not complete the block's tree");
+      return hashes[used++]!;
+    }
+    if (high - low === 1) return leaves[leaf++]!.hash;
+    const [first, middle] = [leaf, low + leftSize(high - low)];
+    const left = climb(low, middle);
+    const firstRight = leaf;
+    const right = climb(middle, high);
+    for (let i = first; i < leaf; i++) paths[i]!.push(i < firstRight ? right : left);
+    return nodeHash(left, right);
+  };
+  demand(equal(climb(0, count), root) && used === hashes.length, "the transfers are not in the block");
+  return paths;
 }
 
 export function climbState(node: Uint8Array, index: number, path: Uint8Array[]): Uint8Array {

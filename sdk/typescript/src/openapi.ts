@@ -18,6 +18,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/v1/accounts/{address}/receipts": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** The receipts of an account's transfers, thousands at a time, from a place in the chain on. */
+        get: operations["listReceipts"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/v1/accounts/{address}/transfers": {
         parameters: {
             query?: never;
@@ -453,6 +470,24 @@ export interface components {
         Blocks: {
             /** @description Newest first. */
             blocks: components["schemas"]["Block"][];
+        } & {
+            [key: string]: unknown;
+        };
+        Bundle: {
+            /** @description The binary bundle of receipts, in hex, in the chain's order. It may hold none. */
+            bundle: string;
+            /** @description There may be more already. Otherwise ask again after a part of the block interval. */
+            more: boolean;
+            /**
+             * Format: int64
+             * @description Send it as from_height to go on. That nothing before it was left out is only this gateway's word.
+             */
+            next_height: number;
+            /**
+             * Format: int32
+             * @description Send it as from_index.
+             */
+            next_index: number;
         } & {
             [key: string]: unknown;
         };
@@ -904,6 +939,54 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Account"];
+                };
+            };
+            /** @description Error */
+            default: {
+                headers: {
+                    /** @description Send it with the next request. */
+                    "Quillway-Seen"?: string;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    listReceipts: {
+        parameters: {
+            query?: {
+                /** @description The block to start in. */
+                from_height?: number;
+                /** @description The position in that block to start at. */
+                from_index?: number;
+                /** @description Only payments to the account from others. */
+                incoming?: boolean;
+                /** @description Only blocks that have reached this status. Beyond confirmed, each comes with its anchor. */
+                status?: "confirmed" | "anchored" | "final";
+            };
+            header?: {
+                /** @description The token of the last reply. The answer is never from an older state. */
+                "Quillway-Seen"?: string;
+            };
+            path: {
+                /** @description Bech32m, or 64 hex digits. */
+                address: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    /** @description Send it with the next request. */
+                    "Quillway-Seen"?: string;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Bundle"];
                 };
             };
             /** @description Error */

@@ -24,6 +24,7 @@ export interface Outcome {
   /** Of its block, once confirmed. */
   height?: number;
   blockHash?: string;
+  timeMs?: number;
   /** Proves the status. It may be absent for one of several, which are proven a block at a time. */
   receipt?: Receipt;
 }
@@ -37,11 +38,12 @@ export interface SendOptions extends Deadline {
 
 /** Takes a receipt for this transfer, or for another that is proven to share its block. */
 export function confirm(outcome: Outcome, receipt: Receipt): void {
-  const { status, height, blockHash } = receipt;
+  const { status, height, blockHash, timeMs } = receipt;
   Object.assign(outcome, {
     status,
     height,
     blockHash,
+    timeMs,
     reason: undefined,
     receipt: receipt.id === outcome.id ? receipt : undefined,
   });

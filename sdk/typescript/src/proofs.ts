@@ -12,6 +12,8 @@ export const ACCOUNTS_PER_LEAF = 8;
 export const STATE_DEPTH = 28;
 
 const MAX_SWITCHES = 1 << 16;
+const MAX_BUNDLE_BLOCKS = 64;
+const MAX_BUNDLED_IN_BLOCK = 8192;
 const readPath = (r: Reader) => r.list(64, r.hash);
 
 export function readHeader(r: Reader) {
@@ -49,12 +51,18 @@ export interface SwitchBlock {
   certificate: Certificate;
 }
 
-function readSwitchBlock(r: Reader): SwitchBlock {
+/** A head and its certificate. */
+export function readSigned(r: Reader) {
   const header = readHeader(r);
   const [change, extras] = r.spanned(() => {
     r.optional(skipMandate);
     return r.optional(() => ({ next: new SignerSet(r), settings: readSettings(r), approval: readCertificate(r) }));
   });
+  return { header, change, extras, certificate: readCertificate(r) };
+}
+
+function readSwitchBlock(r: Reader): SwitchBlock {
+  const { header, change, extras, certificate } = readSigned(r);
   demand(
     change &&
       equal(header.extras, hashOf("extras", extras)) &&
@@ -62,7 +70,7 @@ function readSwitchBlock(r: Reader): SwitchBlock {
       equal(header.nextSettings, change.settings.hash),
     `the header of block ${header.height} does not name this switch`,
   );
-  return { header, ...change, certificate: readCertificate(r) };
+  return { header, ...change, certificate };
 }
 
 /** An anchor, which its producer may have signed. That signature matters only to nodes. */
@@ -92,10 +100,30 @@ export function readReceipt(r: Reader) {
     transfer: Transfer.parse(r.bytes(MAX_TRANSFER_BYTES)),
     position: r.u32(),
     path: readPath(r),
-    header: readHeader(r),
-    certificate: readCertificate(r),
-    settlement: r.optional(readSettlement),
+    ...readBlockProof(r),
     switches: r.list(MAX_SWITCHES, readSwitchBlock),
+  };
+}
+
+/** What a receipt says of its block. */
+function readBlockProof(r: Reader) {
+  return { header: readHeader(r), certificate: readCertificate(r), settlement: r.optional(readSettlement) };
+}
+export type BlockProof = ReturnType<typeof readBlockProof>;
+
+/** The parts that are kept beside their bytes are those from which each receipt is put together. */
+export function readBundle(r: Reader) {
+  r.mark("QWu1");
+  return {
+    switches: r.list(MAX_SWITCHES, () => r.spanned(readSwitchBlock)),
+    blocks: r.list(MAX_BUNDLE_BLOCKS, () => ({
+      transfers: r.list(MAX_BUNDLED_IN_BLOCK, () => ({
+        position: r.u32(),
+        transfer: Transfer.parse(r.bytes(MAX_TRANSFER_BYTES)),
+      })),
+      hashes: r.list(24 * MAX_BUNDLED_IN_BLOCK, r.hash),
+      proof: r.spanned(readBlockProof),
+    })),
   };
 }
 

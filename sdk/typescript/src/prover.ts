@@ -8,7 +8,7 @@ import type { Genesis } from "./genesis.js";
 import { parseAddress } from "./keys.js";
 import { leafHash, merkleRoot } from "./merkle.js";
 import { addTo, confirm, type Outcome, reached, reject } from "./outcome.js";
-import type { Header } from "./proofs.js";
+import type { Header, SwitchBlock } from "./proofs.js";
 import { Transfer } from "./transfer.js";
 import { type Account, checkBase, type Paid, type Receipt, Verifier } from "./verifier.js";
 
@@ -113,17 +113,45 @@ export class Prover {
       for (const outcome of rest) await this.proveConfirmed([outcome], signal);
       return;
     }
-    const included = await this.#blockIds(receipt.header, signal);
+    const included = new Set(
+      (await this.blockTransfers(receipt.header, signal)).map((t) => t.id(this.genesis.chainId)),
+    );
     for (const outcome of rest) if (included.has(outcome.id)) confirm(outcome, receipt);
   }
 
-  #blockIds({ height, count, transferRoot }: Header, signal: AbortSignal): Promise<Set<string>> {
+  /** Yields a bundle's receipts block by block, with the status that the base chain bears out if `wait` needs it. */
+  async *bundle(data: string, wait: Paid, signal: AbortSignal): AsyncGenerator<Receipt[]> {
+    let checked: Receipt | undefined;
+    for await (const receipts of this.#verifier.bundle(data)) {
+      const first = receipts[0]!;
+      this.#proven = Math.max(this.#proven, first.height);
+      if (wait !== "confirmed") {
+        // The base node is asked once for each anchor.
+        if (checked?.baseBlocks.join() !== first.baseBlocks.join())
+          checked = await checkBase(first, this.#base!, signal);
+        for (const receipt of receipts) [receipt.status, receipt.depth] = [checked.status, checked.depth];
+      }
+      yield receipts;
+    }
+  }
+
+  /** Returns a checked header, and the settings that it was made under. */
+  block(height: number, switches: SwitchBlock[], signal: AbortSignal) {
+    return this.gateways.call({ path: `/v1/blocks/${height}` }, signal, (reply: api.Block) => {
+      const block = this.#verifier.block(reply.signed, switches);
+      demand(block.header.height === height, "it gave another block");
+      return block;
+    });
+  }
+
+  /** Returns the transfers under a header that has been checked. */
+  blockTransfers({ height, count, transferRoot }: Header, signal: AbortSignal): Promise<Transfer[]> {
     const request = { path: `/v1/blocks/${height}?transfers=true`, transfers: count, paying: true };
     return this.gateways.call(request, signal, (block: api.Block) => {
       demand(block.transfers?.length === count, "its block has the wrong number of transfers");
       const transfers = block.transfers.map((hex) => fromHex(hex));
       demand(equal(merkleRoot(transfers.map(leafHash)), transferRoot), "its transfers are not the block's");
-      return new Set(transfers.map((bytes) => Transfer.parse(bytes).id(this.genesis.chainId)));
+      return transfers.map((bytes) => Transfer.parse(bytes));
     });
   }
 

@@ -12,6 +12,7 @@ const VOTE_SUITE = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const POSSESSION_SUITE = "BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const MAX_SIGNERS = 1024;
 const MAX_WEIGHT = 1n << 48n;
+const REMEMBERED_CERTIFICATES = 64;
 const KIND_SIGN = 4;
 const KIND_APPROVE = 5;
 export const TURN_BYTES = 16 + 32 + 4;
@@ -69,8 +70,8 @@ export class SignerSet {
   readonly hash: Uint8Array;
   readonly total: bigint;
   readonly #signers: Signer[];
-  /** The last certificate that passed. Receipts of one block come together, and pairings are slow. */
-  #passed = "";
+  /** The last certificates that passed, newest last. Many receipts share a block or an anchor, and pairings are slow. */
+  readonly #passed = new Set<string>();
 
   constructor(r: Reader) {
     const [[epoch, signers], bytes] = r.spanned(() => [r.count(), r.list(MAX_SIGNERS, readSigner)] as const);
@@ -101,10 +102,10 @@ export class SignerSet {
     );
     const all = toHex(concat(message, bitmap, signature));
     demand(
-      all === this.#passed || signedBy(voters, message, VOTE_SUITE, signature),
+      this.#passed.delete(all) || signedBy(voters, message, VOTE_SUITE, signature),
       "the certificate's signature does not match",
     );
-    this.#passed = all;
+    if (this.#passed.add(all).size > REMEMBERED_CERTIFICATES) this.#passed.delete(this.#passed.values().next().value!);
     return weight;
   }
 

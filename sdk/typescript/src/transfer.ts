@@ -1,5 +1,5 @@
 import { concat, demand, fromHex, hashOf, Reader, tagged, toHex, u64, utf8 } from "./codec.js";
-import { parseAddress, PrivateKey, type Signer, toAddress, verifySignature } from "./keys.js";
+import { parseAddress, PrivateKey, type Signer, toAddress, verifyQuickly, verifySignature } from "./keys.js";
 
 const VERSION = 1;
 const SIGNATURE_BYTES = 64;
@@ -99,7 +99,15 @@ export class Transfer {
 
   /** Whether the sender signed it for this chain. */
   verify(chainId: string): boolean {
-    const message = tagged("transfer", fromHex(chainId), this.bytes.subarray(0, -SIGNATURE_BYTES));
-    return verifySignature(this.fromKey, message, this.bytes.subarray(-SIGNATURE_BYTES));
+    return verifySignature(this.fromKey, this.#message(chainId), this.bytes.subarray(-SIGNATURE_BYTES));
+  }
+
+  /** `verify`, for many at once. */
+  verifyQuickly(chainId: string): Promise<boolean> {
+    return verifyQuickly(this.fromKey, this.#message(chainId), this.bytes.subarray(-SIGNATURE_BYTES));
+  }
+
+  #message(chainId: string): Uint8Array {
+    return tagged("transfer", fromHex(chainId), this.bytes.subarray(0, -SIGNATURE_BYTES));
   }
 }

@@ -1,11 +1,12 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 
 import { type BaseChain, carriedOp } from "./base.js";
-import { demand, equal, fromHex, hashOf, Reader, toHex, u64 } from "./codec.js";
+import { concat, demand, equal, fromHex, hashOf, Reader, toHex, u32, u64, utf8 } from "./codec.js";
 import type { Genesis } from "./genesis.js";
 import { parseAddress } from "./keys.js";
-import { baseHash, climbState, inBaseBlock, leafHash, onPath } from "./merkle.js";
+import { baseHash, climbState, inBaseBlock, leafHash, onPath, pathsOf } from "./merkle.js";
 import * as proofs from "./proofs.js";
+import type { Settings } from "./settings.js";
 import { approving, type SignerSet, signing } from "./signers.js";
 import type { Transfer } from "./transfer.js";
 
@@ -25,6 +26,8 @@ export interface Receipt {
   /** The status that it would prove if all its `baseBlocks` were on the base chain. */
   claimed: Paid;
   height: number;
+  /** When the producer sealed the block, by its own clock, in Unix milliseconds. */
+  timeMs: number;
   /** The transfer's position in its block. */
   index: number;
   blockHash: string;
@@ -65,30 +68,80 @@ export class Verifier {
   /** Checks a receipt, in binary or hex, and throws unless it is valid. */
   receipt(data: Uint8Array | string): Receipt {
     const bytes = typeof data === "string" ? fromHex(data) : data;
-    const { transfer, header, settlement, ...r } = Reader.whole(bytes, proofs.readReceipt);
+    const { transfer, position, path, switches, ...block } = Reader.whole(bytes, proofs.readReceipt);
+    const { chainId } = this.#genesis;
     demand(
-      onPath(header.transferRoot, leafHash(transfer.bytes), r.position, header.count, r.path),
+      onPath(block.header.transferRoot, leafHash(transfer.bytes), position, block.header.count, path),
       "the transfer is not in the block",
     );
-    demand(transfer.verify(this.#genesis.chainId), "the sender did not sign the transfer for this genesis");
-    this.#followBelow(r.switches, (settlement?.anchored ?? header).height);
+    demand(transfer.verify(chainId), "the sender did not sign the transfer for this genesis");
+    return { ...this.#checkBlock(block, switches), id: transfer.id(chainId), transfer, index: position, bytes };
+  }
+
+  /**
+   * Checks all that `receipt` would of each transfer in a bundle, but each certificate only once. It yields
+   * their receipts block by block, each of which holds by itself, and throws at the first block that is false.
+   */
+  async *bundle(data: Uint8Array | string): AsyncGenerator<Receipt[]> {
+    const bundle = Reader.whole(typeof data === "string" ? fromHex(data) : data, proofs.readBundle);
+    const { chainId } = this.#genesis;
+    let height = -1;
+    for (const {
+      transfers,
+      hashes,
+      proof: [block, blockBytes],
+    } of bundle.blocks) {
+      demand(block.header.height > height, "the blocks do not rise");
+      height = block.header.height;
+      const leaves = transfers.map(({ position, transfer }) => ({ position, hash: leafHash(transfer.bytes) }));
+      const paths = pathsOf(block.header.transferRoot, block.header.count, leaves, hashes);
+      const switches = bundle.switches.filter(([change]) => change.header.height < topOf(block));
+      const shared = this.#checkBlock(
+        block,
+        switches.map(([change]) => change),
+      );
+      const signed = await Promise.all(transfers.map(({ transfer }) => transfer.verifyQuickly(chainId)));
+      demand(!signed.includes(false), "a sender did not sign its transfer for this genesis");
+      const list = (items: Uint8Array[]) => concat(u32(items.length), ...items);
+      yield transfers.map(({ position, transfer }, i) => ({
+        ...shared,
+        id: transfer.id(chainId),
+        transfer,
+        index: position,
+        get bytes() {
+          const own = concat(u32(transfer.bytes.length), transfer.bytes, u32(position), list(paths[i]!));
+          return concat(utf8("QWr1"), own, blockBytes, list(switches.map(([, bytes]) => bytes)));
+        },
+      }));
+    }
+  }
+
+  /** Checks a block's head and certificate, given the chain's switch blocks, and adds the settings that it was made under. */
+  block(signed: string, switches: proofs.SwitchBlock[]): { header: proofs.Header; settings: Settings } {
+    const { header, certificate } = Reader.whole(fromHex(signed), proofs.readSigned);
+    const below = switches.filter((change) => change.header.height < header.height);
+    this.#checkBlock({ header, certificate, settlement: undefined }, below);
+    return { header, settings: below.at(-1)?.settings ?? this.#genesis.settings };
+  }
+
+  /** Checks, and returns, what the receipts of one block share. */
+  #checkBlock(block: proofs.BlockProof, switches: proofs.SwitchBlock[]) {
+    const { header, certificate, settlement } = block;
+    this.#followBelow(switches, topOf(block));
     const set = this.#signersAt(header.height);
-    const weight = set.verify(signing(this.#chainId, header.height, header.hash), r.certificate);
+    const weight = set.verify(signing(this.#chainId, header.height, header.hash), certificate);
     if (settlement) this.#checkAnchor(header, settlement);
     const baseBlocks = settlement ? checkBurial(settlement) : [];
     return {
-      id: transfer.id(this.#genesis.chainId),
-      transfer,
-      status: "confirmed",
+      status: "confirmed" as const,
       claimed: statusAt(baseBlocks.length),
       height: header.height,
-      index: r.position,
+      timeMs: header.timeMs,
       blockHash: toHex(header.hash),
       header,
       signers: { epoch: set.epoch, weight, total: set.total },
       baseBlocks,
       depth: 0,
-      bytes,
     };
   }
 
@@ -175,6 +228,9 @@ export class Verifier {
     this.#signersAt(height).verify(signing(this.#chainId, height, hash), anchor.certificate);
   }
 }
+
+/** The highest block that a proof names. */
+const topOf = ({ header, settlement }: proofs.BlockProof) => (settlement?.anchored ?? header).height;
 
 const statusAt = (depth: number): Paid =>
   depth >= proofs.FINAL_DEPTH ? "final" : depth > 0 ? "anchored" : "confirmed";

@@ -8,6 +8,7 @@ import { after, describe, it } from "node:test";
 import {
   baseNode,
   Client,
+  type Cursor,
   InsufficientFundsError,
   isNotFound,
   MemoryStore,
@@ -236,16 +237,45 @@ describe("a client", () => {
   });
 
   promise("credits no invented or repeated payment", async (me, to) => {
-    const [first] = await honest.wallet(me).sendAll([1n, 2n, 3n].map((amount) => ({ to, amount })));
-    const lies = [first!.transfer, first!.transfer, devnet.sign(me, { to, amount: 1000n, nonce: 9 })];
-    const stream = lies.map((t) => `id: 1\nevent: transfer\ndata: {"transfer":"${t.hex}"}\n\n`).join("");
-    const amounts = [];
-    for await (const receipt of tricked((path) =>
-      path.endsWith("/events") ? new Response(stream) : undefined,
-    ).client.incoming(to)) {
-      if (amounts.push(receipt.transfer.amount) === 3) break;
-    }
-    assert.deepEqual(amounts, [1n, 2n, 3n]);
+    const [wallet, other] = [honest.wallet(me), PrivateKey.generate().address];
+    const paid: Outcome[] = [];
+    for (const amount of [1n, 2n, 3n])
+      paid.push(
+        ...(await wallet.sendAll([
+          { to, amount },
+          { to: other, amount: 9n },
+        ])),
+      );
+    await honest.receipt(paid.at(-1)!.id, { wait: "final" });
+    const ask = (address: string, query: string) => fetch(`${gateways[1]}/v1/accounts/${address}/receipts?${query}`);
+    const truth = await (await ask(to, "status=final")).json();
+    const invented = devnet.sign(me, { to, amount: 1000n, nonce: 9 });
+    const lies: Trick[] = [
+      () => Response.json({ ...truth, bundle: truth.bundle.replace(paid[2]!.transfer.hex, invented.hex) }),
+      () => ask(other, "status=final"),
+      () => ask(to, "status=confirmed"),
+      () => Response.json({ bundle: toHex(Buffer.from("QWu1")) + "0".repeat(16), next_height: 2 ** 30, next_index: 0 }),
+    ];
+    const amountsFrom = async (lie: Trick, count: number, from?: Cursor) => {
+      const receipts = [];
+      for await (const receipt of tricked(lie).client.incoming(to, { from, wait: "final" })) {
+        assert.equal(receipt.status, "final");
+        if (receipts.push(receipt) === count) break;
+      }
+      return { amounts: receipts.map((r) => r.transfer.amount), next: receipts[0]!.next };
+    };
+    for (const lie of lies) assert.deepEqual((await amountsFrom(lie, 3)).amounts, [1n, 2n, 3n]);
+    const repeating = () => Response.json(truth);
+    const { next } = await amountsFrom(repeating, 1);
+    assert.deepEqual((await amountsFrom(repeating, 2, next)).amounts, [2n, 3n]);
+  });
+
+  promise("costs no nonce or ref when its signer fails", async (me, to) => {
+    let sign = (message: Uint8Array) => me.sign(message.subarray(1));
+    const wallet = honest.wallet({ publicKey: me.publicKey, sign: async (message) => sign(message) });
+    await assert.rejects(wallet.send({ ref: "a", to, amount: 5n }), /does not match/);
+    sign = (message) => me.sign(message);
+    await holds(me.address, OPENING - 5n, 1, await wallet.send({ ref: "a", to, amount: 5n }));
   });
 
   it("carries the read token, and takes only the genesis it asked for", async () => {

@@ -25,9 +25,9 @@ export const OPENING = 100_000_000_000n;
 
 const SHAPE = "--signers 4 --producers 2 --accounts 100 --block-interval 250ms --base-interval 1s".split(" ");
 
-export async function startDevnet() {
+export async function startDevnet(...flags: string[]) {
   const dir = mkdtempSync(join(tmpdir(), "quillway-sdk-"));
-  const child = spawn(here("dist/quillway"), ["devnet", "--dir", dir, ...SHAPE], {
+  const child = spawn(here("dist/quillway"), ["devnet", "--dir", dir, ...SHAPE, ...flags], {
     stdio: ["ignore", "ignore", "pipe"],
     env: { ...process.env, HOME: dir, XDG_CACHE_HOME: dir }, // or wallet commands would take it for the user's own
   });

@@ -107,6 +107,18 @@ for (const vector of proofs) {
   });
 }
 
+for (const { name, bundle, receipts } of vectors.bundles) {
+  test(`${receipts ? "opens" : "refuses"} a bundle: ${name}`, async () => {
+    const open = async () => {
+      const opened = [];
+      for await (const block of new Verifier(genesis).bundle(bundle)) opened.push(...block.map((r) => toHex(r.bytes)));
+      return opened;
+    };
+    if (receipts) assert.deepEqual(await open(), receipts);
+    else await assert.rejects(open(), InvalidError);
+  });
+}
+
 test("changing any byte of a receipt, or cutting it short anywhere, makes it fail", () => {
   const bytes = fromHex(named("anchored in its own block").proof);
   for (let i = 0; i < bytes.length; i++) {

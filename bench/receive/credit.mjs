@@ -1,0 +1,15 @@
+// credit.go, with the TypeScript client.
+
+import { openSync, readFileSync, writeSync } from "node:fs";
+
+import { baseNode, Client, Genesis, PrivateKey, reached } from "../../sdk/typescript/dist/src/index.js";
+
+const [path, wait, gateway, base, genesis] = process.argv.slice(2);
+const client = new Client({ gateways: [gateway], base: baseNode(base), genesis: new Genesis(readFileSync(genesis, "utf8")) });
+const books = openSync(path, "a");
+const [height = 0, index = 0] = readFileSync(path, "utf8").slice(-128).split(" ").map(Number);
+
+for await (const { id, status, transfer, next } of client.incoming(PrivateKey.dev(0).address, { from: { height, index }, wait })) {
+  if (!reached(status, wait)) throw new Error(`a deposit came while ${status}`);
+  writeSync(books, `${next.height} ${next.index} ${id} ${transfer.amount}`.padEnd(127) + "\n");
+}

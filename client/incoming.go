@@ -1,0 +1,199 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// bundleTime is added to the patience for a bundle: 3 MB of hex at 3 Mbit/s.
+const bundleTime = 8 * time.Second
+
+// A Cursor is a place in the chain: the block at Height, from its transfer number Index on.
+type Cursor struct {
+	Height uint64 `json:"height"`
+	Index  uint32 `json:"index"`
+}
+
+func (c Cursor) compare(other Cursor) int {
+	return cmp.Or(cmp.Compare(c.Height, other.Height), cmp.Compare(c.Index, other.Index))
+}
+
+// Next is the place just after the receipt's transfer.
+func (r *Receipt) Next() Cursor { return Cursor{r.Height, r.Proof.Position + 1} }
+
+// Incoming yields the receipt of each payment to an account from others, from a cursor on, in the
+// chain's order, once it has the status wait. To credit each exactly once, store Receipt.Next in the
+// same transaction as the credit, and start from it after a restart.
+//
+// A gateway cannot invent, alter or repeat a payment. It could leave one out, which shows as a
+// proven balance above the sum of the credits.
+func (c *Client) Incoming(ctx context.Context, account ledger.Key, from Cursor, wait Status) iter.Seq2[*Receipt, error] {
+	return func(yield func(*Receipt, error) bool) {
+		err := c.checkGoal(wait)
+		feed := c.newFeed(account, from, wait, true)
+		for err == nil {
+			var receipts []*Receipt
+			receipts, _, err = feed.read(ctx)
+			for _, receipt := range receipts {
+				if !yield(receipt, nil) {
+					return
+				}
+			}
+		}
+		yield(nil, err)
+	}
+}
+
+// A feed reads an account's receipts in the chain's order, a bundle at a time.
+type feed struct {
+	client   *Client
+	account  ledger.Key
+	wait     Status
+	incoming bool
+
+	proven Cursor // just after the last receipt
+	// passed is how far each gateway says that there is nothing more. That has no proof, so it is
+	// held only against the one that said it: a liar cannot make the others skip anything.
+	passed []Cursor
+
+	gateway  int
+	fruitful time.Time // when it was turned to, or last gave a receipt
+	idle     bool      // it had nothing more for now
+}
+
+func (c *Client) newFeed(account ledger.Key, from Cursor, wait Status, incoming bool) *feed {
+	count := len(c.config.Gateways)
+	return &feed{
+		client: c, account: account, wait: cmp.Or(wait, Confirmed), incoming: incoming,
+		proven: from, passed: make([]Cursor, count), gateway: int(c.preferred.Load() % uint64(count)), fruitful: time.Now(),
+	}
+}
+
+// read returns the next receipts, which may be none, and the place before which their gateway says
+// that there are no others. It fails when the context ends, or every gateway refuses.
+func (f *feed) read(ctx context.Context) ([]*Receipt, Cursor, error) {
+	c, count := f.client, len(f.passed)
+	if f.idle {
+		select {
+		case <-ctx.Done():
+		case <-time.After(c.config.Genesis.BlockInterval() / 4):
+		}
+	}
+	if time.Since(f.fruitful) > c.config.Patience { // it may be cut off, or holding back
+		f.turn()
+	}
+	var last error
+	for failures, refusals := 1, 0; ctx.Err() == nil; failures++ {
+		receipts, err := f.ask(ctx)
+		if err == nil {
+			return receipts, f.position(), nil
+		}
+		if ctx.Err() == nil {
+			last = fmt.Errorf("%s: %w", c.config.Gateways[f.gateway], err)
+		}
+		refusals++
+		if !isRefusal(err) {
+			refusals = 0
+		} else if refusals == count {
+			return nil, Cursor{}, last
+		}
+		f.turn()
+		if failures%count == 0 {
+			c.pause(ctx, failures/count)
+		}
+	}
+	if last == nil {
+		return nil, Cursor{}, ctx.Err()
+	}
+	return nil, Cursor{}, fmt.Errorf("no gateway gave a good answer (%w); the last was %v", ctx.Err(), last) //nolint:errorlint // an old refusal must not pass for the outcome
+}
+
+func (f *feed) turn() { f.gateway, f.fruitful = (f.gateway+1)%len(f.passed), time.Now() }
+
+func (f *feed) position() Cursor {
+	if passed := f.passed[f.gateway]; passed.compare(f.proven) > 0 {
+		return passed
+	}
+	return f.proven
+}
+
+func (f *feed) ask(ctx context.Context) ([]*Receipt, error) {
+	c, from := f.client, f.position()
+	// It goes without the token, since the cursor keeps it from going back, and a token from the
+	// future would leave it only the liar who gave that.
+	r := request{extra: bundleTime, paying: true, path: fmt.Sprintf("/v1/accounts/%s/receipts?from_height=%d&from_index=%d&incoming=%t&status=%s",
+		f.account, from.Height, from.Index, f.incoming, f.wait)}
+	var reply api.Bundle
+	err := c.ask(ctx, c.config.Gateways[f.gateway], r, &reply)
+	if err != nil {
+		return nil, err
+	}
+	receipts, err := f.check(reply.Bundle, from)
+	if err != nil {
+		return nil, err
+	}
+	settled, err := f.settle(ctx, receipts)
+	if err != nil {
+		return nil, err
+	}
+	next := Cursor{reply.NextHeight, reply.NextIndex}
+	if len(settled) > 0 {
+		f.proven, f.fruitful = settled[len(settled)-1].Next(), time.Now()
+		c.prove(f.proven.Height)
+	}
+	if len(settled) == len(receipts) {
+		f.passed[f.gateway] = next
+	}
+	f.idle = !reply.More || f.position() == from
+	return settled, nil
+}
+
+// check returns a bundle's receipts, if all hold and are of the kind that was asked for.
+func (f *feed) check(text string, from Cursor) (receipts []*Receipt, err error) {
+	bundle, err := fromHex(text, ledger.ParseBundle)
+	if err != nil {
+		return nil, err
+	}
+	blocks, err := f.client.verifier.Bundle(bundle)
+	if err != nil {
+		return nil, err
+	}
+	for _, block := range blocks {
+		for _, verified := range block {
+			receipt := Receipt(verified)
+			pays, isPaid := receipt.Transfer.From() == f.account, receipt.Transfer.To() == f.account
+			if receipt.Next().compare(from) <= 0 || !pays && !isPaid || pays && f.incoming {
+				return nil, errors.New("it gave a transfer that was not asked for")
+			}
+			receipts = append(receipts, &receipt)
+		}
+	}
+	return receipts, nil
+}
+
+// settle returns the receipts before the first to which the base chain does not yet give the status
+// waited for. It asks once for each anchor.
+func (f *feed) settle(ctx context.Context, receipts []*Receipt) ([]*Receipt, error) {
+	if f.wait == Confirmed {
+		return receipts, nil
+	}
+	for i, receipt := range receipts {
+		if i > 0 && slices.Equal(receipt.BaseBlocks, receipts[i-1].BaseBlocks) {
+			receipt.Depth = receipts[i-1].Depth
+			continue
+		}
+		err := receipt.CheckBase(ctx, f.client.config.Base)
+		if err != nil || !Status(receipt.Status()).Reached(f.wait) {
+			return receipts[:i], err
+		}
+	}
+	return receipts, nil
+}

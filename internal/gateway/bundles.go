@@ -1,0 +1,176 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/gateway/index"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// Anybody can ask for a bundle, of any account. These keep one request about as dear as a page of
+// history, whether its transfers lie in one block or in many large ones.
+const (
+	bundleTransfers = 4096
+	// bundleWork is the time after which a bundle takes on no further block or stride.
+	bundleWork = 50 * time.Millisecond
+	// bundleStride is how much of the account's history is read at once.
+	bundleStride = 128
+)
+
+type bundleInput struct {
+	SeenParam
+	Address    string `path:"address" doc:"Bech32m, or 64 hex digits."`
+	FromHeight uint64 `query:"from_height" maximum:"1000000000000" doc:"The block to start in."`
+	FromIndex  int    `query:"from_index" minimum:"0" maximum:"16777215" doc:"The position in that block to start at."`
+	Incoming   bool   `query:"incoming" doc:"Only payments to the account from others."`
+	Status     string `query:"status" enum:"confirmed,anchored,final" default:"confirmed" doc:"Only blocks that have reached this status. Beyond confirmed, each comes with its anchor."`
+}
+
+// top is the highest block that the bundle may hold.
+func (in *bundleInput) top(s *state) uint64 {
+	switch in.Status {
+	case api.Final:
+		return s.finalHeight()
+	case api.Anchored:
+		return min(max(s.view.AnchoredHeight, s.finalHeight()), s.shownHeight())
+	}
+	return s.shownHeight()
+}
+
+func (c *call) bundle(in *bundleInput) (api.Bundle, error) {
+	account, err := ledger.ParseAddress(in.Address)
+	if err != nil {
+		return api.Bundle{}, malformed("%v", err)
+	}
+	s, err := c.anchors()
+	if err != nil {
+		return api.Bundle{}, err
+	}
+	end := index.At(in.top(s)+1, 0)
+	b := bundler{call: c, state: s, in: in, account: account, next: index.At(in.FromHeight, in.FromIndex), stops: time.Now().Add(bundleWork)}
+	if b.next < end {
+		err = b.fill(end)
+	} else if s.view.Halted {
+		err = errHalted
+	}
+	if err != nil {
+		return api.Bundle{}, err
+	}
+	return api.Bundle{Bundle: raw(&b.bundle), NextHeight: b.next.Height(), NextIndex: uint32(b.next.Position()), More: b.next < end}, nil
+}
+
+// A bundler fills one bundle.
+type bundler struct {
+	*call
+	state   *state
+	in      *bundleInput
+	account ledger.Key
+	stops   time.Time
+
+	bundle    ledger.Bundle
+	open      []*entry // of one block, which is not in the bundle yet
+	transfers int
+	next      index.Place // all before it have been looked at
+}
+
+func (b *bundler) full() bool {
+	return b.transfers >= bundleTransfers || len(b.bundle.Blocks) == ledger.MaxBundleBlocks || time.Now().After(b.stops)
+}
+
+// fill always moves next on, however little time it has.
+func (b *bundler) fill(end index.Place) (err error) {
+	for more := true; more; more = b.next < end && !b.full() {
+		err = b.stride(end)
+		if err != nil {
+			return err
+		}
+	}
+	err = b.closeBlock()
+	if n := len(b.bundle.Blocks); err == nil && n > 0 {
+		b.bundle.Switches, err = b.switchesBelow(b.bundle.Blocks[n-1].Top())
+	}
+	return err
+}
+
+func (b *bundler) stride(end index.Place) error {
+	entries, rest, err := b.history(b.state, index.Query{Account: b.account, Low: b.next, High: end, Limit: bundleStride})
+	if err != nil {
+		return err
+	}
+	for _, e := range entries {
+		if b.in.Incoming && e.transfer.From() == b.account {
+			continue
+		}
+		if len(b.open) > 0 && e.place.Height() != b.open[0].place.Height() {
+			err = b.closeBlock()
+			if err != nil || b.full() {
+				b.next = e.place
+				return err
+			}
+		}
+		b.open = append(b.open, e)
+		b.transfers++
+	}
+	b.next = end
+	if rest != nil {
+		b.next = rest.Low
+	}
+	return nil
+}
+
+// closeBlock moves the open transfers into the bundle, with their proof.
+func (b *bundler) closeBlock() error {
+	if len(b.open) == 0 {
+		return nil
+	}
+	height := b.open[0].place.Height()
+	signed, err := b.chain.Signed(height)
+	if err != nil {
+		return err
+	}
+	block := ledger.BundledBlock{Header: signed.Header, Certificate: signed.Certificate}
+	for _, e := range b.open {
+		block.Transfers = append(block.Transfers, ledger.Placed{Position: uint32(e.place.Position()), Transfer: e.transfer})
+	}
+	block.Hashes, err = b.subtreeRoots(b.state, &signed.Header, ledger.OtherSubtrees(int(signed.Count), block.Transfers))
+	if err != nil {
+		return err
+	}
+	if cover, ok := b.state.view.Cover(height); ok && b.in.Status != api.Confirmed {
+		block.Settlement, err = b.settlement(b.state, height, cover)
+	}
+	b.bundle.Blocks, b.open = append(b.bundle.Blocks, block), nil
+	return err
+}
+
+// subtreeRoots needs the transfers only of subtrees that are less than a page.
+func (c *call) subtreeRoots(s *state, header *ledger.Header, subtrees [][2]int) ([]ledger.Hash, error) {
+	const perPage = index.PageTransfers
+	var hashes, pageRoots []ledger.Hash
+	var page []ledger.Transfer
+	var err error
+	loaded := -1
+	for _, subtree := range subtrees {
+		low, high := subtree[0], subtree[1]
+		if low%perPage == 0 && (high-low >= perPage || high == int(header.Count)) {
+			if pageRoots == nil {
+				pageRoots, err = c.rootsOfPages(s, header.Height)
+			}
+			if err != nil {
+				return nil, err
+			}
+			hashes = append(hashes, ledger.MerkleRoot(pageRoots[low/perPage:(high+perPage-1)/perPage]))
+			continue
+		}
+		if loaded != low/perPage {
+			loaded = low / perPage
+			page, err = c.pageAt(s, index.At(header.Height, low))
+		}
+		if err != nil {
+			return nil, err
+		}
+		hashes = append(hashes, ledger.TransferRoot(page[low-loaded*perPage:high-loaded*perPage]))
+	}
+	return hashes, nil
+}

@@ -1,0 +1,45 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { Client, type Period, PrivateKey, toAddress, type Wallet } from "../src/index.js";
+import { OPENING, PATIENCE_MS, startDevnet } from "./devnet.js";
+
+test("statements add up under fees and a reserve", { timeout: PATIENCE_MS }, async (t) => {
+  const devnet = await startDevnet(..."--producers 1 --min-fee 2 --reserve 50".split(" "));
+  t.after(() => devnet.stop());
+  const { gateways, genesis } = devnet;
+  const client = devnet.connect();
+  const [payer, shop] = [client.wallet(PrivateKey.dev(0)), client.wallet(PrivateKey.generate())];
+  const pay = (from: Wallet, to: Wallet, amount: bigint, fee: bigint) => from.send({ to: to.address, amount, fee });
+  const books = async (address: string, period: Period = {}, through = client) => {
+    const { opening, movements, closing, complete } = await through.statement(address, period);
+    assert.equal(
+      movements.reduce((balance, m) => balance + m.in - m.out - m.fee, opening),
+      closing,
+    );
+    return [opening, movements.length, closing, complete];
+  };
+  await pay(payer, shop, 1000n, 12n); // too little to create the producer's account
+  const second = await pay(payer, shop, 500n, 62n);
+  await pay(shop, shop, 7n, 5n);
+  const fourth = await pay(shop, payer, 100n, 2n);
+
+  assert.deepEqual(await books(shop.address), [0n, 4, 1393n, true]);
+  const period = { since: new Date(second.timeMs!), until: fourth.timeMs };
+  assert.deepEqual(await books(shop.address, period), [1000n, 2, 1495n, false]);
+  assert.deepEqual(await books(shop.address, { since: fourth.timeMs }), [1495n, 1, 1393n, false]);
+  assert.deepEqual(await books(payer.address), [OPENING, 3, OPENING - 1474n, false]);
+  assert.equal((await client.history(shop.address, period)).transfers.length, 2);
+
+  const producer = toAddress(genesis.settings.standing[0]!.key);
+  assert.deepEqual(await books(producer), [0n, 2, 63n, false]);
+  assert.deepEqual(await books(producer, { since: second.timeMs! + 1 }), [60n, 1, 63n, false]);
+
+  const skippingTo = (height: number) => {
+    const skip: typeof fetch = (url, init) =>
+      fetch(String(url).replace("from_height=1&", `from_height=${height}&`), init);
+    return new Client({ gateways, genesis, fetch: skip });
+  };
+  assert.deepEqual(await books(shop.address, {}, skippingTo(second.height!)), [1000n, 3, 1393n, false]);
+  await assert.rejects(books(shop.address, {}, skippingTo(fourth.height!)), /lacks some/);
+});
