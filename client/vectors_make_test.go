@@ -208,6 +208,7 @@ func (c *paperChain) certify(epoch int, header ledger.Header, signers ...int) le
 
 func (c *paperChain) trueReceipts() (proofs []proofVector) {
 	add := func(name string, r *ledger.Receipt, f facts) {
+		f.TimeMs = int64(r.Header.TimeMillis)
 		f.Height, f.ID, f.BlockHash = r.Header.Height, r.Transfer.ID(c.genesis.ChainID()), r.Header.Hash()
 		proofs = append(proofs, proofVector{Name: name, Proof: r.Bytes(), Proves: &f})
 		if f.Depth > 0 {

@@ -103,6 +103,7 @@ func (b bundleVector) open(verifier *ledger.Verifier) (receipts []hexBytes) {
 type facts struct {
 	Height    uint64      `json:"height"`
 	ID        ledger.Hash `json:"id,omitzero"`
+	TimeMs    int64       `json:"time_ms,omitempty"`
 	BlockHash ledger.Hash `json:"block_hash,omitzero"`
 	Status    string      `json:"status,omitempty"`
 	Epoch     uint64      `json:"epoch,omitempty"`
@@ -147,7 +148,7 @@ func (p proofVector) check(verifier *ledger.Verifier) *facts {
 		return nil
 	}
 	return &facts{
-		Height: r.Height, ID: r.ID, BlockHash: r.BlockHash, Status: r.Status(),
+		Height: r.Height, ID: r.ID, TimeMs: r.Time.UnixMilli(), BlockHash: r.BlockHash, Status: r.Status(),
 		Epoch: r.Signers.Epoch, Weight: r.Weight, Depth: r.Depth,
 	}
 }

@@ -82,13 +82,14 @@ async function facts(verifier: Verifier, { proof, account, trusted }: ProofVecto
     const { height, balance, nonce } = verifier.balance(proof, account);
     return { height, balance: String(balance), nonce };
   }
-  const { height, id, blockHash, status, signers, depth } = await checkBase(
+  const { height, id, blockHash, timeMs, status, signers, depth } = await checkBase(
     verifier.receipt(proof),
     trusted ? checkpoints(trusted) : checkpoints(),
   );
   const all = {
     height,
     id,
+    time_ms: timeMs,
     block_hash: blockHash,
     status,
     epoch: signers.epoch,

@@ -1,0 +1,312 @@
+"""A Quillway client written from docs/formats.md, to show that the page is enough.
+
+It signs a payment, and checks receipts and balances against the genesis. It is no wallet: it stores
+nothing, so it could pay twice after a crash. It needs PyNaCl, and blst as a shared library, which
+$LIBBLST names.
+
+    quillway.py GENESIS_FILE GATEWAY_URL SEED_HEX TO AMOUNT
+"""
+
+import ctypes
+import io
+import json
+import os
+import re
+import sys
+import urllib.request
+from hashlib import sha256
+from types import SimpleNamespace
+
+import nacl.exceptions
+import nacl.signing
+
+blst = ctypes.CDLL(os.environ.get("LIBBLST", "libblst.so"))
+VOTE_SUITE = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
+POSSESSION_SUITE = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
+SIGN, APPROVE = 4, 5
+BECH32 = "qpzry9x8gf2tvdw0s3jn54khce6mua7l"
+unhex = bytes.fromhex
+
+
+class Invalid(Exception):
+    """Bytes that are malformed, or do not prove what they are offered for."""
+
+
+def demand(condition, otherwise):
+    if not condition:
+        raise Invalid(otherwise)
+
+
+def digest(*parts): return sha256(b"".join(parts)).digest()
+def u32(n): return int(n).to_bytes(4, "big")
+def u64(n): return int(n).to_bytes(8, "big")
+def string(text): return u32(len(text.encode())) + text.encode()
+def listed(items, encode): return u32(len(items or [])) + b"".join(map(encode, items or []))
+
+
+class Reader(io.BytesIO):
+    def take(self, n):
+        data = self.read(n)
+        demand(len(data) == n, "it is cut short")
+        return data
+
+    def number(self, size, order="big"): return int.from_bytes(self.take(size), order)
+    def bytes(self): return self.take(self.number(4))
+    def list(self, read): return [read() for _ in range(self.number(4))]
+    def path(self): return self.list(lambda: self.take(32))
+    def certificate(self): return self.bytes(), self.take(48)
+    def since(self, start): return self.getvalue()[start:self.tell()]
+    def end(self): demand(self.read(1) == b"", "bytes are left over")
+
+    def flag(self):
+        flag = self.number(1)
+        demand(flag <= 1, "a flag is 0 or 1")
+        return flag
+
+    def header(self):
+        start, h = self.tell(), SimpleNamespace()
+        h.height, _, h.time_ms, h.count = self.number(8), self.take(32 + 52 + 32), self.number(8), self.number(4)
+        h.transfer_root, h.state_root, h.history, h.next_signers, h.next_settings, h.extras = (self.take(32) for _ in range(6))
+        h.hash = digest(b"quillway/header/v1", self.since(start))
+        return h
+
+
+# Addresses
+
+
+def checksum(groups):
+    state = 1
+    for group in [3, 3, 0, ord("q") & 31, ord("w") & 31] + groups:
+        top, state = state >> 25, (state & 0x1FFFFFF) << 5 ^ group
+        for i, generator in enumerate([0x3B6A57B2, 0x26508E6D, 0x1EA119FA, 0x3D4233DD, 0x2A1462B3]):
+            state ^= generator * (top >> i & 1)
+    return state ^ 0x2BC830A3
+
+
+def address(key):
+    def groups(value, count): return [value >> 5 * i & 31 for i in reversed(range(count))]
+    data = groups(int.from_bytes(key, "big") << 4, 52)
+    return "qw1" + "".join(BECH32[group] for group in data + groups(checksum(data + [0] * 6), 6))
+
+
+def parse_address(text):
+    if re.fullmatch("[0-9a-fA-F]{64}", text):
+        return unhex(text)
+    demand(re.fullmatch(f"qw1[{BECH32}]{{58}}", text), "it is not an address")
+    key = (sum(BECH32.index(letter) << 5 * (51 - i) for i, letter in enumerate(text[3:55])) >> 4).to_bytes(32, "big")
+    demand(address(key) == text, "the address has a typo")
+    return key
+
+
+# Signers
+
+
+def signed_by(vote_keys, message, suite, signature):
+    total, key, point = (ctypes.create_string_buffer(size) for size in (288, 192, 96))
+    for vote_key in vote_keys:
+        demand(blst.blst_p2_uncompress(key, vote_key) == 0, "a vote key is not a point")
+        blst.blst_p2_add_or_double_affine(total, total, key)
+    blst.blst_p2_to_affine(key, total)
+    size = ctypes.c_size_t
+    return (
+        not signature[0] & 0x40  # the point at infinity; blst checks the groups, and the key
+        and blst.blst_p1_uncompress(point, signature) == 0
+        and blst.blst_core_verify_pk_in_g2(key, point, True, message, size(len(message)), suite, size(len(suite)), None, size(0)) == 0
+    )
+
+
+class SignerSet:
+    """A set that is fit."""
+
+    def __init__(self, r):
+        start, self.epoch = r.tell(), r.number(8)
+        signers = r.list(lambda: (r.bytes(), r.take(32), r.take(96), r.take(48), r.number(8), r.bytes()))
+        self.hash = digest(b"quillway/signers/v1", r.since(start))
+        demand(1 <= len(signers) <= 1024, "a set has 1 to 1,024 signers")
+        _, keys, self.vote_keys, _, self.weights, _ = zip(*signers)
+        demand(len(set(keys)) == len(set(self.vote_keys)) == len(signers), "two signers share a key")
+        for name, _, vote_key, possession, weight, place in signers:
+            demand(1 <= weight <= 2**48 and len(name) <= 64 and len(place) <= 128, "a signer is out of bounds")
+            demand(len(signers) < 4 or 10 * weight <= 3 * sum(self.weights), "a signer has over 30%")
+            demand(signed_by([vote_key], vote_key, POSSESSION_SUITE, possession), "a signer has no proof of possession")
+
+    def check(self, chain_id, kind, height, hash, certificate):
+        bitmap, signature = certificate
+        bits, count = int.from_bytes(bitmap, "little"), len(self.weights)
+        demand(len(bitmap) == (count + 7) // 8 and bits >> count == 0, "the certificate is for another set")
+        named = [i for i in range(count) if bits >> i & 1]
+        demand(10 * sum(self.weights[i] for i in named) >= 7 * sum(self.weights), "under 70% signed")
+        message = b"quillway/statement/v1" + chain_id + bytes([kind]) + bytes(52) + u64(height) + hash
+        demand(signed_by([self.vote_keys[i] for i in named], message, VOTE_SUITE, signature), "the certificate is false")
+
+
+# Trees
+
+
+def climb(leaf, index, count, path):
+    """Returns the RFC 6962 root above a leaf."""
+    demand(index < count and (count == 1) == (not path), "the path does not fit the tree")
+    if count == 1:
+        return digest(b"\0", leaf)
+    left = 1 << (count - 1).bit_length() - 1
+    if index < left:
+        return digest(b"\1", climb(leaf, index, left, path[:-1]), path[-1])
+    return digest(b"\1", path[-1], climb(leaf, index - left, count - left, path[:-1]))
+
+
+def carried(transaction):
+    """Returns the operation in a Bitcoin transaction."""
+    def length():
+        first = r.number(1)
+        return first if first < 0xFD else r.number(2 << first - 0xFD, "little")
+
+    demand(len(transaction) <= 1024, "the base transaction is too large")
+    r = Reader(transaction[4:])
+    for _ in range(length()):
+        r.take(36), r.take(min(length(), 1024)), r.take(4)
+    demand(length() > 0, "the base transaction has no output")
+    r.take(8)
+    r = Reader(r.take(min(length(), 1024)))
+    demand(r.number(1) == 0x6A and 1 <= (push := r.number(1)) <= 0x4E, "the first output carries nothing")
+    operation = r.take(push if push < 0x4C else r.number(1 << push - 0x4C, "little"))
+    r.end()
+    return operation
+
+
+class Network:
+    """Signs for, and checks against, one genesis."""
+
+    def __init__(self, g):
+        def member(m): return string(m["name"]) + unhex(m["key"]) + string(m["address"])
+        def signer(s): return string(s["name"]) + unhex(s["key"] + s["vote_key"] + s["possession"]) + u64(s["weight"]) + string(s["address"])
+
+        s, base, opening, dev = g["settings"], g["base"], g["opening"], g["opening"].get("dev")
+        settings = u32(s["rule_version"]) + u64(s["max_block_bytes"]) + u64(s["min_fee"]) + u64(s["reserve"])
+        settings += listed(s["standing"], member) + listed(s["gateways"], member)
+        signers = u64(g["signer_set"]["epoch"]) + listed(g["signer_set"]["signers"], signer)
+        self.signers = SignerSet(Reader(signers))
+        self.chain_id = digest(
+            b"quillway/genesis/v1", string(g["name"]), u64(g["time_ms"]), u64(g["block_interval_ms"]), settings,
+            unhex(base["header"]), u64(base["height"]), u32(base["easiest_bits"]), u64(base["interval_ms"]),
+            u64(opening["accounts"]), u64(opening["supply"]), unhex(opening["root"]),
+            b"\1" + u64(dev["keyed"]) + u64(dev["balance"]) if dev else b"\0",
+            listed(g["ranking"], lambda producer: unhex(producer["key"]) + string(producer["address"])), signers)
+        self.block_0 = digest(
+            b"quillway/header/v1", u64(0), self.chain_id, bytes(52 + 32), u64(g["time_ms"]), u32(0), digest(), unhex(opening["root"]),
+            digest(), self.signers.hash, digest(b"quillway/settings/v1", settings), bytes(32))
+
+    def sign(self, seed, to, amount, fee, nonce, valid_until=0, memo=b""):
+        key = nacl.signing.SigningKey(seed)
+        body = b"\1" + bytes(key.verify_key) + to + u64(amount) + u64(fee) + u64(nonce) + u64(valid_until) + bytes([len(memo)]) + memo
+        return body + key.sign(b"quillway/transfer/v1" + self.chain_id + body).signature
+
+    def id(self, transfer):
+        """Checks a transfer, and returns its id."""
+        demand(162 <= len(transfer) <= 226 and len(transfer) == 162 + transfer[97], "malformed")
+        demand(transfer[0] == 1 and any(transfer[65:73]), "malformed")
+        message = b"quillway/transfer/v1" + self.chain_id + transfer[:-64]
+        try:
+            nacl.signing.VerifyKey(transfer[1:33]).verify(message, transfer[-64:])
+        except nacl.exceptions.BadSignatureError:
+            raise Invalid("bad_signature") from None
+        return digest(message)
+
+    def follow(self, r, top):
+        """Reads the switches that end a proof, and returns a check of any block up to top."""
+        sets = [(0, self.signers)]  # each with the height after which it signs
+        for _ in range(r.number(4)):
+            header, (after, old), extras = r.header(), sets[-1], r.tell()
+            if r.flag():  # a mandate
+                r.take(52), r.list(lambda: (r.take(32), r.bytes())), r.take(8 + 32 + 1), r.certificate()
+            demand(r.flag() and after < header.height < top, "a switch block is out of place")
+            new, start = SignerSet(r), r.tell()
+            r.take(4 + 3 * 8), [r.list(lambda: (r.bytes(), r.take(32), r.bytes())) for _ in ("standing", "gateways")]
+            settings = digest(b"quillway/settings/v1", r.since(start))
+            old.check(self.chain_id, APPROVE, 0, digest(b"\1", new.hash, settings), r.certificate())
+            named = (new.hash, settings, digest(b"quillway/extras/v1", r.since(extras)))
+            demand(named == (header.next_signers, header.next_settings, header.extras), "the header does not name the switch")
+            demand(new.epoch == old.epoch + 1, "the switch skips an epoch")
+            old.check(self.chain_id, SIGN, header.height, header.hash, r.certificate())
+            sets.append((header.height, new))
+        r.end()
+
+        def check(block, certificate):
+            signers = [signers for after, signers in sets if after < max(block.height, 1)][-1]
+            signers.check(self.chain_id, SIGN, block.height, block.hash, certificate)
+        return check
+
+    def receipt(self, data, trusted=()):
+        """Returns what a receipt proves, given the hashes of base blocks that are on the heaviest fork."""
+        r = Reader(data)
+        demand(r.take(4) == b"QWr1", "it is not a receipt")
+        transfer, position, path, header, certificate = r.bytes(), r.number(4), r.path(), r.header(), r.certificate()
+        demand(climb(transfer, position, header.count, path) == header.transfer_root, "the transfer is not in the block")
+        top, anchor, base_blocks = self.settlement(r, header) if r.flag() else (header, None, [])
+        check = self.follow(r, top.height)
+        check(header, certificate)
+        if anchor:
+            check(top, anchor)
+        depth = max((i + 1 for i, block in enumerate(base_blocks) if block in trusted), default=0)
+        status = "final" if depth == 6 else "anchored" if depth else "confirmed"
+        return {"id": self.id(transfer).hex(), "height": header.height, "time_ms": header.time_ms, "status": status}
+
+    @staticmethod
+    def settlement(r, header):
+        """Returns the anchored header, its certificate unchecked, and the hashes of the base headers."""
+        anchored, history = r.header() if r.flag() else None, r.path()
+        top = anchored or header
+        descends = climb(header.hash, header.height, top.height, history) == top.history if anchored else not history
+        demand(descends, "the anchored block does not descend from the transfer's")
+        transaction, position, path, base_headers = r.bytes(), r.number(4), r.path(), r.list(lambda: r.take(80))
+        anchor = Reader(carried(transaction))
+        demand(anchor.take(3 + 8 + 32) == b"QWa" + u64(top.height) + top.hash, "the anchor is of another block")
+        certificate = anchor.certificate()
+        demand(len(anchor.read()) in (0, 32 + 8 + 64), "the anchor is malformed")
+        node = digest(digest(transaction))
+        for sibling in path:
+            demand(not (position & 1 and sibling == node), "a node is to the right of its own copy")
+            node, position = digest(digest(sibling + node if position & 1 else node + sibling)), position >> 1
+        demand(position == 0 and 1 <= len(base_headers) <= 6 and base_headers[0][36:68] == node, "the anchor is not in the base block")
+        hashes = [digest(digest(base_header)) for base_header in base_headers]
+        demand(hashes == [later[4:36] for later in base_headers[1:]] + [r.take(32)], "the base headers are no chain")
+        return top, certificate, hashes
+
+    def balance(self, data, key):
+        """Returns what a balance proof shows."""
+        r = Reader(data)
+        demand(r.take(4) == b"QWb1", "it is not a balance proof")
+        accounts, position, leaf = r.number(8), r.number(8), r.take(384)
+        node = digest(leaf)
+        for level in range(28):
+            sibling = r.take(32)
+            node = digest(sibling, node) if position // 8 >> level & 1 else digest(node, sibling)
+        header, certificate = r.header(), r.certificate()
+        check = self.follow(r, header.height)
+        if header.hash != self.block_0:
+            check(header, certificate)
+        demand(position < accounts <= 2**31 and digest(b"quillway/state/v1", u64(accounts), node) == header.state_root, "it is not in the state")
+        account = Reader(leaf[position % 8 * 48:])
+        demand(account.take(32) == key, "the proof is about another account")
+        return {"balance": str(account.number(8)), "nonce": account.number(8), "height": header.height}
+
+
+def pay(genesis_file, gateway, seed, to, amount):
+    def ask(path, body=None):
+        request = urllib.request.Request(gateway + path, body and json.dumps(body).encode(), {"Content-Type": "application/json"})
+        with urllib.request.urlopen(request) as reply:
+            return json.load(reply)
+
+    with open(genesis_file, encoding="utf-8") as file:
+        network = Network(json.load(file))
+    key = bytes(nacl.signing.SigningKey(unhex(seed)).verify_key)
+    account = network.balance(unhex(ask(f"/v1/accounts/{address(key)}?proof=true")["proof"]), key)
+    transfer = network.sign(unhex(seed), parse_address(to), amount, ask("/v1/settings")["min_fee"], account["nonce"])
+    id = network.id(transfer).hex()
+    ask("/v1/transfers?wait=anchored&timeout=2m", {"transfer": transfer.hex()})
+    proven = network.receipt(unhex(ask(f"/v1/transfers/{id}/receipt")["receipt"]))
+    demand(proven["id"] == id, "the receipt is for another transfer")
+    return proven
+
+
+if __name__ == "__main__":
+    print(json.dumps(pay(*sys.argv[1:]))) if len(sys.argv) == 6 else sys.exit(__doc__)
