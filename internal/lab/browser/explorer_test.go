@@ -2,6 +2,7 @@ package browser_test
 
 import (
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -103,6 +104,10 @@ func TestAPaymentCanBeSentFollowedAndFoundOnAPhone(t *testing.T) {
 	sender, receiver := ledger.KeyOf(ledger.DevKey(7)), ledger.KeyOf(ledger.DevKey(123_456))
 
 	v.open("")
+	v.see(".picture .rows", "Base.*Forks.*Tenures.*Fast")
+	v.onScreen(".picture .rows")
+	v.see(".picture .tenure .name", `^producer-\d$`)
+	v.see(".stat .producer", `^producer-\d$`)
 	v.press("#pay")
 	fits()
 	v.fill("#payment [name=from]", "7")
@@ -125,6 +130,9 @@ func TestAPaymentCanBeSentFollowedAndFoundOnAPhone(t *testing.T) {
 	v.search(receiver.Address())
 	v.seeExactly(".stat strong", "1,234,567")
 	v.seeExactly("td .gain", "+1,234,567")
+	v.onScreen(`td a[href$="` + sender.Address() + `"]`)
+	v.onScreen(`td time[datetime="` + time.UnixMilli(int64(sent.TimeMs)).UTC().Format(ledger.TimeLayout) + `"]`)
+	v.onScreen("td .gain")
 	fits()
 	v.fill("[name=memo][type=search]", "another")
 	v.press("[name=memo][type=search]")
@@ -133,11 +141,13 @@ func TestAPaymentCanBeSentFollowedAndFoundOnAPhone(t *testing.T) {
 	v.search(strconv.FormatUint(sent.Height, 10))
 	v.seeExactly(".facts code", sent.BlockHash)
 	v.see(`td a[href$="`+id+`"]`, "")
+	v.onScreen(`td a[href$="` + receiver.Address() + `"]`)
 	fits()
 	v.search(sender.String())
 	v.seeExactly("td", "−1,234,567")
 	v.search(id)
 	v.see("h1", "^Transfer")
+	v.see(".facts div", fmt.Sprint("^Time.*", time.UnixMilli(int64(sent.TimeMs)).Year()))
 	v.search(ask[api.Status](v, "/v1/status").Base.Hash)
 	v.see("h1", "^Base block")
 	fits()
@@ -180,6 +190,37 @@ func TestLiesAlarmsAndOutagesAreShown(t *testing.T) {
 	v.see("#alarms", `This gateway has halted.*Alarm: rival chain\. A rival forks at block 9`)
 	v.see(".picture", "")
 	require.Empty(t, v.texts("main button"), "only a devnet has controls")
+}
+
+func TestALostQuorumABacklogAndAFrozenGatewayAreSaidInWords(t *testing.T) {
+	t.Parallel()
+	v := visit(t)
+	v.open("")
+	v.see("#network .final", "")
+
+	outage := v.inject(fault.Spec{Kind: "kill", Role: "signer", Count: 2})
+	v.see("#alarms", `Outage: no payment is being confirmed here\. The last block, \d+, came [\d.]+ s ago`)
+	v.seeExactly("#network .orphaned", "Outage")
+	v.seeExactly("title", "Outage · Live · Quillway")
+	// One who comes later is told with the first thing that the page draws.
+	require.Eventually(t, func() bool {
+		return time.Since(time.UnixMilli(int64(ask[api.Status](v, "/v1/status").TimeMs))) > 5*time.Second
+	}, devnettest.Patience, 25*time.Millisecond)
+	require.NoError(t, errors.Join(v.page.Navigate("about:blank"), v.page.WaitLoad()))
+	v.open("blocks")
+	require.Equal(t, "Outage", v.see("#network .badge", ".+")[0])
+	v.inject(fault.Spec{Kind: "heal", ID: outage.ID})
+	v.see("#network .final", "")
+
+	frozen := v.inject(fault.Spec{Kind: "pause", Role: "gateway", Count: 1})
+	v.see("#alarms", "Not live. The gateway does not answer")
+	v.inject(fault.Spec{Kind: "heal", ID: frozen.ID})
+	v.see("#network .final", "")
+
+	edit(v, "/v1/status", func(status *map[string]any) { (*status)["backlog_ms"] = 12_000 })
+	v.open("")
+	v.see("#alarms", "Backlog: wallets are waiting. Blocks are flowing, but the oldest payment at this gateway has waited 12 s")
+	v.seeExactly("#network .badge", "Backlog")
 }
 
 func TestTwoHundredSignersAndEveryRouteAreListed(t *testing.T) {

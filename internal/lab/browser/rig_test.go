@@ -110,6 +110,16 @@ func (v *visitor) seeExactly(selector, text string) {
 	v.see(selector, "^"+regexp.QuoteMeta(text)+"$")
 }
 
+// onScreen waits for a matching element that is drawn, and within the width of the screen.
+func (v *visitor) onScreen(selector string) {
+	v.t.Helper()
+	require.Eventually(v.t, func() bool {
+		found, err := v.page.Eval(`selector => [...document.querySelectorAll(selector)].map(element => element.getBoundingClientRect())
+			.some(box => box.width > 0 && box.left >= 0 && box.right <= innerWidth)`, selector)
+		return err == nil && found.Value.Bool()
+	}, devnettest.Patience, 25*time.Millisecond, "%s is hidden, or off the screen", selector)
+}
+
 func (v *visitor) element(selector string) *rod.Element {
 	v.t.Helper()
 	v.see(selector, "")

@@ -60,7 +60,7 @@ async function sign({from, to, amount, memo}) {
   const integer = (value, bytes) => BigInt(value).toString(16).padStart(2 * bytes, '0');
   const body = [
     integer(1, 1), sender.key, await receiver(to.trim().toLowerCase()),
-    integer(amount, 8), integer(chain.genesis.settings.min_fee, 8), integer(nonce, 8), integer(0, 8),
+    integer(amount, 8), integer(chain.settings.min_fee, 8), integer(nonce, 8), integer(0, 8),
     integer(utf8(memo).length, 1), toHex(utf8(memo)),
   ].join('');
   const message = fromHex(toHex(utf8('quillway/transfer/v1')) + chain.status.chain_id + body);

@@ -11,8 +11,8 @@ import {forks, handOff} from './story.js';
 const BARS_PER_COLUMN = 12; // in calm running; beyond that, one bar stands for several blocks
 const MOST_BARS = 36; // of one tenure, however long the base chain stalls
 
-const ROOMY = {column: 120, gutter: 14, card: 50, tenure: 60, handOff: 30};
-const NARROW = {column: 84, gutter: 10, card: 50, tenure: 56, handOff: 24};
+const ROOMY = {column: 120, gutter: 14, card: 50, tenure: 92, handOff: 30};
+const NARROW = {column: 92, gutter: 10, card: 50, tenure: 92, handOff: 24};
 
 export function layOut(narrow) {
   const size = narrow ? NARROW : ROOMY;

@@ -3,6 +3,7 @@
 import {blockTable} from './blocks.js';
 import {controls} from './devnet.js';
 import {html} from './dom.js';
+import {isStopped} from './health.js';
 import {chain, recentBlocks} from './network.js';
 import {FINAL_DEPTH, ago, blockLink, card, counted, duration, empty, icon, link, number, producerLink, stat, sum} from './parts.js';
 import {picture} from './picture.js';
@@ -24,13 +25,14 @@ export function livePage() {
 function stats() {
   const {status} = chain;
   const [first, ...rest] = recentBlocks(6).filter(block => block.height > 0);
-  const rate = rest.length ? 1000 * sum(rest, block => block.transfer_count) / (rest.at(-1).time_ms - first.time_ms) : 0;
+  const stopped = isStopped();
+  const rate = rest.length && !stopped ? 1000 * sum(rest, block => block.transfer_count) / (rest.at(-1).time_ms - first.time_ms) : 0;
   return html('div.stats',
-    stat('Confirmed', blockLink(status.height), ago(status.time_ms), 'confirmed'),
+    stat('Confirmed', blockLink(status.height), ago(status.time_ms), stopped ? 'stopped' : 'confirmed'),
     stat('Anchored', blockLink(status.anchored_height), `${counted(status.height - status.anchored_height, 'block')} behind`, 'anchored'),
     stat('Final', blockLink(status.final_height), `${counted(status.height - status.final_height, 'block')} behind`, 'final'),
-    stat('Transfers / s', rate > 0 && rate < 10 ? rate.toFixed(1) : number(Math.round(rate)), `last ${counted(rest.length, 'block')}`),
-    stat('Producer', producerLink(status.producer), status.turn.attempt ? 'by hand-off' : 'by election'),
+    stat('Transfers / s', rate > 0 && rate < 10 ? rate.toFixed(1) : number(Math.round(rate)), stopped ? 'no new blocks' : `last ${counted(rest.length, 'block')}`),
+    stat('Producer', producerLink(status.producer), status.turn.attempt ? 'by hand-off' : 'by election', 'named'),
     stat('Base height', link(`base/${status.base.hash}`, number(status.base.height)), `one every ${duration(chain.genesis.base.interval_ms)}`));
 }
 

@@ -2,9 +2,10 @@
 
 import {basePage, blockPage, blocksPage} from './blocks.js';
 import {html, show} from './dom.js';
+import {networkBadge, notice, troubles} from './health.js';
 import {livePage} from './live.js';
 import {Problem, chain, follow, get} from './network.js';
-import {ago, empty, icon, link, sentence, short, untrusted} from './parts.js';
+import {empty, link, sentence, short, untrusted} from './parts.js';
 import {referencePage} from './reference.js';
 import {evidencePage, signersPage} from './signers.js';
 import {accountPage, transferPage} from './transfers.js';
@@ -14,7 +15,7 @@ const PAGES = new Map([
   ['', livePage], ['blocks', blocksPage], ['block', blockPage], ['base', basePage], ['transfer', transferPage],
   ['account', accountPage], ['signers', signersPage], ['evidence', evidencePage], ['api', referencePage], ['search', searchPage],
 ]);
-const STALL_MS = 10_000; // more than a hand-off takes
+const HEALTH_MS = 500;
 
 const main = document.querySelector('main');
 let current;
@@ -53,7 +54,7 @@ async function drawPage() {
   }
   if (stay !== current) return;
   show(main, html('div.page', {'data-key': stay.path}, content));
-  document.title = [main.querySelector('h1')?.firstChild.textContent.trim(), 'Quillway'].filter(Boolean).join(' · ');
+  drawHealth();
 }
 
 function missingPage() {
@@ -95,25 +96,17 @@ async function findHash(hash) {
   }
 }
 
-let newest = {}; // the tip and when this page first saw it, since the reader's clock may be wrong
-
-function notices() {
-  const {status, problem, genesis} = chain;
-  const notice = (kind, title, ...text) => html(`div.notice.${kind}`, icon('warning'), html('p', html('b', title), ' ', text));
-  if (newest.height !== status?.height) newest = {height: status.height, seenMs: performance.now()};
-  const stalled = status && !problem && !status.halted && performance.now() - newest.seenMs > STALL_MS + genesis.block_interval_ms;
-  return [
-    status?.halted && notice('orphaned', 'This gateway has halted.', 'It serves only what is final. Do not act on anything newer.'),
-    status?.alarms.map(alarm => notice('orphaned', `Alarm: ${alarm.kind.replaceAll('_', ' ')}.`, sentence(alarm.detail))),
-    problem && notice('handoff', 'Not live.', sentence(problem.message), ' This page keeps trying.'),
-    stalled && notice('handoff', 'Blocks are delayed.', `The newest was made ${ago(status.time_ms)}. What was confirmed stays confirmed.`),
-  ];
+// drawHealth does not wait for the gateway, whose silence may be the trouble.
+function drawHealth() {
+  const all = troubles();
+  show(document.getElementById('alarms'), all.map(notice));
+  show(document.getElementById('network'), networkBadge(all[0]));
+  document.title = [all[0]?.word, main.querySelector('h1')?.firstChild.textContent.trim(), 'Quillway'].filter(Boolean).join(' · ');
 }
 
 function drawAll() {
-  const {status, genesis, problem} = chain;
-  show(document.getElementById('alarms'), notices());
-  show(document.getElementById('network'), genesis && html(`span.badge.pulse.${problem || status?.halted ? 'pending' : 'final'}`, untrusted(genesis.name)));
+  const {status} = chain;
+  drawHealth();
   show(document.querySelector('footer'), status && html('p.muted',
     'Chain ', html('code', {title: status.chain_id}, short(status.chain_id)), ", as this gateway tells it. A receipt needs nobody's word: see the ", link('api', 'API'), '.'));
   drawPage();
@@ -137,3 +130,4 @@ document.getElementById('theme').onclick = () => {
 addEventListener('hashchange', visit);
 visit();
 follow(drawAll);
+setInterval(drawHealth, HEALTH_MS);

@@ -18,6 +18,7 @@ export class Problem extends Error {
 // Behind a load balancer each reply may be from another gateway. The read token keeps any of them
 // from showing an older state than the last.
 let seen = '';
+let gatewayNowMs; // by its clock, at its last reply, since the reader's may be wrong
 
 // A token is a height and a base work. Replies overtake each other, so keep the greater of each.
 function remember(token) {
@@ -37,6 +38,7 @@ async function request(path, options) {
   } catch {
     throw new Problem({code: 'unreachable', detail: 'the gateway does not answer', retry: true});
   }
+  gatewayNowMs = Date.parse(reply.headers.get('Date')) || Date.now();
   if (!reply.ok) throw new Problem(body);
   if (reply.headers.has('Quillway-Seen')) remember(reply.headers.get('Quillway-Seen'));
   return body;
@@ -45,7 +47,11 @@ async function request(path, options) {
 // chain is what every page may read. Its status is absent until the first reading.
 export const chain = {
   genesis: undefined,
-  status: undefined,
+  status: undefined, // as of the blocks below
+  heard: undefined, // the newest status, and the age that its tip had then
+  asked: undefined, // when the request for a status that is still unanswered was sent
+  settings: undefined,
+  names: new Map(), // of the producers that are or were standing ones, by key
   base: [], // lowest first, of every fork
   tenures: [], // oldest first
   blocks: new Map(), // by height, lowest first. A block never changes, but its status does: see statusOf.
@@ -61,13 +67,29 @@ export const recentBlocks = count => [...chain.blocks.values()].slice(-count);
 
 async function read() {
   chain.genesis ??= await get('v1/genesis');
-  const status = await get('v1/status');
+  chain.asked = performance.now();
+  const status = await get('v1/status').finally(() => { chain.asked = undefined; });
+  hear(status);
   if (chain.status && chain.status.chain_id !== status.chain_id) location.reload();
   try {
     await readRecent(status);
   } finally {
     chain.status = status; // its alarms matter most when nothing else can be read
   }
+}
+
+// hear dates the first tip that the page sees by the block's own time, so that an outage shows at
+// once; and later ones by when they came, since a producer's clock may lag.
+function hear(status) {
+  const [before, now] = [chain.heard, performance.now()];
+  const cameMs = !before ? now - Math.max(0, gatewayNowMs - status.time_ms) : before.status.height === status.height ? before.cameMs : now;
+  chain.heard = {status, cameMs, tipAgeMs: now - cameMs};
+}
+
+async function readSettings(epoch) {
+  if (chain.settings?.epoch === epoch) return;
+  chain.settings = {...await get('v1/settings'), epoch};
+  for (const {key, name} of [...chain.genesis.settings.standing, ...chain.settings.standing]) chain.names.set(key, name);
 }
 
 async function readRecent(status) {
@@ -77,6 +99,7 @@ async function readRecent(status) {
     get(`v1/base?limit=${BASE_HEIGHTS}`),
     get(`v1/tenures?limit=${TENURES}&before=${before}`),
     missing > 0 ? get(`v1/blocks?limit=${missing}&before=${before}`) : {blocks: []},
+    readSettings(status.signer_epoch),
   ]);
   chain.base = base.blocks;
   chain.tenures = tenures.reverse();

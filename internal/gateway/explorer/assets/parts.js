@@ -12,7 +12,14 @@ export const counted = (n, noun) => `${number(n)} ${noun}${n === 1 ? '' : 's'}`;
 export const percent = share => `${(100 * share).toFixed(share < 0.01 ? 2 : 1)}%`;
 export const sentence = text => `${text.charAt(0).toUpperCase()}${text.slice(1)}.`;
 export const sum = (items, value) => items.reduce((total, item) => total + value(item), 0);
-export const date = ms => new Date(ms).toLocaleString(undefined, {dateStyle: 'medium', timeStyle: 'medium'});
+export const date = ms => new Date(ms).toLocaleString(undefined, {dateStyle: 'medium', timeStyle: 'long'});
+
+// stamp is a date for a table, in two parts that a phone puts on two lines.
+export function stamp(ms) {
+  const at = new Date(ms);
+  return html('time.stacked', {datetime: at.toISOString(), title: date(ms)},
+    html('span', at.toLocaleDateString(undefined, {dateStyle: 'medium'})), ' ', html('span', at.toLocaleTimeString(undefined, {timeStyle: 'medium'})));
+}
 
 export function duration(ms) {
   if (ms < 60_000) return `${Number((ms / 1000).toFixed(ms < 10_000 ? 1 : 0))} s`;
@@ -30,7 +37,8 @@ export const fromHex = hex => Uint8Array.from(hex.match(/../g) ?? [], pair => pa
 export const short = text => `${text.slice(0, 8)}…${text.slice(-6)}`;
 
 // untrusted shows what a stranger wrote, so that it can neither hide nor reorder the text around it.
-export const untrusted = text => html('bdi', text.replace(/[\p{Cc}\p{Bidi_Control}]/gu, '\ufffd'));
+export const untrusted = text => html('bdi', harmless(text));
+const harmless = text => text.replace(/[\p{Cc}\p{Bidi_Control}]/gu, '\ufffd');
 
 export function memo(hex) {
   if (!hex) return html('span.muted', '–');
@@ -59,8 +67,13 @@ export function icon(name, place) {
   return svg('svg.icon', {viewBox: '0 0 16 16', width: 16, height: 16, 'aria-hidden': true, ...place}, svg('path', {d: ICONS[name]}));
 }
 
-// Producers have no names, so each is known by the start of its key and by a colour.
-export const producerName = key => key.slice(0, 4);
+// producerName is the one that the settings give, or else the start of the key. To fit in so many
+// letters it loses its middle, since names often differ only at the end.
+export function producerName(key, letters = 24) {
+  const name = [...harmless(chain.names.get(key) || key.slice(0, 8))];
+  if (name.length <= letters) return name.join('');
+  return letters < 4 ? '' : [...name.slice(0, Math.floor(letters / 2)), '…', ...name.slice(1 - Math.ceil(letters / 2))].join('');
+}
 
 export function producerColour(key) {
   const founder = chain.genesis.ranking.findIndex(producer => producer.key === key);
@@ -70,7 +83,7 @@ export function producerColour(key) {
 export const link = (path, ...text) => html('a', {href: `#/${path}`}, text);
 export const blockLink = height => link(`block/${height}`, number(height));
 export const accountLink = address => link(`account/${address}`, html('code', short(address)));
-export const producerLink = key => html(`a.producer.${producerColour(key)}`, {href: `#/account/${key}`, title: key}, producerName(key));
+export const producerLink = key => html(`a.producer.${producerColour(key)}`, {href: `#/account/${key}`, title: key}, untrusted(producerName(key)));
 export const badge = (kind, text = kind) => html(`span.badge.${kind}`, text);
 
 let toastTimer;
@@ -105,7 +118,7 @@ export function facts(...pairs) {
   return html('dl.facts', pairs.filter(Boolean).map(([label, ...value]) => html('div', html('dt', label), html('dd', value))));
 }
 
-// A column is [title, cell, classes]. The class "wide" leaves it out on a phone.
+// A column is [title, cell, classes]. The class "wide" leaves it out on a phone, and "narrow" everywhere else.
 export function table(rows, key, ...columns) {
   return html('div.table', html('table',
     html('thead', html('tr', columns.map(([title, , classes = '']) => html(`th.${classes}`, title)))),

@@ -28,13 +28,16 @@ export function picture() {
   return html('div.picture', rowLabels(plan), html('div.scroller', {tabindex: 0}, drawing));
 }
 
-function rowLabels({rows, height, stride}) {
-  const label = (y, title, note) => [svg('text.strong', {x: 20, y}, title), svg('text', {x: 20, y: y + 16}, note)];
-  return svg('svg.rows', {width: 132, height, 'aria-hidden': true},
-    label(rows.base + 21, 'Base chain', `one every ${duration(chain.genesis.base.interval_ms)}`),
-    label(rows.forks + 21, 'Forks', 'that lost'),
-    label(rows.tenures + 10, 'Tenures', 'who produces'),
-    label(rows.floor - 22, 'Fast blocks', stride > 1 ? `${stride} to a bar` : `one every ${duration(chain.genesis.block_interval_ms)}`));
+function rowLabels({rows, height, stride, narrow}) {
+  const x = narrow ? 12 : 20;
+  const label = (y, [first, second], note) => (narrow
+    ? [svg('text.strong', {x, y}, first), svg('text.strong', {x, y: y + 15}, second)]
+    : [svg('text.strong', {x, y}, [first, second].join(' ').trim()), svg('text', {x, y: y + 16}, note)]);
+  return svg('svg.rows', {width: narrow ? 66 : 132, height, 'aria-hidden': true},
+    label(rows.base + 21, ['Base', 'chain'], `one every ${duration(chain.genesis.base.interval_ms)}`),
+    label(rows.forks + 21, ['Forks'], 'that lost'),
+    label(rows.tenures + (narrow ? 18 : 10), ['Tenures'], 'who produces'),
+    label(rows.floor - 22, ['Fast', 'blocks'], stride > 1 ? `${stride} to a bar` : `one every ${duration(chain.genesis.block_interval_ms)}`));
 }
 
 function baseCard(plan, {block, x, y, width, height}) {
@@ -48,7 +51,7 @@ function baseCard(plan, {block, x, y, width, height}) {
     svg('rect', {x, y, width, height, rx: 9}),
     svg('text.strong', {x: x + 10, y: y + 20}, number(block.height)),
     svg(`circle.dot.${producerColour(winner)}`, {cx: x + width - 12, cy: y + 15.5, r: 4}),
-    !plan.narrow && block.height < 10_000 && svg('text.name.end', {x: x + width - 20, y: y + 19.5}, producerName(winner)),
+    !plan.narrow && svg('text.name.end', {x: x + width - 20, y: y + 19.5}, producerName(winner, letters(width - 34 - 9 * number(block.height).length))),
     anchored > 0 && icon('anchor', {x: x + 9, y: y + 29, width: 12, height: 12}),
     anchored > 0 && svg('text.covers', {x: x + 25, y: y + 39}, fit(width - 28, `up to ${number(anchored)}`, number(anchored), 'anchor')),
     anchored === 0 && svg('text', {x: x + 10, y: y + 39}, 'no anchor'));
@@ -86,10 +89,10 @@ function election(plan, {tenure, x}) {
 function tenure(plan, {tenure, x, width}) {
   const y = plan.rows.tenures;
   const name = producerName(tenure.producer);
-  const label = fit(width - 22, `producer ${name}`, name);
+  const label = producerName(tenure.producer, letters(width - 22));
   return svg(`a.tenure.${producerColour(tenure.producer)}.${tenure.orphaned ? 'orphaned' : ''}`,
     {'data-key': tenure.first_height, href: `#/block/${tenure.first_height}`},
-    svg('title', `Producer ${name} made ${counted(tenure.blocks, 'block')} from ${number(tenure.first_height)} on`),
+    svg('title', `${name} made ${counted(tenure.blocks, 'block')} from ${number(tenure.first_height)} on`),
     svg('rect', {x, y, width, height: TENURE_HEIGHT, rx: 7}),
     svg('circle.dot', {cx: x + 12, cy: y + TENURE_HEIGHT / 2, r: 4}),
     svg('text.name', {x: x + 21, y: y + 18}, label));
@@ -155,6 +158,8 @@ function ranges(plan) {
       svg(`text.strong.${newest ? '' : 'end'}`, {x: newest ? left + 6 : right - 6, y: y + 16}, label));
   });
 }
+
+const letters = width => Math.floor(width / LETTER_WIDTH);
 
 // fit returns the first label that has room, if any has.
 const fit = (width, ...labels) => labels.find(label => label && label.length * LETTER_WIDTH <= width) ?? '';

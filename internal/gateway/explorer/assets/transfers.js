@@ -1,22 +1,23 @@
 // The pages of a transfer and of an account.
 
 import {html} from './dom.js';
-import {get} from './network.js';
+import {chain, get} from './network.js';
 import {
-  FINAL_DEPTH, accountLink, badge, blockLink, card, copyable, empty, facts, heading, icon, link, memo, number, pager, raw, short,
-  stat, table, toHex,
+  FINAL_DEPTH, accountLink, badge, blockLink, card, copyable, date, empty, facts, heading, icon, link, memo, number, pager,
+  producerName, raw, stamp, stat, table, toHex, untrusted,
 } from './parts.js';
 
 const PAGE = 25;
 const REJECTIONS = {expired: 'It expired.', nonce_used: 'Another transfer used its nonce.'};
 
-const idColumn = ['Transfer', transfer => link(`transfer/${transfer.id}`, html('code', short(transfer.id)))];
+const idColumn = ['Transfer', transfer => link(`transfer/${transfer.id}`, html('code', transfer.id.slice(0, 8), html('span.wide', `…${transfer.id.slice(-6)}`)))];
 const memoColumn = ['Memo', transfer => memo(transfer.memo), 'wide.clipped'];
 
 export function transferTable(transfers) {
   return table(transfers, transfer => transfer.id, idColumn,
     ['From', transfer => accountLink(transfer.from_address), 'wide'],
     ['To', transfer => accountLink(transfer.to_address), 'wide'],
+    ['From, to', transfer => html('span.stacked', accountLink(transfer.from_address), accountLink(transfer.to_address)), 'narrow'],
     memoColumn,
     ['Amount', transfer => number(transfer.amount), 'right']);
 }
@@ -44,6 +45,7 @@ export async function transferPage(id) {
       : progress(transfer),
     card('Details', undefined, facts(
       ['Amount', html('b', number(transfer.amount))],
+      transfer.time_ms && ['Time', date(transfer.time_ms)],
       ['From', party(transfer.from_address)],
       ['To', party(transfer.to_address)],
       ['Memo', memo(transfer.memo)],
@@ -69,7 +71,7 @@ export async function accountPage(given, query) {
     location.hash = `#/${at(new FormData(event.target))}`;
   };
   return [
-    heading('Account', copyable(address)),
+    heading(['Account ', chain.names.has(address) && badge('anchored', untrusted(producerName(address)))], copyable(address)),
     html('div.stats',
       stat('Balance', number(account.balance), ['after block ', blockLink(account.height)]),
       stat('Transfers sent', number(account.nonce), 'which is its next nonce')),
@@ -86,10 +88,12 @@ function historyTable(address, {transfers, problem, next_cursor: more}) {
   if (transfers.length === 0) return empty('No transfers', more ? 'There may be older ones.' : 'Those that it sends or receives appear here once confirmed.');
   const sent = transfer => address === transfer.from || address === transfer.from_address;
   const amount = transfer => html(sent(transfer) ? 'span' : 'span.gain', transfer.from === transfer.to ? '±' : sent(transfer) ? '−' : '+', number(transfer.amount));
-  return table(transfers, transfer => transfer.id, idColumn,
-    ['Status', transfer => badge(transfer.status)],
+  return table(transfers, transfer => transfer.id,
+    ['Time', transfer => link(`transfer/${transfer.id}`, stamp(transfer.time_ms))],
+    [...idColumn, 'wide'],
+    ['Status', transfer => badge(transfer.status), 'wide'],
     ['Block', transfer => blockLink(transfer.height), 'wide'],
-    ['With', transfer => accountLink(sent(transfer) ? transfer.to_address : transfer.from_address), 'wide'],
+    ['With', transfer => html('span.stacked', accountLink(sent(transfer) ? transfer.to_address : transfer.from_address), html('span.narrow', badge(transfer.status)))],
     memoColumn,
     ['Amount', amount, 'right']);
 }

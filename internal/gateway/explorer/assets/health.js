@@ -1,0 +1,39 @@
+// Says in words whether all is well, on every page.
+
+import {html} from './dom.js';
+import {chain} from './network.js';
+import {duration, icon, number, sentence, untrusted} from './parts.js';
+
+const LATE_MS = 3000; // beyond the block interval; about what a hand-off takes
+const SILENT_MS = 3000; // that the gateway may take to say how it is
+
+// troubles returns what is wrong, the worst first. Each has a word for the badge and the page's title.
+export function troubles() {
+  const {heard, asked, problem, genesis} = chain;
+  const silent = asked !== undefined && performance.now() - asked > SILENT_MS;
+  const unheard = silent ? 'the gateway does not answer' : problem?.message;
+  const status = heard?.status;
+  const late = ms => !status.halted && ms > genesis.block_interval_ms + LATE_MS;
+  const stopped = isStopped();
+  const trouble = (kind, word, title, text) => ({kind, word, title, text});
+  return [
+    status?.halted && trouble('orphaned', 'Halted', 'This gateway has halted.', 'It serves only what is final. Do not act on anything newer.'),
+    ...(status?.alarms ?? []).map(alarm => trouble('orphaned', 'Alarm', `Alarm: ${alarm.kind.replaceAll('_', ' ')}.`, sentence(alarm.detail))),
+    unheard && trouble('handoff', 'Not live', 'Not live.', `${sentence(unheard)} What you see may be old. This page keeps trying.`),
+    stopped && trouble('orphaned', 'Outage', 'Outage: no payment is being confirmed here.',
+      `The last block, ${number(status.height)}, came ${duration(heard.tipAgeMs)} ago. What was confirmed stays confirmed.`),
+    status?.cut_off && trouble('orphaned', 'Cut off', 'This gateway is cut off.', 'It cannot reach the chain, which may have gone on without it. Try another gateway.'),
+    status && late(status.backlog_ms) && trouble('handoff', 'Backlog', 'Backlog: wallets are waiting.',
+      `${stopped ? 'The' : 'Blocks are flowing, but the'} oldest payment at this gateway has waited ${duration(status.backlog_ms)}.`),
+  ].filter(Boolean);
+}
+
+export const isStopped = () => Boolean(chain.heard) && !chain.heard.status.halted && chain.heard.tipAgeMs > chain.genesis.block_interval_ms + LATE_MS;
+
+export const notice = ({kind, word, title, text}) => html(`div.notice.${kind}`, {'data-key': word}, icon('warning'), html('p', html('b', title), ' ', text));
+
+// networkBadge has the network's name while all is well, and otherwise the word for what is not.
+export function networkBadge(worst) {
+  if (worst) return html(`span.badge.pulse.${worst.kind}`, worst.word);
+  return chain.heard && html('span.badge.pulse.final', untrusted(chain.genesis.name));
+}
