@@ -125,7 +125,7 @@ func (b *bundler) closeBlock() error {
 		return nil
 	}
 	height := b.open[0].place.Height()
-	signed, err := b.chain.Signed(height)
+	signed, err := b.signed(height)
 	if err != nil {
 		return err
 	}
