@@ -20,7 +20,7 @@ type Verifier struct {
 
 // NewVerifier returns a verifier that knows only the first signer set.
 func NewVerifier(genesis *Genesis) *Verifier {
-	return &Verifier{genesis: genesis, known: Lineage{sets: []*SignerSet{genesis.Signers}}}
+	return &Verifier{genesis: genesis, known: Lineage{sets: []*SignerSet{genesis.Signers}, settings: []*Settings{&genesis.Settings}}}
 }
 
 // Signers returns the set that follows a chain's switch blocks. They must include every one that
@@ -72,5 +72,6 @@ func (v *Verifier) learn(i int, block *Signed) error {
 		return err
 	}
 	l.sets, l.heights, v.blocks = append(l.sets, block.Switch.Next), append(l.heights, block.Height), append(v.blocks, block.Anchor())
+	l.settings = append(l.settings, block.Switch.Settings)
 	return nil
 }

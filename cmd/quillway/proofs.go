@@ -141,7 +141,7 @@ of being saved, unless --output is given too.`,
 					return err
 				}
 			}
-			report := api.Receipt{ID: id.String(), Status: receipt.Status(), Height: receipt.Height, BlockHash: receipt.BlockHash.String(), Receipt: hex.EncodeToString(data)}
+			report := api.Receipt{ID: id.String(), Status: receipt.Status(), Height: receipt.Height, BlockHash: receipt.BlockHash.String(), TimeMs: receipt.Proof.Header.TimeMillis, Receipt: hex.EncodeToString(data)}
 			return show(cmd, f.asJSON, report, "Saved %s, %d bytes, which proves the transfer %s in block %d.\n%s",
 				output, len(data), report.Status, report.Height, describeUnproven(receipt.Proven))
 		}),
@@ -251,7 +251,7 @@ func verifyReceipt(data []byte, genesis *ledger.Genesis) (*ledger.Proven, error)
 	// One who saved the receipt may have been able to prove less than it claims.
 	status := client.Status(said.Status)
 	if !status.Reached(client.Confirmed) || !client.Status(p.Claimed()).Reached(status) ||
-		*said != (api.Receipt{ID: p.ID.String(), Status: said.Status, Height: p.Height, BlockHash: p.BlockHash.String(), Receipt: said.Receipt}) {
+		*said != (api.Receipt{ID: p.ID.String(), Status: said.Status, Height: p.Height, BlockHash: p.BlockHash.String(), TimeMs: uint64(p.Time.UnixMilli()), Receipt: said.Receipt}) {
 		return nil, fmt.Errorf("its fields are not what its proof shows: transfer %s, %s in block %d (%s)", p.ID, p.Claimed(), p.Height, p.BlockHash)
 	}
 	return p, nil

@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -200,11 +201,18 @@ func verifying(s *shell) {
 	}
 	s.write("hex", receipt.Receipt+"\n")
 	s.write("json", asJSON(func(*api.Receipt) {}))
-	for _, form := range []string{"binary", "hex", "json"} {
+	reply, err := http.Get(s.network.Manifest().Gateways[0] + "/v1/transfers/" + sent.ID + "/receipt?wait=confirmed")
+	require.NoError(s, err)
+	defer reply.Body.Close()
+	body, err := io.ReadAll(reply.Body)
+	require.NoError(s, err)
+	s.write("reply", string(body))
+	for _, form := range []string{"binary", "hex", "json", "reply"} {
 		require.Contains(s, s.quillway(0, "verify --genesis devnet/genesis.json "+form), "It assumes")
 	}
 	for _, change := range []func(*api.Receipt){
 		func(r *api.Receipt) { r.Height++ },
+		func(r *api.Receipt) { r.TimeMs++ },
 		func(r *api.Receipt) { r.Status = "paid" },
 		func(r *api.Receipt) { r.ID = r.BlockHash },
 		func(r *api.Receipt) {

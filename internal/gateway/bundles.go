@@ -1,11 +1,14 @@
 package gateway
 
 import (
+	"encoding/hex"
+	"slices"
 	"time"
 
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/gateway/index"
 	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
 )
 
 // Anybody can ask for a bundle, of any account. These keep one request about as dear as a page of
@@ -57,7 +60,8 @@ func (c *call) bundle(in *bundleInput) (api.Bundle, error) {
 	if err != nil {
 		return api.Bundle{}, err
 	}
-	return api.Bundle{Bundle: raw(&b.bundle), NextHeight: b.next.Height(), NextIndex: uint32(b.next.Position()), More: b.next < end}, nil
+	data := codec.Encode(&b.bundle)
+	return api.Bundle{Bundle: hex.EncodeToString(data), NextHeight: b.next.Height(), NextIndex: uint32(b.next.Position()), More: b.next < end}, c.hold(4 * len(data))
 }
 
 // A bundler fills one bundle.
@@ -69,7 +73,8 @@ type bundler struct {
 	stops   time.Time
 
 	bundle    ledger.Bundle
-	open      []*entry // of one block, which is not in the bundle yet
+	open      []ledger.Placed // of the block at height, which is not in the bundle yet
+	height    uint64
 	transfers int
 	next      index.Place // all before it have been looked at
 }
@@ -102,14 +107,16 @@ func (b *bundler) stride(end index.Place) error {
 		if b.in.Incoming && e.transfer.From() == b.account {
 			continue
 		}
-		if len(b.open) > 0 && e.place.Height() != b.open[0].place.Height() {
+		if len(b.open) > 0 && e.place.Height() != b.height {
 			err = b.closeBlock()
 			if err != nil || b.full() {
 				b.next = e.place
 				return err
 			}
 		}
-		b.open = append(b.open, e)
+		// A copy, or each would keep its whole page in memory.
+		b.open = append(b.open, ledger.Placed{Position: uint32(e.place.Position()), Transfer: slices.Clone(e.transfer)})
+		b.height = e.place.Height()
 		b.transfers++
 	}
 	b.next = end
@@ -124,15 +131,12 @@ func (b *bundler) closeBlock() error {
 	if len(b.open) == 0 {
 		return nil
 	}
-	height := b.open[0].place.Height()
+	height := b.height
 	signed, err := b.signed(height)
 	if err != nil {
 		return err
 	}
-	block := ledger.BundledBlock{Header: signed.Header, Certificate: signed.Certificate}
-	for _, e := range b.open {
-		block.Transfers = append(block.Transfers, ledger.Placed{Position: uint32(e.place.Position()), Transfer: e.transfer})
-	}
+	block := ledger.BundledBlock{Transfers: b.open, Header: signed.Header, Certificate: signed.Certificate}
 	block.Hashes, err = b.subtreeRoots(b.state, &signed.Header, ledger.OtherSubtrees(int(signed.Count), block.Transfers))
 	if err != nil {
 		return err

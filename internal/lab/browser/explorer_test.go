@@ -217,7 +217,7 @@ func TestALostQuorumABacklogAndAFrozenGatewayAreSaidInWords(t *testing.T) {
 	v.inject(fault.Spec{Kind: "heal", ID: frozen.ID})
 	v.see("#network .final", "")
 
-	edit(v, "/v1/status", func(status *map[string]any) { (*status)["backlog_ms"] = 12_000 })
+	edit(v, "/v1/status", func(status *api.Status) { status.BacklogMs = 12_000 })
 	v.open("")
 	v.see("#alarms", "Backlog: wallets are waiting. Blocks are flowing, but the oldest payment at this gateway has waited 12 s")
 	v.seeExactly("#network .badge", "Backlog")

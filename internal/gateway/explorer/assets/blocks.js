@@ -23,7 +23,7 @@ export function blockTable(blocks, ...more) {
 }
 
 export async function blocksPage(_, query) {
-  const {blocks} = await get(`v1/blocks?${new URLSearchParams({limit: PAGE, before: query.get('before') ?? 0})}`);
+  const {blocks} = await get(`v1/blocks?${new URLSearchParams({limit: PAGE, before: query.get('before') ?? chain.status.height + 1})}`);
   const oldest = blocks.at(-1).height;
   return [
     heading('Blocks', `One every ${duration(chain.genesis.block_interval_ms)}. No height is ever signed twice.`,

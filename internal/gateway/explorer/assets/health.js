@@ -9,11 +9,10 @@ const SILENT_MS = 3000; // that the gateway may take to say how it is
 
 // troubles returns what is wrong, the worst first. Each has a word for the badge and the page's title.
 export function troubles() {
-  const {heard, asked, problem, genesis} = chain;
+  const {heard, asked, problem} = chain;
   const silent = asked !== undefined && performance.now() - asked > SILENT_MS;
   const unheard = silent ? 'the gateway does not answer' : problem?.message;
   const status = heard?.status;
-  const late = ms => !status.halted && ms > genesis.block_interval_ms + LATE_MS;
   const stopped = isStopped();
   const trouble = (kind, word, title, text) => ({kind, word, title, text});
   return [
@@ -23,12 +22,13 @@ export function troubles() {
     stopped && trouble('orphaned', 'Outage', 'Outage: no payment is being confirmed here.',
       `The last block, ${number(status.height)}, came ${duration(heard.tipAgeMs)} ago. What was confirmed stays confirmed.`),
     status?.cut_off && trouble('orphaned', 'Cut off', 'This gateway is cut off.', 'It cannot reach the chain, which may have gone on without it. Try another gateway.'),
-    status && late(status.backlog_ms) && trouble('handoff', 'Backlog', 'Backlog: wallets are waiting.',
+    status && isLate(status.backlog_ms) && trouble('handoff', 'Backlog', 'Backlog: wallets are waiting.',
       `${stopped ? 'The' : 'Blocks are flowing, but the'} oldest payment at this gateway has waited ${duration(status.backlog_ms)}.`),
   ].filter(Boolean);
 }
 
-export const isStopped = () => Boolean(chain.heard) && !chain.heard.status.halted && chain.heard.tipAgeMs > chain.genesis.block_interval_ms + LATE_MS;
+const isLate = ms => !chain.heard.status.halted && ms > chain.genesis.block_interval_ms + LATE_MS;
+export const isStopped = () => Boolean(chain.heard) && isLate(chain.heard.tipAgeMs);
 
 export const notice = ({kind, word, title, text}) => html(`div.notice.${kind}`, {'data-key': word}, icon('warning'), html('p', html('b', title), ' ', text));
 

@@ -103,7 +103,7 @@ function handOff(plan, {tenure, handOff: {x, gapMs, failure}}) {
   const y = plan.rows.tenures + TENURE_HEIGHT / 2;
   const label = fit(room - 12, gapMs && `Hand-off · ${duration(gapMs)}`, 'Hand-off');
   const width = label.length * LETTER_WIDTH + 8;
-  const left = Math.min(x - width / 2, plan.width - width - 4);
+  const left = Math.max(20, Math.min(x - width / 2, plan.width - width - 4));
   return svg('a.handoff', {'data-key': `to ${tenure.first_height}`, href: `#/block/${tenure.first_height}`},
     svg('title', `The producer ${failure}, and the signers passed the turn on`),
     svg('path.gap', {d: `M${x} ${plan.rows.floor - TALLEST_BAR}V${plan.rows.floor + 34}`}),
