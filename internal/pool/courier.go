@@ -2,6 +2,7 @@ package pool
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/tallyport/quillway/ledger"
@@ -38,6 +39,7 @@ type courier struct {
 	arrivals []*entry // all, oldest first
 	prompt   []*entry
 	later    []*entry // what the producer probably has, or cannot use yet
+	promoted bool     // its turn has begun, and no block has been signed since
 	paused   bool     // the producer is full: later waits for a block
 
 	serial     uint64
@@ -56,6 +58,11 @@ func (c *courier) accept(e *entry, held int) {
 func (c *courier) blockSigned(held int) {
 	c.paused = false
 	c.sweep(held)
+	if c.promoted {
+		c.promoted = false
+		before := sort.Search(len(c.arrivals), func(i int) bool { return c.arrivals[i].takenAt >= c.started.time })
+		c.again(c.arrivals[:before])
+	}
 }
 
 func (c *courier) sweep(held int) {
@@ -84,13 +91,13 @@ func (c *courier) direct(producer ledger.Key, now moment) {
 }
 
 // promote is for a producer whose turn has begun. It should have everything, but nothing has shown
-// that it kept it. And it is evidently alive, however long it has left a batch unanswered.
+// that it kept it, so what its first block leaves is sent again. Sooner would be a whole backlog of
+// repeats, just when it has least time. And it is evidently alive, however long it has left a batch unanswered.
 func (c *courier) promote(now moment) {
 	if c.silences > 0 {
 		c.startOver(now)
 	}
-	c.started = now
-	c.again(c.arrivals)
+	c.started, c.promoted = now, true
 }
 
 // startOver queues everything, oldest first, but with old junk behind all else.

@@ -142,6 +142,24 @@ func TestTheHeirHoldsEverythingBeforeItsTurn(t *testing.T) {
 	})
 }
 
+func TestAHandOffRepeatsTheBacklogOnlyAfterItsFirstBlock(t *testing.T) {
+	withRig(t, options{}, func(r *rig) {
+		heir := ledger.Key{'h'}
+		r.nameHeir(heir)
+		r.submit(0, payments(0, 0, 3)...)
+		r.settle()
+		forgetful := r.nameHeir(heir)
+		before := r.sent()
+		r.turn.Attempt++
+		r.gateways[0].Direct(r.turn, heir, r.producer)
+		r.settle()
+		require.Equal(r, before, r.sent())
+		r.blockOf()
+		r.settle()
+		require.Equal(r, 3, forgetful.Len())
+	})
+}
+
 func TestASilentHeirHoldsUpNeitherTheProducerNorItsOwnTurn(t *testing.T) {
 	withRig(t, options{}, func(r *rig) {
 		r.gateways[0].Direct(r.turn, r.producer, ledger.Key{'h'})

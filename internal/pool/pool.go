@@ -47,7 +47,7 @@ type Pool struct {
 	urged    map[ledger.Key][]ledger.Transfer // by signer
 	urgers   turnstile
 
-	draft      Draft // that Take was last given
+	draft      Draft // that Take was last given; nil after Rewind
 	takenBytes int   // into it
 }
 

@@ -152,6 +152,10 @@ func bestSource(rivals []*entry) *holder {
 func (p *Pool) Rewind() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if p.draft == nil {
+		return // nothing has been taken since the last time
+	}
+	p.draft = nil
 	p.unlisted.rewind()
 	for _, from := range p.listed {
 		from.rewind()

@@ -118,6 +118,7 @@ func (b *Builder) Run(ctx context.Context) error {
 
 		if mandate == nil {
 			b.open = b.open.void()
+			b.pool.Rewind() // now, and not in the short time that a turn has for its first proposal
 			continue
 		}
 		tip, history := b.follow(mandate)
@@ -167,7 +168,8 @@ func (b *Builder) fill(tip *ledger.Tip) {
 	if f.chunks >= relay.MaxChunks-chunksPerPeriod-spareChunks {
 		limit = 0 // only a long stall gets here; the rest waits for the next block
 	}
-	for range chunksPerPeriod {
+	// It stops on time, however much waits and however slow the machine: an order to seal may be waiting too.
+	for i, began := 0, time.Now(); i < chunksPerPeriod && time.Since(began) < chunkPeriod; i++ {
 		taken := b.pool.Take(f.draft, max(limit-len(f.transfers), 0), min(maxBytes-f.bytes, chunkBytes))
 		if len(taken) == 0 && !f.restart {
 			return

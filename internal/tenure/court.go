@@ -152,7 +152,7 @@ func (m *Machine) onAccusation(from ledger.Key, a *Accusation) {
 func (m *Machine) try(from ledger.Key, e ledger.Evidence, found bool) {
 	endsTurn := e.Statement.Kind == ledger.KindPropose && m.inForce() && m.watch.fault == noCause &&
 		e.Statement.Turn == m.mandate.Turn && e.Author == m.mandate.Producer().Key
-	news := !m.court.convicted[e.Author] && len(m.court.evidence) < maxEvidence
+	news := !m.court.convicted[e.Author] && len(m.court.evidence) < m.roomForEvidence(e.Author)
 	if !news && !endsTurn {
 		return
 	}
@@ -179,6 +179,15 @@ func (m *Machine) try(from ledger.Key, e ledger.Evidence, found bool) {
 		// Gateways show it to the world; signers need not hurry, and have it by gossip.
 		m.send(m.peersWhere(func(peer ledger.Key) bool { return !m.isSigner(peer) }), &Accusation{e})
 	}
+}
+
+// roomForEvidence keeps half for those whom the chain names. A place in the ranking can be bought for
+// one new key after another, and each could convict itself.
+func (m *Machine) roomForEvidence(author ledger.Key) int {
+	if m.isSigner(author) || m.tip.Settings.Standing.Has(author) {
+		return maxEvidence
+	}
+	return maxEvidence / 2
 }
 
 // adjourns reports whether a charge of voting twice must wait. Each costs two pairings and no block

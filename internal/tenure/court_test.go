@@ -72,3 +72,19 @@ func TestStrangersThatForgeAndLeaveAreForgotten(t *testing.T) {
 	m.Step(m.now.Add(time.Hour), Tick{})
 	require.Empty(t, m.court.forgers)
 }
+
+func TestBoughtKeysThatConvictThemselvesLeaveRoomForEvidenceAgainstASigner(t *testing.T) {
+	signers := ledgertest.NewSigners(0, 1, 1)
+	m, _ := courtOf(signers)
+	for i := range maxEvidence {
+		bought := Keys{ChainID: m.tip.Genesis.ChainID(), Node: ledger.DevKey(uint64(i))}
+		e := ledger.Evidence{Author: ledger.KeyOf(bought.Node), Statement: ledger.Statement{Kind: ledger.KindPropose}, OtherHash: ledger.Hash{2}}
+		first, second := bought.Sign(e.Statement), bought.Sign(e.Other())
+		e.Signature, e.OtherSignature = first[:], second[:]
+		m.base = &BaseMoved{Ranking: ledger.Ranking{{Key: e.Author}}}
+		m.Step(m.now, Received{e.Author, &Accusation{e}})
+	}
+	require.NotEmpty(t, m.court.evidence)
+	proof := signedTwice(m, signers.Secrets[0])
+	require.Contains(t, m.Step(m.now, Received{signers.Set.Signers[1].Key, proof}).Effects, Keep{proof.Evidence})
+}
