@@ -14,13 +14,7 @@ import (
 // genesis. A gateway can leave out the newest, unless this client has been shown them.
 func (c *Client) Signers(ctx context.Context) (set *ledger.SignerSet, switches []ledger.Signed, err error) {
 	_, err = call(ctx, c, request{path: "/v1/signers"}, func(reply *api.Signers) (err error) {
-		var raw []string
-		for _, block := range reply.Switches {
-			raw = append(raw, block.Signed)
-		}
-		if switches, err = ledger.ParseSwitches(raw); err == nil {
-			set, err = c.verifier.Signers(switches)
-		}
+		set, switches, err = c.followSwitches(reply.Switches)
 		return err
 	})
 	if err != nil {
@@ -29,7 +23,7 @@ func (c *Client) Signers(ctx context.Context) (set *ledger.SignerSet, switches [
 	return set, switches, nil
 }
 
-// OfferSwitch hands an approved change of the signer set to a gateway, which passes it to the
+// OfferSwitch hands an approved change of the signers or settings to a gateway, which passes it to the
 // producers. Offering it again is safe. Signers tells when it has taken effect.
 func (c *Client) OfferSwitch(ctx context.Context, change *ledger.Switch) error {
 	body, err := json.Marshal(api.SwitchRequest{Switch: hex.EncodeToString(codec.Encode(change))})

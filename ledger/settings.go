@@ -16,8 +16,12 @@ const (
 	MaxListedGateways = 64
 )
 
-// FirstRuleVersion is the version of the rules with which Quillway began.
-const FirstRuleVersion = 1
+// The versions of the rules that this program knows. A release that changes what is valid adds one,
+// and applies the change only to blocks under settings of that version or a later one.
+const (
+	FirstRuleVersion  = 1
+	NewestRuleVersion = 1
+)
 
 // NetworkAccount receives the least fee of every transfer. Its bytes encode no point of the curve,
 // so no signature verifies for it under any rules for ed25519, and what it holds is out of use.

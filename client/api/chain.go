@@ -2,21 +2,24 @@ package api
 
 // Status answers GET /v1/status.
 type Status struct {
-	ChainID        string  `json:"chain_id"`
-	Height         uint64  `json:"height"`
-	Hash           string  `json:"hash"`
-	TimeMs         uint64  `json:"time_ms" doc:"Of the newest block, in Unix milliseconds."`
-	AnchoredHeight uint64  `json:"anchored_height"`
-	FinalHeight    uint64  `json:"final_height"`
-	Base           BaseTip `json:"base"`
-	Producer       string  `json:"producer" doc:"The key of the producer whose turn it is."`
-	Turn           Turn    `json:"turn"`
-	SignerEpoch    uint64  `json:"signer_epoch" doc:"Of the set that signs the next block."`
-	BacklogMs      uint64  `json:"backlog_ms" doc:"How long the oldest transfer here that could execute has waited. In calm running it stays under the block interval plus 1.5 s."`
-	Halted         bool    `json:"halted" doc:"An alarm has stopped this gateway from showing anything that is not final."`
-	CutOff         bool    `json:"cut_off" doc:"This gateway cannot reach the chain, which may have gone on without it."`
-	Alarms         []Alarm `json:"alarms" nullable:"false"`
-	Devnet         bool    `json:"devnet" doc:"The routes under /v1/devnet/ exist."`
+	ChainID           string  `json:"chain_id"`
+	Height            uint64  `json:"height"`
+	Hash              string  `json:"hash"`
+	TimeMs            uint64  `json:"time_ms" doc:"Of the newest block, in Unix milliseconds."`
+	AnchoredHeight    uint64  `json:"anchored_height"`
+	FinalHeight       uint64  `json:"final_height"`
+	Base              BaseTip `json:"base"`
+	Producer          string  `json:"producer" doc:"The key of the producer whose turn it is."`
+	Turn              Turn    `json:"turn"`
+	SignerEpoch       uint64  `json:"signer_epoch" doc:"Of the set that signs the next block."`
+	BacklogMs         uint64  `json:"backlog_ms" doc:"How long the oldest transfer here that could execute has waited. In calm running it stays under the block interval plus 1.5 s."`
+	Halted            bool    `json:"halted" doc:"An alarm has stopped this gateway from showing anything that is not final."`
+	CutOff            bool    `json:"cut_off" doc:"This gateway cannot reach the chain, which may have gone on without it."`
+	Alarms            []Alarm `json:"alarms" nullable:"false"`
+	Version           string  `json:"version" doc:"Of this gateway's program."`
+	RuleVersion       uint32  `json:"rule_version" doc:"In force for the next block."`
+	NewestRuleVersion uint32  `json:"newest_rule_version" doc:"The last that this gateway's program knows."`
+	Devnet            bool    `json:"devnet" doc:"The routes under /v1/devnet/ exist."`
 }
 
 // BaseTip names a base block.

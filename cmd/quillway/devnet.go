@@ -231,7 +231,7 @@ func newNodeCommand() *cobra.Command {
 		Hidden: true,
 		Args:   cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			return devnet.RunNode(cmd.Context(), config, supervised)
+			return devnet.RunNode(cmd.Context(), service.ThisRelease(version()), config, supervised)
 		},
 	}
 	command.Flags().StringVarP(&config, "config", "c", "config.toml", "the config `file`")

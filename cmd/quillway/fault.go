@@ -33,6 +33,7 @@ The acting producer:
   hold_up           tactic for_ms     signs nothing false, but tries to stall, squat, throttle or limp;
                                       weight_share of the signers help it, and with gateway=true a
                                       listed gateway; nodes=NAME,... names other producers to do it
+  omit_switch       for_ms            leaves out an approved change of signers or settings
 
 The network:
   partition         split for_ms      producer_side=0|1|all; liars=all lets lying signers reach all;
@@ -45,6 +46,7 @@ Any node:
                                       with quiet=true or beside equivocate, they only vote
   kill              VICTIMS for_ms    lose power, and with it unsynced writes
   stop              VICTIMS for_ms    shut down cleanly
+  upgrade           VICTIMS           restart as a stand-in for the next release
   pause             VICTIMS for_ms    freeze
   wipe              VICTIMS for_ms    lose all but keys, configuration and genesis
   corrupt           VICTIMS for_ms    have half their files damaged

@@ -17,6 +17,7 @@ import (
 	"github.com/tallyport/quillway/internal/base/simchain"
 	"github.com/tallyport/quillway/internal/founding"
 	"github.com/tallyport/quillway/internal/service"
+	"github.com/tallyport/quillway/internal/succession"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -95,7 +96,7 @@ func printNextSteps(w io.Writer, node founding.Node, made founding.Made) {
 		fmt.Fprintf(w, "- Its key is %s. Back up node.key, but never the folder votes.\n", made.Key.Short())
 		fmt.Fprintf(w, "- Send %s to the other operators. It holds no secret.\n", made.Descriptor)
 	case service.Gateway:
-		fmt.Fprintf(w, "- Have other gateways append %s to their config, and append theirs to yours.\n", made.Descriptor)
+		fmt.Fprintf(w, "- To have it listed, send %s to the founder or a proposer. Other gateways can append it to their config.\n", made.Descriptor)
 	}
 	if made.Wallet != nil {
 		fmt.Fprintf(w, "- Back up bitcoin.key, and pay two coins to the script %x.\n", made.Wallet.Script())
@@ -106,6 +107,7 @@ func printNextSteps(w io.Writer, node founding.Node, made founding.Made) {
 
 type genesisFlags struct {
 	genesis                     ledger.Genesis
+	standing                    []string
 	balances, out               string
 	blockInterval, baseInterval time.Duration
 	bitcoinURL                  string
@@ -116,18 +118,25 @@ func newGenesisCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "genesis DESCRIPTOR...",
 		Short: "Found a network from its operators' descriptors and a CSV of balances",
-		Long: `Found a network from the descriptors that "quillway init" made for its signers and
-first producers, and a CSV of opening balances in rows of address,amount.
+		Long: `Found a network from the descriptors that "quillway init" made for its signers,
+first producers and listed gateways, and a CSV of opening balances in rows of
+address,amount. NAME=DESCRIPTOR gives a producer or a gateway a name.
+
+You must choose two prices. The reserve is what a new account must receive and a
+sender keep, so there can be at most supply/reserve new accounts, each of which
+takes 64 bytes of every node's memory for good. The least fee goes to an account
+that nobody can spend, and is all that history costs. With 0, either is free to
+an attacker. Signers can change both later, with "quillway settings".
 
 It writes genesis.json, which every node and wallet needs, and balances.bin. A
 node that is not given balances.bin fetches the accounts from one that was.`,
-		Example: "  quillway genesis --name tallyport --balances balances.csv --out network descriptors/*.json",
+		Example: "  quillway genesis --name tallyport --balances balances.csv --min-fee 1 --reserve 10000 --out network descriptors/*",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, descriptors []string) error {
 			if err := f.settle(cmd.Context()); err != nil {
 				return err
 			}
-			if err := founding.Found(cmd.Context(), &f.genesis, descriptors, withProgress(cmd, f.balances), f.out); err != nil {
+			if err := founding.Found(cmd.Context(), &f.genesis, founding.Descriptors{Nodes: descriptors, Standing: f.standing}, withProgress(cmd, f.balances), f.out); err != nil {
 				return err
 			}
 			printGenesis(cmd.OutOrStdout(), &f.genesis)
@@ -140,12 +149,15 @@ node that is not given balances.bin fetches the accounts from one that was.`,
 	flags.StringVar(&f.balances, "balances", "", "the CSV `file` of opening balances")
 	flags.StringVar(&f.out, "out", ".", "the `folder` to write into")
 	flags.Uint64Var(&f.genesis.Settings.MinFee, "min-fee", 0, "the least fee of a transfer")
+	flags.Uint64Var(&f.genesis.Settings.Reserve, "reserve", 0, "what a new account must receive, and a sender keep")
+	flags.StringArrayVar(&f.standing, "standing", nil, "`[NAME=]DESCRIPTOR` of a standing producer (default: the first four producers)")
 	flags.Uint64Var(&f.genesis.Settings.MaxBlockBytes, "max-block-bytes", 32<<20, "the most bytes of transfers in a block")
 	flags.DurationVar(&f.blockInterval, "block-interval", 2*time.Second, "the time between fast blocks")
 	flags.DurationVar(&f.baseInterval, "base-interval", 20*time.Second, "the time between base blocks")
 	flags.StringVar(&f.bitcoinURL, "bitcoin-url", "", "settle on the chain of the Bitcoin node at this `URL`, and not on the simulator")
 	flags.Uint32Var(&f.genesis.Base.EasiestBits, "easiest-bits", 0, "on a Bitcoin test network whose difficulty can drop at any block: its easiest target, such as 0x1d00ffff")
-	_ = errors.Join(command.MarkFlagRequired("name"), command.MarkFlagRequired("balances")) // both exist
+	_ = errors.Join(command.MarkFlagRequired("name"), command.MarkFlagRequired("balances"),
+		command.MarkFlagRequired("min-fee"), command.MarkFlagRequired("reserve")) // they exist
 	command.AddCommand(newGenesisCheckCommand())
 	return command
 }
@@ -208,14 +220,18 @@ func withProgress(cmd *cobra.Command, csv string) founding.Balances {
 func printGenesis(out io.Writer, g *ledger.Genesis) {
 	fmt.Fprintf(out, "Network   %q\nChain id  %s\n", g.Name, g.ChainID())
 	fmt.Fprintf(out, "Opening   %d accounts, which hold %d\n", g.Opening.Accounts, g.Opening.Supply)
-	fmt.Fprintf(out, "Blocks    every %s, of up to %d bytes; the least fee is %d\n", g.BlockInterval(), g.Settings.MaxBlockBytes, g.Settings.MinFee)
+	fmt.Fprintf(out, "Blocks    every %s\n", g.BlockInterval())
 	fmt.Fprintf(out, "Base      every %s, from block %d; the easiest bits are %#x\n\n", g.BaseInterval(), g.Base.Height, g.Base.EasiestBits)
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	defer w.Flush()
 	for _, s := range g.Signers.Signers {
 		fmt.Fprintf(w, "signer\t%s\t%s\t%q, weight %d (%.1f%%)\n", s.Key, s.Address, s.Name, s.Weight, 100*float64(s.Weight)/float64(g.Signers.Total()))
 	}
 	for _, p := range g.Ranking {
 		fmt.Fprintf(w, "producer\t%s\t%s\t\n", p.Key, p.Address)
+	}
+	_ = w.Flush() // there is nowhere to report a failure to print
+	fmt.Fprintf(out, "\nSettings\n%s\n%s", succession.ListSettings(&g.Settings), succession.DescribeBounds(g.Opening, &g.Settings))
+	if len(g.Settings.Gateways) == 0 {
+		fmt.Fprintln(out, "No gateway is listed, so no wallet is protected from a producer that holds payments back.")
 	}
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/service"
 )
 
@@ -41,7 +42,7 @@ and a block counts once signers holding 70% of the weight have signed it.`,
 		newBalanceCommand(), newStatementCommand(), newStatusCommand(), newReceiptCommand(), newVerifyCommand(),
 	)
 	addGroup(root, "Run a network:",
-		newInitCommand(), newGenesisCommand(), newSignersCommand(), newDoctorCommand(), newSignerCommand(),
+		newInitCommand(), newGenesisCommand(), newSignersCommand(), newSettingsCommand(), newDoctorCommand(), newSignerCommand(),
 		newRoleCommand(service.Producer, "Bid for tenures, and order transfers into blocks"),
 		newRoleCommand(service.Gateway, "Follow and check the chain, and serve wallets"),
 		newRoleCommand(service.Base, "Mine the simulated base chain"),
@@ -77,6 +78,9 @@ func main() {
 		fmt.Fprintln(os.Stderr, "quillway:", err)
 		if exit, ok := errors.AsType[exitError](err); ok {
 			os.Exit(exit.status)
+		}
+		if _, outdated := errors.AsType[*chain.UnknownRulesError](err); outdated {
+			os.Exit(service.OutdatedStatus)
 		}
 		os.Exit(1)
 	}

@@ -20,7 +20,7 @@ func newRoleCommand(role service.Role, short string) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return service.Run(cmd.Context(), config, service.Env{})
+			return service.Run(cmd.Context(), config, service.Env{Release: service.ThisRelease(version())})
 		},
 	}
 	command.PersistentFlags().StringP("config", "c", "config.toml", "the config `file`")

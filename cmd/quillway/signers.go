@@ -37,7 +37,9 @@ public. docs/changing-signers.md is the guide.`,
   quillway signers approve proposal.json --config signer.toml --out alice.approval
   quillway signers submit proposal.json *.approval`,
 	}
-	command.AddCommand(newShowSignersCommand(), newProposeCommand(), newApproveCommand(), newSubmitCommand())
+	propose := newProposeCommand(`  quillway signers propose --add carol.json --weight carol=1000 --remove bob
+  quillway signers propose --replace alice=alice-2027.json`)
+	command.AddCommand(newShowSignersCommand(), propose, newApproveCommand(), newSubmitCommand())
 	return command
 }
 
@@ -68,7 +70,7 @@ func showProposal(ctx context.Context, cmd *cobra.Command, c *client.Client, asJ
 	if err != nil {
 		return err
 	}
-	roll, err := callRoll(ctx, c, proposal.Next)
+	roll, err := callRoll(ctx, c, proposal)
 	if err != nil {
 		return err
 	}
@@ -81,15 +83,17 @@ func showProposal(ctx context.Context, cmd *cobra.Command, c *client.Client, asJ
 		verdict = "It cannot be submitted now: " + obstacle.Error()
 	}
 	return show(cmd, asJSON, map[string]any{
-		"signer_set": proposal.Next, "hash": proposal.Next.Hash(), "approved": tallyErr == nil, "following": roll.Err() == nil, "in_office": inOffice,
-	}, "%s\n%s\nApproved by %s of the old weight. Following the chain: %s of the new.\n%s\n",
-		proposal.Describe(), succession.List(proposal.Next, roll.Notes), tally.Share(), roll.Share(), verdict)
+		"signer_set": proposal.Next, "settings": proposal.Settings, "hash": proposal.Hash(),
+		"approved": tallyErr == nil, "ready": roll.Err() == nil, "in_office": inOffice,
+	}, "%s\n%s\nApproved by %s of the old weight. Ready: %s of the new.\n%s\n",
+		proposal.Describe(), roll.List(), tally.Share(), roll.Share(), verdict)
 }
 
 // editFlags are a succession.Edits as the command line gives it.
 type editFlags struct {
 	add, remove                 []string
 	replace, weights, addresses map[string]string
+	settings                    settingsFlags
 }
 
 func (f *editFlags) read() (succession.Edits, error) {
@@ -112,20 +116,20 @@ func (f *editFlags) read() (succession.Edits, error) {
 			return edits, fmt.Errorf("the weight %q is not a whole number", text)
 		}
 	}
-	return edits, nil
+	edits.Settings, err = f.settings.read()
+	return edits, err
 }
 
-func newProposeCommand() *cobra.Command {
+func newProposeCommand(example string) *cobra.Command {
 	var network networkFlags
 	var flags editFlags
 	var out string
 	command := &cobra.Command{
-		Use:   "propose",
-		Short: "Write a proposal for the next signer set",
-		Long:  "Write a proposal for the next signer set. It needs no key. A SIGNER is a name or a key.",
-		Example: `  quillway signers propose --add carol.json --weight carol=1000 --remove bob
-  quillway signers propose --replace alice=alice-2027.json`,
-		Args: cobra.NoArgs,
+		Use:     "propose",
+		Short:   "Write a proposal to change signers, settings or both",
+		Long:    "Write a proposal to change signers, settings or both. It needs no key. A SIGNER is a name or a key.",
+		Example: example,
+		Args:    cobra.NoArgs,
 		RunE: network.run(func(ctx context.Context, cmd *cobra.Command, c *client.Client, _ []string) error {
 			edits, err := flags.read()
 			if err != nil {
@@ -142,8 +146,8 @@ func newProposeCommand() *cobra.Command {
 			if err := writeDocument(out, proposal.Bytes()); err != nil {
 				return err
 			}
-			return show(cmd, network.asJSON, map[string]any{"file": out, "epoch": proposal.Next.Epoch, "hash": proposal.Next.Hash()},
-				"%s\nSend %s to the present signers, for `quillway signers approve`.\n", proposal.Describe(), out)
+			return show(cmd, network.asJSON, map[string]any{"file": out, "epoch": proposal.Next.Epoch, "hash": proposal.Hash()},
+				"%s\nSend %s to the present signers, for `%s approve`.\n", proposal.Describe(), out, cmd.Parent().CommandPath())
 		}),
 	}
 	command.Flags().StringArrayVar(&flags.add, "add", nil, "a new signer's `DESCRIPTOR` file")
@@ -151,6 +155,7 @@ func newProposeCommand() *cobra.Command {
 	command.Flags().StringToStringVar(&flags.replace, "replace", nil, "`SIGNER=DESCRIPTOR` passes a signer's weight to new keys")
 	command.Flags().StringToStringVar(&flags.weights, "weight", nil, "`SIGNER=WEIGHT`, also for one that is added")
 	command.Flags().StringToStringVar(&flags.addresses, "address", nil, "`SIGNER=HOST:PORT` moves a signer")
+	flags.settings.bind(command.Flags())
 	command.Flags().StringVarP(&out, "out", "o", "proposal.json", "the `file` to write")
 	network.bind(command, time.Minute)
 	return command
@@ -164,7 +169,7 @@ func newApproveCommand() *cobra.Command {
 		Long: `See what a proposal changes, and sign an approval of it with this signer's key.
 
 It uses no network, and the signer may be running. An approval cannot be
-withdrawn: it is good until the set next changes.`,
+withdrawn: it is good until the signers or settings next change.`,
 		Example: "  quillway signers approve proposal.json --config signer.toml",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -176,14 +181,14 @@ withdrawn: it is good until the set next changes.`,
 				return err
 			}
 			fmt.Fprintln(cmd.OutOrStdout(), proposal.Describe())
-			if err := confirmSet(cmd, proposal.Next.Hash(), hash); err != nil {
+			if err := confirmProposal(cmd, proposal.Hash(), hash); err != nil {
 				return err
 			}
 			approval, err := proposal.Approve(keys.Key(), keys.Vote)
 			if err != nil {
 				return err
 			}
-			out = cmp.Or(out, fmt.Sprintf("%s-%s.approval", approval.Next.Short(), approval.Signer.Short()))
+			out = cmp.Or(out, fmt.Sprintf("%s-%s.approval", approval.Proposal.Short(), approval.Signer.Short()))
 			if err := writeDocument(out, approval.Bytes()); err != nil {
 				return err
 			}
@@ -192,8 +197,8 @@ withdrawn: it is good until the set next changes.`,
 		},
 	}
 	command.Flags().StringP("config", "c", "config.toml", "this signer's config `file`")
-	command.Flags().StringVarP(&out, "out", "o", "", "the `file` to write (default: one named for the set and the signer)")
-	command.Flags().StringVar(&hash, "hash", "", "approve without asking, if this is the new set's hash")
+	command.Flags().StringVarP(&out, "out", "o", "", "the `file` to write (default: one named for the proposal and the signer)")
+	command.Flags().StringVar(&hash, "hash", "", "approve without asking, if this is the proposal's hash")
 	return command
 }
 
@@ -217,10 +222,10 @@ func readAsSigner(cmd *cobra.Command, path string) (*service.Keys, *succession.P
 	return keys, proposal, err
 }
 
-// confirmSet has no plain --yes: a script must say which set it means to approve.
-func confirmSet(cmd *cobra.Command, set ledger.Hash, expected string) error {
+// confirmProposal has no plain --yes: a script must say which proposal it means to approve.
+func confirmProposal(cmd *cobra.Command, proposal ledger.Hash, expected string) error {
 	if expected != "" {
-		if !strings.EqualFold(expected, set.String()) {
+		if !strings.EqualFold(expected, proposal.String()) {
 			return errors.New("nothing was approved: that is not the hash given with --hash")
 		}
 		return nil
@@ -250,8 +255,9 @@ func newSubmitCommand() *cobra.Command {
 		Short: "Put an approved proposal into effect",
 		Long: `Put an approved proposal into effect, and wait until its switch block is signed.
 
-It needs no key, and running it again is safe. It first asks the new signers how
-far they have got, and stops unless 70% of their weight is following the chain.`,
+It needs no key, and running it again is safe. It first asks the nodes that the
+proposal names, and stops unless 70% of the new weight and a standing producer are
+following the chain and know the new rule version.`,
 		Example: "  quillway signers submit proposal.json *.approval",
 		Args:    cobra.MinimumNArgs(2),
 		RunE: network.run(func(ctx context.Context, cmd *cobra.Command, c *client.Client, files []string) error {
@@ -271,11 +277,11 @@ far they have got, and stops unless 70% of their weight is following the chain.`
 				return err
 			}
 			height := switches[proposal.Current.Epoch].Height
-			return show(cmd, network.asJSON, map[string]any{"epoch": change.Next.Epoch, "hash": change.Next.Hash(), "height": height},
-				"Signer set %d took over after block %d. Guard the keys that left it until that block is final, and then destroy them.\n", change.Next.Epoch, height)
+			return show(cmd, network.asJSON, map[string]any{"epoch": change.Next.Epoch, "hash": proposal.Hash(), "height": height},
+				"Epoch %d began after block %d. Guard any signer's keys that left until that block is final, and then destroy them.\n", change.Next.Epoch, height)
 		}),
 	}
-	command.Flags().BoolVar(&force, "force", false, "do not ask the new signers; if they never sign, the chain stops for good")
+	command.Flags().BoolVar(&force, "force", false, "do not ask who is ready; if the new signers never sign, the chain stops for good")
 	network.bind(command, 2*time.Minute)
 	return command
 }
@@ -285,12 +291,12 @@ func submitSwitch(ctx context.Context, c *client.Client, proposal *succession.Pr
 		return err
 	}
 	if !force {
-		roll, err := callRoll(ctx, c, proposal.Next)
+		roll, err := callRoll(ctx, c, proposal)
 		if err != nil {
 			return err
 		}
 		if err := roll.Err(); err != nil {
-			return fmt.Errorf("nothing was submitted: %w. Start them, or let them catch up", err)
+			return fmt.Errorf("nothing was submitted: %w. Start them, upgrade them, or let them catch up", err)
 		}
 	}
 	for {
@@ -302,33 +308,33 @@ func submitSwitch(ctx context.Context, c *client.Client, proposal *succession.Pr
 		case done:
 			return nil
 		case ctx.Err() != nil:
-			return fmt.Errorf("no block carries the switch yet, and one still may; run this again to find out: %w", ctx.Err())
+			return fmt.Errorf("no gateway has shown a block with the switch, though one may exist or still come; run this again to find out: %w", ctx.Err())
 		case err != nil || offerErr != nil:
 			return cmp.Or(err, offerErr)
 		}
 	}
 }
 
-// tookOffice fails if another set has taken the proposal's place.
+// tookOffice fails if another change has taken the proposal's place.
 func tookOffice(ctx context.Context, c *client.Client, proposal *succession.Proposal) (bool, error) {
 	_, switches, err := c.Signers(ctx)
 	if err != nil || uint64(len(switches)) < proposal.Next.Epoch {
 		return false, err
 	}
-	if block := switches[proposal.Current.Epoch]; block.NextSigners != proposal.Next.Hash() {
-		return false, fmt.Errorf("another change made signer set %d, in block %d; propose this one again", proposal.Next.Epoch, block.Height)
+	if block := switches[proposal.Current.Epoch]; block.Switch.Statement().Hash != proposal.Hash() {
+		return false, fmt.Errorf("another change began epoch %d, in block %d; propose this one again", proposal.Next.Epoch, block.Height)
 	}
 	return true, nil
 }
 
-func callRoll(ctx context.Context, c *client.Client, set *ledger.SignerSet) (*succession.Roll, error) {
+func callRoll(ctx context.Context, c *client.Client, proposal *succession.Proposal) (*succession.Roll, error) {
 	status, err := c.Status(ctx)
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, rollCallPatience)
 	defer cancel()
-	return succession.CallRoll(ctx, c.Genesis().ChainID(), set, status.Height)
+	return proposal.CallRoll(ctx, status.Height)
 }
 
 func readPaperwork(genesis *ledger.Genesis, path string, approvals []string) (*succession.Proposal, *succession.Tally, error) {

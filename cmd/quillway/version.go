@@ -6,6 +6,8 @@ import (
 	"runtime/debug"
 
 	"github.com/spf13/cobra"
+
+	"github.com/tallyport/quillway/ledger"
 )
 
 // release is set by `make build` and `make release`, with -ldflags "-X main.release=...".
@@ -28,7 +30,8 @@ func newVersionCommand() *cobra.Command {
 		Short: "Print the version of this program",
 		Args:  cobra.NoArgs,
 		Run: func(cmd *cobra.Command, _ []string) {
-			fmt.Fprintf(cmd.OutOrStdout(), "quillway %s (%s, %s/%s)\n", version(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
+			fmt.Fprintf(cmd.OutOrStdout(), "quillway %s (%s, %s/%s; rule versions up to %d)\n",
+				version(), runtime.Version(), runtime.GOOS, runtime.GOARCH, ledger.NewestRuleVersion)
 		},
 	}
 }

@@ -49,6 +49,8 @@ var (
 
 // Config says where a chain lives.
 type Config struct {
+	NewestRules uint32 // 0 means ledger.NewestRuleVersion
+
 	FS      vfs.FS
 	Dir     string
 	Genesis *ledger.Genesis
@@ -124,7 +126,11 @@ func Open(config Config) (*Chain, error) {
 	if c.bodies, err = store.Open(fs, fs.PathJoin(config.Dir, "bodies"), bodiesPerSegment); err != nil {
 		return nil, errors.Join(err, c.heads.Close())
 	}
-	if err := c.recover(); err != nil {
+	err = c.recover()
+	if err == nil {
+		err = c.CheckRules(c.Tip())
+	}
+	if err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
 	c.scrubFrom = c.Tip().Height

@@ -78,6 +78,10 @@ func (c *Chain) hold(b *ledger.Block, executed *accounts.Draft, isWhole func() b
 	if b.Height != v.tip.Height+1 || v.missing {
 		return ErrStale
 	}
+	err := c.CheckRules(v.tip)
+	if err != nil {
+		return err
+	}
 	if held := c.held.find(v, hash); held != nil && (held.block == b || isWhole()) {
 		return nil
 	}
@@ -181,7 +185,7 @@ func (c *Chain) Held(hash ledger.Hash) *ledger.Block {
 }
 
 func (c *Chain) findHeld(v *view, hash ledger.Hash) *heldBlock {
-	if held := c.held.find(v, hash); held != nil || v.missing {
+	if held := c.held.find(v, hash); held != nil || v.missing || c.CheckRules(v.tip) != nil {
 		return held
 	}
 	b, err := c.readBody(v.tip.Height+1, hash)

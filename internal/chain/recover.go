@@ -176,6 +176,10 @@ func (c *Chain) replay(start *checkpoint, state *accounts.State) error {
 		if next.block == nil || t.checkLink(&next.signed.Head) != nil {
 			break
 		}
+		err := c.CheckRules(t.tip) // a later release wrote this block
+		if err != nil {
+			return err
+		}
 		draft, err := apply(state, t.tip.Settings, next.block)
 		if err != nil {
 			c.log.Error("a certified block on disk is invalid; stopping before it", "height", next.block.Height, "error", err)

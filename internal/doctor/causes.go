@@ -136,10 +136,33 @@ func warnings(c *service.Checkup) (warnings []string) {
 	if skewed := skewedClocks(c); len(skewed) > 0 {
 		add("Clocks differ from this node's: %s. Signers refuse a block from the future, so set them by NTP.", some(skewed))
 	}
+	if version := comingRules(c); version > c.Release.NewestRules {
+		add("Signers with over 30%% of the weight know rule version %d, and this node does not. Upgrade it, or it will stop when they change to it.", version)
+	}
 	if c.Convicted > 0 {
 		add("This node holds proofs of lying (%d). A gateway shows them at /v1/evidence.", c.Convicted)
 	}
 	return warnings
+}
+
+// comingRules is the newest rule version that more weight knows than may lie.
+func comingRules(c *service.Checkup) (newest uint32) {
+	for _, s := range c.Signers {
+		if s.Release == nil || s.Release.NewestRules <= newest {
+			continue
+		}
+		var knowing, total uint64
+		for _, other := range c.Signers {
+			total += other.Weight
+			if other.Release != nil && other.Release.NewestRules >= s.Release.NewestRules {
+				knowing += other.Weight
+			}
+		}
+		if 10*knowing > 3*total {
+			newest = s.Release.NewestRules
+		}
+	}
+	return newest
 }
 
 func skewedClocks(c *service.Checkup) (skewed []string) {

@@ -38,6 +38,10 @@ type Report struct {
 	Causes   []string `json:"causes,omitempty"` // of its not working, each with what to do
 	Warnings []string `json:"warnings,omitempty"`
 
+	Version           string `json:"version"`
+	RuleVersion       uint32 `json:"rule_version"`
+	NewestRuleVersion uint32 `json:"newest_rule_version"`
+
 	ReadyWeight uint64    `json:"ready_weight"`
 	TotalWeight uint64    `json:"total_weight"`
 	Missing     []Missing `json:"missing,omitempty"` // heaviest first
@@ -54,6 +58,7 @@ type Missing struct {
 // Diagnose explains a checkup.
 func Diagnose(c *service.Checkup) *Report {
 	r := &Report{Working: c.Flowing && c.Phase == tenure.Active && !c.Halted}
+	r.Version, r.RuleVersion, r.NewestRuleVersion = c.Release.Version, c.RuleVersion, c.Release.NewestRules
 	r.weigh(c)
 	switch {
 	case r.Working && c.Backlog > 0:
@@ -135,6 +140,7 @@ func othersAreAhead(c *service.Checkup) bool {
 // Print writes the report for a person.
 func (r *Report) Print(out io.Writer) {
 	fmt.Fprintln(out, r.Verdict)
+	fmt.Fprintf(out, "It runs version %s, which knows rule versions up to %d; %d is in force.\n", printable(r.Version), r.NewestRuleVersion, r.RuleVersion)
 	for _, cause := range r.Causes {
 		fmt.Fprintf(out, "\nCause: %s\n", cause)
 	}

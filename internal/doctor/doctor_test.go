@@ -75,3 +75,13 @@ func TestEachCauseIsToldApart(t *testing.T) {
 		require.Contains(t, say(c), words)
 	}
 }
+
+func TestANodeIsToldToUpgradeOnlyByMoreWeightThanMayLie(t *testing.T) {
+	c := stopped(30, 1, 69)
+	c.Release, c.RuleVersion = node.Release{Version: "v1.2.3", NewestRules: 1}, 1
+	c.Signers[0].Release = &node.Release{NewestRules: 99}
+	require.Contains(t, say(c), "It runs version v1.2.3")
+	require.NotContains(t, say(c), "Upgrade it")
+	c.Signers[1].Release = &node.Release{NewestRules: 2}
+	require.Contains(t, say(c), "know rule version 2, and this node does not")
+}

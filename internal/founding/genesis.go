@@ -21,7 +21,7 @@ const startDepth = 6
 
 // Found completes a genesis that has its settings with the descriptors and the
 // balances, and writes it into dir beside the balances file.
-func Found(ctx context.Context, genesis *ledger.Genesis, descriptors []string, balances Balances, dir string) error {
+func Found(ctx context.Context, genesis *ledger.Genesis, descriptors Descriptors, balances Balances, dir string) error {
 	path := filepath.Join(dir, GenesisFile)
 	if _, err := os.Lstat(path); err == nil {
 		return fmt.Errorf("%s exists, and a new genesis is a new network; choose another --out", path)
@@ -37,6 +37,9 @@ func Found(ctx context.Context, genesis *ledger.Genesis, descriptors []string, b
 		return err
 	}
 	err := balances.convert(ctx, filepath.Join(dir, BalancesFile), func(opening ledger.Opening) error {
+		if fee := genesis.Settings.MinFee; fee+genesis.Settings.Reserve > 0 && fee+genesis.Settings.Reserve >= opening.Supply {
+			return fmt.Errorf("nobody could ever pay: --min-fee and --reserve add up to the whole supply of %d", opening.Supply)
+		}
 		genesis.Opening = opening
 		return nil
 	})
@@ -63,37 +66,6 @@ func Check(ctx context.Context, genesis *ledger.Genesis, balances Balances, dir 
 	})
 }
 
-// enrol enters signers and producers in the order of their files.
-func enrol(genesis *ledger.Genesis, descriptors []string) error {
-	genesis.Signers, genesis.Settings.RuleVersion = new(ledger.SignerSet), ledger.FirstRuleVersion
-	taken := map[string]string{} // a key, name or address, and the file that has it
-	for _, path := range descriptors {
-		d, err := ReadDescriptor(path)
-		if err != nil {
-			return err
-		}
-		claims := []string{"key " + d.Key.String(), "address " + d.Address}
-		if isProducer(d) {
-			genesis.Ranking = append(genesis.Ranking, ledger.Producer{Key: d.Key, Address: d.Address})
-			if len(genesis.Settings.Standing) < ledger.MaxStanding {
-				genesis.Settings.Standing = append(genesis.Settings.Standing, ledger.Member{Name: d.Name, Key: d.Key, Address: d.Address})
-			}
-		} else {
-			genesis.Signers.Signers, claims = append(genesis.Signers.Signers, d), append(claims, "name "+d.Name)
-		}
-		for _, claim := range claims {
-			if other, ok := taken[claim]; ok {
-				return fmt.Errorf("%s and %s both have the %s; each node needs its own", other, path, claim)
-			}
-			taken[claim] = path
-		}
-	}
-	if count := len(genesis.Ranking); count == 0 || count > ledger.MaxRanking {
-		return fmt.Errorf("give the descriptors of 1 to %d producers, not %d; any others join by bidding", ledger.MaxRanking, count)
-	}
-	return nil
-}
-
 // ReadDescriptor reads the public file that Init made for a signer or producer.
 func ReadDescriptor(path string) (ledger.Signer, error) {
 	data, err := os.ReadFile(path)
@@ -107,7 +79,7 @@ func ReadDescriptor(path string) (ledger.Signer, error) {
 	return d, nil
 }
 
-// parseDescriptor also reads a producer's, whose fields are two of a signer's.
+// parseDescriptor also reads a producer's, whose fields are some of a signer's.
 func parseDescriptor(data []byte) (d ledger.Signer, err error) {
 	if bytes.Contains(data, []byte(`"node_seed"`)) {
 		return d, errors.New("this is a secret key, which must never leave its machine, so that node needs a new one")
@@ -127,7 +99,9 @@ func parseDescriptor(data []byte) (d ledger.Signer, err error) {
 	return d, errors.Unwrap(alone.Validate())
 }
 
-func isProducer(d ledger.Signer) bool { return d == ledger.Signer{Key: d.Key, Address: d.Address} }
+func isProducer(d ledger.Signer) bool {
+	return d == ledger.Signer{Name: d.Name, Key: d.Key, Address: d.Address}
+}
 
 // StartOn fills in the base block at which a network starts on an existing base chain.
 func StartOn(ctx context.Context, source base.Source, section *ledger.BaseGenesis) error {

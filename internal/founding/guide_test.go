@@ -37,9 +37,12 @@ func found(t *testing.T) *network {
 		for _, name := range names {
 			m := newMachine(t, role, name, "http://"+n.base.vars["API"])
 			m.follow("On each " + role + "'s machine.")
-			if machines = append(machines, m); role != "gateway" {
-				send(t, m.file(role+".json"), n.founder.path("descriptors", name+".json"))
+			machines = append(machines, m)
+			extension := ".json"
+			if role == "gateway" {
+				extension = ".toml"
 			}
+			send(t, m.file(role+extension), n.founder.path("descriptors", name+extension))
 		}
 		return machines
 	}
@@ -57,7 +60,8 @@ func found(t *testing.T) *network {
 	}
 	require.NoError(t, os.WriteFile(n.founder.path("balances.csv"), rows, 0o644))
 	n.founder.vars["BLOCK_INTERVAL"], n.founder.vars["BASE_INTERVAL"] = "250ms", "2s"
-	n.founder.follow("On the founder's machine.")
+	n.founder.vars["MIN_FEE"], n.founder.vars["RESERVE"] = "1", "100"
+	require.Contains(t, n.founder.follow("On the founder's machine."), "allows at most 74911 accounts")
 	for _, m := range append(n.nodes(), n.base) {
 		send(t, n.founder.path("network", "genesis.json"), m.file("genesis.json"))
 	}

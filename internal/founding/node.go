@@ -141,8 +141,8 @@ func (n Node) makeKeys(config *service.Config) (made Made, err error) {
 	return made, os.WriteFile(made.Descriptor, data, 0o644)
 }
 
-// describe returns the node's descriptor. A gateway's is no part of the genesis:
-// it is a piece of config, for other gateways to append to theirs.
+// describe returns the node's descriptor. A gateway's is also a
+// piece of config, for other gateways to append to theirs.
 func (n Node) describe(keys *service.Keys) (name string, data []byte, err error) {
 	switch n.Role {
 	case service.Signer:

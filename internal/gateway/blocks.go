@@ -25,6 +25,7 @@ func (c *call) status(*SeenParam) (api.Status, error) {
 	reply := api.Status{
 		ChainID: c.chainID.String(), Height: s.tip.Height, Hash: s.tip.Hash.String(), TimeMs: s.tip.TimeMillis,
 		AnchoredHeight: max(s.view.AnchoredHeight, s.finalHeight()), FinalHeight: s.finalHeight(), Base: describeBaseTip(s.view.Fork.Tip()),
+		Version: c.config.Version, RuleVersion: s.tip.Settings.RuleVersion, NewestRuleVersion: c.chain.NewestRules(),
 		SignerEpoch: s.tip.Signers.Epoch, Halted: s.view.Halted, CutOff: s.cutOff, Alarms: []api.Alarm{}, Devnet: c.config.Extra != nil,
 	}
 	mandate := c.node.State().Mandate

@@ -58,6 +58,7 @@ type Member struct {
 	Weight    uint64        `json:"weight,omitempty"`
 	Connected bool          `json:"connected"`
 	Condition *Condition    `json:"condition,omitempty"`      // nil if it did not answer
+	Release   *Release      `json:"release,omitempty"`        // likewise
 	Ahead     time.Duration `json:"clock_ahead_ns,omitempty"` // of this node's clock, at least; negative if behind
 }
 
@@ -89,9 +90,14 @@ func (n *Node) RollCall(ctx context.Context) (signers, producers []Member) {
 
 func (n *Node) call(ctx context.Context, m *Member) {
 	if m.Key == n.self {
-		m.Condition = new(n.Condition())
+		m.Condition, m.Release = new(n.Condition()), new(n.Release())
 		return
 	}
+	release, err := AskRelease(ctx, n.network, m.Key)
+	if err != nil {
+		return
+	}
+	m.Release = &release
 	asked, condition := time.Now(), new(Condition)
 	reply, err := n.network.Call(ctx, m.Key, []byte{callCondition})
 	if err != nil || codec.Decode(reply, condition) != nil {

@@ -59,3 +59,6 @@ func (n *Node) receiveSwitch(body []byte) error {
 	}
 	return nil
 }
+
+// IsSwitchFrame reports whether a frame between peers carries an approved change.
+func IsSwitchFrame(frame []byte) bool { return len(frame) > 0 && frame[0] == frameSwitch }

@@ -17,6 +17,7 @@ type State struct {
 	Role     Role        `json:"role"`
 	Key      ledger.Key  `json:"key"`
 	ChainID  ledger.Hash `json:"chain_id"`
+	Version  string      `json:"version"`
 	CaughtUp bool        `json:"caught_up"`
 	Phase    string      `json:"phase"`
 
@@ -79,7 +80,7 @@ func (s *service) admin(n *node.Node, key ledger.Key) http.Handler {
 func (s *service) state(n *node.Node, key ledger.Key) State {
 	now, tip, view := n.State(), n.Chain().Tip(), n.Judge().View()
 	state := State{
-		Role: s.config.Role, Key: key, ChainID: s.genesis.ChainID(), CaughtUp: now.CaughtUp, Phase: now.Phase.String(),
+		Role: s.config.Role, Key: key, ChainID: s.genesis.ChainID(), Version: s.env.Release.Version, CaughtUp: now.CaughtUp, Phase: now.Phase.String(),
 		Height: tip.Height, Hash: tip.Hash, TimeMs: tip.TimeMillis, TargetHeight: now.Target,
 		AnchoredHeight: view.AnchoredHeight, FinalHeight: view.FinalHeight, Halted: view.Halted,
 		BaseHeight: view.Fork.Tip().Height, BaseHash: view.Fork.Tip().Hash, Peers: len(now.Connected),

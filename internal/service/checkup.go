@@ -17,6 +17,8 @@ type Checkup struct {
 	Key     ledger.Key  `json:"key"`
 	ChainID ledger.Hash `json:"chain_id"`
 	node.Condition
+	Release     node.Release `json:"release"`
+	RuleVersion uint32       `json:"rule_version"` // in force
 
 	Flowing   bool             `json:"flowing"`
 	TipAge    time.Duration    `json:"tip_age_ns"`
@@ -44,6 +46,7 @@ func (s *service) checkup(ctx context.Context, n *node.Node, key ledger.Key) Che
 	}
 	return Checkup{
 		Role: s.config.Role, Key: key, ChainID: s.genesis.ChainID(), Condition: n.Condition(),
+		Release: n.Release(), RuleVersion: n.Chain().Tip().Settings.RuleVersion,
 		Flowing: n.Flowing(), TipAge: time.Since(n.Chain().Tip().Time()), Trouble: n.State().Trouble,
 		Backlog: n.Backlog(), Stalled: textOf(n.Stalled()), Alarms: alarms, Convicted: len(n.Evidence()) + len(n.FalseMandates()),
 		BaseError: textOf(n.Base().Failing()), BaseAge: time.Since(n.Base().Fork().Tip().Header.Time()),

@@ -33,6 +33,8 @@ type Connect = func(peer.Handler) (peer.Network, error)
 
 // Env is the world that a role runs in. The zero Env is the real one.
 type Env struct {
+	Release Release
+
 	FS      vfs.FS
 	Sockets peer.Sockets
 	Wrap    func(*Keys, Connect) Connect // puts something between the node and its peers
@@ -50,7 +52,7 @@ func Run(ctx context.Context, config *Config, env Env) (err error) {
 	if s.genesis, err = LoadGenesis(config.Genesis); err != nil {
 		return err
 	}
-	lock, err := openData(s.env.FS, config.Data, config.Role, s.genesis.ChainID())
+	lock, err := s.openData()
 	if err != nil {
 		return err
 	}
@@ -98,7 +100,9 @@ func (s *service) runNode(ctx context.Context) (err error) {
 	if s.env.OnNode != nil {
 		s.env.OnNode(n)
 	}
-	s.log.Info("started", "role", s.config.Role, "chain", s.genesis.ChainID().Short(), "key", keys.Key().Short(), "height", n.Chain().Tip().Height)
+	s.registerRelease(n)
+	s.log.Info("started", "role", s.config.Role, "version", s.env.Release.Version, "newest_rule_version", n.Chain().NewestRules(),
+		"chain", s.genesis.ChainID().Short(), "key", keys.Key().Short(), "height", n.Chain().Tip().Height)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return n.Run(ctx) })
 	if s.config.Role == Gateway {
@@ -134,8 +138,8 @@ func (s *service) nodeConfig(keys *Keys, source base.Source) node.Config {
 	}
 	return node.Config{
 		Role:    map[Role]node.Role{Producer: node.Producer, Signer: node.Signer, Gateway: node.Gateway}[c.Role],
-		Genesis: s.genesis,
-		FS:      s.env.FS, Dir: c.Data, VotesDir: c.Votes, Balances: c.Balances, KeepBodies: c.keepsBodies(),
+		Genesis: s.genesis, Version: s.env.Release.Version, NewestRules: s.env.Release.NewestRules,
+		FS: s.env.FS, Dir: c.Data, VotesDir: c.Votes, Balances: c.Balances, KeepBodies: c.keepsBodies(),
 		Key: keys.Node, VoteSecret: keys.Vote, Advertise: c.Advertise, Burn: c.Burn,
 		Source: source, Peers: peers, Connect: connect,
 		Log: s.log, Metrics: s.metrics,
@@ -144,7 +148,7 @@ func (s *service) nodeConfig(keys *Keys, source base.Source) node.Config {
 
 func (s *service) runGateway(ctx context.Context, n *node.Node) error {
 	g, err := gateway.New(gateway.Config{
-		Node: n, Genesis: s.genesis, FS: s.env.FS, Dir: s.env.FS.PathJoin(s.config.Data, "gateway"),
+		Node: n, Genesis: s.genesis, Version: s.env.Release.Version, FS: s.env.FS, Dir: s.env.FS.PathJoin(s.config.Data, "gateway"),
 		Log: s.log, Metrics: s.metrics, Extra: s.env.Extra,
 	})
 	if err != nil {

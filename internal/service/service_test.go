@@ -3,7 +3,9 @@ package service
 import (
 	"context"
 	"encoding/json"
+	"io"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -13,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/accounts"
+	"github.com/tallyport/quillway/internal/durable"
 	"github.com/tallyport/quillway/internal/journal"
 	"github.com/tallyport/quillway/internal/node"
 	"github.com/tallyport/quillway/ledger"
@@ -102,21 +105,46 @@ func TestADamagedKeyIsRefused(t *testing.T) {
 	}
 }
 
-func TestADataFolderServesOneChainRoleAndFormat(t *testing.T) {
-	disk, chain := vfs.NewMem(), ledger.Hash{1}
-	open := func(role Role, chain ledger.Hash) error {
-		lock, err := openData(disk, "/srv/data", role, chain)
-		if err != nil {
+func openFolder(disk vfs.FS, role Role, genesis *ledger.Genesis, migrations ...Migration) error {
+	s := &service{
+		config: &Config{Role: role, Data: "/srv/data"}, env: Env{FS: disk, Release: Release{Migrations: migrations}},
+		genesis: genesis, log: slog.New(slog.DiscardHandler),
+	}
+	lock, err := s.openData()
+	if err != nil {
+		return err
+	}
+	return lock.Close()
+}
+
+func TestADataFolderServesOneChainAndRole(t *testing.T) {
+	disk, genesis := vfs.NewMem(), ledgertest.NewSigners(0, 1).Genesis()
+	require.NoError(t, openFolder(disk, Signer, genesis))
+	require.ErrorContains(t, openFolder(disk, Signer, ledgertest.NewSigners(0, 2).Genesis()), "check the setting genesis")
+	require.ErrorContains(t, openFolder(disk, Gateway, genesis), "a data folder of its own")
+	require.NoError(t, openFolder(disk, Signer, genesis))
+}
+
+func TestAMigrationThatIsCutShortIsTakenUpAgainAndNeverUndone(t *testing.T) {
+	disk, genesis := vfs.NewCrashableMem(), ledgertest.NewSigners(0, 1).Genesis()
+	require.NoError(t, disk.MkdirAll("/srv", 0o700))
+	require.NoError(t, durable.SyncDir(disk, "/"))
+	var ran []string
+	step := func(name string, err error) Migration {
+		return func(vfs.FS, *Config) error {
+			ran = append(ran, name)
 			return err
 		}
-		return lock.Close()
 	}
-	require.NoError(t, open(Signer, chain))
-	require.ErrorContains(t, open(Signer, ledger.Hash{2}), "check the setting genesis")
-	require.ErrorContains(t, open(Gateway, chain), "a data folder of its own")
-	require.NoError(t, open(Signer, chain))
-	require.NoError(t, disk.Rename("/srv/data/"+label(Signer, chain), "/srv/data/quillway.99.signer."+chain.String()))
-	require.ErrorContains(t, open(Signer, chain), "format 99")
+	require.NoError(t, openFolder(disk, Signer, genesis))
+	require.ErrorIs(t, openFolder(disk, Signer, genesis, step("first", nil), step("second", io.ErrShortWrite)), io.ErrShortWrite)
+	for range 2 {
+		disk = disk.CrashClone(vfs.CrashCloneCfg{})
+		require.NoError(t, openFolder(disk, Signer, genesis, step("first", nil), step("second", nil)))
+	}
+	require.NoError(t, openFolder(vfs.NewMem(), Signer, genesis, step("of a new folder", nil)))
+	require.Equal(t, []string{"first", "second", "second"}, ran)
+	require.ErrorContains(t, openFolder(disk, Signer, genesis), "has data in format 3, and this program reads up to format 1")
 }
 
 func TestARunningSignerKeepsOthersOffItsDataAndItsVotes(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 // An Approval is one signer's vote for a proposal.
 type Approval struct {
 	Signer    ledger.Key           `json:"signer"`
-	Next      ledger.Hash          `json:"signer_set"`
+	Proposal  ledger.Hash          `json:"proposal"`
 	Signature ledger.VoteSignature `json:"signature"`
 }
 
@@ -37,7 +37,7 @@ func (p *Proposal) Approver(key ledger.Key) (ledger.Signer, error) {
 // Approve votes for the proposal. The vote binds nobody to anything else, so it
 // needs no journal; but it cannot be withdrawn while the current set is in office.
 func (p *Proposal) Approve(key ledger.Key, secret *ledger.VoteSecret) (Approval, error) {
-	a := Approval{Signer: key, Next: p.Next.Hash(), Signature: secret.Vote(p.chainID, ledger.Approving(p.Next, p.Settings))}
+	a := Approval{Signer: key, Proposal: p.Hash(), Signature: secret.Vote(p.chainID, ledger.Approving(p.Next, p.Settings))}
 	return a, p.NewTally().Add(a)
 }
 
@@ -56,15 +56,15 @@ func (p *Proposal) NewTally() *Tally {
 // Add checks an approval, and counts its signer once.
 func (t *Tally) Add(a Approval) error {
 	p := t.proposal
-	if a.Next != p.Next.Hash() {
-		return fmt.Errorf("it approves the set %s, and the proposal is for %s", a.Next.Short(), p.Next.Hash().Short())
+	if a.Proposal != p.Hash() {
+		return fmt.Errorf("it approves the proposal %s, and this is %s", a.Proposal.Short(), p.Hash().Short())
 	}
 	if _, err := p.Approver(a.Signer); err != nil {
 		return err
 	}
 	i, _ := p.Current.Index(a.Signer)
 	if p.Current.VerifyVotes(p.chainID, ledger.Approving(p.Next, p.Settings), []int{i}, a.Signature) != nil {
-		return errors.New("its signature is not that signer's, for this set and chain")
+		return errors.New("its signature is not that signer's, for this proposal and chain")
 	}
 	if !t.signers.Has(i) {
 		t.signers.Set(i)

@@ -2,6 +2,7 @@ package succession
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -9,11 +10,19 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-// Describe says, for an approver, every way in which the two sets differ but
-// their order, which means nothing.
+// Describe says, for an approver, all that the proposal would change.
 func (p *Proposal) Describe() string {
+	return fmt.Sprintf("On chain %s, epoch %d would give way to epoch %d.\n\n%s\n%s\nThe proposal's hash is %s\n",
+		p.chainID.Short(), p.Current.Epoch, p.Next.Epoch, p.describeSigners(), p.describeSettings(), p.Hash())
+}
+
+// describeSigners says every way in which the two sets differ but their order, which means nothing.
+func (p *Proposal) describeSigners() string {
+	if slices.Equal(p.Current.Signers, p.Next.Signers) {
+		return "The signers would not change.\n"
+	}
 	var text strings.Builder
-	fmt.Fprintf(&text, "On chain %s, signer set %d would give way to set %d:\n\n", p.chainID.Short(), p.Current.Epoch, p.Next.Epoch)
+	text.WriteString("The signers would change:\n\n")
 	var unchanged int
 	var freshWeight uint64
 	for _, old := range p.Current.Signers {
@@ -38,8 +47,8 @@ func (p *Proposal) Describe() string {
 			freshWeight += next.Weight
 		}
 	}
-	fmt.Fprintf(&text, "\nUnchanged signers: %d. Total weight: %d, from %d. New keys would hold %s of it.\nThe new set's hash is %s\n",
-		unchanged, p.Next.Total(), p.Current.Total(), percent(freshWeight, p.Next), p.Next.Hash())
+	fmt.Fprintf(&text, "\nUnchanged signers: %d. Total weight: %d, from %d. New keys would hold %s of it.\n",
+		unchanged, p.Next.Total(), p.Current.Total(), percent(freshWeight, p.Next))
 	return text.String()
 }
 
@@ -56,7 +65,7 @@ func fieldsOf(s ledger.Signer, set *ledger.SignerSet) []field {
 	}
 }
 
-// details lists a signer's fields or, given their new values, those that differ.
+// details lists fields or, given their new values, those that differ.
 func details(old, next []field) (text string) {
 	for i, f := range old {
 		switch {
@@ -70,15 +79,19 @@ func details(old, next []field) (text string) {
 }
 
 // List shows a set as a table, with a last column for each signer if there are notes.
-func List(set *ledger.SignerSet, notes []string) string {
+func List(set *ledger.SignerSet, notes map[ledger.Key]string) string {
+	var rows [][]string
+	for _, s := range set.Signers {
+		rows = append(rows, []string{printable(s.Name), strconv.FormatUint(s.Weight, 10), percent(s.Weight, set), printable(s.Address), s.Key.String(), notes[s.Key]})
+	}
+	return tabulate(rows)
+}
+
+func tabulate(rows [][]string) string {
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	for i, s := range set.Signers {
-		row := []string{printable(s.Name), strconv.FormatUint(s.Weight, 10), percent(s.Weight, set), printable(s.Address), s.Key.String()}
-		if notes != nil {
-			row = append(row, notes[i])
-		}
-		_, _ = fmt.Fprintln(table, "  "+strings.Join(row, "\t"))
+	for _, row := range rows {
+		_, _ = fmt.Fprintln(table, "  "+strings.TrimSpace(strings.Join(row, "\t")))
 	}
 	_ = table.Flush() // a Builder takes anything
 	return text.String()

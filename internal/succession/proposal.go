@@ -1,4 +1,4 @@
-// Package succession owns the paperwork of changing the signer set: a proposal,
+// Package succession owns the paperwork of changing signers and settings: a proposal,
 // the approvals of its signers, and the switch that they add up to.
 //
 // Both documents are public, and are checked against the genesis alone, so they
@@ -18,20 +18,25 @@ import (
 	"github.com/tallyport/quillway/ledger/codec"
 )
 
-// A Proposal is a signer set that is fit to follow the current one.
+// A Proposal is a signer set and settings that are fit to follow the current ones.
 type Proposal struct {
-	Current, Next *ledger.SignerSet
-	Settings      *ledger.Settings // from the switch on
+	Current, Next             *ledger.SignerSet
+	CurrentSettings, Settings *ledger.Settings
 
 	chainID  ledger.Hash
+	opening  ledger.Opening
 	switches []ledger.Signed
 }
+
+// Hash identifies all that an approval covers.
+func (p *Proposal) Hash() ledger.Hash { return ledger.Approving(p.Next, p.Settings).Hash }
 
 // proposalFile does not say what changes, or what the current set is: an
 // approver works both out from the switches, and so need not trust the proposer.
 type proposalFile struct {
 	ChainID  ledger.Hash       `json:"chain_id"`
 	Next     *ledger.SignerSet `json:"signer_set"`
+	Settings *ledger.Settings  `json:"settings"`
 	Switches []string          `json:"switches"`
 }
 
@@ -42,9 +47,10 @@ type Edits struct {
 	Add       []ledger.Signer
 	Weights   map[string]uint64 // applied last, so they may name a signer that was added
 	Addresses map[string]string
+	Settings  SettingsEdits
 }
 
-// Propose edits the set that a chain's switch blocks lead to.
+// Propose edits the signers and settings that a chain's switch blocks lead to.
 func Propose(genesis *ledger.Genesis, switches []ledger.Signed, edits Edits) (*Proposal, error) {
 	p, err := follow(genesis, switches)
 	if err != nil {
@@ -54,8 +60,12 @@ func Propose(genesis *ledger.Genesis, switches []ledger.Signed, edits Edits) (*P
 	if err != nil {
 		return nil, err
 	}
-	if slices.Equal(signers, p.Current.Signers) {
-		return nil, errors.New("that would change nothing; add, remove, replace or re-weight a signer")
+	p.Settings, err = edits.Settings.apply(*p.CurrentSettings)
+	if err != nil {
+		return nil, err
+	}
+	if slices.Equal(signers, p.Current.Signers) && p.Settings.Hash() == p.CurrentSettings.Hash() {
+		return nil, errors.New("that would change nothing; give a flag that changes a signer or a setting")
 	}
 	p.Next = &ledger.SignerSet{Epoch: p.Current.Epoch + 1, Signers: signers}
 	return p, p.check()
@@ -66,7 +76,10 @@ func follow(genesis *ledger.Genesis, switches []ledger.Signed) (*Proposal, error
 	if err != nil {
 		return nil, err
 	}
-	return &Proposal{Current: lineage.At(math.MaxUint64), Settings: lineage.SettingsAt(math.MaxUint64), chainID: genesis.ChainID(), switches: switches}, nil
+	return &Proposal{
+		Current: lineage.At(math.MaxUint64), CurrentSettings: lineage.SettingsAt(math.MaxUint64),
+		chainID: genesis.ChainID(), opening: genesis.Opening, switches: switches,
+	}, nil
 }
 
 func (e Edits) apply(signers []ledger.Signer) ([]ledger.Signer, error) {
@@ -119,12 +132,12 @@ func (p *Proposal) check() error {
 			return fmt.Errorf("two signers of the new set have the name %q; change it in one descriptor", signer.Name)
 		}
 	}
-	return nil
+	return p.checkSettings()
 }
 
 // Bytes returns the proposal's file.
 func (p *Proposal) Bytes() []byte {
-	file := proposalFile{ChainID: p.chainID, Next: p.Next, Switches: []string{}}
+	file := proposalFile{ChainID: p.chainID, Next: p.Next, Settings: p.Settings, Switches: []string{}}
 	for i := range p.switches {
 		file.Switches = append(file.Switches, hex.EncodeToString(codec.Encode(&p.switches[i])))
 	}
@@ -148,7 +161,7 @@ func ParseProposal(genesis *ledger.Genesis, data []byte) (*Proposal, error) {
 	if err != nil {
 		return nil, err
 	}
-	p.Next = file.Next
+	p.Next, p.Settings = file.Next, file.Settings
 	return p, p.check()
 }
 

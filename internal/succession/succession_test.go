@@ -3,10 +3,12 @@ package succession
 import (
 	"bytes"
 	"context"
+	"reflect"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/internal/node"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/ledgertest"
 )
@@ -14,8 +16,13 @@ import (
 var (
 	founders = ledgertest.NewSigners(0, 30, 20, 20, 15, 15)
 	heirs    = ledgertest.NewSigners(1, 10, 10, 10, 10)
-	genesis  = founders.Genesis()
+	genesis  = withSupply(founders.Genesis())
 )
+
+func withSupply(g *ledger.Genesis) *ledger.Genesis {
+	g.Opening = ledger.Opening{Accounts: 10, Supply: 1e12}
+	return g
+}
 
 func propose(t testing.TB, edits Edits) *Proposal {
 	proposal, err := Propose(genesis, nil, edits)
@@ -52,7 +59,7 @@ func TestSeventyPercentOfWeightMakeASwitchAndLessDoNot(t *testing.T) {
 func TestAnApprovalCountsOnlyForItsSignerAndItsProposal(t *testing.T) {
 	proposal, other := addHeir(t), propose(t, Edits{Add: heirs.Set.Signers[:2]})
 	relabelled, borrowed := approve(t, other, 0), approve(t, proposal, 4)
-	relabelled.Next, borrowed.Signer = proposal.Next.Hash(), founders.Set.Signers[0].Key
+	relabelled.Proposal, borrowed.Signer = proposal.Hash(), founders.Set.Signers[0].Key
 	for _, approval := range []Approval{approve(t, other, 0), relabelled, borrowed} {
 		require.Error(t, proposal.NewTally().Add(approval))
 	}
@@ -72,7 +79,7 @@ func TestAnApproverSeesEveryDifference(t *testing.T) {
 	} {
 		next := &ledger.SignerSet{Epoch: 1, Signers: append([]ledger.Signer(nil), founders.Set.Signers...)}
 		change(&next.Signers[4])
-		text := (&Proposal{Current: founders.Set, Next: next}).Describe()
+		text := (&Proposal{Current: founders.Set, Next: next, CurrentSettings: &genesis.Settings, Settings: &genesis.Settings}).Describe()
 		require.Contains(t, text, shown)
 		require.Contains(t, text, "Unchanged signers: 4.")
 		require.NotContains(t, text, "\x1b")
@@ -127,17 +134,85 @@ func TestAProposerCannotMisstateTheCurrentSet(t *testing.T) {
 	require.ErrorContains(t, err, "it is for chain")
 }
 
-func TestASetThatDoesNotAnswerIsNotReady(t *testing.T) {
+func TestNobodyIsReadyWhoIsSilentOrBehindOrLacksTheRules(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	roll, err := CallRoll(ctx, genesis.ChainID(), founders.Set, 100)
+	roll, err := propose(t, Edits{Settings: SettingsEdits{RuleVersion: new(uint32(2))}}).CallRoll(ctx, 100)
 	require.NoError(t, err)
-	for signer, height := range []uint64{100, 100 - maxLagBlocks, 99 - maxLagBlocks} {
-		roll.note(answer{signer, height}, 100)
+	answer := func(key ledger.Key, height uint64, rules uint32) {
+		roll.noteHeight(key, height)
+		roll.noteRelease(key, node.Release{NewestRules: rules, Height: height})
 	}
-	require.ErrorContains(t, roll.Err(), "50.0% of signer set 0 is following")
-	roll.note(answer{2, 101}, 100)
+	signers, standing := founders.Set.Signers, genesis.Settings.Standing[0].Key
+	answer(signers[0].Key, 100, 2)
+	answer(signers[1].Key, 100-maxLagBlocks, 3)
+	answer(signers[2].Key, 99-maxLagBlocks, 2)
+	answer(signers[3].Key, 100, 1)
+	roll.noteRelease(signers[4].Key, node.Release{NewestRules: 2, Height: 100}) // but it would not answer a node
+	require.ErrorContains(t, roll.Err(), "50.0% of signer set 1 is following")
+	require.Contains(t, roll.List(), "would stop")
+
+	answer(signers[2].Key, 101, 2)
+	answer(standing, 100, 1)
+	require.EqualError(t, roll.Err(), "no standing producer is following the chain and knows rule version 2")
+	answer(standing, 100, 2)
 	require.NoError(t, roll.Err())
+}
+
+// Each field of the settings is changed in turn, so that one added later cannot be left out.
+func TestAnApproverSeesEveryDifferenceInTheSettings(t *testing.T) {
+	member := func(name string) ledger.Member {
+		return ledger.Member{Name: name, Key: ledger.KeyOf(ledgertest.Key(name)), Address: name + ":1"}
+	}
+	current := func() *ledger.Settings {
+		return &ledger.Settings{Standing: ledger.Members{member("a"), member("b")}, Gateways: ledger.Members{member("g"), member("h")}}
+	}
+	requireShown := func(shown string, change func(reflect.Value), field int) {
+		next := current()
+		change(reflect.ValueOf(next).Elem().Field(field))
+		text := (&Proposal{Current: founders.Set, Next: founders.Set, CurrentSettings: current(), Settings: next}).Describe()
+		require.Contains(t, text, shown)
+		require.NotContains(t, text, "\x1b")
+	}
+	for field := range reflect.TypeFor[ledger.Settings]().NumField() {
+		if reflect.ValueOf(*current()).Field(field).CanUint() {
+			requireShown("-> 4321", func(v reflect.Value) { v.SetUint(4321) }, field)
+			continue
+		}
+		for shown, change := range map[string]func(ledger.Members){
+			"leaves":             func(l ledger.Members) { l[0] = member("x") },
+			"x joins":            func(l ledger.Members) { l[0] = member("x") },
+			":1 -> moved:2":      func(l ledger.Members) { l[0].Address = "moved:2" },
+			`-> "\x1b[2K"`:       func(l ledger.Members) { l[0].Name = "\x1b[2K" },
+			"change their order": func(l ledger.Members) { l[0], l[1] = l[1], l[0] },
+		} {
+			requireShown(shown, func(v reflect.Value) { change(v.Interface().(ledger.Members)) }, field)
+		}
+	}
+}
+
+func TestAnApprovalOfOneFeeIsNoneOfAnother(t *testing.T) {
+	withFee := func(fee uint64) *Proposal { return propose(t, Edits{Settings: SettingsEdits{MinFee: &fee}}) }
+	swapped, err := ParseProposal(genesis, bytes.Replace(withFee(5).Bytes(), []byte(`"min_fee": "5"`), []byte(`"min_fee": "500"`), 1))
+	require.NoError(t, err)
+	require.Contains(t, swapped.Describe(), "least fee 0 -> 500")
+	approval := approve(t, withFee(5), 0)
+	approval.Proposal = swapped.Hash()
+	require.Error(t, swapped.NewTally().Add(approval))
+}
+
+func TestSettingsThatAreUnfitAreNotProposed(t *testing.T) {
+	for advice, edits := range map[string]SettingsEdits{
+		"1 to 4 standing":  {Standing: MemberEdits{Remove: []string{"producer"}}},
+		"0 of the listed":  {Gateways: MemberEdits{Remove: []string{"nobody"}}},
+		"its key twice":    {Gateways: MemberEdits{Add: genesis.Settings.Standing}},
+		"max_block_bytes":  {MaxBlockBytes: new(uint64(1))},
+		"rule_version":     {RuleVersion: new(uint32(0))},
+		"the whole supply": {Reserve: new(uint64(1e12))},
+	} {
+		_, err := Propose(genesis, nil, Edits{Settings: edits})
+		require.ErrorContains(t, err, advice)
+	}
 }
 
 func FuzzDocuments(f *testing.F) {

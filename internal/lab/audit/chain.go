@@ -202,6 +202,9 @@ func (a *auditor) followSwitch(b *block) {
 		a.require(CheckCertificate, err == nil, "the switch in block %d: %v", b.Height, err)
 		a.require(CheckCertificate, s.Next.Epoch == b.jury.Epoch+1, "the switch in block %d goes from epoch %d to %d", b.Height, b.jury.Epoch, s.Next.Epoch)
 		a.chain.next, a.chain.settings = next, s.Settings
+		if s.Settings.RuleVersion > ledger.FirstRuleVersion {
+			a.skip("what is new in rule version %d: the audit replays every block by version %d", s.Settings.RuleVersion, ledger.FirstRuleVersion)
+		}
 	}
 	if b.NextSigners != a.chain.next.Hash() {
 		a.violate(CheckCertificate, "block %d names another signer set for the next height than the one in force", b.Height)

@@ -360,6 +360,8 @@ func (d *Devnet) noticeExit(m *member, p *process) {
 		f.count("stopped_cleanly", 1)
 		// Stopping takes a while, in which the disk may have been given room again.
 		m.died = d.faultOn(m, "full_disk") != nil
+	} else if p.state.ExitCode() == service.OutdatedStatus {
+		d.log.Warn("a node stopped for a rule version that it does not know; `quillway fault upgrade` starts it as the next release", "node", m.Name, "log", log)
 	} else {
 		d.crashes = append(d.crashes, fmt.Errorf("%s died (%s); %s ends:\n%s", m.Name, p.state, log, logTail(log, 12)))
 		d.log.Error("a node died; `quillway fault heal` starts it again", "node", m.Name, "how", p.state.String(), "log", log)

@@ -16,7 +16,7 @@ import (
 
 // RunNode plays one node of a layout, in a rig, until ctx ends. A supervised
 // one, which Start runs, dies when its standard input ends.
-func RunNode(ctx context.Context, configPath string, supervised bool) error {
+func RunNode(ctx context.Context, release service.Release, configPath string, supervised bool) error {
 	config, err := service.LoadConfig(configPath)
 	if err != nil {
 		return err
@@ -34,7 +34,7 @@ func RunNode(ctx context.Context, configPath string, supervised bool) error {
 			_ = syscall.Kill(os.Getpid(), syscall.SIGKILL)
 		}()
 	}
-	return rig.Run(ctx, config, RigFolder(dir, name), extra)
+	return rig.Run(ctx, release, config, RigFolder(dir, name), extra)
 }
 
 // explorerControls lets a devnet's explorer set off the two faults that it can

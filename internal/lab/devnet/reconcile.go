@@ -82,6 +82,14 @@ func (d *Devnet) stopVictims(_ context.Context, f *injection) error {
 	})
 }
 
+// upgradeVictims stops each victim, and starts it as the lab's stand-in for the next release.
+func (d *Devnet) upgradeVictims(ctx context.Context, f *injection) (err error) {
+	for _, name := range f.Victims {
+		err = errors.Join(err, rig.Upgrade(RigFolder(d.Dir, name)))
+	}
+	return errors.Join(err, d.stopVictims(ctx, f))
+}
+
 func (d *Devnet) pauseVictims() (err error) {
 	for _, m := range d.members() {
 		f := d.faultOn(m, "pause")

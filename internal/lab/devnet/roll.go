@@ -31,8 +31,25 @@ func Retire(ctx context.Context, dir, name string) (Node, error) {
 // ConfigFile is the path of a node's config.
 func (n Node) ConfigFile() string { return filepath.Join(n.Dir, configFile) }
 
-// DescriptorFile is the path of the public description of a signer that was added.
-func (n Node) DescriptorFile() string { return filepath.Join(n.Dir, "signer.json") }
+// DescriptorFile is the path of the public description of a producer, a gateway, or a signer that was added.
+func (n Node) DescriptorFile() string {
+	if n.Role == "gateway" {
+		return filepath.Join(n.Dir, "gateway.toml")
+	}
+	return filepath.Join(n.Dir, n.Role+".json")
+}
+
+// describeMember writes the descriptor of a producer or a gateway, for a change of the settings.
+func (n Node) describeMember(dir string) error {
+	n.Dir = dir
+	switch n.Role {
+	case "producer":
+		return writeJSON(n.DescriptorFile(), ledger.Member{Name: n.Name, Key: n.key(), Address: n.Address})
+	case "gateway":
+		return os.WriteFile(n.DescriptorFile(), fmt.Appendf(nil, "\n[[peers]]\nkey = %q\naddress = %q\n", n.Key, n.Address), 0o644)
+	}
+	return nil
+}
 
 // Keys reads a node's secrets.
 func (n Node) Keys() (*service.Keys, error) {
@@ -121,7 +138,7 @@ func (d *Devnet) layOut(role service.Role, firstPort int) (Node, error) {
 	if node.Key = keys.Key().String(); role == service.Signer {
 		err = writeJSON(placed.DescriptorFile(), keys.Signer(name, node.Address, d.Genesis.Signers.Total()/uint64(len(d.Genesis.Signers.Signers))))
 	}
-	return node, errors.Join(err, config.Write(placed.ConfigFile()), writeJSON(GenesisFile(placed.Dir), d.Genesis))
+	return node, errors.Join(err, node.describeMember(placed.Dir), config.Write(placed.ConfigFile()), writeJSON(GenesisFile(placed.Dir), d.Genesis))
 }
 
 // enrol makes a member of a node in the plan. The caller holds d.mu.

@@ -160,7 +160,7 @@ func (r *Run) approved(flags ...string) (files []string) {
 func (r *Run) submit(files []string) uint64 {
 	var done struct{ Epoch, Height uint64 }
 	r.Must(json.Unmarshal(r.command(append([]string{"signers", "submit", "--dir", r.Net.Dir, "--json"}, files...)...), &done))
-	r.Say("signer set %d took over after block %d", done.Epoch, done.Height)
+	r.Say("epoch %d began after block %d", done.Epoch, done.Height)
 	sealed := time.Duration(r.Block(done.Height+1).TimeMs-r.Block(done.Height).TimeMs) * time.Millisecond
 	r.Time(fmt.Sprintf("first_interval_of_set_%d", done.Epoch), sealed, 0)
 	return done.Height

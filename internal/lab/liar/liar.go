@@ -156,7 +156,7 @@ func (i inbound) Receive(from ledger.Key, frame []byte) {
 	case l.VoteSecret != nil:
 		l.signerHears(from, frame)
 	default:
-		frame = l.hideTraces(l.censor(l.holdUp(frame, func(late []byte) { i.Handler.Receive(from, late) })))
+		frame = l.hideTraces(l.censor(l.holdUp(l.omitSwitch(frame), func(late []byte) { i.Handler.Receive(from, late) })))
 	}
 	if frame != nil {
 		i.Handler.Receive(from, frame)
@@ -170,6 +170,16 @@ func (i inbound) Serve(ctx context.Context, from ledger.Key, request []byte) ([]
 	}
 	reply, err := i.Handler.Serve(ctx, from, request)
 	return i.liar.garble(reply), err
+}
+
+// omitSwitch keeps an approved change from ever reaching the host, whose blocks are then good but for that.
+func (l *Liar) omitSwitch(frame []byte) []byte {
+	lie := l.lie("omit_switch")
+	if lie == nil || !node.IsSwitchFrame(frame) {
+		return frame
+	}
+	l.count(lie, "switches_dropped")
+	return nil
 }
 
 // censor keeps a sender's transfers from ever reaching the host's pool.

@@ -89,7 +89,7 @@ type rig struct {
 
 // Run plays a config's role until ctx ends. The last element of folder is the
 // node's name in its conditions. extra may be nil.
-func Run(ctx context.Context, config *service.Config, folder string, extra http.Handler) error {
+func Run(ctx context.Context, release service.Release, config *service.Config, folder string, extra http.Handler) error {
 	listener, err := control.Listen(Socket(folder))
 	if err != nil {
 		return err
@@ -118,7 +118,8 @@ func Run(ctx context.Context, config *service.Config, folder string, extra http.
 				}
 				return chain, err
 			},
-			FS: r.disk, Sockets: r.sockets, Extra: extra, Wrap: r.wrap,
+			Release: releaseFor(folder, release),
+			FS:      r.disk, Sockets: r.sockets, Extra: extra, Wrap: r.wrap,
 			OnNode: func(n *node.Node) { go r.attach(n).Run(running) },
 		})
 	})

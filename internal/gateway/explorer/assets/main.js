@@ -7,13 +7,15 @@ import {livePage} from './live.js';
 import {Problem, chain, follow, get} from './network.js';
 import {empty, link, sentence, short, untrusted} from './parts.js';
 import {referencePage} from './reference.js';
+import {settingsPage} from './settings.js';
 import {evidencePage, signersPage} from './signers.js';
 import {accountPage, transferPage} from './transfers.js';
 
 // A page is called with the rest of its path, its query, and once (see visit).
 const PAGES = new Map([
   ['', livePage], ['blocks', blocksPage], ['block', blockPage], ['base', basePage], ['transfer', transferPage],
-  ['account', accountPage], ['signers', signersPage], ['evidence', evidencePage], ['api', referencePage], ['search', searchPage],
+  ['account', accountPage], ['signers', signersPage], ['settings', settingsPage], ['evidence', evidencePage],
+  ['api', referencePage], ['search', searchPage],
 ]);
 const HEALTH_MS = 500;
 

@@ -1,0 +1,99 @@
+package main
+
+import (
+	"context"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/internal/founding"
+	"github.com/tallyport/quillway/internal/succession"
+	"github.com/tallyport/quillway/ledger"
+)
+
+func newSettingsCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "settings",
+		Short: "Show the network's settings, or change them without stopping it",
+		Long: `Show or change the network's settings: the least fee, the reserve, the largest block,
+the rule version, the standing producers and the listed gateways.
+
+They change as signers do, and one proposal may change both. Anyone may propose.
+Each signer approves on its own machine, and once 70% of the weight has, anyone
+may submit. docs/changing-settings.md is the guide.`,
+		Example: `  quillway settings propose --min-fee 5 --remove-standing acme --out proposal.json
+  quillway settings approve proposal.json --config signer.toml --out alice.approval
+  quillway settings submit proposal.json *.approval`,
+	}
+	propose := newProposeCommand(`  quillway settings propose --min-fee 5 --reserve 1000
+  quillway settings propose --add-standing bolt=producer.json --remove-standing acme --add-gateway gateway.toml
+  quillway settings propose --rule-version 2`)
+	command.AddCommand(newShowSettingsCommand(), propose, newApproveCommand(), newSubmitCommand())
+	return command
+}
+
+func newShowSettingsCommand() *cobra.Command {
+	var network networkFlags
+	command := &cobra.Command{
+		Use:   "show [PROPOSAL [APPROVAL...]]",
+		Short: "Show the settings in force, or how far a proposal has got and who is ready for it",
+		Example: `  quillway settings show
+  quillway settings show proposal.json *.approval`,
+		RunE: network.run(func(ctx context.Context, cmd *cobra.Command, c *client.Client, files []string) error {
+			if len(files) > 0 {
+				return showProposal(ctx, cmd, c, network.asJSON, files)
+			}
+			settings, err := c.Settings(ctx)
+			if err != nil {
+				return err
+			}
+			return show(cmd, network.asJSON, settings, "The settings, with hash %s:\n\n%s\n%s",
+				settings.Hash(), succession.ListSettings(settings), succession.DescribeBounds(c.Genesis().Opening, settings))
+		}),
+	}
+	network.bind(command, time.Minute)
+	return command
+}
+
+// settingsFlags are a succession.SettingsEdits as the command line gives it.
+type settingsFlags struct {
+	set                                                      *pflag.FlagSet
+	numbers                                                  ledger.Settings
+	addStanding, removeStanding, addGateways, removeGateways []string
+}
+
+func (f *settingsFlags) bind(set *pflag.FlagSet) {
+	f.set = set
+	set.Uint64Var(&f.numbers.MinFee, "min-fee", 0, "the new least fee of a transfer")
+	set.Uint64Var(&f.numbers.Reserve, "reserve", 0, "what a new account must receive, and a sender keep, from then on")
+	set.Uint64Var(&f.numbers.MaxBlockBytes, "max-block-bytes", 0, "the new limit on the bytes of transfers in a block")
+	set.Uint32Var(&f.numbers.RuleVersion, "rule-version", 0, "the new version of the rules; nodes that do not know it stop")
+	set.StringArrayVar(&f.addStanding, "add-standing", nil, "`[NAME=]DESCRIPTOR` of a producer that is to stand")
+	set.StringArrayVar(&f.removeStanding, "remove-standing", nil, "the name or key of a standing `PRODUCER` that leaves")
+	set.StringArrayVar(&f.addGateways, "add-gateway", nil, "`[NAME=]DESCRIPTOR` of a gateway to list")
+	set.StringArrayVar(&f.removeGateways, "remove-gateway", nil, "the name or key of a listed `GATEWAY` that leaves")
+}
+
+func (f *settingsFlags) read() (edits succession.SettingsEdits, err error) {
+	edits = succession.SettingsEdits{
+		MinFee: given(f.set, "min-fee", &f.numbers.MinFee), Reserve: given(f.set, "reserve", &f.numbers.Reserve),
+		MaxBlockBytes: given(f.set, "max-block-bytes", &f.numbers.MaxBlockBytes), RuleVersion: given(f.set, "rule-version", &f.numbers.RuleVersion),
+		Standing: succession.MemberEdits{Remove: f.removeStanding}, Gateways: succession.MemberEdits{Remove: f.removeGateways},
+	}
+	edits.Standing.Add, err = founding.ReadMembers("producer", f.addStanding)
+	if err != nil {
+		return edits, err
+	}
+	edits.Gateways.Add, err = founding.ReadMembers("gateway", f.addGateways)
+	return edits, err
+}
+
+// given returns a flag's value, or nil if the command line does not have the flag.
+func given[T any](set *pflag.FlagSet, name string, value *T) *T {
+	if !set.Changed(name) {
+		return nil
+	}
+	return value
+}

@@ -1,0 +1,30 @@
+// The page of the network's settings.
+
+import {html} from './dom.js';
+import {chain, get} from './network.js';
+import {blockLink, card, empty, facts, heading, link, number, short, stat, table, untrusted} from './parts.js';
+
+export async function settingsPage(_, query, once) {
+  const settings = await once(`settings ${chain.status.signer_epoch}`, () => get('v1/settings'));
+  const network = await get(`v1/accounts/${settings.network_account}`);
+  return [
+    heading('Settings', 'The rules that this network has chosen. Only 70% of signer weight can change them.'),
+    html('div.stats',
+      stat('Least fee', number(settings.min_fee), 'for each transfer'),
+      stat('Reserve', number(settings.reserve), 'to open an account, and to keep'),
+      stat('Largest block', number(settings.max_block_bytes), 'bytes of transfers'),
+      stat('Rule version', number(settings.rule_version), `this gateway knows up to ${chain.status.newest_rule_version}`)),
+    card('Standing producers', html('span.muted', 'Next in line after each winner, without bidding'), members(settings.standing)),
+    card('Listed gateways', html('span.muted', 'Served first; their backlog ends a turn'),
+      settings.gateways.length === 0 ? empty('None', 'No gateway is listed.') : members(settings.gateways)),
+    html('section.card', facts(
+      ['In force since', settings.since_height > 1 ? ['the switch in block ', blockLink(settings.since_height - 1)] : 'the genesis'],
+      ['Least fees paid', [link(`account/${settings.network_account}`, number(network.balance)), ', to an account that nobody can spend']],
+      ['This gateway runs', untrusted(chain.status.version)])),
+  ];
+}
+
+const members = list => table(list, member => member.key,
+  ['Name', member => untrusted(member.name), 'clipped'],
+  ['Key', member => html('code', {title: member.key}, short(member.key))],
+  ['Address', member => untrusted(member.address), 'wide']);

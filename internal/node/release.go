@@ -1,0 +1,48 @@
+package node
+
+import (
+	"context"
+
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
+)
+
+// callRelease and its reply must never change: releases that share nothing else compare themselves by them.
+const callRelease = 0x5d
+
+const maxVersionBytes = 128
+
+// Release is what a node says of its software, and how far it has got with it. Nothing proves it.
+type Release struct {
+	NewestRules uint32 `json:"newest_rule_version"`
+	Height      uint64 `json:"height"`
+	Version     string `json:"version"`
+}
+
+// Code implements codec.Value.
+func (r *Release) Code(c *codec.Codec) {
+	c.U32(&r.NewestRules)
+	c.U64(&r.Height)
+	c.String(&r.Version, maxVersionBytes)
+}
+
+// Release describes this node's software.
+func (n *Node) Release() Release {
+	version := n.config.Version
+	return Release{NewestRules: n.chain.NewestRules(), Height: n.chain.Tip().Height, Version: version[:min(len(version), maxVersionBytes)]}
+}
+
+// A Caller is the part of peer.Network that asks a question.
+type Caller interface {
+	Call(ctx context.Context, to ledger.Key, request []byte) ([]byte, error)
+}
+
+// AskRelease asks a peer for its Release.
+func AskRelease(ctx context.Context, network Caller, key ledger.Key) (release Release, err error) {
+	reply, err := network.Call(ctx, key, []byte{callRelease})
+	if err != nil {
+		return release, err
+	}
+	err = codec.Decode(reply, &release)
+	return release, err
+}

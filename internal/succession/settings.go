@@ -1,0 +1,165 @@
+package succession
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+// SettingsEdits turn the settings into the next. What is nil stays as it is.
+type SettingsEdits struct {
+	RuleVersion                    *uint32
+	MaxBlockBytes, MinFee, Reserve *uint64
+	Standing, Gateways             MemberEdits
+}
+
+// MemberEdits change a list of members. One that is removed and added again has moved or been renamed.
+type MemberEdits struct {
+	Remove []string // names or keys
+	Add    []ledger.Member
+}
+
+func (e SettingsEdits) apply(settings ledger.Settings) (*ledger.Settings, error) {
+	replace(&settings.RuleVersion, e.RuleVersion)
+	replace(&settings.MaxBlockBytes, e.MaxBlockBytes)
+	replace(&settings.MinFee, e.MinFee)
+	replace(&settings.Reserve, e.Reserve)
+	var standingErr, gatewaysErr error
+	settings.Standing, standingErr = e.Standing.apply("standing producer", settings.Standing)
+	settings.Gateways, gatewaysErr = e.Gateways.apply("listed gateway", settings.Gateways)
+	return &settings, errors.Join(standingErr, gatewaysErr)
+}
+
+func replace[T any](value, with *T) {
+	if with != nil {
+		*value = *with
+	}
+}
+
+func (e MemberEdits) apply(role string, members ledger.Members) (ledger.Members, error) {
+	members = append(ledger.Members{}, members...)
+	for _, who := range e.Remove {
+		before := len(members)
+		members = slices.DeleteFunc(members, func(m ledger.Member) bool { return m.Name == who || m.Key.String() == who })
+		if len(members) != before-1 {
+			return nil, fmt.Errorf("%d of the %ss have the name or key %.80q; `quillway settings show` lists them", before-len(members), role, who)
+		}
+	}
+	return append(members, e.Add...), nil
+}
+
+// checkSettings asks more than the chain does, which cannot know what people meant.
+func (p *Proposal) checkSettings() error {
+	if p.Settings == nil {
+		return errors.New("it holds no settings")
+	}
+	err := p.Settings.Validate()
+	if err != nil {
+		return fmt.Errorf("no network could run on the new settings: %w", err)
+	}
+	if p.Settings.RuleVersion < p.CurrentSettings.RuleVersion {
+		return fmt.Errorf("the rule version is %d and cannot go back; undo a rule with a later version", p.CurrentSettings.RuleVersion)
+	}
+	if supply := p.opening.Supply; p.Settings.MinFee >= supply || p.Settings.Reserve >= supply-p.Settings.MinFee {
+		return fmt.Errorf("nobody could ever pay: the least fee and the reserve add up to the whole supply of %d", supply)
+	}
+	return nil
+}
+
+// describeSettings says every way in which the two settings differ.
+func (p *Proposal) describeSettings() string {
+	old, next := p.CurrentSettings, p.Settings
+	if old.Hash() == next.Hash() {
+		return "The settings would not change.\n"
+	}
+	text := "The settings would change:\n\n" + details(numbersOf(old), numbersOf(next)) +
+		describeMembers("standing producer", old.Standing, next.Standing) + describeMembers("listed gateway", old.Gateways, next.Gateways)
+	if next.RuleVersion != old.RuleVersion {
+		text += fmt.Sprintf("\nEvery node that does not know rule version %d would stop. This program knows up to %d.\n", next.RuleVersion, ledger.NewestRuleVersion)
+	}
+	if next.MinFee != old.MinFee || next.Reserve != old.Reserve {
+		text += "\n" + DescribeBounds(p.opening, next)
+	}
+	return text
+}
+
+func numbersOf(s *ledger.Settings) []field {
+	return []field{
+		{"rule version", fmt.Sprint(s.RuleVersion)},
+		{"largest block", fmt.Sprintf("%d bytes", s.MaxBlockBytes)},
+		{"least fee", fmt.Sprint(s.MinFee)},
+		{"reserve", fmt.Sprint(s.Reserve)},
+	}
+}
+
+func describeMembers(role string, old, next ledger.Members) (text string) {
+	fields := func(m ledger.Member) []field {
+		return []field{{"name", printable(m.Name)}, {"address", printable(m.Address)}, {"key", m.Key.String()}}
+	}
+	var stayed, staying []ledger.Key // in the old order, and in the new
+	for _, m := range old {
+		if next.Has(m.Key) {
+			stayed = append(stayed, m.Key)
+		} else {
+			text += fmt.Sprintf("  - %s %s leaves\n%s", role, printable(m.Name), details(fields(m), nil))
+		}
+	}
+	for _, m := range next {
+		i := slices.IndexFunc(old, func(other ledger.Member) bool { return other.Key == m.Key })
+		if i < 0 {
+			text += fmt.Sprintf("  + %s %s joins\n%s", role, printable(m.Name), details(fields(m), nil))
+			continue
+		}
+		staying = append(staying, m.Key)
+		if old[i] != m {
+			text += fmt.Sprintf("  ~ %s %s changes\n%s", role, printable(old[i].Name), details(fields(old[i]), fields(m)))
+		}
+	}
+	if !slices.Equal(stayed, staying) {
+		text += fmt.Sprintf("  ~ the %ss change their order\n", role)
+	}
+	return text
+}
+
+// ListSettings shows settings as a table.
+func ListSettings(s *ledger.Settings) string {
+	var text strings.Builder
+	for _, f := range numbersOf(s) {
+		fmt.Fprintf(&text, "  %-14s %s\n", f.name, f.value)
+	}
+	return text.String() + "\n" + listMembers(s, nil)
+}
+
+// listMembers has a last column for each member that has a note.
+func listMembers(s *ledger.Settings, notes map[ledger.Key]string) string {
+	var rows [][]string
+	for _, m := range s.Standing {
+		rows = append(rows, []string{"standing producer", printable(m.Name), printable(m.Address), m.Key.String(), notes[m.Key]})
+	}
+	for _, m := range s.Gateways {
+		rows = append(rows, []string{"listed gateway", printable(m.Name), printable(m.Address), m.Key.String(), notes[m.Key]})
+	}
+	return tabulate(rows)
+}
+
+// accountMemoryBytes is an account's record, with its share of the index and of the state tree.
+const accountMemoryBytes = 64
+
+// DescribeBounds says how far the prices let somebody who held the whole supply grow every node.
+func DescribeBounds(opening ledger.Opening, s *ledger.Settings) string {
+	const gigabyte = 1e9
+	text := "With no reserve, anybody can open accounts until every node runs out of memory.\n"
+	if s.Reserve > 0 {
+		most := min(opening.Accounts+opening.Supply/s.Reserve, ledger.MaxAccounts)
+		text = fmt.Sprintf("A reserve of %d allows at most %d accounts, besides any opened under a lower one: %.1f GB of every node's memory.\n",
+			s.Reserve, most, float64(most)*accountMemoryBytes/gigabyte)
+	}
+	if s.MinFee == 0 {
+		return text + "With no least fee, anybody can fill every block, and the archives, for nothing.\n"
+	}
+	return text + fmt.Sprintf("At a least fee of %d, a gigabyte of history costs at least %.0f of the supply of %d.\n",
+		s.MinFee, float64(s.MinFee)*gigabyte/float64(ledger.MaxTransferBytes), opening.Supply)
+}
