@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -11,16 +12,25 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-// refresh reads the account. A wallet's view of it never goes back.
+// refresh reads the account, and the settings if its proof names others. A wallet's view never goes back.
 func (w *Wallet) refresh(ctx context.Context) error {
 	account, err := w.client.account(ctx, w.Key(), true)
-	if err != nil {
+	if err != nil || account.Proof == nil {
 		return err
 	}
 	w.mu.Lock()
+	settings := w.settings
+	w.mu.Unlock()
+	if header := &account.Proof.Header; header.NextSettings != settings.Hash() {
+		settings, err = w.client.settings(ctx, header)
+		if err != nil {
+			return err
+		}
+	}
+	w.mu.Lock()
 	defer w.mu.Unlock()
-	if account.Proof != nil && account.Height >= w.account.Height {
-		w.account = account
+	if account.Height >= w.account.Height {
+		w.account, w.settings = account, settings
 	}
 	return nil
 }
@@ -55,9 +65,9 @@ func (w *Wallet) hold(t ledger.Transfer) {
 	}
 }
 
-// spendable is the balance less what open transfers may take. The caller holds w.mu.
+// spendable is the balance less the reserve, and less what open transfers may take. The caller holds w.mu.
 func (w *Wallet) spendable() uint64 {
-	free := w.account.Balance
+	free := w.account.Balance - min(w.account.Balance, w.settings.Reserve)
 	for _, rivals := range w.open {
 		var most uint64
 		for _, t := range rivals {
@@ -85,8 +95,16 @@ func (w *Wallet) save(records []Record) error {
 
 // filler uses up a nonce and moves no money, but for the least fee. The caller holds w.mu.
 func (w *Wallet) filler(nonce uint64) (ledger.Transfer, error) {
-	genesis := w.client.Genesis()
-	return ledger.Payment{To: w.Key(), Amount: 1, Fee: genesis.Settings.MinFee, Nonce: nonce}.SignWith(genesis.ChainID(), w.signer)
+	fee, err := w.feeFor(0)
+	if err != nil {
+		return nil, err
+	}
+	return ledger.Payment{To: w.Key(), Amount: 1, Fee: fee, Nonce: nonce}.SignWith(w.client.Genesis().ChainID(), w.signer)
+}
+
+func (w *Wallet) whenStuck(ctx context.Context, pending []*Outcome) {
+	w.unblock(ctx)
+	w.followReplacements(pending)
 }
 
 // unblock sends what a payment may be queued behind: earlier transfers that nobody waits for any
@@ -104,25 +122,37 @@ func (w *Wallet) unblock(ctx context.Context) {
 	}
 }
 
-// queue returns the first batch of open transfers, having filled the gaps that expired ones left.
+// queue returns the first batch of open transfers, having filled the gaps that expired ones left, and
+// replaced those whose fee has become too low.
 func (w *Wallet) queue() (queue []ledger.Transfer, err error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if err := w.review(); err != nil || len(w.open) == 0 {
+	err = w.review()
+	if err != nil || len(w.open) == 0 {
 		return nil, err
 	}
-	var fillers []Record
-	last := slices.Max(slices.Collect(maps.Keys(w.open)))
+	var signed []Record
+	last, funds := slices.Max(slices.Collect(maps.Keys(w.open))), w.spendable()
 	for nonce := w.account.Nonce; nonce <= last && len(queue) < api.MaxBatch; nonce++ {
+		var held, fresh ledger.Transfer
 		if rivals := w.open[nonce]; rivals != nil {
-			queue = append(queue, rivals[len(rivals)-1])
+			held = rivals[len(rivals)-1]
+			fresh, err = w.replacement(held, funds)
 		} else {
-			filler, err := w.filler(nonce)
-			if err != nil {
-				return nil, err
-			}
-			queue, fillers = append(queue, filler), append(fillers, Record{Transfer: filler})
+			fresh, err = w.filler(nonce)
 		}
+		switch {
+		case errors.Is(err, ErrFeeAboveLimit):
+			return queue, w.save(signed) // all that follows waits for this nonce
+		case err != nil:
+			return nil, err
+		case fresh == nil:
+			queue = append(queue, held)
+			continue
+		case held != nil:
+			funds -= fresh.Fee() - held.Fee()
+		}
+		queue, signed = append(queue, fresh), append(signed, Record{Transfer: fresh})
 	}
-	return queue, w.save(fillers)
+	return queue, w.save(signed)
 }

@@ -32,12 +32,13 @@ func (s Status) Reached(goal Status) bool {
 	return slices.Index(ladder, s) >= max(slices.Index(ladder, goal), 0)
 }
 
-// An Outcome is what has become of a transfer.
+// An Outcome is what has become of a transfer. If it was replaced by one that differs only in its fee,
+// the two are one payment, and Transfer and ID are those of whichever was confirmed.
 type Outcome struct {
 	Transfer ledger.Transfer
 	ID       ledger.Hash
 	Status   Status
-	// Reason says why it was rejected: expired, nonce_used or fee_too_low. While it is pending, this
+	// Reason says why it was rejected: expired or nonce_used. While it is pending, this
 	// is the last thing heard about it, for people, and unproven.
 	Reason    string
 	Height    uint64      // of its block, once confirmed

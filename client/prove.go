@@ -87,7 +87,7 @@ func (c *Client) proveRejected(ctx context.Context, sender ledger.Key, claimed [
 func (o *Outcome) yieldTo(user *Outcome) {
 	switch {
 	case !user.Paid():
-	case user.ID == o.ID:
+	case samePayment(user.Transfer, o.Transfer): // calling it rejected would have it paid again
 		*o = *user
 	default:
 		o.reject(api.CodeNonceUsed)

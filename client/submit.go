@@ -27,7 +27,7 @@ func (c *Client) Submit(ctx context.Context, transfers []ledger.Transfer, option
 			return nil, fmt.Errorf("transfer %d: %w", i, err)
 		}
 	}
-	return c.pursue(ctx, transfers, options, func(context.Context) {}), nil
+	return c.pursue(ctx, transfers, options, func(context.Context, []*Outcome) {}), nil
 }
 
 // Check says what has become of a transfer, without sending it or waiting for it.
@@ -36,9 +36,6 @@ func (c *Client) Check(ctx context.Context, t ledger.Transfer) (Outcome, error) 
 		return Outcome{}, err
 	}
 	outcome := c.newOutcome(t)
-	if outcome.Status != Pending {
-		return outcome, nil
-	}
 	err := c.proveConfirmed(ctx, []*Outcome{&outcome})
 	if isRefusal(err) {
 		err = c.proveRejected(ctx, t.From(), []*Outcome{&outcome})
@@ -79,16 +76,12 @@ func (c *Client) checkSigned(t ledger.Transfer) error {
 }
 
 func (c *Client) newOutcome(t ledger.Transfer) Outcome {
-	o := Outcome{Transfer: t, ID: t.ID(c.config.Genesis.ChainID()), Status: Pending}
-	if t.Fee() < c.config.Genesis.Settings.MinFee {
-		o.reject(api.CodeFeeTooLow)
-	}
-	return o
+	return Outcome{Transfer: t, ID: t.ID(c.config.Genesis.ChainID()), Status: Pending}
 }
 
 // pursue decides each transfer, and then waits for those confirmed to settle. It calls stuck after
-// each pass that decided nothing.
-func (c *Client) pursue(ctx context.Context, transfers []ledger.Transfer, options Options, stuck func(context.Context)) []Outcome {
+// each pass that decided nothing, which may turn outcomes to replacements.
+func (c *Client) pursue(ctx context.Context, transfers []ledger.Transfer, options Options, stuck func(context.Context, []*Outcome)) []Outcome {
 	outcomes, all := make([]Outcome, len(transfers)), make([]*Outcome, len(transfers))
 	for i, t := range transfers {
 		outcomes[i], all[i] = c.newOutcome(t), &outcomes[i]
@@ -109,7 +102,7 @@ func (c *Client) pursue(ctx context.Context, transfers []ledger.Transfer, option
 		}
 		c.moveOn(ctx, began, misses)
 		misses++
-		stuck(ctx)
+		stuck(ctx, pending)
 	}
 	c.settle(ctx, all, options.Wait)
 	return outcomes
@@ -138,7 +131,7 @@ func (c *Client) decide(ctx context.Context, batch []*Outcome, misses int) {
 		case status == Pending:
 			o.Reason = fmt.Sprintf("waiting for %.80s", result.WaitingFor)
 		default:
-			o.Reason = fmt.Sprintf("refused for now: %.200s", cmp.Or(result.Detail, result.Code))
+			o.Reason = fmt.Sprintf("refused for now: %.300s", cmp.Or(result.Detail, result.Code))
 		}
 	}
 	for _, claimed := range blocks {

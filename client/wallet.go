@@ -19,17 +19,19 @@ const maxRefBytes = 256
 // Why a wallet refuses to sign.
 var (
 	ErrInsufficientFunds = errors.New("insufficient funds")
+	ErrFeeAboveLimit     = errors.New("the fee is above the limit")
+	ErrBelowReserve      = errors.New("below the reserve")
 	ErrRefReused         = errors.New("the ref already names another payment")
 )
 
 // A Payment is an order to a Wallet.
 type Payment struct {
-	// Ref is your own name for the payment, such as an order number. It is not sent. A wallet signs
-	// one transfer for each Ref, ever: ordering it again only finds out what became of the first.
+	// Ref is your own name for the payment, such as an order number. It is not sent. A wallet gives
+	// each Ref one nonce, ever: ordering it again only finds out what became of the first.
 	Ref        string
 	To         ledger.Key
 	Amount     uint64
-	Fee        uint64 // raised to the genesis's min_fee
+	Fee        uint64 // 0 for the least in force; any other is raised to that only within LimitFee
 	Memo       []byte // public; at most 64 bytes
 	ValidUntil uint64 // the last height that may include it, or 0 for none
 }
@@ -46,10 +48,12 @@ type Wallet struct {
 	unblocking sync.Mutex  // one caller at a time does it for all
 	leftOver   atomic.Bool // the store held open transfers, which may never have been sent
 
-	mu      sync.Mutex
-	account Account // the newest that was proven
+	mu       sync.Mutex
+	account  Account          // the newest that was proven
+	settings *ledger.Settings // proven, and no older than account
+	feeLimit *uint64
 	// open has, by nonce, what was signed and could still be confirmed after that. A nonce has a
-	// second transfer only after Cancel.
+	// second transfer only after Cancel, or a rise of the fee.
 	open   map[uint64][]ledger.Transfer
 	loaded bool // open has all that the store has
 }
@@ -62,7 +66,7 @@ func (c *Client) NewWallet(signer crypto.Signer, store Store) *Wallet {
 		store = refs{}
 	}
 	key, err := ledger.AccountOf(signer)
-	return &Wallet{client: c, signer: signer, key: key, badKey: err, store: store, open: map[uint64][]ledger.Transfer{}}
+	return &Wallet{client: c, signer: signer, key: key, badKey: err, store: store, settings: &c.Genesis().Settings, open: map[uint64][]ledger.Transfer{}}
 }
 
 // Key returns the wallet's account.
@@ -92,7 +96,7 @@ func (w *Wallet) SendAll(ctx context.Context, payments []Payment, options Option
 	if w.leftOver.Swap(false) {
 		w.unblock(ctx)
 	}
-	return w.client.pursue(ctx, transfers, options, w.unblock), nil
+	return w.client.pursue(ctx, transfers, options, w.whenStuck), nil
 }
 
 // Cancel races a pending transfer with a payment of 1 to the wallet itself, under the same nonce, and
@@ -117,7 +121,7 @@ func (w *Wallet) Cancel(ctx context.Context, t ledger.Transfer) (Outcome, error)
 	if err != nil {
 		return outcome, err
 	}
-	w.client.pursue(ctx, []ledger.Transfer{rival}, Options{}, w.unblock)
+	w.client.pursue(ctx, []ledger.Transfer{rival}, Options{}, w.whenStuck)
 	if after, err := w.client.Check(ctx, t); err == nil {
 		outcome = after
 	}
@@ -138,6 +142,10 @@ func (w *Wallet) sign(ctx context.Context, payments []Payment) ([]ledger.Transfe
 		return transfers, err
 	}
 	if err := w.refresh(ctx); err != nil {
+		return nil, err
+	}
+	err = w.checkReceivers(ctx, payments, transfers)
+	if err != nil {
 		return nil, err
 	}
 	w.mu.Lock()
@@ -203,8 +211,12 @@ func (w *Wallet) signMissing(payments []Payment, transfers []ledger.Transfer) er
 		for w.open[nonce] != nil {
 			nonce++
 		}
+		fee, err := w.feeFor(p.Fee)
+		if err != nil {
+			return fmt.Errorf("payment %d: %w", i+1, err)
+		}
 		transfer, err := ledger.Payment{
-			To: p.To, Amount: p.Amount, Fee: max(p.Fee, genesis.Settings.MinFee), Nonce: nonce, ValidUntil: p.ValidUntil, Memo: p.Memo,
+			To: p.To, Amount: p.Amount, Fee: fee, Nonce: nonce, ValidUntil: p.ValidUntil, Memo: p.Memo,
 		}.SignWith(genesis.ChainID(), w.signer)
 		if err != nil {
 			return fmt.Errorf("payment %d: %w", i+1, err)
@@ -214,7 +226,8 @@ func (w *Wallet) signMissing(payments []Payment, transfers []ledger.Transfer) er
 		cost += min(transfers[i].Cost(), math.MaxUint64-cost)
 	}
 	if free := w.spendable(); cost > free {
-		return fmt.Errorf("%w: %s has %d to spend, and this needs %d", ErrInsufficientFunds, w.Key().Address(), free, cost)
+		return fmt.Errorf("%w: %s has %d to spend beyond the reserve of %d, and this needs %d",
+			ErrInsufficientFunds, w.Key().Address(), free, w.settings.Reserve, cost)
 	}
 	return w.save(records)
 }

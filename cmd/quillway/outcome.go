@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/ledger"
@@ -61,6 +62,9 @@ func describeOutcome(o client.Outcome) string {
 	}
 	if t := o.Transfer; t != nil {
 		text += fmt.Sprintf("\n  amount  %d\n  from    %s\n  to      %s", t.Amount(), t.From().Address(), t.To().Address())
+		if t.Fee() > 0 {
+			text += fmt.Sprintf("\n  fee     %d", t.Fee())
+		}
 		if len(t.Memo()) > 0 {
 			text += fmt.Sprintf("\n  memo    %q", t.Memo())
 		}
@@ -74,6 +78,8 @@ func verdict(goal client.Status, outcomes ...client.Outcome) (err error) {
 		switch {
 		case o.Status == client.Rejected:
 			err = exitError{errors.New("what is rejected can never be confirmed, so it is safe to pay it anew"), exitRejected}
+		case !o.Status.Reached(goal) && strings.Contains(o.Reason, "fee"):
+			return exitError{errors.New("a fee is too low for now; run the same command again, with --max-fee to raise it, which pays nothing twice"), exitUndecided}
 		case !o.Status.Reached(goal):
 			return exitError{fmt.Errorf("not %s yet; run the same command again to carry on, which pays nothing twice", goal), exitUndecided}
 		}

@@ -46,6 +46,15 @@ func openPayer(ctx context.Context, c *client.Client, name string) (*payer, erro
 	return p, nil
 }
 
+// limitFee takes the limit from --max-fee, or else from --fee, or else sets none.
+func (p *payer) limitFee(cmd *cobra.Command, maxFee, fee uint64) {
+	if cmd.Flags().Changed("max-fee") {
+		p.LimitFee(maxFee)
+	} else if cmd.Flags().Changed("fee") {
+		p.LimitFee(fee)
+	}
+}
+
 func bindKey(cmd *cobra.Command, key *string) {
 	cmd.Flags().StringVar(key, "from", defaultKey, "the `key` that pays: a name, a file, or dev:N")
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("from", func(cmd *cobra.Command, _ []string, text string) ([]string, cobra.ShellCompDirective) {
@@ -55,9 +64,9 @@ func bindKey(cmd *cobra.Command, key *string) {
 
 type sendFlags struct {
 	networkFlags
-	key, memo, ref, csv string
-	fee, validFor       uint64
-	wait                client.Status
+	key, memo, ref, csv   string
+	fee, maxFee, validFor uint64
+	wait                  client.Status
 }
 
 func newSendCommand() *cobra.Command {
@@ -76,6 +85,9 @@ A CSV file has the columns to,amount and perhaps memo and ref, with or without a
 header. Each row is paid once, ever, even if the file is sorted or added to. Rows
 with no ref belong to the payout named by --ref, or else by the file's name; so to
 pay the same people again next month, give a new --ref.
+
+If the network's least fee rises while a payment is pending, it stays pending. Run
+the same command with --max-fee to sign it again, at the same nonce, with that fee.
 
 ` + exitHelp,
 		Example: `  quillway send alice 250 --memo "lunch"
@@ -98,6 +110,7 @@ pay the same people again next month, give a new --ref.
 				return err
 			}
 			defer p.store.Close()
+			p.limitFee(cmd, f.maxFee, f.fee)
 			if f.csv != "" {
 				return f.sendFile(ctx, cmd, p, terms)
 			}
@@ -111,6 +124,7 @@ pay the same people again next month, give a new --ref.
 	flags.StringVar(&f.memo, "memo", "", "a public note of up to 64 bytes")
 	flags.StringVar(&f.ref, "ref", "", "your own `name` for this payment or payout")
 	flags.Uint64Var(&f.fee, "fee", 0, "the fee of each transfer (default: the network's least)")
+	flags.Uint64Var(&f.maxFee, "max-fee", 0, "the most to pay for a transfer; up to that, one whose fee has become too low is replaced (default: --fee)")
 	flags.Uint64Var(&f.validFor, "valid-for", 0, "let it expire after this many `blocks` (default: never)")
 	flags.Var(statusFlag{&f.wait}, "wait", "the status to wait for: confirmed, anchored or final")
 	command.MarkFlagsMutuallyExclusive("csv", "memo")
@@ -253,6 +267,7 @@ func (r *payoutReport) tally(rows []payout.Row, outcomes []client.Outcome) strin
 func newCancelCommand() *cobra.Command {
 	var f networkFlags
 	var key string
+	var maxFee uint64
 	command := &cobra.Command{
 		Use:   "cancel ID",
 		Short: "Try to stop a pending transfer",
@@ -274,6 +289,7 @@ say which won. It succeeds only if the transfer is proven rejected.`,
 			if i < 0 {
 				return fmt.Errorf("the key %q signed no such transfer on this machine; name its sender with --from", key)
 			}
+			p.limitFee(cmd, maxFee, 0)
 			outcome, err := p.Cancel(ctx, signed[i])
 			if err == nil {
 				err = show(cmd, f.asJSON, reportOutcome(outcome), "%s", describeOutcome(outcome))
@@ -289,6 +305,7 @@ say which won. It succeeds only if the transfer is proven rejected.`,
 	}
 	f.bind(command, time.Minute)
 	bindKey(command, &key)
+	command.Flags().Uint64Var(&maxFee, "max-fee", 0, "the most to pay for the cancellation (default: whatever the least fee is)")
 	return command
 }
 

@@ -15,6 +15,7 @@ export type Problem = Schemas["Problem"];
 export type Receipt = Schemas["Receipt"];
 export type Reorg = Schemas["Reorg"];
 export type Result = Schemas["Result"];
+export type Settings = Schemas["Settings"];
 export type Status = Schemas["Status"];
 export type Tenure = Schemas["Tenure"];
 export type Tenures = Schemas["Tenures"];

@@ -10,6 +10,7 @@ import type { Signer } from "./keys.js";
 import { type Outcome, reached, type SendOptions } from "./outcome.js";
 import { accountPath, checkId, Prover } from "./prover.js";
 import { type Period, type Statement, statementOf } from "./statement.js";
+import type { Settings } from "./settings.js";
 import { MemoryStore, type Store } from "./store.js";
 import { pursue } from "./submit.js";
 import { memoBytes, Transfer } from "./transfer.js";
@@ -95,6 +96,11 @@ export class Client {
     return within(deadline, (signal) => this.#prover.account(address, false, signal));
   }
 
+  /** The network's settings, proven. A gateway can leave out the newest, unless this client has been shown them. */
+  settings(deadline: Deadline = {}): Promise<Settings> {
+    return within(deadline, (signal) => this.#prover.settings(undefined, signal));
+  }
+
   /** What a gateway says that an account sent and received. Before acting on an entry, get its receipt. */
   history(address: string, query: HistoryQuery = {}): Promise<api.History> {
     const { order = "newest", cursor = "", limit = 100 } = query;
@@ -141,7 +147,7 @@ export class Client {
     return within(deadline, async (signal) => {
       const outcome = this.#prover.newOutcome(this.#checkSigned(transfer));
       try {
-        if (outcome.status === "pending") await this.#prover.proveConfirmed([outcome], signal);
+        await this.#prover.proveConfirmed([outcome], signal);
       } catch (error) {
         if (!isRefusal(error)) throw error;
         await this.#prover.proveRejected(transfer.from, [outcome], signal);

@@ -13,7 +13,15 @@ export type { Cursor } from "./incoming.js";
 export { parseAddress, PrivateKey, type Signer, toAddress, webCryptoSigner } from "./keys.js";
 export { type Outcome, reached, type SendOptions, type Status } from "./outcome.js";
 export type { Movement, Period, Statement } from "./statement.js";
+export type { Settings } from "./settings.js";
 export { BrowserStore, MemoryStore, type Signed, type Store } from "./store.js";
 export { type Terms, Transfer } from "./transfer.js";
 export { type Account, checkBase, type Paid, type Receipt, Verifier, verifyReceipt } from "./verifier.js";
-export { InsufficientFundsError, type Payment, RefReusedError, Wallet } from "./wallet.js";
+export {
+  BelowReserveError,
+  FeeAboveLimitError,
+  InsufficientFundsError,
+  type Payment,
+  RefReusedError,
+  Wallet,
+} from "./wallet.js";

@@ -744,8 +744,18 @@ export interface components {
             hash: string;
             /** Format: int64 */
             height: number;
+            /**
+             * Format: int32
+             * @description The last that this gateway's program knows.
+             */
+            newest_rule_version: number;
             /** @description The key of the producer whose turn it is. */
             producer: string;
+            /**
+             * Format: int32
+             * @description In force for the next block.
+             */
+            rule_version: number;
             /**
              * Format: int64
              * @description Of the set that signs the next block.
@@ -757,6 +767,8 @@ export interface components {
              */
             time_ms: number;
             turn: components["schemas"]["Turn"];
+            /** @description Of this gateway's program. */
+            version: string;
         } & {
             [key: string]: unknown;
         };

@@ -14,12 +14,15 @@ const LADDER: Status[] = ["confirmed", "anchored", "final"];
 export const reached = (status: string | undefined, goal: Paid = "confirmed"): boolean =>
   LADDER.indexOf(status as Status) >= LADDER.indexOf(goal);
 
-/** What has become of a transfer. */
+/**
+ * What has become of a transfer. If it was replaced by one that differs only in its fee, the two are one
+ * payment, and `transfer` and `id` are those of whichever was confirmed.
+ */
 export interface Outcome {
   transfer: Transfer;
   id: string;
   status: Status;
-  /** Why it was rejected: expired, nonce_used or fee_too_low. While pending, the last thing heard, unproven. */
+  /** Why it was rejected: expired or nonce_used. While pending, the last thing heard, unproven. */
   reason?: string;
   /** Of its block, once confirmed. */
   height?: number;
@@ -49,7 +52,7 @@ export function confirm(outcome: Outcome, receipt: Receipt): void {
   });
 }
 
-export function reject(outcome: Outcome, reason: "expired" | "nonce_used" | "fee_too_low"): void {
+export function reject(outcome: Outcome, reason: "expired" | "nonce_used"): void {
   Object.assign(outcome, { status: "rejected", reason });
 }
 

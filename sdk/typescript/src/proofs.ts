@@ -61,7 +61,7 @@ export function readSigned(r: Reader) {
   return { header, change, extras, certificate: readCertificate(r) };
 }
 
-function readSwitchBlock(r: Reader): SwitchBlock {
+export function readSwitchBlock(r: Reader): SwitchBlock {
   const { header, change, extras, certificate } = readSigned(r);
   demand(
     change &&

@@ -9,6 +9,7 @@ import { parseAddress } from "./keys.js";
 import { leafHash, merkleRoot } from "./merkle.js";
 import { addTo, confirm, type Outcome, reached, reject } from "./outcome.js";
 import type { Header, SwitchBlock } from "./proofs.js";
+import type { Settings } from "./settings.js";
 import { Transfer } from "./transfer.js";
 import { type Account, checkBase, type Paid, type Receipt, Verifier } from "./verifier.js";
 
@@ -50,9 +51,7 @@ export class Prover {
   }
 
   newOutcome(transfer: Transfer): Outcome {
-    const outcome: Outcome = { transfer, id: transfer.id(this.genesis.chainId), status: "pending" };
-    if (transfer.fee < this.genesis.settings.minFee) reject(outcome, "fee_too_low");
-    return outcome;
+    return { transfer, id: transfer.id(this.genesis.chainId), status: "pending" };
   }
 
   async account(address: string, paying: boolean, signal: AbortSignal): Promise<Account> {
@@ -77,6 +76,30 @@ export class Prover {
       );
     } catch (error) {
       if (error === unknown) return { balance: 0n, nonce: 0, height: 0 };
+      throw error;
+    }
+  }
+
+  /** Proven settings. Given a balance proof, they are no older than that, and it is a step of a payment. */
+  settings(since: Uint8Array | undefined, signal: AbortSignal): Promise<Settings> {
+    return this.gateways.call({ path: "/v1/settings", paying: since !== undefined }, signal, (reply: api.Settings) =>
+      this.#verifier.settings(
+        reply.switches.map((block) => block.signed),
+        since,
+      ),
+    );
+  }
+
+  /** Whether any gateway says that an account has ever been paid. That is not proven. */
+  async isOpen(address: string, signal: AbortSignal): Promise<boolean> {
+    const unknown = notFound("it knows no such account");
+    try {
+      return await this.gateways.call({ path: accountPath(address), paying: true }, signal, (reply: api.Account) => {
+        if (reply.balance === "0" && reply.nonce === 0) throw unknown;
+        return true;
+      });
+    } catch (error) {
+      if (error === unknown) return false;
       throw error;
     }
   }
@@ -173,7 +196,8 @@ export class Prover {
       await this.proveConfirmed(users, signal);
       for (const user of users.filter((u) => reached(u.status))) {
         for (const outcome of used.get(user.transfer.nonce) ?? []) {
-          if (outcome.id === user.id) Object.assign(outcome, user);
+          // Calling it rejected because another fee won would have it paid again.
+          if (outcome.transfer.isSamePayment(user.transfer)) Object.assign(outcome, user);
           else reject(outcome, "nonce_used");
         }
       }

@@ -16,7 +16,7 @@ export async function pursue(
   transfers: Transfer[],
   options: SendOptions,
   signal: AbortSignal,
-  stuck?: () => Promise<void>,
+  stuck?: (pending: Outcome[]) => Promise<void>,
 ): Promise<Outcome[]> {
   const outcomes = transfers.map((transfer) => prover.newOutcome(transfer));
   // By nonce, so that no batch waits for a later one.
@@ -37,7 +37,7 @@ export async function pursue(
       continue;
     }
     await prover.gateways.moveOn(began, misses++, signal);
-    await stuck?.();
+    await stuck?.(pending);
   }
   await settle(prover, outcomes, options.wait ?? "confirmed", signal);
   return outcomes;

@@ -1,4 +1,4 @@
-import { concat, demand, fromHex, hashOf, Reader, tagged, toHex, u64, utf8 } from "./codec.js";
+import { concat, demand, equal, fromHex, hashOf, Reader, tagged, toHex, u64, utf8 } from "./codec.js";
 import { parseAddress, PrivateKey, type Signer, toAddress, verifyQuickly, verifySignature } from "./keys.js";
 
 const VERSION = 1;
@@ -90,6 +90,12 @@ export class Transfer {
   /** Whether a block at this height is too late for it. */
   expiredAt(height: number): boolean {
     return this.validUntil !== 0 && height > this.validUntil;
+  }
+
+  /** Whether the two differ in nothing but their fees. At most one of them can be confirmed. */
+  isSamePayment(other: Transfer): boolean {
+    const terms = (t: Transfer) => bodyOf(t.fromKey, { ...t, to: toHex(t.toKey), fee: 0n });
+    return equal(terms(this), terms(other));
   }
 
   /** The hash of the signed message. It leaves out the signature, so a forged copy has the same id. */

@@ -170,6 +170,23 @@ export class Verifier {
     });
   }
 
+  /**
+   * Checks a chain's switch blocks, in hex, and returns the settings that they lead to. Given a balance
+   * proof that has been checked, it throws if they are older than that.
+   */
+  settings(signed: string[], since?: Uint8Array): Settings {
+    const switches = signed.map((hex) => Reader.whole(fromHex(hex), proofs.readSwitchBlock));
+    this.#followBelow(switches, Number.MAX_SAFE_INTEGER);
+    const last = switches.at(-1);
+    const settings = last?.settings ?? this.#genesis.settings;
+    const header = since && Reader.whole(since, proofs.readBalanceProof).header;
+    demand(
+      !header || (last?.header.height ?? 0) > header.height || equal(settings.hash, header.nextSettings),
+      "its settings are out of date",
+    );
+    return settings;
+  }
+
   #signersAt(height: number): SignerSet {
     return this.#switches.findLast((block) => block.header.height < height)?.next ?? this.#genesis.signers;
   }

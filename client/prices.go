@@ -1,0 +1,98 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/ledger"
+)
+
+const maxReadsAtOnce = 8
+
+// LimitFee sets the most that the wallet may pay for one transfer. Up to that, it answers a rise of
+// the least fee by signing its open transfers again at the same nonces, so that only one of each
+// pair can be confirmed. With no limit it signs a new payment at the fee in force, and replaces nothing.
+func (w *Wallet) LimitFee(most uint64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.feeLimit = &most
+}
+
+// feeFor returns what to pay for a transfer, given any fee that was asked for. The caller holds w.mu.
+func (w *Wallet) feeFor(asked uint64) (uint64, error) {
+	fee, limit := max(asked, w.settings.MinFee), cmp.Or(asked, w.settings.MinFee)
+	if w.feeLimit != nil {
+		limit = *w.feeLimit
+	}
+	if fee > limit {
+		return 0, fmt.Errorf("%w: it would be %d, and the limit is %d", ErrFeeAboveLimit, fee, limit)
+	}
+	return fee, nil
+}
+
+// replacement returns the same payment at the least fee, or nil if the transfer needs none or the
+// limit or the funds allow none. The caller holds w.mu.
+func (w *Wallet) replacement(t ledger.Transfer, funds uint64) (ledger.Transfer, error) {
+	fee := w.settings.MinFee
+	if t.Fee() >= fee || w.feeLimit == nil || fee > *w.feeLimit || fee-t.Fee() > funds {
+		return nil, nil
+	}
+	payment := ledger.Payment{To: t.To(), Amount: t.Amount(), Fee: fee, Nonce: t.Nonce(), ValidUntil: t.ValidUntil(), Memo: t.Memo()}
+	return payment.SignWith(w.client.Genesis().ChainID(), w.signer)
+}
+
+// samePayment reports whether two transfers differ in nothing but their fees.
+func samePayment(a, b ledger.Transfer) bool {
+	return a.From() == b.From() && a.Nonce() == b.Nonce() && a.To() == b.To() && a.Amount() == b.Amount() &&
+		a.ValidUntil() == b.ValidUntil() && bytes.Equal(a.Memo(), b.Memo())
+}
+
+// followReplacements turns each outcome to the dearest transfer that was signed for its payment.
+func (w *Wallet) followReplacements(pending []*Outcome) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, o := range pending {
+		for _, t := range w.open[o.Transfer.Nonce()] {
+			if t.Fee() > o.Transfer.Fee() && samePayment(t, o.Transfer) {
+				*o = w.client.newOutcome(t)
+			}
+		}
+	}
+}
+
+// checkReceivers refuses a payment that would open an account below the reserve, since it would hold
+// up every later nonce. It takes a gateway's word that an account is open: a lie only costs time.
+func (w *Wallet) checkReceivers(ctx context.Context, payments []Payment, signed []ledger.Transfer) error {
+	w.mu.Lock()
+	reserve := w.settings.Reserve
+	w.mu.Unlock()
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(maxReadsAtOnce)
+	seen := map[ledger.Key]bool{}
+	for i, p := range payments {
+		first := !seen[p.To]
+		seen[p.To] = true
+		if !first || signed[i] != nil || p.Amount >= reserve {
+			continue
+		}
+		reads.Go(func() error {
+			_, err := call(ctx, w.client, request{path: "/v1/accounts/" + p.To.String(), paying: true}, func(account *api.Account) error {
+				if account.Balance == 0 && account.Nonce == 0 {
+					return errNoAccount
+				}
+				return nil
+			})
+			if errors.Is(err, errNoAccount) {
+				return fmt.Errorf("payment %d: %w: the first payment to %s must be at least %d", i+1, ErrBelowReserve, p.To.Address(), reserve)
+			}
+			return err
+		})
+	}
+	return reads.Wait()
+}

@@ -1,0 +1,77 @@
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import {
+  BelowReserveError,
+  Client,
+  FeeAboveLimitError,
+  InsufficientFundsError,
+  MemoryStore,
+  PrivateKey,
+  reached,
+} from "../src/index.js";
+import { type Devnet, here, OPENING, PATIENCE_MS, run, startDevnet } from "./devnet.js";
+
+/** Changes the prices with the operators' own commands, and returns once every gateway has them. */
+async function setPrices(devnet: Devnet, fee: bigint, reserve: bigint): Promise<void> {
+  const settings = (...args: string[]) => run(here("dist/quillway"), ["settings", ...args]);
+  const [network, proposal] = [["--dir", devnet.dir], join(devnet.dir, `fee-${fee}.json`)];
+  const prices = ["--min-fee", `${fee}`, "--reserve", `${reserve}`];
+  const { hash } = JSON.parse((await settings("propose", ...network, ...prices, "--json", "-o", proposal)).stdout);
+  const approvals = [0, 1, 2].map((i) => `${proposal}.${i}`);
+  for (const [i, file] of approvals.entries()) {
+    await settings("approve", proposal, "-c", join(devnet.dir, `signer-${i}/config.toml`), "--hash", hash, "-o", file);
+  }
+  await settings("submit", ...network, proposal, ...approvals);
+  for (const gateway of devnet.gateways) {
+    while ((await devnet.connect(gateway).settings()).minFee !== fee) await sleep(20);
+  }
+}
+
+test("a change of prices never pays twice, or above the limit", { timeout: PATIENCE_MS }, async (t) => {
+  const devnet = await startDevnet();
+  t.after(() => devnet.stop());
+  const [honest, to, stranger] = [devnet.connect(), PrivateKey.dev(9).address, PrivateKey.generate().address];
+  const stores = [0, 1, 2, 3].map(() => new MemoryStore());
+
+  /** Has a new wallet take up an account's one order. After so many posts its connection is lost. */
+  function send(account: number, maxFee?: bigint, posts = Infinity) {
+    const lost = new AbortController();
+    const losing: typeof fetch = (url, init) => {
+      if (init?.method === "POST" && posts-- <= 0) lost.abort();
+      return fetch(url, init);
+    };
+    const client = new Client({ gateways: devnet.gateways, genesis: devnet.genesis, fetch: losing });
+    const wallet = Object.assign(client.wallet(PrivateKey.dev(account), stores[account]), { maxFee });
+    return wallet.send({ ref: "order", to, amount: 10n }, { signal: lost.signal });
+  }
+  for (const account of stores.keys()) assert.equal((await send(account, undefined, 0)).status, "pending");
+
+  await setPrices(devnet, 5n, 100n);
+  for (const outcome of [await send(0, undefined, 3), await send(1, 4n, 3)]) {
+    assert.deepEqual([outcome.status, outcome.transfer.fee], ["pending", 0n]);
+    assert.match(outcome.reason!, /the least fee is now 5/);
+  }
+  const replaced = await send(2, 50n);
+  assert.deepEqual([replaced.status, replaced.transfer.fee], ["confirmed", 5n]);
+  assert.equal((await send(3, 5n, 1)).status, "pending"); // its replacement is signed, and lost
+  const [original, replacement] = await stores[3]!.since(0);
+
+  const wallet = honest.wallet(PrivateKey.dev(5));
+  await assert.rejects(wallet.send({ to, amount: 10n, fee: 4n }), FeeAboveLimitError);
+  await assert.rejects(wallet.send({ to: stranger, amount: 99n }), BelowReserveError);
+  await assert.rejects(wallet.send({ to, amount: OPENING - 5n - 99n }), InsufficientFundsError);
+  assert.equal((await wallet.send({ to, amount: 10n })).transfer.fee, 5n);
+
+  await setPrices(devnet, 0n, 0n);
+  const [winner] = await honest.submit([original!]);
+  assert.equal((await honest.submit([replacement!]))[0]!.id, winner!.id, "it lost, but its payment is made");
+  for (const account of stores.keys()) {
+    const outcome = await send(account);
+    assert.ok(reached(outcome.status), `account ${account}`);
+    await honest.receipt(outcome.id, { wait: "confirmed" });
+  }
+  assert.equal((await honest.account(to)).balance, OPENING + 5n * 10n);
+});
