@@ -10,7 +10,7 @@ FUZZTIME ?= 10s
 SDK := sdk/typescript
 SDK_PACKAGES := $(SDK)/node_modules/.package-lock.json
 
-.PHONY: help build release demo test test-go test-sdk test-short race mutants lint format fuzz screenshot clean
+.PHONY: help build release demo test test-go test-sdk test-short race mutants outside acceptance promises lint format fuzz screenshot clean
 
 help: ## list the targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  %-11s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
@@ -43,6 +43,15 @@ test-short: ## run only the quick tests
 race: ## run the quick tests, and one devnet through its faults, under the race detector
 	$(GO) test -race -short ./...
 	$(GO) test -race -count=1 -run TestNothingConfirmedIsLost ./internal/lab/devnet
+
+outside: ## check the interface, and the promises under faults, as an outsider would; needs Node
+	$(MAKE) -j2 --output-sync acceptance promises
+
+acceptance: build
+	QUILLWAY=bin/quillway bench/acceptance
+
+promises: build
+	QUILLWAY=bin/quillway bench/promises 1
 
 mutants: ## plant each bug of the packages' testdata/mutants.txt, and fail unless a test catches it
 	$(GO) run ./internal/lab/mutants

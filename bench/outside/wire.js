@@ -107,8 +107,8 @@ class Lab {
     }
   }
 
-  #start(program, args, cwd) {
-    const child = spawn(program, args.map(String), { cwd, stdio: ['ignore', 'pipe', 'pipe'] })
+  #start(program, args, cwd, env) {
+    const child = spawn(program, args.map(String), { cwd, env: { ...process.env, ...env }, stdio: ['ignore', 'pipe', 'pipe'] })
     const output = { out: '', err: '' }
     child.stdout.on('data', (data) => (output.out += data))
     child.stderr.on('data', (data) => (output.err += data))
@@ -125,7 +125,7 @@ class Lab {
   }
 
   quillway(...args) {
-    return this.#start(this.program, args, this.folder)
+    return this.#start(this.program, args, this.folder, { HOME: this.folder, XDG_CONFIG_HOME: this.folder, XDG_CACHE_HOME: this.folder })
   }
 
   manifest() {

@@ -127,7 +127,7 @@ func (d *Devnet) layOut(role service.Role, firstPort int) (Node, error) {
 			config.Peers = append(config.Peers, service.Peer{Key: other.key(), Address: other.Address})
 		}
 	}
-	placed := Node{Dir: filepath.Join(d.Dir, name)}
+	placed := Node{Role: node.Role, Dir: filepath.Join(d.Dir, name)}
 	if err := os.Mkdir(placed.Dir, 0o700); err != nil {
 		return node, err
 	}

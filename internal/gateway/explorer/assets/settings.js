@@ -4,8 +4,8 @@ import {html} from './dom.js';
 import {chain, get} from './network.js';
 import {blockLink, card, empty, facts, heading, link, number, short, stat, table, untrusted} from './parts.js';
 
-export async function settingsPage(_, query, once) {
-  const settings = await once(`settings ${chain.status.signer_epoch}`, () => get('v1/settings'));
+export async function settingsPage() {
+  const {settings} = chain;
   const network = await get(`v1/accounts/${settings.network_account}`);
   return [
     heading('Settings', 'The rules that this network has chosen. Only 70% of signer weight can change them.'),
