@@ -51,8 +51,22 @@ type Config struct {
 	// Patience is how long one gateway gets to answer, and how long to confirm a transfer, before
 	// the next is tried. Zero means 4 s.
 	Patience time.Duration
-	HTTP     *http.Client // nil means http.DefaultClient
+	// PartnerKeys has, by a gateway's URL, the key that its operator gave you for a larger share of it.
+	PartnerKeys map[string]string
+	// HTTP may be nil. The default speaks HTTP/2 over TLS, so that many waits share a connection.
+	HTTP *http.Client
 }
+
+// defaultHTTP pings a silent connection. Otherwise one that had died would be given every later request too.
+var defaultHTTP = sync.OnceValue(func() *http.Client {
+	transport, ok := http.DefaultTransport.(*http.Transport)
+	if !ok {
+		return http.DefaultClient
+	}
+	transport = transport.Clone()
+	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: defaultPatience, PingTimeout: 2 * defaultPatience}
+	return &http.Client{Transport: transport}
+})
 
 // A Client talks to the gateways of one network. It is safe for concurrent use.
 type Client struct {
@@ -90,7 +104,7 @@ func connect(config Config) (*Client, error) {
 		gateways = append(gateways, strings.TrimRight(gateway, "/"))
 	}
 	config.Gateways = gateways
-	config.Patience, config.HTTP = cmp.Or(config.Patience, defaultPatience), cmp.Or(config.HTTP, http.DefaultClient)
+	config.Patience, config.HTTP = cmp.Or(config.Patience, defaultPatience), cmp.Or(config.HTTP, defaultHTTP())
 	c := &Client{config: config}
 	c.keepToken(config.Token)
 	return c, nil
@@ -244,6 +258,9 @@ func (c *Client) open(ctx context.Context, gateway string, r request) (*http.Res
 	}
 	if token := c.Token(); !r.paying && token != "" {
 		outgoing.Header.Set(api.SeenHeader, token)
+	}
+	if key := cmp.Or(c.config.PartnerKeys[gateway], c.config.PartnerKeys[gateway+"/"]); key != "" {
+		outgoing.Header.Set("Authorization", "Bearer "+key)
 	}
 	response, err := c.config.HTTP.Do(outgoing)
 	if err != nil {

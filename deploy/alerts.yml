@@ -117,6 +117,29 @@ groups:
         annotations:
           summary: The gateway turns clients away.
 
+      - alert: QuillwayClientsGiveWay
+        expr: rate(quillway_gateway_turned_away_total{reason=~"memory|connections"}[5m]) > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: The gateway is full, and its largest clients give way. If they are honest, raise its limits or add a gateway.
+
+      - alert: QuillwayAbused
+        expr: >
+          rate(quillway_gateway_turned_away_total{reason=~"too_large|too_slow|malformed|handshake"}[5m]) > 10
+          or rate(quillway_gateway_refused_transfers_total{code!="overloaded"}[5m]) > 100
+          or sum without (route) (rate(quillway_gateway_request_seconds_count{status=~"400|413|503"}[5m])) > 100
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: The gateway refuses much of what it is sent. It is under attack, or a client or a proxy is broken.
+
+      - alert: QuillwayHandlerPanicked
+        expr: increase(quillway_gateway_turned_away_total{reason="panic"}[30m]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: A request met a bug. The gateway's log has its stack.
+
       - alert: QuillwayDiskDamaged
         expr: quillway_chain_damaged_records > 0
         for: 5m

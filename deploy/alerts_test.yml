@@ -239,6 +239,36 @@ tests:
             exp_annotations:
               summary: The gateway turns clients away.
 
+  - name: Each kind of refusal has its alert, and a trickle of junk has none
+    interval: 1m
+    input_series:
+      - { series: 'quillway_gateway_turned_away_total{reason="memory",instance="n"}', values: 0x10 6+6x20 }
+      - { series: 'quillway_gateway_turned_away_total{reason="malformed",instance="n"}', values: 0+60x30 }
+      - { series: 'quillway_gateway_turned_away_total{reason="panic",instance="n"}', values: 0x20 1x10 }
+      - { series: 'quillway_gateway_refused_transfers_total{code="bad_signature",instance="n"}', values: 0x10 60000+60000x20 }
+    alert_rule_test:
+      - { alertname: QuillwayClientsGiveWay, eval_time: 15m }
+      - { alertname: QuillwayAbused, eval_time: 15m }
+      - { alertname: QuillwayHandlerPanicked, eval_time: 15m }
+      - alertname: QuillwayClientsGiveWay
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: { severity: ticket, instance: "n", reason: memory }
+            exp_annotations:
+              summary: The gateway is full, and its largest clients give way. If they are honest, raise its limits or add a gateway.
+      - alertname: QuillwayAbused
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: { severity: ticket, instance: "n", code: bad_signature }
+            exp_annotations:
+              summary: The gateway refuses much of what it is sent. It is under attack, or a client or a proxy is broken.
+      - alertname: QuillwayHandlerPanicked
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: { severity: ticket, instance: "n", reason: panic }
+            exp_annotations:
+              summary: A request met a bug. The gateway's log has its stack.
+
   - name: DiskDamaged is quiet through damage that was mended
     interval: 1m
     input_series:

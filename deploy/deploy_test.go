@@ -1,4 +1,3 @@
-// Package deploy holds the files that an operator installs beside the program, and their tests.
 package deploy
 
 import (

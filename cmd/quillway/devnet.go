@@ -35,6 +35,8 @@ func addDevnetFlags(flags *pflag.FlagSet, o *devnet.Options) {
 	flags.Uint64Var(&o.MaxBlockBytes, "max-block-bytes", d.MaxBlockBytes, "the most bytes of transfers in a block")
 	flags.Uint64Var(&o.MinFee, "min-fee", d.MinFee, "the least fee of a transfer, which goes to the network's account")
 	flags.Uint64Var(&o.Reserve, "reserve", d.Reserve, "what a new account must receive, and a sender keep")
+	flags.BoolVar(&o.TLS, "tls", d.TLS, "gateways serve TLS and HTTP/2, with the certificate tls.crt in the network's folder")
+	flags.IntVar(&o.MaxConnections, "max-connections", d.MaxConnections, "the most that clients may have to each gateway (default: the gateway's own)")
 	flags.BoolVar(&o.Regions, "regions", d.Regions, "spread the nodes over five regions, with their delays and skewed weights")
 	flags.Var(weightsFlag{o}, "weights", "each signer's weight, such as 29,29,21,21, or skewed (default: equal)")
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/internal/lab/devnet"
+	"github.com/tallyport/quillway/internal/lab/web"
 	"github.com/tallyport/quillway/internal/service"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -80,6 +81,7 @@ func (f *networkFlags) config(ctx context.Context) (config client.Config, err er
 		if err != nil {
 			return config, err
 		}
+		config.HTTP = web.Client() // which now trusts the devnet's certificate
 		gateways, genesis = manifest.Gateways, cmp.Or(genesis, devnet.GenesisFile(dir))
 	}
 	if config.Base, err = f.base.trusted(dir); err != nil {
@@ -129,7 +131,7 @@ func answers(ctx context.Context, gateways []string) bool {
 		if err != nil {
 			return false
 		}
-		if response, err := (&http.Client{Timeout: 2 * time.Second}).Do(request); err == nil {
+		if response, err := (&http.Client{Timeout: 2 * time.Second, Transport: web.Client().Transport}).Do(request); err == nil {
 			return response.Body.Close() == nil
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strconv"
 	"strings"
@@ -51,8 +52,9 @@ type Config struct {
 	LogLevel       string `toml:"log_level,omitempty" comment:"debug, info (the default), warn or error."`
 	LogFormat      string `toml:"log_format,omitempty" comment:"text (the default) or json."`
 
-	Base  BaseConfig `toml:"base,omitempty" comment:"The base chain that this node follows."`
-	Peers []Peer     `toml:"peers,omitempty" comment:"Optional: more nodes to stay connected to, such as present signers once those of the genesis have retired. A gateway should list other gateways: signers drop old blocks, so only they can replace its own."`
+	Base    BaseConfig    `toml:"base,omitempty" comment:"The base chain that this node follows."`
+	Clients ClientsConfig `toml:"clients,omitempty" comment:"Optional: how a gateway faces the internet."`
+	Peers   []Peer        `toml:"peers,omitempty" comment:"Optional: more nodes to stay connected to, such as present signers once those of the genesis have retired. A gateway should list other gateways: signers drop old blocks, so only they can replace its own."`
 }
 
 // LibraryCheck is the signature_check that keeps a node from package wide.
@@ -70,7 +72,7 @@ var settings = map[Role]struct{ needed, optional string }{
 	Base:     {"api", ""},
 	Producer: {"key votes listen advertise burn base.url", "admin balances retention"},
 	Signer:   {"key votes listen base.url", "admin balances retention"},
-	Gateway:  {"key api base.url", "listen admin balances retention"},
+	Gateway:  {"key api base.url", "clients listen admin balances retention"},
 }
 
 // LoadConfig reads and checks a config file, and makes its paths absolute.
@@ -95,7 +97,7 @@ func parseConfig(data []byte, folder string) (*Config, error) {
 	if err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(c); err != nil {
 		return nil, explain(err)
 	}
-	for _, path := range []*string{&c.Genesis, &c.Data, &c.Key, &c.Votes, &c.Balances, &c.Base.Key} {
+	for _, path := range []*string{&c.Genesis, &c.Data, &c.Key, &c.Votes, &c.Balances, &c.Base.Key, &c.Clients.TLSCertificate, &c.Clients.TLSKey} {
 		if *path != "" && !filepath.IsAbs(*path) {
 			*path = filepath.Join(folder, *path)
 		}
@@ -132,6 +134,7 @@ func (c *Config) checkSettings() error {
 		{"genesis", c.Genesis != ""}, {"data", c.Data != ""}, {"key", c.Key != ""}, {"votes", c.Votes != ""},
 		{"listen", c.Listen != ""}, {"advertise", c.Advertise != ""}, {"api", c.API != ""}, {"admin", c.Admin != ""},
 		{"burn", c.Burn != 0}, {"balances", c.Balances != ""}, {"retention", c.Retention != ""}, {"base.url", c.Base.URL != ""},
+		{"clients", !reflect.ValueOf(c.Clients).IsZero()},
 	} {
 		switch isNeeded := slices.Contains(needed, setting.name); {
 		case isNeeded && !setting.set:
@@ -159,6 +162,8 @@ func (c *Config) checkValues() error {
 	if host, _, err := net.SplitHostPort(c.Advertise); err == nil && (host == "" || net.ParseIP(host).IsUnspecified() || len(c.Advertise) > ledger.MaxAddressBytes) {
 		problems = append(problems, fmt.Errorf("set advertise to an address that other machines can dial, of at most %d bytes", ledger.MaxAddressBytes))
 	}
+	_, err := c.Clients.parse()
+	problems = append(problems, err)
 	for _, p := range c.Peers {
 		problems = append(problems, checkAddress("the address of peer "+p.Key.Short(), p.Address))
 	}

@@ -147,9 +147,13 @@ func (s *service) nodeConfig(keys *Keys, source base.Source) node.Config {
 }
 
 func (s *service) runGateway(ctx context.Context, n *node.Node) error {
+	clients, err := s.config.Clients.open(s.log)
+	if err != nil {
+		return err
+	}
 	g, err := gateway.New(gateway.Config{
 		Node: n, Genesis: s.genesis, Version: s.env.Release.Version, FS: s.env.FS, Dir: s.env.FS.PathJoin(s.config.Data, "gateway"),
-		Log: s.log, Metrics: s.metrics, Extra: s.env.Extra,
+		Log: s.log, Metrics: s.metrics, Extra: s.env.Extra, Front: clients,
 	})
 	if err != nil {
 		return err

@@ -31,8 +31,11 @@ const (
 	signatureBatch = 1024
 )
 
+// Transport makes all of the audit's requests. A program may tell it how to dial, before any audit.
+var Transport = &http.Transport{MaxIdleConnsPerHost: blocksAhead, IdleConnTimeout: time.Second}
+
 var (
-	httpClient  = &http.Client{Timeout: requestTimeout, Transport: &http.Transport{MaxIdleConnsPerHost: blocksAhead, IdleConnTimeout: time.Second}}
+	httpClient  = &http.Client{Timeout: requestTimeout, Transport: Transport}
 	errNotFound = errors.New("not found")
 )
 

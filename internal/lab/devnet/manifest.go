@@ -69,6 +69,7 @@ func ReadManifest(dir string) (*Manifest, error) {
 	} else if err != nil {
 		return nil, err
 	}
+	trustCertificate(dir)
 	return &manifest, nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
+	"net/http/pprof"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -57,5 +58,7 @@ func explorerControls(dir string) http.Handler {
 			_ = json.NewEncoder(w).Encode(report) // only the client can be at fault
 		})
 	}
+	mux.HandleFunc("GET /v1/devnet/profile", pprof.Profile) // a devnet's gateway has no admin address
+	mux.Handle("GET /v1/devnet/heap", pprof.Handler("heap"))
 	return http.NewCrossOriginProtection().Handler(mux)
 }

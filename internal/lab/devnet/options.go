@@ -38,6 +38,9 @@ type Options struct {
 	MaxBlockBytes               uint64
 	MinFee, Reserve             uint64
 
+	TLS            bool // gateways serve it, with a certificate that the devnet makes
+	MaxConnections int  // of each gateway; 0 leaves its default
+
 	Program string       // the quillway binary; empty means this one
 	Log     *slog.Logger // for faults and crashes; may be nil
 }

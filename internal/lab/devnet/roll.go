@@ -122,7 +122,14 @@ func (d *Devnet) layOut(role service.Role, firstPort int) (Node, error) {
 	if role == service.Signer {
 		config.Admin, config.Votes = web, votesFolder
 	} else {
-		config.API = web
+		first, err := service.LoadConfig(filepath.Join(d.Dir, kin[0].Dir, configFile))
+		if err != nil {
+			return node, err
+		}
+		config.API, config.Clients = web, first.Clients
+		if config.Clients.TLSKey != "" {
+			node.URL = "https://" + web
+		}
 		for _, other := range kin {
 			config.Peers = append(config.Peers, service.Peer{Key: other.key(), Address: other.Address})
 		}

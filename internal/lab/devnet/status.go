@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallyport/quillway/internal/lab/fault"
 	"github.com/tallyport/quillway/internal/lab/rig"
+	"github.com/tallyport/quillway/internal/lab/web"
 	"github.com/tallyport/quillway/internal/wait"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -129,7 +130,7 @@ func isReady(ctx context.Context, gateway string) bool {
 		return false
 	}
 	request.Close = true
-	response, err := http.DefaultClient.Do(request)
+	response, err := web.Client().Do(request)
 	if err != nil {
 		return false
 	}

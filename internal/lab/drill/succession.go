@@ -16,6 +16,7 @@ import (
 	"github.com/tallyport/quillway/internal/lab/devnet"
 	"github.com/tallyport/quillway/internal/lab/fault"
 	"github.com/tallyport/quillway/internal/lab/rig"
+	"github.com/tallyport/quillway/internal/lab/web"
 	"github.com/tallyport/quillway/internal/service"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -225,7 +226,7 @@ func (r *Run) newPayer() *payer {
 }
 
 func (r *Run) newClient() *client.Client {
-	c, err := client.New(client.Config{Gateways: r.Net.Manifest().Gateways, Genesis: r.Net.Genesis, Base: client.BaseNode{URL: r.Net.Manifest().Base}})
+	c, err := client.New(client.Config{HTTP: web.Client(), Gateways: r.Net.Manifest().Gateways, Genesis: r.Net.Genesis, Base: client.BaseNode{URL: r.Net.Manifest().Base}})
 	r.Must(err)
 	return c
 }

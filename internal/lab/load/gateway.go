@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallyport/quillway/internal/lab/web"
 	"github.com/tallyport/quillway/internal/wait"
 )
 
@@ -61,6 +62,7 @@ func newGateways(urls []string, http1 bool) (gateways, error) {
 	transport := &http.Transport{
 		Protocols:          new(http.Protocols),
 		DisableCompression: true,
+		DialTLSContext:     web.DialTLS(nil, "h2"),
 		HTTP2:              &http.HTTP2Config{SendPingTimeout: 2 * answerTimeout, PingTimeout: answerTimeout},
 	}
 	transport.Protocols.SetHTTP2(true)
@@ -94,7 +96,7 @@ func http1Transports() (transports []*http.Transport) {
 		if l == laneSubmit {
 			most = maxWaitingHTTP1
 		}
-		transport := &http.Transport{Protocols: new(http.Protocols), DisableCompression: true, MaxConnsPerHost: most, MaxIdleConnsPerHost: most}
+		transport := &http.Transport{Protocols: new(http.Protocols), DisableCompression: true, MaxConnsPerHost: most, MaxIdleConnsPerHost: most, DialTLSContext: web.DialTLS(nil)}
 		transport.Protocols.SetHTTP1(true)
 		transports = append(transports, transport)
 	}

@@ -41,7 +41,7 @@ func Fetch(ctx context.Context, url string, body any) ([]byte, error) {
 		return nil, err
 	}
 	request.Header.Set("Content-Type", "application/json")
-	response, err := http.DefaultClient.Do(request)
+	response, err := Client().Do(request)
 	if err != nil {
 		return nil, err
 	}

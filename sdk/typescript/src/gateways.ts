@@ -2,6 +2,7 @@
 
 import type * as api from "./api.js";
 import { sleep, within } from "./deadline.js";
+import { sharedFetch } from "./http2.js";
 
 const SEEN_HEADER = "Quillway-Seen";
 const TOKEN_FORM = /^[0-9a-f]{16}-[0-9a-f]{0,32}$/;
@@ -47,6 +48,9 @@ export interface GatewayConfig {
   token?: string;
   /** How long one gateway gets to answer, and how long to confirm a transfer, before the next is tried. 4 s by default. */
   patienceMs?: number;
+  /** By a gateway's URL, the key that its operator gave you for a larger share of it. */
+  partnerKeys?: Record<string, string>;
+  /** The default speaks HTTP/2 over TLS, in Node too, so that many waits share a connection. */
   fetch?: typeof fetch;
 }
 
@@ -71,6 +75,7 @@ export class Gateways {
   readonly urls: string[];
   readonly patienceMs: number;
   readonly #fetch: typeof fetch;
+  readonly #partnerKeys: Record<string, string>;
   token: string;
   /** The gateway to try first, modulo their number. */
   preferred = 0;
@@ -81,7 +86,8 @@ export class Gateways {
     }
     this.urls = config.gateways.map((url) => url.replace(/\/+$/, ""));
     this.patienceMs = config.patienceMs ?? 4000;
-    this.#fetch = (config.fetch ?? fetch).bind(globalThis);
+    this.#fetch = (config.fetch ?? sharedFetch).bind(globalThis);
+    this.#partnerKeys = config.partnerKeys ?? {};
     this.token = newerToken("", config.token ?? "");
   }
 
@@ -136,6 +142,8 @@ export class Gateways {
   async open(gateway: number, { path, body, paying }: Request, signal: AbortSignal): Promise<Response> {
     const url = this.urls[gateway % this.urls.length]!;
     const headers = new Headers();
+    const key = this.#partnerKeys[url] ?? this.#partnerKeys[`${url}/`];
+    if (key) headers.set("Authorization", `Bearer ${key}`);
     if (body) headers.set("Content-Type", "application/json");
     if (!paying && this.token) headers.set(SEEN_HEADER, this.token);
     const response = await this.#fetch(url + path, {

@@ -1,0 +1,108 @@
+package service
+
+import (
+	"crypto/sha256"
+	"crypto/tls"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/tallyport/quillway/internal/gateway/front"
+)
+
+// ClientsConfig is how a gateway faces the internet.
+type ClientsConfig struct {
+	TLSCertificate  string    `toml:"tls_certificate,omitempty" comment:"With tls_key: serve TLS, and HTTP/2 over it, with this PEM chain. Renewed files are taken up within a minute."`
+	TLSKey          string    `toml:"tls_key,omitempty"`
+	MaxConnections  int       `toml:"max_connections,omitempty" comment:"65536 by default, or what the limit on open files allows. Each may take 32 KiB."`
+	MaxHeldMiB      int       `toml:"max_held_mib,omitempty" comment:"The memory for all requests, waits and streams: 320 by default, which is about 190,000 waits."`
+	TrustedProxies  []string  `toml:"trusted_proxies,omitempty" comment:"Addresses or prefixes of your own proxies, which name each client in a PROXY header or else in forwarded_header."`
+	ForwardedHeader string    `toml:"forwarded_header,omitempty" comment:"X-Forwarded-For by default. The proxy must add to it on every request."`
+	Partners        []Partner `toml:"partners,omitempty" comment:"Clients that send Authorization: Bearer KEY, and get a larger share of a gateway that is full."`
+}
+
+// A Partner is a client with a key.
+type Partner struct {
+	Name      string `toml:"name"`
+	KeySHA256 string `toml:"key_sha256" comment:"What sha256sum gives for the key."`
+	Share     uint32 `toml:"share" comment:"How many addresses it counts as, up to 10000."`
+}
+
+// parse says all that is wrong with the settings. It reads no file.
+func (c *ClientsConfig) parse() (front.Config, error) {
+	const maxShare, leastHeldMiB = 10_000, 32
+	config := front.Config{MaxConnections: c.MaxConnections, MaxHeldBytes: c.MaxHeldMiB << 20, ForwardedHeader: c.ForwardedHeader}
+	var problems []error
+	if (c.TLSCertificate == "") != (c.TLSKey == "") {
+		problems = append(problems, errors.New("set both clients.tls_certificate and clients.tls_key, or neither"))
+	}
+	if c.MaxConnections < 0 || c.MaxHeldMiB != 0 && c.MaxHeldMiB < leastHeldMiB {
+		problems = append(problems, fmt.Errorf("set clients.max_connections above 0 and clients.max_held_mib to at least %d, or leave them out", leastHeldMiB))
+	}
+	for _, text := range c.TrustedProxies {
+		prefix, err := netip.ParsePrefix(text)
+		if address, notOne := netip.ParseAddr(text); notOne == nil {
+			prefix, err = address.Prefix(address.BitLen())
+		}
+		if err != nil || prefix.Bits() == 0 {
+			problems = append(problems, fmt.Errorf("list your own proxies in clients.trusted_proxies, such as 10.0.0.5 or 10.0.0.0/24, not %q", text))
+		}
+		config.TrustedProxies = append(config.TrustedProxies, prefix)
+	}
+	for _, p := range c.Partners {
+		hash, err := hex.DecodeString(p.KeySHA256)
+		if err != nil || len(hash) != sha256.Size || p.Share < 1 || p.Share > maxShare {
+			problems = append(problems, fmt.Errorf("give the partner %q a key_sha256 of 64 hex digits, and a share from 1 to %d", p.Name, maxShare))
+			continue
+		}
+		config.Partners = append(config.Partners, front.Partner{KeyHash: [sha256.Size]byte(hash), Weight: p.Share})
+	}
+	return config, errors.Join(problems...)
+}
+
+func (c *ClientsConfig) open(log *slog.Logger) (front.Config, error) {
+	config, err := c.parse()
+	if err != nil || c.TLSCertificate == "" {
+		return config, err
+	}
+	files := &certificateFiles{chain: c.TLSCertificate, key: c.TLSKey, log: log}
+	config.TLS = &tls.Config{GetCertificate: files.get}
+	_, err = files.get(nil)
+	return config, err
+}
+
+// certificateFiles reads a certificate again now and then, so that a renewal needs no restart.
+type certificateFiles struct {
+	chain, key string
+	log        *slog.Logger
+
+	mu     sync.Mutex
+	last   *tls.Certificate
+	readAt time.Time
+}
+
+const certificateLife = 30 * time.Second
+
+// get keeps the last good certificate, since a renewal replaces its two files one after the other.
+func (f *certificateFiles) get(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.last != nil && time.Since(f.readAt) < certificateLife {
+		return f.last, nil
+	}
+	f.readAt = time.Now()
+	certificate, err := tls.LoadX509KeyPair(f.chain, f.key)
+	switch {
+	case err == nil:
+		f.last = &certificate
+	case f.last == nil:
+		return nil, fmt.Errorf("%w; set clients.tls_certificate and clients.tls_key to a PEM chain and its key", err)
+	default:
+		f.log.Warn("cannot read the TLS certificate again, so the last one stays in use", "error", err)
+	}
+	return f.last, nil
+}

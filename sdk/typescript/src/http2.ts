@@ -1,0 +1,119 @@
+// HTTP/2 in Node, whose own fetch takes a connection and a TLS handshake for each request that waits.
+// Browsers need none of this.
+
+import type { ClientHttp2Session, IncomingHttpHeaders } from "node:http2";
+
+const IDLE_MS = 30_000;
+const PING_MS = 4_000;
+/** What a server allows until it has said. */
+const USUAL_STREAMS = 100;
+
+// Not imports, so that a bundle for browsers needs nothing of Node's.
+const http2 = globalThis.process?.getBuiltinModule?.("node:http2");
+const tls = globalThis.process?.getBuiltinModule?.("node:tls");
+
+interface Connection {
+  /** Undefined if the server has no HTTP/2. */
+  session: Promise<ClientHttp2Session | undefined>;
+  open: number;
+  most: number;
+}
+
+const connections = new Map<string, Set<Connection>>();
+
+/** A `fetch` for requests with a text body or none. In Node, those to an https origin share connections. */
+export const sharedFetch: typeof fetch = async (input, init = {}) => {
+  const url = String(input);
+  if (!http2 || !url.startsWith("https:")) return fetch(input, init);
+  init.signal?.throwIfAborted();
+  const target = new URL(url);
+  const connection = connectionTo(target);
+  connection.open++;
+  let session: ClientHttp2Session | undefined;
+  try {
+    session = await connection.session;
+    if (session) return await request(session, connection, target, init);
+  } finally {
+    if (!session) connection.open--;
+  }
+  return fetch(input, init);
+};
+
+function connectionTo(url: URL): Connection {
+  const pool = connections.get(url.origin) ?? new Set();
+  connections.set(url.origin, pool);
+  for (const connection of pool) if (connection.open < connection.most) return connection;
+
+  const host = url.hostname.replace(/^\[|\]$/g, "");
+  const servername = /^[\d.]+$|:/.test(host) ? undefined : host;
+  const socket = tls!.connect({ host, servername, port: Number(url.port || 443), ALPNProtocols: ["h2", "http/1.1"] });
+  const forget = () => pool.delete(connection);
+  const session = new Promise<ClientHttp2Session | undefined>((resolve, reject) => {
+    const timer = setTimeout(() => socket.destroy(new Error(`${url.origin} did not answer`)), PING_MS);
+    socket.on("error", (error) => {
+      clearTimeout(timer);
+      forget();
+      reject(error);
+    });
+    socket.once("secureConnect", () => {
+      clearTimeout(timer);
+      if (socket.alpnProtocol !== "h2") {
+        connection.most = Infinity;
+        socket.destroy();
+        return resolve(undefined);
+      }
+      const opened = http2!.connect(url.origin, { createConnection: () => socket, settings: { enablePush: false } });
+      opened.on("remoteSettings", (settings) => (connection.most = settings.maxConcurrentStreams ?? USUAL_STREAMS));
+      opened.on("error", forget).on("goaway", forget).on("close", forget);
+      opened.setTimeout(IDLE_MS, () => connection.open === 0 && forget() && opened.close());
+      resolve(opened);
+    });
+  });
+  const connection: Connection = { session, open: 0, most: USUAL_STREAMS };
+  pool.add(connection);
+  return connection;
+}
+
+function request(session: ClientHttp2Session, connection: Connection, url: URL, init: RequestInit): Promise<Response> {
+  const headers = { ":method": init.method ?? "GET", ":path": url.pathname + url.search } as Record<string, string>;
+  new Headers(init.headers).forEach((value, name) => (headers[name] = value));
+  session.ref();
+  const stream = session.request(headers, { endStream: init.body == null, signal: init.signal ?? undefined });
+  if (init.body != null) stream.end(init.body as string);
+  return new Promise((resolve, reject) => {
+    let answered = false;
+    stream.on("error", reject);
+    stream.once("close", () => {
+      if (--connection.open === 0) session.unref();
+      if (!answered) checkAlive(session);
+      reject(new Error(`${url.origin} closed the request`));
+    });
+    stream.once("response", (reply) => {
+      answered = true;
+      try {
+        const body = stream as unknown as BodyInit; // Node's Response reads any async iterable
+        resolve(new Response(body, { status: reply[":status"], headers: plain(reply) }));
+      } catch (error) {
+        stream.destroy(error as Error);
+      }
+    });
+  });
+}
+
+const checking = new WeakSet<ClientHttp2Session>();
+
+/** Ends a connection that has died in silence, or every later request would wait on it too. */
+function checkAlive(session: ClientHttp2Session): void {
+  if (session.destroyed || session.closed || checking.has(session)) return;
+  checking.add(session);
+  const timer = setTimeout(() => session.destroy(), PING_MS).unref();
+  session.ping(() => {
+    clearTimeout(timer);
+    checking.delete(session);
+  });
+}
+
+const plain = (headers: IncomingHttpHeaders) =>
+  Object.entries(headers).flatMap(([name, value]): [string, string][] =>
+    name.startsWith(":") ? [] : [[name, String(value)]],
+  );

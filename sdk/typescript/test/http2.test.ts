@@ -1,0 +1,34 @@
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { test } from "node:test";
+
+import { here, PATIENCE_MS, run, startDevnet } from "./devnet.js";
+
+const WALLETS = 60;
+
+// It runs apart, since Node reads the certificates that it trusts only as it starts. It must also end by itself.
+const script = (gateway: string, genesis: string) => `
+  import { readFileSync } from "node:fs";
+  import { Client, Genesis, PrivateKey } from ${JSON.stringify(here("dist/src/index.js"))};
+  import { sharedFetch } from ${JSON.stringify(here("dist/src/http2.js"))};
+  globalThis.fetch = () => { throw new Error("it fell back to HTTP/1.1") };
+  const client = new Client({ gateways: ["${gateway}"], genesis: new Genesis(readFileSync(${JSON.stringify(genesis)}, "utf8")) });
+  const to = PrivateKey.dev(99).address;
+  const paid = await Promise.all(Array.from({ length: ${WALLETS} }, (_, i) => client.wallet(PrivateKey.dev(i)).send({ to, amount: 1n })));
+  let heard = 0;
+  for await (const event of client.events({ accounts: [to], from: 1 })) if (event.name === "transfer" && ++heard === ${WALLETS}) break;
+  const metrics = await (await sharedFetch("${gateway}/metrics")).text();
+  console.log(paid.filter((outcome) => outcome.status === "confirmed").length, metrics.match(/^quillway_gateway_connections (.*)/m)[1]);
+`;
+
+test("over TLS, many waits and a stream share a connection", { timeout: PATIENCE_MS }, async (t) => {
+  const devnet = await startDevnet("--tls");
+  t.after(() => devnet.stop());
+  const code = script(devnet.gateways[0], join(devnet.dir, "genesis.json"));
+  const { stdout } = await run(process.execPath, ["--input-type=module", "-e", code], {
+    env: { ...process.env, NODE_EXTRA_CA_CERTS: join(devnet.dir, "tls.crt") },
+  });
+  const [confirmed, connections] = stdout.trim().split(" ").map(Number);
+  assert.equal(confirmed, WALLETS);
+  assert.ok(connections! < 5, `${connections} connections, with the devnet's own`);
+});
