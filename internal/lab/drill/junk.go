@@ -3,7 +3,6 @@ package drill
 import (
 	"context"
 	"encoding/hex"
-	"errors"
 	"regexp"
 	"strconv"
 	"sync"
@@ -15,7 +14,6 @@ import (
 	"github.com/tallyport/quillway/internal/lab/load"
 	"github.com/tallyport/quillway/internal/lab/web"
 	"github.com/tallyport/quillway/internal/pool"
-	"github.com/tallyport/quillway/internal/wait"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -47,8 +45,6 @@ func junkFlood(r *Run) {
 		r.Require(answers[api.Pending]+answers[api.CodeOverloaded] == floodSenders*floodNonces, "the flood was answered with %v", answers)
 		r.Require(answers[api.CodeOverloaded] > 0 || r.counter(gateway, `quillway_outbox_left_total{fate="evicted"}`) > 0,
 			"the gateway kept more than it has room for")
-		r.Require(answers[turnedAway] == 0 || float64(answers[turnedAway]) <= r.counter(gateway, "quillway_gateway_shed_requests_total"),
-			"%d batches were turned away whole, and not all for lack of processor time", answers[turnedAway])
 		r.AwaitBlocks(3)
 	})
 }
@@ -75,9 +71,6 @@ const (
 	floodSenders = pool.DefaultMaxTransfers / 2 / pool.MaxNonceAhead * 5 / 4
 )
 
-// turnedAway counts the batches that got no answer for each transfer, and were sent again.
-const turnedAway = "turned_away"
-
 // flood sends every nonce but the first of some funded accounts, as fast as the
 // gateway takes them, and counts its answers.
 func (r *Run) flood(gateway string) (map[string]int, error) {
@@ -95,12 +88,14 @@ func (r *Run) flood(gateway string) (map[string]int, error) {
 					payment.Nonce++
 					batch.Transfers = append(batch.Transfers, hex.EncodeToString(payment.Sign(chainID, key)))
 				}
-				reply, refusals, err := postBatch(r.ctx, gateway, batch)
+				var reply api.BatchReply
+				ctx, cancel := context.WithTimeout(r.ctx, patience)
+				err := web.Call(ctx, gateway+"/v1/transfers/batch", batch, &reply) // no batch may be turned away whole
+				cancel()
 				if err != nil {
 					return err
 				}
 				mu.Lock()
-				answers[turnedAway] += refusals
 				for _, result := range reply.Results {
 					answers[result.Status+result.Code]++
 				}
@@ -111,17 +106,4 @@ func (r *Run) flood(gateway string) (map[string]int, error) {
 	}
 	err := senders.Wait()
 	return answers, err
-}
-
-// postBatch comes back if the gateway turns the whole request away, and says how often it did.
-func postBatch(ctx context.Context, gateway string, batch api.BatchRequest) (reply api.BatchReply, refusals int, err error) {
-	const retryAfter = time.Second
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	for ; ; refusals++ {
-		err = web.Call(ctx, gateway+"/v1/transfers/batch", batch, &reply)
-		if !errors.Is(err, web.ErrOverloaded) || !wait.For(ctx, retryAfter) {
-			return reply, refusals, err
-		}
-	}
 }
