@@ -17,7 +17,9 @@ differ only for an opening balance of 0, and the first can be told from what the
 | Keep it as it was | It looks executable, so its gateway would blame the producer for leaving it out. Anybody could buy hand-offs with a cheap transfer. |
 | **Keep it as queued** | It says what it waits for, blames nobody, gives way to a replacement, and goes on if the price falls. |
 
-A test of the fall found that producers had refused these transfers and so lacked them. The gateway now sends everything again when a price changes.
+At first producers refused what missed a price, and gateways sent everything again when one changed. That had a hole. A gateway can be a block
+ahead of the producer, so a small payment sent just after its receiver was opened would be executable at one and dropped by the other, and
+anybody could have had producers blamed. Producers now keep such transfers as they keep unfunded ones, and the resending is gone.
 
 | For the wallet's limit | Verdict |
 |---|---|

@@ -70,6 +70,18 @@ func TestNoSignatureVerifiesForTheNetworkAccount(t *testing.T) {
 	require.Error(t, err, "it is a point of the curve, so somebody may be able to sign for it")
 }
 
+func TestFeesOpenNoProducersAccountBelowTheReserve(t *testing.T) {
+	s, producer := newState(t, 2), account(7)
+	for nonce, step := range []struct{ fee, network, producer uint64 }{{12, 12, 0}, {13, 15, 10}, {4, 18, 11}} {
+		d := s.Draft(&ledger.Settings{MinFee: 3, Reserve: 10})
+		require.NoError(t, d.Apply(pay(account(0), account(1), 1, step.fee, uint64(nonce), 0)))
+		_, err := d.Finish(producer)
+		require.NoError(t, err)
+		require.NoError(t, s.Commit(d, nil))
+		require.Equal(t, []uint64{step.network, step.producer}, []uint64{d.Account(ledger.NetworkAccount).Balance, d.Account(producer).Balance})
+	}
+}
+
 func TestEachRefusalHasItsReasonAndChangesNothing(t *testing.T) {
 	s, err := Derive(2, ledger.DevOpening{Balance: 100})
 	require.NoError(t, err)

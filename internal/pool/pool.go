@@ -165,10 +165,10 @@ func (p *Pool) hasShare(from *holder) bool {
 }
 
 // usable is more lenient than a gateway, which may be some blocks ahead of this producer. What
-// seems to lack funds is held as stranded.
+// seems to lack funds, or to miss a price, is held as stranded: the next block may open its receiver
+// or lower the fee, and the gateway would then blame this producer for leaving it out.
 func (p *Pool) usable(t ledger.Transfer, account accounts.Account, height uint64) bool {
-	return t.Nonce() >= account.Nonce && t.Nonce()-account.Nonce < 2*MaxNonceAhead &&
-		checkPrice(p.config.Ledger, p.config.Ledger.Tip().Settings, t) == nil && !t.ExpiredAt(height+1)
+	return t.Nonce() >= account.Nonce && t.Nonce()-account.Nonce < 2*MaxNonceAhead && !t.ExpiredAt(height+1)
 }
 
 func (p *Pool) allSigned(from ledger.Key, transfers []ledger.Transfer) bool {

@@ -32,8 +32,8 @@ func (b *book) executable(rivals []*entry, balance uint64) *entry {
 		if err == nil {
 			return e
 		}
-		if errors.Is(err, accounts.ErrOpensBelowReserve) {
-			b.awaitingReceiver[e.sender.key] = true
+		if errors.Is(err, accounts.ErrOpensBelowReserve) && accounts.CheckFunds(b.settings, e.transfer(), balance) == nil {
+			b.awaitReceiver(e)
 		}
 	}
 	return nil
@@ -42,23 +42,28 @@ func (b *book) executable(rivals []*entry, balance uint64) *entry {
 // head returns an entry of s that the next block could execute, if there is one.
 func (b *book) head(s *sender) *entry { return b.executable(s.at(s.account.Nonce), s.account.Balance) }
 
-func pricesDiffer(a, b *ledger.Settings) bool { return a.MinFee != b.MinFee || a.Reserve != b.Reserve }
+func (b *book) awaitReceiver(e *entry) {
+	to := e.transfer().To()
+	if b.awaitingReceiver[to] == nil {
+		b.awaitingReceiver[to] = map[*entry]bool{}
+	}
+	b.awaitingReceiver[to][e] = true
+}
 
-// repriced returns the senders whose runs may have changed although no transfer touched them. New
+func (b *book) stopAwaitingReceiver(e *entry) {
+	to := e.transfer().To()
+	delete(b.awaitingReceiver[to], e)
+	if len(b.awaitingReceiver[to]) == 0 {
+		delete(b.awaitingReceiver, to)
+	}
+}
+
+// reprice takes the tip's settings, and reports whether every run must be worked out again. New
 // prices drop nothing, because they may be changed back.
-func (b *book) repriced() (senders []*sender) {
+func (b *book) reprice() bool {
 	old := b.settings
 	b.settings = b.ledger.Tip().Settings
-	if pricesDiffer(old, b.settings) {
-		for _, s := range b.senders {
-			senders = append(senders, s)
-		}
-	}
-	for key := range b.awaitingReceiver {
-		senders = append(senders, b.senders[key])
-	}
-	clear(b.awaitingReceiver)
-	return senders
+	return old.MinFee != b.settings.MinFee || old.Reserve != b.settings.Reserve
 }
 
 // makeRoomAt reports whether a nonce can take one more entry. One whose fee has become too low gives

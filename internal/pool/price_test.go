@@ -72,3 +72,19 @@ func TestAnUnderpricedTransferCanAlwaysBeReplaced(t *testing.T) {
 		require.Equal(r, []ledger.Transfer{last}, r.block())
 	})
 }
+
+// Anybody can time a payment so, and would otherwise get the producer blamed for it.
+func TestAProducerKeepsWhatAGatewayOneBlockAheadHasFoundExecutable(t *testing.T) {
+	withRig(t, options{}, func(r *rig) {
+		r.setPrices(5, 10)
+		fresh := ledger.IdleAccount(1)
+		small, cheap := paying(0, ledger.Payment{To: fresh, Amount: 1, Fee: 5}), paying(1, ledger.Payment{To: key(2), Amount: 1})
+		r.inject(0, small, cheap)
+		require.Empty(r, r.block())
+		r.blockOf(paying(2, ledger.Payment{To: fresh, Amount: 10, Fee: 5}))
+		require.Equal(r, []ledger.Transfer{small}, r.block())
+		r.setPrices(0, 10)
+		require.Equal(r, []ledger.Transfer{cheap}, r.block())
+		require.Empty(r, r.pool.book.awaitingReceiver)
+	})
+}
