@@ -39,8 +39,12 @@ func (k *custody) Code(c *codec.Codec) {
 	c.U64(&k.Last)
 }
 
-// custody is what this node tells signers.
+// custody is what this node tells signers: what is in its archive. While a gap holds that up, it tells
+// what is on its disk above the gap, so that history which is lost for good does not also fill their disks.
 func (s *Syncer) custody() *custody {
+	if s.archive != nil && s.Gap().Len() == 0 {
+		return &custody{true, chain.Span{First: 1, Last: s.archive.Through()}}
+	}
 	last := s.chain.Tip().Height // first, since a snapshot raises FirstBody before the tip
 	return &custody{s.keepBodies, chain.Span{First: s.chain.FirstBody(), Last: last}}
 }

@@ -23,13 +23,18 @@ const (
 )
 
 // Gap returns the heights whose transfers a node with KeepBodies may lack, because a snapshot took it
-// past them. It ends just below FirstBody, and is empty for any other node.
+// past them and its archive does not have them. It ends just below FirstBody. It is empty for any other
+// node, and until the archive knows what it has.
 func (s *Syncer) Gap() chain.Span {
 	first := s.chain.FirstBody()
-	if !s.keepBodies {
-		return chain.Span{First: first, Last: first - 1}
+	next, known := uint64(1), true
+	if s.archive != nil {
+		next, known = s.archive.Next()
 	}
-	return chain.Span{First: 1, Last: first - 1}
+	if !s.keepBodies || !known {
+		next = first
+	}
+	return chain.Span{First: max(next, 1), Last: first - 1}
 }
 
 // fillGaps fetches what a snapshot skipped, for as long as it takes, and keeps an alarm raised meanwhile.
@@ -70,7 +75,7 @@ func (s *Syncer) fill(ctx context.Context, gap chain.Span) (filled chain.Span, e
 	// A long run that nobody has costs a few questions, and a random stride finds any part that somebody does.
 	var failures uint64
 	for height := gap.First; height <= gap.Last; {
-		if ctx.Err() != nil {
+		if ctx.Err() != nil || s.Gap().First > height { // the archive has found them
 			return chain.Span{First: 1}, nil
 		}
 		next, missing, err := s.fillBatch(ctx, height, gap.Last, failures > 0)

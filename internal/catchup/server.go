@@ -36,7 +36,11 @@ func (s *Syncer) Serve(ctx context.Context, from ledger.Key, call []byte) ([]byt
 	if len(call) > 0 && call[0] == kindCustody {
 		return codec.Encode(s.custody()), nil
 	}
-	return s.server.serve(ctx, from, call)
+	reply, err := s.server.serve(ctx, from, call)
+	if len(reply) == 0 && err == nil && s.archive != nil {
+		return s.serveArchived(ctx, from, call)
+	}
+	return reply, err
 }
 
 type server struct {

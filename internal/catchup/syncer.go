@@ -24,6 +24,7 @@ import (
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/finality"
 	"github.com/tallyport/quillway/internal/peer"
+	"github.com/tallyport/quillway/internal/peer/fair"
 	"github.com/tallyport/quillway/internal/wait"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -46,6 +47,7 @@ type Config struct {
 	Network peer.Network
 	// KeepBodies makes the node fetch the transfers of every block that a snapshot skips.
 	KeepBodies bool
+	Archive    Archive // has the older of those; may be nil
 	// HoldForGateways has the syncer Release the chain's bodies as the listed gateways take them.
 	HoldForGateways bool
 	Alarms          *alarm.Board          // may be nil
@@ -55,14 +57,16 @@ type Config struct {
 
 // A Syncer is safe for concurrent use.
 type Syncer struct {
-	genesis    *ledger.Genesis
-	chain      *chain.Chain
-	judge      *finality.Judge
-	network    peer.Network
-	keepBodies bool
-	holds      bool
-	alarms     *alarm.Board
-	log        *slog.Logger
+	genesis      *ledger.Genesis
+	chain        *chain.Chain
+	judge        *finality.Judge
+	network      peer.Network
+	keepBodies   bool
+	archive      Archive
+	archiveQueue servingQueue
+	holds        bool
+	alarms       *alarm.Board
+	log          *slog.Logger
 
 	peers   roster
 	heard   chan struct{}
@@ -84,6 +88,7 @@ func New(config Config) *Syncer {
 	}
 	return &Syncer{
 		genesis: config.Genesis, chain: config.Chain, judge: config.Judge, network: config.Network, keepBodies: config.KeepBodies,
+		archive: config.Archive, archiveQueue: servingQueue{fair.NewQueue(2 * bulkSlots), bulkBytesPerSecond},
 		holds:  config.HoldForGateways,
 		alarms: cmp.Or(config.Alarms, alarm.NewBoard(nil, nil)),
 		log:    cmp.Or(config.Log, slog.New(slog.DiscardHandler)),

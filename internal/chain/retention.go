@@ -9,6 +9,15 @@ func (s Span) Len() uint64 { return max(s.Last+1, s.First) - s.First }
 // FirstBody returns the height from which the chain means to have every block's transfers.
 func (c *Chain) FirstBody() uint64 { return c.firstBody.Load() }
 
+// Final returns the height that SetFinal last gave.
+func (c *Chain) Final() uint64 { return c.final.Load() }
+
+// BodiesBeyond returns the first height of each file of bodies that is older than a window of the newest, rising.
+func (c *Chain) BodiesBeyond(windowBytes uint64) ([]uint64, error) {
+	const leastFileBytes = 1 << 20 // or a quiet chain would keep millions of files
+	return c.bodies.Beyond(windowBytes, leastFileBytes)
+}
+
 // Release lets a chain with KeepBodies drop the bodies below a height, because others have them.
 // They go only once they are also final, and below both snapshots.
 func (c *Chain) Release(below uint64) {

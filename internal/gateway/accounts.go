@@ -8,7 +8,7 @@ import (
 
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/accounts"
-	"github.com/tallyport/quillway/internal/gateway/index"
+	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -68,8 +68,8 @@ type historyInput struct {
 	Limit   int    `query:"limit" minimum:"1" maximum:"1000" default:"100"`
 }
 
-func (in *historyInput) query() (q index.Query, err error) {
-	q = index.Query{Backward: in.Order == "newest", Limit: in.Limit}
+func (in *historyInput) query() (q chain.Query, err error) {
+	q = chain.Query{Backward: in.Order == "newest", Limit: in.Limit}
 	if q.Account, err = ledger.ParseAddress(in.Address); err != nil {
 		return q, malformed("%v", err)
 	}
@@ -89,11 +89,11 @@ func (in *historyInput) query() (q index.Query, err error) {
 }
 
 // Cursors and event ids are places, which mean the same on every gateway.
-func formatPlace(p index.Place) string { return strconv.FormatUint(uint64(p), 16) }
+func formatPlace(p chain.Place) string { return strconv.FormatUint(uint64(p), 16) }
 
-func parsePlace(text string) (index.Place, bool) {
+func parsePlace(text string) (chain.Place, bool) {
 	n, err := strconv.ParseUint(text, 16, 64)
-	return index.Place(n), err == nil
+	return chain.Place(n), err == nil
 }
 
 func (c *call) accountHistory(in *historyInput) (reply api.History, err error) {
@@ -114,8 +114,8 @@ func (c *call) accountHistory(in *historyInput) (reply api.History, err error) {
 	if err != nil {
 		return reply, err
 	}
-	end := index.At(span.Last+1, 0)
-	q.Low, q.High = max(q.Low, index.At(span.First, 0)), min(cmp.Or(q.High, end), end)
+	end := chain.At(span.Last+1, 0)
+	q.Low, q.High = max(q.Low, chain.At(span.First, 0)), min(cmp.Or(q.High, end), end)
 	entries, rest, err := c.history(s, q)
 	if err != nil {
 		return reply, err

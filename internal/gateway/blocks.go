@@ -10,9 +10,9 @@ import (
 
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/base"
+	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/finality"
 	"github.com/tallyport/quillway/internal/gateway/front"
-	"github.com/tallyport/quillway/internal/gateway/index"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
@@ -125,7 +125,7 @@ func (c *call) blockTransfers(in *blockTransfersInput) (reply api.BlockTransfers
 	end := min(int(in.From)+in.Limit, int(block.TransferCount))
 	reply = api.BlockTransfers{Transfers: []api.Transfer{}, TransferCount: block.TransferCount}
 	for position := int(in.From); position < end; position++ {
-		e, err := c.entryAt(s, index.At(in.Height, position))
+		e, err := c.entryAt(s, chain.At(in.Height, position))
 		if err != nil {
 			return reply, err
 		}
@@ -159,24 +159,29 @@ func (c *call) listBlocks(in *PageParams) (reply api.Blocks, err error) {
 	return reply, nil
 }
 
-func (g *Gateway) describeBlock(s *state, height uint64) (api.Block, error) {
-	b, err := g.chain.Signed(height)
+func (c *call) describeBlock(s *state, height uint64) (api.Block, error) {
+	b, err := c.signed(height)
 	if err != nil {
 		return api.Block{}, err
 	}
+	return describeSigned(s, b), nil
+}
+
+func describeSigned(s *state, b *ledger.Signed) api.Block {
+	height := b.Height
 	described := api.Block{
 		Height: height, Hash: b.Hash().String(), Parent: b.Parent.String(), Producer: b.Producer.String(), Turn: describeTurn(b.Turn),
 		TimeMs: b.TimeMillis, Status: s.status(height), StateRoot: b.StateRoot.String(), TransferCount: b.Count,
 		Header: raw(&b.Header), Signed: raw(b), Certificate: api.Certificate{Signers: b.Certificate.Signers.Indexes()},
 	}
 	if height == 0 {
-		return described, nil
+		return described
 	}
 	described.Certificate.Signature = hex.EncodeToString(b.Certificate.Signature[:])
 	if cover, ok := s.view.Cover(height); ok {
 		described.Depth, described.Anchor = cover.Depth, new(describeCover(cover))
 	}
-	return described, nil
+	return described
 }
 
 type baseInput struct {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/archive"
 	"github.com/tallyport/quillway/internal/gateway/front"
 	"github.com/tallyport/quillway/internal/gateway/index"
 	"github.com/tallyport/quillway/ledger"
@@ -51,7 +52,9 @@ type call struct {
 	seen    token
 	givesUp time.Time // zero until it first has to wait
 
-	lastHead *ledger.Signed // a page of history names one block many times
+	lastHead     *ledger.Signed // a page of history names one block many times
+	lastPage     *archive.Page
+	archiveSpent time.Duration
 }
 
 // begin refuses a request unless the gateway has caught up.

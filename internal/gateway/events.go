@@ -18,9 +18,9 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/finality"
 	"github.com/tallyport/quillway/internal/gateway/front"
-	"github.com/tallyport/quillway/internal/gateway/index"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -83,7 +83,7 @@ func (r router) events() {
 type stream struct {
 	*call
 	accounts []ledger.Key
-	next     index.Place    // every transfer before it has been sent; 0 to start at the tip
+	next     chain.Place    // every transfer before it has been sent; 0 to start at the tip
 	midBlock bool           // what comes before the transfers of the next place's block has been sent
 	baseTip  ledger.Hash    // the last that the client was told about
 	told     *finality.View // of anchors, last
@@ -136,10 +136,10 @@ func (st *stream) parse(query url.Values) error {
 		}
 	} else if query.Has("from") {
 		height, err := strconv.ParseUint(query.Get("from"), 10, 64)
-		if err != nil || height > index.MaxHeight {
+		if err != nil || height > chain.MaxHeight {
 			return malformed("from must be a height")
 		}
-		st.next = index.At(max(height, 1), 0)
+		st.next = chain.At(max(height, 1), 0)
 	}
 	return nil
 }
@@ -162,15 +162,19 @@ func (st *stream) admit() (*state, error) {
 		st.seen.height = max(st.seen.height, (st.next - 1).Height())
 	}
 	s, err := st.anchors()
-	switch floor := max(st.index.Floor(), st.gapTop()); {
+	switch {
 	case err != nil:
 		return nil, err
 	case s.view.Halted && (st.next == 0 || st.next.Height() > s.finalHeight()):
 		return nil, errHalted
-	case len(st.accounts) > 0 && st.next > 0 && st.next.Height() <= floor:
-		return nil, prunedThrough(floor)
+	case len(st.accounts) > 0 && st.next > 0 && st.next.Height() <= s.beforeRecent():
+		// Only a read tells whether the archive answers.
+		_, _, err = st.history(s, chain.Query{Account: st.accounts[0], Low: st.next, High: st.next + 1, Limit: 1})
 	}
-	return s, nil
+	if gap := st.node.Gap(); err == nil && len(st.accounts) > 0 && st.next > 0 && gap.Len() > 0 && st.next.Height() <= gap.Last {
+		err = st.errGap()
+	}
+	return s, err
 }
 
 func (st *stream) open(s *state) front.Result {
@@ -207,7 +211,7 @@ func (st *stream) advanceTo(s *state) (result front.Result) {
 		}
 		result.Pending.Event, result.Pending.Deadline = s.forPatient, st.written.Add(keepAlive)
 	}
-	result.Body, st.part = st.part, nil
+	result.Body, st.part, st.lastPage = st.part, nil, nil
 	return result
 }
 
@@ -223,6 +227,7 @@ func (st *stream) sendView(view *finality.View) {
 // sendMoreOfBlock goes on with the block that holds the next place.
 func (st *stream) sendMoreOfBlock(s *state) {
 	st.renew()
+	st.archiveSpent = 0
 	height := st.next.Height()
 	head, err := st.headAt(s, height)
 	st.fail(err)
@@ -233,7 +238,7 @@ func (st *stream) sendMoreOfBlock(s *state) {
 		st.send(api.EventTenure, st.describeTenure(s, head.Mandate, height, height))
 	}
 	st.midBlock = true
-	if end := index.At(height, int(head.Count)); len(st.accounts) > 0 && st.next < end {
+	if end := chain.At(height, int(head.Count)); len(st.accounts) > 0 && st.next < end {
 		st.sendTransfers(s, end)
 		return
 	}
@@ -244,7 +249,7 @@ func (st *stream) headAt(s *state, height uint64) (*ledger.Head, error) {
 	if b := s.block(height); b != nil {
 		return &b.Head, nil
 	}
-	signed, err := st.chain.Signed(height)
+	signed, err := st.signed(height)
 	if err != nil {
 		return nil, err
 	}
@@ -252,7 +257,7 @@ func (st *stream) headAt(s *state, height uint64) (*ledger.Head, error) {
 }
 
 // sendTransfers sends some of the accounts' transfers from the next place up to the end of its block.
-func (st *stream) sendTransfers(s *state, end index.Place) {
+func (st *stream) sendTransfers(s *state, end chain.Place) {
 	places, high := st.candidates(s, end)
 	slices.Sort(places)
 	for _, place := range slices.Compact(places) { // a transfer may have two of the accounts
@@ -271,23 +276,46 @@ func (st *stream) sendTransfers(s *state, end index.Place) {
 
 // candidates returns all the places where the accounts may be named, from the next up to but excluding
 // high. For a block that is in memory, that takes no read of the index, and no wait for it.
-func (st *stream) candidates(s *state, end index.Place) (places []index.Place, high index.Place) {
+func (st *stream) candidates(s *state, end chain.Place) (places []chain.Place, high chain.Place) {
 	height, high := st.next.Height(), min(end, st.next+streamStride)
 	recent := s.block(height)
+	if recent == nil && height <= st.floor() {
+		return st.candidatesInBlock(s), end
+	}
 	for _, account := range st.accounts {
 		if recent != nil {
 			for _, m := range recent.mentioning(account, st.next.Position(), high.Position()) {
-				places = append(places, index.At(height, int(m.position)))
+				places = append(places, chain.At(height, int(m.position)))
 			}
 			continue
 		}
 		st.fail(st.consult(func() error {
-			found, _, err := st.index.History(index.Query{Account: account, Low: st.next, High: high, Limit: streamStride})
+			found, _, err := st.index.History(chain.Query{Account: account, Low: st.next, High: high, Limit: streamStride})
 			places = append(places, found...)
 			return err
 		}))
 	}
 	return places, high
+}
+
+// candidatesInBlock reads the rest of a block that is not indexed, which is one read of the archive for any
+// number of accounts.
+func (st *stream) candidatesInBlock(s *state) (places []chain.Place) {
+	block, err := st.wholeBlock(s, st.next.Height())
+	st.fail(err)
+	if err != nil {
+		return nil
+	}
+	wanted := make(map[ledger.Key]bool, len(st.accounts))
+	for _, account := range st.accounts {
+		wanted[account] = true
+	}
+	for position := st.next.Position(); position < len(block.Transfers); position++ {
+		if t := block.Transfers[position]; wanted[t.From()] || wanted[t.To()] {
+			places = append(places, chain.At(block.Height, position))
+		}
+	}
+	return places
 }
 
 // A mention says that a transfer is from or to an account whose key begins in a certain way.
@@ -328,12 +356,12 @@ func (st *stream) sendBlockEvent(s *state, height uint64) {
 	}
 	block, err := describe()
 	st.fail(err)
-	st.next, st.midBlock = index.At(height+1, 0), false
+	st.next, st.midBlock = chain.At(height+1, 0), false
 	st.write(api.EventBlock, block)
 }
 
-func (g *Gateway) blockEvent(s *state, height uint64) ([]byte, error) {
-	block, err := g.describeBlock(s, height)
+func (c *call) blockEvent(s *state, height uint64) ([]byte, error) {
+	block, err := c.describeBlock(s, height)
 	if err != nil {
 		return nil, err
 	}

@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyport/quillway/internal/alarm"
+	"github.com/tallyport/quillway/internal/archive"
 	"github.com/tallyport/quillway/internal/base"
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/finality"
@@ -42,6 +43,7 @@ type Node interface {
 	Changed() <-chan struct{}
 	Alarms() *alarm.Board
 	Gap() chain.Span
+	Archive() *archive.Archive // may be nil
 	Evidence() []ledger.Evidence
 	FalseMandates() []ledger.Mandate
 	OfferSwitch(*ledger.Switch) error
@@ -62,12 +64,14 @@ type Config struct {
 
 // Gateway is safe for concurrent use.
 type Gateway struct {
-	config  Config
-	chainID ledger.Hash
-	node    Node
-	chain   *chain.Chain
-	index   *index.Index
-	metrics *metrics
+	config        Config
+	chainID       ledger.Hash
+	node          Node
+	chain         *chain.Chain
+	index         *index.Index
+	archive       *archive.Archive // nil on a gateway that keeps only recent blocks
+	archiveLimits *archiveLimits
+	metrics       *metrics
 
 	front     *front.Server
 	ownRoutes []ownRoute
@@ -89,10 +93,11 @@ func New(config Config) (*Gateway, error) {
 	}
 	g := &Gateway{
 		config: config, chainID: config.Genesis.ChainID(), node: config.Node, chain: config.Node.Chain(),
+		archive: config.Node.Archive(), archiveLimits: newArchiveLimits(),
 		gatherer: gatherer{outbox: config.Node.Outbox()}, stopped: make(chan struct{}),
 	}
 	var err error
-	if g.index, err = index.Open(config.FS, config.FS.PathJoin(config.Dir, "index"), partTransfers, config.Log); err != nil {
+	if g.index, err = index.Open(config.FS, config.FS.PathJoin(config.Dir, "index"), g.partTransfers(), config.Log); err != nil {
 		return nil, err
 	}
 	if err := g.checkIndex(); err != nil {

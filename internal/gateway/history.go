@@ -2,10 +2,13 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"fmt"
 	"time"
 
 	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/archive"
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/gateway/index"
 	"github.com/tallyport/quillway/ledger"
@@ -14,26 +17,31 @@ import (
 // An entry is a transfer in its block.
 type entry struct {
 	transfer   ledger.Transfer
-	place      index.Place
+	place      chain.Place
 	blockHash  ledger.Hash
 	timeMillis uint64
 }
 
-// find looks for a transfer in the blocks above a height. It returns nil only if it is in none.
-func (c *call) find(s *state, id ledger.Hash, above uint64) (*entry, error) {
+// findRecent looks for a transfer in the blocks above a height that are in memory.
+func (s *state) findRecent(id ledger.Hash, above uint64) *entry {
 	for height := s.tip.Height; height > max(above, s.beforeRecent()); height-- {
 		b := s.block(height)
 		if position, ok := b.positions[id]; ok {
-			return &entry{b.Transfers[position], index.At(height, int(position)), b.hash, b.TimeMillis}, nil
+			return &entry{b.Transfers[position], chain.At(height, int(position)), b.hash, b.TimeMillis}
 		}
 	}
-	if above >= s.beforeRecent() {
-		return nil, nil
+	return nil
+}
+
+// find looks for a transfer in the blocks above a height. With no error, it returns nil only if it is in none.
+func (c *call) find(s *state, id ledger.Hash, above uint64) (*entry, error) {
+	found := s.findRecent(id, above)
+	if found != nil || above >= s.beforeRecent() {
+		return found, nil
 	}
-	var found *entry
 	var floor uint64
 	err := c.consult(func() error {
-		floor = c.index.Floor()
+		floor = c.floor()
 		places, partial := c.index.Candidates(id, max(above, floor), s.beforeRecent())
 		for _, place := range places {
 			e, err := c.entryAt(s, place)
@@ -44,21 +52,14 @@ func (c *call) find(s *state, id ledger.Hash, above uint64) (*entry, error) {
 		}
 		return partial
 	})
-	if err != nil {
-		return nil, err
+	if found != nil || above >= floor {
+		return found, err
 	}
-	if found == nil && above < floor {
-		return nil, prunedThrough(floor)
+	found, archiveErr := c.findArchived(s, id, above, floor)
+	if found != nil {
+		return found, nil
 	}
-	return found, nil
-}
-
-// gapTop is the highest block that the node is still fetching, or 0.
-func (g *Gateway) gapTop() uint64 {
-	if gap := g.node.Gap(); gap.Len() > 0 {
-		return gap.Last
-	}
-	return 0
+	return nil, cmp.Or(archiveErr, err)
 }
 
 func (g *Gateway) errGap() *api.Problem {
@@ -66,27 +67,55 @@ func (g *Gateway) errGap() *api.Problem {
 	return api.NewProblem(api.CodeUnavailable, fmt.Sprintf("this gateway is still fetching blocks %d to %d; try again, or ask another", gap.First, gap.Last))
 }
 
-// signed returns the head of a committed block.
-func (c *call) signed(height uint64) (signed *ledger.Signed, err error) {
-	if c.lastHead == nil || c.lastHead.Height != height {
-		c.lastHead, err = c.chain.Signed(height)
-	}
-	return c.lastHead, err
-}
-
-func prunedThrough(height uint64) error {
-	return fmt.Errorf("blocks up to %d: %w", height, chain.ErrPruned)
-}
-
 // history returns a page of an account's transfers and, unless it was the last, the query for the rest.
-func (c *call) history(s *state, q index.Query) (entries []*entry, rest *index.Query, err error) {
-	var places []index.Place
-	var floor uint64
+// If the disk has part of the page and the archive cannot give the other, the page ends early.
+func (c *call) history(s *state, q chain.Query) (entries []*entry, rest *chain.Query, err error) {
+	border := min(max(chain.At(c.floor()+1, 0), q.Low), q.High)
+	if q.Low.Height() == 0 {
+		q.Low = chain.At(1, 0)
+	}
+	sides := [2]chain.Query{q, q}
+	sides[0].High, sides[1].Low = border, border
+	if q.Backward {
+		sides[0], sides[1] = sides[1], sides[0]
+	}
+	for _, side := range sides {
+		if side.Low >= side.High {
+			continue
+		}
+		if side.Limit -= len(entries); side.Limit == 0 {
+			return entries, restFrom(q, side), nil
+		}
+		var more []*entry
+		if side.Low < border {
+			more, rest, err = c.archivedHistory(side)
+		} else {
+			more, rest, err = c.indexedHistory(s, side)
+		}
+		switch entries = append(entries, more...); {
+		case err != nil && len(entries) == 0:
+			return nil, nil, err
+		case err != nil:
+			return entries, restFrom(q, side), nil
+		case rest != nil:
+			return entries, restFrom(q, *rest), nil
+		}
+	}
+	return entries, nil, nil
+}
+
+// restFrom returns what is left of a query from the beginning of a part of it.
+func restFrom(q, part chain.Query) *chain.Query {
+	if q.Backward {
+		return q.From(part.High - 1)
+	}
+	return q.From(part.Low)
+}
+
+func (c *call) indexedHistory(s *state, q chain.Query) (entries []*entry, rest *chain.Query, err error) {
+	var places []chain.Place
 	err = c.consult(func() (err error) {
-		floor = c.index.Floor()
-		local := q
-		local.Low = max(q.Low, index.At(floor+1, 0))
-		places, rest, err = c.index.History(local)
+		places, rest, err = c.index.History(q)
 		return err
 	})
 	if err != nil {
@@ -101,17 +130,10 @@ func (c *call) history(s *state, q index.Query) (entries []*entry, rest *index.Q
 			entries = append(entries, e)
 		}
 	}
-	// A page that spans pruned blocks could have a hole in it.
-	if q.Backward && rest != nil {
-		q.Low = rest.High
-	}
-	if floor > 0 && q.Low < q.High && q.Low.Height() <= floor {
-		return nil, nil, prunedThrough(floor)
-	}
 	return entries, rest, nil
 }
 
-func (c *call) entryAt(s *state, place index.Place) (*entry, error) {
+func (c *call) entryAt(s *state, place chain.Place) (*entry, error) {
 	page, err := c.pageAt(s, place)
 	if err != nil {
 		return nil, err
@@ -128,12 +150,23 @@ func (c *call) entryAt(s *state, place index.Place) (*entry, error) {
 }
 
 // pageAt returns the page of transfers that holds a place.
-func (c *call) pageAt(s *state, place index.Place) ([]ledger.Transfer, error) {
+func (c *call) pageAt(s *state, place chain.Place) ([]ledger.Transfer, error) {
 	if b := s.block(place.Height()); b != nil {
 		return pageOf(b.Block, place)
 	}
+	archived, err := c.archivedPage(place)
+	if err != nil {
+		return nil, err
+	}
+	if archived != nil {
+		first := place.Position() % archive.PageTransfers / index.PageTransfers * index.PageTransfers
+		return archived.Transfers[first:min(first+index.PageTransfers, len(archived.Transfers))], nil
+	}
+	if place.Height() <= c.index.Floor() {
+		return nil, fmt.Errorf("block %d: %w", place.Height(), chain.ErrPruned)
+	}
 	var page index.Page
-	err := c.consult(func() (err error) {
+	err = c.consult(func() (err error) {
 		page, err = c.index.Page(place)
 		return err
 	})
@@ -153,7 +186,7 @@ func (c *call) pageAt(s *state, place index.Place) ([]ledger.Transfer, error) {
 	return pageOf(block, place)
 }
 
-func pageOf(block *ledger.Block, place index.Place) ([]ledger.Transfer, error) {
+func pageOf(block *ledger.Block, place chain.Place) ([]ledger.Transfer, error) {
 	if place.Position() >= len(block.Transfers) {
 		return nil, fmt.Errorf("block %d has no transfer %d", block.Height, place.Position())
 	}
@@ -168,7 +201,7 @@ const blockTransferBytes = 256
 // requests have taken the room, it waits a while for them.
 func (c *call) wholeBlock(s *state, height uint64) (*ledger.Block, error) {
 	const retryEvery, tries = 100 * time.Millisecond, 50
-	signed, err := c.chain.Signed(height)
+	signed, err := c.signed(height)
 	if err != nil {
 		return nil, err
 	}
@@ -181,5 +214,9 @@ func (c *call) wholeBlock(s *state, height uint64) (*ledger.Block, error) {
 	if b := s.block(height); b != nil {
 		return b.Block, nil
 	}
-	return c.chain.Block(height)
+	block, err := c.chain.Block(height)
+	if c.inArchive(height, err) {
+		return fromArchive(c, height, func(ctx context.Context) (*ledger.Block, error) { return c.archive.Block(ctx, height) })
+	}
+	return block, err
 }

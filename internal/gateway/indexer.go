@@ -14,9 +14,16 @@ const (
 	flushBlocks = 1024
 	// indexRetry is how soon a repaired block, or damage to the index, is noticed with no new block.
 	indexRetry = 250 * time.Millisecond
-	// partTransfers take about a minute to index again.
-	partTransfers = 16_000_000
 )
+
+// partTransfers cuts the index of the window into about eight parts.
+func (g *Gateway) partTransfers() uint64 {
+	const parts, leastTransfers = 8, 10_000
+	if g.archive == nil {
+		return 100 * leastTransfers
+	}
+	return max(g.archive.WindowBytes()/uint64(ledger.MinTransferBytes)/parts, leastTransfers)
+}
 
 // checkIndex empties what speaks of blocks which the chain does not have.
 func (g *Gateway) checkIndex() error {

@@ -44,6 +44,11 @@ func (c *call) firstSince(s *state, name, text string) (uint64, error) {
 		return 0, malformed("%s must be Unix milliseconds, a time such as 2027-01-31T09:00:00Z, or a date such as 2027-01-31", name)
 	}
 	low, high := uint64(1), s.shownHeight()+1
+	if c.archive != nil { // then the search stays within one segment, or on the disk
+		from, to := c.archive.Bracket(millis)
+		high = min(high, cmp.Or(to, high))
+		low = min(max(low, from), high)
+	}
 	for low < high {
 		middle := low + (high-low)/2
 		signed, err := c.signed(middle)

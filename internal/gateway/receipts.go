@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/finality"
 	"github.com/tallyport/quillway/internal/gateway/front"
 	"github.com/tallyport/quillway/internal/gateway/index"
@@ -38,7 +39,7 @@ func (c *call) receiptOf(t *track, v verdict) (reply api.Receipt, err error) {
 
 func (c *call) buildReceipt(s *state, e *entry) (*ledger.Receipt, error) {
 	height := e.place.Height()
-	signed, err := c.chain.Signed(height)
+	signed, err := c.signed(height)
 	if err != nil {
 		return nil, err
 	}
@@ -60,12 +61,12 @@ func (c *call) buildReceipt(s *state, e *entry) (*ledger.Receipt, error) {
 func (c *call) settlement(s *state, height uint64, cover finality.Cover) (*ledger.Settlement, error) {
 	settlement := &ledger.Settlement{Transaction: cover.Transaction, Position: cover.Index, Path: cover.Path}
 	if cover.Height > height {
-		anchored, err := c.chain.Signed(cover.Height)
+		anchored, err := c.signed(cover.Height)
 		if err != nil {
 			return nil, err
 		}
 		settlement.Anchored = &anchored.Header
-		if settlement.HistoryPath, err = c.chain.ProveHistory(height, cover.Height); err != nil {
+		if settlement.HistoryPath, err = c.proveHistory(height, cover.Height); err != nil {
 			return nil, err
 		}
 	}
@@ -103,7 +104,14 @@ type pageRoots struct {
 // pageRootCache has one slot for each height modulo its length: at most 48 MiB.
 type pageRootCache [256]atomic.Pointer[pageRoots]
 
-func (c *call) transferPath(s *state, place index.Place) ([]ledger.Hash, error) {
+func (c *call) transferPath(s *state, place chain.Place) ([]ledger.Hash, error) {
+	archived, err := c.archivedPage(place)
+	if err != nil {
+		return nil, err
+	}
+	if archived != nil {
+		return archived.Path(place.Position()), nil
+	}
 	page, err := c.pageAt(s, place)
 	if err != nil {
 		return nil, err

@@ -162,7 +162,7 @@ func savedSite(t *testing.T) (*site, []ledger.Transfer) {
 		s.seal()
 	}
 	s.settle().stop()
-	x, err := index.Open(s.disk, "gateway/index", partTransfers, s.config.Log)
+	x, err := index.Open(s.disk, "gateway/index", s.partTransfers(), s.config.Log)
 	require.NoError(t, err)
 	for height := x.Height() + 1; height <= s.blocks.Tip().Height; height++ {
 		block, err := s.world.chain.Block(height)

@@ -21,6 +21,7 @@ import (
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/accounts"
 	"github.com/tallyport/quillway/internal/alarm"
+	"github.com/tallyport/quillway/internal/archive"
 	"github.com/tallyport/quillway/internal/base"
 	"github.com/tallyport/quillway/internal/base/simchain"
 	"github.com/tallyport/quillway/internal/chain"
@@ -163,6 +164,7 @@ type parts struct {
 	judge    *finality.Judge
 	outbox   *pool.Outbox
 	alarms   *alarm.Board
+	archive  *archive.Archive
 	behind   atomic.Bool
 	changed  chan struct{}
 	offered  atomic.Pointer[ledger.Switch]
@@ -181,8 +183,9 @@ func (p *parts) Evidence() []ledger.Evidence        { return nil }
 func (p *parts) FalseMandates() []ledger.Mandate    { return p.lies }
 func (p *parts) OfferSwitch(s *ledger.Switch) error { p.offered.Store(s); return nil }
 
-func (p *parts) Alarms() *alarm.Board { return p.alarms }
-func (p *parts) Gap() chain.Span      { return chain.Span{First: 1, Last: p.blocks.FirstBody() - 1} }
+func (p *parts) Alarms() *alarm.Board      { return p.alarms }
+func (p *parts) Archive() *archive.Archive { return p.archive }
+func (p *parts) Gap() chain.Span           { return chain.Span{First: 1, Last: p.blocks.FirstBody() - 1} }
 
 type noPeers struct{ peer.Network }
 

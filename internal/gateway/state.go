@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"encoding/json"
 	"runtime"
 	"slices"
 	"sync"
@@ -127,7 +128,7 @@ func (g *Gateway) publish() {
 		}
 	}
 	s.tokenText, s.forPrompt, s.forPatient = s.token.String(), new(front.Event), new(front.Event)
-	s.tipEvent = sync.OnceValues(func() ([]byte, error) { return g.blockEvent(s, s.tip.Height) })
+	s.tipEvent = sync.OnceValues(func() ([]byte, error) { return json.Marshal(describeSigned(s, &s.tip.Signed)) })
 	g.state.Store(s)
 }
 

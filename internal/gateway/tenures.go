@@ -1,9 +1,11 @@
 package gateway
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -16,25 +18,23 @@ func (c *call) listTenures(in *PageParams) (reply api.Tenures, err error) {
 		return reply, err
 	}
 	starts, err := c.tenureStarts(in.top(s), in.Limit+1)
-	if err != nil {
-		return reply, err
-	}
-	if len(starts) > in.Limit {
+	switch {
+	case len(starts) > in.Limit:
 		starts, reply.Next = starts[:in.Limit], starts[in.Limit-1]
+	case err != nil && len(starts) == 0:
+		return reply, err
+	case err != nil: // the page ends early, and the next one says why
+		reply.Next = starts[len(starts)-1]
 	}
 	adopter, err := c.newestOnFork(s)
 	if err != nil {
 		return reply, err
 	}
-	var last uint64
-	err = c.consult(func() error {
-		next, err := c.index.NextTenure(in.top(s), s.shownHeight())
-		last = next - 1
-		return err
-	})
+	next, err := c.nextTenure(in.top(s), s.shownHeight())
 	if err != nil {
 		return reply, err
 	}
+	last := next - 1
 	reply.Tenures = make([]api.Tenure, len(starts))
 	for i, first := range starts {
 		mandate, err := c.mandateIn(first)
@@ -48,29 +48,55 @@ func (c *call) listTenures(in *PageParams) (reply api.Tenures, err error) {
 	return reply, nil
 }
 
+// tenureStarts returns the last heights up to one that begin a tenure, newest first. With an error it
+// returns those that it got before that.
 func (c *call) tenureStarts(through uint64, limit int) (heights []uint64, err error) {
+	floor := c.floor()
 	err = c.consult(func() (err error) {
-		heights, err = c.index.Tenures(max(c.index.Floor(), c.gapTop()), through, limit)
+		heights, err = c.index.Tenures(floor, through, limit)
 		return err
 	})
-	return heights, err
+	if err != nil {
+		return heights, err
+	}
+	older, err := c.archivedTenures(chain.Span{First: 1, Last: min(floor, through)}, true, limit-len(heights))
+	return append(heights, older...), err
+}
+
+// nextTenure returns the first height above one, and up to another, that begins a tenure; or else the one after both.
+func (c *call) nextTenure(above, through uint64) (height uint64, err error) {
+	floor := c.floor()
+	older, err := c.archivedTenures(chain.Span{First: above + 1, Last: min(floor, through)}, false, 1)
+	if err != nil || len(older) > 0 {
+		return cmp.Or(older...), err
+	}
+	err = c.consult(func() (err error) {
+		height, err = c.index.NextTenure(max(above, floor), through)
+		return err
+	})
+	return height, err
 }
 
 // newestOnFork returns the first height of the last tenure that the heaviest fork elected. It has
 // adopted every orphaned block below it.
 func (c *call) newestOnFork(s *state) (uint64, error) {
-	starts, err := c.tenureStarts(s.shownHeight(), maxOrphanRun)
-	for _, first := range starts {
-		mandate, err := c.mandateIn(first)
-		if err != nil || s.view.Fork.Contains(mandate.Turn.Base) {
-			return first, err
+	through := s.shownHeight()
+	for range maxOrphanRun {
+		starts, err := c.tenureStarts(through, 1)
+		if len(starts) == 0 {
+			return 0, err
 		}
+		mandate, err := c.mandateIn(starts[0])
+		if err != nil || s.view.Fork.Contains(mandate.Turn.Base) {
+			return starts[0], err
+		}
+		through = starts[0] - 1
 	}
-	return 0, err
+	return 0, nil
 }
 
-func (g *Gateway) mandateIn(height uint64) (*ledger.Mandate, error) {
-	signed, err := g.chain.Signed(height)
+func (c *call) mandateIn(height uint64) (*ledger.Mandate, error) {
+	signed, err := c.signed(height)
 	if err != nil {
 		return nil, err
 	}

@@ -18,6 +18,10 @@ type track struct {
 	id       ledger.Hash
 	transfer ledger.Transfer // nil while only the id is known
 	absent   uint64          // it is in no block up to this height
+	// unsearched is why old blocks could not be searched for an id. New ones still are, for a while, so
+	// that a bucket that is down delays no confirmation.
+	unsearched *api.Problem
+	givesUpAt  uint64 // a height
 
 	entry    *entry       // it is confirmed
 	rejected string       // it never will be, for this reason
@@ -59,6 +63,8 @@ func (c *call) search(t *track) error {
 		return err
 	}
 	switch e, err := c.find(s, t.id, t.absent); {
+	case err != nil && t.transfer == nil && t.unsearched == nil:
+		t.unsearched, t.absent, t.givesUpAt = problem(err), s.tip.Height, s.tip.Height+promptBlocks
 	case err != nil:
 		return err
 	case e != nil:
@@ -66,6 +72,8 @@ func (c *call) search(t *track) error {
 		t.entry = e
 	case t.transfer != nil:
 		t.rejected = api.CodeNonceUsed
+	case t.unsearched != nil && s.tip.Height >= t.givesUpAt:
+		return t.unsearched
 	default:
 		t.absent = s.tip.Height
 	}
@@ -143,6 +151,8 @@ func (c *call) conclude(t *track) (verdict, *api.Problem) {
 		}
 	case t.transfer != nil:
 		return v, errOverloaded // the outbox needed its room
+	case t.unsearched != nil:
+		return v, t.unsearched
 	default:
 		return v, notFound("no block up to %d has this transfer, and this gateway does not hold it; sending it again is safe", t.absent)
 	}

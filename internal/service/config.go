@@ -14,8 +14,10 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/tallyport/quillway/internal/archive/bucket"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -54,6 +56,7 @@ type Config struct {
 
 	Base    BaseConfig    `toml:"base,omitempty" comment:"The base chain that this node follows."`
 	Clients ClientsConfig `toml:"clients,omitempty" comment:"Optional: how a gateway faces the internet."`
+	Archive ArchiveConfig `toml:"archive,omitempty" comment:"Optional: where a gateway keeps history."`
 	Peers   []Peer        `toml:"peers,omitempty" comment:"Optional: more nodes to stay connected to, such as present signers once those of the genesis have retired. A gateway should list other gateways: signers drop old blocks, so only they can replace its own."`
 }
 
@@ -72,7 +75,7 @@ var settings = map[Role]struct{ needed, optional string }{
 	Base:     {"api", ""},
 	Producer: {"key votes listen advertise burn base.url", "admin balances retention"},
 	Signer:   {"key votes listen base.url", "admin balances retention"},
-	Gateway:  {"key api base.url", "clients listen admin balances retention"},
+	Gateway:  {"key api base.url", "clients listen admin balances retention archive"},
 }
 
 // LoadConfig reads and checks a config file, and makes its paths absolute.
@@ -101,6 +104,9 @@ func parseConfig(data []byte, folder string) (*Config, error) {
 		if *path != "" && !filepath.IsAbs(*path) {
 			*path = filepath.Join(folder, *path)
 		}
+	}
+	if b := c.Archive.Bucket; b != "" && !bucket.IsS3(b) && !filepath.IsAbs(b) {
+		c.Archive.Bucket = filepath.Join(folder, b)
 	}
 	return c, c.Check()
 }
@@ -135,6 +141,7 @@ func (c *Config) checkSettings() error {
 		{"listen", c.Listen != ""}, {"advertise", c.Advertise != ""}, {"api", c.API != ""}, {"admin", c.Admin != ""},
 		{"burn", c.Burn != 0}, {"balances", c.Balances != ""}, {"retention", c.Retention != ""}, {"base.url", c.Base.URL != ""},
 		{"clients", !reflect.ValueOf(c.Clients).IsZero()},
+		{"archive", c.Archive.isSet()},
 	} {
 		switch isNeeded := slices.Contains(needed, setting.name); {
 		case isNeeded && !setting.set:
@@ -147,7 +154,9 @@ func (c *Config) checkSettings() error {
 }
 
 func (c *Config) checkValues() error {
+	_, archiveErr := c.archiveOptions(vfs.Default)
 	problems := []error{
+		archiveErr,
 		checkAddress("listen", c.Listen), checkAddress("advertise", c.Advertise),
 		checkAddress("api", c.API), checkAddress("admin", c.Admin),
 		checkChoice("retention", c.Retention, "all", "recent"),

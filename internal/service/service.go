@@ -93,7 +93,11 @@ func (s *service) runNode(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	n, err := node.Open(s.nodeConfig(keys, source))
+	config := s.nodeConfig(keys, source)
+	if config.Archive, err = s.config.archiveOptions(s.env.FS); err != nil {
+		return err
+	}
+	n, err := node.Open(config)
 	if err != nil {
 		return err
 	}

@@ -167,6 +167,26 @@ func (l *Log) First() (uint64, error) {
 	return numbers[0] * l.heightsPerSegment, nil
 }
 
+// Beyond returns the first heights of all but the newest segments that fit in so many bytes, rising.
+// Each counts for at least leastBytes, so that the files are bounded in number too.
+func (l *Log) Beyond(bytes, leastBytes uint64) ([]uint64, error) {
+	numbers, err := l.segments()
+	for ; len(numbers) > 0; numbers = numbers[:len(numbers)-1] {
+		size := leastBytes
+		if info, err := l.fs.Stat(l.path(numbers[len(numbers)-1])); err == nil {
+			size = max(size, uint64(info.Size()))
+		}
+		if size > bytes {
+			break
+		}
+		bytes -= size
+	}
+	for i := range numbers {
+		numbers[i] *= l.heightsPerSegment
+	}
+	return numbers, err
+}
+
 // DropBelow deletes every segment that lies wholly below a height.
 func (l *Log) DropBelow(height uint64) error {
 	return l.write(func() error {

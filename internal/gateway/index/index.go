@@ -20,6 +20,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/durable"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -46,7 +47,7 @@ type parts []*part
 // end is the height after the last that a part answers for.
 func (ps parts) end(i int) uint64 {
 	if i == len(ps)-1 {
-		return MaxHeight + 1
+		return chain.MaxHeight + 1
 	}
 	return ps[i+1].first
 }
@@ -65,7 +66,7 @@ func Open(fs vfs.FS, dir string, partTransfers uint64, log *slog.Logger) (*Index
 	x.parts.Store(new(parts))
 	for _, name := range names {
 		first, parseErr := strconv.ParseUint(name, 10, 64)
-		if parseErr != nil || first == 0 || first > MaxHeight || name != partName(first) {
+		if parseErr != nil || first == 0 || first > chain.MaxHeight || name != partName(first) {
 			err = errors.Join(err, fs.RemoveAll(fs.PathJoin(dir, name)))
 		} else {
 			err = errors.Join(err, x.Begin(first))

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -30,7 +31,7 @@ func block(height uint64, transfers int, accounts uint64) (*ledger.Block, []ledg
 		t := make(ledger.Transfer, ledger.MinTransferBytes)
 		binary.BigEndian.PutUint64(t[1:], rand.Uint64N(accounts))
 		binary.BigEndian.PutUint64(t[33:], rand.Uint64N(accounts))
-		b.Transfers, ids[i] = append(b.Transfers, t), sha256.Sum256(binary.BigEndian.AppendUint64(nil, uint64(At(height, i))))
+		b.Transfers, ids[i] = append(b.Transfers, t), sha256.Sum256(binary.BigEndian.AppendUint64(nil, uint64(chain.At(height, i))))
 	}
 	return b, ids
 }
@@ -41,7 +42,7 @@ func TestIDsThatShareAFingerprintAreAllFound(t *testing.T) {
 	require.NoError(t, x.Add(b, []ledger.Hash{{31: 1}, {0: 1}, {31: 2}}))
 	places, err := x.Candidates(ledger.Hash{31: 2}, 0, 1)
 	require.NoError(t, err)
-	require.Equal(t, []Place{At(1, 0), At(1, 2)}, places)
+	require.Equal(t, []chain.Place{chain.At(1, 0), chain.At(1, 2)}, places)
 	_, err = x.Candidates(ledger.Hash{}, 0, 2)
 	require.ErrorIs(t, err, ErrNotReached)
 }
@@ -62,7 +63,7 @@ func TestAfterAPowerLossTheIndexHoldsAllThatItClaims(t *testing.T) {
 		for i, id := range last[:after.Height()] {
 			places, err := after.Candidates(id, 0, after.Height())
 			require.NoError(t, err)
-			require.Equal(t, []Place{At(uint64(i+1), 99)}, places)
+			require.Equal(t, []chain.Place{chain.At(uint64(i+1), 99)}, places)
 		}
 	}
 	require.GreaterOrEqual(t, open(t, disk.CrashClone(vfs.CrashCloneCfg{}), "index").Height(), uint64(5))
@@ -71,10 +72,10 @@ func TestAfterAPowerLossTheIndexHoldsAllThatItClaims(t *testing.T) {
 func TestAFilterThatMatchesNothingDoesBoundedWork(t *testing.T) {
 	x := open(t, vfs.NewMem(), "index")
 	require.NoError(t, x.Add(block(1, maxScanKeys+5, 1)))
-	places, rest, err := x.History(Query{Memo: []byte("rent"), High: At(2, 0), Limit: 10})
+	places, rest, err := x.History(chain.Query{Memo: []byte("rent"), High: chain.At(2, 0), Limit: 10})
 	require.NoError(t, err)
 	require.Empty(t, places)
-	require.Equal(t, At(1, maxScanKeys), rest.Low)
+	require.Equal(t, chain.At(1, maxScanKeys), rest.Low)
 }
 
 // inParts has three parts of two blocks each, and returns an id from each block.
@@ -99,16 +100,16 @@ func TestDamageCostsOnePartAndTheOthersGoOnAnswering(t *testing.T) {
 		require.ErrorIs(t, err, ErrNotReached, "it cannot say that there are no others")
 		require.Equal(t, height < 3 || height > 4, len(places) == 1)
 	}
-	places, rest, err := x.History(Query{High: At(7, 0), Backward: true, Limit: 5})
+	places, rest, err := x.History(chain.Query{High: chain.At(7, 0), Backward: true, Limit: 5})
 	require.NoError(t, err)
-	require.Equal(t, []Place{At(6, 2), At(6, 1), At(6, 0), At(5, 2), At(5, 1)}, places)
+	require.Equal(t, []chain.Place{chain.At(6, 2), chain.At(6, 1), chain.At(6, 0), chain.At(5, 2), chain.At(5, 1)}, places)
 	_, _, err = x.History(*rest)
 	require.ErrorIs(t, err, ErrNotReached)
 
 	require.NoError(t, x.Add(block(3, 3, 1)))
 	require.NoError(t, x.Add(block(4, 3, 1)))
 	require.True(t, x.Whole(6))
-	places, _, err = x.History(Query{High: At(7, 0), Limit: 100})
+	places, _, err = x.History(chain.Query{High: chain.At(7, 0), Limit: 100})
 	require.NoError(t, err)
 	require.Len(t, places, 18)
 }
@@ -121,7 +122,7 @@ func TestOnlyWholePartsAreDroppedAndNothingIsSaidOfThem(t *testing.T) {
 	require.ErrorIs(t, err, ErrNotReached)
 	places, err := x.Candidates(ids[3], 2, 6)
 	require.NoError(t, err)
-	require.Equal(t, []Place{At(3, 0)}, places)
+	require.Equal(t, []chain.Place{chain.At(3, 0)}, places)
 
 	require.NoError(t, x.Drop(100))
 	require.Equal(t, []uint64{101}, x.Wanted())

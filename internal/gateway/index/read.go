@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
@@ -14,7 +15,7 @@ const maxScanKeys = 100_000
 
 // scan shows visit the places from low up to but excluding high, until it returns false. It fails
 // when it comes to a block that the index does not hold.
-func (x *Index) scan(tag byte, fingerprint uint64, low, high Place, backward bool, visit func(Place, []byte) bool) error {
+func (x *Index) scan(tag byte, fingerprint uint64, low, high chain.Place, backward bool, visit func(chain.Place, []byte) bool) error {
 	parts, more := x.list(), true
 	if low < high && max(low.Height(), 1) < parts[0].first {
 		return ErrNotReached
@@ -24,7 +25,7 @@ func (x *Index) scan(tag byte, fingerprint uint64, low, high Place, backward boo
 		if backward {
 			i = len(parts) - 1 - n
 		}
-		from, to := max(low, At(parts[i].first, 0)), min(high, At(parts.end(i), 0))
+		from, to := max(low, chain.At(parts[i].first, 0)), min(high, chain.At(parts.end(i), 0))
 		if from >= to {
 			continue
 		}
@@ -42,14 +43,14 @@ func (x *Index) scan(tag byte, fingerprint uint64, low, high Place, backward boo
 
 // Candidates returns the places above one height and up to another where the transfer with this id
 // may be. With an error, it still returns those from the parts that could be read.
-func (x *Index) Candidates(id ledger.Hash, above, through uint64) (places []Place, err error) {
+func (x *Index) Candidates(id ledger.Hash, above, through uint64) (places []chain.Place, err error) {
 	parts := x.list()
 	for i, p := range parts {
-		low, high := At(above+1, 0), At(min(through+1, parts.end(i)), 0)
+		low, high := chain.At(above+1, 0), chain.At(min(through+1, parts.end(i)), 0)
 		if i > 0 {
-			low = max(low, At(p.first, 0))
+			low = max(low, chain.At(p.first, 0))
 		}
-		err = cmp.Or(err, x.scan(tagID, idFingerprint(id), low, high, false, func(place Place, _ []byte) bool {
+		err = cmp.Or(err, x.scan(tagID, idFingerprint(id), low, high, false, func(place chain.Place, _ []byte) bool {
 			places = append(places, place)
 			return true
 		}))
@@ -57,31 +58,13 @@ func (x *Index) Candidates(id ledger.Hash, above, through uint64) (places []Plac
 	return places, err
 }
 
-// Query asks for part of an account's history.
-type Query struct {
-	Account   ledger.Key
-	Memo      []byte // if not empty, only transfers with this memo
-	Low, High Place  // from Low up to but excluding High
-	Backward  bool
-	Limit     int
-}
-
-// Matches tells a true candidate from one that only shares its fingerprints.
-func (q Query) Matches(t ledger.Transfer) bool {
-	return (t.From() == q.Account || t.To() == q.Account) && (len(q.Memo) == 0 || bytes.Equal(t.Memo(), q.Memo))
-}
-
 // History returns candidates for a query. Unless those were the last, it also returns the query
 // for the rest.
-func (x *Index) History(q Query) (places []Place, rest *Query, err error) {
+func (x *Index) History(q chain.Query) (places []chain.Place, rest *chain.Query, err error) {
 	memo, scanned := appendMemoFingerprint(nil, q.Memo), 0
-	err = x.scan(tagAccount, accountFingerprint(q.Account), q.Low, q.High, q.Backward, func(p Place, value []byte) bool {
+	err = x.scan(tagAccount, accountFingerprint(q.Account), q.Low, q.High, q.Backward, func(p chain.Place, value []byte) bool {
 		if scanned++; len(places) == q.Limit || scanned > maxScanKeys {
-			if rest = &q; q.Backward {
-				rest.High = p + 1
-			} else {
-				rest.Low = p
-			}
+			rest = q.From(p)
 			return false
 		}
 		if len(memo) == 0 || bytes.Equal(memo, value) {
@@ -93,9 +76,9 @@ func (x *Index) History(q Query) (places []Place, rest *Query, err error) {
 }
 
 // Page returns the page that holds a place.
-func (x *Index) Page(place Place) (page Page, err error) {
+func (x *Index) Page(place chain.Place) (page Page, err error) {
 	found := false
-	err = x.scan(tagPage, 0, place-place%PageTransfers, place+1, false, func(_ Place, value []byte) bool {
+	err = x.scan(tagPage, 0, place-place%PageTransfers, place+1, false, func(_ chain.Place, value []byte) bool {
 		found = codec.Decode(value, &page) == nil
 		return false
 	})
@@ -107,7 +90,7 @@ func (x *Index) Page(place Place) (page Page, err error) {
 
 // Tenures returns the last heights, above one and up to another, whose blocks carry a mandate, newest first.
 func (x *Index) Tenures(above, through uint64, limit int) (heights []uint64, err error) {
-	err = x.scan(tagTenure, 0, At(above+1, 0), At(through+1, 0), true, func(p Place, _ []byte) bool {
+	err = x.scan(tagTenure, 0, chain.At(above+1, 0), chain.At(through+1, 0), true, func(p chain.Place, _ []byte) bool {
 		heights = append(heights, p.Height())
 		return len(heights) < limit
 	})
@@ -118,7 +101,7 @@ func (x *Index) Tenures(above, through uint64, limit int) (heights []uint64, err
 // carries a mandate. If there is none it returns the height after through.
 func (x *Index) NextTenure(above, through uint64) (height uint64, err error) {
 	height = through + 1
-	err = x.scan(tagTenure, 0, At(above+1, 0), At(through+1, 0), false, func(p Place, _ []byte) bool {
+	err = x.scan(tagTenure, 0, chain.At(above+1, 0), chain.At(through+1, 0), false, func(p chain.Place, _ []byte) bool {
 		height = p.Height()
 		return false
 	})

@@ -9,6 +9,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
@@ -24,23 +25,6 @@ const (
 
 	keyBytes = 1 + 8 + 8
 )
-
-// Place is a height and a position in that block, packed so that places sort in chain order.
-type Place uint64
-
-const positionBits = 24 // the largest block holds fewer than 400,000 transfers
-
-// MaxHeight is the highest height that a Place can name.
-const MaxHeight = 1<<(64-positionBits) - 2
-
-// At returns the place of a block's transfer.
-func At(height uint64, position int) Place { return Place(height<<positionBits | uint64(position)) }
-
-// Height is the place's block.
-func (p Place) Height() uint64 { return uint64(p >> positionBits) }
-
-// Position is the place within its block.
-func (p Place) Position() int { return int(p & (1<<positionBits - 1)) }
 
 // PageTransfers is the number of transfers in a Page, but for a block's last.
 const PageTransfers = 64
@@ -65,11 +49,11 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // Matches reports whether data is the page.
 func (p Page) Matches(data []byte) bool { return crc32.Checksum(data, castagnoli) == p.Checksum }
 
-func appendKey(to []byte, tag byte, fingerprint uint64, place Place) []byte {
+func appendKey(to []byte, tag byte, fingerprint uint64, place chain.Place) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(append(to, tag), fingerprint), uint64(place))
 }
 
-func placeOf(key []byte) Place { return Place(binary.BigEndian.Uint64(key[len(key)-8:])) }
+func placeOf(key []byte) chain.Place { return chain.Place(binary.BigEndian.Uint64(key[len(key)-8:])) }
 
 func idFingerprint(id ledger.Hash) uint64 { return binary.BigEndian.Uint64(id[:]) }
 
@@ -127,7 +111,7 @@ func sorted(entries []entry) []entry {
 }
 
 func (w *writer) set(tag byte, e entry, value []byte) {
-	_ = w.batch.Set(appendKey(w.key[:0], tag, e.fingerprint, At(w.block.Height, e.position)), value, nil)
+	_ = w.batch.Set(appendKey(w.key[:0], tag, e.fingerprint, chain.At(w.block.Height, e.position)), value, nil)
 }
 
 func (w *writer) accounts() {

@@ -1,0 +1,136 @@
+package main
+
+import (
+	"context"
+	crypto "crypto/rand"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/archive"
+	"github.com/tallyport/quillway/internal/lab/web"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// requests of each kind are made one after the other, over HTTP, and every answer is checked.
+const requests = 200
+
+func (s *site) measure(ctx context.Context, began time.Time, r *row) error {
+	data, err := os.ReadFile(path("samples"))
+	if err != nil {
+		return err
+	}
+	samples, err := ledger.SplitTransfers(nil, data) // the one of block n is at n-1
+	if err != nil {
+		return err
+	}
+	if err := await(ctx, "the archive", func() bool { return s.archive.Through() > 0 }); err != nil {
+		return err
+	}
+	r.CatalogMs, r.CatalogReads = millisSince(s.archiveBegan), float64(s.bucket.reads.Load())
+	if err := await(ctx, "the oldest receipt", func() bool { return s.askReceipt(ctx, samples[0], 1) == nil }); err != nil {
+		return err
+	}
+	r.StartMs, r.Transfers, r.Indexes = millisSince(began), s.chain.Tip().Height*blockTransfers, s.archive.Indexes()
+	if err := errors.Join(s.awaitIndex(ctx), s.awaitQuiet(ctx)); err != nil {
+		return err
+	}
+	// Only blocks that have left the disk are asked about.
+	old := func() (ledger.Transfer, uint64) {
+		height := 1 + rand.Uint64N(max(s.chain.FirstBody()-1, archive.SegmentBlocks))
+		return samples[height-1], height
+	}
+	for _, kind := range []struct {
+		into *lookUps
+		ask  func(context.Context, ledger.Transfer, uint64) error
+	}{{&r.Transfer, s.askTransfer}, {&r.Receipt, s.askReceipt}, {&r.Unknown, s.askUnknown}, {&r.History, s.askHistory}} {
+		var times, reads []float64
+		for range requests {
+			transfer, height := old()
+			s.archive.Forget()
+			readsBefore, asked := s.bucket.reads.Load(), time.Now()
+			if err := kind.ask(ctx, transfer, height); err != nil {
+				return fmt.Errorf("block %d: %w", height, err)
+			}
+			times, reads = append(times, millisSince(asked)), append(reads, float64(s.bucket.reads.Load()-readsBefore))
+			kind.into.MeanReads += reads[len(reads)-1]
+		}
+		slices.Sort(times)
+		*kind.into = lookUps{times[requests/2], times[requests*99/100], kind.into.MeanReads / requests, slices.Max(reads)}
+	}
+	return nil
+}
+
+// awaitQuiet returns once the archive has read back all that is to leave the disk, so that any read is a look-up's.
+func (s *site) awaitQuiet(ctx context.Context) error {
+	reads, since := int64(-1), time.Now()
+	return await(ctx, "the archive to rest", func() bool {
+		if now := s.bucket.reads.Load(); now != reads {
+			reads, since = now, time.Now()
+		}
+		return time.Since(since) > time.Second
+	})
+}
+
+func millisSince(t time.Time) float64 { return math.Round(time.Since(t).Seconds()*1e4) / 10 }
+
+func (s *site) askTransfer(ctx context.Context, t ledger.Transfer, height uint64) error {
+	var reply api.Transfer
+	err := web.Call(ctx, s.url+"/v1/transfers/"+t.ID(s.genesis.ChainID()).String(), nil, &reply)
+	if err == nil && (reply.Raw != hex.EncodeToString(t) || reply.Height != height) {
+		return fmt.Errorf("a wrong answer: %+v", reply)
+	}
+	return err
+}
+
+func (s *site) askReceipt(ctx context.Context, t ledger.Transfer, height uint64) error {
+	var reply api.Receipt
+	if err := web.Call(ctx, s.url+"/v1/transfers/"+t.ID(s.genesis.ChainID()).String()+"/receipt", nil, &reply); err != nil {
+		return err
+	}
+	data, err := hex.DecodeString(reply.Receipt)
+	if err != nil {
+		return err
+	}
+	receipt, err := ledger.ParseReceipt(data)
+	if err != nil {
+		return err
+	}
+	proven, err := receipt.Verify(s.genesis)
+	if err == nil && (!slices.Equal(proven.Transfer, t) || proven.Height != height || len(proven.BaseBlocks) < ledger.FinalDepth) {
+		return fmt.Errorf("a wrong receipt: %+v", proven)
+	}
+	return err
+}
+
+func (s *site) askUnknown(ctx context.Context, _ ledger.Transfer, _ uint64) error {
+	var id ledger.Hash
+	_, _ = crypto.Read(id[:]) // it never fails
+	_, err := web.Fetch(ctx, s.url+"/v1/transfers/"+id.String(), nil)
+	if problem, ok := errors.AsType[*api.Problem](err); !ok || problem.Code != api.CodeNotFound {
+		return errors.Join(errors.New("an id that never existed was not not_found"), err)
+	}
+	return nil
+}
+
+// askHistory asks for an hour of an ordinary account's history, which must hold the sample.
+func (s *site) askHistory(ctx context.Context, t ledger.Transfer, height uint64) error {
+	at := s.genesis.TimeMillis + height*s.genesis.BlockIntervalMillis
+	const halfHourMillis = 30 * 60 * 1000
+	url := fmt.Sprintf("%s/v1/accounts/%s/transfers?since=%d&until=%d", s.url, t.To(), at-halfHourMillis, at+halfHourMillis)
+	if account, _ := s.chain.Account(t.To()); account.Nonce > s.chain.Tip().Height/100 { // a bulk sender has too many for a page
+		url = fmt.Sprintf("%s/v1/accounts/%s/transfers?since=%d&until=%d&limit=1000", s.url, sampler, at, at+1)
+	}
+	var reply api.History
+	err := web.Call(ctx, url, nil, &reply)
+	if err == nil && !slices.ContainsFunc(reply.Transfers, func(got api.Transfer) bool { return got.Raw == hex.EncodeToString(t) }) {
+		return errors.New("a history lacks a transfer")
+	}
+	return err
+}

@@ -1,0 +1,284 @@
+// Package archive keeps a gateway's history in a bucket, so that its own disk need hold only a window.
+//
+// Final blocks go there in segments, each with its index and a manifest that this gateway signs
+// (seal.go). In the background four indexes at a time are merged into one, so that a look-up reads a
+// number of them that grows with the logarithm of the age (merge.go). What the bucket holds is known
+// from the manifests alone: the package keeps nothing on the gateway's disk (catalog.go).
+//
+// It believes nothing that the bucket says. Heads are checked against the chain's history root,
+// transfers against heads, and indexes against a manifest from a trusted key (read.go). What fails is
+// made again from the disk or from peers (repair.go). No confirmation waits for anything here.
+//
+// docs/archive.md gives the layout.
+package archive
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/tallyport/quillway/internal/alarm"
+	"github.com/tallyport/quillway/internal/archive/bucket"
+	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/internal/wait"
+	"github.com/tallyport/quillway/ledger"
+)
+
+const (
+	// SegmentBlocks is how many heights a segment has. Segment 0 begins with the genesis.
+	SegmentBlocks = 1 << segmentLevel
+	// segmentLevel is that of a segment's root in the tree of block hashes.
+	segmentLevel = 6
+
+	// DefaultWindowBytes is about eleven hours at 5,000 transfers a second.
+	DefaultWindowBytes = 32 << 30
+
+	// The caches hold about 40 MB together at 5,000 transfers a second.
+	cachedManifests   = 64
+	cachedDirectories = 256
+	cachedPages       = 256
+
+	// requestLimit is for one request to the bucket, which moves some tens of megabytes at most.
+	requestLimit = 2 * time.Minute
+	// idleInterval is how often each task looks for work, and lastRetry how long it waits after many failures.
+	idleInterval = 250 * time.Millisecond
+	lastRetry    = 5 * time.Second
+	// failureGrace is how long a task may fail before it raises an alarm.
+	failureGrace = 10 * time.Second
+)
+
+var (
+	// ErrDamaged means that the bucket gave something other than what was put there, or nothing.
+	ErrDamaged = errors.New("the archive's bucket has lost or changed it; it will be made again")
+	// ErrNotCovered means that no trusted manifest that this gateway has read covers a height.
+	ErrNotCovered = errors.New("it is not on this gateway's disk, nor in what it has read of its archive; try again, or ask another")
+)
+
+// Chain is what the archive needs of a *chain.Chain.
+type Chain interface {
+	Tip() *ledger.Tip
+	Final() uint64
+	Signed(height uint64) (*ledger.Signed, error)
+	HashAt(height uint64) (ledger.Hash, error)
+	Block(height uint64) (*ledger.Block, error)
+	Switches() []uint64
+	FirstBody() uint64
+	HasBody(height uint64) bool
+	BodiesBeyond(windowBytes uint64) ([]uint64, error)
+	Release(below uint64)
+}
+
+// Peers have what this gateway lacks. Each call tries them all once.
+type Peers interface {
+	// FetchHeads returns signed heads from a height on that accept agrees to, with their certificates checked.
+	FetchHeads(ctx context.Context, first, count uint64, accept func([]ledger.Signed) bool) ([]ledger.Signed, error)
+	// FetchBody returns the block behind a checked head.
+	FetchBody(ctx context.Context, head *ledger.Head) (*ledger.Block, error)
+}
+
+// Options are what an operator chooses.
+type Options struct {
+	Bucket bucket.Bucket
+	// WindowBytes of blocks stay on the gateway's disk. Zero means DefaultWindowBytes.
+	WindowBytes uint64
+	// Trust has the keys whose manifests count, besides the gateway's own. Nil means every gateway
+	// that the network's settings have ever listed.
+	Trust     []ledger.Key
+	NoParquet bool
+}
+
+// Config describes an Archive.
+type Config struct {
+	Options
+	Genesis *ledger.Genesis
+	Chain   Chain
+	Key     ed25519.PrivateKey
+	Alarms  *alarm.Board
+	Log     *slog.Logger          // may be nil
+	Metrics prometheus.Registerer // may be nil
+}
+
+// An Archive is safe for concurrent use.
+type Archive struct {
+	config  Config
+	chainID ledger.Hash
+	chain   Chain
+	log     *slog.Logger
+	sizes   sizes
+
+	catalogMu sync.Mutex // one change at a time
+	catalog   atomic.Pointer[catalog]
+	damage    damage
+
+	manifests   *lru.Cache[uint64, *manifest] // by segment
+	directories *lru.Cache[ledger.Hash, directory]
+	pages       *lru.Cache[chain.Place, *Page] // by first place
+
+	failingMu sync.Mutex
+	failing   map[string]bool // by task
+
+	reads, readBytes, writtenBytes prometheus.Counter
+}
+
+// New returns an Archive that knows of nothing until it is Run.
+func New(config Config) *Archive {
+	config.WindowBytes = cmp.Or(config.WindowBytes, DefaultWindowBytes)
+	a := &Archive{
+		config: config, chainID: config.Genesis.ChainID(), chain: config.Chain, log: cmp.Or(config.Log, slog.New(slog.DiscardHandler)),
+		sizes: usualSizes, failing: map[string]bool{},
+	}
+	a.catalog.Store(new(catalog))
+	// Only a size of zero is an error.
+	a.manifests, _ = lru.New[uint64, *manifest](cachedManifests)
+	a.directories, _ = lru.New[ledger.Hash, directory](cachedDirectories)
+	a.pages, _ = lru.New[chain.Place, *Page](cachedPages)
+
+	factory := promauto.With(config.Metrics)
+	counter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: "quillway_archive_" + name, Help: help})
+	}
+	gauge := func(name, help string, value func() int) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "quillway_archive_" + name, Help: help}, func() float64 { return float64(value()) })
+	}
+	a.reads = counter("reads_total", "Reads of the bucket.")
+	a.readBytes = counter("read_bytes_total", "Bytes read from the bucket.")
+	a.writtenBytes = counter("written_bytes_total", "Bytes written to the bucket.")
+	gauge("height", "Height up to which the bucket is known to hold every block.", func() int { return int(a.Through()) })
+	gauge("indexes", "Indexes that a look-up may have to read.", a.Indexes)
+	gauge("damaged", "Segments and indexes that are known to be damaged, and not yet made again.", a.damage.confirmedCount)
+	return a
+}
+
+// WindowBytes is how much of the newest blocks stays on the gateway's disk.
+func (a *Archive) WindowBytes() uint64 { return a.config.WindowBytes }
+
+// Through returns the height up to which the archive answers, or 0.
+func (a *Archive) Through() uint64 { return max(a.catalog.Load().checked*SegmentBlocks, 1) - 1 }
+
+// Next returns the first height that no trusted manifest covers. It is not known until the bucket has answered.
+func (a *Archive) Next() (height uint64, known bool) {
+	c := a.catalog.Load()
+	return c.segments() * SegmentBlocks, c.known
+}
+
+// Indexes is how many a look-up may have to read.
+func (a *Archive) Indexes() int { return len(a.catalog.Load().runs) }
+
+// Forget empties the caches, so that a benchmark can count the reads of a cold look-up.
+func (a *Archive) Forget() {
+	a.manifests.Purge()
+	a.directories.Purge()
+	a.pages.Purge()
+}
+
+// Settled reports whether no indexes wait to be merged.
+func (a *Archive) Settled() bool { return a.catalog.Load().nextMerge() == nil }
+
+// Run keeps the bucket up to date until ctx ends. A failure raises an alarm, and never stops the node.
+func (a *Archive) Run(ctx context.Context, peers Peers) error {
+	var tasks sync.WaitGroup
+	tasks.Go(func() { a.repeat(ctx, "write blocks to", (&sealer{Archive: a}).step) })
+	tasks.Go(func() { a.repeat(ctx, "merge the indexes in", (&merger{Archive: a}).step) })
+	tasks.Go(func() { a.repeat(ctx, "check", (&repairer{Archive: a, peers: peers, scrubbed: time.Now()}).step) })
+	tasks.Wait()
+	return nil
+}
+
+// repeat takes steps until ctx ends, and rests whenever one finds no work.
+func (a *Archive) repeat(ctx context.Context, task string, step func(context.Context) (worked bool, err error)) {
+	var failingSince time.Time
+	for ctx.Err() == nil {
+		worked, err := step(ctx)
+		if err == nil || errors.Is(err, ErrDamaged) || ctx.Err() != nil { // damage has an alarm of its own
+			failingSince = time.Time{}
+			a.noteFailure(task, nil)
+		} else if failingSince = cmp.Or(failingSince, time.Now()); time.Since(failingSince) >= failureGrace {
+			a.noteFailure(task, err)
+		}
+		if err != nil && !failingSince.IsZero() {
+			wait.For(ctx, min(idleInterval+time.Since(failingSince)/2, lastRetry))
+		} else if err != nil || !worked {
+			wait.For(ctx, idleInterval)
+		}
+	}
+}
+
+func (a *Archive) noteFailure(task string, err error) {
+	a.failingMu.Lock()
+	defer a.failingMu.Unlock()
+	if err != nil {
+		a.failing[task] = true
+		a.config.Alarms.Raise(alarm.ArchiveFailing,
+			fmt.Sprintf("this gateway cannot %s its bucket, and keeps new blocks on its own disk meanwhile: %.400v", task, err))
+		return
+	}
+	delete(a.failing, task)
+	if len(a.failing) == 0 {
+		a.config.Alarms.Clear(alarm.ArchiveFailing)
+	}
+}
+
+// trusts reports whether a key's manifests count.
+func (a *Archive) trusts(key ledger.Key) bool {
+	if key == ledger.KeyOf(a.config.Key) || a.config.Trust != nil {
+		return key == ledger.KeyOf(a.config.Key) || slices.Contains(a.config.Trust, key)
+	}
+	lists := func(settings *ledger.Settings) bool {
+		return slices.ContainsFunc(settings.Gateways, func(m ledger.Member) bool { return m.Key == key })
+	}
+	return lists(a.chain.Tip().Settings) || lists(a.config.Genesis.Tip().Settings) || slices.ContainsFunc(a.chain.Switches(), func(height uint64) bool {
+		signed, err := a.chain.Signed(height)
+		return err == nil && lists(signed.Switch.Settings)
+	})
+}
+
+func (a *Archive) get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestLimit)
+	defer cancel()
+	data, err := a.config.Bucket.Get(ctx, name, offset, length)
+	a.reads.Inc()
+	a.readBytes.Add(float64(len(data)))
+	if errors.Is(err, bucket.ErrMissing) {
+		return nil, damaged(name)
+	}
+	return data, err
+}
+
+// getExactly counts an object that ends early as damaged.
+func (a *Archive) getExactly(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	data, err := a.get(ctx, name, offset, length)
+	if err == nil && int64(len(data)) != length {
+		return nil, damaged(name)
+	}
+	return data, err
+}
+
+func damaged(name string) error { return fmt.Errorf("%s: %w", name, ErrDamaged) }
+
+// put returns once the bucket has given an object back.
+func (a *Archive) put(ctx context.Context, name string, data []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, requestLimit)
+	defer cancel()
+	if err := a.config.Bucket.Put(ctx, name, data); err != nil {
+		return err
+	}
+	a.writtenBytes.Add(float64(len(data)))
+	back, err := a.get(ctx, name, 0, int64(len(data)))
+	if errors.Is(err, ErrDamaged) || err == nil && !slices.Equal(back, data) {
+		return fmt.Errorf("%s: %w", name, errNotKept)
+	}
+	return err
+}
+
+var errNotKept = errors.New("the bucket did not give back what was just written")

@@ -1,0 +1,23 @@
+// Package bucket is object storage: a folder on this machine, or any server that speaks S3. It does
+// not know what the objects mean, and promises nothing about what a read gives back.
+package bucket
+
+import (
+	"context"
+	"errors"
+)
+
+// ErrMissing means that the bucket says it has no such object.
+var ErrMissing = errors.New("the bucket has no such object")
+
+// A Bucket is safe for concurrent use. Names are paths with slashes.
+type Bucket interface {
+	// Put replaces an object in one step, and returns once that would survive a power loss.
+	Put(ctx context.Context, name string, data []byte) error
+	// Get returns an object's bytes from an offset: length of them, or fewer if it ends.
+	Get(ctx context.Context, name string, offset, length int64) ([]byte, error)
+	// List returns the last elements of the names just below a folder, whether objects or folders.
+	List(ctx context.Context, folder string) ([]string, error)
+	// DeleteAll deletes every object in a folder.
+	DeleteAll(ctx context.Context, folder string) error
+}

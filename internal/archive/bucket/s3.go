@@ -1,0 +1,121 @@
+package bucket
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"path"
+	"strings"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+)
+
+// maxListed bounds what a server can make a listing hold.
+const maxListed = 100_000
+
+// S3 is a Bucket on a server.
+type S3 struct {
+	core         *minio.Core
+	name, prefix string
+}
+
+// IsS3 reports whether a location is meant for OpenS3, and is not a folder.
+func IsS3(location string) bool { return strings.Contains(location, "://") }
+
+// OpenS3 makes no request. A location is s3://BUCKET[/PREFIX][?endpoint=URL][&region=NAME]. The
+// credentials come from AWS's usual variables, its credentials file, or the machine's role.
+func OpenS3(location string) (*S3, error) {
+	u, err := url.Parse(location)
+	if err != nil || u.Scheme != "s3" || u.Host == "" || u.User != nil {
+		return nil, errors.New("a bucket's URL is s3://BUCKET/PREFIX?endpoint=URL&region=NAME, with no password in it")
+	}
+	query := u.Query()
+	for name := range query {
+		if name != "endpoint" && name != "region" {
+			return nil, fmt.Errorf("a bucket's URL takes endpoint and region, not %q", name)
+		}
+	}
+	endpoint, err := url.Parse(cmp.Or(query.Get("endpoint"), "https://s3.amazonaws.com"))
+	if err != nil || endpoint.Host == "" || endpoint.Scheme != "http" && endpoint.Scheme != "https" {
+		return nil, errors.New("a bucket's endpoint is a URL such as http://127.0.0.1:8333")
+	}
+	providers := []credentials.Provider{new(credentials.EnvAWS), new(credentials.FileAWSCredentials)}
+	if !query.Has("endpoint") { // only AWS knows its machines' roles
+		providers = append(providers, new(credentials.IAM))
+	}
+	transport, err := minio.DefaultTransport(endpoint.Scheme == "https")
+	if err != nil {
+		return nil, err
+	}
+	transport.MaxIdleConnsPerHost = 64
+	core, err := minio.NewCore(endpoint.Host, &minio.Options{
+		Creds: credentials.NewChainCredentials(providers), Secure: endpoint.Scheme == "https", Region: query.Get("region"),
+		Transport: transport, MaxRetries: 2,
+	})
+	return &S3{core: core, name: u.Host, prefix: strings.Trim(u.Path, "/")}, err
+}
+
+// Create makes the bucket, unless it is there.
+func (s *S3) Create(ctx context.Context) error {
+	exists, err := s.core.BucketExists(ctx, s.name)
+	if exists || err != nil {
+		return err
+	}
+	return s.core.MakeBucket(ctx, s.name, minio.MakeBucketOptions{})
+}
+
+// Put implements Bucket.
+func (s *S3) Put(ctx context.Context, name string, data []byte) error {
+	options := minio.PutObjectOptions{DisableMultipart: true, ContentType: "application/octet-stream"}
+	_, err := s.core.Client.PutObject(ctx, s.name, path.Join(s.prefix, name), bytes.NewReader(data), int64(len(data)), options)
+	return err
+}
+
+// Get implements Bucket.
+func (s *S3) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	var options minio.GetObjectOptions
+	if err := options.SetRange(offset, offset+length-1); err != nil {
+		return nil, err
+	}
+	body, info, _, err := s.core.GetObject(ctx, s.name, path.Join(s.prefix, name), options)
+	switch refusal := minio.ToErrorResponse(err); {
+	case refusal.Code == minio.NoSuchKey:
+		return nil, fmt.Errorf("%s: %w", name, ErrMissing)
+	case refusal.StatusCode == http.StatusRequestedRangeNotSatisfiable:
+		return nil, nil
+	case err != nil:
+		return nil, err
+	}
+	defer body.Close()
+	data := bytes.NewBuffer(make([]byte, 0, max(0, min(info.Size, length))+bytes.MinRead))
+	_, err = data.ReadFrom(io.LimitReader(body, length))
+	return data.Bytes(), err
+}
+
+// List implements Bucket.
+func (s *S3) List(ctx context.Context, folder string) (names []string, err error) {
+	for object := range s.core.ListObjectsIter(ctx, s.name, minio.ListObjectsOptions{Prefix: path.Join(s.prefix, folder) + "/"}) {
+		if object.Err != nil || len(names) == maxListed {
+			return names, object.Err
+		}
+		names = append(names, path.Base(object.Key))
+	}
+	return names, ctx.Err()
+}
+
+// DeleteAll implements Bucket.
+func (s *S3) DeleteAll(ctx context.Context, folder string) error {
+	names, err := s.List(ctx, folder)
+	for _, name := range names {
+		if err == nil {
+			err = s.core.RemoveObject(ctx, s.name, path.Join(s.prefix, folder, name), minio.RemoveObjectOptions{})
+		}
+	}
+	return err
+}

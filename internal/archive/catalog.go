@@ -1,0 +1,171 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+// A catalog is what trusted manifests say that the bucket holds: every segment from the genesis up to
+// some point. It never changes, and grows by 140 bytes for each segment.
+type catalog struct {
+	runs    []*manifest // side by side, oldest first
+	tree    []tlog.Hash // over the segments' roots, in tlog's order
+	checked uint64      // so many segments have been found to be the chain's
+	known   bool        // the bucket has been searched for more
+}
+
+func (c *catalog) segments() uint64 {
+	if len(c.runs) == 0 {
+		return 0
+	}
+	return c.runs[len(c.runs)-1].end()
+}
+
+// runAt returns the run that holds a segment, or nil.
+func (c *catalog) runAt(segment uint64) *manifest {
+	i := sort.Search(len(c.runs), func(i int) bool { return c.runs[i].end() > segment })
+	if i == len(c.runs) {
+		return nil
+	}
+	return c.runs[i]
+}
+
+func (c *catalog) mark(segment uint64) mark {
+	run := c.runAt(segment)
+	return run.marks[segment-run.first]
+}
+
+// ReadHashes implements tlog.HashReader.
+func (c *catalog) ReadHashes(indexes []int64) ([]tlog.Hash, error) {
+	hashes := make([]tlog.Hash, len(indexes))
+	for i, index := range indexes {
+		hashes[i] = c.tree[index]
+	}
+	return hashes, nil
+}
+
+// with returns the catalog with a run in place of those that it holds. It must begin at most at the
+// catalog's end, and agree with what is there. Catalogs share the tree, so only the newest may be extended.
+func (c *catalog) with(run *manifest) (*catalog, error) {
+	if old := c.runAt(run.first); run.first > c.segments() || old != nil && old.count > run.count {
+		return c, nil
+	}
+	next := *c
+	for i, m := range run.marks {
+		segment := run.first + uint64(i)
+		if segment >= c.segments() {
+			stored, _ := tlog.StoredHashesForRecordHash(int64(segment), tlog.Hash(m.root), &next) // ReadHashes never fails
+			next.tree = append(next.tree, stored...)
+		} else if c.mark(segment) != m {
+			return c, fmt.Errorf("%s: %w", run.manifestName(), errOtherHistory)
+		}
+	}
+	next.runs = slices.DeleteFunc(slices.Clone(c.runs), func(old *manifest) bool { return run.holds(old.span) })
+	at := sort.Search(len(next.runs), func(i int) bool { return next.runs[i].first > run.first })
+	next.runs = slices.Insert(next.runs, at, run)
+	return &next, nil
+}
+
+var errOtherHistory = errors.New("a trusted key has signed for blocks that are not this chain's; take it out of archive.trust, and use another bucket")
+
+// add puts a run into the catalog.
+func (a *Archive) add(run *manifest) error {
+	a.catalogMu.Lock()
+	defer a.catalogMu.Unlock()
+	next, err := a.catalog.Load().with(run)
+	a.catalog.Store(next)
+	return err
+}
+
+// check compares the segments with the history root in the header after them, if the chain has that.
+// Until then they are not served. If they differ, they are forgotten.
+func (a *Archive) check() error {
+	a.catalogMu.Lock()
+	defer a.catalogMu.Unlock()
+	c := *a.catalog.Load()
+	if c.checked == c.segments() {
+		return nil
+	}
+	after, unreached := a.chain.Signed(c.segments() * SegmentBlocks)
+	if unreached != nil {
+		return nil //nolint:nilerr // the chain is still catching up, or fetching that head
+	}
+	root, err := tlog.TreeHash(int64(c.segments()), &c)
+	if err == nil && ledger.Hash(root) == after.History {
+		c.checked = c.segments()
+	} else {
+		err = errOtherHistory
+		c.runs = slices.DeleteFunc(slices.Clone(c.runs), func(run *manifest) bool { return run.end() > c.checked })
+		c.checked = c.segments()
+		c.tree = slices.Clip(c.tree[:tlog.StoredHashCount(int64(c.checked))])
+	}
+	a.catalog.Store(&c)
+	return err
+}
+
+// discover reads the manifests that extend the catalog, or that merge some of its runs. At each point it
+// tries the largest span first, so it takes a number of reads that grows with the logarithm of the age.
+func (a *Archive) discover(ctx context.Context) error {
+	for at := uint64(0); ; {
+		if err := a.discoverAt(ctx, at); err != nil {
+			return err
+		}
+		run := a.catalog.Load().runAt(at)
+		if run == nil {
+			break
+		}
+		at = run.end()
+	}
+	a.catalogMu.Lock()
+	defer a.catalogMu.Unlock()
+	c := *a.catalog.Load()
+	c.known = true
+	a.catalog.Store(&c)
+	return nil
+}
+
+func (a *Archive) discoverAt(ctx context.Context, first uint64) error {
+	var have uint64
+	if run := a.catalog.Load().runAt(first); run != nil {
+		have = run.count
+	}
+	for count := uint64(maxSpan); count > have; count /= fanOut {
+		if first%count != 0 {
+			continue
+		}
+		if found, err := a.adopt(ctx, span{first, count}); found || err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// adopt adds a span to the catalog if a trusted gateway has written it already.
+func (a *Archive) adopt(ctx context.Context, s span) (found bool, err error) {
+	run, err := a.readManifest(ctx, s)
+	if errors.Is(err, ErrDamaged) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	return true, a.add(run)
+}
+
+// Bracket narrows the search for the first block sealed at or after a time. If it is in the archive it
+// is from low to high. Otherwise it is at least low, and high is 0.
+func (a *Archive) Bracket(timeMillis uint64) (low, high uint64) {
+	c := a.catalog.Load()
+	later := uint64(sort.Search(int(c.checked), func(i int) bool { return c.mark(uint64(i)).timeMillis >= timeMillis }))
+	low = (max(later, 1) - 1) * SegmentBlocks
+	if later == c.checked {
+		return low, 0
+	}
+	return low, max(later*SegmentBlocks, 1)
+}

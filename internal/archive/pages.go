@@ -1,0 +1,152 @@
+package archive
+
+import (
+	"context"
+	"math/bits"
+	"slices"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// PageTransfers is a power of two, so a page is a whole subtree of its block's Merkle tree.
+const PageTransfers = 256
+
+func pagesOf(transfers uint32) int { return (int(transfers) + PageTransfers - 1) / PageTransfers }
+
+// A Page is a run of a block's transfers, which has been checked against the block's header. It is
+// stored with its Merkle path, so that checking it takes no other read:
+//
+//	page = hashes in the path:u8 | path | transfers end to end, compressed with zstd
+type Page struct {
+	*ledger.Signed
+	Transfers []ledger.Transfer
+	number    int
+	path      []ledger.Hash
+}
+
+// Holds reports whether a position in the block is on this page.
+func (p *Page) Holds(position int) bool {
+	return position/PageTransfers == p.number && position < int(p.Count)
+}
+
+// Transfer returns the one at a position in the block.
+func (p *Page) Transfer(position int) ledger.Transfer { return p.Transfers[position%PageTransfers] }
+
+// Path returns the Merkle path from a position in the block to the header's transfer root.
+func (p *Page) Path(position int) []ledger.Hash {
+	return append(ledger.MerklePath(ledger.TransferLeaves(p.Transfers), position%PageTransfers), p.path...)
+}
+
+// Only bad options make these fail.
+var (
+	compressor, _   = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), zstd.WithWindowSize(64<<10))
+	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(1<<20))
+)
+
+// appendPages appends a block's pages to an object, and returns their sizes.
+func appendPages(object []byte, transfers []ledger.Transfer) (_ []byte, pageBytes []size) {
+	pages := slices.Collect(slices.Chunk(transfers, PageTransfers))
+	roots := make([]ledger.Hash, len(pages))
+	for i, page := range pages {
+		roots[i] = ledger.TransferRoot(page)
+	}
+	var plain []byte
+	for i, path := range allPaths(roots) {
+		start := len(object)
+		object, plain = append(object, byte(len(path))), plain[:0]
+		for _, sibling := range path {
+			object = append(object, sibling[:]...)
+		}
+		for _, t := range pages[i] {
+			plain = append(plain, t...)
+		}
+		object = compressor.EncodeAll(plain, object)
+		pageBytes = append(pageBytes, size(len(object)-start))
+	}
+	return object, pageBytes
+}
+
+// allPaths is ledger.MerklePath for every leaf, without its work for each.
+func allPaths(leaves []ledger.Hash) [][]ledger.Hash {
+	if len(leaves) <= 1 {
+		return make([][]ledger.Hash, len(leaves))
+	}
+	split := 1 << (bits.Len(uint(len(leaves)-1)) - 1)
+	paths := append(allPaths(leaves[:split]), allPaths(leaves[split:])...)
+	left, right := ledger.MerkleRoot(leaves[:split]), ledger.MerkleRoot(leaves[split:])
+	for i := range paths {
+		if i < split {
+			paths[i] = append(paths[i], right)
+		} else {
+			paths[i] = append(paths[i], left)
+		}
+	}
+	return paths
+}
+
+// parsePage returns nil unless data is the page with this number in a block.
+func parsePage(signed *ledger.Signed, number int, data []byte) *Page {
+	const hashBytes = len(ledger.Hash{})
+	if len(data) == 0 || len(data) < 1+int(data[0])*hashBytes {
+		return nil
+	}
+	p, pathEnd := &Page{Signed: signed, number: number}, 1+int(data[0])*hashBytes
+	for sibling := range slices.Chunk(data[1:pathEnd], hashBytes) {
+		p.path = append(p.path, ledger.Hash(sibling))
+	}
+	plain, err := decompressor.DecodeAll(data[pathEnd:], nil)
+	if err == nil {
+		p.Transfers, err = ledger.SplitTransfers(make([]ledger.Transfer, 0, PageTransfers), plain)
+	}
+	if err != nil || len(p.Transfers) != min(PageTransfers, int(signed.Count)-number*PageTransfers) ||
+		ledger.CheckMerklePath(signed.TransferRoot, ledger.TransferRoot(p.Transfers), uint64(number), uint64(pagesOf(signed.Count)), p.path) != nil {
+		return nil
+	}
+	return p
+}
+
+// readPages returns some of a block's pages, with one read.
+func (b *blockRecord) readPages(ctx context.Context, a *Archive, from, to int) ([]*Page, error) {
+	if from == to {
+		return nil, nil
+	}
+	offset, length := int64(b.offset), int64(0)
+	for i, n := range b.pageBytes[:to] {
+		if i < from {
+			offset += int64(n)
+		} else {
+			length += int64(n)
+		}
+	}
+	name := span{b.Height / SegmentBlocks, 1}.object("blocks", b.object)
+	data, err := a.getExactly(ctx, name, offset, length)
+	if err != nil {
+		return nil, err
+	}
+	signed, pages := b.Signed, make([]*Page, 0, to-from) // a copy, or a cached page would keep its whole manifest
+	for number := from; number < to; number++ {
+		page := parsePage(&signed, number, data[:b.pageBytes[number]])
+		if page == nil {
+			return nil, damaged(name)
+		}
+		pages, data = append(pages, page), data[b.pageBytes[number]:]
+	}
+	return pages, nil
+}
+
+func (b *blockRecord) read(ctx context.Context, a *Archive) (*ledger.Block, error) {
+	pages, err := b.readPages(ctx, a, 0, len(b.pageBytes))
+	if err != nil {
+		return nil, err
+	}
+	block := &ledger.Block{Head: b.Head, Transfers: make([]ledger.Transfer, 0, b.Count)}
+	for _, page := range pages {
+		block.Transfers = append(block.Transfers, page.Transfers...)
+	}
+	return block, nil
+}
+
+func pageStart(place chain.Place) chain.Place { return place - place%PageTransfers }

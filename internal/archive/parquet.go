@@ -1,0 +1,78 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/parquet-go/parquet-go"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+// fileRows, and at most one block more, make a Parquet file of some 20 MB.
+const fileRows = 1 << 18
+
+// A row is a transfer as SQL engines see it. Gateways never read these: they are a copy, without signatures.
+type row struct {
+	Height     uint64   `parquet:"height,delta"`
+	Position   uint32   `parquet:"position,delta"`
+	Time       int64    `parquet:"time,timestamp(millisecond),delta"`
+	ID         [32]byte `parquet:"id"`
+	Sender     [32]byte `parquet:"sender"`
+	Receiver   [32]byte `parquet:"receiver"`
+	Amount     uint64   `parquet:"amount"`
+	Fee        uint64   `parquet:"fee"`
+	Nonce      uint64   `parquet:"nonce"`
+	ValidUntil uint64   `parquet:"valid_until"`
+	Memo       []byte   `parquet:"memo"`
+}
+
+// A parquetWriter cuts a segment's transfers into files, each within one day. The cuts and the names
+// depend only on the chain, so a segment that is written twice leaves no row twice.
+type parquetWriter struct {
+	archive *Archive
+	writer  *parquet.GenericWriter[row]
+	file    bytes.Buffer
+	rows    []row
+
+	date  string
+	first uint64 // height
+	count int
+}
+
+func (w *parquetWriter) add(ctx context.Context, b *ledger.Block, ids []ledger.Hash) error {
+	if w.archive.config.NoParquet || len(b.Transfers) == 0 {
+		return nil
+	}
+	if date := b.Time().UTC().Format(time.DateOnly); date != w.date || w.count >= fileRows {
+		if err := w.flush(ctx); err != nil {
+			return err
+		}
+		w.date, w.first = date, b.Height
+		w.writer = parquet.NewGenericWriter[row](&w.file, parquet.Compression(&parquet.Zstd))
+	}
+	w.rows = w.rows[:0]
+	for i, t := range b.Transfers {
+		w.rows = append(w.rows, row{
+			Height: b.Height, Position: uint32(i), Time: int64(b.TimeMillis), ID: ids[i], Sender: t.From(), Receiver: t.To(),
+			Amount: t.Amount(), Fee: t.Fee(), Nonce: t.Nonce(), ValidUntil: t.ValidUntil(), Memo: t.Memo(),
+		})
+	}
+	w.count += len(w.rows)
+	_, err := w.writer.Write(w.rows)
+	return err
+}
+
+func (w *parquetWriter) flush(ctx context.Context) error {
+	if w.count == 0 {
+		return nil
+	}
+	w.count = 0
+	defer w.file.Reset()
+	if err := w.writer.Close(); err != nil {
+		return err
+	}
+	return w.archive.put(ctx, fmt.Sprintf("transfers/date=%s/%012d.parquet", w.date, w.first), w.file.Bytes())
+}

@@ -1,0 +1,303 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/tallyport/quillway/internal/alarm"
+	"github.com/tallyport/quillway/internal/archive/bucket"
+	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/ledgertest"
+)
+
+// A story is a chain whose hashes are right. Its transfers and certificates are not signed, since the archive looks at neither.
+type story struct {
+	genesis *ledger.Genesis
+	blocks  []*ledger.Block
+}
+
+const storyAccounts = 50
+
+func account(i int) ledger.Key { return ledger.Key{1, byte(i)} }
+
+// tell makes so many segments and a block. Account 0 sends half the transfers, and a few blocks have several pages.
+func tell(segments int, seed uint64) *story {
+	s := &story{genesis: ledgertest.NewSigners(0, 1).Genesis()}
+	s.blocks = []*ledger.Block{{Head: s.genesis.Tip().Head}}
+	random := rand.New(rand.NewPCG(seed, 0))
+	var stored []tlog.Hash
+	read := tlog.HashReaderFunc((&catalog{}).ReadHashes)
+	for height := 1; height <= segments*SegmentBlocks; height++ {
+		parent := s.blocks[height-1]
+		b := &ledger.Block{Head: ledger.Head{Header: ledger.Header{Height: uint64(height), Parent: parent.Hash(), TimeMillis: parent.TimeMillis + 600_000}}}
+		more, _ := tlog.StoredHashes(int64(height-1), b.Parent[:], read)
+		stored = append(stored, more...)
+		read = (&catalog{tree: stored}).ReadHashes
+		history, _ := tlog.TreeHash(int64(height), read)
+		count := random.IntN(4)
+		if height%200 == 7 {
+			count = 2*PageTransfers + 9
+		}
+		for i := range count {
+			t := make(ledger.Transfer, ledger.MinTransferBytes, ledger.MinTransferBytes+1)
+			from, to := account(random.IntN(2)*random.IntN(storyAccounts)), account(random.IntN(storyAccounts))
+			t[0], t[72] = 1, byte(1+random.IntN(200))
+			copy(t[1:], from[:])
+			copy(t[33:], to[:])
+			copy(t[81:], fmt.Sprintf("%04x%04x", height, i))
+			if random.IntN(5) == 0 {
+				t = append(t, 0)
+				t[97], t[98] = 1, byte('a'+random.IntN(2))
+			}
+			b.Transfers = append(b.Transfers, t)
+		}
+		if height%10 == 1 {
+			b.Mandate = &ledger.Mandate{Ranking: s.genesis.Ranking}
+		}
+		b.History, b.Count, b.TransferRoot, b.Extras = ledger.Hash(history), uint32(count), ledger.TransferRoot(b.Transfers), b.HashExtras()
+		s.blocks = append(s.blocks, b)
+	}
+	return s
+}
+
+func (s *story) last() uint64 { return uint64(len(s.blocks)) - 2 }
+
+func (s *story) id(place chain.Place) ledger.Hash {
+	return s.blocks[place.Height()].Transfers[place.Position()].ID(s.genesis.ChainID())
+}
+
+func (s *story) places(matches func(ledger.Transfer) bool) (places []chain.Place) {
+	for _, b := range s.blocks[:s.last()+1] {
+		for i, t := range b.Transfers {
+			if matches == nil || matches(t) {
+				places = append(places, chain.At(b.Height, i))
+			}
+		}
+	}
+	return places
+}
+
+// FetchHeads implements Peers.
+func (s *story) FetchHeads(_ context.Context, first, count uint64, accept func([]ledger.Signed) bool) (heads []ledger.Signed, _ error) {
+	for _, b := range s.blocks[first : first+count] {
+		heads = append(heads, ledger.Signed{Head: b.Head})
+	}
+	if !accept(heads) {
+		return nil, errNobodyHasIt
+	}
+	return heads, nil
+}
+
+// FetchBody implements Peers.
+func (s *story) FetchBody(_ context.Context, head *ledger.Head) (*ledger.Block, error) {
+	return s.blocks[head.Height], nil
+}
+
+var errNobodyHasIt = errors.New("no peer has it")
+
+type noPeers struct{}
+
+func (noPeers) FetchHeads(context.Context, uint64, uint64, func([]ledger.Signed) bool) ([]ledger.Signed, error) {
+	return nil, errNobodyHasIt
+}
+
+func (noPeers) FetchBody(context.Context, *ledger.Head) (*ledger.Block, error) {
+	return nil, errNobodyHasIt
+}
+
+// A disk is a Chain that has a story's blocks from some height on. Its window is empty.
+type disk struct {
+	*story
+	first, released atomic.Uint64
+}
+
+func (d *disk) Tip() *ledger.Tip {
+	tip := d.genesis.Tip()
+	return &ledger.Tip{Signed: ledger.Signed{Head: d.blocks[len(d.blocks)-1].Head}, Settings: tip.Settings}
+}
+func (d *disk) Final() uint64              { return d.Tip().Height }
+func (d *disk) Switches() []uint64         { return nil }
+func (d *disk) FirstBody() uint64          { return d.first.Load() }
+func (d *disk) HasBody(height uint64) bool { return height >= d.FirstBody() }
+func (d *disk) Release(below uint64)       { d.released.Store(below) }
+
+func (d *disk) Block(height uint64) (*ledger.Block, error) {
+	if height >= uint64(len(d.blocks)) {
+		return nil, chain.ErrNotFound
+	} else if !d.HasBody(height) {
+		return nil, chain.ErrPruned
+	}
+	return d.blocks[height], nil
+}
+
+func (d *disk) Signed(height uint64) (*ledger.Signed, error) {
+	b, err := d.Block(height)
+	if err != nil {
+		return nil, err
+	}
+	return &ledger.Signed{Head: b.Head}, nil
+}
+
+func (d *disk) HashAt(height uint64) (ledger.Hash, error) {
+	b, err := d.Block(height)
+	if err != nil {
+		return ledger.Hash{}, err
+	}
+	return b.Hash(), nil
+}
+
+func (d *disk) BodiesBeyond(uint64) (heights []uint64, _ error) {
+	for height := d.FirstBody(); height < uint64(len(d.blocks)); height++ {
+		heights = append(heights, height)
+	}
+	return heights, nil
+}
+
+// A testBucket counts reads, remembers its objects' names, and misbehaves on demand.
+type testBucket struct {
+	bucket.Bucket
+	reads   atomic.Int64
+	names   sync.Map
+	onPut   func(name string) (drop bool, err error)
+	onRead  func(name string, data []byte) ([]byte, error)
+	hooksMu sync.Mutex
+}
+
+func newBucket() *testBucket {
+	return &testBucket{Bucket: bucket.Folder{FS: vfs.NewMem(), Dir: "bucket"}}
+}
+
+func (b *testBucket) Put(ctx context.Context, name string, data []byte) error {
+	if b.onPut != nil {
+		b.hooksMu.Lock()
+		drop, err := b.onPut(name)
+		b.hooksMu.Unlock()
+		if drop || err != nil {
+			return err
+		}
+	}
+	b.names.Store(name, true)
+	return b.Bucket.Put(ctx, name, data)
+}
+
+func (b *testBucket) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	b.reads.Add(1)
+	data, err := b.Bucket.Get(ctx, name, offset, length)
+	if err == nil && b.onRead != nil {
+		b.hooksMu.Lock()
+		defer b.hooksMu.Unlock()
+		return b.onRead(name, data)
+	}
+	return data, err
+}
+
+// named returns the objects whose names begin in some way.
+func (b *testBucket) named(prefix string) (names []string) {
+	for name := range b.names.Range {
+		if text, _ := name.(string); strings.HasPrefix(text, prefix) {
+			names = append(names, text)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+// spoil flips a bit in every 64 bytes of an object.
+func (b *testBucket) spoil(t *testing.T, name string) {
+	data, err := b.Bucket.Get(t.Context(), name, 0, 1<<30)
+	require.NoError(t, err)
+	for i := 40; i < len(data); i += 64 {
+		data[i] ^= 1
+	}
+	require.NoError(t, b.Bucket.Put(t.Context(), name, data))
+}
+
+// A site is an archive whose tasks run only when a test says so.
+type site struct {
+	*Archive
+	t        *testing.T
+	disk     *disk
+	sealer   sealer
+	merger   merger
+	repairer repairer
+}
+
+func (s *story) open(t *testing.T, in bucket.Bucket, key string, edits ...func(*Config)) *site {
+	x := &site{t: t, disk: &disk{story: s}}
+	config := Config{Options: Options{Bucket: in}, Genesis: s.genesis, Chain: x.disk, Key: ledgertest.Key(key), Alarms: alarm.NewBoard(nil, nil)}
+	for _, edit := range edits {
+		edit(&config)
+	}
+	x.Archive = New(config)
+	x.sizes = sizes{pageEntries: 16, partPages: 32}
+	x.sealer, x.merger, x.repairer = sealer{Archive: x.Archive}, merger{Archive: x.Archive}, repairer{Archive: x.Archive, peers: noPeers{}}
+	return x
+}
+
+// emptied is a gateway with the same key and bucket, and only the story's last block.
+func (x *site) emptied() *site {
+	fresh := x.disk.open(x.t, x.config.Bucket, "", func(c *Config) { c.Key = x.config.Key })
+	fresh.disk.first.Store(x.disk.last() + 1)
+	return fresh
+}
+
+// drain takes steps until there is no work, or one fails.
+func (x *site) drain(step func(context.Context) (bool, error)) error {
+	for {
+		x.repairer.scrubbed = time.Now()
+		if worked, err := step(x.t.Context()); !worked || err != nil {
+			return err
+		}
+	}
+}
+
+func (x *site) settle() *site {
+	x.t.Helper()
+	require.NoError(x.t, x.drain(x.sealer.step))
+	require.NoError(x.t, x.drain(x.merger.step))
+	return x
+}
+
+// repair gives all that is suspected another try, and whatever that casts suspicion on.
+func (x *site) repair(peers Peers) {
+	x.repairer.peers = peers
+	for range 3 {
+		for it := range x.damage.items {
+			x.damage.items[it] = finding{confirmed: x.damage.items[it].confirmed}
+		}
+		require.NoError(x.t, x.drain(x.repairer.step))
+	}
+}
+
+func (x *site) find(id ledger.Hash) (*Found, error) {
+	return x.Find(x.t.Context(), id, 0, x.disk.last())
+}
+
+// lost returns the segments of the transfers that are not found, and fails if any answer is wrong.
+func (x *site) lost() (segments []uint64) {
+	x.t.Helper()
+	for _, place := range x.disk.places(nil) {
+		found, err := x.find(x.disk.id(place))
+		if err != nil {
+			segments = append(segments, place.Height()/SegmentBlocks)
+			continue
+		}
+		require.NotNil(x.t, found, "it says that there is no transfer at %x", place)
+		require.Equal(x.t, place, found.Place)
+		require.Equal(x.t, x.disk.blocks[place.Height()].Transfers[place.Position()], found.Transfer)
+	}
+	return slices.Compact(segments)
+}

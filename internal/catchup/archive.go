@@ -1,0 +1,104 @@
+package catchup
+
+import (
+	"context"
+
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
+)
+
+// An Archive has the blocks below some height, so that a gateway's disk need not.
+type Archive interface {
+	// Next is the first height that it lacks, if it knows yet.
+	Next() (height uint64, known bool)
+	// Through is the height up to which it has been checked against the chain, and answers.
+	Through() uint64
+	Signed(ctx context.Context, height uint64) (*ledger.Signed, error)
+	Block(ctx context.Context, height uint64) (*ledger.Block, error)
+}
+
+// archivedHeads are served at a time, which takes one or two reads of a bucket.
+const archivedHeads = 64
+
+// serveArchived answers a request that the disk could not. It has a queue of its own, since a bucket may be slow.
+func (s *Syncer) serveArchived(ctx context.Context, from ledger.Key, call []byte) ([]byte, error) {
+	var r request
+	if err := codec.Decode(call, &r); err != nil || r.height == 0 || r.height > s.archive.Through() || r.kind != kindBlock && r.kind != kindHeads {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, callLimit)
+	defer cancel()
+	return s.archiveQueue.serve(ctx, from, func() ([]byte, int) {
+		if r.kind == kindBlock {
+			block, err := s.archive.Block(ctx, r.height)
+			if err != nil || block.Hash() != r.hash {
+				return nil, 0
+			}
+			return codec.Encode(block), 0
+		}
+		var heads signedList
+		for i := range min(r.number, archivedHeads) {
+			signed, err := s.archive.Signed(ctx, r.height+i)
+			if err != nil {
+				break
+			}
+			heads = append(heads, *signed)
+		}
+		if len(heads) == 0 {
+			return nil, 0
+		}
+		return codec.Encode(&heads), len(heads)
+	})
+}
+
+// FetchHeads returns so many committed heads from a height on, which accept must recognise by their
+// hashes. It checks their certificates. Block 0 is the genesis.
+func (s *Syncer) FetchHeads(ctx context.Context, first, count uint64, accept func([]ledger.Signed) bool) (heads []ledger.Signed, err error) {
+	var known []ledger.Signed
+	if first == 0 {
+		known, first, count = []ledger.Signed{s.genesis.Tip().Signed}, 1, count-1
+	}
+	err = s.ask(ctx, question{
+		request: request{kind: kindHeads, height: first, number: count},
+		bytes:   usualHeadBytes * int(count),
+		hint:    s.someGateway(),
+		take: func(_ ledger.Key, reply []byte) error {
+			var given signedList
+			if err := codec.Decode(reply, &given); err != nil {
+				return lie(err)
+			}
+			if uint64(len(given)) < count {
+				return errLacking
+			}
+			heads = append(known[:len(known):len(known)], given[:count]...)
+			if !accept(heads) {
+				return errLie
+			}
+			return s.checkOldCertificates(given[:count])
+		},
+	})
+	if err != nil {
+		return nil, err
+	}
+	return heads, nil
+}
+
+// checkOldCertificates checks those of consecutive committed heads, a signer set at a time.
+func (s *Syncer) checkOldCertificates(heads []ledger.Signed) error {
+	var unchecked []ledger.Anchor
+	for i := range heads {
+		unchecked = append(unchecked, heads[i].Anchor())
+		if heads[i].Switch == nil && i < len(heads)-1 {
+			continue
+		}
+		signers, err := s.chain.SignersAt(heads[i].Height)
+		if err != nil {
+			return err
+		}
+		if err := signers.VerifyAll(s.genesis.ChainID(), unchecked); err != nil {
+			return lie(err)
+		}
+		unchecked = nil
+	}
+	return nil
+}

@@ -1,0 +1,53 @@
+package service
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/dustin/go-humanize"
+
+	"github.com/tallyport/quillway/internal/archive"
+	"github.com/tallyport/quillway/internal/archive/bucket"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// ArchiveConfig says where a gateway keeps history.
+type ArchiveConfig struct {
+	Bucket  string       `toml:"bucket,omitempty" comment:"A folder, or s3://BUCKET/PREFIX?endpoint=URL&region=NAME. The default is the folder archive inside data."`
+	Window  string       `toml:"window,omitempty" comment:"How much of the newest blocks also stays in data; 32GiB unless set. Their index takes a third as much again."`
+	Trust   []ledger.Key `toml:"trust,omitempty" comment:"Whose manifests count, besides this gateway's own. The default is every gateway that the settings have ever listed."`
+	Parquet *bool        `toml:"parquet,omitempty" comment:"false leaves out the copy of the transfers that SQL engines read."`
+}
+
+func (a *ArchiveConfig) isSet() bool {
+	return a.Bucket != "" || a.Window != "" || a.Trust != nil || a.Parquet != nil
+}
+
+// archiveOptions returns nil for a node with no archive. It touches neither disk nor network.
+func (c *Config) archiveOptions(disk vfs.FS) (*archive.Options, error) {
+	a := c.Archive
+	if c.Role != Gateway || !c.keepsBodies() {
+		if c.Role == Gateway && a.isSet() {
+			return nil, errors.New("a gateway with recent retention has no archive; remove one of the two settings")
+		}
+		return nil, nil
+	}
+	options := &archive.Options{Trust: a.Trust, NoParquet: a.Parquet != nil && !*a.Parquet, WindowBytes: archive.DefaultWindowBytes}
+	var err error
+	if a.Window != "" {
+		options.WindowBytes, err = humanize.ParseBytes(a.Window)
+	}
+	if err != nil || options.WindowBytes == 0 {
+		return nil, fmt.Errorf("set archive.window to a size such as 100GB, not %q", a.Window)
+	}
+	if !bucket.IsS3(a.Bucket) {
+		options.Bucket = bucket.Folder{FS: disk, Dir: cmp.Or(a.Bucket, disk.PathJoin(c.Data, "archive"))}
+		return options, nil
+	}
+	if options.Bucket, err = bucket.OpenS3(a.Bucket); err != nil {
+		return nil, fmt.Errorf("archive.bucket: %w", err)
+	}
+	return options, nil
+}
