@@ -10,7 +10,7 @@ FUZZTIME ?= 10s
 SDK := sdk/typescript
 SDK_PACKAGES := $(SDK)/node_modules/.package-lock.json
 
-.PHONY: help build release demo test test-go test-sdk test-short race mutants outside acceptance promises lint format fuzz screenshot clean
+.PHONY: help build release demo test test-go test-sdk test-short race mutants outside acceptance promises lint format fuzz screenshot clean s3
 
 help: ## list the targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  %-11s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
@@ -24,6 +24,9 @@ release: ## build archives and Debian packages, with checksums, in dist/
 
 demo: ## watch a small network survive a crash and a reorg
 	$(GO) run ./cmd/quillway demo
+
+s3: ## run a real S3 server on 127.0.0.1:8333, with its objects in bin/s3
+	$(GO) run ./internal/lab/seaweed/serve
 
 test: test-go test-sdk ## run every test, those on real processes included
 

@@ -35,6 +35,8 @@ func addDevnetFlags(flags *pflag.FlagSet, o *devnet.Options) {
 	flags.Uint64Var(&o.MaxBlockBytes, "max-block-bytes", d.MaxBlockBytes, "the most bytes of transfers in a block")
 	flags.Uint64Var(&o.MinFee, "min-fee", d.MinFee, "the least fee of a transfer, which goes to the network's account")
 	flags.Uint64Var(&o.Reserve, "reserve", d.Reserve, "what a new account must receive, and a sender keep")
+	flags.StringVar(&o.Bucket, "bucket", d.Bucket, "an S3 URL or an absolute folder for all the gateways' history (default: a folder in each one's data)")
+	flags.StringVar(&o.Window, "history-window", d.Window, "how much of the newest blocks a gateway also keeps on its own disk (default 32GiB)")
 	flags.BoolVar(&o.TLS, "tls", d.TLS, "gateways serve TLS and HTTP/2, with the certificate tls.crt in the network's folder")
 	flags.IntVar(&o.MaxConnections, "max-connections", d.MaxConnections, "the most that clients may have to each gateway (default: the gateway's own)")
 	flags.BoolVar(&o.Regions, "regions", d.Regions, "spread the nodes over five regions, with their delays and skewed weights")

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/gateway/index"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
@@ -50,8 +51,8 @@ func (c *call) bundle(in *bundleInput) (api.Bundle, error) {
 	if err != nil {
 		return api.Bundle{}, err
 	}
-	end := index.At(in.top(s)+1, 0)
-	b := bundler{call: c, state: s, in: in, account: account, next: index.At(in.FromHeight, in.FromIndex), stops: time.Now().Add(bundleWork)}
+	end := chain.At(in.top(s)+1, 0)
+	b := bundler{call: c, state: s, in: in, account: account, next: chain.At(in.FromHeight, in.FromIndex), stops: time.Now().Add(bundleWork)}
 	if b.next < end {
 		err = b.fill(end)
 	} else if s.view.Halted {
@@ -76,7 +77,7 @@ type bundler struct {
 	open      []ledger.Placed // of the block at height, which is not in the bundle yet
 	height    uint64
 	transfers int
-	next      index.Place // all before it have been looked at
+	next      chain.Place // all before it have been looked at
 }
 
 func (b *bundler) full() bool {
@@ -84,7 +85,7 @@ func (b *bundler) full() bool {
 }
 
 // fill always moves next on, however little time it has.
-func (b *bundler) fill(end index.Place) (err error) {
+func (b *bundler) fill(end chain.Place) (err error) {
 	for more := true; more; more = b.next < end && !b.full() {
 		err = b.stride(end)
 		if err != nil {
@@ -98,8 +99,8 @@ func (b *bundler) fill(end index.Place) (err error) {
 	return err
 }
 
-func (b *bundler) stride(end index.Place) error {
-	entries, rest, err := b.history(b.state, index.Query{Account: b.account, Low: b.next, High: end, Limit: bundleStride})
+func (b *bundler) stride(end chain.Place) error {
+	entries, rest, err := b.history(b.state, chain.Query{Account: b.account, Low: b.next, High: end, Limit: bundleStride})
 	if err != nil {
 		return err
 	}
@@ -169,7 +170,7 @@ func (c *call) subtreeRoots(s *state, header *ledger.Header, subtrees [][2]int) 
 		}
 		if loaded != low/perPage {
 			loaded = low / perPage
-			page, err = c.pageAt(s, index.At(header.Height, low))
+			page, err = c.pageAt(s, chain.At(header.Height, low))
 		}
 		if err != nil {
 			return nil, err

@@ -41,6 +41,8 @@ type Options struct {
 	TLS            bool // gateways serve it, with a certificate that the devnet makes
 	MaxConnections int  // of each gateway; 0 leaves its default
 
+	Bucket, Window string // of the gateways' archives; empty leaves the defaults, and so a folder each
+
 	Program string       // the quillway binary; empty means this one
 	Log     *slog.Logger // for faults and crashes; may be nil
 }

@@ -4,7 +4,9 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -12,6 +14,8 @@ import (
 
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/alarm"
+	"github.com/tallyport/quillway/internal/archive"
+	"github.com/tallyport/quillway/internal/lab/seaweed"
 	"github.com/tallyport/quillway/internal/lab/web"
 	"github.com/tallyport/quillway/internal/wait"
 	"github.com/tallyport/quillway/ledger"
@@ -21,6 +25,9 @@ func init() {
 	register(&Drill{
 		Name: "archive-gap", About: "A gateway comes back empty while the only other is frozen, and must fill the gap behind its snapshot",
 		Script: archiveGap, Tune: quickChain,
+	}, &Drill{
+		Name: "lost-gateways", About: "Every gateway's disk is destroyed, and all history comes back from an S3 bucket; then the bucket hangs",
+		Script: lostGateways, Tune: quickChain, NeedsS3: true,
 	})
 }
 
@@ -51,6 +58,60 @@ func archiveGap(r *Run) {
 		r.Restart(wipe)
 		r.awaitWhole(holder.URL)
 	})
+}
+
+func (r *Run) startS3() (stop func(), err error) {
+	dir, err := os.MkdirTemp("", "quillway-s3-")
+	if err != nil {
+		return nil, err
+	}
+	r.Say("starting SeaweedFS; building it takes minutes the first time")
+	if r.s3, err = seaweed.Start(r.ctx, dir, ""); err != nil {
+		return nil, err
+	}
+	r.Network.Bucket = r.s3.URL
+	return func() { _ = errors.Join(r.s3.Stop(), os.RemoveAll(dir)) }, nil // neither bears on the promises
+}
+
+func lostGateways(r *Run) {
+	gateways, signer := r.Net.Manifest().Gateways, r.node("signer-0").URL
+	r.awaitSignersDropping()
+	r.Scene("every gateway's disk", Outage, func() {
+		shown := r.Status().Height
+		wipe := r.Inject("wipe nodes=%s %s", strings.Join(r.named("gateway"), ","), untilHealed)
+		r.Prove(wipe.Counts["files_erased"] > 0, "there were no files to erase")
+		// By the second snapshot, signers that waited for nobody would drop what the bucket does not have yet.
+		for snapshot, left := float64(shown), 2; left > 0; left-- {
+			r.Await("a signer's next snapshot", func() bool { return r.counter(signer, "quillway_chain_snapshot_height") > snapshot })
+			snapshot = r.counter(signer, "quillway_chain_snapshot_height")
+		}
+		r.Restart(wipe)
+		for _, gateway := range gateways {
+			r.awaitWhole(gateway)
+			r.Prove(r.counter(gateway, "quillway_chain_first_body_height") > 1, "%s got every block from peers, and needs no bucket", gateway)
+		}
+	})
+	if r.s3 != nil {
+		r.Scene("the bucket hangs", Unnoticed, func() { r.hangBucket(gateways[0]) })
+	}
+	r.Scene("every transfer", Targets{}, func() {
+		last := r.Status().Height
+		awaitFinality(r)
+		r.Await(gateways[0]+" to know that too", func() bool {
+			var status api.Status
+			return call(r.ctx, gateways[0]+"/v1/status", nil, &status) == nil && status.FinalHeight >= last
+		})
+		r.requireAllServed(gateways[0], last)
+	})
+}
+
+func (r *Run) hangBucket(gateway string) {
+	r.Must(r.s3.Freeze())
+	defer func() { r.Must(r.s3.Thaw()) }()
+	r.requireCode(gateway+"/v1/transfers/"+ledger.Hash{0x80}.String(), api.CodeUnavailable)
+	r.AwaitBlocks(archive.SegmentBlocks / 2)
+	r.Must(r.s3.Thaw())
+	r.awaitWhole(gateway)
 }
 
 // awaitSignersDropping returns once the first blocks are held by gateways alone.

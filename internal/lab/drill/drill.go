@@ -37,6 +37,8 @@ type Drill struct {
 	// RaisesAlarms says that the script breaks the protocol's assumptions on
 	// purpose. In any other drill an alarm is a violation.
 	RaisesAlarms bool
+	// NeedsS3 starts a real S3 server for the gateways, unless they are given a bucket.
+	NeedsS3 bool
 }
 
 // Config is the size of a drill.

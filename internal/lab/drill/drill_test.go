@@ -2,6 +2,7 @@ package drill
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -32,6 +33,9 @@ func TestEveryDrillKeepsThePromises(t *testing.T) {
 	for _, d := range All() {
 		t.Run(d.Name, func(t *testing.T) {
 			t.Parallel()
+			if d.NeedsS3 && os.Getenv("QUILLWAY_REQUIRE_TOOLS") == "" {
+				t.Skip("SeaweedFS takes long to build; set QUILLWAY_REQUIRE_TOOLS")
+			}
 			report, err := d.Run(t.Context(), small(t, d))
 			if report != nil {
 				report.Print(t.Output())

@@ -17,6 +17,7 @@ import (
 	"github.com/tallyport/quillway/internal/lab/devnet"
 	"github.com/tallyport/quillway/internal/lab/fault"
 	"github.com/tallyport/quillway/internal/lab/load"
+	"github.com/tallyport/quillway/internal/lab/seaweed"
 )
 
 const (
@@ -34,6 +35,7 @@ type Run struct {
 
 	ctx       context.Context
 	began     time.Time
+	s3        *seaweed.Server // or nil
 	watch     *watch
 	report    *Report
 	scene     string
@@ -69,6 +71,14 @@ func (d *Drill) Run(ctx context.Context, config Config) (_ *Report, err error) {
 	r := &Run{
 		Config: config, Random: rand.New(rand.NewPCG(traffic.Seed, 0)),
 		ctx: ctx, began: time.Now(), report: &Report{Drill: d.Name, Figures: []*Figure{}, Missed: []string{}},
+	}
+	if d.NeedsS3 && config.Network.Bucket == "" {
+		stop, err := r.startS3()
+		if err != nil {
+			return nil, err
+		}
+		defer stop()
+		config.Network = r.Network
 	}
 	r.Say("starting %d signers, with seed %d", config.Network.Signers, traffic.Seed)
 	if r.Net, err = devnet.Start(ctx, config.Network); err != nil {
