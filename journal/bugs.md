@@ -161,6 +161,10 @@
   A large derived opening is now saved at once. `TestALargeDevOpeningIsDerivedOnlyOnce`.
 - **A convicted producer went on costing time,** and one liar could close every successor's window: [the account](hand-off.md#after-a-partition-with-an-equivocating-producer).
   `TestAConvictedProducerCostsNoMoreTime`, `TestAPartitionClosesTheWindowOnlyOnce`.
+- **Events advanced no token,** so a client could be shown a payment and then an older balance, and a resumed stream could take `final` back.
+  An event's id now begins with a token. **A wait by id that began before the submission missed `rejected`,** since it looked for the transfer's bytes only once.
+  With each planted again, the audit of a 20 s load fails. **`?height=10` gave today's balance.** Refusing what is not understood then broke two pages of
+  the explorer, which sent 0 to mean "none". All are in `internal/gateway/fresh_test.go`.
 
 ## Still open
 
