@@ -3,16 +3,13 @@ package catchup
 import (
 	"context"
 	"crypto/sha256"
-	"fmt"
 	"math/big"
 	"math/bits"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -20,22 +17,13 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/tallyport/quillway/internal/accounts"
-	"github.com/tallyport/quillway/internal/base"
 	"github.com/tallyport/quillway/internal/chain"
-	"github.com/tallyport/quillway/internal/finality"
-	"github.com/tallyport/quillway/internal/peer"
-	"github.com/tallyport/quillway/internal/wait"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 	"github.com/tallyport/quillway/ledger/ledgertest"
 )
 
-const (
-	blocksPerDay    = 43_200
-	blocksPerTenure = 300 // ten minutes
-	peerRoundTrip   = 70 * time.Millisecond
-	baseRoundTrip   = 5 * time.Millisecond
-)
+const blocksPerTenure = 300 // ten minutes
 
 func TestHeadsAreFetchedWhileAnchorsAreJudgedAndNoFalseCertificateIsKept(t *testing.T) {
 	t.Parallel()
@@ -76,85 +64,6 @@ func TestHeadsAreFetchedWhileAnchorsAreJudgedAndNoFalseCertificateIsKept(t *test
 	}
 }
 
-// BenchmarkAge times what a chain's age adds to coming back, from an empty disk, from a full one, and
-// from one that has lost the judge's precedents. The chain has 200 signers, ten-minute base blocks
-// and next to no accounts. The four peers' work is in the time, since they share the process.
-// Use -benchtime 1x -timeout 1h, on two cores.
-func BenchmarkAge(b *testing.B) {
-	for _, days := range []uint64{1, 7, 30} {
-		b.Run(fmt.Sprint("days=", days), func(b *testing.B) {
-			w, dir := newWorld(b, 2), b.TempDir()
-			source := w.age(days*blocksPerDay, 200)
-			for b.Loop() {
-				w.comeBack(b, "empty", dir, source)
-				w.comeBack(b, "restart", dir, source)
-				require.NoError(b, vfs.Default.Remove(dir+"/finality/precedents"))
-				w.comeBack(b, "rejudge", dir, source)
-			}
-		})
-	}
-}
-
-// A distantSource is a base node on another machine.
-type distantSource struct{ base.Source }
-
-func (s distantSource) HashAt(ctx context.Context, height uint64) (ledger.Hash, error) {
-	wait.For(ctx, baseRoundTrip)
-	return s.Source.HashAt(ctx, height)
-}
-
-func (s distantSource) Block(ctx context.Context, hash ledger.Hash) ([]byte, error) {
-	wait.For(ctx, baseRoundTrip)
-	return s.Source.Block(ctx, hash)
-}
-
-// comeBack runs a node on a folder until it is where source is, and reports the time and the most heap.
-func (w *world) comeBack(b *testing.B, name, dir string, source *chain.Chain) {
-	mesh, self := w.mesh(handler{})
-	var members []peer.Member
-	for range 4 {
-		far := w.node(source, true)
-		server, member := w.mesh(handler{serve: func(ctx context.Context, from ledger.Key, call []byte) ([]byte, error) {
-			wait.For(ctx, peerRoundTrip)
-			return far.Serve(ctx, from, call)
-		}})
-		server.Want([]peer.Member{{Key: self.Key}})
-		members = append(members, member)
-	}
-	mesh.Want(members)
-	eventually(b, func() bool { return len(mesh.Connected()) == len(members) })
-	runtime.GC()
-	genesis, before, began := w.honest.Genesis, heapBytes(), time.Now()
-
-	own, err := chain.Open(chain.Config{FS: vfs.Default, Dir: dir + "/chain", Genesis: genesis, DeferOpening: true})
-	require.NoError(b, err)
-	follower, err := base.Open(base.Config{FS: vfs.Default, Dir: dir + "/base", Genesis: genesis, Source: distantSource{w.miner.Source("node")}})
-	require.NoError(b, err)
-	judge, err := finality.New(finality.Config{Genesis: genesis, Chain: own, Base: follower, FS: vfs.Default, Dir: dir + "/finality"})
-	require.NoError(b, err)
-	ctx, stop := context.WithCancel(b.Context())
-	var running sync.WaitGroup
-	for _, task := range []func(context.Context) error{follower.Run, judge.Run, New(Config{Genesis: genesis, Chain: own, Judge: judge, Network: mesh}).Run} {
-		running.Go(func() { require.NoError(b, task(ctx)) })
-	}
-	most := heapBytes()
-	for ; !judge.View().Settled || judge.View().AnchoredHeight < source.Tip().Height; time.Sleep(20 * time.Millisecond) {
-		most = max(most, heapBytes())
-	}
-	b.ReportMetric(time.Since(began).Seconds(), name+"-s")
-	b.ReportMetric(float64(most-before)/(1<<20), name+"-MiB")
-	stop()
-	running.Wait()
-	require.NoError(b, own.Close())
-	require.NoError(b, follower.Close())
-}
-
-func heapBytes() int64 {
-	var stats runtime.MemStats
-	runtime.ReadMemStats(&stats)
-	return int64(stats.HeapAlloc)
-}
-
 // age returns a chain of so many heads with a snapshot at the last, and anchors each tenure.
 func (w *world) age(height uint64, signerCount int) *chain.Chain {
 	signers := ledgertest.NewSigners(0, slices.Repeat([]uint64{1}, signerCount)...)
@@ -185,16 +94,22 @@ func (w *world) age(height uint64, signerCount int) *chain.Chain {
 		w.mine(ledger.Anchor{Height: tip.Height, Hash: tip.Hash, Certificate: quorums.certify(genesis.ChainID(), ledger.Signing(tip.Height, tip.Hash))})
 	}
 
+	installOpening(w.t, c, height)
+	return c
+}
+
+// installOpening gives a chain of empty blocks its snapshot at a height.
+func installOpening(t testing.TB, c *chain.Chain, height uint64) {
+	genesis := c.Tip().Genesis
 	state, err := accounts.Derive(genesis.Opening.Accounts, *genesis.Opening.Dev)
-	require.NoError(w.t, err)
+	require.NoError(t, err)
 	defer state.Close()
 	piece, err := state.Freeze().NextPiece(nil)
-	require.NoError(w.t, err)
+	require.NoError(t, err)
 	install, err := c.BeginInstall(height)
-	require.NoError(w.t, err)
-	require.NoError(w.t, install.Put(0, piece))
-	require.NoError(w.t, install.Finish())
-	return c
+	require.NoError(t, err)
+	require.NoError(t, install.Put(0, piece))
+	require.NoError(t, install.Finish())
 }
 
 // peaks are the complete subtrees of a history log.

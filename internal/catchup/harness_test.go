@@ -29,6 +29,8 @@ type world struct {
 	t      testing.TB
 	honest *chaintest.Story
 	miner  *simchain.Chain
+
+	traceBlocks uint64 // of its nodes
 }
 
 func newWorld(t testing.TB, accounts uint64) *world {
@@ -101,7 +103,7 @@ func (w *world) node(c *chain.Chain, keepBodies bool) *node {
 	var err error
 	n.follower, err = base.Open(base.Config{FS: disk, Dir: "base", Genesis: genesis, Source: w.miner.Source("node")})
 	require.NoError(w.t, err)
-	judge, err := finality.New(finality.Config{Genesis: genesis, Chain: c, Base: n.follower, FS: disk, Dir: "finality"})
+	judge, err := finality.New(finality.Config{Genesis: genesis, Chain: c, Base: n.follower, FS: disk, Dir: "finality", TraceBlocks: w.traceBlocks})
 	require.NoError(w.t, err)
 	n.Syncer = New(Config{Genesis: genesis, Chain: c, Judge: judge, Network: n, KeepBodies: keepBodies, Metrics: prometheus.NewRegistry()})
 	run(w.t, judge.Run)

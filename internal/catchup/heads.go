@@ -19,6 +19,7 @@ const (
 	// is not lying, but others are asked first.
 	fewHeads       = 8
 	usualHeadBytes = 400
+	usualLinkBytes = 1200
 )
 
 var errNotAdmitted = errors.New("the base chain does not admit it, or not yet")
@@ -140,20 +141,25 @@ func (s *Syncer) refusal(from ledger.Key, head *ledger.Signed) error {
 // withheld holds up no other.
 func (s *Syncer) traceWanted(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	running := map[ledger.Hash]context.CancelFunc{}
+	running := map[finality.Want]context.CancelFunc{}
+	// A want stays the same while the chain grows towards it.
+	identify := func(w finality.Want) finality.Want {
+		w.From = min(w.From, 1)
+		return w
+	}
 	for ctx.Err() == nil {
 		judged, wanted := s.judge.Changed(), s.judge.View().Wanted
-		maps.DeleteFunc(running, func(hash ledger.Hash, cancel context.CancelFunc) bool {
-			done := !slices.ContainsFunc(wanted, func(w finality.Want) bool { return w.Hash == hash })
+		maps.DeleteFunc(running, func(id finality.Want, cancel context.CancelFunc) bool {
+			done := !slices.ContainsFunc(wanted, func(w finality.Want) bool { return identify(w) == id })
 			if done {
 				cancel()
 			}
 			return done
 		})
 		for _, want := range wanted {
-			if running[want.Hash] == nil {
+			if running[identify(want)] == nil {
 				tracing, cancel := context.WithCancel(ctx)
-				running[want.Hash] = cancel
+				running[identify(want)] = cancel
 				group.Go(func() error { return s.trace(tracing, want) })
 			}
 		}
@@ -177,6 +183,15 @@ func (s *Syncer) trace(ctx context.Context, want finality.Want) error {
 }
 
 func (s *Syncer) traceOnce(ctx context.Context, want finality.Want) error {
+	if want.BaseHeight > 0 && want.From == 0 {
+		return s.showRivalLink(ctx, want)
+	}
+	if want.BaseHeight > 0 {
+		shown, err := s.showLinks(ctx, want)
+		if shown {
+			return err
+		}
+	}
 	if held := s.chain.Held(want.Hash); held != nil {
 		return s.judge.Show(headList{held.Head})
 	}

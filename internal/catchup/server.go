@@ -29,6 +29,7 @@ const (
 	// An answer is charged for its size, and for these besides.
 	chargePerAnswerBytes = 16 << 10
 	chargePerHeadBytes   = 2 << 10
+	headsPerLink         = 256 // making one reads the hashes of a few segments of heads
 )
 
 // Serve answers a peer's call, whose first byte is from 0x40 to 0x4f.
@@ -70,7 +71,7 @@ func (s *server) serve(ctx context.Context, from ledger.Key, call []byte) ([]byt
 	if err := codec.Decode(call, &r); err != nil {
 		return nil, err
 	}
-	if r.kind < kindHeads || r.kind > kindPiece {
+	if r.kind < kindHeads || r.kind > kindLink {
 		return nil, fmt.Errorf("requests of kind %#x are unknown here", r.kind)
 	}
 	queue := s.prompt
@@ -86,7 +87,7 @@ func (s *server) serve(ctx context.Context, from ledger.Key, call []byte) ([]byt
 func (s *server) reachesBack(r request) bool {
 	lowest := r.height
 	switch {
-	case r.kind == kindPiece:
+	case r.kind == kindPiece, r.kind == kindLinks, r.kind == kindLink:
 		return true
 	case r.kind == kindOffers, r.kind == kindBlock && r.height == 0:
 		return false
@@ -107,6 +108,15 @@ func (s *server) answer(r request) (reply []byte, heads int) {
 		if list := s.trace(r); len(list) > 0 {
 			return codec.Encode(&list), len(list)
 		}
+	case kindLinks:
+		if list := linkList(s.judge.Links(r.height, maxHeads, maxHeadsBytes)); len(list) > 0 {
+			return codec.Encode(&list), len(list)
+		}
+	case kindLink:
+		if link := s.link(r); link != nil {
+			return codec.Encode(link), headsPerLink
+		}
+		return nil, headsPerLink
 	case kindBlock:
 		return s.block(r), 0
 	case kindOffers:
@@ -160,6 +170,15 @@ func (s *server) trace(r request) (list headList) {
 		}
 	}
 	return list
+}
+
+// link answers from the chain, or with the link kept of a rival.
+func (s *server) link(r request) *finality.Link {
+	link, err := finality.NewLink(s.chain, r.height, r.number)
+	if err != nil || r.hash != (ledger.Hash{}) && r.hash != link.Head.Hash() {
+		return s.judge.RivalLink(r.hash)
+	}
+	return link
 }
 
 func (s *server) block(r request) []byte {

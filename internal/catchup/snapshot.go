@@ -89,7 +89,7 @@ func (s *Syncer) jump(ctx context.Context, worthwhile func(offer) bool) error {
 		if o.height <= s.chain.Tip().Height && !s.chain.NeedsSnapshot() || !worthwhile(o) {
 			continue
 		}
-		if err = s.install(ctx, o.height); err == nil || isFatal(err) {
+		if err = s.install(ctx, o.height); err == nil || isFatal(err) || errors.Is(err, errRetracing) {
 			return err
 		}
 		err = fmt.Errorf("snapshot %d: %w", o.height, err)
@@ -139,6 +139,9 @@ func (s *Syncer) install(ctx context.Context, height uint64) error {
 		return err
 	}
 	install, err := s.chain.BeginInstall(height)
+	if errors.Is(err, chain.ErrNoMandate) {
+		return s.retrace(s.ahead.from - 1)
+	}
 	if err != nil {
 		return fromChain(err)
 	}

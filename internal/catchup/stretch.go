@@ -4,7 +4,6 @@ import (
 	"context"
 	"sync"
 
-	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/finality"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -31,6 +30,12 @@ func (s *Syncer) addHeads(ctx context.Context, height uint64) error {
 	if n := len(s.ahead.hashes); n == 0 || s.ahead.hashes[n-1] != last.Hash || !s.ahead.admitted(s.judge) {
 		last = s.chain.Tip() // those of an earlier try are of no use
 		s.ahead = stretch{from: last.Height}
+	}
+	if view := s.judge.View(); view.Skipped > 0 && (s.ahead.from != view.Skipped || last.Height > height) {
+		if err := s.skipHeads(ctx, view, height); err != nil {
+			return err
+		}
+		last = s.chain.LastHead()
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -94,9 +99,8 @@ func (s *Syncer) saveHeads(tips []*ledger.Tip) error {
 // runAhead gives a chain that is far behind the heads that anchors have fixed so far, while later
 // anchors are being judged. It stays below any snapshot that peers may still offer.
 func (s *Syncer) runAhead(ctx context.Context, view *finality.View) error {
-	const margin = 2 * chain.MaxBlocksPerSnapshot
-	if s.keepBodies || view.Goal < s.chain.LastHead().Height+margin+maxHeads {
+	if s.keepBodies || view.Skipped > 0 || view.Goal < s.chain.LastHead().Height+snapshotLagBlocks+maxHeads {
 		return nil
 	}
-	return s.addHeads(ctx, view.Goal-margin)
+	return s.addHeads(ctx, view.Goal-snapshotLagBlocks)
 }

@@ -244,6 +244,9 @@ func (s *Syncer) noteFailure(v *vigil, err error) {
 
 // advance moves the tip by a batch of blocks or by a snapshot.
 func (s *Syncer) advance(ctx context.Context, v *vigil) error {
+	if skipped := s.judge.View().Skipped; skipped > 0 {
+		return s.takeShortcut(ctx, skipped)
+	}
 	if s.chain.NeedsSnapshot() {
 		return s.getAccounts(ctx)
 	}

@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"github.com/tallyport/quillway/internal/finality"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
@@ -12,6 +13,8 @@ const (
 	kindBlock                // the block with this hash, at this height unless that is 0
 	kindOffers               // the snapshots that the peer can serve
 	kindPiece                // piece number of the snapshot at height
+	kindLinks                // the links of the final anchors from this base height on
+	kindLink                 // the link from the head at height, which has this hash unless that is zero, to height number
 
 	kindCustody = 0x4e // which blocks' transfers the peer keeps safe
 )
@@ -55,6 +58,11 @@ type headList []ledger.Head
 
 // Code implements codec.Value.
 func (l *headList) Code(c *codec.Codec) { codec.List(c, (*[]ledger.Head)(l), maxHeads) }
+
+type linkList []finality.Link
+
+// Code implements codec.Value.
+func (l *linkList) Code(c *codec.Codec) { codec.List(c, (*[]finality.Link)(l), maxHeads) }
 
 // An offer is a peer's word that it can serve a snapshot.
 type offer struct {

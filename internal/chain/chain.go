@@ -41,7 +41,7 @@ var (
 	ErrStale = errors.New("the chain's tip is elsewhere")
 	// ErrNotFound means that the chain has not reached a height, or has no such snapshot.
 	ErrNotFound = errors.New("this node does not have it")
-	// ErrPruned means that a block's transfers were dropped, or skipped by a snapshot.
+	// ErrPruned means that a block's transfers were dropped or skipped by a snapshot, or its head by SkipTo.
 	ErrPruned = errors.New("this node no longer keeps the block's transfers; ask a gateway that keeps them all")
 	// ErrDamaged means that the disk lost something. Damaged lists it until it is repaired.
 	ErrDamaged = errors.New("damaged on this node's disk; it will be fetched again from peers")

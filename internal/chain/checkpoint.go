@@ -37,6 +37,8 @@ func (p *checkpoint) Code(c *codec.Codec) {
 	codec.List(c, &p.history.peaks, 64)
 	codec.List(c, &p.history.upper, math.MaxInt32)
 	codec.List(c, &p.switches, math.MaxInt32)
+	c.U64(&p.history.first)
+	codec.List(c, &p.history.edge, 64)
 }
 
 func (s *snapshots) writeCheckpoint(t *trail, firstBody uint64) error {

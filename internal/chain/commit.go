@@ -235,7 +235,7 @@ func (c *Chain) Commit(hash ledger.Hash, certificate ledger.Certificate) error {
 	return nil
 }
 
-// writeHeads saves consecutive heads above the tip. Some may be there already,
+// writeHeads saves rising heads above the tip. Some may be there already,
 // from AddHeads or from before damage set the tip back; if those are of another
 // chain they go first, so that a height never has two. It needs writeMu.
 func (c *Chain) writeHeads(heads []*ledger.Signed) error {

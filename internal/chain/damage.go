@@ -136,7 +136,7 @@ func (c *Chain) recognise(head *ledger.Head) (ledger.Hash, error) {
 // so that damage is found while peers still have a copy.
 func (c *Chain) scrub(ctx context.Context) error {
 	pace := rate.NewLimiter(scrubBytesPerSecond, ledger.MaxBlockBytes+scrubBytesPerHead)
-	for height := c.scrubFrom; height > 0; height-- {
+	for height := c.scrubFrom; height >= c.FirstHead(); height-- {
 		cost := scrubBytesPerHead
 		if _, err := c.readHead(height); errors.Is(err, store.ErrMissing) {
 			_ = c.noteDamage(Damage{Height: height, Head: true})

@@ -187,7 +187,7 @@ func heightsOf(snapshots []Snapshot) (heights []uint64) {
 
 // install does what a node that is far behind does.
 func (s *story) install(c, from *Chain, height uint64) error {
-	if err := c.AddHeads(s.signed[c.LastHead().Height : height+1]); err != nil {
+	if err := c.AddHeads(s.signed[c.LastHead().Height+1 : height+1]); err != nil {
 		return err
 	}
 	in, err := c.BeginInstall(height)

@@ -12,7 +12,7 @@ import (
 )
 
 // To jump to a peer's snapshot: AddHeads until LastHead has reached its height,
-// BeginInstall, Put every piece, and Finish.
+// BeginInstall, Put every piece, and Finish. SkipTo may come first.
 
 // LastHead returns the end of the heads given to AddHeads, or the tip if that is as high.
 func (c *Chain) LastHead() *ledger.Tip {
@@ -99,6 +99,8 @@ func (c *Chain) trailTo(height uint64) (*trail, error) {
 		return v.trail, nil
 	case ahead == nil || height <= v.tip.Height || height > ahead.tip.Height:
 		return nil, ErrStale
+	case height == ahead.tip.Height && !ahead.knowsMandate():
+		return nil, ErrNoMandate
 	case height == ahead.tip.Height:
 		return ahead, nil
 	}

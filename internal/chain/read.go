@@ -22,7 +22,7 @@ func (c *Chain) Signed(height uint64) (*ledger.Signed, error) {
 	}
 	signed, err := c.readHead(height)
 	if errors.Is(err, store.ErrMissing) {
-		return nil, c.noteDamage(Damage{Height: height, Head: true})
+		return nil, c.missingHead(height)
 	}
 	return signed, err
 }
@@ -52,7 +52,10 @@ func (c *Chain) HashAt(height uint64) (ledger.Hash, error) {
 	if !errors.Is(err, store.ErrMissing) {
 		return hash, err
 	}
-	damaged := c.noteDamage(Damage{Height: height, Head: true})
+	damaged := c.missingHead(height)
+	if errors.Is(damaged, ErrPruned) {
+		return ledger.Hash{}, damaged
+	}
 	v := c.view.Load()
 	if i, isSwitch := v.switchesBelow(height); isSwitch {
 		return v.switches[i].hash, nil

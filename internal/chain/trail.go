@@ -73,11 +73,14 @@ const tileDepth = 10
 type history struct {
 	size  uint64
 	peaks []ledger.Hash // of the complete subtrees along its right edge, largest first
-	upper []ledger.Hash // every complete node from tileDepth up, in tlog's order
+	upper []ledger.Hash // every complete node from tileDepth up, in tlog's order; zero if wholly below first
+
+	first uint64        // the lowest block whose hash is known, after SkipTo
+	edge  []ledger.Hash // the peaks of the blocks below first
 }
 
 func (h history) with(block ledger.Hash) history {
-	next := history{size: h.size + 1, peaks: slices.Clone(h.peaks), upper: slices.Clip(h.upper)}
+	next := history{size: h.size + 1, peaks: slices.Clone(h.peaks), upper: slices.Clip(h.upper), first: h.first, edge: h.edge}
 	node := ledger.LeafHash(block[:])
 	for level := 1; level <= bits.TrailingZeros64(next.size); level++ {
 		last := len(next.peaks) - 1
@@ -134,16 +137,29 @@ func (c *Chain) ProveHistory(height, inHeaderAt uint64) ([]ledger.Hash, error) {
 
 func (c *Chain) historyNode(h history, index int64) (ledger.Hash, error) {
 	level, n := tlog.SplitStoredHashIndex(index)
+	return c.subtree(h, level, uint64(n))
+}
+
+// subtree returns the root over the n-th run of 2^level blocks.
+func (c *Chain) subtree(h history, level int, n uint64) (ledger.Hash, error) {
+	if node, known := h.onEdge(level, n); known {
+		return node, nil
+	}
 	if level >= tileDepth {
-		return h.upper[tlog.StoredHashIndex(level-tileDepth, n)], nil
-	}
-	leaves := make([]ledger.Hash, 1<<level)
-	for i := range leaves {
-		hash, err := c.HashAt(uint64(n)<<level + uint64(i))
-		if err != nil {
-			return ledger.Hash{}, err
+		node := h.upper[tlog.StoredHashIndex(level-tileDepth, int64(n))]
+		if node == (ledger.Hash{}) {
+			return node, ErrPruned
 		}
-		leaves[i] = ledger.LeafHash(hash[:])
+		return node, nil
 	}
-	return ledger.MerkleRoot(leaves), nil
+	if level == 0 {
+		hash, err := c.HashAt(n)
+		return ledger.LeafHash(hash[:]), err
+	}
+	left, err := c.subtree(h, level-1, 2*n)
+	if err != nil {
+		return left, err
+	}
+	right, err := c.subtree(h, level-1, 2*n+1)
+	return join(left, right), err
 }

@@ -3,6 +3,7 @@ package finality
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -26,14 +27,20 @@ type docket struct {
 	chain   Chain
 	record  record
 
-	now  time.Time
-	tip  *ledger.Tip // the chain is read only up to here, since it grows meanwhile
-	fork *base.Fork
+	now       time.Time
+	tip       *ledger.Tip // the chain is read only up to here, since it grows meanwhile
+	firstHead uint64      // the chain skipped the heads below it
+	fork      *base.Fork
 
 	next    place    // of the first anchor that has not been judged
 	rulings []ruling // the valid anchors before next
 	held    int      // how many of the rulings name committed blocks
 	trail   trail
+
+	shortcutDepth uint64
+	skipThrough   uint64 // no higher anchor is judged by a link while heads can be had
+	skipped       uint64 // the highest anchor that was; the trail starts above it
+	learned       []Link // by which anchors were judged, and which are still to be saved
 
 	awaited  *inquiry   // into the anchor at next
 	suspects []*inquiry // into rivals that cannot be valid anchors
@@ -53,11 +60,14 @@ type place struct {
 
 // A hearing is everything that the rules are told.
 type hearing struct {
-	now     time.Time
-	fork    *base.Fork
-	current bool
-	heads   []ledger.Head // of consecutive heights, and unchecked
-	reports []report
+	now       time.Time
+	fork      *base.Fork
+	current   bool
+	heads     []ledger.Head         // of consecutive heights, and unchecked
+	links     []Link                // in base order, and unchecked
+	certified map[place]ledger.Hash // anchors that the links point to, and the set that certified each
+	retrace   *uint64
+	reports   []report
 	// These nodes have said that they lack this head.
 	lacking []ledger.Key
 	lacked  ledger.Hash
@@ -70,7 +80,10 @@ type report struct {
 }
 
 func newDocket(genesis *ledger.Genesis, chain Chain, saved record) *docket {
-	return &docket{genesis: genesis, chain: chain, record: saved, next: place{baseHeight: genesis.Base.Height + 1}}
+	return &docket{
+		genesis: genesis, chain: chain, record: saved, next: place{baseHeight: genesis.Base.Height + 1},
+		shortcutDepth: shortcutDepth(genesis, DefaultTraceBlocks), skipThrough: math.MaxUint64,
+	}
 }
 
 func (d *docket) hear(h hearing) *View {
@@ -78,14 +91,20 @@ func (d *docket) hear(h hearing) *View {
 	if d.tip == nil || tip.Height > d.tip.Height || d.held == len(d.rulings) {
 		d.advanced = h.now
 	}
-	d.now, d.tip, d.current = h.now, tip, h.current
+	d.now, d.tip, d.firstHead, d.current = h.now, tip, d.chain.FirstHead(), h.current
 	d.follow(h.fork)
 	if d.view == nil && !d.followPrecedents() {
 		d.record.precedents = precedents{}
 	}
 	d.noteLacking(h.lacked, h.lacking)
 	d.compareChain()
-	d.readAnchors(h.heads)
+	if h.retrace != nil {
+		d.retrace(*h.retrace)
+	}
+	if len(h.links) > 1 {
+		h.certified = d.certifyTogether(h.links)
+	}
+	d.readAnchors(&h)
 	d.compareChain()
 	for _, r := range h.reports {
 		d.examine(r)
@@ -115,7 +134,7 @@ func (d *docket) follow(fork *base.Fork) {
 func (d *docket) reopen(baseHeight uint64) {
 	if kept := countThrough(d.rulings, baseHeight-1); kept < len(d.rulings) {
 		d.rulings = d.rulings[:kept:kept] // Views still read the rest
-		d.held = min(d.held, kept)
+		d.held, d.skipped = min(d.held, kept), min(d.skipped, heightOf(d.rulings))
 		d.trail = d.trail.through(heightOf(d.rulings))
 	}
 	d.next, d.awaited, d.overrule = place{baseHeight: baseHeight}, nil, nil
@@ -139,14 +158,14 @@ func (d *docket) compareChain() {
 }
 
 // readAnchors judges anchors in base order, until one has to wait.
-func (d *docket) readAnchors(heads []ledger.Head) {
+func (d *docket) readAnchors(h *hearing) {
 	for d.next.baseHeight <= d.fork.Tip().Height {
 		block := d.fork.At(d.next.baseHeight)
 		if block == nil {
 			return // damaged on disk, and being fetched again
 		}
 		for ; d.next.index < len(block.Anchors); d.next.index++ {
-			if d.overrule != nil || !d.judge(block, &block.Anchors[d.next.index], heads) {
+			if d.overrule != nil || !d.judge(block, &block.Anchors[d.next.index], h) {
 				return
 			}
 		}
@@ -155,52 +174,75 @@ func (d *docket) readAnchors(heads []ledger.Head) {
 }
 
 // judge rules on one anchor, and reports whether it is done with it.
-func (d *docket) judge(block *base.Block, a *base.Anchor, heads []ledger.Head) bool {
+func (d *docket) judge(block *base.Block, a *base.Anchor, h *hearing) bool {
 	if d.awaited == nil {
 		if d.isDamaged(a.Height) {
 			return a.Height <= heightOf(d.rulings) // otherwise it may be valid, and has to wait for the repair
 		}
 		ours := d.isOurs(a.Height, a.Hash)
-		if !ours && d.dismissedBefore(block, &a.Anchor) {
+		foreign := !ours && !d.isPruned(a.Height)
+		if foreign && d.dismissedBefore(block, &a.Anchor) {
 			return true
 		}
 		inForce := d.signersAfter(d.rulings)
 		switch {
-		case a.Height <= heightOf(d.rulings) || !ours && d.isFinal(a.Height):
+		case a.Height <= heightOf(d.rulings) || foreign && d.isFinal(a.Height):
 			d.ignore(&a.Anchor, ours, nil)
 			return true
-		case !d.certifies(inForce, &a.Anchor, ours):
+		case h.certified[d.next] != inForce.Hash() && !d.certifies(inForce, &a.Anchor, ours):
 			d.ignore(&a.Anchor, ours, inForce)
 			return true
 		}
 		d.awaited = d.inquire(a.Anchor, true, ledger.Key{})
 	}
-	return d.tryAwaited(heads)
+	return d.tryAwaited(h)
 }
 
-// tryAwaited rules on a well-certified anchor, if its heads now show where it leads.
-func (d *docket) tryAwaited(heads []ledger.Head) bool {
+// tryAwaited rules on a well-certified anchor, if its link or its heads now show where it leads.
+func (d *docket) tryAwaited(h *hearing) bool {
 	q := d.awaited
-	finding, shared := d.pursue(q, heads)
-	switch finding {
-	case undecided:
+	d.findLink(q, h.links)
+	if d.skip(q) {
+		d.awaited = nil
+		return true
+	}
+	finding, shared := d.pursue(q, h.heads)
+	switch {
+	case finding == extendsOurs && !d.accept(q, shared):
+		return false
+	case finding == undecided, finding != extendsOurs && !d.ruleOnRival(q, finding, shared):
 		d.giveUp(q)
 		return false
-	case extendsOurs:
-		if !d.accept(q, shared) {
-			return false
-		}
-	case contradictsFinal:
-		d.record.keep(q.rival(ContradictsFinal))
-	case forksAboveFinal:
-		d.haltOnFork(q, shared)
-		if shared >= heightOf(d.rulings) {
-			d.overrule = &Alarm{RivalChain, fmt.Sprintf("base block %d holds a valid anchor that this node's block %d contradicts. "+
-				"To follow the base chain, stop the node and delete its chain folder", d.next.baseHeight, shared+1)}
-		}
 	}
 	d.awaited = nil
 	return d.overrule == nil
+}
+
+// ruleOnRival rules on an awaited anchor whose parents leave our chain, unless that takes its link.
+func (d *docket) ruleOnRival(q *inquiry, finding finding, shared uint64) bool {
+	last, belongs := heightOf(d.rulings), false
+	if q.head != nil {
+		_, belongs = q.head.SignersAfter(d.signersAfter(d.rulings))
+	}
+	// A block that was shown as final stays, even if a reorg has taken its anchor away.
+	valid := belongs && (finding == forksAboveFinal || last >= d.finalHeight())
+	if valid && (finding == contradictsFinal || shared < last) {
+		q.needsLink = q.link == nil
+		if q.needsLink {
+			return false
+		}
+		valid = d.linksToLast(q)
+	}
+	if finding == contradictsFinal && !valid {
+		d.record.keep(q.rival(ContradictsFinal))
+		return true
+	}
+	d.haltOnFork(q, max(shared, d.finalHeight()))
+	if valid {
+		d.overrule = &Alarm{RivalChain, fmt.Sprintf("base block %d holds a valid anchor, of block %d, that this node's chain contradicts. "+
+			"To follow the base chain, stop the node and delete its chain folder", d.next.baseHeight, q.anchor.Height)}
+	}
+	return true
 }
 
 // accept adds an anchor whose chain is ours up to the shared height, unless it skips a switch. It
@@ -229,7 +271,7 @@ func (d *docket) accept(q *inquiry, shared uint64) bool {
 // dismissedBefore reports whether an anchor that is not ours was found invalid before a restart.
 // Its heads may have gone since, and junk need not be checked twice.
 func (d *docket) dismissedBefore(block *base.Block, a *ledger.Anchor) bool {
-	if rival := d.record.rival(a.Hash); rival != nil && rival.Verdict == ContradictsFinal {
+	if rival := d.record.rival(a.Hash); rival != nil && rival.Verdict == ContradictsFinal && rival.link != nil {
 		return true
 	}
 	final := d.record.final
@@ -242,7 +284,7 @@ func (d *docket) ignore(a *ledger.Anchor, ours bool, failed *ledger.SignerSet) {
 		return
 	}
 	// Above our chain this may be an honest anchor of a new set that came before its switch block's.
-	if a.Height <= d.end() {
+	if _, contradicted := d.hashAt(a.Height); contradicted {
 		d.suspect(*a, true, ledger.Key{})
 	}
 }
@@ -261,12 +303,21 @@ func (d *docket) certifies(signers *ledger.SignerSet, a *ledger.Anchor, ours boo
 // end is the last height whose hash is known, from the chain or from a valid anchor.
 func (d *docket) end() uint64 { return max(d.tip.Height, d.trail.end) }
 
+// hashAt knows only the anchored blocks among those whose heads were skipped.
 func (d *docket) hashAt(height uint64) (ledger.Hash, bool) {
-	if height > d.tip.Height {
-		return d.trail.at(height)
+	if height <= d.tip.Height && !d.isPruned(height) {
+		hash, err := d.chain.HashAt(height)
+		return hash, err == nil
 	}
-	hash, err := d.chain.HashAt(height)
-	return hash, err == nil
+	if i := firstCovering(d.rulings, height); i < len(d.rulings) && d.rulings[i].height == height {
+		return d.rulings[i].hash, true
+	}
+	return d.trail.at(height)
+}
+
+// isPruned reports whether a block is committed, and its head was skipped.
+func (d *docket) isPruned(height uint64) bool {
+	return height > 0 && height < d.firstHead && height <= d.tip.Height
 }
 
 func (d *docket) isOurs(height uint64, hash ledger.Hash) bool {
@@ -276,7 +327,7 @@ func (d *docket) isOurs(height uint64, hash ledger.Hash) bool {
 
 func (d *docket) isDamaged(height uint64) bool {
 	_, known := d.hashAt(height)
-	return !known && height <= d.tip.Height
+	return !known && height <= d.tip.Height && !d.isPruned(height)
 }
 
 func (d *docket) signs(signers *ledger.SignerSet, height uint64) bool {
@@ -299,8 +350,12 @@ func (d *docket) signersAt(height uint64) *ledger.SignerSet {
 }
 
 func (d *docket) signersAfter(rulings []ruling) *ledger.SignerSet {
+	return signersAfter(d.genesis, rulings)
+}
+
+func signersAfter(genesis *ledger.Genesis, rulings []ruling) *ledger.SignerSet {
 	if len(rulings) == 0 {
-		return d.genesis.Signers
+		return genesis.Signers
 	}
 	return rulings[len(rulings)-1].signers
 }
@@ -315,6 +370,9 @@ func (d *docket) finalHeight() uint64 {
 // sumUp makes the View, and brings the record up to it.
 func (d *docket) sumUp() *View {
 	v := &View{Settled: d.settled, Goal: d.trail.end, Rivals: d.record.rivals, Alarms: d.alarms(), Wanted: d.wanted()}
+	if d.skipped > d.tip.Height {
+		v.Skipped, v.judged = d.skipped, d.rulings
+	}
 	v.Halted = slices.ContainsFunc(v.Alarms, func(a Alarm) bool { return a.Kind.halts() })
 	v.Fork, v.rulings = d.shown(v.Halted)
 	v.AnchoredHeight = heightOf(v.rulings)

@@ -112,14 +112,26 @@ func (c *court) hear(h hearing) *View {
 
 func (c *court) view() *View { return c.hear(hearing{}) }
 
-// show gives the judge the heads of these stories until it has no use for them.
+// show gives the judge the heads of these stories, and the links of rivals, until it has no use for them.
 func (c *court) show(stories ...*chaintest.Story) *View {
 	for range 2 * len(stories) {
 		for _, s := range stories {
-			c.hear(hearing{heads: s.Heads()})
+			for _, want := range c.hear(hearing{heads: s.Heads()}).Wanted {
+				if want.From == 0 && want.Height <= s.Height() {
+					link := linkIn(c.t, s, want.Height, want.AncestorHeight)
+					link.BaseHeight = want.BaseHeight
+					c.hear(hearing{links: []Link{*link}})
+				}
+			}
 		}
 	}
 	return c.view()
+}
+
+func linkIn(t testing.TB, s *chaintest.Story, height, ancestorHeight uint64) *Link {
+	link, err := NewLink(s.Chain(), height, ancestorHeight)
+	require.NoError(t, err)
+	return link
 }
 
 func (c *court) report(a ledger.Anchor) *View {

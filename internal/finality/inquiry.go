@@ -30,6 +30,8 @@ type inquiry struct {
 	head      *ledger.Head  // the anchored block's, once it has been seen
 	heads     []ledger.Head // downwards, while they fit
 	headBytes int
+	link      *Link               // to the last valid anchor
+	needsLink bool                // its parents do not lead there, but its history root may
 	lacking   map[ledger.Key]bool // signers that have said they lack a wanted head
 }
 
@@ -130,7 +132,7 @@ func (d *docket) giveUp(q *inquiry) bool {
 // noteLacking keeps the word of signers that they lack the head which the awaited anchor leads to.
 func (d *docket) noteLacking(hash ledger.Hash, peers []ledger.Key) {
 	q := d.awaited
-	if q == nil || hash != q.hashAt(q.lowest()) {
+	if q == nil || hash != q.hashAt(q.lowest()) && (hash != q.anchor.Hash || !q.needsLink) {
 		return
 	}
 	for _, key := range peers {
@@ -162,7 +164,7 @@ func (d *docket) haltOnFork(q *inquiry, shared uint64) {
 func (q *inquiry) rival(verdict Verdict) Rival {
 	rival := Rival{Anchor: q.anchor, Anchored: q.anchored, Verdict: verdict}
 	if q.anchored && verdict != Untraced {
-		rival.heads = slices.Clone(q.heads)
+		rival.heads, rival.link = slices.Clone(q.heads), q.link
 		slices.Reverse(rival.heads)
 	}
 	return rival
@@ -222,8 +224,19 @@ func (d *docket) wanted() (wants []Want) {
 		}
 		wants = append(wants, want)
 	}
-	if d.awaited != nil {
-		add(d.awaited)
+	switch q := d.awaited; {
+	case q == nil:
+	case q.needsLink:
+		wants = append(wants, d.linkWanted(q))
+	case q.link == nil && d.maySkip(q):
+		want := d.linkWanted(q)
+		want.From = want.AncestorHeight + 1
+		wants = append(wants, want)
+		if len(q.hashes) > 1 {
+			add(q)
+		}
+	default:
+		add(q)
 	}
 	for _, q := range d.suspects {
 		add(q)

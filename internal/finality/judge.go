@@ -2,10 +2,10 @@
 // order, and says what is anchored, what is final, which blocks may be committed, and when to stop.
 //
 // An anchor is valid if the signer set in force after the last valid anchor certified it, and it
-// extends that anchor without skipping a switch. Showing that takes heads which this node may lack.
+// extends that anchor without skipping a switch. Showing that takes heads, or a link, which this node may lack.
 // The package talks to no peer: a View says which heads are wanted, and whoever has them calls Show.
 //
-// The rules are in docket.go and inquiry.go, and are pure. Judge runs them against clock and disk.
+// The rules are in docket.go, inquiry.go and shortcut.go, and are pure. Judge runs them against clock and disk.
 package finality
 
 import (
@@ -20,9 +20,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyport/quillway/internal/base"
 	"github.com/tallyport/quillway/internal/durable"
+	"github.com/tallyport/quillway/internal/store"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -42,6 +44,8 @@ type Chain interface {
 	Signed(height uint64) (*ledger.Signed, error)
 	SignersAt(height uint64) (*ledger.SignerSet, error)
 	Switches() []uint64
+	FirstHead() uint64
+	ProveHistory(height, inHeaderAt uint64) ([]ledger.Hash, error)
 	SetFinal(height uint64)
 }
 
@@ -59,15 +63,19 @@ type Config struct {
 	Chain   Chain
 	Base    Base
 	FS      vfs.FS
-	Dir     string                // holds the final height, the alarms and the rivals
-	Log     *slog.Logger          // may be nil
-	Metrics prometheus.Registerer // may be nil
+	Dir     string // holds the final height, the alarms, the rivals and the links
+	// TraceBlocks is about how many of the newest blocks are judged by their heads. Older anchors are
+	// judged by their links. Zero means DefaultTraceBlocks.
+	TraceBlocks uint64
+	Log         *slog.Logger          // may be nil
+	Metrics     prometheus.Registerer // may be nil
 }
 
 // A Judge is safe for concurrent use. Only Show and Lacking wait for the rules or the disk.
 type Judge struct {
 	config  Config
 	current atomic.Pointer[edition]
+	links   *store.Log
 
 	mu     sync.Mutex
 	docket *docket
@@ -103,11 +111,19 @@ func New(config Config) (*Judge, error) {
 		}
 	}
 	j.docket = newDocket(config.Genesis, config.Chain, j.saved)
-	if err := j.sit(hearing{}); err != nil {
+	j.docket.shortcutDepth = shortcutDepth(config.Genesis, cmp.Or(config.TraceBlocks, DefaultTraceBlocks))
+	var err error
+	if j.links, err = store.Open(config.FS, j.path(linksDir), baseBlocksPerSegment); err != nil {
 		return nil, err
 	}
-	return j, j.register()
+	if err := errors.Join(j.sit(hearing{}), j.register()); err != nil {
+		return nil, errors.Join(err, j.Close())
+	}
+	return j, nil
 }
+
+// Close releases the folder, once Run has returned.
+func (j *Judge) Close() error { return j.links.Close() }
 
 func (j *Judge) path(name string) string { return j.config.FS.PathJoin(j.config.Dir, name) }
 
@@ -144,6 +160,13 @@ func (j *Judge) Rival(from ledger.Key, anchor ledger.Anchor) {
 // them. Heads above those Wanted may answer its next questions too.
 func (j *Judge) Show(heads []ledger.Head) error { return j.sit(hearing{heads: heads}) }
 
+// ShowLinks is Show for unchecked links, in base order.
+func (j *Judge) ShowLinks(links []Link) error { return j.sit(hearing{links: links}) }
+
+// Retrace has the anchors above a height that were judged by links be judged again by their heads,
+// so that the blocks above it can be admitted.
+func (j *Judge) Retrace(height uint64) error { return j.sit(hearing{retrace: &height}) }
+
 // Lacking tells the judge which peers have said that they lack a Wanted head.
 func (j *Judge) Lacking(hash ledger.Hash, peers []ledger.Key) error {
 	return j.sit(hearing{lacked: hash, lacking: append(slices.Clip(peers), j.config.Self)})
@@ -162,8 +185,25 @@ func (j *Judge) RivalHeads(height uint64, hash ledger.Hash) []ledger.Head {
 	return nil
 }
 
-// Run keeps the View up to date until ctx ends or a write fails.
+// RivalLink returns the kept link of an anchored rival, or nil.
+func (j *Judge) RivalLink(hash ledger.Hash) *Link {
+	for _, r := range j.View().Rivals {
+		if r.Hash == hash {
+			return r.link
+		}
+	}
+	return nil
+}
+
+// Run keeps the View and the links up to date until ctx ends or a write fails.
 func (j *Judge) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return j.follow(ctx) })
+	group.Go(func() error { return j.keepLinks(ctx) })
+	return group.Wait()
+}
+
+func (j *Judge) follow(ctx context.Context) error {
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
 	var reports []report
@@ -196,7 +236,9 @@ func (j *Judge) sit(h hearing) error {
 	h.current = j.config.Base.Current() // before the fork, which is then at least as new
 	h.now, h.fork = time.Now(), j.config.Base.Fork()
 	view := j.docket.hear(h)
-	if j.failed = j.save(j.docket.record); j.failed != nil {
+	j.failed = errors.Join(j.saveLinks(j.docket.learned), j.save(j.docket.record))
+	j.docket.learned = nil
+	if j.failed != nil {
 		return j.failed
 	}
 	j.publish(view)
@@ -241,9 +283,11 @@ func (j *Judge) publish(view *View) {
 
 // alike reports whether two Views give the same answers.
 func alike(a, b *View) bool {
-	sameRival := func(a, b Rival) bool { return a.Hash == b.Hash && a.Verdict == b.Verdict && a.Anchored == b.Anchored }
+	sameRival := func(a, b Rival) bool {
+		return a.Hash == b.Hash && a.Verdict == b.Verdict && a.Anchored == b.Anchored && a.link == b.link
+	}
 	return a.Fork.Tip().Hash == b.Fork.Tip().Hash && a.AnchoredHeight == b.AnchoredHeight && a.FinalHeight == b.FinalHeight &&
-		a.Needed == b.Needed && a.Settled == b.Settled && a.Next == b.Next && a.gate.alike(&b.gate) &&
+		a.Needed == b.Needed && a.Skipped == b.Skipped && a.Settled == b.Settled && a.Next == b.Next && a.gate.alike(&b.gate) &&
 		slices.Equal(a.Alarms, b.Alarms) && slices.Equal(a.Wanted, b.Wanted) && slices.EqualFunc(a.Rivals, b.Rivals, sameRival)
 }
 

@@ -93,14 +93,17 @@ func TestAnAnchoredRivalsHeadsAreKeptForNodesThatComeLater(t *testing.T) {
 	forged := w.honest.Branch(2).Grow(20)
 	w.mine(forged.Anchor(20))
 	disk := vfs.NewMem()
-	require.NoError(t, w.judge(disk, c.chain).Show(forged.Heads()))
+	j, link := w.judge(disk, c.chain), linkIn(t, forged, 20, 6)
+	link.BaseHeight = w.miner.Tip().Height
+	require.NoError(t, j.Show(forged.Heads()))
+	require.NoError(t, j.ShowLinks([]Link{*link}))
 
-	j := w.judge(disk, c.chain)
+	j = w.judge(disk, c.chain)
 	require.Nil(t, j.RivalHeads(20, ledger.Hash{1}))
 	require.Len(t, j.RivalHeads(10, forged.Hash(10)), 4)
 	fresh := w.court(0)
 	require.False(t, fresh.show(w.honest).Settled)
-	require.True(t, fresh.hear(hearing{heads: j.RivalHeads(20, forged.Hash(20))}).Settled)
+	require.True(t, fresh.hear(hearing{heads: j.RivalHeads(20, forged.Hash(20)), links: []Link{*j.RivalLink(forged.Hash(20))}}).Settled)
 }
 
 // A forgetfulChain has lost its heads below a height.

@@ -21,7 +21,7 @@ const (
 	maxRivals      = 32
 	maxAlarms      = 16 // of each kind
 	maxDetailBytes = 1024
-	maxFileBytes   = maxRivals*(maxKeptHeadBytes+1024) + 1<<20
+	maxFileBytes   = maxRivals*(maxKeptHeadBytes+1<<20) + 1<<20
 
 	// The first changes with every base block, and the others can be large.
 	finalFile      = "final"
@@ -93,7 +93,8 @@ func (f *findings) rival(hash ledger.Hash) *Rival {
 // acknowledged is not.
 func (f *findings) keep(rival Rival) bool {
 	known := f.rival(rival.Hash)
-	if known != nil && (known.Anchored || !rival.Anchored) && (known.Verdict != Untraced || rival.Verdict == Untraced) {
+	if known != nil && (known.Anchored || !rival.Anchored) && (known.Verdict != Untraced || rival.Verdict == Untraced) &&
+		(known.link != nil || rival.link == nil) {
 		return false
 	}
 	others := slices.DeleteFunc(slices.Clone(f.rivals), func(r Rival) bool { return r.Hash == rival.Hash })
@@ -135,6 +136,7 @@ func (r *Rival) Code(c *codec.Codec) {
 		c.Fail("there is no verdict %d", r.Verdict)
 	}
 	codec.List(c, &r.heads, maxKeptHeadBytes)
+	codec.Optional(c, &r.link)
 }
 
 var errDamaged = errors.New("is damaged")

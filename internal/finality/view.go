@@ -33,10 +33,14 @@ type View struct {
 	Wanted []Want
 	// Goal is the height of the last valid anchor, whether or not this node has reached it.
 	Goal uint64
+	// Skipped is the highest block above the tip whose anchor was judged without the heads below it,
+	// or 0. No block up to it is admitted: the chain must take the Shortcut, or else ask to Retrace.
+	Skipped uint64
 	// Next is a valid anchor of the block after the tip, or nil. No peer may have its certificate.
 	Next *ledger.Anchor
 
 	rulings []ruling // those in Fork
+	judged  []ruling // all of them, while Skipped is set
 	gate    gate
 }
 
@@ -164,6 +168,7 @@ type Rival struct {
 	Verdict  Verdict
 
 	heads []ledger.Head // from where it was judged up to the rival itself, for nodes that come later
+	link  *Link         // likewise: it shows that its history root lacks the last valid anchor
 }
 
 // A Verdict is where a rival's chain leaves ours.
@@ -184,8 +189,12 @@ func (v Verdict) String() string {
 type Want struct {
 	Height uint64
 	Hash   ledger.Hash
-	From   uint64
+	From   uint64     // 0 if only a link will do
 	Hint   ledger.Key // a peer that should have them, or zero
+
+	// BaseHeight, unless it is 0, holds the head's anchor, and says that a Link to AncestorHeight will do.
+	BaseHeight     uint64
+	AncestorHeight uint64
 }
 
 // A gate decides which blocks may be committed.

@@ -23,6 +23,7 @@ type State struct {
 
 	Height         uint64      `json:"height"`
 	Hash           ledger.Hash `json:"hash"`
+	FirstHead      uint64      `json:"first_head"`    // the node skipped the heads below it
 	TimeMs         uint64      `json:"time_ms"`       // of that block
 	TargetHeight   uint64      `json:"target_height"` // to reach before it is caught up
 	AnchoredHeight uint64      `json:"anchored_height"`
@@ -81,7 +82,7 @@ func (s *service) state(n *node.Node, key ledger.Key) State {
 	now, tip, view := n.State(), n.Chain().Tip(), n.Judge().View()
 	state := State{
 		Role: s.config.Role, Key: key, ChainID: s.genesis.ChainID(), Version: s.env.Release.Version, CaughtUp: now.CaughtUp, Phase: now.Phase.String(),
-		Height: tip.Height, Hash: tip.Hash, TimeMs: tip.TimeMillis, TargetHeight: now.Target,
+		Height: tip.Height, FirstHead: n.Chain().FirstHead(), Hash: tip.Hash, TimeMs: tip.TimeMillis, TargetHeight: now.Target,
 		AnchoredHeight: view.AnchoredHeight, FinalHeight: view.FinalHeight, Halted: view.Halted,
 		BaseHeight: view.Fork.Tip().Height, BaseHash: view.Fork.Tip().Hash, Peers: len(now.Connected),
 	}

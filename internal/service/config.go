@@ -50,6 +50,7 @@ type Config struct {
 	Burn           uint64 `toml:"burn,omitempty" comment:"What this producer burns in each commitment. Its chance of a tenure follows its burn."`
 	Balances       string `toml:"balances,omitempty" comment:"Optional: the opening balances, read at the first start. Without them it asks its peers."`
 	Retention      string `toml:"retention,omitempty" comment:"Which block bodies to keep: all (a gateway's default), or recent, which drops those below a final snapshot."`
+	TraceBlocks    uint64 `toml:"trace_blocks,omitempty" comment:"Optional: a node that is far behind fetches the heads of about this many of the newest blocks, 20000 unless set, and skips older ones."`
 	SignatureCheck string `toml:"signature_check,omitempty" comment:"auto (the default) uses AVX-512 IFMA where the processor has it. library never does: the same verdicts, at several times the cost."`
 	LogLevel       string `toml:"log_level,omitempty" comment:"debug, info (the default), warn or error."`
 	LogFormat      string `toml:"log_format,omitempty" comment:"text (the default) or json."`

@@ -143,7 +143,7 @@ func (s *service) nodeConfig(keys *Keys, source base.Source) node.Config {
 	return node.Config{
 		Role:    map[Role]node.Role{Producer: node.Producer, Signer: node.Signer, Gateway: node.Gateway}[c.Role],
 		Genesis: s.genesis, Version: s.env.Release.Version, NewestRules: s.env.Release.NewestRules,
-		FS: s.env.FS, Dir: c.Data, VotesDir: c.Votes, Balances: c.Balances, KeepBodies: c.keepsBodies(),
+		FS: s.env.FS, Dir: c.Data, VotesDir: c.Votes, Balances: c.Balances, KeepBodies: c.keepsBodies(), TraceBlocks: c.TraceBlocks,
 		Key: keys.Node, VoteSecret: keys.Vote, Advertise: c.Advertise, Burn: c.Burn,
 		Source: source, Peers: peers, Connect: connect,
 		Log: s.log, Metrics: s.metrics,

@@ -47,6 +47,9 @@ func (s *Story) Open(disk vfs.FS) *chain.Chain {
 	return c
 }
 
+// Chain holds the whole story. It must not be changed.
+func (s *Story) Chain() *chain.Chain { return s.chain }
+
 // Height is that of the last block.
 func (s *Story) Height() uint64 { return uint64(len(s.Blocks) - 1) }
 

@@ -3,6 +3,7 @@ package drill
 import (
 	"encoding/hex"
 	"fmt"
+	"os"
 	"slices"
 	"time"
 
@@ -27,6 +28,7 @@ func longRange(r *Run) {
 	r.AwaitBlocks(4)
 	awaitFinality(r)
 	r.Scene("a rival from below a final anchor", Unnoticed, func() { r.rivalBelowFinal(thieves) })
+	r.Scene("new nodes take the shortcut past it", Unnoticed, func() { r.shortcutPastRival(thieves) })
 	r.Scene("a rival above the final height", Outage, func() { r.rivalAboveFinal(thieves) })
 	r.Scene("an anchored rival with its heads withheld", Outage, func() { r.rivalWithheld(thieves) })
 	r.Scene("an anchor above the tip with its heads withheld", Outage, func() { r.headsWithheld(thieves) })
@@ -62,6 +64,56 @@ func (r *Run) rivalBelowFinal(thieves []string) {
 	r.Must(err)
 	r.Await("a signer that never met the forger to be at the tip", r.atTip(r.Status().Height))
 	r.requireNoAlarm()
+}
+
+// shortcutPastRival has nodes judge every anchor by its link, the last scene's forged ones among them.
+func (r *Run) shortcutPastRival(thieves []string) {
+	const pastFirstSnapshot = 70
+	r.Await("a snapshot", func() bool { return r.Status().Height > pastFirstSnapshot })
+	awaitFinality(r)
+	// The forger serves links and a history of his own, which is longer, and has an anchor too.
+	f := r.forge(thieves, 2, r.Status().Height+forgedLead)
+	campaign := r.press(f.Press)
+	r.anchor(f, f.Tip().Height)
+	r.awaitVerdict(f, f.Tip().Height, finality.ContradictsFinal.String())
+	r.Must(campaign.Close())
+	for range ledger.FinalDepth + 1 {
+		r.mine()
+	}
+
+	newcomer := r.prepareSkipping()
+	cut := r.Inject("partition nodes=%s", newcomer)
+	r.Must(r.Net.Launch(newcomer))
+	campaign = r.press(f.Press)
+	r.refuse(campaign, newcomer)
+	r.Heal(cut)
+	r.awaitShortcut(newcomer)
+	r.Must(campaign.Close())
+
+	newcomer = r.prepareSkipping() // who never meets the forger
+	r.Must(r.Net.Launch(newcomer))
+	r.awaitShortcut(newcomer)
+	r.requireNoAlarm()
+}
+
+// prepareSkipping lays out a signer that fetches as few heads as it can.
+func (r *Run) prepareSkipping() (name string) {
+	node, err := r.Net.Prepare(service.Signer)
+	r.Must(err)
+	file := r.node(node.Name).ConfigFile()
+	config, err := os.ReadFile(file)
+	r.Must(err)
+	r.Must(os.WriteFile(file, append([]byte("trace_blocks = 1\n"), config...), 0o600))
+	return node.Name
+}
+
+func (r *Run) awaitShortcut(name string) {
+	r.Await(name+" to be at the tip", r.atTip(r.Status().Height))
+	node := r.Net.Statuses(r.ctx, name)[name]
+	r.Prove(node.FirstHead > 1, "%s fetched every head", name)
+	r.Await("a gateway to have its tip", func() bool { return r.Status().Height >= node.Height })
+	r.Require(node.Hash.String() == r.Block(node.Height).Hash, "%s has a false block %d", name, node.Height)
+	r.Say("%s skipped the heads below block %d", name, node.FirstHead)
 }
 
 func (r *Run) rivalAboveFinal(thieves []string) {

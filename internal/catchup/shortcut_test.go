@@ -1,0 +1,84 @@
+package catchup
+
+import (
+	"context"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
+)
+
+// oldServer has the honest story, whose anchors at these heights are all old, and their links.
+func (w *world) oldServer(snapshot uint64, anchored ...uint64) *node {
+	w.traceBlocks = 1
+	for _, height := range anchored {
+		w.mine(w.honest.Anchor(height))
+	}
+	w.settle(ledger.Anchor{})
+	w.mine()
+	n := w.holder(w.honest, w.honest.Height())
+	if snapshot > 0 {
+		n = w.snapshotter(snapshot)
+	}
+	n.start()
+	eventually(w.t, func() bool { return len(n.judge.Links(1, maxHeads, maxHeadsBytes)) == len(anchored) })
+	return n
+}
+
+func TestANewNodeSkipsOldHeadsAndCanLetTheNextDoSo(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2)
+	w.honest.Grow(9).Renew().Grow(29).Switch().Grow(39).Renew().Grow(80)
+	server := w.oldServer(64, 5, 10, 20, 30, 40, 50, 70, 75)
+
+	// The snapshot is below the last anchors, and no block above 41 has a mandate: it must go back to 40.
+	disk := vfs.NewMem()
+	first := w.node(w.honest.Open(disk), false)
+	first.link(tamper(server.respond))
+	first.link(lacks(lacks(server.respond, kindTrace, 40), kindBlock, 64))
+	first.start().reaches(80)
+	require.EqualValues(t, 40, first.chain.FirstHead())
+	require.Equal(t, server.chain.Tip().Tenure, first.chain.Tip().Tenure)
+	eventually(t, func() bool { return first.judge.View().FinalHeight == 75 })
+	cover, _ := first.judge.View().Cover(1)
+	require.EqualValues(t, 5, cover.Height)
+	eventually(t, func() bool { return len(first.judge.Links(1, maxHeads, maxHeadsBytes)) == 8 })
+
+	second := w.node(w.honest.Open(vfs.NewMem()), false)
+	second.link(first.respond)
+	second.start().reaches(80)
+
+	// A node that has lost its judge's folder has skipped the heads to judge by.
+	again := w.node(w.honest.Open(disk), false)
+	again.link(first.respond)
+	again.start()
+	eventually(t, func() bool { return again.judge.View().Settled && again.judge.View().FinalHeight == 75 })
+	require.Empty(t, again.judge.View().Rivals)
+	require.Empty(t, again.chain.Damaged())
+}
+
+func TestWithNoSnapshotTheSkippedHeadsAreFetchedAfterAll(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2)
+	w.honest.Grow(20)
+	server := w.oldServer(0, 5, 10, 15)
+	n := w.node(w.honest.Open(vfs.NewMem()), false)
+	n.link(server.respond)
+	n.start().reaches(20)
+	require.Positive(t, n.asked(kindLinks))
+	require.EqualValues(t, 1, n.chain.FirstHead())
+}
+
+func TestAnOfferOfAnOldSnapshotMakesNobodyFetchOldHeads(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2)
+	n := w.node(w.honest.Open(vfs.NewMem()), false)
+	n.link(func(context.Context, request) ([]byte, error) {
+		return codec.Encode(&offerList{{height: 1, pieces: 1}}), nil
+	})
+	require.ErrorIs(t, n.takeShortcut(t.Context(), 3*chain.MaxBlocksPerSnapshot), errNoSnapshot)
+}

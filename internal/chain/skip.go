@@ -1,0 +1,97 @@
+package chain
+
+import (
+	"errors"
+	"fmt"
+	"math/bits"
+	"slices"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+// ErrNoMandate means that no head between SkipTo's and a snapshot carries a mandate, so the chain
+// could not say whose turn it is. It must skip to an earlier one.
+var ErrNoMandate = fmt.Errorf("the heads since the shortcut hold no mandate: %w", ErrStale)
+
+// FirstHead returns the height from which the chain means to have every head. Below it, it is sure
+// to have only the switch blocks.
+func (c *Chain) FirstHead() uint64 { return max(c.view.Load().history.first, 1) }
+
+// SkipTo makes the last of some heads the LastHead, with none of the heads below it but the others,
+// which must be all the switch blocks above the tip. peaks are the complete subtrees under its
+// history root, largest first.
+//
+// The caller has had each head's hash from a valid anchor. Everything else is checked here.
+func (c *Chain) SkipTo(heads []*ledger.Signed, peaks []ledger.Hash) error {
+	c.writeMu.Lock()
+	defer c.writeMu.Unlock()
+	from := c.view.Load().trail
+	if len(heads) == 0 || heads[0].Height <= from.tip.Height {
+		return ErrStale
+	}
+	t := &trail{tip: from.tip, switches: slices.Clip(from.switches)}
+	var epoch uint64 // of the set that signed the last
+	for _, head := range heads {
+		if err := checkSkip(t.tip, head); err != nil {
+			return invalid(head.Height, err)
+		}
+		epoch, t.tip = t.tip.Signers.Epoch, t.tip.After(*head)
+		if head.Switch != nil {
+			t.switches = append(t.switches, switchBlock{head.Height, t.tip.Hash})
+		}
+	}
+	height := t.tip.Height
+	t.history = history{size: height, peaks: peaks, first: height, edge: peaks, upper: make([]ledger.Hash, tlog.StoredHashCount(int64(height>>tileDepth)))}
+	if len(peaks) != bits.OnesCount64(height) || t.history.root() != t.tip.History {
+		return invalid(height, errors.New("those are not the peaks of its history"))
+	}
+	t.history = t.history.with(t.tip.Hash)
+	if t.tip.Mandate == nil { // enough of one to check the next heads by, until one of them brings a real one
+		t.tip.Tenure = &ledger.Mandate{Turn: t.tip.Turn, Ranking: ledger.Ranking{{Key: t.tip.Producer}}, Epoch: epoch}
+	}
+	if err := c.writeHeads(heads); err != nil {
+		return err
+	}
+	c.ahead.Store(t)
+	return nil
+}
+
+// checkSkip checks a head that follows a tip at some distance, with no switch between.
+func checkSkip(tip *ledger.Tip, head *ledger.Signed) error {
+	chainID, after := tip.Genesis.ChainID(), tip.After(*head)
+	if head.Height <= tip.Height || head.NextSigners != after.Signers.Hash() || head.NextSettings != after.Settings.Hash() {
+		return errors.New("it is out of order, or a switch before it is missing")
+	}
+	if head.Switch != nil {
+		if err := head.Switch.Verify(chainID, tip.Signers); err != nil {
+			return err
+		}
+	}
+	return tip.Signers.Verify(chainID, ledger.Signing(head.Height, after.Hash), head.Certificate)
+}
+
+// knowsMandate is false from SkipTo until a head carries a mandate.
+func (t *trail) knowsMandate() bool {
+	return t.tip.Tenure == nil || t.tip.Tenure.Signers != ledger.Hash{}
+}
+
+// missingHead says why the disk lacks the head of a committed block.
+func (c *Chain) missingHead(height uint64) error {
+	v := c.view.Load()
+	_, isSwitch := v.switchesBelow(height)
+	if height < v.history.first && !isSwitch {
+		return fmt.Errorf("head %d: %w", height, ErrPruned)
+	}
+	return c.noteDamage(Damage{Height: height, Head: true})
+}
+
+// onEdge returns a node of the history tree if it is one of the peaks below the first head.
+func (h history) onEdge(level int, n uint64) (ledger.Hash, bool) {
+	above := h.first >> level
+	if above%2 == 0 || n != above-1 {
+		return ledger.Hash{}, false
+	}
+	return h.edge[bits.OnesCount64(above)-1], true
+}

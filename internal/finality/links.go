@@ -1,0 +1,166 @@
+package finality
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/tallyport/quillway/internal/base"
+	"github.com/tallyport/quillway/internal/store"
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
+)
+
+const (
+	linksDir = "links"
+	// baseBlocksPerSegment is part of the format on disk.
+	baseBlocksPerSegment = 1024
+	maxPathHashes        = 64
+)
+
+// A Link shows which block a head's history root has at a lower height. With the last valid
+// anchor's height, it stands in for all the heads between two anchors.
+type Link struct {
+	BaseHeight uint64 // of the block that holds the head's anchor; only a hint
+	Index      uint32 // among that block's anchors; only a hint
+	Head       ledger.Head
+	Ancestor   ledger.Hash
+	Path       []ledger.Hash // from Ancestor to the history root
+}
+
+// NewLink makes one from a chain's own heads.
+func NewLink(chain Chain, height, ancestorHeight uint64) (*Link, error) {
+	signed, err := chain.Signed(height)
+	if err != nil {
+		return nil, err
+	}
+	link := &Link{Head: signed.Head}
+	if link.Ancestor, err = chain.HashAt(ancestorHeight); err != nil {
+		return nil, err
+	}
+	if link.Path, err = chain.ProveHistory(ancestorHeight, height); err != nil {
+		return nil, err
+	}
+	return link, nil
+}
+
+// Answers reports whether the link is a true one from a wanted head down to its AncestorHeight.
+func (l *Link) Answers(want Want) bool {
+	return l.Head.Height == want.Height && l.Head.Hash() == want.Hash && l.Head.Extras == l.Head.HashExtras() &&
+		ledger.CheckMerklePath(l.Head.History, ledger.LeafHash(l.Ancestor[:]), want.AncestorHeight, l.Head.Height, l.Path) == nil
+}
+
+// Code implements codec.Value.
+func (l *Link) Code(c *codec.Codec) {
+	c.U64(&l.BaseHeight)
+	c.U32(&l.Index)
+	l.Head.Code(c)
+	l.Ancestor.Code(c)
+	codec.List(c, &l.Path, maxPathHashes)
+}
+
+// Links returns the kept links of the anchors from a base height on, until they pass either bound.
+// They are unchecked, like any that a peer sends.
+func (j *Judge) Links(baseHeight uint64, maxLinks, maxBytes int) (links []Link) {
+	// A base chain may go for a while with no anchor. After that the asker names a later height.
+	const maxEmptyBaseBlocks = 64
+	for empty := 0; empty < maxEmptyBaseBlocks && len(links) < maxLinks && maxBytes > 0; baseHeight++ {
+		empty++
+		_ = j.links.Read(baseHeight, nil, func(r store.Record) bool { // what cannot be read is lacking
+			var link Link
+			if len(links) < maxLinks && codec.Decode(r.Data, &link) == nil {
+				links, maxBytes, empty = append(links, link), maxBytes-len(r.Data), 0
+			}
+			return false
+		})
+	}
+	slices.SortStableFunc(links, compareLinks)
+	return links
+}
+
+// saveLinks keeps those that are not on disk already.
+func (j *Judge) saveLinks(links []Link) error {
+	var records []store.Record
+	for i := range links {
+		record := store.Record{Height: links[i].BaseHeight, Hash: links[i].Head.Hash(), Data: codec.Encode(&links[i])}
+		if j.links.Read(record.Height, &record.Hash, func(r store.Record) bool { return slices.Equal(r.Data, record.Data) }) != nil {
+			records = append(records, record)
+		}
+	}
+	if len(records) == 0 {
+		return nil
+	}
+	return j.links.Append(records...)
+}
+
+// keepLinks makes the link of each anchor that becomes final, so that a node which starts years
+// later needs neither the heads below it nor a peer that has them.
+func (j *Judge) keepLinks(ctx context.Context) error {
+	const linksPerSync = 256
+	var last *View
+	var next uint64 // the first base height that is not linked
+	for ctx.Err() == nil {
+		changed, view := j.Changed(), j.View()
+		final := view.rulings[:countFinal(view.rulings, view.Fork)]
+		if last == nil || len(last.rulings) == 0 {
+			next = j.firstUnlinked(final)
+		} else {
+			next = min(next, last.Fork.Shared(view.Fork)+1)
+		}
+		last = view
+		var links []Link
+		for ; len(final) > 0 && next <= final[len(final)-1].baseHeight && len(links) < linksPerSync; next++ {
+			links = append(links, j.linksOf(view.Fork.At(next), final)...)
+		}
+		if err := j.saveLinks(links); err != nil {
+			return err
+		}
+		if len(links) < linksPerSync {
+			select {
+			case <-changed:
+			case <-ctx.Done():
+			}
+		}
+	}
+	return nil
+}
+
+// firstUnlinked looks back from the newest final anchor. The last base block with a link may have only some.
+func (j *Judge) firstUnlinked(final []ruling) uint64 {
+	for _, r := range slices.Backward(final) {
+		_, err := j.links.Hash(r.baseHeight)
+		if !errors.Is(err, store.ErrMissing) {
+			return r.baseHeight
+		}
+	}
+	return j.config.Genesis.Base.Height + 1
+}
+
+// linksOf returns the links of a base block's valid anchors, and of those that skip a switch, which
+// also take a head to judge. It leaves out any that the disk cannot give: other peers have them.
+func (j *Judge) linksOf(block *base.Block, final []ruling) (links []Link) {
+	if block == nil {
+		return nil
+	}
+	before := countThrough(final, block.Height-1)
+	for index, a := range block.Anchors {
+		last, signers := heightOf(final[:before]), signersAfter(j.config.Genesis, final[:before])
+		valid := before < len(final) && final[before].baseHeight == block.Height && final[before].index == index
+		if valid {
+			before++
+		}
+		if a.Height <= last {
+			continue
+		}
+		link, err := NewLink(j.config.Chain, a.Height, last)
+		if err != nil || link.Head.Hash() != a.Hash {
+			continue
+		}
+		_, belongs := link.Head.SignersAfter(signers)
+		if valid || !belongs {
+			link.BaseHeight, link.Index = block.Height, uint32(index)
+			links = append(links, *link)
+		}
+	}
+	return links
+}
