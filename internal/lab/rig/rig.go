@@ -40,15 +40,16 @@ type Conditions struct {
 
 // Status is how a node is.
 type Status struct {
-	CaughtUp bool                 `json:"caught_up"`
-	Phase    string               `json:"phase"`
-	Height   uint64               `json:"height"`
-	Hash     ledger.Hash          `json:"hash"`
-	SealedAt time.Time            `json:"sealed_at"` // the time of that block
-	Turn     ledger.Turn          `json:"turn"`
-	Producer ledger.Key           `json:"producer"` // of that turn
-	Alarms   []finality.AlarmKind `json:"alarms,omitempty"`
-	Deeds    liar.Deeds           `json:"deeds,omitempty"`
+	CaughtUp  bool                 `json:"caught_up"`
+	Phase     string               `json:"phase"`
+	Height    uint64               `json:"height"`
+	Hash      ledger.Hash          `json:"hash"`
+	FirstHead uint64               `json:"first_head"`
+	SealedAt  time.Time            `json:"sealed_at"` // the time of that block
+	Turn      ledger.Turn          `json:"turn"`
+	Producer  ledger.Key           `json:"producer"` // of that turn
+	Alarms    []finality.AlarmKind `json:"alarms,omitempty"`
+	Deeds     liar.Deeds           `json:"deeds,omitempty"`
 }
 
 // Socket is where the node of a rig folder takes orders. The base chain's
@@ -224,7 +225,7 @@ func (r *rig) status(context.Context, any) (Status, error) {
 	state, tip := r.node.State(), r.node.Chain().Tip()
 	status := Status{
 		CaughtUp: state.CaughtUp, Phase: state.Phase.String(),
-		Height: tip.Height, Hash: tip.Hash, SealedAt: tip.Time(), Deeds: r.liar.Deeds(),
+		Height: tip.Height, Hash: tip.Hash, FirstHead: r.node.Chain().FirstHead(), SealedAt: tip.Time(), Deeds: r.liar.Deeds(),
 	}
 	for _, alarm := range r.node.Judge().View().Alarms {
 		status.Alarms = append(status.Alarms, alarm.Kind)
