@@ -99,6 +99,22 @@ func (r *rig) mine() *base.Block {
 	return r.chain.Tip()
 }
 
+// landed returns all the anchors in a block, of which only a few count.
+func (r *rig) landed(b *base.Block) (anchors []ledger.Anchor) {
+	raw, err := r.sources[0].Block(r.Context(), b.Hash)
+	require.NoError(r, err)
+	var block wire.MsgBlock
+	require.NoError(r, block.Deserialize(bytes.NewReader(raw)))
+	for _, tx := range block.Transactions {
+		op, _ := base.OpOf(tx)
+		anchor, err := ledger.ParseAnchor(op)
+		if err == nil {
+			anchors = append(anchors, anchor)
+		}
+	}
+	return anchors
+}
+
 // requireWorking checks that every producer can still get a commitment and an anchor into the next block.
 func (r *rig) requireWorking() {
 	r.Helper()
@@ -110,7 +126,7 @@ func (r *rig) requireWorking() {
 			onTime++
 		}
 	}
-	for _, a := range b.Anchors {
+	for _, a := range r.landed(b) {
 		if a.Height > before {
 			fresh++
 		}
@@ -188,8 +204,8 @@ func TestAnchorsLandInOrderAndDoNotWaitForLateCommitments(t *testing.T) {
 	}
 	b := r.mine()
 	require.Empty(t, b.Commitments)
-	require.Len(t, b.Anchors, 10)
-	for i, a := range b.Anchors {
+	require.Len(t, r.landed(b), 10)
+	for i, a := range r.landed(b) {
 		require.EqualValues(t, i+1, a.Height)
 	}
 	require.Len(t, r.mine().Commitments, 1)
