@@ -17,7 +17,8 @@ type complaints struct {
 	accused  map[ledger.Key]ledger.Key // in this tenure: the producer whose hand-off each gateway ended by its word alone
 
 	// At a gateway:
-	cutOffAt time.Time // when it last could not reach a quorum
+	cutOffAt time.Time     // when it last could not reach a quorum
+	owed     time.Duration // the longest wait then
 	sentAt   time.Time
 }
 
@@ -25,15 +26,22 @@ type complaints struct {
 func (m *Machine) waited(e Waited) {
 	c := &m.complaints
 	if m.recovery.phase != Active || !m.reachesQuorum() {
-		c.cutOffAt = m.now
+		c.cutOffAt, c.owed = m.now, e.Longest
 	}
 	if e.Longest <= m.waitLimit() || !m.tip.Settings.Gateways.Has(m.self) ||
-		m.now.Sub(c.cutOffAt) < m.timing.Drain || m.now.Sub(c.sentAt) < m.timing.Heartbeat {
+		m.draining(e.Longest) || m.now.Sub(c.sentAt) < m.timing.Heartbeat {
 		return
 	}
 	c.sentAt = m.now
 	listens := func(peer ledger.Key) bool { return m.isSigner(peer) || m.tip.Settings.Standing.Has(peer) }
 	m.send(m.peersWhere(listens), &Complaint{Height: e.Height, WaitedMillis: uint32(min(e.Longest, time.Hour).Milliseconds())})
+}
+
+// draining excuses the backlog of an outage: at first in any case, and then while its longest wait
+// falls by two seconds a second. A hand-off would only have the backlog sent and checked again.
+func (m *Machine) draining(longest time.Duration) bool {
+	late := m.now.Sub(m.complaints.cutOffAt) - m.timing.Drain
+	return late < 0 || late < m.complaints.owed && longest < m.complaints.owed+m.timing.Drain-2*late
 }
 
 func (m *Machine) waitLimit() time.Duration { return m.timing.WaitLimit(m.tip.Genesis.BlockInterval()) }
