@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -126,4 +127,34 @@ func BenchmarkSubmit(b *testing.B) {
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N*count), "ns/transfer")
 		})
 	}
+}
+
+// BenchmarkTakeFromABacklog fills a block a chunk at a time, while gateways repeat the whole backlog
+// as they do after an outage.
+func BenchmarkTakeFromABacklog(b *testing.B) {
+	const chunkTransfers, repeaters = 300, 16
+	l := benchLedger(b)
+	p := NewPool(Config{Genesis: genesis, Ledger: l, Network: nowhere{}})
+	backlog := make([]ledger.Transfer, benchTransfers)
+	for i := range backlog {
+		backlog[i] = unsigned(ledger.IdleAccount(uint64(i+1)), key(0), 1, 0, 0)
+	}
+	p.add(ledger.Key{'g'}, backlog)
+	var repeating sync.WaitGroup
+	b.Cleanup(repeating.Wait)
+	for range repeaters {
+		repeating.Go(func() {
+			for i := 0; b.Context().Err() == nil; i = (i + maxBatchTransfers) % (benchTransfers - maxBatchTransfers) {
+				p.sift(ledger.Key{'g'}, []message{{transfers: backlog[i : i+maxBatchTransfers]}})
+			}
+		})
+	}
+	for b.Loop() {
+		p.Rewind()
+		for d, taken := l.Draft(), 0; taken < benchTransfers; taken += chunkTransfers {
+			require.NotEmpty(b, p.Take(d, chunkTransfers, ample))
+			time.Sleep(50 * time.Microsecond) // as a chunk is signed and sent
+		}
+	}
+	b.ReportMetric(float64(b.N*benchTransfers)/b.Elapsed().Seconds(), "transfers/s")
 }

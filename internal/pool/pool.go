@@ -39,6 +39,8 @@ type Pool struct {
 	unlistedChecks *fair.Queue // of all others
 	metrics        poolMetrics
 
+	admitting sync.Mutex
+
 	mu       sync.Mutex
 	book     *book
 	listed   map[ledger.Key]*holder // of every gateway that has been listed and has sent something
@@ -126,8 +128,7 @@ func (p *Pool) sift(peer ledger.Key, batches []message) (fresh []ledger.Transfer
 		account, height := p.config.Ledger.Account(t.From())
 		return !p.usable(t, account, height)
 	})
-	p.mu.Lock()
-	defer p.mu.Unlock()
+	defer p.lockToAdmit()()
 	from := p.sourceOf(peer)
 	fresh = slices.DeleteFunc(fresh, func(t ledger.Transfer) bool { return p.holdsEnough(p.book.senders[t.From()], t, from) })
 	noRoom := p.book.count >= p.book.capacity && p.book.stranded.length == 0 || !p.hasShare(from) && from.stranded.length == 0
@@ -135,6 +136,17 @@ func (p *Pool) sift(peer ledger.Key, batches []message) (fresh []ledger.Transfer
 		return nil, len(fresh) > 0
 	}
 	return fresh, false
+}
+
+// lockToAdmit takes p.mu for one of the workers that admit batches. They queue apart, so that Take
+// finds one of them ahead of it and not all: it comes back for every chunk of a block.
+func (p *Pool) lockToAdmit() (unlock func()) {
+	p.admitting.Lock()
+	p.mu.Lock()
+	return func() {
+		p.mu.Unlock()
+		p.admitting.Unlock()
+	}
 }
 
 // holdsEnough reports whether a sender, who may be nil, has t here already or can have no more rivals to it.
@@ -187,8 +199,7 @@ func (p *Pool) add(peer ledger.Key, transfers []ledger.Transfer) (room bool) {
 	for i, t := range transfers {
 		entries[i] = newEntry(t)
 	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
+	defer p.lockToAdmit()()
 	now, from, room := p.book.now(), p.sourceOf(peer), true
 	for i, t := range transfers {
 		s, height := p.book.sender(t.From(), now)
