@@ -46,6 +46,7 @@ func TestAClient(t *testing.T) {
 		{"gets past a gateway that swallows transfers and forges tokens", swallowing},
 		{"credits no invented or repeated payment", falseCredits},
 		{"credits thousands, each with a receipt of its own", manyCredits},
+		{"lets no other gateway take over its deposits by being asked", quietCredits},
 		{"takes only the genesis it asked for", fetchingGenesis},
 	} {
 		t.Run(promise.name, func(t *testing.T) {

@@ -13,8 +13,11 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-// bundleTime is added to the patience for a bundle: 3 MB of hex at 3 Mbit/s.
-const bundleTime = 8 * time.Second
+const (
+	bundleTransfers = 4096
+	// bundleTime is added to the patience for a bundle: 3 MB of hex at 3 Mbit/s.
+	bundleTime = 8 * time.Second
+)
 
 // A Cursor is a place in the chain: the block at Height, from its transfer number Index on.
 type Cursor struct {
@@ -33,8 +36,8 @@ func (r *Receipt) Next() Cursor { return Cursor{r.Height, r.Proof.Position + 1} 
 // chain's order, once it has the status wait. To credit each exactly once, store Receipt.Next in the
 // same transaction as the credit, and start from it after a restart.
 //
-// A gateway cannot invent, alter or repeat a payment. It could leave one out, which shows as a
-// proven balance above the sum of the credits.
+// A gateway cannot invent, alter or repeat a payment. The one that is read from could leave one out,
+// which a Statement would show, so list the gateway that you trust most first.
 func (c *Client) Incoming(ctx context.Context, account ledger.Key, from Cursor, wait Status) iter.Seq2[*Receipt, error] {
 	return func(yield func(*Receipt, error) bool) {
 		err := c.checkGoal(wait)
@@ -53,6 +56,9 @@ func (c *Client) Incoming(ctx context.Context, account ledger.Key, from Cursor, 
 }
 
 // A feed reads an account's receipts in the chain's order, a bundle at a time.
+//
+// Whichever gateway it reads from could leave a payment out, so it stays with one for as long as it can:
+// until that fails, or another proves a payment that it does not give.
 type feed struct {
 	client   *Client
 	account  ledger.Key
@@ -64,16 +70,18 @@ type feed struct {
 	// held only against the one that said it: a liar cannot make the others skip anything.
 	passed []Cursor
 
-	gateway  int
-	fruitful time.Time // when it was turned to, or last gave a receipt
-	idle     bool      // it had nothing more for now
+	gateway    int
+	idle       bool      // it had nothing more for now
+	quietSince time.Time // zero while it gives receipts
+	probed     int       // the other gateway that was asked last
+	rivalled   bool      // and that one had a receipt
 }
 
 func (c *Client) newFeed(account ledger.Key, from Cursor, wait Status, incoming bool) *feed {
 	count := len(c.config.Gateways)
 	return &feed{
 		client: c, account: account, wait: cmp.Or(wait, Confirmed), incoming: incoming,
-		proven: from, passed: make([]Cursor, count), gateway: int(c.preferred.Load() % uint64(count)), fruitful: time.Now(),
+		proven: from, passed: make([]Cursor, count), gateway: int(c.preferred.Load() % uint64(count)),
 	}
 }
 
@@ -81,20 +89,20 @@ func (c *Client) newFeed(account ledger.Key, from Cursor, wait Status, incoming 
 // that there are no others. It fails when the context ends, or every gateway refuses.
 func (f *feed) read(ctx context.Context) ([]*Receipt, Cursor, error) {
 	c, count := f.client, len(f.passed)
-	if f.idle {
+	if count > 1 && !f.quietSince.IsZero() && time.Since(f.quietSince) > c.config.Patience {
+		f.doubt(ctx)
+	} else if f.idle {
 		select {
 		case <-ctx.Done():
 		case <-time.After(c.config.Genesis.BlockInterval() / 4):
 		}
 	}
-	if time.Since(f.fruitful) > c.config.Patience { // it may be cut off, or holding back
-		f.turn()
-	}
 	var last error
 	for failures, refusals := 1, 0; ctx.Err() == nil; failures++ {
-		receipts, err := f.ask(ctx)
+		receipts, more, err := f.fetch(ctx, f.gateway, bundleTransfers)
 		if err == nil {
-			return receipts, f.position(), nil
+			f.take(receipts, more)
+			return receipts, f.position(f.gateway), nil
 		}
 		if ctx.Err() == nil {
 			last = fmt.Errorf("%s: %w", c.config.Gateways[f.gateway], err)
@@ -105,7 +113,9 @@ func (f *feed) read(ctx context.Context) ([]*Receipt, Cursor, error) {
 		} else if refusals == count {
 			return nil, Cursor{}, last
 		}
-		f.turn()
+		if !errors.Is(err, errBaseNode) {
+			f.turnTo((f.gateway + 1) % count)
+		}
 		if failures%count == 0 {
 			c.pause(ctx, failures/count)
 		}
@@ -116,45 +126,76 @@ func (f *feed) read(ctx context.Context) ([]*Receipt, Cursor, error) {
 	return nil, Cursor{}, fmt.Errorf("no gateway gave a good answer (%w); the last was %v", ctx.Err(), last) //nolint:errorlint // an old refusal must not pass for the outcome
 }
 
-func (f *feed) turn() { f.gateway, f.fruitful = (f.gateway+1)%len(f.passed), time.Now() }
+func (f *feed) take(receipts []*Receipt, more bool) {
+	f.idle = !more
+	if len(receipts) > 0 {
+		f.proven, f.quietSince, f.rivalled = receipts[len(receipts)-1].Next(), time.Time{}, false
+		f.client.prove(f.proven.Height)
+	} else if f.quietSince.IsZero() {
+		f.quietSince = time.Now()
+	}
+}
 
-func (f *feed) position() Cursor {
-	if passed := f.passed[f.gateway]; passed.compare(f.proven) > 0 {
-		return passed
+func (f *feed) turnTo(gateway int) { f.gateway, f.quietSince, f.rivalled = gateway, time.Time{}, false }
+
+// doubt follows a time with no receipt. It asks another gateway for one, and turns to that gateway
+// if as long again passes and the present one has still given none.
+func (f *feed) doubt(ctx context.Context) {
+	if f.rivalled {
+		f.turnTo(f.probed)
+		return
+	}
+	f.probed = (f.probed + 1) % len(f.passed)
+	if f.probed == f.gateway {
+		f.probed = (f.probed + 1) % len(f.passed)
+	}
+	ctx, cancel := context.WithTimeout(ctx, f.client.config.Patience/2)
+	defer cancel()
+	for more := true; more && !f.rivalled; {
+		var receipts []*Receipt
+		receipts, more, _ = f.fetch(ctx, f.probed, 1) // one that fails has proven nothing
+		f.rivalled = len(receipts) > 0
+	}
+	// A statement's feed has an end, which a gateway that is cut off would never reach.
+	f.rivalled = f.rivalled || !f.incoming && f.idle
+	f.quietSince = time.Now()
+}
+
+func (f *feed) position(gateway int) Cursor {
+	if f.passed[gateway].compare(f.proven) > 0 {
+		return f.passed[gateway]
 	}
 	return f.proven
 }
 
-func (f *feed) ask(ctx context.Context) ([]*Receipt, error) {
-	c, from := f.client, f.position()
+// fetch returns a gateway's next receipts, and whether to ask it again at once.
+func (f *feed) fetch(ctx context.Context, gateway, limit int) (settled []*Receipt, more bool, err error) {
+	c, from := f.client, f.position(gateway)
 	// It goes without the token, since the cursor keeps it from going back, and a token from the
 	// future would leave it only the liar who gave that.
-	r := request{extra: bundleTime, paying: true, path: fmt.Sprintf("/v1/accounts/%s/receipts?from_height=%d&from_index=%d&incoming=%t&status=%s",
-		f.account, from.Height, from.Index, f.incoming, f.wait)}
+	r := request{extra: bundleTime, paying: true, path: fmt.Sprintf("/v1/accounts/%s/receipts?from_height=%d&from_index=%d&incoming=%t&status=%s&limit=%d",
+		f.account, from.Height, from.Index, f.incoming, f.wait, limit)}
 	var reply api.Bundle
-	err := c.ask(ctx, c.config.Gateways[f.gateway], r, &reply)
+	err = c.ask(ctx, c.config.Gateways[gateway], r, &reply)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	receipts, err := f.check(reply.Bundle, from)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	settled, err := f.settle(ctx, receipts)
-	if err != nil {
-		return nil, err
+	settled, err = f.settle(ctx, receipts)
+	if err != nil || len(settled) < len(receipts) {
+		return settled, false, err
 	}
 	next := Cursor{reply.NextHeight, reply.NextIndex}
-	if len(settled) > 0 {
-		f.proven, f.fruitful = settled[len(settled)-1].Next(), time.Now()
-		c.prove(f.proven.Height)
+	if len(receipts) == 0 || gateway == f.gateway { // a probe's receipts are not taken, so it must not pass them
+		f.passed[gateway] = next
 	}
-	if len(settled) == len(receipts) {
-		f.passed[f.gateway] = next
-	}
-	f.idle = !reply.More || f.position() == from
-	return settled, nil
+	return settled, reply.More && next.compare(from) > 0, nil
 }
+
+var errBaseNode = errors.New("the base chain could not be asked")
 
 // check returns a bundle's receipts, if all hold and are of the kind that was asked for.
 func (f *feed) check(text string, from Cursor) (receipts []*Receipt, err error) {
@@ -191,8 +232,11 @@ func (f *feed) settle(ctx context.Context, receipts []*Receipt) ([]*Receipt, err
 			continue
 		}
 		err := receipt.CheckBase(ctx, f.client.config.Base)
-		if err != nil || !Status(receipt.Status()).Reached(f.wait) {
-			return receipts[:i], err
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", errBaseNode, err)
+		}
+		if !Status(receipt.Status()).Reached(f.wait) {
+			return receipts[:i], nil
 		}
 	}
 	return receipts, nil

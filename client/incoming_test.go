@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -83,6 +84,33 @@ func falseCredits(r *rig, me uint64) {
 			amounts = append(amounts, receipt.Transfer.Amount())
 		}
 		require.Equal(r, []uint64{1, 2, 3}, amounts, lie)
+	}
+}
+
+func quietCredits(r *rig, me uint64) {
+	asked := make(chan struct{})
+	liar := r.front(altering(func(_ *api.Bundle, b *ledger.Bundle) {
+		b.Blocks = b.Blocks[min(len(b.Blocks), 1):]
+		select {
+		case asked <- struct{}{}:
+		default:
+		}
+	}))
+	var payer sync.WaitGroup
+	defer payer.Wait()
+	payer.Go(func() {
+		wallet := r.honest.NewWallet(ledger.DevKey(me), nil)
+		for amount := range uint64(3) {
+			select {
+			case <-asked:
+				must(wallet.Send(r.ctx, client.Payment{To: r.stranger(), Amount: 1 + amount}, plainly))
+			case <-r.ctx.Done():
+			}
+		}
+	})
+	c := r.connect(r.gateways[1], liar)
+	for i, receipt := range r.credits(c, r.stranger(), client.Cursor{}, client.Confirmed, 3) {
+		require.EqualValues(r, 1+i, receipt.Transfer.Amount())
 	}
 }
 

@@ -57,7 +57,7 @@ standard error.`,
 			return printStatement(cmd.OutOrStdout(), s)
 		}),
 	}
-	f.bind(command, 30*time.Minute)
+	f.bind(command, 5*time.Minute)
 	command.Flags().Var(timeFlag{&period.Since}, "since", "the start of the period (default: the genesis)")
 	command.Flags().Var(timeFlag{&period.Until}, "until", "the moment after its end (default: now)")
 	command.Flags().BoolVar(&asCSV, "csv", false, "print CSV")

@@ -12,10 +12,9 @@ import (
 	"github.com/tallyport/quillway/ledger/codec"
 )
 
-// Anybody can ask for a bundle, of any account. These keep one request about as dear as a page of
+// Anybody can ask for a bundle, of any account. With its limit, these keep one request about as dear as a page of
 // history, whether its transfers lie in one block or in many large ones.
 const (
-	bundleTransfers = 4096
 	// bundleWork is the time after which a bundle takes on no further block or stride.
 	bundleWork = 50 * time.Millisecond
 	// bundleStride is how much of the account's history is read at once.
@@ -28,6 +27,7 @@ type bundleInput struct {
 	FromHeight uint64 `query:"from_height" maximum:"1000000000000" doc:"The block to start in."`
 	FromIndex  int    `query:"from_index" minimum:"0" maximum:"16777215" doc:"The position in that block to start at."`
 	Incoming   bool   `query:"incoming" doc:"Only payments to the account from others."`
+	Limit      int    `query:"limit" minimum:"1" maximum:"4096" default:"4096" doc:"The most transfers to give."`
 	Status     string `query:"status" enum:"confirmed,anchored,final" default:"confirmed" doc:"Only blocks that have reached this status. Beyond confirmed, each comes with its anchor."`
 }
 
@@ -81,7 +81,7 @@ type bundler struct {
 }
 
 func (b *bundler) full() bool {
-	return b.transfers >= bundleTransfers || len(b.bundle.Blocks) == ledger.MaxBundleBlocks || time.Now().After(b.stops)
+	return b.transfers >= b.in.Limit || len(b.bundle.Blocks) == ledger.MaxBundleBlocks || time.Now().After(b.stops)
 }
 
 // fill always moves next on, however little time it has.
@@ -100,7 +100,7 @@ func (b *bundler) fill(end chain.Place) (err error) {
 }
 
 func (b *bundler) stride(end chain.Place) error {
-	entries, rest, err := b.history(b.state, chain.Query{Account: b.account, Low: b.next, High: end, Limit: bundleStride})
+	entries, rest, err := b.history(b.state, chain.Query{Account: b.account, Low: b.next, High: end, Limit: min(bundleStride, b.in.Limit-b.transfers)})
 	if err != nil {
 		return err
 	}

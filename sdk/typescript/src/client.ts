@@ -5,7 +5,7 @@ import { type Deadline, within } from "./deadline.js";
 import { type Event, resume, type Subscription } from "./events.js";
 import { type GatewayConfig, Gateways, isNotFound, isRefusal, notFound } from "./gateways.js";
 import { Genesis, type GenesisFile } from "./genesis.js";
-import { after, type Cursor, feed } from "./incoming.js";
+import { after, type Cursor, Feed } from "./incoming.js";
 import type { Signer } from "./keys.js";
 import { type Outcome, reached, type SendOptions } from "./outcome.js";
 import { accountPath, checkId, Prover } from "./prover.js";
@@ -186,14 +186,14 @@ export class Client {
    * Yields the receipt of each payment to an account from others, in the chain's order. To credit each
    * exactly once, store `next` in the same transaction as the credit, and start from it after a restart.
    *
-   * A gateway cannot invent, alter or repeat a payment. It could leave one out, which shows as a proven
-   * balance above the sum of the credits.
+   * A gateway cannot invent, alter or repeat a payment. The one that is read from could leave one out,
+   * which a statement would show, so list the gateway that you trust most first.
    */
   async *incoming(address: string, options: IncomingOptions = {}): AsyncGenerator<Receipt & { next: Cursor }> {
     const { from = { height: 0, index: 0 }, wait = "confirmed", signal = new AbortController().signal } = options;
     this.#prover.checkGoal(wait);
     try {
-      for await (const receipts of feed(this.#prover, { address, from, wait, incoming: true }, signal)) {
+      for await (const receipts of new Feed(this.#prover, { address, from, wait, incoming: true }).blocks(signal)) {
         for (const receipt of receipts) {
           if (signal.aborted) return;
           yield Object.assign(receipt, { next: after(receipt) });

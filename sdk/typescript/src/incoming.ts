@@ -2,15 +2,14 @@
 
 import type * as api from "./api.js";
 import { demand, equal } from "./codec.js";
-import { sleep } from "./deadline.js";
+import { sleep, within } from "./deadline.js";
 import { isRefusal, UnreachableError } from "./gateways.js";
 import { parseAddress } from "./keys.js";
 import { reached } from "./outcome.js";
-import { accountPath, type Prover } from "./prover.js";
+import { accountPath, BaseNodeError, type Prover } from "./prover.js";
 import type { Paid, Receipt } from "./verifier.js";
 
-/** A bundle is given as long as this many transfers would take. */
-const BUNDLE_TRANSFERS = 8000;
+const BUNDLE_TRANSFERS = 4096;
 
 /** A place in the chain: the block at `height`, from its transfer number `index` on. */
 export interface Cursor {
@@ -31,56 +30,112 @@ export interface Wanted {
   through?: number;
 }
 
-/** Yields the receipts of one block at a time. It throws if the signal aborts, or every gateway refuses. */
-export async function* feed(prover: Prover, wanted: Wanted, signal: AbortSignal): AsyncGenerator<Receipt[]> {
-  const { gateways } = prover;
-  const { address, wait, incoming, through = Infinity } = wanted;
-  const [key, count] = [parseAddress(address), gateways.urls.length];
-  const isWanted = ({ transfer }: Receipt) => (equal(transfer.fromKey, key) ? !incoming : equal(transfer.toKey, key));
-  // How far each gateway says that there is nothing more. That has no proof, so it is held only
-  // against the one that said it: a liar cannot make the others skip anything.
-  const passed: Cursor[] = [];
-  let [proven, gateway, fruitful] = [wanted.from, gateways.preferred % count, performance.now()];
-  const position = () => (passed[gateway] && compare(passed[gateway]!, proven) > 0 ? passed[gateway]! : proven);
-  const turn = () => ([gateway, fruitful] = [(gateway + 1) % count, performance.now()]);
+/**
+ * Whichever gateway a feed reads from could leave a payment out, so it stays with one for as long as it
+ * can: until that fails, or another proves a payment that it does not give.
+ */
+export class Feed {
+  readonly #prover: Prover;
+  readonly #wanted: Wanted;
+  readonly #key: Uint8Array;
+  /** Just after the last receipt. */
+  #proven: Cursor;
+  /**
+   * How far each gateway says that there is nothing more. That has no proof, so it is held only against
+   * the one that said it: a liar cannot make the others skip anything.
+   */
+  readonly #passed: Cursor[];
+  #gateway: number;
+  #quietSince = performance.now();
+  /** The other gateway that was asked last, and whether it had a receipt. */
+  #probed = 0;
+  #rivalled = false;
 
-  /** Returns whether the gateway has more at once. */
-  async function* read(): AsyncGenerator<Receipt[], boolean> {
-    const from = position();
-    const query = `from_height=${from.height}&from_index=${from.index}&incoming=${incoming}&status=${wait}`;
+  constructor(prover: Prover, wanted: Wanted) {
+    const { urls, preferred } = prover.gateways;
+    this.#prover = prover;
+    this.#wanted = wanted;
+    this.#key = parseAddress(wanted.address);
+    this.#proven = wanted.from;
+    this.#passed = urls.map(() => wanted.from);
+    this.#gateway = preferred % urls.length;
+  }
+
+  /** Yields the receipts of one block at a time. It throws if the signal aborts, or every gateway refuses. */
+  async *blocks(signal: AbortSignal): AsyncGenerator<Receipt[]> {
+    const [{ gateways, genesis }, count] = [this.#prover, this.#passed.length];
+    const isOver = () => this.#position(this.#gateway).height > (this.#wanted.through ?? Infinity);
+    let [failures, refusals, last]: [number, number, unknown] = [0, 0, "none"];
+    while (!isOver()) {
+      if (signal.aborted) throw new UnreachableError(`no gateway gave a good answer in time; the last was ${last}`);
+      try {
+        const reading = this.#fetch(this.#gateway, BUNDLE_TRANSFERS, signal);
+        let step = await reading.next();
+        for (; !step.done; step = await reading.next()) {
+          this.#proven = after(step.value.at(-1)!);
+          yield step.value;
+          this.#turnTo(this.#gateway);
+        }
+        [failures, refusals] = [0, 0];
+        if (isOver()) return;
+        if (count > 1 && performance.now() - this.#quietSince > gateways.patienceMs)
+          await this.#doubt(step.value, signal);
+        else if (!step.value) await sleep(genesis.file.block_interval_ms / 4, signal);
+      } catch (error) {
+        if (!signal.aborted) last = error;
+        refusals = isRefusal(error) ? refusals + 1 : 0;
+        if (refusals === count) throw error;
+        if (!(error instanceof BaseNodeError)) this.#turnTo((this.#gateway + 1) % count);
+        if (++failures % count === 0) await gateways.pause(failures / count, signal);
+      }
+    }
+  }
+
+  #turnTo(gateway: number): void {
+    [this.#gateway, this.#quietSince, this.#rivalled] = [gateway, performance.now(), false];
+  }
+
+  /**
+   * Follows a time with no receipt. It asks another gateway for one, and turns to that gateway if as long
+   * again passes and the present one has still given none.
+   */
+  async #doubt(isScanning: boolean, signal: AbortSignal): Promise<void> {
+    if (this.#rivalled) return this.#turnTo(this.#probed);
+    do this.#probed = (this.#probed + 1) % this.#passed.length;
+    while (this.#probed === this.#gateway);
+    const hasReceipt = await within({ signal, timeoutMs: this.#prover.gateways.patienceMs / 2 }, async (limit) => {
+      for (;;) {
+        const step = await this.#fetch(this.#probed, 1, limit).next();
+        if (!step.done || !step.value) return !step.done;
+      }
+    }).catch(() => false);
+    // A statement's feed has an end, which a gateway that is cut off would never reach.
+    this.#rivalled = hasReceipt || (this.#wanted.through !== undefined && !isScanning);
+    this.#quietSince = performance.now();
+  }
+
+  #position(gateway: number): Cursor {
+    return compare(this.#passed[gateway]!, this.#proven) > 0 ? this.#passed[gateway]! : this.#proven;
+  }
+
+  /** Yields a gateway's next receipts. If it is read to its end, it returns whether to ask again at once. */
+  async *#fetch(gateway: number, limit: number, signal: AbortSignal): AsyncGenerator<Receipt[], boolean> {
+    const [{ address, wait, incoming }, from] = [this.#wanted, this.#position(gateway)];
+    const isWanted = ({ transfer }: Receipt) =>
+      equal(transfer.fromKey, this.#key) ? !incoming : equal(transfer.toKey, this.#key);
+    const query = `from_height=${from.height}&from_index=${from.index}&incoming=${incoming}&status=${wait}&limit=${limit}`;
     // It goes without the token, since the cursor keeps it from going back, and a token from the
     // future would leave it only the liar who gave that.
-    const request = { path: `${accountPath(address)}/receipts?${query}`, transfers: BUNDLE_TRANSFERS, paying: true };
-    const reply = (await gateways.ask(gateway, request, signal)) as api.Bundle;
-    for await (const receipts of prover.bundle(reply.bundle, wait, signal)) {
-      const [first, last] = [receipts[0]!, receipts.at(-1)!];
-      demand(compare(first, position()) >= 0 && receipts.every(isWanted), "it gave a transfer that was not asked for");
-      if (!reached(first.status, wait)) return false;
-      proven = after(last);
+    const request = { path: `${accountPath(address)}/receipts?${query}`, transfers: 2 * limit, paying: true };
+    const reply = (await this.#prover.gateways.ask(gateway, request, signal)) as api.Bundle;
+    for await (const receipts of this.#prover.bundle(reply.bundle, wait, signal)) {
+      demand(compare(receipts[0]!, from) >= 0 && receipts.every(isWanted), "it gave a transfer that was not asked for");
+      if (!reached(receipts[0]!.status, wait)) return false;
       yield receipts;
-      fruitful = performance.now();
     }
     const next = { height: reply.next_height, index: reply.next_index };
     demand(Number.isSafeInteger(next.height) && Number.isSafeInteger(next.index), "it gave no place to go on from");
-    passed[gateway] = next;
-    return reply.more && compare(position(), from) > 0;
-  }
-
-  let [failures, refusals, last]: [number, number, unknown] = [0, 0, "none"];
-  while (position().height <= through) {
-    if (signal.aborted) throw new UnreachableError(`no gateway gave a good answer in time; the last was ${last}`);
-    try {
-      const more = yield* read();
-      [failures, refusals] = [0, 0];
-      if (position().height > through) return;
-      if (!more) await sleep(prover.genesis.file.block_interval_ms / 4, signal);
-      if (performance.now() - fruitful > gateways.patienceMs) turn(); // it may be cut off, or holding back
-    } catch (error) {
-      if (!signal.aborted) last = error;
-      refusals = isRefusal(error) ? refusals + 1 : 0;
-      if (refusals === count) throw error;
-      turn();
-      if (++failures % count === 0) await gateways.pause(failures / count, signal);
-    }
+    this.#passed[gateway] = next;
+    return reply.more && compare(next, from) > 0;
   }
 }

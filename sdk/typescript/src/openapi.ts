@@ -975,6 +975,8 @@ export interface operations {
                 from_index?: number;
                 /** @description Only payments to the account from others. */
                 incoming?: boolean;
+                /** @description The most transfers to give. */
+                limit?: number;
                 /** @description Only blocks that have reached this status. Beyond confirmed, each comes with its anchor. */
                 status?: "confirmed" | "anchored" | "final";
             };

@@ -26,6 +26,13 @@ export function checkId(id: string): string {
   return id.toLowerCase();
 }
 
+/** The base chain could not be asked, which is no fault of a gateway. */
+export class BaseNodeError extends Error {}
+
+function blameBaseNode(cause: unknown): never {
+  throw new BaseNodeError(`${cause}`, { cause });
+}
+
 export class Prover {
   readonly gateways: Gateways;
   readonly genesis: Genesis;
@@ -144,15 +151,16 @@ export class Prover {
 
   /** Yields a bundle's receipts block by block, with the status that the base chain bears out if `wait` needs it. */
   async *bundle(data: string, wait: Paid, signal: AbortSignal): AsyncGenerator<Receipt[]> {
-    let checked: Receipt | undefined;
+    const checked = new Map<string, Receipt>();
     for await (const receipts of this.#verifier.bundle(data)) {
       const first = receipts[0]!;
       this.#proven = Math.max(this.#proven, first.height);
       if (wait !== "confirmed") {
         // The base node is asked once for each anchor.
-        if (checked?.baseBlocks.join() !== first.baseBlocks.join())
-          checked = await checkBase(first, this.#base!, signal);
-        for (const receipt of receipts) [receipt.status, receipt.depth] = [checked.status, checked.depth];
+        const claim = first.baseBlocks.join();
+        const settled = checked.get(claim) ?? (await checkBase(first, this.#base!, signal).catch(blameBaseNode));
+        checked.set(claim, settled);
+        for (const receipt of receipts) [receipt.status, receipt.depth] = [settled.status, settled.depth];
       }
       yield receipts;
     }

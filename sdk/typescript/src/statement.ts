@@ -2,7 +2,7 @@
 
 import type * as api from "./api.js";
 import { demand, equal, fromHex, InvalidError, Reader, toHex, utf8 } from "./codec.js";
-import { feed } from "./incoming.js";
+import { Feed } from "./incoming.js";
 import { parseAddress, toAddress } from "./keys.js";
 import { readBalanceProof, type SwitchBlock } from "./proofs.js";
 import { accountPath, type Prover } from "./prover.js";
@@ -117,7 +117,7 @@ async function payments(prover: Prover, address: string, first: number, latest: 
   const [key, movements, nonces] = [parseAddress(address), [] as Movement[], [] as number[]];
   const from = { height: first, index: 0 };
   const wanted = { address, from, wait: "confirmed", incoming: false, through: latest.height } as const;
-  for await (const receipts of feed(prover, wanted, signal)) {
+  for await (const receipts of new Feed(prover, wanted).blocks(signal)) {
     if (receipts[0]!.height > latest.height) break;
     for (const receipt of receipts) {
       movements.push(movementOf(receipt, key));
