@@ -9,12 +9,15 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/ledger"
 )
 
 const (
-	bundleTransfers = 4096
+	bundleTransfers     = 4096
+	baseQuestionsAtOnce = 8 // half of what a Bitcoin node queues by default
 	// bundleTime is added to the patience for a bundle: 3 MB of hex at 3 Mbit/s.
 	bundleTime = 8 * time.Second
 )
@@ -226,14 +229,21 @@ func (f *feed) settle(ctx context.Context, receipts []*Receipt) ([]*Receipt, err
 	if f.wait == Confirmed {
 		return receipts, nil
 	}
+	sharesAnchor := func(i int) bool { return i > 0 && slices.Equal(receipts[i].BaseBlocks, receipts[i-1].BaseBlocks) }
+	questions, ctx := errgroup.WithContext(ctx)
+	questions.SetLimit(baseQuestionsAtOnce)
 	for i, receipt := range receipts {
-		if i > 0 && slices.Equal(receipt.BaseBlocks, receipts[i-1].BaseBlocks) {
-			receipt.Depth = receipts[i-1].Depth
-			continue
+		if !sharesAnchor(i) {
+			questions.Go(func() error { return receipt.CheckBase(ctx, f.client.config.Base) })
 		}
-		err := receipt.CheckBase(ctx, f.client.config.Base)
-		if err != nil {
-			return nil, fmt.Errorf("%w: %w", errBaseNode, err)
+	}
+	err := questions.Wait()
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errBaseNode, err)
+	}
+	for i, receipt := range receipts {
+		if sharesAnchor(i) {
+			receipt.Depth = receipts[i-1].Depth
 		}
 		if !Status(receipt.Status()).Reached(f.wait) {
 			return receipts[:i], nil

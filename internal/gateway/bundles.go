@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"encoding/hex"
-	"slices"
 	"time"
 
 	"github.com/tallyport/quillway/client/api"
@@ -12,13 +11,13 @@ import (
 	"github.com/tallyport/quillway/ledger/codec"
 )
 
-// Anybody can ask for a bundle, of any account. With its limit, these keep one request about as dear as a page of
-// history, whether its transfers lie in one block or in many large ones.
+// Anybody can ask for a bundle, of any account. With its limit, these bound one request, whether its
+// transfers lie in one block or in many large ones. Other clients go first between its steps.
 const (
 	// bundleWork is the time after which a bundle takes on no further block or stride.
-	bundleWork = 50 * time.Millisecond
+	bundleWork = 150 * time.Millisecond
 	// bundleStride is how much of the account's history is read at once.
-	bundleStride = 128
+	bundleStride = 512
 )
 
 type bundleInput struct {
@@ -91,6 +90,7 @@ func (b *bundler) fill(end chain.Place) (err error) {
 		if err != nil {
 			return err
 		}
+		b.yield()
 	}
 	err = b.closeBlock()
 	if n := len(b.bundle.Blocks); err == nil && n > 0 {
@@ -114,9 +114,9 @@ func (b *bundler) stride(end chain.Place) error {
 				b.next = e.place
 				return err
 			}
+			b.yield()
 		}
-		// A copy, or each would keep its whole page in memory.
-		b.open = append(b.open, ledger.Placed{Position: uint32(e.place.Position()), Transfer: slices.Clone(e.transfer)})
+		b.open = append(b.open, ledger.Placed{Position: uint32(e.place.Position()), Transfer: e.transfer})
 		b.height = e.place.Height()
 		b.transfers++
 	}

@@ -121,8 +121,9 @@ func (c *call) indexedHistory(s *state, q chain.Query) (entries []*entry, rest *
 	if err != nil {
 		return nil, nil, err
 	}
+	reader := entryReader{call: c, state: s}
 	for _, place := range places {
-		e, err := c.entryAt(s, place)
+		e, err := reader.read(place)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -134,19 +135,42 @@ func (c *call) indexedHistory(s *state, q chain.Query) (entries []*entry, rest *
 }
 
 func (c *call) entryAt(s *state, place chain.Place) (*entry, error) {
-	page, err := c.pageAt(s, place)
-	if err != nil {
-		return nil, err
+	return (&entryReader{call: c, state: s}).read(place)
+}
+
+// An entryReader reads a page, or a block's head, once for all the places in a row that share it.
+type entryReader struct {
+	*call
+	state *state
+	page  []ledger.Transfer // that holds last
+	last  entry
+}
+
+func (r *entryReader) read(place chain.Place) (*entry, error) {
+	e, sameBlock := r.last, r.page != nil && place.Height() == r.last.place.Height()
+	if !sameBlock || place.Position()/index.PageTransfers != e.place.Position()/index.PageTransfers || place.Position()%index.PageTransfers >= len(r.page) {
+		page, err := r.pageAt(r.state, place)
+		if err != nil {
+			return nil, err
+		}
+		r.page = page
 	}
-	transfer := bytes.Clone(page[place.Position()%index.PageTransfers]) // so as not to keep the page
-	if b := s.block(place.Height()); b != nil {
-		return &entry{transfer, place, b.hash, b.TimeMillis}, nil
+	transfer := bytes.Clone(r.page[place.Position()%index.PageTransfers]) // so as not to keep the page
+	switch b := r.state.block(place.Height()); {
+	case sameBlock:
+		e.transfer, e.place = transfer, place
+	case b != nil:
+		e = entry{transfer, place, b.hash, b.TimeMillis}
+	default:
+		signed, err := r.signed(place.Height())
+		if err != nil {
+			r.page = nil
+			return nil, err
+		}
+		e = entry{transfer, place, signed.Hash(), signed.TimeMillis}
 	}
-	signed, err := c.signed(place.Height())
-	if err != nil {
-		return nil, err
-	}
-	return &entry{transfer, place, signed.Hash(), signed.TimeMillis}, nil
+	r.last = e
+	return &e, nil
 }
 
 // pageAt returns the page of transfers that holds a place.

@@ -17,6 +17,8 @@ import { type Account, checkBase, type Paid, type Receipt, Verifier } from "./ve
 const TRANSFERS_PER_RECEIPT = 100;
 /** Bounds the search for the transfer that used a nonce: a million entries. */
 const MAX_SEARCH_PAGES = 1000;
+/** Half of what a Bitcoin node queues by default. */
+const BASE_QUESTIONS_AT_ONCE = 8;
 const BASE_GRACE_MS = 1000;
 
 export const accountPath = (address: string) => `/v1/accounts/${toHex(parseAddress(address))}`;
@@ -151,18 +153,23 @@ export class Prover {
 
   /** Yields a bundle's receipts block by block, with the status that the base chain bears out if `wait` needs it. */
   async *bundle(data: string, wait: Paid, signal: AbortSignal): AsyncGenerator<Receipt[]> {
-    const checked = new Map<string, Receipt>();
+    const checked = new Map<string, Promise<Receipt>>(); // the base node is asked once for each anchor
+    const settle = async (receipts: Receipt[]) => {
+      const claim = receipts[0]!.baseBlocks.join();
+      if (!checked.has(claim)) checked.set(claim, checkBase(receipts[0]!, this.#base!, signal).catch(blameBaseNode));
+      const { status, depth } = await checked.get(claim)!;
+      for (const receipt of receipts) [receipt.status, receipt.depth] = [status, depth];
+    };
+    const unsettled: Receipt[][] = [];
     for await (const receipts of this.#verifier.bundle(data)) {
-      const first = receipts[0]!;
-      this.#proven = Math.max(this.#proven, first.height);
-      if (wait !== "confirmed") {
-        // The base node is asked once for each anchor.
-        const claim = first.baseBlocks.join();
-        const settled = checked.get(claim) ?? (await checkBase(first, this.#base!, signal).catch(blameBaseNode));
-        checked.set(claim, settled);
-        for (const receipt of receipts) [receipt.status, receipt.depth] = [settled.status, settled.depth];
-      }
-      yield receipts;
+      this.#proven = Math.max(this.#proven, receipts[0]!.height);
+      if (wait === "confirmed") yield receipts;
+      else unsettled.push(receipts);
+    }
+    while (unsettled.length > 0) {
+      const blocks = unsettled.splice(0, BASE_QUESTIONS_AT_ONCE);
+      await Promise.all(blocks.map(settle));
+      yield* blocks;
     }
   }
 
