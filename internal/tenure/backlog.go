@@ -46,9 +46,10 @@ func (m *Machine) draining(longest time.Duration) bool {
 
 func (m *Machine) waitLimit() time.Duration { return m.timing.WaitLimit(m.tip.Genesis.BlockInterval()) }
 
-// onComplaint takes a listed gateway's word, which nobody can check. So in each tenure it ends the
-// hand-offs of only one producer unless a second gateway agrees. Otherwise a lying gateway could
-// pass the job round the honest producers and back to its accomplice, again and again.
+// onComplaint takes a listed gateway's word, which nobody can check. A liar must not pass the job round
+// the honest producers and back to its accomplice, and yet two hostile producers must not use up an
+// honest gateway's word and then starve it. So once its word alone has ended a hand-off, it ends another
+// producer's only for a standing one that has not had a turn in this tenure, or after Timing.Memory.
 func (m *Machine) onComplaint(from ledger.Key, complaint *Complaint) {
 	c := &m.complaints
 	if !m.inForce() || !m.tip.Settings.Gateways.Has(from) || !m.answersFor(complaint.Waited(), complaint.Height) {
@@ -58,24 +59,26 @@ func (m *Machine) onComplaint(from ledger.Key, complaint *Complaint) {
 		c.gateways = append(c.gateways, from)
 	}
 	accused, spent := c.accused[from]
-	if m.mandate.Turn.Attempt == 0 || !spent || accused == m.mandate.Producer().Key || len(c.gateways) > 1 {
+	untried := m.mandate.Ranking[min(int(m.mandate.Turn.Attempt)+1, len(m.mandate.Ranking)):]
+	if !spent || accused == m.mandate.Producer().Key || len(c.gateways) > 1 ||
+		slices.ContainsFunc(untried, m.eligibleStanding) || m.now.Sub(m.watch.enteredAt) > m.timing.Memory {
 		m.blame(m.mandate.Turn, ledger.CauseBacklog)
 	}
 }
 
 // answersFor reports whether the acting producer is to blame for something that has waited so long,
-// as seen from a tip of this height. A winner is to blame at once, or hostile winners could pass a
-// backlog from one to the next. A hand-off first gets one block of its own, so that complaints alone
-// can never stop blocks.
+// as seen from a tip of this height. It first gets one block of its own, so that complaints alone can
+// never stop blocks; but see watch.answersAtOnce.
 func (m *Machine) answersFor(waited time.Duration, height uint64) bool {
 	extra := (m.stretched(m.timing.Slack) - m.timing.Slack) * 3 / 4
 	switch w := &m.watch; {
 	case waited < m.waitLimit()+extra || height+1 < m.tip.Height || !m.hasStandby():
 		return false
-	case m.mandate.Turn.Attempt == 0:
+	case w.answersAtOnce:
 		return true
 	default:
-		return w.firstBlock > 0 && height >= w.firstBlock && m.now.Sub(w.enteredAt) > extra
+		age := m.now.Sub(w.enteredAt) - extra
+		return age > m.waitLimit() || age > 0 && w.firstBlock > 0 && height >= w.firstBlock
 	}
 }
 
