@@ -67,14 +67,15 @@ func (m *Machine) onComplaint(from ledger.Key, complaint *Complaint) {
 }
 
 // answersFor reports whether the acting producer is to blame for something that has waited so long,
-// as seen from a tip of this height. It first gets one block of its own, so that complaints alone can
-// never stop blocks; but see watch.answersAtOnce.
+// as seen from a tip of this height. A winner is to blame at once, or hostile winners could pass a
+// backlog from one to the next. A hand-off first gets one block of its own, or time enough for one, so
+// that complaints alone can never stop blocks.
 func (m *Machine) answersFor(waited time.Duration, height uint64) bool {
 	extra := (m.stretched(m.timing.Slack) - m.timing.Slack) * 3 / 4
 	switch w := &m.watch; {
 	case waited < m.waitLimit()+extra || height+1 < m.tip.Height || !m.hasStandby():
 		return false
-	case w.answersAtOnce:
+	case m.mandate.Turn.Attempt == 0:
 		return true
 	default:
 		age := m.now.Sub(w.enteredAt) - extra

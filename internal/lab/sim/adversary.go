@@ -17,6 +17,7 @@ import (
 type adversary struct {
 	world    *world
 	strategy *Strategy
+	mine     func(bids bool) // brings the next base block forward
 	nodes    map[tenure.Role][]*node
 
 	audiences          [channels]group
@@ -59,7 +60,7 @@ type conduct struct {
 
 func newAdversary(w *world, s *Strategy) *adversary {
 	a := &adversary{
-		world: w, strategy: s, nodes: map[tenure.Role][]*node{}, tip: w.genesis, told: map[telling]group{},
+		world: w, strategy: s, mine: func(bool) {}, nodes: map[tenure.Role][]*node{}, tip: w.genesis, told: map[telling]group{},
 		holdBack: s.HoldBack.duration(), postdate: s.Postdate.duration(), cued: make([]int, len(s.Rules)),
 	}
 	w.plot.blocks = map[ledger.Hash]group{}
@@ -121,6 +122,8 @@ func (a *adversary) arm(i int) {
 func (a *adversary) move(r *rule) {
 	to := r.To & [...]group{anyMood: everyone, content: ^a.complaining, complaining: a.complaining}[r.Among]
 	switch {
+	case r.Say == mineNow:
+		a.mine(!r.Keep)
 	case r.Say == sayHoldBack:
 		a.holdBack = r.Amount.duration()
 	case r.Say == sayPostdate:

@@ -95,28 +95,20 @@ func (arena Arena) play(attack *Attack, trace io.Writer) (outcome Outcome) {
 	w.wallets = newWallets(w.withRole(tenure.Gateway)[0].nodes[0], attackBegins)
 	w.adversary = newAdversary(w, &attack.Strategy)
 
-	var tenures []time.Duration
-	var elect func()
-	elect = func() {
-		w.holdElection(fate, len(tenures) == 0 || fate.chance(arena.winsOften))
-		tenures = append(tenures, w.now)
-		if arena.baseBlocks > 0 {
-			w.after(fate.between(arena.baseBlocks/4, 7*arena.baseBlocks/4), elect)
-		}
-	}
+	elections := &elections{world: w, arena: arena, fate: fate}
 	w.play(func() {
 		for _, n := range w.nodes {
 			n.start()
 		}
 		w.runFor(attackBegins)
-		elect()
+		elections.begin()
 		w.adversary.cue(onStart)
 		if arena.outage {
 			w.sufferOutage(fate)
 		}
 		since, height := w.now, w.oracle.height()
 		w.runFor(time.Duration(attack.Seconds) * time.Second)
-		outcome.Waits = w.wallets.measure(since, height, tenures)
+		outcome.Waits = w.wallets.measure(since, height, elections.heldAt)
 	})
 	outcome.Violation, outcome.conduct = w.violation, w.adversary.tally
 	return outcome
@@ -141,6 +133,44 @@ func (arena Arena) drawCast(d dice, standing int) *cast {
 		c.liars |= m.alone()
 	}
 	return c
+}
+
+// elections mines the base chain of an attack. Base blocks come when chance has them, so the adversary
+// may bring each one forward to a moment that suits it. It gets no more of them for that.
+type elections struct {
+	world   *world
+	arena   Arena
+	fate    dice
+	heldAt  []time.Duration
+	pending bool // the next has not been brought forward
+}
+
+func (e *elections) begin() {
+	e.hold(true)
+	if e.arena.baseBlocks > 0 {
+		e.world.adversary.mine = e.holdNext
+		e.schedule()
+	}
+}
+
+func (e *elections) schedule() {
+	e.pending = true
+	e.world.after(e.fate.between(e.arena.baseBlocks/4, 7*e.arena.baseBlocks/4), func() {
+		e.holdNext(true)
+		e.schedule()
+	})
+}
+
+func (e *elections) holdNext(bids bool) {
+	if e.pending {
+		e.pending = false
+		e.hold(e.fate.chance(e.arena.winsOften) && (bids || e.arena.winsOften == 100))
+	}
+}
+
+func (e *elections) hold(lost bool) {
+	e.heldAt = append(e.heldAt, e.world.now)
+	e.world.holdElection(e.fate, lost)
 }
 
 // holdElection mines a base block. An adversary that wins it outbids the honest for every other place too.

@@ -15,7 +15,7 @@ const (
 
 // mutate makes one small change.
 func (s *Strategy) mutate(d dice) {
-	c, i := channel(d.IntN(int(sayHoldBack))), d.IntN(max(len(s.Rules), 1))
+	c, i := channel(d.IntN(int(mineNow))), d.IntN(max(len(s.Rules), 1))
 	switch choice := d.IntN(100); {
 	case choice < 12:
 		s.Audiences[c] = pick(d, 0, 0, anybody, s.drawAudience(d))

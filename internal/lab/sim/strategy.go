@@ -56,6 +56,7 @@ const (
 	sayComplaint                   // its listed gateway complains of the turn
 	hangUpProducers                // its producers close their links
 	hangUpSigners                  // its signers do
+	mineNow                        // the next base block comes early; with Keep, the adversary does not bid for it
 	sayHoldBack                    // sets Strategy.HoldBack
 	sayPostdate                    // sets Strategy.Postdate
 	channels
@@ -107,7 +108,7 @@ const (
 
 var (
 	channelNames = strings.Fields(`heartbeat proposal body votes pledged locked signed own-mandate any-mandate next-mandate
-		hand-off election resignation rival refusal complaint producers-hang-up signers-hang-up hold-back postdate`)
+		hand-off election resignation rival refusal complaint producers-hang-up signers-hang-up base-block hold-back postdate`)
 	cueNames = strings.Fields(`turn block turn-or-block proposal complaint many-complain base-block own-mandate any-mandate
 		certificate previous-rule start`)
 	conditionNames = strings.Fields("always leading following election no-election first-block later-block hostile-heir")
