@@ -91,9 +91,9 @@ func (s *simSummary) finish() error {
 	}
 	passed := len(s.recoveries)
 	if slices.Sort(s.recoveries); passed > 0 {
-		fmt.Fprintf(s.out, "From the last fault to %d more blocks at every honest node: median %.1f s, p99 %.1f s, worst %.1f s (seed %d); the bound is %.0f s.\n",
-			sim.CalmBlocks, s.recoveries[passed/2].Seconds(), s.recoveries[passed*99/100].Seconds(),
-			s.slowest.Recovery.Seconds(), s.slowest.Seed, sim.CalmBound.Seconds())
+		fmt.Fprintf(s.out, "From the last fault until every honest node had a new block and all earlier transfers: median %.1f s, p99 %.1f s, worst %.1f s (seed %d, of %.1f s allowed).\n",
+			s.recoveries[passed/2].Seconds(), s.recoveries[passed*99/100].Seconds(),
+			s.slowest.Recovery.Seconds(), s.slowest.Seed, s.slowest.Bound.Seconds())
 	}
 	fmt.Fprintf(s.out, "%d seeds passed and %d failed, in %.1f s.\n", passed, len(s.failed), time.Since(s.began).Seconds())
 	if len(s.failed) > 0 {

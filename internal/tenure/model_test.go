@@ -285,6 +285,9 @@ func (m *model) longest(starts map[modelState]bool, bases int8) (worst int) {
 // With no election due, the turn in progress and all but one of a lap may fail. An election that was
 // due, or that follows a failed lap, starts a new one, but base blocks after that change nothing.
 func TestOnceTheNetworkIsTimelyABlockFollowsWithinALapFromEveryState(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it tries every state, and does not depend on the code")
+	}
 	t.Parallel()
 	var m model
 	starts, met := m.timelyStarts()

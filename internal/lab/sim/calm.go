@@ -9,11 +9,25 @@ import (
 	"github.com/tallyport/quillway/internal/tenure"
 )
 
-// Within CalmBound of the last fault, every honest node must be active and CalmBlocks further on.
+// Whatever else, within calmLimit of the last fault every honest node must be calmBlocks further on.
 const (
-	CalmBound  = 60 * time.Second
-	CalmBlocks = 3
+	calmLimit  = 60 * time.Second
+	calmBlocks = 3
 )
+
+// recoveryBound is how soon after the last fault every honest node must have a new block, and with it
+// every transfer from before. Nodes first come back, and do so again for each signer set that they
+// slept through. Then the turn in progress may fail, and a winner's, and each lying standing producer's.
+func (w *world) recoveryBound() time.Duration {
+	const restart = 5 * time.Second // for an operator, the links and the base chain
+	t, turns := tenure.DefaultTiming, 2
+	for _, m := range w.standing {
+		if w.liars.has(m.id) {
+			turns++
+		}
+	}
+	return restart + time.Duration(len(w.sets))*t.Wary + time.Duration(turns)*(w.interval+t.Start+t.Slack+t.Gather)
+}
 
 // calm ends the faults and waits for blocks. Lying producers go on lying, and so do lying signers
 // unless there is no quorum without them. In half the runs no base block comes to the rescue.
@@ -40,12 +54,23 @@ func (w *world) calm() time.Duration {
 	w.rewire()
 	w.keepOperating()
 
-	began, goal := w.now, w.oracle.height()+CalmBlocks
-	lags := func(n *node) bool { return n.honest() && (n.state.Phase != tenure.Active || n.state.Height < goal) }
-	if !w.runUntil(CalmBound, func() bool { return !slices.ContainsFunc(w.nodes, lags) }) {
-		w.fail("liveness", "after %s of calm, not every honest node is active at height %d:%s", CalmBound, goal, w.rollCall())
+	began, height := w.now, w.oracle.height()
+	everyHonestNodeHas := func(blocks uint64) func() bool {
+		return func() bool {
+			return !slices.ContainsFunc(w.nodes, func(n *node) bool {
+				served := w.wallets == nil || w.confirmedUpTo(n.disk.tip()) >= began
+				return n.honest() && (n.state.Phase != tenure.Active || n.state.Height < height+blocks || !served)
+			})
+		}
 	}
-	return w.now - began
+	if bound := w.recoveryBound(); !w.runUntil(bound, everyHonestNodeHas(1)) {
+		w.fail("liveness", "after %s of calm, not every honest node is active above height %d with the transfers from before:%s", bound, height, w.rollCall())
+	}
+	took := w.now - began
+	if !w.runUntil(calmLimit-took, everyHonestNodeHas(calmBlocks)) {
+		w.fail("liveness", "after %s of calm, not every honest node is active at height %d:%s", calmLimit, height+calmBlocks, w.rollCall())
+	}
+	return took
 }
 
 // keepOperating plays the operators, who accept a loss of votes only if the chain is waiting for it.

@@ -110,8 +110,14 @@ func drawCast(d dice) *cast {
 		signers = shuffled(d, c.changeSigners(d, signers))
 		c.addSet(signers, drawWeights(d, len(signers)))
 	}
-	producers := c.addMany(d, tenure.Producer, pick(d, 1, 2, 2, 3, 3, 4))
-	c.addMany(d, tenure.Gateway, d.IntN(2))
+	producers := c.addMany(d, tenure.Producer, pick(d, 1, 2, 2, 3, 3, 4, 6))
+	c.standing = []*member{producers[0]} // which never lies
+	for _, m := range producers[1:] {
+		if len(c.standing) < ledger.MaxStanding && d.chance(60) {
+			c.standing = append(c.standing, m)
+		}
+	}
+	c.listed = c.addMany(d, tenure.Gateway, pick(d, 0, 1, 1, 2))
 	if d.chance(50) {
 		for _, m := range producers[d.IntN(len(producers))+1:] {
 			m.lies = drawLies(d, producerLies)

@@ -20,7 +20,7 @@ func newEavesdropped() *world {
 	for _, n := range w.nodes {
 		n.start()
 	}
-	w.runUntil(CalmBound, func() bool { return w.nodes[1].disk.record.Lock != nil && w.nodes[1].disk.record.Lock.Height == 2 })
+	w.runUntil(calmLimit, func() bool { return w.nodes[1].disk.record.Lock != nil && w.nodes[1].disk.record.Lock.Height == 2 })
 	return w
 }
 

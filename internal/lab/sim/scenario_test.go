@@ -59,7 +59,7 @@ func groupOf(nodes ...*node) (g group) {
 func (s *script) until(what string, done func() bool) time.Duration {
 	s.t.Helper()
 	began := s.now
-	reached := s.runUntil(CalmBound, done)
+	reached := s.runUntil(calmLimit, done)
 	require.Nil(s.t, s.violation)
 	require.True(s.t, reached, "it never came about that %s:%s", what, s.rollCall())
 	return s.now - began

@@ -1,7 +1,9 @@
 // Package sim runs the rules of package tenure, many nodes in one goroutine, in a world drawn from a
 // seed: who signs and with what weight, who lies and how, and what goes wrong when. It checks the
 // promises at every step, from outside the rules, and ends each run with a calm in which blocks must
-// flow. A seed replays exactly.
+// flow and wallets be served within a bound. A seed replays exactly.
+//
+// The same worlds hold an adversary that searches for the attack with the longest wait; see Search.
 //
 // The rules, the wire format, the checks of a head and the sortition are the real ones. Signatures,
 // the guard, the disk, the network, the base chain's judge and all that package node does around the
@@ -33,7 +35,8 @@ func (v *Violation) Error() string {
 type Result struct {
 	Seed      uint64
 	Violation *Violation     // nil if every promise was kept
-	Recovery  time.Duration  // from the end of the faults until blocks had flowed at every honest node
+	Recovery  time.Duration  // from the end of the faults until every honest node had a new block with all the transfers from before
+	Bound     time.Duration  // on that
 	Counts    map[string]int // of what took place, by name
 }
 
@@ -43,9 +46,12 @@ func Run(seed uint64, trace io.Writer) Result {
 	w := newWorld(dice, drawCast(dice), trace)
 	result := Result{Seed: seed, Counts: w.counts}
 	w.play(func() {
+		if len(w.listed) > 0 {
+			w.wallets = newWallets(w.listed[0].nodes[0], 0)
+		}
 		w.startAll()
 		w.storm()
-		result.Recovery = w.calm()
+		result.Recovery, result.Bound = w.calm(), w.recoveryBound()
 	})
 	w.counts["steps"], w.counts["blocks"] = w.steps, len(w.oracle.chain)-1
 	result.Violation = w.violation
