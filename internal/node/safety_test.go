@@ -153,8 +153,9 @@ func (silentSource) Tip(ctx context.Context, _ ledger.Hash) (uint64, ledger.Hash
 func TestANodeThatCannotReadTheBaseChainIsNotCaughtUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		signer := newCluster(t, 1).signers[0]
-		signer.config.Source, signer.config.KeepBodies = silentSource{signer.config.Source}, true // so it needs no snapshot
+		signer.config.Source = silentSource{signer.config.Source}
 		signer.start()
+		require.NoError(t, signer.Chain().BuildOpening()) // so that it lacks nothing else
 		time.Sleep(aWhile)
 		require.False(t, signer.caughtUp())
 	})

@@ -243,9 +243,12 @@ func TestOneGatewaysWordCannotPassTheJobRoundAndIsNeverUsedUp(t *testing.T) {
 		return j
 	}
 	require.True(t, spent().ousts(6, listed[0]), "it is the producer that the gateway last accused")
-	require.True(t, spent().ousts(5, listed[0], listed[1]))
 
 	j := spent()
+	require.True(t, j.ousts(5, listed[1]))
+	require.True(t, j.ousts(7, listed[0], listed[1]), "two gateways agree")
+
+	j = spent()
 	for range tenure.DefaultTiming.Memory / blockInterval {
 		j.passes(blockInterval)
 		j.signsOwn()
