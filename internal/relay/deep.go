@@ -112,8 +112,11 @@ func planDeep(listeners []listener, signerCount, rotation int) (tree deepTree) {
 		grow(root)
 	}
 	for _, reg := range regions {
-		signers := slices.DeleteFunc(rotated(reg.signers, rotation*deepRelays), func(l listener) bool { return tree.route(l.signer) != nil })
-		relays := min((len(signers)+len(reg.followers)+deepChildren-1)/deepChildren, deepRelays, len(signers))
+		relays := min((len(reg.signers)+len(reg.followers)+deepChildren-1)/deepChildren, deepRelays)
+		// The pairing of roots and relays shifts too, because TCP carries only so much on one long link.
+		signers := rotated(reg.signers, rotation*relays+rotation/len(near))
+		signers = slices.DeleteFunc(signers, func(l listener) bool { return tree.route(l.signer) != nil })
+		relays = min(relays, len(signers))
 		parents := tree[:deepRoots] // for the followers of a region that has only roots
 		for _, relay := range signers[:relays] {
 			tree[len(tree)%deepRoots].route.add(relay)

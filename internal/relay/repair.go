@@ -15,6 +15,9 @@ const (
 	// up to maxPatience, so that a network that is only slow is not made slower.
 	patience    = 15 * time.Millisecond
 	maxPatience = time.Second
+	// busyPatience is the first wait in a large stream. Its chunks follow each other so closely that
+	// many overtake, and a gap is seldom a loss.
+	busyPatience = 75 * time.Millisecond
 
 	// nearEnough is how much farther than the nearest a peer may be, and be asked as often.
 	nearEnough = 5 * time.Millisecond
@@ -45,6 +48,9 @@ func (r *Relay) repair(now time.Time) time.Duration {
 				continue
 			}
 			s.search = search{below: s.known, due: now.Add(patience)}
+			if s.payloadBytes > busyBytes {
+				s.search.due = now.Add(busyPatience)
+			}
 		} else if !now.Before(s.search.due) {
 			r.ask(s, missing, now)
 		}

@@ -22,7 +22,7 @@ const (
 
 	// The window opens while blocks are signed quickly, and closes when they come near the time
 	// that signers allow a proposal.
-	quickSigning = 750 * time.Millisecond
+	quickSigning = 1100 * time.Millisecond
 	slowSigning  = 1500 * time.Millisecond
 	// A block that took longer than this sat out a fault, and says nothing about the signers' speed.
 	stalledSigning = 8 * time.Second
@@ -85,7 +85,7 @@ func (w *window) signed(transfers int, took time.Duration) {
 	w.stuckBy = ledger.Key{}
 	switch {
 	case took <= quickSigning:
-		w.size = max(min(2*w.size, restingWindow), transfers/3)
+		w.size = max(min(2*w.size, restingWindow), transfers/2)
 	case took > slowSigning && took < stalledSigning && transfers > w.size/2:
 		w.shrink()
 	}
