@@ -178,6 +178,7 @@ accounts' present nonces, so it can be run again on the same chain.`,
 	flags.BoolVar(&chosen.ShippedRetries, "shipped-retries", false, "try again as the Go and TypeScript clients do: at once after cut_off, and ever more seldom in an outage")
 	flags.BoolVar(&chosen.CheapSignatures, "cheap-signatures", false, "sign from a table, far more quickly; nodes find them no cheaper to check")
 	flags.DurationVar(&chosen.WarmUp, "warm-up", 0, "leave this much of the beginning out of the figures")
+	flags.DurationVar(&chosen.Traffic.Ramp, "ramp", 0, "rise evenly to the full rate over this long, which should be within the warm-up")
 	flags.TimeVar(&chosen.StartAt, "start-at", time.Time{}, []string{time.RFC3339}, "begin at this time (RFC 3339), together with other machines")
 	flags.StringVar(&chosen.History, "history", "", "record every request and answer in this file; a name ending in .zst compresses it")
 	figures.bind(flags)

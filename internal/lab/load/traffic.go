@@ -17,7 +17,8 @@ import (
 type Traffic struct {
 	Rate     int // transfers a second, all groups together
 	Duration time.Duration
-	Seed     uint64 // 0 picks a new one
+	Ramp     time.Duration // from the very start, over which all rates rise evenly from nothing
+	Seed     uint64        // 0 picks a new one
 
 	// The devnet accounts FirstAccount to FirstAccount+Accounts-1 take part.
 	// Loads that share a network need ranges that do not overlap.
@@ -153,7 +154,8 @@ func (s shape) senders() map[uint64]uint64 {
 func (s shape) junkSender() uint64 { return s.FirstAccount + s.Accounts - 1 }
 
 func (g *generator) second(fromUs, lengthUs int64) second {
-	count := func(rate int) int { return int(int64(rate) * lengthUs / secondUs) }
+	share := min(float64(fromUs+lengthUs)/float64(max(g.Ramp.Microseconds(), 1)), 1)
+	count := func(rate int) int { return int(float64(int64(rate)*lengthUs/secondUs) * share) }
 	hot := count(g.HotSenderRate)
 	rest := count(g.Rate) - hot
 	singles := int(math.Round(float64(rest) * g.SingleShare))
