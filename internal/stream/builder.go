@@ -33,11 +33,12 @@ type Builder struct {
 	report func(tenure.Event)
 	wake   chan struct{}
 
-	mu      sync.Mutex
-	mandate *ledger.Mandate
-	seal    *tenure.Seal
-	change  *ledger.Switch
-	window  window
+	mu       sync.Mutex
+	mandate  *ledger.Mandate
+	seal     *tenure.Seal
+	change   *ledger.Switch
+	window   window
+	signedAt time.Time // when the tip was committed
 
 	open *filling // owned by Run
 }
@@ -48,6 +49,7 @@ type filling struct {
 	height  uint64
 	parent  ledger.Hash // may not be signed yet
 	draft   *accounts.Draft
+	begunAt time.Time // zero if it was begun as its parent was sealed
 
 	transfers []ledger.Transfer
 	tree      ledger.TransferTree
@@ -92,7 +94,10 @@ func (b *Builder) Hear(from ledger.Key, p Progress) {
 
 // Committed adjusts the window by how long a block took.
 func (b *Builder) Committed(block *ledger.Block) {
-	b.order(func() { b.window.signed(len(block.Transfers), time.Since(block.Time())) })
+	b.order(func() {
+		b.signedAt = time.Now()
+		b.window.signed(len(block.Transfers), b.signedAt.Sub(block.Time()))
+	})
 }
 
 // Stuck narrows the window, because a producer could not get its block signed in time.
@@ -113,7 +118,6 @@ func (b *Builder) Run(ctx context.Context) error {
 		}
 		b.mu.Lock()
 		mandate, seal, change := b.mandate, b.seal, b.change
-		b.seal = nil
 		b.mu.Unlock()
 
 		if mandate == nil {
@@ -122,13 +126,35 @@ func (b *Builder) Run(ctx context.Context) error {
 			continue
 		}
 		tip, history := b.follow(mandate)
-		b.fill(tip)
-		if seal != nil && seal.Parent.Hash == tip.Hash && b.open.parent == tip.Hash {
+		heldBack := b.fill(tip)
+		if seal == nil || heldBack && b.lingers(seal, tip) {
+			continue
+		}
+		b.mu.Lock()
+		if b.seal == seal {
+			b.seal = nil
+		}
+		b.mu.Unlock()
+		if seal.Parent.Hash == tip.Hash && b.open.parent == tip.Hash {
 			if err := b.close(seal, history, change); err != nil {
 				return err
 			}
 		}
 	}
+}
+
+// lingers puts off the seal of a block that was begun late, as a turn's first is, while a backlog is
+// still going into it. What it left out would wait a whole interval more, and that could end the turn
+// and leave the next producer the same task. It stops before signers would find the block overdue.
+func (b *Builder) lingers(seal *tenure.Seal, tip *ledger.Tip) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	now, interval := time.Now(), tip.Genesis.BlockInterval()
+	if now.Sub(b.open.begunAt) >= interval/2 || now.Sub(b.signedAt) >= interval {
+		return false
+	}
+	seal.TimeMillis = max(seal.TimeMillis, uint64(now.UnixMilli()))
+	return true
 }
 
 // void keeps only the block's place in its stream. After a switch block the same turn may be taken
@@ -148,15 +174,16 @@ func (b *Builder) follow(mandate *ledger.Mandate) (*ledger.Tip, ledger.Hash) {
 		return tip, history
 	}
 	b.pool.Rewind()
-	b.open = &filling{mandate: mandate, height: tip.Height + 1, parent: tip.Hash, draft: draft}
+	b.open = &filling{mandate: mandate, height: tip.Height + 1, parent: tip.Hash, draft: draft, begunAt: time.Now()}
 	if old != nil && old.mandate.Turn == mandate.Turn && old.height == b.open.height {
 		b.open.chunks, b.open.restart, b.open.voided = old.chunks, true, old.voided+len(old.transfers)
 	}
 	return tip, history
 }
 
-// fill moves transfers from the pool into the open block, and sends them on their way.
-func (b *Builder) fill(tip *ledger.Tip) {
+// fill moves transfers from the pool into the open block, and sends them on their way. It reports
+// whether the pace or the window held it back.
+func (b *Builder) fill(tip *ledger.Tip) (heldBack bool) {
 	f, maxBytes := b.open, int(tip.Settings.MaxBlockBytes)
 	id := relay.Stream{Turn: f.mandate.Turn, Height: f.height}
 	b.mu.Lock()
@@ -172,7 +199,7 @@ func (b *Builder) fill(tip *ledger.Tip) {
 	for i, began := 0, time.Now(); i < chunksPerPeriod && time.Since(began) < chunkPeriod; i++ {
 		taken := b.pool.Take(f.draft, max(limit-len(f.transfers), 0), min(maxBytes-f.bytes, chunkBytes))
 		if len(taken) == 0 && !f.restart {
-			return
+			return len(f.transfers) >= limit
 		}
 		payload := Payload(f.restart, taken)
 		b.relay.Publish(id, f.chunks, payload, false)
@@ -180,9 +207,10 @@ func (b *Builder) fill(tip *ledger.Tip) {
 		f.transfers = append(f.transfers, taken...)
 		f.tree.Grow(f.transfers)
 		if len(payload) <= chunkBytes-ledger.MaxTransferBytes {
-			return
+			return len(f.transfers) >= limit
 		}
 	}
+	return true
 }
 
 // close seals the open block and opens the next on top of it, to fill while this one is signed.

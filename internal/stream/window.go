@@ -85,7 +85,7 @@ func (w *window) signed(transfers int, took time.Duration) {
 	w.stuckBy = ledger.Key{}
 	switch {
 	case took <= quickSigning:
-		w.size = max(min(2*w.size, restingWindow), transfers/2)
+		w.size = max(min(2*w.size, restingWindow), transfers/2, w.size*7/8) // one small block says nothing against the signers
 	case took > slowSigning && took < stalledSigning && transfers > w.size/2:
 		w.shrink()
 	}
