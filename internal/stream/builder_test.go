@@ -177,3 +177,34 @@ func TestSlowSignersAreSentNoMoreUntilTheProposedBlockIsSigned(t *testing.T) {
 		w.requireStreamed(t, 2)
 	})
 }
+
+func TestATurnsFirstBlockWaitsForItsBacklogButIsNeverOverdue(t *testing.T) {
+	story := storyOf(t, 1)
+	interval := story.Genesis.BlockInterval()
+	for name, test := range map[string]struct {
+		sinceSigned time.Duration
+		windowOpens bool
+		transfers   int
+		mostDelay   time.Duration
+	}{
+		"the backlog goes in":     {0, true, 3, interval / 4},
+		"the window stays closed": {0, false, 1, interval / 2},
+		"the block is due":        {interval, true, 1, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				w := newWorkshop(t, story)
+				w.order(func() { w.window.size, w.signedAt = 1, time.Now().Add(-test.sinceSigned) })
+				for nonce := range uint64(3) {
+					w.pay(nonce)
+				}
+				if test.windowOpens {
+					defer time.AfterFunc(interval/8, func() { w.order(func() { w.window.size = restingWindow }) }).Stop()
+				}
+				began := time.Now()
+				w.requireStreamed(t, test.transfers)
+				require.LessOrEqual(t, time.Since(began), test.mostDelay)
+			})
+		})
+	}
+}

@@ -52,3 +52,14 @@ func TestAPartitionClosesTheWindowOnlyOnce(t *testing.T) {
 	w.stuck(ledger.Key{'p', 1}, healed.Add(4*time.Second))
 	require.Equal(t, restingWindow/4, w.size, "a turn that had its time and failed counts again")
 }
+
+func TestALargeBlockOpensTheWindowAndOneSmallBlockDoesNotCloseIt(t *testing.T) {
+	w := newWindow()
+	w.signed(400_000, time.Second)
+	w.signed(1000, time.Second)
+	require.Greater(t, w.size, 150_000)
+	for range 20 {
+		w.signed(1000, time.Second)
+	}
+	require.Equal(t, restingWindow, w.size)
+}
