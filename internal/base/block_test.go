@@ -59,6 +59,12 @@ func TestEveryAnchorComesWithItsProof(t *testing.T) {
 	}
 }
 
+func TestABlockCountsOnlyOnItsParent(t *testing.T) {
+	w := newWorld(t)
+	_, err := w.parse(w.blocks[last(w.grow(w.origin(), 2, easyBits))])
+	require.Error(t, err)
+}
+
 func TestASourceCannotAlterABlocksTransactions(t *testing.T) {
 	w := newWorld(t)
 	raw := w.first(w.anchor(1), w.anchor(2))

@@ -14,6 +14,9 @@ import (
 // snapshotLagBlocks is the most by which honest peers' newest snapshot can trail their tip.
 const snapshotLagBlocks = 2 * chain.MaxBlocksPerSnapshot
 
+// fewLinkedBaseBlocks is fewer than an honest peer's answer covers, however many anchors each holds.
+const fewLinkedBaseBlocks = 64
+
 var errRetracing = errors.New("the judge skipped heads that are needed after all, and is fetching them")
 
 // showLinks answers a want with the links of that anchor and of many after it, if a peer has them.
@@ -21,6 +24,7 @@ func (s *Syncer) showLinks(ctx context.Context, want finality.Want) (shown bool,
 	answers := func(links []finality.Link) bool {
 		return slices.ContainsFunc(links, func(l finality.Link) bool { return l.BaseHeight == want.BaseHeight && l.Answers(want) })
 	}
+	var giver ledger.Key
 	links := linkList(s.judge.Links(want.BaseHeight, maxHeads, maxHeadsBytes)) // from before a restart
 	if !answers(links) {
 		err = s.ask(ctx, question{
@@ -30,9 +34,7 @@ func (s *Syncer) showLinks(ctx context.Context, want finality.Want) (shown bool,
 				if err := codec.Decode(reply, &links); err != nil {
 					return lie(err)
 				}
-				if len(links) < fewHeads {
-					s.peers.rest(from, restAfterLacking)
-				}
+				giver = from
 				if !answers(links) {
 					return errLacking
 				}
@@ -43,7 +45,15 @@ func (s *Syncer) showLinks(ctx context.Context, want finality.Want) (shown bool,
 	if err != nil {
 		return false, nil //nolint:nilerr // heads will do as well
 	}
-	return true, s.judge.ShowLinks(links)
+	err = s.judge.ShowLinks(links)
+	// What an answer was worth shows only in how far it took the judge.
+	stillWanted := func(w finality.Want) bool {
+		return w.BaseHeight > 0 && w.BaseHeight < want.BaseHeight+fewLinkedBaseBlocks
+	}
+	if giver != (ledger.Key{}) && slices.ContainsFunc(s.judge.View().Wanted, stillWanted) {
+		s.peers.rest(giver, restAfterFailing)
+	}
+	return true, err
 }
 
 // showRivalLink answers a want for the link of a block that is not ours.

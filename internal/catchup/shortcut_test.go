@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"context"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -81,4 +82,34 @@ func TestAnOfferOfAnOldSnapshotMakesNobodyFetchOldHeads(t *testing.T) {
 		return codec.Encode(&offerList{{height: 1, pieces: 1}}), nil
 	})
 	require.ErrorIs(t, n.takeShortcut(t.Context(), 3*chain.MaxBlocksPerSnapshot), errNoSnapshot)
+}
+
+func TestAPeerThatDolesOutLinksIsNotAskedFirstAgain(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2)
+	w.honest.Grow(70)
+	var anchored []uint64
+	for height := range uint64(40) {
+		anchored = append(anchored, height+1)
+	}
+	server := w.oldServer(64, anchored...)
+	n := w.node(w.honest.Open(vfs.NewMem()), false)
+	miser := n.link(func(ctx context.Context, r request) ([]byte, error) {
+		var links linkList
+		reply, err := server.respond(ctx, r)
+		if r.kind != kindLinks || codec.Decode(reply, &links) != nil {
+			return reply, err
+		}
+		links = slices.Repeat(links[:1], 100)
+		return codec.Encode(&links), nil
+	})
+	n.link(func(ctx context.Context, r request) ([]byte, error) {
+		if n.asked(kindLinks, miser) == 0 {
+			return nil, nil
+		}
+		return server.respond(ctx, r)
+	})
+	n.start()
+	eventually(t, func() bool { return n.judge.View().Goal == 40 })
+	require.Less(t, n.asked(kindLinks, miser), 10)
 }

@@ -72,3 +72,9 @@ func TestASwitchBlockIsAnchoredFirstAndAgainAfterAReorg(t *testing.T) {
 		eventually(t, func() bool { return !j.View().Fork.Contains(first.Base.Hash) })
 	}
 }
+
+func TestASwitchBlockIsPostedBeforeAnyLaterOne(t *testing.T) {
+	w := newWorld(t)
+	c, s := w.court(w.honest.Grow(2).Switch().Grow(5).Height()), &schedule{key: w.producer(), spacing: time.Second}
+	require.Equal(t, []uint64{3}, c.posts(s, 3))
+}
