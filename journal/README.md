@@ -22,8 +22,9 @@ and audit found.
 | Moving transfers | Chosen |
 |---|---|
 | [The pool](pool.md) | No gossip: the gateway remembers and resends, and only stranded transfers are evicted. |
-| [Checking signatures](checking-signatures.md) | A batch equation with one term for each sender. |
-| [Spreading blocks](spreading-blocks.md) | A tree with repair, over erasure-coded shards. |
+| [Checking signatures](checking-signatures.md) | A batch equation with one term for each sender; eight lanes where there is IFMA, with the library as judge. |
+| [Spreading blocks](spreading-blocks.md) | A tree with repair, over erasure-coded shards; a deeper one when the producer is busy. |
+| [The ceiling](ceiling.md) | What stood between 70,000 and 200,000 a second, why a change of turn is the hard part, and half-second blocks. |
 | [Sizing blocks](sizing-blocks.md) | A window on what a quorum has checked, over a budget learnt block by block. |
 | [Links between peers](peer-links.md) | A full mesh with few pings, and a pass before TLS. |
 

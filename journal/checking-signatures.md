@@ -24,3 +24,44 @@ expected to gain more and did not, so they stay at 1,024.
 **The risk** of own cryptography is that batch and single checks disagree, which would split signers
 over a block. Tests compare them on all 64 pairs of torsion points, on unreduced scalars, and on two
 forgeries by one sender that would cancel without the random factors; a fuzz test compares the rest.
+
+# Eight at a time
+
+**Problem.** Signatures were still 9.3 of a signer's 11 to 12 µs a transfer. A gateway checked each single payment
+alone and then again in its block, and the heir checked everything twice.
+
+**Chosen** (3d85c34). `ledger/wide` does the curve arithmetic on the eight lanes of AVX-512 IFMA, with assembly that avo
+writes. It has two checks. One is the batch equation above, by Pippenger's method. The other gives each signature a lane
+and a verdict of its own. The sum has a fixed cost of about 200 µs, so it loses below 57 signatures, which is where a
+gateway's batches are; and when a sum fails, the lanes find the forgery for 5 µs a neighbour.
+
+`go test ./ledger -bench CheckSignatures`, µs a transfer, hashing included. One run on a shared, busy machine:
+
+| Transfers, senders | Forged | Library | Wide |
+|---|---|---|---|
+| 8, 8 | | 29.0 | 6.6 |
+| 64, 64 | | 26.9 | 8.1 |
+| 256, 256 | | 20.2 | 4.9 |
+| 1,024, 1,024 | | 17.8 | 3.8 |
+| 1,024, 400 | | 13.2 | 2.6 |
+| 256, 256 | 1 | 45.3 | 9.4 |
+| 256, 256 | all | 96.4 | 53.1 |
+
+A single check was 31 to 37 µs in that run, and stays with the library. Without IFMA a forgery makes its neighbours about as dear as
+single checks, so the gateway keeps known forgers out of shared batches.
+
+**Nothing twice** (9389013). A gateway or producer leaves out of a block's check what its outbox or pool holds byte for
+byte. That needs no cache, and no bound of its own. A signer checks everything.
+
+**The risk** is a false yes, since every no goes to the library. If the library ever overrules one, the process stops
+using the package. `signature_check = "library"` turns it off, and every drill has both kinds of signer.
+
+| Held to the library on | |
+|---|---|
+| Fuzzed signatures, each in a lane; the valid ones as a sum; and that sum with an invalid one put in | 100,004,413 in 532,707 batches, 75% valid, with torsion, small orders, unreduced scalars and points off the curve. No difference. |
+| ZIP-215, Wycheproof, speccheck, ed25519vectors | 196, 133, 12 and 768 vectors. ZIP-215's all have keys of small order, which Quillway refuses, so each of its encodings is also tried as R. |
+| Field arithmetic | Every choice of seven edge values for five limbs, against `math/big`, with the bound on limbs checked. |
+
+**What the first draft had wrong.** Its factors had 126 bits, so that 16 signed digits would hold them; drawing the digits
+themselves gives all 128. It took its own no as final, had its own scalar arithmetic, which is now filippo.io/edwards25519's,
+and did not build off amd64. Its field arithmetic was right.

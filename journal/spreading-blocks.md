@@ -102,3 +102,43 @@ the load, so the multiple is larger at lower rates. The tables above are of 18 c
 Regions are guessed from the producer's round trips alone, which the five test regions make easy. On a real network two
 places may be equally far from the producer and far from each other; their chunks would then take one more long hop.
 A liar can bring that about too, by reporting round trips that bridge two regions.
+
+# A busy producer: a deeper tree, against shards again
+
+At 200,000 transfers a second 15 copies are 3.9 Gbit/s. The budget there is 5 copies. Below about 20,000 a second nothing
+changes, so the peak keeps its two hops and its second copies.
+
+**The deep tree.** The producer sends a chunk to three roots near itself. Each region's relays get it from two roots, and
+everyone else from one relay. The producer signs the tree, since relays no longer hear it from the producer.
+
+**Shards.** A chunk of 395 KB is coded (klauspost/reedsolomon) into 12 or 20 shards, of which any 8 rebuild it. Each goes down
+such a tree with one root. Shards of 48 KiB avoid the flood of frames that sank the first design. Repair is the same for both.
+
+Both are in `26bf61a`; shards went out with `f23a9f4`. `go test ./internal/relay -run MeasureBusy -measure -v` at the first:
+200 signers, five regions, 2 Gbit/s uplinks, one second at 32.4 MB/s, from two regions in turn. Times are the mean, in ms, from
+the last chunk. Bytes are multiples of the payload. Processor time has no sockets in it, and was taken on a busy machine.
+
+| Bad relays | Design | 70% of weight | Gateways | Received, mean / most | Producer sends | CPU ms a node |
+|---|---|---|---|---|---|---|
+| none | **tree** | 98 | 114 | 1.08 / 1.08 | 3.1 | 67 |
+| | 8 of 12 | 100 | 116 | 1.51 / 1.51 | 1.5 | 126 |
+| | 8 of 20 | 100 | 116 | 2.51 / 2.51 | 2.5 | 136 |
+| 10% dead | **tree** | 172 | 290 | 1.07 / 1.15 | 3.1 | 73 |
+| | 8 of 12 | 107 | 116 | 1.28 / 1.46 | 1.5 | 124 |
+| | 8 of 20 | 107 | 116 | 2.09 / 2.32 | 2.5 | 127 |
+| 10% lying | **tree** | 179 | 243 | 1.18 / 1.41 | 3.1 | 67 |
+| | 8 of 12 | 107 | 116 | 1.41 / 1.74 | 1.5 | 129 |
+| | 8 of 20 | 107 | 116 | 2.31 / 2.45 | 2.5 | 132 |
+| 30% dead | **tree** | 330 | 337 | 1.06 / 1.18 | 3.3 | 67 |
+| | 8 of 12 | never | | | | |
+| | 8 of 20 | 281 | 152 | 1.38 / 2.96 | 3.4 | 120 |
+| 30% lying | **tree** | 342 | 384 | 1.37 / 1.72 | 3.4 | 84 |
+| | 8 of 12 | never | | | | |
+| | 8 of 20 | 355 | 164 | 1.95 / 4.89 | 3.6 | 130 |
+
+Shards are the quicker with a few bad relays, by 70 ms. But with 30% bad only half of them pass two relays, so at 8 of 12
+hardly anyone can rebuild a chunk, there is no neighbour to repair from, and the block would have to be fetched whole. The code that survives
+costs all 200 signers 2.3 times the tree's bytes and twice its processor time, all day. The tree is kept.
+
+On real machines chunks of a busy stream overtook each other so often that the farthest signers asked for two in three. The first wait
+before a repair is now 75 ms in a large stream, which the table does not include. There the producers sent [3.09 copies](ceiling.md).

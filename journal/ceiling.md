@@ -1,0 +1,62 @@
+# From 70,000 a second to 200,000
+
+| In the way | Limit, a second | Now |
+|---|---|---|
+| Signatures | 9.3 µs each at a signer, twice elsewhere | [Eight at a time, and once](checking-signatures.md#eight-at-a-time) |
+| The producer's uplink | 42,000 for each Gbit/s | 250,000: [a deep tree](spreading-blocks.md#a-busy-producer-a-deeper-tree-against-shards-again) |
+| The largest block | 194,000 | 388,000. A block is still fetched in one reply, which may now be 124 MiB. |
+| The pace of chunks | 243,000 | 580,000 |
+| The transfers' root, after the seal | | Hashed as they come (f292324); the write now runs beside the state root |
+| The pool's lock | about 400,000 | Accounts are first read outside it (4d769dd). The builder takes about 430,000. |
+| The load's own signing | | `--cheap-signatures`: 40,000 a second from 4 cores, with a history |
+
+The rows were changed together, and not timed one by one.
+
+## The runs
+
+Five regions, 40 million accounts, two producers and five gateways of 8 cores, signers' machines of 4, all with IFMA, a base block
+every 20 s. The machines were virtual, and their traffic went through tunnels with 60 kB packets. The load was 98% batches from 160 bulk senders, with no reads,
+and wallets beside their gateways. Each row is one run, and p99 is the range over the five loads
+([their figures](../bench/results/ceiling.jsonl); loads that collapsed left none). **These have 20 signers at most, not 200.**
+
+| | Signers, machines | Offered | p99 | |
+|---|---|---|---|---|
+| 1 | 10, 10 | 150,000 from a standing start | 7 to 41 s | The load began before the first block. Long links were full: TCP's 4 MB at 220 ms. |
+| 2 | 20, 10 | the same | 7 to 55 s | The same start. |
+| 3 | 20, 10 | 200,000 for 30 s, after a ramp | 2.76 to 3.03 s | With a wider window. One producer throughout. |
+| 4 | 20, 10 | the same for 180 s | collapsed | A turn's first block took 3.5 s, and hand-offs followed. |
+| 5 | 20, 20 | the same for 70 s | collapsed | At the second producer's first block, although a first block now waits for its backlog. |
+| 6 | 20, 20 | 180,000 for 26 s, a base block every 10 s | see below | Run to watch the window. |
+| 7 | 20, 20 | **200,000 for 180 s** | **2.72 to 2.80 s** | With larger TCP buffers. No retry, no hand-off; worst wait 3.25 s. The audit of the whole chain, with one load's history of the five, was clean. |
+
+In run 7 a signer used 1.0 core and 3.6 GiB, a producer 1.8 cores, a gateway 3.2, and the producers sent 3.09 times the transfers' bytes.
+
+## What went wrong
+
+**The hard moment is a change of turn,** even to the same producer. It comes just after a block is signed, and voids what was
+streamed, so a whole block must be streamed again in the 1.1 s that are left. If part is left out, or signing is slow, a wallet waits
+3.5 s, gateways complain, and the next producer has the same task with a larger backlog. So the window now starts at half of the last block and
+decays slowly, and a turn's first block may put off its seal until it is due, while a backlog is still going in. We expected that to be
+enough. It was not (run 5).
+
+**Cold links.** Run 6 showed why. In a producer's first block ever, signers' reports advanced at 13,000 a second, which is about one packet for each
+round trip on its links to the roots. That block's wallets waited 4.4 s. Four later changes of producer cost nothing (p99 2.8 s). Larger initial
+TCP buffers removed it in run 7; we did not isolate the cause further. [Operators must set them](../docs/operating.md#beyond-the-peak).
+
+## What is left
+
+- **Beyond its ceiling the network does not degrade gently.** Hand-offs for backlog each void a stream, and wallets' resent batches fill the
+  gateways. In runs 4 and 5 it confirmed 80,000 to 130,000 a second until the load stopped. No safety rests on this.
+- **The next bottleneck** is the builder's one goroutine at a change of turn. It takes 430,000 a second, over a third of that time waiting for
+  accounts in memory. By calculation that allows about 250,000 a second with 20 s tenures. Keeping a stream when its producer is elected
+  again, or letting the winner stream before its turn, would lift it.
+
+## Half-second blocks
+
+`--block-interval 500ms` needed no other change. Forty signers with skewed weights on 20 machines, three producers, 400,000 accounts, 5,000 single
+waiting payments and 20,000 reads a second, from wallets in four regions to gateways in four. One run, not audited:
+
+| | p99, over the four loads | Target |
+|---|---|---|
+| The first 40 s, calm | 1.09 to 1.17 s | 1.2 s |
+| The 20 s round a silent producer, three times | 2.09 to 2.32 s; worst wait 2.55 s | 2.5 s |
