@@ -140,6 +140,13 @@ groups:
         annotations:
           summary: A request met a bug. The gateway's log has its stack.
 
+      - alert: QuillwayDiskFilling
+        expr: quillway_disk_days_left < 7
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: Blocks cannot be dropped, and the disk will be full within a week. quillway doctor says why, and when.
+
       - alert: QuillwayDiskDamaged
         expr: quillway_chain_damaged_records > 0
         for: 5m

@@ -269,6 +269,19 @@ tests:
             exp_annotations:
               summary: A request met a bug. The gateway's log has its stack.
 
+  - name: DiskFilling is quiet while there are weeks left
+    interval: 1m
+    input_series:
+      - { series: 'quillway_disk_days_left{instance="n"}', values: 30x9 1x10 }
+    alert_rule_test:
+      - { alertname: QuillwayDiskFilling, eval_time: 9m }
+      - alertname: QuillwayDiskFilling
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: { severity: page, instance: "n" }
+            exp_annotations:
+              summary: Blocks cannot be dropped, and the disk will be full within a week. quillway doctor says why, and when.
+
   - name: DiskDamaged is quiet through damage that was mended
     interval: 1m
     input_series:

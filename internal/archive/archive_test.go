@@ -148,6 +148,12 @@ func TestOnlyTrustedManifestsOfThisChainCount(t *testing.T) {
 	friend := s.open(t, in, "b", func(c *Config) { c.Trust = []ledger.Key{ledger.KeyOf(ledgertest.Key("a"))} })
 	require.Empty(t, friend.settle().lost())
 
+	elsewhere := tell(2, 5)
+	elsewhere.genesis = new(*elsewhere.genesis)
+	elsewhere.genesis.Name = "another"
+	other := elsewhere.open(t, in, "a")
+	require.ErrorContains(t, other.drain(other.sealer.step), "a prefix of its own")
+
 	forked := tell(2, 6).open(t, in, "a")
 	require.ErrorIs(t, forked.drain(forked.sealer.step), errOtherHistory)
 	require.Zero(t, forked.Through())

@@ -138,17 +138,33 @@ func (m *manifest) fits(s span) bool {
 	return len(m.blocks) == SegmentBlocks && markOf(m.heads()) == m.marks[0]
 }
 
-func (a *Archive) statement(body []byte) []byte {
+// A trailer follows a manifest's body.
+type trailer struct {
+	chainID   ledger.Hash
+	key       ledger.Key
+	signature ledger.Signature
+}
+
+const trailerBytes = len(ledger.Hash{}) + len(ledger.Key{}) + len(ledger.Signature{})
+
+// Code implements codec.Value.
+func (s *trailer) Code(c *codec.Codec) {
+	s.chainID.Code(c)
+	s.key.Code(c)
+	c.Fixed(s.signature[:])
+}
+
+func (s *trailer) statement(body []byte) []byte {
 	sum := sha256.Sum256(body)
-	return append(append([]byte(manifestTag), a.chainID[:]...), sum[:]...)
+	return append(append([]byte(manifestTag), s.chainID[:]...), sum[:]...)
 }
 
 // writeManifest comes after all that it names is in the bucket. Another gateway may replace it at
 // once, so what is read back need only be trusted, and as good.
 func (a *Archive) writeManifest(ctx context.Context, m *manifest) error {
-	body, key := codec.Encode(m), ledger.KeyOf(a.config.Key)
-	signature := ledger.Sign(a.config.Key, a.statement(body))
-	err := a.put(ctx, m.manifestName(), append(append(body, key[:]...), signature[:]...))
+	body, end := codec.Encode(m), trailer{chainID: a.chainID, key: ledger.KeyOf(a.config.Key)}
+	end.signature = ledger.Sign(a.config.Key, end.statement(body))
+	err := a.put(ctx, m.manifestName(), codec.Append(body, &end))
 	if errors.Is(err, errNotKept) {
 		if theirs, readErr := a.readManifest(ctx, m.span); readErr == nil && theirs.marks[0] == m.marks[0] {
 			return nil
@@ -163,16 +179,16 @@ func (a *Archive) readManifest(ctx context.Context, s span) (*manifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	bodyBytes := len(data) - len(ledger.Key{}) - len(ledger.Signature{})
-	if bodyBytes < 0 {
+	var end trailer
+	body := data[:max(0, len(data)-trailerBytes)]
+	// One that is well signed is not called damaged, or it would be overwritten while its writer relies on it.
+	switch {
+	case codec.Decode(data[len(body):], &end) != nil || !end.key.Verify(end.statement(body), end.signature):
 		return nil, damaged(s.manifestName())
-	}
-	body, key := data[:bodyBytes], ledger.Key(data[bodyBytes:])
-	if !key.Verify(a.statement(body), ledger.Signature(data[bodyBytes+len(key):])) {
-		return nil, damaged(s.manifestName())
-	}
-	if !a.trusts(key) { // and it must not be overwritten, since its writer relies on it
-		return nil, fmt.Errorf("%s is signed by %s; add that key to archive.trust, or give this gateway a bucket of its own", s.manifestName(), key)
+	case end.chainID != a.chainID:
+		return nil, fmt.Errorf("%s is of chain %s; give each network a bucket or a prefix of its own", s.manifestName(), end.chainID.Short())
+	case !a.trusts(end.key):
+		return nil, fmt.Errorf("%s is signed by %s; add that key to archive.trust, or give this gateway a bucket of its own", s.manifestName(), end.key)
 	}
 	m := new(manifest)
 	if codec.Decode(body, m) != nil || !m.fits(s) {

@@ -90,6 +90,7 @@ func BenchmarkFullSize(b *testing.B) {
 	require.NoError(b, c.Close())
 
 	tip := c.Tip()
+	b.ReportMetric(float64(c.snapshots.writtenBytes.Load())/1e6, "snapshots-MB")
 	b.ReportMetric(float64(tip.Height-c.Snapshots()[0].Height), "replayed-blocks")
 	c.view.Load().state.Close()
 	took.time("restart", open)

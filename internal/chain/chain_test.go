@@ -194,7 +194,7 @@ func TestOnlyFinalBodiesBelowBothSnapshotsAreDropped(t *testing.T) {
 	require.Equal(t, []uint64{3 * every, 2 * every}, heightsOf(c.Snapshots()))
 	files, err := disk.List("chain/snapshots")
 	require.NoError(t, err)
-	require.Len(t, files, 2*keptSnapshots)
+	require.Len(t, files, 3*keptSnapshots)
 	for _, step := range []struct{ final, first uint64 }{{0, 1}, {70, 64}, {200, 2 * every}} {
 		c.SetFinal(step.final)
 		require.NoError(t, c.dropBodies())
@@ -329,4 +329,22 @@ func FuzzCheckpoint(f *testing.F) {
 			require.Equal(t, data, codec.Encode(p))
 		}
 	})
+}
+
+func TestASnapshotWritesKeysOnlyIfTheOneThatItReplacesLacksThem(t *testing.T) {
+	s, disk := theStory(t), vfs.NewMem()
+	c := s.tell(t, s.open(t, disk), 2*every)
+	rewrite(t, disk, keysPath(c.Snapshots()[1].path), func(data []byte) []byte { data[0]++; return data })
+	piece, err := s.tell(t, c, 3*every).SnapshotPiece(3*every, 0)
+	require.NoError(t, err, "it took over damaged keys, and mended them")
+
+	files, err := c.snapshots.create(4 * every)
+	require.NoError(t, err)
+	defer files.Close()
+	keys, values := accounts.Split(nil, nil, piece)
+	_, err = files.keys.WriteAt(keys, 0) // the story has new accounts in each snapshot
+	require.NoError(t, err)
+	written, err := files.writePiece(0, piece)
+	require.NoError(t, err)
+	require.Equal(t, lengthBytes+len(values), written)
 }

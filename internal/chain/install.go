@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/tallyport/quillway/internal/accounts"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -61,8 +59,8 @@ type Install struct {
 	chain *Chain
 	to    *trail
 
-	fileMu sync.RWMutex // shared by writers of pieces
-	file   vfs.File     // nil once ended
+	fileMu sync.RWMutex   // shared by writers of pieces
+	file   *snapshotFiles // nil once ended
 
 	mu   sync.Mutex
 	have []bool // nil until a piece has proved how many there are
@@ -164,7 +162,7 @@ func (in *Install) Put(index uint32, piece []byte) error {
 	if in.file == nil {
 		return errInstallEnded
 	}
-	if err := writePiece(in.file, index, piece); err != nil {
+	if err := in.chain.snapshots.writePiece(in.file, index, piece); err != nil {
 		return err
 	}
 	in.mu.Lock()
@@ -177,7 +175,7 @@ func (in *Install) Put(index uint32, piece []byte) error {
 }
 
 // end returns the file to the first caller, who must then call endInstall.
-func (in *Install) end() vfs.File {
+func (in *Install) end() *snapshotFiles {
 	in.fileMu.Lock()
 	defer in.fileMu.Unlock()
 	file := in.file
@@ -194,9 +192,9 @@ func (in *Install) Abort() {
 }
 
 // discard ignores errors: what it leaves behind goes before the next snapshot is written.
-func (s *snapshots) discard(file vfs.File) {
+func (s *snapshots) discard(file *snapshotFiles) {
 	_ = file.Close()
-	_ = s.makeRoom()
+	_ = s.makeRoom("")
 }
 
 // Finish moves the tip to the snapshot's height, or gives ErrStale if blocks have

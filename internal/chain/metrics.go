@@ -25,6 +25,8 @@ func newMetrics(registerer prometheus.Registerer, c *Chain) *metrics {
 		}
 		return 0
 	})
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: "quillway_chain_snapshot_written_bytes_total", Help: "Bytes of snapshots written to disk."},
+		func() float64 { return float64(c.snapshots.writtenBytes.Load()) })
 	return &metrics{
 		hold:   timer("quillway_chain_hold_seconds", "Time to check a block and sync it to disk."),
 		commit: timer("quillway_chain_commit_seconds", "Time to make a held block the tip."),

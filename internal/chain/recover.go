@@ -119,7 +119,7 @@ func (c *Chain) walk(t *trail, height uint64) (*trail, error) {
 }
 
 func (c *Chain) loadState(path string, at *ledger.Tip) (*accounts.State, error) {
-	file, err := c.config.FS.Open(path)
+	file, err := c.openPieces(path)
 	if err != nil {
 		return nil, err
 	}

@@ -26,6 +26,15 @@ func (c *Chain) Release(below uint64) {
 	}
 }
 
+// Withheld returns how many blocks that could otherwise be dropped wait for Release.
+func (c *Chain) Withheld() uint64 {
+	kept := c.snapshots.list()
+	if len(kept) < keptSnapshots {
+		return 0
+	}
+	return Span{max(c.released.Load(), c.FirstBody()), min(c.final.Load(), kept[0].Height)}.Len()
+}
+
 // dropBodies drops the bodies that are final and released, and that neither snapshot needs.
 func (c *Chain) dropBodies() error {
 	kept := c.snapshots.list()

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
@@ -20,11 +21,12 @@ import (
 
 const (
 	accountsSuffix   = ".accounts"
+	keysSuffix       = ".keys"
 	checkpointSuffix = ".checkpoint"
 
 	// keptSnapshots counts the one being written: disks are sized for this many.
 	keptSnapshots = 2
-	// snapshotBytesPerSecond leaves the disk free for the fsyncs that votes wait on.
+	// snapshotBytesPerSecond, of whole pieces, leaves the disk free for the fsyncs that votes wait on.
 	snapshotBytesPerSecond = 48 << 20
 
 	// A snapshot is due after so many blocks, once they have as many transfers as
@@ -65,6 +67,8 @@ type snapshots struct {
 	fs     vfs.FS
 	dir    string
 	wakeup chan struct{}
+
+	writtenBytes atomic.Uint64
 
 	// filesMu belongs to whoever is adding a snapshot, for as long as that takes.
 	filesMu sync.Mutex
@@ -114,7 +118,7 @@ func (c *Chain) describe(heights []uint64) (described []Snapshot) {
 		path := c.snapshots.path(height, accountsSuffix)
 		if start, err := c.checkpointAt(height); err == nil {
 			if info, err := c.config.FS.Stat(path); err == nil {
-				pieces := uint32((info.Size() + accounts.PieceBytes - 1) / accounts.PieceBytes)
+				pieces := uint32((info.Size() + int64(slotBytes) - 1) / int64(slotBytes))
 				described = append(described, Snapshot{Height: height, Pieces: pieces, root: start.tip.StateRoot, path: path})
 			}
 		}
@@ -152,49 +156,60 @@ func (s *snapshots) offer(t *trail, state *accounts.State) {
 	}
 }
 
-// makeRoom deletes all but the newest kept snapshot, and whatever else a crash or
-// damage has left in the folder. It needs filesMu.
-func (s *snapshots) makeRoom() error {
+// makeRoom deletes all but the newest kept snapshot, and whatever else a crash or damage has left in
+// the folder. If heir is not empty, one file of keys is given that path instead. It needs filesMu.
+func (s *snapshots) makeRoom(heir string) error {
 	s.mu.Lock()
 	s.kept = s.kept[max(0, len(s.kept)+1-keptSnapshots):]
 	var keep []string
 	for _, kept := range s.kept {
-		keep = append(keep, kept.path, s.path(kept.Height, checkpointSuffix))
+		keep = append(keep, kept.path, keysPath(kept.path), s.path(kept.Height, checkpointSuffix))
 	}
 	s.mu.Unlock()
 	names, err := s.fs.List(s.dir)
+	inherited := heir == "" || slices.Contains(names, s.fs.PathBase(heir))
 	for _, name := range names {
-		if path := s.fs.PathJoin(s.dir, name); !slices.Contains(keep, path) {
+		switch path := s.fs.PathJoin(s.dir, name); {
+		case path == heir || slices.Contains(keep, path):
+		case strings.HasSuffix(name, keysSuffix) && !inherited:
+			inherited, err = true, errors.Join(err, s.fs.Rename(path, heir))
+		default:
 			err = errors.Join(err, s.fs.RemoveAll(path))
 		}
 	}
 	return err
 }
 
-// create opens the file of a new snapshot. It needs filesMu.
-func (s *snapshots) create(height uint64) (vfs.File, error) {
-	if err := s.makeRoom(); err != nil {
+// create opens the files of a new snapshot. It needs filesMu.
+func (s *snapshots) create(height uint64) (*snapshotFiles, error) {
+	if err := s.makeRoom(s.path(height, keysSuffix)); err != nil {
 		return nil, err
 	}
-	return s.fs.Create(s.path(height, accountsSuffix+durable.TemporarySuffix), vfs.WriteCategoryUnspecified)
+	keys, err := s.fs.OpenReadWrite(s.path(height, keysSuffix), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	values, err := s.fs.Create(s.path(height, accountsSuffix+durable.TemporarySuffix), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, errors.Join(err, keys.Close())
+	}
+	return &snapshotFiles{keys, values}, nil
 }
 
-// complete closes the file. The rename comes last: a crash before it leaves only litter.
-func (s *snapshots) complete(file vfs.File, t *trail, firstBody uint64) error {
-	if err := s.writeCheckpoint(t, firstBody); err != nil {
-		return errors.Join(err, file.Close())
+// complete closes the files. The rename comes last: a crash before it leaves only litter. The keys are
+// synced even if none was written, since a process that was killed may have left them unsynced.
+func (s *snapshots) complete(files *snapshotFiles, t *trail, firstBody uint64) error {
+	if err := errors.Join(files.keys.Sync(), files.keys.Close(), s.writeCheckpoint(t, firstBody)); err != nil {
+		return errors.Join(err, files.values.Close())
 	}
 	path := s.path(t.tip.Height, accountsSuffix)
-	return durable.Publish(s.fs, file, path+durable.TemporarySuffix, path)
+	return durable.Publish(s.fs, files.values, path+durable.TemporarySuffix, path)
 }
 
-// writePiece syncs each piece, so that the kernel never has gigabytes to flush
-// in front of a vote.
-func writePiece(file vfs.File, index uint32, piece []byte) error {
-	if _, err := file.WriteAt(piece, int64(index)*accounts.PieceBytes); err != nil {
-		return err
-	}
-	return file.SyncData()
+func (s *snapshots) writePiece(files *snapshotFiles, index uint32, piece []byte) error {
+	written, err := files.writePiece(index, piece)
+	s.writtenBytes.Add(uint64(written))
+	return err
 }
 
 func (c *Chain) keepSnapshots(ctx context.Context) error {
@@ -263,7 +278,7 @@ func (c *Chain) writeSnapshot(ctx context.Context, p *pending) error {
 		if err != nil || pace.WaitN(ctx, len(piece)) != nil {
 			return errors.Join(errInterrupted, file.Close())
 		}
-		if err := writePiece(file, index, piece); err != nil {
+		if err := c.snapshots.writePiece(file, index, piece); err != nil {
 			return errors.Join(err, file.Close())
 		}
 	}
@@ -288,7 +303,7 @@ func (c *Chain) SnapshotPiece(height uint64, index uint32) ([]byte, error) {
 	if i < 0 || index >= offered[i].Pieces {
 		return nil, ErrNotFound
 	}
-	file, err := c.config.FS.Open(offered[i].path)
+	file, err := c.openPieces(offered[i].path)
 	if err != nil {
 		return nil, errors.Join(ErrNotFound, err)
 	}

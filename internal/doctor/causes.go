@@ -130,6 +130,9 @@ func warnings(c *service.Checkup) (warnings []string) {
 	case c.AnchorLag > patience && c.Flowing:
 		add("A block that is %s old is not anchored yet. Check the producers' funds and base nodes.", c.AnchorLag.Round(time.Second))
 	}
+	if c.Disk.Warning() != "" {
+		add("%s", c.Disk.Warning())
+	}
 	if reasons := idleProducers(c); len(reasons) > 0 && len(reasons) < len(c.Producers) {
 		add("There are fewer producers to fall back on: %s.", strings.Join(reasons, "; "))
 	}

@@ -185,7 +185,11 @@ func (p *parts) OfferSwitch(s *ledger.Switch) error { p.offered.Store(s); return
 
 func (p *parts) Alarms() *alarm.Board      { return p.alarms }
 func (p *parts) Archive() *archive.Archive { return p.archive }
-func (p *parts) Gap() chain.Span           { return chain.Span{First: 1, Last: p.blocks.FirstBody() - 1} }
+
+func (p *parts) Gap() chain.Span {
+	first := p.blocks.FirstBody()
+	return chain.Span{First: first, Last: first - 1}
+}
 
 type noPeers struct{ peer.Network }
 

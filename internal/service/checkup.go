@@ -33,6 +33,8 @@ type Checkup struct {
 	BaseInterval time.Duration `json:"base_interval_ns"`
 	AnchorLag    time.Duration `json:"anchor_lag_ns"`
 
+	Disk node.DiskOutlook `json:"disk,omitzero"`
+
 	Signers   []node.Member `json:"signers"`
 	Producers []node.Member `json:"producers"`
 }
@@ -51,7 +53,7 @@ func (s *service) checkup(ctx context.Context, n *node.Node, key ledger.Key) Che
 		Backlog: n.Backlog(), Stalled: textOf(n.Stalled()), Alarms: alarms, Convicted: len(n.Evidence()) + len(n.FalseMandates()),
 		BaseError: textOf(n.Base().Failing()), BaseAge: time.Since(n.Base().Fork().Tip().Header.Time()),
 		BaseInterval: s.genesis.BaseInterval(), AnchorLag: n.Lag(view.AnchoredHeight),
-		Signers: signers, Producers: producers,
+		Disk: n.DiskOutlook(), Signers: signers, Producers: producers,
 	}
 }
 

@@ -24,7 +24,10 @@ import (
 func init() {
 	register(&Drill{
 		Name: "archive-gap", About: "A gateway comes back empty while the only other is frozen, and must fill the gap behind its snapshot",
-		Script: archiveGap, Tune: quickChain,
+		Script: archiveGap, Tune: func(config *Config) {
+			quickChain(config)
+			config.Network.Window = "1MB" // so that the gap is filled from the other's bucket
+		},
 	}, &Drill{
 		Name: "lost-gateways", About: "Every gateway's disk is destroyed, and all history comes back from an S3 bucket; then the bucket hangs",
 		Script: lostGateways, Tune: quickChain, NeedsS3: true,
@@ -40,6 +43,9 @@ func archiveGap(r *Run) {
 	r.Prove(r.Network.Gateways == 2, "the gap needs exactly one other gateway; give --gateways 2")
 	empty, holder := r.node("gateway-1"), r.node("gateway-0")
 	r.awaitSignersDropping()
+	if r.Network.Window != "" {
+		r.Await(holder.Name+" to drop them too", func() bool { return r.counter(holder.URL, "quillway_chain_first_body_height") > 1 })
+	}
 	r.Scene("the only archive is away", Outage, func() {
 		wipe := r.Inject("wipe nodes=%s %s", empty.Name, untilHealed)
 		pause := r.Inject("pause nodes=%s %s", holder.Name, untilHealed)

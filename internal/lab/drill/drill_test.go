@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"slices"
@@ -22,7 +23,8 @@ func small(t *testing.T, d *Drill) Config {
 	network, traffic := &config.Network, &config.Load.Traffic
 	network.Program, network.Dir = devnettest.Program(t), t.TempDir()
 	network.Signers, network.Accounts = max(4, d.MinSigners), 1000
-	network.BlockInterval, network.BaseInterval = 500*time.Millisecond, 3*time.Second
+	const blockInterval = 500 * time.Millisecond
+	network.BlockInterval, network.BaseInterval = min(blockInterval, cmp.Or(network.BlockInterval, blockInterval)), 3*time.Second
 	traffic.Rate, traffic.ReadRate, traffic.Duration = 100, 100, 0
 	config.Load.WarmUp, config.Load.Patience = 0, patience
 	config.Window, config.Progress = time.Second, t.Output()

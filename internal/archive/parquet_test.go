@@ -1,0 +1,60 @@
+package archive
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/internal/archive/bucket"
+	"github.com/tallyport/quillway/ledger"
+)
+
+func TestDuckDBGivesADaysTotalsWithTheQueryInTheGuide(t *testing.T) {
+	t.Parallel()
+	script, err := filepath.Abs("testdata/duckdb/query.js")
+	require.NoError(t, err)
+	if _, err := os.Stat("testdata/duckdb/node_modules"); err != nil && os.Getenv("QUILLWAY_REQUIRE_TOOLS") == "" {
+		t.Skip("run npm ci --prefix internal/archive/testdata/duckdb")
+	}
+	s, dir := tell(8, 13), t.TempDir()
+	x := s.open(t, bucket.Folder{FS: vfs.Default, Dir: dir}, "a").settle()
+	require.NoError(t, x.repairer.remakeSegment(t.Context(), 3), "writing a segment again must not count its transfers twice")
+	query := func(sql string) (rows []map[string]string) {
+		duckDB := exec.CommandContext(t.Context(), "node", script)
+		duckDB.Dir, duckDB.Stdin, duckDB.Stderr = dir, strings.NewReader(sql), t.Output()
+		output, err := duckDB.Output()
+		require.NoError(t, err)
+		require.NoError(t, json.Unmarshal(output, &rows), "%s", output)
+		return rows
+	}
+
+	day := s.blocks[207].Time().UTC().Format(time.DateOnly)
+	var transfers, amount uint64
+	senders := map[ledger.Key]bool{}
+	for _, b := range s.blocks {
+		for _, transfer := range b.Transfers {
+			if b.Time().UTC().Format(time.DateOnly) == day {
+				transfers, amount, senders[transfer.From()] = transfers+1, amount+transfer.Amount(), true
+			}
+		}
+	}
+	guide, err := os.ReadFile("../../docs/archive.md")
+	require.NoError(t, err)
+	sql := regexp.MustCompile("(?s)```sql\n(.*?)```").FindStringSubmatch(string(guide))[1]
+	require.Equal(t, []map[string]string{
+		{"date": day, "transfers": fmt.Sprint(transfers), "amount": fmt.Sprint(amount), "fees": "0", "senders": fmt.Sprint(len(senders))},
+	}, query(regexp.MustCompile(`\d{4}-\d\d-\d\d`).ReplaceAllString(sql, day)))
+
+	last := s.blocks[207].Transfers[PageTransfers]
+	require.Equal(t, []map[string]string{{"id": last.ID(s.genesis.ChainID()).String(), "receiver": last.To().String(), "ms": fmt.Sprint(s.blocks[207].TimeMillis)}},
+		query("SELECT lower(hex(id)) AS id, lower(hex(receiver)) AS receiver, epoch_ms(time) AS ms FROM 'transfers/*/*.parquet' WHERE height = 207 AND position = 256"))
+}

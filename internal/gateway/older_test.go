@@ -1,0 +1,176 @@
+package gateway
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/archive"
+	"github.com/tallyport/quillway/internal/archive/bucket"
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/ledgertest"
+)
+
+// A moodyBucket can hang, or fail.
+type moodyBucket struct {
+	bucket.Bucket
+	hangs, fails atomic.Bool
+	hanging      atomic.Int64
+}
+
+func (b *moodyBucket) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	if b.hangs.Load() {
+		b.hanging.Add(1)
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	if b.fails.Load() {
+		return nil, fmt.Errorf("no route to secret.example for %s", name)
+	}
+	return b.Bucket.Get(ctx, name, offset, length)
+}
+
+// windowed returns a gateway whose first blocks are in its bucket alone, and what account 0 paid account 1 in each block.
+func windowed(t *testing.T) (s *site, in *moodyBucket, paid []ledger.Transfer) {
+	const blocks, transfersInFirst = 3*archive.SegmentBlocks + 10, archive.PageTransfers + 70
+	w := newWorld(t)
+	in = &moodyBucket{Bucket: bucket.Folder{FS: vfs.NewMem(), Dir: "bucket"}}
+	s = w.openOn(vfs.NewMem(), func(g *Gateway) {
+		p, _ := g.node.(*parts)
+		g.archive = archive.New(archive.Config{
+			Options: archive.Options{Bucket: in, WindowBytes: 1}, Genesis: w.genesis, Chain: g.chain, Key: ledgertest.Key("gateway"), Alarms: p.alarms,
+		})
+		p.archive = g.archive
+	})
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { assert.NoError(t, s.blocks.Run(ctx)) })
+	running.Go(func() { assert.NoError(t, s.parts.archive.Run(ctx, nil)) })
+	t.Cleanup(func() {
+		cancel()
+		running.Wait()
+	})
+	for height := uint64(1); height <= blocks; height++ {
+		transfers := []ledger.Transfer{w.pay(0, 1, height-1, memo(fmt.Sprint(height%7)))}
+		for nonce := uint64(0); height == 1 && nonce < transfersInFirst; nonce++ {
+			transfers = slices.Insert(transfers, len(transfers)-1, w.pay(2, 3, nonce))
+		}
+		paid = append(paid, transfers[len(transfers)-1])
+		w.seal(transfers...)
+		if height == 100 {
+			w.switchSigners()
+			w.anchor(1)
+		} else if height%30 == 0 {
+			w.anchor(1)
+		}
+		w.eventually(func() bool {
+			return uint64(len(s.blocks.Snapshots())) >= min(2, w.chain.Tip().Height/archive.SegmentBlocks)
+		})
+	}
+	w.anchor(ledger.FinalDepth)
+	s.blocks.SetFinal(w.chain.Tip().Height)
+	w.eventually(func() bool { return s.blocks.FirstBody() == 2*archive.SegmentBlocks })
+
+	// Without its index, it must ask the bucket for all that has left the disk.
+	require.NoError(t, s.index.Check(w.chain.Tip().Height, func(uint64, ledger.Hash) bool { return false }))
+	w.eventually(func() bool { return s.index.Floor() == 2*archive.SegmentBlocks-1 })
+	return s.settle(), in, paid
+}
+
+func TestWhatHasLeftTheWindowIsServedFromTheBucket(t *testing.T) {
+	t.Parallel()
+	s, _, paid := windowed(t)
+	for _, transfer := range paid {
+		receipt, err := ledger.ParseReceipt(unhex(t, as[api.Receipt](s.about(transfer, "/receipt")).Receipt))
+		require.NoError(t, err)
+		proven, err := receipt.Verify(s.genesis)
+		require.NoError(t, err)
+		require.Equal(t, []any{api.Final, transfer}, []any{proven.Claimed(), proven.Transfer})
+	}
+	require.Equal(t, api.Final, as[api.Result](s.send(paid[0], "")).Status)
+	require.Equal(t, api.CodeNonceUsed, s.send(s.pay(0, 2, 0), "").Code)
+	require.Equal(t, api.CodeNotFound, s.about(s.pay(9, 2, 0), "").Code)
+	require.Len(t, as[api.Block](s.get("/v1/blocks/1?transfers=true")).Transfers, archive.PageTransfers+71)
+	page := as[api.BlockTransfers](s.get("/v1/blocks/1/transfers?from=250")).Transfers
+	require.Equal(t, []any{uint64(250), s.id(paid[0])}, []any{page[0].Nonce, page[len(page)-1].ID})
+
+	nonces := func(query string) (nonces []uint64) {
+		for cursor := "0"; cursor != ""; {
+			page := as[api.History](s.get("/v1/accounts/" + key(1).String() + "/transfers?cursor=" + cursor + "&" + query))
+			for _, transfer := range page.Transfers {
+				nonces = append(nonces, transfer.Nonce)
+			}
+			cursor = page.Next
+		}
+		return nonces
+	}
+	var all, withMemo []uint64
+	for nonce := range uint64(len(paid)) {
+		if all = append(all, nonce); nonce%7 == 2 {
+			withMemo = append(withMemo, nonce)
+		}
+	}
+	for _, limit := range []string{"limit=7", "limit=63", "limit=76", "limit=1000"} {
+		require.Equal(t, all, nonces("order=oldest&"+limit))
+		newest := nonces(limit)
+		slices.Reverse(newest)
+		require.Equal(t, all, newest)
+		require.Equal(t, withMemo, nonces("order=oldest&memo=33&"+limit))
+	}
+	at := func(i int) uint64 { return as[api.Transfer](s.about(paid[i], "")).TimeMs }
+	require.Equal(t, all[63:150], nonces(fmt.Sprintf("order=oldest&since=%d&until=%d", at(63), at(150))))
+
+	var next uint64
+	tenures := as[api.Tenures](s.get("/v1/tenures")).Tenures
+	for _, tenure := range slices.Backward(tenures) {
+		require.Equal(t, next+1, tenure.FirstHeight)
+		next = tenure.LastHeight
+	}
+	require.Equal(t, s.world.chain.Tip().Height, next)
+	require.Equal(t, tenures[len(tenures)-2:], as[api.Tenures](s.get("/v1/tenures?before=40")).Tenures)
+
+	listen, _ := s.listen("?from=1&account="+key(1).String(), "")
+	for _, transfer := range paid {
+		var told api.Transfer
+		require.NoError(t, json.Unmarshal([]byte(listen(api.EventTransfer).data), &told))
+		require.Equal(t, s.id(transfer), told.ID)
+	}
+}
+
+func TestABucketThatIsDownGivesUnavailableAndDelaysNoConfirmation(t *testing.T) {
+	t.Parallel()
+	s, in, paid := windowed(t)
+	in.fails.Store(true)
+	for _, a := range []answer{
+		s.about(paid[5], ""), s.about(s.pay(9, 2, 0), ""), s.send(paid[5], ""), s.send(s.pay(0, 2, 0), ""), s.get("/v1/blocks/5?transfers=true"),
+		s.get("/v1/accounts/" + key(1).String() + "/transfers?order=oldest"), s.get("/v1/events?from=5&account=" + key(1).String()),
+	} {
+		require.Equal(t, []any{api.CodeUnavailable, true}, []any{a.Code, a.Retry})
+		require.NotContains(t, a.Detail, "secret")
+	}
+	recent := as[api.History](s.get("/v1/accounts/" + key(1).String() + "/transfers?limit=1000"))
+	require.NotEmpty(t, recent.Transfers)
+	require.Equal(t, api.CodeUnavailable, s.get("/v1/accounts/"+key(1).String()+"/transfers?cursor="+recent.Next).Code)
+
+	// Each wait is by id, for a transfer that was sent to another gateway.
+	first, second := s.pay(5, 1, 0), s.pay(5, 1, 1)
+	reply := later(func() answer { return s.about(first, "?wait=confirmed&timeout=5m") })
+	s.awaitWaiters(1)
+	s.seal(first)
+	require.Equal(t, api.Confirmed, as[api.Transfer](reply()).Status)
+
+	in.hangs.Store(true)
+	reply = later(func() answer { return s.about(second, "?wait=confirmed&timeout=5m") })
+	s.eventually(func() bool { return in.hanging.Load() > 0 })
+	s.seal(second)
+	require.Equal(t, api.Confirmed, as[api.Transfer](reply()).Status)
+}
