@@ -33,6 +33,8 @@ and audit found.
 | [Accounts](accounts.md) | A flat array off the heap, in pages with their own subtrees. |
 | [Prices](prices.md) | A reserve and a fee that nobody receives; a rise rejects nothing, and a replacement is the same payment. |
 | [The block log](block-log.md) | Segments with no index on disk, and snapshots scheduled by count of transfers. |
+| [The archive](archive.md) | Signed segments in any bucket, indexes merged by fours, and signers that wait for gateways. |
+| [Smaller snapshots](smaller-snapshots.md) | Keys that are written once, over snapshots that are five times rarer. |
 | [Catching up](catching-up.md) | Heads first, and one routine that asks another peer as soon as one is overdue. |
 | [Coming back](coming-back.md) | No opening balances if peers have moved on, old certificates checked together, and final rulings kept. |
 

@@ -165,6 +165,8 @@
   An event's id now begins with a token. **A wait by id that began before the submission missed `rejected`,** since it looked for the transfer's bytes only once.
   With each planted again, the audit of a 20 s load fails. **`?height=10` gave today's balance.** Refusing what is not understood then broke two pages of
   the explorer, which sent 0 to mean "none". All are in `internal/gateway/fresh_test.go`.
+- **A short outage made a gateway abandon history for good.** It jumped to a snapshot and never went back, while signers dropped blocks
+  whether or not any gateway had them. Devnets hid both, because their producers kept everything. See [the archive](archive.md).
 
 ## Still open
 

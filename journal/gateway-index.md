@@ -29,3 +29,7 @@ would double the disk. So it keeps the offset and checksum of each 64 transfers 
 whole subtree of the block's Merkle tree, so a receipt hashes one page and the cached roots of the others. With the disk in
 memory and a block of 10,000, `BenchmarkHandler` gives 23 µs for an old transfer, 91 µs for its receipt, and 1.7 ms for 100
 entries of history.
+
+**In parts.** One database grew without end, its write amplification went from 10 to 20 between 10 and 100 million transfers, and one flipped bit
+discarded all of it. It is now cut by height into about eight databases over the window. The oldest is deleted whole, and damage rebuilds
+one, while [the archive](archive.md) answers for what it has of those blocks.

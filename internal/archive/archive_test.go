@@ -149,8 +149,7 @@ func TestOnlyTrustedManifestsOfThisChainCount(t *testing.T) {
 	require.Empty(t, friend.settle().lost())
 
 	elsewhere := tell(2, 5)
-	elsewhere.genesis = new(*elsewhere.genesis)
-	elsewhere.genesis.Name = "another"
+	elsewhere.genesis = ledgertest.NewSigners(0, 2).Genesis()
 	other := elsewhere.open(t, in, "a")
 	require.ErrorContains(t, other.drain(other.sealer.step), "a prefix of its own")
 

@@ -20,12 +20,14 @@ type Archive interface {
 // archivedHeads are served at a time, which takes one or two reads of a bucket.
 const archivedHeads = 64
 
-// serveArchived answers a request that the disk could not. It has a queue of its own, since a bucket may be slow.
-func (s *Syncer) serveArchived(ctx context.Context, from ledger.Key, call []byte) ([]byte, error) {
-	var r request
-	if err := codec.Decode(call, &r); err != nil || r.height == 0 || r.height > s.archive.Through() || r.kind != kindBlock && r.kind != kindHeads {
-		return nil, err
-	}
+// onlyArchived reports whether a request is for blocks or heads that the archive has, and the disk does not.
+func (s *Syncer) onlyArchived(r request) bool {
+	return s.archive != nil && r.height > 0 && r.height <= s.archive.Through() &&
+		(r.kind == kindBlock && r.height < s.chain.FirstBody() || r.kind == kindHeads && r.height < s.chain.FirstHead())
+}
+
+// serveArchived has a queue of its own, since a bucket may be slow.
+func (s *Syncer) serveArchived(ctx context.Context, from ledger.Key, r request) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, callLimit)
 	defer cancel()
 	return s.archiveQueue.serve(ctx, from, func() ([]byte, int) {
@@ -39,6 +41,9 @@ func (s *Syncer) serveArchived(ctx context.Context, from ledger.Key, call []byte
 		var heads signedList
 		for i := range min(r.number, archivedHeads) {
 			signed, err := s.archive.Signed(ctx, r.height+i)
+			if err != nil {
+				signed, err = s.chain.Signed(r.height + i)
+			}
 			if err != nil {
 				break
 			}

@@ -48,6 +48,9 @@ func (s *Syncer) fillGaps(ctx context.Context) error {
 			continue
 		}
 		s.raiseGap(gap)
+		if err := s.fillHeads(ctx); isFatal(err) {
+			return err
+		}
 		filled, err := s.fill(ctx, gap)
 		if err != nil {
 			return err
@@ -66,6 +69,26 @@ func (s *Syncer) fillGaps(ctx context.Context) error {
 func (s *Syncer) raiseGap(gap chain.Span) {
 	s.alarms.Raise(alarm.HistoryGap, fmt.Sprintf("this node lacks transfers of blocks %d to %d, and is fetching them from peers; "+
 		"if that does not end, name a gateway that has them under peers", gap.First, gap.Last))
+}
+
+// fillHeads fetches the gap's heads that the node skipped. It goes downwards, since each is known by
+// the one after it, and so retired signers' keys can invent none.
+func (s *Syncer) fillHeads(ctx context.Context) error {
+	for height := s.chain.FirstHead() - 1; height >= s.Gap().First && ctx.Err() == nil; height-- {
+		if _, err := s.chain.Signed(height); err == nil {
+			continue
+		}
+		first := max(height-height%archivedHeads, 1)
+		heads, err := s.FetchHeads(ctx, first, height+1-first, s.chain.LeadUp)
+		if err != nil {
+			return err
+		}
+		if err := s.chain.FillHeads(heads); err != nil {
+			return fromChain(err)
+		}
+		height = first
+	}
+	return nil
 }
 
 // fill makes one pass over a gap, from the bottom since peers drop the oldest first. It returns the

@@ -65,3 +65,29 @@ func TestASignerReleasesOnlyWhatEnoughGatewaysKeep(t *testing.T) {
 		require.Equal(t, c.below, releasable(c.gateways, 40, c.copies), name)
 	}
 }
+
+func TestAnArchiveThatSkippedHeadsTakesOnlyThoseThatLeadToItsOwn(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2)
+	w.honest.Grow(9).Renew().Grow(29).Switch().Grow(39).Renew().Grow(80)
+	server := w.oldServer(64, 5, 10, 20, 30, 40, 50, 70, 75)
+	n := w.node(w.honest.Open(vfs.NewMem()), true)
+	n.link(lacks(lacks(lacks(server.respond, kindTrace, 40), kindBlock, 64), kindHeads, 1))
+	n.start().reaches(80)
+	require.Greater(t, n.chain.FirstHead(), uint64(1))
+
+	// Retired keys have signed another past.
+	forged := w.honest.Branch(3).Grow(45)
+	forger := n.link(w.holder(forged, 45).respond)
+	eventually(t, func() bool { return n.asked(kindHeads, forger) > 1 })
+	_, err := n.chain.Signed(20)
+	require.ErrorIs(t, err, chain.ErrPruned)
+
+	n.link(server.respond)
+	eventually(t, func() bool { return n.Gap().Len() == 0 })
+	for height := uint64(1); height <= 80; height++ {
+		block, err := n.chain.Block(height)
+		require.NoError(t, err)
+		require.Equal(t, w.honest.Hash(height), block.Hash())
+	}
+}

@@ -37,11 +37,11 @@ func (s *Syncer) Serve(ctx context.Context, from ledger.Key, call []byte) ([]byt
 	if len(call) > 0 && call[0] == kindCustody {
 		return codec.Encode(s.custody()), nil
 	}
-	reply, err := s.server.serve(ctx, from, call)
-	if len(reply) == 0 && err == nil && s.archive != nil {
-		return s.serveArchived(ctx, from, call)
+	var r request
+	if codec.Decode(call, &r) == nil && s.onlyArchived(r) {
+		return s.serveArchived(ctx, from, r)
 	}
-	return reply, err
+	return s.server.serve(ctx, from, call)
 }
 
 type server struct {

@@ -113,6 +113,33 @@ func (c *Chain) FillGap(blocks ...*ledger.Block) error {
 	return c.Stow(blocks...)
 }
 
+// LeadUp reports whether heads are consecutive, and end just below a committed one that the disk has.
+func (c *Chain) LeadUp(heads []ledger.Signed) bool {
+	if len(heads) == 0 {
+		return false
+	}
+	child, err := c.Signed(heads[len(heads)-1].Height + 1)
+	for i := len(heads) - 1; i >= 0 && err == nil; i-- {
+		if heads[i].Hash() != child.Parent || heads[i].Extras != heads[i].HashExtras() {
+			return false
+		}
+		child = &heads[i]
+	}
+	return err == nil
+}
+
+// FillHeads saves heads that SkipTo left out, if they LeadUp. The caller has verified their certificates.
+func (c *Chain) FillHeads(heads []ledger.Signed) error {
+	if !c.LeadUp(heads) {
+		return fmt.Errorf("heads that do not lead to this chain's are %w", ErrInvalid)
+	}
+	records := make([]store.Record, len(heads))
+	for i := range heads {
+		records[i] = store.Record{Height: heads[i].Height, Hash: heads[i].Hash(), Data: codec.Encode(&heads[i])}
+	}
+	return c.heads.Append(records...)
+}
+
 func (c *Chain) checkCommitted(b *ledger.Block) error {
 	if _, err := c.recognise(&b.Head); err != nil {
 		return err

@@ -81,7 +81,7 @@ func (t *trail) knowsMandate() bool {
 func (c *Chain) missingHead(height uint64) error {
 	v := c.view.Load()
 	_, isSwitch := v.switchesBelow(height)
-	if height < v.history.first && !isSwitch {
+	if height < min(v.history.first, c.FirstBody()) && !isSwitch { // a gap that was filled has its heads
 		return fmt.Errorf("head %d: %w", height, ErrPruned)
 	}
 	return c.noteDamage(Damage{Height: height, Head: true})

@@ -186,7 +186,9 @@ func (c *call) archivedTenures(in chain.Span, backward bool, limit int) ([]uint6
 // proveHistory returns the path from a block to the history root in a later header.
 func (c *call) proveHistory(height, inHeaderAt uint64) ([]ledger.Hash, error) {
 	path, err := c.chain.ProveHistory(height, inHeaderAt)
-	if c.inArchive(height, err) {
+	// A block a little above the archive may have been fetched after the heads around it were skipped.
+	const aboveBlocks = 1 << 14
+	if err != nil && c.archive != nil && height <= c.archivedThrough()+aboveBlocks {
 		return fromArchive(c, height, func(ctx context.Context) ([]ledger.Hash, error) {
 			return c.archive.ProveHistory(ctx, height, inHeaderAt)
 		})

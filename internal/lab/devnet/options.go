@@ -41,7 +41,11 @@ type Options struct {
 	TLS            bool // gateways serve it, with a certificate that the devnet makes
 	MaxConnections int  // of each gateway; 0 leaves its default
 
-	Bucket, Window string // of the gateways' archives; empty leaves the defaults, and so a folder each
+	// Bucket is one that all gateways share. Without it each has a folder in the network's, where no
+	// fault reaches it; or in its data, as an operator's does, if BucketsInData or on a host of its own.
+	Bucket        string
+	BucketsInData bool
+	Window        string // of the gateways' archives; empty leaves the default
 
 	Program string       // the quillway binary; empty means this one
 	Log     *slog.Logger // for faults and crashes; may be nil

@@ -26,6 +26,7 @@ func init() {
 		Name: "archive-gap", About: "A gateway comes back empty while the only other is frozen, and must fill the gap behind its snapshot",
 		Script: archiveGap, Tune: func(config *Config) {
 			quickChain(config)
+			config.Network.BucketsInData = true
 			config.Network.Window = "1MB" // so that the gap is filled from the other's bucket
 		},
 	}, &Drill{
@@ -49,6 +50,7 @@ func archiveGap(r *Run) {
 	r.Scene("the only archive is away", Outage, func() {
 		wipe := r.Inject("wipe nodes=%s %s", empty.Name, untilHealed)
 		pause := r.Inject("pause nodes=%s %s", holder.Name, untilHealed)
+		r.skipOldHeads(empty.Name)
 		r.Heal(wipe)
 		r.Await("the empty gateway to raise "+string(alarm.HistoryGap), func() bool { return r.alarmed(empty.URL, alarm.HistoryGap) })
 		_, notReady := web.Fetch(r.ctx, empty.URL+"/readyz", nil)
@@ -80,7 +82,8 @@ func (r *Run) startS3() (stop func(), err error) {
 }
 
 func lostGateways(r *Run) {
-	gateways, signer := r.Net.Manifest().Gateways, r.node("signer-0").URL
+	var reliant string // a gateway that has the first blocks only in the bucket
+	signer := r.node("signer-0").URL
 	r.awaitSignersDropping()
 	r.Scene("every gateway's disk", Outage, func() {
 		shown := r.Status().Height
@@ -91,23 +94,30 @@ func lostGateways(r *Run) {
 			r.Await("a signer's next snapshot", func() bool { return r.counter(signer, "quillway_chain_snapshot_height") > snapshot })
 			snapshot = r.counter(signer, "quillway_chain_snapshot_height")
 		}
-		r.Restart(wipe)
-		for _, gateway := range gateways {
-			r.awaitWhole(gateway)
-			r.Prove(r.counter(gateway, "quillway_chain_first_body_height") > 1, "%s got every block from peers, and needs no bucket", gateway)
+		for _, name := range wipe.Victims {
+			r.skipOldHeads(name)
 		}
+		r.Restart(wipe)
+		for _, gateway := range r.Net.Manifest().Gateways {
+			r.awaitWhole(gateway)
+			// One that comes back later may fill its disk from the first one's bucket.
+			if r.counter(gateway, "quillway_chain_first_body_height") > 1 {
+				reliant = gateway
+			}
+		}
+		r.Prove(reliant != "", "every gateway got every block from peers, and none needs the bucket")
 	})
 	if r.s3 != nil {
-		r.Scene("the bucket hangs", Unnoticed, func() { r.hangBucket(gateways[0]) })
+		r.Scene("the bucket hangs", Unnoticed, func() { r.hangBucket(reliant) })
 	}
 	r.Scene("every transfer", Targets{}, func() {
 		last := r.Status().Height
 		awaitFinality(r)
-		r.Await(gateways[0]+" to know that too", func() bool {
+		r.Await(reliant+" to know that too", func() bool {
 			var status api.Status
-			return call(r.ctx, gateways[0]+"/v1/status", nil, &status) == nil && status.FinalHeight >= last
+			return call(r.ctx, reliant+"/v1/status", nil, &status) == nil && status.FinalHeight >= last
 		})
-		r.requireAllServed(gateways[0], last)
+		r.requireAllServed(reliant, last)
 	})
 }
 

@@ -21,6 +21,7 @@ func init() {
 		{Name: "corrupt", About: "Each role comes back with damaged files, and each fills its disk", Script: corrupt},
 	} {
 		d.Weights, d.MinSigners = quarters, 4
+		d.Tune = func(config *Config) { config.Network.BucketsInData = true }
 		register(d)
 	}
 	register(&Drill{Name: "rolling-restart", About: "Every node is stopped and started again, one after the other", Script: rollingRestart})

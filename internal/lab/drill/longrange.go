@@ -100,10 +100,7 @@ func (r *Run) shortcutPastRival(thieves []string) {
 func (r *Run) prepareSkipping() (name string) {
 	node, err := r.Net.Prepare(service.Signer)
 	r.Must(err)
-	file := r.node(node.Name).ConfigFile()
-	config, err := os.ReadFile(file)
-	r.Must(err)
-	r.Must(os.WriteFile(file, append([]byte("trace_blocks = 1\n"), config...), 0o600))
+	r.skipOldHeads(node.Name)
 	return node.Name
 }
 
@@ -241,4 +238,12 @@ func (r *Run) acknowledgeAlarms() {
 	}
 	r.Resume(stopped, afterRestart)
 	r.requireNoAlarm()
+}
+
+// skipOldHeads has a node that starts empty take the shortcut, however young the chain is.
+func (r *Run) skipOldHeads(name string) {
+	file := r.node(name).ConfigFile()
+	config, err := os.ReadFile(file)
+	r.Must(err)
+	r.Must(os.WriteFile(file, append([]byte("trace_blocks = 1\n"), config...), 0o600))
 }

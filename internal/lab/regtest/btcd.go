@@ -1,7 +1,6 @@
 package regtest
 
 import (
-	"bytes"
 	"context"
 	"crypto/rand"
 	_ "embed"
@@ -11,17 +10,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
-	"sync"
-	"syscall"
 	"time"
 
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"github.com/tallyport/quillway/internal/base/bitcoin"
 	"github.com/tallyport/quillway/internal/lab/child"
+	"github.com/tallyport/quillway/internal/lab/gotool"
 	"github.com/tallyport/quillway/internal/lab/ports"
-	"github.com/tallyport/quillway/internal/wait"
 )
 
 // btcd is a tool dependency in a module file of its own, so that the product does not inherit its
@@ -38,66 +34,10 @@ const (
 	pollInterval = 50 * time.Millisecond
 )
 
+var btcdTool = gotool.Tool{Name: "btcd", Mod: btcdMod, Sum: btcdSum}
+
 // Build returns the path of btcd in Go's build cache. The first call downloads and compiles it.
-func Build(ctx context.Context) (string, error) {
-	built.Lock()
-	defer built.Unlock()
-	if built.path != "" {
-		return built.path, nil
-	}
-	cache, err := lockBuildCache(ctx)
-	if err != nil {
-		return "", fmt.Errorf("building btcd, which needs the go command: %w", err)
-	}
-	defer cache.Close()
-	built.path, err = build(ctx)
-	return built.path, err
-}
-
-var built struct {
-	sync.Mutex
-	path string
-}
-
-// lockBuildCache makes processes take turns. Two that built btcd at once would do all the
-// work twice, and one could still be writing the cached program when the other starts it.
-func lockBuildCache(ctx context.Context) (*os.File, error) {
-	path, err := exec.CommandContext(ctx, "go", "env", "GOCACHE").Output()
-	if err != nil {
-		return nil, err
-	}
-	cache, err := os.Open(strings.TrimSpace(string(path)))
-	if err != nil {
-		return nil, err
-	}
-	for errors.Is(syscall.Flock(int(cache.Fd()), syscall.LOCK_EX|syscall.LOCK_NB), syscall.EWOULDBLOCK) {
-		if !wait.For(ctx, pollInterval) {
-			return nil, errors.Join(ctx.Err(), cache.Close())
-		}
-	}
-	return cache, nil
-}
-
-func build(ctx context.Context) (string, error) {
-	dir, err := os.MkdirTemp("", "quillway-btcd-")
-	if err != nil {
-		return "", err
-	}
-	defer os.RemoveAll(dir)
-	if err := errors.Join(os.WriteFile(filepath.Join(dir, "go.mod"), btcdMod, 0o600), os.WriteFile(filepath.Join(dir, "go.sum"), btcdSum, 0o600)); err != nil {
-		return "", err
-	}
-	var path []byte
-	for range 2 { // a run that has to link names its own temporary file, and only the next one the cache's
-		var complaints bytes.Buffer
-		tool := exec.CommandContext(ctx, "go", "tool", "-n", "btcd")
-		tool.Dir, tool.Env, tool.Stderr = dir, append(os.Environ(), "GOWORK=off"), &complaints
-		if path, err = tool.Output(); err != nil {
-			return "", fmt.Errorf("building btcd, which needs the go command and its module proxy: %w\n%s", err, &complaints)
-		}
-	}
-	return strings.TrimSpace(string(path)), nil
-}
+func Build(ctx context.Context) (string, error) { return btcdTool.Build(ctx) }
 
 // btcd is a running node. It implements simchain.Backend.
 type btcd struct {
