@@ -75,15 +75,7 @@ func TestOnlyTheProducersTreeForThatChunkIsFollowedAndOnlyOnce(t *testing.T) {
 func TestADeepTreeReachesEveryoneWhateverTheRoundTrips(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		signers, followers := rapid.IntRange(minDeepSigners, 300).Draw(t, "signers"), rapid.IntRange(0, maxFollowers).Draw(t, "followers")
-		var listeners []listener
-		for i := range signers + followers {
-			l := listener{key: ledger.Key{byte(i), byte(i >> 8)}, signer: i, roundTrip: time.Duration(rapid.IntRange(0, 300).Draw(t, "ms")) * time.Millisecond}
-			if i >= signers {
-				l.signer = follower
-			}
-			listeners = append(listeners, l)
-		}
-		slices.SortFunc(listeners, func(a, b listener) int { return int(a.roundTrip - b.roundTrip) })
+		listeners := drawListeners(t, signers, followers)
 
 		tree := planDeep(listeners, signers, rapid.IntRange(0, 1000).Draw(t, "rotation"))
 		require.LessOrEqual(t, len(tree), maxBranches)

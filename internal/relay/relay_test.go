@@ -220,18 +220,23 @@ func TestAskingOverAndOverGainsNothing(t *testing.T) {
 	})
 }
 
+func drawListeners(t *rapid.T, signers, followers int) []listener {
+	var listeners []listener
+	for i := range signers + followers {
+		l := listener{key: ledger.Key{byte(i), byte(i >> 8)}, signer: i, roundTrip: time.Duration(rapid.IntRange(0, 300).Draw(t, "ms")) * time.Millisecond}
+		if i >= signers {
+			l.signer = follower
+		}
+		listeners = append(listeners, l)
+	}
+	slices.SortFunc(listeners, func(a, b listener) int { return int(a.roundTrip - b.roundTrip) })
+	return listeners
+}
+
 func TestATreeReachesEveryoneWhateverTheRoundTrips(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		signers, followers := rapid.IntRange(1, 300).Draw(t, "signers"), rapid.IntRange(0, maxFollowers).Draw(t, "followers")
-		var listeners []listener
-		for i := range signers + followers {
-			l := listener{key: ledger.Key{byte(i), byte(i >> 8)}, signer: i, roundTrip: time.Duration(rapid.IntRange(0, 300).Draw(t, "ms")) * time.Millisecond}
-			if i >= signers {
-				l.signer = follower
-			}
-			listeners = append(listeners, l)
-		}
-		slices.SortFunc(listeners, func(a, b listener) int { return int(a.roundTrip - b.roundTrip) })
+		listeners := drawListeners(t, signers, followers)
 
 		branches := plan(listeners, signers, rapid.IntRange(0, 1000).Draw(t, "rotation"))
 		require.True(t, len(branches) <= maxRelays || len(listeners) <= maxDirect)
