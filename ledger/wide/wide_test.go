@@ -348,6 +348,20 @@ func TestASumMissesNoPlace(t *testing.T) {
 	}
 }
 
+// No signature can show this, since an equation with a point off the curve fails anyway.
+func TestPointsDecodeAsTheLibraryDecodesThem(t *testing.T) {
+	needIFMA(t)
+	f, w, encodings := newForger(7), new(workspace), slices.Clone(edgeEncodings)
+	for range 1000 {
+		encodings = append(encodings, [32]byte(f.bytes(32)))
+	}
+	for _, encoding := range encodings {
+		_, err := curve.NewEdwardsPoint().SetCompressedY((*curve.CompressedEdwardsY)(&encoding))
+		w.encodings = slices.Insert(slices.Repeat([][32]byte{basePoint}, 40), f.IntN(41), encoding)
+		require.Equal(t, err == nil, w.decodeTerms(), "%x", encoding)
+	}
+}
+
 var fieldPrime = new(big.Int).Sub(new(big.Int).Lsh(big.NewInt(1), 255), big.NewInt(19))
 
 const limbBound = 1<<51 + 1<<16
