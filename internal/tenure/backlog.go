@@ -13,6 +13,7 @@ import (
 
 // complaints is what a node knows of listed gateways' backlogs.
 type complaints struct {
+	heardAt  time.Time                 // the last, of any turn
 	gateways []ledger.Key              // that have complained of this turn
 	accused  map[ledger.Key]ledger.Key // in this tenure: the producer whose hand-off each gateway ended by its word alone
 
@@ -52,7 +53,13 @@ func (m *Machine) waitLimit() time.Duration { return m.timing.WaitLimit(m.tip.Ge
 // producer's only for a standing one that has not had a turn in this tenure, or after Timing.Memory.
 func (m *Machine) onComplaint(from ledger.Key, complaint *Complaint) {
 	c := &m.complaints
-	if !m.inForce() || !m.tip.Settings.Gateways.Has(from) || !m.answersFor(complaint.Waited(), complaint.Height) {
+	if !m.inForce() || !m.tip.Settings.Gateways.Has(from) {
+		return
+	}
+	if complaint.Height >= m.tip.Height {
+		c.heardAt = m.now
+	}
+	if !m.answersFor(complaint.Waited(), complaint.Height) {
 		return
 	}
 	if !slices.Contains(c.gateways, from) {

@@ -16,7 +16,8 @@ const blockInterval = 2 * time.Second // of ledgertest's genesis
 
 var (
 	waitLimit = tenure.DefaultTiming.WaitLimit(blockInterval)
-	bidder    = ledger.Key{'b'}
+	bidderKey = ledgertest.Key("bidder")
+	bidder    = ledger.KeyOf(bidderKey)
 	standing  = []ledger.Key{{'s', 1}, {'s', 2}, {'s', 3}}
 	listed    = []ledger.Key{{'g', 1}, {'g', 2}}
 )
@@ -208,6 +209,25 @@ func TestAWinnerAnswersAtOnceForAListedGatewaysBacklog(t *testing.T) {
 		j.enter(0)
 		complain(j)
 		require.Equal(t, isSound, j.cause() == "backlog")
+	})
+}
+
+func TestABidderThatWinsInTheMiddleOfABacklogGetsNoVote(t *testing.T) {
+	eachCase(t, map[string]time.Duration{sound: 2 * tenure.DefaultTiming.Heartbeat, "in a backlog": 0}, func(t *testing.T, since time.Duration, isSound bool) {
+		j := newJudge(t)
+		j.enter(1)
+		j.complaint(listed[0])
+		j.passes(since)
+		j.base++
+		j.enter(0)
+
+		m, head := j.State().Mandate, j.block(0)
+		head.Turn, head.Mandate = m.Turn, m
+		head.Extras = head.HashExtras()
+		j.hear(bidder, j.signedBy(bidderKey, &tenure.Proposal{Mandate: *m, Head: head}))
+		j.hold(head)
+		require.Equal(t, isSound, j.voted(ledger.KindPledge, head))
+		require.Equal(t, isSound, j.cause() != "passed_over")
 	})
 }
 

@@ -22,7 +22,8 @@ func (m *Machine) vote() {
 // proposal shows no later pledge certificate.
 func (m *Machine) pledge() {
 	p := m.next.proposal
-	if p == nil || m.next.refusing || !m.record.allows(m.next.pledge()) {
+	// Even an empty block would keep the next producer waiting for an interval.
+	if p == nil || m.watch.fault == ledger.CausePassedOver || m.next.refusing || !m.record.allows(m.next.pledge()) {
 		return
 	}
 	vote, lock := m.next.pledge(), m.record.Lock
