@@ -44,6 +44,7 @@ and audit found.
 | [Waiting requests](gateway-waits.md) | Waiters have no goroutine, look for their own transfers, and are woken in order at a pace. |
 | [Overload](gateway-overload.md) | Requests are let in while the scheduler keeps up, and refused before they have a goroutine. |
 | [Clients](clients.md) | A proof for "paid" and for "never"; a timeout is an outcome. |
+| [Receiving and books](receiving.md) | Receipts in bundles, from one gateway until it is shown to hold back; balances worked back from a proven one. |
 | [The explorer](explorer.md) | A column for each base height, drawn from state, with no framework. |
 | [Operating](operating.md) | A roll call to find the missing weight, and a guide that is run as a test. |
 

@@ -25,3 +25,7 @@ to be hashed in the page, which browsers allow only over HTTPS or on loopback. `
 narrow to name the adopter; and with 200 skewed weights on a phone, the gaps in the certificate's bar were wider than
 the light signers, who vanished. A 7-deep reorg over an earlier fork was labelled 6 deep, because the block that
 the two forks shared went to the first that claimed it; the browser test now makes such a pair.
+
+**It stayed green with no quorum.** The badge went by whether the gateway answered, and a notice came only 12 s after the page first saw a
+tip. Now one list of troubles feeds the badge, the notices and the title, on a timer of its own. The first tip is dated by its own time against
+the gateway's `Date`, so a page opened during an outage says so at once; later ones by when they came, since a producer's clock may lag.

@@ -39,7 +39,6 @@ var (
 	others    = flag.Int("others", 3000, "other transfers in each, a tenth of them from the account that receives")
 	signers   = flag.Int("signers", 7, "of the devnet")
 	roundTrip = flag.Duration("round-trip", 40*time.Millisecond, "to the gateway, and to the base node")
-	window    = flag.String("window", "", "of the gateways' archives; a small one has the deposits read from the bucket")
 	repeats   = flag.Int("repeats", 3, "of each measurement")
 	desk      = ledger.KeyOf(ledger.DevKey(0))
 )
@@ -63,7 +62,7 @@ func measure(ctx context.Context) error {
 	}
 	defer os.RemoveAll(dir)
 	program, _ := filepath.Abs("bin/quillway")
-	network, err := devnet.Start(ctx, devnet.Options{Dir: dir, Program: program, Signers: *signers, Accounts: senders, Window: *window, BaseInterval: 3 * time.Second})
+	network, err := devnet.Start(ctx, devnet.Options{Dir: dir, Program: program, Signers: *signers, Accounts: senders, BaseInterval: 3 * time.Second})
 	if err != nil {
 		return err
 	}
@@ -92,7 +91,7 @@ func measure(ctx context.Context) error {
 				}
 				_ = json.NewEncoder(os.Stdout).Encode(map[string]any{
 					"client": creditor[0], "status": status, "deposits": len(paid), "in_each_block": *deposits, "others_in_each_block": *others,
-					"signers": *signers, "window": *window, "round_trip_ms": roundTrip.Milliseconds(), "per_second": int(float64(len(paid)) / took.Seconds()),
+					"signers": *signers, "round_trip_ms": roundTrip.Milliseconds(), "per_second": int(float64(len(paid)) / took.Seconds()),
 				})
 			}
 		}

@@ -123,7 +123,7 @@ function adoption(plan, {tenures, adopter, fastBlocks, transfers}) {
   const all = transfers ? `${kept}, ${counted(transfers, 'transfer')}` : kept;
   const by = adopter && `Adopted by ${producerName(adopter.producer)}`;
   const label = adopter
-    ? fit(right - left - 16, `${by}: ${all}, none reversed`, `${by}: ${all}`, `${by}: ${kept}`, by, 'Adopted')
+    ? fit(right - left - 32, `${by}: ${all}, none reversed`, `${by}: ${all}`, `${by}: ${kept}`, by, 'Adopted')
     : fit(right - left - 16, `Still confirmed: ${kept} to be adopted`, 'To be adopted');
   const heir = plan.spans.find(span => span.tenure === adopter);
   return svg(`g.adoption.${adopter ? 'done' : 'awaited'}`, {'data-key': tenures[0].first_height},
