@@ -101,6 +101,24 @@ func TestAProducerProposesAgainTheBlockWithTheLatestPledgeCertificate(t *testing
 	require.Equal(t, statement(ledger.KindPledge, 2, s.block(2)), sent[*tenure.Proposal](s)[0].Pledged.Statement)
 }
 
+func TestOnlyAHandOffsFirstBlockNeedNotKeepTheInterval(t *testing.T) {
+	for attempt := range uint32(2) {
+		s := newSubject(t, tenure.Producer, func(s *subject) { s.now = s.config.Tip.Time() })
+		s.comeBack()
+		s.askForTurn(attempt, 1, 2, 3)
+		s.wait(tenure.DefaultTiming.Gather)
+		require.Len(t, asked[tenure.Seal](s), int(attempt))
+
+		early := s.block(attempt)
+		early.TimeMillis = s.config.Tip.TimeMillis + 1
+		require.Equal(t, attempt > 0, s.config.Tip.CheckLink(&early) == nil)
+		s.advance(s.block(attempt))
+		early = s.block(attempt)
+		early.TimeMillis--
+		require.Error(t, s.config.Tip.CheckLink(&early))
+	}
+}
+
 func TestAProducerStopsLeadingWhenItsTurnEnds(t *testing.T) {
 	for name, end := range map[string]func(*subject){
 		"it is halted": func(s *subject) { s.step(tenure.Anchored{Settled: true, Halted: true}) },

@@ -63,7 +63,7 @@ func TestOnlyTheActingProducersOwnSoundProposalIsPledged(t *testing.T) {
 		sound:                changed(func(*ledger.Head) {}),
 		"on another parent":  changed(func(h *ledger.Head) { h.Parent[0]++ }),
 		"for a later height": changed(func(h *ledger.Head) { h.Height++ }),
-		"too soon":           changed(func(h *ledger.Head) { h.TimeMillis-- }),
+		"too soon":           changed(func(h *ledger.Head) { h.TimeMillis -= uint64(blockInterval.Milliseconds()) }),
 		"from the future":    changed(func(h *ledger.Head) { h.TimeMillis += uint64(tenure.DefaultTiming.Drift.Milliseconds()) + 1 }),
 		"paying another": changed(func(h *ledger.Head) {
 			// The link is sound, since it does not check the certificate of the mandate in the block.

@@ -161,7 +161,7 @@ func (a *adversary) offer(leader *node, c channel) *tenure.Proposal {
 		return *slot
 	}
 	p := &tenure.Proposal{Mandate: *a.mandate}
-	now, earliest := dawn.Add(w.now), a.tip.Time().Add(w.interval)
+	now, earliest := dawn.Add(w.now), time.UnixMilli(int64(a.tip.EarliestMillis(a.mandate.Turn)))
 	switch pledged := a.latestPledged(); {
 	case c == sayProposal && pledged != nil && a.mandate.Turn.After(pledged.Turn):
 		p.Head, p.Pledged = w.blocks[pledged.Hash].head, pledged
