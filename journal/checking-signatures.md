@@ -50,6 +50,18 @@ gateway's batches are; and when a sum fails, the lanes find the forgery for 5 µ
 A single check was 31 to 37 µs in that run, and stays with the library. Without IFMA a forgery makes its neighbours about as dear as
 single checks, so the gateway keeps known forgers out of shared batches.
 
+A whole signer, with `bench/measure --net '--signers 4 --accounts 100000' --load '--rate 10000 --reads 0 --singles 0.05
+--subscribers 0 --duration 10s'`, in turn, on a shared and busy machine:
+
+| | µs a transfer |
+|---|---|
+| c750059 | 17.2, 16.7, 17.1 |
+| With IFMA | 9.1, 8.7, 9.2 |
+| With the library alone (`--library-every 1`) | 16.6, 17.3, 16.9 |
+
+That is 53% where the aim was half. At this rate signatures are now a third of the profile, and the rest is spread over hashing, votes,
+sockets and the disk. At 200,000 a second a signer spent [about 5 µs](ceiling.md#the-runs).
+
 **Nothing twice** (9389013). A gateway or producer leaves out of a block's check what its outbox or pool holds byte for
 byte. That needs no cache, and no bound of its own. A signer checks everything.
 
