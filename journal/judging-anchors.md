@@ -8,7 +8,7 @@ that misses the anchor, nothing is learnt about the anchor. Going down from the 
 for by the one above, no signature is checked, and the walk ends by saying where the chain forks, which is the
 question for rivals too. So one mechanism serves both. A proof against the header's history root would be shorter,
 but a forger chooses that root freely, and nodes using it could disagree with nodes following parents. Only the
-walk was built.
+walk was built then; [the shortcut](shortcut.md) later added proofs, and dealt with that.
 
 **Cut off, or lied to?** The first version halted a node whenever an anchor's heads had been missing for 5 s. Reading
 the gateway's code showed the flaw: the small side of an ordinary partition sees just that, and a halted gateway
@@ -39,7 +39,7 @@ The first row made us think that a restart could judge all of history again, wit
 [it cannot](coming-back.md#a-restart). The last is one
 pairing, and we found no way round it for a height that is not final: capping the checks in a base block would let
 junk crowd out the real anchor. Its poster pays the base chain's fee, and it delays anchors, never confirmations.
-At final heights, where an anchor can only be evidence, a base block gets four checks.
+At final heights, where an anchor can only be evidence, a base block got four checks. [There was a way round it.](hostile-anchors.md#junk)
 
 **Planted bugs.** Of 22 planted in this package and in `catchup`, the first tests missed 7. Tests were added for all
 7, and one of those found a real bug (bugs.md).

@@ -14,9 +14,9 @@ import (
 
 const maxRequestBytes = 1 << 20
 
-// sourceMethods is all that a bitcoin.Source and the audit call. The rest of btcd's RPC would control the chain.
+// sourceMethods is all that a bitcoin.Source, a wallet and the audit call. The rest of btcd's RPC would control the chain.
 var sourceMethods = []string{
-	"getblockchaininfo", "getblockhash", "getblock", "getrawmempool", "getrawtransaction", "sendrawtransaction", "getbestblockhash",
+	"getblockchaininfo", "getblockhash", "getblock", "getrawmempool", "getrawtransaction", "sendrawtransaction", "getbestblockhash", "getblockheader",
 }
 
 // proxy stands between the nodes and btcd. While it is broken, btcd still acts on each call, but

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/internal/base"
 	"github.com/tallyport/quillway/internal/base/bitcoin"
 	"github.com/tallyport/quillway/ledger"
@@ -168,6 +169,18 @@ func TestNodesAndWalletsSurviveAThreeDeepReorgThatBreaksTheRPC(t *testing.T) {
 	r.agrees(f)
 	r.agrees(newcomer)
 	require.Equal(t, f.Fork().Tip(), newcomer.Fork().Tip())
+}
+
+func TestAWalletLearnsWhichBlocksAreOnTheHeaviestFork(t *testing.T) {
+	r := newRig(t)
+	kept, orphan := r.mine(), r.mine()
+	_, err := r.chain.Reorg(t.Context(), 1)
+	require.NoError(t, err)
+	for block, want := range map[ledger.Hash]bool{kept.Hash: true, r.chain.Tip().Hash: true, orphan.Hash: false, {1}: false} {
+		held, err := client.BaseNode{URL: r.url}.Holds(t.Context(), block)
+		require.NoError(t, err)
+		require.Equal(t, want, held)
+	}
 }
 
 func TestACommitmentReallyBurnsAndPaysAFee(t *testing.T) {
