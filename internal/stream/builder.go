@@ -21,7 +21,8 @@ const (
 	// large ones would queue on a few whose TCP windows have never had to carry so much.
 	chunkBytes      = 48 << 10
 	chunksPerPeriod = 96 // 580,000 transfers a second: paces a backlog, so that it does not overflow the queues to the relays
-	spareChunks     = 8  // at the end of a stream, kept for restarts
+	chunksPerTake   = 16
+	spareChunks     = 8 // at the end of a stream, kept for restarts
 )
 
 // A Builder fills, streams and seals a producer's blocks. Its orders never block, so the rules
@@ -196,21 +197,30 @@ func (b *Builder) fill(tip *ledger.Tip) (heldBack bool) {
 		limit = 0 // only a long stall gets here; the rest waits for the next block
 	}
 	// It stops on time, however much waits and however slow the machine: an order to seal may be waiting too.
-	for i, began := 0, time.Now(); i < chunksPerPeriod && time.Since(began) < chunkPeriod; i++ {
-		taken := b.pool.Take(f.draft, max(limit-len(f.transfers), 0), min(maxBytes-f.bytes, chunkBytes))
-		if len(taken) == 0 && !f.restart {
-			return len(f.transfers) >= limit
-		}
-		payload := Payload(f.restart, taken)
-		b.relay.Publish(id, f.chunks, payload, false)
-		f.chunks, f.restart, f.bytes = f.chunks+1, false, f.bytes+len(payload)-1
-		f.transfers = append(f.transfers, taken...)
-		f.tree.Grow(f.transfers)
-		if len(payload) <= chunkBytes-ledger.MaxTransferBytes {
+	// Each Take waits for the pool's lock, which is busiest in a backlog, so it takes for many chunks.
+	const takeBytes = chunksPerTake * (chunkBytes - ledger.MaxTransferBytes)
+	for i, began := 0, time.Now(); i < chunksPerPeriod && time.Since(began) < chunkPeriod; i += chunksPerTake {
+		taken := b.pool.Take(f.draft, max(limit-len(f.transfers), 0), min(maxBytes-f.bytes, takeBytes))
+		b.publish(id, taken)
+		if ledger.TransferBytes(taken) <= takeBytes-ledger.MaxTransferBytes {
 			return len(f.transfers) >= limit
 		}
 	}
 	return true
+}
+
+// publish adds transfers to the open block, and sends them in chunks.
+func (b *Builder) publish(id relay.Stream, transfers []ledger.Transfer) {
+	for f := b.open; len(transfers) > 0 || f.restart; {
+		count, size := 0, 0
+		for ; count < len(transfers) && size+len(transfers[count]) <= chunkBytes; count++ {
+			size += len(transfers[count])
+		}
+		b.relay.Publish(id, f.chunks, Payload(f.restart, transfers[:count]), false)
+		f.chunks, f.restart, f.bytes = f.chunks+1, false, f.bytes+size
+		f.transfers, transfers = append(f.transfers, transfers[:count]...), transfers[count:]
+		f.tree.Grow(f.transfers)
+	}
 }
 
 // close seals the open block and opens the next on top of it, to fill while this one is signed.

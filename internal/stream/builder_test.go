@@ -208,3 +208,19 @@ func TestATurnsFirstBlockWaitsForItsBacklogButIsNeverOverdue(t *testing.T) {
 		})
 	}
 }
+
+func TestABacklogIsCutIntoChunksThatAddUp(t *testing.T) {
+	story := storyOf(t, 1)
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorkshop(t, story)
+		const count = 700
+		batch := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64([]byte{0x30}, 1), count)
+		for nonce := range uint64(count) {
+			batch = append(batch, ledger.Payment{To: ledger.Key{2}, Amount: 1, Nonce: nonce}.Sign(story.Genesis.ChainID(), ledger.DevKey(0))...)
+		}
+		w.pool.Receive(ledger.Key{1}, batch)
+		w.pay(count)
+		w.requireStreamed(t, count+1)
+		require.Len(t, w.chunks, 3)
+	})
+}
