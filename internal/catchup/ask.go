@@ -87,6 +87,11 @@ func (s *Syncer) ask(ctx context.Context, q question) error {
 		case <-time.After(max(time.Until(r.open[len(r.open)-1].due), hedgeDelay/2)):
 			r.hedge(ctx)
 		case a := <-r.answers:
+			// A call that was given up has been replaced already. To replace it again would give up the
+			// next, and so on through every peer, each of which would send the whole answer.
+			if a.err != nil && !slices.Contains(r.open, a.call) {
+				continue
+			}
 			if done, err := r.weigh(a); done {
 				return err
 			}

@@ -1,0 +1,53 @@
+package catchup
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/internal/peer"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// A slowNetwork is 200 peers whose answers all take the same long time, as they do over new
+// connections from far away. A peer sends what it was asked for, whether or not anyone still waits.
+type slowNetwork struct {
+	peer.Network
+	takes time.Duration
+	calls atomic.Int64
+}
+
+func (*slowNetwork) Connected() (keys []ledger.Key) {
+	for i := range 200 {
+		keys = append(keys, ledger.Key{1, byte(i)})
+	}
+	return keys
+}
+
+func (*slowNetwork) RoundTrip(ledger.Key) time.Duration { return 60 * time.Millisecond }
+
+func (n *slowNetwork) Call(ctx context.Context, _ ledger.Key, _ []byte) ([]byte, error) {
+	n.calls.Add(1)
+	select {
+	case <-time.After(n.takes):
+		return []byte("block"), nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func TestSlowAnswersDoNotHaveEveryPeerSendTheSameBlock(t *testing.T) {
+	w := newWorld(t, 2)
+	n := w.holder(w.honest, 0)
+	synctest.Test(t, func(t *testing.T) {
+		network := &slowNetwork{takes: 3 * time.Second}
+		s := New(Config{Genesis: n.genesis, Chain: n.chain, Judge: n.judge, Network: network})
+		err := s.ask(t.Context(), question{request: request{kind: kindBlock}, bytes: 1600 << 10, take: func(ledger.Key, []byte) error { return nil }})
+		require.NoError(t, err)
+		require.LessOrEqual(t, network.calls.Load(), int64(2*maxLargeCalls))
+	})
+}
