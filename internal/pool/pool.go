@@ -2,7 +2,6 @@ package pool
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"runtime"
 	"slices"
@@ -18,6 +17,9 @@ import (
 // forgerShunned is how long a peer that forwards a bad signature is kept away. Gateways and
 // signers check what they send, so no honest one does.
 const forgerShunned = 10 * time.Second
+
+// maxListedRivals leaves room for a gateway that is a block ahead, and has replaced rivals that expired.
+const maxListedRivals = 2 * maxRivals
 
 // Draft is a block being filled. *accounts.Draft is one.
 type Draft interface {
@@ -158,17 +160,31 @@ func (p *Pool) holdsEnough(s *sender, t ledger.Transfer, from *holder) bool {
 		p.vouch(e, from)
 		return true
 	}
-	rivals := s.at(t.Nonce())
-	if len(rivals) < maxRivals {
-		return false
-	}
-	// A listed gateway's is needless only beside another's that can execute whenever it can. Otherwise a
-	// sender could fill its nonce with rivals that cannot, and have the producer blamed.
-	priced := func(e *entry) bool { return checkPrice(p.config.Ledger, p.book.settings, e.transfer()) == nil }
+	room, _ := p.roomAt(s, t.Nonce(), from)
+	return !room
+}
+
+// roomAt reports whether a source may have one more entry for a nonce, and which must first give way.
+// Each source has its own places. If they were shared, a sender could fill them with rivals that will
+// never execute, and have a listed gateway blame the producer.
+func (p *Pool) roomAt(s *sender, nonce uint64, from *holder) (room bool, underpriced *entry) {
+	places := maxRivals
 	if from.listed {
-		return slices.ContainsFunc(rivals, func(e *entry) bool { return e.holder.listed && e.transfer().Cost() <= t.Cost() && priced(e) })
+		places = maxListedRivals
 	}
-	return !slices.ContainsFunc(rivals, func(e *entry) bool { return e.transfer().Fee() < p.book.settings.MinFee })
+	for _, e := range s.at(nonce) {
+		if e.holder != from {
+			continue
+		}
+		places--
+		if e.transfer().Fee() < p.book.settings.MinFee {
+			underpriced = e
+		}
+	}
+	if places > 0 {
+		return true, nil
+	}
+	return underpriced != nil, underpriced
 }
 
 // hasShare does not count stranded entries against a listed gateway, since they make way.
@@ -216,8 +232,9 @@ func (p *Pool) addEntry(s *sender, e *entry, now moment) bool {
 	if !p.hasShare(from) && !p.book.evict(from.stranded.front()) {
 		return false
 	}
-	if !p.book.makeRoomAt(s, e.nonce) {
-		p.book.remove(slices.MaxFunc(s.at(e.nonce), byWorth), fateEvicted)
+	_, underpriced := p.roomAt(s, e.nonce, from)
+	if underpriced != nil {
+		p.book.remove(underpriced, fateEvicted)
 		p.book.refresh(s, now)
 	}
 	if from.listed {
@@ -228,17 +245,6 @@ func (p *Pool) addEntry(s *sender, e *entry, now moment) bool {
 	}
 	from.append(e)
 	return true
-}
-
-// byWorth orders rivals: listed gateways' first, and then the cheapest, which is the likeliest to execute.
-func byWorth(a, b *entry) int {
-	if a.holder.listed == b.holder.listed {
-		return cmp.Compare(a.transfer().Cost(), b.transfer().Cost())
-	}
-	if a.holder.listed {
-		return -1
-	}
-	return 1
 }
 
 // heed keeps what a signer urges, in place of what it urged before. A Watchlist blames a producer

@@ -141,3 +141,39 @@ func TestAClientsStrandedTransfersMakeWayAtOnceForASmallerClients(t *testing.T) 
 		checkBook(r, r.gateways[0].book)
 	})
 }
+
+// Rivals that come after a block's seal, and expire with that block, can never execute.
+func TestExpiringRivalsCannotMakeAListedGatewayComplain(t *testing.T) {
+	withRig(t, options{}, func(r *rig) {
+		for i := range uint64(maxRivals) {
+			r.submit(1, sign(0, ledger.Payment{Amount: 1 + i, ValidUntil: 1}))
+		}
+		r.settle()
+		lasting := sign(0, ledger.Payment{Amount: 100})
+		r.submit(0, lasting)
+		r.settle()
+		r.blockOf()
+		require.Equal(r, []ledger.Transfer{lasting}, r.block())
+	})
+}
+
+func TestAListedGatewayThatIsABlockAheadCanReplaceItsExpiredRivals(t *testing.T) {
+	withRig(t, options{}, func(r *rig) {
+		for i := range uint64(maxRivals) {
+			r.inject(0, sign(0, ledger.Payment{Amount: 1 + i, ValidUntil: 1}))
+		}
+		lasting := sign(0, ledger.Payment{Amount: 100})
+		r.inject(0, lasting)
+		r.blockOf()
+		require.Equal(r, []ledger.Transfer{lasting}, r.block())
+	})
+}
+
+func TestAListedGatewaysRivalsAreBounded(t *testing.T) {
+	withRig(t, options{}, func(r *rig) {
+		for amount := range uint64(2 * maxListedRivals) {
+			r.inject(0, sign(0, ledger.Payment{Amount: 1 + amount}))
+		}
+		require.Equal(r, maxListedRivals, r.pool.Len())
+	})
+}
