@@ -15,7 +15,7 @@ const (
 	refreshes = 4
 	// maxPosts bounds the anchors posted on one base tip, however long it lasts.
 	maxPosts = 3 * refreshes
-	// standbyBaseBlocks is how many base blocks may pass with no anchor before a standby posts one.
+	// standbyBaseBlocks is how many base blocks a block may go without an anchor before a standby posts one.
 	standbyBaseBlocks = 2
 
 	postLimit  = 10 * time.Second
@@ -23,7 +23,7 @@ const (
 )
 
 // A Poster keeps an anchor of the newest block waiting for the next base block. The producer of
-// that block does the work; the others step in if anchors stop landing.
+// that block does the work; the others step in if anchors stop landing, or fall behind.
 type Poster struct {
 	Judge  *Judge
 	Key    ed25519.PrivateKey // of this producer
@@ -81,10 +81,17 @@ type schedule struct {
 	height uint64      // of the last post
 	at     time.Time   // of the last post
 	retry  time.Time   // after one that failed
+
+	seenBase ledger.Hash
+	seen     [standbyBaseBlocks + 1]uint64 // the chain's height as each of the last base tips came, oldest first
 }
 
 // due returns the height to anchor now, if any.
 func (s *schedule) due(now time.Time, view *View, tip *ledger.Tip, switches []uint64) (uint64, bool) {
+	if base := view.Fork.Tip().Hash; base != s.seenBase && view.Settled {
+		copy(s.seen[:], s.seen[1:])
+		s.seenBase, s.seen[standbyBaseBlocks] = base, tip.Height
+	}
 	if !view.Settled || tip.Height <= view.Goal || now.Before(s.retry) {
 		return 0, false
 	}
@@ -96,7 +103,7 @@ func (s *schedule) due(now time.Time, view *View, tip *ledger.Tip, switches []ui
 	// A new base tip means that the last post landed, was dropped, or is late. Each calls for another.
 	newTip := view.Fork.Tip().Hash != s.base
 	if tip.Producer != s.key {
-		return height, newTip && view.sinceAnchor(tip.Genesis) >= standbyBaseBlocks
+		return height, newTip && view.Goal < s.seen[0] // not whether anchors land: the producer may post stale ones
 	}
 	return height, newTip || height != s.height && (switching || s.posts < maxPosts && now.Sub(s.at) >= s.spacing)
 }
@@ -110,12 +117,4 @@ func (s *schedule) note(now time.Time, view *View, height uint64, posted bool) {
 		s.base, s.posts = tip, 0
 	}
 	s.posts, s.height, s.at = s.posts+1, height, now
-}
-
-// sinceAnchor counts the base blocks that follow the last one with a valid anchor.
-func (v *View) sinceAnchor(genesis *ledger.Genesis) uint64 {
-	if len(v.rulings) == 0 {
-		return v.Fork.Tip().Height - genesis.Base.Height
-	}
-	return v.Fork.Tip().Height - v.rulings[len(v.rulings)-1].baseHeight
 }

@@ -78,3 +78,19 @@ func TestASwitchBlockIsPostedBeforeAnyLaterOne(t *testing.T) {
 	c, s := w.court(w.honest.Grow(2).Switch().Grow(5).Height()), &schedule{key: w.producer(), spacing: time.Second}
 	require.Equal(t, []uint64{3}, c.posts(s, 3))
 }
+
+// A producer that keeps winning could anchor one more block in each base block, and so hold finality back.
+func TestAStandbyPostsWhenTheAnchorsThatLandAreStale(t *testing.T) {
+	const blocksPerBase, baseBlocks = 10, 30
+	w := newWorld(t)
+	c, s := w.court(w.honest.Grow(1).Height()), &schedule{key: ledger.Key{1}, spacing: time.Second}
+	for range baseBlocks {
+		posted := c.posts(s, blocksPerBase)
+		anchors := []ledger.Anchor{w.honest.Anchor(c.wait(0).Goal + 1)}
+		for _, height := range posted {
+			anchors = append(anchors, w.honest.Anchor(height))
+		}
+		w.mine(anchors...)
+	}
+	require.LessOrEqual(t, c.chain.Tip().Height-c.wait(0).AnchoredHeight, uint64((standbyBaseBlocks+2)*blocksPerBase))
+}
