@@ -28,14 +28,22 @@ const (
 	fetchRetry = 20 * time.Millisecond
 )
 
-// FetchBlock returns a block that this node or some peer holds or has recently committed, asking
-// hint first. Only its hash and transfer root are checked. It keeps trying until ctx ends.
-func (s *Syncer) FetchBlock(ctx context.Context, hash ledger.Hash, hint ledger.Key) (*ledger.Block, error) {
+// FetchBlock returns the next block, which this node or some peer holds or has recently committed,
+// asking hint first. Its head may be nil. Only its hash and transfer root are checked. It keeps trying
+// until ctx ends.
+//
+// The head comes first, because it gives the size. A large block that is asked for as a small one
+// seems overdue, and is then asked of so many peers at once that no copy ever arrives.
+func (s *Syncer) FetchBlock(ctx context.Context, hash ledger.Hash, head *ledger.Head, hint ledger.Key) (*ledger.Block, error) {
 	for {
-		if block := s.chain.BlockByHash(hash); block != nil {
-			return block, nil
+		block := s.chain.BlockByHash(hash)
+		var err error
+		if block == nil && head == nil {
+			head, hint, err = s.fetchNextHead(ctx, hash, hint)
 		}
-		block, err := s.fetchBlock(ctx, 0, hash, bodyBytes(&s.chain.Tip().Header), hint)
+		if block == nil && head != nil {
+			block, err = s.fetchBlock(ctx, 0, hash, bodyBytes(&head.Header), hint)
+		}
 		if err == nil {
 			return block, nil
 		}
@@ -43,6 +51,25 @@ func (s *Syncer) FetchBlock(ctx context.Context, hash ledger.Hash, hint ledger.K
 			return nil, fmt.Errorf("block %s: %w", hash.Short(), errors.Join(err, ctx.Err()))
 		}
 	}
+}
+
+// fetchNextHead returns the head with a hash, and the peer that is likeliest to have its block.
+func (s *Syncer) fetchNextHead(ctx context.Context, hash ledger.Hash, hint ledger.Key) (*ledger.Head, ledger.Key, error) {
+	var head *ledger.Head
+	height := s.chain.Tip().Height + 1
+	err := s.ask(ctx, question{
+		request: request{kind: kindTrace, height: height, hash: hash, number: height},
+		hint:    hint,
+		take: func(from ledger.Key, reply []byte) error {
+			var heads headList
+			if codec.Decode(reply, &heads) != nil || len(heads) == 0 || heads[0].Hash() != hash {
+				return errLie
+			}
+			head, hint = &heads[0], from
+			return nil
+		},
+	})
+	return head, hint, err
 }
 
 func (s *Syncer) fetchBlock(ctx context.Context, height uint64, hash ledger.Hash, bytes int, hint ledger.Key) (*ledger.Block, error) {

@@ -74,10 +74,10 @@ func TestAPeerThatLiedIsAskedLast(t *testing.T) {
 	w := newWorld(t, 2)
 	server, n := w.holder(w.honest.Grow(3), 3), w.holder(w.honest, 0)
 	liar, honest := n.link(tamper(server.respond)), n.link(server.respond)
-	_, err := n.FetchBlock(t.Context(), w.honest.Hash(1), liar)
+	_, err := n.FetchBlock(t.Context(), w.honest.Hash(1), &w.honest.Blocks[1].Head, liar)
 	require.NoError(t, err)
 	eventually(t, func() bool { // it may have lost the race, unheard
-		_, _ = n.FetchBlock(t.Context(), w.honest.Hash(1), liar)
+		_, _ = n.FetchBlock(t.Context(), w.honest.Hash(1), &w.honest.Blocks[1].Head, liar)
 		first, _ := n.peers.pick(&question{hint: liar}, w.honest.Genesis.Signers, nil)
 		return first == honest
 	})
@@ -300,7 +300,7 @@ func TestFetchBlockGetsPastAHungHintToWhoeverComesToHoldIt(t *testing.T) {
 	n.link(func(context.Context, request) ([]byte, error) { return codec.Encode(w.honest.Blocks[2]), nil })
 	fetched := make(chan *ledger.Block, 1)
 	go func() {
-		block, _ := n.FetchBlock(t.Context(), w.honest.Hash(3), hint)
+		block, _ := n.FetchBlock(t.Context(), w.honest.Hash(3), &w.honest.Blocks[3].Head, hint)
 		fetched <- block
 	}()
 	eventually(t, func() bool { return n.asked(kindBlock, late) > 1 || len(fetched) > 0 })
@@ -309,7 +309,7 @@ func TestFetchBlockGetsPastAHungHintToWhoeverComesToHoldIt(t *testing.T) {
 
 	ended, cancel := context.WithCancel(t.Context())
 	cancel()
-	_, err := n.FetchBlock(ended, ledger.Hash{1}, hint)
+	_, err := n.FetchBlock(ended, ledger.Hash{1}, nil, hint)
 	require.ErrorIs(t, err, context.Canceled)
 }
 

@@ -25,8 +25,8 @@ type Sources struct {
 	Expect func(id relay.Stream, chunks uint32)
 	// Report tells the producer how far the checks have got.
 	Report func(Progress)
-	// Fetch finds a whole block among peers. It keeps trying until ctx ends.
-	Fetch func(ctx context.Context, hash ledger.Hash, hint ledger.Key) (*ledger.Block, error)
+	// Fetch finds a whole block among peers. Its head may be nil. It keeps trying until ctx ends.
+	Fetch func(ctx context.Context, hash ledger.Hash, head *ledger.Head, hint ledger.Key) (*ledger.Block, error)
 	// Unchecked leaves out the transfers whose very bytes this node has already found to be signed.
 	// It is nil at a signer, which checks them all.
 	Unchecked func([]ledger.Transfer) []ledger.Transfer
@@ -97,7 +97,9 @@ func (a *Assembler) Obtain(ctx context.Context, want tenure.Obtain) (tenure.Even
 	if block := a.chain.Held(want.Hash); block != nil {
 		return tenure.Checked{Head: block.Head, Valid: true}, nil
 	}
+	var head *ledger.Head
 	if want.Streamed != nil {
+		head = &want.Streamed.Head
 		if block, err := a.fromStream(ctx, want.Streamed); block != nil {
 			return a.verdict(block, err)
 		}
@@ -106,7 +108,7 @@ func (a *Assembler) Obtain(ctx context.Context, want tenure.Obtain) (tenure.Even
 		}
 		a.log.Info("a proposed block's chunks did not add up to it, so it is fetched whole", "height", want.Height)
 	}
-	block, err := a.sources.Fetch(ctx, want.Hash, want.From)
+	block, err := a.sources.Fetch(ctx, want.Hash, head, want.From)
 	if err != nil {
 		return nil, nil // only the end of ctx stops a fetch
 	}

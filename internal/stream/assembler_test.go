@@ -39,7 +39,7 @@ func (c *checker) restart() {
 	c.Assembler = NewAssembler(c.story.Open(c.disk), Sources{
 		Expect: func(relay.Stream, uint32) {},
 		Report: func(p Progress) { c.reports <- p },
-		Fetch: func(context.Context, ledger.Hash, ledger.Key) (*ledger.Block, error) {
+		Fetch: func(context.Context, ledger.Hash, *ledger.Head, ledger.Key) (*ledger.Block, error) {
 			c.fetches++
 			return c.served, nil
 		},

@@ -1,0 +1,98 @@
+package catchup
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
+)
+
+// A downlink is shared equally by the answers on their way. As on a real link, an answer keeps
+// coming after its caller has given up.
+type downlink struct {
+	bytesPerSecond  int64
+	answers, loaded atomic.Int64
+}
+
+func (d *downlink) carry(ctx context.Context, reply []byte) {
+	const step = 10 * time.Millisecond
+	d.answers.Add(1)
+	defer d.answers.Add(-1)
+	for left := int64(len(reply)); left > 0 && ctx.Err() == nil; time.Sleep(step) {
+		share := min(left, d.bytesPerSecond/int64(time.Second/step)/d.answers.Load())
+		left -= share
+		d.loaded.Add(share)
+	}
+}
+
+// A producer can have a quorum lock a large block after an empty one, and show it to no other signer.
+// Those must fetch it before any turn can sign a block.
+func TestALargeBlockAfterAnEmptyOneIsFetchedOnce(t *testing.T) {
+	const peers, blockBytes, bytesPerSecond = 80, 32 << 20, 125e6
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 2)
+		n := w.holder(w.honest.Grow(1), 0)
+		block := *w.honest.Blocks[1]
+		transfer := ledger.Payment{Amount: 1}.Sign(w.honest.Genesis.ChainID(), ledger.DevKey(0))
+		block.Transfers = slices.Repeat([]ledger.Transfer{transfer}, blockBytes/len(transfer))
+		block.Count, block.TransferRoot = uint32(len(block.Transfers)), ledger.TransferRoot(block.Transfers)
+		replies := map[uint8][]byte{kindBlock: codec.Encode(&block), kindTrace: codec.Encode(&headList{block.Head})}
+
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer time.Sleep(time.Second)
+		defer cancel()
+		link := &downlink{bytesPerSecond: bytesPerSecond}
+		hint := n.link(hang)
+		for range peers {
+			n.link(func(call context.Context, r request) ([]byte, error) {
+				arrived := make(chan struct{})
+				go func() {
+					link.carry(ctx, replies[r.kind])
+					close(arrived)
+				}()
+				select {
+				case <-arrived:
+					return replies[r.kind], nil
+				case <-call.Done():
+					return nil, call.Err()
+				}
+			})
+		}
+		began := time.Now()
+		_, err := n.FetchBlock(ctx, block.Hash(), nil, hint)
+		t.Logf("%v, %d MiB", time.Since(began), link.loaded.Load()>>20)
+		require.NoError(t, err)
+		require.Less(t, time.Since(began), time.Second)
+		require.Equal(t, 1, n.asked(kindBlock))
+	})
+}
+
+func TestABlockIsFetchedByItsHashAlonePastLiars(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2)
+	w.honest.Grow(4)
+	for _, held := range []bool{true, false} {
+		holder, n := w.holder(w.honest, 2), w.holder(w.honest, 2)
+		if held {
+			require.NoError(t, holder.chain.Hold(w.honest.Blocks[3], nil))
+		} else {
+			holder = w.holder(w.honest, 4)
+		}
+		hint := n.link(func(context.Context, request) ([]byte, error) {
+			return codec.Encode(&headList{w.honest.Blocks[2].Head}), nil
+		})
+		n.link(babble)
+		n.link(hang)
+		n.link(holder.respond)
+		block, err := n.FetchBlock(t.Context(), w.honest.Hash(3), nil, hint)
+		require.NoError(t, err)
+		require.Equal(t, codec.Encode(w.honest.Blocks[3]), codec.Encode(block))
+	}
+}
