@@ -2,11 +2,15 @@
 
 One entry for each decision: the problem, what was tried and measured, and what failed. Figures are as they were on the
 day; [the current ones](../docs/performance.md) are elsewhere. [Bugs](bugs.md) lists what the tests, drills, simulator
-and audit found.
+and audit found. [The records](../bench/results/README.md) says which tables have their raw results kept, and which do not.
+The last section says what became of [the losing designs](#the-losing-designs).
 
 | Agreeing | Chosen |
 |---|---|
 | [The rules as a machine](rules-as-a-machine.md) | A pure step that first learns and then acts, and cannot send before it saves. |
+| [Three voting steps](three-steps.md) | Pledge, lock and sign, since with fewer a height can stall for good; and the model that shows it. |
+| [BLS](bls.md) | A sum of votes with a bitmap, for its size; and what a forger makes that cost. |
+| [The interval](interval.md) | A block every 2 s, empty or not; half a second for those who want it. |
 | [Gathering votes](gathering-votes.md) | Sixteen tellers, over all to all and over the producer alone; and what a forger costs. |
 | [Hand-off](hand-off.md) | Where its seconds go: an heir that has the backlog, small chunks, and no turn for a convicted producer. |
 | [The vote journal](vote-journal.md) | A serial number in every sector, so that one fsync tells a torn write from damage. |
@@ -16,6 +20,7 @@ and audit found.
 | Settling | Chosen |
 |---|---|
 | [The base chain](base-chain.md) | Raw Bitcoin blocks from both sources, kept in one append-only file. |
+| [Adoption](adoption.md) | A reorg's orphaned blocks are kept as they are, and not replayed. |
 | [Sortition](sortition.md) | The lower median of six burns; copies and order count for nothing. |
 | [Anchors that an outsider posts](hostile-anchors.md) | One reader of a transaction, no skipped switch, final only on a trusted base chain, and a place for each producer. |
 | [Starting on an old chain](shortcut.md) | A link in place of the heads between two anchors, and one verdict when a history root lies. |
@@ -59,3 +64,27 @@ and audit found.
 | [The audit](audit.md) | Written from the documents, without the nodes' code. |
 | [Drills](drills.md) | Prove the fault, require the promise, and only report the speed. |
 | [Measuring on one machine](one-machine.md) | Quiet cores and a tuned peer; two ideas for the read tail that failed. |
+
+## The losing designs
+
+These can be checked out and run:
+
+| Design | Is in | Went out with |
+|---|---|---|
+| [Votes through the producer](gathering-votes.md) | 49e9641 | de25591 |
+| [Votes from all to all](gathering-votes.md) | 84a0c15 | 825df2f |
+| [A shard for each signer](spreading-blocks.md) | 564d9f7 | dcfbe54 |
+| [Shards down a tree](spreading-blocks.md#a-busy-producer-a-deeper-tree-against-shards-again) | 26bf61a | f23a9f4 |
+| [A budget for each block](sizing-blocks.md) | 1cb29c1 | da76f4d |
+| [The first hand-off](hand-off.md) | c750059 | d9f76df |
+| [Reading priced by the KiB](gateway-overload.md#what-went-wrong-on-the-way) | 71498eb | 8ba821d |
+| [Lanes at a gateway's door](gateway-overload.md) | c750059 | 2eec0f2 |
+
+These were measured and never committed, so **their code is gone** and their figures cannot be made again:
+
+- The trials of Pebble, a Go map and IAVL for [the accounts](accounts.md), and the program that compared settings for [the index](gateway-index.md).
+- Under [overload](gateway-overload.md): reading at four times the price, favoured groups of senders, each way of slowing refusals alone, and charging a connection for its crowd.
+- The slower waking and the rarer collections in [measuring on one machine](one-machine.md).
+- The load's paths without locks in [drills](drills.md).
+
+An option that an entry calls weighed, reasoned or not built never had any code.

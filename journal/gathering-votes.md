@@ -45,7 +45,7 @@ machine calm p99 became 2,671, 2,751 and 3,142 ms, and with liars 26 s.
 | p50 | 1,489 ms | 1,631 ms |
 | p99 | 2,445 ms | 2,630 ms |
 
-**All to all stayed.** It lost on one crowded machine and won by 185 ms where wallets actually wait, and there
+**All to all stayed,** until tellers replaced it in 825df2f. It lost on one crowded machine and won by 185 ms where wallets actually wait, and there
 its cost was a few percent of a core. Gathering through the producer came in 49e9641 and was removed in de25591.
 
 ## Tellers
@@ -62,7 +62,7 @@ to every signer either: that had answered a busy machine with 120,000 more messa
 
 What it costs: a signer that is no teller cannot see who is voting, and a region with no teller waits for another's.
 
-Old is 84a0c15. New is e2ef2e4, which is that with the three commits that were rebased to end in 825df2f; it has the
+Old is 84a0c15. New is that with the changes of 8117300, e2d75bd and 825df2f, run before they were rebased onto other work. It has the
 changes to forgers below and [to relays](spreading-blocks.md#slack-for-the-producer) too, which were not timed apart. They ran
 alternately, and every audit was clean.
 
@@ -77,7 +77,11 @@ alternately, and every audit was clean.
 | 50 signers in five emulated regions on 8 cores, 200 a second, p99 | 2,445, 2,433, 2,413 ms | 2,433, 2,427, 2,429 ms |
 
 The last row is the one that gathering through the producer lost. It flatters tellers: signers are dealt round the regions
-by weight, so each has three, and there is no distance within one. Tellers have not been run on separate machines.
+by weight, so each has three, and there is no distance within one.
+
+Tellers have since run [on separate machines](../docs/performance.md#at-full-size), one for each signer, in five regions. The calm p99 was 2.47 s with
+them (8a8de91, with 192 signers up) and 2.45 s all to all (84a0c15, with 200). That is one run each, on two networks and with other changes between
+them, so it shows only that the added hop costs little. With 21% of the weight forging votes it was 2.8 s.
 
 The first version had a teller announce a signature certificate only to signers that are none.
 `TestSignersNeedNoProducerToLearnThatABlockIsSigned` failed: whoever has the certificate stops repeating its signature,

@@ -1,6 +1,6 @@
 # The simulator
 
-The rules had been checked only in a small model, with no turns, hand-off, anchors or switches, and nothing about liveness.
+The rules had been checked only in [a small model](three-steps.md#the-model), with no hand-off, anchors or switches, and nothing about liveness.
 `internal/lab/sim` runs the real `tenure.Machine`, up to about twenty nodes in one goroutine, in a world drawn from a seed.
 
     quillway simulate --seeds 10000

@@ -80,7 +80,7 @@ which looked within the limit. With TLS, TCP, IP and Ethernet it was not. Beside
 every peer four times a block. Now there are 15 copies, which is still three for each of five regions and adds no hop, and three of
 those statuses are bare certificates. With six regions, some get only two relays.
 
-| `bench/row scale`, alternately | 84a0c15 | [e2ef2e4](gathering-votes.md#tellers) |
+| `bench/row scale`, alternately | 84a0c15 | [825df2f, before its rebase](gathering-votes.md#tellers) |
 |---|---|---|
 | Frames | 19.70, 19.84, 19.94 | 16.17, 16.26, 16.07 |
 | With all framing | 22.36, 22.50, 22.74 | 18.34, 18.53, 18.27 |

@@ -1,0 +1,36 @@
+# A block every two seconds
+
+*Written afterwards,* from [the protocol](../docs/protocol.md#turns-and-hand-off), git and the recorded runs. Quillway was asked for a block
+every 2 to 5 s, and took the short end. Git holds no trial behind that: the verdicts are today's reasoning, and shorter intervals were measured later.
+
+**The problem.** A transfer waits for the next seal, and then for three votes. The unluckiest arrives just after a seal, so the 99th
+percentile is about one interval and the time to sign. At full size that is 2 s of 2.47. No other change can do as much for the calm wait.
+
+| Option | Verdict |
+|---|---|
+| Seal as soon as the last block is signed | The quickest in calm. But the producer then chooses how fast heads, votes and fsyncs pile up, and every node keeps heads for ever. Not built. |
+| Seal only when there are transfers | It saves idle heads. But no block would then mean either no traffic or a failed producer, and signers could not tell which. Not built. |
+| Sign several heights at once | It would allow an interval below the time to sign. But a vote at "the next height" is what keeps the guard, the vote journal and coming back simple. Not built. |
+| **A fixed interval, set in the genesis** | A block is due at a known time, empty or not, so one clock judges the producer. |
+
+The interval is also a rule of validity: a block is dated at least an interval after its parent. It is counted from seal to seal, and
+a block is [spread and checked while it is filled](spreading-blocks.md), so signing takes nothing from the next one's time.
+
+**Measured** at 5,000 transfers a second. The rows are of different networks and commits, so they show the trend and no more.
+
+| Interval | Network | Calm p99 | Through a silent producer | Record |
+|---|---|---|---|---|
+| 2 s | 192 signers in five regions, one run of 8a8de91 | 2.47 s | 3.2 s | [performance](../docs/performance.md#at-full-size) |
+| 500 ms | 40 signers in five regions, one run, not audited | 1.09 to 1.17 s | 2.09 to 2.32 s | [the ceiling](ceiling.md#half-second-blocks) |
+| 100 ms | 16 signers with no distance, three runs of e7ef8c6 | 147 to 155 ms | not run | [performance](../docs/performance.md#on-one-machine-beside-cometbft) |
+
+A signer spent 59 to 62 µs on a transfer in those last runs, and 21 to 25 µs with 2 s blocks at twice the rate.
+
+**Why the default stays.** Half a second halves the wait, and [an operator may choose it](../docs/operating.md#half-second-blocks). But signing takes
+about 0.4 s across the world, so that leaves almost no room for a slow signer or disk, and it makes four times the heads. Two seconds leaves room for
+both, and for [a block to be streamed again](ceiling.md#what-went-wrong) at a change of turn.
+
+**What was wrong.** Holding *every* block to the interval let a failing producer delay its successor: it made one empty block, and the
+honest one had to wait 2 s behind it. Since 619b659 a hand-off's first block need only be later than its parent.
+
+**What is left.** The interval is not among the settings that signers can change, so a network keeps the one that it was founded with.
