@@ -171,7 +171,7 @@ func (r *Relay) receiveRouted(from ledger.Key, frame []byte) {
 	if !v.producer.Verify(m.message(r.config.ChainID), m.signature) {
 		r.ignore(from)
 	} else if !h.forwarded.Swap(true) {
-		r.forward(v, route, h.frame, m.tree, frame)
+		r.forward(s, v, route, h.frame, m.tree, frame)
 	}
 }
 

@@ -9,8 +9,15 @@ import (
 	"github.com/tallyport/quillway/ledger/codec"
 )
 
-// ignorePeriod is how long the sender of a forged chunk goes unheard. It keeps its link, and so its vote.
-const ignorePeriod = 10 * time.Second
+const (
+	// ignorePeriod is how long the sender of a forged chunk goes unheard. It keeps its link, and so its vote.
+	ignorePeriod = 10 * time.Second
+
+	// An honest producer's trees have a signer pass on two copies of a stream, and seven at worst. They
+	// do so in bursts, since each chunk has only a few relays.
+	maxForwardedCopies  = 8
+	burstBytesPerSigner = 128 << 10
+)
 
 // Receive takes a frame of one of this package's kinds, and owns it. It never calls Deliver.
 func (r *Relay) Receive(from ledger.Key, frame []byte) {
@@ -68,7 +75,7 @@ func (r *Relay) receiveChunk(from ledger.Key, frame []byte) {
 		r.helpers[from] = true
 		r.mu.Unlock()
 	} else if chunk.Route != nil && !h.forwarded.Swap(true) {
-		r.forward(v, chunk.Route, h.frame, nil, nil)
+		r.forward(s, v, chunk.Route, h.frame, nil, nil)
 	}
 }
 
@@ -125,7 +132,10 @@ func (r *Relay) ignore(from ledger.Key) {
 
 // forward serves signers before followers, since a block waits only for them. Children that have a
 // branch of the tree get the routed frame.
-func (r *Relay) forward(v view, route *Route, frame []byte, tree deepTree, routedFrame []byte) {
+func (r *Relay) forward(s *stream, v view, route *Route, frame []byte, tree deepTree, routedFrame []byte) {
+	if !r.spend(s, v, len(frame)*len(route.Signers.Indexes())) {
+		return
+	}
 	for i, signer := range v.signers.Signers {
 		switch {
 		case !route.Signers.Has(i):
@@ -142,6 +152,23 @@ func (r *Relay) forward(v view, route *Route, frame []byte, tree deepTree, route
 			r.send(follower, frame)
 		}
 	}
+}
+
+// spend reports whether the producer may have this node pass so many more bytes on to signers. It
+// draws the trees, and could have every signer send every chunk to all the others. Their links would
+// then be full for long after its turn. What is not passed on is left to repair.
+func (r *Relay) spend(s *stream, v view, bytes int) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	held, spent := 0, bytes
+	for _, other := range r.streams {
+		held, spent = held+other.frameBytes(), spent+other.forwardedBytes
+	}
+	if spent > maxForwardedCopies*min(held, r.config.MaxStreamBytes())+burstBytesPerSigner*len(v.signers.Signers) {
+		return false
+	}
+	s.forwardedBytes += bytes
+	return true
 }
 
 func (r *Relay) send(to ledger.Key, frame []byte) {

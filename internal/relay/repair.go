@@ -132,7 +132,7 @@ func (r *Relay) affords(s *stream, h *held, to ledger.Key) bool {
 	if !r.view.isSigner(to) && !r.config.IsMember(to) {
 		return !producing && r.followers.AllowN(time.Now(), len(h.frame))
 	}
-	spent := producing && s.repairedBytes+len(h.frame) > s.payloadBytes+len(s.chunks)*chunkOverheadBytes
+	spent := producing && s.repairedBytes+len(h.frame) > s.frameBytes()
 	if h.repaired[to] || spent && s.repairedBytesFor[to]+len(h.frame) > assuredRepairBytes {
 		return false
 	}

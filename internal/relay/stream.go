@@ -21,6 +21,7 @@ type stream struct {
 	checking sync.Mutex
 
 	search           search
+	forwardedBytes   int                // to signers, down the producer's trees
 	repairedBytes    int                // sent in answer to asks
 	repairedBytesFor map[ledger.Key]int // each member
 }
@@ -45,6 +46,8 @@ func (s *stream) keep(index uint32, frame []byte, maxBytes int) *held {
 	s.learn(index + 1)
 	return s.chunks[index]
 }
+
+func (s *stream) frameBytes() int { return s.payloadBytes + len(s.chunks)*chunkOverheadBytes }
 
 // learn reports whether it is news that there are this many chunks.
 func (s *stream) learn(chunks uint32) bool {
