@@ -74,7 +74,7 @@ func (r router) events() {
 		},
 	}
 	r.api.OpenAPI().AddOperation(op)
-	r.gateway.ownRoutes = append(r.gateway.ownRoutes, ownRoute{"GET /v1/events", op, (*call).streamEvents})
+	r.gateway.ownRoutes = append(r.gateway.ownRoutes, &ownRoute{pattern: "GET /v1/events", op: op, handle: (*call).streamEvents})
 }
 
 // A stream reads the chain for one client, at that client's pace. Nothing is queued for it, so a

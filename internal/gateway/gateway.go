@@ -74,7 +74,7 @@ type Gateway struct {
 	metrics       *metrics
 
 	front     *front.Server
-	ownRoutes []ownRoute
+	ownRoutes []*ownRoute
 	mux       *http.ServeMux // of the others
 	gatherer  gatherer
 	suspects  suspects
@@ -121,6 +121,10 @@ func (g *Gateway) Run(ctx context.Context) error {
 		close(g.stopped)
 		g.now().forPrompt.Fire()
 		g.now().forPatient.Fire()
+		return nil
+	})
+	group.Go(func() error {
+		g.sendProxiedClientsOn(ctx)
 		return nil
 	})
 	group.Go(func() error { return g.keepIndex(ctx) })

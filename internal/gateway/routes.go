@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync/atomic"
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
@@ -148,12 +149,31 @@ type ownRoute struct {
 	pattern string
 	op      *huma.Operation
 	handle  func(c *call, parameter string, query url.Values) front.Result
+
+	last atomic.Pointer[parsedQuery] // since wallets nearly all send the same
+}
+
+type parsedQuery struct {
+	text   string
+	values url.Values
+}
+
+func (o *ownRoute) parseQuery(text string) (url.Values, *api.Problem) {
+	const shortBytes = 64
+	if last := o.last.Load(); last != nil && last.text == text {
+		return last.values, nil
+	}
+	values, refusal := parseQuery(o.op, text)
+	if refusal == nil && values != nil && len(text) <= shortBytes {
+		o.last.Store(&parsedQuery{text, values})
+	}
+	return values, refusal
 }
 
 // own serves such an operation, and has huma describe it as taking In and giving Out.
 func own[In, Out any](r router, pattern, id, summary string, handle func(*call, string, url.Values) front.Result) {
 	op := register(r.describer, pattern, id, summary, func(context.Context, *In) (*output[Out], error) { return nil, nil })
-	r.gateway.ownRoutes = append(r.gateway.ownRoutes, ownRoute{pattern, op, handle})
+	r.gateway.ownRoutes = append(r.gateway.ownRoutes, &ownRoute{pattern: pattern, op: op, handle: handle})
 }
 
 func (o *ownRoute) match(path string) (parameter string, ok bool) {
@@ -215,24 +235,6 @@ func describeAmounts(registry huma.Registry) {
 				schema.Properties[property] = &huma.Schema{Type: huma.TypeString, Pattern: "^[0-9]+$", Description: strings.TrimSpace("An amount, in decimal. " + field.Tag.Get("doc"))}
 			}
 		}
-	}
-}
-
-// ready tells a load balancer whether every route can answer.
-func (g *Gateway) ready(w http.ResponseWriter, _ *http.Request) {
-	switch s := g.now(); {
-	case !s.caughtUp:
-		writeProblem(w, errCatchingUp)
-	case s.view.Halted:
-		writeProblem(w, errHalted)
-	case s.cutOff:
-		writeProblem(w, errCutOff)
-	case g.node.Gap().Len() > 0:
-		writeProblem(w, g.errGap())
-	case !g.index.Whole(s.beforeRecent()):
-		writeProblem(w, errIndexing)
-	default:
-		_, _ = io.WriteString(w, "ok\n")
 	}
 }
 

@@ -61,7 +61,7 @@ func (h *handler) Serve(r *front.Request) front.Result {
 			continue
 		}
 		c.route = route.pattern
-		values, refusal := parseQuery(route.op, query)
+		values, refusal := route.parseQuery(query)
 		if refusal != nil {
 			return c.refuse(refusal)
 		}

@@ -26,8 +26,11 @@ func (c *call) submit(_ string, query url.Values) front.Result {
 		return c.refuse(err)
 	}
 	t := c.parsePlain(c.request.Body)
-	if t == nil || !c.mayGather(t) {
+	if t == nil || !c.glance(t) || !t.open() && g.status != "" && !g.met(c.now(), t) {
 		return c.inSlot(front.Submissions, func() front.Result { return c.submitAlone(g) })
+	}
+	if !t.open() {
+		return c.reply(c.answerOne(t))
 	}
 	linger := waitingLinger
 	if g.status == "" {
@@ -41,29 +44,57 @@ func (c *call) submit(_ string, query url.Values) front.Result {
 	}}}
 }
 
-// parsePlain reads a body as every client writes it, and returns nil for any other.
-func (c *call) parsePlain(body []byte) *track {
-	text, opens := bytes.CutPrefix(body, []byte(`{"transfer":`))
-	text, quoted := bytes.CutPrefix(bytes.TrimPrefix(text, []byte(" ")), []byte(`"`))
-	text, closes := bytes.CutSuffix(bytes.TrimSuffix(text, []byte("\n")), []byte(`"}`))
-	if !opens || !quoted || !closes {
-		return nil
+// plainValue returns what lies between the first and the last byte of the one value in a body, if the body
+// is written as every client writes it. That is many times quicker than decoding it.
+func plainValue(body []byte, name string, first, last byte) ([]byte, bool) {
+	value, opens := bytes.CutPrefix(body, []byte(`{"`+name+`":`))
+	value, closes := bytes.CutSuffix(bytes.TrimSuffix(value, []byte("\n")), []byte("}"))
+	value = bytes.TrimPrefix(value, []byte(" "))
+	if !opens || !closes || len(value) < 2 || value[0] != first || value[len(value)-1] != last {
+		return nil, false
 	}
-	if t := c.parse(text); t.open() {
+	return value[1 : len(value)-1], true
+}
+
+// parsePlain returns nil for a body that is not plain, or is no transfer.
+func (c *call) parsePlain(body []byte) *track {
+	text, ok := plainValue(body, "transfer", '"', '"')
+	if t := c.parse(text); ok && t.open() {
 		return t
 	}
 	return nil
 }
 
-// mayGather reports whether a transfer needs nothing but the outbox: no wait, and no search.
-func (c *call) mayGather(t *track) bool {
+// plainTexts returns nil for a batch that is not plain.
+func plainTexts(body []byte) (texts [][]byte) {
+	list, ok := plainValue(body, "transfers", '[', ']')
+	if !ok || bytes.IndexByte(list, '\\') >= 0 {
+		return nil
+	}
+	for item := range bytes.SplitSeq(list, []byte(",")) {
+		text, quoted := bytes.CutPrefix(bytes.TrimPrefix(item, []byte(" ")), []byte(`"`))
+		if !quoted || len(text) == 0 || bytes.IndexByte(text, '"') != len(text)-1 || len(texts) == api.MaxBatch {
+			return nil
+		}
+		texts = append(texts, text[:len(text)-1])
+	}
+	return texts
+}
+
+// glance reports whether a transfer can be dealt with from memory, and with no wait. If so it is either
+// open, and needs only the outbox, or is the very one that a recent block has.
+func (c *call) glance(t *track) bool {
 	s := c.now()
-	if s.view.Halted || s.tip.Height < c.seen.height || c.isSuspect() {
+	if s.view.Halted || s.tip.Height < c.seen.height || s.token.work.Compare(c.seen.work) < 0 {
 		return false
 	}
 	account, height := c.chain.Account(t.transfer.From())
-	t.absent = height
-	return account.Nonce <= t.transfer.Nonce() && !t.transfer.ExpiredAt(height+1)
+	if account.Nonce <= t.transfer.Nonce() {
+		t.absent = height
+		return !t.transfer.ExpiredAt(height+1) && !c.isSuspect()
+	}
+	t.entry, _ = c.find(s, t.id, s.beforeRecent()) // which reads no disk, and so cannot fail
+	return t.entry != nil && bytes.Equal(t.entry.transfer, t.transfer)
 }
 
 func (c *call) submitAlone(g goal) front.Result {
@@ -72,7 +103,7 @@ func (c *call) submitAlone(g goal) front.Result {
 	if err != nil {
 		return c.refuse(err)
 	}
-	tracks, err := c.accept([]string{body.Transfer})
+	tracks, err := c.accept([][]byte{[]byte(body.Transfer)})
 	if err != nil {
 		return c.refuse(err)
 	}
@@ -80,14 +111,16 @@ func (c *call) submitAlone(g goal) front.Result {
 }
 
 func (c *call) awaitOne(g goal, t *track) front.Result {
-	return c.await(g, []*track{t}, func() (any, error) {
-		v, refusal := c.conclude(t)
-		if refusal != nil {
-			c.metrics.refusals.WithLabelValues(refusal.Code).Inc()
-			return nil, refusal
-		}
-		return &v.Result, nil
-	})
+	return c.await(g, []*track{t}, func() (any, error) { return c.answerOne(t) })
+}
+
+func (c *call) answerOne(t *track) (any, error) {
+	v, refusal := c.conclude(t)
+	if refusal != nil {
+		c.metrics.refusals.WithLabelValues(refusal.Code).Inc()
+		return nil, refusal
+	}
+	return &v.Result, nil
 }
 
 func (c *call) decodeBody(body any) error {
@@ -118,9 +151,23 @@ func (c *call) submitBatch(_ string, query url.Values) front.Result {
 	})
 }
 
-func (c *call) acceptBatch() ([]*track, error) {
+func (c *call) acceptBatch() (_ []*track, err error) {
+	texts := plainTexts(c.request.Body)
+	if texts == nil {
+		texts, err = c.decodeBatch()
+	}
+	if err == nil {
+		err = c.hold(trackBytes * len(texts))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return c.accept(texts)
+}
+
+func (c *call) decodeBatch() (texts [][]byte, err error) {
 	var body api.BatchRequest
-	err := c.hold(len(c.request.Body))
+	err = c.hold(2 * len(c.request.Body))
 	if err == nil {
 		err = c.decodeBody(&body)
 	}
@@ -132,11 +179,10 @@ func (c *call) acceptBatch() ([]*track, error) {
 	case len(body.Transfers) > api.MaxBatch:
 		return nil, errTooMany
 	}
-	err = c.hold(trackBytes * len(body.Transfers))
-	if err != nil {
-		return nil, err
+	for _, text := range body.Transfers {
+		texts = append(texts, []byte(text))
 	}
-	return c.accept(body.Transfers)
+	return texts, nil
 }
 
 func (c *call) results(tracks []*track) []api.Result {
@@ -156,7 +202,7 @@ func (c *call) results(tracks []*track) []api.Result {
 
 // accept hands the transfers that are new to the outbox, a piece at a time so that other clients need
 // not wait for them all. A forger's pieces are smaller, since each of its transfers costs ten times as much.
-func (c *call) accept(texts []string) ([]*track, error) {
+func (c *call) accept(texts [][]byte) ([]*track, error) {
 	const pieceTransfers, suspectPieceTransfers = 1024, 128
 	s, err := c.reach(token{height: c.seen.height})
 	if err != nil {
@@ -177,7 +223,7 @@ func (c *call) accept(texts []string) ([]*track, error) {
 		}
 		var fresh []*track
 		for _, text := range piece {
-			t := c.parse([]byte(text))
+			t := c.parse(text)
 			c.advance(t)
 			if t.open() {
 				fresh = append(fresh, t)

@@ -31,6 +31,8 @@ type conn struct {
 	place  fair.Holding // among the connections
 	closed chan struct{}
 
+	proxied, draining atomic.Bool
+
 	// The reader's own.
 	input         *bufio.Reader
 	forwards      bool // it is a trusted proxy's, and its requests name their clients
@@ -115,7 +117,7 @@ func (c *conn) serve() {
 	}
 	_ = c.socket.SetReadDeadline(time.Time{})
 	streams := h2.NewConn((*http2Host)(c), &c.server.http2)
-	c.onLeave(streams.Leave)
+	c.onDrain(streams.Leave)
 	streams.Serve()
 }
 
@@ -132,6 +134,7 @@ func (c *conn) readProxyHeader() bool {
 	if !ok || header.Command.IsLocal() { // the proxy's own health check
 		return true
 	}
+	c.proxied.Store(true)
 	if !c.belongTo(c.server.identifier.ofAddress(addressOf(source))) {
 		return false
 	}
@@ -162,23 +165,26 @@ func (c *conn) readPreface() bool {
 	return true
 }
 
-func (c *conn) onLeave(leave func()) {
+func (c *conn) onDrain(leave func()) {
 	c.mu.Lock()
 	c.leave = leave
 	c.mu.Unlock()
-	if c.server.leaving.Load() {
+	if c.draining.Load() {
 		leave()
 	}
 }
 
-func (c *conn) shutDown() {
+// drain ends the connection once it has no request open.
+func (c *conn) drain() {
+	c.draining.Store(true)
 	c.mu.Lock()
 	leave := c.leave
 	c.mu.Unlock()
-	if leave == nil {
-		leave = c.close
+	if leave != nil {
+		leave()
+	} else if c.server.leaving.Load() {
+		c.close()
 	}
-	leave()
 }
 
 // hangUp has the reader go on for a while. A closed socket answers the client's next bytes with a
@@ -215,7 +221,9 @@ func (c *conn) open(out responder, head h2.Head) *receiver {
 type http2Host conn
 
 // Read lets go of the buffer that the preface came in, since h2 has its own.
-func (h *http2Host) Read(buffer []byte) (int, error) {
+func (h *http2Host) Read(buffer []byte, streams int) (int, error) {
+	const crowdStreams = 32
+	h.socket.crowded = streams >= crowdStreams
 	if h.input != nil && h.input.Buffered() > 0 {
 		return h.input.Read(buffer)
 	}

@@ -35,7 +35,7 @@ type http1 struct {
 func newHTTP1(c *conn) *http1 {
 	h := &http1{conn: c, replied: make(chan struct{}, 1)}
 	h.replied <- struct{}{}
-	c.onLeave(func() {
+	c.onDrain(func() {
 		if !h.busy.Load() {
 			c.socket.afterBacklog(c.close)
 		}
@@ -241,7 +241,7 @@ var writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
 func (h *http1) Send(status int, header []Field, body []byte, last bool) {
 	const copiedBytes = 16 << 10 // a body of up to this much shares a write with what surrounds it
 	request, chunked := h.request, h.chunks && !h.headOnly && (status == 0 || !last)
-	closes := h.closes || h.server.leaving.Load()
+	closes := h.closes || h.draining.Load()
 	pooled := writeBuffers.Get().(*[]byte)
 	defer writeBuffers.Put(pooled)
 	out := (*pooled)[:0]
@@ -277,7 +277,7 @@ func (h *http1) Send(status int, header []Field, body []byte, last bool) {
 	}
 	request.Closed()
 	h.busy.Store(false)
-	if closes || h.server.leaving.Load() {
+	if closes || h.draining.Load() {
 		h.hangUp()
 	}
 	h.replied <- struct{}{}

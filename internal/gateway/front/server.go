@@ -38,6 +38,7 @@ type Server struct {
 	leaving  atomic.Bool
 	mu       sync.Mutex
 	listener net.Listener
+	accepted uint64
 	open     map[*conn]struct{}
 }
 
@@ -154,7 +155,8 @@ func (s *Server) accept(tcp *net.TCPConn) {
 	c.place.Evict, c.socket.memory.Evict = c.evict, func() { c.closeFor(NoMemory) }
 	c.socket.raw, _ = tcp.SyscallConn() // it fails only for a nil connection
 	s.mu.Lock()
-	s.open[c] = struct{}{}
+	s.accepted++
+	s.open[c], c.socket.number = struct{}{}, s.accepted
 	crowded := len(s.open) > s.config.MaxConnections+closingFiles
 	s.mu.Unlock()
 	if crowded || s.leaving.Load() {
@@ -168,17 +170,10 @@ func (s *Server) accept(tcp *net.TCPConn) {
 		client.Weight = proxyWeight
 	}
 	if c.belongTo(client) {
-		limitUnsent(c)
+		// Otherwise a client that does not read could park megabytes in the kernel, uncharged.
+		c.socket.setOption(unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 64<<10)
 		go c.serve()
 	}
-}
-
-// limitUnsent keeps a client that does not read from parking megabytes in the kernel, uncharged.
-func limitUnsent(c *conn) {
-	const unsentBytes = 64 << 10
-	_ = c.socket.raw.Control(func(fd uintptr) {
-		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes) // only an older kernel refuses
-	})
 }
 
 func (s *Server) forget(c *conn) {
@@ -198,10 +193,22 @@ func (s *Server) stopListening() []*conn {
 	return slices.Collect(maps.Keys(s.open))
 }
 
+// DrainProxied ends the connections that began with a PROXY header, once their open requests are answered.
+func (s *Server) DrainProxied() {
+	s.mu.Lock()
+	open := slices.Collect(maps.Keys(s.open))
+	s.mu.Unlock()
+	for _, c := range open {
+		if c.proxied.Load() {
+			c.drain()
+		}
+	}
+}
+
 // Shutdown takes no new requests, and waits until the others are answered or ctx ends.
 func (s *Server) Shutdown(ctx context.Context) error {
 	for _, c := range s.stopListening() {
-		c.shutDown()
+		c.drain()
 	}
 	for s.Usage().Connections > 0 && ctx.Err() == nil {
 		time.Sleep(10 * time.Millisecond)

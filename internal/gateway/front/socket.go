@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/tallyport/quillway/internal/gateway/front/fair"
 )
 
@@ -27,7 +29,14 @@ type socket struct {
 	// The reader's own.
 	slot          fair.Slot
 	unread        []byte // that came with a PROXY header
-	handshakeLeft int    // how much more it may read, if above 0
+	number        uint64 // higher for younger connections
+	behind        bool   // the last read filled its buffer
+	crowded       bool   // it carries so many open requests that its reads may be coalesced
+	lagging       bool   // what was last read may have waited for over maxLag
+	caughtUpAt    time.Time
+	polling       bool
+	lastReadAt    time.Time
+	handshakeLeft int // how much more it may read, if above 0
 
 	mu           sync.Mutex
 	backlog      [][]byte
@@ -47,11 +56,17 @@ func (s *socket) Read(buffer []byte) (n int, err error) {
 		return n, nil
 	}
 	s.slot.Release()
-	n, err = s.TCPConn.Read(buffer)
+	if s.polling {
+		n = s.poll(buffer)
+	}
+	if n == 0 {
+		n, err = s.TCPConn.Read(buffer)
+	}
 	if n == 0 {
 		return 0, err
 	}
-	s.slot.Acquire()
+	s.awaitTurn(n == len(buffer))
+	s.considerPolling()
 	s.conn.noteRead(len(buffer))
 	if s.handshakeLeft > 0 {
 		s.handshakeLeft -= n
@@ -60,6 +75,80 @@ func (s *socket) Read(buffer []byte) (n int, err error) {
 		}
 	}
 	return n, err
+}
+
+// maxLag is how long a connection's bytes may have waited to be read before its submissions are refused.
+const maxLag = time.Second
+
+// awaitTurn acquires the slot for what has just been read.
+//
+// When a client sends more than can be read, its oldest connections keep up and its youngest wait. Taking
+// turns would leave them all so far behind that every reply came after its client had gone.
+func (s *socket) awaitTurn(full bool) {
+	if !s.behind {
+		s.caughtUpAt = time.Now()
+	}
+	if s.behind && full {
+		s.slot.AcquireInOrder(s.number)
+	} else {
+		s.slot.Acquire()
+	}
+	s.behind, s.lagging = full, time.Since(s.caughtUpAt) > maxLag
+}
+
+// A proxy's or a backend's connection brings a packet every few hundred microseconds, and waking for
+// each costs more than all else that its request needs. So while that lasts, the kernel is told to wake
+// nobody, and all such connections are read on a common beat.
+const pollEvery = 4 * time.Millisecond
+
+func (s *socket) considerPolling() {
+	if !s.crowded || s.polling {
+		return
+	}
+	now := time.Now()
+	if now.Sub(s.lastReadAt) < pollEvery/4 {
+		s.setPolling(true)
+	}
+	s.lastReadAt = now
+}
+
+// poll returns 0, and ends the polling, if a beat has brought nothing.
+func (s *socket) poll(buffer []byte) (n int) {
+	if s.behind {
+		n = s.readWhatCame(buffer)
+	}
+	if n == 0 && s.crowded {
+		time.Sleep(pollEvery - time.Duration(time.Now().UnixNano())%pollEvery)
+		n = s.readWhatCame(buffer)
+	}
+	if n == 0 {
+		s.setPolling(false)
+	}
+	return n
+}
+
+func (s *socket) setPolling(on bool) {
+	wakeAtBytes := 1
+	if on {
+		wakeAtBytes = 32 << 10
+	}
+	s.polling = on
+	s.setOption(unix.SOL_SOCKET, unix.SO_RCVLOWAT, wakeAtBytes)
+}
+
+func (s *socket) setOption(level, name, value int) {
+	_ = s.raw.Control(func(fd uintptr) {
+		_ = unix.SetsockoptInt(int(fd), level, name, value) // it fails only if the socket has closed
+	})
+}
+
+// readWhatCame leaves any error for a read that waits to find.
+func (s *socket) readWhatCame(buffer []byte) (n int) {
+	_ = s.raw.Read(func(fd uintptr) bool {
+		n, _ = syscall.Read(int(fd), buffer)
+		return true
+	})
+	return max(n, 0)
 }
 
 func (s *socket) Write(data []byte) (int, error) {

@@ -48,7 +48,8 @@ type flow struct {
 	charged   time.Duration // divided by its weight
 	lastCost  time.Duration // which is charged in advance, or one client could take every slot at once
 	tasks     list.List
-	refusable int // of those
+	deferred  ordered[*Task] // which go after those
+	refusable int            // of those
 	running   int
 	index     int // in the heap, while it has tasks
 }
@@ -67,7 +68,8 @@ type Task struct {
 
 	element *list.Element // while it is queued
 	added   time.Time
-	blocked *Slot // in place of Run: the slot that a goroutine waits to acquire
+	blocked *Slot  // in place of Run: the slot that a goroutine waits to acquire
+	order   uint64 // above 0 if it is deferred
 }
 
 // A Slot is the right to run. It belongs to one goroutine.
@@ -126,7 +128,10 @@ func (q *Queue) Charge(client Client, cost time.Duration) {
 }
 
 // Acquire blocks until the slot is held.
-func (s *Slot) Acquire() {
+func (s *Slot) Acquire() { s.AcquireInOrder(0) }
+
+// AcquireInOrder is Acquire behind all of the same client's work that has a lower order.
+func (s *Slot) AcquireInOrder(order uint64) {
 	q := s.queue
 	q.mu.Lock()
 	if q.free > 0 && q.queued == 0 {
@@ -136,7 +141,7 @@ func (s *Slot) Acquire() {
 		if s.granted == nil {
 			s.granted = make(chan struct{}, 1)
 		}
-		q.add(&Task{Client: s.client, blocked: s})
+		q.add(&Task{Client: s.client, blocked: s, order: order})
 		if q.free > 0 {
 			q.startNext()
 		}
@@ -170,9 +175,13 @@ func (s *Slot) yield() {
 
 func (q *Queue) add(t *Task) {
 	f := q.flowOf(t.Client)
-	t.element = f.tasks.PushBack(t)
+	if t.order > 0 {
+		heap.Push(&f.deferred, t)
+	} else {
+		t.element = f.tasks.PushBack(t)
+	}
 	q.queued++
-	if f.tasks.Len() == 1 {
+	if f.queued() == 1 {
 		heap.Push(&q.waiting, f)
 	}
 	if t.Refuse == nil {
@@ -187,13 +196,17 @@ func (q *Queue) add(t *Task) {
 }
 
 func (q *Queue) remove(f *flow, t *Task) {
-	f.tasks.Remove(t.element)
-	t.element = nil
+	if t.order > 0 {
+		heap.Pop(&f.deferred) // none is removed out of turn
+	} else {
+		f.tasks.Remove(t.element)
+		t.element = nil
+	}
 	q.queued--
 	if t.Refuse != nil {
 		f.refusable--
 	}
-	if f.tasks.Len() == 0 {
+	if f.queued() == 0 {
 		heap.Remove(&q.waiting, f.index)
 	}
 }
@@ -206,7 +219,7 @@ func (q *Queue) flowOf(client Client) *flow {
 		f = &flow{client: client}
 		q.flows[client] = f
 	}
-	if f.tasks.Len() == 0 {
+	if f.queued() == 0 {
 		f.charged = max(f.charged, q.clock)
 	}
 	return f
@@ -219,14 +232,14 @@ func (q *Queue) sweep() {
 		return
 	}
 	maps.DeleteFunc(q.flows, func(_ Client, f *flow) bool {
-		return f.tasks.Len()+f.running == 0 && (f.charged <= q.clock || q.free > 0)
+		return f.queued()+f.running == 0 && (f.charged <= q.clock || q.free > 0)
 	})
 	q.sweepAt = 2*len(q.flows) + fewFlows
 }
 
 func (q *Queue) charge(f *flow, cost time.Duration) {
 	f.charged += cost / time.Duration(f.client.Weight)
-	if f.tasks.Len() > 0 {
+	if f.queued() > 0 {
 		heap.Fix(&q.waiting, f.index)
 	}
 }
@@ -256,7 +269,7 @@ func (q *Queue) give(s *Slot) {
 // that waited for it is woken. Any other task is returned, with s held for it.
 func (q *Queue) next(s *Slot) *Task {
 	f := q.waiting[0]
-	t := f.tasks.Front().Value.(*Task)
+	t := f.first()
 	q.remove(f, t)
 	if t.blocked == nil {
 		q.take(s, f)
@@ -321,6 +334,21 @@ func (q *Queue) shed() {
 		refuse()
 	}
 }
+
+func (f *flow) queued() int { return f.tasks.Len() + len(f.deferred) }
+
+func (f *flow) first() *Task {
+	if f.tasks.Len() == 0 {
+		return f.deferred[0]
+	}
+	return f.tasks.Front().Value.(*Task)
+}
+
+// Before is for package heap.
+func (t *Task) Before(other *Task) bool { return t.order < other.order }
+
+// MoveTo is for package heap.
+func (*Task) MoveTo(int) {}
 
 func (f *flow) Before(other *flow) bool { return f.charged < other.charged }
 

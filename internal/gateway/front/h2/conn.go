@@ -53,7 +53,9 @@ type Config struct {
 
 // A Host is the socket beneath a connection, and the server above it. Only Read may block.
 type Host interface {
-	io.ReadWriter
+	io.Writer
+	// Read is told how many streams are open.
+	Read(buffer []byte, streams int) (int, error)
 	// HangUp closes the socket once the client has had all that was written.
 	HangUp()
 	// Holding says how much more than usual the connection's buffers now take.
@@ -418,9 +420,10 @@ func (i *input) Read(buffer []byte) (int, error) {
 	c := (*Conn)(i)
 	c.mu.Lock()
 	c.reading = false
+	streams := len(c.streams)
 	c.flush()
 	c.unlock()
-	n, err := c.host.Read(buffer)
+	n, err := c.host.Read(buffer, streams)
 	c.mu.Lock()
 	c.reading = true
 	c.unlock()

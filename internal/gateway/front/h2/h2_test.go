@@ -39,6 +39,8 @@ func (h *host) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
+func (h *host) Read(buffer []byte, _ int) (int, error) { return h.Conn.Read(buffer) }
+
 func (h *host) HangUp()           { close(h.writes) }
 func (h *host) Holding(bytes int) { h.heldBytes.Store(int64(bytes)) }
 

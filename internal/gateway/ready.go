@@ -1,0 +1,51 @@
+package gateway
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/wait"
+)
+
+// ready tells a load balancer whether every route can answer.
+func (g *Gateway) ready(w http.ResponseWriter, _ *http.Request) {
+	if why := g.unready(); why != nil {
+		writeProblem(w, why)
+		return
+	}
+	_, _ = io.WriteString(w, "ok\n")
+}
+
+func (g *Gateway) unready() *api.Problem {
+	switch s := g.now(); {
+	case !s.caughtUp:
+		return errCatchingUp
+	case s.view.Halted:
+		return errHalted
+	case s.cutOff:
+		return errCutOff
+	case g.node.Gap().Len() > 0:
+		return g.errGap()
+	case !g.index.Whole(s.beforeRecent()):
+		return errIndexing
+	}
+	return nil
+}
+
+// sendProxiedClientsOn runs until ctx ends. A proxy that passes bytes through chooses a gateway only when
+// a client connects, so one that is not ready asks such clients to connect again. It does so once the proxy
+// has had time to notice, and then seldom, since when the whole chain is stalled they only come back.
+func (g *Gateway) sendProxiedClientsOn(ctx context.Context) {
+	const lookEvery, noticedAfter, againAfter = 250 * time.Millisecond, 1500 * time.Millisecond, 20 * time.Second
+	for due := time.Now().Add(noticedAfter); wait.For(ctx, lookEvery); {
+		if g.unready() == nil {
+			due = time.Now().Add(noticedAfter)
+		} else if time.Now().After(due) {
+			g.front.DrainProxied()
+			due = time.Now().Add(againAfter)
+		}
+	}
+}
