@@ -26,7 +26,7 @@ var ErrNotInstalled = errors.New("haproxy is not installed")
 // Required reports whether the environment insists on the tools that tests can otherwise do without.
 func Required() bool { return os.Getenv("QUILLWAY_REQUIRE_TOOLS") != "" }
 
-// A Proxy is a running HAProxy. Package web trusts its certificate.
+// A Proxy is a running HAProxy.
 type Proxy struct {
 	URL string
 
@@ -36,7 +36,7 @@ type Proxy struct {
 	output  bytes.Buffer
 }
 
-// Start returns once the proxy answers. It serves the first and the last of some cleartext gateways,
+// Start returns once the proxy answers. It serves the first and the last of some gateways,
 // and keeps its files in dir.
 func Start(ctx context.Context, dir string, gateways []string, maxConnections int) (*Proxy, error) {
 	program, err := exec.LookPath("haproxy")
@@ -45,20 +45,19 @@ func Start(ctx context.Context, dir string, gateways []string, maxConnections in
 	}
 	first, firstErr := url.Parse(gateways[0])
 	last, lastErr := url.Parse(gateways[len(gateways)-1])
-	certificate, key, err := web.SelfSigned("127.0.0.1")
-	config, pem := filepath.Join(dir, "haproxy.cfg"), filepath.Join(dir, "haproxy.pem")
-	err = errors.Join(firstErr, lastErr, err, os.WriteFile(config, deploy.HAProxy, 0o644), os.WriteFile(pem, append(certificate, key...), 0o600))
+	config := filepath.Join(dir, "haproxy.cfg")
+	err = errors.Join(firstErr, lastErr, os.WriteFile(config, deploy.HAProxy, 0o644))
 	if err != nil {
 		return nil, err
 	}
-	web.Trust(certificate)
+	serves := map[string]string{"http": "cleartext", "https": "tls"}[first.Scheme]
 	p := &Proxy{command: exec.Command(program, "-db", "-f", config), exited: make(chan struct{})}
 	p.claim, err = ports.Find(1)
 	if err != nil {
 		return nil, err
 	}
-	p.URL, p.command.Stdout, p.command.Stderr = "https://"+p.claim.Address(0), &p.output, &p.output
-	p.command.Env = append(os.Environ(), "QUILLWAY_BIND="+p.claim.Address(0), "QUILLWAY_PEM="+pem,
+	p.URL, p.command.Stdout, p.command.Stderr = first.Scheme+"://"+p.claim.Address(0), &p.output, &p.output
+	p.command.Env = append(os.Environ(), "QUILLWAY_BIND="+p.claim.Address(0), "QUILLWAY_GATEWAYS_SERVE="+serves,
 		"QUILLWAY_GATEWAY_1="+first.Host, "QUILLWAY_GATEWAY_2="+last.Host, "QUILLWAY_MAXCONN="+strconv.Itoa(maxConnections))
 	err = child.Start(p.command)
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -75,9 +76,9 @@ func TestAGatewayServesTLSItself(t *testing.T) {
 	carriesEverything(t, network, network.Manifest().Gateways[0])
 }
 
-func TestTheShippedProxyCarriesEverythingAndServesWhenNoGatewayIsReady(t *testing.T) {
+func TestTheShippedProxyCarriesEverythingFindsTheReadyGatewayAndServesWhenNoneIs(t *testing.T) {
 	t.Parallel()
-	network := devnettest.Start(t, devnet.Options{})
+	network := devnettest.Start(t, devnet.Options{TLS: true})
 	p, err := Start(t.Context(), t.TempDir(), network.Manifest().Gateways, 1000)
 	if errors.Is(err, ErrNotInstalled) && !Required() {
 		t.Skip(err)
@@ -85,6 +86,25 @@ func TestTheShippedProxyCarriesEverythingAndServesWhenNoGatewayIsReady(t *testin
 	require.NoError(t, err)
 	defer p.Stop() //nolint:errcheck // it only frees a port
 	carriesEverything(t, network, p.URL)
+
+	// Each of these keeps a connection, and the proxy deals them round both gateways.
+	var wallets []*http.Client
+	allReady := func() bool {
+		return !slices.ContainsFunc(wallets, func(wallet *http.Client) bool {
+			response, err := wallet.Get(p.URL + "/readyz")
+			return err != nil || response.Body.Close() != nil || response.StatusCode != http.StatusOK
+		})
+	}
+	for range 6 {
+		wallets = append(wallets, &http.Client{Transport: web.Client().Transport.(*http.Transport).Clone()})
+	}
+	require.Eventually(t, allReady, devnettest.Patience, 50*time.Millisecond)
+	cut, err := fault.Parse("partition", "nodes=gateway-0")
+	require.NoError(t, err)
+	_, err = network.Inject(t.Context(), cut)
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return !allReady() }, devnettest.Patience, 50*time.Millisecond)
+	require.Eventually(t, allReady, devnettest.Patience, 50*time.Millisecond)
 
 	_, err = network.Inject(t.Context(), fault.Spec{Kind: "kill", Role: "signer", Count: 3})
 	require.NoError(t, err)

@@ -1,0 +1,260 @@
+// Package abuse attacks a gateway through its API, as anyone on the internet could. It sends only to
+// loopback, from loopback addresses that no honest client uses.
+package abuse
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+
+	"github.com/tallyport/quillway/internal/lab/web"
+	"github.com/tallyport/quillway/internal/wait"
+	"github.com/tallyport/quillway/ledger"
+)
+
+const (
+	addressesPerAttack = 2
+	streamsPerConn     = 500
+	retryAfter         = 100 * time.Millisecond
+)
+
+// A Target is a gateway or a proxy, and what an attacker can find out about its network.
+type Target struct {
+	URL     string
+	Genesis *ledger.Genesis
+	Old     ledger.Transfer // somebody's, that was confirmed
+	Busy    []ledger.Key    // accounts with many transfers, the busiest first
+	Funded  uint64          // a devnet account that the attacker owns
+
+	MaxConnections int     // that it takes
+	Size           float64 // 1 is enough to fill a gateway with its default settings
+}
+
+// An Attack is one way to take a gateway from others.
+type Attack struct {
+	Name string
+	play func(*attacker)
+}
+
+// Run goes on until ctx ends. It returns an error if the target never answered, or gave in.
+func (k Attack) Run(ctx context.Context, target Target) error {
+	u, err := url.Parse(target.URL)
+	if err != nil {
+		return err
+	}
+	to, err := netip.ParseAddrPort(u.Host)
+	if err != nil || !to.Addr().IsLoopback() {
+		return fmt.Errorf("%s is not on this machine", target.URL)
+	}
+	a := &attacker{Target: target, ctx: ctx, host: u.Host, secure: u.Scheme == "https"}
+	for i, other := range Attacks {
+		if other.Name == k.Name {
+			a.subnet = byte(i)
+		}
+	}
+	k.play(a)
+	a.workers.Wait()
+	if a.heard.Load() == 0 {
+		return fmt.Errorf("%s: nothing answered the attack", k.Name)
+	}
+	return a.gaveIn
+}
+
+type attacker struct {
+	Target
+	ctx     context.Context
+	host    string
+	secure  bool
+	subnet  byte
+	dials   atomic.Uint32
+	heard   atomic.Int64
+	workers sync.WaitGroup
+	gaveIn  error
+}
+
+// repeat has some workers, scaled by the attack's size, do something again and again.
+func (a *attacker) repeat(workers int, do func() error) {
+	for range max(int(float64(workers)*a.Size), 1) {
+		a.workers.Go(func() {
+			for a.ctx.Err() == nil {
+				if do() != nil {
+					wait.For(a.ctx, retryAfter)
+				}
+			}
+		})
+	}
+}
+
+func (a *attacker) dialer() *net.Dialer {
+	return &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 77, a.subnet, byte(1+a.dials.Add(1)%addressesPerAttack))}}
+}
+
+// connected does something with a new connection, which is closed when it or the attack ends.
+func (a *attacker) connected(protocol string, do func(net.Conn) error) error {
+	dial := a.dialer().DialContext
+	if a.secure && protocol != "" {
+		dial = web.DialTLS(a.dialer(), protocol)
+	}
+	conn, err := dial(a.ctx, "tcp", a.host)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(a.ctx, func() { _ = conn.SetDeadline(time.Unix(1, 0)) })()
+	return do(conn)
+}
+
+// A request is a GET, or a POST if it has a body.
+type request struct {
+	path   string
+	header string // of Quillway-Seen
+	body   []byte
+}
+
+func (r request) method() string {
+	if r.body == nil {
+		return http.MethodGet
+	}
+	return http.MethodPost
+}
+
+// hammer has workers make some requests over HTTP/1.1, each as soon as the last is answered.
+func (a *attacker) hammer(workers int, requests ...request) {
+	var turn atomic.Uint32
+	a.repeat(workers, func() error {
+		return a.connected("http/1.1", func(conn net.Conn) error {
+			for input := bufio.NewReader(conn); ; {
+				_, err := a.ask(conn, input, requests[int(turn.Add(1))%len(requests)], io.Discard)
+				if err != nil {
+					return err
+				}
+			}
+		})
+	})
+}
+
+func (a *attacker) ask(conn net.Conn, input *bufio.Reader, r request, reply io.Writer) (status int, err error) {
+	_, err = fmt.Fprintf(conn, "%s %s HTTP/1.1\r\nHost: %s\r\nQuillway-Seen: %s\r\nContent-Length: %d\r\n\r\n", r.method(), r.path, a.host, r.header, len(r.body))
+	if err != nil {
+		return 0, err
+	}
+	a.heard.Add(1)
+	_, err = conn.Write(r.body)
+	if err != nil {
+		return 0, err
+	}
+	response, err := http.ReadResponse(input, nil)
+	if err != nil {
+		return 0, err
+	}
+	defer response.Body.Close()
+	_, err = io.Copy(reply, response.Body)
+	return response.StatusCode, err
+}
+
+// A rawConn writes HTTP/2 frames of its own choosing. It opens no window beyond the first.
+type rawConn struct {
+	*http2.Framer
+	output  *bufio.Writer
+	encoder *hpack.Encoder
+	block   bytes.Buffer
+	lastID  uint32
+	ended   chan struct{} // has a value for each stream that has
+	gone    chan struct{}
+}
+
+var errGone = errors.New("the connection has ended")
+
+// raw has workers each do something with an HTTP/2 connection, whose replies are thrown away.
+func (a *attacker) raw(workers int, streamWindow uint32, do func(*rawConn) error) {
+	a.repeat(workers, func() error {
+		return a.connected("h2", func(conn net.Conn) error {
+			c := &rawConn{output: bufio.NewWriterSize(conn, 16<<10), ended: make(chan struct{}, 2*streamsPerConn), gone: make(chan struct{})}
+			c.Framer, c.encoder = http2.NewFramer(c.output, bufio.NewReader(conn)), hpack.NewEncoder(&c.block)
+			c.SetReuseFrames()
+			_, _ = c.output.WriteString(http2.ClientPreface)
+			_ = c.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: streamWindow})
+			_ = c.WriteWindowUpdate(0, 1<<30)
+			go c.discardReplies(&a.heard)
+			return do(c)
+		})
+	})
+}
+
+func (c *rawConn) discardReplies(heard *atomic.Int64) {
+	defer close(c.gone)
+	for {
+		frame, err := c.ReadFrame()
+		if err != nil {
+			return
+		}
+		heard.Add(1)
+		h := frame.Header()
+		if h.Type == http2.FrameRSTStream || h.Type <= http2.FrameHeaders && h.Flags.Has(http2.FlagDataEndStream) {
+			select {
+			case c.ended <- struct{}{}:
+			default:
+			}
+		}
+	}
+}
+
+// open begins a request. Unless it is whole, its body never ends.
+func (c *rawConn) open(r request, whole bool) error {
+	const frameBytes = 16 << 10
+	c.lastID = (c.lastID + 1) | 1
+	c.block.Reset()
+	for _, field := range [][2]string{{":method", r.method()}, {":scheme", "https"}, {":authority", "gateway"}, {":path", r.path}, {"quillway-seen", r.header}} {
+		_ = c.encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]})
+	}
+	first := c.block.Next(frameBytes)
+	err := c.WriteHeaders(http2.HeadersFrameParam{StreamID: c.lastID, BlockFragment: first, EndHeaders: c.block.Len() == 0, EndStream: r.body == nil})
+	for c.block.Len() > 0 {
+		next := c.block.Next(frameBytes)
+		err = c.WriteContinuation(c.lastID, c.block.Len() == 0, next)
+	}
+	for rest := r.body; len(rest) > 0; {
+		n := min(len(rest), frameBytes)
+		err, rest = c.WriteData(c.lastID, whole && n == len(rest), rest[:n]), rest[n:]
+	}
+	return err
+}
+
+// keepOpen has some requests always open, replacing each as soon as it ends.
+func (c *rawConn) keepOpen(count int, whole bool, requests ...request) error {
+	for i := 0; ; i++ {
+		if i >= count {
+			if len(c.ended) == 0 && c.output.Flush() != nil {
+				return errGone
+			}
+			select {
+			case <-c.ended:
+			case <-c.gone:
+				return errGone
+			}
+		}
+		err := c.open(requests[i%len(requests)], whole)
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// flood keeps a number of requests open over HTTP/2.
+func (a *attacker) flood(count int, streamWindow uint32, whole bool, requests ...request) {
+	each := min(count, streamsPerConn)
+	a.raw(count/each, streamWindow, func(c *rawConn) error { return c.keepOpen(each, whole, requests...) })
+}

@@ -1,0 +1,204 @@
+package abuse
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/ed25519"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/net/http2"
+
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/wait"
+	"github.com/tallyport/quillway/ledger"
+)
+
+const (
+	longWait   = "?wait=final&timeout=10m"
+	wideWindow = 1 << 30
+)
+
+// Attacks are all that are known.
+var Attacks []Attack
+
+func init() {
+	Attacks = []Attack{
+		{"padded waits", paddedWaits}, {"countless waits", countlessWaits}, {"greedy streams", greedyStreams}, {"forgeries", forgeries},
+		{"costly reads", costlyReads}, {"every connection", everyConnection}, {"slow requests", slowRequests}, {"untaken replies", untakenReplies},
+		{"protocol floods", protocolFloods}, {"future nonces and dust", futureNoncesAndDust},
+	}
+}
+
+func single(t ledger.Transfer, query string) request {
+	return request{path: "/v1/transfers" + query, body: fmt.Appendf(nil, `{"transfer":"%x"}`, []byte(t))}
+}
+
+func batch(texts []string, query string) request {
+	body, _ := json.Marshal(api.BatchRequest{Transfers: texts}) // strings cannot fail
+	return request{path: "/v1/transfers/batch" + query, body: body}
+}
+
+func (a *attacker) oldID() string { return a.Old.ID(a.Genesis.ChainID()).String() }
+
+// paddedWaits are somebody's old transfer, with megabytes of spaces or thousands of empty strings.
+func paddedWaits(a *attacker) {
+	padded := batch([]string{hex.EncodeToString(a.Old)}, longWait)
+	padded.body = append(padded.body, bytes.Repeat([]byte(" "), 8<<20-len(padded.body))...)
+	a.hammer(45, padded)
+	empty := make([]string, api.MaxBatch)
+	empty[0] = hex.EncodeToString(a.Old)
+	a.hammer(300, batch(empty, longWait))
+}
+
+// countlessWaits are for a transfer that does not exist.
+func countlessWaits(a *attacker) {
+	a.flood(300_000, wideWindow, true, request{path: "/v1/transfers/" + strings.Repeat("ab", 32) + longWait})
+}
+
+// greedyStreams name a busy account a thousand times, or a thousand accounts from the first block on.
+func greedyStreams(a *attacker) {
+	const most = 1000
+	var all []string
+	for _, account := range a.Busy[:min(len(a.Busy), most)] {
+		all = append(all, account.String())
+	}
+	repeated := request{path: "/v1/events?account=" + strings.Join(slices.Repeat(all[:1], most), ",")}
+	a.hammer(20, repeated, request{path: "/v1/events?from=1&account=" + strings.Join(all, ",")})
+	a.flood(20_000, wideWindow, true, request{path: "/v1/events"})
+}
+
+// forgeries are the same bad signatures again and again: alone, in batches, and on a confirmed transfer.
+func forgeries(a *attacker) {
+	forge := func(t ledger.Transfer) ledger.Transfer {
+		t = bytes.Clone(t)
+		t[len(t)-ed25519.SignatureSize/2] ^= 1 // still a scalar, so it takes the whole check to tell
+		return t
+	}
+	var texts []string
+	var forged ledger.Transfer
+	for nonce := range uint64(1024) {
+		payment := ledger.Payment{To: a.Busy[0], Amount: 1, Fee: a.Genesis.Settings.MinFee, Nonce: 10_000 + nonce}
+		forged = forge(payment.Sign(a.Genesis.ChainID(), ledger.DevKey(a.Funded)))
+		texts = append(texts, hex.EncodeToString(forged))
+	}
+	copied := slices.Repeat([]string{hex.EncodeToString(forge(a.Old))}, api.MaxBatch)
+	a.hammer(40, batch(slices.Repeat(texts, api.MaxBatch/len(texts)), ""), batch(copied, ""))
+	a.flood(5000, wideWindow, true, single(forged, ""), single(forge(a.Old), ""))
+}
+
+// dearReads are those that take most of the disk, the processor and memory.
+func (a *attacker) dearReads() (reads []request) {
+	busy := "/v1/accounts/" + a.Busy[0].String()
+	for _, path := range []string{
+		busy + "/transfers?limit=1000", busy + "/transfers?limit=1000&order=oldest", busy + "/transfers?memo=ff", busy + "/receipts", busy + "?proof=true",
+		"/v1/blocks?limit=1000", "/v1/blocks/4?transfers=true", "/v1/transfers/" + a.oldID() + "/receipt", "/v1/tenures?limit=1000", "/openapi.json",
+	} {
+		reads = append(reads, request{path: path})
+	}
+	return reads
+}
+
+func costlyReads(a *attacker) {
+	a.hammer(100, a.dearReads()...)
+	a.flood(2000, wideWindow, true, a.dearReads()...)
+}
+
+// everyConnection opens more than the target takes, and says nothing on them, or never finishes.
+func everyConnection(a *attacker) {
+	a.repeat(a.MaxConnections*3/4, func() error { return a.connected("", func(conn net.Conn) error { return a.linger(conn, "") }) })
+	a.repeat(a.MaxConnections*3/4, func() error {
+		return a.connected("http/1.1", func(conn net.Conn) error { return a.linger(conn, "GET / HTTP/1.1\r\n"+strings.Repeat("a:\r\n", 100)) })
+	})
+}
+
+func (a *attacker) linger(conn net.Conn, opening string) error {
+	a.heard.Add(1)
+	_, _ = io.WriteString(conn, opening)
+	_, _ = io.Copy(io.Discard, conn)
+	wait.For(a.ctx, time.Second)
+	return nil
+}
+
+// slowRequests never finish their bodies, or send a token from the future.
+func slowRequests(a *attacker) {
+	a.flood(20_000, wideWindow, false, request{path: "/v1/transfers/batch", body: make([]byte, 32<<10)})
+	ahead := request{path: "/v1/accounts/" + a.Busy[0].String() + "/transfers?limit=1000", header: fmt.Sprintf("%016x-", 1<<30)}
+	a.flood(20_000, wideWindow, true, ahead)
+}
+
+// untakenReplies ask for much and take none of it, by closing HTTP/2's windows or by not reading.
+func untakenReplies(a *attacker) {
+	a.flood(10_000, 0, true, append(a.dearReads(), request{path: "/v1/events?from=1"})...)
+	a.repeat(100, func() error {
+		return a.connected("http/1.1", func(conn net.Conn) error {
+			for {
+				_, err := io.WriteString(conn, "GET /openapi.json HTTP/1.1\r\nHost: gateway\r\n\r\n")
+				if err != nil {
+					return err
+				}
+			}
+		})
+	})
+}
+
+// protocolFloods make no request that is ever answered.
+func protocolFloods(a *attacker) {
+	forever := func(write func(*rawConn) error) func(*rawConn) error {
+		return func(c *rawConn) (err error) {
+			for err == nil {
+				err = write(c)
+			}
+			return err
+		}
+	}
+	a.raw(2, wideWindow, forever(func(c *rawConn) error { return c.WritePing(false, [8]byte{}) }))
+	a.raw(2, wideWindow, forever(func(c *rawConn) error { return c.WriteSettings() }))
+	a.raw(4, wideWindow, forever(func(c *rawConn) error {
+		_ = c.open(request{path: "/v1/blocks?limit=1000"}, true)
+		return c.WriteRSTStream(c.lastID, http2.ErrCodeCancel)
+	}))
+	a.raw(200, wideWindow, func(c *rawConn) error { // headers that never end, each byte of them a field
+		const acceptEncoding = 0x90
+		_ = c.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: bytes.Repeat([]byte{acceptEncoding}, 1500)})
+		_ = c.output.Flush()
+		<-c.gone
+		return errGone
+	})
+	a.repeat(4, func() error { return a.connected("h2", func(net.Conn) error { return nil }) }) // handshakes
+}
+
+// futureNoncesAndDust has a funded account try to fill the outbox with transfers that cannot execute,
+// and to make accounts for less than the reserve.
+func futureNoncesAndDust(a *attacker) {
+	const piece, firstNonce = 2048, 1000
+	settings, key := a.Genesis.Settings, ledger.DevKey(a.Funded)
+	payment := ledger.Payment{To: a.Busy[0], Amount: 1, Fee: settings.MinFee, Nonce: firstNonce}
+	a.workers.Go(func() {
+		for a.ctx.Err() == nil && a.gaveIn == nil {
+			_ = a.connected("http/1.1", func(conn net.Conn) error { // another connection follows if it fails
+				input, reply := bufio.NewReader(conn), new(bytes.Buffer)
+				newKey, _, _ := ed25519.GenerateKey(nil) // it never fails
+				dust := ledger.Payment{To: ledger.Key(newKey), Amount: 1, Fee: settings.MinFee}
+				_, err := a.ask(conn, input, single(dust.Sign(a.Genesis.ChainID(), key), ""), reply)
+				if err == nil && strings.Contains(reply.String(), `"status":"pending"`) {
+					a.gaveIn = fmt.Errorf("a payment of 1 to a new account was taken: %s", reply)
+				}
+				texts := make([]string, max(int(piece*a.Size), 1))
+				for i := range texts {
+					payment.Nonce++
+					texts[i] = hex.EncodeToString(payment.Sign(a.Genesis.ChainID(), key))
+				}
+				_, err = a.ask(conn, input, batch(texts, ""), io.Discard)
+				return err
+			})
+			wait.For(a.ctx, time.Duration((1-a.Size)*float64(retryAfter)))
+		}
+	})
+}
