@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -350,22 +351,30 @@ func (b *recentBlock) mentioning(account ledger.Key, from, to int) []mention {
 }
 
 func (st *stream) sendBlockEvent(s *state, height uint64) {
-	describe := s.tipEvent
-	if height != s.tip.Height {
-		describe = func() ([]byte, error) { return st.blockEvent(s, height) }
-	}
-	block, err := describe()
+	block, err := st.blockEvent(s, height)
 	st.fail(err)
 	st.next, st.midBlock = chain.At(height+1, 0), false
 	st.write(api.EventBlock, block)
 }
 
+// sharedBlockEvents is how far streams may be behind, and still share the work of describing a block.
+const sharedBlockEvents = 8
+
 func (c *call) blockEvent(s *state, height uint64) ([]byte, error) {
+	shared := new(atomic.Pointer[[]byte])
+	if below := s.tip.Height - height; below < sharedBlockEvents {
+		shared = &s.blockEvents[below]
+	}
+	if event := shared.Load(); event != nil {
+		return *event, nil
+	}
 	block, err := c.describeBlock(s, height)
 	if err != nil {
 		return nil, err
 	}
-	return json.Marshal(block)
+	event, err := json.Marshal(block)
+	shared.Store(&event)
+	return event, err
 }
 
 // sendAnchors opens with a reorg that the client missed while it was away, and how things stand.

@@ -2,10 +2,10 @@ package gateway
 
 import (
 	"context"
-	"encoding/json"
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyport/quillway/client/api"
@@ -22,7 +22,7 @@ const (
 	lagAllowance    = 4
 )
 
-// A state is everything that a reply may reflect, apart from balances. It never changes.
+// A state is everything that a reply may reflect, apart from balances. What it says never changes.
 type state struct {
 	tip      *ledger.Tip
 	view     *finality.View // speaks of no block above tip
@@ -31,10 +31,10 @@ type state struct {
 	movedAt  time.Time      // when the tip last did
 	recent   []*recentBlock // consecutive and ending with the tip, or none
 
-	token     token
-	tokenText string
-	tipEvent  func() ([]byte, error) // the tip as JSON, which every stream sends
-	replaced  chan struct{}          // closed when there is a newer state
+	token       token
+	tokenText   string
+	blockEvents [sharedBlockEvents]atomic.Pointer[[]byte] // the tip and those below it as JSON, once a stream has needed them
+	replaced    chan struct{}                             // closed when there is a newer state
 	// These fire then too: for those who expect the next block to confirm their transfers, and for
 	// streams and long waits, which must not delay them.
 	forPrompt, forPatient *front.Event
@@ -128,7 +128,6 @@ func (g *Gateway) publish() {
 		}
 	}
 	s.tokenText, s.forPrompt, s.forPatient = s.token.String(), new(front.Event), new(front.Event)
-	s.tipEvent = sync.OnceValues(func() ([]byte, error) { return json.Marshal(describeSigned(s, &s.tip.Signed)) })
 	g.state.Store(s)
 }
 

@@ -6,13 +6,16 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"net/netip"
 	"net/url"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,6 +23,7 @@ import (
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 
+	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/lab/web"
 	"github.com/tallyport/quillway/internal/wait"
 	"github.com/tallyport/quillway/ledger"
@@ -31,16 +35,43 @@ const (
 	retryAfter         = 100 * time.Millisecond
 )
 
+// account is the devnet account that the attacker owns.
+const account = 0
+
 // A Target is a gateway or a proxy, and what an attacker can find out about its network.
 type Target struct {
-	URL     string
-	Genesis *ledger.Genesis
-	Old     ledger.Transfer // somebody's, that was confirmed
-	Busy    []ledger.Key    // accounts with many transfers, the busiest first
-	Funded  uint64          // a devnet account that the attacker owns
-
+	URL            string
+	Genesis        *ledger.Genesis
 	MaxConnections int     // that it takes
 	Size           float64 // 1 is enough to fill a gateway with its default settings
+
+	old       ledger.Transfer // somebody's, that was lately confirmed
+	oldHeight uint64
+	busy      []ledger.Key // accounts with many transfers, the busiest first
+}
+
+// Scout reads the newest blocks, as anybody can. It must come before any attack.
+func (t *Target) Scout(ctx context.Context) error {
+	const fullBlocks, mostBlocks = 3, 100
+	var status api.Status
+	err := web.Call(ctx, t.URL+"/v1/status", nil, &status)
+	mentions := map[ledger.Key]int{}
+	for height, full := status.Height, 0; err == nil && height > 1 && full < fullBlocks && status.Height-height < mostBlocks; height-- {
+		var block api.Block
+		err = web.Call(ctx, fmt.Sprintf("%s/v1/blocks/%d?transfers=true", t.URL, height-1), nil, &block)
+		full += min(len(block.Transfers), 1)
+		for _, text := range block.Transfers {
+			t.old, _ = hex.DecodeString(text) // a devnet's gateway does not lie
+			t.oldHeight = block.Height
+			mentions[t.old.From()]++
+			mentions[t.old.To()]++
+		}
+	}
+	if err == nil && t.old == nil {
+		return errors.New("no recent block has a transfer to copy; start a load first")
+	}
+	t.busy = slices.SortedFunc(maps.Keys(mentions), func(a, b ledger.Key) int { return mentions[b] - mentions[a] })
+	return err
 }
 
 // An Attack is one way to take a gateway from others.

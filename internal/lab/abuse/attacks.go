@@ -30,9 +30,9 @@ var Attacks []Attack
 
 func init() {
 	Attacks = []Attack{
-		{"padded waits", paddedWaits}, {"countless waits", countlessWaits}, {"greedy streams", greedyStreams}, {"forgeries", forgeries},
-		{"costly reads", costlyReads}, {"every connection", everyConnection}, {"slow requests", slowRequests}, {"untaken replies", untakenReplies},
-		{"protocol floods", protocolFloods}, {"future nonces and dust", futureNoncesAndDust},
+		{"padded-waits", paddedWaits}, {"countless-waits", countlessWaits}, {"greedy-streams", greedyStreams}, {"forgeries", forgeries},
+		{"costly-reads", costlyReads}, {"every-connection", everyConnection}, {"slow-requests", slowRequests}, {"untaken-replies", untakenReplies},
+		{"protocol-floods", protocolFloods}, {"dust", futureNoncesAndDust},
 	}
 }
 
@@ -45,15 +45,15 @@ func batch(texts []string, query string) request {
 	return request{path: "/v1/transfers/batch" + query, body: body}
 }
 
-func (a *attacker) oldID() string { return a.Old.ID(a.Genesis.ChainID()).String() }
+func (a *attacker) oldID() string { return a.old.ID(a.Genesis.ChainID()).String() }
 
 // paddedWaits are somebody's old transfer, with megabytes of spaces or thousands of empty strings.
 func paddedWaits(a *attacker) {
-	padded := batch([]string{hex.EncodeToString(a.Old)}, longWait)
+	padded := batch([]string{hex.EncodeToString(a.old)}, longWait)
 	padded.body = append(padded.body, bytes.Repeat([]byte(" "), 8<<20-len(padded.body))...)
 	a.hammer(45, padded)
 	empty := make([]string, api.MaxBatch)
-	empty[0] = hex.EncodeToString(a.Old)
+	empty[0] = hex.EncodeToString(a.old)
 	a.hammer(300, batch(empty, longWait))
 }
 
@@ -66,8 +66,8 @@ func countlessWaits(a *attacker) {
 func greedyStreams(a *attacker) {
 	const most = 1000
 	var all []string
-	for _, account := range a.Busy[:min(len(a.Busy), most)] {
-		all = append(all, account.String())
+	for _, key := range a.busy[:min(len(a.busy), most)] {
+		all = append(all, key.String())
 	}
 	repeated := request{path: "/v1/events?account=" + strings.Join(slices.Repeat(all[:1], most), ",")}
 	a.hammer(20, repeated, request{path: "/v1/events?from=1&account=" + strings.Join(all, ",")})
@@ -84,21 +84,21 @@ func forgeries(a *attacker) {
 	var texts []string
 	var forged ledger.Transfer
 	for nonce := range uint64(1024) {
-		payment := ledger.Payment{To: a.Busy[0], Amount: 1, Fee: a.Genesis.Settings.MinFee, Nonce: 10_000 + nonce}
-		forged = forge(payment.Sign(a.Genesis.ChainID(), ledger.DevKey(a.Funded)))
+		payment := ledger.Payment{To: a.busy[0], Amount: 1, Fee: a.Genesis.Settings.MinFee, Nonce: 10_000 + nonce}
+		forged = forge(payment.Sign(a.Genesis.ChainID(), ledger.DevKey(account)))
 		texts = append(texts, hex.EncodeToString(forged))
 	}
-	copied := slices.Repeat([]string{hex.EncodeToString(forge(a.Old))}, api.MaxBatch)
+	copied := slices.Repeat([]string{hex.EncodeToString(forge(a.old))}, api.MaxBatch)
 	a.hammer(40, batch(slices.Repeat(texts, api.MaxBatch/len(texts)), ""), batch(copied, ""))
-	a.flood(5000, wideWindow, true, single(forged, ""), single(forge(a.Old), ""))
+	a.flood(5000, wideWindow, true, single(forged, ""), single(forge(a.old), ""))
 }
 
 // dearReads are those that take most of the disk, the processor and memory.
 func (a *attacker) dearReads() (reads []request) {
-	busy := "/v1/accounts/" + a.Busy[0].String()
+	busy := "/v1/accounts/" + a.busy[0].String()
 	for _, path := range []string{
 		busy + "/transfers?limit=1000", busy + "/transfers?limit=1000&order=oldest", busy + "/transfers?memo=ff", busy + "/receipts", busy + "?proof=true",
-		"/v1/blocks?limit=1000", "/v1/blocks/4?transfers=true", "/v1/transfers/" + a.oldID() + "/receipt", "/v1/tenures?limit=1000", "/openapi.json",
+		"/v1/blocks?limit=1000", fmt.Sprintf("/v1/blocks/%d?transfers=true", a.oldHeight), "/v1/transfers/" + a.oldID() + "/receipt", "/v1/tenures?limit=1000", "/openapi.json",
 	} {
 		reads = append(reads, request{path: path})
 	}
@@ -129,7 +129,7 @@ func (a *attacker) linger(conn net.Conn, opening string) error {
 // slowRequests never finish their bodies, or send a token from the future.
 func slowRequests(a *attacker) {
 	a.flood(20_000, wideWindow, false, request{path: "/v1/transfers/batch", body: make([]byte, 32<<10)})
-	ahead := request{path: "/v1/accounts/" + a.Busy[0].String() + "/transfers?limit=1000", header: fmt.Sprintf("%016x-", 1<<30)}
+	ahead := request{path: "/v1/accounts/" + a.busy[0].String() + "/transfers?limit=1000", header: fmt.Sprintf("%016x-", 1<<30)}
 	a.flood(20_000, wideWindow, true, ahead)
 }
 
@@ -178,8 +178,8 @@ func protocolFloods(a *attacker) {
 // and to make accounts for less than the reserve.
 func futureNoncesAndDust(a *attacker) {
 	const piece, firstNonce = 2048, 1000
-	settings, key := a.Genesis.Settings, ledger.DevKey(a.Funded)
-	payment := ledger.Payment{To: a.Busy[0], Amount: 1, Fee: settings.MinFee, Nonce: firstNonce}
+	settings, key := a.Genesis.Settings, ledger.DevKey(account)
+	payment := ledger.Payment{To: a.busy[0], Amount: 1, Fee: settings.MinFee, Nonce: firstNonce}
 	a.workers.Go(func() {
 		for a.ctx.Err() == nil && a.gaveIn == nil {
 			_ = a.connected("http/1.1", func(conn net.Conn) error { // another connection follows if it fails
@@ -187,7 +187,7 @@ func futureNoncesAndDust(a *attacker) {
 				newKey, _, _ := ed25519.GenerateKey(nil) // it never fails
 				dust := ledger.Payment{To: ledger.Key(newKey), Amount: 1, Fee: settings.MinFee}
 				_, err := a.ask(conn, input, single(dust.Sign(a.Genesis.ChainID(), key), ""), reply)
-				if err == nil && strings.Contains(reply.String(), `"status":"pending"`) {
+				if err == nil && settings.Reserve > 1 && strings.Contains(reply.String(), `"status":"pending"`) {
 					a.gaveIn = fmt.Errorf("a payment of 1 to a new account was taken: %s", reply)
 				}
 				texts := make([]string, max(int(piece*a.Size), 1))

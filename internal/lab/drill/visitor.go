@@ -58,7 +58,7 @@ func (v *visitor) visit(ctx context.Context, url string, length time.Duration) *
 		})
 	}
 	every(time.Second/2, &seen.payments, func() func() error {
-		payment := ledger.Payment{To: ledger.KeyOf(ledger.DevKey(abuserAccount)), Amount: 1, Fee: v.genesis.Settings.MinFee, Nonce: v.nonce}
+		payment := ledger.Payment{To: ledger.KeyOf(ledger.DevKey(visitorAccount - 1)), Amount: 1, Fee: v.genesis.Settings.MinFee, Nonce: v.nonce}
 		v.nonce++
 		return func() error { return pay(ctx, url, payment.Sign(v.genesis.ChainID(), ledger.DevKey(visitorAccount))) }
 	})

@@ -1,0 +1,66 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyport/quillway/internal/lab/abuse"
+	"github.com/tallyport/quillway/internal/lab/devnet"
+	"github.com/tallyport/quillway/internal/service"
+)
+
+func newAbuseCommand() *cobra.Command {
+	var dir string
+	var length time.Duration
+	var target abuse.Target
+	var names []string
+	for _, attack := range abuse.Attacks {
+		names = append(names, attack.Name)
+	}
+	cmd := &cobra.Command{
+		Use:   "abuse [ATTACK...]",
+		Short: "Attack a devnet's gateway through its API, from other loopback addresses",
+		Long: "Attack a devnet's gateway while a load runs. `quillway drill abuse` does so and judges the result.\n\n" +
+			"With no attack named, it plays them all together: " + strings.Join(names, ", ") + ".",
+		ValidArgs: names, Args: cobra.OnlyValidArgs,
+		RunE: func(cmd *cobra.Command, chosen []string) error {
+			manifest, err := devnet.ReadManifest(dir)
+			if err != nil {
+				return err
+			}
+			target.URL = cmp.Or(target.URL, manifest.Gateways[0])
+			target.Genesis, err = service.LoadGenesis(devnet.GenesisFile(dir))
+			if err != nil {
+				return err
+			}
+			err = target.Scout(cmd.Context())
+			if err != nil {
+				return err
+			}
+			_, _ = fmt.Fprintln(cmd.OutOrStdout(), "attacking", target.URL)
+			ctx, cancel := context.WithTimeout(cmd.Context(), length)
+			defer cancel()
+			var attackers errgroup.Group
+			for _, attack := range abuse.Attacks {
+				if len(chosen) == 0 || slices.Contains(chosen, attack.Name) {
+					attackers.Go(func() error { return attack.Run(ctx, target) })
+				}
+			}
+			return attackers.Wait()
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&dir, "dir", "devnet", "the `folder` of a running devnet")
+	flags.StringVar(&target.URL, "url", "", "a gateway or a proxy on this machine (default: the first gateway)")
+	flags.DurationVar(&length, "duration", 30*time.Second, "how long to go on")
+	flags.IntVar(&target.MaxConnections, "max-connections", 2000, "how many connections the target takes; it opens half as many again")
+	flags.Float64Var(&target.Size, "size", 1, "of each attack, where 1 fills a gateway that has its default memory")
+	return cmd
+}
