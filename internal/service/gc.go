@@ -21,7 +21,7 @@ const (
 
 // paceCollector keeps the headroom within its bounds, unless the operator has
 // set GOGC.
-func paceCollector(ctx context.Context) {
+func paceCollector(ctx context.Context, role Role) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
@@ -35,6 +35,12 @@ func paceCollector(ctx context.Context) {
 			percent = wanted
 			debug.SetGCPercent(percent)
 		}
+		if role == Gateway && os.Getenv("GOMEMLIMIT") == "" {
+			wanted := gatewayMemoryLimit(int64(live[0].Value.Uint64() + live[1].Value.Uint64()))
+			if old := debug.SetMemoryLimit(-1); wanted > old || wanted < old/8*7 {
+				debug.SetMemoryLimit(wanted)
+			}
+		}
 		select {
 		case <-ctx.Done():
 			return
@@ -46,4 +52,12 @@ func paceCollector(ctx context.Context) {
 func collectorPercent(liveBytes, stackBytes uint64) int {
 	liveBytes = max(liveBytes, minHeadroomBytes/8)
 	return int(max(100*min(max(liveBytes, headroomPerStackByte*stackBytes, minHeadroomBytes), maxHeadroomBytes)/liveBytes, 1))
+}
+
+// gatewayMemoryLimit has a gateway that clients have filled collect more often, and so keep within 1 GiB
+// together with its index. One that holds more than they can make it is carrying large blocks, and
+// gets its headroom back.
+func gatewayMemoryLimit(liveBytes int64) int64 {
+	const usualBytes = 704 << 20
+	return max(usualBytes, liveBytes/3*4, 2*liveBytes-600<<20)
 }

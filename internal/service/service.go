@@ -61,7 +61,7 @@ func Run(ctx context.Context, config *Config, env Env) (err error) {
 	ledger.SetWideCheck(config.SignatureCheck != LibraryCheck)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	go paceCollector(ctx)
+	go paceCollector(ctx, config.Role)
 	s.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	if config.Role == Base {
 		return s.runBase(ctx)

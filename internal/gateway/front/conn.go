@@ -57,9 +57,10 @@ func (c *conn) belongTo(client fair.Client) bool {
 
 // claim renews the connection's place, so that its client's idle ones give way before it does.
 func (c *conn) claim() bool {
+	const usualBytes = 20 << 10 // its goroutine, and its buffers until they grow
 	c.activeAt = time.Now()
 	c.mu.Lock()
-	held := !c.ended && c.server.connections.Set(&c.place, c.client(), ConnectionBytes+c.tlsBytes+c.protocolBytes, 0)
+	held := !c.ended && c.server.connections.Set(&c.place, c.client(), max(usualBytes+c.tlsBytes+c.protocolBytes, ConnectionBytes), 0)
 	c.mu.Unlock()
 	if !held {
 		c.evict()

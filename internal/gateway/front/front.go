@@ -26,7 +26,7 @@ import (
 // The defaults of a Config.
 const (
 	DefaultMaxConnections = 65_536
-	DefaultMaxHeldBytes   = 320 << 20
+	DefaultMaxHeldBytes   = 256 << 20
 )
 
 // ConnectionBytes is the memory allowed for each connection. One that needs more counts as several.
