@@ -50,6 +50,7 @@ The last section says what became of [the losing designs](#the-losing-designs).
 | [The gateway's index](gateway-index.md) | Pebble with no log, off the path of a confirmation. |
 | [Waiting requests](gateway-waits.md) | Waiters have no goroutine, look for their own transfers, and are woken in order at a pace. |
 | [Overload](gateway-overload.md) | Requests are let in while the scheduler keeps up, and refused before they have a goroutine. |
+| [Sharing a gateway](sharing-a-gateway.md) | Charge clients for time and memory as they take it, and have the largest give way. It replaces the admission of the two above. |
 | [Clients](clients.md) | A proof for "paid" and for "never"; a timeout is an outcome. |
 | [Receiving and books](receiving.md) | Receipts in bundles, from one gateway until it is shown to hold back; balances worked back from a proven one. |
 | [The explorer](explorer.md) | A column for each base height, drawn from state, with no framework. |

@@ -1,0 +1,1 @@
+# Sharing a gateway between clients
