@@ -1,5 +1,7 @@
 # A gateway with three times too much to do
 
+*Its door and lanes have since been replaced by [fair queues](sharing-a-gateway.md). Their code is in c750059.*
+
 **The problem.** On quiet machines, a 4-core gateway that was sent 25,000 single transfers and 40,000 reads a second stopped
 following the chain for minutes, and had not recovered after eight. There were two causes.
 

@@ -1,5 +1,7 @@
 # Ten thousand waiting requests
 
+*Waking at a pace has since given way to [slots](sharing-a-gateway.md), and waits over HTTP/1.1 are data too.*
+
 **The problem.** One 4-core gateway is to carry 5,000 single waiting submissions and 20,000 reads a second, with the
 reads' 99th percentile under 50 ms. Each block then ends ten thousand waits at once.
 
