@@ -30,6 +30,13 @@ groups:
         annotations:
           summary: The node neither votes nor answers. Run quillway doctor.
 
+      - alert: QuillwayCutOff
+        expr: quillway_cut_off == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: The gateway cannot reach the chain, and sends wallets elsewhere. Run quillway doctor.
+
       - alert: QuillwayVotesLost
         expr: quillway_votes_lost == 1
         for: 1m

@@ -44,6 +44,19 @@ tests:
             exp_annotations:
               summary: The node neither votes nor answers. Run quillway doctor.
 
+  - name: CutOff is quiet through a moment's loss
+    interval: 1m
+    input_series:
+      - { series: 'quillway_cut_off{instance="n"}', values: 0 1 0 0 1x5 }
+    alert_rule_test:
+      - { alertname: QuillwayCutOff, eval_time: 3m }
+      - alertname: QuillwayCutOff
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: { severity: page, instance: "n" }
+            exp_annotations:
+              summary: The gateway cannot reach the chain, and sends wallets elsewhere. Run quillway doctor.
+
   - name: VotesLost is quiet through sitting out one block
     interval: 1m
     input_series:

@@ -170,9 +170,6 @@
 
 ## Still open
 
-- **When forty nodes come back from a partition, the others' memory rises by about 600 MiB** for half a minute, at full size. It stayed within
-  a signer's 3.5 GiB, by 114 MiB. Serving blocks is bounded well below that, so the cause is not known. One suspect is the collector's
-  pacing, which lets a small heap grow ninefold and looks again only once a second.
 - **A devnet of 200 signers held to 8 cores once failed to start.** Tried again, it took 88 s, where 84a0c15 had taken 86 s. Over half of the
   signers' time went on TLS handshakes, of which there are 60,000, and under 3% on the rules. Many ran out of their 6 s and began again.
   On busier cores that may never end, but that is a guess. Nothing bounds how many peers a node dials at once.
