@@ -199,18 +199,21 @@ func (a *Archive) Run(ctx context.Context, peers Peers) error {
 func (a *Archive) repeat(ctx context.Context, task string, step func(context.Context) (worked bool, err error)) {
 	var failingSince time.Time
 	for ctx.Err() == nil {
+		began := time.Now()
 		worked, err := step(ctx)
 		if err == nil || errors.Is(err, ErrDamaged) || ctx.Err() != nil { // damage has an alarm of its own
 			failingSince = time.Time{}
 			a.noteFailure(task, nil)
-		} else if failingSince = cmp.Or(failingSince, time.Now()); time.Since(failingSince) >= failureGrace {
+			if err != nil || !worked {
+				wait.For(ctx, idleInterval)
+			}
+			continue
+		}
+		failingSince = cmp.Or(failingSince, began)
+		if time.Since(failingSince) >= failureGrace {
 			a.noteFailure(task, err)
 		}
-		if err != nil && !failingSince.IsZero() {
-			wait.For(ctx, min(idleInterval+time.Since(failingSince)/2, lastRetry))
-		} else if err != nil || !worked {
-			wait.For(ctx, idleInterval)
-		}
+		wait.For(ctx, min(idleInterval+time.Since(failingSince)/2, lastRetry))
 	}
 }
 

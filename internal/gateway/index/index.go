@@ -143,7 +143,11 @@ func (x *Index) Add(block *ledger.Block, ids []ledger.Hash) error {
 		if block.Height+1 < parts.end(i) && p.reach.Load().transfers < x.partTransfers {
 			return nil
 		}
-		return errors.Join(p.flush(), x.Begin(block.Height+1))
+		err := errors.Join(p.flush(), x.Begin(block.Height+1))
+		if i > 0 { // by now it has finished its background work
+			parts[i-1].reopen()
+		}
+		return err
 	}
 	return fmt.Errorf("block %d follows no part of the index", block.Height)
 }

@@ -122,8 +122,23 @@ func (p *part) reset() error {
 	return p.open()
 }
 
+// reopen frees the memory that the part took for writing.
+func (p *part) reopen() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.db == nil {
+		return
+	}
+	if errors.Join(p.db.Flush(), p.db.Close(), p.open()) != nil {
+		p.damaged.Store(true)
+	}
+}
+
 // flush starts to save what was added. A crash loses the rest, and the reach with it.
 func (p *part) flush() error {
+	if p.db == nil { // it is damaged
+		return nil
+	}
 	_, err := p.db.AsyncFlush()
 	return err
 }
