@@ -1,6 +1,7 @@
 package node
 
 import (
+	"math"
 	"strings"
 	"time"
 
@@ -104,9 +105,11 @@ func (c collector) Collect(samples chan<- prometheus.Metric) {
 	g.set("quillway_anchor_lag_seconds", c.Lag(view.AnchoredHeight).Seconds(), "Age of the oldest block that is not anchored.")
 	g.set("quillway_final_lag_seconds", c.Lag(view.FinalHeight).Seconds(), "Age of the oldest block that is not final.")
 	g.set("quillway_base_tip_age_seconds", time.Since(c.base.Fork().Tip().Header.Time()).Seconds(), "Age of the base tip, by its header.")
+	daysLeft := math.Inf(1)
 	if disk := c.DiskOutlook(); disk.Cause != "" {
-		g.set("quillway_disk_days_left", disk.DaysLeft, "Days until the disk is full. It is there only while something keeps the node from dropping blocks.")
+		daysLeft = disk.DaysLeft
 	}
+	g.set("quillway_disk_days_left", daysLeft, "Days until the disk is full; infinite unless something keeps the node from dropping blocks.")
 	g.set("quillway_block_interval_seconds", tip.Genesis.BlockInterval().Seconds(), "The genesis's time between blocks.")
 	g.set("quillway_base_interval_seconds", tip.Genesis.BaseInterval().Seconds(), "The genesis's time between base blocks.")
 	if set, err := c.chain.SignersAt(tip.Height); err == nil {
