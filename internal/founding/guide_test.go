@@ -142,7 +142,8 @@ func requireMetricsNamedIn(t *testing.T, n *network, files ...string) {
 	}
 	for _, file := range files {
 		for _, name := range regexp.MustCompile(`quillway_\w+`).FindAllString(contents(t, file), -1) {
-			require.True(t, strings.Contains(served, "# TYPE "+name+" "), "%s names %s, which no node serves", file, name)
+			isCount := strings.Contains(served, "# TYPE "+strings.TrimSuffix(name, "_count")+" histogram")
+			require.True(t, isCount || strings.Contains(served, "# TYPE "+name+" "), "%s names %s, which no node serves", file, name)
 		}
 	}
 }
