@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/lab/devnet/devnettest"
@@ -200,10 +201,16 @@ func TestTheDoctorNamesEachCauseAndTheGuideMendsIt(t *testing.T) {
 
 func TestTheGuideExplainsEverySetting(t *testing.T) {
 	text := contents(t, guide)
-	for prefix, section := range map[string]reflect.Type{"": reflect.TypeFor[service.Config](), "base.": reflect.TypeFor[service.BaseConfig]()} {
+	var check func(prefix string, section reflect.Type)
+	check = func(prefix string, section reflect.Type) {
 		for field := range section.Fields() {
 			name, _, _ := strings.Cut(field.Tag.Get("toml"), ",")
-			require.True(t, name == "base" || strings.Contains(text, "`"+prefix+name+"`"), "the guide lacks %s%s", prefix, name)
+			if field.Type.Kind() == reflect.Struct {
+				check(name+".", field.Type)
+			} else {
+				assert.True(t, strings.Contains(text, "`"+prefix+name+"`"), "the guide lacks %s%s", prefix, name)
+			}
 		}
 	}
+	check("", reflect.TypeFor[service.Config]())
 }
