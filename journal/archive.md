@@ -52,4 +52,10 @@ the second to come back filled its disk from the first one's.
 
 ## Ageing
 
-AGEING
+[The performance page](../docs/performance.md#a-gateway-as-it-ages) has the run of 301 million. An earlier one, of the code that became 45fb851, was
+stopped at 168 million to spare the disk. It started in 330 to 350 MB where the later took 490 to 640; the likely cause is the buffers that
+[smaller snapshots](smaller-snapshots.md) load through, one set for each of 32 cores.
+
+Sealing is not on the path of a confirmation, but it shares the gateway's cores and disk. `calm` for 200 s at 5,000 a second, with 4 s base blocks so
+that a segment fell due, had a p99 of 2.08 s, and 2.13 s in its worst 30 s. That is one run, on a busy machine. A segment's index is sorted in
+memory, at 48 bytes a transfer: 30 MB at peak, but 1.2 GB at 200,000 a second.
