@@ -13,7 +13,8 @@ Real: the rules, the record's encoding, `Tip.CheckLink` and the sortition. Frame
 corrupts them, and in the fuzz test. Models: signatures (64-bit hashes that add up), the guard (the real one costs a BLS
 signature and a file), the disk, the network, catching up, an ideal judge of anchors, and the loop of `internal/node`.
 
-So it says nothing about transfers, a halted node, a vote key replaced under the same node key, or sets of 200. It shows that
+Transfers are only times of submission: see [the adversary](searching-adversary.md), which also gave the calm a tighter bound. So it says nothing
+about their contents, a halted node, a vote key replaced under the same node key, or sets of 200. It shows that
 the rules ask for a save before each vote; that the real loop then waits for the fsync is for the drills to show. P2 is checked
 only as "the signed chain grows and every node ends on it, through reorgs", not as depths and statuses.
 

@@ -3,6 +3,8 @@ package sim
 import (
 	"bytes"
 	"encoding/json"
+	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"testing"
@@ -50,4 +52,24 @@ func TestTheP99IsThatOfTheWorstWindow(t *testing.T) {
 	waits[2*window-1] = 5 * time.Second
 	require.Equal(t, 5*time.Second, worstP99(waits))
 	require.Equal(t, 8*time.Second, reachedTwice(waits))
+}
+
+// The limits are those of docs/guarantees.md, rounded up to a whole second.
+func TestNoAttackThatASearchFoundDoesWorseThanIsPromised(t *testing.T) {
+	limits := map[string]time.Duration{
+		"outsider": 6, "outsiders": 7, "insider": 11, "bidder": 11, "loser": 11, "accomplices": 29, "heal": 4, "hostile-heal": 22,
+	}
+	files, err := filepath.Glob("testdata/attacks/*.json")
+	require.NoError(t, err)
+	require.NotEmpty(t, files)
+	for _, file := range files {
+		saved, err := os.ReadFile(file)
+		require.NoError(t, err)
+		var attack Attack
+		require.NoError(t, json.Unmarshal(saved, &attack))
+		outcome, err := Play(&attack, nil)
+		require.NoError(t, err)
+		require.Nil(t, outcome.Violation, file)
+		require.LessOrEqual(t, outcome.Longest, limits[attack.Arena]*time.Second, file)
+	}
 }
