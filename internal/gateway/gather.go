@@ -40,7 +40,6 @@ type gathering struct {
 	transfers []ledger.Transfer
 	from      []pool.Client
 	due       time.Time
-	timer     *time.Timer
 
 	checked front.Event
 	errs    []error // once it has fired
@@ -51,13 +50,14 @@ func (g *gatherer) add(t ledger.Transfer, from fair.Client, linger time.Duration
 	due := time.Now().Add(linger)
 	g.mu.Lock()
 	batch := g.open
-	switch {
-	case batch == nil:
-		batch = &gathering{due: due}
-		g.open, batch.timer = batch, time.AfterFunc(linger, func() { g.submit(batch) })
-	case due.Before(batch.due):
+	if batch == nil {
+		batch = new(gathering)
+		g.open = batch
+	}
+	// No timer is stopped or moved. Either would soon have the runtime go through all the waits' timers.
+	if batch.due.IsZero() || due.Before(batch.due) {
 		batch.due = due
-		batch.timer.Reset(linger)
+		time.AfterFunc(linger, func() { g.submit(batch) })
 	}
 	place := len(batch.transfers)
 	batch.transfers, batch.from = append(batch.transfers, t), append(batch.from, pool.Client(from))
@@ -76,7 +76,6 @@ func (g *gatherer) submit(batch *gathering) {
 	}
 	g.mu.Unlock()
 	if mine {
-		batch.timer.Stop()
 		batch.errs = g.outbox.SubmitFrom(context.Background(), batch.transfers, batch.from)
 		batch.checked.Fire()
 	}

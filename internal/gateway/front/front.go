@@ -136,18 +136,19 @@ func newQueues() (queues [classes]*fair.Queue) {
 	// A slot's time includes any that its goroutine spent waiting for a core. What one read of a
 	// connection brings cannot take long, so there the excess is not the client's doing.
 	const maxReadCharge, maxTaskCharge = 2 * time.Millisecond, 10 * time.Second
-	cores := runtime.GOMAXPROCS(0)
-	for class := range classes {
-		switch class {
-		case transport:
-			queues[class] = fair.NewQueue(max(cores, 2), maxReadCharge)
-		case Submissions, Reads:
-			queues[class] = fair.NewQueue(max(cores, 2), maxTaskCharge)
-		default:
-			queues[class] = fair.NewQueue(max(cores/2, 2), maxTaskCharge)
-		}
+	for class := range transport {
+		queues[class] = fair.NewQueue(class.slots(), maxTaskCharge)
 	}
+	queues[transport] = fair.NewQueue(transport.slots(), maxReadCharge)
 	return queues
+}
+
+func (c Class) slots() int {
+	cores := runtime.GOMAXPROCS(0)
+	if c == transport || c == Submissions || c == Reads {
+		return max(cores, 2)
+	}
+	return max(cores/2, 2)
 }
 
 // connectionLimit leaves the node files for its index and its peers: it stops if it cannot open one.

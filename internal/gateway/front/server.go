@@ -130,6 +130,7 @@ func (s *Server) date() string {
 // Serve answers a TCP listener's connections until Shutdown or Close.
 func (s *Server) Serve(listener net.Listener) error {
 	defer listener.Close()
+	go s.followCores()
 	s.mu.Lock()
 	s.listener = listener
 	s.mu.Unlock()
@@ -145,6 +146,16 @@ func (s *Server) Serve(listener net.Listener) error {
 		}
 	}
 	return http.ErrServerClosed
+}
+
+// followCores keeps the slots in step with the cores, which a container may gain or lose as it runs.
+func (s *Server) followCores() {
+	for !s.leaving.Load() {
+		time.Sleep(time.Second / 2)
+		for class, queue := range s.queues {
+			queue.Resize(Class(class).slots())
+		}
+	}
 }
 
 // accept never leaves a client in the kernel's queue, where nobody can tell it from an attacker.

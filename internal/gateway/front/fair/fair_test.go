@@ -1,6 +1,8 @@
 package fair
 
 import (
+	"runtime"
+	"runtime/metrics"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -143,4 +145,31 @@ func TestOnlyTheClientThatFloodsIsRefused(t *testing.T) {
 		require.Greater(t, refused[hog.ID].Load(), int64(900))
 		require.Zero(t, refused[wallet.ID].Load())
 	})
+}
+
+func TestOnlyThoseWhoHoldSlotsAreReadyToRun(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	const readers = 200
+	q, runnable := NewQueue(2, time.Hour), []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
+	var most uint64
+	var mu sync.Mutex
+	var reading sync.WaitGroup
+	for range readers {
+		reading.Go(func() {
+			slot := q.Slot(hog)
+			for round := range 10 {
+				slot.Acquire()
+				slot.worked = yieldEvery
+				mu.Lock()
+				metrics.Read(runnable)
+				if round > 2 {
+					most = max(most, runnable[0].Value.Uint64())
+				}
+				mu.Unlock()
+				slot.Release()
+			}
+		})
+	}
+	reading.Wait()
+	require.Less(t, most, uint64(readers/2))
 }

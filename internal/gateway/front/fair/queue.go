@@ -86,6 +86,15 @@ type Slot struct {
 // Slot returns a slot for a client, which is not held yet.
 func (q *Queue) Slot(client Client) Slot { return Slot{queue: q, client: client} }
 
+// Resize changes the number of slots. Any that are held beyond it go as they are released.
+func (q *Queue) Resize(slots int) {
+	q.mu.Lock()
+	q.free += slots - q.slots
+	q.slots = slots
+	q.mu.Unlock()
+	q.Dispatch()
+}
+
 // Len is how many tasks wait.
 func (q *Queue) Len() int {
 	q.mu.Lock()
@@ -148,6 +157,7 @@ func (s *Slot) AcquireInOrder(order uint64) {
 		q.mu.Unlock()
 		<-s.granted
 	}
+	s.yield()
 	s.since = time.Now()
 }
 
@@ -159,13 +169,13 @@ func (s *Slot) Release() {
 	q := s.queue
 	q.mu.Lock()
 	q.give(s)
-	if q.queued > 0 {
+	if q.free > 0 && q.queued > 0 {
 		q.startNext()
 	}
 	q.mu.Unlock()
-	s.yield()
 }
 
+// yield must come while the slot is held, or any number of goroutines could be ready to run.
 func (s *Slot) yield() {
 	if s.worked >= yieldEvery {
 		s.worked = 0
@@ -296,7 +306,7 @@ func (q *Queue) work(s *Slot, t *Task) {
 		q.mu.Lock()
 		q.give(s)
 		t = nil
-		if q.queued > 0 {
+		if q.free > 0 && q.queued > 0 {
 			t = q.next(s)
 		}
 		if q.free > 0 && q.queued > 0 && s.worked >= yieldEvery { // the burst was not so small
