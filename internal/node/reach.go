@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyport/quillway/internal/peer"
+	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
@@ -187,9 +188,10 @@ func (s *survey) judge(tip *ledger.Tip, c contact, backlog time.Duration) (detou
 			return detour, false
 		}
 	}
-	// Silence alone is not enough, or a producer could have every gateway turn its wallets away, and
-	// still give signers no cause.
-	leftBehind := tip.Signers.IsQuorum(inTouch) && !c.hearsProducer() && backlog > tip.Genesis.BlockInterval()+blockLate
+	// The backlog must be one to complain of, or a producer could have every gateway turn its wallets
+	// away, and still give signers no cause.
+	waitLimit := tenure.DefaultTiming.WaitLimit(tip.Genesis.BlockInterval())
+	leftBehind := tip.Signers.IsQuorum(inTouch) && !c.hearsProducer() && backlog > waitLimit
 	isolated := tip.Signers.IsQuorum(tip.Signers.Total() - reached)
 	return detour, (isolated || leftBehind) && s.ticks > ticksToJudge
 }

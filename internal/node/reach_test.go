@@ -2,10 +2,14 @@ package node
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/internal/peer"
+	"github.com/tallyport/quillway/internal/pool"
+	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/ledgertest"
 )
@@ -40,4 +44,52 @@ func TestAGatewayIsCutOffOnlyIfTheChainCanGoOnWithoutIt(t *testing.T) {
 		require.Equal(t, c.cutOff, cutOff, name)
 		require.Equal(t, c.helped, detour == helper, name)
 	}
+}
+
+// A limper sends one gateway no heartbeats, and takes every batch late.
+type limper struct {
+	peer.Network
+	peer.Handler
+	gateway ledger.Key
+}
+
+func (l *limper) Send(to ledger.Key, lane peer.Lane, frame []byte) {
+	message, _ := tenure.Decode(frame)
+	if _, beat := message.(*tenure.Heartbeat); !beat || to != l.gateway {
+		l.Network.Send(to, lane, frame)
+	}
+}
+
+func (l *limper) Receive(from ledger.Key, frame []byte) {
+	if pool.IsBatch(frame) {
+		time.AfterFunc(1200*time.Millisecond, func() { l.Handler.Receive(from, frame) })
+	} else {
+		l.Handler.Receive(from, frame)
+	}
+}
+
+func TestAProducerCannotCutGatewaysOffWithoutGivingThemCauseToComplain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, 1)
+		c.producer.config.Connect = func(handler peer.Handler) (peer.Network, error) {
+			l := &limper{Handler: handler, gateway: c.gateway.key()}
+			l.Network = c.plug(c.producer.key(), l)
+			return l, nil
+		}
+		c.start()
+		c.confirm(0)
+		time.Sleep(aWhile)
+		var cutOff time.Duration
+		const step = 100 * time.Millisecond
+		for nonce := range uint64(200) {
+			require.NoError(t, c.gateway.Outbox().Submit(t.Context(), []ledger.Transfer{c.payment(nonce + 1)})[0])
+			time.Sleep(step)
+			if c.gateway.State().CutOff {
+				cutOff += step
+			}
+		}
+		require.Zero(t, c.gateway.Backlog(), "it has no cause to complain")
+		require.Zero(t, cutOff)
+		time.Sleep(aWhile)
+	})
 }
