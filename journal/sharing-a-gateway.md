@@ -60,4 +60,20 @@ p99 of 2.05 s. One run. Streams find a recent block's transfers in a sorted list
 
 ## Overload
 
-It is not solved.
+The target was 80% of a gateway's best when it is offered four times that. **It is missed.** One core, single waiting payments for 16 s, and
+30 s more to finish; single runs on a busy machine. c750059's best on one core is about 7,000 a second.
+
+| Confirmed a second, when offered | 26,000 | 50,000 |
+|---|---|---|
+| Connections take turns | 8,196 | |
+| A client's oldest connections go first (kept) | 20,952 | 3,266 |
+| The same, and one that is a second behind has its submissions refused unchecked (cf3300c) | 3,999 | 4,394 |
+
+At 50,000 the load was itself 35 s late, having 400,000 requests open, so four times was not measured on this code. Two things are in the way.
+Wallets that time out send again, so what must be read grows to many times what is offered, and reading a repeat costs a good part of what a
+payment does. And busy senders make most of the traffic, so each transfer that is refused or left unread strands hundreds behind its nonce.
+That is why refusing did harm: it made gaps where waiting made none.
+
+The first runs confirmed under 900 a second, and I blamed the gaps alone. A dump of goroutines showed 245 readers ready to run: each yielded
+after it had released its slot, so the slots bounded nothing, and the node starved. Moving a timer for each batch also had the runtime go
+through every wait's timer, for 15% of the core. The sections above were measured before those two were mended.

@@ -154,11 +154,6 @@ func (v *receiver) Receive(data []byte, last bool) {
 		r.refuseAndUnlock(TooLarge)
 		return
 	}
-	// Its client has probably sent it again by now. A refusal takes a tenth of the time, so the connection catches up.
-	if r.conn.socket.lagging && r.Body == nil && r.Length > 0 && r.Length <= readBufferBytes {
-		r.refuseAndUnlock(NoTime)
-		return
-	}
 	// It is charged for bytes as they arrive, so that promising many costs others nothing.
 	if size > cap(r.Body) {
 		room := 2 * size

@@ -32,8 +32,6 @@ type socket struct {
 	number        uint64 // higher for younger connections
 	behind        bool   // the last read filled its buffer
 	crowded       bool   // it carries so many open requests that its reads may be coalesced
-	lagging       bool   // what was last read may have waited for over maxLag
-	caughtUpAt    time.Time
 	polling       bool
 	lastReadAt    time.Time
 	handshakeLeft int // how much more it may read, if above 0
@@ -77,23 +75,17 @@ func (s *socket) Read(buffer []byte) (n int, err error) {
 	return n, err
 }
 
-// maxLag is how long a connection's bytes may have waited to be read before its submissions are refused.
-const maxLag = time.Second
-
 // awaitTurn acquires the slot for what has just been read.
 //
 // When a client sends more than can be read, its oldest connections keep up and its youngest wait. Taking
 // turns would leave them all so far behind that every reply came after its client had gone.
 func (s *socket) awaitTurn(full bool) {
-	if !s.behind {
-		s.caughtUpAt = time.Now()
-	}
 	if s.behind && full {
 		s.slot.AcquireInOrder(s.number)
 	} else {
 		s.slot.Acquire()
 	}
-	s.behind, s.lagging = full, time.Since(s.caughtUpAt) > maxLag
+	s.behind = full
 }
 
 // A proxy's or a backend's connection brings a packet every few hundred microseconds, and waking for
