@@ -62,6 +62,19 @@ A whole signer, with `bench/measure --net '--signers 4 --accounts 100000' --load
 That is 53% where the aim was half. At this rate signatures are now a third of the profile, and the rest is spread over hashing, votes,
 sockets and the disk. At 200,000 a second a signer spent [about 5 µs](ceiling.md#the-runs).
 
+At 25,000 a second the same machine gave 14.8 and 14.4 µs before, and 6.7 and 6.0 with IFMA. It was starved during the third pair: the old
+program left most transfers unconfirmed, and the new took 9.2 µs with a p99 of 10.6 s.
+
+On a quiet machine **without** IFMA, c750059 and 5919a16 in turn:
+
+| | Before | After |
+|---|---|---|
+| 4 signers, 40,000 a second: µs | 18.4, 16.8, 17.0 | 17.1, 17.0, 16.7 |
+| 30 signers in five regions, 5,000 a second: µs | 31.9, 28.3, 26.5 | 28.8, 28.7, 28.0 |
+| The same: p99, ms | 2,431, 2,425, 2,429 | 2,458, 2,447, 2,429 |
+
+The later commit has many other changes too, among them the gateway's gathering of single payments.
+
 **Nothing twice** (9389013). A gateway or producer leaves out of a block's check what its outbox or pool holds byte for
 byte. That needs no cache, and no bound of its own. A signer checks everything.
 
