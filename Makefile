@@ -7,13 +7,14 @@ GOLANGCI := bin/golangci-lint-$(GOLANGCI_VERSION)
 export GOLANGCI_LINT_CACHE := $(CURDIR)/bin/lint-cache
 RELEASE ?= $(shell git describe --tags --always --dirty 2>/dev/null)
 FUZZTIME ?= 10s
+SEED ?= 1
 SDK := sdk/typescript
 SDK_PACKAGES := $(SDK)/node_modules/.package-lock.json
 
-.PHONY: help build release demo test test-go test-sdk test-short race mutants outside acceptance promises lint format fuzz screenshot clean s3
+.PHONY: help build release demo test test-go test-sdk test-short race mutants outside acceptance check-promises lint format fuzz screenshot clean s3
 
 help: ## list the targets
-	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  %-11s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
+	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  %-15s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
 
 # No -trimpath: with it, nothing that the demo or the tests have compiled could be used again.
 build: ## build bin/quillway
@@ -48,13 +49,15 @@ race: ## run the quick tests, and one devnet through its faults, under the race 
 	$(GO) test -race -count=1 -run TestNothingConfirmedIsLost ./internal/lab/devnet
 
 outside: ## check the interface, and the promises under faults, as an outsider would; needs Node
-	$(MAKE) -j2 --output-sync acceptance promises
+	$(MAKE) -j3 --output-sync acceptance promises-few promises-wallets
 
 acceptance: build
 	QUILLWAY=bin/quillway bench/acceptance
 
-promises: build
-	QUILLWAY=bin/quillway bench/promises 1
+check-promises: promises-few promises-wallets promises-tellers ## play every episode of bench/promises from SEED
+
+promises-%: build
+	QUILLWAY=bin/quillway bench/promises $(SEED) $*
 
 mutants: ## plant each bug of the packages' testdata/mutants.txt, and fail unless a test catches it
 	$(GO) run ./internal/lab/mutants

@@ -139,4 +139,4 @@ class Lab {
   }
 }
 
-module.exports = { Lab, call, devAccount, flood, parse, sign, sleep, until }
+module.exports = { Lab, call, devAccount, flood, parse, sha256, sign, sleep, until }

@@ -2,20 +2,24 @@
 // and a check of those notes against the chain that the gateways end up with.
 'use strict'
 const assert = require('node:assert/strict')
-const { call, devAccount, parse, sign, sleep } = require('./wire')
+const { checkHistory } = require('./historian')
+const { call, devAccount, parse, sign, sleep, until } = require('./wire')
 
 const ACCOUNTS = 12 // the first devnet accounts, which other loads must leave alone
+const NETWORK_ACCOUNT = Buffer.from('quillway/network-account'.padEnd(32, '\0')).toString('hex')
 const SAVED = ['confirmed', 'anchored', 'final']
 
 class Witness {
   // Each note is one answer. A reader waits for each answer before it asks again.
   notes = []
   #accounts = Array.from({ length: ACCOUNTS }, (_, i) => devAccount(i))
+  keys = this.#accounts.map((account) => account.key)
   #stopping = false
   #running
 
-  constructor({ chain_id, gateways }) {
-    Object.assign(this, { chainID: chain_id, gateways })
+  // Of each two rivals, one offers the first of the fees, and the other the last.
+  constructor({ chain_id, gateways }, fees) {
+    Object.assign(this, { chainID: chain_id, gateways, fees })
     this.#running = Promise.all([
       ...this.#accounts.map((_, i) => this.#pay(i)),
       ...gateways.map((gateway) => this.#read(`only ${gateway}, with no token`, () => gateway, false)),
@@ -32,7 +36,7 @@ class Witness {
   async #pay(i) {
     for (let nonce = 0; !this.#stopping; nonce++) {
       const to = this.#accounts[(i + nonce) % ACCOUNTS].key
-      const rivals = [1, 2].map((amount) => sign(this.chainID, this.#accounts[i], { to, amount, nonce }))
+      const rivals = [1, 2].map((amount) => sign(this.chainID, this.#accounts[i], { to, amount, nonce, fee: this.fees.at(1 - amount) }))
       await Promise.all(rivals.map((transfer, side) => this.#send(transfer, i + nonce + side)))
     }
   }
@@ -40,15 +44,16 @@ class Witness {
   async #send({ id, raw }, via) {
     for (; ; await sleep(200)) {
       const gateway = this.gateways[via++ % this.gateways.length]
-      const { json } = await call(`${gateway}/v1/transfers?wait=confirmed&timeout=2s`, { body: { transfer: raw }, timeoutMs: 3000 })
-      if (SAVED.includes(json.status)) return this.notes.push({ saved: id, height: json.height, hash: json.block_hash })
-      if (json.status === 'rejected' || json.retry === false) return this.notes.push({ refused: id, raw })
+      const { json, token } = await call(`${gateway}/v1/transfers?wait=confirmed&timeout=2s`, { body: { transfer: raw }, timeoutMs: 3000 })
+      if (SAVED.includes(json.status)) return this.notes.push({ saved: id, raw, token, height: json.height, hash: json.block_hash, time: json.time_ms })
+      if (json.status === 'rejected' || json.retry === false) return this.notes.push({ refused: id, raw, why: json.reason ?? json.code })
+      if (json.code === 'fee_too_low') this.notes.push({ underpriced: raw, needed: json.needed })
     }
   }
 
   async #read(reader, pick, keepsToken) {
     for (let n = 0, token; !this.#stopping; n++, await sleep(10)) {
-      const account = n % 2 ? this.#accounts[(n >> 1) % ACCOUNTS].key : undefined
+      const account = n % 2 ? [...this.keys, NETWORK_ACCOUNT][(n >> 1) % (ACCOUNTS + 1)] : undefined
       const reply = await call(pick(n) + (account ? `/v1/accounts/${account}` : '/v1/status'), { token, timeoutMs: 1500 })
       if (!reply.ok) continue
       if (keepsToken) token = reply.token
@@ -63,57 +68,63 @@ async function fetchChain(gateway, top) {
   for (let height = 0; height <= top; height++) {
     const reply = await call(`${gateway}/v1/blocks/${height}?transfers=true`)
     assert(reply.ok, `P5: ${gateway} has lost block ${height}: ${reply.text}`)
-    const { hash, parent, producer, status, certificate, transfers } = reply.json
-    chain.push({ hash, parent, producer, status, signers: certificate.signers, transfers: transfers ?? [] })
+    const { hash, parent, producer, status, time_ms: time, certificate, transfers } = reply.json
+    chain.push({ hash, parent, producer, status, time, signers: certificate.signers, transfers: transfers ?? [] })
   }
   return chain
 }
 
-// sets are the replies of /v1/signers, one for each epoch.
+// sets are the replies of /v1/signers, one for each epoch, with that epoch's min_fee.
+const setAt = (sets, height) => sets[sets.at(-1).switches.filter((s) => s.height < height).length]
+
 function checkChains(chains, sets) {
-  const switches = sets.at(-1).switches
   for (const chain of chains) {
     for (let height = 1; height < chain.length; height++) {
       const block = chain[height]
       assert.equal(block.parent, chain[height - 1].hash, `P2: block ${height} does not follow the one before`)
       assert.equal(block.hash, chains[0][height].hash, `P3: gateways differ at block ${height}`)
       assert.deepEqual(block.transfers, chains[0][height].transfers, `P3: gateways differ in block ${height}`)
-      const { signers, total_weight } = sets[switches.filter((s) => s.height < height).length]
+      const { signers, total_weight } = setAt(sets, height)
       const weight = [...new Set(block.signers)].reduce((sum, i) => sum + signers[i].weight, 0)
       assert(10 * weight >= 7 * total_weight, `P4: block ${height} has ${weight} of ${total_weight}`)
     }
   }
 }
 
-// replay follows the witness's own accounts. It gives each transfer's height, and their state after each block.
-function replay(chainID, chain, opening) {
+// replay follows the witness's own accounts, and the network's. It gives each transfer's height, and their state after each block.
+function replay(chainID, chain, sets, opening) {
   const own = Array.from({ length: ACCOUNTS }, (_, i) => devAccount(i).key)
-  const balances = new Map(own.map((key) => [key, opening]))
+  const balances = new Map([...own.map((key) => [key, opening]), [NETWORK_ACCOUNT, 0n]])
   const nonces = new Map()
   const heights = new Map()
   const states = chain.map((block, height) => {
+    const minFee = BigInt(setAt(sets, height).min_fee)
     for (const t of block.transfers.map((raw) => parse(chainID, raw))) {
       assert.equal(t.nonce, nonces.get(t.from) ?? 0, `P2: ${t.id} is out of its sender's order`)
+      assert(t.fee >= minFee, `${t.id} paid less than the least fee of block ${height}`)
+      balances.set(NETWORK_ACCOUNT, balances.get(NETWORK_ACCOUNT) + minFee)
       nonces.set(t.from, t.nonce + 1)
       heights.set(t.id, height)
       if (balances.has(t.from)) balances.set(t.from, balances.get(t.from) - t.amount - t.fee)
       if (balances.has(t.to)) balances.set(t.to, balances.get(t.to) + t.amount)
     }
-    return new Map(own.map((key) => [key, { balance: String(balances.get(key)), nonce: nonces.get(key) ?? 0 }]))
+    return new Map([...balances.keys()].map((key) => [key, { balance: String(balances.get(key)), nonce: nonces.get(key) ?? 0 }]))
   })
-  return { heights, states, nonces }
+  return { heights, states, nonces, prices: sets.map((set) => set.min_fee) }
 }
 
-function checkNotes(notes, chainID, chain, { heights, states, nonces }) {
+function checkNotes(notes, chainID, chain, { heights, states, nonces, prices }) {
   const shown = new Map()
   for (const note of notes) {
     const said = JSON.stringify(note)
     if (note.hash) assert.equal(chain[note.height]?.hash, note.hash, `P3: another block was shown: ${said}`)
     if (note.saved) assert.equal(heights.get(note.saved), note.height, `P1: not where it was confirmed: ${said}`)
     if (note.saved) assert.equal(chain[note.height].status, 'final', `P2: it never became final: ${said}`)
+    if (note.saved) assert.equal(chain[note.height].time, note.time, `a confirmation has the wrong time: ${said}`)
+    if (note.underpriced) assert(prices.includes(note.needed) && parse(chainID, note.underpriced).fee < BigInt(note.needed), `a wrong price: ${said}`)
     if (note.refused) {
       const { from, nonce } = parse(chainID, note.raw)
-      assert(!heights.has(note.refused) && nonces.get(from) > nonce, `P5: wrongly refused for good: ${said}`)
+      assert(!heights.has(note.refused) && nonces.get(from) > nonce && note.why === 'nonce_used', `P5: wrongly refused for good: ${said}`)
     }
     if (note.account) assert.deepEqual({ balance: note.balance, nonce: note.nonce }, states[note.height]?.get(note.account), `P5: a wrong balance: ${said}`)
     if (note.reader) {
@@ -126,11 +137,12 @@ function checkNotes(notes, chainID, chain, { heights, states, nonces }) {
 }
 
 // check throws if a promise was broken, or if doctored notes would have passed.
-async function check({ notes, chainID, gateways }, sets, opening) {
-  const top = notes.reduce((height, note) => Math.max(height, note.height ?? 0), 0)
+async function check({ notes, chainID, gateways }, history, sets, opening) {
+  const top = Math.max(...(await Promise.all(gateways.map(async (gateway) => (await call(`${gateway}/v1/status`)).json.height))))
+  for (const gateway of gateways) await until(`${gateway} to have block ${top}`, async () => (await call(`${gateway}/v1/status`)).json.height >= top)
   const chains = await Promise.all(gateways.map((gateway) => fetchChain(gateway, top)))
   checkChains(chains, sets)
-  const replayed = replay(chainID, chains[0], opening)
+  const replayed = replay(chainID, chains[0], sets, opening)
   checkNotes(notes, chainID, chains[0], replayed)
 
   const saved = notes.find((note) => note.saved)
@@ -147,7 +159,7 @@ async function check({ notes, chainID, gateways }, sets, opening) {
   assert.throws(() => checkChains([chains[0].with(1, { ...chains[0][1], signers: [0] })], sets), /P4/)
 
   const count = (kind) => notes.filter((note) => note[kind]).length
-  return { blocks: top, transfers: replayed.heights.size, double_spends: count('saved'), reads: count('reader') }
+  return { blocks: top, transfers: replayed.heights.size, double_spends: count('saved'), underpriced: count('underpriced'), reads: count('reader'), ...checkHistory(history, chains[0]) }
 }
 
 module.exports = { ACCOUNTS, Witness, check }
