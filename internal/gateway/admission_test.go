@@ -237,3 +237,19 @@ func TestAStreamThatNamesAnAccountOftenSendsEachTransferOnce(t *testing.T) {
 	require.Len(t, block.Transfers, len(transfers), "a block that is sent in parts is whole")
 	require.Equal(t, hex.EncodeToString(transfers[streamStride]), block.Transfers[streamStride])
 }
+
+func TestProbesAreAnsweredWhenWaitsHaveTakenAllTheRoom(t *testing.T) {
+	t.Parallel()
+	const room = 20
+	s := newWorld(t).openOn(vfs.NewMem(), holding(room*2<<10))
+	transfer, ended := s.pay(0, 1, 0), make(chan answer, 3*room)
+	for i := range cap(ended) {
+		go func() { ended <- s.send(transfer, longWait) }()
+		s.eventually(func() bool { return s.front.Usage().Waits+len(ended) == i+1 })
+	}
+	require.NotEmpty(t, ended, "there was room for every wait")
+	require.Equal(t, "ok\n", string(s.get("/healthz").body))
+	require.Equal(t, "ok\n", string(s.get("/readyz").body))
+	s.seal(transfer)
+	s.eventually(func() bool { return len(ended) == cap(ended) })
+}
