@@ -29,7 +29,10 @@ func lyingSigners(r *Run) {
 		liars := r.Inject("lying_signers weight_share=0.3")
 		r.AwaitBlocks(10)
 		counts := r.Heal(liars).Counts
-		r.Prove(counts["forged_votes"]+counts["double_votes"] > 0 && counts["bad_chunks"] > 0, "the liars did only %v", counts)
+		r.Prove(counts["forged_votes"] > 0 && counts["double_votes"] > 0 && counts["bad_chunks"] > 0, "the liars did only %v", counts)
+		for _, liar := range liars.Victims {
+			r.awaitEvidence(liar)
+		}
 	})
 	r.Scene("30% lie, and the producer is silent", HandOff, func() {
 		liars := r.Inject("lying_signers weight_share=0.3")

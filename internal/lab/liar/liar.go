@@ -23,6 +23,7 @@ import (
 
 // Host is the honest node, whose chains a liar reads to make its lies convincing.
 type Host interface {
+	Evidence() []ledger.Evidence
 	Chain() *chain.Chain
 	Base() *base.Follower
 	State() node.State

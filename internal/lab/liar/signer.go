@@ -137,9 +137,9 @@ const (
 )
 
 // treatmentOf says how the ith peer is lied to. A peer that has caught a forgery stops
-// listening, so the first is sent none, and is always there to witness a double vote.
-func treatmentOf(i int, height uint64) uint64 {
-	if i == 0 {
+// listening, so the first is sent none until it has witnessed a double vote.
+func treatmentOf(i int, height uint64, convicted bool) uint64 {
+	if i == 0 && !convicted {
 		return doubleVote
 	}
 	return (uint64(i) + height) % treatments
@@ -149,6 +149,7 @@ func compareKeys(a, b ledger.Key) int { return bytes.Compare(a[:], b[:]) }
 
 func (l *Liar) voteFor(lie *Lie, offer ledger.Statement) {
 	version, peers := l.versionOf(offer), slices.SortedFunc(slices.Values(l.network.Connected()), compareKeys)
+	convicted := slices.ContainsFunc((*l.host.Load()).Evidence(), func(e ledger.Evidence) bool { return e.Author == l.self })
 	pledge, lock := offer, offer
 	pledge.Kind, lock.Kind = ledger.KindPledge, ledger.KindLock
 	for _, statement := range []ledger.Statement{pledge, lock, ledger.Signing(offer.Height, offer.Hash)} {
@@ -157,7 +158,7 @@ func (l *Liar) voteFor(lie *Lie, offer ledger.Statement) {
 		vote, double := l.vote(statement), l.vote(invented)
 		forged := &tenure.Vote{Statement: statement, Signature: double.Signature}
 		for i, to := range peers {
-			switch treatment := treatmentOf(i, offer.Height); {
+			switch treatment := treatmentOf(i, offer.Height, convicted); {
 			case lie.colluding() && lie.sideOf(to) != version:
 			case lie.colluding() || treatment == plainVote:
 				l.say(to, vote)
