@@ -97,6 +97,9 @@ func (s *service) runNode(ctx context.Context) (err error) {
 	if config.Archive, err = s.config.archiveOptions(s.env.FS); err != nil {
 		return err
 	}
+	if config.Archive != nil && s.config.Archive.Bucket == "" {
+		s.log.Warn("history is kept inside the data folder, and would be lost with it; set archive.bucket")
+	}
 	n, err := node.Open(config)
 	if err != nil {
 		return err
