@@ -150,6 +150,9 @@ func TestReceiptsFollowAChangeOfSigners(t *testing.T) {
 	require.EqualValues(t, 1, proven.Signers.Epoch)
 	require.Zero(t, must(r.honest.Receipt(r.ctx, before.ID, client.Final)).Signers.Epoch)
 	r.holds(r.stranger(), sent+1, 0)
+
+	cutOff := r.front(saying(map[string]any{"/signers": api.Signers{}}))
+	require.Len(t, must(r.connect(cutOff, r.gateways[0], cutOff).NewestSwitches(r.ctx)), 1, "a proposal would build on an old epoch")
 }
 
 // reweighting is the request for a switch that every signer has approved.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/hex"
 	"encoding/json"
+	"sync"
 
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/ledger"
@@ -21,6 +22,28 @@ func (c *Client) Signers(ctx context.Context) (set *ledger.SignerSet, switches [
 		return nil, nil, err
 	}
 	return set, switches, nil
+}
+
+// NewestSwitches is for proposing a change, which is void if it builds on an old epoch. A gateway that is cut
+// off shows one in good faith, so it asks them all, and returns the longest list that is proved.
+func (c *Client) NewestSwitches(ctx context.Context) (newest []ledger.Signed, err error) {
+	_, newest, err = c.Signers(ctx)
+	if err != nil {
+		return nil, err
+	}
+	replies := make([]api.Signers, len(c.config.Gateways))
+	var asking sync.WaitGroup
+	for i, gateway := range c.config.Gateways {
+		asking.Go(func() { _ = c.ask(ctx, gateway, request{path: "/v1/signers"}, &replies[i]) }) // one that fails shows no switch
+	}
+	asking.Wait()
+	for _, reply := range replies {
+		_, switches, err := c.followSwitches(reply.Switches)
+		if err == nil && len(switches) > len(newest) {
+			newest = switches
+		}
+	}
+	return newest, nil
 }
 
 // OfferSwitch hands an approved change of the signers or settings to a gateway, which passes it to the

@@ -135,7 +135,7 @@ func newProposeCommand(example string) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			_, switches, err := c.Signers(ctx)
+			switches, err := c.NewestSwitches(ctx)
 			if err != nil {
 				return err
 			}
