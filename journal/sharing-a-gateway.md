@@ -42,12 +42,12 @@ The load's own reads had a p99 of 114 ms over the whole run. The gateways' peaks
 ## What a waiting payment costs
 
 `bench/gateway`: 5,000 single waiting payments a second and no reads, in cleartext, at a gateway on four cores. Three alternate runs of
-c750059 and of this design, on a 32-core AMD EPYC machine that ran only the three rows side by side. [Raw](../bench/results/gateway.jsonl).
+c750059 and dd503bc, on a 32-core AMD EPYC machine that ran only the two rows side by side. [Raw](../bench/results/gateway.jsonl).
 
-| µs of the gateway's whole process for a payment | c750059 | Now | Ratio of medians | Target |
+| µs of the gateway's whole process for a payment | c750059 | dd503bc | Ratio of medians | Target |
 |---|---|---|---|---|
-| HTTP/2 | 289, 249, 276 | 125, 123, 117 | 0.44 | 0.33: **missed** |
-| HTTP/1.1 | 324, 258, 285 | 185, 178, 167 | 0.62 | 0.50: **missed** |
+| HTTP/2 | 276, 284, 297 | 120, 114, 132 | 0.42 | 0.33: **missed** |
+| HTTP/1.1 | 304, 298, 315 | 166, 172, 192 | 0.57 | 0.50: **missed** |
 
 Single transfers are gathered for up to 10 ms and checked together, with no goroutine each. Reading a crowded HTTP/2 connection every 4 ms,
 and not for each packet, took reading from 31% of a profile to 12%. That helps a backend, and not a wallet with a connection of its own.
@@ -76,4 +76,4 @@ That is why refusing did harm: it made gaps where waiting made none.
 
 The first runs confirmed under 900 a second, and I blamed the gaps alone. A dump of goroutines showed 245 readers ready to run: each yielded
 after it had released its slot, so the slots bounded nothing, and the node starved. Moving a timer for each batch also had the runtime go
-through every wait's timer, for 15% of the core. The sections above were measured before those two were mended.
+through every wait's timer, for 15% of the core. The attacks, the profiles and the streams above were measured before those two were mended.
