@@ -44,18 +44,16 @@ func TestASignerKeepsFinalBlocksWhileTheListedGatewayIsAway(t *testing.T) {
 		signer.start()
 		c.producer.start()
 		time.Sleep(200 * c.genesis.BlockInterval())
-		for _, h := range []*host{signer, c.producer} {
+		// The node keeps setting the true final height, which is 0 here, so each look sets it again.
+		hasDropped := func(h *host) bool {
 			h.Chain().SetFinal(h.Chain().Tip().Height)
+			return h.Chain().FirstBody() > 1
 		}
-		c.until("the producer has dropped blocks", func() bool { return c.producer.Chain().FirstBody() > 1 })
-		time.Sleep(10 * time.Second)
-		require.EqualValues(t, 1, signer.Chain().FirstBody())
+		c.until("the producer has dropped blocks", func() bool { return hasDropped(c.producer) })
+		require.Never(t, func() bool { return hasDropped(signer) }, 10*time.Second, 10*time.Millisecond)
 
 		c.gateway.start()
 		c.until("the gateway has every block", func() bool { return c.gateway.caughtUp() && c.gateway.Gap().Len() == 0 })
-		c.until("the signer has dropped blocks", func() bool {
-			signer.Chain().SetFinal(signer.Chain().Tip().Height)
-			return signer.Chain().FirstBody() > 1
-		})
+		c.until("the signer has dropped blocks", func() bool { return hasDropped(signer) })
 	})
 }
