@@ -108,6 +108,22 @@ func parsePage(signed *ledger.Signed, number int, data []byte) *Page {
 	return p
 }
 
+type turnsKey struct{}
+
+// WithTurns has reads unpack each page through a function, which may first wait for the reader's turn
+// at the processor.
+func WithTurns(ctx context.Context, turn func(work func())) context.Context {
+	return context.WithValue(ctx, turnsKey{}, turn)
+}
+
+func inTurn(ctx context.Context, work func()) {
+	if turn, ok := ctx.Value(turnsKey{}).(func(func())); ok {
+		turn(work)
+		return
+	}
+	work()
+}
+
 // readPages returns some of a block's pages, with one read.
 func (b *blockRecord) readPages(ctx context.Context, a *Archive, from, to int) ([]*Page, error) {
 	if from == to {
@@ -128,7 +144,11 @@ func (b *blockRecord) readPages(ctx context.Context, a *Archive, from, to int) (
 	}
 	signed, pages := b.Signed, make([]*Page, 0, to-from) // a copy, or a cached page would keep its whole manifest
 	for number := from; number < to; number++ {
-		page := parsePage(&signed, number, data[:b.pageBytes[number]])
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+		var page *Page
+		inTurn(ctx, func() { page = parsePage(&signed, number, data[:b.pageBytes[number]]) })
 		if page == nil {
 			return nil, damaged(name)
 		}

@@ -114,6 +114,10 @@ func (c *call) accountHistory(in *historyInput) (reply api.History, err error) {
 	if err != nil {
 		return reply, err
 	}
+	err = c.hold(in.Limit * entryBytes)
+	if err != nil {
+		return reply, err
+	}
 	end := chain.At(span.Last+1, 0)
 	q.Low, q.High = max(q.Low, chain.At(span.First, 0)), min(cmp.Or(q.High, end), end)
 	entries, rest, err := c.history(s, q)

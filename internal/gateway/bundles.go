@@ -84,7 +84,11 @@ func (b *bundler) full() bool {
 }
 
 // fill always moves next on, however little time it has.
-func (b *bundler) fill(end chain.Place) (err error) {
+func (b *bundler) fill(end chain.Place) error {
+	err := b.hold(b.in.Limit * entryBytes)
+	if err != nil {
+		return err
+	}
 	for more := true; more; more = b.next < end && !b.full() {
 		err = b.stride(end)
 		if err != nil {

@@ -22,6 +22,10 @@ type entry struct {
 	timeMillis uint64
 }
 
+// entryBytes is about the most that an entry takes. A page of them is charged before it is read, since
+// thousands of calls may each have most of theirs while they wait for the bucket, or for their turn.
+const entryBytes = 384
+
 // findRecent looks for a transfer in the blocks above a height that are in memory.
 func (s *state) findRecent(id ledger.Hash, above uint64) *entry {
 	for height := s.tip.Height; height > max(above, s.beforeRecent()); height-- {

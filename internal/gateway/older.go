@@ -23,7 +23,8 @@ const (
 	archiveCallsPerClient = 8
 	// archivePatience is how long a request waits for the bucket, in all.
 	archivePatience = 4 * time.Second
-	// archiveCharge stands for the work of checking what was read, which is done outside the client's slot.
+	// archiveCharge stands for the work of asking and of searching, which is done outside any slot. Pages of
+	// transfers cost far more, and are unpacked in turn with other clients'.
 	archiveCharge = 500 * time.Microsecond
 )
 
@@ -69,6 +70,7 @@ func fromArchive[T any](c *call, through uint64, read func(context.Context) (T, 
 	began := time.Now()
 	ctx, cancel := context.WithTimeout(c.ctx, archivePatience-c.archiveSpent)
 	defer cancel()
+	ctx = archive.WithTurns(ctx, func(work func()) { c.front.InTurn(c.request.Client, front.Unpacking, work) })
 	c.front.Penalize(c.request.Client, front.Reads, archiveCharge)
 	c.blocked(func() {
 		limits := c.archiveLimits

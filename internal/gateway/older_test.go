@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,6 +17,8 @@ import (
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/archive"
 	"github.com/tallyport/quillway/internal/archive/bucket"
+	"github.com/tallyport/quillway/internal/gateway/front"
+	"github.com/tallyport/quillway/internal/gateway/front/fair"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/ledgertest"
 )
@@ -173,4 +176,42 @@ func TestABucketThatIsDownGivesUnavailableAndDelaysNoConfirmation(t *testing.T) 
 	s.eventually(func() bool { return in.hanging.Load() > 0 })
 	s.seal(second)
 	require.Equal(t, api.Confirmed, as[api.Transfer](reply()).Status)
+}
+
+func TestAPageThatWaitsForTheBucketIsChargedToItsClient(t *testing.T) {
+	t.Parallel()
+	s, in, _ := windowed(t)
+	in.hangs.Store(true)
+	var replies []func() answer
+	for _, path := range []string{"/transfers?limit=1000", "/receipts?limit=1000"} {
+		before, hanging := s.front.Usage().HeldBytes, in.hanging.Load()
+		replies = append(replies, later(func() answer { return s.get("/v1/accounts/" + key(1).String() + path) }))
+		s.eventually(func() bool { return in.hanging.Load() > hanging })
+		require.Greater(t, s.front.Usage().HeldBytes-before, 1000*ledger.MaxTransferBytes, path)
+	}
+	for _, reply := range replies {
+		reply()
+	}
+}
+
+func TestWhatComesFromTheBucketIsUnpackedInTurn(t *testing.T) {
+	t.Parallel()
+	s, _, _ := windowed(t)
+	free := make(chan struct{})
+	release := sync.OnceFunc(func() { close(free) })
+	defer release()
+	var busy atomic.Int64
+	others := runtime.NumCPU() + 2 // more than there are slots
+	for range others {
+		go s.front.InTurn(fair.Client{ID: 1, Weight: 1}, front.Unpacking, func() {
+			busy.Add(1)
+			<-free
+		})
+	}
+	present := func() int { return int(busy.Load()) + s.front.Usage().Queued }
+	s.eventually(func() bool { return present() == others })
+	reply := later(func() answer { return s.get("/v1/blocks/1?transfers=true") })
+	s.eventually(func() bool { return present() > others })
+	release()
+	require.Len(t, as[api.Block](reply()).Transfers, archive.PageTransfers+71)
 }

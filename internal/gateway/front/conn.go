@@ -232,6 +232,17 @@ func (h *http2Host) Read(buffer []byte, streams int) (int, error) {
 	return h.stream.Read(buffer)
 }
 
+// maxTurn is how long a connection's frames are dealt with at a stretch. The size of a read does not bound
+// that: compression lets a dozen bytes stand for a request with kilobytes of headers.
+const maxTurn = 5 * time.Millisecond
+
+func (h *http2Host) Overdue() bool { return h.socket.slot.HeldFor() > maxTurn }
+
+func (h *http2Host) Yield() {
+	h.socket.slot.Release()
+	h.socket.awaitTurn(h.socket.behind)
+}
+
 func (h *http2Host) Write(data []byte) (int, error) { return h.stream.Write(data) }
 
 func (h *http2Host) HangUp() { (*conn)(h).hangUp() }

@@ -128,13 +128,14 @@ const (
 	Reads
 	Replies    // to those whom a block has probably confirmed
 	Background // long waits and streams
+	Unpacking  // what a request fetched while it held no slot
 	transport  // reading connections, with all that Handler.Serve does
 	classes
 )
 
 func newQueues() (queues [classes]*fair.Queue) {
-	// A slot's time includes any that its goroutine spent waiting for a core. What one read of a
-	// connection brings cannot take long, so there the excess is not the client's doing.
+	// A slot's time includes any that its goroutine spent waiting for a core. A connection's
+	// turn is cut short before it has taken long, so there the excess is not the client's doing.
 	const maxReadCharge, maxTaskCharge = 2 * time.Millisecond, 10 * time.Second
 	for class := range transport {
 		queues[class] = fair.NewQueue(class.slots(), maxTaskCharge)

@@ -15,12 +15,14 @@ import (
 	"net/netip"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
 )
 
 // A site serves a few things that a gateway does.
@@ -29,6 +31,7 @@ type site struct {
 	t       *testing.T
 	address string
 	news    Event
+	dear    atomic.Int64 // requests that have taken their time
 	trust   *tls.Config
 }
 
@@ -50,6 +53,11 @@ func (s *site) Serve(r *Request) Result {
 		return Result{Pending: Pending{Resume: func() Result { panic("planted") }}}
 	case "/wait":
 		return Result{Pending: Pending{Event: &s.news, Deadline: time.Now().Add(time.Hour), Resume: func() Result { return text("news") }}}
+	case "/dear":
+		s.dear.Add(1)
+		time.Sleep(time.Millisecond)
+	case "/count":
+		return text(fmt.Sprint(s.dear.Load()))
 	case "/large":
 		return text(strings.Repeat("x", 1<<20))
 	case "/endless":
@@ -309,6 +317,31 @@ func TestWhatAClientWillNotSendOrTakeCostsOnlyItself(t *testing.T) {
 			require.Equal(t, "news", s.read(bufio.NewReader(wallet)))
 		})
 	}
+}
+
+// Header compression lets a dozen bytes stand for a request of any length.
+func TestOneReadOfManyDearRequestsDoesNotKeepOthersWaiting(t *testing.T) {
+	const requests = 300
+	s := open(t, Config{})
+	s.queues[transport].Resize(1)
+	var block bytes.Buffer
+	frames, encoder := bytes.NewBufferString(http2.ClientPreface), hpack.NewEncoder(&block)
+	framer := http2.NewFramer(frames, nil)
+	require.NoError(t, framer.WriteSettings())
+	for i := range uint32(requests) {
+		block.Reset()
+		for _, field := range []Field{{Name: ":method", Value: "GET"}, {Name: ":scheme", Value: "http"}, {Name: ":path", Value: "/dear"}} {
+			require.NoError(t, encoder.WriteField(field))
+		}
+		require.NoError(t, framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 2*i + 1, BlockFragment: block.Bytes(), EndStream: true, EndHeaders: true}))
+	}
+	require.Less(t, frames.Len(), readBufferBytes)
+	honest := s.dial(1)
+	require.Equal(t, "0", s.ask(honest, get("/count")))
+	_, err := frames.WriteTo(s.dial(2))
+	require.NoError(t, err)
+	s.await(func(Usage) bool { return s.dear.Load() > 0 })
+	require.NotEqual(t, fmt.Sprint(requests), s.ask(honest, get("/count")), "it waited for them all")
 }
 
 func writeUntilCutOff(conn net.Conn, data []byte) error {

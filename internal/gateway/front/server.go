@@ -78,6 +78,14 @@ func (s *Server) Penalize(client fair.Client, class Class, cost time.Duration) {
 	s.queues[class].Charge(client, cost)
 }
 
+// InTurn does a client's work in a slot of a class. Its caller holds no other slot, and bounds how many wait.
+func (s *Server) InTurn(client fair.Client, class Class, work func()) {
+	slot := s.queues[class].Slot(client)
+	slot.Acquire()
+	defer slot.Release()
+	work()
+}
+
 func (s *Server) register(factory promauto.Factory) {
 	gauge := func(name, help string, value func() int) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "quillway_gateway_" + name, Help: help}, func() float64 { return float64(value()) })

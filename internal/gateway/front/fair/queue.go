@@ -161,6 +161,9 @@ func (s *Slot) AcquireInOrder(order uint64) {
 	s.since = time.Now()
 }
 
+// HeldFor is how long ago the slot was acquired.
+func (s *Slot) HeldFor() time.Duration { return time.Since(s.since) }
+
 // Release gives the slot up, if it is held. It must come before anything that a client can make slow.
 func (s *Slot) Release() {
 	if s.flow == nil {

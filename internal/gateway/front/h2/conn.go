@@ -51,11 +51,14 @@ type Config struct {
 	IdleTimeout    time.Duration // a connection with no stream is closed within twice this
 }
 
-// A Host is the socket beneath a connection, and the server above it. Only Read may block.
+// A Host is the socket beneath a connection, and the server above it. Only Read and Yield may block.
 type Host interface {
 	io.Writer
 	// Read is told how many streams are open.
 	Read(buffer []byte, streams int) (int, error)
+	// Overdue is asked after each frame. If it reports true, Yield follows, to let other connections go first.
+	Overdue() bool
+	Yield()
 	// HangUp closes the socket once the client has had all that was written.
 	HangUp()
 	// Holding says how much more than usual the connection's buffers now take.
@@ -204,6 +207,9 @@ func (c *Conn) read() error {
 			return err
 		}
 		c.deliver(a)
+		if c.host.Overdue() {
+			c.pause(func(int) { c.host.Yield() })
+		}
 	}
 }
 
@@ -416,16 +422,20 @@ func (o *output) Write(frame []byte) (int, error) {
 // input sends the replies to all that has been read, in one write, before it waits for more.
 type input Conn
 
-func (i *input) Read(buffer []byte) (int, error) {
-	c := (*Conn)(i)
+func (i *input) Read(buffer []byte) (n int, err error) {
+	(*Conn)(i).pause(func(streams int) { n, err = i.host.Read(buffer, streams) })
+	return n, err
+}
+
+// pause holds no reply back while Serve waits for its host. The wait is told how many streams are open.
+func (c *Conn) pause(wait func(streams int)) {
 	c.mu.Lock()
 	c.reading = false
 	streams := len(c.streams)
 	c.flush()
 	c.unlock()
-	n, err := c.host.Read(buffer, streams)
+	wait(streams)
 	c.mu.Lock()
 	c.reading = true
 	c.unlock()
-	return n, err
 }

@@ -41,7 +41,11 @@ func (h *host) Write(data []byte) (int, error) {
 
 func (h *host) Read(buffer []byte, _ int) (int, error) { return h.Conn.Read(buffer) }
 
-func (h *host) HangUp()           { close(h.writes) }
+func (h *host) HangUp()     { close(h.writes) }
+func (*host) Overdue() bool { return false }
+
+func (*host) Yield() {}
+
 func (h *host) Holding(bytes int) { h.heldBytes.Store(int64(bytes)) }
 
 func (h *host) Open(s *Stream, head Head) Receiver {
