@@ -30,6 +30,10 @@ two goroutines for a wait; net/http still parses it. Huma serves the routes that
 
 The load's own reads had a p99 of 114 ms over the whole run. The gateways' peaks were 855 and 785 MiB, against a bound of 1,087.
 
+**A second run, of dd503bc's gateway at a load average of 200 to 450, broke that bound: one gateway took 1,129 MiB.** The cause was not
+found. The soft limit below follows the live heap, which a starved collector overstates. No request of the newcomer's failed, but the honest p99
+was over 3 s in four of the 22 scenes (9.0 s at worst), and the newcomer's reads were over 250 ms in four (1.3 s).
+
 - **Counting was not enough for memory.** With 319 MiB charged, 490 were live and the process took 1,751: the collector's headroom was the
   rest. Requests now get 256 MiB, and a gateway has a soft memory limit that rises only if honest blocks need it.
 - **HAProxy in HTTP mode was the weakest part.** With TLS ended there and HTTP/2 behind it, the countless waits alone had it reset the
