@@ -43,6 +43,19 @@ was over 3 s in four of the 22 scenes (9.0 s at worst), and the newcomer's reads
 - **Attackers in the drill's own process made the honest load 3.8 s late,** and that looked like the gateway's failure. With a proxy
   that took half as many connections as its gateways, the newcomer was also refused 110 times when all attacked together.
 
+### What the drill missed
+
+A later attack aimed at work that no slot covered. One gateway with four cores' worth of threads, in cleartext, with blocks of up to 50,000 transfers
+in its bucket and 500 honest transfers a second. Each figure is the p99 of about 100 honest reads, of the worst of three kinds. The machine's
+load average was 290 to 720 before and about 220 after, so only the large differences mean much. The drill plays none of these; each fix has a test.
+
+| Attack | Cause | Before | After (42fbc55) |
+|---|---|---|---|
+| 64 HTTP/2 connections repeat a 3.7 KB query, at 13 bytes a time | One read could be any amount of work, and was charged 2 ms. A turn now ends after 5 ms. | 186 ms | 35 ms |
+| Four addresses resume 400 streams in large archived blocks | Pages were unpacked outside any slot. They now have a queue of their own. | 377 ms | 26 and 72 ms |
+| Four addresses keep 8,000 pages of 1,000 archived transfers open | The same; and a page that waited for the bucket was charged 34 KB, whatever it held. | 425 ms | 191 ms |
+| One address does so | | 186 ms | **325**, 135 and 145 ms |
+
 ## What a waiting payment costs
 
 `bench/gateway`: 5,000 single waiting payments a second and no reads, in cleartext, at a gateway on four cores. Three alternate runs of
