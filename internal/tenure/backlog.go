@@ -82,7 +82,7 @@ func (m *Machine) answersFor(waited time.Duration, height uint64) bool {
 	switch w := &m.watch; {
 	case waited < m.waitLimit()+extra || height+1 < m.tip.Height || !m.hasStandby():
 		return false
-	case m.mandate.Turn.Attempt == 0:
+	case m.mandate.Turn.Attempt == 0 && !(graceForWinner && m.isStanding(m.mandate.Producer()) && m.suspect != m.mandate.Producer().Key):
 		return true
 	default:
 		age := m.now.Sub(w.enteredAt) - extra
