@@ -7,7 +7,6 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,6 +18,7 @@ import (
 	"github.com/tallyport/quillway/internal/lab/web"
 	"github.com/tallyport/quillway/internal/wait"
 	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
 )
 
 func init() {
@@ -62,7 +62,7 @@ func archiveGap(r *Run) {
 	})
 	r.Scene("its disk is replaced", GatewayLost, func() {
 		wipe := r.Inject("wipe nodes=%s %s", holder.Name, untilHealed)
-		r.requireAllServed(empty.URL, r.Status().FinalHeight)
+		r.requireAllServed(empty.URL, r.Status().FinalHeight, everyReceipt)
 		r.Restart(wipe)
 		r.awaitWhole(holder.URL)
 	})
@@ -113,11 +113,21 @@ func lostGateways(r *Run) {
 	r.Scene("every transfer", Targets{}, func() {
 		last := r.Status().Height
 		awaitFinality(r)
-		r.Await(reliant+" to know that too", func() bool {
-			var status api.Status
-			return call(r.ctx, reliant+"/v1/status", nil, &status) == nil && status.FinalHeight >= last
-		})
-		r.requireAllServed(reliant, last)
+		for _, gateway := range r.Net.Manifest().Gateways {
+			r.Await(gateway+" to know that too", func() bool {
+				var status api.Status
+				return call(r.ctx, gateway+"/v1/status", nil, &status) == nil && status.FinalHeight >= last
+			})
+			if gateway != reliant {
+				r.requireAllServed(gateway, last, someReceipts)
+			}
+		}
+		onDiskFrom := uint64(r.counter(reliant, "quillway_chain_first_body_height"))
+		if heads := r.requireAllServed(reliant, last, everyReceipt); heads != nil {
+			fromBucket := transfersIn(heads[:min(onDiskFrom, last+1)])
+			r.Prove(fromBucket > 0, "the blocks that only the bucket has hold no transfers")
+			r.Figure("transfers_served_from_bucket", float64(fromBucket), "", 0)
+		}
 	})
 }
 
@@ -157,39 +167,103 @@ func (r *Run) requireCode(url, want string) {
 	r.Require(code == want, "%s gave %q, not %s", url, code, want)
 }
 
-// requireAllServed has one gateway serve every transfer up to a final height, with a receipt that proves it.
-func (r *Run) requireAllServed(gateway string, through uint64) {
-	var served atomic.Uint64
+// A stride says which of a block's transfers have their receipts checked. Each costs some milliseconds.
+type stride int
+
+const (
+	everyReceipt stride = 1
+	someReceipts stride = 32
+)
+
+// requireAllServed has one gateway serve every transfer up to a final height, with receipts that prove them.
+// It returns the heads by height, or nil. The gateway is not believed about what there was: each block must
+// hold all that its header says, and the headers must lead from the genesis to one that the signers signed.
+func (r *Run) requireAllServed(gateway string, through uint64, step stride) []ledger.Signed {
 	var askers errgroup.Group
 	askers.SetLimit(8)
-	verifier := ledger.NewVerifier(r.Net.Genesis)
+	verifier, heads := ledger.NewVerifier(r.Net.Genesis), make([]ledger.Signed, through+1)
+	heads[0] = r.Net.Genesis.Tip().Signed
 	for height := uint64(1); height <= through; height++ {
 		askers.Go(func() error {
-			var block api.Block
-			if err := r.insist(fmt.Sprintf("%s/v1/blocks/%d?transfers=true", gateway, height), &block); err != nil {
-				return err
-			}
-			for _, text := range block.Transfers {
-				if err := r.checkReceipt(gateway, verifier, text, height); err != nil {
-					return fmt.Errorf("block %d: %w", height, err)
-				}
-				served.Add(1)
+			if err := r.checkBlock(gateway, verifier, height, step, &heads[height]); err != nil {
+				return fmt.Errorf("block %d: %w", height, err)
 			}
 			return nil
 		})
 	}
 	err := askers.Wait()
+	if err == nil {
+		err = checkLine(r.Net.Genesis, heads)
+	}
 	r.Require(err == nil, "%s has lost history: %v", gateway, err)
-	r.Prove(err != nil || served.Load() > 0, "there were no final transfers to lose")
-	r.Figure("transfers_served_with_receipts", float64(served.Load()), "", 0)
+	if err != nil {
+		return nil
+	}
+	r.Prove(transfersIn(heads) > 0, "there were no final transfers to lose")
+	if step == everyReceipt {
+		r.Figure("transfers_served_with_receipts", float64(transfersIn(heads)), "", 0)
+	}
+	return heads
 }
 
-func (r *Run) checkReceipt(gateway string, verifier *ledger.Verifier, text string, height uint64) error {
-	transfer, err := hex.DecodeString(text)
-	if err != nil {
+func transfersIn(heads []ledger.Signed) (count uint64) {
+	for i := range heads {
+		count += uint64(heads[i].Count)
+	}
+	return count
+}
+
+// checkLine checks heads from the genesis on, of a chain whose signers have not changed.
+func checkLine(genesis *ledger.Genesis, heads []ledger.Signed) error {
+	hash := genesis.Tip().Hash
+	for _, head := range heads[1:] {
+		if head.Parent != hash {
+			return fmt.Errorf("block %d does not follow the one that was served before it", head.Height)
+		}
+		hash = head.Hash()
+	}
+	last := heads[len(heads)-1]
+	return genesis.Signers.Verify(genesis.ChainID(), ledger.Signing(last.Height, hash), last.Certificate)
+}
+
+// checkBlock fetches a block's head, and checks its transfers and their receipts.
+func (r *Run) checkBlock(gateway string, verifier *ledger.Verifier, height uint64, step stride, head *ledger.Signed) error {
+	var served api.Block
+	if err := r.insist(fmt.Sprintf("%s/v1/blocks/%d?transfers=true", gateway, height), &served); err != nil {
 		return err
 	}
-	id := ledger.Transfer(transfer).ID(r.Net.Genesis.ChainID())
+	transfers, err := wholeBlock(served, head)
+	for i := 0; i < len(transfers) && err == nil; i += int(step) {
+		err = r.checkReceipt(gateway, verifier, transfers[i], height)
+	}
+	return err
+}
+
+// wholeBlock decodes a block's head, and returns its transfers if they are all that the head names.
+func wholeBlock(served api.Block, head *ledger.Signed) ([]ledger.Transfer, error) {
+	data, err := hex.DecodeString(served.Signed)
+	if err != nil {
+		return nil, err
+	}
+	if err := codec.Decode(data, head); err != nil {
+		return nil, err
+	}
+	block := ledger.Block{Head: head.Head}
+	for _, text := range served.Transfers {
+		transfer, err := hex.DecodeString(text)
+		if err != nil {
+			return nil, err
+		}
+		block.Transfers = append(block.Transfers, transfer)
+	}
+	if !block.Whole() {
+		return nil, fmt.Errorf("the %d transfers served are not the %d of its header", len(block.Transfers), block.Count)
+	}
+	return block.Transfers, nil
+}
+
+func (r *Run) checkReceipt(gateway string, verifier *ledger.Verifier, transfer ledger.Transfer, height uint64) error {
+	id := transfer.ID(r.Net.Genesis.ChainID())
 	var reply api.Receipt
 	if err := r.insist(gateway+"/v1/transfers/"+id.String()+"/receipt", &reply); err != nil {
 		return err
