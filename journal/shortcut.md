@@ -42,5 +42,21 @@ With the 36 s that 40 million accounts took on a young chain, a year comes to 10
 also adds 18 MiB of memory, and by their formats about 120 MB of links and 100 MB of base blocks. **On Bitcoin itself** a year of full blocks is
 some 80 GB to read from one's own node, which would take far longer than all of this, and was not measured.
 
+**An empty gateway** was timed by `BenchmarkGatewayAge` on the same chain: its real chain, judge, syncer, archive, index and HTTP server, with a bucket
+70 ms away that trails the tip by seven base blocks. One run each, with four threads, on a machine whose load was over 200 on 32 cores.
+
+| Age | Gives a balance | Is ready, with its archive checked | Heads; blocks fetched | Reads of the bucket | Heap kept |
+|---|---|---|---|---|---|
+| A day | 14 s | 15 s | 19,800; 2,240 | 25 | 4 MiB |
+| A year | 89 s | 89 s | 19,800; 2,240 | 39 | 70 MiB |
+
+So it walks no old heads and indexes nothing old. The 66 MiB are 2.4% of the 2.7 GiB that a gateway takes with 40 million accounts, and those accounts'
+36 s bring the first balance to about 125 s. Both are sums. The blocks were empty, the bucket held only merged manifests, at their size for 5,000 a second,
+and no signer was asked how far it is. **At that rate the 2,240 blocks hold 22 million transfers, 3.6 GB.** A gateway serves wallets while it fetches and
+indexes them, but is not ready until it has, at any age. That was not measured, and may well take `/readyz` past 180 s.
+
+**Heads are still never dropped.** The switch blocks lie in the same files as the rest, the scrubber fetches again whatever is missing above the first
+head, and a gateway with a gap needs heads from whoever has them. At [8 GB a year](../docs/operating.md#what-still-grows) that was left.
+
 **The copy of the base chain** was to be made plainer, with its index in memory. That would be 5 MB more each year, where today's takes none,
 and reading it was a tenth of the judge's time. It was left as it is.

@@ -28,6 +28,7 @@ import (
 
 const (
 	blocksPerDay  = 43_200
+	segmentLevel  = 6
 	peerRoundTrip = 70 * time.Millisecond
 )
 
@@ -64,6 +65,8 @@ type oldNetwork struct {
 	quorums  quorums
 	anchored uint64
 	links    []store.Record
+
+	segmentRoots []ledger.Hash // of each 64 blocks
 }
 
 // A historyLog is every node of the history tree, in tlog's order.
@@ -109,6 +112,9 @@ func newOldNetwork(b *testing.B, height uint64) *oldNetwork {
 	require.NoError(b, err)
 	require.NoError(b, links.Append(o.links...))
 	require.NoError(b, links.Close())
+	for n := range int64(height >> segmentLevel) {
+		o.segmentRoots = append(o.segmentRoots, ledger.Hash(o.history[tlog.StoredHashIndex(segmentLevel, n)]))
+	}
 	o.history, o.links = nil, nil
 	return o
 }
