@@ -64,6 +64,32 @@ We tried giving a standing winner a first block's grace unless it was the incumb
 the incumbent first and got a longest wait of 10.6 s; without the rule it got 8.7 s, and then 11.3 s once it could time base blocks. Every variant that
 we thought of had such a way round, so the simpler rule stayed.
 
+### Five more rules, none kept
+
+They are at ddb8501, behind a switch, and the runs are in [two-turns.txt](../bench/results/search/two-turns.txt). The *suspect* is the last producer
+whose turn made a block, lasted over 2 s, or was a failed hand-off.
+
+| Rule | Result |
+|---|---|
+| In a backlog, pass over whoever held the last hand-off before the election | The saved attacks still get 9.7 and 9.5 s: an honest hand-off that is cut short takes the blame. |
+| In a backlog, pass over the suspect | It beats both saved attacks, but a fresh search with two standing producers got 14.2 s. |
+| Say no election ready just after a complaint | It beats both, but not `loser` (8.6 s), and a liar could put elections off. Not searched afresh. |
+| Forget failures on losing the quorum | No change to the 21 s after a partition: there the producers are cut off, and the signers keep their quorum. |
+| A standing winner gets a hand-off's grace, unless it is the suspect (4229e55) | Better in most arenas, and worse in `insider`. |
+
+The last came closest, and 200,000 seeds passed with it. These are the worst p99s of fresh searches:
+
+| Arena | As it is | With that grace |
+|---|---|---|
+| `bidder`, four standing | 9.7 s | 7.5 s |
+| `bidder`, two standing | 10.7 s | 7.7 s |
+| `loser` | 8.6 s | 5.8 s |
+| `accomplices` | 28.7 s | 25.3 s |
+| `insider` | 8.2 s | **8.9 s** |
+
+In `insider` the attacker uses just under 2 s of a hand-off, and then opens its own election, which it has held back, for a new grace. So the target
+is missed either way, and the simpler rule stayed. The next thing to try is that grace, with a producer that succeeds itself keeping its clock.
+
 ## Which rules pay
 
 Each row changes one rule of 619b659, and is one search, no longer than those behind the figure beside it.
