@@ -16,6 +16,7 @@ type complaints struct {
 	heardAt  time.Time                 // the last, of any turn
 	gateways []ledger.Key              // that have complained of this turn
 	accused  map[ledger.Key]ledger.Key // in this tenure: the producer whose hand-off each gateway ended by its word alone
+	suspect  ledger.Key                // the last producer that had its chance
 
 	// At a gateway:
 	cutOffAt time.Time     // when it last could not reach a quorum
@@ -74,15 +75,17 @@ func (m *Machine) onComplaint(from ledger.Key, complaint *Complaint) {
 }
 
 // answersFor reports whether the acting producer is to blame for something that has waited so long,
-// as seen from a tip of this height. A winner is to blame at once, or hostile winners could pass a
-// backlog from one to the next. A hand-off first gets one block of its own, or time enough for one, so
-// that complaints alone can never stop blocks.
+// as seen from a tip of this height. A hand-off first gets one block of its own, or time enough for one,
+// so that complaints alone can never stop blocks. So does a standing winner, or the backlog that it
+// inherits could hand the job back to whoever ran that up. Any other winner is to blame at once, or
+// bidders could pass a backlog from one to the next; and so is the suspect, which has had its time.
 func (m *Machine) answersFor(waited time.Duration, height uint64) bool {
 	extra := (m.stretched(m.timing.Slack) - m.timing.Slack) * 3 / 4
-	switch w := &m.watch; {
+	w, producer := &m.watch, m.mandate.Producer()
+	switch {
 	case waited < m.waitLimit()+extra || height+1 < m.tip.Height || !m.hasStandby():
 		return false
-	case m.mandate.Turn.Attempt == 0:
+	case m.mandate.Turn.Attempt == 0 && (!m.isStanding(producer) || producer.Key == m.complaints.suspect):
 		return true
 	default:
 		age := m.now.Sub(w.enteredAt) - extra
@@ -104,5 +107,17 @@ func (m *Machine) closeComplaints(next ledger.Turn) {
 	if next.Base != m.mandate.Turn.Base {
 		clear(c.accused)
 	}
+	if m.hadItsChance(next) {
+		c.suspect = m.mandate.Producer().Key
+	}
 	c.gateways = nil
+}
+
+// hadItsChance reports whether the turn that is ending made a block, took a whole slack, or was a
+// hand-off that failed. Liars can hold an election back to cut an honest turn short, and that must
+// not clear the producer before it.
+func (m *Machine) hadItsChance(next ledger.Turn) bool {
+	w, turn := &m.watch, m.mandate.Turn
+	failed := turn.Attempt > 0 && next.Base == turn.Base
+	return w.fault != ledger.CausePassedOver && (w.firstBlock > 0 || m.now.Sub(w.enteredAt) > m.timing.Slack || failed)
 }

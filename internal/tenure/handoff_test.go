@@ -204,12 +204,45 @@ func TestAWinnerAnswersAtOnceForAListedGatewaysBacklog(t *testing.T) {
 		j := newJudge(t)
 		j.enter(0)
 		j.signsOwn()
+		j.enter(1) // so the winner is not the suspect
 		j.signsOwn()
 		j.base++
 		j.enter(0)
 		complain(j)
 		require.Equal(t, isSound, j.cause() == "backlog")
 	})
+}
+
+func TestAStandingWinnerAnswersAtOnceOnlyIfItWasTheLastToHaveItsChance(t *testing.T) {
+	for name, c := range map[string]struct {
+		before func(*judge) // from the winner's own hand-off in the tenure before
+		atOnce bool
+	}{
+		"it was cut short":             {func(j *judge) { j.passes(tenure.DefaultTiming.Slack) }, false},
+		"it took its time":             {func(j *judge) { j.passes(tenure.DefaultTiming.Slack + 1) }, true},
+		"it made a block":              {(*judge).signsOwn, true},
+		"it failed, and was succeeded": {func(j *judge) { j.enter(4); j.enter(5) }, true},
+		"its successor made a block":   {func(j *judge) { j.enter(5); j.signsOwn() }, false},
+	} {
+		j := newJudge(t)
+		j.enter(3)
+		winner := j.acting()
+		c.before(j)
+
+		j.base++
+		m := j.mandate(0)
+		m.Turn, m.Ranking = j.turn(0), ledger.Ranking{{Key: winner}, {Key: standing[0]}}
+		m.Certificate = j.certify(m.Statement())
+		j.effects = nil
+		j.hear(j.signer(1), &tenure.Status{Mandate: m})
+		j.complaint(listed[0])
+		require.Equal(t, c.atOnce, j.cause() == "backlog", name)
+
+		j.signsOwn()
+		j.passes(tenure.DefaultTiming.Heartbeat)
+		j.complaint(listed[0])
+		require.Equal(t, "backlog", j.cause(), name)
+	}
 }
 
 func TestABidderThatWinsInTheMiddleOfABacklogGetsNoVote(t *testing.T) {

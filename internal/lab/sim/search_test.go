@@ -57,7 +57,7 @@ func TestTheP99IsThatOfTheWorstWindow(t *testing.T) {
 // The limits are those of docs/guarantees.md, rounded up to a whole second.
 func TestNoAttackThatASearchFoundDoesWorseThanIsPromised(t *testing.T) {
 	limits := map[string]time.Duration{
-		"outsider": 6, "outsiders": 7, "insider": 11, "bidder": 11, "loser": 11, "accomplices": 29, "heal": 4, "hostile-heal": 22,
+		"outsider": 6, "outsiders": 7, "insider": 9, "bidder": 9, "loser": 9, "accomplices": 29, "heal": 4, "hostile-heal": 22,
 	}
 	files, err := filepath.Glob("testdata/attacks/*.json")
 	require.NoError(t, err)
