@@ -52,12 +52,12 @@ outside: ## check the interface, and the promises under faults, as an outsider w
 	$(MAKE) -j3 --output-sync acceptance promises-few promises-wallets
 
 acceptance: build
-	QUILLWAY=bin/quillway bench/acceptance
+	QUILLWAY=bin/quillway test/outside/acceptance
 
-check-promises: promises-few promises-wallets promises-tellers ## play every episode of bench/promises from SEED
+check-promises: promises-few promises-wallets promises-tellers ## play every episode of test/outside/promises from SEED
 
 promises-%: build
-	QUILLWAY=bin/quillway bench/promises $(SEED) $*
+	QUILLWAY=bin/quillway test/outside/promises $(SEED) $*
 
 mutants: ## plant each bug of the packages' testdata/mutants.txt, and fail unless a test catches it
 	$(GO) run ./internal/lab/mutants

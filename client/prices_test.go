@@ -13,8 +13,8 @@ import (
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/lab/devnet"
 	"github.com/tallyport/quillway/internal/lab/devnet/devnettest"
-	"github.com/tallyport/quillway/internal/succession"
-	"github.com/tallyport/quillway/internal/wait"
+	"github.com/tallyport/quillway/internal/sys/wait"
+	"github.com/tallyport/quillway/internal/tools/succession"
 	"github.com/tallyport/quillway/ledger"
 )
 

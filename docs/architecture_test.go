@@ -22,7 +22,10 @@ func TestImportsPointDownTheTableOfFolders(t *testing.T) {
 	table, _, _ := strings.Cut(read(t, "docs/architecture.md"), "\n## A transfer")
 	rows := matches(table, "(?m)^\\| `(.+?)` \\|")
 	rowOf := func(folder string) int {
-		row := slices.IndexFunc(rows, func(row string) bool { return strings.HasPrefix(folder+"/", row+"/") })
+		row := -1
+		for within := folder; row < 0 && within != "."; within = path.Dir(within) {
+			row = slices.Index(rows, within)
+		}
 		require.NotEqual(t, -1, row, "add %s to the table in docs/architecture.md", folder)
 		return row
 	}

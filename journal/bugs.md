@@ -71,7 +71,7 @@
 - **Wiping both gateways of a devnet lost its old blocks for good.** Signers and producers had dropped them, and one wallet never
   learnt what became of its transfer. Found by asking what one `wipe` could take from P5, and trying it. A devnet's producers now
   keep every block; a real network must keep enough copies of its own. `TestOldBlocksOutliveTheDisksOfEveryGateway`.
-- **A gateway on an old disk took over a minute to come back on an overloaded machine** (`bench/promises 8102`, at a load average
+- **A gateway on an old disk took over a minute to come back on an overloaded machine** (`test/outside/promises 8102`, at a load average
   over 500). It answered nothing wrong, but replayed 2.5 blocks a second while the chain made about one. Each block cost two fsyncs in a
   row; I took that for the cause, and did not measure the disk. Small bodies now share one: 64 fsyncs for 60 blocks, from 120. Each head
   still has its own. `TestSmallBlocksShareTheirWritesToASlowDisk`.
@@ -101,7 +101,7 @@
   sets the scene again if not. The test that 40% can fork failed in the same run; it has the same race, and now makes the same check.
 - **btcd stopped as it started,** in two tests of one run, with the kernel's ports for outgoing connections nearly used up. Its RPC port
   was one of those, found free and then let go. Its log was lost, so the cause is inferred. The port is now below that range, and the error quotes the log.
-- **`bench/acceptance` expected a clean audit by `--gateways` after it had made two signers lie.** The audit rightly reported their
+- **`test/outside/acceptance` expected a clean audit by `--gateways` after it had made two signers lie.** The audit rightly reported their
   double signatures. A node keeps only the first proof against a liar, so the check passed unless that was of a signature. It now
   demands a clean audit before the faults, and after them exactly the accusations that the gateways hold against those liars.
 - **A test of the event stream hung on a busy machine.** It passed over events until an anchor, and then waited for a tenure. A stream that

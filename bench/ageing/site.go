@@ -15,19 +15,19 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tallyport/quillway/internal/accounts"
-	"github.com/tallyport/quillway/internal/alarm"
 	"github.com/tallyport/quillway/internal/archive"
 	"github.com/tallyport/quillway/internal/archive/bucket"
 	"github.com/tallyport/quillway/internal/base"
 	"github.com/tallyport/quillway/internal/base/simchain"
 	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/internal/chain/accounts"
 	"github.com/tallyport/quillway/internal/finality"
 	"github.com/tallyport/quillway/internal/gateway"
 	"github.com/tallyport/quillway/internal/node"
+	"github.com/tallyport/quillway/internal/node/service"
 	"github.com/tallyport/quillway/internal/pool"
-	"github.com/tallyport/quillway/internal/service"
-	"github.com/tallyport/quillway/internal/wait"
+	"github.com/tallyport/quillway/internal/sys/alarm"
+	"github.com/tallyport/quillway/internal/sys/wait"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/ledgertest"
 )

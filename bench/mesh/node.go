@@ -16,9 +16,9 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/tallyport/quillway/internal/blocks/relay"
 	"github.com/tallyport/quillway/internal/lab/wan"
 	"github.com/tallyport/quillway/internal/peer"
-	"github.com/tallyport/quillway/internal/relay"
 	"github.com/tallyport/quillway/ledger"
 )
 

@@ -7,7 +7,7 @@ import (
 	"os"
 
 	"github.com/tallyport/quillway/client"
-	"github.com/tallyport/quillway/internal/service"
+	"github.com/tallyport/quillway/internal/node/service"
 )
 
 // lineBytes is the size of a line of the books: the cursor, the id and the amount, padded with spaces.

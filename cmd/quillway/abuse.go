@@ -13,7 +13,7 @@ import (
 
 	"github.com/tallyport/quillway/internal/lab/abuse"
 	"github.com/tallyport/quillway/internal/lab/devnet"
-	"github.com/tallyport/quillway/internal/service"
+	"github.com/tallyport/quillway/internal/node/service"
 )
 
 func newAbuseCommand() *cobra.Command {

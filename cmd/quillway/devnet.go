@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/tallyport/quillway/internal/lab/devnet"
-	"github.com/tallyport/quillway/internal/service"
+	"github.com/tallyport/quillway/internal/node/service"
 )
 
 // addDevnetFlags adds the flags that shape a network. Their defaults are the

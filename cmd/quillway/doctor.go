@@ -13,8 +13,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tallyport/quillway/internal/doctor"
-	"github.com/tallyport/quillway/internal/service"
+	"github.com/tallyport/quillway/internal/node/service"
+	"github.com/tallyport/quillway/internal/tools/doctor"
 )
 
 func newDoctorCommand() *cobra.Command {

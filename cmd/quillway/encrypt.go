@@ -7,8 +7,8 @@ import (
 	"filippo.io/age"
 	"github.com/spf13/cobra"
 
-	"github.com/tallyport/quillway/internal/keyring"
-	"github.com/tallyport/quillway/internal/secret"
+	"github.com/tallyport/quillway/internal/sys/secret"
+	"github.com/tallyport/quillway/internal/tools/keyring"
 )
 
 const encryptionHelp = `A key file can be encrypted with age: under a passphrase, or to recipients such as

@@ -15,9 +15,9 @@ import (
 
 	"github.com/tallyport/quillway/internal/base/bitcoin"
 	"github.com/tallyport/quillway/internal/base/simchain"
-	"github.com/tallyport/quillway/internal/founding"
-	"github.com/tallyport/quillway/internal/service"
-	"github.com/tallyport/quillway/internal/succession"
+	"github.com/tallyport/quillway/internal/node/service"
+	"github.com/tallyport/quillway/internal/tools/founding"
+	"github.com/tallyport/quillway/internal/tools/succession"
 	"github.com/tallyport/quillway/ledger"
 )
 

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tallyport/quillway/internal/keyring"
+	"github.com/tallyport/quillway/internal/tools/keyring"
 	"github.com/tallyport/quillway/ledger"
 )
 

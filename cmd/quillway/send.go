@@ -17,8 +17,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyport/quillway/client"
-	"github.com/tallyport/quillway/internal/keyring"
-	"github.com/tallyport/quillway/internal/payout"
+	"github.com/tallyport/quillway/internal/tools/keyring"
+	"github.com/tallyport/quillway/internal/tools/payout"
 	"github.com/tallyport/quillway/ledger"
 )
 

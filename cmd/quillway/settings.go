@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/tallyport/quillway/client"
-	"github.com/tallyport/quillway/internal/founding"
-	"github.com/tallyport/quillway/internal/succession"
+	"github.com/tallyport/quillway/internal/tools/founding"
+	"github.com/tallyport/quillway/internal/tools/succession"
 	"github.com/tallyport/quillway/ledger"
 )
 

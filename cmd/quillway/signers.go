@@ -14,10 +14,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyport/quillway/client"
-	"github.com/tallyport/quillway/internal/founding"
-	"github.com/tallyport/quillway/internal/service"
-	"github.com/tallyport/quillway/internal/succession"
-	"github.com/tallyport/quillway/internal/wait"
+	"github.com/tallyport/quillway/internal/node/service"
+	"github.com/tallyport/quillway/internal/sys/wait"
+	"github.com/tallyport/quillway/internal/tools/founding"
+	"github.com/tallyport/quillway/internal/tools/succession"
 	"github.com/tallyport/quillway/ledger"
 )
 

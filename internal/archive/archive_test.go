@@ -10,9 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tallyport/quillway/internal/alarm"
 	"github.com/tallyport/quillway/internal/archive/bucket"
 	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/internal/sys/alarm"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/ledgertest"
 )

@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tallyport/quillway/internal/alarm"
+	"github.com/tallyport/quillway/internal/sys/alarm"
 	"github.com/tallyport/quillway/ledger"
 )
 

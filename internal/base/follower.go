@@ -14,8 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/tallyport/quillway/internal/sortition"
-	"github.com/tallyport/quillway/internal/wait"
+	"github.com/tallyport/quillway/internal/base/sortition"
+	"github.com/tallyport/quillway/internal/sys/wait"
 	"github.com/tallyport/quillway/ledger"
 )
 

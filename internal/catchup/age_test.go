@@ -16,8 +16,8 @@ import (
 	blst "github.com/supranational/blst/bindings/go"
 	"golang.org/x/mod/sumdb/tlog"
 
-	"github.com/tallyport/quillway/internal/accounts"
 	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/internal/chain/accounts"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 	"github.com/tallyport/quillway/ledger/ledgertest"

@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tallyport/quillway/internal/alarm"
 	"github.com/tallyport/quillway/internal/chain"
-	"github.com/tallyport/quillway/internal/wait"
+	"github.com/tallyport/quillway/internal/sys/alarm"
+	"github.com/tallyport/quillway/internal/sys/wait"
 	"github.com/tallyport/quillway/ledger"
 )
 

@@ -8,8 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tallyport/quillway/internal/alarm"
 	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/internal/sys/alarm"
 )
 
 func TestAnArchiveFillsWhatASnapshotSkippedAndRaisesAnAlarmUntilItHas(t *testing.T) {

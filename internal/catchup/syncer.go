@@ -20,12 +20,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tallyport/quillway/internal/alarm"
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/finality"
 	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/internal/peer/fair"
-	"github.com/tallyport/quillway/internal/wait"
+	"github.com/tallyport/quillway/internal/sys/alarm"
+	"github.com/tallyport/quillway/internal/sys/wait"
 	"github.com/tallyport/quillway/ledger"
 )
 

@@ -13,10 +13,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tallyport/quillway/internal/accounts"
 	"github.com/tallyport/quillway/internal/chain"
-	"github.com/tallyport/quillway/internal/durable"
+	"github.com/tallyport/quillway/internal/chain/accounts"
 	"github.com/tallyport/quillway/internal/finality"
+	"github.com/tallyport/quillway/internal/sys/durable"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 	"github.com/tallyport/quillway/ledger/ledgertest"

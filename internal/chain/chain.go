@@ -23,8 +23,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tallyport/quillway/internal/accounts"
-	"github.com/tallyport/quillway/internal/store"
+	"github.com/tallyport/quillway/internal/chain/accounts"
+	"github.com/tallyport/quillway/internal/chain/store"
 	"github.com/tallyport/quillway/ledger"
 )
 

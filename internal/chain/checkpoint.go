@@ -7,7 +7,7 @@ import (
 	"io"
 	"math"
 
-	"github.com/tallyport/quillway/internal/durable"
+	"github.com/tallyport/quillway/internal/sys/durable"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )

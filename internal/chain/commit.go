@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tallyport/quillway/internal/accounts"
-	"github.com/tallyport/quillway/internal/store"
+	"github.com/tallyport/quillway/internal/chain/accounts"
+	"github.com/tallyport/quillway/internal/chain/store"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )

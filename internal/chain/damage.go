@@ -13,8 +13,8 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/tallyport/quillway/internal/store"
-	"github.com/tallyport/quillway/internal/wait"
+	"github.com/tallyport/quillway/internal/chain/store"
+	"github.com/tallyport/quillway/internal/sys/wait"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )

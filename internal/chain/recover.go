@@ -9,8 +9,8 @@ import (
 	"slices"
 	"syscall"
 
-	"github.com/tallyport/quillway/internal/accounts"
-	"github.com/tallyport/quillway/internal/store"
+	"github.com/tallyport/quillway/internal/chain/accounts"
+	"github.com/tallyport/quillway/internal/chain/store"
 	"github.com/tallyport/quillway/ledger"
 )
 

@@ -10,7 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tallyport/quillway/internal/accounts"
+	"github.com/tallyport/quillway/internal/chain/accounts"
 )
 
 // A snapshot's pieces lie in two files. Two thirds of a piece are keys, which never change: so a new

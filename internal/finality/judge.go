@@ -23,8 +23,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyport/quillway/internal/base"
-	"github.com/tallyport/quillway/internal/durable"
-	"github.com/tallyport/quillway/internal/store"
+	"github.com/tallyport/quillway/internal/chain/store"
+	"github.com/tallyport/quillway/internal/sys/durable"
 	"github.com/tallyport/quillway/ledger"
 )
 

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/chain"
-	"github.com/tallyport/quillway/internal/durable"
+	"github.com/tallyport/quillway/internal/sys/durable"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )

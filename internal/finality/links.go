@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/tallyport/quillway/internal/base"
-	"github.com/tallyport/quillway/internal/store"
+	"github.com/tallyport/quillway/internal/chain/store"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )

@@ -7,8 +7,8 @@ import (
 	"strconv"
 
 	"github.com/tallyport/quillway/client/api"
-	"github.com/tallyport/quillway/internal/accounts"
 	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/internal/chain/accounts"
 	"github.com/tallyport/quillway/ledger"
 )
 

@@ -21,7 +21,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tallyport/quillway/internal/alarm"
 	"github.com/tallyport/quillway/internal/archive"
 	"github.com/tallyport/quillway/internal/base"
 	"github.com/tallyport/quillway/internal/chain"
@@ -30,6 +29,7 @@ import (
 	"github.com/tallyport/quillway/internal/gateway/index"
 	"github.com/tallyport/quillway/internal/node"
 	"github.com/tallyport/quillway/internal/pool"
+	"github.com/tallyport/quillway/internal/sys/alarm"
 	"github.com/tallyport/quillway/ledger"
 )
 

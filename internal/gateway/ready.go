@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyport/quillway/client/api"
-	"github.com/tallyport/quillway/internal/wait"
+	"github.com/tallyport/quillway/internal/sys/wait"
 )
 
 // ready tells a load balancer whether every route can answer.

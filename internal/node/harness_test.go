@@ -14,10 +14,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tallyport/quillway/internal/accounts"
 	"github.com/tallyport/quillway/internal/base/simchain"
-	"github.com/tallyport/quillway/internal/journal"
+	"github.com/tallyport/quillway/internal/chain/accounts"
 	"github.com/tallyport/quillway/internal/peer"
+	"github.com/tallyport/quillway/internal/votes"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/ledgertest"
 )
@@ -60,7 +60,7 @@ func newCluster(t testing.TB, weights ...uint64) *cluster {
 			Burn: 1, Source: baseChain.Source("all"), Log: slog.New(slog.DiscardHandler),
 		}}
 		h.config.Connect = func(handler peer.Handler) (peer.Network, error) { return c.plug(h.key(), handler), nil }
-		require.NoError(t, journal.Create(h.config.FS, h.config.VotesDir, h.key()))
+		require.NoError(t, votes.Create(h.config.FS, h.config.VotesDir, h.key()))
 		t.Cleanup(func() { h.stop() })
 		return h
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tallyport/quillway/internal/stream"
+	"github.com/tallyport/quillway/internal/blocks"
 	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
@@ -196,7 +196,7 @@ func FuzzFrames(f *testing.F) {
 		f.Add(tenure.Encode(message))
 	}
 	f.Add(codec.Append([]byte{frameSwitch}, &ledger.Switch{Next: &ledger.SignerSet{Epoch: 1}, Settings: new(ledger.Settings)}))
-	f.Add(codec.Append([]byte{frameProgress}, &stream.Progress{Checked: 1<<32 - 1}))
+	f.Add(codec.Append([]byte{frameProgress}, &blocks.Progress{Checked: 1<<32 - 1}))
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		if len(frame) == 0 {
 			return // no link carries one

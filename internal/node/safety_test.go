@@ -15,9 +15,9 @@ import (
 	"github.com/tallyport/quillway/internal/base"
 	"github.com/tallyport/quillway/internal/base/simchain"
 	"github.com/tallyport/quillway/internal/chain/chaintest"
-	"github.com/tallyport/quillway/internal/guard"
 	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/internal/tenure"
+	"github.com/tallyport/quillway/internal/votes/guard"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/ledgertest"
 )

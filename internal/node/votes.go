@@ -5,22 +5,22 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tallyport/quillway/internal/guard"
-	"github.com/tallyport/quillway/internal/journal"
 	"github.com/tallyport/quillway/internal/tenure"
+	"github.com/tallyport/quillway/internal/votes"
+	"github.com/tallyport/quillway/internal/votes/guard"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
 
-// votes is the part of the disk that no peer can replace. A gateway's is empty.
-type votes struct {
+// voteStore is the part of the disk that no peer can replace. A gateway's is empty.
+type voteStore struct {
 	record  tenure.Record // as it was found
-	journal *journal.Journal
+	journal *votes.Journal
 	guard   *guard.Guard // only a signer's
 }
 
-func openVotes(c Config) (v *votes, err error) {
-	v = new(votes)
+func openVotes(c Config) (v *voteStore, err error) {
+	v = new(voteStore)
 	if c.Role == Gateway {
 		return v, nil
 	}
@@ -41,27 +41,27 @@ func openVotes(c Config) (v *votes, err error) {
 }
 
 // openJournal replaces a journal that cannot be trusted with one that holds ifLost.
-func openJournal(disk vfs.FS, dir string, key ledger.Key, ifLost tenure.Record) (*journal.Journal, tenure.Record, error) {
+func openJournal(disk vfs.FS, dir string, key ledger.Key, ifLost tenure.Record) (*votes.Journal, tenure.Record, error) {
 	var record tenure.Record
-	j, saved, err := journal.Open(disk, dir, key)
+	j, saved, err := votes.Open(disk, dir, key)
 	switch {
 	case err == nil && (len(saved) == 0 || codec.Decode(saved, &record) == nil):
 		return j, record, nil
 	case err == nil:
 		err = j.Close()
-	case errors.Is(err, journal.ErrLost):
+	case errors.Is(err, votes.ErrLost):
 		err = nil
 	}
 	if err != nil {
 		return nil, ifLost, err
 	}
-	j, err = journal.Recreate(disk, dir, key, codec.Encode(&ifLost))
+	j, err = votes.Recreate(disk, dir, key, codec.Encode(&ifLost))
 	return j, ifLost, err
 }
 
-func (v *votes) save(record *tenure.Record) error { return v.journal.Save(codec.Encode(record)) }
+func (v *voteStore) save(record *tenure.Record) error { return v.journal.Save(codec.Encode(record)) }
 
-func (v *votes) Close() (err error) {
+func (v *voteStore) Close() (err error) {
 	if v.journal != nil {
 		err = v.journal.Close()
 	}

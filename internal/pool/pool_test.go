@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/tallyport/quillway/internal/accounts"
+	"github.com/tallyport/quillway/internal/chain/accounts"
 	"github.com/tallyport/quillway/ledger"
 )
 

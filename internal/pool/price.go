@@ -4,7 +4,7 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/tallyport/quillway/internal/accounts"
+	"github.com/tallyport/quillway/internal/chain/accounts"
 	"github.com/tallyport/quillway/ledger"
 )
 

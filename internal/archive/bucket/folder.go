@@ -10,7 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tallyport/quillway/internal/durable"
+	"github.com/tallyport/quillway/internal/sys/durable"
 )
 
 // A Folder is a Bucket of plain files. Processes may share one.

@@ -19,7 +19,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"github.com/tallyport/quillway/internal/base"
-	"github.com/tallyport/quillway/internal/sortition"
+	"github.com/tallyport/quillway/internal/base/sortition"
 	"github.com/tallyport/quillway/ledger"
 )
 

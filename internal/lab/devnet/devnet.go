@@ -31,8 +31,8 @@ import (
 	"github.com/tallyport/quillway/internal/lab/control"
 	"github.com/tallyport/quillway/internal/lab/fault"
 	"github.com/tallyport/quillway/internal/lab/ports"
-	"github.com/tallyport/quillway/internal/service"
-	"github.com/tallyport/quillway/internal/wait"
+	"github.com/tallyport/quillway/internal/node/service"
+	"github.com/tallyport/quillway/internal/sys/wait"
 	"github.com/tallyport/quillway/ledger"
 )
 

@@ -16,7 +16,7 @@ import (
 
 	"github.com/tallyport/quillway/internal/lab/fault"
 	"github.com/tallyport/quillway/internal/lab/liar"
-	"github.com/tallyport/quillway/internal/wait"
+	"github.com/tallyport/quillway/internal/sys/wait"
 )
 
 // maxFaults bounds how many faults one run of a devnet remembers.

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/tallyport/quillway/internal/lab/fault"
-	"github.com/tallyport/quillway/internal/wait"
+	"github.com/tallyport/quillway/internal/sys/wait"
 )
 
 // onDisks changes the disk of each victim, and counts the files that this touched.

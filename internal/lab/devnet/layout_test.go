@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tallyport/quillway/internal/service"
+	"github.com/tallyport/quillway/internal/node/service"
 )
 
 func TestEachFolderOfALayoutIsAllThatItsMachineNeeds(t *testing.T) {

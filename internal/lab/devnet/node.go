@@ -12,7 +12,7 @@ import (
 
 	"github.com/tallyport/quillway/internal/lab/fault"
 	"github.com/tallyport/quillway/internal/lab/rig"
-	"github.com/tallyport/quillway/internal/service"
+	"github.com/tallyport/quillway/internal/node/service"
 )
 
 // RunNode plays one node of a layout, in a rig, until ctx ends. A supervised

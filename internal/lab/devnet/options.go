@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyport/quillway/internal/service"
+	"github.com/tallyport/quillway/internal/node/service"
 	"github.com/tallyport/quillway/ledger"
 )
 

@@ -12,7 +12,7 @@ import (
 	"github.com/tallyport/quillway/internal/lab/devnet"
 	"github.com/tallyport/quillway/internal/lab/devnet/devnettest"
 	"github.com/tallyport/quillway/internal/lab/fault"
-	"github.com/tallyport/quillway/internal/service"
+	"github.com/tallyport/quillway/internal/node/service"
 )
 
 // It follows docs/changing-signers.md, with the slips that an operator might make.

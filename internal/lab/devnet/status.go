@@ -13,7 +13,7 @@ import (
 	"github.com/tallyport/quillway/internal/lab/fault"
 	"github.com/tallyport/quillway/internal/lab/rig"
 	"github.com/tallyport/quillway/internal/lab/web"
-	"github.com/tallyport/quillway/internal/wait"
+	"github.com/tallyport/quillway/internal/sys/wait"
 	"github.com/tallyport/quillway/ledger"
 )
 

@@ -7,7 +7,7 @@ import (
 
 	"github.com/tallyport/quillway/internal/lab/audit"
 	"github.com/tallyport/quillway/internal/lab/web"
-	"github.com/tallyport/quillway/internal/service"
+	"github.com/tallyport/quillway/internal/node/service"
 )
 
 const certificateFile, certificateKeyFile = "tls.crt", "tls.key"

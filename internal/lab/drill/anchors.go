@@ -18,7 +18,7 @@ import (
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/base"
 	"github.com/tallyport/quillway/internal/base/simchain"
-	"github.com/tallyport/quillway/internal/service"
+	"github.com/tallyport/quillway/internal/node/service"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )

@@ -12,11 +12,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyport/quillway/client/api"
-	"github.com/tallyport/quillway/internal/alarm"
 	"github.com/tallyport/quillway/internal/archive"
 	"github.com/tallyport/quillway/internal/lab/seaweed"
 	"github.com/tallyport/quillway/internal/lab/web"
-	"github.com/tallyport/quillway/internal/wait"
+	"github.com/tallyport/quillway/internal/sys/alarm"
+	"github.com/tallyport/quillway/internal/sys/wait"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )

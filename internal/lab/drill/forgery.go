@@ -12,8 +12,8 @@ import (
 	"github.com/tallyport/quillway/internal/base/simchain"
 	"github.com/tallyport/quillway/internal/lab/devnet"
 	"github.com/tallyport/quillway/internal/lab/forger"
+	"github.com/tallyport/quillway/internal/node/service"
 	"github.com/tallyport/quillway/internal/peer"
-	"github.com/tallyport/quillway/internal/service"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )

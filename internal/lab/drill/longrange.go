@@ -9,7 +9,7 @@ import (
 
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/finality"
-	"github.com/tallyport/quillway/internal/service"
+	"github.com/tallyport/quillway/internal/node/service"
 	"github.com/tallyport/quillway/ledger"
 )
 

@@ -13,7 +13,7 @@ import (
 	"github.com/tallyport/quillway/internal/lab/audit"
 	"github.com/tallyport/quillway/internal/lab/fault"
 	"github.com/tallyport/quillway/internal/lab/load"
-	"github.com/tallyport/quillway/internal/wait"
+	"github.com/tallyport/quillway/internal/sys/wait"
 )
 
 const (

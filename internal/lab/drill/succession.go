@@ -17,7 +17,7 @@ import (
 	"github.com/tallyport/quillway/internal/lab/fault"
 	"github.com/tallyport/quillway/internal/lab/rig"
 	"github.com/tallyport/quillway/internal/lab/web"
-	"github.com/tallyport/quillway/internal/service"
+	"github.com/tallyport/quillway/internal/node/service"
 	"github.com/tallyport/quillway/ledger"
 )
 

@@ -10,7 +10,7 @@ import (
 
 	"github.com/tallyport/quillway/internal/lab/devnet"
 	"github.com/tallyport/quillway/internal/lab/rig"
-	"github.com/tallyport/quillway/internal/service"
+	"github.com/tallyport/quillway/internal/node/service"
 	"github.com/tallyport/quillway/ledger"
 )
 

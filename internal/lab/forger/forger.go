@@ -12,7 +12,7 @@ import (
 	"github.com/tallyport/quillway/internal/catchup"
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/finality"
-	"github.com/tallyport/quillway/internal/service"
+	"github.com/tallyport/quillway/internal/node/service"
 	"github.com/tallyport/quillway/ledger"
 )
 

@@ -15,7 +15,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/tallyport/quillway/internal/wait"
+	"github.com/tallyport/quillway/internal/sys/wait"
 )
 
 const pollInterval = 50 * time.Millisecond

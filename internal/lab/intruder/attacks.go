@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/tallyport/quillway/internal/peer"
+	"github.com/tallyport/quillway/internal/sys/wait"
 	"github.com/tallyport/quillway/internal/tenure"
-	"github.com/tallyport/quillway/internal/wait"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )

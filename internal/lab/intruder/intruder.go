@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"github.com/tallyport/quillway/internal/peer"
-	"github.com/tallyport/quillway/internal/wait"
+	"github.com/tallyport/quillway/internal/sys/wait"
 	"github.com/tallyport/quillway/ledger"
 )
 

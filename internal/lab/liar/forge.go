@@ -4,9 +4,9 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/tallyport/quillway/internal/accounts"
-	"github.com/tallyport/quillway/internal/relay"
-	"github.com/tallyport/quillway/internal/stream"
+	"github.com/tallyport/quillway/internal/blocks"
+	"github.com/tallyport/quillway/internal/blocks/relay"
+	"github.com/tallyport/quillway/internal/chain/accounts"
 	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -134,7 +134,7 @@ func (l *Liar) propose(honest *tenure.Proposal, block *ledger.Block, added ledge
 	v := newVersion(block)
 	p := &tenure.Proposal{Mandate: honest.Mandate, Head: block.Head, Chunks: honest.Chunks}
 	if added != nil {
-		chunk := relay.Chunk{Stream: relay.Stream{Turn: block.Turn, Height: block.Height}, Index: p.Chunks, Payload: stream.Payload(false, []ledger.Transfer{added})}
+		chunk := relay.Chunk{Stream: relay.Stream{Turn: block.Turn, Height: block.Height}, Index: p.Chunks, Payload: blocks.Payload(false, []ledger.Transfer{added})}
 		chunk.Sign(l.chainID(), l.Key)
 		v.chunk, p.Chunks = chunk.Frame(), p.Chunks+1
 	}

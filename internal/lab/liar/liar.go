@@ -16,8 +16,8 @@ import (
 	"github.com/tallyport/quillway/internal/node"
 	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/internal/pool"
+	"github.com/tallyport/quillway/internal/sys/wait"
 	"github.com/tallyport/quillway/internal/tenure"
-	"github.com/tallyport/quillway/internal/wait"
 	"github.com/tallyport/quillway/ledger"
 )
 

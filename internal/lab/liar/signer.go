@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyport/quillway/internal/blocks/relay"
 	"github.com/tallyport/quillway/internal/peer"
-	"github.com/tallyport/quillway/internal/relay"
 	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/ledger"
 )

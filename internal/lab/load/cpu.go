@@ -6,7 +6,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/tallyport/quillway/internal/wait"
+	"github.com/tallyport/quillway/internal/sys/wait"
 )
 
 // cpuSampleEvery bounds how much of a killed signer's CPU time goes uncounted.

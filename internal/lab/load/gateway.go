@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"github.com/tallyport/quillway/internal/lab/web"
-	"github.com/tallyport/quillway/internal/wait"
+	"github.com/tallyport/quillway/internal/sys/wait"
 )
 
 const (

@@ -17,7 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/tallyport/quillway/internal/register"
+	"github.com/tallyport/quillway/internal/votes/register"
 )
 
 func create(t require.TestingT, l *FS, path string) vfs.File {

@@ -17,7 +17,7 @@ import (
 	"github.com/tallyport/quillway/internal/lab/child"
 	"github.com/tallyport/quillway/internal/lab/ports"
 	"github.com/tallyport/quillway/internal/lab/web"
-	"github.com/tallyport/quillway/internal/wait"
+	"github.com/tallyport/quillway/internal/sys/wait"
 )
 
 // ErrNotInstalled may be ignored unless Required.

@@ -26,8 +26,8 @@ import (
 	"github.com/tallyport/quillway/internal/lab/regtest"
 	"github.com/tallyport/quillway/internal/lab/wan"
 	"github.com/tallyport/quillway/internal/node"
+	"github.com/tallyport/quillway/internal/node/service"
 	"github.com/tallyport/quillway/internal/peer"
-	"github.com/tallyport/quillway/internal/service"
 	"github.com/tallyport/quillway/ledger"
 )
 

@@ -17,7 +17,7 @@ import (
 	"github.com/tallyport/quillway/internal/lab/child"
 	"github.com/tallyport/quillway/internal/lab/gotool"
 	"github.com/tallyport/quillway/internal/lab/ports"
-	"github.com/tallyport/quillway/internal/wait"
+	"github.com/tallyport/quillway/internal/sys/wait"
 )
 
 // To update it, run here: go get -modfile weed.mod -tool github.com/seaweedfs/seaweedfs/weed@VERSION

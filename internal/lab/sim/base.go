@@ -3,7 +3,7 @@ package sim
 import (
 	"time"
 
-	"github.com/tallyport/quillway/internal/sortition"
+	"github.com/tallyport/quillway/internal/base/sortition"
 	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/ledger"
 )

@@ -1,0 +1,164 @@
+package blocks
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallyport/quillway/internal/blocks/relay"
+	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/internal/tenure"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// chunkPatience is how long a proposed block's stream may stand still, repairs and all, before the
+// block is fetched whole instead.
+const chunkPatience = 750 * time.Millisecond
+
+// Sources is where an Assembler gets blocks from.
+type Sources struct {
+	// Expect gives the length of a proposed stream, so that missing chunks are asked for.
+	Expect func(id relay.Stream, chunks uint32)
+	// Report tells the producer how far the checks have got.
+	Report func(Progress)
+	// Fetch finds a whole block among peers. Its head may be nil. It keeps trying until ctx ends.
+	Fetch func(ctx context.Context, hash ledger.Hash, head *ledger.Head, hint ledger.Key) (*ledger.Block, error)
+	// Unchecked leaves out the transfers whose very bytes this node has already found to be signed.
+	// It is nil at a signer, which checks them all.
+	Unchecked func([]ledger.Transfer) []ledger.Transfer
+}
+
+func (s Sources) allSigned(chainID ledger.Hash, transfers []ledger.Transfer) bool {
+	if s.Unchecked != nil {
+		transfers = s.Unchecked(transfers)
+	}
+	return ledger.AllSignedParallel(chainID, transfers)
+}
+
+// An Assembler turns chunks into checked blocks on disk. It is safe for concurrent use.
+type Assembler struct {
+	chain   *chain.Chain
+	sources Sources
+	log     *slog.Logger
+
+	mu      sync.Mutex
+	turn    ledger.Turn
+	tip     uint64
+	streams map[relay.Stream]*assembly // as many as the relay follows
+}
+
+// NewAssembler returns an assembler that follows no turn yet.
+func NewAssembler(c *chain.Chain, sources Sources, log *slog.Logger) *Assembler {
+	return &Assembler{chain: c, sources: sources, log: log, streams: map[relay.Stream]*assembly{}}
+}
+
+// Follow drops the streams of other turns, and of heights that are signed.
+func (a *Assembler) Follow(turn ledger.Turn, tip uint64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.turn, a.tip = turn, tip
+	for id, s := range a.streams {
+		if id.Turn != turn || id.Height <= tip {
+			s.abandon()
+			delete(a.streams, id)
+		} else {
+			s.poke() // its parent may be committed now
+		}
+	}
+}
+
+// Close drops every stream.
+func (a *Assembler) Close() { a.Follow(ledger.Turn{}, 1<<63) }
+
+// stream returns nil for one that is not followed.
+func (a *Assembler) stream(id relay.Stream) *assembly {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.streams[id] == nil && id.Turn == a.turn && id.Height > a.tip {
+		a.streams[id] = startAssembly(a.chain, id, a.sources)
+	}
+	return a.streams[id]
+}
+
+// Deliver takes a stream's next chunk.
+func (a *Assembler) Deliver(id relay.Stream, _ uint32, payload []byte) {
+	if s := a.stream(id); s != nil {
+		s.add(payload)
+	}
+}
+
+// Obtain finds a block, checks every signature in it, executes it and puts it on disk. It returns no
+// event if ctx ends or the tip moves first. An error is a failure of this machine.
+func (a *Assembler) Obtain(ctx context.Context, want tenure.Obtain) (tenure.Event, error) {
+	if block := a.chain.Held(want.Hash); block != nil {
+		return tenure.Checked{Head: block.Head, Valid: true}, nil
+	}
+	var head *ledger.Head
+	if want.Streamed != nil {
+		head = &want.Streamed.Head
+		if block, err := a.fromStream(ctx, want.Streamed); block != nil {
+			return a.verdict(block, err)
+		}
+		if ctx.Err() != nil {
+			return nil, nil
+		}
+		a.log.Info("a proposed block's chunks did not add up to it, so it is fetched whole", "height", want.Height)
+	}
+	block, err := a.sources.Fetch(ctx, want.Hash, head, want.From)
+	if err != nil {
+		return nil, nil // only the end of ctx stops a fetch
+	}
+	// A batch for each core at a time, so that little is spent on a block that is no longer wanted.
+	for part := range slices.Chunk(block.Transfers, ledger.BatchSize*cap(checkers)) {
+		if ctx.Err() != nil {
+			return nil, nil
+		}
+		if !a.sources.allSigned(a.chain.Tip().Genesis.ChainID(), part) {
+			return a.verdict(block, errForged)
+		}
+	}
+	return a.verdict(block, a.chain.Hold(block, nil))
+}
+
+// fromStream returns no block if the chunks do not add up to the one proposed. That says nothing
+// about the block, which others may have been sent whole.
+func (a *Assembler) fromStream(ctx context.Context, p *tenure.Proposal) (*ledger.Block, error) {
+	id := relay.Stream{Turn: p.Mandate.Turn, Height: p.Head.Height}
+	s := a.stream(id)
+	if s == nil {
+		return nil, nil
+	}
+	a.sources.Expect(id, p.Chunks)
+	body := s.finish(ctx, p)
+	if body == nil || len(body.transfers) != int(p.Head.Count) {
+		return nil, nil
+	}
+	block, root := &ledger.Block{Head: p.Head, Transfers: body.transfers}, body.tree.Root(body.transfers)
+	switch {
+	case root != block.TransferRoot:
+		return nil, nil
+	case body.forged.Load():
+		return block, errForged
+	}
+	return block, a.chain.HoldHashed(block, body.draft, root)
+}
+
+func (a *Assembler) verdict(block *ledger.Block, err error) (tenure.Event, error) {
+	switch {
+	case err == nil:
+		return tenure.Checked{Head: block.Head, Valid: true}, nil
+	case isInvalid(err):
+		a.log.Warn("refusing an invalid block", "height", block.Height, "producer", block.Producer.Short(), "why", err)
+		return tenure.Checked{Head: block.Head}, nil
+	case errors.Is(err, chain.ErrStale):
+		return nil, nil
+	default:
+		return nil, fmt.Errorf("keeping block %d: %w", block.Height, err)
+	}
+}
+
+func isInvalid(err error) bool { return errors.Is(err, errForged) || errors.Is(err, chain.ErrInvalid) }

@@ -1,0 +1,267 @@
+package blocks
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/tallyport/quillway/internal/blocks/relay"
+	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/internal/chain/accounts"
+	"github.com/tallyport/quillway/internal/pool"
+	"github.com/tallyport/quillway/internal/tenure"
+	"github.com/tallyport/quillway/ledger"
+)
+
+const (
+	chunkPeriod = 50 * time.Millisecond
+	// Each chunk goes down a different tree. Small ones so spread a backlog over every link, where
+	// large ones would queue on a few whose TCP windows have never had to carry so much.
+	chunkBytes      = 48 << 10
+	chunksPerPeriod = 96 // 580,000 transfers a second: paces a backlog, so that it does not overflow the queues to the relays
+	chunksPerTake   = 16
+	spareChunks     = 8 // at the end of a stream, kept for restarts
+)
+
+// A Builder fills, streams and seals a producer's blocks. Its orders never block, so the rules
+// never wait for it.
+type Builder struct {
+	chain  *chain.Chain
+	pool   *pool.Pool
+	relay  *relay.Relay
+	report func(tenure.Event)
+	wake   chan struct{}
+
+	mu       sync.Mutex
+	mandate  *ledger.Mandate
+	seal     *tenure.Seal
+	change   *ledger.Switch
+	window   window
+	signedAt time.Time // when the tip was committed
+
+	open *filling // owned by Run
+}
+
+// filling is a block that has not been sealed.
+type filling struct {
+	mandate *ledger.Mandate
+	height  uint64
+	parent  ledger.Hash // may not be signed yet
+	draft   *accounts.Draft
+	begunAt time.Time // zero if it was begun as its parent was sealed
+
+	transfers []ledger.Transfer
+	tree      ledger.TransferTree
+	bytes     int
+	chunks    uint32
+	restart   bool // the next chunk voids those before it
+	voided    int  // transfers streamed before a restart
+}
+
+// NewBuilder returns a builder that answers each Seal by reporting Sealed and then Checked.
+func NewBuilder(c *chain.Chain, p *pool.Pool, r *relay.Relay, report func(tenure.Event)) *Builder {
+	return &Builder{chain: c, pool: p, relay: r, report: report, wake: make(chan struct{}, 1), window: newWindow()}
+}
+
+func (b *Builder) order(change func()) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	change()
+	select {
+	case b.wake <- struct{}{}:
+	default:
+	}
+}
+
+// Lead starts filling blocks in a turn, or stops if mandate is nil.
+func (b *Builder) Lead(mandate *ledger.Mandate) { b.order(func() { b.mandate, b.seal = mandate, nil }) }
+
+// Seal closes the block that is being filled.
+func (b *Builder) Seal(seal tenure.Seal) { b.order(func() { b.seal = &seal }) }
+
+// Offer puts a verified switch into the next block that this producer seals, if it still applies.
+func (b *Builder) Offer(change *ledger.Switch) { b.order(func() { b.change = change }) }
+
+// Hear takes a peer's report of its progress through a stream.
+func (b *Builder) Hear(from ledger.Key, p Progress) {
+	if _, signer := b.chain.Tip().Signers.Index(from); signer {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.window.hear(from, p)
+	}
+}
+
+// Committed adjusts the window by how long a block took.
+func (b *Builder) Committed(block *ledger.Block) {
+	b.order(func() {
+		b.signedAt = time.Now()
+		b.window.signed(len(block.Transfers), b.signedAt.Sub(block.Time()))
+	})
+}
+
+// Stuck narrows the window, because a producer could not get its block signed in time.
+func (b *Builder) Stuck(producer ledger.Key) {
+	b.order(func() { b.window.stuck(producer, time.Now()) })
+}
+
+// Run works until ctx ends or the disk fails.
+func (b *Builder) Run(ctx context.Context) error {
+	ticker := time.NewTicker(min(chunkPeriod, b.chain.Tip().Genesis.BlockInterval()/3))
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+		case <-b.wake:
+		}
+		b.mu.Lock()
+		mandate, seal, change := b.mandate, b.seal, b.change
+		b.mu.Unlock()
+
+		if mandate == nil {
+			b.open = b.open.void()
+			b.pool.Rewind() // now, and not in the short time that a turn has for its first proposal
+			continue
+		}
+		tip, history := b.follow(mandate)
+		heldBack := b.fill(tip)
+		if seal == nil || heldBack && b.lingers(seal, tip) {
+			continue
+		}
+		b.mu.Lock()
+		if b.seal == seal {
+			b.seal = nil
+		}
+		b.mu.Unlock()
+		if seal.Parent.Hash == tip.Hash && b.open.parent == tip.Hash {
+			if err := b.close(seal, history, change); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// lingers puts off the seal of a block that was begun late, as a turn's first is, while a backlog is
+// still going into it. What it left out would wait a whole interval more, and that could end the turn
+// and leave the next producer the same task. It stops before signers would find the block overdue.
+func (b *Builder) lingers(seal *tenure.Seal, tip *ledger.Tip) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	now, interval := time.Now(), tip.Genesis.BlockInterval()
+	if now.Sub(b.open.begunAt) >= interval/2 || now.Sub(b.signedAt) >= interval {
+		return false
+	}
+	seal.TimeMillis = max(seal.TimeMillis, uint64(now.UnixMilli()))
+	return true
+}
+
+// void keeps only the block's place in its stream. After a switch block the same turn may be taken
+// up again, and peers still have the chunks.
+func (f *filling) void() *filling {
+	if f == nil || f.draft == nil {
+		return f
+	}
+	return &filling{mandate: f.mandate, height: f.height, chunks: f.chunks, voided: f.voided + len(f.transfers)}
+}
+
+// follow starts the open block again if its turn has ended, or if it no longer leads on from the tip.
+func (b *Builder) follow(mandate *ledger.Mandate) (*ledger.Tip, ledger.Hash) {
+	tip, history, draft := b.chain.Next()
+	old := b.open
+	if old != nil && old.mandate == mandate && (old.height == tip.Height+2 || old.parent == tip.Hash) {
+		return tip, history
+	}
+	b.pool.Rewind()
+	b.open = &filling{mandate: mandate, height: tip.Height + 1, parent: tip.Hash, draft: draft, begunAt: time.Now()}
+	if old != nil && old.mandate.Turn == mandate.Turn && old.height == b.open.height {
+		b.open.chunks, b.open.restart, b.open.voided = old.chunks, true, old.voided+len(old.transfers)
+	}
+	return tip, history
+}
+
+// fill moves transfers from the pool into the open block, and sends them on their way. It reports
+// whether the pace or the window held it back.
+func (b *Builder) fill(tip *ledger.Tip) (heldBack bool) {
+	f, maxBytes := b.open, int(tip.Settings.MaxBlockBytes)
+	id := relay.Stream{Turn: f.mandate.Turn, Height: f.height}
+	b.mu.Lock()
+	limit := b.window.limit(id, tip.Signers) - f.voided
+	if f.parent != tip.Hash && b.window.narrowed() {
+		limit = 0 // signers that are short of time should spend it on the block that is proposed
+	}
+	b.mu.Unlock()
+	if f.chunks >= relay.MaxChunks-chunksPerPeriod-spareChunks {
+		limit = 0 // only a long stall gets here; the rest waits for the next block
+	}
+	// It stops on time, however much waits and however slow the machine: an order to seal may be waiting too.
+	// Each Take waits for the pool's lock, which is busiest in a backlog, so it takes for many chunks.
+	const takeBytes = chunksPerTake * (chunkBytes - ledger.MaxTransferBytes)
+	for i, began := 0, time.Now(); i < chunksPerPeriod && time.Since(began) < chunkPeriod; i += chunksPerTake {
+		taken := b.pool.Take(f.draft, max(limit-len(f.transfers), 0), min(maxBytes-f.bytes, takeBytes))
+		b.publish(id, taken)
+		if ledger.TransferBytes(taken) <= takeBytes-ledger.MaxTransferBytes {
+			return len(f.transfers) >= limit
+		}
+	}
+	return true
+}
+
+// publish adds transfers to the open block, and sends them in chunks.
+func (b *Builder) publish(id relay.Stream, transfers []ledger.Transfer) {
+	for f := b.open; len(transfers) > 0 || f.restart; {
+		count, size := 0, 0
+		for ; count < len(transfers) && size+len(transfers[count]) <= chunkBytes; count++ {
+			size += len(transfers[count])
+		}
+		b.relay.Publish(id, f.chunks, Payload(f.restart, transfers[:count]), false)
+		f.chunks, f.restart, f.bytes = f.chunks+1, false, f.bytes+size
+		f.transfers, transfers = append(f.transfers, transfers[:count]...), transfers[count:]
+		f.tree.Grow(f.transfers)
+	}
+}
+
+// close seals the open block and opens the next on top of it, to fill while this one is signed.
+func (b *Builder) close(seal *tenure.Seal, history ledger.Hash, change *ledger.Switch) error {
+	f := b.open
+	block := &ledger.Block{Head: f.head(seal, history, change), Transfers: f.transfers}
+	block.TransferRoot = f.tree.Root(f.transfers)
+	stateRoot, err := f.draft.Finish(block.Producer)
+	if errors.Is(err, accounts.ErrStale) {
+		return nil // another block has just taken the height
+	} else if err != nil {
+		return fmt.Errorf("sealing block %d: %w", f.height, err)
+	}
+	block.StateRoot = stateRoot
+	b.report(tenure.Sealed{Head: block.Head, Chunks: f.chunks})
+	after := seal.Parent.After(ledger.Signed{Head: block.Head})
+	b.open = &filling{mandate: f.mandate, height: f.height + 1, parent: after.Hash, draft: f.draft.Next(after.Settings)}
+
+	switch err := b.chain.HoldHashed(block, f.draft, block.TransferRoot); {
+	case err == nil:
+		b.report(tenure.Checked{Head: block.Head, Valid: true})
+	case !errors.Is(err, chain.ErrStale):
+		return fmt.Errorf("keeping own block %d: %w", f.height, err)
+	}
+	return nil
+}
+
+// head fills in all but the two roots.
+func (f *filling) head(seal *tenure.Seal, history ledger.Hash, change *ledger.Switch) ledger.Head {
+	tip := seal.Parent
+	head := ledger.Head{Header: ledger.Header{
+		Height: f.height, Parent: f.parent, Turn: f.mandate.Turn, Producer: f.mandate.Producer().Key,
+		TimeMillis: seal.TimeMillis, Count: uint32(len(f.transfers)), History: history,
+		NextSigners: tip.Signers.Hash(), NextSettings: tip.Settings.Hash(),
+	}}
+	if tip.NeedsMandate(head.Turn) {
+		head.Mandate = f.mandate
+	}
+	if change != nil && change.Next.Epoch == tip.Signers.Epoch+1 {
+		head.SetSwitch(change)
+	}
+	head.Extras = head.HashExtras()
+	return head
+}

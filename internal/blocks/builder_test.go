@@ -1,0 +1,226 @@
+package blocks
+
+import (
+	"encoding/binary"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/internal/blocks/relay"
+	"github.com/tallyport/quillway/internal/chain/chaintest"
+	"github.com/tallyport/quillway/internal/peer"
+	"github.com/tallyport/quillway/internal/pool"
+	"github.com/tallyport/quillway/internal/tenure"
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/ledgertest"
+)
+
+// A workshop is a running builder, and the network that carries its chunks to one listener.
+type workshop struct {
+	peer.Network
+	*Builder
+	story  *chaintest.Story
+	events chan tenure.Event
+
+	heard  sync.Mutex
+	chunks []*relay.Chunk
+}
+
+func (w *workshop) Connected() []ledger.Key            { return []ledger.Key{{1}} }
+func (w *workshop) RoundTrip(ledger.Key) time.Duration { return 0 }
+
+func (w *workshop) Send(_ ledger.Key, _ peer.Lane, frame []byte) {
+	if chunk, err := relay.ParseChunk(frame); err == nil {
+		w.heard.Lock()
+		defer w.heard.Unlock()
+		w.chunks = append(w.chunks, chunk)
+	}
+}
+
+// newWorkshop leads in the story's turn, on top of its genesis. It needs a synctest bubble.
+func newWorkshop(t *testing.T, story *chaintest.Story) *workshop {
+	w, c := &workshop{story: story, events: make(chan tenure.Event, 8)}, story.Open(vfs.NewMem())
+	r := relay.New(relay.Config{ChainID: story.Genesis.ChainID(), Key: ledgertest.Key("producer"), Network: w, MaxStreamBytes: func() int { return 1 << 24 }})
+	p := pool.NewPool(pool.Config{Genesis: story.Genesis, Ledger: c, Network: w})
+	w.Builder = NewBuilder(c, p, r, func(event tenure.Event) { w.events <- event })
+	w.tipMoved()
+	w.Lead(story.Blocks[1].Mandate)
+	go func() { _ = p.Run(t.Context()) }()
+	go func() {
+		if err := w.Run(t.Context()); err != nil {
+			t.Error(err)
+		}
+	}()
+	return w
+}
+
+func (w *workshop) tipMoved() {
+	mandate, tip := w.story.Blocks[1].Mandate, w.chain.Tip()
+	w.relay.Follow(mandate.Turn, mandate.Producer().Key, tip.Signers, tip.Height)
+}
+
+// pay forwards a transfer as a gateway would, and gives the builder time to take it.
+func (w *workshop) pay(nonce uint64) {
+	transfer := ledger.Payment{To: ledger.Key{2}, Amount: 7, Nonce: nonce}.Sign(w.story.Genesis.ChainID(), ledger.DevKey(0))
+	batch := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64([]byte{0x30}, nonce), 1)
+	w.pool.Receive(ledger.Key{1}, append(batch, transfer...))
+	time.Sleep(2 * chunkPeriod)
+	synctest.Wait()
+}
+
+func (w *workshop) sealNext(t *testing.T) (*ledger.Block, uint32) {
+	tip := w.chain.Tip()
+	w.Seal(tenure.Seal{Parent: tip, TimeMillis: tip.TimeMillis + tip.Genesis.BlockIntervalMillis})
+	sealed := (<-w.events).(tenure.Sealed)
+	require.Equal(t, tenure.Checked{Head: sealed.Head, Valid: true}, <-w.events)
+	return w.chain.Held(sealed.Head.Hash()), sealed.Chunks
+}
+
+// requireStreamed seals a block, and has another node put it together from the chunks alone.
+func (w *workshop) requireStreamed(t *testing.T, transfers int) {
+	block, chunks := w.sealNext(t)
+	require.Len(t, block.Transfers, transfers)
+	c := newChecker(t, w.story)
+	w.story.Tell(c.chain, block.Height-1)
+	w.heard.Lock()
+	defer w.heard.Unlock()
+	for _, chunk := range w.chunks {
+		if chunk.Stream.Height == block.Height {
+			c.Deliver(chunk.Stream, chunk.Index, chunk.Payload)
+		}
+	}
+	require.True(t, c.finds(block, int(chunks)))
+	require.Zero(t, c.fetches, "the chunks did not add up to the block")
+}
+
+func TestTheChunksAddUpToTheSealedBlock(t *testing.T) {
+	story := storyOf(t, 1)
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorkshop(t, story)
+		w.pay(0)
+		w.pay(2)
+		w.pay(1)
+		w.requireStreamed(t, 3)
+	})
+}
+
+func TestAStreamRestartsWhenAnotherBlockTakesItsParentsPlace(t *testing.T) {
+	story := storyOf(t, 1) // whose block uses nonce 0 too
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorkshop(t, story)
+		w.pay(0)
+		w.pay(1)
+		w.sealNext(t)
+		w.pay(2)
+
+		story.Tell(w.chain, 1)
+		w.tipMoved()
+		w.pay(3)
+		w.requireStreamed(t, 3)
+	})
+}
+
+// A switch block ends the lead, and the new signers then give a mandate for the same turn.
+func TestAStreamRestartsWhenItsTurnIsTakenUpAgain(t *testing.T) {
+	story := storyOf(t, 1)
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorkshop(t, story)
+		w.pay(0)
+		w.Lead(nil)
+		w.pay(1)
+
+		w.Lead(new(*story.Blocks[1].Mandate))
+		w.pay(2)
+		w.requireStreamed(t, 3)
+	})
+}
+
+// While no quorum signs, a trickle of transfers goes on making a chunk each.
+func TestALongStallDoesNotOverrunTheStream(t *testing.T) {
+	story := storyOf(t, 1)
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorkshop(t, story)
+		w.pay(0)
+		w.order(func() { w.open.chunks = relay.MaxChunks - 3 })
+		for nonce := range uint64(5) {
+			w.pay(1 + nonce)
+		}
+		_, chunks := w.sealNext(t)
+		require.LessOrEqual(t, chunks, uint32(relay.MaxChunks))
+	})
+}
+
+func TestSlowSignersAreSentNoMoreUntilTheProposedBlockIsSigned(t *testing.T) {
+	story := storyOf(t, 1)
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorkshop(t, story)
+		chunks := func() int {
+			w.heard.Lock()
+			defer w.heard.Unlock()
+			return len(w.chunks)
+		}
+		w.sealNext(t)
+		w.pay(0)
+		require.Equal(t, 1, chunks(), "quick signers work ahead")
+
+		w.Stuck(ledger.Key{'p'})
+		w.pay(1)
+		require.Equal(t, 1, chunks())
+
+		story.Tell(w.chain, 1)
+		w.tipMoved()
+		w.pay(2)
+		w.requireStreamed(t, 2)
+	})
+}
+
+func TestATurnsFirstBlockWaitsForItsBacklogButIsNeverOverdue(t *testing.T) {
+	story := storyOf(t, 1)
+	interval := story.Genesis.BlockInterval()
+	for name, test := range map[string]struct {
+		sinceSigned time.Duration
+		windowOpens bool
+		transfers   int
+		mostDelay   time.Duration
+	}{
+		"the backlog goes in":     {0, true, 3, interval / 4},
+		"the window stays closed": {0, false, 1, interval / 2},
+		"the block is due":        {interval, true, 1, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				w := newWorkshop(t, story)
+				w.order(func() { w.window.size, w.signedAt = 1, time.Now().Add(-test.sinceSigned) })
+				for nonce := range uint64(3) {
+					w.pay(nonce)
+				}
+				if test.windowOpens {
+					defer time.AfterFunc(interval/8, func() { w.order(func() { w.window.size = restingWindow }) }).Stop()
+				}
+				began := time.Now()
+				w.requireStreamed(t, test.transfers)
+				require.LessOrEqual(t, time.Since(began), test.mostDelay)
+			})
+		})
+	}
+}
+
+func TestABacklogIsCutIntoChunksThatAddUp(t *testing.T) {
+	story := storyOf(t, 1)
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorkshop(t, story)
+		const count = 700
+		batch := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64([]byte{0x30}, 1), count)
+		for nonce := range uint64(count) {
+			batch = append(batch, ledger.Payment{To: ledger.Key{2}, Amount: 1, Nonce: nonce}.Sign(story.Genesis.ChainID(), ledger.DevKey(0))...)
+		}
+		w.pool.Receive(ledger.Key{1}, batch)
+		w.pay(count)
+		w.requireStreamed(t, count+1)
+		require.Len(t, w.chunks, 3)
+	})
+}

@@ -1,0 +1,335 @@
+// Package store keeps records on disk by height, and notices when the disk does
+// not give them back.
+//
+// A Log is a folder of append-only segment files, each for a fixed range of
+// heights. There is no index on disk to damage or to keep in step: a segment is
+// scanned when it is first needed, and a few scans are cached. A record is never
+// changed in place; a damaged one is mended by appending it again.
+//
+// The package does not know what its records mean.
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallyport/quillway/internal/sys/durable"
+)
+
+const (
+	segmentSuffix = ".log"
+	// cachedSegments bounds the memory of a Log, however long it grows.
+	cachedSegments = 64
+)
+
+// ErrMissing means that no intact record fits: it was never written, or was
+// dropped, or is damaged.
+var ErrMissing = errors.New("no intact record")
+
+// A Record is some bytes filed under a height and a hash. A height may have several.
+type Record struct {
+	Height uint64
+	Hash   [32]byte
+	Data   []byte
+}
+
+// Log is safe for concurrent use, and reads never wait for a write.
+type Log struct {
+	fs                vfs.FS
+	dir               string
+	heightsPerSegment uint64
+
+	writeMu sync.Mutex // taken before mu
+	writing *segment   // kept in memory while file is open, so that it is never scanned mid-write
+	file    vfs.File
+	failure error // after a failed write nothing is known about the file, so no more are tried
+
+	mu     sync.Mutex
+	pinned *segment   // the same as writing, for readers
+	cache  []*segment // most recently used last
+}
+
+// Open opens the log in dir, creating it if need be.
+func Open(fsys vfs.FS, dir string, heightsPerSegment uint64) (*Log, error) {
+	if err := durable.MakeDir(fsys, dir); err != nil {
+		return nil, err
+	}
+	l := &Log{fs: fsys, dir: dir, heightsPerSegment: heightsPerSegment}
+	numbers, err := l.segments()
+	if err != nil {
+		return nil, err
+	}
+	// A killed process may have left records that can be read but would not
+	// survive a power loss. Nobody may rely on them until they would.
+	if len(numbers) > 0 {
+		if err := l.writeTo(numbers[len(numbers)-1]); err != nil {
+			return nil, err
+		}
+		if err := l.file.SyncData(); err != nil {
+			return nil, errors.Join(err, l.Close())
+		}
+	}
+	return l, nil
+}
+
+// Close closes the log. Reads still work; writes fail.
+func (l *Log) Close() error {
+	l.writeMu.Lock()
+	defer l.writeMu.Unlock()
+	l.failure = fs.ErrClosed
+	return l.stopWriting()
+}
+
+// Append writes the records and returns once they would survive a power loss.
+func (l *Log) Append(records ...Record) error {
+	return l.write(func() error {
+		for len(records) > 0 {
+			number, n := records[0].Height/l.heightsPerSegment, 1
+			for n < len(records) && records[n].Height/l.heightsPerSegment == number {
+				n++
+			}
+			if err := l.writeTo(number); err != nil {
+				return err
+			}
+			if err := l.writing.append(l.file, records[:n]); err != nil {
+				return err
+			}
+			records = records[n:]
+		}
+		return nil
+	})
+}
+
+// Read returns the newest intact record at a height that accept agrees to. With
+// a hash it looks only at records filed under it.
+func (l *Log) Read(height uint64, hash *[32]byte, accept func(Record) bool) error {
+	s := l.segment(height / l.heightsPerSegment)
+	frames, err := s.at(height)
+	if err != nil {
+		return err
+	}
+	for _, f := range slices.Backward(frames) {
+		if hash != nil && f.Hash != *hash {
+			continue
+		}
+		data, err := s.read(f)
+		if err != nil {
+			return err
+		}
+		if data != nil && accept(Record{Height: height, Hash: f.Hash, Data: data}) {
+			return nil
+		}
+	}
+	return ErrMissing
+}
+
+// ReadPart returns some bytes of the newest record with a height and hash, from a
+// distance before its end. Unlike Read it checks nothing: that is left to the caller.
+func (l *Log) ReadPart(height uint64, hash [32]byte, fromEnd, length uint32) ([]byte, error) {
+	s := l.segment(height / l.heightsPerSegment)
+	frames, err := s.at(height)
+	if err != nil {
+		return nil, err
+	}
+	for _, f := range slices.Backward(frames) {
+		if f.Hash == hash && length <= fromEnd && fromEnd <= f.length {
+			return s.readAt(f.end()-int64(fromEnd), length)
+		}
+	}
+	return nil, ErrMissing
+}
+
+// Hash returns the hash of the newest record at a height without reading its data.
+func (l *Log) Hash(height uint64) ([32]byte, error) {
+	frames, err := l.segment(height / l.heightsPerSegment).at(height)
+	if err != nil {
+		return [32]byte{}, err
+	}
+	if len(frames) == 0 {
+		return [32]byte{}, ErrMissing
+	}
+	return frames[len(frames)-1].Hash, nil
+}
+
+// First returns the lowest height that the segments on disk could hold.
+func (l *Log) First() (uint64, error) {
+	numbers, err := l.segments()
+	if len(numbers) == 0 {
+		return 0, err
+	}
+	return numbers[0] * l.heightsPerSegment, nil
+}
+
+// Beyond returns the first heights of all but the newest segments that fit in so many bytes, rising.
+// Each counts for at least leastBytes, so that the files are bounded in number too.
+func (l *Log) Beyond(bytes, leastBytes uint64) ([]uint64, error) {
+	numbers, err := l.segments()
+	for ; len(numbers) > 0; numbers = numbers[:len(numbers)-1] {
+		size := leastBytes
+		if info, err := l.fs.Stat(l.path(numbers[len(numbers)-1])); err == nil {
+			size = max(size, uint64(info.Size()))
+		}
+		if size > bytes {
+			break
+		}
+		bytes -= size
+	}
+	for i := range numbers {
+		numbers[i] *= l.heightsPerSegment
+	}
+	return numbers, err
+}
+
+// DropBelow deletes every segment that lies wholly below a height.
+func (l *Log) DropBelow(height uint64) error {
+	return l.write(func() error {
+		return l.remove(func(number uint64) bool { return number < height/l.heightsPerSegment })
+	})
+}
+
+// DropFrom deletes every record at or above a height.
+func (l *Log) DropFrom(height uint64) error {
+	return l.write(func() error {
+		last := height / l.heightsPerSegment
+		if err := l.remove(func(number uint64) bool { return number > last }); err != nil {
+			return err
+		}
+		if err := l.stopWriting(); err != nil {
+			return err
+		}
+		kept, err := l.segment(last).copyBelow(height)
+		if err != nil {
+			return err
+		}
+		defer l.forget(last)
+		return durable.WriteFile(l.fs, l.path(last), kept)
+	})
+}
+
+func (l *Log) write(do func() error) error {
+	l.writeMu.Lock()
+	defer l.writeMu.Unlock()
+	if l.failure == nil {
+		if err := do(); err != nil {
+			l.failure = fmt.Errorf("cannot write to %s; free some space or replace the disk, then start again: %w", l.dir, err)
+		}
+	}
+	return l.failure
+}
+
+// writeTo makes a segment the one that is open for writing.
+func (l *Log) writeTo(number uint64) error {
+	if l.writing != nil && l.writing.number == number {
+		return nil
+	}
+	if err := l.stopWriting(); err != nil {
+		return err
+	}
+	l.mu.Lock()
+	s := l.segmentLocked(number)
+	l.pinned = s
+	l.mu.Unlock()
+	if err := s.load(); err != nil {
+		return err
+	}
+	file, err := l.fs.OpenReadWrite(s.path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	l.writing, l.file = s, file
+	return durable.SyncDir(l.fs, l.dir)
+}
+
+func (l *Log) stopWriting() error {
+	file := l.file
+	if file == nil {
+		return nil
+	}
+	l.writing, l.file = nil, nil
+	return file.Close()
+}
+
+func (l *Log) remove(doomed func(number uint64) bool) error {
+	numbers, err := l.segments()
+	if err != nil {
+		return err
+	}
+	for _, number := range numbers {
+		if !doomed(number) {
+			continue
+		}
+		if l.writing != nil && l.writing.number == number {
+			if err := l.stopWriting(); err != nil {
+				return err
+			}
+		}
+		if err := l.fs.Remove(l.path(number)); err != nil {
+			return err
+		}
+		l.forget(number)
+	}
+	return durable.SyncDir(l.fs, l.dir)
+}
+
+// segments lists the segments on disk, in order.
+func (l *Log) segments() ([]uint64, error) {
+	names, err := l.fs.List(l.dir)
+	if err != nil {
+		return nil, err
+	}
+	var numbers []uint64
+	for _, name := range names {
+		digits, ok := strings.CutSuffix(name, segmentSuffix)
+		if first, err := strconv.ParseUint(digits, 10, 64); ok && err == nil {
+			numbers = append(numbers, first/l.heightsPerSegment)
+		}
+	}
+	slices.Sort(numbers)
+	return numbers, nil
+}
+
+func (l *Log) path(number uint64) string {
+	return l.fs.PathJoin(l.dir, fmt.Sprintf("%012d%s", number*l.heightsPerSegment, segmentSuffix))
+}
+
+func (l *Log) segment(number uint64) *segment {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.segmentLocked(number)
+}
+
+// segmentLocked keeps at most one segment in reach for each number, so that
+// nobody reads from a scan that an append has passed by.
+func (l *Log) segmentLocked(number uint64) *segment {
+	if l.pinned != nil && l.pinned.number == number {
+		return l.pinned
+	}
+	var s *segment
+	if i := slices.IndexFunc(l.cache, func(s *segment) bool { return s.number == number }); i >= 0 {
+		s = l.cache[i]
+		l.cache = slices.Delete(l.cache, i, i+1)
+	} else {
+		s = &segment{fs: l.fs, path: l.path(number), number: number}
+	}
+	if len(l.cache) == cachedSegments {
+		l.cache = slices.Delete(l.cache, 0, 1)
+	}
+	l.cache = append(l.cache, s)
+	return s
+}
+
+func (l *Log) forget(number uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.cache = slices.DeleteFunc(l.cache, func(s *segment) bool { return s.number == number })
+	if l.pinned != nil && l.pinned.number == number {
+		l.pinned = nil
+	}
+}

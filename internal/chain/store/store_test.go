@@ -1,0 +1,167 @@
+package store
+
+import (
+	"bytes"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/internal/sys/durable"
+)
+
+const (
+	dir          = "node/log"
+	firstSegment = dir + "/000000000000.log"
+)
+
+func open(t testing.TB, fs vfs.FS) *Log {
+	l, err := Open(fs, dir, 8)
+	require.NoError(t, err)
+	return l
+}
+
+func record(height uint64, size int) Record {
+	return Record{Height: height, Hash: [32]byte{byte(height), 1}, Data: bytes.Repeat([]byte{byte(height) + 1}, size)}
+}
+
+// has fails the test if the log gives back anything but the record or ErrMissing.
+func has(t testing.TB, l *Log, want Record) bool {
+	err := l.Read(want.Height, &want.Hash, func(got Record) bool {
+		require.Equal(t, want, got)
+		return true
+	})
+	if err != nil {
+		require.ErrorIs(t, err, ErrMissing)
+	}
+	return err == nil
+}
+
+func contents(t testing.TB, fs vfs.FS) []byte {
+	file, err := fs.Open(firstSegment)
+	require.NoError(t, err)
+	defer file.Close()
+	data, err := io.ReadAll(file)
+	require.NoError(t, err)
+	return data
+}
+
+func diskWith(t testing.TB, segment []byte) vfs.FS {
+	fs := vfs.NewMem()
+	require.NoError(t, durable.MakeDir(fs, dir))
+	require.NoError(t, durable.WriteFile(fs, firstSegment, segment))
+	return fs
+}
+
+func threeRecords(t testing.TB) []byte {
+	fs := vfs.NewMem()
+	require.NoError(t, open(t, fs).Append(record(0, 20), record(1, 20), record(2, 20)))
+	return contents(t, fs)
+}
+
+func TestADamagedByteCostsOnlyItsOwnRecord(t *testing.T) {
+	good := threeRecords(t)
+	for i := range good {
+		damaged, hit := slices.Clone(good), uint64(i/(headerBytes+20))
+		damaged[i] ^= 0x10
+		fs := diskWith(t, damaged)
+		l := open(t, fs)
+		for height := range uint64(3) {
+			require.Equal(t, height != hit, has(t, l, record(height, 20)), "byte %d", i)
+		}
+		require.NoError(t, l.Append(record(hit, 20)))
+		for height := range uint64(3) {
+			require.True(t, has(t, open(t, fs), record(height, 20)), "byte %d", i)
+		}
+	}
+}
+
+func TestATailTornAnywhereDoesNotHideWhatIsAppendedNext(t *testing.T) {
+	good := threeRecords(t)
+	for size := range good {
+		fs := diskWith(t, good[:size])
+		require.NoError(t, open(t, fs).Append(record(3, 5)))
+		l := open(t, fs)
+		require.True(t, has(t, l, record(3, 5)), "size %d", size)
+		for height := range uint64(3) {
+			require.Equal(t, int(height+1)*(headerBytes+20) <= size, has(t, l, record(height, 20)), "size %d", size)
+		}
+	}
+}
+
+func TestDataThatLooksLikeAHeaderCannotHideRecords(t *testing.T) {
+	fs := vfs.NewMem()
+	forged := frame{Height: 5, length: 4000}.appendHeader(nil)
+	require.NoError(t, open(t, fs).Append(Record{Data: forged}, record(1, 20), record(2, 2*windowBytes), record(3, 20)))
+	damaged := contents(t, fs)
+	damaged[0]++
+	l := open(t, diskWith(t, damaged))
+	require.True(t, has(t, l, record(1, 20)) && has(t, l, record(2, 2*windowBytes)) && has(t, l, record(3, 20)))
+}
+
+func TestAppendedRecordsSurviveFailedCallsAndPowerLoss(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	disk := vfs.NewCrashableMem()
+	var saved []Record
+	for range 150 {
+		calls := random.IntN(30)
+		l, err := Open(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+				if calls--; calls == -1 {
+					return errorfs.ErrInjected
+				}
+			}
+			return nil
+		})), dir, 8)
+		for err == nil {
+			next := record(uint64(len(saved)), random.IntN(9000))
+			next.Hash[2] = byte(random.Uint32())
+			if err = l.Append(next); err == nil {
+				saved = append(saved, next)
+			} else {
+				require.Error(t, l.Append(next), "after a failed write no other is trusted")
+			}
+		}
+		require.ErrorIs(t, err, errorfs.ErrInjected)
+		disk = disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random})
+	}
+	require.Greater(t, len(saved), 8*cachedSegments, "the cache must turn over")
+	l := open(t, disk)
+	for _, r := range saved {
+		require.True(t, has(t, l, r), r.Height)
+	}
+	require.Len(t, l.cache, cachedSegments)
+}
+
+func TestDroppingTakesOnlyWhatWasAskedFor(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	l := open(t, disk)
+	for height := range uint64(40) {
+		require.NoError(t, l.Append(record(height, 10)))
+	}
+	require.NoError(t, l.DropBelow(15))
+	require.NoError(t, l.DropFrom(27))
+	require.NoError(t, l.Append(record(27, 11)))
+	for _, l := range []*Log{l, open(t, disk.CrashClone(vfs.CrashCloneCfg{}))} {
+		require.True(t, has(t, l, record(27, 11)))
+		for height := range uint64(40) {
+			_, err := l.Hash(height)
+			require.Equal(t, height >= 8 && height <= 27, err == nil, height)
+		}
+	}
+}
+
+func FuzzSegment(f *testing.F) {
+	f.Add(threeRecords(f))
+	f.Fuzz(func(t *testing.T, segment []byte) {
+		frames, end := scan(bytes.NewReader(segment), int64(len(segment)))
+		require.Greater(t, end+headerBytes, int64(len(segment)))
+		for _, f := range frames {
+			require.LessOrEqual(t, f.end(), end, "an append must not overwrite a frame")
+		}
+	})
+}

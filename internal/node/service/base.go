@@ -1,0 +1,97 @@
+package service
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"filippo.io/age"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyport/quillway/internal/base"
+	"github.com/tallyport/quillway/internal/base/bitcoin"
+	"github.com/tallyport/quillway/internal/base/simchain"
+	"github.com/tallyport/quillway/internal/sys/secret"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// The sources of a base chain. Nothing but this file tells them apart.
+const (
+	Simchain = "simchain"
+	Bitcoin  = "bitcoin"
+)
+
+// BaseConfig says where a node reads the base chain, and how a producer pays to post there.
+type BaseConfig struct {
+	Source string `toml:"source,omitempty" comment:"simchain (the default), which is a process in the base role; or bitcoin, which is a Bitcoin node's JSON-RPC."`
+	URL    string `toml:"url,omitempty" comment:"Where it answers. A Bitcoin node's user and password go in the URL."`
+
+	Key          string `toml:"key,omitempty" comment:"For a producer on Bitcoin: the secret that owns its coins, as 64 hex digits in a file that only its owner can read."`
+	FundedHeight uint64 `toml:"funded_height,omitempty" comment:"The Bitcoin block at which that key first got coins. The producer reads every block from there at each start."`
+	FeeRate      uint64 `toml:"fee_rate,omitempty" comment:"Optional: satoshis for each virtual byte; 10 unless set."`
+}
+
+func (c BaseConfig) checkWallet(role Role) error {
+	switch pays := role == Producer && c.Source == Bitcoin; {
+	case pays && c.Key == "":
+		return errors.New("a producer on Bitcoin needs the setting base.key, to burn and pay fees with; add it")
+	case !pays && (c.Key != "" || c.FundedHeight != 0 || c.FeeRate != 0):
+		return errors.New("only a producer whose base.source is bitcoin has a use for base.key, base.funded_height and base.fee_rate; remove them")
+	}
+	return nil
+}
+
+func (c BaseConfig) open(self ledger.Key) (base.Source, error) {
+	if c.Source != Bitcoin {
+		return simchain.NewClient(c.URL, self.String()), nil
+	}
+	config := bitcoin.Config{URL: c.URL, FundedHeight: c.FundedHeight, FeeRate: c.FeeRate}
+	if c.Key != "" {
+		text, err := readSecret(c.Key, "point the setting base.key at this producer's Bitcoin key")
+		if err != nil {
+			return nil, err
+		}
+		config.Key = new(bitcoin.Key)
+		if err := config.Key.UnmarshalText(text); err != nil {
+			return nil, fmt.Errorf("%s: %w", c.Key, err)
+		}
+	}
+	return bitcoin.New(config)
+}
+
+// CreateBitcoinKey makes a new key at path, for the setting base.key.
+func CreateBitcoinKey(path string, recipients ...age.Recipient) (bitcoin.Key, error) {
+	key := bitcoin.NewKey()
+	return key, secret.Create(path, fmt.Appendf(nil, "%x\n", key[:]), recipients...)
+}
+
+// A BaseChain is what the base role runs: a stand-in for the outside world.
+type BaseChain interface {
+	Run(context.Context) error
+	Handler() http.Handler
+	Tip() *base.Block
+	Close() error
+}
+
+func (s *service) openBase(ctx context.Context) (BaseChain, error) {
+	switch {
+	case s.env.OpenBase != nil:
+		return s.env.OpenBase(ctx, s.genesis, s.log)
+	case s.config.Base.Source == Bitcoin:
+		return nil, errors.New("a network on Bitcoin has no base role; point each node's base.url at a Bitcoin node, or try `quillway devnet --base bitcoin`")
+	}
+	return simchain.Open(simchain.Config{Genesis: s.genesis, Dir: s.config.Data, Log: s.log})
+}
+
+func (s *service) runBase(ctx context.Context) error {
+	chain, err := s.openBase(ctx)
+	if err != nil {
+		return err
+	}
+	s.log.Info("started", "role", Base, "chain", s.genesis.ChainID().Short(), "height", chain.Tip().Height)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return chain.Run(ctx) })
+	group.Go(func() error { return serve(ctx, "api", s.config.API, plainServer(ctx, chain.Handler())) })
+	return errors.Join(group.Wait(), chain.Close())
+}

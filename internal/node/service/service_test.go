@@ -1,0 +1,197 @@
+package service
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/internal/chain/accounts"
+	"github.com/tallyport/quillway/internal/node"
+	"github.com/tallyport/quillway/internal/sys/durable"
+	"github.com/tallyport/quillway/internal/votes"
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/ledgertest"
+)
+
+const signerConfig = `role = "signer"
+genesis = "genesis.json"
+data = "data"
+key = "node.key"
+votes = "votes"
+listen = "127.0.0.1:0"
+log_level = "error"
+[base]
+url = "http://127.0.0.1:1"
+`
+
+func TestAConfigThatWasWrittenReadsBackTheSame(t *testing.T) {
+	dir := t.TempDir()
+	config, err := parseConfig([]byte(signerConfig), dir)
+	require.NoError(t, err)
+	require.Equal(t, filepath.Join(dir, "votes"), config.Votes)
+	config.Peers = []Peer{{Key: ledger.Key{7}, Address: "a:1"}}
+
+	path := filepath.Join(dir, "config.toml")
+	require.NoError(t, config.Write(path))
+	read, err := LoadConfig(path)
+	require.NoError(t, err)
+	require.Equal(t, config, read)
+}
+
+func TestABadConfigIsRefusedWithAdvice(t *testing.T) {
+	for _, c := range []struct{ old, new, advice string }{
+		{`"signer"`, `"miner"`, "set role to"},
+		{`listen =`, `listne =`, `line 6: there is no setting "listne"`},
+		{`votes = "votes"`, ``, "a signer needs the setting votes"},
+		{`votes = "votes"`, `votes = "data/votes"`, "apart from the data folder"},
+		{`[base]`, "burn = 5\n[base]", "no use for the setting burn"},
+		{`127.0.0.1:0`, `127.0.0.1`, "set listen to host:port"},
+		{`http://`, ``, "set base.url"},
+		{`[base]`, "[base]\nsource = 'litecoin'", "set base.source to simchain or bitcoin"},
+		{`[base]`, "[base]\nsource = 'bitcoin'\nkey = 'coins.key'", "only a producer"},
+		{`"error"`, `"loud"`, "set log_level"},
+		{`"data"`, `"data`, "line 3"},
+	} {
+		_, err := parseConfig([]byte(strings.Replace(signerConfig, c.old, c.new, 1)), "/srv")
+		require.ErrorContains(t, err, c.advice)
+	}
+}
+
+func TestAKeyIsPrivateAndComesWithItsJournal(t *testing.T) {
+	dir := t.TempDir()
+	path, votesDir := filepath.Join(dir, "node.key"), filepath.Join(dir, "votes")
+	made, err := CreateKeys(Signer, path, votesDir)
+	require.NoError(t, err)
+	j, _, err := votes.Open(vfs.Default, votesDir, made.Key())
+	require.NoError(t, err)
+	require.NoError(t, j.Close())
+
+	_, err = CreateKeys(Signer, path, filepath.Join(dir, "new-votes"))
+	require.ErrorIs(t, err, fs.ErrExist)
+	require.NoDirExists(t, filepath.Join(dir, "new-votes"), "an old key must not get an empty journal")
+	_, err = CreateKeys(Signer, filepath.Join(dir, "new.key"), votesDir)
+	require.ErrorIs(t, err, fs.ErrExist)
+
+	loaded, err := LoadKeys(Signer, path)
+	require.NoError(t, err)
+	require.Equal(t, made.Signer("", "", 1), loaded.Signer("", "", 1))
+	_, err = LoadKeys(Producer, path)
+	require.ErrorContains(t, err, "a key of its own")
+	require.NoError(t, os.Chmod(path, 0o644))
+	_, err = LoadKeys(Signer, path)
+	require.ErrorContains(t, err, "chmod 600")
+}
+
+func TestADamagedKeyIsRefused(t *testing.T) {
+	for _, damage := range []func(*keyFile){
+		func(f *keyFile) { f.NodeSeed[0]++ },
+		func(f *keyFile) { f.VoteSeed[0]++ },
+	} {
+		file := newKeyFile(Signer)
+		damage(&file)
+		data, err := json.Marshal(file)
+		require.NoError(t, err)
+		_, err = parseKeys(Signer, data)
+		require.ErrorContains(t, err, "damaged")
+	}
+}
+
+func openFolder(disk vfs.FS, role Role, genesis *ledger.Genesis, migrations ...Migration) error {
+	s := &service{
+		config: &Config{Role: role, Data: "/srv/data"}, env: Env{FS: disk, Release: Release{Migrations: migrations}},
+		genesis: genesis, log: slog.New(slog.DiscardHandler),
+	}
+	lock, err := s.openData()
+	if err != nil {
+		return err
+	}
+	return lock.Close()
+}
+
+func TestADataFolderServesOneChainAndRole(t *testing.T) {
+	disk, genesis := vfs.NewMem(), ledgertest.NewSigners(0, 1).Genesis()
+	require.NoError(t, openFolder(disk, Signer, genesis))
+	require.ErrorContains(t, openFolder(disk, Signer, ledgertest.NewSigners(0, 2).Genesis()), "check the setting genesis")
+	require.ErrorContains(t, openFolder(disk, Gateway, genesis), "a data folder of its own")
+	require.NoError(t, openFolder(disk, Signer, genesis))
+}
+
+func TestAMigrationThatIsCutShortIsTakenUpAgainAndNeverUndone(t *testing.T) {
+	disk, genesis := vfs.NewCrashableMem(), ledgertest.NewSigners(0, 1).Genesis()
+	require.NoError(t, disk.MkdirAll("/srv", 0o700))
+	require.NoError(t, durable.SyncDir(disk, "/"))
+	var ran []string
+	step := func(name string, err error) Migration {
+		return func(vfs.FS, *Config) error {
+			ran = append(ran, name)
+			return err
+		}
+	}
+	require.NoError(t, openFolder(disk, Signer, genesis))
+	require.ErrorIs(t, openFolder(disk, Signer, genesis, step("first", nil), step("second", io.ErrShortWrite)), io.ErrShortWrite)
+	for range 2 {
+		disk = disk.CrashClone(vfs.CrashCloneCfg{})
+		require.NoError(t, openFolder(disk, Signer, genesis, step("first", nil), step("second", nil)))
+	}
+	require.NoError(t, openFolder(vfs.NewMem(), Signer, genesis, step("of a new folder", nil)))
+	require.Equal(t, []string{"first", "second", "second"}, ran)
+	require.ErrorContains(t, openFolder(disk, Signer, genesis), "has data in format 3, and this program reads up to format 1")
+}
+
+func TestARunningSignerKeepsOthersOffItsDataAndItsVotes(t *testing.T) {
+	config, err := parseConfig([]byte(signerConfig), t.TempDir())
+	require.NoError(t, err)
+	_, err = CreateKeys(Signer, config.Key, config.Votes)
+	require.NoError(t, err)
+	genesis := ledgertest.NewSigners(0, 1).Genesis()
+	genesis.Opening, err = accounts.DevOpening(1, ledger.DevOpening{Keyed: 1, Balance: 1}, nil)
+	require.NoError(t, err)
+	data, err := json.Marshal(genesis)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(config.Genesis, data, 0o644))
+
+	ctx, stop := context.WithCancel(t.Context())
+	require.NoError(t, Run(ctx, config, Env{OnNode: func(*node.Node) {
+		defer stop()
+		require.ErrorContains(t, Run(ctx, config, Env{}), "stop that one first")
+		twin := *config
+		twin.Data += "-twin"
+		require.ErrorContains(t, Run(ctx, &twin, Env{}), "cannot lock "+config.Votes)
+		require.ErrorContains(t, AcceptLostVotes(config), "stop that one first")
+	}}))
+
+	require.ErrorIs(t, AcceptLostVotes(config), node.ErrVotesIntact)
+	require.NoError(t, os.RemoveAll(config.Votes))
+	require.NoError(t, AcceptLostVotes(config))
+}
+
+func TestTheCollectorsHeadroomStaysWithinItsBounds(t *testing.T) {
+	for _, live := range []uint64{8 << 20, 200 << 20, 3 << 30} {
+		for _, stacks := range []uint64{0, 1 << 30} {
+			headroom := live * uint64(collectorPercent(live, stacks)) / 100
+			require.GreaterOrEqual(t, headroom, uint64(minHeadroomBytes))
+			require.LessOrEqual(t, headroom, uint64(maxHeadroomBytes))
+		}
+	}
+}
+
+func FuzzConfig(f *testing.F) {
+	f.Add([]byte(signerConfig))
+	f.Fuzz(func(_ *testing.T, data []byte) { _, _ = parseConfig(data, "/srv") })
+}
+
+func FuzzKeys(f *testing.F) {
+	data, err := json.Marshal(newKeyFile(Signer))
+	require.NoError(f, err)
+	f.Add(data)
+	f.Fuzz(func(_ *testing.T, data []byte) { _, _ = parseKeys(Signer, data) })
+}

@@ -1,0 +1,189 @@
+package doctor
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tallyport/quillway/internal/node"
+	"github.com/tallyport/quillway/internal/node/service"
+	"github.com/tallyport/quillway/internal/tenure"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// ownCauses are those that this node's operator can see to.
+func ownCauses(c *service.Checkup) (causes []string) {
+	if c.Halted {
+		causes = append(causes, `An alarm, given below, has halted this node. Change nothing before you have read "Alarms" in the operators' guide.`)
+	}
+	if !c.BaseRead && !c.Halted {
+		causes = append(causes, "This node has not yet read the base chain and judged its anchors, and does nothing until it has.")
+	}
+	if c.NeedsAccounts && c.BaseRead {
+		causes = append(causes, "This node does not have the opening balances. It fetches them from any peer that does; "+
+			"if none does, put the network's balances.bin where the setting balances says, and restart it.")
+	}
+	if c.LostVotes {
+		causes = append(causes, "This signer's vote journal was missing, damaged or a copy. "+
+			"It votes again by itself once the others have signed a block without it.")
+	}
+	if c.Stalled != "" {
+		causes = append(causes, fmt.Sprintf("This node cannot fetch what it lacks (%s). "+
+			"Check its connections, or name a node that has it under peers in its config.", printable(c.Stalled)))
+	}
+	return causes
+}
+
+func lagging(c *service.Checkup) string {
+	if c.Phase == tenure.Active {
+		return "It has fallen behind the signers. If that lasts, look at its processor, disk and network."
+	}
+	return fmt.Sprintf("It is still coming back, in the phase %s. That ends by itself, unless another cause is given.", c.Phase)
+}
+
+// sharedCauses are those that take other operators to mend.
+func (r *Report) sharedCauses(c *service.Checkup) (causes []string) {
+	others := slices.DeleteFunc(slices.Concat(c.Signers, c.Producers), func(m node.Member) bool { return m.Key == c.Key })
+	if !slices.ContainsFunc(others, func(m node.Member) bool { return m.Connected }) {
+		return []string{"This node reaches no signer and no producer, so the network may well be working without it. " +
+			"Check its network and firewall, and that the others have the chain id " + c.ChainID.Short() + " too."}
+	}
+	if !r.quorum() {
+		causes = append(causes, r.noQuorum(c))
+	}
+	if reasons := idleProducers(c); len(reasons) == len(c.Producers) {
+		causes = append(causes, "No producer can make a block: "+strings.Join(reasons, "; ")+
+			". Mend one of them, or start any producer that can get a commitment into the base chain.")
+	}
+	return causes
+}
+
+func (r *Report) noQuorum(c *service.Checkup) string {
+	var names []string
+	mended := *r
+	for _, m := range r.Missing {
+		if !mended.quorum() {
+			mended.ReadyWeight, names = mended.ReadyWeight+m.Weight, append(names, printable(m.Name))
+		}
+	}
+	cause := "There is no quorum. Nothing is lost, and blocks go on by themselves when enough signers are back. These would be enough: " + some(names) + "."
+	if slices.ContainsFunc(c.Signers, func(m node.Member) bool { return m.Condition != nil && m.Condition.LostVotes }) {
+		cause += " A signer that has lost its votes waits for a quorum of the others; if there can be none, " +
+			`see "A lost quorum" in the operators' guide for accept-lost-votes.`
+	}
+	return cause
+}
+
+func idleProducers(c *service.Checkup) (reasons []string) {
+	for _, p := range c.Producers {
+		if why := whyMissing(c, p); why != "" {
+			reasons = append(reasons, nameOf(p)+" "+why)
+		}
+	}
+	return reasons
+}
+
+var troubles = map[ledger.Cause]string{
+	ledger.CauseSwitched:    "no turn has been opened; signers open one when 70% of the weight reaches the same producer",
+	ledger.CauseSilent:      "the acting producer sends nothing",
+	ledger.CauseLate:        "the acting producer proposes no block",
+	ledger.CauseStuck:       "proposed blocks are not signed in time",
+	ledger.CauseResigned:    "the acting producer has given up",
+	ledger.CauseInvalid:     "the acting producer proposed an invalid block",
+	ledger.CauseEquivocated: "the acting producer proposed two blocks for one height",
+	ledger.CauseCensored:    "the acting producer leaves out transfers, or an approved change",
+	ledger.CauseBacklog:     "the acting producer keeps a listed gateway's wallets waiting",
+	ledger.CausePassedOver:  "the turn is passing to a standing producer",
+}
+
+// backlogCause is for blocks that flow while wallets wait.
+func backlogCause(c *service.Checkup) string {
+	if c.Role == service.Gateway {
+		return "The producer is leaving this gateway's transfers out, or more is sent than blocks can hold. " +
+			"Signers replace such a producer only if the network's settings list this gateway."
+	}
+	return "A listed gateway says so, and signers hand the job on. If it lasts, the network is overloaded, " +
+		"every standing producer is faulty, or that gateway is: compare backlog_ms in each gateway's /v1/status."
+}
+
+// failingTurns is what is left when everybody seems to be there.
+func failingTurns(c *service.Checkup) string {
+	cause := "Enough signers and a producer answer this node, yet turns end without a block"
+	if trouble, ok := troubles[c.Trouble]; ok {
+		cause += ". At present " + trouble
+	}
+	return cause + ". They may not reach each other, or be overloaded, or every producer may be faulty: run the doctor at a producer too."
+}
+
+// warnings need attention whether or not blocks flow.
+func warnings(c *service.Checkup) (warnings []string) {
+	add := func(format string, args ...any) { warnings = append(warnings, fmt.Sprintf(format, args...)) }
+	for _, alarm := range c.Alarms {
+		add("The alarm %s is raised: %s.", alarm.Kind, alarm.Detail)
+	}
+	switch patience := patientBaseIntervals * c.BaseInterval; {
+	case c.BaseError != "":
+		add("This node cannot follow the base chain (%s). Check that node, and the setting base.url.", printable(c.BaseError))
+	case c.BaseAge > patience:
+		add("The last base block is %s old, so nothing becomes anchored or final. Check the base chain's node.", c.BaseAge.Round(time.Second))
+	case c.AnchorLag > patience && c.Flowing:
+		add("A block that is %s old is not anchored yet. Check the producers' funds and base nodes.", c.AnchorLag.Round(time.Second))
+	}
+	if c.Disk.Warning() != "" {
+		add("%s", c.Disk.Warning())
+	}
+	if reasons := idleProducers(c); len(reasons) > 0 && len(reasons) < len(c.Producers) {
+		add("There are fewer producers to fall back on: %s.", strings.Join(reasons, "; "))
+	}
+	if skewed := skewedClocks(c); len(skewed) > 0 {
+		add("Clocks differ from this node's: %s. Signers refuse a block from the future, so set them by NTP.", some(skewed))
+	}
+	if version := comingRules(c); version > c.Release.NewestRules {
+		add("Signers with over 30%% of the weight know rule version %d, and this node does not. Upgrade it, or it will stop when they change to it.", version)
+	}
+	if c.Convicted > 0 {
+		add("This node holds proofs of lying (%d). A gateway shows them at /v1/evidence.", c.Convicted)
+	}
+	return warnings
+}
+
+// comingRules is the newest rule version that more weight knows than may lie.
+func comingRules(c *service.Checkup) (newest uint32) {
+	for _, s := range c.Signers {
+		if s.Release == nil || s.Release.NewestRules <= newest {
+			continue
+		}
+		var knowing, total uint64
+		for _, other := range c.Signers {
+			total += other.Weight
+			if other.Release != nil && other.Release.NewestRules >= s.Release.NewestRules {
+				knowing += other.Weight
+			}
+		}
+		if 10*knowing > 3*total {
+			newest = s.Release.NewestRules
+		}
+	}
+	return newest
+}
+
+func skewedClocks(c *service.Checkup) (skewed []string) {
+	for _, m := range slices.Concat(c.Signers, c.Producers) {
+		if m.Ahead > tolerableSkew {
+			skewed = append(skewed, fmt.Sprintf("%s is %s ahead", nameOf(m), m.Ahead.Round(time.Second)))
+		} else if m.Ahead < -tolerableSkew {
+			skewed = append(skewed, fmt.Sprintf("%s is %s behind", nameOf(m), m.Ahead.Abs().Round(time.Second)))
+		}
+	}
+	return skewed
+}
+
+// some lists the first few of many.
+func some(items []string) string {
+	const few = 5
+	if len(items) > few {
+		return fmt.Sprintf("%s and the next %d", strings.Join(items[:few], ", "), len(items)-few)
+	}
+	return strings.Join(items, ", ")
+}

@@ -1,0 +1,88 @@
+package doctor
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/internal/finality"
+	"github.com/tallyport/quillway/internal/node"
+	"github.com/tallyport/quillway/internal/node/service"
+	"github.com/tallyport/quillway/internal/tenure"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// The causes that real processes can be made to show are tested in package founding, with the guide.
+
+// stopped is a gateway's checkup of a network whose members are all well, but make no blocks.
+func stopped(weights ...uint64) *service.Checkup {
+	well := node.Condition{Phase: tenure.Active, Height: 100, BaseRead: true}
+	c := &service.Checkup{Role: service.Gateway, Key: ledger.Key{255}, Condition: well, TipAge: time.Minute, BaseInterval: time.Minute}
+	c.Producers = []node.Member{{Connected: true, Condition: new(well)}}
+	for i, weight := range weights {
+		c.Signers = append(c.Signers, node.Member{Name: fmt.Sprint("s", i), Weight: weight, Connected: true, Condition: new(well)})
+	}
+	return c
+}
+
+func say(c *service.Checkup) string {
+	var text strings.Builder
+	Diagnose(c).Print(&text)
+	return text.String()
+}
+
+func TestAQuorumIsCountedByWeightAndTheFewestNeededAreNamed(t *testing.T) {
+	c := stopped(1, 30_000, 30_000, 30_000, 9_999)
+	c.Signers[1].Connected = false
+	require.NotContains(t, say(c), "no quorum")
+	c.Signers[0].Connected = false
+	require.Contains(t, say(c), "These would be enough: s1.")
+	require.Contains(t, say(c), "69.9% of the weight is ready")
+}
+
+func TestASignerThatOnlyWaitsForAQuorumIsNotBlamed(t *testing.T) {
+	c := stopped(1, 1, 1, 1)
+	c.Signers[0].Condition.Phase = tenure.Asking
+	require.Equal(t, "s0", Diagnose(c).Missing[0].Name)
+	c.Signers[2].Connected, c.Signers[3].Condition = false, nil
+	missing := Diagnose(c).Missing
+	require.Len(t, missing, 2)
+	require.Equal(t, []string{"s2", "s3"}, []string{missing[0].Name, missing[1].Name})
+}
+
+func TestEachCauseIsToldApart(t *testing.T) {
+	for words, spoil := range map[string]func(*service.Checkup){
+		"The alarm rival_chain is raised: why": func(c *service.Checkup) {
+			c.Halted, c.Alarms = true, []finality.Alarm{{Kind: finality.RivalChain, Detail: "why"}}
+		},
+		"is halted by an alarm":             func(c *service.Checkup) { c.Signers[0].Condition.Halted = true },
+		"is behind, at block 7":             func(c *service.Checkup) { c.Signers[0].Condition.Height = 7 },
+		"The network is ahead":              func(c *service.Checkup) { c.Height = 7 },
+		"cannot fetch what it lacks":        func(c *service.Checkup) { c.Stalled = "waiting" },
+		"proposed an invalid block":         func(c *service.Checkup) { c.Trouble = ledger.CauseInvalid },
+		"s1 is 9s behind":                   func(c *service.Checkup) { c.Signers[1].Ahead = -9 * time.Second },
+		"last base block is 1h0m0s old":     func(c *service.Checkup) { c.BaseAge = time.Hour },
+		"but wallets have lately waited 9s": func(c *service.Checkup) { c.Flowing, c.Backlog = true, 9*time.Second },
+		"will be full in 1.4 days":          func(c *service.Checkup) { c.Disk = node.DiskOutlook{Cause: "why", DaysLeft: 1.42} },
+		"is not anchored yet":               func(c *service.Checkup) { c.Flowing, c.AnchorLag = true, time.Hour },
+		`\x1b[2J`:                           func(c *service.Checkup) { c.Signers[0].Name, c.Signers[0].Connected = "\x1b[2J", false },
+	} {
+		c := stopped(1, 1, 1, 1)
+		require.NotContains(t, say(c), words)
+		spoil(c)
+		require.Contains(t, say(c), words)
+	}
+}
+
+func TestANodeIsToldToUpgradeOnlyByMoreWeightThanMayLie(t *testing.T) {
+	c := stopped(30, 1, 69)
+	c.Release, c.RuleVersion = node.Release{Version: "v1.2.3", NewestRules: 1}, 1
+	c.Signers[0].Release = &node.Release{NewestRules: 99}
+	require.Contains(t, say(c), "It runs version v1.2.3")
+	require.NotContains(t, say(c), "Upgrade it")
+	c.Signers[1].Release = &node.Release{NewestRules: 2}
+	require.Contains(t, say(c), "know rule version 2, and this node does not")
+}

@@ -1,0 +1,177 @@
+package founding
+
+import (
+	"bufio"
+	"context"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"sort"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallyport/quillway/internal/chain/accounts"
+	"github.com/tallyport/quillway/internal/sys/durable"
+	"github.com/tallyport/quillway/ledger"
+)
+
+const (
+	// maxFaults are reported at once, since a large file takes minutes to read again.
+	maxFaults     = 20
+	rowsPerReport = 1 << 16
+)
+
+// Progress is told how many rows have been read, and what share of the file that is.
+type Progress func(rows uint64, share float64)
+
+// Balances names a CSV of opening balances, in rows of address and amount. A first
+// row of headings, blank lines and lines that start with # are skipped.
+type Balances struct {
+	CSV      string
+	Progress Progress // may be nil
+}
+
+// convert reads the CSV, and replaces the balances file at out if accept agrees to the opening.
+func (b Balances) convert(ctx context.Context, out string, accept func(ledger.Opening) error) error {
+	builder, err := accounts.NewBuilder()
+	if err != nil {
+		return err
+	}
+	defer builder.Close()
+	return writeWhole(out, func(w io.Writer) error {
+		if err := b.read(ctx, builder); err != nil {
+			return err
+		}
+		opening, err := builder.Finish(w)
+		if err != nil {
+			return err
+		}
+		return accept(opening)
+	})
+}
+
+func (b Balances) read(ctx context.Context, builder *accounts.Builder) error {
+	file, err := os.Open(b.CSV)
+	if err != nil {
+		return fmt.Errorf("%w; name a CSV of address,amount with --balances", err)
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	t := table{builder: builder}
+	err = t.read(ctx, file, func(offset int64) {
+		if b.Progress != nil {
+			b.Progress(t.rows, float64(offset)/float64(max(info.Size(), offset, 1)))
+		}
+	})
+	if err != nil {
+		return fmt.Errorf("%s:\n%w", b.CSV, err)
+	}
+	return nil
+}
+
+// A table feeds rows to a builder, and remembers which line each came from.
+type table struct {
+	builder *accounts.Builder
+	rows    uint64
+	runs    []run
+}
+
+// A run is rows on consecutive lines, named by its first. Most files are one run.
+type run struct{ row, line uint64 }
+
+func (t *table) read(ctx context.Context, text io.Reader, progress func(offset int64)) error {
+	reader := csv.NewReader(skipByteOrderMark(text))
+	reader.Comment, reader.FieldsPerRecord, reader.ReuseRecord = '#', -1, true
+	var faults []error
+	for count := 0; len(faults) < maxFaults && ctx.Err() == nil; count++ {
+		fields, err := reader.Read()
+		if err == io.EOF {
+			progress(reader.InputOffset())
+			return errors.Join(faults...)
+		} else if err != nil {
+			return errors.Join(append(faults, err)...) // it names the line
+		}
+		if count == 0 && isHeading(fields) {
+			continue
+		}
+		line, _ := reader.FieldPos(0)
+		if err := t.add(uint64(line), fields); err != nil {
+			faults = append(faults, fmt.Errorf("line %d: %w", line, err))
+		}
+		if count%rowsPerReport == 0 {
+			progress(reader.InputOffset())
+		}
+	}
+	return errors.Join(append(faults, ctx.Err(), errors.New("the rest was not read"))...)
+}
+
+// Spreadsheets put a byte order mark before the first cell.
+func skipByteOrderMark(text io.Reader) io.Reader {
+	buffered := bufio.NewReaderSize(text, 1<<20)
+	if first, _, err := buffered.ReadRune(); err == nil && first != '\ufeff' {
+		_ = buffered.UnreadRune() // it cannot fail after a read
+	}
+	return buffered
+}
+
+// isHeading is strict, so that a first row with a typo is an error and not a lost balance.
+func isHeading(fields []string) bool {
+	first := strings.ToLower(strings.TrimSpace(fields[0]))
+	return first == "address" || first == "account"
+}
+
+func (t *table) add(line uint64, fields []string) error {
+	if len(fields) != 2 {
+		return fmt.Errorf("a row is address,amount, but this one has %d fields", len(fields))
+	}
+	key, err := ledger.ParseAddress(strings.TrimSpace(fields[0]))
+	if err != nil {
+		return err
+	}
+	amount, err := strconv.ParseUint(strings.TrimSpace(fields[1]), 10, 63)
+	if err != nil {
+		return fmt.Errorf("%.40q is not an amount: it should be a whole number of the smallest unit, below 2^63", fields[1])
+	}
+	if err := t.builder.Add(key, amount); err != nil {
+		if duplicate, ok := errors.AsType[*accounts.DuplicateError](err); ok {
+			return fmt.Errorf("%w, on line %d; keep one of the two", err, t.lineOf(duplicate.Row))
+		}
+		return err
+	}
+	if len(t.runs) == 0 || t.runs[len(t.runs)-1].lineOf(t.rows) != line {
+		t.runs = append(t.runs, run{t.rows, line})
+	}
+	t.rows++
+	return nil
+}
+
+func (t *table) lineOf(row uint64) uint64 {
+	after := sort.Search(len(t.runs), func(i int) bool { return t.runs[i].row > row })
+	return t.runs[after-1].lineOf(row)
+}
+
+func (r run) lineOf(row uint64) uint64 { return r.line + row - r.row }
+
+// writeWhole makes a public file that appears complete, or not at all.
+func writeWhole(path string, write func(io.Writer) error) error {
+	file, err := os.CreateTemp(filepath.Dir(path), ".unfinished-*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	if err := errors.Join(write(file), file.Chmod(0o644), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(file.Name(), path); err != nil {
+		return err
+	}
+	return durable.SyncDir(vfs.Default, filepath.Dir(path))
+}

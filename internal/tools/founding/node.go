@@ -1,0 +1,162 @@
+// Package founding makes the files that a network starts from. Each operator
+// makes its own node's folder, and shares only a public descriptor; one of them
+// joins the descriptors and the opening balances into a genesis.
+//
+// It never reads a secret, and runs no node.
+package founding
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+
+	"filippo.io/age"
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/tallyport/quillway/internal/base/bitcoin"
+	"github.com/tallyport/quillway/internal/node/service"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// The names of files in a node's folder.
+const (
+	ConfigFile   = "config.toml"
+	GenesisFile  = "genesis.json"
+	BalancesFile = "balances.bin"
+	keyFile      = "node.key"
+	walletFile   = "bitcoin.key"
+)
+
+// A Node is what an operator decides about a new node.
+type Node struct {
+	Role    service.Role
+	Dir     string
+	Name    string // a signer's
+	Weight  uint64 // a signer's
+	Address string // where peers dial it
+	Listen  string // if not that port on every interface
+	API     string
+	Admin   string
+	Burn    uint64
+	Base    service.BaseConfig
+
+	Recipients []age.Recipient // if any, its keys are encrypted to them
+}
+
+// Made says what Init left in a node's folder.
+type Made struct {
+	Key        ledger.Key
+	Descriptor string       // the path of the one file to share, if there is one
+	Wallet     *bitcoin.Key // to be funded, for a producer on Bitcoin
+}
+
+// Init makes a node's keys, vote journal, config and descriptor. It replaces none of them.
+func Init(n Node) (made Made, err error) {
+	config, path := n.config(), filepath.Join(n.Dir, ConfigFile)
+	if err := cmp.Or(n.check(), config.Check()); err != nil {
+		return made, err
+	}
+	if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
+		return made, cmp.Or(err, fmt.Errorf("%s already holds a node; choose another --dir", n.Dir))
+	}
+	if err := os.MkdirAll(n.Dir, 0o700); err != nil {
+		return made, err
+	}
+	if n.Role != service.Base {
+		if made, err = n.makeKeys(config); err != nil {
+			return made, err
+		}
+	}
+	return made, config.Write(path)
+}
+
+func (n Node) check() error {
+	switch {
+	case n.Role == service.Signer && n.Name == "":
+		return errors.New("give the signer a --name, by which other operators will know it")
+	case n.Role == service.Signer:
+		// Made-up keys, so that a bad name or weight is refused before real ones exist.
+		secret := ledger.NewVoteSecret(ledger.Hash{})
+		trial := service.Keys{Node: ledger.DevKey(0), Vote: secret}
+		set := ledger.SignerSet{Signers: []ledger.Signer{trial.Signer(n.Name, n.Address, n.Weight)}}
+		return cmp.Or(checkDialable(n.Address), set.Validate())
+	case n.Role == service.Producer || n.Address != "":
+		return checkDialable(n.Address)
+	}
+	return nil
+}
+
+func checkDialable(address string) error {
+	host, port, err := net.SplitHostPort(address)
+	if _, unknown := net.LookupPort("tcp", port); err != nil || unknown != nil || host == "" || port == "" || port == "0" || net.ParseIP(host).IsUnspecified() {
+		return fmt.Errorf("the address must be a host:port that other machines can dial, not %q", address)
+	}
+	return nil
+}
+
+func (n Node) config() *service.Config {
+	c := &service.Config{Role: n.Role, Genesis: GenesisFile, Data: "data", API: n.API}
+	if n.Role == service.Base {
+		return c
+	}
+	c.Key, c.Balances, c.Listen, c.Admin, c.Base = keyFile, BalancesFile, n.Listen, n.Admin, n.Base
+	if _, port, err := net.SplitHostPort(n.Address); err == nil {
+		c.Listen = cmp.Or(n.Listen, ":"+port)
+	}
+	if n.Role != service.Gateway {
+		c.Votes = "votes"
+	}
+	if n.Role == service.Producer {
+		c.Advertise, c.Burn = n.Address, n.Burn
+		if c.Base.Source == service.Bitcoin {
+			c.Base.Key = walletFile
+		}
+	}
+	return c
+}
+
+func (n Node) makeKeys(config *service.Config) (made Made, err error) {
+	keys, err := service.CreateKeys(n.Role, filepath.Join(n.Dir, config.Key), filepath.Join(n.Dir, config.Votes), n.Recipients...)
+	if err != nil {
+		return made, err
+	}
+	made.Key = keys.Key()
+	if config.Base.Key != "" {
+		wallet, err := service.CreateBitcoinKey(filepath.Join(n.Dir, config.Base.Key), n.Recipients...)
+		if err != nil {
+			return made, err
+		}
+		made.Wallet = &wallet
+	}
+	name, data, err := n.describe(keys)
+	if err != nil {
+		return made, err
+	}
+	made.Descriptor = filepath.Join(n.Dir, name)
+	return made, os.WriteFile(made.Descriptor, data, 0o644)
+}
+
+// describe returns the node's descriptor. A gateway's is also a
+// piece of config, for other gateways to append to theirs.
+func (n Node) describe(keys *service.Keys) (name string, data []byte, err error) {
+	switch n.Role {
+	case service.Signer:
+		data, err = indented(keys.Signer(n.Name, n.Address, n.Weight))
+		return "signer.json", data, err
+	case service.Producer:
+		data, err = indented(ledger.Producer{Key: keys.Key(), Address: n.Address})
+		return "producer.json", data, err
+	}
+	data, err = toml.Marshal(map[string][]service.Peer{"peers": {{Key: keys.Key(), Address: n.Address}}})
+	return "gateway.toml", append([]byte("\n"), data...), err
+}
+
+func indented(value any) ([]byte, error) {
+	data, err := json.MarshalIndent(value, "", "  ")
+	return append(data, '\n'), err
+}

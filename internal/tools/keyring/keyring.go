@@ -1,0 +1,222 @@
+// Package keyring owns the folder of the command-line wallet: its keys, what each has signed, and the
+// refs that let an interrupted command be run again. Only its owner can read anything in it.
+//
+//	keys/NAME.key                  a private seed, in hex, and perhaps encrypted
+//	keys/NAME.key.address          the address of an encrypted one, and the hash of that file
+//	chains/CHAIN/ADDRESS.jsonl     a client.FileStore
+//	chains/CHAIN/ADDRESS.refs/     one small file for each order that is to be recognised
+package keyring
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"filippo.io/age"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallyport/quillway/internal/sys/durable"
+	"github.com/tallyport/quillway/internal/sys/secret"
+	"github.com/tallyport/quillway/ledger"
+)
+
+const (
+	keySuffix     = ".key"
+	addressSuffix = ".address"
+	// DevPrefix starts the name of a devnet account, such as dev:7.
+	DevPrefix = "dev:"
+)
+
+// A Keyring is the path of the folder.
+type Keyring string
+
+// Default is $QUILLWAY_HOME, or else quillway in the user's configuration folder.
+func Default() (Keyring, error) {
+	if home := os.Getenv("QUILLWAY_HOME"); home != "" {
+		return Keyring(home), nil
+	}
+	config, err := os.UserConfigDir()
+	if err != nil {
+		return "", fmt.Errorf("set QUILLWAY_HOME to a folder for the wallet: %w", err)
+	}
+	return Keyring(filepath.Join(config, "quillway")), nil
+}
+
+// A name is too short to be taken for an address.
+var nameForm = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_-]{0,31}$`)
+
+// Path returns the file of a key. Anything but a plain name is taken to be a path already.
+func (k Keyring) Path(name string) string {
+	if nameForm.MatchString(name) {
+		return filepath.Join(string(k), "keys", name+keySuffix)
+	}
+	return name
+}
+
+// Names lists the keys, sorted.
+func (k Keyring) Names() (names []string, err error) {
+	entries, err := os.ReadDir(filepath.Join(string(k), "keys"))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, entry := range entries {
+		if name, ok := strings.CutSuffix(entry.Name(), keySuffix); ok && nameForm.MatchString(name) {
+			names = append(names, name)
+		}
+	}
+	return names, err
+}
+
+// Create saves a key, encrypted if there are recipients. It never replaces one.
+func (k Keyring) Create(name string, key ed25519.PrivateKey, recipients ...age.Recipient) error {
+	if strings.HasPrefix(name, DevPrefix) {
+		return fmt.Errorf("names that start with %s are a devnet's accounts; choose another", DevPrefix)
+	}
+	err := secret.Create(k.Path(name), fmt.Appendf(nil, "%x\n", key.Seed()), recipients...)
+	if errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("there is a key at %s already; choose another name: %w", k.Path(name), fs.ErrExist)
+	}
+	if err != nil || len(recipients) == 0 {
+		return err
+	}
+	return k.noteAddress(name, ledger.KeyOf(key))
+}
+
+// Encrypt replaces a key file, of an account or a node, by these contents encrypted.
+func (k Keyring) Encrypt(name string, contents []byte, recipients []age.Recipient) error {
+	if err := secret.Replace(k.Path(name), contents, recipients...); err != nil {
+		return err
+	}
+	key, err := ParseSeed(contents)
+	if err != nil || !nameForm.MatchString(name) {
+		return nil // a Bitcoin key looks like a seed, so only the keyring's own get an address
+	}
+	return k.noteAddress(name, ledger.KeyOf(key))
+}
+
+// noteAddress lets an encrypted key be shown and paid without its passphrase. The note names the
+// file's hash, so that it says nothing about a file that has taken this one's place.
+func (k Keyring) noteAddress(name string, account ledger.Key) error {
+	file, err := os.ReadFile(k.Path(name))
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(k.Path(name)+addressSuffix, fmt.Appendf(nil, "%s %x\n", account.Address(), sha256.Sum256(file)), 0o600)
+}
+
+// Address returns the account of anything that Load takes. It decrypts a key only if it has to.
+func (k Keyring) Address(name string) (ledger.Key, error) {
+	// Without either file, Load gives the answer or the error.
+	file, _ := os.ReadFile(k.Path(name))
+	note, _ := os.ReadFile(k.Path(name) + addressSuffix)
+	address, current := strings.CutSuffix(string(note), fmt.Sprintf(" %x\n", sha256.Sum256(file)))
+	if current {
+		return ledger.ParseAddress(address)
+	}
+	key, err := k.Load(name)
+	if err != nil {
+		return ledger.Key{}, err
+	}
+	return ledger.KeyOf(key), nil
+}
+
+// Load returns a key by name or path, or a devnet account. It refuses a file that others can read.
+func (k Keyring) Load(name string) (ed25519.PrivateKey, error) {
+	if number, ok := strings.CutPrefix(name, DevPrefix); ok {
+		i, err := strconv.ParseUint(number, 10, 64)
+		if err != nil {
+			return nil, fmt.Errorf("%q is not a devnet account such as %s7", name, DevPrefix)
+		}
+		return ledger.DevKey(i), nil
+	}
+	path := k.Path(name)
+	text, err := secret.Read(path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, fmt.Errorf("there is no key %q; make one with `quillway keys new %[1]s`: %w", name, fs.ErrNotExist)
+	case err != nil:
+		return nil, err
+	}
+	key, err := ParseSeed(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return key, nil
+}
+
+// ParseSeed reads the contents of a key file.
+func ParseSeed(text []byte) (ed25519.PrivateKey, error) {
+	seed, err := hex.AppendDecode(nil, bytes.TrimSpace(text))
+	if err != nil || len(seed) != ed25519.SeedSize {
+		return nil, errors.New("an account's key is its private seed, in 64 hex digits")
+	}
+	return ed25519.NewKeyFromSeed(seed), nil
+}
+
+// Resolve returns the account that a person means by an address, or by anything that Load takes.
+func (k Keyring) Resolve(text string) (ledger.Key, error) {
+	account, notAddress := ledger.ParseAddress(text)
+	if notAddress == nil {
+		return account, nil
+	}
+	account, err := k.Address(text)
+	if errors.Is(err, fs.ErrNotExist) && !nameForm.MatchString(text) {
+		return ledger.Key{}, notAddress
+	}
+	return account, err
+}
+
+// An Account is the part of the folder for one account on one chain.
+type Account string
+
+// Account returns where an account's payments are recorded.
+func (k Keyring) Account(chainID ledger.Hash, key ledger.Key) Account {
+	return Account(filepath.Join(string(k), "chains", chainID.String(), key.Address()))
+}
+
+// StorePath is the file of the account's client.FileStore, whose lock also guards Ref and Forget.
+func (a Account) StorePath() string { return string(a) + ".jsonl" }
+
+func (a Account) refPath(mark []byte) string {
+	return filepath.Join(string(a)+".refs", fmt.Sprintf("%x", sha256.Sum256(mark)))
+}
+
+// Ref returns the ref that an order was given before, or else durably gives it this one. An order may
+// be known by several marks: the first that has a ref decides, and those that have none learn it.
+func (a Account) Ref(ref string, marks ...[]byte) (string, error) {
+	var unknown []string
+	for _, mark := range slices.Backward(marks) {
+		switch stored, err := os.ReadFile(a.refPath(mark)); {
+		case err == nil:
+			ref = string(stored)
+		case errors.Is(err, fs.ErrNotExist):
+			unknown = append(unknown, a.refPath(mark))
+		default:
+			return "", err
+		}
+	}
+	for _, path := range unknown {
+		if err := durable.CreateSecret(path, []byte(ref)); err != nil {
+			return "", err
+		}
+	}
+	return ref, nil
+}
+
+// Forget makes an order with this mark a new one next time.
+func (a Account) Forget(mark []byte) error {
+	if err := os.Remove(a.refPath(mark)); err != nil {
+		return err
+	}
+	return durable.SyncDir(vfs.Default, filepath.Dir(a.refPath(mark)))
+}

@@ -1,0 +1,183 @@
+package succession
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallyport/quillway/internal/node"
+	"github.com/tallyport/quillway/internal/peer"
+	"github.com/tallyport/quillway/internal/sys/wait"
+	"github.com/tallyport/quillway/internal/tenure"
+	"github.com/tallyport/quillway/ledger"
+)
+
+const (
+	askEvery = 250 * time.Millisecond
+	// maxLagBlocks is how far behind a node may be and still count as following.
+	maxLagBlocks = 3
+)
+
+// A Roll says which of the nodes that a proposal names are ready for it: running, following the
+// chain, and knowing its rule version. It rests on their own word.
+type Roll struct {
+	proposal *Proposal
+	height   uint64
+
+	mu       sync.Mutex
+	heights  map[ledger.Key]uint64 // of the signers that answer as they would to a node that starts
+	releases map[ledger.Key]node.Release
+}
+
+// CallRoll asks each of the next signers, standing producers and listed gateways, at its address.
+// It returns when all have answered from about this height, or ctx ends.
+func (p *Proposal) CallRoll(ctx context.Context, height uint64) (*Roll, error) {
+	_, key, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return nil, err
+	}
+	roll := &Roll{proposal: p, height: height, heights: map[ledger.Key]uint64{}, releases: map[ledger.Key]node.Release{}}
+	listener := answers{roll: roll}
+	rand.Read(listener.nonce[:])
+	mesh, err := peer.Listen(peer.Config{ChainID: p.chainID, Key: key}, listener)
+	if err != nil {
+		return nil, err
+	}
+	var members []peer.Member
+	for _, signer := range p.Next.Signers {
+		members = append(members, peer.Member{Key: signer.Key, Address: signer.Address})
+	}
+	for _, m := range slices.Concat(p.Settings.Standing, p.Settings.Gateways) {
+		members = append(members, peer.Member{Key: m.Key, Address: m.Address})
+	}
+	mesh.Want(members)
+	query := tenure.Encode(&tenure.Query{Nonce: listener.nonce})
+	var asking sync.WaitGroup
+	for _, m := range members {
+		asking.Go(func() {
+			for !roll.following(m.Key) && wait.For(ctx, askEvery) {
+				mesh.Send(m.Key, peer.Votes, query)
+				release, err := node.AskRelease(ctx, mesh, m.Key)
+				if err == nil {
+					roll.noteRelease(m.Key, release)
+				}
+			}
+		})
+	}
+	asking.Wait()
+	return roll, mesh.Close()
+}
+
+func (r *Roll) noteRelease(key ledger.Key, release node.Release) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.releases[key] = release
+}
+
+func (r *Roll) noteHeight(key ledger.Key, height uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.heights[key] = max(r.heights[key], height)
+}
+
+// heard returns what a node has said, and whether it has said all that it was asked.
+func (r *Roll) heard(key ledger.Key) (release node.Release, ok bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	release, ok = r.releases[key]
+	if _, signer := r.proposal.Next.Index(key); signer && ok {
+		release.Height, ok = r.heights[key]
+	}
+	return release, ok
+}
+
+func (r *Roll) following(key ledger.Key) bool {
+	release, ok := r.heard(key)
+	return ok && release.Height >= r.height-min(r.height, maxLagBlocks)
+}
+
+// Ready reports whether a node could carry on after the switch.
+func (r *Roll) Ready(key ledger.Key) bool {
+	release, _ := r.heard(key)
+	return r.following(key) && release.NewestRules >= r.proposal.Settings.RuleVersion
+}
+
+func (r *Roll) note(key ledger.Key) string {
+	release, ok := r.heard(key)
+	switch {
+	case !ok:
+		return "no answer"
+	case !r.following(key):
+		return fmt.Sprintf("behind, at block %d", release.Height)
+	case !r.Ready(key):
+		return fmt.Sprintf("would stop: %s knows rules up to version %d", printable(release.Version), release.NewestRules)
+	}
+	return "ready, on " + printable(release.Version)
+}
+
+// List shows everyone who was asked, and what they said.
+func (r *Roll) List() string {
+	p, notes := r.proposal, map[ledger.Key]string{}
+	for _, signer := range p.Next.Signers {
+		notes[signer.Key] = r.note(signer.Key)
+	}
+	for _, m := range slices.Concat(p.Settings.Standing, p.Settings.Gateways) {
+		notes[m.Key] = r.note(m.Key)
+	}
+	return List(p.Next, notes) + "\n" + listMembers(p.Settings, notes)
+}
+
+func (r *Roll) readySigners() ledger.Bitmap {
+	set := r.proposal.Next
+	ready := ledger.NewBitmap(len(set.Signers))
+	for i, signer := range set.Signers {
+		if r.Ready(signer.Key) {
+			ready.Set(i)
+		}
+	}
+	return ready
+}
+
+// Share says how much of the next set's weight is ready.
+func (r *Roll) Share() string {
+	return percent(r.proposal.Next.Weight(r.readySigners()), r.proposal.Next)
+}
+
+// Err is nil if a quorum of the next set and a standing producer are ready. Nobody but a set
+// itself can replace it, so a switch to one that never signs stops the chain for good.
+func (r *Roll) Err() (err error) {
+	set, settings, ready := r.proposal.Next, r.proposal.Settings, r.readySigners()
+	if !set.IsQuorum(set.Weight(ready)) {
+		err = fmt.Errorf("%s of signer set %d is following the chain and knows rule version %d, and no block would be signed until 70%% does; not ready are %s",
+			r.Share(), set.Epoch, settings.RuleVersion, absent(set, ready))
+	}
+	if !slices.ContainsFunc(settings.Standing, func(m ledger.Member) bool { return r.Ready(m.Key) }) {
+		err = errors.Join(err, fmt.Errorf("no standing producer is following the chain and knows rule version %d", settings.RuleVersion))
+	}
+	return err
+}
+
+// answers is a peer.Handler that wants nothing but replies to one nonce.
+type answers struct {
+	roll  *Roll
+	nonce ledger.Hash
+}
+
+func (answers) Up(ledger.Key)   {}
+func (answers) Down(ledger.Key) {}
+
+func (answers) Serve(context.Context, ledger.Key, []byte) ([]byte, error) {
+	return nil, errors.New("this is not a node")
+}
+
+func (h answers) Receive(from ledger.Key, frame []byte) {
+	message, _ := tenure.Decode(frame) // most frames are of no interest
+	if a, ok := message.(*tenure.Answer); ok && a.Nonce == h.nonce {
+		h.roll.noteHeight(from, a.Status.Tip.Height)
+	}
+}

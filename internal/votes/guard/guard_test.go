@@ -1,0 +1,62 @@
+package guard
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/tallyport/quillway/internal/votes/register"
+	"github.com/tallyport/quillway/ledger"
+)
+
+var (
+	chainID = ledger.Hash{7}
+	secret  = ledger.NewVoteSecret([32]byte{1})
+)
+
+func TestOneHashForAHeightThroughPowerLossAndFailedWrites(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		disk, fault := vfs.NewCrashableMem(), &errorfs.Toggle{Injector: errorfs.ErrInjected}
+		require.NoError(t, Create(disk, "/"))
+		var g *Guard
+		restart := func(t *rapid.T) {
+			fault.Off()
+			disk = disk.CrashClone(vfs.CrashCloneCfg{})
+			var err error
+			g, err = Open(errorfs.Wrap(disk, fault), "/", chainID, secret)
+			require.NoError(t, err)
+		}
+		restart(t)
+		var last ledger.Statement
+		broken := false
+		t.Repeat(map[string]func(*rapid.T){
+			"lose power":     func(t *rapid.T) { restart(t); broken = false },
+			"break the disk": func(*rapid.T) { fault.On(); broken = true },
+			"sign": func(t *rapid.T) {
+				asked := ledger.Signing(rapid.Uint64Range(0, 12).Draw(t, "height"), ledger.Hash{rapid.ByteMax(1).Draw(t, "hash")})
+				signature, err := g.Sign(asked.Height, asked.Hash)
+				switch {
+				case asked.Height > last.Height && broken:
+					require.ErrorIs(t, err, errorfs.ErrInjected)
+				case asked.Height > last.Height || asked == last:
+					require.Equal(t, secret.Vote(chainID, asked), signature)
+					last = asked
+				default:
+					require.ErrorIs(t, err, ErrRefused)
+				}
+				require.Equal(t, err != nil, signature == ledger.VoteSignature{})
+			},
+		})
+	})
+}
+
+func TestAGuardWithoutItsFileDoesNotOpen(t *testing.T) {
+	disk := vfs.NewMem()
+	for range 2 {
+		_, err := Open(disk, "/", chainID, secret)
+		require.ErrorIs(t, err, register.ErrLost)
+	}
+}
