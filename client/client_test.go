@@ -37,7 +37,7 @@ func TestAClient(t *testing.T) {
 		{"sends nothing that it could not store", failingStore},
 		{"signs nothing that it cannot cover", overspending},
 		{"proves expiry and fills the gap", expiry},
-		{"proves which of two rivals won", rivals},
+		{"proves which of two replacements won", replacements},
 		{"cancels a pending transfer", cancelling},
 		{"believes no false confirmation", falseConfirmation},
 		{"believes no false block", falseBlock},
@@ -181,7 +181,7 @@ func expiry(r *rig, me uint64) {
 	require.Equal(r, client.Rejected, must(r.honest.Check(r.ctx, expired)).Status)
 }
 
-func rivals(r *rig, me uint64) {
+func replacements(r *rig, me uint64) {
 	// The winner is more than a page back in its sender's history.
 	payments := slices.Repeat([]client.Payment{{To: r.stranger(), Amount: 1}}, 1100)
 	winner := must(r.honest.NewWallet(ledger.DevKey(me), nil).SendAll(r.ctx, payments, plainly))[3]

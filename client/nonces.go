@@ -49,8 +49,8 @@ func (w *Wallet) review() error {
 		w.loaded = true
 		w.leftOver.Store(len(stored) > 0)
 	}
-	for nonce, rivals := range w.open {
-		w.open[nonce] = slices.DeleteFunc(rivals, func(t ledger.Transfer) bool { return t.ExpiredAt(w.account.Height + 1) })
+	for nonce, replacements := range w.open {
+		w.open[nonce] = slices.DeleteFunc(replacements, func(t ledger.Transfer) bool { return t.ExpiredAt(w.account.Height + 1) })
 		if nonce < w.account.Nonce || len(w.open[nonce]) == 0 {
 			delete(w.open, nonce)
 		}
@@ -59,18 +59,18 @@ func (w *Wallet) review() error {
 }
 
 func (w *Wallet) hold(t ledger.Transfer) {
-	rivals := w.open[t.Nonce()]
-	if !slices.ContainsFunc(rivals, func(held ledger.Transfer) bool { return bytes.Equal(held, t) }) {
-		w.open[t.Nonce()] = append(rivals, t)
+	replacements := w.open[t.Nonce()]
+	if !slices.ContainsFunc(replacements, func(held ledger.Transfer) bool { return bytes.Equal(held, t) }) {
+		w.open[t.Nonce()] = append(replacements, t)
 	}
 }
 
 // spendable is the balance less the reserve, and less what open transfers may take. The caller holds w.mu.
 func (w *Wallet) spendable() uint64 {
 	free := w.account.Balance - min(w.account.Balance, w.settings.Reserve)
-	for _, rivals := range w.open {
+	for _, replacements := range w.open {
 		var most uint64
-		for _, t := range rivals {
+		for _, t := range replacements {
 			most = max(most, t.Cost())
 		}
 		free -= min(free, most)
@@ -135,8 +135,8 @@ func (w *Wallet) queue() (queue []ledger.Transfer, err error) {
 	last, funds := slices.Max(slices.Collect(maps.Keys(w.open))), w.spendable()
 	for nonce := w.account.Nonce; nonce <= last && len(queue) < api.MaxBatch; nonce++ {
 		var held, fresh ledger.Transfer
-		if rivals := w.open[nonce]; rivals != nil {
-			held = rivals[len(rivals)-1]
+		if replacements := w.open[nonce]; replacements != nil {
+			held = replacements[len(replacements)-1]
 			fresh, err = w.replacement(held, funds)
 		} else {
 			fresh, err = w.filler(nonce)

@@ -32,7 +32,7 @@ type rig struct {
 }
 
 func newRig(t *testing.T, network *devnet.Devnet) *rig {
-	ctx, cancel := context.WithTimeout(t.Context(), 3*devnettest.Patience)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*devnettest.Timeout)
 	t.Cleanup(cancel)
 	r := &rig{T: t, Devnet: network, ctx: ctx, gateways: network.Manifest().Gateways}
 	r.honest = r.connect(r.gateways...)

@@ -142,7 +142,7 @@
   goes first and alone, which takes 3 to 12 ms. Found by review. `TestInventedHeadsCostNoMoreToRefuteForBeingMany`.
 - **False charges could keep a double voter from conviction.** Strangers could fill the queue of trials, and a liar could take its own place in it
   with a false charge; the double vote was then dropped. Signers' charges now go first, and what a node finds has a place of its own.
-  Found by review. `TestFalseChargesCannotCrowdOutADoubleVote`.
+  Found by review. `TestFalseAccusationsCannotCrowdOutADoubleVote`.
 - **A producer's lie could come too late for any signer to look at it** (found by reading). One that stalls as it lies is passed over first,
   and with the base chain halted no conviction would come. The scene is now set again, only if the hand-off's cause is `late` or `silent`
   and the liar's own clock agrees. On the cause alone, the test passed with every first lie dropped on its way to the signers.

@@ -110,8 +110,8 @@ func (b *Block) Code(c *codec.Codec) {
 	CodeTransfers(c, &b.Transfers)
 }
 
-// Whole reports whether the transfers are the ones that the header names.
-func (b *Block) Whole() bool {
+// MatchesRoot reports whether the transfers are the ones that the header names.
+func (b *Block) MatchesRoot() bool {
 	return int(b.Count) == len(b.Transfers) && b.TransferRoot == TransferRoot(b.Transfers)
 }
 

@@ -85,13 +85,13 @@ func TestEachRuleOfAHeadIsChecked(t *testing.T) {
 	require.True(t, tip.After(ledger.Signed{Head: head}).NeedsMandate(tip.Turn), "the old set's mandate ends with it")
 }
 
-func TestABlockIsWholeOnlyWithItsOwnTransfers(t *testing.T) {
+func TestABlockMatchesItsRootOnlyWithItsOwnTransfers(t *testing.T) {
 	signers := ledgertest.NewSigners(0, 1)
 	block := signers.Next(signers.Genesis().Tip(), payments(2, 2)...)
 	miscounted, swapped := *block, *block
 	miscounted.Count++
 	swapped.Transfers = payments(2, 1)
-	require.Equal(t, []bool{true, false, false}, []bool{block.Whole(), miscounted.Whole(), swapped.Whole()})
+	require.Equal(t, []bool{true, false, false}, []bool{block.MatchesRoot(), miscounted.MatchesRoot(), swapped.MatchesRoot()})
 }
 
 func TestAHeadBelongsToOneSignerSet(t *testing.T) {

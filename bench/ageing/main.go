@@ -1,6 +1,6 @@
 // Command ageing ages one gateway, and measures its disk, memory, look-ups and start against age.
 //
-// The gateway's chain, judge, index, archive and HTTP server are the real ones, on a real disk. In place of
+// The gateway's chain, tracker, index, archive and HTTP server are the real ones, on a real disk. In place of
 // signers and peers, this program makes blocks of 10,000 transfers, dated 2 s apart, as fast as the gateway
 // takes them. Each stage is a new process, so that no cache of the last one's helps. Each prints a line of JSON.
 package main

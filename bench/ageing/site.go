@@ -62,7 +62,7 @@ type site struct {
 	miner    *simchain.Chain
 	chain    *chain.Chain
 	follower *base.Follower
-	judge    *finality.Judge
+	tracker  *finality.Tracker
 	outbox   *pool.Outbox
 	alarms   *alarm.Board
 	archive  *archive.Archive
@@ -72,14 +72,14 @@ type site struct {
 	archiveBegan time.Time
 }
 
-func (s *site) Chain() *chain.Chain       { return s.chain }
-func (s *site) Base() *base.Follower      { return s.follower }
-func (s *site) Judge() *finality.Judge    { return s.judge }
-func (s *site) Outbox() *pool.Outbox      { return s.outbox }
-func (s *site) State() node.State         { return node.State{CaughtUp: true} }
-func (s *site) Changed() <-chan struct{}  { return nil }
-func (s *site) Alarms() *alarm.Board      { return s.alarms }
-func (s *site) Archive() *archive.Archive { return s.archive }
+func (s *site) Chain() *chain.Chain        { return s.chain }
+func (s *site) Base() *base.Follower       { return s.follower }
+func (s *site) Tracker() *finality.Tracker { return s.tracker }
+func (s *site) Outbox() *pool.Outbox       { return s.outbox }
+func (s *site) State() node.State          { return node.State{CaughtUp: true} }
+func (s *site) Changed() <-chan struct{}   { return nil }
+func (s *site) Alarms() *alarm.Board       { return s.alarms }
+func (s *site) Archive() *archive.Archive  { return s.archive }
 
 func (s *site) Gap() chain.Span {
 	first := s.chain.FirstBody()
@@ -112,7 +112,7 @@ func open(ctx context.Context) (s *site, err error) {
 	if s.follower, err = base.Open(base.Config{FS: disk, Dir: path("data/base"), Genesis: s.genesis, Source: s.miner.Source("gateway")}); err != nil {
 		return nil, err
 	}
-	if s.judge, err = finality.New(finality.Config{Genesis: s.genesis, Chain: s.chain, Base: s.follower, FS: disk, Dir: path("data/finality")}); err != nil {
+	if s.tracker, err = finality.New(finality.Config{Genesis: s.genesis, Chain: s.chain, Base: s.follower, FS: disk, Dir: path("data/finality")}); err != nil {
 		return nil, err
 	}
 	s.outbox = pool.NewOutbox(pool.Config{Genesis: s.genesis, Ledger: s.chain})
@@ -135,7 +135,7 @@ func open(ctx context.Context) (s *site, err error) {
 	}
 	s.url, s.archiveBegan = "http://"+listener.Addr().String(), time.Now()
 	for _, part := range []func(context.Context) error{
-		s.chain.Run, s.follower.Run, s.judge.Run, g.Run, s.followJudge,
+		s.chain.Run, s.follower.Run, s.tracker.Run, g.Run, s.followTracker,
 		func(ctx context.Context) error { return s.archive.Run(ctx, nil) },
 		func(context.Context) error { return g.Server().Serve(listener) },
 	} {
@@ -147,10 +147,10 @@ func open(ctx context.Context) (s *site, err error) {
 	return s, nil
 }
 
-func (s *site) followJudge(ctx context.Context) error {
+func (s *site) followTracker(ctx context.Context) error {
 	for ctx.Err() == nil {
-		changed := s.judge.Changed()
-		s.chain.SetFinal(s.judge.View().FinalHeight)
+		changed := s.tracker.Changed()
+		s.chain.SetFinal(s.tracker.View().FinalHeight)
 		wait.Unless(ctx, time.Second, changed)
 	}
 	return ctx.Err()

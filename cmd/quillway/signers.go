@@ -21,8 +21,8 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-// rollCallPatience is how long signers get to say how far they are.
-const rollCallPatience = 5 * time.Second
+// rollCallTimeout is how long signers get to say how far they are.
+const rollCallTimeout = 5 * time.Second
 
 func newSignersCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -332,7 +332,7 @@ func callRoll(ctx context.Context, c *client.Client, proposal *succession.Propos
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, rollCallPatience)
+	ctx, cancel := context.WithTimeout(ctx, rollCallTimeout)
 	defer cancel()
 	return proposal.CallRoll(ctx, status.Height)
 }

@@ -34,7 +34,7 @@ func TestAnEmptyGatewayFindsAndProvesEveryTransferFromTheBucketAlone(t *testing.
 	for _, b := range s.blocks[:s.last()+1] {
 		block, err := x.Block(t.Context(), b.Height)
 		require.NoError(t, err)
-		require.True(t, block.Hash() == b.Hash() && block.Whole())
+		require.True(t, block.Hash() == b.Hash() && block.MatchesRoot())
 		for position := 0; position < len(b.Transfers); position += 1 + position/3 {
 			page, err := x.Page(t.Context(), chain.At(b.Height, position))
 			require.NoError(t, err)

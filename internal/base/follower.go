@@ -249,7 +249,7 @@ func (f *Follower) download(ctx context.Context, from, through uint64, hashAt fu
 }
 
 // findShared returns a stored block of the source's fork, looking back in steps that double.
-func (f *Follower) findShared(height uint64, hashAt func(uint64) (ledger.Hash, error)) (*record, error) {
+func (f *Follower) findShared(height uint64, hashAt func(uint64) (ledger.Hash, error)) (*blockRecord, error) {
 	origin := f.store.origin.Height
 	if height > origin {
 		for h, stride := min(height-1, f.store.best.Height), uint64(1); ; h, stride = h-min(stride, h-origin), 2*stride {
@@ -268,7 +268,7 @@ func (f *Follower) findShared(height uint64, hashAt func(uint64) (ledger.Hash, e
 	return nil, fmt.Errorf("the source lacks the genesis's base block, at height %d: it is behind, or on another chain", origin)
 }
 
-func (f *Follower) addChild(parent *record, d delivery, isTip bool) (*record, error) {
+func (f *Follower) addChild(parent *blockRecord, d delivery, isTip bool) (*blockRecord, error) {
 	if r := f.store.find(d.hash); r != nil {
 		if r.Header.Parent() != parent.Hash {
 			return nil, errors.New("the source changed fork while it was being read")

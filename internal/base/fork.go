@@ -9,7 +9,7 @@ const heldBlocks = 64
 // rankings, anchors and depths that belong together.
 type Fork struct {
 	store *store
-	tip   *record
+	tip   *blockRecord
 	held  []*Block // newest first
 }
 

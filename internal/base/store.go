@@ -28,9 +28,9 @@ const (
 // offset is where a record starts in the file. 0 stands for the origin, which is not stored.
 type offset = uint64
 
-// record is a stored block. The indexes by height and by hash are links from record to record, so
+// A blockRecord is a stored block. The indexes by height and by hash are links from record to record, so
 // they take no memory and cannot disagree with the blocks.
-type record struct {
+type blockRecord struct {
 	Block
 	at offset
 
@@ -42,7 +42,7 @@ type record struct {
 	atTipMillis uint64 // the local time, if this was the source's tip when it was fetched
 }
 
-func (r *record) Code(c *codec.Codec) {
+func (r *blockRecord) Code(c *codec.Codec) {
 	c.U64(&r.parent)
 	c.U64(&r.jump)
 	c.U64(&r.jumpHeight)
@@ -56,17 +56,17 @@ func (r *record) Code(c *codec.Codec) {
 // any may read. A read that fails returns nil, and marks the store as damaged.
 type store struct {
 	file    vfs.File
-	origin  *record
+	origin  *blockRecord
 	salt    uint32 // ties each checksum to this chain and this format
 	damaged func()
 
 	mu      sync.Mutex
 	end     offset
 	lastSum uint32
-	best    *record // the heaviest; of equals, the first
+	best    *blockRecord // the heaviest; of equals, the first
 	buckets [hashBuckets]offset
 	recent  []offset
-	cache   map[offset]*record
+	cache   map[offset]*blockRecord
 	broken  bool
 }
 
@@ -81,10 +81,10 @@ func openStore(fs vfs.FS, dir string, genesis *ledger.Genesis, damaged func()) (
 		return nil, errors.Join(err, file.Close())
 	}
 	chainID := genesis.ChainID()
-	origin := &record{Block: *Origin(genesis), jumpHeight: genesis.Base.Height}
+	origin := &blockRecord{Block: *Origin(genesis), jumpHeight: genesis.Base.Height}
 	s := &store{
 		file: file, origin: origin, best: origin, damaged: damaged, end: offset(len(storeMagic)),
-		salt: crc32.ChecksumIEEE(append([]byte(storeMagic), chainID[:]...)), cache: make(map[offset]*record),
+		salt: crc32.ChecksumIEEE(append([]byte(storeMagic), chainID[:]...)), cache: make(map[offset]*blockRecord),
 	}
 	for {
 		r, frame := s.load(s.end, offset(info.Size()))
@@ -115,7 +115,7 @@ func (s *store) checksum(at offset, payload []byte) uint32 {
 }
 
 // load reads and checks the record that starts at one offset and ends by another.
-func (s *store) load(at, end offset) (r *record, frame [frameBytes]byte) {
+func (s *store) load(at, end offset) (r *blockRecord, frame [frameBytes]byte) {
 	if n, _ := s.file.ReadAt(frame[:], int64(at)); n < frameBytes {
 		return nil, frame
 	}
@@ -127,7 +127,7 @@ func (s *store) load(at, end offset) (r *record, frame [frameBytes]byte) {
 	if n, _ := s.file.ReadAt(payload, int64(at+frameBytes)); n < len(payload) {
 		return nil, frame
 	}
-	r = &record{at: at}
+	r = &blockRecord{at: at}
 	if s.checksum(at, payload) != binary.BigEndian.Uint32(frame[4:]) || codec.Decode(payload, r) != nil {
 		return nil, frame
 	}
@@ -138,7 +138,7 @@ func (s *store) load(at, end offset) (r *record, frame [frameBytes]byte) {
 const maxRecordBytes = 8 * MaxBlockBytes
 
 // admit makes a record that is in the file visible.
-func (s *store) admit(r *record, frame [frameBytes]byte) {
+func (s *store) admit(r *blockRecord, frame [frameBytes]byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.end += frameBytes + offset(binary.BigEndian.Uint32(frame[:]))
@@ -154,7 +154,7 @@ func (s *store) admit(r *record, frame [frameBytes]byte) {
 // bucketOf uses the first bytes, because proof of work makes the last ones zero.
 func bucketOf(hash ledger.Hash) uint16 { return binary.BigEndian.Uint16(hash[:]) % hashBuckets }
 
-func (s *store) remember(r *record) {
+func (s *store) remember(r *blockRecord) {
 	for at := range s.cache { // a map's order is random, which is a good enough choice of victim
 		if len(s.cache) < cachedRecords {
 			break
@@ -167,8 +167,8 @@ func (s *store) remember(r *record) {
 var errDamaged = errors.New("the copy of the base chain is damaged")
 
 // add appends a child of parent. It is durable after the file's next Sync.
-func (s *store) add(b *Block, parent *record, atTipMillis uint64) (*record, error) {
-	r := &record{
+func (s *store) add(b *Block, parent *blockRecord, atTipMillis uint64) (*blockRecord, error) {
+	r := &blockRecord{
 		Block: *b, at: s.end, parent: parent.at, jump: parent.at, jumpHeight: parent.Height,
 		sameBucket: s.buckets[bucketOf(b.Hash)], previousSum: s.lastSum, atTipMillis: atTipMillis,
 	}
@@ -196,7 +196,7 @@ type diskError struct{ error }
 
 func (e diskError) Unwrap() error { return e.error }
 
-func (s *store) read(at offset) *record {
+func (s *store) read(at offset) *blockRecord {
 	if at == 0 {
 		return s.origin
 	}
@@ -224,7 +224,7 @@ func (s *store) isBroken() bool {
 	return s.broken
 }
 
-func (s *store) find(hash ledger.Hash) *record {
+func (s *store) find(hash ledger.Hash) *blockRecord {
 	if hash == s.origin.Hash {
 		return s.origin
 	}
@@ -242,7 +242,7 @@ func (s *store) find(hash ledger.Hash) *record {
 }
 
 // ancestor descends from r to a height that is not below the origin's.
-func (s *store) ancestor(r *record, height uint64) *record {
+func (s *store) ancestor(r *blockRecord, height uint64) *blockRecord {
 	for r != nil && r.Height > height {
 		if r.jumpHeight >= height {
 			r = s.read(r.jump)
@@ -254,7 +254,7 @@ func (s *store) ancestor(r *record, height uint64) *record {
 }
 
 // lineage returns r and its ancestors, newest first: n in all, or as far as the origin.
-func (s *store) lineage(r *record, n int) ([]*Block, error) {
+func (s *store) lineage(r *blockRecord, n int) ([]*Block, error) {
 	blocks := []*Block{&r.Block}
 	for len(blocks) < n && r != s.origin {
 		if r = s.read(r.parent); r == nil {

@@ -15,9 +15,9 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-// chunkPatience is how long a proposed block's stream may stand still, repairs and all, before the
+// chunkTimeout is how long a proposed block's stream may stand still, repairs and all, before the
 // block is fetched whole instead.
-const chunkPatience = 750 * time.Millisecond
+const chunkTimeout = 750 * time.Millisecond
 
 // Sources is where an Assembler gets blocks from.
 type Sources struct {

@@ -118,14 +118,14 @@ func (s *assembly) run() *body {
 }
 
 func (s *assembly) await(proposed bool) bool {
-	var patience <-chan time.Time
+	var timeout <-chan time.Time
 	if proposed {
-		patience = time.After(chunkPatience)
+		timeout = time.After(chunkTimeout)
 	}
 	select {
 	case <-s.wake:
 		return true
-	case <-patience:
+	case <-timeout:
 		return false
 	case <-s.ctx.Done():
 		return false

@@ -147,7 +147,7 @@ func (r *round) launch(ctx context.Context) bool {
 	go func() {
 		defer cancel()
 		reply, err := r.network.Call(limited, to, codec.Encode(&r.request))
-		r.peers.update(to, func(s *standing) { s.calls-- })
+		r.peers.update(to, func(s *peerScore) { s.calls-- })
 		select {
 		case r.answers <- answer{c, reply, err}:
 		case <-ctx.Done():
@@ -187,7 +187,7 @@ func (r *round) weigh(a answer) (done bool, err error) {
 		return true, err
 	}
 	if r.kind == kindHeads {
-		r.peers.update(a.to, func(s *standing) { s.claim = min(s.claim, r.height-1) })
+		r.peers.update(a.to, func(s *peerScore) { s.claim = min(s.claim, r.height-1) })
 	}
 	return false, nil
 }

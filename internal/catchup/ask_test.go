@@ -45,7 +45,7 @@ func TestSlowAnswersDoNotHaveEveryPeerSendTheSameBlock(t *testing.T) {
 	n := w.holder(w.honest, 0)
 	synctest.Test(t, func(t *testing.T) {
 		network := &slowNetwork{takes: 3 * time.Second}
-		s := New(Config{Genesis: n.genesis, Chain: n.chain, Judge: n.judge, Network: network})
+		s := New(Config{Genesis: n.genesis, Chain: n.chain, Tracker: n.tracker, Network: network})
 		err := s.ask(t.Context(), question{request: request{kind: kindBlock}, bytes: 1600 << 10, take: func(ledger.Key, []byte) error { return nil }})
 		require.NoError(t, err)
 		require.LessOrEqual(t, network.calls.Load(), int64(2*maxLargeCalls))

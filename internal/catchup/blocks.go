@@ -22,8 +22,8 @@ const (
 	// checkedAtOnce blocks have their signatures checked, each on every core. More would only make
 	// the first one late.
 	checkedAtOnce = 2
-	// Blocks up to stowBytes cost less than their fsync, so they share one.
-	stowBytes = 256 << 10
+	// Blocks up to sharedSyncBytes cost less than their fsync, so they share one.
+	sharedSyncBytes = 256 << 10
 	// fetchRetry is short, since a hand-off may be waiting.
 	fetchRetry = 20 * time.Millisecond
 )
@@ -80,7 +80,7 @@ func (s *Syncer) fetchBlock(ctx context.Context, height uint64, hash ledger.Hash
 		hint:    hint,
 		take: func(_ ledger.Key, reply []byte) error {
 			block = new(ledger.Block)
-			if err := codec.Decode(reply, block); err != nil || block.Hash() != hash || !block.Whole() {
+			if err := codec.Decode(reply, block); err != nil || block.Hash() != hash || !block.MatchesRoot() {
 				return errLie
 			}
 			return nil
@@ -112,7 +112,7 @@ type body struct {
 	block *ledger.Block
 	err   error
 
-	stowed bool // it is on disk already
+	stored bool // it is on disk already
 }
 
 // replay commits the blocks behind checked heads, fetching and checking later ones meanwhile.
@@ -197,8 +197,8 @@ func (s *Syncer) commit(b *body, later []*body) error {
 		}
 	}
 	err := b.err
-	if err == nil && !b.stowed {
-		err = s.stow(append([]*body{b}, later...))
+	if err == nil && !b.stored {
+		err = s.storeBodies(append([]*body{b}, later...))
 	}
 	if err == nil {
 		err = s.holdAndCommit(b)
@@ -209,15 +209,15 @@ func (s *Syncer) commit(b *body, later []*body) error {
 	return err
 }
 
-// stow writes the small bodies that have come. Without it, a node on a slow disk would replay
+// storeBodies writes the small bodies that have come. Without it, a node on a slow disk would replay
 // blocks little faster than the signers make them.
-func (s *Syncer) stow(bodies []*body) error {
+func (s *Syncer) storeBodies(bodies []*body) error {
 	var blocks []*ledger.Block
 	for _, b := range bodies {
 		select {
 		case <-b.done:
-			if b.err == nil && !b.stowed && bodyBytes(&b.tip.Header) <= stowBytes && s.chain.Held(b.tip.Hash) == nil {
-				b.stowed, blocks = true, append(blocks, b.block)
+			if b.err == nil && !b.stored && bodyBytes(&b.tip.Header) <= sharedSyncBytes && s.chain.Held(b.tip.Hash) == nil {
+				b.stored, blocks = true, append(blocks, b.block)
 			}
 		default:
 		}
@@ -225,16 +225,16 @@ func (s *Syncer) stow(bodies []*body) error {
 	if len(blocks) == 0 {
 		return nil
 	}
-	return fromChain(s.chain.Stow(blocks...))
+	return fromChain(s.chain.Store(blocks...))
 }
 
 func (s *Syncer) holdAndCommit(b *body) error {
-	if !b.stowed || s.chain.Held(b.tip.Hash) == nil { // Hold says what is wrong with it
+	if !b.stored || s.chain.Held(b.tip.Hash) == nil { // Hold says what is wrong with it
 		if err := s.chain.Hold(b.block, nil); err != nil {
 			return fromChain(err)
 		}
 	}
-	if !s.judge.Admits(b.tip.Height, b.tip.Hash) { // an anchor may have come since its head was checked
+	if !s.tracker.Admits(b.tip.Height, b.tip.Hash) { // an anchor may have come since its head was checked
 		return errNotAdmitted
 	}
 	if err := s.chain.Commit(b.tip.Hash, b.tip.Certificate); err != nil {

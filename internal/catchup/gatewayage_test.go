@@ -64,10 +64,10 @@ func startGateway(b *testing.B, old catchup.OldNetwork) {
 	require.NoError(b, err)
 	n.base, err = base.Open(base.Config{FS: vfs.Default, Dir: dir + "/base", Genesis: genesis, Source: old.Base})
 	require.NoError(b, err)
-	n.judge, err = finality.New(finality.Config{Genesis: genesis, Chain: n.chain, Base: n.base, FS: vfs.Default, Dir: dir + "/finality"})
+	n.tracker, err = finality.New(finality.Config{Genesis: genesis, Chain: n.chain, Base: n.base, FS: vfs.Default, Dir: dir + "/finality"})
 	require.NoError(b, err)
 	n.archive = archive.New(archive.Config{Options: archive.Options{Bucket: objects}, Genesis: genesis, Chain: n.chain, Key: gatewayKey, Alarms: n.alarms})
-	n.Syncer = catchup.New(catchup.Config{Genesis: genesis, Chain: n.chain, Judge: n.judge, Network: mesh, KeepBodies: true, Archive: n.archive, Alarms: n.alarms})
+	n.Syncer = catchup.New(catchup.Config{Genesis: genesis, Chain: n.chain, Tracker: n.tracker, Network: mesh, KeepBodies: true, Archive: n.archive, Alarms: n.alarms})
 	n.outbox = pool.NewOutbox(pool.Config{Genesis: genesis, Ledger: n.chain, Network: mesh})
 	g, err := gateway.New(gateway.Config{Node: n, Genesis: genesis, FS: vfs.Default, Dir: dir + "/gateway"})
 	require.NoError(b, err)
@@ -77,14 +77,14 @@ func startGateway(b *testing.B, old catchup.OldNetwork) {
 	ctx, stop := context.WithCancel(b.Context())
 	var running sync.WaitGroup
 	keepArchive := func(ctx context.Context) error { return n.archive.Run(ctx, n.Syncer) }
-	for _, task := range []func(context.Context) error{n.chain.Run, n.base.Run, n.judge.Run, n.Run, keepArchive, g.Run} {
+	for _, task := range []func(context.Context) error{n.chain.Run, n.base.Run, n.tracker.Run, n.Run, keepArchive, g.Run} {
 		running.Go(func() { assert.NoError(b, task(ctx)) })
 	}
 	running.Go(func() { assert.ErrorIs(b, g.Server().Serve(listener), http.ErrServerClosed) })
 	await := func(condition func() bool) { require.Eventually(b, condition, 10*time.Minute, 20*time.Millisecond) }
 	url := "http://" + listener.Addr().String()
 
-	await(func() bool { return n.judge.View().Settled && n.chain.Tip().Hash == old.Tip.Hash })
+	await(func() bool { return n.tracker.View().Settled && n.chain.Tip().Hash == old.Tip.Hash })
 	n.caughtUp.Store(true)
 	n.changed <- struct{}{}
 	await(func() bool { return answers(ctx, url+"/v1/accounts/"+ledger.Key{}.String()) })
@@ -100,7 +100,7 @@ func startGateway(b *testing.B, old catchup.OldNetwork) {
 	require.NoError(b, g.Server().Shutdown(b.Context()))
 	running.Wait()
 	require.NoError(b, n.chain.Close())
-	require.NoError(b, n.judge.Close())
+	require.NoError(b, n.tracker.Close())
 	require.NoError(b, n.base.Close())
 }
 
@@ -157,7 +157,7 @@ type newcomer struct {
 	*catchup.Syncer
 	chain    *chain.Chain
 	base     *base.Follower
-	judge    *finality.Judge
+	tracker  *finality.Tracker
 	archive  *archive.Archive
 	outbox   *pool.Outbox
 	alarms   *alarm.Board
@@ -167,7 +167,7 @@ type newcomer struct {
 
 func (n *newcomer) Chain() *chain.Chain            { return n.chain }
 func (n *newcomer) Base() *base.Follower           { return n.base }
-func (n *newcomer) Judge() *finality.Judge         { return n.judge }
+func (n *newcomer) Tracker() *finality.Tracker     { return n.tracker }
 func (n *newcomer) Archive() *archive.Archive      { return n.archive }
 func (n *newcomer) Outbox() *pool.Outbox           { return n.outbox }
 func (n *newcomer) Alarms() *alarm.Board           { return n.alarms }

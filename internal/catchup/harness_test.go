@@ -22,7 +22,7 @@ import (
 	"github.com/tallyport/quillway/ledger/codec"
 )
 
-const patience = 2 * time.Minute
+const timeout = 2 * time.Minute
 
 // A world is an honest story, and a base chain that is mined only when a test says so.
 type world struct {
@@ -70,7 +70,7 @@ func run(t testing.TB, tasks ...func(context.Context) error) {
 
 func eventually(t testing.TB, condition func() bool) {
 	t.Helper()
-	require.Eventually(t, condition, patience, time.Millisecond)
+	require.Eventually(t, condition, timeout, time.Millisecond)
 }
 
 // A responder is the far end of a call.
@@ -84,7 +84,7 @@ func (far responder) call(ctx context.Context, call []byte) ([]byte, error) {
 	return far(ctx, r)
 }
 
-// A node has a chain, a judge and a syncer, and is its own network.
+// A node has a chain, a tracker and a syncer, and is its own network.
 type node struct {
 	peer.Network // only calls are made
 	*Syncer
@@ -96,17 +96,17 @@ type node struct {
 	calls map[ledger.Key][]request
 }
 
-// node makes a node on a chain. Only its judge runs.
+// node makes a node on a chain. Only its tracker runs.
 func (w *world) node(c *chain.Chain, keepBodies bool) *node {
 	n := &node{world: w, links: map[ledger.Key]responder{}, calls: map[ledger.Key][]request{}}
 	genesis, disk := w.honest.Genesis, vfs.NewMem()
 	var err error
 	n.follower, err = base.Open(base.Config{FS: disk, Dir: "base", Genesis: genesis, Source: w.miner.Source("node")})
 	require.NoError(w.t, err)
-	judge, err := finality.New(finality.Config{Genesis: genesis, Chain: c, Base: n.follower, FS: disk, Dir: "finality", TraceBlocks: w.traceBlocks})
+	tracker, err := finality.New(finality.Config{Genesis: genesis, Chain: c, Base: n.follower, FS: disk, Dir: "finality", TraceBlocks: w.traceBlocks})
 	require.NoError(w.t, err)
-	n.Syncer = New(Config{Genesis: genesis, Chain: c, Judge: judge, Network: n, KeepBodies: keepBodies, Metrics: prometheus.NewRegistry()})
-	run(w.t, judge.Run)
+	n.Syncer = New(Config{Genesis: genesis, Chain: c, Tracker: tracker, Network: n, KeepBodies: keepBodies, Metrics: prometheus.NewRegistry()})
+	run(w.t, tracker.Run)
 	return n
 }
 

@@ -28,7 +28,7 @@ var errNotAdmitted = errors.New("the base chain does not admit it, or not yet")
 func (s *Syncer) nextHeads(ctx context.Context) ([]*ledger.Tip, ledger.Key, error) {
 	tip := s.chain.Tip()
 	// The producer may have died with the only copy of the certificate but the base chain's.
-	if next := s.judge.View().Next; next != nil {
+	if next := s.tracker.View().Next; next != nil {
 		if held := s.chain.Held(next.Hash); held != nil {
 			if tips, err := s.checkHeads(ledger.Key{}, tip, []ledger.Signed{{Head: held.Head, Certificate: next.Certificate}}); err == nil {
 				return tips, ledger.Key{}, nil
@@ -40,7 +40,7 @@ func (s *Syncer) nextHeads(ctx context.Context) ([]*ledger.Tip, ledger.Key, erro
 
 // fetchHeads returns at least one head after a tip, as check has passed them.
 func (s *Syncer) fetchHeads(ctx context.Context, after *ledger.Tip, check headCheck) (tips []*ledger.Tip, giver ledger.Key, err error) {
-	goal := max(s.judge.View().Goal, after.Height)
+	goal := max(s.tracker.View().Goal, after.Height)
 	err = s.ask(ctx, question{
 		request:       request{kind: kindHeads, height: after.Height + 1, number: maxHeads},
 		bytes:         usualHeadBytes * int(min(goal-after.Height, maxHeads)),
@@ -61,7 +61,7 @@ func (s *Syncer) fetchHeads(ctx context.Context, after *ledger.Tip, check headCh
 	return tips, giver, err
 }
 
-// A headCheck returns the tips that follow from a peer's heads, as far as the judge admits them.
+// A headCheck returns the tips that follow from a peer's heads, as far as the tracker admits them.
 type headCheck func(from ledger.Key, after *ledger.Tip, heads []ledger.Signed) ([]*ledger.Tip, error)
 
 // checkHeads is the headCheck that checks everything.
@@ -80,10 +80,10 @@ func (s *Syncer) checkHeads(from ledger.Key, after *ledger.Tip, heads []ledger.S
 func (s *Syncer) linkHeads(from ledger.Key, after *ledger.Tip, heads []ledger.Signed) (tips []*ledger.Tip, err error) {
 	for _, head := range heads {
 		if err := after.CheckLink(&head.Head); err != nil {
-			s.judge.Rival(from, head.Anchor())
+			s.tracker.Rival(from, head.Anchor())
 			return nil, lie(err)
 		}
-		if after = after.After(head); !s.judge.Admits(after.Height, after.Hash) {
+		if after = after.After(head); !s.tracker.Admits(after.Height, after.Hash) {
 			break
 		}
 		tips = append(tips, after)
@@ -117,7 +117,7 @@ func checkSignatures(after *ledger.Tip, tips []*ledger.Tip) error {
 }
 
 // checkCertificates checks those of linked heads that the signers after a tip must have made. The
-// last goes first and alone: it vouches for every hash below it, so heads that a stranger has
+// last goes first and alone: it vouches for every hash below it, so heads that a non-member has
 // invented cost one check to refute, and not a whole batch.
 func checkCertificates(after *ledger.Tip, linked []ledger.Anchor) error {
 	chainID, last := after.Genesis.ChainID(), len(linked)-1
@@ -127,17 +127,17 @@ func checkCertificates(after *ledger.Tip, linked []ledger.Anchor) error {
 	return after.Signers.VerifyAll(chainID, linked[:last])
 }
 
-// refusal says what to make of a head that the judge does not admit. Under a valid anchor, or our
+// refusal says what to make of a head that the tracker does not admit. Under a valid anchor, or our
 // own tip, another peer may have the right one.
 func (s *Syncer) refusal(from ledger.Key, head *ledger.Signed) error {
-	if head.Height > max(s.judge.View().Goal, s.chain.Tip().Height) {
+	if head.Height > max(s.tracker.View().Goal, s.chain.Tip().Height) {
 		return errNotAdmitted
 	}
-	s.judge.Rival(from, head.Anchor())
+	s.tracker.Rival(from, head.Anchor())
 	return errors.Join(errLacking, errNotAdmitted)
 }
 
-// traceWanted fetches the heads that the judge wants, each chain on its own so that one which is
+// traceWanted fetches the heads that the tracker wants, each chain on its own so that one which is
 // withheld holds up no other.
 func (s *Syncer) traceWanted(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
@@ -148,7 +148,7 @@ func (s *Syncer) traceWanted(ctx context.Context) error {
 		return w
 	}
 	for ctx.Err() == nil {
-		judged, wanted := s.judge.Changed(), s.judge.View().Wanted
+		judged, wanted := s.tracker.Changed(), s.tracker.View().Wanted
 		maps.DeleteFunc(running, func(id finality.Want, cancel context.CancelFunc) bool {
 			done := !slices.ContainsFunc(wanted, func(w finality.Want) bool { return identify(w) == id })
 			if done {
@@ -171,7 +171,7 @@ func (s *Syncer) traceWanted(ctx context.Context) error {
 	return group.Wait()
 }
 
-// trace shows the judge some heads for a want, again and again until ctx ends.
+// trace shows the tracker some heads for a want, again and again until ctx ends.
 func (s *Syncer) trace(ctx context.Context, want finality.Want) error {
 	for retry := firstRetry; ctx.Err() == nil; retry = min(2*retry, lastRetry) {
 		if err := s.traceOnce(ctx, want); err != nil {
@@ -193,12 +193,12 @@ func (s *Syncer) traceOnce(ctx context.Context, want finality.Want) error {
 		}
 	}
 	if held := s.chain.Held(want.Hash); held != nil {
-		return s.judge.Show(headList{held.Head})
+		return s.tracker.Show(headList{held.Head})
 	}
 	var heads headList
 	var lacking []ledger.Key
 	var bytes int
-	if !s.judge.View().Settled { // the node may be far behind, and then every answer is full
+	if !s.tracker.View().Settled { // the node may be far behind, and then every answer is full
 		bytes = maxHeads * usualHeadBytes
 	}
 	err := s.ask(ctx, question{
@@ -217,9 +217,9 @@ func (s *Syncer) traceOnce(ctx context.Context, want finality.Want) error {
 		},
 	})
 	if err != nil {
-		return s.judge.Lacking(want.Hash, lacking)
+		return s.tracker.Lacking(want.Hash, lacking)
 	}
-	return s.judge.Show(heads)
+	return s.tracker.Show(heads)
 }
 
 // leadsTo reports whether heads are one chain that includes the wanted head.

@@ -25,7 +25,7 @@ type setback struct {
 	next  time.Time
 }
 
-// repair replaces what the chain finds damaged. It needs no judge: the chain knows each hash.
+// repair replaces what the chain finds damaged. It needs no tracker: the chain knows each hash.
 func (s *Syncer) repair(ctx context.Context) error {
 	setbacks := map[chain.Damage]setback{}
 	for wait.For(ctx, repairInterval) {

@@ -46,7 +46,7 @@ func (s *Syncer) Serve(ctx context.Context, from ledger.Key, call []byte) ([]byt
 
 type server struct {
 	chain        *chain.Chain
-	judge        *finality.Judge
+	tracker      *finality.Tracker
 	prompt, bulk servingQueue
 	servedBytes  prometheus.Counter
 	// lastBlock is shared by the many signers that want the same block in a hand-off.
@@ -58,9 +58,9 @@ type encodedBlock struct {
 	bytes []byte
 }
 
-func newServer(c *chain.Chain, judge *finality.Judge, servedBytes prometheus.Counter) *server {
+func newServer(c *chain.Chain, tracker *finality.Tracker, servedBytes prometheus.Counter) *server {
 	return &server{
-		chain: c, judge: judge, servedBytes: servedBytes,
+		chain: c, tracker: tracker, servedBytes: servedBytes,
 		prompt: servingQueue{fair.NewQueue(promptSlots), promptBytesPerSecond},
 		bulk:   servingQueue{fair.NewQueue(bulkSlots), bulkBytesPerSecond},
 	}
@@ -109,7 +109,7 @@ func (s *server) answer(r request) (reply []byte, heads int) {
 			return codec.Encode(&list), len(list)
 		}
 	case kindLinks:
-		if list := linkList(s.judge.Links(r.height, maxHeads, maxHeadsBytes)); len(list) > 0 {
+		if list := linkList(s.tracker.Links(r.height, maxHeads, maxHeadsBytes)); len(list) > 0 {
 			return codec.Encode(&list), len(list)
 		}
 	case kindLink:
@@ -151,7 +151,7 @@ func (s *server) trace(r request) (list headList) {
 	if held := s.chain.Held(r.hash); held != nil {
 		list = headList{held.Head}
 	} else if hash, err := s.chain.HashAt(r.height); err != nil || hash != r.hash {
-		rival := s.judge.RivalHeads(r.height, r.hash)
+		rival := s.tracker.RivalHeads(r.height, r.hash)
 		return rival[max(0, len(rival)-maxHeads):]
 	}
 	var spentBytes int
@@ -176,7 +176,7 @@ func (s *server) trace(r request) (list headList) {
 func (s *server) link(r request) *finality.Link {
 	link, err := finality.NewLink(s.chain, r.height, r.number)
 	if err != nil || r.hash != (ledger.Hash{}) && r.hash != link.Head.Hash() {
-		return s.judge.RivalLink(r.hash)
+		return s.tracker.RivalLink(r.hash)
 	}
 	return link
 }
@@ -202,7 +202,7 @@ func (s *server) block(r request) []byte {
 }
 
 // A servingQueue answers a few requests at a time, at a bounded rate, and first those of the peer that
-// has cost least. The mesh lets only a few of all strangers' requests get this far at once.
+// has cost least. The mesh lets only a few of all non-members' requests get this far at once.
 type servingQueue struct {
 	*fair.Queue
 	bytesPerSecond time.Duration

@@ -71,7 +71,7 @@ func FuzzReplies(f *testing.F) {
 	w.honest.Grow(1).Switch()
 	n := w.holder(w.honest, 0)
 	run(f, n.follower.Run)
-	eventually(f, func() bool { return n.judge.View().Settled })
+	eventually(f, func() bool { return n.tracker.View().Settled })
 	heads := headList(w.honest.Heads())
 	f.Add(codec.Encode(&signedList{*w.honest.Signed[1], *w.honest.Signed[2]}))
 	f.Add(codec.Encode(&heads))

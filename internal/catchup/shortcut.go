@@ -17,7 +17,7 @@ const snapshotLagBlocks = 2 * chain.MaxBlocksPerSnapshot
 // fewLinkedBaseBlocks is fewer than an honest peer's answer covers, however many anchors each holds.
 const fewLinkedBaseBlocks = 64
 
-var errRetracing = errors.New("the judge skipped heads that are needed after all, and is fetching them")
+var errRetracing = errors.New("the tracker skipped heads that are needed after all, and is fetching them")
 
 // showLinks answers a want with the links of that anchor and of many after it, if a peer has them.
 func (s *Syncer) showLinks(ctx context.Context, want finality.Want) (shown bool, err error) {
@@ -25,7 +25,7 @@ func (s *Syncer) showLinks(ctx context.Context, want finality.Want) (shown bool,
 		return slices.ContainsFunc(links, func(l finality.Link) bool { return l.BaseHeight == want.BaseHeight && l.Answers(want) })
 	}
 	var giver ledger.Key
-	links := linkList(s.judge.Links(want.BaseHeight, maxHeads, maxHeadsBytes)) // from before a restart
+	links := linkList(s.tracker.Links(want.BaseHeight, maxHeads, maxHeadsBytes)) // from before a restart
 	if !answers(links) {
 		err = s.ask(ctx, question{
 			request: request{kind: kindLinks, height: want.BaseHeight},
@@ -45,12 +45,12 @@ func (s *Syncer) showLinks(ctx context.Context, want finality.Want) (shown bool,
 	if err != nil {
 		return false, nil //nolint:nilerr // heads will do as well
 	}
-	err = s.judge.ShowLinks(links)
-	// What an answer was worth shows only in how far it took the judge.
+	err = s.tracker.ShowLinks(links)
+	// What an answer was worth shows only in how far it took the tracker.
 	stillWanted := func(w finality.Want) bool {
 		return w.BaseHeight > 0 && w.BaseHeight < want.BaseHeight+fewLinkedBaseBlocks
 	}
-	if giver != (ledger.Key{}) && slices.ContainsFunc(s.judge.View().Wanted, stillWanted) {
+	if giver != (ledger.Key{}) && slices.ContainsFunc(s.tracker.View().Wanted, stillWanted) {
 		s.peers.rest(giver, restAfterFailing)
 	}
 	return true, err
@@ -71,13 +71,13 @@ func (s *Syncer) showRivalLink(ctx context.Context, want finality.Want) error {
 		},
 	})
 	if err != nil {
-		return s.judge.Lacking(want.Hash, lacking)
+		return s.tracker.Lacking(want.Hash, lacking)
 	}
 	link.BaseHeight = want.BaseHeight
-	return s.judge.ShowLinks([]finality.Link{link})
+	return s.tracker.ShowLinks([]finality.Link{link})
 }
 
-// takeShortcut is advance for a node whose judge has skipped the heads above its tip. Only a
+// takeShortcut is advance for a node whose tracker has skipped the heads above its tip. Only a
 // snapshot can get it past them; if there is none and they are few, it fetches them after all.
 func (s *Syncer) takeShortcut(ctx context.Context, skipped uint64) error {
 	tip := s.chain.Tip().Height
@@ -90,13 +90,13 @@ func (s *Syncer) takeShortcut(ctx context.Context, skipped uint64) error {
 }
 
 func (s *Syncer) retrace(height uint64) error {
-	if err := s.judge.Retrace(height); err != nil {
+	if err := s.tracker.Retrace(height); err != nil {
 		return diskError{err}
 	}
 	return errRetracing
 }
 
-// skipHeads takes the chain's heads to the last one that the judge skipped, on the way to a snapshot.
+// skipHeads takes the chain's heads to the last one that the tracker skipped, on the way to a snapshot.
 func (s *Syncer) skipHeads(ctx context.Context, view *finality.View, snapshot uint64) error {
 	if view.Skipped >= snapshot {
 		return s.retrace(snapshot - 1)
@@ -128,7 +128,7 @@ func (s *Syncer) skipHeads(ctx context.Context, view *finality.View, snapshot ui
 		},
 	})
 	if err == nil {
-		s.ahead = stretch{from: view.Skipped}
+		s.ahead = headerRange{from: view.Skipped}
 		s.log.Info("skipped old heads, whose anchors were judged by their links", "to", view.Skipped)
 	}
 	return err

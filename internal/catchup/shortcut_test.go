@@ -26,7 +26,7 @@ func (w *world) oldServer(snapshot uint64, anchored ...uint64) *node {
 		n = w.snapshotter(snapshot)
 	}
 	n.start()
-	eventually(w.t, func() bool { return len(n.judge.Links(1, maxHeads, maxHeadsBytes)) == len(anchored) })
+	eventually(w.t, func() bool { return len(n.tracker.Links(1, maxHeads, maxHeadsBytes)) == len(anchored) })
 	return n
 }
 
@@ -44,21 +44,21 @@ func TestANewNodeSkipsOldHeadsAndCanLetTheNextDoSo(t *testing.T) {
 	first.start().reaches(80)
 	require.EqualValues(t, 40, first.chain.FirstHead())
 	require.Equal(t, server.chain.Tip().Tenure, first.chain.Tip().Tenure)
-	eventually(t, func() bool { return first.judge.View().FinalHeight == 75 })
-	cover, _ := first.judge.View().Cover(1)
+	eventually(t, func() bool { return first.tracker.View().FinalHeight == 75 })
+	cover, _ := first.tracker.View().Cover(1)
 	require.EqualValues(t, 5, cover.Height)
-	eventually(t, func() bool { return len(first.judge.Links(1, maxHeads, maxHeadsBytes)) == 8 })
+	eventually(t, func() bool { return len(first.tracker.Links(1, maxHeads, maxHeadsBytes)) == 8 })
 
 	second := w.node(w.honest.Open(vfs.NewMem()), false)
 	second.link(first.respond)
 	second.start().reaches(80)
 
-	// A node that has lost its judge's folder has skipped the heads to judge by.
+	// A node that has lost its tracker's folder has skipped the heads to judge by.
 	again := w.node(w.honest.Open(disk), false)
 	again.link(first.respond)
 	again.start()
-	eventually(t, func() bool { return again.judge.View().Settled && again.judge.View().FinalHeight == 75 })
-	require.Empty(t, again.judge.View().Rivals)
+	eventually(t, func() bool { return again.tracker.View().Settled && again.tracker.View().FinalHeight == 75 })
+	require.Empty(t, again.tracker.View().Rivals)
 	require.Empty(t, again.chain.Damaged())
 }
 
@@ -110,6 +110,6 @@ func TestAPeerThatDolesOutLinksIsNotAskedFirstAgain(t *testing.T) {
 		return server.respond(ctx, r)
 	})
 	n.start()
-	eventually(t, func() bool { return n.judge.View().Goal == 40 })
+	eventually(t, func() bool { return n.tracker.View().Goal == 40 })
 	require.Less(t, n.asked(kindLinks, miser), 10)
 }

@@ -46,7 +46,7 @@ func (s *Syncer) savings(next []*ledger.Tip) func(offer) bool {
 		total += uint64(tip.Count) + blockCost
 	}
 	each := total / uint64(len(next))
-	if known := max(s.judge.View().Goal, next[len(next)-1].Height); known-from <= max(snapshotCost/each, s.leastSkip()) {
+	if known := max(s.tracker.View().Goal, next[len(next)-1].Height); known-from <= max(snapshotCost/each, s.leastSkip()) {
 		return nil
 	}
 	return func(o offer) bool {
@@ -70,7 +70,7 @@ func (s *Syncer) getAccounts(ctx context.Context) error {
 	if !s.chain.OpeningDeferred() {
 		return s.jump(ctx, func(offer) bool { return true })
 	}
-	if s.judge.View().Goal > s.leastSkip() {
+	if s.tracker.View().Goal > s.leastSkip() {
 		if err := s.jump(ctx, func(o offer) bool { return o.height > s.leastSkip() }); err == nil || isFatal(err) || ctx.Err() != nil {
 			return err
 		}
@@ -161,13 +161,13 @@ func (s *Syncer) install(ctx context.Context, height uint64) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	if height > 0 && !s.ahead.admitted(s.judge) {
+	if height > 0 && !s.ahead.admitted(s.tracker) {
 		return errNotAdmitted
 	}
 	if err := install.Finish(); err != nil {
 		return fromChain(err)
 	}
-	s.ahead = stretch{}
+	s.ahead = headerRange{}
 	s.installed.Inc()
 	s.log.Info("installed a snapshot", "height", height, "took", time.Since(began).Round(time.Millisecond))
 	return nil

@@ -33,7 +33,7 @@ const (
 )
 
 // BenchmarkAge times what a chain's age adds to coming back, from an empty disk, from a full one, and
-// from one that has lost the judge's precedents. The chain has 200 signers, a switch every 30 days
+// from one that has lost the tracker's checkpoint. The chain has 200 signers, a switch every 30 days
 // and next to no accounts. Each ten-minute base block has three bids and two anchors, and comes over
 // HTTP from this machine. The work of the base node and the four peers is in the time, since they
 // share the process. Use -benchtime 1x -timeout 1h -cpu 2.
@@ -55,16 +55,16 @@ func BenchmarkAge(b *testing.B) {
 // only those that are anchored or recent are signed: its peers took the shortcut themselves.
 type oldNetwork struct {
 	*world
-	baseURL  string
-	source   *chain.Chain
-	judgeDir string
+	baseURL    string
+	source     *chain.Chain
+	trackerDir string
 
 	tip      *ledger.Tip
 	history  historyLog
 	signers  *ledgertest.Signers
 	quorums  quorums
 	anchored uint64
-	links    []store.Record
+	links    []store.LogRecord
 
 	segmentRoots []ledger.Hash // of each 64 blocks
 }
@@ -88,7 +88,7 @@ func (l historyLog) path(height, inHeaderAt uint64) (path []ledger.Hash) {
 }
 
 func newOldNetwork(b *testing.B, height uint64) *oldNetwork {
-	o := &oldNetwork{world: newWorld(b, 2), judgeDir: b.TempDir(), signers: ledgertest.NewSigners(0, slices.Repeat([]uint64{1}, 200)...)}
+	o := &oldNetwork{world: newWorld(b, 2), trackerDir: b.TempDir(), signers: ledgertest.NewSigners(0, slices.Repeat([]uint64{1}, 200)...)}
 	genesis := o.signers.Genesis()
 	genesis.Opening, genesis.Base.IntervalMillis, o.honest.Genesis = o.honest.Genesis.Opening, blocksPerTenure*genesis.BlockIntervalMillis, genesis
 	var err error
@@ -108,7 +108,7 @@ func newOldNetwork(b *testing.B, height uint64) *oldNetwork {
 	require.NoError(b, o.source.AddHeads(kept))
 	installOpening(b, o.source, height)
 
-	links, err := store.Open(vfs.Default, o.judgeDir+"/links", 1024)
+	links, err := store.Open(vfs.Default, o.trackerDir+"/links", 1024)
 	require.NoError(b, err)
 	require.NoError(b, links.Append(o.links...))
 	require.NoError(b, links.Close())
@@ -165,7 +165,7 @@ func (o *oldNetwork) anchorTip(lastAnchored ledger.Hash) {
 	if second {
 		link.Index, producer = 1, "second"
 	}
-	o.anchored, o.links = o.tip.Height, append(o.links, store.Record{Height: link.BaseHeight, Hash: o.tip.Hash, Data: codec.Encode(&link)})
+	o.anchored, o.links = o.tip.Height, append(o.links, store.LogRecord{Height: link.BaseHeight, Hash: o.tip.Hash, Data: codec.Encode(&link)})
 	// The producer's certificate is seldom the one that another node gathered.
 	anchor := ledger.Anchor{Height: o.tip.Height, Hash: o.tip.Hash, Certificate: o.quorums.certify(chainID, ledger.Signing(o.tip.Height, o.tip.Hash))}
 	posting := ledger.NewPosting(chainID, ledgertest.Key(producer), anchor, baseHeight)
@@ -186,11 +186,11 @@ func (o *oldNetwork) servers() *peer.Mesh {
 	genesis := o.honest.Genesis
 	follower, err := base.Open(base.Config{FS: vfs.NewMem(), Dir: "base", Genesis: genesis})
 	require.NoError(o.t, err)
-	judge, err := finality.New(finality.Config{Genesis: genesis, Chain: o.source, Base: follower, FS: vfs.Default, Dir: o.judgeDir})
+	tracker, err := finality.New(finality.Config{Genesis: genesis, Chain: o.source, Base: follower, FS: vfs.Default, Dir: o.trackerDir})
 	require.NoError(o.t, err)
 	var members []peer.Member
 	for range 4 {
-		far := New(Config{Genesis: genesis, Chain: o.source, Judge: judge})
+		far := New(Config{Genesis: genesis, Chain: o.source, Tracker: tracker})
 		server, member := o.mesh(handler{serve: func(ctx context.Context, from ledger.Key, call []byte) ([]byte, error) {
 			wait.For(ctx, peerRoundTrip)
 			return far.Serve(ctx, from, call)
@@ -212,15 +212,15 @@ func (o *oldNetwork) comeBack(b *testing.B, name, dir string) {
 	require.NoError(b, err)
 	follower, err := base.Open(base.Config{FS: vfs.Default, Dir: dir + "/base", Genesis: genesis, Source: simchain.NewClient(o.baseURL, "node")})
 	require.NoError(b, err)
-	judge, err := finality.New(finality.Config{Genesis: genesis, Chain: own, Base: follower, FS: vfs.Default, Dir: dir + "/finality"})
+	tracker, err := finality.New(finality.Config{Genesis: genesis, Chain: own, Base: follower, FS: vfs.Default, Dir: dir + "/finality"})
 	require.NoError(b, err)
 	ctx, stop := context.WithCancel(b.Context())
 	var running sync.WaitGroup
-	for _, task := range []func(context.Context) error{follower.Run, judge.Run, New(Config{Genesis: genesis, Chain: own, Judge: judge, Network: mesh}).Run} {
+	for _, task := range []func(context.Context) error{follower.Run, tracker.Run, New(Config{Genesis: genesis, Chain: own, Tracker: tracker, Network: mesh}).Run} {
 		running.Go(func() { require.NoError(b, task(ctx)) })
 	}
 	var baseRead time.Duration
-	for ; !judge.View().Settled || judge.View().AnchoredHeight < o.tip.Height; time.Sleep(20 * time.Millisecond) {
+	for ; !tracker.View().Settled || tracker.View().AnchoredHeight < o.tip.Height; time.Sleep(20 * time.Millisecond) {
 		if !follower.Current() {
 			baseRead = time.Since(began)
 		}
@@ -234,7 +234,7 @@ func (o *oldNetwork) comeBack(b *testing.B, name, dir string) {
 	stop()
 	running.Wait()
 	require.NoError(b, own.Close())
-	require.NoError(b, judge.Close())
+	require.NoError(b, tracker.Close())
 	require.NoError(b, follower.Close())
 }
 

@@ -1,9 +1,9 @@
 // Package catchup fetches from peers what a node lacks, and serves them what they lack: heads,
 // blocks, snapshots, and whatever the disk has damaged.
 //
-// It believes no peer. Heads are checked against certificates and put to the judge, bodies against
+// It believes no peer. Heads are checked against certificates and put to the tracker, bodies against
 // heads, and pieces of a snapshot against a signed root. It commits to the chain itself, and only
-// what the judge admits. It knows nothing of turns or votes.
+// what the tracker admits. It knows nothing of turns or votes.
 package catchup
 
 import (
@@ -35,15 +35,15 @@ const (
 	// After a failure the wait doubles from firstRetry to lastRetry.
 	firstRetry = 25 * time.Millisecond
 	lastRetry  = 500 * time.Millisecond
-	// stallPatience is how long the syncer fails before it says so.
-	stallPatience = 10 * time.Second
+	// stallTimeout is how long the syncer fails before it says so.
+	stallTimeout = 10 * time.Second
 )
 
 // Config describes a Syncer.
 type Config struct {
 	Genesis *ledger.Genesis
 	Chain   *chain.Chain
-	Judge   *finality.Judge
+	Tracker *finality.Tracker
 	Network peer.Network
 	// KeepBodies makes the node fetch the transfers of every block that a snapshot skips.
 	KeepBodies bool
@@ -59,7 +59,7 @@ type Config struct {
 type Syncer struct {
 	genesis      *ledger.Genesis
 	chain        *chain.Chain
-	judge        *finality.Judge
+	tracker      *finality.Tracker
 	network      peer.Network
 	keepBodies   bool
 	archive      Archive
@@ -68,11 +68,11 @@ type Syncer struct {
 	alarms       *alarm.Board
 	log          *slog.Logger
 
-	peers   roster
+	peers   peerSelector
 	heard   chan struct{}
 	stalled atomic.Pointer[error]
 	server  *server
-	ahead   stretch // belongs to follow
+	ahead   headerRange // belongs to follow
 
 	answers      *prometheus.CounterVec
 	fetchedBytes prometheus.Counter
@@ -87,14 +87,14 @@ func New(config Config) *Syncer {
 		return factory.NewCounter(prometheus.CounterOpts{Name: "quillway_catchup_" + name, Help: help})
 	}
 	return &Syncer{
-		genesis: config.Genesis, chain: config.Chain, judge: config.Judge, network: config.Network, keepBodies: config.KeepBodies,
+		genesis: config.Genesis, chain: config.Chain, tracker: config.Tracker, network: config.Network, keepBodies: config.KeepBodies,
 		archive: config.Archive, archiveQueue: servingQueue{fair.NewQueue(2 * bulkSlots), bulkBytesPerSecond},
 		holds:  config.HoldForGateways,
 		alarms: cmp.Or(config.Alarms, alarm.NewBoard(nil, nil)),
 		log:    cmp.Or(config.Log, slog.New(slog.DiscardHandler)),
-		peers:  roster{network: config.Network, standings: map[ledger.Key]*standing{}},
+		peers:  peerSelector{network: config.Network, scores: map[ledger.Key]*peerScore{}},
 		heard:  make(chan struct{}, 1),
-		server: newServer(config.Chain, config.Judge, counter("served_bytes_total", "Bytes of answers given to peers.")),
+		server: newServer(config.Chain, config.Tracker, counter("served_bytes_total", "Bytes of answers given to peers.")),
 		answers: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "quillway_catchup_answers_total", Help: "Peers' answers, by what they were worth.",
 		}, []string{"worth"}),
@@ -111,7 +111,7 @@ func (s *Syncer) count(worth string, bytes int) {
 
 // Heard notes a peer's unproven claim that its tip has a height. It never blocks.
 func (s *Syncer) Heard(from ledger.Key, height uint64) {
-	s.peers.update(from, func(peer *standing) { peer.claim = max(peer.claim, height) })
+	s.peers.update(from, func(peer *peerScore) { peer.claim = max(peer.claim, height) })
 	if height > s.chain.Tip().Height {
 		select {
 		case s.heard <- struct{}{}:
@@ -159,8 +159,8 @@ func fromChain(err error) error {
 
 func isFatal(err error) bool { return errors.As(err, new(diskError)) }
 
-// A vigil is the wait for whatever follows one height.
-type vigil struct {
+// A retryState is the wait for whatever follows one height.
+type retryState struct {
 	height uint64
 	probed time.Time // or when the height was reached
 	since  time.Time // the first failure
@@ -169,35 +169,35 @@ type vigil struct {
 
 // follow keeps the chain up with the peers' claims and the valid anchors.
 func (s *Syncer) follow(ctx context.Context) error {
-	v := vigil{probed: time.Now()}
+	retry := retryState{probed: time.Now()}
 	for ctx.Err() == nil {
-		judged, committed := s.judge.Changed(), s.chain.Changed()
-		tip, view := s.chain.Tip(), s.judge.View()
+		judged, committed := s.tracker.Changed(), s.chain.Changed()
+		tip, view := s.chain.Tip(), s.tracker.View()
 		target := s.target(view)
-		if tip.Height != v.height {
-			v = vigil{height: tip.Height, probed: time.Now()}
+		if tip.Height != retry.height {
+			retry = retryState{height: tip.Height, probed: time.Now()}
 			s.stalled.Store(nil)
 		}
 		// Heads come first: until the anchors are judged, nobody can tell which snapshot or blocks to want.
 		if !view.Settled && !view.Halted || target <= tip.Height && !s.chain.NeedsSnapshot() {
-			v = vigil{height: tip.Height, probed: v.probed}
+			retry = retryState{height: tip.Height, probed: retry.probed}
 			s.stalled.Store(nil)
 			if err := s.runAhead(ctx, view); isFatal(err) {
 				return err
 			}
-			s.idle(ctx, &v, judged, committed)
+			s.idle(ctx, &retry, judged, committed)
 			continue
 		}
 		if target == tip.Height+1 && !wait.Unless(ctx, headStart, committed) {
 			continue
 		}
-		err := s.advance(ctx, &v)
+		err := s.advance(ctx, &retry)
 		if isFatal(err) {
 			return err
 		}
 		if err != nil && s.chain.Tip().Height == tip.Height && ctx.Err() == nil {
-			s.noteFailure(&v, err)
-			wait.Unless(ctx, v.retry, judged)
+			s.noteFailure(&retry, err)
+			wait.Unless(ctx, retry.retry, judged)
 		}
 	}
 	return nil
@@ -212,30 +212,30 @@ func (s *Syncer) target(view *finality.View) uint64 {
 }
 
 // idle waits for news. If none comes, it may have been lost, so some peer is taken to have a block more.
-func (s *Syncer) idle(ctx context.Context, v *vigil, judged, committed <-chan struct{}) {
+func (s *Syncer) idle(ctx context.Context, retry *retryState, judged, committed <-chan struct{}) {
 	select {
 	case <-ctx.Done():
 	case <-judged:
 	case <-committed:
 	case <-s.heard:
-	case <-time.After(time.Second + s.genesis.BlockInterval() - time.Since(v.probed)):
-		v.probed = time.Now()
+	case <-time.After(time.Second + s.genesis.BlockInterval() - time.Since(retry.probed)):
+		retry.probed = time.Now()
 		if connected := s.network.Connected(); len(connected) > 0 {
 			s.Heard(connected[rand.IntN(len(connected))], s.chain.Tip().Height+1)
 		}
 	}
 }
 
-func (s *Syncer) noteFailure(v *vigil, err error) {
-	if v.since.IsZero() {
-		v.since = time.Now()
+func (s *Syncer) noteFailure(retry *retryState, err error) {
+	if retry.since.IsZero() {
+		retry.since = time.Now()
 	}
-	v.retry = min(max(2*v.retry, firstRetry), lastRetry)
-	if s.judge.View().Goal <= v.height && !s.chain.NeedsSnapshot() && !errors.Is(err, chain.ErrInvalid) {
+	retry.retry = min(max(2*retry.retry, firstRetry), lastRetry)
+	if s.tracker.View().Goal <= retry.height && !s.chain.NeedsSnapshot() && !errors.Is(err, chain.ErrInvalid) {
 		// A peer's bare claim is no reason to worry anyone, nor to keep the next claim waiting.
-		v.retry = min(v.retry, headStart)
-	} else if time.Since(v.since) >= stallPatience {
-		why := fmt.Errorf("waiting for what follows block %d: %w", v.height, err)
+		retry.retry = min(retry.retry, headStart)
+	} else if time.Since(retry.since) >= stallTimeout {
+		why := fmt.Errorf("waiting for what follows block %d: %w", retry.height, err)
 		if s.stalled.Swap(&why) == nil {
 			s.log.Warn("cannot catch up, and will keep trying", "error", why)
 		}
@@ -243,8 +243,8 @@ func (s *Syncer) noteFailure(v *vigil, err error) {
 }
 
 // advance moves the tip by a batch of blocks or by a snapshot.
-func (s *Syncer) advance(ctx context.Context, v *vigil) error {
-	if skipped := s.judge.View().Skipped; skipped > 0 {
+func (s *Syncer) advance(ctx context.Context, retry *retryState) error {
+	if skipped := s.tracker.View().Skipped; skipped > 0 {
 		return s.takeShortcut(ctx, skipped)
 	}
 	if s.chain.NeedsSnapshot() {
@@ -259,7 +259,7 @@ func (s *Syncer) advance(ctx context.Context, v *vigil) error {
 			return err
 		}
 	}
-	if err = s.replay(ctx, tips, giver); !errors.Is(err, errLacking) || s.chain.Tip().Height != v.height {
+	if err = s.replay(ctx, tips, giver); !errors.Is(err, errLacking) || s.chain.Tip().Height != retry.height {
 		return err
 	}
 	if jumpErr := s.jump(ctx, func(offer) bool { return true }); jumpErr != nil {

@@ -35,7 +35,7 @@ func TestANewNodeReachesTheTipThroughSwitches(t *testing.T) {
 
 	require.Equal(t, w.honest.Height()-1, uint64(len(distinct(n, kindBlock))), "an empty block needs no body")
 	require.Len(t, distinct(n, kindTrace), 1, "one batch of heads answers for many anchors")
-	eventually(t, func() bool { return n.judge.View().AnchoredHeight == 40 })
+	eventually(t, func() bool { return n.tracker.View().AnchoredHeight == 40 })
 }
 
 func distinct(n *node, kind uint8) map[request]bool {
@@ -103,7 +103,7 @@ func TestAForgedHistoryIsRefusedByRunningAndNewNodes(t *testing.T) {
 	running := w.holder(w.honest, 12)
 	running.Heard(running.link(forger.respond), 40)
 	running.start()
-	eventually(t, func() bool { return running.judge.View().AnchoredHeight == 12 })
+	eventually(t, func() bool { return running.tracker.View().AnchoredHeight == 12 })
 
 	// One new node meets only the forger at first, and another never does.
 	eclipsed, late := w.holder(w.honest, 0), w.holder(w.honest, 0)
@@ -116,8 +116,8 @@ func TestAForgedHistoryIsRefusedByRunningAndNewNodes(t *testing.T) {
 
 	for _, n := range []*node{running, eclipsed, late.start()} {
 		n.reaches(12)
-		eventually(t, func() bool { return n.judge.View().AnchoredHeight == 12 })
-		view := n.judge.View()
+		eventually(t, func() bool { return n.tracker.View().AnchoredHeight == 12 })
+		view := n.tracker.View()
 		require.Empty(t, view.Alarms)
 		require.True(t, slices.ContainsFunc(view.Rivals, func(r finality.Rival) bool { return r.Hash == forged.Hash(40) }))
 	}
@@ -130,7 +130,7 @@ func TestNoBlockIsCommittedBeforeTheBaseChainIsRead(t *testing.T) {
 	forged := w.honest.Branch(0).Grow(9)
 	n := w.holder(w.honest, 0)
 	n.Heard(n.link(w.holder(forged, 9).respond), 9)
-	require.ErrorIs(t, n.advance(t.Context(), new(vigil)), errNotAdmitted)
+	require.ErrorIs(t, n.advance(t.Context(), new(retryState)), errNotAdmitted)
 	n.link(w.holder(w.honest, 5).respond)
 	n.start().reaches(5)
 }
@@ -142,8 +142,8 @@ func TestAPeerOnARivalChainAboveTheFinalHeightHaltsTheNode(t *testing.T) {
 	n := w.holder(w.honest, 8)
 	rival := n.link(w.holder(w.honest.Branch(6).Grow(10), 10).respond)
 	n.start()
-	eventually(t, func() bool { n.Heard(rival, 10); return n.judge.View().Halted })
-	require.Equal(t, finality.RivalChain, n.judge.View().Alarms[0].Kind)
+	eventually(t, func() bool { n.Heard(rival, 10); return n.tracker.View().Halted })
+	require.Equal(t, finality.RivalChain, n.tracker.View().Alarms[0].Kind)
 	n.reaches(8)
 }
 
@@ -157,8 +157,8 @@ func TestACertifiedBlockWithAForgedTransferIsRefused(t *testing.T) {
 	n := w.holder(w.honest, 0)
 	n.Heard(n.link(w.holder(w.honest, 3).respond), 3)
 	run(t, n.follower.Run)
-	eventually(t, func() bool { return n.judge.View().Settled })
-	require.ErrorIs(t, n.advance(t.Context(), new(vigil)), chain.ErrInvalid)
+	eventually(t, func() bool { return n.tracker.View().Settled })
+	require.ErrorIs(t, n.advance(t.Context(), new(retryState)), chain.ErrInvalid)
 	n.reaches(2)
 }
 
@@ -170,18 +170,18 @@ func TestAnAnchorThatItsSignersLackHaltsTheNode(t *testing.T) {
 	n := w.holder(w.honest, 8)
 	n.links[w.honest.Genesis.Signers.Signers[0].Key] = w.holder(w.honest, 8).respond
 	n.start()
-	eventually(t, func() bool { return n.judge.View().Halted })
-	require.Equal(t, finality.HeadsWithheld, n.judge.View().Alarms[0].Kind)
-	require.EqualValues(t, 4, n.judge.View().FinalHeight)
+	eventually(t, func() bool { return n.tracker.View().Halted })
+	require.Equal(t, finality.HeadsWithheld, n.tracker.View().Alarms[0].Kind)
+	require.EqualValues(t, 4, n.tracker.View().FinalHeight)
 }
 
-func TestHeadsNeedTheirCertificatesAndTheJudgesConsent(t *testing.T) {
+func TestHeadsNeedTheirCertificatesAndTheTrackersConsent(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 2)
 	w.mine(w.honest.Grow(4).Anchor(4))
 	forged, n := w.honest.Branch(1).Grow(3), w.holder(w.honest, 0)
 	run(t, n.follower.Run)
-	eventually(t, func() bool { return n.judge.Show(w.honest.Heads()) == nil && n.judge.View().Goal == 4 })
+	eventually(t, func() bool { return n.tracker.Show(w.honest.Heads()) == nil && n.tracker.View().Goal == 4 })
 
 	tips, err := n.checkHeads(ledger.Key{}, n.chain.Tip(), signedList{*forged.Signed[1], *forged.Signed[2], *forged.Signed[3]})
 	require.NoError(t, err)
@@ -200,7 +200,7 @@ func TestAnAnchorThatLandsDuringAFetchOverrulesIt(t *testing.T) {
 		server, n := w.snapshotter(smallSnapshot), w.holder(w.honest, 0)
 		land := sync.OnceFunc(func() {
 			w.mine(anchored.Anchor(2))
-			eventually(t, func() bool { return n.judge.Show(anchored.Heads()) == nil && n.judge.View().Goal == 2 })
+			eventually(t, func() bool { return n.tracker.Show(anchored.Heads()) == nil && n.tracker.View().Goal == 2 })
 		})
 		n.Heard(n.link(func(ctx context.Context, r request) ([]byte, error) {
 			if r.kind == kind {
@@ -211,8 +211,8 @@ func TestAnAnchorThatLandsDuringAFetchOverrulesIt(t *testing.T) {
 			return server.respond(ctx, r)
 		}), smallSnapshot)
 		run(t, n.follower.Run)
-		eventually(t, func() bool { return n.judge.View().Settled })
-		require.ErrorIs(t, n.advance(t.Context(), new(vigil)), errNotAdmitted)
+		eventually(t, func() bool { return n.tracker.View().Settled })
+		require.ErrorIs(t, n.advance(t.Context(), new(retryState)), errNotAdmitted)
 		require.Zero(t, n.chain.Tip().Height)
 	}
 }
@@ -286,7 +286,7 @@ func TestACertificateThatOnlyTheBaseChainHasIsEnough(t *testing.T) {
 	require.NoError(t, signer.chain.Hold(w.honest.Blocks[3], nil))
 	other.link(signer.respond)
 	other.start()
-	eventually(t, func() bool { return other.judge.View().Goal == 3 })
+	eventually(t, func() bool { return other.tracker.View().Goal == 3 })
 	signer.start().reaches(3)
 	other.reaches(3)
 }
@@ -353,7 +353,7 @@ func TestANodeThatIsFarBehindJumpsToASnapshotWhateverLiarsSend(t *testing.T) {
 	n.start().reaches(w.honest.Height())
 	require.Equal(t, snapshot.Height+1, n.chain.FirstBody())
 	require.Equal(t, []uint64{10}, n.chain.Switches())
-	eventually(t, func() bool { return n.judge.View().AnchoredHeight == 200 })
+	eventually(t, func() bool { return n.tracker.View().AnchoredHeight == 200 })
 }
 
 func TestASnapshotIsUsedOnlyWhereItIsQuickerOrTheOnlyWay(t *testing.T) {
@@ -390,11 +390,11 @@ func TestWithheldBlocksAreWaitedForAndNamed(t *testing.T) {
 	n := w.holder(w.honest, 0)
 	n.link(lacks(w.holder(w.honest, 5).respond, kindBlock, 5))
 	run(t, n.follower.Run, n.traceWanted)
-	eventually(t, func() bool { return n.judge.View().Goal == 5 })
-	var wait vigil
+	eventually(t, func() bool { return n.tracker.View().Goal == 5 })
+	var wait retryState
 	n.noteFailure(&wait, n.advance(t.Context(), &wait))
 	require.NoError(t, n.Stalled())
-	wait.since = wait.since.Add(-stallPatience)
+	wait.since = wait.since.Add(-stallTimeout)
 	n.noteFailure(&wait, n.advance(t.Context(), &wait))
 	require.ErrorIs(t, n.Stalled(), errLacking)
 }
@@ -434,8 +434,8 @@ func TestDamagedHeadsAndBodiesAreFetchedAgain(t *testing.T) {
 			return headErr == nil && bodyErr == nil
 		})
 	}
-	eventually(t, func() bool { return n.judge.View().AnchoredHeight == 20 })
-	require.Empty(t, n.judge.View().Alarms)
+	eventually(t, func() bool { return n.tracker.View().AnchoredHeight == 20 })
+	require.Empty(t, n.tracker.View().Alarms)
 }
 
 func TestAFailedWriteStopsTheSyncer(t *testing.T) {

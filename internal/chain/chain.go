@@ -66,9 +66,9 @@ type Config struct {
 	Metrics    prometheus.Registerer // may be nil
 }
 
-// A view is the chain at one height. It never changes, but its state moves on.
-type view struct {
-	*trail
+// A tipView is the chain at one height. It never changes, but its state moves on.
+type tipView struct {
+	*headState
 	state   *accounts.State
 	recent  []*ledger.Block // up to recentBlocks, ending with the tip
 	changed chan struct{}   // closed when the view is replaced
@@ -83,8 +83,8 @@ type Chain struct {
 	heads   *store.Log
 	bodies  *store.Log
 
-	view      atomic.Pointer[view]
-	ahead     atomic.Pointer[trail] // heads above the tip, on the way to a snapshot; or nil
+	view      atomic.Pointer[tipView]
+	ahead     atomic.Pointer[headState] // heads above the tip, on the way to a snapshot; or nil
 	final     atomic.Uint64
 	firstBody atomic.Uint64
 	released  atomic.Uint64
@@ -160,7 +160,7 @@ func (c *Chain) Close() error {
 }
 
 // publish replaces the view, and wakes those who wait for a change.
-func (c *Chain) publish(v *view) {
+func (c *Chain) publish(v *tipView) {
 	v.changed = make(chan struct{})
 	if old := c.view.Swap(v); old != nil {
 		close(old.changed)

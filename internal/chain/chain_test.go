@@ -140,7 +140,7 @@ func TestRacingCommittersNeverCallAGoodBlockInvalid(t *testing.T) {
 	for range len(failures) {
 		require.NoError(t, <-failures)
 	}
-	require.Eventually(t, func() bool { return len(c.Snapshots()) > 0 }, patience, time.Millisecond)
+	require.Eventually(t, func() bool { return len(c.Snapshots()) > 0 }, timeout, time.Millisecond)
 }
 
 func TestSignerSetsAreKnownForEveryHeightAfterARestart(t *testing.T) {
@@ -160,7 +160,7 @@ func TestSignerSetsAreKnownForEveryHeightAfterARestart(t *testing.T) {
 func TestHistoryProofsReachAcrossSegments(t *testing.T) {
 	const length = 3*headsPerSegment + 5
 	s, disk := theStory(t), vfs.NewMem()
-	c, end := s.open(t, disk), genesisTrail(s.genesis)
+	c, end := s.open(t, disk), genesisHeadState(s.genesis)
 	heads, leaves := []*ledger.Signed{&end.tip.Signed}, []ledger.Hash{ledger.LeafHash(end.tip.Hash[:])}
 	for range length { // empty blocks, so the opening balances are their snapshot
 		head := ledger.Signed{Head: s.signers[1].Next(end.tip).Head, Certificate: s.signed[1].Certificate}
@@ -323,7 +323,7 @@ func TestTheFolderOfAnotherChainIsRefused(t *testing.T) {
 
 func FuzzCheckpoint(f *testing.F) {
 	s := theStory(f)
-	f.Add(codec.Encode(&checkpoint{trail: genesisTrail(s.genesis).after(*s.signed[1]).after(*s.signed[10])}))
+	f.Add(codec.Encode(&checkpoint{headState: genesisHeadState(s.genesis).after(*s.signed[1]).after(*s.signed[10])}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if p := new(checkpoint); codec.Decode(data, p) == nil {
 			require.Equal(t, data, codec.Encode(p))

@@ -15,10 +15,10 @@ import (
 // maxCheckpointBytes would last two centuries of 2 s blocks.
 const maxCheckpointBytes = 256 << 20
 
-// A checkpoint is the trail at a snapshot's height. It lets a node start without
+// A checkpoint is the head state at a snapshot's height. It lets a node start without
 // reading, or depending on, any older head.
 type checkpoint struct {
-	*trail
+	*headState
 	chainID   ledger.Hash
 	firstBody uint64
 }
@@ -26,7 +26,7 @@ type checkpoint struct {
 // Code implements codec.Value.
 func (p *checkpoint) Code(c *codec.Codec) {
 	if c.Decoding() {
-		p.trail = &trail{tip: &ledger.Tip{Signers: new(ledger.SignerSet), Settings: new(ledger.Settings)}}
+		p.headState = &headState{tip: &ledger.Tip{Signers: new(ledger.SignerSet), Settings: new(ledger.Settings)}}
 	}
 	p.chainID.Code(c)
 	c.U64(&p.firstBody)
@@ -41,10 +41,10 @@ func (p *checkpoint) Code(c *codec.Codec) {
 	codec.List(c, &p.history.edge, 64)
 }
 
-func (s *snapshots) writeCheckpoint(t *trail, firstBody uint64) error {
-	data := codec.Encode(&checkpoint{trail: t, chainID: t.tip.Genesis.ChainID(), firstBody: firstBody})
+func (s *snapshots) writeCheckpoint(h *headState, firstBody uint64) error {
+	data := codec.Encode(&checkpoint{headState: h, chainID: h.tip.Genesis.ChainID(), firstBody: firstBody})
 	sum := sha256.Sum256(data)
-	return durable.WriteFile(s.fs, s.path(t.tip.Height, checkpointSuffix), append(data, sum[:]...))
+	return durable.WriteFile(s.fs, s.path(h.tip.Height, checkpointSuffix), append(data, sum[:]...))
 }
 
 func (s *snapshots) readCheckpoint(height uint64, genesis *ledger.Genesis) (*checkpoint, error) {

@@ -43,7 +43,7 @@ func TestEachCheckOfACommitStandsAlone(t *testing.T) {
 
 	wrongHistory := *good
 	wrongHistory.History[0]++
-	require.NoError(t, c.Stow(&wrongHistory))
+	require.NoError(t, c.Store(&wrongHistory))
 	require.Nil(t, c.Held(wrongHistory.Hash()))
 
 	closed := s.open(t, vfs.NewMem())

@@ -27,7 +27,7 @@ var errWrongBody = errors.New("its transfers are not the ones in its header")
 
 // A heldBlock is valid, on disk, and executed on top of a view.
 type heldBlock struct {
-	on    *view
+	on    *tipView
 	hash  ledger.Hash
 	block *ledger.Block
 	draft *accounts.Draft
@@ -38,7 +38,7 @@ type heldBlocks struct {
 	blocks []*heldBlock // oldest first
 }
 
-func (h *heldBlocks) find(on *view, hash ledger.Hash) *heldBlock {
+func (h *heldBlocks) find(on *tipView, hash ledger.Hash) *heldBlock {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if i := slices.IndexFunc(h.blocks, func(b *heldBlock) bool { return b.on == on && b.hash == hash }); i >= 0 {
@@ -65,7 +65,7 @@ func (h *heldBlocks) add(b *heldBlock) {
 // saves doing so again; a draft that turns out not to fit is ignored. An error is
 // ErrInvalid, ErrStale, or else a failure of this machine.
 func (c *Chain) Hold(b *ledger.Block, executed *accounts.Draft) error {
-	return c.hold(b, executed, b.Whole)
+	return c.hold(b, executed, b.MatchesRoot)
 }
 
 // HoldHashed is Hold for a caller that has also worked out the root of b.Transfers, as they came.
@@ -73,7 +73,7 @@ func (c *Chain) HoldHashed(b *ledger.Block, executed *accounts.Draft, transferRo
 	return c.hold(b, executed, func() bool { return int(b.Count) == len(b.Transfers) && b.TransferRoot == transferRoot })
 }
 
-func (c *Chain) hold(b *ledger.Block, executed *accounts.Draft, isWhole func() bool) error {
+func (c *Chain) hold(b *ledger.Block, executed *accounts.Draft, matchesRoot func() bool) error {
 	began, v, hash := time.Now(), c.view.Load(), b.Hash()
 	if b.Height != v.tip.Height+1 || v.missing {
 		return ErrStale
@@ -82,7 +82,7 @@ func (c *Chain) hold(b *ledger.Block, executed *accounts.Draft, isWhole func() b
 	if err != nil {
 		return err
 	}
-	if held := c.held.find(v, hash); held != nil && (held.block == b || isWhole()) {
+	if held := c.held.find(v, hash); held != nil && (held.block == b || matchesRoot()) {
 		return nil
 	}
 	if err := v.checkShape(b); err != nil {
@@ -91,8 +91,8 @@ func (c *Chain) hold(b *ledger.Block, executed *accounts.Draft, isWhole func() b
 	// The write need not wait for the verdict, because nothing that is read back
 	// is believed unchecked.
 	written := make(chan error, 1)
-	go func() { written <- c.Stow(b) }()
-	draft, err := v.check(b, executed, isWhole)
+	go func() { written <- c.Store(b) }()
+	draft, err := v.check(b, executed, matchesRoot)
 	if writeErr := <-written; writeErr != nil {
 		return writeErr
 	}
@@ -108,7 +108,7 @@ func (c *Chain) hold(b *ledger.Block, executed *accounts.Draft, isWhole func() b
 }
 
 // checkShape makes the checks that cost next to nothing.
-func (v *view) checkShape(b *ledger.Block) error {
+func (v *tipView) checkShape(b *ledger.Block) error {
 	if size, limit := ledger.TransferBytes(b.Transfers), v.tip.Settings.MaxBlockBytes; uint64(size) > limit {
 		return invalid(b.Height, fmt.Errorf("its transfers take %d bytes; the limit is %d", size, limit))
 	}
@@ -116,12 +116,12 @@ func (v *view) checkShape(b *ledger.Block) error {
 }
 
 // check makes the costly checks side by side, and returns the finished draft.
-func (v *view) check(b *ledger.Block, executed *accounts.Draft, isWhole func() bool) (*accounts.Draft, error) {
+func (v *tipView) check(b *ledger.Block, executed *accounts.Draft, matchesRoot func() bool) (*accounts.Draft, error) {
 	var headErr error
 	var whole bool
 	var checks sync.WaitGroup
 	checks.Go(func() { headErr = v.tip.CheckNext(&b.Head) })
-	checks.Go(func() { whole = isWhole() })
+	checks.Go(func() { whole = matchesRoot() })
 	draft, err := v.execute(b, executed)
 	checks.Wait()
 	switch {
@@ -133,7 +133,7 @@ func (v *view) check(b *ledger.Block, executed *accounts.Draft, isWhole func() b
 	return draft, err
 }
 
-func (v *view) execute(b *ledger.Block, executed *accounts.Draft) (*accounts.Draft, error) {
+func (v *tipView) execute(b *ledger.Block, executed *accounts.Draft) (*accounts.Draft, error) {
 	if executed != nil && v.state.Owns(executed) && executed.Settings() == v.tip.Settings &&
 		executed.Height() == b.Height && executed.Transfers() == len(b.Transfers) {
 		if root, err := executed.Finish(b.Producer); err == nil && root == b.StateRoot {
@@ -162,15 +162,15 @@ func apply(state *accounts.State, settings *ledger.Settings, b *ledger.Block) (*
 	return draft, nil
 }
 
-// Stow puts blocks on disk together, which spares an fsync for each. Each counts
+// Store puts blocks on disk together, which spares an fsync for each. Each counts
 // as held once its parent is the tip, if it is valid then. As for Hold, the caller
 // has checked the signatures of their transfers.
-func (c *Chain) Stow(blocks ...*ledger.Block) error {
+func (c *Chain) Store(blocks ...*ledger.Block) error {
 	const usualHeadBytes = 4 << 10
-	records := make([]store.Record, len(blocks))
+	records := make([]store.LogRecord, len(blocks))
 	for i, b := range blocks {
 		data := codec.Append(make([]byte, 0, usualHeadBytes+ledger.TransferBytes(b.Transfers)), b)
-		records[i] = store.Record{Height: b.Height, Hash: b.Hash(), Data: data}
+		records[i] = store.LogRecord{Height: b.Height, Hash: b.Hash(), Data: data}
 	}
 	return c.bodies.Append(records...)
 }
@@ -184,7 +184,7 @@ func (c *Chain) Held(hash ledger.Hash) *ledger.Block {
 	return nil
 }
 
-func (c *Chain) findHeld(v *view, hash ledger.Hash) *heldBlock {
+func (c *Chain) findHeld(v *tipView, hash ledger.Hash) *heldBlock {
 	if held := c.held.find(v, hash); held != nil || v.missing || c.CheckRules(v.tip) != nil {
 		return held
 	}
@@ -192,7 +192,7 @@ func (c *Chain) findHeld(v *view, hash ledger.Hash) *heldBlock {
 	if err != nil || v.checkShape(b) != nil {
 		return nil
 	}
-	draft, err := v.check(b, nil, b.Whole)
+	draft, err := v.check(b, nil, b.MatchesRoot)
 	if err != nil {
 		return nil
 	}
@@ -220,7 +220,7 @@ func (c *Chain) Commit(hash ledger.Hash, certificate ledger.Certificate) error {
 		return err
 	}
 	// A crash from here on is made good by replay.
-	next := &view{trail: v.after(signed), state: v.state}
+	next := &tipView{headState: v.after(signed), state: v.state}
 	next.recent = append(slices.Clone(v.recent[max(0, len(v.recent)+1-recentBlocks):]), held.block)
 	if err := v.state.Commit(held.draft, func() { c.publish(next) }); err != nil {
 		return err
@@ -229,7 +229,7 @@ func (c *Chain) Commit(hash ledger.Hash, certificate ledger.Certificate) error {
 		c.ahead.Store(nil)
 	}
 	if c.schedule.due(&signed.Header, v.state.Len()) {
-		c.snapshots.offer(next.trail, v.state)
+		c.snapshots.offer(next.headState, v.state)
 	}
 	c.metrics.commit.Observe(time.Since(began).Seconds())
 	return nil
@@ -239,7 +239,7 @@ func (c *Chain) Commit(hash ledger.Hash, certificate ledger.Certificate) error {
 // from AddHeads or from before damage set the tip back; if those are of another
 // chain they go first, so that a height never has two. It needs writeMu.
 func (c *Chain) writeHeads(heads []*ledger.Signed) error {
-	records := make([]store.Record, 0, len(heads))
+	records := make([]store.LogRecord, 0, len(heads))
 	for _, head := range heads {
 		hash := head.Hash()
 		switch saved, err := c.heads.Hash(head.Height); {
@@ -252,7 +252,7 @@ func (c *Chain) writeHeads(heads []*ledger.Signed) error {
 				return err
 			}
 		}
-		records = append(records, store.Record{Height: head.Height, Hash: hash, Data: codec.Encode(head)})
+		records = append(records, store.LogRecord{Height: head.Height, Hash: hash, Data: codec.Encode(head)})
 	}
 	return c.heads.Append(records...)
 }

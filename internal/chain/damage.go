@@ -87,7 +87,7 @@ func (c *Chain) RepairHead(signed *ledger.Signed) error {
 	if err := signers.Verify(c.config.Genesis.ChainID(), ledger.Signing(signed.Height, hash), signed.Certificate); err != nil {
 		return invalid(signed.Height, err)
 	}
-	if err := c.heads.Append(store.Record{Height: signed.Height, Hash: hash, Data: codec.Encode(signed)}); err != nil {
+	if err := c.heads.Append(store.LogRecord{Height: signed.Height, Hash: hash, Data: codec.Encode(signed)}); err != nil {
 		return err
 	}
 	c.forgetDamage(func(d Damage) bool { return d == Damage{Height: signed.Height, Head: true} })
@@ -110,7 +110,7 @@ func (c *Chain) FillGap(blocks ...*ledger.Block) error {
 			return err
 		}
 	}
-	return c.Stow(blocks...)
+	return c.Store(blocks...)
 }
 
 // LeadUp reports whether heads are consecutive, and end just below a committed one that the disk has.
@@ -133,9 +133,9 @@ func (c *Chain) FillHeads(heads []ledger.Signed) error {
 	if !c.LeadUp(heads) {
 		return fmt.Errorf("heads that do not lead to this chain's are %w", ErrInvalid)
 	}
-	records := make([]store.Record, len(heads))
+	records := make([]store.LogRecord, len(heads))
 	for i := range heads {
-		records[i] = store.Record{Height: heads[i].Height, Hash: heads[i].Hash(), Data: codec.Encode(&heads[i])}
+		records[i] = store.LogRecord{Height: heads[i].Height, Hash: heads[i].Hash(), Data: codec.Encode(&heads[i])}
 	}
 	return c.heads.Append(records...)
 }
@@ -144,7 +144,7 @@ func (c *Chain) checkCommitted(b *ledger.Block) error {
 	if _, err := c.recognise(&b.Head); err != nil {
 		return err
 	}
-	if !b.Whole() {
+	if !b.MatchesRoot() {
 		return invalid(b.Height, errWrongBody)
 	}
 	return nil

@@ -210,7 +210,7 @@ func TestRunFindsOldDamageAndResumesBeyondAGap(t *testing.T) {
 	c := s.open(t, disk)
 	require.EqualValues(t, 95, c.Tip().Height)
 	run(t, c)
-	require.Eventually(t, func() bool { return slices.Equal(c.Damaged(), []Damage{{Height: 32}}) }, patience, time.Millisecond)
+	require.Eventually(t, func() bool { return slices.Equal(c.Damaged(), []Damage{{Height: 32}}) }, timeout, time.Millisecond)
 
 	wrong := *s.blocks[32]
 	wrong.Transfers = s.blocks[33].Transfers
@@ -221,6 +221,6 @@ func TestRunFindsOldDamageAndResumesBeyondAGap(t *testing.T) {
 
 	require.NoError(t, c.Hold(s.blocks[96], nil))
 	require.NoError(t, c.Commit(s.signed[96].Hash(), s.signed[96].Certificate))
-	require.Eventually(t, func() bool { return c.Tip().Height == top }, patience, time.Millisecond)
+	require.Eventually(t, func() bool { return c.Tip().Height == top }, timeout, time.Millisecond)
 	s.requireTrue(t, c)
 }

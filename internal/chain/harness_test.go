@@ -23,7 +23,7 @@ const (
 	watched       = 6 // accounts whose balances a story records
 	storyBlocks   = 210
 	every         = minBlocksPerSnapshot
-	patience      = time.Minute
+	timeout       = time.Minute
 )
 
 // A story is a chain made once, for tests to tell to other chains.
@@ -161,7 +161,7 @@ func (s *story) requireTrue(t testing.TB, c *Chain) {
 		} else if signed.Header != s.signed[height].Header || signed.Certificate.Signature != s.signed[height].Certificate.Signature {
 			t.Fatalf("head %d is wrong", height)
 		}
-		if b, err := c.Block(height); err == nil && (b.Header != s.blocks[height].Header || !b.Whole()) {
+		if b, err := c.Block(height); err == nil && (b.Header != s.blocks[height].Header || !b.MatchesRoot()) {
 			t.Fatalf("block %d is wrong", height)
 		}
 	}

@@ -27,29 +27,29 @@ func (c *Chain) LastHead() *ledger.Tip {
 func (c *Chain) AddHeads(heads []*ledger.Signed) error {
 	c.writeMu.Lock()
 	defer c.writeMu.Unlock()
-	t := c.view.Load().trail
-	for len(heads) > 0 && heads[0].Height <= t.tip.Height {
+	h := c.view.Load().headState
+	for len(heads) > 0 && heads[0].Height <= h.tip.Height {
 		heads = heads[1:]
 	}
 	if len(heads) == 0 {
 		return nil
 	}
 	if ahead := c.ahead.Load(); ahead != nil && heads[0].Height == ahead.tip.Height+1 {
-		t = ahead
+		h = ahead
 	}
-	if heads[0].Height != t.tip.Height+1 {
+	if heads[0].Height != h.tip.Height+1 {
 		return ErrStale
 	}
 	for _, head := range heads {
-		if err := t.checkLink(&head.Head); err != nil {
+		if err := h.checkLink(&head.Head); err != nil {
 			return err
 		}
-		t = t.after(*head)
+		h = h.after(*head)
 	}
 	if err := c.writeHeads(heads); err != nil {
 		return err
 	}
-	c.ahead.Store(t)
+	c.ahead.Store(h)
 	return nil
 }
 
@@ -57,7 +57,7 @@ func (c *Chain) AddHeads(heads []*ledger.Signed) error {
 // concurrent use, and must end with Finish or Abort.
 type Install struct {
 	chain *Chain
-	to    *trail
+	to    *headState
 
 	fileMu sync.RWMutex   // shared by writers of pieces
 	file   *snapshotFiles // nil once ended
@@ -72,7 +72,7 @@ var errInstallEnded = fmt.Errorf("the install has ended: %w", ErrStale)
 // most LastHead's; a chain that NeedsSnapshot also takes height 0. Any other
 // height gives ErrStale, as does an install that is already under way.
 func (c *Chain) BeginInstall(height uint64) (*Install, error) {
-	to, err := c.trailTo(height)
+	to, err := c.headStateAt(height)
 	if err != nil {
 		return nil, err
 	}
@@ -88,13 +88,13 @@ func (c *Chain) BeginInstall(height uint64) (*Install, error) {
 	return &Install{chain: c, to: to, file: file}, nil
 }
 
-func (c *Chain) trailTo(height uint64) (*trail, error) {
+func (c *Chain) headStateAt(height uint64) (*headState, error) {
 	c.writeMu.Lock()
 	defer c.writeMu.Unlock()
 	v, ahead := c.view.Load(), c.ahead.Load()
 	switch {
 	case v.missing && height == 0:
-		return v.trail, nil
+		return v.headState, nil
 	case ahead == nil || height <= v.tip.Height || height > ahead.tip.Height:
 		return nil, ErrStale
 	case height == ahead.tip.Height && !ahead.knowsMandate():
@@ -102,12 +102,12 @@ func (c *Chain) trailTo(height uint64) (*trail, error) {
 	case height == ahead.tip.Height:
 		return ahead, nil
 	}
-	t, err := c.walk(v.trail, height)
+	h, err := c.walk(v.headState, height)
 	if err != nil {
 		c.ahead.Store(nil)
 		return nil, fmt.Errorf("%w: add the heads again: %w", ErrStale, err)
 	}
-	return t, nil
+	return h, nil
 }
 
 // beginInstall takes the folder away from the writer of this node's own snapshots.

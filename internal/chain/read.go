@@ -28,7 +28,7 @@ func (c *Chain) Signed(height uint64) (*ledger.Signed, error) {
 }
 
 func (c *Chain) readHead(height uint64) (signed *ledger.Signed, err error) {
-	err = c.heads.Read(height, nil, func(r store.Record) bool {
+	err = c.heads.Read(height, nil, func(r store.LogRecord) bool {
 		signed = new(ledger.Signed)
 		return codec.Decode(r.Data, signed) == nil && signed.Height == height && signed.Hash() == r.Hash
 	})
@@ -128,9 +128,9 @@ func (c *Chain) BlockByHash(hash ledger.Hash) *ledger.Block {
 // readBody checks the transfers against the hash. A checksum would not do: Hold
 // also writes blocks that turn out to have the right head and the wrong body.
 func (c *Chain) readBody(height uint64, hash ledger.Hash) (b *ledger.Block, err error) {
-	err = c.bodies.Read(height, (*[32]byte)(&hash), func(r store.Record) bool {
+	err = c.bodies.Read(height, (*[32]byte)(&hash), func(r store.LogRecord) bool {
 		b = new(ledger.Block)
-		return codec.Decode(r.Data, b) == nil && b.Hash() == hash && b.Whole()
+		return codec.Decode(r.Data, b) == nil && b.Hash() == hash && b.MatchesRoot()
 	})
 	if err != nil {
 		return nil, err

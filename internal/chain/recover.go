@@ -76,12 +76,12 @@ func (c *Chain) startFromOpening() error {
 		c.publishMissing()
 		return err
 	}
-	return c.replay(&checkpoint{trail: genesisTrail(c.config.Genesis), firstBody: 1}, state)
+	return c.replay(&checkpoint{headState: genesisHeadState(c.config.Genesis), firstBody: 1}, state)
 }
 
 func (c *Chain) publishMissing() {
 	c.firstBody.Store(1)
-	c.publish(&view{trail: genesisTrail(c.config.Genesis), state: accounts.Unknown(), missing: true})
+	c.publish(&tipView{headState: genesisHeadState(c.config.Genesis), state: accounts.Unknown(), missing: true})
 }
 
 func (c *Chain) loadSnapshot(height uint64) (*checkpoint, *accounts.State, error) {
@@ -99,23 +99,23 @@ func (c *Chain) checkpointAt(height uint64) (*checkpoint, error) {
 	if err == nil || errors.Is(err, errOtherChain) {
 		return start, err
 	}
-	t, err := c.walk(genesisTrail(c.config.Genesis), height)
-	return &checkpoint{trail: t, firstBody: 1}, err
+	h, err := c.walk(genesisHeadState(c.config.Genesis), height)
+	return &checkpoint{headState: h, firstBody: 1}, err
 }
 
-// walk extends a trail to a height by the heads on disk.
-func (c *Chain) walk(t *trail, height uint64) (*trail, error) {
-	for t.tip.Height < height {
-		next, err := c.readHead(t.tip.Height + 1)
+// walk extends a head state to a height by the heads on disk.
+func (c *Chain) walk(h *headState, height uint64) (*headState, error) {
+	for h.tip.Height < height {
+		next, err := c.readHead(h.tip.Height + 1)
 		if err == nil {
-			err = t.checkLink(&next.Head)
+			err = h.checkLink(&next.Head)
 		}
 		if err != nil {
-			return nil, fmt.Errorf("head %d: %w", t.tip.Height+1, err)
+			return nil, fmt.Errorf("head %d: %w", h.tip.Height+1, err)
 		}
-		t = t.after(*next)
+		h = h.after(*next)
 	}
-	return t, nil
+	return h, nil
 }
 
 func (c *Chain) loadState(path string, at *ledger.Tip) (*accounts.State, error) {
@@ -154,7 +154,7 @@ func (c *Chain) loadOpening() (*accounts.State, error) {
 		return nil, errors.New("the genesis's opening root does not match its devnet accounts")
 	}
 	if genesis.Opening.Dev.Keyed > manyDevKeys {
-		c.snapshots.offer(genesisTrail(genesis), state)
+		c.snapshots.offer(genesisHeadState(genesis), state)
 	}
 	return state, nil
 }
@@ -169,18 +169,18 @@ func (c *Chain) replay(start *checkpoint, state *accounts.State) error {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	t := start.trail
+	h := start.headState
 	c.schedule = schedule{}
-	for result := range c.readAhead(ctx, t.tip.Height+1) {
+	for result := range c.readAhead(ctx, h.tip.Height+1) {
 		next := <-result
-		if next.block == nil || t.checkLink(&next.signed.Head) != nil {
+		if next.block == nil || h.checkLink(&next.signed.Head) != nil {
 			break
 		}
-		err := c.CheckRules(t.tip) // a later release wrote this block
+		err := c.CheckRules(h.tip) // a later release wrote this block
 		if err != nil {
 			return err
 		}
-		draft, err := apply(state, t.tip.Settings, next.block)
+		draft, err := apply(state, h.tip.Settings, next.block)
 		if err != nil {
 			c.log.Error("a certified block on disk is invalid; stopping before it", "height", next.block.Height, "error", err)
 			break
@@ -188,18 +188,18 @@ func (c *Chain) replay(start *checkpoint, state *accounts.State) error {
 		if err := state.Replay(draft, next.block.Producer); err != nil {
 			return fmt.Errorf("replaying block %d: %w", next.block.Height, err)
 		}
-		t = t.after(*next.signed)
-		if c.schedule.due(&t.tip.Header, state.Len()) {
-			if err := rehash(state, t.tip); err != nil {
+		h = h.after(*next.signed)
+		if c.schedule.due(&h.tip.Header, state.Len()) {
+			if err := rehash(state, h.tip); err != nil {
 				return err
 			}
-			c.snapshots.offer(t, state)
+			c.snapshots.offer(h, state)
 		}
 	}
-	if err := rehash(state, t.tip); err != nil {
+	if err := rehash(state, h.tip); err != nil {
 		return err
 	}
-	c.publish(&view{trail: t, state: state})
+	c.publish(&tipView{headState: h, state: state})
 	return nil
 }
 

@@ -47,7 +47,7 @@ func TestNoBlockIsTakenOrRefutedUnderUnknownRules(t *testing.T) {
 	err := old.Hold(b, nil)
 	require.ErrorAs(t, err, unknown)
 	require.NotErrorIs(t, err, chain.ErrInvalid)
-	require.NoError(t, old.Stow(b))
+	require.NoError(t, old.Store(b))
 	require.Error(t, old.Commit(b.Hash(), certificate))
 	require.NoError(t, old.Close())
 	_, err = open(0)

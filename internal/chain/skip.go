@@ -27,34 +27,34 @@ func (c *Chain) FirstHead() uint64 { return max(c.view.Load().history.first, 1) 
 func (c *Chain) SkipTo(heads []*ledger.Signed, peaks []ledger.Hash) error {
 	c.writeMu.Lock()
 	defer c.writeMu.Unlock()
-	from := c.view.Load().trail
+	from := c.view.Load().headState
 	if len(heads) == 0 || heads[0].Height <= from.tip.Height {
 		return ErrStale
 	}
-	t := &trail{tip: from.tip, switches: slices.Clip(from.switches)}
+	h := &headState{tip: from.tip, switches: slices.Clip(from.switches)}
 	var epoch uint64 // of the set that signed the last
 	for _, head := range heads {
-		if err := checkSkip(t.tip, head); err != nil {
+		if err := checkSkip(h.tip, head); err != nil {
 			return invalid(head.Height, err)
 		}
-		epoch, t.tip = t.tip.Signers.Epoch, t.tip.After(*head)
+		epoch, h.tip = h.tip.Signers.Epoch, h.tip.After(*head)
 		if head.Switch != nil {
-			t.switches = append(t.switches, switchBlock{head.Height, t.tip.Hash})
+			h.switches = append(h.switches, switchBlock{head.Height, h.tip.Hash})
 		}
 	}
-	height := t.tip.Height
-	t.history = history{size: height, peaks: peaks, first: height, edge: peaks, upper: make([]ledger.Hash, tlog.StoredHashCount(int64(height>>tileDepth)))}
-	if len(peaks) != bits.OnesCount64(height) || t.history.root() != t.tip.History {
+	height := h.tip.Height
+	h.history = history{size: height, peaks: peaks, first: height, edge: peaks, upper: make([]ledger.Hash, tlog.StoredHashCount(int64(height>>tileDepth)))}
+	if len(peaks) != bits.OnesCount64(height) || h.history.root() != h.tip.History {
 		return invalid(height, errors.New("those are not the peaks of its history"))
 	}
-	t.history = t.history.with(t.tip.Hash)
-	if t.tip.Mandate == nil { // enough of one to check the next heads by, until one of them brings a real one
-		t.tip.Tenure = &ledger.Mandate{Turn: t.tip.Turn, Ranking: ledger.Ranking{{Key: t.tip.Producer}}, Epoch: epoch}
+	h.history = h.history.with(h.tip.Hash)
+	if h.tip.Mandate == nil { // enough of one to check the next heads by, until one of them brings a real one
+		h.tip.Tenure = &ledger.Mandate{Turn: h.tip.Turn, Ranking: ledger.Ranking{{Key: h.tip.Producer}}, Epoch: epoch}
 	}
 	if err := c.writeHeads(heads); err != nil {
 		return err
 	}
-	c.ahead.Store(t)
+	c.ahead.Store(h)
 	return nil
 }
 
@@ -73,8 +73,8 @@ func checkSkip(tip *ledger.Tip, head *ledger.Signed) error {
 }
 
 // knowsMandate is false from SkipTo until a head carries a mandate.
-func (t *trail) knowsMandate() bool {
-	return t.tip.Tenure == nil || t.tip.Tenure.Signers != ledger.Hash{}
+func (h *headState) knowsMandate() bool {
+	return h.tip.Tenure == nil || h.tip.Tenure.Signers != ledger.Hash{}
 }
 
 // missingHead says why the disk lacks the head of a committed block.

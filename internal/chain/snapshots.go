@@ -82,7 +82,7 @@ type snapshots struct {
 
 // A pending snapshot exists only in memory so far.
 type pending struct {
-	*trail
+	*headState
 	frozen *accounts.Frozen
 	pieces uint32
 }
@@ -147,11 +147,11 @@ func (s *snapshots) wake() {
 
 // offer freezes the state for a snapshot. A node that is still writing the last
 // one, as it may be while it catches up, goes without.
-func (s *snapshots) offer(t *trail, state *accounts.State) {
+func (s *snapshots) offer(h *headState, state *accounts.State) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.writing == nil {
-		s.waiting = &pending{trail: t, frozen: state.Freeze(), pieces: accounts.Pieces(state.Len())}
+		s.waiting = &pending{headState: h, frozen: state.Freeze(), pieces: accounts.Pieces(state.Len())}
 		s.wake()
 	}
 }
@@ -198,11 +198,11 @@ func (s *snapshots) create(height uint64) (*snapshotFiles, error) {
 
 // complete closes the files. The rename comes last: a crash before it leaves only litter. The keys are
 // synced even if none was written, since a process that was killed may have left them unsynced.
-func (s *snapshots) complete(files *snapshotFiles, t *trail, firstBody uint64) error {
-	if err := errors.Join(files.keys.Sync(), files.keys.Close(), s.writeCheckpoint(t, firstBody)); err != nil {
+func (s *snapshots) complete(files *snapshotFiles, h *headState, firstBody uint64) error {
+	if err := errors.Join(files.keys.Sync(), files.keys.Close(), s.writeCheckpoint(h, firstBody)); err != nil {
 		return errors.Join(err, files.values.Close())
 	}
-	path := s.path(t.tip.Height, accountsSuffix)
+	path := s.path(h.tip.Height, accountsSuffix)
 	return durable.Publish(s.fs, files.values, path+durable.TemporarySuffix, path)
 }
 
@@ -273,7 +273,7 @@ func (c *Chain) writeSnapshot(ctx context.Context, p *pending) error {
 	var piece []byte
 	for index := uint32(0); ; index++ {
 		if piece, err = p.frozen.NextPiece(piece); errors.Is(err, io.EOF) {
-			return c.snapshots.complete(file, p.trail, c.FirstBody())
+			return c.snapshots.complete(file, p.headState, c.FirstBody())
 		}
 		if err != nil || pace.WaitN(ctx, len(piece)) != nil {
 			return errors.Join(errInterrupted, file.Close())

@@ -16,39 +16,39 @@ import (
 
 func TestOnlyTheVeryCertificateThatTheChainKeptIsSparedItsCheck(t *testing.T) {
 	w := newWorld(t)
-	c := w.court(w.honest.Grow(3).Height())
+	n := w.newNode(w.honest.Grow(3).Height())
 	otherSignature, otherSigners := w.honest.Anchor(3), w.honest.Anchor(3)
 	otherSignature.Certificate.Signature = w.honest.Anchor(2).Certificate.Signature
 	otherSigners.Certificate.Signers = ledger.NewBitmap(1)
 	w.mine(otherSignature, otherSigners)
-	requireHeights(t, c.view(), 0, 0)
+	requireHeights(t, n.view(), 0, 0)
 }
 
 func TestNothingIsAdmittedWhileARivalToTheChainIsLookedInto(t *testing.T) {
-	w, c := forgery(t)
+	w, n := forgery(t)
 	w.mine(w.honest.Branch(8).Grow(10).Anchor(10))
-	require.False(t, c.admits(w.honest.Grow(13), 13))
+	require.False(t, n.admits(w.honest.Grow(13), 13))
 }
 
 func TestNoBlockOnTheWayToAnAnchorIsAdmittedUntilEveryAnchorIsJudged(t *testing.T) {
 	w := newWorld(t)
 	w.mine(w.honest.Grow(3).Anchor(3))
-	require.False(t, w.court(0).admits(w.honest, 1), "though the anchor is just ahead")
+	require.False(t, w.newNode(0).admits(w.honest, 1), "though the anchor is just ahead")
 }
 
 func TestANodeThatIsNotSettledTakesNoReport(t *testing.T) {
-	w, c := forgery(t)
-	c.unread = true
-	c.restart()
-	require.Empty(t, c.report(w.honest.Branch(9).Grow(10).Anchor(10)).Wanted)
+	w, n := forgery(t)
+	n.unread = true
+	n.restart()
+	require.Empty(t, n.report(w.honest.Branch(9).Grow(10).Anchor(10)).Wanted)
 }
 
 func TestItTakesAQuorumToSayThatHeadsAreWithheld(t *testing.T) {
 	signers := ledgertest.NewSigners(0, 1, 1, 1, 1).Set
-	q := inquiry{lacking: map[ledger.Key]bool{}}
+	check := ancestryCheck{lacking: map[ledger.Key]bool{}}
 	for i, signer := range signers.Signers {
-		require.Equal(t, i >= 3, q.lackedBy(signers))
-		q.lacking[signer.Key] = true
+		require.Equal(t, i >= 3, check.lackedBy(signers))
+		check.lacking[signer.Key] = true
 	}
 }
 
@@ -61,23 +61,23 @@ type finalSpy struct {
 func (s *finalSpy) SetFinal(height uint64) { s.final = height }
 
 func TestTheChainIsToldWhatIsFinalAndOnlyItsOwnBlocksAreAdmittedAgain(t *testing.T) {
-	w, c := forgery(t)
-	spy := &finalSpy{Chain: c.chain}
-	j, err := New(Config{Genesis: w.honest.Genesis, Chain: spy, Base: w.follower, FS: vfs.NewMem(), Dir: "finality"})
+	w, n := forgery(t)
+	spy := &finalSpy{Chain: n.chain}
+	tr, err := New(Config{Genesis: w.honest.Genesis, Chain: spy, Base: w.follower, FS: vfs.NewMem(), Dir: "finality"})
 	require.NoError(t, err)
 	require.EqualValues(t, 6, spy.final)
-	require.True(t, j.Admits(9, w.honest.Hash(9)))
-	require.False(t, j.Admits(9, w.honest.Hash(8)))
+	require.True(t, tr.Admits(9, w.honest.Hash(9)))
+	require.False(t, tr.Admits(9, w.honest.Hash(8)))
 }
 
 func TestAChainThatSkippedItsHeadsIsJudgedAgainByLinks(t *testing.T) {
-	w, c := forgery(t)
-	links := w.links(c)
+	w, n := forgery(t)
+	links := w.links(n)
 	w.mine(w.honest.Anchor(12))
 	w.bury()
-	c.view()
-	c.docket = newDocket(w.honest.Genesis, skippedChain{c.chain, 9}, record{final: c.docket.record.final})
-	v := c.hear(hearing{links: links})
+	n.view()
+	n.rules = newRules(w.honest.Genesis, skippedChain{n.chain, 9}, trackerRecord{final: n.rules.record.final})
+	v := n.update(input{links: links})
 	require.True(t, v.Settled)
 	first, _ := v.Cover(1)
 	require.EqualValues(t, 6, first.Height)
@@ -91,23 +91,23 @@ type skippedChain struct {
 func (c skippedChain) FirstHead() uint64 { return c.first }
 
 func TestARivalThatIsCommittedAtTheAnchoredHeightIsCaught(t *testing.T) {
-	w, c := forgery(t)
+	w, n := forgery(t)
 	rival := w.honest.Branch(12).Grow(13)
 	w.mine(w.honest.Grow(13).Anchor(13))
-	c.show(w.honest)
-	rival.Tell(c.chain, 13)
-	requireAlarm(t, c.show(w.honest), RivalChain, true)
-	requireHeights(t, c.view(), 6, 6)
+	n.show(w.honest)
+	rival.Tell(n.chain, 13)
+	requireAlarm(t, n.show(w.honest), RivalChain, true)
+	requireHeights(t, n.view(), 6, 6)
 }
 
 func TestARivalChainClosesTheGateEvenToAnchoredBlocks(t *testing.T) {
-	w, c := forgery(t)
+	w, n := forgery(t)
 	rival := w.honest.Branch(9).Grow(10)
-	c.report(rival.Anchor(10))
-	c.show(rival)
+	n.report(rival.Anchor(10))
+	n.show(rival)
 	w.mine(w.honest.Grow(14).Anchor(14))
-	require.EqualValues(t, 14, c.show(w.honest).Goal)
-	require.False(t, c.admits(w.honest, 13))
+	require.EqualValues(t, 14, n.show(w.honest).Goal)
+	require.False(t, n.admits(w.honest, 13))
 }
 
 func TestALinkAnswersOnlyWithTheSwitchThatItsHeaderNames(t *testing.T) {

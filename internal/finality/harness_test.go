@@ -16,7 +16,7 @@ import (
 	"github.com/tallyport/quillway/ledger/codec"
 )
 
-const patience = time.Minute
+const timeout = time.Minute
 
 // A world is an honest story, and a base chain that is mined only when a test says so.
 type world struct {
@@ -57,7 +57,7 @@ func run(t testing.TB, task func(context.Context) error) (stop func()) {
 
 func eventually(t testing.TB, condition func() bool) {
 	t.Helper()
-	require.Eventually(t, condition, patience, 200*time.Microsecond)
+	require.Eventually(t, condition, timeout, 200*time.Microsecond)
 }
 
 func (w *world) await() {
@@ -87,45 +87,45 @@ func (w *world) reorg(depth int) {
 	w.await()
 }
 
-// A court is one node's rules, with a clock that moves only when a test says so.
-type court struct {
+// A testNode is one node's rules, with a clock that moves only when a test says so.
+type testNode struct {
 	*world
 	chain  *chain.Chain
-	docket *docket
+	rules  *rules
 	now    time.Time
 	unread bool // its base chain is not Current
 }
 
-// court returns a node that has committed the honest story up to a height.
-func (w *world) court(height uint64) *court {
-	c := &court{world: w, chain: w.honest.Open(vfs.NewMem()), now: time.Unix(1, 0)}
-	w.honest.Tell(c.chain, height)
-	c.docket = newDocket(w.honest.Genesis, c.chain, record{})
-	c.view()
-	return c
+// newNode returns a node that has committed the honest story up to a height.
+func (w *world) newNode(height uint64) *testNode {
+	n := &testNode{world: w, chain: w.honest.Open(vfs.NewMem()), now: time.Unix(1, 0)}
+	w.honest.Tell(n.chain, height)
+	n.rules = newRules(w.honest.Genesis, n.chain, trackerRecord{})
+	n.view()
+	return n
 }
 
-func (c *court) hear(h hearing) *View {
-	h.now, h.fork, h.current = c.now, c.follower.Fork(), !c.unread
-	return c.docket.hear(h)
+func (n *testNode) update(in input) *View {
+	in.now, in.fork, in.current = n.now, n.follower.Fork(), !n.unread
+	return n.rules.update(in)
 }
 
-func (c *court) view() *View { return c.hear(hearing{}) }
+func (n *testNode) view() *View { return n.update(input{}) }
 
-// show gives the judge the heads of these stories, and the links of rivals, until it has no use for them.
-func (c *court) show(stories ...*chaintest.Story) *View {
+// show gives the tracker the heads of these stories, and the links of rivals, until it has no use for them.
+func (n *testNode) show(stories ...*chaintest.Story) *View {
 	for range 2 * len(stories) {
 		for _, s := range stories {
-			for _, want := range c.hear(hearing{heads: s.Heads()}).Wanted {
+			for _, want := range n.update(input{heads: s.Heads()}).Wanted {
 				if want.From == 0 && want.Height <= s.Height() {
-					link := linkIn(c.t, s, want.Height, want.AncestorHeight)
+					link := linkIn(n.t, s, want.Height, want.AncestorHeight)
 					link.BaseHeight = want.BaseHeight
-					c.hear(hearing{links: []Link{*link}})
+					n.update(input{links: []Link{*link}})
 				}
 			}
 		}
 	}
-	return c.view()
+	return n.view()
 }
 
 func linkIn(t testing.TB, s *chaintest.Story, height, ancestorHeight uint64) *Link {
@@ -134,27 +134,27 @@ func linkIn(t testing.TB, s *chaintest.Story, height, ancestorHeight uint64) *Li
 	return link
 }
 
-func (c *court) report(a ledger.Anchor) *View {
-	return c.hear(hearing{reports: []report{{ledger.Key{7}, a}}})
+func (n *testNode) report(a ledger.Anchor) *View {
+	return n.update(input{reports: []report{{ledger.Key{7}, a}}})
 }
 
-func (c *court) wait(d time.Duration) *View {
-	c.view()
-	c.now = c.now.Add(d)
-	return c.view()
+func (n *testNode) wait(d time.Duration) *View {
+	n.view()
+	n.now = n.now.Add(d)
+	return n.view()
 }
 
-func (c *court) admits(s *chaintest.Story, height uint64) bool {
-	return c.view().gate.admits(height, s.Hash(height))
+func (n *testNode) admits(s *chaintest.Story, height uint64) bool {
+	return n.view().gate.admits(height, s.Hash(height))
 }
 
-// restart keeps only what the judge saves.
-func (c *court) restart() *View {
-	var saved record
-	require.NoError(c.t, codec.Decode(codec.Encode(&c.docket.record.final), &saved.final))
-	require.NoError(c.t, codec.Decode(codec.Encode(&c.docket.record.findings), &saved.findings))
-	c.docket = newDocket(c.honest.Genesis, c.chain, saved)
-	return c.view()
+// restart keeps only what the tracker saves.
+func (n *testNode) restart() *View {
+	var saved trackerRecord
+	require.NoError(n.t, codec.Decode(codec.Encode(&n.rules.record.final), &saved.final))
+	require.NoError(n.t, codec.Decode(codec.Encode(&n.rules.record.findings), &saved.findings))
+	n.rules = newRules(n.honest.Genesis, n.chain, saved)
+	return n.view()
 }
 
 func requireCalm(t testing.TB, v *View) {

@@ -61,12 +61,12 @@ func (l *Link) Code(c *codec.Codec) {
 
 // Links returns the kept links of the anchors from a base height on, until they pass either bound.
 // They are unchecked, like any that a peer sends.
-func (j *Judge) Links(baseHeight uint64, maxLinks, maxBytes int) (links []Link) {
+func (tr *Tracker) Links(baseHeight uint64, maxLinks, maxBytes int) (links []Link) {
 	// A base chain may go for a while with no anchor. After that the asker names a later height.
 	const maxEmptyBaseBlocks = 64
 	for empty := 0; empty < maxEmptyBaseBlocks && len(links) < maxLinks && maxBytes > 0; baseHeight++ {
 		empty++
-		_ = j.links.Read(baseHeight, nil, func(r store.Record) bool { // what cannot be read is lacking
+		_ = tr.links.Read(baseHeight, nil, func(r store.LogRecord) bool { // what cannot be read is lacking
 			var link Link
 			if len(links) < maxLinks && codec.Decode(r.Data, &link) == nil {
 				links, maxBytes, empty = append(links, link), maxBytes-len(r.Data), 0
@@ -79,40 +79,40 @@ func (j *Judge) Links(baseHeight uint64, maxLinks, maxBytes int) (links []Link) 
 }
 
 // saveLinks keeps those that are not on disk already.
-func (j *Judge) saveLinks(links []Link) error {
-	var records []store.Record
+func (tr *Tracker) saveLinks(links []Link) error {
+	var records []store.LogRecord
 	for i := range links {
-		record := store.Record{Height: links[i].BaseHeight, Hash: links[i].Head.Hash(), Data: codec.Encode(&links[i])}
-		if j.links.Read(record.Height, &record.Hash, func(r store.Record) bool { return slices.Equal(r.Data, record.Data) }) != nil {
+		record := store.LogRecord{Height: links[i].BaseHeight, Hash: links[i].Head.Hash(), Data: codec.Encode(&links[i])}
+		if tr.links.Read(record.Height, &record.Hash, func(r store.LogRecord) bool { return slices.Equal(r.Data, record.Data) }) != nil {
 			records = append(records, record)
 		}
 	}
 	if len(records) == 0 {
 		return nil
 	}
-	return j.links.Append(records...)
+	return tr.links.Append(records...)
 }
 
 // keepLinks makes the link of each anchor that becomes final, so that a node which starts years
 // later needs neither the heads below it nor a peer that has them.
-func (j *Judge) keepLinks(ctx context.Context) error {
+func (tr *Tracker) keepLinks(ctx context.Context) error {
 	const linksPerSync = 256
 	var last *View
 	var next uint64 // the first base height that is not linked
 	for ctx.Err() == nil {
-		changed, view := j.Changed(), j.View()
-		final := view.rulings[:countFinal(view.rulings, view.Fork)]
-		if last == nil || len(last.rulings) == 0 {
-			next = j.firstUnlinked(final)
+		changed, view := tr.Changed(), tr.View()
+		final := view.validAnchors[:countFinal(view.validAnchors, view.Fork)]
+		if last == nil || len(last.validAnchors) == 0 {
+			next = tr.firstUnlinked(final)
 		} else {
 			next = min(next, last.Fork.Shared(view.Fork)+1)
 		}
 		last = view
 		var links []Link
 		for ; len(final) > 0 && next <= final[len(final)-1].baseHeight && len(links) < linksPerSync; next++ {
-			links = append(links, j.linksOf(view.Fork.At(next), final)...)
+			links = append(links, tr.linksOf(view.Fork.At(next), final)...)
 		}
-		if err := j.saveLinks(links); err != nil {
+		if err := tr.saveLinks(links); err != nil {
 			return err
 		}
 		if len(links) < linksPerSync {
@@ -126,25 +126,25 @@ func (j *Judge) keepLinks(ctx context.Context) error {
 }
 
 // firstUnlinked looks back from the newest final anchor. The last base block with a link may have only some.
-func (j *Judge) firstUnlinked(final []ruling) uint64 {
-	for _, r := range slices.Backward(final) {
-		_, err := j.links.Hash(r.baseHeight)
+func (tr *Tracker) firstUnlinked(final []validAnchor) uint64 {
+	for _, valid := range slices.Backward(final) {
+		_, err := tr.links.Hash(valid.baseHeight)
 		if !errors.Is(err, store.ErrMissing) {
-			return r.baseHeight
+			return valid.baseHeight
 		}
 	}
-	return j.config.Genesis.Base.Height + 1
+	return tr.config.Genesis.Base.Height + 1
 }
 
 // linksOf returns the links of a base block's valid anchors, and of those that skip a switch, which
 // also take a head to judge. It leaves out any that the disk cannot give: other peers have them.
-func (j *Judge) linksOf(block *base.Block, final []ruling) (links []Link) {
+func (tr *Tracker) linksOf(block *base.Block, final []validAnchor) (links []Link) {
 	if block == nil {
 		return nil
 	}
 	before := countThrough(final, block.Height-1)
 	for index, a := range block.Anchors {
-		last, signers := heightOf(final[:before]), signersAfter(j.config.Genesis, final[:before])
+		last, signers := heightOf(final[:before]), signersAfter(tr.config.Genesis, final[:before])
 		valid := before < len(final) && final[before].baseHeight == block.Height && final[before].index == index
 		if valid {
 			before++
@@ -152,7 +152,7 @@ func (j *Judge) linksOf(block *base.Block, final []ruling) (links []Link) {
 		if a.Height <= last {
 			continue
 		}
-		link, err := NewLink(j.config.Chain, a.Height, last)
+		link, err := NewLink(tr.config.Chain, a.Height, last)
 		if err != nil || link.Head.Hash() != a.Hash {
 			continue
 		}

@@ -25,9 +25,9 @@ const (
 // A Poster keeps an anchor of the newest block waiting for the next base block. The producer of
 // that block does the work; the others step in if anchors stop landing, or fall behind.
 type Poster struct {
-	Judge  *Judge
-	Key    ed25519.PrivateKey // of this producer
-	Source interface {
+	Tracker *Tracker
+	Key     ed25519.PrivateKey // of this producer
+	Source  interface {
 		Post(ctx context.Context, op []byte, burn uint64) error
 	}
 	Log *slog.Logger // may be nil
@@ -35,13 +35,13 @@ type Poster struct {
 
 // Run posts anchors until ctx ends.
 func (p Poster) Run(ctx context.Context) error {
-	chain := p.Judge.config.Chain
-	plan := schedule{key: ledger.KeyOf(p.Key), spacing: p.Judge.config.Genesis.BaseInterval() / refreshes}
+	chain := p.Tracker.config.Chain
+	plan := schedule{key: ledger.KeyOf(p.Key), spacing: p.Tracker.config.Genesis.BaseInterval() / refreshes}
 	ticker := time.NewTicker(max(plan.spacing/refreshes, time.Millisecond))
 	defer ticker.Stop()
 	for failing := false; ctx.Err() == nil; {
-		judged, committed := p.Judge.Changed(), chain.Changed()
-		view, now := p.Judge.View(), time.Now()
+		judged, committed := p.Tracker.Changed(), chain.Changed()
+		view, now := p.Tracker.View(), time.Now()
 		if height, due := plan.due(now, view, chain.Tip(), chain.Switches()); due {
 			err := p.post(ctx, height, view.Fork.Tip().Height)
 			plan.note(now, view, height, err == nil)
@@ -61,13 +61,13 @@ func (p Poster) Run(ctx context.Context) error {
 }
 
 func (p Poster) post(ctx context.Context, height, baseHeight uint64) error {
-	signed, err := p.Judge.config.Chain.Signed(height)
+	signed, err := p.Tracker.config.Chain.Signed(height)
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, postLimit)
 	defer cancel()
-	posting := ledger.NewPosting(p.Judge.config.Genesis.ChainID(), p.Key, signed.Anchor(), baseHeight)
+	posting := ledger.NewPosting(p.Tracker.config.Genesis.ChainID(), p.Key, signed.Anchor(), baseHeight)
 	return p.Source.Post(ctx, posting.Op(), 0)
 }
 

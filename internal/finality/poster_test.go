@@ -12,13 +12,13 @@ import (
 )
 
 // posts returns the heights that a schedule posts while some blocks come, one a second.
-func (c *court) posts(s *schedule, blocks int) (heights []uint64) {
+func (n *testNode) posts(s *schedule, blocks int) (heights []uint64) {
 	for range blocks {
-		next := c.chain.Tip().Height + 1
-		c.honest.Grow(next).Tell(c.chain, next)
-		view := c.wait(time.Second)
-		if height, due := s.due(c.now, view, c.chain.Tip(), c.chain.Switches()); due {
-			s.note(c.now, view, height, true)
+		next := n.chain.Tip().Height + 1
+		n.honest.Grow(next).Tell(n.chain, next)
+		view := n.wait(time.Second)
+		if height, due := s.due(n.now, view, n.chain.Tip(), n.chain.Switches()); due {
+			s.note(n.now, view, height, true)
 			heights = append(heights, height)
 		}
 	}
@@ -29,68 +29,68 @@ func (w *world) producer() ledger.Key { return w.honest.Genesis.Ranking[0].Key }
 
 func TestTheNewestBlockWaitsWithoutFloodingTheBaseChain(t *testing.T) {
 	w := newWorld(t)
-	c, s := w.court(0), &schedule{key: w.producer(), spacing: 3 * time.Second}
-	require.Equal(t, []uint64{1, 4, 7}, c.posts(s, 8))
-	require.Len(t, c.posts(s, 60), maxPosts-3, "a base block that is long in coming costs no more than this")
+	n, s := w.newNode(0), &schedule{key: w.producer(), spacing: 3 * time.Second}
+	require.Equal(t, []uint64{1, 4, 7}, n.posts(s, 8))
+	require.Len(t, n.posts(s, 60), maxPosts-3, "a base block that is long in coming costs no more than this")
 	w.mine(w.honest.Anchor(7))
-	require.Equal(t, []uint64{69}, c.posts(s, 2))
+	require.Equal(t, []uint64{69}, n.posts(s, 2))
 }
 
 func TestAStandbyPostsOnlyWhenAnchorsStopLanding(t *testing.T) {
 	w := newWorld(t)
-	c, s := w.court(w.honest.Grow(1).Height()), &schedule{key: ledger.Key{1}, spacing: time.Second}
+	n, s := w.newNode(w.honest.Grow(1).Height()), &schedule{key: ledger.Key{1}, spacing: time.Second}
 	w.mine(w.honest.Anchor(1))
 	for range standbyBaseBlocks {
-		require.Empty(t, c.posts(s, 2))
+		require.Empty(t, n.posts(s, 2))
 		w.mine()
 	}
-	require.Equal(t, []uint64{6}, c.posts(s, 5))
+	require.Equal(t, []uint64{6}, n.posts(s, 5))
 }
 
 func TestASwitchBlockIsAnchoredFirstAndAgainAfterAReorg(t *testing.T) {
 	w := newWorld(t)
-	c := w.court(w.honest.Grow(2).Switch().Grow(4).Switch().Grow(7).Height())
-	j := w.judge(vfs.NewMem(), c.chain)
-	run(t, j.Run)
-	run(t, Poster{Judge: j, Key: ledgertest.Key("producer"), Source: w.miner.Source("producer")}.Run)
+	n := w.newNode(w.honest.Grow(2).Switch().Grow(4).Switch().Grow(7).Height())
+	tr := w.judge(vfs.NewMem(), n.chain)
+	run(t, tr.Run)
+	run(t, Poster{Tracker: tr, Key: ledgertest.Key("producer"), Source: w.miner.Source("producer")}.Run)
 
 	for range 2 {
 		var landed []uint64
 		eventually(t, func() bool {
-			if v := j.View(); v.Fork.Tip().Hash == w.miner.Tip().Hash && v.AnchoredHeight < 7 {
+			if v := tr.View(); v.Fork.Tip().Hash == w.miner.Tip().Hash && v.AnchoredHeight < 7 {
 				w.mine()
 			}
-			return j.View().AnchoredHeight == 7
+			return tr.View().AnchoredHeight == 7
 		})
 		for _, height := range []uint64{1, 4, 6} {
-			cover, _ := j.View().Cover(height)
+			cover, _ := tr.View().Cover(height)
 			landed = append(landed, cover.Height)
 		}
 		require.Equal(t, []uint64{3, 5, 7}, landed)
-		first, _ := j.View().Cover(1)
+		first, _ := tr.View().Cover(1)
 		w.reorg(int(first.Depth))
-		eventually(t, func() bool { return !j.View().Fork.Contains(first.Base.Hash) })
+		eventually(t, func() bool { return !tr.View().Fork.Contains(first.Base.Hash) })
 	}
 }
 
 func TestASwitchBlockIsPostedBeforeAnyLaterOne(t *testing.T) {
 	w := newWorld(t)
-	c, s := w.court(w.honest.Grow(2).Switch().Grow(5).Height()), &schedule{key: w.producer(), spacing: time.Second}
-	require.Equal(t, []uint64{3}, c.posts(s, 3))
+	n, s := w.newNode(w.honest.Grow(2).Switch().Grow(5).Height()), &schedule{key: w.producer(), spacing: time.Second}
+	require.Equal(t, []uint64{3}, n.posts(s, 3))
 }
 
 // A producer that keeps winning could anchor one more block in each base block, and so hold finality back.
 func TestAStandbyPostsWhenTheAnchorsThatLandAreStale(t *testing.T) {
 	const blocksPerBase, baseBlocks = 10, 30
 	w := newWorld(t)
-	c, s := w.court(w.honest.Grow(1).Height()), &schedule{key: ledger.Key{1}, spacing: time.Second}
+	n, s := w.newNode(w.honest.Grow(1).Height()), &schedule{key: ledger.Key{1}, spacing: time.Second}
 	for range baseBlocks {
-		posted := c.posts(s, blocksPerBase)
-		anchors := []ledger.Anchor{w.honest.Anchor(c.wait(0).Goal + 1)}
+		posted := n.posts(s, blocksPerBase)
+		anchors := []ledger.Anchor{w.honest.Anchor(n.wait(0).Goal + 1)}
 		for _, height := range posted {
 			anchors = append(anchors, w.honest.Anchor(height))
 		}
 		w.mine(anchors...)
 	}
-	require.LessOrEqual(t, c.chain.Tip().Height-c.wait(0).AnchoredHeight, uint64((standbyBaseBlocks+2)*blocksPerBase))
+	require.LessOrEqual(t, n.chain.Tip().Height-n.wait(0).AnchoredHeight, uint64((standbyBaseBlocks+2)*blocksPerBase))
 }

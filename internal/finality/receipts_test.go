@@ -15,11 +15,11 @@ import (
 func TestAnAnchorCannotSkipASwitchThatKeepsTheKeys(t *testing.T) {
 	w := newWorld(t)
 	w.honest.Grow(2).Renew().Grow(5).Renew().Grow(8) // switches at 3 and 6
-	nodes := []*court{w.court(8), w.court(4), w.court(0)}
+	nodes := []*testNode{w.newNode(8), w.newNode(4), w.newNode(0)}
 	for _, step := range []struct{ posted, valid uint64 }{{4, 0}, {6, 0}, {2, 2}, {8, 2}, {3, 3}, {7, 3}, {5, 5}, {6, 6}, {8, 8}} {
 		w.mine(w.honest.Anchor(step.posted))
-		for _, c := range nodes {
-			v := c.show(w.honest)
+		for _, n := range nodes {
+			v := n.show(w.honest)
 			requireCalm(t, v)
 			require.Equal(t, step.valid, v.Goal)
 		}
@@ -46,7 +46,7 @@ func FuzzEveryValidAnchorGivesAReceipt(f *testing.F) {
 		posts := new(hostilePosts)
 		w := newWorldOn(t, posts)
 		story := w.honest.Grow(2).Renew().Grow(4).Switch().Grow(6).Renew().Grow(8)
-		c := w.court(story.Height())
+		n := w.newNode(story.Height())
 		for i := 0; i+4 <= min(len(script), 128); i += 4 {
 			anchor := story.Anchor(uint64(script[i]) % (story.Height() + 1))
 			shapes := append(ledgertest.Carriers(anchor.Op()), ledgertest.SecondOutput(anchor.Op()))
@@ -62,26 +62,26 @@ func FuzzEveryValidAnchorGivesAReceipt(f *testing.F) {
 			}
 		}
 		w.mine()
-		v := c.view()
+		v := n.view()
 		requireCalm(t, v)
 		for height := uint64(1); height <= v.AnchoredHeight; height++ {
-			_, err := c.receipt(v, height).Verify(story.Genesis)
+			_, err := n.receipt(v, height).Verify(story.Genesis)
 			require.NoError(t, err, "block %d", height)
 		}
 	})
 }
 
 // receipt is for the one transfer of an anchored block.
-func (c *court) receipt(v *View, height uint64) *ledger.Receipt {
-	story := c.honest
+func (n *testNode) receipt(v *View, height uint64) *ledger.Receipt {
+	story := n.honest
 	cover, _ := v.Cover(height)
 	s := &ledger.Settlement{
 		Transaction: cover.Transaction, Position: cover.Index, Path: cover.Path,
 		BaseHeaders: []ledger.BaseHeader{cover.Base.Header}, BaseTip: cover.Base.Hash,
 	}
 	if cover.Height > height {
-		path, err := c.chain.ProveHistory(height, cover.Height)
-		require.NoError(c.t, err)
+		path, err := n.chain.ProveHistory(height, cover.Height)
+		require.NoError(n.t, err)
 		s.Anchored, s.HistoryPath = &story.Signed[cover.Height].Header, path
 	}
 	r := &ledger.Receipt{Transfer: story.Blocks[height].Transfers[0], Header: story.Signed[height].Header, Certificate: story.Signed[height].Certificate, Settlement: s}

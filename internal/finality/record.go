@@ -26,13 +26,13 @@ const (
 	// The first changes with every base block, and the others can be large.
 	finalFile      = "final"
 	findingsFile   = "findings"
-	precedentsFile = "precedents"
+	checkpointFile = "precedents"
 )
 
-// A record is what the judge could not work out again after a restart, or not quickly.
-type record struct {
+// A trackerRecord is what the tracker could not work out again after a restart, or not quickly.
+type trackerRecord struct {
 	final      finalMark
-	precedents precedents
+	checkpoint checkpoint
 	findings
 }
 
@@ -52,7 +52,7 @@ type findings struct {
 	edits    int         // since it was read
 }
 
-func (r *record) finalize(last ruling, fork *base.Fork) {
+func (r *trackerRecord) finalize(last validAnchor, fork *base.Fork) {
 	if block := fork.At(last.baseHeight); block != nil && last.height >= r.final.height {
 		r.final = finalMark{last.height, block.Height, block.Hash, block.Work}
 	}
@@ -171,7 +171,7 @@ func save(disk vfs.FS, path string, v codec.Value) error {
 	return nil
 }
 
-// Acknowledge clears the alarms in a stopped judge's folder and returns them. The rivals stay as
+// Acknowledge clears the alarms in a stopped tracker's folder and returns them. The rivals stay as
 // evidence, and do not raise them again. A node whose chain contradicts a valid anchor stays halted.
 func Acknowledge(disk vfs.FS, dir string) ([]Alarm, error) {
 	var f findings

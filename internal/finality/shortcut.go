@@ -26,20 +26,20 @@ func shortcutDepth(genesis *ledger.Genesis, traceBlocks uint64) uint64 {
 	return max(ledger.FinalDepth, min(traceBlocks, 1<<32)*genesis.BlockIntervalMillis/max(genesis.Base.IntervalMillis, 1))
 }
 
-func (d *docket) isDeep(baseHeight uint64) bool {
-	return baseHeight <= d.fork.Tip().Height && d.fork.Tip().Height-baseHeight >= d.shortcutDepth
+func (r *rules) isDeep(baseHeight uint64) bool {
+	return baseHeight <= r.fork.Tip().Height && r.fork.Tip().Height-baseHeight >= r.shortcutDepth
 }
 
 // maySkip reports whether a link alone may settle the awaited anchor. Heads that Retrace asked for
 // and that do not come are given up, since no peer may have kept them.
-func (d *docket) maySkip(q *inquiry) bool {
-	height := q.anchor.Height
-	return d.isPruned(height) || height > d.tip.Height && d.isDeep(d.next.baseHeight) && (height <= d.skipThrough || d.isOverdue(q))
+func (r *rules) maySkip(check *ancestryCheck) bool {
+	height := check.anchor.Height
+	return r.isPruned(height) || height > r.tip.Height && r.isDeep(r.next.baseHeight) && (height <= r.skipThrough || r.isOverdue(check))
 }
 
 // linkWanted asks for the link from the awaited anchor to the last valid one.
-func (d *docket) linkWanted(q *inquiry) Want {
-	return Want{Height: q.anchor.Height, Hash: q.anchor.Hash, AncestorHeight: heightOf(d.rulings), BaseHeight: d.next.baseHeight}
+func (r *rules) linkWanted(check *ancestryCheck) Want {
+	return Want{Height: check.anchor.Height, Hash: check.anchor.Hash, AncestorHeight: heightOf(r.validAnchors), BaseHeight: r.next.baseHeight}
 }
 
 func compareLinks(a, b Link) int {
@@ -47,59 +47,59 @@ func compareLinks(a, b Link) int {
 }
 
 // findLink gives the awaited anchor its link, if that is among some in base order.
-func (d *docket) findLink(q *inquiry, links []Link) {
-	want := d.linkWanted(q)
+func (r *rules) findLink(check *ancestryCheck, links []Link) {
+	want := r.linkWanted(check)
 	first := sort.Search(len(links), func(i int) bool { return links[i].BaseHeight >= want.BaseHeight })
-	for i := first; i < len(links) && links[i].BaseHeight == want.BaseHeight && q.link == nil; i++ {
+	for i := first; i < len(links) && links[i].BaseHeight == want.BaseHeight && check.link == nil; i++ {
 		link := new(Link) // a copy, since a decoded link points into the whole of a peer's reply
 		if links[i].Answers(want) && codec.Decode(codec.Encode(&links[i]), link) == nil {
-			link.Index, q.link = uint32(d.next.index), link
+			link.Index, check.link = uint32(r.next.index), link
 		}
 	}
 }
 
 // linksToLast reports whether the awaited anchor's history root holds the last valid anchor.
-func (d *docket) linksToLast(q *inquiry) bool {
-	if len(d.rulings) == 0 {
-		return q.link.Ancestor == d.genesis.Tip().Hash
+func (r *rules) linksToLast(check *ancestryCheck) bool {
+	if len(r.validAnchors) == 0 {
+		return check.link.Ancestor == r.genesis.Tip().Hash
 	}
-	return q.link.Ancestor == d.rulings[len(d.rulings)-1].hash
+	return check.link.Ancestor == r.validAnchors[len(r.validAnchors)-1].hash
 }
 
 // skip rules on the awaited anchor by its link, and reports whether that was enough.
-func (d *docket) skip(q *inquiry) bool {
-	if q.link == nil || !d.maySkip(q) {
+func (r *rules) skip(check *ancestryCheck) bool {
+	if check.link == nil || !r.maySkip(check) {
 		return false
 	}
-	a := q.anchor
-	signers, belongs := q.link.Head.SignersAfter(d.signersAfter(d.rulings))
-	if belongs && !d.linksToLast(q) {
+	a := check.anchor
+	signers, belongs := check.link.Head.SignersAfter(r.signersAfter(r.validAnchors))
+	if belongs && !r.linksToLast(check) {
 		return false // its parents may still lead there
 	}
 	if belongs {
-		d.rulings = append(d.rulings, ruling{a.Height, a.Hash, d.next.baseHeight, d.next.index, signers})
-		d.trail, d.skipped, d.advanced = trail{end: a.Height}, a.Height, d.now
+		r.validAnchors = append(r.validAnchors, validAnchor{a.Height, a.Hash, r.next.baseHeight, r.next.index, signers})
+		r.pinned, r.skipped, r.advanced = pinnedHashes{end: a.Height}, a.Height, r.now
 	}
-	d.learned = append(d.learned, *q.link)
+	r.learned = append(r.learned, *check.link)
 	return true
 }
 
 // retrace has the anchors above a height judged again, by their heads.
-func (d *docket) retrace(height uint64) {
-	if height < d.skipped {
-		d.skipThrough = height
-		d.reopen(d.rulings[firstCovering(d.rulings, height+1)].baseHeight)
+func (r *rules) retrace(height uint64) {
+	if height < r.skipped {
+		r.skipThrough = height
+		r.reopen(r.validAnchors[firstCovering(r.validAnchors, height+1)].baseHeight)
 	}
 }
 
 // certifyTogether checks the certificates of the anchors that links point to, at a fifth of the
 // cost of checking each alone. It returns the set that certified each, as far as all hold.
-func (d *docket) certifyTogether(links []Link) map[place]ledger.Hash {
-	certified, signers := map[place]ledger.Hash{}, d.signersAfter(d.rulings)
-	var places []place
+func (r *rules) certifyTogether(links []Link) map[anchorPosition]ledger.Hash {
+	certified, signers := map[anchorPosition]ledger.Hash{}, r.signersAfter(r.validAnchors)
+	var places []anchorPosition
 	var anchors []ledger.Anchor
 	flush := func() bool {
-		if signers.VerifyAll(d.genesis.ChainID(), anchors) != nil {
+		if signers.VerifyAll(r.genesis.ChainID(), anchors) != nil {
 			return false
 		}
 		for _, p := range places {
@@ -109,12 +109,12 @@ func (d *docket) certifyTogether(links []Link) map[place]ledger.Hash {
 		return true
 	}
 	for i := range links {
-		at := place{links[i].BaseHeight, int(links[i].Index)}
+		at := anchorPosition{links[i].BaseHeight, int(links[i].Index)}
 		next, belongs := links[i].Head.SignersAfter(signers)
-		if !belongs || at.baseHeight < d.next.baseHeight || !d.isDeep(at.baseHeight) {
+		if !belongs || at.baseHeight < r.next.baseHeight || !r.isDeep(at.baseHeight) {
 			continue
 		}
-		block := d.fork.At(at.baseHeight)
+		block := r.fork.At(at.baseHeight)
 		if block == nil || at.index >= len(block.Anchors) || block.Anchors[at.index].Hash != links[i].Head.Hash() {
 			break
 		}
@@ -143,8 +143,8 @@ func (v *View) Shortcut(from uint64) (blocks []Block) {
 		if i > 0 {
 			epoch = skipped[i-1].signers.Epoch
 		}
-		if r := skipped[i]; r.signers.Epoch != epoch || r.height == v.Skipped {
-			blocks = append(blocks, Block{r.height, r.hash})
+		if valid := skipped[i]; valid.signers.Epoch != epoch || valid.height == v.Skipped {
+			blocks = append(blocks, Block{valid.height, valid.hash})
 		}
 	}
 	return slices.Clip(blocks)

@@ -12,22 +12,22 @@ import (
 )
 
 // newcomer returns an empty node for which every final anchor but the newest is old.
-func (w *world) newcomer() *court {
-	c := w.court(0)
-	c.docket.shortcutDepth = ledger.FinalDepth
-	c.view()
-	return c
+func (w *world) newcomer() *testNode {
+	n := w.newNode(0)
+	n.rules.shortcutDepth = ledger.FinalDepth
+	n.view()
+	return n
 }
 
 // links returns all that a running node keeps for those that come later.
-func (w *world) links(c *court) []Link {
-	j := w.judge(vfs.NewMem(), c.chain)
+func (w *world) links(n *testNode) []Link {
+	tr := w.judge(vfs.NewMem(), n.chain)
 	var links []Link
 	for height := range w.miner.Tip().Height {
-		links = append(links, j.linksOf(w.follower.Fork().At(height+1), c.view().rulings)...)
+		links = append(links, tr.linksOf(w.follower.Fork().At(height+1), n.view().validAnchors)...)
 	}
-	require.NoError(w.t, j.saveLinks(links))
-	return j.Links(1, 100, 1<<20)
+	require.NoError(w.t, tr.saveLinks(links))
+	return tr.Links(1, 100, 1<<20)
 }
 
 func (w *world) age() {
@@ -38,7 +38,7 @@ func (w *world) age() {
 func TestLinksGiveTheVerdictsThatHeadsDo(t *testing.T) {
 	w := newWorld(t)
 	story := w.honest.Grow(4).Renew().Grow(9).Switch().Grow(20) // switches at 5 and 10
-	running := w.court(20)
+	running := w.newNode(20)
 	junk, uncertified := story.Anchor(15), story.Anchor(14)
 	junk.Hash[0]++
 	uncertified.Certificate = junk.Certificate
@@ -48,30 +48,30 @@ func TestLinksGiveTheVerdictsThatHeadsDo(t *testing.T) {
 	w.age()
 	w.mine(story.Anchor(20))
 
-	c := w.newcomer()
-	v := c.hear(hearing{links: w.links(running)})
+	n := w.newcomer()
+	v := n.update(input{links: w.links(running)})
 	require.EqualValues(t, 16, v.Skipped)
 	require.Equal(t, []Block{{5, story.Hash(5)}, {10, story.Hash(10)}, {16, story.Hash(16)}}, v.Shortcut(0))
 	require.Equal(t, []Want{{Height: 20, Hash: story.Hash(20), From: 17}}, v.Wanted, "a new anchor takes its heads")
-	v = c.hear(hearing{heads: story.Heads()[16:]})
+	v = n.update(input{heads: story.Heads()[16:]})
 	requireCalm(t, v)
 	require.True(t, v.Settled)
 	require.Empty(t, v.Rivals)
-	require.Equal(t, running.view().rulings, c.docket.rulings)
-	require.False(t, c.admits(story, 1), "nothing is known of the skipped blocks")
-	require.True(t, c.admits(story, 17))
+	require.Equal(t, running.view().validAnchors, n.rules.validAnchors)
+	require.False(t, n.admits(story, 1), "nothing is known of the skipped blocks")
+	require.True(t, n.admits(story, 17))
 
-	v = c.hear(hearing{retrace: new(uint64(9)), links: w.links(running)})
+	v = n.update(input{retrace: new(uint64(9)), links: w.links(running)})
 	require.EqualValues(t, 8, v.Skipped)
-	c.show(story)
-	require.True(t, c.admits(story, 9))
-	require.Equal(t, running.view().rulings, c.docket.rulings)
+	n.show(story)
+	require.True(t, n.admits(story, 9))
+	require.Equal(t, running.view().validAnchors, n.rules.validAnchors)
 }
 
 func TestNoFalseLinkMisleadsANewcomer(t *testing.T) {
 	w := newWorld(t)
 	story := w.honest.Grow(2).Switch().Grow(6)
-	running := w.court(6)
+	running := w.newNode(6)
 	w.mine(story.Anchor(2))
 	w.mine(story.Anchor(3))
 	w.age()
@@ -82,7 +82,7 @@ func TestNoFalseLinkMisleadsANewcomer(t *testing.T) {
 	} {
 		links := w.links(running)
 		lie(&links[1])
-		require.EqualValues(t, 2, w.newcomer().hear(hearing{links: links}).Goal, name)
+		require.EqualValues(t, 2, w.newcomer().update(input{links: links}).Goal, name)
 	}
 }
 
@@ -98,7 +98,7 @@ func TestALinkDoesNotStandInForACertificate(t *testing.T) {
 	for i := range links {
 		links[i].BaseHeight, links[i].Index = 1, uint32(i)
 	}
-	v := w.newcomer().hear(hearing{links: links})
+	v := w.newcomer().update(input{links: links})
 	require.True(t, v.Settled)
 	require.EqualValues(t, 4, v.Goal)
 }
@@ -111,15 +111,15 @@ func TestEverySignersKeyCannotRewriteWhatANewcomerSkips(t *testing.T) {
 	w.age()
 	rival := running.show(forged).Rivals[0]
 
-	c := w.newcomer()
-	require.Zero(t, c.show(forged).Goal, "the forger cannot get it past the first anchor")
-	c.hear(hearing{links: w.links(running)})
-	require.EqualValues(t, 6, c.hear(hearing{links: []Link{*rival.link}}).Goal, "its history root lacks block 6")
-	require.False(t, c.view().Settled, "but its parents might lead there")
-	v := c.hear(hearing{heads: rival.heads, links: w.links(running)})
+	n := w.newcomer()
+	require.Zero(t, n.show(forged).Goal, "the forger cannot get it past the first anchor")
+	n.update(input{links: w.links(running)})
+	require.EqualValues(t, 6, n.update(input{links: []Link{*rival.link}}).Goal, "its history root lacks block 6")
+	require.False(t, n.view().Settled, "but its parents might lead there")
+	v := n.update(input{heads: rival.heads, links: w.links(running)})
 	requireCalm(t, v)
 	requireRival(t, v, forged.Anchor(30), ContradictsFinal)
-	require.Equal(t, running.view().rulings, c.docket.rulings)
+	require.Equal(t, running.view().validAnchors, n.rules.validAnchors)
 }
 
 // twoFaced returns an anchor of a block whose parent is one story's, and whose history root is another's.
@@ -136,22 +136,22 @@ func TestAForgerWhoseHistoryRootLiesHaltsThoseWhoSeeHisParents(t *testing.T) {
 	w.honest.Grow(14)
 	anchor, heads := twoFaced(w.honest.Branch(2).Grow(14), w.honest, 14)
 	w.mine(anchor)
-	wanted := running.hear(hearing{heads: heads}).Wanted
+	wanted := running.update(input{heads: heads}).Wanted
 	require.Equal(t, []Want{{Height: 14, Hash: anchor.Hash, AncestorHeight: 6, BaseHeight: w.miner.Tip().Height}}, wanted)
 	require.Empty(t, running.view().Rivals, "his parents alone do not dismiss him")
 
 	link := linkIn(t, w.honest, 14, 6)
 	link.Head, link.BaseHeight = heads[13], wanted[0].BaseHeight
-	requireAlarm(t, running.hear(hearing{links: []Link{*link}}), RivalChain, true)
+	requireAlarm(t, running.update(input{links: []Link{*link}}), RivalChain, true)
 }
 
 func TestAForgerWhoWithholdsHisLinkIsOneWhoWithholdsHisHeads(t *testing.T) {
-	w, c := forgery(t)
+	w, n := forgery(t)
 	forged := w.honest.Branch(2).Grow(30)
 	w.mine(forged.Anchor(30))
-	c.hear(hearing{heads: forged.Heads()})
-	c.hear(hearing{lacked: forged.Hash(30), lacking: []ledger.Key{w.honest.Genesis.Signers.Signers[0].Key}})
-	requireAlarm(t, c.wait(headsPatience), HeadsWithheld, true)
+	n.update(input{heads: forged.Heads()})
+	n.update(input{lacked: forged.Hash(30), lacking: []ledger.Key{w.honest.Genesis.Signers.Signers[0].Key}})
+	requireAlarm(t, n.wait(headsTimeout), HeadsWithheld, true)
 }
 
 func TestAnAnchorWhoseParentsExtendTheLastIsValidWhateverItsHistoryRoot(t *testing.T) {
@@ -162,21 +162,21 @@ func TestAnAnchorWhoseParentsExtendTheLastIsValidWhateverItsHistoryRoot(t *testi
 	w.age()
 	link := linkIn(t, other, 13, 6)
 	link.Head, link.BaseHeight = heads[12], ledger.FinalDepth+1
-	c := w.newcomer()
-	c.hear(hearing{links: append(w.links(running), *link)})
-	for _, c := range []*court{c, running} {
-		require.EqualValues(t, 13, c.hear(hearing{heads: heads}).Goal)
+	n := w.newcomer()
+	n.update(input{links: append(w.links(running), *link)})
+	for _, n := range []*testNode{n, running} {
+		require.EqualValues(t, 13, n.update(input{heads: heads}).Goal)
 	}
 }
 
 // The node that keeps a rival for later ones must first have been shown it as an anchor.
 func TestARivalThatWasReportedBeforeItWasAnchoredIsStillKeptWhole(t *testing.T) {
-	w, c := forgery(t)
+	w, n := forgery(t)
 	forged := w.honest.Branch(2).Grow(10)
-	c.report(forged.Anchor(10))
-	require.Empty(t, c.show(forged).Rivals[0].heads)
+	n.report(forged.Anchor(10))
+	require.Empty(t, n.show(forged).Rivals[0].heads)
 	w.mine(forged.Anchor(10))
-	kept := c.show(forged).Rivals[0]
+	kept := n.show(forged).Rivals[0]
 	require.NotEmpty(t, kept.heads)
 	require.NotNil(t, kept.link)
 }

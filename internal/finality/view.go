@@ -29,7 +29,7 @@ type View struct {
 	Halted bool
 	Alarms []Alarm
 	Rivals []Rival
-	// Wanted is the heads that the judge needs in order to go on. See Judge.Show.
+	// Wanted is the heads that the tracker needs in order to go on. See Tracker.Show.
 	Wanted []Want
 	// Goal is the height of the last valid anchor, whether or not this node has reached it.
 	Goal uint64
@@ -39,9 +39,9 @@ type View struct {
 	// Next is a valid anchor of the block after the tip, or nil. No peer may have its certificate.
 	Next *ledger.Anchor
 
-	rulings []ruling // those in Fork
-	judged  []ruling // all of them, while Skipped is set
-	gate    gate
+	validAnchors []validAnchor // those in Fork
+	judged       []validAnchor // all of them, while Skipped is set
+	gate         gate
 }
 
 // A Cover is a valid anchor as one View sees it.
@@ -54,24 +54,24 @@ type Cover struct {
 // Cover returns the first valid anchor that covers a height. A final height lacks one only from
 // a reorg that drops its anchor until the next anchor, or while its base block is damaged on disk.
 func (v *View) Cover(height uint64) (Cover, bool) {
-	i := firstCovering(v.rulings, height)
-	if i == len(v.rulings) {
+	i := firstCovering(v.validAnchors, height)
+	if i == len(v.validAnchors) {
 		return Cover{}, false
 	}
-	return v.rulings[i].cover(v.Fork)
+	return v.validAnchors[i].cover(v.Fork)
 }
 
-func (r ruling) cover(fork *base.Fork) (Cover, bool) {
-	block := fork.At(r.baseHeight)
+func (valid validAnchor) cover(fork *base.Fork) (Cover, bool) {
+	block := fork.At(valid.baseHeight)
 	if block == nil {
 		return Cover{}, false
 	}
-	return Cover{Anchor: &block.Anchors[r.index], Base: block, Depth: fork.Tip().Height - r.baseHeight + 1}, true
+	return Cover{Anchor: &block.Anchors[valid.index], Base: block, Depth: fork.Tip().Height - valid.baseHeight + 1}, true
 }
 
-func covers(rulings []ruling, fork *base.Fork) (list []Cover) {
-	for _, r := range rulings {
-		if cover, ok := r.cover(fork); ok {
+func covers(validAnchors []validAnchor, fork *base.Fork) (list []Cover) {
+	for _, valid := range validAnchors {
+		if cover, ok := valid.cover(fork); ok {
 			list = append(list, cover)
 		}
 	}
@@ -95,19 +95,19 @@ type Change struct {
 // Since compares v with an earlier View, at a cost that depends only on what changed.
 func (v *View) Since(old *View) Change {
 	shared := old.Fork.Shared(v.Fork)
-	kept := min(countThrough(v.rulings, shared), countThrough(old.rulings, shared))
-	final := v.rulings[:countFinal(v.rulings, v.Fork)]
+	kept := min(countThrough(v.validAnchors, shared), countThrough(old.validAnchors, shared))
+	final := v.validAnchors[:countFinal(v.validAnchors, v.Fork)]
 	return Change{
 		Dropped:    old.Fork.Tip().Height - shared,
-		KeptHeight: heightOf(v.rulings[:kept]),
-		Anchored:   covers(v.rulings[kept:], v.Fork),
+		KeptHeight: heightOf(v.validAnchors[:kept]),
+		Anchored:   covers(v.validAnchors[kept:], v.Fork),
 		Final:      covers(final[firstCovering(final, old.FinalHeight+1):], v.Fork),
 	}
 }
 
-// A ruling is a valid anchor. Lists of them are in base order, and so in order of height too. It
+// A validAnchor has passed every check. Lists of them are in base order, and so in order of height too. It
 // points to no base block, so that old ones can stay on disk.
-type ruling struct {
+type validAnchor struct {
 	height     uint64
 	hash       ledger.Hash
 	baseHeight uint64
@@ -115,27 +115,27 @@ type ruling struct {
 	signers    *ledger.SignerSet // in force after the anchored block
 }
 
-func heightOf(rulings []ruling) uint64 {
-	if len(rulings) == 0 {
+func heightOf(validAnchors []validAnchor) uint64 {
+	if len(validAnchors) == 0 {
 		return 0
 	}
-	return rulings[len(rulings)-1].height
+	return validAnchors[len(validAnchors)-1].height
 }
 
-func firstCovering(rulings []ruling, height uint64) int {
-	return sort.Search(len(rulings), func(i int) bool { return rulings[i].height >= height })
+func firstCovering(validAnchors []validAnchor, height uint64) int {
+	return sort.Search(len(validAnchors), func(i int) bool { return validAnchors[i].height >= height })
 }
 
-// countThrough returns how many rulings lie in base blocks up to a height.
-func countThrough(rulings []ruling, baseHeight uint64) int {
-	return sort.Search(len(rulings), func(i int) bool { return rulings[i].baseHeight > baseHeight })
+// countThrough returns how many valid anchors lie in base blocks up to a height.
+func countThrough(validAnchors []validAnchor, baseHeight uint64) int {
+	return sort.Search(len(validAnchors), func(i int) bool { return validAnchors[i].baseHeight > baseHeight })
 }
 
-func countFinal(rulings []ruling, fork *base.Fork) int {
+func countFinal(validAnchors []validAnchor, fork *base.Fork) int {
 	if fork.Tip().Height < ledger.FinalDepth {
 		return 0
 	}
-	return countThrough(rulings, fork.Tip().Height-ledger.FinalDepth+1)
+	return countThrough(validAnchors, fork.Tip().Height-ledger.FinalDepth+1)
 }
 
 // An AlarmKind names something that an operator must know of.
@@ -200,7 +200,7 @@ type Want struct {
 // A gate decides which blocks may be committed.
 type gate struct {
 	open    bool           // the base chain has been read, and no rival has halted the node
-	trail   trail          // what valid anchors have fixed
+	pinned  pinnedHashes   // what valid anchors have fixed
 	awaited *ledger.Anchor // well certified, but not yet known to be valid
 	lenient bool           // blocks that no anchor speaks of yet may pass
 }
@@ -210,8 +210,8 @@ func (g *gate) admits(height uint64, hash ledger.Hash) bool {
 	if !g.open {
 		return false
 	}
-	if height <= g.trail.end {
-		fixed, _ := g.trail.at(height)
+	if height <= g.pinned.end {
+		fixed, _ := g.pinned.at(height)
 		return hash == fixed
 	}
 	if g.awaited != nil && height == g.awaited.Height {
@@ -220,31 +220,31 @@ func (g *gate) admits(height uint64, hash ledger.Hash) bool {
 	return g.lenient
 }
 
-// A trail is the hashes of the blocks that lead from the chain's tip to the last valid anchor.
+// pinnedHashes are those of the blocks that lead from the chain's tip to the last valid anchor.
 // Views share its array, so hashes are only ever dropped from the front or added at the end.
-type trail struct {
+type pinnedHashes struct {
 	end    uint64
 	hashes []ledger.Hash // the last is for height end
 }
 
-func (t trail) at(height uint64) (ledger.Hash, bool) {
-	if height > t.end || t.end-height >= uint64(len(t.hashes)) {
+func (p pinnedHashes) at(height uint64) (ledger.Hash, bool) {
+	if height > p.end || p.end-height >= uint64(len(p.hashes)) {
 		return ledger.Hash{}, false
 	}
-	return t.hashes[len(t.hashes)-1-int(t.end-height)], true
+	return p.hashes[len(p.hashes)-1-int(p.end-height)], true
 }
 
 // above drops the hashes up to a height.
-func (t trail) above(height uint64) trail {
-	if height >= t.end {
-		return trail{end: t.end}
+func (p pinnedHashes) above(height uint64) pinnedHashes {
+	if height >= p.end {
+		return pinnedHashes{end: p.end}
 	}
-	keep := min(int(t.end-height), len(t.hashes))
-	return trail{t.end, t.hashes[len(t.hashes)-keep:]}
+	keep := min(int(p.end-height), len(p.hashes))
+	return pinnedHashes{p.end, p.hashes[len(p.hashes)-keep:]}
 }
 
 // through drops the hashes above a height, which is at most end.
-func (t trail) through(height uint64) trail {
-	keep := max(0, len(t.hashes)-int(t.end-height))
-	return trail{height, t.hashes[:keep:keep]}
+func (p pinnedHashes) through(height uint64) pinnedHashes {
+	keep := max(0, len(p.hashes)-int(p.end-height))
+	return pinnedHashes{height, p.hashes[:keep:keep]}
 }

@@ -18,39 +18,39 @@ type accountInput struct {
 	Proof   bool   `query:"proof" doc:"Add a proof that can be checked offline."`
 }
 
-func (c *call) account(in *accountInput) (reply api.Account, err error) {
+func (req *request) account(in *accountInput) (reply api.Account, err error) {
 	key, err := ledger.ParseAddress(in.Address)
 	if err != nil {
 		return reply, malformed("%v", err)
 	}
 	// Balances come straight from the chain, which may be a moment ahead of the state.
-	if c.seen.height > c.chain.Tip().Height {
-		if _, err := c.blocks(); err != nil {
+	if req.seen.height > req.chain.Tip().Height {
+		if _, err := req.blocks(); err != nil {
 			return reply, err
 		}
 	}
-	account, height := c.chain.Account(key)
+	account, height := req.chain.Account(key)
 	reply = api.Account{Balance: account.Balance, Nonce: account.Nonce, Height: height}
 	if in.Proof {
-		if proven, err := c.proveAccount(key); err == nil {
+		if proven, err := req.proveAccount(key); err == nil {
 			reply = proven
 		} else if !errors.Is(err, accounts.ErrUnknownAccount) {
 			return reply, err
 		}
 	}
-	if s := c.now(); s.view.Halted && reply.Height > s.finalHeight() {
+	if s := req.now(); s.view.Halted && reply.Height > s.finalHeight() {
 		return reply, errHalted
 	}
 	return reply, nil
 }
 
-func (c *call) proveAccount(key ledger.Key) (reply api.Account, err error) {
-	path, signed, err := c.chain.ProveAccount(key)
+func (req *request) proveAccount(key ledger.Key) (reply api.Account, err error) {
+	path, signed, err := req.chain.ProveAccount(key)
 	if err != nil {
 		return reply, err
 	}
 	proof := ledger.BalanceProof{Account: *path, Header: signed.Header, Certificate: signed.Certificate}
-	if proof.Switches, err = c.switchesBelow(signed.Height); err != nil {
+	if proof.Switches, err = req.switchesBelow(signed.Height); err != nil {
 		return reply, err
 	}
 	reply.Height, reply.Proof = signed.Height, hex.EncodeToString(proof.Bytes())
@@ -96,31 +96,31 @@ func parsePlace(text string) (chain.Place, bool) {
 	return chain.Place(n), err == nil
 }
 
-func (c *call) accountHistory(in *historyInput) (reply api.History, err error) {
+func (req *request) accountHistory(in *historyInput) (reply api.History, err error) {
 	q, err := in.query()
 	if err != nil {
 		return reply, err
 	}
-	c.seen.height = max(c.seen.height, q.Low.Height(), q.High.Height())
-	s, err := c.anchors()
+	req.seen.height = max(req.seen.height, q.Low.Height(), q.High.Height())
+	s, err := req.anchors()
 	if err != nil {
 		return reply, err
 	}
-	span, err := c.heights(s, in.PeriodParams)
+	span, err := req.heights(s, in.PeriodParams)
 	if err != nil {
 		return reply, err
 	}
-	newest, err := c.signed(s.shownHeight())
+	newest, err := req.signed(s.shownHeight())
 	if err != nil {
 		return reply, err
 	}
-	err = c.hold(in.Limit * entryBytes)
+	err = req.hold(in.Limit * entryBytes)
 	if err != nil {
 		return reply, err
 	}
 	end := chain.At(span.Last+1, 0)
 	q.Low, q.High = max(q.Low, chain.At(span.First, 0)), min(cmp.Or(q.High, end), end)
-	entries, rest, err := c.history(s, q)
+	entries, rest, err := req.history(s, q)
 	if err != nil {
 		return reply, err
 	}
@@ -128,7 +128,7 @@ func (c *call) accountHistory(in *historyInput) (reply api.History, err error) {
 		Height: newest.Height, TimeMs: newest.TimeMillis, FromHeight: span.First, ToHeight: span.Last, Transfers: make([]api.Transfer, len(entries)),
 	}
 	for i, e := range entries {
-		reply.Transfers[i] = c.describeEntry(s, e)
+		reply.Transfers[i] = req.describeEntry(s, e)
 	}
 	if rest != nil && q.Backward {
 		reply.Next = formatPlace(rest.High)

@@ -17,31 +17,31 @@ import (
 	"github.com/tallyport/quillway/ledger/codec"
 )
 
-func (c *call) status(*SeenParam) (api.Status, error) {
-	s, err := c.anchors()
+func (req *request) status(*SeenParam) (api.Status, error) {
+	s, err := req.anchors()
 	if err != nil {
 		return api.Status{}, err
 	}
 	reply := api.Status{
-		ChainID: c.chainID.String(), Height: s.tip.Height, Hash: s.tip.Hash.String(), TimeMs: s.tip.TimeMillis,
+		ChainID: req.chainID.String(), Height: s.tip.Height, Hash: s.tip.Hash.String(), TimeMs: s.tip.TimeMillis,
 		AnchoredHeight: max(s.view.AnchoredHeight, s.finalHeight()), FinalHeight: s.finalHeight(), Base: describeBaseTip(s.view.Fork.Tip()),
-		Version: c.config.Version, RuleVersion: s.tip.Settings.RuleVersion, NewestRuleVersion: c.chain.NewestRules(),
-		SignerEpoch: s.tip.Signers.Epoch, Halted: s.view.Halted, CutOff: s.cutOff, Alarms: []api.Alarm{}, Devnet: c.config.Extra != nil,
+		Version: req.config.Version, RuleVersion: s.tip.Settings.RuleVersion, NewestRuleVersion: req.chain.NewestRules(),
+		SignerEpoch: s.tip.Signers.Epoch, Halted: s.view.Halted, CutOff: s.cutOff, Alarms: []api.Alarm{}, Devnet: req.config.Extra != nil,
 	}
-	mandate := c.node.State().Mandate
+	mandate := req.node.State().Mandate
 	if mandate == nil || s.tip.Turn.After(mandate.Turn) {
 		mandate = s.tip.Tenure
 	}
 	if mandate == nil {
 		mandate = &ledger.Mandate{Turn: s.view.Fork.Tip().Turn(), Ranking: s.view.Fork.Tip().Ranking}
 	}
-	wait, _ := c.node.Outbox().Backlog()
+	wait, _ := req.node.Outbox().Backlog()
 	reply.BacklogMs = uint64(wait.Milliseconds())
 	reply.Producer, reply.Turn = mandate.Producer().Key.String(), describeTurn(mandate.Turn)
 	for _, alarm := range s.view.Alarms {
 		reply.Alarms = append(reply.Alarms, api.Alarm{Kind: string(alarm.Kind), Detail: alarm.Detail})
 	}
-	for _, alarm := range c.node.Alarms().List() {
+	for _, alarm := range req.node.Alarms().List() {
 		reply.Alarms = append(reply.Alarms, api.Alarm{Kind: string(alarm.Kind), Detail: alarm.Detail})
 	}
 	return reply, nil
@@ -53,30 +53,30 @@ type blockInput struct {
 	Transfers bool   `query:"transfers" doc:"Add the block's transfers."`
 }
 
-func (c *call) block(parameter string, query url.Values) front.Result {
+func (req *request) block(parameter string, query url.Values) front.Result {
 	height, err := strconv.ParseUint(parameter, 10, 64)
 	if err != nil {
-		return c.refuse(malformed("%.40q is not a height", parameter))
+		return req.refuse(malformed("%.40q is not a height", parameter))
 	}
 	withTransfers, err := strconv.ParseBool(cmp.Or(query.Get("transfers"), "false"))
 	if err != nil {
-		return c.refuse(malformed("transfers must be true or false"))
+		return req.refuse(malformed("transfers must be true or false"))
 	}
-	return c.inSlot(front.Reads, func() front.Result {
-		s, described, err := c.shownBlock(height)
+	return req.inSlot(front.Reads, func() front.Result {
+		s, described, err := req.shownBlock(height)
 		if err != nil || !withTransfers {
-			return c.reply(described, err)
+			return req.reply(described, err)
 		}
 		block := new(ledger.Block)
 		if described.TransferCount > 0 {
-			block, err = c.wholeBlock(s, height)
+			block, err = req.wholeBlock(s, height)
 		}
 		if err != nil {
-			return c.refuse(err)
+			return req.refuse(err)
 		}
 		opening := append(bytes.TrimSuffix(encode(described), []byte("}\n")), `,"transfers":[`...)
 		rest := listTransfers(opening, block.Transfers, len(block.Transfers)*blockTransferBytes)
-		rest.Response = c.respond(http.StatusOK, jsonType, rest.Body).Response
+		rest.Response = req.respond(http.StatusOK, jsonType, rest.Body).Response
 		return rest
 	})
 }
@@ -95,8 +95,8 @@ func listTransfers(part []byte, transfers []ledger.Transfer, keptBytes int) fron
 }
 
 // shownBlock describes a block, if it may be served.
-func (c *call) shownBlock(height uint64) (s *state, described api.Block, err error) {
-	s, err = c.anchors()
+func (req *request) shownBlock(height uint64) (s *state, described api.Block, err error) {
+	s, err = req.anchors()
 	switch {
 	case err != nil:
 	case height > s.shownHeight() && s.view.Halted:
@@ -104,7 +104,7 @@ func (c *call) shownBlock(height uint64) (s *state, described api.Block, err err
 	case height > s.tip.Height:
 		err = notFound("there is no block %d yet; the newest is %d", height, s.tip.Height)
 	default:
-		described, err = c.describeBlock(s, height)
+		described, err = req.describeBlock(s, height)
 	}
 	return s, described, err
 }
@@ -117,19 +117,19 @@ type blockTransfersInput struct {
 }
 
 // blockTransfers spares a reader the whole block, which can be megabytes.
-func (c *call) blockTransfers(in *blockTransfersInput) (reply api.BlockTransfers, err error) {
-	s, block, err := c.shownBlock(in.Height)
+func (req *request) blockTransfers(in *blockTransfersInput) (reply api.BlockTransfers, err error) {
+	s, block, err := req.shownBlock(in.Height)
 	if err != nil {
 		return reply, err
 	}
 	end := min(int(in.From)+in.Limit, int(block.TransferCount))
 	reply = api.BlockTransfers{Transfers: []api.Transfer{}, TransferCount: block.TransferCount}
 	for position := int(in.From); position < end; position++ {
-		e, err := c.entryAt(s, chain.At(in.Height, position))
+		e, err := req.entryAt(s, chain.At(in.Height, position))
 		if err != nil {
 			return reply, err
 		}
-		reply.Transfers = append(reply.Transfers, c.describeEntry(s, e))
+		reply.Transfers = append(reply.Transfers, req.describeEntry(s, e))
 	}
 	return reply, nil
 }
@@ -144,23 +144,23 @@ type PageParams struct {
 // top is the highest height that the page may hold.
 func (p *PageParams) top(s *state) uint64 { return min(p.Before-1, s.shownHeight()) }
 
-func (c *call) listBlocks(in *PageParams) (reply api.Blocks, err error) {
-	s, err := c.anchors()
+func (req *request) listBlocks(in *PageParams) (reply api.Blocks, err error) {
+	s, err := req.anchors()
 	if err != nil {
 		return reply, err
 	}
 	top := in.top(s)
 	reply.Blocks = make([]api.Block, min(uint64(in.Limit), top+1))
 	for i := range reply.Blocks {
-		if reply.Blocks[i], err = c.describeBlock(s, top-uint64(i)); err != nil {
+		if reply.Blocks[i], err = req.describeBlock(s, top-uint64(i)); err != nil {
 			return reply, err
 		}
 	}
 	return reply, nil
 }
 
-func (c *call) describeBlock(s *state, height uint64) (api.Block, error) {
-	b, err := c.signed(height)
+func (req *request) describeBlock(s *state, height uint64) (api.Block, error) {
+	b, err := req.signed(height)
 	if err != nil {
 		return api.Block{}, err
 	}
@@ -189,14 +189,14 @@ type baseInput struct {
 	Limit int `query:"limit" minimum:"1" maximum:"200" default:"24" doc:"How many heights to go back."`
 }
 
-func (c *call) baseBlocks(in *baseInput) (api.Base, error) {
-	s, err := c.anchors()
+func (req *request) baseBlocks(in *baseInput) (api.Base, error) {
+	s, err := req.anchors()
 	if err != nil {
 		return api.Base{}, err
 	}
 	fork := s.view.Fork
 	reply := api.Base{Tip: describeBaseTip(fork.Tip()), Blocks: []api.BaseBlock{}}
-	for _, b := range c.node.Base().Recent(in.Limit) {
+	for _, b := range req.node.Base().Recent(in.Limit) {
 		if b.Work.Compare(fork.Tip().Work) <= 0 { // one with more has yet to be judged
 			reply.Blocks = append(reply.Blocks, describeBaseBlock(fork, b))
 		}

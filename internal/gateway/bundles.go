@@ -41,17 +41,17 @@ func (in *bundleInput) top(s *state) uint64 {
 	return s.shownHeight()
 }
 
-func (c *call) bundle(in *bundleInput) (api.Bundle, error) {
+func (req *request) bundle(in *bundleInput) (api.Bundle, error) {
 	account, err := ledger.ParseAddress(in.Address)
 	if err != nil {
 		return api.Bundle{}, malformed("%v", err)
 	}
-	s, err := c.anchors()
+	s, err := req.anchors()
 	if err != nil {
 		return api.Bundle{}, err
 	}
 	end := chain.At(in.top(s)+1, 0)
-	b := bundler{call: c, state: s, in: in, account: account, next: chain.At(in.FromHeight, in.FromIndex), stops: time.Now().Add(bundleWork)}
+	b := bundler{request: req, state: s, in: in, account: account, next: chain.At(in.FromHeight, in.FromIndex), stops: time.Now().Add(bundleWork)}
 	if b.next < end {
 		err = b.fill(end)
 	} else if s.view.Halted {
@@ -61,12 +61,12 @@ func (c *call) bundle(in *bundleInput) (api.Bundle, error) {
 		return api.Bundle{}, err
 	}
 	data := codec.Encode(&b.bundle)
-	return api.Bundle{Bundle: hex.EncodeToString(data), NextHeight: b.next.Height(), NextIndex: uint32(b.next.Position()), More: b.next < end}, c.hold(4 * len(data))
+	return api.Bundle{Bundle: hex.EncodeToString(data), NextHeight: b.next.Height(), NextIndex: uint32(b.next.Position()), More: b.next < end}, req.hold(4 * len(data))
 }
 
 // A bundler fills one bundle.
 type bundler struct {
-	*call
+	*request
 	state   *state
 	in      *bundleInput
 	account ledger.Key
@@ -154,7 +154,7 @@ func (b *bundler) closeBlock() error {
 }
 
 // subtreeRoots needs the transfers only of subtrees that are less than a page.
-func (c *call) subtreeRoots(s *state, header *ledger.Header, subtrees [][2]int) ([]ledger.Hash, error) {
+func (req *request) subtreeRoots(s *state, header *ledger.Header, subtrees [][2]int) ([]ledger.Hash, error) {
 	const perPage = index.PageTransfers
 	var hashes, pageRoots []ledger.Hash
 	var page []ledger.Transfer
@@ -164,7 +164,7 @@ func (c *call) subtreeRoots(s *state, header *ledger.Header, subtrees [][2]int) 
 		low, high := subtree[0], subtree[1]
 		if low%perPage == 0 && (high-low >= perPage || high == int(header.Count)) {
 			if pageRoots == nil {
-				pageRoots, err = c.rootsOfPages(s, header.Height)
+				pageRoots, err = req.rootsOfPages(s, header.Height)
 			}
 			if err != nil {
 				return nil, err
@@ -174,7 +174,7 @@ func (c *call) subtreeRoots(s *state, header *ledger.Header, subtrees [][2]int) 
 		}
 		if loaded != low/perPage {
 			loaded = low / perPage
-			page, err = c.pageAt(s, chain.At(header.Height, low))
+			page, err = req.pageAt(s, chain.At(header.Height, low))
 		}
 		if err != nil {
 			return nil, err

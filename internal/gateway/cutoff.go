@@ -19,15 +19,15 @@ const (
 var errCutOff = api.NewProblem(api.CodeUnavailable, "this gateway is cut_off from the chain; it keeps the transfers that it is given, but another will confirm them sooner")
 
 // whileCutOff returns the goal for a wait that begins now.
-func (c *call) whileCutOff(g goal, tracks []*track) goal {
-	if !c.now().cutOff {
+func (req *request) whileCutOff(g goal, lookups []*lookup) goal {
+	if !req.now().cutOff {
 		return g
 	}
-	first := slices.IndexFunc(tracks, (*track).open)
+	first := slices.IndexFunc(lookups, (*lookup).open)
 	if first < 0 {
 		return g
 	}
-	pending, _ := c.node.Outbox().Lookup(tracks[first].id)
+	pending, _ := req.node.Outbox().Lookup(lookups[first].id)
 	end := time.Now().Add(min(pending.Age-cutOffGrace, maxCutOffWait))
 	if end.Before(g.deadline) {
 		g.deadline = end
@@ -38,5 +38,5 @@ func (c *call) whileCutOff(g goal, tracks []*track) goal {
 
 // newlyCutOff reports whether the gateway has been cut off since a wait for a block began.
 func (w *waiter) newlyCutOff(s *state) bool {
-	return s.cutOff && !w.goal.shortened && slices.ContainsFunc(w.waiting, (*track).open)
+	return s.cutOff && !w.goal.shortened && slices.ContainsFunc(w.waiting, (*lookup).open)
 }

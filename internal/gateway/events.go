@@ -75,14 +75,14 @@ func (r router) events() {
 		},
 	}
 	r.api.OpenAPI().AddOperation(op)
-	r.gateway.ownRoutes = append(r.gateway.ownRoutes, &ownRoute{pattern: "GET /v1/events", op: op, handle: (*call).streamEvents})
+	r.gateway.ownRoutes = append(r.gateway.ownRoutes, &ownRoute{pattern: "GET /v1/events", op: op, handle: (*request).streamEvents})
 }
 
 // A stream reads the chain for one client, at that client's pace. Nothing is queued for it, so a
 // slow one costs no memory and misses nothing. The id of every event is the token of all that
 // the client has been shown, then the next place and the base tip, with dots between them.
 type stream struct {
-	*call
+	*request
 	accounts []ledger.Key
 	next     chain.Place    // every transfer before it has been sent; 0 to start at the tip
 	midBlock bool           // what comes before the transfers of the next place's block has been sent
@@ -95,22 +95,22 @@ type stream struct {
 }
 
 // streamEvents refuses only before the stream has begun. Later it just ends, and the client resumes.
-func (c *call) streamEvents(_ string, query url.Values) front.Result {
-	return c.inSlot(front.Reads, func() front.Result {
-		st := &stream{call: c}
+func (req *request) streamEvents(_ string, query url.Values) front.Result {
+	return req.inSlot(front.Reads, func() front.Result {
+		st := &stream{request: req}
 		err := st.parse(query)
 		if err != nil {
-			return c.refuse(err)
+			return req.refuse(err)
 		}
 		s, err := st.admit()
 		if err != nil {
-			return c.refuse(err)
+			return req.refuse(err)
 		}
 		var first front.Result
-		if c.request.Method != http.MethodHead {
+		if req.raw.Method != http.MethodHead {
 			first = st.open(s)
 		}
-		first.Response = c.respond(http.StatusOK, "text/event-stream", first.Body).Response
+		first.Response = req.respond(http.StatusOK, "text/event-stream", first.Body).Response
 		first.Header = append(first.Header, front.Field{Name: "cache-control", Value: "no-store"}, front.Field{Name: "x-accel-buffering", Value: "no"})
 		return first
 	})
@@ -131,7 +131,7 @@ func (st *stream) parse(query url.Values) error {
 	}
 	slices.SortFunc(st.accounts, func(a, b ledger.Key) int { return bytes.Compare(a[:], b[:]) })
 	st.accounts = slices.Clone(slices.Compact(st.accounts))
-	if id := cmp.Or(st.request.Get("last-event-id"), query.Get("last_event_id")); id != "" {
+	if id := cmp.Or(st.raw.Get("last-event-id"), query.Get("last_event_id")); id != "" {
 		if !st.resumeAfter(id) {
 			return malformed("Last-Event-ID is not an id that a gateway gave")
 		}
@@ -360,7 +360,7 @@ func (st *stream) sendBlockEvent(s *state, height uint64) {
 // sharedBlockEvents is how far streams may be behind, and still share the work of describing a block.
 const sharedBlockEvents = 8
 
-func (c *call) blockEvent(s *state, height uint64) ([]byte, error) {
+func (req *request) blockEvent(s *state, height uint64) ([]byte, error) {
 	shared := new(atomic.Pointer[[]byte])
 	if below := s.tip.Height - height; below < sharedBlockEvents {
 		shared = &s.blockEvents[below]
@@ -368,7 +368,7 @@ func (c *call) blockEvent(s *state, height uint64) ([]byte, error) {
 	if event := shared.Load(); event != nil {
 		return *event, nil
 	}
-	block, err := c.describeBlock(s, height)
+	block, err := req.describeBlock(s, height)
 	if err != nil {
 		return nil, err
 	}

@@ -5,8 +5,8 @@
 // and that alone answers those who wait. The other writes the index behind it, and may lag, be lost
 // or be rebuilt without delaying a confirmation.
 //
-// Package front reads requests and shares the process between clients. Each request becomes a call
-// (server.go), whose handler returns a response, or a pending result that says when to go on.
+// Package front reads requests and shares the process between clients. Each goes to a handler
+// (server.go), which returns a response, or a pending result that says when to go on.
 package gateway
 
 import (
@@ -37,7 +37,7 @@ import (
 type Node interface {
 	Chain() *chain.Chain
 	Base() *base.Follower
-	Judge() *finality.Judge
+	Tracker() *finality.Tracker
 	Outbox() *pool.Outbox
 	State() node.State
 	Changed() <-chan struct{}

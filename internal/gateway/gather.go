@@ -87,11 +87,11 @@ type suspects [1 << 16]atomic.Int64
 
 func (s *suspects) of(client fair.Client) *atomic.Int64 { return &s[client.ID%uint64(len(s))] }
 
-func (c *call) isSuspect() bool {
-	return c.suspects.of(c.request.Client).Load() > c.request.Began.Unix()
+func (req *request) isSuspect() bool {
+	return req.suspects.of(req.raw.Client).Load() > req.raw.Began.Unix()
 }
 
-func (c *call) punishForgery() {
-	c.suspects.of(c.request.Client).Store(time.Now().Add(suspectFor).Unix())
-	c.front.Penalize(c.request.Client, front.Submissions, forgeryPenalty)
+func (req *request) punishForgery() {
+	req.suspects.of(req.raw.Client).Store(time.Now().Add(suspectFor).Unix())
+	req.front.Penalize(req.raw.Client, front.Submissions, forgeryPenalty)
 }

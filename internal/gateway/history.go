@@ -38,18 +38,18 @@ func (s *state) findRecent(id ledger.Hash, above uint64) *entry {
 }
 
 // find looks for a transfer in the blocks above a height. With no error, it returns nil only if it is in none.
-func (c *call) find(s *state, id ledger.Hash, above uint64) (*entry, error) {
+func (req *request) find(s *state, id ledger.Hash, above uint64) (*entry, error) {
 	found := s.findRecent(id, above)
 	if found != nil || above >= s.beforeRecent() {
 		return found, nil
 	}
 	var floor uint64
-	err := c.consult(func() error {
-		floor = c.floor()
-		places, partial := c.index.Candidates(id, max(above, floor), s.beforeRecent())
+	err := req.consult(func() error {
+		floor = req.floor()
+		places, partial := req.index.Candidates(id, max(above, floor), s.beforeRecent())
 		for _, place := range places {
-			e, err := c.entryAt(s, place)
-			if err != nil || e.transfer.ID(c.chainID) == id {
+			e, err := req.entryAt(s, place)
+			if err != nil || e.transfer.ID(req.chainID) == id {
 				found = e
 				return err
 			}
@@ -59,7 +59,7 @@ func (c *call) find(s *state, id ledger.Hash, above uint64) (*entry, error) {
 	if found != nil || above >= floor {
 		return found, err
 	}
-	found, archiveErr := c.findArchived(s, id, above, floor)
+	found, archiveErr := req.findArchived(s, id, above, floor)
 	if found != nil {
 		return found, nil
 	}
@@ -73,8 +73,8 @@ func (g *Gateway) errGap() *api.Problem {
 
 // history returns a page of an account's transfers and, unless it was the last, the query for the rest.
 // If the disk has part of the page and the archive cannot give the other, the page ends early.
-func (c *call) history(s *state, q chain.Query) (entries []*entry, rest *chain.Query, err error) {
-	border := min(max(chain.At(c.floor()+1, 0), q.Low), q.High)
+func (req *request) history(s *state, q chain.Query) (entries []*entry, rest *chain.Query, err error) {
+	border := min(max(chain.At(req.floor()+1, 0), q.Low), q.High)
 	if q.Low.Height() == 0 {
 		q.Low = chain.At(1, 0)
 	}
@@ -92,9 +92,9 @@ func (c *call) history(s *state, q chain.Query) (entries []*entry, rest *chain.Q
 		}
 		var more []*entry
 		if side.Low < border {
-			more, rest, err = c.archivedHistory(side)
+			more, rest, err = req.archivedHistory(side)
 		} else {
-			more, rest, err = c.indexedHistory(s, side)
+			more, rest, err = req.indexedHistory(s, side)
 		}
 		switch entries = append(entries, more...); {
 		case err != nil && len(entries) == 0:
@@ -116,16 +116,16 @@ func restFrom(q, part chain.Query) *chain.Query {
 	return q.From(part.Low)
 }
 
-func (c *call) indexedHistory(s *state, q chain.Query) (entries []*entry, rest *chain.Query, err error) {
+func (req *request) indexedHistory(s *state, q chain.Query) (entries []*entry, rest *chain.Query, err error) {
 	var places []chain.Place
-	err = c.consult(func() (err error) {
-		places, rest, err = c.index.History(q)
+	err = req.consult(func() (err error) {
+		places, rest, err = req.index.History(q)
 		return err
 	})
 	if err != nil {
 		return nil, nil, err
 	}
-	reader := entryReader{call: c, state: s}
+	reader := entryReader{request: req, state: s}
 	for _, place := range places {
 		e, err := reader.read(place)
 		if err != nil {
@@ -138,13 +138,13 @@ func (c *call) indexedHistory(s *state, q chain.Query) (entries []*entry, rest *
 	return entries, rest, nil
 }
 
-func (c *call) entryAt(s *state, place chain.Place) (*entry, error) {
-	return (&entryReader{call: c, state: s}).read(place)
+func (req *request) entryAt(s *state, place chain.Place) (*entry, error) {
+	return (&entryReader{request: req, state: s}).read(place)
 }
 
 // An entryReader reads a page, or a block's head, once for all the places in a row that share it.
 type entryReader struct {
-	*call
+	*request
 	state *state
 	page  []ledger.Transfer // that holds last
 	last  entry
@@ -178,11 +178,11 @@ func (r *entryReader) read(place chain.Place) (*entry, error) {
 }
 
 // pageAt returns the page of transfers that holds a place.
-func (c *call) pageAt(s *state, place chain.Place) ([]ledger.Transfer, error) {
+func (req *request) pageAt(s *state, place chain.Place) ([]ledger.Transfer, error) {
 	if b := s.block(place.Height()); b != nil {
 		return pageOf(b.Block, place)
 	}
-	archived, err := c.archivedPage(place)
+	archived, err := req.archivedPage(place)
 	if err != nil {
 		return nil, err
 	}
@@ -190,24 +190,24 @@ func (c *call) pageAt(s *state, place chain.Place) ([]ledger.Transfer, error) {
 		first := place.Position() % archive.PageTransfers / index.PageTransfers * index.PageTransfers
 		return archived.Transfers[first:min(first+index.PageTransfers, len(archived.Transfers))], nil
 	}
-	if place.Height() <= c.index.Floor() {
+	if place.Height() <= req.index.Floor() {
 		return nil, fmt.Errorf("block %d: %w", place.Height(), chain.ErrPruned)
 	}
 	var page index.Page
-	err = c.consult(func() (err error) {
-		page, err = c.index.Page(place)
+	err = req.consult(func() (err error) {
+		page, err = req.index.Page(place)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	if data, err := c.chain.TransferBytes(place.Height(), page.FromEnd, page.Bytes); err == nil && page.Matches(data) {
+	if data, err := req.chain.TransferBytes(place.Height(), page.FromEnd, page.Bytes); err == nil && page.Matches(data) {
 		if transfers, err := ledger.SplitTransfers(nil, data); err == nil && place.Position()%index.PageTransfers < len(transfers) {
 			return transfers, nil
 		}
 	}
 	// Reading the whole block finds a good copy, or has the chain fetch one.
-	block, err := c.wholeBlock(s, place.Height())
+	block, err := req.wholeBlock(s, place.Height())
 	if err != nil {
 		return nil, err
 	}
@@ -225,26 +225,26 @@ func pageOf(block *ledger.Block, place chain.Place) ([]ledger.Transfer, error) {
 // blockTransferBytes is about what a transfer takes in a block that has been read.
 const blockTransferBytes = 256
 
-// wholeBlock charges a call's client for a block, which can be many megabytes. If the client's other
+// wholeBlock charges a request's client for a block, which can be many megabytes. If the client's other
 // requests have taken the room, it waits a while for them.
-func (c *call) wholeBlock(s *state, height uint64) (*ledger.Block, error) {
+func (req *request) wholeBlock(s *state, height uint64) (*ledger.Block, error) {
 	const retryEvery, tries = 100 * time.Millisecond, 50
-	signed, err := c.signed(height)
+	signed, err := req.signed(height)
 	if err != nil {
 		return nil, err
 	}
-	for try := 1; c.hold(int(signed.Count)*blockTransferBytes) != nil; try++ {
-		if try == tries || c.ctx.Err() != nil {
+	for try := 1; req.hold(int(signed.Count)*blockTransferBytes) != nil; try++ {
+		if try == tries || req.ctx.Err() != nil {
 			return nil, errOverloaded
 		}
-		c.sleep(nil, retryEvery)
+		req.sleep(nil, retryEvery)
 	}
 	if b := s.block(height); b != nil {
 		return b.Block, nil
 	}
-	block, err := c.chain.Block(height)
-	if c.inArchive(height, err) {
-		return fromArchive(c, height, func(ctx context.Context) (*ledger.Block, error) { return c.archive.Block(ctx, height) })
+	block, err := req.chain.Block(height)
+	if req.inArchive(height, err) {
+		return fromArchive(req, height, func(ctx context.Context) (*ledger.Block, error) { return req.archive.Block(ctx, height) })
 	}
 	return block, err
 }

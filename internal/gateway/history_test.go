@@ -173,7 +173,7 @@ func TestAClientCanFollowBlocksAndSignersFromTheGenesis(t *testing.T) {
 		for _, transfer := range reply.Transfers {
 			block.Transfers = append(block.Transfers, unhex(t, transfer))
 		}
-		require.True(t, block.Whole())
+		require.True(t, block.MatchesRoot())
 		var err error
 		tip, err = tip.Extend(signed)
 		require.NoError(t, err)

@@ -17,17 +17,17 @@ type PeriodParams struct {
 }
 
 // heights returns the blocks of the period that a state may show.
-func (c *call) heights(s *state, p PeriodParams) (span chain.Span, err error) {
+func (req *request) heights(s *state, p PeriodParams) (span chain.Span, err error) {
 	span = chain.Span{First: min(max(p.FromHeight, 1), s.shownHeight()+1), Last: min(cmp.Or(p.ToHeight, s.shownHeight()), s.shownHeight())}
 	if p.Since != "" {
-		first, err := c.firstSince(s, "since", p.Since)
+		first, err := req.firstSince(s, "since", p.Since)
 		if err != nil {
 			return span, err
 		}
 		span.First = max(span.First, first)
 	}
 	if p.Until != "" {
-		end, err := c.firstSince(s, "until", p.Until)
+		end, err := req.firstSince(s, "until", p.Until)
 		if err != nil {
 			return span, err
 		}
@@ -38,20 +38,20 @@ func (c *call) heights(s *state, p PeriodParams) (span chain.Span, err error) {
 
 // firstSince returns the first height whose block was sealed at or after a time, or else the one after
 // the last that is shown. Times rise with height.
-func (c *call) firstSince(s *state, name, text string) (uint64, error) {
+func (req *request) firstSince(s *state, name, text string) (uint64, error) {
 	millis, ok := parseTime(text)
 	if !ok {
 		return 0, malformed("%s must be Unix milliseconds, a time such as 2027-01-31T09:00:00Z, or a date such as 2027-01-31", name)
 	}
 	low, high := uint64(1), s.shownHeight()+1
-	if c.archive != nil { // then the search stays within one segment, or on the disk
-		from, to := c.archive.Bracket(millis)
+	if req.archive != nil { // then the search stays within one segment, or on the disk
+		from, to := req.archive.Bracket(millis)
 		high = min(high, cmp.Or(to, high))
 		low = min(max(low, from), high)
 	}
 	for low < high {
 		middle := low + (high-low)/2
-		signed, err := c.signed(middle)
+		signed, err := req.signed(middle)
 		if err != nil {
 			return 0, err
 		}

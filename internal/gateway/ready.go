@@ -29,7 +29,7 @@ func (g *Gateway) unready() *api.Problem {
 		return errCutOff
 	case g.node.Gap().Len() > 0:
 		return g.errGap()
-	case !g.index.Whole(s.beforeRecent()):
+	case !g.index.Covers(s.beforeRecent()):
 		return errIndexing
 	}
 	return nil

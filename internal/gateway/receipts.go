@@ -15,15 +15,15 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-func (c *call) receipt(id string, query url.Values) front.Result {
-	return c.lookUp(id, query, func(t *track, v verdict) (any, error) { return c.receiptOf(t, v) })
+func (req *request) receipt(id string, query url.Values) front.Result {
+	return req.lookUp(id, query, func(l *lookup, v verdict) (any, error) { return req.receiptOf(l, v) })
 }
 
-func (c *call) receiptOf(t *track, v verdict) (reply api.Receipt, err error) {
-	if t.entry == nil {
+func (req *request) receiptOf(l *lookup, v verdict) (reply api.Receipt, err error) {
+	if l.entry == nil {
 		return reply, notFound("the transfer is %s, and only a confirmed one has a receipt; wait=confirmed waits for that", v.Status)
 	}
-	r, err := c.buildReceipt(v.state, t.entry)
+	r, err := req.buildReceipt(v.state, l.entry)
 	if err != nil {
 		return reply, err
 	}
@@ -37,36 +37,36 @@ func (c *call) receiptOf(t *track, v verdict) (reply api.Receipt, err error) {
 	}, nil
 }
 
-func (c *call) buildReceipt(s *state, e *entry) (*ledger.Receipt, error) {
+func (req *request) buildReceipt(s *state, e *entry) (*ledger.Receipt, error) {
 	height := e.place.Height()
-	signed, err := c.signed(height)
+	signed, err := req.signed(height)
 	if err != nil {
 		return nil, err
 	}
 	r := &ledger.Receipt{Transfer: e.transfer, Position: uint32(e.place.Position()), Header: signed.Header, Certificate: signed.Certificate}
-	if r.Path, err = c.transferPath(s, e.place); err != nil {
+	if r.Path, err = req.transferPath(s, e.place); err != nil {
 		return nil, err
 	}
 	top := height
 	if cover, ok := s.view.Cover(height); ok {
-		if r.Settlement, err = c.settlement(s, height, cover); err != nil {
+		if r.Settlement, err = req.settlement(s, height, cover); err != nil {
 			return nil, err
 		}
 		top = cover.Height
 	}
-	r.Switches, err = c.switchesBelow(top)
+	r.Switches, err = req.switchesBelow(top)
 	return r, err
 }
 
-func (c *call) settlement(s *state, height uint64, cover finality.Cover) (*ledger.Settlement, error) {
+func (req *request) settlement(s *state, height uint64, cover finality.Cover) (*ledger.Settlement, error) {
 	settlement := &ledger.Settlement{Transaction: cover.Transaction, Position: cover.Index, Path: cover.Path}
 	if cover.Height > height {
-		anchored, err := c.signed(cover.Height)
+		anchored, err := req.signed(cover.Height)
 		if err != nil {
 			return nil, err
 		}
 		settlement.Anchored = &anchored.Header
-		if settlement.HistoryPath, err = c.proveHistory(height, cover.Height); err != nil {
+		if settlement.HistoryPath, err = req.proveHistory(height, cover.Height); err != nil {
 			return nil, err
 		}
 	}
@@ -104,19 +104,19 @@ type pageRoots struct {
 // pageRootCache has one slot for each height modulo its length: at most 48 MiB.
 type pageRootCache [256]atomic.Pointer[pageRoots]
 
-func (c *call) transferPath(s *state, place chain.Place) ([]ledger.Hash, error) {
-	archived, err := c.archivedPage(place)
+func (req *request) transferPath(s *state, place chain.Place) ([]ledger.Hash, error) {
+	archived, err := req.archivedPage(place)
 	if err != nil {
 		return nil, err
 	}
 	if archived != nil {
 		return archived.Path(place.Position()), nil
 	}
-	page, err := c.pageAt(s, place)
+	page, err := req.pageAt(s, place)
 	if err != nil {
 		return nil, err
 	}
-	roots, err := c.rootsOfPages(s, place.Height())
+	roots, err := req.rootsOfPages(s, place.Height())
 	if err != nil {
 		return nil, err
 	}
@@ -124,12 +124,12 @@ func (c *call) transferPath(s *state, place chain.Place) ([]ledger.Hash, error) 
 	return append(within, ledger.MerklePath(roots, place.Position()/index.PageTransfers)...), nil
 }
 
-func (c *call) rootsOfPages(s *state, height uint64) (roots []ledger.Hash, err error) {
-	slot := &c.pageRoots[height%uint64(len(c.pageRoots))]
+func (req *request) rootsOfPages(s *state, height uint64) (roots []ledger.Hash, err error) {
+	slot := &req.pageRoots[height%uint64(len(req.pageRoots))]
 	if p := slot.Load(); p != nil && p.height == height {
 		return p.roots, nil
 	}
-	block, err := c.wholeBlock(s, height)
+	block, err := req.wholeBlock(s, height)
 	if err != nil {
 		return nil, err
 	}

@@ -82,8 +82,8 @@ func TestAHaltedGatewayServesOnlyWhatIsFinal(t *testing.T) {
 	rival := s.signers.Sign(s.genesis.ChainID(), s.draft().Head)
 	s.seal(doubtful)
 	s.eventually(func() bool {
-		s.judge.Rival(ledger.Key{1}, rival.Anchor())
-		return s.judge.Show([]ledger.Head{rival.Head}) == nil && s.now().view.Halted
+		s.tracker.Rival(ledger.Key{1}, rival.Anchor())
+		return s.tracker.Show([]ledger.Head{rival.Head}) == nil && s.now().view.Halted
 	})
 
 	require.Equal(t, api.Final, as[api.Result](s.settle().send(final, "")).Status)
@@ -105,8 +105,8 @@ func TestAHaltedGatewayDoesNotAnswerATokenFromAnOlderState(t *testing.T) {
 	rival := w.signers.Sign(w.genesis.ChainID(), w.draft().Head)
 	w.seal(w.pay(0, 1, 0))
 	w.eventually(func() bool {
-		halted.judge.Rival(ledger.Key{1}, rival.Anchor())
-		return halted.judge.Show([]ledger.Head{rival.Head}) == nil && halted.now().view.Halted
+		halted.tracker.Rival(ledger.Key{1}, rival.Anchor())
+		return halted.tracker.Show([]ledger.Head{rival.Head}) == nil && halted.now().view.Halted
 	})
 	halted.cutOff()
 	w.seal()
@@ -127,7 +127,7 @@ func TestAGatewayThatIsBehindDoesNotAnswerBecauseHeadsAreWithheld(t *testing.T) 
 		everyone = append(everyone, signer.Key)
 	}
 	s.anchor(1)
-	s.eventually(func() bool { return s.judge.Lacking(signed.Hash(), everyone) == nil && s.now().view.Halted })
+	s.eventually(func() bool { return s.tracker.Lacking(signed.Hash(), everyone) == nil && s.now().view.Halted })
 	require.Equal(t, api.CodeCatchingUp, s.get("/v1/status").Code)
 }
 

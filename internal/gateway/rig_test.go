@@ -161,7 +161,7 @@ type site struct {
 type parts struct {
 	blocks   *chain.Chain
 	follower *base.Follower
-	judge    *finality.Judge
+	tracker  *finality.Tracker
 	outbox   *pool.Outbox
 	alarms   *alarm.Board
 	archive  *archive.Archive
@@ -175,7 +175,7 @@ type parts struct {
 
 func (p *parts) Chain() *chain.Chain                { return p.blocks }
 func (p *parts) Base() *base.Follower               { return p.follower }
-func (p *parts) Judge() *finality.Judge             { return p.judge }
+func (p *parts) Tracker() *finality.Tracker         { return p.tracker }
 func (p *parts) Outbox() *pool.Outbox               { return p.outbox }
 func (p *parts) State() node.State                  { return node.State{CaughtUp: !p.behind.Load()} }
 func (p *parts) Changed() <-chan struct{}           { return p.changed }
@@ -203,7 +203,7 @@ func (w *world) openOn(disk vfs.FS, edits ...func(*Gateway)) *site {
 	var err error
 	p.follower, err = base.Open(base.Config{FS: disk, Dir: "base", Genesis: w.genesis, Source: w.miner.Source("gateway")})
 	require.NoError(w.t, err)
-	p.judge, err = finality.New(finality.Config{Genesis: w.genesis, Chain: p.blocks, Base: p.follower, FS: disk, Dir: "finality"})
+	p.tracker, err = finality.New(finality.Config{Genesis: w.genesis, Chain: p.blocks, Base: p.follower, FS: disk, Dir: "finality"})
 	require.NoError(w.t, err)
 	p.outbox = pool.NewOutbox(pool.Config{Genesis: w.genesis, Ledger: p.blocks, Network: noPeers{}})
 	g, err := New(Config{Node: p, Genesis: w.genesis, FS: disk, Dir: "gateway"})
@@ -228,7 +228,7 @@ func (s *site) run() {
 		defer close(baseStopped)
 		assert.NoError(s.t, s.follower.Run(baseCtx))
 	})
-	for _, run := range []func(context.Context) error{s.judge.Run, s.outbox.Run, s.Run} {
+	for _, run := range []func(context.Context) error{s.tracker.Run, s.outbox.Run, s.Run} {
 		running.Go(func() { assert.NoError(s.t, run(ctx)) })
 	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -277,7 +277,7 @@ func (s *site) catchUp() {
 
 // settle waits until the site has indexed all that it has.
 func (s *site) settle() *site {
-	s.eventually(func() bool { return s.index.Whole(s.blocks.Tip().Height) })
+	s.eventually(func() bool { return s.index.Covers(s.blocks.Tip().Height) })
 	return s
 }
 

@@ -72,23 +72,23 @@ func (g *Gateway) routes() *http.ServeMux {
 	r := router{gateway: g, api: humago.New(mux, config), describer: humago.New(http.NewServeMux(), config)}
 	r.api.UseMiddleware(requireKnownQuery)
 
-	own[submitInput, api.Result](r, "POST /v1/transfers", "submit", "Submit a transfer. Sending it again, anywhere, is always safe.", (*call).submit)
-	own[batchInput, api.BatchReply](r, "POST /v1/transfers/batch", "submitBatch", "Submit up to 8,192 transfers.", (*call).submitBatch)
-	own[transferInput, api.Transfer](r, "GET /v1/transfers/{id}", "getTransfer", "A transfer and its status.", (*call).transfer)
-	own[transferInput, api.Receipt](r, "GET /v1/transfers/{id}/receipt", "getReceipt", "A proof of a transfer that can be checked offline.", (*call).receipt)
-	route(r, accountRoute, "getAccount", "A balance and nonce. An unknown account has zeros.", (*call).account)
-	route(r, "GET /v1/accounts/{address}/transfers", "getHistory", "What an account sent and received.", (*call).accountHistory)
-	route(r, "GET /v1/accounts/{address}/receipts", "listReceipts", "The receipts of an account's transfers, thousands at a time, from a place in the chain on.", (*call).bundle)
-	route(r, "GET /v1/status", "getStatus", "The tip, what is anchored and final, and any alarm.", (*call).status)
-	route(r, "GET /v1/blocks", "listBlocks", "Recent blocks, without their transfers.", (*call).listBlocks)
-	own[blockInput, api.Block](r, "GET /v1/blocks/{height}", "getBlock", "A block.", (*call).block)
-	route(r, "GET /v1/blocks/{height}/transfers", "listBlockTransfers", "A page of a block's transfers, with their fields.", (*call).blockTransfers)
-	route(r, "GET /v1/signers", "getSigners", "A signer set, and the switches that lead to it from the genesis.", (*call).signers)
-	route(r, "GET /v1/settings", "getSettings", "The network's settings, and the switches that lead to them from the genesis.", (*call).settings)
-	route(r, "POST /v1/signers/switch", "offerSwitch", "Offer an approved change of the signers or the settings.", (*call).offerSwitch, checksOwnBody)
-	route(r, "GET /v1/tenures", "listTenures", "The turns that made blocks.", (*call).listTenures)
-	route(r, "GET /v1/evidence", "listEvidence", "Proofs of lying.", (*call).listEvidence)
-	route(r, "GET /v1/base", "getBase", "Recent base blocks, with their forks.", (*call).baseBlocks)
+	own[submitInput, api.Result](r, "POST /v1/transfers", "submit", "Submit a transfer. Sending it again, anywhere, is always safe.", (*request).submit)
+	own[batchInput, api.BatchReply](r, "POST /v1/transfers/batch", "submitBatch", "Submit up to 8,192 transfers.", (*request).submitBatch)
+	own[transferInput, api.Transfer](r, "GET /v1/transfers/{id}", "getTransfer", "A transfer and its status.", (*request).transfer)
+	own[transferInput, api.Receipt](r, "GET /v1/transfers/{id}/receipt", "getReceipt", "A proof of a transfer that can be checked offline.", (*request).receipt)
+	route(r, accountRoute, "getAccount", "A balance and nonce. An unknown account has zeros.", (*request).account)
+	route(r, "GET /v1/accounts/{address}/transfers", "getHistory", "What an account sent and received.", (*request).accountHistory)
+	route(r, "GET /v1/accounts/{address}/receipts", "listReceipts", "The receipts of an account's transfers, thousands at a time, from a place in the chain on.", (*request).bundle)
+	route(r, "GET /v1/status", "getStatus", "The tip, what is anchored and final, and any alarm.", (*request).status)
+	route(r, "GET /v1/blocks", "listBlocks", "Recent blocks, without their transfers.", (*request).listBlocks)
+	own[blockInput, api.Block](r, "GET /v1/blocks/{height}", "getBlock", "A block.", (*request).block)
+	route(r, "GET /v1/blocks/{height}/transfers", "listBlockTransfers", "A page of a block's transfers, with their fields.", (*request).blockTransfers)
+	route(r, "GET /v1/signers", "getSigners", "A signer set, and the switches that lead to it from the genesis.", (*request).signers)
+	route(r, "GET /v1/settings", "getSettings", "The network's settings, and the switches that lead to them from the genesis.", (*request).settings)
+	route(r, "POST /v1/signers/switch", "offerSwitch", "Offer an approved change of the signers or the settings.", (*request).offerSwitch, checksOwnBody)
+	route(r, "GET /v1/tenures", "listTenures", "The turns that made blocks.", (*request).listTenures)
+	route(r, "GET /v1/evidence", "listEvidence", "Proofs of lying.", (*request).listEvidence)
+	route(r, "GET /v1/base", "getBase", "Recent base blocks, with their forks.", (*request).baseBlocks)
 	r.events()
 	r.genesis()
 	describeAmounts(config.Components.Schemas)
@@ -99,7 +99,7 @@ func (g *Gateway) routes() *http.ServeMux {
 	if g.config.Extra != nil {
 		mux.Handle("GET /metrics", promhttp.HandlerFor(g.config.Metrics, promhttp.HandlerOpts{}))
 		mux.HandleFunc(devnetPrefix, func(w http.ResponseWriter, r *http.Request) {
-			callOf(r.Context()).blocked(func() { g.config.Extra.ServeHTTP(w, r) })
+			requestOf(r.Context()).blocked(func() { g.config.Extra.ServeHTTP(w, r) })
 		})
 	}
 	mux.HandleFunc("/", unrouted)
@@ -121,21 +121,21 @@ type router struct {
 	describer huma.API // shares the description, and is never sent a request
 }
 
-func callOf(ctx context.Context) *call { return ctx.Value(callKey{}).(*call) }
+func requestOf(ctx context.Context) *request { return ctx.Value(requestKey{}).(*request) }
 
-// route serves and describes an operation that answers at once. Its handler is a method of call, which
+// route serves and describes an operation that answers at once. Its handler is a method of request, which
 // runs in a slot.
 func route[In, Out any, P interface {
 	*In
 	token() string
-}](r router, pattern, id, summary string, handle func(*call, P) (Out, error), options ...func(*huma.Operation)) {
+}](r router, pattern, id, summary string, handle func(*request, P) (Out, error), options ...func(*huma.Operation)) {
 	register(r.api, pattern, id, summary, func(ctx context.Context, in *In) (*output[Out], error) {
-		c := callOf(ctx)
-		err := c.begin(P(in).token())
+		req := requestOf(ctx)
+		err := req.begin(P(in).token())
 		if err != nil {
 			return nil, err
 		}
-		body, err := handle(c, in)
+		body, err := handle(req, in)
 		if err != nil {
 			return nil, problem(err)
 		}
@@ -148,7 +148,7 @@ func route[In, Out any, P interface {
 type ownRoute struct {
 	pattern string
 	op      *huma.Operation
-	handle  func(c *call, parameter string, query url.Values) front.Result
+	handle  func(req *request, parameter string, query url.Values) front.Result
 
 	last atomic.Pointer[parsedQuery] // since wallets nearly all send the same
 }
@@ -171,7 +171,7 @@ func (o *ownRoute) parseQuery(text string) (url.Values, *api.Problem) {
 }
 
 // own serves such an operation, and has huma describe it as taking In and giving Out.
-func own[In, Out any](r router, pattern, id, summary string, handle func(*call, string, url.Values) front.Result) {
+func own[In, Out any](r router, pattern, id, summary string, handle func(*request, string, url.Values) front.Result) {
 	op := register(r.describer, pattern, id, summary, func(context.Context, *In) (*output[Out], error) { return nil, nil })
 	r.gateway.ownRoutes = append(r.gateway.ownRoutes, &ownRoute{pattern: pattern, op: op, handle: handle})
 }

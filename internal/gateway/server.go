@@ -47,12 +47,12 @@ func (*handler) MaxBodyBytes(r *front.Request) int {
 // Serve routes a request. Those that may wait or stream have handlers of their own, and so does the
 // read of a balance, which costs no more than a refusal. Huma serves the rest.
 func (h *handler) Serve(r *front.Request) front.Result {
-	c := &call{Gateway: (*Gateway)(h), request: r, ctx: r, inline: true}
+	req := &request{Gateway: (*Gateway)(h), raw: r, ctx: r, inline: true}
 	path, query, _ := strings.Cut(r.Target, "?")
 	reads := r.Method == http.MethodGet || r.Method == http.MethodHead
 	if address, ok := strings.CutPrefix(r.Target, accountPrefix); ok && reads && len(address) <= maxAddressBytes {
-		if account, ok := c.plainBalance(address); ok {
-			return c.reply(account, nil)
+		if account, ok := req.plainBalance(address); ok {
+			return req.reply(account, nil)
 		}
 	}
 	for _, route := range h.ownRoutes {
@@ -60,16 +60,16 @@ func (h *handler) Serve(r *front.Request) front.Result {
 		if !ok || route.op.Method != r.Method && (route.op.Method != http.MethodGet || !reads) {
 			continue
 		}
-		c.route = route.pattern
+		req.route = route.pattern
 		values, refusal := route.parseQuery(query)
 		if refusal != nil {
-			return c.refuse(refusal)
+			return req.refuse(refusal)
 		}
-		err := c.begin(r.Get(seenField))
+		err := req.begin(r.Get(seenField))
 		if err != nil {
-			return c.refuse(err)
+			return req.refuse(err)
 		}
-		return route.handle(c, parameter, values)
+		return route.handle(req, parameter, values)
 	}
 	class := front.Reads
 	switch {
@@ -78,7 +78,7 @@ func (h *handler) Serve(r *front.Request) front.Result {
 	case slices.Contains([]string{"/healthz", "/readyz", "/v1/status", "/metrics"}, r.Target):
 		class = front.Checks
 	}
-	return c.inSlot(class, c.serveOrdinary)
+	return req.inSlot(class, req.serveOrdinary)
 }
 
 const (
@@ -88,24 +88,24 @@ const (
 )
 
 // plainBalance reports false for a read that needs a proof, a wait or a refusal.
-func (c *call) plainBalance(address string) (api.Account, bool) {
-	if strings.ContainsAny(address, "/?") || c.begin(c.request.Get(seenField)) != nil {
+func (req *request) plainBalance(address string) (api.Account, bool) {
+	if strings.ContainsAny(address, "/?") || req.begin(req.raw.Get(seenField)) != nil {
 		return api.Account{}, false
 	}
-	account, err := c.account(&accountInput{Address: address})
-	c.route = accountRoute
+	account, err := req.account(&accountInput{Address: address})
+	req.route = accountRoute
 	return account, err == nil
 }
 
-type callKey struct{}
+type requestKey struct{}
 
-func (c *call) serveOrdinary() front.Result {
-	response, pattern, ok := c.request.Call(context.WithValue(c.ctx, callKey{}, c), c.mux)
+func (req *request) serveOrdinary() front.Result {
+	response, pattern, ok := req.raw.Call(context.WithValue(req.ctx, requestKey{}, req), req.mux)
 	if !ok {
-		return c.refuse(malformed("the request's target is not a URL"))
+		return req.refuse(malformed("the request's target is not a URL"))
 	}
-	c.route = pattern
-	return front.Result{Response: c.complete(response)}
+	req.route = pattern
+	return front.Result{Response: req.complete(response)}
 }
 
 func (h *handler) Refuse(r *front.Request, reason front.Reason) front.Response {
@@ -120,39 +120,39 @@ func (h *handler) Refuse(r *front.Request, reason front.Reason) front.Response {
 	case front.Failed:
 		refusal = api.NewProblem(api.CodeUnavailable, "this gateway failed on the request; ask another")
 	}
-	c := call{Gateway: (*Gateway)(h), request: r}
-	return c.refuse(refusal).Response
+	req := request{Gateway: (*Gateway)(h), raw: r}
+	return req.refuse(refusal).Response
 }
 
-// reply makes the whole response to a call.
-func (c *call) reply(body any, err error) front.Result {
+// reply makes the whole response to a request.
+func (req *request) reply(body any, err error) front.Result {
 	if err != nil {
-		return c.refuse(err)
+		return req.refuse(err)
 	}
-	return c.respond(http.StatusOK, jsonType, encode(body))
+	return req.respond(http.StatusOK, jsonType, encode(body))
 }
 
 var overloadedBody = encode(errOverloaded)
 
-func (c *call) refuse(err error) front.Result {
+func (req *request) refuse(err error) front.Result {
 	p, body := problem(err), overloadedBody
 	if p != errOverloaded {
 		body = encode(p)
 	}
-	return c.respond(p.Status, p.ContentType(""), body)
+	return req.respond(p.Status, p.ContentType(""), body)
 }
 
-func (c *call) respond(status int, contentType string, body []byte) front.Result {
+func (req *request) respond(status int, contentType string, body []byte) front.Result {
 	const usualFields = 7
 	header := append(make([]front.Field, 0, usualFields), front.Field{Name: "content-type", Value: contentType})
-	return front.Result{Response: c.complete(front.Response{Status: status, Header: header, Body: body})}
+	return front.Result{Response: req.complete(front.Response{Status: status, Header: header, Body: body})}
 }
 
 // complete adds what every response has in common, and counts it.
-func (c *call) complete(response front.Response) front.Response {
-	header := append(response.Header, front.Field{Name: seenField, Value: c.stamp(c.request.Get(seenField))})
+func (req *request) complete(response front.Response) front.Response {
+	header := append(response.Header, front.Field{Name: seenField, Value: req.stamp(req.raw.Get(seenField))})
 	// The API holds no secret and takes no cookie. A devnet's controls are for its own pages only.
-	if !strings.HasPrefix(c.request.Target, devnetPrefix) {
+	if !strings.HasPrefix(req.raw.Target, devnetPrefix) {
 		header = append(header,
 			front.Field{Name: "access-control-allow-origin", Value: "*"},
 			front.Field{Name: "access-control-expose-headers", Value: api.SeenHeader + ", Retry-After"})
@@ -160,7 +160,7 @@ func (c *call) complete(response front.Response) front.Response {
 	if response.Status == http.StatusTooManyRequests || response.Status == http.StatusServiceUnavailable {
 		header = append(header, front.Field{Name: "retry-after", Value: "1"})
 	}
-	c.metrics.requests.WithLabelValues(c.route, statusText(response.Status)).Observe(time.Since(c.request.Began).Seconds())
+	req.metrics.requests.WithLabelValues(req.route, statusText(response.Status)).Observe(time.Since(req.raw.Began).Seconds())
 	response.Header = header
 	return response
 }

@@ -140,8 +140,8 @@ func FuzzRequest(f *testing.F) {
 func TestAGatewayFullOfWaitersStillTakesTransfersAndTellsOfConfirmedOnes(t *testing.T) {
 	t.Parallel()
 	s := newWorld(t).openOn(vfs.NewMem(), holding(3<<10)) // room for one
-	missing, stranded := s.pay(0, 1, 0), s.pay(0, 1, 1)
-	reply := later(func() answer { return s.send(stranded, longWait) })
+	missing, queued := s.pay(0, 1, 0), s.pay(0, 1, 1)
+	reply := later(func() answer { return s.send(queued, longWait) })
 	s.awaitWaiters(1)
 
 	second := later(func() answer { return s.send(missing, longWait) })

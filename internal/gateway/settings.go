@@ -10,16 +10,16 @@ type settingsInput struct {
 	Height uint64 `query:"height" minimum:"1" doc:"Give the settings in force at this height, in place of those of the next block."`
 }
 
-func (c *call) settings(in *settingsInput) (api.Settings, error) {
-	height, err := c.heightOrNext(in.Height)
+func (req *request) settings(in *settingsInput) (api.Settings, error) {
+	height, err := req.heightOrNext(in.Height)
 	if err != nil {
 		return api.Settings{}, err
 	}
-	switches, err := c.switchesBelow(height)
+	switches, err := req.switchesBelow(height)
 	if err != nil {
 		return api.Settings{}, err
 	}
-	settings, since := &c.config.Genesis.Settings, uint64(1)
+	settings, since := &req.config.Genesis.Settings, uint64(1)
 	for _, block := range switches {
 		if block.NextSettings != settings.Hash() {
 			settings, since = block.Switch.Settings, block.Height+1
@@ -34,8 +34,8 @@ func (c *call) settings(in *settingsInput) (api.Settings, error) {
 }
 
 // heightOrNext returns a height whose signers and settings are known. Zero asks for the next.
-func (c *call) heightOrNext(height uint64) (uint64, error) {
-	s, err := c.blocks()
+func (req *request) heightOrNext(height uint64) (uint64, error) {
+	s, err := req.blocks()
 	if err != nil {
 		return 0, err
 	}

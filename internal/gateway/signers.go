@@ -15,12 +15,12 @@ type signersInput struct {
 	Height uint64 `query:"height" minimum:"1" doc:"Give the set that signs this height, in place of the one that signs the next block."`
 }
 
-func (c *call) signers(in *signersInput) (reply api.Signers, err error) {
-	height, err := c.heightOrNext(in.Height)
+func (req *request) signers(in *signersInput) (reply api.Signers, err error) {
+	height, err := req.heightOrNext(in.Height)
 	if err != nil {
 		return reply, err
 	}
-	set, err := c.chain.SignersAt(height)
+	set, err := req.chain.SignersAt(height)
 	if err != nil {
 		return reply, err
 	}
@@ -31,7 +31,7 @@ func (c *call) signers(in *signersInput) (reply api.Signers, err error) {
 			Possession: hex.EncodeToString(signer.Possession[:]), Weight: signer.Weight, Address: signer.Address,
 		})
 	}
-	switches, err := c.switchesBelow(height)
+	switches, err := req.switchesBelow(height)
 	reply.Switches = describeSwitches(switches)
 	return reply, err
 }
@@ -41,7 +41,7 @@ type switchInput struct {
 	Body api.SwitchRequest
 }
 
-func (c *call) offerSwitch(in *switchInput) (reply api.SwitchReply, err error) {
+func (req *request) offerSwitch(in *switchInput) (reply api.SwitchReply, err error) {
 	offered := new(ledger.Switch)
 	data, err := hex.DecodeString(in.Body.Switch)
 	if err == nil {
@@ -50,7 +50,7 @@ func (c *call) offerSwitch(in *switchInput) (reply api.SwitchReply, err error) {
 	if err != nil {
 		return reply, malformed("the switch: %v", err)
 	}
-	s, err := c.blocks()
+	s, err := req.blocks()
 	reply.Epoch = offered.Next.Epoch
 	switch {
 	case err != nil:
@@ -60,25 +60,25 @@ func (c *call) offerSwitch(in *switchInput) (reply api.SwitchReply, err error) {
 	case offered.Next.Hash() == s.tip.NextSigners && offered.Settings.Hash() == s.tip.NextSettings:
 		return reply, nil
 	}
-	if err := offered.Verify(c.chainID, s.tip.Signers); err != nil {
+	if err := offered.Verify(req.chainID, s.tip.Signers); err != nil {
 		return reply, api.NewProblem(api.CodeBadSignature, fmt.Sprintf("signer set %d cannot take this switch: %v", s.tip.Signers.Epoch, err))
 	}
-	return reply, c.node.OfferSwitch(offered)
+	return reply, req.node.OfferSwitch(offered)
 }
 
-func (c *call) listEvidence(*SeenParam) (api.EvidenceList, error) {
+func (req *request) listEvidence(*SeenParam) (api.EvidenceList, error) {
 	reply := api.EvidenceList{Evidence: []api.Evidence{}}
-	for _, e := range c.node.Evidence() {
+	for _, e := range req.node.Evidence() {
 		reply.Evidence = append(reply.Evidence, api.Evidence{
 			Kind: e.Statement.Kind.String(), Height: e.Statement.Height, Turn: describeTurn(e.Statement.Turn),
 			Hashes: []string{e.Statement.Hash.String(), e.OtherHash.String()}, Convicted: []string{e.Author.String()}, Raw: raw(&e),
 		})
 	}
-	for _, mandate := range c.node.FalseMandates() {
-		reply.Evidence = append(reply.Evidence, c.describeFalseMandate(&mandate))
+	for _, mandate := range req.node.FalseMandates() {
+		reply.Evidence = append(reply.Evidence, req.describeFalseMandate(&mandate))
 	}
-	for _, rival := range c.now().view.Rivals {
-		reply.Evidence = append(reply.Evidence, c.describeRival(rival))
+	for _, rival := range req.now().view.Rivals {
+		reply.Evidence = append(reply.Evidence, req.describeRival(rival))
 	}
 	return reply, nil
 }

@@ -62,7 +62,7 @@ func (s *state) block(height uint64) *recentBlock {
 // leftBehind reports whether others have gone on by blocks while this gateway stood still. It is
 // probably cut off, so waiting would only keep the client from a better one.
 func (s *state) leftBehind(seenHeight uint64) bool {
-	return s.cutOff && seenHeight > s.tip.Height || seenHeight > s.tip.Height+1 && time.Since(s.movedAt) > patience+s.tip.Genesis.BlockInterval()
+	return s.cutOff && seenHeight > s.tip.Height || seenHeight > s.tip.Height+1 && time.Since(s.movedAt) > catchUpTimeout+s.tip.Genesis.BlockInterval()
 }
 
 func (s *state) finalHeight() uint64 { return min(s.view.FinalHeight, s.tip.Height) }
@@ -90,7 +90,7 @@ func (g *Gateway) now() *state { return g.state.Load() }
 
 func (g *Gateway) follow(ctx context.Context) {
 	for {
-		chainChanged, viewChanged, nodeChanged := g.chain.Changed(), g.node.Judge().Changed(), g.node.Changed()
+		chainChanged, viewChanged, nodeChanged := g.chain.Changed(), g.node.Tracker().Changed(), g.node.Changed()
 		g.publish()
 		select {
 		case <-chainChanged:
@@ -106,7 +106,7 @@ func (g *Gateway) follow(ctx context.Context) {
 func (g *Gateway) publish() {
 	// The tip is read last, so that it is at least as new as what the others say about it.
 	own := g.node.State()
-	s := &state{caughtUp: own.CaughtUp, cutOff: own.CutOff, view: g.node.Judge().View(), replaced: make(chan struct{})}
+	s := &state{caughtUp: own.CaughtUp, cutOff: own.CutOff, view: g.node.Tracker().View(), replaced: make(chan struct{})}
 	s.tip = g.chain.Tip()
 	// A node that starts halted never catches up, but what it knows to be final is still true.
 	// Retired keys can make one that is far behind miss heads, though, and it must not answer for that.

@@ -12,12 +12,12 @@ import (
 // maxOrphanRun bounds the search for the newest tenure that is on the heaviest fork.
 const maxOrphanRun = 1000
 
-func (c *call) listTenures(in *PageParams) (reply api.Tenures, err error) {
-	s, err := c.anchors()
+func (req *request) listTenures(in *PageParams) (reply api.Tenures, err error) {
+	s, err := req.anchors()
 	if err != nil {
 		return reply, err
 	}
-	starts, err := c.tenureStarts(in.top(s), in.Limit+1)
+	starts, err := req.tenureStarts(in.top(s), in.Limit+1)
 	switch {
 	case len(starts) > in.Limit:
 		starts, reply.Next = starts[:in.Limit], starts[in.Limit-1]
@@ -26,22 +26,22 @@ func (c *call) listTenures(in *PageParams) (reply api.Tenures, err error) {
 	case err != nil: // the page ends early, and the next one says why
 		reply.Next = starts[len(starts)-1]
 	}
-	adopter, err := c.newestOnFork(s)
+	adopter, err := req.newestOnFork(s)
 	if err != nil {
 		return reply, err
 	}
-	next, err := c.nextTenure(in.top(s), s.shownHeight())
+	next, err := req.nextTenure(in.top(s), s.shownHeight())
 	if err != nil {
 		return reply, err
 	}
 	last := next - 1
 	reply.Tenures = make([]api.Tenure, len(starts))
 	for i, first := range starts {
-		mandate, err := c.mandateIn(first)
+		mandate, err := req.mandateIn(first)
 		if err != nil {
 			return reply, err
 		}
-		tenure := c.describeTenure(s, mandate, first, last)
+		tenure := req.describeTenure(s, mandate, first, last)
 		tenure.Adopted = tenure.Orphaned && first < adopter
 		reply.Tenures[i], last = tenure, first-1
 	}
@@ -50,28 +50,28 @@ func (c *call) listTenures(in *PageParams) (reply api.Tenures, err error) {
 
 // tenureStarts returns the last heights up to one that begin a tenure, newest first. With an error it
 // returns those that it got before that.
-func (c *call) tenureStarts(through uint64, limit int) (heights []uint64, err error) {
-	floor := c.floor()
-	err = c.consult(func() (err error) {
-		heights, err = c.index.Tenures(floor, through, limit)
+func (req *request) tenureStarts(through uint64, limit int) (heights []uint64, err error) {
+	floor := req.floor()
+	err = req.consult(func() (err error) {
+		heights, err = req.index.Tenures(floor, through, limit)
 		return err
 	})
 	if err != nil {
 		return heights, err
 	}
-	older, err := c.archivedTenures(chain.Span{First: 1, Last: min(floor, through)}, true, limit-len(heights))
+	older, err := req.archivedTenures(chain.Span{First: 1, Last: min(floor, through)}, true, limit-len(heights))
 	return append(heights, older...), err
 }
 
 // nextTenure returns the first height above one, and up to another, that begins a tenure; or else the one after both.
-func (c *call) nextTenure(above, through uint64) (height uint64, err error) {
-	floor := c.floor()
-	older, err := c.archivedTenures(chain.Span{First: above + 1, Last: min(floor, through)}, false, 1)
+func (req *request) nextTenure(above, through uint64) (height uint64, err error) {
+	floor := req.floor()
+	older, err := req.archivedTenures(chain.Span{First: above + 1, Last: min(floor, through)}, false, 1)
 	if err != nil || len(older) > 0 {
 		return cmp.Or(older...), err
 	}
-	err = c.consult(func() (err error) {
-		height, err = c.index.NextTenure(max(above, floor), through)
+	err = req.consult(func() (err error) {
+		height, err = req.index.NextTenure(max(above, floor), through)
 		return err
 	})
 	return height, err
@@ -79,14 +79,14 @@ func (c *call) nextTenure(above, through uint64) (height uint64, err error) {
 
 // newestOnFork returns the first height of the last tenure that the heaviest fork elected. It has
 // adopted every orphaned block below it.
-func (c *call) newestOnFork(s *state) (uint64, error) {
+func (req *request) newestOnFork(s *state) (uint64, error) {
 	through := s.shownHeight()
 	for range maxOrphanRun {
-		starts, err := c.tenureStarts(through, 1)
+		starts, err := req.tenureStarts(through, 1)
 		if len(starts) == 0 {
 			return 0, err
 		}
-		mandate, err := c.mandateIn(starts[0])
+		mandate, err := req.mandateIn(starts[0])
 		if err != nil || s.view.Fork.Contains(mandate.Turn.Base) {
 			return starts[0], err
 		}
@@ -95,8 +95,8 @@ func (c *call) newestOnFork(s *state) (uint64, error) {
 	return 0, nil
 }
 
-func (c *call) mandateIn(height uint64) (*ledger.Mandate, error) {
-	signed, err := c.signed(height)
+func (req *request) mandateIn(height uint64) (*ledger.Mandate, error) {
+	signed, err := req.signed(height)
 	if err != nil {
 		return nil, err
 	}

@@ -20,27 +20,27 @@ type submitInput struct {
 }
 
 // submit does all that it can as the request is read, since this is the main job.
-func (c *call) submit(_ string, query url.Values) front.Result {
+func (req *request) submit(_ string, query url.Values) front.Result {
 	g, err := parseGoal(query)
 	if err != nil {
-		return c.refuse(err)
+		return req.refuse(err)
 	}
-	t := c.parsePlain(c.request.Body)
-	if t == nil || !c.glance(t) || !t.open() && g.status != "" && !g.met(c.now(), t) {
-		return c.inSlot(front.Submissions, func() front.Result { return c.submitAlone(g) })
+	l := req.parsePlain(req.raw.Body)
+	if l == nil || !req.glance(l) || !l.open() && g.status != "" && !g.met(req.now(), l) {
+		return req.inSlot(front.Submissions, func() front.Result { return req.submitAlone(g) })
 	}
-	if !t.open() {
-		return c.reply(c.answerOne(t))
+	if !l.open() {
+		return req.reply(req.answerOne(l))
 	}
 	linger := waitingLinger
 	if g.status == "" {
 		linger = promptLinger
 	}
-	batch, place := c.gatherer.add(t.transfer, c.request.Client, linger)
-	c.inline = false
-	return front.Result{Pending: front.Pending{Class: front.Replies, Event: &batch.checked, KeptBytes: waiterBytes + trackBytes, Resume: func() front.Result {
-		c.settle(t, batch.errs[place])
-		return c.awaitOne(g, t)
+	batch, place := req.gatherer.add(l.transfer, req.raw.Client, linger)
+	req.inline = false
+	return front.Result{Pending: front.Pending{Class: front.Replies, Event: &batch.checked, KeptBytes: waiterBytes + lookupBytes, Resume: func() front.Result {
+		req.settle(l, batch.errs[place])
+		return req.awaitOne(g, l)
 	}}}
 }
 
@@ -57,10 +57,10 @@ func plainValue(body []byte, name string, first, last byte) ([]byte, bool) {
 }
 
 // parsePlain returns nil for a body that is not plain, or is no transfer.
-func (c *call) parsePlain(body []byte) *track {
+func (req *request) parsePlain(body []byte) *lookup {
 	text, ok := plainValue(body, "transfer", '"', '"')
-	if t := c.parse(text); ok && t.open() {
-		return t
+	if l := req.parse(text); ok && l.open() {
+		return l
 	}
 	return nil
 }
@@ -83,48 +83,48 @@ func plainTexts(body []byte) (texts [][]byte) {
 
 // glance reports whether a transfer can be dealt with from memory, and with no wait. If so it is either
 // open, and needs only the outbox, or is the very one that a recent block has.
-func (c *call) glance(t *track) bool {
-	s := c.now()
-	if s.view.Halted || s.tip.Height < c.seen.height || s.token.work.Compare(c.seen.work) < 0 {
+func (req *request) glance(l *lookup) bool {
+	s := req.now()
+	if s.view.Halted || s.tip.Height < req.seen.height || s.token.work.Compare(req.seen.work) < 0 {
 		return false
 	}
-	account, height := c.chain.Account(t.transfer.From())
-	if account.Nonce <= t.transfer.Nonce() {
-		t.absent = height
-		return !t.transfer.ExpiredAt(height+1) && !c.isSuspect()
+	account, height := req.chain.Account(l.transfer.From())
+	if account.Nonce <= l.transfer.Nonce() {
+		l.absent = height
+		return !l.transfer.ExpiredAt(height+1) && !req.isSuspect()
 	}
-	t.entry, _ = c.find(s, t.id, s.beforeRecent()) // which reads no disk, and so cannot fail
-	return t.entry != nil && bytes.Equal(t.entry.transfer, t.transfer)
+	l.entry, _ = req.find(s, l.id, s.beforeRecent()) // which reads no disk, and so cannot fail
+	return l.entry != nil && bytes.Equal(l.entry.transfer, l.transfer)
 }
 
-func (c *call) submitAlone(g goal) front.Result {
+func (req *request) submitAlone(g goal) front.Result {
 	var body api.SubmitRequest
-	err := c.decodeBody(&body)
+	err := req.decodeBody(&body)
 	if err != nil {
-		return c.refuse(err)
+		return req.refuse(err)
 	}
-	tracks, err := c.accept([][]byte{[]byte(body.Transfer)})
+	lookups, err := req.accept([][]byte{[]byte(body.Transfer)})
 	if err != nil {
-		return c.refuse(err)
+		return req.refuse(err)
 	}
-	return c.awaitOne(g, tracks[0])
+	return req.awaitOne(g, lookups[0])
 }
 
-func (c *call) awaitOne(g goal, t *track) front.Result {
-	return c.await(g, []*track{t}, func() (any, error) { return c.answerOne(t) })
+func (req *request) awaitOne(g goal, l *lookup) front.Result {
+	return req.await(g, []*lookup{l}, func() (any, error) { return req.answerOne(l) })
 }
 
-func (c *call) answerOne(t *track) (any, error) {
-	v, refusal := c.conclude(t)
+func (req *request) answerOne(l *lookup) (any, error) {
+	v, refusal := req.conclude(l)
 	if refusal != nil {
-		c.metrics.refusals.WithLabelValues(refusal.Code).Inc()
+		req.metrics.refusals.WithLabelValues(refusal.Code).Inc()
 		return nil, refusal
 	}
 	return &v.Result, nil
 }
 
-func (c *call) decodeBody(body any) error {
-	err := decode(c.request.Body, body)
+func (req *request) decodeBody(body any) error {
+	err := decode(req.raw.Body, body)
 	if err != nil && !errors.Is(err, errTooMany) {
 		return malformed("the body is not the JSON that this call takes: %.200v", err)
 	}
@@ -137,39 +137,39 @@ type batchInput struct {
 	Body api.BatchRequest
 }
 
-func (c *call) submitBatch(_ string, query url.Values) front.Result {
+func (req *request) submitBatch(_ string, query url.Values) front.Result {
 	g, err := parseGoal(query)
 	if err != nil {
-		return c.refuse(err)
+		return req.refuse(err)
 	}
-	return c.inSlot(front.Submissions, func() front.Result {
-		tracks, err := c.acceptBatch()
+	return req.inSlot(front.Submissions, func() front.Result {
+		lookups, err := req.acceptBatch()
 		if err != nil {
-			return c.refuse(err)
+			return req.refuse(err)
 		}
-		return c.await(g, tracks, func() (any, error) { return api.BatchReply{Results: c.results(tracks)}, nil })
+		return req.await(g, lookups, func() (any, error) { return api.BatchReply{Results: req.results(lookups)}, nil })
 	})
 }
 
-func (c *call) acceptBatch() (_ []*track, err error) {
-	texts := plainTexts(c.request.Body)
+func (req *request) acceptBatch() (_ []*lookup, err error) {
+	texts := plainTexts(req.raw.Body)
 	if texts == nil {
-		texts, err = c.decodeBatch()
+		texts, err = req.decodeBatch()
 	}
 	if err == nil {
-		err = c.hold(trackBytes * len(texts))
+		err = req.hold(lookupBytes * len(texts))
 	}
 	if err != nil {
 		return nil, err
 	}
-	return c.accept(texts)
+	return req.accept(texts)
 }
 
-func (c *call) decodeBatch() (texts [][]byte, err error) {
+func (req *request) decodeBatch() (texts [][]byte, err error) {
 	var body api.BatchRequest
-	err = c.hold(2 * len(c.request.Body))
+	err = req.hold(2 * len(req.raw.Body))
 	if err == nil {
-		err = c.decodeBody(&body)
+		err = req.decodeBody(&body)
 	}
 	switch {
 	case err != nil:
@@ -185,14 +185,14 @@ func (c *call) decodeBatch() (texts [][]byte, err error) {
 	return texts, nil
 }
 
-func (c *call) results(tracks []*track) []api.Result {
-	results := make([]api.Result, len(tracks))
-	for i, t := range tracks {
-		v, refusal := c.conclude(t)
+func (req *request) results(lookups []*lookup) []api.Result {
+	results := make([]api.Result, len(lookups))
+	for i, l := range lookups {
+		v, refusal := req.conclude(l)
 		if results[i] = v.Result; refusal != nil {
-			c.metrics.refusals.WithLabelValues(refusal.Code).Inc()
+			req.metrics.refusals.WithLabelValues(refusal.Code).Inc()
 			results[i] = api.Result{Code: refusal.Code, Retry: &refusal.Retry, Detail: refusal.Detail, Needed: refusal.Needed}
-			if t.transfer != nil {
+			if l.transfer != nil {
 				results[i].ID = v.ID
 			}
 		}
@@ -202,56 +202,56 @@ func (c *call) results(tracks []*track) []api.Result {
 
 // accept hands the transfers that are new to the outbox, a piece at a time so that other clients need
 // not wait for them all. A forger's pieces are smaller, since each of its transfers costs ten times as much.
-func (c *call) accept(texts [][]byte) ([]*track, error) {
+func (req *request) accept(texts [][]byte) ([]*lookup, error) {
 	const pieceTransfers, suspectPieceTransfers = 1024, 128
-	s, err := c.reach(token{height: c.seen.height})
+	s, err := req.reach(token{height: req.seen.height})
 	if err != nil {
 		return nil, err
 	}
-	tracks := make([]*track, 0, len(texts))
-	for len(tracks) < len(texts) {
-		if len(tracks) > 0 {
-			c.yield()
-			if c.ctx.Err() != nil {
+	lookups := make([]*lookup, 0, len(texts))
+	for len(lookups) < len(texts) {
+		if len(lookups) > 0 {
+			req.yield()
+			if req.ctx.Err() != nil {
 				return nil, errOverloaded
 			}
 		}
-		piece := texts[len(tracks):]
+		piece := texts[len(lookups):]
 		piece = piece[:min(len(piece), pieceTransfers)]
-		if c.isSuspect() {
+		if req.isSuspect() {
 			piece = piece[:min(len(piece), suspectPieceTransfers)]
 		}
-		var fresh []*track
+		var fresh []*lookup
 		for _, text := range piece {
-			t := c.parse(text)
-			c.advance(t)
-			if t.open() {
-				fresh = append(fresh, t)
+			l := req.parse(text)
+			req.advance(l)
+			if l.open() {
+				fresh = append(fresh, l)
 			} else {
-				c.vouch(t)
+				req.vouch(l)
 			}
-			tracks = append(tracks, t)
+			lookups = append(lookups, l)
 		}
 		if !s.view.Halted {
-			c.toOutbox(fresh)
+			req.toOutbox(fresh)
 		}
 	}
-	return tracks, nil
+	return lookups, nil
 }
 
-func (c *call) parse(text []byte) *track {
+func (req *request) parse(text []byte) *lookup {
 	if len(text) > 2*ledger.MaxTransferBytes {
-		return &track{refusal: errTooLarge}
+		return &lookup{refusal: errTooLarge}
 	}
 	data, err := hex.AppendDecode(make([]byte, 0, len(text)/2), text)
 	if err != nil {
-		return &track{refusal: errNotHex}
+		return &lookup{refusal: errNotHex}
 	}
 	transfer, err := ledger.ParseTransfer(data)
 	if err != nil {
-		return &track{refusal: malformed("%v", err)}
+		return &lookup{refusal: malformed("%v", err)}
 	}
-	return &track{id: transfer.ID(c.chainID), transfer: transfer}
+	return &lookup{id: transfer.ID(req.chainID), transfer: transfer}
 }
 
 var (
@@ -272,56 +272,56 @@ var (
 // vouch finishes with a submission whose fate was sealed before it came. A forged copy shares the
 // id of the real one, but not its status; and only a transfer that this gateway once accepted is
 // rejected rather than refused.
-func (c *call) vouch(t *track) {
+func (req *request) vouch(l *lookup) {
 	switch {
-	case t.refusal != nil || t.entry != nil && bytes.Equal(t.entry.transfer, t.transfer):
-	case !t.transfer.Verify(c.chainID):
-		t.refusal = errBadSignature
-		c.punishForgery()
-	case t.rejected != "" && c.held(t.id) == nil:
-		t.refusal = errRuledOut[t.rejected]
+	case l.refusal != nil || l.entry != nil && bytes.Equal(l.entry.transfer, l.transfer):
+	case !l.transfer.Verify(req.chainID):
+		l.refusal = errBadSignature
+		req.punishForgery()
+	case l.rejected != "" && req.held(l.id) == nil:
+		l.refusal = errRuledOut[l.rejected]
 	}
 }
 
 // held returns a transfer that the outbox holds or has lately given up on, or nil.
-func (c *call) held(id ledger.Hash) ledger.Transfer {
-	if pending, ok := c.node.Outbox().Lookup(id); ok {
+func (req *request) held(id ledger.Hash) ledger.Transfer {
+	if pending, ok := req.node.Outbox().Lookup(id); ok {
 		return pending.Transfer
 	}
-	return c.node.Outbox().Rejected(id)
+	return req.node.Outbox().Rejected(id)
 }
 
-func (c *call) toOutbox(fresh []*track) {
+func (req *request) toOutbox(fresh []*lookup) {
 	if len(fresh) == 0 {
 		return
 	}
 	transfers, from := make([]ledger.Transfer, len(fresh)), make([]pool.Client, len(fresh))
-	for i, t := range fresh {
-		transfers[i], from[i] = t.transfer, pool.Client(c.request.Client)
+	for i, l := range fresh {
+		transfers[i], from[i] = l.transfer, pool.Client(req.raw.Client)
 	}
-	errs := c.node.Outbox().SubmitFrom(c.ctx, transfers, from)
-	c.renew()
+	errs := req.node.Outbox().SubmitFrom(req.ctx, transfers, from)
+	req.renew()
 	for i, err := range errs {
-		c.settle(fresh[i], err)
+		req.settle(fresh[i], err)
 	}
 }
 
 // settle takes the outbox's answer for a transfer.
-func (c *call) settle(t *track, err error) {
+func (req *request) settle(l *lookup, err error) {
 	if err == nil {
 		return
 	}
 	if errors.Is(err, pool.ErrBadSignature) {
-		t.refusal = errBadSignature
-		c.punishForgery()
+		l.refusal = errBadSignature
+		req.punishForgery()
 		return
 	}
 	// A block may have come meanwhile, and it may hold this very transfer.
-	c.advance(t)
-	if t.open() {
-		t.refusal = outboxRefusal(err, c.chain.Tip().Settings)
+	req.advance(l)
+	if l.open() {
+		l.refusal = outboxRefusal(err, req.chain.Tip().Settings)
 	} else {
-		c.vouch(t)
+		req.vouch(l)
 	}
 }
 
@@ -348,39 +348,39 @@ type transferInput struct {
 	ID string `path:"id" doc:"In hex."`
 }
 
-func (c *call) transfer(id string, query url.Values) front.Result {
-	return c.lookUp(id, query, func(t *track, v verdict) (any, error) {
-		if t.entry != nil {
-			return c.describeEntry(v.state, t.entry), nil
+func (req *request) transfer(id string, query url.Values) front.Result {
+	return req.lookUp(id, query, func(l *lookup, v verdict) (any, error) {
+		if l.entry != nil {
+			return req.describeEntry(v.state, l.entry), nil
 		}
-		described := describeTransfer(t.id, t.transfer)
+		described := describeTransfer(l.id, l.transfer)
 		described.Status, described.WaitingFor, described.Reason = v.Status, v.WaitingFor, v.Reason
 		return described, nil
 	})
 }
 
 // lookUp finds a transfer by its id. It waits for an unknown one too, which another gateway may hold.
-func (c *call) lookUp(id string, query url.Values, describe func(*track, verdict) (any, error)) front.Result {
-	t := new(track)
-	err := t.id.UnmarshalText([]byte(id))
+func (req *request) lookUp(id string, query url.Values, describe func(*lookup, verdict) (any, error)) front.Result {
+	l := new(lookup)
+	err := l.id.UnmarshalText([]byte(id))
 	if err != nil {
-		return c.refuse(malformed("the id: %v", err))
+		return req.refuse(malformed("the id: %v", err))
 	}
 	g, err := parseGoal(query)
 	if err != nil {
-		return c.refuse(err)
+		return req.refuse(err)
 	}
-	return c.inSlot(front.Reads, func() front.Result {
-		_, err := c.reach(token{height: c.seen.height})
+	return req.inSlot(front.Reads, func() front.Result {
+		_, err := req.reach(token{height: req.seen.height})
 		if err != nil {
-			return c.refuse(err)
+			return req.refuse(err)
 		}
-		return c.await(g, []*track{t}, func() (any, error) {
-			v, refusal := c.conclude(t)
+		return req.await(g, []*lookup{l}, func() (any, error) {
+			v, refusal := req.conclude(l)
 			if refusal != nil {
 				return nil, refusal
 			}
-			return describe(t, v)
+			return describe(l, v)
 		})
 	})
 }

@@ -14,31 +14,31 @@ const (
 
 	// What a wait keeps in memory.
 	waiterBytes = 320
-	trackBytes  = 448
+	lookupBytes = 448
 )
 
-// A waiter is a call that waits for its transfers. It is data and not a goroutine, because the
+// A waiter is a request that waits for its transfers. It is data and not a goroutine, because the
 // collector walks every goroutine's stack, and reads stall while it walks ten thousand.
 //
 // Nobody lists what is waited for: after each new state a waiter looks for its own transfers, and
 // nearly all are in the next block.
 type waiter struct {
-	*call
+	*request
 	goal      goal
-	waiting   []*track
+	waiting   []*lookup
 	began     uint64 // the height at which it did
 	keptBytes int
 	answer    func() (any, error)
 }
 
-// await replies with an answer once every track has met the goal, or time is up.
-func (c *call) await(g goal, tracks []*track, answer func() (any, error)) front.Result {
+// await replies with an answer once every lookup has met the goal, or time is up.
+func (req *request) await(g goal, lookups []*lookup, answer func() (any, error)) front.Result {
 	if g.status == "" {
-		return c.reply(answer())
+		return req.reply(answer())
 	}
 	w := &waiter{
-		call: c, goal: c.whileCutOff(g, tracks), waiting: slices.Clone(tracks), began: c.now().tip.Height,
-		keptBytes: waiterBytes + trackBytes*len(tracks), answer: answer,
+		request: req, goal: req.whileCutOff(g, lookups), waiting: slices.Clone(lookups), began: req.now().tip.Height,
+		keptBytes: waiterBytes + lookupBytes*len(lookups), answer: answer,
 	}
 	return w.resume()
 }
@@ -49,7 +49,7 @@ func (w *waiter) resume() front.Result {
 		return w.reply(w.answer())
 	}
 	pending := front.Pending{Resume: w.resume, Class: front.Background, Event: s.forPatient, Deadline: w.goal.deadline, KeptBytes: w.keptBytes}
-	if s.tip.Height < w.began+promptBlocks && slices.ContainsFunc(w.waiting, (*track).open) {
+	if s.tip.Height < w.began+promptBlocks && slices.ContainsFunc(w.waiting, (*lookup).open) {
 		pending.Class, pending.Event = front.Replies, s.forPrompt
 	}
 	return front.Result{Pending: pending}
@@ -59,14 +59,14 @@ func (w *waiter) resume() front.Result {
 func (w *waiter) over(s *state) bool {
 	w.renew()
 	defer w.renew()
-	w.waiting = slices.DeleteFunc(w.waiting, func(t *track) bool {
-		w.advance(t)
-		return w.goal.met(s, t)
+	w.waiting = slices.DeleteFunc(w.waiting, func(l *lookup) bool {
+		w.advance(l)
+		return w.goal.met(s, l)
 	})
 	return len(w.waiting) == 0 || s.view.Halted || !s.caughtUp || w.cutShort() || w.newlyCutOff(s)
 }
 
 // cutShort reports whether the time, the room or the gateway has gone.
 func (w *waiter) cutShort() bool {
-	return w.hasStopped() || w.request.CutShort() || !time.Now().Before(w.goal.deadline)
+	return w.hasStopped() || w.raw.CutShort() || !time.Now().Before(w.goal.deadline)
 }

@@ -48,7 +48,7 @@ func (n *Node) DiskOutlook() DiskOutlook {
 	var cause string
 	extraBytes := map[bool]float64{true: indexBytesPerTransfer}[n.config.Role == Gateway]
 	switch folder, isFolder := n.archiveFolder(); {
-	case n.Lag(n.judge.View().FinalHeight) > stalledBaseIntervals*n.config.Genesis.BaseInterval():
+	case n.Lag(n.tracker.View().FinalHeight) > stalledBaseIntervals*n.config.Genesis.BaseInterval():
 		cause = "blocks are not becoming final, so none can be dropped; check the producers' anchors and the base chain"
 	case n.config.Role == Signer && !n.config.KeepBodies && n.chain.Withheld() > untakenBlocks:
 		cause = "the listed gateways have not archived old blocks, so this signer keeps them; bring them back, or take them out of the settings"

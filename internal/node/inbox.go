@@ -10,8 +10,8 @@ const (
 	// placesPerMember bounds the messages of one member that wait at once, and so how many of a
 	// liar's an honest vote can find ahead of it. It is more than a signer sends for one block.
 	placesPerMember = 8
-	// strangersShare gives strangers one event in so many, however busy the members keep the rules.
-	strangersShare = 64
+	// nonMembersShare gives non-members one event in so many, however busy the members keep the rules.
+	nonMembersShare = 64
 )
 
 // places holds a token for each of one member's messages that is waiting.
@@ -34,10 +34,10 @@ func (l letter) open() tenure.Event {
 // inbox is the way in to the rules. A full queue makes its senders wait, in the order they came, so
 // a peer that floods slows only its own connection.
 type inbox struct {
-	local     chan tenure.Event // from this node's own parts
-	members   chan letter       // from signers, producers and listed gateways
-	strangers chan tenure.Event // from anyone else; mostly read when the others are empty
-	looks     int               // calls of urgent, which only the loop makes
+	local      chan tenure.Event // from this node's own parts
+	members    chan letter       // from signers, producers and listed gateways
+	nonMembers chan tenure.Event // from anyone else; mostly read when the others are empty
+	looks      int               // calls of urgent, which only the loop makes
 
 	opened, closed chan struct{}
 	open, close    func()
@@ -46,13 +46,13 @@ type inbox struct {
 func newInbox() inbox {
 	opened, closed := make(chan struct{}), make(chan struct{})
 	return inbox{
-		local:     make(chan tenure.Event, 256),
-		members:   make(chan letter, 1024),
-		strangers: make(chan tenure.Event),
-		opened:    opened,
-		closed:    closed,
-		open:      sync.OnceFunc(func() { close(opened) }),
-		close:     sync.OnceFunc(func() { close(closed) }),
+		local:      make(chan tenure.Event, 256),
+		members:    make(chan letter, 1024),
+		nonMembers: make(chan tenure.Event),
+		opened:     opened,
+		closed:     closed,
+		open:       sync.OnceFunc(func() { close(opened) }),
+		close:      sync.OnceFunc(func() { close(closed) }),
 	}
 }
 
@@ -61,13 +61,13 @@ func (in *inbox) post(event tenure.Event) { enqueue(in, in.local, event) }
 // postLink keeps news of a link in order with the messages that came over it.
 func (in *inbox) postLink(event tenure.Event) { enqueue(in, in.members, letter{event: event}) }
 
-// postMessage takes the sender's places, or nil for a stranger.
+// postMessage takes the sender's places, or nil for a non-member.
 func (in *inbox) postMessage(message tenure.Received, sender places) {
 	if sender == nil {
-		// The network charges a stranger for as long as this takes. The tick is taken only once the
+		// The network charges a non-member for as long as this takes. The tick is taken only once the
 		// rules have dealt with the message.
-		enqueue(in, in.strangers, tenure.Event(message))
-		enqueue(in, in.strangers, tenure.Event(tenure.Tick{}))
+		enqueue(in, in.nonMembers, tenure.Event(message))
+		enqueue(in, in.nonMembers, tenure.Event(tenure.Tick{}))
 		return
 	}
 	enqueue(in, sender, struct{}{})
@@ -96,12 +96,12 @@ func (in *inbox) ready() bool {
 	}
 }
 
-// urgent returns the event that should come next, or nil if at most strangers are waiting.
+// urgent returns the event that should come next, or nil if at most non-members are waiting.
 func (in *inbox) urgent() tenure.Event {
 	in.looks++
-	if in.looks%strangersShare == 0 {
+	if in.looks%nonMembersShare == 0 {
 		select {
-		case event := <-in.strangers:
+		case event := <-in.nonMembers:
 			return event
 		default:
 		}

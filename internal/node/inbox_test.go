@@ -39,7 +39,7 @@ func TestAFloodingSignerHardlyDelaysAnotherMember(t *testing.T) {
 	require.LessOrEqual(t, waitBehindAFlood(t, func(c *cluster) ledger.Key { return c.producer.key() }, 2000), 8)
 }
 
-// A gateway is a stranger, and cannot start until signers have answered it.
+// A gateway is a non-member, and cannot start until signers have answered it.
 func TestAFloodingSignerCannotShutGatewaysOut(t *testing.T) {
 	require.LessOrEqual(t, waitBehindAFlood(t, func(c *cluster) ledger.Key { return c.gateway.key() }, 2000), 64)
 }

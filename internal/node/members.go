@@ -60,9 +60,9 @@ func (n *Node) wantMembers() {
 
 func (n *Node) isMember(key ledger.Key) bool { return (*n.members.Load())[key] != nil }
 
-// maxStrangersInTree bounds the strangers to which a producer has each chunk relayed. The others
-// fetch whole blocks, out of the strangers' share.
-const maxStrangersInTree = 32
+// maxNonMembersInTree bounds the non-members to which a producer has each chunk relayed. The others
+// fetch whole blocks, out of the non-members' share.
+const maxNonMembersInTree = 32
 
 // relayNetwork is the network as the relay sees it.
 type relayNetwork struct {
@@ -70,14 +70,14 @@ type relayNetwork struct {
 	node *Node
 }
 
-// Connected leaves out all but the strangers of longest standing.
+// Connected leaves out all but the non-members of longest standing.
 func (r relayNetwork) Connected() []ledger.Key {
-	strangers := 0
+	nonMembers := 0
 	return slices.DeleteFunc(r.Network.Connected(), func(key ledger.Key) bool {
 		if r.node.isMember(key) {
 			return false
 		}
-		strangers++
-		return strangers > maxStrangersInTree
+		nonMembers++
+		return nonMembers > maxNonMembersInTree
 	})
 }

@@ -93,7 +93,7 @@ func (g gauges) setFor(labels prometheus.Labels, name string, value float64, hel
 var oneIf = map[bool]float64{true: 1}
 
 func (c collector) Collect(samples chan<- prometheus.Metric) {
-	g, state, tip, view := gauges(samples), c.rules(), c.chain.Tip(), c.judge.View()
+	g, state, tip, view := gauges(samples), c.rules(), c.chain.Tip(), c.tracker.View()
 	g.set("quillway_caught_up", oneIf[state.Phase == tenure.Active], "1 once the node may vote, propose and answer.")
 	g.set("quillway_cut_off", oneIf[c.lastContact().cutOff], "1 while a gateway is cut off from the chain, and sends wallets elsewhere.")
 	g.set("quillway_votes_lost", oneIf[state.LostVotes], "1 while a signer that lost its vote journal sits out.")

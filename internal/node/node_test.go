@@ -170,7 +170,7 @@ func FuzzEvidenceFile(f *testing.F) {
 		require.NoError(t, err)
 		require.NoError(t, file.Close())
 
-		if read := openCasebook(disk, "").cases; summed && codec.Decode(body, new(cases)) == nil {
+		if read := openEvidenceStore(disk, "").cases; summed && codec.Decode(body, new(cases)) == nil {
 			require.Equal(t, body, codec.Encode(&read))
 		} else {
 			require.Zero(t, read)
@@ -178,7 +178,7 @@ func FuzzEvidenceFile(f *testing.F) {
 	})
 }
 
-// Each frame goes to every role, from a stranger, a signer and the producer. The signer that it
+// Each frame goes to every role, from a non-member, a signer and the producer. The signer that it
 // seems to come from is not needed for a quorum.
 func FuzzFrames(f *testing.F) {
 	keys := ledgertest.NewSigners(0, 9, 1)

@@ -43,7 +43,7 @@ func (s *Condition) Code(c *codec.Codec) {
 
 // Condition describes this node now.
 func (n *Node) Condition() Condition {
-	rules, view := n.rules(), n.judge.View()
+	rules, view := n.rules(), n.tracker.View()
 	return Condition{
 		Phase: rules.Phase, Height: n.chain.Tip().Height, BaseHeight: n.base.Fork().Tip().Height, TimeMillis: uint64(time.Now().UnixMilli()),
 		BaseRead: view.Settled, NeedsAccounts: n.chain.NeedsSnapshot(), LostVotes: rules.LostVotes, Halted: view.Halted,

@@ -184,8 +184,8 @@ func postAnchor(t *testing.T, baseChain *simchain.Chain, anchor ledger.Anchor) {
 // learnOfAnchor shows the node heads until it has judged an anchor that is ahead of it.
 func (h *host) learnOfAnchor(story *chaintest.Story) {
 	h.cluster.until("it has judged the anchor", func() bool {
-		require.NoError(h.cluster.t, h.Judge().Show(story.Heads()))
-		return h.Judge().View().Goal == story.Height()
+		require.NoError(h.cluster.t, h.Tracker().Show(story.Heads()))
+		return h.Tracker().View().Goal == story.Height()
 	})
 }
 
@@ -238,8 +238,8 @@ func TestAPeersRivalTipHaltsASigner(t *testing.T) {
 		c.until("it has signed two blocks", func() bool { return signer.Chain().Tip().Height == 2 })
 		(*handler)(signer.Node).Receive(c.gateway.key(), tenure.Encode(&tenure.Status{Tip: rival.Anchor(2)}))
 		c.until("it halts", func() bool {
-			require.NoError(t, signer.Judge().Show(rival.Heads()))
-			return signer.Judge().View().Halted
+			require.NoError(t, signer.Tracker().Show(rival.Heads()))
+			return signer.Tracker().View().Halted
 		})
 		time.Sleep(aWhile)
 		require.False(t, tap.voted(ledger.KindPledge, 3))

@@ -20,7 +20,7 @@ type State struct {
 	Target    uint64          // that it must reach to be caught up
 	Mandate   *ledger.Mandate // of the current turn; nil if none is open
 	Leading   bool
-	Trouble   ledger.Cause // why the turn should end; CauseElected when it should not
+	Trouble   ledger.Cause // why the turn should end; CauseNone when it should not
 	Connected []ledger.Key
 }
 

@@ -14,7 +14,7 @@ import (
 
 // voteStore is the part of the disk that no peer can replace. A gateway's is empty.
 type voteStore struct {
-	record  tenure.Record // as it was found
+	record  tenure.VoteRecord // as it was found
 	journal *votes.Journal
 	guard   *guard.Guard // only a signer's
 }
@@ -25,7 +25,7 @@ func openVotes(c Config) (v *voteStore, err error) {
 		return v, nil
 	}
 	// A producer that has forgotten its turn loses nothing by it: it only ever leads in new ones.
-	ifLost := tenure.Record{Lost: c.Role == Signer}
+	ifLost := tenure.VoteRecord{Lost: c.Role == Signer}
 	if v.journal, v.record, err = openJournal(c.FS, c.VotesDir, ledger.KeyOf(c.Key), ifLost); err != nil {
 		return nil, err
 	}
@@ -41,8 +41,8 @@ func openVotes(c Config) (v *voteStore, err error) {
 }
 
 // openJournal replaces a journal that cannot be trusted with one that holds ifLost.
-func openJournal(disk vfs.FS, dir string, key ledger.Key, ifLost tenure.Record) (*votes.Journal, tenure.Record, error) {
-	var record tenure.Record
+func openJournal(disk vfs.FS, dir string, key ledger.Key, ifLost tenure.VoteRecord) (*votes.Journal, tenure.VoteRecord, error) {
+	var record tenure.VoteRecord
 	j, saved, err := votes.Open(disk, dir, key)
 	switch {
 	case err == nil && (len(saved) == 0 || codec.Decode(saved, &record) == nil):
@@ -59,7 +59,9 @@ func openJournal(disk vfs.FS, dir string, key ledger.Key, ifLost tenure.Record) 
 	return j, ifLost, err
 }
 
-func (v *voteStore) save(record *tenure.Record) error { return v.journal.Save(codec.Encode(record)) }
+func (v *voteStore) save(record *tenure.VoteRecord) error {
+	return v.journal.Save(codec.Encode(record))
+}
 
 func (v *voteStore) Close() (err error) {
 	if v.journal != nil {
@@ -77,7 +79,7 @@ var ErrVotesIntact = errors.New("this signer has not lost its votes, so there is
 // AcceptLostVotes lets a stopped signer that lost its votes count itself again. For one height, its
 // weight may then act as a liar's would.
 func AcceptLostVotes(disk vfs.FS, votesDir string, key ledger.Key) error {
-	j, record, err := openJournal(disk, votesDir, key, tenure.Record{Lost: true})
+	j, record, err := openJournal(disk, votesDir, key, tenure.VoteRecord{Lost: true})
 	if err != nil {
 		return err
 	}

@@ -26,10 +26,10 @@ func (m *Mesh) keepAccepting() {
 			}
 			continue
 		}
-		guest := m.door.enter(conn)
+		pendingConn := m.admission.enter(conn)
 		m.workers.Go(func() {
-			defer m.door.leave(guest)
-			if err := m.welcome(guest); err != nil {
+			defer m.admission.leave(pendingConn)
+			if err := m.welcome(pendingConn); err != nil {
 				m.metrics.refused.Inc()
 				_ = conn.Close()
 			}
@@ -39,12 +39,12 @@ func (m *Mesh) keepAccepting() {
 
 // welcome is the listener's half of a connection's handshake. The votes connection waits for the
 // other two of its bundle, and joins them.
-func (m *Mesh) welcome(g *guest) error {
+func (m *Mesh) welcome(p *pendingConn) error {
 	ctx, cancel := context.WithTimeout(m.ctx, handshakeLimit)
 	defer cancel()
-	defer context.AfterFunc(ctx, func() { _ = g.conn.Close() })()
+	defer context.AfterFunc(ctx, func() { _ = p.conn.Close() })()
 
-	key, known, err := m.hearKnock(g)
+	key, known, err := m.hearKnock(p)
 	if err != nil {
 		return err
 	}
@@ -54,7 +54,7 @@ func (m *Mesh) welcome(g *guest) error {
 		}
 		defer known.endIncoming()
 	}
-	w, began := newWire(g.conn, tls.Server, m.id.tls), time.Now()
+	w, began := newWire(p.conn, tls.Server, m.id.tls), time.Now()
 	if err := m.id.secure(ctx, w.Conn, key); err != nil {
 		return err
 	}
@@ -63,22 +63,22 @@ func (m *Mesh) welcome(g *guest) error {
 	if err != nil {
 		return err
 	}
-	meeting := m.door.meet(g, key, h.attempt)
+	rendezvous := m.admission.meet(p, key, h.attempt)
 	if h.lane != Votes {
-		return meeting.hand(ctx, g, h.lane, w)
+		return rendezvous.hand(ctx, p, h.lane, w)
 	}
-	wires, err := meeting.gather(ctx, g, w)
+	wires, err := rendezvous.gather(ctx, p, w)
 	if err != nil {
 		return err
 	}
 	return m.join(key, wires, roundTrip)
 }
 
-// hearKnock returns the key that the guest claims, and the member if it showed that one's pass. It
+// hearKnock returns the key that the dialler claims, and the member if it showed that one's pass. It
 // fails if no handshake can be spared.
-func (m *Mesh) hearKnock(g *guest) (key ledger.Key, known *member, err error) {
+func (m *Mesh) hearKnock(p *pendingConn) (key ledger.Key, known *member, err error) {
 	var knock [knockBytes]byte
-	if _, err := io.ReadFull(g.conn, knock[:]); err != nil {
+	if _, err := io.ReadFull(p.conn, knock[:]); err != nil {
 		return key, nil, err
 	}
 	if key = ledger.Key(knock[:]); key == m.id.key || m.shuns(key) {
@@ -89,10 +89,10 @@ func (m *Mesh) hearKnock(g *guest) (key ledger.Key, known *member, err error) {
 	m.mu.RUnlock()
 
 	if claimed != nil && claimed.shows(knock[len(key):]) && claimed.handshakes.Allow() {
-		m.door.favour(g)
+		m.admission.favour(p)
 		return key, claimed, nil
 	}
-	if !m.door.allowStranger(g) {
+	if !m.admission.allowNonMember(p) {
 		return key, nil, errTooOften
 	}
 	return key, nil, nil

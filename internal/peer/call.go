@@ -89,9 +89,9 @@ func (l *link) answer(request []byte) (reply []byte, err error) {
 		reply, err = l.mesh.handler.Serve(ctx, l.key, request)
 		return len(reply)
 	}
-	if !l.stranger.Load() {
+	if !l.nonMember.Load() {
 		work()
-	} else if l.forStranger(ctx, calls, l.mesh.strangerCalls, work) != nil {
+	} else if l.forNonMember(ctx, calls, l.mesh.nonMemberCalls, work) != nil {
 		return nil, errBusy
 	}
 	if len(reply) > MaxReplyBytes {

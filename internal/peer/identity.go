@@ -71,7 +71,7 @@ func (id *identity) secure(ctx context.Context, conn *tls.Conn, want ledger.Key)
 	return nil
 }
 
-// A pass is shown before TLS begins, so that a listener can tell a member from a stranger without
+// A pass is shown before TLS begins, so that a listener can tell a member from a non-member without
 // spending anything. Only the two nodes can compute it. It buys a place in the members' queue for a
 // handshake and proves nothing more.
 type pass [16]byte

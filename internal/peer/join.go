@@ -26,8 +26,8 @@ var (
 	errReplaced = errors.New("the peer connected again")
 )
 
-// A life is drawn at random each time a node starts.
-type life [8]byte
+// An incarnation is drawn at random each time a node starts.
+type incarnation [8]byte
 
 // A bundle is the connections of one link, by lane.
 type bundle [laneCount]*wire
@@ -41,7 +41,7 @@ func (b bundle) close() {
 }
 
 // join turns a bundle into a link, or closes it. Both ends may have dialled, so one end, that with
-// the lower key, decides: the other offers the bundle by telling its life, and uses it only on
+// the lower key, decides: the other offers the bundle by telling its incarnation, and uses it only on
 // hearing the decider's. The connections' deadlines bound the wait.
 func (m *Mesh) join(key ledger.Key, wires bundle, roundTrip time.Duration) (err error) {
 	defer func() {
@@ -56,7 +56,7 @@ func (m *Mesh) join(key ledger.Key, wires bundle, roundTrip time.Duration) (err 
 			return err
 		}
 	}
-	var theirs life
+	var theirs incarnation
 	if _, err := io.ReadFull(wires[Votes], theirs[:]); err != nil {
 		return fmt.Errorf("the peer declined the link: %w", err)
 	}
@@ -78,7 +78,7 @@ func (m *Mesh) offer(key ledger.Key, wires bundle) error {
 	if err != nil {
 		return err
 	}
-	return wires[Votes].flush(m.life[:])
+	return wires[Votes].flush(m.incarnation[:])
 }
 
 // admit says whether key may have a link, and whose place it would take. The caller holds m.mu.
@@ -91,14 +91,14 @@ func (m *Mesh) admit(key ledger.Key, from net.Addr) (displaced *link, err error)
 	case m.members[key] != nil:
 		return nil, nil
 	}
-	displaced, ok := m.roomForStranger(key, originOf(from))
+	displaced, ok := m.roomForNonMember(key, originOf(from))
 	if !ok {
 		return nil, errCrowded
 	}
 	return displaced, nil
 }
 
-func (m *Mesh) adopt(key ledger.Key, theirs life, wires bundle, roundTrip time.Duration, decides bool) error {
+func (m *Mesh) adopt(key ledger.Key, theirs incarnation, wires bundle, roundTrip time.Duration, decides bool) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	displaced, err := m.admit(key, wires[Votes].RemoteAddr())
@@ -106,7 +106,7 @@ func (m *Mesh) adopt(key ledger.Key, theirs life, wires bundle, roundTrip time.D
 		return err
 	}
 	previous := m.links[key]
-	if decides && previous.alive() && previous.life == theirs && time.Since(previous.born) < crossingWindow {
+	if decides && previous.alive() && previous.incarnation == theirs && time.Since(previous.born) < crossingWindow {
 		return errCrossed
 	}
 	if displaced != nil {
@@ -116,11 +116,11 @@ func (m *Mesh) adopt(key ledger.Key, theirs life, wires bundle, roundTrip time.D
 		previous.drop(errReplaced)
 	}
 	l := newLink(m, key, theirs, wires, roundTrip)
-	l.stranger.Store(m.members[key] == nil)
+	l.nonMember.Store(m.members[key] == nil)
 	m.links[key] = l
 	m.workers.Go(func() {
 		if decides {
-			if err := wires[Votes].flush(m.life[:]); err != nil {
+			if err := wires[Votes].flush(m.incarnation[:]); err != nil {
 				l.drop(err)
 			}
 		}

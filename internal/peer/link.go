@@ -17,34 +17,34 @@ import (
 
 // A link is the live connection to one peer.
 type link struct {
-	mesh   *Mesh
-	key    ledger.Key
-	life   life
-	origin netip.Prefix
-	born   time.Time
-	wires  bundle
-	queues [laneCount]*queue
+	mesh        *Mesh
+	key         ledger.Key
+	incarnation incarnation
+	origin      netip.Prefix
+	born        time.Time
+	wires       bundle
+	queues      [laneCount]*queue
 
 	ctx   context.Context // ends when the link is dropped
 	drop  context.CancelCauseFunc
 	ended chan struct{} // closed once the handler has heard Down
 
-	stranger   atomic.Bool
+	nonMember  atomic.Bool
 	allowances [laneCount]*rate.Limiter // what the peer may send while it is a member
 	delivering atomic.Bool              // the votes lane's reader is not listening, through no fault of the peer
-	pulse      *pulse
+	keepalive  *keepalive
 	calls      callTable
 	serving    atomic.Int32
 }
 
-func newLink(m *Mesh, key ledger.Key, theirs life, wires bundle, roundTrip time.Duration) *link {
+func newLink(m *Mesh, key ledger.Key, theirs incarnation, wires bundle, roundTrip time.Duration) *link {
 	l := &link{
-		mesh: m, key: key, life: theirs, wires: wires,
-		origin: originOf(wires[Votes].RemoteAddr()),
-		born:   time.Now(),
-		ended:  make(chan struct{}),
-		pulse:  newPulse(roundTrip),
-		calls:  newCallTable(),
+		mesh: m, key: key, incarnation: theirs, wires: wires,
+		origin:    originOf(wires[Votes].RemoteAddr()),
+		born:      time.Now(),
+		ended:     make(chan struct{}),
+		keepalive: newKeepalive(roundTrip),
+		calls:     newCallTable(),
 	}
 	l.ctx, l.drop = context.WithCancelCause(m.ctx)
 	for lane := range laneCount {
@@ -87,8 +87,8 @@ func (l *link) send(lane Lane, m message) bool {
 }
 
 func (l *link) note(m message) {
-	if !m.kind.isPulse() {
-		l.pulse.used.Store(true)
+	if !m.kind.isKeepalive() {
+		l.keepalive.used.Store(true)
 	}
 }
 
@@ -129,8 +129,8 @@ func (l *link) read(lane Lane) error {
 }
 
 func (l *link) readMessage(lane Lane, m message, size int) (err error) {
-	stranger, trustedBytes := l.stranger.Load(), MaxBulkFrameBytes
-	if stranger {
+	nonMember, trustedBytes := l.nonMember.Load(), MaxBulkFrameBytes
+	if nonMember {
 		trustedBytes = upFrontBytes
 	}
 	awaited := (m.kind == kindReply || m.kind == kindRefusal) && l.calls.awaits(m.call)
@@ -146,14 +146,14 @@ func (l *link) readMessage(lane Lane, m message, size int) (err error) {
 		l.calls.answer(m)
 		return nil
 	}
-	if lane == Votes && (stranger || m.kind == kindFrame) {
+	if lane == Votes && (nonMember || m.kind == kindFrame) {
 		l.delivering.Store(true)
 		defer l.delivering.Store(false)
 	}
-	if !stranger {
+	if !nonMember {
 		return cmp.Or(l.handle(m), l.allowances[lane].WaitN(l.ctx, min(size+messageBytes, memberBurstBytes)))
 	}
-	gaveUp := l.forStranger(l.ctx, lane, l.mesh.strangerMessages[lane], func() int {
+	gaveUp := l.forNonMember(l.ctx, lane, l.mesh.nonMemberMessages[lane], func() int {
 		err = l.handle(m)
 		return size
 	})

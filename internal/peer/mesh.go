@@ -16,26 +16,26 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-// maxShunned bounds the strangers that are remembered as shunned. One can make a new key anyway.
+// maxShunned bounds the non-members that are remembered as shunned. One can make a new key anyway.
 const maxShunned = 4096
 
 // A Mesh is a node's links to its peers.
 type Mesh struct {
-	id       *identity
-	life     life
-	sockets  Sockets
-	listener net.Listener // nil if the node only dials
-	handler  Handler
-	log      *slog.Logger
-	metrics  *metrics
+	id          *identity
+	incarnation incarnation
+	sockets     Sockets
+	listener    net.Listener // nil if the node only dials
+	handler     Handler
+	log         *slog.Logger
+	metrics     *metrics
 
 	ctx     context.Context
 	stop    context.CancelFunc
 	workers sync.WaitGroup
 
-	door             *door
-	strangerMessages [laneCount]*fair.Queue
-	strangerCalls    *fair.Queue
+	admission         *admission
+	nonMemberMessages [laneCount]*fair.Queue
+	nonMemberCalls    *fair.Queue
 
 	mu      sync.RWMutex
 	links   map[ledger.Key]*link // a dropped link stays until the handler has heard Down
@@ -52,18 +52,18 @@ func Listen(config Config, handler Handler) (*Mesh, error) {
 		return nil, err
 	}
 	m := &Mesh{
-		id:            id,
-		sockets:       config.Sockets,
-		handler:       handler,
-		log:           cmp.Or(config.Log, slog.New(slog.DiscardHandler)),
-		metrics:       newMetrics(config.Metrics),
-		door:          newDoor(),
-		strangerCalls: fair.NewQueue(maxStrangerCalls),
-		links:         map[ledger.Key]*link{},
-		shunned:       map[ledger.Key]time.Time{},
+		id:             id,
+		sockets:        config.Sockets,
+		handler:        handler,
+		log:            cmp.Or(config.Log, slog.New(slog.DiscardHandler)),
+		metrics:        newMetrics(config.Metrics),
+		admission:      newAdmission(),
+		nonMemberCalls: fair.NewQueue(maxNonMemberCalls),
+		links:          map[ledger.Key]*link{},
+		shunned:        map[ledger.Key]time.Time{},
 	}
 	for lane := range laneCount {
-		m.strangerMessages[lane] = fair.NewQueue(1)
+		m.nonMemberMessages[lane] = fair.NewQueue(1)
 	}
 	if m.sockets == nil {
 		m.sockets = TCP{}
@@ -73,7 +73,7 @@ func Listen(config Config, handler Handler) (*Mesh, error) {
 			return nil, fmt.Errorf("listen for peers (is another node using that address?): %w", err)
 		}
 	}
-	_, _ = rand.Read(m.life[:]) // it never fails
+	_, _ = rand.Read(m.incarnation[:]) // it never fails
 	m.ctx, m.stop = context.WithCancel(context.Background())
 	m.workers.Go(m.keepBeating)
 	m.workers.Go(m.keepReportingAbsence)
@@ -141,7 +141,7 @@ func (m *Mesh) Want(members []Member) {
 		gone.dismiss()
 	}
 	for key, l := range m.links {
-		l.stranger.Store(m.members[key] == nil)
+		l.nonMember.Store(m.members[key] == nil)
 	}
 }
 
@@ -149,16 +149,16 @@ func (m *Mesh) Want(members []Member) {
 func (m *Mesh) Connected() []ledger.Key {
 	links := m.liveLinks()
 	keys := make([]ledger.Key, 0, len(links))
-	var strangers []*link
+	var nonMembers []*link
 	for _, l := range links {
-		if l.stranger.Load() {
-			strangers = append(strangers, l)
+		if l.nonMember.Load() {
+			nonMembers = append(nonMembers, l)
 		} else {
 			keys = append(keys, l.key)
 		}
 	}
-	slices.SortFunc(strangers, func(a, b *link) int { return a.born.Compare(b.born) })
-	for _, l := range strangers {
+	slices.SortFunc(nonMembers, func(a, b *link) int { return a.born.Compare(b.born) })
+	for _, l := range nonMembers {
 		keys = append(keys, l.key)
 	}
 	return keys
@@ -167,7 +167,7 @@ func (m *Mesh) Connected() []ledger.Key {
 // RoundTrip implements Network.
 func (m *Mesh) RoundTrip(key ledger.Key) time.Duration {
 	if l := m.link(key); l.alive() {
-		return l.pulse.roundTrip()
+		return l.keepalive.roundTrip()
 	}
 	return 0
 }

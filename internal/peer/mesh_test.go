@@ -306,13 +306,13 @@ func TestAPeerIsNotBlamedWhileOurOwnHandlerIsBusy(t *testing.T) {
 }
 
 func TestALinkInUseIsWatchedCloselyAndAnIdleOneCheaply(t *testing.T) {
-	beatsToDie := func(p *pulse) (beats int) {
+	beatsToDie := func(k *keepalive) (beats int) {
 		for dead := false; !dead; beats++ {
-			_, dead = p.beat(false, maxRoutineBeats)
+			_, dead = k.beat(false, maxRoutineBeats)
 		}
 		return beats
 	}
-	var inUse, idle, healthy pulse
+	var inUse, idle, healthy keepalive
 	inUse.used.Store(true)
 	require.Equal(t, quietBeats+answerBeats, beatsToDie(&inUse))
 	require.Equal(t, maxRoutineBeats+answerBeats, beatsToDie(&idle))
@@ -330,7 +330,7 @@ func TestALinkInUseIsWatchedCloselyAndAnIdleOneCheaply(t *testing.T) {
 
 func TestPingsMeasureTheRoundTripWhateverTheClocksAndTheWaits(t *testing.T) {
 	const oneWay, skew = 35 * time.Millisecond, time.Hour
-	var a, b pulse
+	var a, b keepalive
 	b.hear(skew+time.Second+oneWay, [pingBytes]byte(a.clocks(time.Second)))
 	a.hear(1700*time.Millisecond+oneWay, [pingBytes]byte(b.clocks(skew+1700*time.Millisecond)))
 	require.Equal(t, 2*oneWay, a.roundTrip())

@@ -6,10 +6,10 @@ import (
 )
 
 type metrics struct {
-	links           prometheus.Gauge
-	lost, refused   prometheus.Counter
-	strangerSeconds prometheus.Counter
-	lanes           [laneCount]struct{ sentBytes, receivedBytes, dropped prometheus.Counter }
+	links            prometheus.Gauge
+	lost, refused    prometheus.Counter
+	nonMemberSeconds prometheus.Counter
+	lanes            [laneCount]struct{ sentBytes, receivedBytes, dropped prometheus.Counter }
 }
 
 func newMetrics(registry prometheus.Registerer) *metrics {
@@ -22,7 +22,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		lost:    counter("quillway_peer_links_lost_total", "Links that went down.", nil),
 		refused: counter("quillway_peer_refused_total", "Accepted connections that did not become part of a link.", nil),
 
-		strangerSeconds: counter("quillway_peer_stranger_seconds_total", "Time spent on the frames and calls of peers that the chain does not name.", nil),
+		nonMemberSeconds: counter("quillway_peer_stranger_seconds_total", "Time spent on the frames and calls of peers that the chain does not name.", nil),
 	}
 	for lane := range laneCount {
 		labels := prometheus.Labels{"lane": lane.String()}

@@ -5,9 +5,9 @@
 // neither a queue nor a lost packet of one kind delays another. They come up and go down
 // together. A frame is lost only if its queue is full or the link goes down.
 //
-// Members, the nodes named by Want, are dialled and always have room. Anyone else is a stranger,
-// and all strangers together get a bounded share of slots, memory and processor time. They are
-// charged for as long as the Handler takes, so it must do a stranger's work before it returns.
+// Members, the nodes named by Want, are dialled and always have room. Anyone else is a non-member,
+// and all non-members together get a bounded share of slots, memory and processor time. They are
+// charged for as long as the Handler takes, so it must do a non-member's work before it returns.
 package peer
 
 import (
@@ -64,9 +64,9 @@ type Network interface {
 	// Call returns what the peer's Handler.Serve makes of request. Give ctx a deadline: a live peer
 	// need not answer.
 	Call(ctx context.Context, to ledger.Key, request []byte) ([]byte, error)
-	// Want replaces the set of members. A former member keeps its link, as a stranger.
+	// Want replaces the set of members. A former member keeps its link, as a non-member.
 	Want(members []Member)
-	// Connected lists the peers that have a link: the members, and then the strangers, oldest first.
+	// Connected lists the peers that have a link: the members, and then the non-members, oldest first.
 	Connected() []ledger.Key
 	// RoundTrip is the least of the link's recent round trips, or 0 if there is no link.
 	RoundTrip(ledger.Key) time.Duration

@@ -19,7 +19,7 @@ const (
 	flushBytes = 128 << 10
 	// stallLimit is how long a peer may leave that write unfinished before it loses its link.
 	stallLimit = 20 * time.Second
-	// upFrontBytes is the most that a stranger's word alone makes us allocate.
+	// upFrontBytes is the most that a non-member's word alone makes us allocate.
 	upFrontBytes = 16 << 10
 )
 
@@ -41,7 +41,7 @@ const (
 	kindRefusal
 )
 
-func (k kind) isPulse() bool { return k == kindPing || k == kindPong }
+func (k kind) isKeepalive() bool { return k == kindPing || k == kindPong }
 
 const (
 	headerBytes     = 9

@@ -86,8 +86,8 @@ func BenchmarkHandOff(b *testing.B) {
 	for turn := (ledger.Turn{}); b.Loop(); turn.Attempt++ {
 		o.Direct(turn, ledger.Key{'p', byte(turn.Attempt)}, ledger.Key{})
 		for o.flush() {
-			for len(o.couriers[toActing].parcels) > 0 {
-				o.couriers[toActing].acknowledged(o.couriers[toActing].parcels[0].serial, false, moment{})
+			for len(o.forwarders[toActing].batches) > 0 {
+				o.forwarders[toActing].acknowledged(o.forwarders[toActing].batches[0].serial, false, moment{})
 			}
 		}
 	}

@@ -4,7 +4,7 @@
 //     to the producer and its heir as often as needed, until a block confirms it or rules it out.
 //   - A producer's Pool holds what gateways forward, and deals it into blocks fairly. It may
 //     forget anything, because the Outbox does not.
-//   - A signer's Watchlist hears from gateways what has waited longest, urges it on the producer,
+//   - A signer's Watchlist hears from gateways what has waited longest, asks the producer to include it,
 //     and says when the producer is censoring.
 //
 // A node gives every frame from 0x30 to 0x3f to its part's Receive, a gateway too, and every signed

@@ -18,8 +18,8 @@ const detourWeight = 64
 func (o *Outbox) Detour(gateway ledger.Key) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if c := o.couriers[toDetour]; c.producer != gateway {
-		c.direct(gateway, o.book.now())
+	if f := o.forwarders[toDetour]; f.producer != gateway {
+		f.direct(gateway, o.pending.now())
 		signal(o.wake)
 	}
 }

@@ -16,15 +16,15 @@ type watchMetrics struct {
 	censored prometheus.Counter
 }
 
-func newPoolMetrics(registry prometheus.Registerer, mu *sync.Mutex, b *book) poolMetrics {
-	observeBook(registry, "quillway_pool", mu, b)
+func newPoolMetrics(registry prometheus.Registerer, mu *sync.Mutex, set *pendingSet) poolMetrics {
+	observePendingSet(registry, "quillway_pool", mu, set)
 	return poolMetrics{promauto.With(registry).NewCounter(prometheus.CounterOpts{
 		Name: "quillway_pool_signatures_checked_total", Help: "Signatures of forwarded transfers that were checked.",
 	})}
 }
 
-func newOutboxMetrics(registry prometheus.Registerer, mu *sync.Mutex, b *book) outboxMetrics {
-	observeBook(registry, "quillway_outbox", mu, b)
+func newOutboxMetrics(registry prometheus.Registerer, mu *sync.Mutex, set *pendingSet) outboxMetrics {
+	observePendingSet(registry, "quillway_outbox", mu, set)
 	return outboxMetrics{promauto.With(registry).NewCounter(prometheus.CounterOpts{
 		Name: "quillway_outbox_forwarded_total", Help: "Transfers sent to a producer, repeats included.",
 	})}
@@ -42,7 +42,7 @@ func newWatchMetrics(registry prometheus.Registerer) watchMetrics {
 	}
 }
 
-func observeBook(registry prometheus.Registerer, prefix string, mu *sync.Mutex, b *book) {
+func observePendingSet(registry prometheus.Registerer, prefix string, mu *sync.Mutex, set *pendingSet) {
 	factory := promauto.With(registry)
 	locked := func(read func() int) func() float64 {
 		return func() float64 {
@@ -52,12 +52,12 @@ func observeBook(registry prometheus.Registerer, prefix string, mu *sync.Mutex, 
 		}
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "_transfers", Help: "Transfers waiting for a block."},
-		locked(func() int { return b.count }))
+		locked(func() int { return set.count }))
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "_stranded_transfers", Help: "Of those, the ones behind a missing nonce or a lack of funds."},
-		locked(func() int { return b.stranded.length }))
+		locked(func() int { return set.queued.length }))
 	for why, name := range fateNames {
 		factory.NewCounterFunc(prometheus.CounterOpts{
 			Name: prefix + "_left_total", Help: "Transfers that stopped waiting.", ConstLabels: prometheus.Labels{"fate": name},
-		}, locked(func() int { return int(b.left[why]) }))
+		}, locked(func() int { return int(set.left[why]) }))
 	}
 }

@@ -87,7 +87,7 @@ func TestInCalmRunningEachTransferIsSentOnce(t *testing.T) {
 		withRig(t, options{}, func(r *rig) {
 			r.interval = interval
 			r.setDelay(120 * time.Millisecond)
-			r.submit(0, pay(1, 7)) // stranded for good
+			r.submit(0, pay(1, 7)) // queued for good
 			const rounds = 30
 			for nonce := uint64(0); nonce < 2*rounds; nonce += 2 {
 				r.submit(0, pay(0, nonce+1))
@@ -225,15 +225,15 @@ func TestWhatTheProducerEvictedIsSentAgainOnceItCanExecute(t *testing.T) {
 }
 
 func TestABacklogGoesNoFasterThanItIsAcknowledged(t *testing.T) {
-	var c courier
+	var f forwarder
 	const backlog = 5 * window
 	owner := new(sender)
 	for nonce := range uint64(backlog) {
-		c.accept(&entry{sender: owner, nonce: nonce}, backlog)
+		f.accept(&entry{sender: owner, nonce: nonce}, backlog)
 	}
-	c.producer = ledger.Key{'p'}
+	f.producer = ledger.Key{'p'}
 	send := func(now moment) (serials []uint64, count int) {
-		for m := c.nextBatch(now); len(m.transfers) > 0; m = c.nextBatch(now) {
+		for m := f.nextBatch(now); len(m.transfers) > 0; m = f.nextBatch(now) {
 			serials, count = append(serials, m.serial), count+len(m.transfers)
 		}
 		return serials, count
@@ -242,15 +242,15 @@ func TestABacklogGoesNoFasterThanItIsAcknowledged(t *testing.T) {
 	require.Equal(t, window, count)
 
 	now := moment{time: ackWait}
-	c.expire(now)
+	f.expire(now)
 	serials, count := send(now)
 	require.Equal(t, maxBatchTransfers, count, "a silent producer is only probed")
-	require.Zero(t, c.parcels[0].entries[0].nonce)
+	require.Zero(t, f.batches[0].entries[0].nonce)
 
 	total := count
 	for len(serials) > 0 {
 		for _, serial := range slices.Backward(serials) {
-			c.acknowledged(serial, false, now)
+			f.acknowledged(serial, false, now)
 		}
 		serials, count = send(now)
 		require.LessOrEqual(t, count, window)
@@ -267,7 +267,7 @@ func TestJunkCannotShutOutHonestTransfers(t *testing.T) {
 		require.ErrorIs(r, r.refusal(pay(2, 0)), ErrOverloaded)
 		r.blockSize = 0
 		r.setTamper(func([]byte) []byte { return nil })
-		for range strandedBlocks {
+		for range queuedBlocks {
 			r.block()
 		}
 		r.submit(0, payments(2, 0, 20)...) // in place of the junk, now that it is old

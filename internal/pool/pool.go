@@ -18,8 +18,8 @@ import (
 // signers check what they send, so no honest one does.
 const forgerShunned = 10 * time.Second
 
-// maxListedRivals leaves room for a gateway that is a block ahead, and has replaced rivals that expired.
-const maxListedRivals = 2 * maxRivals
+// maxListedReplacements leaves room for a gateway that is a block ahead, and has sent others for those that expired.
+const maxListedReplacements = 2 * maxReplacements
 
 // Draft is a block being filled. *accounts.Draft is one.
 type Draft interface {
@@ -37,19 +37,19 @@ type Draft interface {
 // only a signed block removes anything.
 type Pool struct {
 	config         Config
-	intake         *intake     // of listed gateways' batches
+	fairQueue      *fairQueue  // of listed gateways' batches
 	unlistedChecks *fair.Queue // of all others
 	metrics        poolMetrics
 
 	admitting sync.Mutex
 
-	mu       sync.Mutex
-	book     *book
-	listed   map[ledger.Key]*holder // of every gateway that has been listed and has sent something
-	unlisted *holder
-	turns    list[holder]
-	urged    map[ledger.Key][]ledger.Transfer // by signer
-	urgers   turnstile
+	mu        sync.Mutex
+	pending   *pendingSet
+	listed    map[ledger.Key]*holder // of every gateway that has been listed and has sent something
+	unlisted  *holder
+	turns     list[holder]
+	requested map[ledger.Key][]ledger.Transfer // by signer
+	urgers    rateLimiter
 
 	draft      Draft // that Take was last given; nil after Rewind
 	takenBytes int   // into it
@@ -58,11 +58,11 @@ type Pool struct {
 // NewPool returns an empty pool. It checks listed gateways' batches only while Run runs.
 func NewPool(config Config) *Pool {
 	p := &Pool{
-		config: config.withDefaults(), intake: newIntake(), unlistedChecks: fair.NewQueue(1),
-		listed: map[ledger.Key]*holder{}, unlisted: newSource(false), urged: map[ledger.Key][]ledger.Transfer{},
+		config: config.withDefaults(), fairQueue: newFairQueue(), unlistedChecks: fair.NewQueue(1),
+		listed: map[ledger.Key]*holder{}, unlisted: newSource(false), requested: map[ledger.Key][]ledger.Transfer{},
 	}
-	p.book = newBook(p.config, p)
-	p.metrics = newPoolMetrics(config.Metrics, &p.mu, p.book)
+	p.pending = newPendingSet(p.config, p)
+	p.metrics = newPoolMetrics(config.Metrics, &p.mu, p.pending)
 	return p
 }
 
@@ -71,7 +71,7 @@ func (p *Pool) Run(ctx context.Context) error {
 	var workers sync.WaitGroup
 	for range checkWorkers() {
 		workers.Go(func() {
-			for from, batches := p.intake.next(ctx); batches != nil; from, batches = p.intake.next(ctx) {
+			for from, batches := p.fairQueue.next(ctx); batches != nil; from, batches = p.fairQueue.next(ctx) {
 				p.admit(from, batches)
 			}
 		})
@@ -87,16 +87,16 @@ func checkWorkers() int { return min(max(runtime.GOMAXPROCS(0)-1, 1), 16) }
 func (p *Pool) Receive(from ledger.Key, frame []byte) {
 	switch m, ok := decode(frame); {
 	case ok && m.kind == kindBatch && p.config.Ledger.Tip().Settings.Gateways.Has(from):
-		p.intake.put(from, m)
+		p.fairQueue.put(from, m)
 	case ok && m.kind == kindBatch:
 		p.admitUnlisted(from, m)
-	case ok && m.kind == kindUrge:
+	case ok && m.kind == kindInclusionRequest:
 		p.heed(from, m.transfers)
 	}
 }
 
 // admitUnlisted holds up the peer's link, and so needs no queue. Such batches get half a core, whether
-// they come from strangers, from signers or from whoever has bought a place in the ranking.
+// they come from non-members, from signers or from whoever has bought a place in the ranking.
 func (p *Pool) admitUnlisted(from ledger.Key, batch message) {
 	ctx, cancel := context.WithTimeout(context.Background(), ackWait) // after which it is sent again anyway
 	defer cancel()
@@ -132,8 +132,8 @@ func (p *Pool) sift(peer ledger.Key, batches []message) (fresh []ledger.Transfer
 	})
 	defer p.lockToAdmit()()
 	from := p.sourceOf(peer)
-	fresh = slices.DeleteFunc(fresh, func(t ledger.Transfer) bool { return p.holdsEnough(p.book.senders[t.From()], t, from) })
-	noRoom := p.book.count >= p.book.capacity && p.book.stranded.length == 0 || !p.hasShare(from) && from.stranded.length == 0
+	fresh = slices.DeleteFunc(fresh, func(t ledger.Transfer) bool { return p.holdsEnough(p.pending.senders[t.From()], t, from) })
+	noRoom := p.pending.count >= p.pending.capacity && p.pending.queued.length == 0 || !p.hasShare(from) && from.queued.length == 0
 	if noRoom {
 		return nil, len(fresh) > 0
 	}
@@ -151,7 +151,7 @@ func (p *Pool) lockToAdmit() (unlock func()) {
 	}
 }
 
-// holdsEnough reports whether a sender, who may be nil, has t here already or can have no more rivals to it.
+// holdsEnough reports whether a sender, who may be nil, has t here already or can have no more replacements for it.
 func (p *Pool) holdsEnough(s *sender, t ledger.Transfer, from *holder) bool {
 	if s == nil {
 		return false
@@ -165,19 +165,19 @@ func (p *Pool) holdsEnough(s *sender, t ledger.Transfer, from *holder) bool {
 }
 
 // roomAt reports whether a source may have one more entry for a nonce, and which must first give way.
-// Each source has its own places. If they were shared, a sender could fill them with rivals that will
+// Each source has its own places. If they were shared, a sender could fill them with replacements that will
 // never execute, and have a listed gateway blame the producer.
 func (p *Pool) roomAt(s *sender, nonce uint64, from *holder) (room bool, underpriced *entry) {
-	places := maxRivals
+	places := maxReplacements
 	if from.listed {
-		places = maxListedRivals
+		places = maxListedReplacements
 	}
 	for _, e := range s.at(nonce) {
 		if e.holder != from {
 			continue
 		}
 		places--
-		if e.transfer().Fee() < p.book.settings.MinFee {
+		if e.transfer().Fee() < p.pending.settings.MinFee {
 			underpriced = e
 		}
 	}
@@ -187,13 +187,13 @@ func (p *Pool) roomAt(s *sender, nonce uint64, from *holder) (room bool, underpr
 	return underpriced != nil, underpriced
 }
 
-// hasShare does not count stranded entries against a listed gateway, since they make way.
+// hasShare does not count queued entries against a listed gateway, since they make way.
 func (p *Pool) hasShare(from *holder) bool {
-	return from.hasShare(from.count, p.book.count-p.book.stranded.length, p.book.capacity, len(p.config.Ledger.Tip().Settings.Gateways))
+	return from.hasShare(from.count, p.pending.count-p.pending.queued.length, p.pending.capacity, len(p.config.Ledger.Tip().Settings.Gateways))
 }
 
 // usable is more lenient than a gateway, which may be some blocks ahead of this producer. What
-// seems to lack funds, or to miss a price, is held as stranded: the next block may open its receiver
+// seems to lack funds, or to miss a price, is held as queued: the next block may open its receiver
 // or lower the fee, and the gateway would then blame this producer for leaving it out.
 func (p *Pool) usable(t ledger.Transfer, account accounts.Account, height uint64) bool {
 	return t.Nonce() >= account.Nonce && t.Nonce()-account.Nonce < 2*MaxNonceAhead && !t.ExpiredAt(height+1)
@@ -216,9 +216,9 @@ func (p *Pool) add(peer ledger.Key, transfers []ledger.Transfer) (room bool) {
 		entries[i] = newEntry(t)
 	}
 	defer p.lockToAdmit()()
-	now, from, room := p.book.now(), p.sourceOf(peer), true
+	now, from, room := p.pending.now(), p.sourceOf(peer), true
 	for i, t := range transfers {
-		s, height := p.book.sender(t.From(), now)
+		s, height := p.pending.sender(t.From(), now)
 		if p.usable(t, s.account, height) && !p.holdsEnough(s, t, from) {
 			entries[i].holder = from
 			room = p.addEntry(s, entries[i], now) && room
@@ -229,27 +229,27 @@ func (p *Pool) add(peer ledger.Key, transfers []ledger.Transfer) (room bool) {
 
 func (p *Pool) addEntry(s *sender, e *entry, now moment) bool {
 	from := e.holder
-	if !p.hasShare(from) && !p.book.evict(from.stranded.front()) {
+	if !p.hasShare(from) && !p.pending.evict(from.queued.front()) {
 		return false
 	}
 	_, underpriced := p.roomAt(s, e.nonce, from)
 	if underpriced != nil {
-		p.book.remove(underpriced, fateEvicted)
-		p.book.refresh(s, now)
+		p.pending.remove(underpriced, fateEvicted)
+		p.pending.refresh(s, now)
 	}
 	if from.listed {
 		s.listedBy = from
 	}
-	if !p.book.add(s, e, now) {
+	if !p.pending.add(s, e, now) {
 		return false
 	}
 	from.append(e)
 	return true
 }
 
-// heed keeps what a signer urges, in place of what it urged before. A Watchlist blames a producer
-// that leaves these out, so they pass by every queue and bound that strangers can fill: they are
-// checked at once, kept outside the book, and taken first.
+// heed keeps what a signer requests, in place of what it requested before. A Watchlist blames a producer
+// that leaves these out, so they pass by every queue and bound that non-members can fill: they are
+// checked at once, kept outside the pending set, and taken first.
 func (p *Pool) heed(signer ledger.Key, transfers []ledger.Transfer) {
 	tip := p.config.Ledger.Tip()
 	if _, ok := tip.Signers.Index(signer); !ok {
@@ -257,16 +257,16 @@ func (p *Pool) heed(signer ledger.Key, transfers []ledger.Transfer) {
 	}
 	transfers = transfers[:min(len(transfers), watchSlots(tip))]
 	p.mu.Lock()
-	admitted := p.urgers.admit(signer, urgeEvery/2)
+	admitted := p.urgers.admit(signer, requestEvery/2)
 	unknown := slices.DeleteFunc(slices.Clone(transfers), func(t ledger.Transfer) bool {
-		e := p.book.find(t)
+		e := p.pending.find(t)
 		return e != nil && bytes.Equal(e.transfer(), t)
 	})
 	p.mu.Unlock()
 	if admitted && p.allSigned(signer, unknown) {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		p.urged[signer] = transfers
+		p.requested[signer] = transfers
 	}
 }
 
@@ -274,14 +274,14 @@ func (p *Pool) heed(signer ledger.Key, transfers []ledger.Transfer) {
 func (p *Pool) Committed(block *ledger.Block) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.book.settle(block)
+	p.pending.settle(block)
 }
 
 // Len is the number of transfers held, taken or not.
 func (p *Pool) Len() int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.book.count
+	return p.pending.count
 }
 
 func (p *Pool) removed(e *entry, _ fate) { e.holder.forget(e) }

@@ -91,19 +91,19 @@ func TestJunkCostsTakeOneLook(t *testing.T) {
 }
 
 func TestAFloodingPeerNeitherDelaysNorCrowdsOutAnother(t *testing.T) {
-	in, batch := newIntake(), message{transfers: make([]ledger.Transfer, maxBatchTransfers)}
+	fq, batch := newFairQueue(), message{transfers: make([]ledger.Transfer, maxBatchTransfers)}
 	const flooders = 20
-	for range 2 * maxPeerIntake / maxBatchTransfers {
+	for range 2 * maxPeerQueueBytes / maxBatchTransfers {
 		for flooder := range byte(flooders) {
-			in.put(ledger.Key{flooder}, batch)
+			fq.put(ledger.Key{flooder}, batch)
 		}
 	}
 	honest := ledger.Key{'h'}
-	in.put(honest, batch)
-	require.LessOrEqual(t, in.charge, maxIntake)
+	fq.put(honest, batch)
+	require.LessOrEqual(t, fq.charge, maxFairQueueBytes)
 	var served []ledger.Key
 	for range flooders + 1 {
-		from, _ := in.take()
+		from, _ := fq.take()
 		served = append(served, from)
 	}
 	require.Contains(t, served, honest)
@@ -159,54 +159,54 @@ func TestTakeLeavesNothingThatCouldExecute(t *testing.T) {
 			"drain": func(t *rapid.T) {
 				hear(t)
 				taken = append(taken, p.Take(draft, ample, ample)...)
-				for _, s := range p.book.senders {
+				for _, s := range p.pending.senders {
 					for _, e := range s.entries {
 						require.GreaterOrEqual(t, e.nonce, s.account.Nonce)
 						require.Error(t, draft.Apply(e.transfer()))
 					}
 				}
 			},
-			"": func(t *rapid.T) { checkBook(t, p.book) },
+			"": func(t *rapid.T) { checkPendingSet(t, p.pending) },
 		})
 	})
 }
 
-func checkBook(t require.TestingT, b *book) {
+func checkPendingSet(t require.TestingT, set *pendingSet) {
 	held := map[*holder][2]int{}
-	count, stranded, expiring := 0, 0, 0
-	for _, s := range b.senders {
+	count, queued, expiring := 0, 0, 0
+	for _, s := range set.senders {
 		require.NotEmpty(t, s.entries)
 		run := s.account
-		for next := b.executable(s.at(run.Nonce), run.Balance); next != nil; next = b.executable(s.at(run.Nonce), run.Balance) {
+		for next := set.executable(s.at(run.Nonce), run.Balance); next != nil; next = set.executable(s.at(run.Nonce), run.Balance) {
 			run = accounts.Account{Nonce: run.Nonce + 1, Balance: run.Balance - next.transfer().Cost()}
 		}
-		require.Equal(t, run, s.runEnd)
+		require.Equal(t, run, s.executableEnd)
 		for i, e := range s.entries {
 			require.True(t, i == 0 || s.entries[i-1].nonce <= e.nonce)
-			require.True(t, e.nonce < s.account.Nonce || e.stranded.linked() == (e.nonce >= run.Nonce))
-			if count++; e.stranded.linked() {
-				stranded++
+			require.True(t, e.nonce < s.account.Nonce || e.queued.linked() == (e.nonce >= run.Nonce))
+			if count++; e.queued.linked() {
+				queued++
 			}
 			tally := held[e.holder]
-			if tally[0]++; e.stranded.linked() {
+			if tally[0]++; e.queued.linked() {
 				tally[1]++
 			}
 			held[e.holder] = tally
 			if e.transfer().ValidUntil() != 0 {
 				expiring++
-				require.Same(t, e, b.expiring[e.expiryAt])
+				require.Same(t, e, set.expiring[e.expiryAt])
 			}
 		}
 	}
-	require.Equal(t, []int{count, stranded, expiring}, []int{b.count, b.stranded.length, len(b.expiring)})
-	require.LessOrEqual(t, count, b.capacity)
+	require.Equal(t, []int{count, queued, expiring}, []int{set.count, set.queued.length, len(set.expiring)})
+	require.LessOrEqual(t, count, set.capacity)
 	for h, tally := range held {
-		require.Equal(t, tally, [2]int{h.count, h.stranded.length})
+		require.Equal(t, tally, [2]int{h.count, h.queued.length})
 	}
 }
 
 func FuzzReceive(f *testing.F) {
-	for _, kind := range []uint8{kindBatch, kindAck, kindShow, kindUrge} {
+	for _, kind := range []uint8{kindBatch, kindAck, kindShow, kindInclusionRequest} {
 		f.Add(message{kind: kind, serial: 1, transfers: payments(0, 0, 2)}.encode())
 	}
 	l := newLedger(f, genesis)
@@ -221,7 +221,7 @@ func FuzzReceive(f *testing.F) {
 		outbox.Receive(from, frame)
 		NewWatchlist(config).Receive(from, frame)
 		pool.Receive(from, frame)
-		pool.admit(pool.intake.take())
+		pool.admit(pool.fairQueue.take())
 		require.True(t, ledger.AllSigned(genesis.ChainID(), pool.Take(l.Draft(), ample, ample)))
 	})
 }

@@ -26,56 +26,58 @@ func obstacle(chain Ledger, settings *ledger.Settings, t ledger.Transfer, balanc
 }
 
 // executable returns the first of the entries with one nonce that could execute on a balance.
-func (b *book) executable(rivals []*entry, balance uint64) *entry {
-	for _, e := range rivals {
-		err := obstacle(b.ledger, b.settings, e.transfer(), balance)
+func (set *pendingSet) executable(replacements []*entry, balance uint64) *entry {
+	for _, e := range replacements {
+		err := obstacle(set.ledger, set.settings, e.transfer(), balance)
 		if err == nil {
 			return e
 		}
-		if errors.Is(err, accounts.ErrOpensBelowReserve) && accounts.CheckFunds(b.settings, e.transfer(), balance) == nil {
-			b.awaitReceiver(e)
+		if errors.Is(err, accounts.ErrOpensBelowReserve) && accounts.CheckFunds(set.settings, e.transfer(), balance) == nil {
+			set.awaitReceiver(e)
 		}
 	}
 	return nil
 }
 
 // head returns an entry of s that the next block could execute, if there is one.
-func (b *book) head(s *sender) *entry { return b.executable(s.at(s.account.Nonce), s.account.Balance) }
-
-func (b *book) awaitReceiver(e *entry) {
-	to := e.transfer().To()
-	if b.awaitingReceiver[to] == nil {
-		b.awaitingReceiver[to] = map[*entry]bool{}
-	}
-	b.awaitingReceiver[to][e] = true
+func (set *pendingSet) head(s *sender) *entry {
+	return set.executable(s.at(s.account.Nonce), s.account.Balance)
 }
 
-func (b *book) stopAwaitingReceiver(e *entry) {
+func (set *pendingSet) awaitReceiver(e *entry) {
 	to := e.transfer().To()
-	delete(b.awaitingReceiver[to], e)
-	if len(b.awaitingReceiver[to]) == 0 {
-		delete(b.awaitingReceiver, to)
+	if set.awaitingReceiver[to] == nil {
+		set.awaitingReceiver[to] = map[*entry]bool{}
+	}
+	set.awaitingReceiver[to][e] = true
+}
+
+func (set *pendingSet) stopAwaitingReceiver(e *entry) {
+	to := e.transfer().To()
+	delete(set.awaitingReceiver[to], e)
+	if len(set.awaitingReceiver[to]) == 0 {
+		delete(set.awaitingReceiver, to)
 	}
 }
 
-// reprice takes the tip's settings, and reports whether every run must be worked out again. New
+// reprice takes the tip's settings, and reports whether what is executable must be worked out again. New
 // prices drop nothing, because they may be changed back.
-func (b *book) reprice() bool {
-	old := b.settings
-	b.settings = b.ledger.Tip().Settings
-	return old.MinFee != b.settings.MinFee || old.Reserve != b.settings.Reserve
+func (set *pendingSet) reprice() bool {
+	old := set.settings
+	set.settings = set.ledger.Tip().Settings
+	return old.MinFee != set.settings.MinFee || old.Reserve != set.settings.Reserve
 }
 
 // makeRoomAt reports whether a nonce can take one more entry. One whose fee has become too low gives
 // way, so that it can always be replaced.
-func (b *book) makeRoomAt(s *sender, nonce uint64) bool {
-	rivals := s.at(nonce)
-	if len(rivals) < maxRivals {
+func (set *pendingSet) makeRoomAt(s *sender, nonce uint64) bool {
+	replacements := s.at(nonce)
+	if len(replacements) < maxReplacements {
 		return true
 	}
-	i := slices.IndexFunc(rivals, func(e *entry) bool { return e.transfer().Fee() < b.settings.MinFee })
+	i := slices.IndexFunc(replacements, func(e *entry) bool { return e.transfer().Fee() < set.settings.MinFee })
 	if i >= 0 {
-		b.remove(rivals[i], fateEvicted)
+		set.remove(replacements[i], fateEvicted)
 	}
 	return i >= 0
 }

@@ -63,7 +63,7 @@ func TestAPendingTransferOutlastsARiseInPriceAndBlamesNobody(t *testing.T) {
 func TestAnUnderpricedTransferCanAlwaysBeReplaced(t *testing.T) {
 	withRig(t, options{}, func(r *rig) {
 		var last ledger.Transfer
-		for fee := range uint64(2 * maxRivals) {
+		for fee := range uint64(2 * maxReplacements) {
 			r.setPrices(fee, 0)
 			last = paying(0, ledger.Payment{To: key(1), Amount: 1, Fee: fee})
 			r.submit(0, last)
@@ -85,6 +85,6 @@ func TestAProducerKeepsWhatAGatewayOneBlockAheadHasFoundExecutable(t *testing.T)
 		require.Equal(r, []ledger.Transfer{small}, r.block())
 		r.setPrices(0, 10)
 		require.Equal(r, []ledger.Transfer{cheap}, r.block())
-		require.Empty(r, r.pool.book.awaitingReceiver)
+		require.Empty(r, r.pool.pending.awaitingReceiver)
 	})
 }

@@ -221,14 +221,14 @@ func (r *rig) refusal(t ledger.Transfer) error {
 }
 
 // inject hands the producer a batch from a peer, which is a listed gateway if its number is below listed.
-func (r *rig) inject(stranger byte, transfers ...ledger.Transfer) {
-	r.pool.Receive(ledger.Key{'s', stranger}, message{kind: kindBatch, transfers: transfers}.encode())
+func (r *rig) inject(nonMember byte, transfers ...ledger.Transfer) {
+	r.pool.Receive(ledger.Key{'s', nonMember}, message{kind: kindBatch, transfers: transfers}.encode())
 	synctest.Wait()
 }
 
-// show hands the signer a stranger's complaint.
-func (r *rig) show(stranger byte, transfers ...ledger.Transfer) {
-	name := ledger.Key{'s', stranger}
+// show hands the signer a non-member's complaint.
+func (r *rig) show(nonMember byte, transfers ...ledger.Transfer) {
+	name := ledger.Key{'s', nonMember}
 	r.start(name, func(ledger.Key, []byte) {}, func(context.Context) error { return nil })
 	r.watchlist.Receive(name, message{kind: kindShow, transfers: transfers}.encode())
 }

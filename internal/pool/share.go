@@ -2,17 +2,17 @@ package pool
 
 // A holder is whom entries are charged to: one client of an Outbox, or one source of a Pool.
 type holder struct {
-	weight   int
-	count    int
-	stranded list[entry] // longest stranded first
+	weight int
+	count  int
+	queued list[entry] // longest queued first
 
 	client  uint64 // in an Outbox
 	*source        // in a Pool
 }
 
-// strandsMore compares by weight. A nil holder has nothing.
-func (h *holder) strandsMore(other *holder) bool {
-	return h != nil && (other == nil || h.stranded.length*other.weight > other.stranded.length*h.weight)
+// hasMoreQueued compares by weight. A nil holder has nothing.
+func (h *holder) hasMoreQueued(other *holder) bool {
+	return h != nil && (other == nil || h.queued.length*other.weight > other.queued.length*h.weight)
 }
 
 // crowded reports whether only the last eighth of something is left. That is kept for those who hold

@@ -55,7 +55,7 @@ func TestWhoeverComesFirstLeavesRoomInThePoolForAListedGateway(t *testing.T) {
 	})
 }
 
-func TestAStrangersJunkEvictsOnlyStrangersJunk(t *testing.T) {
+func TestANonMembersJunkEvictsOnlyNonMembersJunk(t *testing.T) {
 	withRig(t, options{pool: 80}, func(r *rig) {
 		r.inject(0, pay(0, 1))
 		r.inject(unlisted, payments(funded, 0, 200)...)
@@ -67,13 +67,13 @@ func TestAStrangersJunkEvictsOnlyStrangersJunk(t *testing.T) {
 
 // A listed gateway blames the producer for what waits, so a sender must have no way to make it wait.
 func TestSendingElsewhereFirstCannotHoldBackAListedGatewaysTransfer(t *testing.T) {
-	rivals := func(amount uint64) (all []ledger.Transfer) {
-		for i := range uint64(maxRivals) {
+	replacements := func(amount uint64) (all []ledger.Transfer) {
+		for i := range uint64(maxReplacements) {
 			all = append(all, sign(1, ledger.Payment{Amount: amount + i}))
 		}
 		return all
 	}
-	for name, first := range map[string][]ledger.Transfer{"the same": {pay(1, 0)}, "rivals": rivals(2), "unfunded rivals": rivals(balance + 1)} {
+	for name, first := range map[string][]ledger.Transfer{"the same": {pay(1, 0)}, "rivals": replacements(2), "unfunded replacements": replacements(balance + 1)} {
 		withRig(t, options{}, func(r *rig) {
 			r.blockSize = 1
 			r.inject(unlisted, append(payments(0, 0, 10), first...)...)
@@ -83,9 +83,9 @@ func TestSendingElsewhereFirstCannotHoldBackAListedGatewaysTransfer(t *testing.T
 	}
 }
 
-func TestRivalsAtOneListedGatewayCannotHoldBackAnothersTransfer(t *testing.T) {
+func TestReplacementsAtOneListedGatewayCannotHoldBackAnothersTransfer(t *testing.T) {
 	withRig(t, options{}, func(r *rig) {
-		for i := range uint64(maxRivals) {
+		for i := range uint64(maxReplacements) {
 			r.submit(0, sign(0, ledger.Payment{Nonce: 1, Amount: balance - i}))
 		}
 		r.settle()
@@ -95,14 +95,14 @@ func TestRivalsAtOneListedGatewayCannotHoldBackAnothersTransfer(t *testing.T) {
 	})
 }
 
-func TestRivalsThatCannotBeKeptAreNotChecked(t *testing.T) {
+func TestReplacementsThatCannotBeKeptAreNotChecked(t *testing.T) {
 	withRig(t, options{}, func(r *rig) {
-		for amount := range uint64(3 * maxRivals) {
+		for amount := range uint64(3 * maxReplacements) {
 			r.inject(unlisted, sign(funded, ledger.Payment{Amount: 1 + amount}))
 		}
 		var checked dto.Metric
 		require.NoError(r, r.pool.metrics.checked.Write(&checked))
-		require.EqualValues(r, maxRivals, checked.GetCounter().GetValue())
+		require.EqualValues(r, maxReplacements, checked.GetCounter().GetValue())
 	})
 }
 
@@ -131,21 +131,21 @@ func TestAClientThatFillsAnOutboxShutsOutOnlyItself(t *testing.T) {
 	})
 }
 
-func TestAClientsStrandedTransfersMakeWayAtOnceForASmallerClients(t *testing.T) {
+func TestAClientsQueuedTransfersMakeWayAtOnceForASmallerClients(t *testing.T) {
 	withRig(t, options{outbox: 80}, func(r *rig) {
 		require.NoError(r, r.submitAs(2, pay(1, 1))[0])
 		require.ErrorIs(r, r.submitAs(1, payments(0, 1, 100)...)[99], ErrOverloaded)
 		require.NoError(r, r.submitAs(2, pay(1, 2))[0])
 		_, kept := r.pending(0, pay(1, 1))
 		require.True(r, kept)
-		checkBook(r, r.gateways[0].book)
+		checkPendingSet(r, r.gateways[0].pending)
 	})
 }
 
-// Rivals that come after a block's seal, and expire with that block, can never execute.
-func TestExpiringRivalsCannotMakeAListedGatewayComplain(t *testing.T) {
+// Replacements that come after a block's seal, and expire with that block, can never execute.
+func TestExpiringReplacementsCannotMakeAListedGatewayComplain(t *testing.T) {
 	withRig(t, options{}, func(r *rig) {
-		for i := range uint64(maxRivals) {
+		for i := range uint64(maxReplacements) {
 			r.submit(1, sign(0, ledger.Payment{Amount: 1 + i, ValidUntil: 1}))
 		}
 		r.settle()
@@ -157,9 +157,9 @@ func TestExpiringRivalsCannotMakeAListedGatewayComplain(t *testing.T) {
 	})
 }
 
-func TestAListedGatewayThatIsABlockAheadCanReplaceItsExpiredRivals(t *testing.T) {
+func TestAListedGatewayThatIsABlockAheadCanRenewItsExpiredReplacements(t *testing.T) {
 	withRig(t, options{}, func(r *rig) {
-		for i := range uint64(maxRivals) {
+		for i := range uint64(maxReplacements) {
 			r.inject(0, sign(0, ledger.Payment{Amount: 1 + i, ValidUntil: 1}))
 		}
 		lasting := sign(0, ledger.Payment{Amount: 100})
@@ -169,11 +169,11 @@ func TestAListedGatewayThatIsABlockAheadCanReplaceItsExpiredRivals(t *testing.T)
 	})
 }
 
-func TestAListedGatewaysRivalsAreBounded(t *testing.T) {
+func TestAListedGatewaysReplacementsAreBounded(t *testing.T) {
 	withRig(t, options{}, func(r *rig) {
-		for amount := range uint64(2 * maxListedRivals) {
+		for amount := range uint64(2 * maxListedReplacements) {
 			r.inject(0, sign(0, ledger.Payment{Amount: 1 + amount}))
 		}
-		require.Equal(r, maxListedRivals, r.pool.Len())
+		require.Equal(r, maxListedReplacements, r.pool.Len())
 	})
 }

@@ -61,7 +61,7 @@ func (p *Pool) vouch(e *entry, from *holder) {
 		return
 	}
 	e.holder.forget(e)
-	p.book.reassign(e, from)
+	p.pending.reassign(e, from)
 	from.append(e)
 	e.sender.listedBy = from
 	p.wake(e.sender)
@@ -70,7 +70,7 @@ func (p *Pool) vouch(e *entry, from *holder) {
 // wake gives a sender a place in a line. It may be the wrong line, which its turn puts right.
 func (p *Pool) wake(s *sender) {
 	switch {
-	case s == nil || s.queuedAt != nil && (s.queuedAt.listed || s.listedBy == nil):
+	case s == nil || s.waitsAt != nil && (s.waitsAt.listed || s.listedBy == nil):
 	case s.listedBy != nil:
 		p.queue(s, s.listedBy)
 	default:
@@ -81,7 +81,7 @@ func (p *Pool) wake(s *sender) {
 // queue puts a sender at the back of a source's line.
 func (p *Pool) queue(s *sender, at *holder) {
 	s.leaveLine()
-	s.queuedAt = at
+	s.waitsAt = at
 	at.senders.pushBack(&s.line, s)
 	if at.listed {
 		p.turns.pushBack(&at.turn, at)
@@ -89,9 +89,9 @@ func (p *Pool) queue(s *sender, at *holder) {
 }
 
 func (s *sender) leaveLine() {
-	if s.queuedAt != nil {
-		s.queuedAt.senders.remove(&s.line)
-		s.queuedAt = nil
+	if s.waitsAt != nil {
+		s.waitsAt.senders.remove(&s.line)
+		s.waitsAt = nil
 	}
 }
 
@@ -99,9 +99,9 @@ func (s *sender) leaveLine() {
 func (h *holder) rewind() {
 	h.oldest = h.arrivals.first
 	for k := h.arrivals.last; k != nil; k = k.previous {
-		if s := k.owner.sender; s.hasRun() {
+		if s := k.owner.sender; s.hasExecutable() {
 			s.leaveLine()
-			s.queuedAt = h
+			s.waitsAt = h
 			h.senders.pushFront(&s.line, s)
 		}
 	}

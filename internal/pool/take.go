@@ -2,7 +2,7 @@ package pool
 
 import "github.com/tallyport/quillway/ledger"
 
-// Take applies waiting transfers to d and returns them: first what signers have urged, then one from
+// Take applies waiting transfers to d and returns them: first what signers have requested, then one from
 // each listed gateway in turn, and then everyone else's. Each draft must follow on from the one
 // before; after abandoning a draft, or finding it stale, call Rewind.
 func (p *Pool) Take(d Draft, maxTransfers, maxBytes int) []ledger.Transfer {
@@ -10,7 +10,7 @@ func (p *Pool) Take(d Draft, maxTransfers, maxBytes int) []ledger.Transfer {
 	defer p.mu.Unlock()
 	p.begin(d)
 	h := haul{Pool: p, settings: p.config.Ledger.Tip().Settings, maxTransfers: maxTransfers, bytesLeft: maxBytes}
-	h.takeUrged()
+	h.takeRequested()
 	for !h.full {
 		from := p.turns.front()
 		if from == nil {
@@ -62,21 +62,21 @@ func (h *haul) apply(t ledger.Transfer) bool {
 	}
 	h.taken, h.bytesLeft = append(h.taken, t), h.bytesLeft-len(t)
 	h.takenBytes += len(t)
-	h.wake(h.book.senders[t.To()])
+	h.wake(h.pending.senders[t.To()])
 	return true
 }
 
-func (h *haul) takeUrged() {
-	for signer, transfers := range h.urged {
+func (h *haul) takeRequested() {
+	for signer, transfers := range h.requested {
 		for i, t := range transfers {
 			if h.apply(t) {
-				h.wake(h.book.senders[t.From()])
+				h.wake(h.pending.senders[t.From()])
 			} else if h.full {
-				h.urged[signer] = transfers[i:]
+				h.requested[signer] = transfers[i:]
 				return
 			}
 		}
-		delete(h.urged, signer)
+		delete(h.requested, signer)
 	}
 }
 
@@ -99,7 +99,7 @@ func (h *haul) takeFrom(from *holder) {
 func (h *haul) takeOldest(from *holder) bool {
 	for ; from.oldest != nil; from.oldest = from.oldest.next {
 		e := from.oldest.owner
-		if e.sender.queuedAt != nil && h.draft.Account(e.sender.key).Nonce <= e.nonce && (h.takeNext(e.sender, from) || h.full) {
+		if e.sender.waitsAt != nil && h.draft.Account(e.sender.key).Nonce <= e.nonce && (h.takeNext(e.sender, from) || h.full) {
 			return true
 		}
 	}
@@ -111,21 +111,21 @@ func (h *haul) takeOldest(from *holder) bool {
 func (h *haul) takeNext(s *sender, turn *holder) bool {
 	nonce := h.draft.Account(s.key).Nonce
 	i := s.index(nonce)
-	rivals := s.rivalsFrom(i, nonce)
-	if len(rivals) == 0 {
+	replacements := s.replacementsFrom(i, nonce)
+	if len(replacements) == 0 {
 		s.leaveLine()
 		return false
 	}
-	from := bestSource(rivals)
+	from := bestSource(replacements)
 	if from != turn && (!from.listed || !h.hasShare(from)) {
 		h.queue(s, from)
 		return false
 	}
-	for _, e := range rivals {
+	for _, e := range replacements {
 		if h.apply(e.transfer()) {
 			from.takenBytes += int(e.size)
 			s.leaveLine()
-			if next := s.rivalsFrom(i+len(rivals), nonce+1); len(next) > 0 {
+			if next := s.replacementsFrom(i+len(replacements), nonce+1); len(next) > 0 {
 				h.queue(s, bestSource(next))
 			}
 			return true
@@ -138,14 +138,14 @@ func (h *haul) takeNext(s *sender, turn *holder) bool {
 	return false
 }
 
-// bestSource prefers a listed gateway, so that a rival sent elsewhere cannot hold its transfer back.
-func bestSource(rivals []*entry) *holder {
-	for _, e := range rivals {
+// bestSource prefers a listed gateway, so that a replacement sent elsewhere cannot hold its transfer back.
+func bestSource(replacements []*entry) *holder {
+	for _, e := range replacements {
 		if e.holder.listed {
 			return e.holder
 		}
 	}
-	return rivals[0].holder
+	return replacements[0].holder
 }
 
 // Rewind makes every transfer that was taken, but is in no signed block, wait again at the front.

@@ -11,53 +11,53 @@ import (
 )
 
 const (
-	// A producer censors if it leaves an urged transfer out of censorBlocks blocks, over at least
+	// A producer censors if it leaves a requested transfer out of censorBlocks blocks, over at least
 	// censorWait. Quick blocks must not turn one slow or lost frame into a hand-off.
 	censorBlocks = 3
 	censorWait   = 3 * time.Second
-	// A block counts only if it was sealed urgeTransit after the urging. The producer chooses that
-	// time, so backdatingLimit after the urging, by this signer's clock, every block counts.
-	urgeTransit     = time.Second
+	// A block counts only if it was sealed requestTransit after the inclusion request. The producer chooses that
+	// time, so backdatingLimit after the inclusion request, by this signer's clock, every block counts.
+	requestTransit  = time.Second
 	backdatingLimit = 10 * time.Second
-	// urgeEvery is the least time between two urgings.
-	urgeEvery = 400 * time.Millisecond
+	// requestEvery is the least time between two inclusion requests.
+	requestEvery = 400 * time.Millisecond
 	// maxWatches leaves room for every peer that can be connected.
 	maxWatches = maxPeers
 )
 
-// watchSlots is how many transfers each signer may urge at once. Even if no two signers urge the
+// watchSlots is how many transfers each signer may request at once. Even if no two signers request the
 // same, they fill an eighth of a block, so an honest producer can always comply.
 func watchSlots(tip *ledger.Tip) int {
 	blockTransfers := int(tip.Settings.MaxBlockBytes) / ledger.MaxTransferBytes
-	return min(max(blockTransfers/8/len(tip.Signers.Signers), 1), maxUrgedTransfers)
+	return min(max(blockTransfers/8/len(tip.Signers.Signers), 1), maxRequestedTransfers)
 }
 
 type watch struct {
-	peer     ledger.Key
-	transfer ledger.Transfer
-	urgedAt  time.Time // zero until this turn's producer has been urged
-	missed   int       // blocks
+	peer        ledger.Key
+	transfer    ledger.Transfer
+	requestedAt time.Time // zero until this turn's producer has been asked
+	missed      int       // blocks
 }
 
 // A Watchlist tells a signer when the producer censors. It is safe for concurrent use.
 //
 // It watches only what the next block could execute. Such a transfer stays executable until it
 // expires or its nonce is used, because nobody else can lower its sender's balance, and either of
-// those ends the watch. An honest Pool takes what is urged before all else, so a backlog is no excuse.
+// those ends the watch. An honest Pool takes what is requested before all else, so a backlog is no excuse.
 //
-// Each peer has one watch, and nothing displaces it: a stranger cannot crowd out a gateway. If
-// there are more watches than slots they are urged in order of arrival.
+// Each peer has one watch, and nothing displaces it: a non-member cannot crowd out a gateway. If
+// there are more watches than slots they are requested in order of arrival.
 type Watchlist struct {
 	config  Config
 	metrics watchMetrics
 
-	mu       sync.Mutex
-	directed bool
-	turn     ledger.Turn
-	producer ledger.Key
-	watches  []*watch // oldest first
-	urgedAt  time.Time
-	showers  turnstile
+	mu          sync.Mutex
+	directed    bool
+	turn        ledger.Turn
+	producer    ledger.Key
+	watches     []*watch // oldest first
+	requestedAt time.Time
+	showers     rateLimiter
 }
 
 // NewWatchlist returns an empty watchlist. It needs no goroutine.
@@ -83,7 +83,7 @@ func (w *Watchlist) Receive(from ledger.Key, frame []byte) {
 	if wanted && !w.watchesFor(from) && w.makeRoom() {
 		w.watches = append(w.watches, &watch{peer: from, transfer: bytes.Clone(m.transfers[i])})
 	}
-	w.urge()
+	w.requestInclusion()
 }
 
 func (w *Watchlist) watchesFor(key ledger.Key) bool {
@@ -111,20 +111,20 @@ func (w *Watchlist) makeRoom() bool {
 
 func (w *Watchlist) slots() int { return watchSlots(w.config.Ledger.Tip()) }
 
-// urge repeats the whole list, so that a lost frame or an abandoned draft costs the producer nothing.
-func (w *Watchlist) urge() {
-	if !w.directed || len(w.watches) == 0 || time.Since(w.urgedAt) < urgeEvery {
+// requestInclusion repeats the whole list, so that a lost frame or an abandoned draft costs the producer nothing.
+func (w *Watchlist) requestInclusion() {
+	if !w.directed || len(w.watches) == 0 || time.Since(w.requestedAt) < requestEvery {
 		return
 	}
-	w.urgedAt = time.Now()
+	w.requestedAt = time.Now()
 	if !slices.Contains(w.config.Network.Connected(), w.producer) {
-		w.forgive() // it cannot be urged; a producer that stays out of reach is passed over anyway
+		w.forgive() // it cannot be requested; a producer that stays out of reach is passed over anyway
 		return
 	}
-	m := message{kind: kindUrge}
+	m := message{kind: kindInclusionRequest}
 	for _, x := range w.watches[:min(len(w.watches), w.slots())] {
-		if x.urgedAt.IsZero() {
-			x.urgedAt = w.urgedAt
+		if x.requestedAt.IsZero() {
+			x.requestedAt = w.requestedAt
 		}
 		m.transfers = append(m.transfers, x.transfer)
 	}
@@ -133,7 +133,7 @@ func (w *Watchlist) urge() {
 
 func (w *Watchlist) forgive() {
 	for _, x := range w.watches {
-		x.urgedAt, x.missed = time.Time{}, 0
+		x.requestedAt, x.missed = time.Time{}, 0
 	}
 }
 
@@ -142,9 +142,9 @@ func (w *Watchlist) Direct(turn ledger.Turn, producer ledger.Key) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if !w.directed || turn != w.turn || producer != w.producer {
-		w.directed, w.turn, w.producer, w.urgedAt = true, turn, producer, time.Time{}
+		w.directed, w.turn, w.producer, w.requestedAt = true, turn, producer, time.Time{}
 		w.forgive()
-		w.urge()
+		w.requestInclusion()
 	}
 }
 
@@ -154,20 +154,20 @@ func (w *Watchlist) Committed(block *ledger.Block) (censored bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.watches = slices.DeleteFunc(w.watches, func(x *watch) bool { return !w.executable(x.transfer) })
-	w.urge()
+	w.requestInclusion()
 	w.metrics.watched.Set(float64(len(w.watches)))
 	if block.Turn != w.turn {
 		return false // sealed by an earlier producer
 	}
 	for _, x := range w.watches {
-		waited := time.Since(x.urgedAt)
-		if x.urgedAt.IsZero() || block.Time().Before(x.urgedAt.Add(urgeTransit)) && waited < backdatingLimit {
+		waited := time.Since(x.requestedAt)
+		if x.requestedAt.IsZero() || block.Time().Before(x.requestedAt.Add(requestTransit)) && waited < backdatingLimit {
 			continue
 		}
 		if x.missed++; x.missed >= censorBlocks && waited >= censorWait && !censored {
 			censored = true
 			w.metrics.censored.Inc()
-			w.config.Log.Warn("the producer keeps leaving out a transfer that it was urged to include",
+			w.config.Log.Warn("the producer keeps leaving out a transfer that it was asked to include",
 				"producer", w.producer.Short(), "sender", x.transfer.From().Short(), "nonce", x.transfer.Nonce(), "blocks", x.missed)
 		}
 	}

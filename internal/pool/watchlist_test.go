@@ -48,14 +48,14 @@ func TestACensorCannotHideByBackdatingItsBlocks(t *testing.T) {
 	})
 }
 
-func TestStrangersCannotHideACensor(t *testing.T) {
+func TestNonMembersCannotHideACensor(t *testing.T) {
 	withRig(t, options{}, func(r *rig) {
 		r.censor(0)
 		r.submit(0, pay(0, 0))
 		for nonce := uint64(0); !r.censored; nonce++ {
 			require.Less(r, nonce, uint64(7))
-			for stranger := range byte(255) {
-				r.show(stranger, pay(1+int(stranger)%4, nonce)) // decoys, which the censor includes
+			for nonMember := range byte(255) {
+				r.show(nonMember, pay(1+int(nonMember)%4, nonce)) // decoys, which the censor includes
 			}
 			r.block()
 		}
@@ -72,13 +72,13 @@ func TestAnHonestProducerIsNeverBlamed(t *testing.T) {
 			r.setDelay(500 * time.Millisecond)
 			return sign(0, ledger.Payment{ValidUntil: 1})
 		},
-		"a rival wins": func(r *rig) ledger.Transfer {
+		"a replacement wins": func(r *rig) ledger.Transfer {
 			r.setDelay(500 * time.Millisecond)
 			r.inject(1, sign(0, ledger.Payment{Amount: 2}))
 			return pay(0, 0)
 		},
-		"unfunded rivals fill its place": func(r *rig) ledger.Transfer {
-			for i := range uint64(maxRivals) {
+		"unfunded replacements fill its place": func(r *rig) ledger.Transfer {
+			for i := range uint64(maxReplacements) {
 				r.inject(1, sign(0, ledger.Payment{Amount: 2*balance + i}))
 			}
 			return pay(0, 0)
@@ -93,7 +93,7 @@ func TestAnHonestProducerIsNeverBlamed(t *testing.T) {
 			r.setDelay(2 * time.Second)
 			return pay(0, 0)
 		},
-		"a lost urging": func(r *rig) ledger.Transfer {
+		"a lost inclusion request": func(r *rig) ledger.Transfer {
 			lost := false
 			r.setTamper(func(frame []byte) []byte {
 				if !lost {
@@ -128,14 +128,14 @@ func TestAnHonestProducerIsNeverBlamed(t *testing.T) {
 
 func TestOnlyASignerCanJumpTheQueue(t *testing.T) {
 	withRig(t, options{}, func(r *rig) {
-		urge := func(from ledger.Key, t ledger.Transfer) {
-			r.pool.Receive(from, message{kind: kindUrge, transfers: []ledger.Transfer{t}}.encode())
+		request := func(from ledger.Key, t ledger.Transfer) {
+			r.pool.Receive(from, message{kind: kindInclusionRequest, transfers: []ledger.Transfer{t}}.encode())
 		}
 		r.inject(0, pay(0, 0))
-		urge(ledger.Key{'s'}, pay(1, 0))
-		urge(signers.Set.Signers[0].Key, forged(pay(0, 0)))
-		r.pass(urgeEvery)
-		urge(signers.Set.Signers[0].Key, pay(2, 0))
+		request(ledger.Key{'s'}, pay(1, 0))
+		request(signers.Set.Signers[0].Key, forged(pay(0, 0)))
+		r.pass(requestEvery)
+		request(signers.Set.Signers[0].Key, pay(2, 0))
 		require.Equal(r, []ledger.Transfer{pay(2, 0), pay(0, 0)}, r.block())
 	})
 }

@@ -10,17 +10,17 @@ import (
 // The kinds of frame. All of 0x30 to 0x3f belong to this package; each part ignores the kinds that
 // are not meant for it.
 const (
-	kindBatch = 0x30 // gateway to producer, or to its detour: transfers for a block
-	kindAck   = 0x31 // producer to gateway: that batch has been dealt with
-	kindShow  = 0x32 // gateway to signer: these have waited longest
-	kindUrge  = 0x33 // signer to producer: include these or be passed over
+	kindBatch            = 0x30 // gateway to producer, or to its detour: transfers for a block
+	kindAck              = 0x31 // producer to gateway: that batch has been dealt with
+	kindShow             = 0x32 // gateway to signer: these have waited longest
+	kindInclusionRequest = 0x33 // signer to producer: include these or be passed over
 )
 
 // Bounds on the transfers in a frame.
 const (
-	maxBatchTransfers = ledger.BatchSize
-	maxShownTransfers = 4
-	maxUrgedTransfers = 512
+	maxBatchTransfers     = ledger.BatchSize
+	maxShownTransfers     = 4
+	maxRequestedTransfers = 512
 )
 
 type message struct {
@@ -41,8 +41,8 @@ func (m *message) Code(c *codec.Codec) {
 		c.Bool(&m.full)
 	case kindShow:
 		m.codeTransfers(c, maxShownTransfers)
-	case kindUrge:
-		m.codeTransfers(c, maxUrgedTransfers)
+	case kindInclusionRequest:
+		m.codeTransfers(c, maxRequestedTransfers)
 	default:
 		c.Fail("unknown kind of frame %#x", m.kind)
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 func TestAnOutagesBacklogIsExcusedOnlyWhileItShrinks(t *testing.T) {
-	m, _ := courtOf(ledgertest.NewSigners(0, 1))
+	m, _ := evidencePoolOf(ledgertest.NewSigners(0, 1))
 	healed := m.now
 	m.Step(healed, Waited{Longest: time.Minute}) // it reaches no quorum
 	for _, c := range []struct {

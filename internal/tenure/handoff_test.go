@@ -22,14 +22,14 @@ var (
 	listed    = []ledger.Key{{'g', 1}, {'g', 2}}
 )
 
-// judge is a signer in a network with three standing producers and two listed gateways. Every base
+// observer is a signer in a network with three standing producers and two listed gateways. Every base
 // block ranks a mere bidder first, so attempts 1 to 3 are the standing producers' and 4 is the bidder's.
-type judge struct {
+type observer struct {
 	*subject
 	base byte // of the present tenure
 }
 
-func newJudge(t *testing.T, change ...func(*subject)) *judge {
+func newObserver(t *testing.T, change ...func(*subject)) *observer {
 	s := activeSigner(t, append(change, func(s *subject) {
 		genesis := s.signers.Genesis()
 		genesis.Settings.Standing, genesis.Ranking = nil, ledger.Ranking{{Key: bidder}}
@@ -45,108 +45,108 @@ func newJudge(t *testing.T, change ...func(*subject)) *judge {
 	for _, key := range append([]ledger.Key{bidder}, standing...) {
 		s.step(tenure.Connected{Peer: key})
 	}
-	return &judge{subject: s}
+	return &observer{subject: s}
 }
 
-func (j *judge) turn(attempt uint32) ledger.Turn {
-	return ledger.Turn{Work: ledger.WorkOf(1 + uint64(j.base)), Base: ledger.Hash{j.base}, Attempt: attempt}
+func (o *observer) turn(attempt uint32) ledger.Turn {
+	return ledger.Turn{Work: ledger.WorkOf(1 + uint64(o.base)), Base: ledger.Hash{o.base}, Attempt: attempt}
 }
 
-func (j *judge) enter(attempt uint32) {
-	m := j.mandate(attempt)
-	m.Turn = j.turn(attempt)
-	m.Certificate = j.certify(m.Statement())
-	j.effects = nil
-	j.hear(j.signer(1), &tenure.Status{Mandate: m})
+func (o *observer) enter(attempt uint32) {
+	m := o.mandate(attempt)
+	m.Turn = o.turn(attempt)
+	m.Certificate = o.certify(m.Statement())
+	o.effects = nil
+	o.hear(o.signer(1), &tenure.Status{Mandate: m})
 }
 
-func (j *judge) acting() ledger.Key { return j.State().Mandate.Producer().Key }
+func (o *observer) acting() ledger.Key { return o.State().Mandate.Producer().Key }
 
 // signs has a block of this mandate's turn signed.
-func (j *judge) signs(m *ledger.Mandate) {
-	head := j.signers.Next(j.config.Tip).Head
+func (o *observer) signs(m *ledger.Mandate) {
+	head := o.signers.Next(o.config.Tip).Head
 	head.Turn, head.Producer, head.Mandate = m.Turn, m.Producer().Key, m
-	j.advance(head)
+	o.advance(head)
 }
 
-func (j *judge) signsOwn() { j.signs(j.State().Mandate) }
+func (o *observer) signsOwn() { o.signs(o.State().Mandate) }
 
 // passes lets time go by, with heartbeats from the acting producer.
-func (j *judge) passes(span time.Duration) {
+func (o *observer) passes(span time.Duration) {
 	for ; span > 0; span -= tenure.DefaultTiming.Heartbeat {
-		j.now = j.now.Add(min(span, tenure.DefaultTiming.Heartbeat))
-		j.hear(j.acting(), &tenure.Heartbeat{Turn: j.State().Mandate.Turn})
+		o.now = o.now.Add(min(span, tenure.DefaultTiming.Heartbeat))
+		o.hear(o.acting(), &tenure.Heartbeat{Turn: o.State().Mandate.Turn})
 	}
 }
 
-func (j *judge) complaint(from ledger.Key) {
-	j.hear(from, &tenure.Complaint{Height: j.config.Tip.Height, WaitedMillis: uint32(waitLimit.Milliseconds())})
+func (o *observer) complaint(from ledger.Key) {
+	o.hear(from, &tenure.Complaint{Height: o.config.Tip.Height, WaitedMillis: uint32(waitLimit.Milliseconds())})
 }
 
 // ousts reports whether a gateway's complaint ends a hand-off that has had its block.
-func (j *judge) ousts(attempt uint32, gateways ...ledger.Key) bool {
-	j.enter(attempt)
-	j.signsOwn()
-	j.passes(time.Millisecond)
+func (o *observer) ousts(attempt uint32, gateways ...ledger.Key) bool {
+	o.enter(attempt)
+	o.signsOwn()
+	o.passes(time.Millisecond)
 	for _, gateway := range gateways {
-		j.complaint(gateway)
+		o.complaint(gateway)
 	}
-	return j.cause() == "backlog"
+	return o.cause() == "backlog"
 }
 
 // cause is what the signer has given for a hand-off since it entered the turn, or "".
-func (j *judge) cause() string {
-	j.t.Helper()
+func (o *observer) cause() string {
+	o.t.Helper()
 	var cause string
-	for _, r := range sent[*tenure.Ready](j.subject) {
+	for _, r := range sent[*tenure.Ready](o.subject) {
 		if r.Turn.Attempt > 0 {
-			require.Equal(j.t, j.turn(j.State().Mandate.Turn.Attempt+1), r.Turn, "it climbs more than one rung")
+			require.Equal(o.t, o.turn(o.State().Mandate.Turn.Attempt+1), r.Turn, "it climbs more than one rung")
 			cause = r.Cause.String()
 		}
 	}
 	return cause
 }
 
-func (j *judge) mine() {
-	j.step(tenure.BaseMoved{Turn: ledger.Turn{Work: ledger.WorkOf(9), Base: ledger.Hash{9}}, Ranking: ledger.Ranking{{Key: bidder}}})
+func (o *observer) mine() {
+	o.step(tenure.BaseMoved{Turn: ledger.Turn{Work: ledger.WorkOf(9), Base: ledger.Hash{9}}, Ranking: ledger.Ranking{{Key: bidder}}})
 }
 
-func (j *judge) elects() bool {
-	return slices.ContainsFunc(sent[*tenure.Ready](j.subject), func(r *tenure.Ready) bool { return r.Turn.Attempt == 0 })
+func (o *observer) elects() bool {
+	return slices.ContainsFunc(sent[*tenure.Ready](o.subject), func(r *tenure.Ready) bool { return r.Turn.Attempt == 0 })
 }
 
 func TestOneClockJudgesTheProducer(t *testing.T) {
 	timing := tenure.DefaultTiming
 	for cause, c := range map[string]struct {
 		after time.Duration
-		pass  func(*judge, time.Duration)
+		pass  func(*observer, time.Duration)
 	}{
-		"silent": {timing.Slack / 2, func(j *judge, span time.Duration) { j.wait(span) }},
-		"late":   {blockInterval + timing.Slack/4, (*judge).passes},
-		"stuck": {blockInterval + timing.Slack, func(j *judge, span time.Duration) {
-			j.hear(j.signer(1), j.proof(ledger.KindLock, 0, j.block(0)))
-			j.passes(span)
+		"silent": {timing.Slack / 2, func(o *observer, span time.Duration) { o.wait(span) }},
+		"late":   {blockInterval + timing.Slack/4, (*observer).passes},
+		"stuck": {blockInterval + timing.Slack, func(o *observer, span time.Duration) {
+			o.hear(o.signer(1), o.proof(ledger.KindLock, 0, o.block(0)))
+			o.passes(span)
 		}},
 	} {
-		j := newJudge(t)
-		j.enter(0)
-		j.signsOwn()
-		c.pass(j, c.after)
-		require.Empty(t, j.cause())
-		c.pass(j, time.Millisecond)
-		require.Equal(t, cause, j.cause())
+		o := newObserver(t)
+		o.enter(0)
+		o.signsOwn()
+		c.pass(o, c.after)
+		require.Empty(t, o.cause())
+		c.pass(o, time.Millisecond)
+		require.Equal(t, cause, o.cause())
 	}
 }
 
 func TestAComplaintIsFinalAndGoesToEveryRankedProducer(t *testing.T) {
-	j := newJudge(t)
-	j.enter(0)
-	j.wait(tenure.DefaultTiming.Slack)
-	j.signsOwn()
-	j.effects = nil
-	j.passes(tenure.DefaultTiming.Heartbeat)
-	require.Equal(t, "silent", j.cause())
-	for _, send := range asked[tenure.Send](j.subject) {
+	o := newObserver(t)
+	o.enter(0)
+	o.wait(tenure.DefaultTiming.Slack)
+	o.signsOwn()
+	o.effects = nil
+	o.passes(tenure.DefaultTiming.Heartbeat)
+	require.Equal(t, "silent", o.cause())
+	for _, send := range asked[tenure.Send](o.subject) {
 		if _, isReady := send.Message.(*tenure.Ready); isReady {
 			require.Subset(t, send.To, append([]ledger.Key{bidder}, standing...))
 		}
@@ -154,203 +154,203 @@ func TestAComplaintIsFinalAndGoesToEveryRankedProducer(t *testing.T) {
 }
 
 func TestOnlyTheActingProducerCanResign(t *testing.T) {
-	j := newJudge(t)
-	j.enter(0)
-	j.hear(standing[0], &tenure.Heartbeat{Turn: j.turn(0), Resigned: true})
-	require.Empty(t, j.cause())
-	j.hear(bidder, &tenure.Heartbeat{Turn: j.turn(0), Resigned: true})
-	require.Equal(t, "resigned", j.cause())
+	o := newObserver(t)
+	o.enter(0)
+	o.hear(standing[0], &tenure.Heartbeat{Turn: o.turn(0), Resigned: true})
+	require.Empty(t, o.cause())
+	o.hear(bidder, &tenure.Heartbeat{Turn: o.turn(0), Resigned: true})
+	require.Equal(t, "resigned", o.cause())
 }
 
 func TestAnElectionWaitsForABlockOfTheTurnItself(t *testing.T) {
-	j := newJudge(t)
-	j.enter(0)
-	earlier := j.State().Mandate
-	j.enter(1)
-	j.mine()
-	j.signs(earlier)
-	require.False(t, j.elects())
-	j.signsOwn()
-	require.True(t, j.elects())
+	o := newObserver(t)
+	o.enter(0)
+	earlier := o.State().Mandate
+	o.enter(1)
+	o.mine()
+	o.signs(earlier)
+	require.False(t, o.elects())
+	o.signsOwn()
+	require.True(t, o.elects())
 }
 
 func TestAnElectionWaitsNoLongerOnceAHandOffToEveryProducerHasFailed(t *testing.T) {
-	j := newJudge(t)
-	j.enter(4)
-	j.mine()
-	require.False(t, j.elects())
-	require.Equal(t, "passed_over", j.cause())
-	j.enter(5)
-	require.True(t, j.elects())
-	j.enter(8)
-	j.passes(tenure.DefaultTiming.Heartbeat)
-	require.Empty(t, j.cause(), "a bidder is still passed over")
+	o := newObserver(t)
+	o.enter(4)
+	o.mine()
+	require.False(t, o.elects())
+	require.Equal(t, "passed_over", o.cause())
+	o.enter(5)
+	require.True(t, o.elects())
+	o.enter(8)
+	o.passes(tenure.DefaultTiming.Heartbeat)
+	require.Empty(t, o.cause(), "a bidder is still passed over")
 }
 
 func TestAWinnerAnswersAtOnceForAListedGatewaysBacklog(t *testing.T) {
 	limit := uint32(waitLimit.Milliseconds())
-	eachCase(t, map[string]func(*judge){
-		sound:               func(j *judge) { j.complaint(listed[0]) },
-		"from a stranger":   func(j *judge) { j.complaint(stranger) },
-		"within the limit":  func(j *judge) { j.hear(listed[0], &tenure.Complaint{Height: 2, WaitedMillis: limit - 1}) },
-		"two blocks behind": func(j *judge) { j.hear(listed[0], &tenure.Complaint{Height: 0, WaitedMillis: limit}) },
-		"with no standby": func(j *judge) {
+	eachCase(t, map[string]func(*observer){
+		sound:               func(o *observer) { o.complaint(listed[0]) },
+		"from a stranger":   func(o *observer) { o.complaint(stranger) },
+		"within the limit":  func(o *observer) { o.hear(listed[0], &tenure.Complaint{Height: 2, WaitedMillis: limit - 1}) },
+		"two blocks behind": func(o *observer) { o.hear(listed[0], &tenure.Complaint{Height: 0, WaitedMillis: limit}) },
+		"with no standby": func(o *observer) {
 			for _, key := range standing {
-				j.step(tenure.Disconnected{Peer: key})
+				o.step(tenure.Disconnected{Peer: key})
 			}
-			j.complaint(listed[0])
+			o.complaint(listed[0])
 		},
-	}, func(t *testing.T, complain func(*judge), isSound bool) {
-		j := newJudge(t)
-		j.enter(0)
-		j.signsOwn()
-		j.enter(1) // so the winner is not the suspect
-		j.signsOwn()
-		j.base++
-		j.enter(0)
-		complain(j)
-		require.Equal(t, isSound, j.cause() == "backlog")
+	}, func(t *testing.T, complain func(*observer), isSound bool) {
+		o := newObserver(t)
+		o.enter(0)
+		o.signsOwn()
+		o.enter(1) // so the winner is not the suspect
+		o.signsOwn()
+		o.base++
+		o.enter(0)
+		complain(o)
+		require.Equal(t, isSound, o.cause() == "backlog")
 	})
 }
 
 func TestAStandingWinnerAnswersAtOnceOnlyIfItWasTheLastToHaveItsChance(t *testing.T) {
 	for name, c := range map[string]struct {
-		before func(*judge) // from the winner's own hand-off in the tenure before
+		before func(*observer) // from the winner's own hand-off in the tenure before
 		atOnce bool
 	}{
-		"it was cut short":             {func(j *judge) { j.passes(tenure.DefaultTiming.Slack) }, false},
-		"it took its time":             {func(j *judge) { j.passes(tenure.DefaultTiming.Slack + 1) }, true},
-		"it made a block":              {(*judge).signsOwn, true},
-		"it failed, and was succeeded": {func(j *judge) { j.enter(4); j.enter(5) }, true},
-		"its successor made a block":   {func(j *judge) { j.enter(5); j.signsOwn() }, false},
+		"it was cut short":             {func(o *observer) { o.passes(tenure.DefaultTiming.Slack) }, false},
+		"it took its time":             {func(o *observer) { o.passes(tenure.DefaultTiming.Slack + 1) }, true},
+		"it made a block":              {(*observer).signsOwn, true},
+		"it failed, and was succeeded": {func(o *observer) { o.enter(4); o.enter(5) }, true},
+		"its successor made a block":   {func(o *observer) { o.enter(5); o.signsOwn() }, false},
 	} {
-		j := newJudge(t)
-		j.enter(3)
-		winner := j.acting()
-		c.before(j)
+		o := newObserver(t)
+		o.enter(3)
+		winner := o.acting()
+		c.before(o)
 
-		j.base++
-		m := j.mandate(0)
-		m.Turn, m.Ranking = j.turn(0), ledger.Ranking{{Key: winner}, {Key: standing[0]}}
-		m.Certificate = j.certify(m.Statement())
-		j.effects = nil
-		j.hear(j.signer(1), &tenure.Status{Mandate: m})
-		j.complaint(listed[0])
-		require.Equal(t, c.atOnce, j.cause() == "backlog", name)
+		o.base++
+		m := o.mandate(0)
+		m.Turn, m.Ranking = o.turn(0), ledger.Ranking{{Key: winner}, {Key: standing[0]}}
+		m.Certificate = o.certify(m.Statement())
+		o.effects = nil
+		o.hear(o.signer(1), &tenure.Status{Mandate: m})
+		o.complaint(listed[0])
+		require.Equal(t, c.atOnce, o.cause() == "backlog", name)
 
-		j.signsOwn()
-		j.passes(tenure.DefaultTiming.Heartbeat)
-		j.complaint(listed[0])
-		require.Equal(t, "backlog", j.cause(), name)
+		o.signsOwn()
+		o.passes(tenure.DefaultTiming.Heartbeat)
+		o.complaint(listed[0])
+		require.Equal(t, "backlog", o.cause(), name)
 	}
 }
 
 func TestABidderThatWinsInTheMiddleOfABacklogGetsNoVote(t *testing.T) {
 	eachCase(t, map[string]time.Duration{sound: 2 * tenure.DefaultTiming.Heartbeat, "in a backlog": 0}, func(t *testing.T, since time.Duration, isSound bool) {
-		j := newJudge(t)
-		j.enter(1)
-		j.complaint(listed[0])
-		j.passes(since)
-		j.base++
-		j.enter(0)
+		o := newObserver(t)
+		o.enter(1)
+		o.complaint(listed[0])
+		o.passes(since)
+		o.base++
+		o.enter(0)
 
-		m, head := j.State().Mandate, j.block(0)
+		m, head := o.State().Mandate, o.block(0)
 		head.Turn, head.Mandate = m.Turn, m
 		head.Extras = head.HashExtras()
-		j.hear(bidder, j.signedBy(bidderKey, &tenure.Proposal{Mandate: *m, Head: head}))
-		j.hold(head)
-		require.Equal(t, isSound, j.voted(ledger.KindPledge, head))
-		require.Equal(t, isSound, j.cause() != "passed_over")
+		o.hear(bidder, o.signedBy(bidderKey, &tenure.Proposal{Mandate: *m, Head: head}))
+		o.hold(head)
+		require.Equal(t, isSound, o.voted(ledger.KindPledge, head))
+		require.Equal(t, isSound, o.cause() != "passed_over")
 	})
 }
 
 func TestAHandOffAnswersForABacklogAfterItsOwnBlockOrTimeEnoughForOne(t *testing.T) {
-	j := newJudge(t)
-	j.enter(0)
-	earlier := j.State().Mandate
-	j.enter(1)
-	j.passes(waitLimit / 2)
-	j.signs(earlier) // which restarts the clock
-	j.passes(waitLimit / 2)
-	j.complaint(listed[0])
-	require.Empty(t, j.cause())
-	j.passes(time.Millisecond)
-	j.complaint(listed[0])
-	require.Equal(t, "backlog", j.cause())
+	o := newObserver(t)
+	o.enter(0)
+	earlier := o.State().Mandate
+	o.enter(1)
+	o.passes(waitLimit / 2)
+	o.signs(earlier) // which restarts the clock
+	o.passes(waitLimit / 2)
+	o.complaint(listed[0])
+	require.Empty(t, o.cause())
+	o.passes(time.Millisecond)
+	o.complaint(listed[0])
+	require.Equal(t, "backlog", o.cause())
 
-	j.enter(2)
-	j.signsOwn()
-	j.passes(time.Millisecond)
-	j.hear(listed[1], &tenure.Complaint{Height: j.config.Tip.Height - 1, WaitedMillis: 1 << 20})
-	require.Empty(t, j.cause(), "the gateway had not seen its block")
-	j.complaint(listed[1])
-	require.Equal(t, "backlog", j.cause())
+	o.enter(2)
+	o.signsOwn()
+	o.passes(time.Millisecond)
+	o.hear(listed[1], &tenure.Complaint{Height: o.config.Tip.Height - 1, WaitedMillis: 1 << 20})
+	require.Empty(t, o.cause(), "the gateway had not seen its block")
+	o.complaint(listed[1])
+	require.Equal(t, "backlog", o.cause())
 }
 
 func TestOneGatewaysWordCannotPassTheJobRoundAndIsNeverUsedUp(t *testing.T) {
-	spent := func() *judge {
-		j := newJudge(t)
-		require.True(t, j.ousts(1, listed[0]))
-		require.True(t, j.ousts(2, listed[0]), "a standing producer has yet to have a turn")
-		require.False(t, j.ousts(3, listed[0]))
-		return j
+	spent := func() *observer {
+		o := newObserver(t)
+		require.True(t, o.ousts(1, listed[0]))
+		require.True(t, o.ousts(2, listed[0]), "a standing producer has yet to have a turn")
+		require.False(t, o.ousts(3, listed[0]))
+		return o
 	}
 	require.True(t, spent().ousts(6, listed[0]), "it is the producer that the gateway last accused")
 
-	j := spent()
-	require.True(t, j.ousts(5, listed[1]))
-	require.True(t, j.ousts(7, listed[0], listed[1]), "two gateways agree")
+	o := spent()
+	require.True(t, o.ousts(5, listed[1]))
+	require.True(t, o.ousts(7, listed[0], listed[1]), "two gateways agree")
 
-	j = spent()
+	o = spent()
 	for range tenure.DefaultTiming.Memory / blockInterval {
-		j.passes(blockInterval)
-		j.signsOwn()
+		o.passes(blockInterval)
+		o.signsOwn()
 	}
-	require.Empty(t, j.cause())
-	j.complaint(listed[0])
-	require.Equal(t, "backlog", j.cause())
+	require.Empty(t, o.cause())
+	o.complaint(listed[0])
+	require.Equal(t, "backlog", o.cause())
 
-	j = spent()
-	j.enter(6)
-	j.base++
-	require.True(t, j.ousts(3, listed[0]), "a new tenure")
+	o = spent()
+	o.enter(6)
+	o.base++
+	require.True(t, o.ousts(3, listed[0]), "a new tenure")
 }
 
 func TestTheSlackDoublesOnlyOnceEveryStandingProducerHasFailed(t *testing.T) {
-	j := newJudge(t)
+	o := newObserver(t)
 	givenHalfASlack := func(attempt uint32) string {
-		j.enter(attempt)
-		j.signsOwn()
-		j.wait(tenure.DefaultTiming.Slack/2 + time.Millisecond)
-		return j.cause()
+		o.enter(attempt)
+		o.signsOwn()
+		o.wait(tenure.DefaultTiming.Slack/2 + time.Millisecond)
+		return o.cause()
 	}
 	for _, attempt := range []uint32{1, 5, 6, 7} { // the first fails twice
 		require.Equal(t, "silent", givenHalfASlack(attempt))
 	}
 	require.Empty(t, givenHalfASlack(9))
-	j.wait(tenure.DefaultTiming.Memory)
+	o.wait(tenure.DefaultTiming.Memory)
 	require.Equal(t, "silent", givenHalfASlack(10))
 }
 
 func TestOneGatewaysWordBuysNobodyTime(t *testing.T) {
-	j := newJudge(t)
+	o := newObserver(t)
 	for attempt, gateway := range []ledger.Key{listed[0], listed[0], listed[1]} {
-		require.True(t, j.ousts(uint32(1+attempt), gateway))
+		require.True(t, o.ousts(uint32(1+attempt), gateway))
 	}
-	j.enter(5)
-	j.wait(tenure.DefaultTiming.Slack/2 + time.Millisecond)
-	require.Equal(t, "silent", j.cause())
+	o.enter(5)
+	o.wait(tenure.DefaultTiming.Slack/2 + time.Millisecond)
+	require.Equal(t, "silent", o.cause())
 }
 
 func TestLeavingOutAnApprovedSwitchIsACause(t *testing.T) {
-	j := newJudge(t)
-	j.enter(0)
-	j.step(tenure.Approved{Epoch: 1})
-	j.passes(blockInterval)
-	j.signsOwn()
-	require.Empty(t, j.cause())
-	j.passes(waitLimit - blockInterval)
-	require.Equal(t, "censored", j.cause())
+	o := newObserver(t)
+	o.enter(0)
+	o.step(tenure.Approved{Epoch: 1})
+	o.passes(blockInterval)
+	o.signsOwn()
+	require.Empty(t, o.cause())
+	o.passes(waitLimit - blockInterval)
+	require.Equal(t, "censored", o.cause())
 }
 
 func TestOnlyAListedGatewayThatHasBeenInTouchComplainsOfALongWait(t *testing.T) {
@@ -365,10 +365,10 @@ func TestOnlyAListedGatewayThatHasBeenInTouchComplainsOfALongWait(t *testing.T) 
 		"just back":        {listed[0], drain - 1, waitLimit + 1},
 		"within the limit": {listed[0], drain, waitLimit},
 	}, func(t *testing.T, g gateway, isSound bool) {
-		j := newJudge(t, func(s *subject) { s.config.Role, s.config.Self = tenure.Gateway, g.key })
-		j.wait(g.inTouch)
-		j.step(tenure.Waited{Longest: g.waits})
-		require.Equal(t, isSound, len(sent[*tenure.Complaint](j.subject)) > 0)
+		o := newObserver(t, func(s *subject) { s.config.Role, s.config.Self = tenure.Gateway, g.key })
+		o.wait(g.inTouch)
+		o.step(tenure.Waited{Longest: g.waits})
+		require.Equal(t, isSound, len(sent[*tenure.Complaint](o.subject)) > 0)
 	})
 }
 

@@ -66,7 +66,7 @@ func (m *Machine) quorumFor(statement ledger.Statement) (ballots []ballot, cause
 		}
 	}
 	if !m.signers().IsQuorum(total) {
-		return nil, noCause
+		return nil, ledger.CauseNone
 	}
 	return ballots, cause
 }

@@ -134,7 +134,7 @@ type moves struct {
 	to   []modelState
 }
 
-func (v *moves) try(move func(*modelState)) {
+func (v *moves) verifyEvidence(move func(*modelState)) {
 	next := v.from
 	move(&next)
 	v.to = append(v.to, next)
@@ -145,23 +145,23 @@ func (v *moves) try(move func(*modelState)) {
 func (m *model) chaos(from modelState) []modelState {
 	v := moves{from: from}
 	if from.base+1 < chaosBases {
-		v.try(func(s *modelState) { s.base++ })
+		v.verifyEvidence(func(s *modelState) { s.base++ })
 	}
 	for i, signer := range from.signers {
 		if signer.turn.attempt()+1 < chaosTurns {
-			v.try(func(s *modelState) { s.signers[i].cause = true })
+			v.verifyEvidence(func(s *modelState) { s.signers[i].cause = true })
 		}
-		v.try(func(s *modelState) { m.readBase(s, i) })
-		v.try(func(s *modelState) { s.signers[i].cause, s.signers[i].elected = false, 0 }) // it restarts
+		v.verifyEvidence(func(s *modelState) { m.readBase(s, i) })
+		v.verifyEvidence(func(s *modelState) { s.signers[i].cause, s.signers[i].elected = false, 0 }) // it restarts
 		for _, t := range from.mandates() {
-			v.try(func(s *modelState) { s.signers[i].enter(t) })
+			v.verifyEvidence(func(s *modelState) { s.signers[i].enter(t) })
 		}
 	}
-	v.try(func(s *modelState) { // a block is signed
+	v.verifyEvidence(func(s *modelState) { // a block is signed
 		voter := &s.signers[heavy]
 		voter.tenure, voter.elected, s.signers[light].behind = voter.turn, s.base, true
 	})
-	v.try((*modelState).catchUp)
+	v.verifyEvidence((*modelState).catchUp)
 	for i := range v.to {
 		s := &v.to[i]
 		s.asked = above(min(s.signers[heavy].turn, s.signers[light].turn), s.asked|m.readies(s.signers[heavy]))
@@ -205,20 +205,20 @@ func (m *model) stall(from modelState) int {
 	}
 	v := moves{from: from}
 	for place := int8(0); place < lap && from.base+1 < m.bases; place++ {
-		v.try(func(s *modelState) { s.base, s.honestAt[from.base+1] = from.base+1, place })
+		v.verifyEvidence(func(s *modelState) { s.base, s.honestAt[from.base+1] = from.base+1, place })
 	}
 	for _, t := range from.mandates() {
-		v.try(func(s *modelState) { s.enterAll(t) })
+		v.verifyEvidence(func(s *modelState) { s.enterAll(t) })
 	}
 	for i, signer := range from.signers {
 		if !signer.cause && (!from.honest(from.turn) || from.turn.attempt() == 0) {
-			v.try(func(s *modelState) { s.signers[i].cause = true }) // the producer provokes it, or the gateway lies
+			v.verifyEvidence(func(s *modelState) { s.signers[i].cause = true }) // the producer provokes it, or the gateway lies
 		}
 	}
 	if !from.leads { // a whole wait passes; one that the honest producer leads ends in a block
-		v.try(func(s *modelState) { s.signers[heavy].cause, s.signers[light].cause = true, true })
+		v.verifyEvidence(func(s *modelState) { s.signers[heavy].cause, s.signers[light].cause = true, true })
 		if m.complaintsLapse && !from.honest(from.turn) {
-			v.try(func(s *modelState) {
+			v.verifyEvidence(func(s *modelState) {
 				s.signers[heavy].cause, s.signers[light].cause = !s.signers[heavy].cause, s.signers[heavy].cause
 			})
 		}

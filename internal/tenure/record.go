@@ -7,10 +7,10 @@ import (
 	"github.com/tallyport/quillway/ledger/codec"
 )
 
-// Record is all that a node must remember of its own words. A signer votes in rising order of
+// VoteRecord is all that a node must remember of its own words. A signer votes in rising order of
 // height and turn, so its last vote of each step stands for all earlier ones, and the record never
 // grows. The zero Record belongs to a key that has never voted.
-type Record struct {
+type VoteRecord struct {
 	Mandate *ledger.Mandate  // of the latest turn in which it voted or led
 	Pledge  ledger.Statement // its last pledge
 	Lock    *Proof           // the pledge certificate on which it last locked
@@ -23,7 +23,7 @@ type Record struct {
 }
 
 // Code implements codec.Value.
-func (r *Record) Code(c *codec.Codec) {
+func (r *VoteRecord) Code(c *codec.Codec) {
 	codec.Optional(c, &r.Mandate)
 	r.Pledge.Code(c)
 	codec.Optional(c, &r.Lock)
@@ -35,7 +35,7 @@ func (r *Record) Code(c *codec.Codec) {
 }
 
 // last returns the latest recorded vote of one step, or the zero statement.
-func (r *Record) last(kind ledger.Kind) ledger.Statement {
+func (r *VoteRecord) last(kind ledger.Kind) ledger.Statement {
 	switch {
 	case kind == ledger.KindPledge:
 		return r.Pledge
@@ -48,7 +48,7 @@ func (r *Record) last(kind ledger.Kind) ledger.Statement {
 }
 
 // height is where the record ends.
-func (r *Record) height() uint64 {
+func (r *VoteRecord) height() uint64 {
 	return max(r.Floor.Height, r.Pledge.Height, r.last(ledger.KindLock).Height, r.last(ledger.KindSign).Height)
 }
 
@@ -58,14 +58,14 @@ func compareVotes(a, b ledger.Statement) int {
 
 // allows reports whether a pledge or lock would be the signer's first of that step in its turn,
 // and in no lower turn or height than a vote before.
-func (r *Record) allows(vote ledger.Statement) bool {
+func (r *VoteRecord) allows(vote ledger.Statement) bool {
 	return vote.Height > r.Floor.Height && vote.Height >= r.height() &&
 		compareVotes(vote, r.last(vote.Kind)) > 0 &&
 		compareVotes(vote, r.Pledge) >= 0 && compareVotes(vote, r.last(ledger.KindLock)) >= 0
 }
 
 // explains reports whether the signer can have cast this vote, given what it recorded.
-func (r *Record) explains(vote ledger.Statement) bool {
+func (r *VoteRecord) explains(vote ledger.Statement) bool {
 	if r.Accepted || vote.Height <= max(r.Floor.Height, r.Excused) {
 		return true
 	}

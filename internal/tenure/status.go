@@ -11,7 +11,7 @@ func (m *Machine) status() *Status {
 		Tip:      ledger.Anchor{Height: m.tip.Height, Hash: m.tip.Hash, Certificate: m.tip.Certificate},
 		Mandate:  m.mandate,
 		Decided:  m.next.decided,
-		Offer:    m.court.lastOffer(),
+		Offer:    m.evidencePool.lastOffer(),
 		Refusing: m.next.refusing,
 	}
 	if m.record.Floor.Height > s.Tip.Height {
@@ -88,7 +88,7 @@ func (m *Machine) gossip() {
 		to[i] = m.peers[(start+m.beats*gossipPeers+i)%len(m.peers)]
 	}
 	m.send(to, m.status())
-	if evidence := m.court.evidence; len(evidence) > 0 {
+	if evidence := m.evidencePool.evidence; len(evidence) > 0 {
 		lap := m.beats * gossipPeers / len(m.peers)
 		m.send(to, &Accusation{evidence[(start+lap)%len(evidence)]})
 	}

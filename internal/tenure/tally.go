@@ -106,7 +106,7 @@ func (m *Machine) count(statement ledger.Statement, from ledger.Key) {
 
 // sift adds ballots to a pile, and returns those that are forged. A past forger's is never mixed with
 // others, so it cannot cause a second search. It is checked alone, and only while a quorum has long
-// waited for it; if it is then genuine, it has earned its signer a pardon.
+// waited for it; if it is then genuine, its signer is cleared.
 func (m *Machine) sift(p *pile, ballots []ballot) (forged []ballot) {
 	trusted, suspect, weight := m.unchecked(p, ballots)
 	if neededAt := p.begunAt.Add(m.timing.Grace); !m.signers().IsQuorum(weight) && m.now.Before(neededAt) {
@@ -121,7 +121,7 @@ func (m *Machine) sift(p *pile, ballots []ballot) (forged []ballot) {
 			break
 		}
 		if forged = m.check(p, []ballot{b}); forged == nil {
-			m.court.pardon(m.signers().Signers[b.signer].Key, m.now)
+			m.evidencePool.clearForger(m.signers().Signers[b.signer].Key, m.now)
 		}
 	}
 	return forged
@@ -134,7 +134,7 @@ func (m *Machine) unchecked(p *pile, ballots []ballot) (trusted, suspect []ballo
 		case b.hash != p.statement.Hash:
 			continue
 		case p.signers.Has(b.signer):
-		case m.court.hasForged(m.signers().Signers[b.signer].Key):
+		case m.evidencePool.hasForged(m.signers().Signers[b.signer].Key):
 			suspect = append(suspect, b)
 			continue
 		default:

@@ -20,7 +20,7 @@ type counter struct {
 
 func newCounter(t *testing.T) *counter {
 	signers := ledgertest.NewSigners(0, slices.Repeat([]uint64{1}, 20)...)
-	m, checks := courtOf(signers)
+	m, checks := evidencePoolOf(signers)
 	return &counter{m, t, signers, checks}
 }
 
@@ -77,7 +77,7 @@ func TestForgersThatTakeTurnsEachCostOneShortSearch(t *testing.T) {
 	}
 }
 
-func TestAForgerIsPardonedOnlyIfItIsNeededAndGenuine(t *testing.T) {
+func TestAForgerIsClearedOnlyIfItIsNeededAndGenuine(t *testing.T) {
 	c := newCounter(t)
 	c.forge(0, 3)
 	c.vote(3, 20)
@@ -89,29 +89,29 @@ func TestAForgerIsPardonedOnlyIfItIsNeededAndGenuine(t *testing.T) {
 	c.Step(c.now.Add(c.timing.Grace), Tick{})
 	require.Equal(t, 3, c.finish()) // the thirteen, the forgery, and the first that is genuine
 	for signer, s := range c.signers.Set.Signers {
-		require.Equal(t, signer == 0 || signer == 2, c.court.hasForged(s.Key), "signer %d", signer)
+		require.Equal(t, signer == 0 || signer == 2, c.evidencePool.hasForged(s.Key), "signer %d", signer)
 	}
 }
 
 func TestManyDoubleVotesAreAllTriedButNotAtOnce(t *testing.T) {
 	c := newCounter(t)
-	const liars = maxTrials + 4
+	const liars = maxVerifications + 4
 	c.vote(0, liars)
 	for signer := range liars {
 		double := ledger.Signing(1, ledger.Hash{2})
 		c.hear(signer, double, double)
 	}
-	require.Equal(t, 2*maxTrials, c.checks.count)
-	for range liars - maxTrials {
+	require.Equal(t, 2*maxVerifications, c.checks.count)
+	for range liars - maxVerifications {
 		c.Step(c.now.Add(c.timing.Heartbeat), Tick{})
 	}
-	require.Len(t, c.court.evidence, liars)
+	require.Len(t, c.evidencePool.evidence, liars)
 }
 
-func TestFalseChargesCannotCrowdOutADoubleVote(t *testing.T) {
+func TestFalseAccusationsCannotCrowdOutADoubleVote(t *testing.T) {
 	c := newCounter(t)
 	liar, junk := c.signers.Set.Signers[1].Key, signedTwice(c.Machine, c.signers.Secrets[1])
-	for i := range maxTrials + maxPending {
+	for i := range maxVerifications + maxPending {
 		c.Step(c.now, Received{ledger.Key{byte(i), byte(i >> 8)}, junk})
 	}
 	c.Step(c.now, Received{liar, junk})
@@ -122,5 +122,5 @@ func TestFalseChargesCannotCrowdOutADoubleVote(t *testing.T) {
 	for range 2 {
 		c.Step(c.now.Add(c.timing.Heartbeat), Tick{})
 	}
-	require.True(t, c.court.convicted[liar])
+	require.True(t, c.evidencePool.convicted[liar])
 }

@@ -145,7 +145,7 @@ func TestARestartedSignerContradictsNoVoteOfItsOwn(t *testing.T) {
 	s := activeSigner(t)
 	require.Equal(t, allSteps, s.steps(0, s.block(0)))
 	saved := s.config.Record
-	for name, record := range map[string]tenure.Record{
+	for name, record := range map[string]tenure.VoteRecord{
 		"pledge": {Mandate: saved.Mandate, Pledge: saved.Pledge},
 		"lock":   {Mandate: saved.Mandate, Lock: saved.Lock},
 	} {

@@ -39,13 +39,13 @@ func (o Order) Duration() time.Duration { return time.Duration(o.ForMillis) * ti
 // Handler serves nodes and auditors; docs/formats.md lists its calls. It has no controls.
 func (c *Chain) Handler() http.Handler {
 	mux := http.NewServeMux()
-	handle := func(pattern string, serve func(*http.Request, view) (any, error)) {
+	handle := func(pattern string, serve func(*http.Request, clientView) (any, error)) {
 		mux.Handle(pattern, Endpoint(func(r *http.Request) (any, error) {
 			client := r.URL.Query().Get("client")
 			if len(client) > maxNameBytes {
 				return nil, errors.New("the client's name is too long")
 			}
-			return serve(r, view{c, client})
+			return serve(r, clientView{c, client})
 		}))
 	}
 	handle("GET /v1/tip", serveTip)
@@ -79,7 +79,7 @@ func (e Endpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func serveTip(r *http.Request, source view) (any, error) {
+func serveTip(r *http.Request, source clientView) (any, error) {
 	var known ledger.Hash
 	if text := r.URL.Query().Get("known"); text != "" {
 		if err := known.UnmarshalText([]byte(text)); err != nil {
@@ -90,7 +90,7 @@ func serveTip(r *http.Request, source view) (any, error) {
 	return position{height, hash}, err
 }
 
-func serveHashAt(r *http.Request, source view) (any, error) {
+func serveHashAt(r *http.Request, source clientView) (any, error) {
 	height, err := strconv.ParseUint(r.PathValue("height"), 10, 64)
 	if err != nil {
 		return nil, err
@@ -99,7 +99,7 @@ func serveHashAt(r *http.Request, source view) (any, error) {
 	return position{height, hash}, err
 }
 
-func serveBlock(r *http.Request, source view) (any, error) {
+func serveBlock(r *http.Request, source clientView) (any, error) {
 	var hash ledger.Hash
 	if err := hash.UnmarshalText([]byte(r.PathValue("hash"))); err != nil {
 		return nil, err
@@ -108,7 +108,7 @@ func serveBlock(r *http.Request, source view) (any, error) {
 	return Bytes(raw), err
 }
 
-func servePost(r *http.Request, source view) (any, error) {
+func servePost(r *http.Request, source clientView) (any, error) {
 	var p posting
 	if err := json.NewDecoder(r.Body).Decode(&p); err != nil {
 		return nil, err

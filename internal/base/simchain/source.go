@@ -16,14 +16,14 @@ const longPoll = 5 * time.Second
 var errNoBlock = errors.New("there is no such base block")
 
 // Source returns the chain as one named client sees it, with no network between.
-func (c *Chain) Source(client string) base.Source { return view{c, client} }
+func (c *Chain) Source(client string) base.Source { return clientView{c, client} }
 
-type view struct {
+type clientView struct {
 	*Chain
 	client string
 }
 
-func (v view) ownTip() *block {
+func (v clientView) ownTip() *block {
 	for _, side := range v.sides {
 		if slices.Contains(side.clients, v.client) {
 			return side.tip
@@ -32,7 +32,7 @@ func (v view) ownTip() *block {
 	return v.tip()
 }
 
-func (v view) Tip(ctx context.Context, known ledger.Hash) (uint64, ledger.Hash, error) {
+func (v clientView) Tip(ctx context.Context, known ledger.Hash) (uint64, ledger.Hash, error) {
 	timeout := time.After(longPoll)
 	for {
 		v.mu.Lock()
@@ -51,7 +51,7 @@ func (v view) Tip(ctx context.Context, known ledger.Hash) (uint64, ledger.Hash, 
 	}
 }
 
-func (v view) HashAt(_ context.Context, height uint64) (ledger.Hash, error) {
+func (v clientView) HashAt(_ context.Context, height uint64) (ledger.Hash, error) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	b, origin := v.ownTip(), v.best[0].Height
@@ -66,7 +66,7 @@ func (v view) HashAt(_ context.Context, height uint64) (ledger.Hash, error) {
 	return b.Hash, nil
 }
 
-func (v view) Block(_ context.Context, hash ledger.Hash) ([]byte, error) {
+func (v clientView) Block(_ context.Context, hash ledger.Hash) ([]byte, error) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if b := v.blocks[hash]; b != nil && b.raw != nil {
@@ -75,11 +75,11 @@ func (v view) Block(_ context.Context, hash ledger.Hash) ([]byte, error) {
 	return nil, errNoBlock
 }
 
-func (v view) Post(_ context.Context, op []byte, burn uint64) error {
+func (v clientView) Post(_ context.Context, op []byte, burn uint64) error {
 	return v.post(posting{Op: op, Burn: burn})
 }
 
-func (v view) post(p posting) error {
+func (v clientView) post(p posting) error {
 	if v.mempool == nil {
 		return errors.New("this base chain takes only real transactions; post them to its Bitcoin node")
 	}
@@ -87,7 +87,7 @@ func (v view) post(p posting) error {
 }
 
 // posterOf takes only an operation for the next block as its producer's, since anyone can repeat an older one.
-func (v view) posterOf(op []byte) poster {
+func (v clientView) posterOf(op []byte) poster {
 	tip, chainID := v.Chain.Tip(), v.genesis.ChainID()
 	anchor, err := ledger.ParsePosting(op)
 	if err == nil && anchor.BaseHeight >= tip.Height && base.HasPlace(v.genesis, tip, anchor.Producer) && anchor.Signed(chainID) {

@@ -140,7 +140,7 @@ func rotated(signers []listener, places int) []listener {
 	return slices.Concat(signers[places:], signers[:places])
 }
 
-func (r *Relay) sendDeep(v view, tree deepTree, chunk []byte) {
+func (r *Relay) sendDeep(v turnView, tree deepTree, chunk []byte) {
 	m := routed{tree: tree, chunk: chunk}
 	m.signature = ledger.Sign(r.config.Key, m.message(r.config.ChainID))
 	frame := codec.Encode(&m)

@@ -54,7 +54,7 @@ func (w *waitingRoom) oldestOfGreediest() (oldest int) {
 }
 
 // take removes and returns what is now wanted, and drops what never will be or has waited too long.
-func (w *waitingRoom) take(v view, now time.Time) (due []arrival) {
+func (w *waitingRoom) take(v turnView, now time.Time) (due []arrival) {
 	w.arrivals = slices.DeleteFunc(w.arrivals, func(a arrival) bool {
 		if v.wants(a.stream) {
 			due = append(due, a)

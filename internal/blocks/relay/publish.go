@@ -58,7 +58,7 @@ func (r *Relay) busy(publishedBytes int) bool {
 }
 
 // keepOwn holds a chunk for repairs, and reports whether it is to be sent now.
-func (r *Relay) keepOwn(chunk *Chunk, frame []byte) (v view, rotation int, ok bool) {
+func (r *Relay) keepOwn(chunk *Chunk, frame []byte) (v turnView, rotation int, ok bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	s := r.stream(chunk.Stream)

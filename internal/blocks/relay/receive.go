@@ -81,7 +81,7 @@ func (r *Relay) receiveChunk(from ledger.Key, frame []byte) {
 
 // admit returns the stream that a frame is for, if that is wanted and the sender is to be heard.
 // A frame that may be wanted soon is put by.
-func (r *Relay) admit(from ledger.Key, id Stream, frame []byte) (*stream, view) {
+func (r *Relay) admit(from ledger.Key, id Stream, frame []byte) (*stream, turnView) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	v, now := r.view, time.Now()
@@ -89,7 +89,7 @@ func (r *Relay) admit(from ledger.Key, id Stream, frame []byte) (*stream, view) 
 	case v.passed(id):
 		return nil, v
 	case !v.wants(id):
-		if r.config.IsMember(from) { // strangers could outnumber them, and have no chunk to give
+		if r.config.IsMember(from) { // non-members could outnumber them, and have no chunk to give
 			r.early.add(arrival{from: from, stream: id, frame: frame, at: now})
 		}
 		return nil, v
@@ -101,7 +101,7 @@ func (r *Relay) admit(from ledger.Key, id Stream, frame []byte) (*stream, view) 
 
 // hold returns what the stream has at the chunk's index, which is this chunk if it had nothing and
 // the signature is good.
-func (r *Relay) hold(s *stream, v view, from ledger.Key, chunk *Chunk, frame []byte) *held {
+func (r *Relay) hold(s *stream, v turnView, from ledger.Key, chunk *Chunk, frame []byte) *held {
 	s.checking.Lock()
 	defer s.checking.Unlock()
 	r.mu.Lock()
@@ -132,7 +132,7 @@ func (r *Relay) ignore(from ledger.Key) {
 
 // forward serves signers before followers, since a block waits only for them. Children that have a
 // branch of the tree get the routed frame.
-func (r *Relay) forward(s *stream, v view, route *Route, frame []byte, tree deepTree, routedFrame []byte) {
+func (r *Relay) forward(s *stream, v turnView, route *Route, frame []byte, tree deepTree, routedFrame []byte) {
 	if !r.spend(s, v, len(frame)*len(route.Signers.Indexes())) {
 		return
 	}
@@ -157,7 +157,7 @@ func (r *Relay) forward(s *stream, v view, route *Route, frame []byte, tree deep
 // spend reports whether the producer may have this node pass so many more bytes on to signers. It
 // draws the trees, and could have every signer send every chunk to all the others. Their links would
 // then be full for long after its turn. What is not passed on is left to repair.
-func (r *Relay) spend(s *stream, v view, bytes int) bool {
+func (r *Relay) spend(s *stream, v turnView, bytes int) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	held, spent := 0, bytes

@@ -34,7 +34,7 @@ type Config struct {
 	ChainID ledger.Hash
 	Key     ed25519.PrivateKey
 	Network peer.Network
-	// IsMember tells the peers that the chain names from strangers. If it is nil, all are members.
+	// IsMember tells the peers that the chain names from non-members. If it is nil, all are members.
 	IsMember func(ledger.Key) bool
 	// Deliver is given each chunk of a stream once, in order, unless this node published it. It runs
 	// on Run's goroutine, may call the Relay, and must neither block for long nor change the payload.
@@ -53,10 +53,10 @@ type Relay struct {
 	log       *slog.Logger
 	metrics   *metrics
 	wake      chan struct{}
-	followers *rate.Limiter // repairs for all strangers, in bytes
+	followers *rate.Limiter // repairs for all non-members, in bytes
 
 	mu       sync.Mutex
-	view     view
+	view     turnView
 	streams  map[uint64]*stream // by height, all of view.turn
 	early    waitingRoom
 	helpers  map[ledger.Key]bool      // signers whose last dealing with us was to send a good chunk
@@ -65,23 +65,23 @@ type Relay struct {
 	pace     pace
 }
 
-// A view is what Follow was last told. Before the first call it has no signers.
-type view struct {
+// A turnView is what Follow was last told. Before the first call it has no signers.
+type turnView struct {
 	turn      ledger.Turn
 	producer  ledger.Key
 	signers   *ledger.SignerSet
 	tipHeight uint64
 }
 
-func (v view) wants(s Stream) bool {
+func (v turnView) wants(s Stream) bool {
 	return v.signers != nil && s.Turn == v.turn && s.Height > v.tipHeight && s.Height-v.tipHeight <= heightsAhead
 }
 
-func (v view) passed(s Stream) bool {
+func (v turnView) passed(s Stream) bool {
 	return v.turn.After(s.Turn) || s.Height <= v.tipHeight
 }
 
-func (v view) isSigner(key ledger.Key) bool {
+func (v turnView) isSigner(key ledger.Key) bool {
 	_, ok := v.signers.Index(key)
 	return ok
 }
@@ -109,7 +109,7 @@ func New(config Config) *Relay {
 func (r *Relay) Follow(turn ledger.Turn, producer ledger.Key, signers *ledger.SignerSet, tipHeight uint64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	next := view{turn, producer, signers, tipHeight}
+	next := turnView{turn, producer, signers, tipHeight}
 	if next == r.view {
 		return
 	}

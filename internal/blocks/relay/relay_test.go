@@ -182,7 +182,7 @@ func TestAFloodOfEarlyFramesPushesOutOnlyItsOwn(t *testing.T) {
 		}
 		require.LessOrEqual(t, len(room.arrivals), min(maxEarlyFrames, 1+maxEarlyBytes/size))
 	}
-	due := room.take(view{turn: firstTurn, signers: &ledger.SignerSet{}}, time.Now())
+	due := room.take(turnView{turn: firstTurn, signers: &ledger.SignerSet{}}, time.Now())
 	require.Len(t, due, 1)
 	require.Zero(t, room.bytes)
 }
@@ -195,7 +195,7 @@ func TestNobodyCanSpendASignersRepairsAtTheProducer(t *testing.T) {
 			w.producer.Receive(asker.key, codec.Encode(&ask{stream: firstStream, indexes: indexes}))
 			return w.producer.sentBytes - before
 		}
-		require.Zero(t, spent(w.nodes[8], 0, 1, 2, 3), "a stranger")
+		require.Zero(t, spent(w.nodes[8], 0, 1, 2, 3), "a non-member")
 		require.NotZero(t, spent(w.nodes[0], 0, 1, 2, 3))
 		require.NotZero(t, spent(w.nodes[1], 2))
 	})
@@ -275,6 +275,6 @@ func FuzzReceive(f *testing.F) {
 		r.Receive(w.nodes[1].key, frame)
 		r.deliver()
 		r.repair(time.Now())
-		r.repair(time.Now().Add(maxPatience))
+		r.repair(time.Now().Add(maxRepairTimeout))
 	})
 }

@@ -10,14 +10,14 @@ import (
 )
 
 const (
-	// patience is how long a chunk may be known to be missing before it is asked for, and how much
+	// repairTimeout is how long a chunk may be known to be missing before it is asked for, and how much
 	// longer than a round trip the first answer may take. It grows by a quarter with each ask that fails,
-	// up to maxPatience, so that a network that is only slow is not made slower.
-	patience    = 15 * time.Millisecond
-	maxPatience = time.Second
-	// busyPatience is the first wait in a large stream. Its chunks follow each other so closely that
+	// up to maxRepairTimeout, so that a network that is only slow is not made slower.
+	repairTimeout    = 15 * time.Millisecond
+	maxRepairTimeout = time.Second
+	// busyTimeout is the first wait in a large stream. Its chunks follow each other so closely that
 	// many overtake, and a gap is seldom a loss.
-	busyPatience = 75 * time.Millisecond
+	busyTimeout = 75 * time.Millisecond
 
 	// nearEnough is how much farther than the nearest a peer may be, and be asked as often.
 	nearEnough = 5 * time.Millisecond
@@ -47,9 +47,9 @@ func (r *Relay) repair(now time.Time) time.Duration {
 			if s.search = (search{}); len(s.missing(s.known)) == 0 {
 				continue
 			}
-			s.search = search{below: s.known, due: now.Add(patience)}
+			s.search = search{below: s.known, due: now.Add(repairTimeout)}
 			if s.payloadBytes > busyBytes {
-				s.search.due = now.Add(busyPatience)
+				s.search.due = now.Add(busyTimeout)
 			}
 		} else if !now.Before(s.search.due) {
 			r.ask(s, missing, now)
@@ -72,14 +72,14 @@ func (r *Relay) ask(s *stream, missing []index, now time.Time) {
 	r.metrics.asked.Add(float64(len(missing)))
 
 	// The next ask does not wait for a far answer: a neighbour may get the chunk first.
-	wait := patience
-	for i := 0; i < hunt.asks && wait < maxPatience; i++ {
+	wait := repairTimeout
+	for i := 0; i < hunt.asks && wait < maxRepairTimeout; i++ {
 		wait += wait / 4
 	}
 	if len(signers) > 0 {
 		wait += signers[0].roundTrip
 	}
-	hunt.due = now.Add(min(wait, maxPatience))
+	hunt.due = now.Add(min(wait, maxRepairTimeout))
 	hunt.asks++
 }
 
@@ -125,7 +125,7 @@ func (r *Relay) answer(to ledger.Key, a ask) {
 }
 
 // affords keeps asks from being a way to use up a node's bandwidth, or another's share of it. A member
-// gets each chunk once, and strangers share a rate. The producer repairs only for members: one copy of
+// gets each chunk once, and non-members share a rate. The producer repairs only for members: one copy of
 // the stream in all, and then a few chunks for each, since one liar can ask for that whole copy.
 func (r *Relay) affords(s *stream, h *held, to ledger.Key) bool {
 	producing := r.view.producer == r.self

@@ -61,7 +61,7 @@ type Draft struct {
 	producer ledger.Key
 	count    uint32
 	patches  []patch
-	crown    crown
+	topTree  topTree
 	root     ledger.Hash
 }
 
@@ -205,7 +205,7 @@ func (d *Draft) Finish(producer ledger.Key) (ledger.Hash, error) {
 		return ledger.Hash{}, err
 	}
 	roots := make([]ledger.Hash, pagesFor(d.count))
-	copy(roots, s.crown[0])
+	copy(roots, s.topTree[0])
 	spread(len(d.patches), func(i int) {
 		patch, page := &d.patches[i], &emptyPage
 		if patch.page < len(s.pages.all) {
@@ -213,8 +213,8 @@ func (d *Draft) Finish(producer ledger.Key) (ledger.Hash, error) {
 		}
 		roots[patch.page] = patch.hash(page, d.changes)
 	})
-	d.crown = newCrown(roots)
-	d.root = ledger.StateRoot(uint64(d.count), d.crown.top())
+	d.topTree = newTopTree(roots)
+	d.root = ledger.StateRoot(uint64(d.count), d.topTree.top())
 	return d.root, nil
 }
 

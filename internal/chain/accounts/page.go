@@ -16,29 +16,29 @@ const (
 	pageDepth    = 13
 	pageLeaves   = 1 << pageDepth
 	pageAccounts = pageLeaves * ledger.AccountsPerLeaf
-	crownDepth   = ledger.StateDepth - pageDepth
+	topTreeDepth = ledger.StateDepth - pageDepth
 
 	// pagesPerMapping makes each mapping a whole number of 2 MiB huge pages.
 	pagesPerMapping = 16
 )
 
-// A record is an account exactly as it is hashed, saved and sent.
-type record [ledger.AccountBytes]byte
+// An accountRecord is an account exactly as it is hashed, saved and sent.
+type accountRecord [ledger.AccountBytes]byte
 
-func (r *record) key() *ledger.Key { return (*ledger.Key)(r[:32]) }
+func (r *accountRecord) key() *ledger.Key { return (*ledger.Key)(r[:32]) }
 
-func (r *record) account() Account {
+func (r *accountRecord) account() Account {
 	return Account{Balance: binary.BigEndian.Uint64(r[32:]), Nonce: binary.BigEndian.Uint64(r[40:])}
 }
 
-func (r *record) setAccount(a Account) {
+func (r *accountRecord) setAccount(a Account) {
 	binary.BigEndian.PutUint64(r[32:], a.Balance)
 	binary.BigEndian.PutUint64(r[40:], a.Nonce)
 }
 
 // recordIn returns the record in the given slot of a run of records.
-func recordIn(records []byte, slot uint32) *record {
-	return (*record)(records[slot*ledger.AccountBytes:])
+func recordIn(records []byte, slot uint32) *accountRecord {
+	return (*accountRecord)(records[slot*ledger.AccountBytes:])
 }
 
 // A page is a run of accounts and the subtree over them. Node 1 is its root and
@@ -91,7 +91,7 @@ type pages struct {
 	mappings [][]byte
 }
 
-func (p *pages) at(position uint32) *record {
+func (p *pages) at(position uint32) *accountRecord {
 	return recordIn(p.all[position/pageAccounts].records[:], position%pageAccounts)
 }
 
@@ -118,16 +118,16 @@ func (p *pages) free() {
 	*p = pages{}
 }
 
-// A crown is the tree above the pages: level 0 holds their roots. At 40 million
+// A topTree is the tree above the pages: level 0 holds their roots. At 40 million
 // accounts it is some 600 hashes, so each block simply makes a new one.
-type crown [crownDepth + 1][]ledger.Hash
+type topTree [topTreeDepth + 1][]ledger.Hash
 
-func newCrown(roots []ledger.Hash) crown {
-	c := crown{roots}
-	for level := range crownDepth {
-		c[level+1] = parentsOf(c[level])
+func newTopTree(roots []ledger.Hash) topTree {
+	t := topTree{roots}
+	for level := range topTreeDepth {
+		t[level+1] = parentsOf(t[level])
 	}
-	return c
+	return t
 }
 
 // parentsOf returns the level above; a last node without a sibling is paired with zeros.
@@ -140,18 +140,18 @@ func parentsOf(children []ledger.Hash) []ledger.Hash {
 	return parents
 }
 
-func (c *crown) node(level, i int) ledger.Hash {
-	if i >= len(c[level]) {
+func (t *topTree) node(level, i int) ledger.Hash {
+	if i >= len(t[level]) {
 		return ledger.Hash{}
 	}
-	return c[level][i]
+	return t[level][i]
 }
 
-func (c *crown) top() ledger.Hash { return c.node(crownDepth, 0) }
+func (t *topTree) top() ledger.Hash { return t.node(topTreeDepth, 0) }
 
-func (c *crown) path(page int) (siblings [crownDepth]ledger.Hash) {
+func (t *topTree) path(page int) (siblings [topTreeDepth]ledger.Hash) {
 	for level := range siblings {
-		siblings[level] = c.node(level, page>>level^1)
+		siblings[level] = t.node(level, page>>level^1)
 	}
 	return siblings
 }

@@ -16,7 +16,7 @@ import (
 //
 //	piece = accounts:u64 | index:u32 | siblings:15×32 | records
 const (
-	pieceHeaderBytes = 8 + 4 + crownDepth*32
+	pieceHeaderBytes = 8 + 4 + topTreeDepth*32
 	// PieceBytes is the size of every piece of a snapshot but the last.
 	PieceBytes = pieceHeaderBytes + pageAccounts*ledger.AccountBytes
 )
@@ -28,7 +28,7 @@ var ErrBadPiece = errors.New("the snapshot does not match the state root")
 type PieceHeader struct {
 	Accounts uint64 // in the whole state
 	Index    uint32
-	Siblings [crownDepth]ledger.Hash
+	Siblings [topTreeDepth]ledger.Hash
 }
 
 // Pieces returns how many pieces a snapshot of so many accounts has.
@@ -118,7 +118,7 @@ func assemble(count uint32, fill func(page int, records []byte) error, want *led
 		errs[number] = fill(number, page.records[:accounts*ledger.AccountBytes])
 		page.hash(accounts)
 	})
-	if root := s.raiseCrown(); want != nil && root != *want {
+	if root := s.raiseTopTree(); want != nil && root != *want {
 		errs = append(errs, ErrBadPiece)
 	}
 	if i := slices.IndexFunc(errs, func(err error) bool { return err != nil }); i >= 0 {
@@ -133,18 +133,18 @@ func assemble(count uint32, fill func(page int, records []byte) error, want *led
 // are committed. It costs memory only for the accounts that change before their
 // piece is read. It is for one goroutine.
 type Frozen struct {
-	state *State
-	count uint32
-	crown crown
-	next  int                  // pages below this have been read
-	was   []map[uint32]Account // for each page, what its changed slots held
+	state   *State
+	count   uint32
+	topTree topTree
+	next    int                  // pages below this have been read
+	was     []map[uint32]Account // for each page, what its changed slots held
 }
 
 // Freeze freezes the state as it is now, and releases any earlier Frozen.
 func (s *State) Freeze() *Frozen {
 	s.treeMu.Lock()
 	defer s.treeMu.Unlock()
-	s.frozen = &Frozen{state: s, count: s.count, crown: s.crown, was: make([]map[uint32]Account, pagesFor(s.count))}
+	s.frozen = &Frozen{state: s, count: s.count, topTree: s.topTree, was: make([]map[uint32]Account, pagesFor(s.count))}
 	return s.frozen
 }
 
@@ -176,7 +176,7 @@ func (f *Frozen) NextPiece(buffer []byte) ([]byte, error) {
 	if f.next == len(f.was) {
 		return nil, io.EOF
 	}
-	header := PieceHeader{Accounts: uint64(f.count), Index: uint32(f.next), Siblings: f.crown.path(f.next)}
+	header := PieceHeader{Accounts: uint64(f.count), Index: uint32(f.next), Siblings: f.topTree.path(f.next)}
 	piece, err := binary.Append(buffer[:0], binary.BigEndian, &header)
 	if err != nil {
 		return nil, err

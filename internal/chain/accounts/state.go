@@ -29,11 +29,11 @@ type Account struct {
 type State struct {
 	// treeMu is held for the whole of a commit, and shared by those who read
 	// hashes or whole leaves. It is taken before mu.
-	treeMu sync.RWMutex
-	crown  crown
-	frozen *Frozen
-	bigger *index       // being filled to replace index; nil until that is crowded
-	stale  map[int]bool // pages that Replay changed and Rehash has yet to visit
+	treeMu  sync.RWMutex
+	topTree topTree
+	frozen  *Frozen
+	bigger  *index       // being filled to replace index; nil until that is crowded
+	stale   map[int]bool // pages that Replay changed and Rehash has yet to visit
 
 	// mu is all that a reader of one account needs, and a commit holds it only to
 	// swap pointers. Whoever changes the fields below holds both locks.
@@ -106,7 +106,7 @@ func (s *State) Prove(key ledger.Key) (*ledger.AccountProof, uint64, error) {
 	for level := range pageDepth {
 		proof.Path[level] = page.nodes[(pageLeaves+leaf)>>level^1]
 	}
-	*(*[crownDepth]ledger.Hash)(proof.Path[pageDepth:]) = s.crown.path(number)
+	*(*[topTreeDepth]ledger.Hash)(proof.Path[pageDepth:]) = s.topTree.path(number)
 	return proof, s.version.height, nil
 }
 
@@ -122,7 +122,7 @@ func (s *State) Commit(d *Draft, announce func()) error {
 	if err := s.land(d, announce); err != nil {
 		return err
 	}
-	s.crown = d.crown
+	s.topTree = d.topTree
 	return nil
 }
 
@@ -157,19 +157,19 @@ func (s *State) Rehash() ledger.Hash {
 		}
 	})
 	s.stale = nil
-	return s.raiseCrown()
+	return s.raiseTopTree()
 }
 
-// raiseCrown derives the root from the pages' own.
-func (s *State) raiseCrown() ledger.Hash {
+// raiseTopTree derives the root from the pages' own.
+func (s *State) raiseTopTree() ledger.Hash {
 	roots := make([]ledger.Hash, pagesFor(s.count))
 	for number := range roots {
 		roots[number] = s.pages.all[number].root()
 	}
-	s.crown = newCrown(roots)
+	s.topTree = newTopTree(roots)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.version.root = ledger.StateRoot(uint64(s.count), s.crown.top())
+	s.version.root = ledger.StateRoot(uint64(s.count), s.topTree.top())
 	return s.version.root
 }
 

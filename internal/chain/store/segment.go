@@ -180,7 +180,7 @@ func (s *segment) readAt(offset int64, length uint32) ([]byte, error) {
 }
 
 // append shows the records to readers only once they are synced.
-func (s *segment) append(file vfs.File, records []Record) error {
+func (s *segment) append(file vfs.File, records []LogRecord) error {
 	w := frameWriter{file: file, offset: s.end}
 	frames := make([]frame, len(records))
 	for i, r := range records {
@@ -230,7 +230,7 @@ type frameWriter struct {
 	err     error
 }
 
-func (w *frameWriter) add(r Record) frame {
+func (w *frameWriter) add(r LogRecord) frame {
 	f := frame{
 		Height: r.Height, Hash: r.Hash, offset: w.offset + int64(len(w.pending)) + headerBytes,
 		length: uint32(len(r.Data)), checksum: checksum(r.Data),

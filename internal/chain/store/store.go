@@ -33,8 +33,8 @@ const (
 // dropped, or is damaged.
 var ErrMissing = errors.New("no intact record")
 
-// A Record is some bytes filed under a height and a hash. A height may have several.
-type Record struct {
+// A LogRecord is some bytes filed under a height and a hash. A height may have several.
+type LogRecord struct {
 	Height uint64
 	Hash   [32]byte
 	Data   []byte
@@ -88,7 +88,7 @@ func (l *Log) Close() error {
 }
 
 // Append writes the records and returns once they would survive a power loss.
-func (l *Log) Append(records ...Record) error {
+func (l *Log) Append(records ...LogRecord) error {
 	return l.write(func() error {
 		for len(records) > 0 {
 			number, n := records[0].Height/l.heightsPerSegment, 1
@@ -109,7 +109,7 @@ func (l *Log) Append(records ...Record) error {
 
 // Read returns the newest intact record at a height that accept agrees to. With
 // a hash it looks only at records filed under it.
-func (l *Log) Read(height uint64, hash *[32]byte, accept func(Record) bool) error {
+func (l *Log) Read(height uint64, hash *[32]byte, accept func(LogRecord) bool) error {
 	s := l.segment(height / l.heightsPerSegment)
 	frames, err := s.at(height)
 	if err != nil {
@@ -123,7 +123,7 @@ func (l *Log) Read(height uint64, hash *[32]byte, accept func(Record) bool) erro
 		if err != nil {
 			return err
 		}
-		if data != nil && accept(Record{Height: height, Hash: f.Hash, Data: data}) {
+		if data != nil && accept(LogRecord{Height: height, Hash: f.Hash, Data: data}) {
 			return nil
 		}
 	}

@@ -25,13 +25,13 @@ func open(t testing.TB, fs vfs.FS) *Log {
 	return l
 }
 
-func record(height uint64, size int) Record {
-	return Record{Height: height, Hash: [32]byte{byte(height), 1}, Data: bytes.Repeat([]byte{byte(height) + 1}, size)}
+func record(height uint64, size int) LogRecord {
+	return LogRecord{Height: height, Hash: [32]byte{byte(height), 1}, Data: bytes.Repeat([]byte{byte(height) + 1}, size)}
 }
 
 // has fails the test if the log gives back anything but the record or ErrMissing.
-func has(t testing.TB, l *Log, want Record) bool {
-	err := l.Read(want.Height, &want.Hash, func(got Record) bool {
+func has(t testing.TB, l *Log, want LogRecord) bool {
+	err := l.Read(want.Height, &want.Hash, func(got LogRecord) bool {
 		require.Equal(t, want, got)
 		return true
 	})
@@ -96,7 +96,7 @@ func TestATailTornAnywhereDoesNotHideWhatIsAppendedNext(t *testing.T) {
 func TestDataThatLooksLikeAHeaderCannotHideRecords(t *testing.T) {
 	fs := vfs.NewMem()
 	forged := frame{Height: 5, length: 4000}.appendHeader(nil)
-	require.NoError(t, open(t, fs).Append(Record{Data: forged}, record(1, 20), record(2, 2*windowBytes), record(3, 20)))
+	require.NoError(t, open(t, fs).Append(LogRecord{Data: forged}, record(1, 20), record(2, 2*windowBytes), record(3, 20)))
 	damaged := contents(t, fs)
 	damaged[0]++
 	l := open(t, diskWith(t, damaged))
@@ -106,7 +106,7 @@ func TestDataThatLooksLikeAHeaderCannotHideRecords(t *testing.T) {
 func TestAppendedRecordsSurviveFailedCallsAndPowerLoss(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	disk := vfs.NewCrashableMem()
-	var saved []Record
+	var saved []LogRecord
 	for range 150 {
 		calls := random.IntN(30)
 		l, err := Open(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {

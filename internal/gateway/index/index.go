@@ -125,8 +125,8 @@ func (x *Index) Wanted() (heights []uint64) {
 	return heights
 }
 
-// Whole reports whether the index can answer for every block above Floor, up to a height.
-func (x *Index) Whole(through uint64) bool {
+// Covers reports whether the index can answer for every block above Floor, up to a height.
+func (x *Index) Covers(through uint64) bool {
 	return x.Height() >= through && len(x.Wanted()) == 1 && !slices.ContainsFunc(x.list(), func(p *part) bool { return p.damaged.Load() })
 }
 

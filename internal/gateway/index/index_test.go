@@ -108,7 +108,7 @@ func TestDamageCostsOnePartAndTheOthersGoOnAnswering(t *testing.T) {
 
 	require.NoError(t, x.Add(block(3, 3, 1)))
 	require.NoError(t, x.Add(block(4, 3, 1)))
-	require.True(t, x.Whole(6))
+	require.True(t, x.Covers(6))
 	places, _, err = x.History(chain.Query{High: chain.At(7, 0), Limit: 100})
 	require.NoError(t, err)
 	require.Len(t, places, 18)

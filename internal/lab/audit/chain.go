@@ -22,7 +22,7 @@ type chain struct {
 	next     *jury            // signs the next height
 	settings *ledger.Settings // in force at the next height
 	state    *state           // nil if the opening balances are not known
-	places   map[shortID]place
+	places   map[shortID]location
 	// halted is whether every gateway has stopped showing what is not final.
 	halted bool
 }
@@ -39,8 +39,8 @@ type shortID [16]byte
 
 func shorten(id ledger.Hash) shortID { return shortID(id[:]) }
 
-// A place is where a transfer is, and the positions of its accounts.
-type place struct {
+// A location is where a transfer is, and the positions of its accounts.
+type location struct {
 	height   uint64
 	from, to uint32
 }
@@ -59,7 +59,7 @@ func (a *auditor) openChain() {
 	tip, opening := a.Genesis.Tip(), a.Genesis.Opening
 	first, err := newJury(a.chainID, a.Genesis.Signers)
 	a.require(CheckCertificate, err == nil, "the genesis's signer set: %v", err)
-	a.chain = &chain{blocks: []block{{Head: tip.Head, hash: tip.Hash, jury: first}}, next: first, settings: tip.Settings, places: map[shortID]place{}}
+	a.chain = &chain{blocks: []block{{Head: tip.Head, hash: tip.Hash, jury: first}}, next: first, settings: tip.Settings, places: map[shortID]location{}}
 	if opening.Dev == nil || opening.Accounts >= uint64(absent) {
 		a.skip("nonces, balances, state roots, the supply and event streams: only a devnet's opening balances can be derived")
 		return

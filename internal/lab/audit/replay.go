@@ -27,7 +27,7 @@ func (a *auditor) replay(head *ledger.Header, body *body) {
 			a.violate(CheckOrder, "transfer %s is in block %d, and again in block %d", id, earlier.height, head.Height)
 			continue
 		}
-		p := place{height: head.Height, from: absent, to: absent}
+		p := location{height: head.Height, from: absent, to: absent}
 		if c.state != nil && a.canSucceed(t, id, head.Height) {
 			p.from = c.state.find(t.From())
 			sender := c.state.change(p.from)

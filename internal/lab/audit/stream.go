@@ -16,7 +16,7 @@ type subscriber struct {
 	first, last uint64 // the lowest and highest block that it heard of
 }
 
-func (a *auditor) hearSubscriber(from source, c *client, r *history.Record) {
+func (a *auditor) hearSubscriber(from source, c *client, r *history.EventRecord) {
 	s := entryOf[subscriber](&a.said.subscribers, clientName{from.name, r.Client})
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -62,7 +62,7 @@ func (s *subscriber) heardOf(height uint64) {
 }
 
 // hearFinalEvent holds a gateway to the status that it gave just after the event.
-func (a *auditor) hearFinalEvent(from source, event history.Answer, r *history.Record) {
+func (a *auditor) hearFinalEvent(from source, event history.Answer, r *history.EventRecord) {
 	event.Status = api.Final
 	a.checkHash(from, event.Height, event.Hash)
 	a.checkDepth(from, event, r.DueUs)

@@ -18,7 +18,7 @@ type fruitlessWait struct {
 }
 
 // hearOfWait keeps what checkWaits needs of a try.
-func (t *testimony) hearOfWait(from source, r *history.Record, try history.Try) {
+func (t *testimony) hearOfWait(from source, r *history.EventRecord, try history.Try) {
 	endUs := try.SentUs + 1000*r.WaitMs
 	fruitless := r.WaitMs > 0 && try.Code == api.CodeNotFound && try.AtUs >= endUs
 	if !fruitless && try.Status != api.Rejected {

@@ -80,7 +80,7 @@ func (v *visitor) awaitSettledTenure() (height uint64) {
 	require.Eventually(v.t, func() bool {
 		height = ask[api.Status](v, "/v1/status").Height
 		return ask[api.Block](v, fmt.Sprint("/v1/blocks/", height)).Turn.Base == tip.String()
-	}, devnettest.Patience, 25*time.Millisecond)
+	}, devnettest.Timeout, 25*time.Millisecond)
 	return height
 }
 
@@ -205,7 +205,7 @@ func TestALostQuorumABacklogAndAFrozenGatewayAreSaidInWords(t *testing.T) {
 	// One who comes later is told with the first thing that the page draws.
 	require.Eventually(t, func() bool {
 		return time.Since(time.UnixMilli(int64(ask[api.Status](v, "/v1/status").TimeMs))) > 5*time.Second
-	}, devnettest.Patience, 25*time.Millisecond)
+	}, devnettest.Timeout, 25*time.Millisecond)
 	require.NoError(t, errors.Join(v.page.Navigate("about:blank"), v.page.WaitLoad()))
 	v.open("blocks")
 	require.Equal(t, "Outage", v.see("#network .badge", ".+")[0])

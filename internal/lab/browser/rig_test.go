@@ -101,7 +101,7 @@ func (v *visitor) see(selector, pattern string) (match []string) {
 			}
 		}
 		c.Errorf("no %s matches %q among %q; the page says %q", selector, pattern, texts, v.texts("#alarms, #toast, h1, .empty"))
-	}, devnettest.Patience, 25*time.Millisecond)
+	}, devnettest.Timeout, 25*time.Millisecond)
 	return match
 }
 
@@ -117,13 +117,13 @@ func (v *visitor) onScreen(selector string) {
 		found, err := v.page.Eval(`selector => [...document.querySelectorAll(selector)].map(element => element.getBoundingClientRect())
 			.some(box => box.width > 0 && box.left >= 0 && box.right <= innerWidth)`, selector)
 		return err == nil && found.Value.Bool()
-	}, devnettest.Patience, 25*time.Millisecond, "%s is hidden, or off the screen", selector)
+	}, devnettest.Timeout, 25*time.Millisecond, "%s is hidden, or off the screen", selector)
 }
 
 func (v *visitor) element(selector string) *rod.Element {
 	v.t.Helper()
 	v.see(selector, "")
-	element, err := v.page.Timeout(devnettest.Patience).Element(selector)
+	element, err := v.page.Timeout(devnettest.Timeout).Element(selector)
 	require.NoError(v.t, err)
 	return element
 }
@@ -169,7 +169,7 @@ func ask[T any](v *visitor, path string) (reply T) {
 		defer response.Body.Close()
 		require.Equal(c, http.StatusOK, response.StatusCode)
 		require.NoError(c, json.NewDecoder(response.Body).Decode(&reply))
-	}, devnettest.Patience, 25*time.Millisecond)
+	}, devnettest.Timeout, 25*time.Millisecond)
 	return reply
 }
 

@@ -53,10 +53,10 @@ type Devnet struct {
 	log     *slog.Logger
 	roll    atomic.Pointer[[]*member] // replaced, under mu, when a node is added
 
-	life  context.Context // ends at Stop
-	end   context.CancelFunc
-	tasks sync.WaitGroup
-	stop  sync.Once
+	lifetime context.Context // ends at Stop
+	end      context.CancelFunc
+	tasks    sync.WaitGroup
+	stop     sync.Once
 
 	mu      sync.Mutex
 	plan    *plan
@@ -84,7 +84,7 @@ type member struct {
 func Start(ctx context.Context, options Options) (_ *Devnet, err error) {
 	d := &Devnet{program: options.Program, log: cmp.Or(options.Log, slog.New(slog.DiscardHandler))}
 	d.roll.Store(new([]*member))
-	d.life, d.end = context.WithCancel(context.WithoutCancel(ctx))
+	d.lifetime, d.end = context.WithCancel(context.WithoutCancel(ctx))
 	defer func() {
 		if err != nil {
 			_ = d.Stop() // err already says what Stop would
@@ -214,12 +214,12 @@ func (d *Devnet) serve() error {
 	control.Handle(mux, "add", d.Add)
 	control.Handle(mux, "retire", d.Retire)
 	d.tasks.Go(func() {
-		for wait.For(d.life, time.Second) {
-			d.reweigh(d.life)
+		for wait.For(d.lifetime, time.Second) {
+			d.reweigh(d.lifetime)
 		}
 	})
 	d.tasks.Go(func() {
-		if err := control.Serve(d.life, listener, mux); err != nil {
+		if err := control.Serve(d.lifetime, listener, mux); err != nil {
 			d.log.Error("the devnet can take no more faults", "error", err)
 		}
 	})
@@ -331,13 +331,13 @@ func (d *Devnet) launch(m *member) error {
 		case <-p.exited:
 			d.mu.Lock()
 			defer d.mu.Unlock()
-			if d.noticeExit(m, p); d.life.Err() != nil {
+			if d.noticeExit(m, p); d.lifetime.Err() != nil {
 				return
 			}
 			if err := errors.Join(d.launchMissing(), d.publish()); err != nil {
 				d.log.Error("a node could not be started again", "node", m.Name, "error", err)
 			}
-		case <-d.life.Done():
+		case <-d.lifetime.Done():
 		}
 	})
 	return nil

@@ -41,7 +41,7 @@ type bench struct {
 
 func newBench(t *testing.T, options devnet.Options) bench {
 	network := devnettest.Start(t, options)
-	ctx, cancel := context.WithTimeout(t.Context(), 3*devnettest.Patience)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*devnettest.Timeout)
 	t.Cleanup(cancel)
 	return bench{network, t, ctx}
 }
@@ -68,7 +68,7 @@ func (b bench) heal(report fault.Report) fault.Report {
 
 func (b bench) await(what string, condition func() bool) {
 	b.t.Helper()
-	require.Eventually(b.t, condition, devnettest.Patience, 20*time.Millisecond, what)
+	require.Eventually(b.t, condition, devnettest.Timeout, 20*time.Millisecond, what)
 }
 
 func (b bench) awaitReady() {
@@ -101,7 +101,7 @@ func (b bench) underLoad(finalWait time.Duration, story func()) *audit.Report {
 	started, stop, done := make(chan struct{}), make(chan struct{}), make(chan error, 1)
 	config.Traffic = load.DefaultTraffic(50, time.Hour)
 	config.History, config.Subscribers = filepath.Join(b.t.TempDir(), "history.jsonl"), 1
-	config.Started, config.Stop, config.Patience = func(time.Time) { close(started) }, stop, devnettest.Patience
+	config.Started, config.Stop, config.DrainTimeout = func(time.Time) { close(started) }, stop, devnettest.Timeout
 	var result *load.Result
 	go func() {
 		var err error
@@ -133,7 +133,7 @@ func (b bench) underLoad(finalWait time.Duration, story func()) *audit.Report {
 func TestNothingConfirmedIsLostThroughAHandOffAReorgAndAPowerCut(t *testing.T) {
 	t.Parallel()
 	b := newBench(t, devnet.Options{})
-	report := b.underLoad(devnettest.Patience, func() {
+	report := b.underLoad(devnettest.Timeout, func() {
 		killed := b.inject("kill role=producer pick=current")
 		b.await("another producer to take over", func() bool { return b.Acting(b.ctx) != killed.Victims[0] })
 		b.heal(killed)
@@ -301,7 +301,7 @@ func TestACensoredSenderGetsThroughByAHandOff(t *testing.T) {
 
 // confirm sends a transfer, and returns the block that holds it.
 func (b bench) confirm(transfer ledger.Transfer) (block api.Block) {
-	response, err := http.Post(b.node("gateway-0").URL+"/v1/transfers?wait=confirmed&timeout="+devnettest.Patience.String(),
+	response, err := http.Post(b.node("gateway-0").URL+"/v1/transfers?wait=confirmed&timeout="+devnettest.Timeout.String(),
 		"application/json", strings.NewReader(fmt.Sprintf(`{"transfer": "%x"}`, []byte(transfer))))
 	require.NoError(b.t, err)
 	defer response.Body.Close()

@@ -95,7 +95,7 @@ func (d *Devnet) Inject(ctx context.Context, spec fault.Spec) (fault.Report, err
 	if spec.Kind == "heal" {
 		return d.heal(ctx, spec)
 	}
-	lasts, heal := context.WithCancel(d.life)
+	lasts, heal := context.WithCancel(d.lifetime)
 	f := &injection{Report: fault.Report{Spec: withDefaults(spec)}, heal: sync.OnceFunc(heal), ended: make(chan struct{})}
 	if err := d.begin(ctx, f); err != nil {
 		heal()
@@ -108,7 +108,7 @@ func (d *Devnet) Inject(ctx context.Context, spec fault.Spec) (fault.Report, err
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.life.Err() != nil {
+	if d.lifetime.Err() != nil {
 		return fault.Report{}, errStopped
 	}
 	d.tasks.Go(func() { d.sustain(lasts, f) })
@@ -188,7 +188,7 @@ func (d *Devnet) finish(f *injection) {
 	defer close(f.ended)
 	var err error
 	if lift := kinds[f.Spec.Kind].lift; lift != nil {
-		err = lift(d, context.WithoutCancel(d.life), f)
+		err = lift(d, context.WithoutCancel(d.lifetime), f)
 	}
 	changeErr := d.change(func() error {
 		f.inForce = false

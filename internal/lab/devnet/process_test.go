@@ -25,7 +25,7 @@ func awaitManifest(t *testing.T, dir string) (manifest *devnet.Manifest) {
 		var err error
 		manifest, err = devnet.ReadManifest(dir)
 		return err == nil
-	}, devnettest.Patience, 20*time.Millisecond)
+	}, devnettest.Timeout, 20*time.Millisecond)
 	return manifest
 }
 
@@ -42,7 +42,7 @@ func requireAllGone(t *testing.T, manifest *devnet.Manifest) {
 				conn.Close()
 			}
 			return errors.Is(err, syscall.ECONNREFUSED)
-		}, devnettest.Patience, 20*time.Millisecond, node.Name)
+		}, devnettest.Timeout, 20*time.Millisecond, node.Name)
 	}
 }
 

@@ -25,7 +25,7 @@ var errStopped = errors.New("the devnet is stopping")
 func (d *Devnet) change(edit func() error) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.life.Err() != nil {
+	if d.lifetime.Err() != nil {
 		return errStopped
 	}
 	if err := edit(); err != nil {
@@ -149,7 +149,7 @@ func (d *Devnet) tell(m *member, conditions rig.Conditions) error {
 		return err
 	}
 	if m.process != nil && !m.paused {
-		ctx, cancel := context.WithTimeout(d.life, 4*askTimeout)
+		ctx, cancel := context.WithTimeout(d.lifetime, 4*askTimeout)
 		defer cancel()
 		// A node listens before it reads the file, so one that does not listen yet misses nothing.
 		if err := rig.Reload(ctx, folder); err != nil && !errors.Is(err, control.ErrNobodyListens) && !m.process.exitsBefore(ctx) {

@@ -211,7 +211,7 @@ func (d *Devnet) reweigh(ctx context.Context) {
 func (d *Devnet) weighBy(set *ledger.SignerSet) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if set.Epoch <= d.epoch || d.life.Err() != nil {
+	if set.Epoch <= d.epoch || d.lifetime.Err() != nil {
 		return
 	}
 	d.epoch = set.Epoch

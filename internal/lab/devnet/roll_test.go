@@ -87,7 +87,7 @@ func TestADevnetOnBitcoinCarriesOnAfterARestart(t *testing.T) {
 		require.Eventually(t, func() bool {
 			status, err := c.Status(t.Context())
 			return err == nil && status.AnchoredHeight > now.Height
-		}, devnettest.Patience, 50*time.Millisecond)
+		}, devnettest.Timeout, 50*time.Millisecond)
 	}
 	awaitAnchor(network)
 	devnettest.Suspend(t, network)

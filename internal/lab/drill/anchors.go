@@ -148,7 +148,7 @@ func (r *Run) producerKeys() (keys []string) {
 // requireEveryReceipt has the Go client prove each final transfer final, against the base chain.
 func (r *Run) requireEveryReceipt() {
 	const atOnce = 8
-	ctx, cancel := context.WithTimeout(r.ctx, 2*patience)
+	ctx, cancel := context.WithTimeout(r.ctx, 2*waitTimeout)
 	defer cancel()
 	c := r.newClient()
 	group, ctx := errgroup.WithContext(ctx)
@@ -158,7 +158,7 @@ func (r *Run) requireEveryReceipt() {
 		block, _ := r.wholeBlock(height + 1)
 		for _, transfer := range block.Transfers {
 			group.Go(func() error {
-				limited, cancel := context.WithTimeout(ctx, patience/6)
+				limited, cancel := context.WithTimeout(ctx, waitTimeout/6)
 				defer cancel()
 				_, err := c.Receipt(limited, transfer.ID(r.Net.Genesis.ChainID()), client.Final)
 				if err != nil {

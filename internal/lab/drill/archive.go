@@ -256,7 +256,7 @@ func wholeBlock(served api.Block, head *ledger.Signed) ([]ledger.Transfer, error
 		}
 		block.Transfers = append(block.Transfers, transfer)
 	}
-	if !block.Whole() {
+	if !block.MatchesRoot() {
 		return nil, fmt.Errorf("the %d transfers served are not the %d of its header", len(block.Transfers), block.Count)
 	}
 	return block.Transfers, nil
@@ -285,7 +285,7 @@ func (r *Run) checkReceipt(gateway string, verifier *ledger.Verifier, transfer l
 
 // insist asks again only while the gateway is too busy.
 func (r *Run) insist(url string, reply any) error {
-	for deadline := time.Now().Add(patience); ; {
+	for deadline := time.Now().Add(waitTimeout); ; {
 		err := call(r.ctx, url, nil, reply)
 		if !errors.Is(err, web.ErrOverloaded) || time.Now().After(deadline) || !wait.For(r.ctx, pollEvery) {
 			return err

@@ -26,7 +26,7 @@ func small(t *testing.T, d *Drill) Config {
 	const blockInterval = 500 * time.Millisecond
 	network.BlockInterval, network.BaseInterval = min(blockInterval, cmp.Or(network.BlockInterval, blockInterval)), 3*time.Second
 	traffic.Rate, traffic.ReadRate, traffic.Duration = 100, 100, 0
-	config.Load.WarmUp, config.Load.Patience = 0, patience
+	config.Load.WarmUp, config.Load.DrainTimeout = 0, waitTimeout
 	config.Window, config.Progress = time.Second, t.Output()
 	return config
 }

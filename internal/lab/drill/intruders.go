@@ -12,7 +12,7 @@ import (
 
 func init() {
 	register(&Drill{
-		Name: "intruders", About: "Strangers, and then a listed gateway, try to use up the nodes' links, checks and history",
+		Name: "intruders", About: "Non-members, and then a listed gateway, try to use up the nodes' links, checks and history",
 		Script: intruders, Tune: func(config *Config) { config.Network.Gateways = 3 },
 	})
 }

@@ -89,7 +89,7 @@ func (r *Run) flood(gateway string) (map[string]int, error) {
 					batch.Transfers = append(batch.Transfers, hex.EncodeToString(payment.Sign(chainID, key)))
 				}
 				var reply api.BatchReply
-				ctx, cancel := context.WithTimeout(r.ctx, patience)
+				ctx, cancel := context.WithTimeout(r.ctx, waitTimeout)
 				err := web.Call(ctx, gateway+"/v1/transfers/batch", batch, &reply) // no batch may be turned away whole
 				cancel()
 				if err != nil {

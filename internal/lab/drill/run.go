@@ -186,7 +186,7 @@ func (r *Run) audit(forbidAlarms bool) error {
 		return err
 	}
 	r.Say("auditing")
-	config.Histories, config.GatewayWait, config.Beyond = []string{r.Load.History}, patience, r.beyond
+	config.Histories, config.GatewayWait, config.Beyond = []string{r.Load.History}, waitTimeout, r.beyond
 	found, err := audit.Run(r.ctx, config)
 	if found == nil {
 		return err

@@ -17,11 +17,11 @@ import (
 )
 
 const (
-	// patience is how long a script waits for what must happen. Only a failing
+	// waitTimeout is how long a script waits for what must happen. Only a failing
 	// drill waits that long, so it can allow for a very busy machine.
-	patience  = 3 * time.Minute
-	pollEvery = 20 * time.Millisecond
-	onePoint  = 0.01 + 1e-9
+	waitTimeout = 3 * time.Minute
+	pollEvery   = 20 * time.Millisecond
+	onePoint    = 0.01 + 1e-9
 
 	needsStandby = "a hand-off needs a standby; give --producers 2"
 )
@@ -164,7 +164,7 @@ func describeCounts(counts map[string]uint64) (text string) {
 // Await returns once a condition holds. If that takes too long, or a node dies
 // of no fault, it ends the script and says how each node is.
 func (r *Run) Await(what string, holds func() bool) {
-	deadline := time.Now().Add(patience + 10*r.Net.Genesis.BlockInterval() + 6*r.Network.BaseInterval)
+	deadline := time.Now().Add(waitTimeout + 10*r.Net.Genesis.BlockInterval() + 6*r.Network.BaseInterval)
 	for !holds() {
 		if r.Net.Err() != nil {
 			r.Must(fmt.Errorf("a node died in the wait for %s", what))

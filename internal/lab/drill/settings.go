@@ -55,7 +55,7 @@ func mustParse(r *Run, text string) ledger.Key {
 
 // settings are proved as a new wallet would, and compared with what the gateways say in words.
 func (r *Run) settings() *ledger.Settings {
-	ctx, cancel := context.WithTimeout(r.ctx, patience)
+	ctx, cancel := context.WithTimeout(r.ctx, waitTimeout)
 	defer cancel()
 	r.Await("every node to be at the tip", r.atTip(r.Status().Height))
 	proved, err := r.newClient().Settings(ctx)
@@ -141,7 +141,7 @@ func (r *Run) requireAnswer(t ledger.Transfer, want string) {
 }
 
 func (r *Run) requirePaid(transfers ...ledger.Transfer) {
-	ctx, cancel := context.WithTimeout(r.ctx, patience)
+	ctx, cancel := context.WithTimeout(r.ctx, waitTimeout)
 	defer cancel()
 	outcomes, err := r.newClient().Submit(ctx, transfers, client.Options{})
 	r.Must(errors.Join(err, r.ctx.Err()))

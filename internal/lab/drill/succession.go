@@ -232,7 +232,7 @@ func (r *Run) newClient() *client.Client {
 }
 
 func (p *payer) pay(epoch uint64) {
-	ctx, cancel := context.WithTimeout(p.ctx, patience)
+	ctx, cancel := context.WithTimeout(p.ctx, waitTimeout)
 	defer cancel()
 	outcome, err := p.wallet.Send(ctx, client.Payment{To: ledger.KeyOf(ledger.DevKey(3)), Amount: 1}, client.Options{Wait: client.Confirmed})
 	p.Must(err)
@@ -244,7 +244,7 @@ func (p *payer) pay(epoch uint64) {
 
 // requireFinalReceipts asks as that client, and as one that knows only the genesis.
 func (p *payer) requireFinalReceipts() {
-	ctx, cancel := context.WithTimeout(p.ctx, patience)
+	ctx, cancel := context.WithTimeout(p.ctx, waitTimeout)
 	defer cancel()
 	for _, c := range []*client.Client{p.client, p.newClient()} {
 		for epoch, outcome := range slices.Backward(p.paid) {

@@ -37,7 +37,7 @@ type visit struct {
 // visit pays, reads a balance, opens a stream and reads a block, each at a steady rate for some time.
 func (v *visitor) visit(ctx context.Context, url string, length time.Duration) *visit {
 	seen, end := new(visit), time.Now().Add(length)
-	ctx, cancel := context.WithTimeout(ctx, length+patience)
+	ctx, cancel := context.WithTimeout(ctx, length+waitTimeout)
 	defer cancel()
 	var requests sync.WaitGroup
 	every := func(period time.Duration, times *[]time.Duration, next func() func() error) {

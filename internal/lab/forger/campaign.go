@@ -36,7 +36,7 @@ type Campaign struct {
 	locks map[uint64]*tenure.Proof
 }
 
-// Press dials the nodes as a stranger.
+// Press dials the nodes as a non-member.
 func (h *History) Press(nodes []peer.Member) (*Campaign, error) {
 	_, key, err := ed25519.GenerateKey(nil)
 	if err != nil {

@@ -45,11 +45,11 @@ func New(genesis *ledger.Genesis, keys []*service.Keys) (h *History, err error) 
 	if err != nil {
 		return nil, errors.Join(err, h.Close())
 	}
-	judge, err := finality.New(finality.Config{FS: disk, Dir: "finality", Genesis: genesis, Chain: h.chain, Base: follower})
+	tracker, err := finality.New(finality.Config{FS: disk, Dir: "finality", Genesis: genesis, Chain: h.chain, Base: follower})
 	if err != nil {
 		return nil, errors.Join(err, h.Close())
 	}
-	h.server = catchup.New(catchup.Config{Genesis: genesis, Chain: h.chain, Judge: judge})
+	h.server = catchup.New(catchup.Config{Genesis: genesis, Chain: h.chain, Tracker: tracker})
 	return h, nil
 }
 

@@ -30,9 +30,9 @@ const (
 	CodeShed    = "shed"    // not sent: the load had too many requests open
 )
 
-// A Record is one line. Times are Unix microseconds, taken from a clock that
+// An EventRecord is one line. Times are Unix microseconds, taken from a clock that
 // never goes back.
-type Record struct {
+type EventRecord struct {
 	Op     string `json:"op"`
 	DueUs  int64  `json:"due_us"`
 	DoneUs int64  `json:"done_us,omitempty"` // when the client stopped waiting, whatever it knew by then
@@ -106,7 +106,7 @@ type Answer struct {
 }
 
 // Last returns the answer to the record's last try, if it had one.
-func (r *Record) Last() Answer {
+func (r *EventRecord) Last() Answer {
 	if len(r.Tries) == 0 {
 		return Answer{}
 	}

@@ -19,7 +19,7 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-// origins is how many loopback addresses the strangers come from. Honest nodes use none of them.
+// origins is how many loopback addresses the non-members come from. Honest nodes use none of them.
 const origins = 4
 
 // A Target is the network to attack.

@@ -21,7 +21,7 @@ const (
 	// Squat proposes an empty block at the last moment, dates it ahead to delay its successor, and
 	// lets it be signed at the last moment.
 	Squat = "squat"
-	// Throttle makes blocks on time, with only what signers urge on it.
+	// Throttle makes blocks on time, with only what signers ask it to include.
 	Throttle = "throttle"
 	// Limp takes every transfer late, but tries to give no gateway cause to complain.
 	Limp = "limp"

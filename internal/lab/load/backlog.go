@@ -67,7 +67,7 @@ type recorder struct {
 }
 
 type encoded struct {
-	*history.Record
+	*history.EventRecord
 	line []byte
 }
 
@@ -75,7 +75,7 @@ func startRecorder(t *tally, w *history.Writer) *recorder {
 	r := &recorder{records: make(chan encoded, maxOpenSubmissions), history: w}
 	r.done.Go(func() {
 		for e := range r.records {
-			t.add(e.Record)
+			t.add(e.EventRecord)
 			if w != nil {
 				w.WriteLine(e.line)
 			}
@@ -85,8 +85,8 @@ func startRecorder(t *tally, w *history.Writer) *recorder {
 }
 
 // record takes a record that must not change afterwards.
-func (r *recorder) record(record *history.Record) {
-	e := encoded{Record: record}
+func (r *recorder) record(record *history.EventRecord) {
+	e := encoded{EventRecord: record}
 	if r.history != nil {
 		e.line = record.Line()
 	}

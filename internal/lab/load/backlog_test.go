@@ -13,7 +13,7 @@ import (
 func TestALoadThatIsFullStillEndsAndCountsWhatItCouldNotSend(t *testing.T) {
 	t.Parallel()
 	n := newFakeNetwork(200)
-	config := Config{Genesis: n.genesis, Gateways: []string{n.gateway(t, refuseSubmissions(api.CodeOverloaded)).URL}, Patience: time.Second}
+	config := Config{Genesis: n.genesis, Gateways: []string{n.gateway(t, refuseSubmissions(api.CodeOverloaded)).URL}, DrainTimeout: time.Second}
 	config.Traffic = Traffic{Rate: 100, Duration: time.Second, Clients: 1, SingleShare: 1}
 	r, err := newRun(config, func(err error) { t.Error(err) })
 	require.NoError(t, err)
@@ -24,5 +24,5 @@ func TestALoadThatIsFullStillEndsAndCountsWhatItCouldNotSend(t *testing.T) {
 
 	result := r.play(t.Context(), plan)
 	require.EqualValues(t, []int64{100, 100, 60}, []int64{result.Sent, result.Unconfirmed, result.Refusals[history.CodeShed]})
-	require.GreaterOrEqual(t, result.P50Ms, float64(DefaultPatience.Milliseconds()), "what was never sent must not look quick")
+	require.GreaterOrEqual(t, result.P50Ms, float64(DefaultDrainTimeout.Milliseconds()), "what was never sent must not look quick")
 }

@@ -26,8 +26,8 @@ import (
 )
 
 const (
-	// DefaultPatience is how long wallets go on waiting after the last transfer was due.
-	DefaultPatience = 30 * time.Second
+	// DefaultDrainTimeout is how long wallets go on waiting after the last transfer was due.
+	DefaultDrainTimeout = 30 * time.Second
 
 	// At this bound transfers are sent late, which counts in their wait.
 	maxOpenSubmissions = 400_000
@@ -51,13 +51,13 @@ type Config struct {
 
 	// WarmUp is left out of the figures, but not out of the history. Generated
 	// traffic runs for WarmUp and then for its Duration.
-	WarmUp      time.Duration
-	Patience    time.Duration // 0 means DefaultPatience
-	Fee         uint64        // to pay, if it is above the least in force
-	Subscribers int           // to the event stream
-	HTTP1       bool          // a connection for each open request, in place of HTTP/2
-	History     string        // a file to write, if not empty
-	Progress    io.Writer     // gets a line every few seconds, if not nil
+	WarmUp       time.Duration
+	DrainTimeout time.Duration // 0 means DefaultDrainTimeout
+	Fee          uint64        // to pay, if it is above the least in force
+	Subscribers  int           // to the event stream
+	HTTP1        bool          // a connection for each open request, in place of HTTP/2
+	History      string        // a file to write, if not empty
+	Progress     io.Writer     // gets a line every few seconds, if not nil
 	// CheapSignatures lets one machine play a great load.
 	CheapSignatures bool
 
@@ -138,8 +138,8 @@ func newRun(config Config, abort context.CancelCauseFunc) (*run, error) {
 	if err != nil {
 		return nil, err
 	}
-	if config.Patience == 0 {
-		config.Patience = DefaultPatience
+	if config.DrainTimeout == 0 {
+		config.DrainTimeout = DefaultDrainTimeout
 	}
 	r := &run{
 		Config:        config,
@@ -205,12 +205,12 @@ func (r *run) play(ctx context.Context, plan plan) *Result {
 	endUs := r.dispatch(waiting, first, seconds)
 	stopPlanning()
 	// Even a load that fell behind its plan gives its last requests one try.
-	patience := time.AfterFunc(max(time.Until(r.timeOf(endUs))+r.Patience, min(r.Patience, answerTimeout)), giveUp)
-	defer patience.Stop()
+	deadline := time.AfterFunc(max(time.Until(r.timeOf(endUs))+r.DrainTimeout, min(r.DrainTimeout, answerTimeout)), giveUp)
+	defer deadline.Stop()
 	r.requests.Wait()
 	giveUp()
 	r.extras.Wait()
-	r.record(&history.Record{Op: history.OpEnd, DueUs: endUs, DoneUs: r.nowUs()})
+	r.record(&history.EventRecord{Op: history.OpEnd, DueUs: endUs, DoneUs: r.nowUs()})
 
 	r.recorder.stop()
 	result := r.tally.result()
@@ -232,7 +232,7 @@ func (r *run) begin(ctx context.Context) {
 	fromUs := r.startUs + r.WarmUp.Microseconds()
 	r.tally = newTally(fromUs, forever)
 	r.recorder = startRecorder(r.tally, r.history)
-	r.record(&history.Record{Op: history.OpStart, DueUs: r.startUs, Run: &history.Run{
+	r.record(&history.EventRecord{Op: history.OpStart, DueUs: r.startUs, Run: &history.Run{
 		Version:       history.Version,
 		ChainID:       r.chainID.String(),
 		Gateways:      r.Gateways,
@@ -244,7 +244,7 @@ func (r *run) begin(ctx context.Context) {
 	}
 }
 
-func (r *run) record(record *history.Record) { r.recorder.record(record) }
+func (r *run) record(record *history.EventRecord) { r.recorder.record(record) }
 
 // nowUs reads the monotonic clock, as Unix microseconds.
 func (r *run) nowUs() int64 { return r.epoch.UnixMicro() + time.Since(r.epoch).Microseconds() }

@@ -164,6 +164,6 @@ func (r *run) launch(ctx context.Context, ops []op) {
 
 // newRecord begins the record of an operation. Nothing that outlives launch may
 // keep the op itself, which would keep its whole second in memory.
-func (r *run) newRecord(o *op) *history.Record {
-	return &history.Record{Op: o.kind, DueUs: r.startUs + o.atUs, Client: o.client, ID: o.id, Kind: o.name}
+func (r *run) newRecord(o *op) *history.EventRecord {
+	return &history.EventRecord{Op: o.kind, DueUs: r.startUs + o.atUs, Client: o.client, ID: o.id, Kind: o.name}
 }

@@ -32,7 +32,7 @@ type Result struct {
 	SignerCPUUsPerTransfer *float64 `json:"signer_cpu_us_per_transfer,omitempty"`
 
 	Reads          int64 `json:"reads"`
-	ReadsFailed    int64 `json:"reads_failed"` // each counts as a wait of at least DefaultPatience
+	ReadsFailed    int64 `json:"reads_failed"` // each counts as a wait of at least DefaultDrainTimeout
 	Retries        int64 `json:"retries"`      // of transfers
 	CutOff         int64 `json:"cut_off"`      // tries that were answered so, which is no refusal
 	RivalsRejected int64 `json:"rivals_rejected"`

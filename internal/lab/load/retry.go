@@ -11,8 +11,8 @@ import (
 	"github.com/tallyport/quillway/internal/lab/wan"
 )
 
-// shippedPatience is how long the Go and TypeScript clients wait at a gateway, at first.
-const shippedPatience = 4 * time.Second
+// shippedTimeout is how long the Go and TypeScript clients wait at a gateway, at first.
+const shippedTimeout = 4 * time.Second
 
 // waitQuery returns the query of a submission whose earlier waits came to nothing, and how much
 // longer than usual its answer may take.
@@ -21,7 +21,7 @@ func (r *run) waitQuery(misses int) (query string, extra time.Duration) {
 		// Just before answerTimeout, so that one stuck transfer does not hide the answers for the rest of its batch.
 		return "?wait=confirmed&timeout=4800ms", 0
 	}
-	hold := shippedPatience << min(misses/2, 2)
+	hold := shippedTimeout << min(misses/2, 2)
 	return fmt.Sprintf("?wait=confirmed&timeout=%dms", hold.Milliseconds()), hold
 }
 

@@ -70,7 +70,7 @@ func newTally(fromUs, untilUs int64) *tally {
 	}
 }
 
-func (t *tally) add(r *history.Record) {
+func (t *tally) add(r *history.EventRecord) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	last := r.Last()
@@ -104,7 +104,7 @@ func (t *tally) add(r *history.Record) {
 	}
 }
 
-func (t *tally) addTries(r *history.Record) {
+func (t *tally) addTries(r *history.EventRecord) {
 	for i, try := range r.Tries {
 		if i == 0 {
 			count(t.lateness, try.SentUs-r.DueUs)
@@ -118,7 +118,7 @@ func (t *tally) addTries(r *history.Record) {
 	}
 }
 
-func (t *tally) addTransfer(r *history.Record, last history.Answer) {
+func (t *tally) addTransfer(r *history.EventRecord, last history.Answer) {
 	t.counts.Retries += int64(max(len(r.Tries)-1, 0))
 	switch {
 	case last.Saved():
@@ -135,19 +135,19 @@ func (t *tally) addTransfer(r *history.Record, last history.Answer) {
 	}
 	waitUs := r.DoneUs - r.DueUs
 	if last.Code == history.CodeShed {
-		waitUs = max(waitUs, DefaultPatience.Microseconds())
+		waitUs = max(waitUs, DefaultDrainTimeout.Microseconds())
 	}
 	count(t.waits, waitUs)
 	count(entry(t.groups, cmp.Or(r.Group, GroupPlain), newFineHistogram), waitUs)
 	count(entry(t.seconds, int((r.DueUs-t.fromUs)/secondUs), newCoarseHistogram), roundUp(waitUs, 1000)/1000)
 }
 
-func (t *tally) addRead(r *history.Record, last history.Answer) {
+func (t *tally) addRead(r *history.EventRecord, last history.Answer) {
 	t.counts.Reads++
 	waitUs := r.DoneUs - r.DueUs
 	if last.Code != "" {
 		t.counts.ReadsFailed++
-		waitUs = max(waitUs, DefaultPatience.Microseconds())
+		waitUs = max(waitUs, DefaultDrainTimeout.Microseconds())
 	}
 	count(t.reads, waitUs)
 }
@@ -245,7 +245,7 @@ func Summarise(ctx context.Context, paths []string, skip, length time.Duration) 
 		t.untilUs = fromUs + length.Microseconds()
 	}
 	for _, reader := range readers {
-		if err := reader.Scan(ctx, func(_ int, r *history.Record) { t.add(r) }); err != nil {
+		if err := reader.Scan(ctx, func(_ int, r *history.EventRecord) { t.add(r) }); err != nil {
 			return nil, err
 		}
 	}

@@ -96,8 +96,8 @@ func (c *Claim) Keep() (*Claim, error) {
 // patiently allows for a socket that has only just been closed: a process that
 // was being started at that moment holds a copy of it until its exec.
 func patiently(try func() (*Claim, error)) (*Claim, error) {
-	const patience, pause = 5 * time.Second, 50 * time.Millisecond
-	for deadline := time.Now().Add(patience); ; time.Sleep(pause) {
+	const timeout, pause = 5 * time.Second, 50 * time.Millisecond
+	for deadline := time.Now().Add(timeout); ; time.Sleep(pause) {
 		if c, err := try(); !errors.Is(err, syscall.EADDRINUSE) || time.Now().After(deadline) {
 			return c, err
 		}

@@ -98,13 +98,13 @@ func TestTheShippedProxyCarriesEverythingFindsTheReadyGatewayAndServesWhenNoneIs
 	for range 6 {
 		wallets = append(wallets, &http.Client{Transport: web.Client().Transport.(*http.Transport).Clone()})
 	}
-	require.Eventually(t, allReady, devnettest.Patience, 50*time.Millisecond)
+	require.Eventually(t, allReady, devnettest.Timeout, 50*time.Millisecond)
 	cut, err := fault.Parse("partition", "nodes=gateway-0")
 	require.NoError(t, err)
 	_, err = network.Inject(t.Context(), cut)
 	require.NoError(t, err)
-	require.Eventually(t, func() bool { return !allReady() }, devnettest.Patience, 50*time.Millisecond)
-	require.Eventually(t, allReady, devnettest.Patience, 50*time.Millisecond)
+	require.Eventually(t, func() bool { return !allReady() }, devnettest.Timeout, 50*time.Millisecond)
+	require.Eventually(t, allReady, devnettest.Timeout, 50*time.Millisecond)
 
 	_, err = network.Inject(t.Context(), fault.Spec{Kind: "kill", Role: "signer", Count: 3})
 	require.NoError(t, err)
@@ -112,7 +112,7 @@ func TestTheShippedProxyCarriesEverythingFindsTheReadyGatewayAndServesWhenNoneIs
 		require.Eventually(t, func() bool {
 			_, err := web.Fetch(t.Context(), gateway+"/readyz", nil)
 			return err != nil
-		}, devnettest.Patience, 50*time.Millisecond)
+		}, devnettest.Timeout, 50*time.Millisecond)
 	}
 	// For longer than the proxy takes to notice.
 	pay := payer(network, 2)

@@ -227,7 +227,7 @@ func (r *rig) status(context.Context, any) (Status, error) {
 		CaughtUp: state.CaughtUp, Phase: state.Phase.String(),
 		Height: tip.Height, Hash: tip.Hash, FirstHead: r.node.Chain().FirstHead(), SealedAt: tip.Time(), Deeds: r.liar.Deeds(),
 	}
-	for _, alarm := range r.node.Judge().View().Alarms {
+	for _, alarm := range r.node.Tracker().View().Alarms {
 		status.Alarms = append(status.Alarms, alarm.Kind)
 	}
 	if state.Mandate != nil {

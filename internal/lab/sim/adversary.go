@@ -178,7 +178,7 @@ func (a *adversary) inspect(n *node) {
 	}
 	before := a.complaining
 	a.complaining &^= n.alone()
-	if m := n.state.Mandate; n.role == tenure.Signer && m != nil && m.Turn == a.mandate.Turn && n.state.Trouble != ledger.CauseElected {
+	if m := n.state.Mandate; n.role == tenure.Signer && m != nil && m.Turn == a.mandate.Turn && n.state.Trouble != ledger.CauseNone {
 		a.complaining |= n.alone()
 	}
 	many := func(g group) bool { weight, total := weigh(g, a.tip.Signers); return 10*weight >= 4*total }

@@ -98,7 +98,7 @@ func (n *node) obtain(want tenure.Obtain) {
 	n.later(retry, func() { n.obtain(want) })
 }
 
-// admits models the judge: nothing is committed before the base chain is read, or against an anchor.
+// admits models the tracker: nothing is committed before the base chain is read, or against an anchor.
 func (n *node) admits(height uint64, hash ledger.Hash) bool {
 	return n.settled && (height > n.disk.base.anchored || n.world.oracle.chain[height].Hash == hash)
 }

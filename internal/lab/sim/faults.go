@@ -236,7 +236,7 @@ func (n *node) erase(votes, blocks bool) {
 	n.world.oracle.wiped(n, votes)
 	empty := n.world.emptyDisk()
 	if votes {
-		n.disk.record, n.disk.guard = tenure.Record{Lost: n.role == tenure.Signer}, empty.guard
+		n.disk.record, n.disk.guard = tenure.VoteRecord{Lost: n.role == tenure.Signer}, empty.guard
 	}
 	if blocks {
 		n.disk.chain, n.disk.held, n.disk.evidence, n.disk.base = empty.chain, empty.held, nil, nil

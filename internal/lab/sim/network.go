@@ -155,18 +155,18 @@ func (w *world) rewire() {
 func (n *node) noticeLinks() {
 	w := n.world
 	for _, m := range w.members {
-		life := 0
+		incarnation := 0
 		for _, peer := range m.nodes {
 			if m != n.member && peer.up() && w.passes(n, peer, connections) && w.passes(peer, n, connections) {
-				life = peer.life
+				incarnation = peer.incarnation
 			}
 		}
-		if before := n.links[m.id]; before != life {
-			n.links[m.id] = life
+		if before := n.links[m.id]; before != incarnation {
+			n.links[m.id] = incarnation
 			if before != 0 {
 				n.inbox = append(n.inbox, task{event: tenure.Disconnected{Peer: m.key}})
 			}
-			if life != 0 {
+			if incarnation != 0 {
 				n.inbox = append(n.inbox, task{event: tenure.Connected{Peer: m.key}})
 			}
 		}

@@ -13,7 +13,7 @@ import (
 
 // disk is what survives a crash.
 type disk struct {
-	record   tenure.Record
+	record   tenure.VoteRecord
 	guard    ledger.Statement // the last signature
 	chain    []*ledger.Tip    // by height
 	held     map[ledger.Hash]bool
@@ -31,13 +31,13 @@ func (d *disk) tip() *ledger.Tip { return d.chain[len(d.chain)-1] }
 // node drives one machine as package node does: one event at a time, deaf while it writes to disk.
 type node struct {
 	*member
-	world  *world
-	disk   disk
-	backup disk
-	skew   time.Duration // of its clock at dawn
-	drift  int64         // of its clock, in parts per thousand
-	hears  group         // everyone, unless it is a twin
-	life   int           // rises at each start and crash
+	world       *world
+	disk        disk
+	backup      disk
+	skew        time.Duration // of its clock at dawn
+	drift       int64         // of its clock, in parts per thousand
+	hears       group         // everyone, unless it is a twin
+	incarnation int           // rises at each start and crash
 	process
 }
 
@@ -91,7 +91,7 @@ func (n *node) start() {
 	if n.up() {
 		return
 	}
-	var record tenure.Record
+	var record tenure.VoteRecord
 	if err := codec.Decode(codec.Encode(&n.disk.record), &record); err != nil {
 		w.fail("P5", "%s cannot read its own record: %v", n.name, err)
 	}
@@ -99,7 +99,7 @@ func (n *node) start() {
 		record.Lost, record.Excused = false, math.MaxUint64 // a liar is not troubled by its own extra votes
 	}
 	n.log("starts at height %d", n.disk.tip().Height)
-	n.life++
+	n.incarnation++
 	n.process = process{links: map[int]int{}, wanted: map[ledger.Hash]bool{}, alarmAt: math.MaxInt64, mustHave: w.oracle.height()}
 	n.machine = tenure.New(n.clock(), tenure.Config{
 		Self: n.key, Role: n.role, Crypto: keys{n.key}, Timing: tenure.DefaultTiming, Tellers: w.tellers, Nonce: w.dice.hash(),
@@ -116,7 +116,7 @@ func (n *node) crash() {
 		if n.writing {
 			n.world.counts["crash during a write"]++
 		}
-		n.life++
+		n.incarnation++
 		n.process = process{}
 		n.world.rewire()
 	}
@@ -139,16 +139,16 @@ func (n *node) resume() {
 
 // later runs part of the node's work, unless it crashes first.
 func (n *node) later(wait time.Duration, do func()) {
-	n.world.agenda.push(task{at: n.world.now + wait, node: n, life: n.life, do: do})
+	n.world.agenda.push(task{at: n.world.now + wait, node: n, incarnation: n.incarnation, do: do})
 }
 
 func (n *node) post(wait time.Duration, event tenure.Event) {
-	n.world.agenda.push(task{at: n.world.now + wait, node: n, life: n.life, event: event})
+	n.world.agenda.push(task{at: n.world.now + wait, node: n, incarnation: n.incarnation, event: event})
 }
 
 func (n *node) handle(t task) {
 	switch {
-	case t.life != n.life || !n.up():
+	case t.incarnation != n.incarnation || !n.up():
 	case n.paused || n.writing:
 		n.inbox = append(n.inbox, t)
 	default:
@@ -222,16 +222,16 @@ func (n *node) step(event tenure.Event) {
 // write blocks the node for a while. The data lands at some moment within it, so a crash may leave
 // nothing, or leave the data with nobody told of it.
 func (n *node) write(land, then func()) {
-	w, life := n.world, n.life
+	w, incarnation := n.world, n.incarnation
 	took := w.dice.between(0, w.diskTime)
 	n.writing = true
 	w.after(w.dice.between(0, took), func() {
-		if n.life == life {
+		if n.incarnation == incarnation {
 			land()
 		}
 	})
 	w.after(took+1, func() {
-		if n.life == life {
+		if n.incarnation == incarnation {
 			n.writing = false
 			then()
 			n.work()

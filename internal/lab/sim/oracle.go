@@ -169,7 +169,7 @@ func (o *oracle) pledged(n *node, vote ledger.Statement) {
 	w.fail("P1", "%s saved %s, though it locked on %s in turn %s and no quorum has pledged otherwise since", n.name, describe(vote), lock.Hash.Short(), lock.Turn)
 }
 
-func (o *oracle) saved(n *node, record *tenure.Record) {
+func (o *oracle) saved(n *node, record *tenure.VoteRecord) {
 	if n.honest() && record.Pledge != n.disk.record.Pledge {
 		o.pledged(n, record.Pledge)
 	}

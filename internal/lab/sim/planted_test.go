@@ -66,7 +66,7 @@ var plants = []struct {
 	}},
 	{"a quorum is 69%", []edit{{"ledger/signers.go", "10*weight >= 7*s.Total()", "100*weight >= 69*s.Total()"}}},
 	{"a sum of votes is not checked", []edit{{rules + "tally.go", " && m.crypto.VerifySum(m.signers(), statement, signers, sum)", ""}}},
-	{"evidence is not checked", []edit{{rules + "court.go", "if !m.proves(&e) {", "if false {"}}},
+	{"evidence is not checked", []edit{{rules + "evidence.go", "if !m.proves(&e) {", "if false {"}}},
 	{"a node does not catch up to the answers", []edit{{rules + "recovery.go", "max(m.recovery.height, ", "max("}}},
 	{"a producer never proposes a pledged block again", []edit{{rules + "lead.go", "latestPledged(true); b != nil {", "latestPledged(true); false {"}}},
 	{"a signer that is catching up never signs", []edit{{rules + "recovery.go", "m.recovery.phase == CatchingUp &&", "false &&"}}},

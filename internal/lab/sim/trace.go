@@ -71,7 +71,7 @@ func (w *world) describeState(s tenure.State) string {
 	}
 	if s.Mandate != nil {
 		text += fmt.Sprintf(", in %s's turn %s", w.nameOf(s.Mandate.Producer().Key), s.Mandate.Turn)
-		if s.Trouble != ledger.CauseElected {
+		if s.Trouble != ledger.CauseNone {
 			text += ": " + s.Trouble.String()
 		}
 	}

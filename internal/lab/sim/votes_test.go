@@ -66,7 +66,7 @@ func TestAPastForgerIsCountedOnceAQuorumNeedsIt(t *testing.T) {
 	require.True(t, s.tip().Certificate.Signers.Has(forger.id))
 	for range 5 {
 		s.blocksFlow(1)
-		require.Less(t, s.producer().clock().Sub(s.tip().Time()), tenure.DefaultTiming.Resend/2, "it was not pardoned")
+		require.Less(t, s.producer().clock().Sub(s.tip().Time()), tenure.DefaultTiming.Resend/2, "it was not cleared")
 	}
 	require.Equal(t, turn, s.tip().Turn, "the producer was blamed")
 }

@@ -109,11 +109,11 @@ func (w *world) runFor(span time.Duration) { w.runUntil(span, func() bool { retu
 
 // task is something due: a function to call, or an event for a node's rules.
 type task struct {
-	at    time.Duration
-	do    func()
-	event tenure.Event
-	node  *node // nil for the world's own tasks
-	life  int   // the node's tasks die with it
+	at          time.Duration
+	do          func()
+	event       tenure.Event
+	node        *node // nil for the world's own tasks
+	incarnation int   // the node's tasks die with it
 }
 
 // agenda is a heap of tasks by time. It is written out because container/heap would allocate for

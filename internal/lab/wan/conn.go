@@ -53,15 +53,15 @@ type conn struct {
 	room    chan struct{} // holds a token when a waiting Write should look again
 
 	mu       sync.Mutex
-	flight   []parcel // while it is not empty, carry is running
+	flight   []delayedWrite // while it is not empty, carry is running
 	bytes    int
 	deadline time.Time
 	closedAt time.Time
 	err      error
 }
 
-// A parcel is one write on its way, or with nil data the end of the connection.
-type parcel struct {
+// A delayedWrite is one write on its way, or with nil data the end of the connection.
+type delayedWrite struct {
 	due  time.Time
 	data []byte
 }
@@ -78,7 +78,7 @@ func (c *conn) Write(data []byte) (int, error) {
 	p := c.route()
 	direct := len(c.flight) == 0 && !p.cut && p.delay == 0 && p.loss == 0
 	if err == nil && !direct && len(data) > 0 {
-		c.post(parcel{time.Now().Add(p.delay + p.stall(len(data))), bytes.Clone(data)})
+		c.post(delayedWrite{time.Now().Add(p.delay + p.stall(len(data))), bytes.Clone(data)})
 	}
 	c.mu.Unlock()
 	switch {
@@ -117,7 +117,7 @@ func (c *conn) wake() {
 }
 
 // post is called with c.mu held.
-func (c *conn) post(p parcel) {
+func (c *conn) post(p delayedWrite) {
 	c.flight = append(c.flight, p)
 	c.bytes += len(p.data)
 	if len(c.flight) == 1 {
@@ -125,8 +125,8 @@ func (c *conn) post(p parcel) {
 	}
 }
 
-// carry delivers parcels in order until there are none.
-func (c *conn) carry(next parcel) {
+// carry delivers writes in order until there are none.
+func (c *conn) carry(next delayedWrite) {
 	for more := true; more; {
 		time.Sleep(time.Until(next.due))
 		err := c.awaitPath()
@@ -155,15 +155,15 @@ func (c *conn) awaitPath() error {
 	return nil
 }
 
-func (c *conn) advance() (next parcel, more bool) {
+func (c *conn) advance() (next delayedWrite, more bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.bytes -= len(c.flight[0].data)
-	c.flight[0] = parcel{}
+	c.flight[0] = delayedWrite{}
 	c.flight = c.flight[1:]
 	c.wake()
 	if len(c.flight) == 0 {
-		return parcel{}, false
+		return delayedWrite{}, false
 	}
 	return c.flight[0], true
 }
@@ -192,7 +192,7 @@ func (c *conn) Close() error {
 	if len(c.flight) == 0 && !p.cut && p.delay == 0 {
 		return c.Conn.Close()
 	}
-	c.post(parcel{due: c.closedAt.Add(p.delay)})
+	c.post(delayedWrite{due: c.closedAt.Add(p.delay)})
 	if err := c.Conn.SetWriteDeadline(c.closedAt.Add(lingerLimit)); err != nil {
 		return err
 	}

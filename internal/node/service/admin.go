@@ -79,7 +79,7 @@ func (s *service) admin(n *node.Node, key ledger.Key) http.Handler {
 }
 
 func (s *service) state(n *node.Node, key ledger.Key) State {
-	now, tip, view := n.State(), n.Chain().Tip(), n.Judge().View()
+	now, tip, view := n.State(), n.Chain().Tip(), n.Tracker().View()
 	state := State{
 		Role: s.config.Role, Key: key, ChainID: s.genesis.ChainID(), Version: s.env.Release.Version, CaughtUp: now.CaughtUp, Phase: now.Phase.String(),
 		Height: tip.Height, FirstHead: n.Chain().FirstHead(), Hash: tip.Hash, TimeMs: tip.TimeMillis, TargetHeight: now.Target,
@@ -89,7 +89,7 @@ func (s *service) state(n *node.Node, key ledger.Key) State {
 	if now.Mandate != nil {
 		state.Turn, state.Producer = now.Mandate.Turn, now.Mandate.Producer().Key
 	}
-	if now.Trouble != ledger.CauseElected {
+	if now.Trouble != ledger.CauseNone {
 		state.Trouble = now.Trouble.String()
 	}
 	for _, p := range n.Signers() {

@@ -41,7 +41,7 @@ type Checkup struct {
 
 func (s *service) checkup(ctx context.Context, n *node.Node, key ledger.Key) Checkup {
 	signers, producers := n.RollCall(ctx)
-	view := n.Judge().View()
+	view := n.Tracker().View()
 	alarms := slices.Clone(view.Alarms)
 	for _, a := range n.Alarms().List() {
 		alarms = append(alarms, finality.Alarm{Kind: finality.AlarmKind(a.Kind), Detail: a.Detail})

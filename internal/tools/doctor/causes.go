@@ -122,12 +122,12 @@ func warnings(c *service.Checkup) (warnings []string) {
 	for _, alarm := range c.Alarms {
 		add("The alarm %s is raised: %s.", alarm.Kind, alarm.Detail)
 	}
-	switch patience := patientBaseIntervals * c.BaseInterval; {
+	switch timeout := patientBaseIntervals * c.BaseInterval; {
 	case c.BaseError != "":
 		add("This node cannot follow the base chain (%s). Check that node, and the setting base.url.", printable(c.BaseError))
-	case c.BaseAge > patience:
+	case c.BaseAge > timeout:
 		add("The last base block is %s old, so nothing becomes anchored or final. Check the base chain's node.", c.BaseAge.Round(time.Second))
-	case c.AnchorLag > patience && c.Flowing:
+	case c.AnchorLag > timeout && c.Flowing:
 		add("A block that is %s old is not anchored yet. Check the producers' funds and base nodes.", c.AnchorLag.Round(time.Second))
 	}
 	if c.Disk.Warning() != "" {

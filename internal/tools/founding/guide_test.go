@@ -167,7 +167,7 @@ func TestTheDoctorNamesEachCauseAndTheGuideMendsIt(t *testing.T) {
 	t.Log("One signer is killed, and then another is frozen.")
 	bo.signal(syscall.SIGKILL)
 	gateway.hears(true, "75.0% of the weight", `bo +\S+ +cannot be reached`)
-	require.Eventually(t, func() bool { return math.Abs(ana.metric("quillway_quorum_margin_ratio")-0.05) < 1e-9 }, devnettest.Patience, 100*time.Millisecond)
+	require.Eventually(t, func() bool { return math.Abs(ana.metric("quillway_quorum_margin_ratio")-0.05) < 1e-9 }, devnettest.Timeout, 100*time.Millisecond)
 	cy.signal(syscall.SIGSTOP)
 	for _, m := range []*machine{gateway, ana, n.producers[0]} {
 		m.hears(false, "Blocks are not flowing", "There is no quorum", "50.0% of the weight", `25.0% +bo `, `25.0% +cy `)

@@ -119,12 +119,12 @@ func (m *machine) hears(working bool, phrases ...string) {
 		for _, phrase := range phrases {
 			require.Regexp(t, phrase, output)
 		}
-	}, devnettest.Patience, 250*time.Millisecond)
+	}, devnettest.Timeout, 250*time.Millisecond)
 }
 
 // get returns a status of 0 if there is no reply.
 func (m *machine) get(address, path string) (status int, body string) {
-	reply, err := (&http.Client{Timeout: devnettest.Patience}).Get("http://" + m.vars[address] + path)
+	reply, err := (&http.Client{Timeout: devnettest.Timeout}).Get("http://" + m.vars[address] + path)
 	if err != nil {
 		return 0, ""
 	}
@@ -144,7 +144,7 @@ func (m *machine) metric(name string) (value float64) {
 func (m *machine) awaitRise(name string, by float64) {
 	m.t.Helper()
 	goal := m.metric(name) + by
-	require.Eventually(m.t, func() bool { return m.metric(name) >= goal }, devnettest.Patience, 100*time.Millisecond, name)
+	require.Eventually(m.t, func() bool { return m.metric(name) >= goal }, devnettest.Timeout, 100*time.Millisecond, name)
 }
 
 // send stands for whatever way operators have of passing on a public file.

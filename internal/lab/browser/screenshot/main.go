@@ -24,7 +24,7 @@ import (
 
 const (
 	transfersPerSecond = 5000
-	patience           = 8 * time.Minute
+	waitTimeout        = 8 * time.Minute
 )
 
 // The scenes are timed by what the page shows, so that all of them end up in view. A reorg draws
@@ -57,7 +57,7 @@ func main() {
 func run(program, file string) (err error) {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, waitTimeout)
 	defer cancel()
 	chromium, err := browser.Find()
 	if err != nil {
@@ -82,7 +82,7 @@ func run(program, file string) (err error) {
 		return err
 	}
 	taken := make(chan struct{})
-	wallets.Traffic, wallets.Stop = load.DefaultTraffic(transfersPerSecond, patience), taken
+	wallets.Traffic, wallets.Stop = load.DefaultTraffic(transfersPerSecond, waitTimeout), taken
 	wallets.Traffic.ReadRate = 0
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {

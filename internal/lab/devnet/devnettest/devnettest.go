@@ -19,9 +19,9 @@ import (
 	"github.com/tallyport/quillway/internal/lab/devnet"
 )
 
-// Patience is how long a test waits for something that must happen. It is long
+// Timeout is how long a test waits for something that must happen. It is long
 // because only a failing test waits that long, and the machine may be busy.
-const Patience = 2 * time.Minute
+const Timeout = 2 * time.Minute
 
 var programFolder string
 
@@ -78,7 +78,7 @@ func Start(t testing.TB, options devnet.Options) *devnet.Devnet {
 	options.BlockInterval = cmp.Or(options.BlockInterval, 250*time.Millisecond)
 	options.BaseInterval = cmp.Or(options.BaseInterval, 2*time.Second)
 
-	ctx, cancel := context.WithTimeout(t.Context(), Patience)
+	ctx, cancel := context.WithTimeout(t.Context(), Timeout)
 	defer cancel()
 	network, err := devnet.Start(ctx, options)
 	require.NoError(t, err)

@@ -14,96 +14,96 @@ import (
 	"github.com/tallyport/quillway/ledger/codec"
 )
 
-func (w *world) judge(disk vfs.FS, c *chain.Chain) *Judge {
-	j, err := New(Config{Genesis: w.honest.Genesis, Chain: c, Base: w.follower, FS: disk, Dir: "finality", Metrics: prometheus.NewRegistry()})
+func (w *world) judge(disk vfs.FS, c *chain.Chain) *Tracker {
+	tr, err := New(Config{Genesis: w.honest.Genesis, Chain: c, Base: w.follower, FS: disk, Dir: "finality", Metrics: prometheus.NewRegistry()})
 	require.NoError(w.t, err)
-	return j
+	return tr
 }
 
 func TestAHaltSurvivesAPowerLossUntilItIsAcknowledged(t *testing.T) {
-	w, c := forgery(t)
+	w, n := forgery(t)
 	w.honest.Grow(13)
 	disk := vfs.NewCrashableMem()
-	j := w.judge(disk, c.chain)
-	stop := run(t, j.Run)
-	require.True(t, j.Admits(13, w.honest.Hash(13)))
+	tr := w.judge(disk, n.chain)
+	stop := run(t, tr.Run)
+	require.True(t, tr.Admits(13, w.honest.Hash(13)))
 
 	rival := w.honest.Branch(9).Grow(10)
-	changed := j.Changed()
-	j.Rival(ledger.Key{7}, rival.Anchor(10))
+	changed := tr.Changed()
+	tr.Rival(ledger.Key{7}, rival.Anchor(10))
 	<-changed
 	eventually(t, func() bool {
-		j.Rival(ledger.Key{7}, rival.Anchor(10))
-		return j.Show(rival.Heads()) == nil && j.View().Halted
+		tr.Rival(ledger.Key{7}, rival.Anchor(10))
+		return tr.Show(rival.Heads()) == nil && tr.View().Halted
 	})
 	disk = disk.CrashClone(vfs.CrashCloneCfg{})
 	stop()
 
-	j = w.judge(disk, c.chain)
-	requireAlarm(t, j.View(), RivalChain, true)
-	requireHeights(t, j.View(), 6, 6)
-	require.False(t, j.Admits(13, w.honest.Hash(13)))
+	tr = w.judge(disk, n.chain)
+	requireAlarm(t, tr.View(), RivalChain, true)
+	requireHeights(t, tr.View(), 6, 6)
+	require.False(t, tr.Admits(13, w.honest.Hash(13)))
 
 	cleared, err := Acknowledge(disk, "finality")
 	require.NoError(t, err)
 	require.Len(t, cleared, 1)
-	j = w.judge(disk, c.chain)
-	require.NoError(t, j.sit(hearing{heads: rival.Heads(), reports: []report{{anchor: rival.Anchor(10)}}}))
-	requireCalm(t, j.View())
-	requireRival(t, j.View(), rival.Anchor(10), ForksAboveFinal)
-	require.True(t, j.Admits(13, w.honest.Hash(13)))
+	tr = w.judge(disk, n.chain)
+	require.NoError(t, tr.step(input{heads: rival.Heads(), reports: []report{{anchor: rival.Anchor(10)}}}))
+	requireCalm(t, tr.View())
+	requireRival(t, tr.View(), rival.Anchor(10), ForksAboveFinal)
+	require.True(t, tr.Admits(13, w.honest.Hash(13)))
 }
 
 func TestAFinalHeightIsOnDiskBeforeItIsShown(t *testing.T) {
 	w := newWorld(t)
-	c := w.court(w.honest.Grow(3).Height())
+	n := w.newNode(w.honest.Grow(3).Height())
 	disk := vfs.NewCrashableMem()
 	failing := &errorfs.Toggle{Injector: errorfs.ErrInjected}
-	j := w.judge(errorfs.Wrap(disk, failing), c.chain)
+	tr := w.judge(errorfs.Wrap(disk, failing), n.chain)
 	w.mine(w.honest.Anchor(2))
 	w.mine(w.honest.Anchor(3))
 	for range ledger.FinalDepth - 2 {
 		w.mine()
 	}
-	require.NoError(t, j.Show(nil))
-	requireHeights(t, j.View(), 3, 2)
+	require.NoError(t, tr.Show(nil))
+	requireHeights(t, tr.View(), 3, 2)
 
 	failing.On()
 	w.mine()
-	require.ErrorIs(t, j.Run(t.Context()), errorfs.ErrInjected)
-	requireHeights(t, j.View(), 3, 2)
+	require.ErrorIs(t, tr.Run(t.Context()), errorfs.ErrInjected)
+	requireHeights(t, tr.View(), 3, 2)
 
 	w.reorg(ledger.FinalDepth + 1)
-	v := w.judge(disk.CrashClone(vfs.CrashCloneCfg{}), c.chain).View()
+	v := w.judge(disk.CrashClone(vfs.CrashCloneCfg{}), n.chain).View()
 	requireHeights(t, v, 0, 2)
 	requireAlarm(t, v, FinalDropped, false)
 }
 
 func TestADamagedRecordIsWorkedOutAgain(t *testing.T) {
-	w, c := forgery(t)
+	w, n := forgery(t)
 	disk := vfs.NewMem()
-	w.judge(disk, c.chain)
+	w.judge(disk, n.chain)
 	require.NoError(t, durable.WriteFile(disk, "finality/final", make([]byte, 96)))
 	require.NoError(t, durable.WriteFile(disk, "finality/findings", []byte("?")))
-	requireHeights(t, w.judge(disk, c.chain).View(), 6, 6)
+	requireHeights(t, w.judge(disk, n.chain).View(), 6, 6)
 }
 
 func TestAnAnchoredRivalsHeadsAreKeptForNodesThatComeLater(t *testing.T) {
-	w, c := forgery(t)
+	w, n := forgery(t)
 	forged := w.honest.Branch(2).Grow(20)
 	w.mine(forged.Anchor(20))
 	disk := vfs.NewMem()
-	j, link := w.judge(disk, c.chain), linkIn(t, forged, 20, 6)
+	tr, link := w.judge(disk, n.chain), linkIn(t, forged, 20, 6)
 	link.BaseHeight = w.miner.Tip().Height
-	require.NoError(t, j.Show(forged.Heads()))
-	require.NoError(t, j.ShowLinks([]Link{*link}))
+	require.NoError(t, tr.Show(forged.Heads()))
+	require.NoError(t, tr.ShowLinks([]Link{*link}))
 
-	j = w.judge(disk, c.chain)
-	require.Nil(t, j.RivalHeads(20, ledger.Hash{1}))
-	require.Len(t, j.RivalHeads(10, forged.Hash(10)), 4)
-	fresh := w.court(0)
+	tr = w.judge(disk, n.chain)
+	require.Nil(t, tr.RivalHeads(20, ledger.Hash{1}))
+	require.Len(t, tr.RivalHeads(10, forged.Hash(10)), 4)
+	fresh := w.newNode(0)
 	require.False(t, fresh.show(w.honest).Settled)
-	require.True(t, fresh.hear(hearing{heads: j.RivalHeads(20, forged.Hash(20)), links: []Link{*j.RivalLink(forged.Hash(20))}}).Settled)
+	require.True(t, fresh.update(input{heads: tr.RivalHeads(20, forged.Hash(20)), links: []Link{*tr.RivalLink(forged.Hash(20))}}).Settled)
 }
 
 // A forgetfulChain has lost its heads below a height.
@@ -120,7 +120,7 @@ func (c forgetfulChain) HashAt(height uint64) (ledger.Hash, error) {
 }
 
 func TestARestartReadsNoOldHeadAndRulesAsBeforeUnlessEitherChainHasChanged(t *testing.T) {
-	const last = rulingsPerSave + 2
+	const last = anchorsPerSave + 2
 	w, disk := newWorld(t), vfs.NewCrashableMem()
 	w.honest.Grow(9).Switch().Grow(last)
 	for height := uint64(2); height <= last; height += 2 {
@@ -129,19 +129,19 @@ func TestARestartReadsNoOldHeadAndRulesAsBeforeUnlessEitherChainHasChanged(t *te
 		w.mine(junk, w.honest.Anchor(height-1), w.honest.Anchor(height))
 	}
 	w.bury()
-	whole := w.court(last).chain
+	whole := w.newNode(last).chain
 	before := w.judge(disk, whole).View()
 	requireHeights(t, before, last, last)
 	restart := func(c Chain) *View {
-		j, err := New(Config{Genesis: w.honest.Genesis, Chain: c, Base: w.follower, FS: disk.CrashClone(vfs.CrashCloneCfg{}), Dir: "finality"})
+		tr, err := New(Config{Genesis: w.honest.Genesis, Chain: c, Base: w.follower, FS: disk.CrashClone(vfs.CrashCloneCfg{}), Dir: "finality"})
 		require.NoError(t, err)
-		return j.View()
+		return tr.View()
 	}
 
 	after := restart(forgetfulChain{whole, last})
 	require.True(t, after.Settled)
-	require.Equal(t, before.rulings, after.rulings)
-	require.EqualValues(t, 6, restart(w.court(6).chain).AnchoredHeight, "a chain that was set back")
+	require.Equal(t, before.validAnchors, after.validAnchors)
+	require.EqualValues(t, 6, restart(w.newNode(6).chain).AnchoredHeight, "a chain that was set back")
 	rival := w.honest.Open(vfs.NewMem())
 	w.honest.Branch(6).Grow(last).Tell(rival, last)
 	require.EqualValues(t, 6, restart(rival).AnchoredHeight, "a rival chain")
@@ -149,10 +149,10 @@ func TestARestartReadsNoOldHeadAndRulesAsBeforeUnlessEitherChainHasChanged(t *te
 	require.EqualValues(t, last-2, restart(whole).AnchoredHeight, "another base fork")
 }
 
-func FuzzPrecedents(f *testing.F) {
-	f.Add(codec.Encode(&precedents{rulings: []ruling{{height: 1, baseHeight: 2, index: 3}}}))
+func FuzzCheckpoint(f *testing.F) {
+	f.Add(codec.Encode(&checkpoint{validAnchors: []validAnchor{{height: 1, baseHeight: 2, index: 3}}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if read := new(precedents); codec.Decode(data, read) == nil {
+		if read := new(checkpoint); codec.Decode(data, read) == nil {
 			require.Equal(t, data, codec.Encode(read))
 		}
 	})

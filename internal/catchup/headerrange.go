@@ -8,16 +8,16 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-// A stretch is the hashes of the heads that lead from a tip towards a snapshot.
-type stretch struct {
+// A headerRange is the hashes of the heads that lead from a tip towards a snapshot.
+type headerRange struct {
 	from   uint64 // the tip's height
 	hashes []ledger.Hash
 }
 
 // admitted asks about every head: a new anchor may contradict a low one, and say nothing of the last.
-func (s *stretch) admitted(judge *finality.Judge) bool {
-	for i, hash := range s.hashes {
-		if !judge.Admits(s.from+1+uint64(i), hash) {
+func (r *headerRange) admitted(tracker *finality.Tracker) bool {
+	for i, hash := range r.hashes {
+		if !tracker.Admits(r.from+1+uint64(i), hash) {
 			return false
 		}
 	}
@@ -27,11 +27,11 @@ func (s *stretch) admitted(judge *finality.Judge) bool {
 // addHeads gives the chain every head up to a height.
 func (s *Syncer) addHeads(ctx context.Context, height uint64) error {
 	last := s.chain.LastHead()
-	if n := len(s.ahead.hashes); n == 0 || s.ahead.hashes[n-1] != last.Hash || !s.ahead.admitted(s.judge) {
+	if n := len(s.ahead.hashes); n == 0 || s.ahead.hashes[n-1] != last.Hash || !s.ahead.admitted(s.tracker) {
 		last = s.chain.Tip() // those of an earlier try are of no use
-		s.ahead = stretch{from: last.Height}
+		s.ahead = headerRange{from: last.Height}
 	}
-	if view := s.judge.View(); view.Skipped > 0 && (s.ahead.from != view.Skipped || last.Height > height) {
+	if view := s.tracker.View(); view.Skipped > 0 && (s.ahead.from != view.Skipped || last.Height > height) {
 		if err := s.skipHeads(ctx, view, height); err != nil {
 			return err
 		}
@@ -73,7 +73,7 @@ func (s *Syncer) prefetch(ctx context.Context, after *ledger.Tip, below uint64) 
 	var fetching sync.WaitGroup
 	// Only an anchor can vouch for a tip whose certificate is unchecked. After a forged one, every
 	// honest peer's heads would look false.
-	if after.Height < min(below, s.judge.View().Goal) {
+	if after.Height < min(below, s.tracker.View().Goal) {
 		fetching.Go(func() { tips, giver, _ = s.fetchHeads(ctx, after, s.linkHeads) })
 	}
 	return func() ([]*ledger.Tip, ledger.Key) {

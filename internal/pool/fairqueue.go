@@ -10,11 +10,11 @@ import (
 // Bounds on the batches that await a signature check, in the units of chargeFor. An honest
 // gateway keeps within its window, and so within its bound.
 const (
-	maxPeerIntake = 2 * window
-	maxIntake     = 16 * window
+	maxPeerQueueBytes = 2 * window
+	maxFairQueueBytes = 16 * window
 )
 
-// chargeFor is a batch's share of a window or an intake. The minimum bounds the number of frames.
+// chargeFor is a batch's share of a window or a fair queue. The minimum bounds the number of frames.
 func chargeFor(transfers int) int { return max(transfers, 16) }
 
 type peerQueue struct {
@@ -24,8 +24,8 @@ type peerQueue struct {
 	charge  int
 }
 
-// An intake holds listed gateways' unchecked batches, and hands them out peer by peer in turn.
-type intake struct {
+// A fairQueue holds listed gateways' unchecked batches, and hands them out peer by peer in turn.
+type fairQueue struct {
 	ready chan struct{} // holds a token while there may be work
 
 	mu     sync.Mutex
@@ -34,34 +34,34 @@ type intake struct {
 	charge int
 }
 
-func newIntake() *intake {
-	return &intake{ready: make(chan struct{}, 1), queues: map[ledger.Key]*peerQueue{}}
+func newFairQueue() *fairQueue {
+	return &fairQueue{ready: make(chan struct{}, 1), queues: map[ledger.Key]*peerQueue{}}
 }
 
 // put drops a batch for which there is no room. With no ack, its gateway will send it again.
-func (in *intake) put(from ledger.Key, batch message) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	q := in.queues[from]
+func (fq *fairQueue) put(from ledger.Key, batch message) {
+	fq.mu.Lock()
+	defer fq.mu.Unlock()
+	q := fq.queues[from]
 	if q == nil {
 		q = &peerQueue{peer: from}
-		in.queues[from] = q
-		in.turns.pushBack(&q.line, q)
+		fq.queues[from] = q
+		fq.turns.pushBack(&q.line, q)
 	}
 	q.batches = append(q.batches, batch)
-	in.account(q, chargeFor(len(batch.transfers)))
-	if q.charge > maxPeerIntake {
-		in.dropNewest(q)
+	fq.account(q, chargeFor(len(batch.transfers)))
+	if q.charge > maxPeerQueueBytes {
+		fq.dropNewest(q)
 	}
-	for in.charge > maxIntake {
-		in.dropNewest(in.longest())
+	for fq.charge > maxFairQueueBytes {
+		fq.dropNewest(fq.longest())
 	}
-	signal(in.ready)
+	signal(fq.ready)
 }
 
-func (in *intake) longest() *peerQueue {
-	longest := in.turns.front()
-	for q := range in.turns.all {
+func (fq *fairQueue) longest() *peerQueue {
+	longest := fq.turns.front()
+	for q := range fq.turns.all {
 		if q.charge > longest.charge {
 			longest = q
 		}
@@ -69,30 +69,30 @@ func (in *intake) longest() *peerQueue {
 	return longest
 }
 
-func (in *intake) dropNewest(q *peerQueue) {
+func (fq *fairQueue) dropNewest(q *peerQueue) {
 	last := len(q.batches) - 1
 	charge := chargeFor(len(q.batches[last].transfers))
 	q.batches[last], q.batches = message{}, q.batches[:last]
-	in.account(q, -charge)
+	fq.account(q, -charge)
 }
 
-func (in *intake) account(q *peerQueue, charge int) {
+func (fq *fairQueue) account(q *peerQueue, charge int) {
 	q.charge += charge
-	in.charge += charge
+	fq.charge += charge
 	if q.charge == 0 {
-		in.turns.remove(&q.line)
-		delete(in.queues, q.peer)
+		fq.turns.remove(&q.line)
+		delete(fq.queues, q.peer)
 	}
 }
 
 // next waits for work, and returns nothing once ctx has ended.
-func (in *intake) next(ctx context.Context) (from ledger.Key, batches []message) {
+func (fq *fairQueue) next(ctx context.Context) (from ledger.Key, batches []message) {
 	for len(batches) == 0 {
 		select {
 		case <-ctx.Done():
 			return from, nil
-		case <-in.ready:
-			from, batches = in.take()
+		case <-fq.ready:
+			from, batches = fq.take()
 		}
 	}
 	return from, batches
@@ -100,23 +100,23 @@ func (in *intake) next(ctx context.Context) (from ledger.Key, batches []message)
 
 // take returns about one signature check's worth of batches. They are all from one peer, so that
 // a forgery spoils nobody else's check.
-func (in *intake) take() (from ledger.Key, batches []message) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	q := in.turns.front()
+func (fq *fairQueue) take() (from ledger.Key, batches []message) {
+	fq.mu.Lock()
+	defer fq.mu.Unlock()
+	q := fq.turns.front()
 	if q == nil {
 		return from, nil
 	}
-	in.turns.remove(&q.line)
-	in.turns.pushBack(&q.line, q)
+	fq.turns.remove(&q.line)
+	fq.turns.pushBack(&q.line, q)
 	for transfers := 0; len(q.batches) > 0 && transfers < ledger.BatchSize; {
 		batch := q.batches[0]
 		q.batches[0], q.batches = message{}, q.batches[1:]
 		batches, transfers = append(batches, batch), transfers+chargeFor(len(batch.transfers))
-		in.account(q, -chargeFor(len(batch.transfers)))
+		fq.account(q, -chargeFor(len(batch.transfers)))
 	}
-	if in.charge > 0 {
-		signal(in.ready)
+	if fq.charge > 0 {
+		signal(fq.ready)
 	}
 	return q.peer, batches
 }

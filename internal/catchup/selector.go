@@ -19,50 +19,50 @@ const (
 )
 
 const (
-	// unknownStrangerCost puts signers first until a stranger has served well, since keys cost nothing.
-	unknownStrangerCost = time.Second
-	// maxStandings is well above the peers that can be connected at once.
-	maxStandings = 4096
+	// unknownNonMemberCost puts signers first until a non-member has served well, since keys cost nothing.
+	unknownNonMemberCost = time.Second
+	// maxScores is well above the peers that can be connected at once.
+	maxScores = 4096
 )
 
-// A standing is what this node has seen of one peer.
-type standing struct {
+// A peerScore is what this node has seen of one peer.
+type peerScore struct {
 	claim   uint64        // the height that it says it has
 	calls   int           // in flight
 	took    time.Duration // a moving average over its answers
 	resting time.Time     // until
 }
 
-// A roster chooses whom to ask.
-type roster struct {
+// A peerSelector chooses whom to ask.
+type peerSelector struct {
 	network peer.Network
 
 	mu         sync.Mutex
-	standings  map[ledger.Key]*standing
+	scores     map[ledger.Key]*peerScore
 	timePerMiB time.Duration // a moving average over all large answers
 }
 
 // of needs mu.
-func (r *roster) of(key ledger.Key) *standing {
-	if r.standings[key] == nil {
-		if len(r.standings) >= maxStandings {
-			connected := r.network.Connected()
-			maps.DeleteFunc(r.standings, func(k ledger.Key, s *standing) bool { return s.calls == 0 && !slices.Contains(connected, k) })
+func (sel *peerSelector) of(key ledger.Key) *peerScore {
+	if sel.scores[key] == nil {
+		if len(sel.scores) >= maxScores {
+			connected := sel.network.Connected()
+			maps.DeleteFunc(sel.scores, func(k ledger.Key, s *peerScore) bool { return s.calls == 0 && !slices.Contains(connected, k) })
 		}
-		r.standings[key] = new(standing)
+		sel.scores[key] = new(peerScore)
 	}
-	return r.standings[key]
+	return sel.scores[key]
 }
 
-func (r *roster) update(key ledger.Key, change func(*standing)) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	change(r.of(key))
+func (sel *peerSelector) update(key ledger.Key, change func(*peerScore)) {
+	sel.mu.Lock()
+	defer sel.mu.Unlock()
+	change(sel.of(key))
 }
 
-func (r *roster) rest(key ledger.Key, length time.Duration) {
+func (sel *peerSelector) rest(key ledger.Key, length time.Duration) {
 	until := time.Now().Add(length)
-	r.update(key, func(s *standing) {
+	sel.update(key, func(s *peerScore) {
 		if until.After(s.resting) {
 			s.resting = until
 		}
@@ -70,11 +70,11 @@ func (r *roster) rest(key ledger.Key, length time.Duration) {
 }
 
 // answered notes how long a good answer took.
-func (r *roster) answered(key ledger.Key, took time.Duration, bytes int) {
-	r.update(key, func(s *standing) {
+func (sel *peerSelector) answered(key ledger.Key, took time.Duration, bytes int) {
+	sel.update(key, func(s *peerScore) {
 		s.took = average(s.took, took)
 		if bytes >= largeBytes {
-			r.timePerMiB = average(r.timePerMiB, took*(1<<20)/time.Duration(bytes))
+			sel.timePerMiB = average(sel.timePerMiB, took*(1<<20)/time.Duration(bytes))
 		}
 	})
 }
@@ -87,20 +87,20 @@ func average(old, sample time.Duration) time.Duration {
 }
 
 // usualTime is how long an answer of this size has been taking.
-func (r *roster) usualTime(bytes int) time.Duration {
+func (sel *peerSelector) usualTime(bytes int) time.Duration {
 	const guessPerMiB = 20 * time.Millisecond
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return max(r.timePerMiB, guessPerMiB) * time.Duration(bytes) / (1 << 20)
+	sel.mu.Lock()
+	defer sel.mu.Unlock()
+	return max(sel.timePerMiB, guessPerMiB) * time.Duration(bytes) / (1 << 20)
 }
 
 // highestClaim is the highest tip that a connected peer says it has.
-func (r *roster) highestClaim() (height uint64) {
-	connected := r.network.Connected()
-	r.mu.Lock()
-	defer r.mu.Unlock()
+func (sel *peerSelector) highestClaim() (height uint64) {
+	connected := sel.network.Connected()
+	sel.mu.Lock()
+	defer sel.mu.Unlock()
 	for _, key := range connected {
-		if s := r.standings[key]; s != nil {
+		if s := sel.scores[key]; s != nil {
 			height = max(height, s.claim)
 		}
 	}
@@ -108,21 +108,21 @@ func (r *roster) highestClaim() (height uint64) {
 }
 
 // pick returns the best peer for a question among those not yet asked, and counts a call to it.
-func (r *roster) pick(q *question, signers *ledger.SignerSet, asked map[ledger.Key]bool) (best ledger.Key, found bool) {
-	connected, now := r.network.Connected(), time.Now()
+func (sel *peerSelector) pick(q *question, signers *ledger.SignerSet, asked map[ledger.Key]bool) (best ledger.Key, found bool) {
+	connected, now := sel.network.Connected(), time.Now()
 	rand.Shuffle(len(connected), func(i, j int) { connected[i], connected[j] = connected[j], connected[i] })
-	r.mu.Lock()
-	defer r.mu.Unlock()
+	sel.mu.Lock()
+	defer sel.mu.Unlock()
 	var least time.Duration
 	for _, key := range connected {
-		s := r.of(key)
+		s := sel.of(key)
 		if asked[key] || q.claimantsOnly && s.claim < q.height {
 			continue
 		}
 		_, isSigner := signers.Index(key)
-		cost := max(s.took, r.network.RoundTrip(key), time.Millisecond) * time.Duration(1+s.calls)
+		cost := max(s.took, sel.network.RoundTrip(key), time.Millisecond) * time.Duration(1+s.calls)
 		if s.took == 0 && !isSigner {
-			cost += unknownStrangerCost
+			cost += unknownNonMemberCost
 		}
 		switch rest := s.resting.Sub(now); {
 		case key == q.hint && rest <= restAfterLacking:
@@ -135,7 +135,7 @@ func (r *roster) pick(q *question, signers *ledger.SignerSet, asked map[ledger.K
 		}
 	}
 	if found {
-		r.of(best).calls++
+		sel.of(best).calls++
 	}
 	return best, found
 }

@@ -12,9 +12,9 @@ import (
 	"github.com/tallyport/quillway/ledger/codec"
 )
 
-// A trail is all that must be remembered of a chain of heads in order to extend
+// A headState is all that must be remembered of a chain of heads in order to extend
 // it, and to find things in it. It never changes.
-type trail struct {
+type headState struct {
 	tip      *ledger.Tip
 	history  history       // of blocks 0 to the tip
 	switches []switchBlock // rising
@@ -34,32 +34,32 @@ func (s *switchBlock) Code(c *codec.Codec) {
 }
 
 // switchesBelow counts the switch blocks below a height, and reports whether it is one itself.
-func (t *trail) switchesBelow(height uint64) (int, bool) {
-	return slices.BinarySearchFunc(t.switches, height, func(s switchBlock, h uint64) int { return cmp.Compare(s.height, h) })
+func (h *headState) switchesBelow(height uint64) (int, bool) {
+	return slices.BinarySearchFunc(h.switches, height, func(s switchBlock, h uint64) int { return cmp.Compare(s.height, h) })
 }
 
-func genesisTrail(genesis *ledger.Genesis) *trail {
+func genesisHeadState(genesis *ledger.Genesis) *headState {
 	tip := genesis.Tip()
-	return &trail{tip: tip, history: history{}.with(tip.Hash)}
+	return &headState{tip: tip, history: history{}.with(tip.Hash)}
 }
 
 // checkLink checks all that can be told of the next head without checking a signature.
-func (t *trail) checkLink(next *ledger.Head) error {
-	if err := t.tip.CheckLink(next); err != nil {
+func (h *headState) checkLink(next *ledger.Head) error {
+	if err := h.tip.CheckLink(next); err != nil {
 		return invalid(next.Height, err)
 	}
-	if next.History != t.history.root() {
+	if next.History != h.history.root() {
 		return invalid(next.Height, errors.New("its history root is wrong"))
 	}
 	return nil
 }
 
-// after returns the trail that ends with a head that has been checked.
-func (t *trail) after(next ledger.Signed) *trail {
-	after := &trail{tip: t.tip.After(next), switches: t.switches}
-	after.history = t.history.with(after.tip.Hash)
+// after returns the head state that ends with a head that has been checked.
+func (h *headState) after(next ledger.Signed) *headState {
+	after := &headState{tip: h.tip.After(next), switches: h.switches}
+	after.history = h.history.with(after.tip.Hash)
 	if next.Switch != nil {
-		after.switches = append(slices.Clip(t.switches), switchBlock{next.Height, after.tip.Hash})
+		after.switches = append(slices.Clip(h.switches), switchBlock{next.Height, after.tip.Hash})
 	}
 	return after
 }

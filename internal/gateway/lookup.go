@@ -12,9 +12,9 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-// A track is what one call has found out about one transfer. With none of its last three fields
+// A lookup is what one request has found out about one transfer. With none of its last three fields
 // set, the transfer is open: in no block, and still possible.
-type track struct {
+type lookup struct {
 	id       ledger.Hash
 	transfer ledger.Transfer // nil while only the id is known
 	absent   uint64          // it is in no block up to this height
@@ -25,57 +25,57 @@ type track struct {
 
 	entry    *entry       // it is confirmed
 	rejected string       // it never will be, for this reason
-	refusal  *api.Problem // the call cannot, or will not, say more
+	refusal  *api.Problem // the request cannot, or will not, say more
 }
 
-func (t *track) open() bool { return t.entry == nil && t.rejected == "" && t.refusal == nil }
+func (l *lookup) open() bool { return l.entry == nil && l.rejected == "" && l.refusal == nil }
 
-// advance brings an open track up to the chain's tip.
-func (c *call) advance(t *track) {
-	if !t.open() {
+// advance brings an open lookup up to the chain's tip.
+func (req *request) advance(l *lookup) {
+	if !l.open() {
 		return
 	}
-	if err := c.search(t); err != nil {
-		t.refusal = problem(err)
+	if err := req.search(l); err != nil {
+		l.refusal = problem(err)
 	}
 }
 
-func (c *call) search(t *track) error {
-	if t.transfer == nil {
+func (req *request) search(l *lookup) error {
+	if l.transfer == nil {
 		// Its bytes may come at any time during a wait, and only they can show that it is rejected.
-		t.transfer = c.held(t.id)
+		l.transfer = req.held(l.id)
 	}
 	var through uint64
-	if t.transfer == nil {
-		through = c.chain.Tip().Height
+	if l.transfer == nil {
+		through = req.chain.Tip().Height
 	} else {
 		// An unused nonce shows that no block has the transfer, so a fresh one costs no search.
-		account, height := c.chain.Account(t.transfer.From())
-		if through = height; account.Nonce <= t.transfer.Nonce() {
-			if t.absent = height; t.transfer.ExpiredAt(height + 1) {
-				t.rejected = api.CodeExpired
+		account, height := req.chain.Account(l.transfer.From())
+		if through = height; account.Nonce <= l.transfer.Nonce() {
+			if l.absent = height; l.transfer.ExpiredAt(height + 1) {
+				l.rejected = api.CodeExpired
 			}
 			return nil
 		}
 	}
-	s, err := c.reach(token{height: through})
+	s, err := req.reach(token{height: through})
 	if err != nil {
 		return err
 	}
-	switch e, err := c.find(s, t.id, t.absent); {
-	case err != nil && t.transfer == nil && t.unsearched == nil:
-		t.unsearched, t.absent, t.givesUpAt = problem(err), s.tip.Height, s.tip.Height+promptBlocks
+	switch e, err := req.find(s, l.id, l.absent); {
+	case err != nil && l.transfer == nil && l.unsearched == nil:
+		l.unsearched, l.absent, l.givesUpAt = problem(err), s.tip.Height, s.tip.Height+promptBlocks
 	case err != nil:
 		return err
 	case e != nil:
 		e.transfer = bytes.Clone(e.transfer) // a long wait must not keep the whole block in memory
-		t.entry = e
-	case t.transfer != nil:
-		t.rejected = api.CodeNonceUsed
-	case t.unsearched != nil && s.tip.Height >= t.givesUpAt:
-		return t.unsearched
+		l.entry = e
+	case l.transfer != nil:
+		l.rejected = api.CodeNonceUsed
+	case l.unsearched != nil && s.tip.Height >= l.givesUpAt:
+		return l.unsearched
 	default:
-		t.absent = s.tip.Height
+		l.absent = s.tip.Height
 	}
 	return nil
 }
@@ -111,60 +111,60 @@ func parseGoal(query url.Values) (goal, error) {
 }
 
 // met reports whether there is nothing more to wait for.
-func (g goal) met(s *state, t *track) bool {
-	if t.entry == nil {
-		return !t.open()
+func (g goal) met(s *state, l *lookup) bool {
+	if l.entry == nil {
+		return !l.open()
 	}
-	status := s.status(t.entry.place.Height())
+	status := s.status(l.entry.place.Height())
 	return g.status == api.Confirmed || status == g.status || status == api.Final
 }
 
-// A verdict is a track as a client is told it.
+// A verdict is a lookup as a client is told it.
 type verdict struct {
 	api.Result
 	state *state
 }
 
 // conclude says what has become of a transfer, or why the gateway cannot.
-func (c *call) conclude(t *track) (verdict, *api.Problem) {
-	v := verdict{Result: api.Result{ID: t.id.String()}}
+func (req *request) conclude(l *lookup) (verdict, *api.Problem) {
+	v := verdict{Result: api.Result{ID: l.id.String()}}
 	pending, held := pool.Pending{}, false
-	if t.open() {
+	if l.open() {
 		// In this order: the outbox lets go of a transfer only after its block is on disk.
-		pending, held = c.node.Outbox().Lookup(t.id)
-		c.advance(t)
+		pending, held = req.node.Outbox().Lookup(l.id)
+		req.advance(l)
 	}
-	v.state = c.now()
+	v.state = req.now()
 	switch {
-	case t.refusal != nil:
-		return v, t.refusal
-	case t.entry != nil:
-		return c.concludeConfirmed(v, t.entry)
+	case l.refusal != nil:
+		return v, l.refusal
+	case l.entry != nil:
+		return req.concludeConfirmed(v, l.entry)
 	case v.state.view.Halted:
 		return v, errHalted
-	case t.rejected != "":
-		v.Status, v.Reason = api.Rejected, t.rejected
+	case l.rejected != "":
+		v.Status, v.Reason = api.Rejected, l.rejected
 	case held:
-		v.Status, v.WaitingFor, t.transfer = api.Pending, waitingFor(pending), pending.Transfer
+		v.Status, v.WaitingFor, l.transfer = api.Pending, waitingFor(pending), pending.Transfer
 		if v.state.cutOff {
 			v.Reason = api.ReasonCutOff
 		}
-	case t.transfer != nil:
+	case l.transfer != nil:
 		return v, errOverloaded // the outbox needed its room
-	case t.unsearched != nil:
-		return v, t.unsearched
+	case l.unsearched != nil:
+		return v, l.unsearched
 	default:
-		return v, notFound("no block up to %d has this transfer, and this gateway does not hold it; sending it again is safe", t.absent)
+		return v, notFound("no block up to %d has this transfer, and this gateway does not hold it; sending it again is safe", l.absent)
 	}
 	return v, nil
 }
 
-func (c *call) concludeConfirmed(v verdict, e *entry) (verdict, *api.Problem) {
+func (req *request) concludeConfirmed(v verdict, e *entry) (verdict, *api.Problem) {
 	v.Height, v.BlockHash, v.TimeMs = e.place.Height(), e.blockHash.String(), e.timeMillis
 	// The client may have seen an anchor of this block. One that is news to it waits for no base block.
-	if v.Height <= c.seen.height {
+	if v.Height <= req.seen.height {
 		var err error
-		if v.state, err = c.reach(c.seen); err != nil {
+		if v.state, err = req.reach(req.seen); err != nil {
 			return v, problem(err)
 		}
 	}

@@ -13,9 +13,9 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-// patience is how long a request waits, in all, for this gateway to reach what it is about. One
+// catchUpTimeout is how long a request waits, in all, for this gateway to reach what it is about. One
 // that is further behind than that is better left for another.
-const patience = time.Second
+const catchUpTimeout = time.Second
 
 var (
 	errBehind     = api.NewProblem(api.CodeBehind, "this gateway has not yet seen all that you have; try again, or ask another")
@@ -41,11 +41,11 @@ func problem(err error) *api.Problem {
 	return api.NewProblem(api.CodeUnavailable, err.Error())
 }
 
-// A call is one request's dealings with the gateway: what its client has seen, and how much longer
+// A request is one HTTP request as its handler sees it: what its client has seen, and how much longer
 // it will wait for the gateway to have seen as much.
-type call struct {
+type request struct {
 	*Gateway
-	request *front.Request
+	raw     *front.Request
 	ctx     context.Context
 	route   string // as the metrics name it
 	inline  bool   // it runs on the goroutine that reads its connection, so it may not block
@@ -58,83 +58,83 @@ type call struct {
 }
 
 // begin refuses a request unless the gateway has caught up.
-func (c *call) begin(seen string) error {
+func (req *request) begin(seen string) error {
 	var ok bool
-	c.seen, ok = parseToken(seen)
+	req.seen, ok = parseToken(seen)
 	if !ok {
 		return malformed("the %s header is not a token; send back exactly what a gateway gave", api.SeenHeader)
 	}
-	if !c.now().caughtUp {
+	if !req.now().caughtUp {
 		return errCatchingUp
 	}
 	return nil
 }
 
-// inSlot has a call go on once it is its client's turn.
-func (c *call) inSlot(class front.Class, work func() front.Result) front.Result {
-	c.inline = false
+// inSlot has a request go on once it is its client's turn.
+func (req *request) inSlot(class front.Class, work func() front.Result) front.Result {
+	req.inline = false
 	return front.Result{Pending: front.Pending{Resume: work, Class: class}}
 }
 
-// blocked lets other calls run while this one waits for something that takes none of this machine's time.
-func (c *call) blocked(wait func()) {
-	c.request.ReleaseSlot()
-	defer c.request.AcquireSlot()
+// blocked lets other requests run while this one waits for something that takes none of this machine's time.
+func (req *request) blocked(wait func()) {
+	req.raw.ReleaseSlot()
+	defer req.raw.AcquireSlot()
 	wait()
 }
 
-// yield lets other clients go first, between the pieces of a long call.
-func (c *call) yield() { c.blocked(func() {}) }
+// yield lets other clients go first, between the pieces of a long request.
+func (req *request) yield() { req.blocked(func() {}) }
 
-// hold comes before a call takes much memory, which is charged to its client until it returns.
-func (c *call) hold(bytes int) error {
-	if !c.request.Hold(bytes) {
+// hold comes before a request takes much memory, which is charged to its client until it returns.
+func (req *request) hold(bytes int) error {
+	if !req.raw.Hold(bytes) {
 		return errOverloaded
 	}
 	return nil
 }
 
-// pause waits for an event, and reports false if the call has run out of patience first.
-func (c *call) pause(event <-chan struct{}) bool {
-	if c.givesUp.IsZero() && !c.inline {
-		c.givesUp = time.Now().Add(patience)
+// pause waits for an event, and reports false if the request times out first.
+func (req *request) pause(event <-chan struct{}) bool {
+	if req.givesUp.IsZero() && !req.inline {
+		req.givesUp = time.Now().Add(catchUpTimeout)
 	}
-	return c.sleep(event, time.Until(c.givesUp))
+	return req.sleep(event, time.Until(req.givesUp))
 }
 
 // sleep waits for an event, and reports false if the time, the client or the gateway has gone first.
-func (c *call) sleep(event <-chan struct{}, most time.Duration) (happened bool) {
-	if most <= 0 || c.inline {
+func (req *request) sleep(event <-chan struct{}, most time.Duration) (happened bool) {
+	if most <= 0 || req.inline {
 		return false
 	}
 	timer := time.NewTimer(most)
 	defer timer.Stop()
-	c.blocked(func() {
+	req.blocked(func() {
 		select {
 		case <-event:
 			happened = true
 		case <-timer.C:
-		case <-c.ctx.Done():
-		case <-c.stopped:
+		case <-req.ctx.Done():
+		case <-req.stopped:
 		}
 	})
 	return happened
 }
 
-// renew gives a call that has waited on purpose its patience back.
-func (c *call) renew() { c.givesUp = time.Time{} }
+// renew restarts the timeout of a request that has waited on purpose.
+func (req *request) renew() { req.givesUp = time.Time{} }
 
 // reach returns a state that is no older than a token.
-func (c *call) reach(t token) (*state, error) {
+func (req *request) reach(t token) (*state, error) {
 	for {
-		switch s := c.now(); {
+		switch s := req.now(); {
 		case !s.caughtUp:
 			return nil, errCatchingUp
 		case s.tip.Height >= t.height && s.view.Fork.Tip().Work.Compare(t.work) >= 0:
 			return s, nil
-		case s.view.Halted && s.tip.Height >= c.chain.Tip().Height:
+		case s.view.Halted && s.tip.Height >= req.chain.Tip().Height:
 			return nil, errHalted
-		case s.leftBehind(t.height), !c.pause(s.replaced):
+		case s.leftBehind(t.height), !req.pause(s.replaced):
 			return nil, errBehind
 		}
 	}
@@ -142,26 +142,26 @@ func (c *call) reach(t token) (*state, error) {
 
 // blocks returns a state with every block that the client has seen. It also has every block on
 // disk, since a balance may have shown one to a client that keeps no token.
-func (c *call) blocks() (*state, error) {
-	return c.reach(token{height: max(c.seen.height, c.chain.Tip().Height)})
+func (req *request) blocks() (*state, error) {
+	return req.reach(token{height: max(req.seen.height, req.chain.Tip().Height)})
 }
 
 // anchors is blocks for a reply that speaks of anchors, and so waits for the base chain too.
-func (c *call) anchors() (*state, error) {
-	return c.reach(c.seen.merge(token{height: c.chain.Tip().Height}))
+func (req *request) anchors() (*state, error) {
+	return req.reach(req.seen.merge(token{height: req.chain.Tip().Height}))
 }
 
 // consult runs a read of the index, waiting for the index to reach what it asks about.
-func (c *call) consult(read func() error) error {
+func (req *request) consult(read func() error) error {
 	for {
-		grown := c.indexGrown()
+		grown := req.indexGrown()
 		if err := read(); !errors.Is(err, index.ErrNotReached) {
 			return err
 		}
 		switch {
-		case c.pause(grown):
-		case c.node.Gap().Len() > 0:
-			return c.errGap()
+		case req.pause(grown):
+		case req.node.Gap().Len() > 0:
+			return req.errGap()
 		default:
 			return errIndexing
 		}

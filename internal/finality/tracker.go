@@ -5,7 +5,7 @@
 // extends that anchor without skipping a switch. Showing that takes heads, or a link, which this node may lack.
 // The package talks to no peer: a View says which heads are wanted, and whoever has them calls Show.
 //
-// The rules are in docket.go, inquiry.go and shortcut.go, and are pure. Judge runs them against clock and disk.
+// The rules are in rules.go, ancestry.go and shortcut.go, and are pure. Tracker runs them against clock and disk.
 package finality
 
 import (
@@ -29,14 +29,14 @@ import (
 )
 
 const (
-	// tick is how late the end of the judge's patience may be noticed.
+	// tick is how late the end of a timeout may be noticed.
 	tick = 250 * time.Millisecond
 	// maxReports bounds the peers' reports of rivals that wait to be checked, one to a peer. They
 	// are checked once a tick, which bounds what false ones cost.
 	maxReports = 8
 )
 
-// Chain is what the judge needs of this node's signed chain.
+// Chain is what the tracker needs of this node's signed chain.
 type Chain interface {
 	Tip() *ledger.Tip
 	Changed() <-chan struct{}
@@ -49,14 +49,14 @@ type Chain interface {
 	SetFinal(height uint64)
 }
 
-// Base is what the judge needs of a base.Follower.
+// Base is what the tracker needs of a base.Follower.
 type Base interface {
 	Fork() *base.Fork
 	Current() bool
 	Changed() <-chan struct{}
 }
 
-// Config describes a Judge.
+// Config describes a Tracker.
 type Config struct {
 	Genesis *ledger.Genesis
 	Self    ledger.Key // this node's key, which counts if it is a signer's
@@ -71,38 +71,38 @@ type Config struct {
 	Metrics     prometheus.Registerer // may be nil
 }
 
-// A Judge is safe for concurrent use. Only Show and Lacking wait for the rules or the disk.
-type Judge struct {
+// A Tracker is safe for concurrent use. Only Show and Lacking wait for the rules or the disk.
+type Tracker struct {
 	config  Config
-	current atomic.Pointer[edition]
+	current atomic.Pointer[publishedView]
 	links   *store.Log
 
 	mu     sync.Mutex
-	docket *docket
-	saved  record
+	rules  *rules
+	saved  trackerRecord
 	failed error
 
 	reportsMu sync.Mutex
 	reports   []report
 }
 
-// An edition is a View, and the channel that is closed when a different one follows it.
-type edition struct {
+// A publishedView is a View, and the channel that is closed when a different one follows it.
+type publishedView struct {
 	view    *View
 	changed chan struct{}
 }
 
-// New returns a judge that has already ruled on the base blocks on disk, as far as it can alone.
-func New(config Config) (*Judge, error) {
+// New returns a tracker that has already ruled on the base blocks on disk, as far as it can alone.
+func New(config Config) (*Tracker, error) {
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	if err := durable.MakeDir(config.FS, config.Dir); err != nil {
 		return nil, err
 	}
-	j := &Judge{config: config}
+	tr := &Tracker{config: config}
 	for _, err := range []error{
-		load(config.FS, j.path(finalFile), &j.saved.final),
-		load(config.FS, j.path(findingsFile), &j.saved.findings),
-		load(config.FS, j.path(precedentsFile), &j.saved.precedents),
+		load(config.FS, tr.path(finalFile), &tr.saved.final),
+		load(config.FS, tr.path(findingsFile), &tr.saved.findings),
+		load(config.FS, tr.path(checkpointFile), &tr.saved.checkpoint),
 	} {
 		if errors.Is(err, errDamaged) {
 			config.Log.Warn("judging again from the base chain; rivals that it does not hold are forgotten", "why", err)
@@ -110,36 +110,36 @@ func New(config Config) (*Judge, error) {
 			return nil, err
 		}
 	}
-	j.docket = newDocket(config.Genesis, config.Chain, j.saved)
-	j.docket.shortcutDepth = shortcutDepth(config.Genesis, cmp.Or(config.TraceBlocks, DefaultTraceBlocks))
+	tr.rules = newRules(config.Genesis, config.Chain, tr.saved)
+	tr.rules.shortcutDepth = shortcutDepth(config.Genesis, cmp.Or(config.TraceBlocks, DefaultTraceBlocks))
 	var err error
-	if j.links, err = store.Open(config.FS, j.path(linksDir), baseBlocksPerSegment); err != nil {
+	if tr.links, err = store.Open(config.FS, tr.path(linksDir), baseBlocksPerSegment); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(j.sit(hearing{}), j.register()); err != nil {
-		return nil, errors.Join(err, j.Close())
+	if err := errors.Join(tr.step(input{}), tr.register()); err != nil {
+		return nil, errors.Join(err, tr.Close())
 	}
-	return j, nil
+	return tr, nil
 }
 
 // Close releases the folder, once Run has returned.
-func (j *Judge) Close() error { return j.links.Close() }
+func (tr *Tracker) Close() error { return tr.links.Close() }
 
-func (j *Judge) path(name string) string { return j.config.FS.PathJoin(j.config.Dir, name) }
+func (tr *Tracker) path(name string) string { return tr.config.FS.PathJoin(tr.config.Dir, name) }
 
 // View returns the newest View. It is never nil.
-func (j *Judge) View() *View { return j.current.Load().view }
+func (tr *Tracker) View() *View { return tr.current.Load().view }
 
 // Changed is closed at the next change of the View.
-func (j *Judge) Changed() <-chan struct{} { return j.current.Load().changed }
+func (tr *Tracker) Changed() <-chan struct{} { return tr.current.Load().changed }
 
 // Admits reports whether a block may be committed: the base chain has been read, the block
 // contradicts no anchor that is or may be valid, and the node is not halted. The answer may turn
 // to true at a later View.
-func (j *Judge) Admits(height uint64, hash ledger.Hash) bool {
-	view := j.View() // before the tip, so that its trail reaches down to it
-	if height <= j.config.Chain.Tip().Height {
-		ours, err := j.config.Chain.HashAt(height)
+func (tr *Tracker) Admits(height uint64, hash ledger.Hash) bool {
+	view := tr.View() // before the tip, so that its pinned hashes reach down to it
+	if height <= tr.config.Chain.Tip().Height {
+		ours, err := tr.config.Chain.HashAt(height)
 		return view.gate.open && !view.Halted && err == nil && ours == hash
 	}
 	return view.gate.admits(height, hash)
@@ -147,35 +147,35 @@ func (j *Judge) Admits(height uint64, hash ledger.Hash) bool {
 
 // Rival reports a certificate for a block that is not ours at its height. It never blocks, and the
 // certificate need not have been checked.
-func (j *Judge) Rival(from ledger.Key, anchor ledger.Anchor) {
-	j.reportsMu.Lock()
-	defer j.reportsMu.Unlock()
-	if len(j.reports) < maxReports && !slices.ContainsFunc(j.reports, func(r report) bool { return r.from == from }) {
+func (tr *Tracker) Rival(from ledger.Key, anchor ledger.Anchor) {
+	tr.reportsMu.Lock()
+	defer tr.reportsMu.Unlock()
+	if len(tr.reports) < maxReports && !slices.ContainsFunc(tr.reports, func(reported report) bool { return reported.from == from }) {
 		anchor.Certificate.Signers = slices.Clone(anchor.Certificate.Signers) // or it would pin a whole frame
-		j.reports = append(j.reports, report{from, anchor})
+		tr.reports = append(tr.reports, report{from, anchor})
 	}
 }
 
-// Show gives the judge unchecked heads of consecutive heights, and returns once the View reflects
+// Show gives the tracker unchecked heads of consecutive heights, and returns once the View reflects
 // them. Heads above those Wanted may answer its next questions too.
-func (j *Judge) Show(heads []ledger.Head) error { return j.sit(hearing{heads: heads}) }
+func (tr *Tracker) Show(heads []ledger.Head) error { return tr.step(input{heads: heads}) }
 
 // ShowLinks is Show for unchecked links, in base order.
-func (j *Judge) ShowLinks(links []Link) error { return j.sit(hearing{links: links}) }
+func (tr *Tracker) ShowLinks(links []Link) error { return tr.step(input{links: links}) }
 
 // Retrace has the anchors above a height that were judged by links be judged again by their heads,
 // so that the blocks above it can be admitted.
-func (j *Judge) Retrace(height uint64) error { return j.sit(hearing{retrace: &height}) }
+func (tr *Tracker) Retrace(height uint64) error { return tr.step(input{retrace: &height}) }
 
-// Lacking tells the judge which peers have said that they lack a Wanted head.
-func (j *Judge) Lacking(hash ledger.Hash, peers []ledger.Key) error {
-	return j.sit(hearing{lacked: hash, lacking: append(slices.Clip(peers), j.config.Self)})
+// Lacking tells the tracker which peers have said that they lack a Wanted head.
+func (tr *Tracker) Lacking(hash ledger.Hash, peers []ledger.Key) error {
+	return tr.step(input{lacked: hash, lacking: append(slices.Clip(peers), tr.config.Self)})
 }
 
 // RivalHeads returns the kept heads of an anchored rival, from the lowest up to the given one.
 // Without them, a node that starts after the forger has left would wait at that anchor for ever.
-func (j *Judge) RivalHeads(height uint64, hash ledger.Hash) []ledger.Head {
-	for _, r := range j.View().Rivals {
+func (tr *Tracker) RivalHeads(height uint64, hash ledger.Hash) []ledger.Head {
+	for _, r := range tr.View().Rivals {
 		if above := r.Height - height; above < uint64(len(r.heads)) {
 			if heads := r.heads[:len(r.heads)-int(above)]; heads[len(heads)-1].Hash() == hash {
 				return heads
@@ -186,8 +186,8 @@ func (j *Judge) RivalHeads(height uint64, hash ledger.Hash) []ledger.Head {
 }
 
 // RivalLink returns the kept link of an anchored rival, or nil.
-func (j *Judge) RivalLink(hash ledger.Hash) *Link {
-	for _, r := range j.View().Rivals {
+func (tr *Tracker) RivalLink(hash ledger.Hash) *Link {
+	for _, r := range tr.View().Rivals {
 		if r.Hash == hash {
 			return r.link
 		}
@@ -196,20 +196,20 @@ func (j *Judge) RivalLink(hash ledger.Hash) *Link {
 }
 
 // Run keeps the View and the links up to date until ctx ends or a write fails.
-func (j *Judge) Run(ctx context.Context) error {
+func (tr *Tracker) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return j.follow(ctx) })
-	group.Go(func() error { return j.keepLinks(ctx) })
+	group.Go(func() error { return tr.follow(ctx) })
+	group.Go(func() error { return tr.keepLinks(ctx) })
 	return group.Wait()
 }
 
-func (j *Judge) follow(ctx context.Context) error {
+func (tr *Tracker) follow(ctx context.Context) error {
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
 	var reports []report
 	for {
-		baseChanged, chainChanged := j.config.Base.Changed(), j.config.Chain.Changed()
-		if err := j.sit(hearing{reports: reports}); err != nil {
+		baseChanged, chainChanged := tr.config.Base.Changed(), tr.config.Chain.Changed()
+		if err := tr.step(input{reports: reports}); err != nil {
 			return err
 		}
 		reports = nil
@@ -217,68 +217,68 @@ func (j *Judge) follow(ctx context.Context) error {
 		case <-baseChanged:
 		case <-chainChanged:
 		case <-ticker.C:
-			j.reportsMu.Lock()
-			reports, j.reports = j.reports, nil
-			j.reportsMu.Unlock()
+			tr.reportsMu.Lock()
+			reports, tr.reports = tr.reports, nil
+			tr.reportsMu.Unlock()
 		case <-ctx.Done():
 			return nil
 		}
 	}
 }
 
-// sit runs the rules once, saves what they found, and only then shows it.
-func (j *Judge) sit(h hearing) error {
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	if j.failed != nil {
-		return j.failed
+// step runs the rules once, saves what they found, and only then shows it.
+func (tr *Tracker) step(in input) error {
+	tr.mu.Lock()
+	defer tr.mu.Unlock()
+	if tr.failed != nil {
+		return tr.failed
 	}
-	h.current = j.config.Base.Current() // before the fork, which is then at least as new
-	h.now, h.fork = time.Now(), j.config.Base.Fork()
-	view := j.docket.hear(h)
-	j.failed = errors.Join(j.saveLinks(j.docket.learned), j.save(j.docket.record))
-	j.docket.learned = nil
-	if j.failed != nil {
-		return j.failed
+	in.current = tr.config.Base.Current() // before the fork, which is then at least as new
+	in.now, in.fork = time.Now(), tr.config.Base.Fork()
+	view := tr.rules.update(in)
+	tr.failed = errors.Join(tr.saveLinks(tr.rules.learned), tr.save(tr.rules.record))
+	tr.rules.learned = nil
+	if tr.failed != nil {
+		return tr.failed
 	}
-	j.publish(view)
-	j.config.Chain.SetFinal(min(view.FinalHeight, j.docket.tip.Height))
+	tr.publish(view)
+	tr.config.Chain.SetFinal(min(view.FinalHeight, tr.rules.tip.Height))
 	return nil
 }
 
 // save writes the findings first: a final mark vouches that every anchor before it was judged.
-func (j *Judge) save(r record) error {
-	if r.edits != j.saved.edits {
-		if err := save(j.config.FS, j.path(findingsFile), &r.findings); err != nil {
+func (tr *Tracker) save(r trackerRecord) error {
+	if r.edits != tr.saved.edits {
+		if err := save(tr.config.FS, tr.path(findingsFile), &r.findings); err != nil {
 			return err
 		}
 	}
-	if r.final != j.saved.final {
-		if err := save(j.config.FS, j.path(finalFile), &r.final); err != nil {
+	if r.final != tr.saved.final {
+		if err := save(tr.config.FS, tr.path(finalFile), &r.final); err != nil {
 			return err
 		}
 	}
-	if r.precedents.baseHash != j.saved.precedents.baseHash {
-		if err := save(j.config.FS, j.path(precedentsFile), &r.precedents); err != nil {
+	if r.checkpoint.baseHash != tr.saved.checkpoint.baseHash {
+		if err := save(tr.config.FS, tr.path(checkpointFile), &r.checkpoint); err != nil {
 			return err
 		}
 	}
-	j.saved = r
+	tr.saved = r
 	return nil
 }
 
-func (j *Judge) publish(view *View) {
-	old := j.current.Load()
+func (tr *Tracker) publish(view *View) {
+	old := tr.current.Load()
 	if old != nil && alike(old.view, view) {
 		return
 	}
-	j.current.Store(&edition{view, make(chan struct{})})
+	tr.current.Store(&publishedView{view, make(chan struct{})})
 	if old == nil {
-		j.announce(&View{Rivals: view.Rivals}, view)
+		tr.announce(&View{Rivals: view.Rivals}, view)
 		return
 	}
 	close(old.changed)
-	j.announce(old.view, view)
+	tr.announce(old.view, view)
 }
 
 // alike reports whether two Views give the same answers.
@@ -292,39 +292,39 @@ func alike(a, b *View) bool {
 }
 
 func (g *gate) alike(other *gate) bool {
-	last, _ := g.trail.at(g.trail.end)
-	otherLast, _ := other.trail.at(other.trail.end)
+	last, _ := g.pinned.at(g.pinned.end)
+	otherLast, _ := other.pinned.at(other.pinned.end)
 	return g.open == other.open && g.lenient == other.lenient && g.awaited == other.awaited &&
-		g.trail.end == other.trail.end && last == otherLast
+		g.pinned.end == other.pinned.end && last == otherLast
 }
 
-func (j *Judge) announce(old, view *View) {
+func (tr *Tracker) announce(old, view *View) {
 	for _, alarm := range view.Alarms {
 		if !slices.Contains(old.Alarms, alarm) {
-			j.config.Log.Error("alarm: "+alarm.Detail, "kind", alarm.Kind, "halted", view.Halted)
+			tr.config.Log.Error("alarm: "+alarm.Detail, "kind", alarm.Kind, "halted", view.Halted)
 		}
 	}
 	for _, rival := range view.Rivals[min(len(old.Rivals), len(view.Rivals)):] {
-		j.config.Log.Warn("kept a rival block as evidence", "height", rival.Height, "hash", rival.Hash, "verdict", rival.Verdict)
+		tr.config.Log.Warn("kept a rival block as evidence", "height", rival.Height, "hash", rival.Hash, "verdict", rival.Verdict)
 	}
 	if len(old.Alarms) > 0 && len(view.Alarms) == 0 {
-		j.config.Log.Info("the alarm is over: this node no longer lacks what an anchor names")
+		tr.config.Log.Info("the alarm is over: this node no longer lacks what an anchor names")
 	}
 }
 
-func (j *Judge) register() error {
-	if j.config.Metrics == nil {
+func (tr *Tracker) register() error {
+	if tr.config.Metrics == nil {
 		return nil
 	}
 	var errs []error
 	gauge := func(name, help string, labels prometheus.Labels, value func(*View) uint64) {
 		options := prometheus.GaugeOpts{Name: "quillway_" + name, Help: help, ConstLabels: labels}
-		errs = append(errs, j.config.Metrics.Register(prometheus.NewGaugeFunc(options, func() float64 { return float64(value(j.View())) })))
+		errs = append(errs, tr.config.Metrics.Register(prometheus.NewGaugeFunc(options, func() float64 { return float64(value(tr.View())) })))
 	}
 	gauge("anchored_height", "Height of the last valid anchor.", nil, func(v *View) uint64 { return v.AnchoredHeight })
 	gauge("final_height", "Height of the last final block.", nil, func(v *View) uint64 { return v.FinalHeight })
 	gauge("anchor_lag_blocks", "Signed blocks that no anchor covers yet.", nil, func(v *View) uint64 {
-		return max(j.config.Chain.Tip().Height, v.AnchoredHeight) - v.AnchoredHeight
+		return max(tr.config.Chain.Tip().Height, v.AnchoredHeight) - v.AnchoredHeight
 	})
 	gauge("rivals", "Certified blocks of other chains that are kept as evidence.", nil, func(v *View) uint64 { return uint64(len(v.Rivals)) })
 	gauge("halted", "1 while an alarm keeps this node from confirming.", nil, func(v *View) uint64 { return one(v.Halted) })

@@ -11,37 +11,37 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-// What all strangers together may have. Members are held to none of it.
+// What all non-members together may have. Members are held to none of it.
 const (
-	maxStrangers           = 256
-	maxStrangerQueuedBytes = 256 << 20
-	maxStrangerCalls       = 2
+	maxNonMembers           = 256
+	maxNonMemberQueuedBytes = 256 << 20
+	maxNonMemberCalls       = 2
 
 	// A message is charged for the time that its handler takes, and for these besides.
 	timePerMessage = 20 * time.Microsecond
 	timePerByte    = 4 * time.Nanosecond
-	// maxCharged keeps a pause of this node from being taken for a stranger's work.
+	// maxCharged keeps a pause of this node from being taken for a non-member's work.
 	maxCharged = 500 * time.Millisecond
 )
 
-// strangersShare is the part of one core that strangers get on each lane: one in so many. That is
+// nonMembersShare is the part of one core that non-members get on each lane: one in so many. That is
 // also at most 125 MB a second of frames, and 62 MB of replies.
-var strangersShare = [laneCount]time.Duration{Votes: 8, Bulk: 2, calls: 4}
+var nonMembersShare = [laneCount]time.Duration{Votes: 8, Bulk: 2, calls: 4}
 
-// forStranger does the work that a stranger's message causes, in its turn among all strangers. Since
+// forNonMember does the work that a non-member's message causes, in its turn among all non-members. Since
 // the work is timed, no kind of message can be dearer than it looks. It returns the bytes it moved.
-func (l *link) forStranger(ctx context.Context, lane Lane, queue *fair.Queue, work func() (bytes int)) error {
+func (l *link) forNonMember(ctx context.Context, lane Lane, queue *fair.Queue, work func() (bytes int)) error {
 	return queue.Do(ctx, fair.Party{Origin: l.origin, Key: l.key}, func() time.Duration {
 		began := time.Now()
 		bytes := work()
 		took := min(time.Since(began), maxCharged) + timePerMessage + time.Duration(bytes)*timePerByte
-		l.mesh.metrics.strangerSeconds.Add(took.Seconds())
-		return took * strangersShare[lane]
+		l.mesh.metrics.nonMemberSeconds.Add(took.Seconds())
+		return took * nonMembersShare[lane]
 	})
 }
 
 var (
-	errCrowded = errors.New("no room for another stranger")
+	errCrowded = errors.New("no room for another non-member")
 	errHoarder = errors.New("peers have too much queued, and this one the most")
 )
 
@@ -53,13 +53,13 @@ func originOf(address net.Addr) netip.Prefix {
 	return origin
 }
 
-// roomForStranger says whether one more fits, and whose place it takes if it must take one: the
+// roomForNonMember says whether one more fits, and whose place it takes if it must take one: the
 // newest from the most crowded origin. So keys, which cost nothing, neither push out a gateway of
 // long standing nor keep out one from elsewhere. The caller holds m.mu.
-func (m *Mesh) roomForStranger(key ledger.Key, origin netip.Prefix) (displaced *link, ok bool) {
+func (m *Mesh) roomForNonMember(key ledger.Key, origin netip.Prefix) (displaced *link, ok bool) {
 	total, crowd, newest := 0, map[netip.Prefix]int{}, map[netip.Prefix]*link{}
 	for _, l := range m.links {
-		if !l.stranger.Load() || !l.alive() || l.key == key {
+		if !l.nonMember.Load() || !l.alive() || l.key == key {
 			continue
 		}
 		total++
@@ -68,7 +68,7 @@ func (m *Mesh) roomForStranger(key ledger.Key, origin netip.Prefix) (displaced *
 			newest[l.origin] = l
 		}
 	}
-	if total < maxStrangers {
+	if total < maxNonMembers {
 		return nil, true
 	}
 	largest := crowd[origin] + 1
@@ -83,15 +83,15 @@ func (m *Mesh) roomForStranger(key ledger.Key, origin netip.Prefix) (displaced *
 // shed drops the peers that are furthest behind in reading, until the rest fit. Of members, only
 // replies count: they ask for those, and the rest is bounded by what this node chooses to send.
 func (m *Mesh) shed() {
-	strangers, members := map[*link]int{}, map[*link]int{}
+	nonMembers, members := map[*link]int{}, map[*link]int{}
 	for _, l := range m.liveLinks() {
-		if l.stranger.Load() {
-			strangers[l] = l.queuedBytes()
+		if l.nonMember.Load() {
+			nonMembers[l] = l.queuedBytes()
 		} else {
 			members[l] = l.queues[calls].size()
 		}
 	}
-	shedLargest(strangers, maxStrangerQueuedBytes)
+	shedLargest(nonMembers, maxNonMemberQueuedBytes)
 	shedLargest(members, maxMemberReplyBytes)
 }
 

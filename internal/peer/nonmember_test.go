@@ -21,7 +21,7 @@ import (
 
 func dialOnly(_ *node, c *Config) { c.Listen = "" }
 
-func TestAStrangerThatOnlyDialsCanSendAndBeCalled(t *testing.T) {
+func TestANonMemberThatOnlyDialsCanSendAndBeCalled(t *testing.T) {
 	t.Parallel()
 	signer, gateway := start(t, 1), start(t, 2, dialOnly)
 	gateway.Want([]Member{signer.member()})
@@ -39,10 +39,10 @@ func TestHalfOpenHandshakesInAMembersNameDoNotKeepItOut(t *testing.T) {
 	t.Parallel()
 	a, b := start(t, 1), start(t, 2)
 	b.Want([]Member{{Key: a.key}})
-	b.door.strangers.SetLimit(0)
-	b.door.strangers.SetBurst(0) // as if a flood had spent it all
+	b.admission.nonMembers.SetLimit(0)
+	b.admission.nonMembers.SetBurst(0) // as if a flood had spent it all
 
-	for i := range maxGuests + 100 {
+	for i := range maxPendingConns + 100 {
 		conn, err := net.Dial("tcp", b.Address())
 		require.NoError(t, err)
 		t.Cleanup(func() { _ = conn.Close() })
@@ -51,9 +51,9 @@ func TestHalfOpenHandshakesInAMembersNameDoNotKeepItOut(t *testing.T) {
 			require.NoError(t, err)
 		}
 	}
-	b.door.mu.Lock()
-	require.LessOrEqual(t, b.door.line.Len(), maxGuests)
-	b.door.mu.Unlock()
+	b.admission.mu.Lock()
+	require.LessOrEqual(t, b.admission.waitQueue.Len(), maxPendingConns)
+	b.admission.mu.Unlock()
 
 	dial := func(from *node) error {
 		return from.dial(t.Context(), &member{Member: b.member(), passes: func() (passes, error) { return from.id.passes(b.key) }})
@@ -62,26 +62,26 @@ func TestHalfOpenHandshakesInAMembersNameDoNotKeepItOut(t *testing.T) {
 	require.NoError(t, dial(a))
 }
 
-// crowd fills a mesh that has no sockets with strangers from one origin, oldest first.
+// crowd fills a mesh that has no sockets with non-members from one origin, oldest first.
 func crowd(t *testing.T, origin netip.Prefix) (*Mesh, []*link) {
 	m := &Mesh{ctx: t.Context(), links: map[ledger.Key]*link{}}
 	var links []*link
-	for i := range maxStrangers {
+	for i := range maxNonMembers {
 		l := &link{key: publicKey(i), origin: origin, born: time.Unix(int64(i), 0)}
 		l.ctx, l.drop = context.WithCancelCause(t.Context())
 		for lane := range laneCount {
 			l.queues[lane] = newQueue(maxQueuedBytes[lane])
 		}
-		l.stranger.Store(true)
+		l.nonMember.Store(true)
 		m.links[l.key], links = l, append(links, l)
 	}
 	return m, links
 }
 
-func TestACrowdOfStrangersKeepsOutOnlyItsOwn(t *testing.T) {
+func TestACrowdOfNonMembersKeepsOutOnlyItsOwn(t *testing.T) {
 	crowded, elsewhere := &net.TCPAddr{IP: net.IPv4(192, 0, 2, 1)}, &net.TCPAddr{IP: net.IPv4(192, 0, 2, 2)}
 	m, links := crowd(t, originOf(crowded))
-	newcomer := publicKey(maxStrangers)
+	newcomer := publicKey(maxNonMembers)
 
 	_, err := m.admit(newcomer, crowded)
 	require.ErrorIs(t, err, errCrowded)
@@ -96,7 +96,7 @@ func TestACrowdOfStrangersKeepsOutOnlyItsOwn(t *testing.T) {
 	require.Nil(t, displaced)
 }
 
-func TestStrangersThatDoNotReadTheirRepliesAreShed(t *testing.T) {
+func TestNonMembersThatDoNotReadTheirRepliesAreShed(t *testing.T) {
 	m, links := crowd(t, netip.Prefix{})
 	reply := make([]byte, MaxReplyBytes)
 	for _, l := range links[1:11] {
@@ -109,7 +109,7 @@ func TestStrangersThatDoNotReadTheirRepliesAreShed(t *testing.T) {
 	for _, l := range m.liveLinks() {
 		totalBytes += l.queuedBytes()
 	}
-	require.LessOrEqual(t, totalBytes, maxStrangerQueuedBytes)
+	require.LessOrEqual(t, totalBytes, maxNonMemberQueuedBytes)
 	require.True(t, links[0].alive())
 }
 
@@ -129,7 +129,7 @@ func TestAPeerThatBreaksTheLimitsLosesItsLink(t *testing.T) {
 	}
 }
 
-func TestAStrangersWordAloneAllocatesLittle(t *testing.T) {
+func TestANonMembersWordAloneAllocatesLittle(t *testing.T) {
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	_, err := readBody(bytes.NewReader(make([]byte, 100)), MaxReplyBytes, upFrontBytes)
@@ -158,9 +158,9 @@ func FuzzMessage(f *testing.F) {
 	})
 }
 
-// hog starts strangers that each keep as many calls open as they may.
-func hog(t *testing.T, victim *node, strangers int) {
-	for i := range strangers {
+// hog starts non-members that each keep as many calls open as they may.
+func hog(t *testing.T, victim *node, nonMembers int) {
+	for i := range nonMembers {
 		n := start(t, 100+i, dialOnly)
 		n.Want([]Member{victim.member()})
 		awaitLink(n, victim)
@@ -174,7 +174,7 @@ func hog(t *testing.T, victim *node, strangers int) {
 	}
 }
 
-func TestStrangersWithDearCallsDoNotKeepAnotherWaiting(t *testing.T) {
+func TestNonMembersWithDearCallsDoNotKeepAnotherWaiting(t *testing.T) {
 	t.Parallel()
 	var dear atomic.Int64
 	signer := start(t, 1, func(n *node, _ *Config) {
@@ -198,10 +198,10 @@ func TestStrangersWithDearCallsDoNotKeepAnotherWaiting(t *testing.T) {
 	reply, err := gateway.Call(t.Context(), signer.key, []byte("cheap"))
 	require.NoError(t, err)
 	require.Less(t, int64(binary.BigEndian.Uint64(reply))-before, int64(hogs*maxCalls/2), "it waited for its turn in one line")
-	require.Less(t, time.Duration(dear.Load())*20*time.Millisecond, time.Since(began)/strangersShare[calls]+time.Second/4)
+	require.Less(t, time.Duration(dear.Load())*20*time.Millisecond, time.Since(began)/nonMembersShare[calls]+time.Second/4)
 }
 
-func TestStrangersTogetherGetABoundedShareOfTimeWhateverTheySend(t *testing.T) {
+func TestNonMembersTogetherGetABoundedShareOfTimeWhateverTheySend(t *testing.T) {
 	t.Parallel()
 	const each = 5 * time.Millisecond
 	signer := start(t, 1, func(n *node, _ *Config) { n.inspect = func([]byte) { time.Sleep(each) } })
@@ -216,16 +216,16 @@ func TestStrangersTogetherGetABoundedShareOfTimeWhateverTheySend(t *testing.T) {
 	}
 	const frames = 40
 	signer.await("some frames", func() bool { return len(signer.frames) >= frames })
-	require.Greater(t, time.Since(began), frames*each*strangersShare[Votes]/2)
+	require.Greater(t, time.Since(began), frames*each*nonMembersShare[Votes]/2)
 }
 
 func TestMembersThatDoNotReadTheirRepliesAreShed(t *testing.T) {
 	m, links := crowd(t, netip.Prefix{})
 	reply := make([]byte, MaxReplyBytes)
 	for _, l := range links[:20] {
-		l.stranger.Store(false)
+		l.nonMember.Store(false)
 		l.queues[calls].push(message{body: reply})
 	}
 	m.shed()
-	require.Len(t, m.liveLinks(), maxStrangers-20+maxMemberReplyBytes/(MaxReplyBytes+slotBytes))
+	require.Len(t, m.liveLinks(), maxNonMembers-20+maxMemberReplyBytes/(MaxReplyBytes+slotBytes))
 }

@@ -13,11 +13,11 @@ import (
 
 func TestABlockIsAnchoredAtDepthOneAndFinalAtSix(t *testing.T) {
 	w := newWorld(t)
-	c := w.court(w.honest.Grow(9).Height())
+	n := w.newNode(w.honest.Grow(9).Height())
 	w.bury() // so that the base chain is long enough for anything to be final
 	w.mine(w.honest.Anchor(3))
 	for depth := uint64(1); depth < ledger.FinalDepth; depth++ {
-		v := c.view()
+		v := n.view()
 		requireHeights(t, v, 3, 0)
 		cover, ok := v.Cover(2)
 		require.True(t, ok)
@@ -27,16 +27,16 @@ func TestABlockIsAnchoredAtDepthOneAndFinalAtSix(t *testing.T) {
 		require.False(t, ok)
 		w.mine()
 	}
-	requireHeights(t, c.view(), 3, 3)
+	requireHeights(t, n.view(), 3, 3)
 
 	w.mine(w.honest.Anchor(8))
-	first, _ := c.view().Cover(3)
+	first, _ := n.view().Cover(3)
 	require.EqualValues(t, 3, first.Height, "the first anchor that covers a block is the one that counts")
 }
 
 func TestJunkAnchorsChangeNothing(t *testing.T) {
 	w := newWorld(t)
-	c := w.court(w.honest.Grow(6).Height())
+	n := w.newNode(w.honest.Grow(6).Height())
 	strangers := ledgertest.NewSigners(9, 1)
 	foreign := func(height uint64, hash ledger.Hash) ledger.Anchor {
 		return ledger.Anchor{Height: height, Hash: hash, Certificate: strangers.Certify(w.honest.Genesis.ChainID(), ledger.Signing(height, hash))}
@@ -46,7 +46,7 @@ func TestJunkAnchorsChangeNothing(t *testing.T) {
 	w.mine(w.honest.Anchor(3), w.honest.Anchor(2), moved, ledger.Anchor{})
 	w.mine(ledger.Anchor{Height: 1<<64 - 1}, foreign(5, w.honest.Hash(5)), foreign(2, ledger.Hash{1}))
 	w.mine(foreign(5, ledger.Hash{1}), foreign(1<<40, ledger.Hash{1}))
-	v := c.wait(time.Hour)
+	v := n.wait(time.Hour)
 	requireCalm(t, v)
 	requireHeights(t, v, 3, 0)
 	require.Empty(t, v.Rivals)
@@ -56,15 +56,15 @@ func TestJunkAnchorsChangeNothing(t *testing.T) {
 
 func TestAReorgTakesAnchorsAwayInOneStep(t *testing.T) {
 	w := newWorld(t)
-	c := w.court(w.honest.Grow(9).Height())
+	n := w.newNode(w.honest.Grow(9).Height())
 	for height := uint64(2); height <= 8; height += 2 {
 		w.mine(w.honest.Anchor(height))
 	}
-	before := c.view()
+	before := n.view()
 	orphan := before.Fork.Tip().Turn()
 	w.reorg(3)
 	w.mine(w.honest.Anchor(9))
-	after := c.view()
+	after := n.view()
 
 	requireCalm(t, after)
 	requireHeights(t, after, 9, 2)
@@ -86,42 +86,42 @@ func TestAReorgTakesAnchorsAwayInOneStep(t *testing.T) {
 func TestAnAnchorJustAheadCausesNoAlarmAndNoPause(t *testing.T) {
 	w := newWorld(t)
 	w.honest.Grow(6)
-	c := w.court(3)
-	before := c.view()
+	n := w.newNode(3)
+	before := n.view()
 	w.mine(w.honest.Anchor(5))
 
 	for height := uint64(4); height <= 5; height++ {
-		v := c.wait(time.Second)
+		v := n.wait(time.Second)
 		requireCalm(t, v)
 		require.True(t, v.Settled)
-		require.LessOrEqual(t, v.Needed, c.chain.Tip().Height)
+		require.LessOrEqual(t, v.Needed, n.chain.Tip().Height)
 		require.Equal(t, before.Fork.Tip().Hash, v.Fork.Tip().Hash, "a base block is shown with its anchors, or not at all")
-		require.True(t, c.admits(w.honest, height))
+		require.True(t, n.admits(w.honest, height))
 		require.False(t, v.gate.admits(5, ledger.Hash{1}))
-		w.honest.Tell(c.chain, height)
+		w.honest.Tell(n.chain, height)
 	}
-	requireHeights(t, c.wait(time.Hour), 5, 0)
-	requireCalm(t, c.view())
+	requireHeights(t, n.wait(time.Hour), 5, 0)
+	requireCalm(t, n.view())
 }
 
 func TestANewNodeCommitsNothingBeforeItHasReadTheBaseChain(t *testing.T) {
 	w := newWorld(t)
 	w.honest.Grow(2)
-	c := w.court(0)
-	c.unread = true
-	require.False(t, c.restart().Settled)
-	require.False(t, c.admits(w.honest, 1))
+	n := w.newNode(0)
+	n.unread = true
+	require.False(t, n.restart().Settled)
+	require.False(t, n.admits(w.honest, 1))
 	w.mine(w.honest.Anchor(2))
-	c.show(w.honest)
-	require.False(t, c.admits(w.honest, 1), "what has been read so far may be a lighter fork")
-	c.unread = false
-	require.True(t, c.admits(w.honest, 1))
+	n.show(w.honest)
+	require.False(t, n.admits(w.honest, 1), "what has been read so far may be a lighter fork")
+	n.unread = false
+	require.True(t, n.admits(w.honest, 1))
 }
 
 // forgery anchors an honest chain for good, and then a longer one that forks below it.
-func forgery(t *testing.T) (w *world, running *court) {
+func forgery(t *testing.T) (w *world, running *testNode) {
 	w = newWorld(t)
-	running = w.court(w.honest.Grow(12).Height())
+	running = w.newNode(w.honest.Grow(12).Height())
 	w.mine(w.honest.Anchor(6))
 	w.bury()
 	requireHeights(t, running.view(), 6, 6)
@@ -135,11 +135,11 @@ func TestEverySignersKeyCannotRewriteWhatIsFinal(t *testing.T) {
 		w.mine(forged.Anchor(length))
 		w.mine(w.honest.Anchor(12))
 
-		fresh := w.court(0)
+		fresh := w.newNode(0)
 		require.False(t, fresh.show(forged).Settled)
 		require.False(t, fresh.admits(forged, 1), "not even a shared block passes before the first anchor's heads are in")
-		for _, c := range []*court{running, fresh} {
-			v := c.show(w.honest, forged)
+		for _, n := range []*testNode{running, fresh} {
+			v := n.show(w.honest, forged)
 			requireCalm(t, v)
 			require.True(t, v.Settled)
 			require.EqualValues(t, 12, v.Goal)
@@ -156,173 +156,173 @@ func TestEverySignersKeyCannotRewriteWhatIsFinal(t *testing.T) {
 }
 
 func TestANodeWaitsAndSaysSoWhenHeadsOrBlocksCannotBeHad(t *testing.T) {
-	w, c := forgery(t)
+	w, n := forgery(t)
 	w.honest.Grow(40)
 	w.mine(w.honest.Anchor(40))
-	requireCalm(t, c.view())
-	require.Equal(t, []Want{{Height: 40, Hash: w.honest.Hash(40), From: 13}}, c.view().Wanted)
-	require.False(t, c.admits(w.honest, 13))
+	requireCalm(t, n.view())
+	require.Equal(t, []Want{{Height: 40, Hash: w.honest.Hash(40), From: 13}}, n.view().Wanted)
+	require.False(t, n.admits(w.honest, 13))
 
-	c.hear(hearing{lacked: w.honest.Hash(40), lacking: []ledger.Key{{1}, {2}}}) // who are no signers
-	requireAlarm(t, c.wait(headsPatience), HeadsMissing, false)
-	require.False(t, c.restart().Settled)
-	require.False(t, c.admits(w.honest, 13))
-	requireHeights(t, c.view(), 6, 6)
+	n.update(input{lacked: w.honest.Hash(40), lacking: []ledger.Key{{1}, {2}}}) // who are no signers
+	requireAlarm(t, n.wait(headsTimeout), HeadsMissing, false)
+	require.False(t, n.restart().Settled)
+	require.False(t, n.admits(w.honest, 13))
+	requireHeights(t, n.view(), 6, 6)
 
 	// It was only cut off, so nobody has to step in.
-	requireCalm(t, c.show(w.honest))
-	require.True(t, c.admits(w.honest, 13))
-	requireAlarm(t, c.wait(blocksPatience), BlocksMissing, false)
-	w.honest.Tell(c.chain, 40)
-	requireCalm(t, c.view())
-	requireHeights(t, c.view(), 40, 6)
+	requireCalm(t, n.show(w.honest))
+	require.True(t, n.admits(w.honest, 13))
+	requireAlarm(t, n.wait(blocksTimeout), BlocksMissing, false)
+	w.honest.Tell(n.chain, 40)
+	requireCalm(t, n.view())
+	requireHeights(t, n.view(), 40, 6)
 }
 
 func TestAnAnchorJustAheadIsNotTrustedForLong(t *testing.T) {
-	w, c := forgery(t)
+	w, n := forgery(t)
 	w.mine(w.honest.Grow(14).Anchor(14))
-	require.True(t, c.admits(w.honest, 13))
-	requireAlarm(t, c.wait(headsPatience), HeadsMissing, false)
-	require.False(t, c.admits(w.honest, 13))
+	require.True(t, n.admits(w.honest, 13))
+	requireAlarm(t, n.wait(headsTimeout), HeadsMissing, false)
+	require.False(t, n.admits(w.honest, 13))
 }
 
 func TestAnAnchorThatItsOwnSignersLackHalts(t *testing.T) {
-	w, c := forgery(t)
+	w, n := forgery(t)
 	forged := w.honest.Branch(2).Grow(30)
 	w.mine(forged.Anchor(30))
-	c.view()
-	requireCalm(t, c.hear(hearing{lacked: forged.Hash(30), lacking: []ledger.Key{w.honest.Genesis.Signers.Signers[0].Key}}))
-	requireAlarm(t, c.wait(headsPatience), HeadsWithheld, true)
-	requireAlarm(t, c.restart(), HeadsWithheld, true)
-	requireHeights(t, c.view(), 6, 6)
-	requireCalm(t, c.show(forged))
-	requireRival(t, c.view(), forged.Anchor(30), ContradictsFinal)
+	n.view()
+	requireCalm(t, n.update(input{lacked: forged.Hash(30), lacking: []ledger.Key{w.honest.Genesis.Signers.Signers[0].Key}}))
+	requireAlarm(t, n.wait(headsTimeout), HeadsWithheld, true)
+	requireAlarm(t, n.restart(), HeadsWithheld, true)
+	requireHeights(t, n.view(), 6, 6)
+	requireCalm(t, n.show(forged))
+	requireRival(t, n.view(), forged.Anchor(30), ContradictsFinal)
 }
 
 func TestAnAnchoredRivalWithWithheldHeadsHalts(t *testing.T) {
 	for _, honestAnchor := range []uint64{7, 12} { // the rival could be valid, or comes too late to be
-		w, c := forgery(t)
+		w, n := forgery(t)
 		rival := w.honest.Branch(2).Grow(10)
 		w.mine(w.honest.Anchor(honestAnchor), rival.Anchor(10))
-		requireCalm(t, c.view())
-		requireAlarm(t, c.wait(headsPatience), RivalWithheld, true)
-		requireAlarm(t, c.restart(), RivalWithheld, true)
-		requireRival(t, c.view(), rival.Anchor(10), Untraced)
-		require.False(t, c.admits(w.honest.Grow(13), 13))
-		_, served := c.view().Cover(6)
+		requireCalm(t, n.view())
+		requireAlarm(t, n.wait(headsTimeout), RivalWithheld, true)
+		requireAlarm(t, n.restart(), RivalWithheld, true)
+		requireRival(t, n.view(), rival.Anchor(10), Untraced)
+		require.False(t, n.admits(w.honest.Grow(13), 13))
+		_, served := n.view().Cover(6)
 		require.True(t, served)
 	}
 }
 
 func TestAReportedRivalIsJudgedByWhereItForks(t *testing.T) {
 	for shared, verdict := range map[uint64]Verdict{5: ContradictsFinal, 6: ForksAboveFinal, 9: ForksAboveFinal} {
-		w, c := forgery(t)
+		w, n := forgery(t)
 		rival := w.honest.Branch(shared).Grow(10)
-		require.Equal(t, ledger.Key{7}, c.report(rival.Anchor(10)).Wanted[0].Hint)
-		c.show(rival)
-		for _, v := range []*View{c.view(), c.restart()} {
+		require.Equal(t, ledger.Key{7}, n.report(rival.Anchor(10)).Wanted[0].Hint)
+		n.show(rival)
+		for _, v := range []*View{n.view(), n.restart()} {
 			requireRival(t, v, rival.Anchor(10), verdict)
 			require.Equal(t, verdict == ForksAboveFinal, v.Halted)
-			require.Equal(t, !v.Halted, c.admits(w.honest.Grow(13), 13))
+			require.Equal(t, !v.Halted, n.admits(w.honest.Grow(13), 13))
 			requireHeights(t, v, 6, 6)
 		}
 	}
 }
 
 func TestAReportAloneHaltsNobody(t *testing.T) {
-	w, c := forgery(t)
+	w, n := forgery(t)
 	rival := w.honest.Branch(9).Grow(10)
 	uncertified := rival.Anchor(10)
 	uncertified.Certificate = w.honest.Anchor(10).Certificate
-	require.Empty(t, c.report(uncertified).Wanted)
-	require.Empty(t, c.report(w.honest.Anchor(10)).Wanted)
-	c.report(w.honest.Grow(14).Anchor(14))
-	require.Empty(t, c.show(w.honest).Rivals)
+	require.Empty(t, n.report(uncertified).Wanted)
+	require.Empty(t, n.report(w.honest.Anchor(10)).Wanted)
+	n.report(w.honest.Grow(14).Anchor(14))
+	require.Empty(t, n.show(w.honest).Rivals)
 
-	c.report(rival.Anchor(10))
-	requireCalm(t, c.wait(headsPatience))
-	requireRival(t, c.view(), rival.Anchor(10), Untraced)
+	n.report(rival.Anchor(10))
+	requireCalm(t, n.wait(headsTimeout))
+	requireRival(t, n.view(), rival.Anchor(10), Untraced)
 }
 
 func TestAChainThatContradictsAValidAnchorIsNeverAnchored(t *testing.T) {
-	w, c := forgery(t)
+	w, n := forgery(t)
 	rival := w.honest.Branch(8).Grow(10)
 	w.mine(rival.Anchor(10), w.honest.Anchor(12))
 	w.bury()
-	requireAlarm(t, c.show(rival), RivalChain, true)
-	requireHeights(t, c.view(), 6, 6)
+	requireAlarm(t, n.show(rival), RivalChain, true)
+	requireHeights(t, n.view(), 6, 6)
 
-	c.docket.record.alarms = nil // acknowledged
-	c.restart()
-	requireAlarm(t, c.show(rival), RivalChain, true)
-	requireHeights(t, c.view(), 6, 6)
+	n.rules.record.alarms = nil // acknowledged
+	n.restart()
+	requireAlarm(t, n.show(rival), RivalChain, true)
+	requireHeights(t, n.view(), 6, 6)
 
-	fresh := w.court(0)
+	fresh := w.newNode(0)
 	fresh.show(w.honest, rival)
 	require.True(t, fresh.admits(rival, 9), "the base chain is the judge")
 	require.False(t, fresh.admits(w.honest, 9))
 }
 
 func TestARivalThatSlipsPastTheGateIsCaught(t *testing.T) {
-	w, c := forgery(t)
+	w, n := forgery(t)
 	rival := w.honest.Branch(12).Grow(13)
 	w.mine(w.honest.Grow(15).Anchor(15))
-	c.show(w.honest)
-	rival.Tell(c.chain, 13)
-	requireHeights(t, c.view(), 6, 6)
-	requireAlarm(t, c.show(w.honest), RivalChain, true)
+	n.show(w.honest)
+	rival.Tell(n.chain, 13)
+	requireHeights(t, n.view(), 6, 6)
+	requireAlarm(t, n.show(w.honest), RivalChain, true)
 }
 
 func TestADroppedFinalAnchorRaisesAnAlarmAndTakesNothingBack(t *testing.T) {
 	for _, asleep := range []bool{false, true} {
-		w, c := forgery(t)
+		w, n := forgery(t)
 		w.reorg(ledger.FinalDepth)
 		if asleep {
-			c.restart()
+			n.restart()
 		}
-		requireAlarm(t, c.view(), FinalDropped, false)
-		requireHeights(t, c.view(), 0, 6)
-		require.True(t, c.admits(w.honest.Grow(13), 13))
+		requireAlarm(t, n.view(), FinalDropped, false)
+		requireHeights(t, n.view(), 0, 6)
+		require.True(t, n.admits(w.honest.Grow(13), 13))
 
 		w.mine(w.honest.Anchor(3))
 		w.bury()
-		requireHeights(t, c.view(), 3, 6)
+		requireHeights(t, n.view(), 3, 6)
 
 		// The new fork has no anchor that rules out a history rewritten from block 4 on.
 		forged := w.honest.Branch(3).Grow(20)
 		w.mine(forged.Anchor(4), forged.Anchor(20), w.honest.Anchor(12))
-		requireAlarm(t, c.show(forged), FinalDropped, false)
-		requireHeights(t, c.view(), 12, 6)
+		requireAlarm(t, n.show(forged), FinalDropped, false)
+		requireHeights(t, n.view(), 12, 6)
 		w.bury()
-		requireHeights(t, c.view(), 12, 12)
+		requireHeights(t, n.view(), 12, 12)
 	}
 }
 
 func TestANewSetCountsOnlyAfterItsSwitchBlockIsAnchored(t *testing.T) {
 	w := newWorld(t)
 	w.honest.Grow(2).Switch().Grow(5).Switch().Grow(8) // switches at 3 and 6
-	c := w.court(8)
+	n := w.newNode(8)
 	for range 2 {
 		w.mine(w.honest.Anchor(5), w.honest.Anchor(6), w.honest.Anchor(8))
-		requireHeights(t, c.view(), 0, 0)
+		requireHeights(t, n.view(), 0, 0)
 		w.mine(w.honest.Anchor(3), w.honest.Anchor(8))
-		requireHeights(t, c.view(), 3, 0)
+		requireHeights(t, n.view(), 3, 0)
 		w.mine(w.honest.Anchor(6), w.honest.Anchor(8))
-		requireHeights(t, c.view(), 8, 0)
+		requireHeights(t, n.view(), 8, 0)
 
-		fresh := w.court(0).show(w.honest)
+		fresh := w.newNode(0).show(w.honest)
 		require.EqualValues(t, 8, fresh.Goal)
 		require.Empty(t, fresh.Rivals)
 
 		w.reorg(3)
-		requireCalm(t, c.wait(time.Hour))
+		requireCalm(t, n.wait(time.Hour))
 	}
 }
 
 func TestRetiredKeysCanNeitherForkNorStallAnyone(t *testing.T) {
 	w := newWorld(t)
 	w.honest.Grow(3).Switch().Grow(8)
-	running, asleep := w.court(8), w.court(2)
+	running, asleep := w.newNode(8), w.newNode(2)
 	w.mine(w.honest.Anchor(4))
 	w.bury()
 
@@ -330,39 +330,39 @@ func TestRetiredKeysCanNeitherForkNorStallAnyone(t *testing.T) {
 	lies := []ledger.Anchor{forged.Anchor(4), forged.Anchor(5), forged.Anchor(9), forged.Anchor(30)}
 	w.mine(lies...)
 	w.mine(w.honest.Anchor(8))
-	for _, c := range []*court{running, asleep, w.court(0)} {
-		c.show(w.honest) // and the forged heads are withheld
+	for _, n := range []*testNode{running, asleep, w.newNode(0)} {
+		n.show(w.honest) // and the forged heads are withheld
 		for _, lie := range lies {
-			c.report(lie)
+			n.report(lie)
 		}
-		v := c.wait(headsPatience)
+		v := n.wait(headsTimeout)
 		requireCalm(t, v)
 		require.True(t, v.Settled)
 		require.Empty(t, v.Wanted)
 		require.EqualValues(t, 8, v.Goal)
 		requireRival(t, v, forged.Anchor(4), ContradictsFinal)
-		require.False(t, c.admits(forged, 4))
+		require.False(t, n.admits(forged, 4))
 	}
 }
 
 func TestTheOldSetIsTrustedUntilItsSwitchIsFinal(t *testing.T) {
 	w := newWorld(t)
-	c := w.court(w.honest.Grow(3).Switch().Grow(6).Height())
+	n := w.newNode(w.honest.Grow(3).Switch().Grow(6).Height())
 	forged := w.honest.Branch(3).Grow(4)
 	w.mine(w.honest.Anchor(4), forged.Anchor(4))
-	requireAlarm(t, c.show(forged), RivalChain, true)
+	requireAlarm(t, n.show(forged), RivalChain, true)
 }
 
-func TestFalseHeadsMisleadNoInquiry(t *testing.T) {
+func TestFalseHeadsMisleadNoAncestryCheck(t *testing.T) {
 	w := newWorld(t)
 	w.honest.Grow(2).Switch().Grow(4)
 	w.mine(w.honest.Anchor(3), w.honest.Anchor(4))
-	c := w.court(0)
+	n := w.newNode(0)
 	heads := w.honest.Heads()
 	heads[2].Switch = &ledger.Switch{Next: ledgertest.NewSigners(7, 1).Set, Settings: ledgertest.Settings()}
-	require.Zero(t, c.hear(hearing{heads: heads}).Goal)
-	require.Zero(t, c.show(w.honest.Branch(1).Grow(4)).Goal)
-	require.EqualValues(t, 4, c.show(w.honest).Goal)
+	require.Zero(t, n.update(input{heads: heads}).Goal)
+	require.Zero(t, n.show(w.honest.Branch(1).Grow(4)).Goal)
+	require.EqualValues(t, 4, n.show(w.honest).Goal)
 }
 
 // A spy counts the reads of a chain, and may have lost one head.
@@ -381,30 +381,30 @@ func (s *spy) HashAt(height uint64) (ledger.Hash, error) {
 
 func TestADamagedHeadIsWaitedForAndBlamedOnNobody(t *testing.T) {
 	w := newWorld(t)
-	c := w.court(w.honest.Grow(2).Switch().Grow(6).Height())
+	n := w.newNode(w.honest.Grow(2).Switch().Grow(6).Height())
 	w.mine(w.honest.Anchor(3), w.honest.Anchor(6))
-	disk := &spy{Chain: c.chain, lost: 3}
-	c.docket = newDocket(w.honest.Genesis, disk, record{})
-	c.show(w.honest)
-	requireCalm(t, c.wait(time.Hour))
-	require.False(t, c.view().Settled)
+	disk := &spy{Chain: n.chain, lost: 3}
+	n.rules = newRules(w.honest.Genesis, disk, trackerRecord{})
+	n.show(w.honest)
+	requireCalm(t, n.wait(time.Hour))
+	require.False(t, n.view().Settled)
 	disk.lost = 0
-	requireHeights(t, c.view(), 6, 0)
+	requireHeights(t, n.view(), 6, 0)
 }
 
 func TestWorkForABaseBlockDoesNotGrowWithHistory(t *testing.T) {
 	w := newWorld(t)
-	c := w.court(w.honest.Grow(100).Height())
-	disk := &spy{Chain: c.chain}
-	c.docket = newDocket(w.honest.Genesis, disk, record{})
+	n := w.newNode(w.honest.Grow(100).Height())
+	disk := &spy{Chain: n.chain}
+	n.rules = newRules(w.honest.Genesis, disk, trackerRecord{})
 	var reads []int
 	for height := uint64(1); height <= 100; height++ {
 		w.mine(w.honest.Anchor(height))
 		disk.reads = 0
-		require.Equal(t, height, c.view().AnchoredHeight)
+		require.Equal(t, height, n.view().AnchoredHeight)
 		reads = append(reads, disk.reads)
 	}
 	require.Equal(t, reads[10], reads[99])
-	cover, _ := c.view().Cover(1)
+	cover, _ := n.view().Cover(1)
 	require.EqualValues(t, 100, cover.Depth)
 }

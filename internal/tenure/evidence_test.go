@@ -21,7 +21,7 @@ func (p *pairings) VerifySum(set *ledger.SignerSet, s ledger.Statement, signers 
 	return p.Keys.VerifySum(set, s, signers, sum)
 }
 
-func courtOf(signers *ledgertest.Signers) (*Machine, *pairings) {
+func evidencePoolOf(signers *ledgertest.Signers) (*Machine, *pairings) {
 	genesis := signers.Genesis()
 	crypto := &pairings{Keys: Keys{ChainID: genesis.ChainID()}}
 	return New(time.Unix(1, 0), Config{Crypto: crypto, Timing: DefaultTiming, Tip: genesis.Tip()}), crypto
@@ -38,7 +38,7 @@ func signedTwice(m *Machine, secret *ledger.VoteSecret) *Accusation {
 func TestFalseAccusationsCannotKeepTheRulesBusy(t *testing.T) {
 	for epoch := range uint64(2) {
 		signers := ledgertest.NewSigners(epoch, 1, 1)
-		m, checks := courtOf(signers)
+		m, checks := evidencePoolOf(signers)
 		accuser, accusation := signers.Set.Signers[1].Key, signedTwice(m, signers.Secrets[1])
 		for range 50 {
 			m.Step(m.now, Received{accuser, accusation})
@@ -54,7 +54,7 @@ func TestFalseAccusationsCannotKeepTheRulesBusy(t *testing.T) {
 // A node that is still at the first signer set hears evidence against a later vote key.
 func TestEvidenceFromALaterEpochCostsItsBearerNoTrust(t *testing.T) {
 	signers := ledgertest.NewSigners(0, 1, 1)
-	m, _ := courtOf(signers)
+	m, _ := evidencePoolOf(signers)
 	bearer, ahead := signers.Set.Signers[1].Key, ledger.Anchor{Height: 9, Hash: ledger.Hash{9}}
 	m.Step(m.now, Received{bearer, signedTwice(m, ledger.NewVoteSecret([32]byte{1}))})
 	require.Contains(t, m.Step(m.now, Received{bearer, &Status{Tip: ahead}}).Effects, Compare{bearer, ahead})
@@ -62,7 +62,7 @@ func TestEvidenceFromALaterEpochCostsItsBearerNoTrust(t *testing.T) {
 
 // A stranger's messages wait behind the news that it has gone.
 func TestStrangersThatForgeAndLeaveAreForgotten(t *testing.T) {
-	m, _ := courtOf(ledgertest.NewSigners(0, 1))
+	m, _ := evidencePoolOf(ledgertest.NewSigners(0, 1))
 	for i := range byte(10) {
 		stranger := ledger.Key{i}
 		m.Step(m.now, Connected{stranger})
@@ -70,12 +70,12 @@ func TestStrangersThatForgeAndLeaveAreForgotten(t *testing.T) {
 		m.Step(m.now, Received{stranger, &Status{Tip: ledger.Anchor{Height: 1}}})
 	}
 	m.Step(m.now.Add(time.Hour), Tick{})
-	require.Empty(t, m.court.forgers)
+	require.Empty(t, m.evidencePool.forgers)
 }
 
 func TestBoughtKeysThatConvictThemselvesLeaveRoomForEvidenceAgainstASigner(t *testing.T) {
 	signers := ledgertest.NewSigners(0, 1, 1)
-	m, _ := courtOf(signers)
+	m, _ := evidencePoolOf(signers)
 	for i := range maxEvidence {
 		bought := Keys{ChainID: m.tip.Genesis.ChainID(), Node: ledger.DevKey(uint64(i))}
 		e := ledger.Evidence{Author: ledger.KeyOf(bought.Node), Statement: ledger.Statement{Kind: ledger.KindPropose}, OtherHash: ledger.Hash{2}}
@@ -84,7 +84,7 @@ func TestBoughtKeysThatConvictThemselvesLeaveRoomForEvidenceAgainstASigner(t *te
 		m.base = &BaseMoved{Ranking: ledger.Ranking{{Key: e.Author}}}
 		m.Step(m.now, Received{e.Author, &Accusation{e}})
 	}
-	require.NotEmpty(t, m.court.evidence)
+	require.NotEmpty(t, m.evidencePool.evidence)
 	proof := signedTwice(m, signers.Secrets[0])
 	require.Contains(t, m.Step(m.now, Received{signers.Set.Signers[1].Key, proof}).Effects, Keep{proof.Evidence})
 }

@@ -34,12 +34,12 @@ const (
 
 var errSilent = errors.New("the peer fell silent")
 
-// A pulse decides when a link is pinged and when it is dead, and measures its round trip.
+// A keepalive decides when a link is pinged and when it is dead, and measures its round trip.
 //
 // A ping, and the pong that answers it, holds the sender's clock and the last reading it got of the
 // receiver's, advanced by how long it has held that reading. The receiver's clock is ahead of the
 // latter by one round trip, so both ends get a sample from each exchange.
-type pulse struct {
+type keepalive struct {
 	used atomic.Bool // something has gone either way since the last ping that silence called for
 
 	mu         sync.Mutex
@@ -52,69 +52,69 @@ type pulse struct {
 	stale      int // beats since the last ping or pong
 }
 
-// newPulse starts from the handshake's round trip. Links that come up together get their first
+// newKeepalive starts from the handshake's round trip. Links that come up together get their first
 // pings in different beats.
-func newPulse(roundTrip time.Duration) *pulse {
-	return &pulse{least: roundTrip, stale: rand.N(maxRoutineBeats)}
+func newKeepalive(roundTrip time.Duration) *keepalive {
+	return &keepalive{least: roundTrip, stale: rand.N(maxRoutineBeats)}
 }
 
 // beat says what is due, given whether anything has come since the last beat.
-func (p *pulse) beat(heard bool, routineBeats int) (ping, dead bool) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.stale++
-	if p.silent++; heard {
-		p.silent, p.unanswered = 0, 0
+func (k *keepalive) beat(heard bool, routineBeats int) (ping, dead bool) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.stale++
+	if k.silent++; heard {
+		k.silent, k.unanswered = 0, 0
 	}
-	if p.unanswered > 0 {
-		p.unanswered++
-		return false, p.unanswered > answerBeats
+	if k.unanswered > 0 {
+		k.unanswered++
+		return false, k.unanswered > answerBeats
 	}
-	if p.silent >= quietBeats && p.used.Swap(false) || p.stale >= routineBeats {
-		p.stale, p.unanswered = 0, 1
+	if k.silent >= quietBeats && k.used.Swap(false) || k.stale >= routineBeats {
+		k.stale, k.unanswered = 0, 1
 	}
-	return p.unanswered > 0, false
+	return k.unanswered > 0, false
 }
 
-func (p *pulse) clocks(now time.Duration) []byte {
-	p.mu.Lock()
-	defer p.mu.Unlock()
+func (k *keepalive) clocks(now time.Duration) []byte {
+	k.mu.Lock()
+	defer k.mu.Unlock()
 	var echo time.Duration
-	if p.theirs != 0 {
-		echo = p.theirs + now - p.heardAt
+	if k.theirs != 0 {
+		echo = k.theirs + now - k.heardAt
 	}
 	body := binary.BigEndian.AppendUint64(make([]byte, 0, pingBytes), uint64(now))
 	return binary.BigEndian.AppendUint64(body, uint64(echo))
 }
 
-func (p *pulse) hear(now time.Duration, clocks [pingBytes]byte) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.theirs, p.heardAt, p.stale = time.Duration(binary.BigEndian.Uint64(clocks[:])), now, 0
+func (k *keepalive) hear(now time.Duration, clocks [pingBytes]byte) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.theirs, k.heardAt, k.stale = time.Duration(binary.BigEndian.Uint64(clocks[:])), now, 0
 	echo := time.Duration(binary.BigEndian.Uint64(clocks[8:]))
 	if echo <= 0 {
 		return
 	}
-	if len(p.samples) == roundTripSamples {
-		p.samples = slices.Delete(p.samples, 0, 1)
+	if len(k.samples) == roundTripSamples {
+		k.samples = slices.Delete(k.samples, 0, 1)
 	}
-	p.samples = append(p.samples, max(now-echo, time.Microsecond))
-	p.least = slices.Min(p.samples)
+	k.samples = append(k.samples, max(now-echo, time.Microsecond))
+	k.least = slices.Min(k.samples)
 }
 
-func (p *pulse) roundTrip() time.Duration {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.least
+func (k *keepalive) roundTrip() time.Duration {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.least
 }
 
 func (l *link) hearClocks(m message) error {
 	if len(m.body) != pingBytes {
 		return errors.New("the peer sent a short ping")
 	}
-	l.pulse.hear(time.Since(l.born), [pingBytes]byte(m.body))
+	l.keepalive.hear(time.Since(l.born), [pingBytes]byte(m.body))
 	if m.kind == kindPing {
-		l.send(Votes, message{kind: kindPong, body: l.pulse.clocks(time.Since(l.born))})
+		l.send(Votes, message{kind: kindPong, body: l.keepalive.clocks(time.Since(l.born))})
 	}
 	return nil
 }
@@ -127,11 +127,11 @@ func (l *link) beat(routineBeats int) {
 	for _, w := range l.wires {
 		heard = w.socket.heard.Swap(false) || heard
 	}
-	switch ping, dead := l.pulse.beat(heard, routineBeats); {
+	switch ping, dead := l.keepalive.beat(heard, routineBeats); {
 	case dead:
 		l.drop(errSilent)
 	case ping || busy:
-		l.send(Votes, message{kind: kindPing, body: l.pulse.clocks(time.Since(l.born))})
+		l.send(Votes, message{kind: kindPing, body: l.keepalive.clocks(time.Since(l.born))})
 	}
 }
 

@@ -1,0 +1,71 @@
+package finality
+
+import (
+	"github.com/tallyport/quillway/internal/base"
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
+)
+
+const (
+	// anchorsPerSave bounds the final anchors that a restart judges again.
+	anchorsPerSave = 64
+	// maxCheckpointAnchors fit in maxFileBytes, and last twenty years of ten-minute base blocks.
+	maxCheckpointAnchors = 1 << 20
+)
+
+// A checkpoint is the first valid anchors, all final. Without one every start would check a certificate
+// and read a head for each anchor since the genesis.
+type checkpoint struct {
+	baseHash     ledger.Hash // of the block that holds the last
+	validAnchors []validAnchor
+}
+
+// extend takes in the final valid anchors of a fork, once enough are new.
+func (cp *checkpoint) extend(final []validAnchor, fork *base.Fork) {
+	if len(final) < len(cp.validAnchors)+anchorsPerSave || len(final) > maxCheckpointAnchors {
+		return
+	}
+	if block := fork.At(final[len(final)-1].baseHeight); block != nil {
+		*cp = checkpoint{block.Hash, final}
+	}
+}
+
+// followCheckpoint starts the rules after their checkpoint, and reports whether it holds: a verdict
+// depends only on the two chains below it, and one hash vouches for each.
+func (r *rules) followCheckpoint() bool {
+	saved := r.record.checkpoint
+	if len(saved.validAnchors) == 0 {
+		return false
+	}
+	last := saved.validAnchors[len(saved.validAnchors)-1]
+	if block := r.fork.At(last.baseHeight); block == nil || block.Hash != saved.baseHash || !r.isOurs(last.height, last.hash) {
+		return false
+	}
+	validAnchors := make([]validAnchor, len(saved.validAnchors))
+	for i, valid := range saved.validAnchors {
+		if valid.signers = r.signersAt(valid.height + 1); valid.signers == nil {
+			return false
+		}
+		validAnchors[i] = valid
+	}
+	r.validAnchors, r.held, r.pinned = validAnchors, len(validAnchors), pinnedHashes{end: last.height}
+	r.next = anchorPosition{baseHeight: last.baseHeight, index: last.index + 1}
+	return true
+}
+
+// Code implements codec.Value.
+func (cp *checkpoint) Code(c *codec.Codec) {
+	cp.baseHash.Code(c)
+	codec.List(c, &cp.validAnchors, maxCheckpointAnchors)
+}
+
+// Code implements codec.Value. It leaves out the signers, which the chain knows.
+func (valid *validAnchor) Code(c *codec.Codec) {
+	c.U64(&valid.height)
+	valid.hash.Code(c)
+	c.U64(&valid.baseHeight)
+	index := uint32(valid.index)
+	if c.U32(&index); c.Decoding() {
+		valid.index = int(index)
+	}
+}

@@ -1,0 +1,442 @@
+package finality
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tallyport/quillway/internal/base"
+	"github.com/tallyport/quillway/ledger"
+)
+
+const (
+	// headsTimeout is how long heads may be missing before the tracker acts on their absence.
+	headsTimeout = 5 * time.Second
+	// blocksTimeout is longer than it takes to fetch a full snapshot, during which the tip stands still.
+	blocksTimeout = 2 * time.Minute
+	// nearBlocks is how far an anchor may run ahead of a node that is merely a moment behind.
+	nearBlocks = 8
+)
+
+// rules are the tracker's rules and all that they remember. They touch no clock, socket, file or
+// goroutine: update takes an input, and leaves a record to save and a View to show.
+type rules struct {
+	genesis *ledger.Genesis
+	chain   Chain
+	record  trackerRecord
+
+	now       time.Time
+	tip       *ledger.Tip // the chain is read only up to here, since it grows meanwhile
+	firstHead uint64      // the chain skipped the heads below it
+	fork      *base.Fork
+
+	next         anchorPosition // of the first anchor that has not been judged
+	validAnchors []validAnchor  // the valid anchors before next
+	held         int            // how many of the valid anchors name committed blocks
+	pinned       pinnedHashes
+
+	shortcutDepth uint64
+	skipThrough   uint64 // no higher anchor is judged by a link while heads can be had
+	skipped       uint64 // the highest anchor that was; the pinned hashes start above it
+	learned       []Link // by which anchors were judged, and which are still to be saved
+
+	awaited  *ancestryCheck   // of the anchor at next
+	suspects []*ancestryCheck // of rivals that cannot be valid anchors
+	overrule *Alarm           // the anchor at next is valid, and our chain contradicts it
+
+	current  bool      // the base chain has been read
+	settled  bool      // and judged
+	advanced time.Time // when the chain last grew, or had nothing to reach
+	view     *View
+}
+
+// An anchorPosition is where an anchor comes among those of a fork.
+type anchorPosition struct {
+	baseHeight uint64
+	index      int
+}
+
+// An input is everything that the rules are told.
+type input struct {
+	now       time.Time
+	fork      *base.Fork
+	current   bool
+	heads     []ledger.Head                  // of consecutive heights, and unchecked
+	links     []Link                         // in base order, and unchecked
+	certified map[anchorPosition]ledger.Hash // anchors that the links point to, and the set that certified each
+	retrace   *uint64
+	reports   []report
+	// These nodes have said that they lack this head.
+	lacking []ledger.Key
+	lacked  ledger.Hash
+}
+
+// A report is a peer's word that a block which is not ours has a certificate.
+type report struct {
+	from   ledger.Key
+	anchor ledger.Anchor
+}
+
+func newRules(genesis *ledger.Genesis, chain Chain, saved trackerRecord) *rules {
+	return &rules{
+		genesis: genesis, chain: chain, record: saved, next: anchorPosition{baseHeight: genesis.Base.Height + 1},
+		shortcutDepth: shortcutDepth(genesis, DefaultTraceBlocks), skipThrough: math.MaxUint64,
+	}
+}
+
+func (r *rules) update(in input) *View {
+	tip := r.chain.Tip()
+	if r.tip == nil || tip.Height > r.tip.Height || r.held == len(r.validAnchors) {
+		r.advanced = in.now
+	}
+	r.now, r.tip, r.firstHead, r.current = in.now, tip, r.chain.FirstHead(), in.current
+	r.follow(in.fork)
+	if r.view == nil && !r.followCheckpoint() {
+		r.record.checkpoint = checkpoint{}
+	}
+	r.noteLacking(in.lacked, in.lacking)
+	r.compareChain()
+	if in.retrace != nil {
+		r.retrace(*in.retrace)
+	}
+	if len(in.links) > 1 {
+		in.certified = r.certifyTogether(in.links)
+	}
+	r.readAnchors(&in)
+	r.compareChain()
+	for _, reported := range in.reports {
+		r.examine(reported)
+	}
+	r.suspects = slices.DeleteFunc(r.suspects, func(check *ancestryCheck) bool { return r.trySuspect(check, in.heads) })
+	r.settled = r.settled || r.current && r.next.baseHeight > r.fork.Tip().Height
+	r.view = r.sumUp()
+	return r.view
+}
+
+// follow moves to another fork, and forgets what only the old one said.
+func (r *rules) follow(fork *base.Fork) {
+	if r.fork != nil {
+		if shared := r.fork.Shared(fork); r.next.baseHeight > shared {
+			r.reopen(shared + 1)
+		}
+	}
+	r.fork = fork
+	// A fork that is still being read lacks the block too, but has less work.
+	if final := r.record.final; final.height > 0 && !fork.Contains(final.baseHash) && fork.Tip().Work.Compare(final.baseWork) > 0 {
+		r.record.raise(FinalDropped, "a base reorg dropped base block %d, whose anchor had made block %d final. "+
+			"The signed chain stays and will be anchored again; find out who rewrote the base chain", final.baseHeight, final.height)
+	}
+}
+
+// reopen makes the anchors from a base height on be judged again.
+func (r *rules) reopen(baseHeight uint64) {
+	if kept := countThrough(r.validAnchors, baseHeight-1); kept < len(r.validAnchors) {
+		r.validAnchors = r.validAnchors[:kept:kept] // Views still read the rest
+		r.held, r.skipped = min(r.held, kept), min(r.skipped, heightOf(r.validAnchors))
+		r.pinned = r.pinned.through(heightOf(r.validAnchors))
+	}
+	r.next, r.awaited, r.overrule = anchorPosition{baseHeight: baseHeight}, nil, nil
+}
+
+// compareChain notes which anchored blocks have been committed. Admits and Commit are two steps, so
+// a rival can slip in between them; its anchor is then judged again, against the chain as it is.
+func (r *rules) compareChain() {
+	for ; r.held < len(r.validAnchors) && r.validAnchors[r.held].height <= r.tip.Height; r.held++ {
+		if valid := r.validAnchors[r.held]; !r.isOurs(valid.height, valid.hash) {
+			break
+		}
+	}
+	if r.held < len(r.validAnchors) {
+		fixed, known := r.pinned.at(r.tip.Height)
+		if first := r.validAnchors[r.held]; first.height <= r.tip.Height || known && fixed != r.tip.Hash {
+			r.reopen(first.baseHeight)
+		}
+	}
+	r.pinned = r.pinned.above(r.tip.Height)
+}
+
+// readAnchors judges anchors in base order, until one has to wait.
+func (r *rules) readAnchors(in *input) {
+	for r.next.baseHeight <= r.fork.Tip().Height {
+		block := r.fork.At(r.next.baseHeight)
+		if block == nil {
+			return // damaged on disk, and being fetched again
+		}
+		for ; r.next.index < len(block.Anchors); r.next.index++ {
+			if r.overrule != nil || !r.judge(block, &block.Anchors[r.next.index], in) {
+				return
+			}
+		}
+		r.next = anchorPosition{baseHeight: block.Height + 1}
+	}
+}
+
+// judge rules on one anchor, and reports whether it is done with it.
+func (r *rules) judge(block *base.Block, a *base.Anchor, in *input) bool {
+	if r.awaited == nil {
+		if r.isDamaged(a.Height) {
+			return a.Height <= heightOf(r.validAnchors) // otherwise it may be valid, and has to wait for the repair
+		}
+		ours := r.isOurs(a.Height, a.Hash)
+		foreign := !ours && !r.isPruned(a.Height)
+		if foreign && r.dismissedBefore(block, &a.Anchor) {
+			return true
+		}
+		inForce := r.signersAfter(r.validAnchors)
+		switch {
+		case a.Height <= heightOf(r.validAnchors) || foreign && r.isFinal(a.Height):
+			r.ignore(&a.Anchor, ours, nil)
+			return true
+		case in.certified[r.next] != inForce.Hash() && !r.certifies(inForce, &a.Anchor, ours):
+			r.ignore(&a.Anchor, ours, inForce)
+			return true
+		}
+		r.awaited = r.startAncestryCheck(a.Anchor, true, ledger.Key{})
+	}
+	return r.tryAwaited(in)
+}
+
+// tryAwaited rules on a well-certified anchor, if its link or its heads now show where it leads.
+func (r *rules) tryAwaited(in *input) bool {
+	check := r.awaited
+	r.findLink(check, in.links)
+	if r.skip(check) {
+		r.awaited = nil
+		return true
+	}
+	finding, shared := r.pursue(check, in.heads)
+	switch {
+	case finding == extendsOurs && !r.accept(check, shared):
+		return false
+	case finding == undecided, finding != extendsOurs && !r.ruleOnRival(check, finding, shared):
+		r.giveUp(check)
+		return false
+	}
+	r.awaited = nil
+	return r.overrule == nil
+}
+
+// ruleOnRival rules on an awaited anchor whose parents leave our chain, unless that takes its link.
+func (r *rules) ruleOnRival(check *ancestryCheck, finding finding, shared uint64) bool {
+	last, belongs := heightOf(r.validAnchors), false
+	if check.head != nil {
+		_, belongs = check.head.SignersAfter(r.signersAfter(r.validAnchors))
+	}
+	// A block that was shown as final stays, even if a reorg has taken its anchor away.
+	valid := belongs && (finding == forksAboveFinal || last >= r.finalHeight())
+	if valid && (finding == contradictsFinal || shared < last) {
+		check.needsLink = check.link == nil
+		if check.needsLink {
+			return false
+		}
+		valid = r.linksToLast(check)
+	}
+	if finding == contradictsFinal && !valid {
+		r.record.keep(check.rival(ContradictsFinal))
+		return true
+	}
+	r.haltOnFork(check, max(shared, r.finalHeight()))
+	if valid {
+		r.overrule = &Alarm{RivalChain, fmt.Sprintf("base block %d holds a valid anchor, of block %d, that this node's chain contradicts. "+
+			"To follow the base chain, stop the node and delete its chain folder", r.next.baseHeight, check.anchor.Height)}
+	}
+	return true
+}
+
+// accept adds an anchor whose chain is ours up to the shared height, unless it skips a switch. It
+// fails only if the disk has lost the anchored head.
+func (r *rules) accept(check *ancestryCheck, shared uint64) bool {
+	a, head := check.anchor, check.head
+	if a.Height <= r.tip.Height {
+		signed, err := r.chain.Signed(a.Height)
+		if err != nil {
+			return false
+		}
+		head = &signed.Head
+	}
+	signers, valid := head.SignersAfter(r.signersAfter(r.validAnchors))
+	if !valid {
+		return true
+	}
+	for height := shared + 1; height <= a.Height; height++ {
+		r.pinned.hashes = append(r.pinned.hashes, check.hashAt(height))
+	}
+	r.pinned.end = a.Height
+	r.validAnchors = append(r.validAnchors, validAnchor{a.Height, a.Hash, r.next.baseHeight, r.next.index, signers})
+	return true
+}
+
+// dismissedBefore reports whether an anchor that is not ours was found invalid before a restart.
+// Its heads may have gone since, and junk need not be checked twice.
+func (r *rules) dismissedBefore(block *base.Block, a *ledger.Anchor) bool {
+	if rival := r.record.rival(a.Hash); rival != nil && rival.Verdict == ContradictsFinal && rival.link != nil {
+		return true
+	}
+	final := r.record.final
+	return block.Height < final.baseHeight && r.tip.Height >= final.height && r.fork.Contains(final.baseHash)
+}
+
+// ignore passes over an invalid anchor, unless it proves that the signers of its height lied.
+func (r *rules) ignore(a *ledger.Anchor, ours bool, failed *ledger.SignerSet) {
+	if ours || failed != nil && r.signs(failed, a.Height) {
+		return
+	}
+	// Above our chain this may be an honest anchor of a new set that came before its switch block's.
+	if _, contradicted := r.hashAt(a.Height); contradicted {
+		r.suspect(*a, true, ledger.Key{})
+	}
+}
+
+// certifies checks an anchor's certificate. Most are the very one that the chain checked and kept.
+func (r *rules) certifies(signers *ledger.SignerSet, a *ledger.Anchor, ours bool) bool {
+	if ours && a.Height <= r.tip.Height && r.signs(signers, a.Height) {
+		kept, err := r.chain.Signed(a.Height)
+		if err == nil && kept.Certificate.Signature == a.Certificate.Signature && bytes.Equal(kept.Certificate.Signers, a.Certificate.Signers) {
+			return true
+		}
+	}
+	return a.Verify(r.genesis.ChainID(), signers) == nil
+}
+
+// end is the last height whose hash is known, from the chain or from a valid anchor.
+func (r *rules) end() uint64 { return max(r.tip.Height, r.pinned.end) }
+
+// hashAt knows only the anchored blocks among those whose heads were skipped.
+func (r *rules) hashAt(height uint64) (ledger.Hash, bool) {
+	if height <= r.tip.Height && !r.isPruned(height) {
+		hash, err := r.chain.HashAt(height)
+		return hash, err == nil
+	}
+	if i := firstCovering(r.validAnchors, height); i < len(r.validAnchors) && r.validAnchors[i].height == height {
+		return r.validAnchors[i].hash, true
+	}
+	return r.pinned.at(height)
+}
+
+// isPruned reports whether a block is committed, and its head was skipped.
+func (r *rules) isPruned(height uint64) bool {
+	return height > 0 && height < r.firstHead && height <= r.tip.Height
+}
+
+func (r *rules) isOurs(height uint64, hash ledger.Hash) bool {
+	ours, known := r.hashAt(height)
+	return known && ours == hash
+}
+
+func (r *rules) isDamaged(height uint64) bool {
+	_, known := r.hashAt(height)
+	return !known && height <= r.tip.Height && !r.isPruned(height)
+}
+
+func (r *rules) signs(signers *ledger.SignerSet, height uint64) bool {
+	set := r.signersAt(height)
+	return set != nil && set.Hash() == signers.Hash()
+}
+
+// signersAt returns the set that signs a height as far as this node knows, or nil if the disk has
+// lost its switch block.
+func (r *rules) signersAt(height uint64) *ledger.SignerSet {
+	below := r.validAnchors[:firstCovering(r.validAnchors, height)]
+	switch {
+	case heightOf(below) > r.tip.Height:
+		return r.signersAfter(below)
+	case height > r.tip.Height:
+		return r.tip.Signers
+	}
+	signers, _ := r.chain.SignersAt(height) // which notes the damage, to be repaired
+	return signers
+}
+
+func (r *rules) signersAfter(validAnchors []validAnchor) *ledger.SignerSet {
+	return signersAfter(r.genesis, validAnchors)
+}
+
+func signersAfter(genesis *ledger.Genesis, validAnchors []validAnchor) *ledger.SignerSet {
+	if len(validAnchors) == 0 {
+		return genesis.Signers
+	}
+	return validAnchors[len(validAnchors)-1].signers
+}
+
+// isFinal reports whether our block at a height is known and final. It may run ahead of the View.
+func (r *rules) isFinal(height uint64) bool { return height <= r.finalHeight() }
+
+func (r *rules) finalHeight() uint64 {
+	return max(min(r.record.final.height, r.end()), heightOf(r.validAnchors[:countFinal(r.validAnchors, r.fork)]))
+}
+
+// sumUp makes the View, and brings the record up to it.
+func (r *rules) sumUp() *View {
+	v := &View{Settled: r.settled, Goal: r.pinned.end, Rivals: r.record.rivals, Alarms: r.alarms(), Wanted: r.wanted()}
+	if r.skipped > r.tip.Height {
+		v.Skipped, v.judged = r.skipped, r.validAnchors
+	}
+	v.Halted = slices.ContainsFunc(v.Alarms, func(a Alarm) bool { return a.Kind.halts() })
+	v.Fork, v.validAnchors = r.shown(v.Halted)
+	v.AnchoredHeight = heightOf(v.validAnchors)
+	if n := countFinal(v.validAnchors, v.Fork); n > 0 {
+		r.record.finalize(v.validAnchors[n-1], v.Fork)
+		r.record.checkpoint.extend(v.validAnchors[:n], v.Fork)
+	}
+	if r.held < len(r.validAnchors) && r.validAnchors[r.held].height == r.tip.Height+1 {
+		if cover, ok := r.validAnchors[r.held].cover(r.fork); ok {
+			v.Next = &cover.Anchor.Anchor
+		}
+	}
+	v.FinalHeight = r.record.final.height
+	if r.view != nil {
+		v.Needed = r.view.Needed
+	}
+	if r.view == nil || !r.view.Settled || v.Goal > r.tip.Height+nearBlocks {
+		v.Needed = max(v.Needed, v.Goal, v.FinalHeight)
+	}
+	v.gate = gate{open: r.current && r.overrule == nil && !r.record.halted(), pinned: r.pinned, lenient: r.settled && !v.Halted}
+	if check := r.awaited; check != nil {
+		// Committing under an anchor that is just ahead is no worse than seeing its base block a moment later.
+		v.gate.awaited = &check.anchor
+		v.gate.lenient = v.gate.lenient && !r.isOverdue(check) && check.anchor.Height > r.end() && check.anchor.Height <= r.tip.Height+nearBlocks
+	}
+	return v
+}
+
+// shown returns as much of the fork as this node can speak for, with its valid anchors.
+func (r *rules) shown(halted bool) (*base.Fork, []validAnchor) {
+	if halted {
+		return r.fork, r.validAnchors[:r.held]
+	}
+	through := r.next.baseHeight - 1
+	if r.held < len(r.validAnchors) {
+		through = r.validAnchors[r.held].baseHeight - 1
+	}
+	switch fork := r.fork.Through(through); {
+	case fork != nil && (r.view == nil || fork.Tip().Work.Compare(r.view.Fork.Tip().Work) > 0 || fork.Tip().Hash == r.view.Fork.Tip().Hash):
+		return fork, r.validAnchors[:countThrough(r.validAnchors, through)]
+	case r.view != nil:
+		return r.view.Fork, r.view.validAnchors // what clients are shown never loses work
+	}
+	return r.fork, r.validAnchors[:r.held]
+}
+
+func (r *rules) alarms() []Alarm {
+	alarms := slices.Clip(r.record.alarms)
+	if r.overrule != nil {
+		alarms = append(alarms, *r.overrule)
+	}
+	if check := r.awaited; check != nil {
+		anchored := fmt.Sprintf("base block %d anchors block %d (%s) with a valid certificate", r.next.baseHeight, check.anchor.Height, check.anchor.Hash.Short())
+		if check.anchor.Hash == r.record.withheld {
+			alarms = append(alarms, Alarm{HeadsWithheld, anchored + ", yet 70% of signer weight does not have it. Signers lied, or their keys " +
+				"were stolen; this node confirms nothing until some peer shows where that chain forks"})
+		} else if r.isOverdue(check) {
+			alarms = append(alarms, Alarm{HeadsMissing, anchored + ", and no peer has shown its heads. Check this node's connections; " +
+				"it waits until one does"})
+		}
+	}
+	if r.now.Sub(r.advanced) >= blocksTimeout {
+		alarms = append(alarms, Alarm{BlocksMissing, fmt.Sprintf("a valid anchor covers block %d, and no peer has given it or a later "+
+			"snapshot. Check this node's connections; it waits until one does", r.tip.Height+1)})
+	}
+	return alarms
+}
