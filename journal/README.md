@@ -13,6 +13,7 @@ The last section says what became of [the losing designs](#the-losing-designs).
 | [The interval](interval.md) | A block every 2 s, empty or not; half a second for those who want it. |
 | [Gathering votes](gathering-votes.md) | Sixteen tellers, over all to all and over the producer alone; and what a forger costs. |
 | [Hand-off](hand-off.md) | Where its seconds go: an heir that has the backlog, small chunks, and no turn for a convicted producer. |
+| [Hostile producers](hostile-producers.md) | Judge a producer by what wallets are getting; what the first design and a draft of the second got wrong. |
 | [The vote journal](vote-journal.md) | A serial number in every sector, so that one fsync tells a torn write from damage. |
 | [Changing the rules](upgrades.md) | A version in the settings, a roll call first, and old software that stops. |
 | [Changing the signers](changing-signers.md) | Proposals that are checked offline, and a roll call of the new set first. |
@@ -86,6 +87,7 @@ These can be checked out and run:
 
 These were measured and never committed, so **their code is gone** and their figures cannot be made again:
 
+- The first draft and the prototype of [the second hand-off](hostile-producers.md).
 - The trials of Pebble, a Go map and IAVL for [the accounts](accounts.md), and the program that compared settings for [the index](gateway-index.md).
 - Under [overload](gateway-overload.md): reading at four times the price, favoured groups of senders, each way of slowing refusals alone, and charging a connection for its crowd.
 - The slower waking and the rarer collections in [measuring on one machine](one-machine.md).

@@ -1,5 +1,7 @@
 # Where the seconds of a hand-off go
 
+These figures are of the first hand-off, which [a hostile producer could stall](hostile-producers.md). The heir and the small chunks remain.
+
 Calm running is within 0.1 s of what the interval and the network allow. So what is left to gain in the 99th percentile
 is in the seconds after a producer fails. Unless it says otherwise, a figure here is of 200 signers in five regions, at
 5,000 transfers a second; see [the performance page](../docs/performance.md).
