@@ -24,6 +24,9 @@ const (
 	goroutineBytes = 32 << 10 // while it blocks
 )
 
+// largeBodyBytes is the size of a batch of a thousand transfers, roughly.
+const largeBodyBytes = 256 << 10
+
 // A phase says who may touch a request. While it runs, that is its handler alone, and all that
 // others may do is leave word.
 type phase uint8
@@ -314,6 +317,9 @@ func (r *Request) enqueue() {
 	r.task.Refuse = nil
 	if !r.admitted && r.pending.Event == nil {
 		r.task.Refuse = r.shed
+		if len(r.Body) >= largeBodyBytes {
+			r.task.Size = fair.Large
+		}
 	}
 	r.enter(queued, time.Time{})
 	r.queue().Add(&r.task)

@@ -147,6 +147,34 @@ func TestOnlyTheClientThatFloodsIsRefused(t *testing.T) {
 	})
 }
 
+func TestLargeAndSmallTasksAreRefusedOnlyForTheirOwnKind(t *testing.T) {
+	for _, counts := range [][sizes]int{{1000, shortQueue}, {shortQueue, 1000}, {1000, 1000}} {
+		synctest.Test(t, func(t *testing.T) {
+			q := NewQueue(1, time.Hour)
+			var refused [sizes]atomic.Int64
+			var tasks sync.WaitGroup
+			for i := range 1000 {
+				for size := range sizes {
+					if i >= counts[size] {
+						continue
+					}
+					tasks.Add(1)
+					q.Add(&Task{
+						Client: hog, Size: size,
+						Run:    func(*Slot) { time.Sleep(MaxWait * 2); tasks.Done() },
+						Refuse: func() { refused[size].Add(1); tasks.Done() },
+					})
+				}
+			}
+			q.Dispatch()
+			tasks.Wait()
+			for size, count := range counts {
+				require.InDelta(t, count-shortQueue, refused[size].Load(), float64(min(1, count-shortQueue)), "one may have been running")
+			}
+		})
+	}
+}
+
 func TestOnlyThoseWhoHoldSlotsAreReadyToRun(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	const readers = 200

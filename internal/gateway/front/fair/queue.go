@@ -14,6 +14,7 @@ const (
 	// MaxWait is how long a task waits before it is refused: time for a burst or a block to pass.
 	MaxWait = 500 * time.Millisecond
 	// A client with no more tasks than this is refused none, since its wait is a pause and no flood.
+	// Large and small ones are counted apart.
 	shortQueue = 32
 	// Tasks are refused many at a time, since refusals that share a write are far cheaper.
 	shedEvery = MaxWait / 10
@@ -49,7 +50,7 @@ type flow struct {
 	lastCost  time.Duration // which is charged in advance, or one client could take every slot at once
 	tasks     list.List
 	deferred  ordered[*Task] // which go after those
-	refusable int            // of those
+	refusable [sizes]int     // of all those
 	running   int
 	index     int // in the heap, while it has tasks
 }
@@ -59,12 +60,24 @@ func NewQueue(slots int, maxCharge time.Duration) *Queue {
 	return &Queue{slots: slots, free: slots, maxCharge: maxCharge, flows: map[Client]*flow{}}
 }
 
+// A Size says how dear a task is to send again. A few large ones are not refused for the many small
+// ones of a crowd that shares their address.
+type Size uint8
+
+// The sizes.
+const (
+	Small Size = iota
+	Large
+	sizes
+)
+
 // A Task is one piece of work. Unless it is removed, exactly one of its functions is called each time
 // it is added.
 type Task struct {
 	Client Client
 	Run    func(*Slot) // must return with the slot held
 	Refuse func()      // if nil, it waits for as long as it takes
+	Size   Size
 
 	element *list.Element // while it is queued
 	added   time.Time
@@ -201,8 +214,8 @@ func (q *Queue) add(t *Task) {
 		return
 	}
 	t.added = time.Now()
-	f.refusable++
-	if f.refusable > shortQueue && !q.shedding {
+	f.refusable[t.Size]++
+	if f.floods() && !q.shedding {
 		q.shedding = true
 		time.AfterFunc(shedEvery, q.shed)
 	}
@@ -217,7 +230,7 @@ func (q *Queue) remove(f *flow, t *Task) {
 	}
 	q.queued--
 	if t.Refuse != nil {
-		f.refusable--
+		f.refusable[t.Size]--
 	}
 	if f.queued() == 0 {
 		heap.Remove(&q.waiting, f.index)
@@ -325,10 +338,10 @@ func (q *Queue) shed() {
 	q.mu.Lock()
 	q.shedding = false
 	for _, f := range slices.Clone(q.waiting) {
-		for e := f.tasks.Front(); f.refusable > shortQueue; {
+		for e := f.tasks.Front(); f.floods(); {
 			t := e.Value.(*Task)
 			e = e.Next()
-			if t.Refuse == nil {
+			if t.Refuse == nil || f.refusable[t.Size] <= shortQueue {
 				continue
 			}
 			if time.Since(t.added) < MaxWait {
@@ -349,6 +362,8 @@ func (q *Queue) shed() {
 }
 
 func (f *flow) queued() int { return f.tasks.Len() + len(f.deferred) }
+
+func (f *flow) floods() bool { return max(f.refusable[Small], f.refusable[Large]) > shortQueue }
 
 func (f *flow) first() *Task {
 	if f.tasks.Len() == 0 {
