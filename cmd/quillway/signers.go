@@ -21,8 +21,11 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-// rollCallTimeout is how long signers get to say how far they are.
-const rollCallTimeout = 5 * time.Second
+// How long nodes get to say how far they are: all of them, for a list, and enough of them, before a switch is refused.
+const (
+	rollCallTimeout = 5 * time.Second
+	quorumTimeout   = 30 * time.Second
+)
 
 func newSignersCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -70,7 +73,7 @@ func showProposal(ctx context.Context, cmd *cobra.Command, c *client.Client, asJ
 	if err != nil {
 		return err
 	}
-	roll, err := callRoll(ctx, c, proposal)
+	roll, err := callRoll(ctx, c, proposal.CallRoll, rollCallTimeout)
 	if err != nil {
 		return err
 	}
@@ -291,7 +294,7 @@ func submitSwitch(ctx context.Context, c *client.Client, proposal *succession.Pr
 		return err
 	}
 	if !force {
-		roll, err := callRoll(ctx, c, proposal)
+		roll, err := callRoll(ctx, c, proposal.AwaitQuorum, quorumTimeout)
 		if err != nil {
 			return err
 		}
@@ -327,14 +330,16 @@ func tookOffice(ctx context.Context, c *client.Client, proposal *succession.Prop
 	return true, nil
 }
 
-func callRoll(ctx context.Context, c *client.Client, proposal *succession.Proposal) (*succession.Roll, error) {
+type rollCall func(ctx context.Context, height uint64) (*succession.Roll, error)
+
+func callRoll(ctx context.Context, c *client.Client, call rollCall, timeout time.Duration) (*succession.Roll, error) {
 	status, err := c.Status(ctx)
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, rollCallTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return proposal.CallRoll(ctx, status.Height)
+	return call(ctx, status.Height)
 }
 
 func readPaperwork(genesis *ledger.Genesis, path string, approvals []string) (*succession.Proposal, *succession.Tally, error) {

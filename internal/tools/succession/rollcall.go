@@ -37,6 +37,15 @@ type Roll struct {
 // CallRoll asks each of the next signers, standing producers and listed gateways, at its address.
 // It returns when all have answered from about this height, or ctx ends.
 func (p *Proposal) CallRoll(ctx context.Context, height uint64) (*Roll, error) {
+	return p.callRoll(ctx, height, func(*Roll) bool { return false })
+}
+
+// AwaitQuorum is CallRoll, but also returns as soon as enough are ready for the switch.
+func (p *Proposal) AwaitQuorum(ctx context.Context, height uint64) (*Roll, error) {
+	return p.callRoll(ctx, height, func(r *Roll) bool { return r.Err() == nil })
+}
+
+func (p *Proposal) callRoll(ctx context.Context, height uint64, enough func(*Roll) bool) (*Roll, error) {
 	_, key, err := ed25519.GenerateKey(nil)
 	if err != nil {
 		return nil, err
@@ -57,6 +66,8 @@ func (p *Proposal) CallRoll(ctx context.Context, height uint64) (*Roll, error) {
 	}
 	mesh.Want(members)
 	query := tenure.Encode(&tenure.Query{Nonce: listener.nonce})
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	var asking sync.WaitGroup
 	for _, m := range members {
 		asking.Go(func() {
@@ -66,6 +77,9 @@ func (p *Proposal) CallRoll(ctx context.Context, height uint64) (*Roll, error) {
 				if err == nil {
 					roll.noteRelease(m.Key, release)
 				}
+			}
+			if enough(roll) {
+				cancel()
 			}
 		})
 	}
