@@ -56,7 +56,7 @@ func TestOperatorsChangeTheSignersAndTheDevnetCarriesOn(t *testing.T) {
 
 	down, err := network.Inject(t.Context(), fault.Spec{Kind: "pause", Nodes: []string{"signer-3"}})
 	require.NoError(t, err)
-	refused("", "signers submit --dir . "+swap, "not following are signer-3")
+	refused("", "signers submit --dir . "+swap, "not ready are signer-3")
 	_, err = network.Inject(t.Context(), fault.Spec{Kind: "heal", ID: down.ID})
 	require.NoError(t, err)
 	require.NoError(t, network.AwaitReady(t.Context()))
