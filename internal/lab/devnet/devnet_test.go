@@ -249,37 +249,22 @@ func TestBlocksFlowBesideLyingSigners(t *testing.T) {
 	})
 }
 
-// forks attacks a new devnet with 40% of liars, and reports whether its two honest signers signed
-// different blocks at one height. It gives up only if a hand-off takes the turn from the
-// producer that reaches both sides, and no devnet can be used again after that: the liars' hosts sit out.
-func forks(t *testing.T) bool {
-	b := newBench(t, devnet.Options{Weights: []uint64{30, 30, 20, 20}, BaseInterval: time.Hour})
-	defer func() { require.NoError(t, b.Stop()) }()
+// The drills show that 39% of liars cannot fork the chain. That means something
+// only because the same attack, with one point more, does.
+func TestTheLiarsAreStrongEnoughToForkTheChainAtFortyPercent(t *testing.T) {
+	t.Parallel()
+	// With one producer, no hand-off can take the turn from the one that reaches both sides.
+	b := newBench(t, devnet.Options{Weights: []uint64{30, 30, 20, 20}, Producers: 1, BaseInterval: time.Hour})
 	b.inject("lying_signers nodes=signer-2,signer-3 quiet=true")
-	partition := b.inject("partition producer_side=all liars=all")
-	liar := b.inject("equivocate").Victims[0]
-	if slices.ContainsFunc(partition.Sides, func(side fault.Side) bool { return slices.Contains(side.Nodes, liar) }) {
-		return false
-	}
-	forked := func() bool {
+	b.inject("partition producer_side=all liars=all")
+	b.inject("equivocate")
+	b.await("the honest signers to sign different blocks at one height", func() bool {
 		left, _ := rig.ReadSigned(devnet.RigFolder(b.Dir, "signer-0"))
 		right, _ := rig.ReadSigned(devnet.RigFolder(b.Dir, "signer-1"))
 		return slices.ContainsFunc(left, func(l rig.Signature) bool {
 			return slices.ContainsFunc(right, func(r rig.Signature) bool { return l.Height == r.Height && l.Hash != r.Hash })
 		})
-	}
-	b.await("a fork or a hand-off", func() bool { return forked() || b.Acting(b.ctx) != liar })
-	return forked()
-}
-
-// The drills show that 39% of liars cannot fork the chain. That means something
-// only because the same attack, with one point more, does.
-func TestTheLiarsAreStrongEnoughToForkTheChainAtFortyPercent(t *testing.T) {
-	t.Parallel()
-	for setting := 1; !forks(t); setting++ {
-		t.Log("a hand-off came before any fork")
-		require.Less(t, setting, maxSettings)
-	}
+	})
 }
 
 func TestACensoredSenderGetsThroughByAHandOff(t *testing.T) {
