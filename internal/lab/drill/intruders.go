@@ -3,6 +3,7 @@ package drill
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -53,17 +54,24 @@ func (r *Run) withstand(target intruder.Target, attacks ...intruder.Attack) {
 	r.Must(stop())
 }
 
-// intrude starts attacks on the nodes' peer addresses. The function that it returns ends them.
+// intrude starts attacks on the nodes' peer addresses, and returns once each has been answered: on a busy
+// machine, preparing one can take longer than a scene. The function that it returns ends them.
 func (r *Run) intrude(target intruder.Target, attacks ...intruder.Attack) (stop func() error) {
 	ctx, cancel := context.WithCancel(r.ctx)
 	var running errgroup.Group
-	for _, attack := range attacks {
-		running.Go(func() error { return attack(ctx, target) })
+	answers := make([]atomic.Int64, len(attacks))
+	for i, attack := range attacks {
+		running.Go(func() error {
+			return attack(ctx, intruder.Target{Genesis: target.Genesis, Member: target.Member, Answers: &answers[i]})
+		})
 	}
 	stop = func() error {
 		cancel()
 		return running.Wait()
 	}
 	r.closers = append(r.closers, stop)
+	for i := range answers {
+		r.Await(fmt.Sprintf("a node to answer attack %d", i+1), func() bool { return answers[i].Load() > 0 })
+	}
 	return stop
 }

@@ -27,9 +27,11 @@ type Target struct {
 	Genesis *ledger.Genesis
 	// Member, if it is set, is the only key used: a listed gateway's, a producer's or a signer's.
 	Member ed25519.PrivateKey
+	// Answers counts the signs that nodes have heard the attack. Without any, it has shown nothing.
+	Answers *atomic.Int64
 }
 
-// An Attack goes on until ctx ends. It returns an error if the nodes never showed that they heard it.
+// An Attack goes on until ctx ends.
 type Attack func(context.Context, Target) error
 
 func (t Target) producers() (victims []peer.Member) {
@@ -87,7 +89,6 @@ func (t Target) play(ctx context.Context, plan plan) error {
 	if t.Member != nil {
 		plan.keys = 1
 	}
-	var heard atomic.Int64
 	var pests sync.WaitGroup
 	// One key after another, or their handshakes would hold up a load that runs in this process.
 	for i := 0; i < plan.keys && wait.For(ctx, 10*time.Millisecond); i++ {
@@ -95,7 +96,7 @@ func (t Target) play(ctx context.Context, plan plan) error {
 		if key == nil {
 			_, key, _ = ed25519.GenerateKey(nil) // it never fails
 		}
-		p := &puppet{opened: make(chan struct{}), heard: &heard, receive: plan.receive}
+		p := &puppet{opened: make(chan struct{}), heard: t.Answers, receive: plan.receive}
 		mesh, err := peer.Listen(peer.Config{ChainID: t.Genesis.ChainID(), Key: key, Sockets: origin(i % origins)}, p)
 		if err != nil {
 			return err
@@ -114,9 +115,6 @@ func (t Target) play(ctx context.Context, plan plan) error {
 	}
 	<-ctx.Done()
 	pests.Wait()
-	if heard.Load() == 0 {
-		return errors.New("no node answered the attack")
-	}
 	return nil
 }
 
