@@ -117,7 +117,8 @@ func FetchGenesis(ctx context.Context, gateways []string, chainID ledger.Hash) (
 		return nil, err
 	}
 	_, err = call(ctx, c, request{path: "/v1/genesis"}, func(reply *json.RawMessage) (err error) {
-		if genesis, err = ledger.ParseGenesis(*reply); err == nil && genesis.ChainID() != chainID {
+		genesis, err = ledger.ParseGenesis(*reply)
+		if err == nil && genesis.ChainID() != chainID {
 			return api.NewProblem(api.CodeNotFound, fmt.Sprintf("it serves chain %s, not %s", genesis.ChainID(), chainID))
 		}
 		return err

@@ -291,7 +291,8 @@ func TestTheReadTokenIsCarriedToTheNextGatewayAndNeverGoesBack(t *testing.T) {
 	genesis, sent := newPaperChain().genesis, make(chan string, 4)
 	gateway := func(token string, answers int) string {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
-			if answers--; answers < 0 {
+			answers--
+			if answers < 0 {
 				w.WriteHeader(http.StatusBadGateway)
 				return
 			}

@@ -54,7 +54,8 @@ func (c *Client) Events(ctx context.Context, s Subscription) iter.Seq2[Event, er
 			if stopped {
 				return
 			}
-			if refusals++; !isRefusal(err) {
+			refusals++
+			if !isRefusal(err) {
 				refusals = 0
 			} else if refusals == count {
 				yield(Event{}, err)

@@ -45,7 +45,8 @@ func TestEveryPaymentIsMadeAndCreditedOnceThroughKillsAndAReorg(t *testing.T) {
 			default:
 			}
 			outcomes, err := wallet.SendAll(ctx, payments, plainly)
-			if paid = append(paid, outcomes...); err != nil || len(payments) == 1 {
+			paid = append(paid, outcomes...)
+			if err != nil || len(payments) == 1 {
 				return err
 			}
 			select {
@@ -67,7 +68,8 @@ func TestEveryPaymentIsMadeAndCreditedOnceThroughKillsAndAReorg(t *testing.T) {
 				reorgs++
 			case event.Name == api.EventTransfer:
 				err = json.Unmarshal(event.Data, &transfer)
-				if streamed = append(streamed, transfer.ID); err != nil || transfer.Amount == lastAmount {
+				streamed = append(streamed, transfer.ID)
+				if err != nil || transfer.Amount == lastAmount {
 					return err
 				}
 			}
@@ -83,7 +85,8 @@ func TestEveryPaymentIsMadeAndCreditedOnceThroughKillsAndAReorg(t *testing.T) {
 				} else if receipt.Status() != api.Final {
 					return fmt.Errorf("a payment was credited while %s", receipt.Status())
 				}
-				if credited, cursor = append(credited, receipt.ID), receipt.Next(); receipt.Transfer.Amount() == lastAmount {
+				credited, cursor = append(credited, receipt.ID), receipt.Next()
+				if receipt.Transfer.Amount() == lastAmount {
 					return nil
 				} else if len(credited)%7 == 0 {
 					break

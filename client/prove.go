@@ -112,11 +112,13 @@ func (c *Client) findUsers(ctx context.Context, sender ledger.Key, nonces map[ui
 			if err != nil || t.From() != sender || t.Nonce() >= reached {
 				continue
 			}
-			if reached = t.Nonce(); nonces[reached] != nil {
+			reached = t.Nonce()
+			if nonces[reached] != nil {
 				blocks[entry.Height] = append(blocks[entry.Height], new(c.newOutcome(t)))
 			}
 		}
-		if query.Cursor = history.Next; query.Cursor == "" {
+		query.Cursor = history.Next
+		if query.Cursor == "" {
 			break
 		}
 	}

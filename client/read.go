@@ -95,10 +95,12 @@ func (c *Client) receipt(ctx context.Context, id ledger.Hash, wait Status, payin
 	r := request{path: "/v1/transfers/" + id.String() + "/receipt", paying: paying}.waiting(wait, c.config.Patience)
 	receipt := new(Receipt)
 	_, err := call(ctx, c, r, func(reply *api.Receipt) (err error) {
-		if receipt.Proof, err = fromHex(reply.Receipt, ledger.ParseReceipt); err != nil {
+		receipt.Proof, err = fromHex(reply.Receipt, ledger.ParseReceipt)
+		if err != nil {
 			return err
 		}
-		if receipt.Proven, err = c.verifier.Receipt(receipt.Proof); err == nil && receipt.ID != id {
+		receipt.Proven, err = c.verifier.Receipt(receipt.Proof)
+		if err == nil && receipt.ID != id {
 			return errors.New("its receipt is for another transfer")
 		}
 		if err != nil {
@@ -140,7 +142,8 @@ func (c *Client) blockTransfers(ctx context.Context, header *ledger.Header) (tra
 		}
 		transfers = make([]ledger.Transfer, header.Count)
 		for i, text := range block.Transfers {
-			if transfers[i], err = fromHex(text, ledger.ParseTransfer); err != nil {
+			transfers[i], err = fromHex(text, ledger.ParseTransfer)
+			if err != nil {
 				return err
 			}
 		}

@@ -78,7 +78,8 @@ func OpenFileStore(ctx context.Context, path string) (_ *FileStore, err error) {
 	if _, err := s.lock.TryLockContext(ctx, 20*time.Millisecond); err != nil {
 		return nil, fmt.Errorf("another process is paying from this account, and holds %s: %w", s.lock.Path(), err)
 	}
-	if s.file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600); err == nil {
+	s.file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err == nil {
 		err = s.load()
 	}
 	if err != nil {

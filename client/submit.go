@@ -48,7 +48,8 @@ func (c *Client) Check(ctx context.Context, t ledger.Transfer) (Outcome, error) 
 func (c *Client) Lookup(ctx context.Context, id ledger.Hash) (Outcome, error) {
 	var t ledger.Transfer
 	reply, err := call(ctx, c, request{path: "/v1/transfers/" + id.String()}, func(reply *api.Transfer) (err error) {
-		if t, err = fromHex(reply.Raw, ledger.ParseTransfer); err == nil && t.ID(c.config.Genesis.ChainID()) != id {
+		t, err = fromHex(reply.Raw, ledger.ParseTransfer)
+		if err == nil && t.ID(c.config.Genesis.ChainID()) != id {
 			return errors.New("it gave another transfer")
 		}
 		return cmp.Or(err, c.checkSigned(t))
@@ -92,7 +93,8 @@ func (c *Client) pursue(ctx context.Context, transfers []ledger.Transfer, option
 		began, left := time.Now(), len(pending)
 		for batch := range slices.Chunk(pending, api.MaxBatch) {
 			c.decide(ctx, batch, misses)
-			if left -= len(batch) - len(pendingOf(batch)); options.Progress != nil {
+			left -= len(batch) - len(pendingOf(batch))
+			if options.Progress != nil {
 				options.Progress(len(all)-left, len(all))
 			}
 		}

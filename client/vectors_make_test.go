@@ -156,7 +156,8 @@ func newPaperChain() *paperChain {
 		c.history = append(c.history, ledger.LeafHash(tip.Hash[:]))
 		signers := c.sets[tip.Signers.Epoch]
 		block := signers.Next(tip, c.transfers...)
-		if block.History = ledger.MerkleRoot(c.history); block.Height == 1 || block.Height == 5 {
+		block.History = ledger.MerkleRoot(c.history)
+		if block.Height == 1 || block.Height == 5 {
 			signers.SwitchTo(chainID, &block.Head, c.sets[tip.Signers.Epoch+1].Set)
 		}
 		tip = tip.After(signers.Sign(chainID, block.Head))

@@ -196,7 +196,8 @@ func TestTheSharedVectorsPass(t *testing.T) {
 	byName := map[string]proofVector{}
 	for _, p := range v.Proofs {
 		verifier := ledger.NewVerifier(genesis)
-		if byName[p.Name] = p; p.After != "" {
+		byName[p.Name] = p
+		if p.After != "" {
 			require.NotNil(t, byName[p.After].check(verifier), p.Name)
 		}
 		require.Equal(t, p.Proves, p.check(verifier), p.Name)

@@ -179,7 +179,8 @@ func checkPayments(payments []Payment) error {
 func (w *Wallet) recall(payments []Payment, transfers []ledger.Transfer) (missing int, err error) {
 	for i, p := range payments {
 		if p.Ref != "" && transfers[i] == nil {
-			if transfers[i], err = w.store.Find(p.Ref); err != nil {
+			transfers[i], err = w.store.Find(p.Ref)
+			if err != nil {
 				return 0, err
 			}
 		}

@@ -83,7 +83,8 @@ func (s *site) invent(blocks chan<- []ledger.Transfer) {
 	bulk := rand.NewZipf(random, 1.2, 1, 999)
 	keys, nonces := make([]ledger.Key, *accountCount), make([]uint64, *accountCount)
 	for i := range keys {
-		if keys[i] = ledger.IdleAccount(uint64(i)); i == 0 {
+		keys[i] = ledger.IdleAccount(uint64(i))
+		if i == 0 {
 			keys[i] = sampler
 		}
 		account, _ := s.chain.Account(keys[i])

@@ -47,7 +47,8 @@ func found() error {
 	}
 	genesis, balances := signers.Genesis(), bufio.NewWriter(file)
 	genesis.Base = simchain.NewGenesis(time.Hour)
-	if genesis.Opening, err = accounts.DevOpening(*accountCount, ledger.DevOpening{Keyed: 1, Balance: 1e11}, balances); err != nil {
+	genesis.Opening, err = accounts.DevOpening(*accountCount, ledger.DevOpening{Keyed: 1, Balance: 1e11}, balances)
+	if err != nil {
 		return err
 	}
 	text, err := json.Marshal(genesis)
@@ -99,25 +100,32 @@ func (b *countingBucket) Get(ctx context.Context, name string, offset, length in
 func open(ctx context.Context) (s *site, err error) {
 	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
 	s = &site{alarms: alarm.NewBoard(log, nil)}
-	if s.genesis, err = service.LoadGenesis(path("genesis.json")); err != nil {
+	s.genesis, err = service.LoadGenesis(path("genesis.json"))
+	if err != nil {
 		return nil, err
 	}
 	disk := vfs.Default
-	if s.miner, err = simchain.Open(simchain.Config{Genesis: s.genesis, Dir: path("miner")}); err != nil {
+	s.miner, err = simchain.Open(simchain.Config{Genesis: s.genesis, Dir: path("miner")})
+	if err != nil {
 		return nil, err
 	}
-	if s.chain, err = chain.Open(chain.Config{FS: disk, Dir: path("data/chain"), Genesis: s.genesis, Balances: path("balances"), KeepBodies: true, Log: log}); err != nil {
+	s.chain, err = chain.Open(chain.Config{FS: disk, Dir: path("data/chain"), Genesis: s.genesis, Balances: path("balances"), KeepBodies: true, Log: log})
+	if err != nil {
 		return nil, err
 	}
-	if s.follower, err = base.Open(base.Config{FS: disk, Dir: path("data/base"), Genesis: s.genesis, Source: s.miner.Source("gateway")}); err != nil {
+	s.follower, err = base.Open(base.Config{FS: disk, Dir: path("data/base"), Genesis: s.genesis, Source: s.miner.Source("gateway")})
+	if err != nil {
 		return nil, err
 	}
-	if s.tracker, err = finality.New(finality.Config{Genesis: s.genesis, Chain: s.chain, Base: s.follower, FS: disk, Dir: path("data/finality")}); err != nil {
+	s.tracker, err = finality.New(finality.Config{Genesis: s.genesis, Chain: s.chain, Base: s.follower, FS: disk, Dir: path("data/finality")})
+	if err != nil {
 		return nil, err
 	}
 	s.outbox = pool.NewOutbox(pool.Config{Genesis: s.genesis, Ledger: s.chain})
-	if s.bucket.Bucket = (bucket.Folder{FS: disk, Dir: path("bucket")}); *s3 != "" {
-		if s.bucket.Bucket, err = bucket.OpenS3(*s3); err != nil {
+	s.bucket.Bucket = (bucket.Folder{FS: disk, Dir: path("bucket")})
+	if *s3 != "" {
+		s.bucket.Bucket, err = bucket.OpenS3(*s3)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -225,7 +225,8 @@ func waits(c cast, readings []reading, height uint64) (quorum, followers string)
 	for _, i := range order {
 		took := readings[i].Complete[height].Sub(readings[len(readings)-1].Complete[height]).Round(time.Millisecond).String()
 		if i >= *signers {
-			if served++; served == *gateways {
+			served++
+			if served == *gateways {
 				followers = took
 			}
 		} else if weight += set.Signers[i].Weight; quorum == "never" && set.IsQuorum(weight) {

@@ -42,7 +42,8 @@ func runNode() (err error) {
 	name, key := fmt.Sprint(*nodeIndex), ledger.DevKey(uint64(*nodeIndex))
 	sockets, n := wan.New(name), &node{complete: map[uint64]time.Time{}}
 	n.relay = relay.New(relay.Config{Key: key, Network: n, Deliver: n.deliver, MaxStreamBytes: func() int { return 64 << 20 }})
-	if n.Mesh, err = peer.Listen(peer.Config{Key: key, Listen: "127.0.0.1:0", Sockets: sockets}, n); err != nil {
+	n.Mesh, err = peer.Listen(peer.Config{Key: key, Listen: "127.0.0.1:0", Sockets: sockets}, n)
+	if err != nil {
 		return err
 	}
 	go func() { _ = n.relay.Run(context.Background()) }()
@@ -54,7 +55,8 @@ func runNode() (err error) {
 	in, out := json.NewDecoder(os.Stdin), json.NewEncoder(os.Stdout)
 	step := func(heard any, do func() any) {
 		if err == nil {
-			if err = in.Decode(heard); err == nil {
+			err = in.Decode(heard)
+			if err == nil {
 				err = out.Encode(do())
 			}
 		}

@@ -50,7 +50,8 @@ func (weightsFlag) Type() string   { return "list" }
 func (weightsFlag) String() string { return "" }
 
 func (w weightsFlag) Set(text string) error {
-	if w.Weights, w.Skewed = nil, text == "skewed"; w.Skewed || text == "equal" {
+	w.Weights, w.Skewed = nil, text == "skewed"
+	if w.Skewed || text == "equal" {
 		return nil
 	}
 	for field := range strings.SplitSeq(text, ",") {
@@ -130,7 +131,8 @@ Its descriptor, for ` + "`quillway signers propose --add`" + `, is in its folder
 		ValidArgs: []string{"signer", "gateway"},
 		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
-			if dir, err = findDevnet(cmd.Context(), dir); err != nil {
+			dir, err = findDevnet(cmd.Context(), dir)
+			if err != nil {
 				return err
 			}
 			node, err := devnet.Add(cmd.Context(), dir, service.Role(args[0]))
@@ -156,7 +158,8 @@ func newRetireCommand() *cobra.Command {
 		Example: "  quillway devnet retire signer-0 --dir devnet",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, names []string) (err error) {
-			if dir, err = findDevnet(cmd.Context(), dir); err != nil {
+			dir, err = findDevnet(cmd.Context(), dir)
+			if err != nil {
 				return err
 			}
 			for _, name := range names {

@@ -31,7 +31,8 @@ is. It exits with 0 only if blocks are flowing and that node is caught up.`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if admin == "" {
-				if admin, err = adminOf(config); err != nil {
+				admin, err = adminOf(config)
+				if err != nil {
 					return err
 				}
 			}

@@ -48,7 +48,8 @@ func newInitRoleCommand(role service.Role, example string) *cobra.Command {
 		Example: fmt.Sprintf("  quillway init %s %s", role, example),
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			if node.Recipients, err = encryption.recipients(); err != nil {
+			node.Recipients, err = encryption.recipients()
+			if err != nil {
 				return err
 			}
 			made, err := founding.Init(node)
@@ -195,7 +196,8 @@ balances.bin beside the genesis.`,
 			if err != nil {
 				return err
 			}
-			if printGenesis(cmd.OutOrStdout(), genesis); balances == "" {
+			printGenesis(cmd.OutOrStdout(), genesis)
+			if balances == "" {
 				return nil
 			}
 			if err := founding.Check(cmd.Context(), genesis, withProgress(cmd, balances), filepath.Dir(args[0])); err != nil {

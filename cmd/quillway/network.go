@@ -74,7 +74,8 @@ func (f *networkFlags) config(ctx context.Context) (config client.Config, err er
 		gateways = strings.Split(list, ",")
 	}
 	if gateways == nil {
-		if dir, err = findDevnet(ctx, dir); err != nil {
+		dir, err = findDevnet(ctx, dir)
+		if err != nil {
 			return config, err
 		}
 		manifest, err := devnet.ReadManifest(dir)
@@ -84,11 +85,13 @@ func (f *networkFlags) config(ctx context.Context) (config client.Config, err er
 		config.HTTP = web.Client() // which now trusts the devnet's certificate
 		gateways, genesis = manifest.Gateways, cmp.Or(genesis, devnet.GenesisFile(dir))
 	}
-	if config.Base, err = f.base.trusted(dir); err != nil {
+	config.Base, err = f.base.trusted(dir)
+	if err != nil {
 		return config, err
 	}
 	var chainID ledger.Hash
-	switch genesis = cmp.Or(genesis, os.Getenv("QUILLWAY_GENESIS")); {
+	genesis = cmp.Or(genesis, os.Getenv("QUILLWAY_GENESIS"))
+	switch {
 	case genesis == "":
 		err = errors.New("add --genesis, with the network's genesis file or chain id from a source that you trust")
 	case chainID.UnmarshalText([]byte(genesis)) == nil:
@@ -112,7 +115,8 @@ func show(cmd *cobra.Command, asJSON bool, value any, format string, args ...any
 // findDevnet returns the folder given, or else that of a running devnet: the one here, in ./devnet,
 // or the last that this user started.
 func findDevnet(ctx context.Context, given string) (string, error) {
-	if given = cmp.Or(given, os.Getenv("QUILLWAY_DIR")); given != "" {
+	given = cmp.Or(given, os.Getenv("QUILLWAY_DIR"))
+	if given != "" {
 		return given, nil
 	}
 	last, _ := os.ReadFile(lastDevnetFile()) // there may never have been one

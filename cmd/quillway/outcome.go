@@ -94,7 +94,8 @@ func (statusFlag) Type() string     { return "status" }
 func (f statusFlag) String() string { return string(*f.Status) }
 
 func (f statusFlag) Set(text string) error {
-	if *f.Status = client.Status(text); !f.Reached(client.Confirmed) {
+	*f.Status = client.Status(text)
+	if !f.Reached(client.Confirmed) {
 		return errors.New("it must be confirmed, anchored or final")
 	}
 	return nil

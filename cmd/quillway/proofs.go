@@ -205,7 +205,8 @@ file or checkpoint bears them out.`,
 func genesisToVerifyWith(ctx context.Context, file string) (genesis *ledger.Genesis, devnetDir string, err error) {
 	file = cmp.Or(file, os.Getenv("QUILLWAY_GENESIS"))
 	if file == "" {
-		if devnetDir, err = findDevnet(ctx, ""); err != nil {
+		devnetDir, err = findDevnet(ctx, "")
+		if err != nil {
 			return nil, "", errors.New("add --genesis, with the network's genesis file from a source that you trust")
 		}
 		file = devnet.GenesisFile(devnetDir)

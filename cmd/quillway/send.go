@@ -39,7 +39,8 @@ func openPayer(ctx context.Context, c *client.Client, name string) (*payer, erro
 		return nil, err
 	}
 	p := &payer{folder: ring.Account(c.Genesis().ChainID(), ledger.KeyOf(key))}
-	if p.store, err = client.OpenFileStore(ctx, p.folder.StorePath()); err != nil {
+	p.store, err = client.OpenFileStore(ctx, p.folder.StorePath())
+	if err != nil {
 		return nil, err
 	}
 	p.Wallet = c.NewWallet(key, p.store)
@@ -147,15 +148,18 @@ func (f *sendFlags) terms(ctx context.Context, c *client.Client) (client.Payment
 // sendOne gives a payment with no ref one that lasts until its end has been printed, so that the same
 // command carries on if the last was cut short, and otherwise pays anew.
 func (f *sendFlags) sendOne(ctx context.Context, cmd *cobra.Command, p *payer, payment client.Payment, to, amount string) (err error) {
-	if payment.To, err = resolveAccount(to); err != nil {
+	payment.To, err = resolveAccount(to)
+	if err != nil {
 		return err
 	}
-	if payment.Amount, err = payout.ParseAmount(amount); err != nil {
+	payment.Amount, err = payout.ParseAmount(amount)
+	if err != nil {
 		return err
 	}
 	order := fmt.Appendf(nil, "send %s %d %x", payment.To, payment.Amount, payment.Memo)
 	if f.ref == "" {
-		if payment.Ref, err = p.folder.Ref(rand.Text(), order); err != nil {
+		payment.Ref, err = p.folder.Ref(rand.Text(), order)
+		if err != nil {
 			return err
 		}
 	}
@@ -226,11 +230,13 @@ func (f *sendFlags) readPayout(p *payer) (name string, rows []payout.Row, err er
 		return "", nil, err
 	}
 	file := filepath.Base(f.csv)
-	if name, err = p.folder.Ref(cmp.Or(f.ref, file), data, []byte("file "+file)); err != nil {
+	name, err = p.folder.Ref(cmp.Or(f.ref, file), data, []byte("file "+file))
+	if err != nil {
 		return "", nil, err
 	}
 	name = cmp.Or(f.ref, name)
-	if rows, err = payout.Parse(data, name); err != nil {
+	rows, err = payout.Parse(data, name)
+	if err != nil {
 		return "", nil, fmt.Errorf("%s: %w", f.csv, err)
 	}
 	return name, rows, nil
@@ -249,7 +255,8 @@ func (r *payoutReport) tally(rows []payout.Row, outcomes []client.Outcome) strin
 		case o.Status == client.Rejected:
 			r.Rejected++
 		default:
-			if r.Pending++; r.Pending > maxPendingShown {
+			r.Pending++
+			if r.Pending > maxPendingShown {
 				continue
 			}
 		}
@@ -337,7 +344,8 @@ func newFaucetCommand() *cobra.Command {
 			payment := client.Payment{To: to, Amount: amount, Memo: []byte("faucet " + rand.Text()[:8])}
 			outcome := client.Outcome{Status: client.Rejected}
 			for outcome.Status == client.Rejected {
-				if outcome, err = p.Send(ctx, payment, client.Options{}); err != nil {
+				outcome, err = p.Send(ctx, payment, client.Options{})
+				if err != nil {
 					return err
 				}
 			}

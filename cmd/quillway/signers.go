@@ -110,12 +110,14 @@ func (f *editFlags) read() (succession.Edits, error) {
 	}
 	var err error
 	for who, path := range f.replace {
-		if edits.Replace[who], err = founding.ReadDescriptor(path); err != nil {
+		edits.Replace[who], err = founding.ReadDescriptor(path)
+		if err != nil {
 			return edits, err
 		}
 	}
 	for who, text := range f.weights {
-		if edits.Weights[who], err = strconv.ParseUint(text, 10, 64); err != nil {
+		edits.Weights[who], err = strconv.ParseUint(text, 10, 64)
+		if err != nil {
 			return edits, fmt.Errorf("the weight %q is not a whole number", text)
 		}
 	}
@@ -365,7 +367,8 @@ func readDocument[T any](path string, parse func([]byte) (T, error)) (document T
 	if err != nil {
 		return document, err
 	}
-	if document, err = parse(data); err != nil {
+	document, err = parse(data)
+	if err != nil {
 		return document, fmt.Errorf("%s: %w", path, err)
 	}
 	return document, nil

@@ -80,7 +80,8 @@ func (s *simSummary) add(result sim.Result) {
 		fmt.Fprintf(s.out, "seed %d: %s\n", result.Seed, result.Violation)
 		return
 	}
-	if s.recoveries = append(s.recoveries, result.Recovery); result.Recovery > s.slowest.Recovery {
+	s.recoveries = append(s.recoveries, result.Recovery)
+	if result.Recovery > s.slowest.Recovery {
 		s.slowest = result
 	}
 }
@@ -90,7 +91,8 @@ func (s *simSummary) finish() error {
 		fmt.Fprintf(s.out, "%12d  %s\n", s.counts[name], name)
 	}
 	passed := len(s.recoveries)
-	if slices.Sort(s.recoveries); passed > 0 {
+	slices.Sort(s.recoveries)
+	if passed > 0 {
 		fmt.Fprintf(s.out, "From the last fault until every honest node had a new block and all earlier transfers: median %.1f s, p99 %.1f s, worst %.1f s (seed %d, of %.1f s allowed).\n",
 			s.recoveries[passed/2].Seconds(), s.recoveries[passed*99/100].Seconds(),
 			s.slowest.Recovery.Seconds(), s.slowest.Seed, s.slowest.Bound.Seconds())

@@ -68,7 +68,8 @@ func (a *auditor) checkMandates(ctx context.Context, t *baseTree) error {
 				a.require(CheckMandate, m.Turn.Work.Big().Cmp(b.work) == 0,
 					"the mandate in block %d claims the work %v, but its base block has %v", block.Height, m.Turn.Work, b.work)
 			}
-			if orphaned = b != nil && t.orphaned(b); orphaned {
+			orphaned = b != nil && t.orphaned(b)
+			if orphaned {
 				a.orphanedTenures++
 			}
 			last = m
@@ -135,7 +136,8 @@ func (a *auditor) checkStatus(t *baseTree, s status) {
 	}
 	var kept, excused uint64 // final before a deep reorg; and the same, if the status is from after it
 	if old := t.blocks[a.Beyond.Rewritten]; old != nil {
-		if kept = old.buried().anchored; tip.work.Cmp(old.work) > 0 {
+		kept = old.buried().anchored
+		if tip.work.Cmp(old.work) > 0 {
 			excused = kept
 			a.require(CheckFinalKept, s.FinalHeight >= kept, "%v: block %d was final before the base chain was rewritten, and now only %d is", s.from, kept, s.FinalHeight)
 		}

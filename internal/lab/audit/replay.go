@@ -118,7 +118,8 @@ func (a *auditor) sampleBalances(ctx context.Context) (samples []sample) {
 				break
 			}
 			samples = append(samples, sample{g.url, key, history.Answer{Height: reply.Height, Balance: reply.Balance, Nonce: reply.Nonce}})
-			if left--; left == 0 {
+			left--
+			if left == 0 {
 				break
 			}
 		}

@@ -146,7 +146,8 @@ func (f *findings) require(check Check, holds bool, format string, args ...any) 
 func (f *findings) violate(check Check, format string, args ...any) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.failed[check]++; f.failed[check] <= maxExamples {
+	f.failed[check]++
+	if f.failed[check] <= maxExamples {
 		f.examples[check] = append(f.examples[check], Violation{check, fmt.Sprintf(format, args...)})
 	}
 }

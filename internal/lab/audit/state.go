@@ -59,7 +59,8 @@ func newDevState(accounts uint64, dev *ledger.DevOpening) *state {
 	}
 	inParallel(int(accounts), func(i int) {
 		a := s.at(uint32(i))
-		if a.holding = s.opened; uint64(i) < dev.Keyed {
+		a.holding = s.opened
+		if uint64(i) < dev.Keyed {
 			a.key = ledger.KeyOf(ledger.DevKey(uint64(i)))
 		} else {
 			a.key = ledger.IdleAccount(uint64(i))

@@ -50,7 +50,8 @@ func Open(ctx context.Context, program string) (page *rod.Page, stop func(), err
 		chromium.Cleanup()
 	}
 	remote := rod.New().Context(ctx).NoDefaultDevice().ControlURL(address)
-	if err = remote.Connect(); err == nil {
+	err = remote.Connect()
+	if err == nil {
 		page, err = remote.Page(proto.TargetCreateTarget{})
 	}
 	if err != nil {

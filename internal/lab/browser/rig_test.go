@@ -96,7 +96,8 @@ func (v *visitor) see(selector, pattern string) (match []string) {
 	require.EventuallyWithT(v.t, func(c *assert.CollectT) {
 		texts := v.texts(selector)
 		for _, text := range texts {
-			if match = wanted.FindStringSubmatch(text); match != nil {
+			match = wanted.FindStringSubmatch(text)
+			if match != nil {
 				return
 			}
 		}

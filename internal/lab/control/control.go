@@ -96,7 +96,8 @@ func Call[Reply any](ctx context.Context, path, name string, request any) (reply
 		return reply, err
 	}
 	defer response.Body.Close()
-	if body, err = io.ReadAll(io.LimitReader(response.Body, maxMessageBytes)); err != nil {
+	body, err = io.ReadAll(io.LimitReader(response.Body, maxMessageBytes))
+	if err != nil {
 		return reply, err
 	}
 	if response.StatusCode != http.StatusOK {
@@ -127,7 +128,8 @@ func ByShortPath[T any](path string, use func(string) (T, error)) (result T, err
 	if len(path) <= maxSocketPathBytes {
 		return use(path)
 	}
-	if path, err = filepath.Abs(path); err != nil {
+	path, err = filepath.Abs(path)
+	if err != nil {
 		return result, err
 	}
 	folder, err := os.MkdirTemp("/tmp", "quillway-link-")

@@ -70,7 +70,8 @@ func (d *demo) play(ctx context.Context) (err error) {
 	defer cancel()
 
 	d.wallet = &wallet{gateway: d.network.Manifest().Gateways[0], chainID: d.network.Genesis.ChainID()}
-	if d.crowd, err = startCrowd(ctx, d.network.Dir, &background); err != nil {
+	d.crowd, err = startCrowd(ctx, d.network.Dir, &background)
+	if err != nil {
 		return err
 	}
 	background.Go(func() { d.keepLiveLine(ctx) })
@@ -158,7 +159,8 @@ func (d *demo) handOff(ctx context.Context) error {
 
 func (d *demo) reorg(ctx context.Context) (err error) {
 	d.screen.note("A reorg takes away tenures and anchors, but never a signed block.")
-	if d.saved, err = d.pay(ctx, carol, alice, 75); err != nil {
+	d.saved, err = d.pay(ctx, carol, alice, 75)
+	if err != nil {
 		return err
 	}
 	dropped, err := d.awaitAnchor(ctx, d.saved.Height)
@@ -214,7 +216,8 @@ func (d *demo) finality(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if depth = block.Depth; block.Status == api.Final {
+		depth = block.Depth
+		if block.Status == api.Final {
 			d.screen.event(green, block.Status, "%s  Carol's payment, and every block up to %d", gauge(depth), block.Height)
 			return nil
 		}

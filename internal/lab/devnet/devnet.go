@@ -109,16 +109,19 @@ func Start(ctx context.Context, options Options) (_ *Devnet, err error) {
 
 func (d *Devnet) open(ctx context.Context, options Options) (err error) {
 	if d.program == "" {
-		if d.program, err = os.Executable(); err != nil {
+		d.program, err = os.Executable()
+		if err != nil {
 			return err
 		}
 	}
 	if options.Dir == "" {
-		if options.Dir, err = os.MkdirTemp("", "quillway-devnet-"); err != nil {
+		options.Dir, err = os.MkdirTemp("", "quillway-devnet-")
+		if err != nil {
 			return err
 		}
 	}
-	if d.Dir, err = filepath.Abs(options.Dir); err != nil {
+	d.Dir, err = filepath.Abs(options.Dir)
+	if err != nil {
 		return err
 	}
 	lock, err := service.LockFolder(vfs.Default, filepath.Join(d.Dir, labFolder))
@@ -180,7 +183,8 @@ func (d *Devnet) openPlan(ctx context.Context, options Options) error {
 	d.held, d.plan = append(d.held, claim), &saved
 	d.log.Info("carrying on with the network that this folder holds, whatever the flags say; for a new one, choose another --dir", "dir", d.Dir)
 	for _, first := range saved.AddedPorts {
-		if claim, err = ports.Reclaim(first, portsPerNode); err != nil {
+		claim, err = ports.Reclaim(first, portsPerNode)
+		if err != nil {
 			return fmt.Errorf("a node that was added to %s needs ports that are now taken (%w); stop what holds them", d.Dir, err)
 		}
 		d.held = append(d.held, claim)
@@ -194,7 +198,8 @@ func (d *Devnet) KeepPorts() (kept []io.Closer, err error) {
 	defer d.mu.Unlock()
 	for _, held := range d.held {
 		if claim, ok := held.(*ports.Claim); ok {
-			if claim, err = claim.Keep(); err != nil {
+			claim, err = claim.Keep()
+			if err != nil {
 				break
 			}
 			kept = append(kept, claim)
@@ -331,7 +336,8 @@ func (d *Devnet) launch(m *member) error {
 		case <-p.exited:
 			d.mu.Lock()
 			defer d.mu.Unlock()
-			if d.noticeExit(m, p); d.lifetime.Err() != nil {
+			d.noticeExit(m, p)
+			if d.lifetime.Err() != nil {
 				return
 			}
 			if err := errors.Join(d.launchMissing(), d.publish()); err != nil {

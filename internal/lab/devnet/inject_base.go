@@ -104,7 +104,8 @@ func (d *Devnet) mendRPC(ctx context.Context, f *injection) error {
 	defer cancel()
 	return d.controlBitcoin(func(node regtest.Control) error {
 		cut, err := node.RepliesCut(ctx)
-		if d.count(f, "replies_cut", cut); err != nil || !d.lastOfItsKind(f) {
+		d.count(f, "replies_cut", cut)
+		if err != nil || !d.lastOfItsKind(f) {
 			return err
 		}
 		return node.BreakRPC(ctx, 0)

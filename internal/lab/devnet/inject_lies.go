@@ -25,7 +25,8 @@ var lyingProducer = kind{
 }
 
 func (d *Devnet) aimLyingProducer(_ context.Context, f *injection, roster fault.Roster) (err error) {
-	if f.Victims, err = roster.Victims(fault.Spec{Nodes: f.Spec.Nodes, Pick: "current"}); err != nil {
+	f.Victims, err = roster.Victims(fault.Spec{Nodes: f.Spec.Nodes, Pick: "current"})
+	if err != nil {
 		return err
 	}
 	lie := liar.Lie{ID: f.ID, Kind: f.Spec.Kind, Flaw: f.Spec.Flaw}
@@ -102,12 +103,14 @@ func (d *Devnet) followLyingProducer(ctx context.Context, f *injection) {
 
 // aimHoldUp picks the attackers, which are the victims' first, and those who abet them.
 func (d *Devnet) aimHoldUp(_ context.Context, f *injection, roster fault.Roster) (err error) {
-	if f.Victims, err = roster.Victims(fault.Spec{Nodes: f.Spec.Nodes, Pick: "current"}); err != nil {
+	f.Victims, err = roster.Victims(fault.Spec{Nodes: f.Spec.Nodes, Pick: "current"})
+	if err != nil {
 		return err
 	}
 	var helpers []string
 	if f.Spec.WeightShare > 0 {
-		if helpers, err = roster.Victims(fault.Spec{Kind: "kill", WeightShare: f.Spec.WeightShare, Pick: "random", Seed: f.Spec.Seed}); err != nil {
+		helpers, err = roster.Victims(fault.Spec{Kind: "kill", WeightShare: f.Spec.WeightShare, Pick: "random", Seed: f.Spec.Seed})
+		if err != nil {
 			return err
 		}
 	}

@@ -73,7 +73,8 @@ func (d *Devnet) stopVictims(_ context.Context, f *injection) error {
 			m := d.member(name)
 			if p := m.process; p != nil {
 				m.process, m.paused = nil, false
-				if d.stopProcess(name, p); p.state.Success() {
+				d.stopProcess(name, p)
+				if p.state.Success() {
 					f.count("stopped_cleanly", 1)
 				}
 			}

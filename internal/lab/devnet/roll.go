@@ -142,7 +142,8 @@ func (d *Devnet) layOut(role service.Role, firstPort int) (Node, error) {
 	if err != nil {
 		return node, err
 	}
-	if node.Key = keys.Key().String(); role == service.Signer {
+	node.Key = keys.Key().String()
+	if role == service.Signer {
 		err = writeJSON(placed.DescriptorFile(), keys.Signer(name, node.Address, d.Genesis.Signers.Total()/uint64(len(d.Genesis.Signers.Signers))))
 	}
 	return node, errors.Join(err, node.describeMember(placed.Dir), config.Write(placed.ConfigFile()), writeJSON(GenesisFile(placed.Dir), d.Genesis))

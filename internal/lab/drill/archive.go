@@ -74,7 +74,8 @@ func (r *Run) startS3() (stop func(), err error) {
 		return nil, err
 	}
 	r.Say("starting SeaweedFS; building it takes minutes the first time")
-	if r.s3, err = seaweed.Start(r.ctx, dir, ""); err != nil {
+	r.s3, err = seaweed.Start(r.ctx, dir, "")
+	if err != nil {
 		return nil, err
 	}
 	r.Network.Bucket = r.s3.URL

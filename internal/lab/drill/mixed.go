@@ -41,7 +41,8 @@ func mixed(r *Run) {
 		tookPlace := 0
 		for i, f := range begun {
 			var err error
-			if begun[i], err = r.Net.Await(r.ctx, f.ID); err == nil {
+			begun[i], err = r.Net.Await(r.ctx, f.ID)
+			if err == nil {
 				tookPlace++
 			}
 		}

@@ -178,7 +178,8 @@ func (r *Run) censorOne(nonce uint64) bool {
 	r.Time("censored_wait", time.Since(sent), within)
 	includer := r.Block(result.Height).Producer
 	r.Prove(includer != r.key(lie.Victims[0]) || r.Net.Latest(lie).Victims[0] != lie.Victims[0], "the censor included the transfer itself")
-	if lie = r.lift(lie); len(lie.Counts) == 0 || includer == r.key(lie.Victims[0]) {
+	lie = r.lift(lie)
+	if len(lie.Counts) == 0 || includer == r.key(lie.Victims[0]) {
 		r.Say("a hand-off came before the transfer reached the censor")
 		return false
 	}

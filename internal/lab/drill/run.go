@@ -53,7 +53,8 @@ type Run struct {
 // broken promises are in the report, which is nil only if nothing was started.
 // A temporary folder is removed unless something went wrong.
 func (d *Drill) Run(ctx context.Context, config Config) (_ *Report, err error) {
-	if config.Network, err = d.weigh(config.Network); err != nil {
+	config.Network, err = d.weigh(config.Network)
+	if err != nil {
 		return nil, err
 	}
 	if dir := config.Network.Dir; dir != "" {
@@ -81,7 +82,8 @@ func (d *Drill) Run(ctx context.Context, config Config) (_ *Report, err error) {
 		config.Network = r.Network
 	}
 	r.Say("starting %d signers, with seed %d", config.Network.Signers, traffic.Seed)
-	if r.Net, err = devnet.Start(ctx, config.Network); err != nil {
+	r.Net, err = devnet.Start(ctx, config.Network)
+	if err != nil {
 		return nil, err
 	}
 	err = r.perform(d)
@@ -104,7 +106,8 @@ func (r *Run) perform(d *Drill) (err error) {
 	if r.err != nil {
 		return r.err
 	}
-	if r.report.Result, err = r.underLoad(d.Script); err != nil {
+	r.report.Result, err = r.underLoad(d.Script)
+	if err != nil {
 		return errors.Join(r.err, err)
 	}
 	r.figureLoad()

@@ -146,7 +146,8 @@ func (r Roster) Partition(s Spec) ([]Side, error) {
 	}
 	actingSide := 0
 	if s.ProducerSide != "all" {
-		if actingSide, err = strconv.Atoi(string(cmp.Or(s.ProducerSide, "0"))); err != nil || actingSide < 0 || actingSide >= len(sides) {
+		actingSide, err = strconv.Atoi(string(cmp.Or(s.ProducerSide, "0")))
+		if err != nil || actingSide < 0 || actingSide >= len(sides) {
 			return nil, fmt.Errorf("producer_side must be all, or a number from 0 to %d", len(sides)-1)
 		}
 		sides[actingSide].Nodes = append(sides[actingSide].Nodes, r.Acting)

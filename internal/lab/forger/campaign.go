@@ -82,7 +82,8 @@ func (h *History) campaign(nodes []peer.Member, mandate *ledger.Mandate, identit
 		identity.ChainID = h.genesis.ChainID()
 		v := &voice{Campaign: c, key: identity.Key, listening: make(chan struct{})}
 		var err error
-		if v.mesh, err = peer.Listen(identity, v); err != nil {
+		v.mesh, err = peer.Listen(identity, v)
+		if err != nil {
 			return nil, errors.Join(err, c.Close())
 		}
 		close(v.listening)

@@ -37,7 +37,8 @@ func New(genesis *ledger.Genesis, keys []*service.Keys) (h *History, err error) 
 		return nil, errors.New("the stolen keys are no quorum of the first signer set")
 	}
 	disk := vfs.NewMem()
-	if h.chain, err = chain.Open(chain.Config{FS: disk, Dir: "chain", Genesis: genesis, KeepBodies: true}); err != nil {
+	h.chain, err = chain.Open(chain.Config{FS: disk, Dir: "chain", Genesis: genesis, KeepBodies: true})
+	if err != nil {
 		return nil, err
 	}
 	// Neither of these is run: a server only looks things up in them.

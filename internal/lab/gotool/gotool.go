@@ -78,7 +78,8 @@ func (t *Tool) build(ctx context.Context) (string, error) {
 		var complaints bytes.Buffer
 		tool := exec.CommandContext(ctx, "go", "tool", "-n", t.Name)
 		tool.Dir, tool.Env, tool.Stderr = dir, append(os.Environ(), "GOWORK=off"), &complaints
-		if path, err = tool.Output(); err != nil {
+		path, err = tool.Output()
+		if err != nil {
 			return "", fmt.Errorf("building %s, which needs the go command and its module proxy: %w\n%s", t.Name, err, &complaints)
 		}
 	}

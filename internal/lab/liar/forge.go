@@ -24,7 +24,8 @@ func (l *Liar) twins(lie *Lie, p *tenure.Proposal, honest *ledger.Block) ([]vers
 			return nil, err
 		}
 		twin.TimeMillis += uint64(side)
-		if twin.StateRoot, err = draft.Finish(l.self); err != nil {
+		twin.StateRoot, err = draft.Finish(l.self)
+		if err != nil {
 			return nil, err
 		}
 		versions = append(versions, l.propose(p, twin, nil))
@@ -51,7 +52,8 @@ func (l *Liar) spoil(lie *Lie, p *tenure.Proposal, honest *ledger.Block) ([]vers
 		_ = draft.Apply(added) // which takes a bad signature, and refuses an overdraft
 		block.Transfers = append(slices.Clip(block.Transfers), added)
 	}
-	if block.StateRoot, err = draft.Finish(l.self); err != nil {
+	block.StateRoot, err = draft.Finish(l.self)
+	if err != nil {
 		return nil, err
 	}
 	if lie.Flaw == "bad_root" {
@@ -87,7 +89,8 @@ func (l *Liar) rebuild(p *tenure.Proposal, transfers []ledger.Transfer) (*ledger
 		}
 	}
 	block := &ledger.Block{Head: p.Head, Transfers: transfers}
-	if block.Mandate = nil; tip.NeedsMandate(p.Mandate.Turn) {
+	block.Mandate = nil
+	if tip.NeedsMandate(p.Mandate.Turn) {
 		block.Mandate = &p.Mandate
 	}
 	return block, draft, nil

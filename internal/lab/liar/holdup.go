@@ -95,7 +95,8 @@ func (l *Liar) dawdle(plot *plot, p *tenure.Proposal) ([]version, error) {
 	if err != nil {
 		return nil, err
 	}
-	if block.StateRoot, err = draft.Finish(l.self); err != nil {
+	block.StateRoot, err = draft.Finish(l.self)
+	if err != nil {
 		return nil, err
 	}
 	l.mu.Lock()
@@ -133,7 +134,8 @@ func (l *Liar) splitComplaints(v version, turn ledger.Turn) {
 // abetting is the lie of a signer or listed gateway that helps, if there is one, and whether one of
 // its accomplices has the turn.
 func (l *Liar) abetting() (lie *Lie, accompliceActs bool) {
-	if lie = l.lie("abet"); lie == nil {
+	lie = l.lie("abet")
+	if lie == nil {
 		return nil, false
 	}
 	mandate := (*l.host.Load()).State().Mandate

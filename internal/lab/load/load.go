@@ -118,7 +118,8 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 		return nil, err
 	}
 	if config.History != "" {
-		if r.history, err = history.Create(config.History); err != nil {
+		r.history, err = history.Create(config.History)
+		if err != nil {
 			return nil, err
 		}
 	}

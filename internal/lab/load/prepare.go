@@ -120,7 +120,8 @@ func (r *run) presentNonces(ctx context.Context, s shape, height uint64) (map[ui
 			nonces[sender] = account.Nonce
 			return err
 		})
-		if started++; r.Progress != nil && time.Since(shown) > progressEvery {
+		started++
+		if r.Progress != nil && time.Since(shown) > progressEvery {
 			_, _ = fmt.Fprintf(r.Progress, "reading the senders' nonces: %d of %d\n", started, len(senders))
 			shown = time.Now()
 		}

@@ -55,7 +55,8 @@ func (r *run) submitUntilSettled(ctx context.Context, open []*history.EventRecor
 				r.checker.offer(record.ID, try.Height)
 			}
 		}
-		if open, via = still, g.index+1; len(open) == 0 {
+		open, via = still, g.index+1
+		if len(open) == 0 {
 			return
 		}
 		if try.Status == api.Pending && !try.CutOff {

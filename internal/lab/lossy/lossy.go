@@ -184,7 +184,8 @@ func (l *FS) wrap(f vfs.File, name string, writable bool) (vfs.File, error) {
 func (l *FS) release(n *inode) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if n.handles--; n.handles > 0 {
+	n.handles--
+	if n.handles > 0 {
 		return nil
 	}
 	l.parked = append(l.parked, n)

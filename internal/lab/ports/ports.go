@@ -59,7 +59,8 @@ func (c *Claim) Close() (err error) {
 func Find(count int) (c *Claim, err error) {
 	starts := (end-lowest-count)/blockSize + 1
 	for _, block := range rand.Perm(max(starts, 1)) {
-		if c, err = claim(lowest+block*blockSize, count); err == nil {
+		c, err = claim(lowest+block*blockSize, count)
+		if err == nil {
 			return c, nil
 		}
 	}

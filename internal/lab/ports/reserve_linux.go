@@ -15,7 +15,8 @@ func reserve(port int) (io.Closer, error) {
 		return nil, err
 	}
 	socket := os.NewFile(uintptr(fd), "reserved port")
-	if err = syscall.SetsockoptInt(fd, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1); err == nil {
+	err = syscall.SetsockoptInt(fd, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1)
+	if err == nil {
 		err = syscall.Bind(fd, &syscall.SockaddrInet4{Addr: loopback.As4(), Port: port})
 	}
 	if err != nil {

@@ -201,7 +201,8 @@ func (r *rig) reload(context.Context, any) (any, error) {
 	}
 	r.sockets.Set(conditions.Network)
 	r.disk.SetFull(conditions.FullDisk)
-	if r.lies = conditions.Lies; r.liar != nil {
+	r.lies = conditions.Lies
+	if r.liar != nil {
 		r.liar.Set(r.lies)
 	}
 	return nil, nil

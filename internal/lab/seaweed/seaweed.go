@@ -90,10 +90,12 @@ func Start(ctx context.Context, dir, port string) (_ *Server, err error) {
 
 func (s *Server) command(program, dir, s3Port string) (_ *exec.Cmd, err error) {
 	listeners := []string{"s3.port", "s3.port.grpc", "master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc"}
-	if dir, err = filepath.Abs(dir); err != nil {
+	dir, err = filepath.Abs(dir)
+	if err != nil {
 		return nil, err
 	}
-	if s.ports, err = ports.Find(len(listeners)); err != nil {
+	s.ports, err = ports.Find(len(listeners))
+	if err != nil {
 		return nil, err
 	}
 	args := []string{

@@ -72,11 +72,13 @@ func Diagnose(c *service.Checkup) *Report {
 		r.Causes = append(ownCauses(c), lagging(c))
 	default:
 		r.Verdict = fmt.Sprintf("Blocks are not flowing at this %s. The last, block %d, is %s old.", c.Role, c.Height, c.TipAge.Round(time.Second))
-		if r.Causes = append(ownCauses(c), r.sharedCauses(c)...); len(r.Causes) == 0 {
+		r.Causes = append(ownCauses(c), r.sharedCauses(c)...)
+		if len(r.Causes) == 0 {
 			r.Causes = []string{failingTurns(c)}
 		}
 	}
-	if r.Warnings = warnings(c); r.Working && !r.quorum() {
+	r.Warnings = warnings(c)
+	if r.Working && !r.quorum() {
 		r.Warnings = append(r.Warnings, "This node finds less than a quorum: blocks have only just stopped, or it is cut off from some signers.")
 	}
 	return r
@@ -130,7 +132,8 @@ func whyMissing(c *service.Checkup, m node.Member) string {
 func othersAreAhead(c *service.Checkup) bool {
 	var ahead, total uint64
 	for _, s := range c.Signers {
-		if total += s.Weight; s.Condition != nil && s.Condition.Height > c.Height+1 {
+		total += s.Weight
+		if s.Condition != nil && s.Condition.Height > c.Height+1 {
 			ahead += s.Weight
 		}
 	}

@@ -118,7 +118,8 @@ func StartOn(ctx context.Context, source base.Source, section *ledger.BaseGenesi
 	if err != nil {
 		return fmt.Errorf("reading the base chain: %w", err)
 	}
-	if copy(section.Header[:], block); section.Header.Hash() != hash {
+	copy(section.Header[:], block)
+	if section.Header.Hash() != hash {
 		return errors.New("the base chain's node gave a block other than the one asked for")
 	}
 	section.EasiestBits = cmp.Or(section.EasiestBits, section.Header.Bits())

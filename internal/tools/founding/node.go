@@ -68,7 +68,8 @@ func Init(n Node) (made Made, err error) {
 		return made, err
 	}
 	if n.Role != service.Base {
-		if made, err = n.makeKeys(config); err != nil {
+		made, err = n.makeKeys(config)
+		if err != nil {
 			return made, err
 		}
 	}

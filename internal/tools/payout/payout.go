@@ -42,12 +42,14 @@ func Parse(data []byte, name string) (rows []Row, err error) {
 		var row Row
 		row.Line, _ = reader.FieldPos(0)
 		if first && slices.ContainsFunc(fields[:min(2, len(fields))], isColumn) {
-			if header, err = parseHeader(fields); err != nil {
+			header, err = parseHeader(fields)
+			if err != nil {
 				return nil, fmt.Errorf("line %d: %w", row.Line, err)
 			}
 			continue
 		}
-		if row.Payment, err = parseRow(header, fields); err != nil {
+		row.Payment, err = parseRow(header, fields)
+		if err != nil {
 			return nil, fmt.Errorf("line %d: %w", row.Line, err)
 		}
 		if row.Ref == "" {
@@ -94,13 +96,16 @@ func parseRow(header, fields []string) (p client.Payment, err error) {
 		}
 		return ""
 	}
-	if p.To, err = ledger.ParseAddress(field("to")); err != nil {
+	p.To, err = ledger.ParseAddress(field("to"))
+	if err != nil {
 		return p, err
 	}
-	if p.Amount, err = ParseAmount(field("amount")); err != nil {
+	p.Amount, err = ParseAmount(field("amount"))
+	if err != nil {
 		return p, err
 	}
-	if p.Ref, p.Memo = field("ref"), []byte(field("memo")); len(p.Memo) > ledger.MaxMemoBytes {
+	p.Ref, p.Memo = field("ref"), []byte(field("memo"))
+	if len(p.Memo) > ledger.MaxMemoBytes {
 		return p, fmt.Errorf("a memo has at most %d bytes", ledger.MaxMemoBytes)
 	}
 	return p, nil

@@ -63,7 +63,8 @@ func run(program, file string) (err error) {
 	if err != nil {
 		return err
 	}
-	if program, err = filepath.Abs(program); err != nil {
+	program, err = filepath.Abs(program)
+	if err != nil {
 		return err
 	}
 	network, err := devnet.Start(ctx, devnet.Options{Program: program})

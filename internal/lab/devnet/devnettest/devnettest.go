@@ -30,7 +30,8 @@ var programFolder string
 //	func TestMain(m *testing.M) { devnettest.Main(m) }
 func Main(m *testing.M) {
 	var err error
-	if programFolder, err = os.MkdirTemp("", "quillway-test-"); err != nil {
+	programFolder, err = os.MkdirTemp("", "quillway-test-")
+	if err != nil {
 		panic(err)
 	}
 	defer os.RemoveAll(programFolder)
