@@ -24,8 +24,8 @@ func (c *Client) Signers(ctx context.Context) (set *ledger.SignerSet, switches [
 	return set, switches, nil
 }
 
-// NewestSwitches is for proposing a change, which is void if it builds on an old epoch. A gateway that is cut
-// off shows one in good faith, so it asks them all, and returns the longest list that is proved.
+// NewestSwitches asks every gateway for the chain's switch blocks, and returns the longest list that is
+// proven. Use it where an old epoch would mislead, since a gateway that is cut off shows one in good faith.
 func (c *Client) NewestSwitches(ctx context.Context) (newest []ledger.Signed, err error) {
 	_, newest, err = c.Signers(ctx)
 	if err != nil {

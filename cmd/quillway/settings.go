@@ -45,7 +45,7 @@ func newShowSettingsCommand() *cobra.Command {
 			if len(files) > 0 {
 				return showProposal(ctx, cmd, c, network.asJSON, files)
 			}
-			settings, err := c.Settings(ctx)
+			_, settings, err := newestEpoch(ctx, c)
 			if err != nil {
 				return err
 			}

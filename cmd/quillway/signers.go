@@ -57,7 +57,7 @@ func newShowSignersCommand() *cobra.Command {
 			if len(files) > 0 {
 				return showProposal(ctx, cmd, c, network.asJSON, files)
 			}
-			set, _, err := c.Signers(ctx)
+			set, _, err := newestEpoch(ctx, c)
 			if err != nil {
 				return err
 			}
@@ -66,6 +66,20 @@ func newShowSignersCommand() *cobra.Command {
 	}
 	network.bind(command, time.Minute)
 	return command
+}
+
+// newestEpoch returns the newest signers and settings that any gateway proves. The first gateway
+// alone could be cut off, and show older ones.
+func newestEpoch(ctx context.Context, c *client.Client) (*ledger.SignerSet, *ledger.Settings, error) {
+	switches, err := c.NewestSwitches(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	if len(switches) == 0 {
+		return c.Genesis().Signers, &c.Genesis().Settings, nil
+	}
+	last := switches[len(switches)-1].Switch
+	return last.Next, last.Settings, nil
 }
 
 func showProposal(ctx context.Context, cmd *cobra.Command, c *client.Client, asJSON bool, files []string) error {
@@ -77,7 +91,11 @@ func showProposal(ctx context.Context, cmd *cobra.Command, c *client.Client, asJ
 	if err != nil {
 		return err
 	}
-	inOffice, officeErr := tookOffice(ctx, c, proposal)
+	switches, err := c.NewestSwitches(ctx)
+	if err != nil {
+		return err
+	}
+	inOffice, officeErr := isAmong(proposal, switches)
 	_, tallyErr := tally.Switch()
 	verdict := "It is ready to submit."
 	if obstacle := cmp.Or(officeErr, errors.Join(tallyErr, roll.Err())); inOffice {
@@ -320,11 +338,20 @@ func submitSwitch(ctx context.Context, c *client.Client, proposal *succession.Pr
 	}
 }
 
-// tookOffice fails if another change has taken the proposal's place.
+// tookOffice asks one gateway whether a proposal has taken effect.
 func tookOffice(ctx context.Context, c *client.Client, proposal *succession.Proposal) (bool, error) {
 	_, switches, err := c.Signers(ctx)
-	if err != nil || uint64(len(switches)) < proposal.Next.Epoch {
+	if err != nil {
 		return false, err
+	}
+	return isAmong(proposal, switches)
+}
+
+// isAmong reports whether one of a chain's switch blocks carries the proposal. It fails if another
+// change began the proposal's epoch, which makes the proposal void.
+func isAmong(proposal *succession.Proposal, switches []ledger.Signed) (bool, error) {
+	if uint64(len(switches)) < proposal.Next.Epoch {
+		return false, nil
 	}
 	if block := switches[proposal.Current.Epoch]; block.Switch.Statement().Hash != proposal.Hash() {
 		return false, fmt.Errorf("another change began epoch %d, in block %d; propose this one again", proposal.Next.Epoch, block.Height)
