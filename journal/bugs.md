@@ -78,7 +78,8 @@
 - **A drill showed a p99 of 0 ms as within its target.** On two starved cores the load ran 99 s late, and ended before it had reached
   the scene's window. Such a figure is now "not measured", and a miss. `TestAWindowWithNoTransfersMissesItsTarget`.
 - **Unread HTTP/2 bodies were bounded only for each connection,** at 4 MiB, and a waiting GET could keep its own for ten minutes. Found,
-  like the next seven, by a review of the HTTP/2 server. `TestUnreadBodiesAreBoundedAcrossConnections`.
+  like the next seven, by a review of the HTTP/2 server. That server has been [replaced](sharing-a-gateway.md), and tests named here that went
+  with it are in c750059. `TestUnreadBodiesAreBoundedAcrossConnections`.
 - **Waiting requests could each keep 96 KiB of URL and headers,** which is 4 GB in all. `TestLargeHeadsOfWaitingRequestsAreBounded`.
 - **A frame of 13 bytes woke every reply that waited on its connection,** up to 500 goroutines that the door never saw. A hundred such
   frames woke 50 replies 4,806 times. Now only one that can write is woken. `TestCreditThatNobodyCanUseWakesNobody`.

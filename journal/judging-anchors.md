@@ -26,7 +26,7 @@ see its heads; a later node would wait at it for ever. So nodes keep those heads
 them. A forgery whose heads nobody ever saw still stops new nodes: the base chain alone cannot say which of two
 well-certified anchors is the false one.
 
-**What an anchor costs.** `BenchmarkAnchor`, 500 anchors in a base block, one run on a busy machine:
+**What an anchor costs.** `BenchmarkAnchor`, which is in c750059: 500 anchors in a base block, one run on a busy machine:
 
 | Anchor | µs |
 |---|---|

@@ -37,7 +37,7 @@ func (g *Gateway) unready() *api.Problem {
 
 // sendProxiedClientsOn runs until ctx ends. A proxy that passes bytes through chooses a gateway only when
 // a client connects, so one that is not ready asks such clients to connect again. It does so once the proxy
-// has had time to notice, and then seldom, since when the whole chain is stalled they only come back.
+// has had time to notice, and then seldom, since when no gateway is ready they only come back.
 func (g *Gateway) sendProxiedClientsOn(ctx context.Context) {
 	const lookEvery, noticedAfter, againAfter = 250 * time.Millisecond, 1500 * time.Millisecond, 20 * time.Second
 	for due := time.Now().Add(noticedAfter); wait.For(ctx, lookEvery); {
