@@ -53,8 +53,8 @@ func (a *Anchor) Code(c *codec.Codec) {
 	a.Certificate.Code(c)
 }
 
-// A Posting is an anchor as the base chain holds it. A base block has room for only a few anchors,
-// and a producer that signs its posting has a place of its own, which no outsider's junk can take.
+// A Posting is an anchor as the base chain holds it. Only a few anchors count in each base block, but a
+// producer that signs its posting has a reserved place, which an outsider's junk cannot take.
 type Posting struct {
 	Anchor
 	Producer   Key    // zero if it is not signed

@@ -253,7 +253,8 @@ func (s *Settlement) Code(c *codec.Codec) {
 
 func codeMark(c *codec.Codec, mark string) {
 	found := []byte(mark)
-	if c.Fixed(found); string(found) != mark {
+	c.Fixed(found)
+	if string(found) != mark {
 		c.Fail("it does not start with %s", mark)
 	}
 }

@@ -149,7 +149,8 @@ func (t Transfer) To() Key { return Key(t[toAt:]) }
 // Amount is what the receiver gets.
 func (t Transfer) Amount() uint64 { return binary.BigEndian.Uint64(t[amountAt:]) }
 
-// Fee is what the producer gets.
+// Fee is what the sender pays on top of the amount. The network's account gets the least fee in force, and the
+// producer the rest.
 func (t Transfer) Fee() uint64 { return binary.BigEndian.Uint64(t[feeAt:]) }
 
 // Cost is the amount and the fee together. On overflow it is more than any balance.

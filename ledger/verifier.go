@@ -7,9 +7,9 @@ import (
 	"sync"
 )
 
-// A Verifier checks proofs against a genesis, and remembers the switch blocks that they carry. So
-// it checks each new signer set once, and having seen a set retire it takes that set's word for no
-// later block. It is safe for concurrent use.
+// A Verifier checks proofs against a genesis, and remembers the switch blocks that they carry. So it checks
+// each signer set only once, and once it has seen a set retire, it refuses that set's certificates for later
+// blocks. It is safe for concurrent use.
 type Verifier struct {
 	genesis *Genesis
 

@@ -10,9 +10,9 @@ import (
 
 // OpenPlaces is how many anchors count in a base block besides those that producers sign.
 //
-// Telling a false certificate from a true one takes a pairing, which every node that ever starts
-// must repeat. So only a few anchors count: the newest of each producer that HasPlace, which junk
-// cannot displace, and these, which anyone can have by burning the most.
+// Verifying a certificate takes a pairing, which every node that ever starts must repeat. So only a few anchors
+// count: the newest of each producer that HasPlace, which junk cannot displace, and this many others, which go
+// to whoever burns the most.
 const OpenPlaces = 4
 
 // HasPlace reports whether a producer's signed anchor counts in the child of a base block. The

@@ -34,7 +34,10 @@ func (b Bidder) Run(ctx context.Context) error {
 			err := b.Source.Post(ctx, bid.Op(), b.Burn)
 			if err == nil {
 				bidOn = tip.Hash
-			} else if retry = time.After(retryWait); !failing && ctx.Err() == nil {
+			} else {
+				retry = time.After(retryWait)
+			}
+			if err != nil && !failing && ctx.Err() == nil {
 				log.Warn("cannot post a commitment, so this producer cannot win; check its base node and funds", "error", err)
 			}
 			failing = err != nil

@@ -22,7 +22,7 @@ import (
 const (
 	// retryWait is the pause after the source has failed.
 	retryWait = 250 * time.Millisecond
-	// BlocksAtOnce are asked of a source, which is fewer than the calls that a Bitcoin node takes at once.
+	// BlocksAtOnce is how many blocks are fetched in parallel. A Bitcoin node accepts more calls than that.
 	BlocksAtOnce = 8
 )
 
@@ -155,7 +155,7 @@ func (f *Follower) Run(ctx context.Context) error {
 	return nil
 }
 
-// wake makes Run look at its store.
+// wake interrupts Run's wait for the source, so that it notices a damaged store.
 func (f *Follower) wake() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -178,7 +178,8 @@ func (f *Follower) step(ctx context.Context, known ledger.Hash) (ledger.Hash, er
 	}
 	// A fetch that breaks off leaves whole, checked blocks, which count if they are heavier.
 	err = f.fetch(ctx, height, tip)
-	if err = errors.Join(err, f.publish(err == nil)); err != nil {
+	err = errors.Join(err, f.publish(err == nil))
+	if err != nil {
 		return ledger.Hash{}, err
 	}
 	return tip, nil
@@ -203,7 +204,8 @@ func (f *Follower) startAgain() error {
 	return nil
 }
 
-// fetch stores the source's fork up to its tip. Every block costs its miner work, which bounds it.
+// fetch stores the source's fork up to its tip. A lying source cannot fill the disk for free, since every block
+// must carry proof of work.
 func (f *Follower) fetch(ctx context.Context, height uint64, tip ledger.Hash) error {
 	if f.store.find(tip) != nil {
 		return nil
@@ -217,7 +219,8 @@ func (f *Follower) fetch(ctx context.Context, height uint64, tip ledger.Hash) er
 	r, err := f.findShared(height, hashAt)
 	for err == nil && r.Height < height {
 		for _, d := range f.download(ctx, r.Height+1, height, hashAt) {
-			if err = cmp.Or(err, d.err); err == nil {
+			err = cmp.Or(err, d.err)
+			if err == nil {
 				r, err = f.addChild(r, d, d.hash == tip)
 			}
 		}
@@ -239,7 +242,8 @@ func (f *Follower) download(ctx context.Context, from, through uint64, hashAt fu
 	for i := range deliveries {
 		calls.Go(func() {
 			d := &deliveries[i]
-			if d.hash, d.err = hashAt(from + uint64(i)); d.err == nil && f.store.find(d.hash) == nil {
+			d.hash, d.err = hashAt(from + uint64(i))
+			if d.err == nil && f.store.find(d.hash) == nil {
 				d.raw, d.err = f.config.Source.Block(ctx, d.hash)
 			}
 		})

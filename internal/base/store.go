@@ -38,7 +38,7 @@ type blockRecord struct {
 	jump        offset // an ancestor, placed so that any other is O(log n) links away
 	jumpHeight  uint64
 	sameBucket  offset // the previous record whose hash falls in the same bucket
-	previousSum uint32 // of the record before, so that what an overwritten end leaves behind is never read
+	previousSum uint32 // checksum of the record before, so that stale records beyond a rewritten tail are never read
 	atTipMillis uint64 // the local time, if this was the source's tip when it was fetched
 }
 
@@ -104,7 +104,8 @@ func createDurably(fs vfs.FS, dir string) (vfs.File, error) {
 		return nil, err
 	}
 	_, err = file.WriteAt([]byte(storeMagic), 0)
-	if err = errors.Join(err, file.Sync(), durable.SyncDir(fs, dir), durable.SyncDir(fs, fs.PathDir(dir))); err != nil {
+	err = errors.Join(err, file.Sync(), durable.SyncDir(fs, dir), durable.SyncDir(fs, fs.PathDir(dir)))
+	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return file, nil
@@ -257,7 +258,8 @@ func (s *store) ancestor(r *blockRecord, height uint64) *blockRecord {
 func (s *store) lineage(r *blockRecord, n int) ([]*Block, error) {
 	blocks := []*Block{&r.Block}
 	for len(blocks) < n && r != s.origin {
-		if r = s.read(r.parent); r == nil {
+		r = s.read(r.parent)
+		if r == nil {
 			return nil, errDamaged
 		}
 		blocks = append(blocks, &r.Block)

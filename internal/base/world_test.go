@@ -95,7 +95,8 @@ func (w *world) HashAt(_ context.Context, height uint64) (ledger.Hash, error) {
 func (w *world) Block(_ context.Context, hash ledger.Hash) ([]byte, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.fetches++; hash == w.broken {
+	w.fetches++
+	if hash == w.broken {
 		return nil, errDown
 	}
 	return w.blocks[hash], nil

@@ -12,11 +12,11 @@ import (
 )
 
 const (
-	// hedgeDelay, with the usual time for the answer, is how long one peer has a question to itself.
+	// hedgeDelay, plus the usual time for the answer, is how long to wait for one peer before asking another too.
 	hedgeDelay = 50 * time.Millisecond
 	// lapDelay is how soon a peer may be asked the same again.
 	lapDelay = 100 * time.Millisecond
-	// largeBytes is the size from which a second copy of an answer is a burden.
+	// largeBytes is the size from which duplicate answers waste enough bandwidth to be limited further.
 	largeBytes = 256 << 10
 	// How many peers may have one question at once.
 	maxSmallCalls = 16
@@ -60,8 +60,8 @@ type answer struct {
 	err   error
 }
 
-// A round puts one question to one peer after another until an answer is taken. It does
-// not wait for a slow peer before trying the next, so a dead or lying one costs little.
+// A round is a hedged request: it puts one question to one peer after another until an answer is accepted. It
+// does not wait for a slow peer before trying the next, so a dead or lying one costs little.
 type round struct {
 	*Syncer
 	*question
@@ -96,7 +96,8 @@ func (s *Syncer) ask(ctx context.Context, q question) error {
 				return err
 			}
 			// When few peers have it, widen the search.
-			if r.launch(ctx); r.lacking > 1 && len(r.open) < r.maxCalls() {
+			r.launch(ctx)
+			if r.lacking > 1 && len(r.open) < r.maxCalls() {
 				r.launch(ctx)
 			}
 		}
@@ -107,8 +108,8 @@ func (s *Syncer) ask(ctx context.Context, q question) error {
 	return errUnanswered
 }
 
-// hedge tries another peer because the last one is overdue. When all have been tried, those that
-// lacked the answer may have it by now, and must not wait on one that hangs.
+// hedge tries another peer because the last one is overdue. Once all have been tried, it lets those that lacked
+// the answer be asked again: they may have it by now, and a peer that hangs must not hold up the round.
 func (r *round) hedge(ctx context.Context) {
 	if r.launch(ctx) {
 		r.hedges++
@@ -127,7 +128,8 @@ func (r *round) maxCalls() int {
 	return maxSmallCalls
 }
 
-// launch calls the next peer, if there is one, in place of the oldest call if there is no room.
+// launch calls the next peer, and reports whether there was one. If too many calls are open, it cancels the
+// oldest.
 func (r *round) launch(ctx context.Context) bool {
 	to, ok := r.peers.pick(r.question, r.chain.Tip().Signers, r.asked)
 	if !ok {
@@ -156,7 +158,7 @@ func (r *round) launch(ctx context.Context) bool {
 	return true
 }
 
-// weigh reports whether an answer ends the round.
+// weigh checks an answer, scores the peer that gave it, and reports whether it ends the round.
 func (r *round) weigh(a answer) (done bool, err error) {
 	r.open = slices.DeleteFunc(r.open, func(c *call) bool { return c == a.call })
 	took := time.Since(a.began)
@@ -165,7 +167,8 @@ func (r *round) weigh(a answer) (done bool, err error) {
 		r.peers.rest(a.to, restAfterFailing)
 		return false, nil
 	}
-	if err = errLacking; len(a.reply) > 0 {
+	err = errLacking // unless the reply has something
+	if len(a.reply) > 0 {
 		err = r.take(a.to, a.reply)
 	} else if r.denied != nil {
 		r.denied(a.to)
@@ -192,7 +195,7 @@ func (r *round) weigh(a answer) (done bool, err error) {
 	return false, nil
 }
 
-// restLaggards is for the peers that were overdue when the round ended.
+// restLaggards backs off from the peers that were overdue when the round ended.
 func (r *round) restLaggards() {
 	for _, c := range r.open {
 		if time.Now().After(c.due) {

@@ -19,10 +19,10 @@ const (
 	// Bodies that are on their way, or waiting to be committed, stay within both bounds.
 	windowBlocks = 32
 	windowBytes  = 64 << 20
-	// checkedAtOnce blocks have their signatures checked, each on every core. More would only make
-	// the first one late.
+	// checkedAtOnce bounds the blocks whose signatures are verified at once. Each uses every core, so more would
+	// only delay the first.
 	checkedAtOnce = 2
-	// Blocks up to sharedSyncBytes cost less than their fsync, so they share one.
+	// Blocks of up to sharedSyncBytes take less time to write than to sync, so they are written together.
 	sharedSyncBytes = 256 << 10
 	// fetchRetry is short, since a hand-off may be waiting.
 	fetchRetry = 20 * time.Millisecond
@@ -105,7 +105,8 @@ func (s *Syncer) fetchBody(ctx context.Context, head *ledger.Head, hint ledger.K
 	return s.fetchBlock(ctx, head.Height, head.Hash(), bodyBytes(&head.Header), hint)
 }
 
-// A body is the promise of a block whose transfers bear their senders' signatures.
+// A body is a block that is being fetched. Once done is closed, it has either an error or a block whose
+// transfers' signatures have been verified.
 type body struct {
 	tip   *ledger.Tip
 	done  chan struct{}
@@ -151,14 +152,15 @@ func (s *Syncer) replay(ctx context.Context, tips []*ledger.Tip, giver ledger.Ke
 			if err := s.commit(b, queue[i+1:]); err != nil {
 				return err
 			}
-			queue[i] = nil // its memory goes with its room
+			queue[i] = nil // so that its memory is freed along with its share of the window
 			room.Release(roomFor(b.tip))
 		}
 	}
 	return ctx.Err()
 }
 
-// roomFor lets two blocks be under way however large they are, so that one is fetched while the other is checked.
+// roomFor is a block's share of the window. It is at most half, so that however large blocks are, one is
+// fetched while another is checked.
 func roomFor(tip *ledger.Tip) int64 {
 	return int64(min(max(bodyBytes(&tip.Header), windowBytes/windowBlocks), windowBytes/2))
 }

@@ -19,14 +19,14 @@ import (
 const (
 	// wantedCopies survives one gateway that lies or loses its disk.
 	wantedCopies = 2
-	// With less than a lowDiskShare-th of its disk free, a signer settles for one copy: a gateway that
-	// is gone for good must not stop the chain.
+	// With less than 1/lowDiskShare of its disk free, a signer settles for one copy: a gateway that is gone for
+	// good must not stop the chain.
 	lowDiskShare = 10
 	// custodyInterval is the time between a signer's questions.
 	custodyInterval = 3 * time.Second
 )
 
-// custody is a gateway's word for what it keeps.
+// custody is a gateway's claim about which blocks' transfers it keeps.
 type custody struct {
 	keepsAll bool // it means to keep all history
 	chain.Span
@@ -39,8 +39,9 @@ func (k *custody) Code(c *codec.Codec) {
 	c.U64(&k.Last)
 }
 
-// custody is what this node tells signers: what is in its archive. While a gap holds that up, it tells
-// what is on its disk above the gap, so that history which is lost for good does not also fill their disks.
+// custody returns this node's claim: what is in its archive. While a gap stalls the archive, it claims what is
+// on its disk above the gap instead. Otherwise history that is lost for good would also fill the signers'
+// disks.
 func (s *Syncer) custody() *custody {
 	if s.archive != nil && s.Gap().Len() == 0 {
 		return &custody{true, chain.Span{First: 1, Last: s.archive.Through()}}
@@ -68,8 +69,8 @@ func (s *Syncer) releaseKept(ctx context.Context) {
 	s.chain.Release(releasable(s.askCustody(ctx), s.chain.FirstBody(), copies))
 }
 
-// askCustody asks every listed gateway. One that does not answer should keep all, and vouches for
-// nothing: an earlier word would not do, as it may have lost its disk since.
+// askCustody asks every listed gateway. One that does not answer counts as a keeper of all history that holds
+// nothing. Its earlier answer is not reused, since it may have lost its disk since.
 func (s *Syncer) askCustody(ctx context.Context) []custody {
 	ctx, cancel := context.WithTimeout(ctx, callLimit)
 	defer cancel()

@@ -71,8 +71,8 @@ func (s *Syncer) raiseGap(gap chain.Span) {
 		"if that does not end, name a gateway that has them under peers", gap.First, gap.Last))
 }
 
-// fillHeads fetches the gap's heads that the node skipped. It goes downwards, since each is known by
-// the one after it, and so retired signers' keys can invent none.
+// fillHeads fetches the gap's heads that the node skipped. It goes downwards, checking each against the parent
+// hash in the one above it, so that retired signers' keys cannot forge any.
 func (s *Syncer) fillHeads(ctx context.Context) error {
 	for height := s.chain.FirstHead() - 1; height >= s.Gap().First && ctx.Err() == nil; height-- {
 		if _, err := s.chain.Signed(height); err == nil {
@@ -95,7 +95,8 @@ func (s *Syncer) fillHeads(ctx context.Context) error {
 // top part, which is now whole. An error is the disk's.
 func (s *Syncer) fill(ctx context.Context, gap chain.Span) (filled chain.Span, err error) {
 	filled = gap
-	// A long run that nobody has costs a few questions, and a random stride finds any part that somebody does.
+	// After repeated failures it skips ahead by a growing, random stride. So a long range that no peer has costs few
+	// requests, and later passes still find any part that some peer does have.
 	var failures uint64
 	for height := gap.First; height <= gap.Last; {
 		if ctx.Err() != nil || s.Gap().First > height { // the archive has found them
@@ -136,7 +137,7 @@ func (s *Syncer) fillBatch(ctx context.Context, height, last uint64, justOne boo
 	blocks := make([]*ledger.Block, len(heads))
 	var fetchers sync.WaitGroup
 	for i, head := range heads {
-		fetchers.Go(func() { blocks[i], _ = s.FetchBody(ctx, head) }) // the alarm says all that there is to say
+		fetchers.Go(func() { blocks[i], _ = s.FetchBody(ctx, head) }) // the history_gap alarm already reports failures
 	}
 	fetchers.Wait()
 	for i, head := range heads {

@@ -208,7 +208,8 @@ func refuse(context.Context, request) ([]byte, error) { return nil, peer.ErrRefu
 func tamper(far responder) responder {
 	return func(ctx context.Context, r request) ([]byte, error) {
 		reply, err := far(ctx, r)
-		if reply = slices.Clone(reply); len(reply) > 0 && r.kind != kindOffers {
+		reply = slices.Clone(reply)
+		if len(reply) > 0 && r.kind != kindOffers {
 			reply[len(reply)-1] ^= 1
 		}
 		return reply, err

@@ -14,7 +14,8 @@ type headerRange struct {
 	hashes []ledger.Hash
 }
 
-// admitted asks about every head: a new anchor may contradict a low one, and say nothing of the last.
+// admitted reports whether the tracker admits every head. Checking the last is not enough: a new anchor may
+// contradict a low one and say nothing of the last.
 func (r *headerRange) admitted(tracker *finality.Tracker) bool {
 	for i, hash := range r.hashes {
 		if !tracker.Admits(r.from+1+uint64(i), hash) {
@@ -49,7 +50,7 @@ func (s *Syncer) addHeads(ctx context.Context, height uint64) error {
 				tips = nil
 			}
 		}
-		if len(tips) == 0 { // checking before going on gets past liars, or says why it cannot
+		if len(tips) == 0 { // fetch again with full checks, which moves on from a lying peer or returns the reason
 			var err error
 			if tips, _, err = s.fetchHeads(ctx, last, s.checkHeads); err != nil {
 				return err
@@ -71,8 +72,8 @@ func (s *Syncer) prefetch(ctx context.Context, after *ledger.Tip, below uint64) 
 	var tips []*ledger.Tip
 	var giver ledger.Key
 	var fetching sync.WaitGroup
-	// Only an anchor can vouch for a tip whose certificate is unchecked. After a forged one, every
-	// honest peer's heads would look false.
+	// The certificate of after may be unchecked, so prefetch only below a valid anchor, which vouches for its
+	// hash. If after were forged, every honest peer's heads would look false.
 	if after.Height < min(below, s.tracker.View().Goal) {
 		fetching.Go(func() { tips, giver, _ = s.fetchHeads(ctx, after, s.linkHeads) })
 	}

@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// fewHeads is fewer than an honest peer sends when it has more. One that doles heads out so
-	// is not lying, but others are asked first.
+	// An honest peer that has more heads sends at least fewHeads. One that sends fewer may be stalling, so others
+	// are asked first.
 	fewHeads       = 8
 	usualHeadBytes = 400
 	usualLinkBytes = 1200
@@ -27,7 +27,7 @@ var errNotAdmitted = errors.New("the base chain does not admit it, or not yet")
 // nextHeads returns the checked heads that follow the chain's tip, and who gave them.
 func (s *Syncer) nextHeads(ctx context.Context) ([]*ledger.Tip, ledger.Key, error) {
 	tip := s.chain.Tip()
-	// The producer may have died with the only copy of the certificate but the base chain's.
+	// If the producer anchored a block and then died, the anchor may hold the only copy of its certificate.
 	if next := s.tracker.View().Next; next != nil {
 		if held := s.chain.Held(next.Hash); held != nil {
 			if tips, err := s.checkHeads(ledger.Key{}, tip, []ledger.Signed{{Head: held.Head, Certificate: next.Certificate}}); err == nil {
@@ -83,7 +83,8 @@ func (s *Syncer) linkHeads(from ledger.Key, after *ledger.Tip, heads []ledger.Si
 			s.tracker.Rival(from, head.Anchor())
 			return nil, lie(err)
 		}
-		if after = after.After(head); !s.tracker.Admits(after.Height, after.Hash) {
+		after = after.After(head)
+		if !s.tracker.Admits(after.Height, after.Hash) {
 			break
 		}
 		tips = append(tips, after)
@@ -127,8 +128,8 @@ func checkCertificates(after *ledger.Tip, linked []ledger.Anchor) error {
 	return after.Signers.VerifyAll(chainID, linked[:last])
 }
 
-// refusal says what to make of a head that the tracker does not admit. Under a valid anchor, or our
-// own tip, another peer may have the right one.
+// refusal returns the error for a head that the tracker does not admit. If a valid anchor or our own tip covers
+// its height, the head is a rival, and another peer may have the right one.
 func (s *Syncer) refusal(from ledger.Key, head *ledger.Signed) error {
 	if head.Height > max(s.tracker.View().Goal, s.chain.Tip().Height) {
 		return errNotAdmitted
@@ -142,7 +143,7 @@ func (s *Syncer) refusal(from ledger.Key, head *ledger.Signed) error {
 func (s *Syncer) traceWanted(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	running := map[finality.Want]context.CancelFunc{}
-	// A want stays the same while the chain grows towards it.
+	// From rises as the chain grows, which must not restart the fetch. Only whether it is 0 matters.
 	identify := func(w finality.Want) finality.Want {
 		w.From = min(w.From, 1)
 		return w

@@ -11,7 +11,7 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-// How long a peer goes to the back of the queue. It is never left out: it may be the only one.
+// Backoff: how long a peer is asked only after all others. It is never banned, since it may be the only one.
 const (
 	restAfterLacking = 2 * time.Second
 	restAfterFailing = 10 * time.Second // it was slow, broke off or refused
@@ -19,7 +19,7 @@ const (
 )
 
 const (
-	// unknownNonMemberCost puts signers first until a non-member has served well, since keys cost nothing.
+	// unknownNonMemberCost puts signers first until a non-member has served well, since anyone can make many keys.
 	unknownNonMemberCost = time.Second
 	// maxScores is well above the peers that can be connected at once.
 	maxScores = 4096
@@ -30,7 +30,7 @@ type peerScore struct {
 	claim   uint64        // the height that it says it has
 	calls   int           // in flight
 	took    time.Duration // a moving average over its answers
-	resting time.Time     // until
+	resting time.Time     // when its backoff ends
 }
 
 // A peerSelector chooses whom to ask.
@@ -42,7 +42,7 @@ type peerSelector struct {
 	timePerMiB time.Duration // a moving average over all large answers
 }
 
-// of needs mu.
+// of returns a peer's score, which it creates if need be. It needs mu.
 func (sel *peerSelector) of(key ledger.Key) *peerScore {
 	if sel.scores[key] == nil {
 		if len(sel.scores) >= maxScores {
@@ -60,6 +60,7 @@ func (sel *peerSelector) update(key ledger.Key, change func(*peerScore)) {
 	change(sel.of(key))
 }
 
+// rest backs off from a peer for at least so long.
 func (sel *peerSelector) rest(key ledger.Key, length time.Duration) {
 	until := time.Now().Add(length)
 	sel.update(key, func(s *peerScore) {

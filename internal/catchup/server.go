@@ -83,7 +83,8 @@ func (s *server) serve(ctx context.Context, from ledger.Key, call []byte) ([]byt
 	return reply, err
 }
 
-// reachesBack reports whether a request is for more than a hand-off can need.
+// reachesBack reports whether a request goes further back than a hand-off can need, and so belongs in the bulk
+// queue.
 func (s *server) reachesBack(r request) bool {
 	lowest := r.height
 	switch {
@@ -201,8 +202,8 @@ func (s *server) block(r request) []byte {
 	return bytes
 }
 
-// A servingQueue answers a few requests at a time, at a bounded rate, and first those of the peer that
-// has cost least. The mesh lets only a few of all non-members' requests get this far at once.
+// A servingQueue is a fair queue with a rate limit: it answers a few requests at a time, first those of the
+// peer that has cost least. The mesh lets only a few requests from non-members get this far at once.
 type servingQueue struct {
 	*fair.Queue
 	bytesPerSecond time.Duration

@@ -14,7 +14,7 @@ import (
 // snapshotLagBlocks is the most by which honest peers' newest snapshot can trail their tip.
 const snapshotLagBlocks = 2 * chain.MaxBlocksPerSnapshot
 
-// fewLinkedBaseBlocks is fewer than an honest peer's answer covers, however many anchors each holds.
+// An honest peer's links cover at least fewLinkedBaseBlocks, however many anchors each holds.
 const fewLinkedBaseBlocks = 64
 
 var errRetracing = errors.New("the tracker skipped heads that are needed after all, and is fetching them")
@@ -46,7 +46,7 @@ func (s *Syncer) showLinks(ctx context.Context, want finality.Want) (shown bool,
 		return false, nil //nolint:nilerr // heads will do as well
 	}
 	err = s.tracker.ShowLinks(links)
-	// What an answer was worth shows only in how far it took the tracker.
+	// A peer could stall this node with one good link in each answer, so back off if the tracker got little further.
 	stillWanted := func(w finality.Want) bool {
 		return w.BaseHeight > 0 && w.BaseHeight < want.BaseHeight+fewLinkedBaseBlocks
 	}
@@ -111,7 +111,8 @@ func (s *Syncer) skipHeads(ctx context.Context, view *finality.View, snapshot ui
 		heads = append(heads, head)
 		signers, _ = head.SignersAfter(signers)
 	}
-	// The path of a block in the next one's history is the peaks of its own, smallest first.
+	// SkipTo needs the peaks of the block's history tree. They are the block's Merkle path in the next block's
+	// history, in reverse order.
 	err := s.ask(ctx, question{
 		request: request{kind: kindLink, height: view.Skipped + 1, number: view.Skipped},
 		take: func(_ ledger.Key, reply []byte) error {

@@ -19,7 +19,7 @@ import (
 	"github.com/tallyport/quillway/ledger/codec"
 )
 
-// Costs, as so many transfers replayed.
+// Costs for choosing between replay and a snapshot, in units of one replayed transfer.
 const (
 	blockCost    = 1000
 	pieceCost    = 6000
@@ -33,7 +33,7 @@ const (
 	surveyGrace = 300 * time.Millisecond
 	// piecesAtOnce is 48 MiB in flight, which fills 2 Gbit/s across the world.
 	piecesAtOnce = 16
-	// pieceTries rounds of all peers may fail before a snapshot that has begun is given up.
+	// pieceTries is how many times all peers are asked for a piece before the snapshot is given up.
 	pieceTries = 8
 )
 
@@ -64,8 +64,8 @@ func (s *Syncer) leastSkip() uint64 {
 	return 0
 }
 
-// getAccounts gives a chain its first state. It builds the opening balances only if the network has
-// nothing later, which at the founding it can tell without a peer: nothing is anchored yet.
+// getAccounts gives a chain its first state. It prefers a peer's snapshot to building the opening balances. On
+// a new network nothing is anchored yet, so it builds them without waiting for a peer.
 func (s *Syncer) getAccounts(ctx context.Context) error {
 	if !s.chain.OpeningDeferred() {
 		return s.jump(ctx, func(offer) bool { return true })
@@ -89,7 +89,8 @@ func (s *Syncer) jump(ctx context.Context, worthwhile func(offer) bool) error {
 		if o.height <= s.chain.Tip().Height && !s.chain.NeedsSnapshot() || !worthwhile(o) {
 			continue
 		}
-		if err = s.install(ctx, o.height); err == nil || isFatal(err) || errors.Is(err, errRetracing) {
+		err = s.install(ctx, o.height)
+		if err == nil || isFatal(err) || errors.Is(err, errRetracing) {
 			return err
 		}
 		err = fmt.Errorf("snapshot %d: %w", o.height, err)
@@ -120,7 +121,8 @@ func (s *Syncer) survey(ctx context.Context) map[offer][]ledger.Key {
 		}
 		heard[from] = true
 		for _, o := range offers {
-			if s.Heard(from, o.height); !slices.Contains(backers[o], from) {
+			s.Heard(from, o.height)
+			if !slices.Contains(backers[o], from) {
 				backers[o] = append(backers[o], from)
 			}
 		}
@@ -190,7 +192,8 @@ func (s *Syncer) fetchPiece(ctx context.Context, install *chain.Install, height 
 			return err
 		}
 		err := s.ask(ctx, q)
-		if tries--; err == nil || isFatal(err) || tries == 0 {
+		tries--
+		if err == nil || isFatal(err) || tries == 0 {
 			return err
 		}
 		wait.For(ctx, lastRetry)

@@ -30,7 +30,7 @@ import (
 )
 
 const (
-	// headStart is left to the node to commit the next block by itself.
+	// headStart is how long the syncer waits for the node to commit the next block by itself.
 	headStart = 100 * time.Millisecond
 	// After a failure the wait doubles from firstRetry to lastRetry.
 	firstRetry = 25 * time.Millisecond
@@ -149,7 +149,7 @@ type diskError struct{ error }
 
 func (e diskError) Unwrap() error { return e.error }
 
-// fromChain sorts an error of a call that writes to the chain.
+// fromChain classifies an error from a write to the chain: all but the expected ones are disk failures.
 func fromChain(err error) error {
 	if err == nil || errors.Is(err, chain.ErrStale) || errors.Is(err, chain.ErrInvalid) || errors.Is(err, chain.ErrDamaged) {
 		return err
@@ -159,7 +159,7 @@ func fromChain(err error) error {
 
 func isFatal(err error) bool { return errors.As(err, new(diskError)) }
 
-// A retryState is the wait for whatever follows one height.
+// A retryState is the backoff for fetching whatever follows one height.
 type retryState struct {
 	height uint64
 	probed time.Time // or when the height was reached
@@ -211,7 +211,9 @@ func (s *Syncer) target(view *finality.View) uint64 {
 	return max(view.Goal, s.peers.highestClaim())
 }
 
-// idle waits for news. If none comes, it may have been lost, so some peer is taken to have a block more.
+// idle waits for either chain to change, or for a peer's claim. If nothing comes for over a block interval an
+// announcement may have been lost, so it assumes that a random peer is a block ahead, which makes follow ask
+// it.
 func (s *Syncer) idle(ctx context.Context, retry *retryState, judged, committed <-chan struct{}) {
 	select {
 	case <-ctx.Done():
@@ -232,7 +234,7 @@ func (s *Syncer) noteFailure(retry *retryState, err error) {
 	}
 	retry.retry = min(max(2*retry.retry, firstRetry), lastRetry)
 	if s.tracker.View().Goal <= retry.height && !s.chain.NeedsSnapshot() && !errors.Is(err, chain.ErrInvalid) {
-		// A peer's bare claim is no reason to worry anyone, nor to keep the next claim waiting.
+		// Only a peer's unproven claim says that there is more, so neither report a stall nor back off for long.
 		retry.retry = min(retry.retry, headStart)
 	} else if time.Since(retry.since) >= stallTimeout {
 		why := fmt.Errorf("waiting for what follows block %d: %w", retry.height, err)
@@ -259,7 +261,8 @@ func (s *Syncer) advance(ctx context.Context, retry *retryState) error {
 			return err
 		}
 	}
-	if err = s.replay(ctx, tips, giver); !errors.Is(err, errLacking) || s.chain.Tip().Height != retry.height {
+	err = s.replay(ctx, tips, giver)
+	if !errors.Is(err, errLacking) || s.chain.Tip().Height != retry.height {
 		return err
 	}
 	if jumpErr := s.jump(ctx, func(offer) bool { return true }); jumpErr != nil {

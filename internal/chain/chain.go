@@ -66,7 +66,8 @@ type Config struct {
 	Metrics    prometheus.Registerer // may be nil
 }
 
-// A tipView is the chain at one height. It never changes, but its state moves on.
+// A tipView is the chain at one height. Its fields never change, but later commits change the accounts that
+// state points to.
 type tipView struct {
 	*headState
 	state   *accounts.State

@@ -68,7 +68,8 @@ func (c *Chain) Hold(b *ledger.Block, executed *accounts.Draft) error {
 	return c.hold(b, executed, b.MatchesRoot)
 }
 
-// HoldHashed is Hold for a caller that has also worked out the root of b.Transfers, as they came.
+// HoldHashed is Hold for a caller that has already computed the Merkle root of b.Transfers, while receiving
+// them.
 func (c *Chain) HoldHashed(b *ledger.Block, executed *accounts.Draft, transferRoot ledger.Hash) error {
 	return c.hold(b, executed, func() bool { return int(b.Count) == len(b.Transfers) && b.TransferRoot == transferRoot })
 }
@@ -88,8 +89,8 @@ func (c *Chain) hold(b *ledger.Block, executed *accounts.Draft, matchesRoot func
 	if err := v.checkShape(b); err != nil {
 		return err
 	}
-	// The write need not wait for the verdict, because nothing that is read back
-	// is believed unchecked.
+	// The block is written while it is checked. An invalid one on disk does no harm,
+	// because every block is checked again when it is read back.
 	written := make(chan error, 1)
 	go func() { written <- c.Store(b) }()
 	draft, err := v.check(b, executed, matchesRoot)

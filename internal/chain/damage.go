@@ -57,9 +57,9 @@ func (c *Chain) forgetDamage(mended func(Damage) bool) {
 	maps.DeleteFunc(c.damage.known, func(d Damage, _ struct{}) bool { return mended(d) })
 }
 
-// Damaged lists the damage found so far, in the order to repair it in. Switch
-// blocks come first, rising, since a certificate is checked with the signers of
-// the last one. The rest fall, since a lost head is recognised by the one after it.
+// Damaged lists the damage found so far, in the order to repair it in. Switch blocks come first, lowest first,
+// since a certificate is checked with the signers that the switch before it named. The rest come highest first,
+// since a lost head is recognised by the parent hash in the one above it.
 func (c *Chain) Damaged() []Damage {
 	v := c.view.Load()
 	rank := func(d Damage) int64 {

@@ -152,7 +152,8 @@ func TestDamageCostsTimeButNeverARightAnswer(t *testing.T) {
 		}
 		s.tell(t, c, top+1)
 		for round := 0; ; round++ {
-			if s.requireTrue(t, c); len(c.Damaged()) == 0 {
+			s.requireTrue(t, c)
+			if len(c.Damaged()) == 0 {
 				break
 			}
 			require.Less(t, round, 5, "seed %d: repairs do not converge: %v", seed, c.Damaged())

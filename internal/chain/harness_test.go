@@ -61,7 +61,8 @@ func newStory(t testing.TB, opening uint64, dev bool, blocks uint64, switches ..
 	var err error
 	s.genesis.Opening, err = accounts.DevOpening(opening, ledger.DevOpening{Keyed: keyedAccounts, Balance: 1 << 30}, &file)
 	require.NoError(t, err)
-	if s.balances = file.Bytes(); !dev {
+	s.balances = file.Bytes()
+	if !dev {
 		s.genesis.Opening.Dev = nil
 	}
 	c, random := s.openWithBalances(t), rand.New(rand.NewPCG(1, 1))

@@ -110,7 +110,8 @@ func (c *Chain) headStateAt(height uint64) (*headState, error) {
 	return h, nil
 }
 
-// beginInstall takes the folder away from the writer of this node's own snapshots.
+// beginInstall cancels any snapshot that this node is writing, and takes filesMu. It returns false if another
+// install has it.
 func (s *snapshots) beginInstall() bool {
 	s.mu.Lock()
 	already := s.installing

@@ -240,7 +240,8 @@ func (c *Chain) readAhead(ctx context.Context, height uint64) <-chan chan savedB
 			}
 			go func(height uint64) {
 				var saved savedBlock
-				if saved.signed, _ = c.readHead(height); saved.signed != nil {
+				saved.signed, _ = c.readHead(height)
+				if saved.signed != nil {
 					saved.block, _ = c.readBody(height, saved.signed.Hash())
 				}
 				result <- saved

@@ -12,7 +12,8 @@ func (c *Chain) FirstBody() uint64 { return c.firstBody.Load() }
 // Final returns the height that SetFinal last gave.
 func (c *Chain) Final() uint64 { return c.final.Load() }
 
-// BodiesBeyond returns the first height of each file of bodies that is older than a window of the newest, rising.
+// BodiesBeyond returns the first height of each file of bodies that does not fit among the newest windowBytes,
+// lowest first.
 func (c *Chain) BodiesBeyond(windowBytes uint64) ([]uint64, error) {
 	const leastFileBytes = 1 << 20 // or a quiet chain would keep millions of files
 	return c.bodies.Beyond(windowBytes, leastFileBytes)
@@ -50,7 +51,7 @@ func (c *Chain) dropBodies() error {
 		return nil
 	}
 	c.droppedBelow = first
-	// Before the files go, so that no reader calls it damage.
+	// FirstBody rises before the files go, so that no reader takes a dropped body for a damaged one.
 	for known := c.FirstBody(); first > known && !c.firstBody.CompareAndSwap(known, first); {
 		known = c.FirstBody()
 	}

@@ -19,11 +19,11 @@ var ErrNoMandate = fmt.Errorf("the heads since the shortcut hold no mandate: %w"
 // to have only the switch blocks.
 func (c *Chain) FirstHead() uint64 { return max(c.view.Load().history.first, 1) }
 
-// SkipTo makes the last of some heads the LastHead, with none of the heads below it but the others,
-// which must be all the switch blocks above the tip. peaks are the complete subtrees under its
-// history root, largest first.
+// SkipTo makes the last of heads the LastHead, without the heads between it and the tip. The earlier ones must
+// be all the switch blocks in that range. peaks are the roots of the complete subtrees under its history root,
+// largest first.
 //
-// The caller has had each head's hash from a valid anchor. Everything else is checked here.
+// The caller must have taken each head's hash from a valid anchor. Everything else is checked here.
 func (c *Chain) SkipTo(heads []*ledger.Signed, peaks []ledger.Hash) error {
 	c.writeMu.Lock()
 	defer c.writeMu.Unlock()
@@ -48,7 +48,8 @@ func (c *Chain) SkipTo(heads []*ledger.Signed, peaks []ledger.Hash) error {
 		return invalid(height, errors.New("those are not the peaks of its history"))
 	}
 	h.history = h.history.with(h.tip.Hash)
-	if h.tip.Mandate == nil { // enough of one to check the next heads by, until one of them brings a real one
+	if h.tip.Mandate == nil {
+		// A placeholder with enough to check the next heads by, until one of them carries a real mandate.
 		h.tip.Tenure = &ledger.Mandate{Turn: h.tip.Turn, Ranking: ledger.Ranking{{Key: h.tip.Producer}}, Epoch: epoch}
 	}
 	if err := c.writeHeads(heads); err != nil {
@@ -58,7 +59,7 @@ func (c *Chain) SkipTo(heads []*ledger.Signed, peaks []ledger.Hash) error {
 	return nil
 }
 
-// checkSkip checks a head that follows a tip at some distance, with no switch between.
+// checkSkip checks a head some way above a tip, with no switch block between the two.
 func checkSkip(tip *ledger.Tip, head *ledger.Signed) error {
 	chainID, after := tip.Genesis.ChainID(), tip.After(*head)
 	if head.Height <= tip.Height || head.NextSigners != after.Signers.Hash() || head.NextSettings != after.Settings.Hash() {

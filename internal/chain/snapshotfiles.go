@@ -28,7 +28,7 @@ const (
 // snapshotFiles are safe for concurrent use on different pieces.
 type snapshotFiles struct{ keys, values vfs.File }
 
-// buffers spare the collector gigabytes for each snapshot.
+// buffers are pooled, or each snapshot would make gigabytes of garbage.
 type buffers struct{ keys, values, other []byte }
 
 var spareBuffers = sync.Pool{New: func() any { return new(buffers) }}
@@ -85,7 +85,8 @@ func (f *snapshotFiles) ReadAt(into []byte, offset int64) (int, error) {
 		return 0, err
 	}
 	b.other = accounts.Join(sized(b.other, accounts.PieceBytes)[:0], b.keys[:n], b.values)
-	if n = copy(into, b.other[min(within, len(b.other)):]); n < len(into) {
+	n = copy(into, b.other[min(within, len(b.other)):])
+	if n < len(into) {
 		return n, io.EOF
 	}
 	return n, nil

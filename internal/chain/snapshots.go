@@ -26,7 +26,8 @@ const (
 
 	// keptSnapshots counts the one being written: disks are sized for this many.
 	keptSnapshots = 2
-	// snapshotBytesPerSecond, of whole pieces, leaves the disk free for the fsyncs that votes wait on.
+	// snapshotBytesPerSecond paces writing, counted in whole pieces, to leave the disk free for the fsyncs that
+	// votes wait on.
 	snapshotBytesPerSecond = 48 << 20
 
 	// A snapshot is due after so many blocks, once they have as many transfers as
@@ -145,8 +146,8 @@ func (s *snapshots) wake() {
 	}
 }
 
-// offer freezes the state for a snapshot. A node that is still writing the last
-// one, as it may be while it catches up, goes without.
+// offer freezes the state for a snapshot. It skips this snapshot if the last is still being written, as can
+// happen while a node catches up.
 func (s *snapshots) offer(h *headState, state *accounts.State) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -156,9 +157,10 @@ func (s *snapshots) offer(h *headState, state *accounts.State) {
 	}
 }
 
-// makeRoom deletes all but the newest kept snapshot, and whatever else a crash or damage has left in
-// the folder. If heir is not empty, one file of keys is given that path instead. It needs filesMu.
-func (s *snapshots) makeRoom(heir string) error {
+// makeRoom deletes all but the newest kept snapshot, and whatever else a crash or damage has left in the
+// folder. If reuseAs is not empty, one old file of keys is renamed to it instead of being deleted. It needs
+// filesMu.
+func (s *snapshots) makeRoom(reuseAs string) error {
 	s.mu.Lock()
 	s.kept = s.kept[max(0, len(s.kept)+1-keptSnapshots):]
 	var keep []string
@@ -167,12 +169,12 @@ func (s *snapshots) makeRoom(heir string) error {
 	}
 	s.mu.Unlock()
 	names, err := s.fs.List(s.dir)
-	inherited := heir == "" || slices.Contains(names, s.fs.PathBase(heir))
+	reused := reuseAs == "" || slices.Contains(names, s.fs.PathBase(reuseAs))
 	for _, name := range names {
 		switch path := s.fs.PathJoin(s.dir, name); {
-		case path == heir || slices.Contains(keep, path):
-		case strings.HasSuffix(name, keysSuffix) && !inherited:
-			inherited, err = true, errors.Join(err, s.fs.Rename(path, heir))
+		case path == reuseAs || slices.Contains(keep, path):
+		case strings.HasSuffix(name, keysSuffix) && !reused:
+			reused, err = true, errors.Join(err, s.fs.Rename(path, reuseAs))
 		default:
 			err = errors.Join(err, s.fs.RemoveAll(path))
 		}
@@ -272,7 +274,8 @@ func (c *Chain) writeSnapshot(ctx context.Context, p *pending) error {
 	pace := rate.NewLimiter(snapshotBytesPerSecond, accounts.PieceBytes)
 	var piece []byte
 	for index := uint32(0); ; index++ {
-		if piece, err = p.frozen.NextPiece(piece); errors.Is(err, io.EOF) {
+		piece, err = p.frozen.NextPiece(piece)
+		if errors.Is(err, io.EOF) {
 			return c.snapshots.complete(file, p.headState, c.FirstBody())
 		}
 		if err != nil || pace.WaitN(ctx, len(piece)) != nil {

@@ -14,7 +14,7 @@ const (
 	// maxTracedHeads is 128 MiB of hashes, or three months of 2 s blocks with no anchor. A longer
 	// chain counts as one whose heads cannot be had.
 	maxTracedHeads = 1 << 22
-	// maxKeptHeadBytes, of one rival's heads, holds more than the blocks of ten slow base blocks.
+	// maxKeptHeadBytes bounds the heads kept of one rival. It holds all that are made during ten slow base blocks.
 	maxKeptHeadBytes = 2 << 20
 )
 
@@ -26,7 +26,7 @@ type ancestryCheck struct {
 	hint     ledger.Key
 	opened   time.Time
 
-	hashes    []ledger.Hash // from the anchor's own downwards; the last one's head is wanted
+	hashes    []ledger.Hash // the anchored block's and then its ancestors'; the head of the last is wanted next
 	head      *ledger.Head  // the anchored block's, once it has been seen
 	heads     []ledger.Head // downwards, while they fit
 	headBytes int
@@ -55,7 +55,7 @@ func (check *ancestryCheck) hashAt(height uint64) ledger.Hash {
 	return check.hashes[check.anchor.Height-height]
 }
 
-// descend takes one step down, if heads has the one that is wanted.
+// descend moves the check down by one block if the wanted head is among heads, and reports whether it did.
 func (check *ancestryCheck) descend(heads []ledger.Head) bool {
 	height := check.lowest()
 	if len(heads) == 0 || height-heads[0].Height >= uint64(len(heads)) || len(check.hashes) > maxTracedHeads {
@@ -81,8 +81,11 @@ func (check *ancestryCheck) descend(heads []ledger.Head) bool {
 	return true
 }
 
-// pursue takes an ancestry check as far as heads allow. With extendsOurs and forksAboveFinal it returns
-// the last height that the two chains share.
+// pursue takes an ancestry check as far as heads allow. With extendsOurs and forksAboveFinal it returns the
+// last height that the two chains share.
+//
+// "Ours" includes the pinned hashes above the tip. Every finding but undecided rests on a hash that is known,
+// so a missing or damaged head can delay a verdict but never change it.
 func (r *rules) pursue(check *ancestryCheck, heads []ledger.Head) (finding, uint64) {
 	if r.isOurs(check.anchor.Height, check.anchor.Hash) {
 		return extendsOurs, check.anchor.Height
@@ -97,7 +100,7 @@ func (r *rules) pursue(check *ancestryCheck, heads []ledger.Head) (finding, uint
 		}
 	}
 	shared := check.lowest()
-	for r.isOurs(shared+1, check.hashAt(shared+1)) { // our chain may have grown since the ancestry check passed
+	for r.isOurs(shared+1, check.hashAt(shared+1)) { // our chain may have grown since the check went below this height
 		shared++
 	}
 	switch _, known := r.hashAt(shared + 1); {
@@ -113,13 +116,15 @@ func (r *rules) pursue(check *ancestryCheck, heads []ledger.Head) (finding, uint
 
 func (r *rules) isOverdue(check *ancestryCheck) bool { return r.now.Sub(check.opened) >= headsTimeout }
 
-// giveUp acts on an ancestry check whose heads have not come, and reports whether its time is up.
+// giveUp reports whether an ancestry check has waited too long for its heads, and if so raises the alarms for
+// that. A suspect is then dropped, but the awaited anchor goes on waiting.
 func (r *rules) giveUp(check *ancestryCheck) bool {
 	if !r.isOverdue(check) {
 		return false
 	}
-	// Above our chain, a withheld rival looks just like an honest block to a node that is cut off.
-	// But an honest block is held by the quorum that signed it, and any other quorum overlaps that.
+	// A node that is cut off cannot tell a withheld rival above its tip from an honest block, so silence must
+	// not halt it. But the quorum that signed an honest block holds it, and any two quorums overlap: if a
+	// quorum says that it lacks the head, some signers lied.
 	if check == r.awaited && (check.lackedBy(r.signersAfter(r.validAnchors)) || check.lackedBy(r.tip.Signers)) {
 		r.record.withhold(check.anchor.Hash)
 	}
@@ -131,7 +136,8 @@ func (r *rules) giveUp(check *ancestryCheck) bool {
 	return true
 }
 
-// noteLacking keeps the word of signers that they lack the head which the awaited anchor leads to.
+// noteLacking records which signers have said that they lack the head or link that the awaited anchor needs
+// next.
 func (r *rules) noteLacking(hash ledger.Hash, peers []ledger.Key) {
 	check := r.awaited
 	if check == nil || hash != check.hashAt(check.lowest()) && (hash != check.anchor.Hash || !check.needsLink) {
@@ -172,14 +178,17 @@ func (check *ancestryCheck) rival(verdict Verdict) Rival {
 	return rival
 }
 
-// examine looks into a peer's report. A node that is not settled cannot know whose keys still count.
+// examine checks a peer's report of a rival. A node that is not settled drops it, since it cannot know yet
+// which signer sets have retired.
 func (r *rules) examine(reported report) {
 	if r.settled && !r.isOurs(reported.anchor.Height, reported.anchor.Hash) {
 		r.suspect(reported.anchor, false, reported.from)
 	}
 }
 
-// suspect opens an ancestry check of a block that is not ours, if the signers of its height certified it.
+// suspect starts an ancestry check of a block that is not ours, if the signers of its height certified it.
+// Suspects never hold up the judging of anchors. If there is no room for an anchored one, it is treated as
+// withheld at once, so that filling the list cannot hide it.
 func (r *rules) suspect(a ledger.Anchor, anchored bool, hint ledger.Key) {
 	if i := slices.IndexFunc(r.suspects, func(check *ancestryCheck) bool { return check.anchor.Hash == a.Hash }); i >= 0 {
 		if anchored && a.Height == r.suspects[i].anchor.Height {
@@ -204,7 +213,7 @@ func (r *rules) suspect(a ledger.Anchor, anchored bool, hint ledger.Key) {
 	}
 }
 
-// trySuspect rules on a rival if it can, and reports whether it is done with it.
+// trySuspect gives a verdict on a suspect if it can, and reports whether the check is over.
 func (r *rules) trySuspect(check *ancestryCheck, heads []ledger.Head) bool {
 	switch finding, shared := r.pursue(check, heads); finding {
 	case undecided:
@@ -218,6 +227,7 @@ func (r *rules) trySuspect(check *ancestryCheck, heads []ledger.Head) bool {
 	return true
 }
 
+// wanted lists the heads and links that the open ancestry checks need next.
 func (r *rules) wanted() (wants []Want) {
 	add := func(check *ancestryCheck) {
 		want := Want{Height: check.lowest(), Hash: check.hashAt(check.lowest()), From: r.end() + 1, Hint: check.hint}

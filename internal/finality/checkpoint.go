@@ -13,14 +13,14 @@ const (
 	maxCheckpointAnchors = 1 << 20
 )
 
-// A checkpoint is the first valid anchors, all final. Without one every start would check a certificate
-// and read a head for each anchor since the genesis.
+// A checkpoint is a prefix of the valid anchors, all of them final. Without one, every start would verify a
+// certificate and read a head for each anchor since the genesis.
 type checkpoint struct {
-	baseHash     ledger.Hash // of the block that holds the last
+	baseHash     ledger.Hash // of the base block that holds the last anchor
 	validAnchors []validAnchor
 }
 
-// extend takes in the final valid anchors of a fork, once enough are new.
+// extend replaces the checkpoint with a fork's final anchors, once anchorsPerSave of them are new.
 func (cp *checkpoint) extend(final []validAnchor, fork *base.Fork) {
 	if len(final) < len(cp.validAnchors)+anchorsPerSave || len(final) > maxCheckpointAnchors {
 		return
@@ -30,8 +30,9 @@ func (cp *checkpoint) extend(final []validAnchor, fork *base.Fork) {
 	}
 }
 
-// followCheckpoint starts the rules after their checkpoint, and reports whether it holds: a verdict
-// depends only on the two chains below it, and one hash vouches for each.
+// followCheckpoint resumes judging after the saved checkpoint, and reports whether it could. A verdict depends
+// only on the base chain and the signed chain below its anchor. So if both still have the checkpoint's last
+// hashes, all its verdicts still hold.
 func (r *rules) followCheckpoint() bool {
 	saved := r.record.checkpoint
 	if len(saved.validAnchors) == 0 {
@@ -43,7 +44,8 @@ func (r *rules) followCheckpoint() bool {
 	}
 	validAnchors := make([]validAnchor, len(saved.validAnchors))
 	for i, valid := range saved.validAnchors {
-		if valid.signers = r.signersAt(valid.height + 1); valid.signers == nil {
+		valid.signers = r.signersAt(valid.height + 1)
+		if valid.signers == nil {
 			return false
 		}
 		validAnchors[i] = valid
@@ -65,7 +67,8 @@ func (valid *validAnchor) Code(c *codec.Codec) {
 	valid.hash.Code(c)
 	c.U64(&valid.baseHeight)
 	index := uint32(valid.index)
-	if c.U32(&index); c.Decoding() {
+	c.U32(&index)
+	if c.Decoding() {
 		valid.index = int(index)
 	}
 }

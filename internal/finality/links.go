@@ -18,8 +18,8 @@ const (
 	maxPathHashes        = 64
 )
 
-// A Link shows which block a head's history root has at a lower height. With the last valid
-// anchor's height, it stands in for all the heads between two anchors.
+// A Link is an ancestry proof: a head, and the Merkle path from an earlier block to that head's history root. A
+// link to the last valid anchor stands in for all the heads between two anchors.
 type Link struct {
 	BaseHeight uint64 // of the block that holds the head's anchor; only a hint
 	Index      uint32 // among that block's anchors; only a hint
@@ -28,7 +28,7 @@ type Link struct {
 	Path       []ledger.Hash // from Ancestor to the history root
 }
 
-// NewLink makes one from a chain's own heads.
+// NewLink makes the link from a chain's block at a height to its ancestor at another.
 func NewLink(chain Chain, height, ancestorHeight uint64) (*Link, error) {
 	signed, err := chain.Signed(height)
 	if err != nil {
@@ -44,7 +44,7 @@ func NewLink(chain Chain, height, ancestorHeight uint64) (*Link, error) {
 	return link, nil
 }
 
-// Answers reports whether the link is a true one from a wanted head down to its AncestorHeight.
+// Answers reports whether the link has the wanted head, and proves its ancestor at the wanted AncestorHeight.
 func (l *Link) Answers(want Want) bool {
 	return l.Head.Height == want.Height && l.Head.Hash() == want.Hash && l.Head.Extras == l.Head.HashExtras() &&
 		ledger.CheckMerklePath(l.Head.History, ledger.LeafHash(l.Ancestor[:]), want.AncestorHeight, l.Head.Height, l.Path) == nil
@@ -59,8 +59,8 @@ func (l *Link) Code(c *codec.Codec) {
 	codec.List(c, &l.Path, maxPathHashes)
 }
 
-// Links returns the kept links of the anchors from a base height on, until they pass either bound.
-// They are unchecked, like any that a peer sends.
+// Links returns the stored links of the anchors from a base height on, until they reach either bound. The
+// caller must check them, as it would a peer's.
 func (tr *Tracker) Links(baseHeight uint64, maxLinks, maxBytes int) (links []Link) {
 	// A base chain may go for a while with no anchor. After that the asker names a later height.
 	const maxEmptyBaseBlocks = 64
@@ -78,7 +78,7 @@ func (tr *Tracker) Links(baseHeight uint64, maxLinks, maxBytes int) (links []Lin
 	return links
 }
 
-// saveLinks keeps those that are not on disk already.
+// saveLinks writes the links that are not on disk already.
 func (tr *Tracker) saveLinks(links []Link) error {
 	var records []store.LogRecord
 	for i := range links {
@@ -125,7 +125,8 @@ func (tr *Tracker) keepLinks(ctx context.Context) error {
 	return nil
 }
 
-// firstUnlinked looks back from the newest final anchor. The last base block with a link may have only some.
+// firstUnlinked returns the base height at which keepLinks resumes: the last that has a link, since a crash may
+// have left it with only some of them.
 func (tr *Tracker) firstUnlinked(final []validAnchor) uint64 {
 	for _, valid := range slices.Backward(final) {
 		_, err := tr.links.Hash(valid.baseHeight)
@@ -136,8 +137,8 @@ func (tr *Tracker) firstUnlinked(final []validAnchor) uint64 {
 	return tr.config.Genesis.Base.Height + 1
 }
 
-// linksOf returns the links of a base block's valid anchors, and of those that skip a switch, which
-// also take a head to judge. It leaves out any that the disk cannot give: other peers have them.
+// linksOf returns the links of a base block's valid anchors, and of those that are invalid for skipping a
+// switch, since only the head shows that. It leaves out any that the disk cannot give: other peers have them.
 func (tr *Tracker) linksOf(block *base.Block, final []validAnchor) (links []Link) {
 	if block == nil {
 		return nil

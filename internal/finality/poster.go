@@ -71,7 +71,7 @@ func (p Poster) post(ctx context.Context, height, baseHeight uint64) error {
 	return p.Source.Post(ctx, posting.Op(), 0)
 }
 
-// A schedule is the rules for when to post which anchor. They are pure.
+// A schedule decides when to post which anchor. It touches no clock or socket.
 type schedule struct {
 	key     ledger.Key
 	spacing time.Duration
@@ -95,7 +95,8 @@ func (s *schedule) due(now time.Time, view *View, tip *ledger.Tip, switches []ui
 	if !view.Settled || tip.Height <= view.Goal || now.Before(s.retry) {
 		return 0, false
 	}
-	// A later anchor would be ignored: the set that certified it is not in force until this one lands.
+	// The first switch block without an anchor goes first. An anchor above it would be invalid, since the set
+	// that certified it is not in force until the switch is anchored.
 	height, switching := tip.Height, false
 	for i := len(switches) - 1; i >= 0 && switches[i] > view.Goal; i-- {
 		height, switching = switches[i], true
@@ -103,7 +104,8 @@ func (s *schedule) due(now time.Time, view *View, tip *ledger.Tip, switches []ui
 	// A new base tip means that the last post landed, was dropped, or is late. Each calls for another.
 	newTip := view.Fork.Tip().Hash != s.base
 	if tip.Producer != s.key {
-		return height, newTip && view.Goal < s.seen[0] // not whether anchors land: the producer may post stale ones
+		// A standby watches the anchored height, not whether anchors land: the producer may be posting stale ones.
+		return height, newTip && view.Goal < s.seen[0]
 	}
 	return height, newTip || height != s.height && (switching || s.posts < maxPosts && now.Sub(s.at) >= s.spacing)
 }

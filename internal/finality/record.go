@@ -23,7 +23,7 @@ const (
 	maxDetailBytes = 1024
 	maxFileBytes   = maxRivals*(maxKeptHeadBytes+1<<20) + 1<<20
 
-	// The first changes with every base block, and the others can be large.
+	// The record is split into three files, since the final mark changes with every base block and the rest can be large.
 	finalFile      = "final"
 	findingsFile   = "findings"
 	checkpointFile = "precedents"
@@ -44,14 +44,16 @@ type finalMark struct {
 	baseWork   ledger.Work
 }
 
-// findings are shared with Views, so their lists are replaced and never changed in place.
+// findings are the alarms and the evidence that outlive a restart. Views share their lists, so those are
+// replaced and never changed in place.
 type findings struct {
 	alarms   []Alarm
 	rivals   []Rival
 	withheld ledger.Hash // of the last anchored block whose heads a quorum lacked
-	edits    int         // since it was read
+	edits    int         // counts changes since it was loaded, so that the Tracker knows when to save it
 }
 
+// finalize moves the final mark to an anchor, unless that would lower the final height.
 func (r *trackerRecord) finalize(last validAnchor, fork *base.Fork) {
 	if block := fork.At(last.baseHeight); block != nil && last.height >= r.final.height {
 		r.final = finalMark{last.height, block.Height, block.Hash, block.Work}
@@ -89,8 +91,8 @@ func (f *findings) rival(hash ledger.Hash) *Rival {
 	return nil
 }
 
-// keep stores a rival if there is room, and reports whether it is news. What an operator has
-// acknowledged is not.
+// keep stores a rival if there is room, and reports whether it adds anything to what was known. A rival that is
+// kept already does not, so an alarm that an operator has acknowledged is not raised again.
 func (f *findings) keep(rival Rival) bool {
 	known := f.rival(rival.Hash)
 	if known != nil && (known.Anchored || !rival.Anchored) && (known.Verdict != Untraced || rival.Verdict == Untraced) &&
@@ -98,7 +100,8 @@ func (f *findings) keep(rival Rival) bool {
 		return false
 	}
 	others := slices.DeleteFunc(slices.Clone(f.rivals), func(r Rival) bool { return r.Hash == rival.Hash })
-	// Half the room is kept for rivals that needed heads to judge: retired keys cannot make those.
+	// Retired keys can make any number of rivals to final blocks, which need no heads to judge. Those get only
+	// half the room, so that they cannot crowd out the rest.
 	if len(others) < maxRivals/2 || len(others) < maxRivals && (len(rival.heads) > 0 || rival.Verdict != ContradictsFinal) {
 		f.rivals = append(others, rival)
 		f.edits++

@@ -20,8 +20,16 @@ const (
 	nearBlocks = 8
 )
 
-// rules are the tracker's rules and all that they remember. They touch no clock, socket, file or
-// goroutine: update takes an input, and leaves a record to save and a View to show.
+// rules are the tracker's state machine. They touch no clock, socket, file or goroutine: update takes an input,
+// returns a View to publish, and leaves a record to save.
+//
+// Between updates:
+//   - Every anchor of fork before next has been judged, and none from next on.
+//   - validAnchors rise in both base order and height, and each extends the one before it.
+//   - validAnchors[:held] name blocks of our chain. The rest lie above the tip.
+//   - pinned ends at the last valid anchor, and holds the hashes from there down to the tip or to skipped,
+//     whichever is higher.
+//   - Published Views share validAnchors and pinned, so neither is ever changed in place.
 type rules struct {
 	genesis *ledger.Genesis
 	chain   Chain
@@ -38,17 +46,17 @@ type rules struct {
 	pinned       pinnedHashes
 
 	shortcutDepth uint64
-	skipThrough   uint64 // no higher anchor is judged by a link while heads can be had
-	skipped       uint64 // the highest anchor that was; the pinned hashes start above it
-	learned       []Link // by which anchors were judged, and which are still to be saved
+	skipThrough   uint64 // set by retrace: a higher anchor is judged by its link only if its heads do not come
+	skipped       uint64 // the height of the last anchor that was accepted by its link alone
+	learned       []Link // the links that this update used, for the Tracker to save
 
 	awaited  *ancestryCheck   // of the anchor at next
 	suspects []*ancestryCheck // of rivals that cannot be valid anchors
-	overrule *Alarm           // the anchor at next is valid, and our chain contradicts it
+	overrule *Alarm           // set if the anchor at next is valid and our chain contradicts it; judging then stops
 
-	current  bool      // the base chain has been read
-	settled  bool      // and judged
-	advanced time.Time // when the chain last grew, or had nothing to reach
+	current  bool      // the base chain has been read to its tip
+	settled  bool      // all its anchors had been judged at some time since the start
+	advanced time.Time // when the chain last grew, or last held every anchored block
 	view     *View
 }
 
@@ -86,6 +94,9 @@ func newRules(genesis *ledger.Genesis, chain Chain, saved trackerRecord) *rules 
 	}
 }
 
+// update takes one input and returns the new View. It compares our chain with the valid anchors twice: before
+// judging, so that no verdict rests on pinned hashes that the chain has left, and afterwards, to count the
+// newly accepted anchors that it already holds.
 func (r *rules) update(in input) *View {
 	tip := r.chain.Tip()
 	if r.tip == nil || tip.Height > r.tip.Height || r.held == len(r.validAnchors) {
@@ -115,7 +126,7 @@ func (r *rules) update(in input) *View {
 	return r.view
 }
 
-// follow moves to another fork, and forgets what only the old one said.
+// follow moves to the heaviest base fork, and forgets the verdicts on anchors that a reorg has orphaned.
 func (r *rules) follow(fork *base.Fork) {
 	if r.fork != nil {
 		if shared := r.fork.Shared(fork); r.next.baseHeight > shared {
@@ -123,25 +134,29 @@ func (r *rules) follow(fork *base.Fork) {
 		}
 	}
 	r.fork = fork
-	// A fork that is still being read lacks the block too, but has less work.
+	// A fork that is still being downloaded also lacks the final anchor's base block. Only a reorg has more work.
 	if final := r.record.final; final.height > 0 && !fork.Contains(final.baseHash) && fork.Tip().Work.Compare(final.baseWork) > 0 {
 		r.record.raise(FinalDropped, "a base reorg dropped base block %d, whose anchor had made block %d final. "+
 			"The signed chain stays and will be anchored again; find out who rewrote the base chain", final.baseHeight, final.height)
 	}
 }
 
-// reopen makes the anchors from a base height on be judged again.
+// reopen forgets the verdicts from a base height on, so that those anchors are judged again. It leaves the
+// record alone: what was final stays final.
 func (r *rules) reopen(baseHeight uint64) {
 	if kept := countThrough(r.validAnchors, baseHeight-1); kept < len(r.validAnchors) {
-		r.validAnchors = r.validAnchors[:kept:kept] // Views still read the rest
+		r.validAnchors = r.validAnchors[:kept:kept] // capped, so that an append cannot overwrite what Views still read
 		r.held, r.skipped = min(r.held, kept), min(r.skipped, heightOf(r.validAnchors))
 		r.pinned = r.pinned.through(heightOf(r.validAnchors))
 	}
 	r.next, r.awaited, r.overrule = anchorPosition{baseHeight: baseHeight}, nil, nil
 }
 
-// compareChain notes which anchored blocks have been committed. Admits and Commit are two steps, so
-// a rival can slip in between them; its anchor is then judged again, against the chain as it is.
+// compareChain advances held over the anchored blocks that have been committed.
+//
+// Tracker.Admits and the commit are two steps, so a block can be committed just after an anchor that
+// contradicts it was accepted. That anchor is then judged again, against the chain as it now is, which halts
+// the node.
 func (r *rules) compareChain() {
 	for ; r.held < len(r.validAnchors) && r.validAnchors[r.held].height <= r.tip.Height; r.held++ {
 		if valid := r.validAnchors[r.held]; !r.isOurs(valid.height, valid.hash) {
@@ -173,7 +188,11 @@ func (r *rules) readAnchors(in *input) {
 	}
 }
 
-// judge rules on one anchor, and reports whether it is done with it.
+// judge decides the anchor at next, and reports whether reading may go on to the following one.
+//
+// Anyone can post an anchor, so the cheap tests come first: it must lie above the last valid anchor, leave our
+// final blocks alone, and be certified by the set in force. Only an anchor that passes them all becomes awaited
+// and can make the node wait for heads, and only a quorum can make such an anchor.
 func (r *rules) judge(block *base.Block, a *base.Anchor, in *input) bool {
 	if r.awaited == nil {
 		if r.isDamaged(a.Height) {
@@ -198,7 +217,8 @@ func (r *rules) judge(block *base.Block, a *base.Anchor, in *input) bool {
 	return r.tryAwaited(in)
 }
 
-// tryAwaited rules on a well-certified anchor, if its link or its heads now show where it leads.
+// tryAwaited decides the awaited anchor if its link or its heads now show where it leads, and reports whether
+// reading may go on. An anchor is never dismissed for want of heads: a node that had them might accept it.
 func (r *rules) tryAwaited(in *input) bool {
 	check := r.awaited
 	r.findLink(check, in.links)
@@ -218,7 +238,13 @@ func (r *rules) tryAwaited(in *input) bool {
 	return r.overrule == nil
 }
 
-// ruleOnRival rules on an awaited anchor whose parents leave our chain, unless that takes its link.
+// ruleOnRival decides an awaited anchor whose parents leave our chain above the shared height. It returns false
+// if it needs the anchor's link first, because an anchor whose parents miss the last valid one may still extend
+// it by its history root (see shortcut.go).
+//
+// An invalid anchor that contradicts a final block is only kept as evidence, since retired keys can make one.
+// Any other rival halts the node. If the anchor is valid, it is our chain that is wrong, and acknowledging the
+// alarm does not lift the halt.
 func (r *rules) ruleOnRival(check *ancestryCheck, finding finding, shared uint64) bool {
 	last, belongs := heightOf(r.validAnchors), false
 	if check.head != nil {
@@ -245,8 +271,9 @@ func (r *rules) ruleOnRival(check *ancestryCheck, finding finding, shared uint64
 	return true
 }
 
-// accept adds an anchor whose chain is ours up to the shared height, unless it skips a switch. It
-// fails only if the disk has lost the anchored head.
+// accept adds a valid anchor whose chain is ours up to the shared height, and pins the hashes above that. It
+// drops one that skips a switch. It returns false only if the disk has lost the anchored head, which must be
+// repaired first.
 func (r *rules) accept(check *ancestryCheck, shared uint64) bool {
 	a, head := check.anchor, check.head
 	if a.Height <= r.tip.Height {
@@ -268,8 +295,9 @@ func (r *rules) accept(check *ancestryCheck, shared uint64) bool {
 	return true
 }
 
-// dismissedBefore reports whether an anchor that is not ours was found invalid before a restart.
-// Its heads may have gone since, and junk need not be checked twice.
+// dismissedBefore reports whether an anchor that is not ours was found invalid before a restart: it is a kept
+// rival, or it lies below the base block of the final mark. Its heads may no longer exist anywhere, so judging
+// it again could wait for ever.
 func (r *rules) dismissedBefore(block *base.Block, a *ledger.Anchor) bool {
 	if rival := r.record.rival(a.Hash); rival != nil && rival.Verdict == ContradictsFinal && rival.link != nil {
 		return true
@@ -278,7 +306,8 @@ func (r *rules) dismissedBefore(block *base.Block, a *ledger.Anchor) bool {
 	return block.Height < final.baseHeight && r.tip.Height >= final.height && r.fork.Contains(final.baseHash)
 }
 
-// ignore passes over an invalid anchor, unless it proves that the signers of its height lied.
+// ignore passes over an invalid anchor. If it contradicts one of our blocks it becomes a suspect, since the
+// signers of that height may have certified it. failed, if not nil, is a set that is already known not to have.
 func (r *rules) ignore(a *ledger.Anchor, ours bool, failed *ledger.SignerSet) {
 	if ours || failed != nil && r.signs(failed, a.Height) {
 		return
@@ -289,7 +318,8 @@ func (r *rules) ignore(a *ledger.Anchor, ours bool, failed *ledger.SignerSet) {
 	}
 }
 
-// certifies checks an anchor's certificate. Most are the very one that the chain checked and kept.
+// certifies reports whether a set certified an anchor. Most anchors carry the same certificate that the chain
+// has already verified and stored, and comparing the two saves a pairing.
 func (r *rules) certifies(signers *ledger.SignerSet, a *ledger.Anchor, ours bool) bool {
 	if ours && a.Height <= r.tip.Height && r.signs(signers, a.Height) {
 		kept, err := r.chain.Signed(a.Height)
@@ -303,7 +333,8 @@ func (r *rules) certifies(signers *ledger.SignerSet, a *ledger.Anchor, ours bool
 // end is the last height whose hash is known, from the chain or from a valid anchor.
 func (r *rules) end() uint64 { return max(r.tip.Height, r.pinned.end) }
 
-// hashAt knows only the anchored blocks among those whose heads were skipped.
+// hashAt returns the hash that our chain has at a height, or must have because of a valid anchor. Where heads
+// were skipped, it knows only the anchored blocks.
 func (r *rules) hashAt(height uint64) (ledger.Hash, bool) {
 	if height <= r.tip.Height && !r.isPruned(height) {
 		hash, err := r.chain.HashAt(height)
@@ -325,11 +356,13 @@ func (r *rules) isOurs(height uint64, hash ledger.Hash) bool {
 	return known && ours == hash
 }
 
+// isDamaged reports whether the disk has lost the hash of a committed block.
 func (r *rules) isDamaged(height uint64) bool {
 	_, known := r.hashAt(height)
 	return !known && height <= r.tip.Height && !r.isPruned(height)
 }
 
+// signs reports whether a set is the one that signs a height.
 func (r *rules) signs(signers *ledger.SignerSet, height uint64) bool {
 	set := r.signersAt(height)
 	return set != nil && set.Hash() == signers.Hash()
@@ -363,11 +396,14 @@ func signersAfter(genesis *ledger.Genesis, validAnchors []validAnchor) *ledger.S
 // isFinal reports whether our block at a height is known and final. It may run ahead of the View.
 func (r *rules) isFinal(height uint64) bool { return height <= r.finalHeight() }
 
+// finalHeight is the highest block that is both final and known by its hash. The record's mark counts even if a
+// reorg has dropped its anchor, but only as far as end: the chain may have lost blocks since it was saved.
 func (r *rules) finalHeight() uint64 {
 	return max(min(r.record.final.height, r.end()), heightOf(r.validAnchors[:countFinal(r.validAnchors, r.fork)]))
 }
 
-// sumUp makes the View, and brings the record up to it.
+// sumUp makes the View, and raises the record's final mark and checkpoint to match it. Both come only from
+// anchors that the View shows, so nothing becomes final that this node has not committed.
 func (r *rules) sumUp() *View {
 	v := &View{Settled: r.settled, Goal: r.pinned.end, Rivals: r.record.rivals, Alarms: r.alarms(), Wanted: r.wanted()}
 	if r.skipped > r.tip.Height {
@@ -394,14 +430,18 @@ func (r *rules) sumUp() *View {
 	}
 	v.gate = gate{open: r.current && r.overrule == nil && !r.record.halted(), pinned: r.pinned, lenient: r.settled && !v.Halted}
 	if check := r.awaited; check != nil {
-		// Committing under an anchor that is just ahead is no worse than seeing its base block a moment later.
+		// While an anchor a few blocks ahead awaits its heads, other blocks may still be committed. That is no
+		// riskier than if its base block had arrived a moment later, and keeps confirmations from pausing.
 		v.gate.awaited = &check.anchor
 		v.gate.lenient = v.gate.lenient && !r.isOverdue(check) && check.anchor.Height > r.end() && check.anchor.Height <= r.tip.Height+nearBlocks
 	}
 	return v
 }
 
-// shown returns as much of the fork as this node can speak for, with its valid anchors.
+// shown returns the part of the fork that a View may show, with its valid anchors. It ends before the first
+// base block with an anchor that is unjudged, or whose block is not committed, so two nodes that show the same
+// base tip show the same anchors. A halted node shows the whole fork, since it may never get past such an
+// anchor.
 func (r *rules) shown(halted bool) (*base.Fork, []validAnchor) {
 	if halted {
 		return r.fork, r.validAnchors[:r.held]
@@ -414,11 +454,12 @@ func (r *rules) shown(halted bool) (*base.Fork, []validAnchor) {
 	case fork != nil && (r.view == nil || fork.Tip().Work.Compare(r.view.Fork.Tip().Work) > 0 || fork.Tip().Hash == r.view.Fork.Tip().Hash):
 		return fork, r.validAnchors[:countThrough(r.validAnchors, through)]
 	case r.view != nil:
-		return r.view.Fork, r.view.validAnchors // what clients are shown never loses work
+		return r.view.Fork, r.view.validAnchors // the shown fork never goes back to one with less work
 	}
 	return r.fork, r.validAnchors[:r.held]
 }
 
+// alarms returns the saved alarms, followed by those that last only as long as their cause.
 func (r *rules) alarms() []Alarm {
 	alarms := slices.Clip(r.record.alarms)
 	if r.overrule != nil {

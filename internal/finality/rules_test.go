@@ -373,7 +373,8 @@ type spy struct {
 }
 
 func (s *spy) HashAt(height uint64) (ledger.Hash, error) {
-	if s.reads++; height == s.lost && height > 0 {
+	s.reads++
+	if height == s.lost && height > 0 {
 		return ledger.Hash{}, chain.ErrDamaged
 	}
 	return s.Chain.HashAt(height)

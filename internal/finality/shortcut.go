@@ -11,11 +11,11 @@ import (
 
 // The shortcut lets a node judge an old anchor by one Link, and never see the heads below it.
 //
-// A forger writes whatever history root he likes, so a head's root and its parents may tell two
-// stories. Nodes that take the shortcut and nodes that follow parents must still agree. So an anchor
-// extends the last valid one if either story says so, and is dismissed only when both deny it. A
-// lying root gains its author nothing that a real fork from that anchor would not: every node whose
-// chain it contradicts halts.
+// Byzantine signers can certify any history root, so a head's root and its parents may name different
+// ancestors. Nodes that take the shortcut and nodes that follow parents must still agree. So an anchor
+// extends the last valid one if either its root or its parents lead there, and is dismissed only when
+// neither does. A false root gains nothing that a real fork from that anchor would not: every node
+// whose chain it contradicts halts.
 
 // DefaultTraceBlocks is eleven hours of 2 s blocks, whose heads take a few seconds to check.
 const DefaultTraceBlocks = 20_000
@@ -30,8 +30,9 @@ func (r *rules) isDeep(baseHeight uint64) bool {
 	return baseHeight <= r.fork.Tip().Height && r.fork.Tip().Height-baseHeight >= r.shortcutDepth
 }
 
-// maySkip reports whether a link alone may settle the awaited anchor. Heads that Retrace asked for
-// and that do not come are given up, since no peer may have kept them.
+// maySkip reports whether a link alone may decide the awaited anchor: its head was pruned, or it is above the
+// tip and deep in the base chain. After a retrace the heads are tried first, but only until they are overdue,
+// since no peer may have kept them.
 func (r *rules) maySkip(check *ancestryCheck) bool {
 	height := check.anchor.Height
 	return r.isPruned(height) || height > r.tip.Height && r.isDeep(r.next.baseHeight) && (height <= r.skipThrough || r.isOverdue(check))
@@ -46,7 +47,7 @@ func compareLinks(a, b Link) int {
 	return cmp.Or(cmp.Compare(a.BaseHeight, b.BaseHeight), cmp.Compare(a.Index, b.Index))
 }
 
-// findLink gives the awaited anchor its link, if that is among some in base order.
+// findLink looks for the awaited anchor's link among links, which are unchecked and in base order.
 func (r *rules) findLink(check *ancestryCheck, links []Link) {
 	want := r.linkWanted(check)
 	first := sort.Search(len(links), func(i int) bool { return links[i].BaseHeight >= want.BaseHeight })
@@ -66,7 +67,9 @@ func (r *rules) linksToLast(check *ancestryCheck) bool {
 	return check.link.Ancestor == r.validAnchors[len(r.validAnchors)-1].hash
 }
 
-// skip rules on the awaited anchor by its link, and reports whether that was enough.
+// skip decides the awaited anchor by its link, and reports whether the link was enough. It is enough to accept
+// an anchor, or to dismiss one that skips a switch. It is never enough to show that an anchor fails to extend
+// the last.
 func (r *rules) skip(check *ancestryCheck) bool {
 	if check.link == nil || !r.maySkip(check) {
 		return false
@@ -84,7 +87,7 @@ func (r *rules) skip(check *ancestryCheck) bool {
 	return true
 }
 
-// retrace has the anchors above a height judged again, by their heads.
+// retrace undoes the shortcut above a height, so that those anchors are judged again by their heads.
 func (r *rules) retrace(height uint64) {
 	if height < r.skipped {
 		r.skipThrough = height
@@ -92,8 +95,10 @@ func (r *rules) retrace(height uint64) {
 	}
 }
 
-// certifyTogether checks the certificates of the anchors that links point to, at a fifth of the
-// cost of checking each alone. It returns the set that certified each, as far as all hold.
+// certifyTogether batch-verifies the certificates of the anchors that links point to, at a fifth of the cost of
+// verifying each alone. It returns the hash of the set that certified each, up to the first batch that fails.
+//
+// The links are unchecked, so this is only a cache: judge uses an entry only if it names the set in force.
 func (r *rules) certifyTogether(links []Link) map[anchorPosition]ledger.Hash {
 	certified, signers := map[anchorPosition]ledger.Hash{}, r.signersAfter(r.validAnchors)
 	var places []anchorPosition

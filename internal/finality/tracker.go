@@ -1,11 +1,20 @@
-// Package finality makes the base chain the judge of the signed chain. It reads anchors in base
-// order, and says what is anchored, what is final, which blocks may be committed, and when to stop.
+// Package finality is the fork choice and finality tracker: it lets the base chain decide which signed chain is
+// the true one. It reads anchors in base order, and says what is anchored, what is final, which blocks may be
+// committed, and when to halt.
 //
-// An anchor is valid if the signer set in force after the last valid anchor certified it, and it
-// extends that anchor without skipping a switch. Showing that takes heads, or a link, which this node may lack.
-// The package talks to no peer: a View says which heads are wanted, and whoever has them calls Show.
+// An anchor is valid if the signer set in force after the last valid anchor certified it, and it extends that
+// anchor without skipping a switch. Showing that takes heads, or a link, which this node may lack. The package
+// talks to no peer and commits no block: a View says which heads are wanted, and whoever has them calls Show.
 //
-// The rules are in rules.go, ancestry.go and shortcut.go, and are pure. Tracker runs them against clock and disk.
+// It keeps these invariants:
+//   - Anchors are judged strictly in base order. One that cannot be judged yet holds up all later ones, so
+//     which anchors are valid does not depend on when their heads arrived.
+//   - No block is admitted that contradicts a valid anchor, or before the base chain has been read.
+//   - The final height is on disk before it is published, and never falls, even in a reorg.
+//   - Only a quorum's certificate can halt a node. A peer's claim, a junk anchor or a damaged disk cannot.
+//
+// The rules are in rules.go, ancestry.go and shortcut.go, and are pure. Tracker runs them against clock and
+// disk.
 package finality
 
 import (
@@ -31,8 +40,8 @@ import (
 const (
 	// tick is how late the end of a timeout may be noticed.
 	tick = 250 * time.Millisecond
-	// maxReports bounds the peers' reports of rivals that wait to be checked, one to a peer. They
-	// are checked once a tick, which bounds what false ones cost.
+	// maxReports bounds the queue of peers' reports of rivals, in which each peer may have one. The queue is
+	// checked once a tick, which bounds the work that false reports can cause.
 	maxReports = 8
 )
 
@@ -92,7 +101,7 @@ type publishedView struct {
 	changed chan struct{}
 }
 
-// New returns a tracker that has already ruled on the base blocks on disk, as far as it can alone.
+// New returns a tracker that has already judged the base blocks on disk, as far as it can without peers.
 func New(config Config) (*Tracker, error) {
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	if err := durable.MakeDir(config.FS, config.Dir); err != nil {
@@ -137,7 +146,7 @@ func (tr *Tracker) Changed() <-chan struct{} { return tr.current.Load().changed 
 // contradicts no anchor that is or may be valid, and the node is not halted. The answer may turn
 // to true at a later View.
 func (tr *Tracker) Admits(height uint64, hash ledger.Hash) bool {
-	view := tr.View() // before the tip, so that its pinned hashes reach down to it
+	view := tr.View() // read before the tip, so that the view's pinned hashes start no higher than the tip's child
 	if height <= tr.config.Chain.Tip().Height {
 		ours, err := tr.config.Chain.HashAt(height)
 		return view.gate.open && !view.Halted && err == nil && ours == hash
@@ -203,6 +212,7 @@ func (tr *Tracker) Run(ctx context.Context) error {
 	return group.Wait()
 }
 
+// follow runs the rules whenever either chain changes, and on every tick for their timeouts.
 func (tr *Tracker) follow(ctx context.Context) error {
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
@@ -226,14 +236,15 @@ func (tr *Tracker) follow(ctx context.Context) error {
 	}
 }
 
-// step runs the rules once, saves what they found, and only then shows it.
+// step runs the rules once. It saves what they found before it publishes the View, so that a crash cannot take
+// back anything that a client was told. After a failed write it publishes nothing more.
 func (tr *Tracker) step(in input) error {
 	tr.mu.Lock()
 	defer tr.mu.Unlock()
 	if tr.failed != nil {
 		return tr.failed
 	}
-	in.current = tr.config.Base.Current() // before the fork, which is then at least as new
+	in.current = tr.config.Base.Current() // read first, so that an old fork is never taken for a current one
 	in.now, in.fork = time.Now(), tr.config.Base.Fork()
 	view := tr.rules.update(in)
 	tr.failed = errors.Join(tr.saveLinks(tr.rules.learned), tr.save(tr.rules.record))
@@ -246,7 +257,8 @@ func (tr *Tracker) step(in input) error {
 	return nil
 }
 
-// save writes the findings first: a final mark vouches that every anchor before it was judged.
+// save writes the parts of the record that changed. The findings go before the final mark: after a restart,
+// rival anchors below that mark are not judged again (see dismissedBefore), so their alarms must be on disk.
 func (tr *Tracker) save(r trackerRecord) error {
 	if r.edits != tr.saved.edits {
 		if err := save(tr.config.FS, tr.path(findingsFile), &r.findings); err != nil {
@@ -298,6 +310,7 @@ func (g *gate) alike(other *gate) bool {
 		g.pinned.end == other.pinned.end && last == otherLast
 }
 
+// announce logs the alarms and rivals that are new in a View.
 func (tr *Tracker) announce(old, view *View) {
 	for _, alarm := range view.Alarms {
 		if !slices.Contains(old.Alarms, alarm) {

@@ -36,7 +36,7 @@ type View struct {
 	// Skipped is the highest block above the tip whose anchor was judged without the heads below it,
 	// or 0. No block up to it is admitted: the chain must take the Shortcut, or else ask to Retrace.
 	Skipped uint64
-	// Next is a valid anchor of the block after the tip, or nil. No peer may have its certificate.
+	// Next is a valid anchor of the block after the tip, or nil. It may hold the only copy of that certificate.
 	Next *ledger.Anchor
 
 	validAnchors []validAnchor // those in Fork
@@ -51,8 +51,8 @@ type Cover struct {
 	Depth uint64      // 1 if Base is the tip
 }
 
-// Cover returns the first valid anchor that covers a height. A final height lacks one only from
-// a reorg that drops its anchor until the next anchor, or while its base block is damaged on disk.
+// Cover returns the first valid anchor that covers a height. A final height can lack one in two cases: a reorg
+// has dropped its anchor and no new one has landed, or the anchor's base block is damaged on disk.
 func (v *View) Cover(height uint64) (Cover, bool) {
 	i := firstCovering(v.validAnchors, height)
 	if i == len(v.validAnchors) {
@@ -78,8 +78,8 @@ func covers(validAnchors []validAnchor, fork *base.Fork) (list []Cover) {
 	return list
 }
 
-// Orphaned reports whether a turn's base block has lost to this fork. A turn with more work than
-// the fork is merely news.
+// Orphaned reports whether a turn's base block has lost to this fork. A turn with more work than the fork is
+// not orphaned: this node has just not seen its base block yet.
 func (v *View) Orphaned(turn ledger.Turn) bool {
 	return turn.Work.Compare(v.Fork.Tip().Work) <= 0 && !v.Fork.Contains(turn.Base)
 }
@@ -106,7 +106,7 @@ func (v *View) Since(old *View) Change {
 }
 
 // A validAnchor has passed every check. Lists of them are in base order, and so in order of height too. It
-// points to no base block, so that old ones can stay on disk.
+// holds no pointer to its base block, so that old base blocks need not stay in memory.
 type validAnchor struct {
 	height     uint64
 	hash       ledger.Hash
@@ -115,6 +115,7 @@ type validAnchor struct {
 	signers    *ledger.SignerSet // in force after the anchored block
 }
 
+// heightOf returns the height of the last anchor, or 0.
 func heightOf(validAnchors []validAnchor) uint64 {
 	if len(validAnchors) == 0 {
 		return 0
@@ -122,6 +123,7 @@ func heightOf(validAnchors []validAnchor) uint64 {
 	return validAnchors[len(validAnchors)-1].height
 }
 
+// firstCovering returns the index of the first anchor at or above a height, or the length of the list.
 func firstCovering(validAnchors []validAnchor, height uint64) int {
 	return sort.Search(len(validAnchors), func(i int) bool { return validAnchors[i].height >= height })
 }
@@ -131,6 +133,7 @@ func countThrough(validAnchors []validAnchor, baseHeight uint64) int {
 	return sort.Search(len(validAnchors), func(i int) bool { return validAnchors[i].baseHeight > baseHeight })
 }
 
+// countFinal returns how many valid anchors are at least FinalDepth deep in a fork.
 func countFinal(validAnchors []validAnchor, fork *base.Fork) int {
 	if fork.Tip().Height < ledger.FinalDepth {
 		return 0
@@ -168,7 +171,7 @@ type Rival struct {
 	Verdict  Verdict
 
 	heads []ledger.Head // from where it was judged up to the rival itself, for nodes that come later
-	link  *Link         // likewise: it shows that its history root lacks the last valid anchor
+	link  *Link         // also for later nodes: it shows that the rival's history root lacks the last valid anchor
 }
 
 // A Verdict is where a rival's chain leaves ours.
@@ -202,10 +205,11 @@ type gate struct {
 	open    bool           // the base chain has been read, and no rival has halted the node
 	pinned  pinnedHashes   // what valid anchors have fixed
 	awaited *ledger.Anchor // well certified, but not yet known to be valid
-	lenient bool           // blocks that no anchor speaks of yet may pass
+	lenient bool           // blocks above the last valid anchor may be committed
 }
 
-// admits is for a height above the chain's tip.
+// admits decides for a height above the chain's tip. Up to the last valid anchor only the pinned hash passes,
+// and nothing does where heads were skipped.
 func (g *gate) admits(height uint64, hash ledger.Hash) bool {
 	if !g.open {
 		return false

@@ -76,7 +76,7 @@ func Recreate(disk vfs.FS, dir string, key ledger.Key, record []byte) (*Journal,
 		return nil, err
 	}
 	// The journal goes first. A crash between the two files then leaves a
-	// record of the loss, never an untroubled journal beside a blank guard.
+	// record of the loss, never a journal that looks complete beside a blank guard.
 	if err := register.Create(disk, disk.PathJoin(dir, fileName), capacityBytes, append(key[:], record...)); err != nil {
 		return nil, err
 	}

@@ -78,7 +78,7 @@ func (c *Codec) Fixed(b []byte) {
 	}
 }
 
-func integer[T uint8 | uint16 | uint32 | uint64](c *Codec, v *T, size int) {
+func integer[T uint8 | uint32 | uint64](c *Codec, v *T, size int) {
 	var b [8]byte
 	if c.decoding {
 		c.Fixed(b[8-size:])

@@ -74,7 +74,8 @@ func (r *RPC) Call(ctx context.Context, result any, method string, params ...any
 
 func (r *RPC) callForHash(ctx context.Context, method string, params ...any) (hash chainhash.Hash, err error) {
 	var text string
-	if err = r.Call(ctx, &text, method, params...); err == nil {
+	err = r.Call(ctx, &text, method, params...)
+	if err == nil {
 		err = chainhash.Decode(&hash, text)
 	}
 	return hash, err

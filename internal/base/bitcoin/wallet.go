@@ -244,8 +244,9 @@ func (w *wallet) pay(output *wire.TxOut, kind string) (*wire.MsgTx, error) {
 	return tx, w.key.sign(tx, spent.satoshis)
 }
 
-// fitness prefers the change of the last operation of the same kind, which makes them land in
-// order, and avoids that of another kind, so that a commitment never waits behind anchors.
+// fitness ranks a coin for paying for an operation. The change of the last operation of the same kind is best,
+// since it makes them land in order. That of another kind is worst, so that a commitment never waits behind
+// anchors.
 func (c coin) fitness(kind string) int {
 	switch {
 	case c.kind == kind && c.waiting:

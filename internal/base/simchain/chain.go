@@ -183,7 +183,8 @@ func (c *Chain) mineNext(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if c.hidden = append(c.hidden, b); len(c.hidden) < c.withholdBlocks {
+	c.hidden = append(c.hidden, b)
+	if len(c.hidden) < c.withholdBlocks {
 		return nil
 	}
 	return c.reveal(ctx)
@@ -241,7 +242,8 @@ func (c *Chain) show(ctx context.Context, blocks []*block) error {
 		shown[i] = Shown{Height: b.Height, Hash: b.Hash, Parent: b.parent.Hash, ShownMillis: time.Now().UnixMilli(), Raw: b.raw}
 	}
 	if c.file != nil {
-		if c.failure = appendHistory(c.file, shown); c.failure != nil {
+		c.failure = appendHistory(c.file, shown)
+		if c.failure != nil {
 			return c.failure
 		}
 	}
@@ -249,7 +251,8 @@ func (c *Chain) show(ctx context.Context, blocks []*block) error {
 	for _, b := range blocks {
 		c.admit(b)
 		// A saved block must reach the Backend, even if whoever asked for it has gone.
-		if c.failure = c.backend.Publish(context.WithoutCancel(ctx), b.raw); c.failure != nil {
+		c.failure = c.backend.Publish(context.WithoutCancel(ctx), b.raw)
+		if c.failure != nil {
 			return c.failure
 		}
 	}

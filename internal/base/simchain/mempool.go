@@ -19,7 +19,7 @@ import (
 const (
 	maxWaiting          = 4096
 	maxWaitingPerClient = 1024
-	// maxWaitingPerProducer is room apart from the rest. Posting is free here, so this stands in for
+	// maxWaitingPerProducer is a quota that other clients cannot use up. Posting is free here, so it stands in for
 	// the fee with which a producer would outbid junk.
 	maxWaitingPerProducer = 64
 )

@@ -86,7 +86,8 @@ func (v clientView) post(p posting) error {
 	return v.mempool.post(v.posterOf(p.Op), p)
 }
 
-// posterOf takes only an operation for the next block as its producer's, since anyone can repeat an older one.
+// posterOf says whose quota in the mempool an operation uses. It uses a producer's only if that producer signed
+// it for the next block, since anyone can replay an older one.
 func (v clientView) posterOf(op []byte) poster {
 	tip, chainID := v.Chain.Tip(), v.genesis.ChainID()
 	anchor, err := ledger.ParsePosting(op)

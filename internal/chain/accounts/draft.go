@@ -196,7 +196,7 @@ func (d *Draft) Finish(producer ledger.Key) (ledger.Hash, error) {
 	switch {
 	case d.finished && producer != d.producer:
 		return ledger.Hash{}, ErrFinished
-	case !s.bears(d):
+	case !s.isBaseOf(d):
 		return ledger.Hash{}, ErrStale
 	case d.finished:
 		return d.root, nil

@@ -114,7 +114,7 @@ func (b *Builder) Finish(balances io.Writer) (ledger.Opening, error) {
 		return ledger.Opening{}, errNoAccounts
 	}
 	spread(pagesFor(s.count), func(number int) { s.pages.all[number].hash(accountsIn(number, s.count)) })
-	opening := ledger.Opening{Accounts: uint64(s.count), Supply: b.supply, Root: s.raiseTopTree()}
+	opening := ledger.Opening{Accounts: uint64(s.count), Supply: b.supply, Root: s.rebuildTopTree()}
 	if _, err := s.WriteTo(balances); err != nil {
 		return ledger.Opening{}, err
 	}

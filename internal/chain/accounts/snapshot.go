@@ -118,7 +118,7 @@ func assemble(count uint32, fill func(page int, records []byte) error, want *led
 		errs[number] = fill(number, page.records[:accounts*ledger.AccountBytes])
 		page.hash(accounts)
 	})
-	if root := s.raiseTopTree(); want != nil && root != *want {
+	if root := s.rebuildTopTree(); want != nil && root != *want {
 		errs = append(errs, ErrBadPiece)
 	}
 	if i := slices.IndexFunc(errs, func(err error) bool { return err != nil }); i >= 0 {
@@ -206,13 +206,15 @@ func (s *State) WriteTo(w io.Writer) (written int64, err error) {
 	defer frozen.Release()
 	var piece []byte
 	for {
-		if piece, err = frozen.NextPiece(piece); errors.Is(err, io.EOF) {
+		piece, err = frozen.NextPiece(piece)
+		if errors.Is(err, io.EOF) {
 			return written, nil
 		} else if err != nil {
 			return written, err
 		}
 		n, err := w.Write(piece)
-		if written += int64(n); err != nil {
+		written += int64(n)
+		if err != nil {
 			return written, err
 		}
 	}

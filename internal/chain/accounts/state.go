@@ -116,7 +116,7 @@ func (s *State) Prove(key ledger.Key) (*ledger.AccountProof, uint64, error) {
 func (s *State) Commit(d *Draft, announce func()) error {
 	s.treeMu.Lock()
 	defer s.treeMu.Unlock()
-	if !d.finished || !s.bears(d) {
+	if !d.finished || !s.isBaseOf(d) {
 		return ErrStale
 	}
 	if err := s.land(d, announce); err != nil {
@@ -126,13 +126,12 @@ func (s *State) Commit(d *Draft, announce func()) error {
 	return nil
 }
 
-// Replay commits a draft that has not been finished, and skips the hashing,
-// which is most of a block's cost. Until Rehash, the state is good for nothing
-// but more of the same.
+// Replay commits a draft that has not been finished, and skips the hashing, which is most of a block's cost.
+// Until Rehash the root and proofs are wrong, and the state may be used only to replay further blocks.
 func (s *State) Replay(d *Draft, producer ledger.Key) error {
 	s.treeMu.Lock()
 	defer s.treeMu.Unlock()
-	if d.finished || !s.bears(d) {
+	if d.finished || !s.isBaseOf(d) {
 		return ErrStale
 	}
 	if err := d.settle(producer); err != nil {
@@ -157,11 +156,11 @@ func (s *State) Rehash() ledger.Hash {
 		}
 	})
 	s.stale = nil
-	return s.raiseTopTree()
+	return s.rebuildTopTree()
 }
 
-// raiseTopTree derives the root from the pages' own.
-func (s *State) raiseTopTree() ledger.Hash {
+// rebuildTopTree rebuilds the top tree from the pages' roots, and returns the new state root.
+func (s *State) rebuildTopTree() ledger.Hash {
 	roots := make([]ledger.Hash, pagesFor(s.count))
 	for number := range roots {
 		roots[number] = s.pages.all[number].root()
@@ -173,8 +172,8 @@ func (s *State) raiseTopTree() ledger.Hash {
 	return s.version.root
 }
 
-// bears reports whether d builds on the state as it is now. It needs treeMu.
-func (s *State) bears(d *Draft) bool {
+// isBaseOf reports whether d builds on the state as it is now. It needs treeMu.
+func (s *State) isBaseOf(d *Draft) bool {
 	return d.state == s && s.index != nil && d.base == s.version
 }
 

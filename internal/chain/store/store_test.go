@@ -111,7 +111,8 @@ func TestAppendedRecordsSurviveFailedCallsAndPowerLoss(t *testing.T) {
 		calls := random.IntN(30)
 		l, err := Open(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
-				if calls--; calls == -1 {
+				calls--
+				if calls == -1 {
 					return errorfs.ErrInjected
 				}
 			}
@@ -120,7 +121,8 @@ func TestAppendedRecordsSurviveFailedCallsAndPowerLoss(t *testing.T) {
 		for err == nil {
 			next := record(uint64(len(saved)), random.IntN(9000))
 			next.Hash[2] = byte(random.Uint32())
-			if err = l.Append(next); err == nil {
+			err = l.Append(next)
+			if err == nil {
 				saved = append(saved, next)
 			} else {
 				require.Error(t, l.Append(next), "after a failed write no other is trusted")

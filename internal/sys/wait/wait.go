@@ -1,4 +1,4 @@
-// Package wait sleeps in a way that a stopping node can cut short.
+// Package wait sleeps in a way that a stopping node can cut short. It keeps no state.
 package wait
 
 import (

@@ -37,7 +37,7 @@ type Guard struct {
 }
 
 // Create makes the file of a guard that has signed nothing. It is for package
-// journal, which knows when that is safe.
+// votes, which knows when that is safe.
 func Create(disk vfs.FS, dir string) error {
 	return register.Create(disk, disk.PathJoin(dir, fileName), markBytes, make([]byte, markBytes))
 }
