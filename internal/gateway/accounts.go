@@ -50,7 +50,8 @@ func (req *request) proveAccount(key ledger.Key) (reply api.Account, err error) 
 		return reply, err
 	}
 	proof := ledger.BalanceProof{Account: *path, Header: signed.Header, Certificate: signed.Certificate}
-	if proof.Switches, err = req.switchesBelow(signed.Height); err != nil {
+	proof.Switches, err = req.switchesBelow(signed.Height)
+	if err != nil {
 		return reply, err
 	}
 	reply.Height, reply.Proof = signed.Height, hex.EncodeToString(proof.Bytes())
@@ -70,10 +71,12 @@ type historyInput struct {
 
 func (in *historyInput) query() (q chain.Query, err error) {
 	q = chain.Query{Backward: in.Order == "newest", Limit: in.Limit}
-	if q.Account, err = ledger.ParseAddress(in.Address); err != nil {
+	q.Account, err = ledger.ParseAddress(in.Address)
+	if err != nil {
 		return q, malformed("%v", err)
 	}
-	if q.Memo, err = hex.DecodeString(in.Memo); err != nil || len(q.Memo) > ledger.MaxMemoBytes {
+	q.Memo, err = hex.DecodeString(in.Memo)
+	if err != nil || len(q.Memo) > ledger.MaxMemoBytes {
 		return q, malformed("the memo must be the hex of at most %d bytes", ledger.MaxMemoBytes)
 	}
 	cursor, ok := parsePlace(cmp.Or(in.Cursor, "0"))
@@ -88,7 +91,8 @@ func (in *historyInput) query() (q chain.Query, err error) {
 	return q, nil
 }
 
-// Cursors and event ids are places, which mean the same on every gateway.
+// formatPlace writes a cursor, or part of an event id. Both are places in the chain, so they mean the same on
+// every gateway.
 func formatPlace(p chain.Place) string { return strconv.FormatUint(uint64(p), 16) }
 
 func parsePlace(text string) (chain.Place, bool) {

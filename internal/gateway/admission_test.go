@@ -52,7 +52,8 @@ func (f *flood) ask(t *testing.T, client *http.Client, url string) {
 	}
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
-	if assert.NoError(t, err); response.StatusCode == http.StatusOK {
+	assert.NoError(t, err)
+	if response.StatusCode == http.StatusOK {
 		f.answered.Add(1)
 		return
 	}

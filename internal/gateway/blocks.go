@@ -81,7 +81,7 @@ func (req *request) block(parameter string, query url.Values) front.Result {
 	})
 }
 
-// listTransfers ends a block's JSON a part at a time, since the whole can be a hundred megabytes.
+// listTransfers streams the rest of a block's JSON in parts, since the whole can be a hundred megabytes.
 func listTransfers(part []byte, transfers []ledger.Transfer, keptBytes int) front.Result {
 	const partBytes = 128 << 10
 	for i, t := range transfers {
@@ -116,7 +116,7 @@ type blockTransfersInput struct {
 	Limit  int    `query:"limit" minimum:"1" maximum:"100" default:"100"`
 }
 
-// blockTransfers spares a reader the whole block, which can be megabytes.
+// blockTransfers returns one page of a block's transfers, so that a client need not fetch megabytes.
 func (req *request) blockTransfers(in *blockTransfersInput) (reply api.BlockTransfers, err error) {
 	s, block, err := req.shownBlock(in.Height)
 	if err != nil {
@@ -152,7 +152,8 @@ func (req *request) listBlocks(in *PageParams) (reply api.Blocks, err error) {
 	top := in.top(s)
 	reply.Blocks = make([]api.Block, min(uint64(in.Limit), top+1))
 	for i := range reply.Blocks {
-		if reply.Blocks[i], err = req.describeBlock(s, top-uint64(i)); err != nil {
+		reply.Blocks[i], err = req.describeBlock(s, top-uint64(i))
+		if err != nil {
 			return reply, err
 		}
 	}
@@ -197,7 +198,7 @@ func (req *request) baseBlocks(in *baseInput) (api.Base, error) {
 	fork := s.view.Fork
 	reply := api.Base{Tip: describeBaseTip(fork.Tip()), Blocks: []api.BaseBlock{}}
 	for _, b := range req.node.Base().Recent(in.Limit) {
-		if b.Work.Compare(fork.Tip().Work) <= 0 { // one with more has yet to be judged
+		if b.Work.Compare(fork.Tip().Work) <= 0 { // the tracker has not yet seen one with more work
 			reply.Blocks = append(reply.Blocks, describeBaseBlock(fork, b))
 		}
 	}

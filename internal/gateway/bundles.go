@@ -83,7 +83,8 @@ func (b *bundler) full() bool {
 	return b.transfers >= b.in.Limit || len(b.bundle.Blocks) == ledger.MaxBundleBlocks || time.Now().After(b.stops)
 }
 
-// fill always moves next on, however little time it has.
+// fill adds transfers up to end, or until the bundle is full. It always advances b.next, however little time
+// it has, so a client that pages through bundles always makes progress.
 func (b *bundler) fill(end chain.Place) error {
 	err := b.hold(b.in.Limit * entryBytes)
 	if err != nil {
@@ -153,7 +154,8 @@ func (b *bundler) closeBlock() error {
 	return err
 }
 
-// subtreeRoots needs the transfers only of subtrees that are less than a page.
+// subtreeRoots returns the Merkle roots of some ranges of a block's transfers. A range of whole pages comes
+// from the cached page roots, so transfers are read only for a range that is smaller than a page.
 func (req *request) subtreeRoots(s *state, header *ledger.Header, subtrees [][2]int) ([]ledger.Hash, error) {
 	const perPage = index.PageTransfers
 	var hashes, pageRoots []ledger.Hash

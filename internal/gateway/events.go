@@ -78,23 +78,26 @@ func (r router) events() {
 	r.gateway.ownRoutes = append(r.gateway.ownRoutes, &ownRoute{pattern: "GET /v1/events", op: op, handle: (*request).streamEvents})
 }
 
-// A stream reads the chain for one client, at that client's pace. Nothing is queued for it, so a
-// slow one costs no memory and misses nothing. The id of every event is the token of all that
-// the client has been shown, then the next place and the base tip, with dots between them.
+// A stream is one client's server-sent events. It reads the chain at that client's pace and queues nothing, so
+// a slow client costs no memory and misses nothing.
+//
+// An event's id is all that is needed to resume after it on any gateway: the client's token, the next place
+// and the base tip, with dots between them.
 type stream struct {
 	*request
 	accounts []ledger.Key
 	next     chain.Place    // every transfer before it has been sent; 0 to start at the tip
-	midBlock bool           // what comes before the transfers of the next place's block has been sent
+	midBlock bool           // the events that precede the transfers of next's block have been sent
 	baseTip  ledger.Hash    // the last that the client was told about
-	told     *finality.View // of anchors, last
+	told     *finality.View // the view that the last anchor events described
 	written  time.Time
 
-	part []byte // of the reply, which is being made
+	part []byte // the piece of the reply that is being built
 	err  error  // of the first read that failed
 }
 
-// streamEvents refuses only before the stream has begun. Later it just ends, and the client resumes.
+// streamEvents opens a stream. An error is reported only before the first byte. After that the stream just
+// ends, and the client resumes from its last event id.
 func (req *request) streamEvents(_ string, query url.Values) front.Result {
 	return req.inSlot(front.Reads, func() front.Result {
 		st := &stream{request: req}
@@ -145,7 +148,7 @@ func (st *stream) parse(query url.Values) error {
 	return nil
 }
 
-// resumeAfter reports whether the id of an event is well formed.
+// resumeAfter positions the stream after the event with this id, and reports whether the id is well formed.
 func (st *stream) resumeAfter(id string) bool {
 	parts := strings.SplitN(id, ".", 3)
 	if len(parts) != 3 {
@@ -377,7 +380,8 @@ func (req *request) blockEvent(s *state, height uint64) ([]byte, error) {
 	return event, err
 }
 
-// sendAnchors opens with a reorg that the client missed while it was away, and how things stand.
+// sendAnchors opens a stream's news of the base chain: any reorg that the client missed while it was away, and
+// then the newest anchored and final blocks.
 func (st *stream) sendAnchors(view *finality.View) {
 	tip, lookup := view.Fork.Tip(), st.node.Base().Lookup
 	old := lookup(st.baseTip)
@@ -419,7 +423,8 @@ func (st *stream) send(name string, data any) {
 	st.write(name, encoded)
 }
 
-// write writes nothing after a failure, so no id can claim more than the client was sent.
+// write appends one event. It writes nothing after a failed read, so no id can claim more than the client was
+// sent.
 func (st *stream) write(name string, data []byte) {
 	const roomForID = 256
 	if st.err == nil {

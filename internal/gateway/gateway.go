@@ -75,7 +75,7 @@ type Gateway struct {
 
 	front     *front.Server
 	ownRoutes []*ownRoute
-	mux       *http.ServeMux // of the others
+	mux       *http.ServeMux // serves every route that is not in ownRoutes
 	gatherer  gatherer
 	suspects  suspects
 
@@ -97,7 +97,8 @@ func New(config Config) (*Gateway, error) {
 		gatherer: gatherer{outbox: config.Node.Outbox()}, stopped: make(chan struct{}),
 	}
 	var err error
-	if g.index, err = index.Open(config.FS, config.FS.PathJoin(config.Dir, "index"), g.partTransfers(), config.Log); err != nil {
+	g.index, err = index.Open(config.FS, config.FS.PathJoin(config.Dir, "index"), g.partTransfers(), config.Log)
+	if err != nil {
 		return nil, err
 	}
 	if err := g.checkIndex(); err != nil {
@@ -131,6 +132,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 	return errors.Join(group.Wait(), g.index.Close())
 }
 
+// hasStopped reports whether Run has stopped following the chain.
 func (g *Gateway) hasStopped() bool {
 	select {
 	case <-g.stopped:

@@ -14,20 +14,21 @@ import (
 
 const (
 	gatheredTransfers = 256
-	// A wallet that is about to wait two seconds for a block loses little by waiting for company.
+	// How long a transfer waits for others to share its batch. A wallet that is about to wait two seconds for
+	// a block loses little by the longer one.
 	waitingLinger = 10 * time.Millisecond
 	promptLinger  = time.Millisecond
 
-	// A forgery costs its neighbours in a batch more than it costs its sender. So the sender's client is
-	// charged many times what checking it took, and for a while its transfers are checked apart.
+	// One bad signature makes a whole batch be checked again, which costs others more than its sender. So its
+	// client is charged many times what the check took, and for a while its transfers are checked apart.
 	forgeryPenalty = time.Millisecond
 	suspectFor     = time.Minute
 )
 
 // A gatherer hands single transfers to the outbox in batches, where a signature costs a tenth as much.
 //
-// Whoever fills a batch hands it over, while it should be reading its connection. So transfers are
-// not read faster than they are checked, and the gatherer needs no bound and refuses nothing.
+// The goroutine that fills a batch submits it, and does not read its connection meanwhile. That is the
+// backpressure: transfers are read no faster than they are checked, so the gatherer needs no bound.
 type gatherer struct {
 	outbox *pool.Outbox
 
@@ -42,7 +43,7 @@ type gathering struct {
 	due       time.Time
 
 	checked front.Event
-	errs    []error // once it has fired
+	errs    []error // one for each transfer; set before checked fires
 }
 
 // add returns the batch that a transfer has joined, and its place there.
@@ -54,7 +55,8 @@ func (g *gatherer) add(t ledger.Transfer, from fair.Client, linger time.Duration
 		batch = new(gathering)
 		g.open = batch
 	}
-	// No timer is stopped or moved. Either would soon have the runtime go through all the waits' timers.
+	// Timers are never stopped or reset, because enough of either makes the runtime scan the timers of every
+	// waiting request. A timer that fires for a batch that has gone does nothing.
 	if batch.due.IsZero() || due.Before(batch.due) {
 		batch.due = due
 		time.AfterFunc(linger, func() { g.submit(batch) })

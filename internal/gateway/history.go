@@ -23,7 +23,7 @@ type entry struct {
 }
 
 // entryBytes is about the most that an entry takes. A page of them is charged before it is read, since
-// thousands of calls may each have most of theirs while they wait for the bucket, or for their turn.
+// thousands of requests may each have most of theirs while they wait for the bucket, or for their turn.
 const entryBytes = 384
 
 // findRecent looks for a transfer in the blocks above a height that are in memory.
@@ -87,7 +87,8 @@ func (req *request) history(s *state, q chain.Query) (entries []*entry, rest *ch
 		if side.Low >= side.High {
 			continue
 		}
-		if side.Limit -= len(entries); side.Limit == 0 {
+		side.Limit -= len(entries)
+		if side.Limit == 0 {
 			return entries, restFrom(q, side), nil
 		}
 		var more []*entry
@@ -96,7 +97,8 @@ func (req *request) history(s *state, q chain.Query) (entries []*entry, rest *ch
 		} else {
 			more, rest, err = req.indexedHistory(s, side)
 		}
-		switch entries = append(entries, more...); {
+		entries = append(entries, more...)
+		switch {
 		case err != nil && len(entries) == 0:
 			return nil, nil, err
 		case err != nil:
@@ -108,7 +110,7 @@ func (req *request) history(s *state, q chain.Query) (entries []*entry, rest *ch
 	return entries, nil, nil
 }
 
-// restFrom returns what is left of a query from the beginning of a part of it.
+// restFrom returns the query that resumes q at the start of part, in q's direction.
 func restFrom(q, part chain.Query) *chain.Query {
 	if q.Backward {
 		return q.From(part.High - 1)
@@ -146,7 +148,7 @@ func (req *request) entryAt(s *state, place chain.Place) (*entry, error) {
 type entryReader struct {
 	*request
 	state *state
-	page  []ledger.Transfer // that holds last
+	page  []ledger.Transfer // the page that holds last
 	last  entry
 }
 

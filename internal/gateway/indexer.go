@@ -25,7 +25,7 @@ func (g *Gateway) partTransfers() uint64 {
 	return max(g.archive.WindowBytes()/uint64(ledger.MinTransferBytes)/parts, leastTransfers)
 }
 
-// checkIndex empties what speaks of blocks which the chain does not have.
+// checkIndex empties any part of the index that describes blocks which the chain does not have.
 func (g *Gateway) checkIndex() error {
 	return g.index.Check(g.chain.Tip().Height, func(height uint64, hash ledger.Hash) bool {
 		ours, err := g.chain.HashAt(height)
@@ -57,7 +57,7 @@ func (g *Gateway) keepIndex(ctx context.Context) error {
 	return nil
 }
 
-// fitIndex makes the index want the blocks that are on disk or on their way there, and no others.
+// fitIndex makes the index's range match the blocks that are on disk or being fetched.
 func (g *Gateway) fitIndex() error {
 	if err := g.index.Mend(); err != nil {
 		return err

@@ -21,7 +21,7 @@ type lookup struct {
 	// unsearched is why old blocks could not be searched for an id. New ones still are, for a while, so
 	// that a bucket that is down delays no confirmation.
 	unsearched *api.Problem
-	givesUpAt  uint64 // a height
+	givesUpAt  uint64 // the height at which a lookup that is unsearched stops waiting
 
 	entry    *entry       // it is confirmed
 	rejected string       // it never will be, for this reason
@@ -51,8 +51,10 @@ func (req *request) search(l *lookup) error {
 	} else {
 		// An unused nonce shows that no block has the transfer, so a fresh one costs no search.
 		account, height := req.chain.Account(l.transfer.From())
-		if through = height; account.Nonce <= l.transfer.Nonce() {
-			if l.absent = height; l.transfer.ExpiredAt(height + 1) {
+		through = height
+		if account.Nonce <= l.transfer.Nonce() {
+			l.absent = height
+			if l.transfer.ExpiredAt(height + 1) {
 				l.rejected = api.CodeExpired
 			}
 			return nil
@@ -119,7 +121,7 @@ func (g goal) met(s *state, l *lookup) bool {
 	return g.status == api.Confirmed || status == g.status || status == api.Final
 }
 
-// A verdict is a lookup as a client is told it.
+// A verdict is the outcome of a lookup as a client is told it, with the state that it was read from.
 type verdict struct {
 	api.Result
 	state *state
@@ -150,7 +152,7 @@ func (req *request) conclude(l *lookup) (verdict, *api.Problem) {
 			v.Reason = api.ReasonCutOff
 		}
 	case l.transfer != nil:
-		return v, errOverloaded // the outbox needed its room
+		return v, errOverloaded // the outbox evicted it
 	case l.unsearched != nil:
 		return v, l.unsearched
 	default:
@@ -161,10 +163,12 @@ func (req *request) conclude(l *lookup) (verdict, *api.Problem) {
 
 func (req *request) concludeConfirmed(v verdict, e *entry) (verdict, *api.Problem) {
 	v.Height, v.BlockHash, v.TimeMs = e.place.Height(), e.blockHash.String(), e.timeMillis
-	// The client may have seen an anchor of this block. One that is news to it waits for no base block.
+	// If the client has seen this block it may have seen its anchor too, so wait for the client's base tip. A
+	// block that is new to the client needs no such wait.
 	if v.Height <= req.seen.height {
 		var err error
-		if v.state, err = req.reach(req.seen); err != nil {
+		v.state, err = req.reach(req.seen)
+		if err != nil {
 			return v, problem(err)
 		}
 	}

@@ -17,14 +17,14 @@ import (
 )
 
 // What is older than the gateway's disk comes from its archive. A request that waits for the bucket holds
-// no slot, and no more than a share of the places that are kept for such waits.
+// no slot, and no more than a share of the permits that bound such waits.
 const (
 	archiveCalls          = 32
 	archiveCallsPerClient = 8
 	// archiveTimeout is how long a request waits for the bucket, in all.
 	archiveTimeout = 4 * time.Second
-	// archiveCharge stands for the work of asking and of searching, which is done outside any slot. Pages of
-	// transfers cost far more, and are unpacked in turn with other clients'.
+	// archiveCharge is what a client is charged for each read, since the asking and searching are done outside
+	// any slot. Unpacking a page of transfers costs far more, and has a fair queue of its own.
 	archiveCharge = 500 * time.Microsecond
 )
 
@@ -32,7 +32,7 @@ var errArchiveSlow = api.NewProblem(api.CodeUnavailable, "this gateway's archive
 
 type archiveLimits struct {
 	all     *semaphore.Weighted
-	clients [256]*semaphore.Weighted // clients that share one share its places
+	clients [256]*semaphore.Weighted // by a hash of the client, so some clients share one
 }
 
 func newArchiveLimits() *archiveLimits {
@@ -59,7 +59,8 @@ func (g *Gateway) floor() uint64 {
 	return max(g.index.Floor(), g.archivedThrough())
 }
 
-// fromArchive runs a read of blocks up to a height.
+// fromArchive runs a read of the archive, for blocks up to a height, with the request's slot released. All of
+// a request's reads together get archiveTimeout.
 func fromArchive[T any](req *request, through uint64, read func(context.Context) (T, error)) (result T, err error) {
 	if req.archive == nil {
 		return result, fmt.Errorf("blocks up to %d: %w", through, chain.ErrPruned)
@@ -74,11 +75,12 @@ func fromArchive[T any](req *request, through uint64, read func(context.Context)
 	req.front.Penalize(req.raw.Client, front.Reads, archiveCharge)
 	req.blocked(func() {
 		limits := req.archiveLimits
-		for _, places := range []*semaphore.Weighted{limits.clients[req.raw.Client.ID%uint64(len(limits.clients))], limits.all} {
-			if err = places.Acquire(ctx, 1); err != nil {
+		for _, permits := range []*semaphore.Weighted{limits.clients[req.raw.Client.ID%uint64(len(limits.clients))], limits.all} {
+			err = permits.Acquire(ctx, 1)
+			if err != nil {
 				return
 			}
-			defer places.Release(1)
+			defer permits.Release(1)
 		}
 		result, err = read(ctx)
 	})

@@ -118,7 +118,8 @@ func TestWhatHasLeftTheWindowIsServedFromTheBucket(t *testing.T) {
 	}
 	var all, withMemo []uint64
 	for nonce := range uint64(len(paid)) {
-		if all = append(all, nonce); nonce%7 == 2 {
+		all = append(all, nonce)
+		if nonce%7 == 2 {
 			withMemo = append(withMemo, nonce)
 		}
 	}

@@ -44,12 +44,14 @@ func (req *request) buildReceipt(s *state, e *entry) (*ledger.Receipt, error) {
 		return nil, err
 	}
 	r := &ledger.Receipt{Transfer: e.transfer, Position: uint32(e.place.Position()), Header: signed.Header, Certificate: signed.Certificate}
-	if r.Path, err = req.transferPath(s, e.place); err != nil {
+	r.Path, err = req.transferPath(s, e.place)
+	if err != nil {
 		return nil, err
 	}
 	top := height
 	if cover, ok := s.view.Cover(height); ok {
-		if r.Settlement, err = req.settlement(s, height, cover); err != nil {
+		r.Settlement, err = req.settlement(s, height, cover)
+		if err != nil {
 			return nil, err
 		}
 		top = cover.Height
@@ -66,7 +68,8 @@ func (req *request) settlement(s *state, height uint64, cover finality.Cover) (*
 			return nil, err
 		}
 		settlement.Anchored = &anchored.Header
-		if settlement.HistoryPath, err = req.proveHistory(height, cover.Height); err != nil {
+		settlement.HistoryPath, err = req.proveHistory(height, cover.Height)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -70,13 +70,14 @@ func (req *request) begin(seen string) error {
 	return nil
 }
 
-// inSlot has a request go on once it is its client's turn.
+// inSlot returns a pending result that runs work once admission gives the client a slot of this class.
 func (req *request) inSlot(class front.Class, work func() front.Result) front.Result {
 	req.inline = false
 	return front.Result{Pending: front.Pending{Resume: work, Class: class}}
 }
 
-// blocked lets other requests run while this one waits for something that takes none of this machine's time.
+// blocked releases the request's slot while it waits for something other than this machine's processor or
+// disk.
 func (req *request) blocked(wait func()) {
 	req.raw.ReleaseSlot()
 	defer req.raw.AcquireSlot()
@@ -86,7 +87,8 @@ func (req *request) blocked(wait func()) {
 // yield lets other clients go first, between the pieces of a long request.
 func (req *request) yield() { req.blocked(func() {}) }
 
-// hold comes before a request takes much memory, which is charged to its client until it returns.
+// hold reserves memory that the request is about to use, and charges it to the client until the handler
+// returns.
 func (req *request) hold(bytes int) error {
 	if !req.raw.Hold(bytes) {
 		return errOverloaded
@@ -94,7 +96,7 @@ func (req *request) hold(bytes int) error {
 	return nil
 }
 
-// pause waits for an event, and reports false if the request times out first.
+// pause waits for an event, and reports false if the request has used up its catchUpTimeout first.
 func (req *request) pause(event <-chan struct{}) bool {
 	if req.givesUp.IsZero() && !req.inline {
 		req.givesUp = time.Now().Add(catchUpTimeout)
@@ -102,7 +104,7 @@ func (req *request) pause(event <-chan struct{}) bool {
 	return req.sleep(event, time.Until(req.givesUp))
 }
 
-// sleep waits for an event, and reports false if the time, the client or the gateway has gone first.
+// sleep waits for an event. It reports false if the time runs out, the client leaves or the gateway stops.
 func (req *request) sleep(event <-chan struct{}, most time.Duration) (happened bool) {
 	if most <= 0 || req.inline {
 		return false
@@ -121,7 +123,7 @@ func (req *request) sleep(event <-chan struct{}, most time.Duration) (happened b
 	return happened
 }
 
-// renew restarts the timeout of a request that has waited on purpose.
+// renew restarts catchUpTimeout, so that a wait which the client asked for does not count against it.
 func (req *request) renew() { req.givesUp = time.Time{} }
 
 // reach returns a state that is no older than a token.

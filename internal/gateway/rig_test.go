@@ -89,7 +89,8 @@ func (w *world) draft(transfers ...ledger.Transfer) *ledger.Block {
 		require.NoError(w.t, draft.Apply(t))
 	}
 	b := w.signers.Next(tip, transfers...)
-	if b.Turn, b.Mandate = w.miner.Tip().Turn(), nil; tip.NeedsMandate(b.Turn) {
+	b.Turn, b.Mandate = w.miner.Tip().Turn(), nil
+	if tip.NeedsMandate(b.Turn) {
 		b.Mandate = &ledger.Mandate{Turn: b.Turn, Ranking: w.genesis.Ranking, Epoch: tip.Signers.Epoch, Signers: tip.Signers.Hash()}
 		b.Mandate.Certificate = w.signers.Certify(w.genesis.ChainID(), b.Mandate.Statement())
 	}

@@ -150,7 +150,7 @@ type ownRoute struct {
 	op      *huma.Operation
 	handle  func(req *request, parameter string, query url.Values) front.Result
 
-	last atomic.Pointer[parsedQuery] // since wallets nearly all send the same
+	last atomic.Pointer[parsedQuery] // a cache of one, since nearly all wallets send the same query
 }
 
 type parsedQuery struct {
@@ -205,8 +205,8 @@ func register[In, Out any](to huma.API, pattern, id, summary string, handle func
 	return described
 }
 
-// checksOwnBody spares parsing a body twice. The front has bounded it, and it is JSON whatever its
-// client says, since curl -d would say otherwise.
+// checksOwnBody turns off huma's validation, so that a body is parsed only once. Package front has bounded its
+// size. It is read as JSON whatever its Content-Type, since curl -d sends another.
 func checksOwnBody(op *huma.Operation) {
 	op.MaxBodyBytes, op.BodyReadTimeout, op.SkipValidateBody = -1, -1, true
 	op.Middlewares = append(op.Middlewares, func(ctx huma.Context, next func(huma.Context)) {

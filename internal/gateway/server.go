@@ -87,7 +87,8 @@ const (
 	maxAddressBytes = 90 // bech32m's limit
 )
 
-// plainBalance reports false for a read that needs a proof, a wait or a refusal.
+// plainBalance answers a read of a balance without a slot. It reports false for one that needs a proof, a wait
+// or a refusal.
 func (req *request) plainBalance(address string) (api.Account, bool) {
 	if strings.ContainsAny(address, "/?") || req.begin(req.raw.Get(seenField)) != nil {
 		return api.Account{}, false

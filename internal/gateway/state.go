@@ -28,15 +28,15 @@ type state struct {
 	view     *finality.View // speaks of no block above tip
 	caughtUp bool
 	cutOff   bool
-	movedAt  time.Time      // when the tip last did
+	movedAt  time.Time      // when the tip last changed
 	recent   []*recentBlock // consecutive and ending with the tip, or none
 
 	token       token
 	tokenText   string
 	blockEvents [sharedBlockEvents]atomic.Pointer[[]byte] // the tip and those below it as JSON, once a stream has needed them
 	replaced    chan struct{}                             // closed when there is a newer state
-	// These fire then too: for those who expect the next block to confirm their transfers, and for
-	// streams and long waits, which must not delay them.
+	// These fire when there is a newer state. forPrompt wakes requests that expect the next block to confirm
+	// their transfers. forPatient wakes streams and long waits, which must not delay those.
 	forPrompt, forPatient *front.Event
 }
 

@@ -63,7 +63,8 @@ func (req *request) tenureStarts(through uint64, limit int) (heights []uint64, e
 	return append(heights, older...), err
 }
 
-// nextTenure returns the first height above one, and up to another, that begins a tenure; or else the one after both.
+// nextTenure returns the first height above one, and up to another, that begins a tenure. If there is none it
+// returns through+1.
 func (req *request) nextTenure(above, through uint64) (height uint64, err error) {
 	floor := req.floor()
 	older, err := req.archivedTenures(chain.Span{First: above + 1, Last: min(floor, through)}, false, 1)

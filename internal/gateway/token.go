@@ -21,8 +21,8 @@ func (t token) String() string {
 	return fmt.Sprintf("%016x-%s", t.height, strings.TrimLeft(hex.EncodeToString(t.work[:]), "0"))
 }
 
-// parseToken takes no text for the token of a client that has seen nothing, and an event's id
-// for the token that it carries.
+// parseToken accepts a token, or an event id, which begins with one. Empty text is the token of a client that
+// has seen nothing.
 func parseToken(text string) (t token, ok bool) {
 	if text == "" {
 		return token{}, true

@@ -19,14 +19,15 @@ type submitInput struct {
 	Body api.SubmitRequest
 }
 
-// submit does all that it can as the request is read, since this is the main job.
+// submit is the hot path. A plain body with a fresh transfer is parsed on the goroutine that read it and joins
+// a batch for the signature check, without waiting for a slot. Anything else goes to submitAlone.
 func (req *request) submit(_ string, query url.Values) front.Result {
 	g, err := parseGoal(query)
 	if err != nil {
 		return req.refuse(err)
 	}
 	l := req.parsePlain(req.raw.Body)
-	if l == nil || !req.glance(l) || !l.open() && g.status != "" && !g.met(req.now(), l) {
+	if l == nil || !req.resolveInMemory(l) || !l.open() && g.status != "" && !g.met(req.now(), l) {
 		return req.inSlot(front.Submissions, func() front.Result { return req.submitAlone(g) })
 	}
 	if !l.open() {
@@ -81,9 +82,9 @@ func plainTexts(body []byte) (texts [][]byte) {
 	return texts
 }
 
-// glance reports whether a transfer can be dealt with from memory, and with no wait. If so it is either
-// open, and needs only the outbox, or is the very one that a recent block has.
-func (req *request) glance(l *lookup) bool {
+// resolveInMemory tries to resolve a lookup with no disk read and no wait, and reports whether it could. If so
+// the transfer is either open, and needs only the outbox, or is byte for byte the one in a recent block.
+func (req *request) resolveInMemory(l *lookup) bool {
 	s := req.now()
 	if s.view.Halted || s.tip.Height < req.seen.height || s.token.work.Compare(req.seen.work) < 0 {
 		return false
@@ -189,7 +190,8 @@ func (req *request) results(lookups []*lookup) []api.Result {
 	results := make([]api.Result, len(lookups))
 	for i, l := range lookups {
 		v, refusal := req.conclude(l)
-		if results[i] = v.Result; refusal != nil {
+		results[i] = v.Result
+		if refusal != nil {
 			req.metrics.refusals.WithLabelValues(refusal.Code).Inc()
 			results[i] = api.Result{Code: refusal.Code, Retry: &refusal.Retry, Detail: refusal.Detail, Needed: refusal.Needed}
 			if l.transfer != nil {
@@ -228,7 +230,7 @@ func (req *request) accept(texts [][]byte) ([]*lookup, error) {
 			if l.open() {
 				fresh = append(fresh, l)
 			} else {
-				req.vouch(l)
+				req.checkDecided(l)
 			}
 			lookups = append(lookups, l)
 		}
@@ -269,10 +271,11 @@ var (
 	}
 )
 
-// vouch finishes with a submission whose fate was sealed before it came. A forged copy shares the
-// id of the real one, but not its status; and only a transfer that this gateway once accepted is
-// rejected rather than refused.
-func (req *request) vouch(l *lookup) {
+// checkDecided finishes with a submission that was confirmed or ruled out before it came, and so never reaches
+// the outbox's signature check. A forged copy has the id of the real transfer, and must not be told its
+// status. One that is ruled out gets the status rejected only if this gateway once accepted it, and otherwise
+// a refusal.
+func (req *request) checkDecided(l *lookup) {
 	switch {
 	case l.refusal != nil || l.entry != nil && bytes.Equal(l.entry.transfer, l.transfer):
 	case !l.transfer.Verify(req.chainID):
@@ -306,7 +309,7 @@ func (req *request) toOutbox(fresh []*lookup) {
 	}
 }
 
-// settle takes the outbox's answer for a transfer.
+// settle records the outbox's answer for a transfer in its lookup.
 func (req *request) settle(l *lookup, err error) {
 	if err == nil {
 		return
@@ -321,7 +324,7 @@ func (req *request) settle(l *lookup, err error) {
 	if l.open() {
 		l.refusal = outboxRefusal(err, req.chain.Tip().Settings)
 	} else {
-		req.vouch(l)
+		req.checkDecided(l)
 	}
 }
 

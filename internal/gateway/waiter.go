@@ -26,7 +26,7 @@ type waiter struct {
 	*request
 	goal      goal
 	waiting   []*lookup
-	began     uint64 // the height at which it did
+	began     uint64 // the tip's height when the wait began
 	keptBytes int
 	answer    func() (any, error)
 }
@@ -55,7 +55,7 @@ func (w *waiter) resume() front.Result {
 	return front.Result{Pending: pending}
 }
 
-// over reports whether the wait has ended, in a state or since.
+// over drops the lookups that have met the goal, and reports whether the wait should end.
 func (w *waiter) over(s *state) bool {
 	w.renew()
 	defer w.renew()
@@ -66,7 +66,8 @@ func (w *waiter) over(s *state) bool {
 	return len(w.waiting) == 0 || s.view.Halted || !s.caughtUp || w.cutShort() || w.newlyCutOff(s)
 }
 
-// cutShort reports whether the time, the room or the gateway has gone.
+// cutShort reports whether the gateway has stopped, the request's memory is needed, or the deadline has
+// passed.
 func (w *waiter) cutShort() bool {
 	return w.hasStopped() || w.raw.CutShort() || !time.Now().Before(w.goal.deadline)
 }

@@ -47,7 +47,8 @@ type conn struct {
 
 func (c *conn) client() fair.Client { return *c.owner.Load() }
 
-// belongTo is for the reader. It reports false if the client has too many connections for another.
+// belongTo charges the connection to a client. It reports false, and closes the connection, if that client has
+// too many. Only the reader may call it.
 func (c *conn) belongTo(client fair.Client) bool {
 	c.owner.Store(&client)
 	c.socket.slot.Release()
@@ -55,7 +56,8 @@ func (c *conn) belongTo(client fair.Client) bool {
 	return c.claim()
 }
 
-// claim renews the connection's place, so that its client's idle ones give way before it does.
+// claim renews the connection's holding, so that its client's idle connections are evicted before it is. It
+// reports false if the connection has been evicted itself.
 func (c *conn) claim() bool {
 	const usualBytes = 20 << 10 // its goroutine, and its buffers until they grow
 	c.activeAt = time.Now()
@@ -68,8 +70,8 @@ func (c *conn) claim() bool {
 	return held
 }
 
-// noteRead is told the room that each read was offered. TLS keeps the largest buffer that it has had,
-// and offers only the part that is free.
+// noteRead is told the size of the buffer that each read was given, and estimates TLS's memory from it. TLS
+// keeps the largest buffer that it has had, and offers only the part that is free.
 func (c *conn) noteRead(roomBytes int) {
 	if c.server.config.TLS != nil && roomBytes > readBufferBytes && 2*roomBytes > c.tlsBytes {
 		c.tlsBytes = 2 * roomBytes
@@ -188,8 +190,8 @@ func (c *conn) drain() {
 	}
 }
 
-// hangUp has the reader go on for a while. A closed socket answers the client's next bytes with a
-// reset, and throws away what it had yet to deliver: the end of the last replies.
+// hangUp closes the sending half, and the whole socket only after lingerTimeout. A closed socket answers the
+// client's next bytes with a reset, and throws away what it had yet to deliver: the end of the last replies.
 func (c *conn) hangUp() {
 	if secure, ok := c.stream.(*tls.Conn); ok {
 		_ = secure.CloseWrite()

@@ -70,7 +70,7 @@ type Handler interface {
 	MaxBodyBytes(*Request) int
 	// Serve is given each request that has arrived whole.
 	Serve(*Request) Result
-	// Refuse words a refusal.
+	// Refuse returns the response for a request that is turned away.
 	Refuse(*Request, Reason) Response
 }
 
@@ -123,16 +123,17 @@ type Class uint8
 
 // The classes. A request whose first work waits too long is refused.
 const (
-	Checks      Class = iota // how the gateway is doing, which matters most when it is doing worst
-	Submissions              // that could not be dealt with as they were read
+	Checks      Class = iota // health checks and status, which must get through an overload
+	Submissions              // transfers that could not be dealt with as they were read
 	Reads
-	Replies    // to those whom a block has probably confirmed
+	Replies    // waits whose transfers a block has probably confirmed
 	Background // long waits and streams
 	Unpacking  // what a request fetched while it held no slot
 	transport  // reading connections, with all that Handler.Serve does
 	classes
 )
 
+// newQueues makes the admission queue of each class.
 func newQueues() (queues [classes]*fair.Queue) {
 	// A slot's time includes any that its goroutine spent waiting for a core. A connection's
 	// turn is cut short before it has taken long, so there the excess is not the client's doing.

@@ -27,8 +27,8 @@ const (
 // largeBodyBytes is the size of a batch of a thousand transfers, roughly.
 const largeBodyBytes = 256 << 10
 
-// A phase says who may touch a request. While it runs, that is its handler alone, and all that
-// others may do is leave word.
+// A phase says who may touch a request. While it is running, only its handler may. Others may then only set a
+// flag (gone or evicted), which is acted on when the handler returns.
 type phase uint8
 
 const (
@@ -62,8 +62,8 @@ type Request struct {
 	mu       sync.Mutex
 	phase    phase
 	begun    bool // a part of the reply has been sent
-	holding  bool // memory has been set
-	gone     bool // the client has, while it ran
+	holding  bool // it has a holding in the server's memory limit
+	gone     bool // the client left while it ran
 	evicted  bool // its memory is needed, and it has yet to give way
 	cutShort bool
 	admitted bool // it has had a slot, so it is no longer refused for lack of time
@@ -399,8 +399,8 @@ func (r *Request) refuseAndUnlock(reason Reason) {
 	r.sendAndUnlock(server.handler.Refuse(r, reason))
 }
 
-// seize takes a request out of whatever it waits in. It reports false if the request is another
-// goroutine's to deal with, or has finished.
+// seize takes a request out of the event or queue that it waits in. It reports false if another goroutine is
+// running the request, or it has finished. The caller holds r.mu.
 func (r *Request) seize() bool {
 	switch r.phase {
 	case waiting:
@@ -465,6 +465,6 @@ func (r *Request) hold(moreBytes int) bool {
 	return r.conn.server.memory.Set(&r.memory, r.Client, bytes, rankOf(bytes))
 }
 
-// rankOf has a client lose its largest holdings first. So those who share an address with an attacker
-// keep their small waits for longest.
+// rankOf ranks a holding by its size, so that a client loses its largest first. Those who share an address
+// with an attacker then keep their small waits for longest.
 func rankOf(bytes int) int { return min(bits.Len(uint(bytes>>12))/2, fair.Ranks-1) }

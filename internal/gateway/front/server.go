@@ -73,7 +73,8 @@ func (s *Server) Usage() Usage {
 	return u
 }
 
-// Penalize charges a client for time that it did not take. Under contention, its work waits for that.
+// Penalize charges a client as if it had held a slot of a class for so long. That delays its work only under
+// contention.
 func (s *Server) Penalize(client fair.Client, class Class, cost time.Duration) {
 	s.queues[class].Charge(client, cost)
 }
@@ -166,7 +167,8 @@ func (s *Server) followCores() {
 	}
 }
 
-// accept never leaves a client in the kernel's queue, where nobody can tell it from an attacker.
+// accept admits a connection, or closes it at once. None is left in the kernel's queue, where an honest client
+// could not be told from an attacker.
 func (s *Server) accept(tcp *net.TCPConn) {
 	const closingFiles = 256 // evicted, and not closed yet
 	c := &conn{server: s, closed: make(chan struct{})}

@@ -134,7 +134,7 @@ func (s *socket) setOption(level, name, value int) {
 	})
 }
 
-// readWhatCame leaves any error for a read that waits to find.
+// readWhatCame reads without waiting. It ignores errors, which the next blocking read will report.
 func (s *socket) readWhatCame(buffer []byte) (n int) {
 	_ = s.raw.Read(func(fd uintptr) bool {
 		n, _ = syscall.Read(int(fd), buffer)
@@ -174,7 +174,7 @@ func (s *socket) Write(data []byte) (int, error) {
 
 func backlogCost(chunk []byte) int { return len(chunk) + 64 }
 
-// writeWhatFits leaves any error for drain to find.
+// writeWhatFits writes without waiting. It ignores errors, which drain will meet again.
 func (s *socket) writeWhatFits(data []byte) (n int) {
 	_ = s.raw.Write(func(fd uintptr) bool {
 		n, _ = syscall.Write(int(fd), data)

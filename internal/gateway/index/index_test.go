@@ -54,7 +54,8 @@ func TestAfterAPowerLossTheIndexHoldsAllThatItClaims(t *testing.T) {
 	for height := uint64(1); height <= 20; height++ {
 		b, ids := block(height, 100, 10)
 		require.NoError(t, x.Add(b, ids))
-		if last = append(last, ids[99]); height == 5 {
+		last = append(last, ids[99])
+		if height == 5 {
 			require.NoError(t, x.list()[0].db.Flush())
 		} else if height%3 == 0 {
 			require.NoError(t, x.Flush())

@@ -16,7 +16,7 @@ import (
 	"github.com/tallyport/quillway/ledger/codec"
 )
 
-// A reach is how far a part goes.
+// A reach says how far a part has indexed. It is saved in the same batch as each block's keys.
 type reach struct {
 	height    uint64
 	hash      ledger.Hash // of the block at height; zero for an empty part
@@ -47,7 +47,8 @@ type part struct {
 
 func (p *part) open() (err error) {
 	p.reach.Store(&reach{height: p.first - 1})
-	if p.db, err = pebble.Open(p.dir, p.options()); err != nil {
+	p.db, err = pebble.Open(p.dir, p.options())
+	if err != nil {
 		return err
 	}
 	value, closer, err := p.db.Get([]byte{tagReach})

@@ -63,7 +63,8 @@ func (x *Index) Candidates(id ledger.Hash, above, through uint64) (places []chai
 func (x *Index) History(q chain.Query) (places []chain.Place, rest *chain.Query, err error) {
 	memo, scanned := appendMemoFingerprint(nil, q.Memo), 0
 	err = x.scan(tagAccount, accountFingerprint(q.Account), q.Low, q.High, q.Backward, func(p chain.Place, value []byte) bool {
-		if scanned++; len(places) == q.Limit || scanned > maxScanKeys {
+		scanned++
+		if len(places) == q.Limit || scanned > maxScanKeys {
 			rest = q.From(p)
 			return false
 		}

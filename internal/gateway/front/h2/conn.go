@@ -325,11 +325,13 @@ func (c *Conn) receiveSettings(f *http2.SettingsFrame) error {
 func (c *Conn) receiveCredit(f *http2.WindowUpdateFrame) error {
 	defer c.resumeWriters()
 	if f.StreamID == 0 {
-		if c.sendWindow += int64(f.Increment); c.sendWindow > math.MaxInt32 {
+		c.sendWindow += int64(f.Increment)
+		if c.sendWindow > math.MaxInt32 {
 			return errFlowControl
 		}
 	} else if s := c.streams[f.StreamID]; s != nil {
-		if s.sendCredit += int64(f.Increment); c.streamSendWindow+s.sendCredit > math.MaxInt32 {
+		s.sendCredit += int64(f.Increment)
+		if c.streamSendWindow+s.sendCredit > math.MaxInt32 {
 			return http2.StreamError{StreamID: s.id, Code: http2.ErrCodeFlowControl}
 		}
 	}

@@ -187,8 +187,8 @@ func (s *Stream) finishPart() {
 	s.close()
 }
 
-// close gives up a stream's place. It must come under the same hold of the lock as the last frame,
-// since a client may use the place again as soon as it has seen that.
+// close frees the stream's share of MaxStreams. It must come under the same hold of the lock as the last
+// frame, since a client may open another stream as soon as it has seen that.
 func (s *Stream) close() {
 	c := s.conn
 	if len(s.unsent) > 0 {
