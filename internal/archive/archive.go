@@ -269,7 +269,7 @@ func (a *Archive) getExactly(ctx context.Context, name string, offset, length in
 
 func damaged(name string) error { return fmt.Errorf("%s: %w", name, ErrDamaged) }
 
-// put returns once the bucket has given an object back.
+// put writes an object and reads it back. It fails unless the bucket returns the same bytes.
 func (a *Archive) put(ctx context.Context, name string, data []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, requestLimit)
 	defer cancel()

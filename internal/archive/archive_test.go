@@ -142,9 +142,9 @@ func TestOnlyTrustedManifestsOfThisChainCount(t *testing.T) {
 	s.open(t, in, "a").settle()
 	in.onPut = func(name string) (bool, error) { return false, errors.New("it overwrote " + name) }
 
-	stranger := s.open(t, in, "b")
-	require.ErrorContains(t, stranger.drain(stranger.sealer.step), "archive.trust")
-	require.Zero(t, stranger.Through())
+	untrusting := s.open(t, in, "b")
+	require.ErrorContains(t, untrusting.drain(untrusting.sealer.step), "archive.trust")
+	require.Zero(t, untrusting.Through())
 	friend := s.open(t, in, "b", func(c *Config) { c.Trust = []ledger.Key{ledger.KeyOf(ledgertest.Key("a"))} })
 	require.Empty(t, friend.settle().lost())
 
@@ -229,7 +229,8 @@ func TestACrashAtAnyWriteCostsOnlyTime(t *testing.T) {
 	for puts, done := 1, false; !done; puts++ {
 		left := puts
 		in.onPut = func(string) (bool, error) {
-			if left--; left < 0 {
+			left--
+			if left < 0 {
 				return false, errors.New("the power is off")
 			}
 			return false, nil

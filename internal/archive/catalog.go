@@ -17,7 +17,7 @@ import (
 type catalog struct {
 	runs    []*manifest // side by side, oldest first
 	tree    []tlog.Hash // over the segments' roots, in tlog's order
-	checked uint64      // so many segments have been found to be the chain's
+	checked uint64      // how many segments have been checked against the chain's history root
 	known   bool        // the bucket has been searched for more
 }
 
@@ -51,8 +51,10 @@ func (c *catalog) ReadHashes(indexes []int64) ([]tlog.Hash, error) {
 	return hashes, nil
 }
 
-// with returns the catalog with a run in place of those that it holds. It must begin at most at the
-// catalog's end, and agree with what is there. Catalogs share the tree, so only the newest may be extended.
+// with returns a catalog in which a run replaces the smaller runs that it spans. A run that would leave a gap,
+// or that lies within a larger one, changes nothing. One that disagrees with a known segment is an error.
+//
+// Catalogs share the array behind tree, so only the newest may be extended.
 func (c *catalog) with(run *manifest) (*catalog, error) {
 	if old := c.runAt(run.first); run.first > c.segments() || old != nil && old.count > run.count {
 		return c, nil

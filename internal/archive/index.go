@@ -16,9 +16,9 @@ import (
 	"github.com/tallyport/quillway/ledger/codec"
 )
 
-// An index is a sorted list of entries. It is cut into parts, which are objects, and those into pages.
-// The manifest has the hash of each part's directory, and that the hash of each page: so one entry can
-// be read and checked with two reads, however large the index.
+// sizes says how an index is cut up. An index is a sorted list of entries. It is cut into parts, each of which
+// is one object, and those into pages. The manifest has the hash of each part's directory, and the directory
+// has the hash of each page. So one entry can be read and checked with two reads, however large the index.
 type sizes struct {
 	pageEntries, partPages int
 }
@@ -109,7 +109,7 @@ type directory []pageRecord
 
 type pageRecord struct {
 	first entry
-	end   uint32 // counted from the directory's
+	end   uint32 // offset of the page's end, counted from the end of the directory
 	hash  ledger.Hash
 }
 

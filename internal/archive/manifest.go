@@ -159,8 +159,8 @@ func (s *trailer) statement(body []byte) []byte {
 	return append(append([]byte(manifestTag), s.chainID[:]...), sum[:]...)
 }
 
-// writeManifest comes after all that it names is in the bucket. Another gateway may replace it at
-// once, so what is read back need only be trusted, and as good.
+// writeManifest must be called only once every object that the manifest names is in the bucket. Another
+// gateway may overwrite it at once, so it is enough to read back any trusted manifest for the same blocks.
 func (a *Archive) writeManifest(ctx context.Context, m *manifest) error {
 	body, end := codec.Encode(m), trailer{chainID: a.chainID, key: ledger.KeyOf(a.config.Key)}
 	end.signature = ledger.Sign(a.config.Key, end.statement(body))

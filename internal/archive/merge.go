@@ -21,10 +21,10 @@ type merger struct {
 	begun map[span]*merge
 
 	swept  time.Time
-	doomed []span // at the last sweep
+	doomed []span // replaced by the last sweep, and deleted by the next
 }
 
-// A merge is a manifest in the making.
+// A merge is a merged index whose parts are still being written.
 type merge struct {
 	manifest
 	next entry // the parts so far hold all below it
@@ -160,14 +160,14 @@ func (m *merger) sweep(ctx context.Context, c *catalog) error {
 	var replaced []span
 	for _, name := range names {
 		var first, last uint64
-		_, _ = fmt.Sscanf(name, "%d-%d", &first, &last) // the comparison of names tells
+		_, _ = fmt.Sscanf(name, "%d-%d", &first, &last) // a name that does not parse fails the comparison below
 		s := span{first / SegmentBlocks, (last + 1 - first) / SegmentBlocks}
 		if run := c.runAt(s.first); s.folder() == indexesFolder+"/"+name && run != nil && run.holds(s) && run.span != s && run.end() <= c.checked {
 			replaced = append(replaced, s)
 		}
 	}
 	for _, s := range replaced {
-		if m.swept.IsZero() || slices.Contains(m.doomed, s) { // or a gateway that often restarts would delete nothing
+		if m.swept.IsZero() || slices.Contains(m.doomed, s) { // the first sweep does not wait, since the gateway may restart often
 			err = errors.Join(err, m.config.Bucket.DeleteAll(ctx, s.folder()))
 		}
 	}

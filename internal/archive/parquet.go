@@ -11,7 +11,7 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-// fileRows, and at most one block more, make a Parquet file of some 20 MB.
+// fileRows is where a Parquet file is cut, at the next block's boundary. That makes files of some 20 MB.
 const fileRows = 1 << 18
 
 // A row is a transfer as SQL engines see it. Gateways never read these: they are a copy, without signatures.

@@ -17,7 +17,8 @@ import (
 
 // What one call may read.
 const (
-	// maxRuns is more than sixty years leave, unless merged indexes were lost and are being made again.
+	// maxRuns is more indexes than sixty years of blocks leave, unless merged ones were lost and are being
+	// made again.
 	maxRuns       = 64
 	maxCandidates = 64
 	maxPages      = 128
@@ -248,7 +249,7 @@ func (a *Archive) History(ctx context.Context, q chain.Query) (found []*Found, r
 	return found, rest, readers.Wait()
 }
 
-// ProveHistory is the chain's, for a block that is older than the heads on the gateway's disk.
+// ProveHistory is like Chain.ProveHistory, for a block that is older than the heads on the gateway's disk.
 func (a *Archive) ProveHistory(ctx context.Context, height, inHeaderAt uint64) ([]ledger.Hash, error) {
 	c := a.catalog.Load()
 	proof, err := tlog.ProveRecord(int64(inHeaderAt), int64(height), tlog.HashReaderFunc(func(indexes []int64) ([]tlog.Hash, error) {
@@ -256,7 +257,8 @@ func (a *Archive) ProveHistory(ctx context.Context, height, inHeaderAt uint64) (
 		for i, index := range indexes {
 			var err error
 			level, n := tlog.SplitStoredHashIndex(index)
-			if nodes[i], err = a.historyNode(ctx, c, level, uint64(n)); err != nil {
+			nodes[i], err = a.historyNode(ctx, c, level, uint64(n))
+			if err != nil {
 				return nil, err
 			}
 		}

@@ -162,7 +162,7 @@ func (r *repairer) release(ctx context.Context) (worked bool, err error) {
 }
 
 func (r *repairer) scrub(ctx context.Context, c *catalog) error {
-	if r.scrubNext == 0 || r.scrubNext > c.checked { // a gateway that often restarts still covers all
+	if r.scrubNext == 0 || r.scrubNext > c.checked { // start at random, so that a gateway which often restarts covers all
 		r.scrubNext = 1 + rand.Uint64N(c.checked)
 	}
 	r.scrubNext--
@@ -187,7 +187,8 @@ func (r *repairer) scrub(ctx context.Context, c *catalog) error {
 func (r *repairer) mend(ctx context.Context, it item) error {
 	err := r.verify(ctx, it)
 	if errors.Is(err, ErrDamaged) && it.count > 1 { // another gateway may have merged it away
-		if err = r.discover(ctx); err == nil {
+		err = r.discover(ctx)
+		if err == nil {
 			err = r.verify(ctx, it)
 		}
 	}
@@ -195,7 +196,8 @@ func (r *repairer) mend(ctx context.Context, it item) error {
 		r.damage.confirm(it)
 		r.config.Alarms.Raise(alarm.ArchiveDamaged, fmt.Sprintf("the bucket has lost or changed part of %s, which this gateway is making again; "+
 			"if that does not end, name a gateway with another bucket under peers", it.folder()))
-		if err = r.remake(ctx, it); err != nil {
+		err = r.remake(ctx, it)
+		if err != nil {
 			r.log.Debug("cannot repair the archive yet", "folder", it.folder(), "error", err)
 			return nil
 		}
@@ -210,7 +212,7 @@ func (r *repairer) mend(ctx context.Context, it item) error {
 	return nil
 }
 
-// verify reads all of an item from the bucket, past the caches. One that is no longer in use is sound.
+// verify reads all of an item from the bucket, bypassing the caches. An item that is no longer in use passes.
 func (a *Archive) verify(ctx context.Context, it item) error {
 	run := a.catalog.Load().runAt(it.first)
 	switch {

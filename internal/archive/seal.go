@@ -15,9 +15,11 @@ import (
 )
 
 const (
-	// objectBytes of pages, and at most one block more, make an object. That bounds the memory of sealing.
+	// objectBytes is where an object of pages is cut, at the next block's boundary. That bounds the memory of
+	// sealing.
 	objectBytes = 16 << 20
-	// A gateway that is behind seals a segment at a time for each so many cores, and so leaves most to wallets.
+	// A gateway that is behind seals one segment at a time for every coresPerSealer cores, and so leaves most
+	// to wallets.
 	coresPerSealer = 4
 	// discoverInterval is how often the bucket is searched for what other gateways have written.
 	discoverInterval = time.Minute

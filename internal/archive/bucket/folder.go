@@ -30,7 +30,8 @@ func (f Folder) Put(_ context.Context, name string, data []byte) error {
 	if err != nil {
 		return err
 	}
-	if _, err = file.WriteAt(data, 0); err == nil {
+	_, err = file.WriteAt(data, 0)
+	if err == nil {
 		err = durable.Publish(f.FS, file, temporary, path)
 	} else {
 		err = errors.Join(err, file.Close())
