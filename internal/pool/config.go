@@ -1,6 +1,6 @@
 // Package pool owns transfers between a wallet and a block. Each role has one part of it:
 //
-//   - A gateway's Outbox admits transfers and answers for them. It keeps each one, and sends it
+//   - A gateway's Outbox admits transfers and is responsible for them. It keeps each one, and sends it
 //     to the producer and its heir as often as needed, until a block confirms it or rules it out.
 //   - A producer's Pool holds what gateways forward, and deals it into blocks fairly. It may
 //     forget anything, because the Outbox does not.

@@ -10,7 +10,7 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-// detourWeight is the share of an outbox that another gateway's wallets get, as so many clients.
+// detourWeight is how many clients another gateway's wallets count as, together, in sharing an outbox.
 const detourWeight = 64
 
 // Detour names a gateway to send everything to as well, because the producer seems out of reach. The
@@ -24,8 +24,9 @@ func (o *Outbox) Detour(gateway ledger.Key) {
 	}
 }
 
-// ReceiveDetoured is Receive for a gateway whose detour this one may be. It takes that one's batches
-// as if its wallets had come here, so it checks them, and holds up the link meanwhile.
+// ReceiveDetoured is Receive for frames from a gateway that may use this one as its detour. It submits that
+// gateway's batches as if its wallets had come here. It blocks until their signatures are checked, which is
+// the backpressure on the link.
 func (o *Outbox) ReceiveDetoured(from ledger.Key, frame []byte) {
 	m, ok := decode(frame)
 	if !ok || m.kind != kindBatch {

@@ -10,8 +10,8 @@ import (
 // Bounds on the batches that await a signature check, in the units of chargeFor. An honest
 // gateway keeps within its window, and so within its bound.
 const (
-	maxPeerQueueBytes = 2 * window
-	maxFairQueueBytes = 16 * window
+	maxPeerQueueCharge = 2 * window
+	maxFairQueueCharge = 16 * window
 )
 
 // chargeFor is a batch's share of a window or a fair queue. The minimum bounds the number of frames.
@@ -49,11 +49,11 @@ func (fq *fairQueue) put(from ledger.Key, batch message) {
 		fq.turns.pushBack(&q.line, q)
 	}
 	q.batches = append(q.batches, batch)
-	fq.account(q, chargeFor(len(batch.transfers)))
-	if q.charge > maxPeerQueueBytes {
+	fq.addCharge(q, chargeFor(len(batch.transfers)))
+	if q.charge > maxPeerQueueCharge {
 		fq.dropNewest(q)
 	}
-	for fq.charge > maxFairQueueBytes {
+	for fq.charge > maxFairQueueCharge {
 		fq.dropNewest(fq.longest())
 	}
 	signal(fq.ready)
@@ -73,10 +73,10 @@ func (fq *fairQueue) dropNewest(q *peerQueue) {
 	last := len(q.batches) - 1
 	charge := chargeFor(len(q.batches[last].transfers))
 	q.batches[last], q.batches = message{}, q.batches[:last]
-	fq.account(q, -charge)
+	fq.addCharge(q, -charge)
 }
 
-func (fq *fairQueue) account(q *peerQueue, charge int) {
+func (fq *fairQueue) addCharge(q *peerQueue, charge int) {
 	q.charge += charge
 	fq.charge += charge
 	if q.charge == 0 {
@@ -113,7 +113,7 @@ func (fq *fairQueue) take() (from ledger.Key, batches []message) {
 		batch := q.batches[0]
 		q.batches[0], q.batches = message{}, q.batches[1:]
 		batches, transfers = append(batches, batch), transfers+chargeFor(len(batch.transfers))
-		fq.account(q, -chargeFor(len(batch.transfers)))
+		fq.addCharge(q, -chargeFor(len(batch.transfers)))
 	}
 	if fq.charge > 0 {
 		signal(fq.ready)

@@ -82,7 +82,7 @@ func (f *forwarder) again(entries []*entry) {
 	}
 }
 
-// direct turns to another producer, which has nothing yet.
+// direct points the forwarder at a producer. A new one has nothing yet, so everything is queued for it.
 func (f *forwarder) direct(producer ledger.Key, now moment) {
 	if producer != f.producer {
 		f.producer = producer
@@ -90,9 +90,10 @@ func (f *forwarder) direct(producer ledger.Key, now moment) {
 	}
 }
 
-// promote is for a producer whose turn has begun. It should have everything, but nothing has shown
-// that it kept it, so what its first block leaves is sent again. Sooner would be a whole backlog of
-// repeats, just when it has least time. And it is evidently alive, however long it has left a batch unanswered.
+// promote is called when the forwarder's producer begins its turn. As the heir it was sent everything, but may
+// have evicted some, so whatever its first block leaves out is sent again. Resending sooner would give it a
+// whole backlog of repeats just when it has least time. If it had stopped answering, the forwarder starts over
+// at once, since it is evidently alive.
 func (f *forwarder) promote(now moment) {
 	if f.silences > 0 {
 		f.startOver(now)

@@ -45,6 +45,9 @@ type keeper interface {
 // A pendingSet is the bounded set of waiting transfers, kept in step with the signed chain. Queued
 // entries cost a sender nothing to make, so they get at most half of it, and they alone are ever
 // evicted: first those of whoever has most. It is not safe for concurrent use.
+//
+// Invariants: each entry is in exactly one of queued and executables; a sender is in senders exactly while it
+// has entries; and count is the sum of the holders' counts.
 type pendingSet struct {
 	ledger   Ledger
 	keeper   keeper
@@ -140,7 +143,7 @@ func (set *pendingSet) makeRoom(s *sender, e *entry, now moment) bool {
 	return victim != nil && set.keeper.evictable(victim, now) && set.evict(victim)
 }
 
-// evict takes a queued entry, and reports false if it is given nil.
+// evict removes a queued entry. It reports false if it is given nil.
 func (set *pendingSet) evict(victim *entry) bool {
 	if victim == nil {
 		return false
@@ -164,7 +167,7 @@ func (set *pendingSet) unmarkQueued(e *entry) {
 	e.holder.queued.remove(&e.queuedHeld)
 }
 
-// weigh notes a holder that has overtaken the greediest.
+// weigh makes h the greediest holder if it now has more queued entries, by weight.
 func (set *pendingSet) weigh(h *holder) {
 	if h.hasMoreQueued(set.greediest) {
 		set.greediest = h
@@ -226,7 +229,7 @@ func (set *pendingSet) refresh(s *sender, now moment) {
 	set.keeper.changed(s)
 }
 
-// remove must be followed by refresh or release of the entry's sender.
+// remove takes an entry out of the set. It must be followed by refresh or release of the entry's sender.
 func (set *pendingSet) remove(e *entry, why fate) {
 	e.sender.remove(e)
 	e.sender = nil
@@ -302,7 +305,8 @@ func (set *pendingSet) settle(block *ledger.Block) {
 	}
 	now := set.now()
 	for _, s := range touched {
-		if s.touched = false; !set.release(s) {
+		s.touched = false
+		if !set.release(s) {
 			set.refresh(s, now)
 		}
 	}

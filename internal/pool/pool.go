@@ -43,13 +43,13 @@ type Pool struct {
 
 	admitting sync.Mutex
 
-	mu        sync.Mutex
-	pending   *pendingSet
-	listed    map[ledger.Key]*holder // of every gateway that has been listed and has sent something
-	unlisted  *holder
-	turns     list[holder]
-	requested map[ledger.Key][]ledger.Transfer // by signer
-	urgers    rateLimiter
+	mu         sync.Mutex
+	pending    *pendingSet
+	listed     map[ledger.Key]*holder // of every gateway that has been listed and has sent something
+	unlisted   *holder
+	turns      list[holder]
+	requested  map[ledger.Key][]ledger.Transfer // by signer
+	requesters rateLimiter
 
 	draft      Draft // that Take was last given; nil after Rewind
 	takenBytes int   // into it
@@ -91,12 +91,12 @@ func (p *Pool) Receive(from ledger.Key, frame []byte) {
 	case ok && m.kind == kindBatch:
 		p.admitUnlisted(from, m)
 	case ok && m.kind == kindInclusionRequest:
-		p.heed(from, m.transfers)
+		p.acceptInclusionRequest(from, m.transfers)
 	}
 }
 
-// admitUnlisted holds up the peer's link, and so needs no queue. Such batches get half a core, whether
-// they come from non-members, from signers or from whoever has bought a place in the ranking.
+// admitUnlisted blocks the peer's link until the batch is checked, and so needs no queue. All such batches
+// together get half a core, whether they come from non-members, from signers or from ranked producers.
 func (p *Pool) admitUnlisted(from ledger.Key, batch message) {
 	ctx, cancel := context.WithTimeout(context.Background(), ackWait) // after which it is sent again anyway
 	defer cancel()
@@ -140,8 +140,8 @@ func (p *Pool) sift(peer ledger.Key, batches []message) (fresh []ledger.Transfer
 	return fresh, false
 }
 
-// lockToAdmit takes p.mu for one of the workers that admit batches. They queue apart, so that Take
-// finds one of them ahead of it and not all: it comes back for every chunk of a block.
+// lockToAdmit takes p.mu for one of the workers that admit batches. They queue on p.admitting first, so that
+// Take, which needs p.mu many times for each block, waits behind one of them at most.
 func (p *Pool) lockToAdmit() (unlock func()) {
 	p.admitting.Lock()
 	p.mu.Lock()
@@ -151,37 +151,38 @@ func (p *Pool) lockToAdmit() (unlock func()) {
 	}
 }
 
-// holdsEnough reports whether a sender, who may be nil, has t here already or can have no more replacements for it.
+// holdsEnough reports whether t is already here, or its source may have no more entries for t's nonce. The
+// sender may be nil. An entry that is already here is credited to the source, if that is a listed gateway.
 func (p *Pool) holdsEnough(s *sender, t ledger.Transfer, from *holder) bool {
 	if s == nil {
 		return false
 	}
 	if e := s.find(t); e != nil {
-		p.vouch(e, from)
+		p.creditToListed(e, from)
 		return true
 	}
 	room, _ := p.roomAt(s, t.Nonce(), from)
 	return !room
 }
 
-// roomAt reports whether a source may have one more entry for a nonce, and which must first give way.
-// Each source has its own places. If they were shared, a sender could fill them with replacements that will
-// never execute, and have a listed gateway blame the producer.
+// roomAt reports whether a source may have one more entry for a nonce, and which must first be evicted. Each
+// source has its own limit. If they shared one, a sender could fill it with replacements that will never
+// execute, and have a listed gateway blame the producer.
 func (p *Pool) roomAt(s *sender, nonce uint64, from *holder) (room bool, underpriced *entry) {
-	places := maxReplacements
+	free := maxReplacements
 	if from.listed {
-		places = maxListedReplacements
+		free = maxListedReplacements
 	}
 	for _, e := range s.at(nonce) {
 		if e.holder != from {
 			continue
 		}
-		places--
+		free--
 		if e.transfer().Fee() < p.pending.settings.MinFee {
 			underpriced = e
 		}
 	}
-	if places > 0 {
+	if free > 0 {
 		return true, nil
 	}
 	return underpriced != nil, underpriced
@@ -247,17 +248,17 @@ func (p *Pool) addEntry(s *sender, e *entry, now moment) bool {
 	return true
 }
 
-// heed keeps what a signer requests, in place of what it requested before. A Watchlist blames a producer
-// that leaves these out, so they pass by every queue and bound that non-members can fill: they are
-// checked at once, kept outside the pending set, and taken first.
-func (p *Pool) heed(signer ledger.Key, transfers []ledger.Transfer) {
+// acceptInclusionRequest keeps what a signer requests, in place of what it requested before. A Watchlist
+// blames a producer that leaves these out, so they bypass every queue and bound that non-members can fill:
+// they are checked at once, kept outside the pending set, and taken first.
+func (p *Pool) acceptInclusionRequest(signer ledger.Key, transfers []ledger.Transfer) {
 	tip := p.config.Ledger.Tip()
 	if _, ok := tip.Signers.Index(signer); !ok {
 		return
 	}
 	transfers = transfers[:min(len(transfers), watchSlots(tip))]
 	p.mu.Lock()
-	admitted := p.urgers.admit(signer, requestEvery/2)
+	admitted := p.requesters.admit(signer, requestEvery/2)
 	unknown := slices.DeleteFunc(slices.Clone(transfers), func(t ledger.Transfer) bool {
 		e := p.pending.find(t)
 		return e != nil && bytes.Equal(e.transfer(), t)

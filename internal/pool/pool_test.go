@@ -93,14 +93,14 @@ func TestJunkCostsTakeOneLook(t *testing.T) {
 func TestAFloodingPeerNeitherDelaysNorCrowdsOutAnother(t *testing.T) {
 	fq, batch := newFairQueue(), message{transfers: make([]ledger.Transfer, maxBatchTransfers)}
 	const flooders = 20
-	for range 2 * maxPeerQueueBytes / maxBatchTransfers {
+	for range 2 * maxPeerQueueCharge / maxBatchTransfers {
 		for flooder := range byte(flooders) {
 			fq.put(ledger.Key{flooder}, batch)
 		}
 	}
 	honest := ledger.Key{'h'}
 	fq.put(honest, batch)
-	require.LessOrEqual(t, fq.charge, maxFairQueueBytes)
+	require.LessOrEqual(t, fq.charge, maxFairQueueCharge)
 	var served []ledger.Key
 	for range flooders + 1 {
 		from, _ := fq.take()
@@ -184,11 +184,13 @@ func checkPendingSet(t require.TestingT, set *pendingSet) {
 		for i, e := range s.entries {
 			require.True(t, i == 0 || s.entries[i-1].nonce <= e.nonce)
 			require.True(t, e.nonce < s.account.Nonce || e.queued.linked() == (e.nonce >= run.Nonce))
-			if count++; e.queued.linked() {
+			count++
+			if e.queued.linked() {
 				queued++
 			}
 			tally := held[e.holder]
-			if tally[0]++; e.queued.linked() {
+			tally[0]++
+			if e.queued.linked() {
 				tally[1]++
 			}
 			held[e.holder] = tally

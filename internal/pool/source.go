@@ -6,7 +6,7 @@ import "github.com/tallyport/quillway/ledger"
 type source struct {
 	listed   bool
 	arrivals list[entry]  // oldest first
-	oldest   *link[entry] // the drafts have had their chance at all before it
+	oldest   *link[entry] // takeOldest has already tried every entry before it
 	senders  list[sender] // those who may have something for the draft, served in turn
 	turn     link[holder] // among the listed gateways that have such senders
 
@@ -43,7 +43,7 @@ func (s *source) hasShare(own, used, capacity, listedGateways int) bool {
 	}
 }
 
-// sourceOf needs p.mu.
+// sourceOf returns the holder that a peer's entries are charged to. The caller holds p.mu.
 func (p *Pool) sourceOf(peer ledger.Key) *holder {
 	if !p.config.Ledger.Tip().Settings.Gateways.Has(peer) {
 		return p.unlisted
@@ -54,9 +54,9 @@ func (p *Pool) sourceOf(peer ledger.Key) *holder {
 	return p.listed[peer]
 }
 
-// vouch makes an entry that an unlisted peer brought first a listed gateway's, which would
-// otherwise see it wait and blame the producer.
-func (p *Pool) vouch(e *entry, from *holder) {
+// creditToListed moves an entry that an unlisted peer brought first to the listed gateway that now brings it.
+// Otherwise that gateway would see it wait behind unlisted traffic, and blame the producer.
+func (p *Pool) creditToListed(e *entry, from *holder) {
 	if !from.listed || e.holder.listed {
 		return
 	}
@@ -67,7 +67,8 @@ func (p *Pool) vouch(e *entry, from *holder) {
 	p.wake(e.sender)
 }
 
-// wake gives a sender a place in a line. It may be the wrong line, which its turn puts right.
+// wake puts a sender in a source's line, to be served by Take. If that is not the source of its next transfer,
+// takeNext moves it.
 func (p *Pool) wake(s *sender) {
 	switch {
 	case s == nil || s.waitsAt != nil && (s.waitsAt.listed || s.listedBy == nil):

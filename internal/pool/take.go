@@ -40,7 +40,7 @@ func (p *Pool) begin(d Draft) {
 	}
 }
 
-// A haul is one call of Take.
+// A haul is the state of one call of Take: what it has taken, and the room that is left.
 type haul struct {
 	*Pool
 	settings     *ledger.Settings
@@ -54,7 +54,7 @@ func (h *haul) hasShare(from *holder) bool {
 	return from.hasShare(from.takenBytes, h.takenBytes, int(h.settings.MaxBlockBytes), len(h.settings.Gateways))
 }
 
-// apply reports whether the transfer was taken. If it was not for want of room, the haul is full.
+// apply adds a transfer to the draft, and reports whether it did. If there was no room it sets h.full.
 func (h *haul) apply(t ledger.Transfer) bool {
 	h.full = len(h.taken) >= h.maxTransfers || len(t) > h.bytesLeft
 	if h.full || h.draft.Apply(t) != nil {

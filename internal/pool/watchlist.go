@@ -15,8 +15,9 @@ const (
 	// censorWait. Quick blocks must not turn one slow or lost frame into a hand-off.
 	censorBlocks = 3
 	censorWait   = 3 * time.Second
-	// A block counts only if it was sealed requestTransit after the inclusion request. The producer chooses that
-	// time, so backdatingLimit after the inclusion request, by this signer's clock, every block counts.
+	// A block counts against the producer only if it was sealed at least requestTransit after the inclusion
+	// request. The producer chooses the block's time, so once backdatingLimit has passed on this signer's own
+	// clock, every block counts.
 	requestTransit  = time.Second
 	backdatingLimit = 10 * time.Second
 	// requestEvery is the least time between two inclusion requests.
@@ -57,7 +58,7 @@ type Watchlist struct {
 	producer    ledger.Key
 	watches     []*watch // oldest first
 	requestedAt time.Time
-	showers     rateLimiter
+	reporters   rateLimiter
 }
 
 // NewWatchlist returns an empty watchlist. It needs no goroutine.
@@ -72,7 +73,7 @@ func (w *Watchlist) Receive(from ledger.Key, frame []byte) {
 		return
 	}
 	w.mu.Lock()
-	wanted := w.showers.admit(from, reviewEvery/2) && !w.watchesFor(from)
+	wanted := w.reporters.admit(from, reviewEvery/2) && !w.watchesFor(from)
 	w.mu.Unlock()
 	// The gateway may be behind, so the first few may be confirmed already.
 	i := slices.IndexFunc(m.transfers, w.executable)
@@ -96,8 +97,8 @@ func (w *Watchlist) executable(t ledger.Transfer) bool {
 		obstacle(w.config.Ledger, w.config.Ledger.Tip().Settings, t, account.Balance) == nil
 }
 
-// makeRoom frees, once slots are scarce, those of peers that have left. Keys cost nothing, but
-// connections are bounded.
+// makeRoom reports whether one more watch fits. Once there are as many watches as slots, it drops those of
+// peers that have disconnected: keys cost nothing to make, but connections are bounded.
 func (w *Watchlist) makeRoom() bool {
 	if len(w.watches) >= w.slots() {
 		connected := map[ledger.Key]bool{}
@@ -118,7 +119,7 @@ func (w *Watchlist) requestInclusion() {
 	}
 	w.requestedAt = time.Now()
 	if !slices.Contains(w.config.Network.Connected(), w.producer) {
-		w.forgive() // it cannot be requested; a producer that stays out of reach is passed over anyway
+		w.forgive() // it cannot be asked; a producer that stays out of reach is passed over anyway
 		return
 	}
 	m := message{kind: kindInclusionRequest}
@@ -164,7 +165,8 @@ func (w *Watchlist) Committed(block *ledger.Block) (censored bool) {
 		if x.requestedAt.IsZero() || block.Time().Before(x.requestedAt.Add(requestTransit)) && waited < backdatingLimit {
 			continue
 		}
-		if x.missed++; x.missed >= censorBlocks && waited >= censorWait && !censored {
+		x.missed++
+		if x.missed >= censorBlocks && waited >= censorWait && !censored {
 			censored = true
 			w.metrics.censored.Inc()
 			w.config.Log.Warn("the producer keeps leaving out a transfer that it was asked to include",
