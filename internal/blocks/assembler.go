@@ -74,7 +74,7 @@ func (a *Assembler) Follow(turn ledger.Turn, tip uint64) {
 // Close drops every stream.
 func (a *Assembler) Close() { a.Follow(ledger.Turn{}, 1<<63) }
 
-// stream returns nil for one that is not followed.
+// stream returns a stream's assembly, and starts it if need be. It returns nil for one that is not followed.
 func (a *Assembler) stream(id relay.Stream) *assembly {
 	a.mu.Lock()
 	defer a.mu.Unlock()

@@ -144,9 +144,10 @@ func (b *Builder) Run(ctx context.Context) error {
 	}
 }
 
-// lingers puts off the seal of a block that was begun late, as a turn's first is, while a backlog is
-// still going into it. What it left out would wait a whole interval more, and that could end the turn
-// and leave the next producer the same task. It stops before signers would find the block overdue.
+// lingers reports whether to put off the seal of a block that was begun late, as a turn's first is, while a
+// backlog is still going into it. If so it moves the seal's time up to now. Whatever the block left out would
+// wait a whole interval more, which could end the turn and leave the next producer the same backlog. The delay
+// ends before signers would find the block overdue.
 func (b *Builder) lingers(seal *tenure.Seal, tip *ledger.Tip) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -158,8 +159,9 @@ func (b *Builder) lingers(seal *tenure.Seal, tip *ledger.Tip) bool {
 	return true
 }
 
-// void keeps only the block's place in its stream. After a switch block the same turn may be taken
-// up again, and peers still have the chunks.
+// void discards the block's transfers, and keeps only its position in its stream. After a switch block the
+// same turn may be taken up again, and peers still have the earlier chunks, so their indexes must not be
+// reused.
 func (f *filling) void() *filling {
 	if f == nil || f.draft == nil {
 		return f
@@ -196,8 +198,8 @@ func (b *Builder) fill(tip *ledger.Tip) (heldBack bool) {
 	if f.chunks >= relay.MaxChunks-chunksPerPeriod-spareChunks {
 		limit = 0 // only a long stall gets here; the rest waits for the next block
 	}
-	// It stops on time, however much waits and however slow the machine: an order to seal may be waiting too.
-	// Each Take waits for the pool's lock, which is busiest in a backlog, so it takes for many chunks.
+	// The loop ends after chunkPeriod, however much is waiting, because an order to seal may be waiting too.
+	// Each Take waits for the pool's lock, which is busiest in a backlog, so one Take fills many chunks.
 	const takeBytes = chunksPerTake * (chunkBytes - ledger.MaxTransferBytes)
 	for i, began := 0, time.Now(); i < chunksPerPeriod && time.Since(began) < chunkPeriod; i += chunksPerTake {
 		taken := b.pool.Take(f.draft, max(limit-len(f.transfers), 0), min(maxBytes-f.bytes, takeBytes))

@@ -41,7 +41,7 @@ func (p *Progress) Code(c *codec.Codec) {
 	c.U32(&p.Checked)
 }
 
-// window is the producer's side of that exchange.
+// window is the producer's side of this flow control.
 type window struct {
 	size    int
 	stream  relay.Stream
@@ -73,14 +73,15 @@ func (w *window) limit(stream relay.Stream, signers *ledger.SignerSet) int {
 	})
 	var weight uint64
 	for _, signer := range furthestFirst {
-		if weight += signer.Weight; signers.IsQuorum(weight) {
+		weight += signer.Weight
+		if signers.IsQuorum(weight) {
 			return w.checked[signer.Key]*3/2 + w.size
 		}
 	}
 	return w.size
 }
 
-// signed learns from a block, whoever made it.
+// signed resizes the window by how long a block took to be signed, whoever made it.
 func (w *window) signed(transfers int, took time.Duration) {
 	w.stuckBy = ledger.Key{}
 	switch {
@@ -91,7 +92,7 @@ func (w *window) signed(transfers int, took time.Duration) {
 	}
 }
 
-// stuck learns from a turn that could not get its block signed. One failure counts once: several
+// stuck shrinks the window after a turn that could not get its block signed. One failure counts once: several
 // mandates come together when a partition heals, and a liar may fail again and again on purpose.
 func (w *window) stuck(producer ledger.Key, now time.Time) {
 	if producer != w.stuckBy && now.Sub(w.stuckAt) > slowSigning {

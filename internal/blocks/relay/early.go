@@ -13,8 +13,9 @@ const (
 	earlyLimit     = 3 * time.Second
 )
 
-// A waitingRoom holds frames that outran the news of their turn or height. They cannot be checked
-// yet, so when it is full the sender with the most in it makes way. What is lost here is repaired.
+// A waitingRoom holds frames that arrived before this node heard of their turn or height. They cannot be
+// checked yet, so when it is full the sender with the most in it loses its oldest. What is lost here is
+// repaired.
 type waitingRoom struct {
 	arrivals []arrival
 	bytes    int
@@ -27,7 +28,7 @@ type arrival struct {
 	at     time.Time
 }
 
-// cost is such that the bound on bytes is a bound on frames too.
+// cost has a minimum, so that maxEarlyBytes bounds the number of frames too.
 func (a arrival) cost() int { return max(len(a.frame), maxEarlyBytes/maxEarlyFrames) }
 
 func (w *waitingRoom) add(a arrival) {

@@ -119,7 +119,7 @@ func (k *Chunk) message(chainID ledger.Hash) []byte {
 	return append(codec.Append(message, (*index)(&k.Index)), digest[:]...)
 }
 
-// An end is the producer's word, sent to everyone directly, that a stream has no chunk after last.
+// An end says that a stream has no chunk after last. The producer sends it to everyone directly.
 type end struct {
 	stream Stream
 	last   uint32
@@ -148,14 +148,16 @@ type index uint32
 func (i *index) Code(c *codec.Codec) { codeIndex(c, (*uint32)(i)) }
 
 func codeIndex(c *codec.Codec, i *uint32) {
-	if c.U32(i); *i >= MaxChunks {
+	c.U32(i)
+	if *i >= MaxChunks {
 		c.Fail("a stream has no chunk %d", *i)
 	}
 }
 
 func codeKind(c *codec.Codec, want uint8) {
 	got := want
-	if c.U8(&got); got != want {
+	c.U8(&got)
+	if got != want {
 		c.Fail("a frame of kind %#x, not %#x", got, want)
 	}
 }

@@ -42,7 +42,8 @@ func (r *Relay) spread(chunk *Chunk, frame []byte) []listener {
 		}
 	}
 	for _, b := range plan(listeners, len(v.signers.Signers), rotation) {
-		if chunk.Route = b.route; b.route == nil {
+		chunk.Route = b.route
+		if b.route == nil {
 			r.send(b.relay, frame)
 		} else {
 			r.send(b.relay, chunk.Frame())

@@ -80,7 +80,7 @@ func (r *Relay) receiveChunk(from ledger.Key, frame []byte) {
 }
 
 // admit returns the stream that a frame is for, if that is wanted and the sender is to be heard.
-// A frame that may be wanted soon is put by.
+// A frame that may be wanted soon goes to the waiting room.
 func (r *Relay) admit(from ledger.Key, id Stream, frame []byte) (*stream, turnView) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -154,9 +154,9 @@ func (r *Relay) forward(s *stream, v turnView, route *Route, frame []byte, tree 
 	}
 }
 
-// spend reports whether the producer may have this node pass so many more bytes on to signers. It
-// draws the trees, and could have every signer send every chunk to all the others. Their links would
-// then be full for long after its turn. What is not passed on is left to repair.
+// spend charges bytes to the budget for forwarding to signers, and reports whether they fit. The producer
+// draws the trees, and without a budget could have every signer send every chunk to all the others, which
+// would fill their links for long after its turn. What is not forwarded is left to repair.
 func (r *Relay) spend(s *stream, v turnView, bytes int) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()

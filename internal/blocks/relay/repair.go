@@ -27,7 +27,7 @@ const (
 	assuredRepairBytes = 100 << 10
 )
 
-// A search is the hunt for the chunks that a stream lacked when it began. It asks one peer at a time.
+// A search asks for the chunks that a stream lacked when the search began, from one peer at a time.
 type search struct {
 	below uint32 // 0 if there is no search
 	due   time.Time
@@ -44,7 +44,8 @@ func (r *Relay) repair(now time.Time) time.Duration {
 	for _, s := range r.streams {
 		missing := s.missing(s.search.below)
 		if len(missing) == 0 {
-			if s.search = (search{}); len(s.missing(s.known)) == 0 {
+			s.search = search{}
+			if len(s.missing(s.known)) == 0 {
 				continue
 			}
 			s.search = search{below: s.known, due: now.Add(repairTimeout)}
@@ -60,27 +61,27 @@ func (r *Relay) repair(now time.Time) time.Duration {
 }
 
 func (r *Relay) ask(s *stream, missing []index, now time.Time) {
-	hunt := &s.search
-	if hunt.asks > 0 && missing[0] == hunt.first {
-		delete(r.helpers, hunt.asked)
+	current := &s.search
+	if current.asks > 0 && missing[0] == current.first {
+		delete(r.helpers, current.asked)
 	} else {
-		hunt.asks = 0
+		current.asks = 0
 	}
 	signers := slices.DeleteFunc(r.audience(r.view.signers), func(l listener) bool { return l.signer == follower })
-	hunt.first, hunt.asked = missing[0], r.whomToAsk(signers, hunt.asks)
-	r.send(hunt.asked, codec.Encode(&ask{stream: s.id, indexes: missing}))
+	current.first, current.asked = missing[0], r.whomToAsk(signers, current.asks)
+	r.send(current.asked, codec.Encode(&ask{stream: s.id, indexes: missing}))
 	r.metrics.asked.Add(float64(len(missing)))
 
 	// The next ask does not wait for a far answer: a neighbour may get the chunk first.
 	wait := repairTimeout
-	for i := 0; i < hunt.asks && wait < maxRepairTimeout; i++ {
+	for i := 0; i < current.asks && wait < maxRepairTimeout; i++ {
 		wait += wait / 4
 	}
 	if len(signers) > 0 {
 		wait += signers[0].roundTrip
 	}
-	hunt.due = now.Add(min(wait, maxRepairTimeout))
-	hunt.asks++
+	current.due = now.Add(min(wait, maxRepairTimeout))
+	current.asks++
 }
 
 // whomToAsk mostly tries neighbours, helpful ones if there are any. In between it looks ever farther,
@@ -124,9 +125,10 @@ func (r *Relay) answer(to ledger.Key, a ask) {
 	}
 }
 
-// affords keeps asks from being a way to use up a node's bandwidth, or another's share of it. A member
-// gets each chunk once, and non-members share a rate. The producer repairs only for members: one copy of
-// the stream in all, and then a few chunks for each, since one liar can ask for that whole copy.
+// affords reports whether to answer an ask for a chunk, and if so charges the asker. It keeps asks from using
+// up a node's bandwidth, or another peer's share of it. A member gets each chunk once, and non-members share
+// one rate limit. The producer repairs only for members: one copy of the stream in all, and then a few chunks
+// for each, since one liar can ask for that whole copy.
 func (r *Relay) affords(s *stream, h *held, to ledger.Key) bool {
 	producing := r.view.producer == r.self
 	if !r.view.isSigner(to) && !r.config.IsMember(to) {

@@ -34,7 +34,7 @@ type held struct {
 	repaired  map[ledger.Key]bool // members that have asked for it and been sent it
 }
 
-// keep returns nil if the chunk does not fit.
+// keep stores a chunk's frame. It returns nil if that would take the stream beyond maxBytes.
 func (s *stream) keep(index uint32, frame []byte, maxBytes int) *held {
 	size := len(frame) - chunkOverheadBytes
 	if s.payloadBytes+size > maxBytes {
@@ -49,7 +49,7 @@ func (s *stream) keep(index uint32, frame []byte, maxBytes int) *held {
 
 func (s *stream) frameBytes() int { return s.payloadBytes + len(s.chunks)*chunkOverheadBytes }
 
-// learn reports whether it is news that there are this many chunks.
+// learn notes that the stream has at least this many chunks, and reports whether that is new.
 func (s *stream) learn(chunks uint32) bool {
 	news := chunks > s.known
 	s.known = max(s.known, chunks)
