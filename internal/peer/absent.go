@@ -37,7 +37,7 @@ func (m *Mesh) keepReportingAbsence() {
 	}
 }
 
-// An absence says why each member that has long been out of reach is.
+// An absence gives the reason for each member that has long been out of reach.
 type absence map[ledger.Key]string
 
 // report logs at most one line, and none while nothing has got worse.

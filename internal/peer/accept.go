@@ -12,8 +12,8 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-// knockBytes is what a dialler sends before TLS: its key and its pass.
-const knockBytes = len(ledger.Key{}) + len(pass{})
+// preambleBytes is the size of what a dialler sends before TLS: its key and its pass.
+const preambleBytes = len(ledger.Key{}) + len(pass{})
 
 var errTooOften = errors.New("too many handshakes")
 
@@ -26,10 +26,10 @@ func (m *Mesh) keepAccepting() {
 			}
 			continue
 		}
-		pendingConn := m.admission.enter(conn)
+		p := m.admission.enter(conn)
 		m.workers.Go(func() {
-			defer m.admission.leave(pendingConn)
-			if err := m.welcome(pendingConn); err != nil {
+			defer m.admission.leave(p)
+			if err := m.welcome(p); err != nil {
 				m.metrics.refused.Inc()
 				_ = conn.Close()
 			}
@@ -44,7 +44,7 @@ func (m *Mesh) welcome(p *pendingConn) error {
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { _ = p.conn.Close() })()
 
-	key, known, err := m.hearKnock(p)
+	key, known, err := m.readPreamble(p)
 	if err != nil {
 		return err
 	}
@@ -74,21 +74,22 @@ func (m *Mesh) welcome(p *pendingConn) error {
 	return m.join(key, wires, roundTrip)
 }
 
-// hearKnock returns the key that the dialler claims, and the member if it showed that one's pass. It
+// readPreamble returns the key that the dialler claims, and the member if it showed that one's pass. It
 // fails if no handshake can be spared.
-func (m *Mesh) hearKnock(p *pendingConn) (key ledger.Key, known *member, err error) {
-	var knock [knockBytes]byte
-	if _, err := io.ReadFull(p.conn, knock[:]); err != nil {
+func (m *Mesh) readPreamble(p *pendingConn) (key ledger.Key, known *member, err error) {
+	var preamble [preambleBytes]byte
+	if _, err := io.ReadFull(p.conn, preamble[:]); err != nil {
 		return key, nil, err
 	}
-	if key = ledger.Key(knock[:]); key == m.id.key || m.shuns(key) {
+	key = ledger.Key(preamble[:])
+	if key == m.id.key || m.shuns(key) {
 		return key, nil, errShunned
 	}
 	m.mu.RLock()
 	claimed := m.members[key]
 	m.mu.RUnlock()
 
-	if claimed != nil && claimed.shows(knock[len(key):]) && claimed.handshakes.Allow() {
+	if claimed != nil && claimed.shows(preamble[len(key):]) && claimed.handshakes.Allow() {
 		m.admission.favour(p)
 		return key, claimed, nil
 	}

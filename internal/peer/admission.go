@@ -32,9 +32,9 @@ const (
 
 var errTurnedAway = errors.New("too many connections are waiting for a handshake")
 
-// admission holds accepted connections until they are links. When it is full the oldest one makes
-// way, and a member leaves the wait queue as soon as its first packet is read: so connections that say
-// nothing, or dawdle, keep nobody out.
+// admission holds accepted connections until they are links. When it is full the oldest one is closed, and a
+// member leaves the wait queue as soon as its first packet is read. So connections that are silent or slow
+// keep nobody out.
 type admission struct {
 	nonMembers *rate.Limiter
 	seed       maphash.Seed
@@ -85,7 +85,8 @@ func (a *admission) leave(p *pendingConn) {
 	defer a.mu.Unlock()
 	a.waitQueue.Remove(p.element)
 	if met := p.rendezvous; met != nil {
-		if met.pendingConns--; met.pendingConns == 0 {
+		met.pendingConns--
+		if met.pendingConns == 0 {
 			delete(a.rendezvousByID, met.id)
 		}
 	}
@@ -126,7 +127,7 @@ func (a *admission) meet(p *pendingConn, key ledger.Key, attempt uint64) *rendez
 	return p.rendezvous
 }
 
-// hand gives a connection to the one that gathers its bundle.
+// hand passes a bulk or calls connection to the goroutine of the votes connection, which gathers the bundle.
 func (r *rendezvous) hand(ctx context.Context, p *pendingConn, lane Lane, w *wire) error {
 	select {
 	case r.wires[lane] <- w:

@@ -107,7 +107,8 @@ func (m *Mesh) connect(ctx context.Context, to *member, first net.Conn) error {
 		lanes.Go(func() (err error) {
 			conn := first
 			if lane != Votes {
-				if conn, err = m.sockets.Dial(ctx, to.Address); err != nil {
+				conn, err = m.sockets.Dial(ctx, to.Address)
+				if err != nil {
 					return err
 				}
 			}

@@ -81,7 +81,8 @@ func (m *Mesh) offer(key ledger.Key, wires bundle) error {
 	return wires[Votes].flush(m.incarnation[:])
 }
 
-// admit says whether key may have a link, and whose place it would take. The caller holds m.mu.
+// admit says whether key may have a link, and which non-member's link would be dropped for it. The caller
+// holds m.mu.
 func (m *Mesh) admit(key ledger.Key, from net.Addr) (displaced *link, err error) {
 	switch {
 	case m.ctx.Err() != nil:

@@ -40,7 +40,7 @@ var errSilent = errors.New("the peer fell silent")
 // receiver's, advanced by how long it has held that reading. The receiver's clock is ahead of the
 // latter by one round trip, so both ends get a sample from each exchange.
 type keepalive struct {
-	used atomic.Bool // something has gone either way since the last ping that silence called for
+	used atomic.Bool // a message has gone either way since the link was last pinged for being quiet
 
 	mu         sync.Mutex
 	theirs     time.Duration // the peer's clock when it last told it; 0 before that
@@ -58,12 +58,14 @@ func newKeepalive(roundTrip time.Duration) *keepalive {
 	return &keepalive{least: roundTrip, stale: rand.N(maxRoutineBeats)}
 }
 
-// beat says what is due, given whether anything has come since the last beat.
+// beat advances the keepalive by one beat, given whether anything has come since the last. It reports whether
+// to send a ping, and whether the link is dead.
 func (k *keepalive) beat(heard bool, routineBeats int) (ping, dead bool) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.stale++
-	if k.silent++; heard {
+	k.silent++
+	if heard {
 		k.silent, k.unanswered = 0, 0
 	}
 	if k.unanswered > 0 {
@@ -121,7 +123,7 @@ func (l *link) hearClocks(m message) error {
 
 func (l *link) beat(routineBeats int) {
 	// While the handler holds up the votes lane, pings lie unread: so the peer is not blamed for
-	// silence, and is shown unasked that this node lives.
+	// silence, and is pinged so that it knows this node is alive.
 	busy := l.delivering.Load()
 	heard := busy
 	for _, w := range l.wires {

@@ -35,10 +35,10 @@ type member struct {
 	// at once. This only saves work: join settles the crossings that remain.
 	mu       sync.Mutex
 	incoming int       // its connections to us that are in their handshake
-	outgoing time.Time // when ours began, if they are in theirs
+	outgoing time.Time // when our handshakes with it began; zero if none is under way
 }
 
-// beginOutgoing reports whether to go ahead.
+// beginOutgoing reports whether this node may start its handshakes: not while the member's are under way.
 func (m *member) beginOutgoing() bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -54,7 +54,8 @@ func (m *member) endOutgoing() {
 	m.outgoing = time.Time{}
 }
 
-// beginIncoming reports whether to go ahead. The end that decides prefers its own, unless they stall.
+// beginIncoming reports whether to accept the member's handshake. The end that decides (see join) prefers its
+// own handshakes, unless they have stalled.
 func (m *member) beginIncoming(decides bool) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()

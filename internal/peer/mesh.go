@@ -69,7 +69,8 @@ func Listen(config Config, handler Handler) (*Mesh, error) {
 		m.sockets = TCP{}
 	}
 	if config.Listen != "" {
-		if m.listener, err = m.sockets.Listen(config.Listen); err != nil {
+		m.listener, err = m.sockets.Listen(config.Listen)
+		if err != nil {
 			return nil, fmt.Errorf("listen for peers (is another node using that address?): %w", err)
 		}
 	}

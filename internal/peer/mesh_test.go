@@ -321,7 +321,8 @@ func TestALinkInUseIsWatchedCloselyAndAnIdleOneCheaply(t *testing.T) {
 	for range 10 * maxRoutineBeats {
 		ping, dead := healthy.beat(answered, maxRoutineBeats)
 		require.False(t, dead)
-		if answered = ping; ping {
+		answered = ping
+		if ping {
 			pings++
 		}
 	}

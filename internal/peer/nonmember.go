@@ -28,8 +28,9 @@ const (
 // also at most 125 MB a second of frames, and 62 MB of replies.
 var nonMembersShare = [laneCount]time.Duration{Votes: 8, Bulk: 2, calls: 4}
 
-// forNonMember does the work that a non-member's message causes, in its turn among all non-members. Since
-// the work is timed, no kind of message can be dearer than it looks. It returns the bytes it moved.
+// forNonMember runs the work that a non-member's message causes, in a fair queue shared by all non-members.
+// The peer is charged for the time that the work really takes, and for the bytes that it says it moved, so no
+// kind of message is a cheap way to keep this node busy.
 func (l *link) forNonMember(ctx context.Context, lane Lane, queue *fair.Queue, work func() (bytes int)) error {
 	return queue.Do(ctx, fair.Party{Origin: l.origin, Key: l.key}, func() time.Duration {
 		began := time.Now()
@@ -53,9 +54,9 @@ func originOf(address net.Addr) netip.Prefix {
 	return origin
 }
 
-// roomForNonMember says whether one more fits, and whose place it takes if it must take one: the
-// newest from the most crowded origin. So keys, which cost nothing, neither push out a gateway of
-// long standing nor keep out one from elsewhere. The caller holds m.mu.
+// roomForNonMember says whether one more fits and, if that takes an eviction, whose: the newest link from the
+// most crowded origin. So making keys, which costs nothing, neither pushes out a gateway that has long been
+// connected nor keeps out one from elsewhere. The caller holds m.mu.
 func (m *Mesh) roomForNonMember(key ledger.Key, origin netip.Prefix) (displaced *link, ok bool) {
 	total, crowd, newest := 0, map[netip.Prefix]int{}, map[netip.Prefix]*link{}
 	for _, l := range m.links {

@@ -152,7 +152,8 @@ func FuzzMessage(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if m.body, err = readBody(iotest.HalfReader(bytes.NewReader(raw[headerBytes:])), size, 2); err == nil {
+		m.body, err = readBody(iotest.HalfReader(bytes.NewReader(raw[headerBytes:])), size, 2)
+		if err == nil {
 			require.Equal(t, raw[:headerBytes+size], append(m.appendHeader(nil), m.body...))
 		}
 	})

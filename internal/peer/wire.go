@@ -19,7 +19,7 @@ const (
 	flushBytes = 128 << 10
 	// stallLimit is how long a peer may leave that write unfinished before it loses its link.
 	stallLimit = 20 * time.Second
-	// upFrontBytes is the most that a non-member's word alone makes us allocate.
+	// upFrontBytes is the most that is allocated for a non-member's message before its body has arrived.
 	upFrontBytes = 16 << 10
 )
 
@@ -79,7 +79,8 @@ func readBody(r io.Reader, size, trustedBytes int) ([]byte, error) {
 		if _, err := io.ReadFull(r, body[filled:]); err != nil {
 			return nil, err
 		}
-		if filled = len(body); filled == size {
+		filled = len(body)
+		if filled == size {
 			return body, nil
 		}
 		grown := make([]byte, min(size, 4*filled))
@@ -99,7 +100,7 @@ func newWire(conn net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config *
 	return &wire{Conn: side(s, config), socket: s}
 }
 
-// Close skips TLS's farewell, which would wait for a peer that does not read.
+// Close skips TLS's close_notify, which would wait for a peer that does not read.
 func (w *wire) Close() error { return w.socket.Close() }
 
 // buffers are shared by all wires, so that an idle one holds none.
