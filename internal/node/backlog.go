@@ -46,8 +46,8 @@ func (n *Node) noteBacklog(wait time.Duration) {
 	n.backlog.wait, n.backlog.at = wait, time.Now()
 }
 
-// Backlog is how long wallets have lately been kept waiting, or 0 if that was within the limit. A
-// gateway goes by its own transfers, and other nodes by the word of listed gateways.
+// Backlog is how long wallets have lately been kept waiting, or 0 if that was within the limit. A gateway
+// measures its own transfers, and other nodes take it from listed gateways' complaints.
 func (n *Node) Backlog() time.Duration {
 	n.backlog.mu.Lock()
 	defer n.backlog.mu.Unlock()

@@ -15,7 +15,8 @@ import (
 const (
 	// DiskWarningDays is how near a full disk must be for a warning.
 	DiskWarningDays = 7
-	// stalledBaseIntervals pass by chance without six base blocks about once in 5,000 times.
+	// Finality counts as stalled after stalledBaseIntervals. By chance alone, that many pass without six base
+	// blocks about once in 5,000 times.
 	stalledBaseIntervals = 3*ledger.FinalDepth + 1
 	// untakenBlocks is more than gateways need to archive a block once it is final.
 	untakenBlocks = 1024
@@ -46,7 +47,10 @@ func (o DiskOutlook) Warning() string {
 func (n *Node) DiskOutlook() DiskOutlook {
 	free, total := n.chain.DiskSpace()
 	var cause string
-	extraBytes := map[bool]float64{true: indexBytesPerTransfer}[n.config.Role == Gateway]
+	var extraBytes float64
+	if n.config.Role == Gateway {
+		extraBytes = indexBytesPerTransfer
+	}
 	switch folder, isFolder := n.archiveFolder(); {
 	case n.Lag(n.tracker.View().FinalHeight) > stalledBaseIntervals*n.config.Genesis.BaseInterval():
 		cause = "blocks are not becoming final, so none can be dropped; check the producers' anchors and the base chain"
@@ -75,7 +79,7 @@ func (n *Node) archiveFolder() (folder bucket.Folder, ok bool) {
 	return folder, ok
 }
 
-// bytesPerDay is how fast the last blocks would fill a disk, with so much more for each transfer.
+// bytesPerDay is how fast the last blocks would fill a disk, with extraBytes more for each transfer.
 func bytesPerDay(c *chain.Chain, extraBytes float64) float64 {
 	const sampleBlocks, bytesPerBlock = 150, 1024
 	tip, transferBytes := c.Tip(), float64(ledger.MinTransferBytes)

@@ -28,20 +28,21 @@ type evidenceStore struct {
 	dirty chan struct{}
 
 	mu sync.Mutex
-	cases
+	proofs
 }
 
-type cases struct {
+// proofs is what an evidenceStore saves.
+type proofs struct {
 	evidence []ledger.Evidence
 	mandates []ledger.Mandate // that contradict their base blocks
 }
 
-func (k *cases) Code(c *codec.Codec) {
+func (k *proofs) Code(c *codec.Codec) {
 	codec.List(c, &k.evidence, maxKeptEvidence)
 	codec.List(c, &k.mandates, maxFalseMandates)
 }
 
-// The file is a hash of the cases, and then the cases.
+// path names the file, which holds a hash of the encoded proofs, and then the proofs.
 func (s *evidenceStore) path() string { return s.disk.PathJoin(s.dir, "evidence") }
 
 func openEvidenceStore(disk vfs.FS, dir string) *evidenceStore {
@@ -53,8 +54,8 @@ func openEvidenceStore(disk vfs.FS, dir string) *evidenceStore {
 	defer file.Close()
 	const sumBytes = len(ledger.Hash{})
 	data, err := io.ReadAll(io.LimitReader(file, maxEvidenceStoreBytes))
-	if err != nil || len(data) < sumBytes || ledger.Hash(data) != ledger.LeafHash(data[sumBytes:]) || codec.Decode(data[sumBytes:], &s.cases) != nil {
-		s.cases = cases{}
+	if err != nil || len(data) < sumBytes || ledger.Hash(data) != ledger.LeafHash(data[sumBytes:]) || codec.Decode(data[sumBytes:], &s.proofs) != nil {
+		s.proofs = proofs{}
 	}
 	return s
 }
@@ -66,7 +67,7 @@ func (s *evidenceStore) keepEvidence(e ledger.Evidence) {
 	s.touch()
 }
 
-// keepMandate reports whether the mandate is news.
+// keepMandate stores a false mandate, and reports whether it is new.
 func (s *evidenceStore) keepMandate(m ledger.Mandate) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -100,7 +101,7 @@ func (s *evidenceStore) run(ctx context.Context) error {
 
 func (s *evidenceStore) write() error {
 	s.mu.Lock()
-	data := codec.Encode(&s.cases)
+	data := codec.Encode(&s.proofs)
 	s.mu.Unlock()
 	sum := ledger.LeafHash(data)
 	return durable.WriteFile(s.disk, s.path(), append(sum[:], data...))
@@ -108,15 +109,15 @@ func (s *evidenceStore) write() error {
 
 // Evidence returns a proof against each author known to have equivocated.
 func (n *Node) Evidence() []ledger.Evidence {
-	n.cases.mu.Lock()
-	defer n.cases.mu.Unlock()
-	return slices.Clone(n.cases.evidence)
+	n.evidence.mu.Lock()
+	defer n.evidence.mu.Unlock()
+	return slices.Clone(n.evidence.evidence)
 }
 
 // FalseMandates returns the mandates whose rankings contradict their base blocks. Each convicts
 // all who signed it.
 func (n *Node) FalseMandates() []ledger.Mandate {
-	n.cases.mu.Lock()
-	defer n.cases.mu.Unlock()
-	return slices.Clone(n.cases.mandates)
+	n.evidence.mu.Lock()
+	defer n.evidence.mu.Unlock()
+	return slices.Clone(n.evidence.mandates)
 }

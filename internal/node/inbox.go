@@ -7,35 +7,35 @@ import (
 )
 
 const (
-	// placesPerMember bounds the messages of one member that wait at once, and so how many of a
+	// slotsPerMember bounds the messages of one member that wait at once, and so how many of a
 	// liar's an honest vote can find ahead of it. It is more than a signer sends for one block.
-	placesPerMember = 8
-	// nonMembersShare gives non-members one event in so many, however busy the members keep the rules.
+	slotsPerMember = 8
+	// nonMembersShare gives non-members one event in every 64, however busy the members keep the rules.
 	nonMembersShare = 64
 )
 
-// places holds a token for each of one member's messages that is waiting.
-type places chan struct{}
+// slots is a semaphore, with a token for each of one member's messages that is waiting.
+type slots chan struct{}
 
-// A letter is an event in the members' queue, and the places of its sender if it took one.
-type letter struct {
-	event  tenure.Event
-	places places
+// A queuedEvent is an event in the members' queue, with its sender's slots if it took one.
+type queuedEvent struct {
+	event tenure.Event
+	slots slots
 }
 
-// open frees the letter's place.
-func (l letter) open() tenure.Event {
-	if l.places != nil {
-		<-l.places
+// take frees the event's slot, and returns the event.
+func (q queuedEvent) take() tenure.Event {
+	if q.slots != nil {
+		<-q.slots
 	}
-	return l.event
+	return q.event
 }
 
-// inbox is the way in to the rules. A full queue makes its senders wait, in the order they came, so
-// a peer that floods slows only its own connection.
+// inbox queues events for the rules. A full queue makes its senders wait, in the order they came, so the
+// backpressure from a peer that floods slows only its own connection.
 type inbox struct {
 	local      chan tenure.Event // from this node's own parts
-	members    chan letter       // from signers, producers and listed gateways
+	members    chan queuedEvent  // from signers, producers and listed gateways
 	nonMembers chan tenure.Event // from anyone else; mostly read when the others are empty
 	looks      int               // calls of urgent, which only the loop makes
 
@@ -47,7 +47,7 @@ func newInbox() inbox {
 	opened, closed := make(chan struct{}), make(chan struct{})
 	return inbox{
 		local:      make(chan tenure.Event, 256),
-		members:    make(chan letter, 1024),
+		members:    make(chan queuedEvent, 1024),
 		nonMembers: make(chan tenure.Event),
 		opened:     opened,
 		closed:     closed,
@@ -59,10 +59,10 @@ func newInbox() inbox {
 func (in *inbox) post(event tenure.Event) { enqueue(in, in.local, event) }
 
 // postLink keeps news of a link in order with the messages that came over it.
-func (in *inbox) postLink(event tenure.Event) { enqueue(in, in.members, letter{event: event}) }
+func (in *inbox) postLink(event tenure.Event) { enqueue(in, in.members, queuedEvent{event: event}) }
 
-// postMessage takes the sender's places, or nil for a non-member.
-func (in *inbox) postMessage(message tenure.Received, sender places) {
+// postMessage takes the sender's slots, or nil for a non-member.
+func (in *inbox) postMessage(message tenure.Received, sender slots) {
 	if sender == nil {
 		// The network charges a non-member for as long as this takes. The tick is taken only once the
 		// rules have dealt with the message.
@@ -71,7 +71,7 @@ func (in *inbox) postMessage(message tenure.Received, sender places) {
 		return
 	}
 	enqueue(in, sender, struct{}{})
-	enqueue(in, in.members, letter{message, sender})
+	enqueue(in, in.members, queuedEvent{message, sender})
 }
 
 func enqueue[T any](in *inbox, queue chan<- T, item T) {
@@ -112,8 +112,8 @@ func (in *inbox) urgent() tenure.Event {
 	default:
 	}
 	select {
-	case letter := <-in.members:
-		return letter.open()
+	case queued := <-in.members:
+		return queued.take()
 	default:
 		return nil
 	}

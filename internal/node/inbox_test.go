@@ -27,7 +27,8 @@ func waitBehindAFlood(t *testing.T, sender func(*cluster) ledger.Key, limit int)
 		synctest.Wait()
 		go func() { _ = n.receiveMessage(sender(c), query) }()
 		for ; ahead < limit; ahead++ {
-			if synctest.Wait(); n.inbox.urgent().(tenure.Received).From == sender(c) {
+			synctest.Wait()
+			if n.inbox.urgent().(tenure.Received).From == sender(c) {
 				return
 			}
 		}

@@ -25,14 +25,15 @@ func (n *Node) wantMembers() {
 	n.wanting.Lock()
 	defer n.wanting.Unlock()
 	var members []peer.Member
-	former, keys := *n.members.Load(), map[ledger.Key]places{}
+	former, keys := *n.members.Load(), map[ledger.Key]slots{}
 	add := func(key ledger.Key, address string) {
 		if key == n.self || keys[key] != nil {
 			return
 		}
 		members = append(members, peer.Member{Key: key, Address: address})
-		if keys[key] = former[key]; keys[key] == nil {
-			keys[key] = make(places, placesPerMember)
+		keys[key] = former[key]
+		if keys[key] == nil {
+			keys[key] = make(slots, slotsPerMember)
 		}
 	}
 	for _, known := range n.config.Peers {
@@ -70,7 +71,7 @@ type relayNetwork struct {
 	node *Node
 }
 
-// Connected leaves out all but the non-members of longest standing.
+// Connected returns the members, and the maxNonMembersInTree non-members that have been connected longest.
 func (r relayNetwork) Connected() []ledger.Key {
 	nonMembers := 0
 	return slices.DeleteFunc(r.Network.Connected(), func(key ledger.Key) bool {

@@ -155,7 +155,7 @@ func TestEvidenceIsPassedOnAndSurvivesARestart(t *testing.T) {
 
 func FuzzEvidenceFile(f *testing.F) {
 	signers := ledgertest.NewSigners(0, 1)
-	saved := cases{[]ledger.Evidence{equivocation(ledger.Hash{})}, []ledger.Mandate{*signers.Next(signers.Genesis().Tip()).Mandate}}
+	saved := proofs{[]ledger.Evidence{equivocation(ledger.Hash{})}, []ledger.Mandate{*signers.Next(signers.Genesis().Tip()).Mandate}}
 	f.Add(codec.Encode(&saved), true)
 	f.Add(codec.Encode(&saved), false)
 	f.Add(codec.Encode(&saved)[:300], true)
@@ -170,7 +170,7 @@ func FuzzEvidenceFile(f *testing.F) {
 		require.NoError(t, err)
 		require.NoError(t, file.Close())
 
-		if read := openEvidenceStore(disk, "").cases; summed && codec.Decode(body, new(cases)) == nil {
+		if read := openEvidenceStore(disk, "").proofs; summed && codec.Decode(body, new(proofs)) == nil {
 			require.Equal(t, body, codec.Encode(&read))
 		} else {
 			require.Zero(t, read)

@@ -21,9 +21,9 @@ const (
 	blockLate        = 700 * time.Millisecond
 
 	probeTick = 100 * time.Millisecond
-	// ticksToJudge leaves time for a round trip across the world. Ticks are counted, and not the time,
+	// ticksToConclude leaves time for a round trip across the world. Ticks are counted, and not the time,
 	// so that a gateway which was itself frozen does not blame the network.
-	ticksToJudge = 5
+	ticksToConclude = 5
 	// Gateways are asked more often than signers, since their answers may be the only news of blocks.
 	ticksPerSignerProbe  = 5
 	ticksPerGatewayProbe = 2
@@ -98,7 +98,8 @@ type probed struct {
 	at   time.Time // zero if there was no answer
 }
 
-// watchReach finds a gateway that is out of touch a detour, or else says whether it is cut off.
+// watchReach runs at a gateway. While that is out of touch with the producer it probes its peers, and either
+// finds another gateway to forward its transfers (a detour), or decides whether it is cut off.
 func (n *Node) watchReach(ctx context.Context) error {
 	ticker, outcomes := time.NewTicker(probeTick), make(chan probed)
 	defer ticker.Stop()
@@ -143,7 +144,7 @@ func (n *Node) survey(ctx context.Context, s *survey, outcomes chan<- probed) {
 	}
 	s.ticks++
 	backlog, _ := n.outbox.Backlog()
-	detour, cutOff := s.judge(tip, c, backlog)
+	detour, cutOff := s.conclude(tip, c, backlog)
 	n.outbox.Detour(detour)
 	n.setCutOff(cutOff)
 }
@@ -162,10 +163,11 @@ func (n *Node) probe(ctx context.Context, key ledger.Key, outcomes chan<- probed
 	}
 }
 
-// judge calls a gateway cut off if the signers that it cannot reach are a quorum, or if a quorum has a
-// producer that it cannot hear and its transfers are being left behind. Otherwise either blocks bring
-// its wallets' transfers, or none can be signed and no other gateway would do better.
-func (s *survey) judge(tip *ledger.Tip, c contact, backlog time.Duration) (detour ledger.Key, cutOff bool) {
+// conclude picks a detour, if there is one, and decides whether the gateway is cut off. It is if the signers that
+// it cannot reach are a quorum, or if a quorum has a producer that it cannot hear and its transfers are being
+// left behind. Otherwise either blocks bring its wallets' transfers, or none can be signed and no other
+// gateway would do better.
+func (s *survey) conclude(tip *ledger.Tip, c contact, backlog time.Duration) (detour ledger.Key, cutOff bool) {
 	var helpers []ledger.Key
 	var reached, inTouch uint64
 	for key, report := range s.reports {
@@ -184,7 +186,7 @@ func (s *survey) judge(tip *ledger.Tip, c contact, backlog time.Duration) (detou
 	if len(helpers) > 0 {
 		slices.SortFunc(helpers, func(a, b ledger.Key) int { return slices.Compare(a[:], b[:]) })
 		detour = helpers[s.ticks/ticksPerDetour%len(helpers)]
-		if time.Since(c.blockAt) < tip.Genesis.BlockInterval()+2*time.Second { // or the detour brings no blocks
+		if time.Since(c.blockAt) < tip.Genesis.BlockInterval()+2*time.Second { // a detour counts only while blocks arrive
 			return detour, false
 		}
 	}
@@ -193,7 +195,7 @@ func (s *survey) judge(tip *ledger.Tip, c contact, backlog time.Duration) (detou
 	waitLimit := tenure.DefaultTiming.WaitLimit(tip.Genesis.BlockInterval())
 	leftBehind := tip.Signers.IsQuorum(inTouch) && !c.hearsProducer() && backlog > waitLimit
 	isolated := tip.Signers.IsQuorum(tip.Signers.Total() - reached)
-	return detour, (isolated || leftBehind) && s.ticks > ticksToJudge
+	return detour, (isolated || leftBehind) && s.ticks > ticksToConclude
 }
 
 func (n *Node) setCutOff(cutOff bool) {

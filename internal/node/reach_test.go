@@ -35,12 +35,12 @@ func TestAGatewayIsCutOffOnlyIfTheChainCanGoOnWithoutIt(t *testing.T) {
 		"another gateway brings it blocks":  {helped: true, contact: contact{blockAt: now.Add(time.Hour)}},
 		"another gateway only says so":      {helped: true, cutOff: true},
 	} {
-		s := survey{ticks: ticksToJudge + 1, reports: map[ledger.Key]probed{}}
+		s := survey{ticks: ticksToConclude + 1, reports: map[ledger.Key]probed{}}
 		for _, signer := range signers.Set.Signers[:c.answering] {
 			s.reports[signer.Key] = probed{reachReport: reachReport{inTouch: c.inTouch}, at: now.Add(time.Hour)}
 		}
 		s.reports[helper] = probed{reachReport: reachReport{forwards: c.helped}, at: now.Add(time.Hour)}
-		detour, cutOff := s.judge(tip, c.contact, c.backlog)
+		detour, cutOff := s.conclude(tip, c.contact, c.backlog)
 		require.Equal(t, c.cutOff, cutOff, name)
 		require.Equal(t, c.helped, detour == helper, name)
 	}

@@ -20,7 +20,7 @@ type Condition struct {
 	Height        uint64       `json:"height"`
 	BaseHeight    uint64       `json:"base_height"`
 	TimeMillis    uint64       `json:"time_ms"`   // by its clock
-	BaseRead      bool         `json:"base_read"` // it has read the base chain, and judged its anchors
+	BaseRead      bool         `json:"base_read"` // it has read the base chain, and checked its anchors
 	NeedsAccounts bool         `json:"needs_accounts"`
 	LostVotes     bool         `json:"lost_votes"`
 	Halted        bool         `json:"halted"`
@@ -79,7 +79,8 @@ func (n *Node) RollCall(ctx context.Context) (signers, producers []Member) {
 	var calls sync.WaitGroup
 	for _, members := range [][]Member{signers, producers} {
 		for i := range members {
-			if members[i].Connected = slices.Contains(connected, members[i].Key); members[i].Connected {
+			members[i].Connected = slices.Contains(connected, members[i].Key)
+			if members[i].Connected {
 				calls.Go(func() { n.call(ctx, &members[i]) })
 			}
 		}
@@ -111,7 +112,7 @@ func (n *Node) call(ctx context.Context, m *Member) {
 // Stalled says what the node has long been unable to fetch, or is nil.
 func (n *Node) Stalled() error { return n.syncer.Stalled() }
 
-// Flowing reports whether the tip is as fresh as a hand-off allows.
+// Flowing reports whether blocks are being signed: the tip is no older than one hand-off would leave it.
 func (n *Node) Flowing() bool {
 	tip := n.chain.Tip()
 	return tip.Height > 0 && time.Since(tip.Time()) < 5*time.Second+2*n.config.Genesis.BlockInterval()
@@ -136,7 +137,8 @@ func (n *Node) reportFlow(ctx context.Context) error {
 		case tip.Height > height:
 			looks, height = 0, tip.Height
 		case !n.Flowing():
-			if looks++; looks == looksToWorry {
+			looks++
+			if looks == looksToWorry {
 				n.log.Warn("no new block is being signed; `quillway doctor` says why", "height", height, "age", time.Since(tip.Time()).Round(time.Second))
 			}
 		}

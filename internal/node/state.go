@@ -81,7 +81,7 @@ func (n *Node) publish(state tenure.State) {
 
 func (n *Node) caughtUp() bool { return n.rules().Phase == tenure.Active }
 
-// announceChange needs n.mu.
+// announceChange wakes those who wait on Changed. The caller holds n.mu.
 func (n *Node) announceChange() {
 	close(n.changed)
 	n.changed = make(chan struct{})

@@ -26,14 +26,16 @@ func openVotes(c Config) (v *voteStore, err error) {
 	}
 	// A producer that has forgotten its turn loses nothing by it: it only ever leads in new ones.
 	ifLost := tenure.VoteRecord{Lost: c.Role == Signer}
-	if v.journal, v.record, err = openJournal(c.FS, c.VotesDir, ledger.KeyOf(c.Key), ifLost); err != nil {
+	v.journal, v.record, err = openJournal(c.FS, c.VotesDir, ledger.KeyOf(c.Key), ifLost)
+	if err != nil {
 		return nil, err
 	}
 	if v.record.Lost {
 		c.Log.Warn("this signer's vote journal is missing, damaged or a copy; it will sit out until the others have signed a block without it")
 	}
 	if c.Role == Signer {
-		if v.guard, err = guard.Open(c.FS, c.VotesDir, c.Genesis.ChainID(), c.VoteSecret); err != nil {
+		v.guard, err = guard.Open(c.FS, c.VotesDir, c.Genesis.ChainID(), c.VoteSecret)
+		if err != nil {
 			return nil, errors.Join(err, v.journal.Close())
 		}
 	}

@@ -46,7 +46,8 @@ func (c *Config) archiveOptions(disk vfs.FS) (*archive.Options, error) {
 		options.Bucket = bucket.Folder{FS: disk, Dir: cmp.Or(a.Bucket, disk.PathJoin(c.Data, "archive"))}
 		return options, nil
 	}
-	if options.Bucket, err = bucket.OpenS3(a.Bucket); err != nil {
+	options.Bucket, err = bucket.OpenS3(a.Bucket)
+	if err != nil {
 		return nil, fmt.Errorf("archive.bucket: %w", err)
 	}
 	return options, nil

@@ -43,7 +43,8 @@ func newKeyFile(role Role) keyFile {
 
 func (f keyFile) withPublicKeys() keyFile {
 	keys := f.keys()
-	if f.Key = keys.Key(); keys.Vote != nil {
+	f.Key = keys.Key()
+	if keys.Vote != nil {
 		f.VoteKey = keys.Vote.Key()
 	}
 	return f

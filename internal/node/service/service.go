@@ -49,7 +49,8 @@ type Env struct {
 func Run(ctx context.Context, config *Config, env Env) (err error) {
 	s := &service{config: config, env: env, log: config.logger(), metrics: prometheus.NewRegistry()}
 	s.env.FS = cmp.Or(env.FS, vfs.Default)
-	if s.genesis, err = LoadGenesis(config.Genesis); err != nil {
+	s.genesis, err = LoadGenesis(config.Genesis)
+	if err != nil {
 		return err
 	}
 	lock, err := s.openData()
@@ -94,7 +95,8 @@ func (s *service) runNode(ctx context.Context) (err error) {
 		return err
 	}
 	config := s.nodeConfig(keys, source)
-	if config.Archive, err = s.config.archiveOptions(s.env.FS); err != nil {
+	config.Archive, err = s.config.archiveOptions(s.env.FS)
+	if err != nil {
 		return err
 	}
 	if config.Archive != nil && s.config.Archive.Bucket == "" {
@@ -121,7 +123,8 @@ func (s *service) runNode(ctx context.Context) (err error) {
 	return group.Wait()
 }
 
-// keys makes a gateway's if it has none: nobody needs to know them in advance.
+// keys loads the node's keys. A gateway that has none makes its own, since nobody needs to know them in
+// advance.
 func (s *service) keys() (*Keys, error) {
 	if _, err := os.Stat(s.config.Key); errors.Is(err, fs.ErrNotExist) && s.config.Role == Gateway {
 		return CreateKeys(Gateway, s.config.Key, "")
