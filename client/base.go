@@ -17,7 +17,7 @@ import (
 // baseTimeout bounds one call to a base node.
 const baseTimeout = 10 * time.Second
 
-// ErrNoBase refuses to wait for a status that only the base chain can prove.
+// ErrNoBase is returned when a client with no Config.Base is asked to wait for anchored or final.
 var ErrNoBase = errors.New("anchored and final are proven only against base blocks that you trust; set Config.Base")
 
 // A BaseNode is a ledger.BaseChain that asks the user's own Bitcoin node, or a devnet's simulator.
@@ -52,7 +52,7 @@ func (n BaseNode) Holds(ctx context.Context, block ledger.Hash) (bool, error) {
 	return reply.Result != nil && reply.Result.Confirmations > 0, nil
 }
 
-// checkGoal refuses a status that this client could wait for in vain.
+// checkGoal refuses to wait for a status that this client could never prove.
 func (c *Client) checkGoal(wait Status) error {
 	switch {
 	case wait != "" && !wait.Reached(Confirmed):

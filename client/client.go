@@ -31,7 +31,8 @@ import (
 
 const (
 	defaultPatience = 4 * time.Second
-	// timePerTransfer is added to the patience for each one sent or fetched: a link of 3 Mbit/s.
+	// timePerTransfer is added to a request's timeout for each transfer sent or fetched. It allows for a
+	// link of 3 Mbit/s.
 	timePerTransfer = time.Millisecond
 	// maxReplyBytes has room for the largest block, in hex.
 	maxReplyBytes = 2*ledger.MaxBlockBytes + 8<<20
@@ -57,7 +58,8 @@ type Config struct {
 	HTTP *http.Client
 }
 
-// defaultHTTP pings a silent connection. Otherwise one that had died would be given every later request too.
+// defaultHTTP pings connections that fall silent. Otherwise every later request would be sent down a dead
+// one.
 var defaultHTTP = sync.OnceValue(func() *http.Client {
 	transport, ok := http.DefaultTransport.(*http.Transport)
 	if !ok {
@@ -153,7 +155,7 @@ func (c *Client) keepToken(token string) {
 	}
 }
 
-// prove records that a block exists, and returns the highest known to.
+// prove records that the chain is proven to reach a height, and returns the highest such height so far.
 func (c *Client) prove(height uint64) uint64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -166,13 +168,15 @@ type request struct {
 	path  string
 	body  []byte
 	extra time.Duration // how long an honest gateway may take, beyond the usual patience
-	// paying marks a step of a payment, which goes without the token. Its safety rests on proofs; and a
-	// token cannot be checked, so one gateway could stop all payments with a token from the future.
+	// paying marks a request that a payment depends on. It is sent without the read token: proofs already
+	// make payments safe, and a token cannot be checked, so one lying gateway could stop all payments by
+	// handing out a token from the future.
 	paying bool
 }
 
-// call asks each gateway in turn until one gives a reply that passes check. A refusal for good is
-// only that gateway's opinion, so it counts once all the others have had their chance.
+// call asks each gateway in turn, with backoff between rounds, until one gives a reply that passes check
+// or ctx ends. A permanent refusal is only one gateway's opinion, so it is returned only after a whole
+// round in which no other gave a good reply.
 func call[T any](ctx context.Context, c *Client, r request, check func(*T) error) (*T, error) {
 	var last error
 	for lap := 0; ctx.Err() == nil; lap++ {
@@ -203,7 +207,8 @@ func call[T any](ctx context.Context, c *Client, r request, check func(*T) error
 	if last == nil {
 		return nil, ctx.Err()
 	}
-	// Not %w: a refusal that the other gateways had no time to overrule must not pass for one.
+	// The last error is not wrapped: the caller must not take a refusal for final when the other gateways
+	// had no time to contradict it.
 	return nil, fmt.Errorf("no gateway gave a good answer (%w); the last was %v", ctx.Err(), last) //nolint:errorlint // an old refusal must not pass for the outcome
 }
 
@@ -219,8 +224,8 @@ func IsNotFound(err error) bool {
 	return ok && problem.Code == api.CodeNotFound
 }
 
-// pause waits longer after each failure in a row, up to half the patience, and at random, so that
-// the clients of a gateway that comes back do not all arrive together.
+// pause is backoff with jitter. It waits longer after each failure in a row, up to half of
+// Config.Patience, so that the clients of a gateway that comes back do not all arrive together.
 func (c *Client) pause(ctx context.Context, failures int) {
 	longest := c.config.Patience / 32 << min(failures, 4)
 	select {

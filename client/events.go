@@ -17,7 +17,8 @@ import (
 )
 
 const (
-	// streamSilence ends a stream that brings no event: a gateway in step sends one for each block.
+	// streamSilence is how long a stream may go without an event before it counts as broken. A gateway
+	// that is following the chain sends one for each block.
 	streamSilence = 15 * time.Second
 	maxEventBytes = 4 << 20 // a switch block of the largest signer set, in hex, with room to spare
 )

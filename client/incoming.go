@@ -18,7 +18,7 @@ import (
 const (
 	bundleTransfers     = 4096
 	baseQuestionsAtOnce = 8 // half of what a Bitcoin node queues by default
-	// bundleTime is added to the patience for a bundle: 3 MB of hex at 3 Mbit/s.
+	// bundleTime is added to the timeout of a request for a bundle. It allows for 3 MB of hex at 3 Mbit/s.
 	bundleTime = 8 * time.Second
 )
 
@@ -69,15 +69,16 @@ type feed struct {
 	incoming bool
 
 	proven Cursor // just after the last receipt
-	// passed is how far each gateway says that there is nothing more. That has no proof, so it is
-	// held only against the one that said it: a liar cannot make the others skip anything.
+	// passed has, for each gateway, the position up to which it claims that there are no more receipts.
+	// That has no proof, so it is used only in requests to the same gateway: a liar cannot make the feed
+	// skip anything that another would give.
 	passed []Cursor
 
 	gateway    int
 	idle       bool      // it had nothing more for now
 	quietSince time.Time // zero while it gives receipts
 	probed     int       // the other gateway that was asked last
-	rivalled   bool      // and that one had a receipt
+	probeAhead bool      // and that one had a receipt
 }
 
 func (c *Client) newFeed(account ledger.Key, from Cursor, wait Status, incoming bool) *feed {
@@ -132,19 +133,22 @@ func (f *feed) read(ctx context.Context) ([]*Receipt, Cursor, error) {
 func (f *feed) take(receipts []*Receipt, more bool) {
 	f.idle = !more
 	if len(receipts) > 0 {
-		f.proven, f.quietSince, f.rivalled = receipts[len(receipts)-1].Next(), time.Time{}, false
+		f.proven, f.quietSince, f.probeAhead = receipts[len(receipts)-1].Next(), time.Time{}, false
 		f.client.prove(f.proven.Height)
 	} else if f.quietSince.IsZero() {
 		f.quietSince = time.Now()
 	}
 }
 
-func (f *feed) turnTo(gateway int) { f.gateway, f.quietSince, f.rivalled = gateway, time.Time{}, false }
+func (f *feed) turnTo(gateway int) {
+	f.gateway, f.quietSince, f.probeAhead = gateway, time.Time{}, false
+}
 
-// doubt follows a time with no receipt. It asks another gateway for one, and turns to that gateway
-// if as long again passes and the present one has still given none.
+// doubt runs when the present gateway has given no receipt for Config.Patience. It probes another gateway.
+// If that one has a receipt, and the present one has still given none by the next call, the feed fails
+// over to it.
 func (f *feed) doubt(ctx context.Context) {
-	if f.rivalled {
+	if f.probeAhead {
 		f.turnTo(f.probed)
 		return
 	}
@@ -154,13 +158,13 @@ func (f *feed) doubt(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, f.client.config.Patience/2)
 	defer cancel()
-	for more := true; more && !f.rivalled; {
+	for more := true; more && !f.probeAhead; {
 		var receipts []*Receipt
 		receipts, more, _ = f.fetch(ctx, f.probed, 1) // one that fails has proven nothing
-		f.rivalled = len(receipts) > 0
+		f.probeAhead = len(receipts) > 0
 	}
 	// A statement's feed has an end, which a gateway that is cut off would never reach.
-	f.rivalled = f.rivalled || !f.incoming && f.idle
+	f.probeAhead = f.probeAhead || !f.incoming && f.idle
 	f.quietSince = time.Now()
 }
 
@@ -174,8 +178,8 @@ func (f *feed) position(gateway int) Cursor {
 // fetch returns a gateway's next receipts, and whether to ask it again at once.
 func (f *feed) fetch(ctx context.Context, gateway, limit int) (settled []*Receipt, more bool, err error) {
 	c, from := f.client, f.position(gateway)
-	// It goes without the token, since the cursor keeps it from going back, and a token from the
-	// future would leave it only the liar who gave that.
+	// The request carries no read token. The cursor already keeps the feed from going back, and a token
+	// from the future would make every gateway refuse but the liar who gave it.
 	r := request{extra: bundleTime, paying: true, path: fmt.Sprintf("/v1/accounts/%s/receipts?from_height=%d&from_index=%d&incoming=%t&status=%s&limit=%d",
 		f.account, from.Height, from.Index, f.incoming, f.wait, limit)}
 	var reply api.Bundle
@@ -223,8 +227,8 @@ func (f *feed) check(text string, from Cursor) (receipts []*Receipt, err error) 
 	return receipts, nil
 }
 
-// settle returns the receipts before the first to which the base chain does not yet give the status
-// waited for. It asks once for each anchor.
+// settle returns the leading receipts that the base chain shows to have the status waited for, and stops
+// at the first that does not. It asks the base node once for each anchor.
 func (f *feed) settle(ctx context.Context, receipts []*Receipt) ([]*Receipt, error) {
 	if f.wait == Confirmed {
 		return receipts, nil

@@ -12,7 +12,8 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-// refresh reads the account, and the settings if its proof names others. A wallet's view never goes back.
+// refresh reads the account, and also the settings if the account's proof shows that they have changed. It
+// never replaces what the wallet knows by something older.
 func (w *Wallet) refresh(ctx context.Context) error {
 	account, err := w.client.account(ctx, w.Key(), true)
 	if err != nil || account.Proof == nil {
@@ -35,8 +36,10 @@ func (w *Wallet) refresh(ctx context.Context) error {
 	return nil
 }
 
-// review brings the open transfers up to date with the store and the account. A nonce is freed only
-// by proof that its transfer expired. The caller holds w.mu.
+// review brings the open transfers up to date with the store and the account. The caller holds w.mu.
+//
+// Invariant: a nonce is given to a new payment only once every transfer signed for it is proven to have
+// expired. Anything less could leave two payments competing for one nonce.
 func (w *Wallet) review() error {
 	if !w.loaded {
 		stored, err := w.store.Since(w.account.Nonce)
@@ -78,7 +81,8 @@ func (w *Wallet) spendable() uint64 {
 	return free
 }
 
-// save must succeed before a transfer may leave. The caller holds w.mu.
+// save makes transfers durable. No transfer may be sent before it succeeds, or a crash could make the
+// wallet forget a payment and pay it again. The caller holds w.mu.
 func (w *Wallet) save(records []Record) error {
 	if len(records) == 0 {
 		return nil
@@ -93,7 +97,8 @@ func (w *Wallet) save(records []Record) error {
 	return nil
 }
 
-// filler uses up a nonce and moves no money, but for the least fee. The caller holds w.mu.
+// filler signs a payment from the wallet to itself, which uses up a nonce and costs only the least fee.
+// The caller holds w.mu.
 func (w *Wallet) filler(nonce uint64) (ledger.Transfer, error) {
 	fee, err := w.feeFor(0)
 	if err != nil {

@@ -52,7 +52,8 @@ type Outcome struct {
 // Paid reports whether the transfer is confirmed, anchored or final.
 func (o Outcome) Paid() bool { return o.Status.Reached(Confirmed) }
 
-// confirm takes a receipt for this transfer, or for another that is proven to share its block.
+// confirm marks the transfer as paid, given its own receipt or that of another transfer proven to be in
+// the same block.
 func (o *Outcome) confirm(r *Receipt) {
 	o.Status, o.Reason, o.Height, o.BlockHash, o.Receipt = Status(r.Status()), "", r.Height, r.BlockHash, nil
 	o.Time = r.Time
@@ -63,7 +64,7 @@ func (o *Outcome) confirm(r *Receipt) {
 
 func (o *Outcome) reject(reason string) { o.Status, o.Reason = Rejected, reason }
 
-// Options say how long to stay with transfers. The context says for how long at most.
+// Options say which status to wait for. The context bounds the wait.
 type Options struct {
 	Wait Status // Confirmed if empty
 	// Progress, if set, is told now and then how many transfers are no longer pending.

@@ -53,7 +53,8 @@ func samePayment(a, b ledger.Transfer) bool {
 		a.ValidUntil() == b.ValidUntil() && bytes.Equal(a.Memo(), b.Memo())
 }
 
-// followReplacements turns each outcome to the dearest transfer that was signed for its payment.
+// followReplacements points each outcome at the transfer with the highest fee that was signed for its
+// payment.
 func (w *Wallet) followReplacements(pending []*Outcome) {
 	w.mu.Lock()
 	defer w.mu.Unlock()

@@ -83,7 +83,8 @@ func (c *Client) proveRejected(ctx context.Context, sender ledger.Key, claimed [
 	return err
 }
 
-// yieldTo draws the conclusion from what became of a transfer with the same sender and nonce.
+// yieldTo decides an outcome from another transfer with the same sender and nonce. If that one is
+// confirmed, this one is either the same payment at another fee, and so paid, or else rejected.
 func (o *Outcome) yieldTo(user *Outcome) {
 	switch {
 	case !user.Paid():

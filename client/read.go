@@ -90,7 +90,8 @@ func (c *Client) Receipt(ctx context.Context, id ledger.Hash, wait Status) (*Rec
 	}
 }
 
-// receipt waits for a status only as long as the patience, and may return a lower one.
+// receipt waits for a status for at most Config.Patience, so the receipt that it returns may have a lower
+// one.
 func (c *Client) receipt(ctx context.Context, id ledger.Hash, wait Status, paying bool) (*Receipt, error) {
 	r := request{path: "/v1/transfers/" + id.String() + "/receipt", paying: paying}.waiting(wait, c.config.Patience)
 	receipt := new(Receipt)
@@ -124,8 +125,8 @@ func (r request) waiting(wait Status, hold time.Duration) request {
 	return r
 }
 
-// moveOn follows a wait that came to nothing. The gateway may be cut off or holding back, so the
-// next is tried; and one that answered at once must not make the client spin.
+// moveOn is called after a long poll that brought nothing. It prefers the next gateway, since this one may
+// be cut off or withholding, and pauses if this one answered at once, so that the client does not spin.
 func (c *Client) moveOn(ctx context.Context, began time.Time, misses int) {
 	c.preferred.Add(1)
 	if time.Since(began) < c.config.Patience/2 {

@@ -12,8 +12,8 @@ import (
 // genesis. A gateway can leave out the newest, unless this client has been shown them.
 func (c *Client) Settings(ctx context.Context) (*ledger.Settings, error) { return c.settings(ctx, nil) }
 
-// settings takes none that are older than a header, if it is given one that has been checked. That
-// makes it a step of a payment.
+// settings is Settings for a wallet. Given a checked header, it refuses settings older than that header,
+// and asks without the read token, as every step of a payment does.
 func (c *Client) settings(ctx context.Context, since *ledger.Header) (settings *ledger.Settings, err error) {
 	_, err = call(ctx, c, request{path: "/v1/settings", paying: since != nil}, func(reply *api.Settings) error {
 		_, switches, err := c.followSwitches(reply.Switches)

@@ -137,7 +137,7 @@ func (c *Client) statement(ctx context.Context, account ledger.Key, period Perio
 	return s, s.balance(movements, firstNonce)
 }
 
-// firstHeight is a gateway's word for where a period begins.
+// firstHeight asks a gateway at which height a period begins. The answer is not proven.
 func (c *Client) firstHeight(ctx context.Context, account ledger.Key, since time.Time) (uint64, error) {
 	if since.UnixMilli() <= 0 {
 		return 1, nil
@@ -210,7 +210,8 @@ func (s *Statement) balance(movements []Movement, firstNonce uint64) error {
 	if !ok {
 		return errBooks
 	}
-	// A credit that was left out would have stayed in the start, and no nonce is unaccounted for.
+	// If a credit had been left out, working back would have ended above 0. If a payment had, a nonce
+	// would be missing.
 	s.Complete = start == 0 && firstNonce == 0 && doubtful == 0
 	s.Opening, s.Closing = start, start
 	for _, m := range movements {

@@ -37,7 +37,8 @@ type Store interface {
 	Since(nonce uint64) ([]ledger.Transfer, error)
 }
 
-// refs is the store of a wallet that outlives no process. That wallet knows its open transfers itself.
+// refs is the in-memory Store of a wallet that was given none. It keeps only refs, since such a wallet
+// never restarts and so already knows its open transfers.
 type refs map[string]ledger.Transfer
 
 func (m refs) Save(records []Record) error {
@@ -91,8 +92,9 @@ func OpenFileStore(ctx context.Context, path string) (_ *FileStore, err error) {
 // damagedEnd matches a whole line whose newline has become something else.
 var damagedEnd = regexp.MustCompile(`(?s)"crc":\d+}.`)
 
-// load drops a last line that was cut short: its Save never returned, so it was never sent. Any other
-// damage may hide a payment that was. It then syncs what a killed process wrote and did not.
+// load reads the file. A last line that was cut short is dropped: its Save never returned, so its transfer
+// was never sent. Any other damage is an error, since it may hide a payment that was sent. Last, load
+// syncs the file, in case a killed process wrote lines without syncing them.
 func (s *FileStore) load() error {
 	var whole int64
 	for reader, number := bufio.NewReader(s.file), 1; ; number++ {

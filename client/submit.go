@@ -80,14 +80,15 @@ func (c *Client) newOutcome(t ledger.Transfer) Outcome {
 	return Outcome{Transfer: t, ID: t.ID(c.config.Genesis.ChainID()), Status: Pending}
 }
 
-// pursue decides each transfer, and then waits for those confirmed to settle. It calls stuck after
-// each pass that decided nothing, which may turn outcomes to replacements.
+// pursue sends the transfers until each is proven confirmed or rejected, and then waits for the confirmed
+// to reach options.Wait. After a pass that decided nothing it calls stuck, which may point outcomes at
+// replacements.
 func (c *Client) pursue(ctx context.Context, transfers []ledger.Transfer, options Options, stuck func(context.Context, []*Outcome)) []Outcome {
 	outcomes, all := make([]Outcome, len(transfers)), make([]*Outcome, len(transfers))
 	for i, t := range transfers {
 		outcomes[i], all[i] = c.newOutcome(t), &outcomes[i]
 	}
-	// By nonce, so that no batch waits for a later one.
+	// Send in nonce order, so that no batch waits for a later one.
 	slices.SortStableFunc(all, func(a, b *Outcome) int { return cmp.Compare(a.Transfer.Nonce(), b.Transfer.Nonce()) })
 	for pending, misses := pendingOf(all), 0; len(pending) > 0 && ctx.Err() == nil; pending = pendingOf(pending) {
 		began, left := time.Now(), len(pending)
@@ -158,8 +159,9 @@ func explain(outcomes []*Outcome, err error) {
 
 var errCutOff = errors.New("it holds the transfer, but is cut off from the chain")
 
-// post waits longer after every second wait that came to nothing. A gateway answers as soon as there is
-// news, so in an outage that costs no time, and spares the gateways most of the asking.
+// post sends a batch as a long poll. Misses counts the polls in a row that brought nothing, and every
+// second one doubles the wait, up to four times. A gateway answers as soon as there is news, so in an
+// outage this costs no time and spares the gateways most of the retries.
 func (c *Client) post(ctx context.Context, transfers []ledger.Transfer, wait Status, misses int) ([]api.Result, error) {
 	var batch api.BatchRequest
 	for _, t := range transfers {
@@ -185,7 +187,8 @@ func (c *Client) post(ctx context.Context, transfers []ledger.Transfer, wait Sta
 	return reply.Results, nil
 }
 
-// settle waits for the confirmed transfers to reach a status. One receipt speaks for a whole block.
+// settle waits for the confirmed transfers to reach a status. It fetches one receipt for each block, since
+// all of a block's transfers have the same status.
 func (c *Client) settle(ctx context.Context, outcomes []*Outcome, goal Status) {
 	blocks := map[uint64][]*Outcome{}
 	for _, o := range outcomes {

@@ -52,8 +52,8 @@ type Wallet struct {
 	account  Account          // the newest that was proven
 	settings *ledger.Settings // proven, and no older than account
 	feeLimit *uint64
-	// open has, by nonce, what was signed and could still be confirmed after that. A nonce has a
-	// second transfer only after Cancel, or a rise of the fee.
+	// open has, by nonce, the signed transfers that could still be confirmed after account.Height. A nonce
+	// has a second transfer only after Cancel, or a rise of the fee.
 	open   map[uint64][]ledger.Transfer
 	loaded bool // open has all that the store has
 }
@@ -134,7 +134,8 @@ func (w *Wallet) sign(ctx context.Context, payments []Payment) ([]ledger.Transfe
 		return nil, err
 	}
 	transfers := make([]ledger.Transfer, len(payments))
-	// What was all signed before needs no gateway: its outcome is Pending at worst, never an error.
+	// If every payment was signed before, no gateway is needed here, so a retry ends Pending at worst and
+	// never in an error.
 	w.mu.Lock()
 	missing, err := w.recall(payments, transfers)
 	w.mu.Unlock()
@@ -150,7 +151,7 @@ func (w *Wallet) sign(ctx context.Context, payments []Payment) ([]ledger.Transfe
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	// Again, since a concurrent call may have signed for the same refs.
+	// Look again, since a concurrent call may have signed for the same refs while the lock was free.
 	if _, err := w.recall(payments, transfers); err != nil {
 		return nil, err
 	}

@@ -102,7 +102,7 @@ func run(ctx context.Context) error {
 	return nil
 }
 
-// inChild has a new process add to a row.
+// inChild runs a stage in a new process, which adds its figures to a row.
 func inChild(ctx context.Context, task string, r *row) error {
 	process := exec.CommandContext(ctx, os.Args[0], append(os.Args[1:], "-child", task)...)
 	process.Stderr = os.Stderr

@@ -44,7 +44,7 @@ const (
 	idlePeriod    = 5 * time.Second
 )
 
-// A cast is what every node is told about all of them: signers, gateways, and last the producer.
+// A cast lists all the nodes, as each is told them: signers, gateways, and last the producer.
 type cast struct {
 	Nodes []wan.Node
 	Mute  []int
@@ -98,7 +98,7 @@ func launch(index int) (*process, error) {
 	return &process{command, in, json.NewDecoder(bufio.NewReader(out))}, command.Start()
 }
 
-// exchange says the same to all processes, and then hears each one's answer.
+// exchange sends one message to every process, and then reads each one's answer.
 func exchange[T any](processes []*process, say any) ([]T, error) {
 	line, err := json.Marshal(say)
 	for _, p := range processes {
@@ -229,7 +229,10 @@ func waits(c cast, readings []reading, height uint64) (quorum, followers string)
 			if served == *gateways {
 				followers = took
 			}
-		} else if weight += set.Signers[i].Weight; quorum == "never" && set.IsQuorum(weight) {
+			continue
+		}
+		weight += set.Signers[i].Weight
+		if quorum == "never" && set.IsQuorum(weight) {
 			quorum = took
 		}
 	}

@@ -15,7 +15,7 @@ import (
 
 const baseAdvice = "name base blocks that you trust, with --base, --base-headers or --base-checkpoint"
 
-// baseFlags say whose word counts for which blocks are on the base chain.
+// baseFlags name the source that is trusted to say which blocks are on the base chain.
 type baseFlags struct {
 	node        string
 	headers     string
@@ -70,7 +70,8 @@ func (f *baseFlags) readCheckpoints() (ledger.Checkpoints, error) {
 	return known, nil
 }
 
-// anyBaseBlock lets a command wait for a receipt that claims a status, and proves nothing.
+// anyBaseBlock is a base chain that accepts every block. It lets a command wait for a receipt that claims
+// a status, and proves nothing.
 type anyBaseBlock struct{}
 
 func (anyBaseBlock) Holds(context.Context, ledger.Hash) (bool, error) { return true, nil }

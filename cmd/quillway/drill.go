@@ -25,7 +25,7 @@ not take place. Times are shown beside their targets, and fail nothing.`,
   quillway drill equivocation --signers 50 --regions --rate 2000 --json
   quillway drill mixed --seed 7 --block-interval 500ms --base-interval 4s`,
 		Args: cobra.ArbitraryArgs,
-		// Or else a misspelt name would be reported as an unknown flag.
+		// Without this, a misspelt drill's name would be reported as an unknown flag.
 		FParseErrWhitelist: cobra.FParseErrWhitelist{UnknownFlags: true},
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if len(args) == 0 {

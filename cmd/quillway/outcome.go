@@ -72,7 +72,8 @@ func describeOutcome(o client.Outcome) string {
 	return text + fmt.Sprintf("\n  id      %s\n", o.ID)
 }
 
-// verdict is the exit status for some outcomes. One that is still open outranks one that is rejected.
+// verdict returns the error, and so the exit status, for some outcomes. An undecided one takes precedence
+// over a rejected one.
 func verdict(goal client.Status, outcomes ...client.Outcome) (err error) {
 	for _, o := range outcomes {
 		switch {

@@ -249,7 +249,8 @@ func verifyReceipt(data []byte, genesis *ledger.Genesis) (*ledger.Proven, error)
 	if said == nil {
 		return p, nil
 	}
-	// One who saved the receipt may have been able to prove less than it claims.
+	// The JSON may state a lower status than the proof claims, since whoever saved it may have been able
+	// to prove no more.
 	status := client.Status(said.Status)
 	if !status.Reached(client.Confirmed) || !client.Status(p.Claimed()).Reached(status) ||
 		*said != (api.Receipt{ID: p.ID.String(), Status: said.Status, Height: p.Height, BlockHash: p.BlockHash.String(), TimeMs: uint64(p.Time.UnixMilli()), Receipt: said.Receipt}) {

@@ -145,8 +145,9 @@ func (f *sendFlags) terms(ctx context.Context, c *client.Client) (client.Payment
 	return terms, nil
 }
 
-// sendOne gives a payment with no ref one that lasts until its end has been printed, so that the same
-// command carries on if the last was cut short, and otherwise pays anew.
+// sendOne makes one payment. If it has no ref, it gets a temporary one that is kept on disk until the
+// outcome has been printed. So repeating an interrupted command resumes the payment, and repeating a
+// finished one pays again.
 func (f *sendFlags) sendOne(ctx context.Context, cmd *cobra.Command, p *payer, payment client.Payment, to, amount string) (err error) {
 	payment.To, err = resolveAccount(to)
 	if err != nil {
@@ -223,7 +224,8 @@ func (f *sendFlags) sendFile(ctx context.Context, cmd *cobra.Command, p *payer, 
 	return verdict(f.wait, outcomes...)
 }
 
-// readPayout knows a file that was run before by its contents, or else by its name.
+// readPayout reads a payout file. It recognises one that was run before by its contents, or else by its
+// name.
 func (f *sendFlags) readPayout(p *payer) (name string, rows []payout.Row, err error) {
 	data, err := os.ReadFile(f.csv)
 	if err != nil {
@@ -340,7 +342,8 @@ func newFaucetCommand() *cobra.Command {
 				return err
 			}
 			defer p.store.Close()
-			// Everyone has this key, so another's transfer may take the nonce; the memo keeps theirs from being ours.
+			// Everyone has the faucet's key, so somebody else may use the same nonce. The random memo
+			// keeps their transfer from being identical to ours.
 			payment := client.Payment{To: to, Amount: amount, Memo: []byte("faucet " + rand.Text()[:8])}
 			outcome := client.Outcome{Status: client.Rejected}
 			for outcome.Status == client.Rejected {

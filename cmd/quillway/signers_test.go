@@ -37,6 +37,7 @@ func gatewayShowing(t *testing.T, genesis *ledger.Genesis, switches ...ledger.Si
 }
 
 func TestShowGivesTheNewestEpochThatAnyGatewayProves(t *testing.T) {
+	t.Parallel()
 	founders, heirs := ledgertest.NewSigners(0, 10, 10, 10, 10), ledgertest.NewSigners(1, 10, 10, 10, 10)
 	genesis := founders.Genesis()
 	genesis.Opening = ledger.Opening{Accounts: 10, Supply: 1e12}

@@ -93,7 +93,7 @@ func forgeries(a *attacker) {
 	a.flood(5000, wideWindow, true, single(forged, ""), single(forge(a.old), ""))
 }
 
-// dearReads are those that take most of the disk, the processor and memory.
+// dearReads are the reads that cost a gateway the most disk, processor time and memory.
 func (a *attacker) dearReads() (reads []request) {
 	busy := "/v1/accounts/" + a.busy[0].String()
 	for _, path := range []string{

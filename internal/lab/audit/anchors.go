@@ -10,7 +10,7 @@ import (
 
 const finalDepth = 6
 
-// checkBase holds mandates, and all that was said of anchors, to the base chain.
+// checkBase checks the mandates, and every claim about anchors, against the base chain.
 func (a *auditor) checkBase(ctx context.Context, t *baseTree) error {
 	if t == nil {
 		return nil

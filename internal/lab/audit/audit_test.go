@@ -151,7 +151,7 @@ var doctored = []struct {
 	{"a balance older than an event", CheckFresh, "client subscriber", after(func(w *world) { w.toldBalance("subscriber", 5) })},
 	{"a resumed stream that takes final back", CheckFinalKept, "the stream of subscriber", after(func(w *world) {
 		earlier := w.saved("", 2, 7)
-		w.records = append(w.records, &history.EventRecord{Op: history.OpEvent, DueUs: 1e6, Client: "subscriber", Kind: api.EventFinal, Event: &earlier})
+		w.records = append(w.records, &history.Record{Op: history.OpEvent, DueUs: 1e6, Client: "subscriber", Kind: api.EventFinal, Event: &earlier})
 	})},
 	{"a wait that misses a rejection", CheckRejected, "ended in not_found", after(func(w *world) {
 		loser := w.pay(0, dev(3), 1, 0)

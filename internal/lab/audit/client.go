@@ -27,10 +27,10 @@ var measureRules = [measures]struct {
 	baseWork:     {"base work", CheckFresh},
 }
 
-// A client is what one client was shown. It saw an older state if it was shown
-// some value, and a request that it sent after that was answered with less. So
-// two times for each value are enough, in whatever order its answers are read:
-// when it was first shown that much, and when it last asked and got no more.
+// A client is what one client was shown, for the check of monotonic reads. That is broken if the client
+// was shown some value, and a request that it sent afterwards was answered with a lower one. So two times
+// for each value are enough, in whatever order the answers are read: when the client was first shown at
+// least that value, and when it last asked and got at most that value.
 //
 // The nil client kept no token, and was promised nothing.
 type client struct {
@@ -86,7 +86,8 @@ func (a *auditor) checkClients() {
 	}
 }
 
-// checkClient goes down the values, keeping the first time that anything higher was shown.
+// checkClient looks for a read that went back. It visits the values from the highest down, keeping the
+// earliest time at which any higher value was shown.
 func (a *auditor) checkClient(name string, c *client, m measure) {
 	rule, shown := measureRules[m], slices.Sorted(maps.Keys(c.atLeast[m]))
 	a.checked[rule.check].Add(c.answers[m])

@@ -159,7 +159,7 @@ func (a *auditor) fetchCopy(ctx context.Context, g *gateway, height uint64, with
 	return s, nil
 }
 
-// describes compares the fields that most clients read with the raw block.
+// describes checks the JSON fields that most clients read against the raw block.
 func describes(block *api.Block, s *served) bool {
 	return block.Height == s.Height && block.Hash == s.hash.String() && block.Parent == s.Parent.String() &&
 		block.Producer == s.Producer.String() && block.Header == hex.EncodeToString(codec.Encode(&s.Header)) &&
@@ -199,7 +199,8 @@ func (a *auditor) readBody(texts []string) (*body, error) {
 	return b, nil
 }
 
-// zip215 is the rule for transfers' signatures, but that a small-order sender is refused.
+// zip215 is the rule for transfers' signatures. The protocol also refuses a sender whose key has small
+// order.
 var zip215 = &ed25519.Options{Verify: &ed25519.VerifyOptions{AllowSmallOrderR: true, AllowNonCanonicalA: true, AllowNonCanonicalR: true}}
 
 func allSigned(chainID ledger.Hash, transfers []ledger.Transfer) bool {

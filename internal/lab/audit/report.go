@@ -135,7 +135,7 @@ func (f *findings) fails(check Check, holds bool) bool {
 	return !holds
 }
 
-// require is fails and violate together.
+// require counts one comparison, and records a violation if it failed.
 func (f *findings) require(check Check, holds bool, format string, args ...any) bool {
 	if f.fails(check, holds) {
 		f.violate(check, format, args...)

@@ -16,7 +16,7 @@ type subscriber struct {
 	first, last uint64 // the lowest and highest block that it heard of
 }
 
-func (a *auditor) hearSubscriber(from source, c *client, r *history.EventRecord) {
+func (a *auditor) hearSubscriber(from source, c *client, r *history.Record) {
 	s := entryOf[subscriber](&a.said.subscribers, clientName{from.name, r.Client})
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -26,8 +26,9 @@ func (a *auditor) hearSubscriber(from source, c *client, r *history.EventRecord)
 	if r.Event == nil {
 		return
 	}
-	// An event is shown like any reply. A stream is resumed by its id alone, so final events are held
-	// only to each other, and not to what the client has read besides.
+	// An event counts as something that the client was shown, like any reply. But a stream is resumed by
+	// its id alone, so final events are compared only with each other, and not with the client's other
+	// reads.
 	shown := history.Try{SentUs: r.DueUs, AtUs: r.DueUs}
 	c.sawAtLeast(signedHeight, from, shown, r.Event.Height)
 	if r.Kind == api.EventFinal {
@@ -61,8 +62,8 @@ func (s *subscriber) heardOf(height uint64) {
 	s.last = max(s.last, height)
 }
 
-// hearFinalEvent holds a gateway to the status that it gave just after the event.
-func (a *auditor) hearFinalEvent(from source, event history.Answer, r *history.EventRecord) {
+// hearFinalEvent checks a final event against the status that the gateway gave just after it.
+func (a *auditor) hearFinalEvent(from source, event history.Answer, r *history.Record) {
 	event.Status = api.Final
 	a.checkHash(from, event.Height, event.Hash)
 	a.checkDepth(from, event, r.DueUs)

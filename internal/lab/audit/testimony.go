@@ -112,7 +112,7 @@ func (a *auditor) readHistory(ctx context.Context, path string) error {
 		return fmt.Errorf("%s was recorded on the chain %s, but this is %s", path, reader.Run.ChainID, a.chainID)
 	}
 	var ended atomic.Bool
-	err = reader.Scan(ctx, func(line int, r *history.EventRecord) {
+	err = reader.Scan(ctx, func(line int, r *history.Record) {
 		if r.Op == history.OpEnd {
 			ended.Store(true)
 		}
@@ -125,7 +125,7 @@ func (a *auditor) readHistory(ctx context.Context, path string) error {
 }
 
 // hear checks one record against the chain.
-func (a *auditor) hear(from source, r *history.EventRecord) {
+func (a *auditor) hear(from source, r *history.Record) {
 	var c *client
 	if r.Client != "" {
 		c = entryOf[client](&a.said.clients, clientName{from.name, r.Client})
@@ -155,7 +155,7 @@ func (a *auditor) hear(from source, r *history.EventRecord) {
 	}
 }
 
-func (a *auditor) hearOfTransfer(from source, c *client, r *history.EventRecord, try history.Try) {
+func (a *auditor) hearOfTransfer(from source, c *client, r *history.Record, try history.Try) {
 	where, inChain := a.chain.places[shorten(parseHash(r.ID))]
 	switch {
 	case try.Saved():
@@ -216,7 +216,7 @@ func (a *auditor) checkDepth(from source, told history.Answer, atUs int64) {
 
 // checkCannotSucceed checks the reason for refusing a transfer for good. A
 // wallet that is told so pays again, and would pay twice if it were wrong.
-func (a *auditor) checkCannotSucceed(from source, r *history.EventRecord, told history.Answer) {
+func (a *auditor) checkCannotSucceed(from source, r *history.Record, told history.Answer) {
 	raw, _ := hex.DecodeString(r.Transfer)
 	t, err := ledger.ParseTransfer(raw)
 	if err != nil || a.chain.state == nil || a.chain.halted {

@@ -18,7 +18,7 @@ type fruitlessWait struct {
 }
 
 // hearOfWait keeps what checkWaits needs of a try.
-func (t *testimony) hearOfWait(from source, r *history.EventRecord, try history.Try) {
+func (t *testimony) hearOfWait(from source, r *history.Record, try history.Try) {
 	endUs := try.SentUs + 1000*r.WaitMs
 	fruitless := r.WaitMs > 0 && try.Code == api.CodeNotFound && try.AtUs >= endUs
 	if !fruitless && try.Status != api.Rejected {
@@ -34,7 +34,8 @@ func (t *testimony) hearOfWait(from source, r *history.EventRecord, try history.
 	}
 }
 
-// checkWaits finds the waits during which their own gateway told somebody else `rejected`.
+// checkWaits finds long polls that timed out although, while they were open, the same gateway told
+// somebody else that the transfer was rejected.
 func (a *auditor) checkWaits() {
 	for q, times := range a.said.rejectedAtUs {
 		for _, w := range a.said.fruitless[q] {

@@ -47,7 +47,7 @@ type world struct {
 	base    fakeBase
 	fork    []ledger.Hash // the heaviest
 
-	records  []*history.EventRecord
+	records  []*history.Record
 	lab      LabRecord
 	evidence []api.Evidence
 	balances func(*api.Account)
@@ -203,36 +203,36 @@ func (w *world) mine(ops ...[]byte) {
 }
 
 // told adds a request that began after all earlier ones had ended.
-func (w *world) told(r history.EventRecord, answer history.Answer) *history.EventRecord {
+func (w *world) told(r history.Record, answer history.Answer) *history.Record {
 	atUs := int64(10 * (len(w.records) + 1))
 	r.Tries = []history.Try{{Via: len(w.records), SentUs: atUs, AtUs: atUs + 5, Answer: answer}}
 	w.records = append(w.records, &r)
 	return &r
 }
 
-func (w *world) toldOf(op string, t ledger.Transfer, answer history.Answer) *history.EventRecord {
-	return w.told(history.EventRecord{Op: op, Client: "wallet", ID: t.ID(w.chainID).String(), Transfer: hex.EncodeToString(t)}, answer)
+func (w *world) toldOf(op string, t ledger.Transfer, answer history.Answer) *history.Record {
+	return w.told(history.Record{Op: op, Client: "wallet", ID: t.ID(w.chainID).String(), Transfer: hex.EncodeToString(t)}, answer)
 }
 
 func (w *world) saved(status string, height, depth uint64) history.Answer {
 	return history.Answer{Status: status, Height: height, Hash: w.blocks[height].Hash().String(), Depth: depth}
 }
 
-func (w *world) toldBalance(client string, height uint64) *history.EventRecord {
-	return w.told(history.EventRecord{Op: history.OpRead, Client: client, Account: dev(1).String()}, history.Answer{Height: height, Balance: balance + 10*height})
+func (w *world) toldBalance(client string, height uint64) *history.Record {
+	return w.told(history.Record{Op: history.OpRead, Client: client, Account: dev(1).String()}, history.Answer{Height: height, Balance: balance + 10*height})
 }
 
-func (w *world) toldStatus(client string, baseHeight, anchored, final uint64) *history.EventRecord {
+func (w *world) toldStatus(client string, baseHeight, anchored, final uint64) *history.Record {
 	answer := w.saved("", worldHeight, 0)
 	answer.BaseHeight, answer.BaseHash, answer.AnchoredHeight, answer.FinalHeight = baseHeight, w.fork[baseHeight].String(), anchored, final
-	return w.told(history.EventRecord{Op: history.OpStatus, Client: client}, answer)
+	return w.told(history.Record{Op: history.OpStatus, Client: client}, answer)
 }
 
 func (w *world) writeHistory() {
 	event := func(kind, id string, answer history.Answer) {
-		w.records = append(w.records, &history.EventRecord{Op: history.OpEvent, DueUs: int64(10 * (len(w.records) + 1)), Client: "subscriber", Kind: kind, ID: id, Event: &answer})
+		w.records = append(w.records, &history.Record{Op: history.OpEvent, DueUs: int64(10 * (len(w.records) + 1)), Client: "subscriber", Kind: kind, ID: id, Event: &answer})
 	}
-	w.records = append(w.records, &history.EventRecord{Op: history.OpStream, Client: "subscriber", Stream: &history.Stream{Accounts: []string{dev(1).String()}}})
+	w.records = append(w.records, &history.Record{Op: history.OpStream, Client: "subscriber", Stream: &history.Stream{Accounts: []string{dev(1).String()}}})
 	for _, b := range w.blocks[1:] {
 		confirmed := w.saved(api.Confirmed, b.Height, 0)
 		w.toldOf(history.OpResend, b.Transfers[0], history.Answer{Status: api.Pending})
@@ -254,8 +254,8 @@ func (w *world) writeHistory() {
 }
 
 // find returns the first record of an op and kind that names a height.
-func (w *world) find(op, kind string, height uint64) *history.EventRecord {
-	return w.records[slices.IndexFunc(w.records, func(r *history.EventRecord) bool {
+func (w *world) find(op, kind string, height uint64) *history.Record {
+	return w.records[slices.IndexFunc(w.records, func(r *history.Record) bool {
 		return r.Op == op && r.Kind == kind && (r.Last().Height == height || r.Event != nil && r.Event.Height == height)
 	})]
 }
@@ -291,11 +291,11 @@ func (w *world) config() Config {
 	path := filepath.Join(w.t.TempDir(), "history.jsonl")
 	file, err := history.Create(path)
 	require.NoError(w.t, err)
-	file.Write(&history.EventRecord{Op: history.OpStart, Run: &history.Run{Version: history.Version, ChainID: w.chainID.String()}})
+	file.Write(&history.Record{Op: history.OpStart, Run: &history.Run{Version: history.Version, ChainID: w.chainID.String()}})
 	for _, r := range slices.Backward(w.records) { // the order of lines means nothing
 		file.Write(r)
 	}
-	file.Write(&history.EventRecord{Op: history.OpEnd})
+	file.Write(&history.Record{Op: history.OpEnd})
 	require.NoError(w.t, file.Close())
 	return Config{
 		Genesis: w.genesis, Gateways: []string{w.gateway(w.served[0]), w.gateway(w.served[1])}, Histories: []string{path}, Base: &w.base,

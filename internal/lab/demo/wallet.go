@@ -47,7 +47,7 @@ func (w *wallet) awaitBlock(ctx context.Context, height uint64, done func(api.Bl
 	return await(ctx, w, fmt.Sprintf("/v1/blocks/%d", height), done)
 }
 
-// await asks again and again until it likes the reply.
+// await polls until the reply meets a condition.
 func await[Reply any](ctx context.Context, w *wallet, path string, done func(Reply) bool) (Reply, error) {
 	for {
 		reply, err := get[Reply](ctx, w, path)

@@ -349,8 +349,8 @@ func (d *Devnet) launch(m *member) error {
 	return nil
 }
 
-// threadsPerSigner shares the cores out, twice over. If each of 200 signers
-// took the machine for its own, their idle threads and collectors would use it up.
+// threadsPerSigner gives each signer twice its share of the cores. If each of 200 signers ran a thread for
+// every core, their idle threads and garbage collectors would use up the machine.
 func (d *Devnet) threadsPerSigner() int {
 	cores := runtime.GOMAXPROCS(0)
 	return min(max(2*cores/len(d.Genesis.Signers.Signers), 2), cores)

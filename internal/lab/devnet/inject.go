@@ -50,11 +50,12 @@ func (f *injection) report() fault.Report {
 type kind struct {
 	// aim chooses victims, and does whatever must come before the fault.
 	aim func(*Devnet, context.Context, *injection, fault.Roster) error
-	// strike does what reconciling the processes with the faults does not.
+	// strike does any part of the fault that is not just a change in the desired state of the processes.
+	// See Devnet.change.
 	strike func(*Devnet, context.Context, *injection) error
 	// follow runs again and again while the fault lasts.
 	follow func(*Devnet, context.Context, *injection)
-	// lift runs just before the fault ends, and says if it never took place.
+	// lift runs just before the fault ends, and returns an error if the fault never took place.
 	lift func(*Devnet, context.Context, *injection) error
 	// lasting says that without for_ms it stays until it is healed.
 	lasting bool

@@ -18,7 +18,7 @@ import (
 // untilLifted outlasts any fault.
 const untilLifted = 24 * time.Hour
 
-// ControlBase lends out the controls of the base chain.
+// ControlBase gives the caller the use of the base chain's controls.
 func (d *Devnet) ControlBase(use func(simchain.Controller) error) error {
 	_, err := control.ByShortPath(rig.Socket(RigFolder(d.Dir, "base")), func(socket string) (any, error) {
 		return nil, use(simchain.NewControl(socket))

@@ -72,7 +72,7 @@ func (d *Devnet) aimRestore(ctx context.Context, f *injection, roster fault.Rost
 	if err := aimVictims(d, ctx, f, roster); err != nil {
 		return err
 	}
-	// From 40% on, old journals that nothing exposes are beyond what the protocol promises.
+	// The protocol promises nothing if 40% of the weight goes back to old vote journals without noticing.
 	if f.Spec.Journal == "" {
 		f.Spec.Journal = "hidden"
 		if roster.Share(f.Victims) >= 0.4 {

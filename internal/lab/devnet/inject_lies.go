@@ -101,7 +101,8 @@ func (d *Devnet) followLyingProducer(ctx context.Context, f *injection) {
 	}
 }
 
-// aimHoldUp picks the attackers, which are the victims' first, and those who abet them.
+// aimHoldUp picks the attacking producers, which come first among the victims, and the nodes that help
+// them.
 func (d *Devnet) aimHoldUp(_ context.Context, f *injection, roster fault.Roster) (err error) {
 	f.Victims, err = roster.Victims(fault.Spec{Nodes: f.Spec.Nodes, Pick: "current"})
 	if err != nil {
@@ -190,8 +191,8 @@ func (d *Devnet) reformSigners(ctx context.Context, f *injection) error {
 	return errors.Join(err, changeErr)
 }
 
-// disownVotes discards a liar's journal even if its host has not yet found it
-// wanting: the last lies may still be on their way into a certificate.
+// disownVotes discards a liar's vote journal, even if the honest node inside has not yet noticed votes
+// missing from it: the last false votes may still be on their way into a certificate.
 func disownVotes(m *member) error {
 	config, err := service.LoadConfig(filepath.Join(m.Dir, configFile))
 	if err != nil {

@@ -59,7 +59,8 @@ func (p *process) running() bool {
 	}
 }
 
-// exitsBefore allows for a process that has hung up because it is on its way out.
+// exitsBefore reports whether the process exits before ctx ends. One that has dropped a connection may
+// just be on its way out.
 func (p *process) exitsBefore(ctx context.Context) bool {
 	select {
 	case <-p.exited:

@@ -90,7 +90,8 @@ func lostGateways(r *Run) {
 		shown := r.Status().Height
 		wipe := r.Inject("wipe nodes=%s %s", strings.Join(r.named("gateway"), ","), untilHealed)
 		r.Prove(wipe.Counts["files_erased"] > 0, "there were no files to erase")
-		// By the second snapshot, signers that waited for nobody would drop what the bucket does not have yet.
+		// Wait for two snapshots. By then, a signer that did not wait for the archive would have dropped
+		// blocks that the bucket lacks.
 		for snapshot, left := float64(shown), 2; left > 0; left-- {
 			r.Await("a signer's next snapshot", func() bool { return r.counter(signer, "quillway_chain_snapshot_height") > snapshot })
 			snapshot = r.counter(signer, "quillway_chain_snapshot_height")
@@ -284,7 +285,7 @@ func (r *Run) checkReceipt(gateway string, verifier *ledger.Verifier, transfer l
 	return err
 }
 
-// insist asks again only while the gateway is too busy.
+// insist makes a request, and retries only while the gateway says that it is overloaded.
 func (r *Run) insist(url string, reply any) error {
 	for deadline := time.Now().Add(waitTimeout); ; {
 		err := call(r.ctx, url, nil, reply)

@@ -27,7 +27,7 @@ func init() {
 	register(&Drill{Name: "rolling-restart", About: "Every node is stopped and started again, one after the other", Script: rollingRestart})
 }
 
-// roles gives victims of each role, as many as the network can lose and go on.
+// roles lists, for each role, as many victims as the network can lose without stopping.
 var roles = []struct {
 	name, victims string
 	targets       Targets
@@ -58,7 +58,7 @@ func powerLoss(r *Run) {
 		r.Heal(kill)
 		r.AwaitBaseBlocks(1)
 	})
-	// The aim is by the clock, so on a busy machine it may take more rounds to hit.
+	// The kill is timed by the clock, so on a busy machine it may take more rounds to hit the step.
 	const maxRounds = 5 * signingSteps
 	hits := 0
 	for round := 0; round < signingSteps || hits == 0 && round < maxRounds; round++ {

@@ -121,7 +121,7 @@ func (r *Run) awaitVerdict(f forgery, height uint64, verdict string) {
 	}
 }
 
-// refuse watches nodes that can hear nobody but forgers, until each has given up on them.
+// refuse waits until nodes that can hear only forgers have each given up on the forged history.
 func (r *Run) refuse(campaign *forger.Campaign, names ...string) {
 	for _, name := range names {
 		r.Await(name+" to say that it lacks what the base chain names", func() bool {

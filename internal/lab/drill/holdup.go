@@ -11,7 +11,8 @@ import (
 
 // These drills' producers sign nothing false, and try to keep the job while wallets wait.
 
-// heldUp is for a producer that attacks, and limping for one that has been at it for a while.
+// heldUp has the targets for when a producer begins its attack, and limping those for when it has kept it
+// up for a while.
 var (
 	heldUp  = Targets{P99: 8 * time.Second}
 	limping = Targets{P99: 4 * time.Second}

@@ -71,7 +71,7 @@ func (r *Run) shortcutPastRival(thieves []string) {
 	const pastFirstSnapshot = 70
 	r.Await("a snapshot", func() bool { return r.Status().Height > pastFirstSnapshot })
 	awaitFinality(r)
-	// The forger serves links and a history of his own, which is longer, and has an anchor too.
+	// The forger serves links and a history of its own, which is longer, and has an anchor too.
 	f := r.forge(thieves, 2, r.Status().Height+forgedLead)
 	campaign := r.press(f.Press)
 	r.anchor(f, f.Tip().Height)

@@ -54,8 +54,9 @@ func (r *Run) replaced(f fault.Report) fault.Report {
 	return f
 }
 
-// maxSettings bounds how often a scene is set, if hand-offs that a busy machine causes keep getting in its way.
-const maxSettings = 5
+// maxSceneTries bounds how often a scene is set up again when a busy machine causes hand-offs that spoil
+// it.
+const maxSceneTries = 5
 
 // partitionIntervals makes a partition last 30 s.
 const partitionIntervals = 15
@@ -119,7 +120,8 @@ func badBlock(r *Run) {
 		lie := r.Inject("bad_block flaw=omit_orphaned")
 		r.awaitDeed(lie, "bad_blocks")
 		r.replaced(lie)
-		// That was a block beside the newest. Now the winner of a reorg tries it on a whole tenure.
+		// So far the bad block competed with one block. Now the winner of a reorg tries the same on a
+		// whole tenure.
 		r.AwaitBlocks(2)
 		r.reorgUntilTheWinnerLies(lie)
 		r.AwaitBlocks(2)
@@ -132,7 +134,7 @@ func badBlock(r *Run) {
 // A winner that is slow to see the new fork, or to take its turn, is passed over, and with
 // the base chain halted only another reorg gives anyone a new chance. Nothing else excuses it.
 func (r *Run) reorgUntilTheWinnerLies(lie fault.Report) {
-	for range maxSettings {
+	for range maxSceneTries {
 		orphaned := r.Status().Base.Hash
 		r.Inject("reorg depth=1")
 		var first api.Block
@@ -150,14 +152,14 @@ func (r *Run) reorgUntilTheWinnerLies(lie fault.Report) {
 		}
 		r.Say("the reorg's winner was passed over before it lied, for attempt %d", first.Turn.Attempt)
 	}
-	r.Prove(false, "none of %d reorgs' winners left out the orphaned blocks", maxSettings)
+	r.Prove(false, "none of %d reorgs' winners left out the orphaned blocks", maxSceneTries)
 }
 
 func censor(r *Run) {
 	r.Scene("one sender is left out", HandOff, func() {
 		halt := r.Steady()
 		for nonce := uint64(0); !r.censorOne(nonce); nonce++ {
-			r.Prove(nonce+1 < maxSettings, "%d times, the censor lost its turn before the transfer reached it", maxSettings)
+			r.Prove(nonce+1 < maxSceneTries, "%d times, the censor lost its turn before the transfer reached it", maxSceneTries)
 		}
 		r.Heal(halt)
 	})

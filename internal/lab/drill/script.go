@@ -145,7 +145,7 @@ func (r *Run) Heal(f fault.Report) fault.Report {
 	return f
 }
 
-// lift is Heal for a fault that may have come to nothing, in a scene that is then set again.
+// lift is Heal for a fault that may have had no effect, in a scene that is then tried again.
 func (r *Run) lift(f fault.Report) fault.Report {
 	_, err := r.Net.Inject(r.ctx, fault.Spec{Kind: "heal", ID: f.ID})
 	r.Must(err)

@@ -53,7 +53,8 @@ func mustParse(r *Run, text string) ledger.Key {
 	return key
 }
 
-// settings are proved as a new wallet would, and compared with what the gateways say in words.
+// settings proves the settings as a new wallet would, and compares them with the unproven fields that the
+// gateways give.
 func (r *Run) settings() *ledger.Settings {
 	ctx, cancel := context.WithTimeout(r.ctx, waitTimeout)
 	defer cancel()

@@ -228,10 +228,9 @@ func nearestShare(candidates []Node, total uint64, share float64, lying bool) []
 	return best
 }
 
-// missOf says how badly weight stands in for the share asked for. Falling on
-// the other side of a line that the protocol draws is worse than any distance,
-// because it makes a different fault: 30% may be lost, 70% is a quorum, and
-// the promises end where 40% lies.
+// missOf scores how far a weight is from the share asked for. Being on the wrong side of one of the
+// protocol's thresholds is worse than any distance, because it makes a different fault: 30% may be lost,
+// 70% is a quorum, and nothing is promised once 40% lie.
 func missOf(weight, total uint64, share float64, lying bool) float64 {
 	if lying && 10*weight >= 4*total && share < 0.4 {
 		return math.Inf(1)

@@ -23,7 +23,8 @@ type Deeds struct {
 	Served   int // calls for heads and blocks
 }
 
-// A Campaign presses a history on nodes until it is closed. The history must not grow meanwhile.
+// A Campaign keeps offering a forged history to nodes until it is closed. The history must not grow
+// meanwhile.
 type Campaign struct {
 	history *History
 	mandate *ledger.Mandate // may be nil

@@ -48,10 +48,10 @@ func Create(path string) (*Writer, error) {
 }
 
 // Write appends a record. A failure to write is reported by Close.
-func (w *Writer) Write(r *EventRecord) { w.WriteLine(r.Line()) }
+func (w *Writer) Write(r *Record) { w.WriteLine(r.Line()) }
 
 // Line is the record as a history has it, without the end of the line.
-func (r *EventRecord) Line() []byte {
+func (r *Record) Line() []byte {
 	line, _ := json.Marshal(r) // a Record holds nothing that JSON cannot
 	return line
 }
@@ -103,7 +103,7 @@ func Open(path string) (*Reader, error) {
 		r.lines = bufio.NewReaderSize(unpacker, chunkBytes)
 		r.close = func() { unpacker.Close(); _ = file.Close() }
 	}
-	var start EventRecord
+	var start Record
 	line, _ := r.lines.ReadSlice('\n')
 	if json.Unmarshal(line, &start) != nil || start.Run == nil || start.Run.Version != Version {
 		r.Close()
@@ -121,7 +121,7 @@ func (r *Reader) Close() { r.close() }
 //
 // A last line without its newline, as a killed load leaves, is not visited.
 // Such a history has no end record.
-func (r *Reader) Scan(ctx context.Context, visit func(line int, r *EventRecord)) error {
+func (r *Reader) Scan(ctx context.Context, visit func(line int, r *Record)) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for next := 2; ctx.Err() == nil; {
@@ -155,9 +155,9 @@ func (r *Reader) nextChunk() ([]byte, error) {
 	return chunk, nil
 }
 
-func (r *Reader) parse(chunk []byte, number int, visit func(int, *EventRecord)) error {
+func (r *Reader) parse(chunk []byte, number int, visit func(int, *Record)) error {
 	for line := range bytes.Lines(chunk) {
-		var record EventRecord
+		var record Record
 		if err := json.Unmarshal(line, &record); err != nil {
 			return fmt.Errorf("%s, line %d: %w", r.path, number, err)
 		}

@@ -9,15 +9,15 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func scan(t *testing.T, path string) (map[int]*EventRecord, error) {
+func scan(t *testing.T, path string) (map[int]*Record, error) {
 	reader, err := Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer reader.Close()
 	var mu sync.Mutex
-	records := map[int]*EventRecord{}
-	return records, reader.Scan(t.Context(), func(line int, r *EventRecord) {
+	records := map[int]*Record{}
+	return records, reader.Scan(t.Context(), func(line int, r *Record) {
 		mu.Lock()
 		defer mu.Unlock()
 		records[line] = r
@@ -26,14 +26,14 @@ func scan(t *testing.T, path string) (map[int]*EventRecord, error) {
 
 func TestEveryRecordComesBackWithItsLineNumber(t *testing.T) {
 	const lines = 20_000 // several chunks
-	read := func(line int) *EventRecord {
-		return &EventRecord{Op: OpRead, DueUs: int64(line), Tries: []Try{{Via: 1, Answer: Answer{Balance: 1 << 62, Height: 3}}}}
+	read := func(line int) *Record {
+		return &Record{Op: OpRead, DueUs: int64(line), Tries: []Try{{Via: 1, Answer: Answer{Balance: 1 << 62, Height: 3}}}}
 	}
 	for _, name := range []string{"plain.jsonl", "packed.jsonl.zst"} {
 		path := filepath.Join(t.TempDir(), name)
 		writer, err := Create(path)
 		require.NoError(t, err)
-		writer.Write(&EventRecord{Op: OpStart, Run: &Run{Version: Version}})
+		writer.Write(&Record{Op: OpStart, Run: &Run{Version: Version}})
 		for line := 2; line <= lines; line++ {
 			writer.Write(read(line))
 		}
@@ -50,7 +50,7 @@ func TestEveryRecordComesBackWithItsLineNumber(t *testing.T) {
 
 const startLine = `{"op":"start","run":{"version":1}}` + "\n"
 
-func scanText(t *testing.T, text string) (map[int]*EventRecord, error) {
+func scanText(t *testing.T, text string) (map[int]*Record, error) {
 	path := filepath.Join(t.TempDir(), "history")
 	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
 	return scan(t, path)

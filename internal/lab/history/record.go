@@ -30,9 +30,8 @@ const (
 	CodeShed    = "shed"    // not sent: the load had too many requests open
 )
 
-// An EventRecord is one line. Times are Unix microseconds, taken from a clock that
-// never goes back.
-type EventRecord struct {
+// A Record is one line of a history. Times are Unix microseconds, taken from a clock that never goes back.
+type Record struct {
 	Op     string `json:"op"`
 	DueUs  int64  `json:"due_us"`
 	DoneUs int64  `json:"done_us,omitempty"` // when the client stopped waiting, whatever it knew by then
@@ -106,7 +105,7 @@ type Answer struct {
 }
 
 // Last returns the answer to the record's last try, if it had one.
-func (r *EventRecord) Last() Answer {
+func (r *Record) Last() Answer {
 	if len(r.Tries) == 0 {
 		return Answer{}
 	}

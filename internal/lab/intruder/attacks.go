@@ -99,9 +99,9 @@ func statusIn(frame []byte) *tenure.Status {
 	return status
 }
 
-// ForgedFrames has 32 keys send every node what is dearest to refute: certificates and evidence whose
-// signatures are real but for something else, and claims of blocks that they never serve. Nodes stop
-// listening to a forger until it connects again, so each does that often.
+// ForgedFrames has 32 keys send every node what costs most to refute: certificates and evidence whose
+// signatures are real but for something else, and claims of blocks that they never serve. Nodes ignore a
+// forger until it connects again, so each reconnects often.
 func ForgedFrames(ctx context.Context, t Target) error {
 	var frames atomic.Pointer[[][]byte]
 	frames.Store(new([][]byte))

@@ -32,7 +32,7 @@ const margin = 250 * time.Millisecond
 
 var timing = tenure.DefaultTiming
 
-// clocks follows the signers' own, from the statuses that the host sends.
+// clocks estimates the signers' deadlines, from the statuses that the host sends.
 type clocks struct {
 	roused              bool
 	height              uint64
@@ -119,8 +119,9 @@ func (l *Liar) dawdle(plot *plot, p *tenure.Proposal) ([]version, error) {
 	return []version{v}, nil
 }
 
-// splitComplaints lets the second half of the signers find the proposal late, and then contents them
-// while it resigns to the first.
+// splitComplaints sends the proposal to the second half of the signers only after they have complained, so
+// that they withdraw the complaint, and later tells the first half that the producer has resigned. So a
+// quorum never complains at once.
 func (l *Liar) splitComplaints(v version, turn ledger.Turn) {
 	signers := l.chain().Tip().Signers.Signers
 	first, second := signers[:len(signers)/2], signers[len(signers)/2:]
@@ -131,8 +132,8 @@ func (l *Liar) splitComplaints(v version, turn ledger.Turn) {
 	l.tell(first, tenure.Encode(&tenure.Heartbeat{Turn: turn, Resigned: true}))
 }
 
-// abetting is the lie of a signer or listed gateway that helps, if there is one, and whether one of
-// its accomplices has the turn.
+// abetting returns the lie of a signer or listed gateway that helps an attacker, if there is one, and
+// whether one of its accomplices has the turn.
 func (l *Liar) abetting() (lie *Lie, accompliceActs bool) {
 	lie = l.lie("abet")
 	if lie == nil {

@@ -12,7 +12,7 @@ import (
 // take is then handed from one to the next through the scheduler, for seconds, and that would be
 // counted as the network's delay. So wallets share only the things in this file, none of which parks them.
 
-// A quota is so many of something.
+// A quota is a counting semaphore that fails instead of blocking.
 type quota struct {
 	most  int64
 	taken atomic.Int64
@@ -35,7 +35,8 @@ type backlog struct {
 	waiting chan func() // has room for as many as its user lets wait
 }
 
-// run never blocks. The group is done when every job is.
+// run starts a job, or queues it if too many are running. It never blocks. The group is done when every
+// job is.
 func (b *backlog) run(group *sync.WaitGroup, job func()) {
 	if b.open.Add(1) > b.room {
 		b.waiting <- job
@@ -49,7 +50,8 @@ func (b *backlog) run(group *sync.WaitGroup, job func()) {
 	})
 }
 
-// spread returns contexts that end with ctx. Each has a lock, which every request under it takes.
+// spread returns many contexts that end with ctx. Every request takes its context's lock, so sharing one
+// would make that lock a bottleneck.
 func spread(ctx context.Context) (contexts []context.Context) {
 	for range 256 {
 		child, cancel := context.WithCancel(ctx)
@@ -67,7 +69,7 @@ type recorder struct {
 }
 
 type encoded struct {
-	*history.EventRecord
+	*history.Record
 	line []byte
 }
 
@@ -75,7 +77,7 @@ func startRecorder(t *tally, w *history.Writer) *recorder {
 	r := &recorder{records: make(chan encoded, maxOpenSubmissions), history: w}
 	r.done.Go(func() {
 		for e := range r.records {
-			t.add(e.EventRecord)
+			t.add(e.Record)
 			if w != nil {
 				w.WriteLine(e.line)
 			}
@@ -85,8 +87,8 @@ func startRecorder(t *tally, w *history.Writer) *recorder {
 }
 
 // record takes a record that must not change afterwards.
-func (r *recorder) record(record *history.EventRecord) {
-	e := encoded{EventRecord: record}
+func (r *recorder) record(record *history.Record) {
+	e := encoded{Record: record}
 	if r.history != nil {
 		e.line = record.Line()
 	}

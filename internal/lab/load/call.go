@@ -120,12 +120,12 @@ func (g *gateway) exchange(ctx context.Context, q request) (status int, body []b
 	return response.StatusCode, body, err
 }
 
-func addTry(record *history.EventRecord, try history.Try) {
+func addTry(record *history.Record, try history.Try) {
 	record.Tries = append(record.Tries[:min(len(record.Tries), maxTries-1)], try)
 }
 
 // finish records a request whose client has stopped waiting.
-func (r *run) finish(record *history.EventRecord, doneUs int64) {
+func (r *run) finish(record *history.Record, doneUs int64) {
 	record.DoneUs = doneUs
 	r.record(record)
 }

@@ -24,8 +24,8 @@ const (
 	poolsPerLane = 4
 	// maxConnections of one pool. Each carries as many requests as its gateway allows.
 	maxConnections = 256
-	// maxWaitingHTTP1 is the connections of the submissions' lane over HTTP/1.1. Past half of its
-	// 28,000 ports for one address, Linux searches for each, and dialling takes every core.
+	// maxWaitingHTTP1 bounds the connections for submissions over HTTP/1.1. Once half of its 28,000 ports
+	// for one address are in use, Linux searches for each free one, and dialling takes every core.
 	maxWaitingHTTP1 = 13_000
 	// fullPoolPause is how long a request waits before it looks for room again.
 	fullPoolPause = 5 * time.Millisecond

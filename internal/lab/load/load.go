@@ -211,7 +211,7 @@ func (r *run) play(ctx context.Context, plan plan) *Result {
 	r.requests.Wait()
 	giveUp()
 	r.extras.Wait()
-	r.record(&history.EventRecord{Op: history.OpEnd, DueUs: endUs, DoneUs: r.nowUs()})
+	r.record(&history.Record{Op: history.OpEnd, DueUs: endUs, DoneUs: r.nowUs()})
 
 	r.recorder.stop()
 	result := r.tally.result()
@@ -233,7 +233,7 @@ func (r *run) begin(ctx context.Context) {
 	fromUs := r.startUs + r.WarmUp.Microseconds()
 	r.tally = newTally(fromUs, forever)
 	r.recorder = startRecorder(r.tally, r.history)
-	r.record(&history.EventRecord{Op: history.OpStart, DueUs: r.startUs, Run: &history.Run{
+	r.record(&history.Record{Op: history.OpStart, DueUs: r.startUs, Run: &history.Run{
 		Version:       history.Version,
 		ChainID:       r.chainID.String(),
 		Gateways:      r.Gateways,
@@ -245,7 +245,7 @@ func (r *run) begin(ctx context.Context) {
 	}
 }
 
-func (r *run) record(record *history.EventRecord) { r.recorder.record(record) }
+func (r *run) record(record *history.Record) { r.recorder.record(record) }
 
 // nowUs reads the monotonic clock, as Unix microseconds.
 func (r *run) nowUs() int64 { return r.epoch.UnixMicro() + time.Since(r.epoch).Microseconds() }

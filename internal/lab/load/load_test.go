@@ -30,12 +30,12 @@ func traceConfig(t *testing.T, n *fakeNetwork, trace string, gateways ...string)
 	return config
 }
 
-func recorded(t *testing.T, path, op string) (records []*history.EventRecord) {
+func recorded(t *testing.T, path, op string) (records []*history.Record) {
 	reader, err := history.Open(path)
 	require.NoError(t, err)
 	defer reader.Close()
 	var mu sync.Mutex
-	require.NoError(t, reader.Scan(t.Context(), func(_ int, r *history.EventRecord) {
+	require.NoError(t, reader.Scan(t.Context(), func(_ int, r *history.Record) {
 		mu.Lock()
 		defer mu.Unlock()
 		if r.Op == op {
@@ -220,7 +220,7 @@ func TestAWindowHoldsOnlyWhatWasDueInIt(t *testing.T) {
 	for second, waitMs := range []int64{9000, 100, 200, 50} {
 		dueUs := (9 + int64(second)) * secondUs
 		confirmed := history.Try{Answer: history.Answer{Status: api.Confirmed}}
-		tally.add(&history.EventRecord{Op: history.OpTransfer, DueUs: dueUs, DoneUs: dueUs + 1000*waitMs, Tries: []history.Try{confirmed}})
+		tally.add(&history.Record{Op: history.OpTransfer, DueUs: dueUs, DoneUs: dueUs + 1000*waitMs, Tries: []history.Try{confirmed}})
 	}
 	result := tally.result()
 	require.InDelta(t, 200, result.MaxMs, 1, "the warm-up is left out")
@@ -234,9 +234,9 @@ func TestAGapIsTimeWithNoNewBlockOnAnyGateway(t *testing.T) {
 		tally := newTally(secondUs, forever)
 		for _, shown := range [][2]int64{{1, 1}, {2, 3}, {3, 8}, {2, 9}, {4, 10}} {
 			status := history.Try{Answer: history.Answer{Height: uint64(shown[0]), Hash: "00"}}
-			tally.add(&history.EventRecord{Op: history.OpStatus, DoneUs: shown[1] * secondUs, Tries: []history.Try{status}})
+			tally.add(&history.Record{Op: history.OpStatus, DoneUs: shown[1] * secondUs, Tries: []history.Try{status}})
 		}
-		tally.add(&history.EventRecord{Op: history.OpEnd, DueUs: endSecond * secondUs})
+		tally.add(&history.Record{Op: history.OpEnd, DueUs: endSecond * secondUs})
 		return tally.result().LongestBlockGapMs
 	}
 	require.Equal(t, 5000.0, gapMs(11))

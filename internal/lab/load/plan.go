@@ -131,8 +131,8 @@ func (r *run) stopped() bool {
 
 func roundUp(n, step int64) int64 { return (n + step - 1) / step * step }
 
-// launch starts operations that are due. A batch is answered when all of it is
-// confirmed, so only one sender's transfers share one: they wait for each other anyway.
+// launch starts the operations that are due. Only transfers of one sender share a batch: a batch is
+// answered when all of it is confirmed, and those wait for each other anyway.
 func (r *run) launch(ctx context.Context, ops []op) {
 	type route struct {
 		from   uint64
@@ -164,6 +164,6 @@ func (r *run) launch(ctx context.Context, ops []op) {
 
 // newRecord begins the record of an operation. Nothing that outlives launch may
 // keep the op itself, which would keep its whole second in memory.
-func (r *run) newRecord(o *op) *history.EventRecord {
-	return &history.EventRecord{Op: o.kind, DueUs: r.startUs + o.atUs, Client: o.client, ID: o.id, Kind: o.name}
+func (r *run) newRecord(o *op) *history.Record {
+	return &history.Record{Op: o.kind, DueUs: r.startUs + o.atUs, Client: o.client, ID: o.id, Kind: o.name}
 }

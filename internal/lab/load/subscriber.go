@@ -74,7 +74,7 @@ func (s *subscriber) stay(ctx context.Context, g *gateway) bool {
 	if s.lastID != "" {
 		request.Header.Set("Last-Event-ID", s.lastID)
 	}
-	record := &history.EventRecord{Op: history.OpStream, DueUs: s.load.nowUs(), Client: s.name,
+	record := &history.Record{Op: history.OpStream, DueUs: s.load.nowUs(), Client: s.name,
 		Stream: &history.Stream{Via: g.index, Accounts: s.accounts, LastEventID: s.lastID}}
 	response, err := g.roundTrip(laneWatch, request)
 	if err != nil {
@@ -136,7 +136,7 @@ func (s *subscriber) receive(ctx context.Context, g *gateway, name, data string)
 	if json.Unmarshal([]byte(data), &event) != nil {
 		return
 	}
-	record := &history.EventRecord{Op: history.OpEvent, DueUs: s.load.nowUs(), Client: s.name, Kind: name, ID: event.ID, Event: &history.Answer{
+	record := &history.Record{Op: history.OpEvent, DueUs: s.load.nowUs(), Client: s.name, Kind: name, ID: event.ID, Event: &history.Answer{
 		Status: event.Status, Height: event.Height, Hash: event.Hash + event.BlockHash,
 		Depth: event.Depth, BaseHeight: event.Base.Height, BaseHash: event.Base.Hash,
 	}}
@@ -155,5 +155,5 @@ func (s *subscriber) receive(ctx context.Context, g *gateway, name, data string)
 func (s *subscriber) askElsewhere(ctx context.Context, g *gateway) {
 	try := s.load.askStatus(ctx, s.load.gateways.pick(g.index+1), s.load.client(s.name))
 	s.askedAfter = max(s.askedAfter, try.Height)
-	s.load.recordTry(&history.EventRecord{Op: history.OpStatus, Client: s.name}, try)
+	s.load.recordTry(&history.Record{Op: history.OpStatus, Client: s.name}, try)
 }

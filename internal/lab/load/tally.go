@@ -52,7 +52,7 @@ type tally struct {
 	firstDoneUs, lastDoneUs int64            // of confirmations
 	endUs                   int64
 
-	// For progress, warm-up included.
+	// These count the warm-up too, and are only for showing progress.
 	open      atomic.Int64
 	confirmed int
 	height    uint64
@@ -70,7 +70,7 @@ func newTally(fromUs, untilUs int64) *tally {
 	}
 }
 
-func (t *tally) add(r *history.EventRecord) {
+func (t *tally) add(r *history.Record) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	last := r.Last()
@@ -104,7 +104,7 @@ func (t *tally) add(r *history.EventRecord) {
 	}
 }
 
-func (t *tally) addTries(r *history.EventRecord) {
+func (t *tally) addTries(r *history.Record) {
 	for i, try := range r.Tries {
 		if i == 0 {
 			count(t.lateness, try.SentUs-r.DueUs)
@@ -118,7 +118,7 @@ func (t *tally) addTries(r *history.EventRecord) {
 	}
 }
 
-func (t *tally) addTransfer(r *history.EventRecord, last history.Answer) {
+func (t *tally) addTransfer(r *history.Record, last history.Answer) {
 	t.counts.Retries += int64(max(len(r.Tries)-1, 0))
 	switch {
 	case last.Saved():
@@ -142,7 +142,7 @@ func (t *tally) addTransfer(r *history.EventRecord, last history.Answer) {
 	count(entry(t.seconds, int((r.DueUs-t.fromUs)/secondUs), newCoarseHistogram), roundUp(waitUs, 1000)/1000)
 }
 
-func (t *tally) addRead(r *history.EventRecord, last history.Answer) {
+func (t *tally) addRead(r *history.Record, last history.Answer) {
 	t.counts.Reads++
 	waitUs := r.DoneUs - r.DueUs
 	if last.Code != "" {
@@ -245,7 +245,7 @@ func Summarise(ctx context.Context, paths []string, skip, length time.Duration) 
 		t.untilUs = fromUs + length.Microseconds()
 	}
 	for _, reader := range readers {
-		if err := reader.Scan(ctx, func(_ int, r *history.EventRecord) { t.add(r) }); err != nil {
+		if err := reader.Scan(ctx, func(_ int, r *history.Record) { t.add(r) }); err != nil {
 			return nil, err
 		}
 	}

@@ -10,7 +10,7 @@ import (
 // startTransfers submits one client's transfers together. It never blocks, so
 // the plan ends on time whatever the gateways do.
 func (r *run) startTransfers(ctx context.Context, ops []*op) {
-	open := make([]*history.EventRecord, len(ops))
+	open := make([]*history.Record, len(ops))
 	for i, o := range ops {
 		open[i] = r.newRecord(o)
 		open[i].Transfer, open[i].Group, open[i].Rival = o.payload, o.group, o.rival
@@ -33,7 +33,7 @@ func (r *run) startTransfers(ctx context.Context, ops []*op) {
 }
 
 // submitUntilSettled sends what is still open to one gateway after another.
-func (r *run) submitUntilSettled(ctx context.Context, open []*history.EventRecord, via int) {
+func (r *run) submitUntilSettled(ctx context.Context, open []*history.Record, via int) {
 	c := r.client(open[0].Client)
 	for tries, misses := 1, 0; ctx.Err() == nil; tries++ {
 		g := r.gateways.pick(via)
@@ -71,7 +71,7 @@ func (r *run) submitUntilSettled(ctx context.Context, open []*history.EventRecor
 
 // submit completes a request whose path is only a query. It returns a result for each transfer, or
 // none if the whole request failed.
-func (r *run) submit(ctx context.Context, g *gateway, q request, transfers []*history.EventRecord) (history.Try, []api.Result) {
+func (r *run) submit(ctx context.Context, g *gateway, q request, transfers []*history.Record) (history.Try, []api.Result) {
 	var try history.Try
 	var reply api.BatchReply
 	if len(transfers) == 1 {
@@ -92,7 +92,7 @@ func (r *run) submit(ctx context.Context, g *gateway, q request, transfers []*hi
 }
 
 // answers reports whether the results are about these transfers, in order.
-func answers(results []api.Result, transfers []*history.EventRecord) bool {
+func answers(results []api.Result, transfers []*history.Record) bool {
 	if len(results) != len(transfers) {
 		return false
 	}
@@ -115,7 +115,7 @@ func answerOf(result api.Result) history.Answer {
 
 func singleBody(transfer string) []byte { return []byte(`{"transfer":"` + transfer + `"}`) }
 
-func batchBody(transfers []*history.EventRecord) []byte {
+func batchBody(transfers []*history.Record) []byte {
 	body := make([]byte, 0, 32+len(transfers)*(len(transfers[0].Transfer)+3))
 	body = append(body, `{"transfers":[`...)
 	for _, t := range transfers {
@@ -134,7 +134,7 @@ func (r *run) startResend(ctx context.Context, o *op) {
 		if !r.sleepUntil(ctx, record.DueUs) {
 			return
 		}
-		try, results := r.submit(ctx, r.gateways.pick(via), request{client: r.client(record.Client)}, []*history.EventRecord{record})
+		try, results := r.submit(ctx, r.gateways.pick(via), request{client: r.client(record.Client)}, []*history.Record{record})
 		if results != nil {
 			try.Answer = answerOf(results[0])
 		}
@@ -157,7 +157,7 @@ func (r *run) startRead(ctx context.Context, o *op) {
 	})
 }
 
-func (r *run) readUntilAnswered(ctx context.Context, record *history.EventRecord, via int) {
+func (r *run) readUntilAnswered(ctx context.Context, record *history.Record, via int) {
 	q := request{lane: laneRead, client: r.client(record.Client), path: "/v1/accounts/" + record.Account}
 	for tries := 1; ; tries++ {
 		var account api.Account
@@ -173,7 +173,7 @@ func (r *run) readUntilAnswered(ctx context.Context, record *history.EventRecord
 	}
 }
 
-func (r *run) shed(record *history.EventRecord) {
+func (r *run) shed(record *history.Record) {
 	nowUs := r.nowUs()
 	addTry(record, history.Try{SentUs: nowUs, AtUs: nowUs, Answer: history.Answer{Code: history.CodeShed, Retry: true}})
 	r.finish(record, nowUs)

@@ -47,7 +47,7 @@ func (r *run) watchGateway(ctx context.Context, g *gateway) {
 			g.failed.Store(false)
 		}
 		if try.Answer != last {
-			r.recordTry(&history.EventRecord{Op: history.OpStatus}, try)
+			r.recordTry(&history.Record{Op: history.OpStatus}, try)
 		}
 		last = try.Answer
 		wait.For(ctx, watchEvery)
@@ -80,7 +80,7 @@ func (r *run) askStatus(ctx context.Context, g *gateway, c *client) history.Try 
 }
 
 // recordTry records a request that was sent when due, and only once.
-func (r *run) recordTry(record *history.EventRecord, try history.Try) {
+func (r *run) recordTry(record *history.Record, try history.Try) {
 	record.DueUs, record.Tries = try.SentUs, []history.Try{try}
 	r.finish(record, try.AtUs)
 }
@@ -93,7 +93,7 @@ func (r *run) awaitRivals(ctx context.Context, ops []op) {
 		if !ops[i].rival {
 			continue
 		}
-		record, g := &history.EventRecord{Op: history.OpLookup, ID: ops[i].id, WaitMs: waitMs}, r.gateways.pick(ops[i].via)
+		record, g := &history.Record{Op: history.OpLookup, ID: ops[i].id, WaitMs: waitMs}, r.gateways.pick(ops[i].via)
 		r.extras.Go(func() {
 			path := fmt.Sprintf("/v1/transfers/%s?wait=confirmed&timeout=%dms", record.ID, waitMs)
 			r.recordTry(record, r.lookUp(ctx, g, request{lane: laneSubmit, path: path}))
@@ -161,12 +161,12 @@ func (r *run) check(ctx context.Context) {
 	for wait.For(ctx, checkEvery) {
 		for _, id := range r.checker.questions() {
 			try := r.lookUp(ctx, next(), request{lane: laneWatch, client: c, path: "/v1/transfers/" + id})
-			r.recordTry(&history.EventRecord{Op: history.OpLookup, Client: checkerName, ID: id}, try)
+			r.recordTry(&history.Record{Op: history.OpLookup, Client: checkerName, ID: id}, try)
 			if try.Status == api.Final {
 				r.checker.toldFinal(id)
 			}
 		}
-		r.recordTry(&history.EventRecord{Op: history.OpStatus, Client: checkerName}, r.askStatus(ctx, next(), c))
+		r.recordTry(&history.Record{Op: history.OpStatus, Client: checkerName}, r.askStatus(ctx, next(), c))
 		via++ // so that no question is always put to the same gateway
 	}
 }

@@ -94,8 +94,8 @@ func (c *Claim) Keep() (*Claim, error) {
 	return patiently(func() (*Claim, error) { return markBlocks(c.First, c.count, kept) })
 }
 
-// patiently allows for a socket that has only just been closed: a process that
-// was being started at that moment holds a copy of it until its exec.
+// patiently retries, to allow for a socket that has only just been closed: a process that was being
+// started at that moment holds a copy of it until its exec.
 func patiently(try func() (*Claim, error)) (*Claim, error) {
 	const timeout, pause = 5 * time.Second, 50 * time.Millisecond
 	for deadline := time.Now().Add(timeout); ; time.Sleep(pause) {

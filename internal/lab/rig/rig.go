@@ -160,7 +160,8 @@ func (r *rig) orders() http.Handler {
 
 var errWitness = errors.New("a signature could not be recorded")
 
-// wrap puts the witness nearest to the node, and the liar outside it.
+// wrap layers the node's network: the witness is nearest to the node, so that it records only the node's
+// own votes, and the liar is outside it.
 func (r *rig) wrap(keys *service.Keys, connect service.Connect) service.Connect {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -116,7 +116,7 @@ func (c *conn) wake() {
 	}
 }
 
-// post is called with c.mu held.
+// post queues a write for delivery. The caller holds c.mu.
 func (c *conn) post(p delayedWrite) {
 	c.flight = append(c.flight, p)
 	c.bytes += len(p.data)

@@ -12,7 +12,7 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-// ownCauses are those that this node's operator can see to.
+// ownCauses lists the causes of trouble that this node's operator can fix alone.
 func ownCauses(c *service.Checkup) (causes []string) {
 	if c.Halted {
 		causes = append(causes, `An alarm, given below, has halted this node. Change nothing before you have read "Alarms" in the operators' guide.`)
@@ -42,7 +42,7 @@ func lagging(c *service.Checkup) string {
 	return fmt.Sprintf("It is still coming back, in the phase %s. That ends by itself, unless another cause is given.", c.Phase)
 }
 
-// sharedCauses are those that take other operators to mend.
+// sharedCauses lists the causes of trouble that need other operators.
 func (r *Report) sharedCauses(c *service.Checkup) (causes []string) {
 	others := slices.DeleteFunc(slices.Concat(c.Signers, c.Producers), func(m node.Member) bool { return m.Key == c.Key })
 	if !slices.ContainsFunc(others, func(m node.Member) bool { return m.Connected }) {
@@ -97,7 +97,7 @@ var troubles = map[ledger.Cause]string{
 	ledger.CausePassedOver:  "the turn is passing to a standing producer",
 }
 
-// backlogCause is for blocks that flow while wallets wait.
+// backlogCause explains why wallets are waiting although blocks are being signed.
 func backlogCause(c *service.Checkup) string {
 	if c.Role == service.Gateway {
 		return "The producer is leaving this gateway's transfers out, or more is sent than blocks can hold. " +
@@ -107,7 +107,8 @@ func backlogCause(c *service.Checkup) string {
 		"every standing producer is faulty, or that gateway is: compare backlog_ms in each gateway's /v1/status."
 }
 
-// failingTurns is what is left when everybody seems to be there.
+// failingTurns is the explanation of last resort, for when no block is signed although everybody seems to
+// be present.
 func failingTurns(c *service.Checkup) string {
 	cause := "Enough signers and a producer answer this node, yet turns end without a block"
 	if trouble, ok := troubles[c.Trouble]; ok {
@@ -148,7 +149,8 @@ func warnings(c *service.Checkup) (warnings []string) {
 	return warnings
 }
 
-// comingRules is the newest rule version that more weight knows than may lie.
+// comingRules returns the newest rule version that over 30% of the weight says it knows, which is more
+// than liars are assumed to hold.
 func comingRules(c *service.Checkup) (newest uint32) {
 	for _, s := range c.Signers {
 		if s.Release == nil || s.Release.NewestRules <= newest {

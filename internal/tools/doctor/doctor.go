@@ -21,11 +21,13 @@ import (
 )
 
 const (
-	// laggingBlocks behind this node is more than the time of a roll call explains.
+	// laggingBlocks is how far behind this node another may be before it counts as lagging. The time that
+	// a roll call takes explains less.
 	laggingBlocks = 10
 	// tolerableSkew is well within what signers allow a block's time to be ahead.
 	tolerableSkew = 2 * time.Second
-	// patientBaseIntervals pass without a base block, by chance, once in 400 blocks.
+	// patientBaseIntervals is how long the base chain may go without a block before that is reported. By
+	// chance it happens once in 400 blocks.
 	patientBaseIntervals = 6
 	// maxListed signers are printed, heaviest first.
 	maxListed = 20
@@ -107,7 +109,7 @@ func (r *Report) weigh(c *service.Checkup) {
 
 func (r *Report) quorum() bool { return 10*r.ReadyWeight >= 7*r.TotalWeight }
 
-// whyMissing is empty for a signer or producer that can do its work.
+// whyMissing says why a signer or producer cannot do its work, or returns "" if it can.
 func whyMissing(c *service.Checkup, m node.Member) string {
 	switch s := m.Condition; {
 	case !m.Connected:
@@ -128,7 +130,8 @@ func whyMissing(c *service.Checkup, m node.Member) string {
 	return ""
 }
 
-// othersAreAhead takes the word of more weight than can be missing from a quorum.
+// othersAreAhead reports whether this node is behind, by the word of more weight than a quorum can do
+// without.
 func othersAreAhead(c *service.Checkup) bool {
 	var ahead, total uint64
 	for _, s := range c.Signers {

@@ -29,7 +29,7 @@ func Found(ctx context.Context, genesis *ledger.Genesis, descriptors Descriptors
 	if err := enrol(genesis, descriptors); err != nil {
 		return err
 	}
-	// All that can be checked is checked before the balances, which take minutes.
+	// Check everything else first, since reading the balances takes minutes.
 	if err := genesis.Validate(); err != nil {
 		return err
 	}

@@ -81,7 +81,7 @@ func (n Node) check() error {
 	case n.Role == service.Signer && n.Name == "":
 		return errors.New("give the signer a --name, by which other operators will know it")
 	case n.Role == service.Signer:
-		// Made-up keys, so that a bad name or weight is refused before real ones exist.
+		// Validate with made-up keys, so that a bad name or weight is refused before real keys exist.
 		secret := ledger.NewVoteSecret(ledger.Hash{})
 		trial := service.Keys{Node: ledger.DevKey(0), Vote: secret}
 		set := ledger.SignerSet{Signers: []ledger.Signer{trial.Signer(n.Name, n.Address, n.Weight)}}

@@ -52,7 +52,7 @@ func Default() (Keyring, error) {
 	return Keyring(filepath.Join(config, "quillway")), nil
 }
 
-// A name is too short to be taken for an address.
+// A name's length is limited so that it can never be mistaken for an address.
 var nameForm = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_-]{0,31}$`)
 
 // Path returns the file of a key. Anything but a plain name is taken to be a path already.
@@ -191,8 +191,9 @@ func (a Account) refPath(mark []byte) string {
 	return filepath.Join(string(a)+".refs", fmt.Sprintf("%x", sha256.Sum256(mark)))
 }
 
-// Ref returns the ref that an order was given before, or else durably gives it this one. An order may
-// be known by several marks: the first that has a ref decides, and those that have none learn it.
+// Ref returns the ref that an order was given before, or else durably gives it this one. A mark is any
+// bytes that identify the order, and it may have several: the first mark that already has a ref decides,
+// and that ref is saved under those that have none.
 func (a Account) Ref(ref string, marks ...[]byte) (string, error) {
 	var unknown []string
 	for _, mark := range slices.Backward(marks) {
@@ -213,7 +214,7 @@ func (a Account) Ref(ref string, marks ...[]byte) (string, error) {
 	return ref, nil
 }
 
-// Forget makes an order with this mark a new one next time.
+// Forget drops a mark's ref, so that the next order with this mark is a new payment.
 func (a Account) Forget(mark []byte) error {
 	if err := os.Remove(a.refPath(mark)); err != nil {
 		return err

@@ -1,5 +1,7 @@
 // Package payout reads a CSV file of payments, and names each row so that a wallet pays it once
 // however often the file is run, sorted or added to.
+//
+// It only parses: signing and sending are the wallet's.
 package payout
 
 import (

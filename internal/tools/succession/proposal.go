@@ -126,7 +126,7 @@ func (p *Proposal) check() error {
 	if err := p.Next.Validate(); err != nil {
 		return fmt.Errorf("the new set is not fit to sign: %w", err)
 	}
-	// The chain allows this, but approvers go by names.
+	// The chain allows two signers with one name, but approvers tell signers apart by name.
 	for _, signer := range p.Next.Signers {
 		if _, err := find(p.Next.Signers, signer.Name); err != nil {
 			return fmt.Errorf("two signers of the new set have the name %q; change it in one descriptor", signer.Name)

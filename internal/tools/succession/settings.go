@@ -51,7 +51,7 @@ func (e MemberEdits) apply(role string, members ledger.Members) (ledger.Members,
 	return append(members, e.Add...), nil
 }
 
-// checkSettings asks more than the chain does, which cannot know what people meant.
+// checkSettings is stricter than the chain: it also refuses valid settings that must be a mistake.
 func (p *Proposal) checkSettings() error {
 	if p.Settings == nil {
 		return errors.New("it holds no settings")

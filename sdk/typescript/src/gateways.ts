@@ -65,8 +65,8 @@ export interface Request {
   /** How many transfers it carries either way. Each adds 1 ms to the patience: a link of 3 Mbit/s. */
   transfers?: number;
   /**
-   * Marks a step of a payment, which goes without the token. Its safety rests on proofs; and a token
-   * cannot be checked, so one gateway could stop all payments with a token from the future.
+   * Marks a request that a payment depends on. It is sent without the read token: proofs already make payments
+   * safe, and a token cannot be checked, so one gateway could stop all payments with a token from the future.
    */
   paying?: boolean;
 }
@@ -124,7 +124,7 @@ export class Gateways {
     return sleep((longestMs * (1 + Math.random())) / 2, signal);
   }
 
-  /** Follows a wait that came to nothing: the gateway may be cut off or holding back. */
+  /** Called after a long poll that brought nothing, since the gateway may be cut off or withholding. */
   async moveOn(began: number, misses: number, signal?: AbortSignal): Promise<void> {
     this.preferred++;
     if (performance.now() - began < this.patienceMs / 2) await this.pause(misses, signal);

@@ -49,7 +49,7 @@ export class Feed {
   #quietSince = performance.now();
   /** The other gateway that was asked last, and whether it had a receipt. */
   #probed = 0;
-  #rivalled = false;
+  #probeAhead = false;
 
   constructor(prover: Prover, wanted: Wanted) {
     const { urls, preferred } = prover.gateways;
@@ -92,15 +92,15 @@ export class Feed {
   }
 
   #turnTo(gateway: number): void {
-    [this.#gateway, this.#quietSince, this.#rivalled] = [gateway, performance.now(), false];
+    [this.#gateway, this.#quietSince, this.#probeAhead] = [gateway, performance.now(), false];
   }
 
   /**
-   * Follows a time with no receipt. It asks another gateway for one, and turns to that gateway if as long
-   * again passes and the present one has still given none.
+   * Runs when the present gateway has given no receipt for a while. It probes another. If that one has a
+   * receipt, and the present one has still given none by the next call, the feed fails over to it.
    */
   async #doubt(isScanning: boolean, signal: AbortSignal): Promise<void> {
-    if (this.#rivalled) return this.#turnTo(this.#probed);
+    if (this.#probeAhead) return this.#turnTo(this.#probed);
     do this.#probed = (this.#probed + 1) % this.#passed.length;
     while (this.#probed === this.#gateway);
     const hasReceipt = await within({ signal, timeoutMs: this.#prover.gateways.patienceMs / 2 }, async (limit) => {
@@ -110,7 +110,7 @@ export class Feed {
       }
     }).catch(() => false);
     // A statement's feed has an end, which a gateway that is cut off would never reach.
-    this.#rivalled = hasReceipt || (this.#wanted.through !== undefined && !isScanning);
+    this.#probeAhead = hasReceipt || (this.#wanted.through !== undefined && !isScanning);
     this.#quietSince = performance.now();
   }
 

@@ -88,7 +88,7 @@ export class FileStore extends MemoryStore {
     try {
       await this.#file.appendFile(data);
       await this.#file.sync();
-      // A process that was frozen until its lock lapsed must not send what it chose in ignorance.
+      // A process that was frozen until its lock lapsed must not send: another may have used the same nonces.
       demand((await this.#file.stat()).size === (this.#size += data.length), "another process has written to it");
     } catch (cause) {
       throw this.#fail(cause);

@@ -92,7 +92,7 @@ async function draft(prover: Prover, address: string, since: number, until: numb
     start = workBack(latest.balance, all);
     if (start !== 0n) throw new BooksError("the history that the gateways give does not add up to the proven balance");
   }
-  // A credit that was left out would have stayed in the start, and no nonce is unaccounted for.
+  // Had a credit been left out, working back would have ended above 0. Had a payment, a nonce would be missing.
   statement.complete = start === 0n && firstNonce === 0 && doubtful === 0;
   statement.opening = all.findLast((m) => m.timeMs < since)?.balance ?? start;
   statement.movements = all.filter((m) => m.timeMs >= since && m.timeMs < until);

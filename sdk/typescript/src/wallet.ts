@@ -131,7 +131,7 @@ export class Wallet {
   /** Returns each payment's transfer, which is in the store by then. */
   async #sign(payments: Payment[], signal: AbortSignal): Promise<Transfer[]> {
     checkRefs(payments);
-    // What was all signed before needs no gateway: its outcome is pending at worst, never an error.
+    // If every payment was signed before, no gateway is needed here, so a retry ends pending at worst.
     const earlier = await this.#inTurn(() => this.#recall(payments));
     if (earlier.every((transfer) => transfer !== undefined)) return earlier;
     const view = await this.#look(signal);
