@@ -19,18 +19,31 @@ type Lineage struct {
 // FollowSwitches checks a chain's switch blocks, oldest first, starting from its genesis. It cannot
 // tell whether the newest have been left out.
 func FollowSwitches(genesis *Genesis, switches []Signed) (*Lineage, error) {
-	l := &Lineage{sets: []*SignerSet{genesis.Signers}, settings: []*Settings{&genesis.Settings}}
-	var last uint64
+	l := newLineage(genesis)
 	for i := range switches {
-		block := &switches[i]
-		if err := checkSwitch(genesis.ChainID(), l.sets[i], last, block); err != nil {
-			return nil, fmt.Errorf("switch block %d: %w", block.Height, err)
+		if err := l.extend(genesis.ChainID(), &switches[i]); err != nil {
+			return nil, fmt.Errorf("switch block %d: %w", switches[i].Height, err)
 		}
-		last = block.Height
-		l.sets, l.heights = append(l.sets, block.Switch.Next), append(l.heights, last)
-		l.settings = append(l.settings, block.Switch.Settings)
 	}
-	return l, nil
+	return &l, nil
+}
+
+func newLineage(genesis *Genesis) Lineage {
+	return Lineage{sets: []*SignerSet{genesis.Signers}, settings: []*Settings{&genesis.Settings}}
+}
+
+// extend checks the next switch block against the newest set, and adds the set that it names.
+func (l *Lineage) extend(chainID Hash, block *Signed) error {
+	var after uint64
+	if len(l.heights) > 0 {
+		after = l.heights[len(l.heights)-1]
+	}
+	if err := checkSwitch(chainID, l.sets[len(l.sets)-1], after, block); err != nil {
+		return err
+	}
+	l.sets, l.heights = append(l.sets, block.Switch.Next), append(l.heights, block.Height)
+	l.settings = append(l.settings, block.Switch.Settings)
+	return nil
 }
 
 // ParseSwitches reads switch blocks from their hex. It does not check them.

@@ -20,7 +20,7 @@ type Verifier struct {
 
 // NewVerifier returns a verifier that knows only the first signer set.
 func NewVerifier(genesis *Genesis) *Verifier {
-	return &Verifier{genesis: genesis, known: Lineage{sets: []*SignerSet{genesis.Signers}, settings: []*Settings{&genesis.Settings}}}
+	return &Verifier{genesis: genesis, known: newLineage(genesis)}
 }
 
 // Signers returns the set that follows a chain's switch blocks. They must include every one that
@@ -64,14 +64,9 @@ func (v *Verifier) learn(i int, block *Signed) error {
 			return shown.Verify(v.genesis.ChainID(), l.sets[i])
 		}
 	}
-	var after uint64
-	if i > 0 {
-		after = l.heights[i-1]
-	}
-	if err := checkSwitch(v.genesis.ChainID(), l.sets[i], after, block); err != nil {
+	if err := l.extend(v.genesis.ChainID(), block); err != nil {
 		return err
 	}
-	l.sets, l.heights, v.blocks = append(l.sets, block.Switch.Next), append(l.heights, block.Height), append(v.blocks, block.Anchor())
-	l.settings = append(l.settings, block.Switch.Settings)
+	v.blocks = append(v.blocks, block.Anchor())
 	return nil
 }
