@@ -85,33 +85,40 @@ func (check *ancestryCheck) descend(heads []ledger.Head) bool {
 // last height that the two chains share.
 //
 // "Ours" includes the pinned hashes above the tip. Every finding but undecided rests on a hash that is known,
-// so a missing or damaged head can delay a verdict but never change it.
+// so a missing or damaged head can delay a verdict but never change it. Each verdict rests on a single read
+// of our hash, since a repair may land between two.
 func (r *rules) pursue(check *ancestryCheck, heads []ledger.Head) (finding, uint64) {
 	if r.isOurs(check.anchor.Height, check.anchor.Hash) {
 		return extendsOurs, check.anchor.Height
 	}
 	final := r.finalHeight()
-	for !r.isOurs(check.lowest(), check.hashAt(check.lowest())) {
-		if _, known := r.hashAt(check.lowest()); known && check.lowest() <= final {
+	for {
+		ours, known := r.hashAt(check.lowest())
+		if known && ours == check.hashAt(check.lowest()) {
+			break
+		}
+		if known && check.lowest() <= final {
 			return contradictsFinal, 0
 		}
 		if check.lowest() == 0 || !check.descend(heads) {
 			return undecided, 0
 		}
 	}
-	shared := check.lowest()
-	for r.isOurs(shared+1, check.hashAt(shared+1)) { // our chain may have grown since the check went below this height
-		shared++
+	// Go back up to where the chains part: ours may have grown, or been repaired, since the check went down.
+	for shared := check.lowest(); shared < check.anchor.Height; shared++ {
+		switch ours, known := r.hashAt(shared + 1); {
+		case known && ours == check.hashAt(shared+1):
+		case shared == r.end():
+			return extendsOurs, shared
+		case !known:
+			return undecided, 0 // our own head is damaged, which proves nothing against anyone
+		case shared < final:
+			return contradictsFinal, 0
+		default:
+			return forksAboveFinal, shared
+		}
 	}
-	switch _, known := r.hashAt(shared + 1); {
-	case shared == r.end():
-		return extendsOurs, shared
-	case !known:
-		return undecided, 0 // our own head is damaged, which proves nothing against anyone
-	case shared < final:
-		return contradictsFinal, 0
-	}
-	return forksAboveFinal, shared
+	return extendsOurs, check.anchor.Height
 }
 
 func (r *rules) isOverdue(check *ancestryCheck) bool { return r.now.Sub(check.opened) >= headsTimeout }

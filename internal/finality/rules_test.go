@@ -368,12 +368,16 @@ func TestFalseHeadsMisleadNoAncestryCheck(t *testing.T) {
 // A spy counts the reads of a chain, and may have lost one head.
 type spy struct {
 	*chain.Chain
-	reads int
-	lost  uint64
+	reads      int
+	lost       uint64
+	repairedAt int // the read at which the lost head comes back, or 0
 }
 
 func (s *spy) HashAt(height uint64) (ledger.Hash, error) {
 	s.reads++
+	if s.reads == s.repairedAt {
+		s.lost = 0
+	}
 	if height == s.lost && height > 0 {
 		return ledger.Hash{}, chain.ErrDamaged
 	}
@@ -391,6 +395,26 @@ func TestADamagedHeadIsWaitedForAndBlamedOnNobody(t *testing.T) {
 	require.False(t, n.view().Settled)
 	disk.lost = 0
 	requireHeights(t, n.view(), 6, 0)
+}
+
+// Repair runs beside the tracker, so a head may come back between any two of its reads.
+func TestAHeadThatIsRepairedDuringACheckIsBlamedOnNobody(t *testing.T) {
+	w := newWorld(t)
+	n := w.newNode(w.honest.Grow(6).Height())
+	w.mine(w.honest.Anchor(3))
+	w.bury()
+	for _, lost := range []uint64{2, 5} { // a final block, and one that is not
+		for reads := 1; reads <= 20; reads++ {
+			disk := &spy{Chain: n.chain}
+			n.rules = newRules(w.honest.Genesis, disk, trackerRecord{})
+			n.view()
+			disk.lost, disk.repairedAt = lost, disk.reads+reads
+			n.report(w.honest.Anchor(lost))
+			v := n.show(w.honest)
+			requireCalm(t, v)
+			require.Empty(t, v.Rivals, "head %d came back at read %d", lost, reads)
+		}
+	}
 }
 
 func TestWorkForABaseBlockDoesNotGrowWithHistory(t *testing.T) {
