@@ -138,11 +138,7 @@ func (c *conn) readProxyHeader() bool {
 		return true
 	}
 	c.proxied.Store(true)
-	if !c.belongTo(c.server.identifier.ofAddress(addressOf(source))) {
-		return false
-	}
-	c.socket.slot.Acquire()
-	return true
+	return c.belongTo(c.server.identifier.ofAddress(addressOf(source))) && c.socket.acquire(0)
 }
 
 func (c *conn) handshake() bool {
@@ -240,9 +236,9 @@ const maxTurn = 5 * time.Millisecond
 
 func (h *http2Host) Overdue() bool { return h.socket.slot.HeldFor() > maxTurn }
 
-func (h *http2Host) Yield() {
+func (h *http2Host) Yield() bool {
 	h.socket.slot.Release()
-	h.socket.awaitTurn(h.socket.behind)
+	return h.socket.awaitTurn(h.socket.behind)
 }
 
 func (h *http2Host) Write(data []byte) (int, error) { return h.stream.Write(data) }

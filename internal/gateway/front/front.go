@@ -37,6 +37,7 @@ const MaxConnectionStreams = 500
 
 const (
 	maxHeaderBytes = 96 << 10 // an event stream names its accounts in the URL
+	maxGraceBytes  = 32 << 20 // of waits that have been cut short, and are yet to be answered
 
 	// These only tidy up. It is the limits that keep a slow client from harming others.
 	headerTimeout = 5 * time.Second

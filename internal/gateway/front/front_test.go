@@ -53,6 +53,8 @@ func (s *site) Serve(r *Request) Result {
 		return Result{Pending: Pending{Resume: func() Result { panic("planted") }}}
 	case "/wait":
 		return Result{Pending: Pending{Event: &s.news, Deadline: time.Now().Add(time.Hour), Resume: func() Result { return text("news") }}}
+	case "/heavy-wait":
+		return Result{Pending: Pending{Event: &s.news, Deadline: time.Now().Add(time.Hour), KeptBytes: heavyBytes, Resume: func() Result { return text("news") }}}
 	case "/dear":
 		s.dear.Add(1)
 		time.Sleep(time.Millisecond)

@@ -89,8 +89,7 @@ func (h *http1) awaitReply(timeout <-chan time.Time) bool {
 	h.socket.slot.Release()
 	select {
 	case <-h.replied:
-		h.socket.slot.Acquire()
-		return true
+		return h.socket.acquire(0)
 	case <-timeout:
 	case <-h.closed:
 	}

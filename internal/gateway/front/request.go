@@ -56,6 +56,7 @@ type Request struct {
 	conn   *conn
 	out    responder
 	memory fair.Holding
+	grace  *fair.Holding // in its place, once it has been cut short
 	task   fair.Task
 	slot   *fair.Slot // while it runs in one
 
@@ -375,15 +376,23 @@ func (r *Request) evict() {
 	r.mu.Unlock()
 }
 
-// giveWayAndUnlock ends a request whose memory is needed. A wait is answered as things stand.
+// giveWayAndUnlock ends a request whose memory is needed. A wait is answered as things stand, unless
+// too many wait for that already.
 func (r *Request) giveWayAndUnlock() {
-	if r.begun || r.cutShort || r.pending.Deadline.IsZero() {
+	if r.begun || r.cutShort || r.pending.Deadline.IsZero() || !r.holdGrace() {
 		r.refuseAndUnlock(NoMemory)
 		return
 	}
 	r.conn.server.count(NoMemory)
 	r.cutShort, r.admitted, r.pending.Class = true, true, Replies
 	r.dispatchAndUnlock()
+}
+
+// holdGrace charges a request for what it keeps until it gets a slot for its last answer.
+func (r *Request) holdGrace() bool {
+	bytes := r.ownBytes() + r.pending.KeptBytes
+	r.grace = &fair.Holding{Evict: r.evict}
+	return r.conn.server.grace.Set(r.grace, r.Client, bytes, rankOf(bytes))
 }
 
 func (r *Request) refuseAndUnlock(reason Reason) {
@@ -430,6 +439,9 @@ func (r *Request) finish() {
 	}
 	if r.holding {
 		r.conn.server.memory.Release(&r.memory)
+	}
+	if r.grace != nil {
+		r.conn.server.grace.Release(r.grace)
 	}
 	if r.gauge != nil {
 		r.gauge.Add(-1)

@@ -27,8 +27,8 @@ type Server struct {
 	http2      h2.Config
 	identifier *identifier
 
-	connections, memory *fair.Limit
-	queues              [classes]*fair.Queue
+	connections, memory, grace *fair.Limit
+	queues                     [classes]*fair.Queue
 
 	waits, streams atomic.Int64
 	refusals       *prometheus.CounterVec
@@ -52,7 +52,8 @@ func NewServer(config Config, handler Handler) *Server {
 	s := &Server{
 		config: config, handler: handler, identifier: newIdentifier(config), open: map[*conn]struct{}{},
 		http2:       h2.Config{MaxStreams: MaxConnectionStreams, MaxHeaderBytes: maxHeaderBytes, IdleTimeout: idleTimeout / 2},
-		connections: fair.NewLimit(config.MaxConnections * ConnectionBytes), memory: fair.NewLimit(config.MaxHeldBytes), queues: newQueues(),
+		connections: fair.NewLimit(config.MaxConnections * ConnectionBytes), memory: fair.NewLimit(config.MaxHeldBytes),
+		grace: fair.NewLimit(maxGraceBytes), queues: newQueues(),
 	}
 	s.register(promauto.With(config.Metrics))
 	return s
@@ -63,10 +64,7 @@ type Usage struct{ Connections, HeldBytes, Waits, Streams, Queued int }
 
 // Usage returns what clients hold now.
 func (s *Server) Usage() Usage {
-	s.mu.Lock()
-	u := Usage{Connections: len(s.open), Waits: int(s.waits.Load()), Streams: int(s.streams.Load())}
-	s.mu.Unlock()
-	u.HeldBytes = s.memory.Used()
+	u := Usage{Connections: s.openCount(), HeldBytes: s.memory.Used(), Waits: int(s.waits.Load()), Streams: int(s.streams.Load())}
 	for _, queue := range s.queues[:transport] {
 		u.Queued += queue.Len()
 	}
@@ -144,6 +142,7 @@ func (s *Server) Serve(listener net.Listener) error {
 	s.listener = listener
 	s.mu.Unlock()
 	for !s.leaving.Load() {
+		s.awaitEvictions()
 		accepted, err := listener.Accept()
 		switch {
 		case err == nil:
@@ -155,6 +154,21 @@ func (s *Server) Serve(listener net.Listener) error {
 		}
 	}
 	return http.ErrServerClosed
+}
+
+// awaitEvictions keeps the open files within bounds while connections are evicted faster than they
+// close. Refusing whoever came next would hit a newcomer as readily as an attacker.
+func (s *Server) awaitEvictions() {
+	const closingFiles = 256
+	for s.openCount() >= s.config.MaxConnections+closingFiles && !s.leaving.Load() {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+func (s *Server) openCount() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.open)
 }
 
 // followCores keeps the slots in step with the cores, which a container may gain or lose as it runs.
@@ -170,7 +184,6 @@ func (s *Server) followCores() {
 // accept admits a connection, or closes it at once. None is left in the kernel's queue, where an honest client
 // could not be told from an attacker.
 func (s *Server) accept(tcp *net.TCPConn) {
-	const closingFiles = 256 // evicted, and not closed yet
 	c := &conn{server: s, closed: make(chan struct{})}
 	c.socket.TCPConn, c.socket.conn, c.stream = tcp, c, &c.socket
 	c.place.Evict, c.socket.memory.Evict = c.evict, func() { c.closeFor(NoMemory) }
@@ -178,9 +191,8 @@ func (s *Server) accept(tcp *net.TCPConn) {
 	s.mu.Lock()
 	s.accepted++
 	s.open[c], c.socket.number = struct{}{}, s.accepted
-	crowded := len(s.open) > s.config.MaxConnections+closingFiles
 	s.mu.Unlock()
-	if crowded || s.leaving.Load() {
+	if s.leaving.Load() {
 		c.evict()
 		return
 	}

@@ -63,7 +63,9 @@ func (s *socket) Read(buffer []byte) (n int, err error) {
 	if n == 0 {
 		return 0, err
 	}
-	s.awaitTurn(n == len(buffer))
+	if !s.awaitTurn(n == len(buffer)) {
+		return 0, net.ErrClosed
+	}
 	s.considerPolling()
 	s.conn.noteRead(len(buffer))
 	if s.handshakeLeft > 0 {
@@ -79,14 +81,18 @@ func (s *socket) Read(buffer []byte) (n int, err error) {
 //
 // When a client sends more than can be read, its oldest connections keep up and its youngest wait. Taking
 // turns would leave them all so far behind that every reply came after its client had gone.
-func (s *socket) awaitTurn(full bool) {
+func (s *socket) awaitTurn(full bool) bool {
+	var order uint64
 	if s.behind && full {
-		s.slot.AcquireInOrder(s.number)
-	} else {
-		s.slot.Acquire()
+		order = s.number
 	}
 	s.behind = full
+	return s.acquire(order)
 }
+
+// acquire reports false if the connection is closed first, and its reader must then end. Nobody is
+// charged for a closed connection, so it may not keep its stack and buffers until its turn comes.
+func (s *socket) acquire(order uint64) bool { return s.slot.AcquireInOrder(order, s.conn.closed) }
 
 // A proxy's or a backend's connection brings a packet every few hundred microseconds, and waking for
 // each costs more than all else that its request needs. So while that lasts, the kernel is told to wake

@@ -83,6 +83,7 @@ type Task struct {
 	added   time.Time
 	blocked *Slot  // in place of Run: the slot that a goroutine waits to acquire
 	order   uint64 // above 0 if it is deferred
+	index   int    // among those
 }
 
 // A Slot is the right to run. It belongs to one goroutine.
@@ -150,10 +151,11 @@ func (q *Queue) Charge(client Client, cost time.Duration) {
 }
 
 // Acquire blocks until the slot is held.
-func (s *Slot) Acquire() { s.AcquireInOrder(0) }
+func (s *Slot) Acquire() { s.AcquireInOrder(0, nil) }
 
-// AcquireInOrder is Acquire behind all of the same client's work that has a lower order.
-func (s *Slot) AcquireInOrder(order uint64) {
+// AcquireInOrder is Acquire behind all of the same client's work that has a lower order. If cancel is
+// closed first, it leaves the queue and reports false.
+func (s *Slot) AcquireInOrder(order uint64, cancel <-chan struct{}) bool {
 	q := s.queue
 	q.mu.Lock()
 	if q.free > 0 && q.queued == 0 {
@@ -163,15 +165,37 @@ func (s *Slot) AcquireInOrder(order uint64) {
 		if s.granted == nil {
 			s.granted = make(chan struct{}, 1)
 		}
-		q.add(&Task{Client: s.client, blocked: s, order: order})
+		t := &Task{Client: s.client, blocked: s, order: order}
+		q.add(t)
 		if q.free > 0 {
 			q.startNext()
 		}
 		q.mu.Unlock()
-		<-s.granted
+		if !s.awaitGrant(t, cancel) {
+			return false
+		}
 	}
 	s.yield()
 	s.since = time.Now()
+	return true
+}
+
+func (s *Slot) awaitGrant(t *Task, cancel <-chan struct{}) bool {
+	select {
+	case <-s.granted:
+		return true
+	case <-cancel:
+	}
+	q := s.queue
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	select {
+	case <-s.granted: // in the meantime
+		return true
+	default:
+		q.remove(q.flows[t.Client], t)
+		return false
+	}
 }
 
 // HeldFor is how long ago the slot was acquired.
@@ -223,7 +247,7 @@ func (q *Queue) add(t *Task) {
 
 func (q *Queue) remove(f *flow, t *Task) {
 	if t.order > 0 {
-		heap.Pop(&f.deferred) // none is removed out of turn
+		heap.Remove(&f.deferred, t.index)
 	} else {
 		f.tasks.Remove(t.element)
 		t.element = nil
@@ -376,7 +400,7 @@ func (f *flow) first() *Task {
 func (t *Task) Before(other *Task) bool { return t.order < other.order }
 
 // MoveTo is for package heap.
-func (*Task) MoveTo(int) {}
+func (t *Task) MoveTo(index int) { t.index = index }
 
 func (f *flow) Before(other *flow) bool { return f.charged < other.charged }
 

@@ -15,6 +15,7 @@ import (
 	"errors"
 	"io"
 	"math"
+	"net"
 	"sync"
 	"time"
 
@@ -58,7 +59,8 @@ type Host interface {
 	Read(buffer []byte, streams int) (int, error)
 	// Overdue is asked after each frame. If it reports true, Yield follows, to let other connections go first.
 	Overdue() bool
-	Yield()
+	// Yield reports false if the socket has closed.
+	Yield() bool
 	// HangUp closes the socket once the client has had all that was written.
 	HangUp()
 	// Holding says how much more than usual the connection's buffers now take.
@@ -207,10 +209,15 @@ func (c *Conn) read() error {
 			return err
 		}
 		c.deliver(a)
-		if c.host.Overdue() {
-			c.pause(func(int) { c.host.Yield() })
+		if c.host.Overdue() && !c.yield() {
+			return net.ErrClosed
 		}
 	}
+}
+
+func (c *Conn) yield() (open bool) {
+	c.pause(func(int) { open = c.host.Yield() })
+	return open
 }
 
 func (c *Conn) deliver(a arrival) {
