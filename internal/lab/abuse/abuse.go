@@ -48,6 +48,8 @@ type Target struct {
 	old       ledger.Transfer // somebody's, that was lately confirmed
 	oldHeight uint64
 	busy      []ledger.Key // accounts with many transfers, the busiest first
+
+	forgedBatches, forgedSingles []request
 }
 
 // Scout reads the newest blocks, as anybody can. It must come before any attack.
@@ -67,11 +69,15 @@ func (t *Target) Scout(ctx context.Context) error {
 			mentions[t.old.To()]++
 		}
 	}
-	if err == nil && t.old == nil {
+	if err != nil {
+		return err
+	}
+	if t.old == nil {
 		return errors.New("no recent block has a transfer to copy; start a load first")
 	}
 	t.busy = slices.SortedFunc(maps.Keys(mentions), func(a, b ledger.Key) int { return mentions[b] - mentions[a] })
-	return err
+	t.prepareForgeries()
+	return nil
 }
 
 // An Attack is one way to take a gateway from others.

@@ -76,21 +76,27 @@ func greedyStreams(a *attacker) {
 
 // forgeries are the same bad signatures again and again: alone, in batches, and on a confirmed transfer.
 func forgeries(a *attacker) {
-	forge := func(t ledger.Transfer) ledger.Transfer {
-		t = bytes.Clone(t)
-		t[len(t)-ed25519.SignatureSize/2] ^= 1 // still a scalar, so it takes the whole check to tell
-		return t
+	a.hammer(40, a.forgedBatches...)
+	a.flood(5000, wideWindow, true, a.forgedSingles...)
+}
+
+// prepareForgeries comes before any attack, since beside the others it takes most of a scene.
+func (t *Target) prepareForgeries() {
+	forge := func(transfer ledger.Transfer) ledger.Transfer {
+		transfer = bytes.Clone(transfer)
+		transfer[len(transfer)-ed25519.SignatureSize/2] ^= 1 // still a scalar, so it takes the whole check to tell
+		return transfer
 	}
 	var texts []string
 	var forged ledger.Transfer
 	for nonce := range uint64(1024) {
-		payment := ledger.Payment{To: a.busy[0], Amount: 1, Fee: a.Genesis.Settings.MinFee, Nonce: 10_000 + nonce}
-		forged = forge(payment.Sign(a.Genesis.ChainID(), ledger.DevKey(account)))
+		payment := ledger.Payment{To: t.busy[0], Amount: 1, Fee: t.Genesis.Settings.MinFee, Nonce: 10_000 + nonce}
+		forged = forge(payment.Sign(t.Genesis.ChainID(), ledger.DevKey(account)))
 		texts = append(texts, hex.EncodeToString(forged))
 	}
-	copied := slices.Repeat([]string{hex.EncodeToString(forge(a.old))}, api.MaxBatch)
-	a.hammer(40, batch(slices.Repeat(texts, api.MaxBatch/len(texts)), ""), batch(copied, ""))
-	a.flood(5000, wideWindow, true, single(forged, ""), single(forge(a.old), ""))
+	copied := slices.Repeat([]string{hex.EncodeToString(forge(t.old))}, api.MaxBatch)
+	t.forgedBatches = []request{batch(slices.Repeat(texts, api.MaxBatch/len(texts)), ""), batch(copied, "")}
+	t.forgedSingles = []request{single(forged, ""), single(forge(t.old), "")}
 }
 
 // dearReads are the reads that cost a gateway the most disk, processor time and memory.
