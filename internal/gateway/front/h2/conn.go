@@ -325,7 +325,7 @@ func (c *Conn) receiveSettings(f *http2.SettingsFrame) error {
 	if err != nil {
 		return err
 	}
-	c.resumeWriters()
+	defer c.resumeWriters() // after the acknowledgement, before which a client may hold us to its old window
 	return c.framer.WriteSettingsAck()
 }
 

@@ -260,3 +260,15 @@ func FuzzServe(f *testing.F) {
 		require.Eventually(t, func() bool { return h.open.Load() == 0 }, time.Minute, time.Millisecond, "every stream was closed")
 	})
 }
+
+func TestAWiderWindowIsAcknowledgedBeforeItIsUsed(t *testing.T) {
+	r := dialRaw(t, generous(), &host{answer: func(s *Stream, _ Head, _ []byte) { s.Send(http.StatusOK, nil, []byte("news"), true) }})
+	require.NoError(t, r.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize}))
+	require.NoError(t, writeRequest(r.Framer, 1, true))
+	next[*http2.HeadersFrame](t, r)
+	require.NoError(t, r.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 1}))
+	frame, err := r.ReadFrame()
+	require.NoError(t, err)
+	require.IsType(t, new(http2.SettingsFrame), frame)
+	require.Equal(t, "n", string(next[*http2.DataFrame](t, r).Data()))
+}
