@@ -32,6 +32,7 @@ type site struct {
 	address string
 	news    Event
 	dear    atomic.Int64 // requests that have taken their time
+	blocked atomic.Int64
 	trust   *tls.Config
 }
 
@@ -55,6 +56,8 @@ func (s *site) Serve(r *Request) Result {
 		return Result{Pending: Pending{Event: &s.news, Deadline: time.Now().Add(time.Hour), Resume: func() Result { return text("news") }}}
 	case "/heavy-wait":
 		return Result{Pending: Pending{Event: &s.news, Deadline: time.Now().Add(time.Hour), KeptBytes: heavyBytes, Resume: func() Result { return text("news") }}}
+	case "/block":
+		return Result{Pending: Pending{Class: Reads, Resume: func() Result { return s.block(r) }}}
 	case "/dear":
 		s.dear.Add(1)
 		time.Sleep(time.Millisecond)

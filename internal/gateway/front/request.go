@@ -141,7 +141,13 @@ func (r *Request) ReleaseSlot() {
 }
 
 // AcquireSlot waits for the client's turn. Straight after ReleaseSlot, it lets others go first.
-func (r *Request) AcquireSlot() { r.slot.Acquire() }
+//
+// A request that is Done may be charged to nobody, so it gets to end before its client begins another.
+func (r *Request) AcquireSlot() {
+	if !r.slot.AcquireInOrder(0, r.Done()) {
+		r.slot.AcquireFirst()
+	}
+}
 
 // receiver is a request as its transport sees it.
 type receiver Request

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"io"
 	"net"
+	"strconv"
 	"testing"
 	"time"
 
@@ -14,20 +15,23 @@ import (
 
 const heavyBytes = 1 << 20
 
-// starve holds every slot of a class, as if the machine had no time to spare, until resume is called.
-func (s *site) starve(class Class) (resume func()) {
-	slots := make([]fair.Slot, class.slots())
+// starve holds every slot of a class, as if the machine had no time to spare, until they are released.
+func (s *site) starve(class Class) heldSlots {
+	slots := make(heldSlots, class.slots())
 	for i := range slots {
 		slots[i] = s.queues[class].Slot(fair.Client{Weight: 1})
 		slots[i].Acquire()
 	}
-	resume = func() {
-		for i := range slots {
-			slots[i].Release()
-		}
+	s.t.Cleanup(slots.release)
+	return slots
+}
+
+type heldSlots []fair.Slot
+
+func (slots heldSlots) release() {
+	for i := range slots {
+		slots[i].Release()
 	}
-	s.t.Cleanup(resume)
-	return resume
 }
 
 func (s *site) send(host byte, request string) net.Conn {
@@ -40,7 +44,7 @@ func (s *site) send(host byte, request string) net.Conn {
 func TestAStarvedServerKeepsNoReaderOfAClosedConnection(t *testing.T) {
 	const most = 10
 	s := open(t, Config{MaxConnections: most})
-	resume := s.starve(transport)
+	slots := s.starve(transport)
 	awaitReaders := func(count int) {
 		t.Helper()
 		require.Eventually(t, func() bool { return s.queues[transport].Len() == count }, 10*time.Second, time.Millisecond)
@@ -54,14 +58,14 @@ func TestAStarvedServerKeepsNoReaderOfAClosedConnection(t *testing.T) {
 		silent = s.dial(1)
 	}
 	awaitReaders(0)
-	resume()
+	slots.release()
 	require.Equal(t, "0", s.ask(silent, get("/count")))
 }
 
 func TestAStarvedServerBoundsTheWaitsThatItHasCutShort(t *testing.T) {
 	const held, graced, count = 3, maxGraceBytes/heavyBytes - 1, 100
 	s := open(t, Config{MaxHeldBytes: (held + 1) * heavyBytes})
-	resume := s.starve(Replies)
+	slots := s.starve(Replies)
 	replies := make(chan string, count)
 	for range count {
 		conn := s.send(1, get("/heavy-wait"))
@@ -75,7 +79,7 @@ func TestAStarvedServerBoundsTheWaitsThatItHasCutShort(t *testing.T) {
 			require.FailNow(t, "the server keeps more than its limits", "%+v", s.Usage())
 		}
 	}
-	resume()
+	slots.release()
 	s.news.Fire()
 	for range held + graced {
 		require.Equal(t, "news", <-replies)
@@ -100,4 +104,33 @@ func TestANewcomerIsNotRefusedWhileEvictedConnectionsAreSlowToClose(t *testing.T
 	for _, newcomer := range newcomers {
 		require.Equal(t, "0", s.read(bufio.NewReader(newcomer)))
 	}
+}
+
+// block keeps its goroutine until it is evicted, and answers how many requests had begun by its next turn.
+func (s *site) block(r *Request) Result {
+	s.blocked.Add(1)
+	r.Hold(heavyBytes)
+	r.ReleaseSlot()
+	<-r.Done()
+	r.AcquireSlot()
+	return text(strconv.FormatInt(s.blocked.Load(), 10))
+}
+
+func TestAnEvictedHandlerEndsBeforeItsClientBeginsMore(t *testing.T) {
+	s := open(t, Config{MaxHeldBytes: 2 * heavyBytes})
+	first := s.send(1, get("/block"))
+	s.await(func(u Usage) bool { return u.HeldBytes > heavyBytes+goroutineBytes })
+	slots := s.starve(Reads)
+	const later = 10
+	for range later {
+		s.send(1, get("/block"))
+	}
+	s.await(func(u Usage) bool { return u.Queued == later })
+	var other fair.Holding
+	require.True(t, s.memory.Set(&other, fair.Client{Weight: 1}, heavyBytes-1, 0))
+	defer s.memory.Release(&other)
+	s.await(func(u Usage) bool { return u.Queued == later+1 })
+	time.Sleep(50 * time.Millisecond) // for it to move ahead
+	slots[0].Release()
+	require.Equal(t, "1", s.read(bufio.NewReader(first)))
 }

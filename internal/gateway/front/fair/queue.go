@@ -156,6 +156,13 @@ func (s *Slot) Acquire() { s.AcquireInOrder(0, nil) }
 // AcquireInOrder is Acquire behind all of the same client's work that has a lower order. If cancel is
 // closed first, it leaves the queue and reports false.
 func (s *Slot) AcquireInOrder(order uint64, cancel <-chan struct{}) bool {
+	return s.acquire(order, false, cancel)
+}
+
+// AcquireFirst is Acquire ahead of all of the same client's work.
+func (s *Slot) AcquireFirst() { s.acquire(0, true, nil) }
+
+func (s *Slot) acquire(order uint64, first bool, cancel <-chan struct{}) bool {
 	q := s.queue
 	q.mu.Lock()
 	if q.free > 0 && q.queued == 0 {
@@ -167,6 +174,9 @@ func (s *Slot) AcquireInOrder(order uint64, cancel <-chan struct{}) bool {
 		}
 		t := &Task{Client: s.client, blocked: s, order: order}
 		q.add(t)
+		if first {
+			q.flows[t.Client].tasks.MoveToFront(t.element)
+		}
 		if q.free > 0 {
 			q.startNext()
 		}
