@@ -5,7 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"strings"
+	"regexp"
 
 	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/ledger"
@@ -72,6 +72,9 @@ func describeOutcome(o client.Outcome) string {
 	return text + fmt.Sprintf("\n  id      %s\n", o.ID)
 }
 
+// aboutFee matches the word, and not those three letters in a hash.
+var aboutFee = regexp.MustCompile(`\bfee(\b|_)`)
+
 // verdict returns the error, and so the exit status, for some outcomes. An undecided one takes precedence
 // over a rejected one.
 func verdict(goal client.Status, outcomes ...client.Outcome) (err error) {
@@ -79,7 +82,7 @@ func verdict(goal client.Status, outcomes ...client.Outcome) (err error) {
 		switch {
 		case o.Status == client.Rejected:
 			err = exitError{errors.New("what is rejected can never be confirmed, so it is safe to pay it anew"), exitRejected}
-		case !o.Status.Reached(goal) && strings.Contains(o.Reason, "fee"):
+		case !o.Status.Reached(goal) && aboutFee.MatchString(o.Reason):
 			return exitError{errors.New("a fee is too low for now; run the same command again, with --max-fee to raise it, which pays nothing twice"), exitUndecided}
 		case !o.Status.Reached(goal):
 			return exitError{fmt.Errorf("not %s yet; run the same command again to carry on, which pays nothing twice", goal), exitUndecided}
