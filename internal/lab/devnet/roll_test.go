@@ -62,6 +62,8 @@ func TestOperatorsChangeTheSignersAndTheDevnetCarriesOn(t *testing.T) {
 	require.NoError(t, network.AwaitReady(t.Context()))
 
 	require.Contains(t, run("signers show --dir . "+swap), "ready to submit")
+	_, err = network.Inject(t.Context(), fault.Spec{Kind: "pause", Nodes: []string{"signer-3"}, ForMs: 7000}) // slow is not absent
+	require.NoError(t, err)
 	require.Equal(t, run("signers submit --dir . "+swap), run("signers submit --dir . "+swap))
 	refused("", "signers submit --dir . "+rival, "propose this one again")
 	require.Contains(t, run("signers show --dir ."), "Signer set 1")
