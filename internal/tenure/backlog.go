@@ -17,9 +17,10 @@ type complaints struct {
 	gateways []ledger.Key              // that have complained of this turn
 	accused  map[ledger.Key]ledger.Key // in this tenure: the producer whose hand-off each gateway ended by its word alone
 	suspect  ledger.Key                // the last producer that had its chance
+	graceAt  time.Time                 // when the acting producer's grace began
 
 	// At a gateway:
-	cutOffAt time.Time     // when it last could not reach a quorum
+	cutOffAt time.Time     // when it was last in an outage
 	owed     time.Duration // the longest wait then
 	sentAt   time.Time
 }
@@ -27,7 +28,7 @@ type complaints struct {
 // waited complains if this is a listed gateway, and its oldest executable transfer has waited too long.
 func (m *Machine) waited(e Waited) {
 	c := &m.complaints
-	if m.recovery.phase != Active || !m.reachesQuorum() {
+	if m.recovery.phase != Active || m.inOutage() {
 		c.cutOffAt, c.owed = m.now, e.Longest
 	}
 	if e.Longest <= m.waitLimit() || !m.tip.Settings.Gateways.Has(m.self) ||
@@ -37,6 +38,12 @@ func (m *Machine) waited(e Waited) {
 	c.sentAt = m.now
 	listens := func(peer ledger.Key) bool { return m.isSigner(peer) || m.tip.Settings.Standing.Has(peer) }
 	m.send(m.peersWhere(listens), &Complaint{Height: e.Height, WaitedMillis: uint32(min(e.Longest, time.Hour).Milliseconds())})
+}
+
+// inOutage reports whether this gateway has neither a quorum nor blocks. Links alone prove nothing,
+// since liars can close theirs at will. The pause must be longer than a producer can make and keep its job.
+func (m *Machine) inOutage() bool {
+	return !m.reachesQuorum() && m.now.Sub(m.watch.signedAt) > 2*m.waitLimit()
 }
 
 // draining excuses the backlog of an outage: at first in any case, and then while its longest wait
@@ -88,7 +95,7 @@ func (m *Machine) answersFor(waited time.Duration, height uint64) bool {
 	case m.mandate.Turn.Attempt == 0 && (!m.isStanding(producer) || producer.Key == m.complaints.suspect):
 		return true
 	default:
-		age := m.now.Sub(w.enteredAt) - extra
+		age := m.now.Sub(m.complaints.graceAt) - extra
 		return age > m.waitLimit() || age > 0 && w.firstBlock > 0 && height >= w.firstBlock
 	}
 }
