@@ -11,8 +11,8 @@ import (
 
 func TestAnOutagesBacklogIsExcusedOnlyWhileItShrinks(t *testing.T) {
 	m, _ := evidencePoolOf(ledgertest.NewSigners(0, 1))
-	healed := m.now
-	m.Step(healed, Waited{Longest: time.Minute}) // it reaches no quorum
+	healed := m.now.Add(time.Minute)
+	m.Step(healed, Waited{Longest: time.Minute}) // it has had no quorum and no block
 	for _, c := range []struct {
 		since, longest time.Duration // in seconds
 		excused        bool

@@ -60,6 +60,16 @@ func (o *observer) enter(attempt uint32) {
 	o.hear(o.signer(1), &tenure.Status{Mandate: m})
 }
 
+// elect opens the next tenure, with a standing producer as its winner.
+func (o *observer) elect(winner ledger.Key) {
+	o.base++
+	m := o.mandate(0)
+	m.Turn, m.Ranking = o.turn(0), ledger.Ranking{{Key: winner}, {Key: standing[0]}}
+	m.Certificate = o.certify(m.Statement())
+	o.effects = nil
+	o.hear(o.signer(1), &tenure.Status{Mandate: m})
+}
+
 func (o *observer) acting() ledger.Key { return o.State().Mandate.Producer().Key }
 
 // signs has a block of this mandate's turn signed.
@@ -229,12 +239,7 @@ func TestAStandingWinnerAnswersAtOnceOnlyIfItWasTheLastToHaveItsChance(t *testin
 		winner := o.acting()
 		c.before(o)
 
-		o.base++
-		m := o.mandate(0)
-		m.Turn, m.Ranking = o.turn(0), ledger.Ranking{{Key: winner}, {Key: standing[0]}}
-		m.Certificate = o.certify(m.Statement())
-		o.effects = nil
-		o.hear(o.signer(1), &tenure.Status{Mandate: m})
+		o.elect(winner)
 		o.complaint(listed[0])
 		require.Equal(t, c.atOnce, o.cause() == "backlog", name)
 
@@ -242,6 +247,24 @@ func TestAStandingWinnerAnswersAtOnceOnlyIfItWasTheLastToHaveItsChance(t *testin
 		o.passes(tenure.DefaultTiming.Heartbeat)
 		o.complaint(listed[0])
 		require.Equal(t, "backlog", o.cause(), name)
+	}
+}
+
+func TestAProducerThatSucceedsItselfGetsNoNewGrace(t *testing.T) {
+	for winner, cause := range map[ledger.Key]string{standing[2]: "backlog", standing[1]: ""} {
+		o := newObserver(t)
+		o.enter(3)
+		require.Equal(t, standing[2], o.acting())
+		earlier := o.State().Mandate
+		o.passes(waitLimit / 2)
+		o.elect(winner)
+		o.signs(earlier) // which restarts the clock, but is no block of the new turn
+		o.passes(waitLimit / 2)
+		o.complaint(listed[0])
+		require.Empty(t, o.cause())
+		o.passes(time.Millisecond)
+		o.complaint(listed[0])
+		require.Equal(t, cause, o.cause())
 	}
 }
 
@@ -332,6 +355,35 @@ func TestTheSlackDoublesOnlyOnceEveryStandingProducerHasFailed(t *testing.T) {
 	require.Equal(t, "silent", givenHalfASlack(10))
 }
 
+func TestBacklogsDoubleTheSlackOnlyOnceUnlessTheyStopBlocks(t *testing.T) {
+	for makesBlocks, slack := range map[bool]time.Duration{true: 2 * tenure.DefaultTiming.Slack, false: 4 * tenure.DefaultTiming.Slack} {
+		o := newObserver(t)
+		for _, attempt := range []uint32{1, 2, 3, 5, 6, 7} { // each standing producer, twice
+			earlier := *o.mandate(0)
+			o.enter(attempt)
+			if makesBlocks {
+				o.signsOwn()
+			}
+			for o.cause() == "" {
+				if !makesBlocks {
+					o.signs(&earlier)
+				}
+				o.passes(time.Second)
+				for _, gateway := range listed {
+					o.hear(gateway, &tenure.Complaint{Height: o.config.Tip.Height, WaitedMillis: 1 << 20})
+				}
+			}
+			require.Equal(t, "backlog", o.cause())
+		}
+		o.enter(9)
+		o.signsOwn()
+		o.wait(slack / 2)
+		require.Empty(t, o.cause())
+		o.wait(time.Millisecond)
+		require.Equal(t, "silent", o.cause())
+	}
+}
+
 func TestOneGatewaysWordBuysNobodyTime(t *testing.T) {
 	o := newObserver(t)
 	for attempt, gateway := range []ledger.Key{listed[0], listed[0], listed[1]} {
@@ -370,6 +422,21 @@ func TestOnlyAListedGatewayThatHasBeenInTouchComplainsOfALongWait(t *testing.T) 
 		o.step(tenure.Waited{Longest: g.waits})
 		require.Equal(t, isSound, len(sent[*tenure.Complaint](o.subject)) > 0)
 	})
+}
+
+func TestClosedLinksSilenceAGatewayOnlyOnceBlocksHaveStopped(t *testing.T) {
+	for pause, complains := range map[time.Duration]bool{2 * waitLimit: true, 2*waitLimit + 1: false} {
+		o := newObserver(t, func(s *subject) { s.config.Role, s.config.Self = tenure.Gateway, listed[0] })
+		o.enter(0)
+		o.wait(tenure.DefaultTiming.Drain)
+		o.signsOwn()
+		for i := 1; i < 3; i++ {
+			o.step(tenure.Disconnected{Peer: o.signer(i)})
+		}
+		o.wait(pause)
+		o.step(tenure.Waited{Longest: pause})
+		require.Equal(t, complains, len(sent[*tenure.Complaint](o.subject)) > 0)
+	}
 }
 
 func TestAProducerResignsWhenALockThatItMissedHoldsItsProposalUp(t *testing.T) {
