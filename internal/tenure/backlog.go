@@ -7,16 +7,16 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-// Signers cannot see what a producer leaves out, so they ask what wallets are getting: a listed
-// gateway complains while one of its transfers has waited too long. One clock thus covers throttling,
-// censoring and limping alike.
+// Signers cannot see which transfers a producer leaves out, but gateways can: a listed gateway complains
+// while one of its transfers has waited too long. That one rule covers a producer that throttles, one
+// that censors and one that is merely slow.
 
 // complaints is what a node knows of listed gateways' backlogs.
 type complaints struct {
-	heardAt  time.Time                 // the last, of any turn
+	heardAt  time.Time                 // when the last complaint came, in any turn
 	gateways []ledger.Key              // that have complained of this turn
 	accused  map[ledger.Key]ledger.Key // in this tenure: the producer whose hand-off each gateway ended by its word alone
-	suspect  ledger.Key                // the last producer that had its chance
+	suspect  ledger.Key                // the last producer whose turn could have cleared a backlog: see hadItsChance
 	graceAt  time.Time                 // when the acting producer's grace began
 
 	// At a gateway:
@@ -40,14 +40,16 @@ func (m *Machine) waited(e Waited) {
 	m.send(m.peersWhere(listens), &Complaint{Height: e.Height, WaitedMillis: uint32(min(e.Longest, time.Hour).Milliseconds())})
 }
 
-// inOutage reports whether this gateway has neither a quorum nor blocks. Links alone prove nothing,
-// since liars can close theirs at will. The pause must be longer than a producer can make and keep its job.
+// inOutage reports whether this gateway has neither a quorum within reach nor new blocks. Closed links alone
+// prove nothing, since lying signers can close theirs at will. And the pause must be well beyond what a
+// producer can make without losing its turn, or it could have the gateway's complaints silenced.
 func (m *Machine) inOutage() bool {
 	return !m.reachesQuorum() && m.now.Sub(m.watch.signedAt) > 2*m.waitLimit()
 }
 
-// draining excuses the backlog of an outage: at first in any case, and then while its longest wait
-// falls by two seconds a second. A hand-off would only have the backlog sent and checked again.
+// draining reports whether a backlog is still put down to the last outage, and not to the producer. It is
+// for Timing.Drain, and after that while the longest wait falls by two seconds a second. A hand-off
+// would only have the backlog sent and checked again.
 func (m *Machine) draining(longest time.Duration) bool {
 	late := m.now.Sub(m.complaints.cutOffAt) - m.timing.Drain
 	return late < 0 || late < m.complaints.owed && longest < m.complaints.owed+m.timing.Drain-2*late
@@ -55,10 +57,13 @@ func (m *Machine) draining(longest time.Duration) bool {
 
 func (m *Machine) waitLimit() time.Duration { return m.timing.WaitLimit(m.tip.Genesis.BlockInterval()) }
 
-// onComplaint takes a listed gateway's word, which nobody can check. A liar must not pass the job round
-// the honest producers and back to its accomplice, and yet two hostile producers must not use up an
-// honest gateway's word and then starve it. So once its word alone has ended a hand-off, it ends another
-// producer's only for a standing one that has not had a turn in this tenure, or after Timing.Memory.
+// onComplaint ends the turn if a listed gateway reports a backlog that the producer must answer for.
+//
+// Nobody can check a complaint, so two abuses must be bounded. A lying gateway must not oust each honest
+// producer in turn until its accomplice is back. And hostile producers must not use up an honest gateway's
+// right to complain, and then starve it. So once a gateway alone has ended a hand-off in this tenure, it
+// can end another producer's alone only if a standing producer has yet to have a turn, or if this turn
+// has lasted Timing.Memory.
 func (m *Machine) onComplaint(from ledger.Key, complaint *Complaint) {
 	c := &m.complaints
 	if !m.inForce() || !m.tip.Settings.Gateways.Has(from) {
@@ -82,10 +87,12 @@ func (m *Machine) onComplaint(from ledger.Key, complaint *Complaint) {
 }
 
 // answersFor reports whether the acting producer is to blame for something that has waited so long,
-// as seen from a tip of this height. A hand-off first gets one block of its own, or time enough for one,
-// so that complaints alone can never stop blocks. So does a standing winner, or the backlog that it
-// inherits could hand the job back to whoever ran that up. Any other winner is to blame at once, or
-// bidders could pass a backlog from one to the next; and so is the suspect, which has had its time.
+// as seen from a tip of this height.
+//
+// Invariant: complaints alone never stop blocks, because a hand-off has a grace: it is not blamed until it
+// has had a block of its own, or time enough for one. A standing winner has that grace too, or the backlog
+// that it inherits could return the job to the producer that caused it. Two winners have none: one that is
+// not standing, or bidders could pass a backlog from one to the next; and the suspect, which has had its time.
 func (m *Machine) answersFor(waited time.Duration, height uint64) bool {
 	extra := (m.stretched(m.timing.Slack) - m.timing.Slack) * 3 / 4
 	w, producer := &m.watch, m.mandate.Producer()
@@ -100,12 +107,12 @@ func (m *Machine) answersFor(waited time.Duration, height uint64) bool {
 	}
 }
 
-// onLoneWord reports whether one gateway of several is all that this signer has against the turn.
+// onLoneWord reports whether the only cause against the turn is a complaint from one gateway of several.
 func (m *Machine) onLoneWord() bool {
 	return m.watch.cause == ledger.CauseBacklog && len(m.complaints.gateways) == 1 && len(m.tip.Settings.Gateways) > 1
 }
 
-// closeComplaints ends those against the current turn, as the next one opens.
+// closeComplaints updates the accused and the suspect as a turn ends, and forgets who complained of it.
 func (m *Machine) closeComplaints(next ledger.Turn) {
 	c := &m.complaints
 	if m.onLoneWord() && m.mandate.Turn.Attempt > 0 {
@@ -120,9 +127,9 @@ func (m *Machine) closeComplaints(next ledger.Turn) {
 	c.gateways = nil
 }
 
-// hadItsChance reports whether the turn that is ending made a block, took a whole slack, or was a
-// hand-off that failed. Liars can hold an election back to cut an honest turn short, and that must
-// not clear the producer before it.
+// hadItsChance reports whether the turn that is ending made a block, lasted a whole slack, or was a
+// hand-off that failed. Liars can time an election to cut an honest turn short, and such a turn must not
+// replace the producer before it as the suspect.
 func (m *Machine) hadItsChance(next ledger.Turn) bool {
 	w, turn := &m.watch, m.mandate.Turn
 	failed := turn.Attempt > 0 && next.Base == turn.Base

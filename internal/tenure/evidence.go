@@ -11,7 +11,7 @@ const (
 	maxOffers        = 64                    // proposals remembered, in case a rival to one turns up
 	maxEvidence      = 4 * ledger.MaxSigners // one piece for each author
 	maxOffences      = 4                     // after which distrust lasts no longer
-	maxVerifications = 8                     // of votes in a row; after that there is one for each beat
+	maxVerifications = 8                     // of double votes in a burst; after that, one is verified at each heartbeat
 	maxPending       = ledger.MaxSigners     // accusations that wait to be verified, beyond which only signers' may
 )
 
@@ -26,8 +26,8 @@ type evidencePool struct {
 	doubted      map[ledger.Key]bool // peers whose accusations failed, and are not heard for now
 	doubtedUntil time.Time
 
-	verifications int                  // of votes, that have not been made up for by a beat
-	pending       []unverifiedEvidence // signers' first, then oldest first; from each peer one that it made and one against it
+	verifications int                  // of double votes, lately; each heartbeat takes one off
+	pending       []unverifiedEvidence // signers' first, then oldest first; for each peer, at most one that it sent and one against it
 }
 
 // unverifiedEvidence is evidence that has not been checked.
@@ -82,7 +82,7 @@ func (m *Machine) distrust(peer ledger.Key) {
 	}
 }
 
-// doubt spares the machine a peer's accusations for a while, since each costs a pairing to refute.
+// doubt ignores a peer's accusations of double votes for a while, since each costs a pairing to refute.
 func (m *Machine) doubt(peer ledger.Key) {
 	if p := &m.evidencePool; !m.now.Before(p.doubtedUntil) {
 		p.doubted, p.doubtedUntil = map[ledger.Key]bool{}, m.now.Add(m.timing.Distrust)
@@ -119,7 +119,7 @@ func (m *Machine) noteOffer(author ledger.Key, offer *Offer) bool {
 	return true
 }
 
-// compareOffers holds a proposal that a peer saw against the one that this node saw.
+// compareOffers looks for equivocation: a peer has seen another proposal than this node for one turn and height.
 func (m *Machine) compareOffers(from ledger.Key, other *Offer) {
 	if first, known := m.evidencePool.offerIn(slotOf(other.Statement)); known && first.Hash != other.Hash {
 		m.verifyEvidence(from, ledger.Evidence{
@@ -138,7 +138,8 @@ func (m *Machine) compareBallots(signer ledger.Key, vote *Vote, first ballot) {
 	}
 }
 
-// onAccusation hears accusations only against those who matter, since anyone can make keys and convict them.
+// onAccusation accepts evidence only against signers and ranked producers, since anyone can make keys
+// and have them equivocate.
 func (m *Machine) onAccusation(from ledger.Key, a *Accusation) {
 	if a.Statement.Kind != ledger.KindPropose && m.evidencePool.doubted[from] && m.now.Before(m.evidencePool.doubtedUntil) {
 		return
@@ -163,7 +164,7 @@ func (m *Machine) verifyEvidence(from ledger.Key, e ledger.Evidence, found bool)
 		if found || e.Statement.Kind == ledger.KindPropose {
 			m.distrust(from)
 		} else {
-			m.doubt(from) // it may be honest, and the vote key be that of an earlier or later set
+			m.doubt(from) // not distrust: an honest peer's evidence may be under another signer set's vote key
 		}
 		return
 	}
@@ -176,13 +177,13 @@ func (m *Machine) verifyEvidence(from ledger.Key, e ledger.Evidence, found bool)
 		m.blame(e.Statement.Turn, ledger.CauseEquivocated)
 		m.send(m.peers, &Accusation{e})
 	case found:
-		// Gateways show it to the world; signers need not hurry, and have it by gossip.
+		// Gateways publish evidence, so they get it now. Signers get it later, by gossip.
 		m.send(m.peersWhere(func(peer ledger.Key) bool { return !m.isSigner(peer) }), &Accusation{e})
 	}
 }
 
-// roomForEvidence keeps half for those whom the chain names. A place in the ranking can be bought for
-// one new key after another, and each could convict itself.
+// roomForEvidence keeps half of the pool for signers and standing producers. Anyone can buy places in
+// the ranking for new keys, and could fill the pool by having each of them equivocate.
 func (m *Machine) roomForEvidence(author ledger.Key) int {
 	if m.isSigner(author) || m.tip.Settings.Standing.Has(author) {
 		return maxEvidence
@@ -209,7 +210,8 @@ func (p *evidencePool) defers(next unverifiedEvidence) bool {
 
 func (m *Machine) verifyPending() {
 	p := &m.evidencePool
-	for p.verifications = max(p.verifications-1, 0); p.verifications < maxVerifications && len(p.pending) > 0; {
+	p.verifications = max(p.verifications-1, 0)
+	for p.verifications < maxVerifications && len(p.pending) > 0 {
 		next := p.pending[0]
 		p.pending = p.pending[1:]
 		m.verifyEvidence(next.from, next.Evidence, next.found)

@@ -71,9 +71,11 @@ func (m *Machine) quorumFor(statement ledger.Statement) (ballots []ballot, cause
 	return ballots, cause
 }
 
-// open enters a turn, and at a producer passes its mandate on. A producer leads only a turn that
-// opens after it has caught up: in an earlier one it may have proposed already, from a disk that it
-// no longer has. It resigns any other with its next heartbeat.
+// open enters a turn, and at a producer passes its mandate on.
+//
+// Invariant: an honest producer proposes at most once for each turn and height, even if it loses its disk.
+// So it leads only a turn that opens after it has caught up: it may have proposed in an earlier one. It
+// resigns any other with its next heartbeat.
 func (m *Machine) open(mandate *ledger.Mandate) {
 	m.enter(mandate)
 	if m.role != Producer {

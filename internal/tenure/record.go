@@ -9,7 +9,7 @@ import (
 
 // VoteRecord is all that a node must remember of its own words. A signer votes in rising order of
 // height and turn, so its last vote of each step stands for all earlier ones, and the record never
-// grows. The zero Record belongs to a key that has never voted.
+// grows. The zero VoteRecord belongs to a key that has never voted.
 type VoteRecord struct {
 	Mandate *ledger.Mandate  // of the latest turn in which it voted or led
 	Pledge  ledger.Statement // its last pledge

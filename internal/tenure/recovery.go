@@ -15,7 +15,7 @@ const (
 	Asking     Phase = iota // for a quorum to say how far the chain has got, and for the base chain
 	CatchingUp              // to the highest decided height, H
 	SittingOut              // it lost its votes and may have voted at H+1, so that must be signed without it
-	Wary                    // its record ends below H; if that is an old copy, something may yet show it
+	Wary                    // its record ends below H and may be an old copy, so it waits for a certificate that would show that
 	Active
 )
 
@@ -72,10 +72,11 @@ func (m *Machine) onAnswer(from ledger.Key, a *Answer) {
 	highest := a.Status.Highest()
 	if highest.Height > max(r.height, m.tip.Height) {
 		if !m.certified(highest.Statement, highest.Certificate) {
-			return // a lie, or from beyond a switch block, after which we shall ask again
+			return // a lie, or certified by a later signer set; the node asks again after each switch
 		}
-		if m.checkOwnVote(m.signers(), highest.Statement, highest.Certificate); a.Nonce != r.nonce {
-			return
+		m.checkOwnVote(m.signers(), highest.Statement, highest.Certificate)
+		if a.Nonce != r.nonce {
+			return // that exposed a lost vote, and the asking has begun again
 		}
 		r.highest = &highest
 	}
@@ -84,7 +85,8 @@ func (m *Machine) onAnswer(from ledger.Key, a *Answer) {
 	r.weight += m.signers().Signers[signer].Weight
 }
 
-// checkOwnVote looks in a checked certificate for a vote of this signer's that its record lacks.
+// checkOwnVote looks in a checked certificate for a vote of this signer's that its record lacks. If there
+// is one, the disk is an old copy: the signer marks its votes lost, and begins recovery again with a new nonce.
 func (m *Machine) checkOwnVote(set *ledger.SignerSet, statement ledger.Statement, certificate ledger.Certificate) {
 	signer, member := set.Index(m.self)
 	if m.role != Signer || !member || m.record.Lost || !certificate.Signers.Has(signer) || m.record.explains(statement) {
@@ -95,8 +97,8 @@ func (m *Machine) checkOwnVote(set *ledger.SignerSet, statement ledger.Statement
 	m.startAsking(m.recovery.nextNonce())
 }
 
-// checkOwnSignature reads a new tip's certificate by the set that made it. After a leap to a switch
-// block that may be a set which the machine has never seen.
+// checkOwnSignature applies checkOwnVote to a new tip's certificate, with the signer set that made it. If the
+// node has skipped ahead to a switch block, it may never have seen that set, and then checks nothing.
 func (m *Machine) checkOwnSignature(tip *ledger.Tip) {
 	signing := ledger.Signing(tip.Height, tip.Hash)
 	if tip.Switch == nil {
@@ -112,6 +114,11 @@ func (m *Machine) target() uint64 {
 	return max(m.recovery.height, m.anchors.Needed, own)
 }
 
+// recover moves a node that has started through the phases.
+//
+// Invariant: a node is Active only once it holds every block that was decided before it started. A quorum
+// has answered its fresh nonce, so an honest signer among them had voted at that height. A signer that
+// lost its votes also waits until the next height is signed, since it may have voted there already.
 func (m *Machine) recover() {
 	r := &m.recovery
 	if r.phase == Active {

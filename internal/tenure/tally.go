@@ -104,9 +104,11 @@ func (m *Machine) count(statement ledger.Statement, from ledger.Key) {
 	}
 }
 
-// sift adds ballots to a pile, and returns those that are forged. A past forger's is never mixed with
-// others, so it cannot cause a second search. It is checked alone, and only while a quorum has long
-// waited for it; if it is then genuine, its signer is cleared.
+// sift adds ballots to a pile, and returns those that are forged.
+//
+// Invariant: a past forger's ballot is never summed with others, so it cannot cause a second search.
+// It is checked alone, and only once a quorum has needed it for Timing.Grace; if it is then
+// genuine, its signer is trusted again.
 func (m *Machine) sift(p *pile, ballots []ballot) (forged []ballot) {
 	trusted, suspect, weight := m.unchecked(p, ballots)
 	if neededAt := p.begunAt.Add(m.timing.Grace); !m.signers().IsQuorum(weight) && m.now.Before(neededAt) {
@@ -120,7 +122,8 @@ func (m *Machine) sift(p *pile, ballots []ballot) (forged []ballot) {
 		if len(forged) > 0 || m.isQuorum(p) {
 			break
 		}
-		if forged = m.check(p, []ballot{b}); forged == nil {
+		forged = m.check(p, []ballot{b})
+		if forged == nil {
 			m.evidencePool.clearForger(m.signers().Signers[b.signer].Key, m.now)
 		}
 	}

@@ -20,9 +20,13 @@ func (m *Machine) vote() {
 
 // pledge backs the current turn's proposal, unless the signer is locked on another block and the
 // proposal shows no later pledge certificate.
+//
+// Invariant: once a quorum has locked a block in some turn, no later turn certifies pledges for another
+// at that height. Any two quorums share an honest signer, which is locked in that turn or a later one.
+// Only a pledge certificate from after its lock frees it, and so the first such certificate cannot form.
 func (m *Machine) pledge() {
 	p := m.next.proposal
-	// Even an empty block would keep the next producer waiting for an interval.
+	// A turn that is passed over gets no pledge: even an empty block of its own would delay the next turn's.
 	if p == nil || m.watch.fault == ledger.CausePassedOver || m.next.refusing || !m.record.allows(m.next.pledge()) {
 		return
 	}
@@ -41,6 +45,9 @@ func (m *Machine) pledge() {
 }
 
 // lock holds to a block that a quorum pledged in the current turn.
+//
+// Invariant: a signer's lock only moves to later turns, and it never locks in a turn below one in which
+// it has pledged. VoteRecord.allows enforces both, across restarts.
 func (m *Machine) lock() {
 	b := m.next.latestPledged(true)
 	if b == nil || b.pledged.Turn != m.mandate.Turn {
@@ -55,7 +62,10 @@ func (m *Machine) lock() {
 	}
 }
 
-// sign asks the guard to sign a block that a quorum locked in any turn: nothing can displace it now.
+// sign asks the guard to sign a block that a quorum locked in any turn.
+//
+// Invariant: at most one block at a height ever has a lock certificate (see pledge), so honest
+// signatures are never split, and a signature needs no turn.
 func (m *Machine) sign() {
 	decided := m.next.decided
 	if !m.next.holds(decided) || m.next.signing || decided.Height <= m.record.Floor.Height {
