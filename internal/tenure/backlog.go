@@ -91,20 +91,26 @@ func (m *Machine) onComplaint(from ledger.Key, complaint *Complaint) {
 //
 // Invariant: complaints alone never stop blocks, because a hand-off has a grace: it is not blamed until it
 // has had a block of its own, or time enough for one. A standing winner has that grace too, or the backlog
-// that it inherits could return the job to the producer that caused it. Two winners have none: one that is
-// not standing, or bidders could pass a backlog from one to the next; and the suspect, which has had its time.
+// that it inherits could return the job to the producer that caused it.
 func (m *Machine) answersFor(waited time.Duration, height uint64) bool {
 	extra := (m.stretched(m.timing.Slack) - m.timing.Slack) * 3 / 4
-	w, producer := &m.watch, m.mandate.Producer()
+	w := &m.watch
 	switch {
 	case waited < m.waitLimit()+extra || height+1 < m.tip.Height || !m.hasStandby():
 		return false
-	case m.mandate.Turn.Attempt == 0 && (!m.isStanding(producer) || producer.Key == m.complaints.suspect):
+	case m.answersAtOnce():
 		return true
 	default:
 		age := m.now.Sub(m.complaints.graceAt) - extra
 		return age > m.waitLimit() || age > 0 && w.firstBlock > 0 && height >= w.firstBlock
 	}
+}
+
+// answersAtOnce reports whether the turn is that of a winner with no grace: one that is not standing, or
+// bidders could pass a backlog from one to the next; or the suspect, which has had its time.
+func (m *Machine) answersAtOnce() bool {
+	producer := m.mandate.Producer()
+	return m.mandate.Turn.Attempt == 0 && (!m.isStanding(producer) || producer.Key == m.complaints.suspect)
 }
 
 // onLoneWord reports whether the only cause against the turn is a complaint from one gateway of several.

@@ -268,7 +268,7 @@ func TestAProducerThatSucceedsItselfGetsNoNewGrace(t *testing.T) {
 	}
 }
 
-func TestABidderThatWinsInTheMiddleOfABacklogGetsNoVote(t *testing.T) {
+func TestABidderThatWinsInTheMiddleOfABacklogGetsNoVoteAtFirst(t *testing.T) {
 	eachCase(t, map[string]time.Duration{sound: 2 * tenure.DefaultTiming.Heartbeat, "in a backlog": 0}, func(t *testing.T, since time.Duration, isSound bool) {
 		o := newObserver(t)
 		o.enter(1)
@@ -284,7 +284,21 @@ func TestABidderThatWinsInTheMiddleOfABacklogGetsNoVote(t *testing.T) {
 		o.hold(head)
 		require.Equal(t, isSound, o.voted(ledger.KindPledge, head))
 		require.Equal(t, isSound, o.cause() != "passed_over")
+
+		o.passes(tenure.DefaultTiming.Slack / 2)
+		require.True(t, o.voted(ledger.KindPledge, head), "the turn goes on, so other signers heard no complaint")
 	})
+}
+
+func TestTheSuspectIsPassedOverIfItWinsInTheMiddleOfABacklog(t *testing.T) {
+	for winner, cause := range map[ledger.Key]string{standing[2]: "passed_over", standing[1]: ""} {
+		o := newObserver(t)
+		o.enter(3)
+		o.signsOwn()
+		o.complaint(listed[0])
+		o.elect(winner)
+		require.Equal(t, cause, o.cause())
+	}
 }
 
 func TestAHandOffAnswersForABacklogAfterItsOwnBlockOrTimeEnoughForOne(t *testing.T) {

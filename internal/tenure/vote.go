@@ -26,8 +26,7 @@ func (m *Machine) vote() {
 // Only a pledge certificate from after its lock frees it, and so the first such certificate cannot form.
 func (m *Machine) pledge() {
 	p := m.next.proposal
-	// A turn that is passed over gets no pledge: even an empty block of its own would delay the next turn's.
-	if p == nil || m.watch.fault == ledger.CausePassedOver || m.next.refusing || !m.record.allows(m.next.pledge()) {
+	if p == nil || m.withholdsPledge() || m.next.refusing || !m.record.allows(m.next.pledge()) {
 		return
 	}
 	vote, lock := m.next.pledge(), m.record.Lock
