@@ -17,7 +17,9 @@ type complaints struct {
 	gateways []ledger.Key              // that have complained of this turn
 	accused  map[ledger.Key]ledger.Key // in this tenure: the producer whose hand-off each gateway ended by its word alone
 	suspect  ledger.Key                // the last producer whose turn could have cleared a backlog: see hadItsChance
-	graceAt  time.Time                 // when the acting producer's grace began
+
+	// held is how long each standing producer has led without a block of its own, since another's last block.
+	held map[ledger.Key]time.Duration
 
 	// At a gateway:
 	cutOffAt time.Time     // when it was last in an outage
@@ -101,7 +103,10 @@ func (m *Machine) answersFor(waited time.Duration, height uint64) bool {
 	case m.answersAtOnce():
 		return true
 	default:
-		age := m.now.Sub(m.complaints.graceAt) - extra
+		age := m.now.Sub(w.enteredAt) - extra
+		if m.mandate.Turn.Attempt == 0 { // or a producer could renew its grace with each election
+			age += m.complaints.held[m.mandate.Producer().Key]
+		}
 		return age > m.waitLimit() || age > 0 && w.firstBlock > 0 && height >= w.firstBlock
 	}
 }
@@ -118,7 +123,7 @@ func (m *Machine) onLoneWord() bool {
 	return m.watch.cause == ledger.CauseBacklog && len(m.complaints.gateways) == 1 && len(m.tip.Settings.Gateways) > 1
 }
 
-// closeComplaints updates the accused and the suspect as a turn ends, and forgets who complained of it.
+// closeComplaints updates the accused, the suspect and the time held as a turn ends, and forgets who complained of it.
 func (m *Machine) closeComplaints(next ledger.Turn) {
 	c := &m.complaints
 	if m.onLoneWord() && m.mandate.Turn.Attempt > 0 {
@@ -129,6 +134,11 @@ func (m *Machine) closeComplaints(next ledger.Turn) {
 	}
 	if m.hadItsChance(next) {
 		c.suspect = m.mandate.Producer().Key
+	}
+	if producer := m.mandate.Producer(); m.watch.firstBlock > 0 {
+		delete(c.held, producer.Key)
+	} else if m.isStanding(producer) {
+		c.held[producer.Key] += min(m.now.Sub(m.watch.enteredAt), m.timing.Memory)
 	}
 	c.gateways = nil
 }

@@ -250,13 +250,15 @@ func TestAStandingWinnerAnswersAtOnceOnlyIfItWasTheLastToHaveItsChance(t *testin
 	}
 }
 
-func TestAProducerThatSucceedsItselfGetsNoNewGrace(t *testing.T) {
-	for winner, cause := range map[ledger.Key]string{standing[2]: "backlog", standing[1]: ""} {
+func TestAWinnersEarlierTurnsCountAgainstItsGraceUntilAnotherProducerMakesABlock(t *testing.T) {
+	for maker, cause := range map[uint32]string{3: "backlog", 2: ""} {
 		o := newObserver(t)
-		o.enter(3)
-		require.Equal(t, standing[2], o.acting())
+		o.enter(maker)
 		earlier := o.State().Mandate
+		o.enter(3)
+		winner := o.acting()
 		o.passes(waitLimit / 2)
+		o.elect(standing[1]) // which is cut short at once
 		o.elect(winner)
 		o.signs(earlier) // which restarts the clock, but is no block of the new turn
 		o.passes(waitLimit / 2)
@@ -266,6 +268,29 @@ func TestAProducerThatSucceedsItselfGetsNoNewGrace(t *testing.T) {
 		o.complaint(listed[0])
 		require.Equal(t, cause, o.cause())
 	}
+}
+
+func TestATurnThatMadeBlocksDoesNotCountAgainstAWinnersGrace(t *testing.T) {
+	o := newObserver(t)
+	o.enter(3)
+	winner := o.acting()
+	o.signsOwn()
+	o.passes(waitLimit)
+	o.enter(5)
+	o.passes(waitLimit) // so this one is the suspect
+	o.elect(winner)
+	o.passes(time.Millisecond)
+	o.complaint(listed[0])
+	require.Empty(t, o.cause())
+}
+
+func TestAHandOffAlwaysGetsAWholeGrace(t *testing.T) {
+	o := newObserver(t)
+	o.enter(1)
+	o.passes(waitLimit + 1)
+	o.enter(5)
+	o.complaint(listed[0])
+	require.Empty(t, o.cause())
 }
 
 func TestABidderThatWinsInTheMiddleOfABacklogGetsNoVoteAtFirst(t *testing.T) {
