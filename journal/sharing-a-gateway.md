@@ -18,8 +18,25 @@ two goroutines for a wait; net/http still parses it. Huma serves the routes that
 
 ## Under attack
 
-`quillway drill abuse`: 1,000 transfers and 4,000 reads a second, over TLS. One run, on 32 cores that others kept at a load average of
-40 to 110. No request of the newcomer's failed, and the audit was clean.
+`quillway drill abuse`: 1,000 transfers and 4,000 reads a second, over TLS. On 32 cores that ran nothing else, dac2424 played the whole drill
+once and its two hardest scenes twice more. It met every target, the closest by 4 ms, and every transfer was confirmed. [Raw](../bench/results/abuse.jsonl).
+
+| | Honest p99 (3 s) | A newcomer's read, with its handshake, p99 (250 ms) |
+|---|---|---|
+| Each of ten attacks, directly | 1.98 to 2.06 s | 7 to 33 ms |
+| Each, through HAProxy | 2.01 to 2.10 s | 7 to 78 ms |
+| All together, with attacks between nodes | 2.24, 2.16, 2.10 s | 164, 106, 146 ms |
+| The same, through HAProxy | 2.69, 2.16, 2.16 s | 196, 246, 142 ms |
+
+The highest peak of a gateway was 828 MiB, against a bound of 1,087. A newcomer's slowest stream or block took 544 ms.
+
+cf18b2d, before [the fixes below](#what-a-starved-gateway-kept), played those two scenes three times there: at worst 2.30 s, 189 ms and 763 MiB. So the fixes bought no speed.
+Its third run **failed**, because the forgeries were never heard. The attacker signed them while its other attacks ran, which elsewhere took 4.9 s of a
+scene's six. Since b67a703 they are ready beforehand, so every earlier run of all together was gentler than it should have been.
+
+### On a busy machine
+
+The first run was on 32 cores that others kept at a load average of 40 to 110. No request of the newcomer's failed, and the audit was clean.
 
 | | Honest p99 (3 s) | A newcomer's read, with its handshake, p99 (250 ms) |
 |---|---|---|
@@ -30,8 +47,8 @@ two goroutines for a wait; net/http still parses it. Huma serves the routes that
 
 The load's own reads had a p99 of 114 ms over the whole run. The gateways' peaks were 855 and 785 MiB, against a bound of 1,087.
 
-**A second run, of dd503bc's gateway at a load average of 200 to 450, broke that bound: one gateway took 1,129 MiB.** The cause was not
-found. The soft limit below follows the live heap, which a starved collector overstates. No request of the newcomer's failed, but the honest p99
+**A second run, of dd503bc's gateway at a load average of 200 to 450, broke that bound: one gateway took 1,129 MiB.**
+No request of the newcomer's failed, but the honest p99
 was over 3 s in four of the 22 scenes (9.0 s at worst), and the newcomer's reads were over 250 ms in four (1.3 s).
 
 - **Counting was not enough for memory.** With 319 MiB charged, 490 were live and the process took 1,751: the collector's headroom was the
@@ -42,6 +59,28 @@ was over 3 s in four of the 22 scenes (9.0 s at worst), and the newcomer's reads
   clients to connect again. The HTTP config is the one that first landed, in the parent of 7bbcdfe.
 - **Attackers in the drill's own process made the honest load 3.8 s late,** and that looked like the gateway's failure. With a proxy
   that took half as many connections as its gateways, the newcomer was also refused 110 times when all attacked together.
+
+### What a starved gateway kept
+
+I suspected the soft limit, which follows the live heap. But with a gateway's 32 threads confined to two cores, the limit never moved. What stood
+out was 9,060 goroutines for 1,563 connections. Three things stopped being charged when they were evicted, and then waited for a slot. The less
+time there was, the more of them piled up; and the soft limit would have taken them for honest blocks, and risen.
+
+| Charged to nobody | Now |
+|---|---|
+| The reader of a closed connection, with its stack and buffers | It leaves the queue, and ends. |
+| A wait that was cut short, until its answer | Such waits share 32 MiB. Beyond that, the largest holder's get `overloaded`. |
+| An evicted handler that had blocked, with its stack | It goes ahead of its client's other requests, so it ends before they begin. |
+
+That run also reset a newcomer twice. While more than 256 evicted connections had yet to close, the listener refused whoever came next. It now waits for them.
+
+Each has a test that starves the server by holding its slots. **The 1,129 MiB was not reproduced,** so these are its likely cause and not a
+proved one: starved in this way, the old gateway took 746 MiB on two cores, and one with the first two fixes 749 on one. The collector's limit is still soft.
+A starved gateway is still slow: on that one core the honest p99 was 6.3 s and a newcomer's reads 5.1 s. The old one's reads were 6.8 s there, and it
+read too slowly to fill its memory.
+
+h2spec 2.2.1, against `front` with a handler that answers at once, found that a wider window was used before it was acknowledged. With that mended it passes
+140 of 145 cases. Four send data on a stream that has closed, which is ignored, and one a bad preface, which is answered in HTTP/1.1.
 
 ### What the drill missed
 
