@@ -274,8 +274,10 @@ func TestATurnThatMadeBlocksDoesNotCountAgainstAWinnersGrace(t *testing.T) {
 	o := newObserver(t)
 	o.enter(3)
 	winner := o.acting()
-	o.signsOwn()
-	o.passes(waitLimit)
+	for range 2 {
+		o.signsOwn()
+		o.passes(blockInterval)
+	}
 	o.enter(5)
 	o.passes(waitLimit) // so this one is the suspect
 	o.elect(winner)
@@ -289,6 +291,7 @@ func TestAHandOffAlwaysGetsAWholeGrace(t *testing.T) {
 	o.enter(1)
 	o.passes(waitLimit + 1)
 	o.enter(5)
+	o.passes(tenure.DefaultTiming.Heartbeat)
 	o.complaint(listed[0])
 	require.Empty(t, o.cause())
 }
@@ -421,6 +424,20 @@ func TestBacklogsDoubleTheSlackOnlyOnceUnlessTheyStopBlocks(t *testing.T) {
 		o.wait(time.Millisecond)
 		require.Equal(t, "silent", o.cause())
 	}
+}
+
+func TestEveryLapThatFailsInOtherWaysDoublesTheSlackThoughItMadeBlocks(t *testing.T) {
+	o := newObserver(t)
+	for _, attempt := range []uint32{1, 2, 3, 5, 6, 7} {
+		o.enter(attempt)
+		o.signsOwn()
+		o.wait(tenure.DefaultTiming.Slack + time.Millisecond)
+		require.Equal(t, "silent", o.cause())
+	}
+	o.enter(9)
+	o.signsOwn()
+	o.wait(2 * tenure.DefaultTiming.Slack)
+	require.NotEqual(t, "silent", o.cause())
 }
 
 func TestOneGatewaysWordBuysNobodyTime(t *testing.T) {
