@@ -84,6 +84,7 @@ These can be checked out and run:
 | [The first hand-off](hand-off.md) | c750059 | d9f76df |
 | [Reading priced by the KiB](gateway-overload.md#what-went-wrong-on-the-way) | 71498eb | 8ba821d |
 | [Lanes at a gateway's door](gateway-overload.md) | c750059 | 2eec0f2 |
+| [A clock kept across a producer's own election](searching-adversary.md#closing-the-ways-round-the-grace) | 88cadd7 | 5ee460e |
 
 These were measured and never committed, so **their code is gone** and their figures cannot be made again:
 
@@ -91,6 +92,7 @@ These were measured and never committed, so **their code is gone** and their fig
 - The trials of Pebble, a Go map and IAVL for [the accounts](accounts.md), and the program that compared settings for [the index](gateway-index.md).
 - Under [overload](gateway-overload.md): reading at four times the price, favoured groups of senders, each way of slowing refusals alone, and charging a connection for its crowd.
 - The slower waking and the rarer collections in [measuring on one machine](one-machine.md).
+- Two steps towards [a winner's grace](searching-adversary.md#closing-the-ways-round-the-grace).
 - The load's paths without locks in [drills](drills.md).
 
 An option that an entry calls weighed, reasoned or not built never had any code.

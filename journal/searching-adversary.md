@@ -58,13 +58,13 @@ with two mended at a time. The figure is the longest gap in a run of 120 s.
 A held mandate cannot be prevented. Signers see a base block at different moments, so the liars' 30% can always complete a quorum that the
 honest have begun, when it suits them. Having the rest join once enough have asked only moves the threshold.
 
-**Not mended: a hostile standing producer can get two turns in a row across an election.** It runs up a backlog, an honest winner answers for
-that at once, and the hostile one may be next in the new ranking. That gives a p99 of 9.7 s with four standing producers, and 10.7 s with two.
+**A hostile standing producer could get two turns in a row across an election.** It ran up a backlog, an honest winner answered for
+that at once, and the hostile one might be next in the new ranking. That gave a p99 of 9.7 s with four standing producers, and 10.7 s with two.
 We tried giving a standing winner a first block's grace unless it was the incumbent (8e49bf3, removed in c1ab258). The search made someone else
 the incumbent first and got a longest wait of 10.6 s; without the rule it got 8.7 s, and then 11.3 s once it could time base blocks. Every variant that
-we thought of had such a way round, so the simpler rule stayed.
+we thought of had such a way round, so the simpler rule stayed for a while.
 
-### Five more rules, none kept
+### Five more rules, one kept
 
 They are at ddb8501, behind a switch, and the runs are in [two-turns.txt](../bench/results/search/two-turns.txt). The *suspect* is the last producer
 whose turn made a block, lasted over 2 s, or was a failed hand-off.
@@ -79,7 +79,7 @@ whose turn made a block, lasted over 2 s, or was a failed hand-off.
 
 The last came closest, and 200,000 seeds passed with it. These are the worst p99s of fresh searches:
 
-| Arena | As it is | With that grace |
+| Arena | Without | With that grace |
 |---|---|---|
 | `bidder`, four standing | 9.7 s | 7.5 s |
 | `bidder`, two standing | 10.7 s | 7.7 s |
@@ -87,14 +87,43 @@ The last came closest, and 200,000 seeds passed with it. These are the worst p99
 | `accomplices` | 28.7 s | 25.3 s |
 | `insider` | 8.2 s | **8.9 s** |
 
-In `insider` the attacker uses just under 2 s of a hand-off, and then opens its own election, which it has held back, for a new grace. So the target
-is missed either way, and the simpler rule stayed. The next thing to try is that grace, with a producer that succeeds itself keeping its clock.
+In `insider` the attacker uses just under 2 s of a hand-off, and then opens its own election, which it has held back, for a new grace. We took the grace
+out for that (f82c562), and put it back (e800ad4), since it lowers the worst of all.
+
+### Closing the ways round the grace
+
+Each row builds on the one above. The figures are the worst p99s of fresh searches, which are in [grace.txt](../bench/results/search/grace.txt).
+
+| Rule | `insider` | `bidder`, two standing | What the search then did |
+|---|---|---|---|
+| A producer that succeeds itself keeps its clock (88cadd7) | 8.3 s | 10.5 s | It slipped in a block as the suspect. And it put a moment of an honest turn between two elections of its own. |
+| The suspect is passed over if it wins in a backlog (not committed alone) | 7.3 s | 9.7 s | A lying gateway complained to only some signers: too few to end an honest winner's turn, and enough to stop its blocks for 4 s. |
+| Pledges are withheld for a second at most (a5d902e) | 7.0 s | 9.3 s | The miss below. The 10.5 s attack still got 10.4 s. |
+| All of a winner's earlier turns count against its grace (not committed) | 7.8 s | 8.5 s | Dropped on reasoning: an honest incumbent would lose its grace too. |
+| Only its turns without a block count (5ee460e, kept) | 7.8 s | 9.3 s | The miss below. |
+
+The second row's attack would have worked on any honest bidder since e407ace. No search saw it, because every honest producer in the arenas is standing.
+The 7.8 and 9.3 s attacks get exactly as much from e800ad4, where searches had missed them; so the 7.7 s above was luck, and so may any figure here be.
+
+**Not mended.** A lying gateway ousts the honest producer, which is now the suspect. The hostile one uses under 2 s of its hand-off, and opens a held election
+that the honest one won. As the suspect, that is ousted at once, and the hostile one gets a new hand-off with a whole grace. To a signer, this looks just like
+the attack with the two parts exchanged. Shortening the second hand-off's grace would help, but the proof that complaints never stop blocks rests on that grace.
+
+### Two bounds that came from reading
+
+The adversary has no junk transfers and cannot cut honest links, so these have direct tests only (88cadd7).
+
+- **A gateway's excuse.** It made no complaint for 8 s after lacking a quorum, and liars could renew that by closing their links. Now it must also have
+  seen no block for twice the wait limit. Once would not do: a producer can pause for 4 s and keep its job.
+- **Backlogs and the slack.** Junk could fail every honest hand-off, and so win a hostile producer a slack of 16 s. Counting all backlog failures as one
+  would stall a very slow network, where the grace ends before an 8 s slack does. So only those that made a block count as one. The price, which we
+  have not measured, is more hand-offs under lasting overload.
 
 ## Which rules pay
 
 Each row changes one rule of 619b659, and is one search, no longer than those behind the figure beside it.
 
-| With | Measure | Then | As it is |
+| With | Measure | Then | At 619b659 |
 |---|---|---|---|
 | A first block's grace for every winner | p99, `outsiders` | 8.7 s | 6.6 s |
 | No limit on one gateway's word | waits that recur in a tenure, `insider` | 7.1 s | 3.6 s |
@@ -102,10 +131,11 @@ Each row changes one rule of 619b659, and is one search, no longer than those be
 
 ## The final rules
 
-At 619b659, 201,500 plays broke no promise, and [the guarantees](../docs/guarantees.md#how-long-an-attacker-can-make-a-wallet-wait) list the worst. Those attacks
-are replayed as a test. Seeds 1 to 200,000 of the [ordinary simulator](simulator.md) passed too, in 812 s on five cores of a busy machine. They now
+At 5ee460e, 153,500 plays broke no promise, and [the guarantees](../docs/guarantees.md#how-long-an-attacker-can-make-a-wallet-wait) list the worst. The worst for one
+producer are replayed as a test. In `flurry` a search found a gap of 17 s, where earlier ones had found 12 s; that attack gets 19 s from e800ad4.
+Seeds 1 to 200,000 of the [ordinary simulator](simulator.md) passed too. They now
 have standing producers, listed gateways and wallets. From the last fault until every honest node had a new block and all earlier transfers
-took 1.0 s at the median, 7.4 s at the 99th percentile and 26.1 s at worst. The bound is worked out from each cast: 16 to 49 s. We wrote its formula after
+took 1.0 s at the median, 7.4 s at the 99th percentile and 25.2 s at worst. The bound is worked out from each cast: 16 to 49 s. We wrote its formula after
 seeing 20,000 seeds.
 
 ## A model that tries every case
