@@ -1,4 +1,6 @@
-# From 70,000 a second to 200,000
+# From 70,000 a second towards 200,000
+
+With 200 signers, 100,000 a second holds for three minutes, and [150,000 and 200,000 do not](#with-200-signers). With 20, 200,000 held once.
 
 | In the way | Limit, a second | Now |
 |---|---|---|
@@ -43,13 +45,42 @@ enough. It was not (run 5).
 round trip on its links to the roots. That block's wallets waited 4.4 s. Four later changes of producer cost nothing (p99 2.8 s). Larger initial
 TCP buffers removed it in run 7; we did not isolate the cause further. [Operators must set them](../docs/operating.md#beyond-the-peak).
 
+## With 200 signers
+
+These runs are of 8480b8c, on other machines of the same sizes, with one signer to a machine. [The conditions and the figures](../docs/performance.md#the-ceiling)
+are with the other measurements. Runs 8 to 10 shared a chain. Runs 8 to 11 had 500,000 active accounts each, a ramp of 15 s, and a profiler on four nodes.
+Times are from the start of the load, its ramp included.
+
+| | Signers | Offered | p99 | |
+|---|---|---|---|---|
+| 8 | 20 | 100,000 for 40 s | 2.54 to 2.74 s | |
+| 9 | 20 | 150,000 for 40 s | 2.72 to 2.89 s | |
+| 10 | 20 | 200,000 for 40 s | 7 to 40 s | Hand-offs began at 27 s, just after an election. A quarter was still unconfirmed when the load was stopped. |
+| 11 | 20 | the same, with the base chain halted | 7 to 42 s | We expected this to hold, since it has no elections. Hand-offs began at 20 s. |
+| 12 | 200 | 200,000 for 180 s | collapsed | Waits rose at 74 s, about two blocks before an election. Hand-offs began at 80 s. |
+| 13 | 200 | 150,000 | void | Our mistake: run 12's load was still sending. |
+| 14 | 200 | 150,000 for 180 s | collapsed | It recovered from a hand-off at 75 s. Waits rose again at 112 s, before an election, and hand-offs began at 117 s. |
+| 15 | 200 | **100,000 for 180 s** | **2.59 to 2.73 s** | No retry or hand-off through ten elections. A signer used 0.75 core and 3.3 GiB, a producer 1.5 cores, a gateway 2.4. [Audited clean](../docs/performance.md#the-ceiling). |
+
+**We had blamed the change of turn, and that is not all of it.** In runs 11 and 14 the stream fell 10 to 20% behind in the middle of a turn, and in run 12 too waits
+rose before the election. No processor was full. In profiles of runs 10 and 11, which include the collapse, the builder used 0.16 to 0.37 of a core,
+admission to the pool 0.8 to 1.1, and the producer's collector 0.3 to 0.4. We did not isolate the cause. The collector, TCP's pacing on the long links and a snapshot
+(run 14 had one of the block at 103 s) are the candidates. Nor do we know whether run 7 did better through its code, its machines or luck: its signers used 1.0 core at 200,000,
+and those of run 9 used 1.2 at 150,000.
+
+In the [trial of more gateways](../docs/performance.md#the-ceiling), a gateway of 2 cores that was offered too much collapsed as well: at 15,000 a second it
+confirmed 2,000, on a chain that earlier overloads had used, and at 18,000 it confirmed 10,000. At 12,000 each, one of two fell behind, two of three, and four of five.
+At 7,000 each, the first gateway's records were lost with its machine, and with them the row for one gateway.
+
 ## What is left
 
 - **Beyond its ceiling the network does not degrade gently.** Hand-offs for backlog each void a stream, and wallets' resent batches fill the
   gateways. In runs 4 and 5 it confirmed 80,000 to 130,000 a second until the load stopped. No safety rests on this.
-- **The next bottleneck** is the builder's one goroutine at a change of turn. It takes 430,000 a second, over a third of that time waiting for
-  accounts in memory. By calculation that allows about 250,000 a second with 20 s tenures. Keeping a stream when its producer is elected
-  again, or letting the winner stream before its turn, would lift it.
+- **That is the next bottleneck.** Calm waits are 2.8 to 3.0 s at these rates and gateways complain at 3.5 s, so one short block starts it. Keeping a producer whose
+  blocks are large would remove it, but the same rule is what [limits a hostile one](hostile-producers.md). Letting the heir stream before its turn would make a hand-off cheap.
+  Neither was tried.
+- **After it comes the builder's one goroutine** at a change of turn. It takes 430,000 a second, over a third of that time waiting for
+  accounts in memory. By calculation that allows about 250,000 a second with 20 s tenures.
 
 ## Half-second blocks
 
