@@ -33,6 +33,8 @@ const (
 	ticksPerDetour = 20
 )
 
+const noLongerCutOff = "this gateway is no longer cut off"
+
 // A reachReport answers a probe.
 type reachReport struct {
 	height   uint64
@@ -194,7 +196,8 @@ func (s *survey) conclude(tip *ledger.Tip, c contact, backlog time.Duration) (de
 	// away, and still give signers no cause.
 	waitLimit := tenure.DefaultTiming.WaitLimit(tip.Genesis.BlockInterval())
 	leftBehind := tip.Signers.IsQuorum(inTouch) && !c.hearsProducer() && backlog > waitLimit
-	isolated := tip.Signers.IsQuorum(tip.Signers.Total() - reached)
+	// A block is a sign that links are back, so their answers get time to arrive.
+	isolated := tip.Signers.IsQuorum(tip.Signers.Total()-reached) && time.Since(c.blockAt) > ticksToConclude*probeTick
 	return detour, (isolated || leftBehind) && s.ticks > ticksToConclude
 }
 
@@ -209,6 +212,6 @@ func (n *Node) setCutOff(cutOff bool) {
 	if cutOff {
 		n.log.Warn("this gateway is cut off from the chain, and sends wallets elsewhere; `quillway doctor` says whom it cannot reach")
 	} else {
-		n.log.Info("this gateway is no longer cut off")
+		n.log.Info(noLongerCutOff)
 	}
 }

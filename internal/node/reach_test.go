@@ -1,6 +1,7 @@
 package node
 
 import (
+	"log/slog"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -92,4 +93,16 @@ func TestAProducerCannotCutGatewaysOffWithoutGivingThemCauseToComplain(t *testin
 		require.Zero(t, cutOff)
 		time.Sleep(aWhile)
 	})
+}
+
+func TestAGatewayThatGetsABlockIsAtOnceNoLongerCutOff(t *testing.T) {
+	n := &Node{log: slog.New(slog.DiscardHandler), changed: make(chan struct{})}
+	n.setCutOff(true)
+	n.publish(tenure.State{Height: 1})
+	require.False(t, n.lastContact().cutOff)
+
+	n.backlog.wait, n.backlog.at = time.Minute, time.Now()
+	n.setCutOff(true)
+	n.publish(tenure.State{Height: 2})
+	require.True(t, n.lastContact().cutOff, "blocks that leave its transfers behind prove nothing")
 }

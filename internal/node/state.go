@@ -74,6 +74,10 @@ func (n *Node) publish(state tenure.State) {
 	defer n.mu.Unlock()
 	if state.Height != n.state.Height {
 		n.contact.blockAt = time.Now()
+		if n.contact.cutOff && n.Backlog() == 0 { // a block has come, and it leaves nothing behind
+			n.contact.cutOff = false
+			n.log.Info(noLongerCutOff)
+		}
 	}
 	n.state = state
 	n.announceChange()
