@@ -152,7 +152,7 @@ async function check({ notes, chainID, gateways }, history, sets, opening) {
     [/P2/, { ...status, height: top, hash: undefined, final: 0 }],
     [/P3: another/, { ...status, hash: 'rival' }],
     [/P3: an older/, notes.find((note) => note.reader)],
-    [/P5: a wrong/, { ...notes.findLast((note) => note.account), balance: '0' }],
+    [/P5: a wrong/, { ...notes.findLast((note) => note.account), balance: '-1' }],
     [/P5: wrongly/, { ...notes.find((note) => note.refused), refused: saved.saved }],
   ]
   for (const [promise, note] of doctored) assert.throws(() => checkNotes([...notes, note], chainID, chains[0], replayed), promise)
