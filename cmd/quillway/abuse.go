@@ -3,9 +3,11 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -44,15 +46,23 @@ func newAbuseCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			_, _ = fmt.Fprintln(cmd.OutOrStdout(), "attacking", target.URL)
 			ctx, cancel := context.WithTimeout(cmd.Context(), length)
 			defer cancel()
 			var attackers errgroup.Group
+			var beginning sync.WaitGroup
 			for _, attack := range abuse.Attacks {
 				if len(chosen) == 0 || slices.Contains(chosen, attack.Name) {
-					attackers.Go(func() error { return attack.Run(ctx, target) })
+					beginning.Add(1)
+					attackers.Go(func() error { return attack.Run(ctx, target, beginning.Done) })
 				}
 			}
+			// A drill times its scene from this line, and a starved attacker may be slow to get going.
+			giveUp := time.AfterFunc(time.Minute, cancel)
+			beginning.Wait()
+			if !giveUp.Stop() {
+				return errors.Join(errors.New("not every attack reached the target in a minute"), attackers.Wait())
+			}
+			_, _ = fmt.Fprintln(cmd.OutOrStdout(), "attacking", target.URL)
 			return attackers.Wait()
 		},
 	}

@@ -86,8 +86,11 @@ type Attack struct {
 	play func(*attacker)
 }
 
-// Run goes on until ctx ends. It returns an error if the target never answered, or gave in.
-func (k Attack) Run(ctx context.Context, target Target) error {
+// Run goes on until ctx ends, and calls begun once the attack has reached its target, or has ended. It
+// returns an error if the target never answered, or gave in.
+func (k Attack) Run(ctx context.Context, target Target, begun func()) error {
+	begun = sync.OnceFunc(begun)
+	defer begun()
 	u, err := url.Parse(target.URL)
 	if err != nil {
 		return err
@@ -102,6 +105,12 @@ func (k Attack) Run(ctx context.Context, target Target) error {
 			a.subnet = byte(i)
 		}
 	}
+	go func() {
+		for a.heard.Load() == 0 && ctx.Err() == nil {
+			wait.For(ctx, retryAfter)
+		}
+		begun()
+	}()
 	k.play(a)
 	a.workers.Wait()
 	if a.heard.Load() == 0 {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -86,7 +87,7 @@ func (r *Run) abuseInEveryWay(prefix, url string, v *visitor) {
 // They have a process of their own, so that their garbage does not make the honest clients late. It has
 // a low priority, since a real attacker could not take processor time from the nodes' machines.
 func (r *Run) endure(url string, v *visitor, attacks ...string) {
-	const least = 2 * time.Second
+	const onset, least = 250 * time.Millisecond, 2 * time.Second
 	attacker := exec.CommandContext(r.ctx, "nice", append([]string{
 		r.Net.Program(), "abuse", "--dir", r.Net.Dir, "--url", url, "--duration", "1h",
 		"--size", fmt.Sprint(r.abuseSize()), "--max-connections", fmt.Sprint(r.Network.MaxConnections),
@@ -96,8 +97,23 @@ func (r *Run) endure(url string, v *visitor, attacks ...string) {
 	output, err := attacker.StdoutPipe()
 	r.Must(err)
 	r.Must(child.Start(attacker))
-	_, _ = bufio.NewReader(output).ReadString('\n') // it has begun, or Wait says why not
-	seen := v.visit(r.ctx, url, max(r.Window, least))
+	var begun atomic.Bool
+	go func() {
+		_, _ = bufio.NewReader(output).ReadString('\n') // every attack has begun, or Wait says why not
+		begun.Store(true)
+	}()
+	// The newcomer is there from the first attack's onset, until a whole window after the last one's.
+	seen := v.visit(r.ctx, url, onset)
+	for last := false; !last; {
+		last = begun.Load()
+		length := onset
+		if last {
+			length = max(r.Window, least)
+		}
+		more := v.visit(r.ctx, url, length)
+		seen.errs, seen.payments = append(seen.errs, more.errs...), append(seen.payments, more.payments...)
+		seen.reads, seen.others = append(seen.reads, more.reads...), append(seen.others, more.others...)
+	}
 	_ = attacker.Process.Signal(os.Interrupt)
 	err = attacker.Wait()
 	r.Prove(err == nil, "the attacker ended with %v: %s", err, &complaint)
