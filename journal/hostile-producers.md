@@ -58,7 +58,7 @@ themselves. It now doubles only when every standing producer has failed: the sea
   by the backlog that it inherits, and the next in its ranking may be the attacker again. [The search](searching-adversary.md) found that,
   and most of the rules' exceptions come from it.
 - **A lone word was to be spent on one producer for good.** Two hostile ones then starved that gateway for a whole tenure.
-- **The rules were to come out shorter.** The turn rules did. With the complaints' exceptions, the whole is longer than the first design.
+- **The rules were to come out shorter.** The turn rules did, from 531 lines to 485. The complaints and their exceptions add 153.
 - **The first run at full size flattered us.** An earlier scene had restarted the helping gateway as an honest one, and without its
   complaints the attacker never led in half the scenes. It is in the records, marked so, and was run again.
 
