@@ -35,6 +35,12 @@ func NewClient(address, name string) *Client {
 	return &Client{strings.TrimSuffix(address, "/"), name, &http.Client{Transport: transport, Timeout: callTimeout}}
 }
 
+// Via has a new client make its connections with dial, and returns the client.
+func (c *Client) Via(dial func(ctx context.Context, address string) (net.Conn, error)) *Client {
+	c.http.Transport.(*http.Transport).DialContext = func(ctx context.Context, _, address string) (net.Conn, error) { return dial(ctx, address) }
+	return c
+}
+
 func (c *Client) at(path string) string { return c.url + path + "?client=" + url.QueryEscape(c.name) }
 
 // Tip implements base.Source.

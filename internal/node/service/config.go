@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/url"
@@ -219,14 +220,14 @@ func (c *Config) keepsBodies() bool {
 	return c.Retention == "all" || c.Retention == "" && c.Role == Gateway
 }
 
-func (c *Config) logger() *slog.Logger {
+func (c *Config) logger(to io.Writer) *slog.Logger {
 	var level slog.Level
 	_ = level.UnmarshalText([]byte(c.LogLevel)) // only the empty string fails, and leaves info
 	options := &slog.HandlerOptions{Level: level}
 	if c.LogFormat == "json" {
-		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+		return slog.New(slog.NewJSONHandler(to, options))
 	}
-	return slog.New(slog.NewTextHandler(os.Stderr, options))
+	return slog.New(slog.NewTextHandler(to, options))
 }
 
 // LoadGenesis reads and checks a genesis file.
