@@ -150,18 +150,20 @@ func TestEachRuleOfASignerSetIsChecked(t *testing.T) {
 
 func TestEachRuleOfAGenesisIsChecked(t *testing.T) {
 	for name, flaw := range map[string]func(*ledger.Genesis){
-		"no block interval": func(g *ledger.Genesis) { g.BlockIntervalMillis = 0 },
-		"no base interval":  func(g *ledger.Genesis) { g.Base.IntervalMillis = 0 },
-		"too much supply":   func(g *ledger.Genesis) { g.Opening.Supply = 1 << 63 },
-		"no ranking":        func(g *ledger.Genesis) { g.Ranking = nil },
-		"a later epoch":     func(g *ledger.Genesis) { g.Signers.Epoch = 1 },
-		"no signers":        func(g *ledger.Genesis) { g.Signers.Signers = nil },
-		"no rule version":   func(g *ledger.Genesis) { g.Settings.RuleVersion = 0 },
-		"huge blocks":       func(g *ledger.Genesis) { g.Settings.MaxBlockBytes = ledger.MaxBlockBytes + 1 },
-		"a huge fee":        func(g *ledger.Genesis) { g.Settings.MinFee = 1 << 63 },
-		"a huge reserve":    func(g *ledger.Genesis) { g.Settings.Reserve = 1 << 63 },
-		"nobody standing":   func(g *ledger.Genesis) { g.Settings.Standing = nil },
-		"a member twice":    func(g *ledger.Genesis) { g.Settings.Gateways = g.Settings.Standing },
+		"no block interval":  func(g *ledger.Genesis) { g.BlockIntervalMillis = 0 },
+		"no base interval":   func(g *ledger.Genesis) { g.Base.IntervalMillis = 0 },
+		"too much supply":    func(g *ledger.Genesis) { g.Opening.Supply = 1 << 63 },
+		"no ranking":         func(g *ledger.Genesis) { g.Ranking = nil },
+		"a later epoch":      func(g *ledger.Genesis) { g.Signers.Epoch = 1 },
+		"no signers":         func(g *ledger.Genesis) { g.Signers.Signers = nil },
+		"no rule version":    func(g *ledger.Genesis) { g.Settings.RuleVersion = 0 },
+		"more, in version 1": func(g *ledger.Genesis) { g.Settings.More = ledger.More{0} },
+		"too much more":      func(g *ledger.Genesis) { g.Settings.RuleVersion, g.Settings.More = 2, make(ledger.More, 64<<10+1) },
+		"huge blocks":        func(g *ledger.Genesis) { g.Settings.MaxBlockBytes = ledger.MaxBlockBytes + 1 },
+		"a huge fee":         func(g *ledger.Genesis) { g.Settings.MinFee = 1 << 63 },
+		"a huge reserve":     func(g *ledger.Genesis) { g.Settings.Reserve = 1 << 63 },
+		"nobody standing":    func(g *ledger.Genesis) { g.Settings.Standing = nil },
+		"a member twice":     func(g *ledger.Genesis) { g.Settings.Gateways = g.Settings.Standing },
 	} {
 		genesis := ledgertest.NewSigners(0, 1).Genesis()
 		require.NoError(t, genesis.Validate())

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"math"
@@ -14,7 +15,11 @@ const (
 	MaxBlockBytes     = 120 << 20
 	MaxStanding       = 4
 	MaxListedGateways = 64
+	maxMoreBytes      = 64 << 10
 )
+
+// DefaultPromisedRate is the Settings.PromisedRate of a network whose founders choose no other.
+const DefaultPromisedRate = 5000
 
 // The versions of the rules that this program knows. A release that changes what is valid adds one,
 // and applies the change only to blocks under settings of that version or a later one.
@@ -56,8 +61,23 @@ type Settings struct {
 	MaxBlockBytes uint64  `json:"max_block_bytes"` // of transfers
 	MinFee        uint64  `json:"min_fee,string"`
 	Reserve       uint64  `json:"reserve,string"` // what a new account must receive, and a sender keep
+	PromisedRate  uint32  `json:"promised_rate"`  // transfers a second, for each listed gateway
 	Standing      Members `json:"standing"`       // producers that are ranked without bidding
 	Gateways      Members `json:"gateways"`       // are served first, and their backlog ends a turn
+	More          More    `json:"more,omitempty"`
+}
+
+// More holds the settings that later versions of the rules add, and is empty under the first. A
+// program can therefore read a switch to a version that it does not know, and stop there. Its text form is hex.
+type More []byte
+
+// MarshalText implements encoding.TextMarshaler.
+func (m More) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, m), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (m *More) UnmarshalText(text []byte) (err error) {
+	*m, err = hex.AppendDecode(nil, text)
+	return err
 }
 
 // Hash identifies the settings.
@@ -69,8 +89,10 @@ func (s *Settings) Code(c *codec.Codec) {
 	c.U64(&s.MaxBlockBytes)
 	c.U64(&s.MinFee)
 	c.U64(&s.Reserve)
+	c.U32(&s.PromisedRate)
 	codec.List(c, (*[]Member)(&s.Standing), MaxStanding)
 	codec.List(c, (*[]Member)(&s.Gateways), MaxListedGateways)
+	c.Bytes((*[]byte)(&s.More), maxMoreBytes)
 }
 
 // Validate checks that a network could run on these settings.
@@ -78,6 +100,8 @@ func (s *Settings) Validate() error {
 	switch {
 	case s.RuleVersion < FirstRuleVersion:
 		return fmt.Errorf("rule_version must be at least %d", FirstRuleVersion)
+	case s.RuleVersion == FirstRuleVersion && len(s.More) > 0 || len(s.More) > maxMoreBytes:
+		return fmt.Errorf("more must be empty under rule version %d, and has at most %d bytes under any", FirstRuleVersion, maxMoreBytes)
 	case s.MaxBlockBytes < uint64(MaxTransferBytes) || s.MaxBlockBytes > MaxBlockBytes:
 		return fmt.Errorf("max_block_bytes must be from %d to %d", MaxTransferBytes, MaxBlockBytes)
 	case s.MinFee > math.MaxInt64 || s.Reserve > math.MaxInt64:

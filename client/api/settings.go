@@ -10,6 +10,7 @@ type Settings struct {
 	MaxBlockBytes  uint64   `json:"max_block_bytes" doc:"Of transfers."`
 	MinFee         uint64   `json:"min_fee,string"`
 	Reserve        uint64   `json:"reserve,string"`
+	PromisedRate   uint32   `json:"promised_rate" doc:"Transfers a second that producers must take from each listed gateway."`
 	NetworkAccount string   `json:"network_account" doc:"It receives the least fee of each transfer, and nobody can spend from it."`
 	Standing       []Member `json:"standing" nullable:"false" doc:"The producers that are ranked without bidding."`
 	Gateways       []Member `json:"gateways" nullable:"false" doc:"The gateways that producers must serve first."`

@@ -152,6 +152,7 @@ node that is not given balances.bin fetches the accounts from one that was.`,
 	flags.Uint64Var(&f.genesis.Settings.MinFee, "min-fee", 0, "the least fee of a transfer")
 	flags.Uint64Var(&f.genesis.Settings.Reserve, "reserve", 0, "what a new account must receive, and a sender keep")
 	flags.StringArrayVar(&f.standing, "standing", nil, "`[NAME=]DESCRIPTOR` of a standing producer (default: the first four producers)")
+	flags.Uint32Var(&f.genesis.Settings.PromisedRate, "promised-rate", ledger.DefaultPromisedRate, "the transfers a second that are promised to each listed gateway")
 	flags.Uint64Var(&f.genesis.Settings.MaxBlockBytes, "max-block-bytes", 32<<20, "the most bytes of transfers in a block")
 	flags.DurationVar(&f.blockInterval, "block-interval", 2*time.Second, "the time between fast blocks")
 	flags.DurationVar(&f.baseInterval, "base-interval", 20*time.Second, "the time between base blocks")

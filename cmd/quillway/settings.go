@@ -18,7 +18,7 @@ func newSettingsCommand() *cobra.Command {
 		Use:   "settings",
 		Short: "Show the network's settings, or change them without stopping it",
 		Long: `Show or change the network's settings: the least fee, the reserve, the largest block,
-the rule version, the standing producers and the listed gateways.
+the promised rate, the rule version, the standing producers and the listed gateways.
 
 They change as signers do, and one proposal may change both. Anyone may propose.
 Each signer approves on its own machine, and once 70% of the weight has, anyone
@@ -69,6 +69,7 @@ func (f *settingsFlags) bind(set *pflag.FlagSet) {
 	set.Uint64Var(&f.numbers.MinFee, "min-fee", 0, "the new least fee of a transfer")
 	set.Uint64Var(&f.numbers.Reserve, "reserve", 0, "what a new account must receive, and a sender keep, from then on")
 	set.Uint64Var(&f.numbers.MaxBlockBytes, "max-block-bytes", 0, "the new limit on the bytes of transfers in a block")
+	set.Uint32Var(&f.numbers.PromisedRate, "promised-rate", 0, "the transfers a second that are promised to each listed gateway from then on")
 	set.Uint32Var(&f.numbers.RuleVersion, "rule-version", 0, "the new version of the rules; nodes that do not know it stop")
 	set.StringArrayVar(&f.addStanding, "add-standing", nil, "`[NAME=]DESCRIPTOR` of a producer that is to stand")
 	set.StringArrayVar(&f.removeStanding, "remove-standing", nil, "the name or key of a standing `PRODUCER` that leaves")
@@ -80,7 +81,8 @@ func (f *settingsFlags) read() (edits succession.SettingsEdits, err error) {
 	edits = succession.SettingsEdits{
 		MinFee: given(f.set, "min-fee", &f.numbers.MinFee), Reserve: given(f.set, "reserve", &f.numbers.Reserve),
 		MaxBlockBytes: given(f.set, "max-block-bytes", &f.numbers.MaxBlockBytes), RuleVersion: given(f.set, "rule-version", &f.numbers.RuleVersion),
-		Standing: succession.MemberEdits{Remove: f.removeStanding}, Gateways: succession.MemberEdits{Remove: f.removeGateways},
+		PromisedRate: given(f.set, "promised-rate", &f.numbers.PromisedRate),
+		Standing:     succession.MemberEdits{Remove: f.removeStanding}, Gateways: succession.MemberEdits{Remove: f.removeGateways},
 	}
 	edits.Standing.Add, err = founding.ReadMembers("producer", f.addStanding)
 	if err != nil {

@@ -28,8 +28,8 @@ func (req *request) settings(in *settingsInput) (api.Settings, error) {
 	return api.Settings{
 		Hash: settings.Hash().String(), Height: height, SinceHeight: since,
 		RuleVersion: settings.RuleVersion, MaxBlockBytes: settings.MaxBlockBytes, MinFee: settings.MinFee, Reserve: settings.Reserve,
-		NetworkAccount: ledger.NetworkAccount.String(),
-		Standing:       describeMembers(settings.Standing), Gateways: describeMembers(settings.Gateways), Switches: describeSwitches(switches),
+		PromisedRate: settings.PromisedRate, NetworkAccount: ledger.NetworkAccount.String(),
+		Standing: describeMembers(settings.Standing), Gateways: describeMembers(settings.Gateways), Switches: describeSwitches(switches),
 	}, nil
 }
 

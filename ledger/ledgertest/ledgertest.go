@@ -58,7 +58,7 @@ func (s *Signers) Certify(chainID ledger.Hash, statement ledger.Statement, signe
 // Settings are those of Genesis: no fee, and one standing producer.
 func Settings() *ledger.Settings {
 	return &ledger.Settings{
-		RuleVersion: ledger.FirstRuleVersion, MaxBlockBytes: 32 << 20,
+		RuleVersion: ledger.FirstRuleVersion, MaxBlockBytes: 32 << 20, PromisedRate: ledger.DefaultPromisedRate,
 		Standing: ledger.Members{{Name: "producer", Key: ledger.KeyOf(Key("producer")), Address: "127.0.0.1:1"}},
 	}
 }

@@ -181,8 +181,8 @@ class Network:
         def signer(s): return string(s["name"]) + unhex(s["key"] + s["vote_key"] + s["possession"]) + u64(s["weight"]) + string(s["address"])
 
         s, base, opening, dev = g["settings"], g["base"], g["opening"], g["opening"].get("dev")
-        settings = u32(s["rule_version"]) + u64(s["max_block_bytes"]) + u64(s["min_fee"]) + u64(s["reserve"])
-        settings += listed(s["standing"], member) + listed(s["gateways"], member)
+        settings = u32(s["rule_version"]) + u64(s["max_block_bytes"]) + u64(s["min_fee"]) + u64(s["reserve"]) + u32(s["promised_rate"])
+        settings += listed(s["standing"], member) + listed(s["gateways"], member) + listed(unhex(s.get("more", "")), lambda byte: bytes([byte]))
         signers = u64(g["signer_set"]["epoch"]) + listed(g["signer_set"]["signers"], signer)
         self.signers = SignerSet(Reader(signers))
         self.chain_id = digest(
@@ -220,7 +220,7 @@ class Network:
                 r.take(52), r.list(lambda: (r.take(32), r.bytes())), r.take(8 + 32 + 1), r.certificate()
             demand(r.flag() and after < header.height < top, "a switch block is out of place")
             new, start = SignerSet(r), r.tell()
-            r.take(4 + 3 * 8), [r.list(lambda: (r.bytes(), r.take(32), r.bytes())) for _ in ("standing", "gateways")]
+            r.take(4 + 3 * 8 + 4), [r.list(lambda: (r.bytes(), r.take(32), r.bytes())) for _ in ("standing", "gateways")], r.bytes()
             settings = digest(b"quillway/settings/v1", r.since(start))
             old.check(self.chain_id, APPROVE, 0, digest(b"\1", new.hash, settings), r.certificate())
             named = (new.hash, settings, digest(b"quillway/extras/v1", r.since(extras)))

@@ -37,7 +37,7 @@ class Reader {
   member = () => [this.bytes(), this.hash(), this.bytes()]
   mandate = () => [this.take(TURN_BYTES), this.list(() => [this.hash(), this.bytes()]), this.take(8 + 32 + 1), this.certificate()]
   signerSet = () => [this.take(8), this.list(() => [this.bytes(), this.take(32 + 96 + 48 + 8), this.bytes()])]
-  settings = () => [this.take(4 + 3 * 8), this.list(this.member), this.list(this.member)]
+  settings = () => [this.take(4 + 3 * 8 + 4), this.list(this.member), this.list(this.member), this.bytes()]
   signed = () => [this.header(), this.maybe(this.mandate), this.maybe(() => [this.signerSet(), this.settings(), this.certificate()]), this.certificate()]
 
   // settlement checks that the block is in the history of the one that the base transaction anchors.

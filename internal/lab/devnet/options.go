@@ -36,6 +36,7 @@ type Options struct {
 	Base                        string // service.Simchain, or service.Bitcoin for btcd in regtest mode
 	BaseInterval, BlockInterval time.Duration
 	MaxBlockBytes               uint64
+	PromisedRate                uint32
 	MinFee, Reserve             uint64
 
 	TLS            bool // gateways serve it, with a certificate that the devnet makes
@@ -62,6 +63,7 @@ func (o Options) WithDefaults() Options {
 	o.BaseInterval = cmp.Or(o.BaseInterval, 20*time.Second)
 	o.BlockInterval = cmp.Or(o.BlockInterval, 2*time.Second)
 	o.MaxBlockBytes = cmp.Or(o.MaxBlockBytes, 32<<20)
+	o.PromisedRate = cmp.Or(o.PromisedRate, ledger.DefaultPromisedRate)
 	return o
 }
 

@@ -52,7 +52,7 @@ func rows(t *testing.T, text string) Balances {
 }
 
 func settings() *ledger.Genesis {
-	return &ledger.Genesis{Name: "test", BlockIntervalMillis: 100, Settings: ledger.Settings{MaxBlockBytes: 1 << 20}, Base: simchain.NewGenesis(time.Second)}
+	return &ledger.Genesis{Name: "test", BlockIntervalMillis: 100, Settings: ledger.Settings{MaxBlockBytes: 1 << 20, PromisedRate: 100}, Base: simchain.NewGenesis(time.Second)}
 }
 
 func smallest(t *testing.T) []string {

@@ -1,6 +1,7 @@
 package succession
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,7 +12,7 @@ import (
 
 // SettingsEdits turn the settings into the next. What is nil stays as it is.
 type SettingsEdits struct {
-	RuleVersion                    *uint32
+	RuleVersion, PromisedRate      *uint32
 	MaxBlockBytes, MinFee, Reserve *uint64
 	Standing, Gateways             MemberEdits
 }
@@ -25,6 +26,7 @@ type MemberEdits struct {
 func (e SettingsEdits) apply(settings ledger.Settings) (*ledger.Settings, error) {
 	replace(&settings.RuleVersion, e.RuleVersion)
 	replace(&settings.MaxBlockBytes, e.MaxBlockBytes)
+	replace(&settings.PromisedRate, e.PromisedRate)
 	replace(&settings.MinFee, e.MinFee)
 	replace(&settings.Reserve, e.Reserve)
 	var standingErr, gatewaysErr error
@@ -80,6 +82,9 @@ func (p *Proposal) describeSettings() string {
 	if next.RuleVersion != old.RuleVersion {
 		text += fmt.Sprintf("\nEvery node that does not know rule version %d would stop. This program knows up to %d.\n", next.RuleVersion, ledger.NewestRuleVersion)
 	}
+	if !bytes.Equal(next.More, old.More) {
+		text += fmt.Sprintf("\nSettings that this program cannot read would change, to %x.\n", []byte(next.More))
+	}
 	if next.MinFee != old.MinFee || next.Reserve != old.Reserve {
 		text += "\n" + DescribeBounds(p.opening, next)
 	}
@@ -92,6 +97,7 @@ func numbersOf(s *ledger.Settings) []field {
 		{"largest block", fmt.Sprintf("%d bytes", s.MaxBlockBytes)},
 		{"least fee", fmt.Sprint(s.MinFee)},
 		{"reserve", fmt.Sprint(s.Reserve)},
+		{"promised rate", fmt.Sprintf("%d a second", s.PromisedRate)},
 	}
 }
 

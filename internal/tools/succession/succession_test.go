@@ -179,6 +179,10 @@ func TestAnApproverSeesEveryDifferenceInTheSettings(t *testing.T) {
 			requireShown("-> 4321", func(v reflect.Value) { v.SetUint(4321) }, field)
 			continue
 		}
+		if reflect.TypeFor[ledger.Settings]().Field(field).Type == reflect.TypeFor[ledger.More]() {
+			requireShown("to 4321", func(v reflect.Value) { v.SetBytes([]byte{0x43, 0x21}) }, field)
+			continue
+		}
 		for shown, change := range map[string]func(ledger.Members){
 			"leaves":             func(l ledger.Members) { l[0] = member("x") },
 			"x joins":            func(l ledger.Members) { l[0] = member("x") },

@@ -19,8 +19,10 @@ export interface GenesisFile {
     max_block_bytes: number;
     min_fee: string;
     reserve: string;
+    promised_rate: number;
     standing: Member[];
     gateways: Member[] | null;
+    more?: string;
   };
   base: { header: string; height: number; easiest_bits: number; interval_ms: number };
   opening: { accounts: number; supply: string; root: string; dev?: { keyed: number; balance: string } };
@@ -56,7 +58,8 @@ function encodeSigners({ epoch, signers }: GenesisFile["signer_set"]): Uint8Arra
 function encodeSettings(s: GenesisFile["settings"]): Uint8Array {
   const members = (all: Member[]) => list(all, (m) => [text(m.name), fixed(m.key, 32), text(m.address)]);
   const limits = [s.max_block_bytes, s.min_fee, s.reserve].map(u64);
-  return concat(u32(s.rule_version), ...limits, members(s.standing), members(s.gateways ?? []));
+  const [named, more] = [[s.standing, s.gateways ?? []].map(members), fromHex(s.more ?? "")];
+  return concat(u32(s.rule_version), ...limits, u32(s.promised_rate), ...named, u32(more.length), more);
 }
 
 function encode({ base, opening, opening: { dev }, ...g }: GenesisFile): Uint8Array {

@@ -679,6 +679,11 @@ export interface components {
             min_fee: string;
             /** @description It receives the least fee of each transfer, and nobody can spend from it. */
             network_account: string;
+            /**
+             * Format: int32
+             * @description Transfers a second that producers must take from each listed gateway.
+             */
+            promised_rate: number;
             /** @description An amount, in decimal. */
             reserve: string;
             /** Format: int32 */

@@ -3,6 +3,7 @@ import { MAX_ADDRESS_BYTES } from "./signers.js";
 
 const MAX_STANDING = 4;
 const MAX_LISTED_GATEWAYS = 64;
+const MAX_MORE_BYTES = 64 << 10;
 
 function readMember(r: Reader) {
   const text = (limit: number) => new TextDecoder().decode(r.bytes(limit));
@@ -15,8 +16,11 @@ export function readSettings(r: Reader) {
     maxBlockBytes: r.count(),
     minFee: r.u64(),
     reserve: r.u64(),
+    promisedRate: r.u32(),
     standing: r.list(MAX_STANDING, readMember),
     gateways: r.list(MAX_LISTED_GATEWAYS, readMember),
+    /** What later versions of the rules add. */
+    more: r.bytes(MAX_MORE_BYTES),
   }));
   return { ...fields, hash: hashOf("settings", bytes) };
 }
