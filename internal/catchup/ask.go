@@ -148,7 +148,7 @@ func (r *round) launch(ctx context.Context) bool {
 	r.asked[to], r.open = true, append(r.open, c)
 	go func() {
 		defer cancel()
-		reply, err := r.network.Call(limited, to, codec.Encode(&r.request))
+		reply, err := r.network.Call(limited, to, codec.Encode(&r.request), r.maxReplyBytes())
 		r.peers.update(to, func(s *peerScore) { s.calls-- })
 		select {
 		case r.answers <- answer{c, reply, err}:

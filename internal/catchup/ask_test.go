@@ -30,7 +30,7 @@ func (*slowNetwork) Connected() (keys []ledger.Key) {
 
 func (*slowNetwork) RoundTrip(ledger.Key) time.Duration { return 60 * time.Millisecond }
 
-func (n *slowNetwork) Call(ctx context.Context, _ ledger.Key, _ []byte) ([]byte, error) {
+func (n *slowNetwork) Call(ctx context.Context, _ ledger.Key, _ []byte, _ int) ([]byte, error) {
 	n.calls.Add(1)
 	select {
 	case <-time.After(n.takes):

@@ -80,7 +80,7 @@ func (s *Syncer) askCustody(ctx context.Context) []custody {
 	for _, gateway := range s.chain.Tip().Settings.Gateways {
 		askers.Go(func() {
 			var answer custody
-			reply, err := s.network.Call(ctx, gateway.Key, codec.Encode(&request{kind: kindCustody}))
+			reply, err := s.network.Call(ctx, gateway.Key, codec.Encode(&request{kind: kindCustody}), maxShortReplyBytes)
 			if err != nil || codec.Decode(reply, &answer) != nil {
 				answer = custody{keepsAll: true}
 			}

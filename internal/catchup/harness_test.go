@@ -152,7 +152,7 @@ func (n *node) Connected() []ledger.Key {
 
 func (n *node) RoundTrip(ledger.Key) time.Duration { return 0 }
 
-func (n *node) Call(ctx context.Context, to ledger.Key, call []byte) ([]byte, error) {
+func (n *node) Call(ctx context.Context, to ledger.Key, call []byte, maxReplyBytes int) ([]byte, error) {
 	var r request
 	if err := codec.Decode(call, &r); err != nil {
 		return nil, err
@@ -162,6 +162,9 @@ func (n *node) Call(ctx context.Context, to ledger.Key, call []byte) ([]byte, er
 	n.calls[to] = append(n.calls[to], r)
 	n.mu.Unlock()
 	reply, err := far(ctx, r)
+	if len(reply) > maxReplyBytes {
+		return nil, peer.ErrRefused
+	}
 	return slices.Clone(reply), err
 }
 

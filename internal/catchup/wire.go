@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"github.com/tallyport/quillway/internal/chain/accounts"
 	"github.com/tallyport/quillway/internal/finality"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
@@ -24,6 +25,10 @@ const (
 	maxHeads      = 2048
 	maxHeadsBytes = 4 << 20
 	maxOffers     = 8
+	// maxHeadBytes is more than a switch block's head takes with the most signers, producers and gateways.
+	maxHeadBytes = 1 << 20
+	// maxShortReplyBytes is for offers and custody.
+	maxShortReplyBytes = 1 << 10
 )
 
 // A request has one layout for every kind. Fields that its kind does not use are zero.
@@ -40,6 +45,21 @@ func (r *request) Code(c *codec.Codec) {
 	c.U64(&r.height)
 	r.hash.Code(c)
 	c.U64(&r.number)
+}
+
+// maxReplyBytes is the most that an honest peer sends in answer.
+func (r *request) maxReplyBytes() int {
+	switch r.kind {
+	case kindBlock:
+		return ledger.MaxBlockBytes + maxHeadBytes
+	case kindOffers:
+		return maxShortReplyBytes
+	case kindPiece:
+		return accounts.PieceBytes
+	case kindLink:
+		return maxHeadBytes
+	}
+	return maxHeadsBytes + 2*maxHeadBytes
 }
 
 // BlockAskedFor returns the hash in a call for a block, whose reply is the encoded block.

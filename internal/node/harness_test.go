@@ -177,7 +177,7 @@ func (s *socket) Send(to ledger.Key, _ peer.Lane, frame []byte) {
 	}
 }
 
-func (s *socket) Call(ctx context.Context, to ledger.Key, request []byte) ([]byte, error) {
+func (s *socket) Call(ctx context.Context, to ledger.Key, request []byte, _ int) ([]byte, error) {
 	s.cluster.mu.Lock()
 	other := s.cluster.sockets[to]
 	s.cluster.mu.Unlock()

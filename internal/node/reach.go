@@ -155,7 +155,7 @@ func (n *Node) probe(ctx context.Context, key ledger.Key, outcomes chan<- probed
 	limited, cancel := context.WithTimeout(ctx, probeLimit)
 	defer cancel()
 	outcome := probed{peer: key}
-	reply, err := n.network.Call(limited, key, []byte{callReach})
+	reply, err := n.network.Call(limited, key, []byte{callReach}, maxReportBytes)
 	if err == nil && codec.Decode(reply, &outcome.reachReport) == nil {
 		outcome.at = time.Now()
 	}

@@ -34,12 +34,12 @@ func (n *Node) Release() Release {
 
 // A Caller is the part of peer.Network that asks a question.
 type Caller interface {
-	Call(ctx context.Context, to ledger.Key, request []byte) ([]byte, error)
+	Call(ctx context.Context, to ledger.Key, request []byte, maxReplyBytes int) ([]byte, error)
 }
 
 // AskRelease asks a peer for its Release.
 func AskRelease(ctx context.Context, network Caller, key ledger.Key) (release Release, err error) {
-	reply, err := network.Call(ctx, key, []byte{callRelease})
+	reply, err := network.Call(ctx, key, []byte{callRelease}, maxReportBytes)
 	if err != nil {
 		return release, err
 	}

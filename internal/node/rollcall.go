@@ -100,7 +100,7 @@ func (n *Node) call(ctx context.Context, m *Member) {
 	}
 	m.Release = &release
 	asked, condition := time.Now(), new(Condition)
-	reply, err := n.network.Call(ctx, m.Key, []byte{callCondition})
+	reply, err := n.network.Call(ctx, m.Key, []byte{callCondition}, maxReportBytes)
 	if err != nil || codec.Decode(reply, condition) != nil {
 		return
 	}

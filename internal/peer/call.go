@@ -2,8 +2,10 @@ package peer
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"sync"
 	"time"
 
@@ -17,6 +19,8 @@ const (
 	maxServing = 2 * maxCalls
 	// serveLimit ends the context of a call whose caller has surely given up.
 	serveLimit = time.Minute
+	// replyLimitBytes come before each request, and give the size of the largest reply that its caller takes.
+	replyLimitBytes = 4
 )
 
 // ErrRefused is wrapped in Call's error when the peer answered with an error of its own.
@@ -25,7 +29,7 @@ var ErrRefused = errors.New("the peer refused the call")
 var errBusy = errors.New("busy; ask another peer, or try again")
 
 // Call implements Network.
-func (m *Mesh) Call(ctx context.Context, to ledger.Key, request []byte) ([]byte, error) {
+func (m *Mesh) Call(ctx context.Context, to ledger.Key, request []byte, maxReplyBytes int) ([]byte, error) {
 	if len(request) > MaxRequestBytes {
 		return nil, fmt.Errorf("a request of %d bytes is over the limit of %d", len(request), MaxRequestBytes)
 	}
@@ -36,16 +40,17 @@ func (m *Mesh) Call(ctx context.Context, to ledger.Key, request []byte) ([]byte,
 	select {
 	case l.calls.slots <- struct{}{}:
 		defer func() { <-l.calls.slots }()
-		return l.call(ctx, request)
+		return l.call(ctx, request, min(maxReplyBytes, MaxReplyBytes))
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
 }
 
-func (l *link) call(ctx context.Context, request []byte) ([]byte, error) {
-	id, answered := l.calls.open()
+func (l *link) call(ctx context.Context, request []byte, maxReplyBytes int) ([]byte, error) {
+	id, answered := l.calls.open(maxReplyBytes)
 	defer l.calls.forget(id)
-	if !l.send(calls, message{kind: kindRequest, call: id, body: request}) {
+	body := append(binary.BigEndian.AppendUint32(nil, uint32(maxReplyBytes)), request...)
+	if !l.send(calls, message{kind: kindRequest, call: id, body: body}) {
 		return nil, errBusy
 	}
 	select {
@@ -82,7 +87,11 @@ func (l *link) serve(request message) {
 	})
 }
 
-func (l *link) answer(request []byte) (reply []byte, err error) {
+func (l *link) answer(body []byte) (reply []byte, err error) {
+	if len(body) < replyLimitBytes {
+		return nil, errors.New("the request does not say how large a reply may be")
+	}
+	maxReplyBytes, request := int(min(binary.BigEndian.Uint32(body), MaxReplyBytes)), body[replyLimitBytes:]
 	ctx, cancel := context.WithTimeout(l.ctx, serveLimit)
 	defer cancel()
 	work := func() int {
@@ -94,7 +103,7 @@ func (l *link) answer(request []byte) (reply []byte, err error) {
 	} else if l.forNonMember(ctx, calls, l.mesh.nonMemberCalls, work) != nil {
 		return nil, errBusy
 	}
-	if len(reply) > MaxReplyBytes {
+	if len(reply) > maxReplyBytes {
 		return nil, errors.New("the reply is too large; ask for less")
 	}
 	return reply, err
@@ -105,40 +114,90 @@ func (l *link) refuse(call uint32, reason error) {
 	l.send(calls, message{kind: kindRefusal, call: call, body: text[:min(len(text), maxRefusalBytes)]})
 }
 
+// readAnswer reads a reply or a refusal of so many bytes, and reports whether its call still wanted it.
+//
+// The reader never holds the answer: it copies each part into the call's own buffer. So when a peer leaves an
+// answer unfinished, the memory is free as soon as the caller gives up, though the reader goes on waiting.
+func (l *link) readAnswer(m message, size int) (wanted bool, err error) {
+	if err := l.calls.expect(m, size); err != nil {
+		return false, err
+	}
+	if _, err := io.CopyN(answerWriter{&l.calls, m.call}, l.wires[calls], int64(size)); err != nil {
+		return false, err
+	}
+	return l.calls.finish(m), nil
+}
+
 // A callTable pairs answers with the calls that wait for them.
 type callTable struct {
 	slots chan struct{}
 
 	mu      sync.Mutex
 	last    uint32
-	waiting map[uint32]chan message
+	waiting map[uint32]*openCall
+}
+
+type openCall struct {
+	maxReplyBytes int
+	begun         bool   // its answer's header has come
+	body          []byte // as much of the answer as has come
+	answered      chan message
 }
 
 func newCallTable() callTable {
-	return callTable{slots: make(chan struct{}, maxCalls), waiting: map[uint32]chan message{}}
+	return callTable{slots: make(chan struct{}, maxCalls), waiting: map[uint32]*openCall{}}
 }
 
-func (t *callTable) open() (uint32, <-chan message) {
+func (t *callTable) open(maxReplyBytes int) (uint32, <-chan message) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.last++
-	t.waiting[t.last] = make(chan message, 1)
-	return t.last, t.waiting[t.last]
+	t.waiting[t.last] = &openCall{maxReplyBytes: maxReplyBytes, answered: make(chan message, 1)}
+	return t.last, t.waiting[t.last].answered
 }
 
-func (t *callTable) awaits(id uint32) bool {
+// expect makes room for an answer. An answer that began before its call did is for no call, whatever its number.
+func (t *callTable) expect(m message, size int) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.waiting[id] != nil
-}
-
-func (t *callTable) answer(m message) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if answered := t.waiting[m.call]; answered != nil {
-		answered <- m
-		delete(t.waiting, m.call)
+	c := t.waiting[m.call]
+	if c == nil {
+		return nil
 	}
+	if m.kind == kindReply && size > c.maxReplyBytes {
+		return fmt.Errorf("the peer began a reply of %d bytes, to a call for at most %d", size, c.maxReplyBytes)
+	}
+	c.begun, c.body = true, make([]byte, 0, size)
+	return nil
+}
+
+// An answerWriter adds to one call's answer, or discards what it is given if that call has ended.
+type answerWriter struct {
+	*callTable
+	id uint32
+}
+
+func (w answerWriter) Write(part []byte) (int, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if c := w.waiting[w.id]; c != nil && c.begun {
+		c.body = append(c.body, part...)
+	}
+	return len(part), nil
+}
+
+// finish gives a call its answer, and reports whether the call was waiting for it.
+func (t *callTable) finish(m message) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	c := t.waiting[m.call]
+	if c == nil || !c.begun {
+		return false
+	}
+	m.body = c.body
+	c.answered <- m
+	delete(t.waiting, m.call)
+	return true
 }
 
 func (t *callTable) forget(id uint32) {

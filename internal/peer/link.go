@@ -133,18 +133,14 @@ func (l *link) readMessage(lane Lane, m message, size int) (err error) {
 	if nonMember {
 		trustedBytes = upFrontBytes
 	}
-	awaited := (m.kind == kindReply || m.kind == kindRefusal) && l.calls.awaits(m.call)
-	if m.kind == kindReply && !awaited {
-		_, err = io.CopyN(io.Discard, l.wires[lane], int64(size))
+	var wanted bool
+	if m.kind == kindReply || m.kind == kindRefusal {
+		wanted, err = l.readAnswer(m, size)
 	} else {
 		m.body, err = readBody(l.wires[lane], size, trustedBytes)
 	}
-	if err != nil {
+	if err != nil || wanted {
 		return err
-	}
-	if awaited {
-		l.calls.answer(m)
-		return nil
 	}
 	if lane == Votes && (nonMember || m.kind == kindFrame) {
 		l.delivering.Store(true)

@@ -144,7 +144,7 @@ func TestMembersThatDialEachOtherAtOnceEndWithOneLinkEach(t *testing.T) {
 	for _, a := range nodes {
 		for _, b := range nodes {
 			require.Eventually(t, func() bool {
-				_, err := a.Call(t.Context(), b.key, []byte("hello"))
+				_, err := a.Call(t.Context(), b.key, []byte("hello"), MaxReplyBytes)
 				return a == b || err == nil
 			}, time.Minute, time.Millisecond)
 		}
@@ -221,7 +221,7 @@ func TestAStuckLaneDelaysNoOtherLaneOrPeerAndItsQueueIsBounded(t *testing.T) {
 	fast.awaitFrame("chunk")
 	a.Send(stuck.key, Votes, []byte("vote"))
 	stuck.awaitFrame("vote")
-	_, err := a.Call(t.Context(), stuck.key, []byte("call"))
+	_, err := a.Call(t.Context(), stuck.key, []byte("call"), MaxReplyBytes)
 	require.NoError(t, err)
 }
 
@@ -233,7 +233,7 @@ func TestEachCallGetsItsOwnReply(t *testing.T) {
 	for i := range 100 {
 		callers.Go(func() {
 			request := binary.AppendUvarint(nil, uint64(i))
-			reply, err := b.Call(t.Context(), a.key, request)
+			reply, err := b.Call(t.Context(), a.key, request, MaxReplyBytes)
 			assert.NoError(t, err)
 			assert.Equal(t, request, reply)
 		})
@@ -256,25 +256,25 @@ func TestACallEndsWithItsReplyARefusalItsContextOrItsLink(t *testing.T) {
 			return nil, errors.New("no such block")
 		}
 	})
-	_, err := a.Call(t.Context(), b.key, nil)
+	_, err := a.Call(t.Context(), b.key, nil, MaxReplyBytes)
 	require.ErrorIs(t, err, ErrNotConnected)
 	connect(a, b)
 
-	reply, err := a.Call(t.Context(), b.key, []byte("large"))
+	reply, err := a.Call(t.Context(), b.key, []byte("large"), MaxReplyBytes)
 	require.NoError(t, err)
 	require.Equal(t, MaxReplyBytes, len(reply))
 
-	_, err = a.Call(t.Context(), b.key, nil)
+	_, err = a.Call(t.Context(), b.key, nil, MaxReplyBytes)
 	require.ErrorIs(t, err, ErrRefused)
 	require.ErrorContains(t, err, "no such block")
 
 	ctx, cancel := context.WithCancel(t.Context())
 	go func() { <-hanging; cancel() }()
-	_, err = a.Call(ctx, b.key, []byte("hang"))
+	_, err = a.Call(ctx, b.key, []byte("hang"), MaxReplyBytes)
 	require.ErrorIs(t, err, context.Canceled)
 
 	go func() { <-hanging; a.Shun(b.key, time.Hour) }()
-	_, err = a.Call(t.Context(), b.key, []byte("hang"))
+	_, err = a.Call(t.Context(), b.key, []byte("hang"), MaxReplyBytes)
 	require.ErrorIs(t, err, ErrNotConnected)
 }
 

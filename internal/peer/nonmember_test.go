@@ -30,7 +30,7 @@ func TestANonMemberThatOnlyDialsCanSendAndBeCalled(t *testing.T) {
 	batch := string(bytes.Repeat([]byte("transfer"), 100_000))
 	gateway.Send(signer.key, Bulk, []byte(batch))
 	signer.awaitFrame(batch)
-	reply, err := signer.Call(t.Context(), gateway.key, []byte("block"))
+	reply, err := signer.Call(t.Context(), gateway.key, []byte("block"), MaxReplyBytes)
 	require.NoError(t, err)
 	require.Equal(t, "block", string(reply))
 }
@@ -168,7 +168,7 @@ func hog(t *testing.T, victim *node, nonMembers int) {
 		for range maxCalls {
 			go func() {
 				for t.Context().Err() == nil {
-					_, _ = n.Call(t.Context(), victim.key, []byte("dear"))
+					_, _ = n.Call(t.Context(), victim.key, []byte("dear"), MaxReplyBytes)
 				}
 			}()
 		}
@@ -196,7 +196,7 @@ func TestNonMembersWithDearCallsDoNotKeepAnotherWaiting(t *testing.T) {
 	signer.await("every hog to be served", func() bool { return dear.Load() > 2*hogs })
 
 	before := dear.Load()
-	reply, err := gateway.Call(t.Context(), signer.key, []byte("cheap"))
+	reply, err := gateway.Call(t.Context(), signer.key, []byte("cheap"), MaxReplyBytes)
 	require.NoError(t, err)
 	require.Less(t, int64(binary.BigEndian.Uint64(reply))-before, int64(hogs*maxCalls/2), "it waited for its turn in one line")
 	require.Less(t, time.Duration(dear.Load())*20*time.Millisecond, time.Since(began)/nonMembersShare[calls]+time.Second/4)

@@ -62,8 +62,9 @@ type Network interface {
 	// is no link. A node has no link to itself.
 	Send(to ledger.Key, lane Lane, frame []byte)
 	// Call returns what the peer's Handler.Serve makes of request. Give ctx a deadline: a live peer
-	// need not answer.
-	Call(ctx context.Context, to ledger.Key, request []byte) ([]byte, error)
+	// need not answer. A peer that would send more than maxReplyBytes must refuse instead, or it loses
+	// its link. That much memory is the most that the call holds, and it holds none once it has returned.
+	Call(ctx context.Context, to ledger.Key, request []byte, maxReplyBytes int) ([]byte, error)
 	// Want replaces the set of members. A former member keeps its link, as a non-member.
 	Want(members []Member)
 	// Connected lists the peers that have a link: the members, and then the non-members, oldest first.

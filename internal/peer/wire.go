@@ -52,7 +52,7 @@ const (
 var maxBodyBytes = [laneCount]map[kind]int{
 	Votes: {kindFrame: MaxVotesFrameBytes, kindPing: pingBytes, kindPong: pingBytes},
 	Bulk:  {kindFrame: MaxBulkFrameBytes},
-	calls: {kindRequest: MaxRequestBytes, kindReply: MaxReplyBytes, kindRefusal: maxRefusalBytes},
+	calls: {kindRequest: replyLimitBytes + MaxRequestBytes, kindReply: MaxReplyBytes, kindRefusal: maxRefusalBytes},
 }
 
 func (m message) appendHeader(b []byte) []byte {

@@ -80,7 +80,7 @@ func History(ctx context.Context, t Target) error {
 			var calls sync.WaitGroup
 			for _, call := range [][]byte{heads, heads, heads, heads, trace, trace, trace, request(callPiece, 0, ledger.Hash{}, 0)} {
 				calls.Go(func() {
-					reply, err := p.Call(ctx, victim, call)
+					reply, err := p.Call(ctx, victim, call, peer.MaxReplyBytes)
 					if err != nil {
 						wait.For(ctx, 100*time.Millisecond)
 					} else if len(reply) > 0 {

@@ -118,7 +118,7 @@ func (p *pair) until(t *testing.T, links int) time.Duration {
 
 func (p *pair) call(t *testing.T) time.Duration {
 	began := time.Now()
-	_, err := p.meshes[0].Call(t.Context(), p.nodes[1].Key, nil)
+	_, err := p.meshes[0].Call(t.Context(), p.nodes[1].Key, nil, peer.MaxReplyBytes)
 	require.NoError(t, err)
 	return time.Since(began)
 }
