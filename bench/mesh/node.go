@@ -116,10 +116,11 @@ func (n *node) stream(c cast) {
 				time.Sleep(time.Until(due))
 				id := relay.Stream{Turn: turn, Height: height}
 				n.deliver(id, index, nil)
-				n.relay.Publish(id, index, payload, index == chunksPerBlock()-1)
+				n.relay.Publish(id, index, payload)
 			}
 		}
 		time.Sleep(time.Until(due))
+		n.relay.Expect(relay.Stream{Turn: turn, Height: height}, chunksPerBlock()) // as a proposal would
 	}
 	time.Sleep(drainPeriod)
 }

@@ -51,6 +51,8 @@ type filling struct {
 	parent  ledger.Hash // may not be signed yet
 	draft   *accounts.Draft
 	begunAt time.Time // zero if it was begun as its parent was sealed
+	dueAt   time.Time // about when it will be sealed
+	waits   bool      // for its parent to be signed, because signers were far behind on that
 
 	transfers []ledger.Transfer
 	tree      ledger.TransferTree
@@ -62,7 +64,7 @@ type filling struct {
 
 // NewBuilder returns a builder that answers each Seal by reporting Sealed and then Checked.
 func NewBuilder(c *chain.Chain, p *pool.Pool, r *relay.Relay, report func(tenure.Event)) *Builder {
-	return &Builder{chain: c, pool: p, relay: r, report: report, wake: make(chan struct{}, 1), window: newWindow()}
+	return &Builder{chain: c, pool: p, relay: r, report: report, wake: make(chan struct{}, 1)}
 }
 
 func (b *Builder) order(change func()) {
@@ -93,17 +95,13 @@ func (b *Builder) Hear(from ledger.Key, p Progress) {
 	}
 }
 
-// Committed adjusts the window by how long a block took.
+// Committed takes a signed block as proof of how fast signers can check.
 func (b *Builder) Committed(block *ledger.Block) {
 	b.order(func() {
-		b.signedAt = time.Now()
-		b.window.signed(len(block.Transfers), b.signedAt.Sub(block.Time()))
+		now := time.Now()
+		b.window.shown(len(block.Transfers), max(now.Sub(b.signedAt), b.chain.Tip().Genesis.BlockInterval()), now)
+		b.signedAt = now
 	})
-}
-
-// Stuck narrows the window, because a producer could not get its block signed in time.
-func (b *Builder) Stuck(producer ledger.Key) {
-	b.order(func() { b.window.stuck(producer, time.Now()) })
 }
 
 // Run works until ctx ends or the disk fails.
@@ -178,6 +176,9 @@ func (b *Builder) follow(mandate *ledger.Mandate) (*ledger.Tip, ledger.Hash) {
 	}
 	b.pool.Rewind()
 	b.open = &filling{mandate: mandate, height: tip.Height + 1, parent: tip.Hash, draft: draft, begunAt: time.Now()}
+	if !tip.BeginsHandOff(mandate.Turn) {
+		b.open.dueAt = tip.Time().Add(tip.Genesis.BlockInterval())
+	}
 	if old != nil && old.mandate.Turn == mandate.Turn && old.height == b.open.height {
 		b.open.chunks, b.open.restart, b.open.voided = old.chunks, true, old.voided+len(old.transfers)
 	}
@@ -189,15 +190,7 @@ func (b *Builder) follow(mandate *ledger.Mandate) (*ledger.Tip, ledger.Hash) {
 func (b *Builder) fill(tip *ledger.Tip) (heldBack bool) {
 	f, maxBytes := b.open, int(tip.Settings.MaxBlockBytes)
 	id := relay.Stream{Turn: f.mandate.Turn, Height: f.height}
-	b.mu.Lock()
-	limit := b.window.limit(id, tip.Signers) - f.voided
-	if f.parent != tip.Hash && b.window.narrowed() {
-		limit = 0 // signers that are short of time should spend it on the block that is proposed
-	}
-	b.mu.Unlock()
-	if f.chunks >= relay.MaxChunks-chunksPerPeriod-spareChunks {
-		limit = 0 // only a long stall gets here; the rest waits for the next block
-	}
+	limit, _ := b.limits(id, tip)
 	// The loop ends after chunkPeriod, however much is waiting, because an order to seal may be waiting too.
 	// Each Take waits for the pool's lock, which is busiest in a backlog, so one Take fills many chunks.
 	const takeBytes = chunksPerTake * (chunkBytes - ledger.MaxTransferBytes)
@@ -211,6 +204,21 @@ func (b *Builder) fill(tip *ledger.Tip) (heldBack bool) {
 	return true
 }
 
+// limits says how many transfers the open block may hold by now, and how many if the next is spare.
+func (b *Builder) limits(id relay.Stream, tip *ledger.Tip) (limit, spareLimit int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	f, now := b.open, time.Now()
+	b.window.update(id, tip.Signers, now)
+	if f.waits && f.parent != tip.Hash {
+		return 0, 0 // signers that are short of time should spend it on the block that is proposed
+	}
+	if f.chunks >= relay.MaxChunks-chunksPerPeriod-spareChunks {
+		return 0, 0 // only a long stall gets here; the rest waits for the next block
+	}
+	return b.window.limit() - f.voided, b.window.spareLimit(f.dueAt.Sub(now)) - f.voided
+}
+
 // publish adds transfers to the open block, and sends them in chunks.
 func (b *Builder) publish(id relay.Stream, transfers []ledger.Transfer) {
 	for f := b.open; len(transfers) > 0 || f.restart; {
@@ -218,7 +226,7 @@ func (b *Builder) publish(id relay.Stream, transfers []ledger.Transfer) {
 		for ; count < len(transfers) && size+len(transfers[count]) <= chunkBytes; count++ {
 			size += len(transfers[count])
 		}
-		b.relay.Publish(id, f.chunks, Payload(f.restart, transfers[:count]), false)
+		b.relay.Publish(id, f.chunks, Payload(f.restart, transfers[:count]))
 		f.chunks, f.restart, f.bytes = f.chunks+1, false, f.bytes+size
 		f.transfers, transfers = append(f.transfers, transfers[:count]...), transfers[count:]
 		f.tree.Grow(f.transfers)
@@ -240,6 +248,10 @@ func (b *Builder) close(seal *tenure.Seal, history ledger.Hash, change *ledger.S
 	b.report(tenure.Sealed{Head: block.Head, Chunks: f.chunks})
 	after := seal.Parent.After(ledger.Signed{Head: block.Head})
 	b.open = &filling{mandate: f.mandate, height: f.height + 1, parent: after.Hash, draft: f.draft.Next(after.Settings)}
+	b.open.dueAt = time.Now().Add(after.Genesis.BlockInterval())
+	b.mu.Lock()
+	b.open.waits = b.window.overrun(f.voided + len(f.transfers))
+	b.mu.Unlock()
 
 	switch err := b.chain.HoldHashed(block, f.draft, block.TransferRoot); {
 	case err == nil:

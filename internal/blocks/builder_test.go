@@ -154,6 +154,24 @@ func TestALongStallDoesNotOverrunTheStream(t *testing.T) {
 	})
 }
 
+// unreported makes it as if so many transfers had been streamed, and no signer had reported on them.
+func (w *workshop) unreported(transfers int) {
+	synctest.Wait()
+	w.order(func() { w.open.voided = transfers })
+}
+
+func TestQuickSignersWorkAheadOfTheProposedBlock(t *testing.T) {
+	story := storyOf(t, 1)
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorkshop(t, story)
+		w.sealNext(t)
+		w.pay(0)
+		w.heard.Lock()
+		defer w.heard.Unlock()
+		require.Len(t, w.chunks, 1)
+	})
+}
+
 func TestSlowSignersAreSentNoMoreUntilTheProposedBlockIsSigned(t *testing.T) {
 	story := storyOf(t, 1)
 	synctest.Test(t, func(t *testing.T) {
@@ -163,11 +181,9 @@ func TestSlowSignersAreSentNoMoreUntilTheProposedBlockIsSigned(t *testing.T) {
 			defer w.heard.Unlock()
 			return len(w.chunks)
 		}
-		w.sealNext(t)
 		w.pay(0)
-		require.Equal(t, 1, chunks(), "quick signers work ahead")
-
-		w.Stuck(ledger.Key{'p'})
+		w.unreported(peakWindow - 1)
+		w.sealNext(t)
 		w.pay(1)
 		require.Equal(t, 1, chunks())
 
@@ -194,12 +210,13 @@ func TestATurnsFirstBlockWaitsForItsBacklogButIsNeverOverdue(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				w := newWorkshop(t, story)
-				w.order(func() { w.window.size, w.signedAt = 1, time.Now().Add(-test.sinceSigned) })
+				w.unreported(new(window).limit() - 1)
+				w.order(func() { w.signedAt = time.Now().Add(-test.sinceSigned) })
 				for nonce := range uint64(3) {
 					w.pay(nonce)
 				}
 				if test.windowOpens {
-					defer time.AfterFunc(interval/8, func() { w.order(func() { w.window.size = restingWindow }) }).Stop()
+					defer time.AfterFunc(interval/8, func() { w.order(func() { w.window.shown(peakWindow, time.Second, time.Now()) }) }).Stop()
 				}
 				began := time.Now()
 				w.requireStreamed(t, test.transfers)

@@ -10,22 +10,25 @@ import (
 	"github.com/tallyport/quillway/ledger/codec"
 )
 
-// A backlog may be more than signers can check in time, and a block that ends its turn helps
-// nobody. So signers report their progress through a stream, and the producer stays within a window
-// of what a quorum has checked. A block then holds as much as the signers can take, whatever
-// machines they are. The window widens by half of what has been checked, so a long round trip does
-// not cap the rate, and what is left at the seal is the resting window and half an interval's work.
+// A backlog may be more than signers can check in time, and a block that ends its turn helps nobody. So
+// signers report their progress through a stream, and the producer keeps no more unchecked than a quorum
+// has lately shown that it can check in a short time.
+//
+// How long a block took to be signed plays no part, and nor does the cause of a hand-off. Signers that are
+// far away are slow with any block, and a smaller one would only add a backlog to the delay.
 const (
-	progressStep  = 2 * ledger.BatchSize // transfers between two reports
-	minWindow     = 2 * progressStep
-	restingWindow = 12 * progressStep // holds the backlog of a hand-off at peak load
+	progressStep = 2 * ledger.BatchSize // transfers between two reports
+	minWindow    = 2 * progressStep     // so that there is always a report to come
+	// peakWindow is room for the backlog of a hand-off at peak load. No report can take it away.
+	peakWindow = 12 * progressStep
 
-	// The window opens while blocks are signed quickly, and closes when they come near the time
-	// that signers allow a proposal.
-	quickSigning = 1100 * time.Millisecond
-	slowSigning  = 1500 * time.Millisecond
-	// A block that took longer than this sat out a fault, and says nothing about the signers' speed.
-	stalledSigning = 8 * time.Second
+	// The window holds longestLead of work, which covers a round trip across the world twice over.
+	// Towards the seal it narrows to leadAtSeal, since wallets wait for whatever is unchecked then.
+	longestLead = 800 * time.Millisecond
+	leadAtSeal  = 300 * time.Millisecond
+
+	paceSpan   = 500 * time.Millisecond // over which reports are averaged
+	paceMemory = 16 * time.Second       // in which a pace that is not shown again fades to about a third
 )
 
 // Progress is a signer's word for how many of a stream's transfers it has checked. A liar gains
@@ -43,65 +46,81 @@ func (p *Progress) Code(c *codec.Codec) {
 
 // window is the producer's side of this flow control.
 type window struct {
-	size    int
 	stream  relay.Stream
-	checked map[ledger.Key]int // by signer
-	stuckAt time.Time
-	stuckBy ledger.Key // since the last block
+	reports map[ledger.Key]int // of that stream, by signer
+	checked int                // of that stream, by a quorum
+
+	// pace is the best rate at which a quorum has lately checked, in transfers a second.
+	pace    float64
+	pacedAt time.Time
+	recent  []advance // of the last paceSpan
 }
 
-func newWindow() window { return window{size: restingWindow, checked: map[ledger.Key]int{}} }
+// An advance is a rise in what a quorum has checked.
+type advance struct {
+	transfers int
+	at        time.Time
+}
 
 // hear takes a report from a signer.
 func (w *window) hear(signer ledger.Key, p Progress) {
-	if p.Stream == w.stream {
-		w.checked[signer] = max(w.checked[signer], int(p.Checked))
+	if p.Stream == w.stream && w.reports != nil {
+		w.reports[signer] = max(w.reports[signer], int(p.Checked))
 	}
 }
 
-// limit is how many transfers a stream may have carried by now.
-func (w *window) limit(stream relay.Stream, signers *ledger.SignerSet) int {
-	if stream != w.stream {
-		w.stream = stream
-		clear(w.checked)
+// update takes in the reports on the stream that is being filled, and forgets those on any other.
+func (w *window) update(stream relay.Stream, signers *ledger.SignerSet, now time.Time) {
+	if stream != w.stream || w.reports == nil {
+		w.stream, w.reports, w.checked = stream, map[ledger.Key]int{}, 0
 	}
-	if len(w.checked) == 0 {
-		return w.size
+	if checked := w.checkedByQuorum(signers); checked > w.checked {
+		w.recent, w.checked = append(w.recent, advance{checked - w.checked, now}), checked
+	}
+	w.recent = slices.DeleteFunc(w.recent, func(a advance) bool { return now.Sub(a.at) >= paceSpan })
+	transfers := 0
+	for _, a := range w.recent {
+		transfers += a.transfers
+	}
+	w.shown(transfers, paceSpan, now)
+}
+
+func (w *window) checkedByQuorum(signers *ledger.SignerSet) int {
+	if len(w.reports) == 0 {
+		return 0
 	}
 	furthestFirst := slices.SortedFunc(slices.Values(signers.Signers), func(a, b ledger.Signer) int {
-		return cmp.Compare(w.checked[b.Key], w.checked[a.Key])
+		return cmp.Compare(w.reports[b.Key], w.reports[a.Key])
 	})
 	var weight uint64
 	for _, signer := range furthestFirst {
-		weight += signer.Weight
-		if signers.IsQuorum(weight) {
-			return w.checked[signer.Key]*3/2 + w.size
+		if weight += signer.Weight; signers.IsQuorum(weight) {
+			return w.reports[signer.Key]
 		}
 	}
-	return w.size
+	return 0
 }
 
-// signed resizes the window by how long a block took to be signed, whoever made it.
-func (w *window) signed(transfers int, took time.Duration) {
-	w.stuckBy = ledger.Key{}
-	switch {
-	case took <= quickSigning:
-		w.size = max(min(2*w.size, restingWindow), transfers/2, w.size*7/8) // one small block says nothing against the signers
-	case took > slowSigning && took < stalledSigning && transfers > w.size/2:
-		w.shrink()
-	}
+// shown notes that a quorum checked so many transfers in so much time. Any producer's signed block shows
+// that too, so a producer that takes over a busy chain does not start from rest.
+func (w *window) shown(transfers int, in time.Duration, now time.Time) {
+	kept := max(1-now.Sub(w.pacedAt).Seconds()/paceMemory.Seconds(), 0)
+	w.pace, w.pacedAt = max(w.pace*kept, float64(transfers)/in.Seconds()), now
 }
 
-// stuck shrinks the window after a turn that could not get its block signed. One failure counts once: several
-// mandates come together when a partition heals, and a liar may fail again and again on purpose.
-func (w *window) stuck(producer ledger.Key, now time.Time) {
-	if producer != w.stuckBy && now.Sub(w.stuckAt) > slowSigning {
-		w.stuckBy, w.stuckAt = producer, now
-		w.shrink()
-	}
+// limit is the most transfers that the stream may have carried by now. It is never less than a peak block.
+func (w *window) limit() int { return w.within(longestLead) + peakWindow }
+
+// spareLimit is the same for transfers that can wait for the next block, of which there may be no end.
+// They go in only if signers will have checked them soon after the seal.
+func (w *window) spareLimit(untilSeal time.Duration) int {
+	return w.within(min(max(untilSeal, 0)+leadAtSeal, longestLead))
 }
 
-// narrowed reports whether signers have lately been too slow.
-func (w *window) narrowed() bool { return w.size < restingWindow }
+// overrun reports whether a stream of this length has left a quorum well over longestLead of work. A tail
+// of half a peak window does not count, since far signers' reports are that late with no work left.
+func (w *window) overrun(transfers int) bool { return transfers > w.within(longestLead)+peakWindow/2 }
 
-func (w *window) shrink() { w.size = max(w.size/2, minWindow) }
+func (w *window) within(lead time.Duration) int {
+	return w.checked + max(int(w.pace*lead.Seconds()), minWindow)
+}

@@ -7,59 +7,100 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/blocks/relay"
-	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/ledgertest"
 )
 
 func TestTheProducerKeepsPaceWithAQuorumAndNotWithLiars(t *testing.T) {
 	set := ledgertest.NewSigners(0, 30, 30, 20, 10, 10).Set
-	w, id := newWindow(), relay.Stream{Height: 1}
+	var w window
+	id, now := relay.Stream{Height: 1}, time.Now()
+	w.update(id, set, now)
+	atRest := w.limit()
 	report := func(signer int, checked uint32) int {
 		w.hear(set.Signers[signer].Key, Progress{id, checked})
-		return w.limit(id, set) - restingWindow
+		w.update(id, set, now)
+		return w.checked
 	}
-	require.Equal(t, restingWindow, w.limit(id, set))
 	require.Zero(t, report(0, 1<<30), "a boast moves nothing")
 	require.Zero(t, report(1, 8192), "60% is no quorum")
-	require.Equal(t, 3072, report(3, 2048))
-	require.Equal(t, 9216, report(2, 6144), "nor do the slowest 30% hold it back")
-	require.Equal(t, restingWindow, w.limit(relay.Stream{Height: 2}, set), "each stream starts afresh")
+	require.Equal(t, atRest, w.limit())
+	require.Equal(t, 2048, report(3, 2048))
+	require.Equal(t, 6144, report(2, 6144), "nor do the slowest 30% hold it back")
+	require.Greater(t, w.limit(), atRest+6144)
+
+	id.Height++
+	require.Zero(t, report(2, 8192), "each stream starts afresh")
 }
 
-func TestTheWindowClosesOnSlowBlocksAndOpensAgain(t *testing.T) {
-	w := newWindow()
-	for range 10 {
-		w.signed(w.size, 2*time.Second)
-	}
-	require.Equal(t, minWindow, w.size)
-	for range 3 {
-		w.signed(100, 100*time.Millisecond)
-	}
-	require.Equal(t, restingWindow, w.size)
-	w.signed(100, 2*time.Second)
-	w.signed(100, time.Minute)
-	require.Equal(t, restingWindow, w.size, "a small block that was slow says nothing about the signers' speed")
+// signersModel is a quorum that checks at one rate, and whose reports take a round trip.
+type signersModel struct {
+	perSecond int
+	roundTrip time.Duration
 }
 
-func TestAPartitionClosesTheWindowOnlyOnce(t *testing.T) {
-	w, healed := newWindow(), time.Now()
-	for producer := range byte(3) {
-		w.stuck(ledger.Key{'p', producer}, healed)
+// flood fills blocks of 2 s from an endless backlog. It returns the last one's size, and how long after
+// its seal the signers were still checking it.
+func (m signersModel) flood(w *window, blocks int, limit func(untilSeal time.Duration) int) (size int, overhang time.Duration) {
+	const interval = 2 * time.Second
+	set, now := ledgertest.NewSigners(0, 1).Set, time.Now()
+	left := 0 // to check, of earlier blocks
+	for height := range uint64(blocks) {
+		id, checked := relay.Stream{Height: height + 1}, []int{0}
+		size = 0
+		for at := time.Duration(0); at < interval; at, now = at+chunkPeriod, now.Add(chunkPeriod) {
+			if reported := len(checked) - 1 - int(m.roundTrip/chunkPeriod); reported > 0 {
+				w.hear(set.Signers[0].Key, Progress{id, uint32(checked[reported] / progressStep * progressStep)})
+			}
+			w.update(id, set, now)
+			size = max(size, limit(interval-at))
+			work := m.perSecond / int(time.Second/chunkPeriod)
+			work, left = max(work-left, 0), max(left-work, 0)
+			checked = append(checked, min(checked[len(checked)-1]+work, size))
+		}
+		left += size - checked[len(checked)-1]
 	}
-	w.stuck(ledger.Key{'p', 0}, healed.Add(2*time.Second))
-	w.signed(restingWindow, 30*time.Second)
-	require.Equal(t, restingWindow/2, w.size)
-	w.stuck(ledger.Key{'p', 1}, healed.Add(4*time.Second))
-	require.Equal(t, restingWindow/4, w.size, "a turn that had its time and failed counts again")
+	return size, time.Duration(left) * time.Second / time.Duration(m.perSecond)
+}
+
+func TestAFloodFillsWhatSignersCanCheckAndLeavesLittleAtTheSeal(t *testing.T) {
+	for _, m := range []signersModel{
+		{20_000, 50 * time.Millisecond}, {20_000, 400 * time.Millisecond},
+		{300_000, 50 * time.Millisecond}, {300_000, 400 * time.Millisecond},
+	} {
+		var w window
+		size, overhang := m.flood(&w, 4, w.spareLimit)
+		require.Greater(t, size, 2*m.perSecond*8/10, "%v", m)
+		require.Less(t, overhang, 500*time.Millisecond, "%v", m)
+	}
+}
+
+func TestNoDistanceClosesTheWindowBelowAPeakBlock(t *testing.T) {
+	for _, roundTrip := range []time.Duration{time.Second, time.Minute} {
+		var w window
+		size, _ := signersModel{100_000, roundTrip}.flood(&w, 20, func(time.Duration) int { return w.limit() })
+		require.GreaterOrEqual(t, size, peakWindow)
+	}
+}
+
+func TestSlowSignersAreNotSentMoreThanAPeakBlockBeyondWhatTheyCanCheck(t *testing.T) {
+	var w window
+	w.shown(400_000, 2*time.Second, time.Now())
+	signersModel{10_000, 0}.flood(&w, 40, w.spareLimit)
+	require.Less(t, w.limit()-w.checked, peakWindow+10_000)
 }
 
 func TestALargeBlockOpensTheWindowAndOneSmallBlockDoesNotCloseIt(t *testing.T) {
-	w := newWindow()
-	w.signed(400_000, time.Second)
-	w.signed(1000, time.Second)
-	require.Greater(t, w.size, 150_000)
-	for range 20 {
-		w.signed(1000, time.Second)
+	var w window
+	now := time.Now()
+	signed := func(transfers int) {
+		now = now.Add(2 * time.Second)
+		w.shown(transfers, 2*time.Second, now)
 	}
-	require.Equal(t, restingWindow, w.size)
+	signed(400_000)
+	signed(1000)
+	require.Greater(t, w.limit(), 150_000)
+	for range 30 {
+		signed(1000)
+	}
+	require.Equal(t, new(window).limit(), w.limit())
 }

@@ -116,7 +116,7 @@ func TestCensoringIsNeverHeldAgainstTheCensorsSuccessor(t *testing.T) {
 		require.NoError(t, n.chain.BuildOpening())
 
 		block := c.keys.Next(c.genesis.Tip())
-		n.entered(block.Mandate, nil)
+		n.entered(block.Mandate)
 		n.watchlist.Receive(c.gateway.key(), append([]byte{0x32, 0, 0, 0, 1}, c.payment(0)...))
 		successor := *block.Mandate
 		successor.Turn.Attempt++

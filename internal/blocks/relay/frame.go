@@ -12,7 +12,6 @@ import (
 // The first byte of each frame.
 const (
 	kindChunk  = 0x20
-	kindEnd    = 0x21
 	kindAsk    = 0x22
 	kindRouted = 0x23
 )
@@ -117,18 +116,6 @@ func (k *Chunk) message(chainID ledger.Hash) []byte {
 	digest := sha256.Sum256(k.Payload)
 	message := codec.Append(append([]byte("quillway/chunk/v1"), chainID[:]...), &k.Stream)
 	return append(codec.Append(message, (*index)(&k.Index)), digest[:]...)
-}
-
-// An end says that a stream has no chunk after last. The producer sends it to everyone directly.
-type end struct {
-	stream Stream
-	last   uint32
-}
-
-func (e *end) Code(c *codec.Codec) {
-	codeKind(c, kindEnd)
-	e.stream.Code(c)
-	codeIndex(c, &e.last)
 }
 
 // An ask is for chunks that the sender lacks. Those that the receiver lacks too go unanswered.

@@ -1,44 +1,31 @@
 package relay
 
-import (
-	"time"
-
-	"github.com/tallyport/quillway/ledger/codec"
-)
+import "time"
 
 // Publish signs a chunk and spreads it to the signers and to every other connected peer, once Follow
-// has named this node the producer and the stream is wanted. The caller keeps the payload. Saying
-// that a chunk is the last lets its repair begin before the proposal is out.
-func (r *Relay) Publish(id Stream, index uint32, payload []byte, last bool) {
+// has named this node the producer and the stream is wanted. The caller keeps the payload.
+func (r *Relay) Publish(id Stream, index uint32, payload []byte) {
 	if len(payload) > MaxChunkBytes || index >= MaxChunks {
 		r.log.Error("did not publish a chunk that is out of bounds; please report this bug", "index", index, "bytes", len(payload))
 		return
 	}
 	chunk := Chunk{Stream: id, Index: index, Payload: payload}
 	chunk.Sign(r.config.ChainID, r.config.Key)
-	listeners := r.spread(&chunk, chunk.Frame())
-
-	// A gap shows when a later chunk comes. Nothing comes after the last, so everyone is told of it.
-	if last && len(listeners) > maxDirect {
-		notice := codec.Encode(&end{stream: id, last: index})
-		for _, l := range listeners {
-			r.send(l.key, notice)
-		}
-	}
+	r.spread(&chunk, chunk.Frame())
 }
 
-// spread sends this node's own chunk down a new tree, and returns who is in it.
-func (r *Relay) spread(chunk *Chunk, frame []byte) []listener {
+// spread sends this node's own chunk down a new tree.
+func (r *Relay) spread(chunk *Chunk, frame []byte) {
 	v, rotation, ok := r.keepOwn(chunk, frame)
 	if !ok {
-		return nil
+		return
 	}
 	listeners := r.audience(v.signers)
 	if r.busy(len(frame)) {
 		tree := planDeep(listeners, len(v.signers.Signers), rotation)
 		if tree != nil {
 			r.sendDeep(v, tree, frame)
-			return listeners
+			return
 		}
 	}
 	for _, b := range plan(listeners, len(v.signers.Signers), rotation) {
@@ -49,7 +36,6 @@ func (r *Relay) spread(chunk *Chunk, frame []byte) []listener {
 			r.send(b.relay, chunk.Frame())
 		}
 	}
-	return listeners
 }
 
 func (r *Relay) busy(publishedBytes int) bool {

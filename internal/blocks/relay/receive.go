@@ -34,23 +34,11 @@ func (r *Relay) dispatch(from ledger.Key, frame []byte) {
 		r.receiveChunk(from, frame)
 	case kindRouted:
 		r.receiveRouted(from, frame)
-	case kindEnd:
-		r.receiveEnd(from, frame)
 	case kindAsk:
 		var a ask
 		if codec.Decode(frame, &a) == nil {
 			r.answer(from, a)
 		}
-	}
-}
-
-func (r *Relay) receiveEnd(from ledger.Key, frame []byte) {
-	var e end
-	if codec.Decode(frame, &e) != nil {
-		return
-	}
-	if s, v := r.admit(from, e.stream, frame); s != nil && from == v.producer {
-		r.Expect(e.stream, e.last+1)
 	}
 }
 

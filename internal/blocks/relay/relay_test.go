@@ -33,7 +33,12 @@ func (w *network) publish(id Stream, chunks, chunkBytes int, gap time.Duration) 
 		time.Sleep(gap)
 		payloads = append(payloads, make([]byte, chunkBytes))
 		_, _ = source.Read(payloads[i])
-		w.producer.Publish(id, uint32(i), payloads[i], i == chunks-1)
+		w.producer.Publish(id, uint32(i), payloads[i])
+	}
+	for _, n := range w.nodes { // the proposal, which says how many chunks there were
+		if n != w.producer {
+			time.AfterFunc(n.RoundTrip(w.producer.key)/2, func() { n.Expect(id, uint32(chunks)) })
+		}
 	}
 	return payloads
 }
@@ -260,7 +265,6 @@ func FuzzReceive(f *testing.F) {
 	f.Add(w.producer.signed(firstStream, 0, "chunk", nil))
 	f.Add(w.producer.signed(firstStream, 7, "chunk", &Route{Signers: ledger.Bitmap{0xff}, Followers: []ledger.Key{{1}}}))
 	f.Add(w.producer.routed(w.producer.signed(firstStream, 0, "chunk", nil), deepTree{{0, Route{Signers: ledger.Bitmap{0xff}}}}))
-	f.Add(codec.Encode(&end{stream: firstStream, last: MaxChunks - 1}))
 	f.Add(codec.Encode(&ask{stream: firstStream, indexes: []index{0, 7}}))
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		if chunk, err := ParseChunk(frame); err == nil {
