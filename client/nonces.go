@@ -104,7 +104,7 @@ func (w *Wallet) filler(nonce uint64) (ledger.Transfer, error) {
 	if err != nil {
 		return nil, err
 	}
-	return ledger.Payment{To: w.Key(), Amount: 1, Fee: fee, Nonce: nonce}.SignWith(w.client.Genesis().ChainID(), w.signer)
+	return ledger.Payment{To: w.Key(), Amount: 1, Fee: fee, Nonce: nonce, Tag: ledger.NewTag()}.SignWith(w.client.Genesis().ChainID(), w.signer)
 }
 
 func (w *Wallet) whenStuck(ctx context.Context, pending []*Outcome) {

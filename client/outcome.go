@@ -32,7 +32,7 @@ func (s Status) Reached(goal Status) bool {
 	return slices.Index(ladder, s) >= max(slices.Index(ladder, goal), 0)
 }
 
-// An Outcome is what has become of a transfer. If it was replaced by one that differs only in its fee,
+// An Outcome is what has become of a transfer. If it was replaced by one with the same tag and another fee,
 // the two are one payment, and Transfer and ID are those of whichever was confirmed.
 type Outcome struct {
 	Transfer ledger.Transfer

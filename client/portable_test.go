@@ -28,7 +28,7 @@ func TestTheClientBuildsForPhonesWindowsAndBrowsers(t *testing.T) {
 	}
 }
 
-// The vectors are named by file, because this package's other tests run nodes, which need cgo.
+// The vectors are named by file, because this package's other tests need sockets and files.
 func TestTheSharedVectorsPassWithoutCgo(t *testing.T) {
 	files := []string{"vectors_test.go", "vectors_make_test.go"}
 	require.NotContains(t, withoutCgo(t, "", "list", "-deps", "."), "blst")
@@ -41,4 +41,11 @@ func TestTheSharedVectorsPassWithoutCgo(t *testing.T) {
 	runner := filepath.Join(withoutCgo(t, "", "env", "GOROOT"), "lib", "wasm", "go_js_wasm_exec")
 	// A WebAssembly program has only 8 KiB for its arguments and environment.
 	withoutCgo(t, "GOOS=js GOARCH=wasm", append([]string{"test", "-count=1", "-exec", "env -i PATH=" + os.Getenv("PATH") + " " + runner}, files...)...)
+}
+
+// A wallet's `go mod tidy` fetches what this package's tests import, too.
+func TestNeitherTheClientNorItsTestsImportANode(t *testing.T) {
+	imported, err := exec.CommandContext(t.Context(), "go", "list", "-test", "-deps", "./...").Output()
+	require.NoError(t, err)
+	require.NotContains(t, string(imported), "quillway/internal/")
 }

@@ -43,14 +43,17 @@ func (w *Wallet) replacement(t ledger.Transfer, funds uint64) (ledger.Transfer, 
 	if t.Fee() >= fee || w.feeLimit == nil || fee > *w.feeLimit || fee-t.Fee() > funds {
 		return nil, nil
 	}
-	payment := ledger.Payment{To: t.To(), Amount: t.Amount(), Fee: fee, Nonce: t.Nonce(), ValidUntil: t.ValidUntil(), Memo: t.Memo()}
+	payment := t.Payment()
+	payment.Fee = fee
 	return payment.SignWith(w.client.Genesis().ChainID(), w.signer)
 }
 
-// samePayment reports whether two transfers differ in nothing but their fees.
-func samePayment(a, b ledger.Transfer) bool {
+// samePayment reports whether two transfers were signed for one payment. Only a tag can show that.
+func samePayment(a, b ledger.Transfer) bool { return len(a.Tag()) > 0 && equalButForFee(a, b) }
+
+func equalButForFee(a, b ledger.Transfer) bool {
 	return a.From() == b.From() && a.Nonce() == b.Nonce() && a.To() == b.To() && a.Amount() == b.Amount() &&
-		a.ValidUntil() == b.ValidUntil() && bytes.Equal(a.Memo(), b.Memo())
+		a.ValidUntil() == b.ValidUntil() && bytes.Equal(a.Memo(), b.Memo()) && bytes.Equal(a.Tag(), b.Tag())
 }
 
 // followReplacements points each outcome at the transfer with the highest fee that was signed for its

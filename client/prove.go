@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"math"
 
 	"golang.org/x/sync/errgroup"
@@ -88,8 +89,10 @@ func (c *Client) proveRejected(ctx context.Context, sender ledger.Key, claimed [
 func (o *Outcome) yieldTo(user *Outcome) {
 	switch {
 	case !user.Paid():
-	case samePayment(user.Transfer, o.Transfer): // calling it rejected would have it paid again
+	case user.ID == o.ID || samePayment(user.Transfer, o.Transfer): // calling it rejected would have it paid again
 		*o = *user
+	case equalButForFee(user.Transfer, o.Transfer):
+		o.Reason = fmt.Sprintf("its nonce was used by %s, which differs only in its fee; neither has a tag, so only the sender knows whether they are one payment", user.ID)
 	default:
 		o.reject(api.CodeNonceUsed)
 	}

@@ -2,65 +2,35 @@ package client_test
 
 import (
 	"context"
-	"encoding/json"
 	"net/http"
-	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
-	"strings"
+	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/client"
-	"github.com/tallyport/quillway/internal/lab/devnet"
-	"github.com/tallyport/quillway/internal/lab/devnet/devnettest"
-	"github.com/tallyport/quillway/internal/lab/fault"
+	"github.com/tallyport/quillway/client/clienttest"
 	"github.com/tallyport/quillway/ledger"
 )
 
-func TestMain(m *testing.M) { devnettest.Main(m) }
-
-// A rig is one test's use of a devnet.
+// A rig is one test's network on paper, in simulated time. test/wallets has the tests on real processes.
 type rig struct {
 	*testing.T
-	*devnet.Devnet
-	ctx      context.Context
-	gateways []string
-	honest   *client.Client
+	*clienttest.Network
+	honest *clienttest.Gateway
 }
 
-func newRig(t *testing.T, network *devnet.Devnet) *rig {
-	ctx, cancel := context.WithTimeout(t.Context(), 3*devnettest.Timeout)
-	t.Cleanup(cancel)
-	r := &rig{T: t, Devnet: network, ctx: ctx, gateways: network.Manifest().Gateways}
-	r.honest = r.connect(r.gateways...)
-	return r
-}
+// shop is an account that is open, and pays nobody.
+var shop = dev(9)
 
-func (r *rig) connect(gateways ...string) *client.Client {
-	return r.connectWith(time.Second, gateways...)
-}
-
-// connectPatiently is for a test that counts on the client hearing each reply. If it
-// gave up on a slow one, it would post again without having been told the lie.
-func (r *rig) connectPatiently(gateways ...string) *client.Client {
-	return r.connectWith(30*time.Second, gateways...)
-}
-
-func (r *rig) connectWith(patience time.Duration, gateways ...string) *client.Client {
-	c, err := client.New(client.Config{Gateways: gateways, Genesis: r.Genesis, Base: client.BaseNode{URL: r.Manifest().Base}, Patience: patience})
-	require.NoError(r, err)
-	return c
-}
-
-func (r *rig) inject(line string) {
-	words := strings.Fields(line)
-	spec, err := fault.Parse(words[0], words[1:]...)
-	require.NoError(r, err)
-	_, err = fault.Inject(r.ctx, r.Dir, spec)
-	require.NoError(r, err)
+func onPaper(t *testing.T, test func(*rig)) {
+	t.Helper()
+	synctest.Test(t, func(t *testing.T) {
+		network := clienttest.New(nil)
+		test(&rig{T: t, Network: network, honest: network.Gateway(nil)})
+	})
 }
 
 // must unwraps a call that has no reason to fail.
@@ -71,83 +41,70 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-// holds checks an account's balance and nonce as of a block at least as late as the outcomes'.
-func (r *rig) holds(key ledger.Key, balance, nonce uint64, after ...client.Outcome) {
-	r.Helper()
-	for _, o := range after {
-		must(r.honest.Receipt(r.ctx, o.ID, client.Confirmed))
+func (r *rig) config(gateways ...*clienttest.Gateway) client.Config {
+	config := client.Config{Genesis: r.Genesis, HTTP: r.HTTP()}
+	for _, g := range gateways {
+		config.Gateways = append(config.Gateways, g.URL)
 	}
-	account := must(r.honest.Account(r.ctx, key))
-	require.Equal(r, [2]uint64{balance, nonce}, [2]uint64{account.Balance, account.Nonce})
+	return config
 }
 
-func (r *rig) opening() uint64 { return r.Genesis.Opening.Dev.Balance }
+func (r *rig) connect(gateways ...*clienttest.Gateway) *client.Client {
+	return must(client.New(r.config(gateways...)))
+}
+
+func (r *rig) within(d time.Duration) context.Context {
+	ctx, cancel := context.WithTimeout(r.Context(), d)
+	r.Cleanup(cancel)
+	return ctx
+}
+
+// minute is the deadline of most calls. It costs no real time.
+func (r *rig) minute() context.Context { return r.within(time.Minute) }
+
+// wallet is a new one for the first account, with no store.
+func (r *rig) wallet(gateways ...*clienttest.Gateway) *client.Wallet {
+	return r.connect(gateways...).NewWallet(ledger.DevKey(0), nil)
+}
+
+func (r *rig) store() *client.FileStore {
+	store := must(client.OpenFileStore(r.Context(), filepath.Join(r.TempDir(), "store")))
+	r.Cleanup(func() { require.NoError(r, store.Close()) })
+	return store
+}
+
+func (r *rig) send(w *client.Wallet, p client.Payment) client.Outcome {
+	r.Helper()
+	outcome, err := w.Send(r.minute(), p, client.Options{})
+	require.NoError(r, err)
+	return outcome
+}
+
+func (r *rig) pays(w *client.Wallet, p client.Payment) client.Outcome {
+	r.Helper()
+	outcome := r.send(w, p)
+	require.Equal(r, client.Confirmed, outcome.Status, outcome.Reason)
+	return outcome
+}
 
 func (r *rig) sign(from uint64, p ledger.Payment) ledger.Transfer {
 	return p.Sign(r.Genesis.ChainID(), ledger.DevKey(from))
 }
 
-func (r *rig) submit(c *client.Client, transfer ledger.Transfer) client.Outcome {
-	return must(c.Submit(r.ctx, []ledger.Transfer{transfer}, client.Options{}))[0]
+func (r *rig) submit(c *client.Client, t ledger.Transfer) client.Outcome {
+	return must(c.Submit(r.minute(), []ledger.Transfer{t}, client.Options{}))[0]
 }
 
-// stranger is an account that nobody has paid.
-func (r *rig) stranger() ledger.Key { return ledger.Key(ledger.LeafHash([]byte(r.Name()))) }
-
-// A trick answers a request in a gateway's place, or reports false to let the gateway answer.
-type trick func(w http.ResponseWriter, request *http.Request, gateway http.Handler) bool
-
-// front returns the URL of a proxy for the first gateway.
-func (r *rig) front(play trick) string {
-	gateway := httputil.NewSingleHostReverseProxy(must(url.Parse(r.gateways[0])))
-	gateway.ErrorHandler = func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) }
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
-		if !play(w, request, gateway) {
-			gateway.ServeHTTP(w, request)
-		}
-	}))
-	r.Cleanup(func() { server.CloseClientConnections(); server.Close() })
-	return server.URL
+// received is what the shop has truly been paid.
+func (r *rig) received() uint64 {
+	balance, _ := r.Account(shop)
+	return balance - clienttest.Opening
 }
 
-// saying answers the paths that end so with a fixed reply.
-func saying(replies map[string]any) trick {
-	return func(w http.ResponseWriter, request *http.Request, _ http.Handler) bool {
-		for suffix, reply := range replies {
-			if strings.HasSuffix(request.URL.Path, suffix) {
-				_ = json.NewEncoder(w).Encode(reply)
-				return true
-			}
-		}
-		return false
+// losingPosts answers questions truly, and drops whatever is sent.
+func losingPosts(w http.ResponseWriter, request *http.Request, _ http.Handler) bool {
+	if request.Method == http.MethodPost {
+		w.WriteHeader(http.StatusBadGateway)
 	}
-}
-
-// timingOut returns a client, and a context that ends when the client posts for the n-th time, by
-// when it has drawn every conclusion from the replies to the others. That post goes nowhere.
-func (r *rig) timingOut(n int, play trick) (*client.Client, context.Context) {
-	ctx, cancel := context.WithCancel(r.ctx)
-	r.Cleanup(cancel)
-	posts := make(chan struct{}, n-1)
-	return r.connectPatiently(r.front(func(w http.ResponseWriter, request *http.Request, gateway http.Handler) bool {
-		if request.Method == http.MethodPost {
-			select {
-			case posts <- struct{}{}:
-			default:
-				cancel()
-				return true
-			}
-		}
-		return play != nil && play(w, request, gateway)
-	})), ctx
-}
-
-// endingAtAPost answers questions truly, and ends the client's context when it turns here to send.
-func endingAtAPost(cancel context.CancelFunc) trick {
-	return func(_ http.ResponseWriter, request *http.Request, _ http.Handler) bool {
-		if request.Method == http.MethodPost {
-			cancel()
-		}
-		return request.Method == http.MethodPost
-	}
+	return request.Method == http.MethodPost
 }

@@ -12,8 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/client"
-	"github.com/tallyport/quillway/internal/lab/devnet"
-	"github.com/tallyport/quillway/internal/lab/devnet/devnettest"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -34,18 +32,18 @@ func (m *module) Sign(random io.Reader, message []byte, options crypto.SignerOpt
 }
 
 func TestASignerThatFailsCostsNoNonceOrRef(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, devnettest.Start(t, devnet.Options{}))
-	signer := &module{Signer: ledger.DevKey(0), unplugged: true}
-	wallet, payment := r.honest.NewWallet(signer, nil), client.Payment{Ref: "rent", To: r.stranger(), Amount: 5}
-	_, err := wallet.Send(r.ctx, payment, client.Options{})
-	require.ErrorContains(t, err, "unplugged")
-	signer.unplugged, signer.faulty = false, true
-	_, err = wallet.Send(r.ctx, payment, client.Options{})
-	require.ErrorContains(t, err, "does not match")
-	signer.faulty = false
-	r.holds(wallet.Key(), r.opening()-5, 1, must(wallet.Send(r.ctx, payment, client.Options{})))
+	onPaper(t, func(r *rig) {
+		signer := &module{Signer: ledger.DevKey(0), unplugged: true}
+		wallet, payment := r.connect(r.honest).NewWallet(signer, nil), client.Payment{Ref: "rent", To: shop, Amount: 5}
+		_, err := wallet.Send(r.minute(), payment, client.Options{})
+		require.ErrorContains(r, err, "unplugged")
+		signer.unplugged, signer.faulty = false, true
+		_, err = wallet.Send(r.minute(), payment, client.Options{})
+		require.ErrorContains(r, err, "does not match")
+		signer.faulty = false
+		require.Zero(r, r.pays(wallet, payment).Transfer.Nonce())
 
-	_, err = r.honest.NewWallet(must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)), nil).Send(r.ctx, payment, client.Options{})
-	require.ErrorContains(t, err, "ed25519")
+		_, err = r.connect(r.honest).NewWallet(must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)), nil).Send(r.minute(), payment, client.Options{})
+		require.ErrorContains(r, err, "ed25519")
+	})
 }

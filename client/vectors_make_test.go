@@ -35,6 +35,8 @@ func makeVectors(t *testing.T) (v vectors) {
 		{To: dev(1), Amount: 1},
 		{From: 1, To: dev(0), Amount: 250, Fee: 3, Nonce: 17, ValidUntil: 1000, Memo: []byte("café ☕")},
 		{From: 2, To: dev(2), Amount: math.MaxUint64, Fee: math.MaxInt64, Nonce: 1<<53 - 1, ValidUntil: 1<<53 - 1, Memo: bytes.Repeat([]byte{0xff}, 64)},
+		{To: dev(1), Amount: 1, Tag: []byte{1, 2, 3, 4, 5, 6, 7, 8}},
+		{From: 1, To: dev(0), Amount: 1, Memo: bytes.Repeat([]byte{0xff}, 64), Tag: make([]byte, 8)},
 	} {
 		p.Transfer, p.ID = hexBytes(p.sign(v.ChainID)), p.sign(v.ChainID).ID(v.ChainID)
 		v.Payments = append(v.Payments, p)
@@ -94,6 +96,9 @@ func oddTransfers(t *testing.T, chainID ledger.Hash) []transferVector {
 	changed := func(at int, with ...byte) hexBytes {
 		return hexBytes(slices.Concat(good[:at], with, good[at+len(with):]))
 	}
+	payment.Tag = []byte("8 bytes.")
+	tagged := hexBytes(payment.Sign(chainID, ledger.DevKey(0)))
+	payment.Tag = nil
 	signatureAt := len(good) - 64
 	identity := append([]byte{1}, make([]byte, 31)...)
 	unreducedIdentity := slices.Concat([]byte{0xee}, bytes.Repeat([]byte{0xff}, 30), []byte{0x7f})
@@ -115,7 +120,14 @@ func oddTransfers(t *testing.T, chainID ledger.Hash) []transferVector {
 		{"it is signed for another chain", hexBytes(payment.Sign(ledger.Hash{1}, ledger.DevKey(0))), "bad_signature"},
 		{"its amount was changed", changed(72, 6), "bad_signature"},
 		{"its amount is zero", changed(72, 0), "malformed"},
-		{"its version is unknown", changed(0, 2), "malformed"},
+		{"its kind is unknown", changed(0, 2), "malformed"},
+		{"it has a tag", tagged, "valid"},
+		{"its tag was changed", slices.Concat(tagged[:signatureAt], hexBytes("8 bytes!"), tagged[signatureAt+8:]), "bad_signature"},
+		{"its tag is passed off as memo", slices.Concat(changed(97, 10)[:98], tagged[98:]), "bad_signature"},
+		{"it has a tag and an unknown kind", slices.Concat(hexBytes{0x82}, tagged[1:]), "malformed"},
+		{"it lacks the tag that it announces", changed(0, 0x81), "malformed"},
+		{"it has a tag that it does not announce", slices.Concat(hexBytes{1}, tagged[1:]), "malformed"},
+		{"it has a tag and a memo of 65 bytes", slices.Concat(tagged[:97], hexBytes{65}, tagged[98:], make([]byte, 63)), "malformed"},
 		{"it is cut short", hexBytes(good[:len(good)-1]), "malformed"},
 		{"a byte follows it", slices.Concat(hexBytes(good), hexBytes{0}), "malformed"},
 		{"its memo has 65 bytes", slices.Concat(changed(97, 65), make([]byte, 63)), "malformed"},

@@ -57,12 +57,13 @@ type paymentVector struct {
 	Nonce      uint64      `json:"nonce"`
 	ValidUntil uint64      `json:"valid_until"`
 	Memo       hexBytes    `json:"memo"`
+	Tag        hexBytes    `json:"tag"`
 	Transfer   hexBytes    `json:"transfer"`
 	ID         ledger.Hash `json:"id"`
 }
 
 func (p paymentVector) sign(chainID ledger.Hash) ledger.Transfer {
-	return ledger.Payment{To: p.To, Amount: p.Amount, Fee: p.Fee, Nonce: p.Nonce, ValidUntil: p.ValidUntil, Memo: p.Memo}.Sign(chainID, ledger.DevKey(p.From))
+	return ledger.Payment{To: p.To, Amount: p.Amount, Fee: p.Fee, Nonce: p.Nonce, ValidUntil: p.ValidUntil, Memo: p.Memo, Tag: p.Tag}.Sign(chainID, ledger.DevKey(p.From))
 }
 
 type transferVector struct {

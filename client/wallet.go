@@ -218,7 +218,7 @@ func (w *Wallet) signMissing(payments []Payment, transfers []ledger.Transfer) er
 			return fmt.Errorf("payment %d: %w", i+1, err)
 		}
 		transfer, err := ledger.Payment{
-			To: p.To, Amount: p.Amount, Fee: fee, Nonce: nonce, ValidUntil: p.ValidUntil, Memo: p.Memo,
+			To: p.To, Amount: p.Amount, Fee: fee, Nonce: nonce, ValidUntil: p.ValidUntil, Memo: p.Memo, Tag: ledger.NewTag(),
 		}.SignWith(genesis.ChainID(), w.signer)
 		if err != nil {
 			return fmt.Errorf("payment %d: %w", i+1, err)

@@ -18,13 +18,16 @@ var chainID = ledger.Hash{1}
 func payments(count, senders int) (transfers []ledger.Transfer) {
 	for i := range count {
 		payment := ledger.Payment{To: ledger.Key{2}, Amount: 5, Nonce: uint64(i)}
+		if i%3 == 2 { // the longest that there is
+			payment.Memo, payment.Tag = make([]byte, ledger.MaxMemoBytes), ledger.NewTag()
+		}
 		transfers = append(transfers, payment.Sign(chainID, ledger.DevKey(uint64(i%senders))))
 	}
 	return transfers
 }
 
 func TestChangingAnyByteOfATransferVoidsIt(t *testing.T) {
-	original := ledger.Payment{To: ledger.Key{2}, Amount: 5, Fee: 1, Memo: []byte("rent")}.Sign(chainID, ledger.DevKey(0))
+	original := ledger.Payment{To: ledger.Key{2}, Amount: 5, Fee: 1, Memo: []byte("rent"), Tag: ledger.NewTag()}.Sign(chainID, ledger.DevKey(0))
 	require.True(t, original.Verify(chainID))
 	require.False(t, original.Verify(ledger.Hash{2}), "another chain")
 	honest := payments(3, 2)

@@ -17,14 +17,18 @@ import (
 // The sizes of a transfer.
 const (
 	MaxMemoBytes     = 64
+	TagBytes         = 8
 	MinTransferBytes = memoAt + len(Signature{})
-	MaxTransferBytes = MinTransferBytes + MaxMemoBytes
+	MaxTransferBytes = MinTransferBytes + MaxMemoBytes + TagBytes
 )
 
 const (
-	transferVersion = 1
-	transferTag     = "quillway/transfer/v1"
-	maxMessageBytes = len(transferTag) + len(Hash{}) + memoAt + MaxMemoBytes
+	// A transfer's first byte is its kind, plus taggedBit if a tag follows the memo.
+	paymentKind = 1
+	taggedBit   = 0x80
+
+	transferDomain  = "quillway/transfer/v1"
+	maxMessageBytes = len(transferDomain) + len(Hash{}) + MaxTransferBytes - len(Signature{})
 
 	fromAt       = 1
 	toAt         = 33
@@ -54,9 +58,19 @@ type Payment struct {
 	Nonce      uint64
 	ValidUntil uint64 // the last height that may include it, or 0 for none
 	Memo       []byte // at most MaxMemoBytes
+	Tag        []byte // from NewTag, or none
 }
 
-// Sign makes the transfer. It is well formed if the amount is above 0 and the memo fits.
+// NewTag returns the random bytes that tell one payment from every other. Without them, a wallet that is
+// misled about its nonce signs the very bytes of an earlier, equal payment, and takes that one's receipt for
+// its own. A payment keeps its tag when it is signed again with a higher fee.
+func NewTag() []byte {
+	tag := make([]byte, TagBytes)
+	_, _ = rand.Read(tag) // it never fails
+	return tag
+}
+
+// Sign makes the transfer. It is well formed if the amount is above 0, and the memo and the tag fit.
 func (p Payment) Sign(chainID Hash, from ed25519.PrivateKey) Transfer {
 	t := p.unsigned(KeyOf(from))
 	signature := Sign(from, t.AppendMessage(nil, chainID))
@@ -88,19 +102,22 @@ func (p Payment) SignWith(chainID Hash, from crypto.Signer) (Transfer, error) {
 
 // unsigned has zeros for its signature.
 func (p Payment) unsigned(from Key) Transfer {
-	t := append(make(Transfer, 0, MinTransferBytes+len(p.Memo)), transferVersion)
+	t := append(make(Transfer, 0, MinTransferBytes+len(p.Memo)+len(p.Tag)), paymentKind)
+	if len(p.Tag) > 0 {
+		t[0] |= taggedBit
+	}
 	t = append(append(t, from[:]...), p.To[:]...)
 	for _, field := range [...]uint64{p.Amount, p.Fee, p.Nonce, p.ValidUntil} {
 		t = binary.BigEndian.AppendUint64(t, field)
 	}
 	t = append(append(t, byte(len(p.Memo))), p.Memo...)
-	return t[:cap(t)]
+	return append(t, p.Tag...)[:cap(t)]
 }
 
 // ParseTransfer checks that data is exactly one well-formed transfer. It does not copy.
 func ParseTransfer(data []byte) (Transfer, error) {
-	if len(data) > MaxTransferBytes {
-		return nil, fmt.Errorf("%w: a transfer has at most %d bytes", ErrTooLarge, MaxTransferBytes)
+	if len(data) > 0 && len(data)-Transfer(data).tagBytes() > MaxTransferBytes-TagBytes {
+		return nil, fmt.Errorf("%w: a transfer has at most %d bytes, besides any tag", ErrTooLarge, MaxTransferBytes-TagBytes)
 	}
 	t, err := firstTransfer(data)
 	if err == nil && len(t) != len(data) {
@@ -125,11 +142,11 @@ func firstTransfer(data []byte) (Transfer, error) {
 	if len(data) < MinTransferBytes {
 		return nil, fmt.Errorf("%w: a transfer has at least %d bytes", ErrMalformed, MinTransferBytes)
 	}
-	size := MinTransferBytes + int(data[memoLengthAt])
-	switch t := Transfer(data); {
-	case t[0] != transferVersion:
-		return nil, fmt.Errorf("%w: unknown transfer version %d", ErrMalformed, t[0])
-	case size > MaxTransferBytes:
+	t := Transfer(data)
+	switch size := MinTransferBytes + int(t[memoLengthAt]) + t.tagBytes(); {
+	case t[0]&^taggedBit != paymentKind:
+		return nil, fmt.Errorf("%w: unknown kind of transfer %d", ErrMalformed, t[0]&^taggedBit)
+	case t[memoLengthAt] > MaxMemoBytes:
 		return nil, fmt.Errorf("%w: a memo has at most %d bytes", ErrMalformed, MaxMemoBytes)
 	case size > len(t):
 		return nil, fmt.Errorf("%w: the transfer is cut short", ErrMalformed)
@@ -173,7 +190,24 @@ func (t Transfer) ExpiredAt(height uint64) bool {
 }
 
 // Memo is the sender's note.
-func (t Transfer) Memo() []byte { return t[memoAt:t.signatureAt()] }
+func (t Transfer) Memo() []byte { return t[memoAt:t.tagAt()] }
+
+// Tag tells this payment from an equal one. It is empty if the transfer has none.
+func (t Transfer) Tag() []byte { return t[t.tagAt():t.signatureAt()] }
+
+func (t Transfer) tagAt() int { return t.signatureAt() - t.tagBytes() }
+
+func (t Transfer) tagBytes() int {
+	if t[0]&taggedBit != 0 {
+		return TagBytes
+	}
+	return 0
+}
+
+// Payment returns what the sender filled in. Its memo and tag are views of the transfer.
+func (t Transfer) Payment() Payment {
+	return Payment{To: t.To(), Amount: t.Amount(), Fee: t.Fee(), Nonce: t.Nonce(), ValidUntil: t.ValidUntil(), Memo: t.Memo(), Tag: t.Tag()}
+}
 
 // Signature is the sender's signature of the message.
 func (t Transfer) Signature() Signature { return Signature(t[t.signatureAt():]) }
@@ -182,7 +216,7 @@ func (t Transfer) signatureAt() int { return len(t) - len(Signature{}) }
 
 // AppendMessage appends the bytes that the sender signs.
 func (t Transfer) AppendMessage(buffer []byte, chainID Hash) []byte {
-	return append(append(append(buffer, transferTag...), chainID[:]...), t[:t.signatureAt()]...)
+	return append(append(append(buffer, transferDomain...), chainID[:]...), t[:t.signatureAt()]...)
 }
 
 // ID is the hash of the message. It leaves out the signature, so a forged copy has the same id.

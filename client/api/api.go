@@ -49,6 +49,7 @@ type Result struct {
 	Retry      *bool  `json:"retry,omitempty" doc:"With code: whether the same bytes may succeed later."`
 	Detail     string `json:"detail,omitempty" doc:"With code: the same, for people."`
 	Needed     uint64 `json:"needed,omitempty,string" doc:"With fee_too_low, the least fee in force; with below_reserve, the reserve."`
+	Receipt    string `json:"receipt,omitempty" doc:"With proof=true, once a single transfer is confirmed: its binary receipt, in hex. If it is absent, fetch it."`
 }
 
 // Retryable reports whether the transfer was refused but may succeed later.
@@ -57,6 +58,7 @@ func (r Result) Retryable() bool { return r.Retry != nil && *r.Retry }
 // BatchReply answers POST /v1/transfers/batch.
 type BatchReply struct {
 	Results []Result `json:"results" nullable:"false" doc:"In the order of the request."`
+	Bundle  string   `json:"bundle,omitempty" doc:"With proof=true: the binary bundle of the confirmed transfers' receipts, in hex. Fetch any that it leaves out."`
 }
 
 // Transfer answers GET /v1/transfers/{id}, and is an entry of an account's
@@ -80,6 +82,7 @@ type Transfer struct {
 	Nonce       uint64 `json:"nonce"`
 	ValidUntil  uint64 `json:"valid_until" doc:"The last height that may include it, or 0 for none."`
 	Memo        string `json:"memo" doc:"In hex."`
+	Tag         string `json:"tag,omitempty" doc:"In hex: the 8 random bytes that tell this payment from an equal one, if it has them."`
 	Raw         string `json:"transfer" doc:"The signed transfer, in hex."`
 }
 

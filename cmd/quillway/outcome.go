@@ -40,6 +40,7 @@ type outcomeReport struct {
 	Nonce      uint64        `json:"nonce"`
 	ValidUntil uint64        `json:"valid_until,omitempty"`
 	Memo       string        `json:"memo,omitempty"` // in hex
+	Tag        string        `json:"tag,omitempty"`  // in hex
 	Transfer   string        `json:"transfer,omitempty"`
 }
 
@@ -51,6 +52,7 @@ func reportOutcome(o client.Outcome) outcomeReport {
 	if t := o.Transfer; t != nil {
 		r.From, r.To, r.Amount, r.Fee = t.From().Address(), t.To().Address(), t.Amount(), t.Fee()
 		r.Nonce, r.ValidUntil, r.Memo, r.Transfer = t.Nonce(), t.ValidUntil(), hex.EncodeToString(t.Memo()), hex.EncodeToString(t)
+		r.Tag = hex.EncodeToString(t.Tag())
 	}
 	return r
 }

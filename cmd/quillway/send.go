@@ -342,9 +342,8 @@ func newFaucetCommand() *cobra.Command {
 				return err
 			}
 			defer p.store.Close()
-			// Everyone has the faucet's key, so somebody else may use the same nonce. The random memo
-			// keeps their transfer from being identical to ours.
-			payment := client.Payment{To: to, Amount: amount, Memo: []byte("faucet " + rand.Text()[:8])}
+			// Everyone has the faucet's key, so somebody else may use the same nonce.
+			payment := client.Payment{To: to, Amount: amount, Memo: []byte("faucet")}
 			outcome := client.Outcome{Status: client.Rejected}
 			for outcome.Status == client.Rejected {
 				outcome, err = p.Send(ctx, payment, client.Options{})

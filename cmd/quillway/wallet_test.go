@@ -17,6 +17,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -47,6 +48,7 @@ func TestTheWallet(t *testing.T) {
 		"does what the guide says in Go":             guideInGo,
 		"pays a payout once however often it dies":   killedPayout,
 		"pays once when the same send is run again":  interruptedSend,
+		"takes no earlier payment for an equal one":  equalEarlierPayment,
 		"tells never from still possible":            neverOrPossible,
 		"verifies every form, and no altered one":    verifying,
 		"pays with an encrypted key":                 encryptedKey,
@@ -337,4 +339,30 @@ func main() {
 	s.expect(0, exec.Command("go", "build", "-o", program, program+".go"))
 	s.env = append(s.env, "QUILLWAY_GATEWAYS="+strings.Join(s.network.Manifest().Gateways, ","), "QUILLWAY_GENESIS=devnet/genesis.json", "QUILLWAY_BASE="+s.network.Manifest().Base)
 	s.printsAsItSays(body, s.command(s.Context(), program))
+}
+
+// A gateway shows an old proof to a machine that has the key, but no record of its payments.
+func equalEarlierPayment(s *shell) {
+	target, err := url.Parse(s.network.Manifest().Gateways[0])
+	require.NoError(s, err)
+	gateway, old := httputil.NewSingleHostReverseProxy(target), httptest.NewRecorder()
+	path := "/v1/accounts/" + ledger.KeyOf(ledger.DevKey(70)).String()
+	gateway.ServeHTTP(old, httptest.NewRequestWithContext(s.Context(), http.MethodGet, path+"?proof=true", nil))
+	var lying atomic.Bool
+	liar := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == path && lying.Swap(false) {
+			_, _ = w.Write(old.Body.Bytes())
+		} else {
+			gateway.ServeHTTP(w, r)
+		}
+	}))
+	defer liar.Close()
+	s.write("rent.csv", ledger.KeyOf(ledger.DevKey(71)).Address()+",500\n")
+	s.quillway(0, "send dev:71 500 --from dev:70")
+	for _, order := range []string{"dev:71 500", "dev:71 500 --fee 2", "--csv rent.csv"} {
+		s.env = append(s.env, "HOME="+s.TempDir())
+		lying.Store(true)
+		s.quillway(exitRejected, fmt.Sprintf("send %s --from dev:70 --gateways %s --genesis devnet/genesis.json", order, liar.URL))
+	}
+	s.spent("dev:70", 500, 1)
 }

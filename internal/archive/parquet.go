@@ -27,6 +27,7 @@ type row struct {
 	Nonce      uint64   `parquet:"nonce"`
 	ValidUntil uint64   `parquet:"valid_until"`
 	Memo       []byte   `parquet:"memo"`
+	Tag        []byte   `parquet:"tag"`
 }
 
 // A parquetWriter cuts a segment's transfers into files, each within one day. The cuts and the names
@@ -57,7 +58,7 @@ func (w *parquetWriter) add(ctx context.Context, b *ledger.Block, ids []ledger.H
 	for i, t := range b.Transfers {
 		w.rows = append(w.rows, row{
 			Height: b.Height, Position: uint32(i), Time: int64(b.TimeMillis), ID: ids[i], Sender: t.From(), Receiver: t.To(),
-			Amount: t.Amount(), Fee: t.Fee(), Nonce: t.Nonce(), ValidUntil: t.ValidUntil(), Memo: t.Memo(),
+			Amount: t.Amount(), Fee: t.Fee(), Nonce: t.Nonce(), ValidUntil: t.ValidUntil(), Memo: t.Memo(), Tag: t.Tag(),
 		})
 	}
 	w.count += len(w.rows)

@@ -250,14 +250,16 @@ func (req *request) parse(text []byte) *lookup {
 		return &lookup{refusal: errNotHex}
 	}
 	transfer, err := ledger.ParseTransfer(data)
-	if err != nil {
+	if errors.Is(err, ledger.ErrTooLarge) {
+		return &lookup{refusal: errTooLarge}
+	} else if err != nil {
 		return &lookup{refusal: malformed("%v", err)}
 	}
 	return &lookup{id: transfer.ID(req.chainID), transfer: transfer}
 }
 
 var (
-	errTooLarge     = api.NewProblem(api.CodeTooLarge, fmt.Sprintf("a transfer has at most %d bytes", ledger.MaxTransferBytes))
+	errTooLarge     = api.NewProblem(api.CodeTooLarge, fmt.Sprintf("a transfer has at most %d bytes, besides any tag", ledger.MaxTransferBytes-ledger.TagBytes))
 	errTooMany      = api.NewProblem(api.CodeTooLarge, fmt.Sprintf("a batch holds at most %d transfers; split it", api.MaxBatch))
 	errNotHex       = malformed("the transfer is not hex")
 	errBadSignature = api.NewProblem(api.CodeBadSignature, pool.ErrBadSignature.Error())
@@ -393,7 +395,7 @@ func describeTransfer(id ledger.Hash, t ledger.Transfer) api.Transfer {
 	return api.Transfer{
 		ID: id.String(), From: from.String(), To: to.String(), FromAddress: from.Address(), ToAddress: to.Address(),
 		Amount: t.Amount(), Fee: t.Fee(), Nonce: t.Nonce(), ValidUntil: t.ValidUntil(),
-		Memo: hex.EncodeToString(t.Memo()), Raw: hex.EncodeToString(t),
+		Memo: hex.EncodeToString(t.Memo()), Tag: hex.EncodeToString(t.Tag()), Raw: hex.EncodeToString(t),
 	}
 }
 

@@ -195,15 +195,16 @@ class Network:
             b"quillway/header/v1", u64(0), self.chain_id, bytes(52 + 32), u64(g["time_ms"]), u32(0), digest(), unhex(opening["root"]),
             digest(), self.signers.hash, digest(b"quillway/settings/v1", settings), bytes(32))
 
-    def sign(self, seed, to, amount, fee, nonce, valid_until=0, memo=b""):
+    def sign(self, seed, to, amount, fee, nonce, valid_until=0, memo=b"", tag=b""):
+        """Give each payment the tag os.urandom(8), and keep the bytes: send them again, and never sign again."""
         key = nacl.signing.SigningKey(seed)
-        body = b"\1" + bytes(key.verify_key) + to + u64(amount) + u64(fee) + u64(nonce) + u64(valid_until) + bytes([len(memo)]) + memo
+        body = (b"\x81" if tag else b"\1") + bytes(key.verify_key) + to + u64(amount) + u64(fee) + u64(nonce) + u64(valid_until) + bytes([len(memo)]) + memo + tag
         return body + key.sign(b"quillway/transfer/v1" + self.chain_id + body).signature
 
     def id(self, transfer):
         """Checks a transfer, and returns its id."""
-        demand(162 <= len(transfer) <= 226 and len(transfer) == 162 + transfer[97], "malformed")
-        demand(transfer[0] == 1 and any(transfer[65:73]), "malformed")
+        demand(len(transfer) >= 162 and transfer[97] <= 64 and len(transfer) == 162 + transfer[97] + 8 * (transfer[0] >> 7), "malformed")
+        demand(transfer[0] & 0x7f == 1 and any(transfer[65:73]), "malformed")
         message = b"quillway/transfer/v1" + self.chain_id + transfer[:-64]
         try:
             nacl.signing.VerifyKey(transfer[1:33]).verify(message, transfer[-64:])

@@ -22,7 +22,7 @@ class Vectors(unittest.TestCase):
     def test_signing(self):
         seeds = {key["dev"]: unhex(key["seed"]) for key in vectors["keys"]}
         for p in (p for p in vectors["payments"] if p["from_dev"] in seeds):
-            transfer = network.sign(seeds[p["from_dev"]], unhex(p["to"]), p["amount"], p["fee"], p["nonce"], p["valid_until"], unhex(p["memo"]))
+            transfer = network.sign(seeds[p["from_dev"]], unhex(p["to"]), p["amount"], p["fee"], p["nonce"], p["valid_until"], unhex(p["memo"]), unhex(p["tag"]))
             self.assertEqual((transfer.hex(), network.id(transfer).hex()), (p["transfer"], p["id"]))
 
     def test_transfers(self):

@@ -22,9 +22,9 @@ function devAccount(index) {
   return { secret, key }
 }
 
-function sign(chainID, from, { to, amount = 1, fee = 0, nonce = 0, validUntil = 0, memo = '', version = 1 }) {
+function sign(chainID, from, { to, amount = 1, fee = 0, nonce = 0, validUntil = 0, memo = '', tag = '', version = tag ? 0x81 : 1 }) {
   const numbers = [amount, fee, nonce, validUntil].map(u64)
-  const body = Buffer.concat([Buffer.of(version), hex(from.key), hex(to), ...numbers, Buffer.of(memo.length), Buffer.from(memo)])
+  const body = Buffer.concat([Buffer.of(version), hex(from.key), hex(to), ...numbers, Buffer.of(memo.length), Buffer.from(memo), hex(tag)])
   const message = Buffer.concat([Buffer.from(DOMAIN), hex(chainID), body])
   return { id: sha256(message).toString('hex'), raw: Buffer.concat([body, crypto.sign(null, message, from.secret)]).toString('hex') }
 }

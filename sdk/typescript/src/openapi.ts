@@ -410,6 +410,8 @@ export interface components {
             [key: string]: unknown;
         };
         BatchReply: {
+            /** @description With proof=true: the binary bundle of the confirmed transfers' receipts, in hex. Fetch any that it leaves out. */
+            bundle?: string;
             /** @description In the order of the request. */
             results: components["schemas"]["Result"][];
         } & {
@@ -646,6 +648,8 @@ export interface components {
              * @enum {string}
              */
             reason?: "expired" | "nonce_used" | "cut_off";
+            /** @description With proof=true, once a single transfer is confirmed: its binary receipt, in hex. If it is absent, fetch it. */
+            receipt?: string;
             /** @description With code: whether the same bytes may succeed later. */
             retry?: boolean;
             /** @enum {string} */
@@ -887,6 +891,8 @@ export interface components {
             reason?: "expired" | "nonce_used" | "cut_off";
             /** @enum {string} */
             status: "pending" | "confirmed" | "anchored" | "final" | "rejected";
+            /** @description In hex: the 8 random bytes that tell this payment from an equal one, if it has them. */
+            tag?: string;
             /**
              * Format: int64
              * @description When its block was sealed, in Unix milliseconds, once confirmed.

@@ -15,7 +15,7 @@ export const reached = (status: string | undefined, goal: Paid = "confirmed"): b
   LADDER.indexOf(status as Status) >= LADDER.indexOf(goal);
 
 /**
- * What has become of a transfer. If it was replaced by one that differs only in its fee, the two are one
+ * What has become of a transfer. If it was replaced by one with the same tag and another fee, the two are one
  * payment, and `transfer` and `id` are those of whichever was confirmed.
  */
 export interface Outcome {

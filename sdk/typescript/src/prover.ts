@@ -212,7 +212,9 @@ export class Prover {
       for (const user of users.filter((u) => reached(u.status))) {
         for (const outcome of used.get(user.transfer.nonce) ?? []) {
           // Calling it rejected because another fee won would have it paid again.
-          if (outcome.transfer.isSamePayment(user.transfer)) Object.assign(outcome, user);
+          if (outcome.id === user.id || outcome.transfer.isSamePayment(user.transfer)) Object.assign(outcome, user);
+          else if (outcome.transfer.equalButForFee(user.transfer))
+            outcome.reason = `its nonce was used by ${user.id}, which differs only in its fee; neither has a tag, so only the sender knows whether they are one payment`;
           else reject(outcome, "nonce_used");
         }
       }

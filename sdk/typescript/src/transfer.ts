@@ -1,10 +1,13 @@
 import { concat, demand, equal, fromHex, hashOf, Reader, tagged, toHex, u64, utf8 } from "./codec.js";
 import { parseAddress, PrivateKey, type Signer, toAddress, verifyQuickly, verifySignature } from "./keys.js";
 
-const VERSION = 1;
+/** The first byte is the kind, plus TAGGED if a tag follows the memo. */
+const PAYMENT = 1;
+const TAGGED = 0x80;
+const TAG_BYTES = 8;
 const SIGNATURE_BYTES = 64;
 const MAX_MEMO_BYTES = 64;
-export const MAX_TRANSFER_BYTES = 98 + MAX_MEMO_BYTES + SIGNATURE_BYTES;
+export const MAX_TRANSFER_BYTES = 98 + MAX_MEMO_BYTES + TAG_BYTES + SIGNATURE_BYTES;
 
 /** What a sender decides about a transfer, but for its nonce. */
 export interface Terms {
@@ -17,14 +20,31 @@ export interface Terms {
   validUntil?: number;
 }
 
+/** All that is signed, but for the sender. */
+export interface Body extends Terms {
+  nonce: number;
+  /** From `newTag`, or none. */
+  tag?: Uint8Array;
+}
+
+/**
+ * The random bytes that tell one payment from every other. Without them, a wallet that is misled about its nonce
+ * signs the very bytes of an earlier, equal payment, and takes that one's receipt for its own. A payment keeps its
+ * tag when it is signed again with a higher fee.
+ */
+export const newTag = (): Uint8Array => crypto.getRandomValues(new Uint8Array(TAG_BYTES));
+
 export const memoBytes = ({ memo = "" }: Pick<Terms, "memo">): Uint8Array =>
   typeof memo === "string" ? utf8(memo) : memo;
 
-function bodyOf(from: Uint8Array, terms: Terms & { nonce: number }): Uint8Array {
+function bodyOf(from: Uint8Array, terms: Body): Uint8Array {
   const memo = memoBytes(terms);
   demand(memo.length <= MAX_MEMO_BYTES, `a memo has at most ${MAX_MEMO_BYTES} bytes`);
   const numbers = [terms.amount, terms.fee ?? 0n, terms.nonce, terms.validUntil ?? 0].map(u64);
-  return concat(Uint8Array.of(VERSION), from, parseAddress(terms.to), ...numbers, Uint8Array.of(memo.length), memo);
+  const { tag = new Uint8Array() } = terms;
+  demand(tag.length === 0 || tag.length === TAG_BYTES, `a tag has ${TAG_BYTES} bytes`);
+  const kind = Uint8Array.of(tag.length > 0 ? PAYMENT | TAGGED : PAYMENT);
+  return concat(kind, from, parseAddress(terms.to), ...numbers, Uint8Array.of(memo.length), memo, tag);
 }
 
 /** A well-formed transfer. Its signature may still be wrong. */
@@ -38,13 +58,17 @@ export class Transfer {
   /** The last height that may include it, or 0 for none. */
   readonly validUntil: number;
   readonly memo: Uint8Array;
+  /** Tells this payment from an equal one. It is empty if the transfer has none. */
+  readonly tag: Uint8Array;
 
   private constructor(bytes: Uint8Array, r: Reader) {
     this.bytes = bytes;
-    demand(r.u8() === VERSION, "unknown transfer version");
+    const kind = r.u8();
+    demand((kind & ~TAGGED) === PAYMENT, "unknown kind of transfer");
     [this.fromKey, this.toKey] = [r.hash(), r.hash()];
     [this.amount, this.fee, this.nonce, this.validUntil] = [r.u64(), r.u64(), r.count(), r.count()];
     this.memo = r.take(r.u8());
+    this.tag = r.take(kind & TAGGED ? TAG_BYTES : 0);
     r.take(SIGNATURE_BYTES);
     demand(this.amount > 0n, "the amount must be above 0");
     demand(this.memo.length <= MAX_MEMO_BYTES, `a memo has at most ${MAX_MEMO_BYTES} bytes`);
@@ -57,13 +81,13 @@ export class Transfer {
   }
 
   /** Signs with a nonce of the caller's choosing. A Wallet chooses them safely. */
-  static sign(chainId: string, key: PrivateKey, terms: Terms & { nonce: number }): Transfer {
+  static sign(chainId: string, key: PrivateKey, terms: Body): Transfer {
     const body = bodyOf(key.publicKey, terms);
     return Transfer.parse(concat(body, key.sign(tagged("transfer", fromHex(chainId), body))));
   }
 
   /** `sign` for any signer. It checks the signature, since a wallet that stored a wrong one would never get past that nonce. */
-  static async signWith(chainId: string, signer: Signer, terms: Terms & { nonce: number }): Promise<Transfer> {
+  static async signWith(chainId: string, signer: Signer, terms: Body): Promise<Transfer> {
     if (signer instanceof PrivateKey) return Transfer.sign(chainId, signer, terms);
     const body = bodyOf(signer.publicKey, terms);
     const transfer = Transfer.parse(concat(body, await signer.sign(tagged("transfer", fromHex(chainId), body))));
@@ -92,8 +116,12 @@ export class Transfer {
     return this.validUntil !== 0 && height > this.validUntil;
   }
 
-  /** Whether the two differ in nothing but their fees. At most one of them can be confirmed. */
+  /** Whether the two were signed for one payment. Only a tag can show that. */
   isSamePayment(other: Transfer): boolean {
+    return this.tag.length > 0 && this.equalButForFee(other);
+  }
+
+  equalButForFee(other: Transfer): boolean {
     const terms = (t: Transfer) => bodyOf(t.fromKey, { ...t, to: toHex(t.toKey), fee: 0n });
     return equal(terms(this), terms(other));
   }

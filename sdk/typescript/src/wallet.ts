@@ -9,7 +9,7 @@ import type { Prover } from "./prover.js";
 import type { Settings } from "./settings.js";
 import type { Signed, Store } from "./store.js";
 import { post, pursue } from "./submit.js";
-import { memoBytes, type Terms, Transfer } from "./transfer.js";
+import { memoBytes, newTag, type Terms, Transfer } from "./transfer.js";
 import type { Account } from "./verifier.js";
 
 const MAX_REF_BYTES = 256;
@@ -212,6 +212,7 @@ export class Wallet {
         ...p,
         fee: this.#feeFor(p.fee),
         nonce: nonce++,
+        tag: newTag(),
       });
       transfers[i] = transfer;
       if (records.push({ ref: p.ref, transfer }) % SIGNATURES_PER_TASK === 0) await sleep(0);
@@ -268,7 +269,13 @@ export class Wallet {
   /** Uses up a nonce and moves no money, but for the least fee. */
   #filler(nonce: number): Promise<Transfer> {
     const { chainId } = this.#prover.genesis;
-    return Transfer.signWith(chainId, this.#key, { to: this.address, amount: 1n, fee: this.#feeFor(), nonce });
+    return Transfer.signWith(chainId, this.#key, {
+      to: this.address,
+      amount: 1n,
+      fee: this.#feeFor(),
+      nonce,
+      tag: newTag(),
+    });
   }
 
   /** Also turns each outcome to the dearest transfer that was signed for its payment. */
@@ -315,8 +322,8 @@ export class Wallet {
         if (this.maxFee !== undefined && !allowed) break; // all that follows waits for this nonce
         transfer = await this.#filler(nonce);
       } else if (held.fee < fee && allowed && fee - held.fee <= funds) {
-        const { to, amount, validUntil, memo } = held;
-        const terms = { to, amount, fee, nonce, validUntil, memo };
+        const { to, amount, validUntil, memo, tag } = held;
+        const terms = { to, amount, fee, nonce, validUntil, memo, tag };
         transfer = await Transfer.signWith(this.#prover.genesis.chainId, this.#key, terms);
         funds -= fee - held.fee;
       }

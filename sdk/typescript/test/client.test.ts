@@ -102,6 +102,23 @@ describe("a client", () => {
     await holds(me.address, OPENING - 5n, 5);
   });
 
+  promise("never takes an equal, earlier payment for this one", async (me, to) => {
+    const old = { proof: toHex((await honest.account(me.address)).proof!) };
+    const misled = () => {
+      let lies = 1;
+      const trick: Trick = (path) =>
+        path.endsWith(toHex(me.publicKey)) && lies-- > 0 ? Response.json(old) : undefined;
+      return tricked(trick).client.wallet(me);
+    };
+    const first = await misled().send({ ref: "rent", to, amount: 500n });
+    assert.ok(reached(first.status));
+    for (const fee of [0n, 2n]) {
+      const { status, reason } = await misled().send({ ref: "rent", to, amount: 500n, fee });
+      assert.deepEqual([status, reason], ["rejected", "nonce_used"]);
+    }
+    await holds(to, 500n, 0, first);
+  });
+
   promise("pays once though replies are lost", async (me, to) => {
     const { client, signal } = tricked(
       async (path, forward) => (path.endsWith("/batch") ? forward().then(() => Response.error()) : undefined),

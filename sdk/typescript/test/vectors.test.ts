@@ -59,6 +59,7 @@ test("payments are signed to the same bytes", () => {
       nonce: p.nonce,
       validUntil: p.valid_until,
       memo: fromHex(p.memo),
+      tag: fromHex(p.tag),
     };
     const transfer = Transfer.sign(genesis.chainId, PrivateKey.dev(p.from_dev), terms);
     assert.deepEqual([transfer.hex, transfer.id(genesis.chainId), transfer.amount], [p.transfer, p.id, terms.amount]);

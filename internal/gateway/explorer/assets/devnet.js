@@ -5,6 +5,8 @@ import {chain, get, post} from './network.js';
 import {fromHex, icon, sentence, toHex, toast} from './parts.js';
 
 const MAX_MEMO_BYTES = 64;
+const TAGGED_PAYMENT = 0x81;
+const TAG_BYTES = 8;
 const ED25519_PKCS8_PREFIX = '302e020100300506032b657004220420'; // WebCrypto takes no bare seed
 const BECH32_ALPHABET = 'qpzry9x8gf2tvdw0s3jn54khce6mua7l';
 
@@ -59,9 +61,9 @@ async function sign({from, to, amount, memo}) {
   const {nonce} = await get(`v1/accounts/${sender.key}`);
   const integer = (value, bytes) => BigInt(value).toString(16).padStart(2 * bytes, '0');
   const body = [
-    integer(1, 1), sender.key, await receiver(to.trim().toLowerCase()),
+    integer(TAGGED_PAYMENT, 1), sender.key, await receiver(to.trim().toLowerCase()),
     integer(amount, 8), integer(chain.settings.min_fee, 8), integer(nonce, 8), integer(0, 8),
-    integer(utf8(memo).length, 1), toHex(utf8(memo)),
+    integer(utf8(memo).length, 1), toHex(utf8(memo)), toHex(crypto.getRandomValues(new Uint8Array(TAG_BYTES))),
   ].join('');
   const message = fromHex(toHex(utf8('quillway/transfer/v1')) + chain.status.chain_id + body);
   return body + toHex(new Uint8Array(await crypto.subtle.sign('Ed25519', sender.secret, message)));

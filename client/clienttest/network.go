@@ -1,0 +1,215 @@
+// Package clienttest is a network on paper, for quick tests of clients: a chain whose signers' keys are all
+// known, and gateways that answer with true proofs unless a test has them play a trick.
+//
+// It opens no socket and starts no goroutine, so it also runs in the simulated time of testing/synctest. It has
+// no base chain, and it imports nothing of a node's.
+package clienttest
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/ledgertest"
+)
+
+// The genesis gives Opening to each of the first Funded devnet accounts.
+const (
+	Funded  = 64
+	Opening = 1_000_000
+)
+
+// A Network is one chain and its gateways. It is safe for concurrent use.
+type Network struct {
+	Genesis *ledger.Genesis
+	// Interval is the least time between the blocks that waiting requests bring about. With none, a transfer
+	// that can execute is confirmed as soon as somebody waits for it. Set it before the first request.
+	Interval time.Duration
+
+	mu       sync.Mutex
+	tip      *ledger.Tip
+	signers  *ledgertest.Signers
+	blocks   []block // by height
+	sealedAt time.Time
+	places   map[ledger.Hash]place
+	pool     []ledger.Transfer
+	gateways map[string]*Gateway // by host
+}
+
+type block struct {
+	ledger.Signed
+	transfers []ledger.Transfer
+	state     state
+}
+
+type place struct {
+	height   uint64
+	position int
+}
+
+// New founds a network with these signers. With nil it has one, which is the quickest.
+func New(signers *ledgertest.Signers) *Network {
+	if signers == nil {
+		signers = ledgertest.NewSigners(0, 1)
+	}
+	var opening state
+	for i := range uint64(Funded) {
+		opening = append(opening, account{key: ledger.KeyOf(ledger.DevKey(i)), balance: Opening})
+	}
+	genesis := signers.Genesis()
+	_, root := opening.prove(0)
+	genesis.Opening = ledger.Opening{Accounts: Funded, Supply: Funded * Opening, Root: root}
+	return &Network{
+		Genesis: genesis, tip: genesis.Tip(), signers: signers, blocks: []block{{Signed: genesis.Tip().Signed, state: opening}},
+		sealedAt: time.Now(), places: map[ledger.Hash]place{}, gateways: map[string]*Gateway{},
+	}
+}
+
+// Seal adds a block with all that can execute of these transfers and of those that gateways hold. It returns
+// the block's height.
+func (n *Network) Seal(transfers ...ledger.Transfer) uint64 {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.pool = append(n.pool, transfers...)
+	n.seal(nil)
+	return n.tip.Height
+}
+
+// SetPrices adds a switch block that changes only the least fee and the reserve.
+func (n *Network) SetPrices(fee, reserve uint64) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	settings := *n.tip.Settings
+	settings.MinFee, settings.Reserve = fee, reserve
+	n.switchTo(n.signers, &settings)
+}
+
+// SetSigners adds a switch block that hands over to other signers.
+func (n *Network) SetSigners(next *ledgertest.Signers) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.switchTo(next, n.tip.Settings)
+}
+
+func (n *Network) switchTo(signers *ledgertest.Signers, settings *ledger.Settings) {
+	next := *signers
+	next.Set = &ledger.SignerSet{Epoch: n.tip.Signers.Epoch + 1, Signers: signers.Set.Signers}
+	n.seal(n.signers.Approve(n.Genesis.ChainID(), next.Set, settings))
+	n.signers = &next
+}
+
+// Account returns the truth about an account.
+func (n *Network) Account(key ledger.Key) (balance, nonce uint64) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	a := n.state().get(key)
+	return a.balance, a.nonce
+}
+
+func (n *Network) state() state { return n.blocks[n.tip.Height].state }
+
+func (n *Network) seal(change *ledger.Switch) {
+	next := block{state: slices.Clone(n.state())}
+	for executed := -1; executed < len(next.transfers); {
+		executed = len(next.transfers)
+		n.pool = slices.DeleteFunc(n.pool, func(t ledger.Transfer) bool {
+			code := n.obstacle(next.state, t)
+			if code == "" {
+				n.places[t.ID(n.Genesis.ChainID())] = place{n.tip.Height + 1, len(next.transfers)}
+				next.state, next.transfers = next.state.apply(t), append(next.transfers, t)
+			}
+			return code != api.CodeNonceTooFar
+		})
+	}
+	var history []ledger.Hash
+	for _, b := range n.blocks {
+		hash := b.Hash()
+		history = append(history, ledger.LeafHash(hash[:]))
+	}
+	head := n.signers.Next(n.tip, next.transfers...).Head
+	_, head.StateRoot = next.state.prove(0)
+	head.History = ledger.MerkleRoot(history)
+	if change != nil {
+		head.SetSwitch(change)
+	}
+	next.Signed = n.signers.Sign(n.Genesis.ChainID(), head)
+	n.tip, n.blocks, n.sealedAt = n.tip.After(next.Signed), append(n.blocks, next), time.Now()
+}
+
+// obstacle returns the code of what keeps a transfer from being the next to execute on a state, if anything does.
+func (n *Network) obstacle(s state, t ledger.Transfer) string {
+	sender, settings := s.get(t.From()), n.tip.Settings
+	switch {
+	case t.Nonce() < sender.nonce:
+		return api.CodeNonceUsed
+	case t.ExpiredAt(n.tip.Height + 1):
+		return api.CodeExpired
+	case t.Fee() < settings.MinFee:
+		return api.CodeFeeTooLow
+	case t.Cost() > sender.balance:
+		return api.CodeInsufficientFunds
+	case sender.balance-t.Cost() < settings.Reserve || s.find(t.To()) < 0 && t.Amount() < settings.Reserve:
+		return api.CodeBelowReserve
+	case t.Nonce() > sender.nonce:
+		return api.CodeNonceTooFar
+	}
+	return ""
+}
+
+// A state is the accounts, in the order in which they were first paid. Fees vanish from it.
+type state []account
+
+type account struct {
+	key            ledger.Key
+	balance, nonce uint64
+}
+
+func (s state) find(key ledger.Key) int {
+	return slices.IndexFunc(s, func(a account) bool { return a.key == key })
+}
+
+func (s state) get(key ledger.Key) account {
+	if i := s.find(key); i >= 0 {
+		return s[i]
+	}
+	return account{}
+}
+
+func (s state) apply(t ledger.Transfer) state {
+	if s.find(t.To()) < 0 {
+		s = append(s, account{key: t.To()})
+	}
+	sender := &s[s.find(t.From())]
+	sender.balance, sender.nonce = sender.balance-t.Cost(), sender.nonce+1
+	s[s.find(t.To())].balance += t.Amount()
+	return s
+}
+
+// prove returns the proof of the account at a position, and the state's root.
+func (s state) prove(position int) (ledger.AccountProof, ledger.Hash) {
+	proof, index := ledger.AccountProof{Accounts: uint64(len(s)), Position: uint64(position)}, position/ledger.AccountsPerLeaf
+	var level []ledger.Hash
+	for accounts := range slices.Chunk(s, ledger.AccountsPerLeaf) {
+		var leaf [ledger.LeafBytes]byte
+		for i, a := range accounts {
+			copy(leaf[i*ledger.AccountBytes:], binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(a.key[:], a.balance), a.nonce))
+		}
+		if len(level) == index {
+			proof.Leaf = leaf
+		}
+		level = append(level, sha256.Sum256(leaf[:]))
+	}
+	for depth := range proof.Path {
+		level = append(level, make([]ledger.Hash, len(level)%2)...)
+		proof.Path[depth], index = level[index^1], index/2
+		for i := range len(level) / 2 {
+			level[i] = ledger.ClimbState(level[2*i], 0, level[2*i+1:2*i+2])
+		}
+		level = level[:len(level)/2]
+	}
+	return proof, ledger.StateRoot(proof.Accounts, level[0])
+}
