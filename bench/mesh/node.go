@@ -40,7 +40,7 @@ type node struct {
 
 func runNode() (err error) {
 	name, key := fmt.Sprint(*nodeIndex), ledger.DevKey(uint64(*nodeIndex))
-	sockets, n := wan.New(name), &node{complete: map[uint64]time.Time{}}
+	sockets, n := wan.New(name, peer.TCP{}), &node{complete: map[uint64]time.Time{}}
 	n.relay = relay.New(relay.Config{Key: key, Network: n, Deliver: n.deliver, MaxStreamBytes: func() int { return 64 << 20 }})
 	n.Mesh, err = peer.Listen(peer.Config{Key: key, Listen: "127.0.0.1:0", Sockets: sockets}, n)
 	if err != nil {

@@ -77,12 +77,9 @@ func (c *Client) PostWithInput(ctx context.Context, op, script []byte) error {
 // Control is the Controller for a Chain's ControlHandler.
 type Control struct{ http *http.Client }
 
-// NewControl reaches a ControlHandler that is served on a unix socket.
-func NewControl(socket string) *Control {
-	dial := func(ctx context.Context, _, _ string) (net.Conn, error) {
-		return new(net.Dialer).DialContext(ctx, "unix", socket)
-	}
-	return &Control{&http.Client{Transport: &http.Transport{DialContext: dial, DisableKeepAlives: true}, Timeout: time.Minute}}
+// NewControl reaches a ControlHandler through a transport that ignores the URL's host.
+func NewControl(transport http.RoundTripper) *Control {
+	return &Control{&http.Client{Transport: transport, Timeout: time.Minute}}
 }
 
 // Send makes a control call by name.

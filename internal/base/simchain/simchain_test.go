@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/base"
+	"github.com/tallyport/quillway/internal/lab/control"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/ledgertest"
 )
@@ -49,7 +50,7 @@ func newRig(t *testing.T, interval time.Duration) *rig {
 	require.NoError(t, err)
 	go func() { _ = http.Serve(listener, r.chain.ControlHandler()) }()
 	t.Cleanup(func() { server.Close(); _, _, _ = listener.Close(), r.chain.Close(), os.RemoveAll(dir) })
-	r.url, r.control = server.URL, NewControl(socket)
+	r.url, r.control = server.URL, NewControl(control.Transport(socket))
 	r.run(r.chain.Run)
 	return r
 }

@@ -17,6 +17,8 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
+
+	"github.com/tallyport/quillway/internal/lab/wan"
 )
 
 const (
@@ -30,6 +32,9 @@ var ErrNobodyListens = errors.New("nobody listens")
 
 // Listen opens the socket at path, in place of any that a dead process left.
 func Listen(path string) (net.Listener, error) {
+	if wan.Simulated() != nil {
+		return wan.Loopback().Listen(path)
+	}
 	// The folder keeps others out until the socket has its own permissions.
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return nil, err
@@ -37,7 +42,7 @@ func Listen(path string) (net.Listener, error) {
 	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	listener, err := ByShortPath(path, func(short string) (*net.UnixListener, error) {
+	listener, err := byShortPath(path, func(short string) (*net.UnixListener, error) {
 		return net.ListenUnix("unix", &net.UnixAddr{Name: short})
 	})
 	if err != nil {
@@ -111,8 +116,8 @@ func Transport(path string) http.RoundTripper {
 	return &http.Transport{
 		DisableKeepAlives: true,
 		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
-			conn, err := ByShortPath(path, func(short string) (net.Conn, error) {
-				return new(net.Dialer).DialContext(ctx, "unix", short)
+			conn, err := byShortPath(path, func(short string) (net.Conn, error) {
+				return wan.Dial(ctx, "unix", short)
 			})
 			if err != nil {
 				return nil, fmt.Errorf("%w: %w", ErrNobodyListens, err)
@@ -122,10 +127,10 @@ func Transport(path string) http.RoundTripper {
 	}
 }
 
-// ByShortPath calls use with a name for path that fits a socket address,
+// byShortPath calls use with a name for path that fits a socket address,
 // through a passing symbolic link if need be.
-func ByShortPath[T any](path string, use func(string) (T, error)) (result T, err error) {
-	if len(path) <= maxSocketPathBytes {
+func byShortPath[T any](path string, use func(string) (T, error)) (result T, err error) {
+	if len(path) <= maxSocketPathBytes || wan.Simulated() != nil {
 		return use(path)
 	}
 	path, err = filepath.Abs(path)

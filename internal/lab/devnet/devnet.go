@@ -1,5 +1,6 @@
 // Package devnet runs a whole network on one machine, each node in a process
 // of its own on real sockets and a real disk, and carries out faults on it.
+// After wan.Simulate, the same nodes run inside this process instead, in simulated time.
 //
 // A node that dies of no fault stays down and is reported: starting it again
 // would hide a bug.
@@ -31,6 +32,7 @@ import (
 	"github.com/tallyport/quillway/internal/lab/control"
 	"github.com/tallyport/quillway/internal/lab/fault"
 	"github.com/tallyport/quillway/internal/lab/ports"
+	"github.com/tallyport/quillway/internal/lab/wan"
 	"github.com/tallyport/quillway/internal/node/service"
 	"github.com/tallyport/quillway/internal/sys/wait"
 	"github.com/tallyport/quillway/ledger"
@@ -49,16 +51,17 @@ type Devnet struct {
 	Dir     string // absolute
 	Genesis *ledger.Genesis
 
-	program string
-	log     *slog.Logger
-	roll    atomic.Pointer[[]*member] // replaced, under mu, when a node is added
+	program  string
+	linkMbit int
+	log      *slog.Logger
+	roll     atomic.Pointer[[]*member] // replaced, under mu, when a node is added
 
 	lifetime context.Context // ends at Stop
 	end      context.CancelFunc
 	tasks    sync.WaitGroup
 	stop     sync.Once
 
-	mu      sync.Mutex
+	mu      patientLock
 	plan    *plan
 	held    []io.Closer // the folder's lock and the ports
 	epoch   uint64      // of the signer set that the weights are from
@@ -82,7 +85,7 @@ type member struct {
 // Start runs the devnet in options.Dir, founding it first if there is none, and
 // returns once it confirms transfers. ctx bounds only the start: call Stop.
 func Start(ctx context.Context, options Options) (_ *Devnet, err error) {
-	d := &Devnet{program: options.Program, log: cmp.Or(options.Log, slog.New(slog.DiscardHandler))}
+	d := &Devnet{program: options.Program, linkMbit: options.LinkMbit, mu: make(patientLock, 1), log: cmp.Or(options.Log, slog.New(slog.DiscardHandler))}
 	d.roll.Store(new([]*member))
 	d.lifetime, d.end = context.WithCancel(context.WithoutCancel(ctx))
 	defer func() {
@@ -298,7 +301,7 @@ func (d *Devnet) manifest() *Manifest {
 	for _, m := range d.members() {
 		node := m.Node
 		if m.process != nil {
-			node.PID = m.process.Pid
+			node.PID = m.process.pid
 		}
 		manifest.Nodes = append(manifest.Nodes, node)
 	}
@@ -319,14 +322,22 @@ func (d *Devnet) member(name string) *member {
 
 func (d *Devnet) members() []*member { return *d.roll.Load() }
 
-// launch starts a member's process. The caller holds d.mu.
-func (d *Devnet) launch(m *member) error {
+// start runs a member in a process of its own, or in this one if that simulates its network.
+func (d *Devnet) start(m *member) (*process, error) {
+	if network := wan.Simulated(); network != nil {
+		return d.simulate(m, network)
+	}
 	command := exec.Command(d.program, "devnet", "node", "--config", filepath.Join(m.Dir, configFile), "--supervised")
 	command.Env = os.Environ()
 	if m.Role == "signer" && os.Getenv("GOMAXPROCS") == "" {
 		command.Env = append(command.Env, "GOMAXPROCS="+strconv.Itoa(d.threadsPerSigner()))
 	}
-	p, err := startProcess(command, LogFile(d.Dir, m.Name))
+	return startProcess(command, LogFile(d.Dir, m.Name))
+}
+
+// launch starts a member's process. The caller holds d.mu.
+func (d *Devnet) launch(m *member) error {
+	p, err := d.start(m)
 	if err != nil {
 		return fmt.Errorf("starting %s: %w", m.Name, err)
 	}
@@ -363,15 +374,15 @@ func (d *Devnet) noticeExit(m *member, p *process) {
 	}
 	m.process, m.paused, m.died = nil, false, true
 	log := LogFile(d.Dir, m.Name)
-	if f := m.starved; f != nil && p.state.ExitCode() == 1 && strings.Contains(logTail(log, 12), syscall.ENOSPC.Error()) {
+	if f := m.starved; f != nil && p.status == 1 && strings.Contains(logTail(log, 12), syscall.ENOSPC.Error()) {
 		f.count("stopped_cleanly", 1)
 		// Stopping takes a while, in which the disk may have been given room again.
 		m.died = d.faultOn(m, "full_disk") != nil
-	} else if p.state.ExitCode() == service.OutdatedStatus {
+	} else if p.status == service.OutdatedStatus {
 		d.log.Warn("a node stopped for a rule version that it does not know; `quillway fault upgrade` starts it as the next release", "node", m.Name, "log", log)
 	} else {
-		d.crashes = append(d.crashes, fmt.Errorf("%s died (%s); %s ends:\n%s", m.Name, p.state, log, logTail(log, 12)))
-		d.log.Error("a node died; `quillway fault heal` starts it again", "node", m.Name, "how", p.state.String(), "log", log)
+		d.crashes = append(d.crashes, fmt.Errorf("%s died (%s); %s ends:\n%s", m.Name, p.how, log, logTail(log, 12)))
+		d.log.Error("a node died; `quillway fault heal` starts it again", "node", m.Name, "how", p.how, "log", log)
 	}
 	if err := d.publish(); err != nil {
 		d.log.Error("devnet.json is out of date", "error", err)

@@ -12,6 +12,7 @@ import (
 	"github.com/tallyport/quillway/internal/lab/control"
 	"github.com/tallyport/quillway/internal/lab/regtest"
 	"github.com/tallyport/quillway/internal/lab/rig"
+	"github.com/tallyport/quillway/internal/lab/wan"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -20,17 +21,23 @@ const untilLifted = 24 * time.Hour
 
 // ControlBase gives the caller the use of the base chain's controls.
 func (d *Devnet) ControlBase(use func(simchain.Controller) error) error {
-	_, err := control.ByShortPath(rig.Socket(RigFolder(d.Dir, "base")), func(socket string) (any, error) {
-		return nil, use(simchain.NewControl(socket))
-	})
-	return err
+	return use(d.baseControl())
+}
+
+func (d *Devnet) baseControl() *simchain.Control {
+	return simchain.NewControl(control.Transport(rig.Socket(RigFolder(d.Dir, "base"))))
+}
+
+// BaseClient reads the simulated base chain, and posts to it, under a name.
+func (d *Devnet) BaseClient(name string) *simchain.Client {
+	return simchain.NewClient(d.Manifest().Base, name).Via(wan.Loopback().Dial)
 }
 
 // BaseTip asks the base chain itself for its tip, which nodes may not have read yet.
 func (d *Devnet) BaseTip(ctx context.Context) (tip ledger.Hash, err error) {
 	manifest := d.Manifest()
 	if !manifest.Bitcoin {
-		_, tip, err = simchain.NewClient(manifest.Base, "lab").Tip(ctx, ledger.Hash{})
+		_, tip, err = d.BaseClient("lab").Tip(ctx, ledger.Hash{})
 		return tip, err
 	}
 	node, err := bitcoin.New(bitcoin.Config{URL: manifest.Base})
@@ -79,10 +86,7 @@ func (d *Devnet) controlBitcoin(use func(regtest.Control) error) error {
 	if !d.Manifest().Bitcoin {
 		return errors.New("it needs a devnet that was started with --base bitcoin")
 	}
-	_, err := control.ByShortPath(rig.Socket(RigFolder(d.Dir, "base")), func(socket string) (any, error) {
-		return nil, use(regtest.NewControl(socket))
-	})
-	return err
+	return use(regtest.Control{Control: d.baseControl()})
 }
 
 func (d *Devnet) breakRPC(ctx context.Context, f *injection) error {

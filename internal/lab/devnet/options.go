@@ -14,7 +14,7 @@ import (
 )
 
 // Options describe a new devnet. One that already exists keeps its shape, and
-// heeds only Dir, Program and Log. WithDefaults says what zero means.
+// heeds only Dir, LinkMbit, Program and Log. WithDefaults says what zero means.
 type Options struct {
 	Dir string // empty picks a new temporary folder
 
@@ -47,6 +47,8 @@ type Options struct {
 	Bucket        string
 	BucketsInData bool
 	Window        string // of the gateways' archives; empty leaves the default
+
+	LinkMbit int // of each node, each way, in simulated time; 0 is unlimited
 
 	Program string       // the quillway binary; empty means this one
 	Log     *slog.Logger // for faults and crashes; may be nil

@@ -14,16 +14,23 @@ import (
 
 // A process is one run of a node.
 type process struct {
-	*os.Process
+	pid    int
+	send   func(os.Signal) error
 	exited chan struct{}
-	state  *os.ProcessState // once exited is closed
+	// Once exited is closed, these say how.
+	status int
+	how    string
+}
+
+func openLog(path string) (*os.File, error) {
+	return os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 }
 
 // startProcess runs a command that cannot outlive this process. Its standard
 // input ends when this process does, which tells a running node to exit; where
 // the kernel offers it, a frozen one is killed too.
 func startProcess(command *exec.Cmd, logPath string) (*process, error) {
-	log, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	log, err := openLog(logPath)
 	if err != nil {
 		return nil, err
 	}
@@ -38,17 +45,17 @@ func startProcess(command *exec.Cmd, logPath string) (*process, error) {
 	if err := child.Start(command); err != nil {
 		return nil, err
 	}
-	p := &process{Process: command.Process, exited: make(chan struct{})}
+	p := &process{pid: command.Process.Pid, send: command.Process.Signal, exited: make(chan struct{})}
 	go func() {
 		_ = command.Wait() // the state tells all
-		p.state = command.ProcessState
+		p.status, p.how = command.ProcessState.ExitCode(), command.ProcessState.String()
 		close(p.exited)
 	}()
 	return p, nil
 }
 
 // signal ignores that the process may have exited, which its watcher reports.
-func (p *process) signal(signal syscall.Signal) { _ = p.Signal(signal) }
+func (p *process) signal(signal syscall.Signal) { _ = p.send(signal) }
 
 func (p *process) running() bool {
 	select {

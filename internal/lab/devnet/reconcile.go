@@ -74,7 +74,7 @@ func (d *Devnet) stopVictims(_ context.Context, f *injection) error {
 			if p := m.process; p != nil {
 				m.process, m.paused = nil, false
 				d.stopProcess(name, p)
-				if p.state.Success() {
+				if p.status == 0 {
 					f.count("stopped_cleanly", 1)
 				}
 			}
@@ -97,10 +97,10 @@ func (d *Devnet) pauseVictims() (err error) {
 		switch {
 		case m.process == nil || m.paused == (f != nil):
 		case f != nil:
-			m.paused, err = true, errors.Join(err, m.process.Signal(syscall.SIGSTOP))
+			m.paused, err = true, errors.Join(err, m.process.send(syscall.SIGSTOP))
 			f.count("paused", 1)
 		default:
-			m.paused, err = false, errors.Join(err, m.process.Signal(syscall.SIGCONT))
+			m.paused, err = false, errors.Join(err, m.process.send(syscall.SIGCONT))
 			m.conditions = nil // it could not be told of changes while it was frozen
 		}
 	}

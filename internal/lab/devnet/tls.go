@@ -6,13 +6,14 @@ import (
 	"path/filepath"
 
 	"github.com/tallyport/quillway/internal/lab/audit"
+	"github.com/tallyport/quillway/internal/lab/wan"
 	"github.com/tallyport/quillway/internal/lab/web"
 	"github.com/tallyport/quillway/internal/node/service"
 )
 
 const certificateFile, certificateKeyFile = "tls.crt", "tls.key"
 
-func init() { audit.Transport.DialTLSContext = web.DialTLS(nil) }
+func init() { audit.Transport.DialContext, audit.Transport.DialTLSContext = wan.Dial, web.DialTLS(nil) }
 
 // clients returns a gateway's settings, and the scheme of its URL. It trusts a proxy on its own machine.
 func (l *layout) clients() (config service.ClientsConfig, scheme string) {

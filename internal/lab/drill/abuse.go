@@ -34,7 +34,7 @@ const (
 func init() {
 	register(&Drill{
 		Name: "abuse", About: "Strangers try to take a gateway from honest wallets: one way at a time and all together, directly and through the proxy",
-		Script: abuseGateway,
+		Script: abuseGateway, RealTime: true,
 		Tune: func(config *Config) {
 			config.Network.MinFee, config.Network.Reserve, config.Network.MaxConnections = 1, 1000, 2000
 			config.Network.TLS, config.Window = true, 6*time.Second

@@ -26,14 +26,14 @@ import (
 func init() {
 	register(&Drill{
 		Name: "hostile-anchors", About: "An outsider posts decoy, skipping, repeated and junk anchors through a signer change; every receipt must verify",
-		Script: hostileAnchors, Weights: inGroups(25, 25, 25, 25), MinSigners: 4,
+		Script: hostileAnchors, RealTime: true, Weights: inGroups(25, 25, 25, 25), MinSigners: 4,
 		Tune: func(config *Config) { config.Load.Traffic.Rate = 100 }, // since each transfer's receipt is checked
 	})
 }
 
 func hostileAnchors(r *Run) {
 	r.Prove(!r.Net.Manifest().Bitcoin, "the outsider has no bitcoin to post anchors with; leave out --base")
-	o := outsider{r, simchain.NewClient(r.Net.Manifest().Base, "outsider")}
+	o := outsider{r, r.Net.BaseClient("outsider")}
 	r.AwaitBlocks(2)
 	r.Scene("true anchors among decoys, and old ones again", HandOff, o.postDecoys)
 	r.Scene("an anchor that skips a switch", HandOff, o.skipSwitch)
@@ -121,7 +121,7 @@ func (o outsider) flood() {
 	first := o.Status().Height + 1
 	for range floodedBlocks {
 		for _, name := range slices.Backward(names) { // the producers' own names, which nobody checks, first
-			for source := simchain.NewClient(o.Net.Manifest().Base, name); ; posted++ {
+			for source := o.Net.BaseClient(name); ; posted++ {
 				junk := ledger.Anchor{Height: math.MaxUint32, Certificate: certificate}
 				rand.Read(junk.Hash[:])
 				if source.Post(o.ctx, junk.Op(), 1) != nil {

@@ -31,7 +31,7 @@ func init() {
 		},
 	}, &Drill{
 		Name: "lost-gateways", About: "Every gateway's disk is destroyed, and all history comes back from an S3 bucket; then the bucket hangs",
-		Script: lostGateways, Tune: quickChain, NeedsS3: true,
+		Script: lostGateways, RealTime: true, Tune: quickChain, NeedsS3: true,
 	})
 }
 

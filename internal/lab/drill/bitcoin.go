@@ -13,7 +13,7 @@ import (
 func init() {
 	register(&Drill{
 		Name: "bitcoin", About: "A real Bitcoin node reorgs 3 deep, and its RPC breaks in the middle",
-		Script: brokenBitcoinReorg, Tune: func(config *Config) { config.Network.Base = service.Bitcoin },
+		Script: brokenBitcoinReorg, RealTime: true, Tune: func(config *Config) { config.Network.Base = service.Bitcoin },
 	})
 }
 

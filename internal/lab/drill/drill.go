@@ -4,7 +4,8 @@
 // A script keeps three things apart. What it must Prove is that its fault took
 // place; if not, the drill is an error. What it Requires is a promise; a broken
 // one is a violation. What it times is a Figure, which is shown beside its
-// target and fails nothing, because a slow machine is no bug.
+// target and fails nothing on real processes, because a slow machine is no bug.
+// In simulated time work takes no time, and there a missed target fails the test.
 //
 // To add a drill, call register from a file's init function. The command and
 // the tests find it there.
@@ -39,6 +40,9 @@ type Drill struct {
 	RaisesAlarms bool
 	// NeedsS3 starts a real S3 server for the gateways, unless they are given a bucket.
 	NeedsS3 bool
+	// RealTime says that the drill cannot be played in simulated time: it runs another program, or is
+	// about what work costs a processor.
+	RealTime bool
 }
 
 // Config is the size of a drill.

@@ -38,19 +38,24 @@ func TestEveryDrillKeepsThePromises(t *testing.T) {
 			if d.NeedsS3 && os.Getenv("QUILLWAY_REQUIRE_TOOLS") == "" {
 				t.Skip("SeaweedFS takes long to build; set QUILLWAY_REQUIRE_TOOLS")
 			}
-			report, err := d.Run(t.Context(), small(t, d))
-			if report != nil {
-				report.Print(t.Output())
-			}
-			require.NoError(t, err)
-			require.NoError(t, report.Err())
-			require.Positive(t, report.Confirmed)
-			if !d.RaisesAlarms {
-				require.Zero(t, report.Unconfirmed)
-				require.Zero(t, report.Rejected)
-			}
+			keepsThePromises(t, d, small(t, d))
 		})
 	}
+}
+
+func keepsThePromises(t *testing.T, d *Drill, config Config) *Report {
+	report, err := d.Run(t.Context(), config)
+	if report != nil {
+		report.Print(t.Output())
+	}
+	require.NoError(t, err)
+	require.NoError(t, report.Err())
+	require.Positive(t, report.Confirmed)
+	if !d.RaisesAlarms {
+		require.Zero(t, report.Unconfirmed)
+		require.Zero(t, report.Rejected)
+	}
+	return report
 }
 
 func TestABlockSignedInAnOutageIsAViolation(t *testing.T) {

@@ -100,7 +100,7 @@ func (r *Run) anchor(f forgery, heights ...uint64) {
 
 func (r *Run) post(anchor ledger.Anchor) {
 	r.Prove(!r.Net.Manifest().Bitcoin, "the forger has no bitcoin to post anchors with; leave out --base")
-	r.Must(simchain.NewClient(r.Net.Manifest().Base, "forger").Post(r.ctx, anchor.Op(), 0))
+	r.Must(r.Net.BaseClient("forger").Post(r.ctx, anchor.Op(), 0))
 }
 
 func (r *Run) mine() {

@@ -17,7 +17,7 @@ import (
 func init() {
 	register(&Drill{
 		Name: "upgrade", About: "A rolling upgrade and a change of rule version, with one signer left behind",
-		Script: upgrade, MinSigners: 4,
+		Script: upgrade, RealTime: true, MinSigners: 4,
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallyport/quillway/internal/lab/wan"
 	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/internal/sys/wait"
 	"github.com/tallyport/quillway/internal/tenure"
@@ -80,7 +81,7 @@ func (h *History) campaign(nodes []peer.Member, mandate *ledger.Mandate, identit
 		return err
 	})
 	for _, identity := range identities {
-		identity.ChainID = h.genesis.ChainID()
+		identity.ChainID, identity.Sockets = h.genesis.ChainID(), wan.Loopback()
 		v := &voice{Campaign: c, key: identity.Key, listening: make(chan struct{})}
 		var err error
 		v.mesh, err = peer.Listen(identity, v)

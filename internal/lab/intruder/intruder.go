@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallyport/quillway/internal/lab/wan"
 	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/internal/sys/wait"
 	"github.com/tallyport/quillway/ledger"
@@ -126,8 +127,9 @@ func (o origin) Dial(ctx context.Context, address string) (net.Conn, error) {
 	if err != nil || !to.Addr().IsLoopback() {
 		return nil, fmt.Errorf("%s is not on this machine", address)
 	}
-	dialer := net.Dialer{Timeout: 5 * time.Second, LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 66, 0, byte(1+o))}}
-	return dialer.DialContext(ctx, "tcp", address)
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	return wan.DialFrom(ctx, net.IPv4(127, 66, 0, byte(1+o)), address)
 }
 
 func (origin) Listen(string) (net.Listener, error) { return nil, errors.ErrUnsupported }

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallyport/quillway/internal/lab/wan"
 	"github.com/tallyport/quillway/internal/lab/web"
 	"github.com/tallyport/quillway/internal/sys/wait"
 )
@@ -62,6 +63,7 @@ func newGateways(urls []string, http1 bool) (gateways, error) {
 	transport := &http.Transport{
 		Protocols:          new(http.Protocols),
 		DisableCompression: true,
+		DialContext:        wan.Dial,
 		DialTLSContext:     web.DialTLS(nil, "h2"),
 		HTTP2:              &http.HTTP2Config{SendPingTimeout: 2 * answerTimeout, PingTimeout: answerTimeout},
 	}
@@ -96,7 +98,8 @@ func http1Transports() (transports []*http.Transport) {
 		if l == laneSubmit {
 			most = maxWaitingHTTP1
 		}
-		transport := &http.Transport{Protocols: new(http.Protocols), DisableCompression: true, MaxConnsPerHost: most, MaxIdleConnsPerHost: most, DialTLSContext: web.DialTLS(nil)}
+		transport := &http.Transport{Protocols: new(http.Protocols), DisableCompression: true, MaxConnsPerHost: most, MaxIdleConnsPerHost: most}
+		transport.DialContext, transport.DialTLSContext = wan.Dial, web.DialTLS(nil)
 		transport.Protocols.SetHTTP1(true)
 		transports = append(transports, transport)
 	}

@@ -4,12 +4,12 @@ import (
 	"context"
 	"io"
 	"math/rand/v2"
-	"net"
 	"strings"
 	"time"
 
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/lab/history"
+	"github.com/tallyport/quillway/internal/lab/wan"
 	"github.com/tallyport/quillway/internal/sys/wait"
 )
 
@@ -89,7 +89,9 @@ func (r *run) dribble(ctx context.Context, g *gateway) history.Try {
 	opening := "POST /v1/transfers HTTP/1.1\r\nHost: " + g.address + "\r\nContent-Type: application/json\r\nContent-Length: 400\r\n"
 	opening += []string{"Padding: ", "\r\n"}[rand.IntN(2)]
 
-	conn, err := (&net.Dialer{Timeout: answerTimeout}).DialContext(ctx, "tcp", g.address)
+	dialling, cancel := context.WithTimeout(ctx, answerTimeout)
+	defer cancel()
+	conn, err := wan.Dial(dialling, "tcp", g.address)
 	if err == nil {
 		defer conn.Close()
 		_, err = io.WriteString(conn, opening)

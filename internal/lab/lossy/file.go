@@ -223,7 +223,7 @@ func (f *file) sync(onDisk func() error) error {
 	if f.closed.Load() {
 		return fs.ErrClosed
 	}
-	if err := f.inode.flush(); err != nil {
+	if err := f.inode.flush(); err != nil || f.fs.InstantSyncs {
 		return err
 	}
 	return onDisk()

@@ -31,6 +31,9 @@ const (
 // FS is a vfs.FS over the real disk. A process should have only one.
 type FS struct {
 	vfs.FS
+	// InstantSyncs leaves out the real sync, which tells nothing in simulated time. Set it before any use.
+	InstantSyncs bool
+
 	full atomic.Bool
 
 	mu     sync.Mutex
@@ -83,6 +86,19 @@ func (l *FS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
 	}
 	return l.wrap(f, name, false)
 }
+
+// OpenDir implements vfs.FS.
+func (l *FS) OpenDir(name string) (vfs.File, error) {
+	dir, err := l.FS.OpenDir(name)
+	if err == nil && l.InstantSyncs {
+		dir = instantDir{dir}
+	}
+	return dir, err
+}
+
+type instantDir struct{ vfs.File }
+
+func (instantDir) Sync() error { return nil }
 
 // OpenReadWrite implements vfs.FS.
 func (l *FS) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {

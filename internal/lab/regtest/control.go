@@ -76,9 +76,6 @@ func (c *Chain) ControlHandler() http.Handler {
 // Control adds the faults that only a Bitcoin node has.
 type Control struct{ *simchain.Control }
 
-// NewControl reaches a ControlHandler that is served on a unix socket.
-func NewControl(socket string) Control { return Control{simchain.NewControl(socket)} }
-
 // BreakRPC calls Chain.BreakRPC.
 func (c Control) BreakRPC(ctx context.Context, d time.Duration) error {
 	return c.Send(ctx, "break_rpc", simchain.Order{ForMillis: d.Milliseconds()}, new(any))

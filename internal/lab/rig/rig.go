@@ -8,6 +8,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"io"
 	"io/fs"
 	"log/slog"
 	"net/http"
@@ -91,6 +92,17 @@ type rig struct {
 // Run plays a config's role until ctx ends. The last element of folder is the
 // node's name in its conditions. extra may be nil.
 func Run(ctx context.Context, release service.Release, config *service.Config, folder string, extra http.Handler) error {
+	return run(ctx, config, folder, lossy.New(), service.Env{Release: release, Sockets: peer.TCP{}, Extra: extra})
+}
+
+// Simulate is Run for a node that shares this process with others, in simulated time.
+func Simulate(ctx context.Context, release service.Release, config *service.Config, folder string, host *wan.Host, log io.Writer) error {
+	disk := lossy.New()
+	disk.InstantSyncs = true
+	return run(ctx, config, folder, disk, service.Env{Release: release, Sockets: host, HTTP: host, Log: log})
+}
+
+func run(ctx context.Context, config *service.Config, folder string, disk *lossy.FS, env service.Env) error {
 	listener, err := control.Listen(Socket(folder))
 	if err != nil {
 		return err
@@ -98,7 +110,7 @@ func Run(ctx context.Context, release service.Release, config *service.Config, f
 	defer listener.Close()
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	r := &rig{folder: folder, disk: lossy.New(), sockets: wan.New(filepath.Base(folder)), fail: fail}
+	r := &rig{folder: folder, disk: disk, sockets: wan.New(filepath.Base(folder), env.Sockets), fail: fail}
 	if _, err := r.reload(ctx, nil); err != nil {
 		return err
 	}
@@ -110,20 +122,16 @@ func Run(ctx context.Context, release service.Release, config *service.Config, f
 	if config.Role != service.Base {
 		takeOrders(r.orders())
 	}
-	group.Go(func() error {
-		return service.Run(running, config, service.Env{
-			OpenBase: func(ctx context.Context, genesis *ledger.Genesis, log *slog.Logger) (service.BaseChain, error) {
-				chain, orders, err := openBase(ctx, config, genesis, log)
-				if err == nil {
-					takeOrders(orders)
-				}
-				return chain, err
-			},
-			Release: releaseFor(folder, release),
-			FS:      r.disk, Sockets: r.sockets, Extra: extra, Wrap: r.wrap,
-			OnNode: func(n *node.Node) { go r.attach(n).Run(running) },
-		})
-	})
+	env.Release, env.FS, env.Sockets, env.Wrap = releaseFor(folder, env.Release), r.disk, r.sockets, r.wrap
+	env.OnNode = func(n *node.Node) { go r.attach(n).Run(running) }
+	env.OpenBase = func(ctx context.Context, genesis *ledger.Genesis, log *slog.Logger) (service.BaseChain, error) {
+		chain, orders, err := openBase(ctx, config, genesis, log)
+		if err == nil {
+			takeOrders(orders)
+		}
+		return chain, err
+	}
+	group.Go(func() error { return service.Run(running, config, env) })
 	err = group.Wait()
 	if cause := context.Cause(ctx); errors.Is(cause, errWitness) {
 		err = errors.Join(err, cause)

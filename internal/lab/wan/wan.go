@@ -4,7 +4,8 @@
 //
 // It imitates what TCP makes of such a network. Nothing is lost or reordered on a connection;
 // data is late, and what a partition held back arrives at the next retransmission, which backs off.
-// It does not imitate limits on bandwidth, or congestion control.
+// It does not imitate congestion control. Bandwidth is limited only in simulated time, where a Memory
+// takes the place of loopback.
 package wan
 
 import (
@@ -35,8 +36,8 @@ type routes struct {
 }
 
 // New returns the sockets of the node with this name. Until Set is called, they change nothing.
-func New(name string) *Sockets {
-	s := &Sockets{name: name, under: peer.TCP{}}
+func New(name string, under peer.Sockets) *Sockets {
+	s := &Sockets{name: name, under: under}
 	s.routes.Store(&routes{})
 	return s
 }

@@ -2,8 +2,10 @@ package wan
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net"
+	"net/netip"
 	"os"
 	"sync"
 	"testing"
@@ -17,45 +19,7 @@ import (
 	"github.com/tallyport/quillway/ledger/ledgertest"
 )
 
-// These tests run on a simulated clock, over pipes, so they can be exact about time.
-
-// pipes is a network without sockets.
-type pipes struct {
-	mu        sync.Mutex
-	listeners map[string]*pipeListener
-}
-
-type pipeListener struct {
-	conns  chan net.Conn
-	closed chan struct{}
-}
-
-func (p *pipes) Listen(address string) (net.Listener, error) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.listeners[address] = &pipeListener{make(chan net.Conn, 64), make(chan struct{})}
-	return p.listeners[address], nil
-}
-
-func (p *pipes) Dial(_ context.Context, address string) (net.Conn, error) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	near, far := net.Pipe()
-	p.listeners[address].conns <- far
-	return near, nil
-}
-
-func (l *pipeListener) Accept() (net.Conn, error) {
-	select {
-	case conn := <-l.conns:
-		return conn, nil
-	case <-l.closed:
-		return nil, net.ErrClosed
-	}
-}
-
-func (l *pipeListener) Close() error   { close(l.closed); return nil }
-func (l *pipeListener) Addr() net.Addr { return &net.TCPAddr{} }
+// These tests run on a simulated clock, so they can be exact about time.
 
 type echo struct{}
 
@@ -74,11 +38,10 @@ type pair struct {
 }
 
 func newPair(t *testing.T) *pair {
-	p, under := &pair{}, &pipes{listeners: map[string]*pipeListener{}}
+	p, under := &pair{}, NewMemory()
 	var members []peer.Member
 	for _, name := range []string{"west", "india"} {
-		key, sockets := ledgertest.Key(name), New(name)
-		sockets.under = under
+		key, sockets := ledgertest.Key(name), New(name, under.Host(netip.IPv4Unspecified(), 0))
 		mesh, err := peer.Listen(peer.Config{Key: key, Listen: name, Sockets: sockets}, echo{})
 		require.NoError(t, err)
 		p.nodes = append(p.nodes, Node{Name: name, Key: ledger.KeyOf(key), Address: name, Region: name})
@@ -126,13 +89,13 @@ func (p *pair) call(t *testing.T) time.Duration {
 func TestRegionsAndSlowNodesAddUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := newPair(t)
-		require.Equal(t, 220*time.Millisecond, p.call(t))
-		require.Equal(t, 220*time.Millisecond, p.meshes[1].RoundTrip(p.nodes[0].Key))
+		require.Equal(t, 220*time.Millisecond+2*hopDelay, p.call(t))
+		require.Equal(t, 220*time.Millisecond+2*hopDelay, p.meshes[1].RoundTrip(p.nodes[0].Key))
 
 		p.set(Conditions{Slow: []Slow{{Nodes: []string{"west"}, DelayMS: 100}, {Nodes: []string{"west", "india"}, DelayMS: 30}}})
-		require.Equal(t, 380*time.Millisecond, p.call(t))
+		require.Equal(t, 380*time.Millisecond+2*hopDelay, p.call(t))
 		p.set(Conditions{})
-		require.Equal(t, 220*time.Millisecond, p.call(t))
+		require.Equal(t, 220*time.Millisecond+2*hopDelay, p.call(t))
 	})
 }
 
@@ -196,4 +159,32 @@ func TestPartitionsOverlapAndSpareNodesOnNoSideOrOnAll(t *testing.T) {
 	cut := func(from, to string) bool { return c.path(Node{Name: from}, Node{Name: to}).cut }
 	require.True(t, cut("a", "b") && cut("a", "c") && cut("c", "b"))
 	require.False(t, cut("a", "producer") || cut("producer", "c") || cut("a", "client"))
+}
+
+// sendAll has each sender write a megabyte to the receiver of the same index, and returns when all has come.
+func sendAll(t *testing.T, senders, receivers []*Host) time.Duration {
+	began := time.Now()
+	var reading sync.WaitGroup
+	for i, from := range senders {
+		listener, err := receivers[i].Listen("here")
+		require.NoError(t, err)
+		near, err := from.Dial(t.Context(), "here")
+		require.NoError(t, err)
+		far, err := listener.Accept()
+		require.NoError(t, errors.Join(err, listener.Close()))
+		go func() { _, _ = near.Write(make([]byte, 1e6)); _ = near.Close() }()
+		reading.Go(func() { _, _ = io.Copy(io.Discard, far) })
+	}
+	reading.Wait()
+	return time.Since(began)
+}
+
+func TestALinkInMemoryIsSharedByItsConnectionsEachWay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := NewMemory()
+		slow, a, b := m.Host(netip.IPv4Unspecified(), 8), m.Host(netip.IPv4Unspecified(), 80), m.Host(netip.IPv4Unspecified(), 80)
+		require.InDelta(t, 0.1, sendAll(t, []*Host{a}, []*Host{b}).Seconds(), 0.01)
+		require.InDelta(t, 2, sendAll(t, []*Host{slow, slow}, []*Host{a, b}).Seconds(), 0.01)
+		require.InDelta(t, 2, sendAll(t, []*Host{a, b}, []*Host{slow, slow}).Seconds(), 0.01)
+	})
 }

@@ -13,6 +13,8 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"github.com/tallyport/quillway/internal/lab/wan"
 )
 
 // SelfSigned makes a certificate for some hosts, and its key, both in PEM.
@@ -71,6 +73,6 @@ func DialTLS(dialer *net.Dialer, protocols ...string) func(ctx context.Context, 
 // Client is http.DefaultClient, but for what it trusts.
 var Client = sync.OnceValue(func() *http.Client {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.DialTLSContext = DialTLS(nil, "h2", "http/1.1")
+	transport.DialContext, transport.DialTLSContext = wan.Dial, DialTLS(nil, "h2", "http/1.1")
 	return &http.Client{Transport: transport}
 })

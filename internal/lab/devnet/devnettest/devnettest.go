@@ -8,15 +8,22 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/internal/lab/child"
 	"github.com/tallyport/quillway/internal/lab/devnet"
+	"github.com/tallyport/quillway/internal/lab/wan"
+	"github.com/tallyport/quillway/internal/sys/wait"
 )
 
 // Timeout is how long a test waits for something that must happen. It is long
@@ -96,4 +103,56 @@ func Suspend(t testing.TB, network *devnet.Devnet) {
 	}
 	require.NoError(t, err)
 	require.NoError(t, network.Stop())
+}
+
+// simulatingVariable is set in a copy of the test program that Simulate has started.
+const simulatingVariable = "QUILLWAY_SIMULATING"
+
+// Simulate plays a test in simulated time, beside other tests. Devnets that it starts run inside the
+// test's process, whose loopback is then in memory. A process has only one loopback, so the test is run
+// again in a copy of the test program, with the same environment. That copy does best with one core.
+func Simulate(t *testing.T, test func(*testing.T)) {
+	t.Helper()
+	if os.Getenv(simulatingVariable) != "" {
+		defer watchClock()()
+		synctest.Test(t, func(t *testing.T) {
+			t.Cleanup(wan.Simulate())
+			go countSeconds(t.Context())
+			test(t)
+		})
+		return
+	}
+	if testing.Short() {
+		t.Skip("it runs a whole network")
+	}
+	t.Parallel()
+	only := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
+	command := exec.CommandContext(t.Context(), os.Args[0], "-test.run", only, "-test.v")
+	// Without the two settings of the collector, every node would tune it to its own liking.
+	command.Env = append(os.Environ(), simulatingVariable+"=1", "GOMAXPROCS=1", "GOGC=400", "GOMEMLIMIT=1GiB")
+	command.Stdout, command.Stderr = t.Output(), t.Output()
+	require.NoError(t, child.Start(command))
+	require.NoError(t, command.Wait())
+}
+
+var simulatedSeconds atomic.Int64
+
+func countSeconds(ctx context.Context) {
+	for wait.For(ctx, time.Second) {
+		simulatedSeconds.Add(1)
+	}
+}
+
+// watchClock ends the process, with every goroutine's stack, if simulated time stops.
+func watchClock() (stop func()) {
+	ctx, stop := context.WithCancel(context.Background())
+	go func() {
+		for seen := int64(-1); wait.For(ctx, Timeout); seen = simulatedSeconds.Load() {
+			if simulatedSeconds.Load() == seen {
+				debug.SetTraceback("all")
+				panic("simulated time has stopped: look for a goroutine that spins, uses a real socket, or waits for a mutex whose holder is waiting")
+			}
+		}
+	}()
+	return stop
 }
