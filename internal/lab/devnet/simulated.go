@@ -53,7 +53,7 @@ func (d *Devnet) simulate(m *member, network *wan.Memory) (*process, error) {
 	go func() {
 		defer close(p.exited)
 		defer log.Close()
-		err := n.end(rig.Simulate(ctx, service.ThisRelease("simulated"), config, folder, n.host, log))
+		err := n.end(rig.Simulate(ctx, service.ThisRelease("simulated"), config, folder, explorerControls(d.Dir), n.host, log))
 		if err != nil {
 			_, _ = fmt.Fprintln(log, "quillway:", err)
 			p.status = 1

@@ -43,6 +43,9 @@ type Drill struct {
 	// RealTime says that the drill cannot be played in simulated time: it runs another program, or is
 	// about what work costs a processor.
 	RealTime bool
+	// InSimulation, if not nil, changes the size at which the tests play the drill in simulated time:
+	// 4 signers, 30 transfers a second, links of 100 Mbit/s and a Window of 10 s.
+	InSimulation func(*Config)
 }
 
 // Config is the size of a drill.

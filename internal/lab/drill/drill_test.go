@@ -21,7 +21,7 @@ func TestMain(m *testing.M) { devnettest.Main(m) }
 func small(t *testing.T, d *Drill) Config {
 	config := d.Defaults()
 	network, traffic := &config.Network, &config.Load.Traffic
-	network.Program, network.Dir = devnettest.Program(t), t.TempDir()
+	network.Program, network.Dir = devnettest.Program(t), devnettest.Folder(t)
 	network.Signers, network.Accounts = max(4, d.MinSigners), 1000
 	const blockInterval = 500 * time.Millisecond
 	network.BlockInterval, network.BaseInterval = min(blockInterval, cmp.Or(network.BlockInterval, blockInterval)), 3*time.Second

@@ -24,6 +24,7 @@ func init() {
 	register(&Drill{
 		Name: "junk-flood", About: "Junk at twice the honest rate, and then more future nonces than a gateway has room for",
 		Script: junkFlood, Tune: func(config *Config) { config.Load.Traffic.JunkRate = -1 },
+		RealTime: true, // nothing but a processor paces its flood, which would just fill a simulated link
 	})
 }
 

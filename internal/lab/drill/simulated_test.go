@@ -13,9 +13,12 @@ import (
 func simulated(t *testing.T, d *Drill) Config {
 	config := d.Defaults()
 	network, traffic := &config.Network, &config.Load.Traffic
-	network.Dir, network.Signers, network.Accounts, network.LinkMbit = t.TempDir(), max(4, d.MinSigners), 1000, 100
+	network.Dir, network.Signers, network.Accounts, network.LinkMbit = devnettest.Folder(t), max(4, d.MinSigners), 1000, 100
 	traffic.Rate, traffic.ReadRate, traffic.Duration = 30, 10, 0
 	config.Window, config.Progress = 10*time.Second, t.Output()
+	if d.InSimulation != nil {
+		d.InSimulation(&config)
+	}
 	return config
 }
 

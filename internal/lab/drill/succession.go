@@ -226,7 +226,8 @@ func (r *Run) newPayer() *payer {
 }
 
 func (r *Run) newClient() *client.Client {
-	c, err := client.New(client.Config{HTTP: web.Client(), Gateways: r.Net.Manifest().Gateways, Genesis: r.Net.Genesis, Base: client.BaseNode{URL: r.Net.Manifest().Base}})
+	base := client.BaseNode{URL: r.Net.Manifest().Base, HTTP: web.Client()}
+	c, err := client.New(client.Config{HTTP: web.Client(), Gateways: r.Net.Manifest().Gateways, Genesis: r.Net.Genesis, Base: base})
 	r.Must(err)
 	return c
 }

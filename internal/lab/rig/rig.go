@@ -96,10 +96,10 @@ func Run(ctx context.Context, release service.Release, config *service.Config, f
 }
 
 // Simulate is Run for a node that shares this process with others, in simulated time.
-func Simulate(ctx context.Context, release service.Release, config *service.Config, folder string, host *wan.Host, log io.Writer) error {
+func Simulate(ctx context.Context, release service.Release, config *service.Config, folder string, extra http.Handler, host *wan.Host, log io.Writer) error {
 	disk := lossy.New()
 	disk.InstantSyncs = true
-	return run(ctx, config, folder, disk, service.Env{Release: release, Sockets: host, HTTP: host, Log: log})
+	return run(ctx, config, folder, disk, service.Env{Release: release, Sockets: host, HTTP: host, Log: log, Extra: extra})
 }
 
 func run(ctx context.Context, config *service.Config, folder string, disk *lossy.FS, env service.Env) error {

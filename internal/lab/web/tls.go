@@ -9,6 +9,7 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
+	"errors"
 	"net"
 	"net/http"
 	"sync"
@@ -66,6 +67,9 @@ func DialTLS(dialer *net.Dialer, protocols ...string) func(ctx context.Context, 
 		trusted.Lock()
 		config := &tls.Config{RootCAs: trusted.roots, NextProtos: protocols}
 		trusted.Unlock()
+		if wan.Simulated() != nil {
+			return nil, errors.New("gateways in simulated time are reached without TLS")
+		}
 		return (&tls.Dialer{NetDialer: dialer, Config: config}).DialContext(ctx, network, address)
 	}
 }

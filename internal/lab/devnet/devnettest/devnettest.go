@@ -71,6 +71,21 @@ func Program(t testing.TB) string {
 	return program
 }
 
+// Folder returns a new folder for a devnet. If the test fails, the folder is kept, with every node's log.
+func Folder(t testing.TB) string {
+	t.Helper()
+	dir, err := os.MkdirTemp("", "quillway-"+filepath.Base(t.Name())+"-")
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Logf("the devnet's logs and disks are kept in %s", dir)
+		} else {
+			require.NoError(t, os.RemoveAll(dir))
+		}
+	})
+	return dir
+}
+
 // Start runs a devnet until the test ends, and fails the test if a node dies of
 // no fault. Unless the options say otherwise, it is small and quick: 4 signers,
 // 2 producers, 2 gateways, 1,000 accounts, 250 ms blocks and 2 s base blocks.
@@ -78,7 +93,7 @@ func Start(t testing.TB, options devnet.Options) *devnet.Devnet {
 	t.Helper()
 	options.Program = Program(t)
 	if options.Dir == "" {
-		options.Dir = t.TempDir()
+		options.Dir = Folder(t)
 	}
 	options.Signers = cmp.Or(options.Signers, len(options.Weights), 4)
 	options.Producers = cmp.Or(options.Producers, 2)
