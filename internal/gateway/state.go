@@ -91,7 +91,9 @@ func (g *Gateway) now() *state { return g.state.Load() }
 func (g *Gateway) follow(ctx context.Context) {
 	for {
 		chainChanged, viewChanged, nodeChanged := g.chain.Changed(), g.node.Tracker().Changed(), g.node.Changed()
+		g.noteBehind()
 		g.publish()
+		g.noteBehind()
 		select {
 		case <-chainChanged:
 		case <-viewChanged:
@@ -100,6 +102,14 @@ func (g *Gateway) follow(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// noteBehind has clients give way from when a block is known to be signed until its waiters are woken. It does
+// not if more time would be of no use.
+func (g *Gateway) noteBehind() {
+	own, s := g.node.State(), g.now()
+	behind := own.Behind && own.Height >= s.tip.Height || g.chain.Tip().Height > s.tip.Height
+	g.front.SetBehind(behind && !own.CutOff && !s.view.Halted)
 }
 
 // publish replaces the state if the node has moved on.

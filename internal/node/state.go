@@ -15,6 +15,7 @@ const votingWindow = 5
 type State struct {
 	CaughtUp  bool // it may vote, propose and answer clients
 	CutOff    bool // it is a gateway, and the chain may well be going on without it
+	Behind    bool // the next block is signed, and it has yet to commit that
 	Phase     tenure.Phase
 	Height    uint64          // of the signed tip
 	Target    uint64          // that it must reach to be caught up
@@ -35,12 +36,12 @@ type Presence struct {
 func (n *Node) State() State {
 	s := n.rules()
 	return State{
-		CaughtUp: s.Phase == tenure.Active, Phase: s.Phase, Height: s.Height, Target: s.Target,
+		CaughtUp: s.Phase == tenure.Active, Behind: s.Behind, Phase: s.Phase, Height: s.Height, Target: s.Target,
 		Mandate: s.Mandate, Leading: s.Leading, Trouble: s.Trouble, Connected: n.network.Connected(), CutOff: n.lastContact().cutOff,
 	}
 }
 
-// Changed returns a channel that is closed when the phase, the turn, the tip or CutOff next changes.
+// Changed returns a channel that is closed when the phase, the turn, the tip, Behind or CutOff next changes.
 func (n *Node) Changed() <-chan struct{} {
 	n.mu.Lock()
 	defer n.mu.Unlock()

@@ -32,6 +32,7 @@ type conn struct {
 	closed chan struct{}
 
 	proxied, draining atomic.Bool
+	credit            atomic.Int32 // how many HTTP/2 streams it may open beyond those that have been read
 
 	// The reader's own.
 	input         *bufio.Reader
@@ -39,6 +40,8 @@ type conn struct {
 	tlsBytes      int  // what its buffers take beyond the usual, in TLS and in HTTP
 	protocolBytes int
 	activeAt      time.Time
+	posted        bool // it has carried a request with a body
+	lagging       bool // its last read came too late to earn credit
 
 	mu    sync.Mutex
 	leave func() // ends it once it has no request open; nil until it speaks HTTP
@@ -119,6 +122,7 @@ func (c *conn) serve() {
 		return
 	}
 	_ = c.socket.SetReadDeadline(time.Time{})
+	c.credit.Store(c.firstCredit())
 	streams := h2.NewConn((*http2Host)(c), &c.server.http2)
 	c.onDrain(streams.Leave)
 	streams.Serve()
@@ -223,6 +227,7 @@ type http2Host conn
 func (h *http2Host) Read(buffer []byte, streams int) (int, error) {
 	const crowdStreams = 32
 	h.socket.crowded = streams >= crowdStreams
+	h.socket.bulk = h.socket.bulk || h.posted && streams >= leastCredit
 	if h.input != nil && h.input.Buffered() > 0 {
 		return h.input.Read(buffer)
 	}
@@ -250,4 +255,11 @@ func (h *http2Host) Holding(bytes int) {
 	(*conn)(h).claim()
 }
 
-func (h *http2Host) Open(s *h2.Stream, head h2.Head) h2.Receiver { return (*conn)(h).open(s, head) }
+func (h *http2Host) Credit() int { return int(h.credit.Load()) }
+
+func (h *http2Host) Open(s *h2.Stream, head h2.Head) h2.Receiver {
+	c := (*conn)(h)
+	c.posted = c.posted || head.Length != 0
+	c.earnCredit()
+	return c.open(s, head)
+}

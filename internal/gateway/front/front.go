@@ -6,7 +6,8 @@
 //
 // Three things are scarce, and each is shared by package fair. Connections are one Limit. All that
 // requests keep in memory is another: bodies, waits, streams, and replies that are not being taken. Time
-// on the processor and the disk is a Queue for each Class of work.
+// on the processor and the disk is a Queue for each Class of work. When there is too little time, new work
+// gives way to what has been taken in already, and the excess stays with the client (overload.go).
 package front
 
 import (
@@ -135,7 +136,7 @@ const (
 )
 
 // newQueues makes the admission queue of each class.
-func newQueues() (queues [classes]*fair.Queue) {
+func (s *Server) newQueues() (queues [classes]*fair.Queue) {
 	// A slot's time includes any that its goroutine spent waiting for a core. A connection's
 	// turn is cut short before it has taken long, so there the excess is not the client's doing.
 	const maxReadCharge, maxTaskCharge = 2 * time.Millisecond, 10 * time.Second
@@ -143,12 +144,15 @@ func newQueues() (queues [classes]*fair.Queue) {
 		queues[class] = fair.NewQueue(class.slots(), maxTaskCharge)
 	}
 	queues[transport] = fair.NewQueue(transport.slots(), maxReadCharge)
+	for _, class := range []Class{Submissions, Reads, Background, Unpacking, transport} {
+		queues[class].Rest = s.rest
+	}
 	return queues
 }
 
 func (c Class) slots() int {
 	cores := runtime.GOMAXPROCS(0)
-	if c == transport || c == Submissions || c == Reads {
+	if c == transport || c == Submissions || c == Reads || c == Replies {
 		return max(cores, 2)
 	}
 	return max(cores/2, 2)

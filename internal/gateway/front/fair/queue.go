@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -32,6 +33,10 @@ const (
 // Tasks that wait are not ready to run, so however many there are, the node's own work competes only
 // with the few that hold slots.
 type Queue struct {
+	// Rest, if it is set before the queue is used, says how long a slot stays idle after some work.
+	Rest func(client Client, worked time.Duration) time.Duration
+	owed atomic.Int64 // rest that is too short to be worth a sleep yet
+
 	mu          sync.Mutex
 	slots, free int
 	maxCharge   time.Duration
@@ -52,7 +57,8 @@ type flow struct {
 	deferred  ordered[*Task] // which go after those
 	refusable [sizes]int     // of all those
 	running   int
-	index     int // in the heap, while it has tasks
+	since     time.Time // it has had tasks queued without a break
+	index     int       // in the heap, while it has tasks
 }
 
 // NewQueue returns a queue that charges at most maxCharge each time a slot is held.
@@ -114,6 +120,16 @@ func (q *Queue) Len() int {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	return q.queued
+}
+
+// Backlogged is for how long a client has had tasks waiting without a break.
+func (q *Queue) Backlogged(client Client) time.Duration {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if f := q.flows[client]; f != nil && f.queued() > 0 {
+		return time.Since(f.since)
+	}
+	return 0
 }
 
 // Add queues a task. Dispatch must follow, once for any number of them.
@@ -216,6 +232,7 @@ func (s *Slot) Release() {
 	if s.flow == nil {
 		return
 	}
+	s.rest()
 	q := s.queue
 	q.mu.Lock()
 	q.give(s)
@@ -223,6 +240,17 @@ func (s *Slot) Release() {
 		q.startNext()
 	}
 	q.mu.Unlock()
+}
+
+// rest keeps the slot from everyone, and its client is charged for that.
+func (s *Slot) rest() {
+	q := s.queue
+	if q.Rest == nil {
+		return
+	}
+	if rest := q.Rest(s.client, s.HeldFor()); rest > 0 && q.owed.Add(int64(rest)) >= int64(yieldEvery) {
+		time.Sleep(time.Duration(q.owed.Swap(0)))
+	}
 }
 
 // yield must come while the slot is held, or any number of goroutines could be ready to run.
@@ -242,6 +270,7 @@ func (q *Queue) add(t *Task) {
 	}
 	q.queued++
 	if f.queued() == 1 {
+		f.since = time.Now()
 		heap.Push(&q.waiting, f)
 	}
 	if t.Refuse == nil {
@@ -353,6 +382,7 @@ func (q *Queue) work(s *Slot, t *Task) {
 		s.yield()
 		s.since = time.Now()
 		t.Run(s)
+		s.rest()
 		q.mu.Lock()
 		q.give(s)
 		t = nil

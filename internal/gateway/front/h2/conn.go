@@ -65,6 +65,8 @@ type Host interface {
 	HangUp()
 	// Holding says how much more than usual the connection's buffers now take.
 	Holding(bytes int)
+	// Credit is how many streams the client should open beyond those that are open. It is asked on any goroutine.
+	Credit() int
 	// Open is given each new stream, on the goroutine that reads. It must see to it that the stream
 	// is sent a whole reply or is reset. If the request has no body, the Receiver is told so next.
 	Open(*Stream, Head) Receiver
@@ -79,6 +81,7 @@ type Conn struct {
 	mu      sync.Mutex
 	streams map[uint32]*Stream
 	lastID  uint32
+	allowed int  // the limit on streams that the client was last told
 	leaving bool // it has said GOAWAY, and closes when its streams have ended
 	hungUp  bool // it has sent all that it ever will
 
@@ -114,13 +117,31 @@ func NewConn(host Host, config *Config) *Conn {
 	c.mu.Lock()
 	defer c.unlock()
 	c.idleTimer = time.AfterFunc(config.IdleTimeout, c.leaveIfIdle)
+	c.allowed = min(host.Credit(), config.MaxStreams)
 	_ = c.framer.WriteSettings(
-		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: uint32(config.MaxStreams)},
+		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: uint32(c.allowed)},
 		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: uint32(config.MaxHeaderBytes)},
 		http2.Setting{ID: http2.SettingInitialWindowSize, Val: streamWindowBytes},
 	)
 	_ = c.framer.WriteWindowUpdate(0, connectionWindowBytes-firstWindowBytes)
 	return c
+}
+
+// grantCredit keeps the client's limit on streams near the number that are open, plus its credit. Only
+// Config.MaxStreams is enforced, since the client may have opened more before it heard.
+func (c *Conn) grantCredit() {
+	credit := c.host.Credit()
+	limit := min(len(c.streams)+credit, c.config.MaxStreams)
+	tooLow := c.allowed < limit && (c.allowed <= limit-credit/2 || limit == c.config.MaxStreams)
+	if c.leaving || !tooLow && c.allowed <= limit+credit {
+		return
+	}
+	c.allowed = limit
+	_ = c.framer.WriteSettings(
+		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: uint32(limit)},
+		// This changes nothing, but without it Go's client does not wake a request that waits for a stream.
+		http2.Setting{ID: http2.SettingInitialWindowSize, Val: streamWindowBytes},
+	)
 }
 
 // Serve reads the connection until it ends. Then it closes every stream, and tells the client why.
@@ -441,6 +462,7 @@ func (c *Conn) pause(wait func(streams int)) {
 	c.mu.Lock()
 	c.reading = false
 	streams := len(c.streams)
+	c.grantCredit()
 	c.flush()
 	c.unlock()
 	wait(streams)

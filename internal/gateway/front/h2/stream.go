@@ -120,6 +120,9 @@ func (s *Stream) Send(status int, header []hpack.HeaderField, body []byte, last 
 	if s.headOnly {
 		body = nil
 	}
+	if !c.reading { // or a block's replies would let the client send as many requests at once
+		c.grantCredit()
+	}
 	s.unsent, s.last = body, last
 	// Headers do not wait for a window: a client may open none until it has seen them.
 	if status != 0 {

@@ -1,0 +1,67 @@
+package front
+
+import (
+	"time"
+
+	"github.com/tallyport/quillway/internal/gateway/front/fair"
+)
+
+// Credit keeps what a server cannot read yet at the client.
+//
+// Refusing the excess does not work, because a refusal costs a fifth of a payment. Nor does leaving it in the
+// sockets: each unread transfer strands its sender's later nonces, which time out and are sent again. So an
+// HTTP/2 connection may open only a few streams beyond those that have been read. That number is its credit.
+// It falls to leastCredit when the connection's bytes wait for maxLag, and grows by one for each request that
+// is read sooner. The fair queue reads a client with little to say at once, so only a flood loses its credit.
+const (
+	leastCredit = 8
+	maxLag      = 250 * time.Millisecond
+)
+
+// firstCredit is small for a client whose other connections wait to be read, since one that is held back opens more.
+func (c *conn) firstCredit() int32 {
+	if c.server.queues[transport].Backlogged(c.client()) > maxLag/10 {
+		return leastCredit
+	}
+	return MaxConnectionStreams
+}
+
+// noteLag is told, after each read, how long ago the connection was last read to its end.
+func (c *conn) noteLag(lag time.Duration) {
+	c.lagging = lag > maxLag
+	if c.lagging {
+		c.credit.Store(leastCredit)
+	}
+}
+
+func (c *conn) earnCredit() {
+	if !c.lagging && c.credit.Load() < MaxConnectionStreams {
+		c.credit.Add(1)
+	}
+}
+
+// SetBehind says whether the process is behind with work that must come before its clients', such as
+// following the chain. The longer that lasts, the less time clients get.
+func (s *Server) SetBehind(behind bool) {
+	if behind {
+		s.behindSince.CompareAndSwap(nil, new(time.Now()))
+	} else {
+		s.behindSince.Store(nil)
+	}
+}
+
+// rest is how long a slot stays idle after it has worked for a client. Go's scheduler has no priorities, so
+// this is how new work gives way: everyone's to a process that is behind, and a client's to its own replies.
+// Replies hold back only their own client, since a client can choose how many there are.
+//
+// For example, 400 ms behind, a slot rests for three times as long as it worked. Clients always keep an eighth of
+// the slots' time, because it may be the network that the process is waiting for.
+func (s *Server) rest(client fair.Client, worked time.Duration) time.Duration {
+	const step, mostSteps, longest = 100 * time.Millisecond, 7, 50 * time.Millisecond
+	late := s.queues[Replies].Backlogged(client)
+	if since := s.behindSince.Load(); since != nil {
+		late = max(late, time.Since(*since))
+	}
+	steps := late/step - 1
+	return min(worked*min(max(steps, 0), mostSteps), longest)
+}

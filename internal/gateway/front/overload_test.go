@@ -1,0 +1,149 @@
+package front
+
+import (
+	"bytes"
+	"io"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+
+	"github.com/tallyport/quillway/internal/gateway/front/fair"
+)
+
+// A rawClient writes HTTP/2 frames of its own choosing, and remembers its limit on streams.
+type rawClient struct {
+	*http2.Framer
+	t      *testing.T
+	lastID uint32
+	limit  int
+}
+
+func (s *site) speakHTTP2(conn io.ReadWriter) *rawClient {
+	_, err := io.WriteString(conn, http2.ClientPreface)
+	require.NoError(s.t, err)
+	c := &rawClient{Framer: http2.NewFramer(conn, conn), t: s.t}
+	require.NoError(s.t, c.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 1 << 30}))
+	require.NoError(s.t, c.WriteWindowUpdate(0, 1<<30))
+	c.settle()
+	return c
+}
+
+func (c *rawClient) get(target string, count int) {
+	var block bytes.Buffer
+	for _, field := range []Field{{Name: ":method", Value: "GET"}, {Name: ":scheme", Value: "http"}, {Name: ":path", Value: target}} {
+		require.NoError(c.t, hpack.NewEncoder(&block).WriteField(field))
+	}
+	for range count {
+		c.lastID = (c.lastID + 1) | 1
+		require.NoError(c.t, c.WriteHeaders(http2.HeadersFrameParam{StreamID: c.lastID, BlockFragment: block.Bytes(), EndStream: true, EndHeaders: true}))
+	}
+}
+
+// settle returns once the client has read all that its frames so far have made the server send.
+func (c *rawClient) settle() {
+	for range 2 { // credit follows the frames that it shares a write with
+		require.NoError(c.t, c.WritePing(false, [8]byte{}))
+		for answered := false; !answered; {
+			frame, err := c.ReadFrame()
+			require.NoError(c.t, err)
+			if settings, ok := frame.(*http2.SettingsFrame); ok {
+				if limit, ok := settings.Value(http2.SettingMaxConcurrentStreams); ok {
+					c.limit = int(limit)
+				}
+			}
+			answered = frame.Header().Type == http2.FramePing
+		}
+	}
+}
+
+func TestAClientThatCannotBeReadInTimeIsToldToSendLess(t *testing.T) {
+	const waits = 20
+	s := open(t, Config{})
+	flood := s.speakHTTP2(s.dial(1))
+	flood.get("/wait", waits)
+	flood.settle()
+	require.Equal(t, MaxConnectionStreams, flood.limit)
+
+	slots := s.starve(transport)
+	flood.get("/wait", 1)
+	s.await(func(Usage) bool { return s.queues[transport].Len() == 1 })
+	time.Sleep(maxLag)
+	slots.release()
+	flood.settle()
+	require.Equal(t, waits+1+leastCredit, flood.limit, "requests that have been read use no credit")
+
+	s.news.Fire()
+	s.await(func(u Usage) bool { return u.Waits == 0 })
+	flood.settle()
+	require.LessOrEqual(t, flood.limit, 2*leastCredit, "a block's replies do not let as many requests in at once")
+
+	for round := 0; flood.limit < MaxConnectionStreams; round++ {
+		require.Less(t, round, 50, "credit comes back to a client that is read in time")
+		flood.get("/", flood.limit)
+		flood.settle()
+	}
+}
+
+func TestAClientThatIsHeldBackGainsLittleByAnotherConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, flood, wallet := NewServer(Config{}, nil), fair.Client{ID: 1, Weight: 1}, fair.Client{ID: 2, Weight: 1}
+		s.queues[transport].Add(&fair.Task{Client: flood})
+		time.Sleep(maxLag)
+		for client, credit := range map[fair.Client]int{flood: leastCredit, wallet: MaxConnectionStreams} {
+			c := &conn{server: s}
+			c.owner.Store(&client)
+			require.EqualValues(t, credit, c.firstCredit())
+		}
+	})
+}
+
+// timeGiven keeps a client's work of a class waiting for ten seconds, and returns its share of the slots' time.
+func timeGiven(s *Server, class Class, client fair.Client) float64 {
+	const length = 10 * time.Second
+	queue, until := s.queues[class], time.Now().Add(length)
+	var worked atomic.Int64
+	for range 2 * class.slots() {
+		go func() {
+			for slot := queue.Slot(client); time.Now().Before(until); slot.Release() {
+				slot.Acquire()
+				time.Sleep(time.Millisecond)
+				worked.Add(int64(time.Millisecond))
+			}
+		}()
+	}
+	time.Sleep(length + time.Second)
+	return float64(worked.Load()) / float64(length) / float64(class.slots())
+}
+
+func TestFollowingTheChainComesBeforeTakingAnythingIn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, client := NewServer(Config{}, nil), fair.Client{ID: 1, Weight: 1}
+		s.SetBehind(true)
+		time.Sleep(time.Second)
+		for _, class := range []Class{transport, Submissions, Reads} {
+			require.InDelta(t, 0.125, timeGiven(s, class, client), 0.01)
+		}
+		for _, class := range []Class{Replies, Checks} {
+			require.InDelta(t, 1, timeGiven(s, class, client), 0.01)
+		}
+		s.SetBehind(false)
+		require.InDelta(t, 1, timeGiven(s, Submissions, client), 0.01)
+	})
+}
+
+func TestAClientsRepliesComeBeforeItsOwnNewWorkAndNobodyElses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, flood, wallet := NewServer(Config{}, nil), fair.Client{ID: 1, Weight: 1}, fair.Client{ID: 2, Weight: 1}
+		s.queues[Replies].Add(&fair.Task{Client: flood, Run: func(*fair.Slot) {}})
+		time.Sleep(time.Second)
+		require.InDelta(t, 0.125, timeGiven(s, transport, flood), 0.01)
+		require.InDelta(t, 1, timeGiven(s, transport, wallet), 0.01)
+		s.dispatch()
+		require.InDelta(t, 1, timeGiven(s, transport, flood), 0.01)
+	})
+}
