@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/hex"
 	"net/http"
 	"net/url"
@@ -58,9 +57,9 @@ func (req *request) block(parameter string, query url.Values) front.Result {
 	if err != nil {
 		return req.refuse(malformed("%.40q is not a height", parameter))
 	}
-	withTransfers, err := strconv.ParseBool(cmp.Or(query.Get("transfers"), "false"))
+	withTransfers, err := parseFlag(query, "transfers")
 	if err != nil {
-		return req.refuse(malformed("transfers must be true or false"))
+		return req.refuse(err)
 	}
 	return req.inSlot(front.Reads, func() front.Result {
 		s, described, err := req.shownBlock(height)

@@ -97,7 +97,12 @@ func (b *bundler) fill(end chain.Place) error {
 		}
 		b.yield()
 	}
-	err = b.closeBlock()
+	return b.finish()
+}
+
+// finish closes the last block, and adds what all the blocks share.
+func (b *bundler) finish() error {
+	err := b.closeBlock()
 	if n := len(b.bundle.Blocks); err == nil && n > 0 {
 		b.bundle.Switches, err = b.switchesBelow(b.bundle.Blocks[n-1].Top())
 	}
@@ -157,6 +162,9 @@ func (b *bundler) closeBlock() error {
 // subtreeRoots returns the Merkle roots of some ranges of a block's transfers. A range of whole pages comes
 // from the cached page roots, so transfers are read only for a range that is smaller than a page.
 func (req *request) subtreeRoots(s *state, header *ledger.Header, subtrees [][2]int) ([]ledger.Hash, error) {
+	if b := s.block(header.Height); b != nil {
+		return b.tree().roots(subtrees), nil
+	}
 	const perPage = index.PageTransfers
 	var hashes, pageRoots []ledger.Hash
 	var page []ledger.Transfer

@@ -105,6 +105,11 @@ func (req *request) signed(height uint64) (signed *ledger.Signed, err error) {
 	if req.lastHead != nil && req.lastHead.Height == height {
 		return req.lastHead, nil
 	}
+	if b := req.now().block(height); b != nil {
+		if signed, err := b.signed(); err == nil {
+			return signed, nil
+		}
+	}
 	req.lastHead, err = req.chain.Signed(height)
 	if req.inArchive(height, err) {
 		req.lastHead, err = fromArchive(req, height, func(ctx context.Context) (*ledger.Signed, error) { return req.archive.Signed(ctx, height) })

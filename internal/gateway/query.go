@@ -1,8 +1,10 @@
 package gateway
 
 import (
+	"cmp"
 	"net/url"
 	"slices"
+	"strconv"
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
@@ -41,4 +43,13 @@ func requireKnownQuery(ctx huma.Context, next func(huma.Context)) {
 		return
 	}
 	next(ctx)
+}
+
+// parseFlag reads a parameter that is false unless it is given.
+func parseFlag(query url.Values, name string) (bool, error) {
+	flag, err := strconv.ParseBool(cmp.Or(query.Get(name), "false"))
+	if err != nil {
+		return false, malformed("%s must be true or false", name)
+	}
+	return flag, nil
 }

@@ -108,6 +108,9 @@ type pageRoots struct {
 type pageRootCache [256]atomic.Pointer[pageRoots]
 
 func (req *request) transferPath(s *state, place chain.Place) ([]ledger.Hash, error) {
+	if b := s.block(place.Height()); b != nil {
+		return b.tree().path(place.Position()), nil
+	}
 	archived, err := req.archivedPage(place)
 	if err != nil {
 		return nil, err

@@ -159,7 +159,7 @@ type parsedQuery struct {
 }
 
 func (o *ownRoute) parseQuery(text string) (url.Values, *api.Problem) {
-	const shortBytes = 64
+	const shortBytes = 256
 	if last := o.last.Load(); last != nil && last.text == text {
 		return last.values, nil
 	}

@@ -46,6 +46,9 @@ type recentBlock struct {
 	ids       []ledger.Hash
 	positions map[ledger.Hash]uint32
 	mentions  func() []mention // made when a stream first asks
+	// What all of the block's proofs share is made when the first needs it.
+	signed func() (*ledger.Signed, error)
+	tree   func() merkleTree
 }
 
 // beforeRecent is the highest block that is not in memory.
@@ -171,6 +174,8 @@ func (g *Gateway) extend(old *state, height uint64) []*recentBlock {
 			b.positions[id] = uint32(position)
 		}
 		b.mentions = sync.OnceValue(func() []mention { return mentionsIn(block) })
+		b.signed = sync.OnceValues(func() (*ledger.Signed, error) { return g.chain.Signed(block.Height) })
+		b.tree = sync.OnceValue(func() merkleTree { return newMerkleTree(ledger.TransferLeaves(block.Transfers)) })
 		recent = append(recent, b)
 	}
 	return recent

@@ -16,32 +16,58 @@ import (
 type submitInput struct {
 	SeenParam
 	WaitParams
+	ProofParams
 	Body api.SubmitRequest
 }
 
-// submit is the hot path. A plain body with a fresh transfer is parsed on the goroutine that read it and joins
-// a batch for the signature check, without waiting for a slot. Anything else goes to submitAlone.
+// A submission is what a POST of transfers waits for, and how it is answered.
+type submission struct {
+	goal
+	proof  bool
+	accept func(*request) ([]*lookup, error)
+	answer func(*request, submission, []*lookup) (any, error)
+}
+
 func (req *request) submit(_ string, query url.Values) front.Result {
-	g, err := parseGoal(query)
+	return req.submitAs(submission{accept: (*request).acceptOne, answer: (*request).answerOne}, query, plainText(req.raw.Body))
+}
+
+// submitAs is the hot path. A plain body with one fresh transfer, whose text is lone, is parsed on the goroutine
+// that read it and joins a batch for the signature check, without waiting for a slot. Anything else takes a slot.
+func (req *request) submitAs(s submission, query url.Values, lone []byte) front.Result {
+	var err error
+	s.goal, err = parseGoal(query)
+	if err == nil {
+		s.proof, err = parseFlag(query, "proof")
+	}
 	if err != nil {
 		return req.refuse(err)
 	}
-	l := req.parsePlain(req.raw.Body)
-	if l == nil || !req.resolveInMemory(l) || !l.open() && g.status != "" && !g.met(req.now(), l) {
-		return req.inSlot(front.Submissions, func() front.Result { return req.submitAlone(g) })
+	await := func(lookups ...*lookup) front.Result {
+		return req.await(s.goal, lookups, func() (any, error) { return s.answer(req, s, lookups) })
+	}
+	l := req.parse(lone)
+	if !l.open() || !req.resolveInMemory(l) || !l.open() && (s.proof || s.status != "" && !s.met(req.now(), l)) {
+		return req.inSlot(front.Submissions, func() front.Result {
+			lookups, err := s.accept(req)
+			if err != nil {
+				return req.refuse(err)
+			}
+			return await(lookups...)
+		})
 	}
 	if !l.open() {
-		return req.reply(req.answerOne(l))
+		return req.reply(s.answer(req, s, []*lookup{l}))
 	}
 	linger := waitingLinger
-	if g.status == "" {
+	if s.status == "" {
 		linger = promptLinger
 	}
 	batch, place := req.gatherer.add(l.transfer, req.raw.Client, linger)
 	req.inline = false
 	return front.Result{Pending: front.Pending{Class: front.Replies, Event: &batch.checked, KeptBytes: waiterBytes + lookupBytes, Resume: func() front.Result {
 		req.settle(l, batch.errs[place])
-		return req.awaitOne(g, l)
+		return await(l)
 	}}}
 }
 
@@ -57,13 +83,10 @@ func plainValue(body []byte, name string, first, last byte) ([]byte, bool) {
 	return value[1 : len(value)-1], true
 }
 
-// parsePlain returns nil for a body that is not plain, or is no transfer.
-func (req *request) parsePlain(body []byte) *lookup {
-	text, ok := plainValue(body, "transfer", '"', '"')
-	if l := req.parse(text); ok && l.open() {
-		return l
-	}
-	return nil
+// plainText returns nil for a single transfer's body that is not plain.
+func plainText(body []byte) []byte {
+	text, _ := plainValue(body, "transfer", '"', '"')
+	return text
 }
 
 // plainTexts returns nil for a batch that is not plain.
@@ -98,28 +121,23 @@ func (req *request) resolveInMemory(l *lookup) bool {
 	return l.entry != nil && bytes.Equal(l.entry.transfer, l.transfer)
 }
 
-func (req *request) submitAlone(g goal) front.Result {
+func (req *request) acceptOne() ([]*lookup, error) {
 	var body api.SubmitRequest
 	err := req.decodeBody(&body)
 	if err != nil {
-		return req.refuse(err)
+		return nil, err
 	}
-	lookups, err := req.accept([][]byte{[]byte(body.Transfer)})
-	if err != nil {
-		return req.refuse(err)
-	}
-	return req.awaitOne(g, lookups[0])
+	return req.accept([][]byte{[]byte(body.Transfer)})
 }
 
-func (req *request) awaitOne(g goal, l *lookup) front.Result {
-	return req.await(g, []*lookup{l}, func() (any, error) { return req.answerOne(l) })
-}
-
-func (req *request) answerOne(l *lookup) (any, error) {
-	v, refusal := req.conclude(l)
+func (req *request) answerOne(s submission, lookups []*lookup) (any, error) {
+	v, refusal := req.conclude(lookups[0])
 	if refusal != nil {
 		req.metrics.refusals.WithLabelValues(refusal.Code).Inc()
 		return nil, refusal
+	}
+	if s.proof {
+		v.Receipt = req.attachedReceipt(lookups[0], v)
 	}
 	return &v.Result, nil
 }
@@ -135,21 +153,27 @@ func (req *request) decodeBody(body any) error {
 type batchInput struct {
 	SeenParam
 	WaitParams
+	ProofParams
 	Body api.BatchRequest
 }
 
+// submitBatch gives a batch of one the hot path, since that is how the shipped clients send a single payment.
 func (req *request) submitBatch(_ string, query url.Values) front.Result {
-	g, err := parseGoal(query)
-	if err != nil {
-		return req.refuse(err)
-	}
-	return req.inSlot(front.Submissions, func() front.Result {
-		lookups, err := req.acceptBatch()
-		if err != nil {
-			return req.refuse(err)
+	var lone []byte
+	if len(req.raw.Body) < 4*ledger.MaxTransferBytes {
+		if texts := plainTexts(req.raw.Body); len(texts) == 1 {
+			lone = texts[0]
 		}
-		return req.await(g, lookups, func() (any, error) { return api.BatchReply{Results: req.results(lookups)}, nil })
-	})
+	}
+	return req.submitAs(submission{accept: (*request).acceptBatch, answer: (*request).answerBatch}, query, lone)
+}
+
+func (req *request) answerBatch(s submission, lookups []*lookup) (any, error) {
+	reply := api.BatchReply{Results: req.results(lookups)}
+	if s.proof {
+		reply.Bundle = req.attachedBundle(s.goal, lookups, reply.Results)
+	}
+	return reply, nil
 }
 
 func (req *request) acceptBatch() (_ []*lookup, err error) {

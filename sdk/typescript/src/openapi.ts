@@ -1581,6 +1581,8 @@ export interface operations {
                 wait?: "confirmed" | "anchored" | "final";
                 /** @description How long to wait before replying with the present status, such as 500ms or 2m. More than 10m counts as 10m. */
                 timeout?: string;
+                /** @description Add the proof of what is confirmed. It is left out for a transfer that was confirmed long ago. */
+                proof?: boolean;
             };
             header?: {
                 /** @description The token of the last reply. The answer is never from an older state. */
@@ -1626,6 +1628,8 @@ export interface operations {
                 wait?: "confirmed" | "anchored" | "final";
                 /** @description How long to wait before replying with the present status, such as 500ms or 2m. More than 10m counts as 10m. */
                 timeout?: string;
+                /** @description Add the proof of what is confirmed. It is left out for a transfer that was confirmed long ago. */
+                proof?: boolean;
             };
             header?: {
                 /** @description The token of the last reply. The answer is never from an older state. */

@@ -1,0 +1,94 @@
+package gateway
+
+import (
+	"encoding/hex"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/ledger"
+)
+
+func TestABlocksTreeGivesThePathsAndRootsThatHashingWould(t *testing.T) {
+	t.Parallel()
+	var leaves []ledger.Hash
+	for count := 1; count <= 70; count++ {
+		leaves = append(leaves, ledger.LeafHash([]byte{byte(count)}))
+		tree := newMerkleTree(leaves)
+		for position := range count {
+			require.Equal(t, append([]ledger.Hash{}, ledger.MerklePath(leaves, position)...), tree.path(position))
+			subtrees := ledger.OtherSubtrees(count, []ledger.Placed{{Position: uint32(position)}})
+			for i, root := range tree.roots(subtrees) {
+				require.Equal(t, ledger.MerkleRoot(leaves[subtrees[i][0]:subtrees[i][1]]), root)
+			}
+		}
+	}
+}
+
+func (s *site) sendBatch(query string, transfers ...ledger.Transfer) api.BatchReply {
+	var batch api.BatchRequest
+	for _, t := range transfers {
+		batch.Transfers = append(batch.Transfers, hex.EncodeToString(t))
+	}
+	return as[api.BatchReply](s.post("/v1/transfers/batch"+query, batch))
+}
+
+// proven returns the transfers that a reply's bundle proves.
+func (s *site) proven(reply api.BatchReply) (transfers []ledger.Transfer) {
+	bundle, err := ledger.ParseBundle(unhex(s.t, reply.Bundle))
+	require.NoError(s.t, err)
+	blocks, err := ledger.NewVerifier(s.genesis).Bundle(bundle)
+	require.NoError(s.t, err)
+	for _, block := range blocks {
+		for _, receipt := range block {
+			transfers = append(transfers, receipt.Transfer)
+		}
+	}
+	return transfers
+}
+
+func TestTheReplyToAWaitingPaymentCarriesItsProof(t *testing.T) {
+	t.Parallel()
+	s := newWorld(t).open()
+	s.switchSigners()
+	single, lone := s.pay(0, 1, 0), s.pay(1, 0, 0)
+	require.Empty(t, as[api.Result](s.send(single, "?proof=true")).Receipt)
+	require.Empty(t, s.sendBatch("?proof=true", lone).Bundle)
+	reply, batch := later(func() answer { return s.send(single, "?wait=confirmed&proof=true") }), make(chan api.BatchReply)
+	go func() { batch <- s.sendBatch("?wait=confirmed&proof=true", lone) }()
+	s.awaitWaiters(2)
+	s.seal(s.pay(2, 0, 0), single, lone)
+
+	receipt := as[api.Receipt](s.settle().about(single, "/receipt")).Receipt
+	require.Equal(t, receipt, as[api.Result](reply()).Receipt)
+	require.Equal(t, []ledger.Transfer{lone}, s.proven(<-batch))
+	require.Equal(t, receipt, as[api.Result](s.send(single, "?proof=true")).Receipt, "sent again")
+	require.Empty(t, as[api.Result](s.send(single, "")).Receipt)
+	require.Empty(t, s.sendBatch("", lone).Bundle)
+	require.Equal(t, api.CodeMalformed, s.send(single, "?proof=perhaps").Code)
+}
+
+func TestABatchsBundleProvesEachConfirmedTransferOnceAndNoOther(t *testing.T) {
+	t.Parallel()
+	s := newWorld(t).open()
+	first, second, third, pending := s.pay(0, 1, 0), s.pay(0, 1, 1), s.pay(0, 1, 2), s.pay(0, 1, 3)
+	others := s.pay(1, 0, 0)
+	s.seal(first, others, second)
+	s.settle().seal(third)
+	reply := s.settle().sendBatch("?proof=true", third, pending, second, forged(others), first, second)
+	require.Equal(t, []ledger.Transfer{first, second, third}, s.proven(reply))
+}
+
+func TestSendingAnOldTransferAgainBuysNoProof(t *testing.T) {
+	t.Parallel()
+	s := newWorld(t).open()
+	old := s.pay(0, 1, 0)
+	s.seal(old)
+	for range lagAllowance*recentBlocks + 1 {
+		s.seal()
+	}
+	reply := as[api.Result](s.settle().send(old, "?proof=true"))
+	require.Equal(t, []string{api.Confirmed, ""}, []string{reply.Status, reply.Receipt})
+	require.Empty(t, s.sendBatch("?proof=true", old).Bundle)
+}
