@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -96,62 +95,6 @@ func TestADeepTreeReachesEveryoneWhateverTheRoundTrips(t *testing.T) {
 				require.Equal(t, []int{2, 2}, []int{parents(tree[:deepRoots]), parents(tree)})
 			default:
 				require.Equal(t, 1, parents(tree))
-			}
-		}
-	})
-}
-
-func TestAProducerCannotHaveEverySignerSendEveryChunkToAll(t *testing.T) {
-	const signers, chunks, chunkBytes = 20, 40, 64 << 10
-	scene(t, signers, func(t *testing.T, w *network) {
-		all := ledger.NewBitmap(signers)
-		var tree deepTree
-		for i := range signers {
-			all.Set(i)
-			tree = append(tree, deepBranch{uint32(i), Route{Signers: all}})
-		}
-		for i := range uint32(chunks) {
-			chunk := w.producer.signed(firstStream, i, string(make([]byte, chunkBytes)), nil)
-			w.nodes[0].Receive(w.producer.key, w.producer.routed(chunk, tree))
-		}
-		time.Sleep(time.Minute)
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		for _, n := range w.nodes {
-			require.LessOrEqual(t, n.sentBytes, 12*chunks*chunkBytes)
-		}
-	})
-}
-
-func TestAnHonestProducersTreesAreAlwaysWithinWhatASignerPassesOn(t *testing.T) {
-	const chunks, chunkBytes = 120, 48 << 10
-	rapid.Check(t, func(t *rapid.T) {
-		signers := rapid.IntRange(minDeepSigners, 200).Draw(t, "signers")
-		listeners := make([]listener, signers+rapid.IntRange(0, 96).Draw(t, "followers"))
-		for i := range listeners {
-			listeners[i] = listener{signer: follower, roundTrip: time.Duration(rapid.IntRange(0, 7).Draw(t, "region")) * 30 * time.Millisecond}
-			if i < signers {
-				listeners[i].key, listeners[i].signer = ledger.Key{1, byte(i)}, i
-			}
-		}
-		slices.SortStableFunc(listeners, func(a, b listener) int { return cmp.Compare(a.roundTrip, b.roundTrip) })
-		deep, copies := rapid.Bool().Draw(t, "deep"), make([]int, signers)
-		for sent := 1; sent <= chunks; sent++ {
-			var tree deepTree
-			if deep {
-				tree = planDeep(listeners, signers, sent)
-			} else {
-				for _, b := range plan(listeners, signers, sent) {
-					if b.route != nil {
-						tree = append(tree, deepBranch{uint32(b.relay[1]), *b.route})
-					}
-				}
-			}
-			for _, b := range tree {
-				copies[b.relay] += len(b.route.Signers.Indexes())
-				if copies[b.relay] > maxForwardedCopies*sent+signers*burstBytesPerSigner/chunkBytes {
-					t.Fatalf("signer %d is to pass on %d copies of %d chunks", b.relay, copies[b.relay], sent)
-				}
 			}
 		}
 	})

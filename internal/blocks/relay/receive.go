@@ -2,6 +2,7 @@ package relay
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/tallyport/quillway/internal/peer"
@@ -9,15 +10,8 @@ import (
 	"github.com/tallyport/quillway/ledger/codec"
 )
 
-const (
-	// ignorePeriod is how long the sender of a forged chunk goes unheard. It keeps its link, and so its vote.
-	ignorePeriod = 10 * time.Second
-
-	// An honest producer's trees have a signer pass on two copies of a stream, and seven at worst. They
-	// do so in bursts, since each chunk has only a few relays.
-	maxForwardedCopies  = 8
-	burstBytesPerSigner = 128 << 10
-)
+// ignorePeriod is how long the sender of a forged chunk goes unheard. It keeps its link, and so its vote.
+const ignorePeriod = 10 * time.Second
 
 // Receive takes a frame of one of this package's kinds, and owns it. It never calls Deliver.
 func (r *Relay) Receive(from ledger.Key, frame []byte) {
@@ -58,11 +52,7 @@ func (r *Relay) receiveChunk(from ledger.Key, frame []byte) {
 	if h == nil || !bytes.Equal(h.frame, frame) {
 		return
 	}
-	if from != v.producer {
-		r.mu.Lock()
-		r.helpers[from] = true
-		r.mu.Unlock()
-	} else if chunk.Route != nil && !h.forwarded.Swap(true) {
+	if from == v.producer && chunk.Route != nil && !h.forwarded.Swap(true) {
 		r.forward(s, v, chunk.Route, h.frame, nil, nil)
 	}
 }
@@ -115,48 +105,30 @@ func (r *Relay) ignore(from ledger.Key) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.ignored[from] = time.Now().Add(ignorePeriod)
-	delete(r.helpers, from)
 }
 
 // forward serves signers before followers, since a block waits only for them. Children that have a
-// branch of the tree get the routed frame.
+// branch of the tree get the routed frame. What the budget does not allow is left to repair.
 func (r *Relay) forward(s *stream, v turnView, route *Route, frame []byte, tree deepTree, routedFrame []byte) {
-	if !r.spend(s, v, len(frame)*len(route.Signers.Indexes())) {
-		return
-	}
+	budget := r.budget(v)
 	for i, signer := range v.signers.Signers {
-		switch {
-		case !route.Signers.Has(i):
-		case tree.route(i) != nil:
-			r.send(signer.Key, routedFrame)
-		default:
-			r.send(signer.Key, frame)
+		if !route.Signers.Has(i) {
+			continue
+		}
+		sent := frame
+		if tree.route(i) != nil {
+			sent = routedFrame
+		}
+		if r.spend(s, budget, len(sent), budget.burstBytes) {
+			r.send(signer.Key, sent)
 		}
 	}
-	sent := make(map[ledger.Key]bool, len(route.Followers))
-	for _, follower := range route.Followers {
-		if !sent[follower] {
-			sent[follower] = true
+	for i, follower := range route.Followers {
+		// Half of the burst is kept for signers.
+		if !slices.Contains(route.Followers[:i], follower) && r.spend(s, budget, len(frame), budget.burstBytes/2) {
 			r.send(follower, frame)
 		}
 	}
-}
-
-// spend charges bytes to the budget for forwarding to signers, and reports whether they fit. The producer
-// draws the trees, and without a budget could have every signer send every chunk to all the others, which
-// would fill their links for long after its turn. What is not forwarded is left to repair.
-func (r *Relay) spend(s *stream, v turnView, bytes int) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	held, spent := 0, bytes
-	for _, other := range r.streams {
-		held, spent = held+other.frameBytes(), spent+other.forwardedBytes
-	}
-	if spent > maxForwardedCopies*min(held, r.config.MaxStreamBytes())+burstBytesPerSigner*len(v.signers.Signers) {
-		return false
-	}
-	s.forwardedBytes += bytes
-	return true
 }
 
 func (r *Relay) send(to ledger.Key, frame []byte) {

@@ -1,9 +1,10 @@
 // Package relay spreads a block's chunks from the producer to everyone, while the block is still
 // being filled. It knows who signed a chunk and where it belongs, and nothing of what is in it.
 //
-// The producer sends each chunk to a few signers in each part of the world, different ones each
-// time, and names the neighbours that each is to pass it to. Everyone is named twice, so one bad
-// relay costs nothing. A node that still misses a chunk asks a neighbour that served it well before.
+// The producer sends each chunk to a few signers in each part of the world, drawn afresh by
+// weight, and names the neighbours that each is to pass it to. Everyone is named twice, so one bad
+// relay costs nothing. A node that still misses a chunk asks a neighbour, also drawn by weight.
+// All that a stream can make a node send is bounded: see budget.go.
 // A busy producer adds a level and names everyone once, to spare its uplink: see deep.go.
 //
 // Chunks are not proposals, and nothing is lost if they fail: a node that cannot put a proposed block
@@ -48,18 +49,17 @@ type Config struct {
 
 // A Relay is one node's part in spreading chunks. It is safe for concurrent use.
 type Relay struct {
-	config    Config
-	self      ledger.Key
-	log       *slog.Logger
-	metrics   *metrics
-	wake      chan struct{}
-	followers *rate.Limiter // repairs for all non-members, in bytes
+	config     Config
+	self       ledger.Key
+	log        *slog.Logger
+	metrics    *metrics
+	wake       chan struct{}
+	nonMembers *rate.Limiter // their repairs, in bytes
 
 	mu       sync.Mutex
 	view     turnView
 	streams  map[uint64]*stream // by height, all of view.turn
 	early    waitingRoom
-	helpers  map[ledger.Key]bool      // signers whose last dealing with us was to send a good chunk
 	ignored  map[ledger.Key]time.Time // senders of a forged chunk, and until when
 	rotation int
 	pace     pace
@@ -92,15 +92,14 @@ func New(config Config) *Relay {
 		config.IsMember = func(ledger.Key) bool { return true }
 	}
 	return &Relay{
-		config:    config,
-		self:      ledger.KeyOf(config.Key),
-		log:       cmp.Or(config.Log, slog.New(slog.DiscardHandler)),
-		metrics:   newMetrics(config.Metrics),
-		wake:      make(chan struct{}, 1),
-		followers: rate.NewLimiter(followerRepairBytesPerSecond, followerRepairBytesPerSecond),
-		streams:   map[uint64]*stream{},
-		helpers:   map[ledger.Key]bool{},
-		ignored:   map[ledger.Key]time.Time{},
+		config:     config,
+		self:       ledger.KeyOf(config.Key),
+		log:        cmp.Or(config.Log, slog.New(slog.DiscardHandler)),
+		metrics:    newMetrics(config.Metrics),
+		wake:       make(chan struct{}, 1),
+		nonMembers: rate.NewLimiter(nonMemberRepairBytesPerSecond, nonMemberRepairBytesPerSecond),
+		streams:    map[uint64]*stream{},
+		ignored:    map[ledger.Key]time.Time{},
 	}
 }
 
@@ -112,9 +111,6 @@ func (r *Relay) Follow(turn ledger.Turn, producer ledger.Key, signers *ledger.Si
 	next := turnView{turn, producer, signers, tipHeight}
 	if next == r.view {
 		return
-	}
-	if signers != r.view.signers {
-		maps.DeleteFunc(r.helpers, func(key ledger.Key, _ bool) bool { return signers == nil || !next.isSigner(key) })
 	}
 	if turn != r.view.turn {
 		clear(r.ignored)

@@ -221,14 +221,14 @@ func TestAskingOverAndOverGainsNothing(t *testing.T) {
 		const oneCopy = chunkOverheadBytes + MaxChunkBytes
 		require.Equal(t, oneCopy, spent(w.nodes[0], w.nodes[1]))
 		require.Equal(t, oneCopy, spent(w.producer, w.nodes[:10]...))
-		require.LessOrEqual(t, spent(w.nodes[0], w.nodes[7:10]...), followerRepairBytesPerSecond)
+		require.LessOrEqual(t, spent(w.nodes[0], w.nodes[7:10]...), nonMemberRepairBytesPerSecond)
 	})
 }
 
 func drawListeners(t *rapid.T, signers, followers int) []listener {
 	var listeners []listener
 	for i := range signers + followers {
-		l := listener{key: ledger.Key{byte(i), byte(i >> 8)}, signer: i, roundTrip: time.Duration(rapid.IntRange(0, 300).Draw(t, "ms")) * time.Millisecond}
+		l := listener{key: ledger.Key{byte(i), byte(i >> 8)}, signer: i, weight: 1, roundTrip: time.Duration(rapid.IntRange(0, 300).Draw(t, "ms")) * time.Millisecond}
 		if i >= signers {
 			l.signer = follower
 		}
@@ -243,7 +243,7 @@ func TestATreeReachesEveryoneWhateverTheRoundTrips(t *testing.T) {
 		signers, followers := rapid.IntRange(1, 300).Draw(t, "signers"), rapid.IntRange(0, maxFollowers).Draw(t, "followers")
 		listeners := drawListeners(t, signers, followers)
 
-		branches := plan(listeners, signers, rapid.IntRange(0, 1000).Draw(t, "rotation"))
+		branches := plan(listeners, signers)
 		require.True(t, len(branches) <= maxRelays || len(listeners) <= maxDirect)
 		for _, l := range listeners {
 			direct, relayed := 0, 0

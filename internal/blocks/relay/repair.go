@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -21,19 +20,15 @@ const (
 
 	// nearEnough is how much farther than the nearest a peer may be, and be asked as often.
 	nearEnough = 5 * time.Millisecond
-
-	followerRepairBytesPerSecond = 32 << 20
-	// assuredRepairBytes is how much of a stream each member can always get from its producer.
-	assuredRepairBytes = 100 << 10
 )
 
 // A search asks for the chunks that a stream lacked when the search began, from one peer at a time.
 type search struct {
 	below uint32 // 0 if there is no search
 	due   time.Time
-	asks  int // in a row that brought nothing
-	first index
-	asked ledger.Key
+	asks  int // in a row that brought less than half of what they asked for
+	asked []index
+	peer  ledger.Key
 }
 
 // repair sends the asks that are due, and returns the time until it should be called again.
@@ -62,14 +57,13 @@ func (r *Relay) repair(now time.Time) time.Duration {
 
 func (r *Relay) ask(s *stream, missing []index, now time.Time) {
 	current := &s.search
-	if current.asks > 0 && missing[0] == current.first {
-		delete(r.helpers, current.asked)
-	} else {
+	// An answer must bring at least half, or a peer could hold the search by sending one chunk for each ask.
+	if len(current.asked) > 0 && 2*s.has(current.asked) >= len(current.asked) {
 		current.asks = 0
 	}
 	signers := slices.DeleteFunc(r.audience(r.view.signers), func(l listener) bool { return l.signer == follower })
-	current.first, current.asked = missing[0], r.whomToAsk(signers, current.asks)
-	r.send(current.asked, codec.Encode(&ask{stream: s.id, indexes: missing}))
+	current.asked, current.peer = missing, r.whomToAsk(signers, current)
+	r.send(current.peer, codec.Encode(&ask{stream: s.id, indexes: missing}))
 	r.metrics.asked.Add(float64(len(missing)))
 
 	// The next ask does not wait for a far answer: a neighbour may get the chunk first.
@@ -84,22 +78,25 @@ func (r *Relay) ask(s *stream, missing []index, now time.Time) {
 	current.asks++
 }
 
-// whomToAsk mostly tries neighbours, helpful ones if there are any. In between it looks ever farther,
-// in case the whole region went without. Signers are nearest first.
-func (r *Relay) whomToAsk(signers []listener, failures int) ledger.Key {
-	step := failures % 9
+// whomToAsk mostly tries neighbours, but every third ask looks farther, in case the whole region went
+// without or the neighbours all lie: to the next region, then to the producer, and then anywhere.
+// Signers are nearest first.
+func (r *Relay) whomToAsk(signers []listener, current *search) ledger.Key {
+	step := current.asks % 9
 	if len(signers) == 0 || step == 5 {
 		return r.view.producer
 	}
 	near, far := splitNearest(signers)
-	if step == 8 {
+	if current.asks > 5 {
 		near = signers
 	} else if step == 2 && len(far) > 0 {
 		near, _ = splitNearest(far)
-	} else if helpful := slices.DeleteFunc(slices.Clone(near), func(l listener) bool { return !r.helpers[l.key] }); len(helpful) > 0 {
-		near = helpful
 	}
-	return near[rand.N(len(near))].key
+	drawn := drawnByWeight(near)
+	if current.asks > 0 && drawn[0].key == current.peer && len(drawn) > 1 {
+		return drawn[1].key
+	}
+	return drawn[0].key
 }
 
 func splitNearest(listeners []listener) (near, far []listener) {
@@ -119,29 +116,7 @@ func (r *Relay) answer(to ledger.Key, a ask) {
 	}
 	for _, i := range a.indexes {
 		if h := s.chunks[uint32(i)]; h != nil && r.affords(s, h, to) {
-			s.repairedBytes += len(h.frame)
 			r.send(to, h.frame)
 		}
 	}
-}
-
-// affords reports whether to answer an ask for a chunk, and if so charges the asker. It keeps asks from using
-// up a node's bandwidth, or another peer's share of it. A member gets each chunk once, and non-members share
-// one rate limit. The producer repairs only for members: one copy of the stream in all, and then a few chunks
-// for each, since one liar can ask for that whole copy.
-func (r *Relay) affords(s *stream, h *held, to ledger.Key) bool {
-	producing := r.view.producer == r.self
-	if !r.view.isSigner(to) && !r.config.IsMember(to) {
-		return !producing && r.followers.AllowN(time.Now(), len(h.frame))
-	}
-	spent := producing && s.repairedBytes+len(h.frame) > s.frameBytes()
-	if h.repaired[to] || spent && s.repairedBytesFor[to]+len(h.frame) > assuredRepairBytes {
-		return false
-	}
-	if h.repaired == nil {
-		h.repaired = map[ledger.Key]bool{}
-	}
-	h.repaired[to] = true
-	s.repairedBytesFor[to] += len(h.frame)
-	return true
 }

@@ -4,7 +4,6 @@ package relay
 
 import (
 	"cmp"
-	"flag"
 	"fmt"
 	"slices"
 	"syscall"
@@ -14,8 +13,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 )
-
-var measure = flag.Bool("measure", false, "print how chunks spread among 200 signers")
 
 // TestMeasureSpreading is a benchmark, which has to be a test to get a simulated clock:
 //

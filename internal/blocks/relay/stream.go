@@ -21,8 +21,8 @@ type stream struct {
 	checking sync.Mutex
 
 	search           search
-	forwardedBytes   int                // to signers, down the producer's trees
-	repairedBytes    int                // sent in answer to asks
+	forwardedBytes   int                // down the producer's trees
+	repairedBytes    int                // sent in answer to members' asks
 	repairedBytesFor map[ledger.Key]int // each member
 }
 
@@ -54,6 +54,16 @@ func (s *stream) learn(chunks uint32) bool {
 	news := chunks > s.known
 	s.known = max(s.known, chunks)
 	return news
+}
+
+// has counts how many of these chunks have come.
+func (s *stream) has(indexes []index) (count int) {
+	for _, i := range indexes {
+		if s.chunks[uint32(i)] != nil {
+			count++
+		}
+	}
+	return count
 }
 
 // missing returns the first few chunks below limit that have not come.

@@ -3,6 +3,7 @@ package relay
 import (
 	"bytes"
 	"cmp"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -27,6 +28,7 @@ const (
 type listener struct {
 	key       ledger.Key
 	signer    int // its index, or follower
+	weight    uint64
 	roundTrip time.Duration
 }
 
@@ -39,7 +41,7 @@ func (r *Relay) audience(signers *ledger.SignerSet) []listener {
 	for i, key := range connected {
 		listeners[i] = listener{key: key, signer: follower, roundTrip: r.config.Network.RoundTrip(key)}
 		if index, ok := signers.Index(key); ok {
-			listeners[i].signer = index
+			listeners[i].signer, listeners[i].weight = index, signers.Signers[index].Weight
 		}
 	}
 	slices.SortFunc(listeners, func(a, b listener) int {
@@ -56,7 +58,7 @@ type branch struct {
 
 // plan draws the tree for one chunk, farthest branches first since they take longest. Listeners are
 // nearest first.
-func plan(listeners []listener, signerCount, rotation int) (branches []branch) {
+func plan(listeners []listener, signerCount int) (branches []branch) {
 	if len(listeners) <= maxDirect {
 		for _, l := range slices.Backward(listeners) {
 			branches = append(branches, branch{relay: l.key})
@@ -64,7 +66,7 @@ func plan(listeners []listener, signerCount, rotation int) (branches []branch) {
 		return branches
 	}
 	for _, reg := range slices.Backward(regionsOf(listeners)) {
-		branches = append(branches, reg.branches(signerCount, rotation)...)
+		branches = append(branches, reg.branches(signerCount)...)
 	}
 	return branches
 }
@@ -124,10 +126,10 @@ func (reg *region) load() float64 {
 	return float64(len(reg.signers)-reg.relays) / float64(reg.relays)
 }
 
-// branches takes the next few signers as relays, and gives everyone else to two of them. All pairs
+// branches draws a few signers as relays, and gives everyone else to two of them. All pairs
 // are used, so that two bad relays cut off only a few, whose neighbours have the chunk.
-func (reg *region) branches(signerCount, rotation int) []branch {
-	ordered := append(rotated(reg.signers, rotation*reg.relays), reg.followers...)
+func (reg *region) branches(signerCount int) []branch {
+	ordered := append(drawnByWeight(reg.signers), reg.followers...)
 
 	branches := make([]branch, reg.relays)
 	for i := range branches {
@@ -141,6 +143,26 @@ func (reg *region) branches(signerCount, rotation int) []branch {
 		}
 	}
 	return branches
+}
+
+// drawnByWeight returns the signers in a random order, in which each comes next with a chance that is
+// in proportion to its weight. Liars are bounded by weight and not by number: the lightest 30% may be
+// two thirds of the signers.
+func drawnByWeight(signers []listener) []listener {
+	type ticket struct {
+		listener
+		at float64
+	}
+	tickets := make([]ticket, len(signers))
+	for i, l := range signers {
+		tickets[i] = ticket{l, rand.ExpFloat64() / float64(l.weight)}
+	}
+	slices.SortFunc(tickets, func(a, b ticket) int { return cmp.Compare(a.at, b.at) })
+	drawn := make([]listener, len(signers))
+	for i, t := range tickets {
+		drawn[i] = t.listener
+	}
+	return drawn
 }
 
 func (b *branch) adopt(child listener, signerCount int) {

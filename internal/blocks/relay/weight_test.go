@@ -1,0 +1,102 @@
+package relay
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+var measure = flag.Bool("measure", false, "print how chunks spread among 200 signers")
+
+var castsOfLiars = []string{"none", "lightest", "heaviest", "region"}
+
+// mute silences as many signers as 30% of the weight allows: the lightest, the heaviest, or those in the
+// producer's region.
+func (w *network) mute(liars string) {
+	var weight uint64
+	for i := range w.signers.Signers {
+		if liars == "lightest" {
+			i = len(w.signers.Signers) - 1 - i
+		}
+		chosen := liars != "none" && (liars != "region" || w.nodes[i].region == w.producer.region)
+		if more := weight + w.signers.Signers[i].Weight; chosen && w.signers.IsQuorum(w.signers.Total()-more) {
+			weight, w.nodes[i].conduct = more, dead
+		}
+	}
+}
+
+// timeToQuorum publishes a block, and returns how long after its last chunk honest signers with 70% of
+// the weight had it all, and the most copies that one signer sent. It gives up after five seconds.
+func (w *network) timeToQuorum(blockBytes, chunks int, filling time.Duration) (took time.Duration, copies float64) {
+	const patience = 5 * time.Second
+	w.follow(firstTurn, 0)
+	w.publish(firstStream, chunks, blockBytes/chunks, filling/time.Duration(chunks))
+	sealed := time.Now()
+	time.Sleep(patience)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	signers := slices.Clone(w.nodes[:len(w.signers.Signers)])
+	slices.SortFunc(signers, func(a, b *node) int { return a.lastDelivery.Compare(b.lastDelivery) })
+	took, weight := patience, uint64(0)
+	for _, n := range signers {
+		copies = max(copies, float64(n.sentBytes)/float64(blockBytes))
+		if n.conduct == honest && len(n.delivered[firstStream]) == chunks && !w.signers.IsQuorum(weight) {
+			i, _ := w.signers.Index(n.key)
+			if weight += w.signers.Signers[i].Weight; w.signers.IsQuorum(weight) {
+				took = n.lastDelivery.Sub(sealed)
+			}
+		}
+	}
+	return took, copies
+}
+
+func TestAPeakBlockSpreadsWhicheverThirtyPercentIsMute(t *testing.T) {
+	for _, liars := range castsOfLiars {
+		t.Run(liars, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				w := newNetwork(t, shape{signers: 200, followers: 5, gigabits: 1})
+				w.mute(liars)
+				took, copies := w.timeToQuorum(1_620_000, 40, 2*time.Second)
+				require.Less(t, took, time.Second)
+				require.Less(t, copies, 40.0)
+			})
+		})
+	}
+}
+
+// TestMeasureMuteRelays is a benchmark, like TestMeasureSpreading. A cell is the worst of six blocks from
+// two regions: the time to a quorum, and the most copies that one signer sent.
+func TestMeasureMuteRelays(t *testing.T) {
+	if !*measure {
+		t.Skip("a benchmark; pass -measure")
+	}
+	for _, load := range []struct {
+		name          string
+		bytes, chunks int
+		gigabits      float64
+	}{{"peak", 1_620_000, 40, 1}, {"shallow", 6_000_000, 120, 1}, {"busy", 30_000_000, 620, 2}} {
+		t.Run(load.name, func(t *testing.T) {
+			row := "| " + load.name
+			for _, liars := range castsOfLiars {
+				var worst time.Duration
+				var most float64
+				for trial := range 6 {
+					synctest.Test(t, func(t *testing.T) {
+						w := newNetwork(t, shape{signers: 200, followers: 5, producerRegion: trial % 2 * 3, gigabits: load.gigabits})
+						w.mute(liars)
+						took, copies := w.timeToQuorum(load.bytes, load.chunks, 2*time.Second)
+						worst, most = max(worst, took), max(most, copies)
+					})
+				}
+				row += fmt.Sprintf(" | %d ms, %.0f copies", worst.Milliseconds(), most)
+			}
+			fmt.Println(row + " |")
+		})
+	}
+}
