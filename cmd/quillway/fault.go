@@ -44,6 +44,7 @@ The network:
 Any node:
   lying_signers     VICTIMS for_ms    vote for everything, and send bad votes and bad relays;
                                       with quiet=true or beside equivocate, they only vote
+  mute_signers      VICTIMS for_ms    stay connected, but relay, vote and answer nothing
   kill              VICTIMS for_ms    lose power, and with it unsynced writes
   stop              VICTIMS for_ms    shut down cleanly
   upgrade           VICTIMS           restart as a stand-in for the next release
@@ -59,7 +60,7 @@ Any node:
 
 split is a list such as 0.5,0.5. VICTIMS are nodes=NAME,... or else role (signer,
 producer, gateway, base, region, all), count or weight_share, and pick (heaviest,
-lightest, random, current). seed repeats a random choice. Without for_ms a fault
+lightest, random, region, current). seed repeats a random choice. Without for_ms a fault
 lasts until it is healed; wipe, corrupt and restore start their victims at once.`
 
 func newFaultCommand() *cobra.Command {

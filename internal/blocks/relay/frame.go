@@ -130,6 +130,12 @@ func (a *ask) Code(c *codec.Codec) {
 	codec.List(c, &a.indexes, maxAsked)
 }
 
+// AskFrame asks for one chunk.
+func AskFrame(id Stream, chunk uint32) []byte { return codec.Encode(&ask{id, []index{index(chunk)}}) }
+
+// IsAsk reports whether a frame asks for chunks.
+func IsAsk(frame []byte) bool { return len(frame) > 0 && frame[0] == kindAsk }
+
 type index uint32
 
 func (i *index) Code(c *codec.Codec) { codeIndex(c, (*uint32)(i)) }

@@ -132,7 +132,7 @@ func (d *Devnet) aimHoldUp(_ context.Context, f *injection, roster fault.Roster)
 	return nil
 }
 
-func (d *Devnet) followHoldUp(ctx context.Context, f *injection) { d.collectDeeds(ctx, f) }
+func (d *Devnet) followDeeds(ctx context.Context, f *injection) { d.collectDeeds(ctx, f) }
 
 func (d *Devnet) aimLyingSigners(ctx context.Context, f *injection, roster fault.Roster) error {
 	if err := aimVictims(d, ctx, f, roster); err != nil {

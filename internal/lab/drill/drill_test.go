@@ -88,6 +88,7 @@ func TestWeightsReachTheirSharesAtAnySize(t *testing.T) {
 	}{
 		{"equivocation", "kill", "heaviest", 0.5}, {"equivocation", "kill", "heaviest", 0.55}, {"wipe", "wipe", "random", 0.25},
 		{"mixed", "backup", "random", 0.3}, {"lying-signers", "lying_signers", "random", 0.39}, {"lying-signers", "lying_signers", "random", 0.3},
+		{"mute-relays", "mute_signers", "lightest", 0.3}, {"mute-relays", "mute_signers", "heaviest", 0.3},
 		{"no-quorum", "kill", "lightest", 0.295}, {"no-quorum", "kill", "heaviest", 0.305}, {"no-quorum", "kill", "heaviest", 0.705},
 	} {
 		d := registry[slices.IndexFunc(registry, func(d *Drill) bool { return d.Name == c.drill })]

@@ -80,6 +80,7 @@ var parameters = map[string]string{
 	"hold_up":          "tactic nodes weight_share gateway for_ms",
 	"omit_switch":      "for_ms",
 	"lying_signers":    victimKeys + " quiet for_ms",
+	"mute_signers":     victimKeys + " for_ms",
 	"partition":        "split producer_side liars nodes bridge for_ms",
 	"kill":             victimKeys + " for_ms",
 	"stop":             victimKeys + " for_ms",
@@ -158,8 +159,8 @@ func (s Spec) Check() error {
 		{s.LossPercent < 0 || s.LossPercent > 100, "loss_percent from 0 to 100"},
 		{!slices.Contains([]string{"", "signer", "producer", "gateway", "base", "region", "all"}, s.Role),
 			"a role of signer, producer, gateway, base, region or all"},
-		{!slices.Contains([]string{"", "heaviest", "lightest", "random", "current"}, s.Pick),
-			"a pick of heaviest, lightest, random or current"},
+		{!slices.Contains([]string{"", "heaviest", "lightest", "random", "region", "current"}, s.Pick),
+			"a pick of heaviest, lightest, random, region or current"},
 	} {
 		if rule.broken {
 			return fmt.Errorf("%s needs %s", s.Kind, rule.need)

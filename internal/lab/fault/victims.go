@@ -188,6 +188,8 @@ func order(nodes []Node, s Spec) {
 		slices.SortStableFunc(nodes, func(a, b Node) int { return cmp.Compare(b.Weight, a.Weight) })
 	case "lightest":
 		slices.SortStableFunc(nodes, func(a, b Node) int { return cmp.Compare(a.Weight, b.Weight) })
+	case "region":
+		slices.SortStableFunc(nodes, func(a, b Node) int { return cmp.Compare(a.Region, b.Region) })
 	default:
 		rand.New(rand.NewPCG(s.Seed, 0)).Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 	}
