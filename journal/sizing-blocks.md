@@ -28,3 +28,20 @@ the pace that the signers have just shown.
 **What is left.** In the second run a producer's first block ever was short too, with almost no reports
 in over a second. Later changes of tenure showed nothing, so the likely cause is TCP's receive buffers
 growing from nothing on links that had never carried bulk data. I did not confirm that.
+
+## Third design: reports alone
+
+**Problem.** The second design also closed the window when a block had taken long to sign, or a turn had ended as `stuck`. That mistook
+distance for load. With 28% of the weight dead, every quorum needed some signers on a slow link. Each block then took over 1.5 s to
+sign, whatever its size, so the window closed below what the peak needs. A backlog grew with every processor idle, gateways complained, and
+each successor did the same. Nobody was lying. And a mandate's cause is unsigned, so whoever made one could close the next producer's window.
+
+**Chosen.** The window now rests on one thing, the *pace*: the best rate at which a quorum has lately reported checking, or has signed for.
+The stream may run 800 ms of that pace ahead of what a quorum has checked, and a peak backlog of 24,576 transfers beyond that. No report can
+take that floor away. Transfers that can wait get less: they go in only if they will have been checked 300 ms after the seal.
+
+**What it gives up.** Signers that cannot check 24,576 transfers within the slack are no longer protected by the window. That is about 2 s at
+80 µs each, eight times what the slowest machine that we have measured takes. The doubling of the slack is what is left for them.
+
+The drill `slow-signers` plays the case. Such a quorum still costs about a second, which is distance, and that puts waits near the 3.5 s at which
+gateways complain. So an election is sometimes followed by one needless hand-off. [The figures](../docs/performance.md) include those.

@@ -142,3 +142,38 @@ costs all 200 signers 2.3 times the tree's bytes and twice its processor time, a
 
 On real machines chunks of a busy stream overtook each other so often that the farthest signers asked for two in three. The first wait
 before a repair is now 75 ms in a large stream, which the table does not include. There the producers sent [3.09 copies](ceiling.md).
+
+# Relays by weight
+
+**Problem.** The promise is about 30% of the *weight*, but relays took turns by head count. With skewed weights the lightest 30% are 137
+of the 200 signers, so most chunks went to relays that were all mute, and repairs asked mute neighbours. The earlier tables missed
+it because their bad relays were spread evenly over the set, and their weights did not matter.
+
+**Chosen.** Within each region the shallow tree's relays are drawn by weight, afresh for each chunk, and so is the peer that is asked for a
+repair. That removed a mechanism: the list of neighbours that had lately been helpful, which a liar could join by sending one chunk.
+
+`go test ./internal/blocks/relay -run MeasureMute -measure` gives the time from a block's last chunk until honest signers with 70% of the
+weight have it all. There are 200 signers in five regions, on a simulated network, and each cell is the worst of six blocks, or of twelve for the shallow tree by weight. The copies
+are the most that any one signer sent.
+
+| Transfers a second | Relays | Nobody mute | The lightest 30% | The heaviest 30% | The producer's region | Copies |
+|---|---|---|---|---|---|---|
+| 5,000 | in turn | 97 ms | **not in 5 s** | 140 ms | 112 ms | 2 to 3 |
+| | by weight | 98 ms | 465 ms | 218 ms | 112 ms | 11 to 23 |
+| 19,000 | in turn | 98 ms | **not in 5 s** | 244 ms | 113 ms | 2 to 3 |
+| | by weight | 99 ms | 625 ms | 462 ms | 113 ms | 9 to 23 |
+| 93,000, on the deep tree | repairs from the helpful | 97 ms | not in 5 s | 322 ms | not in 5 s | 1 to 2 |
+| | repairs by weight | 97 ms | not in 5 s | 515 ms | not in 5 s | 3 to 6 |
+
+It has two prices. The heaviest signer sends 22 copies and not 2, which is 150 Mbit/s at the peak. And heavy liars are now asked more
+often, which costs up to 0.2 s.
+
+**The deep tree is as it was,** and liars break it. Its relays each pass on a few copies of a stream of 30 MB a second, which is all that an
+uplink can bear, so they cannot be concentrated on the heavy. While signers lie we claim only what the shallow tree carries: 19,000 a second.
+
+**Budgets.** The producer draws the trees, so it chooses what each signer sends. The first budget counted only children that were signers, and a
+producer that named signers as followers got 65 copies from each. Now every byte is charged. Repairs had no budget but at the producer. They
+now have a common part, which liars can use up, and a part that is shared out by the askers' weight, which they cannot.
+
+**A relative that we found by asking who ends a search.** It began again whenever its first missing chunk came. So a liar that answered each
+ask with just that chunk kept the asker among its neighbours for good. An answer must now bring half of what was asked for.

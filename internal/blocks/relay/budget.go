@@ -20,9 +20,10 @@ const (
 
 	// Repairs have two parts. The common part goes to whoever asks first, so liars can use it up. The
 	// assured part is shared out by the askers' weight, and nobody can take another's share.
-	commonRepairCopies    = 2
-	assuredRepairCopies   = 4
-	minAssuredRepairBytes = 100 << 10 // two chunks
+	commonRepairCopies      = 2
+	maxWeightedRepairCopies = 8
+	assuredRepairCopies     = 4
+	minAssuredRepairBytes   = 100 << 10 // two chunks
 
 	nonMemberRepairBytesPerSecond = 32 << 20
 )
@@ -35,9 +36,9 @@ func (r *Relay) budget(v turnView) forwardBudget {
 	return forwardBudget{v.weightedCopies(r.self, listeners), listeners * burstBytesPerListener}
 }
 
-// weightedCopies is half as much again as a signer's fair share of the two copies that each listener gets.
+// weightedCopies tops forwardedCopies up to twice a signer's fair share of the two copies that each listener gets.
 func (v turnView) weightedCopies(signer ledger.Key, listeners int) int {
-	return min(int(3*float64(listeners)*v.share(signer)), maxWeightedCopies)
+	return min(max(int(4*float64(listeners)*v.share(signer))-forwardedCopies, 0), maxWeightedCopies)
 }
 
 // share is a signer's part of the weight. Any other member counts as an average signer.
@@ -72,7 +73,8 @@ func (r *Relay) affords(s *stream, h *held, to ledger.Key) bool {
 	}
 	common, assured := s.frameBytes(), minAssuredRepairBytes // the producer's uplink is the scarcest
 	if !producing {
-		common = commonRepairCopies*s.frameBytes() + v.weightedCopies(r.self, len(v.signers.Signers))/4*min(s.frameBytes(), shallowBytes)
+		weighted := min(int(float64(len(v.signers.Signers))*v.share(r.self)), maxWeightedRepairCopies) // the heavy are asked more
+		common = commonRepairCopies*s.frameBytes() + weighted*min(s.frameBytes(), shallowBytes)
 		assured = max(assured, int(assuredRepairCopies*v.share(to)*float64(s.frameBytes())))
 	}
 	if h.repaired[to] || s.repairedBytes+len(h.frame) > common && s.repairedBytesFor[to]+len(h.frame) > assured {

@@ -47,7 +47,7 @@ func TestAProducerCannotHaveEverySignerSendEveryChunkToAll(t *testing.T) {
 			w.mu.Lock()
 			defer w.mu.Unlock()
 			for _, n := range w.nodes {
-				require.LessOrEqual(t, n.sentBytes, 14*chunks*chunkBytes, "named as followers: %v", asFollowers)
+				require.LessOrEqual(t, n.sentBytes, 12*chunks*chunkBytes, "named as followers: %v", asFollowers)
 			}
 		})
 	}
