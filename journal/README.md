@@ -23,7 +23,7 @@ The last section says what became of [the losing designs](#the-losing-designs).
 | [The base chain](base-chain.md) | Raw Bitcoin blocks from both sources, kept in one append-only file. |
 | [Adoption](adoption.md) | A reorg's orphaned blocks are kept as they are, and not replayed. |
 | [Sortition](sortition.md) | The lower median of six burns; copies and order count for nothing. |
-| [Anchors that an outsider posts](hostile-anchors.md) | One reader of a transaction, no skipped switch, final only on a trusted base chain, and a place for each producer. |
+| [Anchors that an outsider posts](hostile-anchors.md) | One reader of a transaction, no skipped switch, final only on a trusted base chain, and a place for each standing producer. |
 | [Starting on an old chain](shortcut.md) | A link in place of the heads between two anchors, and one verdict when a history root lies. |
 | [Judging anchors](judging-anchors.md) | Follow heads down from the anchor, and halt only when somebody must have lied. |
 

@@ -56,4 +56,23 @@ burns. The rest are not even stored.
 
 One junk anchor now costs 5 µs to read, or 42 µs if it names a producer, which is what a junk commitment always cost
 (`BenchmarkJunk`). **What is left:** the four open places cost a pairing each, so someone who pays for them in every base block for a
-year adds about 270 s to a start. And a producer that became standing after the genesis has a place only while it is ranked.
+year adds about 270 s to a start.
+
+## Places for those who stand now
+
+Those places were wrong twice. Once the founders had retired, an outsider who bought the ranking and the open places stopped finality for
+40 base blocks, with no alarm. And each of his eight ranked keys had a place, so twelve junk anchors counted where we had said four.
+
+We had used the ranking and the genesis because a base block can be parsed with nothing else. But the rule only has to be the same
+for every node, and every node knows the head of the last valid anchor, whether it came by heads or by links.
+
+| Weighed | Why not |
+|---|---|
+| Places for the producers standing at the node's tip | Nodes at different heights would count different anchors. |
+| Places for those standing after the last valid anchor, and no more | A successor has no place until its switch is anchored, and those it replaces may be dead or hostile. |
+| More open places as the lag grows | It only raises the outsider's price. |
+| Open to every signed anchor after six base blocks with no valid one | A hostile standing producer anchors one old block in every five base blocks, and the lag never shows. |
+
+So standing producers have places, and every signed anchor counts while finality lags, by base blocks or by the anchored block's date.
+The price is that package `base` now stores every key's newest anchor, as it always stored every commitment, and that junk in a
+lagging base block costs a pairing each. Drill `stopped-finality` plays the attack.

@@ -107,18 +107,33 @@ func BaseMerkle(hashes []Hash, index int) (root Hash, path []Hash) {
 	if len(hashes) == 0 {
 		return Hash{}, nil
 	}
-	level := slices.Clone(hashes)
-	for ; len(level) > 1; index /= 2 {
-		if len(level)%2 == 1 {
-			level = append(level, level[len(level)-1])
+	tree := NewBaseTree(hashes)
+	return tree[len(tree)-1][0], tree.Path(index)
+}
+
+// A BaseTree is the levels of a base block's Merkle tree, from its transactions' hashes up to its root.
+type BaseTree [][]Hash
+
+// NewBaseTree builds the tree once, for a caller that wants many paths.
+func NewBaseTree(hashes []Hash) BaseTree {
+	tree := BaseTree{hashes}
+	for level := hashes; len(level) > 1; level = tree[len(tree)-1] {
+		above := make([]Hash, (len(level)+1)/2)
+		for i := range above {
+			above[i] = basePair(level[2*i], level[min(2*i+1, len(level)-1)])
 		}
-		path = append(path, level[index^1])
-		for i := range len(level) / 2 {
-			level[i] = basePair(level[2*i], level[2*i+1])
-		}
-		level = level[:len(level)/2]
+		tree = append(tree, above)
 	}
-	return level[0], path
+	return tree
+}
+
+// Path returns the siblings on the way from a transaction to the root.
+func (t BaseTree) Path(index int) (path []Hash) {
+	for _, level := range t[:len(t)-1] {
+		path = append(path, level[min(index^1, len(level)-1)])
+		index /= 2
+	}
+	return path
 }
 
 // BaseRootFromPath returns the root that a transaction's hash and path lead to.

@@ -8,49 +8,43 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-// OpenPlaces is how many anchors count in a base block besides those that producers sign.
+// OpenPlaces is how many anchors count in a base block whoever posted them. They go to the highest burns.
 //
-// Verifying a certificate takes a pairing, which every node that ever starts must repeat. So only a few anchors
-// count: the newest of each producer that HasPlace, which junk cannot displace, and this many others, which go
-// to whoever burns the most.
+// Refuting a false certificate takes a pairing, which every node that ever starts must repeat, so junk is
+// given no more room than this. Whether a signed anchor counts without an open place depends on the
+// signed chain, and so is for package finality to say.
 const OpenPlaces = 4
 
-// HasPlace reports whether a producer's signed anchor counts in the child of a base block. The
-// founding standing producers always have a place, since a ranking can be bought.
-func HasPlace(genesis *ledger.Genesis, parent *Block, producer ledger.Key) bool {
-	return parent.Ranking.Has(producer) || genesis.Settings.Standing.Has(producer)
-}
-
-// A candidate is an anchor that is in a base block, and may not count.
+// A candidate is an anchor that is in a base block, and may not be worth keeping.
 type candidate struct {
 	ledger.Posting
 	op, transaction []byte
 	burnt           uint64
 	index           int // of the transaction
+	open            bool
 }
 
-// chooseAnchors takes a block's candidates in base order, and returns those that count.
-func chooseAnchors(genesis *ledger.Genesis, parent *Block, candidates []*candidate) (chosen []*candidate) {
+// keepAnchors returns, in base order, the candidates that may count: the newest that each key has signed, and
+// the unsigned ones that have an open place.
+func keepAnchors(chainID ledger.Hash, candidates []*candidate) []*candidate {
 	slices.SortStableFunc(candidates, func(a, b *candidate) int {
 		return cmp.Or(cmp.Compare(b.BaseHeight, a.BaseHeight), cmp.Compare(b.Height, a.Height))
 	})
-	placed := map[ledger.Key]bool{}
-	var others []*candidate
+	var kept, open []*candidate
+	seen := map[ledger.Key]bool{}
 	for _, c := range candidates {
-		switch {
-		case c.Producer == ledger.Key{} || !HasPlace(genesis, parent, c.Producer):
-			others = append(others, c)
-		case !placed[c.Producer] && c.Signed(genesis.ChainID()):
-			placed[c.Producer], chosen = true, append(chosen, c)
+		if c.Producer == (ledger.Key{}) || !seen[c.Producer] && c.Signed(chainID) {
+			seen[c.Producer], kept = true, append(kept, c)
 		}
 	}
-	slices.SortFunc(others, func(a, b *candidate) int { return cmp.Or(cmp.Compare(b.burnt, a.burnt), cmp.Compare(a.index, b.index)) })
-	for _, c := range others {
-		repeated := slices.ContainsFunc(chosen, func(other *candidate) bool { return bytes.Equal(other.op, c.op) })
-		if len(chosen) < len(placed)+OpenPlaces && !repeated {
-			chosen = append(chosen, c)
+	slices.SortFunc(kept, func(a, b *candidate) int { return cmp.Or(cmp.Compare(b.burnt, a.burnt), cmp.Compare(a.index, b.index)) })
+	for _, c := range kept {
+		repeats := func(other *candidate) bool { return bytes.Equal(other.op, c.op) }
+		if len(open) < OpenPlaces && !slices.ContainsFunc(open, repeats) {
+			c.open, open = true, append(open, c)
 		}
 	}
-	slices.SortFunc(chosen, func(a, b *candidate) int { return cmp.Compare(a.index, b.index) })
-	return chosen
+	kept = slices.DeleteFunc(kept, func(c *candidate) bool { return !c.open && c.Producer == ledger.Key{} })
+	slices.SortFunc(kept, func(a, b *candidate) int { return cmp.Compare(a.index, b.index) })
+	return kept
 }

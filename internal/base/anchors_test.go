@@ -16,23 +16,26 @@ func (w *world) posting(key ed25519.PrivateKey, height, baseHeight uint64) ledge
 	return ledger.NewPosting(w.genesis.ChainID(), key, ledger.Anchor{Height: height}, baseHeight)
 }
 
-// counted returns the heights of the anchors that count in a block of these transactions.
-func (w *world) counted(transactions ...*wire.MsgTx) (heights []uint64) {
+// kept returns the heights of the anchors that are kept of a block of these transactions, by whether they have an open place.
+func (w *world) kept(transactions ...*wire.MsgTx) (open, others []uint64) {
 	for i, tx := range transactions {
 		tx.LockTime = uint32(i) // or two copies of an operation would be one transaction
 	}
 	b, err := w.parse(w.first(transactions...))
 	require.NoError(w.t, err)
 	for _, a := range b.Anchors {
-		heights = append(heights, a.Height)
+		if a.Open {
+			open = append(open, a.Height)
+		} else {
+			others = append(others, a.Height)
+		}
 	}
-	return heights
+	return open, others
 }
 
-func TestNoJunkTakesAProducersPlace(t *testing.T) {
+func TestNoJunkDisplacesTheNewestAnchorThatAKeySigned(t *testing.T) {
 	w := newWorld(t)
 	ranked, standing, stranger := ledgertest.Key("producer"), ledgertest.Key("standing"), ledgertest.Key("stranger")
-	w.genesis.Settings.Standing = ledger.Members{{Key: ledger.KeyOf(standing)}}
 	post := func(p ledger.Posting, burn uint64) *wire.MsgTx { return carrier(t, p.Op(), burn) }
 	forged := w.posting(ranked, 90, 9)
 	forged.BaseHeight++
@@ -43,7 +46,9 @@ func TestNoJunkTakesAProducersPlace(t *testing.T) {
 	block = append(block, post(forged, 9), post(w.posting(stranger, 91, 9), 0),
 		post(w.posting(ranked, 92, 6), 9), // from before a reorg, and posted again by someone else
 		post(w.posting(ranked, 1, 7), 0), post(w.posting(ranked, 2, 7), 0), post(w.posting(standing, 3, 7), 0))
-	require.Equal(t, []uint64{100, 101, 102, 103, 2, 3}, w.counted(block...))
+	open, others := w.kept(block...)
+	require.Equal(t, []uint64{100, 101, 102, 103}, open)
+	require.Equal(t, []uint64{91, 2, 3}, others)
 }
 
 func TestTheOpenPlacesGoToTheHighestBurns(t *testing.T) {
@@ -52,7 +57,9 @@ func TestTheOpenPlacesGoToTheHighestBurns(t *testing.T) {
 	for _, post := range [][2]uint64{{1, 0}, {2, 0}, {3, 5}, {3, 5}, {4, 1}, {5, 9}} {
 		block = append(block, carrier(t, (&ledger.Anchor{Height: post[0]}).Op(), post[1]))
 	}
-	require.Equal(t, []uint64{1, 3, 4, 5}, w.counted(block...))
+	open, others := w.kept(block...)
+	require.Equal(t, []uint64{1, 3, 4, 5}, open)
+	require.Empty(t, others)
 }
 
 // BenchmarkJunk reads a base block of 4,000 junk anchors, and reports the cost of one.

@@ -17,11 +17,12 @@ import (
 
 const (
 	storeName  = "blocks"
-	storeMagic = "quillway base 1\n"
+	storeMagic = "quillway base 2\n"
 	frameBytes = 8 // a record's length and checksum
 
 	hashBuckets   = 1 << 14 // a look-up reads 3 more records for each year of ten-minute blocks
 	cachedRecords = 256
+	cachedOps     = 1 << 15 // about 32 MiB, if someone pays to fill base blocks with anchors
 	recentRecords = 256
 )
 
@@ -67,6 +68,7 @@ type store struct {
 	buckets [hashBuckets]offset
 	recent  []offset
 	cache   map[offset]*blockRecord
+	ops     int // in the cached records
 	broken  bool
 }
 
@@ -156,10 +158,15 @@ func (s *store) admit(r *blockRecord, frame [frameBytes]byte) {
 func bucketOf(hash ledger.Hash) uint16 { return binary.BigEndian.Uint16(hash[:]) % hashBuckets }
 
 func (s *store) remember(r *blockRecord) {
-	for at := range s.cache { // a map's order is random, which is a good enough choice of victim
-		if len(s.cache) < cachedRecords {
+	if s.cache[r.at] != nil {
+		return
+	}
+	s.ops += len(r.Anchors) + len(r.Commitments)
+	for at, victim := range s.cache { // a map's order is random, which is a good enough choice of victim
+		if len(s.cache) < cachedRecords && s.ops <= cachedOps {
 			break
 		}
+		s.ops -= len(victim.Anchors) + len(victim.Commitments)
 		delete(s.cache, at)
 	}
 	s.cache[r.at] = r

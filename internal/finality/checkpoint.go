@@ -1,6 +1,8 @@
 package finality
 
 import (
+	"slices"
+
 	"github.com/tallyport/quillway/internal/base"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
@@ -43,8 +45,16 @@ func (r *rules) followCheckpoint() bool {
 		return false
 	}
 	validAnchors := make([]validAnchor, len(saved.validAnchors))
+	settings, switches := &r.genesis.Settings, r.chain.Switches()
 	for i, valid := range saved.validAnchors {
-		valid.signers = r.signersAt(valid.height + 1)
+		if _, switched := slices.BinarySearch(switches, valid.height); switched { // every switch block has a valid anchor
+			signed, err := r.chain.Signed(valid.height)
+			if err != nil {
+				return false
+			}
+			settings = signed.Switch.Settings
+		}
+		valid.signers, valid.settings = r.signersAt(valid.height+1), settings
 		if valid.signers == nil {
 			return false
 		}
@@ -61,10 +71,11 @@ func (cp *checkpoint) Code(c *codec.Codec) {
 	codec.List(c, &cp.validAnchors, maxCheckpointAnchors)
 }
 
-// Code implements codec.Value. It leaves out the signers, which the chain knows.
+// Code implements codec.Value. It leaves out the signers and settings, which the chain knows.
 func (valid *validAnchor) Code(c *codec.Codec) {
 	c.U64(&valid.height)
 	valid.hash.Code(c)
+	c.U64(&valid.timeMillis)
 	c.U64(&valid.baseHeight)
 	index := uint32(valid.index)
 	c.U32(&index)

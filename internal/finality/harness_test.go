@@ -29,7 +29,11 @@ type world struct {
 func newWorld(t testing.TB) *world { return newWorldOn(t, nil) }
 
 func newWorldOn(t testing.TB, mempool simchain.Backend) *world {
-	w := &world{t: t, honest: chaintest.New(t, simchain.NewGenesis(time.Hour), 2)}
+	return newWorldFrom(t, simchain.NewGenesis(time.Hour), mempool)
+}
+
+func newWorldFrom(t testing.TB, origin ledger.BaseGenesis, mempool simchain.Backend) *world {
+	w := &world{t: t, honest: chaintest.New(t, origin, 2)}
 	var err error
 	w.miner, err = simchain.Open(simchain.Config{Genesis: w.honest.Genesis, Backend: mempool})
 	require.NoError(t, err)

@@ -145,19 +145,19 @@ func (tr *Tracker) linksOf(block *base.Block, final []validAnchor) (links []Link
 	}
 	before := countThrough(final, block.Height-1)
 	for index, a := range block.Anchors {
-		last, signers := heightOf(final[:before]), signersAfter(tr.config.Genesis, final[:before])
+		last := lastOf(tr.config.Genesis, final[:before])
 		valid := before < len(final) && final[before].baseHeight == block.Height && final[before].index == index
 		if valid {
 			before++
 		}
-		if a.Height <= last {
+		if a.Height <= last.height || !last.counts(block, &a) {
 			continue
 		}
-		link, err := NewLink(tr.config.Chain, a.Height, last)
+		link, err := NewLink(tr.config.Chain, a.Height, last.height)
 		if err != nil || link.Head.Hash() != a.Hash {
 			continue
 		}
-		_, belongs := link.Head.SignersAfter(signers)
+		_, belongs := link.Head.SignersAfter(last.signers)
 		if valid || !belongs {
 			link.BaseHeight, link.Index = block.Height, uint32(index)
 			links = append(links, *link)

@@ -195,6 +195,9 @@ func (r *rules) readAnchors(in *input) {
 // and can make the node wait for heads, and only a quorum can make such an anchor.
 func (r *rules) judge(block *base.Block, a *base.Anchor, in *input) bool {
 	if r.awaited == nil {
+		if !lastOf(r.genesis, r.validAnchors).counts(block, a) {
+			return true
+		}
 		if r.isDamaged(a.Height) {
 			return a.Height <= heightOf(r.validAnchors) // otherwise it may be valid, and has to wait for the repair
 		}
@@ -283,7 +286,7 @@ func (r *rules) accept(check *ancestryCheck, shared uint64) bool {
 		}
 		head = &signed.Head
 	}
-	signers, valid := head.SignersAfter(r.signersAfter(r.validAnchors))
+	accepted, valid := r.asValid(head)
 	if !valid {
 		return true
 	}
@@ -291,8 +294,23 @@ func (r *rules) accept(check *ancestryCheck, shared uint64) bool {
 		r.pinned.hashes = append(r.pinned.hashes, check.hashAt(height))
 	}
 	r.pinned.end = a.Height
-	r.validAnchors = append(r.validAnchors, validAnchor{a.Height, a.Hash, r.next.baseHeight, r.next.index, signers})
+	r.validAnchors = append(r.validAnchors, accepted)
 	return true
+}
+
+// asValid describes the anchor at next, given its head. It returns false if the anchor skips a switch.
+func (r *rules) asValid(head *ledger.Head) (validAnchor, bool) {
+	last := lastOf(r.genesis, r.validAnchors)
+	valid := validAnchor{
+		height: head.Height, hash: head.Hash(), timeMillis: head.TimeMillis,
+		baseHeight: r.next.baseHeight, index: r.next.index, settings: last.settings,
+	}
+	if head.Switch != nil {
+		valid.settings = head.Switch.Settings
+	}
+	var belongs bool
+	valid.signers, belongs = head.SignersAfter(last.signers)
+	return valid, belongs
 }
 
 // dismissedBefore reports whether an anchor that is not ours was found invalid before a restart: it is a kept
@@ -383,14 +401,7 @@ func (r *rules) signersAt(height uint64) *ledger.SignerSet {
 }
 
 func (r *rules) signersAfter(validAnchors []validAnchor) *ledger.SignerSet {
-	return signersAfter(r.genesis, validAnchors)
-}
-
-func signersAfter(genesis *ledger.Genesis, validAnchors []validAnchor) *ledger.SignerSet {
-	if len(validAnchors) == 0 {
-		return genesis.Signers
-	}
-	return validAnchors[len(validAnchors)-1].signers
+	return lastOf(r.genesis, validAnchors).signers
 }
 
 // isFinal reports whether our block at a height is known and final. It may run ahead of the View.
@@ -478,6 +489,9 @@ func (r *rules) alarms() []Alarm {
 	if r.now.Sub(r.advanced) >= blocksTimeout {
 		alarms = append(alarms, Alarm{BlocksMissing, fmt.Sprintf("a valid anchor covers block %d, and no peer has given it or a later "+
 			"snapshot. Check this node's connections; it waits until one does", r.tip.Height+1)})
+	}
+	if alarm, lags := r.lagAlarm(); lags {
+		alarms = append(alarms, alarm)
 	}
 	return alarms
 }

@@ -75,12 +75,12 @@ func (r *rules) skip(check *ancestryCheck) bool {
 		return false
 	}
 	a := check.anchor
-	signers, belongs := check.link.Head.SignersAfter(r.signersAfter(r.validAnchors))
+	accepted, belongs := r.asValid(&check.link.Head)
 	if belongs && !r.linksToLast(check) {
 		return false // its parents may still lead there
 	}
 	if belongs {
-		r.validAnchors = append(r.validAnchors, validAnchor{a.Height, a.Hash, r.next.baseHeight, r.next.index, signers})
+		r.validAnchors = append(r.validAnchors, accepted)
 		r.pinned, r.skipped, r.advanced = pinnedHashes{end: a.Height}, a.Height, r.now
 	}
 	r.learned = append(r.learned, *check.link)

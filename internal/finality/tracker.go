@@ -13,8 +13,8 @@
 //   - The final height is on disk before it is published, and never falls, even in a reorg.
 //   - Only a quorum's certificate can halt a node. A peer's claim, a junk anchor or a damaged disk cannot.
 //
-// The rules are in rules.go, ancestry.go and shortcut.go, and are pure. Tracker runs them against clock and
-// disk.
+// The rules are in rules.go, places.go, ancestry.go and shortcut.go, and are pure. Tracker runs them against
+// clock and disk.
 package finality
 
 import (
@@ -321,7 +321,7 @@ func (tr *Tracker) announce(old, view *View) {
 		tr.config.Log.Warn("kept a rival block as evidence", "height", rival.Height, "hash", rival.Hash, "verdict", rival.Verdict)
 	}
 	if len(old.Alarms) > 0 && len(view.Alarms) == 0 {
-		tr.config.Log.Info("the alarm is over: this node no longer lacks what an anchor names")
+		tr.config.Log.Info("the alarm is over", "kind", old.Alarms[0].Kind)
 	}
 }
 
@@ -341,7 +341,7 @@ func (tr *Tracker) register() error {
 	})
 	gauge("rivals", "Certified blocks of other chains that are kept as evidence.", nil, func(v *View) uint64 { return uint64(len(v.Rivals)) })
 	gauge("halted", "1 while an alarm keeps this node from confirming.", nil, func(v *View) uint64 { return one(v.Halted) })
-	for _, kind := range []AlarmKind{RivalChain, RivalWithheld, FinalDropped, HeadsWithheld, HeadsMissing, BlocksMissing} {
+	for _, kind := range []AlarmKind{RivalChain, RivalWithheld, FinalDropped, HeadsWithheld, HeadsMissing, BlocksMissing, FinalityLags} {
 		gauge("alarm", "1 while an alarm of this kind is raised.", prometheus.Labels{"kind": string(kind)}, func(v *View) uint64 {
 			return one(slices.ContainsFunc(v.Alarms, func(a Alarm) bool { return a.Kind == kind }))
 		})

@@ -78,6 +78,27 @@ func covers(validAnchors []validAnchor, fork *base.Fork) (list []Cover) {
 	return list
 }
 
+// Anchors returns those of a base block, on any fork, that are valid or have an open place. The rest may be
+// thousands, all of them junk.
+func (v *View) Anchors(block *base.Block) (list []Cover) {
+	var depth uint64
+	var valid []validAnchor
+	if v.Fork.Contains(block.Hash) && block.Height > 0 {
+		depth = v.Fork.Tip().Height - block.Height + 1
+		valid = v.validAnchors[countThrough(v.validAnchors, block.Height-1):countThrough(v.validAnchors, block.Height)]
+	}
+	for i := range block.Anchors {
+		isValid := len(valid) > 0 && valid[0].index == i
+		if isValid {
+			valid = valid[1:]
+		}
+		if isValid || block.Anchors[i].Open {
+			list = append(list, Cover{&block.Anchors[i], block, depth})
+		}
+	}
+	return list
+}
+
 // Orphaned reports whether a turn's base block has lost to this fork. A turn with more work than the fork is
 // not orphaned: this node has just not seen its base block yet.
 func (v *View) Orphaned(turn ledger.Turn) bool {
@@ -110,9 +131,11 @@ func (v *View) Since(old *View) Change {
 type validAnchor struct {
 	height     uint64
 	hash       ledger.Hash
+	timeMillis uint64 // of the anchored block
 	baseHeight uint64
 	index      int               // among that block's anchors
 	signers    *ledger.SignerSet // in force after the anchored block
+	settings   *ledger.Settings  // likewise
 }
 
 // heightOf returns the height of the last anchor, or 0.
@@ -145,7 +168,7 @@ func countFinal(validAnchors []validAnchor, fork *base.Fork) int {
 type AlarmKind string
 
 // The first three stay, across restarts, until Acknowledge; the others end with their cause. A node
-// that is merely cut off from its peers can raise the last two.
+// that is merely cut off from its peers can raise HeadsMissing and BlocksMissing.
 const (
 	RivalChain    AlarmKind = "rival_chain"    // a certified chain forks from ours above the final height; halts
 	RivalWithheld AlarmKind = "rival_withheld" // a rival is anchored, and its heads cannot be had; halts
@@ -153,6 +176,7 @@ const (
 	HeadsWithheld AlarmKind = "heads_withheld" // a quorum of signers lacks the heads behind a well-certified anchor; halts
 	HeadsMissing  AlarmKind = "heads_missing"  // no peer within reach has them
 	BlocksMissing AlarmKind = "blocks_missing" // the blocks behind a valid anchor cannot be had
+	FinalityLags  AlarmKind = "finality_lags"  // base blocks come, and a signed block gets no anchor
 )
 
 func (k AlarmKind) halts() bool { return k == RivalChain || k == RivalWithheld || k == HeadsWithheld }

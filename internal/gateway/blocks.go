@@ -198,26 +198,22 @@ func (req *request) baseBlocks(in *baseInput) (api.Base, error) {
 	reply := api.Base{Tip: describeBaseTip(fork.Tip()), Blocks: []api.BaseBlock{}}
 	for _, b := range req.node.Base().Recent(in.Limit) {
 		if b.Work.Compare(fork.Tip().Work) <= 0 { // the tracker has not yet seen one with more work
-			reply.Blocks = append(reply.Blocks, describeBaseBlock(fork, b))
+			reply.Blocks = append(reply.Blocks, describeBaseBlock(s.view, b))
 		}
 	}
 	return reply, nil
 }
 
-func describeBaseBlock(fork *base.Fork, b *base.Block) api.BaseBlock {
+func describeBaseBlock(view *finality.View, b *base.Block) api.BaseBlock {
 	described := api.BaseBlock{
 		Height: b.Height, Hash: b.Hash.String(), Parent: b.Header.Parent().String(), Work: hex.EncodeToString(b.Work[:]),
-		TimeMs: uint64(b.Header.Time().UnixMilli()), Orphaned: !fork.Contains(b.Hash), Header: raw(&b.Header),
+		TimeMs: uint64(b.Header.Time().UnixMilli()), Orphaned: !view.Fork.Contains(b.Hash), Header: raw(&b.Header),
 		Ranking: describeRanking(b.Ranking), Commitments: []api.Commitment{}, Anchors: []api.Anchor{},
 	}
 	for _, m := range b.Commitments {
 		described.Commitments = append(described.Commitments, api.Commitment{Producer: m.Key.String(), Burn: m.Burn, Late: m.BaseHeight < b.Height})
 	}
-	for i := range b.Anchors {
-		cover := finality.Cover{Anchor: &b.Anchors[i], Base: b}
-		if !described.Orphaned {
-			cover.Depth = fork.Tip().Height - b.Height + 1
-		}
+	for _, cover := range view.Anchors(b) {
 		described.Anchors = append(described.Anchors, describeCover(cover))
 	}
 	return described

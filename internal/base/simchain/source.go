@@ -90,12 +90,13 @@ func (v clientView) post(p posting) error {
 // it for the next block, since anyone can replay an older one.
 func (v clientView) posterOf(op []byte) poster {
 	tip, chainID := v.Chain.Tip(), v.genesis.ChainID()
+	known := func(key ledger.Key) bool { return tip.Ranking.Has(key) || v.genesis.Settings.Standing.Has(key) }
 	anchor, err := ledger.ParsePosting(op)
-	if err == nil && anchor.BaseHeight >= tip.Height && base.HasPlace(v.genesis, tip, anchor.Producer) && anchor.Signed(chainID) {
+	if err == nil && anchor.BaseHeight >= tip.Height && known(anchor.Producer) && anchor.Signed(chainID) {
 		return poster{producer: anchor.Producer}
 	}
 	bid, err := ledger.ParseCommitment(chainID, op)
-	if err == nil && bid.BaseHeight > tip.Height && base.HasPlace(v.genesis, tip, bid.Key) {
+	if err == nil && bid.BaseHeight > tip.Height && known(bid.Key) {
 		return poster{producer: bid.Key}
 	}
 	return poster{client: v.client}

@@ -31,6 +31,7 @@ func New(t testing.TB, base ledger.BaseGenesis, opening uint64) *Story {
 	signers := ledgertest.NewSigners(0, 1)
 	genesis := signers.Genesis()
 	genesis.Base = base
+	genesis.TimeMillis = max(genesis.TimeMillis, uint64(base.Header.Time().UnixMilli()))
 	var err error
 	genesis.Opening, err = accounts.DevOpening(opening, ledger.DevOpening{Keyed: 1, Balance: 1 << 30}, nil)
 	require.NoError(t, err)
@@ -71,6 +72,17 @@ func (s *Story) Renew() *Story {
 	next := *s.Signers[s.Height()]
 	next.Set = &ledger.SignerSet{Epoch: next.Set.Epoch + 1, Signers: next.Set.Signers}
 	return s.switchTo(&next)
+}
+
+// Amend adds a block that changes the default settings. Later blocks keep them until the next switch.
+func (s *Story) Amend(edit func(*ledger.Settings)) *Story {
+	settings, old := ledgertest.Settings(), s.Signers[s.Height()]
+	edit(settings)
+	next := *old
+	next.Set = &ledger.SignerSet{Epoch: next.Set.Epoch + 1, Signers: next.Set.Signers}
+	s.Add(1, func(b *ledger.Block) { b.SetSwitch(old.Approve(s.Genesis.ChainID(), next.Set, settings)) })
+	s.Signers[s.Height()] = &next
+	return s
 }
 
 func (s *Story) switchTo(next *ledgertest.Signers) *Story {

@@ -90,8 +90,11 @@ func (a *auditor) checkMandates(ctx context.Context, t *baseTree) error {
 func (a *auditor) readAnchors(b *baseBlock, verdicts map[string]bool) {
 	b.anchored, b.anchoredIn = b.parent.anchored, b.parent.anchoredIn
 	for _, anchor := range b.anchors {
+		if !anchor.open && !a.hasPlace(b, anchor.Producer) {
+			continue
+		}
 		certifiedBy := func(signers *jury) bool {
-			key := string(anchor.Op()) + signers.Hash().String() // forks repeat anchors
+			key := string(anchor.Anchor.Op()) + signers.Hash().String() // forks repeat anchors
 			if _, ok := verdicts[key]; !ok {
 				verdicts[key] = signers.certified(ledger.Signing(anchor.Height, anchor.Hash), anchor.Certificate) == nil
 			}
@@ -110,6 +113,31 @@ func (a *auditor) readAnchors(b *baseBlock, verdicts map[string]bool) {
 			b.anchored, b.anchoredIn = anchor.Height, b
 		}
 	}
+}
+
+// hasPlace reports whether the anchor that a key has signed counts, at this point of a base block: the key is
+// standing after the last valid anchor, or six base blocks have come since that anchor or since its block.
+func (a *auditor) hasPlace(b *baseBlock, producer ledger.Key) bool {
+	if producer == (ledger.Key{}) {
+		return false
+	}
+	standing, dated, landed := a.Genesis.Settings.Standing, a.Genesis.TimeMillis, a.Genesis.Base.Height
+	if b.anchoredIn != nil {
+		dated, landed = a.chain.blocks[b.anchored].TimeMillis, b.anchoredIn.height
+	}
+	for _, block := range a.chain.blocks[1 : b.anchored+1] {
+		if block.Switch != nil {
+			standing = block.Switch.Settings.Standing
+		}
+	}
+	since := 0
+	for at := b; at != nil && at.dateMillis > dated && since < finalDepth; at = at.parent {
+		since++
+		if at.parent == nil {
+			since = finalDepth // there are no earlier ones
+		}
+	}
+	return standing.Has(producer) || since == finalDepth || b.height-landed >= finalDepth
 }
 
 // buried returns the block that is finalDepth deep when b is the tip, or the genesis's.

@@ -32,14 +32,15 @@ type baseTree struct {
 }
 
 type baseBlock struct {
-	hash   ledger.Hash
-	parent *baseBlock // nil for the genesis's
-	height uint64
-	work   *big.Int // of its fork
-	seed   ledger.Hash
+	hash       ledger.Hash
+	parent     *baseBlock // nil for the genesis's
+	height     uint64
+	work       *big.Int // of its fork
+	seed       ledger.Hash
+	dateMillis uint64
 
 	commitments []ledger.Commitment // those that count, in base order
-	anchors     []ledger.Anchor     // those that count, valid or not
+	anchors     []posted            // those that may count, valid or not
 	ranking     ledger.Ranking
 
 	anchored   uint64     // the height of the last valid anchor of its fork
@@ -54,7 +55,7 @@ func (a *auditor) openBase(ctx context.Context) (*baseTree, error) {
 	}
 	origin := a.Genesis.Base
 	first := &baseBlock{hash: origin.Header.Hash(), height: origin.Height, work: origin.Header.Work().Big(), ranking: a.Genesis.Ranking}
-	first.seed = first.hash
+	first.seed, first.dateMillis = first.hash, uint64(origin.Header.Time().UnixMilli())
 	t := &baseTree{source: persistent{a.Base}, genesis: a.Genesis, blocks: map[ledger.Hash]*baseBlock{first.hash: first}}
 	hash, err := t.source.Tip(ctx)
 	if err != nil {
@@ -106,7 +107,7 @@ func (t *baseTree) block(ctx context.Context, hash ledger.Hash) (*baseBlock, err
 func (b *baseBlock) child(c *carrier, genesis *ledger.Genesis) *baseBlock {
 	next := &baseBlock{hash: c.header.Hash(), parent: b, height: b.height + 1, work: new(big.Int).Add(b.work, c.header.Work().Big())}
 	next.seed = hashPair(b.seed, next.hash)
-	next.anchors = countedAnchors(c.ops, b.ranking, genesis)
+	next.anchors, next.dateMillis = postedAnchors(c.ops, genesis.ChainID()), uint64(c.header.Time().UnixMilli())
 	for _, op := range c.ops {
 		m, err := ledger.ParseCommitment(genesis.ChainID(), op.data)
 		if err == nil && m.Burn >= 1 && m.Burn <= op.burnt && m.BaseHeight <= next.height && next.height-m.BaseHeight < window {
@@ -117,35 +118,41 @@ func (b *baseBlock) child(c *carrier, genesis *ledger.Genesis) *baseBlock {
 	return next
 }
 
-// countedAnchors returns, in base order, the newest anchor that each producer with a place has
-// signed, and the four others that burnt the most.
-func countedAnchors(ops []operation, ranking ledger.Ranking, genesis *ledger.Genesis) (anchors []ledger.Anchor) {
+type posted struct {
+	ledger.Posting
+	open bool // it has an open place
+}
+
+// postedAnchors returns, in base order, the newest anchor that each key has signed and all that are unsigned. The
+// four that burnt the most have the open places.
+func postedAnchors(ops []operation, chainID ledger.Hash) (anchors []posted) {
 	const openPlaces = 4
-	postings, newest := make([]ledger.Posting, len(ops)), map[ledger.Key]int{}
-	var open []int
+	postings, newest := make([]posted, len(ops)), map[ledger.Key]int{}
+	var kept []int
 	for i, op := range ops {
 		p, err := ledger.ParsePosting(op.data)
-		postings[i] = p
+		postings[i].Posting = p
 		rival, known := newest[p.Producer]
 		switch {
 		case err != nil:
-		case p.Producer == ledger.Key{} || !ranking.Has(p.Producer) && !genesis.Settings.Standing.Has(p.Producer):
-			open = append(open, i)
-		case !p.Signed(genesis.ChainID()):
+		case p.Producer == ledger.Key{}:
+			kept = append(kept, i)
+		case !p.Signed(chainID):
 		case !known || cmp.Or(cmp.Compare(p.BaseHeight, postings[rival].BaseHeight), cmp.Compare(p.Height, postings[rival].Height)) > 0:
 			newest[p.Producer] = i
 		}
 	}
-	slices.SortStableFunc(open, func(a, b int) int { return cmp.Compare(ops[b].burnt, ops[a].burnt) })
-	counted, seen := slices.Collect(maps.Values(newest)), map[string]bool{}
-	for _, i := range open {
+	kept = slices.AppendSeq(kept, maps.Values(newest))
+	slices.SortFunc(kept, func(a, b int) int { return cmp.Or(cmp.Compare(ops[b].burnt, ops[a].burnt), cmp.Compare(a, b)) })
+	seen := map[string]bool{}
+	for _, i := range kept {
 		if len(seen) < openPlaces && !seen[string(ops[i].data)] {
-			counted, seen[string(ops[i].data)] = append(counted, i), true
+			postings[i].open, seen[string(ops[i].data)] = true, true
 		}
 	}
-	slices.Sort(counted)
-	for _, i := range counted {
-		anchors = append(anchors, postings[i].Anchor)
+	slices.Sort(kept)
+	for _, i := range kept {
+		anchors = append(anchors, postings[i])
 	}
 	return anchors
 }

@@ -31,7 +31,6 @@ type Checkup struct {
 	BaseError    string        `json:"base_error,omitempty"`
 	BaseAge      time.Duration `json:"base_age_ns"`
 	BaseInterval time.Duration `json:"base_interval_ns"`
-	AnchorLag    time.Duration `json:"anchor_lag_ns"`
 
 	Disk node.DiskOutlook `json:"disk,omitzero"`
 
@@ -52,8 +51,8 @@ func (s *service) checkup(ctx context.Context, n *node.Node, key ledger.Key) Che
 		Flowing: n.Flowing(), TipAge: time.Since(n.Chain().Tip().Time()), Trouble: n.State().Trouble,
 		Backlog: n.Backlog(), Stalled: textOf(n.Stalled()), Alarms: alarms, Convicted: len(n.Evidence()) + len(n.FalseMandates()),
 		BaseError: textOf(n.Base().Failing()), BaseAge: time.Since(n.Base().Fork().Tip().Header.Time()),
-		BaseInterval: s.genesis.BaseInterval(), AnchorLag: n.Lag(view.AnchoredHeight),
-		Disk: n.DiskOutlook(), Signers: signers, Producers: producers,
+		BaseInterval: s.genesis.BaseInterval(),
+		Disk:         n.DiskOutlook(), Signers: signers, Producers: producers,
 	}
 }
 

@@ -48,7 +48,7 @@ type Config struct {
 	API       string `toml:"api,omitempty" comment:"Where to serve HTTP to wallets and the explorer, or, for the base chain, to nodes."`
 	Admin     string `toml:"admin,omitempty" comment:"Optional: where to serve the doctor, /metrics, /healthz, /readyz, /state and /debug/pprof. Keep it private."`
 
-	Burn           uint64 `toml:"burn,omitempty" comment:"What this producer burns in each commitment. Its chance of a tenure follows its burn."`
+	Burn           uint64 `toml:"burn,omitempty" comment:"What this producer burns in each commitment. Its chance of a tenure follows its burn. With 0 it does not bid, which suits a standing producer."`
 	Balances       string `toml:"balances,omitempty" comment:"Optional: the opening balances, read at the first start. Without them it asks its peers."`
 	Retention      string `toml:"retention,omitempty" comment:"Which block bodies to keep: all (a gateway's default), or recent, which drops those below a final snapshot."`
 	TraceBlocks    uint64 `toml:"trace_blocks,omitempty" comment:"Optional: a node that is far behind fetches the heads of about this many of the newest blocks, 20000 unless set, and skips older ones."`
@@ -75,7 +75,7 @@ type Peer struct {
 // role needs genesis and data, and takes the log settings.
 var settings = map[Role]struct{ needed, optional string }{
 	Base:     {"api", ""},
-	Producer: {"key votes listen advertise burn base.url", "admin balances retention"},
+	Producer: {"key votes listen advertise base.url", "burn admin balances retention"},
 	Signer:   {"key votes listen base.url", "admin balances retention"},
 	Gateway:  {"key api base.url", "clients listen admin balances retention archive"},
 }

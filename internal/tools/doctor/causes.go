@@ -128,8 +128,6 @@ func warnings(c *service.Checkup) (warnings []string) {
 		add("This node cannot follow the base chain (%s). Check that node, and the setting base.url.", printable(c.BaseError))
 	case c.BaseAge > timeout:
 		add("The last base block is %s old, so nothing becomes anchored or final. Check the base chain's node.", c.BaseAge.Round(time.Second))
-	case c.AnchorLag > timeout && c.Flowing:
-		add("A block that is %s old is not anchored yet. Check the producers' funds and base nodes.", c.AnchorLag.Round(time.Second))
 	}
 	if c.Disk.Warning() != "" {
 		add("%s", c.Disk.Warning())

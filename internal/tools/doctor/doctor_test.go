@@ -67,7 +67,6 @@ func TestEachCauseIsToldApart(t *testing.T) {
 		"last base block is 1h0m0s old":     func(c *service.Checkup) { c.BaseAge = time.Hour },
 		"but wallets have lately waited 9s": func(c *service.Checkup) { c.Flowing, c.Backlog = true, 9*time.Second },
 		"will be full in 1.4 days":          func(c *service.Checkup) { c.Disk = node.DiskOutlook{Cause: "why", DaysLeft: 1.42} },
-		"is not anchored yet":               func(c *service.Checkup) { c.Flowing, c.AnchorLag = true, time.Hour },
 		`\x1b[2J`:                           func(c *service.Checkup) { c.Signers[0].Name, c.Signers[0].Connected = "\x1b[2J", false },
 	} {
 		c := stopped(1, 1, 1, 1)

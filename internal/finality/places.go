@@ -1,0 +1,50 @@
+package finality
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tallyport/quillway/internal/base"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// counts reports whether the anchor that comes after this valid one is to be judged at all.
+//
+// Junk costs every node a pairing, so it gets only the open places, and a standing producer has a place that junk
+// cannot take. That is not enough. A new standing producer is unknown until its switch block is anchored, and
+// those that it replaces may be dead or hostile. So while finality lags, every signed anchor counts.
+//
+// Invariant: the answer depends only on the base chain and on the last valid anchor's head. Every node has seen
+// that head, whether it judged by heads or by links, so all nodes count the same anchors.
+func (valid validAnchor) counts(block *base.Block, a *base.Anchor) bool {
+	return a.Open || valid.settings.Standing.Has(a.Producer) || valid.lagsAt(block)
+}
+
+// lagsAt reports whether a base block is the sixth or a later one since the anchor landed, or since its block was
+// made. The first test does without dates, which may be wrong. The second keeps a hostile standing producer from
+// hiding the lag with anchors of old blocks.
+func (valid validAnchor) lagsAt(block *base.Block) bool {
+	return block.Height >= valid.baseHeight+ledger.FinalDepth || valid.timeMillis < block.EarliestMillis
+}
+
+// lastOf returns the last of some valid anchors. If there is none, the genesis stands in for it.
+func lastOf(genesis *ledger.Genesis, validAnchors []validAnchor) validAnchor {
+	if len(validAnchors) == 0 {
+		return validAnchor{baseHeight: genesis.Base.Height, timeMillis: genesis.TimeMillis, signers: genesis.Signers, settings: &genesis.Settings}
+	}
+	return validAnchors[len(validAnchors)-1]
+}
+
+// lagAlarm returns the alarm for a block that has waited for an anchor through six base blocks. Base blocks can
+// come in a burst, so six usual intervals must have passed too. A node with anchors still to judge cannot tell.
+func (r *rules) lagAlarm() (Alarm, bool) {
+	oldest := heightOf(r.validAnchors) + 1
+	if !r.current || r.next.baseHeight <= r.fork.Tip().Height || oldest > r.tip.Height {
+		return Alarm{}, false
+	}
+	signed, err := r.chain.Signed(oldest)
+	lags := err == nil && signed.TimeMillis < r.fork.Tip().EarliestMillis &&
+		r.now.Sub(signed.Time()) > time.Duration(ledger.FinalDepth)*r.genesis.BaseInterval()
+	return Alarm{FinalityLags, fmt.Sprintf("block %d has had no anchor for %d base blocks or more, so nothing new becomes final and no "+
+		"block is pruned. Check the standing producers, their funds and their base nodes", oldest, ledger.FinalDepth)}, lags
+}

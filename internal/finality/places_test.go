@@ -1,0 +1,131 @@
+package finality
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/internal/base"
+	"github.com/tallyport/quillway/internal/base/simchain"
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
+	"github.com/tallyport/quillway/ledger/ledgertest"
+)
+
+// mineBought adds a base block in which junk has every open place, and in which a key has signed an anchor.
+func (w *world) mineBought(key string, a ledger.Anchor) {
+	source, height := w.miner.Source("anyone"), w.miner.Tip().Height
+	for i := range base.OpenPlaces {
+		require.NoError(w.t, source.Post(w.t.Context(), (&ledger.Anchor{Height: 1 << 40, Hash: ledger.Hash{byte(i)}}).Op(), 1))
+	}
+	posting := ledger.NewPosting(w.honest.Genesis.ChainID(), ledgertest.Key(key), a, height)
+	require.NoError(w.t, source.Post(w.t.Context(), posting.Op(), 0))
+	w.mine()
+}
+
+// newOldWorld was founded a day ago, so that its blocks can be dated before its base blocks.
+func newOldWorld(t *testing.T) *world {
+	origin := simchain.NewGenesis(time.Hour)
+	origin.Header = ledger.BaseHeader(simchain.Template{Time: time.Now().Add(-24 * time.Hour), Bits: origin.EasiestBits}.Mine())
+	return newWorldFrom(t, origin, nil)
+}
+
+// verdicts leaves out of valid anchors what their sets have cached.
+func verdicts(validAnchors []validAnchor) (list []any) {
+	for _, valid := range validAnchors {
+		list = append(list, []any{codec.Encode(&valid), valid.signers.Hash(), valid.settings.Hash()})
+	}
+	return list
+}
+
+// succession is a world in which block 3 makes "successor" stand in the place of "producer". Its blocks have the
+// given date, which decides whether base blocks seem to have come since.
+func succession(t *testing.T, date time.Time) *world {
+	w := newOldWorld(t)
+	w.honest.Add(1, func(b *ledger.Block) { b.TimeMillis = uint64(date.UnixMilli()) }).Grow(2).Amend(func(s *ledger.Settings) {
+		s.Standing[0].Key = ledger.KeyOf(ledgertest.Key("successor"))
+	}).Grow(9)
+	w.bury()
+	w.mine(w.honest.Anchor(1))
+	return w
+}
+
+func TestTheProducersThatStandNowHaveAPlaceAndNoOthers(t *testing.T) {
+	w := succession(t, time.Now().Add(time.Hour))
+	n := w.newNode(9)
+	for _, c := range []struct {
+		key              string
+		height, anchored uint64
+	}{{"stranger", 2, 1}, {"successor", 2, 1}, {"producer", 3, 3}, {"producer", 4, 3}, {"successor", 5, 5}} {
+		w.mineBought(c.key, w.honest.Anchor(c.height))
+		require.Equal(t, c.anchored, n.view().AnchoredHeight, c)
+	}
+	require.Len(t, n.view().Anchors(w.follower.Fork().Tip()), base.OpenPlaces+1)
+	require.Len(t, n.view().Anchors(w.follower.Fork().At(ledger.FinalDepth+1)), base.OpenPlaces)
+	w.mine(w.honest.Anchor(6))
+	require.EqualValues(t, 6, n.view().AnchoredHeight, "an open place needs no signature")
+}
+
+func TestASuccessorAnchorsItsOwnSwitchInTheSixthBaseBlock(t *testing.T) {
+	w := succession(t, time.Now().Add(time.Hour))
+	n := w.newNode(9)
+	for range ledger.FinalDepth {
+		require.EqualValues(t, 1, n.view().AnchoredHeight)
+		w.mineBought("successor", w.honest.Anchor(3))
+	}
+	require.EqualValues(t, 3, n.view().AnchoredHeight)
+}
+
+func TestAnchorsOfOldBlocksDoNotKeepASuccessorOut(t *testing.T) {
+	w := succession(t, time.Now().Add(-time.Hour))
+	w.mineBought("producer", w.honest.Anchor(2))
+	w.mineBought("successor", w.honest.Anchor(3))
+	require.EqualValues(t, 3, w.newNode(9).view().AnchoredHeight)
+}
+
+func TestEveryNodeCountsTheSameAnchors(t *testing.T) {
+	w := succession(t, time.Now().Add(time.Hour))
+	w.mineBought("producer", w.honest.Anchor(3))
+	w.mineBought("producer", w.honest.Anchor(4))
+	w.mineBought("successor", w.honest.Anchor(5))
+	w.age()
+	running := w.newNode(9)
+	want := running.view().validAnchors
+	require.Len(t, want, 3)
+
+	byLinks, byHeads := w.newcomer(), w.newNode(0)
+	byLinks.update(input{links: w.links(running)})
+	require.Equal(t, verdicts(want), verdicts(byLinks.rules.validAnchors))
+	byHeads.show(w.honest)
+	require.Equal(t, verdicts(want), verdicts(byHeads.rules.validAnchors))
+
+	var saved checkpoint
+	require.NoError(t, codec.Decode(codec.Encode(&checkpoint{w.follower.Fork().At(want[1].baseHeight).Hash, want[:2]}), &saved))
+	running.rules = newRules(w.honest.Genesis, running.chain, trackerRecord{checkpoint: saved})
+	require.Equal(t, verdicts(want), verdicts(running.view().validAnchors), "from a checkpoint")
+}
+
+func TestFinalityThatLagsRaisesAnAlarmUntilAnAnchorLands(t *testing.T) {
+	w := newOldWorld(t)
+	made := time.Now().Add(-time.Minute).Truncate(time.Second)
+	w.honest.Add(1, func(b *ledger.Block) { b.TimeMillis = uint64(made.UnixMilli()) }).Grow(2)
+	n, behind := w.newNode(2), w.newNode(1)
+	w.age()
+	n.now = made.Add(ledger.FinalDepth * w.honest.Genesis.BaseInterval())
+	requireCalm(t, n.view())
+	requireAlarm(t, n.wait(time.Second), FinalityLags, false)
+	w.mine(w.honest.Anchor(2))
+	requireCalm(t, n.view())
+	behind.now = n.now
+	requireCalm(t, behind.view())
+}
+
+func TestABaseChainThatStandsStillIsNoLagOfFinality(t *testing.T) {
+	w := newWorld(t)
+	w.bury()
+	w.honest.Add(1, func(b *ledger.Block) { b.TimeMillis = uint64(time.Now().Add(time.Minute).UnixMilli()) })
+	n := w.newNode(1)
+	n.now = time.Now().Add(100 * w.honest.Genesis.BaseInterval())
+	requireCalm(t, n.view())
+}
