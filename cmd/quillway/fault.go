@@ -45,6 +45,7 @@ Any node:
   lying_signers     VICTIMS for_ms    vote for everything, and send bad votes and bad relays;
                                       with quiet=true or beside equivocate, they only vote
   mute_signers      VICTIMS for_ms    stay connected, but relay, vote and answer nothing
+  meddle            VICTIMS for_ms    delay, drop, trickle, repeat, pad and garble what seed=N says
   kill              VICTIMS for_ms    lose power, and with it unsynced writes
   stop              VICTIMS for_ms    shut down cleanly
   upgrade           VICTIMS           restart as a stand-in for the next release

@@ -76,6 +76,7 @@ var kinds = map[string]kind{
 	"omit_switch":      lyingProducer,
 	"lying_signers":    {aim: (*Devnet).aimLyingSigners, lift: (*Devnet).reformSigners, lasting: true},
 	"mute_signers":     {aim: (*Devnet).aimLyingSigners, follow: (*Devnet).followDeeds, lift: (*Devnet).proveLies, lasting: true},
+	"meddle":           {aim: (*Devnet).aimMeddlers, follow: (*Devnet).followDeeds, lasting: true},
 	"partition":        {aim: (*Devnet).aimPartition, lasting: true},
 	"slow":             {aim: aimVictims, lasting: true},
 	"kill":             {aim: aimVictims, lasting: true},

@@ -147,6 +147,12 @@ func (d *Devnet) aimLyingSigners(ctx context.Context, f *injection, roster fault
 	return nil
 }
 
+func (d *Devnet) aimMeddlers(ctx context.Context, f *injection, roster fault.Roster) error {
+	err := aimVictims(d, ctx, f, roster)
+	d.assignLies(f, liar.Lie{ID: f.ID, Kind: f.Spec.Kind, Seed: f.Spec.Seed})
+	return err
+}
+
 // conspire introduces lying signers and an equivocating producer to each other.
 // The caller holds d.mu.
 func (d *Devnet) conspire(lie liar.Lie) liar.Lie {

@@ -54,6 +54,8 @@ type Config struct {
 	// Load runs for as long as the script, and at least for its Traffic.Duration.
 	// Its seed is also that of the script's choices.
 	Load load.Config
+	// IdleGateways, the last ones, are left out of the load.
+	IdleGateways int
 	// Window is the time after each fault for which waits are reported. A scene
 	// lasts at least that long, so that the next fault does not fall in it.
 	Window time.Duration

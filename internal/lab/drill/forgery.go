@@ -12,6 +12,7 @@ import (
 	"github.com/tallyport/quillway/internal/base/simchain"
 	"github.com/tallyport/quillway/internal/lab/devnet"
 	"github.com/tallyport/quillway/internal/lab/forger"
+	"github.com/tallyport/quillway/internal/lab/wan"
 	"github.com/tallyport/quillway/internal/node/service"
 	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/ledger"
@@ -161,6 +162,7 @@ func (r *Run) keyOf(name string) ledger.Key {
 
 // command runs quillway as an operator would, and returns its output.
 func (r *Run) command(args ...string) []byte {
+	r.Prove(wan.Simulated() == nil, "another program cannot reach a simulated network; set the drill's RealTime")
 	command, complaints := exec.CommandContext(r.ctx, r.Net.Program(), args...), new(bytes.Buffer)
 	command.Stderr = complaints
 	output, err := command.Output()

@@ -128,6 +128,7 @@ func (r *Run) underLoad(script func(*Run)) (result *load.Result, err error) {
 	}
 	config, started, stop := r.Load, make(chan time.Time, 1), make(chan struct{})
 	config.Gateways, config.Genesis, config.SignerPIDs = target.Gateways, target.Genesis, target.SignerPIDs
+	config.Gateways = config.Gateways[:max(len(config.Gateways)-r.IdleGateways, 1)]
 	config.Traffic.Duration, config.Stop = longestLoad, stop
 	config.Started = func(at time.Time) { started <- at }
 	ended := make(chan struct{})

@@ -88,10 +88,10 @@ func (r *Run) Scene(name string, targets Targets, play func()) {
 	r.scene = ""
 }
 
-func (r *Run) atTip(height uint64) func() bool {
+func (r *Run) atTip(height uint64, excused ...string) func() bool {
 	var behind []string
 	for _, node := range r.Net.Manifest().Nodes {
-		if node.Role != "base" && node.PID != 0 {
+		if node.Role != "base" && node.PID != 0 && !slices.Contains(excused, node.Name) {
 			behind = append(behind, node.Name)
 		}
 	}

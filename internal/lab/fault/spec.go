@@ -81,6 +81,7 @@ var parameters = map[string]string{
 	"omit_switch":      "for_ms",
 	"lying_signers":    victimKeys + " quiet for_ms",
 	"mute_signers":     victimKeys + " for_ms",
+	"meddle":           victimKeys + " for_ms",
 	"partition":        "split producer_side liars nodes bridge for_ms",
 	"kill":             victimKeys + " for_ms",
 	"stop":             victimKeys + " for_ms",

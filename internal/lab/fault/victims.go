@@ -96,7 +96,7 @@ func (r Roster) regions(s Spec) ([]string, error) {
 }
 
 func (r Roster) withShare(candidates []Node, s Spec) ([]string, error) {
-	lying := s.Kind == "lying_signers" || s.Kind == "restore"
+	lying := s.Kind == "lying_signers" || s.Kind == "meddle" || s.Kind == "restore"
 	victims := nearestShare(candidates, weightOf(r.Nodes), s.WeightShare, lying)
 	if len(victims) == 0 {
 		return nil, fmt.Errorf("no set of signers comes near a share of %g; start the devnet with more signers or with --weights", s.WeightShare)

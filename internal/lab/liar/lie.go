@@ -9,7 +9,7 @@ import (
 // A Lie is one way in which a node is to misbehave.
 type Lie struct {
 	ID   int    `json:"id"`   // under which its deeds are counted
-	Kind string `json:"kind"` // silence_producer, equivocate, bad_block, censor, hold_up, abet, lying_signers or mute_signers
+	Kind string `json:"kind"` // silence_producer, equivocate, bad_block, censor, hold_up, abet, meddle, lying_signers or mute_signers
 
 	// Sides say who gets which version of a block; anyone else gets the first.
 	// Lying signers that are given them back each version before its own side.
@@ -20,6 +20,7 @@ type Lie struct {
 	Accomplices []ledger.Key `json:"accomplices,omitempty"`
 
 	Tactic  string     `json:"tactic,omitempty"` // of hold_up
+	Seed    uint64     `json:"seed,omitempty"`   // of meddle
 	Flaw    string     `json:"flaw,omitempty"`
 	Account ledger.Key `json:"account,omitzero"` // to censor
 	// OnlyAfterReorg holds the lie back but in a tenure that a base reorg gave.

@@ -81,6 +81,7 @@ type rig struct {
 	folder  string
 	disk    *lossy.FS
 	sockets *wan.Sockets
+	meddler *liar.Meddler
 	fail    context.CancelCauseFunc
 
 	mu   sync.Mutex
@@ -110,7 +111,7 @@ func run(ctx context.Context, config *service.Config, folder string, disk *lossy
 	defer listener.Close()
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	r := &rig{folder: folder, disk: disk, sockets: wan.New(filepath.Base(folder), env.Sockets), fail: fail}
+	r := &rig{folder: folder, disk: disk, sockets: wan.New(filepath.Base(folder), env.Sockets), meddler: liar.NewMeddler(), fail: fail}
 	if _, err := r.reload(ctx, nil); err != nil {
 		return err
 	}
@@ -122,7 +123,7 @@ func run(ctx context.Context, config *service.Config, folder string, disk *lossy
 	if config.Role != service.Base {
 		takeOrders(r.orders())
 	}
-	env.Release, env.FS, env.Sockets, env.Wrap = releaseFor(folder, env.Release), r.disk, r.sockets, r.wrap
+	env.Release, env.FS, env.Sockets, env.Wrap = releaseFor(folder, env.Release), r.disk, r.meddler.Sockets(r.sockets), r.wrap
 	env.OnNode = func(n *node.Node) { go r.attach(n).Run(running) }
 	env.OpenBase = func(ctx context.Context, genesis *ledger.Genesis, log *slog.Logger) (service.BaseChain, error) {
 		chain, orders, err := openBase(ctx, config, genesis, log)
@@ -169,7 +170,7 @@ func (r *rig) orders() http.Handler {
 var errWitness = errors.New("a signature could not be recorded")
 
 // wrap layers the node's network: the witness is nearest to the node, so that it records only the node's
-// own votes, and the liar is outside it.
+// own votes, the liar is outside it, and the meddler is outermost.
 func (r *rig) wrap(keys *service.Keys, connect service.Connect) service.Connect {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -177,7 +178,7 @@ func (r *rig) wrap(keys *service.Keys, connect service.Connect) service.Connect 
 	l.Set(r.lies)
 	r.liar = l
 	return func(handler peer.Handler) (peer.Network, error) {
-		network, err := l.Connect(handler, connect)
+		network, err := l.Connect(handler, func(h peer.Handler) (peer.Network, error) { return r.meddler.Connect(h, connect) })
 		if err != nil || keys.Vote == nil {
 			return network, err
 		}
@@ -211,6 +212,7 @@ func (r *rig) reload(context.Context, any) (any, error) {
 	r.sockets.Set(conditions.Network)
 	r.disk.SetFull(conditions.FullDisk)
 	r.lies = conditions.Lies
+	r.meddler.Set(r.lies)
 	if r.liar != nil {
 		r.liar.Set(r.lies)
 	}
@@ -235,7 +237,7 @@ func (r *rig) status(context.Context, any) (Status, error) {
 	state, tip := r.node.State(), r.node.Chain().Tip()
 	status := Status{
 		CaughtUp: state.CaughtUp, Phase: state.Phase.String(),
-		Height: tip.Height, Hash: tip.Hash, FirstHead: r.node.Chain().FirstHead(), SealedAt: tip.Time(), Deeds: r.liar.Deeds(),
+		Height: tip.Height, Hash: tip.Hash, FirstHead: r.node.Chain().FirstHead(), SealedAt: tip.Time(), Deeds: r.meddler.AddDeeds(r.liar.Deeds()),
 	}
 	for _, alarm := range r.node.Tracker().View().Alarms {
 		status.Alarms = append(status.Alarms, alarm.Kind)

@@ -74,7 +74,7 @@ func Program(t testing.TB) string {
 // Folder returns a new folder for a devnet. If the test fails, the folder is kept, with every node's log.
 func Folder(t testing.TB) string {
 	t.Helper()
-	dir, err := os.MkdirTemp("", "quillway-"+filepath.Base(t.Name())+"-")
+	dir, err := os.MkdirTemp("", "quillway-"+strings.ReplaceAll(t.Name(), "/", "-")+"-")
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		if t.Failed() {

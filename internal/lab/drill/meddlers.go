@@ -1,0 +1,72 @@
+package drill
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tallyport/quillway/internal/lab/fault"
+)
+
+func init() {
+	register(&Drill{
+		Name: "meddlers", About: "30% of the weight, and then a producer and a gateway too, delay, drop, trickle, repeat, pad and garble what --seed says",
+		Script: meddlers, Weights: quarters, MinSigners: 4,
+		Tune: func(config *Config) {
+			withSpareGateway(config)
+			config.IdleGateways = 1 // no promise covers the wallets of a gateway that lies
+		},
+		InSimulation: func(config *Config) {
+			random := rand.New(rand.NewPCG(config.Load.Traffic.Seed, 1))
+			config.Network.Signers, config.Network.Regions = []int{4, 8, 8, 24}[random.IntN(4)], random.IntN(2) == 0
+			config.Load.Traffic.Rate = []int{30, 30, 200}[random.IntN(3)]
+			config.Window = 20 * time.Second
+		},
+	})
+}
+
+// signersLie has the targets for when signers lie and producers do not: a second more than in calm.
+var signersLie = Targets{P99: 3500 * time.Millisecond}
+
+func meddlers(r *Run) {
+	gateways := r.named("gateway")
+	r.Prove(len(gateways) > 2, "one gateway meddles and one loses its disk; give --gateways 3")
+	var signers []string
+	meddle := func(others ...string) fault.Report {
+		return r.Inject("meddle nodes=%s", strings.Join(slices.Concat(signers, others), ","))
+	}
+	r.Scene("30% of the weight", signersLie, func() {
+		lie := r.Inject("meddle weight_share=0.3")
+		signers = lie.Victims
+		r.outlastMeddlers(lie)
+	})
+	r.Scene("30%, while an honest node or the base chain fails", GatewayLost, func() {
+		lie := meddle()
+		r.Sleep(1)
+		r.Inject("%s", oneOf(r.Random, "reorg depth=1", "kill role=producer pick=current for_ms=6000", "kill nodes=gateway-0 for_ms=6000"))
+		r.outlastMeddlers(lie)
+	})
+	r.Scene("30%, the producer and a listed gateway", heldUp, func() {
+		r.outlastMeddlers(meddle(r.Net.Acting(r.ctx), gateways[len(gateways)-1]))
+	})
+	r.Scene("30% and a listed gateway, while an empty node catches up", GatewayLost, func() {
+		lie := meddle(gateways[len(gateways)-1])
+		r.Inject("wipe %s", oneOf(r.Random, "role=producer", "nodes=gateway-0"))
+		began := time.Now()
+		r.Await("every honest node to be at the tip", r.atTip(r.Status().Height, lie.Victims...))
+		r.Time("back", time.Since(began), backTarget)
+		r.outlastMeddlers(lie)
+	})
+}
+
+// outlastMeddlers lets meddlers go on until the last transfer of the window has had time to miss its target.
+func (r *Run) outlastMeddlers(lie fault.Report) {
+	r.SleepUntil(time.UnixMilli(lie.BeganMs).Add(r.Window + min(r.Window, heldUp.P99)))
+	r.AwaitBlocks(2)
+	var deeds uint64
+	for _, count := range r.lift(lie).Counts {
+		deeds += count
+	}
+	r.Figure("deeds", float64(deeds), "", 0)
+}
