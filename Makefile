@@ -8,10 +8,13 @@ export GOLANGCI_LINT_CACHE := $(CURDIR)/bin/lint-cache
 RELEASE ?= $(shell git describe --tags --always --dirty 2>/dev/null)
 FUZZTIME ?= 10s
 SEED ?= 1
+# Vetting every package on the way would cost a cold start a minute, and `make lint` does it anyway.
+GO_TEST := $(GO) test -vet=off -timeout 2h
 SDK := sdk/typescript
 SDK_PACKAGES := $(SDK)/node_modules/.package-lock.json
 
-.PHONY: help build release demo test test-go test-sdk test-short race mutants outside acceptance check-promises lint format fuzz screenshot clean s3
+.PHONY: help build release demo test test-all test-short test-simulated test-smoke test-go test-sdk test-go-then-sdk
+.PHONY: race mutants outside acceptance check-promises lint format fuzz screenshot clean s3
 
 help: ## list the targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  %-15s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
@@ -29,20 +32,36 @@ demo: ## watch a small network survive a crash and a reorg
 s3: ## run a real S3 server on 127.0.0.1:8333, with its objects in bin/s3
 	$(GO) run ./internal/lab/seaweed/serve
 
-test: test-go test-sdk ## run every test, those on real processes included
+# CONTRIBUTING.md describes the layers of tests. Those on real processes mostly wait on the clock, so the
+# drills in simulated time run beside them, on the processor time that they leave.
+test: test-short ## run the quick tests, the drills in simulated time, a few faults on real processes, and TypeScript
+	$(MAKE) -j2 test-simulated test-smoke test-sdk
+
+test-all: ## run every test, with every drill on real processes too
+	$(MAKE) -j2 test-simulated test-go-then-sdk
+
+test-short: ## run only the quick tests
+	$(GO_TEST) -short ./...
+
+test-simulated: ## play the drills in simulated time; QUILLWAY_SEEDS=1-100 plays more seeds
+	nice -n 15 $(GO_TEST) -count=1 -run InSimulatedTime ./internal/lab/drill
 
 # Tests on real processes build the program themselves, so Go's cache of test
 # results cannot tell when it has changed.
-test-go: ## run the Go tests
-	$(GO) test -count=1 -timeout 30m ./...
-	@$(GO) test -count=1 -short -v ./internal/lab/browser | grep -m1 -o 'the explorer was not tested.*' || true
-	@$(GO) test -count=1 -v -skip Released ./deploy | grep -o 'the .* not tested, because.*' || true
+test-smoke: ## try the commands, and a few faults, on real processes
+	$(GO_TEST) -count=1 ./cmd/quillway
+	$(GO_TEST) -count=1 -run 'TestEveryDrillKeepsThePromises/^(power-loss|silent-producer)$$' ./internal/lab/drill
+
+test-go: ## run all the Go tests but those in simulated time
+	$(GO_TEST) -count=1 -skip InSimulatedTime ./...
+	@$(GO_TEST) -count=1 -short -v ./internal/lab/browser | grep -m1 -o 'the explorer was not tested.*' || true
+	@$(GO_TEST) -count=1 -v -skip Released ./deploy | grep -o 'the .* not tested, because.*' || true
 
 test-sdk: $(SDK_PACKAGES) ## run the TypeScript client's tests; needs Node 20.19 or later
 	npm test --prefix $(SDK)
 
-test-short: ## run only the quick tests
-	$(GO) test -short ./...
+test-go-then-sdk: test-go
+	$(MAKE) test-sdk
 
 race: ## run the quick tests, and one devnet through its faults, under the race detector
 	$(GO) test -race -short ./...

@@ -68,6 +68,7 @@ The last section says what became of [the losing designs](#the-losing-designs).
 | [Load](load.md) | Figures from records, with nothing dropped from the tail. |
 | [The audit](audit.md) | Written from the documents, without the nodes' code. |
 | [Drills](drills.md) | Prove the fault, require the promise, and only report the speed. |
+| [Whole nodes in simulated time](simulated-time.md) | The drills again, on a clock that a busy machine cannot move; an adversary that needs no list of frames; and tests in layers. |
 | [Measuring on one machine](one-machine.md) | Quiet cores and a tuned peer; two ideas for the read tail that failed. |
 
 ## The losing designs
