@@ -244,33 +244,37 @@ func TransferRoot(transfers []Transfer) Hash { return new(TransferTree).Root(tra
 // A TransferTree hashes a list of transfers while the list grows, so that little is left to do when
 // its root is wanted. It is not safe for concurrent use.
 type TransferTree struct {
-	roots   []*Hash // of each run of subtreeTransfers, which as a power of two is a subtree of the whole
+	roots   []*Hash // of each whole run
 	hashers sync.WaitGroup
 }
 
-const subtreeTransfers = 1024
+// RunTransfers is the length of a run. It is a power of two, so each run of a block is a subtree of its transfer root.
+const RunTransfers = 1024
 
 // Grow takes all the transfers so far, and hashes the new ones in the background.
 func (t *TransferTree) Grow(transfers []Transfer) {
-	for rest := transfers[len(t.roots)*subtreeTransfers:]; len(rest) >= subtreeTransfers; rest = rest[subtreeTransfers:] {
-		root, run := new(Hash), rest[:subtreeTransfers]
+	for rest := transfers[len(t.roots)*RunTransfers:]; len(rest) >= RunTransfers; rest = rest[RunTransfers:] {
+		root, run := new(Hash), rest[:RunTransfers]
 		t.roots = append(t.roots, root)
 		t.hashers.Go(func() { *root = MerkleRoot(TransferLeaves(run)) })
 	}
 }
 
 // Root takes all the transfers, those that Grow was given included.
-func (t *TransferTree) Root(transfers []Transfer) Hash {
+func (t *TransferTree) Root(transfers []Transfer) Hash { return MerkleRoot(t.RunRoots(transfers)) }
+
+// RunRoots is like Root, but returns the root of each run. The last run may be short.
+func (t *TransferTree) RunRoots(transfers []Transfer) []Hash {
 	t.Grow(transfers)
 	roots := make([]Hash, len(t.roots), len(t.roots)+1)
-	if rest := transfers[len(roots)*subtreeTransfers:]; len(rest) > 0 {
+	if rest := transfers[len(roots)*RunTransfers:]; len(rest) > 0 {
 		roots = append(roots, MerkleRoot(TransferLeaves(rest)))
 	}
 	t.hashers.Wait()
 	for i, root := range t.roots {
 		roots[i] = *root
 	}
-	return MerkleRoot(roots)
+	return roots
 }
 
 // TransferBytes is the size of the transfers laid end to end, which is what a block's limit counts.

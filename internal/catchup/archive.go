@@ -23,7 +23,7 @@ const archivedHeads = 64
 // onlyArchived reports whether a request is for blocks or heads that the archive has, and the disk does not.
 func (s *Syncer) onlyArchived(r request) bool {
 	return s.archive != nil && r.height > 0 && r.height <= s.archive.Through() &&
-		(r.kind == kindBlock && r.height < s.chain.FirstBody() || r.kind == kindHeads && r.height < s.chain.FirstHead())
+		(r.kind == kindRun && r.height < s.chain.FirstBody() || r.kind == kindHeads && r.height < s.chain.FirstHead())
 }
 
 // serveArchived has a queue of its own, since a bucket may be slow.
@@ -31,12 +31,13 @@ func (s *Syncer) serveArchived(ctx context.Context, from ledger.Key, r request) 
 	ctx, cancel := context.WithTimeout(ctx, callLimit)
 	defer cancel()
 	return s.archiveQueue.serve(ctx, from, func() ([]byte, int) {
-		if r.kind == kindBlock {
-			block, err := s.archive.Block(ctx, r.height)
-			if err != nil || block.Hash() != r.hash {
-				return nil, 0
-			}
-			return codec.Encode(block), 0
+		if r.kind == kindRun {
+			return s.archiveQueue.runs.reply(r, func() *ledger.Block {
+				if block, err := s.archive.Block(ctx, r.height); err == nil && block.Hash() == r.hash {
+					return block
+				}
+				return nil
+			})
 		}
 		var heads signedList
 		for i := range min(r.number, archivedHeads) {
@@ -52,7 +53,7 @@ func (s *Syncer) serveArchived(ctx context.Context, from ledger.Key, r request) 
 		if len(heads) == 0 {
 			return nil, 0
 		}
-		return codec.Encode(&heads), len(heads)
+		return codec.Encode(&heads), len(heads) * chargePerHeadBytes
 	})
 }
 
@@ -66,10 +67,11 @@ func (s *Syncer) FetchHeads(ctx context.Context, first, count uint64, accept fun
 	err = s.ask(ctx, question{
 		request: request{kind: kindHeads, height: first, number: count},
 		bytes:   usualHeadBytes * int(count),
-		hint:    s.someGateway(),
-		take: func(_ ledger.Key, reply []byte) error {
+		pace:    patient,
+		old:     true,
+		take: func(a answer) error {
 			var given signedList
-			if err := codec.Decode(reply, &given); err != nil {
+			if err := codec.Decode(a.reply, &given); err != nil {
 				return lie(err)
 			}
 			if uint64(len(given)) < count {

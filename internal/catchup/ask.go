@@ -5,30 +5,48 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
 
+// No wait in this file depends on how peers have behaved, since a peer could then choose it.
 const (
-	// hedgeDelay, plus the usual time for the answer, is how long to wait for one peer before asking another too.
-	hedgeDelay = 50 * time.Millisecond
-	// lapDelay is how soon a peer may be asked the same again.
-	lapDelay = 100 * time.Millisecond
-	// largeBytes is the size from which duplicate answers waste enough bandwidth to be limited further.
-	largeBytes = 256 << 10
-	// How many peers may have one question at once.
-	maxSmallCalls = 16
-	maxLargeCalls = 4
-	// A call is given up after callLimit and the time that its answer takes at slowestBytesPerSecond.
+	// hedgeDelay, and the time that the answer takes at usualBytesPerSecond, is how long one peer has before
+	// another is asked too.
+	hedgeDelay          = 150 * time.Millisecond
+	usualBytesPerSecond = 8 << 20
+	// A round ends when nothing has come for callLimit, and the time that its window takes at slowestBytesPerSecond.
 	callLimit             = 3 * time.Second
 	slowestBytesPerSecond = 128 << 10
+	// A second copy of an answer of largeBytes or more uses enough bandwidth to be rationed.
+	largeBytes = 64 << 10
+	// maxCopies bounds the calls that are open for one part.
+	maxCopies = 16
+)
+
+// A pace says how hard a question presses.
+type pace struct {
+	wait    time.Duration // before another peer is asked for a part
+	window  int           // the parts that are on their way at once
+	perPeer int           // of which one peer is asked for so many
+}
+
+var (
+	// urgent is for what a vote or a wallet may be waiting for.
+	urgent = pace{wait: hedgeDelay, window: 32, perPeer: 8}
+	// patient is for blocks that are fetched many at a time, and so wait for each other on this node's link. A
+	// peer must read a whole block to serve any of it, so one peer is asked for all of a usual block.
+	patient = pace{wait: time.Second, window: 32, perPeer: 16}
+	// piecemeal is for snapshots. It has 48 MiB in flight, which fills 2 Gbit/s across the world.
+	piecemeal = pace{wait: 1500 * time.Millisecond, window: 16, perPeer: 2}
 )
 
 var (
 	errLie        = errors.New("a peer's answer is false")
-	errAgain      = errors.New("the answer is good, but another peer's is wanted")
+	errOvertaken  = errors.New("the call was no longer needed")
 	errLacking    = errors.New("no peer that answered has it")
 	errUnanswered = errors.New("no peer has answered; check this node's connections")
 )
@@ -38,168 +56,294 @@ func lie(why error) error { return fmt.Errorf("%w: %w", errLie, why) }
 // A question is a request, and how to get it answered.
 type question struct {
 	request
-	bytes         int        // about how large the answer is
+	// parts, if it is set, has the request made once with each of these numbers.
+	parts []uint64
+	bytes int  // about how large one answer is
+	pace  pace // urgent, unless it is set
+
 	hint          ledger.Key // is asked first
 	claimantsOnly bool       // only peers that claim the request's height are asked
-	// take checks an answer and uses it. After errLie, errLacking or errAgain other peers are tried.
-	take func(from ledger.Key, reply []byte) error
+	old           bool       // few signers keep the answer, so listed gateways are asked before them
+
+	// take checks an answer and uses it. After errLie or errLacking other peers are tried. Answers for
+	// different parts are taken concurrently.
+	take func(a answer) error
 	// denied, if it is set, hears of each peer that says it lacks the answer.
 	denied func(by ledger.Key)
 }
 
-type call struct {
-	to     ledger.Key
-	began  time.Time
-	due    time.Time // after this it counts as slow
-	cancel context.CancelFunc
-}
-
+// An answer is what one peer sent for one part.
 type answer struct {
-	*call
-	reply []byte
-	err   error
+	from   ledger.Key
+	number uint64
+	reply  []byte
 }
 
-// A round is a hedged request: it puts one question to one peer after another until an answer is accepted. It
-// does not wait for a slow peer before trying the next, so a dead or lying one costs little.
+// A round is a hedged request. It asks for each part, and asks another peer too whenever a fixed wait has
+// passed. That peer is drawn by weight, so it is honest seven times in ten, whatever the others have done.
 type round struct {
 	*Syncer
 	*question
-	asked   map[ledger.Key]bool
-	open    []*call // oldest first
-	answers chan answer
-	hedges  int
-	lacking int
-	lacked  []ledger.Key // in this lap
-	lapped  time.Time
+	window  []*part  // on their way
+	later   []uint64 // not yet asked for
+	sources map[ledger.Key]*source
+	ended   chan *call
+	calls   sync.WaitGroup
+	open    int // calls that have yet to be sent to ended
+	denials int
+	// spare is how many more second copies of large parts may be asked for. When this node's own link is what
+	// is slow every part is overdue, and unlimited copies would slow it further.
+	spare float64
 }
 
-// ask returns nil, errLacking, errUnanswered, or an error of take or ctx.
+type part struct {
+	number uint64
+	calls  []*call   // oldest first
+	owed   int       // calls to make as soon as there is a peer for them
+	dueAt  time.Time // when to ask another peer too; zero until the first is asked
+
+	mu    sync.Mutex // lets one answer at a time be taken
+	taken bool
+}
+
+type call struct {
+	part   *part
+	to     ledger.Key
+	began  time.Time
+	hedges bool
+	cancel context.CancelFunc
+	// Set when it ends.
+	bytes   int
+	verdict error
+}
+
+// A source is what one round has seen of a peer.
+type source struct {
+	open     int
+	favoured bool      // it is given more parts without a draw
+	activeAt time.Time // when it last gave a part, or was asked while it owed none
+	failedAt time.Time // when it last lacked a part, lied or broke off
+}
+
+// ask returns nil once every part is taken. Otherwise it returns errLacking, errUnanswered, or an error of take or ctx.
 func (s *Syncer) ask(ctx context.Context, q question) error {
+	if q.parts == nil {
+		q.parts = []uint64{q.number}
+	}
+	if q.pace == (pace{}) {
+		q.pace = urgent
+	}
+	q.pace.wait += time.Duration(q.bytes) * time.Second / usualBytesPerSecond
+	width := min(len(q.parts), q.pace.window)
+	limit := callLimit + time.Duration(width*q.bytes)*time.Second/slowestBytesPerSecond
+	r := round{Syncer: s, question: &q, later: q.parts, sources: map[ledger.Key]*source{}, ended: make(chan *call), spare: float64(2 + width)}
+
+	defer r.calls.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	r := round{Syncer: s, question: &q, asked: map[ledger.Key]bool{}, answers: make(chan answer), lapped: time.Now()}
-	defer r.restLaggards()
-	for r.launch(ctx); len(r.open) > 0; {
+	const ticksPerWait, waitsPerSpare = 4, 4
+	ticker, stalled := time.NewTicker(q.pace.wait/ticksPerWait), time.NewTimer(limit)
+	defer ticker.Stop()
+	for r.dispatch(ctx); len(r.window) > 0; r.dispatch(ctx) {
+		if r.open == 0 {
+			return r.failure()
+		}
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-time.After(max(time.Until(r.open[len(r.open)-1].due), hedgeDelay/2)):
-			r.hedge(ctx)
-		case a := <-r.answers:
-			// A call that was given up has been replaced already. To replace it again would give up the
-			// next, and so on through every peer, each of which would send the whole answer.
-			if a.err != nil && !slices.Contains(r.open, a.call) {
-				continue
-			}
-			if done, err := r.weigh(a); done {
+		case <-stalled.C:
+			return r.failure()
+		case <-ticker.C:
+			r.spare += 1.0 / (ticksPerWait * waitsPerSpare)
+		case c := <-r.ended:
+			if err := r.weigh(c); err != nil {
 				return err
-			}
-			// When few peers have it, widen the search.
-			r.launch(ctx)
-			if r.lacking > 1 && len(r.open) < r.maxCalls() {
-				r.launch(ctx)
+			} else if c.verdict == nil {
+				stalled.Reset(limit)
 			}
 		}
 	}
-	if r.lacking > 0 {
+	return nil
+}
+
+func (r *round) failure() error {
+	if r.denials > 0 {
 		return errLacking
 	}
 	return errUnanswered
 }
 
-// hedge tries another peer because the last one is overdue. Once all have been tried, it lets those that lacked
-// the answer be asked again: they may have it by now, and a peer that hangs must not hold up the round.
-func (r *round) hedge(ctx context.Context) {
-	if r.launch(ctx) {
-		r.hedges++
-	} else if time.Since(r.lapped) >= lapDelay {
-		for _, key := range r.lacked {
-			delete(r.asked, key)
+// dispatch makes the calls that are owed or due.
+func (r *round) dispatch(ctx context.Context) {
+	for len(r.window) < r.pace.window && len(r.later) > 0 {
+		r.window, r.later = append(r.window, &part{number: r.later[0], owed: 1}), r.later[1:]
+	}
+	peers := sync.OnceValue(func() []candidate { return r.peers.candidates(r.question, r.chain.Tip()) })
+	for _, p := range r.window {
+		for p.owed > 0 && r.launch(ctx, p, peers(), false) {
+			p.owed--
 		}
-		r.lacked, r.lapped = nil, time.Now()
+		// Only a hedge moves dueAt. If a replacement did too, liars could each fail just in time, one after another.
+		due := !p.dueAt.IsZero() && !time.Now().Before(p.dueAt) && r.open > 0
+		if due && (r.bytes < largeBytes || r.spare >= 1) && r.launch(ctx, p, peers(), true) {
+			r.spare--
+		}
 	}
 }
 
-func (r *round) maxCalls() int {
-	if r.bytes >= largeBytes {
-		return maxLargeCalls
+// choose returns the peer to ask for a part. A hedge is always drawn by weight, and may fall on a peer that
+// lacked the answer a while ago. Any other call goes to a peer that is serving well, if there is one.
+func (r *round) choose(p *part, peers []candidate, hedges bool) (ledger.Key, bool) {
+	var free []candidate
+	for _, c := range peers {
+		s := r.sources[c.key]
+		if s == nil {
+			s = &source{favoured: c.key == r.hint && !c.lied}
+			r.sources[c.key] = s
+		}
+		switch {
+		case s.open >= r.pace.perPeer, s.open > 0 && time.Since(s.activeAt) >= r.pace.wait:
+		case !s.failedAt.IsZero() && (!hedges || time.Since(s.failedAt) < r.pace.wait):
+		case slices.ContainsFunc(p.calls, func(open *call) bool { return open.to == c.key }):
+		default:
+			free = append(free, c)
+		}
 	}
-	return maxSmallCalls
+	if i := slices.IndexFunc(free, func(c candidate) bool { return c.key == r.hint }); i >= 0 && !hedges && r.sources[r.hint].favoured {
+		return r.hint, true
+	}
+	if i := slices.IndexFunc(free, func(c candidate) bool { return r.sources[c.key].favoured }); i >= 0 && !hedges {
+		return free[i].key, true
+	}
+	if p.dueAt.IsZero() {
+		return draw(free, candidate.promise)
+	}
+	return draw(free, candidate.weight)
 }
 
-// launch calls the next peer, and reports whether there was one. If too many calls are open, it cancels the
-// oldest.
-func (r *round) launch(ctx context.Context) bool {
-	to, ok := r.peers.pick(r.question, r.chain.Tip().Signers, r.asked)
+// launch calls a peer for a part, and reports whether there was one to call.
+func (r *round) launch(ctx context.Context, p *part, peers []candidate, hedges bool) bool {
+	to, ok := r.choose(p, peers, hedges)
 	if !ok {
 		return false
 	}
-	if len(r.open) == r.maxCalls() {
-		r.open[0].cancel()
-		r.peers.rest(r.open[0].to, restAfterFailing)
-		r.open = r.open[1:]
+	if len(p.calls) == maxCopies {
+		r.abandon(p.calls[1]) // never the first, which may be the only peer that has the answer
 	}
-	// If one peer after another is slow with a large answer, our own link is the likely cause.
-	usual := r.peers.usualTime(r.bytes) << min(r.hedges, 8)
-	limited, cancel := context.WithTimeout(ctx, callLimit+time.Duration(r.bytes)*time.Second/slowestBytesPerSecond)
-	c := &call{to: to, began: time.Now(), cancel: cancel}
-	c.due = c.began.Add(hedgeDelay + 2*r.network.RoundTrip(to) + 2*usual)
-	r.asked[to], r.open = true, append(r.open, c)
-	go func() {
-		defer cancel()
-		reply, err := r.network.Call(limited, to, codec.Encode(&r.request), r.maxReplyBytes())
-		r.peers.update(to, func(s *peerScore) { s.calls-- })
+	wanted, cancel := context.WithCancel(ctx)
+	c, s := &call{part: p, to: to, began: time.Now(), hedges: hedges, cancel: cancel}, r.sources[to]
+	if s.open == 0 {
+		s.activeAt = c.began
+	}
+	s.favoured = s.favoured || p.dueAt.IsZero()
+	if hedges || p.dueAt.IsZero() {
+		p.dueAt = c.began.Add(r.pace.wait)
+	}
+	p.calls = append(p.calls, c)
+	s.open++
+	r.open++
+	r.calls.Go(func() {
+		c.verdict = r.put(wanted, c)
 		select {
-		case r.answers <- answer{c, reply, err}:
+		case r.ended <- c:
 		case <-ctx.Done():
 		}
-	}()
+	})
 	return true
 }
 
-// weigh checks an answer, scores the peer that gave it, and reports whether it ends the round.
-func (r *round) weigh(a answer) (done bool, err error) {
-	r.open = slices.DeleteFunc(r.open, func(c *call) bool { return c == a.call })
-	took := time.Since(a.began)
-	if a.err != nil {
-		r.count("failed", 0)
-		r.peers.rest(a.to, restAfterFailing)
-		return false, nil
-	}
-	err = errLacking // unless the reply has something
-	if len(a.reply) > 0 {
-		err = r.take(a.to, a.reply)
-	} else if r.denied != nil {
-		r.denied(a.to)
-	}
+// put makes a call and has its answer taken. It runs on the call's own goroutine.
+func (r *round) put(ctx context.Context, c *call) error {
+	asked := r.request
+	asked.number = c.part.number
+	reply, err := r.network.Call(ctx, c.to, codec.Encode(&asked), asked.maxReplyBytes())
+	c.bytes = len(reply)
+	c.part.mu.Lock()
+	defer c.part.mu.Unlock()
 	switch {
-	case errors.Is(err, errAgain):
-		return false, nil
-	case errors.Is(err, errLie):
-		r.count("false", len(a.reply))
-		r.log.Debug("a peer gave a false answer", "peer", a.to, "error", err)
-		r.peers.rest(a.to, restAfterLying)
-	case errors.Is(err, errLacking):
-		r.count("lacking", len(a.reply))
-		r.peers.rest(a.to, restAfterLacking)
-		r.lacking, r.lacked = r.lacking+1, append(r.lacked, a.to)
-	default:
-		r.count("good", len(a.reply))
-		r.peers.answered(a.to, took, len(a.reply))
-		return true, err
+	case c.part.taken || ctx.Err() != nil:
+		return errOvertaken
+	case err != nil:
+		return errUnanswered
+	case len(reply) > 0:
+		err = r.take(answer{c.to, asked.number, reply})
+		c.part.taken = !errors.Is(err, errLie) && !errors.Is(err, errLacking)
+		return err
+	case r.denied != nil:
+		r.denied(c.to)
 	}
-	if r.kind == kindHeads {
-		r.peers.update(a.to, func(s *peerScore) { s.claim = min(s.claim, r.height-1) })
-	}
-	return false, nil
+	return errLacking
 }
 
-// restLaggards backs off from the peers that were overdue when the round ended.
-func (r *round) restLaggards() {
-	for _, c := range r.open {
-		if time.Now().After(c.due) {
-			r.peers.rest(c.to, restAfterFailing)
+// weigh notes how a call ended. An error ends the round.
+func (r *round) weigh(c *call) error {
+	r.open--
+	p, s := c.part, r.sources[c.to]
+	r.release(c)
+	switch err := c.verdict; {
+	case errors.Is(err, errOvertaken):
+		return nil
+	case errors.Is(err, errUnanswered):
+		r.count("failed", 0)
+		r.peers.rest(c.to, restAfterFailing)
+	case errors.Is(err, errLie):
+		r.count("false", c.bytes)
+		r.log.Debug("a peer gave a false answer", "peer", c.to, "error", err)
+		r.peers.rest(c.to, restAfterLying)
+	case errors.Is(err, errLacking):
+		r.count("lacking", c.bytes)
+		r.peers.rest(c.to, restAfterLacking)
+		r.widen(c)
+	default:
+		r.count("good", c.bytes)
+		s.favoured, s.activeAt, s.failedAt = true, time.Now(), time.Time{}
+		r.spare = min(r.spare+0.5, float64(r.pace.window))
+		r.window = slices.DeleteFunc(r.window, func(other *part) bool { return other == p })
+		for len(p.calls) > 0 {
+			r.abandon(p.calls[0])
 		}
+		return err
+	}
+	s.favoured, s.failedAt, p.owed = false, time.Now(), min(p.owed+1, maxCopies)
+	if r.kind == kindHeads {
+		r.peers.update(c.to, func(s *peerScore) { s.claim = min(s.claim, r.height-1) })
+	}
+	return nil
+}
+
+// widen follows a denial. When few peers have the answer it searches faster, with the first part only.
+func (r *round) widen(denied *call) {
+	r.denials++
+	if denied.hedges && denied.bytes == 0 {
+		r.spare++
+	}
+	p, most := denied.part, maxCopies
+	if r.bytes >= 4*largeBytes {
+		most /= 4
+	}
+	for _, c := range p.calls {
+		if time.Since(c.began) < r.pace.wait {
+			most--
+		}
+	}
+	if r.denials > 1 && p.number == r.parts[0] && p.owed+1 < most {
+		p.owed++
+	}
+}
+
+// abandon gives up a call that is no longer needed. A peer that was overdue is not relied on for a while.
+func (r *round) abandon(c *call) {
+	r.release(c)
+	if time.Since(c.began) >= r.pace.wait {
+		r.sources[c.to].favoured = false
+		r.peers.rest(c.to, restAfterFailing)
+	}
+}
+
+func (r *round) release(c *call) {
+	c.cancel()
+	if i := slices.Index(c.part.calls, c); i >= 0 {
+		c.part.calls = slices.Delete(c.part.calls, i, i+1)
+		r.sources[c.to].open--
 	}
 }

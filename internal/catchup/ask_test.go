@@ -46,8 +46,8 @@ func TestSlowAnswersDoNotHaveEveryPeerSendTheSameBlock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := &slowNetwork{takes: 3 * time.Second}
 		s := New(Config{Genesis: n.genesis, Chain: n.chain, Tracker: n.tracker, Network: network})
-		err := s.ask(t.Context(), question{request: request{kind: kindBlock}, bytes: 1600 << 10, take: func(ledger.Key, []byte) error { return nil }})
+		err := s.ask(t.Context(), question{request: request{kind: kindRun}, parts: []uint64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}, bytes: leastRunBytes, take: func(answer) error { return nil }})
 		require.NoError(t, err)
-		require.LessOrEqual(t, network.calls.Load(), int64(2*maxLargeCalls))
+		require.LessOrEqual(t, network.calls.Load(), int64(3*10), "three copies of each run")
 	})
 }

@@ -31,18 +31,19 @@ const (
 // FetchBlock returns the next block, which this node or some peer holds or has recently committed,
 // asking hint first. Its head may be nil. Only its hash and transfer root are checked. It keeps trying
 // until ctx ends.
-//
-// The head comes first, because it gives the size. A large block that is asked for as a small one
-// seems overdue, and is then asked of so many peers at once that no copy ever arrives.
 func (s *Syncer) FetchBlock(ctx context.Context, hash ledger.Hash, head *ledger.Head, hint ledger.Key) (*ledger.Block, error) {
+	var d *download
 	for {
 		block := s.chain.BlockByHash(hash)
 		var err error
 		if block == nil && head == nil {
 			head, hint, err = s.fetchNextHead(ctx, hash, hint)
 		}
-		if block == nil && head != nil {
-			block, err = s.fetchBlock(ctx, 0, hash, bodyBytes(&head.Header), hint)
+		if block == nil && head != nil && d == nil {
+			d, err = newDownload(head)
+		}
+		if block == nil && d != nil {
+			block, err = s.fetchRuns(ctx, d, question{hint: hint})
 		}
 		if err == nil {
 			return block, nil
@@ -60,36 +61,16 @@ func (s *Syncer) fetchNextHead(ctx context.Context, hash ledger.Hash, hint ledge
 	err := s.ask(ctx, question{
 		request: request{kind: kindTrace, height: height, hash: hash, number: height},
 		hint:    hint,
-		take: func(from ledger.Key, reply []byte) error {
+		take: func(a answer) error {
 			var heads headList
-			if codec.Decode(reply, &heads) != nil || len(heads) == 0 || heads[0].Hash() != hash {
+			if codec.Decode(a.reply, &heads) != nil || len(heads) == 0 || heads[0].Hash() != hash {
 				return errLie
 			}
-			head, hint = &heads[0], from
+			head, hint = &heads[0], a.from
 			return nil
 		},
 	})
 	return head, hint, err
-}
-
-func (s *Syncer) fetchBlock(ctx context.Context, height uint64, hash ledger.Hash, bytes int, hint ledger.Key) (*ledger.Block, error) {
-	var block *ledger.Block
-	err := s.ask(ctx, question{
-		request: request{kind: kindBlock, height: height, hash: hash},
-		bytes:   bytes,
-		hint:    hint,
-		take: func(_ ledger.Key, reply []byte) error {
-			block = new(ledger.Block)
-			if err := codec.Decode(reply, block); err != nil || block.Hash() != hash || !block.MatchesRoot() {
-				return errLie
-			}
-			return nil
-		},
-	})
-	if err != nil {
-		return nil, err
-	}
-	return block, nil
 }
 
 // bodyBytes is about the size of a block's transfers.
@@ -97,12 +78,13 @@ func bodyBytes(header *ledger.Header) int {
 	return min(int(header.Count)*ledger.MinTransferBytes, ledger.MaxBlockBytes)
 }
 
-// fetchBody returns the block behind a checked head.
-func (s *Syncer) fetchBody(ctx context.Context, head *ledger.Head, hint ledger.Key) (*ledger.Block, error) {
-	if head.Count == 0 {
-		return &ledger.Block{Head: *head}, nil
+// fetchBody returns the block behind a checked head. The question says how to ask.
+func (s *Syncer) fetchBody(ctx context.Context, head *ledger.Head, q question) (*ledger.Block, error) {
+	d, err := newDownload(head)
+	if err != nil {
+		return nil, err
 	}
-	return s.fetchBlock(ctx, head.Height, head.Hash(), bodyBytes(&head.Header), hint)
+	return s.fetchRuns(ctx, d, q)
 }
 
 // A body is a block that is being fetched. Once done is closed, it has either an error or a block whose
@@ -120,8 +102,9 @@ type body struct {
 func (s *Syncer) replay(ctx context.Context, tips []*ledger.Tip, giver ledger.Key) error {
 	// Whoever gave the heads is asked first for a block or two: it may be the only peer still within
 	// reach. More are better spread over many.
+	how := question{hint: giver}
 	if len(tips) > 2 {
-		giver = ledger.Key{}
+		how = question{pace: patient}
 	}
 	var fetchers sync.WaitGroup
 	defer fetchers.Wait()
@@ -139,7 +122,7 @@ func (s *Syncer) replay(ctx context.Context, tips []*ledger.Tip, giver ledger.Ke
 			bodies <- b // never waits, since each takes a share of room
 			fetchers.Go(func() {
 				defer close(b.done)
-				b.block, b.err = s.checkedBody(ctx, tip, giver, checkers)
+				b.block, b.err = s.checkedBody(ctx, tip, how, checkers)
 			})
 		}
 	})
@@ -165,13 +148,13 @@ func roomFor(tip *ledger.Tip) int64 {
 	return int64(min(max(bodyBytes(&tip.Header), windowBytes/windowBlocks), windowBytes/2))
 }
 
-func (s *Syncer) checkedBody(ctx context.Context, tip *ledger.Tip, hint ledger.Key, checkers *semaphore.Weighted) (*ledger.Block, error) {
+func (s *Syncer) checkedBody(ctx context.Context, tip *ledger.Tip, how question, checkers *semaphore.Weighted) (*ledger.Block, error) {
 	if own := s.chain.Tip(); tip.Height <= own.Height {
 		return nil, chain.ErrStale
 	} else if held := s.chain.Held(tip.Hash); held != nil {
 		return held, nil // its signatures were checked before it was held
 	}
-	block, err := s.fetchBody(ctx, &tip.Head, hint)
+	block, err := s.fetchBody(ctx, &tip.Head, how)
 	if err != nil {
 		return nil, fmt.Errorf("block %d: %w", tip.Height, err)
 	}

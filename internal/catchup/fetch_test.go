@@ -32,6 +32,41 @@ func (d *downlink) carry(ctx context.Context, reply []byte) {
 	}
 }
 
+// from has a peer's answers come over the link, until ctx ends.
+func (d *downlink) from(ctx context.Context, far responder) responder {
+	return func(call context.Context, r request) ([]byte, error) {
+		reply, err := far(call, r)
+		arrived := make(chan struct{})
+		go func() {
+			d.carry(ctx, reply)
+			close(arrived)
+		}()
+		select {
+		case <-arrived:
+			return reply, err
+		case <-call.Done():
+			return nil, call.Err()
+		}
+	}
+}
+
+// padded returns a version of block 1 with so many transfers, and a peer that has it.
+func (w *world) padded(count int) (*ledger.Block, responder) {
+	block := *w.honest.Blocks[1]
+	block.Transfers = slices.Repeat([]ledger.Transfer{ledger.Payment{Amount: 1}.Sign(w.honest.Genesis.ChainID(), ledger.DevKey(0))}, count)
+	block.Count, block.TransferRoot = uint32(count), ledger.TransferRoot(block.Transfers)
+	runs, hash := NewRuns(&block), block.Hash()
+	return &block, func(_ context.Context, r request) ([]byte, error) {
+		switch {
+		case r.hash != hash:
+			return nil, nil
+		case r.kind == kindTrace:
+			return codec.Encode(&headList{block.Head}), nil
+		}
+		return runs.Reply(r.number), nil
+	}
+}
+
 // A producer can have a quorum lock a large block after an empty one, and show it to no other signer.
 // Those must fetch it before any turn can sign a block.
 func TestALargeBlockAfterAnEmptyOneIsFetchedOnce(t *testing.T) {
@@ -39,11 +74,7 @@ func TestALargeBlockAfterAnEmptyOneIsFetchedOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, 2)
 		n := w.holder(w.honest.Grow(1), 0)
-		block := *w.honest.Blocks[1]
-		transfer := ledger.Payment{Amount: 1}.Sign(w.honest.Genesis.ChainID(), ledger.DevKey(0))
-		block.Transfers = slices.Repeat([]ledger.Transfer{transfer}, blockBytes/len(transfer))
-		block.Count, block.TransferRoot = uint32(len(block.Transfers)), ledger.TransferRoot(block.Transfers)
-		replies := map[uint8][]byte{kindBlock: codec.Encode(&block), kindTrace: codec.Encode(&headList{block.Head})}
+		block, serve := w.padded(blockBytes / ledger.MinTransferBytes)
 
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer time.Sleep(time.Second)
@@ -51,26 +82,14 @@ func TestALargeBlockAfterAnEmptyOneIsFetchedOnce(t *testing.T) {
 		link := &downlink{bytesPerSecond: bytesPerSecond}
 		hint := n.link(hang)
 		for range peers {
-			n.link(func(call context.Context, r request) ([]byte, error) {
-				arrived := make(chan struct{})
-				go func() {
-					link.carry(ctx, replies[r.kind])
-					close(arrived)
-				}()
-				select {
-				case <-arrived:
-					return replies[r.kind], nil
-				case <-call.Done():
-					return nil, call.Err()
-				}
-			})
+			n.link(link.from(ctx, serve))
 		}
 		began := time.Now()
 		_, err := n.FetchBlock(ctx, block.Hash(), nil, hint)
 		t.Logf("%v, %d MiB", time.Since(began), link.loaded.Load()>>20)
 		require.NoError(t, err)
 		require.Less(t, time.Since(began), time.Second)
-		require.Equal(t, 1, n.asked(kindBlock))
+		require.Less(t, link.loaded.Load(), int64(blockBytes*11/10))
 	})
 }
 

@@ -152,18 +152,7 @@ func (s *Syncer) fillBatch(ctx context.Context, height, last uint64, justOne boo
 	return height, missing, err
 }
 
-// FetchBody returns the block behind a committed head. Few peers keep old blocks, so a listed gateway is asked first.
+// FetchBody returns the block behind a committed head. Few peers keep old blocks, so listed gateways are asked first.
 func (s *Syncer) FetchBody(ctx context.Context, head *ledger.Head) (*ledger.Block, error) {
-	return s.fetchBody(ctx, head, s.someGateway())
-}
-
-// someGateway returns a listed gateway that is connected, or zero.
-func (s *Syncer) someGateway() ledger.Key {
-	gateways, connected := s.chain.Tip().Settings.Gateways, s.network.Connected()
-	for _, i := range rand.Perm(len(gateways)) {
-		if slices.Contains(connected, gateways[i].Key) {
-			return gateways[i].Key
-		}
-	}
-	return ledger.Key{}
+	return s.fetchBody(ctx, head, question{pace: patient, old: true})
 }

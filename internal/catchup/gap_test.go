@@ -19,7 +19,7 @@ func TestAnArchiveFillsWhatASnapshotSkippedAndRaisesAnAlarmUntilItHas(t *testing
 	w.honest.Grow(smallSnapshot + 3)
 	full := w.snapshotter(smallSnapshot)
 	n := w.node(w.honest.Open(vfs.NewMem()), true)
-	n.Heard(n.link(lacks(full.respond, kindBlock, smallSnapshot)), w.honest.Height())
+	n.Heard(n.link(lacks(full.respond, kindRun, smallSnapshot)), w.honest.Height())
 	n.start().reaches(w.honest.Height())
 	eventually(t, func() bool { return n.alarms.Raised(alarm.HistoryGap) })
 	require.Equal(t, chain.Span{First: 1, Last: smallSnapshot}, n.Gap())
@@ -27,7 +27,7 @@ func TestAnArchiveFillsWhatASnapshotSkippedAndRaisesAnAlarmUntilItHas(t *testing
 	// One block that nobody has does not keep it from fetching the others.
 	n.link(tamper(full.respond))
 	n.link(func(ctx context.Context, r request) ([]byte, error) {
-		if r.kind == kindBlock && r.height == middle {
+		if r.kind == kindRun && r.height == middle {
 			return nil, nil
 		}
 		return full.respond(ctx, r)
@@ -72,7 +72,7 @@ func TestAnArchiveThatSkippedHeadsTakesOnlyThoseThatLeadToItsOwn(t *testing.T) {
 	w.honest.Grow(9).Renew().Grow(29).Switch().Grow(39).Renew().Grow(80)
 	server := w.oldServer(64, 5, 10, 20, 30, 40, 50, 70, 75)
 	n := w.node(w.honest.Open(vfs.NewMem()), true)
-	n.link(lacks(lacks(lacks(server.respond, kindTrace, 40), kindBlock, 64), kindHeads, 1))
+	n.link(lacks(lacks(lacks(server.respond, kindTrace, 40), kindRun, 64), kindHeads, 1))
 	n.start().reaches(80)
 	require.Greater(t, n.chain.FirstHead(), uint64(1))
 

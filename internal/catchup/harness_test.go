@@ -34,7 +34,11 @@ type world struct {
 }
 
 func newWorld(t testing.TB, accounts uint64) *world {
-	w := &world{t: t, honest: chaintest.New(t, simchain.NewGenesis(time.Hour), accounts)}
+	return newWorldOf(t, chaintest.New(t, simchain.NewGenesis(time.Hour), accounts))
+}
+
+func newWorldOf(t testing.TB, honest *chaintest.Story) *world {
+	w := &world{t: t, honest: honest}
 	var err error
 	w.miner, err = simchain.Open(simchain.Config{Genesis: w.honest.Genesis})
 	require.NoError(t, err)
@@ -91,6 +95,8 @@ type node struct {
 	world    *world
 	follower *base.Follower
 
+	roundTrips map[ledger.Key]time.Duration
+
 	mu    sync.Mutex
 	links map[ledger.Key]responder
 	calls map[ledger.Key][]request
@@ -98,7 +104,7 @@ type node struct {
 
 // node makes a node on a chain. Only its tracker runs.
 func (w *world) node(c *chain.Chain, keepBodies bool) *node {
-	n := &node{world: w, links: map[ledger.Key]responder{}, calls: map[ledger.Key][]request{}}
+	n := &node{world: w, roundTrips: map[ledger.Key]time.Duration{}, links: map[ledger.Key]responder{}, calls: map[ledger.Key][]request{}}
 	genesis, disk := w.honest.Genesis, vfs.NewMem()
 	var err error
 	n.follower, err = base.Open(base.Config{FS: disk, Dir: "base", Genesis: genesis, Source: w.miner.Source("node")})
@@ -150,7 +156,7 @@ func (n *node) Connected() []ledger.Key {
 	return slices.Collect(maps.Keys(n.links))
 }
 
-func (n *node) RoundTrip(ledger.Key) time.Duration { return 0 }
+func (n *node) RoundTrip(key ledger.Key) time.Duration { return n.roundTrips[key] }
 
 func (n *node) Call(ctx context.Context, to ledger.Key, call []byte, maxReplyBytes int) ([]byte, error) {
 	var r request

@@ -45,16 +45,16 @@ func (s *Syncer) fetchHeads(ctx context.Context, after *ledger.Tip, check headCh
 		request:       request{kind: kindHeads, height: after.Height + 1, number: maxHeads},
 		bytes:         usualHeadBytes * int(min(goal-after.Height, maxHeads)),
 		claimantsOnly: goal == after.Height && !s.chain.NeedsSnapshot(),
-		take: func(from ledger.Key, reply []byte) (err error) {
+		take: func(a answer) (err error) {
 			var heads signedList
-			if err := codec.Decode(reply, &heads); err != nil || len(heads) == 0 {
+			if err := codec.Decode(a.reply, &heads); err != nil || len(heads) == 0 {
 				return errLie
 			}
 			if len(heads) < fewHeads && after.Height+fewHeads <= goal {
-				s.peers.rest(from, restAfterLacking)
+				s.peers.rest(a.from, restAfterLacking)
 			}
-			giver = from
-			tips, err = check(from, after, heads)
+			giver = a.from
+			tips, err = check(a.from, after, heads)
 			return err
 		},
 	})
@@ -207,12 +207,12 @@ func (s *Syncer) traceOnce(ctx context.Context, want finality.Want) error {
 		bytes:   bytes,
 		hint:    want.Hint,
 		denied:  func(by ledger.Key) { lacking = append(lacking, by) },
-		take: func(from ledger.Key, reply []byte) error {
-			if err := codec.Decode(reply, &heads); err != nil || !leadsTo(heads, want) {
+		take: func(a answer) error {
+			if err := codec.Decode(a.reply, &heads); err != nil || !leadsTo(heads, want) {
 				return errLie
 			}
 			if lowest := heads[0].Height; lowest > want.From && want.Height-lowest < fewHeads {
-				s.peers.rest(from, restAfterLacking)
+				s.peers.rest(a.from, restAfterLacking)
 			}
 			return nil
 		},

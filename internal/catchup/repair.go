@@ -9,7 +9,6 @@ import (
 
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/sys/wait"
-	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
 
@@ -59,7 +58,7 @@ func (s *Syncer) repairOne(ctx context.Context, d chain.Damage, pending map[chai
 	if err != nil {
 		return err
 	}
-	block, err := s.fetchBody(ctx, &signed.Head, ledger.Key{})
+	block, err := s.FetchBody(ctx, &signed.Head)
 	if err != nil {
 		return err
 	}
@@ -77,9 +76,9 @@ func (s *Syncer) repairHeads(ctx context.Context, height uint64, pending map[cha
 	}
 	return s.ask(ctx, question{
 		request: request{kind: kindHeads, height: from, number: height - from + 1},
-		take: func(_ ledger.Key, reply []byte) error {
+		take: func(a answer) error {
 			var heads signedList
-			if err := codec.Decode(reply, &heads); err != nil {
+			if err := codec.Decode(a.reply, &heads); err != nil {
 				return lie(err)
 			}
 			if len(heads) == 0 || heads[len(heads)-1].Height != height {

@@ -11,53 +11,57 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-// Backoff: how long a peer is asked only after all others. It is never banned, since it may be the only one.
+// How long a peer is passed over for a first call. It is never banned, since it may be the only one.
 const (
 	restAfterLacking = 2 * time.Second
 	restAfterFailing = 10 * time.Second // it was slow, broke off or refused
 	restAfterLying   = 10 * time.Minute
 )
 
+// The promises are about weight: the lightest 30% of it can be most of the signers. So peers are drawn by
+// their shares, and the signers' shares are their weights, which add up to 1.
 const (
-	// unknownNonMemberCost puts signers first until a non-member has served well, since anyone can make many keys.
-	unknownNonMemberCost = time.Second
+	// otherMembersShare is for the producers, the listed gateways and the configured peers together.
+	otherMembersShare = 0.1
+	// oldGatewaysShare is what the listed gateways have besides, in a question about old blocks.
+	oldGatewaysShare = 100
+	// strangerShare puts non-members last, since anyone can make many keys. A proven liar counts for less still.
+	strangerShare = 1e-9
+	liarShare     = 1e-18
+)
+
+const (
+	// nearby is the round trip within which peers are equally good for a first call.
+	nearby = 20 * time.Millisecond
 	// maxScores is well above the peers that can be connected at once.
 	maxScores = 4096
 )
 
-// A peerScore is what this node has seen of one peer.
+// A peerScore is what this node remembers of one peer.
 type peerScore struct {
-	claim   uint64        // the height that it says it has
-	calls   int           // in flight
-	took    time.Duration // a moving average over its answers
-	resting time.Time     // when its backoff ends
+	claim   uint64    // the height that it says it has
+	resting time.Time // when its rest ends
 }
 
-// A peerSelector chooses whom to ask.
+// A peerSelector knows whom there is to ask.
 type peerSelector struct {
-	network peer.Network
+	network  peer.Network
+	isMember func(ledger.Key) bool // may be nil
 
-	mu         sync.Mutex
-	scores     map[ledger.Key]*peerScore
-	timePerMiB time.Duration // a moving average over all large answers
-}
-
-// of returns a peer's score, which it creates if need be. It needs mu.
-func (sel *peerSelector) of(key ledger.Key) *peerScore {
-	if sel.scores[key] == nil {
-		if len(sel.scores) >= maxScores {
-			connected := sel.network.Connected()
-			maps.DeleteFunc(sel.scores, func(k ledger.Key, s *peerScore) bool { return s.calls == 0 && !slices.Contains(connected, k) })
-		}
-		sel.scores[key] = new(peerScore)
-	}
-	return sel.scores[key]
+	mu     sync.Mutex
+	scores map[ledger.Key]peerScore
 }
 
 func (sel *peerSelector) update(key ledger.Key, change func(*peerScore)) {
 	sel.mu.Lock()
 	defer sel.mu.Unlock()
-	change(sel.of(key))
+	if len(sel.scores) >= maxScores {
+		connected := sel.network.Connected()
+		maps.DeleteFunc(sel.scores, func(k ledger.Key, _ peerScore) bool { return !slices.Contains(connected, k) })
+	}
+	score := sel.scores[key]
+	change(&score)
+	sel.scores[key] = score
 }
 
 // rest backs off from a peer for at least so long.
@@ -70,73 +74,77 @@ func (sel *peerSelector) rest(key ledger.Key, length time.Duration) {
 	})
 }
 
-// answered notes how long a good answer took.
-func (sel *peerSelector) answered(key ledger.Key, took time.Duration, bytes int) {
-	sel.update(key, func(s *peerScore) {
-		s.took = average(s.took, took)
-		if bytes >= largeBytes {
-			sel.timePerMiB = average(sel.timePerMiB, took*(1<<20)/time.Duration(bytes))
-		}
-	})
-}
-
-func average(old, sample time.Duration) time.Duration {
-	if old == 0 {
-		return sample
-	}
-	return (3*old + sample) / 4
-}
-
-// usualTime is how long an answer of this size has been taking.
-func (sel *peerSelector) usualTime(bytes int) time.Duration {
-	const guessPerMiB = 20 * time.Millisecond
-	sel.mu.Lock()
-	defer sel.mu.Unlock()
-	return max(sel.timePerMiB, guessPerMiB) * time.Duration(bytes) / (1 << 20)
-}
-
 // highestClaim is the highest tip that a connected peer says it has.
 func (sel *peerSelector) highestClaim() (height uint64) {
 	connected := sel.network.Connected()
 	sel.mu.Lock()
 	defer sel.mu.Unlock()
 	for _, key := range connected {
-		if s := sel.scores[key]; s != nil {
-			height = max(height, s.claim)
-		}
+		height = max(height, sel.scores[key].claim)
 	}
 	return height
 }
 
-// pick returns the best peer for a question among those not yet asked, and counts a call to it.
-func (sel *peerSelector) pick(q *question, signers *ledger.SignerSet, asked map[ledger.Key]bool) (best ledger.Key, found bool) {
+// A candidate is a peer that a question may be put to.
+type candidate struct {
+	key           ledger.Key
+	share         float64
+	roundTrip     time.Duration
+	resting, lied bool
+}
+
+func (c candidate) weight() float64 { return c.share }
+
+// promise favours peers that are near, and have not lately let this node down. Peers can sway it, so it
+// chooses only who is asked first.
+func (c candidate) promise() float64 {
+	promise := c.share / max(c.roundTrip, nearby).Seconds()
+	if c.resting {
+		return promise / 1000
+	}
+	return promise
+}
+
+// candidates returns the connected peers that may be asked a question, with their shares.
+func (sel *peerSelector) candidates(q *question, tip *ledger.Tip) (peers []candidate) {
 	connected, now := sel.network.Connected(), time.Now()
-	rand.Shuffle(len(connected), func(i, j int) { connected[i], connected[j] = connected[j], connected[i] })
+	gateways, others := tip.Settings.Gateways, 0
+	for _, key := range connected {
+		c := candidate{key: key, share: strangerShare, roundTrip: sel.network.RoundTrip(key)}
+		if i, isSigner := tip.Signers.Index(key); isSigner {
+			c.share = float64(tip.Signers.Signers[i].Weight) / float64(tip.Signers.Total())
+		} else if gateways.Has(key) || sel.isMember != nil && sel.isMember(key) {
+			c.share = 0 // until they have been counted
+			others++
+		}
+		peers = append(peers, c)
+	}
 	sel.mu.Lock()
 	defer sel.mu.Unlock()
-	var least time.Duration
-	for _, key := range connected {
-		s := sel.of(key)
-		if asked[key] || q.claimantsOnly && s.claim < q.height {
-			continue
+	for i := range peers {
+		c := &peers[i]
+		if c.share == 0 {
+			c.share = otherMembersShare / float64(others)
 		}
-		_, isSigner := signers.Index(key)
-		cost := max(s.took, sel.network.RoundTrip(key), time.Millisecond) * time.Duration(1+s.calls)
-		if s.took == 0 && !isSigner {
-			cost += unknownNonMemberCost
+		if q.old && gateways.Has(c.key) {
+			c.share += oldGatewaysShare / float64(len(gateways))
 		}
-		switch rest := s.resting.Sub(now); {
-		case key == q.hint && rest <= restAfterLacking:
-			cost = 0
-		case rest > 0:
-			cost += time.Hour + rest
-		}
-		if !found || cost < least {
-			best, least, found = key, cost, true
+		rest := sel.scores[c.key].resting.Sub(now)
+		if c.resting, c.lied = rest > 0, rest > restAfterFailing; c.lied {
+			c.share = liarShare
 		}
 	}
-	if found {
-		sel.of(best).calls++
+	return slices.DeleteFunc(peers, func(c candidate) bool { return q.claimantsOnly && sel.scores[c.key].claim < q.height })
+}
+
+// draw returns one of the peers at random, in proportion to its odds.
+func draw(peers []candidate, odds func(candidate) float64) (drawn ledger.Key, ok bool) {
+	var total float64
+	for _, c := range peers {
+		total += odds(c)
+		if rand.Float64()*total <= odds(c) {
+			drawn = c.key
+		}
 	}
-	return best, found
+	return drawn, len(peers) > 0
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -29,7 +28,7 @@ const (
 	// An answer is charged for its size, and for these besides.
 	chargePerAnswerBytes = 16 << 10
 	chargePerHeadBytes   = 2 << 10
-	headsPerLink         = 256 // making one reads the hashes of a few segments of heads
+	chargePerLinkBytes   = 256 * chargePerHeadBytes // making one reads the hashes of a few segments of heads
 )
 
 // Serve answers a peer's call, whose first byte is from 0x40 to 0x4f.
@@ -47,22 +46,15 @@ func (s *Syncer) Serve(ctx context.Context, from ledger.Key, call []byte) ([]byt
 type server struct {
 	chain        *chain.Chain
 	tracker      *finality.Tracker
-	prompt, bulk servingQueue
+	prompt, bulk *servingQueue
 	servedBytes  prometheus.Counter
-	// lastBlock is shared by the many signers that want the same block in a hand-off.
-	lastBlock atomic.Pointer[encodedBlock]
-}
-
-type encodedBlock struct {
-	hash  ledger.Hash
-	bytes []byte
 }
 
 func newServer(c *chain.Chain, tracker *finality.Tracker, servedBytes prometheus.Counter) *server {
 	return &server{
 		chain: c, tracker: tracker, servedBytes: servedBytes,
-		prompt: servingQueue{fair.NewQueue(promptSlots), promptBytesPerSecond},
-		bulk:   servingQueue{fair.NewQueue(bulkSlots), bulkBytesPerSecond},
+		prompt: newServingQueue(promptSlots, promptBytesPerSecond),
+		bulk:   newServingQueue(bulkSlots, bulkBytesPerSecond),
 	}
 }
 
@@ -78,7 +70,7 @@ func (s *server) serve(ctx context.Context, from ledger.Key, call []byte) ([]byt
 	if s.reachesBack(r) {
 		queue = s.bulk
 	}
-	reply, err := queue.serve(ctx, from, func() ([]byte, int) { return s.answer(r) })
+	reply, err := queue.serve(ctx, from, func() ([]byte, int) { return s.answer(r, &queue.runs) })
 	s.servedBytes.Add(float64(len(reply)))
 	return reply, err
 }
@@ -90,7 +82,7 @@ func (s *server) reachesBack(r request) bool {
 	switch {
 	case r.kind == kindPiece, r.kind == kindLinks, r.kind == kindLink:
 		return true
-	case r.kind == kindOffers, r.kind == kindBlock && r.height == 0:
+	case r.kind == kindOffers:
 		return false
 	case r.kind == kindTrace:
 		lowest = min(r.height, r.number)
@@ -98,28 +90,28 @@ func (s *server) reachesBack(r request) bool {
 	return s.chain.Tip().Height > max(lowest, lowest+recentBlocks)
 }
 
-// answer returns the reply, and how many heads it took. Whatever cannot be read is lacking.
-func (s *server) answer(r request) (reply []byte, heads int) {
+// answer returns the reply, and what to charge for it besides its size. Whatever cannot be read is lacking.
+func (s *server) answer(r request, runs *runCache) (reply []byte, chargedBytes int) {
 	switch r.kind {
 	case kindHeads:
 		if list := s.signedFrom(r.height, min(r.number, maxHeads), new(int)); len(list) > 0 {
-			return codec.Encode(&list), len(list)
+			return codec.Encode(&list), len(list) * chargePerHeadBytes
 		}
 	case kindTrace:
 		if list := s.trace(r); len(list) > 0 {
-			return codec.Encode(&list), len(list)
+			return codec.Encode(&list), len(list) * chargePerHeadBytes
 		}
 	case kindLinks:
 		if list := linkList(s.tracker.Links(r.height, maxHeads, maxHeadsBytes)); len(list) > 0 {
-			return codec.Encode(&list), len(list)
+			return codec.Encode(&list), len(list) * chargePerHeadBytes
 		}
 	case kindLink:
 		if link := s.link(r); link != nil {
-			return codec.Encode(link), headsPerLink
+			return codec.Encode(link), chargePerLinkBytes
 		}
-		return nil, headsPerLink
-	case kindBlock:
-		return s.block(r), 0
+		return nil, chargePerLinkBytes
+	case kindRun:
+		return runs.reply(r, func() *ledger.Block { return s.block(r) })
 	case kindOffers:
 		var offers offerList
 		for _, snapshot := range s.chain.Snapshots() {
@@ -182,24 +174,15 @@ func (s *server) link(r request) *finality.Link {
 	return link
 }
 
-func (s *server) block(r request) []byte {
-	if last := s.lastBlock.Load(); last != nil && last.hash == r.hash {
-		return last.bytes
+func (s *server) block(r request) *ledger.Block {
+	if held := s.chain.Held(r.hash); held != nil && held.Height == r.height {
+		return held
 	}
-	var block *ledger.Block
-	if hash, err := s.chain.HashAt(r.height); err == nil && hash == r.hash {
-		block, _ = s.chain.Block(r.height)
-	} else {
-		block = s.chain.BlockByHash(r.hash)
-	}
-	if block == nil {
+	if hash, err := s.chain.HashAt(r.height); err != nil || hash != r.hash {
 		return nil
 	}
-	bytes := codec.Append(make([]byte, 0, 4*usualHeadBytes+ledger.TransferBytes(block.Transfers)), block)
-	if block.Height >= s.chain.Tip().Height {
-		s.lastBlock.Store(&encodedBlock{r.hash, bytes})
-	}
-	return bytes
+	block, _ := s.chain.Block(r.height) // the caller can ask someone else
+	return block
 }
 
 // A servingQueue is a fair queue with a rate limit: it answers a few requests at a time, first those of the
@@ -207,13 +190,18 @@ func (s *server) block(r request) []byte {
 type servingQueue struct {
 	*fair.Queue
 	bytesPerSecond time.Duration
+	runs           runCache
 }
 
-func (q servingQueue) serve(ctx context.Context, from ledger.Key, answer func() (reply []byte, heads int)) (reply []byte, err error) {
+func newServingQueue(slots int, bytesPerSecond time.Duration) *servingQueue {
+	return &servingQueue{Queue: fair.NewQueue(slots), bytesPerSecond: bytesPerSecond}
+}
+
+func (q *servingQueue) serve(ctx context.Context, from ledger.Key, answer func() (reply []byte, chargedBytes int)) (reply []byte, err error) {
 	err = q.Do(ctx, fair.Party{Key: from}, func() time.Duration {
-		var heads int
-		reply, heads = answer()
-		return time.Duration(len(reply)+chargePerAnswerBytes+heads*chargePerHeadBytes) * time.Second / q.bytesPerSecond
+		var chargedBytes int
+		reply, chargedBytes = answer()
+		return time.Duration(len(reply)+chargePerAnswerBytes+chargedBytes) * time.Second / q.bytesPerSecond
 	})
 	return reply, err
 }

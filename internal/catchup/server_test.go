@@ -16,10 +16,10 @@ import (
 
 func TestAGreedyPeerCannotKeepAnotherWaiting(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q := servingQueue{fair.NewQueue(1), bulkBytesPerSecond}
+		q := newServingQueue(1, bulkBytesPerSecond)
 		var answers atomic.Int64
 		ask := func(key ledger.Key) {
-			_, _ = q.serve(t.Context(), key, func() ([]byte, int) { answers.Add(1); return nil, maxHeads })
+			_, _ = q.serve(t.Context(), key, func() ([]byte, int) { answers.Add(1); return nil, maxHeads * chargePerHeadBytes })
 		}
 		for range 50 {
 			go ask(ledger.Key{1})
@@ -37,13 +37,13 @@ func TestServingHistoryDoesNotDelayAHandOff(t *testing.T) {
 	require.NoError(t, n.chain.Hold(w.honest.Blocks[21], nil))
 	n.server.bulk.Queue = fair.NewQueue(0) // as if every slot were taken
 
-	reply, err := n.respond(t.Context(), request{kind: kindBlock, hash: w.honest.Hash(21)})
+	reply, err := n.respond(t.Context(), request{kind: kindRun, height: 21, hash: w.honest.Hash(21)})
 	require.NoError(t, err)
-	require.Equal(t, codec.Encode(w.honest.Blocks[21]), reply)
+	require.Equal(t, NewRuns(w.honest.Blocks[21]).Reply(0), reply)
 
 	ctx, cancel := context.WithTimeout(t.Context(), hedgeDelay)
 	defer cancel()
-	_, err = n.respond(ctx, request{kind: kindBlock, height: 3, hash: w.honest.Hash(3)})
+	_, err = n.respond(ctx, request{kind: kindRun, height: 3, hash: w.honest.Hash(3)})
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 	_, err = n.respond(ctx, request{kind: kindTrace, height: 20, hash: w.honest.Hash(20), number: 1})
 	require.ErrorIs(t, err, context.DeadlineExceeded, "history was served as if it were the tip")

@@ -30,11 +30,11 @@ func (s *Syncer) showLinks(ctx context.Context, want finality.Want) (shown bool,
 		err = s.ask(ctx, question{
 			request: request{kind: kindLinks, height: want.BaseHeight},
 			bytes:   maxHeads * usualLinkBytes,
-			take: func(from ledger.Key, reply []byte) error {
-				if err := codec.Decode(reply, &links); err != nil {
+			take: func(a answer) error {
+				if err := codec.Decode(a.reply, &links); err != nil {
 					return lie(err)
 				}
-				giver = from
+				giver = a.from
 				if !answers(links) {
 					return errLacking
 				}
@@ -63,8 +63,8 @@ func (s *Syncer) showRivalLink(ctx context.Context, want finality.Want) error {
 	err := s.ask(ctx, question{
 		request: request{kind: kindLink, height: want.Height, hash: want.Hash, number: want.AncestorHeight},
 		denied:  func(by ledger.Key) { lacking = append(lacking, by) },
-		take: func(_ ledger.Key, reply []byte) error {
-			if codec.Decode(reply, &link) != nil || !link.Answers(want) {
+		take: func(a answer) error {
+			if codec.Decode(a.reply, &link) != nil || !link.Answers(want) {
 				return errLie
 			}
 			return nil
@@ -82,7 +82,7 @@ func (s *Syncer) showRivalLink(ctx context.Context, want finality.Want) error {
 func (s *Syncer) takeShortcut(ctx context.Context, skipped uint64) error {
 	tip := s.chain.Tip().Height
 	// A liar's offer of an old snapshot must not make the node fetch a year of heads.
-	err := s.jump(ctx, func(o offer) bool { return o.height > tip && o.height+snapshotLagBlocks >= skipped })
+	err := s.jump(ctx, anyBacking, func(o offer) bool { return o.height > tip && o.height+snapshotLagBlocks >= skipped })
 	if errors.Is(err, errNoSnapshot) && tip+snapshotLagBlocks >= skipped {
 		return s.retrace(tip)
 	}
@@ -115,9 +115,9 @@ func (s *Syncer) skipHeads(ctx context.Context, view *finality.View, snapshot ui
 	// history, in reverse order.
 	err := s.ask(ctx, question{
 		request: request{kind: kindLink, height: view.Skipped + 1, number: view.Skipped},
-		take: func(_ ledger.Key, reply []byte) error {
+		take: func(a answer) error {
 			var link finality.Link
-			if err := codec.Decode(reply, &link); err != nil {
+			if err := codec.Decode(a.reply, &link); err != nil {
 				return lie(err)
 			}
 			slices.Reverse(link.Path)
@@ -140,8 +140,8 @@ func (s *Syncer) fetchSigned(ctx context.Context, block finality.Block, signers 
 	var heads signedList
 	err := s.ask(ctx, question{
 		request: request{kind: kindHeads, height: block.Height, number: 1},
-		take: func(_ ledger.Key, reply []byte) error {
-			if codec.Decode(reply, &heads) != nil || len(heads) != 1 || heads[0].Hash() != block.Hash {
+		take: func(a answer) error {
+			if codec.Decode(a.reply, &heads) != nil || len(heads) != 1 || heads[0].Hash() != block.Hash {
 				return errLie
 			}
 			if err := signers.Verify(s.genesis.ChainID(), ledger.Signing(block.Height, block.Hash), heads[0].Certificate); err != nil {

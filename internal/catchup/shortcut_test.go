@@ -40,7 +40,7 @@ func TestANewNodeSkipsOldHeadsAndCanLetTheNextDoSo(t *testing.T) {
 	disk := vfs.NewMem()
 	first := w.node(w.honest.Open(disk), false)
 	first.link(tamper(server.respond))
-	first.link(lacks(lacks(server.respond, kindTrace, 40), kindBlock, 64))
+	first.link(lacks(lacks(server.respond, kindTrace, 40), kindRun, 64))
 	first.start().reaches(80)
 	require.EqualValues(t, 40, first.chain.FirstHead())
 	require.Equal(t, server.chain.Tip().Tenure, first.chain.Tip().Tenure)

@@ -6,11 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/chain/accounts"
@@ -27,13 +26,17 @@ const (
 )
 
 const (
-	// surveyPeers are asked for their snapshots. Honest nodes take theirs at the same heights.
-	surveyPeers = 5
-	// surveyGrace is how long the others have once one has answered.
+	// A survey ends surveyGrace after peers with surveyShare of the weight have answered. Those who lie are too
+	// light to make up that share, and too light to withhold it.
+	surveyShare = 0.6
 	surveyGrace = 300 * time.Millisecond
-	// piecesAtOnce is 48 MiB in flight, which fills 2 Gbit/s across the world.
-	piecesAtOnce = 16
-	// pieceTries is how many times all peers are asked for a piece before the snapshot is given up.
+	// A snapshot that would only save time needs the backing of more peers than may lie, since those who offer a false
+	// one can keep a node waiting for it. One that the node needs may have any backing, but for strangers' alone.
+	wideBacking = 1.0 / 3
+	anyBacking  = 1e-6
+	// snapshotTries is how many offers one jump tries.
+	snapshotTries = 2
+	// pieceTries is how many rounds may fail before the snapshot is given up.
 	pieceTries = 8
 )
 
@@ -68,72 +71,78 @@ func (s *Syncer) leastSkip() uint64 {
 // a new network nothing is anchored yet, so it builds them without waiting for a peer.
 func (s *Syncer) getAccounts(ctx context.Context) error {
 	if !s.chain.OpeningDeferred() {
-		return s.jump(ctx, func(offer) bool { return true })
+		return s.jump(ctx, anyBacking, func(offer) bool { return true })
 	}
 	if s.tracker.View().Goal > s.leastSkip() {
-		if err := s.jump(ctx, func(o offer) bool { return o.height > s.leastSkip() }); err == nil || isFatal(err) || ctx.Err() != nil {
+		if err := s.jump(ctx, anyBacking, func(o offer) bool { return o.height > s.leastSkip() }); err == nil || isFatal(err) || ctx.Err() != nil {
 			return err
 		}
 	}
 	return fromChain(s.chain.BuildOpening())
 }
 
-// jump installs the best snapshot above the tip that passes a test and can be had.
-func (s *Syncer) jump(ctx context.Context, worthwhile func(offer) bool) error {
-	backers := s.survey(ctx)
-	best := slices.SortedFunc(maps.Keys(backers), func(a, b offer) int {
-		return cmp.Or(cmp.Compare(len(backers[b]), len(backers[a])), cmp.Compare(b.height, a.height))
+// jump installs a snapshot above the tip that passes a test and can be had. It tries first the one that most weight
+// offers. After that it draws by weight, so that false offers cannot always come first.
+func (s *Syncer) jump(ctx context.Context, leastBacking float64, worthwhile func(offer) bool) error {
+	backing := s.survey(ctx)
+	maps.DeleteFunc(backing, func(o offer, share float64) bool {
+		return share < leastBacking || o.height <= s.chain.Tip().Height && !s.chain.NeedsSnapshot() || !worthwhile(o)
 	})
 	err := errNoSnapshot
-	for _, o := range best {
-		if o.height <= s.chain.Tip().Height && !s.chain.NeedsSnapshot() || !worthwhile(o) {
-			continue
-		}
-		err = s.install(ctx, o.height)
+	for range min(len(backing), snapshotTries) {
+		best := slices.MaxFunc(slices.Collect(maps.Keys(backing)), func(a, b offer) int {
+			return cmp.Or(cmp.Compare(backing[a], backing[b]), cmp.Compare(a.height, b.height))
+		})
+		err = s.install(ctx, best.height)
 		if err == nil || isFatal(err) || errors.Is(err, errRetracing) {
 			return err
 		}
-		err = fmt.Errorf("snapshot %d: %w", o.height, err)
-		for _, key := range backers[o] {
-			s.peers.rest(key, restAfterFailing) // so that the next survey hears others
+		err = fmt.Errorf("snapshot %d: %w", best.height, err)
+		delete(backing, best)
+		for o := range backing {
+			backing[o] /= rand.ExpFloat64()
 		}
 	}
 	return err
 }
 
-// survey asks a few peers for their snapshots, and returns who offers each.
-func (s *Syncer) survey(ctx context.Context) map[offer][]ledger.Key {
-	ctx, cancel := context.WithCancel(ctx)
+// survey asks every peer for its snapshots, and returns the share of the peers that offers each.
+func (s *Syncer) survey(ctx context.Context) map[offer]float64 {
+	ctx, cancel := context.WithTimeout(ctx, callLimit)
 	defer cancel()
+	peers, asked := s.peers.candidates(new(question), s.chain.Tip()), request{kind: kindOffers}
+	offers := make([]offerList, len(peers))
 	var mu sync.Mutex
-	backers, heard := map[offer][]ledger.Key{}, map[ledger.Key]bool{}
-	take := func(from ledger.Key, reply []byte) error {
-		var offers offerList
-		if err := codec.Decode(reply, &offers); err != nil {
-			return lie(err)
-		}
-		mu.Lock()
-		defer mu.Unlock()
-		if heard[from] {
-			return errAgain
-		} else if len(heard) == 0 {
-			time.AfterFunc(surveyGrace, cancel)
-		}
-		heard[from] = true
-		for _, o := range offers {
-			s.Heard(from, o.height)
-			if !slices.Contains(backers[o], from) {
-				backers[o] = append(backers[o], from)
-			}
-		}
-		return nil
+	var total, answered float64
+	for _, c := range peers {
+		total += c.share
 	}
+	enough := sync.OnceFunc(func() { time.AfterFunc(surveyGrace, cancel) })
 	var askers sync.WaitGroup
-	for range surveyPeers {
-		askers.Go(func() { _ = s.ask(ctx, question{request: request{kind: kindOffers}, take: take}) }) // no answer is no offer
+	for i, c := range peers {
+		askers.Go(func() {
+			reply, err := s.network.Call(ctx, c.key, codec.Encode(&asked), asked.maxReplyBytes())
+			if err != nil || codec.Decode(reply, &offers[i]) != nil {
+				offers[i] = nil
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if answered += c.share; answered >= surveyShare*total {
+				enough()
+			}
+		})
 	}
 	askers.Wait()
-	return backers
+	backing := map[offer]float64{}
+	for i, c := range peers {
+		for j, o := range offers[i] {
+			s.Heard(c.key, o.height)
+			if slices.Index(offers[i], o) == j {
+				backing[o] += c.share / total
+			}
+		}
+	}
+	return backing
 }
 
 func (s *Syncer) install(ctx context.Context, height uint64) error {
@@ -150,18 +159,15 @@ func (s *Syncer) install(ctx context.Context, height uint64) error {
 	defer install.Abort()
 	began := time.Now()
 	// The first piece proves that the snapshot exists, and how many more there are.
-	if err := s.fetchPiece(ctx, install, height, 0, 1); err != nil {
+	if err := s.fetchPieces(ctx, install, height, urgent); err != nil {
 		return err
 	}
-	missing := install.Missing()
-	s.log.Info("fetching a snapshot from peers", "height", height, "pieces", len(missing)+1)
-	group, inner := errgroup.WithContext(ctx)
-	group.SetLimit(piecesAtOnce)
-	for _, index := range missing {
-		group.Go(func() error { return s.fetchPiece(inner, install, height, index, pieceTries) })
-	}
-	if err := group.Wait(); err != nil {
-		return err
+	s.log.Info("fetching a snapshot from peers", "height", height, "pieces", len(install.Missing())+1)
+	for tries := 1; len(install.Missing()) > 0; tries++ {
+		err := s.fetchPieces(ctx, install, height, piecemeal)
+		if err != nil && (isFatal(err) || tries == pieceTries || !wait.For(ctx, lastRetry)) {
+			return err
+		}
 	}
 	if height > 0 && !s.ahead.admitted(s.tracker) {
 		return errNotAdmitted
@@ -175,27 +181,23 @@ func (s *Syncer) install(ctx context.Context, height uint64) error {
 	return nil
 }
 
-func (s *Syncer) fetchPiece(ctx context.Context, install *chain.Install, height uint64, index uint32, tries int) error {
-	q := question{
-		request: request{kind: kindPiece, height: height, number: uint64(index)},
+// fetchPieces asks for the pieces that are known to be missing.
+func (s *Syncer) fetchPieces(ctx context.Context, install *chain.Install, height uint64, pace pace) error {
+	var missing []uint64
+	for _, index := range install.Missing() {
+		missing = append(missing, uint64(index))
+	}
+	return s.ask(ctx, question{
+		request: request{kind: kindPiece, height: height},
+		parts:   missing,
 		bytes:   accounts.PieceBytes,
-		take: func(_ ledger.Key, piece []byte) error {
-			err := install.Put(index, piece)
+		pace:    pace,
+		take: func(a answer) error {
+			err := install.Put(uint32(a.number), a.reply)
 			if errors.Is(err, chain.ErrInvalid) {
 				return lie(err)
 			}
 			return fromChain(err)
 		},
-	}
-	for {
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		err := s.ask(ctx, q)
-		tries--
-		if err == nil || isFatal(err) || tries == 0 {
-			return err
-		}
-		wait.For(ctx, lastRetry)
-	}
+	})
 }

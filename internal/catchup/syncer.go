@@ -23,7 +23,6 @@ import (
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/finality"
 	"github.com/tallyport/quillway/internal/peer"
-	"github.com/tallyport/quillway/internal/peer/fair"
 	"github.com/tallyport/quillway/internal/sys/alarm"
 	"github.com/tallyport/quillway/internal/sys/wait"
 	"github.com/tallyport/quillway/ledger"
@@ -45,6 +44,8 @@ type Config struct {
 	Chain   *chain.Chain
 	Tracker *finality.Tracker
 	Network peer.Network
+	// IsMember tells the producers and configured peers from strangers, who are asked last. It may be nil.
+	IsMember func(ledger.Key) bool
 	// KeepBodies makes the node fetch the transfers of every block that a snapshot skips.
 	KeepBodies bool
 	Archive    Archive // has the older of those; may be nil
@@ -63,7 +64,7 @@ type Syncer struct {
 	network      peer.Network
 	keepBodies   bool
 	archive      Archive
-	archiveQueue servingQueue
+	archiveQueue *servingQueue
 	holds        bool
 	alarms       *alarm.Board
 	log          *slog.Logger
@@ -88,11 +89,11 @@ func New(config Config) *Syncer {
 	}
 	return &Syncer{
 		genesis: config.Genesis, chain: config.Chain, tracker: config.Tracker, network: config.Network, keepBodies: config.KeepBodies,
-		archive: config.Archive, archiveQueue: servingQueue{fair.NewQueue(2 * bulkSlots), bulkBytesPerSecond},
+		archive: config.Archive, archiveQueue: newServingQueue(2*bulkSlots, bulkBytesPerSecond),
 		holds:  config.HoldForGateways,
 		alarms: cmp.Or(config.Alarms, alarm.NewBoard(nil, nil)),
 		log:    cmp.Or(config.Log, slog.New(slog.DiscardHandler)),
-		peers:  peerSelector{network: config.Network, scores: map[ledger.Key]*peerScore{}},
+		peers:  peerSelector{network: config.Network, isMember: config.IsMember, scores: map[ledger.Key]peerScore{}},
 		heard:  make(chan struct{}, 1),
 		server: newServer(config.Chain, config.Tracker, counter("served_bytes_total", "Bytes of answers given to peers.")),
 		answers: factory.NewCounterVec(prometheus.CounterOpts{
@@ -257,7 +258,7 @@ func (s *Syncer) advance(ctx context.Context, retry *retryState) error {
 		return err
 	}
 	if saves := s.savings(tips); saves != nil {
-		if err := s.jump(ctx, saves); err == nil || isFatal(err) {
+		if err := s.jump(ctx, wideBacking, saves); err == nil || isFatal(err) {
 			return err
 		}
 	}
@@ -265,7 +266,7 @@ func (s *Syncer) advance(ctx context.Context, retry *retryState) error {
 	if !errors.Is(err, errLacking) || s.chain.Tip().Height != retry.height {
 		return err
 	}
-	if jumpErr := s.jump(ctx, func(offer) bool { return true }); jumpErr != nil {
+	if jumpErr := s.jump(ctx, anyBacking, func(offer) bool { return true }); jumpErr != nil {
 		return errors.Join(err, jumpErr)
 	}
 	return nil

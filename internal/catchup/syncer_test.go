@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -33,7 +34,7 @@ func TestANewNodeReachesTheTipThroughSwitches(t *testing.T) {
 	n.Heard(n.link(server.respond), w.honest.Height())
 	n.start().reaches(w.honest.Height())
 
-	require.Equal(t, w.honest.Height()-1, uint64(len(distinct(n, kindBlock))), "an empty block needs no body")
+	require.Equal(t, w.honest.Height()-1, uint64(len(distinct(n, kindRun))), "an empty block needs no body")
 	require.Len(t, distinct(n, kindTrace), 1, "one batch of heads answers for many anchors")
 	eventually(t, func() bool { return n.tracker.View().AnchoredHeight == 40 })
 }
@@ -66,7 +67,7 @@ func TestLyingSlowAndDeadPeersAreLeftBehind(t *testing.T) {
 	n.Heard(honest, 150)
 	n.start().reaches(150)
 	require.Nil(t, n.Stalled())
-	require.Less(t, n.asked(kindBlock, liars[0]), 150, "a liar is not asked for everything")
+	require.Less(t, n.asked(kindRun, liars[0]), 150, "a liar is not asked for everything")
 }
 
 func TestAPeerThatLiedIsAskedLast(t *testing.T) {
@@ -78,9 +79,14 @@ func TestAPeerThatLiedIsAskedLast(t *testing.T) {
 	require.NoError(t, err)
 	eventually(t, func() bool { // it may have lost the race, unheard
 		_, _ = n.FetchBlock(t.Context(), w.honest.Hash(1), &w.honest.Blocks[1].Head, liar)
-		first, _ := n.peers.pick(&question{hint: liar}, w.honest.Genesis.Signers, nil)
-		return first == honest
+		return slices.ContainsFunc(n.peers.candidates(new(question), n.chain.Tip()), func(c candidate) bool { return c.lied })
 	})
+	for range 20 {
+		var first ledger.Key
+		require.NoError(t, n.ask(t.Context(), question{request: request{kind: kindHeads, height: 1, number: 1}, hint: liar, pace: pace{time.Hour, 1, 1},
+			take: func(a answer) error { first = a.from; return nil }}))
+		require.Equal(t, honest, first)
+	}
 }
 
 func TestANodeThatHearsNothingAsks(t *testing.T) {
@@ -194,7 +200,7 @@ func TestHeadsNeedTheirCertificatesAndTheTrackersConsent(t *testing.T) {
 
 func TestAnAnchorThatLandsDuringAFetchOverrulesIt(t *testing.T) {
 	t.Parallel()
-	for _, kind := range []uint8{kindBlock, kindPiece} {
+	for _, kind := range []uint8{kindRun, kindPiece} {
 		w := newWorld(t, 2)
 		anchored := w.honest.Grow(smallSnapshot).Branch(0).Grow(2)
 		server, n := w.snapshotter(smallSnapshot), w.holder(w.honest, 0)
@@ -205,7 +211,7 @@ func TestAnAnchorThatLandsDuringAFetchOverrulesIt(t *testing.T) {
 		n.Heard(n.link(func(ctx context.Context, r request) ([]byte, error) {
 			if r.kind == kind {
 				land()
-			} else if r.kind == kindBlock {
+			} else if r.kind == kindRun {
 				return nil, nil
 			}
 			return server.respond(ctx, r)
@@ -275,7 +281,7 @@ func TestAHeldBlockIsNotFetchedAgain(t *testing.T) {
 	require.NoError(t, n.chain.Hold(w.honest.Blocks[3], nil))
 	n.Heard(n.link(server.respond), 3)
 	n.start().reaches(3)
-	require.Zero(t, n.asked(kindBlock))
+	require.Zero(t, n.asked(kindRun))
 }
 
 func TestACertificateThatOnlyTheBaseChainHasIsEnough(t *testing.T) {
@@ -297,13 +303,13 @@ func TestFetchBlockGetsPastAHungHintToWhoeverComesToHoldIt(t *testing.T) {
 	holder, n := w.holder(w.honest.Grow(3), 2), w.holder(w.honest, 2)
 	hint, late := n.link(hang), n.link(holder.respond)
 	n.link(tamper(w.holder(w.honest, 3).respond))
-	n.link(func(context.Context, request) ([]byte, error) { return codec.Encode(w.honest.Blocks[2]), nil })
+	n.link(func(context.Context, request) ([]byte, error) { return NewRuns(w.honest.Blocks[2]).Reply(0), nil })
 	fetched := make(chan *ledger.Block, 1)
 	go func() {
 		block, _ := n.FetchBlock(t.Context(), w.honest.Hash(3), &w.honest.Blocks[3].Head, hint)
 		fetched <- block
 	}()
-	eventually(t, func() bool { return n.asked(kindBlock, late) > 1 || len(fetched) > 0 })
+	eventually(t, func() bool { return n.asked(kindRun, late) > 1 || len(fetched) > 0 })
 	require.NoError(t, holder.chain.Hold(w.honest.Blocks[3], nil))
 	require.Equal(t, codec.Encode(w.honest.Blocks[3]), codec.Encode(<-fetched))
 
@@ -348,7 +354,7 @@ func TestANodeThatIsFarBehindJumpsToASnapshotWhateverLiarsSend(t *testing.T) {
 		if r.kind == kindPiece && r.height == snapshot.Height && !lied.Load() {
 			return nil, nil
 		}
-		return lacks(server.respond, kindBlock, snapshot.Height)(ctx, r)
+		return lacks(server.respond, kindRun, snapshot.Height)(ctx, r)
 	}), w.honest.Height())
 	n.start().reaches(w.honest.Height())
 	require.Equal(t, snapshot.Height+1, n.chain.FirstBody())
@@ -363,7 +369,7 @@ func TestASnapshotIsUsedOnlyWhereItIsQuickerOrTheOnlyWay(t *testing.T) {
 	server := w.holder(w.honest, w.honest.Height())
 	run(t, server.chain.Run)
 	eventually(t, func() bool { return len(server.chain.Snapshots()) > 0 })
-	pruned := lacks(server.respond, kindBlock, 4*smallSnapshot)
+	pruned := lacks(server.respond, kindRun, 4*smallSnapshot)
 
 	for name, c := range map[string]struct {
 		from              uint64
@@ -388,7 +394,7 @@ func TestWithheldBlocksAreWaitedForAndNamed(t *testing.T) {
 	w := newWorld(t, 2)
 	w.mine(w.honest.Grow(5).Anchor(5))
 	n := w.holder(w.honest, 0)
-	n.link(lacks(w.holder(w.honest, 5).respond, kindBlock, 5))
+	n.link(lacks(w.holder(w.honest, 5).respond, kindRun, 5))
 	run(t, n.follower.Run, n.traceWanted)
 	eventually(t, func() bool { return n.tracker.View().Goal == 5 })
 	var wait retryState

@@ -11,7 +11,7 @@ import (
 const (
 	kindHeads  = 0x40 + iota // number signed heads from height on
 	kindTrace                // the head with this height and hash, its ancestors down to number, and some descendants
-	kindBlock                // the block with this hash, at this height unless that is 0
+	kindRun                  // run number of the block with this height and hash
 	kindOffers               // the snapshots that the peer can serve
 	kindPiece                // piece number of the snapshot at height
 	kindLinks                // the links of the final anchors from this base height on
@@ -50,8 +50,8 @@ func (r *request) Code(c *codec.Codec) {
 // maxReplyBytes is the most that an honest peer sends in answer.
 func (r *request) maxReplyBytes() int {
 	switch r.kind {
-	case kindBlock:
-		return ledger.MaxBlockBytes + maxHeadBytes
+	case kindRun:
+		return maxRunBytes
 	case kindOffers:
 		return maxShortReplyBytes
 	case kindPiece:
@@ -60,13 +60,6 @@ func (r *request) maxReplyBytes() int {
 		return maxHeadBytes
 	}
 	return maxHeadsBytes + 2*maxHeadBytes
-}
-
-// BlockAskedFor returns the hash in a call for a block, whose reply is the encoded block.
-func BlockAskedFor(call []byte) (hash ledger.Hash, ok bool) {
-	var r request
-	ok = codec.Decode(call, &r) == nil && r.kind == kindBlock
-	return r.hash, ok
 }
 
 type signedList []ledger.Signed

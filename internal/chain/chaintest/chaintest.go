@@ -26,9 +26,12 @@ type Story struct {
 	amount uint64 // of each transfer; it differs between branches, and so do their blocks
 }
 
-// New starts a story with one signer, on a devnet with this many accounts.
-func New(t testing.TB, base ledger.BaseGenesis, opening uint64) *Story {
-	signers := ledgertest.NewSigners(0, 1)
+// New starts a story on a devnet with this many accounts. It has one signer, unless it is given their weights.
+func New(t testing.TB, base ledger.BaseGenesis, opening uint64, weights ...uint64) *Story {
+	if weights == nil {
+		weights = []uint64{1}
+	}
+	signers := ledgertest.NewSigners(0, weights...)
 	genesis := signers.Genesis()
 	genesis.Base = base
 	genesis.TimeMillis = max(genesis.TimeMillis, uint64(base.Header.Time().UnixMilli()))

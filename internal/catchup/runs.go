@@ -1,0 +1,174 @@
+package catchup
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
+)
+
+// A block is fetched in runs of ledger.RunTransfers. Each run is a subtree of the block's transfer root, so it
+// is checked alone against the header. A peer can therefore withhold or falsify no more than the small part
+// that it was asked for, however large its producer has made the block.
+
+const (
+	maxRuns       = ledger.MaxBlockBytes/ledger.MinTransferBytes/ledger.RunTransfers + 1
+	maxRunPath    = 16
+	maxRunBytes   = 4 + maxRunPath*len(ledger.Hash{}) + 4 + ledger.RunTransfers*ledger.MaxTransferBytes
+	leastRunBytes = ledger.RunTransfers * ledger.MinTransferBytes
+
+	// A runCache keeps so many blocks, and beyond the newest so many bytes of them.
+	cachedBlocks = 32
+	cachedBytes  = 64 << 20
+)
+
+// A transferRun is some of a block's transfers, and the Merkle path from their root to the block's.
+type transferRun struct {
+	path      []ledger.Hash
+	transfers []ledger.Transfer
+}
+
+// Code implements codec.Value.
+func (r *transferRun) Code(c *codec.Codec) {
+	codec.List(c, &r.path, maxRunPath)
+	ledger.CodeTransfers(c, &r.transfers)
+}
+
+// A download is a block with the runs that have come so far. It outlasts a round that fails.
+type download struct {
+	block ledger.Block
+	runs  [][]ledger.Transfer
+}
+
+func newDownload(head *ledger.Head) (*download, error) {
+	runs := (int(head.Count) + ledger.RunTransfers - 1) / ledger.RunTransfers
+	if runs > maxRuns {
+		return nil, fmt.Errorf("%w: no block can hold %d transfers", errLacking, head.Count)
+	}
+	return &download{block: ledger.Block{Head: *head}, runs: make([][]ledger.Transfer, runs)}, nil
+}
+
+func (d *download) take(a answer) error {
+	var run transferRun
+	if err := codec.Decode(a.reply, &run); err != nil {
+		return lie(err)
+	}
+	if len(run.transfers) != min(int(d.block.Count)-int(a.number)*ledger.RunTransfers, ledger.RunTransfers) {
+		return errLie
+	}
+	root := ledger.MerkleRoot(ledger.TransferLeaves(run.transfers))
+	if err := ledger.CheckMerklePath(d.block.TransferRoot, root, a.number, uint64(len(d.runs)), run.path); err != nil {
+		return lie(err)
+	}
+	d.runs[a.number] = run.transfers
+	return nil
+}
+
+// fetchRuns asks for the runs that a download lacks, and returns the whole block. The question says how to ask.
+func (s *Syncer) fetchRuns(ctx context.Context, d *download, q question) (*ledger.Block, error) {
+	for number, run := range d.runs {
+		if run == nil {
+			q.parts = append(q.parts, uint64(number))
+		}
+	}
+	if len(q.parts) > 0 {
+		q.request = request{kind: kindRun, height: d.block.Height, hash: d.block.Hash()}
+		q.bytes, q.take = min(bodyBytes(&d.block.Header), leastRunBytes), d.take
+		if err := s.ask(ctx, q); err != nil {
+			return nil, err
+		}
+	}
+	return &ledger.Block{Head: d.block.Head, Transfers: slices.Concat(d.runs...)}, nil
+}
+
+// Runs is a block that is ready to be served.
+type Runs struct {
+	transfers []ledger.Transfer
+	roots     []ledger.Hash
+}
+
+// NewRuns hashes a block's transfers.
+func NewRuns(block *ledger.Block) *Runs {
+	return &Runs{block.Transfers, new(ledger.TransferTree).RunRoots(block.Transfers)}
+}
+
+// Reply returns the answer to a call for a run, or nil if there is no such run.
+func (r *Runs) Reply(number uint64) []byte {
+	if number >= uint64(len(r.roots)) {
+		return nil
+	}
+	rest := r.transfers[number*ledger.RunTransfers:]
+	run := transferRun{ledger.MerklePath(r.roots, int(number)), rest[:min(len(rest), ledger.RunTransfers)]}
+	return codec.Append(make([]byte, 0, 8+len(run.path)*len(ledger.Hash{})+ledger.TransferBytes(run.transfers)), &run)
+}
+
+// RunAskedFor returns the block and the number in a call for a run.
+func RunAskedFor(call []byte) (block ledger.Hash, number uint64, ok bool) {
+	var r request
+	ok = codec.Decode(call, &r) == nil && r.kind == kindRun
+	return r.hash, r.number, ok
+}
+
+// A runCache keeps the blocks that were last asked for, so that each is read and hashed once for all its runs.
+type runCache struct {
+	mu     sync.Mutex
+	blocks []*cachedRuns // the one that was last asked for is first
+}
+
+type cachedRuns struct {
+	height uint64
+	hash   ledger.Hash
+	bytes  int // the cache's lock guards it
+	runs   func() *Runs
+}
+
+// reply answers a request for a run, and returns what to charge for having had to load its block.
+func (c *runCache) reply(r request, load func() *ledger.Block) (reply []byte, chargedBytes int) {
+	var loadedBytes int
+	entry := c.use(&cachedRuns{height: r.height, hash: r.hash, runs: sync.OnceValue(func() *Runs {
+		block := load()
+		if block == nil {
+			return nil
+		}
+		return NewRuns(block)
+	})})
+	runs := entry.runs()
+
+	c.mu.Lock()
+	if runs == nil {
+		c.blocks = slices.DeleteFunc(c.blocks, func(b *cachedRuns) bool { return b == entry })
+	} else if entry.bytes == 0 {
+		loadedBytes = 1 + len(runs.transfers)*ledger.MinTransferBytes
+		entry.bytes = loadedBytes
+		c.trim()
+	}
+	c.mu.Unlock()
+	if runs == nil {
+		return nil, 0
+	}
+	return runs.Reply(r.number), loadedBytes / 2
+}
+
+// use puts a block first, and returns the entry that the cache already had for it, if any.
+func (c *runCache) use(entry *cachedRuns) *cachedRuns {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if i := slices.IndexFunc(c.blocks, func(b *cachedRuns) bool { return b.height == entry.height && b.hash == entry.hash }); i >= 0 {
+		entry = c.blocks[i]
+		c.blocks = slices.Delete(c.blocks, i, i+1)
+	}
+	c.blocks = slices.Insert(c.blocks, 0, entry)
+	return entry
+}
+
+func (c *runCache) trim() {
+	var bytes int
+	for i := 1; i < len(c.blocks); i++ {
+		if bytes += c.blocks[i].bytes; i == cachedBlocks || bytes > cachedBytes {
+			c.blocks = slices.Delete(c.blocks, i, len(c.blocks))
+		}
+	}
+}
