@@ -141,7 +141,7 @@ func (s *Syncer) ask(ctx context.Context, q question) error {
 	defer r.calls.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	const ticksPerWait, waitsPerSpare = 4, 4
+	const ticksPerWait, waitsPerSpare = 10, 4
 	ticker, stalled := time.NewTicker(q.pace.wait/ticksPerWait), time.NewTimer(limit)
 	defer ticker.Stop()
 	for r.dispatch(ctx); len(r.window) > 0; r.dispatch(ctx) {
@@ -297,7 +297,11 @@ func (r *round) weigh(c *call) error {
 	default:
 		r.count("good", c.bytes)
 		s.favoured, s.activeAt, s.failedAt = true, time.Now(), time.Time{}
-		r.spare = min(r.spare+0.5, float64(r.pace.window))
+		r.spare += 0.5
+		if c.hedges { // it overtook an earlier call, so the link was not what was slow
+			r.spare++
+		}
+		r.spare = min(r.spare, float64(r.pace.window))
 		r.window = slices.DeleteFunc(r.window, func(other *part) bool { return other == p })
 		for len(p.calls) > 0 {
 			r.abandon(p.calls[0])

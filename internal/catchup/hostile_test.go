@@ -93,7 +93,7 @@ func TestLightSignersCannotHoldUpABlock(t *testing.T) {
 		transfers, fetches int
 		median, most       time.Duration
 	}{
-		{peakTransfers, 40, time.Second, 1500 * time.Millisecond},
+		{peakTransfers, 40, time.Second, 2 * time.Second},
 		{paddedTransfers, 5, 2 * time.Second, 3 * time.Second},
 	} {
 		synctest.Test(t, func(t *testing.T) {

@@ -123,10 +123,14 @@ func (d *Devnet) aimHoldUp(_ context.Context, f *injection, roster fault.Roster)
 		if d.member(name).Role != "producer" {
 			return fmt.Errorf("%s is not a producer", name)
 		}
-		f.lies[name] = liar.Lie{ID: f.ID, Kind: f.Spec.Kind, Tactic: f.Spec.Tactic}
+		lie := liar.Lie{ID: f.ID, Kind: f.Spec.Kind, Tactic: f.Spec.Tactic, Padding: f.Spec.Padding}
+		if lie.Tactic == liar.SlowServe {
+			lie.Accomplices = d.keysOf([]fault.Side{{Nodes: helpers}})[0]
+		}
+		f.lies[name] = lie
 	}
 	for _, name := range helpers {
-		f.lies[name] = liar.Lie{ID: f.ID, Kind: "abet", Accomplices: d.keysOf([]fault.Side{{Nodes: f.Victims}})[0]}
+		f.lies[name] = liar.Lie{ID: f.ID, Kind: "abet", Tactic: f.Spec.Tactic, Accomplices: d.keysOf([]fault.Side{{Nodes: f.Victims}})[0]}
 	}
 	f.Victims = append(f.Victims, helpers...)
 	return nil

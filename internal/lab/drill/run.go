@@ -23,7 +23,7 @@ import (
 const (
 	// longestLoad only bounds the plan: the script's end stops it.
 	longestLoad = 12 * time.Hour
-	// ownAccounts are the first devnet accounts. The load leaves them to scripts.
+	// ownAccounts are the first devnet accounts. The load leaves them to scripts and liars.
 	ownAccounts = 8
 )
 

@@ -27,6 +27,7 @@ type Spec struct {
 	Quiet        bool      `json:"quiet,omitempty"`         // lying signers forge nothing, so that they are still believed
 	Flaw         string    `json:"flaw,omitempty"`
 	Tactic       string    `json:"tactic,omitempty"`
+	Padding      int       `json:"padding,omitempty"` // transfers of its own that a slow server adds to one block
 	Gateway      bool      `json:"gateway,omitempty"` // a listed one helps to hold payments up
 	Account      Word      `json:"account,omitempty"` // a devnet index or an address
 	Journal      string    `json:"journal,omitempty"` // whether a restored one is "visible" as a copy, or "hidden"
@@ -61,7 +62,7 @@ func (w *Word) UnmarshalJSON(data []byte) error {
 var flaws = []string{"overdraft", "bad_signature", "bad_root", "omit_orphaned"}
 
 // The tactics of hold_up.
-var tactics = []string{"stall", "squat", "throttle", "limp"}
+var tactics = []string{"stall", "squat", "throttle", "limp", "slow_serve"}
 
 const victimKeys = "nodes role count weight_share pick"
 
@@ -77,7 +78,7 @@ var parameters = map[string]string{
 	"equivocate":       "split nodes for_ms",
 	"bad_block":        "flaw for_ms",
 	"censor":           "account for_ms",
-	"hold_up":          "tactic nodes weight_share gateway for_ms",
+	"hold_up":          "tactic padding nodes weight_share gateway for_ms",
 	"omit_switch":      "for_ms",
 	"lying_signers":    victimKeys + " quiet for_ms",
 	"mute_signers":     victimKeys + " for_ms",
@@ -144,7 +145,7 @@ func (s Spec) Check() error {
 		need   string
 	}{
 		{s.ForMs < 0 || s.ForMs > 24*time.Hour.Milliseconds(), "for_ms of at most a day"},
-		{s.Depth < 0 || s.Blocks < 0 || s.Count < 0, "numbers that are not negative"},
+		{s.Depth < 0 || s.Blocks < 0 || s.Count < 0 || s.Padding < 0, "numbers that are not negative"},
 		{s.WeightShare < 0 || s.WeightShare > 1, "a weight_share from 0 to 1"},
 		{s.WeightShare > 0 && s.Count > 0, "count or weight_share, not both"},
 		{s.Split != nil && !addsUp(s.Split), "a split of 2 to 8 shares that add up to 1, such as 0.5,0.5"},

@@ -1,7 +1,6 @@
 package liar
 
 import (
-	"crypto/ed25519"
 	"errors"
 	"slices"
 
@@ -63,17 +62,12 @@ func (l *Liar) spoil(lie *Lie, p *tenure.Proposal, honest *ledger.Block) ([]vers
 	return []version{l.propose(p, block, added)}, nil
 }
 
-// purse returns the key of the last of the devnet's accounts, which the liar spends from.
-func (l *Liar) purse() ed25519.PrivateKey {
-	if dev := l.chain().Tip().Genesis.Opening.Dev; dev != nil && dev.Keyed > 0 {
-		return ledger.DevKey(dev.Keyed - 1)
-	}
-	return l.Key
-}
+// purse is the devnet account that a liar spends from. A load beside it should begin at account 8, as drills' loads do.
+var purse = ledger.DevKey(7)
 
 // ownTransfers returns the purse's next transfers, in which it pays itself. They are valid, and cost the least fee.
 func (l *Liar) ownTransfers(count int) []ledger.Transfer {
-	purse, transfers := l.purse(), make([]ledger.Transfer, count)
+	transfers := make([]ledger.Transfer, count)
 	account, _ := l.chain().Account(ledger.KeyOf(purse))
 	for i := range transfers {
 		payment := ledger.Payment{To: ledger.KeyOf(purse), Amount: 1, Fee: l.chain().Tip().Settings.MinFee, Nonce: account.Nonce + uint64(i)}
@@ -82,9 +76,12 @@ func (l *Liar) ownTransfers(count int) []ledger.Transfer {
 	return transfers
 }
 
-// flawedTransfer pays the liar from its purse.
+// flawedTransfer pays the liar from the last of the devnet's accounts.
 func (l *Liar) flawedTransfer(flaw string, draft *accounts.Draft) ledger.Transfer {
-	victim := l.purse()
+	genesis, victim := l.chain().Tip().Genesis, l.Key
+	if dev := genesis.Opening.Dev; dev != nil && dev.Keyed > 0 {
+		victim = ledger.DevKey(dev.Keyed - 1)
+	}
 	account := draft.Account(ledger.KeyOf(victim))
 	payment := ledger.Payment{To: l.self, Amount: 1, Fee: l.chain().Tip().Settings.MinFee, Nonce: account.Nonce}
 	if flaw == "overdraft" {

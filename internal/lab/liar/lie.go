@@ -19,8 +19,9 @@ type Lie struct {
 	// Accomplices are lying signers, who get every version; or the producers that a helper abets.
 	Accomplices []ledger.Key `json:"accomplices,omitempty"`
 
-	Tactic  string     `json:"tactic,omitempty"` // of hold_up
-	Seed    uint64     `json:"seed,omitempty"`   // of meddle
+	Tactic  string     `json:"tactic,omitempty"`  // of hold_up and abet
+	Padding int        `json:"padding,omitempty"` // the transfers that SlowServe adds to one block
+	Seed    uint64     `json:"seed,omitempty"`    // of meddle
 	Flaw    string     `json:"flaw,omitempty"`
 	Account ledger.Key `json:"account,omitzero"` // to censor
 	// OnlyAfterReorg holds the lie back but in a tenure that a base reorg gave.
