@@ -51,6 +51,7 @@ func (w *waiter) resume() front.Result {
 	pending := front.Pending{Resume: w.resume, Class: front.Background, Event: s.forPatient, Deadline: w.goal.deadline, KeptBytes: w.keptBytes}
 	if s.tip.Height < w.began+promptBlocks && slices.ContainsFunc(w.waiting, (*lookup).open) {
 		pending.Class, pending.Event = front.Replies, s.forPrompt
+		pending.Parked = w.waiting[0].transfer == nil // anyone can wait for an id that it has made up
 	}
 	return front.Result{Pending: pending}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyport/quillway/internal/peer/fair"
+	"github.com/tallyport/quillway/internal/sys/origin"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -49,9 +50,7 @@ var (
 // originOf is the block of addresses that one party can be assumed to control.
 func originOf(address net.Addr) netip.Prefix {
 	parsed, _ := netip.ParseAddrPort(address.String())
-	ip := parsed.Addr().Unmap()
-	origin, _ := ip.Prefix(min(ip.BitLen(), 56))
-	return origin
+	return origin.Of(parsed.Addr())
 }
 
 // roomForNonMember says whether one more fits and, if that takes an eviction, whose: the newest link from the

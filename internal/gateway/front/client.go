@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/tallyport/quillway/internal/gateway/front/fair"
+	"github.com/tallyport/quillway/internal/sys/origin"
 )
 
 // A Partner is a client that is known by a key, wherever it calls from. It sends the key as
@@ -50,12 +51,8 @@ func (i *identifier) isProxy(address netip.Addr) bool {
 	return slices.ContainsFunc(i.proxies, func(p netip.Prefix) bool { return p.Contains(address) })
 }
 
-// ofAddress counts an IPv6 /64 as one client, since that is the least that anybody is given.
 func (i *identifier) ofAddress(address netip.Addr) fair.Client {
-	if address.Is6() {
-		address = netip.PrefixFrom(address, 64).Masked().Addr()
-	}
-	return fair.Client{ID: maphash.Comparable(i.seed, address.As16()), Weight: 1}
+	return fair.Client{ID: maphash.Comparable(i.seed, origin.Of(address).Addr().As16()), Weight: 1}
 }
 
 func (i *identifier) ofPartner(r *Request) (fair.Client, bool) {
@@ -75,12 +72,13 @@ func (i *identifier) forwarded(r *Request) (address netip.Addr, ok bool) {
 			continue
 		}
 		for rest := field.Value; rest != ""; {
-			comma := strings.LastIndexByte(rest, ',')
-			hop := parseHop(rest[comma+1:])
+			var last string
+			rest, last = cutLast(rest, ',')
+			hop := parseHop(last)
 			if !hop.IsValid() {
 				return address, ok
 			}
-			address, ok, rest = hop, true, rest[:max(comma, 0)]
+			address, ok = hop, true
 			if !i.isProxy(address) {
 				return address, ok
 			}
@@ -89,9 +87,26 @@ func (i *identifier) forwarded(r *Request) (address netip.Addr, ok bool) {
 	return address, ok
 }
 
+// cutLast cuts text at its last separator that is not between quotes. A proxy quotes what it copies from the client,
+// such as its Host. Reading from the end means that a quote which the client left open hides nothing.
+func cutLast(text string, separator byte) (before, last string) {
+	quoted := false
+	for i := len(text) - 1; i >= 0; i-- {
+		switch {
+		case text[i] == separator && !quoted:
+			return text[:i], text[i+1:]
+		case text[i] == '"' && (!quoted || i == 0 || text[i-1] != '\\'):
+			quoted = !quoted
+		}
+	}
+	return "", text
+}
+
 // parseHop reads one element of X-Forwarded-For, or of RFC 7239's Forwarded.
 func parseHop(text string) netip.Addr {
-	for pair := range strings.SplitSeq(text, ";") {
+	for rest := text; rest != ""; {
+		var pair string
+		rest, pair = cutLast(rest, ';')
 		name, value, _ := strings.Cut(pair, "=")
 		if strings.EqualFold(strings.TrimSpace(name), "for") {
 			text = value

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"crypto/tls"
 	"errors"
-	"io"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -17,10 +16,7 @@ import (
 	"github.com/tallyport/quillway/internal/gateway/front/h2"
 )
 
-const (
-	readBufferBytes   = 4 << 10
-	maxHandshakeBytes = 16 << 10
-)
+const readBufferBytes = 4 << 10
 
 // A conn is one connection, with one goroutine that reads it.
 type conn struct {
@@ -40,11 +36,13 @@ type conn struct {
 	tlsBytes      int  // what its buffers take beyond the usual, in TLS and in HTTP
 	protocolBytes int
 	activeAt      time.Time
+	protocol      interface{ Leave() }
+	asked         bool // it has carried a request
 	posted        bool // it has carried a request with a body
 	lagging       bool // its last read came too late to earn credit
 
 	mu    sync.Mutex
-	leave func() // ends it once it has no request open; nil until it speaks HTTP
+	leave func() // ends it once it has no request open; nil until its first request
 	ended bool
 }
 
@@ -54,8 +52,7 @@ func (c *conn) client() fair.Client { return *c.owner.Load() }
 // too many. Only the reader may call it.
 func (c *conn) belongTo(client fair.Client) bool {
 	c.owner.Store(&client)
-	c.socket.slot.Release()
-	c.socket.slot = c.server.queues[transport].Slot(client)
+	c.socket.changeQueue(transport)
 	return c.claim()
 }
 
@@ -63,7 +60,7 @@ func (c *conn) belongTo(client fair.Client) bool {
 // reports false if the connection has been evicted itself.
 func (c *conn) claim() bool {
 	const usualBytes = 20 << 10 // its goroutine, and its buffers until they grow
-	c.activeAt = time.Now()
+	c.activeAt, c.place.Parked = time.Now(), !c.asked
 	c.mu.Lock()
 	held := !c.ended && c.server.connections.Set(&c.place, c.client(), max(usualBytes+c.tlsBytes+c.protocolBytes, ConnectionBytes), 0)
 	c.mu.Unlock()
@@ -118,13 +115,15 @@ func (c *conn) serve() {
 	}
 	c.input = bufio.NewReaderSize(c.stream, readBufferBytes)
 	if !c.readPreface() {
-		newHTTP1(c).serve()
+		requests := newHTTP1(c)
+		c.protocol = requests
+		requests.serve()
 		return
 	}
 	_ = c.socket.SetReadDeadline(time.Time{})
 	c.credit.Store(c.firstCredit())
 	streams := h2.NewConn((*http2Host)(c), &c.server.http2)
-	c.onDrain(streams.Leave)
+	c.protocol = streams
 	streams.Serve()
 }
 
@@ -145,17 +144,6 @@ func (c *conn) readProxyHeader() bool {
 	return c.belongTo(c.server.identifier.ofAddress(addressOf(source))) && c.socket.acquire(0)
 }
 
-func (c *conn) handshake() bool {
-	secure := tls.Server(&c.socket, c.server.config.TLS)
-	c.stream, c.socket.handshakeLeft = secure, maxHandshakeBytes
-	err := secure.Handshake()
-	c.socket.handshakeLeft = 0
-	if err != nil && !errors.Is(err, io.EOF) {
-		c.server.count(BadHandshake)
-	}
-	return err == nil
-}
-
 // readPreface reports whether the client speaks HTTP/2, and consumes nothing if it does not.
 func (c *conn) readPreface() bool {
 	for n := 1; n <= len(http2.ClientPreface); n++ {
@@ -168,12 +156,16 @@ func (c *conn) readPreface() bool {
 	return true
 }
 
-func (c *conn) onDrain(leave func()) {
+// noteFirstRequest lets the connection be drained. It may not be sooner, because a client sends a request again
+// if it finds an idle connection closed, and gives up if it finds a new one so.
+func (c *conn) noteFirstRequest() {
+	c.asked = true
+	c.claim()
 	c.mu.Lock()
-	c.leave = leave
+	c.leave = c.protocol.Leave
 	c.mu.Unlock()
 	if c.draining.Load() {
-		leave()
+		c.protocol.Leave()
 	}
 }
 
@@ -204,6 +196,9 @@ func (c *conn) hangUp() {
 
 // open makes a request, and works out whose it is.
 func (c *conn) open(out responder, head h2.Head) *receiver {
+	if !c.asked {
+		c.noteFirstRequest()
+	}
 	r := &Request{Head: head, Client: c.client(), Began: time.Now(), conn: c, out: out}
 	identifier := c.server.identifier
 	if partner, ok := identifier.ofPartner(r); ok {

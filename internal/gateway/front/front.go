@@ -27,7 +27,10 @@ import (
 // The defaults of a Config.
 const (
 	DefaultMaxConnections = 65_536
-	DefaultMaxHeldBytes   = 256 << 20
+	// Behind a proxy the server must be full first, since only it can close one client's connection for another's.
+	// A proxy has about 28,000 ports for each server.
+	DefaultMaxProxiedConnections = 20_000
+	DefaultMaxHeldBytes          = 256 << 20
 )
 
 // ConnectionBytes is the memory allowed for each connection. One that needs more counts as several.
@@ -118,6 +121,7 @@ type Pending struct {
 	Event     *Event    // nil not to wait
 	Deadline  time.Time // may be zero
 	KeptBytes int       // what Resume keeps alive
+	Parked    bool      // its memory gives way first to a crowd, as that of Background always does; see fair.Limit
 }
 
 // A Class is a kind of work. Each has its own slots, so that no flood of one shuts out another.
@@ -132,6 +136,7 @@ const (
 	Background // long waits and streams
 	Unpacking  // what a request fetched while it held no slot
 	transport  // reading connections, with all that Handler.Serve does
+	handshakes // of TLS, from when a hello has been read
 	classes
 )
 
@@ -144,7 +149,8 @@ func (s *Server) newQueues() (queues [classes]*fair.Queue) {
 		queues[class] = fair.NewQueue(class.slots(), maxTaskCharge)
 	}
 	queues[transport] = fair.NewQueue(transport.slots(), maxReadCharge)
-	for _, class := range []Class{Submissions, Reads, Background, Unpacking, transport} {
+	queues[handshakes] = fair.NewQueue(handshakes.slots(), maxReadCharge)
+	for _, class := range []Class{Submissions, Reads, Background, Unpacking, transport, handshakes} {
 		queues[class].Rest = s.rest
 	}
 	return queues
@@ -152,16 +158,22 @@ func (s *Server) newQueues() (queues [classes]*fair.Queue) {
 
 func (c Class) slots() int {
 	cores := runtime.GOMAXPROCS(0)
-	if c == transport || c == Submissions || c == Reads || c == Replies {
+	switch c {
+	case transport, Submissions, Reads, Replies:
 		return max(cores, 2)
+	case handshakes:
+		return max(cores/2, 1)
 	}
 	return max(cores/2, 2)
 }
 
 // connectionLimit leaves the node files for its index and its peers: it stops if it cannot open one.
-func connectionLimit(wanted int) int {
+func connectionLimit(config Config) int {
 	const reservedFiles = 2500
-	wanted = cmp.Or(wanted, DefaultMaxConnections)
+	wanted := cmp.Or(config.MaxConnections, DefaultMaxConnections)
+	if len(config.TrustedProxies) > 0 {
+		wanted = cmp.Or(config.MaxConnections, DefaultMaxProxiedConnections)
+	}
 	var files syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) != nil {
 		return wanted

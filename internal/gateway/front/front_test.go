@@ -56,6 +56,10 @@ func (s *site) Serve(r *Request) Result {
 		return Result{Pending: Pending{Event: &s.news, Deadline: time.Now().Add(time.Hour), Resume: func() Result { return text("news") }}}
 	case "/heavy-wait":
 		return Result{Pending: Pending{Event: &s.news, Deadline: time.Now().Add(time.Hour), KeptBytes: heavyBytes, Resume: func() Result { return text("news") }}}
+	case "/mirror":
+		return Result{Response: Response{Status: http.StatusOK, Header: r.Header}}
+	case "/parked":
+		return Result{Pending: Pending{Class: Background, Event: &s.news, Deadline: time.Now().Add(time.Hour), Resume: func() Result { return text("news") }}}
 	case "/block":
 		return Result{Pending: Pending{Class: Reads, Resume: func() Result { return s.block(r) }}}
 	case "/dear":
@@ -266,8 +270,8 @@ func TestClientsAreToldApartAndOnlyATrustedProxyMayNameThem(t *testing.T) {
 
 	require.Equal(t, second, who(1, "", "X-Forwarded-For: 127.0.0.3", "X-Forwarded-For: 10.0.0.1, 127.0.0.2:80, 127.0.0.1"))
 	require.Equal(t, second, who(1, "PROXY TCP4 127.0.0.2 127.0.0.1 1 2\r\n", "X-Forwarded-For: 127.0.0.3"))
-	require.Equal(t, who(1, "", "X-Forwarded-For: 2001:db8::1"), who(1, "", `X-Forwarded-For: for="[2001:db8::ffff]:4711";proto=https`))
-	require.NotEqual(t, who(1, "", "X-Forwarded-For: 2001:db8::1"), who(1, "", "X-Forwarded-For: 2001:db8:0:1::1"))
+	require.Equal(t, who(1, "", "X-Forwarded-For: 2001:db8::1"), who(1, "", `X-Forwarded-For: for="[2001:db8:0:ff::1]:4711";proto=https`))
+	require.NotEqual(t, who(1, "", "X-Forwarded-For: 2001:db8::1"), who(1, "", "X-Forwarded-For: 2001:db8:0:100::1"))
 
 	partner := who(2, "", "Authorization: Bearer secret")
 	require.Equal(t, partner, who(3, "", "Authorization: Bearer secret"))
@@ -281,6 +285,7 @@ func TestTheClientWithMostConnectionsLosesItsIdlest(t *testing.T) {
 	wallet := s.dial(2)
 	s.ask(wallet, get("/"))
 	idlest := s.dial(3)
+	s.ask(idlest, get("/"))
 	for range 50 {
 		s.ask(s.dial(3), get("/"))
 	}

@@ -35,12 +35,14 @@ type http1 struct {
 func newHTTP1(c *conn) *http1 {
 	h := &http1{conn: c, replied: make(chan struct{}, 1)}
 	h.replied <- struct{}{}
-	c.onDrain(func() {
-		if !h.busy.Load() {
-			c.socket.afterBacklog(c.close)
-		}
-	})
 	return h
+}
+
+// Leave closes an idle connection. Send closes a busy one.
+func (h *http1) Leave() {
+	if !h.busy.Load() {
+		h.socket.afterBacklog(h.close)
+	}
 }
 
 func (h *http1) serve() {
@@ -87,13 +89,22 @@ func (h *http1) awaitReply(timeout <-chan time.Time) bool {
 	default:
 	}
 	h.socket.slot.Release()
-	select {
-	case <-h.replied:
-		return h.socket.acquire(0)
-	case <-timeout:
-	case <-h.closed:
+	// Nobody reads the connection meanwhile, so its client can fill the kernel's buffer, which may have grown to megabytes.
+	const unchargedFor = 100 * time.Millisecond
+	defer func() { h.protocolBytes = 0 }()
+	for unread := time.After(unchargedFor); ; {
+		select {
+		case <-h.replied:
+			return h.socket.acquire(0)
+		case <-unread:
+			h.protocolBytes = h.socket.kernelBufferBytes()
+			h.claim()
+		case <-timeout:
+			return false
+		case <-h.closed:
+			return false
+		}
 	}
-	return false
 }
 
 // receive reads one request, and reports whether the connection is of any more use.

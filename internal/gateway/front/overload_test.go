@@ -33,9 +33,9 @@ func (s *site) speakHTTP2(conn io.ReadWriter) *rawClient {
 	return c
 }
 
-func (c *rawClient) get(target string, count int) {
+func (c *rawClient) get(target string, count int, more ...Field) {
 	var block bytes.Buffer
-	for _, field := range []Field{{Name: ":method", Value: "GET"}, {Name: ":scheme", Value: "http"}, {Name: ":path", Value: target}} {
+	for _, field := range append([]Field{{Name: ":method", Value: "GET"}, {Name: ":scheme", Value: "http"}, {Name: ":path", Value: target}}, more...) {
 		require.NoError(c.t, hpack.NewEncoder(&block).WriteField(field))
 	}
 	for range count {

@@ -145,7 +145,7 @@ func (r *Request) ReleaseSlot() {
 // A request that is Done may be charged to nobody, so it gets to end before its client begins another.
 func (r *Request) AcquireSlot() {
 	if !r.slot.AcquireInOrder(0, r.Done()) {
-		r.slot.AcquireFirst()
+		r.slot.AcquireFirst(nil)
 	}
 }
 
@@ -480,6 +480,7 @@ func (r *Request) hold(moreBytes int) bool {
 		r.holding, r.memory.Evict = true, r.evict
 	}
 	bytes := r.ownBytes() + moreBytes
+	r.memory.Parked = r.pending.Parked || r.pending.Class == Background
 	return r.conn.server.memory.Set(&r.memory, r.Client, bytes, rankOf(bytes))
 }
 

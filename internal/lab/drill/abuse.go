@@ -54,7 +54,7 @@ func abuseGateway(r *Run) {
 		r.Prove(count > 0 || r.abuseSize() < 1, "the gateway never ran short of %s", reason)
 	}
 
-	p, err := proxy.Start(r.ctx, r.Net.Dir, gateways, len(gateways)*r.Network.MaxConnections)
+	p, err := proxy.Start(r.ctx, r.Net.Dir, gateways, r.Network.MaxConnections)
 	if errors.Is(err, proxy.ErrNotInstalled) && !proxy.Required() {
 		r.Say("%v, so nothing is played through the proxy", err)
 	} else {

@@ -37,7 +37,7 @@ type Proxy struct {
 }
 
 // Start returns once the proxy answers. It serves the first and the last of some gateways,
-// and keeps its files in dir.
+// each of which takes maxConnections, and keeps its files in dir.
 func Start(ctx context.Context, dir string, gateways []string, maxConnections int) (*Proxy, error) {
 	program, err := exec.LookPath("haproxy")
 	if err != nil {
@@ -58,7 +58,7 @@ func Start(ctx context.Context, dir string, gateways []string, maxConnections in
 	}
 	p.URL, p.command.Stdout, p.command.Stderr = first.Scheme+"://"+p.claim.Address(0), &p.output, &p.output
 	p.command.Env = append(os.Environ(), "QUILLWAY_BIND="+p.claim.Address(0), "QUILLWAY_GATEWAYS_SERVE="+serves,
-		"QUILLWAY_GATEWAY_1="+first.Host, "QUILLWAY_GATEWAY_2="+last.Host, "QUILLWAY_MAXCONN="+strconv.Itoa(maxConnections))
+		"QUILLWAY_GATEWAY_1="+first.Host, "QUILLWAY_GATEWAY_2="+last.Host, "QUILLWAY_MAXCONN="+strconv.Itoa(3*maxConnections))
 	err = child.Start(p.command)
 	if err != nil {
 		return nil, errors.Join(err, p.claim.Close())

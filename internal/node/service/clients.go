@@ -18,7 +18,7 @@ import (
 type ClientsConfig struct {
 	TLSCertificate  string    `toml:"tls_certificate,omitempty" comment:"With tls_key: serve TLS, and HTTP/2 over it, with this PEM chain. Renewed files are taken up within a minute."`
 	TLSKey          string    `toml:"tls_key,omitempty"`
-	MaxConnections  int       `toml:"max_connections,omitempty" comment:"65536 by default, or what the limit on open files allows. Each may take 32 KiB."`
+	MaxConnections  int       `toml:"max_connections,omitempty" comment:"65536 by default, 20000 with trusted_proxies, or what the limit on open files allows. Each may take 32 KiB."`
 	MaxHeldMiB      int       `toml:"max_held_mib,omitempty" comment:"The memory for all requests, waits and streams: 256 by default, which is about 150,000 waits."`
 	TrustedProxies  []string  `toml:"trusted_proxies,omitempty" comment:"Addresses or prefixes of your own proxies, which name each client in a PROXY header or else in forwarded_header."`
 	ForwardedHeader string    `toml:"forwarded_header,omitempty" comment:"X-Forwarded-For by default. The proxy must add to it on every request."`

@@ -54,7 +54,7 @@ func TestALargeNewcomerGivesWayBeforeItsClientsOtherHoldings(t *testing.T) {
 	l.Release(&large)
 	l.Release(&larger)
 	require.Zero(t, l.Used())
-	require.Empty(t, l.holders)
+	require.Empty(t, l.active.holders)
 }
 
 // keepBusy has a client's tasks of one cost always waiting, and returns the time that they have had.
@@ -200,4 +200,18 @@ func TestOnlyThoseWhoHoldSlotsAreReadyToRun(t *testing.T) {
 	}
 	reading.Wait()
 	require.Less(t, most, uint64(readers/2))
+}
+
+func TestParkedHoldingsGiveWayDownToHalfButNotToAHog(t *testing.T) {
+	const most = 800
+	l, ignore := NewLimit(most), func() {}
+	for id := range uint64(most) {
+		require.True(t, l.Set(&Holding{Evict: ignore, Parked: true}, Client{100 + id, 1}, 1, 0))
+	}
+	require.False(t, l.Set(&Holding{}, hog, most/8+1, 0))
+	for id := range uint64(4) {
+		require.True(t, l.Set(&Holding{Evict: ignore}, Client{id, 1}, most/8, 0))
+	}
+	require.True(t, l.Set(&Holding{}, Client{5, 1}, 10, 0))
+	require.Equal(t, most/2, l.parked.used)
 }

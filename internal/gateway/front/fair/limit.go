@@ -21,14 +21,25 @@ const Ranks = 4
 // A Limit bounds the sum of its holdings. When it is full, the client that holds most for its weight
 // gives way: its holdings are evicted, those of the highest rank first. Of rank 0 the oldest goes, since
 // it is most likely to be forgotten. Of any other the youngest does, so that some large things get done.
+//
+// That rule alone lets a crowd shut out every large request: a thousand addresses that park a little each all hold
+// less than one batch needs. So parked holdings are counted apart, and while they fill over half of the limit they
+// give way to the others, except to those of a client that holds over an eighth of it.
 type Limit struct {
-	mu         sync.Mutex
-	most, used int
-	holders    map[Client]*holder
-	largest    ordered[*holder]
+	mu             sync.Mutex
+	most           int
+	active, parked group
+}
+
+// A group is the holdings that are parked, or those that are not.
+type group struct {
+	used    int
+	holders map[Client]*holder
+	largest ordered[*holder]
 }
 
 type holder struct {
+	group    *group
 	client   Client
 	used     int
 	holdings [Ranks]list.List
@@ -36,13 +47,15 @@ type holder struct {
 }
 
 // NewLimit returns a limit with nothing held.
-func NewLimit(most int) *Limit { return &Limit{most: most, holders: map[Client]*holder{}} }
+func NewLimit(most int) *Limit {
+	return &Limit{most: most, active: group{holders: map[Client]*holder{}}, parked: group{holders: map[Client]*holder{}}}
+}
 
 // Used is the sum of all holdings.
 func (l *Limit) Used() int {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.used
+	return l.active.used + l.parked.used
 }
 
 // A Holding is one thing that a client holds. It must not be copied once it has been set.
@@ -50,6 +63,8 @@ type Holding struct {
 	// Evict is called on a goroutine of its own once the holding has been dropped to make room for
 	// another. It must free what was held.
 	Evict func()
+	// Parked says that it costs its client next to nothing to keep, and may never come to anything. Set reads it.
+	Parked bool
 
 	holder     *holder // nil while nothing is held
 	element    *list.Element
@@ -61,17 +76,21 @@ type Holding struct {
 func (l *Limit) Set(h *Holding, client Client, size, rank int) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if h.holder != nil && h.holder.client == client && h.rank == rank {
+	g := &l.active
+	if h.Parked {
+		g = &l.parked
+	}
+	if h.holder != nil && h.holder.group == g && h.holder.client == client && h.rank == rank {
 		h.holder.holdings[rank].MoveToBack(h.element)
 	} else {
-		l.drop(h)
-		h.holder, h.rank = l.holderOf(client), rank
+		h.drop()
+		h.holder, h.rank = g.holderOf(client), rank
 		h.element = h.holder.holdings[rank].PushBack(h)
 	}
-	l.resize(h, size)
-	for l.used > l.most {
-		victim := l.largest[0].first()
-		l.drop(victim)
+	h.resize(size)
+	for l.active.used+l.parked.used > l.most {
+		victim := l.loser().first()
+		victim.drop()
 		if victim == h {
 			return false
 		}
@@ -80,41 +99,57 @@ func (l *Limit) Set(h *Holding, client Client, size, rank int) bool {
 	return true
 }
 
+// loser is who gives way in a full limit.
+func (l *Limit) loser() *holder {
+	switch {
+	case len(l.parked.largest) == 0:
+		return l.active.largest[0]
+	case len(l.active.largest) == 0:
+		return l.parked.largest[0]
+	}
+	active, parked := l.active.largest[0], l.parked.largest[0]
+	if parked.Before(active) || l.parked.used > l.most/2 && active.used/int(active.client.Weight) <= l.most/8 {
+		return parked
+	}
+	return active
+}
+
 // Release drops a holding, if it is held.
 func (l *Limit) Release(h *Holding) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.drop(h)
+	h.drop()
 }
 
-func (l *Limit) holderOf(client Client) *holder {
-	owner := l.holders[client]
+func (g *group) holderOf(client Client) *holder {
+	owner := g.holders[client]
 	if owner == nil {
-		owner = &holder{client: client}
-		l.holders[client] = owner
-		heap.Push(&l.largest, owner)
+		owner = &holder{group: g, client: client}
+		g.holders[client] = owner
+		heap.Push(&g.largest, owner)
 	}
 	return owner
 }
 
-func (l *Limit) resize(h *Holding, size int) {
-	l.used += size - h.size
-	h.holder.used += size - h.size
+func (h *Holding) resize(size int) {
+	owner := h.holder
+	owner.group.used += size - h.size
+	owner.used += size - h.size
 	h.size = size
-	heap.Fix(&l.largest, h.holder.index)
+	heap.Fix(&owner.group.largest, owner.index)
 }
 
-func (l *Limit) drop(h *Holding) {
+func (h *Holding) drop() {
 	owner := h.holder
 	if owner == nil {
 		return
 	}
-	l.resize(h, 0)
+	h.resize(0)
 	owner.holdings[h.rank].Remove(h.element)
 	h.holder, h.element = nil, nil
 	if owner.first() == nil {
-		heap.Remove(&l.largest, owner.index)
-		delete(l.holders, owner.client)
+		heap.Remove(&owner.group.largest, owner.index)
+		delete(owner.group.holders, owner.client)
 	}
 }
 

@@ -172,13 +172,18 @@ func (s *Slot) Acquire() { s.AcquireInOrder(0, nil) }
 // AcquireInOrder is Acquire behind all of the same client's work that has a lower order. If cancel is
 // closed first, it leaves the queue and reports false.
 func (s *Slot) AcquireInOrder(order uint64, cancel <-chan struct{}) bool {
-	return s.acquire(order, false, cancel)
+	return s.acquire(order, false, nil, cancel)
 }
 
-// AcquireFirst is Acquire ahead of all of the same client's work.
-func (s *Slot) AcquireFirst() { s.acquire(0, true, nil) }
+// AcquireFirst is AcquireInOrder ahead of all of the same client's work.
+func (s *Slot) AcquireFirst(cancel <-chan struct{}) bool { return s.acquire(0, true, nil, cancel) }
 
-func (s *Slot) acquire(order uint64, first bool, cancel <-chan struct{}) bool {
+// AcquireOrRefuse is AcquireInOrder for work that is refused if it grows stale, as a Task is. Refuse must close cancel.
+func (s *Slot) AcquireOrRefuse(refuse func(), cancel <-chan struct{}) bool {
+	return s.acquire(0, false, refuse, cancel)
+}
+
+func (s *Slot) acquire(order uint64, first bool, refuse func(), cancel <-chan struct{}) bool {
 	q := s.queue
 	q.mu.Lock()
 	if q.free > 0 && q.queued == 0 {
@@ -188,7 +193,7 @@ func (s *Slot) acquire(order uint64, first bool, cancel <-chan struct{}) bool {
 		if s.granted == nil {
 			s.granted = make(chan struct{}, 1)
 		}
-		t := &Task{Client: s.client, blocked: s, order: order}
+		t := &Task{Client: s.client, Refuse: refuse, blocked: s, order: order}
 		q.add(t)
 		if first {
 			q.flows[t.Client].tasks.MoveToFront(t.element)
@@ -219,7 +224,9 @@ func (s *Slot) awaitGrant(t *Task, cancel <-chan struct{}) bool {
 	case <-s.granted: // in the meantime
 		return true
 	default:
-		q.remove(q.flows[t.Client], t)
+		if t.element != nil || t.order > 0 { // or it has been refused
+			q.remove(q.flows[t.Client], t)
+		}
 		return false
 	}
 }

@@ -29,6 +29,11 @@ const (
 	firstWindowBytes = 1<<16 - 1
 	tableBytes       = 4 << 10
 
+	// replyTableBytes holds a reply's usual headers. A table takes several times its size in memory.
+	replyTableBytes = 1 << 10
+	// Once a client has sent more than a few requests' fields, both tables may have grown to this much memory.
+	fewFields, grownTablesBytes = 48, 24 << 10
+
 	// How much of the requests' bodies may be on its way.
 	streamWindowBytes     = 1 << 20
 	connectionWindowBytes = 4 << 20
@@ -78,12 +83,13 @@ type Conn struct {
 	host   Host
 	framer *http2.Framer // read by Serve alone, and written under mu
 
-	mu      sync.Mutex
-	streams map[uint32]*Stream
-	lastID  uint32
-	allowed int  // the limit on streams that the client was last told
-	leaving bool // it has said GOAWAY, and closes when its streams have ended
-	hungUp  bool // it has sent all that it ever will
+	mu          sync.Mutex
+	streams     map[uint32]*Stream
+	mostStreams int // that the map has held
+	lastID      uint32
+	allowed     int  // the limit on streams that the client was last told
+	leaving     bool // it has said GOAWAY, and closes when its streams have ended
+	hungUp      bool // it has sent all that it ever will
 
 	unsent     *bytes.Buffer // nil if empty
 	reading    bool          // Serve has frames in hand, and will flush after them
@@ -109,6 +115,7 @@ func NewConn(host Host, config *Config) *Conn {
 		sendWindow: firstWindowBytes, streamSendWindow: firstWindowBytes, receiveWindow: window{size: connectionWindowBytes},
 	}
 	c.encoder = hpack.NewEncoder(&c.encoded)
+	c.encoder.SetMaxDynamicTableSizeLimit(replyTableBytes)
 	c.framer = http2.NewFramer((*output)(c), bufio.NewReader((*input)(c)))
 	c.framer.ReadMetaHeaders, c.framer.MaxHeaderListSize = hpack.NewDecoder(tableBytes, nil), uint32(config.MaxHeaderBytes)
 	c.framer.SetMaxReadFrameSize(frameBytes)
@@ -198,22 +205,31 @@ type arrival struct {
 }
 
 func (c *Conn) read() error {
-	for heldBytes := 0; ; {
+	var bufferBytes, tablesBytes, fields int
+	for {
 		header, err := c.framer.ReadFrameHeader()
 		if err != nil {
 			return err
 		}
-		if header.Length > smallFrameBytes && heldBytes == 0 {
-			heldBytes = 2 * frameBytes // the framer and the decoder keep their largest buffers
-			c.host.Holding(heldBytes)
+		heldBytes := bufferBytes + tablesBytes
+		if header.Length > smallFrameBytes {
+			bufferBytes = max(bufferBytes, 2*frameBytes) // the framer and the decoder keep their largest buffers
 		}
 		// A client can make headers that go on in further frames take as long as it likes, and both
 		// they and the decoder's buffer can be many times their size on the wire.
 		if header.Type == http2.FrameHeaders && !header.Flags.Has(http2.FlagHeadersEndHeaders) {
-			heldBytes = 4 * c.config.MaxHeaderBytes
-			c.host.Holding(heldBytes)
+			bufferBytes = 4 * c.config.MaxHeaderBytes
+		}
+		if bufferBytes+tablesBytes > heldBytes {
+			c.host.Holding(bufferBytes + tablesBytes)
 		}
 		frame, err := c.framer.ReadFrameForHeader(header)
+		if header.Type == http2.FrameHeaders && tablesBytes == 0 {
+			if fields += fieldsIn(frame); fields > fewFields {
+				tablesBytes = grownTablesBytes
+				c.host.Holding(bufferBytes + tablesBytes)
+			}
+		}
 		var a arrival
 		c.mu.Lock()
 		if err == nil {
@@ -234,6 +250,14 @@ func (c *Conn) read() error {
 			return net.ErrClosed
 		}
 	}
+}
+
+// fieldsIn supposes the worst of headers that the framer would not take.
+func fieldsIn(frame http2.Frame) int {
+	if headers, ok := frame.(*http2.MetaHeadersFrame); ok && headers != nil && !headers.Truncated {
+		return len(headers.Fields)
+	}
+	return MaxFields
 }
 
 func (c *Conn) yield() (open bool) {

@@ -2,6 +2,8 @@ package h2
 
 import (
 	"bytes"
+	"encoding/binary"
+	"maps"
 	"net/http"
 	"slices"
 	"strconv"
@@ -159,12 +161,24 @@ func (s *Stream) writeFrame() bool {
 	}
 	c.sendWindow -= n
 	s.sendCredit -= n
-	_ = c.framer.WriteData(s.id, s.last && n == int64(len(s.unsent)), s.unsent[:n])
+	c.writeData(s.id, s.last && n == int64(len(s.unsent)), s.unsent[:n])
 	s.unsent = s.unsent[n:]
 	if len(s.unsent) == 0 {
 		s.finishPart()
 	}
 	return true
+}
+
+// writeData goes round the framer, which would keep a buffer of the largest frame that it had ever written.
+func (c *Conn) writeData(id uint32, last bool, data []byte) {
+	var header [9]byte // the length in three bytes, the type (0), the flags and the stream
+	binary.BigEndian.PutUint32(header[:], uint32(len(data))<<8)
+	if last {
+		header[4] = byte(http2.FlagDataEndStream)
+	}
+	binary.BigEndian.PutUint32(header[5:], id)
+	_, _ = (*output)(c).Write(header[:])
+	_, _ = (*output)(c).Write(data)
 }
 
 // resumeWriters gives each a frame in turn, so that a small reply need not wait for a large one.
@@ -174,7 +188,15 @@ func (c *Conn) resumeWriters() {
 		for _, s := range c.writers {
 			wrote = s.writeFrame() || wrote
 		}
-		c.writers = slices.DeleteFunc(c.writers, func(s *Stream) bool { return len(s.unsent) == 0 })
+		c.dropWriters()
+	}
+}
+
+// dropWriters forgets those that have nothing left to write, and the room that they took.
+func (c *Conn) dropWriters() {
+	c.writers = slices.DeleteFunc(c.writers, func(s *Stream) bool { return len(s.unsent) == 0 })
+	if len(c.writers) < cap(c.writers)/4 {
+		c.writers = append([]*Stream(nil), c.writers...)
 	}
 }
 
@@ -195,10 +217,15 @@ func (s *Stream) finishPart() {
 func (s *Stream) close() {
 	c := s.conn
 	if len(s.unsent) > 0 {
-		s.unsent, c.writers = nil, slices.DeleteFunc(c.writers, func(other *Stream) bool { return other == s })
+		s.unsent = nil
+		c.dropWriters()
 	}
 	s.closed.Store(true)
+	c.mostStreams = max(c.mostStreams, len(c.streams))
 	delete(c.streams, s.id)
+	if c.mostStreams > busyStreams && len(c.streams) < c.mostStreams/4 { // a map never shrinks by itself
+		c.streams, c.mostStreams = maps.Collect(maps.All(c.streams)), len(c.streams)
+	}
 	c.changed = append(c.changed, s)
 }
 
@@ -209,14 +236,15 @@ func (s *Stream) writeHeaders(status int, fields []hpack.HeaderField, last bool)
 	for _, field := range fields {
 		_ = c.encoder.WriteField(field)
 	}
-	large := c.encoded.Len() > smallFrameBytes // a redirect can repeat a long URL
+	framer := c.framer
+	if c.encoded.Len() > smallFrameBytes { // a redirect can repeat a long URL, and no buffer may stay that large
+		framer = http2.NewFramer((*output)(c), nil)
+		defer func() { c.encoded = bytes.Buffer{} }()
+	}
 	first := c.encoded.Next(frameBytes)
-	_ = c.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: s.id, BlockFragment: first, EndStream: last, EndHeaders: c.encoded.Len() == 0})
+	_ = framer.WriteHeaders(http2.HeadersFrameParam{StreamID: s.id, BlockFragment: first, EndStream: last, EndHeaders: c.encoded.Len() == 0})
 	for c.encoded.Len() > 0 {
 		next := c.encoded.Next(frameBytes)
-		_ = c.framer.WriteContinuation(s.id, c.encoded.Len() == 0, next)
-	}
-	if large {
-		c.encoded = bytes.Buffer{}
+		_ = framer.WriteContinuation(s.id, c.encoded.Len() == 0, next)
 	}
 }
