@@ -17,13 +17,22 @@ func init() {
 			withSpareGateway(config)
 			config.IdleGateways = 1 // no promise covers the wallets of a gateway that lies
 		},
-		InSimulation: func(config *Config) {
-			random := rand.New(rand.NewPCG(config.Load.Traffic.Seed, 1))
-			config.Network.Signers, config.Network.Regions = []int{4, 8, 8, 24}[random.IntN(4)], random.IntN(2) == 0
-			config.Load.Traffic.Rate = []int{30, 30, 200}[random.IntN(3)]
-			config.Window = 20 * time.Second
-		},
+		InSimulation: sizeBySeed,
 	})
+}
+
+// sizeBySeed draws the network too. Seeds from 10,000 up have blocks of many chunks, and more signers than
+// there are tellers, and each takes minutes.
+func sizeBySeed(config *Config) {
+	const firstLarge = 10_000
+	network, traffic := &config.Network, &config.Load.Traffic
+	random := rand.New(rand.NewPCG(traffic.Seed, 1))
+	signers, rates := []int{4, 8, 8}, []int{30, 30, 200}
+	if traffic.Seed >= firstLarge {
+		signers, rates = []int{12, 24}, []int{200, 1000}
+	}
+	network.Signers, traffic.Rate = signers[random.IntN(len(signers))], rates[random.IntN(len(rates))]
+	network.Regions, config.Window = random.IntN(2) == 0, 20*time.Second
 }
 
 // signersLie has the targets for when signers lie and producers do not: a second more than in calm.

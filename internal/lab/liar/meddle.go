@@ -139,7 +139,7 @@ func (n meddledNetwork) Send(to ledger.Key, lane peer.Lane, frame []byte) {
 	if len(frame) == 0 {
 		return
 	}
-	switch move := n.choose(route{frames, uint64(frame[0]), to}); move.tactic {
+	switch move := n.choose(route{frames, uint64(frame[0]), to, lane == peer.Votes}); move.tactic {
 	case drop:
 	case delay, trickle:
 		time.AfterFunc(move.lag, func() { n.Network.Send(to, lane, frame) })
@@ -168,7 +168,7 @@ func (n meddledNetwork) Send(to ledger.Key, lane peer.Lane, frame []byte) {
 // Call makes other calls beside the host's own, and throws their answers away.
 func (n meddledNetwork) Call(ctx context.Context, to ledger.Key, request []byte, maxReplyBytes int) ([]byte, error) {
 	if len(request) > 0 {
-		move := n.choose(route{calls, uint64(request[0]), to})
+		move := n.choose(route{channel: calls, kind: uint64(request[0]), peer: to})
 		for i := 0; i < move.copies && n.affords(len(request)); i++ {
 			other := bytes.Clone(request)
 			switch move.tactic {
@@ -195,7 +195,7 @@ type meddledHandler struct {
 
 // Receive keeps frames from the host, which then asks for them, or complains, in good faith.
 func (h meddledHandler) Receive(from ledger.Key, frame []byte) {
-	if h.choose(route{heard, uint64(frame[0]), from}).tactic != drop {
+	if h.choose(route{channel: heard, kind: uint64(frame[0]), peer: from}).tactic != drop {
 		h.Handler.Receive(from, frame)
 	}
 }
@@ -205,7 +205,7 @@ func (h meddledHandler) Serve(ctx context.Context, from ledger.Key, request []by
 	if len(request) == 0 || h.plan.Load() == nil {
 		return reply, err
 	}
-	switch move := h.choose(route{replies, uint64(request[0]), from}); move.tactic {
+	switch move := h.choose(route{channel: replies, kind: uint64(request[0]), peer: from}); move.tactic {
 	case drop:
 		wait.For(ctx, time.Minute)
 		return nil, errRefused

@@ -34,10 +34,10 @@ const (
 )
 
 var tacticsOf = map[channel][]tactic{
-	frames:      {drop, delay, trickle, repeat, misdirect, oversize, garble},
+	frames:      {drop, drop, delay, trickle, repeat, misdirect, oversize, garble},
 	heard:       {drop},
 	calls:       {repeat, oversize, garble},
-	replies:     {drop, refuse, delay, trickle, repeat, oversize, garble},
+	replies:     {drop, refuse, delay, delay, trickle, repeat, oversize, garble},
 	connections: {trickle},
 }
 
@@ -48,6 +48,7 @@ type route struct {
 	channel channel
 	kind    uint64
 	peer    ledger.Key
+	votes   bool // the frames are on the lane for votes
 }
 
 // A move is a tactic, and how hard it is pressed. The zero move does nothing.
@@ -81,6 +82,12 @@ func (p *plan) move(r route, now time.Time) move {
 	case calls, replies: // which are rare
 		shareOfKinds += 0.5
 	case frames:
+		if oneOf(ofChannel, true, false) { // look well to the rules of turns, and do harm beneath them
+			shareOfKinds += 0.5
+			if r.votes {
+				return move{}
+			}
+		}
 	}
 	shareOfPeers := oneOf(ofKind, 0.3, 0.6, 1, 1)
 	if ofKind.Float64() >= shareOfKinds || p.draws("peers", phase, binary.BigEndian.Uint64(r.peer[:])).Float64() >= shareOfPeers {
