@@ -20,6 +20,7 @@ import (
 	"net/http"
 	"net/url"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -54,31 +55,26 @@ type Config struct {
 	Patience time.Duration
 	// PartnerKeys has, by a gateway's URL, the key that its operator gave you for a larger share of it.
 	PartnerKeys map[string]string
-	// HTTP may be nil. The default speaks HTTP/2 over TLS, so that many waits share a connection.
+	// HTTP may be nil. The default speaks HTTP/2 over TLS, so that many waits share a connection. Make your own
+	// with NewHTTP.
 	HTTP *http.Client
+	// OnError, if set, is told at once of each failure that the client will try to get past, such as an untrusted
+	// certificate. Show the first to your user: a call returns its error only at its deadline. It is called from
+	// many goroutines, and must not block.
+	OnError func(gateway string, err error)
 }
-
-// defaultHTTP pings connections that fall silent. Otherwise every later request would be sent down a dead
-// one.
-var defaultHTTP = sync.OnceValue(func() *http.Client {
-	transport, ok := http.DefaultTransport.(*http.Transport)
-	if !ok {
-		return http.DefaultClient
-	}
-	transport = transport.Clone()
-	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: defaultPatience, PingTimeout: 2 * defaultPatience}
-	return &http.Client{Transport: transport}
-})
 
 // A Client talks to the gateways of one network. It is safe for concurrent use.
 type Client struct {
 	config    Config
 	verifier  *ledger.Verifier
 	preferred atomic.Uint64 // the gateway to try first, modulo their number
+	queues    []*queue      // one for each gateway
 
 	mu     sync.Mutex
 	token  string
-	proven uint64 // the highest block that a proof has shown
+	proven uint64                // the highest block that a proof has shown
+	routes map[ledger.Key]*route // of the senders that have transfers open
 }
 
 // New returns a client. It sends nothing yet.
@@ -107,14 +103,22 @@ func connect(config Config) (*Client, error) {
 	}
 	config.Gateways = gateways
 	config.Patience, config.HTTP = cmp.Or(config.Patience, defaultPatience), cmp.Or(config.HTTP, defaultHTTP())
-	c := &Client{config: config}
+	c := &Client{config: config, routes: map[ledger.Key]*route{}}
+	for _, gateway := range gateways {
+		c.queues = append(c.queues, &queue{client: c, gateway: gateway})
+	}
 	c.keepToken(config.Token)
 	return c, nil
 }
 
 // FetchGenesis asks the gateways for the genesis with this chain id, which is its hash.
-func FetchGenesis(ctx context.Context, gateways []string, chainID ledger.Hash) (genesis *ledger.Genesis, err error) {
-	c, err := connect(Config{Gateways: gateways})
+func FetchGenesis(ctx context.Context, gateways []string, chainID ledger.Hash) (*ledger.Genesis, error) {
+	return Config{Gateways: gateways}.FetchGenesis(ctx, chainID)
+}
+
+// FetchGenesis is the function of that name, with this configuration's HTTP, keys and OnError.
+func (config Config) FetchGenesis(ctx context.Context, chainID ledger.Hash) (genesis *ledger.Genesis, err error) {
+	c, err := connect(config)
 	if err != nil {
 		return nil, err
 	}
@@ -177,12 +181,19 @@ type request struct {
 // call asks each gateway in turn, with backoff between rounds, until one gives a reply that passes check
 // or ctx ends. A permanent refusal is only one gateway's opinion, so it is returned only after a whole
 // round in which no other gave a good reply.
+//
+// Retry-After holds back only the call that got it. It also comes with refusals that concern one request alone,
+// such as for a token from the future, and those must not stop payments.
 func call[T any](ctx context.Context, c *Client, r request, check func(*T) error) (*T, error) {
 	var last error
+	notBefore := make([]time.Time, len(c.config.Gateways))
 	for lap := 0; ctx.Err() == nil; lap++ {
 		var refusal error
 		first, count := c.preferred.Load(), uint64(len(c.config.Gateways))
 		for i := first; i < first+count && ctx.Err() == nil; i++ {
+			if time.Now().Before(notBefore[i%count]) {
+				continue
+			}
 			reply, gateway := new(T), c.config.Gateways[i%count]
 			err := c.ask(ctx, gateway, r, reply)
 			if err == nil && check != nil {
@@ -192,8 +203,9 @@ func call[T any](ctx context.Context, c *Client, r request, check func(*T) error
 				c.preferred.CompareAndSwap(first, i)
 				return reply, nil
 			}
+			notBefore[i%count] = retryAt(err)
 			if ctx.Err() == nil || last == nil {
-				last = fmt.Errorf("%s: %w", gateway, err)
+				last = c.report(ctx, gateway, err)
 			}
 			if isRefusal(err) {
 				refusal = last
@@ -204,12 +216,25 @@ func call[T any](ctx context.Context, c *Client, r request, check func(*T) error
 		}
 		c.pause(ctx, lap)
 	}
-	if last == nil {
-		return nil, ctx.Err()
+	return nil, unanswered(ctx, last)
+}
+
+// report tells Config.OnError of a gateway's failure, and returns the error with the gateway's name. A refusal for
+// good, such as not_found, is an answer and no failure.
+func (c *Client) report(ctx context.Context, gateway string, err error) error {
+	if c.config.OnError != nil && ctx.Err() == nil && !isRefusal(err) {
+		c.config.OnError(gateway, err)
 	}
-	// The last error is not wrapped: the caller must not take a refusal for final when the other gateways
-	// had no time to contradict it.
-	return nil, fmt.Errorf("no gateway gave a good answer (%w); the last was %v", ctx.Err(), last) //nolint:errorlint // an old refusal must not pass for the outcome
+	return fmt.Errorf("%s: %w", gateway, err)
+}
+
+// unanswered is the error of a call whose context has ended. The last error is not wrapped: the caller must not
+// take a refusal for final when the other gateways had no time to contradict it.
+func unanswered(ctx context.Context, last error) error {
+	if last == nil {
+		return ctx.Err()
+	}
+	return fmt.Errorf("no gateway gave a good answer (%w); the last was %v", ctx.Err(), last) //nolint:errorlint // an old refusal must not pass for the outcome
 }
 
 func isRefusal(err error) bool {
@@ -272,6 +297,7 @@ func (c *Client) open(ctx context.Context, gateway string, r request) (*http.Res
 	if err != nil {
 		return nil, err
 	}
+	c.queues[slices.Index(c.config.Gateways, gateway)].multiplexed.Store(response.ProtoMajor == 2)
 	if response.StatusCode == http.StatusOK {
 		c.keepToken(response.Header.Get(api.SeenHeader))
 		return response, nil
@@ -279,7 +305,7 @@ func (c *Client) open(ctx context.Context, gateway string, r request) (*http.Res
 	defer response.Body.Close()
 	problem := new(api.Problem)
 	if json.NewDecoder(io.LimitReader(response.Body, 1<<16)).Decode(problem) != nil || problem.Code == "" {
-		return nil, fmt.Errorf("it answered %s", response.Status)
+		return nil, withRetryAfter(fmt.Errorf("it answered %s", response.Status), response)
 	}
-	return nil, problem
+	return nil, withRetryAfter(problem, response)
 }

@@ -44,7 +44,12 @@ func (c *Client) Events(ctx context.Context, s Subscription) iter.Seq2[Event, er
 	return func(yield func(Event, error) bool) {
 		count := uint64(len(c.config.Gateways))
 		var failures, refusals uint64
+		notBefore := make([]time.Time, count)
 		for i := c.preferred.Load(); ctx.Err() == nil; i++ {
+			if time.Now().Before(notBefore[i%count]) {
+				c.pause(ctx, 0)
+				continue
+			}
 			stopped := false
 			err := c.stream(ctx, c.config.Gateways[i%count], s, func(event Event) bool {
 				c.keepToken(api.TokenOf(event.ID))
@@ -55,6 +60,7 @@ func (c *Client) Events(ctx context.Context, s Subscription) iter.Seq2[Event, er
 			if stopped {
 				return
 			}
+			notBefore[i%count] = retryAt(c.report(ctx, c.config.Gateways[i%count], err))
 			refusals++
 			if !isRefusal(err) {
 				refusals = 0

@@ -72,7 +72,8 @@ type feed struct {
 	// passed has, for each gateway, the position up to which it claims that there are no more receipts.
 	// That has no proof, so it is used only in requests to the same gateway: a liar cannot make the feed
 	// skip anything that another would give.
-	passed []Cursor
+	passed    []Cursor
+	notBefore []time.Time // for each gateway, what its Retry-After asked
 
 	gateway    int
 	idle       bool      // it had nothing more for now
@@ -85,7 +86,7 @@ func (c *Client) newFeed(account ledger.Key, from Cursor, wait Status, incoming 
 	count := len(c.config.Gateways)
 	return &feed{
 		client: c, account: account, wait: cmp.Or(wait, Confirmed), incoming: incoming,
-		proven: from, passed: make([]Cursor, count), gateway: int(c.preferred.Load() % uint64(count)),
+		proven: from, passed: make([]Cursor, count), notBefore: make([]time.Time, count), gateway: int(c.preferred.Load() % uint64(count)),
 	}
 }
 
@@ -108,8 +109,8 @@ func (f *feed) read(ctx context.Context) ([]*Receipt, Cursor, error) {
 			f.take(receipts, more)
 			return receipts, f.position(f.gateway), nil
 		}
-		if ctx.Err() == nil {
-			last = fmt.Errorf("%s: %w", c.config.Gateways[f.gateway], err)
+		if ctx.Err() == nil && !errors.Is(err, errTooSoon) {
+			last = c.report(ctx, c.config.Gateways[f.gateway], err)
 		}
 		refusals++
 		if !isRefusal(err) {
@@ -124,10 +125,7 @@ func (f *feed) read(ctx context.Context) ([]*Receipt, Cursor, error) {
 			c.pause(ctx, failures/count)
 		}
 	}
-	if last == nil {
-		return nil, Cursor{}, ctx.Err()
-	}
-	return nil, Cursor{}, fmt.Errorf("no gateway gave a good answer (%w); the last was %v", ctx.Err(), last) //nolint:errorlint // an old refusal must not pass for the outcome
+	return nil, Cursor{}, unanswered(ctx, last)
 }
 
 func (f *feed) take(receipts []*Receipt, more bool) {
@@ -177,6 +175,9 @@ func (f *feed) position(gateway int) Cursor {
 
 // fetch returns a gateway's next receipts, and whether to ask it again at once.
 func (f *feed) fetch(ctx context.Context, gateway, limit int) (settled []*Receipt, more bool, err error) {
+	if time.Now().Before(f.notBefore[gateway]) {
+		return nil, false, errTooSoon
+	}
 	c, from := f.client, f.position(gateway)
 	// The request carries no read token. The cursor already keeps the feed from going back, and a token
 	// from the future would make every gateway refuse but the liar who gave it.
@@ -185,6 +186,7 @@ func (f *feed) fetch(ctx context.Context, gateway, limit int) (settled []*Receip
 	var reply api.Bundle
 	err = c.ask(ctx, c.config.Gateways[gateway], r, &reply)
 	if err != nil {
+		f.notBefore[gateway] = retryAt(err)
 		return nil, false, err
 	}
 	receipts, err := f.check(reply.Bundle, from)
@@ -202,7 +204,10 @@ func (f *feed) fetch(ctx context.Context, gateway, limit int) (settled []*Receip
 	return settled, reply.More && next.compare(from) > 0, nil
 }
 
-var errBaseNode = errors.New("the base chain could not be asked")
+var (
+	errBaseNode = errors.New("the base chain could not be asked")
+	errTooSoon  = errors.New("it has asked not to be called yet")
+)
 
 // check returns a bundle's receipts, if all hold and are of the kind that was asked for.
 func (f *feed) check(text string, from Cursor) (receipts []*Receipt, err error) {

@@ -7,14 +7,70 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/ledger"
 )
 
-// refresh reads the account, and also the settings if the account's proof shows that they have changed. It
+// trustFor is how long a wallet signs from the account that it last proved, without asking again. Nothing but time
+// rides on it: only this wallet spends from the account, and a payment with a used nonce is proven rejected.
+const trustFor = time.Minute
+
+// Prepare does ahead of time whatever a payment needs but for the sending: it opens the connection, and proves the
+// account and the prices. Call it when a person starts to type, and again with the receiver once that is known.
+// A Send within the next 30 s then takes one request. Calling it often costs nothing.
+func (w *Wallet) Prepare(ctx context.Context, receivers ...ledger.Key) error {
+	if w.badKey != nil {
+		return w.badKey
+	}
+	if err := w.refresh(ctx, time.Now().Add(-trustFor/2)); err != nil {
+		return err
+	}
+	for _, to := range receivers {
+		err := w.checkReceivers(ctx, []Payment{{To: to}}, []ledger.Transfer{nil})
+		if err != nil && !errors.Is(err, ErrBelowReserve) { // Send knows the amount
+			return err
+		}
+	}
+	return nil
+}
+
+// refresh sees to it that the account was read at a time or later. Concurrent callers share one read.
+func (w *Wallet) refresh(ctx context.Context, since time.Time) error {
+	if w.wasReadSince(since) {
+		return nil
+	}
+	select {
+	case w.reading <- struct{}{}:
+		defer func() { <-w.reading }()
+	case <-ctx.Done():
+		return fmt.Errorf("no gateway has proven the account: %w", ctx.Err())
+	}
+	if w.wasReadSince(since) {
+		return nil
+	}
+	return w.readAccount(ctx)
+}
+
+// wasReadSince goes by the wall clock too, since the monotonic one stands still while a phone sleeps.
+func (w *Wallet) wasReadSince(since time.Time) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.readAt.After(since) && w.readAt.Round(0).After(since)
+}
+
+// distrust has the next payment read the account.
+func (w *Wallet) distrust() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.readAt = time.Time{}
+}
+
+// readAccount reads the account, and also the settings if the account's proof shows that they have changed. It
 // never replaces what the wallet knows by something older.
-func (w *Wallet) refresh(ctx context.Context) error {
+func (w *Wallet) readAccount(ctx context.Context) error {
+	began := time.Now()
 	account, err := w.client.account(ctx, w.Key(), true)
 	if err != nil || account.Proof == nil {
 		return err
@@ -31,7 +87,7 @@ func (w *Wallet) refresh(ctx context.Context) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if account.Height >= w.account.Height {
-		w.account, w.settings = account, settings
+		w.account, w.settings, w.readAt, w.reviewed = account, settings, began, false
 	}
 	return nil
 }
@@ -41,6 +97,9 @@ func (w *Wallet) refresh(ctx context.Context) error {
 // Invariant: a nonce is given to a new payment only once every transfer signed for it is proven to have
 // expired. Anything less could leave two payments competing for one nonce.
 func (w *Wallet) review() error {
+	if w.loaded && w.reviewed {
+		return nil
+	}
 	if !w.loaded {
 		stored, err := w.store.Since(w.account.Nonce)
 		if err != nil {
@@ -56,7 +115,12 @@ func (w *Wallet) review() error {
 		w.open[nonce] = slices.DeleteFunc(replacements, func(t ledger.Transfer) bool { return t.ExpiredAt(w.account.Height + 1) })
 		if nonce < w.account.Nonce || len(w.open[nonce]) == 0 {
 			delete(w.open, nonce)
+			delete(w.unpriced, nonce)
 		}
+	}
+	w.funds, w.next, w.reviewed = w.account.Balance-min(w.account.Balance, w.settings.Reserve), w.account.Nonce, true
+	for _, replacements := range w.open {
+		w.funds -= min(w.funds, dearest(replacements))
 	}
 	return nil
 }
@@ -65,20 +129,16 @@ func (w *Wallet) hold(t ledger.Transfer) {
 	replacements := w.open[t.Nonce()]
 	if !slices.ContainsFunc(replacements, func(held ledger.Transfer) bool { return bytes.Equal(held, t) }) {
 		w.open[t.Nonce()] = append(replacements, t)
+		w.funds -= min(w.funds, dearest(w.open[t.Nonce()])-dearest(replacements))
 	}
 }
 
-// spendable is the balance less the reserve, and less what open transfers may take. The caller holds w.mu.
-func (w *Wallet) spendable() uint64 {
-	free := w.account.Balance - min(w.account.Balance, w.settings.Reserve)
-	for _, replacements := range w.open {
-		var most uint64
-		for _, t := range replacements {
-			most = max(most, t.Cost())
-		}
-		free -= min(free, most)
+// dearest is the most that one nonce's transfers may take.
+func dearest(replacements []ledger.Transfer) (most uint64) {
+	for _, t := range replacements {
+		most = max(most, t.Cost())
 	}
-	return free
+	return most
 }
 
 // save makes transfers durable. No transfer may be sent before it succeeds, or a crash could make the
@@ -119,11 +179,13 @@ func (w *Wallet) unblock(ctx context.Context) {
 		return
 	}
 	defer w.unblocking.Unlock()
-	if w.refresh(ctx) != nil {
+	if w.refresh(ctx, time.Now()) != nil {
 		return
 	}
 	if queue, err := w.queue(); err == nil && len(queue) > 0 {
-		_, _ = w.client.post(ctx, queue, "", 0)
+		route, release := w.client.routeFor(queue)
+		defer release()
+		_, _, _ = route.post(ctx, posting{transfers: queue}) // with no time it goes first
 	}
 }
 
@@ -137,7 +199,8 @@ func (w *Wallet) queue() (queue []ledger.Transfer, err error) {
 		return nil, err
 	}
 	var signed []Record
-	last, funds := slices.Max(slices.Collect(maps.Keys(w.open))), w.spendable()
+	last, funds := slices.Max(slices.Collect(maps.Keys(w.open))), w.funds
+	defer clear(w.unpriced)
 	for nonce := w.account.Nonce; nonce <= last && len(queue) < api.MaxBatch; nonce++ {
 		var held, fresh ledger.Transfer
 		if replacements := w.open[nonce]; replacements != nil {

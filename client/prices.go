@@ -13,11 +13,16 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-const maxReadsAtOnce = 8
+const (
+	maxReadsAtOnce = 8
+	// maxOpenReceivers bounds the accounts that a wallet remembers to be open.
+	maxOpenReceivers = 1024
+)
 
 // LimitFee sets the most that the wallet may pay for one transfer. Up to that, it answers a rise of
 // the least fee by signing its open transfers again at the same nonces, so that only one of each
-// pair can be confirmed. With no limit it signs a new payment at the fee in force, and replaces nothing.
+// pair can be confirmed. With no limit it signs a new payment at the fee in force, and replaces nothing
+// once it has seen that fee proven.
 func (w *Wallet) LimitFee(most uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -40,7 +45,11 @@ func (w *Wallet) feeFor(asked uint64) (uint64, error) {
 // limit or the funds allow none. The caller holds w.mu.
 func (w *Wallet) replacement(t ledger.Transfer, funds uint64) (ledger.Transfer, error) {
 	fee := w.settings.MinFee
-	if t.Fee() >= fee || w.feeLimit == nil || fee > *w.feeLimit || fee-t.Fee() > funds {
+	allowed := w.unpriced[t.Nonce()]
+	if w.feeLimit != nil {
+		allowed = fee <= *w.feeLimit
+	}
+	if t.Fee() >= fee || !allowed || fee-t.Fee() > funds {
 		return nil, nil
 	}
 	payment := t.Payment()
@@ -82,7 +91,7 @@ func (w *Wallet) checkReceivers(ctx context.Context, payments []Payment, signed 
 	for i, p := range payments {
 		first := !seen[p.To]
 		seen[p.To] = true
-		if !first || signed[i] != nil || p.Amount >= reserve {
+		if !first || signed[i] != nil || p.Amount >= reserve || w.knowsOpen(p.To) {
 			continue
 		}
 		reads.Go(func() error {
@@ -95,8 +104,26 @@ func (w *Wallet) checkReceivers(ctx context.Context, payments []Payment, signed 
 			if errors.Is(err, errNoAccount) {
 				return fmt.Errorf("payment %d: %w: the first payment to %s must be at least %d", i+1, ErrBelowReserve, p.To.Address(), reserve)
 			}
+			if err == nil {
+				w.noteOpen(p.To)
+			}
 			return err
 		})
 	}
 	return reads.Wait()
+}
+
+func (w *Wallet) knowsOpen(account ledger.Key) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.receivers[account]
+}
+
+func (w *Wallet) noteOpen(account ledger.Key) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(w.receivers) == maxOpenReceivers {
+		clear(w.receivers)
+	}
+	w.receivers[account] = true
 }

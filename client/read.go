@@ -129,6 +129,10 @@ func (r request) waiting(wait Status, hold time.Duration) request {
 // be cut off or withholding, and pauses if this one answered at once, so that the client does not spin.
 func (c *Client) moveOn(ctx context.Context, began time.Time, misses int) {
 	c.preferred.Add(1)
+	c.pauseIfQuick(ctx, began, misses)
+}
+
+func (c *Client) pauseIfQuick(ctx context.Context, began time.Time, misses int) {
 	if time.Since(began) < c.config.Patience/2 {
 		c.pause(ctx, misses)
 	}

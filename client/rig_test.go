@@ -2,8 +2,12 @@ package client_test
 
 import (
 	"context"
+	"encoding/hex"
+	"encoding/json"
+	"io"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,8 +15,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/client/clienttest"
 	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
 )
 
 // A rig is one test's network on paper, in simulated time. test/wallets has the tests on real processes.
@@ -101,10 +107,81 @@ func (r *rig) received() uint64 {
 	return balance - clienttest.Opening
 }
 
+// posts returns the requests that carried transfers to a gateway.
+func posts(g *clienttest.Gateway) []clienttest.Exchange {
+	return slices.DeleteFunc(g.Heard(), func(e clienttest.Exchange) bool { return e.Method != http.MethodPost })
+}
+
+// carried returns the transfers of a post.
+func carried(post clienttest.Exchange) (transfers []ledger.Transfer) {
+	var batch api.BatchRequest
+	must(0, json.Unmarshal(post.Sent, &batch))
+	for _, text := range batch.Transfers {
+		transfers = append(transfers, must(hex.DecodeString(text)))
+	}
+	return transfers
+}
+
+// onPosts answers posts so, and all else truly.
+func onPosts(answer func(http.ResponseWriter, *http.Request)) clienttest.Trick {
+	return func(w http.ResponseWriter, request *http.Request, _ http.Handler) bool {
+		if request.Method == http.MethodPost {
+			answer(w, request)
+		}
+		return request.Method == http.MethodPost
+	}
+}
+
+// refusing answers with a problem and, unless that is empty, a Retry-After.
+func refusing(code, retryAfter string) func(http.ResponseWriter, *http.Request) {
+	return func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Retry-After", retryAfter)
+		clienttest.Reply(w, api.NewProblem(code, "no"))
+	}
+}
+
+func always(answer func(http.ResponseWriter, *http.Request)) clienttest.Trick {
+	return func(w http.ResponseWriter, request *http.Request, _ http.Handler) bool {
+		answer(w, request)
+		return true
+	}
+}
+
+// eachResult gives every transfer of a post the same result, at once.
+func eachResult(result api.Result) func(http.ResponseWriter, *http.Request) {
+	return func(w http.ResponseWriter, request *http.Request) {
+		count := len(carried(clienttest.Exchange{Sent: must(io.ReadAll(request.Body))}))
+		clienttest.Reply(w, api.BatchReply{Results: slices.Repeat([]api.Result{result}, count)})
+	}
+}
+
+func hanging(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() }
+
 // losingPosts answers questions truly, and drops whatever is sent.
 func losingPosts(w http.ResponseWriter, request *http.Request, _ http.Handler) bool {
 	if request.Method == http.MethodPost {
 		w.WriteHeader(http.StatusBadGateway)
 	}
 	return request.Method == http.MethodPost
+}
+
+func payout(rows int) []client.Payment { return slices.Repeat([]client.Payment{five}, rows) }
+
+func toHex(value codec.Value) string { return hex.EncodeToString(codec.Encode(value)) }
+
+func fromHex[T any](text string, parse func([]byte) (T, error)) (T, error) {
+	return parse(must(hex.DecodeString(text)))
+}
+
+// A failure is a call of Config.OnError.
+type failure struct {
+	error
+	gateway string
+	at      time.Time
+}
+
+func (r *rig) watching(gateways ...*clienttest.Gateway) (*client.Client, chan failure) {
+	config, failures := r.config(gateways...), make(chan failure, 1000)
+	config.OnError = func(gateway string, err error) { failures <- failure{err, gateway, time.Now()} }
+	return must(client.New(config)), failures
 }

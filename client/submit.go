@@ -3,8 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"encoding/hex"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -88,44 +86,74 @@ func (c *Client) pursue(ctx context.Context, transfers []ledger.Transfer, option
 	for i, t := range transfers {
 		outcomes[i], all[i] = c.newOutcome(t), &outcomes[i]
 	}
-	// Send in nonce order, so that no batch waits for a later one.
-	slices.SortStableFunc(all, func(a, b *Outcome) int { return cmp.Compare(a.Transfer.Nonce(), b.Transfer.Nonce()) })
-	for pending, misses := pendingOf(all), 0; len(pending) > 0 && ctx.Err() == nil; pending = pendingOf(pending) {
-		began, left := time.Now(), len(pending)
-		for batch := range slices.Chunk(pending, api.MaxBatch) {
-			c.decide(ctx, batch, misses)
-			left -= len(batch) - len(pendingOf(batch))
-			if options.Progress != nil {
-				options.Progress(len(all)-left, len(all))
-			}
-		}
-		if left < len(pending) {
-			misses = 0
-			continue
-		}
-		c.moveOn(ctx, began, misses)
-		misses++
-		stuck(ctx, pending)
+	if len(transfers) > 0 {
+		c.decideAll(ctx, all, options, stuck)
 	}
 	c.settle(ctx, all, options.Wait)
 	return outcomes
 }
 
-// decide sends a batch once. The gateway's results decide nothing: they only say which proofs to ask for.
-func (c *Client) decide(ctx context.Context, batch []*Outcome, misses int) {
-	transfers := make([]ledger.Transfer, len(batch))
-	for i, o := range batch {
+func (c *Client) decideAll(ctx context.Context, all []*Outcome, options Options, stuck func(context.Context, []*Outcome)) {
+	// Send in nonce order, so that no batch waits for a later one.
+	slices.SortStableFunc(all, func(a, b *Outcome) int { return cmp.Compare(a.Transfer.Nonce(), b.Transfer.Nonce()) })
+	route, release := c.routeFor(transfersOf(all))
+	defer release()
+	p := posting{since: time.Now(), terms: terms{wait: true}}
+	for pending := all; len(pending) > 0 && ctx.Err() == nil; pending = pendingOf(pending) {
+		began, left := time.Now(), len(pending)
+		var at *stop
+		for batch := range slices.Chunk(pending, api.MaxBatch) {
+			p.transfers = transfersOf(batch)
+			a, from, err := route.post(ctx, p)
+			if err != nil {
+				explain(batch, err)
+				return
+			}
+			c.decide(ctx, batch, a, len(all) <= transfersPerReceipt)
+			if slices.ContainsFunc(batch, (*Outcome).Paid) {
+				route.noteServed()
+			}
+			at, left = from, left-len(batch)+len(pendingOf(batch))
+			if options.Progress != nil {
+				options.Progress(len(all)-left, len(all))
+			}
+			if slices.ContainsFunc(a.results, isOverloaded) {
+				break // later nonces would only wait for the ones that were refused
+			}
+		}
+		if left < len(pending) {
+			p.misses = 0
+			continue
+		}
+		if !route.isServed() { // the gateway may be withholding
+			route.move(at)
+		}
+		c.pauseIfQuick(ctx, began, p.misses)
+		p.misses = min(p.misses+1, maxMisses)
+		stuck(ctx, pending)
+	}
+}
+
+func transfersOf(outcomes []*Outcome) []ledger.Transfer {
+	transfers := make([]ledger.Transfer, len(outcomes))
+	for i, o := range outcomes {
 		transfers[i] = o.Transfer
 	}
-	results, err := c.post(ctx, transfers, Confirmed, misses)
-	if err != nil {
-		explain(batch, err)
-		return
-	}
+	return transfers
+}
+
+// decide takes the proofs in an answer. The gateway's results decide nothing: they only say which other proofs to
+// ask for. A large payout keeps no receipts, which would take a kilobyte each.
+func (c *Client) decide(ctx context.Context, batch []*Outcome, a answer, keepReceipts bool) {
 	blocks, senders := map[uint64][]*Outcome{}, map[ledger.Key][]*Outcome{}
-	for i, result := range results {
+	for i, result := range a.results {
 		o := batch[i]
 		switch status := Status(result.Status); {
+		case a.receipts[o.ID] != nil:
+			o.confirm(a.receipts[o.ID])
+			if !keepReceipts {
+				o.Receipt = nil
+			}
 		case status.Reached(Confirmed):
 			o.Reason, blocks[result.Height] = "", append(blocks[result.Height], o)
 		case status == Rejected || result.Code == api.CodeExpired || result.Code == api.CodeNonceUsed:
@@ -155,36 +183,6 @@ func explain(outcomes []*Outcome, err error) {
 			o.Reason = err.Error()
 		}
 	}
-}
-
-var errCutOff = errors.New("it holds the transfer, but is cut off from the chain")
-
-// post sends a batch as a long poll. Misses counts the polls in a row that brought nothing, and every
-// second one doubles the wait, up to four times. A gateway answers as soon as there is news, so in an
-// outage this costs no time and spares the gateways most of the retries.
-func (c *Client) post(ctx context.Context, transfers []ledger.Transfer, wait Status, misses int) ([]api.Result, error) {
-	var batch api.BatchRequest
-	for _, t := range transfers {
-		batch.Transfers = append(batch.Transfers, hex.EncodeToString(t))
-	}
-	body, err := json.Marshal(batch)
-	if err != nil {
-		return nil, err
-	}
-	r := request{path: "/v1/transfers/batch", body: body, extra: time.Duration(len(transfers)) * timePerTransfer, paying: true}
-	reply, err := call(ctx, c, r.waiting(wait, c.config.Patience<<min(misses/2, 2)), func(reply *api.BatchReply) error {
-		if len(reply.Results) != len(transfers) {
-			return fmt.Errorf("it gave %d results for %d transfers", len(reply.Results), len(transfers))
-		}
-		if wait != "" && !slices.ContainsFunc(reply.Results, func(r api.Result) bool { return r.Reason != api.ReasonCutOff }) {
-			return errCutOff // so the same bytes go to the next gateway at once, and after the last there is a pause
-		}
-		return nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	return reply.Results, nil
 }
 
 // settle waits for the confirmed transfers to reach a status. It fetches one receipt for each block, since

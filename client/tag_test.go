@@ -48,6 +48,42 @@ func TestAnEqualEarlierPaymentNeverPassesForThisOne(t *testing.T) {
 	}
 }
 
+func TestARememberedNonceNeverTakesAnEqualEarlierPayment(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		first, second, rent := r.wallet(r.honest), r.wallet(r.honest), client.Payment{To: shop, Amount: 500}
+		require.NoError(r, second.Prepare(r.minute()))
+		r.pays(first, rent)
+		time.Sleep(10 * time.Second)
+		require.Equal(r, []any{client.Rejected, uint64(500)}, []any{r.send(second, rent).Status, r.received()})
+		r.pays(second, rent)
+		require.EqualValues(r, 1000, r.received())
+	})
+}
+
+func TestAWalletPaysWithAClockTenMinutesWrong(t *testing.T) {
+	for _, ahead := range []time.Duration{-10 * time.Minute, 10 * time.Minute} {
+		onPaper(t, func(r *rig) {
+			r.Skew = ahead
+			wallet := r.wallet(r.honest)
+			for range 2 {
+				require.WithinDuration(r, time.Now().Add(ahead), r.pays(wallet, five).Time, time.Second)
+			}
+		})
+	}
+}
+
+func TestAWalletPaysOnceThroughAnOutage(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		g := r.Gateway(nil)
+		wallet := r.wallet(g)
+		require.NoError(r, wallet.Prepare(r.minute()))
+		g.Play(always(hanging))
+		time.AfterFunc(time.Hour, func() { g.Play(nil) })
+		require.True(r, must(wallet.Send(r.within(2*time.Hour), five, client.Options{})).Paid())
+		require.EqualValues(r, 5, r.received())
+	})
+}
+
 func TestAnEqualEarlierPayoutNeverPassesForThisOne(t *testing.T) {
 	onPaper(t, func(r *rig) {
 		liar, rows := r.showingOnce(), []client.Payment{{Ref: "a", To: shop, Amount: 5}, {Ref: "b", To: shop, Amount: 5}}

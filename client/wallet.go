@@ -7,8 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 	"unicode/utf8"
 
 	"github.com/tallyport/quillway/ledger"
@@ -45,17 +47,28 @@ type Wallet struct {
 	badKey error // the signer is not one of ed25519
 	store  Store
 
-	unblocking sync.Mutex  // one caller at a time does it for all
-	leftOver   atomic.Bool // the store held open transfers, which may never have been sent
+	reading    chan struct{} // held while the account is read
+	unblocking sync.Mutex    // one caller at a time does it for all
+	leftOver   atomic.Bool   // the store held open transfers, which may never have been sent
 
-	mu       sync.Mutex
-	account  Account          // the newest that was proven
-	settings *ledger.Settings // proven, and no older than account
-	feeLimit *uint64
+	mu        sync.Mutex
+	account   Account          // the newest that was proven
+	settings  *ledger.Settings // proven, and no older than account
+	readAt    time.Time        // when the account was asked for; zero if it is in doubt
+	feeLimit  *uint64
+	receivers map[ledger.Key]bool // said to be open
 	// open has, by nonce, the signed transfers that could still be confirmed after account.Height. A nonce
 	// has a second transfer only after Cancel, or a rise of the fee.
 	open   map[uint64][]ledger.Transfer
 	loaded bool // open has all that the store has
+	// unpriced has the nonces that were signed at a remembered least fee, with no fee or limit given. Had the wallet
+	// asked first it would have paid the fee in force, so it may still do that when it next finds them stuck.
+	unpriced map[uint64]bool
+
+	// review works these out, so that signing costs the same however many transfers are open.
+	reviewed bool
+	funds    uint64 // the balance less the reserve, and less what open transfers may take
+	next     uint64 // no nonce below this is free
 }
 
 // NewWallet returns the wallet of a key: an ed25519.PrivateKey, or any signer of ed25519, such as a
@@ -66,13 +79,17 @@ func (c *Client) NewWallet(signer crypto.Signer, store Store) *Wallet {
 		store = refs{}
 	}
 	key, err := ledger.AccountOf(signer)
-	return &Wallet{client: c, signer: signer, key: key, badKey: err, store: store, settings: &c.Genesis().Settings, open: map[uint64][]ledger.Transfer{}}
+	return &Wallet{
+		client: c, signer: signer, key: key, badKey: err, store: store, reading: make(chan struct{}, 1), settings: &c.Genesis().Settings,
+		receivers: map[ledger.Key]bool{}, open: map[uint64][]ledger.Transfer{}, unpriced: map[uint64]bool{},
+	}
 }
 
 // Key returns the wallet's account.
 func (w *Wallet) Key() ledger.Key { return w.key }
 
-// Send pays, and waits until the payment is proven confirmed or rejected, or the context ends.
+// Send pays, and waits until the payment is proven confirmed or rejected, or the context ends. It takes one
+// request if the wallet has proven its account in the last minute, and otherwise two: see Prepare.
 //
 // An error means that this call sent nothing. A timeout is not an error: the outcome is then Pending,
 // and Send with the same Ref takes it up again.
@@ -96,7 +113,11 @@ func (w *Wallet) SendAll(ctx context.Context, payments []Payment, options Option
 	if w.leftOver.Swap(false) {
 		w.unblock(ctx)
 	}
-	return w.client.pursue(ctx, transfers, options, w.whenStuck), nil
+	outcomes := w.client.pursue(ctx, transfers, options, w.whenStuck)
+	if slices.ContainsFunc(outcomes, func(o Outcome) bool { return o.Status == Rejected }) {
+		w.distrust() // its nonce is used by somebody else, or free again
+	}
+	return outcomes, nil
 }
 
 // Cancel races a pending transfer with a payment of 1 to the wallet itself, under the same nonce, and
@@ -109,7 +130,7 @@ func (w *Wallet) Cancel(ctx context.Context, t ledger.Transfer) (Outcome, error)
 	case t.From() != w.Key():
 		return outcome, errors.New("only a transfer's sender can cancel it")
 	}
-	if err := w.refresh(ctx); err != nil {
+	if err := w.refresh(ctx, time.Now()); err != nil {
 		return outcome, err
 	}
 	w.mu.Lock()
@@ -142,20 +163,38 @@ func (w *Wallet) sign(ctx context.Context, payments []Payment) ([]ledger.Transfe
 	if err != nil || missing == 0 {
 		return transfers, err
 	}
-	if err := w.refresh(ctx); err != nil {
+	since := time.Now().Add(-trustFor)
+	if w.wasReadSince(since) {
+		// What the wallet remembers may let a payment go, but only a new proof may refuse it: funds may have come.
+		err := w.signFromAccount(ctx, payments, transfers, true)
+		if !errors.Is(err, ErrInsufficientFunds) && !errors.Is(err, ErrFeeAboveLimit) && !errors.Is(err, ErrBelowReserve) {
+			return transfers, err
+		}
+		since = time.Now()
+	}
+	if err := w.refresh(ctx, since); err != nil {
 		return nil, err
 	}
-	err = w.checkReceivers(ctx, payments, transfers)
-	if err != nil {
-		return nil, err
+	return transfers, w.signFromAccount(ctx, payments, transfers, false)
+}
+
+func (w *Wallet) signFromAccount(ctx context.Context, payments []Payment, transfers []ledger.Transfer, remembered bool) error {
+	if err := w.checkReceivers(ctx, payments, transfers); err != nil {
+		return err
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	// Look again, since a concurrent call may have signed for the same refs while the lock was free.
 	if _, err := w.recall(payments, transfers); err != nil {
-		return nil, err
+		return err
 	}
-	return transfers, w.signMissing(payments, transfers)
+	if err := w.review(); err != nil {
+		return err
+	}
+	if err := w.checkTerms(payments, transfers); err != nil {
+		return err
+	}
+	return w.signMissing(payments, transfers, remembered)
 }
 
 func checkPayments(payments []Payment) error {
@@ -194,15 +233,10 @@ func (w *Wallet) recall(payments []Payment, transfers []ledger.Transfer) (missin
 	return missing, nil
 }
 
-// signMissing gives each new payment the lowest free nonce. It signs nothing that the balance does
-// not cover, since that would hold up every later nonce, and go through whenever funds came. The
-// caller holds w.mu.
-func (w *Wallet) signMissing(payments []Payment, transfers []ledger.Transfer) error {
-	if err := w.review(); err != nil {
-		return err
-	}
-	var records []Record
-	genesis, nonce, cost := w.client.Genesis(), w.account.Nonce, uint64(0)
+// checkTerms refuses new payments that could not be confirmed now. One that the balance does not cover would hold up
+// every later nonce, and go through whenever funds came. The caller holds w.mu.
+func (w *Wallet) checkTerms(payments []Payment, transfers []ledger.Transfer) error {
+	var cost uint64
 	for i, p := range payments {
 		if transfers[i] != nil {
 			continue
@@ -210,26 +244,43 @@ func (w *Wallet) signMissing(payments []Payment, transfers []ledger.Transfer) er
 		if p.ValidUntil != 0 && p.ValidUntil <= w.account.Height {
 			return fmt.Errorf("payment %d is valid until block %d, and the chain is at %d", i+1, p.ValidUntil, w.account.Height)
 		}
-		for w.open[nonce] != nil {
-			nonce++
-		}
 		fee, err := w.feeFor(p.Fee)
 		if err != nil {
 			return fmt.Errorf("payment %d: %w", i+1, err)
 		}
+		cost += min(p.Amount, math.MaxUint64-cost)
+		cost += min(fee, math.MaxUint64-cost)
+	}
+	if cost > w.funds {
+		return fmt.Errorf("%w: %s has %d to spend beyond the reserve of %d, and this needs %d",
+			ErrInsufficientFunds, w.Key().Address(), w.funds, w.settings.Reserve, cost)
+	}
+	return nil
+}
+
+// signMissing gives each new payment the lowest free nonce. The caller holds w.mu, and has checked their terms.
+func (w *Wallet) signMissing(payments []Payment, transfers []ledger.Transfer, remembered bool) error {
+	var records []Record
+	nonce := w.next
+	for i, p := range payments {
+		if transfers[i] != nil {
+			continue
+		}
+		for w.open[nonce] != nil {
+			nonce++
+		}
 		transfer, err := ledger.Payment{
-			To: p.To, Amount: p.Amount, Fee: fee, Nonce: nonce, ValidUntil: p.ValidUntil, Memo: p.Memo, Tag: ledger.NewTag(),
-		}.SignWith(genesis.ChainID(), w.signer)
+			To: p.To, Amount: p.Amount, Fee: max(p.Fee, w.settings.MinFee), Nonce: nonce, ValidUntil: p.ValidUntil, Memo: p.Memo, Tag: ledger.NewTag(),
+		}.SignWith(w.client.Genesis().ChainID(), w.signer)
 		if err != nil {
 			return fmt.Errorf("payment %d: %w", i+1, err)
 		}
-		transfers[i] = transfer
-		records, nonce = append(records, Record{p.Ref, transfers[i]}), nonce+1
-		cost += min(transfers[i].Cost(), math.MaxUint64-cost)
+		transfers[i], w.unpriced[nonce] = transfer, remembered && p.Fee == 0
+		records, nonce = append(records, Record{p.Ref, transfer}), nonce+1
 	}
-	if free := w.spendable(); cost > free {
-		return fmt.Errorf("%w: %s has %d to spend beyond the reserve of %d, and this needs %d",
-			ErrInsufficientFunds, w.Key().Address(), free, w.settings.Reserve, cost)
+	if err := w.save(records); err != nil {
+		return err
 	}
-	return w.save(records)
+	w.next = nonce
+	return nil
 }

@@ -29,6 +29,8 @@ type Network struct {
 	// Interval is the least time between the blocks that waiting requests bring about. With none, a transfer
 	// that can execute is confirmed as soon as somebody waits for it. Set it before the first request.
 	Interval time.Duration
+	// Skew is how far the dates of blocks are ahead of the clients' clock.
+	Skew time.Duration
 
 	mu       sync.Mutex
 	tip      *ledger.Tip
@@ -132,6 +134,7 @@ func (n *Network) seal(change *ledger.Switch) {
 	}
 	head := n.signers.Next(n.tip, next.transfers...).Head
 	_, head.StateRoot = next.state.prove(0)
+	head.TimeMillis = uint64(time.Now().Add(n.Skew).UnixMilli())
 	head.History = ledger.MerkleRoot(history)
 	if change != nil {
 		head.SetSwitch(change)

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -52,7 +53,7 @@ func (f *networkFlags) run(do func(context.Context, *cobra.Command, *client.Clie
 	return func(cmd *cobra.Command, args []string) error {
 		ctx, cancel := context.WithTimeout(cmd.Context(), f.timeout)
 		defer cancel()
-		config, err := f.config(ctx)
+		config, err := f.config(ctx, cmd)
 		if err != nil {
 			return err
 		}
@@ -68,7 +69,8 @@ func (f *networkFlags) run(do func(context.Context, *cobra.Command, *client.Clie
 	}
 }
 
-func (f *networkFlags) config(ctx context.Context) (config client.Config, err error) {
+func (f *networkFlags) config(ctx context.Context, cmd *cobra.Command) (config client.Config, err error) {
+	config.OnError = tellFirstErrors(cmd)
 	gateways, dir, genesis := f.gateways, f.dir, f.genesis
 	if list := os.Getenv("QUILLWAY_GATEWAYS"); gateways == nil && dir == "" && list != "" {
 		gateways = strings.Split(list, ",")
@@ -82,25 +84,39 @@ func (f *networkFlags) config(ctx context.Context) (config client.Config, err er
 		if err != nil {
 			return config, err
 		}
-		config.HTTP = web.Client() // which now trusts the devnet's certificate
+		config.HTTP = client.NewHTTP(web.Client().Transport.(*http.Transport)) // which now trusts the devnet's certificate
 		gateways, genesis = manifest.Gateways, cmp.Or(genesis, devnet.GenesisFile(dir))
 	}
 	config.Base, err = f.base.trusted(dir)
 	if err != nil {
 		return config, err
 	}
+	config.Gateways = gateways
 	var chainID ledger.Hash
 	genesis = cmp.Or(genesis, os.Getenv("QUILLWAY_GENESIS"))
 	switch {
 	case genesis == "":
 		err = errors.New("add --genesis, with the network's genesis file or chain id from a source that you trust")
 	case chainID.UnmarshalText([]byte(genesis)) == nil:
-		config.Genesis, err = client.FetchGenesis(ctx, gateways, chainID)
+		config.Genesis, err = config.FetchGenesis(ctx, chainID)
 	default:
 		config.Genesis, err = service.LoadGenesis(genesis)
 	}
-	config.Gateways = gateways
 	return config, err
+}
+
+// tellFirstErrors prints each gateway's first failure at once, since the command keeps trying until its timeout.
+func tellFirstErrors(cmd *cobra.Command) func(string, error) {
+	var mu sync.Mutex
+	told := map[string]bool{}
+	return func(gateway string, err error) {
+		mu.Lock()
+		defer mu.Unlock()
+		if !told[gateway] {
+			told[gateway] = true
+			cmd.PrintErrf("%s failed: %.400q. Still trying.\n", gateway, err)
+		}
+	}
 }
 
 // show prints a value as JSON if that was asked for, and otherwise the text.

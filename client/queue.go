@@ -1,0 +1,261 @@
+package client
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/ledger"
+)
+
+const (
+	// postGap is the least time between two posts to one gateway. What comes meanwhile shares the next.
+	postGap = 40 * time.Millisecond
+	// maxOpenPosts lasts a busy client through a block of 2.5 s. A gateway that takes longer gets no more.
+	maxOpenPosts = 64
+	// overloadRest stands in for Retry-After when a gateway refuses each transfer of a batch.
+	overloadRest = time.Second
+)
+
+var errOverloaded = api.NewProblem(api.CodeOverloaded, "it has no room for these transfers now")
+
+// A posting is some transfers that one caller wants sent.
+type posting struct {
+	transfers []ledger.Transfer
+	since     time.Time // when the caller began; the oldest goes first
+	terms
+}
+
+// Postings share a request only if they have the same terms. A gateway answers once the whole batch is decided,
+// so a transfer that is stuck must not travel with fresh ones.
+type terms struct {
+	wait   bool
+	misses int // polls in a row that brought nothing, up to maxMisses
+}
+
+const maxMisses = 4
+
+// An answer is what a gateway said of a posting.
+type answer struct {
+	results  []api.Result             // unproven
+	receipts map[ledger.Hash]*Receipt // checked; they may be of other postings too
+}
+
+// A batch is one request, which ends early if all its callers leave.
+type batch struct {
+	tickets   []*ticket
+	transfers []ledger.Transfer
+	callers   int
+	cancel    context.CancelFunc
+	ended     chan struct{}
+	answer
+	err error
+}
+
+// A queue holds what a client has yet to send to one gateway. It keeps the excess of a flood here, where it costs
+// nobody anything, and sends the oldest first, since a sender's later nonces are useless without them.
+type queue struct {
+	client      *Client
+	gateway     string
+	multiplexed atomic.Bool // the gateway speaks HTTP/2
+
+	mu      sync.Mutex
+	waiting []*ticket // oldest first
+	open    int
+	next    time.Time // no request leaves before this
+	timer   *time.Timer
+}
+
+// A ticket is a posting's place in one queue.
+type ticket struct {
+	posting
+	ctx      context.Context
+	answered chan struct{}
+	batch    *batch // nil while it waits to be sent
+	offset   int    // of its transfers in the batch
+	left     bool
+}
+
+// join queues a posting. The caller must leave.
+func (q *queue) join(ctx context.Context, p posting) *ticket {
+	t := &ticket{posting: p, ctx: ctx, answered: make(chan struct{})}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.insert(t)
+	q.dispatch()
+	return t
+}
+
+func (q *queue) insert(t *ticket) {
+	place := sort.Search(len(q.waiting), func(i int) bool { return q.waiting[i].since.After(t.since) })
+	q.waiting = slices.Insert(q.waiting, place, t)
+}
+
+func (q *queue) isSent(t *ticket) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return t.batch != nil
+}
+
+// leave gives up a ticket. The last caller to leave a request ends it, so none outlives its callers.
+func (q *queue) leave(t *ticket) {
+	q.mu.Lock()
+	b, last := t.batch, false
+	t.left = true
+	if b != nil {
+		b.callers--
+		last = b.callers == 0
+	}
+	q.mu.Unlock()
+	if last {
+		b.cancel()
+		<-b.ended
+	}
+}
+
+// dispatch sends the next request if it is time, and otherwise sees to it that it is called again. The caller
+// holds q.mu.
+func (q *queue) dispatch() {
+	if len(q.waiting) == 0 || q.open == maxOpenPosts || q.timer != nil {
+		return
+	}
+	if pause := time.Until(q.next); pause > 0 {
+		q.timer = time.AfterFunc(pause, func() {
+			q.mu.Lock()
+			defer q.mu.Unlock()
+			q.timer = nil
+			q.dispatch()
+		})
+		return
+	}
+	b := q.take()
+	if b.callers == 0 {
+		return
+	}
+	ctx := context.WithoutCancel(b.tickets[0].ctx)
+	if q.open > 0 && q.multiplexed.Load() {
+		ctx = context.WithValue(ctx, withinCredit{}, true)
+	}
+	ctx, b.cancel = context.WithCancel(ctx)
+	q.open, q.next = q.open+1, time.Now().Add(postGap)
+	go func() {
+		b.answer, b.err = q.exchange(ctx, b)
+		q.finish(b)
+	}()
+	q.dispatch()
+}
+
+// take makes a batch of the oldest posting, and of the next ones that have its terms.
+func (q *queue) take() *batch {
+	b, full := &batch{ended: make(chan struct{})}, false
+	q.waiting = slices.DeleteFunc(q.waiting, func(t *ticket) bool {
+		if t.left || full || b.callers > 0 && t.terms != b.tickets[0].terms {
+			return t.left
+		}
+		full = len(b.transfers)+len(t.transfers) > api.MaxBatch
+		if !full {
+			t.batch, t.offset = b, len(b.transfers)
+			b.tickets, b.transfers, b.callers = append(b.tickets, t), append(b.transfers, t.transfers...), b.callers+1
+		}
+		return !full
+	})
+	return b
+}
+
+func (q *queue) finish(b *batch) {
+	defer close(b.ended)
+	b.cancel()
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.open--
+	if until := retryAt(b.err); until.After(q.next) {
+		q.next = until
+	}
+	for _, t := range b.tickets {
+		if errors.Is(b.err, errNoCredit) { // nothing was sent
+			t.batch = nil
+			q.insert(t)
+		} else {
+			close(t.answered)
+		}
+	}
+	q.dispatch()
+}
+
+// exchange sends a batch as a long poll. Every second miss doubles the wait, up to four times. A gateway answers as
+// soon as there is news, so in an outage this costs no time and spares the gateways most of the retries.
+func (q *queue) exchange(ctx context.Context, b *batch) (a answer, err error) {
+	c, terms := q.client, b.tickets[0].terms
+	r := request{path: "/v1/transfers/batch", body: batchBody(b.transfers), extra: time.Duration(len(b.transfers)) * timePerTransfer, paying: true}
+	if terms.wait {
+		r = r.waiting(Confirmed, c.config.Patience<<(terms.misses/2))
+		r.path += "&proof=true"
+	}
+	var reply api.BatchReply
+	err = c.ask(ctx, q.gateway, r, &reply)
+	switch {
+	case err != nil:
+		return a, err
+	case len(reply.Results) != len(b.transfers):
+		return a, fmt.Errorf("it gave %d results for %d transfers", len(reply.Results), len(b.transfers))
+	case all(reply.Results, isOverloaded):
+		return a, later(errOverloaded, overloadRest)
+	}
+	a.results = reply.Results
+	a.receipts, err = c.checkAttached(reply.Bundle, len(b.transfers))
+	if err != nil { // the results say which receipts to fetch instead
+		c.report(ctx, q.gateway, err)
+	}
+	return a, nil
+}
+
+// checkAttached returns what the bundle in a reply proves, by id.
+func (c *Client) checkAttached(text string, sent int) (map[ledger.Hash]*Receipt, error) {
+	if text == "" {
+		return nil, nil
+	}
+	bundle, err := fromHex(text, ledger.ParseBundle)
+	if err != nil {
+		return nil, err
+	}
+	for _, block := range bundle.Blocks {
+		sent -= len(block.Transfers)
+	}
+	if sent < 0 {
+		return nil, errors.New("its bundle has more transfers than were sent")
+	}
+	blocks, err := c.verifier.Bundle(bundle)
+	if err != nil {
+		return nil, err
+	}
+	receipts := map[ledger.Hash]*Receipt{}
+	for _, block := range blocks {
+		c.prove(block[0].Height)
+		for _, verified := range block {
+			receipts[verified.ID] = new(Receipt(verified))
+		}
+	}
+	return receipts, nil
+}
+
+func batchBody(transfers []ledger.Transfer) []byte {
+	body := append(make([]byte, 0, 16+len(transfers)*(2*len(transfers[0])+3)), `{"transfers":[`...)
+	for _, t := range transfers {
+		body = append(hex.AppendEncode(append(body, '"'), t), '"', ',')
+	}
+	return append(body[:len(body)-1], "]}"...)
+}
+
+func isOverloaded(r api.Result) bool { return r.Code == api.CodeOverloaded }
+func isCutOff(r api.Result) bool     { return r.Reason == api.ReasonCutOff }
+
+func all(results []api.Result, is func(api.Result) bool) bool {
+	return !slices.ContainsFunc(results, func(r api.Result) bool { return !is(r) })
+}

@@ -1,0 +1,178 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/ledger"
+)
+
+var (
+	errCutOff = errors.New("it holds the transfer, but is cut off from the chain")
+	errMoved  = errors.New("the sender has moved to another gateway")
+	errUnsent = errors.New("it takes no more transfers from this client")
+)
+
+// A route keeps all of one sender's open transfers at one gateway. In full blocks a gateway is owed only a sender's
+// next nonces, so a sender that is spread over gateways gets about one run of them in each block.
+type route struct {
+	client *Client
+
+	mu        sync.Mutex
+	stop      *stop
+	servedAt  time.Time // when a transfer was last proven confirmed at this stop
+	transfers int       // of the calls that use the route
+}
+
+// A stop is a sender's stay at one gateway.
+type stop struct {
+	gateway uint64 // modulo their number
+	began   time.Time
+	ended   chan struct{}
+}
+
+func newStop(gateway uint64) *stop {
+	return &stop{gateway: gateway, began: time.Now(), ended: make(chan struct{})}
+}
+
+// routeFor returns the route of some transfers' sender, until release is called. Calls with many senders share one.
+func (c *Client) routeFor(transfers []ledger.Transfer) (r *route, release func()) {
+	var sender ledger.Key
+	if !slices.ContainsFunc(transfers, func(t ledger.Transfer) bool { return t.From() != transfers[0].From() }) {
+		sender = transfers[0].From()
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	r = c.routes[sender]
+	if r == nil {
+		r = &route{client: c, stop: newStop(c.preferred.Load())}
+		c.routes[sender] = r
+	}
+	r.add(len(transfers))
+	return r, func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if r.add(-len(transfers)) == 0 {
+			delete(c.routes, sender)
+		}
+	}
+}
+
+func (r *route) add(transfers int) (total int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.transfers += transfers
+	return r.transfers
+}
+
+func (r *route) now() *stop {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.stop
+}
+
+func (r *route) noteServed() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.servedAt = time.Now()
+}
+
+// lately is how long a proven confirmation speaks for a gateway: one whole wait, and the next.
+func (r *route) lately(t time.Time) bool { return time.Since(t) < 2*r.client.config.Patience }
+
+// isServed reports whether the sender's gateway has lately proven one of its transfers confirmed.
+func (r *route) isServed() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.lately(r.servedAt)
+}
+
+// bearsOverload reports whether to wait for a gateway that has no room. A lone transfer has nothing to keep together,
+// so it goes elsewhere at once.
+func (r *route) bearsOverload() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.transfers > 1 && (r.lately(r.stop.began) || r.lately(r.servedAt))
+}
+
+// move takes the sender on from a stop, unless another of its calls has done so.
+func (r *route) move(from *stop) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.stop == from && len(r.client.queues) > 1 {
+		r.stop, r.servedAt = newStop(from.gateway+1), time.Time{}
+		r.client.preferred.Store(r.stop.gateway)
+		close(from.ended)
+	}
+}
+
+// post sends transfers until some gateway gives a good answer, and returns it with the stop that gave it.
+func (r *route) post(ctx context.Context, p posting) (answer, *stop, error) {
+	c := r.client
+	var last error
+	for failures := 0; ctx.Err() == nil; {
+		at := r.now()
+		q := c.queues[at.gateway%uint64(len(c.queues))]
+		a, err := r.postAt(ctx, at, q, p)
+		if err == nil {
+			return a, at, nil
+		}
+		if !errors.Is(err, errMoved) && (ctx.Err() == nil || last == nil) {
+			last = c.report(ctx, q.gateway, err)
+		}
+		if ctx.Err() != nil || asksToWait(err) && r.bearsOverload() {
+			continue // the queue waits as long as it was told to
+		}
+		r.move(at)
+		if failures++; failures%len(c.queues) == 0 {
+			c.pause(ctx, failures/len(c.queues)-1)
+		}
+	}
+	return answer{}, nil, unanswered(ctx, last)
+}
+
+func asksToWait(err error) bool {
+	problem, ok := errors.AsType[*api.Problem](err)
+	return ok && problem.Code == api.CodeOverloaded && !retryAt(err).IsZero()
+}
+
+// postAt sends transfers once. A request's own timeout begins only when it leaves the queue.
+func (r *route) postAt(ctx context.Context, at *stop, q *queue, p posting) (answer, error) {
+	t := q.join(ctx, p)
+	defer q.leave(t)
+	patience := time.NewTicker(r.client.config.Patience)
+	defer patience.Stop()
+	for {
+		select {
+		case <-t.answered:
+			return t.answer()
+		case <-ctx.Done():
+			return answer{}, ctx.Err()
+		case <-at.ended:
+			return answer{}, errMoved
+		case <-patience.C:
+			if !q.isSent(t) && !r.bearsOverload() && len(r.client.queues) > 1 {
+				return answer{}, errUnsent
+			}
+		}
+	}
+}
+
+// answer returns a ticket's part of its batch's.
+func (t *ticket) answer() (answer, error) {
+	if t.batch.err != nil {
+		return answer{}, t.batch.err
+	}
+	results := t.batch.results[t.offset:][:len(t.transfers)]
+	switch {
+	case all(results, isOverloaded):
+		return answer{}, later(errOverloaded, 0)
+	case t.wait && all(results, isCutOff):
+		return answer{}, errCutOff
+	}
+	return answer{results, t.batch.receipts}, nil
+}
