@@ -58,6 +58,8 @@ type Config struct {
 	// HTTP may be nil. The default speaks HTTP/2 over TLS, so that many waits share a connection. Make your own
 	// with NewHTTP.
 	HTTP *http.Client
+	// Verifier may be nil. Clients that are given the same one check each certificate only once between them.
+	Verifier *ledger.Verifier
 	// OnError, if set, is told at once of each failure that the client will try to get past, such as an untrusted
 	// certificate. Show the first to your user: a call returns its error only at its deadline. It is called from
 	// many goroutines, and must not block.
@@ -86,7 +88,10 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.verifier = ledger.NewVerifier(config.Genesis)
+	c.verifier = config.Verifier
+	if c.verifier == nil {
+		c.verifier = ledger.NewVerifier(config.Genesis)
+	}
 	return c, nil
 }
 

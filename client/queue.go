@@ -179,7 +179,7 @@ func (q *queue) finish(b *batch) {
 		q.next = until
 	}
 	for _, t := range b.tickets {
-		if errors.Is(b.err, errNoCredit) { // nothing was sent
+		if errors.Is(b.err, ErrNoCredit) { // nothing was sent
 			t.batch = nil
 			q.insert(t)
 		} else {
@@ -211,7 +211,7 @@ func (q *queue) exchange(ctx context.Context, b *batch) (a answer, err error) {
 	a.results = reply.Results
 	a.receipts, err = c.checkAttached(reply.Bundle, len(b.transfers))
 	if err != nil { // the results say which receipts to fetch instead
-		c.report(ctx, q.gateway, err)
+		_ = c.report(ctx, q.gateway, err)
 	}
 	return a, nil
 }

@@ -25,7 +25,8 @@ var defaultHTTP = sync.OnceValue(func() *http.Client {
 // withinCredit marks the context of a request that must wait for room on the connections that are open.
 type withinCredit struct{}
 
-var errNoCredit = errors.New("the gateway allows no more streams for now")
+// ErrNoCredit is what the transport of NewHTTP gives in place of a new connection. No call of a Client returns it.
+var ErrNoCredit = errors.New("the gateway allows no more streams for now")
 
 // NewHTTP makes a Config.HTTP from a copy of a transport, such as one with your own roots or dialer.
 //
@@ -40,7 +41,7 @@ func NewHTTP(transport *http.Transport) *http.Client {
 		if dial := *field; dial != nil {
 			*field = func(ctx context.Context, network, address string) (net.Conn, error) {
 				if ctx.Value(withinCredit{}) != nil {
-					return nil, errNoCredit
+					return nil, ErrNoCredit
 				}
 				return dial(ctx, network, address)
 			}

@@ -71,6 +71,7 @@ func newNamedDrillCommand(d *drill.Drill) *cobra.Command {
 	flags.SortFlags = false
 	addDevnetFlags(flags, &config.Network)
 	bindTraffic(flags, &config.Load.Traffic)
+	bindShipped(flags, &config.Load.Shipped)
 	flags.Lookup("duration").Usage = "the least time for which to send; the drill may need longer"
 	flags.Lookup("junk").Usage = "junk requests a second; -1 is 2 for each transfer"
 	flags.Lookup("seed").Usage = "of the traffic and the faults (default: a new one)"

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -86,6 +87,13 @@ func bindTraffic(flags *pflag.FlagSet, t *load.Traffic) {
 	flags.Float64Var(&t.NewAccountShare, "new-accounts", t.NewAccountShare, "share of transfers that create an account")
 }
 
+func bindShipped(flags *pflag.FlagSet, s *load.Shipped) {
+	flags.BoolVar(&s.On, "shipped-clients", s.On, "pay and read through the Go client, so that a wait ends at a checked proof")
+	flags.Float64Var(&s.NewShare, "new-wallets", cmp.Or(s.NewShare, 0.1), "with --shipped-clients: share of single payments whose wallet has not proven its account beforehand")
+	flags.BoolVar(&s.NewConnections, "new-connections", false, "with --shipped-clients: each new wallet opens its own connection, in its wait")
+	flags.BoolVar(&s.UnprovenReads, "unproven-reads", false, "with --shipped-clients: read bare balances, with no proof")
+}
+
 // figureFlags say where the load's figures go.
 type figureFlags struct {
 	series string
@@ -143,7 +151,11 @@ was due until its wallet knows that it is confirmed, refusals and retries includ
 
 Generated traffic is uneven: bulk senders with batches, a few busy people among
 many, bursts, nervous retries and some rivals for one nonce. It begins at the
-accounts' present nonces, so it can be run again on the same chain.`,
+accounts' present nonces, so it can be run again on the same chain.
+
+With --shipped-clients each sender is a wallet of the Go client, which signs when
+the payment is due and checks its proof. Use that for what people wait, and the
+bare requests, which cost far less, to find a network's ceiling.`,
 		Example: `  quillway load --dir devnet --rate 5000 --duration 1m --history run.jsonl
   quillway load --dir devnet --trace trace.jsonl --json
   quillway load --gateways http://a:8080,http://b:8080 --rate 25000 --duration 3m \
@@ -176,12 +188,14 @@ accounts' present nonces, so it can be run again on the same chain.`,
 	flags.BoolVar(&chosen.HTTP1, "http1", false, "speak HTTP/1.1, with a connection for each open request")
 	flags.BoolVar(&chosen.Regions, "regions", false, "put wallets in all five regions, and add each one's round trip to its gateway")
 	flags.BoolVar(&chosen.ShippedRetries, "shipped-retries", false, "try again as the Go and TypeScript clients do: at once after cut_off, and ever more seldom in an outage")
+	bindShipped(flags, &chosen.Shipped)
 	flags.BoolVar(&chosen.CheapSignatures, "cheap-signatures", false, "sign from a table, far more quickly; nodes find them no cheaper to check")
 	flags.DurationVar(&chosen.WarmUp, "warm-up", 0, "leave this much of the beginning out of the figures")
 	flags.DurationVar(&chosen.Traffic.Ramp, "ramp", 0, "rise evenly to the full rate over this long, which should be within the warm-up")
 	flags.TimeVar(&chosen.StartAt, "start-at", time.Time{}, []string{time.RFC3339}, "begin at this time (RFC 3339), together with other machines")
 	flags.StringVar(&chosen.History, "history", "", "record every request and answer in this file; a name ending in .zst compresses it")
 	figures.bind(flags)
+	cmd.MarkFlagsMutuallyExclusive("shipped-clients", "cheap-signatures")
 	cmd.MarkFlagsOneRequired("rate", "trace")
 	cmd.MarkFlagsMutuallyExclusive("rate", "trace")
 	cmd.MarkFlagsRequiredTogether("rate", "duration")

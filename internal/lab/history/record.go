@@ -25,9 +25,10 @@ const (
 
 // Codes of tries that got no answer. All other codes are the gateway's.
 const (
-	CodeBroken  = "broken"  // the connection failed, or the reply made no sense
-	CodeTimeout = "timeout" // nothing came in time
-	CodeShed    = "shed"    // not sent: the load had too many requests open
+	CodeBroken   = "broken"   // the connection failed, or the reply made no sense
+	CodeTimeout  = "timeout"  // nothing came in time
+	CodeShed     = "shed"     // not sent: the load had too many requests open
+	CodeUnsigned = "unsigned" // not sent: the shipped client gave an error
 )
 
 // A Record is one line of a history. Times are Unix microseconds, taken from a clock that never goes back.
@@ -48,6 +49,10 @@ type Record struct {
 	Kind     string `json:"kind,omitempty"` // of junk, event or fault
 
 	Tries []Try `json:"tries,omitempty"`
+	// Requests is how many a shipped client made for a payment, or for a payout in its first record. Bytes counts
+	// their targets and bodies, both ways.
+	Requests int `json:"requests,omitempty"`
+	Bytes    int `json:"bytes,omitempty"`
 
 	Run    *Run    `json:"run,omitempty"`
 	Stream *Stream `json:"stream,omitempty"`
@@ -62,7 +67,8 @@ type Run struct {
 	ChainID       string   `json:"chain_id"`
 	Gateways      []string `json:"gateways"`
 	Seed          uint64   `json:"seed,string"`
-	MeasureFromUs int64    `json:"measure_from_us"` // what is due earlier is warm-up
+	MeasureFromUs int64    `json:"measure_from_us"`   // what is due earlier is warm-up
+	Wallets       string   `json:"wallets,omitempty"` // for people: which clients paid, and whether their connections were open
 }
 
 // Stream describes one connection of a subscriber.

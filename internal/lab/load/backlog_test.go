@@ -19,10 +19,10 @@ func TestALoadThatIsFullStillEndsAndCountsWhatItCouldNotSend(t *testing.T) {
 	require.NoError(t, err)
 	defer r.gateways.close()
 	r.submissions.room, r.openTransfers = 5, &quota{most: 40}
-	plan, err := r.plan(t.Context())
+	plan, _, err := r.plan(t.Context())
 	require.NoError(t, err)
 
-	result := r.play(t.Context(), plan)
+	result := r.play(t.Context(), plan, nil)
 	require.EqualValues(t, []int64{100, 100, 60}, []int64{result.Sent, result.Unconfirmed, result.Refusals[history.CodeShed]})
 	require.GreaterOrEqual(t, result.P50Ms, float64(DefaultDrainTimeout.Milliseconds()), "what was never sent must not look quick")
 }

@@ -23,27 +23,27 @@ const (
 	maxReplyBytes = 16 << 20
 )
 
-// A client keeps the newest token it was given. The nil client keeps none.
-type client struct {
+// A caller is a named client, which keeps the newest token it was given. The nil caller keeps none.
+type caller struct {
 	region string
 
 	mu    sync.Mutex
 	token string
 }
 
-func (r *run) client(name string) *client {
+func (r *run) caller(name string) *caller {
 	if name == "" {
 		return nil
 	}
 	c, ok := r.clients.Load(name)
 	if !ok {
-		c, _ = r.clients.LoadOrStore(name, &client{region: regionOf(name)})
+		c, _ = r.clients.LoadOrStore(name, &caller{region: regionOf(name)})
 	}
-	return c.(*client)
+	return c.(*caller)
 }
 
 // see keeps the newer of token and its own, and returns it.
-func (c *client) see(token string) string {
+func (c *caller) see(token string) string {
 	if c == nil {
 		return ""
 	}
@@ -56,7 +56,7 @@ func (c *client) see(token string) string {
 // A request is a POST if it has a body.
 type request struct {
 	lane   lane
-	client *client
+	client *caller
 	path   string
 	body   []byte
 	extra  time.Duration // that the answer may take, beyond answerTimeout

@@ -47,6 +47,7 @@ const (
 type gateway struct {
 	index   int
 	url     string
+	host    string // as the URL has it
 	address string // host and port
 	failed  atomic.Bool
 	turn    atomic.Uint32
@@ -76,7 +77,7 @@ func newGateways(urls []string, http1 bool) (gateways, error) {
 		if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
 			return nil, fmt.Errorf("%q is not a gateway's URL; write it like http://127.0.0.1:8080", text)
 		}
-		g := &gateway{index: i, url: strings.TrimRight(text, "/")}
+		g := &gateway{index: i, host: u.Host, url: strings.TrimRight(text, "/")}
 		g.address = net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), u.Scheme))
 		if http1 {
 			g.http1 = http1Transports()

@@ -179,7 +179,7 @@ func TestEachClientSendsBackItsOwnNewestToken(t *testing.T) {
 	require.NoError(t, err)
 	defer r.gateways.close()
 	for _, name := range []string{"a", "b", "a", "", "b"} {
-		require.Empty(t, r.askStatus(t.Context(), r.gateways[0], r.client(name)).Code)
+		require.Empty(t, r.askStatus(t.Context(), r.gateways[0], r.caller(name)).Code)
 	}
 	require.Equal(t, []string{"", "", "0000000000000001-1", "", "0000000000000002-1"}, sent)
 }

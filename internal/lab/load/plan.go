@@ -148,6 +148,7 @@ func (r *run) launch(ctx context.Context, ops []op) {
 			r.startJunk(ctx, o)
 		case o.kind == history.OpFault:
 			r.startFault(ctx, o)
+		case r.devices != nil: // they make the payments
 		case o.batched:
 			key := route{o.from, o.via % len(r.gateways), o.client}
 			batches[key] = append(batches[key], o)

@@ -67,7 +67,7 @@ func signerPIDs(dir string) (pids []int) {
 func (r *run) ask(ctx context.Context, via int, path string, reply any) error {
 	for tries := 1; ; tries++ {
 		g := r.gateways.pick(via)
-		try := r.try(ctx, g, request{lane: laneRead, client: r.client("setup"), path: path}, reply)
+		try := r.try(ctx, g, request{lane: laneRead, client: r.caller("setup"), path: path}, reply)
 		if try.Code == "" {
 			return nil
 		}

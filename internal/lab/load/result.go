@@ -41,7 +41,10 @@ type Result struct {
 	LateP99Ms float64 `json:"late_p99_ms"`
 	Seed      uint64  `json:"seed,omitempty"`
 
-	Groups   map[string]Waits `json:"groups,omitempty"`   // if there is a special one
+	// Wallets says which clients paid, and whether their connections were open.
+	Wallets string `json:"wallets,omitempty"`
+
+	Groups   map[string]Group `json:"groups,omitempty"`   // if there is a special one
 	Refusals map[string]int64 `json:"refusals,omitempty"` // tries of transfers and reads, by code
 	Junk     map[string]int64 `json:"junk,omitempty"`     // by the code or status that it got
 
@@ -56,6 +59,22 @@ type Waits struct {
 	P50Ms float64 `json:"p50_ms"`
 	P99Ms float64 `json:"p99_ms"`
 	MaxMs float64 `json:"max_ms"`
+}
+
+// A Group is the transfers of one kind. What they cost is known only with the shipped clients, and leaves out
+// what a wallet did to prepare.
+type Group struct {
+	Waits
+	Count        int64   `json:"count"`
+	RequestsEach float64 `json:"requests_each,omitempty"`
+	BytesEach    int64   `json:"bytes_each,omitempty"`
+}
+
+func (g Group) String() string {
+	if g.BytesEach == 0 {
+		return g.Waits.String()
+	}
+	return fmt.Sprintf("%v; %d of them, each %.2f requests and %d bytes", g.Waits, g.Count, g.RequestsEach, g.BytesEach)
 }
 
 // A Second holds the waits of the transfers that were due in it.
@@ -112,6 +131,7 @@ func (r *Result) Print(w io.Writer) {
 		_, _ = fmt.Fprintf(w, "%-14s%s\n", label, fmt.Sprintf(format, args...))
 	}
 	line("transfers", "%d sent, %d confirmed (%.0f a second), %d rejected, %d unconfirmed", r.Sent, r.Confirmed, r.PerSecond, r.Rejected, r.Unconfirmed)
+	line("wallets", "%s", r.Wallets)
 	line("wait", "%v; p99 of the worst 30 s %.0f ms", r.Waits, r.WorstP99Ms)
 	for _, name := range slices.Sorted(maps.Keys(r.Groups)) {
 		line("", "%s: %v", name, r.Groups[name])

@@ -48,7 +48,7 @@ func regionOf(client string) string {
 }
 
 // travel takes as long as a request, or its answer, is on its way.
-func (r *run) travel(c *client, g *gateway) {
+func (r *run) travel(c *caller, g *gateway) {
 	if r.Regions && c != nil {
 		time.Sleep(wan.RoundTrip(c.region, wan.Regions[g.index%len(wan.Regions)]) / 2)
 	}

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/hex"
 	"math/rand/v2"
@@ -24,6 +25,7 @@ type signer struct {
 	chainID ledger.Hash
 	fee     atomic.Uint64
 	cheap   bool
+	shipped bool // wallets sign their own transfers
 	shards  [keyShards]struct {
 		sync.Mutex
 		keys map[uint64]ledger.Key
@@ -58,17 +60,21 @@ func (s *signer) key(index uint64) ledger.Key {
 	return key
 }
 
-// sign is ledger.DevKey and Payment.Sign, without deriving the public key again.
+// private is ledger.DevKey, without deriving the public key again.
+func (s *signer) private(index uint64) ed25519.PrivateKey {
+	if index >= firstUnfunded {
+		return ledger.DevKey(index)
+	}
+	seed, key := sha256.Sum256(strconv.AppendUint([]byte("quillway/dev/"), index, 10)), s.key(index)
+	return append(seed[:], key[:]...)
+}
+
 func (s *signer) sign(chainID ledger.Hash, o *op) ledger.Transfer {
-	payment := ledger.Payment{To: s.key(o.to), Amount: o.amount, Fee: s.fee.Load(), Nonce: o.nonce}
-	if o.from >= firstUnfunded {
-		return payment.Sign(chainID, ledger.DevKey(o.from))
-	}
-	seed, key := sha256.Sum256(strconv.AppendUint([]byte("quillway/dev/"), o.from, 10)), s.key(o.from)
+	payment, key := ledger.Payment{To: s.key(o.to), Amount: o.amount, Fee: s.fee.Load(), Nonce: o.nonce}, s.private(o.from)
 	if s.cheap {
-		return signCheaply(chainID, payment, seed, key)
+		return signCheaply(chainID, payment, [ed25519.SeedSize]byte(key), ledger.KeyOf(key))
 	}
-	return payment.Sign(chainID, append(seed[:], key[:]...))
+	return payment.Sign(chainID, key)
 }
 
 // fill works out an operation's payload and id.
@@ -78,7 +84,7 @@ func (s *signer) fill(o *op) {
 	case o.kind == history.OpRead:
 		o.payload = s.key(o.from).String()
 		return
-	case o.kind == history.OpFault, o.name == junkOversized, o.name == junkSlow:
+	case o.kind == history.OpFault, o.name == junkOversized, o.name == junkSlow, o.kind == history.OpTransfer && s.shipped:
 		return
 	case o.name == junkGarbage:
 		noise := sha256.Sum256(strconv.AppendUint(nil, o.to, 10))

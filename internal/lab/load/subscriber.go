@@ -94,7 +94,7 @@ func (s *subscriber) stay(ctx context.Context, g *gateway) bool {
 		if !ok {
 			break
 		}
-		s.load.client(s.name).see(api.TokenOf(id))
+		s.load.caller(s.name).see(api.TokenOf(id))
 		s.receive(ctx, g, name, data)
 		if id != "" {
 			s.lastID = id
@@ -153,7 +153,7 @@ func (s *subscriber) receive(ctx context.Context, g *gateway, name, data string)
 // askElsewhere asks another gateway for its status, with only the events' token to keep it from
 // answering with less than they showed.
 func (s *subscriber) askElsewhere(ctx context.Context, g *gateway) {
-	try := s.load.askStatus(ctx, s.load.gateways.pick(g.index+1), s.load.client(s.name))
+	try := s.load.askStatus(ctx, s.load.gateways.pick(g.index+1), s.load.caller(s.name))
 	s.askedAfter = max(s.askedAfter, try.Height)
 	s.load.recordTry(&history.Record{Op: history.OpStatus, Client: s.name}, try)
 }

@@ -46,7 +46,7 @@ type tally struct {
 	mu                      sync.Mutex
 	counts                  Result
 	waits, reads, lateness  *hdrhistogram.Histogram
-	groups                  map[string]*hdrhistogram.Histogram
+	groups                  map[string]*groupTally
 	seconds                 map[int]*hdrhistogram.Histogram
 	shownUs                 map[uint64]int64 // when any gateway first showed each height
 	firstDoneUs, lastDoneUs int64            // of confirmations
@@ -59,12 +59,17 @@ type tally struct {
 	recent    *hdrhistogram.Histogram
 }
 
+type groupTally struct {
+	waits           *hdrhistogram.Histogram
+	requests, bytes int64
+}
+
 func newTally(fromUs, untilUs int64) *tally {
 	return &tally{
 		fromUs: fromUs, untilUs: untilUs, firstDoneUs: forever,
 		counts: Result{Refusals: map[string]int64{}, Junk: map[string]int64{}},
 		waits:  newFineHistogram(), reads: newFineHistogram(), lateness: newFineHistogram(), recent: newFineHistogram(),
-		groups:  map[string]*hdrhistogram.Histogram{},
+		groups:  map[string]*groupTally{},
 		seconds: map[int]*hdrhistogram.Histogram{},
 		shownUs: map[uint64]int64{},
 	}
@@ -75,6 +80,8 @@ func (t *tally) add(r *history.Record) {
 	defer t.mu.Unlock()
 	last := r.Last()
 	switch {
+	case r.Op == history.OpStart:
+		t.counts.Wallets = r.Run.Wallets
 	case r.Op == history.OpEnd:
 		t.endUs = max(t.endUs, r.DueUs)
 	case r.Op == history.OpStatus && last.Hash != "":
@@ -138,7 +145,9 @@ func (t *tally) addTransfer(r *history.Record, last history.Answer) {
 		waitUs = max(waitUs, DefaultDrainTimeout.Microseconds())
 	}
 	count(t.waits, waitUs)
-	count(entry(t.groups, cmp.Or(r.Group, GroupPlain), newFineHistogram), waitUs)
+	group := entry(t.groups, cmp.Or(r.Group, GroupPlain), func() *groupTally { return &groupTally{waits: newFineHistogram()} })
+	count(group.waits, waitUs)
+	group.requests, group.bytes = group.requests+int64(r.Requests), group.bytes+int64(r.Bytes)
 	count(entry(t.seconds, int((r.DueUs-t.fromUs)/secondUs), newCoarseHistogram), roundUp(waitUs, 1000)/1000)
 }
 
@@ -174,9 +183,10 @@ func (t *tally) result() *Result {
 	r.LateP99Ms = waitsOf(t.lateness, time.Microsecond).P99Ms
 	r.LongestBlockGapMs = tenths(float64(t.longestGapUs(endUs)) / 1000)
 	if len(t.groups) > 1 || len(t.groups) == 1 && t.groups[GroupPlain] == nil {
-		r.Groups = map[string]Waits{}
-		for name, waits := range t.groups {
-			r.Groups[name] = waitsOf(waits, time.Microsecond)
+		r.Groups = map[string]Group{}
+		for name, g := range t.groups {
+			n := g.waits.TotalCount()
+			r.Groups[name] = Group{waitsOf(g.waits, time.Microsecond), n, math.Round(100*float64(g.requests)/float64(n)) / 100, g.bytes / n}
 		}
 	}
 	for _, i := range slices.Sorted(maps.Keys(t.seconds)) {
@@ -241,6 +251,7 @@ func Summarise(ctx context.Context, paths []string, skip, length time.Duration) 
 		readers, fromUs = append(readers, reader), max(fromUs, reader.Run.MeasureFromUs+skip.Microseconds())
 	}
 	t := newTally(fromUs, forever)
+	t.counts.Wallets = readers[0].Run.Wallets
 	if length > 0 {
 		t.untilUs = fromUs + length.Microseconds()
 	}

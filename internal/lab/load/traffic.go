@@ -53,6 +53,11 @@ const (
 	GroupHotSender   = "hot_sender"
 	GroupHotReceiver = "hot_receiver"
 	GroupNewAccount  = "new_account"
+
+	// With the shipped clients, these take the place of GroupPlain.
+	GroupProven = "proven_wallet"
+	GroupNew    = "new_wallet"
+	GroupBulk   = "bulk_sender"
 )
 
 const (

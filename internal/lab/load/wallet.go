@@ -34,7 +34,7 @@ func (r *run) startTransfers(ctx context.Context, ops []*op) {
 
 // submitUntilSettled sends what is still open to one gateway after another.
 func (r *run) submitUntilSettled(ctx context.Context, open []*history.Record, via int) {
-	c := r.client(open[0].Client)
+	c := r.caller(open[0].Client)
 	for tries, misses := 1, 0; ctx.Err() == nil; tries++ {
 		g := r.gateways.pick(via)
 		query, extra := r.waitQuery(misses)
@@ -134,7 +134,7 @@ func (r *run) startResend(ctx context.Context, o *op) {
 		if !r.sleepUntil(ctx, record.DueUs) {
 			return
 		}
-		try, results := r.submit(ctx, r.gateways.pick(via), request{client: r.client(record.Client)}, []*history.Record{record})
+		try, results := r.submit(ctx, r.gateways.pick(via), request{client: r.caller(record.Client)}, []*history.Record{record})
 		if results != nil {
 			try.Answer = answerOf(results[0])
 		}
@@ -144,7 +144,7 @@ func (r *run) startResend(ctx context.Context, o *op) {
 }
 
 func (r *run) startRead(ctx context.Context, o *op) {
-	record, via := r.newRecord(o), o.via
+	record, account, via := r.newRecord(o), o.from, o.via
 	record.Account = o.payload
 	if !r.openReads.take(1) {
 		r.shed(record)
@@ -152,13 +152,17 @@ func (r *run) startRead(ctx context.Context, o *op) {
 	}
 	r.requests.Go(func() {
 		defer r.openReads.give(1)
-		r.readUntilAnswered(ctx, record, via)
+		if r.devices != nil && !r.Shipped.UnprovenReads {
+			r.devices.read(ctx, record, account, via)
+		} else {
+			r.readUntilAnswered(ctx, record, via)
+		}
 		r.finish(record, r.nowUs())
 	})
 }
 
 func (r *run) readUntilAnswered(ctx context.Context, record *history.Record, via int) {
-	q := request{lane: laneRead, client: r.client(record.Client), path: "/v1/accounts/" + record.Account}
+	q := request{lane: laneRead, client: r.caller(record.Client), path: "/v1/accounts/" + record.Account}
 	for tries := 1; ; tries++ {
 		var account api.Account
 		try := r.try(ctx, r.gateways.pick(via), q, &account)

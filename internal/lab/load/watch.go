@@ -59,14 +59,14 @@ func (r *run) watchGateway(ctx context.Context, g *gateway) {
 func (r *run) followFee(ctx context.Context) {
 	for via := 0; wait.For(ctx, time.Second); via++ {
 		var settings api.Settings
-		answer := r.gateways.pick(via).call(ctx, request{lane: laneWatch, client: r.client("setup"), path: "/v1/settings"}, &settings)
+		answer := r.gateways.pick(via).call(ctx, request{lane: laneWatch, client: r.caller("setup"), path: "/v1/settings"}, &settings)
 		if answer.Code == "" {
 			r.signer.fee.Store(max(r.Fee, settings.MinFee))
 		}
 	}
 }
 
-func (r *run) askStatus(ctx context.Context, g *gateway, c *client) history.Try {
+func (r *run) askStatus(ctx context.Context, g *gateway, c *caller) history.Try {
 	var status api.Status
 	try := r.try(ctx, g, request{lane: laneWatch, client: c, path: "/v1/status"}, &status)
 	if try.Code == "" {
@@ -152,7 +152,7 @@ func (c *checker) toldFinal(id string) {
 // check follows each round of lookups with a status, which names the base tip
 // that the audit needs in order to judge any "final" among them.
 func (r *run) check(ctx context.Context) {
-	c, via := r.client(checkerName), 0
+	c, via := r.caller(checkerName), 0
 	next := func() *gateway {
 		g := r.gateways.pick(via)
 		via = g.index + 1

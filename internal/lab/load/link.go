@@ -1,0 +1,137 @@
+package load
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/lab/history"
+	"github.com/tallyport/quillway/internal/lab/wan"
+	"github.com/tallyport/quillway/internal/lab/web"
+)
+
+// A link is the network as one shipped client sees it. It adds the distance, and tells a call's meter of each request.
+//
+// People's wallets share the run's open connections, since one machine cannot hold one for each of them. A service
+// has its own, made as the client makes them, so that a gateway's credit reaches its queue.
+type link struct {
+	*run
+	from      *caller
+	own       *http.Client // nil if it shares
+	connected atomic.Bool
+}
+
+func (r *run) newLink(from *caller, own bool) *link {
+	l := &link{run: r, from: from}
+	if own {
+		l.own = client.NewHTTP(&http.Transport{
+			ForceAttemptHTTP2: true, DisableCompression: true, DialContext: wan.Dial, DialTLSContext: web.DialTLS(nil, "h2", "http/1.1"),
+		})
+	}
+	return l
+}
+
+func (l *link) close() {
+	if l.own != nil {
+		l.own.CloseIdleConnections()
+	}
+}
+
+// RoundTrip implements http.RoundTripper.
+func (l *link) RoundTrip(request *http.Request) (*http.Response, error) {
+	g := l.gateways[slices.IndexFunc(l.gateways, func(g *gateway) bool { return g.host == request.URL.Host })]
+	try := history.Try{Via: g.index, SentUs: l.nowUs()}
+	l.travel(l.from, g)
+	response, body, err := l.exchange(g, request)
+	l.travel(l.from, g)
+	var problem api.Problem
+	switch try.AtUs = l.nowUs(); {
+	case errors.Is(err, client.ErrNoCredit):
+		return nil, err // nothing was sent
+	case err != nil && request.Context().Err() != nil:
+		try.Answer = history.Answer{Code: history.CodeTimeout, Retry: true}
+	case err != nil || response.StatusCode != http.StatusOK && (json.Unmarshal(body, &problem) != nil || problem.Code == ""):
+		try.Answer = history.Answer{Code: history.CodeBroken, Retry: true}
+	case problem.Code != "":
+		try.Answer = history.Answer{Code: problem.Code, Retry: true} // the client decides what is for good
+	}
+	if m, ok := request.Context().Value(meterKey{}).(*meter); ok {
+		m.add(try, len(request.URL.RequestURI())+int(request.ContentLength)+len(body))
+	}
+	return response, err
+}
+
+func (l *link) exchange(g *gateway, request *http.Request) (response *http.Response, body []byte, err error) {
+	switch {
+	case l.own != nil:
+		if !l.connected.Swap(true) {
+			for range handshakeTrips[request.URL.Scheme] * 2 {
+				l.travel(l.from, g)
+			}
+		}
+		response, err = l.own.Transport.RoundTrip(request)
+	case request.Method == http.MethodPost:
+		response, err = g.roundTrip(laneSubmit, request)
+	default:
+		response, err = g.roundTrip(laneRead, request)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	defer response.Body.Close()
+	buffer := bytes.NewBuffer(make([]byte, 0, min(max(response.ContentLength, 0), maxReplyBytes)+bytes.MinRead))
+	if _, err := buffer.ReadFrom(io.LimitReader(response.Body, maxReplyBytes)); err != nil {
+		return nil, nil, err
+	}
+	whole := *response
+	whole.Body = io.NopCloser(bytes.NewReader(buffer.Bytes()))
+	return &whole, buffer.Bytes(), nil
+}
+
+// handshakeTrips is how many round trips a new connection takes: TCP's, and that of TLS 1.3.
+var handshakeTrips = map[string]int{"http": 1, "https": 2}
+
+// A meter counts the requests of one call of a client. One that several calls share counts for the oldest.
+type meter struct {
+	beganUs int64
+
+	mu              sync.Mutex
+	via             int // of the last request
+	failed          []history.Try
+	requests, bytes int
+}
+
+type meterKey struct{}
+
+func (m *meter) watch(ctx context.Context) context.Context {
+	return context.WithValue(ctx, meterKey{}, m)
+}
+
+func (m *meter) add(try history.Try, bytes int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.via, m.requests, m.bytes = try.Via, m.requests+1, m.bytes+bytes
+	if try.Code != "" && len(m.failed) < maxTries-1 {
+		m.failed = append(m.failed, try)
+	}
+}
+
+// fill gives a record the requests that failed, and then the call's outcome as one try that spans the call.
+func (m *meter) fill(record *history.Record, outcome history.Answer, nowUs int64, withCost bool) *history.Record {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	record.Tries = append(slices.Clone(m.failed), history.Try{Via: m.via, SentUs: m.beganUs, AtUs: nowUs, Answer: outcome})
+	record.Tries[0].SentUs = m.beganUs
+	if withCost {
+		record.Requests, record.Bytes = m.requests, m.bytes
+	}
+	return record
+}

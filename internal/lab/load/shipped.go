@@ -1,0 +1,238 @@
+package load
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/lab/history"
+	"github.com/tallyport/quillway/ledger"
+)
+
+const (
+	// typing is how long before a payment is due its wallet is prepared.
+	typing = 2 * time.Second
+	// linger is how long an idle wallet stays open. After that its owner's next payment proves the account again.
+	linger = 10 * time.Second
+)
+
+// Shipped says how wallets pay through the Go client, which signs each payment when it is due and checks its proof.
+type Shipped struct {
+	On bool
+	// NewShare of single payments are not prepared, so their wait includes proving the account, unless the wallet
+	// happens to be open already.
+	NewShare float64
+	// NewConnections has each new wallet open its own connection, in its wait. Otherwise all connections are open.
+	NewConnections bool
+	// UnprovenReads has reads ask for a bare balance, which the shipped clients never do.
+	UnprovenReads bool
+}
+
+// devices are the shipped clients of a run: one for each sender that is paying, and one for each named reader.
+//
+// They share one verifier, so a block's certificate is checked once and not by each of them.
+type devices struct {
+	*run
+	verifier *ledger.Verifier
+	readers  sync.Map // name -> *client.Client
+	shards   [keyShards]struct {
+		sync.Mutex
+		wallets map[uint64]*device
+	}
+}
+
+type device struct {
+	*client.Wallet
+	link  *link
+	used  atomic.Bool // it has been asked to prove its account
+	users int         // guarded by its shard
+}
+
+// connect returns a client whose first gateway is via. With own it has its own connections.
+func (d *devices) connect(name string, via int, own bool) (*client.Client, *link) {
+	via %= len(d.Gateways)
+	l := d.newLink(d.caller(name), own)
+	c, err := client.New(client.Config{
+		Gateways: slices.Concat(d.Gateways[via:], d.Gateways[:via]), Genesis: d.Genesis, Verifier: d.verifier, HTTP: &http.Client{Transport: l},
+	})
+	if err != nil {
+		panic(err) // the run has checked the gateways and the genesis
+	}
+	return c, l
+}
+
+// open returns a sender's device. It is forgotten a while after its last user has closed it.
+func (d *devices) open(o *op, own bool) (_ *device, done func()) {
+	from, shard := o.from, &d.shards[o.from%keyShards]
+	key := d.signer.private(from)
+	shard.Lock()
+	defer shard.Unlock()
+	dev := shard.wallets[from]
+	if dev == nil {
+		c, l := d.connect(o.client, o.via, own)
+		dev = &device{Wallet: c.NewWallet(key, nil), link: l}
+		dev.LimitFee(math.MaxUint64)
+		shard.wallets[from] = dev
+	}
+	dev.users++
+	return dev, func() {
+		time.AfterFunc(linger, func() {
+			shard.Lock()
+			defer shard.Unlock()
+			if dev.users--; dev.users == 0 {
+				delete(shard.wallets, from)
+				go dev.link.close()
+			}
+		})
+	}
+}
+
+func newDevices(r *run) *devices {
+	d := &devices{run: r, verifier: ledger.NewVerifier(r.Genesis)}
+	for i := range d.shards {
+		d.shards[i].wallets = map[uint64]*device{}
+	}
+	return d
+}
+
+func (d *devices) close() {
+	for i := range d.shards {
+		d.shards[i].Lock()
+		for _, dev := range d.shards[i].wallets {
+			dev.link.close()
+		}
+		d.shards[i].Unlock()
+	}
+}
+
+// play makes a plan's payments. It runs ahead of the clock by the time that a person types.
+func (d *devices) play(ctx context.Context, payments plan) {
+	contexts := spread(ctx)
+	for s, err := range payments {
+		if err != nil {
+			return // the other pass over the plan reports it
+		}
+		for ops := s.ops; len(ops) > 0; {
+			first, count := &ops[0], 1
+			for first.batched && count < len(ops) && ops[count].batched && ops[count].from == first.from && ops[count].atUs == first.atUs {
+				count++
+			}
+			order := slices.Clone(ops[:count])
+			ops = ops[count:]
+			if first.kind != history.OpTransfer {
+				continue
+			}
+			if !d.sleepUntil(ctx, roundUp(d.startUs+first.atUs-typing.Microseconds(), tickUs)) || d.stopped() {
+				return
+			}
+			d.requests.Go(func() { d.pay(contexts[rand.IntN(len(contexts))], order) })
+		}
+	}
+}
+
+// pay prepares a wallet, and at the due time gives it one order.
+func (d *devices) pay(ctx context.Context, order []op) {
+	first := &order[0]
+	isService := first.batched || first.group == GroupHotSender
+	unprepared := !isService && rand.Float64() < d.Shipped.NewShare
+	dev, done := d.open(first, isService || unprepared && d.Shipped.NewConnections)
+	defer done()
+	payments := make([]client.Payment, len(order))
+	for i, o := range order {
+		payments[i] = client.Payment{To: d.signer.key(o.to), Amount: o.amount, Fee: d.Fee}
+	}
+	if !unprepared {
+		dev.used.Store(true)
+		_ = dev.Prepare(ctx, payments[0].To) // if this fails so does the payment, which is recorded
+	}
+	if dueUs := d.startUs + first.atUs; d.nowUs() < dueUs && (!d.sleepUntil(ctx, dueUs) || d.stopped()) {
+		return // the plan ended while this person typed
+	}
+	group := GroupProven
+	if isService {
+		group = GroupBulk
+	} else if !dev.used.Swap(true) {
+		group = GroupNew
+	}
+	d.tally.open.Add(int64(len(order)))
+	m, outcomes := &meter{beganUs: d.nowUs(), via: first.via % len(d.Gateways)}, make([]client.Outcome, len(order))
+	unsent := history.CodeShed
+	if d.openTransfers.take(int64(len(order))) {
+		defer d.openTransfers.give(int64(len(order)))
+		if made, err := dev.SendAll(m.watch(ctx), payments, client.Options{}); err == nil {
+			outcomes = made
+		}
+		unsent = history.CodeUnsigned
+	}
+	for i, outcome := range outcomes {
+		record := d.newRecord(&order[i])
+		// It names no client, since a payment's requests carry no token.
+		record.Client, record.Group = "", cmp.Or(order[i].group, group)
+		if group == GroupNew {
+			record.Group = group
+		}
+		answer := history.Answer{Code: unsent, Retry: true}
+		if outcome.Transfer != nil {
+			record.ID, record.Transfer, answer = outcome.ID.String(), hex.EncodeToString(outcome.Transfer), answerOfOutcome(outcome)
+		}
+		if i == 0 && answer.Saved() {
+			d.checker.offer(record.ID, answer.Height)
+		}
+		d.finish(m.fill(record, answer, d.nowUs(), i == 0), d.nowUs())
+	}
+}
+
+func answerOfOutcome(o client.Outcome) history.Answer {
+	switch {
+	case o.Paid():
+		return history.Answer{Status: string(o.Status), Height: o.Height, Hash: o.BlockHash.String()}
+	case o.Status == client.Rejected:
+		return history.Answer{Status: api.Rejected}
+	}
+	return history.Answer{Code: history.CodeTimeout, Retry: true}
+}
+
+// read asks for a proven balance. A reader stays with the gateway that answered it last.
+func (d *devices) read(ctx context.Context, record *history.Record, account uint64, via int) {
+	reader, ok := d.readers.Load(record.Client)
+	if !ok {
+		c, _ := d.connect(record.Client, via, false)
+		reader, _ = d.readers.LoadOrStore(record.Client, c)
+	}
+	m := &meter{beganUs: d.nowUs(), via: via % len(d.Gateways)}
+	proven, err := reader.(*client.Client).Account(m.watch(ctx), d.signer.key(account))
+	answer := history.Answer{Height: proven.Height, Balance: proven.Balance, Nonce: proven.Nonce}
+	if problem, ok := errors.AsType[*api.Problem](err); ok {
+		answer = history.Answer{Code: problem.Code, Retry: problem.Retry}
+	} else if err != nil {
+		answer = history.Answer{Code: history.CodeTimeout, Retry: true}
+	} else if proven.Proof == nil { // which has no height for the audit to look at
+		answer = history.Answer{Code: api.CodeNotFound}
+	}
+	m.fill(record, answer, d.nowUs(), false)
+}
+
+// describeWallets says what the figures were measured with.
+func (c Config) describeWallets() string {
+	if !c.Shipped.On {
+		return "bare requests, no proof checked, on open connections"
+	}
+	text := "the Go client, proofs checked, on open connections"
+	if c.Shipped.NewConnections {
+		text += " but for new wallets, which open their own"
+	}
+	if c.Shipped.UnprovenReads {
+		text += "; reads unproven"
+	}
+	return text
+}
