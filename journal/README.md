@@ -35,6 +35,7 @@ The last section says what became of [the losing designs](#the-losing-designs).
 | [The ceiling](ceiling.md) | What stands between 70,000 and 200,000 a second, why 200 signers hold only 100,000, and half-second blocks. |
 | [Sizing blocks](sizing-blocks.md) | A window on what a quorum has checked, over a budget learnt block by block, and blind to how long signing took. |
 | [Sharing between nodes](sharing-between-nodes.md) | Strangers pay for the time that they take; listed gateways go first, with the last eighth kept for the small. |
+| [A payment in one request](one-request.md) | A tag, a remembered account and the proof in the reply; one queue for each gateway. |
 | [Cut off, and after an outage](after-an-outage.md) | A gateway asks whether the chain can go on without it; a backlog goes oldest first, past the pool's lock. |
 | [Links between peers](peer-links.md) | A full mesh with few pings, and a pass before TLS. |
 

@@ -29,9 +29,8 @@ func shippedClients(r *Run) {
 		})
 	}
 	r.Scene("the producer falls silent", HandOff, func() {
-		producer := r.Status().Producer
 		silence := r.Inject("silence_producer")
-		r.AwaitHandOff(producer)
+		r.AwaitHandOff(silence.Victims[0])
 		r.Heal(silence)
 	})
 	// Each failed request adds to these, so they are a little above 1 and 2.

@@ -62,6 +62,8 @@ func (l *link) RoundTrip(request *http.Request) (*http.Response, error) {
 		try.Answer = history.Answer{Code: history.CodeBroken, Retry: true}
 	case problem.Code != "":
 		try.Answer = history.Answer{Code: problem.Code, Retry: true} // the client decides what is for good
+	case request.Method == http.MethodPost && bytes.Contains(body, []byte(api.ReasonCutOff)):
+		try.Answer = history.Answer{Status: api.Pending, CutOff: true}
 	}
 	if m, ok := request.Context().Value(meterKey{}).(*meter); ok {
 		m.add(try, len(request.URL.RequestURI())+int(request.ContentLength)+len(body))
@@ -119,7 +121,7 @@ func (m *meter) add(try history.Try, bytes int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.via, m.requests, m.bytes = try.Via, m.requests+1, m.bytes+bytes
-	if try.Code != "" && len(m.failed) < maxTries-1 {
+	if try.Answer != (history.Answer{}) && len(m.failed) < maxTries-1 {
 		m.failed = append(m.failed, try)
 	}
 }

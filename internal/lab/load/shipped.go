@@ -48,6 +48,7 @@ type devices struct {
 	shards   [keyShards]struct {
 		sync.Mutex
 		wallets map[uint64]*device
+		stores  map[uint64]*store
 	}
 }
 
@@ -56,6 +57,24 @@ type device struct {
 	link  *link
 	used  atomic.Bool // it has been asked to prove its account
 	users int         // guarded by its shard
+}
+
+// A store outlives its wallet, as a phone's does, so that a gateway which lags cannot have it sign a used nonce. It
+// keeps only the newest transfers, since the load never orders a payment again.
+type store struct{ newest []ledger.Transfer }
+
+func (s *store) Save(records []client.Record) error {
+	const kept = 16
+	for _, r := range records {
+		s.newest = append(s.newest[max(len(s.newest)-kept+1, 0):], r.Transfer)
+	}
+	return nil
+}
+
+func (*store) Find(string) (ledger.Transfer, error) { return nil, nil }
+
+func (s *store) Since(nonce uint64) ([]ledger.Transfer, error) {
+	return slices.DeleteFunc(slices.Clone(s.newest), func(t ledger.Transfer) bool { return t.Nonce() < nonce }), nil
 }
 
 // connect returns a client whose first gateway is via. With own it has its own connections.
@@ -80,7 +99,7 @@ func (d *devices) open(o *op, own bool) (_ *device, done func()) {
 	dev := shard.wallets[from]
 	if dev == nil {
 		c, l := d.connect(o.client, o.via, own)
-		dev = &device{Wallet: c.NewWallet(key, nil), link: l}
+		dev = &device{Wallet: c.NewWallet(key, entry(shard.stores, from, func() *store { return new(store) })), link: l}
 		dev.LimitFee(math.MaxUint64)
 		shard.wallets[from] = dev
 	}
@@ -100,7 +119,7 @@ func (d *devices) open(o *op, own bool) (_ *device, done func()) {
 func newDevices(r *run) *devices {
 	d := &devices{run: r, verifier: ledger.NewVerifier(r.Genesis)}
 	for i := range d.shards {
-		d.shards[i].wallets = map[uint64]*device{}
+		d.shards[i].wallets, d.shards[i].stores = map[uint64]*device{}, map[uint64]*store{}
 	}
 	return d
 }
