@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/tallyport/quillway/ledger/codec"
 )
@@ -63,7 +64,7 @@ type Settings struct {
 	Reserve       uint64  `json:"reserve,string"` // what a new account must receive, and a sender keep
 	PromisedRate  uint32  `json:"promised_rate"`  // transfers a second, for each listed gateway
 	Standing      Members `json:"standing"`       // producers that are ranked without bidding
-	Gateways      Members `json:"gateways"`       // are served first, and their backlog ends a turn
+	Gateways      Members `json:"gateways"`       // alone reach the producers, and their backlog ends a turn
 	More          More    `json:"more,omitempty"`
 }
 
@@ -78,6 +79,26 @@ func (m More) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, m), n
 func (m *More) UnmarshalText(text []byte) (err error) {
 	*m, err = hex.AppendDecode(nil, text)
 	return err
+}
+
+// PromisedPerBlock is how many transfers all the listed gateways together are promised in one block. A block
+// that carries as many is full.
+func (s *Settings) PromisedPerBlock(interval time.Duration) int {
+	return int(math.Ceil(float64(s.PromisedRate) * float64(len(s.Gateways)) * interval.Seconds()))
+}
+
+// CheckPromises refuses settings that are valid, but under which nobody could pay or no producer could keep its promises.
+func (s *Settings) CheckPromises(interval time.Duration) error {
+	switch bytes := uint64(s.PromisedPerBlock(interval)) * uint64(MaxTransferBytes); {
+	case len(s.Gateways) == 0:
+		return errors.New("no gateway is listed, and producers take transfers only from listed gateways; list at least one")
+	case s.PromisedRate == 0:
+		return errors.New("the promised rate is 0; it must cover the network's whole peak")
+	case bytes > s.MaxBlockBytes:
+		return fmt.Errorf("the promises to %d gateways of %d a second need up to %d bytes in each block, which holds %d; lower the promised rate, or allow larger blocks",
+			len(s.Gateways), s.PromisedRate, bytes, s.MaxBlockBytes)
+	}
+	return nil
 }
 
 // Hash identifies the settings.

@@ -234,7 +234,5 @@ func printGenesis(out io.Writer, g *ledger.Genesis) {
 	}
 	_ = w.Flush() // there is nowhere to report a failure to print
 	fmt.Fprintf(out, "\nSettings\n%s\n%s", succession.ListSettings(&g.Settings), succession.DescribeBounds(g.Opening, &g.Settings))
-	if len(g.Settings.Gateways) == 0 {
-		fmt.Fprintln(out, "No gateway is listed, so no wallet is protected from a producer that holds payments back.")
-	}
+	fmt.Fprint(out, succession.DescribePromises(&g.Settings, g.BlockInterval()))
 }

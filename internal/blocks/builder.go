@@ -190,18 +190,27 @@ func (b *Builder) follow(mandate *ledger.Mandate) (*ledger.Tip, ledger.Hash) {
 func (b *Builder) fill(tip *ledger.Tip) (heldBack bool) {
 	f, maxBytes := b.open, int(tip.Settings.MaxBlockBytes)
 	id := relay.Stream{Turn: f.mandate.Turn, Height: f.height}
-	limit, _ := b.limits(id, tip)
+	limit, spareLimit := b.limits(id, tip)
+	spareBytes := maxBytes - promisedBytes(tip, time.Until(f.dueAt))
 	// The loop ends after chunkPeriod, however much is waiting, because an order to seal may be waiting too.
 	// Each Take waits for the pool's lock, which is busiest in a backlog, so one Take fills many chunks.
 	const takeBytes = chunksPerTake * (chunkBytes - ledger.MaxTransferBytes)
 	for i, began := 0, time.Now(); i < chunksPerPeriod && time.Since(began) < chunkPeriod; i += chunksPerTake {
-		taken := b.pool.Take(f.draft, max(limit-len(f.transfers), 0), min(maxBytes-f.bytes, takeBytes))
+		taken, more := b.pool.Take(f.draft,
+			pool.Room{Transfers: limit - len(f.transfers), Bytes: min(maxBytes-f.bytes, takeBytes)},
+			pool.Room{Transfers: spareLimit - len(f.transfers), Bytes: spareBytes - f.bytes})
 		b.publish(id, taken)
 		if ledger.TransferBytes(taken) <= takeBytes-ledger.MaxTransferBytes {
-			return len(f.transfers) >= limit
+			return len(f.transfers) >= limit || more && len(f.transfers) >= spareLimit
 		}
 	}
 	return true
+}
+
+// promisedBytes is the room that spare transfers must leave for owed ones that have yet to come. It allows for twice
+// the promised rate, since gateways may have saved some up, and it is all given up by the time of the seal.
+func promisedBytes(tip *ledger.Tip, untilSeal time.Duration) int {
+	return tip.Settings.PromisedPerBlock(2*max(untilSeal, 0)) * ledger.MaxTransferBytes
 }
 
 // limits says how many transfers the open block may hold by now, and how many if the next is spare.
@@ -216,7 +225,9 @@ func (b *Builder) limits(id relay.Stream, tip *ledger.Tip) (limit, spareLimit in
 	if f.chunks >= relay.MaxChunks-chunksPerPeriod-spareChunks {
 		return 0, 0 // only a long stall gets here; the rest waits for the next block
 	}
-	return b.window.limit() - f.voided, b.window.spareLimit(f.dueAt.Sub(now)) - f.voided
+	// Gateways complain of spare transfers unless blocks are full, so those are never held below that mark.
+	full := tip.Settings.PromisedPerBlock(tip.Genesis.BlockInterval())
+	return b.window.limit() - f.voided, max(b.window.spareLimit(f.dueAt.Sub(now))-f.voided, full)
 }
 
 // publish adds transfers to the open block, and sends them in chunks.

@@ -2,6 +2,7 @@ package blocks
 
 import (
 	"encoding/binary"
+	"net/netip"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/blocks/relay"
+	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/chain/chaintest"
 	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/internal/pool"
@@ -31,6 +33,7 @@ type workshop struct {
 }
 
 func (w *workshop) Connected() []ledger.Key            { return []ledger.Key{{1}} }
+func (*workshop) Origin(ledger.Key) netip.Prefix       { return netip.Prefix{} }
 func (w *workshop) RoundTrip(ledger.Key) time.Duration { return 0 }
 
 func (w *workshop) Send(_ ledger.Key, _ peer.Lane, frame []byte) {
@@ -41,11 +44,20 @@ func (w *workshop) Send(_ ledger.Key, _ peer.Lane, frame []byte) {
 	}
 }
 
+// listing is a chain as the pool sees it, with the workshop's peer as a listed gateway.
+type listing struct{ *chain.Chain }
+
+func (l listing) Tip() *ledger.Tip {
+	tip, settings := *l.Chain.Tip(), *l.Chain.Tip().Settings
+	settings.Gateways, tip.Settings = ledger.Members{{Key: ledger.Key{1}}}, &settings
+	return &tip
+}
+
 // newWorkshop leads in the story's turn, on top of its genesis. It needs a synctest bubble.
 func newWorkshop(t *testing.T, story *chaintest.Story) *workshop {
 	w, c := &workshop{story: story, events: make(chan tenure.Event, 8)}, story.Open(vfs.NewMem())
 	r := relay.New(relay.Config{ChainID: story.Genesis.ChainID(), Key: ledgertest.Key("producer"), Network: w, MaxStreamBytes: func() int { return 1 << 24 }})
-	p := pool.NewPool(pool.Config{Genesis: story.Genesis, Ledger: c, Network: w})
+	p := pool.NewPool(pool.Config{Genesis: story.Genesis, Ledger: listing{c}, Network: w})
 	w.Builder = NewBuilder(c, p, r, func(event tenure.Event) { w.events <- event })
 	w.tipMoved()
 	w.Lead(story.Blocks[1].Mandate)
@@ -63,10 +75,10 @@ func (w *workshop) tipMoved() {
 	w.relay.Follow(mandate.Turn, mandate.Producer().Key, tip.Signers, tip.Height)
 }
 
-// pay forwards a transfer as a gateway would, and gives the builder time to take it.
+// pay forwards an owed transfer as a gateway would, and gives the builder time to take it.
 func (w *workshop) pay(nonce uint64) {
 	transfer := ledger.Payment{To: ledger.Key{2}, Amount: 7, Nonce: nonce}.Sign(w.story.Genesis.ChainID(), ledger.DevKey(0))
-	batch := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64([]byte{0x30}, nonce), 1)
+	batch := binary.BigEndian.AppendUint32(append(binary.BigEndian.AppendUint64([]byte{0x30}, nonce), 1), 1)
 	w.pool.Receive(ledger.Key{1}, append(batch, transfer...))
 	time.Sleep(2 * chunkPeriod)
 	synctest.Wait()
@@ -231,7 +243,7 @@ func TestABacklogIsCutIntoChunksThatAddUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorkshop(t, story)
 		const count = 700
-		batch := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64([]byte{0x30}, 1), count)
+		batch := binary.BigEndian.AppendUint32(append(binary.BigEndian.AppendUint64([]byte{0x30}, 1), 0), count)
 		for nonce := range uint64(count) {
 			batch = append(batch, ledger.Payment{To: ledger.Key{2}, Amount: 1, Nonce: nonce}.Sign(story.Genesis.ChainID(), ledger.DevKey(0))...)
 		}
@@ -239,5 +251,22 @@ func TestABacklogIsCutIntoChunksThatAddUp(t *testing.T) {
 		w.pay(count)
 		w.requireStreamed(t, count+1)
 		require.Len(t, w.chunks, 3)
+	})
+}
+
+func TestSpareTransfersFillWhatSignersCanCheckAndAlwaysAFullBlock(t *testing.T) {
+	story := storyOf(t, 1)
+	synctest.Test(t, func(t *testing.T) {
+		b := NewBuilder(story.Open(vfs.NewMem()), nil, nil, nil)
+		b.open = new(filling)
+		tip, settings := *b.chain.Tip(), *b.chain.Tip().Settings
+		tip.Settings, settings.Gateways = &settings, make(ledger.Members, 2)
+		for rate, want := range map[uint32]int{1: minWindow, 5000: int(10_000 * story.Genesis.BlockInterval().Seconds())} {
+			settings.PromisedRate = rate
+			_, spareLimit := b.limits(relay.Stream{}, &tip)
+			require.Equal(t, max(want, minWindow), spareLimit)
+		}
+		require.GreaterOrEqual(t, promisedBytes(&tip, time.Second), settings.PromisedPerBlock(time.Second)*ledger.MaxTransferBytes)
+		require.Zero(t, promisedBytes(&tip, -time.Millisecond), "by the seal spare transfers may fill the whole block")
 	})
 }

@@ -3,6 +3,7 @@ package catchup
 import (
 	"context"
 	"maps"
+	"net/netip"
 	"slices"
 	"sync"
 	"testing"
@@ -157,6 +158,7 @@ func (n *node) Connected() []ledger.Key {
 }
 
 func (n *node) RoundTrip(key ledger.Key) time.Duration { return n.roundTrips[key] }
+func (*node) Origin(ledger.Key) netip.Prefix           { return netip.Prefix{} }
 
 func (n *node) Call(ctx context.Context, to ledger.Key, call []byte, maxReplyBytes int) ([]byte, error) {
 	var r request

@@ -34,7 +34,7 @@ func (req *request) status(*SeenParam) (api.Status, error) {
 	if mandate == nil {
 		mandate = &ledger.Mandate{Turn: s.view.Fork.Tip().Turn(), Ranking: s.view.Fork.Tip().Ranking}
 	}
-	wait, _ := req.node.Outbox().Backlog()
+	wait := req.node.Outbox().Backlog()
 	reply.BacklogMs = uint64(wait.Milliseconds())
 	reply.Producer, reply.Turn = mandate.Producer().Key.String(), describeTurn(mandate.Turn)
 	for _, alarm := range s.view.Alarms {

@@ -43,6 +43,9 @@ func (req *request) submitAs(s submission, query url.Values, lone []byte) front.
 	if err != nil {
 		return req.refuse(err)
 	}
+	if req.refusedAtSight() {
+		return req.refuse(errOverloaded)
+	}
 	await := func(lookups ...*lookup) front.Result {
 		return req.await(s.goal, lookups, func() (any, error) { return s.answer(req, s, lookups) })
 	}
@@ -69,6 +72,23 @@ func (req *request) submitAs(s submission, query url.Values, lone []byte) front.
 		req.settle(l, batch.errs[place])
 		return await(l)
 	}}}
+}
+
+// refusedAtSight judges a plain body by its first transfer, while the outbox is shedding load. A batch of thousands
+// then costs no more to refuse than one transfer.
+func (req *request) refusedAtSight() bool {
+	outbox := req.node.Outbox()
+	if !outbox.Shedding() {
+		return false
+	}
+	rest, plain := bytes.CutPrefix(req.raw.Body, []byte(`{"transfers":["`))
+	if !plain {
+		rest = bytes.TrimPrefix(rest, []byte(`{"transfer":"`))
+	}
+	text, _, _ := bytes.Cut(rest[:min(len(rest), 2*ledger.MaxTransferBytes)], []byte(`"`))
+	data, _ := hex.AppendDecode(make([]byte, 0, ledger.MaxTransferBytes), text)
+	first, err := ledger.ParseTransfer(data)
+	return err == nil && outbox.Refuses(first, pool.Client(req.raw.Client))
 }
 
 // plainValue returns what lies between the first and the last byte of the one value in a body, if the body

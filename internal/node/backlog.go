@@ -31,7 +31,7 @@ func (n *Node) watchBacklog(ctx context.Context) error {
 			return nil
 		case <-ticker.C:
 		}
-		wait, height := n.outbox.Backlog()
+		wait, height := n.outbox.Overdue()
 		n.noteBacklog(wait)
 		n.inbox.post(tenure.Waited{Longest: wait, Height: height})
 	}

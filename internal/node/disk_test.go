@@ -7,8 +7,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
-
-	"github.com/tallyport/quillway/ledger"
 )
 
 // A smallDisk says that it has 100 MB left.
@@ -38,7 +36,6 @@ func TestASignerSaysHowManyDaysItsDiskHasLeftWhenAnchorsStall(t *testing.T) {
 func TestASignerKeepsFinalBlocksWhileTheListedGatewayIsAway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1)
-		c.genesis.Settings.Gateways = ledger.Members{{Name: "gateway", Key: c.gateway.key()}}
 		c.gateway.config.KeepBodies = true
 		signer := c.signers[0]
 		signer.start()

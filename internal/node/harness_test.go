@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"log/slog"
 	"maps"
+	"net/netip"
 	"slices"
 	"sync"
 	"testing"
@@ -48,6 +49,7 @@ func newCluster(t testing.TB, weights ...uint64) *cluster {
 	c := &cluster{t: t, keys: ledgertest.NewSigners(0, weights...), sockets: map[ledger.Key]*socket{}}
 	c.genesis = c.keys.Genesis()
 	c.genesis.TimeMillis, c.genesis.Base = uint64(time.Now().UnixMilli()), simchain.NewGenesis(time.Hour)
+	c.genesis.Settings.Gateways = ledger.Members{{Name: "gateway", Key: ledger.KeyOf(ledgertest.Key("gateway"))}}
 	var err error
 	c.genesis.Opening, err = accounts.DevOpening(2, ledger.DevOpening{Keyed: 2, Balance: 1000}, nil)
 	require.NoError(t, err)
@@ -200,4 +202,5 @@ func (s *socket) Shun(key ledger.Key, _ time.Duration) {
 }
 
 func (s *socket) Want([]peer.Member)                 {}
+func (*socket) Origin(ledger.Key) netip.Prefix       { return netip.Prefix{} }
 func (s *socket) RoundTrip(ledger.Key) time.Duration { return 0 }

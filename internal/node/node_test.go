@@ -105,30 +105,6 @@ func TestTheSameProducerGoesOnAfterASwitchOfSigners(t *testing.T) {
 	})
 }
 
-// The rules enter a turn a moment before the watchlist hears of it.
-func TestCensoringIsNeverHeldAgainstTheCensorsSuccessor(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newCluster(t, 1)
-		n := c.signers[0]
-		n.open()
-		c.producer.open()
-		defer func() { require.NoError(t, n.close()); require.NoError(t, c.producer.close()) }()
-		require.NoError(t, n.chain.BuildOpening())
-
-		block := c.keys.Next(c.genesis.Tip())
-		n.entered(block.Mandate)
-		n.watchlist.Receive(c.gateway.key(), append([]byte{0x32, 0, 0, 0, 1}, c.payment(0)...))
-		successor := *block.Mandate
-		successor.Turn.Attempt++
-		n.publish(tenure.State{Mandate: &successor})
-		for range 3 {
-			time.Sleep(aWhile)
-			n.committed(block)
-		}
-		require.Equal(t, tenure.Censored{Turn: block.Turn}, <-n.inbox.local)
-	})
-}
-
 func equivocation(chainID ledger.Hash) ledger.Evidence {
 	key := ledgertest.Key("producer")
 	e := ledger.Evidence{Author: ledger.KeyOf(key), Statement: ledger.Statement{Kind: ledger.KindPropose, Height: 1}, OtherHash: ledger.Hash{1}}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -75,10 +76,14 @@ func (n *Node) noteHeartbeat(from ledger.Key, turn ledger.Turn) {
 	}
 }
 
-// helps reports whether this node passes on a peer's transfers.
+// knows reports whether a peer is a listed gateway, or one that the operator has named.
+func (n *Node) knows(key ledger.Key) bool {
+	return n.chain.Tip().Settings.Gateways.Has(key) || slices.ContainsFunc(n.config.Peers, func(m peer.Member) bool { return m.Key == key })
+}
+
+// helps reports whether this node passes on a peer's transfers. A listed gateway does so for anyone, as it would over HTTP.
 func (n *Node) helps(key ledger.Key) bool {
-	named := n.chain.Tip().Settings.Gateways.Has(key) || slices.ContainsFunc(n.config.Peers, func(m peer.Member) bool { return m.Key == key })
-	return named && n.outbox != nil && n.caughtUp()
+	return n.outbox != nil && (n.knows(key) || n.knows(n.self)) && n.caughtUp()
 }
 
 func (n *Node) reportReach(to ledger.Key) *reachReport {
@@ -91,6 +96,7 @@ type survey struct {
 	ticks   int
 	asking  map[ledger.Key]bool
 	reports map[ledger.Key]probed
+	sponsor sponsor
 }
 
 // probed is the outcome of one probe.
@@ -124,10 +130,14 @@ func (n *Node) watchReach(ctx context.Context) error {
 
 func (n *Node) survey(ctx context.Context, s *survey, outcomes chan<- probed) {
 	tip, c := n.chain.Tip(), n.lastContact()
+	var sponsor ledger.Key
+	if !tip.Settings.Gateways.Has(n.self) {
+		sponsor = s.sponsor.choose(tip, n.network.Connected(), n.outbox.Backlog(), time.Now())
+	}
 	if c.inTouch(tip.Genesis.BlockInterval()) || !n.caughtUp() {
 		s.ticks = 0
 		clear(s.reports)
-		n.outbox.Detour(ledger.Key{})
+		n.outbox.Detour(sponsor)
 		n.setCutOff(false)
 		return
 	}
@@ -135,7 +145,7 @@ func (n *Node) survey(ctx context.Context, s *survey, outcomes chan<- probed) {
 		every := ticksPerGatewayProbe
 		if _, signer := tip.Signers.Index(key); signer {
 			every = ticksPerSignerProbe
-		} else if !n.helps(key) {
+		} else if !n.knows(key) {
 			continue
 		}
 		// A peer that has not answered yet is asked at once, so that a link which comes back counts soon.
@@ -145,9 +155,9 @@ func (n *Node) survey(ctx context.Context, s *survey, outcomes chan<- probed) {
 		}
 	}
 	s.ticks++
-	backlog, _ := n.outbox.Backlog()
+	backlog, _ := n.outbox.Overdue()
 	detour, cutOff := s.conclude(tip, c, backlog)
-	n.outbox.Detour(detour)
+	n.outbox.Detour(cmp.Or(detour, sponsor))
 	n.setCutOff(cutOff)
 }
 

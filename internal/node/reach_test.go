@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/peer"
@@ -105,4 +106,42 @@ func TestAGatewayThatGetsABlockIsAtOnceNoLongerCutOff(t *testing.T) {
 	n.setCutOff(true)
 	n.publish(tenure.State{Height: 2})
 	require.True(t, n.lastContact().cutOff, "blocks that leave its transfers behind prove nothing")
+}
+
+func TestAGatewayThatIsNotListedPaysThroughOneThatIs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		c.start()
+		listed := c.gateway
+		defer listed.stop()
+		c.gateway = &host{cluster: c, config: listed.config}
+		c.gateway.config.Key, c.gateway.config.FS = ledgertest.Key("stranger"), vfs.NewMem()
+		c.gateway.config.Connect = func(handler peer.Handler) (peer.Network, error) { return c.plug(c.gateway.key(), handler), nil }
+		c.gateway.start()
+		defer c.gateway.stop()
+		c.confirm(0)
+
+		listed.stop()
+		require.NoError(t, c.gateway.Outbox().Submit(t.Context(), []ledger.Transfer{c.payment(1)})[0])
+		time.Sleep(aWhile)
+		require.Zero(t, c.producer.pool.Len())
+		require.EqualValues(t, 1, c.gateway.nonce())
+		listed.start()
+		c.until("the transfer is confirmed", func() bool { return c.gateway.nonce() == 2 })
+	})
+}
+
+func TestAGatewayThatIsNotListedKeepsToOneSponsorUntilThatFailsIt(t *testing.T) {
+	tip, now := ledgertest.NewSigners(0, 1).Genesis().Tip(), time.Now()
+	tip.Settings = &ledger.Settings{Gateways: ledger.Members{{Key: ledger.Key{1}}, {Key: ledger.Key{2}}, {Key: ledger.Key{3}}}}
+	connected, patience := []ledger.Key{{9}, {1}, {2}}, tenure.DefaultTiming.WaitLimit(tip.Genesis.BlockInterval())
+	var s sponsor
+	first := s.choose(tip, connected, 0, now)
+	now = now.Add(time.Hour)
+	require.Equal(t, first, s.choose(tip, connected, patience, now))
+	second := s.choose(tip, connected, patience+1, now)
+	require.ElementsMatch(t, connected[1:], []ledger.Key{first, second})
+	require.Equal(t, second, s.choose(tip, connected, time.Hour, now.Add(patience)), "the next gets time of its own")
+	require.Equal(t, first, s.choose(tip, []ledger.Key{first}, 0, now))
+	require.Zero(t, s.choose(tip, connected[:1], 0, now))
 }

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"maps"
 	"net"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -171,6 +172,14 @@ func (m *Mesh) RoundTrip(key ledger.Key) time.Duration {
 		return l.keepalive.roundTrip()
 	}
 	return 0
+}
+
+// Origin implements Network.
+func (m *Mesh) Origin(key ledger.Key) netip.Prefix {
+	if l := m.link(key); l.alive() {
+		return l.origin
+	}
+	return netip.Prefix{}
 }
 
 // Shun implements Network.

@@ -16,6 +16,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"net/netip"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -71,6 +72,8 @@ type Network interface {
 	Connected() []ledger.Key
 	// RoundTrip is the least of the link's recent round trips, or 0 if there is no link.
 	RoundTrip(ledger.Key) time.Duration
+	// Origin is the block of addresses that a peer's link comes from, or the zero Prefix if there is no link.
+	Origin(ledger.Key) netip.Prefix
 	// Shun drops a peer's link and refuses it another for a while.
 	Shun(ledger.Key, time.Duration)
 	// Close drops every link, and returns once no Handler method is running.

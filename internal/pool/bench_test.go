@@ -57,10 +57,10 @@ func BenchmarkPool(b *testing.B) {
 				d.Reserve(benchTransfers)
 				b.StartTimer()
 				for batch := range slices.Chunk(transfers, maxBatchTransfers) {
-					fresh, _ := p.sift(ledger.Key{'g'}, []message{{transfers: batch}})
-					p.add(ledger.Key{'g'}, fresh)
+					fresh, _ := p.sift(ledger.Key{'g'}, false, []message{{transfers: batch}})
+					p.add(ledger.Key{'g'}, false, fresh)
 				}
-				taken := p.Take(d, ample, ample)
+				taken := take(p, d, ample)
 				b.StopTimer()
 				require.Len(b, taken, benchTransfers)
 				block := l.commit(b, taken...)
@@ -77,17 +77,19 @@ func BenchmarkPool(b *testing.B) {
 func BenchmarkHandOff(b *testing.B) {
 	o := NewOutbox(Config{Genesis: genesis, Ledger: benchLedger(b), Network: nowhere{}})
 	before := heapBytes()
+	o.mu.Lock()
 	for i := range uint64(benchTransfers) {
 		e := newEntry(unsigned(ledger.IdleAccount(i+1), ledger.Key{}, 1, 0, 0))
 		e.id = e.transfer().ID(genesis.ChainID())
 		require.NoError(b, o.admit(e, Client{}, moment{}))
 	}
+	o.mu.Unlock()
 	held := heapBytes() - before
 	for turn := (ledger.Turn{}); b.Loop(); turn.Attempt++ {
-		o.Direct(turn, ledger.Key{'p', byte(turn.Attempt)}, ledger.Key{})
-		for o.flush() {
-			for len(o.forwarders[toActing].batches) > 0 {
-				o.forwarders[toActing].acknowledged(o.forwarders[toActing].batches[0].serial, false, moment{})
+		o.Direct(turn, ledger.Key{'p', byte(turn.Attempt)})
+		for o.flush(false) {
+			for len(o.forwarders[0].batches) > 0 {
+				o.forwarders[0].acknowledged(o.forwarders[0].batches[0].serial, false, moment{})
 			}
 		}
 	}
@@ -139,20 +141,20 @@ func BenchmarkTakeFromABacklog(b *testing.B) {
 	for i := range backlog {
 		backlog[i] = unsigned(ledger.IdleAccount(uint64(i+1)), key(0), 1, 0, 0)
 	}
-	p.add(ledger.Key{'g'}, backlog)
+	p.add(ledger.Key{'g'}, false, backlog)
 	var repeating sync.WaitGroup
 	b.Cleanup(repeating.Wait)
 	for range repeaters {
 		repeating.Go(func() {
 			for i := 0; b.Context().Err() == nil; i = (i + maxBatchTransfers) % (benchTransfers - maxBatchTransfers) {
-				p.sift(ledger.Key{'g'}, []message{{transfers: backlog[i : i+maxBatchTransfers]}})
+				p.sift(ledger.Key{'g'}, false, []message{{transfers: backlog[i : i+maxBatchTransfers]}})
 			}
 		})
 	}
 	for b.Loop() {
 		p.Rewind()
 		for d, taken := l.Draft(), 0; taken < benchTransfers; taken += chunkTransfers {
-			require.NotEmpty(b, p.Take(d, chunkTransfers, ample))
+			require.NotEmpty(b, take(p, d, chunkTransfers))
 			time.Sleep(50 * time.Microsecond) // as a chunk is signed and sent
 		}
 	}

@@ -1,13 +1,12 @@
-// Package pool owns transfers between a wallet and a block. Each role has one part of it:
+// Package pool owns transfers between a wallet and a block. It has two parts:
 //
-//   - A gateway's Outbox admits transfers and is responsible for them. It keeps each one, and sends it
-//     to the producer and its heir as often as needed, until a block confirms it or rules it out.
-//   - A producer's Pool holds what gateways forward, and deals it into blocks fairly. It may
-//     forget anything, because the Outbox does not.
-//   - A signer's Watchlist hears from gateways what has waited longest, asks the producer to include it,
-//     and says when the producer is censoring.
+//   - A gateway's Outbox admits transfers and is responsible for them. It keeps each one, and sends it to
+//     every producer that may lead next, until a block confirms it or rules it out. It also picks the
+//     transfers that the producer owes it (promise.go), and refuses what blocks cannot take (admission.go).
+//   - A producer's Pool holds what listed gateways forward, and deals it into blocks: first what is owed,
+//     and then what is spare. It may forget anything, because the Outbox does not.
 //
-// A node gives every frame from 0x30 to 0x3f to its part's Receive, a gateway too, and every signed
+// A node gives every frame from 0x30 to 0x3f to its part's Receive, and every signed
 // block to its Committed.
 //
 // There is no gossip, and nothing here is on disk. The package reads accounts but never decides
@@ -16,6 +15,7 @@ package pool
 
 import (
 	"log/slog"
+	"net/netip"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -44,11 +44,11 @@ type Ledger interface {
 // Network is the part of peer.Network that this package uses.
 type Network interface {
 	Send(to ledger.Key, lane peer.Lane, frame []byte)
-	Connected() []ledger.Key
+	Origin(ledger.Key) netip.Prefix
 	Shun(ledger.Key, time.Duration)
 }
 
-// Config is what a Pool, an Outbox or a Watchlist needs.
+// Config is what a Pool or an Outbox needs.
 type Config struct {
 	Genesis      *ledger.Genesis
 	Ledger       Ledger

@@ -2,32 +2,36 @@ package pool
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
+	"hash/maphash"
 	"slices"
 
 	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/ledger"
 )
 
-// detourWeight is how many clients another gateway's wallets count as, together, in sharing an outbox.
+// detourWeight is how many clients a known gateway's wallets count as, together, in sharing an outbox.
 const detourWeight = 64
 
-// Detour names a gateway to send everything to as well, because the producer seems out of reach. The
-// zero key ends that.
+// clientSeed keeps a peer from choosing a key that is counted as somebody else.
+var clientSeed = maphash.MakeSeed()
+
+// Detour names a gateway to send everything to: because the producer seems out of reach, or because this
+// gateway is not listed and no producer would take its transfers. The zero key ends that.
 func (o *Outbox) Detour(gateway ledger.Key) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if f := o.forwarders[toDetour]; f.producer != gateway {
-		f.direct(gateway, o.pending.now())
-		signal(o.wake)
+	if o.detour != gateway {
+		o.detour = gateway
+		o.redirect()
 	}
 }
 
-// ReceiveDetoured is Receive for frames from a gateway that may use this one as its detour. It submits that
-// gateway's batches as if its wallets had come here. It blocks until their signatures are checked, which is
+// ReceiveDetoured is Receive for a peer that may use this gateway as its detour. It submits that peer's
+// batches as if a client had brought them: a weighty one if the peer is known, and otherwise one for all
+// the peers at its address, since keys cost nothing. It blocks until their signatures are checked, which is
 // the backpressure on the link.
-func (o *Outbox) ReceiveDetoured(from ledger.Key, frame []byte) {
+func (o *Outbox) ReceiveDetoured(from ledger.Key, known bool, frame []byte) {
 	m, ok := decode(frame)
 	if !ok || m.kind != kindBatch {
 		o.Receive(from, frame)
@@ -35,7 +39,10 @@ func (o *Outbox) ReceiveDetoured(from ledger.Key, frame []byte) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), ackWait)
 	defer cancel()
-	client := Client{ID: binary.BigEndian.Uint64(from[:]), Weight: detourWeight}
+	client := Client{ID: maphash.Comparable(clientSeed, from), Weight: detourWeight}
+	if !known {
+		client = Client{ID: maphash.Comparable(clientSeed, o.config.Network.Origin(from)), Weight: 1}
+	}
 	refusals := errors.Join(o.SubmitFrom(ctx, m.transfers, slices.Repeat([]Client{client}, len(m.transfers)))...)
 	if errors.Is(refusals, ErrBadSignature) {
 		o.config.Network.Shun(from, forgerShunned)

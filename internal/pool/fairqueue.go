@@ -2,6 +2,7 @@ package pool
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"github.com/tallyport/quillway/ledger"
@@ -24,7 +25,8 @@ type peerQueue struct {
 	charge  int
 }
 
-// A fairQueue holds listed gateways' unchecked batches, and hands them out peer by peer in turn.
+// A fairQueue holds listed gateways' unchecked batches, and hands them out peer by peer in turn. A peer's owed
+// batches go before its spare ones.
 type fairQueue struct {
 	ready chan struct{} // holds a token while there may be work
 
@@ -48,7 +50,11 @@ func (fq *fairQueue) put(from ledger.Key, batch message) {
 		fq.queues[from] = q
 		fq.turns.pushBack(&q.line, q)
 	}
-	q.batches = append(q.batches, batch)
+	place := len(q.batches)
+	for batch.owed && place > 0 && !q.batches[place-1].owed {
+		place--
+	}
+	q.batches = slices.Insert(q.batches, place, batch)
 	fq.addCharge(q, chargeFor(len(batch.transfers)))
 	if q.charge > maxPeerQueueCharge {
 		fq.dropNewest(q)
@@ -99,7 +105,7 @@ func (fq *fairQueue) next(ctx context.Context) (from ledger.Key, batches []messa
 }
 
 // take returns about one signature check's worth of batches. They are all from one peer, so that
-// a forgery spoils nobody else's check.
+// a forgery spoils nobody else's check, and are all owed or all spare.
 func (fq *fairQueue) take() (from ledger.Key, batches []message) {
 	fq.mu.Lock()
 	defer fq.mu.Unlock()
@@ -111,6 +117,9 @@ func (fq *fairQueue) take() (from ledger.Key, batches []message) {
 	fq.turns.pushBack(&q.line, q)
 	for transfers := 0; len(q.batches) > 0 && transfers < ledger.BatchSize; {
 		batch := q.batches[0]
+		if len(batches) > 0 && batch.owed != batches[0].owed {
+			break
+		}
 		q.batches[0], q.batches = message{}, q.batches[1:]
 		batches, transfers = append(batches, batch), transfers+chargeFor(len(batch.transfers))
 		fq.addCharge(q, -chargeFor(len(batch.transfers)))

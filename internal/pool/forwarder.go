@@ -2,45 +2,71 @@ package pool
 
 import (
 	"slices"
-	"sort"
 	"time"
 
 	"github.com/tallyport/quillway/ledger"
 )
 
 const (
-	// window bounds what is sent and not acknowledged, in the units of chargeFor: at most 7.4 MB,
+	// window bounds what is sent and not acknowledged, in the units of chargeFor: at most 7.7 MB,
 	// well within a link's queue, and over 100,000 transfers a second across the widest round trip.
 	window = 1 << 15
 	// ackWait is how long the oldest batch may go unanswered. It doubles while nothing is answered.
 	ackWait         = time.Second
 	maxAckDoublings = 3
-	// After a hand-off, what has been queued for this long, with no progress by its sender, goes last.
-	idleBlocks = 3
-	idleWait   = 5 * time.Second
+	// What has been acknowledged is sent again if it is still waiting after this many blocks, over this much
+	// time. In calm running nothing is: a transfer misses one block at most.
+	overdueBlocks = 2
+	overdueWait   = 2 * time.Second
 )
+
+// A class is one of an outbox's lists of entries. They are sent in this order.
+type class int
+
+const (
+	classOwed class = iota
+	classSpare
+	classQueued // a producer may have the missing nonces from other gateways
+	classCount
+)
+
+// windowOf leaves part of the window to the classes before, so that they never queue far behind this one.
+var windowOf = [classCount]int{window, window * 3 / 4, window / 4}
+
+func (e *entry) class() class {
+	switch {
+	case e.isOwed():
+		return classOwed
+	case e.executable:
+		return classSpare
+	}
+	return classQueued
+}
+
+// A feed is a forwarder's progress through one class. An entry that changes class joins the back of another
+// list, and so is sent again. That tells the producer that it is now owed, or gives it back an entry that it
+// evicted as junk and that can now execute.
+type feed struct {
+	*cursor[entry]
+	again  []*entry // sent, and lost or refused; never more than a window of them
+	paused bool     // the peer had no room, so this class waits for a block
+}
 
 // A batchInFlight is a batch that has been sent and not acknowledged.
 type batchInFlight struct {
 	serial  uint64
+	class   class
 	entries []*entry
 	sentAt  time.Duration
 }
 
-// A forwarder decides what an Outbox sends to one producer next. It has no socket and no clock.
-//
-// An entry that is on its way is in exactly one of prompt, later and batches. Entries that have
-// left the pending set are skipped, and swept out before they can outnumber the rest.
+// A forwarder decides what an Outbox sends to one peer next. It has no socket and no clock. It is only a place in
+// each of the outbox's lists, so neither starting over nor keeping many of them costs work for each entry.
 type forwarder struct {
-	number   int        // its index in entry.onItsWay, which stays when it changes places
-	producer ledger.Key // zero while there is none
-	started  moment     // when everything was last made ready to send
-
-	arrivals []*entry // all, oldest first
-	prompt   []*entry
-	later    []*entry // what the producer probably has, or cannot use yet
-	promoted bool     // its turn has begun, and no block has been signed since
-	paused   bool     // the producer is full: later waits for a block
+	peer     ledger.Key
+	feeds    [classCount]feed
+	lookedAt moment // when it last looked for what is overdue
+	promoted bool   // its producer's turn has begun, and no block has been signed since
 
 	serial     uint64
 	batches    []batchInFlight // oldest first
@@ -49,107 +75,96 @@ type forwarder struct {
 	silences   int           // timeouts in a row; while there are any, one batch goes at a time
 }
 
-func (f *forwarder) accept(e *entry, held int) {
-	e.onItsWay[f.number] = true
-	f.arrivals, f.prompt = append(f.arrivals, e), append(f.prompt, e)
-	f.sweep(held)
+func newForwarder(peer ledger.Key, lists [classCount]*list[entry], now moment) *forwarder {
+	f := &forwarder{peer: peer, lookedAt: now}
+	for c, l := range lists {
+		f.feeds[c].cursor = l.newCursor()
+	}
+	return f
 }
 
-func (f *forwarder) blockSigned(held int) {
-	f.paused = false
-	f.sweep(held)
-	if f.promoted {
-		f.promoted = false
-		before := sort.Search(len(f.arrivals), func(i int) bool { return f.arrivals[i].takenAt >= f.started.time })
-		f.again(f.arrivals[:before])
+func (f *forwarder) close() {
+	for _, feed := range f.feeds {
+		feed.close()
 	}
 }
 
-func (f *forwarder) sweep(held int) {
-	if len(f.arrivals) > 2*held {
-		f.arrivals = slices.DeleteFunc(f.arrivals, (*entry).gone)
-		f.prompt = slices.DeleteFunc(f.prompt, (*entry).gone)
-		f.later = slices.DeleteFunc(f.later, (*entry).gone)
+// blockSigned resumes sending. If the peer is relied on, it also sends again a class whose oldest entry has
+// waited since the last look, in case the peer has dropped it. In full blocks spare entries wait anyway.
+func (f *forwarder) blockSigned(now moment, reliedOn, full bool) {
+	for c := range f.feeds {
+		f.feeds[c].paused = false
 	}
+	if !reliedOn || !f.promoted && !now.after(f.lookedAt, overdueBlocks, overdueWait) {
+		return
+	}
+	owed, spare := f.feeds[classOwed], f.feeds[classSpare]
+	if oldest := owed.list.front(); oldest != nil && oldest.owedAt < f.lookedAt.time && owed.peek() == nil {
+		owed.rewind()
+	}
+	if oldest := spare.list.front(); oldest != nil && oldest.since.time < f.lookedAt.time && spare.peek() == nil && !full {
+		spare.rewind()
+	}
+	f.lookedAt, f.promoted = now, false
 }
 
-// again queues entries that were acknowledged once.
-func (f *forwarder) again(entries []*entry) {
-	for _, e := range entries {
-		if !e.onItsWay[f.number] {
-			e.onItsWay[f.number], f.later = true, append(f.later, e)
-		}
-	}
-}
-
-// direct points the forwarder at a producer. A new one has nothing yet, so everything is queued for it.
-func (f *forwarder) direct(producer ledger.Key, now moment) {
-	if producer != f.producer {
-		f.producer = producer
-		f.startOver(now)
-	}
-}
-
-// promote is called when the forwarder's producer begins its turn. As the heir it was sent everything, but may
-// have evicted some, so whatever its first block leaves out is sent again. Resending sooner would give it a
-// whole backlog of repeats just when it has least time. If it had stopped answering, the forwarder starts over
-// at once, since it is evidently alive.
+// promote is called when the forwarder's producer begins its turn. It has been sent everything, but whatever its
+// first block leaves out is sent again. Resending sooner would give it a whole backlog of repeats just when it
+// has least time. If it had stopped answering, the forwarder starts over at once, since it is evidently alive.
 func (f *forwarder) promote(now moment) {
 	if f.silences > 0 {
 		f.startOver(now)
 	}
-	f.started, f.promoted = now, true
+	f.lookedAt, f.promoted = now, true
 }
 
-// startOver queues everything, oldest first, but with old junk behind all else.
+// startOver sends everything again.
 func (f *forwarder) startOver(now moment) {
-	f.prompt, f.later, f.batches = make([]*entry, 0, len(f.arrivals)), nil, nil
-	f.started, f.paused, f.inFlight, f.silences = now, false, 0, 0
-	for _, e := range f.arrivals {
-		if e.gone() {
-			continue
-		}
-		e.onItsWay[f.number] = true
-		if e.queued.linked() && now.after(e.since, idleBlocks, idleWait) && now.after(e.sender.progressed, idleBlocks, idleWait) {
-			f.later = append(f.later, e)
-		} else {
-			f.prompt = append(f.prompt, e)
-		}
+	for c, old := range f.feeds {
+		old.rewind()
+		f.feeds[c] = feed{cursor: old.cursor}
 	}
+	f.lookedAt, f.batches, f.inFlight, f.silences = now, nil, 0, 0
 }
 
 // nextBatch returns a batch to send now, which may be empty.
 func (f *forwarder) nextBatch(now moment) message {
-	if f.producer == (ledger.Key{}) || f.inFlight+maxBatchTransfers > window || f.silences > 0 && len(f.batches) > 0 {
+	if f.silences > 0 && len(f.batches) > 0 {
 		return message{}
 	}
-	entries := takeBatch(&f.prompt)
-	// What can wait gets a quarter of the window, so a fresh transfer never queues far behind it.
-	if len(entries) == 0 && !f.paused && f.inFlight < window/4 {
-		entries = takeBatch(&f.later)
+	for c := range classCount {
+		if f.feeds[c].paused || f.inFlight+maxBatchTransfers > windowOf[c] {
+			continue
+		}
+		entries := f.feeds[c].take(c)
+		if len(entries) == 0 {
+			continue
+		}
+		f.serial++
+		f.batches = append(f.batches, batchInFlight{f.serial, c, entries, now.time})
+		f.inFlight += chargeFor(len(entries))
+		batch := message{kind: kindBatch, serial: f.serial, owed: c == classOwed, transfers: make([]ledger.Transfer, len(entries))}
+		for i, e := range entries {
+			batch.transfers[i] = e.transfer()
+		}
+		return batch
 	}
-	if len(entries) == 0 {
-		return message{}
-	}
-	f.serial++
-	f.batches = append(f.batches, batchInFlight{f.serial, entries, now.time})
-	f.inFlight += chargeFor(len(entries))
-	batch := message{kind: kindBatch, serial: f.serial, transfers: make([]ledger.Transfer, len(entries))}
-	for i, e := range entries {
-		batch.transfers[i] = e.transfer()
-	}
-	return batch
+	return message{}
 }
 
-func takeBatch(queue *[]*entry) []*entry {
-	batch, rest := make([]*entry, 0, min(len(*queue), maxBatchTransfers)), *queue
-	for ; len(rest) > 0 && len(batch) < maxBatchTransfers; rest = rest[1:] {
-		if !rest[0].gone() {
-			batch = append(batch, rest[0])
+// take passes over entries that have left the class. Among the executable those are the owed, which promiseDepth bounds.
+func (f *feed) take(c class) (batch []*entry) {
+	for len(batch) < maxBatchTransfers {
+		var e *entry
+		if len(f.again) > 0 {
+			e, f.again[0], f.again = f.again[0], nil, f.again[1:]
+		} else if e = f.next(); e == nil {
+			break
 		}
-		rest[0] = nil
+		if !e.gone() && e.class() == c {
+			batch = append(batch, e)
+		}
 	}
-	*queue = rest
 	return batch
 }
 
@@ -159,19 +174,15 @@ func (f *forwarder) acknowledged(serial uint64, full bool, now moment) {
 	if i < 0 {
 		return
 	}
-	entries := f.batches[i].entries
+	batch := f.batches[i]
 	f.batches = slices.Delete(f.batches, i, i+1)
-	f.inFlight -= chargeFor(len(entries))
+	f.inFlight -= chargeFor(len(batch.entries))
 	f.silences = 0
 	if i == 0 {
 		f.advancedAt = now.time
 	}
-	for _, e := range entries {
-		e.onItsWay[f.number] = false
-	}
-	if full {
-		f.paused = true
-		f.again(slices.DeleteFunc(entries, (*entry).gone))
+	if feed := &f.feeds[batch.class]; full {
+		feed.paused, feed.again = true, append(feed.again, batch.entries...)
 	}
 }
 
@@ -181,12 +192,15 @@ func (f *forwarder) expire(now moment) {
 	if len(f.batches) == 0 || max(f.batches[0].sentAt, f.advancedAt) > deadline {
 		return
 	}
-	var lost []*entry
+	var lost [classCount][]*entry
 	for len(f.batches) > 0 && f.batches[0].sentAt <= deadline {
-		lost = append(lost, f.batches[0].entries...)
-		f.inFlight -= chargeFor(len(f.batches[0].entries))
+		batch := f.batches[0]
+		lost[batch.class] = append(lost[batch.class], batch.entries...)
+		f.inFlight -= chargeFor(len(batch.entries))
 		f.batches[0], f.batches = batchInFlight{}, f.batches[1:]
 	}
-	f.prompt = append(lost, f.prompt...)
+	for c := range f.feeds {
+		f.feeds[c].again = append(lost[c], f.feeds[c].again...)
+	}
 	f.silences = min(f.silences+1, maxAckDoublings)
 }

@@ -1,5 +1,7 @@
 package pool
 
+import "slices"
+
 // A link lives inside the value that it links, so joining a list allocates nothing.
 type link[T any] struct {
 	previous, next *link[T]
@@ -12,6 +14,44 @@ func (k *link[T]) linked() bool { return k.owner != nil }
 type list[T any] struct {
 	first, last *link[T]
 	length      int
+	cursors     []*cursor[T]
+}
+
+// A cursor is a place in a list that stays good while the list changes. One that has reached the end
+// goes on with the next value to be added.
+type cursor[T any] struct {
+	list *list[T]
+	at   *link[T] // nil at the end
+}
+
+// newCursor starts at the front. Each open cursor adds a step to every change of the list.
+func (l *list[T]) newCursor() *cursor[T] {
+	c := &cursor[T]{l, l.first}
+	l.cursors = append(l.cursors, c)
+	return c
+}
+
+func (c *cursor[T]) close() {
+	c.list.cursors = slices.DeleteFunc(c.list.cursors, func(other *cursor[T]) bool { return other == c })
+}
+
+func (c *cursor[T]) rewind() { c.at = c.list.first }
+
+// peek returns nil at the end.
+func (c *cursor[T]) peek() *T {
+	if c.at == nil {
+		return nil
+	}
+	return c.at.owner
+}
+
+// next returns the value that peek would, and moves past it.
+func (c *cursor[T]) next() *T {
+	value := c.peek()
+	if value != nil {
+		c.at = c.at.next
+	}
+	return value
 }
 
 func (l *list[T]) front() *T {
@@ -22,24 +62,30 @@ func (l *list[T]) front() *T {
 }
 
 // pushBack leaves a value that is already in the list where it is.
-func (l *list[T]) pushBack(k *link[T], owner *T) { l.insert(k, owner, l.last, nil) }
-
-// pushFront leaves a value that is already in the list where it is.
-func (l *list[T]) pushFront(k *link[T], owner *T) { l.insert(k, owner, nil, l.first) }
-
-func (l *list[T]) insert(k *link[T], owner *T, previous, next *link[T]) {
+func (l *list[T]) pushBack(k *link[T], owner *T) {
 	if k.linked() {
 		return
 	}
-	*k = link[T]{previous, next, owner}
-	*l.after(previous), *l.before(next) = k, k
+	*k = link[T]{previous: l.last, owner: owner}
+	*l.after(l.last) = k
+	l.last = k
 	l.length++
+	for _, c := range l.cursors {
+		if c.at == nil {
+			c.at = k
+		}
+	}
 }
 
 // remove does nothing to a value that is not in the list.
 func (l *list[T]) remove(k *link[T]) {
 	if !k.linked() {
 		return
+	}
+	for _, c := range l.cursors {
+		if c.at == k {
+			c.at = k.next
+		}
 	}
 	*l.after(k.previous), *l.before(k.next) = k.next, k.previous
 	*k = link[T]{}

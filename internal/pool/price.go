@@ -39,11 +39,6 @@ func (set *pendingSet) executable(replacements []*entry, balance uint64) *entry 
 	return nil
 }
 
-// head returns an entry of s that the next block could execute, if there is one.
-func (set *pendingSet) head(s *sender) *entry {
-	return set.executable(s.at(s.account.Nonce), s.account.Balance)
-}
-
 func (set *pendingSet) awaitReceiver(e *entry) {
 	to := e.transfer().To()
 	if set.awaitingReceiver[to] == nil {
@@ -53,6 +48,9 @@ func (set *pendingSet) awaitReceiver(e *entry) {
 }
 
 func (set *pendingSet) stopAwaitingReceiver(e *entry) {
+	if len(set.awaitingReceiver) == 0 {
+		return
+	}
 	to := e.transfer().To()
 	delete(set.awaitingReceiver[to], e)
 	if len(set.awaitingReceiver[to]) == 0 {

@@ -49,7 +49,7 @@ func TestAPendingTransferOutlastsARiseInPriceAndBlamesNobody(t *testing.T) {
 		for range 10 {
 			require.Empty(r, r.block())
 		}
-		require.False(r, r.censored)
+		require.Zero(r, r.overdue())
 		require.Equal(r, []Wait{WaitFee, WaitReserve}, []Wait{r.waitOf(cheap), r.waitOf(dust)})
 
 		r.blockOf(paying(2, ledger.Payment{To: fresh, Amount: 10, Fee: 5}))

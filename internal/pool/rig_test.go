@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"encoding/binary"
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -23,6 +24,8 @@ const (
 	funded  = 8 // accounts from this index on have nothing
 	balance = 1_000_000
 	ample   = 1 << 30
+
+	waitLimit = 3500 * time.Millisecond // beyond which a listed gateway complains
 )
 
 var (
@@ -103,18 +106,16 @@ func (l testLedger) commit(t require.TestingT, transfers ...ledger.Transfer) *le
 	return block
 }
 
-// A rig is two gateways, a signer and a producer on one ledger, in a synctest bubble.
+// A rig is two gateways and a producer on one ledger, in a synctest bubble.
 type rig struct {
 	*testing.T
 	testLedger
 	gateways  [2]*Outbox
-	watchlist *Watchlist
 	pool      *Pool
 	producer  ledger.Key
 	turn      ledger.Turn
 	interval  time.Duration
 	blockSize int
-	censored  bool
 
 	mu        sync.Mutex
 	receivers map[ledger.Key]func(ledger.Key, []byte)
@@ -142,12 +143,10 @@ func withRig(t *testing.T, o options, test func(*rig)) {
 			r.gateways[i] = NewOutbox(r.config(name, o.outbox))
 			r.start(name, r.gateways[i].Receive, r.gateways[i].Run)
 		}
-		r.watchlist = NewWatchlist(r.config(signers.Set.Signers[0].Key, 0))
-		r.start(signers.Set.Signers[0].Key, r.watchlist.Receive, func(context.Context) error { return nil })
 		r.handOff(o.pool)
+		defer r.pass(10 * time.Second) // lets frames in flight land
+		defer r.setTamper(func([]byte) []byte { return nil })
 		test(r)
-		r.setTamper(func([]byte) []byte { return nil })
-		r.pass(time.Minute) // lets frames in flight land
 	})
 }
 
@@ -168,17 +167,52 @@ func (r *rig) handOff(capacity int) {
 	r.producer = ledger.Key{'p', byte(r.turn.Attempt)}
 	r.restartProducer(capacity)
 	for _, gateway := range r.gateways {
-		gateway.Direct(r.turn, r.producer, ledger.Key{})
+		gateway.Direct(r.turn, r.producer)
 	}
-	r.watchlist.Direct(r.turn, r.producer)
 }
 
-// nameHeir has the first gateway send to a second producer too.
-func (r *rig) nameHeir(name ledger.Key) *Pool {
-	heir := NewPool(r.config(name, 0))
-	r.start(name, heir.Receive, heir.Run)
-	r.gateways[0].Direct(r.turn, r.producer, name)
-	return heir
+// standBy starts more producers, and has the first gateway send to them too.
+func (r *rig) standBy(names ...ledger.Key) (pools []*Pool) {
+	for _, name := range names {
+		pool := NewPool(r.config(name, 0))
+		r.start(name, pool.Receive, pool.Run)
+		pools = append(pools, pool)
+	}
+	r.gateways[0].Direct(r.turn, r.producer, names...)
+	return pools
+}
+
+// promise sets the promised rate. With four listed gateways and blocks every 2 s, eight times as many transfers fill a block.
+func (r *rig) promise(rate uint32) {
+	next := *r.settings.Load()
+	next.PromisedRate = rate
+	r.settings.Store(&next)
+}
+
+// take has the same room for spare transfers as for owed ones.
+func take(p *Pool, d Draft, transfers int) []ledger.Transfer {
+	taken, _ := p.Take(d, Room{transfers, ample}, Room{transfers, ample})
+	return taken
+}
+
+func (r *rig) takeWithin(d Draft, room, spareRoom Room) []ledger.Transfer {
+	taken, _ := r.pool.Take(d, room, spareRoom)
+	return taken
+}
+
+func (r *rig) overdue() (longest time.Duration) {
+	for _, gateway := range r.gateways {
+		wait, _ := gateway.Overdue()
+		longest = max(longest, wait)
+	}
+	return longest
+}
+
+func (q *entries) all() (all []*entry) {
+	for _, p := range q.pages {
+		all = append(all, p.list...)
+	}
+	return all
 }
 
 func (r *rig) restartProducer(capacity int) {
@@ -197,7 +231,7 @@ func (r *rig) settle() { r.pass(20 * forwardEvery) }
 // block waits an interval and signs what the producer's pool gives.
 func (r *rig) block() []ledger.Transfer {
 	r.pass(r.interval)
-	return r.blockOf(r.pool.Take(r.Draft(), r.blockSize, ample)...)
+	return r.blockOf(take(r.pool, r.Draft(), r.blockSize)...)
 }
 
 func (r *rig) blockOf(transfers ...ledger.Transfer) []ledger.Transfer {
@@ -207,7 +241,6 @@ func (r *rig) blockOf(transfers ...ledger.Transfer) []ledger.Transfer {
 	for _, gateway := range r.gateways {
 		gateway.Committed(block)
 	}
-	r.censored = r.watchlist.Committed(block) || r.censored
 	return transfers
 }
 
@@ -220,17 +253,16 @@ func (r *rig) refusal(t ledger.Transfer) error {
 	return r.gateways[0].Submit(r.Context(), []ledger.Transfer{t})[0]
 }
 
-// inject hands the producer a batch from a peer, which is a listed gateway if its number is below listed.
-func (r *rig) inject(nonMember byte, transfers ...ledger.Transfer) {
-	r.pool.Receive(ledger.Key{'s', nonMember}, message{kind: kindBatch, transfers: transfers}.encode())
+// inject hands the producer a spare batch from a peer, which is a listed gateway if its number is below listed.
+func (r *rig) inject(peer byte, transfers ...ledger.Transfer) {
+	r.pool.Receive(ledger.Key{'s', peer}, message{kind: kindBatch, transfers: transfers}.encode())
 	synctest.Wait()
 }
 
-// show hands the signer a non-member's complaint.
-func (r *rig) show(nonMember byte, transfers ...ledger.Transfer) {
-	name := ledger.Key{'s', nonMember}
-	r.start(name, func(ledger.Key, []byte) {}, func(context.Context) error { return nil })
-	r.watchlist.Receive(name, message{kind: kindShow, transfers: transfers}.encode())
+// claim is inject for a batch that is called owed.
+func (r *rig) claim(peer byte, transfers ...ledger.Transfer) {
+	r.pool.Receive(ledger.Key{'s', peer}, message{kind: kindBatch, owed: true, transfers: transfers}.encode())
+	synctest.Wait()
 }
 
 func (r *rig) setTamper(tamper func([]byte) []byte) {
@@ -247,9 +279,6 @@ func (r *rig) setDelay(delay time.Duration) {
 
 func (r *rig) censor(account int) {
 	r.setTamper(func(frame []byte) []byte {
-		if frame[0] == kindShow {
-			return frame
-		}
 		return Filter(frame, func(t ledger.Transfer) bool { return t.From() != key(account) })
 	})
 }
@@ -280,13 +309,9 @@ func (p port) Send(to ledger.Key, _ peer.Lane, frame []byte) {
 	}
 }
 
-func (p port) Connected() (keys []ledger.Key) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for key := range p.receivers {
-		keys = append(keys, key)
-	}
-	return keys
+// Origin puts the peers whose keys begin alike at one address.
+func (port) Origin(key ledger.Key) netip.Prefix {
+	return netip.PrefixFrom(netip.AddrFrom4([4]byte{key[0]}), 32)
 }
 
 func (p port) Shun(key ledger.Key, _ time.Duration) {
@@ -299,7 +324,7 @@ func (p port) Shun(key ledger.Key, _ time.Duration) {
 type nowhere struct{}
 
 func (nowhere) Send(ledger.Key, peer.Lane, []byte) {}
-func (nowhere) Connected() []ledger.Key            { return nil }
+func (nowhere) Origin(ledger.Key) netip.Prefix     { return netip.Prefix{} }
 func (nowhere) Shun(ledger.Key, time.Duration)     {}
 
 // unsigned is for what does not pass a signature check, where signing would take most of the time.

@@ -6,9 +6,18 @@ type holder struct {
 	count  int
 	queued list[entry] // longest queued first
 
-	client  uint64 // in an Outbox
-	*source        // in a Pool
+	// In an Outbox:
+	client     uint64
+	spare      list[entry]  // executable and not owed, oldest first
+	turn       link[holder] // among the clients that have those; in a Pool, among the sources that have senders waiting
+	holesUntil uint64       // the height until which a refusal may have left holes in its senders' nonces
+	picks      int          // in its present turn
+	busy       bool         // it has more executable entries than a wallet would
+
+	*source // in a Pool
 }
+
+func (h *holder) executables() int { return h.count - h.queued.length }
 
 // hasMoreQueued compares by weight. A nil holder has nothing.
 func (h *holder) hasMoreQueued(other *holder) bool {

@@ -10,63 +10,100 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-const unlisted = listed // the first such peer
-
-func (r *rig) limitBlocks(transfers int) {
-	r.settings.Load().MaxBlockBytes = uint64(transfers * ledger.MinTransferBytes)
-}
-
-// fill takes from the pool as a builder does, up to the block's limit.
-func (r *rig) fill(d Draft, taken []ledger.Transfer) []ledger.Transfer {
-	return append(taken, r.pool.Take(d, ample, int(r.settings.Load().MaxBlockBytes)-ledger.TransferBytes(taken))...)
-}
-
-func TestListedGatewaysAreServedFirstAndInTurn(t *testing.T) {
+func TestAProducerTakesNothingFromAPeerThatIsNotListed(t *testing.T) {
 	withRig(t, options{}, func(r *rig) {
-		r.inject(unlisted, pay(0, 0), pay(1, 0))
-		r.inject(0, pay(2, 0), pay(3, 0), pay(4, 0))
-		r.inject(1, pay(5, 0))
-		require.Equal(r, []ledger.Transfer{pay(2, 0), pay(5, 0), pay(3, 0), pay(4, 0), pay(0, 0), pay(1, 0)}, r.block())
+		r.inject(listed, pay(0, 0))
+		r.claim(listed, forged(pay(1, 0)))
+		var checked dto.Metric
+		require.NoError(r, r.pool.metrics.checked.Write(&checked))
+		require.Zero(r, checked.GetCounter().GetValue())
+		require.Zero(r, r.pool.Len())
 	})
 }
 
-func TestWhoeverComesFirstLeavesRoomInTheBlockForAListedGateway(t *testing.T) {
+func TestWhatIsOwedGoesFirstAndGatewaysTakeTurns(t *testing.T) {
 	withRig(t, options{}, func(r *rig) {
-		r.limitBlocks(80)
-		r.inject(unlisted, payments(0, 0, 100)...)
-		d := r.Draft()
-		taken := r.fill(d, nil)
-		require.Len(r, taken, 20)
-		r.inject(0, payments(1, 0, 100)...)
-		taken = r.fill(d, taken)
-		require.Len(r, taken, 70)
-		r.inject(1, payments(2, 0, 10)...)
-		require.Equal(r, payments(2, 0, 10), r.fill(d, taken)[70:])
+		r.inject(0, pay(0, 0), pay(1, 0))
+		r.inject(1, pay(6, 0))
+		r.claim(0, pay(2, 0), pay(3, 0), pay(4, 0))
+		r.claim(1, pay(5, 0))
+		require.Equal(r, []ledger.Transfer{pay(2, 0), pay(5, 0), pay(3, 0), pay(4, 0), pay(0, 0), pay(6, 0), pay(1, 0)}, r.block())
 	})
 }
 
-func TestWhoeverComesFirstLeavesRoomInThePoolForAListedGateway(t *testing.T) {
+func TestSpareTransfersLeaveRoomInTheBlockForOwedOnes(t *testing.T) {
+	for _, spareRoom := range []Room{{20, ample}, {ample, 20 * ledger.MinTransferBytes}} {
+		withRig(t, options{}, func(r *rig) {
+			r.inject(0, payments(0, 0, 100)...)
+			d := r.Draft()
+			require.Len(r, r.takeWithin(d, Room{80, ample}, spareRoom), 20)
+			r.claim(1, payments(2, 0, 10)...)
+			r.claim(0, payments(0, 0, 22)...) // picked since they were first sent
+			require.ElementsMatch(r, append(payments(2, 0, 10), payments(0, 20, 2)...), r.takeWithin(d, Room{60, ample}, Room{}))
+		})
+	}
+}
+
+func TestWhoeverComesFirstLeavesRoomInThePoolForAnotherGateway(t *testing.T) {
 	withRig(t, options{pool: 80}, func(r *rig) {
-		r.inject(unlisted, payments(0, 0, 100)...)
-		require.Equal(r, 20, r.pool.Len())
 		r.inject(0, payments(1, 0, 100)...)
 		r.inject(1, payments(2, 0, 10)...)
-		require.Subset(r, r.block(), payments(2, 0, 10))
+		require.Equal(r, 80, r.pool.Len())
+		r.claim(0, payments(3, 0, 10)...)
+		require.Subset(r, r.block(), append(payments(2, 0, 10), payments(3, 0, 10)...))
 	})
 }
 
-func TestANonMembersJunkEvictsOnlyNonMembersJunk(t *testing.T) {
+func TestAGatewaysJunkEvictsOnlyItsOwn(t *testing.T) {
 	withRig(t, options{pool: 80}, func(r *rig) {
 		r.inject(0, pay(0, 1))
-		r.inject(unlisted, payments(funded, 0, 200)...)
-		r.inject(unlisted+1, pay(1, 0))
+		r.inject(1, payments(funded, 0, 200)...)
+		r.inject(1, pay(1, 0))
 		r.inject(0, pay(0, 0))
 		require.ElementsMatch(r, []ledger.Transfer{pay(0, 0), pay(0, 1), pay(1, 0)}, r.block())
 	})
 }
 
+// The gateway is a block ahead, and has seen the nonce that the producer has not.
+func TestJunkNeverEvictsWhatIsOwed(t *testing.T) {
+	withRig(t, options{pool: 80}, func(r *rig) {
+		r.claim(0, payments(0, 1, 30)...)
+		r.inject(1, payments(funded, 0, 200)...)
+		r.inject(0, payments(funded+1, 0, 200)...)
+		r.blockOf(pay(0, 0))
+		require.Equal(r, payments(0, 1, 30), r.block())
+	})
+}
+
+func TestALyingGatewayIsOwedNoMoreThanTwiceItsPromise(t *testing.T) {
+	withRig(t, options{}, func(r *rig) {
+		const rate = 10
+		r.promise(rate)
+		var next uint64
+		for block := range 10 {
+			r.claim(0, payments(0, next, 500)...)
+			taken := r.blockOf(r.takeWithin(r.Draft(), Room{ample, ample}, Room{})...)
+			require.LessOrEqual(r, len(taken), map[bool]int{true: rate * 12, false: 2 * rate * 2}[block == 0])
+			next += uint64(len(taken))
+			r.pass(r.interval)
+		}
+	})
+}
+
+func TestWhatWasOwedAndNeverExecutesDoesNotPileUp(t *testing.T) {
+	withRig(t, options{}, func(r *rig) {
+		const rate = 10
+		r.promise(rate)
+		for round := range uint64(30) {
+			r.claim(0, payments(funded, round*2*rate, 2*rate)...)
+			r.block()
+		}
+		require.Equal(r, rate*12, r.pool.Len())
+	})
+}
+
 // A listed gateway blames the producer for what waits, so a sender must have no way to make it wait.
-func TestSendingElsewhereFirstCannotHoldBackAListedGatewaysTransfer(t *testing.T) {
+func TestSendingElsewhereFirstCannotHoldBackAnOwedTransfer(t *testing.T) {
 	replacements := func(amount uint64) (all []ledger.Transfer) {
 		for i := range uint64(maxReplacements) {
 			all = append(all, sign(1, ledger.Payment{Amount: amount + i}))
@@ -76,9 +113,15 @@ func TestSendingElsewhereFirstCannotHoldBackAListedGatewaysTransfer(t *testing.T
 	for name, first := range map[string][]ledger.Transfer{"the same": {pay(1, 0)}, "rivals": replacements(2), "unfunded replacements": replacements(balance + 1)} {
 		withRig(t, options{}, func(r *rig) {
 			r.blockSize = 1
-			r.inject(unlisted, append(payments(0, 0, 10), first...)...)
+			r.inject(0, append(payments(0, 0, 10), first...)...)
 			r.submit(0, pay(1, 0))
 			require.Equal(r, key(1), r.block()[0].From(), name)
+		})
+		withRig(t, options{}, func(r *rig) { // at a lying gateway, behind all else that it calls owed
+			r.blockSize = 2
+			r.claim(0, append([]ledger.Transfer{pay(2, 0), pay(3, 0), pay(4, 0), pay(5, 0)}, first...)...)
+			r.submit(0, pay(1, 0))
+			require.Equal(r, key(1), r.block()[1].From(), name)
 		})
 	}
 }
@@ -92,17 +135,6 @@ func TestReplacementsAtOneListedGatewayCannotHoldBackAnothersTransfer(t *testing
 		first := sign(0, ledger.Payment{Amount: 100})
 		r.submit(1, first, pay(0, 1))
 		require.Equal(r, []ledger.Transfer{first, pay(0, 1)}, r.block())
-	})
-}
-
-func TestReplacementsThatCannotBeKeptAreNotChecked(t *testing.T) {
-	withRig(t, options{}, func(r *rig) {
-		for amount := range uint64(3 * maxReplacements) {
-			r.inject(unlisted, sign(funded, ledger.Payment{Amount: 1 + amount}))
-		}
-		var checked dto.Metric
-		require.NoError(r, r.pool.metrics.checked.Write(&checked))
-		require.EqualValues(r, maxReplacements, checked.GetCounter().GetValue())
 	})
 }
 
@@ -171,9 +203,9 @@ func TestAListedGatewayThatIsABlockAheadCanRenewItsExpiredReplacements(t *testin
 
 func TestAListedGatewaysReplacementsAreBounded(t *testing.T) {
 	withRig(t, options{}, func(r *rig) {
-		for amount := range uint64(2 * maxListedReplacements) {
+		for amount := range uint64(2 * maxSourceReplacements) {
 			r.inject(0, sign(0, ledger.Payment{Amount: 1 + amount}))
 		}
-		require.Equal(r, maxListedReplacements, r.pool.Len())
+		require.Equal(r, maxSourceReplacements, r.pool.Len())
 	})
 }

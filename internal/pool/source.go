@@ -1,82 +1,102 @@
 package pool
 
-import "github.com/tallyport/quillway/ledger"
+import (
+	"time"
 
-// A source is where a Pool's entries came from: one listed gateway, or everyone else together.
+	"github.com/tallyport/quillway/ledger"
+)
+
+// A producer takes a gateway's word for what is owed, but only up to twice the promised rate, with a burst of
+// owedBurst. An honest gateway stays well within that. What a liar claims beyond it is treated as spare, or
+// it could overrun the signers and have every producer blamed.
+const owedBurst = 3 * promiseDepth
+
+// A gateway is a Pool's record of one listed gateway.
+type gateway struct {
+	owed, spare *holder
+
+	rate   float64 // that is promised
+	most   int     // of owed entries
+	claims bucket
+}
+
+// owes reports whether the gateway may call one more transfer owed, and if so counts it.
+func (g *gateway) owes(now moment) bool {
+	g.claims.fill(now.time, 2*g.rate, float64(g.most))
+	return g.claims.take()
+}
+
+// A bucket limits a rate, and allows a burst.
+type bucket struct {
+	tokens   float64
+	filledAt time.Duration
+}
+
+func (b *bucket) fill(now time.Duration, perSecond, burst float64) {
+	if now > b.filledAt {
+		b.tokens, b.filledAt = min(b.tokens+perSecond*(now-b.filledAt).Seconds(), burst), now
+	}
+}
+
+func (b *bucket) take() bool {
+	if b.tokens < 1 {
+		return false
+	}
+	b.tokens--
+	return true
+}
+
+// A source is the owed or the spare part of what one gateway has brought to a Pool.
 type source struct {
-	listed   bool
-	arrivals list[entry]  // oldest first
-	oldest   *link[entry] // takeOldest has already tried every entry before it
-	senders  list[sender] // those who may have something for the draft, served in turn
-	turn     link[holder] // among the listed gateways that have such senders
-
-	takenBytes int  // into the present draft
-	byAge      bool // its last turn went to its oldest entry
+	owed     bool
+	arrivals list[entry]    // oldest first
+	oldest   *cursor[entry] // takeOldest has already tried every entry before it
+	senders  list[sender]   // those who may have something for the draft, served in turn
+	byAge    bool           // its last turn went to its oldest entry
 }
 
-func newSource(listed bool) *holder { return &holder{weight: 1, source: &source{listed: listed}} }
-
-func (s *source) append(e *entry) {
-	s.arrivals.pushBack(&e.arrived, e)
-	if s.oldest == nil {
-		s.oldest = &e.arrived
-	}
+func (p *Pool) newSource(owed bool) *holder {
+	h := &holder{weight: 1, source: &source{owed: owed}}
+	h.oldest = h.arrivals.newCursor()
+	p.sources = append(p.sources, h)
+	return h
 }
 
-func (s *source) forget(e *entry) {
-	if s.oldest == &e.arrived {
-		s.oldest = e.arrived.next
+func (p *Pool) gatewayOf(peer ledger.Key) *gateway {
+	g := p.gateways[peer]
+	if g == nil {
+		g = &gateway{owed: p.newSource(true), spare: p.newSource(false), claims: bucket{filledAt: -owedBurst}}
+		p.gateways[peer] = g
 	}
-	s.arrivals.remove(&e.arrived)
+	g.rate = float64(p.config.Ledger.Tip().Settings.PromisedRate)
+	g.most = int(g.rate * owedBurst.Seconds())
+	return g
 }
 
-// hasShare says whether a source that has some of a pool, or of a block, may have more. Unlisted
-// peers get a quarter at most, unless the network lists nobody.
-func (s *source) hasShare(own, used, capacity, listedGateways int) bool {
-	switch {
-	case listedGateways == 0:
-		return true
-	case s.listed:
-		return !crowded(used, capacity) || own < capacity/listedGateways
-	default:
-		return !crowded(used, capacity) && own < capacity/4
+// arrive makes an entry the newest of its holder's.
+func (p *Pool) arrive(e *entry) {
+	s, from := e.sender, e.holder
+	from.arrivals.pushBack(&e.ordered, e)
+	if from.owed || s.broughtBy == nil || !s.broughtBy.owed {
+		s.broughtBy = from
 	}
+	p.wakeAt(s, from)
 }
 
-// sourceOf returns the holder that a peer's entries are charged to. The caller holds p.mu.
-func (p *Pool) sourceOf(peer ledger.Key) *holder {
-	if !p.config.Ledger.Tip().Settings.Gateways.Has(peer) {
-		return p.unlisted
-	}
-	if p.listed[peer] == nil {
-		p.listed[peer] = newSource(true)
-	}
-	return p.listed[peer]
-}
-
-// creditToListed moves an entry that an unlisted peer brought first to the listed gateway that now brings it.
-// Otherwise that gateway would see it wait behind unlisted traffic, and blame the producer.
-func (p *Pool) creditToListed(e *entry, from *holder) {
-	if !from.listed || e.holder.listed {
-		return
-	}
-	e.holder.forget(e)
-	p.pending.reassign(e, from)
-	from.append(e)
-	e.sender.listedBy = from
-	p.wake(e.sender)
-}
-
-// wake puts a sender in a source's line, to be served by Take. If that is not the source of its next transfer,
-// takeNext moves it.
+// wake has Take look at a sender again. It may be nil.
 func (p *Pool) wake(s *sender) {
-	switch {
-	case s == nil || s.waitsAt != nil && (s.waitsAt.listed || s.listedBy == nil):
-	case s.listedBy != nil:
-		p.queue(s, s.listedBy)
-	default:
-		p.queue(s, p.unlisted)
+	if s != nil && s.waitsAt == nil {
+		p.queue(s, s.broughtBy)
 	}
+}
+
+// wakeAt is wake for a sender that has an entry from a source. If that entry is owed, the sender does not
+// wait in a line for spare ones. If it is not the sender's next, takeNext moves the sender on.
+func (p *Pool) wakeAt(s *sender, from *holder) {
+	if from.owed && (s.waitsAt == nil || !s.waitsAt.owed || s.waitsAt.count > from.count+1) {
+		p.queue(s, from)
+	}
+	p.wake(s)
 }
 
 // queue puts a sender at the back of a source's line.
@@ -84,26 +104,19 @@ func (p *Pool) queue(s *sender, at *holder) {
 	s.leaveLine()
 	s.waitsAt = at
 	at.senders.pushBack(&s.line, s)
-	if at.listed {
-		p.turns.pushBack(&at.turn, at)
+	p.turnsOf(at).pushBack(&at.turn, at)
+}
+
+func (p *Pool) turnsOf(source *holder) *list[holder] {
+	if source.owed {
+		return &p.owedTurns
 	}
+	return &p.spareTurns
 }
 
 func (s *sender) leaveLine() {
 	if s.waitsAt != nil {
 		s.waitsAt.senders.remove(&s.line)
 		s.waitsAt = nil
-	}
-}
-
-// rewind puts the senders of a source at the front of its line, in the order that they came.
-func (h *holder) rewind() {
-	h.oldest = h.arrivals.first
-	for k := h.arrivals.last; k != nil; k = k.previous {
-		if s := k.owner.sender; s.hasExecutable() {
-			s.leaveLine()
-			s.waitsAt = h
-			h.senders.pushFront(&s.line, s)
-		}
 	}
 }

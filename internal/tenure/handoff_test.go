@@ -480,6 +480,25 @@ func TestOnlyAListedGatewayThatHasBeenInTouchComplainsOfALongWait(t *testing.T) 
 	})
 }
 
+func TestAfterAnOutageAGatewayKeepsQuietForTheDrainAndNoLonger(t *testing.T) {
+	drain := tenure.DefaultTiming.Drain
+	for quiet, complains := range map[time.Duration]bool{drain - 1: false, drain: true} {
+		o := newObserver(t, func(s *subject) { s.config.Role, s.config.Self = tenure.Gateway, listed[0] })
+		o.enter(0)
+		for i := 1; i < 3; i++ {
+			o.step(tenure.Disconnected{Peer: o.signer(i)})
+		}
+		o.wait(time.Minute)
+		o.step(tenure.Waited{Longest: time.Minute})
+		for i := 1; i < 3; i++ {
+			o.step(tenure.Connected{Peer: o.signer(i)})
+		}
+		o.wait(quiet)
+		o.step(tenure.Waited{Longest: 10 * time.Second}) // however fast the backlog has shrunk
+		require.Equal(t, complains, len(sent[*tenure.Complaint](o.subject)) > 0)
+	}
+}
+
 func TestClosedLinksSilenceAGatewayOnlyOnceBlocksHaveStopped(t *testing.T) {
 	for pause, complains := range map[time.Duration]bool{2 * waitLimit: true, 2*waitLimit + 1: false} {
 		o := newObserver(t, func(s *subject) { s.config.Role, s.config.Self = tenure.Gateway, listed[0] })

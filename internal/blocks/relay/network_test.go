@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"net/netip"
 	"sync"
 	"testing"
 	"time"
@@ -135,6 +136,8 @@ func (n *node) Connected() (keys []ledger.Key) {
 	}
 	return keys
 }
+
+func (*node) Origin(ledger.Key) netip.Prefix { return netip.Prefix{} }
 
 func (n *node) RoundTrip(key ledger.Key) time.Duration {
 	return roundTripMS[n.region][n.net.byKey[key].region] * time.Millisecond

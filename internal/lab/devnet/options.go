@@ -90,7 +90,8 @@ func (o Options) check() error {
 	case o.MinFee >= o.Balance || o.Reserve >= o.Balance-o.MinFee:
 		return errors.New("no account could pay; keep --min-fee and --reserve together below --balance")
 	}
-	return nil
+	settings := ledger.Settings{MaxBlockBytes: o.MaxBlockBytes, PromisedRate: o.PromisedRate, Gateways: make(ledger.Members, o.Gateways)}
+	return settings.CheckPromises(o.BlockInterval)
 }
 
 const portsPerNode = 2 // for peers, and for HTTP

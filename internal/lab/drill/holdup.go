@@ -36,7 +36,7 @@ func init() {
 	register(
 		hostile("stalling-producer", "The producer collects half the signers' complaints, and then the other half's", liar.Stall, stallingProducer),
 		hostile("squatting-producer", "The producer uses all of every deadline, and tries to outlast lost elections", liar.Squat, squattingProducer),
-		hostile("throttling-producer", "The producer includes only what signers watch, or takes everything late", liar.Throttle, throttlingProducer),
+		hostile("throttling-producer", "The producer makes empty blocks, or takes everything late", liar.Throttle, throttlingProducer),
 		bought,
 	)
 }

@@ -26,13 +26,13 @@ const (
 	callPiece  = 0x44
 )
 
-// JunkBatches has 84 keys send the producers well-signed transfers from empty accounts. They expire
-// at no height and can never execute, and half of them are one rival too many for their nonces.
+// JunkBatches has 84 keys send the producers and the listed gateways well-signed transfers from empty accounts.
+// They expire at no height and can never execute, and half of them are one rival too many for their nonces.
 func JunkBatches(ctx context.Context, t Target) error {
 	const batches = 2 * 4 // twice the rivals that a pool keeps
 	var frames [batches][]byte
 	for i := range frames {
-		frames[i] = binary.BigEndian.AppendUint32([]byte{frameBatch, 0, 0, 0, 0, 0, 0, 0, 1}, ledger.BatchSize)
+		frames[i] = binary.BigEndian.AppendUint32([]byte{frameBatch, 0, 0, 0, 0, 0, 0, 0, 1, 0}, ledger.BatchSize)
 	}
 	for range ledger.BatchSize {
 		_, nobody, _ := ed25519.GenerateKey(nil) // it never fails
@@ -44,7 +44,7 @@ func JunkBatches(ctx context.Context, t Target) error {
 	var sent atomic.Uint32
 	send := func(p *puppet, to ledger.Key) { p.Send(to, peer.Bulk, frames[sent.Add(1)%batches]) }
 	return t.play(ctx, plan{
-		keys: 84, victims: t.producers(),
+		keys: 84, victims: append(t.producers(), t.gateways()...),
 		pester: func(ctx context.Context, p *puppet, victim ledger.Key) {
 			if len(p.Connected()) > 0 && sent.Load() < 1<<10 { // from then on each ack brings the next
 				send(p, victim)

@@ -49,6 +49,10 @@ func (t Target) everyone() []peer.Member {
 	for _, s := range signers[:min(len(signers), maxSigners)] {
 		victims = append(victims, peer.Member{Key: s.Key, Address: s.Address})
 	}
+	return append(victims, t.gateways()...)
+}
+
+func (t Target) gateways() (victims []peer.Member) {
 	for _, g := range t.Genesis.Settings.Gateways {
 		victims = append(victims, peer.Member{Key: g.Key, Address: g.Address})
 	}

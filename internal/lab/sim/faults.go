@@ -37,7 +37,7 @@ var faults = []fault{
 	}},
 	{"lone witness", (*world).loneWitness},
 	{"lone witness", (*world).loneWitness},
-	{"censoring", (*world).reportCensoring},
+	{"private cause", (*world).giveCause},
 	{"reorg", func(w *world, _ *node) func() { w.reorg(1 + w.dice.IntN(3)); return nil }},
 	{"base tie", func(w *world, _ *node) func() { w.tie(w.dice.some()); return w.withhold() }},
 	{"withheld base", func(w *world, _ *node) func() { return w.withhold() }},
@@ -177,12 +177,12 @@ func (w *world) spoilWeather(*node) func() {
 	return func() { w.network.weather = weather{} }
 }
 
-// reportCensoring stands in for the watchlists of some signers, whether they are right or not.
-func (w *world) reportCensoring(*node) func() {
+// giveCause gives only some signers cause to end the turn, as a producer does that resigns to them alone.
+func (w *world) giveCause(*node) func() {
 	watchers := w.dice.some()
 	for _, n := range w.nodes {
 		if n.state.Mandate != nil && watchers.has(n.id) {
-			n.post(w.delay(), tenure.Censored{Turn: n.state.Mandate.Turn})
+			n.post(w.delay(), tenure.Received{From: n.state.Mandate.Producer().Key, Message: &tenure.Heartbeat{Turn: n.state.Mandate.Turn, Resigned: true}})
 		}
 	}
 	return nil

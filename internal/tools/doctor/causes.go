@@ -92,7 +92,7 @@ var troubles = map[ledger.Cause]string{
 	ledger.CauseResigned:    "the acting producer has given up",
 	ledger.CauseInvalid:     "the acting producer proposed an invalid block",
 	ledger.CauseEquivocated: "the acting producer proposed two blocks for one height",
-	ledger.CauseCensored:    "the acting producer leaves out transfers, or an approved change",
+	ledger.CauseCensored:    "the acting producer leaves out an approved change",
 	ledger.CauseBacklog:     "the acting producer keeps a listed gateway's wallets waiting",
 	ledger.CausePassedOver:  "the turn is passing to a standing producer",
 }

@@ -56,7 +56,8 @@ func settings() *ledger.Genesis {
 }
 
 func smallest(t *testing.T) []string {
-	return []string{descriptorOf(t, newNode(t, service.Signer, "s")), descriptorOf(t, newNode(t, service.Producer, "p"))}
+	return []string{descriptorOf(t, newNode(t, service.Signer, "s")), descriptorOf(t, newNode(t, service.Producer, "p")),
+		descriptorOf(t, newNode(t, service.Gateway, "h"))}
 }
 
 func TestAGenesisOpensWithExactlyTheRowsOfTheFile(t *testing.T) {
@@ -115,6 +116,7 @@ func TestABadDescriptorIsNamedByItsFile(t *testing.T) {
 		good[0] + " both have the key":           {good[0], good[0], good[1]},
 		"both have the address s:7100":           {good[0], other("s"), good[1]},
 		"of 1 to 8 producers, not 0":             {good[0]},
+		"no gateway is listed":                   {good[0], good[1]},
 		"1 to 1024 signers, not 0":               {good[1]},
 		"(heavy): it holds more than 30% of the": {good[0], other("b"), other("c"), descriptorOf(t, heavy), good[1]},
 	} {
@@ -126,7 +128,7 @@ func TestTheFounderChoosesWhoStandsAndWhichGatewaysAreListed(t *testing.T) {
 	first, gateway := smallest(t), descriptorOf(t, newNode(t, service.Gateway, "g"))
 	chosen := descriptorOf(t, newNode(t, service.Producer, "q"))
 	genesis := settings()
-	require.NoError(t, Found(t.Context(), genesis, Descriptors{Nodes: append(first, "east="+gateway), Standing: []string{"bolt=" + chosen}}, rows(t, "A,1"), t.TempDir()))
+	require.NoError(t, Found(t.Context(), genesis, Descriptors{Nodes: append(first[:2:2], "east="+gateway), Standing: []string{"bolt=" + chosen}}, rows(t, "A,1"), t.TempDir()))
 	require.Len(t, genesis.Ranking, 2)
 	require.Equal(t, ledger.Members{{Name: "bolt", Key: genesis.Ranking[1].Key, Address: "q:7100"}}, genesis.Settings.Standing)
 	require.Len(t, genesis.Settings.Gateways, 1)

@@ -30,7 +30,7 @@ func Found(ctx context.Context, genesis *ledger.Genesis, descriptors Descriptors
 		return err
 	}
 	// Check everything else first, since reading the balances takes minutes.
-	if err := genesis.Validate(); err != nil {
+	if err := cmp.Or(genesis.Validate(), genesis.Settings.CheckPromises(genesis.BlockInterval())); err != nil {
 		return err
 	}
 	if err := os.MkdirAll(dir, 0o755); err != nil {

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
@@ -25,6 +26,7 @@ type Proposal struct {
 
 	chainID  ledger.Hash
 	opening  ledger.Opening
+	interval time.Duration
 	switches []ledger.Signed
 }
 
@@ -78,7 +80,7 @@ func follow(genesis *ledger.Genesis, switches []ledger.Signed) (*Proposal, error
 	}
 	return &Proposal{
 		Current: lineage.At(math.MaxUint64), CurrentSettings: lineage.SettingsAt(math.MaxUint64),
-		chainID: genesis.ChainID(), opening: genesis.Opening, switches: switches,
+		chainID: genesis.ChainID(), opening: genesis.Opening, interval: genesis.BlockInterval(), switches: switches,
 	}, nil
 }
 

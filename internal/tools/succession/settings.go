@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tallyport/quillway/ledger"
 )
@@ -68,7 +69,22 @@ func (p *Proposal) checkSettings() error {
 	if supply := p.opening.Supply; p.Settings.MinFee >= supply || p.Settings.Reserve >= supply-p.Settings.MinFee {
 		return fmt.Errorf("nobody could ever pay: the least fee and the reserve add up to the whole supply of %d", supply)
 	}
+	if changesPromises(p.CurrentSettings, p.Settings) {
+		return p.Settings.CheckPromises(p.interval)
+	}
 	return nil
+}
+
+func changesPromises(old, next *ledger.Settings) bool {
+	return next.PromisedRate != old.PromisedRate || len(next.Gateways) != len(old.Gateways) || next.MaxBlockBytes != old.MaxBlockBytes
+}
+
+// DescribePromises gives the sum of the promises to the listed gateways, which signers must be able to check.
+func DescribePromises(s *ledger.Settings, interval time.Duration) string {
+	perBlock := s.PromisedPerBlock(interval)
+	return fmt.Sprintf("The promises to the listed gateways add up to %d transfers a second: %d in each block, or %.0f%% of the largest.\n"+
+		"The slowest quorum of signers must be able to check that many, with time to spare.\n",
+		int(s.PromisedRate)*len(s.Gateways), perBlock, 100*float64(perBlock*ledger.MaxTransferBytes)/float64(s.MaxBlockBytes))
 }
 
 // describeSettings says every way in which the two settings differ.
@@ -84,6 +100,9 @@ func (p *Proposal) describeSettings() string {
 	}
 	if !bytes.Equal(next.More, old.More) {
 		text += fmt.Sprintf("\nSettings that this program cannot read would change, to %x.\n", []byte(next.More))
+	}
+	if changesPromises(old, next) {
+		text += "\n" + DescribePromises(next, p.interval)
 	}
 	if next.MinFee != old.MinFee || next.Reserve != old.Reserve {
 		text += "\n" + DescribeBounds(p.opening, next)

@@ -207,12 +207,14 @@ func TestAnApprovalOfOneFeeIsNoneOfAnother(t *testing.T) {
 
 func TestSettingsThatAreUnfitAreNotProposed(t *testing.T) {
 	for advice, edits := range map[string]SettingsEdits{
-		"1 to 4 standing":  {Standing: MemberEdits{Remove: []string{"producer"}}},
-		"0 of the listed":  {Gateways: MemberEdits{Remove: []string{"nobody"}}},
-		"its key twice":    {Gateways: MemberEdits{Add: genesis.Settings.Standing}},
-		"max_block_bytes":  {MaxBlockBytes: new(uint64(1))},
-		"rule_version":     {RuleVersion: new(uint32(0))},
-		"the whole supply": {Reserve: new(uint64(1e12))},
+		"1 to 4 standing":         {Standing: MemberEdits{Remove: []string{"producer"}}},
+		"0 of the listed":         {Gateways: MemberEdits{Remove: []string{"nobody"}}},
+		"its key twice":           {Gateways: MemberEdits{Add: genesis.Settings.Standing}},
+		"max_block_bytes":         {MaxBlockBytes: new(uint64(1))},
+		"lower the promised rate": {PromisedRate: new(uint32(1e9)), Gateways: MemberEdits{Add: ledger.Members{{Name: "g", Key: ledger.Key{1}}}}},
+		"no gateway is listed":    {PromisedRate: new(uint32(1))},
+		"rule_version":            {RuleVersion: new(uint32(0))},
+		"the whole supply":        {Reserve: new(uint64(1e12))},
 	} {
 		_, err := Propose(genesis, nil, Edits{Settings: edits})
 		require.ErrorContains(t, err, advice)

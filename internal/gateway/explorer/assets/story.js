@@ -12,7 +12,7 @@ const FAILURES = {
   resigned: 'resigned',
   invalid: 'proposed an invalid block',
   equivocated: 'proposed two blocks for one height',
-  censored: 'left out a transfer or an approved change',
+  censored: 'left out an approved change',
   backlog: 'kept wallets waiting',
   passed_over: 'lost its turn',
 };

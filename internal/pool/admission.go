@@ -1,0 +1,152 @@
+package pool
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+// While blocks are full, an outbox holds about what the next two will take from it, and refuses the rest before it
+// checks a signature. A longer queue would confirm nothing sooner, and its wallets would time out and send it all
+// again. At other times only memory bounds it. Otherwise a stranger could have honest senders refused for nothing,
+// with transfers that seem executable here and never confirm.
+const (
+	// A client with fewer entries than this is a wallet, and is refused only for lack of memory.
+	walletEntries = 16
+	leastRoom     = 8 * time.Second // of the promised rate
+	// While each block takes more than the last, the chain has yet to show what it can do, and the room is
+	// reckoned for this much more growth at most. So a step from rest is not taken for a flood.
+	mostGrowth = 4
+	// A refusal leaves a hole in its sender's nonces, and what follows would be checked only to wait. So for this many
+	// blocks after one, its client may hold only a quarter of its share behind holes.
+	holeBlocks = 3
+)
+
+// admission is an Outbox's measure of how much it should hold.
+type admission struct {
+	full    bool          // one of the last two blocks carried all the gateways' promises
+	wasFull bool          // the last one did
+	taken   int           // from this outbox, by the last block
+	blockAt time.Duration // when that came
+	// outage is room for the promised rate through the last stall, so that its backlog is not taken for a flood.
+	// It shrinks as fast as it grew.
+	outage int
+	busy   int // holders that are not wallets
+	room   int // for executable entries, as of the last block
+
+	shedding atomic.Bool // something has been refused, and blocks have been full ever since; read without the lock
+}
+
+// note keeps count of the busy holders. Queued entries make nobody busy, so they shrink nobody else's share.
+func (a *admission) note(h *holder, executables int) {
+	switch busy := executables >= walletEntries; {
+	case busy && !h.busy:
+		h.busy, a.busy = true, a.busy+1
+	case !busy && h.busy:
+		h.busy, a.busy = false, a.busy-1
+	}
+}
+
+// resize follows a block that carried so many transfers, and took so many of them from this outbox.
+func (o *Outbox) resize(carried, taken int) {
+	a, now, interval := &o.admission, o.pending.now().time, o.config.Genesis.BlockInterval()
+	full := carried >= o.config.Ledger.Tip().Settings.PromisedPerBlock(interval)
+	a.outage = min(max(a.outage+o.promised(now-a.blockAt-2*interval), 0), o.pending.executables.length)
+	next := min(taken*taken/max(a.taken, 1), mostGrowth*taken)
+	a.room = 2 * max(next, taken, a.taken)
+	a.full, a.wasFull, a.taken, a.blockAt = full || a.wasFull, full, taken, now
+	if !a.full {
+		a.shedding.Store(false)
+	}
+}
+
+// A gate judges the transfers of one call, under the outbox's lock. They have yet to be added, so it keeps count
+// of those that it has let through.
+type gate struct {
+	*Outbox
+	ends       map[ledger.Key]uint64 // of senders' runs, with those
+	extensions int
+
+	// Of the client that it saw last, which in a batch is the only one:
+	client                 Client
+	ownExtensions, ownGaps int
+}
+
+// admits refuses a client that holds its share if the outbox has no room, or if the transfer could not execute
+// and the client holds as many of that kind as it may.
+//
+// A refusal in the middle of a sender's nonces would strand the later ones, so there the limits are doubled.
+// They are not lifted, because a client can make holes at will.
+func (g *gate) admits(t ledger.Transfer, client Client) bool {
+	a := &g.admission
+	if !a.full || client == (Client{}) {
+		return true
+	}
+	if client != g.client {
+		g.client, g.ownExtensions, g.ownGaps = client, 0, 0
+	}
+	// An outage that has just begun must refuse nobody, though the last blocks were full.
+	stalled := max(g.pending.now().time-a.blockAt-g.config.Genesis.BlockInterval(), 0)
+	room := max(a.room, g.promised(leastRoom)) + a.outage + g.promised(stalled)
+	share := max(min(room/(a.busy+1)*max(int(client.Weight), 1), room), walletEntries)
+	s, h := g.pending.senders[t.From()], g.holders[client.ID]
+	if h == nil {
+		h = new(holder)
+	}
+	if s != nil && s.holdsAfter(t.Nonce()) {
+		share *= 2
+	}
+	if g.pending.executables.length+g.extensions >= room && h.executables()+g.ownExtensions >= share {
+		h.holesUntil = g.pending.height + holeBlocks
+		return g.refuse()
+	}
+	if g.extends(s, t) {
+		g.extensions, g.ownExtensions = g.extensions+1, g.ownExtensions+1
+		return true
+	}
+	if g.pending.height < h.holesUntil {
+		share = max(share/4, walletEntries)
+	}
+	if h.queued.length+g.ownGaps >= share {
+		return g.refuse()
+	}
+	g.ownGaps++
+	return true
+}
+
+// extends reports whether all of a sender's earlier nonces are here or spent. The sender may be nil.
+func (g *gate) extends(s *sender, t ledger.Transfer) bool {
+	end, known := g.ends[t.From()]
+	if !known && s != nil {
+		end = s.end
+	} else if !known {
+		account, _ := g.config.Ledger.Account(t.From())
+		end = account.Nonce
+	}
+	if t.Nonce() != end {
+		return t.Nonce() < end
+	}
+	if g.ends == nil {
+		g.ends = map[ledger.Key]uint64{}
+	}
+	g.ends[t.From()] = end + 1
+	return true
+}
+
+func (g *gate) refuse() bool {
+	g.admission.shedding.Store(true)
+	g.metrics.shed.Inc()
+	return false
+}
+
+// Shedding reports whether the outbox has refused anything since blocks became full. It takes no lock.
+func (o *Outbox) Shedding() bool { return o.admission.shedding.Load() }
+
+// Refuses reports whether SubmitFrom would now refuse a transfer because blocks are full.
+func (o *Outbox) Refuses(t ledger.Transfer, client Client) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	gate := gate{Outbox: o}
+	return o.pending.find(t) == nil && !o.spent(t) && !gate.admits(t, client)
+}

@@ -1,0 +1,106 @@
+package pool
+
+import "time"
+
+// How long a transfer waits depends on how many are ahead of it, which strangers choose. So in full blocks a
+// producer cannot answer for every wait. It answers for what it owes: each listed gateway's transfers, up to
+// Settings.PromisedRate. The gateway picks them, from its clients in turn, so a producer cannot keep its promise
+// with transfers of its own choosing. Below the promised rate, every transfer is owed as it comes. The rest
+// are spare, and fill what room is left.
+const (
+	promiseBurst = time.Second     // of the rate may be saved up
+	promiseDepth = 4 * time.Second // of it may be owed at once, as after an outage
+)
+
+// promises is an Outbox's account of what it is owed. Each executable entry is in owed, or in its holder's spare.
+//
+// Invariant: a sender's owed entries come before its spare ones, so that none waits for a spare one.
+type promises struct {
+	owed   list[entry]  // longest owed first
+	turns  list[holder] // the clients that have spare entries
+	credit bucket
+}
+
+func (e *entry) isOwed() bool { return e.ordered.linked() }
+
+// promised is how many transfers one gateway is promised in a period.
+func (o *Outbox) promised(period time.Duration) int {
+	return int(float64(o.config.Ledger.Tip().Settings.PromisedRate) * period.Seconds())
+}
+
+func (o *Outbox) counted(e *entry) {
+	e.holder.spare.pushBack(&e.held, e)
+	o.promises.turns.pushBack(&e.holder.turn, e.holder)
+	o.admission.note(e.holder, e.holder.executables())
+}
+
+func (o *Outbox) uncounted(e *entry) {
+	o.promises.owed.remove(&e.ordered)
+	o.leaveSpare(e)
+	o.admission.note(e.holder, e.holder.executables()-1)
+}
+
+func (o *Outbox) leaveSpare(e *entry) {
+	e.holder.spare.remove(&e.held)
+	if e.holder.spare.length == 0 {
+		o.promises.turns.remove(&e.holder.turn)
+	}
+}
+
+// promise makes spare entries owed, as far as the promised rate allows. A client's turn is as many entries
+// as its weight. The work is bounded by promiseBurst.
+func (o *Outbox) promise() {
+	p, now, depth := &o.promises, o.pending.now().time, o.promised(promiseDepth)
+	p.credit.fill(now, float64(o.promised(time.Second)), float64(o.promised(promiseBurst)))
+	before := p.owed.length
+	for p.turns.length > 0 && p.owed.length < depth && p.credit.take() {
+		h := p.turns.front()
+		if h.picks++; h.picks >= h.weight {
+			h.picks = 0
+			p.turns.remove(&h.turn)
+			p.turns.pushBack(&h.turn, h)
+		}
+		// The sender's earlier nonces may have come through another client.
+		e := h.spare.front()
+		s := e.sender
+		if next := max(s.owedEnd, s.account.Nonce); next <= e.nonce && next < s.end {
+			e, s.owedEnd = s.counted(next), next+1
+		}
+		o.leaveSpare(e)
+		e.owedAt = now
+		p.owed.pushBack(&e.ordered, e)
+	}
+	o.metrics.owed.Add(float64(p.owed.length - before))
+}
+
+// Backlog says how long the oldest executable transfer has been executable.
+func (o *Outbox) Backlog() time.Duration {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.backlog()
+}
+
+func (o *Outbox) backlog() time.Duration {
+	if oldest := o.pending.executables.front(); oldest != nil {
+		return o.pending.now().time - oldest.since.time
+	}
+	return 0
+}
+
+// Overdue returns the longest wait that the producer must answer for, and the height of the last block that
+// the outbox has seen.
+//
+// What is owed always counts, since a producer can fill blocks with its own transfers. Spare transfers count too
+// unless blocks are full, since transfers that never confirm can use up the promise for nothing.
+func (o *Outbox) Overdue() (wait time.Duration, height uint64) {
+	o.settling.Lock()
+	defer o.settling.Unlock()
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if !o.admission.full {
+		wait = o.backlog()
+	} else if oldest := o.promises.owed.front(); oldest != nil {
+		wait = o.pending.now().time - oldest.owedAt
+	}
+	return wait, o.pending.height
+}

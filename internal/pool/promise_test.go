@@ -1,0 +1,269 @@
+package pool
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+// The clock in these tests is the bubble's, so their times are the protocol's and not the machine's.
+
+const (
+	promisedRate = 10
+	promisedEach = 2 * promisedRate // to one gateway, in a block
+	fullBlock    = 4 * promisedEach
+)
+
+// offer submits a sender's next transfers as one client, and returns the nonce of the first that was refused.
+func (r *rig) offer(client uint64, from int, nonce uint64, count int) uint64 {
+	errs := r.submitAs(client, payments(from, nonce, count)...)
+	if i := slices.IndexFunc(errs, func(err error) bool { return err != nil }); i >= 0 {
+		require.NotContains(r, errs[i:], nil, "a refusal in the middle of a sender's nonces")
+		return nonce + uint64(i)
+	}
+	return nonce + uint64(count)
+}
+
+// flooded has a client offer the first gateway five full blocks in each interval, while a wallet pays once in each.
+// It returns the longest wait that a gateway held against the producer, and how many of its ten the wallet paid.
+func flooded(t *testing.T, produce func(*rig) []ledger.Transfer) (overdue time.Duration, paid uint64) {
+	withRig(t, options{}, func(r *rig) {
+		r.promise(promisedRate)
+		var next uint64
+		for block := range uint64(10) {
+			next = r.offer(1, 0, next, 5*fullBlock)
+			require.NoError(r, r.submitAs(2, pay(1, block))[0])
+			r.pass(r.interval)
+			overdue = max(overdue, r.overdue())
+			r.blockOf(produce(r)...)
+		}
+		wallet, _ := r.Account(key(1))
+		paid = wallet.Nonce
+	})
+	return overdue, paid
+}
+
+func TestAFloodGivesNoCauseAgainstAnHonestProducerAndDelaysNoWallet(t *testing.T) {
+	overdue, paid := flooded(t, func(r *rig) []ledger.Transfer { return take(r.pool, r.Draft(), fullBlock) })
+	require.Less(t, overdue, waitLimit)
+	require.EqualValues(t, 10, paid)
+}
+
+func TestAProducerCannotKeepItsPromiseWithTransfersOfItsOwnChoosing(t *testing.T) {
+	overdue, paid := flooded(t, func(r *rig) []ledger.Transfer {
+		taken := slices.DeleteFunc(take(r.pool, r.Draft(), 2*fullBlock), func(t ledger.Transfer) bool { return t.From() == key(1) })
+		require.GreaterOrEqual(r, len(taken), fullBlock)
+		return taken
+	})
+	require.Greater(t, overdue, waitLimit)
+	require.Zero(t, paid)
+}
+
+func TestAProducerAnswersForSpareTransfersUnlessItsBlocksAreFull(t *testing.T) {
+	overdue, _ := flooded(t, func(r *rig) []ledger.Transfer { return take(r.pool, r.Draft(), fullBlock-1) })
+	require.Greater(t, overdue, waitLimit)
+}
+
+func TestOneSmallBlockAmongFullOnesIsNoCause(t *testing.T) {
+	block := 0
+	overdue, _ := flooded(t, func(r *rig) []ledger.Transfer {
+		block++
+		return take(r.pool, r.Draft(), fullBlock-1+block%2)
+	})
+	require.Less(t, overdue, waitLimit)
+}
+
+func TestAProducerThatFillsBlocksItselfStillOwesThePromisedRate(t *testing.T) {
+	for share, blamed := range map[int]bool{promisedEach / 2: true, 2 * promisedEach: false} {
+		var own uint64
+		overdue, _ := flooded(t, func(r *rig) []ledger.Transfer {
+			own += fullBlock
+			return append(take(r.pool, r.Draft(), share), payments(7, own-fullBlock, fullBlock)...)
+		})
+		require.Equal(t, blamed, overdue > waitLimit, "with %d in each block", share)
+	}
+}
+
+func TestACensorGivesCauseWithinTheLimitAndItsSuccessorConfirms(t *testing.T) {
+	for _, interval := range []time.Duration{100 * time.Millisecond, 2 * time.Second} {
+		for _, decoys := range []int{0, 5 * fullBlock} { // from many clients, and the censor includes them
+			withRig(t, options{}, func(r *rig) {
+				r.promise(promisedRate)
+				r.interval = interval
+				r.setDelay(120 * time.Millisecond)
+				r.censor(0)
+				var next uint64
+				decoy := func() {
+					for client := range uint64(5) {
+						next = r.offer(10+client, 1, next, decoys/5)
+					}
+				}
+				decoy()
+				start := time.Now()
+				require.NoError(r, r.submitAs(1, pay(0, 0))[0])
+				for r.overdue() <= waitLimit {
+					require.Less(r, time.Since(start), waitLimit+2*time.Second)
+					require.NotContains(r, r.block(), pay(0, 0))
+					decoy()
+				}
+				r.setTamper(nil)
+				r.interval = time.Second
+				r.handOff(0)
+				require.Contains(r, r.block(), pay(0, 0))
+			})
+		}
+	}
+}
+
+func TestClientsArePickedInTurnByWeightHoweverManyAccountsTheyUse(t *testing.T) {
+	withRig(t, options{}, func(r *rig) {
+		r.promise(promisedRate)
+		r.submit(0, payments(7, 0, promisedRate)...) // uses up what was saved
+		for from := range 5 {
+			r.offer(1, from, 0, 20)
+		}
+		r.gateways[0].SubmitFrom(r.Context(), payments(5, 0, 100), slices.Repeat([]Client{{ID: 2, Weight: 3}}, 100))
+		r.pass(r.interval + reviewEvery + forwardEvery)
+		owed := r.takeWithin(r.Draft(), Room{ample, ample}, Room{})
+		require.Len(r, owed, promisedRate+promisedEach)
+		require.Subset(r, owed, payments(5, 0, promisedEach*3/4))
+		require.NotContains(r, owed, pay(5, promisedEach*3/4))
+	})
+}
+
+func TestNoMoreThanFourSecondsOfThePromiseIsOwedAtOnce(t *testing.T) {
+	withRig(t, options{}, func(r *rig) {
+		r.promise(promisedRate)
+		r.offer(1, 0, 0, 500)
+		r.pass(time.Minute)
+		require.Len(r, r.takeWithin(r.Draft(), Room{ample, ample}, Room{}), 4*promisedRate)
+	})
+}
+
+func TestASendersEarlierNoncesAreOwedFirstWhoeverBroughtThem(t *testing.T) {
+	withRig(t, options{}, func(r *rig) {
+		r.promise(promisedRate)
+		r.offer(1, 0, 0, 200)
+		r.offer(2, 0, 200, 10)
+		r.pass(r.interval + reviewEvery + forwardEvery)
+		require.Equal(r, payments(0, 0, promisedRate+promisedEach), r.takeWithin(r.Draft(), Room{ample, ample}, Room{}))
+	})
+}
+
+// The producer cannot have included the replacement, nor anything after it, since it came after the seal.
+func TestTransfersLoseTheirClocksWithTheOneThatTheyCountedOn(t *testing.T) {
+	for name, counted := range map[string]ledger.Payment{"unfunded by a twin": {Nonce: 1, Amount: 1000}, "expired": {Nonce: 1, ValidUntil: 1}} {
+		withRig(t, options{}, func(r *rig) {
+			r.submit(0, pay(0, 0), sign(0, counted), pay(0, 2))
+			r.pass(r.interval)
+			r.submit(0, sign(0, ledger.Payment{Nonce: 1, Amount: 2}))
+			r.blockOf(sign(0, ledger.Payment{Amount: balance - 100}))
+			require.Zero(r, r.overdue(), name)
+			require.Equal(r, WaitBlock, r.waitOf(pay(0, 2)), name)
+			r.pass(time.Second)
+			require.Equal(r, time.Second, r.overdue(), name)
+		})
+	}
+}
+
+// Otherwise one key, one fee a block and a producer could use up a gateway's whole promise for ever.
+func TestATwinDoesNotRestartTheClocksOfTransfersThatCanStillExecute(t *testing.T) {
+	withRig(t, options{}, func(r *rig) {
+		r.submit(0, payments(0, 0, 10)...)
+		for nonce := range uint64(2) {
+			r.pass(r.interval)
+			r.blockOf(sign(0, ledger.Payment{Nonce: nonce, Amount: 2}))
+		}
+		require.Equal(r, 2*r.interval, r.overdue())
+	})
+}
+
+// Strangers send twins, gaps, replacements, drains, refills and transfers about to expire, to two gateways and
+// through a lying third. The producer is honest, and fills its next block while the last is being signed.
+func TestOddTransfersGiveNoCauseAgainstAnHonestProducer(t *testing.T) {
+	const step, stepsPerBlock, stepsToSign = 50 * time.Millisecond, 40, 8
+	for seed := range uint64(24) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			withRig(t, options{}, func(r *rig) {
+				r.promise([]uint32{1, 2, 5000}[seed%3])
+				r.setPrices(10, 100_000)
+				r.setDelay(60 * time.Millisecond)
+				dice := rand.New(rand.NewPCG(seed, 1))
+				senders, busy := 2+dice.IntN(10), 1+dice.IntN(4)
+				draft, sealed := r.Draft(), r.Draft()
+				var open, closed []ledger.Transfer
+				for i := 1; i <= 15*stepsPerBlock; i++ {
+					for range dice.IntN(busy + 1) {
+						if signing := i%stepsPerBlock < stepsToSign; seed%2 == 0 && !signing && dice.IntN(8) > 0 {
+							continue // half of the seeds aim at the time between the seal and the signature
+						}
+						switch transfer, where := r.oddTransfer(dice, dice.IntN(senders)), dice.IntN(6); where {
+						case 4:
+							r.inject(0, transfer)
+						case 5:
+							r.claim(0, transfer)
+						default:
+							r.gateways[where%2].SubmitFrom(r.Context(), []ledger.Transfer{transfer}, []Client{{ID: 1 + dice.Uint64N(3)}})
+						}
+					}
+					r.pass(step)
+					open = append(open, take(r.pool, draft, ample)...)
+					switch {
+					case i%stepsPerBlock == 0:
+						_, err := draft.Finish(ledger.Key{})
+						require.NoError(r, err)
+						sealed, draft, closed, open = draft, draft.Next(draft.Settings()), open, nil
+					case i%stepsPerBlock == stepsToSign && i > stepsPerBlock:
+						block := &ledger.Block{Transfers: closed}
+						block.Height = sealed.Height()
+						require.NoError(r, r.Commit(sealed, nil))
+						r.pool.Committed(block)
+						for _, gateway := range r.gateways {
+							gateway.Committed(block)
+							checkOutbox(r, gateway)
+						}
+					}
+					require.Less(r, r.overdue(), r.interval+(stepsToSign+4)*step, "step %d", i)
+				}
+			})
+		})
+	}
+}
+
+func (r *rig) oddTransfer(dice *rand.Rand, from int) ledger.Transfer {
+	account, height := r.Account(key(from))
+	all := account.Balance - min(account.Balance, 100_010)
+	p := ledger.Payment{
+		To: key(dice.IntN(2 * funded)), Nonce: account.Nonce + dice.Uint64N(5), Fee: 10 - dice.Uint64N(20)/19,
+		Amount: []uint64{1, 2, 99_999, 100_000, all, all / 2, all + 1}[dice.IntN(7)],
+	}
+	if dice.IntN(2) == 0 {
+		p.ValidUntil = height + 1 + dice.Uint64N(3)
+	}
+	return sign(from, p)
+}
+
+// checkOutbox needs an outbox that has been shown the last block.
+func checkOutbox(t require.TestingT, o *Outbox) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	checkPendingSet(t, o.pending)
+	checkRuns(t, o.pending)
+	spare := 0
+	for _, h := range o.holders {
+		spare += h.spare.length
+		require.Equal(t, h.spare.length > 0, h.turn.linked())
+	}
+	require.Equal(t, o.pending.executables.length, spare+o.promises.owed.length)
+	for _, s := range o.pending.senders {
+		for _, e := range s.all() {
+			require.Equal(t, e.executable && e.nonce < s.owedEnd, e.isOwed())
+		}
+	}
+}
