@@ -11,6 +11,7 @@ The last section says what became of [the losing designs](#the-losing-designs).
 | [Three voting steps](three-steps.md) | Pledge, lock and sign, since with fewer a height can stall for good; and the model that shows it. |
 | [BLS](bls.md) | A sum of votes with a bitmap, for its size; and what a forger makes that cost. |
 | [The interval](interval.md) | A block every 2 s, empty or not; half a second for those who want it. |
+| [Clocks that jump](clocks.md) | Dates wait for real time, and signers keep the pace by elapsed time. |
 | [Gathering votes](gathering-votes.md) | Sixteen tellers, over all to all and over the producer alone; and what a forger costs. |
 | [Hand-off](hand-off.md) | Where its seconds go: an heir that has the backlog, small chunks, and no turn for a convicted producer. |
 | [Hostile producers](hostile-producers.md) | Judge a producer by what wallets are getting; what the first design and a draft of the second got wrong. |

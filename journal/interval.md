@@ -13,7 +13,7 @@ percentile is about one interval and the time to sign. At full size that is 2 s 
 | Sign several heights at once | It would allow an interval below the time to sign. But a vote at "the next height" is what keeps the guard, the vote journal and coming back simple. Not built. |
 | **A fixed interval, set in the genesis** | A block is due at a known time, empty or not, so one clock judges the producer. |
 
-The interval is also a rule of validity: a block is dated at least an interval after its parent. It is counted from seal to seal, and
+Signers [hold producers to the interval](clocks.md). It is counted from seal to seal, and
 a block is [spread and checked while it is filled](spreading-blocks.md), so signing takes nothing from the next one's time.
 
 **Measured** at 5,000 transfers a second. The rows are of different networks and commits, so they show the trend and no more.

@@ -45,7 +45,7 @@ func TestEachRuleOfAHeadIsChecked(t *testing.T) {
 	for name, flaw := range map[string]func(*ledger.Head){
 		"height":                   func(h *ledger.Head) { h.Height++ },
 		"parent":                   func(h *ledger.Head) { h.Parent[0]++ },
-		"too early":                func(h *ledger.Head) { h.TimeMillis-- },
+		"no later than its parent": func(h *ledger.Head) { h.TimeMillis -= 2000 },
 		"a time that overflows":    func(h *ledger.Head) { h.TimeMillis = math.MaxUint64 },
 		"an earlier turn":          func(h *ledger.Head) { newTurn(h, ledger.Turn{}, asIs) },
 		"extras":                   func(h *ledger.Head) { h.Extras[0]++ },

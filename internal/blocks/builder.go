@@ -177,7 +177,7 @@ func (b *Builder) follow(mandate *ledger.Mandate) (*ledger.Tip, ledger.Hash) {
 	b.pool.Rewind()
 	b.open = &filling{mandate: mandate, height: tip.Height + 1, parent: tip.Hash, draft: draft, begunAt: time.Now()}
 	if !tip.BeginsHandOff(mandate.Turn) {
-		b.open.dueAt = tip.Time().Add(tip.Genesis.BlockInterval())
+		b.open.dueAt = b.open.begunAt.Add(min(time.Until(tip.Time()), 0) + tip.Genesis.BlockInterval())
 	}
 	if old != nil && old.mandate.Turn == mandate.Turn && old.height == b.open.height {
 		b.open.chunks, b.open.restart, b.open.voided = old.chunks, true, old.voided+len(old.transfers)

@@ -87,19 +87,20 @@ func bytesPerDay(c *chain.Chain, extraBytes float64) float64 {
 		transferBytes = float64(ledger.TransferBytes(block.Transfers)) / float64(block.Count)
 	}
 	var bytes float64
-	since := tip.Time()
+	var span time.Duration
 	for later, back := &tip.Signed, uint64(1); back < min(sampleBlocks, tip.Height); back++ {
 		earlier, err := c.Signed(tip.Height - back)
 		if err != nil {
 			break
 		}
 		bytes += bytesPerBlock + float64(later.Count)*(transferBytes+extraBytes)
-		later, since = earlier, earlier.Time()
+		span += max(later.Time().Sub(earlier.Time()), tip.Genesis.BlockInterval()) // dates that are ahead stand nearly still
+		later = earlier
 	}
 	if bytes == 0 {
 		return 0
 	}
-	return bytes / tip.Time().Sub(since).Hours() * 24
+	return bytes / span.Hours() * 24
 }
 
 // watchDisk logs a warning once an hour for as long as there is one.

@@ -46,9 +46,13 @@ type host struct {
 }
 
 func newCluster(t testing.TB, weights ...uint64) *cluster {
+	return newClusterDated(t, time.Now(), weights...)
+}
+
+func newClusterDated(t testing.TB, founded time.Time, weights ...uint64) *cluster {
 	c := &cluster{t: t, keys: ledgertest.NewSigners(0, weights...), sockets: map[ledger.Key]*socket{}}
 	c.genesis = c.keys.Genesis()
-	c.genesis.TimeMillis, c.genesis.Base = uint64(time.Now().UnixMilli()), simchain.NewGenesis(time.Hour)
+	c.genesis.TimeMillis, c.genesis.Base = uint64(founded.UnixMilli()), simchain.NewGenesis(time.Hour)
 	c.genesis.Settings.Gateways = ledger.Members{{Name: "gateway", Key: ledger.KeyOf(ledgertest.Key("gateway"))}}
 	var err error
 	c.genesis.Opening, err = accounts.DevOpening(2, ledger.DevOpening{Keyed: 2, Balance: 1000}, nil)

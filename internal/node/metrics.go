@@ -101,7 +101,7 @@ func (c collector) Collect(samples chan<- prometheus.Metric) {
 	g.set("quillway_wide_signature_check", oneIf[ledger.UsesWideCheck()], "1 while signatures are checked with AVX-512 IFMA. It falls to 0 if the library ever disagrees.")
 	g.set("quillway_backlog_seconds", c.Backlog().Seconds(), "How long wallets have lately waited, if beyond the limit: here, or by a listed gateway's word.")
 	g.set("quillway_evidence", float64(len(c.Evidence())+len(c.FalseMandates())), "Proofs of lying that the node holds.")
-	g.set("quillway_tip_age_seconds", time.Since(tip.Time()).Seconds(), "Time since the signed tip was sealed.")
+	g.set("quillway_tip_age_seconds", c.TipAge().Seconds(), "Time since the signed tip was sealed.")
 	g.set("quillway_anchor_lag_seconds", c.Lag(view.AnchoredHeight).Seconds(), "Age of the oldest block that is not anchored.")
 	g.set("quillway_final_lag_seconds", c.Lag(view.FinalHeight).Seconds(), "Age of the oldest block that is not final.")
 	g.set("quillway_base_tip_age_seconds", time.Since(c.base.Fork().Tip().Header.Time()).Seconds(), "Age of the base tip, by its header.")

@@ -2,10 +2,12 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/tallyport/quillway/internal/sys/alarm"
 	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
@@ -112,13 +114,35 @@ func (n *Node) call(ctx context.Context, m *Member) {
 // Stalled says what the node has long been unable to fetch, or is nil.
 func (n *Node) Stalled() error { return n.syncer.Stalled() }
 
-// Flowing reports whether blocks are being signed: the tip is no older than one hand-off would leave it.
-func (n *Node) Flowing() bool {
-	tip := n.chain.Tip()
-	return tip.Height > 0 && time.Since(tip.Time()) < 5*time.Second+2*n.config.Genesis.BlockInterval()
+// TipAge is how old the newest block is. If its date is in the future, it is as old as this node has known it.
+func (n *Node) TipAge() time.Duration {
+	age := time.Since(n.chain.Tip().Time())
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.contact.blockAt.IsZero() {
+		return age
+	}
+	return max(age, time.Since(n.contact.blockAt))
 }
 
-// reportFlow logs one line when blocks stop, and one when they go on.
+// Flowing reports whether blocks are being signed: the tip is no older than one hand-off would leave it.
+func (n *Node) Flowing() bool {
+	return n.chain.Tip().Height > 0 && n.TipAge() < 5*time.Second+2*n.config.Genesis.BlockInterval()
+}
+
+// checkDate raises an alarm while the tip is further ahead than a producer and the usual skew can put it.
+func (n *Node) checkDate() {
+	tip := n.chain.Tip()
+	ahead := time.Until(tip.Time())
+	if tip.Height == 0 || ahead <= 2*tenure.DefaultTiming.Drift {
+		n.alarms.Clear(alarm.FutureTip)
+		return
+	}
+	n.alarms.Raise(alarm.FutureTip, fmt.Sprintf("block %d is dated %s after this node's clock. Either this clock is behind, or most signers' clocks "+
+		"are or were ahead: check them by NTP. Once clocks are right, blocks go on, and their dates wait for real time", tip.Height, ahead.Round(time.Second)))
+}
+
+// reportFlow logs one line when blocks stop, and one when they go on. It also checks their dates.
 func (n *Node) reportFlow(ctx context.Context) error {
 	ticker := time.NewTicker(time.Second)
 	defer ticker.Stop()
@@ -130,6 +154,7 @@ func (n *Node) reportFlow(ctx context.Context) error {
 			return nil
 		case <-ticker.C:
 		}
+		n.checkDate()
 		switch tip := n.chain.Tip(); {
 		case tip.Height > height && looks >= looksToWorry:
 			n.log.Info("blocks are flowing again", "height", tip.Height)
@@ -139,7 +164,7 @@ func (n *Node) reportFlow(ctx context.Context) error {
 		case !n.Flowing():
 			looks++
 			if looks == looksToWorry {
-				n.log.Warn("no new block is being signed; `quillway doctor` says why", "height", height, "age", time.Since(tip.Time()).Round(time.Second))
+				n.log.Warn("no new block is being signed; `quillway doctor` says why", "height", height, "age", n.TipAge().Round(time.Second))
 			}
 		}
 	}

@@ -108,14 +108,6 @@ func TestOnlyAHandOffsFirstBlockNeedNotKeepTheInterval(t *testing.T) {
 		s.askForTurn(attempt, 1, 2, 3)
 		s.wait(tenure.DefaultTiming.Gather)
 		require.Len(t, asked[tenure.Seal](s), int(attempt))
-
-		early := s.block(attempt)
-		early.TimeMillis = s.config.Tip.TimeMillis + 1
-		require.Equal(t, attempt > 0, s.config.Tip.CheckLink(&early) == nil)
-		s.advance(s.block(attempt))
-		early = s.block(attempt)
-		early.TimeMillis--
-		require.Error(t, s.config.Tip.CheckLink(&early))
 	}
 }
 

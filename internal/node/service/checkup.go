@@ -48,7 +48,7 @@ func (s *service) checkup(ctx context.Context, n *node.Node, key ledger.Key) Che
 	return Checkup{
 		Role: s.config.Role, Key: key, ChainID: s.genesis.ChainID(), Condition: n.Condition(),
 		Release: n.Release(), RuleVersion: n.Chain().Tip().Settings.RuleVersion,
-		Flowing: n.Flowing(), TipAge: time.Since(n.Chain().Tip().Time()), Trouble: n.State().Trouble,
+		Flowing: n.Flowing(), TipAge: n.TipAge(), Trouble: n.State().Trouble,
 		Backlog: n.Backlog(), Stalled: textOf(n.Stalled()), Alarms: alarms, Convicted: len(n.Evidence()) + len(n.FalseMandates()),
 		BaseError: textOf(n.Base().Failing()), BaseAge: time.Since(n.Base().Fork().Tip().Header.Time()),
 		BaseInterval: s.genesis.BaseInterval(),

@@ -1,0 +1,64 @@
+package tenure
+
+import (
+	"time"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+// Dates and pace are separate rules. A block's date follows the wall clock, which can be wrong and can jump.
+// The pace of blocks follows each signer's elapsed time, which does neither. So after a spell with clocks ahead, the
+// dates stand nearly still until real time reaches them, while blocks go on at the usual interval.
+
+// wellDated checks a new block's date against this node's clock.
+//
+// Invariant: a date is at most Drift ahead of some honest signer's clock, or else 1 ms after its parent's. So no
+// producer can move dates that are in the future further ahead: time passes faster than that.
+func (m *Machine) wellDated(head *ledger.Head) bool {
+	if head.TimeMillis > m.tip.TimeMillis+1 && head.Time().After(m.now.Add(m.timing.Drift)) {
+		return false
+	}
+	// A date may rise by less than an interval only while that keeps it up with the clock. Otherwise a producer
+	// could stop the dates for its whole tenure.
+	return head.Time().Sub(m.tip.Time()) >= m.intervalBefore(head.Turn) || !head.Time().Before(m.now.Add(-m.timing.Drift))
+}
+
+// intervalBefore is how long after the tip a block of this turn is due.
+func (m *Machine) intervalBefore(turn ledger.Turn) time.Duration {
+	if m.tip.BeginsHandOff(turn) {
+		return 0
+	}
+	return m.tip.Genesis.BlockInterval()
+}
+
+// comesEarly reports whether a proposal must wait for this signer's pledge, because blocks have run further ahead of
+// their interval than Drift.
+func (m *Machine) comesEarly(p *Proposal) bool {
+	return p.Pledged == nil && m.now.Add(m.timing.Drift).Before(m.pacedAt.Add(m.intervalBefore(p.Head.Turn)))
+}
+
+// paceAt returns the next pacedAt, for a tip that is about to replace m.tip: when it was sealed, or when it would
+// have been if blocks had kept their interval.
+//
+// Invariant: the result is at most Drift from now, so comesEarly holds no block up beyond the time when it is due.
+func (m *Machine) paceAt(tip *ledger.Tip, heardAt time.Time, wasCandidate bool) time.Time {
+	sealedAt := m.sealedAt(tip, heardAt)
+	if !wasCandidate {
+		return sealedAt // a node that is catching up sees blocks faster than they were made
+	}
+	step := m.intervalBefore(tip.Turn) * 999 / 1000 // or a clock that runs a little slow would find honest blocks ever earlier
+	return earliest(latest(sealedAt, m.pacedAt.Add(step)), m.now.Add(m.timing.Drift))
+}
+
+// sealedAt is a tip's date, or else a little after it was first heard of, if that is sooner. The little is a
+// sixteenth of an interval, by which an honest producer lets real time catch up with blocks that ran ahead.
+func (m *Machine) sealedAt(tip *ledger.Tip, heardAt time.Time) time.Time {
+	dated := m.now.Add(tip.Time().Sub(m.now)) // which has the monotonic reading of now, so no later jump moves it
+	return earliest(dated, heardAt.Add(tip.Genesis.BlockInterval()/16))
+}
+
+// dueAt is when an honest producer seals the block after the tip.
+func (m *Machine) dueAt() time.Time {
+	interval := m.tip.Genesis.BlockInterval()
+	return earliest(m.pacedAt, m.parentAt.Add(interval/16)).Add(interval)
+}
