@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/internal/finality"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
@@ -112,4 +113,61 @@ func TestAPeerThatDolesOutLinksIsNotAskedFirstAgain(t *testing.T) {
 	n.start()
 	eventually(t, func() bool { return n.tracker.View().Goal == 40 })
 	require.Less(t, n.asked(kindLinks, miser), 10)
+}
+
+// answering returns a node whose only peer gives one answer to everything.
+func (w *world) answering(answer codec.Value) *node {
+	n := w.node(w.honest.Open(vfs.NewMem()), false)
+	n.link(func(context.Context, request) ([]byte, error) { return codec.Encode(answer), nil })
+	return n
+}
+
+func TestASkippedToHeadMustBeTheAnchoredOneAndCertified(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2)
+	right, rival := *w.honest.Grow(3).Signed[3], *w.honest.Branch(2).Grow(3).Signed[3]
+	uncertified := right
+	uncertified.Certificate, rival.Certificate = rival.Certificate, right.Certificate
+	for name, heads := range map[string]signedList{"true": {right}, "none": {}, "another head": {rival}, "another certificate": {uncertified}} {
+		_, err := w.answering(&heads).fetchSigned(t.Context(), finality.Block{Height: 3, Hash: right.Hash()}, w.honest.Genesis.Signers)
+		require.Equal(t, name == "true", err == nil, name)
+	}
+}
+
+func TestLinksThatDoNotAnswerAreNotTakenForAnAnswer(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2)
+	want := finality.Want{Height: 3, Hash: w.honest.Grow(3).Hash(3), AncestorHeight: 1, BaseHeight: 1}
+	for name, change := range map[string]func(*finality.Link){
+		"true":               func(*finality.Link) {},
+		"another path":       func(l *finality.Link) { l.Path = nil },
+		"another base block": func(l *finality.Link) { l.BaseHeight++ },
+	} {
+		link, err := finality.NewLink(w.honest.Chain(), 3, 1)
+		require.NoError(t, err)
+		link.BaseHeight = 1
+		change(link)
+		shown, err := w.answering(&linkList{*link}).showLinks(t.Context(), want)
+		require.NoError(t, err)
+		require.Equal(t, name == "true", shown, name)
+	}
+}
+
+func TestAFalseLinkOfARivalIsPassedOverForTheNextPeers(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2)
+	link, err := finality.NewLink(w.honest.Grow(3).Chain(), 3, 1)
+	require.NoError(t, err)
+	link.Path = nil
+	n := w.answering(link)
+	n.link(func(context.Context, request) ([]byte, error) { return codec.Encode(link), nil })
+	require.NoError(t, n.showRivalLink(t.Context(), finality.Want{Height: 3, Hash: w.honest.Hash(3), AncestorHeight: 1, BaseHeight: 1}))
+	require.Equal(t, 2, n.asked(kindLink))
+}
+
+func TestHeadsAreNotSkippedUpToTheSnapshotOrBeyond(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2)
+	n := w.node(w.honest.Open(vfs.NewMem()), false)
+	require.ErrorIs(t, n.skipHeads(t.Context(), &finality.View{Skipped: 64}, 64), errRetracing)
 }
