@@ -24,19 +24,25 @@ func newAttackCommand() *cobra.Command {
 		fmt.Fprintf(&arenas, "\n  %-13s %s", arena.Name, arena.About)
 	}
 	cmd := &cobra.Command{
-		Use:   "attack ARENA",
+		Use:   "attack ARENA [SAVED...]",
 		Short: "Search for the attack that keeps wallets waiting longest",
 		Long: `An adversary that sees every node's state plays against the real rules, in simulated
 time, and breeds its strategies from general moves. Unless an arena says otherwise, 30%
-of signer weight and one listed gateway help it. The arena says which producers it has:
+of signer weight and one listed gateway help it. A search that also breeds from saved
+attacks finds far worse ones. The arena says which producers it has:
 ` + arenas.String(),
 		Example: `  quillway simulate attack outsiders --plays 20000 --out worst.json
+  quillway simulate attack bidder worst.json internal/lab/sim/testdata/attacks/*.json
   quillway simulate replay worst.json --trace | grep -v '<-'`,
-		Args: cobra.ExactArgs(1),
+		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			debug.SetGCPercent(1600) // runs keep little and allocate much
 			out, began := cmd.OutOrStdout(), time.Now()
-			search.Arena = args[0]
+			saved, err := sim.LoadAttacks(args[1:]...)
+			if err != nil {
+				return err
+			}
+			search.Arena, search.Saved = args[0], saved
 			search.Improved = func(plays int, best sim.Finding) {
 				fmt.Fprintf(out, "play %6d: %s\n", plays, describeWaits(best.Waits))
 			}
@@ -79,14 +85,11 @@ func newReplayCommand() *cobra.Command {
 		Short: "Play an attack that a search saved",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			saved, err := os.ReadFile(args[0])
+			saved, err := sim.LoadAttacks(args[0])
 			if err != nil {
 				return err
 			}
-			var attack sim.Attack
-			if err := json.Unmarshal(saved, &attack); err != nil {
-				return fmt.Errorf("%s is not an attack that `quillway simulate attack --out` saved: %w", args[0], err)
-			}
+			attack := saved[0]
 			if seconds > 0 {
 				attack.Seconds = seconds
 			}

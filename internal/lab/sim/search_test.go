@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
-	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -42,6 +41,17 @@ func TestASearchFindsWorseThanSilenceAndItsFindingReplaysExactly(t *testing.T) {
 	require.Equal(t, best.Outcome, again)
 }
 
+func TestASearchDoesAtLeastAsWellAsTheAttacksThatItBreedsFrom(t *testing.T) {
+	saved, err := LoadAttacks("testdata/attacks/honest-suspect.json")
+	require.NoError(t, err)
+	a := saved[0]
+	known, err := Play(&a, nil)
+	require.NoError(t, err)
+	best, err := Search{Arena: a.Arena, Standing: a.Standing, Goal: "wait", Seconds: a.Seconds, Workers: runtime.GOMAXPROCS(0), Saved: saved}.Run(t.Context())
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, best.Longest, known.Longest-known.Longest/500)
+}
+
 func TestTheP99IsThatOfTheWorstWindow(t *testing.T) {
 	const window = int(worstWindow / submitEvery)
 	waits := slices.Repeat([]time.Duration{time.Second}, 4*window)
@@ -64,11 +74,10 @@ func TestNoAttackThatASearchFoundDoesWorseThanIsPromised(t *testing.T) {
 	files, err := filepath.Glob("testdata/attacks/*.json")
 	require.NoError(t, err)
 	require.NotEmpty(t, files)
-	for _, file := range files {
-		saved, err := os.ReadFile(file)
-		require.NoError(t, err)
-		var attack Attack
-		require.NoError(t, json.Unmarshal(saved, &attack))
+	attacks, err := LoadAttacks(files...)
+	require.NoError(t, err)
+	for i, attack := range attacks {
+		file := files[i]
 		outcome, err := Play(&attack, nil)
 		require.NoError(t, err)
 		require.Nil(t, outcome.Violation, file)
