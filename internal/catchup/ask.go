@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallyport/quillway/internal/sys/wait"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
@@ -244,6 +245,13 @@ func (r *round) launch(ctx context.Context, p *part, peers []candidate, hedges b
 	r.open++
 	r.calls.Go(func() {
 		c.verdict = r.put(wanted, c)
+		if errors.Is(c.verdict, errLie) {
+			// A lie can cost a pairing to refute, and new keys cost nothing. So the next peer is not asked at once.
+			r.count("false", c.bytes)
+			r.log.Debug("a peer gave a false answer", "peer", c.to, "error", c.verdict)
+			r.peers.rest(c.to, restAfterLying)
+			wait.For(wanted, time.Until(c.began.Add(hedgeDelay)))
+		}
 		select {
 		case r.ended <- c:
 		case <-ctx.Done():
@@ -286,10 +294,7 @@ func (r *round) weigh(c *call) error {
 	case errors.Is(err, errUnanswered):
 		r.count("failed", 0)
 		r.peers.rest(c.to, restAfterFailing)
-	case errors.Is(err, errLie):
-		r.count("false", c.bytes)
-		r.log.Debug("a peer gave a false answer", "peer", c.to, "error", err)
-		r.peers.rest(c.to, restAfterLying)
+	case errors.Is(err, errLie): // launch has dealt with it
 	case errors.Is(err, errLacking):
 		r.count("lacking", c.bytes)
 		r.peers.rest(c.to, restAfterLacking)

@@ -145,6 +145,21 @@ func TestStrangersAreAskedOnlyAfterTheSigners(t *testing.T) {
 	})
 }
 
+func TestStrangersCannotHaveTheirLiesCheckedWithoutPause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 2)
+		n := w.holder(w.honest, 0)
+		for range 250 {
+			n.Heard(n.link(babble), 1)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, _, err := n.nextHeads(ctx)
+		require.Error(t, err)
+		require.Less(t, n.asked(kindHeads), 50)
+	})
+}
+
 func TestABlockThatOnlyItsDistantProducerHasComesAtThatProducersPace(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const roundTrip = 250 * time.Millisecond

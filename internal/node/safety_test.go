@@ -246,6 +246,24 @@ func TestAPeersRivalTipHaltsASigner(t *testing.T) {
 	})
 }
 
+func TestOldTipsAreComparedAwayFromTheRulesAndAtALimitedRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, rival, _ := newStoried(t)
+		signer := c.signers[0]
+		c.start()
+		c.until("the tip is far on", func() bool { return signer.Chain().Tip().Height > 2+nearTipBlocks })
+		for range 10 * oldTipsQueued {
+			signer.compareTips(tenure.Compare{Peer: c.gateway.key(), Tip: rival.Anchor(2)})
+		}
+		synctest.Wait()
+		require.GreaterOrEqual(t, len(signer.oldTips), oldTipsQueued-1)
+		c.until("it halts", func() bool {
+			require.NoError(t, signer.Tracker().Show(rival.Heads()))
+			return signer.Tracker().View().Halted
+		})
+	})
+}
+
 func TestAMandateThatContradictsItsBaseBlockIsKeptAsEvidence(t *testing.T) {
 	for name, change := range map[string]func(*ledger.Mandate){
 		"":        func(*ledger.Mandate) {},

@@ -99,7 +99,7 @@ func TestACrowdOfNonMembersKeepsOutOnlyItsOwn(t *testing.T) {
 func TestNonMembersThatDoNotReadTheirRepliesAreShed(t *testing.T) {
 	m, links := crowd(t, netip.Prefix{})
 	reply := make([]byte, MaxReplyBytes)
-	for _, l := range links[1:11] {
+	for _, l := range links[1 : 10+maxNonMemberQueuedBytes/MaxReplyBytes] {
 		l.queues[calls].push(message{body: reply})
 	}
 	links[0].queues[calls].push(message{body: reply[:1<<20]})
@@ -221,12 +221,13 @@ func TestNonMembersTogetherGetABoundedShareOfTimeWhateverTheySend(t *testing.T) 
 }
 
 func TestMembersThatDoNotReadTheirRepliesAreShed(t *testing.T) {
+	const members = 200
 	m, links := crowd(t, netip.Prefix{})
 	reply := make([]byte, MaxReplyBytes)
-	for _, l := range links[:20] {
+	for _, l := range links[:members] {
 		l.nonMember.Store(false)
 		l.queues[calls].push(message{body: reply})
 	}
 	m.shed()
-	require.Len(t, m.liveLinks(), maxNonMembers-20+maxMemberReplyBytes/(MaxReplyBytes+slotBytes))
+	require.Len(t, m.liveLinks(), maxNonMembers-members+maxMemberReplyBytes/(MaxReplyBytes+slotBytes))
 }

@@ -42,8 +42,8 @@ func (l Lane) String() string { return [laneCount]string{"votes", "bulk", "calls
 const (
 	MaxVotesFrameBytes = 512 << 10
 	MaxBulkFrameBytes  = 2 << 20
-	MaxRequestBytes    = 64 << 10
-	MaxReplyBytes      = ledger.MaxBlockBytes + 4<<20 // the largest block, with the largest head
+	MaxRequestBytes    = 1 << 10
+	MaxReplyBytes      = 6 << 20 // the longest list of heads; blocks and snapshots come in smaller parts
 )
 
 // ErrNotConnected is Call's error when there is no link, or it went down before the reply came.

@@ -27,16 +27,17 @@ type recovery struct {
 	phase    Phase
 	nonce    ledger.Hash
 	answered map[ledger.Key]bool
-	weight   uint64    // of the others that have answered
-	height   uint64    // H
-	highest  *Proof    // of H, if that was above the tip
-	quorumAt time.Time // zero until enough have answered
+	refuted  map[ledger.Key]time.Time // when each signer last answered with a certificate that failed
+	weight   uint64                   // of the others that have answered
+	height   uint64                   // H
+	highest  *Proof                   // of H, if that was above the tip
+	quorumAt time.Time                // zero until enough have answered
 }
 
 func (r *recovery) nextNonce() ledger.Hash { return ledger.LeafHash(r.nonce[:]) }
 
 func (m *Machine) startAsking(nonce ledger.Hash) {
-	m.recovery = recovery{nonce: nonce, answered: map[ledger.Key]bool{}}
+	m.recovery = recovery{nonce: nonce, answered: map[ledger.Key]bool{}, refuted: map[ledger.Key]time.Time{}}
 	m.askAgain()
 }
 
@@ -71,7 +72,12 @@ func (m *Machine) onAnswer(from ledger.Key, a *Answer) {
 	}
 	highest := a.Status.Highest()
 	if highest.Height > max(r.height, m.tip.Height) {
+		// Each check costs a pairing, which liars must not be able to demand with every message.
+		if at, refuted := r.refuted[from]; refuted && m.now.Sub(at) < m.timing.Distrust {
+			return
+		}
 		if !m.certified(highest.Statement, highest.Certificate) {
+			r.refuted[from] = m.now
 			return // a lie, or certified by a later signer set; the node asks again after each switch
 		}
 		m.checkOwnVote(m.signers(), highest.Statement, highest.Certificate)

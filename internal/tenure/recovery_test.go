@@ -183,3 +183,18 @@ func TestANodeThatCatchesUpPastASwitchAsksTheNewSet(t *testing.T) {
 	s.advance(head)
 	s.requirePhase(tenure.Asking)
 }
+
+func TestASignerWhoseAnswerWasFalseMustWaitToHaveAnotherChecked(t *testing.T) {
+	s := newSubject(t, tenure.Signer)
+	s.step(tenure.Anchored{Settled: true})
+	s.answers(tenure.Status{}, 1)
+	s.answers(tenure.Status{Tip: ledger.Anchor{Height: 9}}, 2)
+	head := s.block(0)
+	head.Height = 5
+	s.answers(s.signedUpTo(head), 2)
+	s.requirePhase(tenure.Asking)
+
+	s.wait(tenure.DefaultTiming.Distrust)
+	s.answers(s.signedUpTo(head), 2)
+	s.requirePhase(tenure.CatchingUp)
+}
