@@ -13,7 +13,7 @@ import (
 
 func init() {
 	register(&Drill{
-		Name: "intruders", About: "Non-members, and then a listed gateway, try to use up the nodes' links, checks and history",
+		Name: "intruders", About: "Non-members, and then a listed gateway, try to use up the nodes' links, memory, checks and history",
 		Script: intruders, Tune: func(config *Config) { config.Network.Gateways = 3 },
 	})
 }
@@ -41,6 +41,25 @@ func intruders(r *Run) {
 		})
 	}
 	r.Restart(kill)
+
+	r.Scene("strangers leave replies unfinished", Unnoticed, func() {
+		r.withstand(intruder.Target{Genesis: r.Net.Genesis}, intruder.UnfinishedReplies)
+	})
+	r.wipeAmongDeniers()
+}
+
+// wipeAmongDeniers has a signer come back empty, and requires that it finds a snapshot.
+func (r *Run) wipeAmongDeniers() {
+	signers := r.named("signer")
+	r.Await("a snapshot", func() bool { return r.counter(r.node(signers[0]).URL, "quillway_chain_snapshot_height") > 0 })
+	taken := uint64(r.counter(r.node(signers[0]).URL, "quillway_chain_snapshot_height"))
+	r.Await("an anchor above that snapshot", func() bool { return r.Status().AnchoredHeight > taken })
+	r.Scene("a signer is wiped among strangers that have no snapshot", Unnoticed, func() {
+		stop := r.intrude(intruder.Target{Genesis: r.Net.Genesis}, intruder.NoSnapshots)
+		r.Restart(r.Inject("wipe nodes=%s %s", signers[1], untilHealed))
+		r.Require(r.counter(r.node(signers[1]).URL, "quillway_catchup_snapshots_total") > 0, "%s came back without a snapshot", signers[1])
+		r.Must(stop())
+	})
 }
 
 var everyAttack = []intruder.Attack{intruder.JunkBatches, intruder.History, intruder.ForgedFrames, intruder.Crowd}

@@ -23,6 +23,7 @@ const (
 	frameAck   = 0x31
 	callHeads  = 0x40
 	callTrace  = 0x41
+	callOffers = 0x43
 	callPiece  = 0x44
 )
 
@@ -162,7 +163,7 @@ func Crowd(ctx context.Context, t Target) error {
 	var dawdlers sync.WaitGroup
 	defer dawdlers.Wait()
 	for i, victim := range t.everyone() {
-		dawdlers.Go(func() { dawdle(ctx, origin(i%origins), victim.Address) })
+		dawdlers.Go(func() { dawdle(ctx, t.origin(i), victim.Address) })
 	}
 	return t.play(ctx, plan{
 		keys: 280, victims: t.producers(),
@@ -180,4 +181,51 @@ func dawdle(ctx context.Context, from origin, address string) {
 		_, _ = conn.Write([]byte(rand.Text() + rand.Text())[:knockBytes]) // a refusal is as good
 		time.AfterFunc(openFor, func() { _ = conn.Close() })
 	}
+}
+
+// UnfinishedReplies has 32 keys claim blocks that do not exist. When a node asks for them, each sends nearly all
+// of a large reply, and keeps its link.
+func UnfinishedReplies(ctx context.Context, t Target) error {
+	const replyBytes = 4 << 20
+	reply := make([]byte, replyBytes)
+	var claim atomic.Pointer[[]byte]
+	return t.play(ctx, plan{
+		keys: 32, victims: t.oneOfEach(), mutedAfterBytes: replyBytes - 64<<10,
+		receive: func(_ *puppet, _ ledger.Key, frame []byte) {
+			if status := statusIn(frame); status != nil && status.Tip.Height > 0 {
+				status.Tip.Height += 1 << 20
+				claim.Store(new(tenure.Encode(&tenure.Status{Tip: status.Tip, Reply: true})))
+			}
+		},
+		serve: func(p *puppet, _ []byte) []byte {
+			p.heard.Add(1)
+			return reply
+		},
+		pester: func(ctx context.Context, p *puppet, victim ledger.Key) {
+			if frame := claim.Load(); frame != nil {
+				p.Send(victim, peer.Votes, *frame)
+			}
+			wait.For(ctx, time.Second)
+		},
+	})
+}
+
+// NoSnapshots has 10 keys stay close to every node, and say at once that they have no snapshot, nor anything else.
+func NoSnapshots(ctx context.Context, t Target) error {
+	return t.play(ctx, plan{
+		keys: 10, victims: t.everyone(),
+		receive: func(p *puppet, _ ledger.Key, _ []byte) { p.heard.Add(1) },
+		serve: func(_ *puppet, call []byte) []byte {
+			if len(call) > 0 && call[0] == callOffers {
+				return make([]byte, 4) // a list of none
+			}
+			return nil
+		},
+	})
+}
+
+// Attacks lists every attack by the name that `quillway intrude` takes.
+var Attacks = map[string]Attack{
+	"junk-batches": JunkBatches, "history": History, "forged-frames": ForgedFrames, "crowd": Crowd,
+	"unfinished-replies": UnfinishedReplies, "no-snapshots": NoSnapshots,
 }

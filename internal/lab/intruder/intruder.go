@@ -28,6 +28,8 @@ type Target struct {
 	Genesis *ledger.Genesis
 	// Member, if it is set, is the only key used: a listed gateway's, a producer's or a signer's.
 	Member ed25519.PrivateKey
+	// Remote says that the nodes are on other machines. Otherwise only loopback is dialled.
+	Remote bool
 	// Answers counts the signs that nodes have heard the attack. Without any, it has shown nothing.
 	Answers *atomic.Int64
 }
@@ -59,12 +61,19 @@ func (t Target) gateways() (victims []peer.Member) {
 	return victims
 }
 
+// oneOfEach is a producer, a signer and a listed gateway.
+func (t Target) oneOfEach() []peer.Member {
+	signer, gateway := t.Genesis.Signers.Signers[0], t.Genesis.Settings.Gateways[0]
+	return []peer.Member{t.producers()[0], {Key: signer.Key, Address: signer.Address}, {Key: gateway.Key, Address: gateway.Address}}
+}
+
 // A puppet is one key of an attack, with its links.
 type puppet struct {
 	*peer.Mesh
 	opened  chan struct{} // closed once Mesh is set
 	heard   *atomic.Int64
 	receive func(p *puppet, from ledger.Key, frame []byte)
+	serve   func(p *puppet, call []byte) []byte
 }
 
 func (*puppet) Up(ledger.Key)   {}
@@ -75,8 +84,11 @@ func (p *puppet) Receive(from ledger.Key, frame []byte) {
 	p.receive(p, from, frame)
 }
 
-// Serve leaves whoever asks a puppet for something waiting.
-func (*puppet) Serve(ctx context.Context, _ ledger.Key, _ []byte) ([]byte, error) {
+// Serve leaves whoever asks a puppet for something waiting, unless its plan has an answer.
+func (p *puppet) Serve(ctx context.Context, _ ledger.Key, call []byte) ([]byte, error) {
+	if p.serve != nil {
+		return p.serve(p, call), nil
+	}
 	<-ctx.Done()
 	return nil, ctx.Err()
 }
@@ -86,6 +98,9 @@ type plan struct {
 	keys    int
 	victims []peer.Member
 	receive func(p *puppet, from ledger.Key, frame []byte)
+	serve   func(p *puppet, call []byte) []byte // may be nil
+	// mutedAfterBytes, if it is set, is all that each connection sends. It stays open.
+	mutedAfterBytes int
 	// pester, if it is set, is called again and again for each victim.
 	pester func(ctx context.Context, p *puppet, victim ledger.Key)
 }
@@ -101,8 +116,10 @@ func (t Target) play(ctx context.Context, plan plan) error {
 		if key == nil {
 			_, key, _ = ed25519.GenerateKey(nil) // it never fails
 		}
-		p := &puppet{opened: make(chan struct{}), heard: t.Answers, receive: plan.receive}
-		mesh, err := peer.Listen(peer.Config{ChainID: t.Genesis.ChainID(), Key: key, Sockets: origin(i % origins)}, p)
+		p := &puppet{opened: make(chan struct{}), heard: t.Answers, receive: plan.receive, serve: plan.serve}
+		sockets := t.origin(i)
+		sockets.mutedAfterBytes = plan.mutedAfterBytes
+		mesh, err := peer.Listen(peer.Config{ChainID: t.Genesis.ChainID(), Key: key, Sockets: sockets}, p)
 		if err != nil {
 			return err
 		}
@@ -123,17 +140,48 @@ func (t Target) play(ctx context.Context, plan plan) error {
 	return nil
 }
 
-// An origin is sockets that dial from a loopback address of their own, and only to loopback.
-type origin int
+// An origin is sockets that dial from a loopback address of their own, and only to loopback, unless the target is remote.
+type origin struct {
+	address         net.IP // nil for this machine's own
+	mutedAfterBytes int
+}
 
-func (o origin) Dial(ctx context.Context, address string) (net.Conn, error) {
-	to, err := netip.ParseAddrPort(address)
-	if err != nil || !to.Addr().IsLoopback() {
-		return nil, fmt.Errorf("%s is not on this machine", address)
+func (t Target) origin(i int) origin {
+	if t.Remote {
+		return origin{}
 	}
+	return origin{address: net.IPv4(127, 66, 0, byte(1+i%origins))}
+}
+
+func (o origin) Dial(ctx context.Context, address string) (conn net.Conn, err error) {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
-	return wan.DialFrom(ctx, net.IPv4(127, 66, 0, byte(1+o)), address)
+	switch to, _ := netip.ParseAddrPort(address); {
+	case o.address == nil:
+		conn, err = wan.Dial(ctx, "tcp", address)
+	case to.Addr().IsLoopback():
+		conn, err = wan.DialFrom(ctx, o.address, address)
+	default:
+		err = fmt.Errorf("%s is not on this machine", address)
+	}
+	if err == nil && o.mutedAfterBytes > 0 {
+		conn = &mutedConn{conn, o.mutedAfterBytes}
+	}
+	return conn, err
+}
+
+// A mutedConn discards what is written to it beyond some bytes.
+type mutedConn struct {
+	net.Conn
+	leftBytes int
+}
+
+func (c *mutedConn) Write(p []byte) (int, error) {
+	sent, err := c.Conn.Write(p[:min(len(p), c.leftBytes)])
+	if c.leftBytes -= sent; err != nil {
+		return sent, err
+	}
+	return len(p), nil
 }
 
 func (origin) Listen(string) (net.Listener, error) { return nil, errors.ErrUnsupported }
