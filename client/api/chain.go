@@ -133,7 +133,7 @@ type Tenures struct {
 type Tenure struct {
 	Turn        Turn     `json:"turn"`
 	Producer    string   `json:"producer"`
-	Cause       string   `json:"cause" doc:"Why the turn began."`
+	Cause       string   `json:"cause" doc:"Why the turn began, as its producer claims. Nobody signs this, so blame no one by it."`
 	Ranking     []string `json:"ranking" nullable:"false" doc:"The producers' keys, the winner first."`
 	BaseHeight  *uint64  `json:"base_height,omitempty" doc:"Absent if this gateway does not know the turn's base block."`
 	FirstHeight uint64   `json:"first_height"`

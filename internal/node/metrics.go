@@ -14,8 +14,9 @@ import (
 
 // metrics is used from the loop's goroutine alone.
 type metrics struct {
-	turns  *prometheus.CounterVec
-	stages *prometheus.HistogramVec
+	turns      *prometheus.CounterVec
+	complaints *prometheus.CounterVec
+	stages     *prometheus.HistogramVec
 
 	stageAt time.Time // when the next height passed its last stage; zero before its proposal
 }
@@ -26,8 +27,11 @@ func newMetrics(registry prometheus.Registerer, n *Node) *metrics {
 	}
 	m := &metrics{
 		turns: promauto.With(registry).NewCounterVec(prometheus.CounterOpts{
-			Name: "quillway_turns_total", Help: "Turns entered, by why the one before ended.",
+			Name: "quillway_turns_total", Help: "Turns that ended, by the cause that this node saw for itself.",
 		}, []string{"cause"}),
+		complaints: promauto.With(registry).NewCounterVec(prometheus.CounterOpts{
+			Name: "quillway_complaints_total", Help: "Turns that a listed gateway complained of, by whether it was the only one.",
+		}, []string{"gateway", "alone"}),
 		stages: promauto.With(registry).NewHistogramVec(prometheus.HistogramOpts{
 			Name:    "quillway_block_stage_seconds",
 			Help:    "Time from the stage before, starting at the proposal: checked, locked, signed, certified, committed.",
@@ -38,6 +42,7 @@ func newMetrics(registry prometheus.Registerer, n *Node) *metrics {
 	for cause := range ledger.CausePassedOver + 1 {
 		m.turns.WithLabelValues(cause.String())
 	}
+	m.turns.WithLabelValues(causeUnseen)
 	return m
 }
 

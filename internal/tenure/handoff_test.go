@@ -538,3 +538,17 @@ func TestAnyProducerMakesTheMandateAndTellsEveryone(t *testing.T) {
 	}
 	require.True(t, slices.ContainsFunc(sent[*tenure.Status](s), func(status *tenure.Status) bool { return status.Mandate != nil }))
 }
+
+func TestATurnEndsForTheCauseThatTheNodeSawAndNotTheMandates(t *testing.T) {
+	o := newObserver(t)
+	require.True(t, o.ousts(1, listed[1]))
+	for _, want := range []tenure.Ended{
+		{Producer: standing[0], Cause: ledger.CauseBacklog, Complainers: listed[1:]},
+		{Producer: standing[1], Cause: ledger.CauseNone},
+	} {
+		want.Next = o.mandate(o.State().Mandate.Turn.Attempt + 1)
+		want.Next.Cause, o.effects = ledger.CauseEquivocated, nil
+		o.hear(o.signer(1), &tenure.Status{Mandate: want.Next})
+		require.Equal(t, []tenure.Ended{want}, asked[tenure.Ended](o.subject))
+	}
+}

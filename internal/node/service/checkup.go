@@ -28,6 +28,8 @@ type Checkup struct {
 	Alarms    []finality.Alarm `json:"alarms,omitempty"`
 	Convicted int              `json:"convicted"` // proofs of lying that it holds
 
+	Complaints []node.Complaint `json:"complaints,omitempty"`
+
 	BaseError    string        `json:"base_error,omitempty"`
 	BaseAge      time.Duration `json:"base_age_ns"`
 	BaseInterval time.Duration `json:"base_interval_ns"`
@@ -50,7 +52,8 @@ func (s *service) checkup(ctx context.Context, n *node.Node, key ledger.Key) Che
 		Release: n.Release(), RuleVersion: n.Chain().Tip().Settings.RuleVersion,
 		Flowing: n.Flowing(), TipAge: n.TipAge(), Trouble: n.State().Trouble,
 		Backlog: n.Backlog(), Stalled: textOf(n.Stalled()), Alarms: alarms, Convicted: len(n.Evidence()) + len(n.FalseMandates()),
-		BaseError: textOf(n.Base().Failing()), BaseAge: time.Since(n.Base().Fork().Tip().Header.Time()),
+		Complaints: n.Complaints(),
+		BaseError:  textOf(n.Base().Failing()), BaseAge: time.Since(n.Base().Fork().Tip().Header.Time()),
 		BaseInterval: s.genesis.BaseInterval(),
 		Disk:         n.DiskOutlook(), Signers: signers, Producers: producers,
 	}

@@ -85,3 +85,15 @@ func TestANodeIsToldToUpgradeOnlyByMoreWeightThanMayLie(t *testing.T) {
 	c.Signers[1].Release = &node.Release{NewestRules: 2}
 	require.Contains(t, say(c), "know rule version 2, and this node does not")
 }
+
+func TestAGatewayIsNamedOnlyIfItAloneComplainedOfSeveralProducers(t *testing.T) {
+	c, liar, censored := stopped(1), ledger.Key{1}, ledger.Key{2}
+	for _, producer := range []ledger.Key{{7}, {8}} {
+		c.Complaints = append(c.Complaints,
+			node.Complaint{Producer: producer, Gateways: []ledger.Key{liar}},
+			node.Complaint{Producer: producer, Gateways: []ledger.Key{censored, liar}},
+			node.Complaint{Producer: ledger.Key{7}, Gateways: []ledger.Key{censored}})
+	}
+	require.Contains(t, say(c), liar.String()+" (2 turns)")
+	require.NotContains(t, say(c), censored.String())
+}

@@ -828,7 +828,7 @@ export interface components {
              * @description How many it made.
              */
             blocks: number;
-            /** @description Why the turn began. */
+            /** @description Why the turn began, as its producer claims. Nobody signs this, so blame no one by it. */
             cause: string;
             /** Format: int64 */
             first_height: number;

@@ -4,7 +4,7 @@
 import {chain} from './network.js';
 import {sum} from './parts.js';
 
-// Why the producer before lost its turn, by the cause that its successor's mandate gives.
+// Why the producer before lost its turn, as its successor claims. Nobody signs a mandate's cause, so it is shown as hearsay.
 const FAILURES = {
   silent: 'went silent',
   late: 'sent no block in time',
@@ -21,7 +21,7 @@ const FAILURES = {
 export function handOff(tenure) {
   if (!Object.hasOwn(FAILURES, tenure.cause)) return undefined;
   const [last, first] = [chain.blocks.get(tenure.first_height - 1), chain.blocks.get(tenure.first_height)];
-  return {failure: FAILURES[tenure.cause], from: last?.producer, gapMs: last && first && first.time_ms - last.time_ms};
+  return {failure: `reportedly ${FAILURES[tenure.cause]}`, from: last?.producer, gapMs: last && first && first.time_ms - last.time_ms};
 }
 
 // forks returns each run of orphaned base blocks, lowest first, with the tenures that it elected.
