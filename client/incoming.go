@@ -20,7 +20,49 @@ const (
 	baseQuestionsAtOnce = 8 // half of what a Bitcoin node queues by default
 	// bundleTime is added to the timeout of a request for a bundle. It allows for 3 MB of hex at 3 Mbit/s.
 	bundleTime = 8 * time.Second
+	// holePatiences times Config.Patience is how long gateways get to fill a hole that they have not given up.
+	holePatiences = 4
 )
+
+// A HoleError says that every gateway lacks the transfers of some blocks. Payments in them may exist, and count in
+// balances. That they are missing rests on the gateways' word.
+type HoleError struct {
+	api.Hole
+}
+
+func (e *HoleError) Error() string {
+	if e.Lost {
+		return fmt.Sprintf("the transfers of blocks %d to %d are lost at every gateway; ask another operator's, or go on after them", e.FirstHeight, e.LastHeight)
+	}
+	return fmt.Sprintf("every gateway lacks the transfers of blocks %d to %d, and is looking for them; try later", e.FirstHeight, e.LastHeight)
+}
+
+// Next is the place just after the hole.
+func (e *HoleError) Next() Cursor { return Cursor{Height: e.LastHeight + 1} }
+
+// A holeWatch follows the failures in a row that each name a hole.
+type holeWatch struct {
+	holes []api.Hole // the last of each gateway
+	since time.Time
+}
+
+// note takes a gateway's failure, and returns an error once all gateways have named a hole and waiting is useless.
+// It is the hole that ends first, so a liar cannot make a caller skip what another gateway has.
+func (w *holeWatch) note(c *Client, failure error, from Cursor) error {
+	problem, ok := errors.AsType[*api.Problem](failure)
+	if !ok || problem.Hole == nil || problem.Hole.LastHeight < from.Height {
+		*w = holeWatch{}
+		return nil
+	}
+	count := len(c.config.Gateways)
+	w.holes, w.since = append(w.holes[max(0, len(w.holes)+1-count):], *problem.Hole), cmp.Or(w.since, time.Now())
+	hole := slices.MinFunc(w.holes, func(a, b api.Hole) int { return cmp.Compare(a.LastHeight, b.LastHeight) })
+	hole.Lost = !slices.ContainsFunc(w.holes, func(h api.Hole) bool { return !h.Lost })
+	if len(w.holes) < count || !hole.Lost && time.Since(w.since) < holePatiences*c.config.Patience {
+		return nil
+	}
+	return &HoleError{hole}
+}
 
 // A Cursor is a place in the chain: the block at Height, from its transfer number Index on.
 type Cursor struct {
@@ -41,6 +83,9 @@ func (r *Receipt) Next() Cursor { return Cursor{r.Height, r.Proof.Position + 1} 
 //
 // A gateway cannot invent, alter or repeat a payment. The one that is read from could leave one out,
 // which a Statement would show, so list the gateway that you trust most first.
+//
+// It never passes over blocks that the gateways lack: it ends there with a *HoleError. To go on without the
+// payments in them, call it again from that error's Next.
 func (c *Client) Incoming(ctx context.Context, account ledger.Key, from Cursor, wait Status) iter.Seq2[*Receipt, error] {
 	return func(yield func(*Receipt, error) bool) {
 		err := c.checkGoal(wait)
@@ -91,7 +136,7 @@ func (c *Client) newFeed(account ledger.Key, from Cursor, wait Status, incoming 
 }
 
 // read returns the next receipts, which may be none, and the place before which their gateway says
-// that there are no others. It fails when the context ends, or every gateway refuses.
+// that there are no others. It fails when the context ends, every gateway refuses, or all have a hole there.
 func (f *feed) read(ctx context.Context) ([]*Receipt, Cursor, error) {
 	c, count := f.client, len(f.passed)
 	if count > 1 && !f.quietSince.IsZero() && time.Since(f.quietSince) > c.config.Patience {
@@ -103,6 +148,7 @@ func (f *feed) read(ctx context.Context) ([]*Receipt, Cursor, error) {
 		}
 	}
 	var last error
+	var holes holeWatch
 	for failures, refusals := 1, 0; ctx.Err() == nil; failures++ {
 		receipts, more, err := f.fetch(ctx, f.gateway, bundleTransfers)
 		if err == nil {
@@ -111,6 +157,9 @@ func (f *feed) read(ctx context.Context) ([]*Receipt, Cursor, error) {
 		}
 		if ctx.Err() == nil && !errors.Is(err, errTooSoon) {
 			last = c.report(ctx, c.config.Gateways[f.gateway], err)
+		}
+		if hole := holes.note(c, err, f.position(f.gateway)); hole != nil {
+			return nil, Cursor{}, hole
 		}
 		refusals++
 		if !isRefusal(err) {

@@ -90,7 +90,8 @@ func (s *Statement) Unproven() string {
 }
 
 // Statement returns an account's books for a period. Nodes keep no old balances, so it proves the latest,
-// and every movement from the start of the period up to that.
+// and every movement from the start of the period up to that. If every gateway lacks some of those blocks it
+// returns a *HoleError, and only a period that begins after them can be had.
 func (c *Client) Statement(ctx context.Context, account ledger.Key, period Period) (*Statement, error) {
 	switch {
 	case account == ledger.NetworkAccount:
@@ -142,7 +143,7 @@ func (c *Client) firstHeight(ctx context.Context, account ledger.Key, since time
 	if since.UnixMilli() <= 0 {
 		return 1, nil
 	}
-	page, err := c.History(ctx, account, HistoryQuery{Period: Period{Since: since}, OldestFirst: true, Limit: 1})
+	page, err := c.History(ctx, account, HistoryQuery{Period: Period{Since: since, Until: since}, Limit: 1}) // empty, so no transfer is read
 	if err != nil {
 		return 0, err
 	}
@@ -242,24 +243,28 @@ func workBack(balance uint64, movements []Movement) (uint64, bool) {
 // feesEarned returns what an account earned as a producer, from a height up to a proof's.
 func (c *Client) feesEarned(ctx context.Context, account ledger.Key, first uint64, latest *ledger.BalanceProof) (fees []Movement, err error) {
 	for before := latest.Header.Height + 1; before > first; {
-		page, err := call[api.Tenures](ctx, c, request{path: fmt.Sprintf("/v1/tenures?before=%d&limit=1000", before)}, nil)
+		page, err := call[api.Tenures](ctx, c, request{path: fmt.Sprintf("/v1/tenures?producer=%s&from_height=%d&before=%d&limit=1000", account, first, before)},
+			func(page *api.Tenures) error {
+				if page.Next >= before {
+					return errors.New("its pages of tenures do not go back")
+				}
+				return nil
+			})
 		if err != nil {
 			return nil, err
 		}
 		// Each tenure takes the heights below the last, so no block can be counted twice.
 		for _, tenure := range page.Tenures {
 			low := max(min(tenure.FirstHeight, before), first)
-			for ; tenure.Producer == account.String() && before > low; before-- {
+			for before = min(before-1, tenure.LastHeight) + 1; tenure.Producer == account.String() && before > low; before-- {
 				fees, err = c.appendFees(ctx, fees, account, before-1, latest.Switches)
 				if err != nil {
 					return nil, err
 				}
 			}
-			before = low
+			before = min(before, low)
 		}
-		if page.Next == 0 {
-			break
-		}
+		before = min(before, page.Next)
 	}
 	return fees, nil
 }

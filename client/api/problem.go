@@ -35,6 +35,14 @@ type Problem struct {
 	Code   string `json:"code" enum:"malformed,bad_signature,too_large,expired,nonce_used,not_found,fee_too_low,below_reserve,insufficient_funds,nonce_too_far,overloaded,behind,catching_up,halted,unavailable"`
 	Retry  bool   `json:"retry" doc:"Whether the same request may succeed later."`
 	Needed uint64 `json:"needed,omitempty,string" doc:"With fee_too_low, the least fee in force; with below_reserve, the reserve."`
+	Hole   *Hole  `json:"hole,omitempty" doc:"With unavailable, the blocks that the answer depends on and that this gateway lacks."`
+}
+
+// A Hole is a run of blocks whose transfers a gateway does not have.
+type Hole struct {
+	FirstHeight uint64 `json:"first_height"`
+	LastHeight  uint64 `json:"last_height"`
+	Lost        bool   `json:"lost" doc:"Its operator has given them up. Otherwise the gateway may have them soon."`
 }
 
 // NewProblem returns the problem document for one of the codes above.

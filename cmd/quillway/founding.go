@@ -33,7 +33,7 @@ has been copied counts as lost. Only the descriptor need ever leave the machine.
 	command.AddCommand(
 		newInitRoleCommand(service.Signer, "--name acme --weight 100 --address signer.acme.example:7100 --base-url http://base.example:7000"),
 		newInitRoleCommand(service.Producer, "--address producer.acme.example:7200 --base-url http://base.example:7000"),
-		newInitRoleCommand(service.Gateway, "--address gateway.acme.example:7300 --base-url http://base.example:7000"),
+		newInitRoleCommand(service.Gateway, "--history s3://acme-history/main --address gateway.acme.example:7300 --base-url http://base.example:7000"),
 		newInitRoleCommand(service.Base, "--api :7000"),
 	)
 	return command
@@ -60,6 +60,9 @@ func newInitRoleCommand(role service.Role, example string) *cobra.Command {
 		},
 	}
 	addNodeFlags(command.Flags(), &node)
+	if role == service.Gateway {
+		command.Long = command.Short + ".\n\n" + founding.HistoryChoices
+	}
 	if role != service.Base {
 		encryption.bind(command)
 	}
@@ -80,6 +83,7 @@ func addNodeFlags(flags *pflag.FlagSet, n *founding.Node) {
 		flags.Uint64Var(&n.Base.FundedHeight, "funded-height", 0, "on Bitcoin: the present height, since its new key has no coins below that")
 	case service.Gateway:
 		flags.StringVar(&n.API, "api", ":8080", "the `host:port` on which to serve wallets")
+		flags.StringVar(&n.History, "history", "", "`where` to keep old transfers: an S3 URL, a folder, data or none (required)")
 	}
 	// Each role has a port of its own, so that one machine can run all three.
 	admin := map[service.Role]string{service.Signer: "127.0.0.1:7101", service.Producer: "127.0.0.1:7201", service.Gateway: "127.0.0.1:7301"}
@@ -97,6 +101,7 @@ func printNextSteps(w io.Writer, node founding.Node, made founding.Made) {
 		fmt.Fprintf(w, "- Its key is %s. Back up node.key, but never the folder votes.\n", made.Key.Short())
 		fmt.Fprintf(w, "- Send %s to the other operators. It holds no secret.\n", made.Descriptor)
 	case service.Gateway:
+		fmt.Fprintf(w, "- %s\n", node.HistorySurvives())
 		fmt.Fprintf(w, "- To have it listed, send %s to the founder or a proposer. Other gateways can append it to their config.\n", made.Descriptor)
 	}
 	if made.Wallet != nil {

@@ -7,7 +7,9 @@
 //
 // It believes nothing that the bucket says. Heads are checked against the chain's history root,
 // transfers against heads, and indexes against a manifest from a trusted key (read.go). What fails is
-// made again from the disk or from peers (repair.go). No confirmation waits for anything here.
+// made again from the disk or from peers, and so is what this gateway never had (repair.go). What nobody
+// has is a hole, which costs nothing but its own transfers (holes.go). Blocks leave this gateway's disk, and the
+// signers', only once they have been read back (scrub.go, custody.go). No confirmation waits for anything here.
 //
 // docs/archive.md gives the layout.
 package archive
@@ -44,13 +46,11 @@ const (
 	// DefaultWindowBytes is about eleven hours at 5,000 transfers a second.
 	DefaultWindowBytes = 32 << 30
 
-	// The caches hold about 40 MB together at 5,000 transfers a second.
-	cachedManifests   = 64
+	// The caches hold about 60 MB together at 5,000 transfers a second.
+	cachedManifests   = 256
 	cachedDirectories = 256
-	cachedPages       = 256
+	cachedPages       = 512
 
-	// requestLimit is for one request to the bucket, which moves some tens of megabytes at most.
-	requestLimit = 2 * time.Minute
 	// idleInterval is how often each task looks for work, and lastRetry how long it waits after many failures.
 	idleInterval = 250 * time.Millisecond
 	lastRetry    = 5 * time.Second
@@ -73,8 +73,6 @@ type Chain interface {
 	HashAt(height uint64) (ledger.Hash, error)
 	Block(height uint64) (*ledger.Block, error)
 	Switches() []uint64
-	FirstBody() uint64
-	HasBody(height uint64) bool
 	BodiesBeyond(windowBytes uint64) ([]uint64, error)
 	Release(below uint64)
 }
@@ -94,7 +92,9 @@ type Options struct {
 	WindowBytes uint64
 	// Trust has the keys whose manifests count, besides the gateway's own. Nil means every gateway
 	// that the network's settings have ever listed.
-	Trust     []ledger.Key
+	Trust []ledger.Key
+	// Lost has the blocks that the operator has given up. That ends their alarm and tells clients, and nothing else.
+	Lost      []chain.Span
 	NoParquet bool
 }
 
@@ -112,6 +112,7 @@ type Config struct {
 // An Archive is safe for concurrent use.
 type Archive struct {
 	config  Config
+	bucket  *bucket.Limited
 	chainID ledger.Hash
 	chain   Chain
 	log     *slog.Logger
@@ -120,6 +121,8 @@ type Archive struct {
 	catalogMu sync.Mutex // one change at a time
 	catalog   atomic.Pointer[catalog]
 	damage    damage
+	custody   custody
+	shared    atomic.Bool // another key has signed a manifest in the bucket
 
 	manifests   *lru.Cache[uint64, *manifest] // by segment
 	directories *lru.Cache[ledger.Hash, directory]
@@ -137,6 +140,7 @@ func New(config Config) *Archive {
 	a := &Archive{
 		config: config, chainID: config.Genesis.ChainID(), chain: config.Chain, log: cmp.Or(config.Log, slog.New(slog.DiscardHandler)),
 		sizes: usualSizes, failing: map[string]bool{},
+		bucket: &bucket.Limited{Bucket: config.Bucket}, damage: damage{items: map[item]finding{}}, custody: newCustody(),
 	}
 	a.catalog.Store(new(catalog))
 	// Only a size of zero is an error.
@@ -154,9 +158,15 @@ func New(config Config) *Archive {
 	a.reads = counter("reads_total", "Reads of the bucket.")
 	a.readBytes = counter("read_bytes_total", "Bytes read from the bucket.")
 	a.writtenBytes = counter("written_bytes_total", "Bytes written to the bucket.")
-	gauge("height", "Height up to which the bucket is known to hold every block.", func() int { return int(a.Through()) })
+	gauge("height", "Height up to which the bucket is known to hold every block that is not in a hole.", func() int { return int(a.Through()) })
 	gauge("indexes", "Indexes that a look-up may have to read.", a.Indexes)
-	gauge("damaged", "Segments and indexes that are known to be damaged, and not yet made again.", a.damage.confirmedCount)
+	gauge("damaged", "Segments and indexes that are known to be damaged, and not yet made again.", func() int { return len(a.damaged()) })
+	gauge("hole_blocks", "Blocks in the holes of the indexes, whether declared lost or not.", func() (blocks int) {
+		for _, hole := range a.catalog.Load().holes {
+			blocks += int(hole.Len())
+		}
+		return blocks
+	})
 	return a
 }
 
@@ -183,14 +193,19 @@ func (a *Archive) Forget() {
 }
 
 // Settled reports whether no indexes wait to be merged.
-func (a *Archive) Settled() bool { return a.catalog.Load().nextMerge() == nil }
+func (a *Archive) Settled() bool { return a.nextMerge(a.catalog.Load()) == nil }
+
+// Space returns the free and total bytes of the disk that holds the bucket, or zeros if that is not a folder.
+func (a *Archive) Space() (freeBytes, totalBytes uint64) { return a.bucket.Space() }
 
 // Run keeps the bucket up to date until ctx ends. A failure raises an alarm, and never stops the node.
 func (a *Archive) Run(ctx context.Context, peers Peers) error {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { a.repeat(ctx, "write blocks to", (&sealer{Archive: a}).step) })
 	tasks.Go(func() { a.repeat(ctx, "merge the indexes in", (&merger{Archive: a}).step) })
-	tasks.Go(func() { a.repeat(ctx, "check", (&repairer{Archive: a, peers: peers, scrubbed: time.Now()}).step) })
+	tasks.Go(func() { a.repeat(ctx, "check", (&scrubber{Archive: a, scrubbed: time.Now()}).step) })
+	tasks.Go(func() { a.repeat(ctx, "repair", (&repairer{Archive: a, peers: peers}).step) })
+	tasks.Go(func() { a.repeat(ctx, "reach", (&namer{Archive: a}).step) })
 	tasks.Wait()
 	return nil
 }
@@ -234,9 +249,10 @@ func (a *Archive) noteFailure(task string, err error) {
 
 // trusts reports whether a key's manifests count.
 func (a *Archive) trusts(key ledger.Key) bool {
-	if key == ledger.KeyOf(a.config.Key) || a.config.Trust != nil {
-		return key == ledger.KeyOf(a.config.Key) || slices.Contains(a.config.Trust, key)
-	}
+	return key == ledger.KeyOf(a.config.Key) || slices.Contains(a.config.Trust, key) || a.config.Trust == nil && a.everListed(key)
+}
+
+func (a *Archive) everListed(key ledger.Key) bool {
 	lists := func(settings *ledger.Settings) bool {
 		return slices.ContainsFunc(settings.Gateways, func(m ledger.Member) bool { return m.Key == key })
 	}
@@ -247,9 +263,7 @@ func (a *Archive) trusts(key ledger.Key) bool {
 }
 
 func (a *Archive) get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestLimit)
-	defer cancel()
-	data, err := a.config.Bucket.Get(ctx, name, offset, length)
+	data, err := a.bucket.Get(ctx, name, offset, length)
 	a.reads.Inc()
 	a.readBytes.Add(float64(len(data)))
 	if errors.Is(err, bucket.ErrMissing) {
@@ -271,9 +285,10 @@ func damaged(name string) error { return fmt.Errorf("%s: %w", name, ErrDamaged) 
 
 // put writes an object and reads it back. It fails unless the bucket returns the same bytes.
 func (a *Archive) put(ctx context.Context, name string, data []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, requestLimit)
-	defer cancel()
-	if err := a.config.Bucket.Put(ctx, name, data); err != nil {
+	if a.shared.Load() && a.config.Trust == nil && !a.everListed(ledger.KeyOf(a.config.Key)) {
+		return errUnlisted
+	}
+	if err := a.bucket.Put(ctx, name, data); err != nil {
 		return err
 	}
 	a.writtenBytes.Add(float64(len(data)))
@@ -284,4 +299,7 @@ func (a *Archive) put(ctx context.Context, name string, data []byte) error {
 	return err
 }
 
-var errNotKept = errors.New("the bucket did not give back what was just written")
+var (
+	errNotKept  = errors.New("the bucket did not give back what was just written")
+	errUnlisted = errors.New("the other gateways in the bucket would refuse this one's manifests, and stop; have it listed, or set archive.trust on all of them")
+)

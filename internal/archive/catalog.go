@@ -9,16 +9,18 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
+	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/ledger"
 )
 
 // A catalog is what trusted manifests say that the bucket holds: every segment from the genesis up to
 // some point. It never changes, and grows by 140 bytes for each segment.
 type catalog struct {
-	runs    []*manifest // side by side, oldest first
-	tree    []tlog.Hash // over the segments' roots, in tlog's order
-	checked uint64      // how many segments have been checked against the chain's history root
-	known   bool        // the bucket has been searched for more
+	runs    []*manifest  // side by side, oldest first
+	tree    []tlog.Hash  // over the segments' roots, in tlog's order
+	checked uint64       // how many segments have been checked against the chain's history root
+	holes   []chain.Span // the blocks that partial runs lack, rising
+	known   bool         // the bucket has been searched for more
 }
 
 func (c *catalog) segments() uint64 {
@@ -66,19 +68,31 @@ func (c *catalog) with(run *manifest) (*catalog, error) {
 			stored, _ := tlog.StoredHashesForRecordHash(int64(segment), tlog.Hash(m.root), &next) // ReadHashes never fails
 			next.tree = append(next.tree, stored...)
 		} else if c.mark(segment) != m {
-			return c, fmt.Errorf("%s: %w", run.manifestName(), errOtherHistory)
+			return c, fmt.Errorf("%s: %w", run.name(), errOtherHistory)
 		}
 	}
 	next.runs = slices.DeleteFunc(slices.Clone(c.runs), func(old *manifest) bool { return run.holds(old.span) })
 	at := sort.Search(len(next.runs), func(i int) bool { return next.runs[i].first > run.first })
 	next.runs = slices.Insert(next.runs, at, run)
+	next.findHoles()
 	return &next, nil
+}
+
+func (c *catalog) findHoles() {
+	c.holes = nil
+	for _, run := range c.runs {
+		c.holes = run.missing.appendSpans(c.holes, run.first)
+	}
 }
 
 var errOtherHistory = errors.New("a trusted key has signed for blocks that are not this chain's; take it out of archive.trust, and use another bucket")
 
-// add puts a run into the catalog.
+// add puts a run into the catalog, and gives a partial one to the repairer.
 func (a *Archive) add(run *manifest) error {
+	if run.missing != 0 {
+		a.damage.update(segmentItem(run.first), func(f *finding) { f.missing = run.missing })
+		run = &manifest{span: run.span, missing: run.missing, marks: run.marks, parts: run.parts} // there may be many, so not with their heads
+	}
 	a.catalogMu.Lock()
 	defer a.catalogMu.Unlock()
 	next, err := a.catalog.Load().with(run)
@@ -106,6 +120,7 @@ func (a *Archive) check() error {
 		err = errOtherHistory
 		c.runs = slices.DeleteFunc(slices.Clone(c.runs), func(run *manifest) bool { return run.end() > c.checked })
 		c.checked = c.segments()
+		c.findHoles()
 		c.tree = slices.Clip(c.tree[:tlog.StoredHashCount(int64(c.checked))])
 	}
 	a.catalog.Store(&c)
@@ -151,7 +166,10 @@ func (a *Archive) discoverAt(ctx context.Context, first uint64) error {
 
 // adopt adds a span to the catalog if a trusted gateway has written it already.
 func (a *Archive) adopt(ctx context.Context, s span) (found bool, err error) {
-	run, err := a.readManifest(ctx, s)
+	run, err := a.readManifest(ctx, s, 0)
+	if errors.Is(err, ErrDamaged) && s.count == 1 {
+		run, err = a.readFullestPartial(ctx, s.first)
+	}
 	if errors.Is(err, ErrDamaged) {
 		return false, nil
 	} else if err != nil {

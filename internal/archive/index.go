@@ -27,6 +27,12 @@ type sizes struct {
 // made again byte for byte, so these are part of the format.
 var usualSizes = sizes{pageEntries: 2048, partPages: 1024}
 
+// What the usual sizes allow, with room for entries of the longest form.
+const (
+	maxDirectoryBytes = 64 << 10
+	maxIndexPageBytes = 48 << 10
+)
+
 // An entry says that the transfer at a place may be one that a key stands for. Keys are fingerprints, so
 // the caller compares; no place is ever missed.
 type entry struct {
@@ -62,6 +68,7 @@ const (
 	kindAccount = 1 << fingerprintBits
 	kindMemo    = 2 << fingerprintBits // an account and a memo together
 	keyTenure   = 3 << fingerprintBits // the first place of a block that carries a mandate
+	kindTenure  = 4 << fingerprintBits // the same, by the mandate's producer
 )
 
 func idKey(id ledger.Hash) uint64 {
@@ -77,9 +84,13 @@ func accountKey(account ledger.Key, memo []byte) uint64 {
 	return kindMemo | xxhash.Sum64(both)>>(64-fingerprintBits)
 }
 
+func tenureKey(producer ledger.Key) uint64 {
+	return kindTenure | xxhash.Sum64(producer[:])>>(64-fingerprintBits)
+}
+
 func appendEntries(entries []entry, b *ledger.Block, ids []ledger.Hash) []entry {
 	if b.Mandate != nil {
-		entries = append(entries, entry{keyTenure, chain.At(b.Height, 0)})
+		entries = append(entries, entry{keyTenure, chain.At(b.Height, 0)}, entry{tenureKey(b.Producer), chain.At(b.Height, 0)})
 	}
 	for i, t := range b.Transfers {
 		place := chain.At(b.Height, i)
@@ -128,6 +139,16 @@ func (d directory) start(page int) uint32 {
 		return 0
 	}
 	return d[page-1].end
+}
+
+// fits reports whether the pages follow one another, and none is too large to read.
+func (d directory) fits() bool {
+	for i := range d {
+		if d[i].end-d.start(i) > maxIndexPageBytes { // which wraps round if it ends before it starts
+			return false
+		}
+	}
+	return true
 }
 
 // appendPage writes each entry as three varints: how much its key rises; its height, above the last
@@ -186,7 +207,7 @@ func (a *Archive) writePart(ctx context.Context, s span, entries []entry) (part,
 func (a *Archive) readDirectory(ctx context.Context, s span, p part) (d directory, err error) {
 	name := s.object("index", p.directory)
 	data, err := a.getExactly(ctx, name, 0, int64(p.directoryBytes))
-	if err == nil && (sha256.Sum256(data) != p.directory || codec.Decode(data, &d) != nil) {
+	if err == nil && (sha256.Sum256(data) != p.directory || codec.Decode(data, &d) != nil || !d.fits()) {
 		return nil, damaged(name)
 	}
 	return d, err

@@ -1,11 +1,14 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"math"
+	"math/bits"
+	"slices"
 
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/ledger"
@@ -14,12 +17,17 @@ import (
 
 const (
 	// manifestTag changes with the format of anything in the bucket.
-	manifestTag = "quillway/archive/v1"
+	manifestTag = "quillway/archive/v2"
 	// fanOut indexes of one size are merged into one.
 	fanOut = 4
 	// maxSpan segments last sixty years of 2 s blocks.
 	maxSpan = 1 << 24
-	// A manifest may have so many bytes, and so many more for each segment.
+	// firstReadBytes is all that is read of a manifest until a trusted key's signature has vouched for its length.
+	// It holds the whole of most.
+	firstReadBytes = 256 << 10
+	// maxPartial bounds how many of a segment's partial manifests are read.
+	maxPartial = 16
+	// A manifest may have so many bytes, and so many more for each segment that the chain has reached.
 	maxManifestBytes           = 16 << 20
 	maxManifestBytesPerSegment = 2 << 10
 )
@@ -52,15 +60,28 @@ func (s span) object(kind string, hash ledger.Hash) string {
 	return fmt.Sprintf("%s/%s-%x", s.folder(), kind, hash[:16])
 }
 
-func (s span) manifestName() string { return s.folder() + "/manifest" }
+const partialName = "partial-%016x"
+
+func (s span) manifestName(missing blockSet) string {
+	if missing != 0 {
+		return s.folder() + "/" + fmt.Sprintf(partialName, missing)
+	}
+	return s.folder() + "/manifest"
+}
 
 // A manifest describes a span's index and, if that is one segment, its blocks. It never changes.
 type manifest struct {
 	span
-	marks  []mark // one for each segment
-	parts  []part // of the index, rising
-	blocks []blockRecord
+	missing blockSet // the blocks whose transfers a partial segment lacks
+	marks   []mark   // one for each segment
+	parts   []part   // of the index, rising
+	blocks  []blockRecord
 }
+
+func (m *manifest) name() string { return m.manifestName(m.missing) }
+
+// lacks reports whether a block of the segment has transfers that the manifest does not name.
+func (m *manifest) lacks(h *ledger.Header) bool { return h.Count > 0 && m.missing.has(h.Height) }
 
 // A mark is what a gateway keeps in memory of every segment.
 type mark struct {
@@ -99,6 +120,7 @@ func (b *blockRecord) Code(c *codec.Codec) {
 func (m *manifest) Code(c *codec.Codec) {
 	c.U64(&m.first)
 	c.U64(&m.count)
+	c.U64((*uint64)(&m.missing))
 	codec.List(c, &m.marks, maxSpan)
 	codec.List(c, &m.parts, math.MaxInt32)
 	codec.List(c, &m.blocks, SegmentBlocks)
@@ -122,51 +144,70 @@ func (m *manifest) heads() []ledger.Signed {
 	return heads
 }
 
-// fits reports whether the manifest is for a span, and agrees with itself.
-func (m *manifest) fits(s span) bool {
-	if m.span != s || uint64(len(m.marks)) != s.count {
+// fits reports whether the manifest is the one of its name, agrees with itself, and asks for no read that is
+// larger than an honest one's.
+func (m *manifest) fits(s span, missing blockSet) bool {
+	if m.span != s || m.missing != missing || uint64(len(m.marks)) != s.count {
+		return false
+	}
+	if slices.ContainsFunc(m.parts, func(p part) bool { return p.directoryBytes > maxDirectoryBytes }) {
 		return false
 	}
 	if s.count > 1 {
 		return len(m.blocks) == 0
 	}
 	for _, b := range m.blocks {
-		if len(b.pageBytes) != pagesOf(b.Count) {
+		pages := pagesOf(b.Count)
+		if m.lacks(&b.Header) {
+			pages = 0
+		}
+		if len(b.pageBytes) != pages || slices.ContainsFunc(b.pageBytes, func(n size) bool { return int(n) > maxPageBytes }) {
+			return false
+		}
+		if b.Height > 0 && b.Extras != b.HashExtras() {
 			return false
 		}
 	}
 	return len(m.blocks) == SegmentBlocks && markOf(m.heads()) == m.marks[0]
 }
 
-// A trailer follows a manifest's body.
-type trailer struct {
+// A preface comes before a manifest's body, and says how long that is. So nobody without a trusted key can make
+// a gateway read a large object.
+type preface struct {
 	chainID   ledger.Hash
+	bodyBytes uint64
+	body      ledger.Hash
 	key       ledger.Key
 	signature ledger.Signature
 }
 
-const trailerBytes = len(ledger.Hash{}) + len(ledger.Key{}) + len(ledger.Signature{})
+const (
+	signedBytes  = 2*len(ledger.Hash{}) + 8
+	prefaceBytes = signedBytes + len(ledger.Key{}) + len(ledger.Signature{})
+)
 
 // Code implements codec.Value.
-func (s *trailer) Code(c *codec.Codec) {
-	s.chainID.Code(c)
-	s.key.Code(c)
-	c.Fixed(s.signature[:])
+func (p *preface) Code(c *codec.Codec) {
+	p.chainID.Code(c)
+	c.U64(&p.bodyBytes)
+	p.body.Code(c)
+	p.key.Code(c)
+	c.Fixed(p.signature[:])
 }
 
-func (s *trailer) statement(body []byte) []byte {
-	sum := sha256.Sum256(body)
-	return append(append([]byte(manifestTag), s.chainID[:]...), sum[:]...)
+func (p *preface) statement() []byte {
+	return append([]byte(manifestTag), codec.Encode(p)[:signedBytes]...)
 }
 
 // writeManifest must be called only once every object that the manifest names is in the bucket. Another
 // gateway may overwrite it at once, so it is enough to read back any trusted manifest for the same blocks.
 func (a *Archive) writeManifest(ctx context.Context, m *manifest) error {
-	body, end := codec.Encode(m), trailer{chainID: a.chainID, key: ledger.KeyOf(a.config.Key)}
-	end.signature = ledger.Sign(a.config.Key, end.statement(body))
-	err := a.put(ctx, m.manifestName(), codec.Append(body, &end))
+	body := codec.Encode(m)
+	p := preface{chainID: a.chainID, bodyBytes: uint64(len(body)), body: sha256.Sum256(body), key: ledger.KeyOf(a.config.Key)}
+	p.signature = ledger.Sign(a.config.Key, p.statement())
+	err := a.put(ctx, m.name(), append(codec.Encode(&p), body...))
 	if errors.Is(err, errNotKept) {
-		if theirs, readErr := a.readManifest(ctx, m.span); readErr == nil && theirs.marks[0] == m.marks[0] {
+		if theirs, readErr := a.readManifest(ctx, m.span, m.missing); readErr == nil && theirs.marks[0] == m.marks[0] {
 			return nil
 		}
 	}
@@ -174,25 +215,66 @@ func (a *Archive) writeManifest(ctx context.Context, m *manifest) error {
 }
 
 // readManifest returns a manifest that a trusted key has signed for this chain.
-func (a *Archive) readManifest(ctx context.Context, s span) (*manifest, error) {
-	data, err := a.get(ctx, s.manifestName(), 0, maxManifestBytes+int64(s.count)*maxManifestBytesPerSegment)
+func (a *Archive) readManifest(ctx context.Context, s span, missing blockSet) (*manifest, error) {
+	name := s.manifestName(missing)
+	data, err := a.get(ctx, name, 0, firstReadBytes)
 	if err != nil {
 		return nil, err
 	}
-	var end trailer
-	body := data[:max(0, len(data)-trailerBytes)]
+	var p preface
 	// One that is well signed is not called damaged, or it would be overwritten while its writer relies on it.
 	switch {
-	case codec.Decode(data[len(body):], &end) != nil || !end.key.Verify(end.statement(body), end.signature):
-		return nil, damaged(s.manifestName())
-	case end.chainID != a.chainID:
-		return nil, fmt.Errorf("%s is of chain %s; give each network a bucket or a prefix of its own", s.manifestName(), end.chainID.Short())
-	case !a.trusts(end.key):
-		return nil, fmt.Errorf("%s is signed by %s; add that key to archive.trust, or give this gateway a bucket of its own", s.manifestName(), end.key)
+	case len(data) < prefaceBytes || codec.Decode(data[:prefaceBytes], &p) != nil || !p.key.Verify(p.statement(), p.signature):
+		return nil, damaged(name)
+	case p.chainID != a.chainID:
+		return nil, fmt.Errorf("%s is of chain %s; give each network a bucket or a prefix of its own", name, p.chainID.Short())
+	case !a.trusts(p.key):
+		return nil, fmt.Errorf("%s is signed by %s; add that key to archive.trust, or give this gateway a bucket of its own", name, p.key)
+	case p.bodyBytes > maxManifestBytes+min(s.count, a.chain.Tip().Height/SegmentBlocks)*maxManifestBytesPerSegment:
+		return nil, fmt.Errorf("%s is larger than the chain so far could need; if this gateway has caught up, delete it and distrust %s", name, p.key)
+	}
+	if p.key != ledger.KeyOf(a.config.Key) {
+		a.shared.Store(true)
+	}
+	body := data[prefaceBytes:]
+	if rest := int64(p.bodyBytes) - int64(len(body)); rest > 0 {
+		more, err := a.getExactly(ctx, name, int64(len(data)), rest)
+		if err != nil {
+			return nil, err
+		}
+		body = slices.Concat(body, more)
 	}
 	m := new(manifest)
-	if codec.Decode(body, m) != nil || !m.fits(s) {
-		return nil, damaged(s.manifestName())
+	if sha256.Sum256(body) != p.body || codec.Decode(body, m) != nil || !m.fits(s, missing) {
+		return nil, damaged(name)
 	}
 	return m, nil
+}
+
+// listPartial returns what each of a segment's partial manifests lacks, those that lack least first.
+func (a *Archive) listPartial(ctx context.Context, segment uint64) (sets []blockSet, err error) {
+	names, err := a.bucket.List(ctx, span{segment, 1}.folder())
+	for _, name := range names {
+		var missing blockSet
+		if _, err := fmt.Sscanf(name, partialName, &missing); err == nil && missing != 0 && name == fmt.Sprintf(partialName, missing) {
+			sets = append(sets, missing)
+		}
+	}
+	slices.SortFunc(sets, func(a, b blockSet) int {
+		return cmp.Or(bits.OnesCount64(uint64(a))-bits.OnesCount64(uint64(b)), cmp.Compare(a, b))
+	})
+	return sets[:min(len(sets), maxPartial)], err
+}
+
+func (a *Archive) readFullestPartial(ctx context.Context, segment uint64) (*manifest, error) {
+	sets, err := a.listPartial(ctx, segment)
+	if err != nil {
+		return nil, err
+	}
+	for _, missing := range sets {
+		if m, err := a.readManifest(ctx, span{segment, 1}, missing); !errors.Is(err, ErrDamaged) {
+			return m, err
+		}
+	}
+	return nil, damaged(span{segment, 1}.folder())
 }

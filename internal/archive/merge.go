@@ -30,13 +30,22 @@ type merge struct {
 	next entry // the parts so far hold all below it
 }
 
-// nextMerge returns the smallest fanOut runs that make a span together, or nil.
-func (c *catalog) nextMerge() (inputs []*manifest) {
+// nextMerge returns the smallest fanOut runs that make a span together, or nil. It passes over runs that are
+// partial or under repair, so that one which nobody can mend holds up no other merge.
+func (a *Archive) nextMerge(c *catalog) (inputs []*manifest) {
+	unfit := func(run *manifest) bool {
+		for part := noPart; part < len(run.parts); part++ {
+			if a.damage.get(item{run.span, part}).suspected {
+				return true
+			}
+		}
+		return run.missing != 0
+	}
 	for i := 0; i+fanOut <= len(c.runs); i++ {
 		first, last := c.runs[i], c.runs[i+fanOut-1]
 		whole := span{first.first, first.count * fanOut}
 		if whole.count <= maxSpan && whole.first%whole.count == 0 && last.end() == whole.end() && last.end() <= c.checked &&
-			(inputs == nil || first.count < inputs[0].count) {
+			(inputs == nil || first.count < inputs[0].count) && !slices.ContainsFunc(c.runs[i:i+fanOut], unfit) {
 			inputs = c.runs[i : i+fanOut]
 		}
 	}
@@ -50,16 +59,15 @@ func (m *merger) step(ctx context.Context) (worked bool, err error) {
 			return false, err
 		}
 	}
-	inputs := c.nextMerge()
+	inputs := m.nextMerge(c)
+	maps.DeleteFunc(m.begun, func(s span, _ *merge) bool { return c.runAt(s.first).holds(s) })
 	if inputs == nil {
-		m.begun = nil
 		return false, nil
 	}
 	whole := span{inputs[0].first, inputs[0].count * fanOut}
 	if found, err := m.adopt(ctx, whole); found || err != nil {
 		return found, err
 	}
-	maps.DeleteFunc(m.begun, func(s span, _ *merge) bool { return c.runAt(s.first).holds(s) })
 	if m.begun == nil {
 		m.begun = map[span]*merge{}
 	}
@@ -151,9 +159,7 @@ func mergeSorted(lists [][]entry) []entry {
 // sweep deletes the merged indexes that a larger one had replaced by the last sweep. A segment's own
 // index stays for ever, since all the others can be made again from those.
 func (m *merger) sweep(ctx context.Context, c *catalog) error {
-	ctx, cancel := context.WithTimeout(ctx, requestLimit)
-	defer cancel()
-	names, err := m.config.Bucket.List(ctx, indexesFolder)
+	names, err := m.bucket.List(ctx, indexesFolder)
 	if err != nil {
 		return err
 	}
@@ -168,7 +174,7 @@ func (m *merger) sweep(ctx context.Context, c *catalog) error {
 	}
 	for _, s := range replaced {
 		if m.swept.IsZero() || slices.Contains(m.doomed, s) { // the first sweep does not wait, since the gateway may restart often
-			err = errors.Join(err, m.config.Bucket.DeleteAll(ctx, s.folder()))
+			err = errors.Join(err, m.bucket.DeleteAll(ctx, s.folder()))
 		}
 	}
 	m.swept, m.doomed = time.Now(), replaced

@@ -14,6 +14,9 @@ import (
 // PageTransfers is a power of two, so a page is a whole subtree of its block's Merkle tree.
 const PageTransfers = 256
 
+// maxPageBytes allows for the largest transfers that do not compress, and a path.
+const maxPageBytes = PageTransfers*ledger.MaxTransferBytes + 4<<10
+
 func pagesOf(transfers uint32) int { return (int(transfers) + PageTransfers - 1) / PageTransfers }
 
 // A Page is a run of a block's transfers, which has been checked against the block's header. It is
@@ -38,6 +41,29 @@ func (p *Page) Transfer(position int) ledger.Transfer { return p.Transfers[posit
 // Path returns the Merkle path from a position in the block to the header's transfer root.
 func (p *Page) Path(position int) []ledger.Hash {
 	return append(ledger.MerklePath(ledger.TransferLeaves(p.Transfers), position%PageTransfers), p.path...)
+}
+
+// subtree returns the Merkle root of the block's transfers from low up to but excluding high, which must be a node
+// of the block's tree. The page knows it if it is within the page, or beside the page's path to the root.
+func (p *Page) subtree(low, high int) (root ledger.Hash, known bool) {
+	start := p.number * PageTransfers
+	if start <= low && high <= start+len(p.Transfers) {
+		return ledger.TransferRoot(p.Transfers[low-start : high-start]), true
+	}
+	from, to := 0, int(p.Count)
+	for _, sibling := range slices.Backward(p.path) {
+		split := from + 1<<(bits.Len(uint(to-from-1))-1)
+		other := [2]int{split, to}
+		if start < split {
+			to = split
+		} else {
+			other, from = [2]int{from, split}, split
+		}
+		if other == [2]int{low, high} {
+			return sibling, true
+		}
+	}
+	return root, false
 }
 
 // Only bad options make these fail.

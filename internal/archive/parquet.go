@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/compress/zstd"
 
 	"github.com/tallyport/quillway/ledger"
 )
@@ -34,7 +35,9 @@ type row struct {
 // depend only on the chain, so a segment that is written twice leaves no row twice.
 type parquetWriter struct {
 	archive *Archive
+	off     bool
 	writer  *parquet.GenericWriter[row]
+	codec   zstd.Codec
 	file    bytes.Buffer
 	rows    []row
 
@@ -44,7 +47,7 @@ type parquetWriter struct {
 }
 
 func (w *parquetWriter) add(ctx context.Context, b *ledger.Block, ids []ledger.Hash) error {
-	if w.archive.config.NoParquet || len(b.Transfers) == 0 {
+	if w.off || len(b.Transfers) == 0 {
 		return nil
 	}
 	if date := b.Time().UTC().Format(time.DateOnly); date != w.date || w.count >= fileRows {
@@ -52,7 +55,7 @@ func (w *parquetWriter) add(ctx context.Context, b *ledger.Block, ids []ledger.H
 			return err
 		}
 		w.date, w.first = date, b.Height
-		w.writer = parquet.NewGenericWriter[row](&w.file, parquet.Compression(&parquet.Zstd))
+		w.writer = parquet.NewGenericWriter[row](&w.file, parquet.Compression(&w.codec))
 	}
 	w.rows = w.rows[:0]
 	for i, t := range b.Transfers {
@@ -67,7 +70,7 @@ func (w *parquetWriter) add(ctx context.Context, b *ledger.Block, ids []ledger.H
 }
 
 func (w *parquetWriter) flush(ctx context.Context) error {
-	if w.count == 0 {
+	if w.off || w.count == 0 {
 		return nil
 	}
 	w.count = 0

@@ -27,7 +27,8 @@ func TestDuckDBGivesADaysTotalsWithTheQueryInTheGuide(t *testing.T) {
 	}
 	s, dir := tell(8, 13), t.TempDir()
 	x := s.open(t, bucket.Folder{FS: vfs.Default, Dir: dir}, "a").settle()
-	require.NoError(t, x.repairer.remakeSegment(t.Context(), 3), "writing a segment again must not count its transfers twice")
+	_, err = x.sealFromDisk(t.Context(), 3)
+	require.NoError(t, err, "writing a segment again must not count its transfers twice")
 	query := func(sql string) (rows []map[string]string) {
 		duckDB := exec.CommandContext(t.Context(), "node", script)
 		duckDB.Dir, duckDB.Stdin, duckDB.Stderr = dir, strings.NewReader(sql), t.Output()

@@ -17,9 +17,9 @@ import (
 
 // What one call may read.
 const (
-	// maxRuns is more indexes than sixty years of blocks leave, unless merged ones were lost and are being
-	// made again.
-	maxRuns       = 64
+	// maxRuns is more indexes than sixty years of blocks leave with a few holes, unless merged ones were lost
+	// and are being made again.
+	maxRuns       = 256
 	maxCandidates = 64
 	maxPages      = 128
 	readsAtOnce   = 16
@@ -28,10 +28,10 @@ const (
 var errUnmerged = errors.New("the archive's indexes are being merged again; try later, or ask another gateway")
 
 // readSegment returns a segment's manifest, checked against the catalog.
-func (a *Archive) readSegment(ctx context.Context, segment uint64) (*manifest, error) {
-	m, err := a.readManifest(ctx, span{segment, 1})
+func (a *Archive) readSegment(ctx context.Context, segment uint64, missing blockSet) (*manifest, error) {
+	m, err := a.readManifest(ctx, span{segment, 1}, missing)
 	if c := a.catalog.Load(); err == nil && (segment >= c.segments() || m.marks[0] != c.mark(segment)) {
-		return nil, damaged(m.manifestName())
+		return nil, damaged(m.name())
 	}
 	return m, err
 }
@@ -41,13 +41,17 @@ func (a *Archive) segment(ctx context.Context, segment uint64) (*manifest, error
 	if segment >= c.checked {
 		return nil, notCovered(segment * SegmentBlocks)
 	}
-	if run := c.runAt(segment); run.count == 1 {
+	found := a.damage.get(segmentItem(segment))
+	if found.headless {
+		return nil, a.holeAt(segment*SegmentBlocks, allBlocks)
+	}
+	if run := c.runAt(segment); run.blocks != nil {
 		return run, nil
 	}
-	if m, ok := a.manifests.Get(segment); ok {
+	if m, ok := a.manifests.Get(segment); ok && m.missing == found.missing {
 		return m, nil
 	}
-	m, err := a.readSegment(ctx, segment)
+	m, err := a.readSegment(ctx, segment, found.missing)
 	if err == nil {
 		a.manifests.Add(segment, m)
 	}
@@ -64,6 +68,19 @@ func (a *Archive) record(ctx context.Context, height uint64) (*blockRecord, erro
 	return &m.blocks[height%SegmentBlocks], nil
 }
 
+// wholeRecord is record for a caller who needs the block's transfers.
+func (a *Archive) wholeRecord(ctx context.Context, height uint64) (*blockRecord, error) {
+	m, err := a.segment(ctx, height/SegmentBlocks)
+	if err != nil {
+		return nil, err
+	}
+	record := &m.blocks[height%SegmentBlocks]
+	if m.lacks(&record.Header) {
+		return nil, a.holeAt(height, m.missing)
+	}
+	return record, nil
+}
+
 // Signed returns the head of a block, with its certificate.
 func (a *Archive) Signed(ctx context.Context, height uint64) (*ledger.Signed, error) {
 	record, err := a.record(ctx, height)
@@ -75,7 +92,7 @@ func (a *Archive) Signed(ctx context.Context, height uint64) (*ledger.Signed, er
 
 // Block returns a whole block.
 func (a *Archive) Block(ctx context.Context, height uint64) (*ledger.Block, error) {
-	record, err := a.record(ctx, height)
+	record, err := a.wholeRecord(ctx, height)
 	if err != nil {
 		return nil, err
 	}
@@ -89,7 +106,7 @@ func (a *Archive) Page(ctx context.Context, place chain.Place) (*Page, error) {
 	if cached && page.Holds(place.Position()) {
 		return page, nil
 	}
-	record, err := a.record(ctx, place.Height())
+	record, err := a.wholeRecord(ctx, place.Height())
 	if err != nil {
 		return nil, err
 	}
@@ -105,6 +122,36 @@ func (a *Archive) Page(ctx context.Context, place chain.Place) (*Page, error) {
 	return pages[0], nil
 }
 
+// Subtrees returns the roots of ledger.OtherSubtrees of a block. It reads only the pages of the transfers that
+// those leave out, since each subtree is within such a page or beside its path.
+func (a *Archive) Subtrees(ctx context.Context, header *ledger.Header, subtrees [][2]int) ([]ledger.Hash, error) {
+	roots, known := make([]ledger.Hash, len(subtrees)), 0
+	found := make([]bool, len(subtrees))
+	for position, next := 0, 0; position < int(header.Count) && known < len(subtrees); {
+		if next < len(subtrees) && subtrees[next][0] <= position {
+			position, next = max(position, subtrees[next][1]), next+1
+			continue
+		}
+		page, err := a.Page(ctx, chain.At(header.Height, position))
+		if err != nil {
+			return nil, err
+		}
+		for i, s := range subtrees {
+			if !found[i] {
+				roots[i], found[i] = page.subtree(s[0], s[1])
+				if found[i] {
+					known++
+				}
+			}
+		}
+		position += PageTransfers - position%PageTransfers
+	}
+	if known < len(subtrees) {
+		return nil, fmt.Errorf("block %d has no such subtrees", header.Height)
+	}
+	return roots, nil
+}
+
 // A Found is a transfer in its block.
 type Found struct {
 	Transfer ledger.Transfer
@@ -117,8 +164,7 @@ func (p *Page) found(place chain.Place) *Found {
 }
 
 // runsOver returns the runs that hold the places from low up to but excluding high.
-func (a *Archive) runsOver(low, high chain.Place) (runs []*manifest, err error) {
-	c := a.catalog.Load()
+func (c *catalog) runsOver(low, high chain.Place) (runs []*manifest, err error) {
 	if low >= high {
 		return nil, nil
 	}
@@ -126,7 +172,7 @@ func (a *Archive) runsOver(low, high chain.Place) (runs []*manifest, err error) 
 		return nil, notCovered(last)
 	}
 	for _, run := range c.runs {
-		if from, to := run.places(); from < high && low < to {
+		if from, to := run.places(); from < high && low < to && len(run.parts) > 0 {
 			runs = append(runs, run)
 		}
 	}
@@ -140,23 +186,21 @@ func (a *Archive) runsOver(low, high chain.Place) (runs []*manifest, err error) 
 // indexes of all those blocks lack it.
 func (a *Archive) Find(ctx context.Context, id ledger.Hash, above, through uint64) (*Found, error) {
 	low, high := chain.At(above+1, 0), chain.At(through+1, 0)
-	runs, err := a.runsOver(low, high)
+	c := a.catalog.Load()
+	hole := a.firstHole(c, low, high, false)
+	runs, err := c.runsOver(low, high)
 	// The oldest runs are the largest, so most transfers are found in the first few. The waves double,
 	// so that an id that is in none costs few round trips.
 	for wave := 1; len(runs) > 0; wave *= 2 {
-		found, errs := make([]*Found, min(wave, len(runs))), make([]error, wave)
-		var readers errgroup.Group
-		for i, run := range runs[:len(found)] {
-			readers.Go(func() error {
-				found[i], errs[i] = a.findIn(ctx, run, id, low, high)
-				return nil
-			})
-		}
-		_ = readers.Wait() // damage in one run must not hide a transfer in another
+		// Damage in one run must not hide a transfer in another.
+		found, errs := inParallel(min(wave, len(runs)), func(i int) (*Found, error) { return a.findIn(ctx, runs[i], id, low, high) })
 		if hit := cmp.Or(found...); hit != nil {
 			return hit, nil
 		}
 		runs, err = runs[len(found):], cmp.Or(err, cmp.Or(errs...))
+	}
+	if err == nil && hole != nil {
+		return nil, hole
 	}
 	return nil, err
 }
@@ -176,36 +220,58 @@ func (a *Archive) findIn(ctx context.Context, run *manifest, id ledger.Hash, low
 	return nil, err
 }
 
-// scan returns up to limit of a key's places, from low up to but excluding high, in the order asked for.
-func (a *Archive) scan(ctx context.Context, key uint64, low, high chain.Place, backward bool, limit int) (places []chain.Place, err error) {
-	runs, err := a.runsOver(low, high)
-	if err != nil {
-		return nil, err
-	}
+// scan returns up to limit of a key's places, from low up to but excluding high, in the order asked for. Most
+// accounts have few, so it reads many indexes at once, and takes two round trips however old the archive is.
+func (a *Archive) scan(ctx context.Context, c *catalog, key uint64, low, high chain.Place, backward bool, limit int) (places []chain.Place, err error) {
+	runs, err := c.runsOver(low, high)
 	if backward {
 		slices.Reverse(runs)
 	}
-	for _, run := range runs {
-		if len(places) == limit {
-			break
-		}
-		entries, err := a.collect(ctx, run, entry{key, low}, entry{key, high}, limit-len(places), backward)
-		if err != nil {
-			return nil, err
-		}
-		if backward {
-			slices.Reverse(entries)
-		}
-		for _, e := range entries[:min(len(entries), limit-len(places))] {
-			places = append(places, e.place)
+	for wave := range slices.Chunk(runs, readsAtOnce) {
+		lists, errs := inParallel(len(wave), func(i int) ([]entry, error) {
+			return a.collect(ctx, wave[i], entry{key, low}, entry{key, high}, limit-len(places), backward)
+		})
+		for i, entries := range lists {
+			if errs[i] != nil {
+				return nil, errs[i]
+			}
+			if backward {
+				slices.Reverse(entries)
+			}
+			for _, e := range entries {
+				places = append(places, e.place)
+				if len(places) == limit {
+					return places, nil
+				}
+			}
 		}
 	}
-	return places, nil
+	return places, err
 }
 
-// Tenures returns up to limit heights in a span whose blocks carry a mandate.
-func (a *Archive) Tenures(ctx context.Context, in chain.Span, backward bool, limit int) ([]uint64, error) {
-	places, err := a.scan(ctx, keyTenure, chain.At(in.First, 0), chain.At(in.Last+1, 0), backward, limit)
+// inParallel makes n reads, readsAtOnce at a time. One that fails stops no other.
+func inParallel[T any](n int, read func(i int) (T, error)) ([]T, []error) {
+	results, errs := make([]T, n), make([]error, n)
+	var readers errgroup.Group
+	readers.SetLimit(readsAtOnce)
+	for i := range n {
+		readers.Go(func() error {
+			results[i], errs[i] = read(i)
+			return nil
+		})
+	}
+	_ = readers.Wait() // errs has them
+	return results, errs
+}
+
+// Tenures returns up to limit heights in a span whose blocks carry a mandate. Given a producer, it leaves out
+// most of those that are not that producer's. Holes hide none, since they have their heads.
+func (a *Archive) Tenures(ctx context.Context, in chain.Span, producer *ledger.Key, backward bool, limit int) ([]uint64, error) {
+	key := uint64(keyTenure)
+	if producer != nil {
+		key = tenureKey(*producer)
+	}
+	places, err := a.scan(ctx, a.catalog.Load(), key, chain.At(in.First, 0), chain.At(in.Last+1, 0), backward, limit)
 	heights := make([]uint64, len(places))
 	for i, place := range places {
 		heights[i] = place.Height()
@@ -213,10 +279,39 @@ func (a *Archive) Tenures(ctx context.Context, in chain.Span, backward bool, lim
 	return heights, err
 }
 
+// Prefetch reads the heads of many blocks at once, so that Signed finds them in the cache. It returns how many of
+// the first heights it has covered.
+func (a *Archive) Prefetch(ctx context.Context, heights []uint64) (covered int) {
+	var segments []uint64
+	for ; covered < len(heights); covered++ {
+		if segment := heights[covered] / SegmentBlocks; !slices.Contains(segments, segment) {
+			if len(segments) == maxPages {
+				break
+			}
+			segments = append(segments, segment)
+		}
+	}
+	inParallel(len(segments), func(i int) (*manifest, error) { return a.segment(ctx, segments[i]) }) // Signed reports what failed
+	return covered
+}
+
 // History returns candidates for a query, which the caller compares with it. Unless those were the
-// last, it also returns the query for the rest.
+// last, it also returns the query for the rest. A page ends before a hole, and the next one fails with it.
 func (a *Archive) History(ctx context.Context, q chain.Query) (found []*Found, rest *chain.Query, err error) {
-	places, err := a.scan(ctx, accountKey(q.Account, q.Memo), q.Low, q.High, q.Backward, q.Limit+1)
+	c, low, high := a.catalog.Load(), q.Low, q.High
+	if hole := a.firstHole(c, low, high, q.Backward); hole != nil {
+		if q.Backward {
+			low = chain.At(hole.Last+1, 0)
+			rest = q.From(low - 1)
+		} else {
+			high = chain.At(hole.First, 0)
+			rest = q.From(high)
+		}
+		if low >= high {
+			return nil, nil, hole
+		}
+	}
+	places, err := a.scan(ctx, c, accountKey(q.Account, q.Memo), low, high, q.Backward, q.Limit+1)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -231,22 +326,24 @@ func (a *Archive) History(ctx context.Context, q chain.Query) (found []*Found, r
 			starts = append(starts, i)
 		}
 	}
-	found, starts = make([]*Found, len(places)), append(starts, len(places))
-	readers, ctx := errgroup.WithContext(ctx)
-	readers.SetLimit(readsAtOnce)
-	for n := range len(starts) - 1 {
-		readers.Go(func() error {
-			for i := starts[n]; i < starts[n+1]; i++ {
-				page, err := a.Page(ctx, places[i])
-				if err != nil {
-					return err
-				}
-				found[i] = page.found(places[i])
+	starts = append(starts, len(places))
+	lists, errs := inParallel(len(starts)-1, func(n int) (found []*Found, _ error) {
+		for _, place := range places[starts[n]:starts[n+1]] {
+			page, err := a.Page(ctx, place)
+			if err != nil {
+				return nil, err
 			}
-			return nil
-		})
+			found = append(found, page.found(place))
+		}
+		return found, nil
+	})
+	switch failed := slices.IndexFunc(errs, func(err error) bool { return err != nil }); {
+	case failed == 0:
+		return nil, nil, errs[0]
+	case failed > 0:
+		lists, rest = lists[:failed], q.From(places[starts[failed]])
 	}
-	return found, rest, readers.Wait()
+	return slices.Concat(lists...), rest, nil
 }
 
 // ProveHistory is like Chain.ProveHistory, for a block that is older than the heads on the gateway's disk.

@@ -1,10 +1,10 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -12,17 +12,15 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/sys/alarm"
 	"github.com/tallyport/quillway/ledger"
 )
 
 const (
-	// maxDamage bounds the list of damage. What does not fit is found again later.
-	maxDamage = 1024
-	// scrubInterval has a gateway at 5,000 transfers a second read its first year twice a year.
-	scrubInterval = time.Minute
-	// repairRetry is how soon what could not be repaired is tried again.
-	repairRetry = 2 * time.Second
+	// What could not be repaired is tried again after firstRepairRetry, and then at twice the last wait.
+	firstRepairRetry = time.Second
+	lastRepairRetry  = 16 * time.Second
 	// rebuildReads are in flight while a merged part is made again.
 	rebuildReads = 16
 )
@@ -38,14 +36,38 @@ const noPart = -1
 
 func segmentItem(segment uint64) item { return item{span{segment, 1}, noPart} }
 
+// damage is the repairer's list of work. It has at most one finding for each item of the catalog.
 type damage struct {
 	mu    sync.Mutex
 	items map[item]finding
 }
 
+// A finding is what is known to be wrong with an item. The zero value means nothing.
 type finding struct {
-	confirmed bool // by a second look, since a bucket may lie just once
-	due       time.Time
+	suspected bool     // it has not been read whole, or made again, since a read of it failed
+	confirmed bool     // by a second look, since a bucket may lie just once
+	missing   blockSet // the segment is partial, and this names its manifest
+	headless  bool     // not even the segment's heads can be had
+
+	retry time.Duration // zero until a repair has been tried
+	due   time.Time
+}
+
+func (d *damage) get(it item) finding {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.items[it]
+}
+
+func (d *damage) update(it item, change func(*finding)) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	f := d.items[it]
+	change(&f)
+	d.items[it] = f
+	if !f.suspected && f.missing == 0 {
+		delete(d.items, it)
+	}
 }
 
 // suspect notes an item if an error says that it is damaged, and returns the error.
@@ -57,243 +79,190 @@ func (a *Archive) suspect(err error, it item) error {
 		it.part = noPart
 		a.manifests.Remove(it.first) // another gateway may have written the segment again
 	}
-	d := &a.damage
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.items == nil {
-		d.items = map[item]finding{}
-	}
-	if _, known := d.items[it]; !known && len(d.items) < maxDamage {
-		d.items[it] = finding{}
-	}
+	a.damage.update(it, func(f *finding) { f.suspected = true })
 	return err
 }
 
-// next returns the item that has waited longest, if any is due.
-func (d *damage) next() (item, bool) {
+// next returns the item that has waited longest, if any is due. Of new ones it takes the newest, since signers
+// still have those blocks, and wait to drop them.
+func (d *damage) next() (next item, due bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if len(d.items) == 0 {
-		return item{}, false
-	}
-	it := slices.MinFunc(slices.Collect(maps.Keys(d.items)), func(a, b item) int { return d.items[a].due.Compare(d.items[b].due) })
-	return it, !d.items[it].due.After(time.Now())
-}
-
-func (d *damage) confirm(it item) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.items[it] = finding{confirmed: true, due: time.Now().Add(repairRetry)}
-}
-
-func (d *damage) forget(it item) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	delete(d.items, it)
-}
-
-func (d *damage) has(it item) bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	_, known := d.items[it]
-	return known
-}
-
-func (d *damage) confirmedCount() (n int) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	for _, f := range d.items {
-		if f.confirmed {
-			n++
+	soonest := time.Now()
+	for it, f := range d.items {
+		if cmp.Or(f.due.Compare(soonest), cmp.Compare(next.first, it.first)) <= 0 {
+			next, soonest, due = it, f.due, true
 		}
 	}
-	return n
+	return next, due
 }
 
-// A repairer mends what is damaged, reads back each segment before it leaves the disk, and slowly reads
-// all the rest, so that damage is found while another gateway still has a copy.
+// damaged returns the items that are known to be damaged, but for those that are declared lost, and those that
+// Unfilled reports.
+func (a *Archive) damaged() (items []item) {
+	c := a.catalog.Load()
+	a.damage.mu.Lock()
+	defer a.damage.mu.Unlock()
+	for it, f := range a.damage.items {
+		run := c.runAt(it.first)
+		if f.confirmed && run != nil && run.missing == 0 && (it.count > 1 || !a.declared(chain.Span{First: it.firstHeight(), Last: it.lastHeight()})) {
+			items = append(items, it)
+		}
+	}
+	return items
+}
+
+// A repairer makes whole whatever the bucket lacks, whether it was damaged or never written.
 type repairer struct {
 	*Archive
 	peers Peers
-
-	listedAt  uint64   // how many segments there were when leaving was made
-	leaving   []uint64 // the segments with blocks on disk that are beyond the window, rising
-	released  uint64   // every segment below it may go
-	scrubbed  time.Time
-	scrubNext uint64
 }
 
 func (r *repairer) step(ctx context.Context) (worked bool, err error) {
-	if it, due := r.damage.next(); due {
-		return true, r.mend(ctx, it)
-	}
-	if worked, err := r.release(ctx); worked || err != nil {
-		return worked, err
-	}
-	if c := r.catalog.Load(); c.checked > 0 && time.Since(r.scrubbed) >= scrubInterval {
-		return true, r.scrub(ctx, c)
-	}
-	return false, nil
-}
-
-// release lets the next segment below the window leave the disk, once the bucket has given all of it back.
-func (r *repairer) release(ctx context.Context) (worked bool, err error) {
-	checked := r.catalog.Load().checked
-	if len(r.leaving) == 0 && checked != r.listedAt {
-		heights, err := r.chain.BodiesBeyond(r.config.WindowBytes)
-		if err != nil {
-			return false, err
-		}
-		for i := range heights {
-			heights[i] /= SegmentBlocks
-		}
-		r.listedAt, r.leaving = checked, slices.DeleteFunc(slices.Compact(heights), func(s uint64) bool { return s < r.released || s >= checked })
-	}
-	if len(r.leaving) == 0 || r.damage.has(segmentItem(r.leaving[0])) {
+	it, due := r.damage.next()
+	if !due {
 		return false, nil
 	}
-	it := segmentItem(r.leaving[0])
-	if err := r.verify(ctx, it); err != nil {
-		return false, r.suspect(err, it)
+	if it.count == 1 {
+		err = r.mendSegment(ctx, it)
+	} else {
+		err = r.mendIndex(ctx, it)
 	}
-	r.released, r.leaving = it.end(), r.leaving[1:]
-	r.chain.Release(r.released * SegmentBlocks)
-	return true, nil
+	r.damage.update(it, func(f *finding) {
+		f.retry = min(max(2*f.retry, firstRepairRetry), lastRepairRetry)
+		f.due = time.Now().Add(f.retry)
+	})
+	if items := r.damaged(); len(items) > 0 {
+		first := slices.MinFunc(items, func(a, b item) int { return cmp.Compare(a.first, b.first) })
+		r.config.Alarms.Raise(alarm.ArchiveDamaged, fmt.Sprintf("the bucket has lost or changed part of %s, for blocks %d to %d, which this gateway is making again; "+
+			"if that does not end, name a gateway with another bucket under peers, or declare the blocks in archive.lost", first.folder(), first.firstHeight(), first.lastHeight()))
+	} else {
+		r.config.Alarms.Clear(alarm.ArchiveDamaged)
+	}
+	return true, err
 }
 
-func (r *repairer) scrub(ctx context.Context, c *catalog) error {
-	if r.scrubNext == 0 || r.scrubNext > c.checked { // start at random, so that a gateway which often restarts covers all
-		r.scrubNext = 1 + rand.Uint64N(c.checked)
-	}
-	r.scrubNext--
-	items := []item{segmentItem(r.scrubNext)}
-	if run := c.runAt(r.scrubNext); run.count > 1 {
-		share := func(segment uint64) int { return int((segment - run.first) * uint64(len(run.parts)) / run.count) }
-		for i := share(r.scrubNext); i < share(r.scrubNext+1); i++ {
-			items = append(items, item{run.span, i})
-		}
-		items = append(items, item{c.runs[rand.IntN(len(c.runs))].span, noPart})
-	}
-	for _, it := range items {
-		if err := r.verify(ctx, it); err != nil {
-			return r.suspect(err, it) // and the scrub goes on at once, since damage seldom comes alone
-		}
-	}
-	r.scrubbed = time.Now()
-	return nil
-}
-
-// mend looks at a suspect again, and makes it anew if it is damaged.
-func (r *repairer) mend(ctx context.Context, it item) error {
+// mendIndex looks at part of a merged index again, and makes it anew if it is damaged.
+func (r *repairer) mendIndex(ctx context.Context, it item) error {
 	err := r.verify(ctx, it)
-	if errors.Is(err, ErrDamaged) && it.count > 1 { // another gateway may have merged it away
+	if errors.Is(err, ErrDamaged) { // another gateway may have merged it away
 		err = r.discover(ctx)
 		if err == nil {
 			err = r.verify(ctx, it)
 		}
 	}
-	if errors.Is(err, ErrDamaged) {
-		r.damage.confirm(it)
-		r.config.Alarms.Raise(alarm.ArchiveDamaged, fmt.Sprintf("the bucket has lost or changed part of %s, which this gateway is making again; "+
-			"if that does not end, name a gateway with another bucket under peers", it.folder()))
-		err = r.remake(ctx, it)
-		if err != nil {
-			r.log.Debug("cannot repair the archive yet", "folder", it.folder(), "error", err)
-			return nil
+	if run := r.catalog.Load().runAt(it.first); errors.Is(err, ErrDamaged) && run != nil && run.span == it.span {
+		r.damage.update(it, func(f *finding) { f.confirmed = true })
+		if it.part == noPart {
+			err = r.writeManifest(ctx, run)
+		} else {
+			err = r.remakePart(ctx, run, it.part)
 		}
 	}
-	if err != nil {
-		return err
-	}
-	r.damage.forget(it)
-	if r.damage.confirmedCount() == 0 {
-		r.config.Alarms.Clear(alarm.ArchiveDamaged)
-	}
-	return nil
-}
-
-// verify reads all of an item from the bucket, bypassing the caches. An item that is no longer in use passes.
-func (a *Archive) verify(ctx context.Context, it item) error {
-	run := a.catalog.Load().runAt(it.first)
-	switch {
-	case run == nil || it.count > 1 && (run.span != it.span || it.part >= len(run.parts)):
-		return nil
-	case it.count == 1:
-		return a.verifySegment(ctx, it.first)
-	case it.part == noPart:
-		_, err := a.readManifest(ctx, it.span)
-		return err
-	}
-	return a.verifyPart(ctx, run.span, run.parts[it.part])
-}
-
-func (a *Archive) verifyPart(ctx context.Context, s span, p part) error {
-	d, err := a.readDirectory(ctx, s, p)
 	if err == nil {
-		_, err = a.readPages(ctx, nil, s, p, d, 0, len(d), lastEntry, lastEntry)
+		r.damage.update(it, func(f *finding) { *f = finding{} })
 	}
 	return err
 }
 
-func (a *Archive) verifySegment(ctx context.Context, segment uint64) error {
-	m, err := a.readSegment(ctx, segment)
+// mendSegment writes a segment again with every block that can be had, unless the bucket has it whole after all.
+func (r *repairer) mendSegment(ctx context.Context, it item) error {
+	if it.first >= r.catalog.Load().checked {
+		return nil // its heads may not be this chain's
+	}
+	copies, err := r.readCopies(ctx, it.first)
 	if err != nil {
 		return err
 	}
-	for i := range m.blocks {
-		if _, err := m.blocks[i].read(ctx, a); err != nil {
-			return err
-		}
-	}
-	for _, p := range m.parts {
-		if err := a.verifyPart(ctx, m.span, p); err != nil {
-			return err
-		}
-	}
-	return a.add(m)
-}
-
-func (r *repairer) remake(ctx context.Context, it item) error {
-	run := r.catalog.Load().runAt(it.first)
-	switch {
-	case it.count == 1:
-		return r.remakeSegment(ctx, it.first)
-	case run.span != it.span:
+	source := blockSource{r.Archive, copies, r.peers}
+	if f := r.damage.get(it); !f.suspected && f.retry > 0 && !source.offersMore(ctx, f.missing) {
 		return nil
-	case it.part == noPart:
-		return r.writeManifest(ctx, run)
 	}
-	return r.remakePart(ctx, run, it.part)
+	m, err := r.verifySegment(ctx, it.first, 0)
+	if errors.Is(err, ErrDamaged) {
+		r.damage.update(it, func(f *finding) { f.confirmed = true })
+		heads, unavailable := source.heads(ctx, it.first)
+		if unavailable != nil {
+			r.damage.update(it, func(f *finding) { f.headless = true })
+			return nil //nolint:nilerr // the alarm for damage reports it
+		}
+		m, err = r.seal(ctx, heads, source.block)
+	}
+	if err != nil {
+		return err
+	}
+	if err := r.add(m); err != nil {
+		return err
+	}
+	r.damage.update(it, func(f *finding) { f.suspected, f.headless, f.missing = false, false, m.missing })
+	r.manifests.Remove(it.first)
+	return nil
 }
 
-// remakeSegment takes each block from the disk, from what is left in the bucket, or from peers.
-func (r *repairer) remakeSegment(ctx context.Context, segment uint64) error {
-	old, _ := r.readSegment(ctx, segment) // nil if that is what is damaged
-	heads, err := r.headsOnDisk(segment)
-	if err != nil && old != nil {
-		heads, err = old.heads(), nil
-	} else if err != nil {
-		want := r.catalog.Load().mark(segment)
-		heads, err = r.peers.FetchHeads(ctx, segment*SegmentBlocks, SegmentBlocks, func(heads []ledger.Signed) bool { return markOf(heads) == want })
-	}
+// readCopies returns the manifests of a segment that agree with the catalog.
+func (a *Archive) readCopies(ctx context.Context, segment uint64) (copies []*manifest, err error) {
+	names, err := a.listPartial(ctx, segment)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	m, err := r.seal(ctx, heads, func(head *ledger.Head) (*ledger.Block, error) {
-		block, err := r.chain.Block(head.Height)
-		if err != nil && old != nil {
-			block, err = old.blocks[head.Height%SegmentBlocks].read(ctx, r.Archive)
+	for _, missing := range append([]blockSet{0}, names...) {
+		if m, err := a.readSegment(ctx, segment, missing); err == nil {
+			copies = append(copies, m)
+		} else if !errors.Is(err, ErrDamaged) {
+			return nil, err
 		}
-		if err != nil {
-			return r.peers.FetchBody(ctx, head)
-		}
+	}
+	return copies, nil
+}
+
+// A blockSource takes each block of a segment from the disk, from what is left in the bucket, or from peers.
+type blockSource struct {
+	*Archive
+	copies []*manifest
+	peers  Peers
+}
+
+func (s blockSource) heads(ctx context.Context, segment uint64) ([]ledger.Signed, error) {
+	heads, err := s.headsOnDisk(segment)
+	if err == nil {
+		return heads, nil
+	} else if len(s.copies) > 0 {
+		return s.copies[0].heads(), nil
+	}
+	want := s.catalog.Load().mark(segment)
+	return s.peers.FetchHeads(ctx, segment*SegmentBlocks, SegmentBlocks, func(heads []ledger.Signed) bool { return markOf(heads) == want })
+}
+
+// block returns nil if nobody has it.
+func (s blockSource) block(ctx context.Context, head *ledger.Head) (*ledger.Block, error) {
+	if block := s.onDisk(head); block != nil {
 		return block, nil
-	})
-	if err != nil {
-		return err
 	}
-	r.manifests.Remove(segment)
-	return r.add(m)
+	for _, m := range s.copies {
+		if m.lacks(&head.Header) {
+			continue
+		}
+		if block, err := m.blocks[head.Height%SegmentBlocks].read(ctx, s.Archive); !errors.Is(err, ErrDamaged) {
+			return block, err
+		}
+	}
+	block, _ := s.peers.FetchBody(ctx, head)
+	return block, ctx.Err()
+}
+
+// offersMore tries one of the missing blocks, drawn at random. So a hole that nobody can fill costs peers one
+// question at each try.
+func (s blockSource) offersMore(ctx context.Context, missing blockSet) bool {
+	if len(s.copies) == 0 {
+		return true // the partial manifest is lost too, and must be written again
+	}
+	for _, i := range rand.Perm(SegmentBlocks) {
+		if head := &s.copies[0].blocks[i].Head; missing.has(head.Height) && head.Count > 0 {
+			block, _ := s.block(ctx, head)
+			return block != nil
+		}
+	}
+	return true
 }
 
 // remakePart gathers a merged part's entries from the segments' own indexes. The same bytes come out.
@@ -307,12 +276,12 @@ func (a *Archive) remakePart(ctx context.Context, run *manifest, i int) error {
 	readers.SetLimit(rebuildReads)
 	for n := 0; n < len(lists) && inner.Err() == nil; n++ {
 		readers.Go(func() error {
-			m, err := a.segment(inner, run.first+uint64(n))
+			m, err := a.readSegment(inner, run.first+uint64(n), 0)
 			if err == nil {
 				lists[n], err = a.collect(inner, m, low, high, unlimited, false)
 				lists[n] = slices.Clone(lists[n]) // without the room for whole pages
 			}
-			return err
+			return a.suspect(err, segmentItem(run.first+uint64(n)))
 		})
 	}
 	if err := errors.Join(readers.Wait(), ctx.Err()); err != nil {

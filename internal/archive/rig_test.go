@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -65,7 +66,7 @@ func tell(segments int, seed uint64) *story {
 			b.Transfers = append(b.Transfers, t)
 		}
 		if height%10 == 1 {
-			b.Mandate = &ledger.Mandate{Ranking: s.genesis.Ranking}
+			b.Mandate, b.Producer = &ledger.Mandate{Ranking: s.genesis.Ranking}, account(height/10%3)
 		}
 		b.History, b.Count, b.TransferRoot, b.Extras = ledger.Hash(history), uint32(count), ledger.TransferRoot(b.Transfers), b.HashExtras()
 		s.blocks = append(s.blocks, b)
@@ -122,37 +123,39 @@ func (noPeers) FetchBody(context.Context, *ledger.Head) (*ledger.Block, error) {
 type disk struct {
 	*story
 	first, released atomic.Uint64
+	firstHead       atomic.Uint64
+	notFinal        atomic.Uint64 // how many of the newest blocks
+	lost            sync.Map      // heights whose transfers it lacks all the same
 }
 
 func (d *disk) Tip() *ledger.Tip {
 	tip := d.genesis.Tip()
 	return &ledger.Tip{Signed: ledger.Signed{Head: d.blocks[len(d.blocks)-1].Head}, Settings: tip.Settings}
 }
-func (d *disk) Final() uint64              { return d.Tip().Height }
-func (d *disk) Switches() []uint64         { return nil }
-func (d *disk) FirstBody() uint64          { return d.first.Load() }
-func (d *disk) HasBody(height uint64) bool { return height >= d.FirstBody() }
-func (d *disk) Release(below uint64)       { d.released.Store(below) }
+func (d *disk) Final() uint64        { return d.Tip().Height - d.notFinal.Load() }
+func (d *disk) Switches() []uint64   { return nil }
+func (d *disk) Release(below uint64) { d.released.Store(below) }
 
 func (d *disk) Block(height uint64) (*ledger.Block, error) {
 	if height >= uint64(len(d.blocks)) {
 		return nil, chain.ErrNotFound
-	} else if !d.HasBody(height) {
+	} else if _, lost := d.lost.Load(height); lost || height < d.first.Load() {
 		return nil, chain.ErrPruned
 	}
 	return d.blocks[height], nil
 }
 
 func (d *disk) Signed(height uint64) (*ledger.Signed, error) {
-	b, err := d.Block(height)
-	if err != nil {
-		return nil, err
+	if height >= uint64(len(d.blocks)) {
+		return nil, chain.ErrNotFound
+	} else if height < d.firstHead.Load() {
+		return nil, chain.ErrPruned
 	}
-	return &ledger.Signed{Head: b.Head}, nil
+	return &ledger.Signed{Head: d.blocks[height].Head}, nil
 }
 
 func (d *disk) HashAt(height uint64) (ledger.Hash, error) {
-	b, err := d.Block(height)
+	b, err := d.Signed(height)
 	if err != nil {
 		return ledger.Hash{}, err
 	}
@@ -160,16 +163,29 @@ func (d *disk) HashAt(height uint64) (ledger.Hash, error) {
 }
 
 func (d *disk) BodiesBeyond(uint64) (heights []uint64, _ error) {
-	for height := d.FirstBody(); height < uint64(len(d.blocks)); height++ {
+	for height := d.first.Load(); height < uint64(len(d.blocks)); height++ {
 		heights = append(heights, height)
 	}
 	return heights, nil
 }
 
-// A testBucket counts reads, remembers its objects' names, and misbehaves on demand.
+// bucketDelay is how long every request to a testBucket takes.
+const bucketDelay = 30 * time.Millisecond
+
+// The compressor makes its channels when it is first used, and those of one simulation are closed to all others.
+var _ = compressor.EncodeAll([]byte{0}, nil)
+
+// far runs a test in simulated time, in which the bucket's delay costs nothing.
+func far(t *testing.T, test func(t *testing.T)) {
+	t.Parallel()
+	synctest.Test(t, test)
+}
+
+// A testBucket is far away. It counts reads, remembers its objects' names, and misbehaves on demand.
 type testBucket struct {
 	bucket.Bucket
 	reads   atomic.Int64
+	largest atomic.Int64 // the most that a read has asked for
 	names   sync.Map
 	onPut   func(name string) (drop bool, err error)
 	onRead  func(name string, data []byte) ([]byte, error)
@@ -181,6 +197,7 @@ func newBucket() *testBucket {
 }
 
 func (b *testBucket) Put(ctx context.Context, name string, data []byte) error {
+	time.Sleep(bucketDelay)
 	if b.onPut != nil {
 		b.hooksMu.Lock()
 		drop, err := b.onPut(name)
@@ -194,14 +211,29 @@ func (b *testBucket) Put(ctx context.Context, name string, data []byte) error {
 }
 
 func (b *testBucket) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	time.Sleep(bucketDelay)
 	b.reads.Add(1)
+	b.largest.Store(max(b.largest.Load(), length))
 	data, err := b.Bucket.Get(ctx, name, offset, length)
+	b.hooksMu.Lock()
+	defer b.hooksMu.Unlock()
 	if err == nil && b.onRead != nil {
-		b.hooksMu.Lock()
-		defer b.hooksMu.Unlock()
 		return b.onRead(name, data)
 	}
 	return data, err
+}
+
+func (b *testBucket) List(ctx context.Context, folder string) ([]string, error) {
+	time.Sleep(bucketDelay)
+	return b.Bucket.List(ctx, folder)
+}
+
+// lose deletes some segments, and every merged index, as when a bucket fails over to an old replica.
+func (b *testBucket) lose(t *testing.T, segments ...uint64) {
+	require.NoError(t, b.DeleteAll(t.Context(), indexesFolder))
+	for _, segment := range segments {
+		require.NoError(t, b.DeleteAll(t.Context(), span{segment, 1}.folder()))
+	}
 }
 
 // named returns the objects whose names begin in some way.
@@ -233,6 +265,8 @@ type site struct {
 	sealer   sealer
 	merger   merger
 	repairer repairer
+	scrubber scrubber
+	namer    namer
 }
 
 func (s *story) open(t *testing.T, in bucket.Bucket, key string, edits ...func(*Config)) *site {
@@ -244,20 +278,41 @@ func (s *story) open(t *testing.T, in bucket.Bucket, key string, edits ...func(*
 	x.Archive = New(config)
 	x.sizes = sizes{pageEntries: 16, partPages: 32}
 	x.sealer, x.merger, x.repairer = sealer{Archive: x.Archive}, merger{Archive: x.Archive}, repairer{Archive: x.Archive, peers: noPeers{}}
+	x.scrubber, x.namer = scrubber{Archive: x.Archive}, namer{Archive: x.Archive}
 	return x
 }
 
 // emptied is a gateway with the same key and bucket, and only the story's last block.
 func (x *site) emptied() *site {
-	fresh := x.disk.open(x.t, x.config.Bucket, "", func(c *Config) { c.Key = x.config.Key })
+	fresh := x.disk.open(x.t, x.config.Bucket, "", func(c *Config) { c.Key, c.Lost = x.config.Key, x.config.Lost })
 	fresh.disk.first.Store(x.disk.last() + 1)
+	fresh.disk.firstHead.Store(x.disk.last() + 1)
 	return fresh
+}
+
+// restarted is a gateway with the same key and bucket, every head, and the transfers from a height on.
+func (x *site) restarted(firstBody uint64) *site {
+	fresh := x.emptied()
+	fresh.disk.first.Store(firstBody)
+	fresh.disk.firstHead.Store(0)
+	return fresh
+}
+
+// run runs all the tasks until the test ends.
+func (x *site) run(peers Peers) *site {
+	var running sync.WaitGroup
+	running.Go(func() { _ = x.Run(x.t.Context(), peers) })
+	x.t.Cleanup(func() {
+		running.Wait()
+		time.Sleep(time.Minute) // for the requests that were left behind
+	})
+	return x
 }
 
 // drain takes steps until there is no work, or one fails.
 func (x *site) drain(step func(context.Context) (bool, error)) error {
 	for {
-		x.repairer.scrubbed = time.Now()
+		x.scrubber.scrubbed = time.Now()
 		if worked, err := step(x.t.Context()); !worked || err != nil {
 			return err
 		}
@@ -275,10 +330,10 @@ func (x *site) settle() *site {
 func (x *site) repair(peers Peers) {
 	x.repairer.peers = peers
 	for range 3 {
-		for it := range x.damage.items {
-			x.damage.items[it] = finding{confirmed: x.damage.items[it].confirmed}
+		time.Sleep(lastRepairRetry)
+		for range len(x.damage.items) {
+			_, _ = x.repairer.step(x.t.Context()) // the alarms and the reads show what came of it
 		}
-		require.NoError(x.t, x.drain(x.repairer.step))
 	}
 }
 

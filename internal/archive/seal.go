@@ -21,11 +21,15 @@ const (
 	// A gateway that is behind seals one segment at a time for every coresPerSealer cores, and so leaves most
 	// to wallets.
 	coresPerSealer = 4
+	// So many blocks are read or fetched at once, if they have no more transfers than that.
+	aheadBlocks    = 16
+	aheadTransfers = 100_000
 	// discoverInterval is how often the bucket is searched for what other gateways have written.
 	discoverInterval = time.Minute
 )
 
-// A sealer writes each segment once it is final.
+// A sealer writes each segment once it is final, with what the disk has of it. It needs every head, but waits
+// for no transfers: the repairer fetches those.
 type sealer struct {
 	*Archive
 	discovered time.Time
@@ -46,8 +50,8 @@ func (s *sealer) step(ctx context.Context) (worked bool, err error) {
 	if next >= due {
 		return false, nil
 	}
-	if found, err := s.adopt(ctx, span{next, 1}); found || err != nil {
-		return found, err
+	if err := s.discoverAt(ctx, next); err != nil || s.catalog.Load().segments() > next {
+		return true, err
 	}
 	sealed := make([]*manifest, min(due-next, uint64(max(1, runtime.GOMAXPROCS(0)/coresPerSealer))))
 	errs := make([]error, len(sealed))
@@ -61,7 +65,7 @@ func (s *sealer) step(ctx context.Context) (worked bool, err error) {
 	_ = sealers.Wait() // errs has them in order
 	for i, run := range sealed {
 		if errors.Is(errs[i], chain.ErrPruned) || errors.Is(errs[i], chain.ErrDamaged) {
-			return i > 0, s.check() // the chain is fetching it, and has an alarm of its own
+			return i > 0, s.check() // the chain is fetching a head, and has an alarm of its own
 		}
 		if errs[i] == nil {
 			errs[i] = s.add(run)
@@ -78,12 +82,13 @@ func (a *Archive) sealFromDisk(ctx context.Context, segment uint64) (*manifest, 
 	if err != nil {
 		return nil, err
 	}
-	for _, head := range slices.Backward(heads) { // so that a gap is met before any work is done
-		if head.Height > 0 && head.Height < a.chain.FirstBody() && !a.chain.HasBody(head.Height) {
-			return nil, chain.ErrPruned
-		}
-	}
-	return a.seal(ctx, heads, func(head *ledger.Head) (*ledger.Block, error) { return a.chain.Block(head.Height) })
+	return a.seal(ctx, heads, func(_ context.Context, head *ledger.Head) (*ledger.Block, error) { return a.onDisk(head), nil })
+}
+
+// onDisk returns a block, or nil if the disk cannot give it.
+func (a *Archive) onDisk(head *ledger.Head) *ledger.Block {
+	block, _ := a.chain.Block(head.Height)
+	return block
 }
 
 func (a *Archive) headsOnDisk(segment uint64) ([]ledger.Signed, error) {
@@ -98,19 +103,51 @@ func (a *Archive) headsOnDisk(segment uint64) ([]ledger.Signed, error) {
 	return heads, nil
 }
 
-// seal writes a segment. The manifest comes last, so a crash before it leaves only objects that the
-// next try writes again.
-func (a *Archive) seal(ctx context.Context, heads []ledger.Signed, body func(*ledger.Head) (*ledger.Block, error)) (*manifest, error) {
+// A bodySource returns the block behind a head, or nil if it cannot be had.
+type bodySource func(context.Context, *ledger.Head) (*ledger.Block, error)
+
+// readAhead returns the blocks behind the first few heads.
+func (source bodySource) readAhead(ctx context.Context, heads []ledger.Signed) ([]*ledger.Block, error) {
+	var count int
+	for transfers := 0; count < min(len(heads), aheadBlocks) && transfers < aheadTransfers; count++ {
+		transfers += int(heads[count].Count)
+	}
+	blocks := make([]*ledger.Block, count)
+	var readers errgroup.Group
+	for i := range blocks {
+		blocks[i] = &ledger.Block{Head: heads[i].Head}
+		if heads[i].Count > 0 {
+			readers.Go(func() (err error) {
+				blocks[i], err = source(ctx, &heads[i].Head)
+				return err
+			})
+		}
+	}
+	return blocks, readers.Wait()
+}
+
+// seal writes a segment, which is partial if the source lacks some of it. The manifest comes last, so a crash
+// before it leaves only objects that the next try writes again.
+func (a *Archive) seal(ctx context.Context, heads []ledger.Signed, source bodySource) (_ *manifest, err error) {
 	m := &manifest{span: span{heads[0].Height / SegmentBlocks, 1}, marks: []mark{markOf(heads)}}
 	var transfers int
 	for _, head := range heads {
 		transfers += int(head.Count)
 	}
-	entries, pages, table := make([]entry, 0, 3*transfers+SegmentBlocks), pageWriter{manifest: m}, parquetWriter{archive: a}
+	entries, pages, table := make([]entry, 0, 3*transfers+SegmentBlocks), pageWriter{manifest: m}, parquetWriter{archive: a, off: a.config.NoParquet}
+	var ahead []*ledger.Block
 	for i := range heads {
-		block, err := body(&heads[i].Head)
-		if err != nil {
-			return nil, err
+		if len(ahead) == 0 {
+			ahead, err = source.readAhead(ctx, heads[i:])
+			if err != nil {
+				return nil, err
+			}
+		}
+		block := ahead[0]
+		ahead = ahead[1:]
+		if block == nil {
+			block, table.off = &ledger.Block{Head: heads[i].Head}, true // or its files would be cut elsewhere than the whole segment's
+			m.missing |= 1 << i
 		}
 		ids := make([]ledger.Hash, len(block.Transfers))
 		for position, t := range block.Transfers {
@@ -128,6 +165,7 @@ func (a *Archive) seal(ctx context.Context, heads []ledger.Signed, body func(*le
 	if err := errors.Join(pages.flush(ctx, a), table.flush(ctx)); err != nil {
 		return nil, err
 	}
+	m.missing = m.missing.bridged(heads)
 	slices.SortFunc(entries, compareEntries)
 	for some := range slices.Chunk(slices.Compact(entries), a.sizes.partPages*a.sizes.pageEntries) {
 		p, err := a.writePart(ctx, m.span, some)
@@ -136,7 +174,11 @@ func (a *Archive) seal(ctx context.Context, heads []ledger.Signed, body func(*le
 		}
 		m.parts = append(m.parts, p)
 	}
-	return m, a.writeManifest(ctx, m)
+	if err := a.writeManifest(ctx, m); err != nil {
+		return nil, err
+	}
+	a.custody.noteReadBack(m.first)
+	return m, nil
 }
 
 // A pageWriter gathers blocks into objects, and records them in a manifest.

@@ -3,6 +3,7 @@ package catchup
 import (
 	"context"
 
+	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
@@ -13,6 +14,10 @@ type Archive interface {
 	Next() (height uint64, known bool)
 	// Through is the height up to which it has been checked against the chain, and answers.
 	Through() uint64
+	// Unfilled is its first hole that the operator has not declared lost, or is empty.
+	Unfilled() chain.Span
+	// Custody says which bucket it vouches that the blocks from a height up to through are in, but for the holes.
+	Custody(from uint64, maxHoles int) (bucket ledger.Hash, through uint64, holes []chain.Span)
 	Signed(ctx context.Context, height uint64) (*ledger.Signed, error)
 	Block(ctx context.Context, height uint64) (*ledger.Block, error)
 }

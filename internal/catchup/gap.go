@@ -37,12 +37,13 @@ func (s *Syncer) Gap() chain.Span {
 	return chain.Span{First: max(next, 1), Last: first - 1}
 }
 
-// fillGaps fetches what a snapshot skipped, for as long as it takes, and keeps an alarm raised meanwhile.
+// fillGaps fetches what a snapshot skipped, for as long as it takes, and keeps an alarm raised meanwhile. An archive
+// takes each final segment out of the gap as soon as its heads are here, and fetches the transfers itself.
 func (s *Syncer) fillGaps(ctx context.Context) error {
 	for retry := firstRetry; ctx.Err() == nil; {
 		committed, gap := s.chain.Changed(), s.Gap()
 		if gap.Len() == 0 {
-			s.alarms.Clear(alarm.HistoryGap)
+			s.reportHoles()
 			retry = firstRetry
 			wait.Unless(ctx, time.Second, committed)
 			continue
@@ -64,6 +65,20 @@ func (s *Syncer) fillGaps(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// reportHoles keeps the alarm raised while the archive's repairer looks for the rest of a gap.
+func (s *Syncer) reportHoles() {
+	hole := chain.Span{First: 1}
+	if s.archive != nil {
+		hole = s.archive.Unfilled()
+	}
+	if hole.Len() == 0 {
+		s.alarms.Clear(alarm.HistoryGap)
+		return
+	}
+	s.alarms.Raise(alarm.HistoryGap, fmt.Sprintf("this gateway lacks transfers of blocks %d to %d, and is looking for them; if that does not end, "+
+		`name a gateway that has them under peers, or give them up with lost = ["%[1]d-%[2]d"] under [archive]`, hole.First, hole.Last))
 }
 
 func (s *Syncer) raiseGap(gap chain.Span) {

@@ -2,7 +2,6 @@ package catchup
 
 import (
 	"context"
-	"math"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -41,28 +40,6 @@ func TestAnArchiveFillsWhatASnapshotSkippedAndRaisesAnAlarmUntilItHas(t *testing
 		block, err := n.chain.Block(height)
 		require.NoError(t, err)
 		require.Equal(t, w.honest.Blocks[height].Transfers, block.Transfers)
-	}
-}
-
-func TestASignerReleasesOnlyWhatEnoughGatewaysKeep(t *testing.T) {
-	keeps := func(first, last uint64) custody { return custody{true, chain.Span{First: first, Last: last}} }
-	away, keepsNothing := custody{keepsAll: true}, custody{}
-	for name, c := range map[string]struct {
-		gateways []custody
-		copies   int
-		below    uint64
-	}{
-		"the second furthest":         {[]custody{keeps(1, 90), keeps(1, 50), keeps(1, 70)}, 2, 71},
-		"one lies":                    {[]custody{keeps(1, math.MaxUint64), keeps(1, 50)}, 2, 51},
-		"one is away":                 {[]custody{keeps(1, 90), away}, 2, 1},
-		"one is away, with low disk":  {[]custody{keeps(1, 90), away}, 1, 91},
-		"all are away, with low disk": {[]custody{away, away}, 1, 1},
-		"a gap that the signer fills": {[]custody{keeps(1, 90), keeps(41, 90)}, 2, 0},
-		"a gap that it cannot fill":   {[]custody{keeps(40, 90), keeps(40, 90)}, 2, 91},
-		"only one keeps history":      {[]custody{keeps(1, 90), keepsNothing}, 2, 91},
-		"none is listed":              {nil, 2, math.MaxUint64},
-	} {
-		require.Equal(t, c.below, releasable(c.gateways, 40, c.copies), name)
 	}
 }
 

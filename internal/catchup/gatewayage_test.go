@@ -126,16 +126,17 @@ func writeManifests(b *testing.B, old catchup.OldNetwork, objects bucket.Bucket)
 	var first uint64
 	for count := uint64(1 << 24); count > 1; count /= fanOut {
 		for ; first+count <= segments; first += count {
-			body := numbers.AppendUint32(numbers.AppendUint64(numbers.AppendUint64(nil, first), count), uint32(count))
+			body := numbers.AppendUint32(numbers.AppendUint64(numbers.AppendUint64(numbers.AppendUint64(nil, first), count), 0), uint32(count))
 			for n := first; n < first+count; n++ {
 				body = numbers.AppendUint64(append(body, old.SegmentRoots[n][:]...), n*archive.SegmentBlocks*genesis.BlockIntervalMillis)
 			}
 			body = append(numbers.AppendUint32(body, uint32(count)), make([]byte, count*partBytes)...)
 			body = numbers.AppendUint32(body, 0)
 			sum := sha256.Sum256(body)
-			signature := ledger.Sign(gatewayKey, slices.Concat([]byte("quillway/archive/v1"), chainID[:], sum[:]))
+			signed := slices.Concat(chainID[:], numbers.AppendUint64(nil, uint64(len(body))), sum[:])
+			signature := ledger.Sign(gatewayKey, slices.Concat([]byte("quillway/archive/v2"), signed))
 			name := fmt.Sprintf("indexes/%012d-%012d/manifest", first*archive.SegmentBlocks, (first+count)*archive.SegmentBlocks-1)
-			require.NoError(b, objects.Put(b.Context(), name, slices.Concat(body, chainID[:], key[:], signature[:])))
+			require.NoError(b, objects.Put(b.Context(), name, slices.Concat(signed, key[:], signature[:], body)))
 		}
 	}
 	return first*archive.SegmentBlocks - 1

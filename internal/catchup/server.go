@@ -33,11 +33,10 @@ const (
 
 // Serve answers a peer's call, whose first byte is from 0x40 to 0x4f.
 func (s *Syncer) Serve(ctx context.Context, from ledger.Key, call []byte) ([]byte, error) {
-	if len(call) > 0 && call[0] == kindCustody {
-		return codec.Encode(s.custody()), nil
-	}
 	var r request
-	if codec.Decode(call, &r) == nil && s.onlyArchived(r) {
+	if err := codec.Decode(call, &r); err == nil && r.kind == kindCustody {
+		return codec.Encode(s.custody(r.height)), nil
+	} else if err == nil && s.onlyArchived(r) {
 		return s.serveArchived(ctx, from, r)
 	}
 	return s.server.serve(ctx, from, call)

@@ -17,7 +17,7 @@ const (
 	kindLinks                // the links of the final anchors from this base height on
 	kindLink                 // the link from the head at height, which has this hash unless that is zero, to height number
 
-	kindCustody = 0x4e // which blocks' transfers the peer keeps safe
+	kindCustody = 0x4e // which blocks' transfers the peer keeps safe, from height on
 )
 
 const (

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"encoding/hex"
 	"time"
 
@@ -14,7 +15,8 @@ import (
 // Anybody can ask for a bundle, of any account. With its limit, these bound one request, whether its
 // transfers lie in one block or in many large ones. Other clients go first between its steps.
 const (
-	// bundleWork is the time after which a bundle takes on no further block or stride.
+	// bundleWork is the time after which a bundle takes on no further block or stride. The first second of
+	// waiting for the bucket does not count, or a bundle would end as soon as it had read its transfers from there.
 	bundleWork = 150 * time.Millisecond
 	// bundleStride is how much of the account's history is read at once.
 	bundleStride = 512
@@ -80,7 +82,7 @@ type bundler struct {
 }
 
 func (b *bundler) full() bool {
-	return b.transfers >= b.in.Limit || len(b.bundle.Blocks) == ledger.MaxBundleBlocks || time.Now().After(b.stops)
+	return b.transfers >= b.in.Limit || len(b.bundle.Blocks) == ledger.MaxBundleBlocks || time.Now().After(b.stops.Add(min(b.archiveSpent, archiveTimeout/4)))
 }
 
 // fill adds transfers up to end, or until the bundle is full. It always advances b.next, however little time
@@ -90,8 +92,14 @@ func (b *bundler) fill(end chain.Place) error {
 	if err != nil {
 		return err
 	}
-	for more := true; more; more = b.next < end && !b.full() {
-		err = b.stride(end)
+	for start, more := b.next, true; more; more = b.next < end && !b.full() {
+		entries, rest, err := b.history(b.state, chain.Query{Account: b.account, Low: b.next, High: end, Limit: min(bundleStride, b.in.Limit-b.transfers)})
+		if err != nil && b.next > start {
+			break // the next bundle says why, so a client gets all that comes before a hole
+		}
+		if err == nil {
+			err = b.stride(entries, rest, end)
+		}
 		if err != nil {
 			return err
 		}
@@ -109,11 +117,8 @@ func (b *bundler) finish() error {
 	return err
 }
 
-func (b *bundler) stride(end chain.Place) error {
-	entries, rest, err := b.history(b.state, chain.Query{Account: b.account, Low: b.next, High: end, Limit: min(bundleStride, b.in.Limit-b.transfers)})
-	if err != nil {
-		return err
-	}
+// stride adds a page of the account's history.
+func (b *bundler) stride(entries []*entry, rest *chain.Query, end chain.Place) (err error) {
 	for _, e := range entries {
 		if b.in.Incoming && e.transfer.From() == b.account {
 			continue
@@ -164,6 +169,9 @@ func (b *bundler) closeBlock() error {
 func (req *request) subtreeRoots(s *state, header *ledger.Header, subtrees [][2]int) ([]ledger.Hash, error) {
 	if b := s.block(header.Height); b != nil {
 		return b.tree().roots(subtrees), nil
+	}
+	if header.Height < req.chain.FirstBody() && header.Height <= req.archivedThrough() {
+		return fromArchive(req, header.Height, func(ctx context.Context) ([]ledger.Hash, error) { return req.archive.Subtrees(ctx, header, subtrees) })
 	}
 	const perPage = index.PageTransfers
 	var hashes, pageRoots []ledger.Hash

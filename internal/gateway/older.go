@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,7 +20,7 @@ import (
 // What is older than the gateway's disk comes from its archive. A request that waits for the bucket holds
 // no slot, and no more than a share of the permits that bound such waits.
 const (
-	archiveCalls          = 32
+	archiveCalls          = 128
 	archiveCallsPerClient = 8
 	// archiveTimeout is how long a request waits for the bucket, in all.
 	archiveTimeout = 4 * time.Second
@@ -85,8 +86,8 @@ func fromArchive[T any](req *request, through uint64, read func(context.Context)
 		result, err = read(ctx)
 	})
 	req.archiveSpent += time.Since(began)
-	switch {
-	case err == nil, errors.Is(err, archive.ErrNotCovered), errors.Is(err, archive.ErrDamaged):
+	switch _, isHole := errors.AsType[*archive.Hole](err); {
+	case err == nil, isHole, errors.Is(err, archive.ErrNotCovered), errors.Is(err, archive.ErrDamaged):
 		return result, err
 	case ctx.Err() != nil:
 		return result, errArchiveSlow
@@ -185,11 +186,24 @@ func (req *request) archivedHistory(q chain.Query) (entries []*entry, rest *chai
 	return entries, rest, nil
 }
 
-func (req *request) archivedTenures(in chain.Span, backward bool, limit int) ([]uint64, error) {
+func (req *request) archivedTenures(in chain.Span, producer *ledger.Key, backward bool, limit int) ([]uint64, error) {
 	if in.Len() == 0 || limit == 0 {
 		return nil, nil
 	}
-	return fromArchive(req, in.Last, func(ctx context.Context) ([]uint64, error) { return req.archive.Tenures(ctx, in, backward, limit) })
+	return fromArchive(req, in.Last, func(ctx context.Context) ([]uint64, error) {
+		return req.archive.Tenures(ctx, in, producer, backward, limit)
+	})
+}
+
+// prefetchHeads has the archive read the heads at some heights, which fall, all at once. It returns how many of the
+// first heights are now quick to read.
+func (req *request) prefetchHeads(heights []uint64) (int, error) {
+	onDisk := slices.IndexFunc(heights, func(height uint64) bool { return height < req.chain.FirstHead() && height <= req.archivedThrough() })
+	if onDisk < 0 {
+		return len(heights), nil
+	}
+	covered, err := fromArchive(req, heights[onDisk], func(ctx context.Context) (int, error) { return req.archive.Prefetch(ctx, heights[onDisk:]), nil })
+	return onDisk + covered, err
 }
 
 // proveHistory returns the path from a block to the history root in a later header.

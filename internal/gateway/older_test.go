@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
@@ -17,20 +18,26 @@ import (
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/archive"
 	"github.com/tallyport/quillway/internal/archive/bucket"
+	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/gateway/front"
 	"github.com/tallyport/quillway/internal/gateway/front/fair"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/ledgertest"
 )
 
-// A moodyBucket can hang, or fail.
+// A moodyBucket is 30 ms away. It can hang, or fail.
 type moodyBucket struct {
 	bucket.Bucket
-	hangs, fails atomic.Bool
-	hanging      atomic.Int64
+	hangs, fails   atomic.Bool
+	hanging, reads atomic.Int64
 }
 
 func (b *moodyBucket) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	if name == "name" { // which the archive keeps reading, for no request
+		return b.Bucket.Get(ctx, name, offset, length)
+	}
+	b.reads.Add(1)
+	time.Sleep(30 * time.Millisecond)
 	if b.hangs.Load() {
 		b.hanging.Add(1)
 		<-ctx.Done()
@@ -42,22 +49,45 @@ func (b *moodyBucket) Get(ctx context.Context, name string, offset, length int64
 	return b.Bucket.Get(ctx, name, offset, length)
 }
 
+type emptyPeers struct{ archive.Peers }
+
+func (emptyPeers) FetchBody(context.Context, *ledger.Head) (*ledger.Block, error) {
+	return nil, chain.ErrPruned
+}
+
+// A holedChain has lost the transfers of some blocks before they were archived.
+type holedChain struct {
+	archive.Chain
+	lost []chain.Span
+}
+
+func (c holedChain) Block(height uint64) (*ledger.Block, error) {
+	if slices.ContainsFunc(c.lost, func(s chain.Span) bool { return s.First <= height && height <= s.Last }) {
+		return nil, chain.ErrPruned
+	}
+	return c.Chain.Block(height)
+}
+
 // windowed returns a gateway whose first blocks are in its bucket alone, and what account 0 paid account 1 in each block.
-func windowed(t *testing.T) (s *site, in *moodyBucket, paid []ledger.Transfer) {
+func windowed(t *testing.T, edits ...func(*archive.Config)) (s *site, in *moodyBucket, paid []ledger.Transfer) {
 	const blocks, transfersInFirst = 3*archive.SegmentBlocks + 10, archive.PageTransfers + 70
 	w := newWorld(t)
 	in = &moodyBucket{Bucket: bucket.Folder{FS: vfs.NewMem(), Dir: "bucket"}}
 	s = w.openOn(vfs.NewMem(), func(g *Gateway) {
 		p, _ := g.node.(*parts)
-		g.archive = archive.New(archive.Config{
+		config := archive.Config{
 			Options: archive.Options{Bucket: in, WindowBytes: 1}, Genesis: w.genesis, Chain: g.chain, Key: ledgertest.Key("gateway"), Alarms: p.alarms,
-		})
+		}
+		for _, edit := range edits {
+			edit(&config)
+		}
+		g.archive = archive.New(config)
 		p.archive = g.archive
 	})
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	running.Go(func() { assert.NoError(t, s.blocks.Run(ctx)) })
-	running.Go(func() { assert.NoError(t, s.parts.archive.Run(ctx, nil)) })
+	running.Go(func() { assert.NoError(t, s.parts.archive.Run(ctx, emptyPeers{})) })
 	t.Cleanup(func() {
 		cancel()
 		running.Wait()
@@ -142,6 +172,17 @@ func TestWhatHasLeftTheWindowIsServedFromTheBucket(t *testing.T) {
 	require.Equal(t, s.world.chain.Tip().Height, next)
 	require.Equal(t, tenures[len(tenures)-2:], as[api.Tenures](s.get("/v1/tenures?before=40")).Tenures)
 
+	producer := "/v1/tenures?producer=" + tenures[0].Producer
+	require.Equal(t, tenures, as[api.Tenures](s.get(producer)).Tenures)
+	require.Equal(t, tenures[:3], as[api.Tenures](s.get(fmt.Sprint(producer, "&from_height=", tenures[2].LastHeight))).Tenures)
+	require.Empty(t, as[api.Tenures](s.get("/v1/tenures?producer="+key(1).String())).Tenures)
+
+	bundle, err := ledger.ParseBundle(unhex(t, as[api.Bundle](s.get("/v1/accounts/"+key(1).String()+"/receipts?limit=70")).Bundle))
+	require.NoError(t, err)
+	proven, err := ledger.NewVerifier(s.genesis).Bundle(bundle)
+	require.NoError(t, err)
+	require.Equal(t, paid[0], proven[0][0].Transfer)
+
 	listen, _ := s.listen("?from=1&account="+key(1).String(), "")
 	for _, transfer := range paid {
 		var told api.Transfer
@@ -215,4 +256,40 @@ func TestWhatComesFromTheBucketIsUnpackedInTurn(t *testing.T) {
 	s.eventually(func() bool { return present() > others })
 	release()
 	require.Len(t, as[api.Block](reply()).Transfers, archive.PageTransfers+71)
+}
+
+func TestWhateverTouchesAHoleIsUnavailableAndNamesIt(t *testing.T) {
+	t.Parallel()
+	for _, declared := range []bool{false, true} {
+		t.Run(fmt.Sprint("declared=", declared), func(t *testing.T) {
+			t.Parallel()
+			lost := []chain.Span{{First: 60, Last: 70}}
+			s, _, paid := windowed(t, func(c *archive.Config) {
+				c.Chain = holedChain{c.Chain, lost}
+				if declared {
+					c.Lost = lost
+				}
+			})
+			account := "/v1/accounts/" + key(1).String()
+			before := as[api.History](s.get(account + "/transfers?order=oldest"))
+			require.Len(t, before.Transfers, 59)
+			bundle := api.Bundle{NextHeight: 1}
+			for bundle.NextHeight < 60 {
+				bundle = as[api.Bundle](s.get(fmt.Sprint(account, "/receipts?from_height=", bundle.NextHeight)))
+			}
+			require.EqualValues(t, 60, bundle.NextHeight)
+			for i, a := range []answer{
+				s.about(paid[64], ""), s.about(paid[64], "/receipt"), s.about(s.pay(9, 2, 0), ""), s.send(paid[64], ""), s.send(s.pay(0, 2, 0), ""),
+				s.get("/v1/blocks/65?transfers=true"), s.get(account + "/transfers?order=oldest&cursor=" + before.Next),
+				s.get(account + "/receipts?from_height=60"), s.get("/v1/events?from=65&account=" + key(1).String()),
+			} {
+				require.Equal(t, api.CodeUnavailable, a.Code, i)
+				require.Equal(t, &api.Hole{FirstHeight: 60, LastHeight: 70, Lost: declared}, a.Hole, i)
+			}
+			require.Equal(t, api.Final, as[api.Transfer](s.about(paid[58], "")).Status)
+			require.Equal(t, api.Final, as[api.Transfer](s.about(paid[70], "")).Status)
+			require.EqualValues(t, 65, as[api.Block](s.get("/v1/blocks/65")).Height)
+			require.Equal(t, declared, s.unready() == nil)
+		})
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/archive"
 	"github.com/tallyport/quillway/internal/sys/wait"
 )
 
@@ -29,6 +30,8 @@ func (g *Gateway) unready() *api.Problem {
 		return errCutOff
 	case g.node.Gap().Len() > 0:
 		return g.errGap()
+	case g.archive != nil && g.archive.Unfilled().Len() > 0:
+		return problem(&archive.Hole{Span: g.archive.Unfilled()})
 	case !g.index.Covers(s.beforeRecent()):
 		return errIndexing
 	}

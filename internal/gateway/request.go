@@ -38,7 +38,11 @@ func problem(err error) *api.Problem {
 	if p, ok := errors.AsType[*api.Problem](err); ok {
 		return p
 	}
-	return api.NewProblem(api.CodeUnavailable, err.Error())
+	p := api.NewProblem(api.CodeUnavailable, err.Error())
+	if hole, ok := errors.AsType[*archive.Hole](err); ok {
+		p.Hole = &api.Hole{FirstHeight: hole.First, LastHeight: hole.Last, Lost: hole.Lost}
+	}
+	return p
 }
 
 // A request is one HTTP request as its handler sees it: what its client has seen, and how much longer

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/chain"
@@ -12,12 +13,26 @@ import (
 // maxOrphanRun bounds the search for the newest tenure that is on the heaviest fork.
 const maxOrphanRun = 1000
 
-func (req *request) listTenures(in *PageParams) (reply api.Tenures, err error) {
+type tenuresInput struct {
+	PageParams
+	FromHeight uint64 `query:"from_height" doc:"Only those with a block at or above this height."`
+	Producer   string `query:"producer" doc:"Only this producer's. A page may then be empty, and still have a next one."`
+}
+
+func (req *request) listTenures(in *tenuresInput) (reply api.Tenures, err error) {
 	s, err := req.anchors()
 	if err != nil {
 		return reply, err
 	}
-	starts, err := req.tenureStarts(in.top(s), in.Limit+1)
+	var producer *ledger.Key
+	if in.Producer != "" {
+		key, err := ledger.ParseAddress(in.Producer)
+		if err != nil {
+			return reply, malformed("%v", err)
+		}
+		producer = &key
+	}
+	starts, err := req.tenureStarts(in.FromHeight, in.top(s), in.Limit+1)
 	switch {
 	case len(starts) > in.Limit:
 		starts, reply.Next = starts[:in.Limit], starts[in.Limit-1]
@@ -26,48 +41,81 @@ func (req *request) listTenures(in *PageParams) (reply api.Tenures, err error) {
 	case err != nil: // the page ends early, and the next one says why
 		reply.Next = starts[len(starts)-1]
 	}
+	wanted, err := req.mayBeOf(producer, starts)
+	if err != nil {
+		return reply, err
+	}
+	covered, err := req.prefetchHeads(wanted)
+	if err != nil {
+		return reply, err
+	}
+	if covered < len(wanted) {
+		wanted, reply.Next = wanted[:covered], wanted[covered-1]
+	}
 	adopter, err := req.newestOnFork(s)
 	if err != nil {
 		return reply, err
 	}
-	next, err := req.nextTenure(in.top(s), s.shownHeight())
+	end, err := req.nextTenure(in.top(s), s.shownHeight())
 	if err != nil {
 		return reply, err
 	}
-	last := next - 1
-	reply.Tenures = make([]api.Tenure, len(starts))
-	for i, first := range starts {
+	reply.Tenures = make([]api.Tenure, 0, len(wanted))
+	for _, first := range starts {
+		last := end - 1
+		if end = first; len(wanted) == 0 || wanted[0] != first || last < in.FromHeight {
+			continue
+		}
+		wanted = wanted[1:]
 		mandate, err := req.mandateIn(first)
 		if err != nil {
 			return reply, err
 		}
-		tenure := req.describeTenure(s, mandate, first, last)
-		tenure.Adopted = tenure.Orphaned && first < adopter
-		reply.Tenures[i], last = tenure, first-1
+		if producer == nil || mandate.Producer().Key == *producer {
+			tenure := req.describeTenure(s, mandate, first, last)
+			tenure.Adopted = tenure.Orphaned && first < adopter
+			reply.Tenures = append(reply.Tenures, tenure)
+		}
 	}
 	return reply, nil
 }
 
-// tenureStarts returns the last heights up to one that begin a tenure, newest first. With an error it
-// returns those that it got before that.
-func (req *request) tenureStarts(through uint64, limit int) (heights []uint64, err error) {
+// mayBeOf leaves out the starts of tenures that the archive's index shows not to be a producer's, so that their
+// heads need not be read from the bucket.
+func (req *request) mayBeOf(producer *ledger.Key, starts []uint64) ([]uint64, error) {
+	if producer == nil || len(starts) == 0 {
+		return starts, nil
+	}
+	archived := chain.Span{First: starts[len(starts)-1], Last: min(starts[0], req.floor())}
+	own, err := req.archivedTenures(archived, producer, true, len(starts))
+	return slices.DeleteFunc(slices.Clone(starts), func(height uint64) bool { return height <= archived.Last && !slices.Contains(own, height) }), err
+}
+
+// tenureStarts returns the last heights up to one that begin a tenure, newest first, as far back as the tenure
+// that holds the block at from. With an error it returns those that it got before that.
+func (req *request) tenureStarts(from, through uint64, limit int) (heights []uint64, err error) {
 	floor := req.floor()
+	reaches := func(height uint64) bool { return height <= from }
 	err = req.consult(func() (err error) {
 		heights, err = req.index.Tenures(floor, through, limit)
 		return err
 	})
-	if err != nil {
-		return heights, err
+	if err == nil && !slices.ContainsFunc(heights, reaches) {
+		var older []uint64
+		older, err = req.archivedTenures(chain.Span{First: 1, Last: min(floor, through)}, nil, true, limit-len(heights))
+		heights = append(heights, older...)
 	}
-	older, err := req.archivedTenures(chain.Span{First: 1, Last: min(floor, through)}, true, limit-len(heights))
-	return append(heights, older...), err
+	if oldest := slices.IndexFunc(heights, reaches); oldest >= 0 {
+		heights = heights[:oldest+1]
+	}
+	return heights, err
 }
 
 // nextTenure returns the first height above one, and up to another, that begins a tenure. If there is none it
 // returns through+1.
 func (req *request) nextTenure(above, through uint64) (height uint64, err error) {
 	floor := req.floor()
-	older, err := req.archivedTenures(chain.Span{First: above + 1, Last: min(floor, through)}, false, 1)
+	older, err := req.archivedTenures(chain.Span{First: above + 1, Last: min(floor, through)}, nil, false, 1)
 	if err != nil || len(older) > 0 {
 		return cmp.Or(older...), err
 	}
@@ -83,7 +131,7 @@ func (req *request) nextTenure(above, through uint64) (height uint64, err error)
 func (req *request) newestOnFork(s *state) (uint64, error) {
 	through := s.shownHeight()
 	for range maxOrphanRun {
-		starts, err := req.tenureStarts(through, 1)
+		starts, err := req.tenureStarts(0, through, 1)
 		if len(starts) == 0 {
 			return 0, err
 		}

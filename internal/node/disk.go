@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tallyport/quillway/internal/archive/bucket"
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/sys/alarm"
 	"github.com/tallyport/quillway/internal/sys/wait"
@@ -51,18 +50,18 @@ func (n *Node) DiskOutlook() DiskOutlook {
 	if n.config.Role == Gateway {
 		extraBytes = indexBytesPerTransfer
 	}
-	switch folder, isFolder := n.archiveFolder(); {
+	switch {
 	case n.Lag(n.tracker.View().FinalHeight) > stalledBaseIntervals*n.config.Genesis.BaseInterval():
 		cause = "blocks are not becoming final, so none can be dropped; check the producers' anchors and the base chain"
 	case n.config.Role == Signer && !n.config.KeepBodies && n.chain.Withheld() > untakenBlocks:
 		cause = "the listed gateways have not archived old blocks, so this signer keeps them; bring them back, or take them out of the settings"
 	case n.alarms.Raised(alarm.ArchiveFailing) || n.archive != nil && n.Gap().Len() > 0:
 		cause = "blocks cannot go to the bucket, so this gateway keeps them; see its alarm"
-	case isFolder:
-		usage, _ := folder.FS.GetDiskUsage(folder.Dir) // one that does not say gives no warning
-		free, total, extraBytes = usage.AvailBytes, usage.TotalBytes, archiveBytesPerTransfer
+	case n.archive != nil:
+		free, total = n.archive.Space() // a server, or a disk that does not say, gives no warning
+		extraBytes = archiveBytesPerTransfer
 		cause = "all history goes to a folder; give archive.bucket a larger disk or an S3 URL, and copy the folder there"
-	case n.config.KeepBodies && n.archive == nil:
+	case n.config.KeepBodies:
 		cause = "its retention is all"
 	}
 	perDay := bytesPerDay(n.chain, extraBytes)
@@ -70,13 +69,6 @@ func (n *Node) DiskOutlook() DiskOutlook {
 		return DiskOutlook{}
 	}
 	return DiskOutlook{Cause: cause, DaysLeft: float64(free) / perDay}
-}
-
-func (n *Node) archiveFolder() (folder bucket.Folder, ok bool) {
-	if n.config.Archive != nil {
-		folder, ok = n.config.Archive.Bucket.(bucket.Folder)
-	}
-	return folder, ok
 }
 
 // bytesPerDay is how fast the last blocks would fill a disk, with extraBytes more for each transfer.

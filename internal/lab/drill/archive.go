@@ -143,9 +143,14 @@ func (r *Run) hangBucket(gateway string) {
 }
 
 // awaitSignersDropping returns once the first blocks are held by gateways alone.
-func (r *Run) awaitSignersDropping() {
+func (r *Run) awaitSignersDropping() { r.awaitDropping(1) }
+
+// awaitDropping returns once the blocks up to a height are held by gateways alone.
+func (r *Run) awaitDropping(height uint64) {
 	for _, name := range slices.Concat(r.named("signer"), r.named("producer")) {
-		r.Await(name+" to drop the first blocks", func() bool { return r.counter(r.node(name).URL, "quillway_chain_first_body_height") > 1 })
+		r.Await(fmt.Sprintf("%s to drop block %d", name, height), func() bool {
+			return r.counter(r.node(name).URL, "quillway_chain_first_body_height") > float64(height)
+		})
 	}
 }
 

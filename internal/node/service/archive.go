@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyport/quillway/internal/archive"
 	"github.com/tallyport/quillway/internal/archive/bucket"
+	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -18,11 +19,12 @@ type ArchiveConfig struct {
 	Bucket  string       `toml:"bucket,omitempty" comment:"A folder, or s3://BUCKET/PREFIX?endpoint=URL&region=NAME. The default is the folder archive inside data."`
 	Window  string       `toml:"window,omitempty" comment:"How much of the newest blocks also stays in data; 32GiB unless set. Their index takes a third as much again."`
 	Trust   []ledger.Key `toml:"trust,omitempty" comment:"Whose manifests count, besides this gateway's own. The default is every gateway that the settings have ever listed."`
+	Lost    []string     `toml:"lost,omitempty" comment:"Blocks whose transfers nobody has, such as \"256-511\". That ends their alarm and tells clients. It deletes nothing, and a copy that turns up is still taken."`
 	Parquet *bool        `toml:"parquet,omitempty" comment:"false leaves out the copy of the transfers that SQL engines read."`
 }
 
 func (a *ArchiveConfig) isSet() bool {
-	return a.Bucket != "" || a.Window != "" || a.Trust != nil || a.Parquet != nil
+	return a.Bucket != "" || a.Window != "" || a.Trust != nil || a.Lost != nil || a.Parquet != nil
 }
 
 // archiveOptions returns nil for a node with no archive. It touches neither disk nor network.
@@ -41,6 +43,14 @@ func (c *Config) archiveOptions(disk vfs.FS) (*archive.Options, error) {
 	}
 	if err != nil || options.WindowBytes == 0 {
 		return nil, fmt.Errorf("set archive.window to a size such as 100GB, not %q", a.Window)
+	}
+	for _, text := range a.Lost {
+		var blocks chain.Span
+		_, err := fmt.Sscanf(text, "%d-%d", &blocks.First, &blocks.Last)
+		if err != nil || text != fmt.Sprintf("%d-%d", blocks.First, blocks.Last) || blocks.Last < blocks.First {
+			return nil, fmt.Errorf(`write each of archive.lost as the first and last height, such as "256-511", not %q`, text)
+		}
+		options.Lost = append(options.Lost, blocks)
 	}
 	if !bucket.IsS3(a.Bucket) {
 		options.Bucket = bucket.Folder{FS: disk, Dir: cmp.Or(a.Bucket, disk.PathJoin(c.Data, "archive"))}

@@ -22,7 +22,7 @@ import (
 func newNode(t testing.TB, role service.Role, name string) Node {
 	n := Node{Role: role, Dir: t.TempDir(), Name: name, Weight: 10, Address: name + ":7100", Burn: 1, Base: service.BaseConfig{URL: "http://base:7000"}}
 	if role == service.Gateway {
-		n.API = ":8080"
+		n.API, n.History = ":8080", HistoryInData
 	}
 	return n
 }
@@ -219,4 +219,27 @@ func TestANetworkStartsOnABaseBlockThatNoReorgCanTake(t *testing.T) {
 	require.NoError(t, StartOn(t.Context(), chain, &section))
 	require.Equal(t, ledger.BaseGenesis{Header: chain.headers[2], Height: 2, EasiestBits: simchain.EasyBits}, section)
 	require.ErrorContains(t, StartOn(t.Context(), chain, &ledger.BaseGenesis{EasiestBits: 0x1d00ffff}), "--easiest-bits")
+}
+
+func TestAGatewaysOperatorMustChooseWhereHistoryLives(t *testing.T) {
+	folder, err := filepath.Abs("history")
+	require.NoError(t, err)
+	for choice, want := range map[string]struct{ bucket, retention, survives string }{
+		"s3://acme/main": {"s3://acme/main", "", "survives the loss of this machine"},
+		"history":        {folder, "", "not of the disk that holds"},
+		HistoryInData:    {"data/archive", "", "not the loss or restoring of that folder"},
+		NoHistory:        {"", "recent", "keeps no history"},
+	} {
+		n := newNode(t, service.Gateway, "g")
+		n.History = ""
+		_, err := Init(n)
+		require.ErrorContains(t, err, "--history")
+		n.History = choice
+		_, err = Init(n)
+		require.NoError(t, err)
+		config, err := service.LoadConfig(filepath.Join(n.Dir, ConfigFile))
+		require.NoError(t, err)
+		require.Equal(t, []string{want.bucket, want.retention}, []string{strings.TrimPrefix(config.Archive.Bucket, n.Dir+"/"), config.Retention})
+		require.Contains(t, n.HistorySurvives(), want.survives)
+	}
 }

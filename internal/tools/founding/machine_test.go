@@ -52,7 +52,7 @@ func newMachine(t *testing.T, role, name, baseURL string) *machine {
 	m := &machine{t: t, home: t.TempDir()}
 	m.vars = map[string]string{
 		"PATH": filepath.Dir(devnettest.Program(t)) + ":" + os.Getenv("PATH"), "HOME": m.home, "GORACE": os.Getenv("GORACE"),
-		"ROLE": role, "DIR": role, "NAME": name, "WEIGHT": "100", "BASE_URL": baseURL,
+		"ROLE": role, "DIR": role, "NAME": name, "WEIGHT": "100", "BASE_URL": baseURL, "HISTORY": "history",
 		"ADDRESS": claim.Address(0), "ADMIN": claim.Address(1), "API": claim.Address(2),
 	}
 	t.Cleanup(func() {

@@ -18,6 +18,7 @@ import (
 	"filippo.io/age"
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/tallyport/quillway/internal/archive/bucket"
 	"github.com/tallyport/quillway/internal/base/bitcoin"
 	"github.com/tallyport/quillway/internal/node/service"
 	"github.com/tallyport/quillway/ledger"
@@ -32,6 +33,35 @@ const (
 	walletFile   = "bitcoin.key"
 )
 
+// The choices of Node.History that name no bucket.
+const (
+	HistoryInData = "data"
+	NoHistory     = "none"
+)
+
+// HistoryChoices explains Node.History.
+const HistoryChoices = `Choose where the gateway keeps old transfers and their receipts, with --history. Signers drop what
+gateways have archived, so these are the only copies. Balances never depend on them.
+
+  s3://BUCKET/PREFIX  survives the loss of this machine
+  FOLDER              survives the loss or restoring of the folder data, and of the machine only if it is a mount from elsewhere
+  data                is inside the folder data, and is lost or rolled back with it
+  none                keeps only recent blocks, and sends wallets to other gateways for older ones`
+
+// HistorySurvives says what a gateway's choice of history protects against.
+func (n Node) HistorySurvives() string {
+	const second = " Only a gateway with another bucket can replace what this one loses."
+	switch {
+	case n.History == NoHistory:
+		return "It keeps no history. Signers drop old transfers unless another listed gateway keeps them."
+	case n.History == HistoryInData:
+		return "Its history is inside the folder data. It survives restarts, but not the loss or restoring of that folder." + second
+	case bucket.IsS3(n.History):
+		return "Its history survives the loss of this machine, but not of that bucket." + second
+	}
+	return fmt.Sprintf("Its history survives the loss or restoring of the folder data, but not of the disk that holds %s.%s", n.History, second)
+}
+
 // A Node is what an operator decides about a new node.
 type Node struct {
 	Role    service.Role
@@ -42,6 +72,7 @@ type Node struct {
 	Listen  string // if not that port on every interface
 	API     string
 	Admin   string
+	History string // a gateway's: a bucket's folder or URL, HistoryInData or NoHistory
 	Burn    uint64
 	Base    service.BaseConfig
 
@@ -57,6 +88,12 @@ type Made struct {
 
 // Init makes a node's keys, vote journal, config and descriptor. It replaces none of them.
 func Init(n Node) (made Made, err error) {
+	if n.History != "" && n.History != NoHistory && n.History != HistoryInData && !bucket.IsS3(n.History) {
+		n.History, err = filepath.Abs(n.History) // in the config it would be relative to the node's folder
+		if err != nil {
+			return made, err
+		}
+	}
 	config, path := n.config(), filepath.Join(n.Dir, ConfigFile)
 	if err := cmp.Or(n.check(), config.Check()); err != nil {
 		return made, err
@@ -86,6 +123,8 @@ func (n Node) check() error {
 		trial := service.Keys{Node: ledger.DevKey(0), Vote: secret}
 		set := ledger.SignerSet{Signers: []ledger.Signer{trial.Signer(n.Name, n.Address, n.Weight)}}
 		return cmp.Or(checkDialable(n.Address), set.Validate())
+	case n.Role == service.Gateway && n.History == "":
+		return errors.New("a gateway needs --history.\n\n" + HistoryChoices)
 	case n.Role == service.Producer || n.Address != "":
 		return checkDialable(n.Address)
 	}
@@ -111,6 +150,14 @@ func (n Node) config() *service.Config {
 	}
 	if n.Role != service.Gateway {
 		c.Votes = "votes"
+	}
+	switch n.History {
+	case NoHistory:
+		c.Retention = "recent"
+	case HistoryInData:
+		c.Archive.Bucket = filepath.Join(c.Data, "archive")
+	default:
+		c.Archive.Bucket = n.History
 	}
 	if n.Role == service.Producer {
 		c.Advertise, c.Burn = n.Address, n.Burn

@@ -188,6 +188,9 @@ export class Client {
    *
    * A gateway cannot invent, alter or repeat a payment. The one that is read from could leave one out,
    * which a statement would show, so list the gateway that you trust most first.
+   *
+   * It never passes over blocks that the gateways lack: it throws a `HoleError` there. To go on without
+   * the payments in them, call it again from that error's `next`.
    */
   async *incoming(address: string, options: IncomingOptions = {}): AsyncGenerator<Receipt & { next: Cursor }> {
     const { from = { height: 0, index: 0 }, wait = "confirmed", signal = new AbortController().signal } = options;
@@ -206,7 +209,8 @@ export class Client {
 
   /**
    * An account's books for a period. It proves the latest balance, and every movement from the start of
-   * the period up to that, so give a long one a long deadline.
+   * the period up to that, so give a long one a long deadline. If every gateway lacks some of those blocks it
+   * throws a `HoleError`, and only a period that begins after them can be had.
    */
   statement(address: string, options: Period & Deadline = {}): Promise<Statement> {
     return within(options, (signal) => statementOf(this.#prover, address, options, signal));

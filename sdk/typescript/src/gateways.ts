@@ -15,11 +15,14 @@ export class ProblemError extends Error {
   readonly code: api.Problem["code"];
   /** Whether the same request may succeed later. */
   readonly retry: boolean;
+  /** With `unavailable`, the blocks that the gateway lacks. */
+  readonly hole: api.Problem["hole"];
 
-  constructor({ code, detail, retry }: Pick<api.Problem, "code" | "detail" | "retry">) {
+  constructor({ code, detail, retry, hole }: Pick<api.Problem, "code" | "detail" | "retry" | "hole">) {
     super(`${code}: ${detail}`);
     this.code = code;
     this.retry = retry;
+    this.hole = hole;
   }
 }
 

@@ -3,13 +3,15 @@
 import type * as api from "./api.js";
 import { demand, equal } from "./codec.js";
 import { sleep, within } from "./deadline.js";
-import { isRefusal, UnreachableError } from "./gateways.js";
+import { isRefusal, ProblemError, UnreachableError } from "./gateways.js";
 import { parseAddress } from "./keys.js";
 import { reached } from "./outcome.js";
 import { accountPath, BaseNodeError, type Prover } from "./prover.js";
 import type { Paid, Receipt } from "./verifier.js";
 
 const BUNDLE_TRANSFERS = 4096;
+/** So many times `patienceMs` is how long gateways get to fill a hole that they have not given up. */
+const HOLE_PATIENCES = 4;
 
 /** A place in the chain: the block at `height`, from its transfer number `index` on. */
 export interface Cursor {
@@ -19,6 +21,31 @@ export interface Cursor {
 
 const compare = (a: Cursor, b: Cursor) => a.height - b.height || a.index - b.index;
 export const after = ({ height, index }: Receipt): Cursor => ({ height, index: index + 1 });
+
+type Hole = NonNullable<api.Problem["hole"]>;
+
+/**
+ * Every gateway lacks the transfers of some blocks. Payments in them may exist, and count in balances.
+ * That they are missing rests on the gateways' word.
+ */
+export class HoleError extends Error {
+  override name = "HoleError";
+  readonly firstHeight: number;
+  readonly lastHeight: number;
+  /** Every gateway's operator has given them up. Otherwise they may be there later. */
+  readonly lost: boolean;
+  /** The place just after the hole. */
+  readonly next: Cursor;
+
+  /** It is the hole that ends first, so a liar cannot make a caller skip what another gateway has. */
+  constructor(holes: Hole[]) {
+    const { first_height, last_height } = holes.reduce((a, b) => (b.last_height < a.last_height ? b : a));
+    const lost = holes.every((hole) => hole.lost);
+    super(`every gateway ${lost ? "has lost" : "lacks"} the transfers of blocks ${first_height} to ${last_height}`);
+    [this.firstHeight, this.lastHeight, this.lost] = [first_height, last_height, lost];
+    this.next = { height: last_height + 1, index: 0 };
+  }
+}
 
 export interface Wanted {
   address: string;
@@ -61,11 +88,12 @@ export class Feed {
     this.#gateway = preferred % urls.length;
   }
 
-  /** Yields the receipts of one block at a time. It throws if the signal aborts, or every gateway refuses. */
+  /** Yields the receipts of one block at a time. It throws if the signal aborts, or all gateways refuse or have a hole. */
   async *blocks(signal: AbortSignal): AsyncGenerator<Receipt[]> {
     const [{ gateways, genesis }, count] = [this.#prover, this.#passed.length];
     const isOver = () => this.#position(this.#gateway).height > (this.#wanted.through ?? Infinity);
     let [failures, refusals, last]: [number, number, unknown] = [0, 0, "none"];
+    let [holes, holesSince]: [Hole[], number] = [[], 0]; // of the last failures in a row, one for each gateway
     while (!isOver()) {
       if (signal.aborted) throw new UnreachableError(`no gateway gave a good answer in time; the last was ${last}`);
       try {
@@ -76,13 +104,20 @@ export class Feed {
           yield step.value;
           this.#turnTo(this.#gateway);
         }
-        [failures, refusals] = [0, 0];
+        [failures, refusals, holes] = [0, 0, []];
         if (isOver()) return;
         if (count > 1 && performance.now() - this.#quietSince > gateways.patienceMs)
           await this.#doubt(step.value, signal);
         else if (!step.value) await sleep(genesis.file.block_interval_ms / 4, signal);
       } catch (error) {
         if (!signal.aborted) last = error;
+        const hole = error instanceof ProblemError ? error.hole : undefined;
+        if (holes.length === 0) holesSince = performance.now();
+        const isHere =
+          Number.isSafeInteger(hole?.last_height) && hole!.last_height >= this.#position(this.#gateway).height;
+        holes = isHere ? [...holes, hole!].slice(-count) : [];
+        const waited = performance.now() - holesSince >= HOLE_PATIENCES * gateways.patienceMs;
+        if (holes.length === count && (waited || holes.every(({ lost }) => lost))) throw new HoleError(holes);
         refusals = isRefusal(error) ? refusals + 1 : 0;
         if (refusals === count) throw error;
         if (!(error instanceof BaseNodeError)) this.#turnTo((this.#gateway + 1) % count);

@@ -9,7 +9,7 @@ export type { Deadline } from "./deadline.js";
 export type { Event, Subscription } from "./events.js";
 export { type GatewayConfig, isNotFound, newerToken, ProblemError, UnreachableError } from "./gateways.js";
 export { Genesis, type GenesisFile } from "./genesis.js";
-export type { Cursor } from "./incoming.js";
+export { type Cursor, HoleError } from "./incoming.js";
 export { parseAddress, PrivateKey, type Signer, toAddress, webCryptoSigner } from "./keys.js";
 export { type Outcome, reached, type SendOptions, type Status } from "./outcome.js";
 export type { Movement, Period, Statement } from "./statement.js";

@@ -563,6 +563,16 @@ export interface components {
         } & {
             [key: string]: unknown;
         };
+        Hole: {
+            /** Format: int64 */
+            first_height: number;
+            /** Format: int64 */
+            last_height: number;
+            /** @description Its operator has given them up. Otherwise the gateway may have them soon. */
+            lost: boolean;
+        } & {
+            [key: string]: unknown;
+        };
         Member: {
             /** @description Where peers reach it. */
             address: string;
@@ -576,6 +586,8 @@ export interface components {
             code: "malformed" | "bad_signature" | "too_large" | "expired" | "nonce_used" | "not_found" | "fee_too_low" | "below_reserve" | "insufficient_funds" | "nonce_too_far" | "overloaded" | "behind" | "catching_up" | "halted" | "unavailable";
             /** @description What happened and what to do next. */
             detail: string;
+            /** @description With unavailable, the blocks that the answer depends on and that this gateway lacks. */
+            hole?: components["schemas"]["Hole"];
             /** @description An amount, in decimal. With fee_too_low, the least fee in force; with below_reserve, the reserve. */
             needed?: string;
             /** @description Whether the same request may succeed later. */
@@ -1540,6 +1552,10 @@ export interface operations {
                 /** @description Only those that start below this height. */
                 before?: number;
                 limit?: number;
+                /** @description Only those with a block at or above this height. */
+                from_height?: number;
+                /** @description Only this producer's. A page may then be empty, and still have a next one. */
+                producer?: string;
             };
             header?: {
                 /** @description The token of the last reply. The answer is never from an older state. */

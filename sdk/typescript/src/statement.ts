@@ -75,7 +75,7 @@ async function draft(prover: Prover, address: string, since: number, until: numb
   const statement: Statement = { opening: 0n, movements: [], closing: 0n, latest, complete: false, ended: false };
   if (!latest.proof) return statement;
   const { header, switches } = Reader.whole(latest.proof, readBalanceProof);
-  const path = `${accountPath(address)}/transfers?since=${since}&order=oldest&limit=1`;
+  const path = `${accountPath(address)}/transfers?since=${since}&until=${since}&limit=1`; // empty, so no transfer is read
   const first =
     since > 0 ? await prover.gateways.call({ path }, signal, (h: api.History) => Math.max(h.from_height, 1)) : 1;
   const { movements, firstNonce } = await payments(prover, address, first, latest, signal);
@@ -173,15 +173,19 @@ async function feesEarned(
     if (share < settings.reserve) belowReserve.add(movement);
   };
   for (let before = last + 1; before > first;) {
-    const path = `/v1/tenures?before=${before}&limit=1000`;
-    const page = await prover.gateways.call({ path }, signal, (reply: api.Tenures) => reply);
+    const path = `/v1/tenures?producer=${toHex(key)}&from_height=${first}&before=${before}&limit=1000`;
+    const page = await prover.gateways.call({ path }, signal, (reply: api.Tenures) => {
+      demand((reply.next_before ?? 0) < before, "its pages of tenures do not go back");
+      return reply;
+    });
     // Each tenure takes the heights below the last, so no block can be counted twice.
     for (const tenure of page.tenures) {
       const low = Math.max(Math.min(tenure.first_height, before), first);
+      before = Math.min(before, tenure.last_height + 1);
       if (equal(fromHex(tenure.producer), key)) for (; before > low; before--) await add(before - 1);
-      before = low;
+      before = Math.min(before, low);
     }
-    if (!page.next_before) break;
+    before = Math.min(before, page.next_before ?? 0);
   }
   return { fees, belowReserve };
 }

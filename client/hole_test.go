@@ -1,0 +1,84 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/client/clienttest"
+)
+
+// lacking plays a gateway with a hole, for a client that starts in it or after it.
+func lacking(hole api.Hole) clienttest.Trick {
+	return func(w http.ResponseWriter, request *http.Request, _ http.Handler) bool {
+		from, _ := strconv.ParseUint(request.URL.Query().Get("from_height"), 10, 64)
+		if !strings.HasSuffix(request.URL.Path, "/receipts") || from > hole.LastHeight {
+			return false
+		}
+		problem := api.NewProblem(api.CodeUnavailable, "it has a hole")
+		problem.Hole = &hole
+		clienttest.Reply(w, problem)
+		return true
+	}
+}
+
+// firstIncoming returns the height of the shop's first payment from a place on.
+func (r *rig) firstIncoming(from client.Cursor, gateways ...*clienttest.Gateway) (uint64, error) {
+	for receipt, err := range r.connect(gateways...).Incoming(r.minute(), shop, from, client.Confirmed) {
+		if err != nil {
+			return 0, err
+		}
+		return receipt.Height, nil
+	}
+	return 0, nil
+}
+
+func TestAHoleIsReportedOnlyIfEveryGatewayHasItAndNeverPassedOver(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		wallet := r.wallet(r.honest)
+		first, second := r.send(wallet, client.Payment{To: shop, Amount: 1}), r.send(wallet, client.Payment{To: shop, Amount: 2})
+		actual := api.Hole{FirstHeight: 1, LastHeight: first.Height, Lost: true}
+		holed, liar := r.Gateway(lacking(actual)), r.Gateway(lacking(api.Hole{FirstHeight: 1, LastHeight: 1000, Lost: true}))
+
+		height, err := r.firstIncoming(client.Cursor{}, holed, liar, r.honest)
+		require.NoError(r, err)
+		require.Equal(r, first.Height, height)
+		_, err = r.firstIncoming(client.Cursor{}, holed, r.Gateway(clienttest.Saying(map[string]any{"": api.NewProblem(api.CodeBehind, "")})))
+		require.ErrorIs(r, err, context.DeadlineExceeded, "the gateway that does not answer may have them")
+
+		began := time.Now()
+		_, err = r.firstIncoming(client.Cursor{}, liar, holed)
+		require.Equal(r, &client.HoleError{Hole: actual}, err)
+		require.Less(r, time.Since(began), time.Second)
+		hole, _ := errors.AsType[*client.HoleError](err)
+		height, err = r.firstIncoming(hole.Next(), liar, holed)
+		require.NoError(r, err)
+		require.Equal(r, second.Height, height)
+
+		_, err = r.connect(liar, holed).Statement(r.minute(), shop, client.Period{})
+		require.Equal(r, hole, err)
+	})
+}
+
+func TestAHoleThatIsBeingFilledIsWaitedForAWhile(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		paid := r.send(r.wallet(r.honest), client.Payment{To: shop, Amount: 1})
+		hole := api.Hole{FirstHeight: 1, LastHeight: paid.Height}
+		filling := r.Gateway(lacking(hole))
+		_, err := r.firstIncoming(client.Cursor{}, filling, r.Gateway(lacking(api.Hole{FirstHeight: 1, LastHeight: paid.Height, Lost: true})))
+		require.Equal(r, &client.HoleError{Hole: hole}, err)
+
+		time.AfterFunc(10*time.Second, func() { filling.Play(nil) })
+		height, err := r.firstIncoming(client.Cursor{}, filling)
+		require.NoError(r, err)
+		require.Equal(r, paid.Height, height)
+	})
+}

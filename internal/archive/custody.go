@@ -1,0 +1,121 @@
+package archive
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// Signers drop a block on the gateways' word that it is in their buckets. So a gateway vouches only for what it has
+// itself read from its bucket since it started, and says which bucket that is, since two gateways that share one
+// are one copy.
+//
+// Neither its address nor its contents identify a bucket: one may have two addresses, and a copy has the same
+// contents. So each gateway writes a random name into its bucket when it starts, and all keep reading the name.
+const (
+	nameObject = "name"
+	// nameInterval is how often the name is read, which also shows soon that the bucket is down.
+	nameInterval = time.Second
+	// A name is reported for nameLife after it was asked for, and a new one not until nameLife after it was
+	// first seen. So two gateways never report different names for one bucket at the same time.
+	nameLife = 3 * time.Second
+
+	// maxVouchedSegments bounds the work of one answer. A signer asks again from where it has got to.
+	maxVouchedSegments = 4096
+)
+
+type custody struct {
+	mu       sync.Mutex
+	readBack map[uint64]bool // by segment
+	asked    uint64          // the lowest segment that a peer has asked about
+
+	name                 ledger.Hash
+	nameSince, nameUntil time.Time
+}
+
+// Custody says that the bucket with this name holds every block from a height up to through, but for the holes.
+// With nothing to vouch for, through is below from.
+func (a *Archive) Custody(from uint64, maxHoles int) (bucket ledger.Hash, through uint64, holes []chain.Span) {
+	k, checked, first := &a.custody, a.catalog.Load().checked, from/SegmentBlocks
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.asked = min(k.asked, first)
+	if now := time.Now(); now.Before(k.nameSince) || now.After(k.nameUntil) {
+		return ledger.Hash{}, 0, nil
+	}
+	for segment := first; segment < min(checked, first+maxVouchedSegments) && k.readBack[segment]; segment++ {
+		found := a.damage.get(segmentItem(segment))
+		if found.suspected {
+			break
+		}
+		holes, through = found.missing.appendSpans(holes, segment), span{segment, 1}.lastHeight()
+		if len(holes) > maxHoles {
+			return k.name, holes[maxHoles].First - 1, holes[:maxHoles]
+		}
+	}
+	return k.name, through, holes
+}
+
+func (k *custody) noteReadBack(segment uint64) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.readBack[segment] = true
+}
+
+// wanted returns the highest segment below an end that a peer has asked about, and that has not been read back.
+// The highest comes first so that a peer who asks about all history delays no signer.
+func (a *Archive) wanted(end uint64) (segment uint64, ok bool) {
+	k := &a.custody
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for ; end > k.asked; end-- {
+		if !k.readBack[end-1] && !a.damage.get(segmentItem(end-1)).suspected {
+			return end - 1, true
+		}
+	}
+	return 0, false
+}
+
+// A namer keeps track of the bucket's name.
+type namer struct {
+	*Archive
+	written bool
+	read    time.Time
+}
+
+func (n *namer) step(ctx context.Context) (worked bool, err error) {
+	began, k := time.Now(), &n.custody
+	if began.Sub(n.read) < nameInterval {
+		return false, nil
+	}
+	var name ledger.Hash
+	if !n.written {
+		_, _ = rand.Read(name[:]) // it never fails
+		if err := n.bucket.Put(ctx, nameObject, name[:]); err != nil {
+			return false, err
+		}
+		n.written = true
+	}
+	data, err := n.getExactly(ctx, nameObject, 0, int64(len(name)))
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if errors.Is(err, ErrDamaged) { // the bucket has been emptied, or is another
+		n.written, k.readBack, k.nameUntil = false, map[uint64]bool{}, time.Time{}
+		return false, errNotKept
+	} else if err != nil {
+		return false, err
+	}
+	if name = ledger.Hash(data); name != k.name {
+		k.name, k.nameSince = name, time.Now().Add(nameLife)
+	}
+	n.read, k.nameUntil = began, began.Add(nameLife)
+	return false, nil
+}
+
+func newCustody() custody { return custody{readBack: map[uint64]bool{}, asked: math.MaxUint64} }

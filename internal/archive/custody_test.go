@@ -1,0 +1,128 @@
+package archive
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/internal/sys/alarm"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// vouches returns the height up to which a gateway claims custody, once a signer has asked it for a few minutes.
+func (x *site) vouches(from uint64) (through uint64) {
+	for range 300 {
+		_, through, _ = x.Custody(from, 8)
+		time.Sleep(time.Second)
+	}
+	return through
+}
+
+func (x *site) bucketName() ledger.Hash {
+	name, _, _ := x.Custody(1, 8)
+	return name
+}
+
+func TestCustodyIsClaimedOnlyOfWhatHasBeenReadFromTheBucket(t *testing.T) {
+	far(t, func(t *testing.T) {
+		s, in := tell(8, 1), newBucket()
+		written := s.open(t, in, "a").settle()
+		require.Equal(t, s.last(), written.emptied().run(noPeers{}).vouches(70))
+
+		for _, name := range in.named(span{6, 1}.folder()) {
+			if !strings.HasSuffix(name, "manifest") {
+				require.NoError(t, in.DeleteAll(t.Context(), name))
+			}
+		}
+		x := written.emptied().settle()
+		for range 4 {
+			require.NoError(t, x.drain(x.namer.step))
+			time.Sleep(nameInterval)
+		}
+		name, through, _ := x.Custody(6*SegmentBlocks, 8)
+		require.NotZero(t, name)
+		require.Zero(t, through, "it has seen only manifests")
+
+		x.run(noPeers{}).vouches(70)
+		_, through, holes := x.Custody(70, 8)
+		require.Equal(t, s.last(), through)
+		require.Len(t, holes, 1)
+		require.Equal(t, []uint64{384, 447}, []uint64{holes[0].First, holes[0].Last})
+		_, through, holes = x.Custody(70, 0)
+		require.EqualValues(t, 383, through, "it ends before a hole that it has no room to name")
+		require.Empty(t, holes)
+	})
+}
+
+func TestCustodyEndsAtASegmentThatAReadFoundWrong(t *testing.T) {
+	far(t, func(t *testing.T) {
+		x := tell(4, 1).open(t, newBucket(), "a").settle()
+		for range 4 {
+			require.NoError(t, x.drain(x.namer.step))
+			time.Sleep(nameInterval)
+		}
+		_ = x.suspect(ErrDamaged, segmentItem(2))
+		_, through, _ := x.Custody(1, 8)
+		require.EqualValues(t, 2*SegmentBlocks-1, through)
+	})
+}
+
+func TestAPeerThatAsksAboutAllHistoryBarelySpeedsUpTheScrub(t *testing.T) {
+	far(t, func(t *testing.T) {
+		x := tell(16, 1).open(t, newBucket(), "a").settle().emptied().run(noPeers{})
+		x.Custody(1, 8)
+		time.Sleep(50 * time.Second)
+		_, through, _ := x.Custody(14*SegmentBlocks, 8)
+		require.Equal(t, x.disk.last(), through, "the newest come first")
+		_, through, _ = x.Custody(8*SegmentBlocks, 8)
+		require.Zero(t, through)
+	})
+}
+
+func TestGatewaysNameOneBucketAlikeAndItsCopyOtherwise(t *testing.T) {
+	far(t, func(t *testing.T) {
+		s, in, copied := tell(1, 1), newBucket(), newBucket()
+		first := s.open(t, in, "a").run(noPeers{})
+		time.Sleep(10*time.Second + 100*time.Millisecond)
+		second := first.emptied().run(noPeers{})
+		for range 1000 {
+			a, b := first.bucketName(), second.bucketName()
+			require.True(t, a == b || a == ledger.Hash{} || b == ledger.Hash{}, "they would pass for two copies")
+			time.Sleep(10 * time.Millisecond)
+		}
+		require.NotZero(t, first.bucketName())
+		require.Equal(t, first.bucketName(), second.bucketName())
+
+		name := first.bucketName()
+		require.NoError(t, copied.Put(t.Context(), nameObject, name[:]))
+		third := s.open(t, copied, "a").run(noPeers{})
+		time.Sleep(10 * time.Second)
+		require.NotContains(t, []ledger.Hash{name, {}}, third.bucketName())
+	})
+}
+
+func TestABucketThatFailsOrIsEmptiedEndsItsCustody(t *testing.T) {
+	far(t, func(t *testing.T) {
+		s, in := tell(4, 1), newBucket()
+		x := s.open(t, in, "a").settle().emptied().run(noPeers{})
+		require.Equal(t, s.last(), x.vouches(1))
+		in.hooksMu.Lock()
+		in.onRead = func(string, []byte) ([]byte, error) { return nil, errors.New("no route") }
+		in.hooksMu.Unlock()
+		require.Zero(t, x.vouches(1))
+		require.True(t, x.config.Alarms.Raised(alarm.ArchiveFailing))
+
+		in.hooksMu.Lock()
+		in.onRead = nil
+		in.hooksMu.Unlock()
+		require.Equal(t, s.last(), x.vouches(1))
+		require.NoError(t, in.DeleteAll(t.Context(), ""))
+		time.Sleep(10 * time.Second)
+		name, through, _ := x.Custody(1, 8)
+		require.NotZero(t, name)
+		require.Zero(t, through)
+	})
+}

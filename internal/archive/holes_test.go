@@ -1,0 +1,275 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/internal/sys/alarm"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// holed returns a gateway of 12 segments that has lost its disk up to block 350, and whose bucket has come back
+// with only the first 4. So nobody has blocks 256 to 349.
+func holed(t *testing.T) (*story, *testBucket, *site) {
+	s, in := tell(12, 20), newBucket()
+	written := s.open(t, in, "a").settle()
+	in.lose(t, 4, 5, 6, 7, 8, 9, 10, 11)
+	return s, in, written.restarted(350).settle()
+}
+
+func holeIn(t *testing.T, err error) Hole {
+	t.Helper()
+	hole, ok := errors.AsType[*Hole](err)
+	require.True(t, ok, "%v", err)
+	return *hole
+}
+
+func TestAHoleCostsOnlyItsOwnTransfers(t *testing.T) {
+	far(t, func(t *testing.T) {
+		s, _, x := holed(t)
+		require.NoError(t, x.drain(x.scrubber.step))
+		require.EqualValues(t, 12*SegmentBlocks, x.disk.released.Load(), "pruning goes on")
+
+		x = x.emptied().settle() // a second loss, with no heads to be had
+		require.Equal(t, s.last(), x.Through())
+		require.Equal(t, []uint64{4, 5}, x.lost())
+		require.Len(t, x.catalog.Load().runs, 6, "the indexes on both sides are merged")
+		for _, b := range s.blocks[:s.last()] {
+			signed, err := x.Signed(t.Context(), b.Height)
+			require.NoError(t, err)
+			require.Equal(t, b.Hash(), signed.Hash())
+			_, err = x.Block(t.Context(), b.Height)
+			if b.Count > 0 && 256 <= b.Height && b.Height < 350 {
+				require.Equal(t, x.Unfilled(), holeIn(t, err).Span)
+			} else {
+				require.NoError(t, err)
+			}
+		}
+		hash, later := s.blocks[9].Hash(), s.blocks[700]
+		path, err := x.ProveHistory(t.Context(), 9, later.Height)
+		require.NoError(t, err)
+		require.NoError(t, ledger.CheckMerklePath(later.History, ledger.LeafHash(hash[:]), 9, later.Height, path))
+		tenures, err := x.Tenures(t.Context(), chain.Span{First: 250, Last: 275}, nil, false, 9)
+		require.NoError(t, err)
+		require.Equal(t, []uint64{251, 261, 271}, tenures)
+	})
+}
+
+func TestAGatewayWhoseBucketWasRestoredWithItsDiskArchivesWhatEitherHas(t *testing.T) {
+	far(t, func(t *testing.T) {
+		s, in := tell(8, 24), newBucket()
+		backup := (&story{s.genesis, s.blocks[:2*SegmentBlocks+1]}).open(t, in, "a").settle()
+		backup.disk.story = s
+		x := backup.restarted(0)
+		for height := uint64(3 * SegmentBlocks); height < 5*SegmentBlocks; height++ { // which a snapshot took it past
+			x.disk.lost.Store(height, true)
+		}
+		require.Equal(t, []uint64{3, 4}, x.settle().emptied().settle().lost())
+	})
+}
+
+func TestNoTransferIsDeniedAcrossAHole(t *testing.T) {
+	far(t, func(t *testing.T) {
+		s, _, x := holed(t)
+		_, err := x.find(ledger.Hash{1})
+		hole := holeIn(t, err)
+		require.Equal(t, uint64(256), hole.First)
+		require.InDelta(t, 350, hole.Last, 2)
+		for _, around := range [][2]uint64{{0, hole.First - 1}, {hole.Last, s.last()}} {
+			found, err := x.Find(t.Context(), ledger.Hash{1}, around[0], around[1])
+			require.NoError(t, err)
+			require.Nil(t, found)
+		}
+	})
+}
+
+// pageThrough returns the places of a history up to its end, or its first failure.
+func (x *site) pageThrough(q chain.Query) (places []chain.Place, err error) {
+	for rest := &q; rest != nil && err == nil; {
+		var found []*Found
+		found, rest, err = x.History(x.t.Context(), *rest)
+		for _, f := range found {
+			places = append(places, f.Place)
+		}
+	}
+	if q.Backward {
+		slices.Reverse(places)
+	}
+	return places, err
+}
+
+func TestAHistoryGivesAllThatComesBeforeAHoleAndThenReportsIt(t *testing.T) {
+	far(t, func(t *testing.T) {
+		s, in := tell(12, 20), newBucket()
+		written := s.open(t, in, "a").settle()
+		require.NoError(t, in.DeleteAll(t.Context(), in.named(span{5, 1}.folder() + "/blocks")[0]))
+		damaged := written.emptied().settle() // whose index is whole
+		require.Equal(t, []uint64{5}, damaged.lost())
+		damaged.repair(noPeers{})
+
+		twice := s.open(t, newBucket(), "a")
+		twice.disk.lost.Store(uint64(207), true)
+		twice.disk.lost.Store(uint64(607), true)
+		twice.settle()
+
+		for x, holes := range map[*site][2]uint64{damaged: {320, 383}, twice: {207, 607}} {
+			for _, backward := range []bool{false, true} {
+				q := chain.Query{Account: account(0), High: chain.At(s.last()+1, 0), Limit: 100, Backward: backward}
+				got, err := x.pageThrough(q)
+				want := slices.DeleteFunc(s.places(q.Matches), func(p chain.Place) bool {
+					return !backward && p.Height() >= holes[0] || backward && p.Height() <= holes[1]
+				})
+				require.Equal(t, want, got)
+				hole := holeIn(t, err)
+				require.True(t, !backward && hole.First <= holes[0] || backward && hole.Last >= holes[1], hole)
+			}
+		}
+	})
+}
+
+func TestADeclarationOnlyEndsTheAlarmAndTellsClients(t *testing.T) {
+	far(t, func(t *testing.T) {
+		s, _, x := holed(t)
+		x.config.Lost = []chain.Span{{First: 256, Last: 300}}
+		require.NotZero(t, x.Unfilled().Len(), "segment 5 is not declared")
+		x.config.Lost = append(x.config.Lost, chain.Span{First: 340, Last: 700})
+		x = x.emptied().settle()
+		require.Zero(t, x.Unfilled().Len())
+		_, err := x.find(ledger.Hash{1})
+		require.True(t, holeIn(t, err).Lost)
+		x.repair(noPeers{})
+		require.Equal(t, []uint64{4, 5}, x.lost(), "what it has is still served")
+
+		x.repair(s)
+		require.Empty(t, x.settle().lost(), "a copy has turned up")
+		require.Len(t, x.catalog.Load().runs, 3)
+		found, err := x.emptied().settle().find(ledger.Hash{1})
+		require.NoError(t, err)
+		require.Nil(t, found)
+	})
+}
+
+func TestDamageThatIsDeclaredLostRaisesNoAlarm(t *testing.T) {
+	far(t, func(t *testing.T) {
+		s, in := tell(4, 21), newBucket()
+		x := s.open(t, in, "a").settle().emptied().settle()
+		require.NoError(t, in.DeleteAll(t.Context(), span{2, 1}.folder()))
+		require.Equal(t, []uint64{2}, x.lost())
+		x.repair(noPeers{})
+		require.True(t, x.config.Alarms.Raised(alarm.ArchiveDamaged))
+		x.config.Lost = []chain.Span{{First: 128, Last: 191}}
+		x.repair(noPeers{})
+		require.Empty(t, x.config.Alarms.List())
+		_, err := x.Block(t.Context(), 130)
+		require.Equal(t, Hole{x.config.Lost[0], true}, holeIn(t, err), "though not even its heads are left")
+		x.repair(s)
+		require.Empty(t, x.lost())
+	})
+}
+
+func TestAPartialSegmentNeverReplacesOneThatHasMore(t *testing.T) {
+	far(t, func(t *testing.T) {
+		s, in := tell(2, 22), newBucket()
+		written := s.open(t, in, "a").settle()
+		in.onRead = func(name string, data []byte) ([]byte, error) {
+			if strings.HasSuffix(name, "/manifest") {
+				return nil, nil
+			}
+			return data, nil
+		}
+		x := written.restarted(s.last() + 1).settle()
+		require.Equal(t, []uint64{0, 1}, x.lost())
+		in.onRead = nil
+		x.repair(noPeers{})
+		require.Empty(t, x.lost())
+	})
+}
+
+func TestGatewaysThatShareABucketPoolWhatEachHasOfASegment(t *testing.T) {
+	far(t, func(t *testing.T) {
+		s, in := tell(1, 23), newBucket()
+		late := s.open(t, in, "a")
+		late.disk.first.Store(30)
+		late.settle()
+		early := late.restarted(0)
+		for height := uint64(30); height < SegmentBlocks; height++ {
+			early.disk.lost.Store(height, true)
+		}
+		early.settle().repair(noPeers{})
+		require.Empty(t, early.emptied().settle().lost())
+	})
+}
+
+func TestAGatewayStartsFromThePartialSegmentThatLacksLeast(t *testing.T) {
+	far(t, func(t *testing.T) {
+		s, in := tell(1, 23), newBucket()
+		x := s.open(t, in, "a")
+		for _, first := range []uint64{10, 40} {
+			x.disk.first.Store(first)
+			_, err := x.sealFromDisk(t.Context(), 0)
+			require.NoError(t, err)
+		}
+		require.Less(t, x.emptied().settle().Unfilled().Last, uint64(20))
+		require.Empty(t, in.named("transfers/"), "its rows would be there twice once the segment is whole")
+	})
+}
+
+func TestACopyOnTheDiskStaysThereUntilItHasFilledItsHole(t *testing.T) {
+	far(t, func(t *testing.T) {
+		_, _, x := holed(t)
+		x.config.Lost = []chain.Span{{First: 256, Last: 383}}
+		x.repair(noPeers{})
+		x.disk.first.Store(330) // an old disk is put back
+		require.ErrorIs(t, x.drain(x.scrubber.step), ErrDamaged)
+		require.Zero(t, x.disk.released.Load())
+		x.repair(noPeers{})
+		require.NoError(t, x.drain(x.scrubber.step))
+		require.EqualValues(t, 12*SegmentBlocks, x.disk.released.Load())
+		for height := uint64(330); height < 350; height++ {
+			_, err := x.emptied().settle().Block(t.Context(), height)
+			require.NoError(t, err)
+		}
+	})
+}
+
+// farPeers take long to say that none of them has a block, as 200 do that are 70 ms away.
+type farPeers struct {
+	noPeers
+	asked chan struct{}
+}
+
+func (p farPeers) FetchBody(context.Context, *ledger.Head) (*ledger.Block, error) {
+	p.asked <- struct{}{}
+	time.Sleep(3700 * time.Millisecond)
+	return nil, errNobodyHasIt
+}
+
+func TestDamageThatNobodyCanMendStopsNeitherPruningNorMerging(t *testing.T) {
+	far(t, func(t *testing.T) {
+		s, in := tell(16, 1), newBucket()
+		x := s.open(t, in, "a")
+		require.NoError(t, x.drain(x.sealer.step))
+		x = x.restarted(12 * SegmentBlocks)
+		for segment := range uint64(8) {
+			in.spoil(t, in.named(span{segment, 1}.folder() + "/blocks")[0])
+			in.spoil(t, in.named(span{segment, 1}.folder() + "/index")[0])
+		}
+		peers := farPeers{asked: make(chan struct{}, 1e4)}
+		x.run(peers)
+		time.Sleep(15 * time.Second)
+		require.EqualValues(t, 16*SegmentBlocks, x.disk.released.Load())
+		require.Equal(t, 8+2, x.Indexes())
+
+		time.Sleep(20 * time.Minute)
+		before := len(peers.asked)
+		time.Sleep(time.Minute)
+		require.Less(t, len(peers.asked)-before, 20, "each try asks for one block")
+	})
+}

@@ -1,0 +1,143 @@
+package archive
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+const (
+	// scrubInterval has a gateway at 5,000 transfers a second read its first year twice a year.
+	scrubInterval = time.Minute
+	// Segments that signers wait for are read back at readBackSpeed times the pace of the chain. Any peer
+	// can ask for that, so it is not much faster than the scrub.
+	readBackSpeed = 8
+)
+
+// A scrubber reads back each segment before it leaves the disk, and those that signers wait for. It slowly reads
+// all the rest, so that damage is found while another gateway still has a copy. It never waits for a peer.
+type scrubber struct {
+	*Archive
+
+	listedAt  uint64   // how many segments there were when leaving was made
+	leaving   []uint64 // the segments with blocks on disk that are beyond the window, rising
+	released  uint64   // every segment below it may go
+	readBack  time.Time
+	scrubbed  time.Time
+	scrubNext uint64
+}
+
+func (s *scrubber) step(ctx context.Context) (worked bool, err error) {
+	if worked, err := s.release(ctx); worked || err != nil {
+		return worked, err
+	}
+	c := s.catalog.Load()
+	if time.Since(s.readBack) >= SegmentBlocks/readBackSpeed*s.config.Genesis.BlockInterval() {
+		if segment, ok := s.wanted(c.checked); ok {
+			s.readBack = time.Now()
+			return true, s.suspect(s.verify(ctx, segmentItem(segment)), segmentItem(segment))
+		}
+	}
+	if c.checked > 0 && time.Since(s.scrubbed) >= scrubInterval {
+		return true, s.scrub(ctx, c)
+	}
+	return false, nil
+}
+
+// release lets the next segment below the window leave the disk, once the bucket has given back every block of
+// it that the disk has.
+func (s *scrubber) release(ctx context.Context) (worked bool, err error) {
+	checked := s.catalog.Load().checked
+	if len(s.leaving) == 0 && checked != s.listedAt {
+		heights, err := s.chain.BodiesBeyond(s.config.WindowBytes)
+		if err != nil {
+			return false, err
+		}
+		for i := range heights {
+			heights[i] /= SegmentBlocks
+		}
+		s.listedAt, s.leaving = checked, slices.DeleteFunc(slices.Compact(heights), func(n uint64) bool { return n < s.released || n >= checked })
+	}
+	if len(s.leaving) == 0 || s.damage.get(segmentItem(s.leaving[0])).suspected {
+		return false, nil
+	}
+	it := segmentItem(s.leaving[0])
+	m, err := s.verifySegment(ctx, it.first, s.damage.get(it).missing)
+	if err == nil && slices.ContainsFunc(m.blocks, func(b blockRecord) bool { return m.lacks(&b.Header) && s.onDisk(&b.Head) != nil }) {
+		err = damaged(m.name())
+	}
+	if err != nil {
+		return false, s.suspect(err, it)
+	}
+	s.released, s.leaving = it.end(), s.leaving[1:]
+	s.chain.Release(s.released * SegmentBlocks)
+	return true, nil
+}
+
+func (s *scrubber) scrub(ctx context.Context, c *catalog) error {
+	if s.scrubNext == 0 || s.scrubNext > c.checked { // start at random, so that a gateway which often restarts covers all
+		s.scrubNext = 1 + rand.Uint64N(c.checked)
+	}
+	s.scrubNext--
+	items := []item{segmentItem(s.scrubNext)}
+	if run := c.runAt(s.scrubNext); run.count > 1 {
+		share := func(segment uint64) int { return int((segment - run.first) * uint64(len(run.parts)) / run.count) }
+		for i := share(s.scrubNext); i < share(s.scrubNext+1); i++ {
+			items = append(items, item{run.span, i})
+		}
+		items = append(items, item{c.runs[rand.IntN(len(c.runs))].span, noPart})
+	}
+	for _, it := range items {
+		if s.damage.get(it).suspected {
+			continue
+		}
+		if err := s.verify(ctx, it); err != nil {
+			return s.suspect(err, it) // and the scrub goes on at once, since damage seldom comes alone
+		}
+	}
+	s.scrubbed = time.Now()
+	return nil
+}
+
+// verify reads all of an item from the bucket, bypassing the caches. An item that is no longer in use passes.
+func (a *Archive) verify(ctx context.Context, it item) (err error) {
+	switch run := a.catalog.Load().runAt(it.first); {
+	case run == nil || it.count > 1 && (run.span != it.span || it.part >= len(run.parts)):
+	case it.count == 1:
+		_, err = a.verifySegment(ctx, it.first, a.damage.get(it).missing)
+	case it.part == noPart:
+		_, err = a.readManifest(ctx, it.span, 0)
+	default:
+		err = a.verifyPart(ctx, run.span, run.parts[it.part])
+	}
+	return err
+}
+
+func (a *Archive) verifyPart(ctx context.Context, s span, p part) error {
+	d, err := a.readDirectory(ctx, s, p)
+	if err == nil {
+		_, err = a.readPages(ctx, nil, s, p, d, 0, len(d), lastEntry, lastEntry)
+	}
+	return err
+}
+
+// verifySegment reads all that one of a segment's manifests names.
+func (a *Archive) verifySegment(ctx context.Context, segment uint64, missing blockSet) (*manifest, error) {
+	m, err := a.readSegment(ctx, segment, missing)
+	if err != nil {
+		return nil, err
+	}
+	for i := range m.blocks {
+		if _, err := m.blocks[i].readPages(ctx, a, 0, len(m.blocks[i].pageBytes)); err != nil {
+			return nil, err
+		}
+	}
+	for _, p := range m.parts {
+		if err := a.verifyPart(ctx, m.span, p); err != nil {
+			return nil, err
+		}
+	}
+	a.custody.noteReadBack(segment)
+	return m, nil
+}
