@@ -52,7 +52,7 @@ func (n BaseNode) Holds(ctx context.Context, block ledger.Hash) (bool, error) {
 	return reply.Result != nil && reply.Result.Confirmations > 0, nil
 }
 
-// checkGoal refuses to wait for a status that this client could never prove.
+// checkGoal refuses to wait for a status that this client could never prove, as none is once its verifier has stopped.
 func (c *Client) checkGoal(wait Status) error {
 	switch {
 	case wait != "" && !wait.Reached(Confirmed):
@@ -60,7 +60,7 @@ func (c *Client) checkGoal(wait Status) error {
 	case wait.Reached(Anchored) && c.config.Base == nil:
 		return ErrNoBase
 	}
-	return nil
+	return c.verifier.Err()
 }
 
 // checkBase raises a receipt's status as far as the base chain bears it out. A base node that is

@@ -48,6 +48,11 @@ type Config struct {
 	// Base is what proves one anchored or final: the user's own BaseNode, or ledger.Checkpoints.
 	// Without it no status rises above Confirmed.
 	Base ledger.BaseChain
+	// TrustedSigners is a list of signers that the app ships with, from `quillway signers export`. It is believed
+	// as the genesis is. The sets that it retires cannot fool the client, and their successors need no checking.
+	TrustedSigners []byte
+	// SignerCache may be nil. Then each new client fetches and checks every change of signers once more.
+	SignerCache SignerCache
 	// Token is what Client.Token last gave, if reads must not go back across a restart.
 	Token string
 	// Patience is how long one gateway gets to answer, and how long to confirm a transfer, before
@@ -59,6 +64,7 @@ type Config struct {
 	// with NewHTTP.
 	HTTP *http.Client
 	// Verifier may be nil. Clients that are given the same one check each certificate only once between them.
+	// It takes the place of TrustedSigners and SignerCache.
 	Verifier *ledger.Verifier
 	// OnError, if set, is told at once of each failure that the client will try to get past, such as an untrusted
 	// certificate. Show the first to your user: a call returns its error only at its deadline. It is called from
@@ -88,9 +94,9 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.verifier = config.Verifier
-	if c.verifier == nil {
-		c.verifier = ledger.NewVerifier(config.Genesis)
+	c.verifier, err = config.NewVerifier()
+	if err != nil {
+		return nil, err
 	}
 	return c, nil
 }
@@ -209,6 +215,9 @@ func call[T any](ctx context.Context, c *Client, r request, check func(*T) error
 				return reply, nil
 			}
 			notBefore[i%count] = retryAt(err)
+			if mustStop(err) {
+				return nil, fmt.Errorf("%s: %w", gateway, err)
+			}
 			if ctx.Err() == nil || last == nil {
 				last = c.report(ctx, gateway, err)
 			}

@@ -161,6 +161,9 @@ func (f *feed) read(ctx context.Context) ([]*Receipt, Cursor, error) {
 		if hole := holes.note(c, err, f.position(f.gateway)); hole != nil {
 			return nil, Cursor{}, hole
 		}
+		if mustStop(err) {
+			return nil, Cursor{}, fmt.Errorf("%s: %w", c.config.Gateways[f.gateway], err)
+		}
 		refusals++
 		if !isRefusal(err) {
 			refusals = 0
@@ -233,7 +236,7 @@ func (f *feed) fetch(ctx context.Context, gateway, limit int) (settled []*Receip
 	r := request{extra: bundleTime, paying: true, path: fmt.Sprintf("/v1/accounts/%s/receipts?from_height=%d&from_index=%d&incoming=%t&status=%s&limit=%d",
 		f.account, from.Height, from.Index, f.incoming, f.wait, limit)}
 	var reply api.Bundle
-	err = c.ask(ctx, c.config.Gateways[gateway], r, &reply)
+	err = c.ask(ctx, c.config.Gateways[gateway], c.proving(r), &reply)
 	if err != nil {
 		f.notBefore[gateway] = retryAt(err)
 		return nil, false, err

@@ -197,6 +197,7 @@ func (q *queue) exchange(ctx context.Context, b *batch) (a answer, err error) {
 	if terms.wait {
 		r = r.waiting(Confirmed, c.config.Patience<<(terms.misses/2))
 		r.path += "&proof=true"
+		r = c.proving(r)
 	}
 	var reply api.BatchReply
 	err = c.ask(ctx, q.gateway, r, &reply)

@@ -39,7 +39,7 @@ func (c *Client) Account(ctx context.Context, key ledger.Key) (Account, error) {
 var errNoAccount = api.NewProblem(api.CodeNotFound, "it knows no such account")
 
 func (c *Client) account(ctx context.Context, key ledger.Key, paying bool) (account Account, err error) {
-	r, floor := request{path: "/v1/accounts/" + key.String() + "?proof=true", paying: paying}, c.prove(0)
+	r, floor := c.proving(request{path: "/v1/accounts/" + key.String() + "?proof=true", paying: paying}), c.prove(0)
 	_, err = call(ctx, c, r, func(reply *api.Account) error {
 		if reply.Proof == "" {
 			if reply.Balance != 0 || reply.Nonce != 0 {
@@ -51,12 +51,13 @@ func (c *Client) account(ctx context.Context, key ledger.Key, paying bool) (acco
 		if err != nil {
 			return err
 		}
-		if proof.Header.Height < floor {
-			return fmt.Errorf("its proof is from block %d, and block %d has been seen", proof.Header.Height, floor)
-		}
 		account = Account{Height: proof.Header.Height, Proof: proof}
 		account.Balance, account.Nonce, err = c.verifier.Balance(proof, key)
-		return err
+		if err != nil {
+			return err
+		}
+		proof.Switches = c.verifier.Lineage().Below(account.Height)
+		return c.checkCurrent(&proof.Header, floor)
 	})
 	switch {
 	case errors.Is(err, errNoAccount):
@@ -94,13 +95,9 @@ func (c *Client) Receipt(ctx context.Context, id ledger.Hash, wait Status) (*Rec
 // one.
 func (c *Client) receipt(ctx context.Context, id ledger.Hash, wait Status, paying bool) (*Receipt, error) {
 	r := request{path: "/v1/transfers/" + id.String() + "/receipt", paying: paying}.waiting(wait, c.config.Patience)
-	receipt := new(Receipt)
-	_, err := call(ctx, c, r, func(reply *api.Receipt) (err error) {
-		receipt.Proof, err = fromHex(reply.Receipt, ledger.ParseReceipt)
-		if err != nil {
-			return err
-		}
-		receipt.Proven, err = c.verifier.Receipt(receipt.Proof)
+	var receipt *Receipt
+	_, err := call(ctx, c, c.proving(r), func(reply *api.Receipt) (err error) {
+		receipt, err = c.checkReceipt(reply.Receipt)
 		if err == nil && receipt.ID != id {
 			return errors.New("its receipt is for another transfer")
 		}

@@ -2,55 +2,64 @@ package client
 
 import (
 	"context"
-	"errors"
+	"encoding/hex"
+	"fmt"
 
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/ledger"
 )
 
-// Settings returns the network's settings, proven by the switch blocks that lead to them from the
-// genesis. A gateway can leave out the newest, unless this client has been shown them.
-func (c *Client) Settings(ctx context.Context) (*ledger.Settings, error) { return c.settings(ctx, nil) }
-
-// settings is Settings for a wallet. Given a checked header, it refuses settings older than that header,
-// and asks without the read token, as every step of a payment does.
-func (c *Client) settings(ctx context.Context, since *ledger.Header) (settings *ledger.Settings, err error) {
-	_, err = call(ctx, c, request{path: "/v1/settings", paying: since != nil}, func(reply *api.Settings) error {
-		_, switches, err := c.followSwitches(reply.Switches)
-		if err != nil {
-			return err
+// Settings returns the network's settings, proven by their hash in a header no older than any that this
+// client has been shown.
+func (c *Client) Settings(ctx context.Context) (settings *ledger.Settings, err error) {
+	var header *ledger.Header
+	floor := c.prove(0)
+	_, err = call(ctx, c, c.proving(request{path: "/v1/settings?proof=true"}), func(reply *api.Settings) (err error) {
+		header, err = c.checkHeader(reply.Proof)
+		if err == nil {
+			err = c.checkCurrent(header, floor)
 		}
-		var changedAt uint64
-		settings = &c.config.Genesis.Settings
-		for _, block := range switches {
-			settings, changedAt = block.Switch.Settings, block.Height
+		if err == nil {
+			settings, err = c.checkSettings(reply, header.NextSettings)
 		}
-		if since != nil && changedAt <= since.Height && settings.Hash() != since.NextSettings {
-			return errors.New("its settings are out of date")
-		}
-		return nil
+		return err
 	})
 	if err != nil {
 		return nil, err
 	}
+	c.prove(header.Height)
 	return settings, nil
 }
 
-// followSwitches checks the switch blocks of a reply, and returns the signer set that they lead to.
-func (c *Client) followSwitches(described []api.Switch) (*ledger.SignerSet, []ledger.Signed, error) {
-	var raw []string
-	for _, block := range described {
-		raw = append(raw, block.Signed)
+// settings returns those that follow a checked header.
+func (c *Client) settings(ctx context.Context, after *ledger.Header) (*ledger.Settings, error) {
+	return c.settingsAt(ctx, after.Height+1, after.NextSettings)
+}
+
+// settingsAt returns the settings of a height, whose hash a checked header has given. It asks without the
+// read token, as every step of a payment does.
+func (c *Client) settingsAt(ctx context.Context, height uint64, hash ledger.Hash) (settings *ledger.Settings, err error) {
+	if founding := &c.config.Genesis.Settings; hash == founding.Hash() {
+		return founding, nil
 	}
-	switches, err := ledger.ParseSwitches(raw)
+	_, err = call(ctx, c, request{path: fmt.Sprintf("/v1/settings?height=%d", height), paying: true}, func(reply *api.Settings) (err error) {
+		settings, err = c.checkSettings(reply, hash)
+		return err
+	})
+	if IsNotFound(err) { // every gateway that answered is behind the header, which is no verdict
+		return nil, fmt.Errorf("no gateway has the settings of block %d yet: %v", height, err) //nolint:errorlint // it must not pass for a refusal
+	}
+	return settings, err
+}
+
+func (c *Client) checkSettings(reply *api.Settings, hash ledger.Hash) (*ledger.Settings, error) {
+	data, err := hex.DecodeString(reply.Raw)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	for _, block := range switches {
-		if block.Switch == nil {
-			return nil, nil, errors.New("one of its switch blocks carries no switch")
-		}
+	settings, err := ledger.ParseSettings(data, hash)
+	if err != nil {
+		return nil, err
 	}
-	set, err := c.verifier.Signers(switches)
-	return set, switches, err
+	return settings, c.verifier.CheckRules(settings.RuleVersion)
 }

@@ -11,8 +11,8 @@ import (
 	"github.com/tallyport/quillway/ledger/codec"
 )
 
-// Signers returns the signer set in office, and the switch blocks that prove its descent from the
-// genesis. A gateway can leave out the newest, unless this client has been shown them.
+// Signers returns the signer set in office, and every switch block, of signers or of settings. A
+// gateway can leave out the newest, unless they changed the signers and this client has been shown them.
 func (c *Client) Signers(ctx context.Context) (set *ledger.SignerSet, switches []ledger.Signed, err error) {
 	_, err = call(ctx, c, request{path: "/v1/signers"}, func(reply *api.Signers) (err error) {
 		set, switches, err = c.followSwitches(reply.Switches)
@@ -39,6 +39,9 @@ func (c *Client) NewestSwitches(ctx context.Context) (newest []ledger.Signed, er
 	asking.Wait()
 	for _, reply := range replies {
 		_, switches, err := c.followSwitches(reply.Switches)
+		if mustStop(err) {
+			return nil, err
+		}
 		if err == nil && len(switches) > len(newest) {
 			newest = switches
 		}
@@ -57,4 +60,21 @@ func (c *Client) OfferSwitch(ctx context.Context, change *ledger.Switch) error {
 	defer c.preferred.Add(1)
 	_, err = call[api.SwitchReply](ctx, c, request{path: "/v1/signers/switch", body: body}, nil)
 	return err
+}
+
+// followSwitches checks the switch blocks of a reply, and returns the signer set that they lead to.
+func (c *Client) followSwitches(described []api.Switch) (*ledger.SignerSet, []ledger.Signed, error) {
+	var raw []string
+	for _, block := range described {
+		raw = append(raw, block.Signed)
+	}
+	switches, err := ledger.ParseSwitches(raw)
+	if err != nil {
+		return nil, nil, err
+	}
+	tip, err := c.verifier.Follow(switches)
+	if err != nil {
+		return nil, nil, err
+	}
+	return tip.Signers, switches, nil
 }

@@ -242,6 +242,7 @@ func workBack(balance uint64, movements []Movement) (uint64, bool) {
 
 // feesEarned returns what an account earned as a producer, from a height up to a proof's.
 func (c *Client) feesEarned(ctx context.Context, account ledger.Key, first uint64, latest *ledger.BalanceProof) (fees []Movement, err error) {
+	settings := map[ledger.Hash]*ledger.Settings{}
 	for before := latest.Header.Height + 1; before > first; {
 		page, err := call[api.Tenures](ctx, c, request{path: fmt.Sprintf("/v1/tenures?producer=%s&from_height=%d&before=%d&limit=1000", account, first, before)},
 			func(page *api.Tenures) error {
@@ -257,7 +258,7 @@ func (c *Client) feesEarned(ctx context.Context, account ledger.Key, first uint6
 		for _, tenure := range page.Tenures {
 			low := max(min(tenure.FirstHeight, before), first)
 			for before = min(before-1, tenure.LastHeight) + 1; tenure.Producer == account.String() && before > low; before-- {
-				fees, err = c.appendFees(ctx, fees, account, before-1, latest.Switches)
+				fees, err = c.appendFees(ctx, fees, account, before-1, settings)
 				if err != nil {
 					return nil, err
 				}
@@ -269,23 +270,28 @@ func (c *Client) feesEarned(ctx context.Context, account ledger.Key, first uint6
 	return fees, nil
 }
 
-// appendFees fetches a whole block, since nothing less proves the sum of its fees.
-func (c *Client) appendFees(ctx context.Context, fees []Movement, account ledger.Key, height uint64, switches []ledger.Signed) ([]Movement, error) {
-	var block ledger.Signed
-	var settings *ledger.Settings
-	_, err := call(ctx, c, request{path: fmt.Sprintf("/v1/blocks/%d", height)}, func(reply *api.Block) error {
-		blocks, err := ledger.ParseSwitches([]string{reply.Signed})
-		if err != nil || blocks[0].Height != height {
+// appendFees fetches a whole block, since nothing less proves the sum of its fees. It adds the settings that
+// the block was made under to those that are known.
+func (c *Client) appendFees(ctx context.Context, fees []Movement, account ledger.Key, height uint64, known map[ledger.Hash]*ledger.Settings) ([]Movement, error) {
+	var block *ledger.Header
+	_, err := call(ctx, c, c.proving(request{path: fmt.Sprintf("/v1/blocks/%d?proof=true", height)}), func(reply *api.Block) (err error) {
+		block, err = c.checkHeader(reply.Proof)
+		if err == nil && block.Height != height {
 			return errors.New("it gave another block")
 		}
-		block = blocks[0]
-		settings, err = c.verifier.Block(&block, switches)
 		return err
 	})
 	if err != nil || block.Count == 0 || block.Producer != account {
 		return fees, err
 	}
-	transfers, err := c.blockTransfers(ctx, &block.Header)
+	settings := known[block.Epoch.Settings]
+	if settings == nil {
+		if settings, err = c.settingsAt(ctx, height, block.Epoch.Settings); err != nil {
+			return nil, err
+		}
+		known[block.Epoch.Settings] = settings
+	}
+	transfers, err := c.blockTransfers(ctx, block)
 	var share uint64
 	for _, t := range transfers {
 		share += t.Fee() - settings.MinFee

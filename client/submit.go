@@ -110,6 +110,12 @@ func (c *Client) decideAll(ctx context.Context, all []*Outcome, options Options,
 				return
 			}
 			c.decide(ctx, batch, a, len(all) <= transfersPerReceipt)
+			if err := c.verifier.Err(); err != nil {
+				for _, o := range pendingOf(all) {
+					o.Reason = err.Error()
+				}
+				return
+			}
 			if slices.ContainsFunc(batch, (*Outcome).Paid) {
 				route.noteServed()
 			}
@@ -195,7 +201,7 @@ func (c *Client) settle(ctx context.Context, outcomes []*Outcome, goal Status) {
 		}
 	}
 	for _, block := range blocks {
-		for misses := 0; ctx.Err() == nil && !block[0].Status.Reached(goal); misses++ {
+		for misses := 0; ctx.Err() == nil && c.verifier.Err() == nil && !block[0].Status.Reached(goal); misses++ {
 			began := time.Now()
 			if receipt, err := c.receipt(ctx, block[0].ID, goal, true); err == nil {
 				for _, o := range block {

@@ -41,6 +41,10 @@ func makeVectors(t *testing.T) (v vectors) {
 		p.Transfer, p.ID = hexBytes(p.sign(v.ChainID)), p.sign(v.ChainID).ID(v.ChainID)
 		v.Payments = append(v.Payments, p)
 	}
+	verifier := ledger.NewVerifier(c.genesis)
+	_, err = verifier.Receipt(c.receipt(1, 6, 6, 0))
+	require.NoError(t, err)
+	v.KnownSigners, v.Knowledge = verifier.KnownSigners(), verifier.Knowledge()
 	v.Transfers = oddTransfers(t, v.ChainID)
 	v.Tokens = [][3]string{
 		{"", "0000000000000009-ff", "0000000000000009-ff"},
@@ -134,8 +138,8 @@ func oddTransfers(t *testing.T, chainID ledger.Hash) []transferVector {
 	}
 }
 
-// A paperChain is seven blocks made by hand, each with the same five transfers and the same state.
-// Blocks 1 and 5 change the signer set, and carry a mandate and none.
+// A paperChain is nine blocks made by hand, each with the same five transfers and the same state. Blocks 1 and 5
+// change the signer set, and carry a mandate and none. Block 3 changes the fee, and block 8 the rule version.
 type paperChain struct {
 	genesis   *ledger.Genesis
 	sets      []*ledgertest.Signers
@@ -149,6 +153,8 @@ func newPaperChain() *paperChain {
 	c := &paperChain{sets: []*ledgertest.Signers{
 		ledgertest.NewSigners(0, 30, 30, 20, 10, 9, 1), ledgertest.NewSigners(1, 2, 1), ledgertest.NewSigners(2, 5, 5, 5, 5, 5, 5, 5, 5, 5),
 	}}
+	c.sets[2].Set.Signers[0], c.sets[2].Secrets[0] = c.sets[1].Set.Signers[0], c.sets[1].Secrets[0] // one signer stays
+	c.sets[2].Set.Signers[0].Weight = 5
 	c.account = ledger.AccountProof{Accounts: 45, Position: 43}
 	for i := range c.account.Path {
 		c.account.Path[i] = sha256.Sum256([]byte{byte(i)})
@@ -164,21 +170,45 @@ func newPaperChain() *paperChain {
 	for nonce := range uint64(5) {
 		c.transfers = append(c.transfers, ledger.Payment{To: dev(1), Amount: 7, Fee: 2, Nonce: nonce, Memo: []byte("rent")}.Sign(chainID, ledger.DevKey(0)))
 	}
-	for c.blocks = append(c.blocks, tip.Signed); tip.Height < 7; c.blocks = append(c.blocks, tip.Signed) {
+	for c.blocks = append(c.blocks, tip.Signed); tip.Height < 9; c.blocks = append(c.blocks, tip.Signed) {
 		c.history = append(c.history, ledger.LeafHash(tip.Hash[:]))
-		signers := c.sets[tip.Signers.Epoch]
+		signers, settings := c.sets[tip.Signers.Generation], *tip.Settings
 		block := signers.Next(tip, c.transfers...)
 		block.History = ledger.MerkleRoot(c.history)
-		if block.Height == 1 || block.Height == 5 {
-			signers.SwitchTo(chainID, &block.Head, c.sets[tip.Signers.Epoch+1].Set)
+		var next *ledger.SignerSet
+		switch block.Height {
+		case 1, 5:
+			next = c.sets[tip.Signers.Generation+1].Set
+		case 3:
+			settings.MinFee--
+		case 8:
+			settings.RuleVersion, settings.More = 99, ledger.More("whatever it adds")
+		}
+		if next != nil || settings.Hash() != tip.NextSettings {
+			block.SetSwitch(signers.Approve(chainID, block.Epoch.Number+1, next, &settings))
 		}
 		tip = tip.After(signers.Sign(chainID, block.Head))
 	}
 	return c
 }
 
-func (c *paperChain) switchesBelow(height uint64) []ledger.Signed {
-	return slices.DeleteFunc(slices.Clone(c.blocks[:height]), func(b ledger.Signed) bool { return b.Switch == nil })
+func (c *paperChain) switchesBelow(height uint64) ledger.Lineage {
+	return slices.DeleteFunc(slices.Clone(c.blocks[:height]), func(b ledger.Signed) bool { return !b.ChangesSigners() })
+}
+
+// renewed adds what a gateway would once the signers of a receipt's top block have retired.
+func (c *paperChain) renewed(r *ledger.Receipt, top uint64) *ledger.Receipt {
+	r.Switches = c.switchesBelow(9).For(top)
+	r.Retirement = ledger.MerklePath(c.history[:r.Switches[len(r.Switches)-1].Height], int(top))
+	return r
+}
+
+// forged is a receipt from a block that never was, which the signers of a height made after they had retired.
+func (c *paperChain) forged(like, height uint64) *ledger.Receipt {
+	r := c.receipt(0, like, like, 0)
+	r.Header.Height, r.Header.Producer = height, ledger.Key{6, 6, 6}
+	r.Certificate = c.certify(len(r.Switches), r.Header)
+	return r
 }
 
 // receipt is for a transfer in one block, under an anchor of another at some depth.
@@ -215,8 +245,8 @@ func (c *paperChain) buryTransaction(s *ledger.Settlement, transaction []byte, d
 	}
 }
 
-func (c *paperChain) certify(epoch int, header ledger.Header, signers ...int) ledger.Certificate {
-	return c.sets[epoch].Certify(c.genesis.ChainID(), ledger.Signing(header.Height, header.Hash()), signers...)
+func (c *paperChain) certify(generation int, header ledger.Header, signers ...int) ledger.Certificate {
+	return c.sets[generation].Certify(c.genesis.ChainID(), ledger.Signing(header.Height, header.Hash()), signers...)
 }
 
 func (c *paperChain) trueReceipts() (proofs []proofVector) {
@@ -233,9 +263,9 @@ func (c *paperChain) trueReceipts() (proofs []proofVector) {
 	add("confirmed by exactly 70%", barely, facts{Status: "confirmed", Weight: 70})
 	add("anchored in its own block", c.receipt(4, 1, 1, 1), facts{Status: "anchored", Weight: 100, Depth: 1})
 	add("five deep", c.receipt(2, 1, 1, 5), facts{Status: "anchored", Weight: 100, Depth: 5})
-	add("in a switch block", c.receipt(1, 5, 5, 0), facts{Status: "confirmed", Epoch: 1, Weight: 3})
-	add("after two switches", c.receipt(1, 6, 6, 0), facts{Status: "confirmed", Epoch: 2, Weight: 45})
-	add("final, with a switch before its anchor", c.receipt(3, 3, 7, 6), facts{Status: "final", Epoch: 1, Weight: 3, Depth: 6})
+	add("in a switch block", c.receipt(1, 5, 5, 0), facts{Status: "confirmed", Generation: 1, Weight: 3})
+	add("after two switches", c.receipt(1, 6, 6, 0), facts{Status: "confirmed", Generation: 2, Weight: 45})
+	add("final, with a switch before its anchor", c.receipt(3, 3, 7, 6), facts{Status: "final", Generation: 1, Weight: 3, Depth: 6})
 
 	add("six base headers that nobody vouches for", c.receipt(2, 1, 1, 6), facts{Status: "confirmed", Weight: 100})
 	add("six base headers, of which two are trusted", c.receipt(2, 1, 1, 6), facts{Status: "anchored", Weight: 100, Depth: 2})
@@ -244,22 +274,56 @@ func (c *paperChain) trueReceipts() (proofs []proofVector) {
 	c.buryTransaction(decoyed.Settlement, ledgertest.Carriers(posting.Op())[2], 1, 0x2100ffff)
 	add("a signed posting among decoys, after difficulty has fallen", decoyed, facts{Status: "anchored", Weight: 100, Depth: 1})
 
-	// Retired keys can fool a verifier that has not heard of their retirement, and no other.
-	retired := c.receipt(0, 6, 6, 0)
-	retired.Certificate, retired.Switches = c.certify(1, retired.Header), retired.Switches[:1]
-	add("signed by a retired set, unbeknown", retired, facts{Status: "confirmed", Epoch: 1, Weight: 3})
-	older, rival := proofs[3], c.receipt(0, 2, 2, 0)
-	older.Name, older.After = "an older block, after a switch was seen", "after two switches"
-	rival.Switches[0].TimeMillis++
-	rival.Switches[0].Certificate = c.certify(0, rival.Switches[0].Header)
-	other, spoilt := c.receipt(0, 2, 2, 0), c.receipt(0, 2, 2, 0)
+	// What a verifier makes of these depends on what it has seen.
+	const informed = "after two switches"
+	after := func(first string) { proofs[len(proofs)-1].After = first }
+	refuse := func(name, first string, r *ledger.Receipt, verdict string) {
+		proofs = append(proofs, proofVector{Name: name, After: first, Proof: r.Bytes(), Verdict: verdict})
+	}
+	bySecond := facts{Status: "confirmed", Generation: 1, Weight: 3}
+	add("signed by a retired set, unbeknown", c.forged(4, 6), bySecond)
+	add("a retired set's block, with the path to its retirement", c.renewed(c.receipt(0, 2, 2, 0), 2), bySecond)
+	add("the same, after that retirement was seen", c.renewed(c.receipt(0, 2, 2, 0), 2), bySecond)
+	after(informed)
+	add("a retired set's last block, which needs no path", c.receipt(1, 5, 5, 0), bySecond)
+	after(informed)
+	add("a retired set's block, under its successors' anchor", c.receipt(1, 2, 7, 6), facts{Status: "final", Generation: 1, Weight: 3, Depth: 6})
+	after(informed)
+	add("a retired set's anchor, with the path to its retirement", c.renewed(c.receipt(1, 2, 4, 6), 4), facts{Status: "final", Generation: 1, Weight: 3, Depth: 6})
+	after(informed)
+	short, other, spoilt := c.receipt(1, 7, 7, 0), c.receipt(0, 6, 6, 0), c.receipt(0, 6, 6, 0)
+	short.Switches = nil
+	add("it leaves out the switches that are known", short, facts{Status: "confirmed", Generation: 2, Weight: 45})
+	after(informed)
 	other.Switches[0].Certificate, spoilt.Switches[0].Certificate = barely.Certificate, c.certify(0, barely.Header, 0)
-	add("a known switch with another certificate", other, facts{Status: "confirmed", Epoch: 1, Weight: 3})
-	proofs[len(proofs)-1].After = "after two switches"
-	return append(proofs, older,
-		proofVector{Name: "a known switch with a bad certificate", After: "after two switches", Proof: spoilt.Bytes()},
-		proofVector{Name: "signed by a set known to be retired", After: "after two switches", Proof: retired.Bytes()},
-		proofVector{Name: "a rival of a known switch", After: "after two switches", Proof: rival.Bytes()})
+	add("a known switch with another certificate", other, facts{Status: "confirmed", Generation: 2, Weight: 45})
+	after(informed)
+	add("in the last block under rules that are known", c.receipt(0, 8, 8, 0), facts{Status: "confirmed", Generation: 2, Weight: 45})
+
+	refuse("under rule version 99", "", c.receipt(0, 9, 9, 0), "unknown_rules")
+	refuse("under an anchor of rule version 99", "", c.receipt(0, 8, 9, 1), "unknown_rules")
+	refuse("a known switch with a bad certificate", informed, spoilt, "")
+	refuse("a true receipt from before its signers retired", informed, c.receipt(0, 2, 2, 0), "retired")
+	refuse("a true final receipt from before its signers retired", informed, c.receipt(0, 2, 4, 6), "retired")
+	refuse("forged by a retired set, above its last block", informed, c.forged(4, 6), "")
+	refuse("forged by a retired set, below its last block", informed, c.forged(4, 4), "retired")
+	refuse("forged by a retired set, in place of its last block", informed, c.forged(4, 5), "retired")
+	refuse("forged by a retired set, with the true block's path", informed, c.renewed(c.forged(4, 4), 4), "")
+	upgrade, pathless := c.forged(4, 4), c.renewed(c.receipt(0, 2, 2, 0), 2)
+	upgrade.Header.Epoch.RuleVersion = 99
+	upgrade.Certificate, pathless.Retirement = c.certify(1, upgrade.Header), nil
+	refuse("forged by a retired set, under rule version 99", informed, upgrade, "retired")
+	refuse("it shows its signers' retirement, and no path to it", "", pathless, "retired")
+	rival, unsigned := c.receipt(0, 2, 2, 0), c.receipt(0, 2, 2, 0)
+	rival.Switches[0].TimeMillis++
+	unsigned.Switches[0].TimeMillis++
+	rival.Switches[0].Certificate = c.certify(0, rival.Switches[0].Header)
+	add("a forged switch, unbeknown", rival, bySecond)
+	refuse("a rival of a known switch", informed, rival, "conflict")
+	refuse("a rival of a known switch, which nobody signed", informed, unsigned, "")
+	refuse("the true switch, after a forged one", "a forged switch, unbeknown", c.receipt(0, 2, 2, 0), "conflict")
+	refuse("the true switch, after a forged block above it", "signed by a retired set, unbeknown", c.receipt(0, 6, 6, 0), "conflict")
+	return proofs
 }
 
 // falseReceipts hang together, and each tell one lie.
@@ -306,26 +370,52 @@ func (c *paperChain) falseReceipts() (proofs []proofVector) {
 		c.bury(s, ledger.Anchor{Height: 3, Hash: s.Anchored.Hash(), Certificate: c.certify(0, *s.Anchored)}, 2, bits)
 	})
 	add("the switch is left out", second(), func(r R, _ S) { r.Switches = nil })
-	add("it has a switch that it does not need", first(), func(r R, _ S) { r.Switches = c.switchesBelow(2) })
+	add("it has a path to a retirement that it does not show", c.renewed(c.receipt(3, 2, 2, 0), 2), func(r R, _ S) { r.Switches = r.Switches[:1] })
+	add("it has a switch that changes no signer", c.receipt(3, 4, 4, 0), func(r R, _ S) { r.Switches = append(r.Switches, c.blocks[3]) })
+	add("a switch comes twice", second(), func(r R, _ S) { r.Switches = slices.Repeat(r.Switches, 2) })
+	add("the next set signs in its predecessor's place", c.receipt(3, 2, 2, 0), func(r R, _ S) {
+		r.Header.Height = 1
+		r.Certificate = c.certify(1, r.Header)
+	})
+	add("its header names other signers than those who signed", c.receipt(3, 2, 2, 0), func(r R, _ S) {
+		r.Header.Epoch.Signers[0]++
+		r.Certificate = c.certify(1, r.Header)
+	})
 	add("the new set signed its own switch", second(), func(r R, _ S) { r.Switches[0].Certificate = c.certify(1, r.Switches[0].Header) })
 
 	// Each of these is a switch block that the old set did sign.
-	switchTo := func(r R, epoch uint64, change func(next *ledger.SignerSet), approvers ...int) {
-		next, head := &ledger.SignerSet{Epoch: epoch, Signers: slices.Clone(c.sets[1].Set.Signers)}, r.Switches[0].Head
-		change(next)
-		head.SetSwitch(c.sets[0].Approve(chainID, next, &c.genesis.Settings, approvers...))
-		r.Switches[0] = c.sets[0].Sign(chainID, head)
-	}
-	add("69% approved the switch", second(), func(r R, _ S) { switchTo(r, 1, func(*ledger.SignerSet) {}, 0, 1, 4) })
-	add("the switch skips an epoch", second(), func(r R, _ S) { switchTo(r, 2, func(*ledger.SignerSet) {}) })
-	add("a new signer's key is the point at infinity", second(), func(r R, _ S) {
-		switchTo(r, 1, func(next *ledger.SignerSet) {
-			next.Signers[0].VoteKey, next.Signers[0].Possession = ledger.VoteKey{0xc0}, ledger.VoteSignature{0xc0}
+	// The receipt's own block names the set that the switch does, and that set signs it.
+	switchTo := func(name string, height uint64, change func(*ledger.Switch), edit func(*ledger.Head), approvers ...int) {
+		add(name, c.receipt(3, height+1, height+1, 0), func(r R, _ S) {
+			last := len(r.Switches) - 1
+			head, terms := r.Switches[last].Head, *r.Switches[last].Switch
+			terms.Signers = &ledger.SignerSet{Generation: terms.Signers.Generation, Signers: slices.Clone(terms.Signers.Signers)}
+			change(&terms)
+			head.SetSwitch(c.sets[last].Approve(chainID, terms.Epoch, terms.Signers, terms.Settings, approvers...))
+			edit(&head)
+			r.Switches[last], r.Header.Epoch.Signers = c.sets[last].Sign(chainID, head), head.NextSigners
+			r.Certificate = c.certify(last+1, r.Header)
 		})
-	})
-	add("a new signer has no proof of possession", second(), func(r R, _ S) {
-		switchTo(r, 1, func(next *ledger.SignerSet) { next.Signers[0].Possession = next.Signers[1].Possession })
-	})
+	}
+	type W = *ledger.Switch
+	same, asIs := func(W) {}, func(*ledger.Head) {}
+	switchTo("69% approved the switch", 1, same, asIs, 0, 1, 4)
+	switchTo("the switch skips an epoch", 1, func(w W) { w.Epoch++ }, asIs)
+	switchTo("the switch skips a generation", 1, func(w W) { w.Signers.Generation++ }, asIs)
+	switchTo("the switch block names other signers", 1, same, func(h *ledger.Head) { h.NextSigners[0]++ })
+	switchTo("the switch block names other settings", 1, same, func(h *ledger.Head) { h.NextSettings[0]++ })
+	switchTo("a new signer's key is the point at infinity", 1, func(w W) {
+		w.Signers.Signers[0].VoteKey, w.Signers.Signers[0].Possession = ledger.VoteKey{0xc0}, ledger.VoteSignature{0xc0}
+	}, asIs)
+	switchTo("a new signer has no proof of possession", 1, func(w W) { w.Signers.Signers[0].Possession = w.Signers.Signers[1].Possession }, asIs)
+	switchTo("two new signers have each other's proofs of possession", 1, func(w W) {
+		s := w.Signers.Signers
+		s[0].Possession, s[1].Possession = s[1].Possession, s[0].Possession
+	}, asIs)
+	switchTo("a signer who stays has lost its proof of possession", 5, func(w W) { w.Signers.Signers[0].Possession = w.Signers.Signers[1].Possession }, asIs)
+	switchTo("a signer who stays has over 30%", 5, func(w W) { w.Signers.Signers[0].Weight = 18 }, asIs)
+	switchTo("a new signer has no weight", 5, func(w W) { w.Signers.Signers[1].Weight = 0 }, asIs)
+	switchTo("two new signers share a node key", 5, func(w W) { w.Signers.Signers[1].Key = w.Signers.Signers[2].Key }, asIs)
 	return proofs
 }
 
@@ -339,6 +429,11 @@ func (c *paperChain) balanceProofs() []proofVector {
 	return []proofVector{
 		{Name: "an opening balance", Account: dev(3), Proof: proof(0, truth), Proves: &facts{Balance: math.MaxInt64, Nonce: 12}},
 		{Name: "a balance after a switch", Account: dev(3), Proof: proof(2, truth), Proves: &facts{Height: 2, Balance: math.MaxInt64, Nonce: 12}},
+		{Name: "a balance in the last block of a retired set", After: "after two switches", Account: dev(3), Proof: proof(5, truth), Proves: &facts{Height: 5, Balance: math.MaxInt64, Nonce: 12}},
+		{Name: "a balance below a known switch", After: "after two switches", Account: dev(3), Proof: proof(4, truth), Verdict: "retired"},
+		{Name: "a balance in an earlier switch block", After: "after two switches", Account: dev(3), Proof: proof(1, truth), Verdict: "retired"},
+		{Name: "an opening balance, after a switch was seen", After: "after two switches", Account: dev(3), Proof: proof(0, truth), Verdict: "retired"},
+		{Name: "a balance under rule version 99", Account: dev(3), Proof: proof(9, truth), Verdict: "unknown_rules"},
 		{Name: "another's balance", Account: dev(4), Proof: proof(1, truth)},
 		{Name: "an altered nonce", Account: dev(3), Proof: proof(1, func(p *ledger.BalanceProof) { p.Account.Leaf[4*ledger.AccountBytes-1]++ })},
 		{Name: "a false block 0", Account: dev(3), Proof: proof(0, func(p *ledger.BalanceProof) { p.Header.TimeMillis++ })},
@@ -348,7 +443,7 @@ func (c *paperChain) balanceProofs() []proofVector {
 
 // bundled returns some of a block's transfers, with all that their receipts share.
 func bundled(all []ledger.Transfer, shared *ledger.Receipt, positions ...int) ledger.BundledBlock {
-	b := ledger.BundledBlock{Header: shared.Header, Certificate: shared.Certificate, Settlement: shared.Settlement}
+	b := ledger.BundledBlock{Header: shared.Header, Certificate: shared.Certificate, Settlement: shared.Settlement, Retirement: shared.Retirement}
 	for _, position := range positions {
 		b.Transfers = append(b.Transfers, ledger.Placed{Position: uint32(position), Transfer: all[position]})
 	}
@@ -371,7 +466,12 @@ func (c *paperChain) bundles(odd []transferVector) (bundles []bundleVector) {
 		bundles = append(bundles, vector)
 	}
 	type B = *ledger.Bundle
-	add("two blocks, one of them under an anchor", func(B) {}, c.receipt(4, 1, 1, 0), c.receipt(0, 3, 7, 6), c.receipt(1, 3, 7, 6), c.receipt(3, 3, 7, 6))
+	last := c.receipt(4, 1, 1, 0)
+	last.Switches = c.switchesBelow(2)
+	add("two blocks, one of them under an anchor", func(B) {}, last, c.receipt(0, 3, 7, 6), c.receipt(1, 3, 7, 6), c.receipt(3, 3, 7, 6))
+	renewed := c.renewed(c.receipt(2, 2, 2, 0), 2)
+	add("a retired set's block, with the path to its retirement", func(b B) { b.Blocks = []ledger.BundledBlock{bundled(c.transfers, renewed, 2)} }, renewed)
+	add("a retired set's block, with no such path", func(b B) { b.Blocks[0] = bundled(c.transfers, c.receipt(2, 2, 2, 0), 2) })
 	add("a later transfer is another", func(b B) { b.Blocks[1].Transfers[2].Transfer = c.transfers[2] })
 	add("a transfer comes twice", func(b B) { b.Blocks[0].Transfers = slices.Repeat(b.Blocks[0].Transfers, 2) })
 	add("a position is beyond the block", func(b B) { b.Blocks[0].Transfers[0].Position = 5 })

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"flag"
 	"os"
 	"slices"
@@ -31,7 +32,10 @@ type vectors struct {
 	Tokens       [][3]string      `json:"tokens"` // two tokens, and the one to keep
 	Proofs       []proofVector    `json:"proofs"`
 	Bundles      []bundleVector   `json:"bundles"`
-	Carriers     []carrierVector  `json:"carriers"`
+	// These are a verifier's, once it has seen the proof "after two switches".
+	KnownSigners string          `json:"known_signers"`
+	Knowledge    hexBytes        `json:"knowledge"`
+	Carriers     []carrierVector `json:"carriers"`
 }
 
 // A carrierVector holds every client to the nodes' reading of all base transactions near this one.
@@ -79,7 +83,8 @@ type proofVector struct {
 	Account ledger.Key  `json:"account,omitzero"`
 	Trusted ledger.Hash `json:"trusted,omitzero"` // the one base block that the verifier trusts
 	Proof   hexBytes    `json:"proof"`
-	Proves  *facts      `json:"proves"` // null if it must fail
+	Proves  *facts      `json:"proves"`            // null if it must fail
+	Verdict string      `json:"verdict,omitempty"` // of one that fails and is not simply false
 }
 
 type bundleVector struct {
@@ -102,16 +107,16 @@ func (b bundleVector) open(verifier *ledger.Verifier) (receipts []hexBytes) {
 }
 
 type facts struct {
-	Height    uint64      `json:"height"`
-	ID        ledger.Hash `json:"id,omitzero"`
-	TimeMs    int64       `json:"time_ms,omitempty"`
-	BlockHash ledger.Hash `json:"block_hash,omitzero"`
-	Status    string      `json:"status,omitempty"`
-	Epoch     uint64      `json:"epoch,omitempty"`
-	Weight    uint64      `json:"weight,omitempty"`
-	Depth     uint64      `json:"depth,omitempty"`
-	Balance   uint64      `json:"balance,string,omitempty"`
-	Nonce     uint64      `json:"nonce,omitempty"`
+	Height     uint64      `json:"height"`
+	ID         ledger.Hash `json:"id,omitzero"`
+	TimeMs     int64       `json:"time_ms,omitempty"`
+	BlockHash  ledger.Hash `json:"block_hash,omitzero"`
+	Status     string      `json:"status,omitempty"`
+	Generation uint64      `json:"generation,omitempty"`
+	Weight     uint64      `json:"weight,omitempty"`
+	Depth      uint64      `json:"depth,omitempty"`
+	Balance    uint64      `json:"balance,string,omitempty"`
+	Nonce      uint64      `json:"nonce,omitempty"`
 }
 
 type hexBytes []byte
@@ -123,35 +128,35 @@ func (b *hexBytes) UnmarshalText(text []byte) (err error) {
 	return err
 }
 
-// check returns what a proof proves, or nil.
-func (p proofVector) check(verifier *ledger.Verifier) *facts {
+// check returns what a proof proves.
+func (p proofVector) check(verifier *ledger.Verifier) (*facts, error) {
 	if p.Account != (ledger.Key{}) {
 		proof, err := ledger.ParseBalanceProof(p.Proof)
 		if err != nil {
-			return nil
+			return nil, err
 		}
 		balance, nonce, err := verifier.Balance(proof, p.Account)
 		if err != nil {
-			return nil
+			return nil, err
 		}
-		return &facts{Height: proof.Header.Height, Balance: balance, Nonce: nonce}
+		return &facts{Height: proof.Header.Height, Balance: balance, Nonce: nonce}, nil
 	}
 	receipt, err := ledger.ParseReceipt(p.Proof)
 	if err != nil {
-		return nil
+		return nil, err
 	}
 	r, err := verifier.Receipt(receipt)
 	if err != nil {
-		return nil
+		return nil, err
 	}
 	trusted := ledger.Checkpoints{p.Trusted: true}
-	if r.CheckBase(context.Background(), trusted) != nil {
-		return nil
+	if err := r.CheckBase(context.Background(), trusted); err != nil {
+		return nil, err
 	}
 	return &facts{
 		Height: r.Height, ID: r.ID, TimeMs: r.Time.UnixMilli(), BlockHash: r.BlockHash, Status: r.Status(),
-		Epoch: r.Signers.Epoch, Weight: r.Weight, Depth: r.Depth,
-	}
+		Generation: r.Signers.Generation, Weight: r.Weight, Depth: r.Depth,
+	}, nil
 }
 
 func TestTheSharedVectorsPass(t *testing.T) {
@@ -199,8 +204,13 @@ func TestTheSharedVectorsPass(t *testing.T) {
 		verifier := ledger.NewVerifier(genesis)
 		byName[p.Name] = p
 		if p.After != "" {
-			require.NotNil(t, byName[p.After].check(verifier), p.Name)
+			_, err := byName[p.After].check(verifier)
+			require.NoError(t, err, p.Name)
 		}
-		require.Equal(t, p.Proves, p.check(verifier), p.Name)
+		proves, err := p.check(verifier)
+		require.Equal(t, p.Proves, proves, "%s: %v", p.Name, err)
+		for verdict, is := range map[string]error{"retired": ledger.ErrRetired, "conflict": ledger.ErrConflict, "unknown_rules": ledger.ErrUnknownRules} {
+			require.Equal(t, p.Verdict == verdict, errors.Is(err, is), "%s: %v", p.Name, err)
+		}
 	}
 }

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"errors"
 	"fmt"
 
 	"github.com/tallyport/quillway/ledger/codec"
@@ -15,7 +14,7 @@ type BalanceProof struct {
 	Account     AccountProof
 	Header      Header
 	Certificate Certificate // empty for block 0
-	Switches    []Signed    // every switch block below Header
+	Switches    Lineage     // the changes of signers below Header, but for those that the reader knows
 }
 
 // ParseBalanceProof reads a proof's binary form. It does not check it.
@@ -35,22 +34,28 @@ func (p *BalanceProof) Verify(genesis *Genesis, account Key) (balance, nonce uin
 	return NewVerifier(genesis).Balance(p, account)
 }
 
-// Balance returns what a proof shows for an account.
+// Balance returns what a proof shows for an account. A balance from below a change of signers that the
+// verifier knows is never current, and gives ErrRetired.
 func (v *Verifier) Balance(p *BalanceProof, account Key) (balance, nonce uint64, err error) {
-	genesis, height, hash := v.genesis, p.Header.Height, p.Header.Hash()
-	lineage, err := v.followBelow(p.Switches, height)
-	switch {
-	case err != nil:
-		return 0, 0, err
-	case height > 0:
-		err = lineage.At(height).Verify(genesis.ChainID(), Signing(height, hash), p.Certificate)
-	case hash != genesis.Tip().Hash:
-		err = errors.New("it is not this genesis")
+	balance, nonce, err = p.Account.Check(p.Header.StateRoot, account)
+	if err == nil {
+		err = v.Header(&HeaderProof{Header: p.Header, Certificate: p.Certificate, Switches: p.Switches})
+	}
+	if err == nil {
+		err = v.CheckCurrent(&p.Header)
 	}
 	if err != nil {
-		return 0, 0, fmt.Errorf("block %d: %w", height, err)
+		return 0, 0, err
 	}
-	return p.Account.Check(p.Header.StateRoot, account)
+	return balance, nonce, nil
+}
+
+// CheckCurrent returns ErrRetired for a header that lies below a change of signers that the verifier knows.
+func (v *Verifier) CheckCurrent(header *Header) error {
+	if known := v.Lineage(); len(known) > 0 && header.Height < known[len(known)-1].Height {
+		return fmt.Errorf("block %d: %w", header.Height, ErrRetired)
+	}
+	return nil
 }
 
 // Code implements codec.Value.
@@ -64,5 +69,5 @@ func (p *BalanceProof) Code(c *codec.Codec) {
 	}
 	p.Header.Code(c)
 	p.Certificate.Code(c)
-	codec.List(c, &p.Switches, maxSwitches)
+	p.Switches.Code(c)
 }

@@ -22,7 +22,7 @@ const (
 // A Bundle holds the receipts of many transfers, with what they share written once. Checking it costs
 // one certificate for each block, not one for each transfer.
 type Bundle struct {
-	Switches []Signed // every switch block below the highest block that the bundle names
+	Switches Lineage // all that its receipts have
 	Blocks   []BundledBlock
 }
 
@@ -33,6 +33,7 @@ type BundledBlock struct {
 	Header      Header
 	Certificate Certificate
 	Settlement  *Settlement
+	Retirement  []Hash
 }
 
 // Placed is a transfer and its position in its block.
@@ -42,12 +43,7 @@ type Placed struct {
 }
 
 // Top is the highest block that its receipts name.
-func (b *BundledBlock) Top() uint64 {
-	if b.Settlement != nil && b.Settlement.Anchored != nil {
-		return b.Settlement.Anchored.Height
-	}
-	return b.Header.Height
-}
+func (b *BundledBlock) Top() uint64 { return topOf(&b.Header, b.Settlement).Height }
 
 // OtherSubtrees returns, from left to right, the largest subtrees of a block that hold none of these
 // transfers, each as its first position and the one after its last. Their roots complete the tree.
@@ -127,10 +123,13 @@ func (v *Verifier) Bundle(bundle *Bundle) ([][]Verified, error) {
 			return nil, errors.New("the blocks do not rise")
 		}
 	}
+	if _, err := v.learn(bundle.Switches); err != nil {
+		return nil, err
+	}
 	blocks := make([][]Verified, len(bundle.Blocks))
 	err := inParallel(len(blocks), func(i int) (err error) {
 		block := &bundle.Blocks[i]
-		blocks[i], err = v.bundledBlock(block, switchesBelow(bundle.Switches, block.Top()))
+		blocks[i], err = v.bundledBlock(block)
 		if err != nil {
 			return fmt.Errorf("block %d: %w", block.Header.Height, err)
 		}
@@ -142,15 +141,7 @@ func (v *Verifier) Bundle(bundle *Bundle) ([][]Verified, error) {
 	return blocks, nil
 }
 
-func switchesBelow(switches []Signed, height uint64) []Signed {
-	n := 0
-	for n < len(switches) && switches[n].Height < height {
-		n++
-	}
-	return switches[:n:n]
-}
-
-func (v *Verifier) bundledBlock(b *BundledBlock, switches []Signed) ([]Verified, error) {
+func (v *Verifier) bundledBlock(b *BundledBlock) ([]Verified, error) {
 	paths, err := b.paths()
 	if err != nil {
 		return nil, err
@@ -163,7 +154,7 @@ func (v *Verifier) bundledBlock(b *BundledBlock, switches []Signed) ([]Verified,
 		}
 		verified[i].Proof = &Receipt{
 			Transfer: t.Transfer, Position: t.Position, Path: paths[i],
-			Header: b.Header, Certificate: b.Certificate, Settlement: b.Settlement, Switches: switches,
+			Header: b.Header, Certificate: b.Certificate, Settlement: b.Settlement, Retirement: b.Retirement,
 		}
 	}
 	// The first receipt proves all that the others share with it.
@@ -177,19 +168,9 @@ func (v *Verifier) bundledBlock(b *BundledBlock, switches []Signed) ([]Verified,
 	for i, t := range transfers {
 		proven := *first
 		proven.ID, proven.Transfer = t.ID(chainID), t
-		verified[i].Proven = &proven
+		verified[i].Proven, verified[i].Proof.Switches = &proven, first.Switches
 	}
 	return verified, nil
-}
-
-// Block checks a block's certificate, given the chain's switch blocks up to it at least, and returns
-// the settings under which it was made.
-func (v *Verifier) Block(block *Signed, switches []Signed) (*Settings, error) {
-	lineage, err := v.followBelow(switchesBelow(switches, block.Height), block.Height)
-	if err != nil {
-		return nil, err
-	}
-	return lineage.SettingsAt(block.Height), lineage.At(block.Height).Verify(v.genesis.ChainID(), Signing(block.Height, block.Hash()), block.Certificate)
 }
 
 // ParseBundle reads a bundle's binary form. It does not check it.
@@ -205,7 +186,7 @@ func ParseBundle(data []byte) (*Bundle, error) {
 // Code implements codec.Value.
 func (b *Bundle) Code(c *codec.Codec) {
 	codeMark(c, bundleMark)
-	codec.List(c, &b.Switches, maxSwitches)
+	b.Switches.Code(c)
 	codec.List(c, &b.Blocks, MaxBundleBlocks)
 }
 
@@ -216,6 +197,7 @@ func (b *BundledBlock) Code(c *codec.Codec) {
 	b.Header.Code(c)
 	b.Certificate.Code(c)
 	codec.Optional(c, &b.Settlement)
+	codec.List(c, &b.Retirement, maxPathHashes)
 }
 
 // Code implements codec.Value.

@@ -31,7 +31,7 @@ func TestEachRuleOfAHeadIsChecked(t *testing.T) {
 	}
 	later, asIs := ledger.Turn{Work: ledger.WorkOf(2)}, func(*ledger.Mandate) {}
 	switchTo := func(h *ledger.Head, by *ledgertest.Signers, next *ledger.SignerSet, settings *ledger.Settings) {
-		h.SetSwitch(by.Approve(id, next, settings))
+		h.SetSwitch(by.Approve(id, 1, next, settings))
 	}
 	extend := func(change func(*ledger.Head)) error {
 		head := signers.Next(tip).Head
@@ -43,25 +43,30 @@ func TestEachRuleOfAHeadIsChecked(t *testing.T) {
 	require.NoError(t, extend(func(h *ledger.Head) { newTurn(h, later, asIs) }))
 	require.NoError(t, extend(func(h *ledger.Head) { switchTo(h, signers, heirs.Set, tip.Settings) }))
 	for name, flaw := range map[string]func(*ledger.Head){
-		"height":                   func(h *ledger.Head) { h.Height++ },
-		"parent":                   func(h *ledger.Head) { h.Parent[0]++ },
-		"no later than its parent": func(h *ledger.Head) { h.TimeMillis -= 2000 },
-		"a time that overflows":    func(h *ledger.Head) { h.TimeMillis = math.MaxUint64 },
-		"an earlier turn":          func(h *ledger.Head) { newTurn(h, ledger.Turn{}, asIs) },
-		"extras":                   func(h *ledger.Head) { h.Extras[0]++ },
-		"a needless mandate":       func(h *ledger.Head) { newTurn(h, tip.Turn, asIs) },
-		"another turn's mandate":   func(h *ledger.Head) { newTurn(h, later, asIs); h.Turn.Attempt++ },
-		"another producer":         func(h *ledger.Head) { h.Producer[0]++ },
-		"next signers":             func(h *ledger.Head) { h.NextSigners[0]++ },
-		"next settings":            func(h *ledger.Head) { h.NextSettings[0]++ },
-		"another epoch's mandate":  func(h *ledger.Head) { newTurn(h, later, func(m *ledger.Mandate) { m.Epoch++ }) },
-		"another set's mandate":    func(h *ledger.Head) { newTurn(h, later, func(m *ledger.Mandate) { m.Signers[0]++ }) },
-		"a switch by its heirs":    func(h *ledger.Head) { switchTo(h, heirs, heirs.Set, tip.Settings) },
-		"a switch past an epoch":   func(h *ledger.Head) { switchTo(h, signers, ledgertest.NewSigners(2, 1).Set, tip.Settings) },
-		"a switch to nobody":       func(h *ledger.Head) { switchTo(h, signers, &ledger.SignerSet{Epoch: 1}, tip.Settings) },
-		"a switch to bad settings": func(h *ledger.Head) { switchTo(h, signers, heirs.Set, new(ledger.Settings)) },
+		"height":                     func(h *ledger.Head) { h.Height++ },
+		"parent":                     func(h *ledger.Head) { h.Parent[0]++ },
+		"no later than its parent":   func(h *ledger.Head) { h.TimeMillis -= 2000 },
+		"a time that overflows":      func(h *ledger.Head) { h.TimeMillis = math.MaxUint64 },
+		"an earlier turn":            func(h *ledger.Head) { newTurn(h, ledger.Turn{}, asIs) },
+		"extras":                     func(h *ledger.Head) { h.Extras[0]++ },
+		"a needless mandate":         func(h *ledger.Head) { newTurn(h, tip.Turn, asIs) },
+		"another turn's mandate":     func(h *ledger.Head) { newTurn(h, later, asIs); h.Turn.Attempt++ },
+		"another producer":           func(h *ledger.Head) { h.Producer[0]++ },
+		"next signers":               func(h *ledger.Head) { h.NextSigners[0]++ },
+		"next settings":              func(h *ledger.Head) { h.NextSettings[0]++ },
+		"its own epoch":              func(h *ledger.Head) { h.Epoch.Number++ },
+		"its own rules":              func(h *ledger.Head) { h.Epoch.RuleVersion++ },
+		"its own signers":            func(h *ledger.Head) { h.Epoch.Signers[0]++; h.NextSigners[0]++ },
+		"its own settings":           func(h *ledger.Head) { h.Epoch.Settings[0]++; h.NextSettings[0]++ },
+		"a switch past an epoch":     func(h *ledger.Head) { h.SetSwitch(signers.Approve(id, 2, nil, tip.Settings)) },
+		"another epoch's mandate":    func(h *ledger.Head) { newTurn(h, later, func(m *ledger.Mandate) { m.Epoch++ }) },
+		"another set's mandate":      func(h *ledger.Head) { newTurn(h, later, func(m *ledger.Mandate) { m.Signers[0]++ }) },
+		"a switch by its heirs":      func(h *ledger.Head) { switchTo(h, heirs, heirs.Set, tip.Settings) },
+		"a switch past a generation": func(h *ledger.Head) { switchTo(h, signers, ledgertest.NewSigners(2, 1).Set, tip.Settings) },
+		"a switch to nobody":         func(h *ledger.Head) { switchTo(h, signers, &ledger.SignerSet{Generation: 1}, tip.Settings) },
+		"a switch to bad settings":   func(h *ledger.Head) { switchTo(h, signers, heirs.Set, new(ledger.Settings)) },
 		"settings that nobody approved": func(h *ledger.Head) {
-			change := signers.Approve(id, heirs.Set, ledgertest.Settings())
+			change := signers.Approve(id, 1, heirs.Set, ledgertest.Settings())
 			change.Settings.MinFee++
 			h.SetSwitch(change)
 		},
@@ -94,19 +99,45 @@ func TestABlockMatchesItsRootOnlyWithItsOwnTransfers(t *testing.T) {
 	require.Equal(t, []bool{true, false, false}, []bool{block.MatchesRoot(), miscounted.MatchesRoot(), swapped.MatchesRoot()})
 }
 
-func TestAHeadBelongsToOneSignerSet(t *testing.T) {
-	sets := []*ledgertest.Signers{ledgertest.NewSigners(0, 1), ledgertest.NewSigners(1, 1), ledgertest.NewSigners(2, 1)}
-	plain := sets[1].Next(sets[0].Genesis().Tip()).Head
-	switching := plain
-	sets[1].SwitchTo(chainID, &switching, sets[2].Set)
-	misnamed := switching
-	misnamed.NextSigners[0]++
-	for epoch, signers := range sets {
-		for head, want := range map[*ledger.Head]bool{&plain: epoch == 1, &switching: epoch == 1, &misnamed: false} {
-			_, belongs := head.SignersAfter(signers.Set)
-			require.Equal(t, want, belongs)
-		}
+func TestAHeadBelongsToOneEpochAndSignerSet(t *testing.T) {
+	signers, heirs := ledgertest.NewSigners(0, 1), ledgertest.NewSigners(1, 1)
+	plain := signers.Next(signers.Genesis().Tip()).Head
+	handsOver, keeps, leaps := plain, plain, plain
+	signers.SwitchTo(chainID, &handsOver, heirs.Set)
+	signers.SwitchTo(chainID, &keeps, nil)
+	signers.SwitchTo(chainID, &leaps, ledgertest.NewSigners(2, 1).Set)
+	belongs := func(head ledger.Head, epoch uint64, signers *ledgertest.Signers) bool {
+		_, belongs := head.SignersAfter(epoch, signers.Set)
+		return belongs
 	}
+	for head, want := range map[*ledger.Head]*ledger.SignerSet{&plain: signers.Set, &keeps: signers.Set, &handsOver: heirs.Set} {
+		next, ok := head.SignersAfter(0, signers.Set)
+		require.True(t, ok)
+		require.Same(t, want, next)
+		require.False(t, belongs(*head, 1, signers))
+		require.False(t, belongs(*head, 0, ledgertest.NewSigners(0, 2)))
+		head.NextSigners[0]++
+		require.False(t, belongs(*head, 0, signers))
+	}
+	require.False(t, belongs(leaps, 0, signers))
+}
+
+func TestAnApprovalAndAMandateCountInOneEpochOnly(t *testing.T) {
+	signers := ledgertest.NewSigners(0, 1)
+	genesis := signers.Genesis()
+	id, head := genesis.ChainID(), signers.Next(genesis.Tip()).Head
+	signers.SwitchTo(id, &head, nil)
+	tip, err := genesis.Tip().Extend(signers.Sign(id, head))
+	require.NoError(t, err)
+	require.Same(t, genesis.Signers, tip.Signers)
+	change, mandate := *head.Switch, *head.Mandate
+	require.True(t, tip.TookEffect(&change))
+	require.False(t, genesis.Tip().TookEffect(&change))
+	require.Error(t, change.Verify(id, 1, tip.Signers))
+	require.Error(t, mandate.Verify(id, 1, tip.Signers))
+	change.Epoch, mandate.Epoch = 2, 1
+	require.Error(t, change.Verify(id, 1, tip.Signers))
+	require.Error(t, mandate.Verify(id, 1, tip.Signers))
 }
 
 func TestEachRuleOfACertificateIsChecked(t *testing.T) {
@@ -154,7 +185,7 @@ func TestEachRuleOfAGenesisIsChecked(t *testing.T) {
 		"no base interval":   func(g *ledger.Genesis) { g.Base.IntervalMillis = 0 },
 		"too much supply":    func(g *ledger.Genesis) { g.Opening.Supply = 1 << 63 },
 		"no ranking":         func(g *ledger.Genesis) { g.Ranking = nil },
-		"a later epoch":      func(g *ledger.Genesis) { g.Signers.Epoch = 1 },
+		"a later generation": func(g *ledger.Genesis) { g.Signers.Generation = 1 },
 		"no signers":         func(g *ledger.Genesis) { g.Signers.Signers = nil },
 		"no rule version":    func(g *ledger.Genesis) { g.Settings.RuleVersion = 0 },
 		"more, in version 1": func(g *ledger.Genesis) { g.Settings.More = ledger.More{0} },
@@ -191,34 +222,6 @@ func TestOnlyItsAuthorCanSignAnOperation(t *testing.T) {
 	}
 }
 
-func TestEachRuleOfASwitchBlockIsChecked(t *testing.T) {
-	old, next := ledgertest.NewSigners(0, 1), ledgertest.NewSigners(1, 1)
-	genesis := old.Genesis()
-	id := genesis.ChainID()
-	refused := func(signer, approver *ledgertest.Signers, change func(*ledger.Head)) bool {
-		head := old.Next(genesis.Tip()).Head
-		approver.SwitchTo(id, &head, next.Set)
-		change(&head)
-		switches := []ledger.Signed{signer.Sign(id, head)}
-		_, followed := ledger.FollowSwitches(genesis, switches)
-		_, verified := ledger.NewVerifier(genesis).Signers(switches)
-		require.Equal(t, followed == nil, verified == nil)
-		return followed != nil
-	}
-	asIs := func(*ledger.Head) {}
-	require.False(t, refused(old, old, asIs))
-	require.True(t, refused(next, old, asIs), "the new set signs it")
-	require.True(t, refused(old, next, asIs), "the new set approves it")
-	for name, flaw := range map[string]func(*ledger.Head){
-		"out of order":  func(h *ledger.Head) { h.Height = 0 },
-		"extras":        func(h *ledger.Head) { h.Extras[0]++ },
-		"next signers":  func(h *ledger.Head) { h.NextSigners[0]++ },
-		"next settings": func(h *ledger.Head) { h.NextSettings[0]++ },
-	} {
-		require.True(t, refused(old, old, flaw), name)
-	}
-}
-
 func TestEachRuleOfAReceiptIsChecked(t *testing.T) {
 	first, second := ledgertest.NewSigners(0, 1, 1, 1), ledgertest.NewSigners(1, 1, 1)
 	anchorWith := func(genesis *ledger.Genesis, s *ledger.Settlement, change func(*ledger.Anchor)) {
@@ -229,7 +232,6 @@ func TestEachRuleOfAReceiptIsChecked(t *testing.T) {
 	}
 	for name, lie := range map[string]func(*ledger.Genesis, *ledger.Receipt, *ledger.Settlement){
 		"another position":  func(_ *ledger.Genesis, r *ledger.Receipt, _ *ledger.Settlement) { r.Position-- },
-		"a needless switch": func(_ *ledger.Genesis, r *ledger.Receipt, _ *ledger.Settlement) { r.Settlement = nil },
 		"another history":   func(_ *ledger.Genesis, _ *ledger.Receipt, s *ledger.Settlement) { s.HistoryPath[0][0]++ },
 		"another base path": func(_ *ledger.Genesis, _ *ledger.Receipt, s *ledger.Settlement) { s.Path[1][0]++ },
 		"bits to spare":     func(_ *ledger.Genesis, _ *ledger.Receipt, s *ledger.Settlement) { s.Position += 4 },
@@ -255,21 +257,6 @@ func TestEachRuleOfAReceiptIsChecked(t *testing.T) {
 		lie(genesis, r, r.Settlement)
 		_, err := r.Verify(genesis)
 		require.Error(t, err, name)
-	}
-}
-
-func TestAVerifierHoldsProofsToTheSwitchesThatItHasSeen(t *testing.T) {
-	genesis, r := finalReceipt()
-	old := ledgertest.NewSigners(0, 1, 1, 1)
-	verifier := ledger.NewVerifier(genesis)
-	_, err := verifier.Receipt(r)
-	require.NoError(t, err)
-	rival, uncertified := r.Switches[0].Head, r.Switches[0]
-	rival.TimeMillis++
-	uncertified.Certificate = r.Certificate
-	for _, switches := range [][]ledger.Signed{nil, {old.Sign(genesis.ChainID(), rival)}, {uncertified}} {
-		_, err := verifier.Signers(switches)
-		require.Error(t, err)
 	}
 }
 

@@ -1,50 +1,48 @@
 package ledger
 
 import (
+	"crypto/sha256"
 	"encoding/hex"
-	"errors"
 	"fmt"
 	"slices"
+	"sort"
 
 	"github.com/tallyport/quillway/ledger/codec"
 )
 
-// Lineage is every signer set of a chain so far with its settings, each vouched for by the set before.
-type Lineage struct {
-	sets     []*SignerSet
-	settings []*Settings
-	heights  []uint64 // sets[i] signs up to and including heights[i], its switch block
+const maxSwitches = 1 << 16
+
+// A Lineage is a run of the switch blocks that changed a chain's signers, oldest first. In a whole
+// lineage, block i is the last that generation i signed, and names the set of generation i+1.
+type Lineage []Signed
+
+// Below returns the blocks below a height.
+func (l Lineage) Below(height uint64) Lineage {
+	return slices.Clip(l[:sort.Search(len(l), func(i int) bool { return l[i].Height >= height })])
 }
 
-// FollowSwitches checks a chain's switch blocks, oldest first, starting from its genesis. It cannot
-// tell whether the newest have been left out.
-func FollowSwitches(genesis *Genesis, switches []Signed) (*Lineage, error) {
-	l := newLineage(genesis)
-	for i := range switches {
-		if err := l.extend(genesis.ChainID(), &switches[i]); err != nil {
-			return nil, fmt.Errorf("switch block %d: %w", switches[i].Height, err)
-		}
-	}
-	return &l, nil
+// For returns the blocks that a proof of a height rests on: those below it, and the one that retired its
+// signers if there is one. Later changes add nothing to the proof.
+func (l Lineage) For(height uint64) Lineage {
+	return slices.Clip(l[:min(len(l.Below(height))+1, len(l))])
 }
 
-func newLineage(genesis *Genesis) Lineage {
-	return Lineage{sets: []*SignerSet{genesis.Signers}, settings: []*Settings{&genesis.Settings}}
+// ID names a whole lineage, so that a gateway can leave it out of a proof. It covers every block, so a
+// client that holds a forged one is not recognised, and is sent the true one. The empty lineage's is empty.
+func (l Lineage) ID() string {
+	if len(l) == 0 {
+		return ""
+	}
+	sum := sha256.New()
+	for i := range l {
+		hash := l[i].Hash()
+		sum.Write(hash[:])
+	}
+	return hex.EncodeToString(sum.Sum(nil)[:16])
 }
 
-// extend checks the next switch block against the newest set, and adds the set that it names.
-func (l *Lineage) extend(chainID Hash, block *Signed) error {
-	var after uint64
-	if len(l.heights) > 0 {
-		after = l.heights[len(l.heights)-1]
-	}
-	if err := checkSwitch(chainID, l.sets[len(l.sets)-1], after, block); err != nil {
-		return err
-	}
-	l.sets, l.heights = append(l.sets, block.Switch.Next), append(l.heights, block.Height)
-	l.settings = append(l.settings, block.Switch.Settings)
-	return nil
-}
+// Code implements codec.Value.
+func (l *Lineage) Code(c *codec.Codec) { codec.List(c, (*[]Signed)(l), maxSwitches) }
 
 // ParseSwitches reads switch blocks from their hex. It does not check them.
 func ParseSwitches(texts []string) (switches []Signed, err error) {
@@ -60,29 +58,4 @@ func ParseSwitches(texts []string) (switches []Signed, err error) {
 		switches = append(switches, block)
 	}
 	return switches, nil
-}
-
-func checkSwitch(chainID Hash, current *SignerSet, after uint64, block *Signed) error {
-	switch {
-	case block.Height <= after:
-		return errors.New("it is out of order")
-	case block.Switch == nil || block.Extras != block.HashExtras() || block.NextSigners != block.Switch.Next.Hash() ||
-		block.NextSettings != block.Switch.Settings.Hash():
-		return errors.New("its header does not name this switch")
-	}
-	if err := current.Verify(chainID, Signing(block.Height, block.Hash()), block.Certificate); err != nil {
-		return err
-	}
-	return block.Switch.Verify(chainID, current)
-}
-
-// At returns the set that signs a height.
-func (l *Lineage) At(height uint64) *SignerSet { return l.sets[l.epoch(height)] }
-
-// SettingsAt returns the settings in force at a height.
-func (l *Lineage) SettingsAt(height uint64) *Settings { return l.settings[l.epoch(height)] }
-
-func (l *Lineage) epoch(height uint64) int {
-	switchesBelow, _ := slices.BinarySearch(l.heights, height)
-	return switchesBelow
 }

@@ -14,11 +14,10 @@ const (
 	receiptMark = "QWr1"
 
 	maxPathHashes = 64
-	maxSwitches   = 1 << 16
 )
 
 // Receipt proves, to anyone who has the genesis, that a transfer is in a signed block. Its size
-// grows only with the logarithms of the block and of the chain: under 4 KB, switches aside.
+// grows only with the logarithms of the block and of the chain: under 5 KB, switches aside.
 type Receipt struct {
 	Transfer    Transfer
 	Position    uint32 // in its block
@@ -26,7 +25,19 @@ type Receipt struct {
 	Header      Header
 	Certificate Certificate
 	Settlement  *Settlement // once an anchor covers the block
-	Switches    []Signed    // every switch block below the highest block that the receipt names
+	// Retirement is the path from the receipt's top block to the history root of the switch block in which
+	// that block's signers retired. It is empty while they are in office, and for that switch block itself.
+	Retirement []Hash
+	// Switches are what Lineage.For gives for the top block, but for those that the reader knows.
+	Switches Lineage
+}
+
+// topOf returns the highest block that a receipt names.
+func topOf(header *Header, s *Settlement) *Header {
+	if s != nil && s.Anchored != nil {
+		return s.Anchored
+	}
+	return header
 }
 
 // Settlement links a block to an anchor, and the anchor to the base blocks that bury it.
@@ -49,6 +60,9 @@ type Proven struct {
 	Time      time.Time  // when the producer sealed the block, by its own clock
 	Signers   *SignerSet // that signed the block
 	Weight    uint64     // of those who did
+	Epoch     Epoch      // under which the block was made
+	// Switches are all that the receipt rests on. With these in it, a receipt holds from the genesis alone.
+	Switches Lineage
 	// BaseBlocks are the hashes of the receipt's base headers, the anchor's block first. They are
 	// only a claim: anyone can make such headers.
 	BaseBlocks []Hash
@@ -94,7 +108,7 @@ func (p *Proven) Proves() []string {
 	t := p.Transfer
 	claims := []string{
 		fmt.Sprintf("%s paid %d to %s, with fee %d and nonce %d, in transfer %s.", t.From().Address(), t.Amount(), t.To().Address(), t.Fee(), t.Nonce(), p.ID),
-		fmt.Sprintf("It is in block %d (%s), dated %s and signed by weight %d of %d in signer set %d, which follows from the genesis.", p.Height, p.BlockHash, p.Time.UTC().Format(TimeLayout), p.Weight, p.Signers.Total(), p.Signers.Epoch),
+		fmt.Sprintf("It is in block %d (%s), dated %s and signed by weight %d of %d in signer set %d, which follows from the genesis.", p.Height, p.BlockHash, p.Time.UTC().Format(TimeLayout), p.Weight, p.Signers.Total(), p.Signers.Generation),
 	}
 	if p.Depth > 0 {
 		claims = append(claims, fmt.Sprintf("An anchor that covers the block is %d deep at base block %s, which you trust.", p.Depth, p.BaseBlocks[p.Depth-1]))
@@ -117,7 +131,8 @@ func (p *Proven) Unproven() string {
 func (p *Proven) Assumes() []string {
 	assumptions := []string{
 		"The genesis is that of the network you mean.",
-		fmt.Sprintf("Less than 40%% of the weight of signer set %d, and of each set before it, has signed falsely, even after it was replaced.", p.Signers.Epoch),
+		"Less than 40% of the weight of each signer set signed falsely while it was in office.",
+		"No retired keys made this receipt. They can fool a check that starts from the genesis alone, and no check that knows of their retirement.",
 	}
 	if p.Depth > 0 {
 		assumptions = append(assumptions, fmt.Sprintf("Base block %s stays on the base chain's heaviest fork, and no earlier anchor there contradicts this one.", p.BaseBlocks[p.Depth-1]))
@@ -141,12 +156,9 @@ func (r *Receipt) Bytes() []byte { return codec.Encode(r) }
 // confirmed; Proven.CheckBase can show more.
 func (r *Receipt) Verify(genesis *Genesis) (*Proven, error) { return NewVerifier(genesis).Receipt(r) }
 
-// Receipt checks a receipt.
+// Receipt checks a receipt. Its error is ErrRetired for one that may be true, and has to be renewed.
 func (v *Verifier) Receipt(r *Receipt) (*Proven, error) {
-	chainID, top := v.genesis.ChainID(), &r.Header
-	if r.Settlement != nil && r.Settlement.Anchored != nil {
-		top = r.Settlement.Anchored
-	}
+	chainID := v.genesis.ChainID()
 	if _, err := ParseTransfer(r.Transfer); err != nil {
 		return nil, err
 	}
@@ -156,30 +168,36 @@ func (v *Verifier) Receipt(r *Receipt) (*Proven, error) {
 	if !r.Transfer.Verify(chainID) {
 		return nil, errors.New("the sender did not sign the transfer for this genesis")
 	}
-	lineage, err := v.followBelow(r.Switches, top.Height)
+	known, err := v.learn(r.Switches)
 	if err != nil {
 		return nil, err
 	}
-	p := &Proven{ID: r.Transfer.ID(chainID), Transfer: r.Transfer, Height: r.Header.Height, BlockHash: r.Header.Hash(), Time: r.Header.Time()}
-	p.Signers = lineage.At(p.Height)
-	if err := p.Signers.Verify(chainID, Signing(p.Height, p.BlockHash), r.Certificate); err != nil {
-		return nil, fmt.Errorf("block %d: %w", p.Height, err)
+	p := &Proven{ID: r.Transfer.ID(chainID), Transfer: r.Transfer, Height: r.Header.Height, BlockHash: r.Header.Hash(), Time: r.Header.Time(), Epoch: r.Header.Epoch}
+	if p.Signers, err = v.checkHeader(known, &r.Header, r.Certificate); err != nil {
+		return nil, err
 	}
 	p.Weight = p.Signers.Weight(r.Certificate.Signers)
 	if s := r.Settlement; s != nil {
-		if err := s.checkAnchor(chainID, &r.Header, top, lineage.At(top.Height)); err != nil {
+		if err := v.checkAnchor(known, s, &r.Header); err != nil {
 			return nil, err
 		}
 		if p.BaseBlocks, err = s.checkBurial(); err != nil {
 			return nil, err
 		}
 	}
+	// The top block's history root vouches for the transfer's block, even if the signers of that have retired.
+	if p.Switches, err = v.believe(topOf(&r.Header, r.Settlement), r.Retirement); err != nil {
+		return nil, err
+	}
+	if err := v.CheckRules(r.Header.Epoch.RuleVersion); err != nil {
+		return nil, err
+	}
 	return p, nil
 }
 
 // checkAnchor checks that the transaction holds a certified anchor of top, which descends from block.
-func (s *Settlement) checkAnchor(chainID Hash, block, top *Header, signers *SignerSet) error {
-	hash := block.Hash()
+func (v *Verifier) checkAnchor(known Lineage, s *Settlement, block *Header) error {
+	hash, top := block.Hash(), topOf(block, s)
 	switch {
 	case s.Anchored == nil && len(s.HistoryPath) > 0:
 		return errors.New("the receipt has a path to an anchored block, but no such block")
@@ -191,8 +209,8 @@ func (s *Settlement) checkAnchor(chainID Hash, block, top *Header, signers *Sign
 	if err != nil || anchor.Height != top.Height || anchor.Hash != top.Hash() {
 		return fmt.Errorf("the base transaction holds no anchor of block %d", top.Height)
 	}
-	if err := anchor.Verify(chainID, signers); err != nil {
-		return fmt.Errorf("the anchor of block %d: %w", top.Height, err)
+	if _, err := v.checkHeader(known, top, anchor.Certificate); err != nil {
+		return fmt.Errorf("the anchor of %w", err)
 	}
 	return nil
 }
@@ -237,7 +255,8 @@ func (r *Receipt) Code(c *codec.Codec) {
 	r.Header.Code(c)
 	r.Certificate.Code(c)
 	codec.Optional(c, &r.Settlement)
-	codec.List(c, &r.Switches, maxSwitches)
+	codec.List(c, &r.Retirement, maxPathHashes)
+	r.Switches.Code(c)
 }
 
 // Code implements codec.Value.

@@ -150,7 +150,7 @@ func TestAReceiptThatHangsTogetherButLiesFails(t *testing.T) {
 	}
 }
 
-func TestAReceiptStaysUnderFourKilobytes(t *testing.T) {
+func TestAReceiptStaysUnderFiveKilobytes(t *testing.T) {
 	_, r := finalReceipt()
 	r.Switches = nil
 	r.Transfer = make(ledger.Transfer, ledger.MaxTransferBytes)
@@ -159,7 +159,8 @@ func TestAReceiptStaysUnderFourKilobytes(t *testing.T) {
 	r.Settlement.HistoryPath = make([]ledger.Hash, 30) // 68 years of blocks
 	r.Settlement.Path = make([]ledger.Hash, 14)        // a full Bitcoin block
 	r.Settlement.Transaction = make([]byte, 400)
-	require.Less(t, len(r.Bytes()), 4000)
+	r.Retirement = make([]ledger.Hash, 30)
+	require.Less(t, len(r.Bytes()), 5<<10)
 }
 
 func FuzzReceipt(f *testing.F) {

@@ -101,6 +101,15 @@ func (s *Settings) CheckPromises(interval time.Duration) error {
 	return nil
 }
 
+// ParseSettings reads the settings that a checked header names by this hash.
+func ParseSettings(data []byte, hash Hash) (*Settings, error) {
+	s := new(Settings)
+	if codec.Decode(data, s) != nil || s.Hash() != hash {
+		return nil, errors.New("those are not the settings that the block names")
+	}
+	return s, nil
+}
+
 // Hash identifies the settings.
 func (s *Settings) Hash() Hash { return hashOf("settings", s) }
 

@@ -37,8 +37,8 @@ func (s *Signer) Code(c *codec.Codec) {
 
 // SignerSet is the signers of some run of heights. It must not change once a method has been called.
 type SignerSet struct {
-	Epoch   uint64   `json:"epoch"` // 0 at genesis, and one more after each switch
-	Signers []Signer `json:"signers"`
+	Generation uint64   `json:"generation"` // 0 at genesis, and one more after each change of signers
+	Signers    []Signer `json:"signers"`
 
 	summarise sync.Once
 	hash      Hash
@@ -51,7 +51,7 @@ type SignerSet struct {
 
 // Code implements codec.Value.
 func (s *SignerSet) Code(c *codec.Codec) {
-	c.U64(&s.Epoch)
+	c.U64(&s.Generation)
 	codec.List(c, &s.Signers, MaxSigners)
 }
 
@@ -137,13 +137,21 @@ func (s *SignerSet) VerifyVotes(chainID Hash, statement Statement, signers []int
 }
 
 // Validate checks that the set is fit to sign. It costs about a millisecond for each signer.
-func (s *SignerSet) Validate() error {
+func (s *SignerSet) Validate() error { return s.validateAfter(new(SignerSet)) }
+
+// validateAfter takes the keys that the set shares with an earlier, fit set as checked.
+func (s *SignerSet) validateAfter(earlier *SignerSet) error {
 	if len(s.Signers) == 0 || len(s.Signers) > MaxSigners {
 		return fmt.Errorf("a signer set has 1 to %d signers, not %d", MaxSigners, len(s.Signers))
 	}
+	proven := make(map[VoteKey]VoteSignature, len(earlier.Signers))
+	for _, signer := range earlier.Signers {
+		proven[signer.VoteKey] = signer.Possession
+	}
 	voteKeys := make(map[VoteKey]bool, len(s.Signers))
 	for i, signer := range s.Signers {
-		if err := s.validateSigner(i, voteKeys[signer.VoteKey]); err != nil {
+		possession, stays := proven[signer.VoteKey]
+		if err := s.validateSigner(i, voteKeys[signer.VoteKey], stays && possession == signer.Possession); err != nil {
 			return fmt.Errorf("signer %d (%.64s): %w", i, signer.Name, err)
 		}
 		voteKeys[signer.VoteKey] = true
@@ -151,7 +159,7 @@ func (s *SignerSet) Validate() error {
 	return nil
 }
 
-func (s *SignerSet) validateSigner(i int, voteKeyTaken bool) error {
+func (s *SignerSet) validateSigner(i int, voteKeyTaken, proven bool) error {
 	signer := &s.Signers[i]
 	switch last, _ := s.Index(signer.Key); {
 	case last != i || voteKeyTaken:
@@ -162,6 +170,7 @@ func (s *SignerSet) validateSigner(i int, voteKeyTaken bool) error {
 		return fmt.Errorf("its weight must be from 1 to %d", uint64(MaxWeight))
 	case len(s.Signers) >= 4 && 10*signer.Weight > 3*s.Total():
 		return errors.New("it holds more than 30% of the weight, so it could stop the chain alone")
+	case proven:
 	case s.point(i) == nil || !isPublicKey(s.point(i)):
 		return errors.New("its vote key is not a BLS public key")
 	case verifyVote(s.point(i), signer.VoteKey[:], possessionSuite, signer.Possession) != nil:
@@ -170,43 +179,51 @@ func (s *SignerSet) validateSigner(i int, voteKeyTaken bool) error {
 	return nil
 }
 
-// Switch replaces the signer set and the settings from the height after the block that carries it.
-// It raises the epoch even if the signers stay the same.
+// Switch begins a new epoch, from the height after the block that carries it.
 type Switch struct {
-	Next     *SignerSet
+	Epoch    uint64     // its number, which keeps an approval from being used twice
+	Signers  *SignerSet // nil if they stay
 	Settings *Settings
-	Approval Certificate // by the set that it replaces
+	Approval Certificate // by the set in force before it
 }
 
-// Approving is the statement by which a signer lets these signers and settings follow the current
-// ones. The epoch in next keeps an approval from being used twice.
-func Approving(next *SignerSet, settings *Settings) Statement {
-	return Statement{Kind: KindApprove, Hash: MerkleRoot([]Hash{next.Hash(), settings.Hash()})}
+// switchTerms are a Switch without its approval.
+type switchTerms Switch
+
+func (s *switchTerms) Code(c *codec.Codec) {
+	if c.Decoding() {
+		s.Settings = new(Settings)
+	}
+	c.U64(&s.Epoch)
+	codec.Optional(c, &s.Signers)
+	s.Settings.Code(c)
 }
 
-// Statement is what the approval covers.
-func (s *Switch) Statement() Statement { return Approving(s.Next, s.Settings) }
+// Statement is what the approval covers: all the rest.
+func (s *Switch) Statement() Statement {
+	return Statement{Kind: KindApprove, Hash: hashOf("switch", (*switchTerms)(s))}
+}
 
-// Verify checks that the current set approved the switch, and that a network could run after it.
-func (s *Switch) Verify(chainID Hash, current *SignerSet) error {
-	if s.Next.Epoch != current.Epoch+1 {
-		return fmt.Errorf("the new signer set has epoch %d, but the next one is %d", s.Next.Epoch, current.Epoch+1)
+// Verify checks that the switch follows this epoch, that the epoch's signers approved it, and that a
+// network could run after it.
+func (s *Switch) Verify(chainID Hash, epoch uint64, current *SignerSet) error {
+	if s.Epoch != epoch+1 {
+		return fmt.Errorf("the switch begins epoch %d, but the next one is %d", s.Epoch, epoch+1)
 	}
 	if err := current.Verify(chainID, s.Statement(), s.Approval); err != nil {
-		return fmt.Errorf("approval of the new signer set: %w", err)
+		return fmt.Errorf("approval of the switch: %w", err)
 	}
-	if err := s.Settings.Validate(); err != nil {
+	if err := s.Settings.Validate(); err != nil || s.Signers == nil {
 		return err
 	}
-	return s.Next.Validate()
+	if s.Signers.Generation != current.Generation+1 {
+		return fmt.Errorf("the new signer set has generation %d, but the next one is %d", s.Signers.Generation, current.Generation+1)
+	}
+	return s.Signers.validateAfter(current)
 }
 
 // Code implements codec.Value.
 func (s *Switch) Code(c *codec.Codec) {
-	if c.Decoding() {
-		s.Next, s.Settings = new(SignerSet), new(Settings)
-	}
-	s.Next.Code(c)
-	s.Settings.Code(c)
+	(*switchTerms)(s).Code(c)
 	s.Approval.Code(c)
 }

@@ -11,7 +11,7 @@ type Status struct {
 	Base              BaseTip `json:"base"`
 	Producer          string  `json:"producer" doc:"The key of the producer whose turn it is."`
 	Turn              Turn    `json:"turn"`
-	SignerEpoch       uint64  `json:"signer_epoch" doc:"Of the set that signs the next block."`
+	SignerEpoch       uint64  `json:"signer_epoch" doc:"Of the next block: how many switches there have been."`
 	BacklogMs         uint64  `json:"backlog_ms" doc:"How long the oldest transfer here that could execute has waited. In calm running it stays under the block interval plus 1.5 s."`
 	Halted            bool    `json:"halted" doc:"An alarm has stopped this gateway from showing anything that is not final."`
 	CutOff            bool    `json:"cut_off" doc:"This gateway cannot reach the chain, which may have gone on without it."`
@@ -57,6 +57,7 @@ type Block struct {
 	Header        string      `json:"header" doc:"Raw."`
 	Certificate   Certificate `json:"certificate" doc:"Empty for block 0, which is the genesis."`
 	Signed        string      `json:"signed" doc:"Raw: the header, any mandate or switch, and the certificate."`
+	Proof         string      `json:"proof,omitempty" doc:"With proof=true: a proof of the header."`
 	Transfers     []string    `json:"transfers,omitzero" required:"false" nullable:"false" doc:"With transfers=true: raw."`
 }
 
@@ -88,11 +89,12 @@ type Anchor struct {
 
 // Signers answers GET /v1/signers.
 type Signers struct {
-	Epoch       uint64   `json:"epoch"`
+	Epoch       uint64   `json:"epoch" doc:"How many switches there have been, of signers or of settings."`
+	Generation  uint64   `json:"generation" doc:"How many of those changed the signers."`
 	Hash        string   `json:"hash"`
 	TotalWeight uint64   `json:"total_weight"`
 	Signers     []Signer `json:"signers" nullable:"false"`
-	Switches    []Switch `json:"switches" nullable:"false" doc:"Every change from the genesis to this set, oldest first."`
+	Switches    []Switch `json:"switches" nullable:"false" doc:"Every switch so far, of signers or of settings, oldest first."`
 }
 
 // Signer is a member of a signer set.
@@ -108,14 +110,15 @@ type Signer struct {
 
 // Switch is a block that changed the signer set or the settings.
 type Switch struct {
-	Height uint64 `json:"height"`
-	Epoch  uint64 `json:"epoch" doc:"Of the set that signs from the next height on."`
-	Signed string `json:"signed" doc:"Raw: the header, the new set and settings with its approval, and the old set's certificate."`
+	Height         uint64 `json:"height"`
+	Epoch          uint64 `json:"epoch" doc:"That begins at the next height."`
+	ChangesSigners bool   `json:"changes_signers"`
+	Signed         string `json:"signed" doc:"Raw: the header, the switch with its approval, and the certificate."`
 }
 
 // SwitchRequest is the body of POST /v1/signers/switch.
 type SwitchRequest struct {
-	Switch string `json:"switch" doc:"Raw: the new set and settings with the approval of 70% of the old weight."`
+	Switch string `json:"switch" doc:"Raw: the epoch, any new set, and the settings, with the approval of 70% of the old weight."`
 }
 
 // SwitchReply answers POST /v1/signers/switch.
@@ -203,3 +206,6 @@ type Reorg struct {
 	New            BaseTip `json:"new"`
 	AnchoredHeight uint64  `json:"anchored_height" doc:"Blocks above it are confirmed again until they get a new anchor."`
 }
+
+// KnownSignersParam names the query parameter by which a client has a proof leave out the changes of signers that it knows.
+const KnownSignersParam = "known_signers"

@@ -1,9 +1,9 @@
 package api
 
-// Settings answers GET /v1/settings. Only Switches is proof: the settings are
-// those of the last of them, or of the genesis if there is none.
+// Settings answers GET /v1/settings. Raw is proven by its hash in a header.
 type Settings struct {
 	Hash           string   `json:"hash" doc:"As in the next_settings of the header before height."`
+	Raw            string   `json:"raw" doc:"The bytes that are hashed."`
 	Height         uint64   `json:"height" doc:"They are in force at this height: by default, that of the next block."`
 	SinceHeight    uint64   `json:"since_height" doc:"They have not changed since this height."`
 	RuleVersion    uint32   `json:"rule_version"`
@@ -14,7 +14,7 @@ type Settings struct {
 	NetworkAccount string   `json:"network_account" doc:"It receives the least fee of each transfer, and nobody can spend from it."`
 	Standing       []Member `json:"standing" nullable:"false" doc:"The producers that are ranked without bidding."`
 	Gateways       []Member `json:"gateways" nullable:"false" doc:"The gateways that producers must serve first."`
-	Switches       []Switch `json:"switches" nullable:"false" doc:"Every change of signers or settings below height, oldest first."`
+	Proof          string   `json:"proof,omitempty" doc:"With proof=true: a proof of the header before height."`
 }
 
 // Member is a producer or a gateway that the settings name.

@@ -8,6 +8,7 @@ package clienttest
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -46,6 +47,7 @@ type block struct {
 	ledger.Signed
 	transfers []ledger.Transfer
 	state     state
+	signers   *ledgertest.Signers // who signed it
 }
 
 type place struct {
@@ -83,25 +85,47 @@ func (n *Network) Seal(transfers ...ledger.Transfer) uint64 {
 
 // SetPrices adds a switch block that changes only the least fee and the reserve.
 func (n *Network) SetPrices(fee, reserve uint64) {
+	n.SetSettings(func(s *ledger.Settings) { s.MinFee, s.Reserve = fee, reserve })
+}
+
+// SetSettings adds a switch block that changes only the settings.
+func (n *Network) SetSettings(edit func(*ledger.Settings)) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	settings := *n.tip.Settings
-	settings.MinFee, settings.Reserve = fee, reserve
-	n.switchTo(n.signers, &settings)
+	edit(&settings)
+	n.switchTo(nil, &settings)
 }
 
 // SetSigners adds a switch block that hands over to other signers.
 func (n *Network) SetSigners(next *ledgertest.Signers) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.switchTo(next, n.tip.Settings)
+	n.switchTo(&ledger.SignerSet{Generation: n.tip.Signers.Generation + 1, Signers: next.Set.Signers}, n.tip.Settings)
+	n.signers = &ledgertest.Signers{Set: n.tip.Signers, Keys: next.Keys, Secrets: next.Secrets}
 }
 
-func (n *Network) switchTo(signers *ledgertest.Signers, settings *ledger.Settings) {
-	next := *signers
-	next.Set = &ledger.SignerSet{Epoch: n.tip.Signers.Epoch + 1, Signers: signers.Set.Signers}
-	n.seal(n.signers.Approve(n.Genesis.ChainID(), next.Set, settings))
-	n.signers = &next
+func (n *Network) switchTo(signers *ledger.SignerSet, settings *ledger.Settings) {
+	n.seal(n.signers.Approve(n.Genesis.ChainID(), n.tip.NextEpochNumber()+1, signers, settings))
+}
+
+// Fork returns a network with the chain up to a height, and no gateways. Those who signed the next block go on
+// signing there, as a thief with their keys would.
+func (n *Network) Fork(height uint64) *Network {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	fork := &Network{
+		Genesis: n.Genesis, tip: n.Genesis.Tip(), signers: n.signers, blocks: slices.Clone(n.blocks[:height+1]),
+		sealedAt: time.Now(), places: maps.Clone(n.places), gateways: map[string]*Gateway{},
+	}
+	maps.DeleteFunc(fork.places, func(_ ledger.Hash, at place) bool { return at.height > height })
+	for _, b := range fork.blocks[1:] {
+		fork.tip = fork.tip.After(b.Signed)
+	}
+	if height < n.tip.Height {
+		fork.signers = n.blocks[height+1].signers
+	}
+	return fork
 }
 
 // Account returns the truth about an account.
@@ -115,7 +139,7 @@ func (n *Network) Account(key ledger.Key) (balance, nonce uint64) {
 func (n *Network) state() state { return n.blocks[n.tip.Height].state }
 
 func (n *Network) seal(change *ledger.Switch) {
-	next := block{state: slices.Clone(n.state())}
+	next := block{state: slices.Clone(n.state()), signers: n.signers}
 	for executed := -1; executed < len(next.transfers); {
 		executed = len(next.transfers)
 		n.pool = slices.DeleteFunc(n.pool, func(t ledger.Transfer) bool {
@@ -127,20 +151,24 @@ func (n *Network) seal(change *ledger.Switch) {
 			return code != api.CodeNonceTooFar
 		})
 	}
-	var history []ledger.Hash
-	for _, b := range n.blocks {
-		hash := b.Hash()
-		history = append(history, ledger.LeafHash(hash[:]))
-	}
 	head := n.signers.Next(n.tip, next.transfers...).Head
 	_, head.StateRoot = next.state.prove(0)
 	head.TimeMillis = uint64(time.Now().Add(n.Skew).UnixMilli())
-	head.History = ledger.MerkleRoot(history)
+	head.History = ledger.MerkleRoot(n.ancestors(n.tip.Height + 1))
 	if change != nil {
 		head.SetSwitch(change)
 	}
 	next.Signed = n.signers.Sign(n.Genesis.ChainID(), head)
 	n.tip, n.blocks, n.sealedAt = n.tip.After(next.Signed), append(n.blocks, next), time.Now()
+}
+
+// ancestors returns the leaves under the history root of the block at a height.
+func (n *Network) ancestors(height uint64) (leaves []ledger.Hash) {
+	for _, b := range n.blocks[:height] {
+		hash := b.Hash()
+		leaves = append(leaves, ledger.LeafHash(hash[:]))
+	}
+	return leaves
 }
 
 // obstacle returns the code of what keeps a transfer from being the next to execute on a state, if anything does.

@@ -47,16 +47,18 @@ func (n *Network) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 		reply = n.receipts(key, query)
 	case "GET blocks/":
 		if height := number(subject); height <= n.tip.Height {
-			reply = n.block(height)
+			reply = n.block(height, query)
 		}
 	case "GET genesis/":
 		reply = n.Genesis
 	case "GET status/":
 		reply = api.Status{ChainID: n.Genesis.ChainID().String(), Height: n.tip.Height, TimeMs: n.tip.TimeMillis}
 	case "GET signers/":
-		reply = api.Signers{Switches: n.describeSwitches(query)}
+		reply = n.signerHistory()
 	case "GET settings/":
-		reply = api.Settings{Switches: n.describeSwitches(query)}
+		reply = n.settings(query)
+	case "GET tenures/":
+		reply = n.tenures()
 	}
 	Reply(w, reply)
 }
@@ -142,33 +144,71 @@ func (n *Network) account(key ledger.Key, query url.Values) api.Account {
 	a := n.state().get(key)
 	reply := api.Account{Balance: a.balance, Nonce: a.nonce, Height: n.tip.Height}
 	if position := n.state().find(key); position >= 0 && query.Get("proof") == "true" {
-		proof := ledger.BalanceProof{Header: n.tip.Header, Certificate: n.tip.Certificate, Switches: n.switches(n.tip.Height, query)}
+		proof := ledger.BalanceProof{Header: n.tip.Header, Certificate: n.tip.Certificate}
+		_, proof.Switches = n.attest(n.tip.Height, query)
 		proof.Account, _ = n.state().prove(position)
 		reply.Proof = hex.EncodeToString(proof.Bytes())
 	}
 	return reply
 }
 
-// switches returns the switch blocks that a proof carries, if the highest block that it names is at a height.
-func (n *Network) switches(height uint64, _ url.Values) (switches []ledger.Signed) {
-	for _, b := range n.blocks[:height] {
-		if b.Switch != nil {
-			switches = append(switches, b.Signed)
+// attest returns the last two fields of a proof whose highest block is top.
+func (n *Network) attest(top uint64, query url.Values) (retirement []ledger.Hash, switches ledger.Lineage) {
+	var lineage ledger.Lineage
+	known := 0
+	for _, b := range n.blocks {
+		if b.ChangesSigners() {
+			if lineage = append(lineage, b.Signed); lineage.ID() == query.Get(api.KnownSignersParam) {
+				known = len(lineage)
+			}
 		}
 	}
-	return switches
-}
-
-func (n *Network) describeSwitches(query url.Values) (described []api.Switch) {
-	for _, block := range n.switches(n.tip.Height+1, query) {
-		described = append(described, api.Switch{Height: block.Height, Signed: hex.EncodeToString(codec.Encode(&block))})
+	switches = lineage.For(top)
+	if last := len(switches) - 1; last >= 0 && switches[last].Height > top {
+		retirement = ledger.MerklePath(n.ancestors(switches[last].Height), int(top))
 	}
-	return described
+	return retirement, switches[min(known, len(switches)):]
 }
 
-func (n *Network) block(height uint64) api.Block {
+func (n *Network) proveHeader(height uint64, query url.Values) string {
+	if query.Get("proof") != "true" {
+		return ""
+	}
+	proof := ledger.HeaderProof{Header: n.blocks[height].Header, Certificate: n.blocks[height].Certificate}
+	proof.Retirement, proof.Switches = n.attest(height, query)
+	return hex.EncodeToString(codec.Encode(&proof))
+}
+
+func (n *Network) settings(query url.Values) any {
+	height, settings := cmp.Or(number(query.Get("height")), n.tip.Height+1), &n.Genesis.Settings
+	if height > n.tip.Height+1 {
+		return errNotFound
+	}
+	for _, b := range n.blocks[:height] {
+		if b.Switch != nil {
+			settings = b.Switch.Settings
+		}
+	}
+	return api.Settings{Height: height, Raw: hex.EncodeToString(codec.Encode(settings)), Proof: n.proveHeader(height-1, query)}
+}
+
+func (n *Network) signerHistory() (reply api.Signers) {
+	for _, b := range n.blocks {
+		if b.Switch != nil {
+			reply.Switches = append(reply.Switches, api.Switch{Height: b.Height, Signed: hex.EncodeToString(codec.Encode(&b.Signed))})
+		}
+	}
+	return reply
+}
+
+// tenures gives the whole chain to its one producer.
+func (n *Network) tenures() api.Tenures {
+	return api.Tenures{Tenures: []api.Tenure{{Producer: n.tip.Producer.String(), FirstHeight: 1, LastHeight: n.tip.Height}}}
+}
+
+func (n *Network) block(height uint64, query url.Values) api.Block {
 	b := n.blocks[height]
-	reply := api.Block{Height: height, TimeMs: b.TimeMillis, Signed: hex.EncodeToString(codec.Encode(&b.Signed))}
+	reply := api.Block{Height: height, TimeMs: b.TimeMillis, Signed: hex.EncodeToString(codec.Encode(&b.Signed)), Proof: n.proveHeader(height, query)}
 	for _, t := range b.transfers {
 		reply.Transfers = append(reply.Transfers, hex.EncodeToString(t))
 	}
@@ -184,8 +224,9 @@ func (n *Network) receipt(at place, query url.Values) string {
 	b := n.blocks[at.height]
 	r := ledger.Receipt{
 		Transfer: b.transfers[at.position], Position: uint32(at.position), Path: ledger.MerklePath(ledger.TransferLeaves(b.transfers), at.position),
-		Header: b.Header, Certificate: b.Certificate, Switches: n.switches(at.height, query),
+		Header: b.Header, Certificate: b.Certificate,
 	}
+	r.Retirement, r.Switches = n.attest(at.height, query)
 	return hex.EncodeToString(r.Bytes())
 }
 
@@ -205,7 +246,8 @@ func (n *Network) bundle(places []place, query url.Values) string {
 		for _, subtree := range ledger.OtherSubtrees(len(b.transfers), bundled.Transfers) {
 			bundled.Hashes = append(bundled.Hashes, ledger.TransferRoot(b.transfers[subtree[0]:subtree[1]]))
 		}
-		bundle.Blocks, bundle.Switches = append(bundle.Blocks, bundled), n.switches(b.Height, query)
+		bundled.Retirement, bundle.Switches = n.attest(b.Height, query)
+		bundle.Blocks = append(bundle.Blocks, bundled)
 	}
 	return hex.EncodeToString(codec.Encode(&bundle))
 }

@@ -24,12 +24,14 @@ import (
 
 const networkHelp = `
 With no --gateways or --dir, it uses the devnet that runs on this machine.
-QUILLWAY_GATEWAYS, QUILLWAY_GENESIS and QUILLWAY_DIR stand in for those flags.`
+QUILLWAY_GATEWAYS, QUILLWAY_GENESIS, QUILLWAY_SIGNERS and QUILLWAY_DIR stand in for
+those flags. It remembers the changes of signers that it has checked, in your cache folder.`
 
 // networkFlags say which network a wallet command uses, and how it answers.
 type networkFlags struct {
 	gateways []string
 	genesis  string
+	signers  string
 	dir      string
 	base     baseFlags
 	timeout  time.Duration
@@ -40,6 +42,7 @@ func (f *networkFlags) bind(cmd *cobra.Command, timeout time.Duration) {
 	flags := cmd.Flags()
 	flags.StringSliceVar(&f.gateways, "gateways", nil, "the `URLs` of gateways, tried in turn")
 	flags.StringVar(&f.genesis, "genesis", "", "the network's genesis `file`, or its chain id; every proof is checked against it")
+	bindSigners(cmd, &f.signers)
 	flags.StringVar(&f.dir, "dir", "", "a devnet's `folder`, in place of --gateways and --genesis")
 	flags.DurationVar(&f.timeout, "timeout", timeout, "how long to keep trying")
 	flags.BoolVar(&f.asJSON, "json", false, "print one JSON object")
@@ -62,6 +65,9 @@ func (f *networkFlags) run(do func(context.Context, *cobra.Command, *client.Clie
 			return err
 		}
 		err = do(ctx, cmd, c, args)
+		if errors.Is(err, ledger.ErrConflict) {
+			return fmt.Errorf("%w. They make it with `quillway signers export`; name it with --signers", err)
+		}
 		if errors.Is(err, client.ErrNoBase) {
 			return errors.New("a gateway's word cannot prove anchored or final; " + baseAdvice)
 		}
@@ -102,6 +108,11 @@ func (f *networkFlags) config(ctx context.Context, cmd *cobra.Command) (config c
 	default:
 		config.Genesis, err = service.LoadGenesis(genesis)
 	}
+	if err != nil {
+		return config, err
+	}
+	config.SignerCache = signerCache(dir, config.Genesis)
+	config.TrustedSigners, err = readSigners(f.signers)
 	return config, err
 }
 
@@ -117,6 +128,31 @@ func tellFirstErrors(cmd *cobra.Command) func(string, error) {
 			cmd.PrintErrf("%s failed: %.400q. Still trying.\n", gateway, err)
 		}
 	}
+}
+
+func bindSigners(cmd *cobra.Command, file *string) {
+	cmd.Flags().StringVar(file, "signers", "", "a `file` from \"quillway signers export\", to trust as you do the genesis")
+}
+
+// readSigners returns nil if no file is named.
+func readSigners(file string) ([]byte, error) {
+	if file = cmp.Or(file, os.Getenv("QUILLWAY_SIGNERS")); file == "" {
+		return nil, nil
+	}
+	return os.ReadFile(file)
+}
+
+// signerCache lies in a devnet's own folder, so that it goes when the devnet does.
+func signerCache(devnetDir string, genesis *ledger.Genesis) client.SignerCache {
+	name := genesis.ChainID().String() + ".signers"
+	if devnetDir != "" {
+		return client.SignerFile(filepath.Join(devnetDir, name))
+	}
+	cache, err := os.UserCacheDir()
+	if err != nil {
+		return nil
+	}
+	return client.SignerFile(filepath.Join(cache, "quillway", name))
 }
 
 // show prints a value as JSON if that was asked for, and otherwise the text.

@@ -153,7 +153,7 @@ of being saved, unless --output is given too.`,
 }
 
 func newVerifyCommand() *cobra.Command {
-	var genesisFile string
+	var genesisFile, signersFile string
 	var base baseFlags
 	var asJSON bool
 	command := &cobra.Command{
@@ -165,7 +165,12 @@ form, its hex, or a gateway's JSON reply, all of whose fields are then checked t
 
 The genesis alone proves a transfer confirmed. Anyone can make up the base headers
 in a receipt, so it is anchored or final only as far as your own base node, header
-file or checkpoint bears them out.`,
+file or checkpoint bears them out.
+
+Signers who have retired still have their keys, and with the genesis alone a receipt
+that those keys forged passes. Give --signers, a recent list from the network's
+operators, to refuse it. A true receipt that was saved before its signers retired is
+then neither proven nor forged: fetch it again, with "quillway receipt".`,
 		Example: `  quillway verify rent.receipt --genesis genesis.json
   quillway verify rent.receipt --genesis genesis.json --base http://user:password@127.0.0.1:8332
   curl -s $GATEWAY/v1/transfers/$ID/receipt | quillway verify - --genesis genesis.json`,
@@ -183,9 +188,17 @@ file or checkpoint bears them out.`,
 			if err != nil {
 				return err
 			}
-			proven, err := verifyReceipt(data, genesis)
+			signers, err := readSigners(signersFile)
 			if err != nil {
-				return errors.Join(fmt.Errorf("the receipt is NOT valid: %w", err), show(cmd, asJSON, map[string]any{"valid": false, "error": err.Error()}, ""))
+				return err
+			}
+			verifier, err := client.Config{Genesis: genesis, TrustedSigners: signers}.NewVerifier()
+			if err != nil {
+				return err
+			}
+			proven, err := verifyReceipt(data, verifier)
+			if err != nil {
+				return showUnproven(cmd, asJSON, err)
 			}
 			if trusted != nil {
 				if err := proven.CheckBase(cmd.Context(), trusted); err != nil {
@@ -196,6 +209,7 @@ file or checkpoint bears them out.`,
 		},
 	}
 	command.Flags().StringVar(&genesisFile, "genesis", "", "the network's genesis `file` (default: $QUILLWAY_GENESIS, or the running devnet's)")
+	bindSigners(command, &signersFile)
 	command.Flags().BoolVar(&asJSON, "json", false, "print one JSON object")
 	base.bind(command)
 	return command
@@ -224,7 +238,7 @@ func readArgument(cmd *cobra.Command, path string) ([]byte, error) {
 
 // verifyReceipt takes any of a receipt's three forms. What the JSON one says beside the proof is
 // what a person would read, so it must be true as well.
-func verifyReceipt(data []byte, genesis *ledger.Genesis) (*ledger.Proven, error) {
+func verifyReceipt(data []byte, verifier *ledger.Verifier) (*ledger.Proven, error) {
 	var said *api.Receipt
 	text := bytes.TrimSpace(data)
 	if bytes.HasPrefix(text, []byte("{")) {
@@ -242,7 +256,7 @@ func verifyReceipt(data []byte, genesis *ledger.Genesis) (*ledger.Proven, error)
 	if err != nil {
 		return nil, err
 	}
-	p, err := receipt.Verify(genesis)
+	p, err := verifier.Receipt(receipt)
 	if err != nil {
 		return nil, err
 	}
@@ -259,10 +273,23 @@ func verifyReceipt(data []byte, genesis *ledger.Genesis) (*ledger.Proven, error)
 	return p, nil
 }
 
+// showUnproven tells a receipt that is false from one that this check cannot judge.
+func showUnproven(cmd *cobra.Command, asJSON bool, err error) error {
+	verdict, opening := "invalid", "the receipt is NOT valid"
+	switch {
+	case errors.Is(err, ledger.ErrRetired):
+		verdict, opening = "retired", "the receipt is neither proven nor shown to be forged"
+	case errors.Is(err, ledger.ErrUnknownRules):
+		verdict, opening = "unknown_rules", "the receipt cannot be checked"
+	}
+	return errors.Join(fmt.Errorf("%s: %w", opening, err), show(cmd, asJSON, map[string]any{"valid": false, "verdict": verdict, "error": err.Error()}, ""))
+}
+
 func showProven(cmd *cobra.Command, asJSON bool, genesis *ledger.Genesis, p *ledger.Proven) error {
 	outcome := client.Outcome{Transfer: p.Transfer, ID: p.ID, Status: client.Status(p.Status()), Height: p.Height, BlockHash: p.BlockHash, Time: p.Time}
 	report := struct {
 		Valid   bool        `json:"valid"`
+		Verdict string      `json:"verdict"`
 		ChainID ledger.Hash `json:"chain_id"`
 		outcomeReport
 		Depth      uint64        `json:"depth"`
@@ -271,7 +298,7 @@ func showProven(cmd *cobra.Command, asJSON bool, genesis *ledger.Genesis, p *led
 		Proves     []string      `json:"proves"`
 		Assumes    []string      `json:"assumes"`
 		Unproven   string        `json:"unproven,omitempty"`
-	}{true, genesis.ChainID(), reportOutcome(outcome), p.Depth, p.Claimed(), p.BaseBlocks, p.Proves(), p.Assumes(), p.Unproven()}
+	}{true, "proven", genesis.ChainID(), reportOutcome(outcome), p.Depth, p.Claimed(), p.BaseBlocks, p.Proves(), p.Assumes(), p.Unproven()}
 	if memo := p.Transfer.Memo(); len(memo) > 0 {
 		report.Proves = append(report.Proves, fmt.Sprintf("Its memo is %q.", memo))
 	}

@@ -42,7 +42,7 @@ public. docs/changing-signers.md is the guide.`,
 	}
 	propose := newProposeCommand(`  quillway signers propose --add carol.json --weight carol=1000 --remove bob
   quillway signers propose --replace alice=alice-2027.json`)
-	command.AddCommand(newShowSignersCommand(), propose, newApproveCommand(), newSubmitCommand())
+	command.AddCommand(newShowSignersCommand(), propose, newApproveCommand(), newSubmitCommand(), newExportSignersCommand())
 	return command
 }
 
@@ -61,9 +61,45 @@ func newShowSignersCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return show(cmd, network.asJSON, set, "Signer set %d, with hash %s:\n\n%s", set.Epoch, set.Hash(), succession.List(set, nil))
+			return show(cmd, network.asJSON, set, "Signer set %d, with hash %s:\n\n%s", set.Generation, set.Hash(), succession.List(set, nil))
 		}),
 	}
+	network.bind(command, time.Minute)
+	return command
+}
+
+func newExportSignersCommand() *cobra.Command {
+	var network networkFlags
+	var out string
+	command := &cobra.Command{
+		Use:   "export",
+		Short: "Write the list of signers for an app to ship with",
+		Long: `Check every change of signers so far, and write them to a file. A client that is given
+the file checks none of them again, and the signers who have retired in it can neither
+fool that client nor stop it. Clients believe the file as they do the genesis, so make
+it from gateways that you run yourself.`,
+		Example: "  quillway signers export --out tallyport.signers",
+		Args:    cobra.NoArgs,
+		RunE: network.run(func(ctx context.Context, cmd *cobra.Command, cached *client.Client, _ []string) error {
+			// What other gateways have told this machine must not get into the file.
+			config := cached.Config()
+			config.SignerCache = nil
+			c, err := client.New(config)
+			if err != nil {
+				return err
+			}
+			set, _, err := newestEpoch(ctx, c)
+			if err == nil {
+				err = os.WriteFile(out, c.Verifier().Knowledge(), 0o644)
+			}
+			if err != nil {
+				return err
+			}
+			return show(cmd, network.asJSON, map[string]any{"file": out, "generation": set.Generation, "hash": set.Hash()},
+				"Wrote %s, which leads to signer set %d, with hash %s.\n", out, set.Generation, set.Hash())
+		}),
+	}
+	command.Flags().StringVar(&out, "out", "quillway.signers", "the `file` to write")
 	network.bind(command, time.Minute)
 	return command
 }
@@ -75,11 +111,11 @@ func newestEpoch(ctx context.Context, c *client.Client) (*ledger.SignerSet, *led
 	if err != nil {
 		return nil, nil, err
 	}
-	if len(switches) == 0 {
-		return c.Genesis().Signers, &c.Genesis().Settings, nil
+	tip := c.Genesis().Tip()
+	for _, block := range switches {
+		tip = tip.After(block)
 	}
-	last := switches[len(switches)-1].Switch
-	return last.Next, last.Settings, nil
+	return tip.Signers, tip.Settings, nil
 }
 
 func showProposal(ctx context.Context, cmd *cobra.Command, c *client.Client, asJSON bool, files []string) error {
@@ -169,7 +205,7 @@ func newProposeCommand(example string) *cobra.Command {
 			if err := writeDocument(out, proposal.Bytes()); err != nil {
 				return err
 			}
-			return show(cmd, network.asJSON, map[string]any{"file": out, "epoch": proposal.Next.Epoch, "hash": proposal.Hash()},
+			return show(cmd, network.asJSON, map[string]any{"file": out, "epoch": proposal.Epoch, "hash": proposal.Hash()},
 				"%s\nSend %s to the present signers, for `%s approve`.\n", proposal.Describe(), out, cmd.Parent().CommandPath())
 		}),
 	}
@@ -299,9 +335,9 @@ following the chain and know the new rule version.`,
 			if err != nil {
 				return err
 			}
-			height := switches[proposal.Current.Epoch].Height
-			return show(cmd, network.asJSON, map[string]any{"epoch": change.Next.Epoch, "hash": proposal.Hash(), "height": height},
-				"Epoch %d began after block %d. Guard any signer's keys that left until that block is final, and then destroy them.\n", change.Next.Epoch, height)
+			height := switches[proposal.Epoch-1].Height
+			return show(cmd, network.asJSON, map[string]any{"epoch": change.Epoch, "hash": proposal.Hash(), "height": height},
+				"Epoch %d began after block %d. Guard any signer's keys that left until that block is final, and then destroy them.\n", change.Epoch, height)
 		}),
 	}
 	command.Flags().BoolVar(&force, "force", false, "do not ask who is ready; if the new signers never sign, the chain stops for good")
@@ -350,11 +386,11 @@ func tookOffice(ctx context.Context, c *client.Client, proposal *succession.Prop
 // isAmong reports whether one of a chain's switch blocks carries the proposal. It fails if another
 // change began the proposal's epoch, which makes the proposal void.
 func isAmong(proposal *succession.Proposal, switches []ledger.Signed) (bool, error) {
-	if uint64(len(switches)) < proposal.Next.Epoch {
+	if uint64(len(switches)) < proposal.Epoch {
 		return false, nil
 	}
-	if block := switches[proposal.Current.Epoch]; block.Switch.Statement().Hash != proposal.Hash() {
-		return false, fmt.Errorf("another change began epoch %d, in block %d; propose this one again", proposal.Next.Epoch, block.Height)
+	if block := switches[proposal.Epoch-1]; block.Switch.Statement().Hash != proposal.Hash() {
+		return false, fmt.Errorf("another change began epoch %d, in block %d; propose this one again", proposal.Epoch, block.Height)
 	}
 	return true, nil
 }

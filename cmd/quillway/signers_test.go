@@ -37,7 +37,6 @@ func gatewayShowing(t *testing.T, genesis *ledger.Genesis, switches ...ledger.Si
 }
 
 func TestShowGivesTheNewestEpochThatAnyGatewayProves(t *testing.T) {
-	t.Parallel()
 	founders, heirs := ledgertest.NewSigners(0, 10, 10, 10, 10), ledgertest.NewSigners(1, 10, 10, 10, 10)
 	genesis := founders.Genesis()
 	genesis.Opening = ledger.Opening{Accounts: 10, Supply: 1e12}
@@ -45,7 +44,7 @@ func TestShowGivesTheNewestEpochThatAnyGatewayProves(t *testing.T) {
 	settings.MinFee += 7
 	switchSignedBy := func(signers *ledgertest.Signers) ledger.Signed {
 		head := founders.Next(genesis.Tip()).Head
-		head.SetSwitch(signers.Approve(genesis.ChainID(), heirs.Set, &settings))
+		head.SetSwitch(signers.Approve(genesis.ChainID(), 1, heirs.Set, &settings))
 		return signers.Sign(genesis.ChainID(), head)
 	}
 	cutOff := gatewayShowing(t, genesis)
@@ -71,6 +70,8 @@ func TestShowGivesTheNewestEpochThatAnyGatewayProves(t *testing.T) {
 		"forged settings": {[]string{"settings", "show"}, []string{cutOff, liar}, genesis.Settings.Hash().String()},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Setenv("XDG_CACHE_HOME", t.TempDir()) // each is a machine that has seen no switch
+			t.Setenv("HOME", t.TempDir())
 			var out strings.Builder
 			root := newRootCommand()
 			root.SetOut(&out)

@@ -279,12 +279,12 @@ func (f *filling) head(seal *tenure.Seal, history ledger.Hash, change *ledger.Sw
 	head := ledger.Head{Header: ledger.Header{
 		Height: f.height, Parent: f.parent, Turn: f.mandate.Turn, Producer: f.mandate.Producer().Key,
 		TimeMillis: seal.TimeMillis, Count: uint32(len(f.transfers)), History: history,
-		NextSigners: tip.Signers.Hash(), NextSettings: tip.Settings.Hash(),
+		Epoch: tip.NextEpoch(), NextSigners: tip.Signers.Hash(), NextSettings: tip.Settings.Hash(),
 	}}
 	if tip.NeedsMandate(head.Turn) {
 		head.Mandate = f.mandate
 	}
-	if change != nil && change.Next.Epoch == tip.Signers.Epoch+1 {
+	if change != nil && change.Epoch == head.Epoch.Number+1 {
 		head.SetSwitch(change)
 	}
 	head.Extras = head.HashExtras()

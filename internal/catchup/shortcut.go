@@ -109,7 +109,7 @@ func (s *Syncer) skipHeads(ctx context.Context, view *finality.View, snapshot ui
 			return err
 		}
 		heads = append(heads, head)
-		signers, _ = head.SignersAfter(signers)
+		signers, _ = head.SignersAfter(head.Epoch.Number, signers)
 	}
 	// SkipTo needs the peaks of the block's history tree. They are the block's Merkle path in the next block's
 	// history, in reverse order.

@@ -126,18 +126,19 @@ func (o *oldNetwork) grow(height, firstKept uint64) (skipped, kept []*ledger.Sig
 	chainID, lastAnchored := genesis.ChainID(), o.tip.Hash
 	for o.tip.Height < height {
 		head := ledger.Head{Header: o.tip.Header}
+		head.Epoch = o.tip.NextEpoch()
 		head.Height, head.Parent, head.TimeMillis = head.Height+1, o.tip.Hash, head.TimeMillis+genesis.BlockIntervalMillis
 		nodes, _ := tlog.StoredHashes(int64(o.tip.Height), o.tip.Hash[:], o.history) // the log has every node
 		o.history, head.History = append(o.history, nodes...), edge.add(head.Height, o.tip.Hash)
 		if head.Height%blocksPerTenure == 1 {
 			set := o.tip.Signers
-			head.Mandate = &ledger.Mandate{Turn: ledger.Turn{Work: ledger.WorkOf(head.Height)}, Ranking: genesis.Ranking, Epoch: set.Epoch, Signers: set.Hash()}
+			head.Mandate = &ledger.Mandate{Turn: ledger.Turn{Work: ledger.WorkOf(head.Height)}, Ranking: genesis.Ranking, Epoch: head.Epoch.Number, Signers: set.Hash()}
 			head.Mandate.Certificate = o.quorums.certify(chainID, head.Mandate.Statement())
 			head.Turn, head.Producer = head.Mandate.Turn, head.Mandate.Producer().Key
 		}
 		head.Extras = head.HashExtras()
 		if head.Height%blocksPerSwitch == 36*blocksPerTenure {
-			o.signers.SwitchTo(chainID, &head, &ledger.SignerSet{Epoch: o.tip.Signers.Epoch + 1, Signers: o.tip.Signers.Signers})
+			o.signers.SwitchTo(chainID, &head, &ledger.SignerSet{Generation: o.tip.NextEpochNumber() + 1, Signers: o.tip.Signers.Signers})
 		}
 		o.tip = o.tip.After(ledger.Signed{Head: head})
 		anchored := head.Height%(blocksPerTenure/2) == 0

@@ -70,7 +70,7 @@ func newStory(t testing.TB, opening uint64, dev bool, blocks uint64, switches ..
 	for height := uint64(1); height <= blocks; height++ {
 		b, next := draftBlock(t, c, signers, random), signers
 		if len(switches) > 0 && switches[0] == height {
-			switches, next = switches[1:], ledgertest.NewSigners(signers.Set.Epoch+1, 1)
+			switches, next = switches[1:], ledgertest.NewSigners(signers.Set.Generation+1, 1)
 			signers.SwitchTo(s.genesis.ChainID(), &b.Head, next.Set)
 		}
 		require.NoError(t, c.Hold(b, nil))

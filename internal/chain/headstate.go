@@ -23,14 +23,16 @@ type headState struct {
 // A switchBlock keeps its hash because the heads after it cannot be repaired
 // without it, so it must be recognisable without them.
 type switchBlock struct {
-	height uint64
-	hash   ledger.Hash
+	height         uint64
+	hash           ledger.Hash
+	changesSigners bool
 }
 
 // Code implements codec.Value.
 func (s *switchBlock) Code(c *codec.Codec) {
 	c.U64(&s.height)
 	s.hash.Code(c)
+	c.Bool(&s.changesSigners)
 }
 
 // switchesBelow counts the switch blocks below a height, and reports whether it is one itself.
@@ -59,7 +61,7 @@ func (h *headState) after(next ledger.Signed) *headState {
 	after := &headState{tip: h.tip.After(next), switches: h.switches}
 	after.history = h.history.with(after.tip.Hash)
 	if next.Switch != nil {
-		after.switches = append(slices.Clip(h.switches), switchBlock{next.Height, after.tip.Hash})
+		after.switches = append(slices.Clip(h.switches), switchBlock{next.Height, after.tip.Hash, next.ChangesSigners()})
 	}
 	return after
 }

@@ -3,6 +3,7 @@ package chain
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/tallyport/quillway/internal/chain/store"
@@ -147,6 +148,17 @@ func (c *Chain) Switches() []uint64 {
 	return heights
 }
 
+// SignerChanges returns the heights of the switch blocks that changed the signers, rising.
+func (c *Chain) SignerChanges() []uint64 {
+	var heights []uint64
+	for _, s := range c.view.Load().switches {
+		if s.changesSigners {
+			heights = append(heights, s.height)
+		}
+	}
+	return heights
+}
+
 // signerCache keeps the last retired set that was asked for. Callers tend to ask
 // for one many times, and its keys are slow to unpack.
 type signerCache struct {
@@ -162,9 +174,13 @@ func (c *Chain) SignersAt(height uint64) (*ledger.SignerSet, error) {
 	switch {
 	case height > v.tip.Height+1:
 		return nil, ErrNotFound
-	case before == len(v.switches):
+	case !slices.ContainsFunc(v.switches[before:], func(s switchBlock) bool { return s.changesSigners }):
 		return v.tip.Signers, nil
-	case before == 0:
+	}
+	for before > 0 && !v.switches[before-1].changesSigners {
+		before--
+	}
+	if before == 0 {
 		return c.config.Genesis.Signers, nil
 	}
 	cache, switched := &c.signers, v.switches[before-1].height
@@ -175,7 +191,7 @@ func (c *Chain) SignersAt(height uint64) (*ledger.SignerSet, error) {
 		if err != nil {
 			return nil, err
 		}
-		cache.switched, cache.set = switched, signed.Switch.Next
+		cache.switched, cache.set = switched, signed.Switch.Signers
 	}
 	return cache.set, nil
 }

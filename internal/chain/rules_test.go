@@ -18,7 +18,7 @@ func switched(t *testing.T, edit func(*ledger.Settings)) (*chaintest.Story, *led
 	edit(settings)
 	next := ledgertest.NewSigners(1, 1)
 	story.Add(1, func(b *ledger.Block) {
-		b.SetSwitch(story.Signers[0].Approve(story.Genesis.ChainID(), next.Set, settings))
+		b.SetSwitch(story.Signers[0].Approve(story.Genesis.ChainID(), 1, next.Set, settings))
 	})
 	return story, next
 }

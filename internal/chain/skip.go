@@ -32,14 +32,13 @@ func (c *Chain) SkipTo(heads []*ledger.Signed, peaks []ledger.Hash) error {
 		return ErrStale
 	}
 	h := &headState{tip: from.tip, switches: slices.Clip(from.switches)}
-	var epoch uint64 // of the set that signed the last
 	for _, head := range heads {
 		if err := checkSkip(h.tip, head); err != nil {
 			return invalid(head.Height, err)
 		}
-		epoch, h.tip = h.tip.Signers.Epoch, h.tip.After(*head)
+		h.tip = h.tip.After(*head)
 		if head.Switch != nil {
-			h.switches = append(h.switches, switchBlock{head.Height, h.tip.Hash})
+			h.switches = append(h.switches, switchBlock{head.Height, h.tip.Hash, head.ChangesSigners()})
 		}
 	}
 	height := h.tip.Height
@@ -50,7 +49,7 @@ func (c *Chain) SkipTo(heads []*ledger.Signed, peaks []ledger.Hash) error {
 	h.history = h.history.with(h.tip.Hash)
 	if h.tip.Mandate == nil {
 		// A placeholder with enough to check the next heads by, until one of them carries a real mandate.
-		h.tip.Tenure = &ledger.Mandate{Turn: h.tip.Turn, Ranking: ledger.Ranking{{Key: h.tip.Producer}}, Epoch: epoch}
+		h.tip.Tenure = &ledger.Mandate{Turn: h.tip.Turn, Ranking: ledger.Ranking{{Key: h.tip.Producer}}, Epoch: h.tip.Epoch.Number}
 	}
 	if err := c.writeHeads(heads); err != nil {
 		return err
@@ -62,11 +61,12 @@ func (c *Chain) SkipTo(heads []*ledger.Signed, peaks []ledger.Hash) error {
 // checkSkip checks a head some way above a tip, with no switch block between the two.
 func checkSkip(tip *ledger.Tip, head *ledger.Signed) error {
 	chainID, after := tip.Genesis.ChainID(), tip.After(*head)
-	if head.Height <= tip.Height || head.NextSigners != after.Signers.Hash() || head.NextSettings != after.Settings.Hash() {
+	_, belongs := head.SignersAfter(tip.NextEpochNumber(), tip.Signers)
+	if head.Height <= tip.Height || head.Epoch != tip.NextEpoch() || !belongs {
 		return errors.New("it is out of order, or a switch before it is missing")
 	}
 	if head.Switch != nil {
-		if err := head.Switch.Verify(chainID, tip.Signers); err != nil {
+		if err := head.Switch.Verify(chainID, head.Epoch.Number, tip.Signers); err != nil {
 			return err
 		}
 	}

@@ -45,16 +45,16 @@ func (r *rules) followCheckpoint() bool {
 		return false
 	}
 	validAnchors := make([]validAnchor, len(saved.validAnchors))
-	settings, switches := &r.genesis.Settings, r.chain.Switches()
+	settings, epoch, switches := &r.genesis.Settings, uint64(0), r.chain.Switches()
 	for i, valid := range saved.validAnchors {
 		if _, switched := slices.BinarySearch(switches, valid.height); switched { // every switch block has a valid anchor
 			signed, err := r.chain.Signed(valid.height)
 			if err != nil {
 				return false
 			}
-			settings = signed.Switch.Settings
+			settings, epoch = signed.Switch.Settings, signed.Switch.Epoch
 		}
-		valid.signers, valid.settings = r.signersAt(valid.height+1), settings
+		valid.signers, valid.settings, valid.epoch = r.signersAt(valid.height+1), settings, epoch
 		if valid.signers == nil {
 			return false
 		}

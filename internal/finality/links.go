@@ -157,7 +157,7 @@ func (tr *Tracker) linksOf(block *base.Block, final []validAnchor) (links []Link
 		if err != nil || link.Head.Hash() != a.Hash {
 			continue
 		}
-		_, belongs := link.Head.SignersAfter(last.signers)
+		_, belongs := link.Head.SignersAfter(last.epoch, last.signers)
 		if valid || !belongs {
 			link.BaseHeight, link.Index = block.Height, uint32(index)
 			links = append(links, *link)

@@ -251,7 +251,7 @@ func (r *rules) tryAwaited(in *input) bool {
 func (r *rules) ruleOnRival(check *ancestryCheck, finding finding, shared uint64) bool {
 	last, belongs := heightOf(r.validAnchors), false
 	if check.head != nil {
-		_, belongs = check.head.SignersAfter(r.signersAfter(r.validAnchors))
+		_, belongs = r.asValid(check.head)
 	}
 	// A block that was shown as final stays, even if a reorg has taken its anchor away.
 	valid := belongs && (finding == forksAboveFinal || last >= r.finalHeight())
@@ -303,13 +303,13 @@ func (r *rules) asValid(head *ledger.Head) (validAnchor, bool) {
 	last := lastOf(r.genesis, r.validAnchors)
 	valid := validAnchor{
 		height: head.Height, hash: head.Hash(), timeMillis: head.TimeMillis,
-		baseHeight: r.next.baseHeight, index: r.next.index, settings: last.settings,
+		baseHeight: r.next.baseHeight, index: r.next.index, settings: last.settings, epoch: head.NextEpochNumber(),
 	}
 	if head.Switch != nil {
 		valid.settings = head.Switch.Settings
 	}
 	var belongs bool
-	valid.signers, belongs = head.SignersAfter(last.signers)
+	valid.signers, belongs = head.SignersAfter(last.epoch, last.signers)
 	return valid, belongs
 }
 

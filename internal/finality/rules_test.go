@@ -359,7 +359,7 @@ func TestFalseHeadsMisleadNoAncestryCheck(t *testing.T) {
 	w.mine(w.honest.Anchor(3), w.honest.Anchor(4))
 	n := w.newNode(0)
 	heads := w.honest.Heads()
-	heads[2].Switch = &ledger.Switch{Next: ledgertest.NewSigners(7, 1).Set, Settings: ledgertest.Settings()}
+	heads[2].Switch = &ledger.Switch{Epoch: 1, Signers: ledgertest.NewSigners(7, 1).Set, Settings: ledgertest.Settings()}
 	require.Zero(t, n.update(input{heads: heads}).Goal)
 	require.Zero(t, n.show(w.honest.Branch(1).Grow(4)).Goal)
 	require.EqualValues(t, 4, n.show(w.honest).Goal)

@@ -100,7 +100,7 @@ func (r *rules) retrace(height uint64) {
 //
 // The links are unchecked, so this is only a cache: judge uses an entry only if it names the set in force.
 func (r *rules) certifyTogether(links []Link) map[anchorPosition]ledger.Hash {
-	certified, signers := map[anchorPosition]ledger.Hash{}, r.signersAfter(r.validAnchors)
+	certified, signers, epoch := map[anchorPosition]ledger.Hash{}, r.signersAfter(r.validAnchors), lastOf(r.genesis, r.validAnchors).epoch
 	var places []anchorPosition
 	var anchors []ledger.Anchor
 	flush := func() bool {
@@ -115,7 +115,7 @@ func (r *rules) certifyTogether(links []Link) map[anchorPosition]ledger.Hash {
 	}
 	for i := range links {
 		at := anchorPosition{links[i].BaseHeight, int(links[i].Index)}
-		next, belongs := links[i].Head.SignersAfter(signers)
+		next, belongs := links[i].Head.SignersAfter(epoch, signers)
 		if !belongs || at.baseHeight < r.next.baseHeight || !r.isDeep(at.baseHeight) {
 			continue
 		}
@@ -127,7 +127,7 @@ func (r *rules) certifyTogether(links []Link) map[anchorPosition]ledger.Hash {
 		if next != signers && !flush() {
 			return certified
 		}
-		signers = next
+		signers, epoch = next, links[i].Head.NextEpochNumber()
 	}
 	flush()
 	return certified
@@ -146,9 +146,9 @@ func (v *View) Shortcut(from uint64) (blocks []Block) {
 	for i := firstCovering(skipped, from+1); i < len(skipped); i++ {
 		var epoch uint64
 		if i > 0 {
-			epoch = skipped[i-1].signers.Epoch
+			epoch = skipped[i-1].epoch
 		}
-		if valid := skipped[i]; valid.signers.Epoch != epoch || valid.height == v.Skipped {
+		if valid := skipped[i]; valid.epoch != epoch || valid.height == v.Skipped {
 			blocks = append(blocks, Block{valid.height, valid.hash})
 		}
 	}

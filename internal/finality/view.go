@@ -136,6 +136,7 @@ type validAnchor struct {
 	index      int               // among that block's anchors
 	signers    *ledger.SignerSet // in force after the anchored block
 	settings   *ledger.Settings  // likewise
+	epoch      uint64            // likewise
 }
 
 // heightOf returns the height of the last anchor, or 0.

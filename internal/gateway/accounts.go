@@ -14,6 +14,7 @@ import (
 
 type accountInput struct {
 	SeenParam
+	KnownSignersParam
 	Address string `path:"address" doc:"Bech32m, or 64 hex digits."`
 	Proof   bool   `query:"proof" doc:"Add a proof that can be checked offline."`
 }
@@ -32,7 +33,7 @@ func (req *request) account(in *accountInput) (reply api.Account, err error) {
 	account, height := req.chain.Account(key)
 	reply = api.Account{Balance: account.Balance, Nonce: account.Nonce, Height: height}
 	if in.Proof {
-		if proven, err := req.proveAccount(key); err == nil {
+		if proven, err := req.proveAccount(key, in.KnownSigners); err == nil {
 			reply = proven
 		} else if !errors.Is(err, accounts.ErrUnknownAccount) {
 			return reply, err
@@ -44,16 +45,17 @@ func (req *request) account(in *accountInput) (reply api.Account, err error) {
 	return reply, nil
 }
 
-func (req *request) proveAccount(key ledger.Key) (reply api.Account, err error) {
+func (req *request) proveAccount(key ledger.Key, known string) (reply api.Account, err error) {
 	path, signed, err := req.chain.ProveAccount(key)
 	if err != nil {
 		return reply, err
 	}
 	proof := ledger.BalanceProof{Account: *path, Header: signed.Header, Certificate: signed.Certificate}
-	proof.Switches, err = req.switchesBelow(signed.Height)
+	l, err := req.lineage()
 	if err != nil {
 		return reply, err
 	}
+	proof.Switches = l.switchesFor(signed.Height, known).Below(signed.Height + 1)
 	reply.Height, reply.Proof = signed.Height, hex.EncodeToString(proof.Bytes())
 	reply.Balance, reply.Nonce, err = path.Check(signed.StateRoot, key)
 	return reply, err

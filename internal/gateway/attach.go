@@ -18,15 +18,16 @@ import (
 // Only blocks that are in memory are proven this way, so a sender cannot choose the cost by sending old transfers
 // again. A proof that cannot be made, or that the client has no room for, is left out and never fails the reply.
 type ProofParams struct {
+	KnownSignersParam
 	Proof bool `query:"proof" doc:"Add the proof of what is confirmed. It is left out for a transfer that was confirmed long ago."`
 }
 
 // attachedReceipt returns a transfer's receipt in hex, or nothing.
-func (req *request) attachedReceipt(l *lookup, v verdict) string {
+func (req *request) attachedReceipt(l *lookup, v verdict, known string) string {
 	if l.entry == nil || v.state.block(v.Height) == nil {
 		return ""
 	}
-	receipt, err := req.buildReceipt(v.state, l.entry)
+	receipt, err := req.buildReceipt(v.state, l.entry, known)
 	if err != nil {
 		return ""
 	}
@@ -34,8 +35,8 @@ func (req *request) attachedReceipt(l *lookup, v verdict) string {
 }
 
 // attachedBundle returns the bundle of a batch's confirmed transfers in hex, or nothing.
-func (req *request) attachedBundle(g goal, lookups []*lookup, results []api.Result) string {
-	b := bundler{request: req, state: req.now(), in: &bundleInput{Status: cmp.Or(g.status, api.Confirmed)}}
+func (req *request) attachedBundle(s submission, lookups []*lookup, results []api.Result) string {
+	b := bundler{request: req, state: req.now(), in: &bundleInput{KnownSignersParam: KnownSignersParam{s.knownSigners}, Status: cmp.Or(s.goal.status, api.Confirmed)}}
 	var entries []*entry
 	for i, l := range lookups {
 		if height := results[i].Height; height <= b.state.shownHeight() && b.state.block(height) != nil {
@@ -52,7 +53,7 @@ func (req *request) attachedBundle(g goal, lookups []*lookup, results []api.Resu
 		}
 		b.open, b.height = append(b.open, ledger.Placed{Position: uint32(e.place.Position()), Transfer: e.transfer}), e.place.Height()
 	}
-	if len(entries) == 0 || b.finish() != nil {
+	if len(entries) == 0 || b.closeBlock() != nil {
 		return ""
 	}
 	return req.attach(&b.bundle)

@@ -25,7 +25,7 @@ func (req *request) status(*SeenParam) (api.Status, error) {
 		ChainID: req.chainID.String(), Height: s.tip.Height, Hash: s.tip.Hash.String(), TimeMs: s.tip.TimeMillis,
 		AnchoredHeight: max(s.view.AnchoredHeight, s.finalHeight()), FinalHeight: s.finalHeight(), Base: describeBaseTip(s.view.Fork.Tip()),
 		Version: req.config.Version, RuleVersion: s.tip.Settings.RuleVersion, NewestRuleVersion: req.chain.NewestRules(),
-		SignerEpoch: s.tip.Signers.Epoch, Halted: s.view.Halted, CutOff: s.cutOff, Alarms: []api.Alarm{}, Devnet: req.config.Extra != nil,
+		SignerEpoch: s.tip.NextEpochNumber(), Halted: s.view.Halted, CutOff: s.cutOff, Alarms: []api.Alarm{}, Devnet: req.config.Extra != nil,
 	}
 	mandate := req.node.State().Mandate
 	if mandate == nil || s.tip.Turn.After(mandate.Turn) {
@@ -48,6 +48,8 @@ func (req *request) status(*SeenParam) (api.Status, error) {
 
 type blockInput struct {
 	SeenParam
+	KnownSignersParam
+	Proof     bool   `query:"proof" doc:"Add a proof of the header."`
 	Height    uint64 `path:"height"`
 	Transfers bool   `query:"transfers" doc:"Add the block's transfers."`
 }
@@ -61,8 +63,15 @@ func (req *request) block(parameter string, query url.Values) front.Result {
 	if err != nil {
 		return req.refuse(err)
 	}
+	withProof, err := parseFlag(query, "proof")
+	if err != nil {
+		return req.refuse(err)
+	}
 	return req.inSlot(front.Reads, func() front.Result {
 		s, described, err := req.shownBlock(height)
+		if err == nil && withProof {
+			described.Proof, err = req.proveHeader(s, height, knownSigners(query))
+		}
 		if err != nil || !withTransfers {
 			return req.reply(described, err)
 		}

@@ -45,7 +45,7 @@ func TestAFalseMandateConvictsTheSetThatSignedIt(t *testing.T) {
 	w := newWorld(t)
 	w.seal()
 	w.switchSigners()
-	lie := ledger.Mandate{Turn: w.miner.Tip().Turn(), Ranking: ledger.Ranking{{Key: key(9)}}, Epoch: w.signers.Set.Epoch, Signers: w.signers.Set.Hash()}
+	lie := ledger.Mandate{Turn: w.miner.Tip().Turn(), Ranking: ledger.Ranking{{Key: key(9)}}, Epoch: w.signers.Set.Generation, Signers: w.signers.Set.Hash()}
 	lie.Certificate = w.signers.Certify(w.genesis.ChainID(), lie.Statement())
 	s := w.openOn(vfs.NewMem(), func(g *Gateway) { g.node.(*parts).lies = []ledger.Mandate{lie} })
 

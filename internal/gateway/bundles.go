@@ -24,6 +24,7 @@ const (
 
 type bundleInput struct {
 	SeenParam
+	KnownSignersParam
 	Address    string `path:"address" doc:"Bech32m, or 64 hex digits."`
 	FromHeight uint64 `query:"from_height" maximum:"1000000000000" doc:"The block to start in."`
 	FromIndex  int    `query:"from_index" minimum:"0" maximum:"16777215" doc:"The position in that block to start at."`
@@ -105,16 +106,7 @@ func (b *bundler) fill(end chain.Place) error {
 		}
 		b.yield()
 	}
-	return b.finish()
-}
-
-// finish closes the last block, and adds what all the blocks share.
-func (b *bundler) finish() error {
-	err := b.closeBlock()
-	if n := len(b.bundle.Blocks); err == nil && n > 0 {
-		b.bundle.Switches, err = b.switchesBelow(b.bundle.Blocks[n-1].Top())
-	}
-	return err
+	return b.closeBlock()
 }
 
 // stride adds a page of the account's history.
@@ -160,6 +152,11 @@ func (b *bundler) closeBlock() error {
 	if cover, ok := b.state.view.Cover(height); ok && b.in.Status != api.Confirmed {
 		block.Settlement, err = b.settlement(b.state, height, cover)
 	}
+	if err != nil {
+		return err
+	}
+	// Tops never fall, so the last block's switches are those of all.
+	block.Retirement, b.bundle.Switches, err = b.attest(b.state, block.Top(), b.in.KnownSigners)
 	b.bundle.Blocks, b.open = append(b.bundle.Blocks, block), nil
 	return err
 }

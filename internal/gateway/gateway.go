@@ -15,6 +15,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -79,10 +80,14 @@ type Gateway struct {
 	gatherer  gatherer
 	suspects  suspects
 
-	state     atomic.Pointer[state]
-	indexed   atomic.Pointer[chan struct{}] // closed when the index next grows
-	pageRoots pageRootCache
-	stopped   chan struct{}
+	state        atomic.Pointer[state]
+	indexed      atomic.Pointer[chan struct{}] // closed when the index next grows
+	pageRoots    pageRootCache
+	historyPaths historyPathCache
+	stopped      chan struct{}
+
+	lastLineage    atomic.Pointer[lineage]
+	readingLineage sync.Mutex
 }
 
 // New opens the index. Run closes it.

@@ -156,8 +156,8 @@ func TestAClientCanFollowBlocksAndSignersFromTheGenesis(t *testing.T) {
 	s.signers.SwitchTo(s.genesis.ChainID(), &head, ledgertest.NewSigners(1, 1, 1).Set)
 	offer := api.SwitchRequest{Switch: raw(head.Switch)}
 	require.EqualValues(t, 1, as[api.SwitchReply](s.post("/v1/signers/switch", offer)).Epoch)
-	require.Equal(t, head.NextSigners, s.offered.Load().Next.Hash())
-	head.Switch.Next.Signers[0].Weight++
+	require.Equal(t, head.NextSigners, s.offered.Load().Signers.Hash())
+	head.Switch.Signers.Signers[0].Weight++
 	require.Equal(t, api.CodeBadSignature, s.post("/v1/signers/switch", api.SwitchRequest{Switch: raw(head.Switch)}).Code)
 	s.switchSigners()
 	s.seal()
@@ -184,10 +184,10 @@ func TestAClientCanFollowBlocksAndSignersFromTheGenesis(t *testing.T) {
 	signers := as[api.Signers](s.get("/v1/signers"))
 	switches := make([]ledger.Signed, 1)
 	require.NoError(t, codec.Decode(unhex(t, signers.Switches[0].Signed), &switches[0]))
-	lineage, err := ledger.FollowSwitches(s.genesis, switches)
+	followed, err := ledger.NewVerifier(s.genesis).Follow(switches)
 	require.NoError(t, err)
-	require.Equal(t, lineage.At(4).Hash().String(), signers.Hash)
-	require.Equal(t, lineage.At(2).Hash().String(), as[api.Signers](s.get("/v1/signers?height=2")).Hash)
+	require.Equal(t, followed.Signers.Hash().String(), signers.Hash)
+	require.Equal(t, s.genesis.Signers.Hash().String(), as[api.Signers](s.get("/v1/signers?height=2")).Hash)
 }
 
 func TestHistoryCanBeAskedForByTimeAndByHeight(t *testing.T) {

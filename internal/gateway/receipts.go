@@ -15,15 +15,22 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-func (req *request) receipt(id string, query url.Values) front.Result {
-	return req.lookUp(id, query, func(l *lookup, v verdict) (any, error) { return req.receiptOf(l, v) })
+type receiptInput struct {
+	SeenParam
+	WaitParams
+	KnownSignersParam
+	ID string `path:"id" doc:"In hex."`
 }
 
-func (req *request) receiptOf(l *lookup, v verdict) (reply api.Receipt, err error) {
+func (req *request) receipt(id string, query url.Values) front.Result {
+	return req.lookUp(id, query, func(l *lookup, v verdict) (any, error) { return req.receiptOf(l, v, knownSigners(query)) })
+}
+
+func (req *request) receiptOf(l *lookup, v verdict, known string) (reply api.Receipt, err error) {
 	if l.entry == nil {
 		return reply, notFound("the transfer is %s, and only a confirmed one has a receipt; wait=confirmed waits for that", v.Status)
 	}
-	r, err := req.buildReceipt(v.state, l.entry)
+	r, err := req.buildReceipt(v.state, l.entry, known)
 	if err != nil {
 		return reply, err
 	}
@@ -37,7 +44,7 @@ func (req *request) receiptOf(l *lookup, v verdict) (reply api.Receipt, err erro
 	}, nil
 }
 
-func (req *request) buildReceipt(s *state, e *entry) (*ledger.Receipt, error) {
+func (req *request) buildReceipt(s *state, e *entry, known string) (*ledger.Receipt, error) {
 	height := e.place.Height()
 	signed, err := req.signed(height)
 	if err != nil {
@@ -56,7 +63,7 @@ func (req *request) buildReceipt(s *state, e *entry) (*ledger.Receipt, error) {
 		}
 		top = cover.Height
 	}
-	r.Switches, err = req.switchesBelow(top)
+	r.Retirement, r.Switches, err = req.attest(s, top, known)
 	return r, err
 }
 
@@ -68,7 +75,7 @@ func (req *request) settlement(s *state, height uint64, cover finality.Cover) (*
 			return nil, err
 		}
 		settlement.Anchored = &anchored.Header
-		settlement.HistoryPath, err = req.proveHistory(height, cover.Height)
+		settlement.HistoryPath, err = req.historyPath(height, cover.Height)
 		if err != nil {
 			return nil, err
 		}
@@ -83,6 +90,28 @@ func (req *request) settlement(s *state, height uint64, cover finality.Cover) (*
 	return settlement, nil
 }
 
+// A cachedPath leads from a block to the history root in a later header. It takes up to two thousand hashes to make.
+type cachedPath struct {
+	height, inHeaderAt uint64
+	path               []ledger.Hash
+}
+
+// historyPathCache has one slot for each height modulo its length.
+type historyPathCache [1024]atomic.Pointer[cachedPath]
+
+func (req *request) historyPath(height, inHeaderAt uint64) ([]ledger.Hash, error) {
+	slot := &req.historyPaths[height%uint64(len(req.historyPaths))]
+	if p := slot.Load(); p != nil && p.height == height && p.inHeaderAt == inHeaderAt {
+		return p.path, nil
+	}
+	path, err := req.proveHistory(height, inHeaderAt)
+	if err == nil {
+		slot.Store(&cachedPath{height, inHeaderAt, path})
+	}
+	return path, err
+}
+
+// switchesBelow returns every switch block below a height, those of settings too.
 func (g *Gateway) switchesBelow(height uint64) (switches []ledger.Signed, err error) {
 	for _, at := range g.chain.Switches() {
 		if at >= height {

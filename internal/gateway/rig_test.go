@@ -91,7 +91,7 @@ func (w *world) draft(transfers ...ledger.Transfer) *ledger.Block {
 	b := w.signers.Next(tip, transfers...)
 	b.Turn, b.Mandate = w.miner.Tip().Turn(), nil
 	if tip.NeedsMandate(b.Turn) {
-		b.Mandate = &ledger.Mandate{Turn: b.Turn, Ranking: w.genesis.Ranking, Epoch: tip.Signers.Epoch, Signers: tip.Signers.Hash()}
+		b.Mandate = &ledger.Mandate{Turn: b.Turn, Ranking: w.genesis.Ranking, Epoch: tip.NextEpochNumber(), Signers: tip.Signers.Hash()}
 		b.Mandate.Certificate = w.signers.Certify(w.genesis.ChainID(), b.Mandate.Statement())
 	}
 	root, err := draft.Finish(b.Producer)
@@ -111,7 +111,7 @@ func (w *world) commit(b *ledger.Block) {
 func (w *world) seal(transfers ...ledger.Transfer) { w.commit(w.draft(transfers...)) }
 
 func (w *world) switchSigners() {
-	b, next := w.draft(), ledgertest.NewSigners(w.signers.Set.Epoch+1, 1, 1)
+	b, next := w.draft(), ledgertest.NewSigners(w.signers.Set.Generation+1, 1, 1)
 	w.signers.SwitchTo(w.genesis.ChainID(), &b.Head, next.Set)
 	w.commit(b)
 	w.signers = next

@@ -75,7 +75,7 @@ func (g *Gateway) routes() *http.ServeMux {
 	own[submitInput, api.Result](r, "POST /v1/transfers", "submit", "Submit a transfer. Sending it again, anywhere, is always safe.", (*request).submit)
 	own[batchInput, api.BatchReply](r, "POST /v1/transfers/batch", "submitBatch", "Submit up to 8,192 transfers.", (*request).submitBatch)
 	own[transferInput, api.Transfer](r, "GET /v1/transfers/{id}", "getTransfer", "A transfer and its status.", (*request).transfer)
-	own[transferInput, api.Receipt](r, "GET /v1/transfers/{id}/receipt", "getReceipt", "A proof of a transfer that can be checked offline.", (*request).receipt)
+	own[receiptInput, api.Receipt](r, "GET /v1/transfers/{id}/receipt", "getReceipt", "A proof of a transfer that can be checked offline.", (*request).receipt)
 	route(r, accountRoute, "getAccount", "A balance and nonce. An unknown account has zeros.", (*request).account)
 	route(r, "GET /v1/accounts/{address}/transfers", "getHistory", "What an account sent and received.", (*request).accountHistory)
 	route(r, "GET /v1/accounts/{address}/receipts", "listReceipts", "The receipts of an account's transfers, thousands at a time, from a place in the chain on.", (*request).bundle)

@@ -1,36 +1,55 @@
 package gateway
 
 import (
+	"slices"
+
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/ledger"
 )
 
 type settingsInput struct {
 	SeenParam
+	KnownSignersParam
+	Proof  bool   `query:"proof" doc:"Add a proof of the header before height, which names the settings by their hash."`
 	Height uint64 `query:"height" minimum:"1" doc:"Give the settings in force at this height, in place of those of the next block."`
 }
 
-func (req *request) settings(in *settingsInput) (api.Settings, error) {
+func (req *request) settings(in *settingsInput) (reply api.Settings, err error) {
 	height, err := req.heightOrNext(in.Height)
 	if err != nil {
-		return api.Settings{}, err
+		return reply, err
 	}
-	switches, err := req.switchesBelow(height)
+	settings, since, err := req.settingsAt(height)
 	if err != nil {
-		return api.Settings{}, err
+		return reply, err
 	}
-	settings, since := &req.config.Genesis.Settings, uint64(1)
-	for _, block := range switches {
-		if block.NextSettings != settings.Hash() {
-			settings, since = block.Switch.Settings, block.Height+1
-		}
-	}
-	return api.Settings{
-		Hash: settings.Hash().String(), Height: height, SinceHeight: since,
+	reply = api.Settings{
+		Hash: settings.Hash().String(), Raw: raw(settings), Height: height, SinceHeight: since,
 		RuleVersion: settings.RuleVersion, MaxBlockBytes: settings.MaxBlockBytes, MinFee: settings.MinFee, Reserve: settings.Reserve,
 		PromisedRate: settings.PromisedRate, NetworkAccount: ledger.NetworkAccount.String(),
-		Standing: describeMembers(settings.Standing), Gateways: describeMembers(settings.Gateways), Switches: describeSwitches(switches),
-	}, nil
+		Standing: describeMembers(settings.Standing), Gateways: describeMembers(settings.Gateways),
+	}
+	if in.Proof {
+		reply.Proof, err = req.proveHeader(req.now(), height-1, in.KnownSigners)
+	}
+	return reply, err
+}
+
+// settingsAt returns the settings in force at a height, and the height since which they have been.
+func (g *Gateway) settingsAt(height uint64) (*ledger.Settings, uint64, error) {
+	for _, at := range slices.Backward(g.chain.Switches()) {
+		if at >= height {
+			continue
+		}
+		block, err := g.chain.Signed(at)
+		if err != nil {
+			return nil, 0, err
+		}
+		if block.NextSettings != block.Epoch.Settings {
+			return block.Switch.Settings, at + 1, nil
+		}
+	}
+	return &g.config.Genesis.Settings, 1, nil
 }
 
 // heightOrNext returns a height whose signers and settings are known. Zero asks for the next.
@@ -60,7 +79,7 @@ func describeMembers(members ledger.Members) []api.Member {
 func describeSwitches(switches []ledger.Signed) []api.Switch {
 	described := make([]api.Switch, len(switches))
 	for i, block := range switches {
-		described[i] = api.Switch{Height: block.Height, Epoch: block.Switch.Next.Epoch, Signed: raw(&block)}
+		described[i] = api.Switch{Height: block.Height, Epoch: block.Switch.Epoch, ChangesSigners: block.ChangesSigners(), Signed: raw(&block)}
 	}
 	return described
 }

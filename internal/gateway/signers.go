@@ -24,7 +24,7 @@ func (req *request) signers(in *signersInput) (reply api.Signers, err error) {
 	if err != nil {
 		return reply, err
 	}
-	reply = api.Signers{Epoch: set.Epoch, Hash: set.Hash().String(), TotalWeight: set.Total()}
+	reply = api.Signers{Generation: set.Generation, Hash: set.Hash().String(), TotalWeight: set.Total()}
 	for i, signer := range set.Signers {
 		reply.Signers = append(reply.Signers, api.Signer{
 			Index: i, Name: signer.Name, Key: signer.Key.String(), VoteKey: hex.EncodeToString(signer.VoteKey[:]),
@@ -32,7 +32,7 @@ func (req *request) signers(in *signersInput) (reply api.Signers, err error) {
 		})
 	}
 	switches, err := req.switchesBelow(height)
-	reply.Switches = describeSwitches(switches)
+	reply.Epoch, reply.Switches = uint64(len(switches)), describeSwitches(switches)
 	return reply, err
 }
 
@@ -51,17 +51,17 @@ func (req *request) offerSwitch(in *switchInput) (reply api.SwitchReply, err err
 		return reply, malformed("the switch: %v", err)
 	}
 	s, err := req.blocks()
-	reply.Epoch = offered.Next.Epoch
+	reply.Epoch = offered.Epoch
 	switch {
 	case err != nil:
 		return reply, err
 	case s.view.Halted:
 		return reply, errHalted
-	case offered.Next.Hash() == s.tip.NextSigners && offered.Settings.Hash() == s.tip.NextSettings:
+	case s.tip.TookEffect(offered):
 		return reply, nil
 	}
-	if err := offered.Verify(req.chainID, s.tip.Signers); err != nil {
-		return reply, api.NewProblem(api.CodeBadSignature, fmt.Sprintf("signer set %d cannot take this switch: %v", s.tip.Signers.Epoch, err))
+	if err := offered.Verify(req.chainID, s.tip.NextEpochNumber(), s.tip.Signers); err != nil {
+		return reply, api.NewProblem(api.CodeBadSignature, fmt.Sprintf("epoch %d cannot take this switch: %v", s.tip.NextEpochNumber(), err))
 	}
 	return reply, req.node.OfferSwitch(offered)
 }
@@ -92,8 +92,8 @@ func (g *Gateway) describeFalseMandate(mandate *ledger.Mandate) api.Evidence {
 	if block := g.node.Base().Lookup(mandate.Turn.Base); block != nil {
 		e.Hashes = append(e.Hashes, block.Ranking.WithStanding(g.chain.Tip().Settings.Standing, block.Height).Hash().String())
 	}
-	// The set of each epoch signs from the block after the switch that named it.
-	for _, switched := range append([]uint64{0}, g.chain.Switches()...) {
+	// Each set signs from the block after the switch that named it.
+	for _, switched := range append([]uint64{0}, g.chain.SignerChanges()...) {
 		if set, err := g.chain.SignersAt(switched + 1); err == nil && set.Hash() == mandate.Signers {
 			for i, signer := range set.Signers {
 				if mandate.Certificate.Signers.Has(i) {

@@ -23,9 +23,10 @@ type submitInput struct {
 // A submission is what a POST of transfers waits for, and how it is answered.
 type submission struct {
 	goal
-	proof  bool
-	accept func(*request) ([]*lookup, error)
-	answer func(*request, submission, []*lookup) (any, error)
+	proof        bool
+	knownSigners string
+	accept       func(*request) ([]*lookup, error)
+	answer       func(*request, submission, []*lookup) (any, error)
 }
 
 func (req *request) submit(_ string, query url.Values) front.Result {
@@ -38,6 +39,7 @@ func (req *request) submitAs(s submission, query url.Values, lone []byte) front.
 	var err error
 	s.goal, err = parseGoal(query)
 	if err == nil {
+		s.knownSigners = knownSigners(query)
 		s.proof, err = parseFlag(query, "proof")
 	}
 	if err != nil {
@@ -157,7 +159,7 @@ func (req *request) answerOne(s submission, lookups []*lookup) (any, error) {
 		return nil, refusal
 	}
 	if s.proof {
-		v.Receipt = req.attachedReceipt(lookups[0], v)
+		v.Receipt = req.attachedReceipt(lookups[0], v, s.knownSigners)
 	}
 	return &v.Result, nil
 }
@@ -191,7 +193,7 @@ func (req *request) submitBatch(_ string, query url.Values) front.Result {
 func (req *request) answerBatch(s submission, lookups []*lookup) (any, error) {
 	reply := api.BatchReply{Results: req.results(lookups)}
 	if s.proof {
-		reply.Bundle = req.attachedBundle(s.goal, lookups, reply.Results)
+		reply.Bundle = req.attachedBundle(s, lookups, reply.Results)
 	}
 	return reply, nil
 }

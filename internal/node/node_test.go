@@ -96,10 +96,10 @@ func TestTheSameProducerGoesOnAfterASwitchOfSigners(t *testing.T) {
 		c := newCluster(t, 1, 1)
 		c.start()
 		c.confirm(0)
-		next := &ledger.SignerSet{Epoch: 1, Signers: c.keys.Set.Signers[1:]}
-		require.Error(t, c.gateway.OfferSwitch(c.keys.Approve(c.genesis.ChainID(), next, &c.genesis.Settings, 1)))
-		require.NoError(t, c.gateway.OfferSwitch(c.keys.Approve(c.genesis.ChainID(), next, &c.genesis.Settings)))
-		c.until("the set has changed", func() bool { return c.gateway.Chain().Tip().Signers.Epoch == 1 })
+		next := &ledger.SignerSet{Generation: 1, Signers: c.keys.Set.Signers[1:]}
+		require.Error(t, c.gateway.OfferSwitch(c.keys.Approve(c.genesis.ChainID(), 1, next, &c.genesis.Settings, 1)))
+		require.NoError(t, c.gateway.OfferSwitch(c.keys.Approve(c.genesis.ChainID(), 1, next, &c.genesis.Settings)))
+		c.until("the set has changed", func() bool { return c.gateway.Chain().Tip().NextEpochNumber() == 1 })
 		c.signers[0].stop()
 		c.confirm(1)
 	})
@@ -171,7 +171,7 @@ func FuzzFrames(f *testing.F) {
 	} {
 		f.Add(tenure.Encode(message))
 	}
-	f.Add(codec.Append([]byte{frameSwitch}, &ledger.Switch{Next: &ledger.SignerSet{Epoch: 1}, Settings: new(ledger.Settings)}))
+	f.Add(codec.Append([]byte{frameSwitch}, &ledger.Switch{Epoch: 1, Signers: &ledger.SignerSet{Generation: 1}, Settings: new(ledger.Settings)}))
 	f.Add(codec.Append([]byte{frameProgress}, &blocks.Progress{Checked: 1<<32 - 1}))
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		if len(frame) == 0 {

@@ -307,7 +307,7 @@ func TestASwitchThatAQuorumDidNotApproveIsRefused(t *testing.T) {
 		c := newCluster(t, 1, 1)
 		c.start()
 		c.confirm(0)
-		forged := c.keys.Approve(c.genesis.ChainID(), ledgertest.NewSigners(1, 1).Set, &c.genesis.Settings, 0)
+		forged := c.keys.Approve(c.genesis.ChainID(), 1, ledgertest.NewSigners(1, 1).Set, &c.genesis.Settings, 0)
 		for _, h := range c.hosts() {
 			require.Error(t, h.OfferSwitch(forged))
 			require.Nil(t, h.change.Load())

@@ -13,21 +13,21 @@ import (
 // until one includes it. Signers get it too, and end the turn of a producer that leaves it out.
 func (n *Node) OfferSwitch(change *ledger.Switch) error {
 	tip := n.chain.Tip()
-	if change.Next.Hash() == tip.NextSigners && change.Settings.Hash() == tip.NextSettings {
+	if tip.TookEffect(change) {
 		return nil
 	}
-	if err := change.Verify(tip.Genesis.ChainID(), tip.Signers); err != nil {
+	if err := change.Verify(tip.Genesis.ChainID(), tip.NextEpochNumber(), tip.Signers); err != nil {
 		return err
 	}
 	n.change.Store(change)
 	n.passOnSwitch()
-	n.inbox.post(tenure.Approved{Epoch: change.Next.Epoch})
+	n.inbox.post(tenure.Approved{Epoch: change.Epoch})
 	return nil
 }
 
 func (n *Node) passOnSwitch() {
 	change := n.change.Load()
-	if change == nil || change.Next.Epoch != n.chain.Tip().Signers.Epoch+1 {
+	if change == nil || change.Epoch != n.chain.Tip().NextEpochNumber()+1 {
 		return
 	}
 	if n.builder != nil {
@@ -50,11 +50,11 @@ func (n *Node) receiveSwitch(body []byte) error {
 	if err := codec.Decode(body, &change); err != nil {
 		return err
 	}
-	epoch, held := n.chain.Tip().Signers.Epoch, n.change.Load()
-	if n.config.Role == Gateway || change.Next.Epoch != epoch+1 || held != nil && held.Next.Epoch == epoch+1 {
+	epoch, held := n.chain.Tip().NextEpochNumber(), n.change.Load()
+	if n.config.Role == Gateway || change.Epoch != epoch+1 || held != nil && held.Epoch == epoch+1 {
 		return nil
 	}
-	if err := n.OfferSwitch(&change); err != nil && n.chain.Tip().Signers.Epoch == epoch {
+	if err := n.OfferSwitch(&change); err != nil && n.chain.Tip().NextEpochNumber() == epoch {
 		return fmt.Errorf("a switch of signers: %w", err)
 	}
 	return nil

@@ -12,7 +12,7 @@ import (
 
 func (s *subject) ready(signer int, m *ledger.Mandate) *tenure.Ready {
 	signature := s.vote(signer, m.Statement()).Signature
-	return &tenure.Ready{Turn: m.Turn, Ranking: m.Ranking, Signers: m.Signers, Cause: ledger.CauseSilent, Signature: signature}
+	return &tenure.Ready{Turn: m.Turn, Ranking: m.Ranking, Epoch: m.Epoch, Signers: m.Signers, Cause: ledger.CauseSilent, Signature: signature}
 }
 
 func (s *subject) askForTurn(attempt uint32, signers ...int) {
@@ -122,7 +122,7 @@ func TestAProducerStopsLeadingWhenItsTurnEnds(t *testing.T) {
 		},
 		"the signers change": func(s *subject) {
 			head := s.block(0)
-			s.signers.SwitchTo(s.chainID, &head, &ledger.SignerSet{Epoch: 1, Signers: s.signers.Set.Signers})
+			s.signers.SwitchTo(s.chainID, &head, &ledger.SignerSet{Generation: 1, Signers: s.signers.Set.Signers})
 			s.advance(head)
 		},
 	} {

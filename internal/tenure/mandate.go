@@ -19,7 +19,7 @@ type ready struct {
 // ranked producer is honest, no other can hold a mandate back for a moment of its choosing.
 func (m *Machine) onReady(from ledger.Key, r *Ready) {
 	signer, member := m.signers().Index(from)
-	if !member || m.role != Producer || r.Signers != m.signers().Hash() || m.anchors.Halted {
+	if !member || m.role != Producer || r.Epoch != m.epoch() || r.Signers != m.signers().Hash() || m.anchors.Halted {
 		return
 	}
 	if !m.opens(r.Turn) {
@@ -43,7 +43,7 @@ func (m *Machine) onReady(from ledger.Key, r *Ready) {
 	}
 	if certificate != nil {
 		m.open(&ledger.Mandate{
-			Turn: r.Turn, Ranking: r.Ranking, Epoch: m.signers().Epoch, Signers: r.Signers, Cause: cause, Certificate: *certificate,
+			Turn: r.Turn, Ranking: r.Ranking, Epoch: m.epoch(), Signers: r.Signers, Cause: cause, Certificate: *certificate,
 		})
 	}
 }

@@ -107,9 +107,9 @@ func (m *Machine) checkOwnVote(set *ledger.SignerSet, statement ledger.Statement
 // node has skipped ahead to a switch block, it may never have seen that set, and then checks nothing.
 func (m *Machine) checkOwnSignature(tip *ledger.Tip) {
 	signing := ledger.Signing(tip.Height, tip.Hash)
-	if tip.Switch == nil {
+	if !tip.ChangesSigners() {
 		m.checkOwnVote(tip.Signers, signing, tip.Certificate)
-	} else if tip.Signers.Epoch == m.signers().Epoch+1 {
+	} else if tip.Epoch.Signers == m.signers().Hash() {
 		m.checkOwnVote(m.signers(), signing, tip.Certificate)
 	}
 }

@@ -24,11 +24,11 @@ func Key(name string) ed25519.PrivateKey {
 	return ed25519.NewKeyFromSeed(seed[:])
 }
 
-// NewSigners makes a set with these weights. Each epoch has keys of its own.
-func NewSigners(epoch uint64, weights ...uint64) *Signers {
-	s := &Signers{Set: &ledger.SignerSet{Epoch: epoch}}
+// NewSigners makes a set with these weights. Each generation has keys of its own.
+func NewSigners(generation uint64, weights ...uint64) *Signers {
+	s := &Signers{Set: &ledger.SignerSet{Generation: generation}}
 	for i, weight := range weights {
-		name := fmt.Sprintf("signer-%d-%d", epoch, i)
+		name := fmt.Sprintf("signer-%d-%d", generation, i)
 		key, secret := Key(name), ledger.NewVoteSecret(sha256.Sum256([]byte("vote "+name)))
 		s.Keys, s.Secrets = append(s.Keys, key), append(s.Secrets, secret)
 		s.Set.Signers = append(s.Set.Signers, ledger.Signer{
@@ -86,25 +86,28 @@ func (s *Signers) Next(tip *ledger.Tip, transfers ...ledger.Transfer) *ledger.Bl
 	block.Header = ledger.Header{
 		Height: tip.Height + 1, Parent: tip.Hash, Turn: turn, Producer: genesis.Ranking[0].Key,
 		TimeMillis: tip.TimeMillis + genesis.BlockIntervalMillis, Count: uint32(len(transfers)),
-		TransferRoot: ledger.TransferRoot(transfers), StateRoot: tip.StateRoot, NextSigners: s.Set.Hash(),
-		NextSettings: tip.Settings.Hash(),
+		TransferRoot: ledger.TransferRoot(transfers), StateRoot: tip.StateRoot,
+		Epoch: tip.NextEpoch(), NextSigners: tip.Signers.Hash(), NextSettings: tip.Settings.Hash(),
 	}
 	if tip.NeedsMandate(turn) {
-		block.Mandate = &ledger.Mandate{Turn: turn, Ranking: genesis.Ranking, Epoch: s.Set.Epoch, Signers: s.Set.Hash()}
+		block.Mandate = &ledger.Mandate{Turn: turn, Ranking: genesis.Ranking, Epoch: block.Epoch.Number, Signers: s.Set.Hash()}
 		block.Mandate.Certificate = s.Certify(genesis.ChainID(), block.Mandate.Statement())
 	}
 	block.Extras = block.HashExtras()
 	return block
 }
 
-// Approve returns a switch that the given signers approved, or all if none is given.
-func (s *Signers) Approve(chainID ledger.Hash, next *ledger.SignerSet, settings *ledger.Settings, signers ...int) *ledger.Switch {
-	return &ledger.Switch{Next: next, Settings: settings, Approval: s.Certify(chainID, ledger.Approving(next, settings), signers...)}
+// Approve returns a switch to an epoch that the given signers approved, or all if none is given. If next is
+// nil, the signers stay.
+func (s *Signers) Approve(chainID ledger.Hash, epoch uint64, next *ledger.SignerSet, settings *ledger.Settings, signers ...int) *ledger.Switch {
+	change := &ledger.Switch{Epoch: epoch, Signers: next, Settings: settings}
+	change.Approval = s.Certify(chainID, change.Statement(), signers...)
+	return change
 }
 
-// SwitchTo turns a head into a switch block that hands over to next, with the default Settings.
+// SwitchTo turns a head into a switch block that hands over to next, if that is not nil, with the default Settings.
 func (s *Signers) SwitchTo(chainID ledger.Hash, head *ledger.Head, next *ledger.SignerSet) {
-	head.SetSwitch(s.Approve(chainID, next, Settings()))
+	head.SetSwitch(s.Approve(chainID, head.Epoch.Number+1, next, Settings()))
 }
 
 // Sign certifies a head.

@@ -24,12 +24,21 @@ blst = ctypes.CDLL(os.environ.get("LIBBLST", "libblst.so"))
 VOTE_SUITE = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
 POSSESSION_SUITE = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
 SIGN, APPROVE = 4, 5
+NEWEST_RULES = 1
 BECH32 = "qpzry9x8gf2tvdw0s3jn54khce6mua7l"
 unhex = bytes.fromhex
 
 
 class Invalid(Exception):
     """Bytes that are malformed, or do not prove what they are offered for."""
+
+
+class Retired(Invalid):
+    """A proof that rests on the word of signers who have since retired. If it is true, any gateway can renew it."""
+
+
+class UnknownRules(Invalid):
+    """A block that the signers did sign, under a rule version that this program does not know."""
 
 
 def demand(condition, otherwise):
@@ -66,7 +75,9 @@ class Reader(io.BytesIO):
     def header(self):
         start, h = self.tell(), SimpleNamespace()
         h.height, _, h.time_ms, h.count = self.number(8), self.take(32 + 52 + 32), self.number(8), self.number(4)
-        h.transfer_root, h.state_root, h.history, h.next_signers, h.next_settings, h.extras = (self.take(32) for _ in range(6))
+        h.transfer_root, h.state_root, h.history = (self.take(32) for _ in range(3))
+        h.epoch, h.rule_version = self.number(8), self.number(4)
+        h.signers, h.settings, h.next_signers, h.next_settings, h.extras = (self.take(32) for _ in range(5))
         h.hash = digest(b"quillway/header/v1", self.since(start))
         return h
 
@@ -119,7 +130,7 @@ class SignerSet:
     """A set that is fit."""
 
     def __init__(self, r):
-        start, self.epoch = r.tell(), r.number(8)
+        start, self.generation = r.tell(), r.number(8)
         signers = r.list(lambda: (r.bytes(), r.take(32), r.take(96), r.take(48), r.number(8), r.bytes()))
         self.hash = digest(b"quillway/signers/v1", r.since(start))
         demand(1 <= len(signers) <= 1024, "a set has 1 to 1,024 signers")
@@ -183,7 +194,7 @@ class Network:
         s, base, opening, dev = g["settings"], g["base"], g["opening"], g["opening"].get("dev")
         settings = u32(s["rule_version"]) + u64(s["max_block_bytes"]) + u64(s["min_fee"]) + u64(s["reserve"]) + u32(s["promised_rate"])
         settings += listed(s["standing"], member) + listed(s["gateways"], member) + listed(unhex(s.get("more", "")), lambda byte: bytes([byte]))
-        signers = u64(g["signer_set"]["epoch"]) + listed(g["signer_set"]["signers"], signer)
+        signers = u64(g["signer_set"]["generation"]) + listed(g["signer_set"]["signers"], signer)
         self.signers = SignerSet(Reader(signers))
         self.chain_id = digest(
             b"quillway/genesis/v1", string(g["name"]), u64(g["time_ms"]), u64(g["block_interval_ms"]), settings,
@@ -191,9 +202,10 @@ class Network:
             u64(opening["accounts"]), u64(opening["supply"]), unhex(opening["root"]),
             b"\1" + u64(dev["keyed"]) + u64(dev["balance"]) if dev else b"\0",
             listed(g["ranking"], lambda producer: unhex(producer["key"]) + string(producer["address"])), signers)
+        in_force = self.signers.hash + digest(b"quillway/settings/v1", settings)
         self.block_0 = digest(
             b"quillway/header/v1", u64(0), self.chain_id, bytes(52 + 32), u64(g["time_ms"]), u32(0), digest(), unhex(opening["root"]),
-            digest(), self.signers.hash, digest(b"quillway/settings/v1", settings), bytes(32))
+            digest(), u64(0), u32(s["rule_version"]), in_force, in_force, bytes(32))
 
     def sign(self, seed, to, amount, fee, nonce, valid_until=0, memo=b"", tag=b""):
         """Give each payment the tag os.urandom(8), and keep the bytes: send them again, and never sign again."""
@@ -212,29 +224,46 @@ class Network:
             raise Invalid("bad_signature") from None
         return digest(message)
 
-    def follow(self, r, top):
-        """Reads the switches that end a proof, and returns a check of any block up to top."""
-        sets = [(0, self.signers)]  # each with the height after which it signs
+    def follow(self, r):
+        """Reads the switch blocks that end a proof, and returns each header with the set that it names."""
+        switches = []
         for _ in range(r.number(4)):
-            header, (after, old), extras = r.header(), sets[-1], r.tell()
+            header, extras = r.header(), r.tell()
             if r.flag():  # a mandate
                 r.take(52), r.list(lambda: (r.take(32), r.bytes())), r.take(8 + 32 + 1), r.certificate()
-            demand(r.flag() and after < header.height < top, "a switch block is out of place")
+            demand(r.flag() and all(earlier.height < header.height for earlier, _ in switches), "a switch block is out of place")
+            old, terms = switches[-1][1] if switches else self.signers, r.tell()
+            demand(r.number(8) == header.epoch + 1 and r.flag(), "the switch skips an epoch, or changes no signer")
             new, start = SignerSet(r), r.tell()
             r.take(4 + 3 * 8 + 4), [r.list(lambda: (r.bytes(), r.take(32), r.bytes())) for _ in ("standing", "gateways")], r.bytes()
-            settings = digest(b"quillway/settings/v1", r.since(start))
-            old.check(self.chain_id, APPROVE, 0, digest(b"\1", new.hash, settings), r.certificate())
+            settings, approved = digest(b"quillway/settings/v1", r.since(start)), digest(b"quillway/switch/v1", r.since(terms))
+            old.check(self.chain_id, APPROVE, 0, approved, r.certificate())
             named = (new.hash, settings, digest(b"quillway/extras/v1", r.since(extras)))
             demand(named == (header.next_signers, header.next_settings, header.extras), "the header does not name the switch")
-            demand(new.epoch == old.epoch + 1, "the switch skips an epoch")
-            old.check(self.chain_id, SIGN, header.height, header.hash, r.certificate())
-            sets.append((header.height, new))
+            demand(new.generation == old.generation + 1, "the switch skips a generation")
+            self.check(switches, header, r.certificate())
+            switches.append((header, new))
         r.end()
+        return switches
 
-        def check(block, certificate):
-            signers = [signers for after, signers in sets if after < max(block.height, 1)][-1]
-            signers.check(self.chain_id, SIGN, block.height, block.hash, certificate)
-        return check
+    def check(self, switches, header, certificate):
+        """Checks that a header names the set of its height, and that the set signed it."""
+        signers = ([self.signers] + [new for last, new in switches if last.height < header.height])[-1]
+        demand(header.height > 0 and header.signers == signers.hash, "no switch leads to the block's signers")
+        signers.check(self.chain_id, SIGN, header.height, header.hash, certificate)
+
+    @staticmethod
+    def believe(switches, top, retirement):
+        """Decides whether to take the word of those who signed a proof's highest block."""
+        last = next((last for last, _ in switches if last.height >= top.height), top)
+        if last.hash == top.hash:
+            demand(not retirement, "it needs no path to a switch block")
+        elif not retirement:
+            raise Retired("its signers have retired")
+        else:
+            demand(climb(top.hash, top.height, last.height, retirement) == last.history, "the block is forged")
+        if top.rule_version > NEWEST_RULES:
+            raise UnknownRules(f"rule version {top.rule_version}")
 
     def receipt(self, data, trusted=()):
         """Returns what a receipt proves, given the hashes of base blocks that are on the heaviest fork."""
@@ -243,10 +272,11 @@ class Network:
         transfer, position, path, header, certificate = r.bytes(), r.number(4), r.path(), r.header(), r.certificate()
         demand(climb(transfer, position, header.count, path) == header.transfer_root, "the transfer is not in the block")
         top, anchor, base_blocks = self.settlement(r, header) if r.flag() else (header, None, [])
-        check = self.follow(r, top.height)
-        check(header, certificate)
+        retirement, switches = r.path(), self.follow(r)
+        self.check(switches, header, certificate)
         if anchor:
-            check(top, anchor)
+            self.check(switches, top, anchor)
+        self.believe(switches, top, retirement)
         depth = max((i + 1 for i, block in enumerate(base_blocks) if block in trusted), default=0)
         status = "final" if depth == 6 else "anchored" if depth else "confirmed"
         return {"id": self.id(transfer).hex(), "height": header.height, "time_ms": header.time_ms, "status": status}
@@ -282,9 +312,10 @@ class Network:
             sibling = r.take(32)
             node = digest(sibling, node) if position // 8 >> level & 1 else digest(node, sibling)
         header, certificate = r.header(), r.certificate()
-        check = self.follow(r, header.height)
+        switches = self.follow(r)
         if header.hash != self.block_0:
-            check(header, certificate)
+            self.check(switches, header, certificate)
+        self.believe(switches, header, [])
         demand(position < accounts <= 2**31 and digest(b"quillway/state/v1", u64(accounts), node) == header.state_root, "it is not in the state")
         account = Reader(leaf[position % 8 * 48:])
         demand(account.take(32) == key, "the proof is about another account")

@@ -4,7 +4,7 @@ import json
 import pathlib
 import unittest
 
-from quillway import Invalid, Network, address, parse_address, unhex
+from quillway import Invalid, Network, Retired, UnknownRules, address, parse_address, unhex
 
 vectors = json.loads((pathlib.Path(__file__).parent / "../../client/testdata/vectors.json").read_text(encoding="utf-8"))
 network = Network(vectors["genesis"])
@@ -42,7 +42,9 @@ class Vectors(unittest.TestCase):
                 else:
                     check, about = network.receipt, [unhex(vector.get("trusted", ""))]
                 if vector["proves"] is None:
-                    self.assertRaises(Invalid, check, unhex(vector["proof"]), about)
+                    with self.assertRaises(Invalid) as raised:
+                        check(unhex(vector["proof"]), about)
+                    self.assertIs(type(raised.exception), {"retired": Retired, "unknown_rules": UnknownRules}.get(vector.get("verdict"), Invalid))
                 else:
                     self.assertLessEqual(check(unhex(vector["proof"]), about).items(), vector["proves"].items())
 

@@ -4,7 +4,7 @@
 const assert = require('node:assert/strict')
 const { sha256 } = require('./wire')
 
-const HEADER_BYTES = 328
+const HEADER_BYTES = 404
 const TURN_BYTES = 52
 
 class Reader {
@@ -38,7 +38,7 @@ class Reader {
   mandate = () => [this.take(TURN_BYTES), this.list(() => [this.hash(), this.bytes()]), this.take(8 + 32 + 1), this.certificate()]
   signerSet = () => [this.take(8), this.list(() => [this.bytes(), this.take(32 + 96 + 48 + 8), this.bytes()])]
   settings = () => [this.take(4 + 3 * 8 + 4), this.list(this.member), this.list(this.member), this.bytes()]
-  signed = () => [this.header(), this.maybe(this.mandate), this.maybe(() => [this.signerSet(), this.settings(), this.certificate()]), this.certificate()]
+  signed = () => [this.header(), this.maybe(this.mandate), this.maybe(() => [this.take(8), this.maybe(this.signerSet), this.settings(), this.certificate()]), this.certificate()]
 
   // settlement checks that the block is in the history of the one that the base transaction anchors.
   settlement(header) {
@@ -80,6 +80,7 @@ function readReceipt(text) {
   const [transfer, index, path, header] = [r.bytes(), r.u32(), r.list(r.hash), r.header(), r.certificate()]
   assert.deepEqual(climb(transfer, index, header.count, path), header.transferRoot, 'a receipt does not lead to its header')
   const depth = r.maybe(() => r.settlement(header))
+  r.list(r.hash) // the path to its signers' retirement
   r.list(r.signed)
   r.end()
   return proved(header, { index, transfer }, depth)
@@ -92,6 +93,7 @@ function readBundle(text) {
     const [entries, hashes, header] = [r.list(() => ({ index: r.u32(), transfer: r.bytes() })), r.list(r.hash), r.header(), r.certificate()]
     assert.deepEqual([rootOf(entries, 0, header.count, hashes), hashes], [header.transferRoot, []], 'a bundle does not lead to its header')
     const depth = r.maybe(() => r.settlement(header))
+    r.list(r.hash) // the path to its signers' retirement
     return entries.map((entry) => proved(header, entry, depth))
   })
   r.end()

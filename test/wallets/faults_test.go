@@ -139,7 +139,7 @@ func TestReceiptsFollowAChangeOfSigners(t *testing.T) {
 	before := must(wallet.Send(r.ctx, payment, plainly))
 
 	offer, sent := r.reweighting(), uint64(1)
-	for after := before; after.Receipt.Signers.Epoch == 0; sent++ {
+	for after := before; after.Receipt.Signers.Generation == 0; sent++ {
 		response, err := http.Post(r.gateways[0]+"/v1/signers/switch", "application/json", bytes.NewReader(offer))
 		require.NoError(t, err)
 		require.NoError(t, response.Body.Close())
@@ -150,8 +150,8 @@ func TestReceiptsFollowAChangeOfSigners(t *testing.T) {
 	proven := must(must(ledger.ParseReceipt(final.Receipt.Proof.Bytes())).Verify(r.Genesis))
 	require.NoError(t, proven.CheckBase(r.ctx, r.honest.Config().Base))
 	require.Equal(t, api.Final, proven.Status())
-	require.EqualValues(t, 1, proven.Signers.Epoch)
-	require.Zero(t, must(r.honest.Receipt(r.ctx, before.ID, client.Final)).Signers.Epoch)
+	require.EqualValues(t, 1, proven.Signers.Generation)
+	require.Zero(t, must(r.honest.Receipt(r.ctx, before.ID, client.Final)).Signers.Generation)
 	r.holds(r.stranger(), sent+1, 0)
 
 	cutOff := r.front(saying(map[string]any{"/signers": api.Signers{}}))
@@ -160,10 +160,10 @@ func TestReceiptsFollowAChangeOfSigners(t *testing.T) {
 
 // reweighting is the request for a switch that every signer has approved.
 func (r *rig) reweighting() []byte {
-	next := &ledger.SignerSet{Epoch: 1, Signers: slices.Clone(r.Genesis.Signers.Signers)}
+	next := &ledger.SignerSet{Generation: 1, Signers: slices.Clone(r.Genesis.Signers.Signers)}
 	next.Signers[0].Weight++
 	slices.Reverse(next.Signers)
-	change, votes := ledger.Switch{Next: next, Settings: &r.Genesis.Settings}, []ledger.VoteSignature{}
+	change, votes := ledger.Switch{Epoch: 1, Signers: next, Settings: &r.Genesis.Settings}, []ledger.VoteSignature{}
 	change.Approval.Signers = ledger.NewBitmap(len(next.Signers))
 	for _, node := range r.Manifest().Nodes {
 		if node.Role == "signer" {

@@ -67,25 +67,20 @@ func (s *Story) Grow(height uint64) *Story {
 
 // Switch adds a block that hands over to a set with new keys.
 func (s *Story) Switch() *Story {
-	return s.switchTo(ledgertest.NewSigners(s.Signers[s.Height()].Set.Epoch+1, 1))
+	return s.switchTo(ledgertest.NewSigners(s.Signers[s.Height()].Set.Generation+1, 1))
 }
 
-// Renew adds a block that hands over to a set with the very same keys, as a change of settings does.
+// Renew adds a block that begins an epoch with the same signers, as a change of settings does.
 func (s *Story) Renew() *Story {
-	next := *s.Signers[s.Height()]
-	next.Set = &ledger.SignerSet{Epoch: next.Set.Epoch + 1, Signers: next.Set.Signers}
-	return s.switchTo(&next)
+	signers := s.Signers[s.Height()]
+	return s.Add(1, func(b *ledger.Block) { signers.SwitchTo(s.Genesis.ChainID(), &b.Head, nil) })
 }
 
 // Amend adds a block that changes the default settings. Later blocks keep them until the next switch.
 func (s *Story) Amend(edit func(*ledger.Settings)) *Story {
 	settings, old := ledgertest.Settings(), s.Signers[s.Height()]
 	edit(settings)
-	next := *old
-	next.Set = &ledger.SignerSet{Epoch: next.Set.Epoch + 1, Signers: next.Set.Signers}
-	s.Add(1, func(b *ledger.Block) { b.SetSwitch(old.Approve(s.Genesis.ChainID(), next.Set, settings)) })
-	s.Signers[s.Height()] = &next
-	return s
+	return s.Add(1, func(b *ledger.Block) { b.SetSwitch(old.Approve(s.Genesis.ChainID(), b.Epoch.Number+1, nil, settings)) })
 }
 
 func (s *Story) switchTo(next *ledgertest.Signers) *Story {

@@ -73,7 +73,7 @@ var doctored = []struct {
 		w.served[0][4] = describe(w.blocks[4], w.sets[0].Sign(w.chainID, w.blocks[4].Head).Certificate)
 	})},
 	{"a switch without approval", CheckCertificate, "the switch in block 5", plot{block: func(w *world, b *ledger.Block) {
-		w.sets[0].SwitchTo(w.chainID, &b.Head, &ledger.SignerSet{Epoch: 2, Signers: w.sets[1].Set.Signers})
+		w.sets[0].SwitchTo(w.chainID, &b.Head, &ledger.SignerSet{Generation: 2, Signers: w.sets[1].Set.Signers})
 	}}},
 	{"gateways with two certified blocks", CheckOneCertificate, "at height 6", after(func(w *world) {
 		w.served[1][6] = describe(w.rival(6), w.certify(6, w.rival(6).Hash()))
@@ -117,6 +117,7 @@ var doctored = []struct {
 	})},
 	{"a spent reserve", CheckReplay, "leaves its sender", inBlock(func(w *world) ledger.Transfer { return w.pay(9, dev(3), balance-fee-reserve+1, 0) })},
 	{"an account opened with dust", CheckReplay, "opens an account", inBlock(func(w *world) ledger.Transfer { return w.pay(9, dev(999), reserve-1, 0) })},
+	{"a header of another epoch", CheckCertificate, "another epoch", plot{block: func(_ *world, b *ledger.Block) { b.Epoch.RuleVersion++ }}},
 	{"settings that nobody approved", CheckCertificate, "other settings", plot{block: func(_ *world, b *ledger.Block) { b.NextSettings[0]++ }}},
 	{"a low fee refused for good", CheckRejected, "can still be confirmed", after(func(w *world) {
 		w.toldOf(history.OpTransfer, ledger.Payment{To: dev(3), Amount: 1}.Sign(w.chainID, ledger.DevKey(9)), history.Answer{Code: api.CodeFeeTooLow})

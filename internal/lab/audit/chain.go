@@ -21,6 +21,7 @@ type chain struct {
 	blocks   []block          // by height
 	next     *jury            // signs the next height
 	settings *ledger.Settings // in force at the next height
+	epoch    uint64           // of the next height
 	state    *state           // nil if the opening balances are not known
 	places   map[shortID]location
 	// halted is whether every gateway has stopped showing what is not final.
@@ -185,23 +186,29 @@ func (a *auditor) extend(copies []*served) error {
 // mandate's ranking is the right one is for the base chain to say.
 func (a *auditor) checkTenure(b, parent *block) {
 	m := b.tenure
-	a.require(CheckMandate, m != nil && m.Turn == b.Turn && m.Signers == b.jury.Hash() && m.Ranking[b.Turn.Attempt%uint32(len(m.Ranking))].Key == b.Producer,
+	a.require(CheckMandate, m != nil && m.Turn == b.Turn && m.Epoch == b.Epoch.Number && m.Signers == b.jury.Hash() && m.Ranking[b.Turn.Attempt%uint32(len(m.Ranking))].Key == b.Producer,
 		"the producer of block %d has no mandate from its signers for turn %v", b.Height, b.Turn)
 	if b.Mandate == nil {
 		return
 	}
-	err := b.jury.certified(ledger.Ready(m.Turn, m.Ranking, b.jury.Hash()), m.Certificate)
+	err := b.jury.certified(ledger.Ready(m.Turn, m.Ranking, b.Epoch.Number, b.jury.Hash()), m.Certificate)
 	a.require(CheckMandate, err == nil, "the mandate in block %d: %v", b.Height, err)
 	a.require(CheckMandate, !parent.Turn.After(b.Turn), "the turn of block %d is before its parent's", b.Height)
 }
 
 func (a *auditor) followSwitch(b *block) {
+	inForce := ledger.Epoch{Number: a.chain.epoch, RuleVersion: a.chain.settings.RuleVersion, Signers: b.jury.Hash(), Settings: a.chain.settings.Hash()}
+	a.require(CheckCertificate, b.Epoch == inForce, "block %d names another epoch than the one in force", b.Height)
 	if s := b.Switch; s != nil {
-		next, unfit := newJury(a.chainID, s.Next)
-		err := errors.Join(unfit, b.jury.certified(s.Statement(), s.Approval))
+		err := b.jury.certified(s.Statement(), s.Approval)
+		if s.Signers != nil {
+			next, unfit := newJury(a.chainID, s.Signers)
+			a.chain.next, err = next, errors.Join(err, unfit)
+			a.require(CheckCertificate, s.Signers.Generation == b.jury.Generation+1, "the switch in block %d goes from generation %d to %d", b.Height, b.jury.Generation, s.Signers.Generation)
+		}
 		a.require(CheckCertificate, err == nil, "the switch in block %d: %v", b.Height, err)
-		a.require(CheckCertificate, s.Next.Epoch == b.jury.Epoch+1, "the switch in block %d goes from epoch %d to %d", b.Height, b.jury.Epoch, s.Next.Epoch)
-		a.chain.next, a.chain.settings = next, s.Settings
+		a.require(CheckCertificate, s.Epoch == a.chain.epoch+1, "the switch in block %d goes from epoch %d to %d", b.Height, a.chain.epoch, s.Epoch)
+		a.chain.epoch, a.chain.settings = s.Epoch, s.Settings
 		if s.Settings.RuleVersion > ledger.FirstRuleVersion {
 			a.skip("what is new in rule version %d: the audit replays every block by version %d", s.Settings.RuleVersion, ledger.FirstRuleVersion)
 		}

@@ -122,19 +122,20 @@ func (w *world) nextBlock(s *state, height uint64) *ledger.Block {
 	b.Header = ledger.Header{
 		Height: height, Parent: w.blocks[height-1].Hash(), Turn: ledger.Turn{Work: origin.Work(), Base: origin.Hash()},
 		Producer: ranking[0].Key, StateRoot: s.root(), NextSigners: signers.Set.Hash(), NextSettings: w.genesis.Settings.Hash(),
+		Epoch: w.blocks[height-1].NextEpoch(),
 	}
 	if height == 1 || height == switchHeight+1 {
 		w.mandate(b, ranking)
 	}
 	if height == switchHeight {
-		b.SetSwitch(signers.Approve(w.chainID, w.sets[1].Set, &w.genesis.Settings))
+		b.SetSwitch(signers.Approve(w.chainID, 1, w.sets[1].Set, &w.genesis.Settings))
 	}
 	return b
 }
 
 func (w *world) mandate(b *ledger.Block, ranking ledger.Ranking, voters ...int) {
 	signers := w.setOf(b.Height)
-	b.Mandate = &ledger.Mandate{Turn: b.Turn, Ranking: ranking, Epoch: signers.Set.Epoch, Signers: signers.Set.Hash()}
+	b.Mandate = &ledger.Mandate{Turn: b.Turn, Ranking: ranking, Epoch: signers.Set.Generation, Signers: signers.Set.Hash()}
 	b.Mandate.Certificate = signers.Certify(w.chainID, b.Mandate.Statement(), voters...)
 }
 

@@ -61,14 +61,14 @@ type Devnet struct {
 	tasks    sync.WaitGroup
 	stop     sync.Once
 
-	mu      patientLock
-	plan    *plan
-	held    []io.Closer // the folder's lock and the ports
-	epoch   uint64      // of the signer set that the weights are from
-	ready   bool
-	faults  []*injection // by rising id
-	lastID  int
-	crashes []error
+	mu         patientLock
+	plan       *plan
+	held       []io.Closer // the folder's lock and the ports
+	generation uint64      // of the signer set that the weights are from
+	ready      bool
+	faults     []*injection // by rising id
+	lastID     int
+	crashes    []error
 }
 
 // A member is a node and its process. Its Weight, Retired, and the fields but Node are under Devnet.mu.

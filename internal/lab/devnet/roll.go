@@ -201,9 +201,9 @@ func (d *Devnet) reweigh(ctx context.Context) {
 			continue
 		}
 		d.mu.Lock()
-		epoch := d.epoch
+		generation := d.generation
 		d.mu.Unlock()
-		if set, _ := rig.SignersAfter(ctx, RigFolder(d.Dir, m.Name), epoch); set != nil { // another may answer, or this one later
+		if set, _ := rig.SignersAfter(ctx, RigFolder(d.Dir, m.Name), generation); set != nil { // another may answer, or this one later
 			d.weighBy(set)
 		}
 	}
@@ -212,10 +212,10 @@ func (d *Devnet) reweigh(ctx context.Context) {
 func (d *Devnet) weighBy(set *ledger.SignerSet) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if set.Epoch <= d.epoch || d.lifetime.Err() != nil {
+	if set.Generation <= d.generation || d.lifetime.Err() != nil {
 		return
 	}
-	d.epoch = set.Epoch
+	d.generation = set.Generation
 	for _, m := range d.members() {
 		m.Weight = 0
 		if i, member := set.Index(m.key()); member {

@@ -232,14 +232,14 @@ func (r *Run) newClient() *client.Client {
 	return c
 }
 
-func (p *payer) pay(epoch uint64) {
+func (p *payer) pay(generation uint64) {
 	ctx, cancel := context.WithTimeout(p.ctx, waitTimeout)
 	defer cancel()
 	outcome, err := p.wallet.Send(ctx, client.Payment{To: ledger.KeyOf(ledger.DevKey(3)), Amount: 1}, client.Options{Wait: client.Confirmed})
 	p.Must(err)
 	receipt, err := p.client.Receipt(ctx, outcome.ID, "")
 	p.Must(err)
-	p.Require(receipt.Signers.Epoch == epoch, "a payment made under signer set %d was signed by set %d", epoch, receipt.Signers.Epoch)
+	p.Require(receipt.Signers.Generation == generation, "a payment made under signer set %d was signed by set %d", generation, receipt.Signers.Generation)
 	p.paid = append(p.paid, outcome)
 }
 
@@ -248,11 +248,11 @@ func (p *payer) requireFinalReceipts() {
 	ctx, cancel := context.WithTimeout(p.ctx, waitTimeout)
 	defer cancel()
 	for _, c := range []*client.Client{p.client, p.newClient()} {
-		for epoch, outcome := range slices.Backward(p.paid) {
+		for generation, outcome := range slices.Backward(p.paid) {
 			receipt, err := c.Receipt(ctx, outcome.ID, client.Final)
 			p.Must(err)
 			proven, err := receipt.Proof.Verify(p.Net.Genesis)
-			p.Require(err == nil && proven.Signers.Epoch == uint64(epoch), "the final receipt from signer set %d does not stand alone: %v", epoch, err)
+			p.Require(err == nil && proven.Signers.Generation == uint64(generation), "the final receipt from signer set %d does not stand alone: %v", generation, err)
 		}
 		account, err := c.Account(ctx, p.wallet.Key())
 		p.Must(err)

@@ -59,7 +59,7 @@ func (h *History) Impersonate(nodes []peer.Member) (*Campaign, error) {
 	}
 	mandate := &ledger.Mandate{
 		Turn: ledger.Turn{Work: ledger.WorkOf(math.MaxUint64)}, Ranking: ledger.Ranking{{Key: ledger.Key{1}}},
-		Epoch: h.signers.Epoch, Signers: h.signers.Hash(),
+		Epoch: h.Tip().NextEpochNumber(), Signers: h.signers.Hash(),
 	}
 	mandate.Certificate = h.certify(mandate.Statement())
 	return h.campaign(nodes, mandate, identities)

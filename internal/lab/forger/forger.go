@@ -77,8 +77,8 @@ func (h *History) Copy(block *ledger.Block, certificate ledger.Certificate) erro
 	if err := h.chain.Hold(block, nil); err != nil {
 		return fmt.Errorf("block %d: %w", block.Height, err)
 	}
-	if block.Switch != nil && h.commands(block.Switch.Next) {
-		h.signers = block.Switch.Next
+	if block.ChangesSigners() && h.commands(block.Switch.Signers) {
+		h.signers = block.Switch.Signers
 	}
 	return h.chain.Commit(block.Hash(), certificate)
 }
@@ -102,7 +102,7 @@ func (h *History) Forge(height uint64) error {
 		block.Header = ledger.Header{
 			Height: tip.Height + 1, Parent: tip.Hash, Turn: tip.Turn, Producer: tip.Producer, TimeMillis: tip.TimeMillis + h.genesis.BlockIntervalMillis,
 			Count: 1, TransferRoot: ledger.TransferRoot(block.Transfers), StateRoot: root, History: history,
-			NextSigners: tip.Signers.Hash(), NextSettings: tip.Settings.Hash(),
+			Epoch: tip.NextEpoch(), NextSigners: tip.Signers.Hash(), NextSettings: tip.Settings.Hash(),
 		}
 		if err := h.Copy(block, h.certify(ledger.Signing(block.Height, block.Hash()))); err != nil {
 			return err

@@ -152,8 +152,8 @@ func forge(genesis *ledger.Genesis, seen *tenure.Status) (frames [][]byte) {
 	} {
 		frames = append(frames, tenure.Encode(message))
 	}
-	signers := &ledger.SignerSet{Epoch: genesis.Signers.Epoch + 1, Signers: genesis.Signers.Signers}
-	change := &ledger.Switch{Next: signers, Settings: &genesis.Settings, Approval: certificate}
+	signers := &ledger.SignerSet{Generation: 1, Signers: genesis.Signers.Signers}
+	change := &ledger.Switch{Epoch: 1, Signers: signers, Settings: &genesis.Settings, Approval: certificate}
 	return append(frames, codec.Append([]byte{frameSwitch}, change))
 }
 

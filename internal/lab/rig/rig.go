@@ -72,9 +72,9 @@ func Ask(ctx context.Context, folder string) (Status, error) {
 	return control.Call[Status](ctx, Socket(folder), "status", nil)
 }
 
-// SignersAfter returns a node's present signer set if that is later than an epoch, or else nil.
-func SignersAfter(ctx context.Context, folder string, epoch uint64) (*ledger.SignerSet, error) {
-	return control.Call[*ledger.SignerSet](ctx, Socket(folder), "signers", epoch)
+// SignersAfter returns a node's present signer set if that is later than a generation, or else nil.
+func SignersAfter(ctx context.Context, folder string, generation uint64) (*ledger.SignerSet, error) {
+	return control.Call[*ledger.SignerSet](ctx, Socket(folder), "signers", generation)
 }
 
 type rig struct {
@@ -222,7 +222,7 @@ func (r *rig) reload(context.Context, any) (any, error) {
 func (r *rig) signers(_ context.Context, after uint64) (set *ledger.SignerSet, _ error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.node != nil && r.node.Chain().Tip().Signers.Epoch > after {
+	if r.node != nil && r.node.Chain().Tip().Signers.Generation > after {
 		set = r.node.Chain().Tip().Signers
 	}
 	return set, nil

@@ -62,7 +62,7 @@ func (c *cast) addMany(d dice, role tenure.Role, count int) (added []*member) {
 }
 
 func (c *cast) addSet(signers []*member, weights []uint64) {
-	set := &ledger.SignerSet{Epoch: uint64(len(c.sets))}
+	set := &ledger.SignerSet{Generation: uint64(len(c.sets))}
 	for i, m := range signers {
 		set.Signers = append(set.Signers, ledger.Signer{Name: m.name, Key: m.key, Weight: weights[i]})
 	}

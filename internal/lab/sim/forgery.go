@@ -49,7 +49,7 @@ func (w *world) forgeStatus(tip *ledger.Tip, named, voters group) *tenure.Status
 	certify := func(s ledger.Statement) ledger.Certificate {
 		return ledger.Certificate{Signers: certificateBy(named, tip.Signers, s).Signers, Signature: certificateBy(voters, tip.Signers, s).Signature}
 	}
-	mandate := &ledger.Mandate{Turn: w.base.tip.turn, Ranking: w.base.tip.ranking.WithStanding(tip.Settings.Standing, w.base.tip.height), Epoch: tip.Signers.Epoch, Signers: tip.Signers.Hash()}
+	mandate := &ledger.Mandate{Turn: w.base.tip.turn, Ranking: w.base.tip.ranking.WithStanding(tip.Settings.Standing, w.base.tip.height), Epoch: tip.NextEpochNumber(), Signers: tip.Signers.Hash()}
 	mandate.Certificate = certify(mandate.Statement())
 	b := w.makeLyingBlock(tenure.Seal{Parent: tip, Mandate: mandate, TimeMillis: tip.TimeMillis + tip.Genesis.BlockIntervalMillis}, true)
 	prove := func(kind ledger.Kind) *tenure.Proof {
@@ -77,7 +77,7 @@ func (w *world) useRetiredKeys() {
 			final = min(final, n.disk.base.anchored) // a node that is cut off from the base chain has no protection
 		}
 	}
-	inOffice := w.sets[w.oracle.chain[final].Signers.Epoch:]
+	inOffice := w.sets[w.oracle.chain[final].NextEpochNumber():]
 	for _, m := range w.withRole(tenure.Signer) {
 		serves := func(set *ledger.SignerSet) bool { _, member := set.Index(m.key); return member }
 		if !w.plot.retired.has(m.id) && !slices.ContainsFunc(inOffice, serves) {

@@ -235,7 +235,7 @@ func (o *oracle) committed(n *node, tip *ledger.Tip) {
 		o.chain = append(o.chain, tip)
 		w.log("block %d (%s) is signed: by %s in turn %s", tip.Height, tip.Hash.Short(), w.nameOf(tip.Producer), tip.Turn)
 		if tip.Switch != nil {
-			w.log("signer set %d takes over", tip.Signers.Epoch)
+			w.log("signer set %d takes over", tip.NextEpochNumber())
 			w.counts["switch"]++
 		}
 		if tip.Mandate != nil {

@@ -29,7 +29,7 @@ func (w *world) describe() {
 		for _, s := range set.Signers {
 			weights = append(weights, fmt.Sprintf("%s=%d", s.Name, s.Weight))
 		}
-		w.log("signer set %d: %s", set.Epoch, strings.Join(weights, " "))
+		w.log("signer set %d: %s", set.Generation, strings.Join(weights, " "))
 	}
 	for _, n := range w.nodes {
 		if n.log("clock off by %s", n.skew); !n.honest() {

@@ -29,15 +29,15 @@ func ParseApproval(data []byte) (a Approval, err error) {
 func (p *Proposal) Approver(key ledger.Key) (ledger.Signer, error) {
 	i, member := p.Current.Index(key)
 	if !member {
-		return ledger.Signer{}, fmt.Errorf("the key %s is not in signer set %d, and only that set's approvals count", key.Short(), p.Current.Epoch)
+		return ledger.Signer{}, fmt.Errorf("the key %s is not in signer set %d, and only that set's approvals count", key.Short(), p.Current.Generation)
 	}
 	return p.Current.Signers[i], nil
 }
 
 // Approve votes for the proposal. The vote binds nobody to anything else, so it
-// needs no journal; but it cannot be withdrawn while the current set is in office.
+// needs no journal; but it cannot be withdrawn while the current epoch lasts.
 func (p *Proposal) Approve(key ledger.Key, secret *ledger.VoteSecret) (Approval, error) {
-	a := Approval{Signer: key, Proposal: p.Hash(), Signature: secret.Vote(p.chainID, ledger.Approving(p.Next, p.Settings))}
+	a := Approval{Signer: key, Proposal: p.Hash(), Signature: secret.Vote(p.chainID, p.terms().Statement())}
 	return a, p.NewTally().Add(a)
 }
 
@@ -63,7 +63,7 @@ func (t *Tally) Add(a Approval) error {
 		return err
 	}
 	i, _ := p.Current.Index(a.Signer)
-	if p.Current.VerifyVotes(p.chainID, ledger.Approving(p.Next, p.Settings), []int{i}, a.Signature) != nil {
+	if p.Current.VerifyVotes(p.chainID, p.terms().Statement(), []int{i}, a.Signature) != nil {
 		return errors.New("its signature is not that signer's, for this proposal and chain")
 	}
 	if !t.signers.Has(i) {
@@ -85,5 +85,7 @@ func (t *Tally) Switch() (*ledger.Switch, error) {
 		return nil, fmt.Errorf("%s of the weight has approved, and 70%% must; still missing are %s", t.Share(), absent(current, t.signers))
 	}
 	sum, err := ledger.SumVotes(t.votes)
-	return &ledger.Switch{Next: t.proposal.Next, Settings: t.proposal.Settings, Approval: ledger.Certificate{Signers: t.signers, Signature: sum}}, err
+	change := t.proposal.terms()
+	change.Approval = ledger.Certificate{Signers: t.signers, Signature: sum}
+	return change, err
 }

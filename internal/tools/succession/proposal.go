@@ -7,11 +7,11 @@ package succession
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -21,7 +21,8 @@ import (
 
 // A Proposal is a signer set and settings that are fit to follow the current ones.
 type Proposal struct {
-	Current, Next             *ledger.SignerSet
+	Epoch                     uint64            // that it would begin
+	Current, Next             *ledger.SignerSet // the same, if the signers stay
 	CurrentSettings, Settings *ledger.Settings
 
 	chainID  ledger.Hash
@@ -31,13 +32,22 @@ type Proposal struct {
 }
 
 // Hash identifies all that an approval covers.
-func (p *Proposal) Hash() ledger.Hash { return ledger.Approving(p.Next, p.Settings).Hash }
+func (p *Proposal) Hash() ledger.Hash { return p.terms().Statement().Hash }
+
+// terms returns the switch, without its approval.
+func (p *Proposal) terms() *ledger.Switch {
+	change := &ledger.Switch{Epoch: p.Epoch, Settings: p.Settings}
+	if p.Next != p.Current {
+		change.Signers = p.Next
+	}
+	return change
+}
 
 // proposalFile does not say what changes, or what the current set is: an
 // approver works both out from the switches, and so need not trust the proposer.
 type proposalFile struct {
 	ChainID  ledger.Hash       `json:"chain_id"`
-	Next     *ledger.SignerSet `json:"signer_set"`
+	Next     *ledger.SignerSet `json:"signer_set,omitempty"`
 	Settings *ledger.Settings  `json:"settings"`
 	Switches []string          `json:"switches"`
 }
@@ -66,20 +76,21 @@ func Propose(genesis *ledger.Genesis, switches []ledger.Signed, edits Edits) (*P
 	if err != nil {
 		return nil, err
 	}
-	if slices.Equal(signers, p.Current.Signers) && p.Settings.Hash() == p.CurrentSettings.Hash() {
+	if !slices.Equal(signers, p.Current.Signers) {
+		p.Next = &ledger.SignerSet{Generation: p.Current.Generation + 1, Signers: signers}
+	} else if p.Settings.Hash() == p.CurrentSettings.Hash() {
 		return nil, errors.New("that would change nothing; give a flag that changes a signer or a setting")
 	}
-	p.Next = &ledger.SignerSet{Epoch: p.Current.Epoch + 1, Signers: signers}
 	return p, p.check()
 }
 
 func follow(genesis *ledger.Genesis, switches []ledger.Signed) (*Proposal, error) {
-	lineage, err := ledger.FollowSwitches(genesis, switches)
+	tip, err := ledger.NewVerifier(genesis).Follow(switches)
 	if err != nil {
 		return nil, err
 	}
 	return &Proposal{
-		Current: lineage.At(math.MaxUint64), CurrentSettings: lineage.SettingsAt(math.MaxUint64),
+		Epoch: tip.NextEpochNumber() + 1, Current: tip.Signers, Next: tip.Signers, CurrentSettings: tip.Settings,
 		chainID: genesis.ChainID(), opening: genesis.Opening, interval: genesis.BlockInterval(), switches: switches,
 	}, nil
 }
@@ -122,8 +133,11 @@ func find(signers []ledger.Signer, who string) (int, error) {
 }
 
 func (p *Proposal) check() error {
-	if p.Next == nil || p.Next.Epoch != p.Current.Epoch+1 {
-		return fmt.Errorf("it holds no signer set with epoch %d", p.Current.Epoch+1)
+	if p.Next == p.Current {
+		return p.checkSettings()
+	}
+	if p.Next.Generation != p.Current.Generation+1 {
+		return fmt.Errorf("its signer set is not of generation %d", p.Current.Generation+1)
 	}
 	if err := p.Next.Validate(); err != nil {
 		return fmt.Errorf("the new set is not fit to sign: %w", err)
@@ -139,7 +153,7 @@ func (p *Proposal) check() error {
 
 // Bytes returns the proposal's file.
 func (p *Proposal) Bytes() []byte {
-	file := proposalFile{ChainID: p.chainID, Next: p.Next, Settings: p.Settings, Switches: []string{}}
+	file := proposalFile{ChainID: p.chainID, Next: p.terms().Signers, Settings: p.Settings, Switches: []string{}}
 	for i := range p.switches {
 		file.Switches = append(file.Switches, hex.EncodeToString(codec.Encode(&p.switches[i])))
 	}
@@ -163,7 +177,7 @@ func ParseProposal(genesis *ledger.Genesis, data []byte) (*Proposal, error) {
 	if err != nil {
 		return nil, err
 	}
-	p.Next, p.Settings = file.Next, file.Settings
+	p.Next, p.Settings = cmp.Or(file.Next, p.Current), file.Settings
 	return p, p.check()
 }
 

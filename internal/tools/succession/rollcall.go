@@ -168,7 +168,7 @@ func (r *Roll) Err() (err error) {
 	set, settings, ready := r.proposal.Next, r.proposal.Settings, r.readySigners()
 	if !set.IsQuorum(set.Weight(ready)) {
 		err = fmt.Errorf("%s of signer set %d is following the chain and knows rule version %d, and no block would be signed until 70%% does; not ready are %s",
-			r.Share(), set.Epoch, settings.RuleVersion, absent(set, ready))
+			r.Share(), set.Generation, settings.RuleVersion, absent(set, ready))
 	}
 	if !slices.ContainsFunc(settings.Standing, func(m ledger.Member) bool { return r.Ready(m.Key) }) {
 		err = errors.Join(err, fmt.Errorf("no standing producer is following the chain and knows rule version %d", settings.RuleVersion))

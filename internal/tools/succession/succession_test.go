@@ -53,7 +53,7 @@ func TestSeventyPercentOfWeightMakeASwitchAndLessDoNot(t *testing.T) {
 	require.NoError(t, tally.Add(approve(t, proposal, 2)))
 	change, err := tally.Switch()
 	require.NoError(t, err)
-	require.NoError(t, change.Verify(genesis.ChainID(), founders.Set))
+	require.NoError(t, change.Verify(genesis.ChainID(), 0, founders.Set))
 }
 
 func TestAnApprovalCountsOnlyForItsSignerAndItsProposal(t *testing.T) {
@@ -77,7 +77,7 @@ func TestAnApproverSeesEveryDifference(t *testing.T) {
 		"New keys would hold 15.0%":          func(s *ledger.Signer) { s.VoteKey = heirs.Set.Signers[0].VoteKey },
 		"vote key  ":                         func(s *ledger.Signer) { s.VoteKey = heirs.Set.Signers[0].VoteKey },
 	} {
-		next := &ledger.SignerSet{Epoch: 1, Signers: append([]ledger.Signer(nil), founders.Set.Signers...)}
+		next := &ledger.SignerSet{Generation: 1, Signers: append([]ledger.Signer(nil), founders.Set.Signers...)}
 		change(&next.Signers[4])
 		text := (&Proposal{Current: founders.Set, Next: next, CurrentSettings: &genesis.Settings, Settings: &genesis.Settings}).Describe()
 		require.Contains(t, text, shown)
@@ -149,7 +149,7 @@ func TestNobodyIsReadyWhoIsSilentOrBehindOrLacksTheRules(t *testing.T) {
 	answer(signers[2].Key, 99-maxLagBlocks, 2)
 	answer(signers[3].Key, 100, 1)
 	roll.noteRelease(signers[4].Key, node.Release{NewestRules: 2, Height: 100}) // but it would not answer a node
-	require.ErrorContains(t, roll.Err(), "50.0% of signer set 1 is following")
+	require.ErrorContains(t, roll.Err(), "50.0% of signer set 0 is following")
 	require.Contains(t, roll.List(), "would stop")
 
 	answer(signers[2].Key, 101, 2)

@@ -7,6 +7,7 @@ import { type GatewayConfig, Gateways, isNotFound, isRefusal, notFound } from ".
 import { Genesis, type GenesisFile } from "./genesis.js";
 import { after, type Cursor, Feed } from "./incoming.js";
 import type { Signer } from "./keys.js";
+import type { VerifierConfig } from "./lineage.js";
 import { type Outcome, reached, type SendOptions } from "./outcome.js";
 import { accountPath, checkId, Prover } from "./prover.js";
 import { type Period, type Statement, statementOf } from "./statement.js";
@@ -14,10 +15,10 @@ import type { Settings } from "./settings.js";
 import { MemoryStore, type Store } from "./store.js";
 import { pursue } from "./submit.js";
 import { memoBytes, Transfer } from "./transfer.js";
-import type { Account, Paid, Receipt } from "./verifier.js";
+import type { Account, Paid, Receipt, Verifier } from "./verifier.js";
 import { Wallet } from "./wallet.js";
 
-export interface ClientConfig extends GatewayConfig {
+export interface ClientConfig extends GatewayConfig, VerifierConfig {
   /** What proves a transfer anchored or final: your own `baseNode`. Without it no status rises above `confirmed`. */
   base?: BaseChain;
 }
@@ -56,7 +57,7 @@ export class Client {
   constructor(config: ClientConfig & { genesis: Genesis }) {
     this.genesis = config.genesis;
     this.#gateways = new Gateways(config);
-    this.#prover = new Prover(this.#gateways, config.genesis, config.base);
+    this.#prover = new Prover(this.#gateways, config.genesis, config);
   }
 
   /** Makes a client from the chain id alone, which is the hash of the genesis that it fetches. */
@@ -74,6 +75,11 @@ export class Client {
   /** The read token: how much this client has been shown. */
   get token(): string {
     return this.#gateways.token;
+  }
+
+  /** What checks the client's proofs, and knows all that they have shown. Use it for saved proofs too. */
+  get verifier(): Verifier {
+    return this.#prover.verifier;
   }
 
   /** The wallet of a key. Without a store it remembers only until the process or page ends. */
@@ -96,9 +102,9 @@ export class Client {
     return within(deadline, (signal) => this.#prover.account(address, false, signal));
   }
 
-  /** The network's settings, proven. A gateway can leave out the newest, unless this client has been shown them. */
+  /** The network's settings, proven by a header no older than any that this client has been shown. */
   settings(deadline: Deadline = {}): Promise<Settings> {
-    return within(deadline, (signal) => this.#prover.settings(undefined, signal));
+    return within(deadline, (signal) => this.#prover.settings(signal));
   }
 
   /** What a gateway says that an account sent and received. Before acting on an entry, get its receipt. */

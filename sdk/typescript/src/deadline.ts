@@ -52,3 +52,20 @@ export async function within<T>(
 /** Waits for a time, or until the signal aborts. It never throws. */
 export const sleep = (timeoutMs: number, signal?: AbortSignal): Promise<unknown> =>
   within({ signal, timeoutMs }, async (s) => s.aborted || new Promise((wake) => s.addEventListener("abort", wake)));
+
+/** How long checking goes on before others get a turn: about one frame of a screen. */
+const SLICE_MS = 15;
+let sliceBegan = 0;
+
+/** Lets the page draw, and timers fire, if checking has gone on for a slice. */
+export async function yieldIfDue(): Promise<void> {
+  if (performance.now() - sliceBegan < SLICE_MS) return;
+  await new Promise((resume) => {
+    if (typeof setImmediate === "function") return setImmediate(resume);
+    // A timer would wait a second in a hidden tab.
+    const { port1, port2 } = new MessageChannel();
+    port1.onmessage = resume;
+    port2.postMessage(undefined);
+  });
+  sliceBegan = performance.now();
+}

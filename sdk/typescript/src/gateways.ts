@@ -3,6 +3,7 @@
 import type * as api from "./api.js";
 import { sleep, within } from "./deadline.js";
 import { sharedFetch } from "./http2.js";
+import { mustStop } from "./lineage.js";
 
 const SEEN_HEADER = "Quillway-Seen";
 const TOKEN_FORM = /^[0-9a-f]{16}-[0-9a-f]{0,32}$/;
@@ -98,17 +99,18 @@ export class Gateways {
    * Asks each gateway in turn until `check` accepts a reply. A refusal for good is only that gateway's
    * opinion, so it counts once all the others have had their chance.
    */
-  async call<Reply, T>(request: Request, signal: AbortSignal, check: (reply: Reply) => T): Promise<T> {
+  async call<Reply, T>(request: Request, signal: AbortSignal, check: (reply: Reply) => T | Promise<T>): Promise<T> {
     let last: unknown;
     for (let lap = 0; !signal.aborted; lap++) {
       let refusal: unknown;
       const first = this.preferred;
       for (let i = first; i < first + this.urls.length && !signal.aborted; i++) {
         try {
-          const value = check((await this.ask(i, request, signal)) as Reply);
+          const value = await check((await this.ask(i, request, signal)) as Reply);
           if (this.preferred === first) this.preferred = i;
           return value;
         } catch (error) {
+          if (mustStop(error)) throw error;
           if (!signal.aborted) last = error;
           if (isRefusal(error)) refusal = error;
         }
@@ -136,7 +138,9 @@ export class Gateways {
   /** Asks one gateway, once. */
   ask(gateway: number, request: Request, signal: AbortSignal): Promise<unknown> {
     const { wait, waitMs = this.patienceMs, transfers = 0 } = request;
-    const path = wait ? `${request.path}?wait=${wait}&timeout=${waitMs}ms` : request.path;
+    const path = wait
+      ? `${request.path}${request.path.includes("?") ? "&" : "?"}wait=${wait}&timeout=${waitMs}ms`
+      : request.path;
     const timeoutMs = this.patienceMs + (wait ? waitMs : 0) + transfers;
     return within({ signal, timeoutMs }, async (s) => readJSON(await this.open(gateway, { ...request, path }, s)));
   }

@@ -28,7 +28,7 @@ export interface GenesisFile {
   opening: { accounts: number; supply: string; root: string; dev?: { keyed: number; balance: string } };
   ranking: { key: string; address: string }[];
   signer_set: {
-    epoch: number;
+    generation: number;
     signers: { name: string; key: string; vote_key: string; possession: string; weight: number; address: string }[];
   };
 }
@@ -41,9 +41,9 @@ function fixed(hex: string, size: number): Uint8Array {
 
 const list = <T>(items: T[], encode: (item: T) => Uint8Array[]) => concat(u32(items.length), ...items.flatMap(encode));
 
-function encodeSigners({ epoch, signers }: GenesisFile["signer_set"]): Uint8Array {
+function encodeSigners({ generation, signers }: GenesisFile["signer_set"]): Uint8Array {
   return concat(
-    u64(epoch),
+    u64(generation),
     list(signers, (s) => [
       text(s.name),
       fixed(s.key, 32),
@@ -94,7 +94,9 @@ export class Genesis {
       this.chainId = toHex(chainId);
       this.settings = Reader.whole(encodeSettings(g.settings), readSettings);
       this.signers = Reader.whole(encodeSigners(g.signer_set), (r) => new SignerSet(r));
-      const roots = concat(empty, fromHex(g.opening.root), empty, this.signers.hash, this.settings.hash, zeros(32));
+      const inForce = concat(this.signers.hash, this.settings.hash);
+      const epoch = concat(u64(0), u32(this.settings.ruleVersion), inForce);
+      const roots = concat(empty, fromHex(g.opening.root), empty, epoch, inForce, zeros(32));
       this.blockHash = hashOf("header", u64(0), chainId, zeros(TURN_BYTES + 32), u64(g.time_ms), u32(0), roots);
     } catch (cause) {
       throw new InvalidError(`this is not a genesis file: ${cause}`, { cause });

@@ -5,6 +5,7 @@ import { demand, equal } from "./codec.js";
 import { sleep, within } from "./deadline.js";
 import { isRefusal, ProblemError, UnreachableError } from "./gateways.js";
 import { parseAddress } from "./keys.js";
+import { mustStop } from "./lineage.js";
 import { reached } from "./outcome.js";
 import { accountPath, BaseNodeError, type Prover } from "./prover.js";
 import type { Paid, Receipt } from "./verifier.js";
@@ -110,6 +111,7 @@ export class Feed {
           await this.#doubt(step.value, signal);
         else if (!step.value) await sleep(genesis.file.block_interval_ms / 4, signal);
       } catch (error) {
+        if (mustStop(error)) throw error;
         if (!signal.aborted) last = error;
         const hole = error instanceof ProblemError ? error.hole : undefined;
         if (holes.length === 0) holesSince = performance.now();
@@ -162,7 +164,7 @@ export class Feed {
     // It goes without the token, since the cursor keeps it from going back, and a token from the
     // future would leave it only the liar who gave that.
     const request = { path: `${accountPath(address)}/receipts?${query}`, transfers: 2 * limit, paying: true };
-    const reply = (await this.#prover.gateways.ask(gateway, request, signal)) as api.Bundle;
+    const reply = (await this.#prover.gateways.ask(gateway, await this.#prover.proving(request), signal)) as api.Bundle;
     for await (const receipts of this.#prover.bundle(reply.bundle, wait, signal)) {
       demand(compare(receipts[0]!, from) >= 0 && receipts.every(isWanted), "it gave a transfer that was not asked for");
       if (!reached(receipts[0]!.status, wait)) return false;

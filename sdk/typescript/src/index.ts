@@ -11,10 +11,11 @@ export { type GatewayConfig, isNotFound, newerToken, ProblemError, UnreachableEr
 export { Genesis, type GenesisFile } from "./genesis.js";
 export { type Cursor, HoleError } from "./incoming.js";
 export { parseAddress, PrivateKey, type Signer, toAddress, webCryptoSigner } from "./keys.js";
+export { ConflictError, RetiredError, type SignerCache, UnknownRulesError, type VerifierConfig } from "./lineage.js";
 export { type Outcome, reached, type SendOptions, type Status } from "./outcome.js";
 export type { Movement, Period, Statement } from "./statement.js";
 export type { Settings } from "./settings.js";
-export { BrowserStore, MemoryStore, type Signed, type Store } from "./store.js";
+export { browserSignerCache, BrowserStore, MemoryStore, type Signed, type Store } from "./store.js";
 export { type Body, newTag, type Terms, Transfer } from "./transfer.js";
 export { type Account, checkBase, type Paid, type Receipt, Verifier, verifyReceipt } from "./verifier.js";
 export {

@@ -1,12 +1,14 @@
 // What only Node can offer.
 
-import { type FileHandle, mkdir, open } from "node:fs/promises";
+import { randomUUID } from "node:crypto";
+import { type FileHandle, mkdir, open, readFile, rename, writeFile } from "node:fs/promises";
 import { dirname } from "node:path";
 import { crc32 } from "node:zlib";
 
 import { lock } from "proper-lockfile";
 
 import { demand } from "./codec.js";
+import type { SignerCache } from "./lineage.js";
 import { MemoryStore, type Signed } from "./store.js";
 import { Transfer } from "./transfer.js";
 
@@ -106,4 +108,17 @@ export class FileStore extends MemoryStore {
     await this.#file.close();
     await this.#unlock?.();
   }
+}
+
+/** A cache of signers in one file, in the Go client's format. A crash leaves the old file or the new. */
+export function fileSignerCache(path: string): SignerCache {
+  return {
+    load: () => readFile(path),
+    async save(knowledge) {
+      const draft = `${path}.${randomUUID()}`;
+      await mkdir(dirname(path), { recursive: true, mode: 0o700 });
+      await writeFile(draft, knowledge, { mode: 0o600, flush: true });
+      await rename(draft, path);
+    },
+  };
 }

@@ -440,6 +440,8 @@ export interface components {
             height: number;
             parent: string;
             producer: string;
+            /** @description With proof=true: a proof of the header. */
+            proof?: string;
             /** @description Raw: the header, any mandate or switch, and the certificate. */
             signed: string;
             state_root: string;
@@ -700,6 +702,10 @@ export interface components {
              * @description Transfers a second that producers must take from each listed gateway.
              */
             promised_rate: number;
+            /** @description With proof=true: a proof of the header before height. */
+            proof?: string;
+            /** @description The bytes that are hashed. */
+            raw: string;
             /** @description An amount, in decimal. */
             reserve: string;
             /** Format: int32 */
@@ -711,8 +717,6 @@ export interface components {
             since_height: number;
             /** @description The producers that are ranked without bidding. */
             standing: components["schemas"]["Member"][];
-            /** @description Every change of signers or settings below height, oldest first. */
-            switches: components["schemas"]["Switch"][];
         } & {
             [key: string]: unknown;
         };
@@ -732,11 +736,19 @@ export interface components {
             [key: string]: unknown;
         };
         Signers: {
-            /** Format: int64 */
+            /**
+             * Format: int64
+             * @description How many switches there have been, of signers or of settings.
+             */
             epoch: number;
+            /**
+             * Format: int64
+             * @description How many of those changed the signers.
+             */
+            generation: number;
             hash: string;
             signers: components["schemas"]["Signer"][];
-            /** @description Every change from the genesis to this set, oldest first. */
+            /** @description Every switch so far, of signers or of settings, oldest first. */
             switches: components["schemas"]["Switch"][];
             /** Format: int64 */
             total_weight: number;
@@ -779,7 +791,7 @@ export interface components {
             rule_version: number;
             /**
              * Format: int64
-             * @description Of the set that signs the next block.
+             * @description Of the next block: how many switches there have been.
              */
             signer_epoch: number;
             /**
@@ -800,14 +812,15 @@ export interface components {
             [key: string]: unknown;
         };
         Switch: {
+            changes_signers: boolean;
             /**
              * Format: int64
-             * @description Of the set that signs from the next height on.
+             * @description That begins at the next height.
              */
             epoch: number;
             /** Format: int64 */
             height: number;
-            /** @description Raw: the header, the new set and settings with its approval, and the old set's certificate. */
+            /** @description Raw: the header, the switch with its approval, and the certificate. */
             signed: string;
         } & {
             [key: string]: unknown;
@@ -822,7 +835,7 @@ export interface components {
             [key: string]: unknown;
         };
         SwitchRequest: {
-            /** @description Raw: the new set and settings with the approval of 70% of the old weight. */
+            /** @description Raw: the epoch, any new set, and the settings, with the approval of 70% of the old weight. */
             switch: string;
         } & {
             [key: string]: unknown;
@@ -950,6 +963,8 @@ export interface operations {
     getAccount: {
         parameters: {
             query?: {
+                /** @description The id of the changes of signers that you have checked, which the proof then leaves out. An id that this gateway does not know is ignored. */
+                known_signers?: string;
                 /** @description Add a proof that can be checked offline. */
                 proof?: boolean;
             };
@@ -992,6 +1007,8 @@ export interface operations {
     listReceipts: {
         parameters: {
             query?: {
+                /** @description The id of the changes of signers that you have checked, which the proof then leaves out. An id that this gateway does not know is ignored. */
+                known_signers?: string;
                 /** @description The block to start in. */
                 from_height?: number;
                 /** @description The position in that block to start at. */
@@ -1176,6 +1193,10 @@ export interface operations {
     getBlock: {
         parameters: {
             query?: {
+                /** @description The id of the changes of signers that you have checked, which the proof then leaves out. An id that this gateway does not know is ignored. */
+                known_signers?: string;
+                /** @description Add a proof of the header. */
+                proof?: boolean;
                 /** @description Add the block's transfers. */
                 transfers?: boolean;
             };
@@ -1395,6 +1416,10 @@ export interface operations {
     getSettings: {
         parameters: {
             query?: {
+                /** @description The id of the changes of signers that you have checked, which the proof then leaves out. An id that this gateway does not know is ignored. */
+                known_signers?: string;
+                /** @description Add a proof of the header before height, which names the settings by their hash. */
+                proof?: boolean;
                 /** @description Give the settings in force at this height, in place of those of the next block. */
                 height?: number;
             };
@@ -1597,6 +1622,8 @@ export interface operations {
                 wait?: "confirmed" | "anchored" | "final";
                 /** @description How long to wait before replying with the present status, such as 500ms or 2m. More than 10m counts as 10m. */
                 timeout?: string;
+                /** @description The id of the changes of signers that you have checked, which the proof then leaves out. An id that this gateway does not know is ignored. */
+                known_signers?: string;
                 /** @description Add the proof of what is confirmed. It is left out for a transfer that was confirmed long ago. */
                 proof?: boolean;
             };
@@ -1644,6 +1671,8 @@ export interface operations {
                 wait?: "confirmed" | "anchored" | "final";
                 /** @description How long to wait before replying with the present status, such as 500ms or 2m. More than 10m counts as 10m. */
                 timeout?: string;
+                /** @description The id of the changes of signers that you have checked, which the proof then leaves out. An id that this gateway does not know is ignored. */
+                known_signers?: string;
                 /** @description Add the proof of what is confirmed. It is left out for a transfer that was confirmed long ago. */
                 proof?: boolean;
             };
@@ -1735,6 +1764,8 @@ export interface operations {
                 wait?: "confirmed" | "anchored" | "final";
                 /** @description How long to wait before replying with the present status, such as 500ms or 2m. More than 10m counts as 10m. */
                 timeout?: string;
+                /** @description The id of the changes of signers that you have checked, which the proof then leaves out. An id that this gateway does not know is ignored. */
+                known_signers?: string;
             };
             header?: {
                 /** @description The token of the last reply. The answer is never from an older state. */

@@ -1,9 +1,9 @@
 // The layouts of receipts and balance proofs. Nothing here checks what they claim.
 
 import { MAX_CARRIER_BYTES } from "./base.js";
-import { demand, equal, hashOf, type Reader } from "./codec.js";
-import { readSettings, type Settings } from "./settings.js";
-import { type Certificate, MAX_ADDRESS_BYTES, readCertificate, SignerSet, TURN_BYTES } from "./signers.js";
+import { demand, hashOf, type Reader } from "./codec.js";
+import { readSettings } from "./settings.js";
+import { MAX_ADDRESS_BYTES, readCertificate, SignerSet, TURN_BYTES } from "./signers.js";
 import { MAX_TRANSFER_BYTES, Transfer } from "./transfer.js";
 
 export const FINAL_DEPTH = 6;
@@ -27,6 +27,8 @@ export function readHeader(r: Reader) {
     transferRoot: r.hash(),
     stateRoot: r.hash(),
     history: r.hash(),
+    /** What the block was made under. */
+    epoch: { number: r.count(), ruleVersion: r.u32(), signers: r.hash(), settings: r.hash() },
     nextSigners: r.hash(),
     nextSettings: r.hash(),
     extras: r.hash(),
@@ -43,35 +45,36 @@ function skipMandate(r: Reader): void {
   readCertificate(r);
 }
 
-export interface SwitchBlock {
-  header: Header;
-  next: SignerSet;
-  settings: Settings;
-  approval: Certificate;
-  certificate: Certificate;
+/** All of a switch but its approval. Only those that change the signers concern a client. */
+function readTerms(r: Reader) {
+  const [epoch, next] = [r.count(), r.optional(() => new SignerSet(r))];
+  demand(next, "a switch block changes no signer");
+  return { epoch, next, settings: readSettings(r) };
 }
 
-/** A head and its certificate. */
-export function readSigned(r: Reader) {
-  const header = readHeader(r);
-  const [change, extras] = r.spanned(() => {
-    r.optional(skipMandate);
-    return r.optional(() => ({ next: new SignerSet(r), settings: readSettings(r), approval: readCertificate(r) }));
+/** A switch block, with the bytes that its approval and its header's `extras` cover, and all its own. */
+function readSwitchBlock(r: Reader) {
+  const [block, bytes] = r.spanned(() => {
+    const header = readHeader(r);
+    const [change, extras] = r.spanned(() => {
+      r.optional(skipMandate);
+      return r.optional(() => ({ spanned: r.spanned(readTerms), approval: readCertificate(r) }));
+    });
+    demand(change, "a switch block carries no switch");
+    const [fields, terms] = change.spanned;
+    return { header, ...fields, terms, approval: change.approval, extras, certificate: readCertificate(r) };
   });
-  return { header, change, extras, certificate: readCertificate(r) };
+  return { ...block, bytes };
 }
+export type SwitchBlock = ReturnType<typeof readSwitchBlock>;
 
-export function readSwitchBlock(r: Reader): SwitchBlock {
-  const { header, change, extras, certificate } = readSigned(r);
-  demand(
-    change &&
-      equal(header.extras, hashOf("extras", extras)) &&
-      equal(header.nextSigners, change.next.hash) &&
-      equal(header.nextSettings, change.settings.hash),
-    `the header of block ${header.height} does not name this switch`,
-  );
-  return { header, ...change, certificate };
+export const readLineage = (r: Reader) => r.list(MAX_SWITCHES, readSwitchBlock);
+
+export function readHeaderProof(r: Reader) {
+  r.mark("QWh1");
+  return { header: readHeader(r), certificate: readCertificate(r), retirement: readPath(r), switches: readLineage(r) };
 }
+export type HeaderProof = ReturnType<typeof readHeaderProof>;
 
 /** An anchor, which its producer may have signed. That signature matters only to nodes. */
 export function readPosting(r: Reader) {
@@ -101,13 +104,18 @@ export function readReceipt(r: Reader) {
     position: r.u32(),
     path: readPath(r),
     ...readBlockProof(r),
-    switches: r.list(MAX_SWITCHES, readSwitchBlock),
+    switches: readLineage(r),
   };
 }
 
 /** What a receipt says of its block. */
 function readBlockProof(r: Reader) {
-  return { header: readHeader(r), certificate: readCertificate(r), settlement: r.optional(readSettlement) };
+  return {
+    header: readHeader(r),
+    certificate: readCertificate(r),
+    settlement: r.optional(readSettlement),
+    retirement: readPath(r),
+  };
 }
 export type BlockProof = ReturnType<typeof readBlockProof>;
 
@@ -115,7 +123,7 @@ export type BlockProof = ReturnType<typeof readBlockProof>;
 export function readBundle(r: Reader) {
   r.mark("QWu1");
   return {
-    switches: r.list(MAX_SWITCHES, () => r.spanned(readSwitchBlock)),
+    switches: readLineage(r),
     blocks: r.list(MAX_BUNDLE_BLOCKS, () => ({
       transfers: r.list(MAX_BUNDLED_IN_BLOCK, () => ({
         position: r.u32(),
@@ -136,6 +144,6 @@ export function readBalanceProof(r: Reader) {
     path: Array.from({ length: STATE_DEPTH }, r.hash),
     header: readHeader(r),
     certificate: readCertificate(r),
-    switches: r.list(MAX_SWITCHES, readSwitchBlock),
+    switches: readLineage(r),
   };
 }

@@ -2,14 +2,15 @@
 
 import type * as api from "./api.js";
 import type { BaseChain } from "./base.js";
-import { demand, equal, fromHex, toHex } from "./codec.js";
-import { type Gateways, notFound } from "./gateways.js";
+import { demand, equal, fromHex, Reader, toHex } from "./codec.js";
+import { type Gateways, isNotFound, notFound, type Request, UnreachableError } from "./gateways.js";
 import type { Genesis } from "./genesis.js";
 import { parseAddress } from "./keys.js";
+import { checkRules, type VerifierConfig } from "./lineage.js";
 import { leafHash, merkleRoot } from "./merkle.js";
 import { addTo, confirm, type Outcome, reached, reject } from "./outcome.js";
-import type { Header, SwitchBlock } from "./proofs.js";
-import type { Settings } from "./settings.js";
+import type { Header } from "./proofs.js";
+import { readSettings, type Settings } from "./settings.js";
 import { Transfer } from "./transfer.js";
 import { type Account, checkBase, type Paid, type Receipt, Verifier } from "./verifier.js";
 
@@ -35,18 +36,25 @@ function blameBaseNode(cause: unknown): never {
   throw new BaseNodeError(`${cause}`, { cause });
 }
 
+function checkSettings(reply: api.Settings, hash: Uint8Array): Settings {
+  const settings = Reader.whole(fromHex(reply.raw), readSettings);
+  demand(equal(settings.hash, hash), "those are not the settings that the block names");
+  checkRules(settings.ruleVersion);
+  return settings;
+}
+
 export class Prover {
   readonly gateways: Gateways;
   readonly genesis: Genesis;
-  readonly #verifier: Verifier;
+  readonly verifier: Verifier;
   readonly #base?: BaseChain;
   /** The highest block that a proof has shown. */
   #proven = 0;
 
-  constructor(gateways: Gateways, genesis: Genesis, base?: BaseChain) {
+  constructor(gateways: Gateways, genesis: Genesis, { base, ...config }: VerifierConfig & { base?: BaseChain } = {}) {
     this.gateways = gateways;
     this.genesis = genesis;
-    this.#verifier = new Verifier(genesis);
+    this.verifier = new Verifier(genesis, config);
     this.#base = base;
   }
 
@@ -59,6 +67,21 @@ export class Prover {
       );
   }
 
+  /** Has a request's proof leave out the changes of signers that the client knows. */
+  async proving(request: Request): Promise<Request> {
+    const [known, { path }] = [await this.verifier.knownSigners(), request];
+    return known ? { ...request, path: `${path}${path.includes("?") ? "&" : "?"}known_signers=${known}` } : request;
+  }
+
+  /**
+   * Refuses a proven height that is below the floor. That comes after the check of the proof: if a forger has
+   * raised the floor, the true switch in the proof is what shows it.
+   */
+  #advance(height: number, floor: number): void {
+    demand(height >= floor, `its proof is from block ${height}, and block ${floor} has been seen`);
+    this.#proven = Math.max(this.#proven, height);
+  }
+
   newOutcome(transfer: Transfer): Outcome {
     return { transfer, id: transfer.id(this.genesis.chainId), status: "pending" };
   }
@@ -67,19 +90,15 @@ export class Prover {
     const [floor, unknown] = [this.#proven, notFound("it knows no such account")];
     try {
       return await this.gateways.call(
-        { path: `${accountPath(address)}?proof=true`, paying },
+        await this.proving({ path: `${accountPath(address)}?proof=true`, paying }),
         signal,
-        (reply: api.Account) => {
+        async (reply: api.Account) => {
           if (!reply.proof) {
             demand(reply.balance === "0" && reply.nonce === 0, "it gave a balance without a proof");
             throw unknown;
           }
-          const account = this.#verifier.balance(reply.proof, address);
-          demand(
-            account.height >= floor,
-            `its proof is from block ${account.height}, and block ${floor} has been seen`,
-          );
-          this.#proven = Math.max(this.#proven, account.height);
+          const account = await this.verifier.balance(reply.proof, address);
+          this.#advance(account.height, floor);
           return account;
         },
       );
@@ -89,14 +108,28 @@ export class Prover {
     }
   }
 
-  /** Proven settings. Given a balance proof, they are no older than that, and it is a step of a payment. */
-  settings(since: Uint8Array | undefined, signal: AbortSignal): Promise<Settings> {
-    return this.gateways.call({ path: "/v1/settings", paying: since !== undefined }, signal, (reply: api.Settings) =>
-      this.#verifier.settings(
-        reply.switches.map((block) => block.signed),
-        since,
-      ),
-    );
+  /** The settings that follow a header no older than any that this client has been shown. */
+  async settings(signal: AbortSignal): Promise<Settings> {
+    const [floor, request] = [this.#proven, await this.proving({ path: "/v1/settings?proof=true" })];
+    return this.gateways.call(request, signal, async (reply: api.Settings) => {
+      const header = await this.verifier.header(reply.proof ?? "", { current: true });
+      this.#advance(header.height, floor);
+      return checkSettings(reply, header.nextSettings);
+    });
+  }
+
+  /** The settings of a height, whose hash a checked header has given. It can be a step of a payment. */
+  async settingsAt(height: number, hash: Uint8Array, signal: AbortSignal): Promise<Settings> {
+    if (equal(hash, this.genesis.settings.hash)) return this.genesis.settings;
+    const request = { path: `/v1/settings?height=${height}`, paying: true };
+    try {
+      return await this.gateways.call(request, signal, (reply: api.Settings) => checkSettings(reply, hash));
+    } catch (cause) {
+      // Every gateway that answered is behind the header, which is no verdict.
+      throw isNotFound(cause)
+        ? new UnreachableError(`no gateway has the settings of block ${height} yet`, { cause })
+        : cause;
+    }
   }
 
   /** Whether any gateway says that an account has ever been paid. That is not proven. */
@@ -116,10 +149,10 @@ export class Prover {
   /** Waits for a status only as long as the patience, and may return a lower one. */
   async receipt(id: string, how: { wait?: Paid; paying?: boolean }, signal: AbortSignal): Promise<Receipt> {
     const receipt = await this.gateways.call(
-      { path: `/v1/transfers/${id}/receipt`, ...how },
+      await this.proving({ path: `/v1/transfers/${id}/receipt`, ...how }),
       signal,
-      (reply: api.Receipt) => {
-        const receipt = this.#verifier.receipt(reply.receipt);
+      async (reply: api.Receipt) => {
+        const receipt = await this.verifier.receipt(reply.receipt);
         demand(receipt.id === id, "its receipt is for another transfer");
         this.#proven = Math.max(this.#proven, receipt.height);
         return receipt;
@@ -161,7 +194,7 @@ export class Prover {
       for (const receipt of receipts) [receipt.status, receipt.depth] = [status, depth];
     };
     const unsettled: Receipt[][] = [];
-    for await (const receipts of this.#verifier.bundle(data)) {
+    for await (const receipts of this.verifier.bundle(data)) {
       this.#proven = Math.max(this.#proven, receipts[0]!.height);
       if (wait === "confirmed") yield receipts;
       else unsettled.push(receipts);
@@ -173,12 +206,13 @@ export class Prover {
     }
   }
 
-  /** Returns a checked header, and the settings that it was made under. */
-  block(height: number, switches: SwitchBlock[], signal: AbortSignal) {
-    return this.gateways.call({ path: `/v1/blocks/${height}` }, signal, (reply: api.Block) => {
-      const block = this.#verifier.block(reply.signed, switches);
-      demand(block.header.height === height, "it gave another block");
-      return block;
+  /** Returns a checked header. */
+  async header(height: number, signal: AbortSignal): Promise<Header> {
+    const request = await this.proving({ path: `/v1/blocks/${height}?proof=true` });
+    return this.gateways.call(request, signal, async (reply: api.Block) => {
+      const header = await this.verifier.header(reply.proof ?? "");
+      demand(header.height === height, "it gave another block");
+      return header;
     });
   }
 

@@ -1,10 +1,9 @@
 // An account's books for a period. Nodes keep no old balances, so they are worked back from the latest.
 
 import type * as api from "./api.js";
-import { demand, equal, fromHex, InvalidError, Reader, toHex, utf8 } from "./codec.js";
+import { demand, equal, fromHex, InvalidError, toHex, utf8 } from "./codec.js";
 import { Feed } from "./incoming.js";
 import { parseAddress, toAddress } from "./keys.js";
-import { readBalanceProof, type SwitchBlock } from "./proofs.js";
 import { accountPath, type Prover } from "./prover.js";
 import type { Account, Receipt } from "./verifier.js";
 
@@ -73,13 +72,13 @@ export async function statementOf(prover: Prover, address: string, period: Perio
 async function draft(prover: Prover, address: string, since: number, until: number, signal: AbortSignal) {
   const latest = await prover.account(address, false, signal);
   const statement: Statement = { opening: 0n, movements: [], closing: 0n, latest, complete: false, ended: false };
-  if (!latest.proof) return statement;
-  const { header, switches } = Reader.whole(latest.proof, readBalanceProof);
+  const { header } = latest;
+  if (!header) return statement;
   const path = `${accountPath(address)}/transfers?since=${since}&until=${since}&limit=1`; // empty, so no transfer is read
   const first =
     since > 0 ? await prover.gateways.call({ path }, signal, (h: api.History) => Math.max(h.from_height, 1)) : 1;
   const { movements, firstNonce } = await payments(prover, address, first, latest, signal);
-  const { fees, belowReserve } = await feesEarned(prover, address, first, latest.height, switches, signal);
+  const { fees, belowReserve } = await feesEarned(prover, address, first, latest.height, signal);
   let all = movements.concat(fees).sort((a, b) => a.height - b.height); // a block's fees are paid after its transfers
 
   // Fees below the reserve are earned only by an account that exists. If it existed, counting them
@@ -147,19 +146,16 @@ function movementOf({ transfer: t, timeMs, height, id }: Receipt, key: Uint8Arra
 }
 
 /** Returns what an account earned as a producer. It fetches whole blocks, since nothing less proves the sum of their fees. */
-async function feesEarned(
-  prover: Prover,
-  address: string,
-  first: number,
-  last: number,
-  switches: SwitchBlock[],
-  signal: AbortSignal,
-) {
+async function feesEarned(prover: Prover, address: string, first: number, last: number, signal: AbortSignal) {
   const [key, fees, belowReserve] = [parseAddress(address), [] as Movement[], new Set<Movement>()];
+  let { settings } = prover.genesis;
   const add = async (height: number) => {
-    const { header, settings } = await prover.block(height, switches, signal);
+    const header = await prover.header(height, signal);
     if (header.count === 0 || !equal(header.producer, key)) return;
-    const share = (await prover.blockTransfers(header, signal)).reduce((sum, t) => sum + t.fee - settings.minFee, 0n);
+    if (!equal(settings.hash, header.epoch.settings))
+      settings = await prover.settingsAt(height, header.epoch.settings, signal);
+    const { minFee } = settings;
+    const share = (await prover.blockTransfers(header, signal)).reduce((sum, t) => sum + t.fee - minFee, 0n);
     const movement: Movement = {
       kind: "fees",
       timeMs: header.timeMs,

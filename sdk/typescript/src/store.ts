@@ -1,3 +1,4 @@
+import type { SignerCache } from "./lineage.js";
 import { Transfer } from "./transfer.js";
 
 /** A transfer that a wallet signed, and the ref of its payment if that had one. */
@@ -92,4 +93,23 @@ export class BrowserStore extends MemoryStore {
     this.#database.close();
     this.#unlock();
   }
+}
+
+/** A cache of signers in the browser's IndexedDB, which all tabs share. Name it for the chain. */
+export function browserSignerCache(name: string): SignerCache {
+  const SIGNERS = "signers";
+  const use = async <T>(mode: IDBTransactionMode, ask: (store: IDBObjectStore) => IDBRequest<T>) => {
+    const opening = indexedDB.open("quillway-signers");
+    opening.onupgradeneeded = () => opening.result.createObjectStore(SIGNERS);
+    const database = await settled(opening);
+    try {
+      return await settled(ask(database.transaction(SIGNERS, mode).objectStore(SIGNERS)));
+    } finally {
+      database.close(); // once the transaction is over
+    }
+  };
+  return {
+    load: () => use("readonly", (store) => store.get(name)),
+    save: async (knowledge) => void (await use("readwrite", (store) => store.put(knowledge, name))),
+  };
 }

@@ -2,12 +2,12 @@ import { sha256 } from "@noble/hashes/sha2.js";
 
 import { type BaseChain, carriedOp } from "./base.js";
 import { concat, demand, equal, fromHex, hashOf, Reader, toHex, u32, u64, utf8 } from "./codec.js";
+import { yieldIfDue } from "./deadline.js";
 import type { Genesis } from "./genesis.js";
 import { parseAddress } from "./keys.js";
+import { checkRules, encodeLineage, Lineage, type VerifierConfig } from "./lineage.js";
 import { baseHash, climbState, inBaseBlock, leafHash, onPath, pathsOf } from "./merkle.js";
 import * as proofs from "./proofs.js";
-import type { Settings } from "./settings.js";
-import { approving, type SignerSet, signing } from "./signers.js";
 import type { Transfer } from "./transfer.js";
 
 /** The statuses of a transfer that is paid, least settled first. */
@@ -15,8 +15,9 @@ export type Paid = "confirmed" | "anchored" | "final";
 
 /**
  * What a receipt proves. It assumes that the genesis is the right one, and that less than 40% of the
- * weight of each signer set has signed falsely, even after it was replaced. Beyond `confirmed`, it also
- * assumes that the base blocks which you trust stay on the heaviest fork.
+ * weight of each signer set signed falsely while in office. Retired keys can forge one, but only for a
+ * verifier that has not heard of their retirement. Beyond `confirmed`, it also assumes
+ * that the base blocks which you trust stay on the heaviest fork.
  */
 export interface Receipt {
   id: string;
@@ -33,7 +34,7 @@ export interface Receipt {
   blockHash: string;
   header: proofs.Header;
   /** The set that signed the block, and how much of its weight did. */
-  signers: { epoch: number; weight: bigint; total: bigint };
+  signers: { generation: number; weight: bigint; total: bigint };
   /** The hashes of its base headers, the anchor's block first. They are only a claim: anyone can make such headers. */
   baseBlocks: string[];
   /** How many of them `checkBase` has found on the base chain. */
@@ -49,33 +50,55 @@ export interface Account {
   height: number;
   /** Absent, with all else zero, if no gateway that answered knows the account: that cannot be proven. */
   proof?: Uint8Array;
+  /** Of that block, if there is a proof. */
+  header?: proofs.Header;
 }
 
 /**
- * Checks proofs against a genesis, and remembers the switch blocks that they carry. So it checks each
- * new signer set once, and having seen a set retire it takes that set's word for no later block.
+ * Checks proofs against a genesis, and remembers the changes of signers that they carry. So it checks each signer
+ * set only once, and later proofs can leave those changes out. Once it has seen a set retire, it believes that
+ * set's blocks only by a path to a later history root. Until then, retired keys can fool it.
+ *
+ * A proof that is false gives an `InvalidError`. The other verdicts are `RetiredError`, `UnknownRulesError` and
+ * `ConflictError`. Checking gives way to other work every few milliseconds, so a page stays alive.
  */
 export class Verifier {
   readonly #genesis: Genesis;
-  readonly #chainId: Uint8Array;
-  readonly #switches: proofs.SwitchBlock[] = [];
+  readonly #lineage: Lineage;
 
-  constructor(genesis: Genesis) {
+  constructor(genesis: Genesis, config: VerifierConfig = {}) {
     this.#genesis = genesis;
-    this.#chainId = fromHex(genesis.chainId);
+    this.#lineage = new Lineage(genesis, config);
+  }
+
+  /** What to send as `known_signers`, so that a proof leaves out what this verifier knows. It may be empty. */
+  knownSigners(): Promise<string> {
+    return this.#lineage.id();
+  }
+
+  /** All that it has learnt, in the form of `trustedSigners` and of a `SignerCache`. */
+  knowledge(): Promise<Uint8Array> {
+    return this.#lineage.knowledge();
   }
 
   /** Checks a receipt, in binary or hex, and throws unless it is valid. */
-  receipt(data: Uint8Array | string): Receipt {
-    const bytes = typeof data === "string" ? fromHex(data) : data;
-    const { transfer, position, path, switches, ...block } = Reader.whole(bytes, proofs.readReceipt);
+  async receipt(data: Uint8Array | string): Promise<Receipt> {
+    const [{ transfer, position, path, switches, ...block }, bytes] = await parse(data, proofs.readReceipt);
     const { chainId } = this.#genesis;
     demand(
       onPath(block.header.transferRoot, leafHash(transfer.bytes), position, block.header.count, path),
       "the transfer is not in the block",
     );
-    demand(transfer.verify(chainId), "the sender did not sign the transfer for this genesis");
-    return { ...this.#checkBlock(block, switches), id: transfer.id(chainId), transfer, index: position, bytes };
+    demand(await transfer.verifyQuickly(chainId), "the sender did not sign the transfer for this genesis");
+    await this.#lineage.learn(switches);
+    const [shared, all] = await this.#checkBlock(block);
+    return {
+      ...shared,
+      id: transfer.id(chainId),
+      transfer,
+      index: position,
+      bytes: withSwitches(bytes, switches, all),
+    };
   }
 
   /**
@@ -83,8 +106,9 @@ export class Verifier {
    * their receipts block by block, each of which holds by itself, and throws at the first block that is false.
    */
   async *bundle(data: Uint8Array | string): AsyncGenerator<Receipt[]> {
-    const bundle = Reader.whole(typeof data === "string" ? fromHex(data) : data, proofs.readBundle);
+    const [bundle] = await parse(data, proofs.readBundle);
     const { chainId } = this.#genesis;
+    await this.#lineage.learn(bundle.switches);
     let height = -1;
     for (const {
       transfers,
@@ -95,159 +119,126 @@ export class Verifier {
       height = block.header.height;
       const leaves = transfers.map(({ position, transfer }) => ({ position, hash: leafHash(transfer.bytes) }));
       const paths = pathsOf(block.header.transferRoot, block.header.count, leaves, hashes);
-      const switches = bundle.switches.filter(([change]) => change.header.height < topOf(block));
-      const shared = this.#checkBlock(
-        block,
-        switches.map(([change]) => change),
-      );
       const signed = await Promise.all(transfers.map(({ transfer }) => transfer.verifyQuickly(chainId)));
       demand(!signed.includes(false), "a sender did not sign its transfer for this genesis");
-      const list = (items: Uint8Array[]) => concat(u32(items.length), ...items);
+      const [shared, switches] = await this.#checkBlock(block);
       yield transfers.map(({ position, transfer }, i) => ({
         ...shared,
         id: transfer.id(chainId),
         transfer,
         index: position,
         get bytes() {
-          const own = concat(u32(transfer.bytes.length), transfer.bytes, u32(position), list(paths[i]!));
-          return concat(utf8("QWr1"), own, blockBytes, list(switches.map(([, bytes]) => bytes)));
+          const own = concat(
+            u32(transfer.bytes.length),
+            transfer.bytes,
+            u32(position),
+            u32(paths[i]!.length),
+            ...paths[i]!,
+          );
+          return concat(utf8("QWr1"), own, blockBytes, encodeLineage(switches));
         },
       }));
     }
   }
 
-  /** Checks a block's head and certificate, given the chain's switch blocks, and adds the settings that it was made under. */
-  block(signed: string, switches: proofs.SwitchBlock[]): { header: proofs.Header; settings: Settings } {
-    const { header, certificate } = Reader.whole(fromHex(signed), proofs.readSigned);
-    const below = switches.filter((change) => change.header.height < header.height);
-    this.#checkBlock({ header, certificate, settlement: undefined }, below);
-    return { header, settings: below.at(-1)?.settings ?? this.#genesis.settings };
-  }
-
-  /** Checks, and returns, what the receipts of one block share. */
-  #checkBlock(block: proofs.BlockProof, switches: proofs.SwitchBlock[]) {
-    const { header, certificate, settlement } = block;
-    this.#followBelow(switches, topOf(block));
-    const set = this.#signersAt(header.height);
-    const weight = set.verify(signing(this.#chainId, header.height, header.hash), certificate);
-    if (settlement) this.#checkAnchor(header, settlement);
+  /** Checks what the receipts of one block share, and returns that with the switch blocks that it rests on. */
+  async #checkBlock({ header, certificate, settlement, retirement }: proofs.BlockProof) {
+    const set = await this.#lineage.checkHeader(header, certificate);
+    if (settlement) await this.#checkAnchor(header, settlement);
     const baseBlocks = settlement ? checkBurial(settlement) : [];
-    return {
+    // The top block's history root vouches for the transfer's block, even if the signers of that have retired.
+    const switches = this.#lineage.believe(settlement?.anchored ?? header, retirement);
+    checkRules(header.epoch.ruleVersion);
+    const shared = {
       status: "confirmed" as const,
       claimed: statusAt(baseBlocks.length),
       height: header.height,
       timeMs: header.timeMs,
       blockHash: toHex(header.hash),
       header,
-      signers: { epoch: set.epoch, weight, total: set.total },
+      signers: { generation: set.generation, weight: set.quorum(certificate), total: set.total },
       baseBlocks,
       depth: 0,
     };
-  }
-
-  /** Checks a balance proof, in binary or hex. It cannot show that the block is recent. */
-  balance(data: Uint8Array | string, address: string): Account {
-    const proof = typeof data === "string" ? fromHex(data) : data;
-    const { header, accounts, position, ...p } = Reader.whole(proof, proofs.readBalanceProof);
-    const { ACCOUNT_BYTES, ACCOUNTS_PER_LEAF, STATE_DEPTH } = proofs;
-    this.#followBelow(p.switches, header.height);
-    if (header.height === 0) demand(equal(header.hash, this.#genesis.blockHash), "block 0 is not this genesis");
-    else this.#signersAt(header.height).verify(signing(this.#chainId, header.height, header.hash), p.certificate);
-
-    demand(
-      position < accounts && accounts <= ACCOUNTS_PER_LEAF * 2 ** STATE_DEPTH,
-      "the proof points outside the state",
-    );
-    const top = climbState(sha256(p.leaf), Math.floor(position / ACCOUNTS_PER_LEAF), p.path);
-    demand(
-      equal(hashOf("state", u64(accounts), top), header.stateRoot),
-      "the proof does not lead to the block's state root",
-    );
-    const at = (position % ACCOUNTS_PER_LEAF) * ACCOUNT_BYTES;
-    return Reader.whole(p.leaf.subarray(at, at + ACCOUNT_BYTES), (r) => {
-      demand(equal(r.hash(), parseAddress(address)), "the proof is about another account");
-      return { balance: r.u64(), nonce: r.count(), height: header.height, proof };
-    });
-  }
-
-  /**
-   * Checks a chain's switch blocks, in hex, and returns the settings that they lead to. Given a balance
-   * proof that has been checked, it throws if they are older than that.
-   */
-  settings(signed: string[], since?: Uint8Array): Settings {
-    const switches = signed.map((hex) => Reader.whole(fromHex(hex), proofs.readSwitchBlock));
-    this.#followBelow(switches, Number.MAX_SAFE_INTEGER);
-    const last = switches.at(-1);
-    const settings = last?.settings ?? this.#genesis.settings;
-    const header = since && Reader.whole(since, proofs.readBalanceProof).header;
-    demand(
-      !header || (last?.header.height ?? 0) > header.height || equal(settings.hash, header.nextSettings),
-      "its settings are out of date",
-    );
-    return settings;
-  }
-
-  #signersAt(height: number): SignerSet {
-    return this.#switches.findLast((block) => block.header.height < height)?.next ?? this.#genesis.signers;
-  }
-
-  /** Checks that a proof carries the switch blocks below a height, and no others. */
-  #followBelow(switches: proofs.SwitchBlock[], height: number): void {
-    for (const [i, block] of switches.entries()) {
-      const known = this.#switches[i];
-      demand(block.header.height < height, `switch block ${block.header.height} has no bearing on block ${height}`);
-      if (known) this.#recognise(known, block);
-      else this.#learn(block);
-    }
-    const omitted = this.#switches[switches.length]?.header.height ?? Infinity;
-    demand(
-      omitted >= height,
-      `the proof leaves out switch block ${omitted}, which retired signer set ${switches.length}`,
-    );
-  }
-
-  #recognise(known: proofs.SwitchBlock, { header, certificate }: proofs.SwitchBlock): void {
-    demand(equal(known.header.hash, header.hash), "a switch block contradicts one that an earlier proof carried");
-    if (
-      equal(known.certificate.bitmap, certificate.bitmap) &&
-      equal(known.certificate.signature, certificate.signature)
-    )
-      return;
-    // Another certificate, which must hold too if the proof is to convince anyone else.
-    this.#signersAt(header.height).verify(signing(this.#chainId, header.height, header.hash), certificate);
-  }
-
-  #learn(block: proofs.SwitchBlock): void {
-    const { height, hash } = block.header;
-    demand(height > (this.#switches.at(-1)?.header.height ?? 0), `switch block ${height} is out of order`);
-    const current = this.#signersAt(height);
-    demand(block.next.epoch === current.epoch + 1, `switch block ${height} skips or repeats an epoch`);
-    current.verify(signing(this.#chainId, height, hash), block.certificate);
-    current.verify(approving(this.#chainId, block.next, block.settings.hash), block.approval);
-    block.next.validate();
-    this.#switches.push(block);
+    return [shared, switches] as const;
   }
 
   /** Checks that the base transaction holds a certified anchor of the block or of a descendant. */
-  #checkAnchor(block: proofs.Header, { anchored, historyPath, transaction }: proofs.Settlement): void {
+  async #checkAnchor(block: proofs.Header, { anchored, historyPath, transaction }: proofs.Settlement): Promise<void> {
     demand(
       anchored
         ? onPath(anchored.history, leafHash(block.hash), block.height, anchored.height, historyPath)
         : historyPath.length === 0,
       "the anchored block does not descend from the transfer's",
     );
-    const { height, hash } = anchored ?? block;
+    const top = anchored ?? block;
     const anchor = Reader.whole(carriedOp(transaction), proofs.readPosting);
     demand(
-      anchor.height === height && equal(anchor.hash, hash),
-      `the base transaction holds no anchor of block ${height}`,
+      anchor.height === top.height && equal(anchor.hash, top.hash),
+      `the base transaction holds no anchor of block ${top.height}`,
     );
-    this.#signersAt(height).verify(signing(this.#chainId, height, hash), anchor.certificate);
+    await this.#lineage.checkHeader(top, anchor.certificate);
+  }
+
+  /** Checks the proof of a header, in binary or hex. With `current`, it must not lie below a known change of signers. */
+  async header(data: Uint8Array | string, { current = false } = {}): Promise<proofs.Header> {
+    const [proof] = await parse(data, proofs.readHeaderProof);
+    await this.#checkHeader(proof);
+    if (current) this.#lineage.checkCurrent(proof.header);
+    return proof.header;
+  }
+
+  async #checkHeader({ header, certificate, retirement, switches }: proofs.HeaderProof): Promise<void> {
+    await this.#lineage.learn(switches);
+    if (header.height === 0) {
+      demand(equal(header.hash, this.#genesis.blockHash), "block 0 is not this genesis");
+      return checkRules(header.epoch.ruleVersion);
+    }
+    await this.#lineage.checkHeader(header, certificate);
+    this.#lineage.believe(header, retirement);
+  }
+
+  /**
+   * Checks a balance proof, in binary or hex. It cannot show that the block is recent, but one from below a
+   * known change of signers is never current, and gives a `RetiredError`.
+   */
+  async balance(data: Uint8Array | string, address: string): Promise<Required<Account>> {
+    const [{ accounts, position, leaf, path, ...block }, bytes] = await parse(data, proofs.readBalanceProof);
+    const [{ ACCOUNT_BYTES, ACCOUNTS_PER_LEAF, STATE_DEPTH }, { header }] = [proofs, block];
+    demand(
+      position < accounts && accounts <= ACCOUNTS_PER_LEAF * 2 ** STATE_DEPTH,
+      "the proof points outside the state",
+    );
+    const top = climbState(sha256(leaf), Math.floor(position / ACCOUNTS_PER_LEAF), path);
+    demand(
+      equal(hashOf("state", u64(accounts), top), header.stateRoot),
+      "the proof does not lead to the block's state root",
+    );
+    const at = (position % ACCOUNTS_PER_LEAF) * ACCOUNT_BYTES;
+    const account = Reader.whole(leaf.subarray(at, at + ACCOUNT_BYTES), (r) => {
+      demand(equal(r.hash(), parseAddress(address)), "the proof is about another account");
+      return { balance: r.u64(), nonce: r.count() };
+    });
+    await this.#checkHeader({ ...block, retirement: [] });
+    this.#lineage.checkCurrent(header);
+    const proof = withSwitches(bytes, block.switches, this.#lineage.below(header.height));
+    return { ...account, height: header.height, header, proof };
   }
 }
 
-/** The highest block that a proof names. */
-const topOf = ({ header, settlement }: proofs.BlockProof) => (settlement?.anchored ?? header).height;
+/** Returns a proof's fields and its bytes. A new client's first can be a megabyte. */
+async function parse<T>(data: Uint8Array | string, read: (r: Reader) => T): Promise<[T, Uint8Array]> {
+  await yieldIfDue();
+  const bytes = typeof data === "string" ? fromHex(data) : Uint8Array.from(data);
+  await yieldIfDue();
+  return [Reader.whole(bytes, read), bytes];
+}
+
+/** Replaces the switch blocks that end a proof. */
+function withSwitches(proof: Uint8Array, shown: proofs.SwitchBlock[], all: proofs.SwitchBlock[]): Uint8Array {
+  const shownBytes = shown.reduce((sum, block) => sum + block.bytes.length, 4);
+  return concat(proof.subarray(0, -shownBytes), encodeLineage(all));
+}
 
 const statusAt = (depth: number): Paid =>
   depth >= proofs.FINAL_DEPTH ? "final" : depth > 0 ? "anchored" : "confirmed";
@@ -281,7 +272,7 @@ export async function checkBase(receipt: Receipt, trusted: BaseChain, signal?: A
 
 /**
  * Checks a receipt offline, against the genesis alone, and throws unless it is valid. That proves the
- * transfer `confirmed`; `checkBase` can show more.
+ * transfer `confirmed`, unless retired keys made it; `checkBase` can show more.
  */
-export const verifyReceipt = (receipt: Uint8Array | string, genesis: Genesis): Receipt =>
+export const verifyReceipt = (receipt: Uint8Array | string, genesis: Genesis): Promise<Receipt> =>
   new Verifier(genesis).receipt(receipt);

@@ -1,10 +1,9 @@
 import { MAX_BATCH } from "./api.js";
 import type { Client } from "./client.js";
-import { demand, equal, Reader, utf8 } from "./codec.js";
+import { demand, equal, utf8 } from "./codec.js";
 import { type Deadline, sleep, within } from "./deadline.js";
 import { parseAddress, type Signer, toAddress } from "./keys.js";
 import { addTo, type Outcome, type SendOptions } from "./outcome.js";
-import { readBalanceProof } from "./proofs.js";
 import type { Prover } from "./prover.js";
 import type { Settings } from "./settings.js";
 import type { Signed, Store } from "./store.js";
@@ -150,9 +149,12 @@ export class Wallet {
   /** Reads the account, and the settings if its proof names others. */
   async #look(signal: AbortSignal): Promise<View> {
     const account = await this.#prover.account(this.address, true, signal);
-    const [known, { proof }] = [this.#settings, account];
-    const current = !proof || equal(Reader.whole(proof, readBalanceProof).header.nextSettings, known.hash);
-    return { account, settings: current ? known : await this.#prover.settings(proof, signal) };
+    const [known, { header }] = [this.#settings, account];
+    const current = !header || equal(header.nextSettings, known.hash);
+    return {
+      account,
+      settings: current ? known : await this.#prover.settingsAt(header.height + 1, header.nextSettings, signal),
+    };
   }
 
   /** Refuses a payment that would open an account below the reserve, since it would hold up every later nonce. */

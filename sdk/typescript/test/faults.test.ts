@@ -93,8 +93,8 @@ test("receipts follow a change of signers", { timeout: PATIENCE_MS }, async (t) 
   await signers("submit proposal.json 1.approval 2.approval 3.approval --dir .");
 
   const after = await wallet.send(payment, { wait: "final", signal: t.signal });
-  const proven = await checkBase(verifyReceipt(after.receipt!.bytes, devnet.genesis), baseNode(devnet.base));
-  assert.deepEqual([proven.status, proven.signers.epoch], ["final", 1]);
-  assert.equal((await client.receipt(before.id, { wait: "final", signal: t.signal })).signers.epoch, 0);
+  const proven = await checkBase(await verifyReceipt(after.receipt!.bytes, devnet.genesis), baseNode(devnet.base));
+  assert.deepEqual([proven.status, proven.signers.generation], ["final", 1]);
+  assert.equal((await client.receipt(before.id, { wait: "final", signal: t.signal })).signers.generation, 0);
   assert.equal((await client.account(payment.to)).balance, 2n);
 });

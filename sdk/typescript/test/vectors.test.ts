@@ -12,14 +12,17 @@ import {
   checkBase,
   checkpoints,
   Client,
+  ConflictError,
   fromHex,
   Genesis,
   InvalidError,
   newerToken,
   parseAddress,
   PrivateKey,
+  RetiredError,
   toHex,
   Transfer,
+  UnknownRulesError,
   Verifier,
 } from "../src/index.js";
 import { readPosting, readReceipt } from "../src/proofs.js";
@@ -32,8 +35,15 @@ interface ProofVector {
   trusted?: string;
   proof: string;
   proves: object | null;
+  verdict?: keyof typeof verdicts;
 }
 
+const verdicts = {
+  false: InvalidError,
+  retired: RetiredError,
+  conflict: ConflictError,
+  unknown_rules: UnknownRulesError,
+};
 const vectors = JSON.parse(readFileSync(here("../../client/testdata/vectors.json"), "utf8"));
 const proofs: ProofVector[] = vectors.proofs;
 const genesis = new Genesis(vectors.genesis);
@@ -80,11 +90,11 @@ test("tokens merge", () => {
 /** What a proof proves, in the vectors' form, which leaves out zeros but for the height. */
 async function facts(verifier: Verifier, { proof, account, trusted }: ProofVector): Promise<object> {
   if (account) {
-    const { height, balance, nonce } = verifier.balance(proof, account);
+    const { height, balance, nonce } = await verifier.balance(proof, account);
     return { height, balance: String(balance), nonce };
   }
   const { height, id, blockHash, timeMs, status, signers, depth } = await checkBase(
-    verifier.receipt(proof),
+    await verifier.receipt(proof),
     trusted ? checkpoints(trusted) : checkpoints(),
   );
   const all = {
@@ -93,7 +103,7 @@ async function facts(verifier: Verifier, { proof, account, trusted }: ProofVecto
     time_ms: timeMs,
     block_hash: blockHash,
     status,
-    epoch: signers.epoch,
+    generation: signers.generation,
     weight: Number(signers.weight),
     depth,
   };
@@ -105,7 +115,7 @@ for (const vector of proofs) {
     const verifier = new Verifier(genesis);
     if (vector.after) await facts(verifier, named(vector.after));
     if (vector.proves) assert.deepEqual(await facts(verifier, vector), vector.proves);
-    else await assert.rejects(facts(verifier, vector), InvalidError);
+    else await assert.rejects(facts(verifier, vector), verdicts[vector.verdict ?? "false"]);
   });
 }
 
@@ -117,24 +127,24 @@ for (const { name, bundle, receipts } of vectors.bundles) {
       return opened;
     };
     if (receipts) assert.deepEqual(await open(), receipts);
-    else await assert.rejects(open(), InvalidError);
+    else await assert.rejects(open(), name.includes("no such path") ? RetiredError : InvalidError);
   });
 }
 
-test("changing any byte of a receipt, or cutting it short anywhere, makes it fail", () => {
+test("changing any byte of a receipt, or cutting it short anywhere, makes it fail", async () => {
   const bytes = fromHex(named("anchored in its own block").proof);
   for (let i = 0; i < bytes.length; i++) {
-    assert.throws(
-      () => new Verifier(genesis).receipt(bytes.with(i, bytes[i]! ^ (1 << (i % 8)))),
+    await assert.rejects(
+      new Verifier(genesis).receipt(bytes.with(i, bytes[i]! ^ (1 << (i % 8)))),
       InvalidError,
       `byte ${i}`,
     );
-    assert.throws(() => new Verifier(genesis).receipt(bytes.subarray(0, i)), InvalidError, `${i} bytes`);
+    await assert.rejects(new Verifier(genesis).receipt(bytes.subarray(0, i)), InvalidError, `${i} bytes`);
   }
 });
 
 test("a receipt is final only on the word of base blocks that are trusted", async () => {
-  const receipt = new Verifier(genesis).receipt(named("six base headers that nobody vouches for").proof);
+  const receipt = await new Verifier(genesis).receipt(named("six base headers that nobody vouches for").proof);
   assert.deepEqual([receipt.status, receipt.claimed], ["confirmed", "final"]);
   const headers = Reader.whole(receipt.bytes, readReceipt).settlement!.baseHeaders.map(toHex);
   assert.equal((await checkBase(receipt, baseHeaders(headers.join("\n")))).status, "final");

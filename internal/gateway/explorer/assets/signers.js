@@ -34,7 +34,7 @@ export function weightBar(set, signed) {
 
 export async function signersPage(_, query, once) {
   const set = await once(`signers ${chain.status.signer_epoch}`, signerSet);
-  const since = set.switches.at(-1)?.height ?? 0;
+  const since = set.switches.findLast(block => block.changes_signers)?.height ?? 0;
   const blocks = recentBlocks(WATCHED_BLOCKS).filter(block => block.height > since);
   const certificates = blocks.map(block => new Set(block.certificate.signers));
   const filter = query.get('q') ?? '';
@@ -43,7 +43,7 @@ export async function signersPage(_, query, once) {
   return [
     heading('Signers', 'Each checks every block for itself, and signs one block per height, ever.'),
     html('div.stats',
-      stat('Signers', number(set.signers.length), since ? [`set ${set.epoch}, since block `, blockLink(since)] : 'the founding set'),
+      stat('Signers', number(set.signers.length), since ? [`set ${set.generation}, since block `, blockLink(since)] : 'the founding set'),
       stat('Fewest to confirm', fewest(set, weight => 10 * weight >= 7 * set.total_weight), 'with 70% of weight'),
       stat('Fewest to stall', fewest(set, weight => 10 * weight > 3 * set.total_weight), 'with over 30%'),
       stat('Fewest to fork', fewest(set, weight => 10 * weight >= 4 * set.total_weight), `with ${Math.round(100 * LIARS_TOLERATED)}%, all lying`)),

@@ -1,0 +1,121 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// A SignerCache keeps, across restarts, the changes of signers that a client has checked. The client then neither
+// fetches nor checks them again, and goes on refusing the keys that it has seen retire. Whoever can write to the
+// cache can make the client believe anything, so guard it as you do the genesis.
+//
+// All in it can be learnt again, so a client carries on without a cache that fails or is damaged.
+type SignerCache interface {
+	Load() ([]byte, error)
+	Save([]byte) error
+}
+
+// A SignerFile is the path of a SignerCache on disk.
+type SignerFile string
+
+// Load implements SignerCache.
+func (f SignerFile) Load() ([]byte, error) { return os.ReadFile(string(f)) }
+
+// Save implements SignerCache. A crash leaves the old file or the new.
+func (f SignerFile) Save(data []byte) error {
+	folder := filepath.Dir(string(f))
+	if err := os.MkdirAll(folder, 0o700); err != nil {
+		return err
+	}
+	file, err := os.CreateTemp(folder, filepath.Base(string(f))+".*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	_, err = file.Write(data)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return os.Rename(file.Name(), string(f))
+}
+
+// NewVerifier returns the verifier that a client with this config starts with. It needs no gateway, so it
+// also checks saved proofs offline.
+func (config Config) NewVerifier() (*ledger.Verifier, error) {
+	if config.Verifier != nil {
+		return config.Verifier, nil
+	}
+	verifier := ledger.NewVerifier(config.Genesis)
+	if config.TrustedSigners != nil {
+		if err := verifier.Trust(config.TrustedSigners); err != nil {
+			return nil, fmt.Errorf("the trusted signers: %w", err)
+		}
+	}
+	if cache := config.SignerCache; cache != nil {
+		if saved, err := cache.Load(); err == nil {
+			_ = verifier.Restore(saved) // see SignerCache
+		}
+		verifier.Save = func(knowledge []byte) { _ = cache.Save(knowledge) }
+	}
+	return verifier, nil
+}
+
+// Verifier returns what checks the client's proofs, and knows all that they have shown. Use it for saved
+// proofs too.
+func (c *Client) Verifier() *ledger.Verifier { return c.verifier }
+
+// proving has a request's proof leave out the changes of signers that the client knows.
+func (c *Client) proving(r request) request {
+	known := c.verifier.KnownSigners()
+	switch {
+	case known == "":
+	case strings.Contains(r.path, "?"):
+		r.path += "&" + api.KnownSignersParam + "=" + known
+	default:
+		r.path += "?" + api.KnownSignersParam + "=" + known
+	}
+	return r
+}
+
+// mustStop reports whether a proof has shown something that no other gateway, and no waiting, could mend.
+func mustStop(err error) bool {
+	return errors.Is(err, ledger.ErrConflict) || errors.Is(err, ledger.ErrUnknownRules)
+}
+
+// checkReceipt checks a receipt in hex. Its Proof is whole, whatever the gateway was told to leave out.
+func (c *Client) checkReceipt(text string) (*Receipt, error) {
+	proof, err := fromHex(text, ledger.ParseReceipt)
+	if err != nil {
+		return nil, err
+	}
+	proven, err := c.verifier.Receipt(proof)
+	if err != nil {
+		return nil, err
+	}
+	proof.Switches = proven.Switches
+	return &Receipt{Proven: proven, Proof: proof}, nil
+}
+
+// checkHeader checks the proof of a header, in hex.
+func (c *Client) checkHeader(text string) (*ledger.Header, error) {
+	proof, err := fromHex(text, ledger.ParseHeaderProof)
+	if err != nil {
+		return nil, err
+	}
+	return &proof.Header, c.verifier.Header(proof)
+}
+
+// checkCurrent refuses a checked header that is older than the floor, or than a change of signers. It comes after the
+// check of the proof: if a forger has raised the floor, the true switch in the proof is what shows it.
+func (c *Client) checkCurrent(header *ledger.Header, floor uint64) error {
+	if header.Height < floor {
+		return fmt.Errorf("its proof is from block %d, and block %d has been seen", header.Height, floor)
+	}
+	return c.verifier.CheckCurrent(header)
+}

@@ -1,0 +1,69 @@
+// Checking BLS12-381 signatures in G1, many at once, without holding up the page.
+
+import { bls12_381 } from "@noble/curves/bls12-381.js";
+import { bytesToNumberBE } from "@noble/curves/utils.js";
+import { randomBytes } from "@noble/hashes/utils.js";
+
+import { yieldIfDue } from "./deadline.js";
+
+const { G1, G2, fields, utils } = bls12_381;
+const { Fp, Fp2, Fp12 } = fields;
+export type VoteKey = typeof G2.Point.BASE;
+
+/** Miller loops that run together share their squarings, but cannot be interrupted. */
+const PAIRS_AT_ONCE = 4;
+
+/** Reads a key that nobody has vouched for. It throws unless that is in its group. */
+export const parseKey = (bytes: Uint8Array): VoteKey => G2.Point.fromBytes(bytes);
+
+/** Reads a key that is known to be in its group, in a quarter of the time. */
+export function parseTrustedKey(bytes: Uint8Array): VoteKey {
+  const high = bytesToNumberBE(bytes.subarray(0, 48)) & ((1n << 381n) - 1n);
+  const x = Fp2.create({ c0: bytesToNumberBE(bytes.subarray(48)), c1: high });
+  const y = Fp2.sqrt(Fp2.add(Fp2.mul(Fp2.sqr(x), x), G2.Point.CURVE().b));
+  const isGreaterRoot = 2n * (y.c1 || y.c0) > Fp.ORDER;
+  return G2.Point.fromAffine({ x, y: isGreaterRoot === Boolean(bytes[0]! & 0x20) ? y : Fp2.neg(y) });
+}
+
+/** A claim that the owner of a key, or the owners of a sum of keys, signed a message. */
+export interface Claim {
+  key: VoteKey;
+  message: Uint8Array;
+  suite: string;
+  signature: Uint8Array;
+}
+
+let generatorLines: ReturnType<typeof utils.calcPairingPrecomputes> | undefined;
+
+/**
+ * Whether every claim is true. They share one final exponentiation. All but the first are multiplied by a
+ * random number, so that false signatures cannot cancel each other out.
+ */
+export async function allHold(claims: Claim[]): Promise<boolean> {
+  let [product, signatures] = [Fp12.ONE, G1.Point.ZERO];
+  const pairs: Parameters<typeof bls12_381.millerLoopBatch>[0] = [];
+  const flush = async () => {
+    await yieldIfDue();
+    product = Fp12.mul(product, bls12_381.millerLoopBatch(pairs.splice(0)));
+  };
+  try {
+    for (const [i, { key, message, suite, signature }] of claims.entries()) {
+      await yieldIfDue();
+      const point = bls12_381.shortSignatures.Signature.fromBytes(signature);
+      if (key.is0() || point.is0()) return false;
+      const factor = i === 0 ? 1n : bytesToNumberBE(randomBytes(8)) + 1n;
+      signatures = signatures.add(point.multiplyUnsafe(factor));
+      await yieldIfDue();
+      const { x, y } = bls12_381.shortSignatures.hash(message, suite).multiplyUnsafe(factor).toAffine();
+      await yieldIfDue();
+      if (pairs.push([utils.calcPairingPrecomputes(key), x, y]) === PAIRS_AT_ONCE) await flush();
+    }
+    const { x, y } = signatures.negate().toAffine();
+    pairs.push([(generatorLines ??= utils.calcPairingPrecomputes(G2.Point.BASE)), x, y]);
+    await flush();
+    await yieldIfDue();
+    return Fp12.eql(Fp12.finalExponentiate(product), Fp12.ONE);
+  } catch {
+    return false; // a signature is not a point of its group
+  }
+}
