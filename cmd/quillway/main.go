@@ -48,7 +48,7 @@ and a block counts once signers holding 70% of the weight have signed it.`,
 		newRoleCommand(service.Base, "Mine the simulated base chain"),
 	)
 	addGroup(root, "Try it, and try to break it:",
-		newDemoCommand(), newDevnetCommand(), newFaultCommand(), newLoadCommand(), newAbuseCommand(), newIntrudeCommand(),
+		newDemoCommand(), newDevnetCommand(), newFaultCommand(), newLoadCommand(), newAbuseCommand(), newFloodCommand(), newIntrudeCommand(),
 		newAuditCommand(), newDrillCommand(), newSimulateCommand(),
 	)
 	root.AddCommand(newVersionCommand())

@@ -11,8 +11,9 @@ const (
 	// window bounds what is sent and not acknowledged, in the units of chargeFor: at most 7.7 MB,
 	// well within a link's queue, and over 100,000 transfers a second across the widest round trip.
 	window = 1 << 15
-	// ackWait is how long the oldest batch may go unanswered. It doubles while nothing is answered.
-	ackWait         = time.Second
+	// ackWait is how long the oldest batch may go unanswered. It doubles while nothing is answered. It is as late
+	// as a producer may be without a complaint, so that probing a silent one never adds to the wait of one that is merely slow.
+	ackWait         = 1500 * time.Millisecond
 	maxAckDoublings = 3
 	// What has been acknowledged is sent again if it is still waiting after this many blocks, over this much
 	// time. In calm running nothing is: a transfer misses one block at most.

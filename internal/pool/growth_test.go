@@ -153,9 +153,6 @@ var hostileOrders = map[string]func(s *stage, n int){
 }
 
 func TestNoOrderOfTransfersHoldsALockForLongOrCostsMoreThanInProportion(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it fills a sender's queue to its limit")
-	}
 	const scale = 16 // by which the cost of each transfer would grow if it grew with the queue
 	for name, play := range hostileOrders {
 		t.Run(name, func(t *testing.T) {
@@ -167,7 +164,11 @@ func TestNoOrderOfTransfersHoldsALockForLongOrCostsMoreThanInProportion(t *testi
 				}
 				return spent / time.Duration(n)
 			}
-			few, many := each(MaxNonceAhead/scale), each(MaxNonceAhead)
+			few := each(MaxNonceAhead / scale)
+			if testing.Short() {
+				return
+			}
+			many := each(MaxNonceAhead)
 			t.Logf("%v for each transfer in a short queue, and %v in the longest", few, many)
 			require.Less(t, many, few*scale/3)
 		})

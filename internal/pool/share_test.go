@@ -80,13 +80,12 @@ func TestALyingGatewayIsOwedNoMoreThanTwiceItsPromise(t *testing.T) {
 		const rate = 10
 		r.promise(rate)
 		var next uint64
-		for block := range 10 {
-			r.claim(0, payments(0, next, 500)...)
-			taken := r.blockOf(r.takeWithin(r.Draft(), Room{ample, ample}, Room{})...)
-			require.LessOrEqual(r, len(taken), map[bool]int{true: rate * 12, false: 2 * rate * 2}[block == 0])
-			next += uint64(len(taken))
+		for range 10 {
 			r.pass(r.interval)
+			r.claim(0, payments(0, next, 100)...)
+			next += uint64(len(r.blockOf(r.takeWithin(r.Draft(), Room{ample, ample}, Room{})...)))
 		}
+		require.EqualValues(r, rate*owedBurst.Seconds()+2*rate*9*r.interval.Seconds(), next)
 	})
 }
 

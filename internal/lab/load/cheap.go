@@ -29,9 +29,9 @@ var commitments = sync.OnceValue(func() *[1 << 16]commitment {
 	return all
 })
 
-// signCheaply takes the commitment from a table. That gives away the private key, which for a devnet
+// SignCheaply takes the commitment from a table. That gives away the private key, which for a devnet
 // account everyone knows. The signature is valid, and costs a node as much to check as any other.
-func signCheaply(chainID ledger.Hash, p ledger.Payment, seed [32]byte, from ledger.Key) ledger.Transfer {
+func SignCheaply(chainID ledger.Hash, p ledger.Payment, seed [32]byte, from ledger.Key) ledger.Transfer {
 	const version, memoLength = 1, 0
 	t := append(append(append(make(ledger.Transfer, 0, ledger.MinTransferBytes), version), from[:]...), p.To[:]...)
 	for _, field := range [...]uint64{p.Amount, p.Fee, p.Nonce, p.ValidUntil} {

@@ -72,7 +72,7 @@ func (s *signer) private(index uint64) ed25519.PrivateKey {
 func (s *signer) sign(chainID ledger.Hash, o *op) ledger.Transfer {
 	payment, key := ledger.Payment{To: s.key(o.to), Amount: o.amount, Fee: s.fee.Load(), Nonce: o.nonce}, s.private(o.from)
 	if s.cheap {
-		return signCheaply(chainID, payment, [ed25519.SeedSize]byte(key), ledger.KeyOf(key))
+		return SignCheaply(chainID, payment, [ed25519.SeedSize]byte(key), ledger.KeyOf(key))
 	}
 	return payment.Sign(chainID, key)
 }
