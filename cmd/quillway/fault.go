@@ -30,7 +30,7 @@ The acting producer:
                                       nodes=NAME in place of split names the producer, in a partition
   bad_block         flaw for_ms       proposes an overdraft, bad_signature, bad_root or omit_orphaned
   censor            account for_ms    leaves out a sender, given by index or address
-  hold_up           tactic for_ms     signs nothing false, but tries to stall, squat, throttle or limp;
+  hold_up           tactic for_ms     signs nothing false, but tries to stall, squat, throttle, limp or do the least;
                                       or to slow_serve its blocks, one with padding=N more transfers;
                                       weight_share of the signers help it, and with gateway=true a
                                       listed gateway; nodes=NAME,... names other producers to do it
