@@ -162,7 +162,9 @@ func TestAFalseLinkOfARivalIsPassedOverForTheNextPeers(t *testing.T) {
 	n := w.answering(link)
 	n.link(func(context.Context, request) ([]byte, error) { return codec.Encode(link), nil })
 	require.NoError(t, n.showRivalLink(t.Context(), finality.Want{Height: 3, Hash: w.honest.Hash(3), AncestorHeight: 1, BaseHeight: 1}))
-	require.Equal(t, 2, n.asked(kindLink))
+	for _, key := range n.Connected() {
+		require.Positive(t, n.asked(kindLink, key))
+	}
 }
 
 func TestHeadsAreNotSkippedUpToTheSnapshotOrBeyond(t *testing.T) {

@@ -191,3 +191,18 @@ func TestAShortcutEndsWhereHeadsWereSeen(t *testing.T) {
 	require.EqualValues(t, 6, v.Goal)
 	require.Equal(t, []Block{{2, w.honest.Hash(2)}}, v.Shortcut(0))
 }
+
+func TestLinksAreKeptOfFinalAnchorsFromWhereACrashLeftOff(t *testing.T) {
+	w := newWorld(t)
+	n := w.newNode(w.honest.Grow(4).Height())
+	w.mine(w.honest.Anchor(1), w.honest.Anchor(2))
+	w.mine(w.honest.Anchor(3))
+	w.bury()
+	w.mine(w.honest.Anchor(4))
+	tr := w.judge(vfs.NewMem(), n.chain)
+	require.NoError(t, tr.saveLinks(w.links(n)[:1]))
+	run(t, tr.Run)
+	eventually(t, func() bool { return len(tr.Links(2, 100, 1<<20)) > 0 }) // all are written together
+	require.Len(t, tr.Links(1, 100, 1<<20), 3)
+	require.EqualValues(t, 3, tr.Links(1, 100, 1<<20)[2].Head.Height)
+}

@@ -66,6 +66,12 @@ func TestABadConfigIsRefusedWithAdvice(t *testing.T) {
 	}
 }
 
+func TestAProducerNeedNotBid(t *testing.T) {
+	text := strings.Replace(signerConfig, `"signer"`, "'producer'\nadvertise = 'producer:1'\nburn = 0", 1)
+	_, err := parseConfig([]byte(text), "/srv")
+	require.NoError(t, err)
+}
+
 func TestAKeyIsPrivateAndComesWithItsJournal(t *testing.T) {
 	dir := t.TempDir()
 	path, votesDir := filepath.Join(dir, "node.key"), filepath.Join(dir, "votes")
