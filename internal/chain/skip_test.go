@@ -59,7 +59,13 @@ func TestEachCheckOfASkipStandsAlone(t *testing.T) {
 	}
 	unapproved := s.signed[10].Head
 	s.signers[11].SwitchTo(s.genesis.ChainID(), &unapproved, s.signers[11].Set)
+	otherSettings, otherSuccessors := s.signed[20].Head, s.signed[20].Head
+	otherSettings.Epoch.Settings, otherSettings.NextSettings = ledger.Hash{1}, ledger.Hash{1}
+	otherSuccessors.NextSigners = ledger.Hash{1}
 	for name, heads := range map[string][]*ledger.Signed{
+		"out of order":           {s.signed[10], s.signed[21], s.signed[20]},
+		"other settings":         {s.signed[10], resign(otherSettings, s.signers[20])},
+		"other successors":       {s.signed[10], resign(otherSuccessors, s.signers[20])},
 		"a switch is left out":   {resign(s.signed[20].Head, s.signers[1])},
 		"a switch is unapproved": {resign(unapproved, s.signers[1]), s.signed[20]},
 		"retired signers":        {s.signed[10], resign(s.signed[20].Head, s.signers[1])},
@@ -67,6 +73,7 @@ func TestEachCheckOfASkipStandsAlone(t *testing.T) {
 		require.ErrorIs(t, c.SkipTo(heads, peaks), ErrInvalid, name)
 	}
 	heads := []*ledger.Signed{s.signed[10], s.signed[20]}
+	require.ErrorIs(t, whole.SkipTo(heads, peaks), ErrStale)
 	require.ErrorIs(t, c.SkipTo(heads, peaksAt(t, whole, 18)), ErrInvalid)
 	require.ErrorIs(t, c.SkipTo(heads, []ledger.Hash{s.signed[20].History}), ErrInvalid, "the root is not its own peak")
 

@@ -34,7 +34,7 @@ func newOldWorld(t *testing.T) *world {
 // verdicts leaves out of valid anchors what their sets have cached.
 func verdicts(validAnchors []validAnchor) (list []any) {
 	for _, valid := range validAnchors {
-		list = append(list, []any{codec.Encode(&valid), valid.signers.Hash(), valid.settings.Hash()})
+		list = append(list, []any{codec.Encode(&valid), valid.signers.Hash(), valid.settings.Hash(), valid.epoch})
 	}
 	return list
 }
