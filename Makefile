@@ -10,6 +10,8 @@ FUZZTIME ?= 10s
 SEED ?= 1
 # Vetting every package on the way would cost a cold start a minute, and `make lint` does it anyway.
 GO_TEST := $(GO) test -vet=off -timeout 2h
+# In simulated time each of these takes over 15 s of a core, so `make test` leaves them to `make test-all`.
+HEAVY_DRILLS := archive-gap|bought-ranking|intruders|long-range
 SDK := sdk/typescript
 SDK_PACKAGES := $(SDK)/node_modules/.package-lock.json
 
@@ -35,7 +37,7 @@ s3: ## run a real S3 server on 127.0.0.1:8333, with its objects in bin/s3
 # CONTRIBUTING.md describes the layers of tests. Those on real processes mostly wait on the clock, so the
 # drills in simulated time run beside them, on the processor time that they leave.
 test: test-short ## run the quick tests, the drills in simulated time, a few faults on real processes, and TypeScript
-	$(MAKE) -j2 test-simulated test-smoke test-sdk
+	QUILLWAY_SEEDS=1-1 $(MAKE) -j2 test-simulated test-smoke test-sdk SKIP='/^($(HEAVY_DRILLS))$$$$'
 
 test-all: ## run every test, with every drill on real processes too
 	$(MAKE) -j2 test-simulated test-go-then-sdk
@@ -44,7 +46,7 @@ test-short: ## run only the quick tests
 	$(GO_TEST) -short ./...
 
 test-simulated: ## play the drills in simulated time; QUILLWAY_SEEDS=1-100 plays more seeds
-	nice -n 15 $(GO_TEST) -count=1 -run InSimulatedTime ./internal/lab/drill
+	nice -n 15 $(GO_TEST) -count=1 -run InSimulatedTime -skip '$(SKIP)' ./internal/lab/drill
 
 # Tests on real processes build the program themselves, so Go's cache of test
 # results cannot tell when it has changed.

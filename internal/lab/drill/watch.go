@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/lab/devnet"
+	"github.com/tallyport/quillway/internal/lab/wan"
 )
 
 const (
@@ -50,6 +51,9 @@ func startWatch(ctx context.Context, network *devnet.Devnet) *watch {
 	}
 	for _, gateway := range network.Manifest().Gateways {
 		every(pollEvery, func() { w.poll(ctx, gateway) })
+	}
+	if wan.Simulated() != nil { // where the machine makes no difference, and the nodes have no processes
+		return w
 	}
 	every(probeEvery, func() { w.probeDisk(filepath.Join(network.Dir, "probe")) })
 	every(memoryEvery, func() { w.weighNodes(network.Manifest().Nodes) })
