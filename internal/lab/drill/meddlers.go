@@ -53,20 +53,34 @@ func meddlers(r *Run) {
 	r.Scene("30%, while an honest node or the base chain fails", GatewayLost, func() {
 		lie := meddle()
 		r.Sleep(1)
-		r.Inject("%s", oneOf(r.Random, "reorg depth=1", "kill role=producer pick=current for_ms=6000", "kill nodes=gateway-0 for_ms=6000"))
+		f := r.Inject("%s", oneOf(r.Random, "reorg depth=1", "kill role=producer pick=current for_ms=6000", "kill nodes=gateway-0 for_ms=6000"))
+		_, err := r.Net.Await(r.ctx, f.ID)
+		r.Must(err)
 		r.outlastMeddlers(lie)
 	})
 	r.Scene("30%, the producer and a listed gateway", heldUp, func() {
 		r.outlastMeddlers(meddle(r.Net.Acting(r.ctx), gateways[len(gateways)-1]))
 	})
+	if r.Load.Traffic.Seed%2 == 0 {
+		r.Inject("backup nodes=%s", strings.Join(signers, ","))
+		r.Scene("30%, among overlapping faults", Outage, func() {
+			lie := meddle()
+			r.overlapFaults(signers)
+			r.lift(lie)
+		})
+		awaitFinality(r) // so that the empty node has a snapshot to fetch
+	}
 	r.Scene("30% and a listed gateway, while an empty node catches up", GatewayLost, func() {
-		lie := meddle(gateways[len(gateways)-1])
-		r.Inject("wipe %s", oneOf(r.Random, "role=producer", "nodes=gateway-0"))
+		lie, empty := meddle(gateways[len(gateways)-1]), oneOf(r.Random, "producer-0", "gateway-0")
+		r.skipOldHeads(empty)
+		r.Inject("wipe nodes=%s", empty)
 		began := time.Now()
 		r.Await("every honest node to be at the tip", r.atTip(r.Status().Height, lie.Victims...))
 		r.Time("back", time.Since(began), backTarget)
 		r.outlastMeddlers(lie)
 	})
+	// A seed may spare one short scene, but not all.
+	r.Prove(slices.ContainsFunc(r.report.Figures, func(f *Figure) bool { return f.Name == "deeds" && f.Value > 0 }), "nobody meddled")
 }
 
 // outlastMeddlers lets meddlers go on until the last transfer of the window has had time to miss its target.

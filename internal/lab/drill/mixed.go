@@ -24,33 +24,35 @@ func mixed(r *Run) {
 	// Only these signers ever lie or lose votes. With more of them the chain
 	// may wait for an operator, and rightly.
 	frail := r.Inject("backup weight_share=0.3").Victims
-	r.Scene("overlapping faults", Outage, func() {
-		var begun []fault.Report
-		for end := time.Now().Add(r.Load.Traffic.Duration); len(begun) < minMixedFaults || time.Now().Before(end); {
-			spec, gap := r.drawFault(strings.Join(frail, ","))
-			// One fault may leave another nothing to act on.
-			if f, err := r.Net.Inject(r.ctx, spec); err != nil {
-				r.Say("%v: %v", spec, err)
-			} else {
-				r.Say("%v: %s", spec, f.Summary)
-				begun = append(begun, f)
-			}
-			r.Must(r.Net.Err())
-			r.SleepUntil(time.Now().Add(gap))
+	r.Scene("overlapping faults", Outage, func() { r.overlapFaults(frail) })
+}
+
+func (r *Run) overlapFaults(frail []string) {
+	var begun []fault.Report
+	for end := time.Now().Add(r.Load.Traffic.Duration); len(begun) < minMixedFaults || time.Now().Before(end); {
+		spec, gap := r.drawFault(strings.Join(frail, ","))
+		// One fault may leave another nothing to act on.
+		if f, err := r.Net.Inject(r.ctx, spec); err != nil {
+			r.Say("%v: %v", spec, err)
+		} else {
+			r.Say("%v: %s", spec, f.Summary)
+			begun = append(begun, f)
 		}
-		tookPlace := 0
-		for i, f := range begun {
-			var err error
-			begun[i], err = r.Net.Await(r.ctx, f.ID)
-			if err == nil {
-				tookPlace++
-			}
+		r.Must(r.Net.Err())
+		r.SleepUntil(time.Now().Add(gap))
+	}
+	tookPlace := 0
+	for i, f := range begun {
+		var err error
+		begun[i], err = r.Net.Await(r.ctx, f.ID)
+		if err == nil {
+			tookPlace++
 		}
-		r.Figure("faults", float64(tookPlace), "", 0)
-		r.Prove(2*tookPlace > len(begun), "only %d of %d came to anything", tookPlace, len(begun))
-		r.resumed(time.Now(), afterRestart)
-		r.Time("longest_stall_with_no_fault", longestStall(r.watch.times(), begun), afterRestart)
-	})
+	}
+	r.Figure("faults", float64(tookPlace), "", 0)
+	r.Prove(2*tookPlace > len(begun), "only %d of %d came to anything", tookPlace, len(begun))
+	r.resumed(time.Now(), afterRestart)
+	r.Time("longest_stall_with_no_fault", longestStall(r.watch.times(), begun), afterRestart)
 }
 
 // longestStall is the longest that a block took to come once no fault was in force.
