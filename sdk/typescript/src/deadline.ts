@@ -69,3 +69,7 @@ export async function yieldIfDue(): Promise<void> {
   });
   sliceBegan = performance.now();
 }
+
+/** Waits until a promise settles, or the signal aborts. It never throws. */
+export const unlessAborted = (promise: Promise<unknown>, signal: AbortSignal): Promise<unknown> =>
+  within({ signal }, (s) => Promise.race([promise.catch(() => undefined), sleep(Infinity, s)]));

@@ -3,7 +3,7 @@ import { createParser, type EventSourceMessage } from "eventsource-parser";
 import type * as api from "./api.js";
 import { toHex } from "./codec.js";
 import { Watchdog } from "./deadline.js";
-import { type Gateways, isRefusal, newerToken, readText } from "./gateways.js";
+import { type Gateways, isRefusal, newerToken, readText, retryAt } from "./gateways.js";
 import { parseAddress } from "./keys.js";
 
 /** A switch block of the largest signer set, in hex, with room to spare. */
@@ -39,7 +39,12 @@ export async function* resume(
   const query = new URLSearchParams(accounts.map((address) => ["account", toHex(parseAddress(address))]));
   if (from) query.set("from", String(from));
   if (subscription.after) query.set("last_event_id", subscription.after);
+  const notBefore = gateways.urls.map(() => -Infinity);
   for (let i = gateways.preferred, failures = 0, refusals = 0; !signal?.aborted; i++) {
+    if (performance.now() < notBefore[i % notBefore.length]!) {
+      await gateways.pause(0, signal);
+      continue;
+    }
     const watchdog = new Watchdog(signal, gateways.patienceMs);
     try {
       const response = await gateways.open(i, { path: `/v1/events?${query}` }, watchdog.signal);
@@ -54,6 +59,8 @@ export async function* resume(
         watchdog.reset(silenceMs);
       }
     } catch (error) {
+      if (!signal?.aborted) gateways.report(i, error);
+      notBefore[i % notBefore.length] = retryAt(error);
       refusals = isRefusal(error) ? refusals + 1 : 0;
       if (refusals === gateways.urls.length) throw error;
     } finally {

@@ -9,6 +9,8 @@ const SEEN_HEADER = "Quillway-Seen";
 const TOKEN_FORM = /^[0-9a-f]{16}-[0-9a-f]{0,32}$/;
 /** Room for the largest block, in hex. */
 const MAX_REPLY_BYTES = 128 << 20;
+/** Bounds how long one gateway's word can keep a client away from it. */
+const MAX_RETRY_AFTER_MS = 60_000;
 
 /** A gateway's refusal: an RFC 9457 problem document. */
 export class ProblemError extends Error {
@@ -31,6 +33,32 @@ export class ProblemError extends Error {
 export class UnreachableError extends Error {
   override name = "UnreachableError";
 }
+
+export const unanswered = (last: unknown) =>
+  new UnreachableError(`no gateway gave a good answer in time; the last was ${last ?? "none"}`, { cause: last });
+
+/**
+ * Has an error say when to come back. It adds up to a quarter, so that the clients who were refused together do not
+ * return together.
+ */
+const later = <E extends Error>(error: E, afterMs: number): E =>
+  Object.assign(error, { retryAt: performance.now() + afterMs * (1 + Math.random() / 4) });
+
+/** When an error says to come back, by `performance.now()`. */
+export const retryAt = (error: unknown): number => (error as { retryAt?: number } | undefined)?.retryAt ?? -Infinity;
+
+/** Adds a response's Retry-After, which is in seconds or a date, to its error. */
+function withRetryAfter(error: Error, response: Response): Error {
+  const text = response.headers.get("Retry-After") ?? "";
+  const afterMs = /^\d+$/.test(text) ? 1000 * Number(text) : Date.parse(text) - Date.now();
+  return Number.isNaN(afterMs) ? error : later(error, Math.min(Math.max(afterMs, 0), MAX_RETRY_AFTER_MS));
+}
+
+export const overloaded = (afterMs: number) =>
+  later(
+    new ProblemError({ code: "overloaded", detail: "it has no room for these transfers now", retry: true }),
+    afterMs,
+  );
 
 export const isRefusal = (error: unknown): error is ProblemError => error instanceof ProblemError && !error.retry;
 /** No gateway that answered knows the thing. That proves nothing about a transfer: `Client.check` does. */
@@ -56,6 +84,11 @@ export interface GatewayConfig {
   partnerKeys?: Record<string, string>;
   /** The default speaks HTTP/2 over TLS, in Node too, so that many waits share a connection. */
   fetch?: typeof fetch;
+  /**
+   * Told at once of each failure that the client will try to get past, such as an untrusted certificate. Show the
+   * first to your user: a call throws only at its deadline.
+   */
+  onError?: (error: unknown, gateway: string) => void;
 }
 
 /** A GET, or a POST if it has a body. */
@@ -80,6 +113,7 @@ export class Gateways {
   readonly patienceMs: number;
   readonly #fetch: typeof fetch;
   readonly #partnerKeys: Record<string, string>;
+  readonly #onError: GatewayConfig["onError"];
   token: string;
   /** The gateway to try first, modulo their number. */
   preferred = 0;
@@ -92,35 +126,46 @@ export class Gateways {
     this.patienceMs = config.patienceMs ?? 4000;
     this.#fetch = (config.fetch ?? sharedFetch).bind(globalThis);
     this.#partnerKeys = config.partnerKeys ?? {};
+    this.#onError = config.onError;
     this.token = newerToken("", config.token ?? "");
   }
 
   /**
    * Asks each gateway in turn until `check` accepts a reply. A refusal for good is only that gateway's
    * opinion, so it counts once all the others have had their chance.
+   *
+   * Retry-After holds back only the call that got it. It also comes with refusals that concern one request alone,
+   * such as for a token from the future, and those must not stop payments.
    */
   async call<Reply, T>(request: Request, signal: AbortSignal, check: (reply: Reply) => T | Promise<T>): Promise<T> {
     let last: unknown;
+    const notBefore = this.urls.map(() => -Infinity);
     for (let lap = 0; !signal.aborted; lap++) {
       let refusal: unknown;
       const first = this.preferred;
       for (let i = first; i < first + this.urls.length && !signal.aborted; i++) {
+        if (performance.now() < notBefore[i % this.urls.length]!) continue;
         try {
           const value = await check((await this.ask(i, request, signal)) as Reply);
           if (this.preferred === first) this.preferred = i;
           return value;
         } catch (error) {
           if (mustStop(error)) throw error;
-          if (!signal.aborted) last = error;
+          if (!signal.aborted) this.report(i, (last = error));
+          notBefore[i % this.urls.length] = retryAt(error);
           if (isRefusal(error)) refusal = error;
         }
       }
       if (refusal && !signal.aborted) throw refusal;
       await this.pause(lap, signal);
     }
-    throw new UnreachableError(`no gateway gave a good answer in time; the last was ${last ?? "none"}`, {
-      cause: last,
-    });
+    throw unanswered(last);
+  }
+
+  /** Tells `onError` of a gateway's failure. A refusal for good, such as not_found, is an answer and no failure. */
+  report(gateway: number, error: unknown): void {
+    // In a task of its own, so that a callback that throws cannot hide what has been sent.
+    if (!isRefusal(error)) queueMicrotask(() => this.#onError?.(error, this.urls[gateway % this.urls.length]!));
   }
 
   /** Waits longer after each failure in a row, and at random, so that clients do not all come back together. */
@@ -132,6 +177,10 @@ export class Gateways {
   /** Called after a long poll that brought nothing, since the gateway may be cut off or withholding. */
   async moveOn(began: number, misses: number, signal?: AbortSignal): Promise<void> {
     this.preferred++;
+    await this.pauseIfQuick(began, misses, signal);
+  }
+
+  async pauseIfQuick(began: number, misses: number, signal?: AbortSignal): Promise<void> {
     if (performance.now() - began < this.patienceMs / 2) await this.pause(misses, signal);
   }
 
@@ -151,7 +200,8 @@ export class Gateways {
     const headers = new Headers();
     const key = this.#partnerKeys[url] ?? this.#partnerKeys[`${url}/`];
     if (key) headers.set("Authorization", `Bearer ${key}`);
-    if (body) headers.set("Content-Type", "application/json");
+    // A body gets no Content-Type. Gateways need none, and for application/json a browser would first ask permission,
+    // which takes a round trip.
     if (!paying && this.token) headers.set(SEEN_HEADER, this.token);
     const response = await this.#fetch(url + path, {
       method: body ? "POST" : "GET",
@@ -165,7 +215,10 @@ export class Gateways {
       return response;
     }
     const problem = (await readJSON(response).catch(() => undefined)) as api.Problem | undefined;
-    throw problem?.code ? new ProblemError(problem) : new Error(`${url} answered ${response.status}`);
+    throw withRetryAfter(
+      problem?.code ? new ProblemError(problem) : new Error(`${url} answered ${response.status}`),
+      response,
+    );
   }
 }
 

@@ -17,6 +17,7 @@ interface Connection {
   session: Promise<ClientHttp2Session | undefined>;
   open: number;
   most: number;
+  posts: number;
 }
 
 const connections = new Map<string, Set<Connection>>();
@@ -27,21 +28,29 @@ export const sharedFetch: typeof fetch = async (input, init = {}) => {
   if (!http2 || !url.startsWith("https:")) return fetch(input, init);
   init.signal?.throwIfAborted();
   const target = new URL(url);
-  const connection = connectionTo(target);
+  const posts = init.method === "POST" ? 1 : 0;
+  const connection = connectionTo(target, posts > 0);
   connection.open++;
+  connection.posts += posts;
   let session: ClientHttp2Session | undefined;
   try {
     session = await connection.session;
     if (session) return await request(session, connection, target, init);
   } finally {
     if (!session) connection.open--;
+    connection.posts -= posts;
   }
   return fetch(input, init);
 };
 
-function connectionTo(url: URL): Connection {
+/**
+ * A gateway that cannot keep up lowers a connection's limit on streams. So posts stay on one connection, where Node
+ * holds them in order until there is room, and only other requests open another.
+ */
+function connectionTo(url: URL, posting: boolean): Connection {
   const pool = connections.get(url.origin) ?? new Set();
   connections.set(url.origin, pool);
+  for (const connection of pool) if (posting && connection.posts > 0) return connection;
   for (const connection of pool) if (connection.open < connection.most) return connection;
 
   const host = url.hostname.replace(/^\[|\]$/g, "");
@@ -69,7 +78,7 @@ function connectionTo(url: URL): Connection {
       resolve(opened);
     });
   });
-  const connection: Connection = { session, open: 0, most: USUAL_STREAMS };
+  const connection: Connection = { session, open: 0, most: USUAL_STREAMS, posts: 0 };
   pool.add(connection);
   return connection;
 }

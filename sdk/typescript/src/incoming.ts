@@ -3,7 +3,7 @@
 import type * as api from "./api.js";
 import { demand, equal } from "./codec.js";
 import { sleep, within } from "./deadline.js";
-import { isRefusal, ProblemError, UnreachableError } from "./gateways.js";
+import { isRefusal, ProblemError, retryAt, unanswered } from "./gateways.js";
 import { parseAddress } from "./keys.js";
 import { mustStop } from "./lineage.js";
 import { reached } from "./outcome.js";
@@ -73,6 +73,8 @@ export class Feed {
    * the one that said it: a liar cannot make the others skip anything.
    */
   readonly #passed: Cursor[];
+  /** Each gateway's last, which stands as its answer until its Retry-After has passed. */
+  readonly #failures: unknown[] = [];
   #gateway: number;
   #quietSince = performance.now();
   /** The other gateway that was asked last, and whether it had a receipt. */
@@ -96,7 +98,7 @@ export class Feed {
     let [failures, refusals, last]: [number, number, unknown] = [0, 0, "none"];
     let [holes, holesSince]: [Hole[], number] = [[], 0]; // of the last failures in a row, one for each gateway
     while (!isOver()) {
-      if (signal.aborted) throw new UnreachableError(`no gateway gave a good answer in time; the last was ${last}`);
+      if (signal.aborted) throw unanswered(last);
       try {
         const reading = this.#fetch(this.#gateway, BUNDLE_TRANSFERS, signal);
         let step = await reading.next();
@@ -112,7 +114,7 @@ export class Feed {
         else if (!step.value) await sleep(genesis.file.block_interval_ms / 4, signal);
       } catch (error) {
         if (mustStop(error)) throw error;
-        if (!signal.aborted) last = error;
+        if (!signal.aborted) gateways.report(this.#gateway, (last = error));
         const hole = error instanceof ProblemError ? error.hole : undefined;
         if (holes.length === 0) holesSince = performance.now();
         const isHere =
@@ -164,7 +166,12 @@ export class Feed {
     // It goes without the token, since the cursor keeps it from going back, and a token from the
     // future would leave it only the liar who gave that.
     const request = { path: `${accountPath(address)}/receipts?${query}`, transfers: 2 * limit, paying: true };
-    const reply = (await this.#prover.gateways.ask(gateway, await this.#prover.proving(request), signal)) as api.Bundle;
+    if (performance.now() < retryAt(this.#failures[gateway])) throw this.#failures[gateway];
+    const reply = (await this.#prover.gateways
+      .ask(gateway, await this.#prover.proving(request), signal)
+      .catch((error) => {
+        throw (this.#failures[gateway] = error);
+      })) as api.Bundle;
     for await (const receipts of this.#prover.bundle(reply.bundle, wait, signal)) {
       demand(compare(receipts[0]!, from) >= 0 && receipts.every(isWanted), "it gave a transfer that was not asked for");
       if (!reached(receipts[0]!.status, wait)) return false;

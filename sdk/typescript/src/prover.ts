@@ -10,6 +10,7 @@ import { checkRules, type VerifierConfig } from "./lineage.js";
 import { leafHash, merkleRoot } from "./merkle.js";
 import { addTo, confirm, type Outcome, reached, reject } from "./outcome.js";
 import type { Header } from "./proofs.js";
+import { Routes } from "./route.js";
 import { readSettings, type Settings } from "./settings.js";
 import { Transfer } from "./transfer.js";
 import { type Account, checkBase, type Paid, type Receipt, Verifier } from "./verifier.js";
@@ -46,6 +47,7 @@ function checkSettings(reply: api.Settings, hash: Uint8Array): Settings {
 export class Prover {
   readonly gateways: Gateways;
   readonly genesis: Genesis;
+  readonly routes: Routes;
   readonly verifier: Verifier;
   readonly #base?: BaseChain;
   /** The highest block that a proof has shown. */
@@ -56,6 +58,7 @@ export class Prover {
     this.genesis = genesis;
     this.verifier = new Verifier(genesis, config);
     this.#base = base;
+    this.routes = new Routes(this);
   }
 
   /** Refuses a status that this client could wait for in vain. */

@@ -1,11 +1,16 @@
 // Seeing signed transfers through: the same bytes again and again, until there is proof.
 
 import * as api from "./api.js";
-import { demand } from "./codec.js";
+import { mustStop } from "./lineage.js";
 import { addTo, confirm, type Outcome, pendingOf, reached, type SendOptions } from "./outcome.js";
 import type { Prover } from "./prover.js";
+import { type Answer, isOverloaded } from "./queue.js";
+import type { Route, Stop } from "./route.js";
 import type { Transfer } from "./transfer.js";
 import type { Paid } from "./verifier.js";
+
+/** A larger payout keeps no receipts, which would take a kilobyte each. */
+const MAX_KEPT_RECEIPTS = 100;
 
 /**
  * Decides each transfer, and then waits for those confirmed to settle. It calls `stuck` after each pass
@@ -19,48 +24,63 @@ export async function pursue(
   stuck?: (pending: Outcome[]) => Promise<void>,
 ): Promise<Outcome[]> {
   const outcomes = transfers.map((transfer) => prover.newOutcome(transfer));
-  // By nonce, so that no batch waits for a later one.
-  let pending = pendingOf(outcomes).sort((a, b) => a.transfer.nonce - b.transfer.nonce);
-  for (let misses = 0; pending.length > 0 && !signal.aborted; pending = pendingOf(pending)) {
-    const began = performance.now();
-    let left = pending.length;
-    for (let i = 0; i < pending.length; i += api.MAX_BATCH) {
-      const batch = pending.slice(i, i + api.MAX_BATCH);
-      await decide(prover, batch, misses, signal).catch(explain(batch));
-      left -= batch.length - pendingOf(batch).length;
-      // In a task of its own, so that a callback that throws cannot hide what has been sent.
-      const decided = outcomes.length - left;
-      queueMicrotask(() => options.onProgress?.(decided, outcomes.length));
-    }
-    if (left < pending.length) {
-      misses = 0;
-      continue;
-    }
-    await prover.gateways.moveOn(began, misses++, signal);
-    await stuck?.(pending);
-  }
+  if (transfers.length > 0) await prover.routes.using(transfers, decideAll).catch(explain(outcomes));
   await settle(prover, outcomes, options.wait ?? "confirmed", signal);
   return outcomes;
+
+  async function decideAll(route: Route): Promise<void> {
+    const since = performance.now();
+    // By nonce, so that no batch waits for a later one.
+    let pending = pendingOf(outcomes).sort((a, b) => a.transfer.nonce - b.transfer.nonce);
+    for (let misses = 0; pending.length > 0 && !signal.aborted; pending = pendingOf(pending)) {
+      const began = performance.now();
+      let [left, at] = [pending.length, undefined as Stop | undefined];
+      for (let i = 0; i < pending.length; i += api.MAX_BATCH) {
+        const batch = pending.slice(i, i + api.MAX_BATCH);
+        const answer = await route.post({ transfers: batch.map((o) => o.transfer), since, wait: true, misses }, signal);
+        await decide(prover, batch, answer, outcomes.length <= MAX_KEPT_RECEIPTS, signal).catch((error) => {
+          if (mustStop(error)) throw error;
+          explain(batch)(error);
+        });
+        [left, at] = [left - batch.length + pendingOf(batch).length, answer.at];
+        if (batch.some((o) => reached(o.status))) at.servedAt = performance.now();
+        // In a task of its own, so that a callback that throws cannot hide what has been sent.
+        const decided = outcomes.length - left;
+        queueMicrotask(() => options.onProgress?.(decided, outcomes.length));
+        if (answer.results.some(isOverloaded)) break; // later nonces would only wait for the ones that were refused
+      }
+      if (left < pending.length) {
+        misses = 0;
+        continue;
+      }
+      if (!route.isServed()) route.move(at!); // the gateway may be withholding
+      await prover.gateways.pauseIfQuick(began, misses++, signal);
+      await stuck?.(pending);
+    }
+  }
 }
 
 /** Gives an error as the reason for those still pending, unless they have a better one. */
 const explain = (outcomes: Outcome[]) => (error: unknown) => {
-  for (const outcome of pendingOf(outcomes)) outcome.reason ??= String(error);
+  for (const outcome of pendingOf(outcomes)) if (mustStop(error) || !outcome.reason) outcome.reason = String(error);
 };
 
-/** Sends a batch once. The gateway's results decide nothing: they only say which proofs to ask for. */
-async function decide(prover: Prover, batch: Outcome[], misses: number, signal: AbortSignal): Promise<void> {
-  const results = await post(
-    prover,
-    batch.map((o) => o.transfer),
-    "confirmed",
-    signal,
-    misses,
-  );
+/** Takes the proofs in an answer. The gateway's results decide nothing: they only say which other proofs to ask for. */
+async function decide(
+  prover: Prover,
+  batch: Outcome[],
+  { results, receipts }: Answer,
+  keepReceipts: boolean,
+  signal: AbortSignal,
+): Promise<void> {
   const [blocks, senders] = [new Map<number | undefined, Outcome[]>(), new Map<string, Outcome[]>()];
   for (const [i, { status, height, code, reason, detail, waiting_for }] of results.entries()) {
     const outcome = batch[i]!;
-    if (reached(status)) {
+    const receipt = receipts.get(outcome.id);
+    if (receipt) {
+      confirm(outcome, receipt);
+      if (!keepReceipts) outcome.receipt = undefined;
+    } else if (reached(status)) {
       outcome.reason = undefined;
       addTo(blocks, height, outcome);
     } else if (status === "rejected" || code === "expired" || code === "nonce_used") {
@@ -72,29 +92,6 @@ async function decide(prover: Prover, batch: Outcome[], misses: number, signal: 
   }
   for (const claimed of blocks.values()) await prover.proveConfirmed(claimed, signal);
   for (const [sender, claimed] of senders) await prover.proveRejected(sender, claimed, signal);
-}
-
-/**
- * Waits longer after every second wait that came to nothing. A gateway answers as soon as there is news,
- * so in an outage that costs no time, and spares the gateways most of the asking.
- */
-export function post(
-  prover: Prover,
-  transfers: Transfer[],
-  wait: Paid | undefined,
-  signal: AbortSignal,
-  misses = 0,
-): Promise<api.Result[]> {
-  const body = JSON.stringify({ transfers: transfers.map((t) => t.hex) } satisfies api.BatchRequest);
-  const waitMs = prover.gateways.patienceMs * 2 ** Math.min(Math.floor(misses / 2), 2);
-  const request = { path: "/v1/transfers/batch", body, wait, waitMs, transfers: transfers.length, paying: true };
-  return prover.gateways.call(request, signal, ({ results }: api.BatchReply) => {
-    demand(results.length === transfers.length, `it gave ${results.length} results for ${transfers.length} transfers`);
-    // So the same bytes go to the next gateway at once, and after the last there is a pause.
-    const cutOff = wait && results.every((result) => result.reason === "cut_off");
-    demand(!cutOff, "it holds the transfer, but is cut off from the chain");
-    return results;
-  });
 }
 
 /** Waits for the confirmed transfers to reach a status. One receipt speaks for a whole block. */

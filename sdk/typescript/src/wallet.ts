@@ -1,17 +1,24 @@
 import { MAX_BATCH } from "./api.js";
 import type { Client } from "./client.js";
 import { demand, equal, utf8 } from "./codec.js";
-import { type Deadline, sleep, within } from "./deadline.js";
+import { type Deadline, sleep, unlessAborted, within } from "./deadline.js";
 import { parseAddress, type Signer, toAddress } from "./keys.js";
 import { addTo, type Outcome, type SendOptions } from "./outcome.js";
 import type { Prover } from "./prover.js";
 import type { Settings } from "./settings.js";
 import type { Signed, Store } from "./store.js";
-import { post, pursue } from "./submit.js";
+import { pursue } from "./submit.js";
 import { memoBytes, newTag, type Terms, Transfer } from "./transfer.js";
 import type { Account } from "./verifier.js";
 
 const MAX_REF_BYTES = 256;
+/**
+ * How long a wallet signs from the account that it last proved, without asking again. Nothing but time rides on it:
+ * only this wallet spends from the account, and a payment with a used nonce is proven rejected.
+ */
+const TRUST_MS = 60_000;
+/** Bounds the accounts that a wallet remembers to be open. */
+const MAX_OPEN_RECEIVERS = 1024;
 /** How many transfers are signed before timers and the page get a turn. */
 const SIGNATURES_PER_TASK = 128;
 
@@ -43,6 +50,8 @@ export class RefReusedError extends Error {
 }
 
 const larger = (a: bigint, b: bigint) => (a > b ? a : b);
+/** The most that one nonce's transfers may take. */
+const dearest = (rivals: Transfer[]) => rivals.map((t) => t.cost).reduce(larger, 0n);
 
 /**
  * Pays from one account, writing each transfer down before it leaves. Calls may overlap. It must be the
@@ -53,7 +62,7 @@ export class Wallet {
   /**
    * The most that the wallet may pay for one transfer. Up to that, it answers a rise of the least fee by
    * signing its open transfers again at the same nonces, so that only one of each pair can be confirmed.
-   * With no limit it signs a new payment at the fee in force, and replaces nothing.
+   * With no limit it signs a new payment at the fee in force, and replaces nothing once it has seen that fee proven.
    */
   maxFee?: bigint;
   readonly #client: Client;
@@ -67,6 +76,23 @@ export class Wallet {
   #settings: Settings;
   /** By nonce, what was signed and could still be confirmed. A nonce has a second transfer only after `cancel`, or a rise of the fee. */
   readonly #open = new Map<number, Transfer[]>();
+  /** When #account was asked for, by the wall clock, since the other stands still while a phone sleeps. */
+  #readAt = -Infinity;
+  /** The read of the account that is under way. */
+  #reading?: Promise<unknown>;
+  /** Said to be open. */
+  readonly #receivers = new Set<string>();
+  /**
+   * The nonces that were signed at a remembered least fee, with no fee given. Had the wallet asked first it would have
+   * paid the fee in force, so it may still do that when it next finds them stuck.
+   */
+  readonly #unpriced = new Set<number>();
+  /** The balance less the reserve, and less what open transfers may take. It may be below 0. */
+  #funds = 0n;
+  /** No nonce below this is free. */
+  #next = 0;
+  /** Whether #open, #funds and #next follow from #account. */
+  #reviewed = false;
   /** Whether #open has all that the store has. */
   #loaded = false;
   /** The store held open transfers, which may never have been sent. */
@@ -84,7 +110,20 @@ export class Wallet {
   }
 
   /**
-   * Pays, and waits until the payment is proven confirmed or rejected, or the deadline comes.
+   * Does ahead of time whatever a payment needs but for the sending: it opens the connection, and proves the account
+   * and the prices. Call it when a person starts to type, and again with the receiver once that is known. A `send`
+   * within the next 30 s then takes one request. Calling it often costs nothing.
+   */
+  prepare({ to, ...deadline }: Deadline & { to?: string } = {}): Promise<void> {
+    return within(deadline, async (signal) => {
+      await this.#refresh(TRUST_MS / 2, signal);
+      if (to !== undefined && this.#settings.reserve > 0n) await this.#isOpen(to, signal);
+    });
+  }
+
+  /**
+   * Pays, and waits until the payment is proven confirmed or rejected, or the deadline comes. It takes one request
+   * if the wallet has proven its account in the last minute, and otherwise two: see `prepare`.
    *
    * If it throws, it sent nothing. A timeout does not throw: the outcome is then `pending`, and `send`
    * with the same ref takes it up again.
@@ -99,7 +138,11 @@ export class Wallet {
       this.#prover.checkGoal(options.wait);
       const transfers = await this.#sign(payments, signal);
       if (this.#leftOver) await this.#unblock(signal);
-      return pursue(this.#prover, transfers, options, signal, (pending) => this.#whenStuck(pending, signal));
+      const stuck = (pending: Outcome[]) => this.#whenStuck(pending, signal);
+      const outcomes = await pursue(this.#prover, transfers, options, signal, stuck);
+      // A rejected payment's nonce is used by somebody else, or free again.
+      if (outcomes.some((outcome) => outcome.status === "rejected")) this.#readAt = -Infinity;
+      return outcomes;
     });
   }
 
@@ -112,8 +155,8 @@ export class Wallet {
       demand(transfer.from === this.address, "only a transfer's sender can cancel it");
       const before = await this.#client.check(transfer, { signal });
       if (before.status !== "pending") return before;
-      const view = await this.#look(signal);
-      const rival = await this.#inTurn(() => this.#review(view).then(() => this.#filler(transfer.nonce)));
+      await this.#refresh(0, signal);
+      const rival = await this.#inTurn(() => this.#review().then(() => this.#filler(transfer.nonce)));
       await this.#inTurn(() => this.#save([{ transfer: rival }]));
       await pursue(this.#prover, [rival], {}, signal, (pending) => this.#whenStuck(pending, signal));
       return this.#client.check(transfer, { signal }).catch(() => before);
@@ -133,17 +176,54 @@ export class Wallet {
     // If every payment was signed before, no gateway is needed here, so a retry ends pending at worst.
     const earlier = await this.#inTurn(() => this.#recall(payments));
     if (earlier.every((transfer) => transfer !== undefined)) return earlier;
-    const view = await this.#look(signal);
-    await this.#checkReceivers(
-      payments.filter((_, i) => !earlier[i]),
-      view.settings.reserve,
-      signal,
+    const signFromAccount = async (remembered: boolean) => {
+      await this.#checkReceivers(
+        payments.filter((_, i) => !earlier[i]),
+        signal,
+      );
+      return this.#inTurn(async () => {
+        await this.#review();
+        // Again, since an overlapping call may have signed for the same refs.
+        return this.#signMissing(payments, await this.#recall(payments), remembered);
+      });
+    };
+    let maxAgeMs = TRUST_MS;
+    if (this.#wasReadWithin(maxAgeMs)) {
+      // What the wallet remembers may let a payment go, but only a new proof may refuse it: funds may have come.
+      try {
+        return await signFromAccount(true);
+      } catch (error) {
+        if (![InsufficientFundsError, FeeAboveLimitError, BelowReserveError].some((kind) => error instanceof kind))
+          throw error;
+        maxAgeMs = 0;
+      }
+    }
+    await this.#refresh(maxAgeMs, signal);
+    return signFromAccount(false);
+  }
+
+  #wasReadWithin(ms: number): boolean {
+    return Math.abs(Date.now() - this.#readAt) < ms;
+  }
+
+  /** Sees to it that the account was read lately. Overlapping callers share one read. */
+  async #refresh(maxAgeMs: number, signal: AbortSignal): Promise<void> {
+    while (maxAgeMs > 0 && this.#reading && !signal.aborted && !this.#wasReadWithin(maxAgeMs))
+      await unlessAborted(this.#reading, signal);
+    if (this.#wasReadWithin(maxAgeMs)) return;
+    const began = Date.now();
+    const reading = this.#look(signal).then(({ account, settings }) =>
+      this.#inTurn(async () => {
+        if (!account.proof || account.height < this.#account.height) return;
+        [this.#account, this.#settings, this.#readAt, this.#reviewed] = [account, settings, began, false];
+      }),
     );
-    return this.#inTurn(async () => {
-      await this.#review(view);
-      // Again, since an overlapping call may have signed for the same refs.
-      return this.#signMissing(payments, await this.#recall(payments));
-    });
+    this.#reading = reading;
+    try {
+      await reading;
+    } finally {
+      if (this.#reading === reading) this.#reading = undefined;
+    }
   }
 
   /** Reads the account, and the settings if its proof names others. */
@@ -158,14 +238,22 @@ export class Wallet {
   }
 
   /** Refuses a payment that would open an account below the reserve, since it would hold up every later nonce. */
-  async #checkReceivers(payments: Payment[], reserve: bigint, signal: AbortSignal): Promise<void> {
-    const seen = new Set<string>();
+  async #checkReceivers(payments: Payment[], signal: AbortSignal): Promise<void> {
+    const [seen, { reserve }] = [new Set<string>(), this.#settings];
     for (const { to, amount } of payments) {
-      if (!seen.has(to) && amount < reserve && !(await this.#prover.isOpen(to, signal))) {
+      if (!seen.has(to) && amount < reserve && !(await this.#isOpen(to, signal))) {
         throw new BelowReserveError(`the first payment to ${to} must be at least ${reserve}`);
       }
       seen.add(to);
     }
+  }
+
+  async #isOpen(address: string, signal: AbortSignal): Promise<boolean> {
+    if (this.#receivers.has(address)) return true;
+    if (!(await this.#prover.isOpen(address, signal))) return false;
+    if (this.#receivers.size === MAX_OPEN_RECEIVERS) this.#receivers.clear();
+    this.#receivers.add(address);
+    return true;
   }
 
   /** What to pay for a transfer, given any fee that was asked for. */
@@ -199,61 +287,64 @@ export class Wallet {
    * Gives each new payment the lowest free nonce. It signs nothing that the balance does not cover, since
    * that would hold up every later nonce, and go through whenever funds came.
    */
-  async #signMissing(payments: Payment[], transfers: (Transfer | undefined)[]): Promise<Transfer[]> {
-    const { chainId } = this.#prover.genesis;
-    const records: Signed[] = [];
-    let { nonce, height } = this.#account;
+  async #signMissing(
+    payments: Payment[],
+    transfers: (Transfer | undefined)[],
+    remembered: boolean,
+  ): Promise<Transfer[]> {
+    const [{ chainId }, { height }] = [this.#prover.genesis, this.#account];
+    let [cost, nonce] = [0n, this.#next];
     for (const [i, p] of payments.entries()) {
       if (transfers[i]) continue;
       demand(
         !p.validUntil || p.validUntil > height,
         `payment ${i + 1} is valid until block ${p.validUntil}, and the chain is at ${height}`,
       );
-      while (this.#open.has(nonce)) nonce++;
-      const transfer = await Transfer.signWith(chainId, this.#key, {
-        ...p,
-        fee: this.#feeFor(p.fee),
-        nonce: nonce++,
-        tag: newTag(),
-      });
-      transfers[i] = transfer;
-      if (records.push({ ref: p.ref, transfer }) % SIGNATURES_PER_TASK === 0) await sleep(0);
+      cost += BigInt(p.amount) + this.#feeFor(p.fee);
     }
-    const [cost, free] = [records.reduce((sum, r) => sum + r.transfer.cost, 0n), this.#spendable()];
+    const free = larger(this.#funds, 0n);
     if (cost > free)
       throw new InsufficientFundsError(
         `${this.address} has ${free} to spend beyond the reserve of ${this.#settings.reserve}, and this needs ${cost}`,
       );
+    const records: Signed[] = [];
+    for (const [i, p] of payments.entries()) {
+      if (transfers[i]) continue;
+      while (this.#open.has(nonce)) nonce++;
+      if (remembered && !p.fee) this.#unpriced.add(nonce);
+      else this.#unpriced.delete(nonce);
+      const terms = { ...p, fee: this.#feeFor(p.fee), nonce: nonce++, tag: newTag() };
+      transfers[i] = await Transfer.signWith(chainId, this.#key, terms);
+      if (records.push({ ref: p.ref, transfer: transfers[i] }) % SIGNATURES_PER_TASK === 0) await sleep(0);
+    }
     await this.#save(records);
+    this.#next = nonce;
     return transfers as Transfer[];
   }
 
-  /** The balance less the reserve, and less what open transfers may take. */
-  #spendable(): bigint {
-    let free = this.#account.balance - this.#settings.reserve;
-    for (const rivals of this.#open.values()) free -= rivals.map((t) => t.cost).reduce(larger);
-    return larger(free, 0n);
-  }
-
   /** Brings the open transfers up to date. A nonce is freed only by proof that its transfer expired. */
-  async #review({ account, settings }: View): Promise<void> {
-    if (account.proof && account.height >= this.#account.height) [this.#account, this.#settings] = [account, settings];
-    const { nonce: next, height } = this.#account;
+  async #review(): Promise<void> {
+    if (this.#loaded && this.#reviewed) return;
+    const { nonce: next, height, balance } = this.#account;
     if (!this.#loaded) {
       const stored = await this.#store.since(next);
       for (const transfer of stored) this.#hold(transfer);
       [this.#loaded, this.#leftOver] = [true, stored.length > 0];
     }
+    [this.#funds, this.#next, this.#reviewed] = [balance - this.#settings.reserve, next, true];
     for (const [nonce, rivals] of this.#open) {
       const live = rivals.filter((transfer) => nonce >= next && !transfer.expiredAt(height + 1));
+      this.#funds -= dearest(live);
       if (live.length > 0) this.#open.set(nonce, live);
-      else this.#open.delete(nonce);
+      else for (const byNonce of [this.#open, this.#unpriced]) byNonce.delete(nonce);
     }
   }
 
   #hold(transfer: Transfer): void {
-    if (!this.#open.get(transfer.nonce)?.some((held) => equal(held.bytes, transfer.bytes)))
-      addTo(this.#open, transfer.nonce, transfer);
+    const rivals = this.#open.get(transfer.nonce) ?? [];
+    if (rivals.some((held) => equal(held.bytes, transfer.bytes))) return;
+    this.#funds -= larger(transfer.cost - dearest(rivals), 0n);
+    addTo(this.#open, transfer.nonce, transfer);
   }
 
   /** Must succeed before a transfer may leave. */
@@ -297,9 +388,10 @@ export class Wallet {
     if (this.#unblocking) return;
     [this.#unblocking, this.#leftOver] = [true, false];
     try {
-      const view = await this.#look(signal);
-      const queue = await this.#inTurn(() => this.#review(view).then(() => this.#queue()));
-      if (queue.length > 0) await post(this.#prover, queue, undefined, signal);
+      await this.#refresh(0, signal);
+      const transfers = await this.#inTurn(() => this.#review().then(() => this.#queue()));
+      const posting = { transfers, since: -Infinity, wait: false, misses: 0 };
+      if (transfers.length > 0) await this.#prover.routes.using(transfers, (route) => route.post(posting, signal));
     } catch {
       // This costs only time: a payment that is still stuck calls it again.
     } finally {
@@ -315,15 +407,15 @@ export class Wallet {
     const [queue, signed] = [[] as Transfer[], [] as Signed[]];
     const last = [...this.#open.keys()].reduce((a, b) => Math.max(a, b), -1);
     const fee = this.#settings.minFee;
-    const allowed = this.maxFee !== undefined && fee <= this.maxFee;
-    let funds = this.#spendable();
+    const allows = (nonce: number) => (this.maxFee === undefined ? this.#unpriced.has(nonce) : fee <= this.maxFee);
+    let funds = this.#funds;
     for (let nonce = this.#account.nonce; nonce <= last && queue.length < MAX_BATCH; nonce++) {
       const held = this.#open.get(nonce)?.at(-1);
       let transfer = held;
       if (!held) {
-        if (this.maxFee !== undefined && !allowed) break; // all that follows waits for this nonce
+        if (this.maxFee !== undefined && !allows(nonce)) break; // all that follows waits for this nonce
         transfer = await this.#filler(nonce);
-      } else if (held.fee < fee && allowed && fee - held.fee <= funds) {
+      } else if (held.fee < fee && allows(nonce) && fee - held.fee <= funds) {
         const { to, amount, validUntil, memo, tag } = held;
         const terms = { to, amount, fee, nonce, validUntil, memo, tag };
         transfer = await Transfer.signWith(this.#prover.genesis.chainId, this.#key, terms);
@@ -332,6 +424,7 @@ export class Wallet {
       queue.push(transfer!);
       if (transfer !== held && signed.push({ transfer: transfer! }) % SIGNATURES_PER_TASK === 0) await sleep(0);
     }
+    this.#unpriced.clear();
     await this.#save(signed);
     return queue;
   }

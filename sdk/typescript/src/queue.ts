@@ -1,0 +1,168 @@
+// What a client has yet to send to one gateway.
+
+import * as api from "./api.js";
+import { demand } from "./codec.js";
+import { overloaded, retryAt } from "./gateways.js";
+import type { Prover } from "./prover.js";
+import type { Transfer } from "./transfer.js";
+import type { Receipt } from "./verifier.js";
+
+/** The least time between two posts to one gateway. What comes meanwhile shares the next. */
+const POST_GAP_MS = 40;
+/** Lasts a busy client through a block of 2.5 s. A gateway that takes longer gets no more. */
+const MAX_OPEN_POSTS = 64;
+/** Stands in for Retry-After when a gateway refuses each transfer of a batch. */
+const OVERLOAD_REST_MS = 1000;
+const MAX_MISSES = 4;
+
+/**
+ * Some transfers that one caller wants sent. Postings share a request only if they agree in `wait` and `misses`:
+ * a gateway answers once the whole batch is decided, so a transfer that is stuck must not travel with fresh ones.
+ */
+export interface Posting {
+  transfers: Transfer[];
+  /** When the caller began. The oldest goes first. */
+  since: number;
+  wait: boolean;
+  /** Polls in a row that brought nothing. */
+  misses: number;
+}
+
+/** What a gateway said of a posting. */
+export interface Answer {
+  /** Unproven. */
+  results: api.Result[];
+  /** Checked, by id. They may be of other postings too. */
+  receipts: Map<string, Receipt>;
+}
+
+/** A posting's place in a queue. */
+export interface Ticket extends Posting {
+  resolve(answer: Answer): void;
+  reject(error: unknown): void;
+  /** The request that carries it, once it has been sent. */
+  batch?: { callers: number; controller: AbortController };
+  left?: boolean;
+}
+
+export const isOverloaded = (result: api.Result) => result.code === "overloaded";
+const termsOf = ({ wait, misses }: Posting) => (wait ? Math.min(misses, MAX_MISSES) : -1);
+
+/**
+ * Keeps the excess of a flood here, where it costs nobody anything, and sends the oldest first, since a sender's
+ * later nonces are useless without them.
+ */
+export class Queue {
+  readonly #prover: Prover;
+  readonly #gateway: number;
+  /** Oldest first. */
+  #waiting: Ticket[] = [];
+  #callers = 0;
+  #open = 0;
+  /** No request leaves before this. */
+  #next = -Infinity;
+  #timer?: ReturnType<typeof setTimeout>;
+
+  constructor(prover: Prover, gateway: number) {
+    this.#prover = prover;
+    this.#gateway = gateway;
+  }
+
+  /** The caller must leave. */
+  join(ticket: Ticket): void {
+    let place = this.#waiting.length;
+    while (place > 0 && this.#waiting[place - 1]!.since > ticket.since) place--;
+    this.#waiting.splice(place, 0, ticket);
+    this.#callers++;
+    this.#dispatch();
+  }
+
+  /** The last caller to leave a request ends it. The last to leave the queue stops its timer, so that a script can end. */
+  leave(ticket: Ticket): void {
+    if (ticket.left) return;
+    ticket.left = true;
+    if (ticket.batch && --ticket.batch.callers === 0) ticket.batch.controller.abort();
+    if (--this.#callers > 0) return;
+    clearTimeout(this.#timer);
+    [this.#timer, this.#waiting] = [undefined, []];
+  }
+
+  /** Sends the next request if it is time, and otherwise sees to it that it is called again. */
+  #dispatch(): void {
+    if (this.#waiting.length === 0 || this.#open === MAX_OPEN_POSTS || this.#timer !== undefined) return;
+    const pauseMs = this.#next - performance.now();
+    if (pauseMs > 0) {
+      this.#timer = setTimeout(() => {
+        this.#timer = undefined;
+        this.#dispatch();
+      }, Math.ceil(pauseMs));
+      return;
+    }
+    const tickets = this.#take();
+    if (tickets.length === 0) return;
+    this.#next = performance.now() + POST_GAP_MS;
+    void this.#send(tickets);
+    this.#dispatch();
+  }
+
+  /** Takes the oldest posting, and the next ones that have its terms. */
+  #take(): Ticket[] {
+    const taken: Ticket[] = [];
+    let room = api.MAX_BATCH;
+    this.#waiting = this.#waiting.filter((ticket) => {
+      if (ticket.left || (taken[0] && termsOf(ticket) !== termsOf(taken[0]))) return !ticket.left;
+      room -= ticket.transfers.length;
+      if (room >= 0) taken.push(ticket);
+      return room < 0;
+    });
+    return taken;
+  }
+
+  async #send(tickets: Ticket[]): Promise<void> {
+    const batch = { callers: tickets.length, controller: new AbortController() };
+    for (const ticket of tickets) ticket.batch = batch;
+    this.#open++;
+    try {
+      const transfers = tickets.flatMap((ticket) => ticket.transfers);
+      const { results, receipts } = await this.#exchange(transfers, termsOf(tickets[0]!), batch.controller.signal);
+      let offset = 0;
+      for (const { transfers, resolve } of tickets) {
+        resolve({ results: results.slice(offset, (offset += transfers.length)), receipts });
+      }
+    } catch (error) {
+      this.#next = Math.max(this.#next, retryAt(error));
+      for (const ticket of tickets) ticket.reject(error);
+    }
+    this.#open--;
+    this.#dispatch();
+  }
+
+  /**
+   * Sends a batch as a long poll. Every second miss doubles the wait, up to four times. A gateway answers as soon
+   * as there is news, so in an outage that costs no time, and spares the gateways most of the asking.
+   */
+  async #exchange(transfers: Transfer[], misses: number, signal: AbortSignal): Promise<Answer> {
+    const { gateways } = this.#prover;
+    const body = JSON.stringify({ transfers: transfers.map((t) => t.hex) } satisfies api.BatchRequest);
+    const plain = { path: "/v1/transfers/batch", body, transfers: transfers.length, paying: true };
+    const waiting = {
+      path: `${plain.path}?proof=true`,
+      wait: "confirmed",
+      waitMs: gateways.patienceMs * 2 ** (misses >> 1),
+    };
+    const request = misses < 0 ? plain : await this.#prover.proving({ ...plain, ...waiting });
+    const { results, bundle } = (await gateways.ask(this.#gateway, request, signal)) as api.BatchReply;
+    demand(results.length === transfers.length, `it gave ${results.length} results for ${transfers.length} transfers`);
+    if (results.every(isOverloaded)) throw overloaded(OVERLOAD_REST_MS);
+    const receipts = new Map<string, Receipt>();
+    try {
+      for await (const block of bundle ? this.#prover.bundle(bundle, "confirmed", signal) : []) {
+        for (const receipt of block) receipts.set(receipt.id, receipt);
+        demand(receipts.size <= transfers.length, "its bundle has more transfers than were sent");
+      }
+    } catch (error) {
+      gateways.report(this.#gateway, error); // the results say which receipts to fetch instead
+    }
+    return { results, receipts };
+  }
+}

@@ -1,0 +1,140 @@
+// Keeping each sender at one gateway.
+
+import { demand, equal, toHex } from "./codec.js";
+import { overloaded, ProblemError, retryAt, unanswered } from "./gateways.js";
+import type { Prover } from "./prover.js";
+import { type Answer, isOverloaded, type Posting, Queue, type Ticket } from "./queue.js";
+import type { Transfer } from "./transfer.js";
+
+/** A sender's stay at one gateway. */
+export interface Stop {
+  /** Modulo their number. */
+  gateway: number;
+  began: number;
+  /** When a transfer was last proven confirmed here. */
+  servedAt: number;
+  /** Each ends one caller's wait here. */
+  waits: Set<(error: unknown) => void>;
+}
+
+const stopAt = (gateway: number): Stop => ({
+  gateway,
+  began: performance.now(),
+  servedAt: -Infinity,
+  waits: new Set(),
+});
+const MOVED = new Error("the sender has moved to another gateway");
+
+/** A client's queues, and the routes of its senders that have transfers open. */
+export class Routes {
+  readonly #prover: Prover;
+  readonly #queues: Queue[];
+  readonly #bySender = new Map<string, Route>();
+
+  constructor(prover: Prover) {
+    this.#prover = prover;
+    this.#queues = prover.gateways.urls.map((_, i) => new Queue(prover, i));
+  }
+
+  /** Lends out the route of some transfers' sender. Calls with many senders share one. */
+  async using<T>(transfers: Transfer[], work: (route: Route) => Promise<T>): Promise<T> {
+    const { fromKey } = transfers[0]!;
+    const sender = transfers.every((t) => equal(t.fromKey, fromKey)) ? toHex(fromKey) : "";
+    const route = this.#bySender.get(sender) ?? new Route(this.#prover, this.#queues);
+    this.#bySender.set(sender, route);
+    route.transfers += transfers.length;
+    try {
+      return await work(route);
+    } finally {
+      if ((route.transfers -= transfers.length) === 0) this.#bySender.delete(sender);
+    }
+  }
+}
+
+/**
+ * Keeps all of one sender's open transfers at one gateway. In full blocks a gateway is owed only a sender's next
+ * nonces, so a sender that is spread over gateways gets about one run of them in each block.
+ */
+export class Route {
+  /** Of the calls that use the route. */
+  transfers = 0;
+  readonly #gateways: Prover["gateways"];
+  readonly #queues: Queue[];
+  #stop: Stop;
+
+  constructor({ gateways }: Prover, queues: Queue[]) {
+    this.#gateways = gateways;
+    this.#queues = queues;
+    this.#stop = stopAt(gateways.preferred);
+  }
+
+  /** How long a proven confirmation speaks for a gateway: one whole wait, and the next. */
+  #lately(time: number): boolean {
+    return performance.now() - time < 2 * this.#gateways.patienceMs;
+  }
+
+  /** Whether the sender's gateway has lately proven one of its transfers confirmed. */
+  isServed(): boolean {
+    return this.#lately(this.#stop.servedAt);
+  }
+
+  /** Whether to wait for a gateway that has no room. A lone transfer has nothing to keep together, so it goes at once. */
+  #bearsOverload(): boolean {
+    return this.transfers > 1 && (this.#lately(this.#stop.began) || this.isServed());
+  }
+
+  /** Takes the sender on from a stop, unless another of its calls has done so. */
+  move(from: Stop): void {
+    if (this.#stop !== from || this.#queues.length === 1) return;
+    this.#stop = stopAt((this.#gateways.preferred = from.gateway + 1));
+    for (const end of from.waits) end(MOVED);
+  }
+
+  /** Sends transfers until some gateway gives a good answer, and returns it with the stop that gave it. */
+  async post(posting: Posting, signal: AbortSignal): Promise<Answer & { at: Stop }> {
+    let last: unknown;
+    for (let failures = 0; !signal.aborted;) {
+      const at = this.#stop;
+      try {
+        const answer = await this.#postAt(at, posting, signal);
+        if (answer.results.every(isOverloaded)) throw overloaded(0);
+        const cutOff = posting.wait && answer.results.every((result) => result.reason === "cut_off");
+        demand(!cutOff, "it holds the transfer, but is cut off from the chain");
+        return { ...answer, at };
+      } catch (error) {
+        if (signal.aborted) break;
+        if (error !== MOVED) this.#gateways.report(at.gateway, (last = error));
+        const asksToWait = error instanceof ProblemError && error.code === "overloaded" && retryAt(error) > -Infinity;
+        if (asksToWait && this.#bearsOverload()) continue; // the queue waits as long as it was told to
+      }
+      this.move(at);
+      if (++failures % this.#queues.length === 0)
+        await this.#gateways.pause(failures / this.#queues.length - 1, signal);
+    }
+    throw unanswered(last);
+  }
+
+  /** Sends transfers once. A request's own timeout begins only when it leaves the queue. */
+  #postAt(at: Stop, posting: Posting, signal: AbortSignal): Promise<Answer> {
+    const queue = this.#queues[at.gateway % this.#queues.length]!;
+    return new Promise((resolve, reject) => {
+      const leaving =
+        <T>(settle: (value: T) => void) =>
+        (value: T) => {
+          queue.leave(ticket);
+          clearInterval(patience);
+          at.waits.delete(ticket.reject);
+          signal.removeEventListener("abort", ticket.reject);
+          settle(value);
+        };
+      const ticket: Ticket = { ...posting, resolve: leaving(resolve), reject: leaving(reject) };
+      const patience = setInterval(() => {
+        if (ticket.batch || this.#bearsOverload() || this.#queues.length === 1) return;
+        ticket.reject(new Error("it takes no more transfers from this client"));
+      }, this.#gateways.patienceMs);
+      at.waits.add(ticket.reject);
+      signal.addEventListener("abort", ticket.reject);
+      queue.join(ticket);
+    });
+  }
+}

@@ -1,0 +1,106 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import type { Client } from "../src/index.js";
+import { eachResult, type Gateway, hanging, type Heard, refusing, signed, simulate } from "./simulated.js";
+
+const transfers = Array.from({ length: 100 }, (_, nonce) => signed(0, nonce));
+const noncesOf = (heard: Heard[]) => heard.flatMap((request) => request.transfers.map((t) => t.nonce));
+
+async function stream({ submit, pass }: ReturnType<typeof simulate>, count: number, everyMs: number) {
+  for (const transfer of transfers.slice(0, count)) {
+    submit(transfer);
+    await pass(everyMs);
+  }
+}
+
+test("a busy sender batches, and needs no permission from a browser", async (t) => {
+  const s = simulate(t, { a: hanging });
+  await stream(s, 41, 10);
+  assert.deepEqual([s.heard.length, noncesOf(s.heard)], [11, [...Array(41).keys()]]);
+  assert.deepEqual([...s.heard[0]!.headers.keys()], []);
+});
+
+test("a gateway that answers nothing is sent only so much", async (t) => {
+  const s = simulate(t, { a: hanging });
+  await stream(s, 100, 50);
+  assert.equal(s.heard.length, 64);
+});
+
+test("a stuck transfer does not travel with fresh ones", async (t) => {
+  const s = simulate(t, {
+    a: (request) => (request.transfers[0]!.nonce === 99 ? eachResult({ status: "pending" })(request) : undefined),
+  });
+  s.submit(signed(1, 99));
+  await stream(s, 60, 10);
+  const stuck = s.heard.filter((request) => noncesOf([request]).includes(99));
+  assert.ok(stuck.length > 1 && stuck.every((request) => request.transfers.length === 1));
+});
+
+test("a caller that leaves ends nobody else's request, and its unsent transfer stays unsent", async (t) => {
+  const s = simulate(t, { a: hanging });
+  s.submit(transfers[0]!);
+  for (const [i, timeoutMs] of [100, 10, 5000].entries()) void s.client.submit([transfers[i + 1]!], { timeoutMs });
+  await s.pass(5000);
+  assert.deepEqual(noncesOf(s.heard), [0, 1, 3]);
+});
+
+for (const [how, refusal] of Object.entries({
+  whole: refusing("overloaded", "1"),
+  each: eachResult({ code: "overloaded" }),
+})) {
+  test(`a sender waits out an overload, and then sends its oldest first (${how})`, async (t) => {
+    const s = simulate(t, { full: (request) => (request.atMs < 5000 ? refusal(request) : undefined), other: hanging });
+    s.submit(signed(0, 0), signed(0, 1));
+    for (const transfer of transfers.slice(2, 50)) await s.pass(50).then(() => s.submit(transfer));
+    await s.pass(4000);
+    assert.ok(s.heard.length <= 6 && s.heard.every((request) => request.host === "full"));
+    assert.deepEqual(noncesOf(s.heard.slice(-1)), [...Array(50).keys()]);
+  });
+}
+
+for (const [count, retryAfter, withinMs] of [
+  [1, "1", 0],
+  [2, "0", 9000],
+  [2, "3600", 12_000],
+] as const) {
+  test(`no gateway can keep a sender by asking it to wait (${count} open, for ${retryAfter} s)`, async (t) => {
+    const s = simulate(t, { full: refusing("overloaded", retryAfter), other: hanging });
+    s.submit(...transfers.slice(0, count));
+    await s.pass(withinMs);
+    assert.equal(s.heard.at(-1)!.host, "other");
+  });
+}
+
+test("a sender moves whole and at once, and moves no other", async (t) => {
+  const dying: Gateway = ({ transfers }) => (transfers[0]!.nonce === 9 ? Response.error() : undefined);
+  const s = simulate(t, { dying, next: hanging, third: hanging });
+  s.submit(signed(1, 50));
+  await stream(s, 10, 50);
+  await s.pass(100);
+  const moved = s.heard.filter((request) => request.host !== "dying");
+  assert.ok(moved.every((request) => request.host === "next"));
+  assert.deepEqual(noncesOf(moved).sort(), [...Array(10).keys()]);
+});
+
+const calls: Record<string, (client: Client, signal: AbortSignal) => Promise<unknown>> = {
+  read: (client, signal) => client.status({ signal }),
+  post: (client, signal) => client.submit([transfers[0]!], { signal }),
+  events: (client, signal) => client.events({ signal }).next(),
+  incoming: (client, signal) => client.incoming(transfers[0]!.to, { signal }).next(),
+};
+for (const [name, call] of Object.entries(calls)) {
+  for (const [retryAfter, wantMs] of Object.entries({
+    20: 20_000,
+    "Thu, 01 Jan 1970 00:00:30 GMT": 30_000,
+    86400: 60_000,
+  })) {
+    test(`${name} tells of its first error at once, and obeys Retry-After: ${retryAfter}`, async (t) => {
+      const s = simulate(t, { a: refusing("catching_up", retryAfter) });
+      call(s.client, s.signal()).catch(() => undefined);
+      await s.pass(wantMs * 1.25 + 3000);
+      assert.ok(s.heard[1]!.atMs >= wantMs);
+      assert.equal(s.errorsAtMs[0], 0);
+    });
+  }
+}
