@@ -117,8 +117,8 @@ type feed struct {
 	// passed has, for each gateway, the position up to which it claims that there are no more receipts.
 	// That has no proof, so it is used only in requests to the same gateway: a liar cannot make the feed
 	// skip anything that another would give.
-	passed    []Cursor
-	notBefore []time.Time // for each gateway, what its Retry-After asked
+	passed   []Cursor
+	failures []error // each gateway's last, which stands as its answer until its Retry-After has passed
 
 	gateway    int
 	idle       bool      // it had nothing more for now
@@ -131,7 +131,7 @@ func (c *Client) newFeed(account ledger.Key, from Cursor, wait Status, incoming 
 	count := len(c.config.Gateways)
 	return &feed{
 		client: c, account: account, wait: cmp.Or(wait, Confirmed), incoming: incoming,
-		proven: from, passed: make([]Cursor, count), notBefore: make([]time.Time, count), gateway: int(c.preferred.Load() % uint64(count)),
+		proven: from, passed: make([]Cursor, count), failures: make([]error, count), gateway: int(c.preferred.Load() % uint64(count)),
 	}
 }
 
@@ -155,7 +155,7 @@ func (f *feed) read(ctx context.Context) ([]*Receipt, Cursor, error) {
 			f.take(receipts, more)
 			return receipts, f.position(f.gateway), nil
 		}
-		if ctx.Err() == nil && !errors.Is(err, errTooSoon) {
+		if ctx.Err() == nil {
 			last = c.report(ctx, c.config.Gateways[f.gateway], err)
 		}
 		if hole := holes.note(c, err, f.position(f.gateway)); hole != nil {
@@ -227,8 +227,8 @@ func (f *feed) position(gateway int) Cursor {
 
 // fetch returns a gateway's next receipts, and whether to ask it again at once.
 func (f *feed) fetch(ctx context.Context, gateway, limit int) (settled []*Receipt, more bool, err error) {
-	if time.Now().Before(f.notBefore[gateway]) {
-		return nil, false, errTooSoon
+	if time.Now().Before(retryAt(f.failures[gateway])) {
+		return nil, false, f.failures[gateway]
 	}
 	c, from := f.client, f.position(gateway)
 	// The request carries no read token. The cursor already keeps the feed from going back, and a token
@@ -238,7 +238,7 @@ func (f *feed) fetch(ctx context.Context, gateway, limit int) (settled []*Receip
 	var reply api.Bundle
 	err = c.ask(ctx, c.config.Gateways[gateway], c.proving(r), &reply)
 	if err != nil {
-		f.notBefore[gateway] = retryAt(err)
+		f.failures[gateway] = err
 		return nil, false, err
 	}
 	receipts, err := f.check(reply.Bundle, from)
@@ -256,10 +256,7 @@ func (f *feed) fetch(ctx context.Context, gateway, limit int) (settled []*Receip
 	return settled, reply.More && next.compare(from) > 0, nil
 }
 
-var (
-	errBaseNode = errors.New("the base chain could not be asked")
-	errTooSoon  = errors.New("it has asked not to be called yet")
-)
+var errBaseNode = errors.New("the base chain could not be asked")
 
 // check returns a bundle's receipts, if all hold and are of the kind that was asked for.
 func (f *feed) check(text string, from Cursor) (receipts []*Receipt, err error) {

@@ -71,15 +71,19 @@ func (w *Wallet) distrust() {
 // never replaces what the wallet knows by something older.
 func (w *Wallet) readAccount(ctx context.Context) error {
 	began := time.Now()
-	account, err := w.client.account(ctx, w.Key(), true)
-	if err != nil || account.Proof == nil {
-		return err
-	}
 	w.mu.Lock()
 	settings := w.settings
 	w.mu.Unlock()
-	if header := &account.Proof.Header; header.NextSettings != settings.Hash() {
-		settings, err = w.client.settings(ctx, header)
+	known := settings.Hash()
+	account, attached, err := w.client.account(ctx, w.Key(), request{path: "&known_settings=" + known.String(), paying: true})
+	if err != nil || account.Proof == nil {
+		return err
+	}
+	if header := &account.Proof.Header; header.NextSettings != known {
+		settings, err = w.client.checkSettings(&api.Settings{Raw: attached}, header.NextSettings)
+		if err != nil && !mustStop(err) {
+			settings, err = w.client.settings(ctx, header)
+		}
 		if err != nil {
 			return err
 		}

@@ -33,14 +33,17 @@ type Account struct {
 
 // Account returns a proven balance, no older than any block that this client has been shown.
 func (c *Client) Account(ctx context.Context, key ledger.Key) (Account, error) {
-	return c.account(ctx, key, false)
+	account, _, err := c.account(ctx, key, request{})
+	return account, err
 }
 
 var errNoAccount = api.NewProblem(api.CodeNotFound, "it knows no such account")
 
-func (c *Client) account(ctx context.Context, key ledger.Key, paying bool) (account Account, err error) {
-	r, floor := c.proving(request{path: "/v1/accounts/" + key.String() + "?proof=true", paying: paying}), c.prove(0)
-	_, err = call(ctx, c, r, func(reply *api.Account) error {
+// account completes a request whose path is only more of the query. It also returns any settings in the reply, unchecked.
+func (c *Client) account(ctx context.Context, key ledger.Key, r request) (account Account, settings string, err error) {
+	r.path = "/v1/accounts/" + key.String() + "?proof=true" + r.path
+	floor := c.prove(0)
+	reply, err := call(ctx, c, c.proving(r), func(reply *api.Account) error {
 		if reply.Proof == "" {
 			if reply.Balance != 0 || reply.Nonce != 0 {
 				return errors.New("it gave a balance without a proof")
@@ -61,12 +64,12 @@ func (c *Client) account(ctx context.Context, key ledger.Key, paying bool) (acco
 	})
 	switch {
 	case errors.Is(err, errNoAccount):
-		return Account{}, nil
+		return Account{}, "", nil
 	case err != nil:
-		return Account{}, err
+		return Account{}, "", err
 	}
 	c.prove(account.Height)
-	return account, nil
+	return account, reply.Settings, nil
 }
 
 // A Receipt is a receipt that has been checked, and what it proves.

@@ -14,6 +14,7 @@ import (
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/client/clienttest"
 	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/ledgertest"
 )
 
 var five = client.Payment{To: shop, Amount: 5}
@@ -43,6 +44,39 @@ func TestANewWalletPaysInTwoRequestsAndThenInOne(t *testing.T) {
 		require.Less(r, bytes, 2500)
 		time.Sleep(time.Second)
 		require.Equal(r, 2, r.requestsToPay(wallet, five), "its proof is a minute old")
+	})
+}
+
+func TestAPaymentCostsTheSameAfterManyChanges(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		costs := func() (requests [2]int, bytes int) {
+			wallet := r.wallet(r.honest)
+			requests[0] = r.requestsToPay(wallet, five)
+			requests[1], bytes = r.cost(func() { r.pays(wallet, five) })
+			return requests, bytes
+		}
+		_, firstDay := costs()
+		for i := range uint64(100) {
+			r.SetPrices(i+1, 0)
+			if i < 12 {
+				r.SetSigners(ledgertest.NewSigners(i+1, 1))
+			}
+		}
+		requests, bytes := costs()
+		require.Equal(r, [2]int{2, 1}, requests)
+		require.InEpsilon(r, firstDay, bytes, 0.1)
+	})
+}
+
+func TestFalseSettingsBesideABalanceAreFetchedInstead(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		dear := r.Genesis.Settings
+		dear.MinFee = 1000
+		r.SetPrices(5, 0)
+		for _, lie := range []string{"", toHex(&dear)} {
+			liar := r.Gateway(clienttest.Editing(dev(0).String(), func(reply *api.Account) { reply.Settings = lie }))
+			require.EqualValues(r, 5, r.pays(r.wallet(liar), five).Transfer.Fee())
+		}
 	})
 }
 

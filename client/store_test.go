@@ -71,6 +71,28 @@ func TestAStoreHasOneUserAtATime(t *testing.T) {
 	require.ErrorContains(t, err, "another process")
 }
 
+func TestAStoreThatFailedTakesNothingMoreUntilItIsOpenedAgain(t *testing.T) {
+	path, _ := savedFile(t)
+	store, err := OpenFileStore(t.Context(), path)
+	require.NoError(t, err)
+	defer store.Close()
+	working := store.file
+	store.file = nil
+	require.Error(t, store.Save([]Record{record("c", 2)}))
+	store.file = working
+	require.ErrorContains(t, store.Save([]Record{record("d", 2)}), "open the store again")
+	_, err = store.Since(0)
+	require.Error(t, err)
+}
+
+func TestSaveReturnsOnlyOnceTheFileIsSynced(t *testing.T) {
+	reader, pipe, err := os.Pipe() // which can be written, and cannot be synced
+	require.NoError(t, err)
+	defer reader.Close()
+	defer pipe.Close()
+	require.ErrorContains(t, (&FileStore{refs: refs{}, file: pipe}).Save([]Record{record("a", 0)}), "sync")
+}
+
 func FuzzStoredLine(f *testing.F) {
 	_, data := savedFile(f)
 	f.Add(data[:bytes.IndexByte(data, '\n')])

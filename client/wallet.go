@@ -163,6 +163,9 @@ func (w *Wallet) sign(ctx context.Context, payments []Payment) ([]ledger.Transfe
 	if err != nil || missing == 0 {
 		return transfers, err
 	}
+	if err := w.client.verifier.Err(); err != nil {
+		return nil, err // no outcome could be proven
+	}
 	since := time.Now().Add(-trustFor)
 	if w.wasReadSince(since) {
 		// What the wallet remembers may let a payment go, but only a new proof may refuse it: funds may have come.

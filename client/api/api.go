@@ -107,10 +107,11 @@ type Bundle struct {
 
 // Account answers GET /v1/accounts/{address}.
 type Account struct {
-	Balance uint64 `json:"balance,string"`
-	Nonce   uint64 `json:"nonce" doc:"The next to confirm."`
-	Height  uint64 `json:"height" doc:"The block after which this was so."`
-	Proof   string `json:"proof,omitempty" doc:"With proof=true, for an account that exists: the binary balance proof, in hex."`
+	Balance  uint64 `json:"balance,string"`
+	Nonce    uint64 `json:"nonce" doc:"The next to confirm."`
+	Height   uint64 `json:"height" doc:"The block after which this was so."`
+	Proof    string `json:"proof,omitempty" doc:"With proof=true, for an account that exists: the binary balance proof, in hex."`
+	Settings string `json:"settings,omitempty" doc:"With known_settings, if the proof's header names other settings for the next block: those, in hex."`
 }
 
 // History answers GET /v1/accounts/{address}/transfers.

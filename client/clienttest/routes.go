@@ -148,6 +148,9 @@ func (n *Network) account(key ledger.Key, query url.Values) api.Account {
 		_, proof.Switches = n.attest(n.tip.Height, query)
 		proof.Account, _ = n.state().prove(position)
 		reply.Proof = hex.EncodeToString(proof.Bytes())
+		if known := query.Get("known_settings"); known != "" && known != n.tip.NextSettings.String() {
+			reply.Settings = hex.EncodeToString(codec.Encode(n.tip.Settings))
+		}
 	}
 	return reply
 }
@@ -264,13 +267,16 @@ func (n *Network) placesOf(key ledger.Key, onlyIncoming bool) (places []place) {
 	return places
 }
 
-// history knows no filter. Its cursor counts entries.
+// history knows no filter, though it says where a period begins. Its cursor counts entries.
 func (n *Network) history(key ledger.Key, query url.Values) api.History {
 	places := n.placesOf(key, false)
 	if query.Get("order") != "oldest" {
 		slices.Reverse(places)
 	}
 	reply := api.History{Height: n.tip.Height, TimeMs: n.tip.TimeMillis, ToHeight: n.tip.Height}
+	for reply.FromHeight <= n.tip.Height && n.blocks[reply.FromHeight].TimeMillis < number(query.Get("since")) {
+		reply.FromHeight++
+	}
 	first := int(number(query.Get("cursor")))
 	end := min(first+int(cmp.Or(number(query.Get("limit")), 100)), len(places))
 	for _, at := range places[first:end] {

@@ -15,8 +15,9 @@ import (
 type accountInput struct {
 	SeenParam
 	KnownSignersParam
-	Address string `path:"address" doc:"Bech32m, or 64 hex digits."`
-	Proof   bool   `query:"proof" doc:"Add a proof that can be checked offline."`
+	Address       string `path:"address" doc:"Bech32m, or 64 hex digits."`
+	Proof         bool   `query:"proof" doc:"Add a proof that can be checked offline."`
+	KnownSettings string `query:"known_settings" doc:"The hash of the settings that you have. With proof=true, the reply then brings any others that are in force, which saves a wallet a request."`
 }
 
 func (req *request) account(in *accountInput) (reply api.Account, err error) {
@@ -33,7 +34,7 @@ func (req *request) account(in *accountInput) (reply api.Account, err error) {
 	account, height := req.chain.Account(key)
 	reply = api.Account{Balance: account.Balance, Nonce: account.Nonce, Height: height}
 	if in.Proof {
-		if proven, err := req.proveAccount(key, in.KnownSigners); err == nil {
+		if proven, err := req.proveAccount(key, in); err == nil {
 			reply = proven
 		} else if !errors.Is(err, accounts.ErrUnknownAccount) {
 			return reply, err
@@ -45,7 +46,7 @@ func (req *request) account(in *accountInput) (reply api.Account, err error) {
 	return reply, nil
 }
 
-func (req *request) proveAccount(key ledger.Key, known string) (reply api.Account, err error) {
+func (req *request) proveAccount(key ledger.Key, in *accountInput) (reply api.Account, err error) {
 	path, signed, err := req.chain.ProveAccount(key)
 	if err != nil {
 		return reply, err
@@ -55,8 +56,12 @@ func (req *request) proveAccount(key ledger.Key, known string) (reply api.Accoun
 	if err != nil {
 		return reply, err
 	}
-	proof.Switches = l.switchesFor(signed.Height, known).Below(signed.Height + 1)
+	proof.Switches = l.switchesFor(signed.Height, in.KnownSigners).Below(signed.Height + 1)
 	reply.Height, reply.Proof = signed.Height, hex.EncodeToString(proof.Bytes())
+	// If a switch has come in between, the client asks for the settings itself.
+	if tip := req.chain.Tip(); in.KnownSettings != "" && in.KnownSettings != signed.NextSettings.String() && tip.NextSettings == signed.NextSettings {
+		reply.Settings = raw(tip.Settings)
+	}
 	reply.Balance, reply.Nonce, err = path.Check(signed.StateRoot, key)
 	return reply, err
 }

@@ -348,6 +348,8 @@ export interface components {
             nonce: number;
             /** @description With proof=true, for an account that exists: the binary balance proof, in hex. */
             proof?: string;
+            /** @description With known_settings, if the proof's header names other settings for the next block: those, in hex. */
+            settings?: string;
         } & {
             [key: string]: unknown;
         };
@@ -967,6 +969,8 @@ export interface operations {
                 known_signers?: string;
                 /** @description Add a proof that can be checked offline. */
                 proof?: boolean;
+                /** @description The hash of the settings that you have. With proof=true, the reply then brings any others that are in force, which saves a wallet a request. */
+                known_settings?: string;
             };
             header?: {
                 /** @description The token of the last reply. The answer is never from an older state. */

@@ -6,7 +6,7 @@ import { demand, equal, fromHex, Reader, toHex } from "./codec.js";
 import { type Gateways, isNotFound, notFound, type Request, UnreachableError } from "./gateways.js";
 import type { Genesis } from "./genesis.js";
 import { parseAddress } from "./keys.js";
-import { checkRules, type VerifierConfig } from "./lineage.js";
+import { checkRules, mustStop, type VerifierConfig } from "./lineage.js";
 import { leafHash, merkleRoot } from "./merkle.js";
 import { addTo, confirm, type Outcome, reached, reject } from "./outcome.js";
 import type { Header } from "./proofs.js";
@@ -37,7 +37,7 @@ function blameBaseNode(cause: unknown): never {
   throw new BaseNodeError(`${cause}`, { cause });
 }
 
-function checkSettings(reply: api.Settings, hash: Uint8Array): Settings {
+function checkSettings(reply: Pick<api.Settings, "raw">, hash: Uint8Array): Settings {
   const settings = Reader.whole(fromHex(reply.raw), readSettings);
   demand(equal(settings.hash, hash), "those are not the settings that the block names");
   checkRules(settings.ruleVersion);
@@ -90,10 +90,37 @@ export class Prover {
   }
 
   async account(address: string, paying: boolean, signal: AbortSignal): Promise<Account> {
+    return (await this.#account(address, { path: "", paying }, signal)).account;
+  }
+
+  /** An account as a step of a payment, and the settings that follow its block. Usually that is one request. */
+  async accountAndSettings(
+    address: string,
+    known: Settings,
+    signal: AbortSignal,
+  ): Promise<{ account: Account; settings: Settings }> {
+    const request = { path: `&known_settings=${toHex(known.hash)}`, paying: true };
+    const { account, raw = "" } = await this.#account(address, request, signal);
+    const { header } = account;
+    if (!header || equal(header.nextSettings, known.hash)) return { account, settings: known };
+    try {
+      return { account, settings: checkSettings({ raw }, header.nextSettings) };
+    } catch (error) {
+      if (mustStop(error)) throw error;
+      return { account, settings: await this.settingsAt(header.height + 1, header.nextSettings, signal) };
+    }
+  }
+
+  /** Completes a request whose path is only more of the query. `raw` is any settings in the reply, unchecked. */
+  async #account(
+    address: string,
+    { path, paying }: Request,
+    signal: AbortSignal,
+  ): Promise<{ account: Account; raw?: string }> {
     const [floor, unknown] = [this.#proven, notFound("it knows no such account")];
     try {
       return await this.gateways.call(
-        await this.proving({ path: `${accountPath(address)}?proof=true`, paying }),
+        await this.proving({ path: `${accountPath(address)}?proof=true${path}`, paying }),
         signal,
         async (reply: api.Account) => {
           if (!reply.proof) {
@@ -102,11 +129,11 @@ export class Prover {
           }
           const account = await this.verifier.balance(reply.proof, address);
           this.#advance(account.height, floor);
-          return account;
+          return { account, raw: reply.settings };
         },
       );
     } catch (error) {
-      if (error === unknown) return { balance: 0n, nonce: 0, height: 0 };
+      if (error === unknown) return { account: { balance: 0n, nonce: 0, height: 0 } };
       throw error;
     }
   }

@@ -3,6 +3,7 @@
 import * as api from "./api.js";
 import { demand } from "./codec.js";
 import { overloaded, retryAt } from "./gateways.js";
+import { mustStop } from "./lineage.js";
 import type { Prover } from "./prover.js";
 import type { Transfer } from "./transfer.js";
 import type { Receipt } from "./verifier.js";
@@ -161,6 +162,7 @@ export class Queue {
         demand(receipts.size <= transfers.length, "its bundle has more transfers than were sent");
       }
     } catch (error) {
+      if (mustStop(error)) throw error;
       gateways.report(this.#gateway, error); // the results say which receipts to fetch instead
     }
     return { results, receipts };

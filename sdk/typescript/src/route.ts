@@ -2,6 +2,7 @@
 
 import { demand, equal, toHex } from "./codec.js";
 import { overloaded, ProblemError, retryAt, unanswered } from "./gateways.js";
+import { mustStop } from "./lineage.js";
 import type { Prover } from "./prover.js";
 import { type Answer, isOverloaded, type Posting, Queue, type Ticket } from "./queue.js";
 import type { Transfer } from "./transfer.js";
@@ -102,6 +103,7 @@ export class Route {
         demand(!cutOff, "it holds the transfer, but is cut off from the chain");
         return { ...answer, at };
       } catch (error) {
+        if (mustStop(error)) throw error;
         if (signal.aborted) break;
         if (error !== MOVED) this.#gateways.report(at.gateway, (last = error));
         const asksToWait = error instanceof ProblemError && error.code === "overloaded" && retryAt(error) > -Infinity;

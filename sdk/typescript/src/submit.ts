@@ -101,9 +101,13 @@ async function settle(prover: Prover, outcomes: Outcome[], wait: Paid, signal: A
   for (const block of blocks.values()) {
     for (let misses = 0; !signal.aborted; misses++) {
       const began = performance.now();
-      const receipt = await prover.receipt(block[0]!.id, { wait, paying: true }, signal).catch(() => undefined);
-      if (receipt) for (const outcome of block) confirm(outcome, receipt);
-      if (reached(receipt?.status, wait)) break;
+      try {
+        const receipt = await prover.receipt(block[0]!.id, { wait, paying: true }, signal);
+        for (const outcome of block) confirm(outcome, receipt);
+        if (reached(receipt.status, wait)) break;
+      } catch (error) {
+        if (mustStop(error)) return;
+      }
       await prover.gateways.moveOn(began, misses, signal);
     }
   }

@@ -176,6 +176,7 @@ export class Wallet {
     // If every payment was signed before, no gateway is needed here, so a retry ends pending at worst.
     const earlier = await this.#inTurn(() => this.#recall(payments));
     if (earlier.every((transfer) => transfer !== undefined)) return earlier;
+    await this.#prover.verifier.knownSigners(); // it throws if no outcome could be proven
     const signFromAccount = async (remembered: boolean) => {
       await this.#checkReceivers(
         payments.filter((_, i) => !earlier[i]),
@@ -212,29 +213,20 @@ export class Wallet {
       await unlessAborted(this.#reading, signal);
     if (this.#wasReadWithin(maxAgeMs)) return;
     const began = Date.now();
-    const reading = this.#look(signal).then(({ account, settings }) =>
-      this.#inTurn(async () => {
-        if (!account.proof || account.height < this.#account.height) return;
-        [this.#account, this.#settings, this.#readAt, this.#reviewed] = [account, settings, began, false];
-      }),
-    );
+    const reading = this.#prover
+      .accountAndSettings(this.address, this.#settings, signal)
+      .then(({ account, settings }) =>
+        this.#inTurn(async () => {
+          if (!account.proof || account.height < this.#account.height) return;
+          [this.#account, this.#settings, this.#readAt, this.#reviewed] = [account, settings, began, false];
+        }),
+      );
     this.#reading = reading;
     try {
       await reading;
     } finally {
       if (this.#reading === reading) this.#reading = undefined;
     }
-  }
-
-  /** Reads the account, and the settings if its proof names others. */
-  async #look(signal: AbortSignal): Promise<View> {
-    const account = await this.#prover.account(this.address, true, signal);
-    const [known, { header }] = [this.#settings, account];
-    const current = !header || equal(header.nextSettings, known.hash);
-    return {
-      account,
-      settings: current ? known : await this.#prover.settingsAt(header.height + 1, header.nextSettings, signal),
-    };
   }
 
   /** Refuses a payment that would open an account below the reserve, since it would hold up every later nonce. */
@@ -428,12 +420,6 @@ export class Wallet {
     await this.#save(signed);
     return queue;
   }
-}
-
-/** What a wallet has had proven of the chain. */
-interface View {
-  account: Account;
-  settings: Settings;
 }
 
 function checkRefs(payments: Payment[]): void {

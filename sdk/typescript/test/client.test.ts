@@ -119,6 +119,31 @@ describe("a client", () => {
     await holds(to, 500n, 0, first);
   });
 
+  promise("never takes an equal, earlier payment for one signed at a remembered nonce", async (me, to) => {
+    const [first, second, rent] = [honest.wallet(me), honest.wallet(me), { to, amount: 500n }];
+    await second.prepare();
+    assert.ok(reached((await first.send(rent)).status));
+    assert.equal((await second.send(rent)).status, "rejected");
+    await holds(to, 1000n, 0, await second.send(rent));
+  });
+
+  promise("lets only a new proof refuse a payment", async (me, to) => {
+    const wallet = honest.wallet(me);
+    await wallet.prepare();
+    await honest.wallet(PrivateKey.dev(99)).send({ to: me.address, amount: 7n });
+    await holds(to, OPENING + 7n, 0, await wallet.send({ to, amount: OPENING + 7n }));
+    await assert.rejects(wallet.send({ to, amount: 1n }), InsufficientFundsError);
+  });
+
+  promise("fetches a proof that the reply lacks, or has wrong", async (me, to) => {
+    for (const bundle of [undefined, "00"]) {
+      const { client } = tricked(async (path, forward) =>
+        path.endsWith("/batch") ? Response.json({ ...(await (await forward()).json()), bundle }) : undefined,
+      );
+      assert.ok(reached((await client.wallet(me).send({ to, amount: 5n })).status));
+    }
+  });
+
   promise("pays once though replies are lost", async (me, to) => {
     const { client, signal } = tricked(
       async (path, forward) => (path.endsWith("/batch") ? forward().then(() => Response.error()) : undefined),

@@ -11,20 +11,25 @@ import {
   MemoryStore,
   PrivateKey,
   reached,
+  type Wallet,
 } from "../src/index.js";
 import { type Devnet, here, OPENING, PATIENCE_MS, run, startDevnet } from "./devnet.js";
 
-/** Changes the prices with the operators' own commands, and returns once every gateway has them. */
-async function setPrices(devnet: Devnet, fee: bigint, reserve: bigint): Promise<void> {
-  const settings = (...args: string[]) => run(here("dist/quillway"), ["settings", ...args]);
-  const [network, proposal] = [["--dir", devnet.dir], join(devnet.dir, `fee-${fee}.json`)];
-  const prices = ["--min-fee", `${fee}`, "--reserve", `${reserve}`];
-  const { hash } = JSON.parse((await settings("propose", ...network, ...prices, "--json", "-o", proposal)).stdout);
+/** Makes a change with the operators' own commands. */
+async function change(devnet: Devnet, what: "settings" | "signers", ...flags: string[]): Promise<void> {
+  const command = (...args: string[]) => run(here("dist/quillway"), [what, ...args]);
+  const [network, proposal] = [["--dir", devnet.dir], join(devnet.dir, `${flags.join("")}.json`)];
+  const { hash } = JSON.parse((await command("propose", ...network, ...flags, "--json", "-o", proposal)).stdout);
   const approvals = [0, 1, 2].map((i) => `${proposal}.${i}`);
   for (const [i, file] of approvals.entries()) {
-    await settings("approve", proposal, "-c", join(devnet.dir, `signer-${i}/config.toml`), "--hash", hash, "-o", file);
+    await command("approve", proposal, "-c", join(devnet.dir, `signer-${i}/config.toml`), "--hash", hash, "-o", file);
   }
-  await settings("submit", ...network, proposal, ...approvals);
+  await command("submit", ...network, proposal, ...approvals);
+}
+
+/** Returns once every gateway has the new prices. */
+async function setPrices(devnet: Devnet, fee: bigint, reserve: bigint): Promise<void> {
+  await change(devnet, "settings", "--min-fee", `${fee}`, "--reserve", `${reserve}`);
   for (const gateway of devnet.gateways) {
     while ((await devnet.connect(gateway).settings()).minFee !== fee) await sleep(20);
   }
@@ -75,3 +80,51 @@ test("a change of prices never pays twice, or above the limit", { timeout: PATIE
   }
   assert.equal((await honest.account(to)).balance, OPENING + 5n * 10n);
 });
+
+/** A client of one gateway, and the requests and bytes that some work of it takes. */
+function metered({ gateways, genesis }: Devnet) {
+  const cost = { requests: 0, bytes: 0 };
+  const counting: typeof fetch = async (url, init) => {
+    const response = await fetch(url, init);
+    const bytes = String(url).length + String(init?.body ?? "").length + (await response.clone().text()).length;
+    Object.assign(cost, { requests: cost.requests + 1, bytes: cost.bytes + bytes });
+    return response;
+  };
+  return {
+    client: new Client({ gateways: [gateways[0]], genesis, fetch: counting, patienceMs: PATIENCE_MS }),
+    async costOf(work: () => Promise<unknown>) {
+      Object.assign(cost, { requests: 0, bytes: 0 });
+      await work();
+      return { ...cost };
+    },
+  };
+}
+
+test(
+  "a new wallet pays in two requests and then in one, before and after changes",
+  { timeout: PATIENCE_MS },
+  async (t) => {
+    const devnet = await startDevnet();
+    t.after(() => devnet.stop());
+    const to = PrivateKey.dev(9).address;
+    async function costs() {
+      const { client, costOf } = metered(devnet);
+      const [fresh, prepared] = [client.wallet(PrivateKey.dev(0)), client.wallet(PrivateKey.dev(1))];
+      const pay = (wallet: Wallet) => costOf(async () => assert.ok((await wallet.send({ to, amount: 5n })).receipt));
+      const [first, second] = [await pay(fresh), await pay(fresh)];
+      const preparing = await costOf(() => Promise.all([prepared.prepare({ to }), prepared.prepare()]));
+      assert.deepEqual(
+        [first, second, preparing, await pay(prepared)].map((cost) => cost.requests),
+        [2, 1, 1, 1],
+      );
+      return { bytes: second.bytes, wallet: prepared };
+    }
+    const firstDay = await costs();
+    await setPrices(devnet, 3n, 0n);
+    assert.equal((await firstDay.wallet.send({ to, amount: 5n })).transfer.fee, 3n, "a remembered fee is corrected");
+    const { signers } = await (await fetch(`${devnet.gateways[0]}/v1/signers`)).json();
+    await change(devnet, "signers", "--weight", `signer-0=${Number(signers[0].weight) + 1}`);
+    const { bytes } = await costs();
+    assert.ok(firstDay.bytes < 2500 && bytes <= 1.1 * firstDay.bytes, `${firstDay.bytes} bytes, and then ${bytes}`);
+  },
+);

@@ -16,9 +16,9 @@ async function stream({ submit, pass }: ReturnType<typeof simulate>, count: numb
 
 test("a busy sender batches, and needs no permission from a browser", async (t) => {
   const s = simulate(t, { a: hanging });
-  await stream(s, 41, 10);
-  assert.deepEqual([s.heard.length, noncesOf(s.heard)], [11, [...Array(41).keys()]]);
-  assert.deepEqual([...s.heard[0]!.headers.keys()], []);
+  await stream(s, 40, 10);
+  assert.deepEqual([s.heard.length, noncesOf(s.heard)], [11, [...Array(40).keys()]]);
+  s.heard[0]!.headers.forEach((_, name) => assert.fail(name));
 });
 
 test("a gateway that answers nothing is sent only so much", async (t) => {
