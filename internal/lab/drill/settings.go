@@ -91,8 +91,10 @@ func (r *Run) changePrices() {
 	const replacing, waiting, receiver = 4, 5, 6
 	old := r.settings()
 	r.Prove(old.MinFee < raisedFee && old.Reserve < raisedReserve, "the prices are high already; leave out --min-fee and --reserve")
+	tag := ledger.NewTag() // by which a client knows a payment at another fee for the same one
 	pay := func(from, nonce, fee uint64) ledger.Transfer {
-		return ledger.Payment{To: ledger.KeyOf(ledger.DevKey(receiver)), Amount: 1, Fee: fee, Nonce: nonce}.Sign(r.Net.Genesis.ChainID(), ledger.DevKey(from))
+		payment := ledger.Payment{To: ledger.KeyOf(ledger.DevKey(receiver)), Amount: 1, Fee: fee, Nonce: nonce, Tag: tag}
+		return payment.Sign(r.Net.Genesis.ChainID(), ledger.DevKey(from))
 	}
 	// Each waits for nonce 0, which is sent only after the rise.
 	replaced, patient := pay(replacing, 1, old.MinFee), pay(waiting, 1, old.MinFee)
