@@ -51,7 +51,7 @@ type filling struct {
 	parent  ledger.Hash // may not be signed yet
 	draft   *accounts.Draft
 	begunAt time.Time // zero if it was begun as its parent was sealed
-	dueAt   time.Time // about when it will be sealed
+	dueAt   time.Time // about when it will be sealed; zero if that may be at once
 	waits   bool      // for its parent to be signed, because signers were far behind on that
 
 	transfers []ledger.Transfer
@@ -125,6 +125,9 @@ func (b *Builder) Run(ctx context.Context) error {
 			continue
 		}
 		tip, history := b.follow(mandate)
+		if seal != nil && seal.Parent.Hash == b.open.parent {
+			b.open.dueAt = time.Time{}
+		}
 		heldBack := b.fill(tip)
 		if seal == nil || heldBack && b.lingers(seal, tip) {
 			continue
@@ -225,9 +228,11 @@ func (b *Builder) limits(id relay.Stream, tip *ledger.Tip) (limit, spareLimit in
 	if f.chunks >= relay.MaxChunks-chunksPerPeriod-spareChunks {
 		return 0, 0 // only a long stall gets here; the rest waits for the next block
 	}
-	// Gateways complain of spare transfers unless blocks are full, so those are never held below that mark.
-	full := tip.Settings.PromisedPerBlock(tip.Genesis.BlockInterval())
-	return b.window.limit() - f.voided, max(b.window.spareLimit(f.dueAt.Sub(now))-f.voided, full)
+	// Gateways complain of spare transfers unless blocks are full, so by the seal those are never held below that mark.
+	// The mark is reached at the promised rate. If spare ones took it at once, the owed would come on top.
+	untilSeal := max(f.dueAt.Sub(now), 0)
+	full := tip.Settings.PromisedPerBlock(max(tip.Genesis.BlockInterval()-untilSeal, 0))
+	return b.window.limit() - f.voided, max(b.window.spareLimit(untilSeal)-f.voided, full)
 }
 
 // publish adds transfers to the open block, and sends them in chunks.
