@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tallyport/quillway/internal/blocks/relay"
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/chain/accounts"
@@ -41,7 +43,10 @@ type Builder struct {
 	window   window
 	signedAt time.Time // when the tip was committed
 
-	open *filling // owned by Run
+	// Owned by Run:
+	open    *filling
+	sending sync.WaitGroup  // the last chunks that were taken
+	keeping *errgroup.Group // sealed blocks that are being written
 }
 
 // filling is a block that has not been sealed.
@@ -106,6 +111,11 @@ func (b *Builder) Committed(block *ledger.Block) {
 
 // Run works until ctx ends or the disk fails.
 func (b *Builder) Run(ctx context.Context) error {
+	b.keeping, ctx = errgroup.WithContext(ctx)
+	return errors.Join(b.build(ctx), b.keeping.Wait())
+}
+
+func (b *Builder) build(ctx context.Context) error {
 	ticker := time.NewTicker(min(chunkPeriod, b.chain.Tip().Genesis.BlockInterval()/3))
 	defer ticker.Stop()
 	for {
@@ -197,6 +207,7 @@ func (b *Builder) fill(tip *ledger.Tip) (heldBack bool) {
 	spareBytes := maxBytes - promisedBytes(tip, time.Until(f.dueAt))
 	// The loop ends after chunkPeriod, however much is waiting, because an order to seal may be waiting too.
 	// Each Take waits for the pool's lock, which is busiest in a backlog, so one Take fills many chunks.
+	defer b.sending.Wait()
 	const takeBytes = chunksPerTake * (chunkBytes - ledger.MaxTransferBytes)
 	for i, began := 0, time.Now(); i < chunksPerPeriod && time.Since(began) < chunkPeriod; i += chunksPerTake {
 		taken, more := b.pool.Take(f.draft,
@@ -235,18 +246,28 @@ func (b *Builder) limits(id relay.Stream, tip *ledger.Tip) (limit, spareLimit in
 	return b.window.limit() - f.voided, max(b.window.spareLimit(untilSeal)-f.voided, full)
 }
 
-// publish adds transfers to the open block, and sends them in chunks.
+// publish adds transfers to the open block, and sends them in chunks. They are signed and sent while the caller
+// takes more, and it must wait for b.sending before it leaves the stream.
 func (b *Builder) publish(id relay.Stream, transfers []ledger.Transfer) {
-	for f := b.open; len(transfers) > 0 || f.restart; {
+	f := b.open
+	first, restart := f.chunks, f.restart
+	f.transfers = append(f.transfers, transfers...)
+	f.tree.Grow(f.transfers)
+	var chunks [][]ledger.Transfer
+	for len(transfers) > 0 || f.restart {
 		count, size := 0, 0
 		for ; count < len(transfers) && size+len(transfers[count]) <= chunkBytes; count++ {
 			size += len(transfers[count])
 		}
-		b.relay.Publish(id, f.chunks, Payload(f.restart, transfers[:count]))
+		chunks, transfers = append(chunks, transfers[:count]), transfers[count:]
 		f.chunks, f.restart, f.bytes = f.chunks+1, false, f.bytes+size
-		f.transfers, transfers = append(f.transfers, transfers[:count]...), transfers[count:]
-		f.tree.Grow(f.transfers)
 	}
+	b.sending.Wait()
+	b.sending.Go(func() {
+		for i, chunk := range chunks {
+			b.relay.Publish(id, first+uint32(i), Payload(restart && i == 0, chunk))
+		}
+	})
 }
 
 // close seals the open block and opens the next on top of it, to fill while this one is signed.
@@ -269,11 +290,17 @@ func (b *Builder) close(seal *tenure.Seal, history ledger.Hash, change *ledger.S
 	b.open.waits = b.window.overrun(f.voided + len(f.transfers))
 	b.mu.Unlock()
 
-	switch err := b.chain.HoldHashed(block, f.draft, block.TransferRoot); {
+	b.keeping.Go(func() error { return b.keep(block, f.draft) })
+	return nil
+}
+
+// keep writes a sealed block, while the next is being filled.
+func (b *Builder) keep(block *ledger.Block, draft *accounts.Draft) error {
+	switch err := b.chain.HoldHashed(block, draft, block.TransferRoot); {
 	case err == nil:
 		b.report(tenure.Checked{Head: block.Head, Valid: true})
 	case !errors.Is(err, chain.ErrStale):
-		return fmt.Errorf("keeping own block %d: %w", f.height, err)
+		return fmt.Errorf("keeping own block %d: %w", block.Height, err)
 	}
 	return nil
 }
