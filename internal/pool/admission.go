@@ -7,14 +7,17 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-// While blocks are full, an outbox holds about what the next two will take from it, and refuses the rest before it
+// While blocks are full, an outbox holds about what the next three will take from it, and refuses the rest before it
 // checks a signature. A longer queue would confirm nothing sooner, and its wallets would time out and send it all
 // again. At other times only memory bounds it. Otherwise a stranger could have honest senders refused for nothing,
 // with transfers that seem executable here and never confirm.
 const (
 	// A client with fewer entries than this is a wallet, and is refused only for lack of memory.
 	walletEntries = 16
-	leastRoom     = 8 * time.Second // of the promised rate
+	// Half of one block is always in the outbox only because it is being signed, and one is being filled. The rest
+	// is for what a short block leaves over, as a turn's first may.
+	roomBlocks = 3
+	leastRoom  = 8 * time.Second // of the promised rate
 	// While each block takes more than the last, the chain has yet to show what it can do, and the room is
 	// reckoned for this much more growth at most. So a step from rest is not taken for a flood.
 	mostGrowth = 4
@@ -54,7 +57,7 @@ func (o *Outbox) resize(carried, taken int) {
 	full := carried >= o.config.Ledger.Tip().Settings.PromisedPerBlock(interval)
 	a.outage = min(max(a.outage+o.promised(now-a.blockAt-2*interval), 0), o.pending.executables.length)
 	next := min(taken*taken/max(a.taken, 1), mostGrowth*taken)
-	a.room = 2 * max(next, taken, a.taken)
+	a.room = roomBlocks * max(next, taken, a.taken)
 	a.full, a.wasFull, a.taken, a.blockAt = full || a.wasFull, full, taken, now
 	if !a.full {
 		a.shedding.Store(false)

@@ -60,7 +60,8 @@ type Config struct {
 
 func (c Config) withDefaults() Config {
 	if c.MaxTransfers == 0 {
-		c.MaxTransfers = DefaultMaxTransfers
+		// A pool holds the block that is being signed and the one that is being filled, before any backlog.
+		c.MaxTransfers = max(DefaultMaxTransfers, 3*int(c.Ledger.Tip().Settings.MaxBlockBytes)/ledger.MinTransferBytes)
 	}
 	if c.Log == nil {
 		c.Log = slog.New(slog.DiscardHandler)
