@@ -31,12 +31,12 @@ func withFlood(t *testing.T, test func(r *rig, block func())) {
 	})
 }
 
-func TestInFullBlocksAnOutboxHoldsTwoBlocksWorthAndStillFillsThem(t *testing.T) {
+func TestInFullBlocksAnOutboxHoldsThreeBlocksWorthAndStillFillsThem(t *testing.T) {
 	withFlood(t, func(r *rig, block func()) {
 		for range 10 {
 			block()
 		}
-		require.Equal(r, 2*capacity, r.gateways[0].Len())
+		require.Equal(r, 3*capacity, r.gateways[0].Len())
 	})
 }
 
