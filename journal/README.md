@@ -66,6 +66,7 @@ The last section says what became of [the losing designs](#the-losing-designs).
 |---|---|
 | [The simulator](simulator.md) | The real rules in seeded worlds, sharpened with planted bugs. |
 | [An adversary that searches](searching-adversary.md) | Strategies bred from general moves, against the real rules; and a model that tries every case. |
+| [Lanes](lanes.md) | Not built: signers do not hold every waiting transfer, and still rely on complaints. |
 | [The devnet's faults](devnet-faults.md) | A list of faults that processes are made to match; liars wrap honest nodes. |
 | [Power loss](power-loss.md) | A file system that holds writes in the process until they are synced. |
 | [Load](load.md) | Figures from records, with nothing dropped from the tail. |

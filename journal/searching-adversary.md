@@ -131,12 +131,33 @@ Each row changes one rule of 619b659, and is one search, no longer than those be
 
 ## The final rules
 
-At 5ee460e, 153,500 plays broke no promise, and [the guarantees](../docs/guarantees.md#how-long-an-attacker-can-make-a-wallet-wait) list the worst. The worst for one
+At 5ee460e, 153,500 plays broke no promise, but their figures were [too low](#breeding-from-saved-attacks). The worst for one
 producer are replayed as a test. In `flurry` a search found a gap of 17 s, where earlier ones had found 12 s; that attack gets 19 s from e800ad4.
 Seeds 1 to 200,000 of the [ordinary simulator](simulator.md) passed too. They now
 have standing producers, listed gateways and wallets. From the last fault until every honest node had a new block and all earlier transfers
 took 1.0 s at the median, 7.4 s at the 99th percentile and 25.2 s at worst. The bound is worked out from each cast: 16 to 49 s. We wrote its formula after
 seeing 20,000 seeds.
+
+## Breeding from saved attacks
+
+Each search began from nothing, so it spent most of its plays finding again what earlier ones had found. Given saved attacks, from any arena, a search
+now plays each of them first, and breeds one child in twelve from them. The runs are in [bred.txt](../bench/results/search/bred.txt), and
+[the guarantees](../docs/guarantees.md#how-long-an-attacker-can-make-a-wallet-wait) list the worst. No play broke a promise.
+
+    quillway simulate attack bidder --standing 4 --plays 20000 --seconds 20 internal/lab/sim/testdata/attacks/*.json
+
+| The attacker has | p99 that we had published | A saved attack, on those same rules | Bred, at 20ff687 |
+|---|---|---|---|
+| One producer that is not standing | 5.7 s | | 5.7 s |
+| Outsiders | 6.6 s | | 6.6 s |
+| One standing producer of four | 7.8 s | 11.3 s | 9.9 s |
+| One of two | 9.3 s | | 11.1 s |
+| Outsiders, and one of four | not searched | 10.7 s | 11.1 s |
+| Outsiders, and three of four | 25.3 s | 76 s | 77 s |
+
+The 11.3 s attack made gateways guess the next producer wrongly. They now send to every standing producer, and it gets 6.8 s. The 9.9 s one is the attack
+that is marked "not mended" above, with a second held election; no search had found it with four standing producers. Later rounds still
+raised three of these searches' figures by 0.4 to 1.1 s, so none of them is a limit.
 
 ## A model that tries every case
 
