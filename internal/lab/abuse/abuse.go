@@ -1,5 +1,5 @@
-// Package abuse attacks a gateway through its API, as anyone on the internet could. It sends only to
-// loopback, from loopback addresses that no honest client uses.
+// Package abuse attacks a gateway through its API, as anyone on the internet could. It attacks only a
+// network whose accounts are a devnet's.
 package abuse
 
 import (
@@ -30,13 +30,9 @@ import (
 )
 
 const (
-	addressesPerAttack = 2
-	streamsPerConn     = 500
-	retryAfter         = 100 * time.Millisecond
+	streamsPerConn = 500
+	retryAfter     = 100 * time.Millisecond
 )
-
-// account is the devnet account that the attacker owns.
-const account = 0
 
 // A Target is a gateway or a proxy, and what an attacker can find out about its network.
 type Target struct {
@@ -44,6 +40,12 @@ type Target struct {
 	Genesis        *ledger.Genesis
 	MaxConnections int     // that it takes
 	Size           float64 // 1 is enough to fill a gateway with its default settings
+	Account        uint64  // the attacker owns this devnet account, and the next
+
+	// Each attack comes from so many Addresses of From. If From is not valid, an attack on loopback has
+	// addresses that nobody else uses, and any other has this machine's one.
+	From      netip.Prefix
+	Addresses int
 
 	old       ledger.Transfer // somebody's, that was lately confirmed
 	oldHeight uint64
@@ -57,6 +59,9 @@ func (t *Target) Scout(ctx context.Context) error {
 	const fullBlocks, mostBlocks = 3, 100
 	var status api.Status
 	err := web.Call(ctx, t.URL+"/v1/status", nil, &status)
+	if err == nil && (t.Genesis.Opening.Dev == nil || status.ChainID != t.Genesis.ChainID().String()) {
+		return fmt.Errorf("%s is not a gateway of this devnet, and no other may be attacked", t.URL)
+	}
 	mentions := map[ledger.Key]int{}
 	for height, full := status.Height, 0; err == nil && height > 1 && full < fullBlocks && status.Height-height < mostBlocks; height-- {
 		var block api.Block
@@ -86,6 +91,14 @@ type Attack struct {
 	play func(*attacker)
 }
 
+// Named returns those of Attacks and BetweenNodes that have these names, or all of Attacks for none.
+func Named(names ...string) []Attack {
+	if len(names) == 0 {
+		return Attacks
+	}
+	return slices.DeleteFunc(slices.Concat(Attacks, BetweenNodes), func(k Attack) bool { return !slices.Contains(names, k.Name) })
+}
+
 // Run goes on until ctx ends, and calls begun once the attack has reached its target, or has ended. It
 // returns an error if the target never answered, or gave in.
 func (k Attack) Run(ctx context.Context, target Target, begun func()) error {
@@ -95,15 +108,13 @@ func (k Attack) Run(ctx context.Context, target Target, begun func()) error {
 	if err != nil {
 		return err
 	}
-	to, err := netip.ParseAddrPort(u.Host)
-	if err != nil || !to.Addr().IsLoopback() {
-		return fmt.Errorf("%s is not on this machine", target.URL)
-	}
 	a := &attacker{Target: target, ctx: ctx, host: u.Host, secure: u.Scheme == "https"}
-	for i, other := range Attacks {
-		if other.Name == k.Name {
-			a.subnet = byte(i)
-		}
+	if to, _ := netip.ParseAddr(u.Hostname()); to.Is4() && to.IsLoopback() && !a.From.IsValid() {
+		place := slices.IndexFunc(Attacks, func(other Attack) bool { return other.Name == k.Name })
+		a.From = netip.PrefixFrom(netip.AddrFrom4([4]byte{127, byte(100 + place), 0, 1}), 16)
+	}
+	for next := a.From.Addr(); a.From.Contains(next) && len(a.sources) < a.Addresses; next = next.Next() {
+		a.sources = append(a.sources, next)
 	}
 	go func() {
 		for a.heard.Load() == 0 && ctx.Err() == nil {
@@ -116,7 +127,7 @@ func (k Attack) Run(ctx context.Context, target Target, begun func()) error {
 	if a.heard.Load() == 0 {
 		return fmt.Errorf("%s: nothing answered the attack", k.Name)
 	}
-	return a.gaveIn
+	return a.failure
 }
 
 type attacker struct {
@@ -124,16 +135,20 @@ type attacker struct {
 	ctx     context.Context
 	host    string
 	secure  bool
-	subnet  byte
+	sources []netip.Addr // none for the machine's own
 	dials   atomic.Uint32
 	heard   atomic.Int64
 	workers sync.WaitGroup
-	gaveIn  error
+	failure error // the target gave in, or the attack could not go on
 }
 
 // repeat has some workers, scaled by the attack's size, do something again and again.
-func (a *attacker) repeat(workers int, do func() error) {
-	for range max(int(float64(workers)*a.Size), 1) {
+func (a *attacker) repeat(workers int, do func() error) { a.repeatExactly(a.scaled(workers), do) }
+
+func (a *attacker) scaled(count int) int { return max(int(float64(count)*a.Size), 1) }
+
+func (a *attacker) repeatExactly(workers int, do func() error) {
+	for range workers {
 		a.workers.Go(func() {
 			for a.ctx.Err() == nil {
 				if do() != nil {
@@ -145,7 +160,10 @@ func (a *attacker) repeat(workers int, do func() error) {
 }
 
 func (a *attacker) dialer() *net.Dialer {
-	return &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 77, a.subnet, byte(1+a.dials.Add(1)%addressesPerAttack))}}
+	if len(a.sources) == 0 {
+		return new(net.Dialer)
+	}
+	return &net.Dialer{LocalAddr: &net.TCPAddr{IP: a.sources[int(a.dials.Add(1))%len(a.sources)].AsSlice()}}
 }
 
 // connected does something with a new connection, which is closed when it or the attack ends.
@@ -193,11 +211,15 @@ func (a *attacker) hammer(workers int, requests ...request) {
 }
 
 func (a *attacker) ask(conn net.Conn, input *bufio.Reader, r request, reply io.Writer) (status int, err error) {
-	_, err = fmt.Fprintf(conn, "%s %s HTTP/1.1\r\nHost: %s\r\nQuillway-Seen: %s\r\nContent-Length: %d\r\n\r\n", r.method(), r.path, a.host, r.header, len(r.body))
+	a.heard.Add(1)
+	return exchange(conn, input, a.host, r, reply)
+}
+
+func exchange(conn net.Conn, input *bufio.Reader, host string, r request, reply io.Writer) (status int, err error) {
+	_, err = fmt.Fprintf(conn, "%s %s HTTP/1.1\r\nHost: %s\r\nQuillway-Seen: %s\r\nContent-Length: %d\r\n\r\n", r.method(), r.path, host, r.header, len(r.body))
 	if err != nil {
 		return 0, err
 	}
-	a.heard.Add(1)
 	_, err = conn.Write(r.body)
 	if err != nil {
 		return 0, err
@@ -220,13 +242,18 @@ type rawConn struct {
 	lastID  uint32
 	ended   chan struct{} // has a value for each stream that has
 	gone    chan struct{}
+	pause   time.Duration // before requests that have ended are replaced
 }
 
 var errGone = errors.New("the connection has ended")
 
 // raw has workers each do something with an HTTP/2 connection, whose replies are thrown away.
 func (a *attacker) raw(workers int, streamWindow uint32, do func(*rawConn) error) {
-	a.repeat(workers, func() error {
+	a.repeat(workers, a.overHTTP2(streamWindow, do))
+}
+
+func (a *attacker) overHTTP2(streamWindow uint32, do func(*rawConn) error) func() error {
+	return func() error {
 		return a.connected("h2", func(conn net.Conn) error {
 			c := &rawConn{output: bufio.NewWriterSize(conn, 16<<10), ended: make(chan struct{}, 2*streamsPerConn), gone: make(chan struct{})}
 			c.Framer, c.encoder = http2.NewFramer(c.output, bufio.NewReader(conn)), hpack.NewEncoder(&c.block)
@@ -237,7 +264,7 @@ func (a *attacker) raw(workers int, streamWindow uint32, do func(*rawConn) error
 			go c.discardReplies(&a.heard)
 			return do(c)
 		})
-	})
+	}
 }
 
 func (c *rawConn) discardReplies(heard *atomic.Int64) {
@@ -285,6 +312,9 @@ func (c *rawConn) keepOpen(count int, whole bool, requests ...request) error {
 		if i >= count {
 			if len(c.ended) == 0 && c.output.Flush() != nil {
 				return errGone
+			}
+			if len(c.ended) == 0 {
+				time.Sleep(c.pause)
 			}
 			select {
 			case <-c.ended:

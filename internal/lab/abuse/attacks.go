@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"crypto/ed25519"
+	"crypto/tls"
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
@@ -16,6 +17,9 @@ import (
 	"golang.org/x/net/http2"
 
 	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/lab/intruder"
+	"github.com/tallyport/quillway/internal/lab/web"
+	"github.com/tallyport/quillway/internal/pool"
 	"github.com/tallyport/quillway/internal/sys/wait"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -25,15 +29,25 @@ const (
 	wideWindow = 1 << 30
 )
 
-// Attacks are all that are known.
+// Attacks are all that are known on the API.
 var Attacks []Attack
 
 func init() {
 	Attacks = []Attack{
 		{"padded-waits", paddedWaits}, {"countless-waits", countlessWaits}, {"greedy-streams", greedyStreams}, {"forgeries", forgeries},
 		{"costly-reads", costlyReads}, {"every-connection", everyConnection}, {"slow-requests", slowRequests}, {"untaken-replies", untakenReplies},
-		{"protocol-floods", protocolFloods}, {"dust", futureNoncesAndDust},
+		{"protocol-floods", protocolFloods}, {"dust", futureNoncesAndDust}, {"falling-nonces", fallingNonces},
+		{"parked-waits", parkedWaits}, {"replayed-hellos", replayedHellos},
 	}
+}
+
+// BetweenNodes are package intruder's attacks on the nodes' peer addresses.
+var BetweenNodes = []Attack{
+	{"junk-batches", intrude(intruder.JunkBatches)}, {"history", intrude(intruder.History)}, {"forged-frames", intrude(intruder.ForgedFrames)},
+}
+
+func intrude(attack intruder.Attack) func(*attacker) {
+	return func(a *attacker) { a.failure = attack(a.ctx, intruder.Target{Genesis: a.Genesis, Answers: &a.heard}) }
 }
 
 func single(t ledger.Transfer, query string) request {
@@ -61,6 +75,49 @@ func paddedWaits(a *attacker) {
 func countlessWaits(a *attacker) {
 	a.flood(300_000, wideWindow, true, request{path: "/v1/transfers/" + strings.Repeat("ab", 32) + longWait})
 }
+
+// parkedWaits fill a gateway's memory evenly from every address, and then do next to nothing. Each keeps a
+// long token, which compression makes one byte on the wire.
+func parkedWaits(a *attacker) {
+	const enough = 56_000
+	parked := request{path: "/v1/transfers/" + strings.Repeat("ab", 32) + longWait, header: "0000000000000000-." + strings.Repeat("a", 3700)}
+	connections := max(len(a.sources), a.scaled(enough)/streamsPerConn+1)
+	a.repeatExactly(connections, a.overHTTP2(wideWindow, func(c *rawConn) error {
+		c.pause = time.Second
+		return c.keepOpen(a.scaled(enough)/connections+1, true, parked)
+	}))
+}
+
+// replayedHellos send one TLS hello again and again, and hang up. They do no cryptography.
+func replayedHellos(a *attacker) {
+	const workers, pause = 100, 20 * time.Millisecond // up to 5,000 a second
+	var hello tape
+	_ = tls.Client(&hello, &tls.Config{ServerName: "gateway", CurvePreferences: []tls.CurveID{tls.X25519}}).Handshake() // it gets no answer
+	a.repeat(workers, func() error {
+		defer wait.For(a.ctx, pause)
+		return a.connected("", func(conn net.Conn) error {
+			_, err := conn.Write(hello.written)
+			if a.heard.Load() == 0 {
+				n, _ := conn.Read(make([]byte, 1))
+				a.heard.Add(int64(n))
+			}
+			return err
+		})
+	})
+}
+
+// A tape records what is written to it, and never answers.
+type tape struct {
+	net.Conn
+	written []byte
+}
+
+func (t *tape) Write(data []byte) (int, error) {
+	t.written = append(t.written, data...)
+	return len(data), nil
+}
+
+func (*tape) Read([]byte) (int, error) { return 0, io.EOF }
 
 // greedyStreams name a busy account a thousand times, or a thousand accounts from the first block on.
 func greedyStreams(a *attacker) {
@@ -91,7 +148,7 @@ func (t *Target) prepareForgeries() {
 	var forged ledger.Transfer
 	for nonce := range uint64(1024) {
 		payment := ledger.Payment{To: t.busy[0], Amount: 1, Fee: t.Genesis.Settings.MinFee, Nonce: 10_000 + nonce}
-		forged = forge(payment.Sign(t.Genesis.ChainID(), ledger.DevKey(account)))
+		forged = forge(payment.Sign(t.Genesis.ChainID(), ledger.DevKey(t.Account)))
 		texts = append(texts, hex.EncodeToString(forged))
 	}
 	copied := slices.Repeat([]string{hex.EncodeToString(forge(t.old))}, api.MaxBatch)
@@ -184,19 +241,19 @@ func protocolFloods(a *attacker) {
 // and to make accounts for less than the reserve.
 func futureNoncesAndDust(a *attacker) {
 	const piece, firstNonce = 2048, 1000
-	settings, key := a.Genesis.Settings, ledger.DevKey(account)
+	settings, key := a.Genesis.Settings, ledger.DevKey(a.Account)
 	payment := ledger.Payment{To: a.busy[0], Amount: 1, Fee: settings.MinFee, Nonce: firstNonce}
 	a.workers.Go(func() {
-		for a.ctx.Err() == nil && a.gaveIn == nil {
+		for a.ctx.Err() == nil && a.failure == nil {
 			_ = a.connected("http/1.1", func(conn net.Conn) error { // another connection follows if it fails
 				input, reply := bufio.NewReader(conn), new(bytes.Buffer)
 				newKey, _, _ := ed25519.GenerateKey(nil) // it never fails
 				dust := ledger.Payment{To: ledger.Key(newKey), Amount: 1, Fee: settings.MinFee}
 				_, err := a.ask(conn, input, single(dust.Sign(a.Genesis.ChainID(), key), ""), reply)
 				if err == nil && settings.Reserve > 1 && strings.Contains(reply.String(), `"status":"pending"`) {
-					a.gaveIn = fmt.Errorf("a payment of 1 to a new account was taken: %s", reply)
+					a.failure = fmt.Errorf("a payment of 1 to a new account was taken: %s", reply)
 				}
-				texts := make([]string, max(int(piece*a.Size), 1))
+				texts := make([]string, a.scaled(piece))
 				for i := range texts {
 					payment.Nonce++
 					texts[i] = hex.EncodeToString(payment.Sign(a.Genesis.ChainID(), key))
@@ -207,4 +264,46 @@ func futureNoncesAndDust(a *attacker) {
 			wait.For(a.ctx, time.Duration((1-a.Size)*float64(retryAfter)))
 		}
 	})
+}
+
+// fallingNonces has a stranger with no account, and a wallet with one, queue all the transfers that they may behind a
+// gap, highest nonce first. They all expire in one block, so nobody pays a fee. The attack has begun once they have.
+func fallingNonces(a *attacker) {
+	_, stranger, _ := ed25519.GenerateKey(nil) // it never fails
+	for _, key := range []ed25519.PrivateKey{stranger, ledger.DevKey(a.Account + 1)} {
+		a.repeatExactly(1, func() error { return a.queueAndLetExpire(key) })
+	}
+}
+
+func (a *attacker) queueAndLetExpire(key ed25519.PrivateKey) error {
+	const piece, timeToSend = 4096, 10 * time.Second
+	var status api.Status
+	err := web.Call(a.ctx, a.URL+"/v1/status", nil, &status)
+	if err != nil {
+		return err
+	}
+	lifeBlocks := 3 + uint64(a.scaled(int(timeToSend/a.Genesis.BlockInterval())))
+	payment := ledger.Payment{
+		To: a.busy[0], Amount: 1, Fee: a.Genesis.Settings.MinFee, Nonce: uint64(a.scaled(pool.MaxNonceAhead - 1)), ValidUntil: status.Height + lifeBlocks,
+	}
+	var queued bool
+	for payment.Nonce > 0 && err == nil {
+		var texts []string
+		for ; payment.Nonce > 0 && len(texts) < piece; payment.Nonce-- {
+			texts = append(texts, hex.EncodeToString(payment.Sign(a.Genesis.ChainID(), key)))
+		}
+		err = a.connected("http/1.1", func(conn net.Conn) error {
+			var reply bytes.Buffer
+			_, err := exchange(conn, bufio.NewReader(conn), a.host, batch(texts, ""), &reply)
+			queued = queued || strings.Contains(reply.String(), `"status":"pending"`)
+			return err
+		})
+	}
+	for err == nil && status.Height <= payment.ValidUntil && wait.For(a.ctx, retryAfter) {
+		err = web.Call(a.ctx, a.URL+"/v1/status", nil, &status)
+	}
+	if queued && status.Height > payment.ValidUntil {
+		a.heard.Add(1)
+	}
+	return err
 }

@@ -138,7 +138,7 @@ func (d *Devnet) open(ctx context.Context, options Options) (err error) {
 	if err := d.openPlan(ctx, options); err != nil {
 		return err
 	}
-	trustCertificate(d.Dir)
+	TrustCertificate(d.Dir)
 	for _, node := range d.plan.Nodes {
 		if err := d.enrol(node); err != nil {
 			return err

@@ -69,7 +69,7 @@ func ReadManifest(dir string) (*Manifest, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	trustCertificate(dir)
+	TrustCertificate(dir)
 	return &manifest, nil
 }
 

@@ -39,8 +39,9 @@ type Options struct {
 	PromisedRate                uint32
 	MinFee, Reserve             uint64
 
-	TLS            bool // gateways serve it, with a certificate that the devnet makes
-	MaxConnections int  // of each gateway; 0 leaves its default
+	TLS            bool   // gateways serve it, with a certificate that the devnet makes
+	MaxConnections int    // of each gateway; 0 leaves its default
+	ProxyAddress   string // that gateways trust; by default the one that the lab's own clients come from
 
 	// Bucket is one that all gateways share. Without it each has a folder in the network's, where no
 	// fault reaches it; or in its data, as an operator's does, if BucketsInData or on a host of its own.

@@ -1,6 +1,7 @@
 package devnet
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"path/filepath"
@@ -17,7 +18,7 @@ func init() { audit.Transport.DialContext, audit.Transport.DialTLSContext = wan.
 
 // clients returns a gateway's settings, and the scheme of its URL. It trusts a proxy on its own machine.
 func (l *layout) clients() (config service.ClientsConfig, scheme string) {
-	config = service.ClientsConfig{MaxConnections: l.MaxConnections, TrustedProxies: []string{loopback}}
+	config = service.ClientsConfig{MaxConnections: l.MaxConnections, TrustedProxies: []string{cmp.Or(l.ProxyAddress, loopback)}}
 	if !l.TLS {
 		return config, "http://"
 	}
@@ -44,8 +45,8 @@ func (l *layout) writeCertificate() error {
 	return err
 }
 
-// trustCertificate has the lab's clients in this process accept a devnet's gateways, if they serve TLS.
-func trustCertificate(dir string) {
+// TrustCertificate has the lab's clients in this process accept a devnet's gateways, if they serve TLS.
+func TrustCertificate(dir string) {
 	certificate, err := os.ReadFile(filepath.Join(dir, certificateFile))
 	if err == nil {
 		web.Trust(certificate)

@@ -17,7 +17,7 @@ import (
 	"github.com/tallyport/quillway/internal/gateway/front"
 	"github.com/tallyport/quillway/internal/lab/abuse"
 	"github.com/tallyport/quillway/internal/lab/child"
-	"github.com/tallyport/quillway/internal/lab/intruder"
+	"github.com/tallyport/quillway/internal/lab/load"
 	"github.com/tallyport/quillway/internal/lab/proxy"
 )
 
@@ -25,6 +25,9 @@ const (
 	// fullAbuseRate is the honest load from which the attacks have their full size. Below it they
 	// shrink with the load, for machines that could not even send them.
 	fullAbuseRate = 1000
+
+	// The load, and usually the newcomer, are wallets behind one carrier's address.
+	carrier, elsewhere = "127.0.0.1", "127.0.0.3"
 
 	honestP99, honestReadP99 = 3 * time.Second, 250 * time.Millisecond
 	// A gateway's memory is bounded by its accounts, this, and front.ConnectionBytes for each connection.
@@ -38,6 +41,7 @@ func init() {
 		Tune: func(config *Config) {
 			config.Network.MinFee, config.Network.Reserve, config.Network.MaxConnections = 1, 1000, 2000
 			config.Network.TLS, config.Window = true, 6*time.Second
+			config.Network.ProxyAddress = proxy.Address // so that the carrier has a weight of 1
 		},
 	})
 }
@@ -71,56 +75,91 @@ func (r *Run) abuseSize() float64 {
 }
 
 func (r *Run) abuseInEveryWay(prefix, url string, v *visitor) {
-	targets := Targets{Gap: Unnoticed.Gap, P99: honestP99}
-	for _, attack := range abuse.Attacks {
-		r.Scene(prefix+attack.Name, targets, func() { r.endure(url, v, attack.Name) })
+	scene := func(name string, as guise, attackers ...[]string) {
+		r.Scene(prefix+name, Targets{Gap: Unnoticed.Gap, P99: honestP99}, func() { r.endure(url, v, as, attackers...) })
 	}
-	r.Scene(prefix+"all together, and between nodes too", targets, func() {
-		stop := r.intrude(intruder.Target{Genesis: r.Net.Genesis}, intruder.JunkBatches, intruder.History, intruder.ForgedFrames)
-		r.endure(url, v)
-		r.Must(stop())
-	})
+	wallet, business := guise{from: carrier}, guise{from: carrier, bulk: true}
+	for _, attack := range abuse.Attacks {
+		switch attack.Name {
+		case "parked-waits":
+			scene("parked-waits inside the carrier", wallet, []string{attack.Name, "--from", carrier + "/32"})
+			scene("parked-waits from 1,000 addresses", business, []string{attack.Name, "--addresses", "1000"})
+		case "replayed-hellos":
+			// Nothing tells a newcomer's hello from an attacker's at the same address. The load is connected already.
+			scene("replayed-hellos inside the carrier", guise{from: elsewhere}, []string{attack.Name, "--from", carrier + "/32"})
+			scene("replayed-hellos from 100 addresses", wallet, []string{attack.Name, "--addresses", "100"})
+		default:
+			scene(attack.Name, wallet, []string{attack.Name})
+		}
+	}
+	scene("all together, and between nodes too", wallet, []string{"junk-batches", "history", "forged-frames"}, nil)
 }
 
-// endure plays attacks for the window, while a newcomer uses the very address that they are aimed at.
-//
-// They have a process of their own, so that their garbage does not make the honest clients late. It has
+// An abuser is a process of `quillway abuse`, so that its garbage does not make the honest clients late. It has
 // a low priority, since a real attacker could not take processor time from the nodes' machines.
-func (r *Run) endure(url string, v *visitor, attacks ...string) {
-	const onset, least = 250 * time.Millisecond, 2 * time.Second
-	attacker := exec.CommandContext(r.ctx, "nice", append([]string{
+type abuser struct {
+	*exec.Cmd
+	complaint bytes.Buffer
+	begun     atomic.Bool // every attack has reached its target, or the process has ended
+}
+
+func (r *Run) startAbuser(url string, arguments []string) *abuser {
+	a := &abuser{Cmd: exec.CommandContext(r.ctx, "nice", append([]string{
 		r.Net.Program(), "abuse", "--dir", r.Net.Dir, "--url", url, "--duration", "1h",
 		"--size", fmt.Sprint(r.abuseSize()), "--max-connections", fmt.Sprint(r.Network.MaxConnections),
-	}, attacks...)...)
-	var complaint bytes.Buffer
-	attacker.Stderr = &complaint
-	output, err := attacker.StdoutPipe()
+	}, arguments...)...)}
+	a.Stderr = &a.complaint
+	output, err := a.StdoutPipe()
 	r.Must(err)
-	r.Must(child.Start(attacker))
-	var begun atomic.Bool
+	r.Must(child.Start(a.Cmd))
+	r.atEnd(func() error {
+		_ = a.Process.Kill() // it has ended already, unless the script was cut short
+		return nil
+	})
 	go func() {
-		_, _ = bufio.NewReader(output).ReadString('\n') // every attack has begun, or Wait says why not
-		begun.Store(true)
+		_, _ = bufio.NewReader(output).ReadString('\n')
+		a.begun.Store(true)
 	}()
-	// The newcomer is there from the first attack's onset, until a whole window after the last one's.
-	seen := v.visit(r.ctx, url, onset)
+	return a
+}
+
+// endure plays attacks, with a process for each list of arguments, while a newcomer uses the very address
+// that they are aimed at. The newcomer is there from the first attack's onset, until a whole window after the last one's.
+func (r *Run) endure(url string, v *visitor, as guise, attackers ...[]string) {
+	const onset, least = 250 * time.Millisecond, 2 * time.Second
+	from, turns := time.Now(), r.handOffsForBacklog()
+	var abusers []*abuser
+	for _, arguments := range attackers {
+		abusers = append(abusers, r.startAbuser(url, arguments))
+	}
+	seen := v.visit(r.ctx, url, as, onset)
 	for last := false; !last; {
-		last = begun.Load()
+		last = !slices.ContainsFunc(abusers, func(a *abuser) bool { return !a.begun.Load() })
 		length := onset
 		if last {
 			length = max(r.Window, least)
 		}
-		more := v.visit(r.ctx, url, length)
+		more := v.visit(r.ctx, url, as, length)
 		seen.errs, seen.payments = append(seen.errs, more.errs...), append(seen.payments, more.payments...)
 		seen.reads, seen.others = append(seen.reads, more.reads...), append(seen.others, more.others...)
 	}
-	_ = attacker.Process.Signal(os.Interrupt)
-	err = attacker.Wait()
-	r.Prove(err == nil, "the attacker ended with %v: %s", err, &complaint)
+	length, throughout := time.Since(from), r.Time("p99_throughout", 0, honestP99)
+	r.later = append(r.later, func(result *load.Result) { throughout.setP99(result.Window(from, length)) })
+	for _, a := range abusers {
+		_ = a.Process.Signal(os.Interrupt)
+		err := a.Wait()
+		r.Prove(err == nil, "the attacker ended with %v: %s", err, &a.complaint)
+	}
+	r.Figure("hand_offs_for_backlog", r.handOffsForBacklog()-turns, "", 0.5)
 	r.Require(len(seen.errs) == 0, "an honest newcomer was not served %d times, first with: %v", len(seen.errs), cmp.Or(seen.errs...))
 	r.Time("newcomer_longest_payment", slices.Max(seen.payments), honestP99)
 	r.Time("newcomer_read_p99", p99(seen.reads), honestReadP99)
 	r.Time("newcomer_longest_stream_or_block", slices.Max(seen.others), 0)
+}
+
+// handOffsForBacklog counts the turns that began because gateways complained of the producer.
+func (r *Run) handOffsForBacklog() float64 {
+	return r.counter(r.node(r.named("signer")[0]).URL, `quillway_turns_total{cause="backlog"}`)
 }
 
 func p99(times []time.Duration) time.Duration {

@@ -20,6 +20,9 @@ import (
 	"github.com/tallyport/quillway/internal/sys/wait"
 )
 
+// Address is where the proxy calls gateways from. They must trust it.
+const Address = "127.0.0.2"
+
 // ErrNotInstalled may be ignored unless Required.
 var ErrNotInstalled = errors.New("haproxy is not installed")
 
@@ -57,7 +60,7 @@ func Start(ctx context.Context, dir string, gateways []string, maxConnections in
 		return nil, err
 	}
 	p.URL, p.command.Stdout, p.command.Stderr = first.Scheme+"://"+p.claim.Address(0), &p.output, &p.output
-	p.command.Env = append(os.Environ(), "QUILLWAY_BIND="+p.claim.Address(0), "QUILLWAY_GATEWAYS_SERVE="+serves,
+	p.command.Env = append(os.Environ(), "QUILLWAY_BIND="+p.claim.Address(0), "QUILLWAY_GATEWAYS_SERVE="+serves, "QUILLWAY_SOURCE="+Address,
 		"QUILLWAY_GATEWAY_1="+first.Host, "QUILLWAY_GATEWAY_2="+last.Host, "QUILLWAY_MAXCONN="+strconv.Itoa(3*maxConnections))
 	err = child.Start(p.command)
 	if err != nil {

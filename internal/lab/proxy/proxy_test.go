@@ -26,7 +26,7 @@ func (alwaysReady) Serve(*front.Request) front.Result {
 	return front.Result{Response: front.Response{Status: http.StatusOK}}
 }
 
-var thisMachine = []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}
+var thisMachine = []netip.Prefix{netip.MustParsePrefix(Address + "/32")}
 
 func TestTheShippedProxyTakesMoreConnectionsThanItsGateways(t *testing.T) {
 	most, err := strconv.Atoi(string(regexp.MustCompile(`presetenv QUILLWAY_MAXCONN (\d+)`).FindSubmatch(deploy.HAProxy)[1]))
