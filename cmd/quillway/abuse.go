@@ -64,9 +64,15 @@ func newAbuseCommand() *cobra.Command {
 			defer cancel()
 			var attackers errgroup.Group
 			var beginning sync.WaitGroup
+			began := time.Now()
 			for _, attack := range abuse.Named(chosen...) {
 				beginning.Add(1)
-				attackers.Go(func() error { return attack.Run(ctx, target, beginning.Done) })
+				attackers.Go(func() error {
+					return attack.Run(ctx, target, func() {
+						cmd.PrintErrf("%.1f s: %s\n", time.Since(began).Seconds(), attack.Name)
+						beginning.Done()
+					})
+				})
 			}
 			// A drill times its scene from this line, and a starved attacker may be slow to get going.
 			giveUp := time.AfterFunc(3*time.Minute, cancel)

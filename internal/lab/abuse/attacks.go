@@ -269,23 +269,25 @@ func futureNoncesAndDust(a *attacker) {
 // fallingNonces has a stranger with no account, and a wallet with one, queue all the transfers that they may behind a
 // gap, highest nonce first. They all expire in one block, so nobody pays a fee. The attack has begun once they have.
 func fallingNonces(a *attacker) {
+	const timeToSend = 8 * time.Second
 	_, stranger, _ := ed25519.GenerateKey(nil) // it never fails
 	for _, key := range []ed25519.PrivateKey{stranger, ledger.DevKey(a.Account + 1)} {
-		a.repeatExactly(1, func() error { return a.queueAndLetExpire(key) })
+		life := time.Duration(a.scaled(int(timeToSend))) + 2*a.Genesis.BlockInterval()
+		a.repeatExactly(1, func() error { return a.queueAndLetExpire(key, &life) })
 	}
 }
 
-func (a *attacker) queueAndLetExpire(key ed25519.PrivateKey) error {
-	const piece, timeToSend = 4096, 10 * time.Second
+// queueAndLetExpire lengthens the transfers' life if they expired before this machine had sent them all.
+func (a *attacker) queueAndLetExpire(key ed25519.PrivateKey, life *time.Duration) error {
+	const piece = 4096
+	began := time.Now()
 	var status api.Status
 	err := web.Call(a.ctx, a.URL+"/v1/status", nil, &status)
 	if err != nil {
 		return err
 	}
-	lifeBlocks := 3 + uint64(a.scaled(int(timeToSend/a.Genesis.BlockInterval())))
-	payment := ledger.Payment{
-		To: a.busy[0], Amount: 1, Fee: a.Genesis.Settings.MinFee, Nonce: uint64(a.scaled(pool.MaxNonceAhead - 1)), ValidUntil: status.Height + lifeBlocks,
-	}
+	payment := ledger.Payment{To: a.busy[0], Amount: 1, Fee: a.Genesis.Settings.MinFee, Nonce: uint64(a.scaled(pool.MaxNonceAhead - 1))}
+	payment.ValidUntil = status.Height + 1 + uint64(*life/a.Genesis.BlockInterval())
 	var queued bool
 	for payment.Nonce > 0 && err == nil {
 		var texts []string
@@ -299,6 +301,7 @@ func (a *attacker) queueAndLetExpire(key ed25519.PrivateKey) error {
 			return err
 		})
 	}
+	*life = max(*life, time.Since(began)+2*a.Genesis.BlockInterval())
 	for err == nil && status.Height <= payment.ValidUntil && wait.For(a.ctx, retryAfter) {
 		err = web.Call(a.ctx, a.URL+"/v1/status", nil, &status)
 	}

@@ -148,6 +148,7 @@ func (r *Run) endure(url string, v *visitor, as guise, attackers ...[]string) {
 	for _, a := range abusers {
 		_ = a.Process.Signal(os.Interrupt)
 		err := a.Wait()
+		r.Say("DEBUG %s", &a.complaint)
 		r.Prove(err == nil, "the attacker ended with %v: %s", err, &a.complaint)
 	}
 	r.Figure("hand_offs_for_backlog", r.handOffsForBacklog()-turns, "", 0.5)

@@ -239,25 +239,26 @@ func (s *Slot) Release() {
 	if s.flow == nil {
 		return
 	}
-	s.rest()
-	q := s.queue
+	q, rested := s.queue, s.rest()
 	q.mu.Lock()
-	q.give(s)
+	q.give(s, rested)
 	if q.free > 0 && q.queued > 0 {
 		q.startNext()
 	}
 	q.mu.Unlock()
 }
 
-// rest keeps the slot from everyone, and its client is charged for that.
-func (s *Slot) rest() {
+// rest keeps the slot from everyone. Its client is charged for all of that, since it may have caused it.
+func (s *Slot) rest() (rested time.Duration) {
 	q := s.queue
 	if q.Rest == nil {
-		return
+		return 0
 	}
 	if rest := q.Rest(s.client, s.HeldFor()); rest > 0 && q.owed.Add(int64(rest)) >= int64(yieldEvery) {
-		time.Sleep(time.Duration(q.owed.Swap(0)))
+		rested = time.Duration(q.owed.Swap(0))
+		time.Sleep(rested)
 	}
+	return rested
 }
 
 // yield must come while the slot is held, or any number of goroutines could be ready to run.
@@ -348,8 +349,8 @@ func (q *Queue) take(s *Slot, f *flow) {
 	q.charge(f, s.advance)
 }
 
-func (q *Queue) give(s *Slot) {
-	f, cost := s.flow, min(time.Since(s.since), q.maxCharge)
+func (q *Queue) give(s *Slot, rested time.Duration) {
+	f, cost := s.flow, min(time.Since(s.since)-rested, q.maxCharge)+rested
 	q.free++
 	f.running--
 	f.lastCost, s.flow, s.worked = cost, nil, s.worked+cost
@@ -389,9 +390,9 @@ func (q *Queue) work(s *Slot, t *Task) {
 		s.yield()
 		s.since = time.Now()
 		t.Run(s)
-		s.rest()
+		rested := s.rest()
 		q.mu.Lock()
-		q.give(s)
+		q.give(s, rested)
 		t = nil
 		if q.free > 0 && q.queued > 0 {
 			t = q.next(s)
