@@ -77,10 +77,11 @@ func countlessWaits(a *attacker) {
 }
 
 // parkedWaits fill a gateway's memory evenly from every address, and then do next to nothing. Each keeps a
-// long token, which compression makes one byte on the wire.
+// long token, which compression makes one byte on the wire. A longer one would make its connection count
+// as three, and so fill the connections before the memory.
 func parkedWaits(a *attacker) {
-	const enough = 56_000
-	parked := request{path: "/v1/transfers/" + strings.Repeat("ab", 32) + longWait, header: "0000000000000000-." + strings.Repeat("a", 3700)}
+	const enough = 72_000
+	parked := request{path: "/v1/transfers/" + strings.Repeat("ab", 32) + longWait, header: "0000000000000000-." + strings.Repeat("a", 2400)}
 	connections := max(len(a.sources), a.scaled(enough)/streamsPerConn+1)
 	a.repeatExactly(connections, a.overHTTP2(wideWindow, func(c *rawConn) error {
 		c.pause = time.Second
