@@ -22,21 +22,18 @@ func newAbuseCommand() *cobra.Command {
 	var dir, from string
 	var length time.Duration
 	var target abuse.Target
-	names := func(attacks ...abuse.Attack) (names []string) {
-		for _, attack := range attacks {
-			names = append(names, attack.Name)
-		}
-		return names
+	var names []string
+	for _, attack := range abuse.Attacks {
+		names = append(names, attack.Name)
 	}
 	cmd := &cobra.Command{
 		Use:   "abuse [ATTACK...]",
 		Short: "Attack a devnet's gateway through its API, from other addresses",
 		Long: "Attack a devnet's gateway while a load runs. `quillway drill abuse` does so and judges the result.\n\n" +
-			"With no attack named, it plays these together: " + strings.Join(names(abuse.Attacks...), ", ") + ".\n" +
-			"These attack the nodes' peer addresses, and must be named: " + strings.Join(names(abuse.BetweenNodes...), ", ") + ".",
+			"With no attack named, it plays them all together: " + strings.Join(names, ", ") + ".",
 		Example: "  quillway abuse parked-waits --addresses 1000\n" +
 			"  quillway abuse falling-nonces --dir layout --url http://gateway-host:8080 --duration 1m",
-		ValidArgs: names(slices.Concat(abuse.Attacks, abuse.BetweenNodes)...), Args: cobra.OnlyValidArgs,
+		ValidArgs: names, Args: cobra.OnlyValidArgs,
 		RunE: func(cmd *cobra.Command, chosen []string) (err error) {
 			if target.URL == "" {
 				manifest, err := devnet.ReadManifest(dir)
@@ -65,11 +62,14 @@ func newAbuseCommand() *cobra.Command {
 			var attackers errgroup.Group
 			var beginning sync.WaitGroup
 			began := time.Now()
-			for _, attack := range abuse.Named(chosen...) {
+			for _, attack := range abuse.Attacks {
+				if len(chosen) > 0 && !slices.Contains(chosen, attack.Name) {
+					continue
+				}
 				beginning.Add(1)
 				attackers.Go(func() error {
 					return attack.Run(ctx, target, func() {
-						cmd.PrintErrf("%.1f s: %s\n", time.Since(began).Seconds(), attack.Name)
+						cmd.PrintErrf("after %.1f s: %s\n", time.Since(began).Seconds(), attack.Name)
 						beginning.Done()
 					})
 				})

@@ -16,6 +16,7 @@ import (
 	"github.com/tallyport/quillway/internal/lab/devnet"
 	"github.com/tallyport/quillway/internal/lab/intruder"
 	"github.com/tallyport/quillway/internal/node/service"
+	"github.com/tallyport/quillway/internal/sys/wait"
 )
 
 func newIntrudeCommand() *cobra.Command {
@@ -48,6 +49,13 @@ func newIntrudeCommand() *cobra.Command {
 				attackers.Go(func() error {
 					return intruder.Attacks[name](ctx, intruder.Target{Genesis: genesis, Remote: remote, Answers: &answers[i]})
 				})
+			}
+			for i := range answers {
+				for answers[i].Load() == 0 && wait.For(ctx, 50*time.Millisecond) { //nolint:revive // it does the work
+				}
+			}
+			if ctx.Err() == nil { // a drill times its scene from this line
+				_, _ = fmt.Fprintln(cmd.OutOrStdout(), "every attack has been answered")
 			}
 			err = attackers.Wait()
 			for i, name := range chosen {

@@ -91,14 +91,6 @@ type Attack struct {
 	play func(*attacker)
 }
 
-// Named returns those of Attacks and BetweenNodes that have these names, or all of Attacks for none.
-func Named(names ...string) []Attack {
-	if len(names) == 0 {
-		return Attacks
-	}
-	return slices.DeleteFunc(slices.Concat(Attacks, BetweenNodes), func(k Attack) bool { return !slices.Contains(names, k.Name) })
-}
-
 // Run goes on until ctx ends, and calls begun once the attack has reached its target, or has ended. It
 // returns an error if the target never answered, or gave in.
 func (k Attack) Run(ctx context.Context, target Target, begun func()) error {

@@ -17,7 +17,6 @@ import (
 	"golang.org/x/net/http2"
 
 	"github.com/tallyport/quillway/client/api"
-	"github.com/tallyport/quillway/internal/lab/intruder"
 	"github.com/tallyport/quillway/internal/lab/web"
 	"github.com/tallyport/quillway/internal/pool"
 	"github.com/tallyport/quillway/internal/sys/wait"
@@ -39,15 +38,6 @@ func init() {
 		{"protocol-floods", protocolFloods}, {"dust", futureNoncesAndDust}, {"falling-nonces", fallingNonces},
 		{"parked-waits", parkedWaits}, {"replayed-hellos", replayedHellos},
 	}
-}
-
-// BetweenNodes are package intruder's attacks on the nodes' peer addresses.
-var BetweenNodes = []Attack{
-	{"junk-batches", intrude(intruder.JunkBatches)}, {"history", intrude(intruder.History)}, {"forged-frames", intrude(intruder.ForgedFrames)},
-}
-
-func intrude(attack intruder.Attack) func(*attacker) {
-	return func(a *attacker) { a.failure = attack(a.ctx, intruder.Target{Genesis: a.Genesis, Answers: &a.heard}) }
 }
 
 func single(t ledger.Transfer, query string) request {

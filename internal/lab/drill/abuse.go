@@ -17,6 +17,7 @@ import (
 	"github.com/tallyport/quillway/internal/gateway/front"
 	"github.com/tallyport/quillway/internal/lab/abuse"
 	"github.com/tallyport/quillway/internal/lab/child"
+	"github.com/tallyport/quillway/internal/lab/devnet"
 	"github.com/tallyport/quillway/internal/lab/load"
 	"github.com/tallyport/quillway/internal/lab/proxy"
 )
@@ -75,27 +76,33 @@ func (r *Run) abuseSize() float64 {
 }
 
 func (r *Run) abuseInEveryWay(prefix, url string, v *visitor) {
-	scene := func(name string, as guise, attackers ...[]string) {
-		r.Scene(prefix+name, Targets{Gap: Unnoticed.Gap, P99: honestP99}, func() { r.endure(url, v, as, attackers...) })
+	scene := func(name string, as guise, commands ...[]string) {
+		r.Scene(prefix+name, Targets{Gap: Unnoticed.Gap, P99: honestP99}, func() { r.endure(url, v, as, commands...) })
+	}
+	attacking := func(arguments ...string) []string {
+		return append([]string{
+			"abuse", "--dir", r.Net.Dir, "--url", url, "--size", fmt.Sprint(r.abuseSize()), "--max-connections", fmt.Sprint(r.Network.MaxConnections),
+		}, arguments...)
 	}
 	wallet, business := guise{from: carrier}, guise{from: carrier, bulk: true}
 	for _, attack := range abuse.Attacks {
 		switch attack.Name {
 		case "parked-waits":
-			scene("parked-waits inside the carrier", wallet, []string{attack.Name, "--from", carrier + "/32"})
-			scene("parked-waits from 1,000 addresses", business, []string{attack.Name, "--addresses", "1000"})
+			scene("parked-waits inside the carrier", wallet, attacking(attack.Name, "--from", carrier + "/32"))
+			scene("parked-waits from 1,000 addresses", business, attacking(attack.Name, "--addresses", "1000"))
 		case "replayed-hellos":
 			// Nothing tells a newcomer's hello from an attacker's at the same address. The load is connected already.
-			scene("replayed-hellos inside the carrier", guise{from: elsewhere}, []string{attack.Name, "--from", carrier + "/32"})
-			scene("replayed-hellos from 100 addresses", wallet, []string{attack.Name, "--addresses", "100"})
+			scene("replayed-hellos inside the carrier", guise{from: elsewhere}, attacking(attack.Name, "--from", carrier + "/32"))
+			scene("replayed-hellos from 100 addresses", wallet, attacking(attack.Name, "--addresses", "100"))
 		default:
-			scene(attack.Name, wallet, []string{attack.Name})
+			scene(attack.Name, wallet, attacking(attack.Name))
 		}
 	}
-	scene("all together, and between nodes too", wallet, []string{"junk-batches", "history", "forged-frames"}, nil)
+	intruding := []string{"intrude", "--genesis", devnet.GenesisFile(r.Net.Dir), "junk-batches", "history", "forged-frames"}
+	scene("all together, and between nodes too", wallet, intruding, attacking())
 }
 
-// An abuser is a process of `quillway abuse`, so that its garbage does not make the honest clients late. It has
+// An abuser is a process of `quillway abuse` or `intrude`, so that its garbage does not make the honest clients late. It has
 // a low priority, since a real attacker could not take processor time from the nodes' machines.
 type abuser struct {
 	*exec.Cmd
@@ -103,11 +110,8 @@ type abuser struct {
 	begun     atomic.Bool // every attack has reached its target, or the process has ended
 }
 
-func (r *Run) startAbuser(url string, arguments []string) *abuser {
-	a := &abuser{Cmd: exec.CommandContext(r.ctx, "nice", append([]string{
-		r.Net.Program(), "abuse", "--dir", r.Net.Dir, "--url", url, "--duration", "1h",
-		"--size", fmt.Sprint(r.abuseSize()), "--max-connections", fmt.Sprint(r.Network.MaxConnections),
-	}, arguments...)...)}
+func (r *Run) startAbuser(command []string) *abuser {
+	a := &abuser{Cmd: exec.CommandContext(r.ctx, "nice", slices.Concat([]string{r.Net.Program()}, command, []string{"--duration", "1h"})...)}
 	a.Stderr = &a.complaint
 	output, err := a.StdoutPipe()
 	r.Must(err)
@@ -123,18 +127,19 @@ func (r *Run) startAbuser(url string, arguments []string) *abuser {
 	return a
 }
 
-// endure plays attacks, with a process for each list of arguments, while a newcomer uses the very address
+// endure plays attacks, with a process for each command, while a newcomer uses the very address
 // that they are aimed at. The newcomer is there from the first attack's onset, until a whole window after the last one's.
-func (r *Run) endure(url string, v *visitor, as guise, attackers ...[]string) {
+func (r *Run) endure(url string, v *visitor, as guise, commands ...[]string) {
 	const onset, least = 250 * time.Millisecond, 2 * time.Second
 	from, turns := time.Now(), r.handOffsForBacklog()
 	var abusers []*abuser
-	for _, arguments := range attackers {
-		abusers = append(abusers, r.startAbuser(url, arguments))
+	for _, command := range commands {
+		abusers = append(abusers, r.startAbuser(command))
 	}
 	seen := v.visit(r.ctx, url, as, onset)
 	for last := false; !last; {
 		last = !slices.ContainsFunc(abusers, func(a *abuser) bool { return !a.begun.Load() })
+		r.Prove(last || time.Since(from) < waitTimeout, "not every attack reached its target")
 		length := onset
 		if last {
 			length = max(r.Window, least)
