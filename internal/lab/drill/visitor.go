@@ -20,7 +20,7 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-const visitorAccount, payeeAccount, bulkAccount = ownAccounts - 1, ownAccounts - 2, ownAccounts - 3
+const visitorAccount, payeeAccount, businessAccount = ownAccounts - 1, ownAccounts - 2, ownAccounts - 3
 
 // A visitor is an honest client that has no connection open when an attack begins, and never tries
 // twice. The load has its connections already, and turns to another gateway if it is refused.
@@ -98,7 +98,7 @@ func (v *visitor) visit(ctx context.Context, url string, as guise, length time.D
 
 func (v *visitor) nextBatch() []byte {
 	var batch api.BatchRequest
-	key, payment := ledger.DevKey(bulkAccount), ledger.Payment{To: ledger.KeyOf(ledger.DevKey(payeeAccount)), Amount: 1, Fee: v.genesis.Settings.MinFee}
+	key, payment := ledger.DevKey(businessAccount), ledger.Payment{To: ledger.KeyOf(ledger.DevKey(payeeAccount)), Amount: 1, Fee: v.genesis.Settings.MinFee}
 	for range 1000 {
 		payment.Nonce = v.bulkNonce
 		v.bulkNonce++
