@@ -98,8 +98,11 @@ func (r *Run) abuseInEveryWay(prefix, url string, v *visitor) {
 			scene(attack.Name, wallet, attacking(attack.Name))
 		}
 	}
-	intruding := []string{"intrude", "--genesis", devnet.GenesisFile(r.Net.Dir), "junk-batches", "history", "forged-frames"}
-	scene("all together, and between nodes too", wallet, intruding, attacking())
+	together := [][]string{attacking()}
+	for _, attack := range []string{"junk-batches", "history", "forged-frames"} { // in one process, they would starve each other
+		together = append(together, []string{"intrude", "--genesis", devnet.GenesisFile(r.Net.Dir), attack})
+	}
+	scene("all together, and between nodes too", wallet, together...)
 }
 
 // An abuser is a process of `quillway abuse` or `intrude`, so that its garbage does not make the honest clients late. It has

@@ -47,7 +47,8 @@ func JunkBatches(ctx context.Context, t Target) error {
 	return t.play(ctx, plan{
 		keys: 84, victims: append(t.producers(), t.gateways()...),
 		pester: func(ctx context.Context, p *puppet, victim ledger.Key) {
-			if len(p.Connected()) > 0 && sent.Load() < 1<<10 { // from then on each ack brings the next
+			// Each ack brings the next. Producers send a stranger none, and may use up the first frames before a gateway is reached.
+			if len(p.Connected()) > 0 && sent.Load() < 1<<10 || p.heard.Load() == 0 && t.Genesis.Settings.Gateways.Has(victim) {
 				send(p, victim)
 			}
 			wait.For(ctx, 200*time.Millisecond)
