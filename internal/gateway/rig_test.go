@@ -160,16 +160,17 @@ type site struct {
 }
 
 type parts struct {
-	blocks   *chain.Chain
-	follower *base.Follower
-	tracker  *finality.Tracker
-	outbox   *pool.Outbox
-	alarms   *alarm.Board
-	archive  *archive.Archive
-	behind   atomic.Bool
-	changed  chan struct{}
-	offered  atomic.Pointer[ledger.Switch]
-	lies     []ledger.Mandate
+	blocks    *chain.Chain
+	follower  *base.Follower
+	tracker   *finality.Tracker
+	outbox    *pool.Outbox
+	alarms    *alarm.Board
+	archive   *archive.Archive
+	behind    atomic.Bool
+	certified atomic.Uint64 // the highest block that it knows to be signed
+	changed   chan struct{}
+	offered   atomic.Pointer[ledger.Switch]
+	lies      []ledger.Mandate
 
 	stopBase func() // returns once no more base blocks can be read
 }
@@ -178,7 +179,6 @@ func (p *parts) Chain() *chain.Chain                { return p.blocks }
 func (p *parts) Base() *base.Follower               { return p.follower }
 func (p *parts) Tracker() *finality.Tracker         { return p.tracker }
 func (p *parts) Outbox() *pool.Outbox               { return p.outbox }
-func (p *parts) State() node.State                  { return node.State{CaughtUp: !p.behind.Load()} }
 func (p *parts) Changed() <-chan struct{}           { return p.changed }
 func (p *parts) Evidence() []ledger.Evidence        { return nil }
 func (p *parts) FalseMandates() []ledger.Mandate    { return p.lies }
@@ -186,6 +186,11 @@ func (p *parts) OfferSwitch(s *ledger.Switch) error { p.offered.Store(s); return
 
 func (p *parts) Alarms() *alarm.Board      { return p.alarms }
 func (p *parts) Archive() *archive.Archive { return p.archive }
+
+func (p *parts) State() node.State {
+	height := p.blocks.Tip().Height
+	return node.State{CaughtUp: !p.behind.Load(), Height: height, Behind: p.certified.Load() > height}
+}
 
 func (p *parts) Gap() chain.Span {
 	first := p.blocks.FirstBody()

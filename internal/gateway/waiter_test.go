@@ -74,3 +74,15 @@ func TestWaitersHaveNoGoroutines(t *testing.T) {
 		require.Equal(t, []string{s.id(transfers[i]), api.Confirmed}, []string{result.ID, result.Status})
 	}
 }
+
+func TestClientsGiveWayFromWhenABlockIsSignedUntilItIsShown(t *testing.T) {
+	t.Parallel()
+	s := newWorld(t).open()
+	require.Zero(t, s.front.Behind())
+	s.certified.Store(1)
+	s.changed <- struct{}{}
+	s.eventually(func() bool { return s.front.Behind() > 0 })
+	s.seal()
+	s.eventually(func() bool { return s.front.Behind() == 0 })
+	require.EqualValues(t, 1, s.now().tip.Height)
+}

@@ -50,6 +50,14 @@ func (s *Server) SetBehind(behind bool) {
 	}
 }
 
+// Behind is for how long the process has been behind, or 0.
+func (s *Server) Behind() time.Duration {
+	if since := s.behindSince.Load(); since != nil {
+		return time.Since(*since)
+	}
+	return 0
+}
+
 // rest is how long a slot stays idle after it has worked for a client. Go's scheduler has no priorities, so
 // this is how new work gives way: everyone's to a process that is behind, and a client's to its own replies.
 // Replies hold back only their own client, since a client can choose how many there are.
@@ -58,10 +66,6 @@ func (s *Server) SetBehind(behind bool) {
 // the slots' time, because it may be the network that the process is waiting for.
 func (s *Server) rest(client fair.Client, worked time.Duration) time.Duration {
 	const step, mostSteps, longest = 100 * time.Millisecond, 7, 50 * time.Millisecond
-	late := s.queues[Replies].Backlogged(client)
-	if since := s.behindSince.Load(); since != nil {
-		late = max(late, time.Since(*since))
-	}
-	steps := late/step - 1
+	steps := max(s.Behind(), s.queues[Replies].Backlogged(client))/step - 1
 	return min(worked*min(max(steps, 0), mostSteps), longest)
 }
