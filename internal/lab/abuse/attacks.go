@@ -82,6 +82,10 @@ func parkedWaits(a *attacker) {
 // replayedHellos send one TLS hello again and again, and hang up. They do no cryptography.
 func replayedHellos(a *attacker) {
 	const workers, pause = 100, 20 * time.Millisecond // up to 5,000 a second
+	if !a.secure {
+		a.heard.Add(1) // a target in cleartext has no handshakes to flood
+		return
+	}
 	var hello tape
 	_ = tls.Client(&hello, &tls.Config{ServerName: "gateway", CurvePreferences: []tls.CurveID{tls.X25519}}).Handshake() // it gets no answer
 	a.repeat(workers, func() error {

@@ -156,7 +156,6 @@ func (r *Run) endure(url string, v *visitor, as guise, commands ...[]string) {
 	for _, a := range abusers {
 		_ = a.Process.Signal(os.Interrupt)
 		err := a.Wait()
-		r.Say("DEBUG %s", &a.complaint)
 		r.Prove(err == nil, "the attacker ended with %v: %s", err, &a.complaint)
 	}
 	r.Figure("hand_offs_for_backlog", r.handOffsForBacklog()-turns, "", 0.5)
