@@ -88,11 +88,11 @@ func (r *Run) abuseInEveryWay(prefix, url string, v *visitor) {
 	for _, attack := range abuse.Attacks {
 		switch attack.Name {
 		case "parked-waits":
-			scene("parked-waits inside the carrier", wallet, attacking(attack.Name, "--from", carrier + "/32"))
+			scene("parked-waits inside the carrier", wallet, attacking(attack.Name, "--from", carrier+"/32"))
 			scene("parked-waits from 1,000 addresses", business, attacking(attack.Name, "--addresses", "1000"))
 		case "replayed-hellos":
 			// Nothing tells a newcomer's hello from an attacker's at the same address. The load is connected already.
-			scene("replayed-hellos inside the carrier", guise{from: elsewhere}, attacking(attack.Name, "--from", carrier + "/32"))
+			scene("replayed-hellos inside the carrier", guise{from: elsewhere}, attacking(attack.Name, "--from", carrier+"/32"))
 			scene("replayed-hellos from 100 addresses", wallet, attacking(attack.Name, "--addresses", "100"))
 		default:
 			scene(attack.Name, wallet, attacking(attack.Name))
