@@ -110,3 +110,12 @@ func BenchmarkSnapshot(b *testing.B) {
 	require.NoError(b, err)
 	eachCompany(b, w, source, func(n *node) bool { return !n.chain.NeedsSnapshot() })
 }
+
+// BenchmarkLargeBlocks is BenchmarkReplay with 10 blocks of 200,000 transfers.
+func BenchmarkLargeBlocks(b *testing.B) {
+	w := newWorld(b, 2)
+	for range 10 {
+		w.honest.Add(200_000, func(*ledger.Block) {})
+	}
+	eachCompany(b, w, w.holder(w.honest, 10).chain, func(n *node) bool { return n.chain.Tip().Height == 10 })
+}
