@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/tallyport/quillway/internal/lab/liar"
@@ -17,11 +18,16 @@ func init() {
 }
 
 func slowServingProducer(r *Run) {
-	for _, scene := range []struct{ name, help string }{{"alone", ""}, {"with 30% of the weight and a listed gateway", helpers}} {
+	padding := fmt.Sprint("padding=", paddingSeconds*r.Load.Traffic.Rate)
+	for _, scene := range []struct{ name, options, deed string }{
+		{"one block is served slowly to all", "", "blocks_held_back"},
+		{"a padded block, alone", padding, "padded_blocks"},
+		{"a padded block, with 30% of the weight and a listed gateway", padding + " " + helpers, "padded_blocks"},
+	} {
 		r.Scene(scene.name, heldUp, func() {
 			end, halt := time.Now().Add(r.Window), r.Steady()
-			lie := r.Inject("hold_up tactic=%s padding=%d %s", liar.SlowServe, paddingSeconds*r.Load.Traffic.Rate, scene.help)
-			r.awaitDeed(lie, "padded_blocks")
+			lie := r.Inject("hold_up tactic=%s %s", liar.SlowServe, scene.options)
+			r.awaitDeed(lie, scene.deed)
 			r.AwaitBlocks(2)
 			r.SleepUntil(end)
 			r.Heal(lie)

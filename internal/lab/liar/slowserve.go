@@ -13,9 +13,11 @@ import (
 )
 
 // A producer with the tactic SlowServe proposes blocks that it has not streamed, so that every node must fetch them,
-// and asks it first. It serves its first such block slowly to all, in case that teaches them to be patient. It serves
-// each later block at once to just enough signers, and leaves every other node waiting. Its helpers pledge, but
-// neither lock nor sign, so that the signers who were left waiting are needed. They leave callers waiting too.
+// and asks it first. It serves each at once to just enough signers, and leaves every other node waiting. Its helpers
+// pledge, but neither lock nor sign, so that the signers who were left waiting are needed. They leave callers waiting too.
+//
+// Its first block is special, since it may lose its turn before a second. If the lie has padding, that block carries it.
+// If not, that block is a lesson: it is served slowly to all, in case that teaches them to be patient.
 
 const (
 	lessonDelay = 1200 * time.Millisecond
@@ -26,28 +28,36 @@ const (
 // slowServing is how far one lie has got.
 type slowServing struct {
 	lie     int
-	taught  bool
-	padding []ledger.Transfer // nil until it has been signed
+	begun   bool
+	padding []ledger.Transfer // until it has been used
 }
 
 func (l *Lie) servesSlowly() bool { return l != nil && l.Tactic == SlowServe }
 
-// unstreamed returns a version of the host's block that its stream does not add up to. The first such block after
-// the lesson carries the padding, which the producer pays for once.
+// readyToServeSlowly reports whether the lie's padding has been signed, and begins that if need be. The caller holds l.mu.
+func (l *Liar) readyToServeSlowly(lie *Lie) bool {
+	s := &l.producer.slow
+	if s.lie != lie.ID {
+		*s = slowServing{lie: lie.ID}
+		go func() {
+			padding := l.ownTransfers(lie.Padding)
+			l.mu.Lock()
+			defer l.mu.Unlock()
+			if s.lie == lie.ID {
+				s.padding = padding
+			}
+		}()
+	}
+	return s.begun || len(s.padding) == lie.Padding
+}
+
+// unstreamed returns a version of the host's block that its stream does not add up to.
 func (l *Liar) unstreamed(plot *plot, p *tenure.Proposal, honest *ledger.Block) ([]version, error) {
 	l.mu.Lock()
 	s := &l.producer.slow
-	if s.lie != plot.lie.ID {
-		*s = slowServing{lie: plot.lie.ID}
-		go l.signPadding(plot.lie)
-	}
-	lesson, padding := !s.taught, s.padding
-	s.taught = true
+	lesson, padding := !s.begun && plot.lie.Padding == 0, s.padding
 	l.mu.Unlock()
 
-	if account, _ := l.chain().Account(ledger.KeyOf(purse)); len(padding) > 0 && padding[0].Nonce() != account.Nonce {
-		padding = nil
-	}
 	block, draft, err := l.rebuild(p, slices.Concat(honest.Transfers[:len(honest.Transfers)-1], padding))
 	if err != nil {
 		return nil, err
@@ -62,6 +72,7 @@ func (l *Liar) unstreamed(plot *plot, p *tenure.Proposal, honest *ledger.Block) 
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	s.begun, s.padding = true, nil
 	plot.releaseAt = time.Now().Add(lessonDelay)
 	if !lesson {
 		plot.releaseAt, plot.served = time.Now().Add(sitFor), bareQuorum(l.chain().Tip().Signers, plot.lie.Accomplices)
@@ -71,15 +82,6 @@ func (l *Liar) unstreamed(plot *plot, p *tenure.Proposal, honest *ledger.Block) 
 		l.did(plot.lie, "padded_blocks")
 	}
 	return []version{v}, nil
-}
-
-func (l *Liar) signPadding(lie *Lie) {
-	padding := l.ownTransfers(lie.Padding)
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.producer.slow.lie == lie.ID {
-		l.producer.slow.padding = padding
-	}
 }
 
 // bareQuorum returns the accomplices, and as few other signers as make a quorum with them.
