@@ -1,14 +1,22 @@
 package drill
 
 import (
+	"bufio"
+	"bytes"
 	"context"
 	"fmt"
+	"os"
+	"os/exec"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tallyport/quillway/internal/lab/child"
+	"github.com/tallyport/quillway/internal/lab/devnet"
 	"github.com/tallyport/quillway/internal/lab/intruder"
+	"github.com/tallyport/quillway/internal/lab/wan"
 )
 
 func init() {
@@ -20,9 +28,9 @@ func init() {
 
 func intruders(r *Run) {
 	r.Prove(r.Network.Gateways > 2, "one gateway turns hostile and one restarts; give --gateways 3")
-	r.Scene("strangers", Unnoticed, func() { r.withstand(intruder.Target{Genesis: r.Net.Genesis}, everyAttack...) })
+	r.Scene("strangers", Unnoticed, func() { r.withstand(r.strangers("junk-batches", "history", "forged-frames", "crowd")) })
 	r.Scene("a gateway restarts among strangers", GatewayLost, func() {
-		stop := r.intrude(intruder.Target{Genesis: r.Net.Genesis}, intruder.History)
+		stop := r.strangers("history")
 		kill := r.Inject("kill nodes=gateway-0")
 		r.AwaitBlocks(3)
 		r.Restart(kill)
@@ -35,15 +43,15 @@ func intruders(r *Run) {
 	r.Must(err)
 	kill := r.Inject("kill nodes=%s", hostile.Name)
 	r.AwaitBlocks(2)
-	for i, attack := range everyAttack[:3] { // a key has one link, so they cannot go on together
+	for i, attack := range []intruder.Attack{intruder.JunkBatches, intruder.History, intruder.ForgedFrames} { // a key has one link, so they cannot go on together
 		r.Scene(fmt.Sprintf("a listed gateway, attack %d", i+1), Unnoticed, func() {
-			r.withstand(intruder.Target{Genesis: r.Net.Genesis, Member: keys.Node}, attack)
+			r.withstand(r.intrude(intruder.Target{Genesis: r.Net.Genesis, Member: keys.Node}, attack))
 		})
 	}
 	r.Restart(kill)
 
 	r.Scene("strangers leave replies unfinished", Unnoticed, func() {
-		r.withstand(intruder.Target{Genesis: r.Net.Genesis}, intruder.UnfinishedReplies)
+		r.withstand(r.strangers("unfinished-replies"))
 	})
 	r.wipeAmongDeniers()
 }
@@ -55,22 +63,55 @@ func (r *Run) wipeAmongDeniers() {
 	taken := uint64(r.counter(r.node(signers[0]).URL, "quillway_chain_snapshot_height"))
 	r.Await("an anchor above that snapshot", func() bool { return r.Status().AnchoredHeight > taken })
 	r.Scene("a signer is wiped among strangers that have no snapshot", Unnoticed, func() {
-		stop := r.intrude(intruder.Target{Genesis: r.Net.Genesis}, intruder.NoSnapshots)
+		stop := r.strangers("no-snapshots")
 		r.Restart(r.Inject("wipe nodes=%s %s", signers[1], untilHealed))
 		r.Require(r.counter(r.node(signers[1]).URL, "quillway_catchup_snapshots_total") > 0, "%s came back without a snapshot", signers[1])
 		r.Must(stop())
 	})
 }
 
-var everyAttack = []intruder.Attack{intruder.JunkBatches, intruder.History, intruder.ForgedFrames, intruder.Crowd}
-
-// withstand lets attacks go on for the window, and for some blocks at least.
-func (r *Run) withstand(target intruder.Target, attacks ...intruder.Attack) {
+// withstand lets attacks that have begun go on for the window, and for some blocks at least.
+func (r *Run) withstand(stop func() error) {
 	const least = 3 * time.Second
-	stop, began := r.intrude(target, attacks...), time.Now()
+	began := time.Now()
 	r.AwaitBlocks(5)
 	r.SleepUntil(began.Add(max(r.Window, least)))
 	r.Must(stop())
+}
+
+// strangers is intrude for the attacks of many keys, by name. Among real processes they have one of their own, at
+// a low priority. In the drill's process they would make the load late, and its waits would not be the nodes' doing.
+func (r *Run) strangers(names ...string) (stop func() error) {
+	if wan.Simulated() != nil {
+		var attacks []intruder.Attack
+		for _, name := range names {
+			attacks = append(attacks, intruder.Attacks[name])
+		}
+		return r.intrude(intruder.Target{Genesis: r.Net.Genesis}, attacks...)
+	}
+	attacker := exec.CommandContext(r.ctx, "nice", append([]string{
+		r.Net.Program(), "intrude", "--genesis", devnet.GenesisFile(r.Net.Dir), "--duration", "1h",
+	}, names...)...)
+	var complaint bytes.Buffer
+	attacker.Stderr = &complaint
+	output, err := attacker.StdoutPipe()
+	r.Must(err)
+	r.Must(child.Start(attacker))
+	stop = sync.OnceValue(func() error {
+		_ = attacker.Process.Signal(os.Interrupt) // if it has ended, Wait says why
+		if err := attacker.Wait(); err != nil {
+			return fmt.Errorf("the strangers ended with %w: %s", err, &complaint)
+		}
+		return nil
+	})
+	r.atEnd(stop)
+	var begun atomic.Bool
+	go func() {
+		_, _ = bufio.NewReader(output).ReadString('\n') // every attack has been answered, or stop says why not
+		begun.Store(true)
+	}()
+	r.Await("a node to answer each attack", begun.Load)
+	return stop
 }
 
 // intrude starts attacks on the nodes' peer addresses, and returns once each has been answered: on a busy
