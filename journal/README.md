@@ -49,6 +49,7 @@ The last section says what became of [the losing designs](#the-losing-designs).
 | [The archive](archive.md) | Signed segments in any bucket, indexes merged by fours, and signers that wait for gateways. |
 | [Smaller snapshots](smaller-snapshots.md) | Keys that are written once, over snapshots that are five times rarer. |
 | [Catching up](catching-up.md) | Heads first, and one routine that asks another peer as soon as one is overdue. |
+| [Fetching a block](fetching.md) | Runs that are checked alone, one fixed wait, and peers drawn by weight; and what the table of bounds found. |
 | [Coming back](coming-back.md) | No opening balances if peers have moved on, old certificates checked together, and final rulings kept. |
 
 | Serving people | Chosen |

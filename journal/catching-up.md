@@ -8,7 +8,7 @@ quickest, asks another as soon as that one fails or is overdue, and takes the fi
 lied, hung or lacked go to the back of the queue, never off it: dropping the link to a lying signer would drop its
 votes too, and a peer that lacked a block a moment ago may be the only one to have it now. The first version asked
 each peer only once, so a single hung peer kept the others from being asked again until its call timed out, some
-15 s for a full block. Now those that lacked it are asked again after 100 ms.
+15 s for a full block. So those that lacked it are asked again. The waits and the choice of peers were [later replaced](fetching.md), since a producer could set them.
 
 **Heads first.** The first version began to fetch blocks as soon as one anchor was valid. But a snapshot above the
 anchors judged so far is not admitted, so a new node could start on 512 full blocks that it was about to skip. It
