@@ -32,7 +32,7 @@ On a link that is too slow for the wait, 1.3 to 1.6 copies of the block arrive.
 4.1 s with the slow lesson, 4.2 s with 50,000 transfers of padding, and 4.5 s with 30% of the weight and a listed gateway helping. The attacker had only one
 block in each. With 200,000 transfers of padding, 4 signers and 2,000 a second, it was 4.0 s.
 
-**What it costs.** The package grew, by about a seventh. A peer must read and hash a whole block to serve one run, so replay is slower where blocks are large or peers hang:
+**What it costs.** The package grew, by about 280 lines. A peer must read and hash a whole block to serve one run, so replay is slower where blocks are large or peers hang:
 
 | One run each, four servers in one process | Before | After |
 |---|---|---|

@@ -1,19 +1,14 @@
 package drill
 
 import (
-	"bufio"
-	"bytes"
 	"context"
 	"fmt"
 	"os"
-	"os/exec"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tallyport/quillway/internal/lab/child"
 	"github.com/tallyport/quillway/internal/lab/devnet"
 	"github.com/tallyport/quillway/internal/lab/intruder"
 	"github.com/tallyport/quillway/internal/lab/wan"
@@ -89,29 +84,15 @@ func (r *Run) strangers(names ...string) (stop func() error) {
 		}
 		return r.intrude(intruder.Target{Genesis: r.Net.Genesis}, attacks...)
 	}
-	attacker := exec.CommandContext(r.ctx, "nice", append([]string{
-		r.Net.Program(), "intrude", "--genesis", devnet.GenesisFile(r.Net.Dir), "--duration", "1h",
-	}, names...)...)
-	var complaint bytes.Buffer
-	attacker.Stderr = &complaint
-	output, err := attacker.StdoutPipe()
-	r.Must(err)
-	r.Must(child.Start(attacker))
-	stop = sync.OnceValue(func() error {
-		_ = attacker.Process.Signal(os.Interrupt) // if it has ended, Wait says why
-		if err := attacker.Wait(); err != nil {
-			return fmt.Errorf("the strangers ended with %w: %s", err, &complaint)
+	a := r.startAbuser(append([]string{"intrude", "--genesis", devnet.GenesisFile(r.Net.Dir)}, names...))
+	r.Await("a node to answer each attack", a.begun.Load)
+	return func() error {
+		_ = a.Process.Signal(os.Interrupt) // if it has ended, Wait says why
+		if err := a.Wait(); err != nil {
+			return fmt.Errorf("the strangers ended with %w: %s", err, &a.complaint)
 		}
 		return nil
-	})
-	r.atEnd(stop)
-	var begun atomic.Bool
-	go func() {
-		_, _ = bufio.NewReader(output).ReadString('\n') // every attack has been answered, or stop says why not
-		begun.Store(true)
-	}()
-	r.Await("a node to answer each attack", begun.Load)
-	return stop
+	}
 }
 
 // intrude starts attacks on the nodes' peer addresses, and returns once each has been answered: on a busy
