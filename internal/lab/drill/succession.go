@@ -217,7 +217,7 @@ type payer struct {
 	*Run
 	client *client.Client
 	wallet *client.Wallet
-	paid   []client.Outcome // by epoch
+	paid   []client.Outcome // in order
 }
 
 func (r *Run) newPayer() *payer {

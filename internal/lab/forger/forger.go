@@ -16,6 +16,9 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
+// Shop is the account that every forged block pays.
+var Shop = ledger.Key{1}
+
 // A History is true up to some height, and forged above it. It is kept and served
 // by the nodes' own code, so nothing but the base chain tells it from the real one.
 type History struct {
@@ -86,11 +89,24 @@ func (h *History) Copy(block *ledger.Block, certificate ledger.Certificate) erro
 // Forge adds blocks up to a height, in each of which devnet account 0 makes a
 // payment that never was. They carry on in the last real block's turn. If the set
 // in office is beyond the keys' reach, the last one that was not signs them.
-func (h *History) Forge(height uint64) error {
+func (h *History) Forge(height uint64) error { return h.forge(height, nil) }
+
+// Usurp adds one more such block, in which the signers hand over to a set of their own choosing.
+func (h *History) Usurp() error {
+	tip := h.Tip()
+	change := &ledger.Switch{
+		Epoch: tip.NextEpochNumber() + 1, Settings: tip.Settings,
+		Signers: &ledger.SignerSet{Generation: h.signers.Generation + 1, Signers: h.signers.Signers},
+	}
+	change.Approval = h.certify(change.Statement())
+	return h.forge(tip.Height+1, change)
+}
+
+func (h *History) forge(height uint64, change *ledger.Switch) error {
 	victim := ledger.DevKey(0)
 	for h.Tip().Height < height {
 		tip, history, draft := h.chain.Next()
-		payment := ledger.Payment{To: ledger.Key{1}, Amount: 1, Nonce: draft.Account(ledger.KeyOf(victim)).Nonce, Memo: []byte("forged")}
+		payment := ledger.Payment{To: Shop, Amount: 1, Nonce: draft.Account(ledger.KeyOf(victim)).Nonce, Memo: []byte("forged")}
 		block := &ledger.Block{Transfers: []ledger.Transfer{payment.Sign(h.genesis.ChainID(), victim)}}
 		if err := draft.Apply(block.Transfers[0]); err != nil {
 			return err
@@ -103,6 +119,9 @@ func (h *History) Forge(height uint64) error {
 			Height: tip.Height + 1, Parent: tip.Hash, Turn: tip.Turn, Producer: tip.Producer, TimeMillis: tip.TimeMillis + h.genesis.BlockIntervalMillis,
 			Count: 1, TransferRoot: ledger.TransferRoot(block.Transfers), StateRoot: root, History: history,
 			Epoch: tip.NextEpoch(), NextSigners: tip.Signers.Hash(), NextSettings: tip.Settings.Hash(),
+		}
+		if change != nil {
+			block.SetSwitch(change)
 		}
 		if err := h.Copy(block, h.certify(ledger.Signing(block.Height, block.Hash()))); err != nil {
 			return err
