@@ -83,6 +83,26 @@ func (n *Network) Seal(transfers ...ledger.Transfer) uint64 {
 	return n.tip.Height
 }
 
+// Hold leaves transfers for the next block, which may be a switch block.
+func (n *Network) Hold(transfers ...ledger.Transfer) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.pool = append(n.pool, transfers...)
+}
+
+// Age adds so many changes of the settings, and then so many of the signers that each replace some.
+func (n *Network) Age(settingsChanges, signerChanges, replaced int) {
+	for range settingsChanges {
+		n.SetSettings(func(s *ledger.Settings) { s.MaxBlockBytes++ })
+	}
+	for range signerChanges {
+		n.mu.Lock()
+		next := n.signers.Replacing(replaced)
+		n.mu.Unlock()
+		n.SetSigners(next)
+	}
+}
+
 // SetPrices adds a switch block that changes only the least fee and the reserve.
 func (n *Network) SetPrices(fee, reserve uint64) {
 	n.SetSettings(func(s *ledger.Settings) { s.MinFee, s.Reserve = fee, reserve })
@@ -152,6 +172,11 @@ func (n *Network) seal(change *ledger.Switch) {
 		})
 	}
 	head := n.signers.Next(n.tip, next.transfers...).Head
+	if producer := next.state.find(head.Producer); producer >= 0 {
+		for _, t := range next.transfers {
+			next.state[producer].balance += t.Fee() - n.tip.Settings.MinFee
+		}
+	}
 	_, head.StateRoot = next.state.prove(0)
 	head.TimeMillis = uint64(time.Now().Add(n.Skew).UnixMilli())
 	head.History = ledger.MerkleRoot(n.ancestors(n.tip.Height + 1))
@@ -191,7 +216,8 @@ func (n *Network) obstacle(s state, t ledger.Transfer) string {
 	return ""
 }
 
-// A state is the accounts, in the order in which they were first paid. Fees vanish from it.
+// A state is the accounts, in the order in which they were first paid. The least fee vanishes from it, and so does the
+// rest if the producer has no account.
 type state []account
 
 type account struct {

@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tallyport/quillway/ledger"
@@ -36,6 +37,20 @@ func NewSigners(generation uint64, weights ...uint64) *Signers {
 		})
 	}
 	return s
+}
+
+// Replacing returns the next set, in which so many signers have passed their weight to new keys. Each generation
+// replaces the ones after those that the last did.
+func (s *Signers) Replacing(count int) *Signers {
+	generation := s.Set.Generation + 1
+	next := &Signers{&ledger.SignerSet{Generation: generation, Signers: slices.Clone(s.Set.Signers)}, slices.Clone(s.Keys), slices.Clone(s.Secrets)}
+	heirs := NewSigners(generation, make([]uint64, count)...)
+	for i, heir := range heirs.Set.Signers {
+		at := (int(s.Set.Generation)*count + i) % len(s.Keys)
+		heir.Weight = s.Set.Signers[at].Weight
+		next.Set.Signers[at], next.Keys[at], next.Secrets[at] = heir, heirs.Keys[i], heirs.Secrets[i]
+	}
+	return next
 }
 
 // Certify sums the votes of the given signers, or of all if none is given.
