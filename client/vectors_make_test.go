@@ -377,6 +377,10 @@ func (c *paperChain) falseReceipts() (proofs []proofVector) {
 		r.Header.Height = 1
 		r.Certificate = c.certify(1, r.Header)
 	})
+	add("its header names other signers than the founders who signed", c.receipt(3, 1, 1, 0), func(r R, _ S) {
+		r.Header.Epoch.Signers[0]++
+		r.Certificate = c.certify(0, r.Header)
+	})
 	add("its header names other signers than those who signed", c.receipt(3, 2, 2, 0), func(r R, _ S) {
 		r.Header.Epoch.Signers[0]++
 		r.Certificate = c.certify(1, r.Header)

@@ -65,6 +65,11 @@ func TestEachRuleOfAHeadIsChecked(t *testing.T) {
 		"a switch past a generation": func(h *ledger.Head) { switchTo(h, signers, ledgertest.NewSigners(2, 1).Set, tip.Settings) },
 		"a switch to nobody":         func(h *ledger.Head) { switchTo(h, signers, &ledger.SignerSet{Generation: 1}, tip.Settings) },
 		"a switch to bad settings":   func(h *ledger.Head) { switchTo(h, signers, heirs.Set, new(ledger.Settings)) },
+		"signers that nobody approved": func(h *ledger.Head) {
+			change := signers.Approve(id, 1, nil, tip.Settings)
+			change.Signers = heirs.Set
+			h.SetSwitch(change)
+		},
 		"settings that nobody approved": func(h *ledger.Head) {
 			change := signers.Approve(id, 1, heirs.Set, ledgertest.Settings())
 			change.Settings.MinFee++
@@ -119,6 +124,8 @@ func TestAHeadBelongsToOneEpochAndSignerSet(t *testing.T) {
 		head.NextSigners[0]++
 		require.False(t, belongs(*head, 0, signers))
 	}
+	require.False(t, belongs(leaps, 0, signers))
+	leaps.SetSwitch(signers.Approve(chainID, 2, nil, ledgertest.Settings()))
 	require.False(t, belongs(leaps, 0, signers))
 }
 

@@ -118,6 +118,7 @@ func TestRetiredKeysForgeNoFinalReceiptForAVerifierThatSawThemRetire(t *testing.
 
 		_, err = informed.Receipt(r)
 		require.ErrorContains(t, err, map[bool]string{true: "forged", false: "new proof"}[forgery.tip.Height > 3])
+		require.Error(t, informed.Header(&ledger.HeaderProof{Header: r.Header, Certificate: r.Certificate}))
 		r.Retirement = truth.receipt(2).Retirement
 		_, err = informed.Receipt(r)
 		require.ErrorContains(t, err, "forged")
@@ -198,6 +199,10 @@ func TestAProofOfPossessionIsCheckedOnlyWhenItsKeyJoins(t *testing.T) {
 	signers.Set.Signers[1].Possession = ledger.VoteSignature{} // which would fail, if it were looked at
 	stays := &ledger.SignerSet{Generation: 1, Signers: slices.Concat(signers.Set.Signers, ledgertest.NewSigners(1, 1).Set.Signers)}
 	require.NoError(t, signers.Approve(chainID, 1, stays, ledgertest.Settings()).Verify(chainID, 0, signers.Set))
+
+	stays = &ledger.SignerSet{Generation: 1, Signers: slices.Clone(signers.Set.Signers)}
+	stays.Signers[0].Possession[1]++
+	require.Error(t, signers.Approve(chainID, 1, stays, ledgertest.Settings()).Verify(chainID, 0, signers.Set))
 
 	joins := &ledger.SignerSet{Generation: 1, Signers: ledgertest.NewSigners(1, 1).Set.Signers}
 	joins.Signers[0].Possession = ledger.VoteSignature{}
