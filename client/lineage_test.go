@@ -215,9 +215,15 @@ func TestNothingFromBelowAKnownSwitchIsCurrent(t *testing.T) {
 func TestAWalletTakesOnlyTheSettingsThatItsHeaderNames(t *testing.T) {
 	onPaper(t, func(r *rig) {
 		r.SetPrices(3, 0)
-		lying := r.Gateway(clienttest.Editing("/settings", func(s *api.Settings) { s.Raw = toHex(&r.Genesis.Settings) }))
+		bare := clienttest.Editing(dev(0).String(), func(a *api.Account) { a.Settings = "" })
+		with := func(trick clienttest.Trick) *clienttest.Gateway {
+			return r.Gateway(func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
+				return bare(w, request, honest) || trick(w, request, honest)
+			})
+		}
+		lying := with(clienttest.Editing("/settings", func(s *api.Settings) { s.Raw = toHex(&r.Genesis.Settings) }))
 		require.EqualValues(r, 3, r.pays(r.wallet(lying, r.honest), five).Transfer.Fee())
-		behind := r.Gateway(clienttest.Saying(map[string]any{"/settings": api.NewProblem(api.CodeNotFound, "not yet")}))
+		behind := with(clienttest.Saying(map[string]any{"/settings": api.NewProblem(api.CodeNotFound, "not yet")}))
 		err := r.wallet(behind).Prepare(r.minute())
 		require.Error(r, err)
 		require.False(r, client.IsNotFound(err))
@@ -288,7 +294,7 @@ func TestADamagedCacheIsLearntAgainAndADamagedListIsRefused(t *testing.T) {
 }
 
 func TestAPaymentsBytesDoNotGrowWithTheNetworksAge(t *testing.T) {
-	signers := ledgertest.NewSigners(0, slices.Repeat([]uint64{1}, 200)...)
+	signers := ledgertest.NewSigners(0, slices.Repeat([]uint64{1}, 20)...)
 	synctest.Test(t, func(t *testing.T) {
 		network := clienttest.New(signers)
 		r, file := &rig{T: t, Network: network, honest: network.Gateway(nil)}, filepath.Join(t.TempDir(), "signers")
@@ -317,7 +323,7 @@ func TestAPaymentsBytesDoNotGrowWithTheNetworksAge(t *testing.T) {
 		t.Logf("bytes on the first day, on catching up, and once up to date: first payment %v, next %v, reads %v", first, next, reads)
 		require.Less(r, next[2], next[0]*11/10)
 		require.Less(r, reads[2], reads[0]*11/10)
-		require.Less(r, first[2], first[0]*11/10+1000, "a first payment also fetches the settings, which are no longer the genesis's")
-		require.Less(r, first[1], 12*100_000, "no switch of settings is fetched")
+		require.Less(r, first[2], first[0]*11/10)
+		require.Less(r, first[1], 12*12_000, "no switch of settings is fetched")
 	})
 }

@@ -479,6 +479,10 @@ func (c *paperChain) bundles(odd []transferVector) (bundles []bundleVector) {
 	add("a later transfer is another", func(b B) { b.Blocks[1].Transfers[2].Transfer = c.transfers[2] })
 	add("a transfer comes twice", func(b B) { b.Blocks[0].Transfers = slices.Repeat(b.Blocks[0].Transfers, 2) })
 	add("a position is beyond the block", func(b B) { b.Blocks[0].Transfers[0].Position = 5 })
+	add("a later position is beyond the block", func(b B) {
+		b.Blocks[0] = bundled(c.transfers, c.receipt(0, 1, 1, 0), 0, 4)
+		b.Blocks[0].Transfers[1].Position = 5
+	})
 	add("a hash is missing", func(b B) { b.Blocks[1].Hashes = b.Blocks[1].Hashes[:1] })
 	add("a hash is left over", func(b B) { b.Blocks[1].Hashes = append(b.Blocks[1].Hashes, ledger.Hash{}) })
 	add("a block has no transfer", func(b B) { b.Blocks[0] = bundled(c.transfers, c.receipt(0, 1, 1, 0)) })

@@ -59,6 +59,7 @@ The last section says what became of [the losing designs](#the-losing-designs).
 | [Overload](gateway-overload.md) | Requests are let in while the scheduler keeps up, and refused before they have a goroutine. |
 | [Sharing a gateway](sharing-a-gateway.md) | Charge clients for time and memory as they take it, and have the largest give way. It replaces the admission of the two above. |
 | [Clients](clients.md) | A proof for "paid" and for "never"; a timeout is an outcome. |
+| [Proofs that do not grow](proofs.md) | A header that names its own epoch, a path to a set's retirement, and clients that remember the signers. |
 | [Receiving and books](receiving.md) | Receipts in bundles, from one gateway until it is shown to hold back; balances worked back from a proven one. |
 | [The explorer](explorer.md) | A column for each base height, drawn from state, with no framework. |
 | [Operating](operating.md) | A roll call to find the missing weight, and a guide that is run as a test. |

@@ -233,8 +233,8 @@ func TestEachRuleOfAReceiptIsChecked(t *testing.T) {
 	first, second := ledgertest.NewSigners(0, 1, 1, 1), ledgertest.NewSigners(1, 1, 1)
 	anchorWith := func(genesis *ledger.Genesis, s *ledger.Settlement, change func(*ledger.Anchor)) {
 		a := ledger.Anchor{Height: s.Anchored.Height, Hash: s.Anchored.Hash()}
-		change(&a)
 		a.Certificate = second.Certify(genesis.ChainID(), ledger.Signing(a.Height, a.Hash))
+		change(&a) // which leaves a true certificate, in an anchor that no node would count
 		bury(genesis, s, ledgertest.Carrier(a.Op(), nil))
 	}
 	for name, lie := range map[string]func(*ledger.Genesis, *ledger.Receipt, *ledger.Settlement){

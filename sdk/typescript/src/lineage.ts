@@ -97,6 +97,8 @@ export class Lineage {
   /** Of the blocks believed on the newest set's word alone. */
   #highest?: BlockId;
   #conflict?: Conflict;
+  /** The highest rule version that a proof has shown. */
+  #ruleVersion = 0;
   /** Settles once the cache is read, and every switch shown so far is checked. Learning takes turns. */
   #settled: Promise<unknown>;
   /** The last certificates that were checked, newest last. Many receipts share a block, and pairings are slow. */
@@ -153,6 +155,12 @@ export class Lineage {
     await this.#settled;
     this.#demandNoConflict();
     return idOf(this.#known);
+  }
+
+  /** Throws if a proof has shown that nothing new can be proven. */
+  checkRunning(): void {
+    this.#demandNoConflict();
+    checkRules(this.#ruleVersion);
   }
 
   #demandNoConflict(): void {
@@ -290,6 +298,7 @@ export class Lineage {
     }
     if (!last && top.height > (this.#highest?.height ?? 0)) this.#highest = top;
     // Rule versions come last, so that retired keys cannot tell anyone to upgrade.
+    this.#ruleVersion = Math.max(this.#ruleVersion, top.epoch.ruleVersion);
     checkRules(top.epoch.ruleVersion);
     return this.#known.slice(0, count + 1);
   }

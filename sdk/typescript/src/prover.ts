@@ -63,6 +63,7 @@ export class Prover {
 
   /** Refuses a status that this client could wait for in vain. */
   checkGoal(goal: Paid = "confirmed"): void {
+    this.verifier.checkRunning();
     if (!reached(goal)) throw new TypeError(`cannot wait for "${goal}": only for confirmed, anchored or final`);
     if (goal !== "confirmed" && !this.#base)
       throw new TypeError(

@@ -76,6 +76,11 @@ export class Verifier {
     return this.#lineage.id();
   }
 
+  /** Throws a `ConflictError` or an `UnknownRulesError`, once a proof has given one. */
+  checkRunning(): void {
+    this.#lineage.checkRunning();
+  }
+
   /** All that it has learnt, in the form of `trustedSigners` and of a `SignerCache`. */
   knowledge(): Promise<Uint8Array> {
     return this.#lineage.knowledge();
