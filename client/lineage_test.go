@@ -1,6 +1,8 @@
 package client_test
 
 import (
+	"context"
+	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -262,6 +264,8 @@ func TestNoGatewayCanHideAChangeOfFeeFromAStatement(t *testing.T) {
 			},
 		} {
 			require.Equal(r, []uint64{100, 10}, earned(r.Gateway(trick), r.honest), name)
+			_, err := r.connect(r.Gateway(trick)).Statement(r.minute(), producer, client.Period{})
+			require.Equal(r, trick != nil, errors.Is(err, context.DeadlineExceeded), "%s is refused, and not just found out by the books", name)
 		}
 	})
 }

@@ -189,7 +189,7 @@ func (v *Verifier) Receipt(r *Receipt) (*Proven, error) {
 	if p.Switches, err = v.believe(topOf(&r.Header, r.Settlement), r.Retirement); err != nil {
 		return nil, err
 	}
-	if err := v.CheckRules(r.Header.Epoch.RuleVersion); err != nil {
+	if err := CheckRules(r.Header.Epoch.RuleVersion); err != nil {
 		return nil, err
 	}
 	return p, nil

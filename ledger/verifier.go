@@ -28,8 +28,6 @@ var (
 //
 // It is safe for concurrent use.
 type Verifier struct {
-	// NewestRules is the last rule version to accept. Zero means NewestRuleVersion. Set it before any use.
-	NewestRules uint32
 	// Save, if it is set before any use, is given the verifier's Knowledge whenever a proof has added to it. It
 	// must not call the verifier.
 	Save func(knowledge []byte)
@@ -72,9 +70,9 @@ func (v *Verifier) Err() error {
 }
 
 // CheckRules returns ErrUnknownRules for a rule version that is too new.
-func (v *Verifier) CheckRules(version uint32) error {
-	if newest := cmp.Or(v.NewestRules, NewestRuleVersion); version > newest {
-		return fmt.Errorf("rule version %d is above %d: %w", version, newest, ErrUnknownRules)
+func CheckRules(version uint32) error {
+	if version > NewestRuleVersion {
+		return fmt.Errorf("rule version %d is above %d: %w", version, NewestRuleVersion, ErrUnknownRules)
 	}
 	return nil
 }
@@ -103,7 +101,7 @@ func (v *Verifier) Follow(switches []Signed) (*Tip, error) {
 	if generation := tip.Signers.Generation; generation < uint64(len(known)) {
 		return nil, fmt.Errorf("it leaves out switch block %d, which retired signer set %d", known[generation].Height, generation)
 	}
-	return tip, v.CheckRules(tip.Epoch.RuleVersion)
+	return tip, CheckRules(tip.Epoch.RuleVersion)
 }
 
 // learn takes the switch blocks of a proof, and returns all that the verifier then knows.
@@ -237,7 +235,7 @@ func (v *Verifier) believe(top *Header, retirement []Hash) (Lineage, error) {
 		v.highest = shown
 	}
 	// Rule versions come last, so that retired keys cannot tell anyone to upgrade.
-	if err := v.CheckRules(top.Epoch.RuleVersion); err != nil {
+	if err := CheckRules(top.Epoch.RuleVersion); err != nil {
 		v.outdated = err
 		return nil, err
 	}

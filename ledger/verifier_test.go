@@ -153,6 +153,8 @@ func TestARenewedReceiptHoldsForEverAndDoesNotGrow(t *testing.T) {
 	renewed := s.receipt(1)
 	s = s.underRules(1).handOver().handOver().plain()
 	require.Equal(t, renewed.Bytes(), s.receipt(1).Bytes())
+	_, err := s.told(t).Receipt(s.receipt(2))
+	require.NoError(t, err, "the switch block itself is the old set's, and needs no path")
 	renewed.Switches = nil
 	proven, err := s.told(t).Receipt(renewed)
 	require.NoError(t, err)
@@ -167,10 +169,6 @@ func TestAVerifierStopsAtRulesThatItDoesNotKnow(t *testing.T) {
 	require.ErrorIs(t, after.tell(v), ledger.ErrUnknownRules)
 	require.ErrorIs(t, v.Err(), ledger.ErrUnknownRules)
 	require.NoError(t, before.tell(v), "older blocks mean what they did")
-
-	upgraded := after.verifier()
-	upgraded.NewestRules = 2
-	require.NoError(t, after.tell(upgraded))
 
 	back := after.underRules(1).plain()
 	r := back.receipt(2)

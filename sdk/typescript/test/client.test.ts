@@ -381,6 +381,7 @@ describe("a client", () => {
         sameTransfer: true,
         credited: "250",
         balance: "250",
+        keptSigners: true,
         hasToken: true,
       });
     },

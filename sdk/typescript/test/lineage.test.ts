@@ -183,5 +183,8 @@ test("a payment's bytes do not grow, and no change can be hidden", { timeout: PA
   const { receipt } = await client.wallet(PrivateKey.dev(2)).send({ to, amount: 1n, fee: 100n }, { signal });
   const misled = start({ gateways: ["http://liar", ...gateways], fetch: lying });
   const { movements } = await misled.statement(toHex(receipt!.header.producer), { signal });
-  assert.deepEqual(movements.map((m) => [m.kind, m.in]), [["fees", 98n]]);
+  assert.deepEqual(
+    movements.map((m) => [m.kind, m.in]),
+    [["fees", 98n]],
+  );
 });

@@ -1,6 +1,6 @@
 // A web wallet that pays, reloads, orders the same payment again, and sees it credited.
 
-import { baseNode, BrowserStore, Client, PrivateKey } from "../src/index.js";
+import { baseNode, browserSignerCache, BrowserStore, Client, PrivateKey } from "../src/index.js";
 
 async function main(): Promise<object | undefined> {
   const { gateways, chainId, base, to } = Object.fromEntries(new URLSearchParams(location.search)) as Record<
@@ -13,6 +13,7 @@ async function main(): Promise<object | undefined> {
   const first = sessionStorage.getItem("id");
   if (!first) {
     sessionStorage.setItem("id", id);
+    await browserSignerCache(chainId).save(await client.verifier.knowledge());
     return void location.reload();
   }
   for await (const { status, transfer } of client.incoming(to, { wait: "final" })) {
@@ -22,6 +23,7 @@ async function main(): Promise<object | undefined> {
       sameTransfer: id === first,
       credited: `${transfer.amount}`,
       balance: `${balance}`,
+      keptSigners: `${await browserSignerCache(chainId).load()}` === `${await client.verifier.knowledge()}`,
       hasToken: client.token !== "",
     };
   }
