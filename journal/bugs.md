@@ -168,6 +168,9 @@
   the explorer, which sent 0 to mean "none". All are in `internal/gateway/fresh_test.go`.
 - **A short outage made a gateway abandon history for good.** It jumped to a snapshot and never went back, while signers dropped blocks
   whether or not any gateway had them. Devnets hid both, because their producers kept everything. See [the archive](archive.md).
+- **A starved node never caught up.** Two empty gateways on two busy cores stayed at block 0 for five minutes, saying that no peer had answered.
+  The limit on a round of questions also counted the node's own checking of the answer, so a long run of heads that took over 3 s to check was thrown away and
+  asked for again. Found by `make test-all` on two cores. A round now waits for the check. `TestAnAnswerThatCameInTimeCountsHoweverLongItTakesToCheck`.
 
 ## Still open
 

@@ -107,6 +107,14 @@ type part struct {
 	taken bool
 }
 
+// isTaken waits for the answers that are being checked. The limit of a round is for peers, and a node that
+// held its own slowness against them would throw every long answer away, and never catch up.
+func (p *part) isTaken() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.taken
+}
+
 type call struct {
 	part   *part
 	to     ledger.Key
@@ -153,7 +161,10 @@ func (s *Syncer) ask(ctx context.Context, q question) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-stalled.C:
-			return r.failure()
+			if !slices.ContainsFunc(r.window, (*part).isTaken) {
+				return r.failure()
+			}
+			stalled.Reset(limit)
 		case <-ticker.C:
 			r.spare += 1.0 / (ticksPerWait * waitsPerSpare)
 		case c := <-r.ended:

@@ -51,3 +51,16 @@ func TestSlowAnswersDoNotHaveEveryPeerSendTheSameBlock(t *testing.T) {
 		require.LessOrEqual(t, network.calls.Load(), int64(3*10), "three copies of each run")
 	})
 }
+
+// On a starved machine, checking some hundreds of heads can take longer than peers have to send them.
+// This takes real time, since simulated time stands still while the round waits for a mutex.
+func TestAnAnswerThatCameInTimeCountsHoweverLongItTakesToCheck(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2)
+	n := w.holder(w.honest, 0)
+	s := New(Config{Genesis: n.genesis, Chain: n.chain, Tracker: n.tracker, Network: new(slowNetwork)})
+	require.NoError(t, s.ask(t.Context(), question{request: request{kind: kindHeads, height: 1}, take: func(answer) error {
+		time.Sleep(callLimit + 200*time.Millisecond)
+		return nil
+	}}))
+}
