@@ -16,11 +16,8 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-const (
-	blockTransfers = 10_000
-	// blocksPerAnchor is ten minutes' worth.
-	blocksPerAnchor = 300
-)
+// blocksPerAnchor is ten minutes' worth.
+const blocksPerAnchor = 300
 
 // age adds a stage's blocks, and returns once all are final and the archive has nothing left to do.
 func (s *site) age(ctx context.Context, r *row) error {
@@ -54,7 +51,7 @@ func (s *site) age(ctx context.Context, r *row) error {
 	if err := await(ctx, "the archive", func() bool { return s.archive.Through() >= due && s.archive.Settled() }); err != nil {
 		return err
 	}
-	r.PerSecond = math.Round(float64(*stageBlocks*blockTransfers) / time.Since(began).Seconds())
+	r.PerSecond = math.Round(float64(*stageBlocks) * float64(*blockTransfers) / time.Since(began).Seconds())
 	return nil
 }
 
@@ -91,8 +88,8 @@ func (s *site) invent(blocks chan<- []ledger.Transfer) {
 		nonces[i] = account.Nonce
 	}
 	for range *stageBlocks {
-		transfers, sample := make([]ledger.Transfer, blockTransfers), random.IntN(blockTransfers)
-		data := make([]byte, 0, blockTransfers*(ledger.MinTransferBytes+4))
+		transfers, sample := make([]ledger.Transfer, *blockTransfers), random.IntN(*blockTransfers)
+		data := make([]byte, 0, *blockTransfers*(ledger.MinTransferBytes+4))
 		for i := range transfers {
 			from, to := 1+random.Uint64N(*accountCount-1), 1+random.Uint64N(*accountCount-1)
 			if i == sample {

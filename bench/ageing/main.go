@@ -1,7 +1,7 @@
 // Command ageing ages one gateway, and measures its disk, memory, look-ups and start against age.
 //
 // The gateway's chain, tracker, index, archive and HTTP server are the real ones, on a real disk. In place of
-// signers and peers, this program makes blocks of 10,000 transfers, dated 2 s apart, as fast as the gateway
+// signers and peers, this program makes blocks of transfers, dated 2 s apart, as fast as the gateway
 // takes them. Each stage is a new process, so that no cache of the last one's helps. Each prints a line of JSON.
 package main
 
@@ -23,17 +23,19 @@ import (
 )
 
 var (
-	dir          = flag.String("dir", "", "an empty folder to work in; it needs 300 bytes for each transfer")
-	accountCount = flag.Uint64("accounts", 3_000_000, "accounts")
-	stages       = flag.Int("stages", 16, "how many times to measure")
-	stageBlocks  = flag.Uint64("blocks", 2100, "blocks in each stage")
-	windowBytes  = flag.Uint64("window", 2<<30, "the gateway's window, in bytes")
-	noParquet    = flag.Bool("no-parquet", false, "leave out the Parquet files")
-	blank        = flag.Bool("blank-signatures", false, "make signatures zeros, which spares the bucket 64 bytes of each transfer")
-	s3           = flag.String("bucket", "", "an S3 URL, in place of a folder in -dir")
-	limit        = flag.Duration("for", time.Hour, "begin no stage after this long")
-	spareBytes   = flag.Uint64("spare", 15e9, "begin no stage with fewer bytes free on the disk")
-	child        = flag.String("child", "", "age or measure, for this program's own use")
+	dir            = flag.String("dir", "", "an empty folder to work in; it needs 300 bytes for each transfer")
+	accountCount   = flag.Uint64("accounts", 3_000_000, "accounts")
+	stages         = flag.Int("stages", 16, "how many times to measure")
+	stageBlocks    = flag.Uint64("blocks", 2100, "blocks in each stage")
+	blockTransfers = flag.Int("transfers", 10_000, "transfers in each block; fewer give a year's number of indexes sooner")
+	bucketDelay    = flag.Duration("bucket-delay", 30*time.Millisecond, "added to each read of the bucket while measuring")
+	windowBytes    = flag.Uint64("window", 2<<30, "the gateway's window, in bytes")
+	noParquet      = flag.Bool("no-parquet", false, "leave out the Parquet files")
+	blank          = flag.Bool("blank-signatures", false, "make signatures zeros, which spares the bucket 64 bytes of each transfer")
+	s3             = flag.String("bucket", "", "an S3 URL, in place of a folder in -dir")
+	limit          = flag.Duration("for", time.Hour, "begin no stage after this long")
+	spareBytes     = flag.Uint64("spare", 15e9, "begin no stage with fewer bytes free on the disk")
+	child          = flag.String("child", "", "age or measure, for this program's own use")
 )
 
 // A row is what is known of the gateway at one age. Sizes are in MB.
@@ -55,6 +57,13 @@ type row struct {
 	IdleMemory   float64 `json:"idle_memory_mb"` // the most that was resident through the start and the look-ups
 
 	Transfer, Receipt, Unknown, History lookUps
+
+	// With crowdClients asking at once, each from an address of its own, for an ordinary account's newest transfers.
+	HistoriesPerSecond float64 `json:"histories_per_second"`
+	CrowdP99Ms         float64 `json:"crowd_p99_ms"`
+	// The slowest of some ordinary accounts' statements since the genesis, by the Go client.
+	StatementMs        float64 `json:"statement_ms"`
+	StatementMovements int     `json:"statement_movements"`
 }
 
 // lookUps sums up one kind of request.

@@ -8,13 +8,19 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"net"
+	"net/http"
 	"os"
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/archive"
 	"github.com/tallyport/quillway/internal/lab/web"
+	"github.com/tallyport/quillway/internal/sys/wait"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -37,10 +43,11 @@ func (s *site) measure(ctx context.Context, began time.Time, r *row) error {
 	if err := await(ctx, "the oldest receipt", func() bool { return s.askReceipt(ctx, samples[0], 1) == nil }); err != nil {
 		return err
 	}
-	r.StartMs, r.Transfers, r.Indexes = millisSince(began), s.chain.Tip().Height*blockTransfers, s.archive.Indexes()
+	r.StartMs, r.Transfers, r.Indexes = millisSince(began), s.chain.Tip().Height*uint64(*blockTransfers), s.archive.Indexes()
 	if err := errors.Join(s.awaitIndex(ctx), s.awaitQuiet(ctx)); err != nil {
 		return err
 	}
+	s.bucket.far.Store(true)
 	// Only blocks that have left the disk are asked about.
 	old := func() (ledger.Transfer, uint64) {
 		height := 1 + rand.Uint64N(max(s.chain.FirstBody()-1, archive.SegmentBlocks))
@@ -63,6 +70,88 @@ func (s *site) measure(ctx context.Context, began time.Time, r *row) error {
 		}
 		slices.Sort(times)
 		*kind.into = lookUps{times[requests/2], times[requests*99/100], kind.into.MeanReads / requests, slices.Max(reads)}
+	}
+	return errors.Join(s.askStatements(ctx, r), s.askInCrowd(ctx, r))
+}
+
+// ordinaryAccount returns one that is no bulk sender.
+func ordinaryAccount() ledger.Key { return ledger.IdleAccount(1001 + rand.Uint64N(*accountCount-1001)) }
+
+// askStatements has the client check each statement against the account's proven balance and nonce.
+func (s *site) askStatements(ctx context.Context, r *row) error {
+	const statements = 20
+	c, err := client.New(client.Config{Gateways: []string{s.url}, Genesis: s.genesis})
+	if err != nil {
+		return err
+	}
+	for range statements {
+		s.archive.Forget()
+		asked := time.Now()
+		books, err := c.Statement(ctx, ordinaryAccount(), client.Period{})
+		if err != nil {
+			return err
+		}
+		if took := millisSince(asked); took > r.StatementMs {
+			r.StatementMs, r.StatementMovements = took, len(books.Movements)
+		}
+	}
+	return nil
+}
+
+const crowdClients = 256
+
+// askInCrowd keeps emptying the archive's caches, since those of a year-old archive would hardly ever help.
+func (s *site) askInCrowd(ctx context.Context, r *row) error {
+	const lasts, pageTransfers = 15 * time.Second, 10
+	var crowd errgroup.Group
+	began, times := time.Now(), make([][]float64, crowdClients)
+	crowd.Go(func() error {
+		for time.Since(began) < lasts && wait.For(ctx, 10*time.Millisecond) {
+			s.archive.Forget()
+		}
+		return nil
+	})
+	for i := range crowdClients {
+		dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 1, byte(i), 1)}}
+		c, err := client.New(client.Config{Gateways: []string{s.url}, Genesis: s.genesis, HTTP: &http.Client{Transport: &http.Transport{DialContext: dialer.DialContext}}})
+		if err != nil {
+			return err
+		}
+		crowd.Go(func() error {
+			for time.Since(began) < lasts {
+				account, asked := ordinaryAccount(), time.Now()
+				page, err := c.History(ctx, account, client.HistoryQuery{Limit: pageTransfers})
+				if err != nil {
+					return err
+				}
+				times[i] = append(times[i], millisSince(asked))
+				state, _ := s.chain.Account(account)
+				if err := checkNewest(page, account, state.Nonce); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	if err := crowd.Wait(); err != nil {
+		return err
+	}
+	all := slices.Sorted(slices.Values(slices.Concat(times...)))
+	r.HistoriesPerSecond, r.CrowdP99Ms = math.Round(float64(len(all))/time.Since(began).Seconds()), all[len(all)*99/100]
+	return nil
+}
+
+// checkNewest requires the account's own payments in a page to count down from its nonce, with none left out.
+func checkNewest(page *api.History, account ledger.Key, nonce uint64) error {
+	for _, t := range page.Transfers {
+		if from, _ := ledger.ParseAddress(t.From); from == account {
+			if nonce--; t.Nonce != nonce {
+				return fmt.Errorf("the history of %s lacks nonce %d", account, nonce)
+			}
+		}
+	}
+	if page.Next == "" && nonce > 0 {
+		return fmt.Errorf("the history of %s ends early", account)
 	}
 	return nil
 }

@@ -90,10 +90,16 @@ func (s *site) Gap() chain.Span {
 type countingBucket struct {
 	bucket.Bucket
 	reads atomic.Int64
+	far   atomic.Bool
 }
 
 func (b *countingBucket) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
-	b.reads.Add(1)
+	if name != "name" { // which the archive reads every second, for no request
+		b.reads.Add(1)
+	}
+	if b.far.Load() {
+		time.Sleep(*bucketDelay)
+	}
 	return b.Bucket.Get(ctx, name, offset, length)
 }
 

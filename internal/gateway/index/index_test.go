@@ -130,15 +130,3 @@ func TestOnlyWholePartsAreDroppedAndNothingIsSaidOfThem(t *testing.T) {
 	require.NoError(t, x.Check(10, func(uint64, ledger.Hash) bool { return true }))
 	require.Equal(t, []uint64{11}, x.Wanted())
 }
-
-func BenchmarkAdd(b *testing.B) {
-	const transfers = 100_000
-	x := open(b, vfs.Default, b.TempDir())
-	for b.Loop() {
-		b.StopTimer()
-		next, ids := block(x.Height()+1, transfers, 3_000_000)
-		b.StartTimer()
-		require.NoError(b, x.Add(next, ids))
-	}
-	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*transfers), "ns/transfer")
-}
