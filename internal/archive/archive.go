@@ -31,6 +31,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/tallyport/quillway/internal/archive/bucket"
+	"github.com/tallyport/quillway/internal/archive/runs"
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/sys/alarm"
 	"github.com/tallyport/quillway/internal/sys/wait"
@@ -116,7 +117,7 @@ type Archive struct {
 	chainID ledger.Hash
 	chain   Chain
 	log     *slog.Logger
-	sizes   sizes
+	indexes *runs.Store
 
 	catalogMu sync.Mutex // one change at a time
 	catalog   atomic.Pointer[catalog]
@@ -124,9 +125,8 @@ type Archive struct {
 	custody   custody
 	shared    atomic.Bool // another key has signed a manifest in the bucket
 
-	manifests   *lru.Cache[uint64, *manifest] // by segment
-	directories *lru.Cache[ledger.Hash, directory]
-	pages       *lru.Cache[chain.Place, *Page] // by first place
+	manifests *lru.Cache[uint64, *manifest]  // by segment
+	pages     *lru.Cache[chain.Place, *Page] // by first place
 
 	failingMu sync.Mutex
 	failing   map[string]bool // by task
@@ -139,13 +139,13 @@ func New(config Config) *Archive {
 	config.WindowBytes = cmp.Or(config.WindowBytes, DefaultWindowBytes)
 	a := &Archive{
 		config: config, chainID: config.Genesis.ChainID(), chain: config.Chain, log: cmp.Or(config.Log, slog.New(slog.DiscardHandler)),
-		sizes: usualSizes, failing: map[string]bool{},
-		bucket: &bucket.Limited{Bucket: config.Bucket}, damage: damage{items: map[item]finding{}}, custody: newCustody(),
+		failing: map[string]bool{},
+		bucket:  &bucket.Limited{Bucket: config.Bucket}, damage: damage{items: map[item]finding{}}, custody: newCustody(),
 	}
 	a.catalog.Store(new(catalog))
+	a.indexes = runs.NewStore(indexObjects{a}, indexSizes, cachedDirectories)
 	// Only a size of zero is an error.
 	a.manifests, _ = lru.New[uint64, *manifest](cachedManifests)
-	a.directories, _ = lru.New[ledger.Hash, directory](cachedDirectories)
 	a.pages, _ = lru.New[chain.Place, *Page](cachedPages)
 
 	factory := promauto.With(config.Metrics)
@@ -188,7 +188,7 @@ func (a *Archive) Indexes() int { return len(a.catalog.Load().runs) }
 // Forget empties the caches, so that a benchmark can count the reads of a cold look-up.
 func (a *Archive) Forget() {
 	a.manifests.Purge()
-	a.directories.Purge()
+	a.indexes.Forget()
 	a.pages.Purge()
 }
 
@@ -262,10 +262,16 @@ func (a *Archive) everListed(key ledger.Key) bool {
 	})
 }
 
-func (a *Archive) get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+func (a *Archive) read(ctx context.Context, name string, offset, length int64) ([]byte, error) {
 	data, err := a.bucket.Get(ctx, name, offset, length)
 	a.reads.Inc()
 	a.readBytes.Add(float64(len(data)))
+	return data, err
+}
+
+// get counts an object that is missing as damaged.
+func (a *Archive) get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	data, err := a.read(ctx, name, offset, length)
 	if errors.Is(err, bucket.ErrMissing) {
 		return nil, damaged(name)
 	}

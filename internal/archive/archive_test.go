@@ -193,7 +193,7 @@ func TestDamagedIndexesAreMadeAgainFromTheBucketItself(t *testing.T) {
 		s, in := tell(storySegments, 8), newBucket()
 		written := s.open(t, in, "a").settle()
 		top := written.catalog.Load().runs[0]
-		in.spoil(t, top.object("index", top.parts[1].directory))
+		in.spoil(t, top.index().Object(top.parts[1]))
 		in.spoil(t, in.named(span{2, 1}.folder() + "/index")[0])
 		in.spoil(t, in.named(span{21, 1}.folder() + "/index")[0])
 		x := written.emptied().settle()

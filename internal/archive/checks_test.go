@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/archive/bucket"
+	"github.com/tallyport/quillway/internal/archive/runs"
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/sys/alarm"
 	"github.com/tallyport/quillway/ledger"
@@ -43,7 +44,6 @@ func TestAManifestThatDisagreesWithItselfIsRefusedThoughItIsSigned(t *testing.T)
 			"another span":          {merged, func(m *manifest) { m.first = 4 }},
 			"a hole it should lack": {merged, func(m *manifest) { m.missing = 1 }},
 			"too few marks":         {merged, func(m *manifest) { m.marks = m.marks[1:] }},
-			"a huge directory":      {merged, func(m *manifest) { m.parts[0].directoryBytes = 1 << 31 }},
 			"blocks in an index":    {merged, func(m *manifest) { m.blocks = []blockRecord{{}} }},
 			"too few pages":         {segment, func(m *manifest) { m.blocks[7].pageBytes = m.blocks[7].pageBytes[1:] }},
 			"a huge page":           {segment, func(m *manifest) { m.blocks[7].pageBytes[0] = 1 << 31 }},
@@ -110,6 +110,8 @@ func TestASegmentIsServedOnlyIfItIsTheOneThatWasChecked(t *testing.T) {
 		require.ErrorIs(t, unmerged.add(other), errOtherHistory)
 		require.NoError(t, unmerged.add(&manifest{span: span{5, 1}, marks: make([]mark, 1)}))
 		require.EqualValues(t, 4, unmerged.catalog.Load().segments(), "a run that leaves a gap is not taken")
+		require.NoError(t, x.add(unmerged.catalog.Load().runs[1]))
+		require.Equal(t, 1, x.Indexes(), "nor one within a larger one")
 	})
 }
 
@@ -159,37 +161,12 @@ func TestAGatewayThatIsNotListedWritesNothingIntoTheListedOnesBucket(t *testing.
 	})
 }
 
-func TestAnIndexIsCheckedAgainstItsManifest(t *testing.T) {
+func TestAnObjectThatEndsEarlyIsDamaged(t *testing.T) {
 	far(t, func(t *testing.T) {
-		in := newBucket()
-		x, s := tell(1, 1).open(t, in, "a"), span{0, 1}
-		p, err := x.writePart(t.Context(), s, []entry{{1, chain.At(1, 0)}, {2, chain.At(1, 1)}})
-		require.NoError(t, err)
-		require.NoError(t, x.verifyPart(t.Context(), s, p))
-		name := s.object("index", p.directory)
-		object, err := in.Get(t.Context(), name, 0, 1<<20)
-		require.NoError(t, err)
-		for what, at := range map[string]int{"its directory": 10, "a page": len(object) - 1} {
-			changed := slices.Clone(object)
-			changed[at] ^= 2
-			require.NoError(t, in.Put(t.Context(), name, changed))
-			require.ErrorIs(t, x.verifyPart(t.Context(), s, p), ErrDamaged, what)
-		}
-		require.NoError(t, in.Put(t.Context(), name, object[:len(object)-1]))
-		_, err = x.getExactly(t.Context(), name, 0, int64(len(object)))
-		require.ErrorIs(t, err, ErrDamaged, "it ends early")
-
-		for what, d := range map[string]directory{
-			"a huge page": {{end: 1 << 31}}, "pages that go back": {{end: 2}, {end: 1}},
-			"a page that is cut short": {{end: 1, hash: sha256.Sum256([]byte{0x80})}},
-		} {
-			encoded := codec.Encode(&d)
-			p := part{directory: sha256.Sum256(encoded), directoryBytes: uint32(len(encoded))}
-			require.NoError(t, in.Put(t.Context(), s.object("index", p.directory), append(encoded, 0x80, 0)))
-			in.largest.Store(0)
-			require.ErrorIs(t, x.verifyPart(t.Context(), s, p), ErrDamaged, what)
-			require.Less(t, in.largest.Load(), int64(maxDirectoryBytes), what)
-		}
+		x := tell(1, 1).open(t, newBucket(), "a")
+		require.NoError(t, x.put(t.Context(), "object", []byte("bytes")))
+		_, err := x.getExactly(t.Context(), "object", 0, 6)
+		require.ErrorIs(t, err, ErrDamaged)
 	})
 }
 
@@ -198,13 +175,13 @@ func TestAnIndexCanOnlySuggestWhereATransferIs(t *testing.T) {
 		s := tell(1, 1)
 		x, id := s.open(t, newBucket(), "a").settle(), ledger.Hash{1}
 		suggest := func(count int, first chain.Place) (*Found, error) {
-			var entries []entry
+			var entries []runs.Entry
 			for i := range count {
-				entries = append(entries, entry{idKey(id), first + chain.Place(i)})
+				entries = append(entries, runs.Entry{Key: runs.IDKey(id), Place: first + chain.Place(i)})
 			}
-			p, err := x.writePart(t.Context(), span{0, 1}, entries)
+			p, err := x.indexes.WritePart(t.Context(), x.catalog.Load().runs[0].index(), entries)
 			require.NoError(t, err)
-			return x.findIn(t.Context(), &manifest{span: span{0, 1}, parts: []part{p}}, id, 0, chain.At(SegmentBlocks, 0))
+			return x.findIn(t.Context(), &manifest{span: span{0, 1}, parts: []runs.Part{p}}, id, 0, chain.At(SegmentBlocks, 0))
 		}
 		found, err := suggest(3, chain.At(7, 0))
 		require.NoError(t, err)
@@ -219,7 +196,7 @@ func TestAnIndexCanOnlySuggestWhereATransferIs(t *testing.T) {
 func TestALookUpRefusesToReadTooManyIndexes(t *testing.T) {
 	c := &catalog{checked: maxRuns + 1}
 	for segment := range c.checked {
-		c.runs = append(c.runs, &manifest{span: span{segment, 1}, parts: make([]part, 1)})
+		c.runs = append(c.runs, &manifest{span: span{segment, 1}, parts: make([]runs.Part, 1)})
 	}
 	_, err := c.runsOver(0, chain.At(c.checked*SegmentBlocks, 0))
 	require.ErrorIs(t, err, errUnmerged)

@@ -10,6 +10,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/tallyport/quillway/internal/archive/runs"
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
@@ -72,9 +73,9 @@ func (s span) manifestName(missing blockSet) string {
 // A manifest describes a span's index and, if that is one segment, its blocks. It never changes.
 type manifest struct {
 	span
-	missing blockSet // the blocks whose transfers a partial segment lacks
-	marks   []mark   // one for each segment
-	parts   []part   // of the index, rising
+	missing blockSet    // the blocks whose transfers a partial segment lacks
+	marks   []mark      // one for each segment
+	parts   []runs.Part // of the index, rising
 	blocks  []blockRecord
 }
 
@@ -150,9 +151,6 @@ func (m *manifest) fits(s span, missing blockSet) bool {
 	if m.span != s || m.missing != missing || uint64(len(m.marks)) != s.count {
 		return false
 	}
-	if slices.ContainsFunc(m.parts, func(p part) bool { return p.directoryBytes > maxDirectoryBytes }) {
-		return false
-	}
 	if s.count > 1 {
 		return len(m.blocks) == 0
 	}
@@ -162,9 +160,6 @@ func (m *manifest) fits(s span, missing blockSet) bool {
 			pages = 0
 		}
 		if len(b.pageBytes) != pages || slices.ContainsFunc(b.pageBytes, func(n size) bool { return int(n) > maxPageBytes }) {
-			return false
-		}
-		if b.Height > 0 && b.Extras != b.HashExtras() {
 			return false
 		}
 	}

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
+	"github.com/tallyport/quillway/internal/archive/runs"
 )
 
 // sweepInterval is at least how long an index outlives its merging, for those who are still reading it.
@@ -18,16 +18,10 @@ const sweepInterval = 2 * discoverInterval
 // holds up no other. One that a restart cuts short begins again.
 type merger struct {
 	*Archive
-	begun map[span]*merge
+	begun map[span]*runs.Merge
 
 	swept  time.Time
 	doomed []span // replaced by the last sweep, and deleted by the next
-}
-
-// A merge is a merged index whose parts are still being written.
-type merge struct {
-	manifest
-	next entry // the parts so far hold all below it
 }
 
 // nextMerge returns the smallest fanOut runs that make a span together, or nil. It passes over runs that are
@@ -60,7 +54,7 @@ func (m *merger) step(ctx context.Context) (worked bool, err error) {
 		}
 	}
 	inputs := m.nextMerge(c)
-	maps.DeleteFunc(m.begun, func(s span, _ *merge) bool { return c.runAt(s.first).holds(s) })
+	maps.DeleteFunc(m.begun, func(s span, _ *runs.Merge) bool { return c.runAt(s.first).holds(s) })
 	if inputs == nil {
 		return false, nil
 	}
@@ -69,91 +63,32 @@ func (m *merger) step(ctx context.Context) (worked bool, err error) {
 		return found, err
 	}
 	if m.begun == nil {
-		m.begun = map[span]*merge{}
+		m.begun = map[span]*runs.Merge{}
 	}
 	if m.begun[whole] == nil {
-		m.begun[whole] = &merge{manifest: manifest{span: whole}}
+		m.begun[whole] = &runs.Merge{Run: (&manifest{span: whole}).index()}
 	}
-	return true, m.advance(ctx, m.begun[whole], inputs)
+	return true, m.advance(ctx, whole, inputs)
 }
 
 // advance writes a merge's next part, or else its manifest.
-func (m *merger) advance(ctx context.Context, work *merge, inputs []*manifest) error {
-	if work.next == lastEntry {
-		run := work.manifest
-		for _, input := range inputs {
-			run.marks = append(run.marks, input.marks...)
-		}
-		if err := m.writeManifest(ctx, &run); err != nil {
-			return err
-		}
-		return m.add(&run)
-	}
-	high, err := m.partEnd(ctx, inputs, work.next)
-	if err != nil {
-		return err
-	}
-	lists := make([][]entry, len(inputs))
-	var readers errgroup.Group
-	for i, input := range inputs {
-		readers.Go(func() (err error) {
-			lists[i], err = m.collect(ctx, input, work.next, high, unlimited, false)
-			return err
-		})
-	}
-	if err := readers.Wait(); err != nil {
-		return err
-	}
-	if entries := mergeSorted(lists); len(entries) > 0 {
-		p, err := m.writePart(ctx, work.span, entries)
-		if err != nil {
-			return err
-		}
-		work.parts = append(work.parts, p)
-	}
-	work.next = high
-	return nil
-}
-
-// partEnd returns where to end the part that begins at low: after about a part's worth of the inputs'
-// pages. Cutting by count and not by key bounds a part, however busy one account is.
-func (a *Archive) partEnd(ctx context.Context, inputs []*manifest, low entry) (entry, error) {
-	var starts []entry
+func (m *merger) advance(ctx context.Context, whole span, inputs []*manifest) error {
+	work := m.begun[whole]
+	merged := &manifest{span: whole, parts: work.Parts}
+	var sources []runs.Run
 	for _, input := range inputs {
-		enough := len(starts) + a.sizes.partPages
-		for i, end := input.overlapping(low, lastEntry); i < end && len(starts) < enough; i++ {
-			d, err := a.directory(ctx, input, i)
-			if err != nil {
-				return entry{}, err
-			}
-			for _, page := range d {
-				if low.less(page.first) {
-					starts = append(starts, page.first)
-				}
-			}
-		}
+		sources = append(sources, input.index())
 	}
-	if len(starts) < a.sizes.partPages {
-		return lastEntry, nil
+	if !work.Done() {
+		return m.suspectPart(m.indexes.Advance(ctx, work, sources))
 	}
-	slices.SortFunc(starts, compareEntries)
-	return starts[a.sizes.partPages-1], nil
-}
-
-func mergeSorted(lists [][]entry) []entry {
-	if len(lists) == 1 {
-		return lists[0]
+	for _, input := range inputs {
+		merged.marks = append(merged.marks, input.marks...)
 	}
-	left, right := mergeSorted(lists[:len(lists)/2]), mergeSorted(lists[len(lists)/2:])
-	merged := make([]entry, 0, len(left)+len(right))
-	for len(left) > 0 && len(right) > 0 {
-		if right[0].less(left[0]) {
-			merged, right = append(merged, right[0]), right[1:]
-		} else {
-			merged, left = append(merged, left[0]), left[1:]
-		}
+	if err := m.writeManifest(ctx, merged); err != nil {
+		return err
 	}
-	return append(append(merged, left...), right...)
+	return m.add(merged)
 }
 
 // sweep deletes the merged indexes that a larger one had replaced by the last sweep. A segment's own

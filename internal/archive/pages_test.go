@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -39,17 +38,6 @@ func FuzzPageFromABucket(f *testing.F) {
 			if page := parsePage(signed, number, data); page != nil {
 				require.Equal(t, want, page.Transfers)
 			}
-		}
-	})
-}
-
-func FuzzIndexPageFromABucket(f *testing.F) {
-	low, high := entry{1, 0}, entry{9, 0}
-	f.Add(appendPage(nil, span{1, 1}, []entry{{0, chain.At(64, 1)}, {5, chain.At(70, 2)}, {5, chain.At(71, 0)}}))
-	f.Fuzz(func(t *testing.T, data []byte) {
-		entries, _ := readPage(nil, span{1, 1}, data, low, high)
-		for _, e := range entries {
-			require.True(t, !e.less(low) && e.less(high))
 		}
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tallyport/quillway/internal/archive/runs"
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -164,7 +165,7 @@ func (p *Page) found(place chain.Place) *Found {
 }
 
 // runsOver returns the runs that hold the places from low up to but excluding high.
-func (c *catalog) runsOver(low, high chain.Place) (runs []*manifest, err error) {
+func (c *catalog) runsOver(low, high chain.Place) (indexes []*manifest, err error) {
 	if low >= high {
 		return nil, nil
 	}
@@ -173,13 +174,13 @@ func (c *catalog) runsOver(low, high chain.Place) (runs []*manifest, err error) 
 	}
 	for _, run := range c.runs {
 		if from, to := run.places(); from < high && low < to && len(run.parts) > 0 {
-			runs = append(runs, run)
+			indexes = append(indexes, run)
 		}
 	}
-	if len(runs) > maxRuns {
+	if len(indexes) > maxRuns {
 		return nil, errUnmerged
 	}
-	return runs, nil
+	return indexes, nil
 }
 
 // Find looks for a transfer above one height and up to another. It returns nil only if trusted
@@ -188,16 +189,16 @@ func (a *Archive) Find(ctx context.Context, id ledger.Hash, above, through uint6
 	low, high := chain.At(above+1, 0), chain.At(through+1, 0)
 	c := a.catalog.Load()
 	hole := a.firstHole(c, low, high, false)
-	runs, err := c.runsOver(low, high)
+	indexes, err := c.runsOver(low, high)
 	// The oldest runs are the largest, so most transfers are found in the first few. The waves double,
 	// so that an id that is in none costs few round trips.
-	for wave := 1; len(runs) > 0; wave *= 2 {
+	for wave := 1; len(indexes) > 0; wave *= 2 {
 		// Damage in one run must not hide a transfer in another.
-		found, errs := inParallel(min(wave, len(runs)), func(i int) (*Found, error) { return a.findIn(ctx, runs[i], id, low, high) })
+		found, errs := inParallel(min(wave, len(indexes)), func(i int) (*Found, error) { return a.findIn(ctx, indexes[i], id, low, high) })
 		if hit := cmp.Or(found...); hit != nil {
 			return hit, nil
 		}
-		runs, err = runs[len(found):], cmp.Or(err, cmp.Or(errs...))
+		indexes, err = indexes[len(found):], cmp.Or(err, cmp.Or(errs...))
 	}
 	if err == nil && hole != nil {
 		return nil, hole
@@ -206,14 +207,14 @@ func (a *Archive) Find(ctx context.Context, id ledger.Hash, above, through uint6
 }
 
 func (a *Archive) findIn(ctx context.Context, run *manifest, id ledger.Hash, low, high chain.Place) (*Found, error) {
-	candidates, err := a.collect(ctx, run, entry{idKey(id), low}, entry{idKey(id), high}, maxCandidates+1, false)
+	candidates, err := a.collect(ctx, run, runs.Entry{Key: runs.IDKey(id), Place: low}, runs.Entry{Key: runs.IDKey(id), Place: high}, maxCandidates+1, false)
 	for i, candidate := range candidates {
 		if i == maxCandidates {
 			return nil, errors.New("too many transfers share this one's fingerprint; ask for its sender's history")
 		}
-		page, pageErr := a.Page(ctx, candidate.place)
-		if pageErr == nil && page.Transfer(candidate.place.Position()).ID(a.chainID) == id {
-			return page.found(candidate.place), nil
+		page, pageErr := a.Page(ctx, candidate.Place)
+		if pageErr == nil && page.Transfer(candidate.Place.Position()).ID(a.chainID) == id {
+			return page.found(candidate.Place), nil
 		}
 		err = cmp.Or(err, pageErr)
 	}
@@ -223,13 +224,13 @@ func (a *Archive) findIn(ctx context.Context, run *manifest, id ledger.Hash, low
 // scan returns up to limit of a key's places, from low up to but excluding high, in the order asked for. Most
 // accounts have few, so it reads many indexes at once, and takes two round trips however old the archive is.
 func (a *Archive) scan(ctx context.Context, c *catalog, key uint64, low, high chain.Place, backward bool, limit int) (places []chain.Place, err error) {
-	runs, err := c.runsOver(low, high)
+	indexes, err := c.runsOver(low, high)
 	if backward {
-		slices.Reverse(runs)
+		slices.Reverse(indexes)
 	}
-	for wave := range slices.Chunk(runs, readsAtOnce) {
-		lists, errs := inParallel(len(wave), func(i int) ([]entry, error) {
-			return a.collect(ctx, wave[i], entry{key, low}, entry{key, high}, limit-len(places), backward)
+	for wave := range slices.Chunk(indexes, readsAtOnce) {
+		lists, errs := inParallel(len(wave), func(i int) ([]runs.Entry, error) {
+			return a.collect(ctx, wave[i], runs.Entry{Key: key, Place: low}, runs.Entry{Key: key, Place: high}, limit-len(places), backward)
 		})
 		for i, entries := range lists {
 			if errs[i] != nil {
@@ -239,7 +240,7 @@ func (a *Archive) scan(ctx context.Context, c *catalog, key uint64, low, high ch
 				slices.Reverse(entries)
 			}
 			for _, e := range entries {
-				places = append(places, e.place)
+				places = append(places, e.Place)
 				if len(places) == limit {
 					return places, nil
 				}
@@ -267,9 +268,9 @@ func inParallel[T any](n int, read func(i int) (T, error)) ([]T, []error) {
 // Tenures returns up to limit heights in a span whose blocks carry a mandate. Given a producer, it leaves out
 // most of those that are not that producer's. Holes hide none, since they have their heads.
 func (a *Archive) Tenures(ctx context.Context, in chain.Span, producer *ledger.Key, backward bool, limit int) ([]uint64, error) {
-	key := uint64(keyTenure)
+	key := uint64(runs.AnyTenure)
 	if producer != nil {
-		key = tenureKey(*producer)
+		key = runs.TenureKey(*producer)
 	}
 	places, err := a.scan(ctx, a.catalog.Load(), key, chain.At(in.First, 0), chain.At(in.Last+1, 0), backward, limit)
 	heights := make([]uint64, len(places))
@@ -311,7 +312,7 @@ func (a *Archive) History(ctx context.Context, q chain.Query) (found []*Found, r
 			return nil, nil, hole
 		}
 	}
-	places, err := a.scan(ctx, c, accountKey(q.Account, q.Memo), low, high, q.Backward, q.Limit+1)
+	places, err := a.scan(ctx, c, runs.AccountKey(q.Account, q.Memo), low, high, q.Backward, q.Limit+1)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tallyport/quillway/internal/archive/runs"
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/sys/alarm"
 	"github.com/tallyport/quillway/ledger"
@@ -267,18 +268,18 @@ func (s blockSource) offersMore(ctx context.Context, missing blockSet) bool {
 
 // remakePart gathers a merged part's entries from the segments' own indexes. The same bytes come out.
 func (a *Archive) remakePart(ctx context.Context, run *manifest, i int) error {
-	low, high := run.parts[i].first, lastEntry
+	low, high := run.parts[i].First, runs.End
 	if i+1 < len(run.parts) {
-		high = run.parts[i+1].first
+		high = run.parts[i+1].First
 	}
-	lists := make([][]entry, run.count)
+	lists := make([][]runs.Entry, run.count)
 	readers, inner := errgroup.WithContext(ctx)
 	readers.SetLimit(rebuildReads)
 	for n := 0; n < len(lists) && inner.Err() == nil; n++ {
 		readers.Go(func() error {
 			m, err := a.readSegment(inner, run.first+uint64(n), 0)
 			if err == nil {
-				lists[n], err = a.collect(inner, m, low, high, unlimited, false)
+				lists[n], err = a.collect(inner, m, low, high, runs.Unlimited, false)
 				lists[n] = slices.Clone(lists[n]) // without the room for whole pages
 			}
 			return a.suspect(err, segmentItem(run.first+uint64(n)))
@@ -287,11 +288,11 @@ func (a *Archive) remakePart(ctx context.Context, run *manifest, i int) error {
 	if err := errors.Join(readers.Wait(), ctx.Err()); err != nil {
 		return err
 	}
-	entries := mergeSorted(lists)
+	entries := runs.MergeSorted(lists)
 	if len(entries) == 0 {
 		return errOtherIndex
 	}
-	p, err := a.writePart(ctx, run.span, entries)
+	p, err := a.indexes.WritePart(ctx, run.index(), entries)
 	if err == nil && p != run.parts[i] {
 		return errOtherIndex
 	}

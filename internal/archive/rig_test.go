@@ -18,6 +18,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/tallyport/quillway/internal/archive/bucket"
+	"github.com/tallyport/quillway/internal/archive/runs"
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/sys/alarm"
 	"github.com/tallyport/quillway/ledger"
@@ -276,7 +277,7 @@ func (s *story) open(t *testing.T, in bucket.Bucket, key string, edits ...func(*
 		edit(&config)
 	}
 	x.Archive = New(config)
-	x.sizes = sizes{pageEntries: 16, partPages: 32}
+	x.indexes.Sizes = runs.Sizes{PageEntries: 16, PartPages: 32}
 	x.sealer, x.merger, x.repairer = sealer{Archive: x.Archive}, merger{Archive: x.Archive}, repairer{Archive: x.Archive, peers: noPeers{}}
 	x.scrubber, x.namer = scrubber{Archive: x.Archive}, namer{Archive: x.Archive}
 	return x

@@ -109,15 +109,7 @@ func (a *Archive) verify(ctx context.Context, it item) (err error) {
 	case it.part == noPart:
 		_, err = a.readManifest(ctx, it.span, 0)
 	default:
-		err = a.verifyPart(ctx, run.span, run.parts[it.part])
-	}
-	return err
-}
-
-func (a *Archive) verifyPart(ctx context.Context, s span, p part) error {
-	d, err := a.readDirectory(ctx, s, p)
-	if err == nil {
-		_, err = a.readPages(ctx, nil, s, p, d, 0, len(d), lastEntry, lastEntry)
+		err = a.verifyPart(ctx, run, it.part)
 	}
 	return err
 }
@@ -133,8 +125,8 @@ func (a *Archive) verifySegment(ctx context.Context, segment uint64, missing blo
 			return nil, err
 		}
 	}
-	for _, p := range m.parts {
-		if err := a.verifyPart(ctx, m.span, p); err != nil {
+	for part := range m.parts {
+		if err := a.verifyPart(ctx, m, part); err != nil {
 			return nil, err
 		}
 	}

@@ -5,11 +5,11 @@ import (
 	"crypto/sha256"
 	"errors"
 	"runtime"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tallyport/quillway/internal/archive/runs"
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -130,11 +130,7 @@ func (source bodySource) readAhead(ctx context.Context, heads []ledger.Signed) (
 // before it leaves only objects that the next try writes again.
 func (a *Archive) seal(ctx context.Context, heads []ledger.Signed, source bodySource) (_ *manifest, err error) {
 	m := &manifest{span: span{heads[0].Height / SegmentBlocks, 1}, marks: []mark{markOf(heads)}}
-	var transfers int
-	for _, head := range heads {
-		transfers += int(head.Count)
-	}
-	entries, pages, table := make([]entry, 0, 3*transfers+SegmentBlocks), pageWriter{manifest: m}, parquetWriter{archive: a, off: a.config.NoParquet}
+	entries, pages, table := make([][]runs.Entry, len(heads)), pageWriter{manifest: m}, parquetWriter{archive: a, off: a.config.NoParquet}
 	var ahead []*ledger.Block
 	for i := range heads {
 		if len(ahead) == 0 {
@@ -153,7 +149,7 @@ func (a *Archive) seal(ctx context.Context, heads []ledger.Signed, source bodySo
 		for position, t := range block.Transfers {
 			ids[position] = t.ID(a.chainID)
 		}
-		entries = appendEntries(entries, block, ids)
+		entries[i] = runs.EntriesOf(block, ids)
 		pages.add(&heads[i], block)
 		if len(pages.object) >= objectBytes {
 			err = pages.flush(ctx, a)
@@ -166,14 +162,11 @@ func (a *Archive) seal(ctx context.Context, heads []ledger.Signed, source bodySo
 		return nil, err
 	}
 	m.missing = m.missing.bridged(heads)
-	slices.SortFunc(entries, compareEntries)
-	for some := range slices.Chunk(slices.Compact(entries), a.sizes.partPages*a.sizes.pageEntries) {
-		p, err := a.writePart(ctx, m.span, some)
-		if err != nil {
-			return nil, err
-		}
-		m.parts = append(m.parts, p)
+	index := m.index()
+	if err := a.indexes.Write(ctx, &index, runs.MergeSorted(entries)); err != nil {
+		return nil, err
 	}
+	m.parts = index.Parts
 	if err := a.writeManifest(ctx, m); err != nil {
 		return nil, err
 	}

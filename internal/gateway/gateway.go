@@ -12,7 +12,6 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"errors"
 	"log/slog"
 	"net/http"
 	"sync"
@@ -107,7 +106,8 @@ func New(config Config) (*Gateway, error) {
 		return nil, err
 	}
 	if err := g.checkIndex(); err != nil {
-		return nil, errors.Join(err, g.index.Close())
+		g.index.Close()
+		return nil, err
 	}
 	g.announceIndex()
 	g.publish()
@@ -134,7 +134,8 @@ func (g *Gateway) Run(ctx context.Context) error {
 		return nil
 	})
 	group.Go(func() error { return g.keepIndex(ctx) })
-	return errors.Join(group.Wait(), g.index.Close())
+	defer g.index.Close()
+	return group.Wait()
 }
 
 // hasStopped reports whether Run has stopped following the chain.

@@ -131,12 +131,12 @@ func TestAGatewayThatIsBehindDoesNotAnswerBecauseHeadsAreWithheld(t *testing.T) 
 	require.Equal(t, api.CodeCatchingUp, s.get("/v1/status").Code)
 }
 
-// flipBytes damages every file in a folder whose name has a suffix, and reports whether there was one.
-func flipBytes(t *testing.T, disk vfs.FS, dir, suffix string, offset int64) (found bool) {
+// flipBytes damages every file in a folder whose name contains some text, and reports whether there was one.
+func flipBytes(t *testing.T, disk vfs.FS, dir, text string, offset int64) (found bool) {
 	names, err := disk.List(dir)
 	require.NoError(t, err)
 	for _, name := range names {
-		if strings.HasSuffix(name, suffix) {
+		if strings.Contains(name, text) {
 			file, err := disk.OpenReadWrite(disk.PathJoin(dir, name), vfs.WriteCategoryUnspecified)
 			require.NoError(t, err)
 			_, err = file.WriteAt([]byte("damage"), offset)
@@ -170,7 +170,7 @@ func savedSite(t *testing.T) (*site, []ledger.Transfer) {
 		require.NoError(t, x.Add(block, s.ids(block)))
 	}
 	require.NoError(t, x.Flush())
-	require.NoError(t, x.Close())
+	x.Close()
 	return s, transfers
 }
 
@@ -179,7 +179,7 @@ func TestALostOrDamagedIndexIsRebuiltAndNeverMisleads(t *testing.T) {
 	for name, harm := range map[string]func(*testing.T, vfs.FS){
 		"intact":           func(*testing.T, vfs.FS) {},
 		"lost":             func(t *testing.T, disk vfs.FS) { require.NoError(t, disk.RemoveAll("gateway")) },
-		"damaged table":    func(t *testing.T, disk vfs.FS) { require.True(t, flipBytes(t, disk, firstPart, ".sst", 100)) },
+		"damaged table":    func(t *testing.T, disk vfs.FS) { require.True(t, flipBytes(t, disk, firstPart, ".index-", 100)) },
 		"damaged all over": func(t *testing.T, disk vfs.FS) { require.True(t, flipBytes(t, disk, firstPart, "", 10)) },
 		"older chain":      func(t *testing.T, disk vfs.FS) { require.NoError(t, disk.RemoveAll("chain")) },
 	} {

@@ -2,10 +2,10 @@
 // start of a tenure lies. It holds places, never transfers, and all of it can be made again from the
 // chain, so it keeps no write-ahead log.
 //
-// It is cut by height into parts, each a database of its own. So the oldest can be dropped whole,
-// writing does not slow down with age, and damage costs the rebuilding of one part.
+// It is cut by height into parts, each with sorted runs of its own, as the archive's are. So the oldest can be
+// dropped whole, writing does not slow down with age, and damage costs the rebuilding of one part.
 //
-// Keys hold 8-byte fingerprints in place of ids and accounts. A place that the index gives is only
+// Keys hold fingerprints in place of ids and accounts. A place that the index gives is only
 // a candidate, which the caller compares with the transfer that is there; no place is ever missed.
 package index
 
@@ -17,15 +17,14 @@ import (
 	"strconv"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tallyport/quillway/internal/archive/bucket"
+	"github.com/tallyport/quillway/internal/archive/runs"
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/sys/durable"
 	"github.com/tallyport/quillway/ledger"
 )
-
-const cacheBytes = 128 << 20
 
 // ErrNotReached means that the index does not hold the blocks that a question is about: it is
 // behind, being rebuilt, or closed, or it has dropped them.
@@ -33,11 +32,9 @@ var ErrNotReached = errors.New("the index has not reached that block")
 
 // Index may be read by many goroutines, while one calls the methods that change it.
 type Index struct {
-	fs            vfs.FS
-	dir           string
+	disk          *disk
 	log           *slog.Logger
 	partTransfers uint64
-	cache         *pebble.Cache
 	parts         atomic.Pointer[parts]
 }
 
@@ -62,7 +59,8 @@ func Open(fs vfs.FS, dir string, partTransfers uint64, log *slog.Logger) (*Index
 	if err != nil {
 		return nil, err
 	}
-	x := &Index{fs: fs, dir: dir, log: log, partTransfers: partTransfers, cache: pebble.NewCache(cacheBytes)}
+	folder := bucket.Folder{FS: fs, Dir: dir}
+	x := &Index{disk: &disk{folder, runs.NewStore(folder, sizes, cachedDirectories)}, log: log, partTransfers: partTransfers}
 	x.parts.Store(new(parts))
 	for _, name := range names {
 		first, parseErr := strconv.ParseUint(name, 10, 64)
@@ -76,7 +74,8 @@ func Open(fs vfs.FS, dir string, partTransfers uint64, log *slog.Logger) (*Index
 		err = x.Begin(1)
 	}
 	if err != nil {
-		return nil, errors.Join(err, x.Close())
+		x.Close()
+		return nil, err
 	}
 	return x, nil
 }
@@ -94,7 +93,7 @@ func (x *Index) Begin(first uint64) error {
 	} else if old[i].first == first {
 		return nil
 	}
-	p := &part{fs: x.fs, dir: x.fs.PathJoin(x.dir, partName(first)), log: x.log, cache: x.cache, first: first}
+	p := &part{disk: x.disk, folder: partName(first), first: first}
 	if err := p.open(); err != nil {
 		x.log.Warn("part of the index cannot be read; rebuilding it from the chain", "first_height", first, "error", err)
 		if err := p.reset(); err != nil {
@@ -143,11 +142,8 @@ func (x *Index) Add(block *ledger.Block, ids []ledger.Hash) error {
 		if block.Height+1 < parts.end(i) && p.reach.Load().transfers < x.partTransfers {
 			return nil
 		}
-		err := errors.Join(p.flush(), x.Begin(block.Height+1))
-		if i > 0 { // by now it has finished its background work
-			parts[i-1].reopen()
-		}
-		return err
+		p.full.Store(true)
+		return errors.Join(p.flush(), x.Begin(block.Height+1))
 	}
 	return fmt.Errorf("block %d follows no part of the index", block.Height)
 }
@@ -182,7 +178,7 @@ func (x *Index) Mend() error {
 				return err
 			}
 		} else if err := p.failure.Load(); err != nil {
-			return fmt.Errorf("cannot write to %s; free some space or replace the disk, then start again: %w", x.dir, *err)
+			return p.cannotWrite(*err)
 		}
 	}
 	return nil
@@ -210,7 +206,7 @@ func (x *Index) Check(tip uint64, isOurs func(height uint64, hash ledger.Hash) b
 	return x.Mend()
 }
 
-// Flush starts to save what was added. A crash loses the rest.
+// Flush saves what was added.
 func (x *Index) Flush() (err error) {
 	for _, p := range x.list() {
 		err = errors.Join(err, p.flush())
@@ -219,13 +215,8 @@ func (x *Index) Flush() (err error) {
 }
 
 // Close closes the index. What was not flushed is lost, as in a crash.
-func (x *Index) Close() (err error) {
+func (x *Index) Close() {
 	for _, p := range x.list() {
-		err = errors.Join(err, p.close())
+		p.close()
 	}
-	if x.cache != nil {
-		x.cache.Unref()
-		x.cache = nil
-	}
-	return err
 }

@@ -3,8 +3,10 @@ package index
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -19,7 +21,7 @@ const testPartTransfers = 1_000_000
 func open(t testing.TB, disk vfs.FS, dir string) *Index {
 	x, err := Open(disk, dir, testPartTransfers, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, x.Close()) })
+	t.Cleanup(x.Close)
 	return x
 }
 
@@ -55,9 +57,7 @@ func TestAfterAPowerLossTheIndexHoldsAllThatItClaims(t *testing.T) {
 		b, ids := block(height, 100, 10)
 		require.NoError(t, x.Add(b, ids))
 		last = append(last, ids[99])
-		if height == 5 {
-			require.NoError(t, x.list()[0].db.Flush())
-		} else if height%3 == 0 {
+		if height == 5 || height%3 == 0 {
 			require.NoError(t, x.Flush())
 		}
 		after := open(t, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: rand.New(rand.NewPCG(height, 0))}), "index")
@@ -70,13 +70,80 @@ func TestAfterAPowerLossTheIndexHoldsAllThatItClaims(t *testing.T) {
 	require.GreaterOrEqual(t, open(t, disk.CrashClone(vfs.CrashCloneCfg{}), "index").Height(), uint64(5))
 }
 
-func TestAFilterThatMatchesNothingDoesBoundedWork(t *testing.T) {
+func TestAFilterThatMatchesNothingReadsNoOtherEntries(t *testing.T) {
 	x := open(t, vfs.NewMem(), "index")
-	require.NoError(t, x.Add(block(1, maxScanKeys+5, 1)))
+	require.NoError(t, x.Add(block(1, 1000, 1)))
 	places, rest, err := x.History(chain.Query{Memo: []byte("rent"), High: chain.At(2, 0), Limit: 10})
 	require.NoError(t, err)
 	require.Empty(t, places)
-	require.Equal(t, chain.At(1, maxScanKeys), rest.Low)
+	require.Nil(t, rest)
+}
+
+func TestAnswersStayTheSameWhileRunsAreSavedMergedAndLoaded(t *testing.T) {
+	disk, random := vfs.NewMem(), rand.New(rand.NewPCG(1, 0))
+	x, blocks := open(t, disk, "index"), []*ledger.Block{nil}
+	x.partTransfers = 8000
+	for height := uint64(1); height <= 300; height++ {
+		b, ids := block(height, random.IntN(3)*random.IntN(150), 5)
+		require.NoError(t, x.Add(b, ids))
+		blocks = append(blocks, b)
+		if random.IntN(3) == 0 || height%50 == 0 {
+			require.NoError(t, x.Flush())
+		}
+		if height%50 == 0 {
+			x.Close() // perhaps in the middle of a merge
+			x = open(t, disk, "index")
+			x.partTransfers = 8000
+		}
+		q := chain.Query{Low: chain.At(1+random.Uint64N(height), random.IntN(9)), High: chain.At(height+1, 0), Limit: 1 + random.IntN(900), Backward: height%2 == 0}
+		var want []chain.Place
+		for _, b := range blocks[1:] {
+			for i, transfer := range b.Transfers {
+				if place := chain.At(b.Height, i); place >= q.Low && q.Matches(transfer) {
+					want = append(want, place)
+				}
+			}
+		}
+		if q.Backward {
+			slices.Reverse(want)
+		}
+		places, rest, err := x.History(q)
+		require.NoError(t, err)
+		require.Equal(t, want[:min(len(want), q.Limit)], places)
+		require.Equal(t, len(want) > q.Limit, rest != nil)
+
+		for _, place := range places[:min(len(places), 3)] {
+			page, err := x.Page(place)
+			require.NoError(t, err)
+			data := slices.Concat(blocks[place.Height()].Transfers...)
+			require.True(t, page.Matches(data[len(data)-int(page.FromEnd):][:page.Bytes]))
+		}
+	}
+	require.NoError(t, x.Flush())
+	require.Greater(t, len(x.list()), 1)
+	for _, p := range x.list() {
+		p.merger.Wait()
+		require.Less(t, len(p.saved), 12)
+		names, err := disk.List(p.path(""))
+		require.NoError(t, err)
+		require.Len(t, names, 2*len(p.saved)-len(slices.DeleteFunc(slices.Clone(p.saved), func(r *savedRun) bool { return r.entries > 0 })))
+	}
+	require.NoError(t, x.Mend())
+}
+
+func TestADamagedListCostsOnlyTheBlocksFromThereOn(t *testing.T) {
+	disk := vfs.NewMem()
+	x := open(t, disk, "index")
+	for height := uint64(1); height <= 3; height++ {
+		require.NoError(t, errors.Join(x.Add(block(height, 3, 1)), x.Flush()))
+	}
+	x.Close()
+	p := x.list()[0]
+	file, err := disk.OpenReadWrite(p.path(p.saved[1].name()+listSuffix), vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	_, err = file.WriteAt([]byte{1}, 100)
+	require.NoError(t, errors.Join(err, file.Close()))
+	require.Equal(t, []uint64{2}, open(t, disk, "index").Wanted())
 }
 
 // inParts has three parts of two blocks each, and returns an id from each block.

@@ -1,22 +1,24 @@
 package index
 
 import (
+	"context"
 	"errors"
 	"fmt"
-	"log/slog"
-	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/vfs"
-
+	"github.com/tallyport/quillway/internal/archive/runs"
+	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
 
-// A reach says how far a part has indexed. It is saved in the same batch as each block's keys.
+// tailEntries are kept in memory, 32 MB of them, before they are saved as a run.
+const tailEntries = 1 << 21
+
+// A reach says how far a part has indexed.
 type reach struct {
 	height    uint64
 	hash      ledger.Hash // of the block at height; zero for an empty part
@@ -30,170 +32,141 @@ func (r *reach) Code(c *codec.Codec) {
 	c.U64(&r.transfers)
 }
 
-// A part indexes the blocks from one height on, in a database of its own.
+// A part indexes the blocks from one height on: most in runs on the disk, and the newest in memory.
 type part struct {
-	fs    vfs.FS
-	dir   string
-	log   *slog.Logger
-	cache *pebble.Cache
-	first uint64
+	*disk
+	folder string
+	first  uint64
 
-	mu      sync.RWMutex // written only to replace db
-	db      *pebble.DB
+	// mu is held while runs are read, so that none is deleted under a reader.
+	mu          sync.RWMutex
+	closed      bool
+	saved       []*savedRun    // side by side from first, oldest first
+	tail        [][]runs.Entry // for each block after those
+	tailEntries int
+
+	full        atomic.Bool // it will take no more blocks, so its runs may become one
+	mergeMu     sync.Mutex  // guards merging and mergeAgain
+	merging     bool
+	mergeAgain  bool
+	merger      sync.WaitGroup
+	stopMerging context.CancelFunc
+	background  context.Context //nolint:containedctx // it ends with close
+
 	reach   atomic.Pointer[reach]
 	damaged atomic.Bool
 	failure atomic.Pointer[error]
 }
 
-func (p *part) open() (err error) {
+func (p *part) open() error {
+	saved, err := p.load()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.closed, p.saved, p.tail, p.tailEntries = false, saved, nil, 0
+	p.background, p.stopMerging = context.WithCancel(context.Background())
 	p.reach.Store(&reach{height: p.first - 1})
-	p.db, err = pebble.Open(p.dir, p.options())
-	if err != nil {
-		return err
+	if len(saved) > 0 {
+		p.reach.Store(&saved[len(saved)-1].reach)
 	}
-	value, closer, err := p.db.Get([]byte{tagReach})
-	if errors.Is(err, pebble.ErrNotFound) {
-		return p.checkEmpty()
-	} else if err != nil {
-		return err
-	}
-	defer closer.Close()
-	saved := new(reach)
-	if err := codec.Decode(value, saved); err != nil {
-		return err
-	}
-	p.reach.Store(saved)
-	return nil
-}
-
-// checkEmpty refuses keys without a reach: they are of another format, or of an unknown chain.
-func (p *part) checkEmpty() error {
-	iter, err := p.db.NewIter(nil)
-	if err != nil {
-		return err
-	}
-	if iter.First() {
-		err = errors.New("it does not say how far it goes")
-	}
-	return errors.Join(err, iter.Close())
-}
-
-// options suit a stream of small random keys that is seldom read. Fingerprints do not compress.
-func (p *part) options() *pebble.Options {
-	o := &pebble.Options{
-		FS: p.fs, Logger: logger{p.log}, DisableWAL: true, FormatMajorVersion: pebble.FormatTableFormatV6,
-		Cache: p.cache, MemTableSize: 32 << 20, MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold: 8, L0StopWritesThreshold: 64, LBaseMaxBytes: 512 << 20,
-		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
-		EventListener: &pebble.EventListener{
-			DataCorruption:  func(pebble.DataCorruptionInfo) { p.damaged.Store(true) },
-			BackgroundError: p.backgroundError,
-		},
-	}
-	o.TargetFileSizes[0] = 16 << 20
-	for i := range o.Levels {
-		o.Levels[i].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
-	}
-	return o
-}
-
-func (p *part) backgroundError(err error) {
-	if pebble.IsCorruptionError(err) || errors.Is(err, os.ErrNotExist) {
-		p.damaged.Store(true)
-		return
-	}
-	p.failure.CompareAndSwap(nil, &err)
+	return err
 }
 
 func (p *part) height() uint64 { return p.reach.Load().height }
 
-// reset empties the part.
-func (p *part) reset() error {
+// add indexes the block after the part's reach, given the ids of its transfers.
+func (p *part) add(block *ledger.Block, ids []ledger.Hash) error {
+	entries := appendPageEntries(runs.EntriesOf(block, ids), block)
 	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.db != nil {
-		_ = p.db.Close() // whatever it could not save is about to be deleted
-		p.db = nil
-	}
-	if err := p.fs.RemoveAll(p.dir); err != nil {
-		return fmt.Errorf("emptying the index: %w", err)
-	}
-	p.damaged.Store(false)
-	p.failure.Store(nil)
-	return p.open()
-}
-
-// reopen frees the memory that the part took for writing.
-func (p *part) reopen() {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.db == nil {
-		return
-	}
-	if errors.Join(p.db.Flush(), p.db.Close(), p.open()) != nil {
-		p.damaged.Store(true)
-	}
-}
-
-// flush starts to save what was added. A crash loses the rest, and the reach with it.
-func (p *part) flush() error {
-	if p.db == nil { // it is damaged
-		return nil
-	}
-	_, err := p.db.AsyncFlush()
-	return err
-}
-
-// close loses what was not flushed, as a crash does.
-func (p *part) close() error {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	db := p.db
-	if db == nil {
-		return nil
-	}
-	p.db = nil
-	return db.Close()
-}
-
-func (p *part) remove() error {
-	_ = p.close() // whatever it could not save is about to be deleted
-	return p.fs.RemoveAll(p.dir)
-}
-
-// read shows visit the keys from low up to but excluding high, until it returns false. It fails
-// unless the part holds every block up to through.
-func (p *part) read(through uint64, low, high []byte, backward bool, visit func(key, value []byte) bool) error {
-	p.mu.RLock()
-	defer p.mu.RUnlock()
-	if p.db == nil || p.damaged.Load() || p.height() < through {
-		return ErrNotReached
-	}
-	iter, err := p.db.NewIter(&pebble.IterOptions{LowerBound: low, UpperBound: high})
-	if err == nil {
-		first, next := iter.First, iter.Next
-		if backward {
-			first, next = iter.Last, iter.Prev
-		}
-		for more := first(); more && visit(iter.Key(), iter.Value()); {
-			more = next()
-		}
-		err = iter.Close()
-	}
-	if err != nil {
-		p.damaged.Store(true)
-		return fmt.Errorf("%w: it is damaged: %w", ErrNotReached, err)
+	p.tail, p.tailEntries = append(p.tail, entries), p.tailEntries+len(entries)
+	p.reach.Store(&reach{height: block.Height, hash: block.Hash(), transfers: p.reach.Load().transfers + uint64(len(ids))})
+	p.mu.Unlock()
+	if p.tailEntries >= tailEntries {
+		return p.flush()
 	}
 	return nil
 }
 
-type logger struct{ *slog.Logger }
+// flush saves the blocks that are in memory as a run. Until then a crash loses them, and the reach with them.
+func (p *part) flush() error {
+	if len(p.tail) > 0 {
+		run := p.newRun(p.height()+1-uint64(len(p.tail)), *p.reach.Load(), uint64(p.tailEntries))
+		if err := p.store.Write(p.background, &run.Run, runs.MergeSorted(p.tail)); err != nil {
+			return p.cannotWrite(err)
+		}
+		if err := p.save(run); err != nil {
+			return p.cannotWrite(err)
+		}
+		p.mu.Lock()
+		p.saved, p.tail, p.tailEntries = append(p.saved, run), nil, 0
+		p.mu.Unlock()
+	}
+	p.wakeMerger()
+	return nil
+}
 
-func (l logger) Infof(format string, args ...any)  { l.Debug(fmt.Sprintf(format, args...)) }
-func (l logger) Errorf(format string, args ...any) { l.Warn(fmt.Sprintf(format, args...)) }
+// close loses what was not flushed, as a crash does.
+func (p *part) close() {
+	p.stopMerging()
+	p.merger.Wait()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.closed = true
+}
 
-// Fatalf must not return. Pebble calls it when it cannot write its list of files.
-func (l logger) Fatalf(format string, args ...any) {
-	l.Error("cannot write the index; free some space or replace the disk, then start again", "error", fmt.Sprintf(format, args...))
-	os.Exit(1)
+func (p *part) remove() error {
+	p.close()
+	return p.FS.RemoveAll(p.path(""))
+}
+
+// reset empties the part.
+func (p *part) reset() error {
+	if err := p.remove(); err != nil {
+		return fmt.Errorf("emptying the index: %w", err)
+	}
+	err := p.open()
+	p.full.Store(false)
+	p.damaged.Store(false)
+	p.failure.Store(nil)
+	return err
+}
+
+// collect appends, until there are limit, some blocks' entries from low up to but excluding high, in the order
+// asked for. It fails unless the part holds all those blocks.
+func (p *part) collect(entries []runs.Entry, blocks chain.Span, low, high runs.Entry, limit int, backward bool) ([]runs.Entry, error) {
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	if p.closed || p.damaged.Load() || p.height() < blocks.Last {
+		return entries, ErrNotReached
+	}
+	// The sources are the saved runs, and then the blocks in memory that were asked about.
+	tailFirst := p.height() + 1 - uint64(len(p.tail))
+	tail := p.tail[max(blocks.First, tailFirst)-tailFirst : max(blocks.Last+1, tailFirst)-tailFirst]
+	for n, sources := 0, len(p.saved)+len(tail); n < sources && len(entries) < limit; n++ {
+		var found []runs.Entry
+		if i := nth(n, sources, backward); i >= len(p.saved) {
+			found = between(tail[i-len(p.saved)], low, high)
+		} else if run := p.saved[i]; run.First <= blocks.Last && blocks.First <= run.Last {
+			var err error
+			found, err = p.store.Collect(context.Background(), run.Run, low, high, limit-len(entries), backward)
+			if err != nil && !errors.Is(err, syscall.EMFILE) && !errors.Is(err, syscall.ENFILE) { // a flood of connections must not cost a part
+				p.damaged.Store(true)
+			}
+			if err != nil {
+				return entries, errors.Join(ErrNotReached, err)
+			}
+		}
+		for i := range min(len(found), limit-len(entries)) {
+			entries = append(entries, found[nth(i, len(found), backward)])
+		}
+	}
+	return entries, nil
+}
+
+func between(sorted []runs.Entry, low, high runs.Entry) []runs.Entry {
+	from, _ := slices.BinarySearchFunc(sorted, low, runs.Compare)
+	if from == len(sorted) || runs.Compare(sorted[from], high) >= 0 {
+		return nil
+	}
+	count, _ := slices.BinarySearchFunc(sorted[from:], high, runs.Compare)
+	return sorted[from : from+count]
 }

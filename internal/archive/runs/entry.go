@@ -1,0 +1,140 @@
+// Package runs is the one kind of index that says where transfers lie: sorted runs of entries, which are written
+// once and merged. A gateway keeps them on its disk for the newest blocks, and in its archive for all.
+//
+// It owns the format, and checks every read against the hashes in a Run. Its callers decide where runs are kept,
+// which to merge, and why to believe a Run.
+package runs
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"math/bits"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
+)
+
+// An Entry says that the transfer at a place may be one that a key stands for. Keys are fingerprints, so
+// the caller compares; no place is ever missed.
+type Entry struct {
+	Key   uint64
+	Place chain.Place
+}
+
+// End is above every entry.
+var End = Entry{math.MaxUint64, math.MaxUint64}
+
+func (e Entry) less(other Entry) bool {
+	return e.Key < other.Key || e.Key == other.Key && e.Place < other.Place
+}
+
+// Compare orders entries by key, and then by place.
+func Compare(a, b Entry) int {
+	if a.Key != b.Key {
+		return cmp.Compare(a.Key, b.Key)
+	}
+	return cmp.Compare(a.Place, b.Place)
+}
+
+// Code implements codec.Value.
+func (e *Entry) Code(c *codec.Codec) {
+	c.U64(&e.Key)
+	c.U64((*uint64)(&e.Place))
+}
+
+// A key is a kind and a fingerprint. After a year at 5,000 transfers a second, one look-up in 1,800
+// meets another transfer with the same fingerprint.
+const (
+	fingerprintBits = 48
+
+	kindID      = 0 << fingerprintBits
+	kindAccount = 1 << fingerprintBits
+	kindMemo    = 2 << fingerprintBits // an account and a memo together
+	// AnyTenure is the key of the first place of each block that carries a mandate.
+	AnyTenure  = 3 << fingerprintBits
+	kindTenure = 4 << fingerprintBits // the same, by the block's producer
+	kindsEnd   = 5 << fingerprintBits
+)
+
+// IDKey is for the transfer with an id.
+func IDKey(id ledger.Hash) uint64 {
+	return kindID | binary.BigEndian.Uint64(id[:])>>(64-fingerprintBits)
+}
+
+// AccountKey is for all of an account's transfers, or those with a memo if that is not empty.
+func AccountKey(account ledger.Key, memo []byte) uint64 {
+	if len(memo) == 0 {
+		return kindAccount | xxhash.Sum64(account[:])>>(64-fingerprintBits)
+	}
+	both := append(append(make([]byte, 0, len(account)+ledger.MaxMemoBytes), account[:]...), memo...)
+	return kindMemo | xxhash.Sum64(both)>>(64-fingerprintBits)
+}
+
+// TenureKey is for the blocks that begin a producer's tenures.
+func TenureKey(producer ledger.Key) uint64 {
+	return kindTenure | xxhash.Sum64(producer[:])>>(64-fingerprintBits)
+}
+
+// EntriesOf returns a block's entries in order, given the ids of its transfers.
+func EntriesOf(b *ledger.Block, ids []ledger.Hash) []Entry {
+	entries := make([]Entry, 0, 3*len(ids)+len(ids)/4+2)
+	if b.Mandate != nil {
+		entries = append(entries, Entry{AnyTenure, chain.At(b.Height, 0)}, Entry{TenureKey(b.Producer), chain.At(b.Height, 0)})
+	}
+	for i, t := range b.Transfers {
+		place := chain.At(b.Height, i)
+		entries = append(entries, Entry{IDKey(ids[i]), place}, Entry{AccountKey(t.From(), nil), place}, Entry{AccountKey(t.To(), nil), place})
+		if memo := t.Memo(); len(memo) > 0 {
+			entries = append(entries, Entry{AccountKey(t.From(), memo), place}, Entry{AccountKey(t.To(), memo), place})
+		}
+	}
+	return slices.Compact(sorted(entries))
+}
+
+// sorted deals entries into small piles by their keys' first bits, and then sorts each pile. Fingerprints are
+// spread evenly, so that is much quicker than one sort, and keys that were chosen to collide make it no slower.
+func sorted(entries []Entry) []Entry {
+	shift := fingerprintBits - bits.Len(uint(len(entries)/8))
+	starts := make([]int32, kindsEnd>>shift+1)
+	for _, e := range entries {
+		starts[e.Key>>shift+1]++
+	}
+	for pile := 1; pile < len(starts); pile++ {
+		starts[pile] += starts[pile-1]
+	}
+	dealt := make([]Entry, len(entries), cap(entries))
+	for _, e := range entries {
+		dealt[starts[e.Key>>shift]] = e
+		starts[e.Key>>shift]++
+	}
+	var start int32
+	for _, end := range starts { // each has moved up to the end of its pile
+		if end-start > 1 {
+			slices.SortFunc(dealt[start:end], Compare)
+		}
+		start = end
+	}
+	return dealt
+}
+
+// MergeSorted returns the entries of sorted lists, of which there is at least one, in order.
+func MergeSorted(lists [][]Entry) []Entry {
+	if len(lists) == 1 {
+		return lists[0]
+	}
+	left, right := MergeSorted(lists[:len(lists)/2]), MergeSorted(lists[len(lists)/2:])
+	merged := make([]Entry, 0, len(left)+len(right))
+	for len(left) > 0 && len(right) > 0 {
+		if right[0].less(left[0]) {
+			merged, right = append(merged, right[0]), right[1:]
+		} else {
+			merged, left = append(merged, left[0]), left[1:]
+		}
+	}
+	return append(append(merged, left...), right...)
+}
