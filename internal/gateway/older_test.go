@@ -28,18 +28,19 @@ import (
 // A moodyBucket is 30 ms away. It can hang, or fail.
 type moodyBucket struct {
 	bucket.Bucket
-	hangs, fails   atomic.Bool
-	hanging, reads atomic.Int64
+	hangs, fails atomic.Bool
+	hanging      atomic.Int64 // requests' reads
 }
 
+// backgroundKey marks the context of the archive's own tasks.
+type backgroundKey struct{}
+
 func (b *moodyBucket) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
-	if name == "name" { // which the archive keeps reading, for no request
-		return b.Bucket.Get(ctx, name, offset, length)
-	}
-	b.reads.Add(1)
 	time.Sleep(30 * time.Millisecond)
 	if b.hangs.Load() {
-		b.hanging.Add(1)
+		if ctx.Value(backgroundKey{}) == nil {
+			b.hanging.Add(1)
+		}
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
@@ -87,7 +88,9 @@ func windowed(t *testing.T, edits ...func(*archive.Config)) (s *site, in *moodyB
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	running.Go(func() { assert.NoError(t, s.blocks.Run(ctx)) })
-	running.Go(func() { assert.NoError(t, s.parts.archive.Run(ctx, emptyPeers{})) })
+	running.Go(func() {
+		assert.NoError(t, s.parts.archive.Run(context.WithValue(ctx, backgroundKey{}, true), emptyPeers{}))
+	})
 	t.Cleanup(func() {
 		cancel()
 		running.Wait()
