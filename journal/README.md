@@ -47,6 +47,7 @@ The last section says what became of [the losing designs](#the-losing-designs).
 | [Prices](prices.md) | A reserve and a fee that nobody receives; a rise rejects nothing, and a replacement is the same payment. |
 | [The block log](block-log.md) | Segments with no index on disk, and snapshots scheduled by count of transfers. |
 | [The archive](archive.md) | Signed segments in any bucket, indexes merged by fours, and signers that wait for gateways. |
+| [Holes in history](holes.md) | A segment is written with whatever there is of it, and gateways vouch only for what they have read back. |
 | [Smaller snapshots](smaller-snapshots.md) | Keys that are written once, over snapshots that are five times rarer. |
 | [Catching up](catching-up.md) | Heads first, and one routine that asks another peer as soon as one is overdue. |
 | [Fetching a block](fetching.md) | Runs that are checked alone, one fixed wait, and peers drawn by weight; and what the table of bounds found. |
@@ -54,7 +55,7 @@ The last section says what became of [the losing designs](#the-losing-designs).
 
 | Serving people | Chosen |
 |---|---|
-| [The gateway's index](gateway-index.md) | Pebble with no log, off the path of a confirmation. |
+| [The gateway's index](gateway-index.md) | Off the path of a confirmation. Pebble at first; then the archive's sorted runs, at an eighth of the cost. |
 | [Waiting requests](gateway-waits.md) | Waiters have no goroutine, look for their own transfers, and are woken in order at a pace. |
 | [Overload](gateway-overload.md) | Requests are let in while the scheduler keeps up, and refused before they have a goroutine. |
 | [Sharing a gateway](sharing-a-gateway.md) | Charge clients for time and memory as they take it, and have the largest give way. It replaces the admission of the two above. |

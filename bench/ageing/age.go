@@ -68,6 +68,11 @@ var (
 	sampler       = ledger.KeyOf(samplerSecret)
 )
 
+// The shop gets one in shopEvery of those and nothing else, so a client can check all of its statement.
+var shop = ledger.Key{'s', 'h', 'o', 'p'}
+
+const shopEvery = 50
+
 // invent makes a stage's transfers. Half come from a thousand bulk senders, of whom the first are far the
 // busiest, and a tenth have a memo. Their signatures are random bytes, which take the same room as real
 // ones; nothing that is measured checks them.
@@ -93,7 +98,11 @@ func (s *site) invent(blocks chan<- []ledger.Transfer) {
 		for i := range transfers {
 			from, to := 1+random.Uint64N(*accountCount-1), 1+random.Uint64N(*accountCount-1)
 			if i == sample {
-				transfers[i] = ledger.Payment{To: keys[to], Amount: 1, Nonce: nonces[0]}.Sign(s.genesis.ChainID(), samplerSecret)
+				payment := ledger.Payment{To: keys[to], Amount: 1, Nonce: nonces[0]}
+				if nonces[0]%shopEvery == 0 {
+					payment.To = shop
+				}
+				transfers[i] = payment.Sign(s.genesis.ChainID(), samplerSecret)
 				nonces[0]++
 				continue
 			}

@@ -61,7 +61,7 @@ type row struct {
 	// With crowdClients asking at once, each from an address of its own, for an ordinary account's newest transfers.
 	HistoriesPerSecond float64 `json:"histories_per_second"`
 	CrowdP99Ms         float64 `json:"crowd_p99_ms"`
-	// The slowest of some ordinary accounts' statements since the genesis, by the Go client.
+	// The slowest of a shop's statements since the genesis, by the Go client.
 	StatementMs        float64 `json:"statement_ms"`
 	StatementMovements int     `json:"statement_movements"`
 }

@@ -25,7 +25,7 @@ import (
 )
 
 // requests of each kind are made one after the other, over HTTP, and every answer is checked.
-const requests = 200
+const requests = 100
 
 func (s *site) measure(ctx context.Context, began time.Time, r *row) error {
 	data, err := os.ReadFile(path("samples"))
@@ -77,9 +77,11 @@ func (s *site) measure(ctx context.Context, began time.Time, r *row) error {
 // ordinaryAccount returns one that is no bulk sender.
 func ordinaryAccount() ledger.Key { return ledger.IdleAccount(1001 + rand.Uint64N(*accountCount-1001)) }
 
-// askStatements has the client check each statement against the account's proven balance and nonce.
+// askStatements has the client prove that each is complete.
 func (s *site) askStatements(ctx context.Context, r *row) error {
-	const statements = 20
+	const statements = 5
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Minute)
+	defer cancel()
 	c, err := client.New(client.Config{Gateways: []string{s.url}, Genesis: s.genesis})
 	if err != nil {
 		return err
@@ -87,9 +89,11 @@ func (s *site) askStatements(ctx context.Context, r *row) error {
 	for range statements {
 		s.archive.Forget()
 		asked := time.Now()
-		books, err := c.Statement(ctx, ordinaryAccount(), client.Period{})
+		books, err := c.Statement(ctx, shop, client.Period{})
 		if err != nil {
 			return err
+		} else if !books.Complete {
+			return errors.New("the shop's statement is not complete")
 		}
 		if took := millisSince(asked); took > r.StatementMs {
 			r.StatementMs, r.StatementMovements = took, len(books.Movements)

@@ -163,7 +163,7 @@ func (a *Archive) seal(ctx context.Context, heads []ledger.Signed, source bodySo
 	}
 	m.missing = m.missing.bridged(heads)
 	index := m.index()
-	if err := a.indexes.Write(ctx, &index, runs.MergeSorted(entries)); err != nil {
+	if err := a.indexes.Write(ctx, &index, entries...); err != nil {
 		return nil, err
 	}
 	m.parts = index.Parts

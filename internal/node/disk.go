@@ -20,7 +20,7 @@ const (
 	// untakenBlocks is more than gateways need to archive a block once it is final.
 	untakenBlocks = 1024
 	// What a transfer takes, besides its bytes, in a gateway's index and in its archive.
-	indexBytesPerTransfer   = 64
+	indexBytesPerTransfer   = 24
 	archiveBytesPerTransfer = 96
 
 	diskCheckInterval   = 10 * time.Second

@@ -138,3 +138,13 @@ func MergeSorted(lists [][]Entry) []Entry {
 	}
 	return append(append(merged, left...), right...)
 }
+
+// Between returns the entries of a sorted list from low up to but excluding high.
+func Between(sorted []Entry, low, high Entry) []Entry {
+	from, _ := slices.BinarySearchFunc(sorted, low, Compare)
+	if from == len(sorted) || Compare(sorted[from], high) >= 0 {
+		return nil
+	}
+	count, _ := slices.BinarySearchFunc(sorted[from:], high, Compare)
+	return sorted[from : from+count]
+}

@@ -42,7 +42,7 @@ func TestMergedRunsGiveWhatASortedListWould(t *testing.T) {
 			entries = append(entries, Entry{key, chain.At(inputs[i].First+random.Uint64N(10), n)})
 		}
 		all = append(all, entries...)
-		require.NoError(t, s.Write(t.Context(), &inputs[i], sorted(entries)))
+		require.NoError(t, s.Write(t.Context(), &inputs[i], sorted(entries[:len(entries)/3]), nil, sorted(entries[len(entries)/3:])))
 	}
 	slices.SortFunc(all, Compare)
 	merged := Merge{Run: Run{Prefix: "merged"}}

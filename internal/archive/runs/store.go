@@ -50,14 +50,34 @@ func NewStore(objects Objects, sizes Sizes, cachedDirectories int) *Store {
 // Forget empties the cache.
 func (s *Store) Forget() { s.directories.Purge() }
 
-// Write stores sorted entries, which are above any that the run has, as its next parts.
-func (s *Store) Write(ctx context.Context, run *Run, entries []Entry) error {
-	for some := range slices.Chunk(entries, s.PartPages*s.PageEntries) {
-		p, err := s.WritePart(ctx, *run, some)
-		if err != nil {
-			return err
+// Write stores the entries of sorted lists as a run's parts. It merges about a part's worth at a time, so it needs
+// little memory besides the lists.
+func (s *Store) Write(ctx context.Context, run *Run, lists ...[]Entry) error {
+	var samples []Entry
+	for _, list := range lists {
+		for i := s.PageEntries; i < len(list); i += s.PageEntries {
+			samples = append(samples, list[i])
 		}
-		run.Parts = append(run.Parts, p)
+	}
+	slices.SortFunc(samples, Compare)
+	var merged []Entry // and not yet written
+	for low, partEntries := (Entry{}), s.PartPages*s.PageEntries; low != End; {
+		high := End
+		if len(samples) > s.PartPages {
+			high, samples = samples[s.PartPages], samples[s.PartPages:]
+		}
+		pieces := [][]Entry{merged}
+		for _, list := range lists {
+			pieces = append(pieces, Between(list, low, high))
+		}
+		for merged, low = MergeSorted(pieces), high; len(merged) >= partEntries || low == End && len(merged) > 0; {
+			count := min(len(merged), partEntries)
+			p, err := s.WritePart(ctx, *run, merged[:count])
+			if err != nil {
+				return err
+			}
+			run.Parts, merged = append(run.Parts, p), merged[count:]
+		}
 	}
 	return nil
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -90,7 +89,7 @@ func (p *part) add(block *ledger.Block, ids []ledger.Hash) error {
 func (p *part) flush() error {
 	if len(p.tail) > 0 {
 		run := p.newRun(p.height()+1-uint64(len(p.tail)), *p.reach.Load(), uint64(p.tailEntries))
-		if err := p.store.Write(p.background, &run.Run, runs.MergeSorted(p.tail)); err != nil {
+		if err := p.store.Write(p.background, &run.Run, p.tail...); err != nil {
 			return p.cannotWrite(err)
 		}
 		if err := p.save(run); err != nil {
@@ -144,7 +143,7 @@ func (p *part) collect(entries []runs.Entry, blocks chain.Span, low, high runs.E
 	for n, sources := 0, len(p.saved)+len(tail); n < sources && len(entries) < limit; n++ {
 		var found []runs.Entry
 		if i := nth(n, sources, backward); i >= len(p.saved) {
-			found = between(tail[i-len(p.saved)], low, high)
+			found = runs.Between(tail[i-len(p.saved)], low, high)
 		} else if run := p.saved[i]; run.First <= blocks.Last && blocks.First <= run.Last {
 			var err error
 			found, err = p.store.Collect(context.Background(), run.Run, low, high, limit-len(entries), backward)
@@ -160,13 +159,4 @@ func (p *part) collect(entries []runs.Entry, blocks chain.Span, low, high runs.E
 		}
 	}
 	return entries, nil
-}
-
-func between(sorted []runs.Entry, low, high runs.Entry) []runs.Entry {
-	from, _ := slices.BinarySearchFunc(sorted, low, runs.Compare)
-	if from == len(sorted) || runs.Compare(sorted[from], high) >= 0 {
-		return nil
-	}
-	count, _ := slices.BinarySearchFunc(sorted[from:], high, runs.Compare)
-	return sorted[from : from+count]
 }

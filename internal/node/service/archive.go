@@ -17,7 +17,7 @@ import (
 // ArchiveConfig says where a gateway keeps history.
 type ArchiveConfig struct {
 	Bucket  string       `toml:"bucket,omitempty" comment:"A folder, or s3://BUCKET/PREFIX?endpoint=URL&region=NAME. The default is the folder archive inside data."`
-	Window  string       `toml:"window,omitempty" comment:"How much of the newest blocks also stays in data; 32GiB unless set. Their index takes a third as much again."`
+	Window  string       `toml:"window,omitempty" comment:"How much of the newest blocks also stays in data; 32GiB unless set. Their index takes an eighth as much again."`
 	Trust   []ledger.Key `toml:"trust,omitempty" comment:"Whose manifests count, besides this gateway's own. The default is every gateway that the settings have ever listed."`
 	Lost    []string     `toml:"lost,omitempty" comment:"Blocks whose transfers nobody has, such as \"256-511\". That ends their alarm and tells clients. It deletes nothing, and a copy that turns up is still taken."`
 	Parquet *bool        `toml:"parquet,omitempty" comment:"false leaves out the copy of the transfers that SQL engines read."`
