@@ -40,7 +40,7 @@ one, while [the archive](archive.md) answers for what it has of those blocks.
 had an index of its own, of sorted runs. So we built the gateway's from those too, in `internal/archive/runs`, and measured both.
 
 `BenchmarkPart` fills one part of the default window, 24 million transfers, and counts all processor time until the background is quiet. The table has medians of three
-runs on an idle machine with `GOMAXPROCS=4`, and the range for the first row. Pebble is PEBBLE_COMMIT, and sorted runs are RUNS_COMMIT.
+runs on an idle machine with `GOMAXPROCS=4`, and the range for the first row. Pebble is 3690a95, and sorted runs are 734672d.
 
 | | Pebble, blocks of 10,000 | Runs | Pebble, blocks of 400,000 | Runs |
 |---|---|---|---|---|
