@@ -35,7 +35,7 @@ func TestAClientNeedsAGenesisAndAGateway(t *testing.T) {
 func TestAGatewayOfAnotherChainIsNotBelieved(t *testing.T) {
 	onPaper(t, func(r *rig) {
 		chainID := r.Genesis.ChainID()
-		other := r.saying(map[string]any{"/genesis": ledgertest.NewSigners(1, 2).Genesis(), "/status": api.Status{ChainID: "other"}})
+		other := r.saying(map[string]any{"/genesis": clienttest.New(ledgertest.NewSigners(0, 2)).Genesis, "/status": api.Status{ChainID: "other"}})
 		require.Equal(r, chainID, must(r.config(other, r.honest).FetchGenesis(r.minute(), chainID)).ChainID())
 		require.Equal(r, chainID.String(), must(r.connect(other, r.honest).Status(r.minute())).ChainID)
 	})

@@ -194,3 +194,39 @@ func TestAStatementEndsAtItsProvenBalance(t *testing.T) {
 		require.Equal(r, []uint64{clienttest.Opening, clienttest.Opening + 5}, []uint64{s.Opening, s.Closing})
 	})
 }
+
+func TestFeesAreEarnedOnceAndOnlyByTheProducerOfTheirBlock(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		r.SetPrices(2, 0)
+		producer := must(r.connect(r.honest).Account(r.minute(), shop)).Proof.Header.Producer
+		r.Seal(r.sign(0, ledger.Payment{To: producer, Amount: 100, Fee: 2}))
+		time.Sleep(time.Hour)
+		period := client.Period{Since: time.Now()}
+		r.Seal(r.sign(0, ledger.Payment{To: shop, Amount: 1, Fee: 9, Nonce: 1}), r.sign(0, ledger.Payment{To: producer, Amount: 7, Fee: 2, Nonce: 2}))
+		earned := func(account ledger.Key, g *clienttest.Gateway) (fees []uint64) {
+			for _, m := range must(r.connect(g, r.honest).Statement(r.minute(), account, period)).Movements {
+				if m.Kind == client.FeesEarned {
+					fees = append(fees, m.In)
+				}
+			}
+			return fees
+		}
+		claiming := func(account ledger.Key) *clienttest.Gateway {
+			all := api.Tenure{Producer: account.String(), FirstHeight: 1, LastHeight: 3}
+			return r.saying(map[string]any{"/tenures": api.Tenures{Tenures: []api.Tenure{all, all}}})
+		}
+		require.Empty(r, earned(shop, claiming(shop)))
+		r.Seal(r.sign(1, ledger.Payment{To: dev(2), Amount: 1, Fee: 2}))
+		repeating := r.Gateway(func(_ http.ResponseWriter, request *http.Request, _ http.Handler) bool {
+			request.URL.Path = strings.Replace(request.URL.Path, "/blocks/4", "/blocks/3", 1)
+			return false
+		})
+		endless := r.Gateway(clienttest.Editing("/tenures", func(page *api.Tenures) {
+			time.Sleep(time.Second)
+			*page = api.Tenures{Next: 99}
+		}))
+		for _, g := range []*clienttest.Gateway{r.honest, claiming(producer), repeating, endless} {
+			require.Equal(r, []uint64{7}, earned(producer, g))
+		}
+	})
+}

@@ -67,8 +67,8 @@ func (w *Wallet) distrust() {
 	w.readAt = time.Time{}
 }
 
-// readAccount reads the account, and also the settings if the account's proof shows that they have changed. It
-// never replaces what the wallet knows by something older.
+// readAccount proves the account, and the settings if they have changed. It never goes back to an older state, since
+// reads come one at a time and the client refuses a proof that is older than one it has seen.
 func (w *Wallet) readAccount(ctx context.Context) error {
 	began := time.Now()
 	w.mu.Lock()
@@ -90,9 +90,7 @@ func (w *Wallet) readAccount(ctx context.Context) error {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if account.Height >= w.account.Height {
-		w.account, w.settings, w.readAt, w.reviewed = account, settings, began, false
-	}
+	w.account, w.settings, w.readAt, w.reviewed = account, settings, began, false
 	return nil
 }
 

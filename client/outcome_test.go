@@ -88,7 +88,6 @@ func TestAGatewaysWordDecidesNothing(t *testing.T) {
 		}{
 			"no proof":                     {open, map[string]any{"/batch": results(api.Result{Status: api.Final, Height: height})}},
 			"another's receipt":            {open, map[string]any{"/batch": results(api.Result{Status: api.Final, Height: height}), "/receipt": receipt}},
-			"too few results":              {open, map[string]any{"/batch": results()}},
 			"an unused nonce":              {open, map[string]any{"/batch": results(api.Result{Code: api.CodeNonceUsed})}},
 			"not yet expired":              {lastChance, map[string]any{"/batch": results(api.Result{Code: api.CodeExpired})}},
 			"a rival that is in no block":  {paid, map[string]any{"/batch": results(api.Result{Status: api.Rejected}), "/transfers": api.History{Transfers: []api.Transfer{entry(rival, height)}}}},
@@ -97,6 +96,8 @@ func TestAGatewaysWordDecidesNothing(t *testing.T) {
 		} {
 			require.Equal(r, client.Pending, r.submit(r.connect(r.saying(c.lies)), c.transfer).Status, name)
 		}
+		short := r.saying(map[string]any{"/batch": results(api.Result{Status: api.Pending})})
+		require.Contains(r, must(r.connect(short).Submit(r.minute(), []ledger.Transfer{open, rival}, client.Options{}))[0].Reason, "1 results for 2")
 	})
 }
 

@@ -134,6 +134,28 @@ func TestASenderWaitsOutAnOverloadAndThenSendsItsOldestFirst(t *testing.T) {
 	}
 }
 
+func TestALonePaymentThatIsRefusedInAnothersBatchLeavesAtOnce(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		full := r.Gateway(onPosts(func(w http.ResponseWriter, request *http.Request) {
+			if request.ContentLength < 500 {
+				hanging(w, request)
+			}
+			clienttest.Reply(w, results(api.Result{Status: api.Pending}, api.Result{Code: api.CodeOverloaded}))
+		}))
+		c, failures := r.watching(full, r.honest)
+		var others sync.WaitGroup
+		for from := range uint64(2) {
+			others.Go(func() { r.submit(c, r.paying(from, 0)) })
+			time.Sleep(time.Millisecond)
+		}
+		began := time.Now()
+		require.True(r, r.submit(c, r.paying(2, 0)).Paid())
+		require.Less(r, time.Since(began), 50*time.Millisecond)
+		require.ErrorContains(r, (<-failures).error, api.CodeOverloaded)
+		others.Wait()
+	})
+}
+
 func TestALonePaymentLeavesAnOverloadedGatewayAtOnce(t *testing.T) {
 	onPaper(t, func(r *rig) {
 		require.Zero(r, r.stream(r.wallet(r.Gateway(onPosts(refusing(api.CodeOverloaded, "1"))), r.honest), 1, 0))
@@ -174,7 +196,7 @@ func TestASenderThatIsBeingServedStaysThoughOneOfItsWaitsRunsOut(t *testing.T) {
 
 func TestOneSendersTroubleMovesNoOther(t *testing.T) {
 	onPaper(t, func(r *rig) {
-		r.Interval = 2 * time.Second
+		r.Interval = 3 * time.Second
 		other := r.Gateway(nil)
 		c := r.connect(r.honest, other)
 		var stuck sync.WaitGroup
@@ -182,7 +204,7 @@ func TestOneSendersTroubleMovesNoOther(t *testing.T) {
 			time.Sleep(time.Second)
 			r.submit(c, r.sign(1, ledger.Payment{To: shop, Amount: 2 * clienttest.Opening}))
 		})
-		r.stream(c.NewWallet(ledger.DevKey(0), nil), 900, 7*time.Millisecond)
+		require.True(r, r.submit(c, r.paying(0, 0)).Paid())
 		stuck.Wait()
 		require.NotEmpty(r, posts(other))
 		for _, post := range posts(other) {

@@ -53,10 +53,11 @@ func TestARememberedNonceNeverTakesAnEqualEarlierPayment(t *testing.T) {
 		first, second, rent := r.wallet(r.honest), r.wallet(r.honest), client.Payment{To: shop, Amount: 500}
 		require.NoError(r, second.Prepare(r.minute()))
 		r.pays(first, rent)
+		r.pays(first, rent)
 		time.Sleep(10 * time.Second)
-		require.Equal(r, []any{client.Rejected, uint64(500)}, []any{r.send(second, rent).Status, r.received()})
+		require.Equal(r, []any{client.Rejected, uint64(1000)}, []any{r.send(second, rent).Status, r.received()})
 		r.pays(second, rent)
-		require.EqualValues(r, 1000, r.received())
+		require.EqualValues(r, 1500, r.received())
 	})
 }
 

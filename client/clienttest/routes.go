@@ -273,7 +273,7 @@ func (n *Network) history(key ledger.Key, query url.Values) api.History {
 	if query.Get("order") != "oldest" {
 		slices.Reverse(places)
 	}
-	reply := api.History{Height: n.tip.Height, TimeMs: n.tip.TimeMillis, ToHeight: n.tip.Height}
+	reply := api.History{Height: n.tip.Height, TimeMs: n.tip.TimeMillis, FromHeight: 1, ToHeight: n.tip.Height}
 	for reply.FromHeight <= n.tip.Height && n.blocks[reply.FromHeight].TimeMillis < number(query.Get("since")) {
 		reply.FromHeight++
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"encoding/csv"
@@ -8,6 +9,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"log"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -365,4 +367,25 @@ func equalEarlierPayment(s *shell) {
 		s.quillway(exitRejected, fmt.Sprintf("send %s --from dev:70 --gateways %s --genesis devnet/genesis.json", order, liar.URL))
 	}
 	s.spent("dev:70", 500, 1)
+}
+
+func TestSendTellsOfAnUntrustedCertificateAtOnce(t *testing.T) {
+	gateway := httptest.NewUnstartedServer(http.NotFoundHandler())
+	gateway.Config.ErrorLog = log.New(io.Discard, "", 0)
+	gateway.StartTLS()
+	defer gateway.Close()
+	t.Setenv("HOME", t.TempDir())
+	ctx, cancel := context.WithCancel(t.Context())
+	said, stderr := io.Pipe()
+	command, ended := newSendCommand(), make(chan error)
+	command.SetErr(stderr)
+	command.SetOut(io.Discard)
+	command.SetArgs([]string{"dev:2", "5", "--from", "dev:1", "--gateways", gateway.URL, "--genesis", ledger.Hash{1}.String(), "--timeout", "20s"})
+	go func() { ended <- command.ExecuteContext(ctx) }()
+	line, err := bufio.NewReader(said).ReadString('\n')
+	require.NoError(t, err)
+	require.Regexp(t, "certificate.*Still trying", line)
+	cancel()
+	require.NoError(t, said.Close())
+	require.Error(t, <-ended)
 }
