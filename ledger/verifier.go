@@ -252,22 +252,25 @@ func (v *Verifier) signersAt(height uint64) *SignerSet {
 
 // A certificateCache remembers the last certificates that held, since many proofs share a block. A header names
 // its signers, so the hash of the block stands for them too.
+//
+// It keeps several for each height, because gateways have a block's certificate from different tellers.
 type certificateCache struct {
 	slots [64]struct {
 		sync.Mutex
-		op []byte
+		ops []string // the newest last
 	}
 }
 
 func (c *certificateCache) check(anchor *Anchor, verify func() error) error {
-	slot, op := &c.slots[anchor.Height%uint64(len(c.slots))], anchor.Op()
+	const perSlot = 32
+	slot, op := &c.slots[anchor.Height%uint64(len(c.slots))], string(anchor.Op())
 	slot.Lock()
 	defer slot.Unlock()
-	if !bytes.Equal(slot.op, op) {
+	if !slices.Contains(slot.ops, op) {
 		if err := verify(); err != nil {
 			return err
 		}
-		slot.op = op
+		slot.ops = append(slot.ops[max(0, len(slot.ops)+1-perSlot):], op)
 	}
 	return nil
 }
