@@ -197,3 +197,15 @@ func TestOnlyWholePartsAreDroppedAndNothingIsSaidOfThem(t *testing.T) {
 	require.NoError(t, x.Check(10, func(uint64, ledger.Hash) bool { return true }))
 	require.Equal(t, []uint64{11}, x.Wanted())
 }
+
+func TestAPartWhoseRunCannotBeReadIsRebuilt(t *testing.T) {
+	disk := vfs.NewMem()
+	x := open(t, disk, "index")
+	require.NoError(t, errors.Join(x.Add(block(1, 3, 1)), x.Flush()))
+	run := x.list()[0].saved[0]
+	require.NoError(t, disk.Remove(disk.PathJoin("index", run.Object(run.Parts[0]))))
+	_, err := x.Page(chain.At(1, 0))
+	require.ErrorIs(t, err, ErrNotReached)
+	require.NoError(t, x.Mend())
+	require.Equal(t, []uint64{1}, x.Wanted())
+}
