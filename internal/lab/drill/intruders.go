@@ -102,8 +102,11 @@ func (r *Run) intrude(target intruder.Target, attacks ...intruder.Attack) (stop 
 	var running errgroup.Group
 	answers := make([]atomic.Int64, len(attacks))
 	for i, attack := range attacks {
+		// In simulated time each address has a narrow link, on which an attack would starve the others, and later ones.
+		r.intrusions++
+		group := r.intrusions
 		running.Go(func() error {
-			return attack(ctx, intruder.Target{Genesis: target.Genesis, Member: target.Member, Answers: &answers[i]})
+			return attack(ctx, intruder.Target{Genesis: target.Genesis, Member: target.Member, Group: group, Answers: &answers[i]})
 		})
 	}
 	stop = func() error {

@@ -33,14 +33,15 @@ type Run struct {
 	Net    *devnet.Devnet
 	Random *rand.Rand
 
-	ctx       context.Context
-	began     time.Time
-	s3        *seaweed.Server // or nil
-	watch     *watch
-	report    *Report
-	scene     string
-	windowEnd time.Time      // of the last scene
-	ambush    []fault.Report // the faults that Before left in force
+	ctx        context.Context
+	began      time.Time
+	s3         *seaweed.Server // or nil
+	watch      *watch
+	report     *Report
+	scene      string
+	windowEnd  time.Time      // of the last scene
+	ambush     []fault.Report // the faults that Before left in force
+	intrusions int            // attacks on peer addresses so far
 	// later works out the figures that need the load's result.
 	later []func(*load.Result)
 	// beyond tells the audit what the script did that no promise covers.

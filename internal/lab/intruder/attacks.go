@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/internal/sys/wait"
 	"github.com/tallyport/quillway/internal/tenure"
@@ -43,12 +45,15 @@ func JunkBatches(ctx context.Context, t Target) error {
 		}
 	}
 	var sent atomic.Uint32
+	opening := rate.NewLimiter(1, 1)
 	send := func(p *puppet, to ledger.Key) { p.Send(to, peer.Bulk, frames[sent.Add(1)%batches]) }
 	return t.play(ctx, plan{
 		keys: 84, victims: append(t.producers(), t.gateways()...),
 		pester: func(ctx context.Context, p *puppet, victim ledger.Key) {
-			// Each ack brings the next. Producers send a stranger none, and may use up the first frames before a gateway is reached.
-			if len(p.Connected()) > 0 && sent.Load() < 1<<10 || p.heard.Load() == 0 && t.Genesis.Settings.Gateways.Has(victim) {
+			// On a narrow link a thousand frames at once would all time out, so one a second goes until one is acked.
+			// Then come the thousand, and each ack brings the next. Gateways ack a stranger, and producers a member.
+			answered, acks := p.heard.Load() > 0, t.Genesis.Settings.Gateways.Has(victim) == (t.Member == nil)
+			if slices.Contains(p.Connected(), victim) && (answered && sent.Load() < 1<<10 || !answered && acks && opening.Allow()) {
 				send(p, victim)
 			}
 			wait.For(ctx, 200*time.Millisecond)

@@ -30,6 +30,8 @@ type Target struct {
 	Member ed25519.PrivateKey
 	// Remote says that the nodes are on other machines. Otherwise only loopback is dialled.
 	Remote bool
+	// Group picks the loopback addresses that the attack comes from. Different groups share none.
+	Group int
 	// Answers counts the signs that nodes have heard the attack. Without any, it has shown nothing.
 	Answers *atomic.Int64
 }
@@ -150,7 +152,7 @@ func (t Target) origin(i int) origin {
 	if t.Remote {
 		return origin{}
 	}
-	return origin{address: net.IPv4(127, 66, 0, byte(1+i%origins))}
+	return origin{address: net.IPv4(127, 66, byte(t.Group), byte(1+i%origins))}
 }
 
 func (o origin) Dial(ctx context.Context, address string) (conn net.Conn, err error) {
