@@ -14,11 +14,14 @@
 //	  run     TestAVoteIsSaved   optional: only these tests, which is quicker
 //
 // The text must be in the file exactly once, whatever its spacing.
+//
+// To compile and link costs far more than most tests do, so a package's bugs share one build. Each is
+// planted in a copy of its function, and an environment variable diverts calls there (build.go).
+// A bug outside any function gets a build of its own.
 package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
@@ -31,6 +34,7 @@ import (
 	"regexp"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -74,25 +78,41 @@ func (o options) check(ctx context.Context, out io.Writer, folders []string) err
 	if len(mutants) == 0 {
 		return errors.New("there are no such mutants")
 	}
-	var mu sync.Mutex
+	scratch, err := os.MkdirTemp("", "mutants")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(scratch)
+	t := &trial{options: o, scratch: scratch, sharing: map[string][]*mutant{}}
 	var failures []error
+	var fitting []*mutant
+	for i, m := range mutants {
+		m.id = strconv.Itoa(i)
+		if err := m.locate(); err != nil {
+			failures = append(failures, fmt.Errorf("FAILED  %s: %w", m, err))
+		} else if !o.apply {
+			fitting = append(fitting, m)
+		}
+		if m.twin != nil {
+			t.sharing[m.dir] = append(t.sharing[m.dir], m)
+		}
+	}
+
+	var mu sync.Mutex
 	var group errgroup.Group
 	group.SetLimit(o.parallel)
-	controls := map[string]func() error{}
-	for _, m := range mutants {
-		key := fmt.Sprint(m.dir, m.packages, m.run)
-		if controls[key] == nil {
-			controls[key] = sync.OnceValue(func() error { return o.control(ctx, m) })
-		}
-		control := controls[key]
+	for _, m := range interleave(fitting) {
 		group.Go(func() error {
 			began := time.Now()
-			catcher, err := o.try(ctx, m, control)
+			catcher, err := t.try(ctx, m)
 			mu.Lock()
 			defer mu.Unlock()
-			if err != nil {
+			switch {
+			case errors.Is(err, errUntestable):
+				fmt.Fprintf(out, "skipped %s: %v\n", m, err)
+			case err != nil:
 				failures = append(failures, fmt.Errorf("FAILED  %s: %w", m, err))
-			} else if !o.apply {
+			default:
 				fmt.Fprintf(out, "caught  %s (%s, %.0f s)\n", m, catcher, time.Since(began).Seconds())
 			}
 			return nil
@@ -101,6 +121,16 @@ func (o options) check(ctx context.Context, out io.Writer, folders []string) err
 	_ = group.Wait() // failures are collected, so that one hides no other
 	fmt.Fprintf(out, "%d mutants, %d failed\n", len(mutants), len(failures))
 	return errors.Join(failures...)
+}
+
+// interleave has the packages take turns, so that their builds run side by side.
+func interleave(mutants []*mutant) []*mutant {
+	listed, place := map[string]int{}, map[*mutant]int{}
+	for _, m := range mutants {
+		place[m] = listed[m.dir]
+		listed[m.dir]++
+	}
+	return slices.SortedStableFunc(slices.Values(mutants), func(a, b *mutant) int { return place[a] - place[b] })
 }
 
 func load(folders []string) (mutants []*mutant, err error) {
@@ -130,49 +160,82 @@ func load(folders []string) (mutants []*mutant, err error) {
 	return mutants, nil
 }
 
-// control runs a mutant's tests with no bug. If they fail anyway, their failing proves nothing.
-func (o options) control(ctx context.Context, m *mutant) error {
-	output, err := o.test(ctx, m)
-	if err != nil {
-		return fmt.Errorf("its tests fail with no bug planted:\n%s", output)
-	}
-	return nil
+// A trial is one run of the command.
+type trial struct {
+	options
+	scratch string
+	sharing map[string][]*mutant // by folder: those that have twins
+	results sync.Map             // for once
 }
 
-var failure = regexp.MustCompile(`(?m)^(?:--- FAIL: (\S+)|(panic: .{0,60}|fatal error: .*))`)
+// once does a piece of work for the first who asks for it, and gives the others its result.
+func (t *trial) once(work func() (string, error), key ...string) (string, error) {
+	result, _ := t.results.LoadOrStore(strings.Join(key, "\n"), sync.OnceValues(work))
+	return result.(func() (string, error))()
+}
+
+var (
+	failure = regexp.MustCompile(`(?m)^(?:--- FAIL: (\S+)|(panic: .{0,60}|fatal error: .*))`)
+
+	// errUntestable is also how a test's reason for skipping must begin, to excuse a bug in code that cannot run here.
+	errUntestable = errors.New("this processor has no")
+)
 
 // try returns what caught a mutant.
-func (o options) try(ctx context.Context, m *mutant, control func() error) (string, error) {
-	planted, err := m.plant()
-	if err != nil || o.apply {
-		return "", err
+func (t *trial) try(ctx context.Context, m *mutant) (string, error) {
+	verdict := errors.New("it SURVIVED; write a test that fails with it")
+	for _, pkg := range m.packages {
+		planted, control, err := t.programs(ctx, m, pkg)
+		if err != nil {
+			return "", err
+		}
+		output, err := t.test(ctx, planted, m, pkg, m.id)
+		if planted != control {
+			_ = os.Remove(planted) // it goes with the scratch folder anyway
+		}
+		if err == nil {
+			if _, lacks, skipped := strings.Cut(output, errUntestable.Error()); skipped {
+				lacks, _, _ = strings.Cut(lacks, "\n")
+				verdict = fmt.Errorf("%w%s", errUntestable, lacks)
+			}
+			continue
+		}
+		caught := failure.FindStringSubmatch(output)
+		if caught == nil {
+			return "", fmt.Errorf("its tests did not run: %w\n%s", err, output)
+		}
+		// If the tests fail with no bug too, their failing proves nothing.
+		output, err = t.once(func() (string, error) { return t.test(ctx, control, m, pkg, "") }, "control", control, m.run)
+		if err != nil {
+			return "", fmt.Errorf("its tests fail with no bug planted:\n%s", output)
+		}
+		return caught[1] + caught[2], nil
 	}
-	dir, err := os.MkdirTemp("", "mutant")
-	if err != nil {
-		return "", err
-	}
-	defer os.RemoveAll(dir)
-	source, overlay := filepath.Join(dir, "planted.go"), filepath.Join(dir, "overlay.json")
-	mapping, err := json.Marshal(map[string]any{"Replace": map[string]string{m.file: source}})
-	if err := errors.Join(err, os.WriteFile(source, []byte(planted), 0o600), os.WriteFile(overlay, mapping, 0o600)); err != nil {
-		return "", err
-	}
-	output, err := o.test(ctx, m, "-overlay", overlay)
-	if err == nil {
-		return "", errors.New("it SURVIVED; write a test that fails with it")
-	}
-	caught := failure.FindStringSubmatch(output)
-	if caught == nil {
-		return "", fmt.Errorf("it did not compile or run:\n%s", output)
-	}
-	return caught[1] + caught[2], control()
+	return "", verdict
 }
 
-func (o options) test(ctx context.Context, m *mutant, flags ...string) (string, error) {
-	// Leaving out debugging symbols halves the time to link, which is most of a quick test's.
-	always := []string{"test", "-vet=off", "-short", "-failfast", "-count=1", "-ldflags=-s -w", "-timeout", o.timeout.String(), "-run", m.run}
-	command := exec.CommandContext(ctx, "go", slices.Concat(always, flags, m.packages)...)
-	command.Dir = m.dir
+// programs returns the tests of pkg with the mutant in them, and with no bug. A shared build is both.
+func (t *trial) programs(ctx context.Context, m *mutant, pkg string) (planted, control string, err error) {
+	compile := func(files overlay) (string, error) { return build(ctx, t.scratch, m.dir, pkg, files) }
+	control, err = t.once(func() (string, error) { return compile(together(t.sharing[m.dir])) }, "shared", m.dir, pkg)
+	if err == nil && m.twin != nil {
+		return control, control, nil
+	}
+	if err != nil { // some bug does not compile, and building each alone shows which
+		control, err = t.once(func() (string, error) { return compile(nil) }, "plain", m.dir, pkg)
+		if err != nil {
+			return "", "", err
+		}
+	}
+	planted, err = compile(overlay{m.file: m.patch.apply(0, len(m.patch.source))})
+	return planted, control, err
+}
+
+func (t *trial) test(ctx context.Context, program string, m *mutant, pkg, chosen string) (string, error) {
+	command := exec.CommandContext(ctx, program, "-test.v", "-test.short", "-test.failfast", "-test.timeout", t.timeout.String(), "-test.run", m.run)
+	command.Dir = filepath.Join(m.dir, pkg)
+	// A property test must neither spend time on shrinking its failure, nor leave it in testdata.
+	command.Env = append(command.Environ(), chooser+"="+chosen, "RAPID_NOFAILFILE=true", "RAPID_SHRINKTIME=0s")
 	output, err := command.CombinedOutput()
 	return string(output), err
 }

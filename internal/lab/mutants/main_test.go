@@ -15,14 +15,21 @@ func TestOnlyAMutantThatATestCatchesPasses(t *testing.T) {
 	require.NoError(t, os.Mkdir(filepath.Join(dir, "testdata"), 0o700))
 	for name, text := range map[string]string{
 		"go.mod": "module toy\n",
-		"toy.go": "package toy\nfunc inRange(n int) bool { return n > 0 &&\n\tn < 9 }\n",
+		"toy.go": "package toy\nfunc inRange(n int) bool { return n > 0 &&\n\tn < most }\nconst most = 9\n",
 		"toy_test.go": `package toy
 			import "testing"
 			func TestLow(t *testing.T) { if inRange(0) { t.Fail() } }
+			func TestHigh(t *testing.T) { if inRange(9) { t.Fail() } }
+			func TestExotic(t *testing.T) { t.Skip("this processor has no abacus") }
+			func TestSkipped(t *testing.T) { t.Skip("too slow") }
 			func TestBroken(t *testing.T) { t.Fail() }`,
 		tableName: "[toy.go]\n" +
 			"tested\n  always n > 0\n  run TestLow\n" +
-			"survivor\n  replace && n < 9\n  run TestLow\n" +
+			"survivor\n  replace && n < most\n  run TestLow\n" +
+			"tested apart\n  replace most = 9\n  with most = 10\n  run TestHigh\n" +
+			"survivor apart\n  replace most = 9\n  with most = 10\n  run TestLow\n" +
+			"excused\n  always n > 0\n  run TestExotic\n" +
+			"skipped\n  always n > 0\n  run TestSkipped\n" +
 			"stale\n  never n == 5\n" +
 			"garbled\n  replace n > 0\n  with n >\n" +
 			"uncontrolled\n  always n > 0\n  run TestBroken\n",
@@ -31,7 +38,11 @@ func TestOnlyAMutantThatATestCatchesPasses(t *testing.T) {
 	}
 	err := options{parallel: 2, timeout: time.Minute}.check(t.Context(), io.Discard, []string{dir})
 	require.NotContains(t, err.Error(), "tested")
-	for _, verdict := range []string{"survivor: it SURVIVED", "stale: its text is in the file 0", "garbled: it did not compile", "uncontrolled: its tests fail with no bug"} {
+	require.NotContains(t, err.Error(), "excused")
+	for _, verdict := range []string{
+		"survivor: it SURVIVED", "survivor apart: it SURVIVED", "skipped: it SURVIVED",
+		"stale: its text is in the file 0", "garbled: it did not compile", "uncontrolled: its tests fail with no bug",
+	} {
 		require.ErrorContains(t, err, verdict)
 	}
 }

@@ -20,6 +20,10 @@ type mutant struct {
 	packages []string // whose tests must catch it, relative to dir
 	run      string   // a pattern for those tests; empty for all the short ones
 	old, new string
+
+	id    string // its number in this run
+	patch *patch
+	twin  *twin // nil if it needs a build of its own
 }
 
 func (m *mutant) String() string { return filepath.Join(m.dir, m.file) + ": " + m.name }
@@ -71,16 +75,29 @@ func (m *mutant) set(key, value string) error {
 	return nil
 }
 
-// plant returns the mutant's file with the bug in it.
-func (m *mutant) plant() (string, error) {
+// A patch replaces source[start:end] with text.
+type patch struct {
+	source, text string
+	start, end   int
+}
+
+// apply returns source[from:to] with the change made.
+func (p *patch) apply(from, to int) string {
+	return p.source[from:p.start] + p.text + p.source[p.end:to]
+}
+
+// locate finds where in its file the bug goes.
+func (m *mutant) locate() error {
 	source, err := os.ReadFile(filepath.Join(m.dir, m.file))
 	if err != nil {
-		return "", err
+		return err
 	}
 	pattern := regexp.MustCompile(strings.Join(strings.Fields(regexp.QuoteMeta(m.old)), `\s+`))
 	found := pattern.FindAllIndex(source, -1)
 	if len(found) != 1 {
-		return "", fmt.Errorf("its text is in the file %d times, not once", len(found))
+		return fmt.Errorf("its text is in the file %d times, not once", len(found))
 	}
-	return string(source[:found[0][0]]) + strings.TrimSpace(m.new) + string(source[found[0][1]:]), nil
+	m.patch = &patch{source: string(source), text: strings.TrimSpace(m.new), start: found[0][0], end: found[0][1]}
+	m.twin = twinOf(m, m.patch)
+	return nil
 }
