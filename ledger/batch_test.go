@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/wide"
 )
 
 // signWithTorsion signs as the key secret·B + keyTorsion, with R = nonce·B + nonceTorsion. These
@@ -109,10 +110,13 @@ func eitherWay[T interface {
 	ledger.SetWideCheck(false)
 	t.Run("library", test)
 	ledger.SetWideCheck(true)
-	if ledger.UsesWideCheck() {
-		t.Run("wide", test)
+	t.Run("wide", func(t T) {
+		if !wide.Available() {
+			t.Skip("this processor has no AVX-512 IFMA")
+		}
+		test(t)
 		require.True(t, ledger.UsesWideCheck(), "the library overruled the wide check")
-	}
+	})
 }
 
 func BenchmarkCheckSignatures(b *testing.B) {

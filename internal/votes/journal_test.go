@@ -47,6 +47,7 @@ func TestAnotherKeysJournalIsLost(t *testing.T) {
 func TestALossIsNeverForgottenWhereverRecreateIsCutShort(t *testing.T) {
 	for _, missing := range []string{dir, dir + "/journal", dir + "/guard"} {
 		for step, finished := int32(0), false; !finished; step++ {
+			require.Less(t, step, int32(1000), "it never succeeds")
 			disk := diskWithRecord(t, []byte("voted"))
 			require.NoError(t, disk.RemoveAll(missing))
 			require.NoError(t, makeDir(disk, dir+"/sync"))

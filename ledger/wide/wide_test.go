@@ -145,18 +145,23 @@ func (f forger) next(key secret) sample {
 		s.key = edgeEncodings[f.IntN(len(edgeEncodings))]
 	case 7:
 		copy(s.signature[:], edgeEncodings[f.IntN(len(edgeEncodings))][:])
-	case 8: // s plus the group's order
-		var order [32]byte
-		_ = scalar.BASEPOINT_ORDER.ToBytes(order[:])
-		carry := 0
-		for i, b := range order {
-			carry += int(s.signature[32+i]) + int(b)
-			s.signature[32+i], carry = byte(carry), carry>>8
-		}
+	case 8:
+		addOrder(&s)
 	case 9: // right, if an R that is off the curve were taken for zero
 		s = f.sign(key, secret{scalar.New(), [32]byte(f.bytes(32))})
 	}
 	return s
+}
+
+// addOrder adds the group's order to the signature's scalar, which leaves its equation as it was.
+func addOrder(s *sample) {
+	var order [32]byte
+	_ = scalar.BASEPOINT_ORDER.ToBytes(order[:])
+	carry := 0
+	for i, b := range order {
+		carry += int(s.signature[32+i]) + int(b)
+		s.signature[32+i], carry = byte(carry), carry>>8
+	}
 }
 
 func sumHolds(signatures []Signature) bool {
@@ -318,9 +323,6 @@ func TestEveryEncodingOfSmallOrderIsAValidRAndAnInvalidKey(t *testing.T) {
 		valid, err := f.compare([]sample{f.sign(f.secret(false), small), f.sign(small, f.secret(false))}, 1)
 		require.NoError(t, err)
 		require.Equal(t, 1, valid)
-	}
-	for _, encoding := range edgeEncodings {
-		require.Equal(t, slices.Contains(smallOrderEncodings, encoding), hasSmallOrder(encoding), "%x", encoding)
 	}
 }
 

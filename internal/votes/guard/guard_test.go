@@ -60,3 +60,27 @@ func TestAGuardWithoutItsFileDoesNotOpen(t *testing.T) {
 		require.ErrorIs(t, err, register.ErrLost)
 	}
 }
+
+func TestEachRefusalStandsAlone(t *testing.T) {
+	disk, fault := vfs.NewMem(), &errorfs.Toggle{Injector: errorfs.ErrInjected}
+	require.NoError(t, Create(disk, "/"))
+	g, err := Open(disk, "/", chainID, secret)
+	require.NoError(t, err)
+	sign := func(height uint64, hash ledger.Hash) error {
+		_, err := g.Sign(height, hash)
+		return err
+	}
+	require.ErrorIs(t, sign(0, ledger.Hash{}), ErrRefused, "the genesis")
+	for range 2 { // before a restart, and after it
+		require.NoError(t, sign(5, ledger.Hash{1}))
+		g, err = Open(errorfs.Wrap(disk, fault), "/", chainID, secret)
+		require.NoError(t, err)
+		require.ErrorIs(t, sign(5, ledger.Hash{2}), ErrRefused, "another hash")
+		require.ErrorIs(t, sign(4, ledger.Hash{1}), ErrRefused, "a lower height")
+	}
+	fault.On()
+	require.ErrorIs(t, sign(6, ledger.Hash{1}), errorfs.ErrInjected)
+
+	require.NoError(t, register.Create(disk, "/"+fileName, markBytes, []byte("short")))
+	require.ErrorIs(t, Check(disk, "/"), register.ErrLost)
+}
