@@ -1,0 +1,80 @@
+package node
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/internal/blocks"
+	"github.com/tallyport/quillway/internal/blocks/relay"
+	"github.com/tallyport/quillway/internal/tenure"
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
+)
+
+func TestEveryRoleRefusesABlockWithAForgedTransfer(t *testing.T) {
+	for _, forged := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			c, story, _ := newStoried(t)
+			block := story.Blocks[1]
+			if transfer := block.Transfers[0]; forged {
+				transfer[len(transfer)-32] ^= 1
+				block.TransferRoot = ledger.TransferRoot(block.Transfers)
+			}
+			for _, h := range c.hosts() {
+				h.open()
+				require.NoError(t, h.Chain().BuildOpening())
+				h.assembler.Follow(block.Turn, 0)
+				h.assembler.Deliver(relay.Stream{Turn: block.Turn, Height: 1}, 0, blocks.Payload(false, block.Transfers))
+				proposal := &tenure.Proposal{Mandate: *block.Mandate, Head: block.Head, Chunks: 1}
+				require.NoError(t, h.obtain(t.Context(), tenure.Obtain{Height: 1, Hash: block.Hash(), Streamed: proposal}))
+				require.Equal(t, !forged, h.inbox.urgent().(tenure.Checked).Valid, h.config.Role)
+				h.assembler.Close()
+				require.NoError(t, h.close())
+			}
+		})
+	}
+}
+
+func TestAPeerIsShunnedForAFrameThatNoHonestNodeSends(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, 1)
+		c.signers[0].start()
+		unapproved := c.keys.Approve(c.genesis.ChainID(), 1, nil, &c.genesis.Settings, 0)
+		for i, frame := range [][]byte{tenure.Encode(&tenure.Query{})[:1], {frameSwitch}, {frameProgress}, codec.Append([]byte{frameSwitch}, unapproved)} {
+			(*handler)(c.signers[0].Node).Receive(ledger.Key{9}, frame)
+			require.Len(t, c.shunned, i+1)
+		}
+	})
+}
+
+func TestOnlyThoseWithAStandingAreBelieved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		c.start()
+		c.confirm(0)
+		n, stranger, turn := c.signers[0], ledger.Key{9}, c.signers[0].State().Mandate.Turn
+		c.producer.stop()
+		c.gateway.stop()
+		synctest.Wait()
+		n.mu.Lock()
+		n.contact = contact{}
+		n.mu.Unlock()
+		say := func(from ledger.Key, message tenure.Message) {
+			require.NoError(t, n.receiveMessage(from, tenure.Encode(message)))
+		}
+		complaint := &tenure.Complaint{WaitedMillis: 60_000}
+		say(stranger, complaint)
+		say(stranger, &tenure.Vote{Statement: ledger.Signing(1, ledger.Hash{})})
+		say(stranger, &tenure.Heartbeat{Turn: turn})
+		say(c.producer.key(), &tenure.Heartbeat{})
+		say(c.producer.key(), &tenure.Heartbeat{Turn: turn, Resigned: true})
+		require.Zero(t, n.Backlog())
+		require.NotContains(t, n.votedAt, stranger)
+		require.Zero(t, n.lastContact().heartbeatAt)
+		require.False(t, n.isMember(stranger))
+		say(c.gateway.key(), complaint)
+		require.Positive(t, n.Backlog())
+	})
+}
