@@ -101,7 +101,7 @@ func together(mutants []*mutant) overlay {
 			text = m.patch.source
 		}
 		files[m.file] = text[:m.twin.bodyAt] + m.twin.divert + text[m.twin.bodyAt:] + "\n" + m.twin.copy + "\n"
-		files["chosen_mutant.go"] = fmt.Sprintf("package %s\nimport \"os\"\nvar chosenMutant = os.Getenv(%q)\n", m.twin.pkg, chooser)
+		files[filepath.Join(filepath.Dir(m.file), "chosen_mutant.go")] = fmt.Sprintf("package %s\nimport \"os\"\nvar chosenMutant = os.Getenv(%q)\n", m.twin.pkg, chooser)
 	}
 	return files
 }
@@ -115,7 +115,7 @@ func build(ctx context.Context, scratch, dir, pkg string, files overlay) (progra
 	}
 	replace := map[string]string{}
 	for name, text := range files {
-		replace[name] = filepath.Join(folder, filepath.Base(name))
+		replace[name] = filepath.Join(folder, fmt.Sprint(len(replace), ".go"))
 		err = errors.Join(err, os.WriteFile(replace[name], []byte(text), 0o600))
 	}
 	program, list := filepath.Join(folder, "test"), filepath.Join(folder, "overlay.json")
