@@ -46,6 +46,14 @@ func newMetrics(registry prometheus.Registerer, n *Node) *metrics {
 	return m
 }
 
+// expectComplaints starts the gateways' counters at 0, so that Prometheus sees a first complaint as an increase.
+func (m *metrics) expectComplaints(gateways ledger.Members) {
+	for _, gateway := range gateways {
+		m.complaints.WithLabelValues(gateway.Key.String(), "true")
+		m.complaints.WithLabelValues(gateway.Key.String(), "false")
+	}
+}
+
 // observe times the stages of a block by what goes in and out of the rules.
 func (m *metrics) observe(event tenure.Event, out tenure.Output) {
 	switch event.(type) {
