@@ -39,3 +39,34 @@ to follow every release of Go. The price is that a failure may take several runs
 Each earlier liar knows the frames that it lies with, so it finds only the attacks that its author thought of. A meddler reads only the
 first byte of a frame or call, and lets a seed pick what happens to each kind, to which peers, and when. A new kind of frame is attacked from the day
 it is added. A plan leaves most kinds alone, since a producer that mistreats everything is merely replaced.
+
+### What they found
+
+The drill `meddlers` was run 316 times on networks of 4 to 24 signers, and 14 times on large seeds (12 or 24 signers, at 200 or 1,000 transfers a second),
+while the code and the drill were both changing. No run broke a promise or crashed a node. Outside the scene of overlapping faults, the worst p99 was
+2.5 s with 30% meddling (target 3.5), and 4.9 s with the producer and a gateway too (target 8).
+
+One run missed its targets. On seed 10106, blocks came 34 s after the last partition had healed. The meddlers turned out not to be needed.
+These are single runs of 24 signers in five regions at 1,000 transfers a second, after a partition of 30 s:
+
+| Every node's link | 30% of the weight | Blocks resumed after |
+|---|---|---|
+| 100 Mbit/s | honest | 15.6 s |
+| 100 Mbit/s | mute | 53.2 s |
+| 150 Mbit/s | mute | 11.1 s |
+| 250 Mbit/s | mute | 1.9 s |
+
+The producer's window never closes below about 24,000 transfers, and a producer sends up to 18 copies of each. That is about 70 MB, which a link of
+100 Mbit/s takes 6 s to carry. The logs show turn after turn ending before its block had arrived, each with another block as large. **This is not
+mended.** The operator's page now asks for 250 Mbit/s. A mend would have the producer stop filling a block while its own queues are long.
+
+The search is weaker than a person. Its first 106 seeds ran on code that a slow server could still hold up, and none found that attack, which needs a padded
+block and two steps in the right order. The meddlers do not forge, and they do not learn from what works.
+
+## Tests in layers
+
+`make test` now has the quick tests, the drills in simulated time, two drills on real processes, and TypeScript. With an empty build cache, on two cores of a
+busy machine, it first took 8 min 51 s. Half of that is compiling and the quick tests, and both cores are busy throughout, so only less work helps. A third of a simulated drill's
+time goes on checking votes, and the rest is spread thin. So the four heaviest drills were left to `make test-all`, and the next run took 7 min 51 s.
+
+CI runs the steps that wait on the clock side by side, and then those that want only processor time.
