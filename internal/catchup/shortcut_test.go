@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -113,6 +114,7 @@ func TestAPeerThatDolesOutLinksIsNotAskedFirstAgain(t *testing.T) {
 	n.start()
 	eventually(t, func() bool { return n.tracker.View().Goal == 40 })
 	require.Less(t, n.asked(kindLinks, miser), 10)
+	n.peers.update(miser, func(s *peerScore) { require.Greater(t, time.Until(s.resting), restAfterFailing/2, "it rests") })
 }
 
 // answering returns a node whose only peer gives one answer to everything.

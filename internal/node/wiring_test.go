@@ -1,9 +1,12 @@
 package node
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/blocks"
@@ -77,4 +80,58 @@ func TestOnlyThoseWithAStandingAreBelieved(t *testing.T) {
 		say(c.gateway.key(), complaint)
 		require.Positive(t, n.Backlog())
 	})
+}
+
+func TestANodeStopsAtRulesThatItDoesNotKnow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, story, _ := newStoried(t)
+		story.Amend(func(s *ledger.Settings) { s.RuleVersion = ledger.NewestRuleVersion + 1 })
+		n := c.signers[0]
+		n.open()
+		require.NoError(t, n.Chain().BuildOpening())
+		story.Tell(n.Chain(), story.Height())
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		require.Error(t, n.followTip(ctx))
+		require.Nil(t, n.inbox.urgent(), "the rules never hear of that tip")
+		require.NoError(t, n.close())
+	})
+}
+
+func TestANodeWithoutAccountsHearsOnlyQueries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		n := c.signers[0]
+		n.open()
+		n.wantMembers()
+		for _, message := range []tenure.Message{&tenure.Status{}, &tenure.Query{}} {
+			require.NoError(t, n.receiveMessage(c.producer.key(), tenure.Encode(message)))
+		}
+		require.IsType(t, &tenure.Query{}, n.inbox.urgent().(tenure.Received).Message)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		require.NoError(t, n.followTracker(ctx))
+		require.Nil(t, n.inbox.urgent(), "nor do its rules hear of anchors")
+		require.NoError(t, n.close())
+	})
+}
+
+func TestFalseMandatesAreKeptOnceEachAndUpToALimit(t *testing.T) {
+	s := openEvidenceStore(vfs.NewMem(), "")
+	for i := range uint64(maxFalseMandates + 1) {
+		m := ledger.Mandate{Turn: ledger.Turn{Work: ledger.WorkOf(i)}}
+		require.Equal(t, i < maxFalseMandates, s.keepMandate(m))
+		require.False(t, s.keepMandate(m))
+	}
+}
+
+func TestOnlySoManyStrangersAreRelayedTo(t *testing.T) {
+	n, crowd := new(Node), &cluster{sockets: map[ledger.Key]*socket{}}
+	n.members.Store(&map[ledger.Key]slots{{1}: make(slots)})
+	for i := range byte(2 * maxNonMembersInTree) {
+		crowd.sockets[ledger.Key{1 + i}] = nil
+	}
+	relayedTo := relayNetwork{&socket{cluster: crowd}, n}.Connected()
+	require.Len(t, relayedTo, 1+maxNonMembersInTree)
+	require.Contains(t, relayedTo, ledger.Key{1})
 }
