@@ -93,6 +93,7 @@ These can be checked out and run:
 | [Reading priced by the KiB](gateway-overload.md#what-went-wrong-on-the-way) | 71498eb | 8ba821d |
 | [Lanes at a gateway's door](gateway-overload.md) | c750059 | 2eec0f2 |
 | [A clock kept across a producer's own election](searching-adversary.md#closing-the-ways-round-the-grace) | 88cadd7 | 5ee460e |
+| [The watchlist, the heir, and a producer that answers for the whole queue](owed-and-spare.md) | f6bf1b3 | 34379d5 |
 
 These were measured and never committed, so **their code is gone** and their figures cannot be made again:
 

@@ -1,5 +1,7 @@
 # Getting a transfer to the producer, and into a block
 
+This is the first design. [Owed and spare](owed-and-spare.md) has since replaced its rules for resending, its heir and its watchlist.
+
 **The problem.** No transfer that a live gateway accepted may be dropped, through hand-offs, lost frames and
 junk, and without gossip. One design was built; the alternatives below were set aside by reasoning.
 
