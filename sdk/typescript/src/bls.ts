@@ -16,11 +16,21 @@ const PAIRS_AT_ONCE = 4;
 /** Reads a key that nobody has vouched for. It throws unless that is in its group. */
 export const parseKey = (bytes: Uint8Array): VoteKey => G2.Point.fromBytes(bytes);
 
-/** Reads a key that is known to be in its group, in a quarter of the time. */
+/** The root of what is known to be a square, by two powers. The library's takes four, to find out if it is one. */
+function rootOfSquare({ c0, c1 }: typeof Fp2.ONE): typeof Fp2.ONE {
+  const halve = (n: bigint) => (n & 1n ? n + Fp.ORDER : n) >> 1n;
+  const norm = Fp.pow(Fp.add(Fp.sqr(c0), Fp.sqr(c1)), (Fp.ORDER + 1n) / 4n);
+  const mean = halve(Fp.add(c0, norm));
+  const inverse = Fp.pow(mean, (Fp.ORDER - 3n) / 4n); // of the root of mean, or else of its negative, up to sign
+  const [root, other] = [Fp.mul(inverse, mean), halve(Fp.mul(inverse, c1))];
+  return Fp2.create(Fp.sqr(root) === mean ? { c0: root, c1: other } : { c0: Fp.neg(other), c1: root });
+}
+
+/** Reads a key that is known to be in its group, in a sixth of the time. */
 export function parseTrustedKey(bytes: Uint8Array): VoteKey {
   const high = bytesToNumberBE(bytes.subarray(0, 48)) & ((1n << 381n) - 1n);
   const x = Fp2.create({ c0: bytesToNumberBE(bytes.subarray(48)), c1: high });
-  const y = Fp2.sqrt(Fp2.add(Fp2.mul(Fp2.sqr(x), x), G2.Point.CURVE().b));
+  const y = rootOfSquare(Fp2.add(Fp2.mul(Fp2.sqr(x), x), G2.Point.CURVE().b));
   const isGreaterRoot = 2n * (y.c1 || y.c0) > Fp.ORDER;
   return G2.Point.fromAffine({ x, y: isGreaterRoot === Boolean(bytes[0]! & 0x20) ? y : Fp2.neg(y) });
 }

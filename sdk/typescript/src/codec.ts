@@ -38,9 +38,11 @@ export const hashOf = (kind: string, ...parts: Uint8Array[]): Uint8Array => sha2
 export class Reader {
   #at = 0;
   readonly #data: Uint8Array;
+  readonly #view: DataView;
 
   private constructor(data: Uint8Array) {
     this.#data = data;
+    this.#view = new DataView(data.buffer, data.byteOffset, data.byteLength);
   }
 
   /** Reads one value from the whole of data. */
@@ -55,15 +57,20 @@ export class Reader {
     return this.#at === this.#data.length;
   }
 
-  take(n: number): Uint8Array {
+  /** Passes over some bytes, and returns where they began. */
+  #skip(n: number): number {
     demand(n <= this.#data.length - this.#at, "it is cut short");
-    return this.#data.subarray(this.#at, (this.#at += n));
+    return (this.#at += n) - n;
+  }
+
+  take(n: number): Uint8Array {
+    return this.#data.subarray(this.#skip(n), this.#at);
   }
 
   hash = () => this.take(32);
   u8 = () => this.take(1)[0]!;
-  u32 = () => this.take(4).reduce((n, byte) => n * 256 + byte, 0);
-  u64 = () => this.take(8).reduce((n, byte) => (n << 8n) | BigInt(byte), 0n);
+  u32 = () => this.#view.getUint32(this.#skip(4));
+  u64 = () => this.#view.getBigUint64(this.#skip(8));
   /** A u64 that is a height or a count. Those above 2^53 are rounded; no chain reaches them. */
   count = () => Number(this.u64());
 

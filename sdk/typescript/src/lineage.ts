@@ -186,7 +186,7 @@ export class Lineage {
       try {
         for (const [i, block] of shown.entries()) {
           demand(block.header.height > (shown[i - 1]?.header.height ?? 0), "the switch blocks do not rise");
-          await this.#learnOne(block);
+          await this.#learnOne(block, this.#known.length > before);
         }
       } finally {
         if (this.#cache && (this.#known.length > before || this.#conflict)) {
@@ -199,7 +199,8 @@ export class Lineage {
     return learning;
   }
 
-  async #learnOne(block: SwitchBlock): Promise<void> {
+  /** `isEarnest` says that the same proof has already shown a true switch that was new. */
+  async #learnOne(block: SwitchBlock, isEarnest: boolean): Promise<void> {
     const { header, certificate, next } = block;
     await yieldIfDue();
     demand(
@@ -227,14 +228,20 @@ export class Lineage {
       block.epoch === header.epoch.number + 1 && next.generation === generation + 1,
       `switch block ${header.height} skips or repeats an epoch or a generation`,
     );
-    // The votes go first and alone, so that a stranger's switch costs no proofs of possession.
-    const votes = [
+    let claims = [
       await signers.claim(signing(this.#chainId, header.height, header.hash), certificate),
       await signers.claim(approving(this.#chainId, block.terms), block.approval),
     ];
-    demand(await allHold(votes), `signer set ${generation} did not approve and sign switch block ${header.height}`);
-    const possessions = await next.claimsAfter(signers);
-    demand(possessions.length === 0 || (await allHold(possessions)), "a new signer has no proof of possession");
+    // One batch is quicker than two. But a stranger's switch must cost no proofs of possession, so its votes go alone.
+    if (!isEarnest) {
+      demand(await allHold(claims), `signer set ${generation} did not approve and sign switch block ${header.height}`);
+      claims = [];
+    }
+    claims.push(...(await next.claimsAfter(signers)));
+    demand(
+      claims.length === 0 || (await allHold(claims)),
+      `a vote or a proof of possession in switch block ${header.height} is false`,
+    );
 
     const first = known?.header ?? this.#highest;
     if (first && (known || (first.height >= header.height && !equal(first.hash, header.hash)))) {

@@ -5,6 +5,7 @@ import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 
+import { parseKey, parseTrustedKey } from "../src/bls.js";
 import { Reader } from "../src/codec.js";
 import {
   Client,
@@ -93,6 +94,11 @@ test("a proof of possession is checked only when its key joins", async () => {
   const [before, after] = Reader.whole(fromHex(truth), readReceipt).switches.map((block) => block.next);
   assert.equal((await after!.claimsAfter(genesis.signers)).length, 9);
   assert.equal((await after!.claimsAfter(before!)).length, 8);
+});
+
+test("the quick reading of a trusted key is the library's", () => {
+  let key = parseKey(fromHex(vectors.genesis.signer_set.signers[0].vote_key));
+  for (let i = 0; i < 100; i++, key = key.double()) assert.ok(parseTrustedKey(key.toBytes()).equals(key), `key ${i}`);
 });
 
 test("checking gives way to other work between its steps", async (t) => {

@@ -1,6 +1,6 @@
 // Times a client's first proof, in a new Node process and in a new Chromium, on what bench/proofs wrote.
 //
-//	npm run measure -- FOLDER [ANOTHER_CHECKOUTS_SDK]
+//	[RUNS=5] [SLOWDOWNS="1 6"] npm run measure -- FOLDER [ANOTHER_CHECKOUTS_SDK]
 //
 // The time runs from reading the genesis to the checked receipt, over loopback. Loading the code is left out.
 
@@ -17,8 +17,8 @@ import { build } from "esbuild";
 import { findChromium } from "./browser.js";
 import { here, run, serve } from "./devnet.js";
 
-const RUNS = 5;
-const SLOWDOWNS = [1, 6];
+const RUNS = Number(process.env.RUNS ?? 5);
+const SLOWDOWNS = (process.env.SLOWDOWNS ?? "1 6").split(" ").filter(Boolean).map(Number);
 const [folder, sdk = here(".")] = process.argv.slice(2).map((path) => resolve(path)) as [string, string?];
 const cases = ["first-day", "new", "saved"].filter((name) => existsSync(join(folder, `${name}.json`)));
 const read = (name: string) => readFileSync(join(folder, `${name}.json`), "utf8");
