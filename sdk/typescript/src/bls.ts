@@ -26,7 +26,7 @@ function rootOfSquare({ c0, c1 }: typeof Fp2.ONE): typeof Fp2.ONE {
   return Fp2.create(Fp.sqr(root) === mean ? { c0: root, c1: other } : { c0: Fp.neg(other), c1: root });
 }
 
-/** Reads a key that is known to be in its group, in a sixth of the time. */
+/** Reads a key that is known to be in its group, which saves testing that. */
 export function parseTrustedKey(bytes: Uint8Array): VoteKey {
   const high = bytesToNumberBE(bytes.subarray(0, 48)) & ((1n << 381n) - 1n);
   const x = Fp2.create({ c0: bytesToNumberBE(bytes.subarray(48)), c1: high });
