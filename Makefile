@@ -15,7 +15,7 @@ HEAVY_DRILLS := archive-gap|bought-ranking|intruders|long-range
 SDK := sdk/typescript
 SDK_PACKAGES := $(SDK)/node_modules/.package-lock.json
 
-.PHONY: help build release demo test test-all test-short test-simulated test-smoke test-go test-sdk test-go-then-sdk
+.PHONY: help build release demo test test-all test-short test-simulated test-smoke test-go test-sdk
 .PHONY: race mutants outside acceptance check-promises lint format fuzz screenshot clean s3
 
 help: ## list the targets
@@ -40,7 +40,7 @@ test: test-short ## run the quick tests, the drills in simulated time, a few fau
 	QUILLWAY_SEEDS=1-1 $(MAKE) -j2 test-simulated test-smoke test-sdk SKIP='/^($(HEAVY_DRILLS))$$$$'
 
 test-all: ## run every test, with every drill on real processes too
-	$(MAKE) -j2 test-simulated test-go-then-sdk
+	$(MAKE) -j2 test-go test-simulated test-sdk
 
 test-short: ## run only the quick tests
 	$(GO_TEST) -short ./...
@@ -61,9 +61,6 @@ test-go: ## run all the Go tests but those in simulated time
 
 test-sdk: $(SDK_PACKAGES) ## run the TypeScript client's tests; needs Node 20.19 or later
 	npm test --prefix $(SDK)
-
-test-go-then-sdk: test-go
-	$(MAKE) test-sdk
 
 race: ## run the quick tests, and one devnet through its faults, under the race detector
 	$(GO) test -race -short ./...
