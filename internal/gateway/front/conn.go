@@ -252,6 +252,8 @@ func (h *http2Host) Holding(bytes int) {
 
 func (h *http2Host) Credit() int { return int(h.credit.Load()) }
 
+func (h *http2Host) CreditUnused() { (*conn)(h).regainCredit() }
+
 func (h *http2Host) Open(s *h2.Stream, head h2.Head) h2.Receiver {
 	c := (*conn)(h)
 	c.posted = c.posted || head.Length != 0

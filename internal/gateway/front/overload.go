@@ -12,7 +12,8 @@ import (
 // sockets: each unread transfer strands its sender's later nonces, which time out and are sent again. So an
 // HTTP/2 connection may open only a few streams beyond those that have been read. That number is its credit.
 // It falls to leastCredit when the connection's bytes wait for maxLag, and grows by one for each request that
-// is read sooner. The fair queue reads a client with little to say at once, so only a flood loses its credit.
+// is read sooner, and fourfold while it goes unused. The fair queue reads a client with little to say at once,
+// so only a flood loses its credit.
 const (
 	leastCredit = 8
 	maxLag      = 250 * time.Millisecond
@@ -37,6 +38,13 @@ func (c *conn) noteLag(lag time.Duration) {
 func (c *conn) earnCredit() {
 	if !c.lagging && c.credit.Load() < MaxConnectionStreams {
 		c.credit.Add(1)
+	}
+}
+
+// regainCredit is for a connection that has opened no stream lately, unless that is because it has not been read.
+func (c *conn) regainCredit() {
+	if !c.socket.queued.Load() {
+		c.credit.Store(min(4*c.credit.Load(), MaxConnectionStreams))
 	}
 }
 

@@ -2,7 +2,9 @@ package front
 
 import (
 	"bytes"
+	"context"
 	"io"
+	"net/http"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -11,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyport/quillway/internal/gateway/front/fair"
 )
@@ -18,15 +21,15 @@ import (
 // A rawClient writes HTTP/2 frames of its own choosing, and remembers its limit on streams.
 type rawClient struct {
 	*http2.Framer
-	t      *testing.T
-	lastID uint32
-	limit  int
+	t             *testing.T
+	lastID        uint32
+	limit, lowest int
 }
 
 func (s *site) speakHTTP2(conn io.ReadWriter) *rawClient {
 	_, err := io.WriteString(conn, http2.ClientPreface)
 	require.NoError(s.t, err)
-	c := &rawClient{Framer: http2.NewFramer(conn, conn), t: s.t}
+	c := &rawClient{Framer: http2.NewFramer(conn, conn), t: s.t, lowest: MaxConnectionStreams}
 	require.NoError(s.t, c.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 1 << 30}))
 	require.NoError(s.t, c.WriteWindowUpdate(0, 1<<30))
 	c.settle()
@@ -53,7 +56,7 @@ func (c *rawClient) settle() {
 			require.NoError(c.t, err)
 			if settings, ok := frame.(*http2.SettingsFrame); ok {
 				if limit, ok := settings.Value(http2.SettingMaxConcurrentStreams); ok {
-					c.limit = int(limit)
+					c.limit, c.lowest = int(limit), min(c.lowest, int(limit))
 				}
 			}
 			answered = frame.Header().Type == http2.FramePing
@@ -75,18 +78,60 @@ func TestAClientThatCannotBeReadInTimeIsToldToSendLess(t *testing.T) {
 	time.Sleep(maxLag)
 	slots.release()
 	flood.settle()
-	require.Equal(t, waits+1+leastCredit, flood.limit, "requests that have been read use no credit")
+	require.Equal(t, waits+1+leastCredit, flood.lowest, "requests that have been read use no credit")
 
+	// A client whose bytes still wait to be read gains nothing from time, or from a block's replies.
+	slots = s.starve(transport)
+	flood.get("/wait", 1)
+	s.awaitQueued(transport, 1)
+	time.Sleep(3 * maxLag)
 	s.news.Fire()
 	s.await(func(u Usage) bool { return u.Waits == 0 })
+	slots.release()
 	flood.settle()
-	require.LessOrEqual(t, flood.limit, 2*leastCredit, "a block's replies do not let as many requests in at once")
+	require.LessOrEqual(t, flood.lowest, 2*leastCredit)
 
 	for round := 0; flood.limit < MaxConnectionStreams; round++ {
-		require.Less(t, round, 50, "credit comes back to a client that is read in time")
+		require.Less(t, round, 12, "credit comes back to a client that is read in time")
 		flood.get("/", flood.limit)
 		flood.settle()
 	}
+}
+
+// Go's client counts the streams that it has promised to its callers, and sends none of them while they are over the limit.
+func TestRequestsThatAClientHadPlannedAreNotStuckBehindALoweredLimit(t *testing.T) {
+	const planned = 400
+	s := open(t, Config{})
+	cleartext := &http.Transport{Protocols: new(http.Protocols)}
+	cleartext.Protocols.SetUnencryptedHTTP2(true)
+	conn, err := cleartext.NewClientConn(t.Context(), "http", s.address)
+	require.NoError(t, err)
+	defer conn.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	var requests errgroup.Group
+	ask := func() error {
+		request, _ := http.NewRequestWithContext(ctx, http.MethodGet, "http://gateway/", nil)
+		response, err := conn.RoundTrip(request)
+		if err != nil {
+			return err
+		}
+		return response.Body.Close()
+	}
+	require.NoError(t, ask())
+	for range 1 + planned {
+		require.NoError(t, conn.Reserve())
+	}
+	slots := s.starve(transport)
+	requests.Go(ask)
+	s.awaitQueued(transport, 1)
+	time.Sleep(maxLag)
+	slots.release()
+	require.NoError(t, requests.Wait())
+	for range planned {
+		requests.Go(ask)
+	}
+	require.NoError(t, requests.Wait())
 }
 
 func TestAClientThatIsHeldBackGainsLittleByAnotherConnection(t *testing.T) {

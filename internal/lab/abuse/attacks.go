@@ -272,7 +272,7 @@ func fallingNonces(a *attacker) {
 	}
 }
 
-// queueAndLetExpire lengthens the transfers' life if they expired before this machine had sent them all.
+// queueAndLetExpire lengthens the transfers' life if they all expired before they came.
 func (a *attacker) queueAndLetExpire(key ed25519.PrivateKey, life *time.Duration) error {
 	const piece = 4096
 	began := time.Now()
@@ -283,25 +283,28 @@ func (a *attacker) queueAndLetExpire(key ed25519.PrivateKey, life *time.Duration
 	}
 	payment := ledger.Payment{To: a.busy[0], Amount: 1, Fee: a.Genesis.Settings.MinFee, Nonce: uint64(a.scaled(pool.MaxNonceAhead - 1))}
 	payment.ValidUntil = status.Height + 1 + uint64(*life/a.Genesis.BlockInterval())
-	var queued bool
-	for payment.Nonce > 0 && err == nil {
+	var reached bool
+	// A gateway that is busy with other attacks may refuse a piece, or close its connection.
+	for payment.Nonce > 0 && time.Since(began) < *life && a.ctx.Err() == nil {
 		var texts []string
 		for ; payment.Nonce > 0 && len(texts) < piece; payment.Nonce-- {
 			texts = append(texts, hex.EncodeToString(payment.Sign(a.Genesis.ChainID(), key)))
 		}
-		err = a.connected("http/1.1", func(conn net.Conn) error {
+		_ = a.connected("http/1.1", func(conn net.Conn) error {
 			var reply bytes.Buffer
 			_, err := exchange(conn, bufio.NewReader(conn), a.host, batch(texts, ""), &reply)
-			queued = queued || strings.Contains(reply.String(), `"status":"pending"`)
+			reached = reached || strings.Contains(reply.String(), `"status":"pending"`) || strings.Contains(reply.String(), api.CodeOverloaded)
 			return err
 		})
 	}
-	*life = max(*life, time.Since(began)+2*a.Genesis.BlockInterval())
-	for err == nil && status.Height <= payment.ValidUntil && wait.For(a.ctx, retryAfter) {
-		err = web.Call(a.ctx, a.URL+"/v1/status", nil, &status)
+	if !reached {
+		*life = min(2**life, time.Minute)
 	}
-	if queued && status.Height > payment.ValidUntil {
+	for status.Height <= payment.ValidUntil && wait.For(a.ctx, retryAfter) {
+		_ = web.Call(a.ctx, a.URL+"/v1/status", nil, &status) // it asks again
+	}
+	if reached && status.Height > payment.ValidUntil {
 		a.heard.Add(1)
 	}
-	return err
+	return nil
 }

@@ -142,7 +142,7 @@ func (r *Run) endure(url string, v *visitor, as guise, commands ...[]string) {
 	seen := v.visit(r.ctx, url, as, onset)
 	for last := false; !last; {
 		last = !slices.ContainsFunc(abusers, func(a *abuser) bool { return !a.begun.Load() })
-		r.Prove(last || time.Since(from) < waitTimeout, "not every attack reached its target")
+		last = last || time.Since(from) > waitTimeout // an attack that was never heard then says so, and fails the drill
 		length := onset
 		if last {
 			length = max(r.Window, least)

@@ -48,6 +48,8 @@ const (
 	busyStreams = 8
 	flushDelay  = time.Millisecond
 	flushBytes  = 32 << 10
+
+	creditUnusedAfter = 250 * time.Millisecond
 )
 
 // Config describes how connections are served. Every field is required.
@@ -72,6 +74,8 @@ type Host interface {
 	Holding(bytes int)
 	// Credit is how many streams the client should open beyond those that are open. It is asked on any goroutine.
 	Credit() int
+	// CreditUnused says, on any goroutine, that a client has had room for more streams for a while, and opened none.
+	CreditUnused()
 	// Open is given each new stream, on the goroutine that reads. It must see to it that the stream
 	// is sent a whole reply or is reset. If the request has no body, the Receiver is told so next.
 	Open(*Stream, Head) Receiver
@@ -104,8 +108,9 @@ type Conn struct {
 	streamSendWindow int64 // the client's setting, to which each stream adds its own credit
 	receiveWindow    window
 
-	idleTimer *time.Timer
-	quietAt   int64 // the last id when the connection was last seen with no stream, or -1
+	watchesCredit bool // a timer is due to see whether the client uses it
+	idleTimer     *time.Timer
+	quietAt       int64 // the last id when the connection was last seen with no stream, or -1
 }
 
 // NewConn greets a client whose preface has been read. Serve must follow.
@@ -139,6 +144,9 @@ func NewConn(host Host, config *Config) *Conn {
 func (c *Conn) grantCredit() {
 	credit := c.host.Credit()
 	limit := min(len(c.streams)+credit, c.config.MaxStreams)
+	if limit < c.config.MaxStreams && !c.leaving && !c.watchesCredit {
+		c.watchCredit()
+	}
 	tooLow := c.allowed < limit && (c.allowed <= limit-credit/2 || limit == c.config.MaxStreams)
 	if c.leaving || !tooLow && c.allowed <= limit+credit {
 		return
@@ -149,6 +157,22 @@ func (c *Conn) grantCredit() {
 		// This changes nothing, but without it Go's client does not wake a request that waits for a stream.
 		http2.Setting{ID: http2.SettingInitialWindowSize, Val: streamWindowBytes},
 	)
+}
+
+// watchCredit gives credit back to a client that does not use what it has. That client may be stuck: Go's counts
+// the streams that it has promised to its callers, and opens none of them while they are over the limit.
+func (c *Conn) watchCredit() {
+	c.watchesCredit = true
+	lastID, hadRoom := c.lastID, len(c.streams) < c.allowed
+	time.AfterFunc(creditUnusedAfter, func() {
+		c.mu.Lock()
+		defer c.unlock()
+		if hadRoom && c.lastID == lastID {
+			c.host.CreditUnused()
+		}
+		c.watchesCredit = false
+		c.grantCredit()
+	})
 }
 
 // Serve reads the connection until it ends. Then it closes every stream, and tells the client why.

@@ -44,7 +44,8 @@ func (h *host) Read(buffer []byte, _ int) (int, error) { return h.Conn.Read(buff
 func (h *host) HangUp()     { close(h.writes) }
 func (*host) Overdue() bool { return false }
 
-func (*host) Credit() int { return 1 << 20 }
+func (*host) Credit() int   { return 1 << 20 }
+func (*host) CreditUnused() {}
 
 func (*host) Yield() bool { return true }
 
