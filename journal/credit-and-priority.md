@@ -30,6 +30,10 @@ These runs came before unused credit was given back.
 separate process's reads had a p99 of 364, 81 and 96 ms. The load's own reads had 6,140, 1,961 and 125 ms, of which 5,939, 1,308 and 18 were its own lateness.
 The longest waits were 65, **80** and **78 s**, with 7, 691 and 222 tries that timed out. Those timeouts led to the last item below.
 
+**With that mended,** one run of each on a busy machine. The gateway told 20,549, 24,497 and 20,423 a second when offered 20,000, 80,000 and 200,000, so ten times
+kept **83%** of the best. An outage at 1,500 payments a second, on one gateway of two cores, had nothing refused, no timeout, and a longest wait of 62.8 s. Afterwards the
+separate process's reads had a p99 of 114 ms, and the load's own 2,103 ms, with the load itself 1,098 ms late. The outage at 5,000 a second has not been run again.
+
 ## What went wrong on the way
 
 - **Connections that took turns mixed up a sender's nonces.** A client fills one connection and then the next, so they are now read to the end in the order that they
