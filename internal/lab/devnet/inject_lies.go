@@ -1,6 +1,7 @@
 package devnet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -133,7 +134,28 @@ func (d *Devnet) aimHoldUp(_ context.Context, f *injection, roster fault.Roster)
 		f.lies[name] = liar.Lie{ID: f.ID, Kind: "abet", Tactic: f.Spec.Tactic, Accomplices: d.keysOf([]fault.Side{{Nodes: f.Victims}})[0]}
 	}
 	f.Victims = append(f.Victims, helpers...)
+	if f.Spec.Tactic == liar.HoldElection {
+		for _, name := range latecomers(roster, helpers) {
+			f.lies[name] = liar.Lie{ID: f.ID, Kind: "miss_elections"}
+		}
+	}
 	return nil
+}
+
+// latecomers picks the lightest honest signers without whom the honest are no quorum.
+func latecomers(roster fault.Roster, helpers []string) (names []string) {
+	var total, honest uint64
+	var candidates []fault.Node
+	for _, n := range roster.Nodes {
+		if total += n.Weight; n.Weight > 0 && !slices.Contains(helpers, n.Name) {
+			honest, candidates = honest+n.Weight, append(candidates, n)
+		}
+	}
+	slices.SortStableFunc(candidates, func(a, b fault.Node) int { return cmp.Compare(a.Weight, b.Weight) })
+	for ; honest*10 >= total*7; candidates = candidates[1:] {
+		honest, names = honest-candidates[0].Weight, append(names, candidates[0].Name)
+	}
+	return names
 }
 
 func (d *Devnet) followDeeds(ctx context.Context, f *injection) { d.collectDeeds(ctx, f) }

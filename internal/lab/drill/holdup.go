@@ -38,6 +38,10 @@ func init() {
 		hostile("squatting-producer", "The producer uses all of every deadline, and tries to outlast lost elections", liar.Squat, squattingProducer),
 		hostile("throttling-producer", "The producer makes empty blocks, or takes everything late", liar.Throttle, throttlingProducer),
 		bought,
+		&Drill{
+			Name: "held-election", About: "A standing producer holds elections back, and opens them to cut honest turns short",
+			Script: heldElection, Weights: quarters, MinSigners: 4, Tune: withSpareGateway,
+		},
 	)
 }
 
@@ -72,6 +76,20 @@ func throttlingProducer(r *Run) {
 		halt, lie := r.Steady(), r.Inject("hold_up tactic=%s", liar.Limp)
 		r.awaitDeed(lie, "batches_held_back")
 		r.SleepUntil(time.Now().Add(r.Window))
+		r.Heal(lie)
+		r.Heal(halt)
+	})
+}
+
+func heldElection(r *Run) {
+	r.Scene("two held elections, with 30% of the weight and a listed gateway", heldUp, func() {
+		halt, lie := r.Steady(), r.Inject("hold_up tactic=%s %s", liar.HoldElection, helpers)
+		for range 2 {
+			r.mine()
+			r.AwaitBlocks(2)
+		}
+		r.awaitDeed(lie, "held_elections_opened")
+		r.AwaitBlocks(3)
 		r.Heal(lie)
 		r.Heal(halt)
 	})

@@ -62,7 +62,7 @@ func (w *Word) UnmarshalJSON(data []byte) error {
 var flaws = []string{"overdraft", "bad_signature", "bad_root", "omit_orphaned"}
 
 // The tactics of hold_up.
-var tactics = []string{"stall", "squat", "throttle", "limp", "least", "slow_serve"}
+var tactics = []string{"stall", "squat", "throttle", "limp", "least", "slow_serve", "hold_election"}
 
 const victimKeys = "nodes role count weight_share pick"
 

@@ -9,7 +9,7 @@ import (
 // A Lie is one way in which a node is to misbehave.
 type Lie struct {
 	ID   int    `json:"id"`   // under which its deeds are counted
-	Kind string `json:"kind"` // silence_producer, equivocate, bad_block, censor, hold_up, abet, meddle, lying_signers or mute_signers
+	Kind string `json:"kind"` // silence_producer, equivocate, bad_block, censor, hold_up, abet, miss_elections, meddle, lying_signers or mute_signers
 
 	// Sides say who gets which version of a block; anyone else gets the first.
 	// Lying signers that are given them back each version before its own side.
