@@ -42,8 +42,8 @@ it is added. A plan leaves most kinds alone, since a producer that mistreats eve
 
 ### What they found
 
-The drill `meddlers` was run 316 times on networks of 4 to 24 signers, and 14 times on large seeds (12 or 24 signers, at 200 or 1,000 transfers a second),
-while the code and the drill were both changing. No run broke a promise or crashed a node. Outside the scene of overlapping faults, the worst p99 was
+The drill `meddlers` was run 474 times on networks of 4 to 24 signers, and 14 times on large seeds (12 or 24 signers, at 200 or 1,000 transfers a second),
+with 406 different seeds in all, while the code and the drill were both changing. No run broke a promise or crashed a node. The worst p99 was
 2.5 s with 30% meddling (target 3.5), and 4.9 s with the producer and a gateway too (target 8).
 
 One run missed its targets. On seed 10106, blocks came 34 s after the last partition had healed. The meddlers turned out not to be needed.
@@ -67,6 +67,7 @@ block and two steps in the right order. The meddlers do not forge, and they do n
 
 `make test` now has the quick tests, the drills in simulated time, two drills on real processes, and TypeScript. With an empty build cache, on two cores of a
 busy machine, it first took 8 min 51 s. Half of that is compiling and the quick tests, and both cores are busy throughout, so only less work helps. A third of a simulated drill's
-time goes on checking votes, and the rest is spread thin. So the four heaviest drills were left to `make test-all`, and the next run took 7 min 51 s.
+time goes on checking votes, and the rest is spread thin. So the four heaviest drills were left to `make test-all`, and two later runs took 7 min 51 s and 8 min 30 s.
+On two cores `make test-all` plays every drill both ways in about 21 minutes. There it found [a node that never caught up](bugs.md) when it was starved.
 
 CI runs the steps that wait on the clock side by side, and then those that want only processor time.
