@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"encoding/hex"
 	"net/http"
 	"slices"
@@ -184,8 +185,18 @@ func TestAReceiptIsWaitedForOnlyIfThatIsAskedAndWithoutSpinning(t *testing.T) {
 		_, err = c.Receipt(r.minute(), r.id(transfer), client.Final)
 		require.ErrorIs(r, err, client.ErrNoBase)
 		time.AfterFunc(10*time.Second, func() { r.Seal(transfer) })
-		require.Equal(r, transfer, must(c.Receipt(r.minute(), r.id(transfer), client.Confirmed)).Transfer)
+		ctx, giveUp := context.WithCancel(r.minute())
+		defer giveUp()
+		r.honest.Play(func(http.ResponseWriter, *http.Request, http.Handler) bool {
+			if len(r.honest.Heard()) >= 20 {
+				giveUp() // simulated time stands still while a client spins
+			}
+			return false
+		})
+		receipt, err := c.Receipt(ctx, r.id(transfer), client.Confirmed)
 		require.Less(r, len(r.honest.Heard()), 20)
+		require.NoError(r, err)
+		require.Equal(r, transfer, receipt.Transfer)
 	})
 }
 

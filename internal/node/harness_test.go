@@ -208,3 +208,32 @@ func (s *socket) Shun(key ledger.Key, _ time.Duration) {
 func (s *socket) Want([]peer.Member)                 {}
 func (*socket) Origin(ledger.Key) netip.Prefix       { return netip.Prefix{} }
 func (s *socket) RoundTrip(ledger.Key) time.Duration { return 0 }
+
+// A script stands in for the peers of one node that is open and does not run.
+type script struct {
+	peer.Network
+	connected []ledger.Key
+	answer    func(ctx context.Context, from ledger.Key, request []byte) ([]byte, error)
+	sentTo    []ledger.Key
+}
+
+func (s *script) Connected() []ledger.Key                   { return slices.Clone(s.connected) }
+func (s *script) Send(to ledger.Key, _ peer.Lane, _ []byte) { s.sentTo = append(s.sentTo, to) }
+
+func (s *script) Call(ctx context.Context, to ledger.Key, request []byte, _ int) ([]byte, error) {
+	return s.answer(ctx, to, request)
+}
+
+// openScripted opens the node until the test ends, with none of its parts running.
+func (h *host) openScripted() *script {
+	s := new(script)
+	h.config.Connect = func(handler peer.Handler) (peer.Network, error) {
+		s.Network = h.cluster.plug(h.key(), handler)
+		return s, nil
+	}
+	h.open()
+	h.stop = sync.OnceFunc(func() { require.NoError(h.cluster.t, h.close()) })
+	h.cluster.t.Cleanup(h.stop)
+	require.NoError(h.cluster.t, h.Chain().BuildOpening())
+	return s
+}

@@ -1,7 +1,9 @@
 package node
 
 import (
+	"context"
 	"log/slog"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,6 +15,7 @@ import (
 	"github.com/tallyport/quillway/internal/pool"
 	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
 	"github.com/tallyport/quillway/ledger/ledgertest"
 )
 
@@ -24,22 +27,35 @@ func TestAGatewayIsCutOffOnlyIfTheChainCanGoOnWithoutIt(t *testing.T) {
 		answering       int // the first so many signers
 		inTouch, helped bool
 		backlog         time.Duration
+		stale, early    bool
 		cutOff          bool
 	}{
 		"it reaches nobody":                 {cutOff: true},
 		"the rest are a quorum":             {answering: 1, cutOff: true},
 		"the rest are not":                  {answering: 2},
-		"nobody has a producer":             {answering: 4},
+		"nobody has a producer":             {answering: 4, backlog: time.Minute},
+		"nor is anybody kept waiting":       {answering: 4},
 		"liars claim a producer":            {answering: 2, inTouch: true, backlog: time.Minute},
 		"only it lacks the producer":        {answering: 4, inTouch: true, backlog: time.Minute, cutOff: true},
 		"its transfers get in all the same": {answering: 4, inTouch: true},
 		"it is only slow to commit":         {answering: 4, inTouch: true, backlog: time.Minute, contact: contact{heartbeatAt: now.Add(time.Hour)}},
 		"another gateway brings it blocks":  {helped: true, contact: contact{blockAt: now.Add(time.Hour)}},
 		"another gateway only says so":      {helped: true, cutOff: true},
+		"its answers are old":               {answering: 4, stale: true, cutOff: true},
+		"answers may be on their way":       {early: true},
+		"a block has just come":             {contact: contact{blockAt: now.Add(time.Hour)}},
+		"a helper's blocks outweigh delay":  {helped: true, answering: 4, inTouch: true, backlog: time.Minute, contact: contact{blockAt: now.Add(time.Hour)}},
 	} {
 		s := survey{ticks: ticksToConclude + 1, reports: map[ledger.Key]probed{}}
+		answered := now.Add(time.Hour)
+		if c.stale {
+			answered = now.Add(-2 * reportLife)
+		}
+		if c.early {
+			s.ticks--
+		}
 		for _, signer := range signers.Set.Signers[:c.answering] {
-			s.reports[signer.Key] = probed{reachReport: reachReport{inTouch: c.inTouch}, at: now.Add(time.Hour)}
+			s.reports[signer.Key] = probed{reachReport: reachReport{inTouch: c.inTouch}, at: answered}
 		}
 		s.reports[helper] = probed{reachReport: reachReport{forwards: c.helped}, at: now.Add(time.Hour)}
 		detour, cutOff := s.conclude(tip, c.contact, c.backlog)
@@ -144,4 +160,86 @@ func TestAGatewayThatIsNotListedKeepsToOneSponsorUntilThatFailsIt(t *testing.T) 
 	require.Equal(t, second, s.choose(tip, connected, time.Hour, now.Add(patience)), "the next gets time of its own")
 	require.Equal(t, first, s.choose(tip, []ledger.Key{first}, 0, now))
 	require.Zero(t, s.choose(tip, connected[:1], 0, now))
+}
+
+func TestNoOneGatewayIsReliedOnForLong(t *testing.T) {
+	tip, helping := ledgertest.NewSigners(0, 1).Genesis().Tip(), probed{reachReport: reachReport{forwards: true}, at: time.Now().Add(time.Hour)}
+	s := survey{reports: map[ledger.Key]probed{{1}: helping, {2}: helping}}
+	for ; s.ticks < 3*ticksPerDetour; s.ticks++ {
+		detour, _ := s.conclude(tip, contact{}, 0)
+		require.Equal(t, []ledger.Key{{1}, {2}, {1}}[s.ticks/ticksPerDetour], detour)
+	}
+}
+
+func TestAGatewayOffersADetourOnlyIfItIsInTouchAndMayHelp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, friend, stranger := newCluster(t, 1), ledger.Key{8}, ledger.Key{9}
+		listed, signer, unlisted := c.gateway, c.signers[0], &host{cluster: c, config: c.gateway.config}
+		unlisted.config.Key, unlisted.config.FS, unlisted.config.Peers = ledgertest.Key("unlisted"), vfs.NewMem(), []peer.Member{{Key: friend}}
+		fresh := contact{heartbeatAt: time.Now(), blockAt: time.Now()}
+		for _, h := range []*host{listed, signer, unlisted} {
+			h.openScripted()
+			h.contact = fresh
+			require.False(t, h.reportReach(friend).forwards, "it has not caught up")
+			h.state.Phase = tenure.Active
+		}
+		require.True(t, listed.reportReach(stranger).forwards)
+		require.True(t, unlisted.reportReach(friend).forwards)
+		require.True(t, unlisted.reportReach(listed.key()).forwards)
+		require.False(t, unlisted.reportReach(stranger).forwards)
+		require.Equal(t, &reachReport{inTouch: true}, signer.reportReach(listed.key()))
+
+		for _, old := range []contact{{heartbeatAt: fresh.heartbeatAt}, {blockAt: fresh.blockAt}} {
+			listed.contact = old
+			require.Equal(t, &reachReport{}, listed.reportReach(stranger))
+		}
+	})
+}
+
+func TestAGatewayOutOfTouchProbesOnlyThoseItKnowsAndEachOnceAtATime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, stranger := newCluster(t, 1, 1, 1), ledger.Key{9}
+		honest, silent, garbling := c.signers[0].key(), c.signers[1].key(), c.signers[2].key()
+		n, peers := c.gateway, c.gateway.openScripted()
+		var mu sync.Mutex
+		asked := map[ledger.Key]int{}
+		peers.connected = []ledger.Key{honest, silent, stranger}
+		peers.answer = func(ctx context.Context, from ledger.Key, _ []byte) ([]byte, error) {
+			mu.Lock()
+			asked[from]++
+			mu.Unlock()
+			switch from {
+			case silent:
+				<-ctx.Done()
+				return nil, ctx.Err()
+			case garbling:
+				return []byte{1}, nil
+			}
+			return codec.Encode(&reachReport{}), nil
+		}
+		watchFor := func(ticks int) {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Duration(ticks)*probeTick+probeTick/2)
+			defer cancel()
+			require.NoError(t, n.watchReach(ctx))
+			synctest.Wait()
+		}
+		watchFor(10)
+		require.Empty(t, asked, "it has not caught up")
+		n.state.Phase, n.contact = tenure.Active, contact{heartbeatAt: time.Now().Add(time.Hour), blockAt: time.Now().Add(time.Hour), cutOff: true}
+		watchFor(10)
+		require.Empty(t, asked, "it is in touch")
+		require.False(t, n.lastContact().cutOff)
+
+		n.contact = contact{}
+		watchFor(40)
+		require.Equal(t, map[ledger.Key]int{honest: 40 / ticksPerSignerProbe, silent: 2}, asked, "a probe is given up after 3 s")
+		require.False(t, n.lastContact().cutOff)
+
+		peers.connected = []ledger.Key{garbling}
+		changed := n.Changed()
+		watchFor(10)
+		require.Equal(t, 10, asked[garbling], "it is asked until it answers")
+		require.True(t, n.lastContact().cutOff)
+		require.NotEqual(t, changed, n.Changed(), "waiting wallets are woken")
+	})
 }

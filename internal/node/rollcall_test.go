@@ -1,6 +1,10 @@
 package node
 
 import (
+	"context"
+	"log/slog"
+	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,6 +13,7 @@ import (
 
 	"github.com/tallyport/quillway/internal/sys/alarm"
 	"github.com/tallyport/quillway/internal/tenure"
+	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
 
@@ -42,5 +47,100 @@ func TestBlocksFlowUnderAnAlarmWhileTheirDatesWaitForRealTime(t *testing.T) {
 		time.Sleep(ahead)
 		require.False(t, signer.Alarms().Raised(alarm.FutureTip))
 		require.WithinDuration(t, time.Now(), signer.Chain().Tip().Time(), c.genesis.BlockInterval())
+	})
+}
+
+func TestARollCallEndsInTimeAndTellsSkewFromDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, 1, 1, 1, 1, 1, 1, 1)
+		const self, slow, ahead, behind, garbling, silent, foreign, absent = 0, 1, 2, 3, 4, 5, 6, 7
+		n, peers := c.signers[self], c.signers[self].openScripted()
+		n.state.Mandate = c.keys.Next(c.genesis.Tip()).Mandate // so that the producer is named twice
+		for _, h := range c.signers[slow:absent] {
+			peers.connected = append(peers.connected, h.key())
+		}
+		peers.answer = func(ctx context.Context, from ledger.Key, request []byte) ([]byte, error) {
+			who, _ := c.keys.Set.Index(from)
+			condition := Condition{TimeMillis: uint64(time.Now().Add(map[int]time.Duration{ahead: time.Minute, behind: -time.Minute}[who]).UnixMilli())}
+			switch {
+			case request[0] == callRelease && who == foreign:
+				return nil, nil
+			case request[0] == callRelease:
+				return codec.Encode(&Release{Version: "v1"}), nil
+			case who == slow:
+				time.Sleep(time.Second)
+			case who == garbling:
+				condition.Phase = tenure.Active + 1
+			case who == silent:
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
+			return codec.Encode(&condition), nil
+		}
+		began := time.Now()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		signers, producers := n.RollCall(ctx)
+		require.Equal(t, rollCallLimit, time.Since(began))
+		require.Len(t, producers, 1)
+		for who, m := range signers {
+			require.Equal(t, who != absent, m.Connected, who)
+			require.Equal(t, who < foreign, m.Release != nil, who)
+			require.Equal(t, who < garbling, m.Condition != nil, who)
+			require.Equal(t, map[int]time.Duration{ahead: time.Minute, behind: -time.Minute}[who], m.Ahead, who)
+		}
+		require.Equal(t, n.Condition().Phase, signers[self].Condition.Phase)
+		require.Equal(t, n.Release(), *signers[self].Release)
+	})
+}
+
+type sharedLog struct {
+	mu   sync.Mutex
+	text string
+}
+
+func (l *sharedLog) Write(line []byte) (int, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.text += string(line)
+	return len(line), nil
+}
+
+func (l *sharedLog) count(words string) int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return strings.Count(l.text, words)
+}
+
+func TestTheLogSaysOnceThatBlocksHaveStoppedAndOnceThatTheyFlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, story, _ := newStoried(t)
+		n, log := c.signers[0], new(sharedLog)
+		n.openScripted()
+		n.log = slog.New(slog.NewTextHandler(log, nil))
+		require.False(t, n.Flowing(), "a fresh genesis is no block")
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		go func() { _ = n.reportFlow(ctx) }()
+		saidAfter := func(seconds time.Duration) []int {
+			time.Sleep(seconds * time.Second)
+			synctest.Wait()
+			return []int{log.count("no new block"), log.count("flowing again")}
+		}
+		require.Equal(t, []int{0, 0}, saidAfter(2))
+		story.Tell(n.Chain(), 1)
+		require.Equal(t, []int{0, 0}, saidAfter(10))
+		require.Equal(t, []int{1, 0}, saidAfter(30))
+		story.Tell(n.Chain(), 2)
+		require.Equal(t, []int{1, 1}, saidAfter(2))
+	})
+}
+
+func TestAGenesisInTheFutureRaisesNoAlarm(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newClusterDated(t, time.Now().Add(time.Hour), 1).signers[0]
+		n.openScripted()
+		n.checkDate()
+		require.False(t, n.Alarms().Raised(alarm.FutureTip))
 	})
 }

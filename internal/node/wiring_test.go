@@ -2,6 +2,8 @@ package node
 
 import (
 	"context"
+	"io"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,9 +13,11 @@ import (
 
 	"github.com/tallyport/quillway/internal/blocks"
 	"github.com/tallyport/quillway/internal/blocks/relay"
+	"github.com/tallyport/quillway/internal/sys/durable"
 	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
+	"github.com/tallyport/quillway/ledger/ledgertest"
 )
 
 func TestEveryRoleRefusesABlockWithAForgedTransfer(t *testing.T) {
@@ -134,4 +138,35 @@ func TestOnlySoManyStrangersAreRelayedTo(t *testing.T) {
 	relayedTo := relayNetwork{&socket{cluster: crowd}, n}.Connected()
 	require.Len(t, relayedTo, 1+maxNonMembersInTree)
 	require.Contains(t, relayedTo, ledger.Key{1})
+}
+
+func TestAnEvidenceFileWithAnyDamageIsStartedAgain(t *testing.T) {
+	disk := vfs.NewMem()
+	s := openEvidenceStore(disk, "")
+	s.keepEvidence(equivocation(ledger.Hash{}))
+	require.NoError(t, s.write())
+	require.Equal(t, s.evidence, openEvidenceStore(disk, "").evidence)
+	file, err := disk.Open(s.path())
+	require.NoError(t, err)
+	whole, err := io.ReadAll(file)
+	require.NoError(t, err)
+	require.NoError(t, file.Close())
+	for i := range whole {
+		flipped := slices.Clone(whole)
+		flipped[i] ^= 1
+		for _, damaged := range [][]byte{flipped, whole[:i]} {
+			require.NoError(t, durable.WriteFile(disk, s.path(), damaged))
+			require.Zero(t, openEvidenceStore(disk, "").proofs, "byte %d", i)
+		}
+	}
+}
+
+func TestANodeStopsIfItCannotSaveEvidence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := openEvidenceStore(vfs.NewMem(), "no/such/folder")
+		s.keepMandate(*ledgertest.NewSigners(0, 1).Next(ledgertest.NewSigners(0, 1).Genesis().Tip()).Mandate)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		require.ErrorContains(t, s.run(ctx), "saving evidence")
+	})
 }

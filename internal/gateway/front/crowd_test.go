@@ -60,13 +60,25 @@ func TestConnectedWalletsDoNotFeelAFloodOfHandshakes(t *testing.T) {
 	}
 	s.starve(handshakes)
 	hello := s.hello()
+	ended := make(chan error, addresses)
 	for host := range byte(addresses) { // the first is inside the carrier
-		s.send(carrier+host, hello)
+		conn := s.send(carrier+host, hello)
+		go func() {
+			_, err := conn.Read(make([]byte, 1))
+			ended <- err
+		}()
 	}
+	for range addresses - most {
+		require.Error(t, <-ended, "a hello was answered with a slot that is not for handshakes")
+	}
+	askEach := func() {
+		for _, wallet := range connected {
+			require.Equal(t, "0", s.ask(wallet, get("/count")))
+		}
+	}
+	askEach()
 	s.awaitQueued(handshakes, most-wallets)
-	for _, wallet := range connected {
-		require.Equal(t, "0", s.ask(wallet, get("/count")))
-	}
+	askEach()
 }
 
 func TestStaleHellosAreShedSoThatANewcomerIsNotBehindThemAll(t *testing.T) {

@@ -37,6 +37,9 @@ func TestARenewedCertificateIsTakenUpAndAHalfWrittenOneIsNot(t *testing.T) {
 		finish := renew("new")
 		require.Equal(t, "old", served())
 		finish()
+		certificate, err := config.TLS.GetCertificate(nil)
+		require.NoError(t, err)
+		require.Equal(t, "old", certificate.Leaf.DNSNames[0], "a handshake reads no file")
 		require.Equal(t, "new", served())
 	})
 }
@@ -48,6 +51,8 @@ func TestSettingsThatWouldTrustAnybodyAreRefused(t *testing.T) {
 	require.Equal(t, []any{"10.0.0.5/32", uint32(100)}, []any{config.TrustedProxies[0].String(), config.Partners[0].Weight})
 	for _, bad := range []ClientsConfig{
 		{TrustedProxies: []string{"0.0.0.0/0"}}, {TrustedProxies: []string{"proxy"}}, {TLSKey: "key"}, {Partners: []Partner{{Name: "bank", Share: 1}}},
+		{Partners: []Partner{{KeySHA256: good.KeySHA256}}}, {Partners: []Partner{{KeySHA256: good.KeySHA256, Share: 10_001}}},
+		{MaxConnections: -1}, {MaxHeldMiB: 31},
 	} {
 		_, err := bad.parse()
 		require.Error(t, err)

@@ -6,14 +6,19 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/internal/archive"
+	"github.com/tallyport/quillway/internal/archive/bucket"
+	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/chain/accounts"
 	"github.com/tallyport/quillway/internal/node"
 	"github.com/tallyport/quillway/internal/sys/durable"
@@ -32,6 +37,11 @@ log_level = "error"
 [base]
 url = "http://127.0.0.1:1"
 `
+
+const (
+	anyNode  = "genesis = 'genesis.json'\ndata = 'data'\nkey = 'node.key'\nbase.url = 'http://base'\n"
+	aGateway = "role = 'gateway'\napi = ':1'\n"
+)
 
 func TestAConfigThatWasWrittenReadsBackTheSame(t *testing.T) {
 	dir := t.TempDir()
@@ -58,12 +68,72 @@ func TestABadConfigIsRefusedWithAdvice(t *testing.T) {
 		{`http://`, ``, "set base.url"},
 		{`[base]`, "[base]\nsource = 'litecoin'", "set base.source to simchain or bitcoin"},
 		{`[base]`, "[base]\nsource = 'bitcoin'\nkey = 'coins.key'", "only a producer"},
+		{`http://`, `ftp://`, "set base.url"},
+		{`//127.0.0.1:1`, `path`, "set base.url"},
+		{`"data"`, `"votes/data"`, "apart from the data folder"},
+		{`"node.key"`, `"data/node.key"`, "apart from the data folder"},
+		{`[base]`, "[[peers]]\naddress = 'nowhere'\n[base]", "set the address of peer"},
 		{`"error"`, `"loud"`, "set log_level"},
 		{`"data"`, `"data`, "line 3"},
 	} {
 		_, err := parseConfig([]byte(strings.Replace(signerConfig, c.old, c.new, 1)), "/srv")
 		require.ErrorContains(t, err, c.advice)
 	}
+}
+
+func TestEachRolesOwnSettingsAreChecked(t *testing.T) {
+	const producer = "role = 'producer'\nvotes = 'votes'\nlisten = ':1'\n"
+	const onBitcoin = producer + "advertise = 'a:1'\nbase.source = 'bitcoin'\n"
+	for settings, advice := range map[string]string{
+		producer + "advertise = ':1'":                                 "other machines can dial",
+		producer + "advertise = '0.0.0.0:1'":                          "other machines can dial",
+		producer + "advertise = '" + strings.Repeat("a", 300) + ":1'": "other machines can dial",
+		onBitcoin:                             "needs the setting base.key",
+		onBitcoin + "base.key = 'data/coins'": "apart from the data folder",
+		aGateway + "retention = 'recent'\narchive.bucket = 'history'": "has no archive",
+		aGateway + "archive.window = '0'":                             "set archive.window",
+		aGateway + "archive.lost = ['0-255, 512-767']":                "first and last height",
+		aGateway + "archive.lost = ['511-256']":                       "first and last height",
+		aGateway + "clients.tls_key = 'key'":                          "or neither",
+	} {
+		_, err := parseConfig([]byte(anyNode+settings), "/srv")
+		require.ErrorContains(t, err, advice, settings)
+	}
+}
+
+func TestAGatewayKeepsHistoryWhereItsConfigSays(t *testing.T) {
+	disk := vfs.NewMem()
+	optionsOf := func(text string) *archive.Options {
+		config, err := parseConfig([]byte(text), "/srv")
+		require.NoError(t, err)
+		options, err := config.archiveOptions(disk)
+		require.NoError(t, err)
+		return options
+	}
+	require.Equal(t, &archive.Options{
+		Bucket: bucket.Folder{FS: disk, Dir: "/srv/history"}, WindowBytes: archive.DefaultWindowBytes,
+		Trust: []ledger.Key{{7}}, Lost: []chain.Span{{First: 256, Last: 511}},
+	}, optionsOf(anyNode+aGateway+"archive = {bucket = 'history', lost = ['256-511'], trust = ['"+ledger.Key{7}.String()+"']}"))
+	require.IsNotType(t, bucket.Folder{}, optionsOf(anyNode+aGateway+"archive.bucket = 's3://history'").Bucket)
+	require.Nil(t, optionsOf("retention = 'all'\n"+signerConfig))
+}
+
+func TestANetworkOnBitcoinHasNoBaseRole(t *testing.T) {
+	s := &service{config: &Config{Role: Base, Base: BaseConfig{Source: Bitcoin}}, genesis: ledgertest.NewSigners(0, 1).Genesis()}
+	_, err := s.openBase(t.Context())
+	require.ErrorContains(t, err, "has no base role")
+}
+
+func TestOnlyAGatewayMakesAKeyThatIsMissing(t *testing.T) {
+	s := &service{config: &Config{Role: Signer, Key: filepath.Join(t.TempDir(), "node.key")}}
+	_, err := s.keys()
+	require.ErrorIs(t, err, fs.ErrNotExist)
+	s.config.Role = Gateway
+	made, err := s.keys()
+	require.NoError(t, err)
+	kept, err := s.keys()
+	require.NoError(t, err)
+	require.Equal(t, made, kept)
 }
 
 func TestAProducerNeedNotBid(t *testing.T) {
@@ -86,6 +156,10 @@ func TestAKeyIsPrivateAndComesWithItsJournal(t *testing.T) {
 	require.NoDirExists(t, filepath.Join(dir, "new-votes"), "an old key must not get an empty journal")
 	_, err = CreateKeys(Signer, filepath.Join(dir, "new.key"), votesDir)
 	require.ErrorIs(t, err, fs.ErrExist)
+
+	other := newKeyFile(Signer)
+	require.NotEqual(t, made.Key(), other.Key)
+	require.NotEqual(t, made.Vote.Key(), other.VoteKey)
 
 	loaded, err := LoadKeys(Signer, path)
 	require.NoError(t, err)
@@ -124,11 +198,18 @@ func openFolder(disk vfs.FS, role Role, genesis *ledger.Genesis, migrations ...M
 }
 
 func TestADataFolderServesOneChainAndRole(t *testing.T) {
-	disk, genesis := vfs.NewMem(), ledgertest.NewSigners(0, 1).Genesis()
+	disk, genesis := vfs.NewCrashableMem(), ledgertest.NewSigners(0, 1).Genesis()
+	require.NoError(t, disk.MkdirAll("/srv/data", 0o700))
+	require.NoError(t, durable.SyncDir(disk, "/"))
+	require.NoError(t, durable.WriteFile(disk, "/srv/data/quillway.log", nil))
 	require.NoError(t, openFolder(disk, Signer, genesis))
+	disk = disk.CrashClone(vfs.CrashCloneCfg{})
 	require.ErrorContains(t, openFolder(disk, Signer, ledgertest.NewSigners(0, 2).Genesis()), "check the setting genesis")
 	require.ErrorContains(t, openFolder(disk, Gateway, genesis), "a data folder of its own")
 	require.NoError(t, openFolder(disk, Signer, genesis))
+
+	require.NoError(t, disk.Rename("/srv/data/"+label(1, Signer, genesis.ChainID()), "/srv/data/"+label(0, Signer, genesis.ChainID())))
+	require.ErrorContains(t, openFolder(disk, Signer, genesis), "has data in format 0")
 }
 
 func TestAMigrationThatIsCutShortIsTakenUpAgainAndNeverUndone(t *testing.T) {
@@ -166,8 +247,12 @@ func TestARunningSignerKeepsOthersOffItsDataAndItsVotes(t *testing.T) {
 	require.NoError(t, os.WriteFile(config.Genesis, data, 0o644))
 
 	ctx, stop := context.WithCancel(t.Context())
-	require.NoError(t, Run(ctx, config, Env{OnNode: func(*node.Node) {
-		defer stop()
+	require.NoError(t, Run(ctx, config, Env{OnNode: func(n *node.Node) {
+		stop() // so that a twin which did start would end at once
+		admin := (&service{metrics: prometheus.NewRegistry()}).admin(n, ledger.Key{})
+		require.HTTPStatusCode(t, admin.ServeHTTP, http.MethodGet, "/readyz", nil, http.StatusServiceUnavailable)
+		_, err := AcknowledgeAlarms(config)
+		require.ErrorContains(t, err, "stop that one first")
 		require.ErrorContains(t, Run(ctx, config, Env{}), "stop that one first")
 		twin := *config
 		twin.Data += "-twin"

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/tallyport/quillway/internal/lab/growth"
 )
 
@@ -59,4 +61,17 @@ func TestAQueuesWorkDoesNotGrowWithItsLength(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A sweep looks at every client, so one for each newcomer would make a crowd's cost quadratic.
+func TestIdleClientsAreForgottenManyAtATime(t *testing.T) {
+	q, sweeps := NewQueue(1, time.Hour), 0
+	for i := range 10_000 {
+		before := len(q.flows)
+		q.flowOf(owners["a crowd"](i))
+		if len(q.flows) <= before {
+			sweeps++
+		}
+	}
+	require.Equal(t, 9, sweeps)
 }
