@@ -6,6 +6,8 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"github.com/tallyport/quillway/internal/chain"
 )
 
 // Bounds on how far the heap may grow between two collections. Go's default,
@@ -20,8 +22,8 @@ const (
 )
 
 // paceCollector keeps the headroom within its bounds, unless the operator has
-// set GOGC.
-func paceCollector(ctx context.Context, role Role) {
+// set GOGC. The chain is nil unless the node is a gateway.
+func paceCollector(ctx context.Context, gateway *chain.Chain) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
@@ -35,8 +37,8 @@ func paceCollector(ctx context.Context, role Role) {
 			percent = wanted
 			debug.SetGCPercent(percent)
 		}
-		if role == Gateway && os.Getenv("GOMEMLIMIT") == "" {
-			wanted := gatewayMemoryLimit(int64(live[0].Value.Uint64() + live[1].Value.Uint64()))
+		if gateway != nil && os.Getenv("GOMEMLIMIT") == "" {
+			wanted := gatewayMemoryLimit(int64(live[0].Value.Uint64()+live[1].Value.Uint64()), gateway.Tip().Count)
 			if old := debug.SetMemoryLimit(-1); wanted > old || wanted < old/8*7 {
 				debug.SetMemoryLimit(wanted)
 			}
@@ -55,9 +57,12 @@ func collectorPercent(liveBytes, stackBytes uint64) int {
 }
 
 // gatewayMemoryLimit has a gateway that clients have filled collect more often, and so keep within 1 GiB
-// together with its index. One that holds more than they can make it is carrying large blocks, and
-// gets its headroom back.
-func gatewayMemoryLimit(liveBytes int64) int64 {
-	const usualBytes = 704 << 20
+// together with its index. One that is carrying large blocks, which somebody pays for, gets its headroom back.
+// Without it the collector would never stop, and every wallet's request would have to help it.
+func gatewayMemoryLimit(liveBytes int64, blockTransfers uint32) int64 {
+	const usualBytes, largeBlock = 704 << 20, 30_000 // which is three of the peak's
+	if blockTransfers >= largeBlock {
+		return liveBytes/3*4 + 2*maxHeadroomBytes
+	}
 	return max(usualBytes, liveBytes/3*4, 2*liveBytes-600<<20)
 }

@@ -275,6 +275,12 @@ func TestTheCollectorsHeadroomStaysWithinItsBounds(t *testing.T) {
 	}
 }
 
+func TestAGatewayHasItsHeadroomOnlyWhileBlocksAreLarge(t *testing.T) {
+	const live = 650 << 20
+	require.Less(t, gatewayMemoryLimit(live, 10_000), int64(900<<20))
+	require.Greater(t, gatewayMemoryLimit(live, 200_000), int64(live+maxHeadroomBytes))
+}
+
 func FuzzConfig(f *testing.F) {
 	f.Add([]byte(signerConfig))
 	f.Fuzz(func(_ *testing.T, data []byte) { _, _ = parseConfig(data, "/srv") })
