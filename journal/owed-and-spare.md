@@ -54,6 +54,12 @@ never says that it has stopped counting on a transfer.
   left the owed ones to come on top, so a block could be twice the promises. The floor now rises at the promised rate.
 - **A timeout of 1 s for an ack.** It had been checked twice a second, which hid it. Checked every 25 ms, it made a gateway probe a producer that
   was merely 1.2 s late, one batch at a time, and then complain of the wait. It is now 1.5 s.
+- **That queued entries never fill more than half.** Only their admission is bounded: a twin strands executable ones beyond it. A stranger so kept an outbox
+  three quarters full for good, for 24 fees, and an honest batch of 4,000 had 2,976 refused. The limit on deep queues now counts only what can execute.
+- **That `overloaded` from a sponsor means that it is full.** It also meant a fifth replacement at one nonce. For one fee, a wallet had every batch of
+  an unlisted gateway wait for the next block, for good: the p50 there went from 1.1 to 3.0 s.
+- **That the oldest of what was called owed is no longer counted on.** A wallet can free what it stranded, and the producer then dropped it just as the gateway
+  began to time it again. A repeat now makes it the newest.
 
 ## Measured
 

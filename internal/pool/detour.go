@@ -2,7 +2,6 @@ package pool
 
 import (
 	"context"
-	"errors"
 	"hash/maphash"
 	"slices"
 
@@ -43,10 +42,12 @@ func (o *Outbox) ReceiveDetoured(from ledger.Key, known bool, frame []byte) {
 	if !known {
 		client = Client{ID: maphash.Comparable(clientSeed, o.config.Network.Origin(from)), Weight: 1}
 	}
-	refusals := errors.Join(o.SubmitFrom(ctx, m.transfers, slices.Repeat([]Client{client}, len(m.transfers)))...)
-	if errors.Is(refusals, ErrBadSignature) {
+	refusals := o.SubmitFrom(ctx, m.transfers, slices.Repeat([]Client{client}, len(m.transfers)))
+	if slices.Contains(refusals, ErrBadSignature) {
 		o.config.Network.Shun(from, forgerShunned)
 		return
 	}
-	o.config.Network.Send(from, peer.Bulk, message{kind: kindAck, serial: m.serial, full: errors.Is(refusals, ErrOverloaded)}.encode())
+	// A full ack stops the peer sending until the next block, for all its wallets. So errNonceCrowded, which any one
+	// of them can cause, does not count.
+	o.config.Network.Send(from, peer.Bulk, message{kind: kindAck, serial: m.serial, full: slices.Contains(refusals, ErrOverloaded)}.encode())
 }

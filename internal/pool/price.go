@@ -66,14 +66,16 @@ func (set *pendingSet) reprice() bool {
 	return old.MinFee != set.settings.MinFee || old.Reserve != set.settings.Reserve
 }
 
-// makeRoomAt reports whether a nonce can take one more entry. One whose fee has become too low gives
-// way, so that it can always be replaced.
+// makeRoomAt reports whether a nonce can take one more entry, which its sender can afford. One whose fee has
+// become too low gives way, and so does one at which the run has stopped. So a sender can always replace what cannot execute.
 func (set *pendingSet) makeRoomAt(s *sender, nonce uint64) bool {
 	replacements := s.at(nonce)
 	if len(replacements) < maxReplacements {
 		return true
 	}
-	i := slices.IndexFunc(replacements, func(e *entry) bool { return e.transfer().Fee() < set.settings.MinFee })
+	i := slices.IndexFunc(replacements, func(e *entry) bool {
+		return e.transfer().Fee() < set.settings.MinFee || nonce == s.end && !e.executable
+	})
 	if i >= 0 {
 		set.remove(replacements[i], fateEvicted)
 	}

@@ -208,3 +208,34 @@ func TestAListedGatewaysReplacementsAreBounded(t *testing.T) {
 		require.Equal(r, maxSourceReplacements, r.pool.Len())
 	})
 }
+
+// Transfers that were executable when they came can be stranded by a twin, and so fill more than the half that is for queued ones.
+func TestStrandedTransfersDoNotShutOutABulkSender(t *testing.T) {
+	const capacity = 4 * deepQueue
+	withRig(t, options{outbox: capacity, pool: capacity}, func(r *rig) {
+		var drains []ledger.Transfer
+		for stranger := range 4 {
+			r.submitAs(1, payments(stranger, 0, deepQueue*3/4)...)
+			drains = append(drains, sign(stranger, ledger.Payment{Amount: balance}))
+		}
+		r.settle()
+		r.blockOf(drains...)
+		bulk := payments(4, 0, 2*deepQueue)
+		require.Equal(r, make([]error, len(bulk)), r.submitAs(2, bulk...))
+		require.Len(r, r.block(), len(bulk))
+	})
+}
+
+// A gateway counts again on transfers that a twin had stranded. The producer still holds them, as its oldest owed.
+func TestWhatIsOwedAfreshIsNotTrimmedAsOld(t *testing.T) {
+	withRig(t, options{}, func(r *rig) {
+		const rate = 10
+		r.promise(rate)
+		stranded := payments(0, 1, 5)
+		r.claim(0, stranded...)
+		r.claim(0, payments(funded, 0, rate*12-len(stranded))...)
+		r.pass(r.interval)
+		r.claim(0, append(payments(0, 0, 1), stranded...)...)
+		require.Equal(r, payments(0, 0, 6), r.block())
+	})
+}
