@@ -67,7 +67,7 @@ block and two steps in the right order. The meddlers do not forge, and they do n
 
 `make test` now has the quick tests, the drills in simulated time, two drills on real processes, and TypeScript. With an empty build cache, on two cores of a
 busy machine, it first took 8 min 51 s. Half of that is compiling and the quick tests, and both cores are busy throughout, so only less work helps. A third of a simulated drill's
-time goes on checking votes, and the rest is spread thin. So the four heaviest drills were left to `make test-all`, and two later runs took 7 min 51 s and 8 min 30 s.
+time goes on checking votes, and the rest is spread thin. So the four heaviest drills were left to `make test-all`, and the next run took 7 min 51 s. As tests were added, later runs took 8 min 30 s and 9 min 13 s.
 On two cores `make test-all` plays every drill both ways in about 21 minutes. There it found [a node that never caught up](bugs.md) when it was starved.
 
 CI runs the steps that wait on the clock side by side, and then those that want only processor time.
