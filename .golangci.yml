@@ -27,7 +27,7 @@ linters:
             - pkg: github.com/tallyport/quillway/internal/lab
               desc: faults enter through the disk and network interfaces, never through node code
         public-packages-stand-alone:
-          files: ["**/ledger/**", "**/client/**", "!$test"]
+          files: ["**/ledger/**", "**/client/**"] # their tests too, since a wallet's `go mod tidy` fetches what those import
           deny:
             - pkg: github.com/tallyport/quillway/internal
               desc: wallets must be able to check a receipt without a node's code

@@ -82,6 +82,7 @@ mutants: ## plant each bug of the packages' testdata/mutants.txt, and fail unles
 
 lint: $(GOLANGCI) $(SDK_PACKAGES) ## run the linters
 	$(GOLANGCI) run
+	$(GO) vet -tags release ./cmd/quillway
 	npm run lint --prefix $(SDK)
 
 format: $(GOLANGCI) $(SDK_PACKAGES) ## format the code

@@ -5,10 +5,21 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
+
+func TestAReleaseHoldsNothingOfTheLabButTheAudit(t *testing.T) {
+	var ofTheLab []string
+	for _, pkg := range strings.Fields(run(t, "the release was", "go", "list", "-deps", "-tags", "release", "../cmd/quillway")) {
+		if _, name, found := strings.Cut(pkg, "/internal/lab/"); found {
+			ofTheLab = append(ofTheLab, name)
+		}
+	}
+	require.ElementsMatch(t, []string{"audit", "history"}, ofTheLab)
+}
 
 // The package is unpacked, not installed, so that the test leaves the machine as it was.
 func TestTheReleasedPackagePays(t *testing.T) {
@@ -18,6 +29,7 @@ func TestTheReleasedPackagePays(t *testing.T) {
 	out := t.TempDir()
 	t.Setenv("ARCHES", runtime.GOARCH)
 	run(t, "the release was", "./release", "v1.2.3-rc1", out)
+	run(t, "the release was", "go", "build", "-o", filepath.Join(out, "lab"), "../cmd/quillway")
 
 	script := exec.CommandContext(t.Context(), "bash", "-ec", `
 		sha256sum --check SHA256SUMS
@@ -25,15 +37,20 @@ func TestTheReleasedPackagePays(t *testing.T) {
 		dpkg-deb --extract quillway_1.2.3~rc1_*.deb root
 		cmp quillway_*/quillway "root$(sed -n 's/^ExecStart=\([^ ]*\).*/\1/p' root/lib/systemd/system/quillway@.service)"
 		quillway version
-		quillway devnet --dir devnet --signers 4 --accounts 10 --block-interval 250ms >devnet.log 2>&1 &
+		if quillway devnet; then exit 1; fi
+		./lab devnet --dir devnet --signers 4 --accounts 10 --block-interval 250ms >devnet.log 2>&1 &
 		trap 'kill $!; wait' EXIT
 		until [ -e devnet/devnet.json ]; do kill -0 $!; sleep 0.1; done
 		quillway keys new ann
+		if quillway balance ann; then exit 1; fi # it must not believe a devnet that it finds
+		export QUILLWAY_GATEWAYS=$(tr -d ' \n' <devnet/devnet.json | sed 's/.*"gateways":\["\([^"]*\)".*/\1/') QUILLWAY_GENESIS=devnet/genesis.json
 		quillway send ann 250 --from dev:1
-		quillway balance ann`)
+		quillway balance ann
+		quillway audit --gateways $QUILLWAY_GATEWAYS --json`)
 	script.Dir, script.Env = out, []string{"HOME=" + out, "PATH=" + filepath.Join(out, "root/usr/bin") + ":" + os.Getenv("PATH")}
 	output, err := script.CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	require.Contains(t, string(output), "quillway v1.2.3-rc1 ")
 	require.Contains(t, string(output), "\n250\n")
+	require.Contains(t, string(output), `"violations":[]`)
 }

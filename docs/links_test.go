@@ -3,6 +3,8 @@ package docs_test
 import (
 	"fmt"
 	"io/fs"
+	"os"
+	"os/exec"
 	"path"
 	"regexp"
 	"slices"
@@ -19,18 +21,36 @@ var (
 	punctuation = regexp.MustCompile(`[^\pL\pN _-]`)
 )
 
-func TestLinksBetweenDocumentsLeadSomewhere(t *testing.T) {
-	for _, document := range documents(t) {
-		for _, link := range links(read(t, document)) {
+func TestLinksBetweenDocumentsLeadSomewhere(t *testing.T) { checkLinks(t, repository) }
+
+func TestLinksInAReleasesDocumentsLeadSomewhere(t *testing.T) {
+	folder := t.TempDir()
+	output, err := exec.CommandContext(t.Context(), "../deploy/documents", folder).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	checkLinks(t, os.DirFS(folder))
+	guide, err := os.ReadFile(path.Join(folder, "docs/operating.md"))
+	require.NoError(t, err)
+	require.Contains(t, string(guide), "the Containerfile (`Containerfile` in the source)")
+	require.Contains(t, string(guide), "](../deploy/quillway@.service)")
+}
+
+func checkLinks(t *testing.T, tree fs.FS) {
+	read := func(name string) string {
+		data, err := fs.ReadFile(tree, name)
+		require.NoError(t, err)
+		return string(data)
+	}
+	for _, document := range documents(t, tree) {
+		for _, link := range links(read(document)) {
 			target, heading, _ := strings.Cut(link, "#")
 			file := document
 			if target != "" {
 				file = path.Join(path.Dir(document), target)
 			}
-			_, err := fs.Stat(repository, file)
+			_, err := fs.Stat(tree, file)
 			if err != nil {
 				t.Errorf("%s links to %s, which does not exist", document, link)
-			} else if heading != "" && !slices.Contains(headings(read(t, file)), heading) {
+			} else if heading != "" && !slices.Contains(headings(read(file)), heading) {
 				t.Errorf("%s links to %s, but %s has no such heading", document, link, file)
 			}
 		}
@@ -45,8 +65,8 @@ func TestLinksAndHeadingsAreReadAsMarkdownDoes(t *testing.T) {
 }
 
 // documents lists the project's own Markdown files.
-func documents(t *testing.T) (found []string) {
-	require.NoError(t, fs.WalkDir(repository, ".", func(name string, entry fs.DirEntry, err error) error {
+func documents(t *testing.T, tree fs.FS) (found []string) {
+	require.NoError(t, fs.WalkDir(tree, ".", func(name string, entry fs.DirEntry, err error) error {
 		if err != nil {
 			return nil // other tests and devnets make and remove folders meanwhile
 		}

@@ -9,27 +9,15 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyport/quillway/internal/lab/audit"
-	"github.com/tallyport/quillway/internal/lab/devnet"
 )
 
 // auditConfig fills in what the audit needs to know of the network.
 func (f *targetFlags) auditConfig(ctx context.Context) (audit.Config, error) {
 	if f.dir != "" {
-		return devnet.AuditConfig(f.dir)
+		return devnetAuditConfig(f.dir)
 	}
-	network, err := f.loadConfig(ctx)
-	return audit.Config{Genesis: network.Genesis, Gateways: network.Gateways}, err
-}
-
-// fetchedVotes is the lab's record of signers on other machines, from copies of their lab folders.
-func fetchedVotes(folders []string) (*audit.LabRecord, error) {
-	record := &audit.LabRecord{Missing: []string{"the chains of signers and producers: they are on other machines"}}
-	for _, folder := range folders {
-		if err := devnet.AddSignatures(record, folder, folder); err != nil {
-			return nil, err
-		}
-	}
-	return record, nil
+	genesis, err := f.readGenesis(ctx)
+	return audit.Config{Genesis: genesis, Gateways: f.gateways}, err
 }
 
 func newAuditCommand() *cobra.Command {
@@ -41,7 +29,7 @@ func newAuditCommand() *cobra.Command {
 		asJSON                 bool
 	)
 	cmd := &cobra.Command{
-		Use:   "audit (--dir D | --gateways URL,...) --history FILE",
+		Use:   "audit " + forLab("(--dir D | --gateways URL,...)", "--gateways URL,...") + " [--history FILE]",
 		Short: "Check what clients were told against the promises",
 		Long: `Audit checks a running network against its promises, from the histories that
 "quillway load" recorded, the gateways' chains and the base chain. It shares no
@@ -50,8 +38,7 @@ out sortition and finality by itself.
 
 It says what it checked and what it could not. It exits non-zero if a promise was
 broken, or if it could not finish.`,
-		Example: `  quillway audit --dir devnet --history run.jsonl --wait-final 3m
-  quillway audit --gateways http://a:8080,http://b:8080 --base http://c:7000 \
+		Example: forLab("  quillway audit --dir devnet --history run.jsonl --wait-final 3m\n", "") + `  quillway audit --gateways http://a:8080,http://b:8080 --base http://c:7000 \
       --history east.jsonl --history west.jsonl --json`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -90,6 +77,7 @@ broken, or if it could not finish.`,
 	flags.DurationVar(&finalWait, "wait-final", 0, "wait up to this long for the last confirmation to become final")
 	flags.DurationVar(&gatewayWait, "wait-gateways", audit.DefaultGatewayWait, "wait up to this long for a gateway that does not answer")
 	flags.BoolVar(&asJSON, "json", false, "print the report as one line of JSON")
+	cmd.Flag("votes").Hidden = !hasLab
 	cmd.MarkFlagsMutuallyExclusive("base", "bitcoin")
 	return cmd
 }

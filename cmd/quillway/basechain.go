@@ -9,7 +9,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyport/quillway/client"
-	"github.com/tallyport/quillway/internal/lab/devnet"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -24,26 +23,19 @@ type baseFlags struct {
 
 func (f *baseFlags) bind(cmd *cobra.Command) {
 	flags := cmd.Flags()
-	flags.StringVar(&f.node, "base", "", "the `URL` of your own base node, which proves anchored and final (default: $QUILLWAY_BASE, or the devnet's)")
+	flags.StringVar(&f.node, "base", "", "the `URL` of your own base node, which proves anchored and final (default: $QUILLWAY_BASE"+forLab(", or the devnet's)", ")"))
 	flags.StringVar(&f.headers, "base-headers", "", "in place of --base: a `file` of base headers that you trust, 80 bytes each, end to end or in hex")
 	flags.StringSliceVar(&f.checkpoints, "base-checkpoint", nil, "in place of --base: the `hash` of a base block that you trust")
 	cmd.MarkFlagsMutuallyExclusive("base", "base-headers")
 	cmd.MarkFlagsMutuallyExclusive("base", "base-checkpoint")
 }
 
-// trusted returns nil if the user named nothing, and no devnet runs in devnetDir.
-func (f *baseFlags) trusted(devnetDir string) (ledger.BaseChain, error) {
+// trusted returns nil if the user named nothing, and there is no devnet.
+func (f *baseFlags) trusted(local localDevnet) (ledger.BaseChain, error) {
 	if f.headers != "" || len(f.checkpoints) > 0 {
 		return f.readCheckpoints()
 	}
-	url := f.node
-	if devnetDir != "" {
-		manifest, err := devnet.ReadManifest(devnetDir)
-		if err == nil {
-			url = cmp.Or(url, manifest.Base)
-		}
-	}
-	url = cmp.Or(url, os.Getenv("QUILLWAY_BASE"))
+	url := cmp.Or(f.node, local.base, os.Getenv("QUILLWAY_BASE"))
 	if url == "" {
 		return nil, nil
 	}

@@ -1,3 +1,5 @@
+//go:build !release
+
 package main
 
 import (
@@ -10,63 +12,21 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"github.com/tallyport/quillway/internal/lab/load"
-	"github.com/tallyport/quillway/internal/lab/web"
-	"github.com/tallyport/quillway/ledger"
 )
-
-// targetFlags name a network: a devnet on this machine, or gateways anywhere.
-type targetFlags struct {
-	dir, genesis string
-	gateways     []string
-}
-
-func (f *targetFlags) bind(cmd *cobra.Command) {
-	cmd.Flags().StringVar(&f.dir, "dir", "", "the folder of a running devnet")
-	cmd.Flags().StringSliceVar(&f.gateways, "gateways", nil, "gateways' URLs, in place of --dir")
-	cmd.Flags().StringVar(&f.genesis, "genesis", "", "with --gateways: the genesis file (default: ask a gateway for it)")
-	cmd.MarkFlagsOneRequired("dir", "gateways")
-	cmd.MarkFlagsMutuallyExclusive("dir", "gateways")
-}
 
 // loadConfig fills in what the load needs to know of the network.
 func (f *targetFlags) loadConfig(ctx context.Context) (load.Config, error) {
 	if f.dir != "" {
 		return load.OnDevnet(f.dir)
 	}
-	data, err := f.genesisBytes(ctx)
-	if err != nil {
-		return load.Config{}, err
-	}
-	genesis, err := ledger.ParseGenesis(data)
+	genesis, err := f.readGenesis(ctx)
 	return load.Config{Gateways: f.gateways, Genesis: genesis}, err
-}
-
-func (f *targetFlags) genesisBytes(ctx context.Context) ([]byte, error) {
-	if f.genesis != "" {
-		return os.ReadFile(f.genesis)
-	}
-	failures := errors.New("no gateway gave the genesis; check --gateways, or give --genesis")
-	for _, url := range f.gateways {
-		data, err := downloadGenesis(ctx, strings.TrimRight(url, "/")+"/v1/genesis")
-		if err == nil {
-			return data, nil
-		}
-		failures = errors.Join(failures, err)
-	}
-	return nil, failures
-}
-
-func downloadGenesis(ctx context.Context, url string) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
-	defer cancel()
-	return web.Fetch(ctx, url, nil)
 }
 
 // bindTraffic adds the flags that shape generated traffic, with t's values as defaults.

@@ -2,7 +2,8 @@
 // tests them.
 //
 // This package holds flags and wiring only. Each file defines a few related
-// commands, and newRootCommand lists them all.
+// commands, and newRootCommand lists them all. A release is built with the tag
+// "release", which puts release.go in the place of lab.go and of the lab's commands.
 package main
 
 import (
@@ -27,9 +28,6 @@ func newRootCommand() *cobra.Command {
 
 The base chain elects a producer, the producer orders transfers into blocks,
 and a block counts once signers holding 70% of the weight have signed it.`,
-		Example: `  quillway demo                    watch a small network survive a crash and a reorg
-  quillway devnet --dir devnet     run a network of your own on this machine
-  quillway load --dir devnet --rate 1000 --duration 30s`,
 		Version:       version(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
@@ -47,12 +45,17 @@ and a block counts once signers holding 70% of the weight have signed it.`,
 		newRoleCommand(service.Gateway, "Follow and check the chain, and serve wallets"),
 		newRoleCommand(service.Base, "Mine the simulated base chain"),
 	)
-	addGroup(root, "Try it, and try to break it:",
-		newDemoCommand(), newDevnetCommand(), newFaultCommand(), newLoadCommand(), newAbuseCommand(), newFloodCommand(), newIntrudeCommand(),
-		newAuditCommand(), newDrillCommand(), newSimulateCommand(),
-	)
+	addLab(root)
 	root.AddCommand(newVersionCommand())
 	return root
+}
+
+// forLab chooses between a help text for this build and one for a release.
+func forLab(withLab, inRelease string) string {
+	if hasLab {
+		return withLab
+	}
+	return inRelease
 }
 
 // addGroup puts commands under one heading of the top-level help.

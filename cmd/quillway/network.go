@@ -16,16 +16,22 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyport/quillway/client"
-	"github.com/tallyport/quillway/internal/lab/devnet"
-	"github.com/tallyport/quillway/internal/lab/web"
 	"github.com/tallyport/quillway/internal/node/service"
 	"github.com/tallyport/quillway/ledger"
 )
 
-const networkHelp = `
-With no --gateways or --dir, it uses the devnet that runs on this machine.
-QUILLWAY_GATEWAYS, QUILLWAY_GENESIS, QUILLWAY_SIGNERS and QUILLWAY_DIR stand in for
-those flags. It remembers the changes of signers that it has checked, in your cache folder.`
+var networkHelp = forLab(`
+With no --gateways or --dir, it uses the devnet that runs on this machine, or in QUILLWAY_DIR.`, "") + `
+QUILLWAY_GATEWAYS, QUILLWAY_GENESIS and QUILLWAY_SIGNERS stand in for those flags.
+It remembers the changes of signers that it has checked, in your cache folder.`
+
+// A localDevnet is what a wallet command needs to know of a devnet on this machine. The zero value is none.
+type localDevnet struct {
+	dir, genesisFile string
+	gateways         []string
+	base             string
+	http             *http.Client
+}
 
 // networkFlags say which network a wallet command uses, and how it answers.
 type networkFlags struct {
@@ -46,6 +52,7 @@ func (f *networkFlags) bind(cmd *cobra.Command, timeout time.Duration) {
 	flags.StringVar(&f.dir, "dir", "", "a devnet's `folder`, in place of --gateways and --genesis")
 	flags.DurationVar(&f.timeout, "timeout", timeout, "how long to keep trying")
 	flags.BoolVar(&f.asJSON, "json", false, "print one JSON object")
+	cmd.Flag("dir").Hidden = !hasLab
 	cmd.MarkFlagsMutuallyExclusive("gateways", "dir")
 	f.base.bind(cmd)
 	cmd.Long = cmp.Or(cmd.Long, cmd.Short+".") + "\n" + networkHelp
@@ -77,23 +84,19 @@ func (f *networkFlags) run(do func(context.Context, *cobra.Command, *client.Clie
 
 func (f *networkFlags) config(ctx context.Context, cmd *cobra.Command) (config client.Config, err error) {
 	config.OnError = tellFirstErrors(cmd)
-	gateways, dir, genesis := f.gateways, f.dir, f.genesis
-	if list := os.Getenv("QUILLWAY_GATEWAYS"); gateways == nil && dir == "" && list != "" {
+	gateways, genesis := f.gateways, f.genesis
+	if list := os.Getenv("QUILLWAY_GATEWAYS"); gateways == nil && f.dir == "" && list != "" {
 		gateways = strings.Split(list, ",")
 	}
+	var local localDevnet
 	if gateways == nil {
-		dir, err = findDevnet(ctx, dir)
+		local, err = openDevnet(ctx, f.dir)
 		if err != nil {
 			return config, err
 		}
-		manifest, err := devnet.ReadManifest(dir)
-		if err != nil {
-			return config, err
-		}
-		config.HTTP = client.NewHTTP(web.Client().Transport.(*http.Transport)) // which now trusts the devnet's certificate
-		gateways, genesis = manifest.Gateways, cmp.Or(genesis, devnet.GenesisFile(dir))
+		config.HTTP, gateways, genesis = local.http, local.gateways, cmp.Or(genesis, local.genesisFile)
 	}
-	config.Base, err = f.base.trusted(dir)
+	config.Base, err = f.base.trusted(local)
 	if err != nil {
 		return config, err
 	}
@@ -111,7 +114,7 @@ func (f *networkFlags) config(ctx context.Context, cmd *cobra.Command) (config c
 	if err != nil {
 		return config, err
 	}
-	config.SignerCache = signerCache(dir, config.Genesis)
+	config.SignerCache = signerCache(local.dir, config.Genesis)
 	config.TrustedSigners, err = readSigners(f.signers)
 	return config, err
 }
@@ -162,49 +165,4 @@ func show(cmd *cobra.Command, asJSON bool, value any, format string, args ...any
 	}
 	_, err := fmt.Fprintf(cmd.OutOrStdout(), format, args...)
 	return err
-}
-
-// findDevnet returns the folder given, or else that of a running devnet: the one here, in ./devnet,
-// or the last that this user started.
-func findDevnet(ctx context.Context, given string) (string, error) {
-	given = cmp.Or(given, os.Getenv("QUILLWAY_DIR"))
-	if given != "" {
-		return given, nil
-	}
-	last, _ := os.ReadFile(lastDevnetFile()) // there may never have been one
-	for _, dir := range []string{".", "devnet", string(last)} {
-		if manifest, err := devnet.ReadManifest(dir); err == nil && answers(ctx, manifest.Gateways) {
-			return dir, nil
-		}
-	}
-	return "", errors.New("no devnet is running; start one with `quillway devnet`, or name a network with --gateways and --genesis")
-}
-
-// answers tells a running devnet from one that was killed and left its devnet.json behind.
-func answers(ctx context.Context, gateways []string) bool {
-	for _, gateway := range gateways {
-		request, err := http.NewRequestWithContext(ctx, http.MethodGet, gateway+"/healthz", nil)
-		if err != nil {
-			return false
-		}
-		if response, err := (&http.Client{Timeout: 2 * time.Second, Transport: web.Client().Transport}).Do(request); err == nil {
-			return response.Body.Close() == nil
-		}
-	}
-	return false
-}
-
-func lastDevnetFile() string {
-	cache, err := os.UserCacheDir()
-	if err != nil {
-		return ""
-	}
-	return filepath.Join(cache, "quillway", "last-devnet")
-}
-
-// rememberDevnet lets wallet commands find a devnet. If it fails they only need --dir.
-func rememberDevnet(dir string) {
-	if path := lastDevnetFile(); path != "" && os.MkdirAll(filepath.Dir(path), 0o700) == nil {
-		_ = os.WriteFile(path, []byte(dir), 0o600)
-	}
 }

@@ -17,7 +17,6 @@ import (
 
 	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/client/api"
-	"github.com/tallyport/quillway/internal/lab/devnet"
 	"github.com/tallyport/quillway/internal/node/service"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -176,11 +175,11 @@ then neither proven nor forged: fetch it again, with "quillway receipt".`,
   curl -s $GATEWAY/v1/transfers/$ID/receipt | quillway verify - --genesis genesis.json`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			genesis, devnetDir, err := genesisToVerifyWith(cmd.Context(), genesisFile)
+			genesis, local, err := genesisToVerifyWith(cmd.Context(), genesisFile)
 			if err != nil {
 				return err
 			}
-			trusted, err := base.trusted(devnetDir)
+			trusted, err := base.trusted(local)
 			if err != nil {
 				return err
 			}
@@ -208,25 +207,25 @@ then neither proven nor forged: fetch it again, with "quillway receipt".`,
 			return showProven(cmd, asJSON, genesis, proven)
 		},
 	}
-	command.Flags().StringVar(&genesisFile, "genesis", "", "the network's genesis `file` (default: $QUILLWAY_GENESIS, or the running devnet's)")
+	command.Flags().StringVar(&genesisFile, "genesis", "", "the network's genesis `file` (default: $QUILLWAY_GENESIS"+forLab(", or the running devnet's)", ")"))
 	bindSigners(command, &signersFile)
 	command.Flags().BoolVar(&asJSON, "json", false, "print one JSON object")
 	base.bind(command)
 	return command
 }
 
-// genesisToVerifyWith also returns the devnet's folder, if the genesis is a running devnet's by default.
-func genesisToVerifyWith(ctx context.Context, file string) (genesis *ledger.Genesis, devnetDir string, err error) {
+// genesisToVerifyWith also returns the devnet, if the genesis is a devnet's by default.
+func genesisToVerifyWith(ctx context.Context, file string) (genesis *ledger.Genesis, local localDevnet, err error) {
 	file = cmp.Or(file, os.Getenv("QUILLWAY_GENESIS"))
 	if file == "" {
-		devnetDir, err = findDevnet(ctx, "")
-		if err != nil {
-			return nil, "", errors.New("add --genesis, with the network's genesis file from a source that you trust")
+		local, _ = openDevnet(ctx, "") // one that has stopped still has its genesis
+		if local.genesisFile == "" {
+			return nil, local, errors.New("add --genesis, with the network's genesis file from a source that you trust")
 		}
-		file = devnet.GenesisFile(devnetDir)
+		file = local.genesisFile
 	}
 	genesis, err = service.LoadGenesis(file)
-	return genesis, devnetDir, err
+	return genesis, local, err
 }
 
 func readArgument(cmd *cobra.Command, path string) ([]byte, error) {
