@@ -39,7 +39,7 @@ type BatchRequest struct {
 // transfer has a Code and Retry in place of a Status.
 type Result struct {
 	ID         string `json:"id,omitempty" doc:"Absent only if the transfer could not be parsed."`
-	Status     string `json:"status,omitempty" enum:"pending,confirmed,anchored,final,rejected"`
+	Status     string `json:"status,omitempty" enum:"pending,confirmed,anchored,final,rejected" doc:"Absent if the transfer was refused."`
 	Height     uint64 `json:"height,omitempty" doc:"Of its block, once confirmed."`
 	BlockHash  string `json:"block_hash,omitempty" doc:"Of its block, once confirmed."`
 	WaitingFor string `json:"waiting_for,omitempty" doc:"While pending: block, nonce N (which this gateway lacks), or funds, a higher fee or the receiver's reserve for nonce N."`
@@ -64,8 +64,8 @@ type BatchReply struct {
 // Transfer answers GET /v1/transfers/{id}, and is an entry of an account's
 // history and the data of a transfer event.
 type Transfer struct {
-	ID          string `json:"id"`
-	Status      string `json:"status" enum:"pending,confirmed,anchored,final,rejected"`
+	ID          string `json:"id" doc:"The SHA-256 of the message that its sender signed."`
+	Status      string `json:"status" enum:"pending,confirmed,anchored,final,rejected" doc:"Only pending is not saved, and only rejected can never be confirmed."`
 	Height      uint64 `json:"height,omitempty" doc:"Of its block, once confirmed."`
 	BlockHash   string `json:"block_hash,omitempty" doc:"Of its block, once confirmed."`
 	TimeMs      uint64 `json:"time_ms,omitempty" doc:"When its block was sealed, in Unix milliseconds, once confirmed."`
@@ -73,13 +73,13 @@ type Transfer struct {
 	Depth       uint64 `json:"depth" doc:"Of the first anchor that covers it; 0 if there is none."`
 	WaitingFor  string `json:"waiting_for,omitempty" doc:"While pending: block, nonce N (which this gateway lacks), or funds, a higher fee or the receiver's reserve for nonce N."`
 	Reason      string `json:"reason,omitempty" enum:"expired,nonce_used,cut_off" doc:"Why it was rejected; or, while pending, cut_off if this gateway cannot reach the chain and the same bytes should go to another."`
-	From        string `json:"from"`
-	To          string `json:"to"`
+	From        string `json:"from" doc:"The sender's key."`
+	To          string `json:"to" doc:"The receiver's key."`
 	FromAddress string `json:"from_address" doc:"The sender in bech32m."`
 	ToAddress   string `json:"to_address" doc:"The receiver in bech32m."`
-	Amount      uint64 `json:"amount,string"`
-	Fee         uint64 `json:"fee,string"`
-	Nonce       uint64 `json:"nonce"`
+	Amount      uint64 `json:"amount,string" doc:"What the receiver gets."`
+	Fee         uint64 `json:"fee,string" doc:"What the sender pays besides the amount."`
+	Nonce       uint64 `json:"nonce" doc:"Its place among its sender's transfers, which count from 0 with no gaps."`
 	ValidUntil  uint64 `json:"valid_until" doc:"The last height that may include it, or 0 for none."`
 	Memo        string `json:"memo" doc:"In hex."`
 	Tag         string `json:"tag,omitempty" doc:"In hex: the 8 random bytes that tell this payment from an equal one, if it has them."`
@@ -89,10 +89,10 @@ type Transfer struct {
 // Receipt answers GET /v1/transfers/{id}/receipt. Only Receipt is proof: a
 // verifier must compare the other fields with what it proves.
 type Receipt struct {
-	ID        string `json:"id"`
+	ID        string `json:"id" doc:"Of the transfer."`
 	Status    string `json:"status" enum:"confirmed,anchored,final" doc:"What the receipt proves."`
-	Height    uint64 `json:"height"`
-	BlockHash string `json:"block_hash"`
+	Height    uint64 `json:"height" doc:"Of the transfer's block."`
+	BlockHash string `json:"block_hash" doc:"Of the transfer's block."`
 	TimeMs    uint64 `json:"time_ms" doc:"When its block was sealed, in Unix milliseconds."`
 	Receipt   string `json:"receipt" doc:"The binary receipt, in hex: the transfer, its Merkle path, the header and the certificate; once anchored, also the path to the anchor and the base headers that bury it."`
 }
@@ -107,7 +107,7 @@ type Bundle struct {
 
 // Account answers GET /v1/accounts/{address}.
 type Account struct {
-	Balance  uint64 `json:"balance,string"`
+	Balance  uint64 `json:"balance,string" doc:"It leaves out pending transfers."`
 	Nonce    uint64 `json:"nonce" doc:"The next to confirm."`
 	Height   uint64 `json:"height" doc:"The block after which this was so."`
 	Proof    string `json:"proof,omitempty" doc:"With proof=true, for an account that exists: the binary balance proof, in hex."`
@@ -116,7 +116,7 @@ type Account struct {
 
 // History answers GET /v1/accounts/{address}/transfers.
 type History struct {
-	Transfers  []Transfer `json:"transfers" nullable:"false"`
+	Transfers  []Transfer `json:"transfers" nullable:"false" doc:"In the order that was asked for."`
 	Next       string     `json:"next_cursor,omitempty" doc:"Send it as cursor, to any gateway, for the next page. Absent at the end. A page may be short or empty before the end."`
 	Height     uint64     `json:"height" doc:"The history is complete up to this block."`
 	TimeMs     uint64     `json:"time_ms" doc:"Of that block. A period that ends later may yet get more transfers."`

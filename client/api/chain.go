@@ -2,20 +2,20 @@ package api
 
 // Status answers GET /v1/status.
 type Status struct {
-	ChainID           string  `json:"chain_id"`
-	Height            uint64  `json:"height"`
-	Hash              string  `json:"hash"`
+	ChainID           string  `json:"chain_id" doc:"Names the network. Every signature covers it."`
+	Height            uint64  `json:"height" doc:"Of the newest confirmed block."`
+	Hash              string  `json:"hash" doc:"Of that block."`
 	TimeMs            uint64  `json:"time_ms" doc:"Of the newest block, in Unix milliseconds."`
-	AnchoredHeight    uint64  `json:"anchored_height"`
-	FinalHeight       uint64  `json:"final_height"`
-	Base              BaseTip `json:"base"`
+	AnchoredHeight    uint64  `json:"anchored_height" doc:"Blocks up to this one are anchored or final. A reorg of the base chain may lower it."`
+	FinalHeight       uint64  `json:"final_height" doc:"Blocks up to this one are final. It never falls."`
+	Base              BaseTip `json:"base" doc:"The tip of the base chain's heaviest fork."`
 	Producer          string  `json:"producer" doc:"The key of the producer whose turn it is."`
-	Turn              Turn    `json:"turn"`
+	Turn              Turn    `json:"turn" doc:"The turn that is open."`
 	SignerEpoch       uint64  `json:"signer_epoch" doc:"Of the next block: how many switches there have been."`
 	BacklogMs         uint64  `json:"backlog_ms" doc:"How long the oldest transfer here that could execute has waited. In calm running it stays under the block interval plus 1.5 s."`
 	Halted            bool    `json:"halted" doc:"An alarm has stopped this gateway from showing anything that is not final."`
 	CutOff            bool    `json:"cut_off" doc:"This gateway cannot reach the chain, which may have gone on without it."`
-	Alarms            []Alarm `json:"alarms" nullable:"false"`
+	Alarms            []Alarm `json:"alarms" nullable:"false" doc:"Empty while all is well."`
 	Version           string  `json:"version" doc:"Of this gateway's program."`
 	RuleVersion       uint32  `json:"rule_version" doc:"In force for the next block."`
 	NewestRuleVersion uint32  `json:"newest_rule_version" doc:"The last that this gateway's program knows."`
@@ -24,14 +24,14 @@ type Status struct {
 
 // BaseTip names a base block.
 type BaseTip struct {
-	Height uint64 `json:"height"`
-	Hash   string `json:"hash"`
+	Height uint64 `json:"height" doc:"On the base chain."`
+	Hash   string `json:"hash" doc:"Of the base block."`
 }
 
 // Alarm reports something outside the protocol's assumptions.
 type Alarm struct {
-	Kind   string `json:"kind"`
-	Detail string `json:"detail"`
+	Kind   string `json:"kind" doc:"A short name, as in the metrics."`
+	Detail string `json:"detail" doc:"What is wrong, for people."`
 }
 
 // Turn is a producer's right to make blocks. Turns are ordered by their fields, in order.
@@ -43,17 +43,17 @@ type Turn struct {
 
 // Block answers GET /v1/blocks/{height}, and is the data of a block event.
 type Block struct {
-	Height        uint64      `json:"height"`
-	Hash          string      `json:"hash"`
-	Parent        string      `json:"parent"`
-	Producer      string      `json:"producer"`
-	Turn          Turn        `json:"turn"`
+	Height        uint64      `json:"height" doc:"Block 0 is the genesis."`
+	Hash          string      `json:"hash" doc:"Of its header."`
+	Parent        string      `json:"parent" doc:"The hash of the block before it."`
+	Producer      string      `json:"producer" doc:"The key of the producer that made it."`
+	Turn          Turn        `json:"turn" doc:"The turn in which it was made."`
 	TimeMs        uint64      `json:"time_ms" doc:"In Unix milliseconds."`
-	Status        string      `json:"status" enum:"confirmed,anchored,final"`
+	Status        string      `json:"status" enum:"confirmed,anchored,final" doc:"That of every transfer in it."`
 	Depth         uint64      `json:"depth" doc:"Of the first anchor that covers it; 0 if there is none."`
 	Anchor        *Anchor     `json:"anchor,omitempty" doc:"The first anchor that covers it."`
-	StateRoot     string      `json:"state_root"`
-	TransferCount uint32      `json:"transfer_count"`
+	StateRoot     string      `json:"state_root" doc:"The hash of all accounts after it. Balance proofs lead to it."`
+	TransferCount uint32      `json:"transfer_count" doc:"How many transfers it holds."`
 	Header        string      `json:"header" doc:"Raw."`
 	Certificate   Certificate `json:"certificate" doc:"Empty for block 0, which is the genesis."`
 	Signed        string      `json:"signed" doc:"Raw: the header, any mandate or switch, and the certificate."`
@@ -75,44 +75,44 @@ type BlockTransfers struct {
 // Certificate is the sum of the votes of 70% of weight.
 type Certificate struct {
 	Signers   []int  `json:"signers" nullable:"false" doc:"Indexes into the signer set."`
-	Signature string `json:"signature"`
+	Signature string `json:"signature" doc:"The sum of those signers' BLS signatures."`
 }
 
 // Anchor is a fast block written into a base block. It is also the data of an
 // anchor event and of a final event.
 type Anchor struct {
 	Height uint64  `json:"height" doc:"It covers all blocks up to this one."`
-	Hash   string  `json:"hash"`
+	Hash   string  `json:"hash" doc:"Of the block at that height."`
 	Base   BaseTip `json:"base" doc:"The base block that holds it."`
-	Depth  uint64  `json:"depth"`
+	Depth  uint64  `json:"depth" doc:"1 while its base block is the tip. At 6 it is final."`
 }
 
 // Signers answers GET /v1/signers.
 type Signers struct {
 	Epoch       uint64   `json:"epoch" doc:"How many switches there have been, of signers or of settings."`
 	Generation  uint64   `json:"generation" doc:"How many of those changed the signers."`
-	Hash        string   `json:"hash"`
-	TotalWeight uint64   `json:"total_weight"`
-	Signers     []Signer `json:"signers" nullable:"false"`
+	Hash        string   `json:"hash" doc:"Of the set, as headers name it."`
+	TotalWeight uint64   `json:"total_weight" doc:"A quorum is 70% of it."`
+	Signers     []Signer `json:"signers" nullable:"false" doc:"In the order of their indexes."`
 	Switches    []Switch `json:"switches" nullable:"false" doc:"Every switch so far, of signers or of settings, oldest first."`
 }
 
 // Signer is a member of a signer set.
 type Signer struct {
-	Index      int    `json:"index"`
-	Name       string `json:"name"`
-	Key        string `json:"key"`
-	VoteKey    string `json:"vote_key"`
+	Index      int    `json:"index" doc:"Its place in the set, by which certificates name it."`
+	Name       string `json:"name" doc:"For people."`
+	Key        string `json:"key" doc:"Its ed25519 key, by which peers know it."`
+	VoteKey    string `json:"vote_key" doc:"Its BLS key, which signs its votes."`
 	Possession string `json:"possession" doc:"Proves that it has the vote key's secret."`
-	Weight     uint64 `json:"weight"`
+	Weight     uint64 `json:"weight" doc:"What its vote counts for."`
 	Address    string `json:"address" doc:"Where peers reach it."`
 }
 
 // Switch is a block that changed the signer set or the settings.
 type Switch struct {
-	Height         uint64 `json:"height"`
+	Height         uint64 `json:"height" doc:"Of the block that holds it."`
 	Epoch          uint64 `json:"epoch" doc:"That begins at the next height."`
-	ChangesSigners bool   `json:"changes_signers"`
+	ChangesSigners bool   `json:"changes_signers" doc:"False if it changed only the settings."`
 	Signed         string `json:"signed" doc:"Raw: the header, the switch with its approval, and the certificate."`
 }
 
@@ -134,13 +134,13 @@ type Tenures struct {
 
 // Tenure is a turn that made blocks. It is also the data of a tenure event.
 type Tenure struct {
-	Turn        Turn     `json:"turn"`
-	Producer    string   `json:"producer"`
+	Turn        Turn     `json:"turn" doc:"The turn itself."`
+	Producer    string   `json:"producer" doc:"The key of the turn's producer."`
 	Cause       string   `json:"cause" doc:"Why the turn began, as its producer claims. Nobody signs this, so blame no one by it."`
 	Ranking     []string `json:"ranking" nullable:"false" doc:"The producers' keys, the winner first."`
 	BaseHeight  *uint64  `json:"base_height,omitempty" doc:"Absent if this gateway does not know the turn's base block."`
-	FirstHeight uint64   `json:"first_height"`
-	LastHeight  uint64   `json:"last_height"`
+	FirstHeight uint64   `json:"first_height" doc:"Of its first block."`
+	LastHeight  uint64   `json:"last_height" doc:"Of its last block so far."`
 	Blocks      uint64   `json:"blocks" doc:"How many it made."`
 	Orphaned    bool     `json:"orphaned" doc:"Its base block is not on the heaviest fork."`
 	Adopted     bool     `json:"adopted" doc:"It is orphaned, and a tenure of the heaviest fork has built on its blocks."`
@@ -148,15 +148,15 @@ type Tenure struct {
 
 // EvidenceList answers GET /v1/evidence.
 type EvidenceList struct {
-	Evidence []Evidence `json:"evidence" nullable:"false"`
+	Evidence []Evidence `json:"evidence" nullable:"false" doc:"Empty while nobody is known to have lied."`
 }
 
 // Evidence proves that somebody lied.
 type Evidence struct {
 	Kind      string   `json:"kind" enum:"propose,pledge,lock,sign,rival,mandate" doc:"The statement that was signed twice; rival for a certified block of another chain; or mandate for one whose ranking contradicts its base block."`
 	Verdict   string   `json:"verdict,omitempty" enum:"contradicts_final,forks_above_final,untraced" doc:"Of a rival."`
-	Height    uint64   `json:"height"`
-	Turn      Turn     `json:"turn"`
+	Height    uint64   `json:"height" doc:"Of the block that was lied about, if there is one."`
+	Turn      Turn     `json:"turn" doc:"Of the lie, if its statement names one."`
 	Hashes    []string `json:"hashes" nullable:"false" doc:"The two things that were signed. Of a mandate: its ranking and, while this gateway has the base block, the true one."`
 	Convicted []string `json:"convicted" nullable:"false" doc:"The keys of those who signed both, or who signed the mandate."`
 	Raw       string   `json:"raw" doc:"The proof itself."`
@@ -164,29 +164,29 @@ type Evidence struct {
 
 // Base answers GET /v1/base.
 type Base struct {
-	Tip    BaseTip     `json:"tip"`
+	Tip    BaseTip     `json:"tip" doc:"Of the heaviest fork."`
 	Blocks []BaseBlock `json:"blocks" nullable:"false" doc:"Recent base blocks of every fork that this gateway saw, lowest first."`
 }
 
 // BaseBlock is a block of the base chain.
 type BaseBlock struct {
-	Height      uint64       `json:"height"`
-	Hash        string       `json:"hash"`
-	Parent      string       `json:"parent"`
+	Height      uint64       `json:"height" doc:"On the base chain."`
+	Hash        string       `json:"hash" doc:"Of its header."`
+	Parent      string       `json:"parent" doc:"The hash of the base block before it."`
 	Work        string       `json:"work" doc:"Cumulative, in hex."`
 	TimeMs      uint64       `json:"time_ms" doc:"In Unix milliseconds."`
 	Orphaned    bool         `json:"orphaned" doc:"It is not on the heaviest fork."`
 	Header      string       `json:"header" doc:"Raw."`
 	Ranking     []string     `json:"ranking" nullable:"false" doc:"The producers' keys, the winner first."`
-	Commitments []Commitment `json:"commitments" nullable:"false"`
+	Commitments []Commitment `json:"commitments" nullable:"false" doc:"The bids that it holds."`
 	Anchors     []Anchor     `json:"anchors" nullable:"false" doc:"As posted, valid or not."`
 }
 
 // Commitment is a producer's bid for a tenure.
 type Commitment struct {
-	Producer string `json:"producer"`
-	Burn     uint64 `json:"burn,string"`
-	Late     bool   `json:"late"`
+	Producer string `json:"producer" doc:"The bidder's key."`
+	Burn     uint64 `json:"burn,string" doc:"What it burnt, in the base chain's coin."`
+	Late     bool   `json:"late" doc:"It was meant for an earlier base block, so it cannot win."`
 }
 
 // The names of the events of GET /v1/events.
@@ -202,8 +202,8 @@ const (
 // Reorg is the data of a reorg event.
 type Reorg struct {
 	Depth          uint64  `json:"depth" doc:"How many base blocks were dropped."`
-	Old            BaseTip `json:"old"`
-	New            BaseTip `json:"new"`
+	Old            BaseTip `json:"old" doc:"The base tip before the reorg."`
+	New            BaseTip `json:"new" doc:"The base tip after it."`
 	AnchoredHeight uint64  `json:"anchored_height" doc:"Blocks above it are confirmed again until they get a new anchor."`
 }
 

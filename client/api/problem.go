@@ -29,10 +29,10 @@ const (
 // Problem is the body of every error: an RFC 9457 problem document.
 type Problem struct {
 	Type   string `json:"type" doc:"Always about:blank; code tells problems apart."`
-	Title  string `json:"title"`
+	Title  string `json:"title" doc:"The name of the HTTP status."`
 	Status int    `json:"status" doc:"The HTTP status."`
 	Detail string `json:"detail" doc:"What happened and what to do next."`
-	Code   string `json:"code" enum:"malformed,bad_signature,too_large,expired,nonce_used,not_found,fee_too_low,below_reserve,insufficient_funds,nonce_too_far,overloaded,behind,catching_up,halted,unavailable"`
+	Code   string `json:"code" enum:"malformed,bad_signature,too_large,expired,nonce_used,not_found,fee_too_low,below_reserve,insufficient_funds,nonce_too_far,overloaded,behind,catching_up,halted,unavailable" doc:"What went wrong, for programs."`
 	Retry  bool   `json:"retry" doc:"Whether the same request may succeed later."`
 	Needed uint64 `json:"needed,omitempty,string" doc:"With fee_too_low, the least fee in force; with below_reserve, the reserve."`
 	Hole   *Hole  `json:"hole,omitempty" doc:"With unavailable, the blocks that the answer depends on and that this gateway lacks."`
@@ -40,8 +40,8 @@ type Problem struct {
 
 // A Hole is a run of blocks whose transfers a gateway does not have.
 type Hole struct {
-	FirstHeight uint64 `json:"first_height"`
-	LastHeight  uint64 `json:"last_height"`
+	FirstHeight uint64 `json:"first_height" doc:"Of the first block that is missing."`
+	LastHeight  uint64 `json:"last_height" doc:"Of the last block that is missing."`
 	Lost        bool   `json:"lost" doc:"Its operator has given them up. Otherwise the gateway may have them soon."`
 }
 

@@ -6,10 +6,10 @@ type Settings struct {
 	Raw            string   `json:"raw" doc:"The bytes that are hashed."`
 	Height         uint64   `json:"height" doc:"They are in force at this height: by default, that of the next block."`
 	SinceHeight    uint64   `json:"since_height" doc:"They have not changed since this height."`
-	RuleVersion    uint32   `json:"rule_version"`
+	RuleVersion    uint32   `json:"rule_version" doc:"A program that does not know this version of the rules must stop."`
 	MaxBlockBytes  uint64   `json:"max_block_bytes" doc:"Of transfers."`
-	MinFee         uint64   `json:"min_fee,string"`
-	Reserve        uint64   `json:"reserve,string"`
+	MinFee         uint64   `json:"min_fee,string" doc:"The least fee of a transfer."`
+	Reserve        uint64   `json:"reserve,string" doc:"The least amount that can create an account."`
 	PromisedRate   uint32   `json:"promised_rate" doc:"Transfers a second that producers must take from each listed gateway."`
 	NetworkAccount string   `json:"network_account" doc:"It receives the least fee of each transfer, and nobody can spend from it."`
 	Standing       []Member `json:"standing" nullable:"false" doc:"The producers that are ranked without bidding."`
@@ -19,7 +19,7 @@ type Settings struct {
 
 // Member is a producer or a gateway that the settings name.
 type Member struct {
-	Name    string `json:"name"`
-	Key     string `json:"key"`
+	Name    string `json:"name" doc:"For people."`
+	Key     string `json:"key" doc:"Its ed25519 key, by which peers know it."`
 	Address string `json:"address" doc:"Where peers reach it."`
 }

@@ -48,6 +48,7 @@ func TestTheWallet(t *testing.T) {
 	for name, test := range map[string]func(*shell){
 		"does what the guide says in a shell":        guideInAShell,
 		"does what the guide says in Go":             guideInGo,
+		"does what the API's examples say":           apiExamples,
 		"pays a payout once however often it dies":   killedPayout,
 		"pays once when the same send is run again":  interruptedSend,
 		"takes no earlier payment for an equal one":  equalEarlierPayment,
@@ -304,9 +305,9 @@ func noNetwork(s *shell) {
 	s.quillway(0, fmt.Sprint("status", gateway, " --genesis ", s.network.Genesis.ChainID()))
 }
 
-// examples returns the guide's blocks in one language, joined.
-func (s *shell) examples(language string) (program string) {
-	guide, err := os.ReadFile("../../docs/wallets.md")
+// examples returns a page's blocks in one language, joined.
+func (s *shell) examples(page, language string) (program string) {
+	guide, err := os.ReadFile(filepath.Join("../../docs", page))
 	require.NoError(s, err)
 	for _, block := range regexp.MustCompile("(?ms)^```"+language+"\n(.*?)^```").FindAllSubmatch(guide, -1) {
 		program += string(block[1])
@@ -326,12 +327,27 @@ func (s *shell) printsAsItSays(program string, command *exec.Cmd) {
 }
 
 func guideInAShell(s *shell) {
-	script := s.examples("sh")
+	script := s.examples("wallets.md", "sh")
 	s.printsAsItSays(script, s.command(s.Context(), "sh", "-ec", script))
 }
 
+func apiExamples(s *shell) {
+	const hasTools = `command -v jq && command -v xxd && curl --help all | grep -e --json && openssl pkeyutl -help 2>&1 | grep -e -rawin`
+	if s.command(s.Context(), "sh", "-c", hasTools).Run() != nil {
+		s.Skip("the examples need jq, xxd, curl 7.82 and openssl 3")
+	}
+	const page = "api-examples.md"
+	output := s.expect(0, s.command(s.Context(), "sh", "-ec", s.examples(page, "sh")))
+	require.Contains(s, output, "Valid: the transfer is final")
+	for _, field := range regexp.MustCompile(`"\w+":`).FindAllString(s.examples(page, "json"), -1) {
+		if field != `"anchor":` { // which a block has only once a base block has come
+			require.Contains(s, output, field)
+		}
+	}
+}
+
 func guideInGo(s *shell) {
-	body := s.examples("go")
+	body := s.examples("wallets.md", "go")
 	s.write("guide.go", `package main
 import ("context"; "fmt"; "os"; "strings"; "time"; "github.com/tallyport/quillway/client"; "github.com/tallyport/quillway/ledger")
 func check(err error) { if err != nil { panic(err) } }

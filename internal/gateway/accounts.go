@@ -73,7 +73,7 @@ type historyInput struct {
 	Memo    string `query:"memo" doc:"Only transfers with exactly this memo, in hex."`
 	Order   string `query:"order" enum:"newest,oldest" default:"newest" doc:"Which come first."`
 	Cursor  string `query:"cursor" doc:"The next_cursor of the page before."`
-	Limit   int    `query:"limit" minimum:"1" maximum:"1000" default:"100"`
+	Limit   int    `query:"limit" minimum:"1" maximum:"1000" default:"100" doc:"The most entries to give."`
 }
 
 func (in *historyInput) query() (q chain.Query, err error) {

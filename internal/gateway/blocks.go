@@ -50,7 +50,7 @@ type blockInput struct {
 	SeenParam
 	KnownSignersParam
 	Proof     bool   `query:"proof" doc:"Add a proof of the header."`
-	Height    uint64 `path:"height"`
+	Height    uint64 `path:"height" doc:"Of the block."`
 	Transfers bool   `query:"transfers" doc:"Add the block's transfers."`
 }
 
@@ -119,9 +119,9 @@ func (req *request) shownBlock(height uint64) (s *state, described api.Block, er
 
 type blockTransfersInput struct {
 	SeenParam
-	Height uint64 `path:"height"`
+	Height uint64 `path:"height" doc:"Of the block."`
 	From   uint32 `query:"from" doc:"The position in the block to start at."`
-	Limit  int    `query:"limit" minimum:"1" maximum:"100" default:"100"`
+	Limit  int    `query:"limit" minimum:"1" maximum:"100" default:"100" doc:"The most entries to give."`
 }
 
 // blockTransfers returns one page of a block's transfers, so that a client need not fetch megabytes.
@@ -146,7 +146,7 @@ func (req *request) blockTransfers(in *blockTransfersInput) (reply api.BlockTran
 type PageParams struct {
 	SeenParam
 	Before uint64 `query:"before" minimum:"1" doc:"Only those that start below this height."`
-	Limit  int    `query:"limit" minimum:"1" maximum:"1000" default:"100"`
+	Limit  int    `query:"limit" minimum:"1" maximum:"1000" default:"100" doc:"The most entries to give."`
 }
 
 // top is the highest height that the page may hold.

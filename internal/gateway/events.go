@@ -66,7 +66,7 @@ func (r router) events() {
 			{Name: "accounts", In: "query", Schema: texts, Description: "Another name for account."},
 			{Name: "from", In: "query", Schema: &huma.Schema{Type: huma.TypeInteger}, Description: "The height to start at. By default a stream opens with the newest block's event, and its transfers start after it."},
 			{Name: "last_event_id", In: "query", Schema: text, Description: "Last-Event-ID, for clients that cannot set a header."},
-			{Name: "Last-Event-ID", In: "header", Schema: text},
+			{Name: "Last-Event-ID", In: "header", Schema: text, Description: "The id of the last event received, to go on after it."},
 			{Name: api.SeenHeader, In: "header", Schema: text},
 		},
 		Responses: map[string]*huma.Response{

@@ -334,7 +334,7 @@ export type webhooks = Record<string, never>;
 export interface components {
     schemas: {
         Account: {
-            /** @description An amount, in decimal. */
+            /** @description An amount, in decimal. It leaves out pending transfers. */
             balance: string;
             /**
              * Format: int64
@@ -354,7 +354,9 @@ export interface components {
             [key: string]: unknown;
         };
         Alarm: {
+            /** @description What is wrong, for people. */
             detail: string;
+            /** @description A short name, as in the metrics. */
             kind: string;
         } & {
             [key: string]: unknown;
@@ -362,8 +364,12 @@ export interface components {
         Anchor: {
             /** @description The base block that holds it. */
             base: components["schemas"]["BaseTip"];
-            /** Format: int64 */
+            /**
+             * Format: int64
+             * @description 1 while its base block is the tip. At 6 it is final.
+             */
             depth: number;
+            /** @description Of the block at that height. */
             hash: string;
             /**
              * Format: int64
@@ -376,6 +382,7 @@ export interface components {
         Base: {
             /** @description Recent base blocks of every fork that this gateway saw, lowest first. */
             blocks: components["schemas"]["BaseBlock"][];
+            /** @description Of the heaviest fork. */
             tip: components["schemas"]["BaseTip"];
         } & {
             [key: string]: unknown;
@@ -383,14 +390,20 @@ export interface components {
         BaseBlock: {
             /** @description As posted, valid or not. */
             anchors: components["schemas"]["Anchor"][];
+            /** @description The bids that it holds. */
             commitments: components["schemas"]["Commitment"][];
+            /** @description Of its header. */
             hash: string;
             /** @description Raw. */
             header: string;
-            /** Format: int64 */
+            /**
+             * Format: int64
+             * @description On the base chain.
+             */
             height: number;
             /** @description It is not on the heaviest fork. */
             orphaned: boolean;
+            /** @description The hash of the base block before it. */
             parent: string;
             /** @description The producers' keys, the winner first. */
             ranking: string[];
@@ -405,8 +418,12 @@ export interface components {
             [key: string]: unknown;
         };
         BaseTip: {
+            /** @description Of the base block. */
             hash: string;
-            /** Format: int64 */
+            /**
+             * Format: int64
+             * @description On the base chain.
+             */
             height: number;
         } & {
             [key: string]: unknown;
@@ -435,29 +452,43 @@ export interface components {
              * @description Of the first anchor that covers it; 0 if there is none.
              */
             depth: number;
+            /** @description Of its header. */
             hash: string;
             /** @description Raw. */
             header: string;
-            /** Format: int64 */
+            /**
+             * Format: int64
+             * @description Block 0 is the genesis.
+             */
             height: number;
+            /** @description The hash of the block before it. */
             parent: string;
+            /** @description The key of the producer that made it. */
             producer: string;
             /** @description With proof=true: a proof of the header. */
             proof?: string;
             /** @description Raw: the header, any mandate or switch, and the certificate. */
             signed: string;
+            /** @description The hash of all accounts after it. Balance proofs lead to it. */
             state_root: string;
-            /** @enum {string} */
+            /**
+             * @description That of every transfer in it.
+             * @enum {string}
+             */
             status: "confirmed" | "anchored" | "final";
             /**
              * Format: int64
              * @description In Unix milliseconds.
              */
             time_ms: number;
-            /** Format: int32 */
+            /**
+             * Format: int32
+             * @description How many transfers it holds.
+             */
             transfer_count: number;
             /** @description With transfers=true: raw. */
             transfers?: string[];
+            /** @description The turn in which it was made. */
             turn: components["schemas"]["Turn"];
         } & {
             [key: string]: unknown;
@@ -498,6 +529,7 @@ export interface components {
             [key: string]: unknown;
         };
         Certificate: {
+            /** @description The sum of those signers' BLS signatures. */
             signature: string;
             /** @description Indexes into the signer set. */
             signers: number[];
@@ -505,9 +537,11 @@ export interface components {
             [key: string]: unknown;
         };
         Commitment: {
-            /** @description An amount, in decimal. */
+            /** @description An amount, in decimal. What it burnt, in the base chain's coin. */
             burn: string;
+            /** @description It was meant for an earlier base block, so it cannot win. */
             late: boolean;
+            /** @description The bidder's key. */
             producer: string;
         } & {
             [key: string]: unknown;
@@ -517,7 +551,10 @@ export interface components {
             convicted: string[];
             /** @description The two things that were signed. Of a mandate: its ranking and, while this gateway has the base block, the true one. */
             hashes: string[];
-            /** Format: int64 */
+            /**
+             * Format: int64
+             * @description Of the block that was lied about, if there is one.
+             */
             height: number;
             /**
              * @description The statement that was signed twice; rival for a certified block of another chain; or mandate for one whose ranking contradicts its base block.
@@ -526,6 +563,7 @@ export interface components {
             kind: "propose" | "pledge" | "lock" | "sign" | "rival" | "mandate";
             /** @description The proof itself. */
             raw: string;
+            /** @description Of the lie, if its statement names one. */
             turn: components["schemas"]["Turn"];
             /**
              * @description Of a rival.
@@ -536,6 +574,7 @@ export interface components {
             [key: string]: unknown;
         };
         EvidenceList: {
+            /** @description Empty while nobody is known to have lied. */
             evidence: components["schemas"]["Evidence"][];
         } & {
             [key: string]: unknown;
@@ -563,14 +602,21 @@ export interface components {
              * @description Its last block so far. It is below from_height if the period has none.
              */
             to_height: number;
+            /** @description In the order that was asked for. */
             transfers: components["schemas"]["Transfer"][];
         } & {
             [key: string]: unknown;
         };
         Hole: {
-            /** Format: int64 */
+            /**
+             * Format: int64
+             * @description Of the first block that is missing.
+             */
             first_height: number;
-            /** Format: int64 */
+            /**
+             * Format: int64
+             * @description Of the last block that is missing.
+             */
             last_height: number;
             /** @description Its operator has given them up. Otherwise the gateway may have them soon. */
             lost: boolean;
@@ -580,13 +626,18 @@ export interface components {
         Member: {
             /** @description Where peers reach it. */
             address: string;
+            /** @description Its ed25519 key, by which peers know it. */
             key: string;
+            /** @description For people. */
             name: string;
         } & {
             [key: string]: unknown;
         };
         Problem: {
-            /** @enum {string} */
+            /**
+             * @description What went wrong, for programs.
+             * @enum {string}
+             */
             code: "malformed" | "bad_signature" | "too_large" | "expired" | "nonce_used" | "not_found" | "fee_too_low" | "below_reserve" | "insufficient_funds" | "nonce_too_far" | "overloaded" | "behind" | "catching_up" | "halted" | "unavailable";
             /** @description What happened and what to do next. */
             detail: string;
@@ -601,6 +652,7 @@ export interface components {
              * @description The HTTP status.
              */
             status: number;
+            /** @description The name of the HTTP status. */
             title: string;
             /** @description Always about:blank; code tells problems apart. */
             type: string;
@@ -608,9 +660,14 @@ export interface components {
             [key: string]: unknown;
         };
         Receipt: {
+            /** @description Of the transfer's block. */
             block_hash: string;
-            /** Format: int64 */
+            /**
+             * Format: int64
+             * @description Of the transfer's block.
+             */
             height: number;
+            /** @description Of the transfer. */
             id: string;
             /** @description The binary receipt, in hex: the transfer, its Merkle path, the header and the certificate; once anchored, also the path to the anchor and the base headers that bury it. */
             receipt: string;
@@ -638,7 +695,9 @@ export interface components {
              * @description How many base blocks were dropped.
              */
             depth: number;
+            /** @description The base tip after it. */
             new: components["schemas"]["BaseTip"];
+            /** @description The base tip before the reorg. */
             old: components["schemas"]["BaseTip"];
         } & {
             [key: string]: unknown;
@@ -668,7 +727,10 @@ export interface components {
             receipt?: string;
             /** @description With code: whether the same bytes may succeed later. */
             retry?: boolean;
-            /** @enum {string} */
+            /**
+             * @description Absent if the transfer was refused.
+             * @enum {string}
+             */
             status?: "pending" | "confirmed" | "anchored" | "final" | "rejected";
             /**
              * Format: int64
@@ -695,7 +757,7 @@ export interface components {
              * @description Of transfers.
              */
             max_block_bytes: number;
-            /** @description An amount, in decimal. */
+            /** @description An amount, in decimal. The least fee of a transfer. */
             min_fee: string;
             /** @description It receives the least fee of each transfer, and nobody can spend from it. */
             network_account: string;
@@ -708,9 +770,12 @@ export interface components {
             proof?: string;
             /** @description The bytes that are hashed. */
             raw: string;
-            /** @description An amount, in decimal. */
+            /** @description An amount, in decimal. The least amount that can create an account. */
             reserve: string;
-            /** Format: int32 */
+            /**
+             * Format: int32
+             * @description A program that does not know this version of the rules must stop.
+             */
             rule_version: number;
             /**
              * Format: int64
@@ -725,14 +790,23 @@ export interface components {
         Signer: {
             /** @description Where peers reach it. */
             address: string;
-            /** Format: int64 */
+            /**
+             * Format: int64
+             * @description Its place in the set, by which certificates name it.
+             */
             index: number;
+            /** @description Its ed25519 key, by which peers know it. */
             key: string;
+            /** @description For people. */
             name: string;
             /** @description Proves that it has the vote key's secret. */
             possession: string;
+            /** @description Its BLS key, which signs its votes. */
             vote_key: string;
-            /** Format: int64 */
+            /**
+             * Format: int64
+             * @description What its vote counts for.
+             */
             weight: number;
         } & {
             [key: string]: unknown;
@@ -748,36 +822,54 @@ export interface components {
              * @description How many of those changed the signers.
              */
             generation: number;
+            /** @description Of the set, as headers name it. */
             hash: string;
+            /** @description In the order of their indexes. */
             signers: components["schemas"]["Signer"][];
             /** @description Every switch so far, of signers or of settings, oldest first. */
             switches: components["schemas"]["Switch"][];
-            /** Format: int64 */
+            /**
+             * Format: int64
+             * @description A quorum is 70% of it.
+             */
             total_weight: number;
         } & {
             [key: string]: unknown;
         };
         Status: {
+            /** @description Empty while all is well. */
             alarms: components["schemas"]["Alarm"][];
-            /** Format: int64 */
+            /**
+             * Format: int64
+             * @description Blocks up to this one are anchored or final. A reorg of the base chain may lower it.
+             */
             anchored_height: number;
             /**
              * Format: int64
              * @description How long the oldest transfer here that could execute has waited. In calm running it stays under the block interval plus 1.5 s.
              */
             backlog_ms: number;
+            /** @description The tip of the base chain's heaviest fork. */
             base: components["schemas"]["BaseTip"];
+            /** @description Names the network. Every signature covers it. */
             chain_id: string;
             /** @description This gateway cannot reach the chain, which may have gone on without it. */
             cut_off: boolean;
             /** @description The routes under /v1/devnet/ exist. */
             devnet: boolean;
-            /** Format: int64 */
+            /**
+             * Format: int64
+             * @description Blocks up to this one are final. It never falls.
+             */
             final_height: number;
             /** @description An alarm has stopped this gateway from showing anything that is not final. */
             halted: boolean;
+            /** @description Of that block. */
             hash: string;
-            /** Format: int64 */
+            /**
+             * Format: int64
+             * @description Of the newest confirmed block.
+             */
             height: number;
             /**
              * Format: int32
@@ -801,6 +893,7 @@ export interface components {
              * @description Of the newest block, in Unix milliseconds.
              */
             time_ms: number;
+            /** @description The turn that is open. */
             turn: components["schemas"]["Turn"];
             /** @description Of this gateway's program. */
             version: string;
@@ -814,13 +907,17 @@ export interface components {
             [key: string]: unknown;
         };
         Switch: {
+            /** @description False if it changed only the settings. */
             changes_signers: boolean;
             /**
              * Format: int64
              * @description That begins at the next height.
              */
             epoch: number;
-            /** Format: int64 */
+            /**
+             * Format: int64
+             * @description Of the block that holds it.
+             */
             height: number;
             /** @description Raw: the header, the switch with its approval, and the certificate. */
             signed: string;
@@ -857,15 +954,23 @@ export interface components {
             blocks: number;
             /** @description Why the turn began, as its producer claims. Nobody signs this, so blame no one by it. */
             cause: string;
-            /** Format: int64 */
+            /**
+             * Format: int64
+             * @description Of its first block.
+             */
             first_height: number;
-            /** Format: int64 */
+            /**
+             * Format: int64
+             * @description Of its last block so far.
+             */
             last_height: number;
             /** @description Its base block is not on the heaviest fork. */
             orphaned: boolean;
+            /** @description The key of the turn's producer. */
             producer: string;
             /** @description The producers' keys, the winner first. */
             ranking: string[];
+            /** @description The turn itself. */
             turn: components["schemas"]["Turn"];
         } & {
             [key: string]: unknown;
@@ -882,7 +987,7 @@ export interface components {
             [key: string]: unknown;
         };
         Transfer: {
-            /** @description An amount, in decimal. */
+            /** @description An amount, in decimal. What the receiver gets. */
             amount: string;
             /** @description Of its block, once confirmed. */
             block_hash?: string;
@@ -891,8 +996,9 @@ export interface components {
              * @description Of the first anchor that covers it; 0 if there is none.
              */
             depth: number;
-            /** @description An amount, in decimal. */
+            /** @description An amount, in decimal. What the sender pays besides the amount. */
             fee: string;
+            /** @description The sender's key. */
             from: string;
             /** @description The sender in bech32m. */
             from_address: string;
@@ -901,6 +1007,7 @@ export interface components {
              * @description Of its block, once confirmed.
              */
             height?: number;
+            /** @description The SHA-256 of the message that its sender signed. */
             id: string;
             /**
              * Format: int32
@@ -909,14 +1016,20 @@ export interface components {
             index: number;
             /** @description In hex. */
             memo: string;
-            /** Format: int64 */
+            /**
+             * Format: int64
+             * @description Its place among its sender's transfers, which count from 0 with no gaps.
+             */
             nonce: number;
             /**
              * @description Why it was rejected; or, while pending, cut_off if this gateway cannot reach the chain and the same bytes should go to another.
              * @enum {string}
              */
             reason?: "expired" | "nonce_used" | "cut_off";
-            /** @enum {string} */
+            /**
+             * @description Only pending is not saved, and only rejected can never be confirmed.
+             * @enum {string}
+             */
             status: "pending" | "confirmed" | "anchored" | "final" | "rejected";
             /** @description In hex: the 8 random bytes that tell this payment from an equal one, if it has them. */
             tag?: string;
@@ -925,6 +1038,7 @@ export interface components {
              * @description When its block was sealed, in Unix milliseconds, once confirmed.
              */
             time_ms?: number;
+            /** @description The receiver's key. */
             to: string;
             /** @description The receiver in bech32m. */
             to_address: string;
@@ -1077,6 +1191,7 @@ export interface operations {
                 order?: "newest" | "oldest";
                 /** @description The next_cursor of the page before. */
                 cursor?: string;
+                /** @description The most entries to give. */
                 limit?: number;
             };
             header?: {
@@ -1159,6 +1274,7 @@ export interface operations {
             query?: {
                 /** @description Only those that start below this height. */
                 before?: number;
+                /** @description The most entries to give. */
                 limit?: number;
             };
             header?: {
@@ -1209,6 +1325,7 @@ export interface operations {
                 "Quillway-Seen"?: string;
             };
             path: {
+                /** @description Of the block. */
                 height: number;
             };
             cookie?: never;
@@ -1244,6 +1361,7 @@ export interface operations {
             query?: {
                 /** @description The position in the block to start at. */
                 from?: number;
+                /** @description The most entries to give. */
                 limit?: number;
             };
             header?: {
@@ -1251,6 +1369,7 @@ export interface operations {
                 "Quillway-Seen"?: string;
             };
             path: {
+                /** @description Of the block. */
                 height: number;
             };
             cookie?: never;
@@ -1294,6 +1413,7 @@ export interface operations {
                 last_event_id?: string;
             };
             header?: {
+                /** @description The id of the last event received, to go on after it. */
                 "Last-Event-ID"?: string;
                 "Quillway-Seen"?: string;
             };
@@ -1580,6 +1700,7 @@ export interface operations {
             query?: {
                 /** @description Only those that start below this height. */
                 before?: number;
+                /** @description The most entries to give. */
                 limit?: number;
                 /** @description Only those with a block at or above this height. */
                 from_height?: number;

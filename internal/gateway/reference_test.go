@@ -1,0 +1,126 @@
+package gateway
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/client/api"
+)
+
+const referenceFile = "../../docs/api-reference.md"
+
+var update = flag.Bool("update", false, "write "+referenceFile+" anew")
+
+const referenceOpening = `# Every call and field of the HTTP API
+
+[The API's page](api.md) explains statuses, waits and errors, and [the examples](api-examples.md) show real requests and replies.
+Hashes, keys and raw bytes are hex, and amounts are decimal strings. Every call takes the header ` + "`Quillway-Seen`" + `, and every error is
+a [Problem](#problem). A field that is marked *optional* is left out when it does not apply.
+
+This page is made from a gateway's ` + "`/openapi.json`, by `go test ./internal/gateway -run Reference -update`." + `
+`
+
+// A described is as much of an OpenAPI schema as the reference shows.
+type described struct {
+	Ref         string `json:"$ref"`
+	Type        any
+	Description string
+	Enum        []any
+	Default     any
+	Maximum     uint64
+	Items       *described
+	Required    []string
+	Properties  map[string]described
+}
+
+func (d described) kind() string {
+	switch {
+	case d.Ref != "":
+		return fmt.Sprintf("[%s](#%s)", path.Base(d.Ref), strings.ToLower(path.Base(d.Ref)))
+	case d.Items != nil:
+		return "list of " + d.Items.kind()
+	case d.Enum != nil:
+		return "`" + strings.ReplaceAll(strings.Trim(fmt.Sprint(d.Enum), "[]"), " ", "`, `") + "`"
+	}
+	kind := fmt.Sprint(d.Type)
+	if d.Maximum != 0 {
+		kind += fmt.Sprintf(", at most %d", d.Maximum)
+	}
+	if d.Default != nil {
+		kind += fmt.Sprintf(", `%v` by default", d.Default)
+	}
+	return kind
+}
+
+func TestTheReferenceExplainsEveryCallAndField(t *testing.T) {
+	t.Parallel()
+	type body struct {
+		Content map[string]struct{ Schema described }
+	}
+	description := as[struct {
+		Paths map[string]map[string]struct {
+			Summary, Description string
+			Parameters           []struct {
+				Name, In, Description string
+				Schema                described
+			}
+			RequestBody body
+			Responses   map[string]body
+		}
+		Components struct{ Schemas map[string]described }
+	}](newWorld(t).open().get("/openapi.json"))
+
+	page := new(strings.Builder)
+	row := func(owner, name, kind, meaning string) {
+		assert.NotEmpty(t, meaning, "give %s of %s a doc tag", name, owner)
+		fmt.Fprintf(page, "| `%s` | %s | %s |\n", name, kind, meaning)
+	}
+	page.WriteString(referenceOpening + "\n## Calls\n")
+	for _, route := range slices.Sorted(maps.Keys(description.Paths)) {
+		for _, method := range slices.Sorted(maps.Keys(description.Paths[route])) {
+			call := description.Paths[route][method]
+			fmt.Fprintf(page, "\n### %s %s\n\n%s", strings.ToUpper(method), route, strings.TrimSpace(call.Summary+" "+call.Description))
+			if sent := call.RequestBody.Content[jsonType].Schema; sent.Ref != "" {
+				fmt.Fprintf(page, " Body: %s.", sent.kind())
+			}
+			if reply := call.Responses["200"].Content[jsonType].Schema; reply.Ref != "" {
+				fmt.Fprintf(page, " Reply: %s.", reply.kind())
+			}
+			page.WriteString("\n")
+			heading := "\n| Parameter | Type | Meaning |\n|---|---|---|\n"
+			for _, p := range call.Parameters {
+				if p.Name != api.SeenHeader {
+					page.WriteString(heading)
+					heading = ""
+					row(route, p.Name, p.Schema.kind()+map[string]string{"header": ", in a header"}[p.In], cmp.Or(p.Description, p.Schema.Description))
+				}
+			}
+		}
+	}
+	page.WriteString("\n## Bodies and replies\n")
+	for _, name := range slices.Sorted(maps.Keys(description.Components.Schemas)) {
+		schema := description.Components.Schemas[name]
+		fmt.Fprintf(page, "\n### %s\n\n| Field | Type | Meaning |\n|---|---|---|\n", name)
+		for _, key := range slices.Sorted(maps.Keys(schema.Properties)) {
+			field := schema.Properties[key]
+			row(name, key, field.kind()+map[bool]string{false: ", *optional*"}[slices.Contains(schema.Required, key)], field.Description)
+		}
+	}
+
+	if *update {
+		require.NoError(t, os.WriteFile(referenceFile, []byte(page.String()), 0o644))
+	}
+	written, err := os.ReadFile(referenceFile)
+	require.NoError(t, err)
+	require.True(t, string(written) == page.String(), "the API has changed; run go test ./internal/gateway -run Reference -update")
+}
