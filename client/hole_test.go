@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"math"
 	"net/http"
 	"strconv"
 	"strings"
@@ -80,5 +81,14 @@ func TestAHoleThatIsBeingFilledIsWaitedForAWhile(t *testing.T) {
 		height, err := r.firstIncoming(client.Cursor{}, filling)
 		require.NoError(r, err)
 		require.Equal(r, paid.Height, height)
+	})
+}
+
+func TestNoHoleSendsAFeedBackToPaymentsThatItHasGiven(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		paid := r.send(r.wallet(r.honest), client.Payment{To: shop, Amount: 1})
+		endless := api.Hole{FirstHeight: paid.Height + 1, LastHeight: math.MaxUint64, Lost: true} // after which comes height 0
+		_, err := r.firstIncoming(paid.Receipt.Next(), r.Gateway(lacking(endless)))
+		require.ErrorIs(r, err, context.DeadlineExceeded)
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 	"time"
 
@@ -50,7 +51,8 @@ type holeWatch struct {
 // It is the hole that ends first, so a liar cannot make a caller skip what another gateway has.
 func (w *holeWatch) note(c *Client, failure error, from Cursor) error {
 	problem, ok := errors.AsType[*api.Problem](failure)
-	if !ok || problem.Hole == nil || problem.Hole.LastHeight < from.Height {
+	// The place after a hole must lie ahead, and after the greatest height comes 0.
+	if !ok || problem.Hole == nil || problem.Hole.LastHeight < from.Height || problem.Hole.LastHeight == math.MaxUint64 {
 		*w = holeWatch{}
 		return nil
 	}
