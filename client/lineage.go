@@ -15,7 +15,8 @@ import (
 // fetches nor checks them again, and goes on refusing the keys that it has seen retire. Whoever can write to the
 // cache can make the client believe anything, so guard it as you do the genesis.
 //
-// All in it can be learnt again, so a client carries on without a cache that fails or is damaged.
+// All in it can be learnt again, so a client carries on without a cache that fails or is damaged. Clients may share
+// one: each reads it again before it saves, and never replaces what another has learnt with less.
 type SignerCache interface {
 	Load() ([]byte, error)
 	Save([]byte) error
@@ -51,19 +52,42 @@ func (config Config) NewVerifier() (*ledger.Verifier, error) {
 	if config.Verifier != nil {
 		return config.Verifier, nil
 	}
+	cache := config.SignerCache
+	if cache == nil {
+		return config.restore(nil)
+	}
+	saved, _ := cache.Load() // see SignerCache
+	verifier, err := config.restore(saved)
+	if err != nil {
+		return nil, err
+	}
+	verifier.Save = func(knowledge []byte) {
+		if saved, _ := cache.Load(); config.supersedes(knowledge, saved) {
+			_ = cache.Save(knowledge)
+		}
+	}
+	return verifier, nil
+}
+
+// restore returns a verifier that knows the trusted signers, and as much of some saved knowledge as it can use.
+func (config Config) restore(saved []byte) (*ledger.Verifier, error) {
 	verifier := ledger.NewVerifier(config.Genesis)
 	if config.TrustedSigners != nil {
 		if err := verifier.Trust(config.TrustedSigners); err != nil {
 			return nil, fmt.Errorf("the trusted signers: %w", err)
 		}
 	}
-	if cache := config.SignerCache; cache != nil {
-		if saved, err := cache.Load(); err == nil {
-			_ = verifier.Restore(saved) // see SignerCache
-		}
-		verifier.Save = func(knowledge []byte) { _ = cache.Save(knowledge) }
-	}
+	_ = verifier.Restore(saved)
 	return verifier, nil
+}
+
+// supersedes reports whether some knowledge may replace what is saved: it has a conflict, or all that is saved.
+// Otherwise a client that started before a switch could make later ones forget it.
+func (config Config) supersedes(knowledge, saved []byte) bool {
+	ours, _ := config.restore(knowledge) // NewVerifier has checked the trusted signers
+	theirs, _ := config.restore(saved)
+	known := ours.Lineage()
+	return ours.Err() != nil || theirs.Err() == nil && known[:min(len(known), len(theirs.Lineage()))].ID() == theirs.KnownSigners()
 }
 
 // Verifier returns what checks the client's proofs, and knows all that they have shown. Use it for saved

@@ -331,3 +331,34 @@ func TestAPaymentsBytesDoNotGrowWithTheNetworksAge(t *testing.T) {
 		require.Less(r, first[1], 12*12_000, "no switch of settings is fetched")
 	})
 }
+
+// Commands, tabs and replicas share one cache, and each knows only what it held when they started.
+func TestAClientThatStartedEarlierCannotMakeACacheForget(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		r.handOver(1)
+		r.Seal()
+		forged, behind := r.Fork(0), r.showing(r.Fork(2))
+		forged.SetSigners(ledgertest.NewSigners(666, 1))
+		r.handOver(2)
+		file := filepath.Join(r.TempDir(), "signers")
+		lagging, fooled, late := r.caching(file, behind, nil), r.caching(file, r.showing(forged), nil), r.caching(file, r.honest, nil)
+		informed := r.caching(file, r.honest, nil)
+		must(informed.Account(r.minute(), shop))
+		for _, c := range []*client.Client{lagging, fooled} {
+			must(c.Account(r.minute(), shop))
+			require.Equal(r, informed.Verifier().KnownSigners(), r.caching(file, r.honest, nil).Verifier().KnownSigners())
+		}
+
+		_, err := fooled.Verifier().Follow(informed.Verifier().Lineage())
+		require.ErrorIs(r, err, ledger.ErrConflict)
+		require.ErrorIs(r, r.caching(file, r.honest, nil).Verifier().Err(), ledger.ErrConflict)
+
+		require.NoError(r, os.Remove(file))
+		stopped := r.caching(file, r.honest, nil)
+		must(stopped.Account(r.minute(), shop))
+		_, err = stopped.Verifier().Follow(fooled.Verifier().Lineage())
+		require.ErrorIs(r, err, ledger.ErrConflict)
+		must(late.Account(r.minute(), shop))
+		require.ErrorIs(r, r.caching(file, r.honest, nil).Verifier().Err(), ledger.ErrConflict)
+	})
+}

@@ -47,6 +47,7 @@ export const mustStop = (error: unknown) => error instanceof ConflictError || er
 /**
  * Keeps, across restarts, the changes of signers that a client has checked. Whoever can write to it can make the
  * client believe anything. All in it can be learnt again, so a client carries on without one that fails.
+ * Clients may share one: each reads it again before it saves, and never replaces what another has learnt with less.
  */
 export interface SignerCache {
   load(): Promise<Uint8Array | undefined>;
@@ -128,14 +129,25 @@ export class Lineage {
     });
   }
 
-  /** Drops what the trusted list contradicts, and a conflict which that settles. */
-  async #restore(): Promise<void> {
+  /** What the cache holds. It drops what the trusted list contradicts, and a conflict which that settles. */
+  async #load(): Promise<{ blocks: SwitchBlock[]; conflict?: Conflict } | undefined> {
     const saved = await this.#cache?.load();
     if (!saved) return;
     const { blocks, conflict } = this.#parse(saved);
-    if (idOf(blocks.slice(0, this.#trusted)) !== idOf(this.#known)) return;
-    this.#known = blocks;
-    if (conflict && conflict.generation >= this.#trusted) this.#conflict = conflict;
+    if (idOf(blocks.slice(0, this.#trusted)) !== idOf(this.#known.slice(0, this.#trusted))) return;
+    return { blocks, conflict: conflict && conflict.generation >= this.#trusted ? conflict : undefined };
+  }
+
+  async #restore(): Promise<void> {
+    const saved = await this.#load();
+    if (saved) [this.#known, this.#conflict] = [saved.blocks, saved.conflict];
+  }
+
+  /** Saves a conflict, or a list that has all that is saved. A tab that opened before a switch must not erase it. */
+  async #save(cache: SignerCache): Promise<void> {
+    const saved = await this.#load().catch(() => undefined);
+    const forgets = saved && (saved.conflict || idOf(this.#known.slice(0, saved.blocks.length)) !== idOf(saved.blocks));
+    if (this.#conflict || !forgets) await cache.save(this.#encode());
   }
 
   /** A conflict is saved too, so that a restart does not settle it in favour of whoever is asked first. */
@@ -191,7 +203,7 @@ export class Lineage {
       } finally {
         if (this.#cache && (this.#known.length > before || this.#conflict)) {
           await yieldIfDue();
-          await this.#cache.save(this.#encode()).catch(() => {}); // see SignerCache
+          await this.#save(this.#cache).catch(() => {}); // see SignerCache
         }
       }
     });

@@ -84,6 +84,18 @@ test("two switches from one set stop it, through a restart, until a shipped list
   }
 });
 
+test("a tab that opened earlier cannot make a shared cache forget a switch or a conflict", async () => {
+  const signerCache = memory();
+  const [informed, fooled, late] = [1, 2, 3].map(() => new Verifier(genesis, { signerCache }));
+  await informed!.receipt(truth);
+  await fooled!.receipt(forgedSwitch);
+  assert.equal(await new Verifier(genesis, { signerCache }).knownSigners(), vectors.known_signers);
+
+  await assert.rejects(informed!.receipt(forgedSwitch), ConflictError);
+  await late!.receipt(truth);
+  await assert.rejects(new Verifier(genesis, { signerCache }).knownSigners(), ConflictError);
+});
+
 test("proofs that are checked at the same time learn each switch once", async () => {
   const verifier = new Verifier(genesis);
   await Promise.all([truth, truth].map((receipt) => verifier.receipt(receipt)));
