@@ -16,8 +16,30 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 )
 
-// maxListed bounds what a server can make a listing hold.
-const maxListed = 100_000
+const (
+	// maxListed and maxNameBytes bound what a server can make a listing hold.
+	maxListed    = 100_000
+	maxNameBytes = 255
+	// A page of a listing has a thousand keys of at most 1 KiB, and a refusal a few lines.
+	maxListingBytes = 4 << 20
+	maxRefusalBytes = 64 << 10
+)
+
+// A boundedTransport cuts short every reply but an object's bytes, which Get bounds. The library reads the others whole.
+type boundedTransport struct{ http.RoundTripper }
+
+// RoundTrip implements http.RoundTripper.
+func (t boundedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := t.RoundTripper.RoundTrip(request)
+	switch {
+	case err != nil:
+	case response.StatusCode != http.StatusOK && response.StatusCode != http.StatusPartialContent:
+		response.Body = http.MaxBytesReader(nil, response.Body, maxRefusalBytes)
+	case request.Header.Get("Range") == "":
+		response.Body = http.MaxBytesReader(nil, response.Body, maxListingBytes)
+	}
+	return response, err
+}
 
 // S3 is a Bucket on a server.
 type S3 struct {
@@ -56,7 +78,7 @@ func OpenS3(location string) (*S3, error) {
 	transport.MaxIdleConnsPerHost = 64
 	core, err := minio.NewCore(endpoint.Host, &minio.Options{
 		Creds: credentials.NewChainCredentials(providers), Secure: endpoint.Scheme == "https", Region: query.Get("region"),
-		Transport: transport, MaxRetries: 2,
+		Transport: boundedTransport{transport}, MaxRetries: 2,
 	})
 	return &S3{core: core, name: u.Host, prefix: strings.Trim(u.Path, "/")}, err
 }
@@ -104,7 +126,9 @@ func (s *S3) List(ctx context.Context, folder string) (names []string, err error
 		if object.Err != nil || len(names) == maxListed {
 			return names, object.Err
 		}
-		names = append(names, path.Base(object.Key))
+		if name := path.Base(object.Key); len(name) <= maxNameBytes {
+			names = append(names, strings.Clone(name))
+		}
 	}
 	return names, ctx.Err()
 }

@@ -1,0 +1,44 @@
+package bucket_test
+
+import (
+	"bytes"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/internal/archive/bucket"
+)
+
+// The S3 library keeps the whole of a refusal, or of a page of a listing, in memory.
+func TestAServerCannotFillMemoryWithARefusalOrAListing(t *testing.T) {
+	const offered = 128 << 20
+	get := func(s *bucket.S3) error {
+		_, err := s.Get(t.Context(), "object", 0, 32)
+		return err
+	}
+	list := func(s *bucket.S3) error {
+		_, err := s.List(t.Context(), "folder")
+		return err
+	}
+	for name, c := range map[string]struct {
+		status  int
+		request func(*bucket.S3) error
+	}{"a refusal": {http.StatusForbidden, get}, "a listing": {http.StatusOK, list}} {
+		var taken atomic.Int64
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.WriteHeader(c.status)
+			_, err := w.Write([]byte("<ListBucketResult><Contents><Key>"))
+			for piece := bytes.Repeat([]byte("a"), 64<<10); err == nil && taken.Add(int64(len(piece))) < offered; {
+				_, err = w.Write(piece)
+			}
+		}))
+		s, err := bucket.OpenS3("s3://history?region=us-east-1&endpoint=" + server.URL)
+		require.NoError(t, err)
+		require.Error(t, c.request(s), name)
+		server.Close()
+		require.Less(t, taken.Load(), int64(offered/2), name) // the kernel's buffers take some
+	}
+}
