@@ -167,9 +167,10 @@ in a receipt, so it is anchored or final only as far as your own base node, head
 file or checkpoint bears them out.
 
 Signers who have retired still have their keys, and with the genesis alone a receipt
-that those keys forged passes. Give --signers, a recent list from the network's
-operators, to refuse it. A true receipt that was saved before its signers retired is
-then neither proven nor forged: fetch it again, with "quillway receipt".`,
+that those keys forged passes. It is refused if your other commands have seen those
+signers retire, or if you give --signers, a recent list from the network's operators.
+A true receipt that was saved before its signers retired is then neither proven nor
+forged: fetch it again, with "quillway receipt".`,
 		Example: `  quillway verify rent.receipt --genesis genesis.json
   quillway verify rent.receipt --genesis genesis.json --base http://user:password@127.0.0.1:8332
   curl -s $GATEWAY/v1/transfers/$ID/receipt | quillway verify - --genesis genesis.json`,
@@ -191,10 +192,11 @@ then neither proven nor forged: fetch it again, with "quillway receipt".`,
 			if err != nil {
 				return err
 			}
-			verifier, err := client.Config{Genesis: genesis, TrustedSigners: signers}.NewVerifier()
+			verifier, err := client.Config{Genesis: genesis, TrustedSigners: signers, SignerCache: signerCache(local.dir, genesis)}.NewVerifier()
 			if err != nil {
 				return err
 			}
+			verifier.Save = nil // a stranger's file must not teach the other commands a forged switch, or stop them
 			proven, err := verifyReceipt(data, verifier)
 			if err != nil {
 				return showUnproven(cmd, asJSON, err)
@@ -280,6 +282,8 @@ func showUnproven(cmd *cobra.Command, asJSON bool, err error) error {
 		verdict, opening = "retired", "the receipt is neither proven nor shown to be forged"
 	case errors.Is(err, ledger.ErrUnknownRules):
 		verdict, opening = "unknown_rules", "the receipt cannot be checked"
+	case errors.Is(err, ledger.ErrConflict):
+		verdict, opening = "conflict", "the receipt cannot be checked without --signers"
 	}
 	return errors.Join(fmt.Errorf("%s: %w", opening, err), show(cmd, asJSON, map[string]any{"valid": false, "verdict": verdict, "error": err.Error()}, ""))
 }

@@ -1,0 +1,60 @@
+package main
+
+import (
+	"bytes"
+	"encoding/hex"
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+func TestVerifyKnowsWhatOtherCommandsHaveLearntAndTeachesThemNothing(t *testing.T) {
+	var vectors struct {
+		Genesis   json.RawMessage
+		Knowledge string
+		Proofs    []struct{ Name, Proof string }
+	}
+	data, err := os.ReadFile("../../client/testdata/vectors.json")
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal(data, &vectors))
+	genesis, err := ledger.ParseGenesis(vectors.Genesis)
+	require.NoError(t, err)
+	home := t.TempDir()
+	t.Setenv("HOME", home)
+	t.Setenv("XDG_CACHE_HOME", home)
+	genesisFile, cache := filepath.Join(home, "genesis.json"), signerCache("", genesis)
+	require.NoError(t, os.WriteFile(genesisFile, vectors.Genesis, 0o600))
+	proofs := map[string]string{}
+	for _, p := range vectors.Proofs {
+		proofs[p.Name] = p.Proof
+	}
+	verify := func(name string) string {
+		var output bytes.Buffer
+		command := newVerifyCommand()
+		command.SetArgs([]string{"-", "--json", "--genesis", genesisFile})
+		command.SetIn(strings.NewReader(proofs[name]))
+		command.SetOut(&output)
+		command.SetErr(&output)
+		_ = command.Execute() // the output has the verdict
+		return output.String()
+	}
+
+	const forgery = "forged by a retired set, below its last block"
+	require.Contains(t, verify(forgery), `"valid":true`, "the genesis alone is no defence")
+	require.Contains(t, verify("a forged switch, unbeknown"), `"valid":true`)
+	_, err = cache.Load()
+	require.ErrorIs(t, err, os.ErrNotExist)
+
+	knowledge, err := hex.DecodeString(vectors.Knowledge)
+	require.NoError(t, err)
+	require.NoError(t, cache.Save(knowledge))
+	require.Contains(t, verify(forgery), `"retired"`)
+	require.Contains(t, verify("after two switches"), `"valid":true`)
+	require.Contains(t, verify("a forged switch, unbeknown"), `"conflict"`)
+}
