@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -264,6 +265,41 @@ func checkOutbox(t require.TestingT, o *Outbox) {
 	for _, s := range o.pending.senders {
 		for _, e := range s.all() {
 			require.Equal(t, e.executable && e.nonce < s.owedEnd, e.isOwed())
+		}
+	}
+}
+
+func TestAPoorLinkGivesNoCauseAgainstAnHonestProducer(t *testing.T) {
+	for name, arrange := range map[string]func(r *rig){
+		"a slow link": func(r *rig) { r.setDelay(time.Second) },
+		"a lost frame": func(r *rig) {
+			var lost atomic.Bool
+			r.setTamper(func(frame []byte) []byte {
+				if lost.CompareAndSwap(false, true) {
+					return nil
+				}
+				return frame
+			})
+		},
+		"a full pool and full blocks": func(r *rig) {
+			r.restartProducer(200)
+			r.inject(1, slices.Concat(payments(1, 0, 100), payments(2, 0, 100))...)
+			r.blockSize = 1
+		},
+	} {
+		for _, interval := range []time.Duration{100 * time.Millisecond, 2 * time.Second} {
+			t.Run(name+", "+interval.String(), func(t *testing.T) {
+				withRig(t, options{}, func(r *rig) {
+					r.interval = interval
+					arrange(r)
+					r.submit(0, pay(0, 0))
+					start := time.Now()
+					for !slices.ContainsFunc(r.block(), func(t ledger.Transfer) bool { return t.From() == pay(0, 0).From() }) {
+						require.Less(r, time.Since(start)+interval, waitLimit)
+					}
+					require.Zero(r, r.overdue())
+				})
+			})
 		}
 	}
 }
