@@ -13,6 +13,7 @@ const sha256 = (...parts) => crypto.createHash('sha256').update(Buffer.concat(pa
 const hex = (text) => Buffer.from(text, 'hex')
 const u64 = (n) => hex(BigInt(n).toString(16).padStart(16, '0'))
 const DOMAIN = 'quillway/transfer/v1'
+const SAVED = ['confirmed', 'anchored', 'final']
 const PKCS8_ED25519 = hex('302e020100300506032b657004220420')
 
 function devAccount(index) {
@@ -37,12 +38,12 @@ function parse(chainID, raw) {
 }
 
 // call never throws: a connection that fails or times out has status 0.
-async function call(url, { body, token, timeoutMs = 45_000 } = {}) {
+async function call(url, { body, token, client, timeoutMs = 45_000 } = {}) {
   try {
     const reply = await fetch(url, {
       method: body === undefined ? 'GET' : 'POST',
       body: typeof body === 'object' ? JSON.stringify(body) : body,
-      headers: { 'Content-Type': 'application/json', ...(token && { 'Quillway-Seen': token }) },
+      headers: { 'Content-Type': 'application/json', ...(token && { 'Quillway-Seen': token }), ...(client && { 'X-Forwarded-For': client }) },
       signal: AbortSignal.timeout(timeoutMs),
     })
     const text = await reply.text()
@@ -139,4 +140,4 @@ class Lab {
   }
 }
 
-module.exports = { Lab, call, devAccount, flood, parse, sha256, sign, sleep, until }
+module.exports = { Lab, SAVED, call, devAccount, flood, parse, sha256, sign, sleep, until }

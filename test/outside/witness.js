@@ -2,12 +2,12 @@
 // and a check of those notes against the chain that the gateways end up with.
 'use strict'
 const assert = require('node:assert/strict')
+const { checkPayments } = require('./cashier')
 const { checkHistory } = require('./historian')
-const { call, devAccount, parse, sign, sleep, until } = require('./wire')
+const { SAVED, call, devAccount, parse, sign, sleep, until } = require('./wire')
 
 const ACCOUNTS = 12 // the first devnet accounts, which other loads must leave alone
 const NETWORK_ACCOUNT = Buffer.from('quillway/network-account'.padEnd(32, '\0')).toString('hex')
-const SAVED = ['confirmed', 'anchored', 'final']
 
 class Witness {
   // Each note is one answer. A reader waits for each answer before it asks again.
@@ -137,7 +137,7 @@ function checkNotes(notes, chainID, chain, { heights, states, nonces, prices }) 
 }
 
 // check throws if a promise was broken, or if doctored notes would have passed.
-async function check({ notes, chainID, gateways }, history, sets, opening) {
+async function check({ notes, chainID, gateways }, history, payments, sets, opening) {
   const top = Math.max(...(await Promise.all(gateways.map(async (gateway) => (await call(`${gateway}/v1/status`)).json.height))))
   for (const gateway of gateways) await until(`${gateway} to have block ${top}`, async () => (await call(`${gateway}/v1/status`)).json.height >= top)
   const chains = await Promise.all(gateways.map((gateway) => fetchChain(gateway, top)))
@@ -159,7 +159,10 @@ async function check({ notes, chainID, gateways }, history, sets, opening) {
   assert.throws(() => checkChains([chains[0].with(1, { ...chains[0][1], signers: [0] })], sets), /P4/)
 
   const count = (kind) => notes.filter((note) => note[kind]).length
-  return { blocks: top, transfers: replayed.heights.size, double_spends: count('saved'), underpriced: count('underpriced'), reads: count('reader'), ...checkHistory(history, chains[0]) }
+  return {
+    blocks: top, transfers: replayed.heights.size, double_spends: count('saved'), underpriced: count('underpriced'), reads: count('reader'),
+    ...checkHistory(history, chains[0]), ...checkPayments(payments, chainID, chains[0], replayed),
+  }
 }
 
 module.exports = { ACCOUNTS, Witness, check }
