@@ -61,6 +61,15 @@ never says that it has stopped counting on a transfer.
 - **That the oldest of what was called owed is no longer counted on.** A wallet can free what it stranded, and the producer then dropped it just as the gateway
   began to time it again. A repeat now makes it the newest.
 
+## Not mended: spare transfers behind ones that never confirm
+
+A gateway has 24,576 spare transfers on their way to a producer at once, so 260,000 take eleven round trips. A wallet can make that many executable at a gateway
+in an instant, by filling a gap, while a twin makes sure that none confirms. Its own next payment then waited 3.7 s behind them, and the gateway
+[complained of an honest producer](../docs/guarantees.md#known-limits). That was on real processes, with five signers and five gateways in five regions.
+
+Timing a spare transfer from when it is sent would stop this. But a hostile producer decides when that is, by acknowledging slowly, so the delay would need a cap, and
+it would get all of the cap: 2 s more against every spare transfer. The attack costs other wallets less than that, so the rule stays. This cure was reasoned about, and not built.
+
 ## Measured
 
 [The curves](../docs/performance.md#overload) are from `bench/overload`, and `bench/results/overload.jsonl` has every run. Its other scenes, each run once:
