@@ -27,10 +27,14 @@ func (g *Gateway) partTransfers() uint64 {
 
 // checkIndex empties any part of the index that describes blocks which the chain does not have.
 func (g *Gateway) checkIndex() error {
-	return g.index.Check(g.chain.Tip().Height, func(height uint64, hash ledger.Hash) bool {
+	err := g.index.Check(g.chain.Tip().Height, func(height uint64, hash ledger.Hash) bool {
 		ours, err := g.chain.HashAt(height)
 		return err == nil && ours == hash
 	})
+	if err != nil {
+		return err
+	}
+	return g.index.Mend()
 }
 
 func (g *Gateway) keepIndex(ctx context.Context) error {

@@ -18,6 +18,7 @@ import (
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/archive"
 	"github.com/tallyport/quillway/internal/archive/bucket"
+	"github.com/tallyport/quillway/internal/archive/runs"
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/gateway/front"
 	"github.com/tallyport/quillway/internal/gateway/front/fair"
@@ -194,12 +195,24 @@ func TestWhatHasLeftTheWindowIsServedFromTheBucket(t *testing.T) {
 	}
 }
 
+// unknown returns a payment that only the bucket can show to be in no block. An id that sorts before all of a run's,
+// as one in some hundreds does, is rightly ruled out by the manifest alone.
+func (s *site) unknown(from, nonce uint64, archived []ledger.Transfer) ledger.Transfer {
+	for try := 0; ; try++ {
+		transfer := s.pay(from, 1, nonce, memo(fmt.Sprint(try)))
+		if slices.ContainsFunc(archived, func(a ledger.Transfer) bool { return runs.IDKey(a.ID(s.chainID)) < runs.IDKey(transfer.ID(s.chainID)) }) {
+			return transfer
+		}
+	}
+}
+
 func TestABucketThatIsDownGivesUnavailableAndDelaysNoConfirmation(t *testing.T) {
 	t.Parallel()
 	s, in, paid := windowed(t)
+	archived := paid[:archive.SegmentBlocks]
 	in.fails.Store(true)
 	for _, a := range []answer{
-		s.about(paid[5], ""), s.about(s.pay(9, 2, 0), ""), s.send(paid[5], ""), s.send(s.pay(0, 2, 0), ""), s.get("/v1/blocks/5?transfers=true"),
+		s.about(paid[5], ""), s.about(s.unknown(9, 0, archived), ""), s.send(paid[5], ""), s.send(s.unknown(0, 0, archived), ""), s.get("/v1/blocks/5?transfers=true"),
 		s.get("/v1/accounts/" + key(1).String() + "/transfers?order=oldest"), s.get("/v1/events?from=5&account=" + key(1).String()),
 	} {
 		require.Equal(t, []any{api.CodeUnavailable, true}, []any{a.Code, a.Retry})
@@ -210,7 +223,7 @@ func TestABucketThatIsDownGivesUnavailableAndDelaysNoConfirmation(t *testing.T) 
 	require.Equal(t, api.CodeUnavailable, s.get("/v1/accounts/"+key(1).String()+"/transfers?cursor="+recent.Next).Code)
 
 	// Each wait is by id, for a transfer that was sent to another gateway.
-	first, second := s.pay(5, 1, 0), s.pay(5, 1, 1)
+	first, second := s.unknown(5, 0, archived), s.unknown(5, 1, archived)
 	reply := later(func() answer { return s.about(first, "?wait=confirmed&timeout=5m") })
 	s.awaitWaiters(1)
 	s.seal(first)

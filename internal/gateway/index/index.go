@@ -184,7 +184,7 @@ func (x *Index) Mend() error {
 	return nil
 }
 
-// Check removes the parts beyond the chain's tip, and empties each whose last block is not the chain's.
+// Check removes the parts beyond the chain's tip, and leaves to Mend each whose last block is not the chain's.
 func (x *Index) Check(tip uint64, isOurs func(height uint64, hash ledger.Hash) bool) error {
 	for parts := x.list(); parts[len(parts)-1].first > tip+1; parts = x.list() {
 		if len(parts) == 1 {
@@ -203,7 +203,7 @@ func (x *Index) Check(tip uint64, isOurs func(height uint64, hash ledger.Hash) b
 			p.damaged.Store(true)
 		}
 	}
-	return x.Mend()
+	return nil
 }
 
 // Flush saves what was added.
