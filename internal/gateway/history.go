@@ -130,7 +130,10 @@ func (req *request) indexedHistory(s *state, q chain.Query) (entries []*entry, r
 	reader := entryReader{request: req, state: s}
 	for _, place := range places {
 		e, err := reader.read(place)
-		if err != nil {
+		if err != nil && len(entries) > 0 {
+			// The next page says why. If that is a hole, a client will go on after it, and must have these by then.
+			return entries, q.From(place), nil
+		} else if err != nil {
 			return nil, nil, err
 		}
 		if q.Matches(e.transfer) {

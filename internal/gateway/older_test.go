@@ -72,6 +72,15 @@ func (c holedChain) Block(height uint64) (*ledger.Block, error) {
 
 // windowed returns a gateway whose first blocks are in its bucket alone, and what account 0 paid account 1 in each block.
 func windowed(t *testing.T, edits ...func(*archive.Config)) (s *site, in *moodyBucket, paid []ledger.Transfer) {
+	s, in, paid = stillIndexed(t, edits...)
+	// Without its index, it must ask the bucket for all that has left the disk.
+	require.NoError(t, s.index.Check(s.world.chain.Tip().Height, func(uint64, ledger.Hash) bool { return false }))
+	s.eventually(func() bool { return s.index.Floor() == 2*archive.SegmentBlocks-1 })
+	return s.settle(), in, paid
+}
+
+// stillIndexed is windowed, before the part of the index that has the first blocks is dropped.
+func stillIndexed(t *testing.T, edits ...func(*archive.Config)) (s *site, in *moodyBucket, paid []ledger.Transfer) {
 	const blocks, transfersInFirst = 3*archive.SegmentBlocks + 10, archive.PageTransfers + 70
 	w := newWorld(t)
 	in = &moodyBucket{Bucket: bucket.Folder{FS: vfs.NewMem(), Dir: "bucket"}}
@@ -116,10 +125,6 @@ func windowed(t *testing.T, edits ...func(*archive.Config)) (s *site, in *moodyB
 	w.anchor(ledger.FinalDepth)
 	s.blocks.SetFinal(w.chain.Tip().Height)
 	w.eventually(func() bool { return s.blocks.FirstBody() == 2*archive.SegmentBlocks })
-
-	// Without its index, it must ask the bucket for all that has left the disk.
-	require.NoError(t, s.index.Check(w.chain.Tip().Height, func(uint64, ledger.Hash) bool { return false }))
-	w.eventually(func() bool { return s.index.Floor() == 2*archive.SegmentBlocks-1 })
 	return s.settle(), in, paid
 }
 
@@ -307,5 +312,26 @@ func TestWhateverTouchesAHoleIsUnavailableAndNamesIt(t *testing.T) {
 			require.EqualValues(t, 65, as[api.Block](s.get("/v1/blocks/65")).Height)
 			require.Equal(t, declared, s.unready() == nil)
 		})
+	}
+}
+
+// A client goes on after a hole, so a reply that names one must have nothing to give before it.
+func TestAHoleThatTheIndexStillCoversHidesNoPaymentBeforeIt(t *testing.T) {
+	t.Parallel()
+	lost := []chain.Span{{First: 60, Last: 70}}
+	s, _, paid := stillIndexed(t, func(c *archive.Config) { c.Chain, c.Lost = holedChain{c.Chain, lost}, lost })
+	require.Zero(t, s.index.Floor())
+	account, hole := "/v1/accounts/"+key(1).String(), &api.Hole{FirstHeight: 60, LastHeight: 70, Lost: true}
+	bundle := api.Bundle{NextHeight: 1}
+	for bundle.NextHeight < 60 {
+		reply := s.get(fmt.Sprint(account, "/receipts?from_height=", bundle.NextHeight))
+		require.Nil(t, reply.Hole)
+		bundle = as[api.Bundle](reply)
+	}
+	require.Equal(t, hole, s.get(fmt.Sprint(account, "/receipts?from_height=", bundle.NextHeight)).Hole)
+	for order, count := range map[string]int{"oldest": 59, "newest": len(paid) - 70} {
+		page := as[api.History](s.get(account + "/transfers?limit=1000&order=" + order))
+		require.Len(t, page.Transfers, count)
+		require.Equal(t, hole, s.get(account+"/transfers?order="+order+"&cursor="+page.Next).Hole)
 	}
 }
