@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -41,4 +42,18 @@ func TestAServerCannotFillMemoryWithARefusalOrAListing(t *testing.T) {
 		server.Close()
 		require.Less(t, taken.Load(), int64(offered/2), name) // the kernel's buffers take some
 	}
+}
+
+func TestAnObjectMayBeLargerThanAListing(t *testing.T) {
+	object := bytes.Repeat([]byte("a"), 16<<20)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		w.Header().Set("ETag", `"0"`)
+		http.ServeContent(w, request, "", time.Now(), bytes.NewReader(object))
+	}))
+	defer server.Close()
+	s, err := bucket.OpenS3("s3://history?region=us-east-1&endpoint=" + server.URL)
+	require.NoError(t, err)
+	data, err := s.Get(t.Context(), "object", 0, int64(len(object)))
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(object, data))
 }
