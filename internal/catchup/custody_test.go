@@ -81,4 +81,11 @@ func TestAGatewayClaimsOnlyWhatIsInItsBucketAndReportsItsHole(t *testing.T) {
 	require.Contains(t, n.alarms.List()[0].Detail, `lost = ["5-9"]`)
 	stop()
 	require.NoError(t, <-stopped)
+
+	n.archive = filledArchive{}
+	require.Empty(t, n.alarms.List(), "the alarm ends with the hole, and not at the next look")
 }
+
+type filledArchive struct{ stalledArchive }
+
+func (filledArchive) Unfilled() chain.Span { return chain.Span{First: 1} }

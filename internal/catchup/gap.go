@@ -77,13 +77,18 @@ func (s *Syncer) reportHoles() {
 		s.alarms.Clear(alarm.HistoryGap)
 		return
 	}
-	s.alarms.Raise(alarm.HistoryGap, fmt.Sprintf("this gateway lacks transfers of blocks %d to %d, and is looking for them; if that does not end, "+
-		`name a gateway that has them under peers, or give them up with lost = ["%[1]d-%[2]d"] under [archive]`, hole.First, hole.Last))
+	s.alarms.RaiseWhile(alarm.HistoryGap, fmt.Sprintf("this gateway lacks transfers of blocks %d to %d, and is looking for them; if that does not end, "+
+		`name a gateway that has them under peers, or give them up with lost = ["%[1]d-%[2]d"] under [archive]`, hole.First, hole.Last), s.lacksHistory)
 }
 
 func (s *Syncer) raiseGap(gap chain.Span) {
-	s.alarms.Raise(alarm.HistoryGap, fmt.Sprintf("this node lacks transfers of blocks %d to %d, and is fetching them from peers; "+
-		"if that does not end, name a gateway that has them under peers", gap.First, gap.Last))
+	s.alarms.RaiseWhile(alarm.HistoryGap, fmt.Sprintf("this node lacks transfers of blocks %d to %d, and is fetching them from peers; "+
+		"if that does not end, name a gateway that has them under peers", gap.First, gap.Last), s.lacksHistory)
+}
+
+// lacksHistory is what keeps a gateway from being ready, so one that is ready never shows the alarm.
+func (s *Syncer) lacksHistory() bool {
+	return s.Gap().Len() > 0 || s.archive != nil && s.archive.Unfilled().Len() > 0
 }
 
 // fillHeads fetches the gap's heads that the node skipped. It goes downwards, checking each against the parent

@@ -35,12 +35,17 @@ type Board struct {
 	log *slog.Logger
 
 	mu     sync.Mutex
-	raised map[Kind]string
+	raised map[Kind]condition
+}
+
+type condition struct {
+	detail string
+	lasts  func() bool
 }
 
 // NewBoard returns an empty Board. Either argument may be nil.
 func NewBoard(log *slog.Logger, metrics prometheus.Registerer) *Board {
-	b := &Board{log: cmp.Or(log, slog.New(slog.DiscardHandler)), raised: map[Kind]string{}}
+	b := &Board{log: cmp.Or(log, slog.New(slog.DiscardHandler)), raised: map[Kind]condition{}}
 	for _, kind := range []Kind{FutureTip, HistoryGap, ArchiveFailing, ArchiveDamaged} {
 		promauto.With(metrics).NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "quillway_alarm", Help: "1 while an alarm of this kind is raised.", ConstLabels: prometheus.Labels{"kind": string(kind)},
@@ -56,19 +61,24 @@ func NewBoard(log *slog.Logger, metrics prometheus.Registerer) *Board {
 
 // Raise raises an alarm, or brings its detail up to date. Only the first is logged.
 func (b *Board) Raise(kind Kind, detail string) {
+	b.RaiseWhile(kind, detail, func() bool { return true })
+}
+
+// RaiseWhile is Raise for a cause that may end before the caller looks again. The alarm is shown only while it lasts.
+func (b *Board) RaiseWhile(kind Kind, detail string, lasts func() bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.raised[kind] == "" {
+	if _, raised := b.raised[kind]; !raised {
 		b.log.Error("alarm: "+detail, "kind", kind)
 	}
-	b.raised[kind] = detail
+	b.raised[kind] = condition{detail, lasts}
 }
 
 // Clear ends an alarm, if it is raised.
 func (b *Board) Clear(kind Kind) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.raised[kind] != "" {
+	if _, raised := b.raised[kind]; raised {
 		b.log.Info("the alarm is over", "kind", kind)
 	}
 	delete(b.raised, kind)
@@ -76,17 +86,18 @@ func (b *Board) Clear(kind Kind) {
 
 // Raised reports whether an alarm is raised.
 func (b *Board) Raised(kind Kind) bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return b.raised[kind] != ""
+	return slices.ContainsFunc(b.List(), func(a Alarm) bool { return a.Kind == kind })
 }
 
 // List returns the raised alarms, in the order of their kinds' names.
 func (b *Board) List() (alarms []Alarm) {
 	b.mu.Lock()
-	defer b.mu.Unlock()
-	for _, kind := range slices.Sorted(maps.Keys(b.raised)) {
-		alarms = append(alarms, Alarm{kind, b.raised[kind]})
+	raised := maps.Clone(b.raised)
+	b.mu.Unlock()
+	for _, kind := range slices.Sorted(maps.Keys(raised)) {
+		if raised[kind].lasts() {
+			alarms = append(alarms, Alarm{kind, raised[kind].detail})
+		}
 	}
 	return alarms
 }
