@@ -105,3 +105,6 @@ freed 524,000 transfers at once caused no hand-off when four signers shared two 
 
 **What remains.** An outbox is not bounded until the first full block, so a flood's first two seconds all get in, and can take many blocks to drain. Wallets do not wait for
 that, but a sender with spread nonces does.
+
+**A flood from the Go client** (`quillway load --shipped-clients --singles 0`, over TLS, with four signers) offered four and then ten times what blocks of 512 KiB hold, for 25 s.
+In one run of each, every block was full, and there was no hand-off once the flood had begun. Blocks were the limit there, and not the processors.
