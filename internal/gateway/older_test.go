@@ -245,14 +245,13 @@ func TestAPageThatWaitsForTheBucketIsChargedToItsClient(t *testing.T) {
 	t.Parallel()
 	s, in, _ := windowed(t)
 	in.hangs.Store(true)
-	var replies []func() answer
+	// One at a time, since a request makes several reads, and a late one would pass for the next request's.
 	for _, path := range []string{"/transfers?limit=1000", "/receipts?limit=1000"} {
-		before, hanging := s.front.Usage().HeldBytes, in.hanging.Load()
-		replies = append(replies, later(func() answer { return s.get("/v1/accounts/" + key(1).String() + path) }))
+		s.awaitNothingHeld()
+		hanging := in.hanging.Load()
+		reply := later(func() answer { return s.get("/v1/accounts/" + key(1).String() + path) })
 		s.eventually(func() bool { return in.hanging.Load() > hanging })
-		require.Greater(t, s.front.Usage().HeldBytes-before, 1000*ledger.MaxTransferBytes, path)
-	}
-	for _, reply := range replies {
+		require.Greater(t, s.front.Usage().HeldBytes, 1000*ledger.MaxTransferBytes, path)
 		reply()
 	}
 }
