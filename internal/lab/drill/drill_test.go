@@ -32,11 +32,17 @@ func small(t *testing.T, d *Drill) Config {
 }
 
 func TestEveryDrillKeepsThePromises(t *testing.T) {
+	// All the networks share one disk. With 32 of them an fsync took seconds, and producers lost their turns before they could lie.
+	networks := make(chan struct{}, 10)
 	for _, d := range All() {
 		t.Run(d.Name, func(t *testing.T) {
 			t.Parallel()
 			if d.NeedsS3 && os.Getenv("QUILLWAY_REQUIRE_TOOLS") == "" {
 				t.Skip("SeaweedFS takes long to build; set QUILLWAY_REQUIRE_TOOLS")
+			}
+			if d.Name != "abuse" { // the longest by far, so it must not start last
+				networks <- struct{}{}
+				defer func() { <-networks }()
 			}
 			keepsThePromises(t, d, small(t, d))
 		})
