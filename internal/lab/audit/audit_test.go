@@ -180,6 +180,7 @@ var doctored = []struct {
 	{"final at depth 5, by its own account", CheckDepth, "at depth 5", after(func(w *world) {
 		w.toldOf(history.OpLookup, w.blocks[4].Transfers[0], w.saved(api.Final, 4, 5))
 	})},
+	{"the first block shown as final at depth 0", CheckDepth, "at depth 0", after(func(w *world) { w.toldBlock(w.saved(api.Final, 1, 0)) })},
 	{"anchored by too little weight", CheckDepth, "called anchored", after(func(w *world) {
 		anchor := w.anchor(5)
 		anchor.Certificate = w.certify(5, anchor.Hash, 0, 1)
@@ -221,6 +222,9 @@ func TestWhatIsAllowedIsNotAViolation(t *testing.T) {
 		"a gateway that is behind":                                     func(w *world) { w.served[0] = w.served[0][:3] },
 		"an older answer to a request that was already under way":      func(w *world) { w.toldBalance("wallet", 1).Tries[0].SentUs = 1 },
 		"an older answer to a request with no token":                   func(w *world) { w.toldBalance("", 6); w.toldBalance("", 1) },
+		"the genesis, shown as final to a subscriber that came before the first block": func(w *world) {
+			w.toldBlock(history.Answer{Status: api.Final, Hash: w.chainID.String()})
+		},
 		"a reorg that drops an anchor that is not final": func(w *world) {
 			w.mine(w.anchor(6).Op())
 			w.toldStatus("wallet", 8, 6, 4)

@@ -38,7 +38,9 @@ func (a *auditor) hearSubscriber(from source, c *client, r *history.Record) {
 	switch event := *r.Event; {
 	case r.Kind == api.EventBlock:
 		a.checkHash(from, event.Height, event.Hash)
-		a.checkDepth(from, event, r.DueUs)
+		if event.Height > 0 { // the genesis is final with no anchor
+			a.checkDepth(from, event, r.DueUs)
+		}
 		s.heardOf(event.Height)
 	case r.Kind == api.EventTransfer && event.Saved():
 		a.checkSaved(from, r.ID, event)

@@ -229,6 +229,10 @@ func (w *world) toldStatus(client string, baseHeight, anchored, final uint64) *h
 	return w.told(history.Record{Op: history.OpStatus, Client: client}, answer)
 }
 
+func (w *world) toldBlock(event history.Answer) {
+	w.records = append(w.records, &history.Record{Op: history.OpEvent, DueUs: 1, Client: "early subscriber", Kind: api.EventBlock, Event: &event})
+}
+
 func (w *world) writeHistory() {
 	event := func(kind, id string, answer history.Answer) {
 		w.records = append(w.records, &history.Record{Op: history.OpEvent, DueUs: int64(10 * (len(w.records) + 1)), Client: "subscriber", Kind: kind, ID: id, Event: &answer})
