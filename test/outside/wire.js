@@ -126,7 +126,12 @@ class Lab {
   }
 
   quillway(...args) {
-    return this.#start(this.program, args, this.folder, { HOME: this.folder, XDG_CONFIG_HOME: this.folder, XDG_CACHE_HOME: this.folder })
+    return this.quillwayAt(this.folder, ...args)
+  }
+
+  // quillwayAt runs a command as the user whose home that is, with what that user's commands have remembered.
+  quillwayAt(home, ...args) {
+    return this.#start(this.program, args, this.folder, { HOME: home, XDG_CONFIG_HOME: home, XDG_CACHE_HOME: home })
   }
 
   manifest() {
