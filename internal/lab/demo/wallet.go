@@ -31,12 +31,17 @@ type wallet struct {
 // pay returns once the payment is confirmed.
 func (w *wallet) pay(ctx context.Context, from, to person, amount uint64) (api.Result, error) {
 	transfer := ledger.Payment{To: ledger.KeyOf(ledger.DevKey(to.account)), Amount: amount}.Sign(w.chainID, ledger.DevKey(from.account))
-	var result api.Result
-	err := web.Call(ctx, w.gateway+"/v1/transfers?wait=confirmed&timeout=2m", api.SubmitRequest{Transfer: hex.EncodeToString(transfer)}, &result)
-	if err == nil && result.Height == 0 {
-		err = fmt.Errorf("%s's payment is %s", from.name, result.Status)
+	for {
+		var result api.Result
+		err := web.Call(ctx, w.gateway+"/v1/transfers?wait=confirmed&timeout=2m", api.SubmitRequest{Transfer: hex.EncodeToString(transfer)}, &result)
+		if err != nil || result.Height > 0 {
+			return result, err
+		}
+		// A gateway that is cut off for a moment ends the wait early. Sending the same bytes again is safe.
+		if result.Status != api.Pending || !wait.For(ctx, pollInterval) {
+			return result, fmt.Errorf("%s's payment is %s", from.name, result.Status)
+		}
 	}
-	return result, err
 }
 
 func (w *wallet) block(ctx context.Context, height uint64) (api.Block, error) {
