@@ -54,8 +54,9 @@ test-smoke: ## try the commands, and a few faults, on real processes
 	$(GO_TEST) -count=1 ./cmd/quillway
 	$(GO_TEST) -count=1 -run 'TestEveryDrillKeepsThePromises/^(power-loss|silent-producer)$$' ./internal/lab/drill
 
+# The drills take longest, so they start first.
 test-go: ## run all the Go tests but those in simulated time
-	$(GO_TEST) -count=1 -skip InSimulatedTime ./...
+	$(GO_TEST) -count=1 -skip InSimulatedTime ./internal/lab/drill ./...
 	@$(GO_TEST) -count=1 -short -v ./internal/lab/browser | grep -m1 -o 'the explorer was not tested.*' || true
 	@$(GO_TEST) -count=1 -v -skip Released ./deploy | grep -o 'the .* not tested, because.*' || true
 
