@@ -223,7 +223,7 @@ func TestWhatIsAllowedIsNotAViolation(t *testing.T) {
 		"an older answer to a request that was already under way":      func(w *world) { w.toldBalance("wallet", 1).Tries[0].SentUs = 1 },
 		"an older answer to a request with no token":                   func(w *world) { w.toldBalance("", 6); w.toldBalance("", 1) },
 		"the genesis, shown as final to a subscriber that came before the first block": func(w *world) {
-			w.toldBlock(history.Answer{Status: api.Final, Hash: w.chainID.String()})
+			w.toldBlock(w.saved(api.Final, 0, 0))
 		},
 		"a reorg that drops an anchor that is not final": func(w *world) {
 			w.mine(w.anchor(6).Op())
