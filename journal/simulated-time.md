@@ -70,4 +70,7 @@ busy machine, it first took 8 min 51 s. Half of that is compiling and the quick 
 time goes on checking votes, and the rest is spread thin. So the four heaviest drills were left to `make test-all`, and the next run took 7 min 51 s. As tests were added, later runs took 8 min 30 s and 9 min 13 s.
 On two cores `make test-all` plays every drill both ways in about 21 minutes. There it found [a node that never caught up](bugs.md) when it was starved.
 
-CI runs the steps that wait on the clock side by side, and then those that want only processor time.
+Later four more drills were left to `make test-all`, which spares a cold `make test` about 80 s of a core.
+
+CI first ran all the steps that wait on the clock side by side, with every drill at once. Over 300 nodes then shared one disk, a sync took up to 5 s, and
+faults missed their moment. So `make test-all` now runs by itself, five packages and eleven drills at a time.
