@@ -181,6 +181,9 @@ var doctored = []struct {
 		w.toldOf(history.OpLookup, w.blocks[4].Transfers[0], w.saved(api.Final, 4, 5))
 	})},
 	{"the first block shown as final at depth 0", CheckDepth, "at depth 0", after(func(w *world) { w.toldBlock(w.saved(api.Final, 1, 0)) })},
+	{"the genesis shown as anchored", CheckDepth, "anchored at depth 0", after(func(w *world) {
+		w.toldBlock(w.saved(api.Anchored, 0, 0))
+	})},
 	{"anchored by too little weight", CheckDepth, "called anchored", after(func(w *world) {
 		anchor := w.anchor(5)
 		anchor.Certificate = w.certify(5, anchor.Hash, 0, 1)

@@ -38,7 +38,7 @@ func (a *auditor) hearSubscriber(from source, c *client, r *history.Record) {
 	switch event := *r.Event; {
 	case r.Kind == api.EventBlock:
 		a.checkHash(from, event.Height, event.Hash)
-		if event.Height > 0 { // the genesis is final with no anchor
+		if event.Height > 0 || event.Status != api.Final { // the genesis is final with no anchor
 			a.checkDepth(from, event, r.DueUs)
 		}
 		s.heardOf(event.Height)
