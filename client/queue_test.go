@@ -199,14 +199,17 @@ func TestOneSendersTroubleMovesNoOther(t *testing.T) {
 		r.Interval = 3 * time.Second
 		other := r.Gateway(nil)
 		c := r.connect(r.honest, other)
-		var stuck sync.WaitGroup
-		stuck.Go(func() {
+		var paying sync.WaitGroup
+		paying.Go(func() {
 			time.Sleep(time.Second)
 			r.submit(c, r.sign(1, ledger.Payment{To: shop, Amount: 2 * clienttest.Opening}))
 		})
-		require.True(r, r.submit(c, r.paying(0, 0)).Paid())
-		stuck.Wait()
-		require.NotEmpty(r, posts(other))
+		paying.Go(func() { assert.True(r, r.submit(c, r.paying(0, 0)).Paid()) })
+		time.Sleep(2 * time.Second)
+		assert.NotEmpty(r, posts(other), "the stuck sender has moved")
+		assert.Zero(r, r.received(), "the other's first payment is still open, so its next must join it")
+		assert.True(r, r.submit(c, r.paying(0, 1)).Paid())
+		paying.Wait()
 		for _, post := range posts(other) {
 			require.Equal(r, dev(1), carried(post)[0].From())
 		}
