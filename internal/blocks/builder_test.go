@@ -261,8 +261,9 @@ func TestSpareTransfersFillWhatSignersCanCheckAndAlwaysAFullBlock(t *testing.T) 
 		b.open = new(filling)
 		tip, settings := *b.chain.Tip(), *b.chain.Tip().Settings
 		tip.Settings, settings.Gateways = &settings, make(ledger.Members, 2)
-		for rate, want := range map[uint32]int{1: minWindow, 5000: int(10_000 * story.Genesis.BlockInterval().Seconds())} {
+		for _, rate := range []uint32{1, 5000} {
 			settings.PromisedRate = rate
+			want := int(2 * float64(rate) * story.Genesis.BlockInterval().Seconds())
 			_, spareLimit := b.limits(relay.Stream{}, &tip)
 			require.Equal(t, max(want, minWindow), spareLimit)
 		}
