@@ -34,7 +34,7 @@ The last section says what became of [the losing designs](#the-losing-designs).
 | [The pool](pool.md) | No gossip: the gateway remembers and resends, and only stranded transfers are evicted. |
 | [Checking signatures](checking-signatures.md) | A batch equation with one term for each sender; eight lanes where there is IFMA, with the library as judge. |
 | [Spreading blocks](spreading-blocks.md) | A tree with repair, over erasure-coded shards; a deeper one when the producer is busy; relays drawn by weight. |
-| [The ceiling](ceiling.md) | What stands between 70,000 and 200,000 a second, why 200 signers hold only 100,000, and half-second blocks. |
+| [The ceiling](ceiling.md) | What stands between 70,000 and 200,000 a second, the pool's lock, a gateway's collector, and half-second blocks. |
 | [Sizing blocks](sizing-blocks.md) | A window on what a quorum has checked, over a budget learnt block by block, and blind to how long signing took. |
 | [Sharing between nodes](sharing-between-nodes.md) | Strangers pay for the time that they take; listed gateways go first, with the last eighth kept for the small. |
 | [A payment in one request](one-request.md) | A tag, a remembered account and the proof in the reply; one queue for each gateway. |

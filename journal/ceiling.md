@@ -1,6 +1,6 @@
 # From 70,000 a second towards 200,000
 
-With 200 signers, 100,000 a second holds for three minutes, and [150,000 and 200,000 do not](#with-200-signers). With 20, 200,000 held once.
+With 200 signers, 100,000 a second holds for three minutes, and [150,000 and 200,000 do not](#with-200-signers). With 20, 200,000 now holds: [the pool's lock](#the-pools-lock) was in the way.
 
 | In the way | Limit, a second | Now |
 |---|---|---|
@@ -72,7 +72,7 @@ In the [trial of more gateways](../docs/performance.md#the-ceiling), a gateway o
 confirmed 2,000, on a chain that earlier overloads had used, and at 18,000 it confirmed 10,000. At 12,000 each, one of two fell behind, two of three, and four of five.
 At 7,000 each, the first gateway's records were lost with its machine, and with them the row for one gateway.
 
-## What is left
+## What was left
 
 - **Beyond its ceiling the network does not degrade gently.** Hand-offs for backlog each void a stream, and wallets' resent batches fill the
   gateways. In runs 4 and 5 it confirmed 80,000 to 130,000 a second until the load stopped. No safety rests on this.
@@ -81,6 +81,50 @@ At 7,000 each, the first gateway's records were lost with its machine, and with 
   Neither was tried.
 - **After it comes the builder's one goroutine** at a change of turn. It takes 430,000 a second, over a third of that time waiting for
   accounts in memory. By calculation that allows about 250,000 a second with 20 s tenures.
+
+## The pool's lock
+
+[Owed and spare transfers](owed-and-spare.md) removed the collapse, and so showed the limit itself. With 20 signers, 200,000 a second were offered and blocks
+carried about 160,000, with no hand-off and no busy machine.
+
+**How we knew.** A throwaway line of log for each step of the builder gave the block's size, what a quorum had checked, the window, and the time that the step took. We had
+expected the window to be the limit. It was wide open, and signers were 0.15 s behind. The builder itself took only 200,000 a second, and stood still for 0.3 s at each seal.
+A profile then added up what was done under the pool's one lock, for each transfer:
+
+| Under the lock | µs |
+|---|---|
+| Taking it, of which applying it to the draft is 1.3, and searching a sender's page 1.0 | 3.3 |
+| Admitting it | 1.1 |
+| Removing it once its block is signed | 0.9 |
+
+That is 5.3 µs, or 188,000 a second. Nearly all of it is waiting for memory.
+
+| Option | |
+|---|---|
+| Shard the pool by sender | Not built. What a gateway is owed, the pool's room, and waking a receiver all cross shards. |
+| Read receivers' accounts ahead of time | Not built. Signers do that already, and still take 1.0 µs to apply a transfer. |
+| **Pick under the lock, and apply outside it** | Chosen. A transfer that is next in its sender's run is expected to execute. If it does not, its sender is tried the slow way. |
+
+Three smaller changes went with it (8fe2c18). A page keeps its nonces beside its entries, so a search touches no entry. Chunks are signed and sent while the next are taken.
+And a sealed block is written while the next fills. They were not timed apart. The builder now takes about 400,000 a second at a change of turn.
+
+**A wrong first try.** The slow way applied its transfer before earlier picks, which let a spare transfer pass an owed one. A test caught it. Picks now go first, and
+under the lock, or a sender could have the lock let go and waited for at every turn.
+
+**Then the bounds were too tight.** The next run kept up, but had a p99 of 4.6 to 7.1 s, all from one short block on a new producer's cold links. An outbox held two blocks' worth.
+At this rate one and a half are always in it, so the shortfall was refused, and that left holes in senders' nonces. The pool was also too small for two blocks and a backlog. An outbox
+now holds three, and a pool at least three (8331754). We also turned off TCP's slow start after idling. The run after that had a p99 of 3.5 s, and no retry.
+
+**With 200 signers it failed,** at 48 s, and [we do not know why](../docs/performance.md#the-ceiling). They had two cores each, and too little disk, which was our mistake.
+The run should be repeated with four.
+
+## A gateway's collector
+
+At full size, a flood of four times what blocks hold gave wallets a p99 of 7.6 s, though blocks came on time and no hand-off happened. We first blamed the snapshot that every
+node was writing. But a gateway's profile had a fifth of its time in the collector, and a third of that was in requests that had been made to help it.
+
+A gateway has a soft limit on memory, so that abusers cannot take it past 1 GiB. It was meant to lift for large blocks, but guessed that from the size of the heap. With 700 MB
+in use the limit was 850 MB. It now looks at the last block (5c0eb82), and the same flood gave 3.3 s.
 
 ## Half-second blocks
 

@@ -39,7 +39,7 @@ since each new turn restarted the gateway's clock.
 We thought of adding a second rule for slowness that lasts several blocks, and did not build it. Instead the complaint is by the clock
 alone: *a transfer has waited 3.5 s*, whatever the blocks and turns have done. That one rule covers throttling, censoring and limping, and
 a limping producer can sustain at most that wait. Its price is that an honest network near its ceiling is complained of too, and
-[each hand-off there voids a large block](ceiling.md#what-is-left).
+[each hand-off there voids a large block](ceiling.md#what-was-left).
 
 ## Whose word
 
