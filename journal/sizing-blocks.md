@@ -40,8 +40,8 @@ each successor did the same. Nobody was lying. And a mandate's cause is unsigned
 The stream may run 800 ms of that pace ahead of what a quorum has checked, and a peak backlog of 24,576 transfers beyond that. No report can
 take that floor away. Transfers that can wait get less: they go in only if they will have been checked 300 ms after the seal.
 
-**What it gives up.** Signers that cannot check 24,576 transfers within the slack are no longer protected by the window. That is about 2 s at
-80 µs each, eight times what the slowest machine that we have measured takes. The doubling of the slack is what is left for them.
+**What it gives up.** Signers that cannot check 24,576 transfers within the slack are no longer protected by the window. By calculation,
+those are signers that take over 80 µs for each. The doubling of the slack is what is left for them.
 
 The drill `slow-signers` plays the case. Such a quorum still costs about a second, which is distance, and that puts waits near the 3.5 s at which
 gateways complain. At full size that cost ten needless hand-offs in 85 s, and [a p99 of 4.19 s](../docs/performance.md#under-attack).
