@@ -303,3 +303,59 @@ func TestTransfersWaitForCreditAndOpenNoOtherConnection(t *testing.T) {
 		synctest.Wait()
 	})
 }
+
+func TestAGatewayThatConfirmsOneTransferAtATimeKeepsASenderForAMinute(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		var transfers []ledger.Transfer
+		for nonce := range uint64(30) {
+			transfers = append(transfers, r.sign(0, ledger.Payment{To: shop, Amount: 5, Nonce: nonce}))
+		}
+		left := transfers
+		dripping := r.Gateway(onPosts(func(w http.ResponseWriter, _ *http.Request) {
+			time.Sleep(4 * time.Second)
+			results := slices.Repeat([]api.Result{{Status: api.Pending}}, len(left))
+			results[0], left = api.Result{Status: api.Confirmed, Height: r.Seal(left[0])}, left[1:]
+			clienttest.Reply(w, api.BatchReply{Results: results})
+		}))
+		outcomes := must(r.connect(dripping, r.honest).Submit(r.within(70*time.Second), transfers, client.Options{}))
+		require.True(r, outcomes[len(outcomes)-1].Paid())
+		require.Len(r, posts(dripping), 15)
+	})
+}
+
+func TestAGatewayThatAnswersLateIsSentLessUntilItIsPromptAgain(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		const size, calls = 300, 6
+		var delay atomic.Int64
+		g := r.Gateway(onPosts(func(w http.ResponseWriter, request *http.Request) {
+			time.Sleep(time.Duration(delay.Load()))
+			eachResult(api.Result{Status: api.Pending})(w, request)
+		}))
+		c, ctx := r.connect(g), r.within(20*time.Second)
+		transfers := slices.Repeat([]ledger.Transfer{r.sign(0, ledger.Payment{Amount: 1})}, size)
+		sentDuring := func(d time.Duration) int {
+			from := time.Now()
+			time.Sleep(d)
+			return len(noncesAt(g, from))
+		}
+		delay.Store(int64(6 * time.Second))
+		var sending sync.WaitGroup
+		for range calls {
+			sending.Go(func() { must(c.Submit(ctx, transfers, client.Options{})) })
+			time.Sleep(50 * time.Millisecond)
+		}
+		require.LessOrEqual(r, sentDuring(11*time.Second), 2*size)
+		delay.Store(int64(2 * time.Second))
+		time.Sleep(6 * time.Second)
+		require.Greater(r, sentDuring(2*time.Second), 2*size)
+		sending.Wait()
+	})
+}
+
+func TestAWalletThatIsKeptWaitingDoesNotSendItsBacklogTwice(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		r.Interval = 7 * time.Second
+		r.stream(r.wallet(r.honest), 10, 100*time.Millisecond)
+		require.LessOrEqual(r, len(noncesAt(r.honest, time.Time{})), 2*10, "once for each of two polls")
+	})
+}

@@ -57,9 +57,5 @@ func (c *Client) checkSettings(reply *api.Settings, hash ledger.Hash) (*ledger.S
 	if err != nil {
 		return nil, err
 	}
-	settings, err := ledger.ParseSettings(data, hash)
-	if err != nil {
-		return nil, err
-	}
-	return settings, ledger.CheckRules(settings.RuleVersion)
+	return c.verifier.Settings(data, hash)
 }

@@ -110,10 +110,7 @@ func (c *Client) decideAll(ctx context.Context, all []*Outcome, options Options,
 				return
 			}
 			c.decide(ctx, batch, a, len(all) <= transfersPerReceipt)
-			if err := c.verifier.Err(); err != nil {
-				for _, o := range pendingOf(all) {
-					o.Reason = err.Error()
-				}
+			if c.hasStopped(all) {
 				return
 			}
 			if slices.ContainsFunc(batch, (*Outcome).Paid) {
@@ -131,13 +128,25 @@ func (c *Client) decideAll(ctx context.Context, all []*Outcome, options Options,
 			p.misses = 0
 			continue
 		}
-		if !route.isServed() { // the gateway may be withholding
-			route.move(at)
-		}
+		route.noteMiss(at)
 		c.pauseIfQuick(ctx, began, p.misses)
 		p.misses = min(p.misses+1, maxMisses)
 		stuck(ctx, pending)
+		if c.hasStopped(all) {
+			return
+		}
 	}
+}
+
+// hasStopped reports whether the client can prove nothing more, and if so tells the pending outcomes why.
+func (c *Client) hasStopped(outcomes []*Outcome) bool {
+	err := c.verifier.Err()
+	if err != nil {
+		for _, o := range pendingOf(outcomes) {
+			o.Reason = err.Error()
+		}
+	}
+	return err != nil
 }
 
 func transfersOf(outcomes []*Outcome) []ledger.Transfer {

@@ -69,3 +69,44 @@ func aSavedReceipt() (*ledger.Genesis, []byte) {
 	receipt := ledger.Receipt{Transfer: transfer, Header: signed.Header, Certificate: signed.Certificate}
 	return genesis, receipt.Bytes()
 }
+
+// A policy has one address in each currency, whatever the order of its keys. Its text is all that a backup needs.
+func ExampleNewPolicy() {
+	phone, spare := ledger.KeyOf(ledger.DevKey(1)), ledger.KeyOf(ledger.DevKey(2))
+	policy, _ := ledger.NewPolicy(1, phone, spare)
+	same, _ := ledger.NewPolicy(1, spare, phone)
+	fmt.Println(policy.Address(1) == same.Address(1), policy.Address(1) == policy.Address(0), policy.Address(1).Currency())
+
+	var restored ledger.Policy
+	err := restored.UnmarshalText([]byte(policy.String()))
+	fmt.Println(restored.Needed, "of", len(restored.Keys), err)
+	// Output:
+	// true false 1
+	// 1 of 2 <nil>
+}
+
+// Take a real Currency from the genesis or from proven settings, and never from a gateway's word.
+func ExampleCurrency_Parse() {
+	dollars := ledger.Currency{Code: "USD", Decimals: 2}
+	cents, _ := dollars.Parse("12.5")
+	fmt.Println(cents, dollars.Format(cents))
+	_, err := dollars.Parse("12.505")
+	fmt.Println("it never rounds:", err != nil)
+	// Output:
+	// 1250 12.50 USD
+	// it never rounds: true
+}
+
+// In a script's arguments, a bare number is never taken for whole units.
+func ExampleCurrency_ParseTyped() {
+	dollars := ledger.Currency{Code: "USD", Decimals: 2}
+	for _, text := range []string{"12", "12USD", "12.50", "12MXN"} {
+		cents, err := dollars.ParseTyped(text)
+		fmt.Println(cents, err == nil)
+	}
+	// Output:
+	// 12 true
+	// 1200 true
+	// 0 false
+	// 0 false
+}

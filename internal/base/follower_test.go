@@ -9,12 +9,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/base"
 	"github.com/tallyport/quillway/internal/base/simchain"
+	"github.com/tallyport/quillway/internal/lab/faulty"
+	"github.com/tallyport/quillway/internal/lab/memfs"
+	"github.com/tallyport/quillway/internal/sys/vfs"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/ledgertest"
 )
@@ -32,14 +33,14 @@ func readCopy(t testing.TB, fs vfs.FS) []byte {
 
 func writeCopy(t testing.TB, fs vfs.FS, at int, data []byte) {
 	require.NoError(t, fs.MkdirAll("base", 0o700))
-	file, err := fs.OpenReadWrite(copyPath, vfs.WriteCategoryUnspecified)
+	file, err := fs.OpenReadWrite(copyPath)
 	require.NoError(t, err)
 	_, err = file.WriteAt(data, int64(at))
 	require.NoError(t, errors.Join(err, file.Close()))
 }
 
 func TestTheHeaviestForkWinsWhateverTheSourcePrefers(t *testing.T) {
-	w, fs := newWorld(t), vfs.NewMem()
+	w, fs := newWorld(t), memfs.New()
 	f, _ := w.follow(fs)
 	long := w.show(w.grow(w.origin(), 10, easyBits))
 	reaches(t, f, long)
@@ -78,7 +79,7 @@ func TestDifficultyIsFollowedDownAsFastAsBitcoinCanLowerIt(t *testing.T) {
 func TestBlocksWithoutTheirWorkAreRefused(t *testing.T) {
 	w := newWorld(t)
 	w.genesis.Base.EasiestBits = hardBits
-	f, _ := w.follow(vfs.NewMem())
+	f, _ := w.follow(memfs.New())
 	good := w.show(w.grow(w.origin(), 1, hardBits))
 	reaches(t, f, good)
 
@@ -100,7 +101,7 @@ func TestBlocksWithoutTheirWorkAreRefused(t *testing.T) {
 
 func TestAReorgThatBreaksOffChangesNothingUntilItIsHeavier(t *testing.T) {
 	w := newWorld(t)
-	f, _ := w.follow(vfs.NewMem())
+	f, _ := w.follow(memfs.New())
 	old := w.show(w.grow(w.origin(), 6, easyBits, w.anchor(1)))
 	before := reaches(t, f, old)
 
@@ -120,7 +121,7 @@ func TestAReorgThatBreaksOffChangesNothingUntilItIsHeavier(t *testing.T) {
 
 func TestAForkNeverChangesEvenAfterADeepReorg(t *testing.T) {
 	w := newWorld(t)
-	f, _ := w.follow(vfs.NewMem())
+	f, _ := w.follow(memfs.New())
 	old := w.show(w.grow(w.origin(), 600, easyBits))
 	before := reaches(t, f, old)
 	rival := w.show(w.grow(old[:20], 600, easyBits))
@@ -135,7 +136,7 @@ func TestAForkNeverChangesEvenAfterADeepReorg(t *testing.T) {
 }
 
 func TestWhatWasShownSurvivesPowerLossWithTheSourceDown(t *testing.T) {
-	w, fs := newWorld(t), vfs.NewCrashableMem()
+	w, fs := newWorld(t), memfs.New()
 	f, _ := w.follow(fs)
 	fork := w.origin()
 	for i := range uint64(9) {
@@ -143,7 +144,7 @@ func TestWhatWasShownSurvivesPowerLossWithTheSourceDown(t *testing.T) {
 	}
 	before := reaches(t, f, w.show(fork))
 
-	restarted := w.open(fs.CrashClone(vfs.CrashCloneCfg{}))
+	restarted := w.open(fs.Crash())
 	require.True(t, restarted.Current())
 	for height := uint64(originHeight); height <= before.Tip().Height; height++ {
 		require.Equal(t, before.At(height), restarted.Fork().At(height))
@@ -151,7 +152,7 @@ func TestWhatWasShownSurvivesPowerLossWithTheSourceDown(t *testing.T) {
 }
 
 func TestAMissingOldOrPartialCopyIsNotCurrent(t *testing.T) {
-	w, fs := newWorld(t), vfs.NewMem()
+	w, fs := newWorld(t), memfs.New()
 	w.genesis.Base.IntervalMillis = 1
 	fork := w.show(w.grow(w.origin(), 5, easyBits))
 	w.broken = fork[4]
@@ -169,21 +170,21 @@ func TestAMissingOldOrPartialCopyIsNotCurrent(t *testing.T) {
 func TestASourceOnAnotherChainIsNeverCurrent(t *testing.T) {
 	w := newWorld(t)
 	w.show(w.grow([]ledger.Hash{{1}}, 5, easyBits))
-	f, _ := w.follow(vfs.NewMem())
+	f, _ := w.follow(memfs.New())
 	w.digested()
 	require.False(t, f.Current())
 	require.EqualValues(t, originHeight, f.Fork().Tip().Height)
 }
 
 func TestDamageAnywhereInTheCopyIsFetchedAgainAtStart(t *testing.T) {
-	w, clean := newWorld(t), vfs.NewMem()
+	w, clean := newWorld(t), memfs.New()
 	fork := w.show(w.grow(w.origin(), 8, easyBits, w.anchor(1)))
 	f, stop := w.follow(clean)
 	want := reaches(t, f, fork).Tip()
 	stop()
 	data := readCopy(t, clean)
 	for at := 16; at < len(data); at += 23 {
-		fs := vfs.NewMem()
+		fs := memfs.New()
 		writeCopy(t, fs, 0, data)
 		writeCopy(t, fs, at, []byte{^data[at]})
 		require.False(t, w.open(fs).Current(), "byte %d", at)
@@ -195,7 +196,7 @@ func TestDamageAnywhereInTheCopyIsFetchedAgainAtStart(t *testing.T) {
 }
 
 func TestRecordsLeftBehindAfterDamageAreNotJoinedToAnotherFork(t *testing.T) {
-	w, fs := newWorld(t), vfs.NewMem()
+	w, fs := newWorld(t), memfs.New()
 	f, stop := w.follow(fs)
 	reaches(t, f, w.show(w.grow(w.origin(), 8, easyBits)))
 	stop()
@@ -209,7 +210,7 @@ func TestRecordsLeftBehindAfterDamageAreNotJoinedToAnotherFork(t *testing.T) {
 }
 
 func TestDamageFoundWhileRunningIsFetchedAgainAndTheTipNeverGoesBack(t *testing.T) {
-	w, fs := newWorld(t), vfs.NewMem()
+	w, fs := newWorld(t), memfs.New()
 	fork := w.show(w.grow(w.origin(), 600, easyBits))
 	f, _ := w.follow(fs)
 	damaged := reaches(t, f, fork)
@@ -227,18 +228,18 @@ func TestDamageFoundWhileRunningIsFetchedAgainAndTheTipNeverGoesBack(t *testing.
 }
 
 func TestAFailedWriteOrSyncStopsTheFollowerBeforeItShowsTheBlock(t *testing.T) {
-	for _, kind := range []errorfs.OpKind{errorfs.OpFileWriteAt, errorfs.OpFileSync} {
+	for _, kind := range []faulty.Kind{faulty.WriteAt, faulty.Sync} {
 		var full atomic.Bool
 		w := newWorld(t)
-		f := w.open(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		f := w.open(faulty.Wrap(memfs.New(), func(op faulty.Op) error {
 			if full.Load() && op.Kind == kind {
-				return errorfs.ErrInjected
+				return faulty.ErrInjected
 			}
 			return nil
-		})))
+		}))
 		full.Store(true)
 		w.show(w.grow(w.origin(), 1, easyBits))
-		require.ErrorIs(t, f.Run(t.Context()), errorfs.ErrInjected)
+		require.ErrorIs(t, f.Run(t.Context()), faulty.ErrInjected)
 		require.EqualValues(t, originHeight, f.Fork().Tip().Height)
 	}
 }
@@ -302,13 +303,13 @@ func BenchmarkYear(b *testing.B) {
 }
 
 func FuzzCopyOnDisk(f *testing.F) {
-	w, fs := newWorld(f), vfs.NewMem()
+	w, fs := newWorld(f), memfs.New()
 	follower, stop := w.follow(fs)
 	reaches(f, follower, w.show(w.grow(w.origin(), 3, easyBits, w.anchor(1))))
 	stop()
 	f.Add(readCopy(f, fs))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		fs := vfs.NewMem()
+		fs := memfs.New()
 		writeCopy(t, fs, 0, data)
 		opened, err := base.Open(base.Config{FS: fs, Dir: "base", Genesis: w.genesis})
 		require.NoError(t, err)
@@ -318,7 +319,7 @@ func FuzzCopyOnDisk(f *testing.F) {
 
 func TestTheBidderBidsForEachNextHeightThroughReorgsAndRefusals(t *testing.T) {
 	w := newWorld(t)
-	f, _ := w.follow(vfs.NewMem())
+	f, _ := w.follow(memfs.New())
 	run(t, base.Bidder{Genesis: w.genesis, Base: f, Source: flaky{w, new(atomic.Int32)}, Key: ledgertest.Key("a"), Burn: 7}.Run)
 	fork := w.grow(w.origin(), 4, easyBits)
 	for i, shown := range [][]ledger.Hash{w.origin(), fork, w.grow(fork[:2], 4, easyBits), w.grow(fork[:1], 1, hardBits)} {

@@ -4,10 +4,11 @@ import (
 	"crypto/sha256"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/internal/lab/memfs"
+	"github.com/tallyport/quillway/internal/sys/alarm"
 	"github.com/tallyport/quillway/internal/sys/durable"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
@@ -63,7 +64,7 @@ func (s *finalSpy) SetFinal(height uint64) { s.final = height }
 func TestTheChainIsToldWhatIsFinalAndOnlyItsOwnBlocksAreAdmittedAgain(t *testing.T) {
 	w, n := forgery(t)
 	spy := &finalSpy{Chain: n.chain}
-	tr, err := New(Config{Genesis: w.honest.Genesis, Chain: spy, Base: w.follower, FS: vfs.NewMem(), Dir: "finality"})
+	tr, err := New(Config{Genesis: w.honest.Genesis, Chain: spy, Base: w.follower, FS: memfs.New(), Dir: "finality"})
 	require.NoError(t, err)
 	require.EqualValues(t, 6, spy.final)
 	require.True(t, tr.Admits(9, w.honest.Hash(9)))
@@ -96,7 +97,7 @@ func TestARivalThatIsCommittedAtTheAnchoredHeightIsCaught(t *testing.T) {
 	w.mine(w.honest.Grow(13).Anchor(13))
 	n.show(w.honest)
 	rival.Tell(n.chain, 13)
-	requireAlarm(t, n.show(w.honest), RivalChain, true)
+	requireAlarm(t, n.show(w.honest), alarm.RivalChain, true)
 	requireHeights(t, n.view(), 6, 6)
 }
 
@@ -119,7 +120,7 @@ func TestALinkAnswersOnlyWithTheSwitchThatItsHeaderNames(t *testing.T) {
 }
 
 func TestAFileThatDecodesButFailsItsChecksumIsDamaged(t *testing.T) {
-	disk := vfs.NewMem()
+	disk := memfs.New()
 	require.NoError(t, durable.WriteFile(disk, finalFile, codec.Append(make([]byte, sha256.Size), &finalMark{height: 99})))
-	require.ErrorIs(t, load(disk, finalFile, new(finalMark)), errDamaged)
+	require.ErrorIs(t, load(disk, finalFile, new(finalMark)), durable.ErrDamaged)
 }

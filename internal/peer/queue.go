@@ -1,6 +1,10 @@
 package peer
 
-import "sync"
+import (
+	"sync"
+
+	"github.com/tallyport/quillway/internal/sys/wait"
+)
 
 // maxQueuedBytes bounds what waits for one peer on each lane.
 var maxQueuedBytes = [laneCount]int{Votes: 4 << 20, Bulk: 32 << 20, calls: maxCalls*MaxReplyBytes + 1<<20}
@@ -11,7 +15,7 @@ const slotBytes = 64
 // A queue holds a lane's messages from push until they have been written.
 type queue struct {
 	maxBytes int
-	ready    chan struct{} // holds a token while there may be something to take
+	ready    wait.Bell
 
 	mu      sync.Mutex
 	waiting []message
@@ -19,7 +23,7 @@ type queue struct {
 }
 
 func newQueue(maxBytes int) *queue {
-	return &queue{maxBytes: maxBytes, ready: make(chan struct{}, 1)}
+	return &queue{maxBytes: maxBytes, ready: wait.NewBell()}
 }
 
 // push reports whether there was room.
@@ -31,10 +35,7 @@ func (q *queue) push(m message) bool {
 	}
 	q.bytes += len(m.body) + slotBytes
 	q.waiting = append(q.waiting, m)
-	select {
-	case q.ready <- struct{}{}:
-	default:
-	}
+	q.ready.Ring()
 	return true
 }
 

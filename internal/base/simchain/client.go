@@ -74,7 +74,8 @@ func (c *Client) PostWithInput(ctx context.Context, op, script []byte) error {
 	return call(ctx, c.http, c.at("/v1/ops"), posting{Op: op, Input: script}, new(any))
 }
 
-// Control is the Controller for a Chain's ControlHandler.
+// A Control makes a Chain in another process misbehave, through its ControlHandler. Each method returns once
+// its fault has begun.
 type Control struct{ http *http.Client }
 
 // NewControl reaches a ControlHandler through a transport that ignores the URL's host.

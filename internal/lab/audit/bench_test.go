@@ -17,9 +17,12 @@ func BenchmarkReplay(b *testing.B) {
 	genesis.Opening = ledger.Opening{Accounts: all, Dev: &ledger.DevOpening{Balance: 1e9}}
 	a := &auditor{Config: Config{Genesis: genesis}, findings: newFindings()}
 	a.openChain()
+	if err := a.openAccounts(b.Context()); err != nil {
+		b.Fatal(err)
+	}
 	template, nonces := ledger.Payment{Amount: 1}.Sign(a.chainID, ledger.DevKey(0)), make([]uint64, active)
 
-	var header ledger.Header
+	var header ledger.Head
 	for b.Loop() {
 		b.StopTimer()
 		block := new(body)
@@ -29,7 +32,8 @@ func BenchmarkReplay(b *testing.B) {
 			copy(t[1:], append(from[:], to[:]...))
 			binary.BigEndian.PutUint64(t[81:], nonces[sender])
 			nonces[sender]++
-			block.transfers, block.ids = append(block.transfers, t), append(block.ids, t.ID(a.chainID))
+			read, _ := readTransfer(a.chainID, t)
+			block.transfers = append(block.transfers, read)
 		}
 		header.Height++
 		b.StartTimer()

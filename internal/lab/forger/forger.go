@@ -6,12 +6,11 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/tallyport/quillway/internal/base"
 	"github.com/tallyport/quillway/internal/catchup"
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/finality"
+	"github.com/tallyport/quillway/internal/lab/memfs"
 	"github.com/tallyport/quillway/internal/node/service"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -39,7 +38,7 @@ func New(genesis *ledger.Genesis, keys []*service.Keys) (h *History, err error) 
 	if !h.commands(genesis.Signers) {
 		return nil, errors.New("the stolen keys are no quorum of the first signer set")
 	}
-	disk := vfs.NewMem()
+	disk := memfs.New()
 	h.chain, err = chain.Open(chain.Config{FS: disk, Dir: "chain", Genesis: genesis, KeepBodies: true})
 	if err != nil {
 		return nil, err
@@ -111,7 +110,7 @@ func (h *History) forge(height uint64, change *ledger.Switch) error {
 		if err := draft.Apply(block.Transfers[0]); err != nil {
 			return err
 		}
-		root, err := draft.Finish(tip.Producer)
+		root, err := draft.Finish(tip.Producer, change)
 		if err != nil {
 			return err
 		}

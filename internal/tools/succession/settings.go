@@ -13,9 +13,11 @@ import (
 
 // SettingsEdits turn the settings into the next. What is nil stays as it is.
 type SettingsEdits struct {
-	RuleVersion, PromisedRate      *uint32
-	MaxBlockBytes, MinFee, Reserve *uint64
-	Standing, Gateways             MemberEdits
+	RuleVersion, PromisedRate *uint32
+	MaxBlockBytes             *uint64
+	Currencies                []ledger.Currency // the whole list
+	MinFee, Reserve           *uint64           // of currency 0
+	Standing, Gateways        MemberEdits
 }
 
 // MemberEdits change a list of members. One that is removed and added again has moved or been renamed.
@@ -24,16 +26,20 @@ type MemberEdits struct {
 	Add    []ledger.Member
 }
 
-func (e SettingsEdits) apply(settings ledger.Settings) (*ledger.Settings, error) {
+func (e SettingsEdits) apply(current ledger.Settings) (*ledger.Settings, error) {
+	settings := current.Clone()
 	replace(&settings.RuleVersion, e.RuleVersion)
 	replace(&settings.MaxBlockBytes, e.MaxBlockBytes)
 	replace(&settings.PromisedRate, e.PromisedRate)
-	replace(&settings.MinFee, e.MinFee)
-	replace(&settings.Reserve, e.Reserve)
+	if e.Currencies != nil {
+		settings.Currencies = slices.Clone(e.Currencies)
+	}
+	replace(&settings.Currency(0).MinFee, e.MinFee)
+	replace(&settings.Currency(0).Reserve, e.Reserve)
 	var standingErr, gatewaysErr error
 	settings.Standing, standingErr = e.Standing.apply("standing producer", settings.Standing)
 	settings.Gateways, gatewaysErr = e.Gateways.apply("listed gateway", settings.Gateways)
-	return &settings, errors.Join(standingErr, gatewaysErr)
+	return settings, errors.Join(standingErr, gatewaysErr)
 }
 
 func replace[T any](value, with *T) {
@@ -63,11 +69,16 @@ func (p *Proposal) checkSettings() error {
 	if err != nil {
 		return fmt.Errorf("no network could run on the new settings: %w", err)
 	}
+	if err := p.CurrentSettings.CheckSuccessor(p.Settings); err != nil {
+		return err
+	}
 	if p.Settings.RuleVersion < p.CurrentSettings.RuleVersion {
 		return fmt.Errorf("the rule version is %d and cannot go back; undo a rule with a later version", p.CurrentSettings.RuleVersion)
 	}
-	if supply := p.opening.Supply; p.Settings.MinFee >= supply || p.Settings.Reserve >= supply-p.Settings.MinFee {
-		return fmt.Errorf("nobody could ever pay: the least fee and the reserve add up to the whole supply of %d", supply)
+	for number, c := range p.Settings.Currencies {
+		if c != *p.CurrentSettings.Currency(uint8(number)) && c.MinFee+c.Reserve >= c.Supply {
+			return fmt.Errorf("nobody could ever pay: the least fee and the reserve add up to the whole supply of %s", c.Format(c.Supply))
+		}
 	}
 	if changesPromises(p.CurrentSettings, p.Settings) {
 		return p.Settings.CheckPromises(p.interval)
@@ -84,7 +95,7 @@ func DescribePromises(s *ledger.Settings, interval time.Duration) string {
 	perBlock := s.PromisedPerBlock(interval)
 	return fmt.Sprintf("The promises to the listed gateways add up to %d transfers a second: %d in each block, or %.0f%% of the largest.\n"+
 		"The slowest quorum of signers must be able to check that many, with time to spare.\n",
-		int(s.PromisedRate)*len(s.Gateways), perBlock, 100*float64(perBlock*ledger.MaxTransferBytes)/float64(s.MaxBlockBytes))
+		int(s.PromisedRate)*len(s.Gateways), perBlock, 100*float64(perBlock*ledger.MaxPlainTransferBytes)/float64(s.MaxBlockBytes))
 }
 
 // describeSettings says every way in which the two settings differ.
@@ -93,7 +104,7 @@ func (p *Proposal) describeSettings() string {
 	if old.Hash() == next.Hash() {
 		return "The settings would not change.\n"
 	}
-	text := "The settings would change:\n\n" + details(numbersOf(old), numbersOf(next)) +
+	text := "The settings would change:\n\n" + details(numbersOf(old), numbersOf(next)) + describeCurrencies(old, next) +
 		describeMembers("standing producer", old.Standing, next.Standing) + describeMembers("listed gateway", old.Gateways, next.Gateways)
 	if next.RuleVersion != old.RuleVersion {
 		text += fmt.Sprintf("\nEvery node that does not know rule version %d would stop. This program knows up to %d.\n", next.RuleVersion, ledger.NewestRuleVersion)
@@ -104,7 +115,7 @@ func (p *Proposal) describeSettings() string {
 	if changesPromises(old, next) {
 		text += "\n" + DescribePromises(next, p.interval)
 	}
-	if next.MinFee != old.MinFee || next.Reserve != old.Reserve {
+	if !slices.Equal(old.Currencies, next.Currencies) {
 		text += "\n" + DescribeBounds(p.opening, next)
 	}
 	return text
@@ -114,8 +125,6 @@ func numbersOf(s *ledger.Settings) []field {
 	return []field{
 		{"rule version", fmt.Sprint(s.RuleVersion)},
 		{"largest block", fmt.Sprintf("%d bytes", s.MaxBlockBytes)},
-		{"least fee", fmt.Sprint(s.MinFee)},
-		{"reserve", fmt.Sprint(s.Reserve)},
 		{"promised rate", fmt.Sprintf("%d a second", s.PromisedRate)},
 	}
 }
@@ -155,6 +164,9 @@ func ListSettings(s *ledger.Settings) string {
 	for _, f := range numbersOf(s) {
 		fmt.Fprintf(&text, "  %-14s %s\n", f.name, f.value)
 	}
+	for number, currency := range s.Currencies {
+		fmt.Fprintf(&text, "\n  %s is currency %d\n%s", printable(currency.Code), number, details(termsOf(currency), nil))
+	}
 	return text.String() + "\n" + listMembers(s, nil)
 }
 
@@ -168,23 +180,4 @@ func listMembers(s *ledger.Settings, notes map[ledger.Key]string) string {
 		rows = append(rows, []string{"listed gateway", printable(m.Name), printable(m.Address), m.Key.String(), notes[m.Key]})
 	}
 	return tabulate(rows)
-}
-
-// accountMemoryBytes is an account's record, with its share of the index and of the state tree.
-const accountMemoryBytes = 64
-
-// DescribeBounds says how far the prices let somebody who held the whole supply grow every node.
-func DescribeBounds(opening ledger.Opening, s *ledger.Settings) string {
-	const gigabyte = 1e9
-	text := "With no reserve, anybody can open accounts until every node runs out of memory.\n"
-	if s.Reserve > 0 {
-		most := min(opening.Accounts+opening.Supply/s.Reserve, ledger.MaxAccounts)
-		text = fmt.Sprintf("A reserve of %d allows at most %d accounts, besides any opened under a lower one: %.1f GB of every node's memory.\n",
-			s.Reserve, most, float64(most)*accountMemoryBytes/gigabyte)
-	}
-	if s.MinFee == 0 {
-		return text + "With no least fee, anybody can fill every block, and the archives, for nothing.\n"
-	}
-	return text + fmt.Sprintf("At a least fee of %d, a gigabyte of history costs at least %.0f of the supply of %d.\n",
-		s.MinFee, float64(s.MinFee)*gigabyte/float64(ledger.MaxTransferBytes), opening.Supply)
 }

@@ -48,7 +48,8 @@ export function confirm(outcome: Outcome, receipt: Receipt): void {
     blockHash,
     timeMs,
     reason: undefined,
-    receipt: receipt.id === outcome.id ? receipt : undefined,
+    // The block's copy may have been signed by other keys of the policy.
+    ...(receipt.id === outcome.id ? { receipt, transfer: receipt.transfer } : { receipt: undefined }),
   });
 }
 
