@@ -2,10 +2,8 @@ package client_test
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -100,7 +98,7 @@ func TestAnyGatewayRenewsAReceiptWhoseSignersHaveRetired(t *testing.T) {
 			must(renewed.Proof.Verify(r.Genesis))
 		}
 		for _, proof := range []*ledger.BalanceProof{account.Proof, must(c.Account(r.minute(), shop)).Proof} {
-			_, err = proof.Verify(r.Genesis, shop)
+			_, _, err = proof.Verify(r.Genesis, shop)
 			require.NoError(r, err)
 		}
 	})
@@ -178,52 +176,6 @@ func TestAClientStopsAtOnceAtRulesThatItDoesNotKnow(t *testing.T) {
 	})
 }
 
-// No block of the new rules need ever be shown to an old wallet, and its payment may never be taken.
-func TestAPaymentUnderWayStopsAtTheSwitchToUnknownRules(t *testing.T) {
-	onPaper(t, func(r *rig) {
-		wallet := r.wallet(r.Gateway(onPosts(eachResult(api.Result{Status: api.Pending}))))
-		require.NoError(r, wallet.Prepare(r.minute()))
-		r.SetSettings(func(s *ledger.Settings) { s.RuleVersion = 99 })
-		began := time.Now()
-		outcome := r.send(wallet, five)
-		require.Equal(r, client.Pending, outcome.Status)
-		require.Contains(r, outcome.Reason, "upgrade")
-		require.Less(r, time.Since(began), time.Second)
-		_, err := wallet.Send(r.minute(), client.Payment{To: shop, Amount: 6}, client.Options{})
-		require.ErrorIs(r, err, ledger.ErrUnknownRules)
-	})
-}
-
-func TestRetiredKeysCannotPutSettingsInTheListOfSwitches(t *testing.T) {
-	onPaper(t, func(r *rig) {
-		for range 5 {
-			r.Seal()
-		}
-		r.SetPrices(1, 0)
-		r.SetPrices(2, 0)
-		r.handOver(1)
-		r.SetPrices(3, 0)
-		_, truth, err := r.connect(r.honest).Signers(r.minute())
-		require.NoError(r, err)
-		require.Equal(r, []uint64{3, 4}, []uint64{truth[0].Switch.Epoch, truth[1].Switch.Epoch})
-
-		fork := r.Fork(0)
-		fork.SetPrices(666, 0)
-		fork.SetPrices(2, 0)
-		var forged api.Signers
-		reply := httptest.NewRecorder()
-		fork.ServeHTTP(reply, httptest.NewRequest(http.MethodGet, "/v1/signers", nil))
-		require.NoError(r, json.Unmarshal(reply.Body.Bytes(), &forged))
-		splicing := r.Gateway(clienttest.Editing("/signers", func(s *api.Signers) { copy(s.Switches, forged.Switches) }))
-		_, shown, err := r.connect(splicing).Signers(r.minute())
-		require.NoError(r, err)
-		require.Equal(r, truth, shown)
-
-		fork.Age(3, 0, 0) // its list is now the longer
-		require.Equal(r, truth, must(r.connect(r.showing(fork), r.honest).NewestSwitches(r.minute())))
-	})
-}
-
 func TestSettingsAreProvenByACurrentHeader(t *testing.T) {
 	onPaper(t, func(r *rig) {
 		r.SetPrices(1, 0)
@@ -241,7 +193,7 @@ func TestSettingsAreProvenByACurrentHeader(t *testing.T) {
 		} {
 			g := r.Gateway(nil)
 			c := r.connect(g)
-			require.EqualValues(r, 2, must(c.Settings(r.minute())).Currency(0).MinFee)
+			require.EqualValues(r, 2, must(c.Settings(r.minute())).MinFee)
 			g.Play(clienttest.Editing("/settings", lie))
 			_, err := c.Settings(r.minute())
 			require.Error(r, err, name)
@@ -397,14 +349,14 @@ func TestAClientThatStartedEarlierCannotMakeACacheForget(t *testing.T) {
 			require.Equal(r, informed.Verifier().KnownSigners(), r.caching(file, r.honest, nil).Verifier().KnownSigners())
 		}
 
-		_, _, err := fooled.Verifier().Follow(informed.Verifier().Lineage())
+		_, err := fooled.Verifier().Follow(informed.Verifier().Lineage())
 		require.ErrorIs(r, err, ledger.ErrConflict)
 		require.ErrorIs(r, r.caching(file, r.honest, nil).Verifier().Err(), ledger.ErrConflict)
 
 		require.NoError(r, os.Remove(file))
 		stopped := r.caching(file, r.honest, nil)
 		must(stopped.Account(r.minute(), shop))
-		_, _, err = stopped.Verifier().Follow(fooled.Verifier().Lineage())
+		_, err = stopped.Verifier().Follow(fooled.Verifier().Lineage())
 		require.ErrorIs(r, err, ledger.ErrConflict)
 		must(late.Account(r.minute(), shop))
 		require.ErrorIs(r, r.caching(file, r.honest, nil).Verifier().Err(), ledger.ErrConflict)

@@ -30,7 +30,7 @@ func TestTheClientBuildsForPhonesWindowsAndBrowsers(t *testing.T) {
 
 // The vectors are named by file, because this package's other tests need sockets and files.
 func TestTheSharedVectorsPassWithoutCgo(t *testing.T) {
-	files := []string{"vectors_test.go", "vectors_make_test.go", "vectors_money_test.go"}
+	files := []string{"vectors_test.go", "vectors_make_test.go"}
 	require.NotContains(t, withoutCgo(t, "", "list", "-deps", "."), "blst")
 	withoutCgo(t, "", append([]string{"test", "-count=1"}, files...)...)
 
@@ -48,10 +48,4 @@ func TestNeitherTheClientNorItsTestsImportANode(t *testing.T) {
 	imported, err := exec.CommandContext(t.Context(), "go", "list", "-test", "-deps", "./...").Output()
 	require.NoError(t, err)
 	require.NotContains(t, string(imported), "quillway/internal/")
-}
-
-func TestOnlyAWalletThatAsksForItGetsADatabaseDriver(t *testing.T) {
-	imported, err := exec.CommandContext(t.Context(), "go", "list", "-test", "-deps", ".", "./api", "./clienttest").Output()
-	require.NoError(t, err)
-	require.NotContains(t, string(imported), "jackc")
 }

@@ -3,9 +3,20 @@ package client
 import (
 	"bytes"
 	"cmp"
+	"context"
+	"errors"
 	"fmt"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/ledger"
+)
+
+const (
+	maxReadsAtOnce = 8
+	// maxOpenReceivers bounds the accounts that a wallet remembers to be open.
+	maxOpenReceivers = 1024
 )
 
 // LimitFee sets the most that the wallet may pay for one transfer. Up to that, it answers a rise of
@@ -20,12 +31,12 @@ func (w *Wallet) LimitFee(most uint64) {
 
 // feeFor returns what to pay for a transfer, given any fee that was asked for. The caller holds w.mu.
 func (w *Wallet) feeFor(asked uint64) (uint64, error) {
-	fee, limit := max(asked, w.currency().MinFee), cmp.Or(asked, w.currency().MinFee)
+	fee, limit := max(asked, w.settings.MinFee), cmp.Or(asked, w.settings.MinFee)
 	if w.feeLimit != nil {
 		limit = *w.feeLimit
 	}
 	if fee > limit {
-		return 0, fmt.Errorf("%w: it would be %s, and the limit is %s", ErrFeeAboveLimit, w.currency().Format(fee), w.currency().Format(limit))
+		return 0, fmt.Errorf("%w: it would be %d, and the limit is %d", ErrFeeAboveLimit, fee, limit)
 	}
 	return fee, nil
 }
@@ -33,7 +44,7 @@ func (w *Wallet) feeFor(asked uint64) (uint64, error) {
 // replacement returns the same payment at the least fee, or nil if the transfer needs none or the
 // limit or the funds allow none. The caller holds w.mu.
 func (w *Wallet) replacement(t ledger.Transfer, funds uint64) (ledger.Transfer, error) {
-	fee := w.currency().MinFee
+	fee := w.settings.MinFee
 	allowed := w.unpriced[t.Nonce()]
 	if w.feeLimit != nil {
 		allowed = fee <= *w.feeLimit
@@ -43,15 +54,14 @@ func (w *Wallet) replacement(t ledger.Transfer, funds uint64) (ledger.Transfer, 
 	}
 	payment := t.Payment()
 	payment.Fee = fee
-	return w.signPayment(payment)
+	return payment.SignWith(w.client.Genesis().ChainID(), w.signer)
 }
 
 // samePayment reports whether two transfers were signed for one payment. Only a tag can show that.
 func samePayment(a, b ledger.Transfer) bool { return len(a.Tag()) > 0 && equalButForFee(a, b) }
 
-// equalButForFee compares the kinds too: the issuer can sign a seizure that copies every other field of the owner's payment.
 func equalButForFee(a, b ledger.Transfer) bool {
-	return a.Kind() == b.Kind() && a.From() == b.From() && a.Nonce() == b.Nonce() && a.To() == b.To() && a.Amount() == b.Amount() &&
+	return a.From() == b.From() && a.Nonce() == b.Nonce() && a.To() == b.To() && a.Amount() == b.Amount() &&
 		a.ValidUntil() == b.ValidUntil() && bytes.Equal(a.Memo(), b.Memo()) && bytes.Equal(a.Tag(), b.Tag())
 }
 
@@ -67,4 +77,53 @@ func (w *Wallet) followReplacements(pending []*Outcome) {
 			}
 		}
 	}
+}
+
+// checkReceivers refuses a payment that would open an account below the reserve, since it would hold
+// up every later nonce. It takes a gateway's word that an account is open: a lie only costs time.
+func (w *Wallet) checkReceivers(ctx context.Context, payments []Payment, signed []ledger.Transfer) error {
+	w.mu.Lock()
+	reserve := w.settings.Reserve
+	w.mu.Unlock()
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(maxReadsAtOnce)
+	seen := map[ledger.Key]bool{}
+	for i, p := range payments {
+		first := !seen[p.To]
+		seen[p.To] = true
+		if !first || signed[i] != nil || p.Amount >= reserve || w.knowsOpen(p.To) {
+			continue
+		}
+		reads.Go(func() error {
+			_, err := call(ctx, w.client, request{path: "/v1/accounts/" + p.To.String(), paying: true}, func(account *api.Account) error {
+				if account.Balance == 0 && account.Nonce == 0 {
+					return errNoAccount
+				}
+				return nil
+			})
+			if errors.Is(err, errNoAccount) {
+				return fmt.Errorf("payment %d: %w: the first payment to %s must be at least %d", i+1, ErrBelowReserve, p.To.Address(), reserve)
+			}
+			if err == nil {
+				w.noteOpen(p.To)
+			}
+			return err
+		})
+	}
+	return reads.Wait()
+}
+
+func (w *Wallet) knowsOpen(account ledger.Key) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.receivers[account]
+}
+
+func (w *Wallet) noteOpen(account ledger.Key) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(w.receivers) == maxOpenReceivers {
+		clear(w.receivers)
+	}
+	w.receivers[account] = true
 }

@@ -20,12 +20,6 @@ const (
 	postGap = 40 * time.Millisecond
 	// maxOpenPosts lasts a busy client through a block of 2.5 s. A gateway that takes longer gets no more.
 	maxOpenPosts = 64
-	// maxStuckPosts of those may be for postings that are stuck. They are the oldest, and would keep all others unsent.
-	maxStuckPosts = 32
-	// Postings that have waited so many times Patience count as equally old, or each would need a request of its own.
-	ancientPatiences = 32
-	// The bounds of a queue's window, in transfers.
-	leastWindow, maxWindow = 512, maxOpenPosts * api.MaxBatch
 	// overloadRest stands in for Retry-After when a gateway refuses each transfer of a batch.
 	overloadRest = time.Second
 )
@@ -48,8 +42,6 @@ type terms struct {
 
 const maxMisses = 4
 
-func (t terms) isStuck() bool { return t.misses == maxMisses }
-
 // An answer is what a gateway said of a posting.
 type answer struct {
 	results  []api.Result             // unproven
@@ -67,14 +59,6 @@ type batch struct {
 	err error
 }
 
-// load is what a batch takes of its queue's window. Stuck transfers take nothing, or they could keep it full for ever.
-func (b *batch) load() int {
-	if b.tickets[0].isStuck() {
-		return 0
-	}
-	return len(b.transfers)
-}
-
 // A queue holds what a client has yet to send to one gateway. It keeps the excess of a flood here, where it costs
 // nobody anything, and sends the oldest first, since a sender's later nonces are useless without them.
 type queue struct {
@@ -85,9 +69,6 @@ type queue struct {
 	mu      sync.Mutex
 	waiting []*ticket // oldest first
 	open    int
-	stuck   int       // of the open requests
-	flying  int       // the load of the open requests
-	window  int       // the most that may be flying, though one posting always may
 	next    time.Time // no request leaves before this
 	timer   *time.Timer
 }
@@ -156,42 +137,29 @@ func (q *queue) dispatch() {
 	}
 	b := q.take()
 	if b.callers == 0 {
-		if len(q.waiting) > 0 { // all are stuck, and are not to be looked through again for each that joins
-			q.next = time.Now().Add(postGap)
-		}
 		return
-	}
-	if b.tickets[0].isStuck() {
-		q.stuck++
 	}
 	ctx := context.WithoutCancel(b.tickets[0].ctx)
 	if q.open > 0 && q.multiplexed.Load() {
 		ctx = context.WithValue(ctx, withinCredit{}, true)
 	}
 	ctx, b.cancel = context.WithCancel(ctx)
-	q.open, q.flying, q.next = q.open+1, q.flying+b.load(), time.Now().Add(postGap)
+	q.open, q.next = q.open+1, time.Now().Add(postGap)
 	go func() {
-		began := time.Now()
 		b.answer, b.err = q.exchange(ctx, b)
-		q.finish(b, time.Since(began))
+		q.finish(b)
 	}()
 	q.dispatch()
 }
 
-// take makes a batch of the oldest posting, and of the next ones that have its terms and are about as old. A backlog
-// drains over several blocks, and the oldest must not wait to hear of theirs until the newest are confirmed too.
+// take makes a batch of the oldest posting, and of the next ones that have its terms.
 func (q *queue) take() *batch {
 	b, full := &batch{ended: make(chan struct{})}, false
-	now, patience := time.Now(), q.client.config.Patience
-	alike := func(first, t *ticket) bool {
-		return t.terms == first.terms && (t.since.Sub(first.since) <= patience || now.Sub(t.since) > ancientPatiences*patience)
-	}
 	q.waiting = slices.DeleteFunc(q.waiting, func(t *ticket) bool {
-		if t.left || full || t.isStuck() && q.stuck == maxStuckPosts || b.callers > 0 && !alike(b.tickets[0], t) {
+		if t.left || full || b.callers > 0 && t.terms != b.tickets[0].terms {
 			return t.left
 		}
-		size := len(b.transfers) + len(t.transfers)
-		full = size > api.MaxBatch || !t.isStuck() && q.flying+size > q.window && q.flying+b.callers > 0
+		full = len(b.transfers)+len(t.transfers) > api.MaxBatch
 		if !full {
 			t.batch, t.offset = b, len(b.transfers)
 			b.tickets, b.transfers, b.callers = append(b.tickets, t), append(b.transfers, t.transfers...), b.callers+1
@@ -201,21 +169,13 @@ func (q *queue) take() *batch {
 	return b
 }
 
-func (q *queue) finish(b *batch, took time.Duration) {
+func (q *queue) finish(b *batch) {
 	defer close(b.ended)
 	b.cancel()
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if b.tickets[0].isStuck() {
-		q.stuck--
-	}
-	q.resize(b, took)
-	q.open, q.flying = q.open-1, q.flying-b.load()
-	until := retryAt(b.err)
-	if errors.Is(b.err, ErrNoCredit) { // so that older postings which are also on their way back go first
-		until = time.Now().Add(postGap)
-	}
-	if until.After(q.next) {
+	q.open--
+	if until := retryAt(b.err); until.After(q.next) {
 		q.next = until
 	}
 	for _, t := range b.tickets {
@@ -229,32 +189,13 @@ func (q *queue) finish(b *batch, took time.Duration) {
 	q.dispatch()
 }
 
-// resize is congestion control, as in TCP. A gateway's credit counts requests, and a batch can be seconds of its work.
-// If such batches time out in its queue they are sent again, larger, and nobody is told anything. So the window halves
-// when a gateway refuses a batch or answers late, and doubles with each block that is answered promptly. An outage
-// shrinks nothing, since its answers come on time.
-func (q *queue) resize(b *batch, took time.Duration) {
-	patience := q.client.config.Patience
-	switch late := took > b.tickets[0].hold(patience)+patience/4; {
-	case q.open == 1 && len(q.waiting) == 0 && b.err == nil:
-		q.window = maxWindow // the backlog is gone
-	case late || asksToWait(b.err):
-		q.window = max(min(q.window, q.flying)/2, leastWindow)
-	case b.err == nil && took < patience*3/4:
-		q.window = min(q.window+len(b.transfers), maxWindow)
-	}
-}
-
-// hold is how long a gateway is asked to hold a poll.
-func (t terms) hold(patience time.Duration) time.Duration { return patience << (t.misses / 2) }
-
 // exchange sends a batch as a long poll. Every second miss doubles the wait, up to four times. A gateway answers as
 // soon as there is news, so in an outage this costs no time and spares the gateways most of the retries.
 func (q *queue) exchange(ctx context.Context, b *batch) (a answer, err error) {
 	c, terms := q.client, b.tickets[0].terms
 	r := request{path: "/v1/transfers/batch", body: batchBody(b.transfers), extra: time.Duration(len(b.transfers)) * timePerTransfer, paying: true}
 	if terms.wait {
-		r = r.waiting(Confirmed, terms.hold(c.config.Patience))
+		r = r.waiting(Confirmed, c.config.Patience<<(terms.misses/2))
 		r.path += "&proof=true"
 		r = c.proving(r)
 	}

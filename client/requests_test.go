@@ -70,8 +70,8 @@ func TestAPaymentCostsTheSameAfterManyChanges(t *testing.T) {
 
 func TestFalseSettingsBesideABalanceAreFetchedInstead(t *testing.T) {
 	onPaper(t, func(r *rig) {
-		dear := *r.Genesis.Settings.Clone()
-		dear.Currency(0).MinFee = 1000
+		dear := r.Genesis.Settings
+		dear.MinFee = 1000
 		r.SetPrices(5, 0)
 		for _, lie := range []string{"", toHex(&dear)} {
 			liar := r.Gateway(clienttest.Editing(dev(0).String(), func(reply *api.Account) { reply.Settings = lie }))

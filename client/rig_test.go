@@ -39,6 +39,14 @@ func onPaper(t *testing.T, test func(*rig)) {
 	})
 }
 
+// must unwraps a call that has no reason to fail.
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
 func (r *rig) config(gateways ...*clienttest.Gateway) client.Config {
 	config := client.Config{Genesis: r.Genesis, HTTP: r.HTTP()}
 	for _, g := range gateways {

@@ -57,5 +57,9 @@ func (c *Client) checkSettings(reply *api.Settings, hash ledger.Hash) (*ledger.S
 	if err != nil {
 		return nil, err
 	}
-	return c.verifier.Settings(data, hash)
+	settings, err := ledger.ParseSettings(data, hash)
+	if err != nil {
+		return nil, err
+	}
+	return settings, ledger.CheckRules(settings.RuleVersion)
 }

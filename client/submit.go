@@ -110,7 +110,10 @@ func (c *Client) decideAll(ctx context.Context, all []*Outcome, options Options,
 				return
 			}
 			c.decide(ctx, batch, a, len(all) <= transfersPerReceipt)
-			if c.hasStopped(all) {
+			if err := c.verifier.Err(); err != nil {
+				for _, o := range pendingOf(all) {
+					o.Reason = err.Error()
+				}
 				return
 			}
 			if slices.ContainsFunc(batch, (*Outcome).Paid) {
@@ -128,25 +131,13 @@ func (c *Client) decideAll(ctx context.Context, all []*Outcome, options Options,
 			p.misses = 0
 			continue
 		}
-		route.noteMiss(at)
+		if !route.isServed() { // the gateway may be withholding
+			route.move(at)
+		}
 		c.pauseIfQuick(ctx, began, p.misses)
 		p.misses = min(p.misses+1, maxMisses)
 		stuck(ctx, pending)
-		if c.hasStopped(all) {
-			return
-		}
 	}
-}
-
-// hasStopped reports whether the client can prove nothing more, and if so tells the pending outcomes why.
-func (c *Client) hasStopped(outcomes []*Outcome) bool {
-	err := c.verifier.Err()
-	if err != nil {
-		for _, o := range pendingOf(outcomes) {
-			o.Reason = err.Error()
-		}
-	}
-	return err != nil
 }
 
 func transfersOf(outcomes []*Outcome) []ledger.Transfer {

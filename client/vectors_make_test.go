@@ -53,7 +53,7 @@ func makeVectors(t *testing.T) (v vectors) {
 		{"0000000000000009-", "0000000000000001-a", "0000000000000009-a"},
 	}
 	v.Proofs = slices.Concat(c.trueReceipts(), c.falseReceipts(), c.balanceProofs())
-	v.Bundles, v.Money = c.bundles(v.Transfers), c.moneyVectors()
+	v.Bundles = c.bundles(v.Transfers)
 	posting := ledger.NewPosting(v.ChainID, ledger.DevKey(0), c.blocks[1].Anchor(), 7)
 	for _, transaction := range append(ledgertest.Carriers(posting.Anchor.Op()), ledgertest.Carrier(posting.Op(), nil)) {
 		v.Carriers = append(v.Carriers, carrierVector{transaction, readings(transaction)})
@@ -124,11 +124,11 @@ func oddTransfers(t *testing.T, chainID ledger.Hash) []transferVector {
 		{"it is signed for another chain", hexBytes(payment.Sign(ledger.Hash{1}, ledger.DevKey(0))), "bad_signature"},
 		{"its amount was changed", changed(72, 6), "bad_signature"},
 		{"its amount is zero", changed(72, 0), "malformed"},
-		{"its kind is unknown", changed(0, 5), "malformed"},
+		{"its kind is unknown", changed(0, 2), "malformed"},
 		{"it has a tag", tagged, "valid"},
 		{"its tag was changed", slices.Concat(tagged[:signatureAt], hexBytes("8 bytes!"), tagged[signatureAt+8:]), "bad_signature"},
 		{"its tag is passed off as memo", slices.Concat(changed(97, 10)[:98], tagged[98:]), "bad_signature"},
-		{"it has a tag and an unknown kind", slices.Concat(hexBytes{0x85}, tagged[1:]), "malformed"},
+		{"it has a tag and an unknown kind", slices.Concat(hexBytes{0x82}, tagged[1:]), "malformed"},
 		{"it lacks the tag that it announces", changed(0, 0x81), "malformed"},
 		{"it has a tag that it does not announce", slices.Concat(hexBytes{1}, tagged[1:]), "malformed"},
 		{"it has a tag and a memo of 65 bytes", slices.Concat(tagged[:97], hexBytes{65}, tagged[98:], make([]byte, 63)), "malformed"},
@@ -146,7 +146,7 @@ type paperChain struct {
 	blocks    []ledger.Signed
 	history   []ledger.Hash
 	transfers []ledger.Transfer
-	account   ledger.AccountProof // of dev(3), whom frozenAccount follows
+	account   ledger.AccountProof // of dev(3)
 }
 
 func newPaperChain() *paperChain {
@@ -161,19 +161,18 @@ func newPaperChain() *paperChain {
 	}
 	key := dev(3)
 	copy(c.account.Leaf[3*ledger.AccountBytes:], binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(key[:], math.MaxInt64), 12))
-	copy(c.account.Leaf[4*ledger.AccountBytes:], binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(frozenAccount[:], 900), 1<<63|7))
 
 	c.genesis = c.sets[0].Genesis()
-	c.genesis.Name, c.genesis.Settings.Currencies = "vectors ✓", vectorCurrencies()
+	c.genesis.Name, c.genesis.Settings.MinFee = "vectors ✓", 2
 	root := ledger.StateRoot(45, ledger.ClimbState(sha256.Sum256(c.account.Leaf[:]), 43/ledger.AccountsPerLeaf, c.account.Path[:]))
-	c.genesis.Opening = ledger.Opening{Accounts: 45, Root: root}
+	c.genesis.Opening = ledger.Opening{Accounts: 45, Supply: math.MaxInt64, Root: root}
 	chainID, tip := c.genesis.ChainID(), c.genesis.Tip()
 	for nonce := range uint64(5) {
 		c.transfers = append(c.transfers, ledger.Payment{To: dev(1), Amount: 7, Fee: 2, Nonce: nonce, Memo: []byte("rent")}.Sign(chainID, ledger.DevKey(0)))
 	}
 	for c.blocks = append(c.blocks, tip.Signed); tip.Height < 9; c.blocks = append(c.blocks, tip.Signed) {
 		c.history = append(c.history, ledger.LeafHash(tip.Hash[:]))
-		signers, settings := c.sets[tip.Signers.Generation], *tip.Settings.Clone()
+		signers, settings := c.sets[tip.Signers.Generation], *tip.Settings
 		block := signers.Next(tip, c.transfers...)
 		block.History = ledger.MerkleRoot(c.history)
 		var next *ledger.SignerSet
@@ -181,7 +180,7 @@ func newPaperChain() *paperChain {
 		case 1, 5:
 			next = c.sets[tip.Signers.Generation+1].Set
 		case 3:
-			settings.Currency(0).MinFee--
+			settings.MinFee--
 		case 8:
 			settings.RuleVersion, settings.More = 99, ledger.More("whatever it adds")
 		}

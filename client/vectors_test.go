@@ -36,7 +36,6 @@ type vectors struct {
 	KnownSigners string          `json:"known_signers"`
 	Knowledge    hexBytes        `json:"knowledge"`
 	Carriers     []carrierVector `json:"carriers"`
-	Money        moneyVectors    `json:"money"`
 }
 
 // A carrierVector holds every client to the nodes' reading of all base transactions near this one.
@@ -118,7 +117,6 @@ type facts struct {
 	Depth      uint64      `json:"depth,omitempty"`
 	Balance    uint64      `json:"balance,string,omitempty"`
 	Nonce      uint64      `json:"nonce,omitempty"`
-	Frozen     bool        `json:"frozen,omitempty"`
 }
 
 type hexBytes []byte
@@ -137,11 +135,11 @@ func (p proofVector) check(verifier *ledger.Verifier) (*facts, error) {
 		if err != nil {
 			return nil, err
 		}
-		proven, err := verifier.Balance(proof, p.Account)
+		balance, nonce, err := verifier.Balance(proof, p.Account)
 		if err != nil {
 			return nil, err
 		}
-		return &facts{Height: proof.Header.Height, Balance: proven.Balance, Nonce: proven.Nonce, Frozen: proven.Frozen}, nil
+		return &facts{Height: proof.Header.Height, Balance: balance, Nonce: nonce}, nil
 	}
 	receipt, err := ledger.ParseReceipt(p.Proof)
 	if err != nil {
@@ -159,18 +157,6 @@ func (p proofVector) check(verifier *ledger.Verifier) (*facts, error) {
 		Height: r.Height, ID: r.ID, TimeMs: r.Time.UnixMilli(), BlockHash: r.BlockHash, Status: r.Status(),
 		Generation: r.Signers.Generation, Weight: r.Weight, Depth: r.Depth,
 	}, nil
-}
-
-func checkTransfers(t *testing.T, chainID ledger.Hash, transfers []transferVector) {
-	for _, x := range transfers {
-		verdict := "valid"
-		if transfer, err := ledger.ParseTransfer(x.Transfer); err != nil {
-			verdict = "malformed"
-		} else if !transfer.Verify(chainID) {
-			verdict = "bad_signature"
-		}
-		require.Equal(t, x.Verdict, verdict, x.Name)
-	}
 }
 
 func TestTheSharedVectorsPass(t *testing.T) {
@@ -197,8 +183,15 @@ func TestTheSharedVectorsPass(t *testing.T) {
 		_, err := ledger.ParseAddress(address)
 		require.Error(t, err, address)
 	}
-	checkTransfers(t, v.ChainID, v.Transfers)
-	v.Money.check(t, genesis)
+	for _, x := range v.Transfers {
+		verdict := "valid"
+		if transfer, err := ledger.ParseTransfer(x.Transfer); err != nil {
+			verdict = "malformed"
+		} else if !transfer.Verify(v.ChainID) {
+			verdict = "bad_signature"
+		}
+		require.Equal(t, x.Verdict, verdict, x.Name)
+	}
 	for _, tokens := range v.Tokens {
 		require.Equal(t, tokens[2], api.Newer(tokens[0], tokens[1]))
 		require.Equal(t, tokens[2], api.Newer(tokens[1], tokens[0]))
@@ -220,12 +213,4 @@ func TestTheSharedVectorsPass(t *testing.T) {
 			require.Equal(t, p.Verdict == verdict, errors.Is(err, is), "%s: %v", p.Name, err)
 		}
 	}
-}
-
-// must unwraps a call that has no reason to fail.
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
 }

@@ -51,6 +51,6 @@ func TestTheReleasedPackagePays(t *testing.T) {
 	output, err := script.CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	require.Contains(t, string(output), "quillway v1.2.3-rc1 ")
-	require.Contains(t, string(output), "\n250 UNIT\n")
+	require.Contains(t, string(output), "\n250\n")
 	require.Contains(t, string(output), `"violations":[]`)
 }

@@ -28,21 +28,10 @@ func TestLinksInAReleasesDocumentsLeadSomewhere(t *testing.T) {
 	output, err := exec.CommandContext(t.Context(), "../deploy/documents", folder).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	checkLinks(t, os.DirFS(folder))
-	guide, err := os.ReadFile(path.Join(folder, "docs/operate/install.md"))
+	guide, err := os.ReadFile(path.Join(folder, "docs/operating.md"))
 	require.NoError(t, err)
 	require.Contains(t, string(guide), "the Containerfile (`Containerfile` in the source)")
-	require.Contains(t, string(guide), "](../../deploy/quillway@.service)")
-}
-
-func TestEveryPageIsInItsFoldersIndex(t *testing.T) {
-	for _, folder := range []string{"docs", "journal"} {
-		listed := links(read(t, folder+"/README.md"))
-		for _, document := range documents(t, repository) {
-			if page, inFolder := strings.CutPrefix(document, folder+"/"); inFolder && page != "README.md" && !slices.Contains(listed, page) {
-				t.Errorf("add %s to %s/README.md, or no reader will find it", page, folder)
-			}
-		}
-	}
+	require.Contains(t, string(guide), "](../deploy/quillway@.service)")
 }
 
 func checkLinks(t *testing.T, tree fs.FS) {

@@ -1,25 +1,50 @@
 # The journal
 
-[The documentation](../docs/README.md) describes Quillway as it is. The journal says how it came to be that way. Each entry is one decision: the problem, the options, what was measured, and what went wrong on the way.
-Read an entry before you change the part that it is about, since the obvious alternative has often been tried.
+One entry for each decision: the problem, what was tried and measured, and what failed. Figures are as they were on the
+day; [the current ones](../docs/performance.md) are elsewhere. [Bugs](bugs.md) lists what the tests, drills, simulator
+and audit found. [The records](../bench/results/README.md) says which tables have their raw results kept, and which do not.
+The last section says what became of [the losing designs](#the-losing-designs).
 
-An entry is a record of its day. Its figures are not kept up to date, and it may describe code that has since been replaced. [The performance page](../docs/performance.md) has the present figures, and
-[the glossary](../docs/glossary.md) explains the terms. A short hex number, such as 49e9641, is a commit in this repository.
+| Agreeing | Chosen |
+|---|---|
+| [The rules as a machine](rules-as-a-machine.md) | A pure step that first learns and then acts, and cannot send before it saves. |
+| [Three voting steps](three-steps.md) | Pledge, lock and sign, since with fewer a height can stall for good; and the model that shows it. |
+| [BLS](bls.md) | A sum of votes with a bitmap, for its size; and what a forger makes that cost. |
+| [The interval](interval.md) | A block every 2 s, empty or not; half a second for those who want it. |
+| [Clocks that jump](clocks.md) | Dates wait for real time, and signers keep the pace by elapsed time. |
+| [Gathering votes](gathering-votes.md) | Sixteen tellers, over all to all and over the producer alone; and what a forger costs. |
+| [Hand-off](hand-off.md) | Where its seconds go: an heir that has the backlog, small chunks, and no turn for a convicted producer. |
+| [Hostile producers](hostile-producers.md) | Judge a producer by what wallets are getting; what the first design and a draft of the second got wrong. |
+| [The vote journal](vote-journal.md) | A serial number in every sector, so that one fsync tells a torn write from damage. |
+| [Changing the rules](upgrades.md) | A version in the settings, a roll call first, and old software that stops. |
+| [Changing the signers](changing-signers.md) | Proposals that are checked offline, and a roll call of the new set first. |
 
-## If you read only five
+| Settling | Chosen |
+|---|---|
+| [The base chain](base-chain.md) | Raw Bitcoin blocks from both sources, kept in one append-only file. |
+| [Adoption](adoption.md) | A reorg's orphaned blocks are kept as they are, and not replayed. |
+| [Sortition](sortition.md) | The lower median of six burns; copies and order count for nothing. |
+| [Anchors that an outsider posts](hostile-anchors.md) | One reader of a transaction, no skipped switch, final only on a trusted base chain, and a place for each standing producer. |
+| [Starting on an old chain](shortcut.md) | A link in place of the heads between two anchors, and one verdict when a history root lies. |
+| [Judging anchors](judging-anchors.md) | Follow heads down from the anchor, and halt only when somebody must have lied. |
 
-1. [Three voting steps](three-steps.md): the idea that everything else protects.
-2. [Hostile producers](hostile-producers.md): how a design that passed every test could still be stopped by one node.
-3. [An adversary that searches](searching-adversary.md): how we then made the tests find such things themselves.
-4. [Owed and spare](owed-and-spare.md): how to tell a flood from a failing producer.
-5. [Spreading blocks](spreading-blocks.md): two designs, both built and measured.
+| Moving transfers | Chosen |
+|---|---|
+| [Owed and spare](owed-and-spare.md) | In full blocks a producer answers for a promised rate that each gateway picks, and not for the queue. |
+| [The pool](pool.md) | No gossip: the gateway remembers and resends, and only stranded transfers are evicted. |
+| [Checking signatures](checking-signatures.md) | A batch equation with one term for each sender; eight lanes where there is IFMA, with the library as judge. |
+| [Spreading blocks](spreading-blocks.md) | A tree with repair, over erasure-coded shards; a deeper one when the producer is busy; relays drawn by weight. |
+| [The ceiling](ceiling.md) | What stands between 70,000 and 200,000 a second, the pool's lock, a gateway's collector, and half-second blocks. |
+| [Sizing blocks](sizing-blocks.md) | A window on what a quorum has checked, over a budget learnt block by block, and blind to how long signing took. |
+| [Sharing between nodes](sharing-between-nodes.md) | Strangers pay for the time that they take; listed gateways go first, with the last eighth kept for the small. |
+| [A payment in one request](one-request.md) | A tag, a remembered account and the proof in the reply; one queue for each gateway. |
+| [Cut off, and after an outage](after-an-outage.md) | A gateway asks whether the chain can go on without it; a backlog goes oldest first, past the pool's lock. |
+| [Links between peers](peer-links.md) | A full mesh with few pings, and a pass before TLS. |
 
-[Bugs](bugs.md) lists what the tests have found. [The losing designs](#the-losing-designs), at the end of this page, can mostly still be checked out and run. [The records](../bench/results/README.md) say which tables have their raw results kept.
 | Keeping state | Chosen |
 |---|---|
 | [Accounts](accounts.md) | A flat array off the heap, in pages with their own subtrees. |
 | [Prices](prices.md) | A reserve and a fee that nobody receives; a rise rejects nothing, and a replacement is the same payment. |
-| [Holds and changeable keys](holds-and-keys.md) | Why can an account's keys never change, and why is there no escrow? A draft had both, and a thief beat it in six ways. |
 | [The block log](block-log.md) | Segments with no index on disk, and snapshots scheduled by count of transfers. |
 | [The archive](archive.md) | Signed segments in any bucket, indexes merged by fours, and signers that wait for gateways. |
 | [Holes in history](holes.md) | A segment is written with whatever there is of it, and gateways vouch only for what they have read back. |
@@ -27,104 +52,37 @@ An entry is a record of its day. Its figures are not kept up to date, and it may
 | [Catching up](catching-up.md) | Heads first, and one routine that asks another peer as soon as one is overdue. |
 | [Fetching a block](fetching.md) | Runs that are checked alone, one fixed wait, and peers drawn by weight; and what the table of bounds found. |
 | [Coming back](coming-back.md) | No opening balances if peers have moved on, old certificates checked together, and final rulings kept. |
-| [Three programs in one node](three-programs.md) | A page for each role, alarms that are derived and not raised, and one way to restore a block. |
 
-## Agreeing
-
-| Entry | What it is about |
+| Serving people | Chosen |
 |---|---|
-| [The rules as a machine](rules-as-a-machine.md) | Messages arrive in any order. So each event only adds to what a node knows, and one function then does whatever is now allowed. |
-| [Three voting steps](three-steps.md) | Why do signers vote three times? With fewer votes a height can stall for good, as a small model shows. |
-| [BLS](bls.md) | Why are votes BLS signatures? A quorum's votes add up to one short certificate. The price is that one forged vote forces a search. |
-| [The interval](interval.md) | Why a block every 2 s, even an empty one? And what half a second costs. |
-| [Clocks that jump](clocks.md) | A few seconds of wrong clocks stopped the chain for an hour. Dates and the pace of blocks are now separate rules. |
-| [Gathering votes](gathering-votes.md) | Who should add up 200 signers' votes? Sixteen of them, which beat both everyone and the producer alone. |
-| [Hand-off](hand-off.md) | Where do the seconds go when a producer fails? The first design, measured step by step. |
-| [Hostile producers](hostile-producers.md) | One producer could stop every payment without signing anything false. Signers now judge it by what wallets are getting. |
-| [The vote journal](vote-journal.md) | How does a signer tell a write that a power cut tore from a damaged disk, with one fsync? By a serial number in every sector. |
-| [Changing the rules](upgrades.md) | How can the rules ever change? Their version is a setting, and old software stops when it changes. |
-| [Changing the signers](changing-signers.md) | How does a signer know what it is approving? It works out the differences itself, offline. |
+| [The gateway's index](gateway-index.md) | Off the path of a confirmation. Pebble at first; then the archive's sorted runs, at an eighth of the cost. |
+| [Waiting requests](gateway-waits.md) | Waiters have no goroutine, look for their own transfers, and are woken in order at a pace. |
+| [Overload](gateway-overload.md) | Requests are let in while the scheduler keeps up, and refused before they have a goroutine. |
+| [Sharing a gateway](sharing-a-gateway.md) | Charge clients for time and memory as they take it, and have the largest give way. It replaces the admission of the two above. |
+| [A gateway that is offered too much](credit-and-priority.md) | Credit for each connection by HTTP/2's limit on streams, and slots that rest while the chain waits. |
+| [Wallets that share an address](wallets-that-share-an-address.md) | A queue for handshakes, parked memory that gives way, and a proxy that decides nothing. |
+| [Clients](clients.md) | A proof for "paid" and for "never"; a timeout is an outcome. |
+| [Proofs that do not grow](proofs.md) | A header that names its own epoch, a path to a set's retirement, and clients that remember the signers. |
+| [Receiving and books](receiving.md) | Receipts in bundles, from one gateway until it is shown to hold back; balances worked back from a proven one. |
+| [The explorer](explorer.md) | A column for each base height, drawn from state, with no framework. |
+| [Operating](operating.md) | A roll call to find the missing weight, and a guide that is run as a test. |
 
-## Settling
-
-| Entry | What it is about |
+| Doubting it | Chosen |
 |---|---|
-| [The base chain](base-chain.md) | How can a simulator and Bitcoin be swapped with no rule knowing? Both hand over raw Bitcoin blocks. |
-| [Adoption](adoption.md) | What becomes of blocks whose producer a reorg has unelected? They are kept as they are, and not replayed. |
-| [Sortition](sortition.md) | The small print of the election: which median of six bids, and why copied bids count for nothing. |
-| [Anchors that an outsider posts](hostile-anchors.md) | Anyone can write to the base chain. Four attacks that followed from that, and their cures. |
-| [Starting on an old chain](shortcut.md) | A new node took 42 minutes for each year of the chain. It now checks one short proof between two anchors, in place of every header. |
-| [Judging anchors](judging-anchors.md) | How does a node judge an anchor whose blocks it lacks? It follows headers down from the anchor, and halts only when somebody must have lied. |
-
-## Moving transfers
-
-| Entry | What it is about |
-|---|---|
-| [Owed and spare](owed-and-spare.md) | A flood made honest producers look as if they were failing. A producer now answers for a promised rate, and not for the whole queue. |
-| [The pool](pool.md) | How is no transfer dropped, without gossip? The gateway remembers it, and sends it again. This is the first design. |
-| [Checking signatures](checking-signatures.md) | Signatures are most of a signer's work. Two ways to check them faster: share work between one sender's transfers, and do eight at a time. |
-| [Spreading blocks](spreading-blocks.md) | How does a block reach 200 signers without 200 copies from the producer? A tree with repair beat erasure coding. |
-| [The ceiling](ceiling.md) | What stands between 70,000 and 200,000 transfers a second? Each bottleneck in turn, and the runs that collapsed. |
-| [Sizing blocks](sizing-blocks.md) | How large may a block be after an outage? As large as signers show that they can check, which beat a budget learnt block by block. |
-| [Sharing between nodes](sharing-between-nodes.md) | Keys cost nothing, so taking turns by key let strangers crowd out gateways. Strangers now share one allowance of time. |
-| [When to forgive a stranger](forgiving-strangers.md) | 250 greedy addresses kept a gateway from catching up, because each was forgiven before its next turn. Debts are now paid off at a fixed rate. |
-| [A payment in one request](one-request.md) | A payment took three requests, and a gateway could pass off an old one as new. It now takes one, and carries a random tag. |
-| [Cut off, and after an outage](after-an-outage.md) | How does a gateway know whether it is cut off or the chain has stalled? It asks. And how the backlog is cleared afterwards. |
-| [Links between peers](peer-links.md) | How do 200 signers keep 20,000 connections cheap, and safe from strangers? |
-
-## Keeping state
-
-| Entry | What it is about |
-|---|---|
-| [Accounts](accounts.md) | How do 40 million accounts fit in 3.5 GiB, with a state root in time for the vote? In a flat array, outside the garbage collector's sight. |
-| [Prices](prices.md) | Accounts and history were free to an attacker. The cure is a reserve and a fee that nobody receives, and a way for them to change without anyone paying twice. |
-| [Money in the ledger](money.md) | How does a transfer with three signatures count against a promise, and what did currencies cost a plain payment? |
-| [The block log](block-log.md) | How are blocks stored so that damage costs one block, and a restart takes under 20 s? |
-| [The archive](archive.md) | A gateway's disk grew by 92 GB a day. History now goes to a bucket that need not be trusted. |
-| [Holes in history](holes.md) | One lost piece of the archive stopped all archiving, and led to more loss. A hole now costs only its own transfers. |
-| [Smaller snapshots](smaller-snapshots.md) | Snapshots wrote 456 GB a day. Writing each account's key only once beat taking snapshots less often. |
-| [Catching up](catching-up.md) | How does an empty signer fetch 1.9 GB from peers that may lie or hang? Headers first, and another peer as soon as one is overdue. |
-| [Fetching a block](fetching.md) | A producer could teach nodes to wait for it. Blocks are now fetched in small parts, with one fixed wait. |
-| [Coming back](coming-back.md) | Where does the time go when a signer restarts, and what was cut from it? |
-
-## Serving people
-
-| Entry | What it is about |
-|---|---|
-| [The gateway's index](gateway-index.md) | How does a gateway index every transfer without delaying a confirmation? Pebble at first, and then sorted files at an eighth of the cost. |
-| [Waiting requests](gateway-waits.md) | Each block ends ten thousand waits at once. Giving them no goroutines kept the garbage collector from slowing reads. |
-| [Overload](gateway-overload.md) | An overloaded gateway stopped following the chain. This was the first cure, since replaced. |
-| [Sharing a gateway](sharing-a-gateway.md) | Whoever came first could fill a gateway. Clients are now charged for the time and memory that they take, and the largest gives way. |
-| [A gateway that is offered too much](credit-and-priority.md) | Offered four times what it could do, a gateway did almost nothing. It now tells clients to slow down, with HTTP/2's limit on streams. |
-| [Wallets that share an address](wallets-that-share-an-address.md) | Thousands of phones share a carrier's address. What one attacker among them could do, and what was changed. |
-| [Clients](clients.md) | A gateway can say "paid" or "never" for free. So the clients demand a proof of each, and treat a timeout as an outcome. |
-| [Money in a wallet](money-in-a-wallet.md) | When should a payment expire, how does an offline signer learn where the decimal point goes, and how does a statement find rises of supply? |
-| [Proofs that do not grow](proofs.md) | Retired keys could forge a final receipt, and proofs grew with every change of signers. One redesign cured both. |
-| [Receiving and books](receiving.md) | A shop that fell behind with its deposits stayed behind. Receipts now come in bundles of thousands. |
-| [Replicas of a service](replicas.md) | Two processes on one key took the same nonce. They now sign under one lock in PostgreSQL, and send each other's transfers. |
-| [Showing money](showing-money.md) | What currencies and shared keys broke outside the ledger, and how a statement proves every rise of a supply with no new call. |
-| [The explorer](explorer.md) | How do you draw a reorg so that a newcomer sees that no payment was lost? |
-| [Operating](operating.md) | How does the doctor know whose weight is missing? It asks everyone. And why the operators' guide is run as a test. |
-
-## Doubting it
-
-| Entry | What it is about |
-|---|---|
-| [The simulator](simulator.md) | The real rules, run in worlds drawn from a seed, and sharpened with planted bugs. |
-| [An adversary that searches](searching-adversary.md) | 100,000 seeds had passed on rules that one producer could stall. So we built an attacker that searches. |
-| [Lanes](lanes.md) | Should signers see every waiting transfer, and so need no complaints? We modelled that, and did not build it. |
-| [The devnet's faults](devnet-faults.md) | How can faults overlap, and how does a test know that its fault really happened? |
-| [Power loss](power-loss.md) | Killing a process loses no writes, so it tests no fsync. This file system does lose them. |
-| [Load](load.md) | The quiet ways in which a load generator flatters a 99th percentile, and how each was closed. |
-| [The audit](audit.md) | An audit that calls the nodes' code agrees with their bugs. This one was written from the documents. |
-| [Drills](drills.md) | Why a drill proves its fault, requires the promises, and only reports the speed. |
-| [Whole nodes in simulated time](simulated-time.md) | The worst attacks fell between the simulator and the drills. So whole nodes now run on a simulated clock too. |
-| [One of each](one-of-each.md) | One signal, backoff and small file; why three fair queues stay; and a disk for tests in place of Pebble's. |
-| [Measuring on one machine](one-machine.md) | How a busy machine misleads a measurement, and two ideas for faster reads that failed. |
+| [The simulator](simulator.md) | The real rules in seeded worlds, sharpened with planted bugs. |
+| [An adversary that searches](searching-adversary.md) | Strategies bred from general moves, against the real rules; and a model that tries every case. |
+| [Lanes](lanes.md) | Not built: signers do not hold every waiting transfer, and still rely on complaints. |
+| [The devnet's faults](devnet-faults.md) | A list of faults that processes are made to match; liars wrap honest nodes. |
+| [Power loss](power-loss.md) | A file system that holds writes in the process until they are synced. |
+| [Load](load.md) | Figures from records, with nothing dropped from the tail. |
+| [The audit](audit.md) | Written from the documents, without the nodes' code. |
+| [Drills](drills.md) | Prove the fault, require the promise, and only report the speed. |
+| [Whole nodes in simulated time](simulated-time.md) | The drills again, on a clock that a busy machine cannot move; an adversary that needs no list of frames; and tests in layers. |
+| [Measuring on one machine](one-machine.md) | Quiet cores and a tuned peer; two ideas for the read tail that failed. |
 
 ## The losing designs
 
-Where two designs were built, the loser was committed too, and removed later. Check out the commit in the second column to run it.
+These can be checked out and run:
 
 | Design | Is in | Went out with |
 |---|---|---|
@@ -138,12 +96,10 @@ Where two designs were built, the loser was committed too, and removed later. Ch
 | [Lanes at a gateway's door](gateway-overload.md) | c750059 | 2eec0f2 |
 | [A clock kept across a producer's own election](searching-adversary.md#closing-the-ways-round-the-grace) | 88cadd7 | 5ee460e |
 | [The watchlist, the heir, and a producer that answers for the whole queue](owed-and-spare.md) | f6bf1b3 | 34379d5 |
-| [One fair queue for clients and peers](one-of-each.md#why-the-rest-stay) | 6cbb72f | 287da64 |
 
 These were measured and never committed, so **their code is gone** and their figures cannot be made again:
 
 - The first draft and the prototype of [the second hand-off](hostile-producers.md).
-- The model of [money with holds and changeable keys](holds-and-keys.md), and the attacks on it.
 - The trials of Pebble, a Go map and IAVL for [the accounts](accounts.md), and the program that compared settings for [the index](gateway-index.md).
 - Under [overload](gateway-overload.md): reading at four times the price, favoured groups of senders, each way of slowing refusals alone, and charging a connection for its crowd.
 - The slower waking and the rarer collections in [measuring on one machine](one-machine.md).

@@ -46,33 +46,6 @@ The shipped clients lengthen their waits, which halved the retries of the minute
 5. **The load itself.** With 150,000 wallets answered at once, its own locks made it 5 s late and its reads 11 s. With fewer locks (f64926f), five processes, and reads in a
    sixth, both programs read in under 100 ms. Some of what was blamed on gateways may have been this.
 
-## Busy senders
-
-With the shipped client and its proofs, the longest wait after a minute was 73.7 s at full size. We blamed a small first block, and gateways that had too many proofs to make. Both were mostly wrong.
-Three rehearsals, with 20 signers and the full five gateways on machines of their own, showed it. Each row is one run.
-
-| | Longest wait | Refused | Reads' p99 afterwards |
-|---|---|---|---|
-| As it was | 72.1 s | 36,000 | 1.6 to 2.5 s |
-| Gateways hold back nothing but submissions; reads from their own process | 78.8 s, with that load 3.4 s late; 72 to 73 s elsewhere | over 27,000 | 0.5 to 1.4 s |
-| The four changes below (49d9e4d) | 65.1 s | 720 | 0.36 to 0.43 s |
-
-The second run printed the record of each slowest transfer. **Those that we read were in the first block or two, and belonged to senders with many payments open.**
-
-1. **A busy sender moved every 4 s.** A call's wait grows with each miss, but any call's miss moves the sender, and a new call starts with a short wait. Each move sent its whole backlog again. Now all of a sender's calls lengthen their waits together.
-2. **Its oldest payment shared a request with its newest,** and a request is answered when all of it is decided. Now only payments of about one age share a request.
-3. **A block left memory before its waiters had been answered,** as soon as 200,000 newer transfers had come. Those wallets then had to ask for a proof from disk. The last five blocks now stay, within a bound.
-4. **A carrier's reads gave way to its own replies at once.** That rule is for floods. Replies may now queue for 2 s first.
-
-They were not timed apart. At full size, on 5689e6f, the longest wait was **69.5 s** and 1,814 requests were refused. By then the clients also had a limit on stuck posts, and a window. The slowest were again busy senders, now moving every 8 s.
-
-Their calls filled the 32 requests that a queue allows stuck postings. The newest stayed unsent, which the client took for a gateway that wanted no more, so it sent the whole backlog to the next.
-
-Now a posting that waits behind an older one of its own sender's moves nobody. In simulated time, with 20 calls a second, a sender moved at 4, 8, 16, 24, 32, 40, 48 and 56 s before, and moves at 4, 8, 16, 24, 40 and 56 s.
-The window was suspected too, and plays no part, since stuck postings take none of it.
-
-The same senders heard of their first block 6.5 s late, having moved 0.3 s before it. Gateways on paper have no queues, and do not show that. So a sender whose move falls on the end of an outage may still be told late.
-
 ## A region comes back
 
 At full size, memory then rose by 400 to 850 MiB on the median node of every role, gateways too, which a returning signer asks last. So everyone was being asked.

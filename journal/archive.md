@@ -2,7 +2,7 @@
 
 **The problems.** At peak a gateway's disk grew by 92 GB a day, and a new gateway would have needed 25 days to replay a year. And history
 could be lost: a gateway that found no peer with the next block for 10 s jumped to a snapshot and never went back, while signers dropped final
-blocks whether or not anybody had them. [The guide](../docs/operate/archive.md) says what there is now. This says why.
+blocks whether or not anybody had them. [The guide](../docs/archive.md) says what there is now. This says why.
 
 **Signers wait for gateways.** Filling gaps is not enough, since with every gateway away there is soon nothing to fill them from. So a signer
 asks the listed gateways what is in their buckets. One gateway's word would let one liar or one lost disk erase history; all gateways' would
@@ -52,7 +52,7 @@ the second to come back filled its disk from the first one's.
 
 ## Ageing
 
-[The performance page](../bench/results/performance.md#a-gateway-as-it-ages) has the run of 301 million. An earlier one, of the code that became 45fb851, was
+[The performance page](../docs/performance.md#a-gateway-as-it-ages) has the run of 301 million. An earlier one, of the code that became 45fb851, was
 stopped at 168 million to spare the disk. It started in 330 to 350 MB where the later took 490 to 640; the likely cause is the buffers that
 [smaller snapshots](smaller-snapshots.md) load through, one set for each of 32 cores.
 

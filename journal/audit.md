@@ -20,20 +20,6 @@ say less.
 **The chain is read before the histories,** keeping each transfer's height and each account's past, so
 that every read is compared with the replay at its own height, not only at the end.
 
-## Real networks, and money
-
-**The opening balances may come from anyone.** The audit hashes the founder's CSV with its own tree, and refuses it unless that gives the genesis's state root. So it can
-share the founder's reader of that file without trusting it. A wrong file is an error and not a violation, since it says nothing about the network.
-
-**The audit now reads transfers itself.** It used to take the nodes' parser, as a mere format. With policies, that parser decides who may sign for an address: one
-wrong comparison there would let anyone spend anything, and the audit would agree. Its own reader is about 150 lines, and a fuzzer compares the two. They did not differ in 715,000 inputs.
-
-**This part is a weaker second opinion than the first.** Its author had read the nodes' rules, because their formats were not yet written down. It shares no code
-with them, but it may share a misunderstanding. In return, the tests' state roots now come from the nodes' code, where the audit used to check its own.
-
-**A devnet with money derives its accounts,** like any devnet. The alternative, which was not built, was to found only the issuers and have the load fund its senders first. Loads on several
-machines would then have shared the issuer's nonces, and every run would have begun with millions of payments. The price is that a node derives three keys where it derived one.
-
 ## What it costs
 
 On a shared 32-core machine with other work running. `BenchmarkReplay`, 10 million transfers among 3

@@ -171,15 +171,6 @@
 - **A starved node never caught up.** Two empty gateways on two busy cores stayed at block 0 for five minutes, saying that no peer had answered.
   The limit on a round of questions also counted the node's own checking of the answer, so a long run of heads that took over 3 s to check was thrown away and
   asked for again. That cause was read from the logs and the code; the test plays it directly. Found by `make test-all` on two cores. A round now waits for the check. `TestAnAnswerThatCameInTimeCountsHoweverLongItTakesToCheck`.
-- **One lying peer could stop a node that was mending its disk.** An answer's first head had to be at the height that was asked for, but the chain looked the heads up by the last one's. A height
-  beyond the tip gave an error that was taken for the disk's. On real processes a gateway died so, asking a lying signer. Found by an attacker's review. `TestALiarCannotStopANodeThatRestoresHeads`.
-- **Stuck transfers kept a client's other payments unsent.** A client has 64 requests open to a gateway, and sends the oldest transfers first. Those that are stuck are the oldest. In simulated time, with one more
-  stuck every 2 s, 235 of 300 were never sent. Stuck transfers now get half of the requests. `TestStuckTransfersKeepNoOtherFromBeingSent`.
-- **A gateway could hold a payout for hours,** by confirming one transfer in each wait. In simulated time 100 transfers took 400 s, and the honest gateway was never asked. A call now stays a minute at most.
-  `TestAGatewayThatConfirmsOneTransferAtATimeKeepsASenderForAMinute`.
-- **A power loss during pruning could leave a hole that looked like damage.** Several files were deleted with one sync, so a later deletion could last and an earlier one not. The disk in memory, like Pebble's, undid
-  every unsynced deletion, and so hid it. Found when it was made to keep some. `TestAFullDiskAndPowerLossLoseNoCommittedBlock`.
-- **29% of the weight could stop the chain in a flood,** by [reporting progress and not signing](sizing-blocks.md#a-report-is-not-a-vote). `TestLiarsCostAProducerOneTurnByReportingWhatTheyWillNotSign`.
 
 ## Still open
 

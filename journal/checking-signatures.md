@@ -30,7 +30,7 @@ forgeries by one sender that would cancel without the random factors; a fuzz tes
 **Problem.** Signatures were still 9.3 of a signer's 11 to 12 µs a transfer. A gateway checked each single payment
 alone and then again in its block, and the heir checked everything twice.
 
-**Chosen** (3d85c34). `ledger/internal/wide` does the curve arithmetic on the eight lanes of AVX-512 IFMA, with assembly that avo
+**Chosen** (3d85c34). `ledger/wide` does the curve arithmetic on the eight lanes of AVX-512 IFMA, with assembly that avo
 writes. It has two checks. One is the batch equation above, by Pippenger's method. The other gives each signature a lane
 and a verdict of its own. The sum has a fixed cost of about 200 µs, so it loses below 57 signatures, which is where a
 gateway's batches are; and when a sum fails, the lanes find the forgery for 5 µs a neighbour.

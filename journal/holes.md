@@ -2,7 +2,7 @@
 
 **The problem.** A reviewer let a bucket fail over to a replica that lacked its newest segments. The archive took segments only in order, so it never took
 another. To keep signers' disks from filling, its gateway then claimed custody of what was on its own disk, and signers dropped those blocks. A second lost disk took a
-payment that had been confirmed long after the first loss. [The guide](../docs/operate/archive.md#holes) says what happens now.
+payment that had been confirmed long after the first loss. [The guide](../docs/archive.md#holes) says what happens now.
 
 **Options,** weighed on paper. Only the last was built.
 
@@ -41,4 +41,4 @@ All of the archive's tests had used a bucket that answers at once, which hid thr
   with a replaced gateway, a statement of the last five seconds had failed after 40 s, and now takes 26 ms.
 - A bundle read a whole block for each receipt. The pages that it has already read hold every hash that it needs.
 
-[The performance page](../bench/results/performance.md#a-bucket-30-ms-away) has the figures for an aged archive.
+[The performance page](../docs/performance.md#a-bucket-30-ms-away) has the figures for an aged archive.

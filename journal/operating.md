@@ -15,7 +15,7 @@ had restarted would be blamed along with the dead.
 
 **What failed.** The first doctor said that blocks were flowing at block 0, because a new genesis is a fresh tip.
 
-**The guide is the test.** The test takes its commands out of `docs/operate` and runs them in a shell for each
+**The guide is the test.** The test takes its commands out of `docs/operating.md` and runs them in a shell for each
 operator. It also checks that every metric named there or in an alert is one that a running node serves.
 
 **Reading 40 million balances** is one goroutine on `encoding/csv`: 210 s and 2.7 GB for bech32m addresses, in one run at

@@ -5,7 +5,7 @@
 Any signer may have to reach any other, so 200 of them make 20,000 links, and they must all fit on one machine. A dead
 link must be noticed in seconds and be back about a second after the network is. Strangers must not crowd out members.
 
-Figures are from `go run ./bench/mesh -regions`, a program that was last in commit af676c7: 206 processes on a 32-core virtual machine that had other work on it.
+Figures are from `go run ./bench/mesh -regions`: 206 processes on a 32-core virtual machine that had other work on it.
 
 | | First version | Now |
 |---|---|---|

@@ -4,8 +4,8 @@
 with every fsync removed. Tools that drop the cache need root.
 
 **The choice.** `internal/lab/lossy` holds writes in the process until they are synced. Pebble's crashable
-in-memory file system does that too, but it dies with the process, synced data and all. A test kills a process
-that writes to it, and finds every synced record and nothing that was not synced.
+in-memory file system does that too, but it dies with the process, synced data and all. A test kills a real
+Pebble on it, and finds every synced key and not the unsynced one.
 
 A snapshot of 40 million accounts cannot wait in memory. Spilling to an unlinked file would double the writes, so
 the oldest data is written back early, beyond 32 MiB a file, as a kernel would. A large file that is never synced

@@ -6,7 +6,7 @@ A handler for each message that also does "whatever comes next" needs a case for
 
 **Choice.** A step has two halves. The event only adds to what the machine knows. Then one function,
 `act`, does everything that the knowledge now allows. A vote's condition is written once, in
-`vote.go`, and reads like the table in docs/protocol/voting.md.
+`vote.go`, and reads like the table in docs/protocol.md.
 
 Three smaller decisions follow from wanting mistakes to be impossible, rather than tested for.
 

@@ -44,23 +44,7 @@ take that floor away. Transfers that can wait get less: they go in only if they 
 those are signers that take over 80 µs for each. The doubling of the slack is what is left for them.
 
 The drill `slow-signers` plays the case. Such a quorum still costs about a second, which is distance, and that puts waits near the 3.5 s at which
-gateways complain. At full size that cost ten needless hand-offs in 85 s, and [a p99 of 4.19 s](../bench/results/performance.md#under-attack).
+gateways complain. At full size that cost ten needless hand-offs in 85 s, and [a p99 of 4.19 s](../docs/performance.md#under-attack).
 
 The floor has a second price, which a seeded adversary found. A backlog of 24,576 transfers, sent 18 times, is more than an uplink of 100 Mbit/s carries in a turn. With such links
 blocks resumed 15.6 s after a partition, and with 250 Mbit/s after 1.9 s. Producers are now asked for the larger link.
-
-## A report is not a vote
-
-**Problem.** We had written that liars cannot widen the window, since it goes by 70% of weight. But they can be 29 of those 70 points, and then not sign. On real processes, four signers had weights of 29, 25, 25 and 21. The first
-reported every stream as checked and sent nothing else, the last was slowed to 13,000 checks a second, and a flood offered 30,000. No block was signed for 113 s: each producer filled
-one at the fast signers' pace, and lost its turn.
-
-**Chosen.** A producer that loses its turn while a large block waits becomes cautious. For five minutes it keeps pace with every signer that reported on its last block. The same attack then made one gap of 10 s, after
-which blocks of 25,000 came every 2 s. Blocks of a peak's size never make a producer cautious, so the second design's mistake about distance does not come back.
-
-**A mistake in it.** The window's floor was a constant, 28,672, while the promise grows with the gateways and the interval. With 40,000 promised to a block and 34,000 offered, one signer that reported
-nothing checked held every block of a cautious producer to the floor, and gateways ended nine turns in 45 s. (The producers were patched to start cautious.) The floor of a cautious producer now follows the promise, and the same run lost no turn.
-
-**Not chosen.** Always waiting for the slowest would let one liar hold the network to the promised rate. Counting only the reports of those who signed the tip fails too: the liars sign one block, and the tip then never moves.
-
-**What is left.** Each producer learns for itself, and forgets after five minutes. And a producer that became cautious for an honest reason, such as a partition in a flood, goes at its slowest signer's pace for that long.

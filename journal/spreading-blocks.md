@@ -50,7 +50,7 @@ A node gets 2 frames for each chunk from the tree, and 200 from shards.
 
 ## On real sockets
 
-`go run ./bench/mesh -regions -blocks 3` (since removed), with `-shards` and `-mute 0.3`, on the same code: 206 processes with TLS on a
+`go run ./bench/mesh -regions -blocks 3`, with `-shards` and `-mute 0.3`, on the same code: 206 processes with TLS on a
 32-core virtual machine that had other work on it. 0.8 MB/s in ten chunks a second. One run each; the range is over its blocks.
 
 | Mute relays | Design | 70% of weight, ms | Gateways, ms | Cores, all nodes | Most received | Producer sends |

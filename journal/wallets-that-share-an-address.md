@@ -27,32 +27,10 @@ A grown HTTP/2 connection took 64 KB and was charged 33. It now takes 36 KB and 
 ## The drill
 
 At 1,000 transfers a second on five cores, each attack alone and without the proxy left the honest p99 at 2.02 to 2.08 s, and a newcomer's reads at 12 to 54 ms. Parked waits
-from 1,000 addresses gave 2.50 s and 156 ms. At that size the single attacks through the proxy have not been measured since this change.
+from 1,000 addresses gave 2.50 s and 156 ms. At that size the scenes with all attacks together, and through the proxy, have not been measured since this change.
 The test plays them all at small size, and passes on two cores. Two real bugs could have caused its earlier failure there: a drain closed a connection before its
 first request, and a client's 5 s ran on while the gateway kept it waiting.
 
 **What is not solved.** The first form of the scene with 1,000 addresses failed: its long headers made each connection count as three, which filled the drill's 2,000
 connections, and the carrier's were closed. The attack now fills only the memory. A crowd that fills the connections still squeezes a carrier to one share, and so does
-a crowd that keeps renewing its requests. [The operator's guide](../docs/operate/new-network.md#3-introduce-the-gateways) says how few addresses that takes.
-
-## All attacks together
-
-**At full size this scene fails on the 5 to 30 cores that we tried.** At the test's size it passes on two. There were two causes.
-
-**The attacker starved itself.** Its falling nonces must be signed and sent before they expire. Among the other attacks' goroutines it got two batches through in 50 s, and was not heard in three minutes.
-Beside that same run, a process of its own was heard in 18 s. It now has one.
-
-**The carrier needs more than one address's share.** It sends a gateway 500 payments and 2,000 reads a second, and has the weight of each of 26 attacking addresses. Each row is one run without the proxy, on a busy machine.
-
-| Cores for everything | Changed for the trial | Honest p99 | A newcomer's failed requests |
-|---|---|---|---|
-| 10, of which 3 were the gateway's alone | | 7.1 s | 1 |
-| 15 | | 6.0 s | 2 |
-| 15 | The load obeys credit | 6.6 s | 1 |
-| 5 | The same | 9.9 s | 0 |
-| 10 | The same, with a tenth of the reads | 7.2 s | 0 |
-| 30, on 6a6d8f0 | | 6.5 s | 1 |
-| 15 | The carrier has a trusted proxy's weight | 2.4 s | 0 |
-
-Blocks stayed on time, and the last row met every target. So neither the gateway nor its outbox stalls. When the carrier's credit falls, the bare load may also dial round it. On 15 cores, with and without the proxy, 64,679 of its requests broke, against 2,424 when it obeyed credit.
-That makes it worse, but is not the cause. We did not find which of the carrier's shares runs out first. This is not mended.
+a crowd that keeps renewing its requests. [The operator's guide](../docs/operating.md#3-introduce-the-gateways) says how few addresses that takes.

@@ -8,7 +8,7 @@ import (
 
 const balanceProofMark = "QWb1"
 
-// BalanceProof proves, to anyone who has the genesis, what an Account held after the
+// BalanceProof proves, to anyone who has the genesis, an account's balance and nonce after the
 // block in Header. It assumes what a confirmed receipt does, and cannot show that the block is recent.
 type BalanceProof struct {
 	Account     AccountProof
@@ -27,20 +27,17 @@ func ParseBalanceProof(data []byte) (*BalanceProof, error) {
 }
 
 // Bytes returns the binary form.
-func (p *BalanceProof) Bytes() []byte { return codec.Append(make([]byte, 0, usualProofBytes), p) }
-
-// usualProofBytes spares a busy gateway the garbage of a buffer that grows from nothing.
-const usualProofBytes = 2 << 10
+func (p *BalanceProof) Bytes() []byte { return codec.Encode(p) }
 
 // Verify returns what the proof shows for an account.
-func (p *BalanceProof) Verify(genesis *Genesis, account Key) (Account, error) {
+func (p *BalanceProof) Verify(genesis *Genesis, account Key) (balance, nonce uint64, err error) {
 	return NewVerifier(genesis).Balance(p, account)
 }
 
 // Balance returns what a proof shows for an account. A balance from below a change of signers that the
 // verifier knows is never current, and gives ErrRetired.
-func (v *Verifier) Balance(p *BalanceProof, account Key) (Account, error) {
-	proven, err := p.Account.Check(p.Header.StateRoot, account)
+func (v *Verifier) Balance(p *BalanceProof, account Key) (balance, nonce uint64, err error) {
+	balance, nonce, err = p.Account.Check(p.Header.StateRoot, account)
 	if err == nil {
 		err = v.Header(&HeaderProof{Header: p.Header, Certificate: p.Certificate, Switches: p.Switches})
 	}
@@ -48,9 +45,9 @@ func (v *Verifier) Balance(p *BalanceProof, account Key) (Account, error) {
 		err = v.CheckCurrent(&p.Header)
 	}
 	if err != nil {
-		return Account{}, err
+		return 0, 0, err
 	}
-	return proven, nil
+	return balance, nonce, nil
 }
 
 // CheckCurrent returns ErrRetired for a header that lies below a change of signers that the verifier knows.

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/ledger"
-	"github.com/tallyport/quillway/ledger/internal/wide"
+	"github.com/tallyport/quillway/ledger/wide"
 )
 
 // signWithTorsion signs as the key secret·B + keyTorsion, with R = nonce·B + nonceTorsion. These

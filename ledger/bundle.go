@@ -16,7 +16,7 @@ const bundleMark = "QWu1"
 // Bounds on a bundle.
 const (
 	MaxBundleBlocks   = 64
-	maxBundledInBlock = 8192
+	MaxBundledInBlock = 8192
 )
 
 // A Bundle holds the receipts of many transfers, with what they share written once. Checking it costs
@@ -192,8 +192,8 @@ func (b *Bundle) Code(c *codec.Codec) {
 
 // Code implements codec.Value.
 func (b *BundledBlock) Code(c *codec.Codec) {
-	codec.List(c, &b.Transfers, maxBundledInBlock)
-	codec.List(c, &b.Hashes, 24*maxBundledInBlock)
+	codec.List(c, &b.Transfers, MaxBundledInBlock)
+	codec.List(c, &b.Hashes, 24*MaxBundledInBlock)
 	b.Header.Code(c)
 	b.Certificate.Code(c)
 	codec.Optional(c, &b.Settlement)

@@ -72,7 +72,7 @@ func TestEachRuleOfAHeadIsChecked(t *testing.T) {
 		},
 		"settings that nobody approved": func(h *ledger.Head) {
 			change := signers.Approve(id, 1, heirs.Set, ledgertest.Settings())
-			change.Settings.Currency(0).MinFee++
+			change.Settings.MinFee++
 			h.SetSwitch(change)
 		},
 		"a ranking that nobody asked for": func(h *ledger.Head) {
@@ -108,9 +108,9 @@ func TestAHeadBelongsToOneEpochAndSignerSet(t *testing.T) {
 	signers, heirs := ledgertest.NewSigners(0, 1), ledgertest.NewSigners(1, 1)
 	plain := signers.Next(signers.Genesis().Tip()).Head
 	handsOver, keeps, leaps := plain, plain, plain
-	signers.SwitchTo(signers.Genesis(), &handsOver, heirs.Set)
-	signers.SwitchTo(signers.Genesis(), &keeps, nil)
-	signers.SwitchTo(signers.Genesis(), &leaps, ledgertest.NewSigners(2, 1).Set)
+	signers.SwitchTo(chainID, &handsOver, heirs.Set)
+	signers.SwitchTo(chainID, &keeps, nil)
+	signers.SwitchTo(chainID, &leaps, ledgertest.NewSigners(2, 1).Set)
 	belongs := func(head ledger.Head, epoch uint64, signers *ledgertest.Signers) bool {
 		_, belongs := head.SignersAfter(epoch, signers.Set)
 		return belongs
@@ -133,7 +133,7 @@ func TestAnApprovalAndAMandateCountInOneEpochOnly(t *testing.T) {
 	signers := ledgertest.NewSigners(0, 1)
 	genesis := signers.Genesis()
 	id, head := genesis.ChainID(), signers.Next(genesis.Tip()).Head
-	signers.SwitchTo(signers.Genesis(), &head, nil)
+	signers.SwitchTo(id, &head, nil)
 	tip, err := genesis.Tip().Extend(signers.Sign(id, head))
 	require.NoError(t, err)
 	require.Same(t, genesis.Signers, tip.Signers)
@@ -190,7 +190,7 @@ func TestEachRuleOfAGenesisIsChecked(t *testing.T) {
 	for name, flaw := range map[string]func(*ledger.Genesis){
 		"no block interval":  func(g *ledger.Genesis) { g.BlockIntervalMillis = 0 },
 		"no base interval":   func(g *ledger.Genesis) { g.Base.IntervalMillis = 0 },
-		"too much supply":    func(g *ledger.Genesis) { g.Settings.Currency(0).Supply = 1 << 63 },
+		"too much supply":    func(g *ledger.Genesis) { g.Opening.Supply = 1 << 63 },
 		"no ranking":         func(g *ledger.Genesis) { g.Ranking = nil },
 		"a later generation": func(g *ledger.Genesis) { g.Signers.Generation = 1 },
 		"no signers":         func(g *ledger.Genesis) { g.Signers.Signers = nil },
@@ -198,8 +198,8 @@ func TestEachRuleOfAGenesisIsChecked(t *testing.T) {
 		"more, in version 1": func(g *ledger.Genesis) { g.Settings.More = ledger.More{0} },
 		"too much more":      func(g *ledger.Genesis) { g.Settings.RuleVersion, g.Settings.More = 2, make(ledger.More, 64<<10+1) },
 		"huge blocks":        func(g *ledger.Genesis) { g.Settings.MaxBlockBytes = ledger.MaxBlockBytes + 1 },
-		"a huge fee":         func(g *ledger.Genesis) { g.Settings.Currency(0).MinFee = 1 << 63 },
-		"a huge reserve":     func(g *ledger.Genesis) { g.Settings.Currency(0).Reserve = 1 << 63 },
+		"a huge fee":         func(g *ledger.Genesis) { g.Settings.MinFee = 1 << 63 },
+		"a huge reserve":     func(g *ledger.Genesis) { g.Settings.Reserve = 1 << 63 },
 		"nobody standing":    func(g *ledger.Genesis) { g.Settings.Standing = nil },
 		"a member twice":     func(g *ledger.Genesis) { g.Settings.Gateways = g.Settings.Standing },
 	} {
@@ -276,7 +276,7 @@ func TestEachRuleOfABalanceProofIsChecked(t *testing.T) {
 	check := func(key ledger.Key, change func(*ledger.BalanceProof)) error {
 		proof := ledger.BalanceProof{Account: account, Header: signed.Header, Certificate: signed.Certificate}
 		change(&proof)
-		_, err := proof.Verify(genesis, key)
+		_, _, err := proof.Verify(genesis, key)
 		return err
 	}
 	require.NoError(t, check(key, func(*ledger.BalanceProof) {}))

@@ -16,7 +16,7 @@ import (
 
 // isSigned is the rule for a transfer's signature, written out once more on another library.
 func isSigned(t ledger.Transfer) bool {
-	key, signature := t.From(), ledger.Signature(t[len(t)-64:])
+	key, signature := t.From(), t.Signature()
 	isSmall := func(p *ed.Point) bool { return new(ed.Point).MultByCofactor(p).Equal(ed.NewIdentityPoint()) == 1 }
 	a, errA := new(ed.Point).SetBytes(key[:])
 	r, errR := new(ed.Point).SetBytes(signature[:32])
@@ -29,7 +29,7 @@ func isSigned(t ledger.Transfer) bool {
 }
 
 func challengeOf(t ledger.Transfer) *ed.Scalar {
-	key, signature := t.From(), ledger.Signature(t[len(t)-64:])
+	key, signature := t.From(), t.Signature()
 	digest := sha512.Sum512(t.AppendMessage(slices.Concat(signature[:32], key[:]), chainID))
 	h, _ := new(ed.Scalar).SetUniformBytes(digest[:])
 	return h

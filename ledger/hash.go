@@ -2,20 +2,6 @@
 // certificates, mandates, anchors and receipts. It is all that a wallet needs in order to trust no
 // gateway. It touches no clock or socket, and knows nothing of how nodes come to agree.
 //
-// Most programs use package client, and need only these names from here:
-//
-//   - [ParseGenesis] and [Genesis], for the one file that a wallet trusts.
-//   - [Key], [ParseAddress], [KeyOf] and [Policy], for accounts.
-//   - [Transfer], [TransferKind], [Settings] and [Currency], to show what was paid and at what price.
-//   - [Order], for a transfer that is signed on several machines.
-//   - [ParseReceipt], [Receipt.Verify], [Proven] and [Checkpoints], to check a receipt offline.
-//   - [DevKey] and [DevOwner], for the accounts of a devnet.
-//
-// A client of your own also needs [Payment] to sign, and [Verifier] to check the other proofs.
-//
-// The rest is here because proofs are made of it, or because nodes and auditors read the same bytes:
-// blocks, votes, mandates, bids, anchors and the Merkle trees. A wallet never has to name any of it.
-//
 // docs/formats.md gives every layout byte by byte.
 package ledger
 
@@ -23,7 +9,6 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
-	"math/bits"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -106,43 +91,10 @@ func CheckMerklePath(root, leaf Hash, index, count uint64, path []Hash) error {
 }
 
 // leftSize is the largest power of two below n.
-func leftSize(n int) int { return 1 << (bits.Len(uint(n-1)) - 1) }
-
-// A MerkleTree is every node of a tree, level by level from the leaves. It takes 64 bytes for each leaf,
-// and with it a proof costs no hashing.
-type MerkleTree [][]Hash
-
-// NewMerkleTree keeps the slice of leaves.
-func NewMerkleTree(leaves []Hash) MerkleTree {
-	tree := MerkleTree{leaves}
-	for level := leaves; len(level) > 1; {
-		above := make([]Hash, (len(level)+1)/2)
-		above[len(above)-1] = level[len(level)-1] // a node with no sibling moves up as it is
-		for i := range len(level) / 2 {
-			above[i] = Hash(tlog.NodeHash(tlog.Hash(level[2*i]), tlog.Hash(level[2*i+1])))
-		}
-		tree, level = append(tree, above), above
+func leftSize(n int) int {
+	size := 1
+	for 2*size < n {
+		size *= 2
 	}
-	return tree
-}
-
-// Path is MerklePath.
-func (t MerkleTree) Path(index int) []Hash {
-	path := make([]Hash, 0, len(t))
-	for depth, level := range t {
-		if sibling := index>>depth ^ 1; sibling < len(level) {
-			path = append(path, level[sibling])
-		}
-	}
-	return path
-}
-
-// Roots returns the root of each subtree that OtherSubtrees named.
-func (t MerkleTree) Roots(subtrees [][2]int) []Hash {
-	roots := make([]Hash, len(subtrees))
-	for i, subtree := range subtrees {
-		depth := bits.Len(uint(subtree[1] - subtree[0] - 1))
-		roots[i] = t[depth][subtree[0]>>depth]
-	}
-	return roots
+	return size
 }

@@ -37,7 +37,7 @@ func (v *Verifier) Header(p *HeaderProof) error {
 		if p.Header.Hash() != v.genesis.Tip().Hash {
 			return errors.New("block 0 is not this genesis")
 		}
-		return checkRules(p.Header.Epoch.RuleVersion)
+		return CheckRules(p.Header.Epoch.RuleVersion)
 	}
 	if _, err := v.checkHeader(known, &p.Header, p.Certificate); err != nil {
 		return err

@@ -131,7 +131,8 @@ func detach(block *Signed) Signed {
 	kept := *block
 	kept.Certificate.Signers, kept.Switch = bytes.Clone(block.Certificate.Signers), new(*block.Switch)
 	kept.Switch.Approval.Signers = bytes.Clone(block.Switch.Approval.Signers)
-	kept.Switch.Settings = block.Switch.Settings.Clone()
+	kept.Switch.Settings = new(*block.Switch.Settings)
+	kept.Switch.Settings.More = bytes.Clone(block.Switch.Settings.More)
 	if block.Mandate != nil {
 		kept.Mandate = new(*block.Mandate)
 		kept.Mandate.Certificate.Signers = bytes.Clone(block.Mandate.Certificate.Signers)

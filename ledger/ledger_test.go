@@ -88,7 +88,7 @@ func TestATipFollowsASwitchAndThenRefusesTheOldSet(t *testing.T) {
 	old, next := ledgertest.NewSigners(0, 1, 1), ledgertest.NewSigners(1, 1, 1)
 	genesis := old.Genesis()
 	id, first := genesis.ChainID(), old.Next(genesis.Tip())
-	old.SwitchTo(old.Genesis(), &first.Head, next.Set)
+	old.SwitchTo(id, &first.Head, next.Set)
 	tip, err := genesis.Tip().Extend(old.Sign(id, first.Head))
 	require.NoError(t, err)
 
@@ -123,7 +123,7 @@ func TestEveryMerklePathLeadsToItsRootAndNoOther(t *testing.T) {
 func FuzzWhatDecodesHasOnlyOneEncoding(f *testing.F) {
 	signers := ledgertest.NewSigners(0, 1)
 	block := signers.Next(signers.Genesis().Tip(), payments(2, 2)...)
-	signers.SwitchTo(signers.Genesis(), &block.Head, ledgertest.NewSigners(1, 1).Set)
+	signers.SwitchTo(chainID, &block.Head, ledgertest.NewSigners(1, 1).Set)
 	signed := signers.Sign(chainID, block.Head)
 	anchor, bid := signed.Anchor(), ledger.NewCommitment(chainID, ledger.DevKey(0), "host:1", 1, 1)
 	for _, seed := range []codec.Value{block, &signed, &anchor, &bid, &ledger.Evidence{}} {

@@ -17,7 +17,7 @@ const (
 )
 
 // Receipt proves, to anyone who has the genesis, that a transfer is in a signed block. Its size
-// grows only with the logarithms of the block and of the chain: under 5 KB, besides switches and any policy.
+// grows only with the logarithms of the block and of the chain: under 5 KB, switches aside.
 type Receipt struct {
 	Transfer    Transfer
 	Position    uint32 // in its block
@@ -103,18 +103,11 @@ func StatusAtDepth(depth uint64) string {
 	return "confirmed"
 }
 
-// Proves says in plain words what the receipt shows. A receipt gives only the number of its currency, so the caller
-// says how to write an amount: with Currency.Format, of the genesis or of proven settings.
-func (p *Proven) Proves(format func(amount uint64) string) []string {
+// Proves says in plain words what the receipt shows.
+func (p *Proven) Proves() []string {
 	t := p.Transfer
-	deed := map[TransferKind]string{
-		Pay:      "%s paid %s to %s",
-		Freeze:   "The freezer %[1]s froze %[3]s and paid it %[2]s",
-		Unfreeze: "The freezer %[1]s unfroze %[3]s and paid it %[2]s",
-		Seize:    "The issuer seized %[2]s from %[1]s and paid it to %[3]s",
-	}[t.Kind()]
 	claims := []string{
-		fmt.Sprintf(deed, t.From().Address(), format(t.Amount()), t.To().Address()) + fmt.Sprintf(", with fee %s and nonce %d, in transfer %s.", format(t.Fee()), t.Nonce(), p.ID),
+		fmt.Sprintf("%s paid %d to %s, with fee %d and nonce %d, in transfer %s.", t.From().Address(), t.Amount(), t.To().Address(), t.Fee(), t.Nonce(), p.ID),
 		fmt.Sprintf("It is in block %d (%s), dated %s and signed by weight %d of %d in signer set %d, which follows from the genesis.", p.Height, p.BlockHash, p.Time.UTC().Format(TimeLayout), p.Weight, p.Signers.Total(), p.Signers.Generation),
 	}
 	if p.Depth > 0 {
@@ -196,7 +189,7 @@ func (v *Verifier) Receipt(r *Receipt) (*Proven, error) {
 	if p.Switches, err = v.believe(topOf(&r.Header, r.Settlement), r.Retirement); err != nil {
 		return nil, err
 	}
-	if err := checkRules(r.Header.Epoch.RuleVersion); err != nil {
+	if err := CheckRules(r.Header.Epoch.RuleVersion); err != nil {
 		return nil, err
 	}
 	return p, nil

@@ -27,7 +27,7 @@ func finalReceipt() (*ledger.Genesis, *ledger.Receipt) {
 		block.History = ledger.MerkleRoot(history)
 		if block.Height == 3 {
 			next = ledgertest.NewSigners(1, 1, 1)
-			signers.SwitchTo(signers.Genesis(), &block.Head, next.Set)
+			signers.SwitchTo(chainID, &block.Head, next.Set)
 		}
 		tip, signers = tip.After(signers.Sign(chainID, block.Head)), next
 		switch tip.Height {
@@ -150,10 +150,10 @@ func TestAReceiptThatHangsTogetherButLiesFails(t *testing.T) {
 	}
 }
 
-func TestAPlainReceiptStaysUnderFiveKilobytes(t *testing.T) {
+func TestAReceiptStaysUnderFiveKilobytes(t *testing.T) {
 	_, r := finalReceipt()
 	r.Switches = nil
-	r.Transfer = make(ledger.Transfer, ledger.MaxPlainTransferBytes)
+	r.Transfer = make(ledger.Transfer, ledger.MaxTransferBytes)
 	r.Path = make([]ledger.Hash, 19) // the largest block
 	r.Certificate.Signers = ledger.NewBitmap(200)
 	r.Settlement.HistoryPath = make([]ledger.Hash, 30) // 68 years of blocks
@@ -161,9 +161,6 @@ func TestAPlainReceiptStaysUnderFiveKilobytes(t *testing.T) {
 	r.Settlement.Transaction = make([]byte, 400)
 	r.Retirement = make([]ledger.Hash, 30)
 	require.Less(t, len(r.Bytes()), 5<<10)
-
-	r.Transfer = make(ledger.Transfer, ledger.MaxTransferBytes)
-	require.Less(t, len(r.Bytes()), 5<<10+256, "the longest transfer under a policy takes it a little over")
 }
 
 func FuzzReceipt(f *testing.F) {
@@ -182,7 +179,7 @@ func FuzzBalanceProof(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if proof, err := ledger.ParseBalanceProof(data); err == nil {
 			require.Equal(t, data, proof.Bytes())
-			_, err = proof.Verify(genesis, ledger.Key{})
+			_, _, err = proof.Verify(genesis, ledger.Key{})
 			require.Error(t, err, "this chain has no accounts")
 		}
 	})

@@ -18,7 +18,7 @@ func FuzzAccountProof(f *testing.F) {
 		again, err := proof.MarshalBinary()
 		require.NoError(t, err)
 		require.Equal(t, data, again)
-		_, err = proof.Check(ledger.Hash{1}, ledger.Key{})
+		_, _, err = proof.Check(ledger.Hash{1}, ledger.Key{})
 		require.Error(t, err)
 	})
 }

@@ -69,63 +69,39 @@ func (v *Verifier) Err() error {
 	return cmp.Or(v.conflict.err(), v.outdated)
 }
 
-// checkRules returns ErrUnknownRules for a rule version that is too new.
-func checkRules(version uint32) error {
+// CheckRules returns ErrUnknownRules for a rule version that is too new.
+func CheckRules(version uint32) error {
 	if version > NewestRuleVersion {
 		return fmt.Errorf("rule version %d is above %d: %w", version, NewestRuleVersion, ErrUnknownRules)
 	}
 	return nil
 }
 
-// Follow checks a chain's switch blocks, and returns the tip that the last one made. They must include every change
-// of signers that the verifier knows, and every switch since the last of those. Newer ones may have been left out.
-//
-// It also returns the blocks that are proven. A switch of settings by signers who have since retired is not, because
-// their keys can now sign anything. Nothing needs it, since each change of signers names all the settings.
-func (v *Verifier) Follow(switches []Signed) (tip *Tip, proven []Signed, err error) {
-	proven = slices.DeleteFunc(slices.Clone(switches), func(block Signed) bool { return !block.ChangesSigners() })
-	known, err := v.learn(proven)
+// Follow checks all of a chain's switch blocks, those of settings too, and returns the tip that the last one
+// made. They must include every change of signers that the verifier knows. Newer ones may have been left out.
+func (v *Verifier) Follow(switches []Signed) (*Tip, error) {
+	known, err := v.learn(slices.DeleteFunc(slices.Clone(switches), func(block Signed) bool { return !block.ChangesSigners() }))
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	tip = v.genesis.Tip()
-	for generation, block := range known {
-		if generation == len(proven) || proven[generation].Height != block.Height {
-			return nil, nil, fmt.Errorf("it leaves out switch block %d, which retired signer set %d", block.Height, generation)
-		}
-		tip = tip.After(block)
-	}
-	inOffice := len(switches)
-	for inOffice > 0 && !switches[inOffice-1].ChangesSigners() {
-		inOffice--
-	}
-	for _, block := range switches[inOffice:] {
-		err = errors.New("it is out of order, or a switch before it is missing")
-		if block.Height > tip.Height && block.Epoch == tip.NextEpoch() {
-			err = v.checkSwitch(&block, tip.Signers)
+	tip := v.genesis.Tip()
+	for i := range switches {
+		block := &switches[i]
+		switch {
+		case block.Height <= tip.Height || block.Epoch != tip.NextEpoch():
+			err = errors.New("it is out of order, or a switch before it is missing")
+		case !block.ChangesSigners():
+			err = v.checkSwitch(block, tip.Signers)
 		}
 		if err != nil {
-			return nil, nil, fmt.Errorf("switch block %d: %w", block.Height, err)
+			return nil, fmt.Errorf("switch block %d: %w", block.Height, err)
 		}
-		tip, proven = tip.After(block), append(proven, block)
+		tip = tip.After(*block)
 	}
-	return tip, proven, checkRules(tip.Epoch.RuleVersion)
-}
-
-// Settings reads the settings that a checked header names by this hash. If their rule version is too new, the
-// verifier stops as it does at a header of that version: a network that no old node can follow may never show one.
-func (v *Verifier) Settings(data []byte, hash Hash) (*Settings, error) {
-	settings, err := ParseSettings(data, hash)
-	if err != nil {
-		return nil, err
+	if generation := tip.Signers.Generation; generation < uint64(len(known)) {
+		return nil, fmt.Errorf("it leaves out switch block %d, which retired signer set %d", known[generation].Height, generation)
 	}
-	if err := checkRules(settings.RuleVersion); err != nil {
-		v.mu.Lock()
-		defer v.mu.Unlock()
-		v.outdated = err
-		return nil, err
-	}
-	return settings, nil
+	return tip, CheckRules(tip.Epoch.RuleVersion)
 }
 
 // learn takes the switch blocks of a proof, and returns all that the verifier then knows.
@@ -259,7 +235,7 @@ func (v *Verifier) believe(top *Header, retirement []Hash) (Lineage, error) {
 		v.highest = shown
 	}
 	// Rule versions come last, so that retired keys cannot tell anyone to upgrade.
-	if err := checkRules(top.Epoch.RuleVersion); err != nil {
+	if err := CheckRules(top.Epoch.RuleVersion); err != nil {
 		v.outdated = err
 		return nil, err
 	}

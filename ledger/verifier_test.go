@@ -60,7 +60,7 @@ func (s tale) rival() tale { return s.add(func(h *ledger.Head) { h.TimeMillis++ 
 
 func (s tale) handOver() tale {
 	next := ledgertest.NewSigners(s.tip.Signers.Generation+1, 1)
-	s = s.add(func(h *ledger.Head) { s.signers.SwitchTo(s.tip.Genesis, h, next.Set) })
+	s = s.add(func(h *ledger.Head) { s.signers.SwitchTo(s.chainID(), h, next.Set) })
 	s.signers = next
 	return s
 }
@@ -176,7 +176,7 @@ func TestAVerifierStopsAtRulesThatItDoesNotKnow(t *testing.T) {
 	bury(back.tip.Genesis, r.Settlement, ledgertest.Carrier(new(back.tip.Anchor()).Op(), nil))
 	_, err := r.Verify(back.tip.Genesis)
 	require.ErrorIs(t, err, ledger.ErrUnknownRules, "the rules of the anchored block are not those of the transfer's")
-	_, _, err = back.verifier().Follow(back.switches())
+	_, err = back.verifier().Follow(back.switches())
 	require.ErrorIs(t, err, ledger.ErrUnknownRules)
 
 	future := newTale().signers.Genesis()
@@ -219,7 +219,7 @@ func TestARememberedCertificateVouchesForNothingElse(t *testing.T) {
 
 func TestEachRuleOfAListOfSwitchesIsChecked(t *testing.T) {
 	s := newTale().underRules(1).handOver().underRules(1).underRules(1)
-	tip, _, err := s.verifier().Follow(s.switches())
+	tip, err := s.verifier().Follow(s.switches())
 	require.NoError(t, err)
 	require.Equal(t, s.tip.NextEpoch(), tip.NextEpoch())
 	resigned := func(list []ledger.Signed, edit func(*ledger.Head)) []ledger.Signed {
@@ -240,7 +240,7 @@ func TestEachRuleOfAListOfSwitchesIsChecked(t *testing.T) {
 			return resigned(l, func(h *ledger.Head) { h.SetSwitch(newTale().signers.Approve(s.chainID(), 4, nil, tip.Settings)) })
 		},
 	} {
-		_, _, err := s.told(t).Follow(flaw(s.switches()))
+		_, err := s.told(t).Follow(flaw(s.switches()))
 		require.Error(t, err, name)
 	}
 }

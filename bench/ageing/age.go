@@ -134,7 +134,7 @@ func (s *site) commit(transfers []ledger.Transfer) error {
 		return fmt.Errorf("transfer %d: %w", i, err)
 	}
 	b := signers.Next(tip, transfers...)
-	root, err := draft.Finish(b.Producer, b.Switch)
+	root, err := draft.Finish(b.Producer)
 	if err != nil {
 		return err
 	}

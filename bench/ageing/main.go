@@ -19,7 +19,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/tallyport/quillway/internal/sys/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 var (
@@ -93,7 +93,7 @@ func run(ctx context.Context) error {
 		return err
 	}
 	for stage, began := 0, time.Now(); stage < *stages && time.Since(began) < *limit; stage++ {
-		if usage, err := vfs.Default.Space(*dir); err != nil || usage.FreeBytes < *spareBytes {
+		if usage, err := vfs.Default.GetDiskUsage(*dir); err != nil || usage.AvailBytes < *spareBytes {
 			return errors.Join(errors.New("the disk is nearly full"), err)
 		}
 		var r row

@@ -7,6 +7,7 @@ package clienttest
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"maps"
 	"slices"
 	"sync"
@@ -61,12 +62,11 @@ func New(signers *ledgertest.Signers) *Network {
 	}
 	var opening state
 	for i := range uint64(Funded) {
-		opening = append(opening, account{ledger.KeyOf(ledger.DevKey(i)), ledger.Account{Balance: Opening}})
+		opening = append(opening, account{key: ledger.KeyOf(ledger.DevKey(i)), balance: Opening})
 	}
 	genesis := signers.Genesis()
 	_, root := opening.prove(0)
-	genesis.Opening = ledger.Opening{Accounts: Funded, Root: root}
-	genesis.Settings.Currency(0).Supply = Funded * Opening
+	genesis.Opening = ledger.Opening{Accounts: Funded, Supply: Funded * Opening, Root: root}
 	return &Network{
 		Genesis: genesis, tip: genesis.Tip(), signers: signers, blocks: []block{{Signed: genesis.Tip().Signed, state: opening}},
 		sealedAt: time.Now(), places: map[ledger.Hash]place{}, gateways: map[string]*Gateway{},
@@ -105,22 +105,14 @@ func (n *Network) Age(settingsChanges, signerChanges, replaced int) {
 
 // SetPrices adds a switch block that changes only the least fee and the reserve.
 func (n *Network) SetPrices(fee, reserve uint64) {
-	n.SetSettings(func(s *ledger.Settings) { s.Currency(0).MinFee, s.Currency(0).Reserve = fee, reserve })
-}
-
-// AddCurrency adds a switch block that lists a currency, and returns its number. Its issuer then holds its supply.
-func (n *Network) AddCurrency(currency ledger.Currency) (number uint8) {
-	n.SetSettings(func(s *ledger.Settings) {
-		number, s.Currencies = uint8(len(s.Currencies)), append(s.Currencies, currency)
-	})
-	return number
+	n.SetSettings(func(s *ledger.Settings) { s.MinFee, s.Reserve = fee, reserve })
 }
 
 // SetSettings adds a switch block that changes only the settings.
 func (n *Network) SetSettings(edit func(*ledger.Settings)) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	settings := *n.tip.Settings.Clone()
+	settings := *n.tip.Settings
 	edit(&settings)
 	n.switchTo(nil, &settings)
 }
@@ -161,7 +153,7 @@ func (n *Network) Account(key ledger.Key) (balance, nonce uint64) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	a := n.state().get(key)
-	return a.Balance, a.Nonce
+	return a.balance, a.nonce
 }
 
 func (n *Network) state() state { return n.blocks[n.tip.Height].state }
@@ -180,7 +172,11 @@ func (n *Network) seal(change *ledger.Switch) {
 		})
 	}
 	head := n.signers.Next(n.tip, next.transfers...).Head
-	next.state = n.finish(next.state, next.transfers, head.Producer, change)
+	if producer := next.state.find(head.Producer); producer >= 0 {
+		for _, t := range next.transfers {
+			next.state[producer].balance += t.Fee() - n.tip.Settings.MinFee
+		}
+	}
 	_, head.StateRoot = next.state.prove(0)
 	head.TimeMillis = uint64(time.Now().Add(n.Skew).UnixMilli())
 	head.History = ledger.MerkleRoot(n.ancestors(n.tip.Height + 1))
@@ -189,30 +185,6 @@ func (n *Network) seal(change *ledger.Switch) {
 	}
 	next.Signed = n.signers.Sign(n.Genesis.ChainID(), head)
 	n.tip, n.blocks, n.sealedAt = n.tip.After(next.Signed), append(n.blocks, next), time.Now()
-}
-
-// finish does what the end of a block does: it pays the producer, sets the freezes, and follows any switch.
-func (n *Network) finish(s state, transfers []ledger.Transfer, producer ledger.Key, change *ledger.Switch) state {
-	for _, t := range transfers {
-		if i := s.find(producer); i >= 0 && t.Currency() == 0 {
-			s[i].Balance += t.Fee() - n.tip.Settings.Currency(0).MinFee
-		}
-		if t.Kind() == ledger.Freeze || t.Kind() == ledger.Unfreeze {
-			s[s.find(t.To())].Frozen = t.Kind() == ledger.Freeze
-		}
-	}
-	if change == nil {
-		return s
-	}
-	for number, currency := range change.Settings.Currencies {
-		if rise := currency.Supply - n.tip.Settings.Currency(uint8(number)).Supply; rise > 0 {
-			s = s.credit(currency.Issuer, rise)
-		}
-		if i := s.find(currency.Freezer); i >= 0 {
-			s[i].Frozen = false
-		}
-	}
-	return s
 }
 
 // ancestors returns the leaves under the history root of the block at a height.
@@ -226,25 +198,19 @@ func (n *Network) ancestors(height uint64) (leaves []ledger.Hash) {
 
 // obstacle returns the code of what keeps a transfer from being the next to execute on a state, if anything does.
 func (n *Network) obstacle(s state, t ledger.Transfer) string {
-	sender, currency, seizes := s.get(t.From()), n.tip.Settings.Currency(t.Currency()), t.Kind() == ledger.Seize
+	sender, settings := s.get(t.From()), n.tip.Settings
 	switch {
-	case t.Nonce() < sender.Nonce:
+	case t.Nonce() < sender.nonce:
 		return api.CodeNonceUsed
 	case t.ExpiredAt(n.tip.Height + 1):
 		return api.CodeExpired
-	case !n.tip.Settings.Allows(t):
-		return api.CodeNotAllowed
-	case sender.Frozen && !seizes:
-		return api.CodeFrozen
-	case seizes && !sender.Frozen:
-		return api.CodeNotFrozen
-	case t.Fee() < currency.MinFee:
+	case t.Fee() < settings.MinFee:
 		return api.CodeFeeTooLow
-	case t.Cost() > sender.Balance:
+	case t.Cost() > sender.balance:
 		return api.CodeInsufficientFunds
-	case sender.Balance-t.Cost() < currency.Reserve || s.find(t.To()) < 0 && t.Amount() < max(currency.Reserve, 1):
+	case sender.balance-t.Cost() < settings.Reserve || s.find(t.To()) < 0 && t.Amount() < settings.Reserve:
 		return api.CodeBelowReserve
-	case t.Nonce() > sender.Nonce:
+	case t.Nonce() > sender.nonce:
 		return api.CodeNonceTooFar
 	}
 	return ""
@@ -255,8 +221,8 @@ func (n *Network) obstacle(s state, t ledger.Transfer) string {
 type state []account
 
 type account struct {
-	key ledger.Key
-	ledger.Account
+	key            ledger.Key
+	balance, nonce uint64
 }
 
 func (s state) find(key ledger.Key) int {
@@ -271,16 +237,12 @@ func (s state) get(key ledger.Key) account {
 }
 
 func (s state) apply(t ledger.Transfer) state {
-	sender := &s[s.find(t.From())]
-	sender.Balance, sender.Nonce = sender.Balance-t.Cost(), sender.Nonce+1
-	return s.credit(t.To(), t.Amount())
-}
-
-func (s state) credit(key ledger.Key, amount uint64) state {
-	if s.find(key) < 0 {
-		s = append(s, account{key: key})
+	if s.find(t.To()) < 0 {
+		s = append(s, account{key: t.To()})
 	}
-	s[s.find(key)].Balance += amount
+	sender := &s[s.find(t.From())]
+	sender.balance, sender.nonce = sender.balance-t.Cost(), sender.nonce+1
+	s[s.find(t.To())].balance += t.Amount()
 	return s
 }
 
@@ -291,8 +253,7 @@ func (s state) prove(position int) (ledger.AccountProof, ledger.Hash) {
 	for accounts := range slices.Chunk(s, ledger.AccountsPerLeaf) {
 		var leaf [ledger.LeafBytes]byte
 		for i, a := range accounts {
-			copy(leaf[i*ledger.AccountBytes:], a.key[:])
-			a.Put(leaf[i*ledger.AccountBytes:])
+			copy(leaf[i*ledger.AccountBytes:], binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(a.key[:], a.balance), a.nonce))
 		}
 		if len(level) == index {
 			proof.Leaf = leaf

@@ -142,7 +142,7 @@ func (n *Network) result(t ledger.Transfer) api.Result {
 
 func (n *Network) account(key ledger.Key, query url.Values) api.Account {
 	a := n.state().get(key)
-	reply := api.Account{Balance: a.Balance, Nonce: a.Nonce, Currency: key.Currency(), Frozen: a.Frozen, Height: n.tip.Height}
+	reply := api.Account{Balance: a.balance, Nonce: a.nonce, Height: n.tip.Height}
 	if position := n.state().find(key); position >= 0 && query.Get("proof") == "true" {
 		proof := ledger.BalanceProof{Header: n.tip.Header, Certificate: n.tip.Certificate}
 		_, proof.Switches = n.attest(n.tip.Height, query)
@@ -187,13 +187,12 @@ func (n *Network) settings(query url.Values) any {
 	if height > n.tip.Height+1 {
 		return errNotFound
 	}
-	since := uint64(1)
 	for _, b := range n.blocks[:height] {
 		if b.Switch != nil {
-			settings, since = b.Switch.Settings, b.Height+1
+			settings = b.Switch.Settings
 		}
 	}
-	return api.Settings{Height: height, SinceHeight: since, Raw: hex.EncodeToString(codec.Encode(settings)), Proof: n.proveHeader(height-1, query)}
+	return api.Settings{Height: height, Raw: hex.EncodeToString(codec.Encode(settings)), Proof: n.proveHeader(height-1, query)}
 }
 
 func (n *Network) signerHistory() (reply api.Signers) {

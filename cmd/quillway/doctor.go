@@ -5,8 +5,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net"
+	"net/http"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -35,7 +38,7 @@ is. It exits with 0 only if blocks are flowing and that node is caught up.`,
 			}
 			checkup, err := fetchCheckup(cmd.Context(), admin)
 			if err != nil {
-				return fmt.Errorf("the node does not answer (%w); either that is not its admin address, or it is stopped, frozen or still loading its accounts, and its log says which", err)
+				return fmt.Errorf("the node does not answer (%w); it is stopped, frozen or still loading its accounts, and its log says which", err)
 			}
 			report := doctor.Diagnose(checkup)
 			if asJSON {
@@ -72,8 +75,21 @@ func adminOf(path string) (string, error) {
 }
 
 func fetchCheckup(ctx context.Context, admin string) (*service.Checkup, error) {
-	return download(ctx, "http://"+strings.TrimPrefix(admin, "http://")+"/checkup", func(data []byte) (*service.Checkup, error) {
-		checkup := new(service.Checkup)
-		return checkup, json.Unmarshal(data, checkup)
-	})
+	const maxReplyBytes = 8 << 20
+	ctx, cancel := context.WithTimeout(ctx, 15*time.Second)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+strings.TrimPrefix(admin, "http://")+"/checkup", nil)
+	if err != nil {
+		return nil, err
+	}
+	reply, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer reply.Body.Close()
+	if reply.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("%s said %s, so it is not an admin address", admin, reply.Status)
+	}
+	checkup := new(service.Checkup)
+	return checkup, json.NewDecoder(io.LimitReader(reply.Body, maxReplyBytes)).Decode(checkup)
 }

@@ -56,7 +56,6 @@ they would share one, so there leave out --wallets and --spread, and run the loa
 	flags.StringVar(&f.dir, "dir", "devnet", "the `folder` of a running devnet")
 	flags.StringSliceVar(&f.gateways, "gateways", nil, "gateways' URLs, in place of --dir")
 	flags.DurationVar(&f.length, "duration", 30*time.Second, "how long to go on")
-	flags.TimeVar(&f.flood.StartAt, "start-at", time.Time{}, []string{time.RFC3339}, "begin at this `time` (RFC 3339), together with other machines")
 	flags.IntVar(&f.flood.Rate, "rate", 50_000, "transfers a second")
 	flags.IntVar(&f.flood.Batch, "batch", 500, "transfers in each request")
 	flags.IntVar(&f.flood.Addresses, "addresses", 5, "how many loopback addresses the flood comes from")

@@ -25,7 +25,6 @@ func newIntrudeCommand() *cobra.Command {
 	var genesisFile string
 	var length time.Duration
 	var remote bool
-	var origins uint8
 	names := slices.Sorted(maps.Keys(intruder.Attacks))
 	cmd := &cobra.Command{
 		Use:   "intrude [ATTACK...]",
@@ -44,18 +43,14 @@ func newIntrudeCommand() *cobra.Command {
 			if len(chosen) == 0 {
 				chosen = names
 			}
-			target := intruder.Target{Genesis: genesis, Remote: remote, Origins: min(int(origins), intruder.MaxOrigins)}
-			if slices.Contains(chosen, "junk-batches") {
-				target.SignJunk()
-			}
 			ctx, cancel := context.WithTimeout(cmd.Context(), length)
 			defer cancel()
 			var attackers errgroup.Group
 			answers := make([]atomic.Int64, len(chosen))
 			for i, name := range chosen {
-				own := target
-				own.Answers = &answers[i]
-				attackers.Go(func() error { return intruder.Attacks[name](ctx, own) })
+				attackers.Go(func() error {
+					return intruder.Attacks[name](ctx, intruder.Target{Genesis: genesis, Remote: remote, Answers: &answers[i]})
+				})
 			}
 			for i := range answers {
 				for answers[i].Load() == 0 && wait.For(ctx, 50*time.Millisecond) { //nolint:revive // it does the work
@@ -78,6 +73,5 @@ func newIntrudeCommand() *cobra.Command {
 	flags.StringVar(&genesisFile, "genesis", devnet.GenesisFile("devnet"), "the devnet's genesis `file`, which has the nodes' addresses")
 	flags.DurationVar(&length, "duration", 30*time.Second, "how long to go on")
 	flags.BoolVar(&remote, "remote", false, "the nodes are on other machines of yours, so dial them from this machine's own address")
-	flags.Uint8Var(&origins, "addresses", 0, "how many loopback addresses to attack from, with at least one key at each (default 4)")
 	return cmd
 }

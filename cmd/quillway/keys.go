@@ -1,17 +1,13 @@
 package main
 
 import (
-	"bytes"
-	"context"
 	"crypto/ed25519"
 	"fmt"
 	"io"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/internal/tools/keyring"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -19,10 +15,9 @@ import (
 const defaultKey = "default"
 
 type keyReport struct {
-	Name    string        `json:"name"`
-	Address string        `json:"address"`
-	Key     ledger.Key    `json:"key"`
-	Policy  ledger.Policy `json:"policy,omitzero"`
+	Name    string     `json:"name"`
+	Address string     `json:"address"`
+	Key     ledger.Key `json:"key"`
 }
 
 func reportKey(name string, key ledger.Key) keyReport {
@@ -35,23 +30,18 @@ func nameOr(args []string) string { return append(args, defaultKey)[0] }
 func newKeysCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "keys",
-		Short: "Make and list the keys and policies of your accounts",
+		Short: "Make and list the keys of your accounts",
 		Long: `Make and list the keys of your accounts. They are files that only you can read,
 in $QUILLWAY_HOME, or else in quillway in your configuration folder. Back up that
 whole folder: it also records what each key has paid.
 
 Wherever a command takes a key or an address, it takes a key's name, the path of
 a key file, or dev:N for account N of a devnet. With none it takes "default".
-A policy's name, file or hex will do as well. A key or a policy has an account in
-each currency: alice is the one in the first, and alice@MXN or alice@1 another.
 
 ` + encryptionHelp,
 		Example: `  quillway keys new
   quillway keys new alice --encrypt
   quillway keys show alice
-  quillway keys show alice@MXN
-  quillway keys show qw1... --hex
-  quillway keys policy treasury --needed 3 ana qw1... qw1... qw1... qw1...
   quillway keys import shop < seed.txt`,
 	}
 	asJSON := command.PersistentFlags().Bool("json", false, "print JSON")
@@ -68,9 +58,10 @@ each currency: alice is the one in the first, and alice@MXN or alice@1 another.
 	}
 	encryption := new(encryptionFlags)
 	encryption.bind(add("new [NAME]", "Make a key", cobra.MaximumNArgs(1), encryption.makeKey))
-	encryption.bind(add("import [NAME]", "Save a private seed or a policy, read in hex from standard input", cobra.MaximumNArgs(1), encryption.importKey))
-	add("list", "List your keys and policies", cobra.NoArgs, listKeys)
-	command.AddCommand(newShowKeyCommand(), newPolicyCommand(asJSON), newEncryptCommand())
+	encryption.bind(add("import [NAME]", "Save a private seed, read in hex from standard input", cobra.MaximumNArgs(1), encryption.importKey))
+	add("show [NAME]", "Print a key's address", cobra.MaximumNArgs(1), showKey)
+	add("list", "List your keys", cobra.NoArgs, listKeys)
+	command.AddCommand(newEncryptCommand())
 	return command
 }
 
@@ -86,9 +77,6 @@ func (f *encryptionFlags) importKey(cmd *cobra.Command, ring keyring.Keyring, na
 	text, err := io.ReadAll(io.LimitReader(cmd.InOrStdin(), 1024))
 	if err != nil {
 		return err
-	}
-	if policy := new(ledger.Policy); policy.UnmarshalText(bytes.TrimSpace(text)) == nil {
-		return savePolicy(cmd, ring, name, *policy, asJSON)
 	}
 	key, err := keyring.ParseSeed(text)
 	if err != nil {
@@ -109,93 +97,13 @@ func (f *encryptionFlags) saveKey(cmd *cobra.Command, ring keyring.Keyring, name
 	return show(cmd, asJSON, report, "%s\nIts key is in %s. Nobody can recover it for you.\n", report.Address, ring.Path(name))
 }
 
-func newPolicyCommand(asJSON *bool) *cobra.Command {
-	var needed int
-	command := &cobra.Command{
-		Use:   "policy NAME --needed N KEY...",
-		Short: "Make an account that any N of up to five keys control",
-		Long: `Make a policy: any --needed of these keys, from one to three of at most five. A KEY is
-one of yours, or the address that "quillway keys show" prints on its holder's machine.
-
-A policy can never change, and its address does not reveal it. So without the policy
-the keys cannot spend: back it up beside each of them. It holds no secret, and
-"quillway keys import" restores it.`,
-		Example: `  quillway keys policy mine --needed 1 phone spare
-  quillway keys policy treasury --needed 3 ana qw1... qw1... qw1... qw1...`,
-		Args: cobra.MinimumNArgs(2),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			ring, err := keyring.Default()
-			if err != nil {
-				return err
-			}
-			keys := make([]ledger.Key, len(args)-1)
-			for i, name := range args[1:] {
-				if keys[i], _, err = ring.Resolve(name, 0); err != nil {
-					return err
-				}
-			}
-			policy, err := ledger.NewPolicy(needed, keys...)
-			if err != nil {
-				return err
-			}
-			return savePolicy(cmd, ring, args[0], policy, *asJSON)
-		},
-	}
-	command.Flags().IntVar(&needed, "needed", 0, "how many of the keys must sign")
-	_ = command.MarkFlagRequired("needed") // it exists
-	return command
-}
-
-func savePolicy(cmd *cobra.Command, ring keyring.Keyring, name string, policy ledger.Policy, asJSON bool) error {
-	if err := ring.CreatePolicy(name, policy); err != nil {
+func showKey(cmd *cobra.Command, ring keyring.Keyring, name string, asJSON bool) error {
+	key, err := ring.Address(name)
+	if err != nil {
 		return err
 	}
-	report, keys := reportKey(name, policy.Address(0)), ""
-	report.Policy = policy
-	for _, key := range policy.Keys {
-		keys += "  " + key.Address() + "\n"
-	}
-	return show(cmd, asJSON, report, "%s\nThat is its address in the first currency. It needs %d of these keys:\n%sBack up %s: without it, the keys cannot spend.\n",
-		report.Address, policy.Needed, keys, ring.PolicyPath(name))
-}
-
-func newShowKeyCommand() *cobra.Command {
-	var f networkFlags
-	var asHex, asPolicy bool
-	command := &cobra.Command{
-		Use:   "show [NAME[@CURRENCY] | ADDRESS]",
-		Short: "Print an account's address, its hex as Parquet has it, or its policy",
-		Long:  "Print an account's address, its hex as Parquet has it, or its policy. It uses the\nnetwork only to look up a currency's code.",
-		Args:  cobra.MaximumNArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			named, err := resolveAccount(nameOr(args), 0, func(code string) (number uint8, err error) {
-				err = f.run(func(ctx context.Context, _ *cobra.Command, c *client.Client, _ []string) (err error) {
-					number, err = currenciesOf(ctx, c).named(code)
-					return err
-				})(cmd, nil)
-				return number, err
-			})
-			if err != nil {
-				return err
-			}
-			report := reportKey(named.name, named.address)
-			report.Policy = named.policy
-			switch {
-			case asPolicy && named.policy.IsZero():
-				return fmt.Errorf("%s names no policy", named.name)
-			case asPolicy:
-				return show(cmd, f.asJSON, report, "%s\n", named.policy)
-			case asHex:
-				return show(cmd, f.asJSON, report, "%s\n", named.address)
-			}
-			return show(cmd, f.asJSON, report, "%s\n", report.Address)
-		},
-	}
-	f.bind(command, 30*time.Second)
-	command.Flags().BoolVar(&asHex, "hex", false, "print the 64 hex digits that the address stands for")
-	command.Flags().BoolVar(&asPolicy, "policy", false, "print the policy, to back it up or give it to co-signers")
-	command.MarkFlagsMutuallyExclusive("hex", "policy")
-	return command
+	report := reportKey(name, key)
+	return show(cmd, asJSON, report, "%s\n", report.Address)
 }
 
 func listKeys(cmd *cobra.Command, ring keyring.Keyring, _ string, asJSON bool) error {
@@ -212,18 +120,7 @@ func listKeys(cmd *cobra.Command, ring keyring.Keyring, _ string, asJSON bool) e
 		reports = append(reports, reportKey(name, key))
 		fmt.Fprintf(text, "%s  %s\n", key.Address(), name)
 	}
-	if names, err = ring.PolicyNames(); err != nil {
-		return err
-	}
-	for _, name := range names {
-		policy, err := ring.Policy(name)
-		if err != nil {
-			return err
-		}
-		reports = append(reports, keyReport{name, policy.Address(0).Address(), policy.Address(0), policy})
-		fmt.Fprintf(text, "%s  %s (a policy: %d of %d)\n", policy.Address(0).Address(), name, policy.Needed, len(policy.Keys))
-	}
-	if len(reports) == 0 {
+	if len(names) == 0 {
 		text.WriteString("You have no keys yet; make one with `quillway keys new`.\n")
 	}
 	return show(cmd, asJSON, map[string]any{"keys": reports}, "%s", text)
@@ -235,4 +132,16 @@ func completeKeys(_ *cobra.Command, args []string, _ string) (names []string, _ 
 		names, _ = ring.Names() // completion has nowhere to report an error
 	}
 	return names, cobra.ShellCompDirectiveNoFileComp
+}
+
+// resolveAccount reads an address, or anything that names a key.
+func resolveAccount(text string) (ledger.Key, error) {
+	if key, err := ledger.ParseAddress(text); err == nil {
+		return key, nil // even for one who has no home folder
+	}
+	ring, err := keyring.Default()
+	if err != nil {
+		return ledger.Key{}, err
+	}
+	return ring.Resolve(text)
 }

@@ -39,10 +39,9 @@ func gatewayShowing(t *testing.T, genesis *ledger.Genesis, switches ...ledger.Si
 func TestShowGivesTheNewestEpochThatAnyGatewayProves(t *testing.T) {
 	founders, heirs := ledgertest.NewSigners(0, 10, 10, 10, 10), ledgertest.NewSigners(1, 10, 10, 10, 10)
 	genesis := founders.Genesis()
-	genesis.Opening = ledger.Opening{Accounts: 10}
-	genesis.Settings.Currency(0).Supply = 1e12
-	settings := *genesis.Settings.Clone()
-	settings.Currency(0).MinFee += 7
+	genesis.Opening = ledger.Opening{Accounts: 10, Supply: 1e12}
+	settings := genesis.Settings
+	settings.MinFee += 7
 	switchSignedBy := func(signers *ledgertest.Signers) ledger.Signed {
 		head := founders.Next(genesis.Tip()).Head
 		head.SetSwitch(signers.Approve(genesis.ChainID(), 1, heirs.Set, &settings))

@@ -33,9 +33,6 @@ A time is a date such as 2027-01-31, which means its first moment in UTC; or RFC
 such as 2027-01-31T00:00:00+01:00; or Unix milliseconds. The period includes --since
 and excludes --until, so one statement's closing balance is the next one's opening.
 
-Each line has a kind: received, sent, self, freeze, unfreeze, seized (taken from this
-account), seizure (taken for it), fees (earned as a producer) or supply (a rise of it).
-
 With --csv the first and last rows are those balances, and what is proven goes to
 standard error.`,
 		Example: `  quillway statement shop
@@ -43,11 +40,11 @@ standard error.`,
 		Args:              cobra.MaximumNArgs(1),
 		ValidArgsFunction: completeKeys,
 		RunE: f.run(func(ctx context.Context, cmd *cobra.Command, c *client.Client, args []string) error {
-			account, err := resolveAccount(nameOr(args), 0, currenciesOf(ctx, c).named)
+			account, err := resolveAccount(nameOr(args))
 			if err != nil {
 				return err
 			}
-			s, err := c.Statement(ctx, account.address, period)
+			s, err := c.Statement(ctx, account, period)
 			switch {
 			case err != nil:
 				return err
@@ -69,9 +66,7 @@ standard error.`,
 }
 
 type statementReport struct {
-	Address string `json:"address"`
-	currencyReport
-	Frozen    bool             `json:"frozen"` // now, and not at the end of the period
+	Address   string           `json:"address"`
 	Since     string           `json:"since,omitempty"`
 	Until     string           `json:"until,omitempty"`
 	Opening   uint64           `json:"opening,string"`
@@ -99,7 +94,7 @@ type movementReport struct {
 
 func reportStatement(s *client.Statement) statementReport {
 	r := statementReport{
-		Address: s.Account.Address(), currencyReport: currencyOfStatement(s), Frozen: s.Latest.Frozen, Since: formatTime(s.Since), Until: formatTime(s.Until), Opening: s.Opening, Movements: []movementReport{},
+		Address: s.Account.Address(), Since: formatTime(s.Since), Until: formatTime(s.Until), Opening: s.Opening, Movements: []movementReport{},
 		Closing: s.Closing, Height: s.Latest.Height, Ended: s.Ended(), Complete: s.Complete, Proves: s.Proves(), Unproven: s.Unproven(),
 	}
 	for _, m := range s.Movements {
@@ -110,37 +105,33 @@ func reportStatement(s *client.Statement) statementReport {
 	return r
 }
 
-func currencyOfStatement(s *client.Statement) currencyReport {
-	return currencyReport{s.Account.Currency(), s.Currency.Code, s.Currency.Decimals}
-}
-
 func counterparty(m client.Movement) string {
-	if m.ID == (ledger.Hash{}) {
+	if m.Kind == client.FeesEarned {
 		return ""
 	}
 	return m.Counterparty.Address()
 }
 
 func statementRows(s *client.Statement) [][]string {
-	number, code := currencyOfStatement(s).figure, s.Currency.Code
+	number := func(n uint64) string { return strconv.FormatUint(n, 10) }
 	rows := [][]string{
-		{"time", "height", "kind", "in", "out", "fee", "balance", "counterparty", "memo", "id", "currency"},
-		{formatTime(s.Since), "", "opening", "", "", "", number(s.Opening), "", "", "", code},
+		{"time", "height", "kind", "in", "out", "fee", "balance", "counterparty", "memo", "id"},
+		{formatTime(s.Since), "", "opening", "", "", "", number(s.Opening), "", "", ""},
 	}
 	for _, m := range s.Movements {
 		id := m.ID.String()
-		if m.ID == (ledger.Hash{}) {
+		if m.Kind == client.FeesEarned {
 			id = ""
 		}
 		rows = append(rows, []string{
-			formatTime(m.Time), strconv.FormatUint(m.Height, 10), m.Kind, number(m.In), number(m.Out), number(m.Fee), number(m.Balance), counterparty(m), harmlessMemo(m.Memo), id, code,
+			formatTime(m.Time), number(m.Height), m.Kind, number(m.In), number(m.Out), number(m.Fee), number(m.Balance), counterparty(m), harmlessMemo(m.Memo), id,
 		})
 	}
 	end := s.Until
 	if !s.Ended() && s.Latest.Proof != nil {
 		end = s.Latest.Proof.Header.Time()
 	}
-	return append(rows, []string{formatTime(end), "", "closing", "", "", "", number(s.Closing), "", "", "", code})
+	return append(rows, []string{formatTime(end), "", "closing", "", "", "", number(s.Closing), "", "", ""})
 }
 
 // harmlessMemo gives a memo as text only if neither a terminal nor a spreadsheet would act on it,
@@ -156,17 +147,10 @@ func harmlessMemo(memo []byte) string {
 }
 
 func printStatement(w io.Writer, s *client.Statement) error {
-	heading, currency := "Statement of "+s.Account.Address(), currencyOfStatement(s)
-	if currency.Code != "" {
-		heading += ", in " + currency.Code
-	}
-	if s.Latest.Frozen {
-		heading += ". It is now FROZEN."
-	}
-	fmt.Fprint(w, heading, "\n\n")
+	fmt.Fprintf(w, "Statement of %s\n\n", s.Account.Address())
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	for _, row := range statementRows(s) {
-		fmt.Fprintln(table, strings.Join(row[:len(row)-2], "\t")) // ids are in the other forms
+		fmt.Fprintln(table, strings.Join(row[:len(row)-1], "\t")) // ids are in the other forms
 	}
 	err := table.Flush()
 	if err != nil {
@@ -176,8 +160,7 @@ func printStatement(w io.Writer, s *client.Statement) error {
 	for _, m := range s.Movements {
 		in, out, fees = in+m.In, out+m.Out, fees+m.Fee
 	}
-	_, err = fmt.Fprintf(w, "\nOpening %s + in %s - out %s - fees %s = closing %s\n\n%s",
-		currency.figure(s.Opening), currency.figure(in), currency.figure(out), currency.figure(fees), s.Currency.Format(s.Closing), describeProof(s))
+	_, err = fmt.Fprintf(w, "\nOpening %d + in %d - out %d - fees %d = closing %d\n\n%s", s.Opening, in, out, fees, s.Closing, describeProof(s))
 	return err
 }
 

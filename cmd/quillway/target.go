@@ -36,7 +36,7 @@ func (f *targetFlags) readGenesis(ctx context.Context) (*ledger.Genesis, error) 
 	}
 	failures := errors.New("no gateway gave the genesis; check --gateways, or give --genesis")
 	for _, url := range f.gateways {
-		genesis, err := download(ctx, strings.TrimRight(url, "/")+"/v1/genesis", ledger.ParseGenesis)
+		genesis, err := downloadGenesis(ctx, strings.TrimRight(url, "/")+"/v1/genesis")
 		if err == nil {
 			return genesis, nil
 		}
@@ -45,14 +45,13 @@ func (f *targetFlags) readGenesis(ctx context.Context) (*ledger.Genesis, error) 
 	return nil, failures
 }
 
-// download reads a reply of a few megabytes at most.
-func download[T any](ctx context.Context, url string, parse func([]byte) (*T, error)) (*T, error) {
-	const maxReplyBytes = 16 << 20
+func downloadGenesis(ctx context.Context, url string) (*ledger.Genesis, error) {
+	const maxGenesisBytes = 16 << 20
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return nil, err
 	}
-	response, err := (&http.Client{Timeout: 15 * time.Second}).Do(request)
+	response, err := (&http.Client{Timeout: 10 * time.Second}).Do(request)
 	if err != nil {
 		return nil, err
 	}
@@ -60,9 +59,9 @@ func download[T any](ctx context.Context, url string, parse func([]byte) (*T, er
 	if response.StatusCode != http.StatusOK {
 		return nil, fmt.Errorf("%s: %s", url, response.Status)
 	}
-	data, err := io.ReadAll(io.LimitReader(response.Body, maxReplyBytes))
+	data, err := io.ReadAll(io.LimitReader(response.Body, maxGenesisBytes))
 	if err != nil {
 		return nil, err
 	}
-	return parse(data)
+	return ledger.ParseGenesis(data)
 }

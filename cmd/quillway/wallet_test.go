@@ -53,7 +53,6 @@ func TestTheWallet(t *testing.T) {
 		"pays once when the same send is run again":  interruptedSend,
 		"takes no earlier payment for an equal one":  equalEarlierPayment,
 		"tells never from still possible":            neverOrPossible,
-		"never says to pay a replaced order anew":    replacedOrder,
 		"verifies every form, and no altered one":    verifying,
 		"pays with an encrypted key":                 encryptedKey,
 		"calls final only what the base chain holds": finalOnlyIfTrusted,
@@ -193,19 +192,6 @@ func neverOrPossible(s *shell) {
 	s.spent("dev:12", 0, 1)
 }
 
-// An order whose fee is too low is replaced by another with its nonce, which pays the same receiver.
-func replacedOrder(s *shell) {
-	for _, name := range []string{"first", "second"} {
-		var order struct{ ID string }
-		s.json(0, "send dev:20 7 --from dev:83 --nonce 0 --order "+name, &order)
-		s.quillway(0, fmt.Sprintf("order sign %s --key dev:83 --id %s --out %[1]s.signed", name, order.ID))
-	}
-	s.quillway(0, "order submit second.signed")
-	output := s.quillway(exitRejected, "order submit first.signed")
-	require.NotContains(s, output, "safe to pay")
-	require.Contains(s, output, "its receiver has been paid")
-}
-
 func verifying(s *shell) {
 	var sent struct{ ID string }
 	var receipt api.Receipt
@@ -319,17 +305,12 @@ func noNetwork(s *shell) {
 	s.quillway(0, fmt.Sprint("status", gateway, " --genesis ", s.network.Genesis.ChainID()))
 }
 
-// walletGuide lists the pages whose examples carry on from one another, in order.
-var walletGuide = []string{"wallets/README.md", "wallets/keys.md", "wallets/send.md", "wallets/receive.md"}
-
-// examples returns the pages' blocks in one language, joined.
-func (s *shell) examples(language string, pages ...string) (program string) {
-	for _, page := range pages {
-		guide, err := os.ReadFile(filepath.Join("../../docs", page))
-		require.NoError(s, err)
-		for _, block := range regexp.MustCompile("(?ms)^```"+language+"\n(.*?)^```").FindAllSubmatch(guide, -1) {
-			program += string(block[1])
-		}
+// examples returns a page's blocks in one language, joined.
+func (s *shell) examples(page, language string) (program string) {
+	guide, err := os.ReadFile(filepath.Join("../../docs", page))
+	require.NoError(s, err)
+	for _, block := range regexp.MustCompile("(?ms)^```"+language+"\n(.*?)^```").FindAllSubmatch(guide, -1) {
+		program += string(block[1])
 	}
 	return program
 }
@@ -346,7 +327,7 @@ func (s *shell) printsAsItSays(program string, command *exec.Cmd) {
 }
 
 func guideInAShell(s *shell) {
-	script := s.examples("sh", walletGuide...)
+	script := s.examples("wallets.md", "sh")
 	s.printsAsItSays(script, s.command(s.Context(), "sh", "-ec", script))
 }
 
@@ -356,9 +337,9 @@ func apiExamples(s *shell) {
 		s.Skip("the examples need jq, xxd, curl 7.82 and openssl 3")
 	}
 	const page = "api-examples.md"
-	output := s.expect(0, s.command(s.Context(), "sh", "-ec", s.examples("sh", page)))
+	output := s.expect(0, s.command(s.Context(), "sh", "-ec", s.examples(page, "sh")))
 	require.Contains(s, output, "Valid: the transfer is final")
-	for _, field := range regexp.MustCompile(`"\w+":`).FindAllString(s.examples("json", page), -1) {
+	for _, field := range regexp.MustCompile(`"\w+":`).FindAllString(s.examples(page, "json"), -1) {
 		if field != `"anchor":` { // which a block has only once a base block has come
 			require.Contains(s, output, field)
 		}
@@ -366,7 +347,7 @@ func apiExamples(s *shell) {
 }
 
 func guideInGo(s *shell) {
-	body := s.examples("go", walletGuide...)
+	body := s.examples("wallets.md", "go")
 	s.write("guide.go", `package main
 import ("context"; "fmt"; "os"; "strings"; "time"; "github.com/tallyport/quillway/client"; "github.com/tallyport/quillway/ledger")
 func check(err error) { if err != nil { panic(err) } }

@@ -124,7 +124,7 @@ func TestALyingBucketNeverGetsAWrongAnswerOrADenial(t *testing.T) {
 
 		in.onRead = nil
 		x.repair(noPeers{})
-		require.Empty(t, x.Alarms(), "a second look found nothing wrong")
+		require.Empty(t, x.config.Alarms.List(), "a second look found nothing wrong")
 		require.Empty(t, x.lost())
 	})
 }
@@ -180,9 +180,9 @@ func TestDamageCostsOneSegmentUntilAnotherArchiveReplacesIt(t *testing.T) {
 			x := written.emptied().settle()
 			require.Equal(t, []uint64{3}, x.lost(), object)
 			x.repair(noPeers{})
-			require.True(t, x.Alarms().Has(alarm.ArchiveDamaged))
+			require.True(t, x.config.Alarms.Raised(alarm.ArchiveDamaged))
 			x.repair(s)
-			require.Empty(t, x.Alarms())
+			require.Empty(t, x.config.Alarms.List())
 			require.Empty(t, x.lost())
 		}
 	})
@@ -275,6 +275,6 @@ func TestGatewaysThatShareABucketSurviveEachOthersMerging(t *testing.T) {
 		require.NotEmpty(t, slow.lost())
 		slow.repair(noPeers{})
 		require.Empty(t, slow.settle().lost())
-		require.Empty(t, slow.Alarms())
+		require.Empty(t, slow.config.Alarms.List())
 	})
 }

@@ -249,14 +249,14 @@ func TestAHungBucketHoldsNoReaderAndRaisesAnAlarm(t *testing.T) {
 		_, err := x.Find(ctx, ledger.Hash{1}, 0, s.last())
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 		time.Sleep(7 * time.Second)
-		require.True(t, x.Alarms().Has(alarm.ArchiveFailing))
+		require.True(t, x.config.Alarms.Raised(alarm.ArchiveFailing))
 
 		time.Sleep(6 * time.Hour)
 		_, err = x.find(ledger.Hash{1})
 		require.ErrorIs(t, err, bucket.ErrHung, "it does not spend a thread on every try")
 		mend()
 		time.Sleep(time.Minute)
-		require.Empty(t, x.Alarms())
+		require.Empty(t, x.config.Alarms.List())
 		require.Empty(t, x.lost())
 	})
 }

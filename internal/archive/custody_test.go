@@ -113,7 +113,7 @@ func TestABucketThatFailsOrIsEmptiedEndsItsCustody(t *testing.T) {
 		in.onRead = func(string, []byte) ([]byte, error) { return nil, errors.New("no route") }
 		in.hooksMu.Unlock()
 		require.Zero(t, x.vouches(1))
-		require.True(t, x.Alarms().Has(alarm.ArchiveFailing))
+		require.True(t, x.config.Alarms.Raised(alarm.ArchiveFailing))
 
 		in.hooksMu.Lock()
 		in.onRead = nil

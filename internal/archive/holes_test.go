@@ -163,10 +163,10 @@ func TestDamageThatIsDeclaredLostRaisesNoAlarm(t *testing.T) {
 		require.NoError(t, in.DeleteAll(t.Context(), span{2, 1}.folder()))
 		require.Equal(t, []uint64{2}, x.lost())
 		x.repair(noPeers{})
-		require.True(t, x.Alarms().Has(alarm.ArchiveDamaged))
+		require.True(t, x.config.Alarms.Raised(alarm.ArchiveDamaged))
 		x.config.Lost = []chain.Span{{First: 128, Last: 191}}
 		x.repair(noPeers{})
-		require.Empty(t, x.Alarms())
+		require.Empty(t, x.config.Alarms.List())
 		_, err := x.Block(t.Context(), 130)
 		require.Equal(t, Hole{x.config.Lost[0], true}, holeIn(t, err), "though not even its heads are left")
 		x.repair(s)

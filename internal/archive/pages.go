@@ -80,20 +80,37 @@ func appendPages(object []byte, transfers []ledger.Transfer) (_ []byte, pageByte
 		roots[i] = ledger.TransferRoot(page)
 	}
 	var plain []byte
-	tree := ledger.NewMerkleTree(roots)
-	for i, page := range pages {
-		start, path := len(object), tree.Path(i)
+	for i, path := range allPaths(roots) {
+		start := len(object)
 		object, plain = append(object, byte(len(path))), plain[:0]
 		for _, sibling := range path {
 			object = append(object, sibling[:]...)
 		}
-		for _, t := range page {
+		for _, t := range pages[i] {
 			plain = append(plain, t...)
 		}
 		object = compressor.EncodeAll(plain, object)
 		pageBytes = append(pageBytes, size(len(object)-start))
 	}
 	return object, pageBytes
+}
+
+// allPaths is ledger.MerklePath for every leaf, without its work for each.
+func allPaths(leaves []ledger.Hash) [][]ledger.Hash {
+	if len(leaves) <= 1 {
+		return make([][]ledger.Hash, len(leaves))
+	}
+	split := 1 << (bits.Len(uint(len(leaves)-1)) - 1)
+	paths := append(allPaths(leaves[:split]), allPaths(leaves[split:])...)
+	left, right := ledger.MerkleRoot(leaves[:split]), ledger.MerkleRoot(leaves[split:])
+	for i := range paths {
+		if i < split {
+			paths[i] = append(paths[i], right)
+		} else {
+			paths[i] = append(paths[i], left)
+		}
+	}
+	return paths
 }
 
 // parsePage returns nil unless data is the page with this number in a block.

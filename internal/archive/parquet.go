@@ -21,12 +21,8 @@ type row struct {
 	Position   uint32   `parquet:"position,delta"`
 	Time       int64    `parquet:"time,timestamp(millisecond),delta"`
 	ID         [32]byte `parquet:"id"`
-	Kind       string   `parquet:"kind,dict"`
 	Sender     [32]byte `parquet:"sender"`
 	Receiver   [32]byte `parquet:"receiver"`
-	Currency   uint32   `parquet:"currency,dict"`
-	Code       string   `parquet:"code,dict"`
-	Decimals   uint32   `parquet:"decimals,dict"`
 	Amount     uint64   `parquet:"amount"`
 	Fee        uint64   `parquet:"fee"`
 	Nonce      uint64   `parquet:"nonce"`
@@ -62,16 +58,9 @@ func (w *parquetWriter) add(ctx context.Context, b *ledger.Block, ids []ledger.H
 		w.writer = parquet.NewGenericWriter[row](&w.file, parquet.Compression(&w.codec))
 	}
 	w.rows = w.rows[:0]
-	// A currency is never removed, and its code and decimals never change. So the newest settings are right for any block.
-	settings := w.archive.chain.Tip().Settings
 	for i, t := range b.Transfers {
-		currency := settings.Currency(t.Currency())
-		if currency.Code == "" {
-			return fmt.Errorf("block %d has currency %d, and this gateway has yet to reach the switch that lists it", b.Height, t.Currency())
-		}
 		w.rows = append(w.rows, row{
-			Height: b.Height, Position: uint32(i), Time: int64(b.TimeMillis), ID: ids[i], Kind: t.Kind().String(), Sender: t.From(), Receiver: t.To(),
-			Currency: uint32(t.Currency()), Code: currency.Code, Decimals: uint32(currency.Decimals),
+			Height: b.Height, Position: uint32(i), Time: int64(b.TimeMillis), ID: ids[i], Sender: t.From(), Receiver: t.To(),
 			Amount: t.Amount(), Fee: t.Fee(), Nonce: t.Nonce(), ValidUntil: t.ValidUntil(), Memo: t.Memo(), Tag: t.Tag(),
 		})
 	}

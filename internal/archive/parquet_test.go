@@ -2,9 +2,7 @@ package archive
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
-	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,10 +11,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/archive/bucket"
-	"github.com/tallyport/quillway/internal/sys/vfs"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -50,23 +48,11 @@ func TestDuckDBGivesADaysTotalsWithTheQueryInTheGuide(t *testing.T) {
 			}
 		}
 	}
-
-	// The largest seizure, in a currency that a switch has yet to list.
-	issuer, victim := ledger.DevIssuer(ledger.DevMXN), ledger.DevPesos(0).Address()
-	seizure, err := ledger.Payment{Kind: ledger.Seize, To: issuer.Address(), Amount: math.MaxInt64, Fee: 5}.SignAs(x.chainID, victim, issuer.Policy, issuer.Signers...)
-	require.NoError(t, err)
-	later, table := &ledger.Block{Head: s.blocks[207].Head, Transfers: []ledger.Transfer{seizure}}, parquetWriter{archive: x.Archive}
-	later.Height = 9999
-	require.ErrorContains(t, table.add(t.Context(), later, []ledger.Hash{{}}), "yet to reach the switch")
-	s.genesis.Settings.Currencies = append(s.genesis.Settings.Currencies, ledger.DevCurrencies()[ledger.DevMXN])
-	require.NoError(t, errors.Join(table.add(t.Context(), later, []ledger.Hash{{}}), table.flush(t.Context())))
-
-	guide, err := os.ReadFile("../../docs/operate/archive.md")
+	guide, err := os.ReadFile("../../docs/archive.md")
 	require.NoError(t, err)
 	sql := regexp.MustCompile("(?s)```sql\n(.*?)```").FindStringSubmatch(string(guide))[1]
 	require.Equal(t, []map[string]string{
-		{"date": day, "kind": "seize", "transfers": "1", "amount": "92233720368547758.07 MXN", "fees": "0.05 MXN", "senders": "1"},
-		{"date": day, "kind": "pay", "transfers": fmt.Sprint(transfers), "amount": fmt.Sprint(amount, " UNIT"), "fees": "0 UNIT", "senders": fmt.Sprint(len(senders))},
+		{"date": day, "transfers": fmt.Sprint(transfers), "amount": fmt.Sprint(amount), "fees": "0", "senders": fmt.Sprint(len(senders))},
 	}, query(regexp.MustCompile(`\d{4}-\d\d-\d\d`).ReplaceAllString(sql, day)))
 
 	last := s.blocks[207].Transfers[PageTransfers]

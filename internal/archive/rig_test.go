@@ -13,13 +13,14 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/tallyport/quillway/internal/archive/bucket"
 	"github.com/tallyport/quillway/internal/archive/runs"
 	"github.com/tallyport/quillway/internal/chain"
-	"github.com/tallyport/quillway/internal/lab/memfs"
+	"github.com/tallyport/quillway/internal/sys/alarm"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/ledgertest"
 )
@@ -193,7 +194,7 @@ type testBucket struct {
 }
 
 func newBucket() *testBucket {
-	return &testBucket{Bucket: bucket.Folder{FS: memfs.New(), Dir: "bucket"}}
+	return &testBucket{Bucket: bucket.Folder{FS: vfs.NewMem(), Dir: "bucket"}}
 }
 
 func (b *testBucket) Put(ctx context.Context, name string, data []byte) error {
@@ -271,7 +272,7 @@ type site struct {
 
 func (s *story) open(t *testing.T, in bucket.Bucket, key string, edits ...func(*Config)) *site {
 	x := &site{t: t, disk: &disk{story: s}}
-	config := Config{Options: Options{Bucket: in}, Genesis: s.genesis, Chain: x.disk, Key: ledgertest.Key(key)}
+	config := Config{Options: Options{Bucket: in}, Genesis: s.genesis, Chain: x.disk, Key: ledgertest.Key(key), Alarms: alarm.NewBoard(nil, nil)}
 	for _, edit := range edits {
 		edit(&config)
 	}
@@ -330,7 +331,7 @@ func (x *site) settle() *site {
 func (x *site) repair(peers Peers) {
 	x.repairer.peers = peers
 	for range 3 {
-		time.Sleep(repairBackoff.Last)
+		time.Sleep(lastRepairRetry)
 		for range len(x.damage.items) {
 			_, _ = x.repairer.step(x.t.Context()) // the alarms and the reads show what came of it
 		}

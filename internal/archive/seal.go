@@ -53,8 +53,16 @@ func (s *sealer) step(ctx context.Context) (worked bool, err error) {
 	if err := s.discoverAt(ctx, next); err != nil || s.catalog.Load().segments() > next {
 		return true, err
 	}
-	atOnce := min(due-next, uint64(max(1, runtime.GOMAXPROCS(0)/coresPerSealer)))
-	sealed, errs := inParallel(int(atOnce), func(i int) (*manifest, error) { return s.sealFromDisk(ctx, next+uint64(i)) })
+	sealed := make([]*manifest, min(due-next, uint64(max(1, runtime.GOMAXPROCS(0)/coresPerSealer))))
+	errs := make([]error, len(sealed))
+	var sealers errgroup.Group
+	for i := range sealed {
+		sealers.Go(func() error {
+			sealed[i], errs[i] = s.sealFromDisk(ctx, next+uint64(i))
+			return nil
+		})
+	}
+	_ = sealers.Wait() // errs has them in order
 	for i, run := range sealed {
 		if errors.Is(errs[i], chain.ErrPruned) || errors.Is(errs[i], chain.ErrDamaged) {
 			return i > 0, s.check() // the chain is fetching a head, and has an alarm of its own

@@ -9,13 +9,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/base"
 	"github.com/tallyport/quillway/internal/base/simchain"
-	"github.com/tallyport/quillway/internal/lab/faulty"
-	"github.com/tallyport/quillway/internal/lab/memfs"
-	"github.com/tallyport/quillway/internal/sys/vfs"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/ledgertest"
 )
@@ -33,14 +32,14 @@ func readCopy(t testing.TB, fs vfs.FS) []byte {
 
 func writeCopy(t testing.TB, fs vfs.FS, at int, data []byte) {
 	require.NoError(t, fs.MkdirAll("base", 0o700))
-	file, err := fs.OpenReadWrite(copyPath)
+	file, err := fs.OpenReadWrite(copyPath, vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
 	_, err = file.WriteAt(data, int64(at))
 	require.NoError(t, errors.Join(err, file.Close()))
 }
 
 func TestTheHeaviestForkWinsWhateverTheSourcePrefers(t *testing.T) {
-	w, fs := newWorld(t), memfs.New()
+	w, fs := newWorld(t), vfs.NewMem()
 	f, _ := w.follow(fs)
 	long := w.show(w.grow(w.origin(), 10, easyBits))
 	reaches(t, f, long)
@@ -79,7 +78,7 @@ func TestDifficultyIsFollowedDownAsFastAsBitcoinCanLowerIt(t *testing.T) {
 func TestBlocksWithoutTheirWorkAreRefused(t *testing.T) {
 	w := newWorld(t)
 	w.genesis.Base.EasiestBits = hardBits
-	f, _ := w.follow(memfs.New())
+	f, _ := w.follow(vfs.NewMem())
 	good := w.show(w.grow(w.origin(), 1, hardBits))
 	reaches(t, f, good)
 
@@ -101,7 +100,7 @@ func TestBlocksWithoutTheirWorkAreRefused(t *testing.T) {
 
 func TestAReorgThatBreaksOffChangesNothingUntilItIsHeavier(t *testing.T) {
 	w := newWorld(t)
-	f, _ := w.follow(memfs.New())
+	f, _ := w.follow(vfs.NewMem())
 	old := w.show(w.grow(w.origin(), 6, easyBits, w.anchor(1)))
 	before := reaches(t, f, old)
 
@@ -121,7 +120,7 @@ func TestAReorgThatBreaksOffChangesNothingUntilItIsHeavier(t *testing.T) {
 
 func TestAForkNeverChangesEvenAfterADeepReorg(t *testing.T) {
 	w := newWorld(t)
-	f, _ := w.follow(memfs.New())
+	f, _ := w.follow(vfs.NewMem())
 	old := w.show(w.grow(w.origin(), 600, easyBits))
 	before := reaches(t, f, old)
 	rival := w.show(w.grow(old[:20], 600, easyBits))
@@ -136,7 +135,7 @@ func TestAForkNeverChangesEvenAfterADeepReorg(t *testing.T) {
 }
 
 func TestWhatWasShownSurvivesPowerLossWithTheSourceDown(t *testing.T) {
-	w, fs := newWorld(t), memfs.New()
+	w, fs := newWorld(t), vfs.NewCrashableMem()
 	f, _ := w.follow(fs)
 	fork := w.origin()
 	for i := range uint64(9) {
@@ -144,7 +143,7 @@ func TestWhatWasShownSurvivesPowerLossWithTheSourceDown(t *testing.T) {
 	}
 	before := reaches(t, f, w.show(fork))
 
-	restarted := w.open(fs.Crash())
+	restarted := w.open(fs.CrashClone(vfs.CrashCloneCfg{}))
 	require.True(t, restarted.Current())
 	for height := uint64(originHeight); height <= before.Tip().Height; height++ {
 		require.Equal(t, before.At(height), restarted.Fork().At(height))
@@ -152,7 +151,7 @@ func TestWhatWasShownSurvivesPowerLossWithTheSourceDown(t *testing.T) {
 }
 
 func TestAMissingOldOrPartialCopyIsNotCurrent(t *testing.T) {
-	w, fs := newWorld(t), memfs.New()
+	w, fs := newWorld(t), vfs.NewMem()
 	w.genesis.Base.IntervalMillis = 1
 	fork := w.show(w.grow(w.origin(), 5, easyBits))
 	w.broken = fork[4]
@@ -170,21 +169,21 @@ func TestAMissingOldOrPartialCopyIsNotCurrent(t *testing.T) {
 func TestASourceOnAnotherChainIsNeverCurrent(t *testing.T) {
 	w := newWorld(t)
 	w.show(w.grow([]ledger.Hash{{1}}, 5, easyBits))
-	f, _ := w.follow(memfs.New())
+	f, _ := w.follow(vfs.NewMem())
 	w.digested()
 	require.False(t, f.Current())
 	require.EqualValues(t, originHeight, f.Fork().Tip().Height)
 }
 
 func TestDamageAnywhereInTheCopyIsFetchedAgainAtStart(t *testing.T) {
-	w, clean := newWorld(t), memfs.New()
+	w, clean := newWorld(t), vfs.NewMem()
 	fork := w.show(w.grow(w.origin(), 8, easyBits, w.anchor(1)))
 	f, stop := w.follow(clean)
 	want := reaches(t, f, fork).Tip()
 	stop()
 	data := readCopy(t, clean)
 	for at := 16; at < len(data); at += 23 {
-		fs := memfs.New()
+		fs := vfs.NewMem()
 		writeCopy(t, fs, 0, data)
 		writeCopy(t, fs, at, []byte{^data[at]})
 		require.False(t, w.open(fs).Current(), "byte %d", at)
@@ -196,7 +195,7 @@ func TestDamageAnywhereInTheCopyIsFetchedAgainAtStart(t *testing.T) {
 }
 
 func TestRecordsLeftBehindAfterDamageAreNotJoinedToAnotherFork(t *testing.T) {
-	w, fs := newWorld(t), memfs.New()
+	w, fs := newWorld(t), vfs.NewMem()
 	f, stop := w.follow(fs)
 	reaches(t, f, w.show(w.grow(w.origin(), 8, easyBits)))
 	stop()
@@ -210,7 +209,7 @@ func TestRecordsLeftBehindAfterDamageAreNotJoinedToAnotherFork(t *testing.T) {
 }
 
 func TestDamageFoundWhileRunningIsFetchedAgainAndTheTipNeverGoesBack(t *testing.T) {
-	w, fs := newWorld(t), memfs.New()
+	w, fs := newWorld(t), vfs.NewMem()
 	fork := w.show(w.grow(w.origin(), 600, easyBits))
 	f, _ := w.follow(fs)
 	damaged := reaches(t, f, fork)
@@ -228,18 +227,18 @@ func TestDamageFoundWhileRunningIsFetchedAgainAndTheTipNeverGoesBack(t *testing.
 }
 
 func TestAFailedWriteOrSyncStopsTheFollowerBeforeItShowsTheBlock(t *testing.T) {
-	for _, kind := range []faulty.Kind{faulty.WriteAt, faulty.Sync} {
+	for _, kind := range []errorfs.OpKind{errorfs.OpFileWriteAt, errorfs.OpFileSync} {
 		var full atomic.Bool
 		w := newWorld(t)
-		f := w.open(faulty.Wrap(memfs.New(), func(op faulty.Op) error {
+		f := w.open(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if full.Load() && op.Kind == kind {
-				return faulty.ErrInjected
+				return errorfs.ErrInjected
 			}
 			return nil
-		}))
+		})))
 		full.Store(true)
 		w.show(w.grow(w.origin(), 1, easyBits))
-		require.ErrorIs(t, f.Run(t.Context()), faulty.ErrInjected)
+		require.ErrorIs(t, f.Run(t.Context()), errorfs.ErrInjected)
 		require.EqualValues(t, originHeight, f.Fork().Tip().Height)
 	}
 }
@@ -303,13 +302,13 @@ func BenchmarkYear(b *testing.B) {
 }
 
 func FuzzCopyOnDisk(f *testing.F) {
-	w, fs := newWorld(f), memfs.New()
+	w, fs := newWorld(f), vfs.NewMem()
 	follower, stop := w.follow(fs)
 	reaches(f, follower, w.show(w.grow(w.origin(), 3, easyBits, w.anchor(1))))
 	stop()
 	f.Add(readCopy(f, fs))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		fs := memfs.New()
+		fs := vfs.NewMem()
 		writeCopy(t, fs, 0, data)
 		opened, err := base.Open(base.Config{FS: fs, Dir: "base", Genesis: w.genesis})
 		require.NoError(t, err)
@@ -319,7 +318,7 @@ func FuzzCopyOnDisk(f *testing.F) {
 
 func TestTheBidderBidsForEachNextHeightThroughReorgsAndRefusals(t *testing.T) {
 	w := newWorld(t)
-	f, _ := w.follow(memfs.New())
+	f, _ := w.follow(vfs.NewMem())
 	run(t, base.Bidder{Genesis: w.genesis, Base: f, Source: flaky{w, new(atomic.Int32)}, Key: ledgertest.Key("a"), Burn: 7}.Run)
 	fork := w.grow(w.origin(), 4, easyBits)
 	for i, shown := range [][]ledger.Hash{w.origin(), fork, w.grow(fork[:2], 4, easyBits), w.grow(fork[:1], 1, hardBits)} {

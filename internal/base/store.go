@@ -5,12 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"path/filepath"
 	"slices"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tallyport/quillway/internal/sys/durable"
-	"github.com/tallyport/quillway/internal/sys/vfs"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
@@ -101,12 +101,12 @@ func createDurably(fs vfs.FS, dir string) (vfs.File, error) {
 	if err := fs.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	file, err := fs.OpenReadWrite(filepath.Join(dir, storeName))
+	file, err := fs.OpenReadWrite(fs.PathJoin(dir, storeName), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
 	_, err = file.WriteAt([]byte(storeMagic), 0)
-	err = errors.Join(err, file.Sync(), durable.SyncDir(fs, dir), durable.SyncDir(fs, filepath.Dir(dir)))
+	err = errors.Join(err, file.Sync(), durable.SyncDir(fs, dir), durable.SyncDir(fs, fs.PathDir(dir)))
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}

@@ -8,13 +8,12 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/blocks/relay"
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/chain/chaintest"
-	"github.com/tallyport/quillway/internal/lab/memfs"
-	"github.com/tallyport/quillway/internal/sys/vfs"
 	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -31,7 +30,7 @@ type checker struct {
 }
 
 func newChecker(t *testing.T, story *chaintest.Story) *checker {
-	c := &checker{t: t, story: story, disk: memfs.New(), reports: make(chan Progress, 16)}
+	c := &checker{t: t, story: story, disk: vfs.NewMem(), reports: make(chan Progress, 16)}
 	c.restart()
 	return c
 }
@@ -171,7 +170,7 @@ func TestAStreamThatIsAbandonedHalfCheckedCountsForNothing(t *testing.T) {
 	story := storyOf(t, 3)
 	block := story.Blocks[1]
 	s := &assembly{
-		chain: story.Open(memfs.New()), id: relay.Stream{Turn: block.Turn, Height: 1},
+		chain: story.Open(vfs.NewMem()), id: relay.Stream{Turn: block.Turn, Height: 1},
 		payloads: [][]byte{Payload(false, withForgery(block.Transfers, 1))},
 		proposal: &tenure.Proposal{Head: block.Head, Chunks: 1},
 	}

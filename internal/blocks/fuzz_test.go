@@ -4,10 +4,10 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/chain/chaintest"
-	"github.com/tallyport/quillway/internal/lab/memfs"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -25,7 +25,7 @@ func FuzzAnyStreamGivesTheBlocksVerdict(f *testing.F) {
 			block.Transfers, block.TransferRoot = forged, ledger.TransferRoot(forged)
 		}
 		synctest.Test(t, func(t *testing.T) {
-			c := &checker{t: t, story: story, disk: memfs.New(), reports: make(chan Progress, 1024)}
+			c := &checker{t: t, story: story, disk: vfs.NewMem(), reports: make(chan Progress, 1024)}
 			c.restart()
 			const isForged, restarts, pauses, rewinds = 1, 2, 4, 8 // a chunk is these flags, and then a fifth of its length
 			at, chunks := 0, 0

@@ -11,14 +11,13 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	blst "github.com/supranational/blst/bindings/go"
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/chain/accounts"
-	"github.com/tallyport/quillway/internal/lab/memfs"
-	"github.com/tallyport/quillway/internal/sys/vfs"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 	"github.com/tallyport/quillway/ledger/ledgertest"
@@ -26,16 +25,16 @@ import (
 
 const blocksPerTenure = 300 // ten minutes
 
-func TestNoFalseCertificateIsKeptOnTheWayToASnapshot(t *testing.T) {
+func TestHeadsAreFetchedWhileAnchorsAreJudgedAndNoFalseCertificateIsKept(t *testing.T) {
 	t.Parallel()
 	const height = 30 * blocksPerTenure
 	w := newWorld(t, 2)
 	server := w.node(w.age(height, 4), false)
-	empty, err := chain.Open(chain.Config{FS: memfs.New(), Dir: "chain", Genesis: w.honest.Genesis, DeferOpening: true})
+	empty, err := chain.Open(chain.Config{FS: vfs.NewMem(), Dir: "chain", Genesis: w.honest.Genesis, DeferOpening: true})
 	require.NoError(t, err)
 	n := w.node(empty, false)
 
-	// The honest peer gives no certificate until the liar has.
+	// The honest peer gives no certificate until the liar has, and the last anchor waits for the heads.
 	var lied atomic.Bool
 	n.link(func(ctx context.Context, r request) ([]byte, error) {
 		if r.kind != kindHeads {
@@ -51,7 +50,7 @@ func TestNoFalseCertificateIsKeptOnTheWayToASnapshot(t *testing.T) {
 		return codec.Encode(&heads), nil
 	})
 	n.link(func(ctx context.Context, r request) ([]byte, error) {
-		if r.kind == kindHeads && !lied.Load() {
+		if r.kind == kindHeads && !lied.Load() || r.kind == kindTrace && r.height > height-maxHeads && n.chain.LastHead().Height == 0 {
 			return nil, nil
 		}
 		return server.respond(ctx, r)
@@ -69,7 +68,6 @@ func TestNoFalseCertificateIsKeptOnTheWayToASnapshot(t *testing.T) {
 func (w *world) age(height uint64, signerCount int) *chain.Chain {
 	signers := ledgertest.NewSigners(0, slices.Repeat([]uint64{1}, signerCount)...)
 	genesis := signers.Genesis()
-	genesis.Settings.Currencies = w.honest.Genesis.Settings.Currencies
 	genesis.Opening, genesis.Base, w.honest.Genesis = w.honest.Genesis.Opening, w.honest.Genesis.Base, genesis
 	c, err := chain.Open(chain.Config{FS: vfs.Default, Dir: w.t.TempDir(), Genesis: genesis})
 	require.NoError(w.t, err)

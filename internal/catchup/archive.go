@@ -2,7 +2,6 @@ package catchup
 
 import (
 	"context"
-	"slices"
 
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/ledger"
@@ -68,13 +67,27 @@ func (s *Syncer) serveArchived(ctx context.Context, from ledger.Key, r request) 
 func (s *Syncer) FetchHeads(ctx context.Context, first, count uint64, accept func([]ledger.Signed) bool) (heads []ledger.Signed, err error) {
 	var known []ledger.Signed
 	if first == 0 {
-		known = []ledger.Signed{s.genesis.Tip().Signed}
+		known, first, count = []ledger.Signed{s.genesis.Tip().Signed}, 1, count-1
 	}
-	err = s.askHeads(ctx, chain.Span{First: max(first, 1), Last: first + count - 1}, func(given []ledger.Signed) error {
-		if heads = slices.Concat(known, given); !accept(heads) {
-			return errLie
-		}
-		return blame(s.chain.CheckCertificates(given))
+	err = s.ask(ctx, question{
+		request: request{kind: kindHeads, height: first, number: count},
+		bytes:   usualHeadBytes * int(count),
+		pace:    patient,
+		old:     true,
+		take: func(a answer) error {
+			var given signedList
+			if err := codec.Decode(a.reply, &given); err != nil {
+				return lie(err)
+			}
+			if uint64(len(given)) < count {
+				return errLacking
+			}
+			heads = append(known[:len(known):len(known)], given[:count]...)
+			if !accept(heads) {
+				return errLie
+			}
+			return s.checkOldCertificates(given[:count])
+		},
 	})
 	if err != nil {
 		return nil, err
@@ -82,7 +95,22 @@ func (s *Syncer) FetchHeads(ctx context.Context, first, count uint64, accept fun
 	return heads, nil
 }
 
-// FetchBody returns the block behind a committed head. Few peers keep old blocks, so listed gateways are asked first.
-func (s *Syncer) FetchBody(ctx context.Context, head *ledger.Head) (*ledger.Block, error) {
-	return s.fetchBody(ctx, head, question{pace: patient, old: true})
+// checkOldCertificates checks those of consecutive committed heads, a signer set at a time.
+func (s *Syncer) checkOldCertificates(heads []ledger.Signed) error {
+	var unchecked []ledger.Anchor
+	for i := range heads {
+		unchecked = append(unchecked, heads[i].Anchor())
+		if heads[i].Switch == nil && i < len(heads)-1 {
+			continue
+		}
+		signers, err := s.chain.SignersAt(heads[i].Height)
+		if err != nil {
+			return err
+		}
+		if err := signers.VerifyAll(s.genesis.ChainID(), unchecked); err != nil {
+			return lie(err)
+		}
+		unchecked = nil
+	}
+	return nil
 }

@@ -7,12 +7,12 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/chain/accounts"
 	"github.com/tallyport/quillway/internal/peer"
-	"github.com/tallyport/quillway/internal/sys/vfs"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/ledgertest"
 )
@@ -99,9 +99,9 @@ func BenchmarkReplay(b *testing.B) {
 func BenchmarkSnapshot(b *testing.B) {
 	w := newWorld(b, 2)
 	genesis, path := ledgertest.NewSigners(0, 1).Genesis(), filepath.Join(b.TempDir(), "balances")
-	file, err := vfs.Default.Create(path)
+	file, err := vfs.Default.Create(path, vfs.WriteCategoryUnspecified)
 	require.NoError(b, err)
-	err = accounts.DevOpening(genesis, 40_000_000, ledger.DevOpening{Keyed: 1, Balance: 1}, file)
+	genesis.Opening, err = accounts.DevOpening(40_000_000, ledger.DevOpening{Keyed: 1, Balance: 1}, file)
 	require.NoError(b, err)
 	require.NoError(b, file.Close())
 	genesis.Opening.Dev, genesis.Base, w.honest.Genesis = nil, w.honest.Genesis.Base, genesis

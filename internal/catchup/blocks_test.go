@@ -5,25 +5,24 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
-
-	"github.com/tallyport/quillway/internal/lab/faulty"
-	"github.com/tallyport/quillway/internal/lab/memfs"
 )
 
 func TestSmallBlocksShareTheirWritesToASlowDisk(t *testing.T) {
 	t.Parallel()
 	const blocks = 60
 	var syncs atomic.Int32
-	slow := func(op faulty.Op) error {
-		if op.Kind == faulty.SyncData {
+	slow := errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSyncData {
 			syncs.Add(1)
 			time.Sleep(20 * time.Millisecond)
 		}
 		return nil
-	}
+	})
 	w := newWorld(t, 2)
-	n := w.node(w.honest.Grow(blocks).Open(faulty.Wrap(memfs.New(), slow)), true)
+	n := w.node(w.honest.Grow(blocks).Open(errorfs.Wrap(vfs.NewMem(), slow)), true)
 	n.Heard(n.link(w.holder(w.honest, blocks).respond), blocks)
 	n.start()
 	eventually(t, func() bool { return n.chain.Tip().Height == blocks })

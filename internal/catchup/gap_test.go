@@ -4,10 +4,10 @@ import (
 	"context"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/chain"
-	"github.com/tallyport/quillway/internal/lab/memfs"
 	"github.com/tallyport/quillway/internal/sys/alarm"
 )
 
@@ -17,10 +17,10 @@ func TestAnArchiveFillsWhatASnapshotSkippedAndRaisesAnAlarmUntilItHas(t *testing
 	w := newWorld(t, 2)
 	w.honest.Grow(smallSnapshot + 3)
 	full := w.snapshotter(smallSnapshot)
-	n := w.node(w.honest.Open(memfs.New()), true)
+	n := w.node(w.honest.Open(vfs.NewMem()), true)
 	n.Heard(n.link(lacks(full.respond, kindRun, smallSnapshot)), w.honest.Height())
 	n.start().reaches(w.honest.Height())
-	eventually(t, func() bool { return n.Alarms().Has(alarm.HistoryGap) })
+	eventually(t, func() bool { return n.alarms.Raised(alarm.HistoryGap) })
 	require.Equal(t, chain.Span{First: 1, Last: smallSnapshot}, n.Gap())
 
 	// One block that nobody has does not keep it from fetching the others.
@@ -32,10 +32,10 @@ func TestAnArchiveFillsWhatASnapshotSkippedAndRaisesAnAlarmUntilItHas(t *testing
 		return full.respond(ctx, r)
 	})
 	eventually(t, func() bool { return n.Gap().Last == middle && n.chain.HasBody(1) && n.chain.HasBody(middle-1) })
-	require.True(t, n.Alarms().Has(alarm.HistoryGap))
+	require.True(t, n.alarms.Raised(alarm.HistoryGap))
 
 	n.link(full.respond)
-	eventually(t, func() bool { return !n.Alarms().Has(alarm.HistoryGap) })
+	eventually(t, func() bool { return !n.alarms.Raised(alarm.HistoryGap) })
 	for height := uint64(1); height <= w.honest.Height(); height++ {
 		block, err := n.chain.Block(height)
 		require.NoError(t, err)
@@ -48,7 +48,7 @@ func TestAnArchiveThatSkippedHeadsTakesOnlyThoseThatLeadToItsOwn(t *testing.T) {
 	w := newWorld(t, 2)
 	w.honest.Grow(9).Renew().Grow(29).Switch().Grow(39).Renew().Grow(80)
 	server := w.oldServer(64, 5, 10, 20, 30, 40, 50, 70, 75)
-	n := w.node(w.honest.Open(memfs.New()), true)
+	n := w.node(w.honest.Open(vfs.NewMem()), true)
 	n.link(lacks(lacks(lacks(server.respond, kindTrace, 40), kindRun, 64), kindHeads, 1))
 	n.start().reaches(80)
 	require.Greater(t, n.chain.FirstHead(), uint64(1))

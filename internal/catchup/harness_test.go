@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
@@ -17,7 +18,6 @@ import (
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/chain/chaintest"
 	"github.com/tallyport/quillway/internal/finality"
-	"github.com/tallyport/quillway/internal/lab/memfs"
 	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
@@ -106,7 +106,7 @@ type node struct {
 // node makes a node on a chain. Only its tracker runs.
 func (w *world) node(c *chain.Chain, keepBodies bool) *node {
 	n := &node{world: w, roundTrips: map[ledger.Key]time.Duration{}, links: map[ledger.Key]responder{}, calls: map[ledger.Key][]request{}}
-	genesis, disk := w.honest.Genesis, memfs.New()
+	genesis, disk := w.honest.Genesis, vfs.NewMem()
 	var err error
 	n.follower, err = base.Open(base.Config{FS: disk, Dir: "base", Genesis: genesis, Source: w.miner.Source("node")})
 	require.NoError(w.t, err)
@@ -119,7 +119,7 @@ func (w *world) node(c *chain.Chain, keepBodies bool) *node {
 
 // holder makes a node that has committed a story up to a height.
 func (w *world) holder(s *chaintest.Story, height uint64) *node {
-	c := s.Open(memfs.New())
+	c := s.Open(vfs.NewMem())
 	s.Tell(c, height)
 	return w.node(c, false)
 }

@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"context"
+	"sync"
 
 	"github.com/tallyport/quillway/internal/finality"
 	"github.com/tallyport/quillway/ledger"
@@ -37,10 +38,24 @@ func (s *Syncer) addHeads(ctx context.Context, height uint64) error {
 		}
 		last = s.chain.LastHead()
 	}
-	for last.Height < height {
-		tips, _, err := s.fetchHeads(ctx, last)
-		if err != nil {
-			return err
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for coming := s.prefetch(ctx, last, height); last.Height < height; {
+		tips, giver := coming()
+		if len(tips) > 0 {
+			coming = s.prefetch(ctx, tips[len(tips)-1], height)
+			if checkSignatures(last, tips) != nil {
+				s.count("false", 0)
+				s.peers.rest(giver, restAfterLying)
+				tips = nil
+			}
+		}
+		if len(tips) == 0 { // fetch again with full checks, which moves on from a lying peer or returns the reason
+			var err error
+			if tips, _, err = s.fetchHeads(ctx, last, s.checkHeads); err != nil {
+				return err
+			}
+			coming = s.prefetch(ctx, tips[len(tips)-1], height)
 		}
 		tips = tips[:min(uint64(len(tips)), height-last.Height)]
 		if err := s.saveHeads(tips); err != nil {
@@ -49,6 +64,23 @@ func (s *Syncer) addHeads(ctx context.Context, height uint64) error {
 		last = tips[len(tips)-1]
 	}
 	return nil
+}
+
+// prefetch asks for the heads after a tip, if that is below a height, while earlier ones are being
+// checked. The function that it returns waits for them. Their signatures are unchecked.
+func (s *Syncer) prefetch(ctx context.Context, after *ledger.Tip, below uint64) func() ([]*ledger.Tip, ledger.Key) {
+	var tips []*ledger.Tip
+	var giver ledger.Key
+	var fetching sync.WaitGroup
+	// The certificate of after may be unchecked, so prefetch only below a valid anchor, which vouches for its
+	// hash. If after were forged, every honest peer's heads would look false.
+	if after.Height < min(below, s.tracker.View().Goal) {
+		fetching.Go(func() { tips, giver, _ = s.fetchHeads(ctx, after, s.linkHeads) })
+	}
+	return func() ([]*ledger.Tip, ledger.Key) {
+		fetching.Wait()
+		return tips, giver
+	}
 }
 
 func (s *Syncer) saveHeads(tips []*ledger.Tip) error {
@@ -63,4 +95,13 @@ func (s *Syncer) saveHeads(tips []*ledger.Tip) error {
 		s.ahead.hashes = append(s.ahead.hashes, tip.Hash)
 	}
 	return nil
+}
+
+// runAhead gives a chain that is far behind the heads that anchors have fixed so far, while later
+// anchors are being judged. It stays below any snapshot that peers may still offer.
+func (s *Syncer) runAhead(ctx context.Context, view *finality.View) error {
+	if s.keepBodies || view.Skipped > 0 || view.Goal < s.chain.LastHead().Height+snapshotLagBlocks+maxHeads {
+		return nil
+	}
+	return s.addHeads(ctx, view.Goal-snapshotLagBlocks)
 }

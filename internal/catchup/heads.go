@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/finality"
 	"github.com/tallyport/quillway/internal/sys/wait"
 	"github.com/tallyport/quillway/ledger"
@@ -36,11 +35,11 @@ func (s *Syncer) nextHeads(ctx context.Context) ([]*ledger.Tip, ledger.Key, erro
 			}
 		}
 	}
-	return s.fetchHeads(ctx, tip)
+	return s.fetchHeads(ctx, tip, s.checkHeads)
 }
 
-// fetchHeads returns at least one checked head after a tip.
-func (s *Syncer) fetchHeads(ctx context.Context, after *ledger.Tip) (tips []*ledger.Tip, giver ledger.Key, err error) {
+// fetchHeads returns at least one head after a tip, as check has passed them.
+func (s *Syncer) fetchHeads(ctx context.Context, after *ledger.Tip, check headCheck) (tips []*ledger.Tip, giver ledger.Key, err error) {
 	goal := max(s.tracker.View().Goal, after.Height)
 	err = s.ask(ctx, question{
 		request:       request{kind: kindHeads, height: after.Height + 1, number: maxHeads},
@@ -55,40 +54,30 @@ func (s *Syncer) fetchHeads(ctx context.Context, after *ledger.Tip) (tips []*led
 				s.peers.rest(a.from, restAfterLacking)
 			}
 			giver = a.from
-			tips, err = s.checkHeads(a.from, after, heads)
+			tips, err = check(a.from, after, heads)
 			return err
 		},
 	})
 	return tips, giver, err
 }
 
-// askHeads gets exactly the heads of a span, and has take check them.
-func (s *Syncer) askHeads(ctx context.Context, span chain.Span, take func([]ledger.Signed) error) error {
-	q := question{request: request{kind: kindHeads, height: span.First, number: span.Len()}, bytes: usualHeadBytes * int(span.Len())}
-	if span.First < s.chain.FirstHead() { // most peers will have skipped them too
-		q.pace, q.old = patient, true
+// A headCheck returns the tips that follow from a peer's heads, as far as the tracker admits them.
+type headCheck func(from ledger.Key, after *ledger.Tip, heads []ledger.Signed) ([]*ledger.Tip, error)
+
+// checkHeads is the headCheck that checks everything.
+func (s *Syncer) checkHeads(from ledger.Key, after *ledger.Tip, heads []ledger.Signed) ([]*ledger.Tip, error) {
+	tips, err := s.linkHeads(from, after, heads)
+	if err != nil {
+		return nil, err
 	}
-	q.take = func(a answer) error {
-		var heads signedList
-		if codec.Decode(a.reply, &heads) != nil || len(heads) == 0 {
-			return errLie
-		}
-		for i, head := range heads { // or the peer would choose which heights the chain is asked about
-			if head.Height != span.First+uint64(i) {
-				return errLie
-			}
-		}
-		if uint64(len(heads)) < span.Len() {
-			return errLacking
-		}
-		return take(heads[:span.Len()])
+	if err := checkSignatures(after, tips); err != nil {
+		return nil, lie(err)
 	}
-	return s.ask(ctx, q)
+	return tips, nil
 }
 
-// checkHeads returns the tips that follow from a peer's heads, as far as the tracker admits them.
-func (s *Syncer) checkHeads(from ledger.Key, tip *ledger.Tip, heads []ledger.Signed) (tips []*ledger.Tip, err error) {
-	after := tip
+// linkHeads is the headCheck that leaves checkSignatures to its caller.
+func (s *Syncer) linkHeads(from ledger.Key, after *ledger.Tip, heads []ledger.Signed) (tips []*ledger.Tip, err error) {
 	for _, head := range heads {
 		if err := after.CheckLink(&head.Head); err != nil {
 			s.tracker.Rival(from, head.Anchor())
@@ -102,9 +91,6 @@ func (s *Syncer) checkHeads(from ledger.Key, tip *ledger.Tip, heads []ledger.Sig
 	}
 	if len(tips) == 0 {
 		return nil, s.refusal(from, &heads[0])
-	}
-	if err := checkSignatures(tip, tips); err != nil {
-		return nil, lie(err)
 	}
 	return tips, nil
 }
@@ -162,8 +148,8 @@ func (s *Syncer) traceWanted(ctx context.Context) error {
 		w.From = min(w.From, 1)
 		return w
 	}
-	wait.Until(ctx, s.tracker.Changed, func() bool {
-		wanted := s.tracker.View().Wanted
+	for ctx.Err() == nil {
+		judged, wanted := s.tracker.Changed(), s.tracker.View().Wanted
 		maps.DeleteFunc(running, func(id finality.Want, cancel context.CancelFunc) bool {
 			done := !slices.ContainsFunc(wanted, func(w finality.Want) bool { return identify(w) == id })
 			if done {
@@ -178,18 +164,21 @@ func (s *Syncer) traceWanted(ctx context.Context) error {
 				group.Go(func() error { return s.trace(tracing, want) })
 			}
 		}
-		return false
-	})
+		select {
+		case <-judged:
+		case <-ctx.Done():
+		}
+	}
 	return group.Wait()
 }
 
 // trace shows the tracker some heads for a want, again and again until ctx ends.
 func (s *Syncer) trace(ctx context.Context, want finality.Want) error {
-	for tries := 1; ctx.Err() == nil; tries++ {
+	for retry := firstRetry; ctx.Err() == nil; retry = min(2*retry, lastRetry) {
 		if err := s.traceOnce(ctx, want); err != nil {
 			return err
 		}
-		wait.For(ctx, fetchBackoff.After(tries))
+		wait.For(ctx, retry)
 	}
 	return nil
 }

@@ -34,17 +34,12 @@ const (
 // Serve answers a peer's call, whose first byte is from 0x40 to 0x4f.
 func (s *Syncer) Serve(ctx context.Context, from ledger.Key, call []byte) ([]byte, error) {
 	var r request
-	switch err := codec.Decode(call, &r); {
-	case err != nil:
-		return nil, err
-	case r.kind == kindCustody:
+	if err := codec.Decode(call, &r); err == nil && r.kind == kindCustody {
 		return codec.Encode(s.custody(r.height)), nil
-	case r.kind < kindHeads || r.kind > kindLink:
-		return nil, fmt.Errorf("requests of kind %#x are unknown here", r.kind)
-	case s.onlyArchived(r):
+	} else if err == nil && s.onlyArchived(r) {
 		return s.serveArchived(ctx, from, r)
 	}
-	return s.server.serve(ctx, from, r)
+	return s.server.serve(ctx, from, call)
 }
 
 type server struct {
@@ -62,7 +57,14 @@ func newServer(c *chain.Chain, tracker *finality.Tracker, servedBytes prometheus
 	}
 }
 
-func (s *server) serve(ctx context.Context, from ledger.Key, r request) ([]byte, error) {
+func (s *server) serve(ctx context.Context, from ledger.Key, call []byte) ([]byte, error) {
+	var r request
+	if err := codec.Decode(call, &r); err != nil {
+		return nil, err
+	}
+	if r.kind < kindHeads || r.kind > kindLink {
+		return nil, fmt.Errorf("requests of kind %#x are unknown here", r.kind)
+	}
 	queue := s.prompt
 	if s.reachesBack(r) {
 		queue = s.bulk

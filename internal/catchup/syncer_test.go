@@ -3,7 +3,6 @@ package catchup
 import (
 	"bytes"
 	"context"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -11,14 +10,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/chain/accounts"
 	"github.com/tallyport/quillway/internal/finality"
-	"github.com/tallyport/quillway/internal/lab/faulty"
-	"github.com/tallyport/quillway/internal/lab/memfs"
-	"github.com/tallyport/quillway/internal/sys/alarm"
 	"github.com/tallyport/quillway/internal/sys/durable"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
@@ -151,7 +149,7 @@ func TestAPeerOnARivalChainAboveTheFinalHeightHaltsTheNode(t *testing.T) {
 	rival := n.link(w.holder(w.honest.Branch(6).Grow(10), 10).respond)
 	n.start()
 	eventually(t, func() bool { n.Heard(rival, 10); return n.tracker.View().Halted })
-	require.Equal(t, alarm.RivalChain, n.tracker.View().Alarms[0].Kind)
+	require.Equal(t, finality.RivalChain, n.tracker.View().Alarms[0].Kind)
 	n.reaches(8)
 }
 
@@ -179,7 +177,7 @@ func TestAnAnchorThatItsSignersLackHaltsTheNode(t *testing.T) {
 	n.links[w.honest.Genesis.Signers.Signers[0].Key] = w.holder(w.honest, 8).respond
 	n.start()
 	eventually(t, func() bool { return n.tracker.View().Halted })
-	require.Equal(t, alarm.HeadsWithheld, n.tracker.View().Alarms[0].Kind)
+	require.Equal(t, finality.HeadsWithheld, n.tracker.View().Alarms[0].Kind)
 	require.EqualValues(t, 4, n.tracker.View().FinalHeight)
 }
 
@@ -228,16 +226,17 @@ func TestAnAnchorThatLandsDuringAFetchOverrulesIt(t *testing.T) {
 func TestANodeWithNoBalancesGetsThemFromPeers(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 2)
-	disk, genesis := memfs.New(), ledgertest.NewSigners(0, 1).Genesis()
+	disk, genesis := vfs.NewMem(), ledgertest.NewSigners(0, 1).Genesis()
 	var balances bytes.Buffer
-	err := accounts.DevOpening(genesis, 2, ledger.DevOpening{Keyed: 1, Balance: 7}, &balances)
+	opening, err := accounts.DevOpening(2, ledger.DevOpening{Keyed: 1, Balance: 7}, &balances)
 	require.NoError(t, err)
 	require.NoError(t, durable.WriteFile(disk, "balances", balances.Bytes()))
-	genesis.Opening.Dev, genesis.Base, w.honest.Genesis = nil, w.honest.Genesis.Base, genesis
+	opening.Dev = nil
+	genesis.Opening, genesis.Base, w.honest.Genesis = opening, w.honest.Genesis.Base, genesis
 	founder, err := chain.Open(chain.Config{FS: disk, Dir: "chain", Genesis: genesis, Balances: "balances"})
 	require.NoError(t, err)
 
-	n := w.node(w.honest.Open(memfs.New()), true)
+	n := w.node(w.honest.Open(vfs.NewMem()), true)
 	require.True(t, n.chain.NeedsSnapshot())
 	n.link(w.node(founder, true).respond)
 	n.start()
@@ -250,7 +249,7 @@ func TestAnEmptyNodeBuildsTheOpeningOnlyIfNoPeerHasALaterState(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 2)
 	empty := func() *node {
-		c, err := chain.Open(chain.Config{FS: memfs.New(), Dir: "chain", Genesis: w.honest.Genesis, DeferOpening: true})
+		c, err := chain.Open(chain.Config{FS: vfs.NewMem(), Dir: "chain", Genesis: w.honest.Genesis, DeferOpening: true})
 		require.NoError(t, err)
 		require.True(t, c.NeedsSnapshot())
 		return w.node(c, false)
@@ -411,7 +410,7 @@ func TestDamagedHeadsAndBodiesAreFetchedAgain(t *testing.T) {
 	w := newWorld(t, 2)
 	w.honest.Grow(9).Switch().Grow(19).Switch().Grow(smallSnapshot + 2)
 	w.mine(w.honest.Anchor(10), w.honest.Anchor(20))
-	server, disk := w.holder(w.honest, w.honest.Height()), memfs.New()
+	server, disk := w.holder(w.honest, w.honest.Height()), vfs.NewMem()
 	before := w.honest.Open(disk)
 	w.honest.Tell(before, smallSnapshot)
 	ctx, stop := context.WithCancel(t.Context())
@@ -424,7 +423,7 @@ func TestDamagedHeadsAndBodiesAreFetchedAgain(t *testing.T) {
 	for _, dir := range []string{"chain/heads", "chain/bodies"} {
 		names, err := disk.List(dir)
 		require.NoError(t, err)
-		require.NoError(t, durable.WriteFile(disk, filepath.Join(dir, slices.Min(names)), []byte(strings.Repeat("?", 4096))))
+		require.NoError(t, durable.WriteFile(disk, disk.PathJoin(dir, slices.Min(names)), []byte(strings.Repeat("?", 4096))))
 	}
 
 	n := w.node(w.honest.Open(disk), true)
@@ -448,10 +447,10 @@ func TestDamagedHeadsAndBodiesAreFetchedAgain(t *testing.T) {
 func TestAFailedWriteStopsTheSyncer(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 2)
-	failing := new(faulty.Toggle)
-	n := w.node(w.honest.Grow(3).Open(faulty.Wrap(memfs.New(), failing.Fault)), false)
+	failing := &errorfs.Toggle{Injector: errorfs.ErrInjected}
+	n := w.node(w.honest.Grow(3).Open(errorfs.Wrap(vfs.NewMem(), failing)), false)
 	n.Heard(n.link(w.holder(w.honest, 3).respond), 3)
 	failing.On()
 	run(t, n.follower.Run)
-	require.ErrorIs(t, n.Run(t.Context()), faulty.ErrInjected)
+	require.ErrorIs(t, n.Run(t.Context()), errorfs.ErrInjected)
 }

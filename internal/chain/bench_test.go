@@ -14,10 +14,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/chain/accounts"
-	"github.com/tallyport/quillway/internal/sys/vfs"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/ledgertest"
 )
@@ -59,7 +59,7 @@ func BenchmarkFullSize(b *testing.B) {
 	}
 	signers, took := ledgertest.NewSigners(0, 1), timings{}
 	config := Config{FS: vfs.Default, Dir: b.TempDir(), Genesis: signers.Genesis(), Balances: filepath.Join(b.TempDir(), "balances")}
-	took.time("opening", func() { writeBalances(b, config.Genesis, config.Balances) })
+	took.time("opening", func() { config.Genesis.Opening = writeBalances(b, config.Balances) })
 	var c *Chain
 	open := func() {
 		var err error
@@ -117,15 +117,16 @@ func benchInstall(b *testing.B, from *Chain, took timings) {
 	took.time("install", func() { require.NoError(b, told.install(empty, from, height)) })
 }
 
-func writeBalances(b *testing.B, genesis *ledger.Genesis, path string) {
+func writeBalances(b *testing.B, path string) ledger.Opening {
 	file, err := os.Create(path)
 	require.NoError(b, err)
 	w := bufio.NewWriter(file)
-	err = accounts.DevOpening(genesis, *benchAccounts, ledger.DevOpening{Balance: 1 << 30}, w)
+	opening, err := accounts.DevOpening(*benchAccounts, ledger.DevOpening{Balance: 1 << 30}, w)
 	require.NoError(b, err)
 	require.NoError(b, w.Flush())
 	require.NoError(b, file.Sync())
 	require.NoError(b, file.Close())
+	return opening
 }
 
 func benchBlock(b *testing.B, c *Chain, signers *ledgertest.Signers, took timings) {
@@ -143,9 +144,9 @@ func benchBlock(b *testing.B, c *Chain, signers *ledgertest.Signers, took timing
 		transfers[i] = t[:cap(t)]
 		require.NoError(b, producing.Apply(transfers[i]))
 	}
-	block, checking := signers.Next(tip, transfers...), draftOf(c)
+	block, checking := signers.Next(tip, transfers...), c.Draft()
 	block.History = history
-	took.time("finish", func() { block.StateRoot, _ = producing.Finish(block.Producer, block.Switch) })
+	took.time("finish", func() { block.StateRoot, _ = producing.Finish(block.Producer) })
 	certificate := signers.Sign(tip.Genesis.ChainID(), block.Head).Certificate
 	took.time("apply", func() { _, _ = checking.ApplyAll(transfers) })
 	took.time("hold", func() { require.NoError(b, c.Hold(block, checking)) })

@@ -16,17 +16,15 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyport/quillway/internal/chain/accounts"
 	"github.com/tallyport/quillway/internal/chain/store"
-	"github.com/tallyport/quillway/internal/sys/vfs"
-	"github.com/tallyport/quillway/internal/sys/wait"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -74,6 +72,7 @@ type tipView struct {
 	*headState
 	state   *accounts.State
 	recent  []*ledger.Block // up to recentBlocks, ending with the tip
+	changed chan struct{}   // closed when the view is replaced
 	missing bool            // the opening balances have not been installed
 }
 
@@ -82,7 +81,6 @@ type Chain struct {
 	config  Config
 	log     *slog.Logger
 	metrics *metrics
-	change  wait.Change // of the view
 	heads   *store.Log
 	bodies  *store.Log
 
@@ -94,6 +92,7 @@ type Chain struct {
 
 	hasBalances  atomic.Bool // the balances file loaded, and can be served
 	deferred     atomic.Bool // the opening balances were put off, and BuildOpening has not tried them
+	scrubFrom    uint64      // the tip at Open
 	droppedBelow uint64      // belongs to keepSnapshots
 
 	writeMu  sync.Mutex // one change of the tip or the heads at a time
@@ -119,13 +118,13 @@ func Open(config Config) (*Chain, error) {
 	}
 	fs := config.FS
 	var err error
-	if c.snapshots, err = openSnapshots(fs, filepath.Join(config.Dir, "snapshots")); err != nil {
+	if c.snapshots, err = openSnapshots(fs, fs.PathJoin(config.Dir, "snapshots")); err != nil {
 		return nil, err
 	}
-	if c.heads, err = store.Open(fs, filepath.Join(config.Dir, "heads"), headsPerSegment); err != nil {
+	if c.heads, err = store.Open(fs, fs.PathJoin(config.Dir, "heads"), headsPerSegment); err != nil {
 		return nil, err
 	}
-	if c.bodies, err = store.Open(fs, filepath.Join(config.Dir, "bodies"), bodiesPerSegment); err != nil {
+	if c.bodies, err = store.Open(fs, fs.PathJoin(config.Dir, "bodies"), bodiesPerSegment); err != nil {
 		return nil, errors.Join(err, c.heads.Close())
 	}
 	err = c.recover()
@@ -135,6 +134,7 @@ func Open(config Config) (*Chain, error) {
 	if err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
+	c.scrubFrom = c.Tip().Height
 	c.metrics = newMetrics(config.Metrics, c)
 	return c, nil
 }
@@ -162,17 +162,28 @@ func (c *Chain) Close() error {
 
 // publish replaces the view, and wakes those who wait for a change.
 func (c *Chain) publish(v *tipView) {
-	c.view.Store(v)
-	c.change.Announce()
+	v.changed = make(chan struct{})
+	if old := c.view.Swap(v); old != nil {
+		close(old.changed)
+	}
 }
 
 // Changed returns a channel that is closed when the tip next changes.
-func (c *Chain) Changed() <-chan struct{} { return c.change.Next() }
+func (c *Chain) Changed() <-chan struct{} { return c.view.Load().changed }
 
 // Tip returns the highest committed block.
 func (c *Chain) Tip() *ledger.Tip { return c.view.Load().tip }
 
-// Next returns the tip, and for the block after it the history root and an empty draft.
+// History returns the history root for the header after the tip.
+func (c *Chain) History() ledger.Hash { return c.view.Load().history.root() }
+
+// Draft returns an empty draft of the block after the tip.
+func (c *Chain) Draft() *accounts.Draft {
+	_, _, draft := c.Next()
+	return draft
+}
+
+// Next returns Tip, History and Draft for one and the same height.
 func (c *Chain) Next() (*ledger.Tip, ledger.Hash, *accounts.Draft) {
 	for {
 		v := c.view.Load()
@@ -210,7 +221,7 @@ func (c *Chain) ProveAccount(key ledger.Key) (*ledger.AccountProof, *ledger.Sign
 // SetFinal says that blocks up to a height are final. No others are ever dropped.
 func (c *Chain) SetFinal(height uint64) {
 	if c.final.Swap(height) != height {
-		c.snapshots.wakeup.Ring()
+		c.snapshots.wake()
 	}
 }
 

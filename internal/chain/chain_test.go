@@ -8,18 +8,18 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/chain/accounts"
-	"github.com/tallyport/quillway/internal/lab/memfs"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 	"github.com/tallyport/quillway/ledger/ledgertest"
 )
 
 func TestNoFlawedBlockIsHeldEvenAfterARestart(t *testing.T) {
-	s, disk := theStory(t), memfs.New()
+	s, disk := theStory(t), vfs.NewCrashableMem()
 	c, good := s.open(t, disk), s.blocks[1]
 	overdraft := ledger.Payment{To: devKeys()[0], Amount: 1}.Sign(s.genesis.ChainID(), ledger.DevKey(999))
 	withTransfers := func(b *ledger.Block, transfers []ledger.Transfer) {
@@ -48,13 +48,13 @@ func TestNoFlawedBlockIsHeldEvenAfterARestart(t *testing.T) {
 		spoil(&b)
 		require.ErrorIs(t, c.Hold(&b, nil), ErrInvalid, name)
 		require.ErrorIs(t, c.Commit(b.Hash(), s.signed[1].Certificate), ErrStale, name)
-		require.Nil(t, s.open(t, disk.Crash()).Held(b.Hash()), name)
+		require.Nil(t, s.open(t, disk.CrashClone(vfs.CrashCloneCfg{})).Held(b.Hash()), name)
 	}
 	require.ErrorIs(t, c.Hold(s.blocks[2], nil), ErrStale)
 }
 
 func TestAWrongBodyNeverDisplacesTheRightOne(t *testing.T) {
-	s, disk := theStory(t), memfs.New()
+	s, disk := theStory(t), vfs.NewMem()
 	wrong := &ledger.Block{Head: s.blocks[1].Head, Transfers: s.blocks[2].Transfers}
 	c := s.open(t, disk)
 	require.NoError(t, c.Hold(s.blocks[1], nil))
@@ -66,14 +66,14 @@ func TestAWrongBodyNeverDisplacesTheRightOne(t *testing.T) {
 }
 
 func TestAnyOfManyRivalsSurvivesPowerLossAndCanBeCommitted(t *testing.T) {
-	s, disk, random := theStory(t), memfs.New(), rand.New(rand.NewPCG(5, 5))
+	s, disk, random := theStory(t), vfs.NewCrashableMem(), rand.New(rand.NewPCG(5, 5))
 	c := s.tell(t, s.open(t, disk), 3)
 	var rivals []*ledger.Block
 	for range 2 * maxHeldInMemory {
 		rivals = append(rivals, draftBlock(t, c, s.signers[4], random))
 		require.NoError(t, c.Hold(rivals[len(rivals)-1], nil))
 	}
-	for _, c := range []*Chain{s.open(t, disk.Crash()), c} {
+	for _, c := range []*Chain{s.open(t, disk.CrashClone(vfs.CrashCloneCfg{})), c} {
 		for _, b := range rivals {
 			require.Equal(t, b.Transfers, c.Held(b.Hash()).Transfers)
 		}
@@ -90,14 +90,14 @@ func TestAnyOfManyRivalsSurvivesPowerLossAndCanBeCommitted(t *testing.T) {
 
 func TestHoldUsesADraftOnlyIfItFits(t *testing.T) {
 	s := theStory(t)
-	c := s.open(t, memfs.New())
+	c := s.open(t, vfs.NewMem())
 	executed := func(d *accounts.Draft, b *ledger.Block) *accounts.Draft {
 		for _, transfer := range b.Transfers {
 			_ = d.Apply(transfer)
 		}
 		return d
 	}
-	first := executed(draftOf(c), s.blocks[1])
+	first := executed(c.Draft(), s.blocks[1])
 	require.NoError(t, c.Hold(s.blocks[1], first))
 	require.Same(t, first, c.held.blocks[0].draft)
 	second := executed(first.Next(c.Tip().Settings), s.blocks[2]) // streamed while the first is being signed
@@ -111,7 +111,7 @@ func TestHoldUsesADraftOnlyIfItFits(t *testing.T) {
 
 func TestRacingCommittersNeverCallAGoodBlockInvalid(t *testing.T) {
 	s := theStory(t)
-	c := s.open(t, memfs.New(), func(config *Config) { config.Metrics = prometheus.NewRegistry() })
+	c := s.open(t, vfs.NewMem(), func(config *Config) { config.Metrics = prometheus.NewRegistry() })
 	run(t, c)
 	failures := make(chan error, 3*storyBlocks)
 	var racers sync.WaitGroup
@@ -133,7 +133,7 @@ func TestRacingCommittersNeverCallAGoodBlockInvalid(t *testing.T) {
 		require.Equal(t, s.accounts[height][0], account)
 		proof, signed, err := c.ProveAccount(devKeys()[0])
 		require.NoError(t, err)
-		_, err = proof.Check(signed.StateRoot, devKeys()[0])
+		_, _, err = proof.Check(signed.StateRoot, devKeys()[0])
 		require.NoError(t, err)
 	}
 	racers.Wait()
@@ -144,7 +144,7 @@ func TestRacingCommittersNeverCallAGoodBlockInvalid(t *testing.T) {
 }
 
 func TestSignerSetsAreKnownForEveryHeightAfterARestart(t *testing.T) {
-	s, disk := theStory(t), memfs.New()
+	s, disk := theStory(t), vfs.NewMem()
 	s.tell(t, s.open(t, disk), 2*every+1)
 	c := s.open(t, disk)
 	require.Equal(t, []uint64{10, 100}, c.Switches())
@@ -159,7 +159,7 @@ func TestSignerSetsAreKnownForEveryHeightAfterARestart(t *testing.T) {
 
 func TestHistoryProofsReachAcrossSegments(t *testing.T) {
 	const length = 3*headsPerSegment + 5
-	s, disk := theStory(t), memfs.New()
+	s, disk := theStory(t), vfs.NewMem()
 	c, end := s.open(t, disk), genesisHeadState(s.genesis)
 	heads, leaves := []*ledger.Signed{&end.tip.Signed}, []ledger.Hash{ledger.LeafHash(end.tip.Hash[:])}
 	for range length { // empty blocks, so the opening balances are their snapshot
@@ -175,8 +175,7 @@ func TestHistoryProofsReachAcrossSegments(t *testing.T) {
 	require.NoError(t, in.Finish())
 
 	c = s.open(t, disk)
-	_, root, _ := c.Next()
-	require.Equal(t, ledger.MerkleRoot(leaves), root)
+	require.Equal(t, ledger.MerkleRoot(leaves), c.History())
 	marks := []uint64{0, 1, 2, 700, 1023, 1024, 1025, 2047, 2048, 3072, length}
 	for i, height := range marks {
 		for _, later := range marks[i+1:] {
@@ -190,7 +189,7 @@ func TestHistoryProofsReachAcrossSegments(t *testing.T) {
 }
 
 func TestOnlyFinalBodiesBelowBothSnapshotsAreDropped(t *testing.T) {
-	s, disk := theStory(t), memfs.New()
+	s, disk := theStory(t), vfs.NewMem()
 	c := s.tell(t, s.open(t, disk), 200)
 	require.Equal(t, []uint64{3 * every, 2 * every}, heightsOf(c.Snapshots()))
 	files, err := disk.List("chain/snapshots")
@@ -211,16 +210,16 @@ func TestOnlyFinalBodiesBelowBothSnapshotsAreDropped(t *testing.T) {
 			require.Empty(t, c.Damaged())
 		}
 	}
-	keeper := s.open(t, memfs.New(), keepBodies)
+	keeper := s.open(t, vfs.NewMem(), keepBodies)
 	keeper.SetFinal(200)
 	_, err = s.tell(t, keeper, 200).Block(1)
 	require.NoError(t, err)
 }
 
 func TestAnInstalledSnapshotCarriesOnInStepWithOthers(t *testing.T) {
-	s, disk := theStory(t), memfs.New()
-	peer, c := s.tell(t, s.open(t, memfs.New()), 2*every), s.tell(t, s.open(t, disk), every+3)
-	draft, changed := draftOf(c), c.Changed()
+	s, disk := theStory(t), vfs.NewCrashableMem()
+	peer, c := s.tell(t, s.open(t, vfs.NewMem()), 2*every), s.tell(t, s.open(t, disk), every+3)
+	draft, changed := c.Draft(), c.Changed()
 	require.NoError(t, c.AddHeads(s.signed[every:2*every+9])) // past the snapshot, as far as some anchor
 	_, err := c.Signed(every + 4)
 	require.ErrorIs(t, err, ErrNotFound)
@@ -237,10 +236,10 @@ func TestAnInstalledSnapshotCarriesOnInStepWithOthers(t *testing.T) {
 	require.NoError(t, in.Put(0, piece))
 	require.NoError(t, in.Finish())
 	<-changed
-	_, err = draft.Finish(ledger.Key{}, nil)
+	_, err = draft.Finish(ledger.Key{})
 	require.ErrorIs(t, err, accounts.ErrStale)
 
-	for _, c := range []*Chain{s.open(t, disk.Crash(), keepBodies), c} {
+	for _, c := range []*Chain{s.open(t, disk.CrashClone(vfs.CrashCloneCfg{}), keepBodies), c} {
 		require.EqualValues(t, 2*every, c.Tip().Height)
 		_, err = c.Block(100)
 		require.ErrorIs(t, err, ErrPruned)
@@ -252,8 +251,8 @@ func TestAnInstalledSnapshotCarriesOnInStepWithOthers(t *testing.T) {
 }
 
 func TestHeadsOfAnAbandonedChainLeaveNoTrace(t *testing.T) {
-	s, disk, random := theStory(t), memfs.New(), rand.New(rand.NewPCG(9, 9))
-	forger := s.open(t, memfs.New())
+	s, disk, random := theStory(t), vfs.NewMem(), rand.New(rand.NewPCG(9, 9))
+	forger := s.open(t, vfs.NewMem())
 	var forged []*ledger.Signed
 	for range 5 {
 		b := draftBlock(t, forger, s.signers[1], random)
@@ -273,7 +272,7 @@ func TestHeadsOfAnAbandonedChainLeaveNoTrace(t *testing.T) {
 }
 
 func TestOpeningBalancesCanComeFromAPeer(t *testing.T) {
-	s, disk := newStory(t, 140_000, false, 2), memfs.New()
+	s, disk := newStory(t, 140_000, false, 2), vfs.NewCrashableMem()
 	c := s.open(t, disk, func(config *Config) { config.Balances = "mislaid" })
 	require.True(t, c.NeedsSnapshot())
 	require.ErrorIs(t, c.Hold(s.blocks[1], nil), ErrStale)
@@ -281,15 +280,16 @@ func TestOpeningBalancesCanComeFromAPeer(t *testing.T) {
 	require.EqualValues(t, 3, peer.Snapshots()[0].Pieces)
 	require.NoError(t, s.install(c, peer, 0))
 	s.tell(t, c, 2)
-	c = s.open(t, disk.Crash())
+	c = s.open(t, disk.CrashClone(vfs.CrashCloneCfg{}))
 	require.EqualValues(t, 2, c.Tip().Height)
 	require.EqualValues(t, 3, c.Snapshots()[0].Pieces)
 	s.requireTrue(t, c)
 }
 
 func TestALargeDevOpeningIsDerivedOnlyOnce(t *testing.T) {
-	genesis, disk := ledgertest.NewSigners(0, 1).Genesis(), memfs.New()
-	err := accounts.DevOpening(genesis, manyDevKeys+1, ledger.DevOpening{Keyed: manyDevKeys + 1, Balance: 1}, io.Discard)
+	genesis, disk := ledgertest.NewSigners(0, 1).Genesis(), vfs.NewMem()
+	var err error
+	genesis.Opening, err = accounts.DevOpening(manyDevKeys+1, ledger.DevOpening{Keyed: manyDevKeys + 1, Balance: 1}, io.Discard)
 	require.NoError(t, err)
 	c, err := Open(Config{FS: disk, Dir: "chain", Genesis: genesis})
 	require.NoError(t, err)
@@ -302,7 +302,7 @@ func TestALargeDevOpeningIsDerivedOnlyOnce(t *testing.T) {
 }
 
 func TestTheOpeningIsNotDeferredOnceABlockIsHeld(t *testing.T) {
-	s, disk := theStory(t), memfs.New()
+	s, disk := theStory(t), vfs.NewMem()
 	deferring := func(config *Config) { config.DeferOpening = true }
 	c := s.open(t, disk, deferring)
 	require.True(t, c.OpeningDeferred())
@@ -313,7 +313,7 @@ func TestTheOpeningIsNotDeferredOnceABlockIsHeld(t *testing.T) {
 }
 
 func TestTheFolderOfAnotherChainIsRefused(t *testing.T) {
-	s, disk := theStory(t), memfs.New()
+	s, disk := theStory(t), vfs.NewMem()
 	s.tell(t, s.open(t, disk), every)
 	other := ledgertest.NewSigners(0, 2).Genesis()
 	other.Opening = s.genesis.Opening
@@ -332,7 +332,7 @@ func FuzzCheckpoint(f *testing.F) {
 }
 
 func TestASnapshotWritesKeysOnlyIfTheOneThatItReplacesLacksThem(t *testing.T) {
-	s, disk := theStory(t), memfs.New()
+	s, disk := theStory(t), vfs.NewMem()
 	c := s.tell(t, s.open(t, disk), 2*every)
 	rewrite(t, disk, keysPath(c.Snapshots()[1].path), func(data []byte) []byte { data[0]++; return data })
 	piece, err := s.tell(t, c, 3*every).SnapshotPiece(3*every, 0)

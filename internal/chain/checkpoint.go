@@ -1,7 +1,10 @@
 package chain
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"errors"
+	"io"
 	"math"
 
 	"github.com/tallyport/quillway/internal/sys/durable"
@@ -39,13 +42,31 @@ func (p *checkpoint) Code(c *codec.Codec) {
 }
 
 func (s *snapshots) writeCheckpoint(h *headState, firstBody uint64) error {
-	p := &checkpoint{headState: h, chainID: h.tip.Genesis.ChainID(), firstBody: firstBody}
-	return durable.Save(s.fs, s.path(h.tip.Height, checkpointSuffix), p)
+	data := codec.Encode(&checkpoint{headState: h, chainID: h.tip.Genesis.ChainID(), firstBody: firstBody})
+	sum := sha256.Sum256(data)
+	return durable.WriteFile(s.fs, s.path(h.tip.Height, checkpointSuffix), append(data, sum[:]...))
 }
 
 func (s *snapshots) readCheckpoint(height uint64, genesis *ledger.Genesis) (*checkpoint, error) {
+	file, err := s.fs.Open(s.path(height, checkpointSuffix))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	data, err := io.ReadAll(io.LimitReader(file, maxCheckpointBytes))
+	if err != nil {
+		return nil, err
+	}
+	return parseCheckpoint(data, height, genesis)
+}
+
+func parseCheckpoint(data []byte, height uint64, genesis *ledger.Genesis) (*checkpoint, error) {
+	body := data[:max(0, len(data)-sha256.Size)]
+	if sum := sha256.Sum256(body); !bytes.Equal(sum[:], data[len(body):]) {
+		return nil, errors.New("the checkpoint's checksum is wrong")
+	}
 	p := new(checkpoint)
-	switch err := durable.Load(s.fs, s.path(height, checkpointSuffix), maxCheckpointBytes, p); {
+	switch err := codec.Decode(body, p); {
 	case err != nil:
 		return nil, err
 	case p.chainID != genesis.ChainID():

@@ -16,6 +16,7 @@ import (
 	"github.com/tallyport/quillway/internal/chain/store"
 	"github.com/tallyport/quillway/internal/sys/wait"
 	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
 )
 
 const (
@@ -29,7 +30,7 @@ const (
 // Damage is a part of a committed block that the disk has lost.
 type Damage struct {
 	Height uint64
-	Head   bool // its head and certificate, for RestoreHeads; otherwise its body, for RestoreBodies
+	Head   bool // its head and certificate, for RepairHead; otherwise its body, for RepairBody
 }
 
 type damage struct {
@@ -72,11 +73,97 @@ func (c *Chain) Damaged() []Damage {
 	return slices.SortedFunc(maps.Keys(c.damage.known), func(a, b Damage) int { return cmp.Compare(rank(a), rank(b)) })
 }
 
+// RepairHead puts back the head of a committed block. It checks everything, the
+// certificate too. ErrDamaged means that it cannot tell until more is repaired.
+func (c *Chain) RepairHead(signed *ledger.Signed) error {
+	hash, err := c.recognise(&signed.Head)
+	if err != nil {
+		return err
+	}
+	signers, err := c.SignersAt(signed.Height)
+	if err != nil {
+		return err
+	}
+	if err := signers.Verify(c.config.Genesis.ChainID(), ledger.Signing(signed.Height, hash), signed.Certificate); err != nil {
+		return invalid(signed.Height, err)
+	}
+	if err := c.heads.Append(store.LogRecord{Height: signed.Height, Hash: hash, Data: codec.Encode(signed)}); err != nil {
+		return err
+	}
+	c.forgetDamage(func(d Damage) bool { return d == Damage{Height: signed.Height, Head: true} })
+	return nil
+}
+
+// RepairBody puts back a committed block's transfers.
+func (c *Chain) RepairBody(b *ledger.Block) error {
+	if err := c.FillGap(b); err != nil {
+		return err
+	}
+	c.forgetDamage(func(d Damage) bool { return d == Damage{Height: b.Height} })
+	return nil
+}
+
+// FillGap saves committed blocks whose transfers the disk lacks, after checking each against its hash.
+func (c *Chain) FillGap(blocks ...*ledger.Block) error {
+	for _, b := range blocks {
+		if err := c.checkCommitted(b); err != nil {
+			return err
+		}
+	}
+	return c.Store(blocks...)
+}
+
+// LeadUp reports whether heads are consecutive, and end just below a committed one that the disk has.
+func (c *Chain) LeadUp(heads []ledger.Signed) bool {
+	if len(heads) == 0 {
+		return false
+	}
+	child, err := c.Signed(heads[len(heads)-1].Height + 1)
+	for i := len(heads) - 1; i >= 0 && err == nil; i-- {
+		if heads[i].Hash() != child.Parent || heads[i].Extras != heads[i].HashExtras() {
+			return false
+		}
+		child = &heads[i]
+	}
+	return err == nil
+}
+
+// FillHeads saves heads that SkipTo left out, if they LeadUp. The caller has verified their certificates.
+func (c *Chain) FillHeads(heads []ledger.Signed) error {
+	if !c.LeadUp(heads) {
+		return fmt.Errorf("heads that do not lead to this chain's are %w", ErrInvalid)
+	}
+	records := make([]store.LogRecord, len(heads))
+	for i := range heads {
+		records[i] = store.LogRecord{Height: heads[i].Height, Hash: heads[i].Hash(), Data: codec.Encode(&heads[i])}
+	}
+	return c.heads.Append(records...)
+}
+
+func (c *Chain) checkCommitted(b *ledger.Block) error {
+	if _, err := c.recognise(&b.Head); err != nil {
+		return err
+	}
+	if !b.MatchesRoot() {
+		return invalid(b.Height, errWrongBody)
+	}
+	return nil
+}
+
+// recognise returns the hash of a head if it is the committed one at its height.
+func (c *Chain) recognise(head *ledger.Head) (ledger.Hash, error) {
+	hash, err := c.HashAt(head.Height)
+	if err == nil && (hash != head.Hash() || head.Extras != head.HashExtras()) {
+		err = invalid(head.Height, errors.New("it is not the block that was committed"))
+	}
+	return hash, err
+}
+
 // scrub reads back, slowly and once for each start, every block that is kept,
 // so that damage is found while peers still have a copy.
 func (c *Chain) scrub(ctx context.Context) error {
 	pace := rate.NewLimiter(scrubBytesPerSecond, ledger.MaxBlockBytes+scrubBytesPerHead)
-	for height := c.Tip().Height; height >= c.FirstHead(); height-- {
+	for height := c.scrubFrom; height >= c.FirstHead(); height-- {
 		cost := scrubBytesPerHead
 		if _, err := c.readHead(height); errors.Is(err, store.ErrMissing) {
 			_ = c.noteDamage(Damage{Height: height, Head: true})
@@ -108,12 +195,17 @@ func (d *damage) count() int {
 // certificates. They lie beyond a gap that damage left, and once a peer has
 // filled that, this node may be the only one that has them.
 func (c *Chain) resume(ctx context.Context) error {
-	return wait.Follow(ctx, c.Changed, func() error {
-		if next, err := c.readHead(c.Tip().Height + 1); err == nil && c.ahead.Load() == nil {
-			if err := c.Commit(next.Hash(), next.Certificate); !errors.Is(err, ErrStale) {
+	for {
+		v := c.view.Load()
+		if next, err := c.readHead(v.tip.Height + 1); err == nil && c.ahead.Load() == nil {
+			if err := c.Commit(next.Hash(), next.Certificate); err != nil && !errors.Is(err, ErrStale) {
 				return err
 			}
 		}
-		return nil
-	})
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-v.changed:
+		}
+	}
 }

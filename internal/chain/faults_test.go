@@ -10,38 +10,35 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
-
-	"github.com/tallyport/quillway/internal/lab/faulty"
-	"github.com/tallyport/quillway/internal/lab/memfs"
-	"github.com/tallyport/quillway/internal/sys/vfs"
-	"github.com/tallyport/quillway/ledger"
 )
 
 // fillsUp lets so many writing calls through, and then fails them all.
 func fillsUp(disk vfs.FS, calls int) vfs.FS {
 	var made atomic.Int64
-	return faulty.Wrap(disk, func(op faulty.Op) error {
-		if op.Kind.Writes() && made.Add(1) > int64(calls) {
+	return errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && made.Add(1) > int64(calls) {
 			return syscall.ENOSPC
 		}
 		return nil
-	})
+	}))
 }
 
 // atEveryCall runs work on copies of a disk that fills up one call later each
 // time, until it succeeds. After each failure it cuts the power, in three ways,
 // and checks that the folder reopens with all that had been shown and can go on.
-func (s *story) atEveryCall(t *testing.T, start *memfs.FS, work func(*Chain) error) {
+func (s *story) atEveryCall(t *testing.T, start *vfs.MemFS, work func(*Chain) error) {
 	random := rand.New(rand.NewPCG(3, 3))
 	for calls := 0; ; calls++ {
-		disk, shown := start.Crash(), uint64(0)
+		disk, shown := start.CrashClone(vfs.CrashCloneCfg{}), uint64(0)
 		c, err := Open(Config{FS: fillsUp(disk, calls), Dir: "chain", Genesis: s.genesis})
 		if err == nil {
 			err, shown = work(c), c.Tip().Height
 		}
 		for _, percent := range []int{0, 50, 100} {
-			c := s.open(t, disk.CrashKeeping(percent, random))
+			c := s.open(t, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random}))
 			require.GreaterOrEqual(t, c.Tip().Height, shown, "call %d", calls)
 			s.requireTrue(t, s.tell(t, c, c.Tip().Height+2))
 			require.Empty(t, c.Damaged(), "call %d", calls)
@@ -55,7 +52,7 @@ func (s *story) atEveryCall(t *testing.T, start *memfs.FS, work func(*Chain) err
 }
 
 func TestAFullDiskAndPowerLossLoseNoCommittedBlock(t *testing.T) {
-	s, disk := theStory(t), memfs.New()
+	s, disk := theStory(t), vfs.NewCrashableMem()
 	s.tell(t, s.open(t, disk), 3*every-2)
 	s.atEveryCall(t, disk, func(c *Chain) (err error) { // through a new segment, a snapshot and dropping
 		c.SetFinal(150)
@@ -67,27 +64,27 @@ func TestAFullDiskAndPowerLossLoseNoCommittedBlock(t *testing.T) {
 }
 
 func TestAnInterruptedInstallLeavesTheOldTipOrTheNew(t *testing.T) {
-	s, disk := theStory(t), memfs.New()
-	peer := s.tell(t, s.open(t, memfs.New()), 2*every)
+	s, disk := theStory(t), vfs.NewCrashableMem()
+	peer := s.tell(t, s.open(t, vfs.NewMem()), 2*every)
 	s.tell(t, s.open(t, disk), every+2)
 	s.atEveryCall(t, disk, func(c *Chain) error { return s.install(c, peer, 2*every) })
 }
 
 func TestWhatWasShownAfterACrashSurvivesALaterPowerLoss(t *testing.T) {
-	s, disk := theStory(t), memfs.New()
+	s, disk := theStory(t), vfs.NewCrashableMem()
 	var killed atomic.Bool
-	c := s.open(t, faulty.Wrap(disk, func(op faulty.Op) error {
-		if killed.Load() && op.Kind == faulty.SyncData {
+	c := s.open(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if killed.Load() && op.Kind == errorfs.OpFileSyncData {
 			return syscall.EIO
 		}
 		return nil
-	}))
+	})))
 	require.NoError(t, s.tell(t, c, 2).Hold(s.blocks[3], nil))
 	killed.Store(true)
 	require.ErrorIs(t, c.Commit(s.signed[3].Hash(), s.signed[3].Certificate), syscall.EIO)
 	require.EqualValues(t, 2, c.Tip().Height)
 	require.EqualValues(t, 3, s.open(t, disk).Tip().Height, "the head was written, though never synced")
-	require.EqualValues(t, 3, s.open(t, disk.Crash()).Tip().Height)
+	require.EqualValues(t, 3, s.open(t, disk.CrashClone(vfs.CrashCloneCfg{})).Tip().Height)
 }
 
 func filesOf(t *testing.T, disk vfs.FS) (paths []string) {
@@ -127,10 +124,10 @@ func spoil(t *testing.T, disk vfs.FS, path string, random *rand.Rand) {
 func (s *story) repair(t *testing.T, c *Chain) {
 	for _, d := range c.Damaged() {
 		if d.Head {
-			if err := c.RestoreHeads([]ledger.Signed{*s.signed[d.Height]}); !errors.Is(err, ErrDamaged) {
+			if err := c.RepairHead(s.signed[d.Height]); !errors.Is(err, ErrDamaged) {
 				require.NoError(t, err)
 			}
-		} else if err := c.RestoreBodies(s.blocks[d.Height]); !errors.Is(err, ErrDamaged) {
+		} else if err := c.RepairBody(s.blocks[d.Height]); !errors.Is(err, ErrDamaged) {
 			require.NoError(t, err)
 		}
 	}
@@ -138,11 +135,11 @@ func (s *story) repair(t *testing.T, c *Chain) {
 
 func TestDamageCostsTimeButNeverARightAnswer(t *testing.T) {
 	const top = 2*every + 12
-	s, whole := theStory(t), memfs.New()
+	s, whole := theStory(t), vfs.NewCrashableMem()
 	s.tell(t, s.open(t, whole, keepBodies), top)
 	setBack := 0
 	for seed := range uint64(40) {
-		random, disk := rand.New(rand.NewPCG(seed, 4)), whole.Crash()
+		random, disk := rand.New(rand.NewPCG(seed, 4)), whole.CrashClone(vfs.CrashCloneCfg{})
 		for _, path := range filesOf(t, disk) {
 			if random.IntN(3) == 0 {
 				spoil(t, disk, path, random)
@@ -171,7 +168,7 @@ func TestDamageCostsTimeButNeverARightAnswer(t *testing.T) {
 }
 
 func TestEveryHeadCanBeRepairedThoughSwitchBlocksAreAmongThem(t *testing.T) {
-	s, disk := theStory(t), memfs.New()
+	s, disk := theStory(t), vfs.NewMem()
 	s.tell(t, s.open(t, disk), 2*every)
 	require.NoError(t, disk.RemoveAll("chain/heads"))
 	c := s.open(t, disk)
@@ -183,13 +180,13 @@ func TestEveryHeadCanBeRepairedThoughSwitchBlocksAreAmongThem(t *testing.T) {
 }
 
 func TestAnyOneDamagedSnapshotFileCostsNoBlock(t *testing.T) {
-	s, whole := theStory(t), memfs.New()
+	s, whole := theStory(t), vfs.NewCrashableMem()
 	c := s.open(t, whole)
 	c.SetFinal(200)
 	s.tell(t, c, 200)
 	for _, path := range filesOf(t, whole) {
 		if strings.Contains(path, "snapshots") {
-			disk := whole.Crash()
+			disk := whole.CrashClone(vfs.CrashCloneCfg{})
 			rewrite(t, disk, path, func(data []byte) []byte { data[len(data)-40]++; return data })
 			c := s.open(t, disk)
 			require.EqualValues(t, 200, c.Tip().Height, path)
@@ -206,7 +203,7 @@ func TestAnyOneDamagedSnapshotFileCostsNoBlock(t *testing.T) {
 
 func TestRunFindsOldDamageAndResumesBeyondAGap(t *testing.T) {
 	const top = every + 40
-	s, disk := theStory(t), memfs.New()
+	s, disk := theStory(t), vfs.NewMem()
 	s.tell(t, s.open(t, disk), top)
 	for _, path := range []string{"chain/bodies/000000000032.log", "chain/bodies/000000000096.log"} {
 		rewrite(t, disk, path, func(data []byte) []byte { data[100]++; return data })
@@ -218,10 +215,10 @@ func TestRunFindsOldDamageAndResumesBeyondAGap(t *testing.T) {
 
 	wrong := *s.blocks[32]
 	wrong.Transfers = s.blocks[33].Transfers
-	require.ErrorIs(t, c.RestoreBodies(&wrong), ErrInvalid)
+	require.ErrorIs(t, c.RepairBody(&wrong), ErrInvalid)
 	uncertified := *s.signed[32]
 	uncertified.Certificate = s.signed[33].Certificate
-	require.ErrorIs(t, c.RestoreHeads([]ledger.Signed{uncertified}), ErrInvalid)
+	require.ErrorIs(t, c.RepairHead(&uncertified), ErrInvalid)
 
 	require.NoError(t, c.Hold(s.blocks[96], nil))
 	require.NoError(t, c.Commit(s.signed[96].Hash(), s.signed[96].Certificate))

@@ -9,12 +9,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/chain/accounts"
-	"github.com/tallyport/quillway/internal/lab/memfs"
 	"github.com/tallyport/quillway/internal/sys/durable"
-	"github.com/tallyport/quillway/internal/sys/vfs"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/ledgertest"
 )
@@ -59,7 +58,8 @@ func newStory(t testing.TB, opening uint64, dev bool, blocks uint64, switches ..
 	signers := ledgertest.NewSigners(0, 1)
 	s := &story{genesis: signers.Genesis()}
 	var file bytes.Buffer
-	err := accounts.DevOpening(s.genesis, opening, ledger.DevOpening{Keyed: keyedAccounts, Balance: 1 << 30}, &file)
+	var err error
+	s.genesis.Opening, err = accounts.DevOpening(opening, ledger.DevOpening{Keyed: keyedAccounts, Balance: 1 << 30}, &file)
 	require.NoError(t, err)
 	s.balances = file.Bytes()
 	if !dev {
@@ -71,7 +71,7 @@ func newStory(t testing.TB, opening uint64, dev bool, blocks uint64, switches ..
 		b, next := draftBlock(t, c, signers, random), signers
 		if len(switches) > 0 && switches[0] == height {
 			switches, next = switches[1:], ledgertest.NewSigners(signers.Set.Generation+1, 1)
-			signers.SwitchTo(s.genesis, &b.Head, next.Set)
+			signers.SwitchTo(s.genesis.ChainID(), &b.Head, next.Set)
 		}
 		require.NoError(t, c.Hold(b, nil))
 		require.NoError(t, c.Commit(b.Hash(), signers.Sign(s.genesis.ChainID(), b.Head).Certificate))
@@ -104,7 +104,7 @@ func draftBlock(t testing.TB, c *Chain, signers *ledgertest.Signers, random *ran
 		require.NoError(t, draft.Apply(transfers[len(transfers)-1]))
 	}
 	b := signers.Next(tip, transfers...)
-	root, err := draft.Finish(b.Producer, b.Switch)
+	root, err := draft.Finish(b.Producer)
 	require.NoError(t, err)
 	b.StateRoot, b.History = root, history
 	return b
@@ -123,7 +123,7 @@ func (s *story) open(t testing.TB, fs vfs.FS, options ...func(*Config)) *Chain {
 func keepBodies(config *Config) { config.KeepBodies = true }
 
 func (s *story) openWithBalances(t testing.TB) *Chain {
-	fs := memfs.New()
+	fs := vfs.NewMem()
 	require.NoError(t, durable.WriteFile(fs, "balances", s.balances))
 	return s.open(t, fs, func(config *Config) { config.Balances = "balances" })
 }
@@ -216,9 +216,4 @@ func rewrite(t testing.TB, fs vfs.FS, path string, change func([]byte) []byte) {
 	require.NoError(t, err)
 	require.NoError(t, file.Close())
 	require.NoError(t, durable.WriteFile(fs, path, change(data)))
-}
-
-func draftOf(c *Chain) *accounts.Draft {
-	_, _, draft := c.Next()
-	return draft
 }

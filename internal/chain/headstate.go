@@ -116,16 +116,10 @@ func (c *Chain) ProveHistory(height, inHeaderAt uint64) ([]ledger.Hash, error) {
 	if height >= inHeaderAt || inHeaderAt > h.size {
 		return nil, ErrNotFound
 	}
-	return HistoryPath(height, inHeaderAt, func(level int, n uint64) (ledger.Hash, error) { return c.subtree(h, level, n) })
-}
-
-// HistoryPath is ProveHistory for anyone who can give the root over the n-th run of 2^level blocks.
-func HistoryPath(height, inHeaderAt uint64, subtree func(level int, n uint64) (ledger.Hash, error)) ([]ledger.Hash, error) {
 	proof, err := tlog.ProveRecord(int64(inHeaderAt), int64(height), tlog.HashReaderFunc(func(indexes []int64) ([]tlog.Hash, error) {
 		nodes := make([]tlog.Hash, len(indexes))
 		for i, index := range indexes {
-			level, n := tlog.SplitStoredHashIndex(index)
-			node, err := subtree(level, uint64(n))
+			node, err := c.historyNode(h, index)
 			if err != nil {
 				return nil, err
 			}
@@ -133,11 +127,19 @@ func HistoryPath(height, inHeaderAt uint64, subtree func(level int, n uint64) (l
 		}
 		return nodes, nil
 	}))
+	if err != nil {
+		return nil, err
+	}
 	path := make([]ledger.Hash, len(proof))
 	for i, node := range proof {
 		path[i] = ledger.Hash(node)
 	}
-	return path, err
+	return path, nil
+}
+
+func (c *Chain) historyNode(h history, index int64) (ledger.Hash, error) {
+	level, n := tlog.SplitStoredHashIndex(index)
+	return c.subtree(h, level, uint64(n))
 }
 
 // subtree returns the root over the n-th run of 2^level blocks.

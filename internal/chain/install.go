@@ -131,7 +131,7 @@ func (s *snapshots) endInstall() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.installing = false
-	s.wakeup.Ring()
+	s.wake()
 }
 
 // Missing lists the pieces still to be Put. Until one has been, it lists only

@@ -6,12 +6,11 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/chain/accounts"
-	"github.com/tallyport/quillway/internal/lab/memfs"
-	"github.com/tallyport/quillway/internal/sys/vfs"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/ledgertest"
 )
@@ -25,11 +24,11 @@ func (m model) credit(key ledger.Key, amount uint64) {
 
 func (m model) pay(from ledger.Key, p ledger.Payment, height uint64, s *ledger.Settings) bool {
 	have, left := m[from], new(big.Int).SetUint64(m[from].Balance)
-	for _, needed := range []uint64{p.Amount, p.Fee, s.Currency(0).Reserve} {
+	for _, needed := range []uint64{p.Amount, p.Fee, s.Reserve} {
 		left.Sub(left, new(big.Int).SetUint64(needed))
 	}
-	expired, opensTooSmall := p.ValidUntil != 0 && p.ValidUntil < height, p.Amount < s.Currency(0).Reserve && m[p.To] == accounts.Account{}
-	if p.Nonce != have.Nonce || expired || p.Fee < s.Currency(0).MinFee || left.Sign() < 0 || opensTooSmall {
+	expired, opensTooSmall := p.ValidUntil != 0 && p.ValidUntil < height, p.Amount < s.Reserve && m[p.To] == accounts.Account{}
+	if p.Nonce != have.Nonce || expired || p.Fee < s.MinFee || left.Sign() < 0 || opensTooSmall {
 		return false
 	}
 	m[from] = accounts.Account{Balance: have.Balance - p.Amount - p.Fee, Nonce: have.Nonce + 1}
@@ -42,8 +41,8 @@ func (m model) shareFees(producer ledger.Key, transfers []ledger.Transfer, s *le
 	for _, t := range transfers {
 		fees += t.Payment().Fee
 	}
-	tips := fees - s.Currency(0).MinFee*uint64(len(transfers))
-	if tips < s.Currency(0).Reserve && m[producer] == (accounts.Account{}) {
+	tips := fees - s.MinFee*uint64(len(transfers))
+	if tips < s.Reserve && m[producer] == (accounts.Account{}) {
 		tips = 0
 	}
 	m.credit(producer, tips)
@@ -62,10 +61,10 @@ func (e edges) amount(more ...uint64) uint64 {
 }
 
 func (e edges) payment(have accounts.Account, to ledger.Key, height uint64, s *ledger.Settings) ledger.Payment {
-	fee := e.amount(s.Currency(0).MinFee, s.Currency(0).MinFee, s.Currency(0).MinFee, s.Currency(0).MinFee+1, s.Currency(0).MinFee-1, math.MaxUint64)
-	all := have.Balance - fee - s.Currency(0).Reserve
+	fee := e.amount(s.MinFee, s.MinFee, s.MinFee, s.MinFee+1, s.MinFee-1, math.MaxUint64)
+	all := have.Balance - fee - s.Reserve
 	return ledger.Payment{
-		To: to, Fee: fee, Amount: max(1, e.amount(s.Currency(0).Reserve, s.Currency(0).Reserve-1, all, all+1, -fee, -fee+1)),
+		To: to, Fee: fee, Amount: max(1, e.amount(s.Reserve, s.Reserve-1, all, all+1, -fee, -fee+1)),
 		Nonce: have.Nonce + e.oneOf(0, 0, 0, 0, 0, 1, math.MaxUint64), ValidUntil: e.oneOf(0, 0, 0, height, height-1),
 	}
 }
@@ -80,14 +79,14 @@ func FuzzPricesAndPaymentsAgreeWithAModel(f *testing.F) {
 		const funded, senders = 3, 7
 		draw, signers := edges{rand.New(rand.NewPCG(seed, 0))}, ledgertest.NewSigners(0, 1)
 		genesis := signers.Genesis()
-		_ = accounts.DevOpening(genesis, funded, ledger.DevOpening{Keyed: funded, Balance: openingBalance}, nil)
+		genesis.Opening, _ = accounts.DevOpening(funded, ledger.DevOpening{Keyed: funded, Balance: openingBalance}, nil)
 		open := func(disk vfs.FS) *chain.Chain {
 			c, err := chain.Open(chain.Config{FS: disk, Dir: "chain", Genesis: genesis})
 			require.NoError(t, err)
 			return c
 		}
-		disk, want := memfs.New(), model{}
-		producer, signer := open(memfs.New()), open(disk)
+		disk, want := vfs.NewMem(), model{}
+		producer, signer := open(vfs.NewMem()), open(disk)
 		var keys []ledger.Key
 		for i := range uint64(senders) {
 			keys = append(keys, ledger.KeyOf(ledger.DevKey(i)))
@@ -97,8 +96,7 @@ func FuzzPricesAndPaymentsAgreeWithAModel(f *testing.F) {
 		}
 		keys = append(keys, genesis.Ranking[0].Key, ledger.NetworkAccount)
 
-		settings := &genesis.Settings
-		_, _, draft := producer.Next()
+		settings, draft := &genesis.Settings, producer.Draft()
 		for height := uint64(1); height <= 25; height++ {
 			var list []ledger.Transfer
 			for range 30 {
@@ -116,13 +114,13 @@ func FuzzPricesAndPaymentsAgreeWithAModel(f *testing.F) {
 				require.NoError(t, producer.Commit(signer.Tip().Hash, ledger.Certificate{}))
 			}
 			b := signers.Next(producer.Tip(), list...)
-			_, b.History, _ = producer.Next()
+			b.History = producer.History()
+			b.StateRoot, _ = draft.Finish(b.Producer)
 			if draw.IntN(3) == 0 {
-				settings = settings.Clone()
-				settings.Currency(0).MinFee, settings.Currency(0).Reserve = draw.amount(), draw.amount()
+				settings = new(*settings)
+				settings.MinFee, settings.Reserve = draw.amount(), draw.amount()
 				b.SetSwitch(signers.Approve(genesis.ChainID(), b.Epoch.Number+1, nil, settings))
 			}
-			b.StateRoot, _ = draft.Finish(b.Producer, b.Switch)
 			require.NoError(t, producer.Hold(b, draft))
 			require.NoError(t, signer.Hold(b, nil))
 			require.NoError(t, signer.Commit(b.Hash(), ledger.Certificate{}))
@@ -138,7 +136,7 @@ func FuzzPricesAndPaymentsAgreeWithAModel(f *testing.F) {
 				require.Equal(t, want[key], got)
 				supply.Add(supply, new(big.Int).SetUint64(got.Balance))
 			}
-			require.Zero(t, supply.Cmp(new(big.Int).SetUint64(genesis.Settings.Currency(0).Supply)))
+			require.Zero(t, supply.Cmp(new(big.Int).SetUint64(genesis.Opening.Supply)))
 		}
 	})
 }

@@ -76,11 +76,6 @@ func (c *Chain) startFromOpening() error {
 		c.publishMissing()
 		return err
 	}
-	if err := state.CheckOpening(&c.config.Genesis.Settings); err != nil {
-		state.Close()
-		c.publishMissing()
-		return fmt.Errorf("no network can run on this genesis: %w", err)
-	}
 	return c.replay(&checkpoint{headState: genesisHeadState(c.config.Genesis), firstBody: 1}, state)
 }
 
@@ -158,7 +153,7 @@ func (c *Chain) loadOpening() (*accounts.State, error) {
 		state.Close()
 		return nil, errors.New("the genesis's opening root does not match its devnet accounts")
 	}
-	if genesis.Opening.Dev.Owned() > manyDevKeys {
+	if genesis.Opening.Dev.Keyed > manyDevKeys {
 		c.snapshots.offer(genesisHeadState(genesis), state)
 	}
 	return state, nil
@@ -190,7 +185,7 @@ func (c *Chain) replay(start *checkpoint, state *accounts.State) error {
 			c.log.Error("a certified block on disk is invalid; stopping before it", "height", next.block.Height, "error", err)
 			break
 		}
-		if err := state.Replay(draft, next.block.Producer, next.block.Switch); err != nil {
+		if err := state.Replay(draft, next.block.Producer); err != nil {
 			return fmt.Errorf("replaying block %d: %w", next.block.Height, err)
 		}
 		h = h.after(*next.signed)

@@ -3,20 +3,18 @@ package chain_test
 import (
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/chain"
-	"github.com/tallyport/quillway/internal/chain/accounts"
 	"github.com/tallyport/quillway/internal/chain/chaintest"
-	"github.com/tallyport/quillway/internal/lab/memfs"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/ledgertest"
 )
 
 // switched returns a story whose first block changes the settings.
 func switched(t *testing.T, edit func(*ledger.Settings)) (*chaintest.Story, *ledgertest.Signers) {
-	story := chaintest.New(t, ledger.BaseGenesis{}, 10)
-	settings := story.Genesis.Settings.Clone()
+	story, settings := chaintest.New(t, ledger.BaseGenesis{}, 10), ledgertest.Settings()
 	edit(settings)
 	next := ledgertest.NewSigners(1, 1)
 	story.Add(1, func(b *ledger.Block) {
@@ -31,14 +29,14 @@ func blockAfter(t *testing.T, c *chain.Chain, signers *ledgertest.Signers, trans
 	require.NoError(t, err)
 	b := signers.Next(tip, transfers...)
 	b.History = history
-	b.StateRoot, err = draft.Finish(b.Producer, b.Switch)
+	b.StateRoot, err = draft.Finish(b.Producer)
 	require.NoError(t, err)
 	return b
 }
 
 func TestNoBlockIsTakenOrRefutedUnderUnknownRules(t *testing.T) {
 	story, signers := switched(t, func(s *ledger.Settings) { s.RuleVersion = ledger.NewestRuleVersion + 1 })
-	disk, unknown := memfs.New(), new(*chain.UnknownRulesError)
+	disk, unknown := vfs.NewMem(), new(*chain.UnknownRulesError)
 	open := func(newestRules uint32) (*chain.Chain, error) {
 		return chain.Open(chain.Config{FS: disk, Dir: "chain", Genesis: story.Genesis, KeepBodies: true, NewestRules: newestRules})
 	}
@@ -64,8 +62,8 @@ func TestNoBlockIsTakenOrRefutedUnderUnknownRules(t *testing.T) {
 }
 
 func TestPricesApplyFromTheBlockAfterTheirSwitchAndThroughARestart(t *testing.T) {
-	story, signers := switched(t, func(s *ledger.Settings) { s.Currency(0).MinFee = 3 })
-	disk := memfs.New()
+	story, signers := switched(t, func(s *ledger.Settings) { s.MinFee = 3 })
+	disk := vfs.NewMem()
 	c := story.Open(disk)
 	story.Tell(c, 1) // whose own transfer pays no fee
 	pay := func(fee uint64) ledger.Transfer {
@@ -82,33 +80,4 @@ func TestPricesApplyFromTheBlockAfterTheirSwitchAndThroughARestart(t *testing.T)
 	require.NoError(t, c.Close())
 	network, height := story.Open(disk).Account(ledger.NetworkAccount)
 	require.Equal(t, []uint64{3, 2}, []uint64{network.Balance, height})
-}
-
-func TestARiseOfSupplyIsInTheSwitchBlocksRootAndIsReplayed(t *testing.T) {
-	story, disk, issuer := chaintest.New(t, ledger.BaseGenesis{}, 10), memfs.New(), ledger.DevIssuer(1).Address()
-	c, signers, settings := story.Open(disk), story.Signers[0], story.Genesis.Settings.Clone()
-	settings.Currencies = append(settings.Currencies, ledger.Currency{Code: "MXN", Supply: 500, Issuer: issuer})
-	b := blockAfter(t, c, signers)
-	_, _, without := c.Next()
-	_, err := without.Finish(b.Producer, nil)
-	require.NoError(t, err)
-	b.SetSwitch(signers.Approve(story.Genesis.ChainID(), 1, nil, settings))
-	require.ErrorContains(t, c.Hold(b, without), "state root is wrong")
-
-	_, _, with := c.Next()
-	b.StateRoot, err = with.Finish(b.Producer, b.Switch)
-	require.NoError(t, err)
-	require.NoError(t, c.Hold(b, nil))
-	require.NoError(t, c.Commit(b.Hash(), signers.Sign(story.Genesis.ChainID(), b.Head).Certificate))
-	require.NoError(t, c.Close())
-	account, height := story.Open(disk).Account(issuer)
-	require.Equal(t, []uint64{500, 1}, []uint64{account.Balance, height})
-}
-
-func TestNoNodeStartsOnOpeningBalancesThatAreNotTheSupply(t *testing.T) {
-	genesis := ledgertest.NewSigners(0, 1).Genesis()
-	require.NoError(t, accounts.DevOpening(genesis, 2, ledger.DevOpening{Balance: 7}, nil))
-	genesis.Settings.Currency(0).Supply--
-	_, err := chain.Open(chain.Config{FS: memfs.New(), Dir: "chain", Genesis: genesis})
-	require.ErrorContains(t, err, "add up to 14 UNIT, but the supply is 13 UNIT")
 }

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tallyport/quillway/internal/lab/memfs"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/ledgertest"
 )
@@ -20,8 +20,8 @@ func peaksAt(t *testing.T, c *Chain, height uint64) []ledger.Hash {
 
 func TestAChainThatSkipsOldHeadsKnowsAllThatFollowsThem(t *testing.T) {
 	const skipped = 100 // a switch block, so the next has a mandate
-	s, disk := theStory(t), memfs.New()
-	whole, c := s.tell(t, s.open(t, memfs.New()), 2*every), s.open(t, disk)
+	s, disk := theStory(t), vfs.NewMem()
+	whole, c := s.tell(t, s.open(t, vfs.NewMem()), 2*every), s.open(t, disk)
 	require.NoError(t, c.SkipTo([]*ledger.Signed{s.signed[10], s.signed[skipped]}, peaksAt(t, whole, skipped)))
 	require.NoError(t, s.install(c, whole, 2*every))
 	s.tell(t, c, storyBlocks)
@@ -52,13 +52,13 @@ func TestAChainThatSkipsOldHeadsKnowsAllThatFollowsThem(t *testing.T) {
 
 func TestEachCheckOfASkipStandsAlone(t *testing.T) {
 	s := theStory(t)
-	whole, c := s.tell(t, s.open(t, memfs.New()), every), s.open(t, memfs.New())
+	whole, c := s.tell(t, s.open(t, vfs.NewMem()), every), s.open(t, vfs.NewMem())
 	peaks := peaksAt(t, whole, 20)
 	resign := func(head ledger.Head, signers *ledgertest.Signers) *ledger.Signed {
 		return new(signers.Sign(s.genesis.ChainID(), head))
 	}
 	unapproved := s.signed[10].Head
-	s.signers[11].SwitchTo(s.genesis, &unapproved, s.signers[11].Set)
+	s.signers[11].SwitchTo(s.genesis.ChainID(), &unapproved, s.signers[11].Set)
 	otherSettings, otherSuccessors := s.signed[20].Head, s.signed[20].Head
 	otherSettings.Epoch.Settings, otherSettings.NextSettings = ledger.Hash{1}, ledger.Hash{1}
 	otherSuccessors.NextSigners = ledger.Hash{1}

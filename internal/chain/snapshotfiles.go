@@ -8,8 +8,9 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tallyport/quillway/internal/chain/accounts"
-	"github.com/tallyport/quillway/internal/sys/vfs"
 )
 
 // A snapshot's pieces lie in two files. Two thirds of a piece are keys, which never change: so a new

@@ -5,19 +5,17 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
 	"github.com/tallyport/quillway/internal/chain/accounts"
 	"github.com/tallyport/quillway/internal/sys/durable"
-	"github.com/tallyport/quillway/internal/sys/vfs"
-	"github.com/tallyport/quillway/internal/sys/wait"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -69,7 +67,7 @@ type Snapshot struct {
 type snapshots struct {
 	fs     vfs.FS
 	dir    string
-	wakeup wait.Bell
+	wakeup chan struct{}
 
 	writtenBytes atomic.Uint64
 
@@ -94,11 +92,11 @@ func openSnapshots(fs vfs.FS, dir string) (*snapshots, error) {
 	if err := durable.MakeDir(fs, dir); err != nil {
 		return nil, err
 	}
-	return &snapshots{fs: fs, dir: dir, wakeup: wait.NewBell()}, durable.SyncDir(fs, dir)
+	return &snapshots{fs: fs, dir: dir, wakeup: make(chan struct{}, 1)}, durable.SyncDir(fs, dir)
 }
 
 func (s *snapshots) path(height uint64, suffix string) string {
-	return filepath.Join(s.dir, fmt.Sprintf("%012d%s", height, suffix))
+	return s.fs.PathJoin(s.dir, fmt.Sprintf("%012d%s", height, suffix))
 }
 
 // onDisk returns the heights of the snapshots that were completed, rising.
@@ -141,6 +139,13 @@ func (s *snapshots) reset(kept []Snapshot) {
 	s.kept, s.waiting = kept, nil
 }
 
+func (s *snapshots) wake() {
+	select {
+	case s.wakeup <- struct{}{}:
+	default:
+	}
+}
+
 // offer freezes the state for a snapshot. It skips this snapshot if the last is still being written, as can
 // happen while a node catches up.
 func (s *snapshots) offer(h *headState, state *accounts.State) {
@@ -148,7 +153,7 @@ func (s *snapshots) offer(h *headState, state *accounts.State) {
 	defer s.mu.Unlock()
 	if s.writing == nil {
 		s.waiting = &pending{headState: h, frozen: state.Freeze(), pieces: accounts.Pieces(state.Len())}
-		s.wakeup.Ring()
+		s.wake()
 	}
 }
 
@@ -164,9 +169,9 @@ func (s *snapshots) makeRoom(reuseAs string) error {
 	}
 	s.mu.Unlock()
 	names, err := s.fs.List(s.dir)
-	reused := reuseAs == "" || slices.Contains(names, filepath.Base(reuseAs))
+	reused := reuseAs == "" || slices.Contains(names, s.fs.PathBase(reuseAs))
 	for _, name := range names {
-		switch path := filepath.Join(s.dir, name); {
+		switch path := s.fs.PathJoin(s.dir, name); {
 		case path == reuseAs || slices.Contains(keep, path):
 		case strings.HasSuffix(name, keysSuffix) && !reused:
 			reused, err = true, errors.Join(err, s.fs.Rename(path, reuseAs))
@@ -182,11 +187,11 @@ func (s *snapshots) create(height uint64) (*snapshotFiles, error) {
 	if err := s.makeRoom(s.path(height, keysSuffix)); err != nil {
 		return nil, err
 	}
-	keys, err := s.fs.OpenReadWrite(s.path(height, keysSuffix))
+	keys, err := s.fs.OpenReadWrite(s.path(height, keysSuffix), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
-	values, err := s.fs.Create(s.path(height, accountsSuffix+durable.TemporarySuffix))
+	values, err := s.fs.Create(s.path(height, accountsSuffix+durable.TemporarySuffix), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, errors.Join(err, keys.Close())
 	}

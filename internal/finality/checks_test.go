@@ -4,11 +4,10 @@ import (
 	"crypto/sha256"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/chain"
-	"github.com/tallyport/quillway/internal/lab/memfs"
-	"github.com/tallyport/quillway/internal/sys/alarm"
 	"github.com/tallyport/quillway/internal/sys/durable"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
@@ -64,7 +63,7 @@ func (s *finalSpy) SetFinal(height uint64) { s.final = height }
 func TestTheChainIsToldWhatIsFinalAndOnlyItsOwnBlocksAreAdmittedAgain(t *testing.T) {
 	w, n := forgery(t)
 	spy := &finalSpy{Chain: n.chain}
-	tr, err := New(Config{Genesis: w.honest.Genesis, Chain: spy, Base: w.follower, FS: memfs.New(), Dir: "finality"})
+	tr, err := New(Config{Genesis: w.honest.Genesis, Chain: spy, Base: w.follower, FS: vfs.NewMem(), Dir: "finality"})
 	require.NoError(t, err)
 	require.EqualValues(t, 6, spy.final)
 	require.True(t, tr.Admits(9, w.honest.Hash(9)))
@@ -97,7 +96,7 @@ func TestARivalThatIsCommittedAtTheAnchoredHeightIsCaught(t *testing.T) {
 	w.mine(w.honest.Grow(13).Anchor(13))
 	n.show(w.honest)
 	rival.Tell(n.chain, 13)
-	requireAlarm(t, n.show(w.honest), alarm.RivalChain, true)
+	requireAlarm(t, n.show(w.honest), RivalChain, true)
 	requireHeights(t, n.view(), 6, 6)
 }
 
@@ -120,7 +119,7 @@ func TestALinkAnswersOnlyWithTheSwitchThatItsHeaderNames(t *testing.T) {
 }
 
 func TestAFileThatDecodesButFailsItsChecksumIsDamaged(t *testing.T) {
-	disk := memfs.New()
+	disk := vfs.NewMem()
 	require.NoError(t, durable.WriteFile(disk, finalFile, codec.Append(make([]byte, sha256.Size), &finalMark{height: 99})))
-	require.ErrorIs(t, load(disk, finalFile, new(finalMark)), durable.ErrDamaged)
+	require.ErrorIs(t, load(disk, finalFile, new(finalMark)), errDamaged)
 }

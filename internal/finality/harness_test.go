@@ -5,14 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/base"
 	"github.com/tallyport/quillway/internal/base/simchain"
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/chain/chaintest"
-	"github.com/tallyport/quillway/internal/lab/memfs"
-	"github.com/tallyport/quillway/internal/sys/alarm"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
@@ -38,7 +37,7 @@ func newWorldFrom(t testing.TB, origin ledger.BaseGenesis, mempool simchain.Back
 	var err error
 	w.miner, err = simchain.Open(simchain.Config{Genesis: w.honest.Genesis, Backend: mempool})
 	require.NoError(t, err)
-	w.follower, err = base.Open(base.Config{FS: memfs.New(), Dir: "base", Genesis: w.honest.Genesis, Source: w.miner.Source("node")})
+	w.follower, err = base.Open(base.Config{FS: vfs.NewMem(), Dir: "base", Genesis: w.honest.Genesis, Source: w.miner.Source("node")})
 	require.NoError(t, err)
 	run(t, w.follower.Run)
 	w.await()
@@ -103,7 +102,7 @@ type testNode struct {
 
 // newNode returns a node that has committed the honest story up to a height.
 func (w *world) newNode(height uint64) *testNode {
-	n := &testNode{world: w, chain: w.honest.Open(memfs.New()), now: time.Unix(1, 0)}
+	n := &testNode{world: w, chain: w.honest.Open(vfs.NewMem()), now: time.Unix(1, 0)}
 	w.honest.Tell(n.chain, height)
 	n.rules = newRules(w.honest.Genesis, n.chain, trackerRecord{})
 	n.view()
@@ -168,9 +167,9 @@ func requireCalm(t testing.TB, v *View) {
 	require.False(t, v.Halted)
 }
 
-func requireAlarm(t testing.TB, v *View, kind alarm.Kind, halted bool) {
+func requireAlarm(t testing.TB, v *View, kind AlarmKind, halted bool) {
 	t.Helper()
-	var kinds []alarm.Kind
+	var kinds []AlarmKind
 	for _, a := range v.Alarms {
 		kinds = append(kinds, a.Kind)
 	}

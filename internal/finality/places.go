@@ -1,21 +1,18 @@
 package finality
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/tallyport/quillway/internal/base"
-	"github.com/tallyport/quillway/internal/sys/alarm"
 	"github.com/tallyport/quillway/ledger"
 )
 
-// counts reports whether an anchor is to be judged at all, given that this is the last valid anchor before it.
+// counts reports whether the anchor that comes after this valid one is to be judged at all.
 //
-// Every node that ever starts pays a pairing for each anchor that counts, so junk must be rationed. Anyone can buy
-// one of a base block's few open places. Each standing producer also has a place that junk cannot take.
-//
-// That alone would let an attacker stop finality. Say that a switch replaces standing producer A with B, and A
-// dies. B has no place until the switch is anchored, and the attacker keeps buying the open places. So while
-// finality lags, every signed anchor counts.
+// Junk costs every node a pairing, so it gets only the open places, and a standing producer has a place that junk
+// cannot take. That is not enough. A new standing producer is unknown until its switch block is anchored, and
+// those that it replaces may be dead or hostile. So while finality lags, every signed anchor counts.
 //
 // Invariant: the answer depends only on the base chain and on the last valid anchor's head. Every node has seen
 // that head, whether it judged by heads or by links, so all nodes count the same anchors.
@@ -23,10 +20,9 @@ func (valid validAnchor) counts(block *base.Block, a *base.Anchor) bool {
 	return a.Open || valid.settings.Standing.Has(a.Producer) || valid.lagsAt(block)
 }
 
-// lagsAt reports whether finality lags at a base block. It does if six base blocks have passed since this anchor
-// landed, a test that needs no dates, which may be wrong. It also does if six have passed since the anchored block
-// was made. Without that second test, a hostile standing producer could hide the lag by anchoring one old block
-// after another.
+// lagsAt reports whether a base block is the sixth or a later one since the anchor landed, or since its block was
+// made. The first test does without dates, which may be wrong. The second keeps a hostile standing producer from
+// hiding the lag with anchors of old blocks.
 func (valid validAnchor) lagsAt(block *base.Block) bool {
 	return block.Height >= valid.baseHeight+ledger.FinalDepth || valid.timeMillis < block.EarliestMillis
 }
@@ -41,14 +37,14 @@ func lastOf(genesis *ledger.Genesis, validAnchors []validAnchor) validAnchor {
 
 // lagAlarm returns the alarm for a block that has waited for an anchor through six base blocks. Base blocks can
 // come in a burst, so six usual intervals must have passed too. A node with anchors still to judge cannot tell.
-func (r *rules) lagAlarm() (alarm.Alarm, bool) {
+func (r *rules) lagAlarm() (Alarm, bool) {
 	oldest := heightOf(r.validAnchors) + 1
 	if !r.current || r.next.baseHeight <= r.fork.Tip().Height || oldest > r.tip.Height {
-		return alarm.Alarm{}, false
+		return Alarm{}, false
 	}
 	signed, err := r.chain.Signed(oldest)
 	lags := err == nil && signed.TimeMillis < r.fork.Tip().EarliestMillis &&
 		r.now.Sub(signed.Time()) > time.Duration(ledger.FinalDepth)*r.genesis.BaseInterval()
-	return alarm.New(alarm.FinalityLags, "block %d has had no anchor for %d base blocks or more, so nothing new becomes final and no "+
-		"block is pruned. Check the standing producers, their funds and their base nodes", oldest, ledger.FinalDepth), lags
+	return Alarm{FinalityLags, fmt.Sprintf("block %d has had no anchor for %d base blocks or more, so nothing new becomes final and no "+
+		"block is pruned. Check the standing producers, their funds and their base nodes", oldest, ledger.FinalDepth)}, lags
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/tallyport/quillway/internal/base"
 	"github.com/tallyport/quillway/internal/base/simchain"
-	"github.com/tallyport/quillway/internal/sys/alarm"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 	"github.com/tallyport/quillway/ledger/ledgertest"
@@ -115,7 +114,7 @@ func TestFinalityThatLagsRaisesAnAlarmUntilAnAnchorLands(t *testing.T) {
 	w.age()
 	n.now = made.Add(ledger.FinalDepth * w.honest.Genesis.BaseInterval())
 	requireCalm(t, n.view())
-	requireAlarm(t, n.wait(time.Second), alarm.FinalityLags, false)
+	requireAlarm(t, n.wait(time.Second), FinalityLags, false)
 	w.mine(w.honest.Anchor(2))
 	requireCalm(t, n.view())
 	behind.now = n.now

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tallyport/quillway/internal/lab/memfs"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/ledgertest"
 )
@@ -50,7 +50,7 @@ func TestAStandbyPostsOnlyWhenAnchorsStopLanding(t *testing.T) {
 func TestASwitchBlockIsAnchoredFirstAndAgainAfterAReorg(t *testing.T) {
 	w := newWorld(t)
 	n := w.newNode(w.honest.Grow(2).Switch().Grow(4).Switch().Grow(7).Height())
-	tr := w.judge(memfs.New(), n.chain)
+	tr := w.judge(vfs.NewMem(), n.chain)
 	run(t, tr.Run)
 	run(t, Poster{Tracker: tr, Key: ledgertest.Key("producer"), Source: w.miner.Source("producer")}.Run)
 

@@ -1,23 +1,27 @@
 package finality
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"errors"
+	"fmt"
+	"io"
 	"io/fs"
-	"path/filepath"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tallyport/quillway/internal/base"
-	"github.com/tallyport/quillway/internal/sys/alarm"
 	"github.com/tallyport/quillway/internal/sys/durable"
-	"github.com/tallyport/quillway/internal/sys/vfs"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
 
 const (
-	maxRivals    = 32
-	maxAlarms    = 16 // of each kind
-	maxFileBytes = maxRivals*(maxKeptHeadBytes+1<<20) + 1<<20
+	maxRivals      = 32
+	maxAlarms      = 16 // of each kind
+	maxDetailBytes = 1024
+	maxFileBytes   = maxRivals*(maxKeptHeadBytes+1<<20) + 1<<20
 
 	// The record is split into three files, since the final mark changes with every base block and the rest can be large.
 	finalFile      = "final"
@@ -43,7 +47,7 @@ type finalMark struct {
 // findings are the alarms and the evidence that outlive a restart. Views share their lists, so those are
 // replaced and never changed in place.
 type findings struct {
-	alarms   alarm.List
+	alarms   []Alarm
 	rivals   []Rival
 	withheld ledger.Hash // of the last anchored block whose heads a quorum lacked
 	edits    int         // counts changes since it was loaded, so that the Tracker knows when to save it
@@ -56,11 +60,21 @@ func (r *trackerRecord) finalize(last validAnchor, fork *base.Fork) {
 	}
 }
 
-func (f *findings) raise(kind alarm.Kind, format string, args ...any) {
-	if a := alarm.New(kind, format, args...); len(f.alarms.Of(kind)) < maxAlarms && !slices.Contains(f.alarms, a) {
-		f.alarms = append(slices.Clip(f.alarms), a)
+func (f *findings) raise(kind AlarmKind, format string, args ...any) {
+	alarm, ofKind := Alarm{kind, fmt.Sprintf(format, args...)}, 0
+	for _, a := range f.alarms {
+		if a.Kind == kind {
+			ofKind++
+		}
+	}
+	if ofKind < maxAlarms && !slices.Contains(f.alarms, alarm) {
+		f.alarms = append(slices.Clip(f.alarms), alarm)
 		f.edits++
 	}
+}
+
+func (f *findings) halted() bool {
+	return slices.ContainsFunc(f.alarms, func(a Alarm) bool { return a.Kind.halts() })
 }
 
 func (f *findings) withhold(hash ledger.Hash) {
@@ -105,9 +119,15 @@ func (m *finalMark) Code(c *codec.Codec) {
 
 // Code implements codec.Value.
 func (f *findings) Code(c *codec.Codec) {
-	codec.List(c, (*[]alarm.Alarm)(&f.alarms), 3*maxAlarms)
+	codec.List(c, &f.alarms, 3*maxAlarms)
 	codec.List(c, &f.rivals, maxRivals)
 	f.withheld.Code(c)
+}
+
+// Code implements codec.Value.
+func (a *Alarm) Code(c *codec.Codec) {
+	c.String((*string)(&a.Kind), maxDetailBytes)
+	c.String(&a.Detail, maxDetailBytes)
 }
 
 // Code implements codec.Value.
@@ -122,23 +142,47 @@ func (r *Rival) Code(c *codec.Codec) {
 	codec.Optional(c, &r.link)
 }
 
-// load reads one of the record's files into v. A missing or damaged file leaves v as it is.
+var errDamaged = errors.New("is damaged")
+
+// load reads a file into v. A missing or damaged file leaves v as it is.
 func load[T any, P codec.Pointer[T]](disk vfs.FS, path string, v *T) error {
-	if err := durable.Load[T, P](disk, path, maxFileBytes, v); !errors.Is(err, fs.ErrNotExist) {
+	file, err := disk.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
 		return err
+	}
+	contents, err := io.ReadAll(io.LimitReader(file, maxFileBytes))
+	if err := errors.Join(err, file.Close()); err != nil {
+		return fmt.Errorf("read %s: %w", path, err)
+	}
+	var read T
+	body := contents[min(sha256.Size, len(contents)):]
+	if sum := sha256.Sum256(body); !bytes.HasPrefix(contents, sum[:]) || codec.Decode(body, P(&read)) != nil {
+		return fmt.Errorf("%s %w", path, errDamaged)
+	}
+	*v = read
+	return nil
+}
+
+func save(disk vfs.FS, path string, v codec.Value) error {
+	body := codec.Encode(v)
+	sum := sha256.Sum256(body)
+	if err := durable.WriteFile(disk, path, append(sum[:], body...)); err != nil {
+		return fmt.Errorf("save %s (check the disk, then restart): %w", path, err)
 	}
 	return nil
 }
 
 // Acknowledge clears the alarms in a stopped tracker's folder and returns them. The rivals stay as
 // evidence, and do not raise them again. A node whose chain contradicts a valid anchor stays halted.
-func Acknowledge(disk vfs.FS, dir string) (alarm.List, error) {
+func Acknowledge(disk vfs.FS, dir string) ([]Alarm, error) {
 	var f findings
-	path := filepath.Join(dir, findingsFile)
+	path := disk.PathJoin(dir, findingsFile)
 	if err := load(disk, path, &f); err != nil || len(f.alarms) == 0 {
 		return nil, err
 	}
 	cleared := f.alarms
 	f.alarms = nil
-	return cleared, durable.Save(disk, path, &f)
+	return cleared, save(disk, path, &f)
 }

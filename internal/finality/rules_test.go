@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/chain"
-	"github.com/tallyport/quillway/internal/sys/alarm"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/ledgertest"
 )
@@ -165,7 +164,7 @@ func TestANodeWaitsAndSaysSoWhenHeadsOrBlocksCannotBeHad(t *testing.T) {
 	require.False(t, n.admits(w.honest, 13))
 
 	n.update(input{lacked: w.honest.Hash(40), lacking: []ledger.Key{{1}, {2}}}) // who are no signers
-	requireAlarm(t, n.wait(headsTimeout), alarm.HeadsMissing, false)
+	requireAlarm(t, n.wait(headsTimeout), HeadsMissing, false)
 	require.False(t, n.restart().Settled)
 	require.False(t, n.admits(w.honest, 13))
 	requireHeights(t, n.view(), 6, 6)
@@ -173,7 +172,7 @@ func TestANodeWaitsAndSaysSoWhenHeadsOrBlocksCannotBeHad(t *testing.T) {
 	// It was only cut off, so nobody has to step in.
 	requireCalm(t, n.show(w.honest))
 	require.True(t, n.admits(w.honest, 13))
-	requireAlarm(t, n.wait(blocksTimeout), alarm.BlocksMissing, false)
+	requireAlarm(t, n.wait(blocksTimeout), BlocksMissing, false)
 	w.honest.Tell(n.chain, 40)
 	requireCalm(t, n.view())
 	requireHeights(t, n.view(), 40, 6)
@@ -183,7 +182,7 @@ func TestAnAnchorJustAheadIsNotTrustedForLong(t *testing.T) {
 	w, n := forgery(t)
 	w.mine(w.honest.Grow(14).Anchor(14))
 	require.True(t, n.admits(w.honest, 13))
-	requireAlarm(t, n.wait(headsTimeout), alarm.HeadsMissing, false)
+	requireAlarm(t, n.wait(headsTimeout), HeadsMissing, false)
 	require.False(t, n.admits(w.honest, 13))
 }
 
@@ -193,8 +192,8 @@ func TestAnAnchorThatItsOwnSignersLackHalts(t *testing.T) {
 	w.mine(forged.Anchor(30))
 	n.view()
 	requireCalm(t, n.update(input{lacked: forged.Hash(30), lacking: []ledger.Key{w.honest.Genesis.Signers.Signers[0].Key}}))
-	requireAlarm(t, n.wait(headsTimeout), alarm.HeadsWithheld, true)
-	requireAlarm(t, n.restart(), alarm.HeadsWithheld, true)
+	requireAlarm(t, n.wait(headsTimeout), HeadsWithheld, true)
+	requireAlarm(t, n.restart(), HeadsWithheld, true)
 	requireHeights(t, n.view(), 6, 6)
 	requireCalm(t, n.show(forged))
 	requireRival(t, n.view(), forged.Anchor(30), ContradictsFinal)
@@ -206,8 +205,8 @@ func TestAnAnchoredRivalWithWithheldHeadsHalts(t *testing.T) {
 		rival := w.honest.Branch(2).Grow(10)
 		w.mine(w.honest.Anchor(honestAnchor), rival.Anchor(10))
 		requireCalm(t, n.view())
-		requireAlarm(t, n.wait(headsTimeout), alarm.RivalWithheld, true)
-		requireAlarm(t, n.restart(), alarm.RivalWithheld, true)
+		requireAlarm(t, n.wait(headsTimeout), RivalWithheld, true)
+		requireAlarm(t, n.restart(), RivalWithheld, true)
 		requireRival(t, n.view(), rival.Anchor(10), Untraced)
 		require.False(t, n.admits(w.honest.Grow(13), 13))
 		_, served := n.view().Cover(6)
@@ -250,12 +249,12 @@ func TestAChainThatContradictsAValidAnchorIsNeverAnchored(t *testing.T) {
 	rival := w.honest.Branch(8).Grow(10)
 	w.mine(rival.Anchor(10), w.honest.Anchor(12))
 	w.bury()
-	requireAlarm(t, n.show(rival), alarm.RivalChain, true)
+	requireAlarm(t, n.show(rival), RivalChain, true)
 	requireHeights(t, n.view(), 6, 6)
 
 	n.rules.record.alarms = nil // acknowledged
 	n.restart()
-	requireAlarm(t, n.show(rival), alarm.RivalChain, true)
+	requireAlarm(t, n.show(rival), RivalChain, true)
 	requireHeights(t, n.view(), 6, 6)
 
 	fresh := w.newNode(0)
@@ -271,7 +270,7 @@ func TestARivalThatSlipsPastTheGateIsCaught(t *testing.T) {
 	n.show(w.honest)
 	rival.Tell(n.chain, 13)
 	requireHeights(t, n.view(), 6, 6)
-	requireAlarm(t, n.show(w.honest), alarm.RivalChain, true)
+	requireAlarm(t, n.show(w.honest), RivalChain, true)
 }
 
 func TestADroppedFinalAnchorRaisesAnAlarmAndTakesNothingBack(t *testing.T) {
@@ -281,7 +280,7 @@ func TestADroppedFinalAnchorRaisesAnAlarmAndTakesNothingBack(t *testing.T) {
 		if asleep {
 			n.restart()
 		}
-		requireAlarm(t, n.view(), alarm.FinalDropped, false)
+		requireAlarm(t, n.view(), FinalDropped, false)
 		requireHeights(t, n.view(), 0, 6)
 		require.True(t, n.admits(w.honest.Grow(13), 13))
 
@@ -292,7 +291,7 @@ func TestADroppedFinalAnchorRaisesAnAlarmAndTakesNothingBack(t *testing.T) {
 		// The new fork has no anchor that rules out a history rewritten from block 4 on.
 		forged := w.honest.Branch(3).Grow(20)
 		w.mine(forged.Anchor(4), forged.Anchor(20), w.honest.Anchor(12))
-		requireAlarm(t, n.show(forged), alarm.FinalDropped, false)
+		requireAlarm(t, n.show(forged), FinalDropped, false)
 		requireHeights(t, n.view(), 12, 6)
 		w.bury()
 		requireHeights(t, n.view(), 12, 12)
@@ -351,7 +350,7 @@ func TestTheOldSetIsTrustedUntilItsSwitchIsFinal(t *testing.T) {
 	n := w.newNode(w.honest.Grow(3).Switch().Grow(6).Height())
 	forged := w.honest.Branch(3).Grow(4)
 	w.mine(w.honest.Anchor(4), forged.Anchor(4))
-	requireAlarm(t, n.show(forged), alarm.RivalChain, true)
+	requireAlarm(t, n.show(forged), RivalChain, true)
 }
 
 func TestFalseHeadsMisleadNoAncestryCheck(t *testing.T) {

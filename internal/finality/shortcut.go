@@ -9,15 +9,13 @@ import (
 	"github.com/tallyport/quillway/ledger/codec"
 )
 
-// To follow parents from one anchor to the next, a new node would need every head since the genesis. The shortcut
-// spares it that. Each head holds a history root, which is a Merkle root of all earlier blocks. So one head and
-// one Merkle path, a Link, can show that an anchor descends from the last.
+// The shortcut lets a node judge an old anchor by one Link, and never see the heads below it.
 //
-// The catch is that lying signers can certify any history root, so a head's root and its parents may name
-// different ancestors. Nodes that take the shortcut and nodes that follow parents must still agree. So an anchor
-// extends the last valid one if either its root or its parents lead there, and is dismissed only when neither
-// does. A false root gains nothing that a real fork from that anchor would not: every node whose chain it
-// contradicts halts.
+// Byzantine signers can certify any history root, so a head's root and its parents may name different
+// ancestors. Nodes that take the shortcut and nodes that follow parents must still agree. So an anchor
+// extends the last valid one if either its root or its parents lead there, and is dismissed only when
+// neither does. A false root gains nothing that a real fork from that anchor would not: every node
+// whose chain it contradicts halts.
 
 // DefaultTraceBlocks is eleven hours of 2 s blocks, whose heads take a few seconds to check.
 const DefaultTraceBlocks = 20_000
@@ -69,9 +67,9 @@ func (r *rules) linksToLast(check *ancestryCheck) bool {
 	return check.link.Ancestor == r.validAnchors[len(r.validAnchors)-1].hash
 }
 
-// skip tries to decide the awaited anchor by its link alone, and reports whether it could. A link is enough to
-// accept an anchor, or to dismiss one that passes over a switch. It is never enough to show that an anchor fails
-// to extend the last, because the anchor's parents may still lead there.
+// skip decides the awaited anchor by its link, and reports whether the link was enough. It is enough to accept
+// an anchor, or to dismiss one that skips a switch. It is never enough to show that an anchor fails to extend
+// the last.
 func (r *rules) skip(check *ancestryCheck) bool {
 	if check.link == nil || !r.maySkip(check) {
 		return false

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tallyport/quillway/internal/lab/memfs"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
@@ -155,7 +155,7 @@ func TestABatchThatAnotherSetPassedSparesNoCheck(t *testing.T) {
 
 func TestAnAnswerOfLinksIsBounded(t *testing.T) {
 	w, links := oldAnchors(t)
-	tr := w.judge(memfs.New(), w.newNode(0).chain)
+	tr := w.judge(vfs.NewMem(), w.newNode(0).chain)
 	links[1].BaseHeight, links[1].Index, links[2].BaseHeight = 1, 1, 100
 	require.NoError(t, tr.saveLinks(links))
 	require.NoError(t, tr.saveLinks(links))
@@ -199,7 +199,7 @@ func TestLinksAreKeptOfFinalAnchorsFromWhereACrashLeftOff(t *testing.T) {
 	w.mine(w.honest.Anchor(3))
 	w.bury()
 	w.mine(w.honest.Anchor(4))
-	tr := w.judge(memfs.New(), n.chain)
+	tr := w.judge(vfs.NewMem(), n.chain)
 	require.NoError(t, tr.saveLinks(w.links(n)[:1]))
 	run(t, tr.Run)
 	eventually(t, func() bool { return len(tr.Links(2, 100, 1<<20)) > 0 }) // all are written together

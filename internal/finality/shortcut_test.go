@@ -3,11 +3,10 @@ package finality
 import (
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/chain/chaintest"
-	"github.com/tallyport/quillway/internal/lab/memfs"
-	"github.com/tallyport/quillway/internal/sys/alarm"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/ledgertest"
 )
@@ -22,7 +21,7 @@ func (w *world) newcomer() *testNode {
 
 // links returns all that a running node keeps for those that come later.
 func (w *world) links(n *testNode) []Link {
-	tr := w.judge(memfs.New(), n.chain)
+	tr := w.judge(vfs.NewMem(), n.chain)
 	var links []Link
 	for height := range w.miner.Tip().Height {
 		links = append(links, tr.linksOf(w.follower.Fork().At(height+1), n.view().validAnchors)...)
@@ -143,7 +142,7 @@ func TestAForgerWhoseHistoryRootLiesHaltsThoseWhoSeeHisParents(t *testing.T) {
 
 	link := linkIn(t, w.honest, 14, 6)
 	link.Head, link.BaseHeight = heads[13], wanted[0].BaseHeight
-	requireAlarm(t, running.update(input{links: []Link{*link}}), alarm.RivalChain, true)
+	requireAlarm(t, running.update(input{links: []Link{*link}}), RivalChain, true)
 }
 
 func TestAForgerWhoWithholdsHisLinkIsOneWhoWithholdsHisHeads(t *testing.T) {
@@ -152,7 +151,7 @@ func TestAForgerWhoWithholdsHisLinkIsOneWhoWithholdsHisHeads(t *testing.T) {
 	w.mine(forged.Anchor(30))
 	n.update(input{heads: forged.Heads()})
 	n.update(input{lacked: forged.Hash(30), lacking: []ledger.Key{w.honest.Genesis.Signers.Signers[0].Key}})
-	requireAlarm(t, n.wait(headsTimeout), alarm.HeadsWithheld, true)
+	requireAlarm(t, n.wait(headsTimeout), HeadsWithheld, true)
 }
 
 func TestAnAnchorWhoseParentsExtendTheLastIsValidWhateverItsHistoryRoot(t *testing.T) {

@@ -3,15 +3,13 @@ package finality
 import (
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/chain"
-	"github.com/tallyport/quillway/internal/lab/faulty"
-	"github.com/tallyport/quillway/internal/lab/memfs"
-	"github.com/tallyport/quillway/internal/sys/alarm"
 	"github.com/tallyport/quillway/internal/sys/durable"
-	"github.com/tallyport/quillway/internal/sys/vfs"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
@@ -25,7 +23,7 @@ func (w *world) judge(disk vfs.FS, c *chain.Chain) *Tracker {
 func TestAHaltSurvivesAPowerLossUntilItIsAcknowledged(t *testing.T) {
 	w, n := forgery(t)
 	w.honest.Grow(13)
-	disk := memfs.New()
+	disk := vfs.NewCrashableMem()
 	tr := w.judge(disk, n.chain)
 	stop := run(t, tr.Run)
 	require.True(t, tr.Admits(13, w.honest.Hash(13)))
@@ -38,11 +36,11 @@ func TestAHaltSurvivesAPowerLossUntilItIsAcknowledged(t *testing.T) {
 		tr.Rival(ledger.Key{7}, rival.Anchor(10))
 		return tr.Show(rival.Heads()) == nil && tr.View().Halted
 	})
-	disk = disk.Crash()
+	disk = disk.CrashClone(vfs.CrashCloneCfg{})
 	stop()
 
 	tr = w.judge(disk, n.chain)
-	requireAlarm(t, tr.View(), alarm.RivalChain, true)
+	requireAlarm(t, tr.View(), RivalChain, true)
 	requireHeights(t, tr.View(), 6, 6)
 	require.False(t, tr.Admits(13, w.honest.Hash(13)))
 
@@ -59,9 +57,9 @@ func TestAHaltSurvivesAPowerLossUntilItIsAcknowledged(t *testing.T) {
 func TestAFinalHeightIsOnDiskBeforeItIsShown(t *testing.T) {
 	w := newWorld(t)
 	n := w.newNode(w.honest.Grow(3).Height())
-	disk := memfs.New()
-	failing := new(faulty.Toggle)
-	tr := w.judge(faulty.Wrap(disk, failing.Fault), n.chain)
+	disk := vfs.NewCrashableMem()
+	failing := &errorfs.Toggle{Injector: errorfs.ErrInjected}
+	tr := w.judge(errorfs.Wrap(disk, failing), n.chain)
 	w.mine(w.honest.Anchor(2))
 	w.mine(w.honest.Anchor(3))
 	for range ledger.FinalDepth - 2 {
@@ -72,18 +70,18 @@ func TestAFinalHeightIsOnDiskBeforeItIsShown(t *testing.T) {
 
 	failing.On()
 	w.mine()
-	require.ErrorIs(t, tr.Run(t.Context()), faulty.ErrInjected)
+	require.ErrorIs(t, tr.Run(t.Context()), errorfs.ErrInjected)
 	requireHeights(t, tr.View(), 3, 2)
 
 	w.reorg(ledger.FinalDepth + 1)
-	v := w.judge(disk.Crash(), n.chain).View()
+	v := w.judge(disk.CrashClone(vfs.CrashCloneCfg{}), n.chain).View()
 	requireHeights(t, v, 0, 2)
-	requireAlarm(t, v, alarm.FinalDropped, false)
+	requireAlarm(t, v, FinalDropped, false)
 }
 
 func TestADamagedRecordIsWorkedOutAgain(t *testing.T) {
 	w, n := forgery(t)
-	disk := memfs.New()
+	disk := vfs.NewMem()
 	w.judge(disk, n.chain)
 	require.NoError(t, durable.WriteFile(disk, "finality/final", make([]byte, 96)))
 	require.NoError(t, durable.WriteFile(disk, "finality/findings", []byte("?")))
@@ -94,7 +92,7 @@ func TestAnAnchoredRivalsHeadsAreKeptForNodesThatComeLater(t *testing.T) {
 	w, n := forgery(t)
 	forged := w.honest.Branch(2).Grow(20)
 	w.mine(forged.Anchor(20))
-	disk := memfs.New()
+	disk := vfs.NewMem()
 	tr, link := w.judge(disk, n.chain), linkIn(t, forged, 20, 6)
 	link.BaseHeight = w.miner.Tip().Height
 	require.NoError(t, tr.Show(forged.Heads()))
@@ -123,7 +121,7 @@ func (c forgetfulChain) HashAt(height uint64) (ledger.Hash, error) {
 
 func TestARestartReadsNoOldHeadAndRulesAsBeforeUnlessEitherChainHasChanged(t *testing.T) {
 	const last = anchorsPerSave + 2
-	w, disk := newWorld(t), memfs.New()
+	w, disk := newWorld(t), vfs.NewCrashableMem()
 	w.honest.Grow(9).Switch().Grow(last)
 	for height := uint64(2); height <= last; height += 2 {
 		junk := w.honest.Anchor(height - 1)
@@ -135,7 +133,7 @@ func TestARestartReadsNoOldHeadAndRulesAsBeforeUnlessEitherChainHasChanged(t *te
 	before := w.judge(disk, whole).View()
 	requireHeights(t, before, last, last)
 	restart := func(c Chain) *View {
-		tr, err := New(Config{Genesis: w.honest.Genesis, Chain: c, Base: w.follower, FS: disk.Crash(), Dir: "finality"})
+		tr, err := New(Config{Genesis: w.honest.Genesis, Chain: c, Base: w.follower, FS: disk.CrashClone(vfs.CrashCloneCfg{}), Dir: "finality"})
 		require.NoError(t, err)
 		return tr.View()
 	}
@@ -144,7 +142,7 @@ func TestARestartReadsNoOldHeadAndRulesAsBeforeUnlessEitherChainHasChanged(t *te
 	require.True(t, after.Settled)
 	require.Equal(t, before.validAnchors, after.validAnchors)
 	require.EqualValues(t, 6, restart(w.newNode(6).chain).AnchoredHeight, "a chain that was set back")
-	rival := w.honest.Open(memfs.New())
+	rival := w.honest.Open(vfs.NewMem())
 	w.honest.Branch(6).Grow(last).Tell(rival, last)
 	require.EqualValues(t, 6, restart(rival).AnchoredHeight, "a rival chain")
 	w.reorg(ledger.FinalDepth)
@@ -161,7 +159,7 @@ func FuzzCheckpoint(f *testing.F) {
 }
 
 func FuzzFindings(f *testing.F) {
-	f.Add(codec.Encode(&findings{alarms: alarm.List{{Kind: alarm.RivalChain, Detail: "why"}}, rivals: []Rival{{heads: make([]ledger.Head, 1)}}}))
+	f.Add(codec.Encode(&findings{alarms: []Alarm{{RivalChain, "why"}}, rivals: []Rival{{heads: make([]ledger.Head, 1)}}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var read findings
 		if codec.Decode(data, &read) == nil {

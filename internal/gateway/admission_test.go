@@ -16,11 +16,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/client/api"
-	"github.com/tallyport/quillway/internal/lab/memfs"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -70,7 +70,7 @@ func TestAFloodGetsOverloadedWhileTheGatewayGoesOn(t *testing.T) {
 	for name, http2 := range map[string]bool{"HTTP1": false, "HTTP2": true} {
 		t.Run(name, func(t *testing.T) {
 			f := new(flood)
-			s := newWorld(t).openOn(memfs.New(), func(g *Gateway) { g.mux.Handle("GET /costly", f) })
+			s := newWorld(t).openOn(vfs.NewMem(), func(g *Gateway) { g.mux.Handle("GET /costly", f) })
 			ctx, stop := context.WithCancel(t.Context())
 			var clients sync.WaitGroup
 			defer clients.Wait()
@@ -110,7 +110,7 @@ func TestParkedHandlersDoNotLetAFloodIn(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
 	var inside atomic.Int64
 	unpark := make(chan struct{})
-	s := newWorld(t).openOn(memfs.New(), func(g *Gateway) {
+	s := newWorld(t).openOn(vfs.NewMem(), func(g *Gateway) {
 		g.mux.HandleFunc("GET /costly", func(http.ResponseWriter, *http.Request) {
 			inside.Add(1)
 			<-unpark
@@ -157,7 +157,7 @@ func TestAWaitKeepsNoneOfItsPadding(t *testing.T) {
 func TestTheClientWithMostWaitsGivesWayAndIsToldHowThingsStand(t *testing.T) {
 	t.Parallel()
 	const room = 20
-	s := newWorld(t).openOn(memfs.New(), holding(room*2<<10))
+	s := newWorld(t).openOn(vfs.NewMem(), holding(room*2<<10))
 	honest, hog := s.pay(0, 1, 0), s.pay(1, 0, 0)
 	wallet, other := s.from(2), s.from(3)
 	confirmed := later(func() answer { return wallet.send(honest, longWait) })
@@ -178,7 +178,7 @@ func TestTheClientWithMostWaitsGivesWayAndIsToldHowThingsStand(t *testing.T) {
 func TestALargeRequestIsToldThatItIsRefused(t *testing.T) {
 	t.Parallel()
 	for status, bodyBytes := range map[int]int{http.StatusTooManyRequests: maxBatchBytes, http.StatusRequestEntityTooLarge: maxBatchBytes + 1} {
-		s := newWorld(t).openOn(memfs.New(), holding(1<<20))
+		s := newWorld(t).openOn(vfs.NewMem(), holding(1<<20))
 		conn, err := net.Dial("tcp", strings.TrimPrefix(s.url, "http://"))
 		require.NoError(t, err)
 		request, err := http.NewRequest(http.MethodPost, s.url+"/v1/transfers/batch", bytes.NewReader(make([]byte, bodyBytes)))
@@ -242,7 +242,7 @@ func TestAStreamThatNamesAnAccountOftenSendsEachTransferOnce(t *testing.T) {
 func TestProbesAreAnsweredWhenWaitsHaveTakenAllTheRoom(t *testing.T) {
 	t.Parallel()
 	const room = 20
-	s := newWorld(t).openOn(memfs.New(), holding(room*2<<10))
+	s := newWorld(t).openOn(vfs.NewMem(), holding(room*2<<10))
 	transfer, ended := s.pay(0, 1, 0), make(chan answer, 3*room)
 	for i := range cap(ended) {
 		go func() { ended <- s.send(transfer, longWait) }()

@@ -3,7 +3,10 @@ package gateway
 import (
 	"cmp"
 	"encoding/hex"
+	"math/bits"
 	"slices"
+
+	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/ledger"
@@ -57,10 +60,47 @@ func (req *request) attachedBundle(s submission, lookups []*lookup, results []ap
 }
 
 func (req *request) attach(proof codec.Value) string {
-	const usualBytes = 1536
-	data := codec.Append(make([]byte, 0, usualBytes), proof)
+	data := codec.Encode(proof)
 	if req.hold(4*len(data)) != nil { // in hex, and again in the reply
 		return ""
 	}
 	return hex.EncodeToString(data)
+}
+
+// A merkleTree is every node of a block's tree, level by level from the leaves. It takes 64 bytes for each
+// transfer, and with it a proof costs no hashing.
+type merkleTree [][]ledger.Hash
+
+func newMerkleTree(level []ledger.Hash) merkleTree {
+	tree := merkleTree{level}
+	for len(level) > 1 {
+		above := make([]ledger.Hash, (len(level)+1)/2)
+		above[len(above)-1] = level[len(level)-1] // a node with no sibling moves up as it is
+		for i := range len(level) / 2 {
+			above[i] = ledger.Hash(tlog.NodeHash(tlog.Hash(level[2*i]), tlog.Hash(level[2*i+1])))
+		}
+		tree, level = append(tree, above), above
+	}
+	return tree
+}
+
+// path is ledger.MerklePath.
+func (t merkleTree) path(position int) []ledger.Hash {
+	path := make([]ledger.Hash, 0, len(t))
+	for depth, level := range t {
+		if sibling := position>>depth ^ 1; sibling < len(level) {
+			path = append(path, level[sibling])
+		}
+	}
+	return path
+}
+
+// roots returns the root of each subtree that ledger.OtherSubtrees named.
+func (t merkleTree) roots(subtrees [][2]int) []ledger.Hash {
+	roots := make([]ledger.Hash, len(subtrees))
+	for i, subtree := range subtrees {
+		depth := bits.Len(uint(subtree[1] - subtree[0] - 1))
+		roots[i] = t[depth][subtree[0]>>depth]
+	}
+	return roots
 }

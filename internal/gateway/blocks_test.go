@@ -4,20 +4,13 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/gateway/index"
-	"github.com/tallyport/quillway/internal/lab/memfs"
 	"github.com/tallyport/quillway/ledger"
-	"github.com/tallyport/quillway/ledger/ledgertest"
 )
-
-func TestTheSignersOutOfReachAreThoseWithNoLink(t *testing.T) {
-	t.Parallel()
-	set := ledgertest.NewSigners(0, 1, 1, 1).Set
-	require.Equal(t, []int{0, 2}, outOfReach(set, []ledger.Key{key(0), set.Signers[1].Key}))
-}
 
 func TestPagesOfABlockHoldEachOfItsTransfersInOrder(t *testing.T) {
 	t.Parallel()
@@ -54,7 +47,7 @@ func TestAFalseMandateConvictsTheSetThatSignedIt(t *testing.T) {
 	w.switchSigners()
 	lie := ledger.Mandate{Turn: w.miner.Tip().Turn(), Ranking: ledger.Ranking{{Key: key(9)}}, Epoch: w.signers.Set.Generation, Signers: w.signers.Set.Hash()}
 	lie.Certificate = w.signers.Certify(w.genesis.ChainID(), lie.Statement())
-	s := w.openOn(memfs.New(), func(g *Gateway) { g.node.(*parts).lies = []ledger.Mandate{lie} })
+	s := w.openOn(vfs.NewMem(), func(g *Gateway) { g.node.(*parts).lies = []ledger.Mandate{lie} })
 
 	evidence := as[api.EvidenceList](s.get("/v1/evidence")).Evidence
 	require.Len(t, evidence, 1)

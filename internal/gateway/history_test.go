@@ -153,7 +153,7 @@ func TestAClientCanFollowBlocksAndSignersFromTheGenesis(t *testing.T) {
 	s := newWorld(t).open()
 	s.trade(1)
 	var head ledger.Head
-	s.signers.SwitchTo(s.genesis, &head, ledgertest.NewSigners(1, 1, 1).Set)
+	s.signers.SwitchTo(s.genesis.ChainID(), &head, ledgertest.NewSigners(1, 1, 1).Set)
 	offer := api.SwitchRequest{Switch: raw(head.Switch)}
 	require.EqualValues(t, 1, as[api.SwitchReply](s.post("/v1/signers/switch", offer)).Epoch)
 	require.Equal(t, head.NextSigners, s.offered.Load().Signers.Hash())
@@ -184,7 +184,7 @@ func TestAClientCanFollowBlocksAndSignersFromTheGenesis(t *testing.T) {
 	signers := as[api.Signers](s.get("/v1/signers"))
 	switches := make([]ledger.Signed, 1)
 	require.NoError(t, codec.Decode(unhex(t, signers.Switches[0].Signed), &switches[0]))
-	followed, _, err := ledger.NewVerifier(s.genesis).Follow(switches)
+	followed, err := ledger.NewVerifier(s.genesis).Follow(switches)
 	require.NoError(t, err)
 	require.Equal(t, followed.Signers.Hash().String(), signers.Hash)
 	require.Equal(t, s.genesis.Signers.Hash().String(), as[api.Signers](s.get("/v1/signers?height=2")).Hash)

@@ -51,7 +51,7 @@ func (g *Gateway) keepIndex(ctx context.Context) error {
 		if err := g.index.Add(block, ids); err != nil {
 			return err
 		}
-		g.indexed.Announce()
+		g.announceIndex()
 		if block.Height%flushBlocks == 0 {
 			if err := g.index.Flush(); err != nil {
 				return err
@@ -95,3 +95,12 @@ func (g *Gateway) nextToIndex(s *state) (*ledger.Block, []ledger.Hash) {
 	}
 	return nil, nil
 }
+
+func (g *Gateway) announceIndex() {
+	if old := g.indexed.Swap(new(make(chan struct{}))); old != nil {
+		close(*old)
+	}
+}
+
+// indexGrown returns a channel that is closed when the index next takes a block.
+func (g *Gateway) indexGrown() <-chan struct{} { return *g.indexed.Load() }

@@ -5,19 +5,19 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/archive"
 	"github.com/tallyport/quillway/internal/chain"
-	"github.com/tallyport/quillway/internal/lab/memfs"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/ledgertest"
 )
 
 // amend adds a switch block that changes the settings, and the signers too unless next is nil.
 func (w *world) amend(next *ledgertest.Signers) {
-	b, settings := w.draft(), *w.chain.Tip().Settings.Clone()
+	b, settings := w.draft(), *w.chain.Tip().Settings
 	settings.MaxBlockBytes++
 	if next == nil {
 		b.SetSwitch(w.signers.Approve(w.genesis.ChainID(), b.Epoch.Number+1, nil, &settings))
@@ -54,7 +54,7 @@ func (s *site) proveAll(t *testing.T, v *ledger.Verifier, transfer ledger.Transf
 		require.NoError(t, err)
 		require.NotEmpty(t, blocks)
 	}
-	_, err := v.Balance(parsed(t, as[api.Account](counted(s.get(account+"?proof=true&"+known()))).Proof, ledger.ParseBalanceProof), transfer.From())
+	_, _, err := v.Balance(parsed(t, as[api.Account](counted(s.get(account+"?proof=true&"+known()))).Proof, ledger.ParseBalanceProof), transfer.From())
 	require.NoError(t, err)
 	block := as[api.Block](counted(s.get(fmt.Sprint("/v1/blocks/", sent.Height, "?proof=true&", known()))))
 	require.NoError(t, v.Header(parsed(t, block.Proof, ledger.ParseHeaderProof)))
@@ -77,7 +77,7 @@ func TestProofsDoNotGrowWithTheNetworksAge(t *testing.T) {
 	genesis := w.signers.Genesis()
 	genesis.Base, genesis.Settings, genesis.Opening = w.genesis.Base, w.genesis.Settings, w.genesis.Opening
 	w.genesis = genesis
-	w.chain = w.openChain(memfs.New())
+	w.chain = w.openChain(vfs.NewMem())
 	s, v, nonce := w.open(), ledger.NewVerifier(genesis), uint64(0)
 	pay := func() []int {
 		transfer := w.pay(0, 1, nonce)

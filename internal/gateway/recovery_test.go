@@ -1,15 +1,14 @@
 package gateway
 
 import (
-	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/gateway/index"
-	"github.com/tallyport/quillway/internal/sys/vfs"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -138,7 +137,7 @@ func flipBytes(t *testing.T, disk vfs.FS, dir, text string, offset int64) (found
 	require.NoError(t, err)
 	for _, name := range names {
 		if strings.Contains(name, text) {
-			file, err := disk.OpenReadWrite(filepath.Join(dir, name))
+			file, err := disk.OpenReadWrite(disk.PathJoin(dir, name), vfs.WriteCategoryUnspecified)
 			require.NoError(t, err)
 			_, err = file.WriteAt([]byte("damage"), offset)
 			require.NoError(t, err)
@@ -221,7 +220,7 @@ func TestConfirmationsGoOnWhileTheIndexIsStuck(t *testing.T) {
 
 	block, err := s.world.chain.Block(1)
 	require.NoError(t, err)
-	require.NoError(t, s.blocks.RestoreBodies(block))
+	require.NoError(t, s.blocks.RepairBody(block))
 	require.EqualValues(t, 1, as[api.Result](s.settle().send(transfers[0], "")).Height)
 }
 

@@ -160,7 +160,7 @@ func (req *request) anchors() (*state, error) {
 // consult runs a read of the index, waiting for the index to reach what it asks about.
 func (req *request) consult(read func() error) error {
 	for {
-		grown := req.indexed.Next()
+		grown := req.indexGrown()
 		if err := read(); !errors.Is(err, index.ErrNotReached) {
 			return err
 		}

@@ -8,7 +8,6 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"reflect"
 	"strings"
 	"sync/atomic"
 
@@ -86,7 +85,6 @@ func (g *Gateway) routes() *http.ServeMux {
 	route(r, "GET /v1/blocks/{height}/transfers", "listBlockTransfers", "A page of a block's transfers, with their fields.", (*request).blockTransfers)
 	route(r, "GET /v1/signers", "getSigners", "A signer set, and the switches that lead to it from the genesis.", (*request).signers)
 	route(r, "GET /v1/settings", "getSettings", "The network's settings, and the switches that lead to them from the genesis.", (*request).settings)
-	route(r, "GET /v1/currencies", "listCurrencies", "Each currency, and how much of it is in circulation.", (*request).currencies)
 	route(r, "POST /v1/signers/switch", "offerSwitch", "Offer an approved change of the signers or the settings.", (*request).offerSwitch, checksOwnBody)
 	route(r, "GET /v1/tenures", "listTenures", "The turns that made blocks.", (*request).listTenures)
 	route(r, "GET /v1/evidence", "listEvidence", "Proofs of lying.", (*request).listEvidence)
@@ -231,7 +229,7 @@ func (r router) genesis() {
 // describeAmounts corrects huma, which overlooks the string option of a json tag.
 func describeAmounts(registry huma.Registry) {
 	for name, schema := range registry.Map() {
-		for _, field := range reflect.VisibleFields(registry.TypeFromRef("#/components/schemas/" + name)) {
+		for field := range registry.TypeFromRef("#/components/schemas/" + name).Fields() {
 			if tag := field.Tag.Get("json"); strings.HasSuffix(tag, ",string") {
 				property, _, _ := strings.Cut(tag, ",")
 				schema.Properties[property] = &huma.Schema{Type: huma.TypeString, Pattern: "^[0-9]+$", Description: strings.TrimSpace("An amount, in decimal. " + field.Tag.Get("doc"))}

@@ -17,7 +17,7 @@ import (
 // The bounds on requests' bodies.
 const (
 	maxBodyBytes   = 16 << 10
-	maxBatchBytes  = 9 << 20 // a full batch of the longest transfers, in hex
+	maxBatchBytes  = 8 << 20
 	maxSwitchBytes = 1 << 20
 )
 

@@ -11,18 +11,18 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/gateway/front"
-	"github.com/tallyport/quillway/internal/lab/memfs"
 	"github.com/tallyport/quillway/ledger"
 )
 
 func TestOverloadIsRefusedAndReadsGoOn(t *testing.T) {
 	t.Parallel()
-	s := newWorld(t).openOn(memfs.New(), holding(64<<10))
+	s := newWorld(t).openOn(vfs.NewMem(), holding(64<<10))
 	first := s.pay(0, 1, 0)
 	reply := later(func() answer { return s.send(first, "?wait=confirmed&timeout=5m") })
 	s.awaitWaiters(1)
@@ -139,7 +139,7 @@ func FuzzRequest(f *testing.F) {
 
 func TestAGatewayFullOfWaitersStillTakesTransfersAndTellsOfConfirmedOnes(t *testing.T) {
 	t.Parallel()
-	s := newWorld(t).openOn(memfs.New(), holding(3<<10)) // room for one
+	s := newWorld(t).openOn(vfs.NewMem(), holding(3<<10)) // room for one
 	missing, queued := s.pay(0, 1, 0), s.pay(0, 1, 1)
 	reply := later(func() answer { return s.send(queued, longWait) })
 	s.awaitWaiters(1)

@@ -25,8 +25,8 @@ func (req *request) settings(in *settingsInput) (reply api.Settings, err error) 
 	}
 	reply = api.Settings{
 		Hash: settings.Hash().String(), Raw: raw(settings), Height: height, SinceHeight: since,
-		RuleVersion: settings.RuleVersion, MaxBlockBytes: settings.MaxBlockBytes, PromisedRate: settings.PromisedRate, Currencies: describeCurrencies(settings),
-		MinFee: settings.Currency(0).MinFee, Reserve: settings.Currency(0).Reserve, NetworkAccount: ledger.NetworkAccount.String(),
+		RuleVersion: settings.RuleVersion, MaxBlockBytes: settings.MaxBlockBytes, MinFee: settings.MinFee, Reserve: settings.Reserve,
+		PromisedRate: settings.PromisedRate, NetworkAccount: ledger.NetworkAccount.String(),
 		Standing: describeMembers(settings.Standing), Gateways: describeMembers(settings.Gateways),
 	}
 	if in.Proof {

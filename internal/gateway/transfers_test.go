@@ -191,11 +191,11 @@ func TestAReceiptVerifiesAtEveryStageAndAcrossSwitches(t *testing.T) {
 	reply := as[api.Account](s.get("/v1/accounts/" + key(1).Address() + "?proof=true"))
 	proof, err := ledger.ParseBalanceProof(unhex(t, reply.Proof))
 	require.NoError(t, err)
-	proven, err := proof.Verify(s.genesis, key(1))
+	balance, _, err := proof.Verify(s.genesis, key(1))
 	require.NoError(t, err)
-	require.Equal(t, []uint64{openingBalance + 2000, openingBalance + 2000}, []uint64{proven.Balance, reply.Balance})
+	require.Equal(t, []uint64{openingBalance + 2000, openingBalance + 2000}, []uint64{balance, reply.Balance})
 	proof.Header.Height--
-	_, err = proof.Verify(s.genesis, key(1))
+	_, _, err = proof.Verify(s.genesis, key(1))
 	require.Error(t, err)
 	require.Equal(t, api.Account{Height: reply.Height}, as[api.Account](s.get("/v1/accounts/"+key(999).String()+"?proof=true")))
 }

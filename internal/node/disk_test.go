@@ -4,32 +4,25 @@ import (
 	"context"
 	"log/slog"
 	"strings"
-	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/archive"
 	"github.com/tallyport/quillway/internal/archive/bucket"
-	"github.com/tallyport/quillway/internal/lab/memfs"
 	"github.com/tallyport/quillway/internal/sys/alarm"
-	"github.com/tallyport/quillway/internal/sys/vfs"
-	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/ledger"
 )
 
 // A smallDisk says that it has 100 MB left.
 type smallDisk struct{ vfs.FS }
 
-func (smallDisk) Space(string) (vfs.Space, error) {
-	return vfs.Space{FreeBytes: 100e6, TotalBytes: 200e6}, nil
+func (smallDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: 100e6, TotalBytes: 200e6}, nil
 }
-
-type fullBucket struct{ bucket.Bucket }
-
-func (fullBucket) Put(context.Context, string, []byte) error { return syscall.ENOSPC }
 
 func TestASignerSaysHowManyDaysItsDiskHasLeftWhenAnchorsStall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -72,42 +65,35 @@ func TestASignerKeepsFinalBlocksWhileTheListedGatewayIsAway(t *testing.T) {
 
 func TestEachCauseOfGrowthIsNamedWithTheDaysThatItLeaves(t *testing.T) {
 	const blockBytes = 1024 + ledger.MinTransferBytes // a story's blocks have one transfer
-	keepAll := func(h *host) { h.config.KeepBodies = true }
-	toFolder := func(h *host) {
-		h.config.KeepBodies, h.history = true, &archive.Options{Bucket: bucket.Folder{FS: h.config.FS, Dir: "history"}, WindowBytes: 1 << 20}
+	keepAll := func(c *Config) { c.KeepBodies = true }
+	toFolder := func(c *Config) {
+		c.KeepBodies, c.Archive = true, &archive.Options{Bucket: bucket.Folder{FS: c.FS, Dir: "history"}, WindowBytes: 1 << 20}
 	}
 	for name, want := range map[string]struct {
-		role       tenure.Role
-		configure  func(*host)
+		role       Role
+		configure  func(*Config)
 		alarm      bool
 		cause      string
 		blockBytes int
 	}{
-		"a signer that prunes":      {role: tenure.Signer, configure: func(*host) {}},
-		"a gateway that prunes":     {role: tenure.Gateway, configure: func(*host) {}},
-		"a disk that does not say":  {role: tenure.Signer, configure: func(h *host) { h.config.KeepBodies, h.config.FS = true, memfs.New() }},
-		"a signer that keeps all":   {tenure.Signer, keepAll, false, "retention is all", blockBytes},
-		"a gateway that keeps all":  {tenure.Gateway, keepAll, false, "retention is all", blockBytes + indexBytesPerTransfer},
-		"an archive in a folder":    {tenure.Gateway, toFolder, false, "goes to a folder", blockBytes + archiveBytesPerTransfer},
-		"an archive that is broken": {tenure.Gateway, toFolder, true, "cannot go to the bucket", blockBytes + indexBytesPerTransfer},
+		"a signer that prunes":      {role: Signer, configure: func(*Config) {}},
+		"a disk that does not say":  {role: Signer, configure: func(c *Config) { c.KeepBodies, c.FS = true, vfs.NewMem() }},
+		"a signer that keeps all":   {Signer, keepAll, false, "retention is all", blockBytes},
+		"a gateway that keeps all":  {Gateway, keepAll, false, "retention is all", blockBytes + indexBytesPerTransfer},
+		"an archive in a folder":    {Gateway, toFolder, false, "goes to a folder", blockBytes + archiveBytesPerTransfer},
+		"an archive that is broken": {Gateway, toFolder, true, "cannot go to the bucket", blockBytes + indexBytesPerTransfer},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			c, story, _ := newStoried(t)
 			story.Add(1, func(b *ledger.Block) { b.TimeMillis = story.Signed[2].TimeMillis + 1 }) // as when dates wait for real time
-			n := map[tenure.Role]*host{tenure.Signer: c.signers[0], tenure.Gateway: c.gateway}[want.role]
+			n := map[Role]*host{Signer: c.signers[0], Gateway: c.gateway}[want.role]
 			n.config.FS = smallDisk{n.config.FS}
-			want.configure(n)
-			if want.alarm {
-				n.history.Bucket = fullBucket{n.history.Bucket}
-			}
+			want.configure(&n.config)
 			n.openScripted()
 			require.Zero(t, n.DiskOutlook(), "%s: with no blocks there is no rate", name)
 			story.Tell(n.Chain(), story.Height())
 			if want.alarm {
-				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-				defer cancel()
-				go func() { _ = n.asGateway.archive.Run(ctx, n.syncer) }()
-				c.until("the archive fails", func() bool { return n.alarms().Has(alarm.ArchiveFailing) })
+				n.Alarms().Raise(alarm.ArchiveFailing, "no answer")
 			}
 			outlook := n.DiskOutlook()
 			if want.cause == "" {

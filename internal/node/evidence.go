@@ -3,13 +3,13 @@ package node
 import (
 	"context"
 	"fmt"
-	"path/filepath"
+	"io"
 	"slices"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tallyport/quillway/internal/sys/durable"
-	"github.com/tallyport/quillway/internal/sys/vfs"
-	"github.com/tallyport/quillway/internal/sys/wait"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
@@ -25,7 +25,7 @@ const (
 type evidenceStore struct {
 	disk  vfs.FS
 	dir   string
-	dirty wait.Bell
+	dirty chan struct{}
 
 	mu sync.Mutex
 	proofs
@@ -42,11 +42,21 @@ func (k *proofs) Code(c *codec.Codec) {
 	codec.List(c, &k.mandates, maxFalseMandates)
 }
 
-func (s *evidenceStore) path() string { return filepath.Join(s.dir, "evidence") }
+// path names the file, which holds a hash of the encoded proofs, and then the proofs.
+func (s *evidenceStore) path() string { return s.disk.PathJoin(s.dir, "evidence") }
 
 func openEvidenceStore(disk vfs.FS, dir string) *evidenceStore {
-	s := &evidenceStore{disk: disk, dir: dir, dirty: wait.NewBell()}
-	_ = durable.Load(disk, s.path(), maxEvidenceStoreBytes, &s.proofs)
+	s := &evidenceStore{disk: disk, dir: dir, dirty: make(chan struct{}, 1)}
+	file, err := disk.Open(s.path())
+	if err != nil {
+		return s
+	}
+	defer file.Close()
+	const sumBytes = len(ledger.Hash{})
+	data, err := io.ReadAll(io.LimitReader(file, maxEvidenceStoreBytes))
+	if err != nil || len(data) < sumBytes || ledger.Hash(data) != ledger.LeafHash(data[sumBytes:]) || codec.Decode(data[sumBytes:], &s.proofs) != nil {
+		s.proofs = proofs{}
+	}
 	return s
 }
 
@@ -54,7 +64,7 @@ func (s *evidenceStore) keepEvidence(e ledger.Evidence) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.evidence = append(s.evidence, e) // the rules bound these
-	s.dirty.Ring()
+	s.touch()
 }
 
 // keepMandate stores a false mandate, and reports whether it is new.
@@ -65,8 +75,15 @@ func (s *evidenceStore) keepMandate(m ledger.Mandate) bool {
 		return false
 	}
 	s.mandates = append(s.mandates, m)
-	s.dirty.Ring()
+	s.touch()
 	return true
+}
+
+func (s *evidenceStore) touch() {
+	select {
+	case s.dirty <- struct{}{}:
+	default:
+	}
 }
 
 func (s *evidenceStore) run(ctx context.Context) error {
@@ -84,9 +101,10 @@ func (s *evidenceStore) run(ctx context.Context) error {
 
 func (s *evidenceStore) write() error {
 	s.mu.Lock()
-	kept := s.proofs // its lists are only appended to
+	data := codec.Encode(&s.proofs)
 	s.mu.Unlock()
-	return durable.Save(s.disk, s.path(), &kept)
+	sum := ledger.LeafHash(data)
+	return durable.WriteFile(s.disk, s.path(), append(sum[:], data...))
 }
 
 // Evidence returns a proof against each author known to have equivocated.

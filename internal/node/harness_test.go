@@ -1,26 +1,23 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"log/slog"
+	"maps"
 	"net/netip"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tallyport/quillway/internal/archive"
 	"github.com/tallyport/quillway/internal/base/simchain"
 	"github.com/tallyport/quillway/internal/chain/accounts"
-	"github.com/tallyport/quillway/internal/lab/memfs"
-	"github.com/tallyport/quillway/internal/lab/wan"
 	"github.com/tallyport/quillway/internal/peer"
-	"github.com/tallyport/quillway/internal/pool"
-	"github.com/tallyport/quillway/internal/sys/alarm"
-	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/internal/votes"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/ledgertest"
@@ -34,22 +31,18 @@ type cluster struct {
 	keys              *ledgertest.Signers
 	signers           []*host
 	producer, gateway *host
-	loopback          peer.Sockets
 
 	mu      sync.Mutex
+	sockets map[ledger.Key]*socket
 	shunned []ledger.Key
 }
 
 // A host is a node's keys and disk, and the node while it runs.
 type host struct {
 	*Node
-	asGateway *Gateway // if it is one
-	cluster   *cluster
-	role      tenure.Role
-	config    Config
-	secret    *ledger.VoteSecret
-	history   *archive.Options
-	stop      func()
+	cluster *cluster
+	config  Config
+	stop    func()
 }
 
 func newCluster(t testing.TB, weights ...uint64) *cluster {
@@ -57,29 +50,30 @@ func newCluster(t testing.TB, weights ...uint64) *cluster {
 }
 
 func newClusterDated(t testing.TB, founded time.Time, weights ...uint64) *cluster {
-	c := &cluster{t: t, keys: ledgertest.NewSigners(0, weights...), loopback: wan.NewMemory().Host(netip.IPv6Loopback(), 0)}
+	c := &cluster{t: t, keys: ledgertest.NewSigners(0, weights...), sockets: map[ledger.Key]*socket{}}
 	c.genesis = c.keys.Genesis()
 	c.genesis.TimeMillis, c.genesis.Base = uint64(founded.UnixMilli()), simchain.NewGenesis(time.Hour)
 	c.genesis.Settings.Gateways = ledger.Members{{Name: "gateway", Key: ledger.KeyOf(ledgertest.Key("gateway"))}}
-	err := accounts.DevOpening(c.genesis, 2, ledger.DevOpening{Keyed: 2, Balance: 1000}, nil)
+	var err error
+	c.genesis.Opening, err = accounts.DevOpening(2, ledger.DevOpening{Keyed: 2, Balance: 1000}, nil)
 	require.NoError(t, err)
 	baseChain, err := simchain.Open(simchain.Config{Genesis: c.genesis})
 	require.NoError(t, err)
 
-	add := func(role tenure.Role, key ed25519.PrivateKey, secret *ledger.VoteSecret) *host {
-		h := &host{cluster: c, role: role, secret: secret, stop: func() {}, config: Config{
-			Genesis: c.genesis, FS: memfs.New(), Dir: "data", VotesDir: "votes", Key: key,
-			Source: baseChain.Source("all"), Log: slog.New(slog.DiscardHandler),
+	add := func(role Role, key ed25519.PrivateKey, secret *ledger.VoteSecret) *host {
+		h := &host{cluster: c, stop: func() {}, config: Config{
+			Role: role, Genesis: c.genesis, FS: vfs.NewMem(), Dir: "data", VotesDir: "votes", Key: key, VoteSecret: secret,
+			Burn: 1, Source: baseChain.Source("all"), Log: slog.New(slog.DiscardHandler),
 		}}
-		h.config.Connect = func(handler peer.Handler) (peer.Network, error) { return c.plug(h.config.Key, handler) }
+		h.config.Connect = func(handler peer.Handler) (peer.Network, error) { return c.plug(h.key(), handler), nil }
 		require.NoError(t, votes.Create(h.config.FS, h.config.VotesDir, h.key()))
 		t.Cleanup(func() { h.stop() })
 		return h
 	}
 	for i, key := range c.keys.Keys {
-		c.signers = append(c.signers, add(tenure.Signer, key, c.keys.Secrets[i]))
+		c.signers = append(c.signers, add(Signer, key, c.keys.Secrets[i]))
 	}
-	c.producer, c.gateway = add(tenure.Producer, ledgertest.Key("producer"), nil), add(tenure.Gateway, ledgertest.Key("gateway"), nil)
+	c.producer, c.gateway = add(Producer, ledgertest.Key("producer"), nil), add(Gateway, ledgertest.Key("gateway"), nil)
 	return c
 }
 
@@ -112,10 +106,6 @@ func (c *cluster) payment(nonce uint64) ledger.Transfer {
 
 func (h *host) key() ledger.Key { return ledger.KeyOf(h.config.Key) }
 
-func (h *host) Outbox() *pool.Outbox { return h.asGateway.Outbox() }
-
-func (h *host) alarms() alarm.List { return h.Alarms(h.Tracker().View()) }
-
 func (h *host) caughtUp() bool { return h.State().CaughtUp }
 
 func (h *host) nonce() uint64 {
@@ -125,16 +115,7 @@ func (h *host) nonce() uint64 {
 
 func (h *host) open() {
 	var err error
-	switch h.role {
-	case tenure.Signer:
-		h.Node, err = OpenSigner(h.config, h.secret)
-	case tenure.Producer:
-		h.Node, err = OpenProducer(h.config, "", 1)
-	case tenure.Gateway:
-		h.asGateway, err = OpenGateway(h.config, h.history)
-		require.NoError(h.cluster.t, err)
-		h.Node = h.asGateway.Node
-	}
+	h.Node, err = Open(h.config)
 	require.NoError(h.cluster.t, err)
 }
 
@@ -152,35 +133,81 @@ func (h *host) start() {
 // wipe stops the node, and leaves it only its keys.
 func (h *host) wipe() {
 	h.stop()
-	h.config.FS = memfs.New()
+	h.config.FS = vfs.NewMem()
 }
 
-// plug gives a node a real mesh, on the cluster's network in memory.
-func (c *cluster) plug(key ed25519.PrivateKey, handler peer.Handler) (peer.Network, error) {
-	mesh, err := peer.Listen(peer.Config{ChainID: c.genesis.ChainID(), Key: key, Listen: ledger.KeyOf(key).String(), Sockets: c.loopback}, handler)
-	return watched{mesh, c}, err
-}
-
-// A watched mesh only tells its cluster whom it would shun, so that a test can send bad frames in any name.
-type watched struct {
-	*peer.Mesh
+// A socket joins one node to every other. All that happens to it passes through one queue.
+type socket struct {
 	cluster *cluster
+	key     ledger.Key
+	handler peer.Handler
+	arrived chan func()
+	drained chan struct{}
 }
 
-// Want finds each node at its key, since the genesis of a test has no addresses that work.
-func (w watched) Want(members []peer.Member) {
-	members = slices.Clone(members)
-	for i, m := range members {
-		members[i].Address = m.Key.String()
+func (c *cluster) plug(key ledger.Key, handler peer.Handler) *socket {
+	s := &socket{c, key, handler, make(chan func(), 1<<12), make(chan struct{})}
+	go func() {
+		defer close(s.drained)
+		for deliver := range s.arrived {
+			deliver()
+		}
+	}()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, other := range c.sockets {
+		s.arrived <- func() { handler.Up(other.key) }
+		other.arrived <- func() { other.handler.Up(key) }
 	}
-	w.Mesh.Want(members)
+	c.sockets[key] = s
+	return s
 }
 
-func (w watched) Shun(key ledger.Key, _ time.Duration) {
-	w.cluster.mu.Lock()
-	defer w.cluster.mu.Unlock()
-	w.cluster.shunned = append(w.cluster.shunned, key)
+func (s *socket) Close() error {
+	s.cluster.mu.Lock()
+	delete(s.cluster.sockets, s.key)
+	for _, other := range s.cluster.sockets {
+		other.arrived <- func() { other.handler.Down(s.key) }
+	}
+	s.cluster.mu.Unlock()
+	close(s.arrived)
+	<-s.drained
+	return nil
 }
+
+func (s *socket) Send(to ledger.Key, _ peer.Lane, frame []byte) {
+	s.cluster.mu.Lock()
+	defer s.cluster.mu.Unlock()
+	if other := s.cluster.sockets[to]; other != nil && other != s {
+		other.arrived <- func() { other.handler.Receive(s.key, bytes.Clone(frame)) }
+	}
+}
+
+func (s *socket) Call(ctx context.Context, to ledger.Key, request []byte, _ int) ([]byte, error) {
+	s.cluster.mu.Lock()
+	other := s.cluster.sockets[to]
+	s.cluster.mu.Unlock()
+	if other == nil {
+		return nil, peer.ErrNotConnected
+	}
+	return other.handler.Serve(ctx, s.key, request)
+}
+
+func (s *socket) Connected() []ledger.Key {
+	s.cluster.mu.Lock()
+	defer s.cluster.mu.Unlock()
+	return slices.DeleteFunc(slices.Collect(maps.Keys(s.cluster.sockets)), func(key ledger.Key) bool { return key == s.key })
+}
+
+func (s *socket) Shun(key ledger.Key, _ time.Duration) {
+	s.cluster.mu.Lock()
+	defer s.cluster.mu.Unlock()
+	s.cluster.shunned = append(s.cluster.shunned, key)
+}
+
+func (s *socket) Want([]peer.Member)                 {}
+func (*socket) Origin(ledger.Key) netip.Prefix       { return netip.Prefix{} }
+func (s *socket) RoundTrip(ledger.Key) time.Duration { return 0 }
 
 // A script stands in for the peers of one node that is open and does not run.
 type script struct {
@@ -200,9 +227,9 @@ func (s *script) Call(ctx context.Context, to ledger.Key, request []byte, _ int)
 // openScripted opens the node until the test ends, with none of its parts running.
 func (h *host) openScripted() *script {
 	s := new(script)
-	h.config.Connect = func(handler peer.Handler) (_ peer.Network, err error) {
-		s.Network, err = h.cluster.plug(h.config.Key, handler)
-		return s, err
+	h.config.Connect = func(handler peer.Handler) (peer.Network, error) {
+		s.Network = h.cluster.plug(h.key(), handler)
+		return s, nil
 	}
 	h.open()
 	h.stop = sync.OnceFunc(func() { require.NoError(h.cluster.t, h.close()) })

@@ -8,7 +8,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/tallyport/quillway/internal/sys/alarm"
 	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -111,11 +110,6 @@ func (c collector) Collect(samples chan<- prometheus.Metric) {
 	g.set("quillway_caught_up", oneIf[state.Phase == tenure.Active], "1 once the node may vote, propose and answer.")
 	g.set("quillway_cut_off", oneIf[c.lastContact().cutOff], "1 while a gateway is cut off from the chain, and sends wallets elsewhere.")
 	g.set("quillway_votes_lost", oneIf[state.LostVotes], "1 while a signer that lost its vote journal sits out.")
-	g.set("quillway_halted", oneIf[view.Halted], "1 while an alarm keeps this node from confirming.")
-	alarms := c.Alarms(view)
-	for _, kind := range alarm.Kinds {
-		g.setFor(prometheus.Labels{"kind": string(kind)}, "quillway_alarm", oneIf[alarms.Has(kind)], "1 while an alarm of this kind is raised.")
-	}
 	g.set("quillway_leading", oneIf[state.Leading], "1 while the node is the acting producer.")
 	g.set("quillway_wide_signature_check", oneIf[ledger.UsesWideCheck()], "1 while signatures are checked with AVX-512 IFMA. It falls to 0 if the library ever disagrees.")
 	g.set("quillway_backlog_seconds", c.Backlog().Seconds(), "How long wallets have lately waited, if beyond the limit: here, or by a listed gateway's word.")
@@ -135,7 +129,7 @@ func (c collector) Collect(samples chan<- prometheus.Metric) {
 		g.set("quillway_signed_weight_ratio", float64(set.Weight(tip.Certificate.Signers))/float64(set.Total()),
 			"Share of weight in the tip's certificate, which closes at 70%.")
 	}
-	if c.on.hearsVotes || state.HearsAll { // others are sent too few of the votes to tell
+	if c.config.Role == Producer || state.HearsAll { // others are sent too few of the votes to tell
 		g.setParticipation(c.Signers())
 	}
 }

@@ -4,15 +4,13 @@ import (
 	"context"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tallyport/quillway/internal/lab/memfs"
 	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/internal/pool"
 	"github.com/tallyport/quillway/internal/tenure"
@@ -91,10 +89,10 @@ func (l *limper) Receive(from ledger.Key, frame []byte) {
 func TestAProducerCannotCutGatewaysOffWithoutGivingThemCauseToComplain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1, 1)
-		c.producer.config.Connect = func(handler peer.Handler) (_ peer.Network, err error) {
+		c.producer.config.Connect = func(handler peer.Handler) (peer.Network, error) {
 			l := &limper{Handler: handler, gateway: c.gateway.key()}
-			l.Network, err = c.plug(c.producer.config.Key, l)
-			return l, err
+			l.Network = c.plug(c.producer.key(), l)
+			return l, nil
 		}
 		c.start()
 		c.confirm(0)
@@ -115,7 +113,7 @@ func TestAProducerCannotCutGatewaysOffWithoutGivingThemCauseToComplain(t *testin
 }
 
 func TestAGatewayThatGetsABlockIsAtOnceNoLongerCutOff(t *testing.T) {
-	n := &Node{log: slog.New(slog.DiscardHandler)}
+	n := &Node{log: slog.New(slog.DiscardHandler), changed: make(chan struct{})}
 	n.setCutOff(true)
 	n.publish(tenure.State{Height: 1})
 	require.False(t, n.lastContact().cutOff)
@@ -126,28 +124,15 @@ func TestAGatewayThatGetsABlockIsAtOnceNoLongerCutOff(t *testing.T) {
 	require.True(t, n.lastContact().cutOff, "blocks that leave its transfers behind prove nothing")
 }
 
-func gaugeIn(t *testing.T, registry *prometheus.Registry, name string) float64 {
-	families, err := registry.Gather()
-	require.NoError(t, err)
-	for _, family := range families {
-		if family.GetName() == name {
-			return family.GetMetric()[0].GetGauge().GetValue()
-		}
-	}
-	require.FailNow(t, "there is no gauge "+name)
-	return 0
-}
-
 func TestAGatewayThatIsNotListedPaysThroughOneThatIs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, producer := newCluster(t, 1), prometheus.NewRegistry()
-		c.producer.config.Metrics = producer
+		c := newCluster(t, 1)
 		c.start()
 		listed := c.gateway
 		defer listed.stop()
-		c.gateway = &host{cluster: c, role: tenure.Gateway, config: listed.config}
-		c.gateway.config.Key, c.gateway.config.FS = ledgertest.Key("stranger"), memfs.New()
-		c.gateway.config.Connect = func(handler peer.Handler) (peer.Network, error) { return c.plug(c.gateway.config.Key, handler) }
+		c.gateway = &host{cluster: c, config: listed.config}
+		c.gateway.config.Key, c.gateway.config.FS = ledgertest.Key("stranger"), vfs.NewMem()
+		c.gateway.config.Connect = func(handler peer.Handler) (peer.Network, error) { return c.plug(c.gateway.key(), handler), nil }
 		c.gateway.start()
 		defer c.gateway.stop()
 		c.confirm(0)
@@ -155,7 +140,7 @@ func TestAGatewayThatIsNotListedPaysThroughOneThatIs(t *testing.T) {
 		listed.stop()
 		require.NoError(t, c.gateway.Outbox().Submit(t.Context(), []ledger.Transfer{c.payment(1)})[0])
 		time.Sleep(aWhile)
-		require.Zero(t, gaugeIn(t, producer, "quillway_pool_transfers"))
+		require.Zero(t, c.producer.pool.Len())
 		require.EqualValues(t, 1, c.gateway.nonce())
 		listed.start()
 		c.until("the transfer is confirmed", func() bool { return c.gateway.nonce() == 2 })
@@ -189,8 +174,8 @@ func TestNoOneGatewayIsReliedOnForLong(t *testing.T) {
 func TestAGatewayOffersADetourOnlyIfItIsInTouchAndMayHelp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, friend, stranger := newCluster(t, 1), ledger.Key{8}, ledger.Key{9}
-		listed, signer, unlisted := c.gateway, c.signers[0], &host{cluster: c, role: tenure.Gateway, config: c.gateway.config}
-		unlisted.config.Key, unlisted.config.FS, unlisted.config.Peers = ledgertest.Key("unlisted"), memfs.New(), []peer.Member{{Key: friend}}
+		listed, signer, unlisted := c.gateway, c.signers[0], &host{cluster: c, config: c.gateway.config}
+		unlisted.config.Key, unlisted.config.FS, unlisted.config.Peers = ledgertest.Key("unlisted"), vfs.NewMem(), []peer.Member{{Key: friend}}
 		fresh := contact{heartbeatAt: time.Now(), blockAt: time.Now()}
 		for _, h := range []*host{listed, signer, unlisted} {
 			h.openScripted()
@@ -235,7 +220,7 @@ func TestAGatewayOutOfTouchProbesOnlyThoseItKnowsAndEachOnceAtATime(t *testing.T
 		watchFor := func(ticks int) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Duration(ticks)*probeTick+probeTick/2)
 			defer cancel()
-			require.NoError(t, n.asGateway.watchReach(ctx))
+			require.NoError(t, n.watchReach(ctx))
 			synctest.Wait()
 		}
 		watchFor(10)
@@ -256,30 +241,5 @@ func TestAGatewayOutOfTouchProbesOnlyThoseItKnowsAndEachOnceAtATime(t *testing.T
 		require.Equal(t, 10, asked[garbling], "it is asked until it answers")
 		require.True(t, n.lastContact().cutOff)
 		require.NotEqual(t, changed, n.Changed(), "waiting wallets are woken")
-	})
-}
-
-func TestAGatewayOutOfTouchAsksItsHelperForTheBlocksThatItNames(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c, helper := newCluster(t, 1), ledger.Key{8}
-		c.gateway.config.Peers = []peer.Member{{Key: helper}}
-		g, peers := c.gateway, c.gateway.openScripted()
-		var fetched atomic.Bool
-		peers.connected, g.state.Phase = []ledger.Key{helper}, tenure.Active
-		peers.answer = func(_ context.Context, _ ledger.Key, request []byte) ([]byte, error) {
-			if request[0] == callReach {
-				return codec.Encode(&reachReport{height: 5, inTouch: true, forwards: true}), nil
-			}
-			fetched.Store(true)
-			return nil, nil
-		}
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second) // the syncer asks of its own accord only later
-		defer cancel()
-		var running sync.WaitGroup
-		for _, run := range []task{g.base.Run, g.tracker.Run, g.syncer.Run, g.asGateway.watchReach} {
-			running.Go(func() { _ = run(ctx) })
-		}
-		running.Wait()
-		require.True(t, fetched.Load())
 	})
 }

@@ -32,14 +32,12 @@ func TestBlocksFlowUnderAnAlarmWhileTheirDatesWaitForRealTime(t *testing.T) {
 		const ahead = time.Minute
 		c := newClusterDated(t, time.Now().Add(ahead), 1, 1, 1, 1)
 		began, signer := time.Now(), c.signers[0]
-		log := new(sharedLog)
-		signer.config.Log = slog.New(slog.NewTextHandler(log, nil))
 		c.start()
 		c.confirm(0)
 		require.Less(t, time.Since(began), 10*time.Second)
 		time.Sleep(time.Second)
 		require.True(t, signer.Flowing())
-		require.True(t, signer.alarms().Has(alarm.FutureTip))
+		require.True(t, signer.Alarms().Raised(alarm.FutureTip))
 
 		c.producer.stop()
 		time.Sleep(12 * time.Second)
@@ -47,8 +45,7 @@ func TestBlocksFlowUnderAnAlarmWhileTheirDatesWaitForRealTime(t *testing.T) {
 		c.producer.start()
 
 		time.Sleep(ahead)
-		require.False(t, signer.alarms().Has(alarm.FutureTip))
-		require.Equal(t, []int{1, 1}, []int{log.count("alarm: block"), log.count("the alarm is over")})
+		require.False(t, signer.Alarms().Raised(alarm.FutureTip))
 		require.WithinDuration(t, time.Now(), signer.Chain().Tip().Time(), c.genesis.BlockInterval())
 	})
 }
@@ -143,6 +140,7 @@ func TestAGenesisInTheFutureRaisesNoAlarm(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := newClusterDated(t, time.Now().Add(time.Hour), 1).signers[0]
 		n.openScripted()
-		require.False(t, n.alarms().Has(alarm.FutureTip))
+		n.checkDate()
+		require.False(t, n.Alarms().Raised(alarm.FutureTip))
 	})
 }

@@ -9,12 +9,12 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/base"
 	"github.com/tallyport/quillway/internal/base/simchain"
 	"github.com/tallyport/quillway/internal/chain/chaintest"
-	"github.com/tallyport/quillway/internal/lab/faulty"
 	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/internal/votes/guard"
@@ -33,9 +33,9 @@ type wiretap struct {
 
 func (h *host) tap() *wiretap {
 	tap := new(wiretap)
-	h.config.Connect = func(handler peer.Handler) (_ peer.Network, err error) {
-		tap.Network, err = h.cluster.plug(h.config.Key, handler)
-		return tap, err
+	h.config.Connect = func(handler peer.Handler) (peer.Network, error) {
+		tap.Network = h.cluster.plug(h.key(), handler)
+		return tap, nil
 	}
 	return tap
 }
@@ -71,18 +71,18 @@ func TestAVoteThatCannotBeSavedIsNeverSentAndStopsTheNode(t *testing.T) {
 			signer := c.signers[0]
 			tap := signer.tap()
 			var failing atomic.Bool
-			signer.config.FS = faulty.Wrap(signer.config.FS, func(op faulty.Op) error {
+			signer.config.FS = errorfs.Wrap(signer.config.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
 				if failing.Load() && op.Path == file {
-					return faulty.ErrInjected
+					return errorfs.ErrInjected
 				}
 				return nil
-			})
+			}))
 			signer.open()
 			failing.Store(true)
 			c.producer.start()
 			ctx, cancel := context.WithTimeout(t.Context(), aWhile)
 			defer cancel()
-			require.ErrorIs(t, signer.Run(ctx), faulty.ErrInjected, file)
+			require.ErrorIs(t, signer.Run(ctx), errorfs.ErrInjected, file)
 			require.False(t, tap.voted(unsaved, 1), file)
 		})
 	}
@@ -92,7 +92,7 @@ func TestNoBlockIsSignedThatTheGuardRefuses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1)
 		signer := c.signers[0]
-		g, err := guard.Open(signer.config.FS, signer.config.VotesDir, c.genesis.ChainID(), signer.secret)
+		g, err := guard.Open(signer.config.FS, signer.config.VotesDir, c.genesis.ChainID(), signer.config.VoteSecret)
 		require.NoError(t, err)
 		_, err = g.Sign(1, ledger.Hash{1})
 		require.NoError(t, err)
@@ -287,15 +287,17 @@ func TestAMandateThatContradictsItsBaseBlockIsKeptAsEvidence(t *testing.T) {
 
 func TestAJournalThatCannotBeReadCountsAsLost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		signer := newCluster(t, 1).signers[0]
-		signer.open()
-		require.False(t, signer.votes.record.Lost)
-		require.NoError(t, signer.votes.journal.Save([]byte("not a record")))
-		require.NoError(t, signer.close())
+		config := newCluster(t, 1).signers[0].config
+		v, err := openVotes(config)
+		require.NoError(t, err)
+		require.False(t, v.record.Lost)
+		require.NoError(t, v.journal.Save([]byte("not a record")))
+		require.NoError(t, v.Close())
 		for range 2 { // and it stays so
-			signer.open()
-			require.True(t, signer.votes.record.Lost)
-			require.NoError(t, signer.close())
+			v, err = openVotes(config)
+			require.NoError(t, err)
+			require.True(t, v.record.Lost)
+			require.NoError(t, v.Close())
 		}
 	})
 }

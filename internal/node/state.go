@@ -27,11 +27,9 @@ type State struct {
 
 // Presence is what this node has lately seen of one signer.
 type Presence struct {
-	Name      string     `json:"name"`
-	Key       ledger.Key `json:"key"`
-	Weight    uint64     `json:"weight"`
-	Connected bool       `json:"connected"`
-	Voting    bool       `json:"voting"` // within the last few heights; a signer that is no teller is sent no votes, and cannot tell
+	ledger.Signer
+	Connected bool
+	Voting    bool // within the last few heights; a signer that is no teller is sent no votes, and cannot tell
 }
 
 // State describes the node now.
@@ -44,7 +42,11 @@ func (n *Node) State() State {
 }
 
 // Changed returns a channel that is closed when the phase, the turn, the tip, Behind or CutOff next changes.
-func (n *Node) Changed() <-chan struct{} { return n.stateChange.Next() }
+func (n *Node) Changed() <-chan struct{} {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.changed
+}
 
 // Signers says who of the present set is connected and voting.
 func (n *Node) Signers() []Presence {
@@ -57,7 +59,7 @@ func (n *Node) Signers() []Presence {
 		if signer.Key == n.self && n.state.Phase == tenure.Active {
 			voted = tip.Height + 1
 		}
-		presence[i] = Presence{signer.Name, signer.Key, signer.Weight, slices.Contains(connected, signer.Key), voted > 0 && voted+votingWindow > tip.Height}
+		presence[i] = Presence{signer, slices.Contains(connected, signer.Key), voted > 0 && voted+votingWindow > tip.Height}
 	}
 	return presence
 }
@@ -79,10 +81,16 @@ func (n *Node) publish(state tenure.State) {
 		}
 	}
 	n.state = state
-	n.stateChange.Announce()
+	n.announceChange()
 }
 
 func (n *Node) caughtUp() bool { return n.rules().Phase == tenure.Active }
+
+// announceChange wakes those who wait on Changed. The caller holds n.mu.
+func (n *Node) announceChange() {
+	close(n.changed)
+	n.changed = make(chan struct{})
+}
 
 func (n *Node) noteVote(signer ledger.Key, height uint64) {
 	n.mu.Lock()

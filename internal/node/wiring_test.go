@@ -8,11 +8,11 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/blocks"
 	"github.com/tallyport/quillway/internal/blocks/relay"
-	"github.com/tallyport/quillway/internal/lab/memfs"
 	"github.com/tallyport/quillway/internal/sys/durable"
 	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/ledger"
@@ -36,7 +36,7 @@ func TestEveryRoleRefusesABlockWithAForgedTransfer(t *testing.T) {
 				h.assembler.Deliver(relay.Stream{Turn: block.Turn, Height: 1}, 0, blocks.Payload(false, block.Transfers))
 				proposal := &tenure.Proposal{Mandate: *block.Mandate, Head: block.Head, Chunks: 1}
 				require.NoError(t, h.obtain(t.Context(), tenure.Obtain{Height: 1, Hash: block.Hash(), Streamed: proposal}))
-				require.Equal(t, !forged, h.inbox.urgent().(tenure.Checked).Valid, h.role)
+				require.Equal(t, !forged, h.inbox.urgent().(tenure.Checked).Valid, h.config.Role)
 				h.assembler.Close()
 				require.NoError(t, h.close())
 			}
@@ -121,7 +121,7 @@ func TestANodeWithoutAccountsHearsOnlyQueries(t *testing.T) {
 }
 
 func TestFalseMandatesAreKeptOnceEachAndUpToALimit(t *testing.T) {
-	s := openEvidenceStore(memfs.New(), "")
+	s := openEvidenceStore(vfs.NewMem(), "")
 	for i := range uint64(maxFalseMandates + 1) {
 		m := ledger.Mandate{Turn: ledger.Turn{Work: ledger.WorkOf(i)}}
 		require.Equal(t, i < maxFalseMandates, s.keepMandate(m))
@@ -130,18 +130,18 @@ func TestFalseMandatesAreKeptOnceEachAndUpToALimit(t *testing.T) {
 }
 
 func TestOnlySoManyStrangersAreRelayedTo(t *testing.T) {
-	n, crowd := new(Node), new(script)
+	n, crowd := new(Node), &cluster{sockets: map[ledger.Key]*socket{}}
 	n.members.Store(&map[ledger.Key]slots{{1}: make(slots)})
 	for i := range byte(2 * maxNonMembersInTree) {
-		crowd.connected = append(crowd.connected, ledger.Key{1 + i})
+		crowd.sockets[ledger.Key{1 + i}] = nil
 	}
-	relayedTo := relayNetwork{crowd, n}.Connected()
+	relayedTo := relayNetwork{&socket{cluster: crowd}, n}.Connected()
 	require.Len(t, relayedTo, 1+maxNonMembersInTree)
 	require.Contains(t, relayedTo, ledger.Key{1})
 }
 
 func TestAnEvidenceFileWithAnyDamageIsStartedAgain(t *testing.T) {
-	disk := memfs.New()
+	disk := vfs.NewMem()
 	s := openEvidenceStore(disk, "")
 	s.keepEvidence(equivocation(ledger.Hash{}))
 	require.NoError(t, s.write())
@@ -163,7 +163,7 @@ func TestAnEvidenceFileWithAnyDamageIsStartedAgain(t *testing.T) {
 
 func TestANodeStopsIfItCannotSaveEvidence(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := openEvidenceStore(memfs.New(), "no/such/folder")
+		s := openEvidenceStore(vfs.NewMem(), "no/such/folder")
 		s.keepMandate(*ledgertest.NewSigners(0, 1).Next(ledgertest.NewSigners(0, 1).Genesis().Tip()).Mandate)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()

@@ -1,10 +1,6 @@
 package peer
 
-import (
-	"sync"
-
-	"github.com/tallyport/quillway/internal/sys/wait"
-)
+import "sync"
 
 // maxQueuedBytes bounds what waits for one peer on each lane.
 var maxQueuedBytes = [laneCount]int{Votes: 4 << 20, Bulk: 32 << 20, calls: maxCalls*MaxReplyBytes + 1<<20}
@@ -15,7 +11,7 @@ const slotBytes = 64
 // A queue holds a lane's messages from push until they have been written.
 type queue struct {
 	maxBytes int
-	ready    wait.Bell
+	ready    chan struct{} // holds a token while there may be something to take
 
 	mu      sync.Mutex
 	waiting []message
@@ -23,7 +19,7 @@ type queue struct {
 }
 
 func newQueue(maxBytes int) *queue {
-	return &queue{maxBytes: maxBytes, ready: wait.NewBell()}
+	return &queue{maxBytes: maxBytes, ready: make(chan struct{}, 1)}
 }
 
 // push reports whether there was room.
@@ -35,7 +31,10 @@ func (q *queue) push(m message) bool {
 	}
 	q.bytes += len(m.body) + slotBytes
 	q.waiting = append(q.waiting, m)
-	q.ready.Ring()
+	select {
+	case q.ready <- struct{}{}:
+	default:
+	}
 	return true
 }
 

@@ -1,7 +1,6 @@
 package pool
 
 import (
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -166,41 +165,4 @@ func TestOwedTransfersPassSpareOnesOnTheLinkAndInTheChecks(t *testing.T) {
 	_, first := fq.take()
 	require.Len(t, first, 1)
 	require.True(t, first[0].owed)
-}
-
-// A simple client sends each refused batch again by itself, so its backlog comes in no order. What the outbox
-// holds behind the hole must then be the nonces nearest to it, or each round of retries brings only a batch or two.
-func TestABacklogThatIsRetriedInAnyOrderStillDrains(t *testing.T) {
-	withFlood(t, func(r *rig, block func()) {
-		const size, backlog = 5, 20 * capacity
-		batches, random := slices.Collect(slices.Chunk(payments(1, 0, backlog), size)), rand.New(rand.NewPCG(1, 0))
-		for range 20 {
-			random.Shuffle(len(batches), func(i, j int) { batches[i], batches[j] = batches[j], batches[i] })
-			for _, batch := range batches {
-				r.submitAs(2, batch...)
-			}
-			require.LessOrEqual(r, r.gateways[0].Len(), 9*capacity, "and it wins no room by that")
-			block()
-		}
-		account, _ := r.Account(key(1))
-		require.Greater(r, account.Nonce, uint64(20*capacity/3), "two thirds of its fair half of the blocks")
-	})
-}
-
-func TestFallingNoncesWinOnlySoManyChecksInEachBlock(t *testing.T) {
-	withFlood(t, func(r *rig, block func()) {
-		nonce := uint64(100 * capacity)
-		fall := func() (taken int) {
-			for ; r.submitAs(2, pay(1, nonce))[0] == nil; nonce-- {
-				taken++
-				require.LessOrEqual(r, taken, 6*capacity)
-			}
-			return taken
-		}
-		fall()
-		held := r.gateways[0].holders[2].count
-		block()
-		require.NotZero(r, fall())
-		require.Equal(r, held, r.gateways[0].holders[2].count)
-	})
 }

@@ -188,7 +188,7 @@ func threadTime(t *testing.T, work func()) time.Duration {
 
 func TestABlockCostsNothingForTheEntriesThatItLeavesAlone(t *testing.T) {
 	s := newStage(t, 0)
-	s.settings.Load().Currency(0).Reserve = 10 // so that judging any of these transfers reads its receiver's account
+	s.settings.Load().Reserve = 10 // so that judging any of these transfers reads its receiver's account
 	s.block()
 	s.add(run(0, 10*pieceSteps, 0)...)
 	s.reads = 0

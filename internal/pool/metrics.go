@@ -12,7 +12,7 @@ type outboxMetrics struct{ forwarded, owed, shed prometheus.Counter }
 func newPoolMetrics(registry prometheus.Registerer, set *pendingSet) poolMetrics {
 	observePendingSet(registry, "quillway_pool", set)
 	return poolMetrics{promauto.With(registry).NewCounter(prometheus.CounterOpts{
-		Name: "quillway_pool_signatures_checked_total", Help: "Forwarded transfers whose signatures were checked.",
+		Name: "quillway_pool_signatures_checked_total", Help: "Signatures of forwarded transfers that were checked.",
 	})}
 }
 
@@ -37,13 +37,13 @@ func observePendingSet(registry prometheus.Registerer, prefix string, set *pendi
 			return float64(read())
 		}
 	}
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "_transfers", Help: "Transfers waiting for a block, by weight: a long one counts as two or three."},
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "_transfers", Help: "Transfers waiting for a block."},
 		locked(func() int { return set.count }))
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "_stranded_transfers", Help: "Of that weight, what cannot execute yet: behind a missing nonce, a lack of funds, a price or a freeze, and replacements."},
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "_stranded_transfers", Help: "Of those, the ones behind a missing nonce or a lack of funds, and replacements."},
 		locked(func() int { return set.queued.length }))
 	for why, name := range fateNames {
 		factory.NewCounterFunc(prometheus.CounterOpts{
-			Name: prefix + "_left_total", Help: "Transfers that stopped waiting, by weight.", ConstLabels: prometheus.Labels{"fate": name},
+			Name: prefix + "_left_total", Help: "Transfers that stopped waiting.", ConstLabels: prometheus.Labels{"fate": name},
 		}, locked(func() int { return int(set.left[why]) }))
 	}
 }

@@ -22,7 +22,7 @@ func (r *rig) pending(gateway int, t ledger.Transfer) (p Pending, held bool) {
 
 func TestEachRefusalHasItsError(t *testing.T) {
 	g := signers.Genesis()
-	g.Settings.Currency(0).MinFee = 1
+	g.Settings.MinFee = 1
 	withRig(t, options{genesis: g}, func(r *rig) {
 		sign := func(from int, p ledger.Payment) ledger.Transfer {
 			p.Amount = max(p.Amount, 1)

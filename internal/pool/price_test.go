@@ -10,8 +10,8 @@ import (
 
 // setPrices signs an empty switch block.
 func (r *rig) setPrices(fee, reserve uint64) {
-	next := *r.settings.Load().Clone()
-	next.Currency(0).MinFee, next.Currency(0).Reserve = fee, reserve
+	next := *r.settings.Load()
+	next.MinFee, next.Reserve = fee, reserve
 	r.settings.Store(&next)
 	r.blockOf()
 }

@@ -56,16 +56,15 @@ func compareVotes(a, b ledger.Statement) int {
 	return cmp.Or(cmp.Compare(a.Height, b.Height), a.Turn.Compare(b.Turn))
 }
 
-// allows reports whether the signer may cast this pledge or lock. It must be the first vote of its step in its
-// turn, and it must not go back to a lower height or turn than any earlier vote.
+// allows reports whether a pledge or lock would be the signer's first of that step in its turn,
+// and in no lower turn or height than a vote before.
 func (r *VoteRecord) allows(vote ledger.Statement) bool {
 	return vote.Height > r.Floor.Height && vote.Height >= r.height() &&
 		compareVotes(vote, r.last(vote.Kind)) > 0 &&
 		compareVotes(vote, r.Pledge) >= 0 && compareVotes(vote, r.last(ledger.KindLock)) >= 0
 }
 
-// explains reports whether the record accounts for a vote of this signer's that has turned up in a certificate. If
-// it does not, the signer has voted and forgotten, so the record is an old copy.
+// explains reports whether the signer can have cast this vote, given what it recorded.
 func (r *VoteRecord) explains(vote ledger.Statement) bool {
 	if r.Accepted || vote.Height <= max(r.Floor.Height, r.Excused) {
 		return true

@@ -35,9 +35,8 @@ type tally struct {
 	done    bool
 }
 
-// A pile is the votes for one statement that have passed a check. Votes are checked in groups, by their sum, so
-// two forgeries that cancel out can pass together. A pile therefore keeps each group's sum whole and only grows:
-// such a pair is never parted, and no vote is checked twice.
+// pile is the votes for one statement that have passed a check. It only grows, so no vote is checked
+// twice, and two forgeries that cancel out can never be parted.
 type pile struct {
 	statement ledger.Statement
 	begunAt   time.Time
@@ -105,11 +104,11 @@ func (m *Machine) count(statement ledger.Statement, from ledger.Key) {
 	}
 }
 
-// sift checks ballots, adds the genuine ones to a pile, and returns the forged ones.
+// sift adds ballots to a pile, and returns those that are forged.
 //
-// One forged ballot spoils a whole sum and forces a search, so a signer must not be able to do that at every
-// height. Once it has been caught, its ballot is never summed with others. It is checked alone, and only after a
-// quorum has needed it for Timing.Grace. If it is then genuine, the signer is trusted again.
+// Invariant: a past forger's ballot is never summed with others, so it cannot cause a second search.
+// It is checked alone, and only once a quorum has needed it for Timing.Grace; if it is then
+// genuine, its signer is trusted again.
 func (m *Machine) sift(p *pile, ballots []ballot) (forged []ballot) {
 	trusted, suspect, weight := m.unchecked(p, ballots)
 	if neededAt := p.begunAt.Add(m.timing.Grace); !m.signers().IsQuorum(weight) && m.now.Before(neededAt) {
@@ -188,8 +187,8 @@ func (m *Machine) newPile(statement ledger.Statement) *pile {
 
 func (m *Machine) isQuorum(p *pile) bool { return m.signers().IsQuorum(m.signers().Weight(p.signers)) }
 
-// check adds ballots up and checks the sum once. Only if that fails does it halve them, in search of the forged
-// ones. A signer is blamed only when its own ballot fails alone.
+// check adds ballots up and checks the sum once. Only if that fails does it halve them in search of
+// the forged ones. Nobody is blamed but for its own ballot, checked alone.
 func (m *Machine) check(p *pile, ballots []ballot) (forged []ballot) {
 	if len(ballots) == 0 {
 		return nil

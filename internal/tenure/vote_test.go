@@ -316,7 +316,7 @@ func TestOnlyATrueMandateOfThePresentSetOpensALaterTurn(t *testing.T) {
 func TestAnOldSetsTurnAndVotesEndWithItsSwitchBlock(t *testing.T) {
 	s := activeSigner(t)
 	head, next := s.block(0), &ledger.SignerSet{Generation: 1, Signers: s.signers.Set.Signers}
-	s.signers.SwitchTo(s.signers.Genesis(), &head, next)
+	s.signers.SwitchTo(s.chainID, &head, next)
 	s.offer(s.proposal(0, head, nil))
 	early := ledger.Signing(2, ledger.Hash{1})
 	for i := 1; i < 4; i++ {

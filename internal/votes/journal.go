@@ -1,3 +1,6 @@
+// Package votes is the vote journal: a node's votes on disk, apart from all its other data.
+// Votes cannot be fetched again, so it owns the question of whether they are
+// lost. What a record says is the business of package tenure.
 package votes
 
 import (
@@ -5,10 +8,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallyport/quillway/internal/sys/durable"
-	"github.com/tallyport/quillway/internal/sys/vfs"
 	"github.com/tallyport/quillway/internal/votes/guard"
 	"github.com/tallyport/quillway/internal/votes/register"
 	"github.com/tallyport/quillway/ledger"
@@ -36,7 +39,7 @@ type Journal struct {
 // Create makes an empty journal and the guard's file in dir. An empty journal
 // says "this key has never voted", so it may only be made with a new key.
 func Create(disk vfs.FS, dir string, key ledger.Key) error {
-	if _, err := disk.Stat(filepath.Join(dir, fileName)); err == nil {
+	if _, err := disk.Stat(disk.PathJoin(dir, fileName)); err == nil {
 		return fmt.Errorf("%s already holds votes; give the new key a folder of its own: %w", dir, fs.ErrExist)
 	}
 	if err := makeDir(disk, dir); err != nil {
@@ -45,7 +48,7 @@ func Create(disk vfs.FS, dir string, key ledger.Key) error {
 	if err := guard.Create(disk, dir); err != nil {
 		return err
 	}
-	return register.Create(disk, filepath.Join(dir, fileName), capacityBytes, key[:])
+	return register.Create(disk, disk.PathJoin(dir, fileName), capacityBytes, key[:])
 }
 
 // Open returns the journal and its record, which is empty until the first Save.
@@ -53,7 +56,7 @@ func Open(disk vfs.FS, dir string, key ledger.Key) (*Journal, []byte, error) {
 	if err := guard.Check(disk, dir); err != nil {
 		return nil, nil, err
 	}
-	path := filepath.Join(dir, fileName)
+	path := disk.PathJoin(dir, fileName)
 	r, value, err := register.Open(disk, path, capacityBytes)
 	if err != nil {
 		return nil, nil, err
@@ -74,7 +77,7 @@ func Recreate(disk vfs.FS, dir string, key ledger.Key, record []byte) (*Journal,
 	}
 	// The journal goes first. A crash between the two files then leaves a
 	// record of the loss, never a journal that looks complete beside a blank guard.
-	if err := register.Create(disk, filepath.Join(dir, fileName), capacityBytes, append(key[:], record...)); err != nil {
+	if err := register.Create(disk, disk.PathJoin(dir, fileName), capacityBytes, append(key[:], record...)); err != nil {
 		return nil, err
 	}
 	err := guard.Check(disk, dir)
@@ -98,5 +101,5 @@ func makeDir(disk vfs.FS, dir string) error {
 	if err := disk.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	return durable.SyncDir(disk, filepath.Dir(dir))
+	return durable.SyncDir(disk, disk.PathDir(dir))
 }

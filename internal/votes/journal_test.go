@@ -3,13 +3,12 @@ package votes
 import (
 	"bytes"
 	"io/fs"
-	"sync/atomic"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tallyport/quillway/internal/lab/faulty"
-	"github.com/tallyport/quillway/internal/lab/memfs"
 	"github.com/tallyport/quillway/internal/votes/guard"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -18,15 +17,15 @@ const dir = "/votes"
 
 var key = ledger.Key{1}
 
-func diskWithRecord(t *testing.T, record []byte) *memfs.FS {
-	disk := memfs.New()
+func diskWithRecord(t *testing.T, record []byte) *vfs.MemFS {
+	disk := vfs.NewCrashableMem()
 	require.NoError(t, Create(disk, dir, key))
 	j, found, err := Open(disk, dir, key)
 	require.NoError(t, err)
 	require.Empty(t, found)
 	require.NoError(t, j.Save(record))
 	require.Error(t, j.Save(make([]byte, MaxRecordBytes+1)))
-	return disk.Crash()
+	return disk.CrashClone(vfs.CrashCloneCfg{})
 }
 
 func TestTheLargestRecordSurvivesPowerLoss(t *testing.T) {
@@ -56,16 +55,9 @@ func TestALossIsNeverForgottenWhereverRecreateIsCutShort(t *testing.T) {
 			_, _, err := Open(disk, dir, key)
 			require.ErrorIs(t, err, ErrLost)
 
-			var calls atomic.Int32
-			failing := faulty.Wrap(disk, func(faulty.Op) error {
-				if calls.Add(1) == step+1 {
-					return faulty.ErrInjected
-				}
-				return nil
-			})
-			_, err = Recreate(failing, dir, key, []byte("lost"))
+			_, err = Recreate(errorfs.Wrap(disk, errorfs.ErrInjected.If(errorfs.OnIndex(step))), dir, key, []byte("lost"))
 			finished = err == nil && step > 30
-			_, found, openErr := Open(disk.Crash(), dir, key)
+			_, found, openErr := Open(disk.CrashClone(vfs.CrashCloneCfg{}), dir, key)
 			if err != nil && openErr != nil {
 				require.ErrorIs(t, openErr, ErrLost)
 			} else {

@@ -74,8 +74,7 @@ func (s *Signers) Certify(chainID ledger.Hash, statement ledger.Statement, signe
 func Settings() *ledger.Settings {
 	return &ledger.Settings{
 		RuleVersion: ledger.FirstRuleVersion, MaxBlockBytes: 32 << 20, PromisedRate: ledger.DefaultPromisedRate,
-		Currencies: []ledger.Currency{{Code: ledger.DefaultCurrencyCode}},
-		Standing:   ledger.Members{{Name: "producer", Key: ledger.KeyOf(Key("producer")), Address: "127.0.0.1:1"}},
+		Standing: ledger.Members{{Name: "producer", Key: ledger.KeyOf(Key("producer")), Address: "127.0.0.1:1"}},
 	}
 }
 
@@ -121,12 +120,9 @@ func (s *Signers) Approve(chainID ledger.Hash, epoch uint64, next *ledger.Signer
 	return change
 }
 
-// SwitchTo turns a head into a switch block that hands over to next, if that is not nil, with the default Settings and
-// the genesis's currencies.
-func (s *Signers) SwitchTo(genesis *ledger.Genesis, head *ledger.Head, next *ledger.SignerSet) {
-	settings := Settings()
-	settings.Currencies = slices.Clone(genesis.Settings.Currencies)
-	head.SetSwitch(s.Approve(genesis.ChainID(), head.Epoch.Number+1, next, settings))
+// SwitchTo turns a head into a switch block that hands over to next, if that is not nil, with the default Settings.
+func (s *Signers) SwitchTo(chainID ledger.Hash, head *ledger.Head, next *ledger.SignerSet) {
+	head.SetSwitch(s.Approve(chainID, head.Epoch.Number+1, next, Settings()))
 }
 
 // Sign certifies a head.

@@ -4,10 +4,10 @@ import json
 import pathlib
 import unittest
 
-from quillway import Invalid, Network, Retired, UnknownRules, address, digest, parse_address, policy_address, policy_keys, unhex
+from quillway import Invalid, Network, Retired, UnknownRules, address, parse_address, unhex
 
 vectors = json.loads((pathlib.Path(__file__).parent / "../../client/testdata/vectors.json").read_text(encoding="utf-8"))
-network, money = Network(vectors["genesis"]), vectors["money"]
+network = Network(vectors["genesis"])
 
 
 class Vectors(unittest.TestCase):
@@ -25,24 +25,8 @@ class Vectors(unittest.TestCase):
             transfer = network.sign(seeds[p["from_dev"]], unhex(p["to"]), p["amount"], p["fee"], p["nonce"], p["valid_until"], unhex(p["memo"]), unhex(p["tag"]))
             self.assertEqual((transfer.hex(), network.id(transfer).hex()), (p["transfer"], p["id"]))
 
-    def test_policies(self):
-        for p in money["policies"]:
-            self.assertEqual(address(policy_address(p["currency"], unhex(p["policy"]))), p["address"])
-        for policy in money["bad_policies"]:
-            self.assertRaises(Invalid, policy_keys, unhex(policy))
-
-    def test_signing_each_kind(self):
-        for o in money["orders"]:
-            seeds, kind = [digest(b"quillway/dev/%d" % i) for i in o["signer_devs"]], 1 + ["pay", "freeze", "unfreeze", "seize"].index(o["kind"])
-            terms = unhex(o["to"]), o["amount"], o["fee"], o["nonce"], o["valid_until"], unhex(o["memo"]), unhex(o["tag"])
-            if "policy" in o:
-                transfer = network.sign_as(seeds, unhex(o["policy"]), kind, unhex(o["from"]), *terms)
-            else:
-                transfer = network.sign(seeds[0], *terms, kind)
-            self.assertEqual((transfer.hex(), network.id(transfer).hex()), (o["transfer"], o["id"]), o["name"])
-
     def test_transfers(self):
-        for vector in vectors["transfers"] + money["transfers"]:
+        for vector in vectors["transfers"]:
             try:
                 verdict = network.id(unhex(vector["transfer"])) and "valid"
             except Invalid as error:
@@ -51,7 +35,7 @@ class Vectors(unittest.TestCase):
             self.assertEqual(verdict, "bad_signature" if "ZIP-215" in vector["name"] else vector["verdict"], vector["name"])
 
     def test_proofs(self):
-        for vector in (v for v in vectors["proofs"] + [money["frozen"]] if "after" not in v):  # it remembers no switches
+        for vector in (v for v in vectors["proofs"] if "after" not in v):  # it remembers no switches
             with self.subTest(vector["name"]):
                 if "account" in vector:
                     check, about = network.balance, unhex(vector["account"])
@@ -62,9 +46,7 @@ class Vectors(unittest.TestCase):
                         check(unhex(vector["proof"]), about)
                     self.assertIs(type(raised.exception), {"retired": Retired, "unknown_rules": UnknownRules}.get(vector.get("verdict"), Invalid))
                 else:
-                    proven = check(unhex(vector["proof"]), about)
-                    self.assertLessEqual(proven.items(), vector["proves"].items())
-                    self.assertEqual(proven.get("frozen"), vector["proves"].get("frozen"))
+                    self.assertLessEqual(check(unhex(vector["proof"]), about).items(), vector["proves"].items())
 
 
 if __name__ == "__main__":

@@ -92,7 +92,7 @@ class Cashier {
 
 const isForGood = (result) => result.status === 'rejected' || result.retry === false
 
-function checkNote(note, chainID, chain, { heights, account }) {
+function checkNote(note, chainID, chain, { heights, nonces }) {
   const said = () => JSON.stringify({ ...note, receipt: undefined }).slice(0, 2000)
   const demand = (holds, promise) => holds || assert.fail(`${promise}: ${said()}`)
   for (const { raw, height, hash } of note.confirmed ?? []) {
@@ -104,7 +104,7 @@ function checkNote(note, chainID, chain, { heights, account }) {
   }
   if (note.refused) {
     const { id, from, nonce } = parse(chainID, note.refused)
-    demand(!heights.has(id) && account(from).nonce > nonce && note.why === 'nonce_used', 'P5: wrongly refused for good')
+    demand(!heights.has(id) && nonces.get(from) > nonce && note.why === 'nonce_used', 'P5: wrongly refused for good')
   }
   if (note.shed) demand(note.retry && (note.status === 200 || (note.status === 429 && note.after > 0)), 'a refusal for load does not say to come back')
   if (note.taken) demand(note.taken.every((id) => heights.has(id)), 'a transfer that was taken was never paid')
@@ -112,8 +112,8 @@ function checkNote(note, chainID, chain, { heights, account }) {
 }
 
 // checkPayments throws if an answer was wrong, or if doctored notes would have passed.
-function checkPayments(notes, chainID, chain, books) {
-  for (const note of notes) checkNote(note, chainID, chain, books)
+function checkPayments(notes, chainID, chain, replayed) {
+  for (const note of notes) checkNote(note, chainID, chain, replayed)
 
   const [single, batch] = [notes.find((note) => note.receipt), notes.find((note) => note.proved?.length > 1)]
   const twin = notes.find((note) => note.refused).refused
@@ -125,7 +125,7 @@ function checkPayments(notes, chainID, chain, books) {
     [/come back/, { shed: 1, retry: true, status: 429, after: null }],
     [/never paid/, { taken: [parse(chainID, twin).id] }],
   ]
-  for (const [promise, note] of doctored) assert.throws(() => checkNote(note, chainID, chain, books), promise)
+  for (const [promise, note] of doctored) assert.throws(() => checkNote(note, chainID, chain, replayed), promise)
 
   const total = (amount) => notes.reduce((sum, note) => sum + (amount(note) ?? 0), 0)
   return {

@@ -1,10 +1,10 @@
-// Asks about the past of the witness, or of the banker, while the faults go on: event streams, history by time, bundles, receipts and
+// Asks about the witness's past while the faults go on: event streams, history by time, bundles, receipts and
 // old transfers, going to another gateway for every page. Like the witness, it writes down all that it is told.
 'use strict'
 const assert = require('node:assert/strict')
 const { randomInt } = require('node:crypto')
 const { readBundle, readReceipt } = require('./proofs')
-const { call, isSameTransfer, sleep } = require('./wire')
+const { call, sleep } = require('./wire')
 
 const oneOf = (list) => list[randomInt(list.length)]
 const placed = (t) => ({ height: t.height, hash: t.block_hash, index: t.index, raw: t.transfer })
@@ -79,10 +79,10 @@ class Historian {
   }
 
   async #bundles({ height, token }) {
-    const note = { bundled: oneOf(this.#witness.keys), status: oneOf(['confirmed', 'final']), incoming: randomInt(4) === 0, from: [height, 0], entries: [] }
+    const note = { bundled: oneOf(this.#witness.keys), status: oneOf(['confirmed', 'final']), from: [height, 0], entries: [] }
     note.next = note.from
     for (let page = 0; page < 3; page++) {
-      const query = `from_height=${note.next[0]}&from_index=${note.next[1]}&status=${note.status}&incoming=${note.incoming}&limit=${randomInt(1, 40)}`
+      const query = `from_height=${note.next[0]}&from_index=${note.next[1]}&status=${note.status}&limit=${randomInt(1, 40)}`
       const reply = await this.#ask(`/v1/accounts/${note.bundled}/receipts?${query}`, { token })
       if (!reply) return
       note.entries.push(...readBundle(reply.json.bundle))
@@ -119,7 +119,6 @@ async function* events(url, lastID) {
 }
 
 const line = ({ height, hash, index, raw }) => `${height} ${hash} ${index ?? 'block'} ${raw ?? ''}`
-const isPaymentTo = (account, { raw }) => raw.slice(2, 66) !== account && BigInt(`0x${raw.slice(130, 146)}`) > 0n
 const isBefore = (entry, [height, index]) => entry.height < height || (entry.height === height && entry.index < index)
 
 function checkStream({ stream, from, events, reads }, chain, entriesOf) {
@@ -148,14 +147,13 @@ function checkNote(note, chain, entriesOf) {
     assert.deepEqual(note.entries.map(line), (note.order === 'oldest' ? due : due.reverse()).map(line), `a period's history is wrong: ${said}`)
   }
   if (note.bundled) {
-    const due = entriesOf([note.bundled]).filter((entry) => !isBefore(entry, note.from) && isBefore(entry, note.next) && (!note.incoming || isPaymentTo(note.bundled, entry)))
+    const due = entriesOf([note.bundled]).filter((entry) => !isBefore(entry, note.from) && isBefore(entry, note.next))
     assert.deepEqual(note.entries.map(line), due.map(line), `bundles missed or repeated something: ${said}`)
     assert(note.status !== 'final' || note.entries.every((entry) => entry.depth === 6), `a bundle is not final: ${said}`)
   }
   if (note.lookedUp) {
     for (const { height, hash, index, raw } of note.entries) {
-      assert.deepEqual([hash, raw], [chain[height]?.hash, chain[height]?.transfers[index]], `P1: a transfer has moved: ${said}`)
-      assert(isSameTransfer(raw, note.lookedUp), `P1: another transfer was shown: ${said}`)
+      assert.deepEqual([hash, raw, raw], [chain[height]?.hash, chain[height]?.transfers[index], note.lookedUp], `P1: a transfer has moved: ${said}`)
     }
     assert(note.status !== 'final' || note.entries[1].depth === 6, `P2: a receipt took final back: ${said}`)
     assert.notEqual(note.again, 'rejected', `P5: a confirmed transfer was rejected: ${said}`)

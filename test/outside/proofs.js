@@ -1,4 +1,4 @@
-// Reads receipts, bundles and balance proofs by docs/formats.md. It follows each path to its header, and gives
+// Reads receipts and bundles by docs/formats.md. It follows each transfer's path to its header, and gives
 // that header's hash. It does not check BLS signatures: its caller compares the hash with the chain's.
 'use strict'
 const assert = require('node:assert/strict')
@@ -8,9 +8,9 @@ const HEADER_BYTES = 404
 const TURN_BYTES = 52
 
 class Reader {
-  constructor(text, mark = '') {
+  constructor(text, mark) {
     this.rest = Buffer.from(text, 'hex')
-    assert.equal(this.take(mark.length).toString(), mark)
+    assert.equal(this.take(4).toString(), mark)
   }
 
   take(length) {
@@ -21,7 +21,6 @@ class Reader {
   }
 
   u32 = () => this.take(4).readUInt32BE()
-  u64 = () => this.take(8).readBigUInt64BE()
   hash = () => this.take(32)
   bytes = () => this.take(this.u32())
   list = (item) => Array.from({ length: this.u32() }, item)
@@ -31,17 +30,14 @@ class Reader {
   header = () => {
     const bytes = this.take(HEADER_BYTES)
     const hash = sha256('quillway/header/v1', bytes).toString('hex')
-    const [transferRoot, stateRoot, history, nextSettings] = [136, 168, 200, 340].map((at) => bytes.subarray(at, at + 32))
-    return { hash, height: Number(bytes.readBigUInt64BE()), count: bytes.readUInt32BE(132), transferRoot, stateRoot, history, nextSettings }
+    return { hash, height: Number(bytes.readBigUInt64BE()), count: bytes.readUInt32BE(132), transferRoot: bytes.subarray(136, 168), history: bytes.subarray(200, 232) }
   }
 
   certificate = () => [this.bytes(), this.take(48)]
   member = () => [this.bytes(), this.hash(), this.bytes()]
   mandate = () => [this.take(TURN_BYTES), this.list(() => [this.hash(), this.bytes()]), this.take(8 + 32 + 1), this.certificate()]
   signerSet = () => [this.take(8), this.list(() => [this.bytes(), this.take(32 + 96 + 48 + 8), this.bytes()])]
-  role = () => this.maybe(() => this.hash().toString('hex')) || undefined
-  currency = () => ({ code: this.bytes().toString(), decimals: this.take(1)[0], minFee: this.u64(), reserve: this.u64(), supply: this.u64(), issuer: this.role(), freezer: this.role() })
-  settings = () => [this.take(4 + 8), this.list(this.currency), this.u32(), this.list(this.member), this.list(this.member), this.bytes()]
+  settings = () => [this.take(4 + 3 * 8 + 4), this.list(this.member), this.list(this.member), this.bytes()]
   signed = () => [this.header(), this.maybe(this.mandate), this.maybe(() => [this.take(8), this.maybe(this.signerSet), this.settings(), this.certificate()]), this.certificate()]
 
   // settlement checks that the block is in the history of the one that the base transaction anchors.
@@ -104,19 +100,4 @@ function readBundle(text) {
   return parts.flat()
 }
 
-function readBalanceProof(text) {
-  const r = new Reader(text, 'QWb1')
-  const [accounts, position, leaf, siblings, header] = [r.take(8), Number(r.u64()), r.take(384), Array.from({ length: 28 }, r.hash), r.header(), r.certificate()]
-  r.list(r.signed)
-  r.end()
-  const top = siblings.reduce((hash, sibling, k) => ((position >> (3 + k)) & 1 ? sha256(sibling, hash) : sha256(hash, sibling)), sha256(leaf))
-  assert.deepEqual(sha256('quillway/state/v1', accounts, top), header.stateRoot, 'a balance proof does not lead to its header')
-  const account = leaf.subarray(48 * (position % 8))
-  const nonce = Number(BigInt.asUintN(63, account.readBigUInt64BE(40)))
-  return { hash: header.hash, key: account.toString('hex', 0, 32), balance: String(account.readBigUInt64BE(32)), nonce, frozen: account[40] >= 0x80 }
-}
-
-const readHeader = (text) => new Reader(text).header()
-const readSettings = (text) => ({ hash: sha256('quillway/settings/v1', Buffer.from(text, 'hex')).toString('hex'), currencies: new Reader(text).settings()[1] })
-
-module.exports = { readBalanceProof, readBundle, readHeader, readReceipt, readSettings }
+module.exports = { readBundle, readReceipt }

@@ -14,8 +14,6 @@ const hex = (text) => Buffer.from(text, 'hex')
 const u64 = (n) => hex(BigInt(n).toString(16).padStart(16, '0'))
 const DOMAIN = 'quillway/transfer/v1'
 const SAVED = ['confirmed', 'anchored', 'final']
-const KINDS = [undefined, 'pay', 'freeze', 'unfreeze', 'seize']
-const MARK = Buffer.from('qwacct').toString('hex')
 const PKCS8_ED25519 = hex('302e020100300506032b657004220420')
 
 function devAccount(index) {
@@ -25,67 +23,18 @@ function devAccount(index) {
   return { secret, key }
 }
 
-const hasMark = (account) => account.startsWith(MARK)
-const currencyOf = (account) => (hasMark(account) ? parseInt(account.slice(12, 14), 16) : 0)
-const marked = (currency, tail) => MARK + Buffer.concat([Buffer.of(currency), tail], 26).toString('hex')
-const accountOf = (policy, currency) => marked(currency, sha256('quillway/policy/v1', hex(policy)))
-const networkAccount = (currency) => (currency === 0 ? Buffer.from('quillway/network-account'.padEnd(32, '\0')).toString('hex') : marked(currency, Buffer.alloc(25)))
-
-function sharedAccount(currency, needed, devAccounts) {
-  const holders = devAccounts.toSorted((a, b) => (a.key < b.key ? -1 : 1))
-  const policy = Buffer.of(needed, holders.length).toString('hex') + holders.map((holder) => holder.key).join('')
-  return { key: accountOf(policy, currency), policy, needed, holders }
-}
-
-// sign uses the keys of the account `by`. If that is a shared one, signers says which of its holders sign.
-function sign(chainID, from, fields) {
-  const { to, amount = 1, fee = 0, nonce = 0, validUntil = 0, memo = '', tag = '', kind = 'pay', by = from } = fields
-  const { version = KINDS.indexOf(kind) | (tag ? 0x80 : 0), signers = by.holders?.slice(0, by.needed) } = fields
+function sign(chainID, from, { to, amount = 1, fee = 0, nonce = 0, validUntil = 0, memo = '', tag = '', version = tag ? 0x81 : 1 }) {
   const numbers = [amount, fee, nonce, validUntil].map(u64)
-  const unsigned = Buffer.concat([Buffer.of(version), hex(from.key), hex(to), ...numbers, Buffer.of(memo.length), Buffer.from(memo), hex(tag), hex(by.policy ?? '')])
-  const message = Buffer.concat([Buffer.from(DOMAIN), hex(chainID), unsigned])
-  const who = by.policy ? [signers.reduce((bits, signer) => bits | (1 << by.holders.indexOf(signer)), 0)] : []
-  const signatures = (by.holders?.filter((holder) => signers.includes(holder)) ?? [by]).map(({ secret }) => crypto.sign(null, message, secret))
-  return { id: sha256(message).toString('hex'), raw: Buffer.concat([unsigned, Buffer.from(who), ...signatures]).toString('hex') }
-}
-
-// unsignedOf gives the hex of all that a transfer's id covers, and where its policy begins in that.
-function unsignedOf(raw) {
-  const byte = (at) => parseInt(raw.slice(2 * at, 2 * at + 2), 16)
-  const body = 98 + byte(97) + (byte(0) & 0x80 ? 8 : 0)
-  const hasPolicy = hasMark(raw.slice(2)) || KINDS[byte(0) & 0x7f] === 'seize'
-  return { unsigned: raw.slice(0, 2 * (hasPolicy ? body + 2 + 32 * byte(body + 1) : body)), policyAt: 2 * body }
+  const body = Buffer.concat([Buffer.of(version), hex(from.key), hex(to), ...numbers, Buffer.of(memo.length), Buffer.from(memo), hex(tag)])
+  const message = Buffer.concat([Buffer.from(DOMAIN), hex(chainID), body])
+  return { id: sha256(message).toString('hex'), raw: Buffer.concat([body, crypto.sign(null, message, from.secret)]).toString('hex') }
 }
 
 function parse(chainID, raw) {
-  const [bytes, { unsigned, policyAt }] = [hex(raw), unsignedOf(raw)]
-  const [amount, fee, nonce, validUntil] = [65, 73, 81, 89].map((at) => bytes.readBigUInt64BE(at))
-  const message = Buffer.concat([Buffer.from(DOMAIN), hex(chainID), bytes.subarray(0, unsigned.length / 2)])
-  const [from, to, policy, rest] = [raw.slice(2, 66), raw.slice(66, 130), unsigned.slice(policyAt), bytes.subarray(unsigned.length / 2)]
-  return {
-    id: sha256(message).toString('hex'), kind: KINDS[bytes[0] & 0x7f], currency: currencyOf(from), from, to, amount, fee, nonce: Number(nonce), validUntil: Number(validUntil),
-    message, policy, who: policy ? rest[0] : 1, signatures: rest.subarray(policy ? 1 : 0),
-  }
-}
-
-const keysOf = ({ policy, from }) => (policy ? policy.slice(4).match(/.{64}/g) : [from])
-const signersOf = (t) => keysOf(t).filter((_, i) => t.who & (1 << i))
-
-function isMalformed(t) {
-  const needed = t.policy ? parseInt(t.policy.slice(0, 2), 16) : 1
-  return !t.kind || (t.amount === 0n && !t.kind.endsWith('freeze')) || currencyOf(t.to) !== t.currency ||
-    t.who >> keysOf(t).length > 0 || signersOf(t).length !== needed || t.signatures.length !== 64 * needed ||
-    (t.policy !== '' && (accountOf(t.policy, t.currency) === t.from) === (t.kind === 'seize')) ||
-    (t.kind === 'freeze' && [t.from, networkAccount(t.currency)].includes(t.to))
-}
-
-const publicKey = (key) => crypto.createPublicKey({ format: 'jwk', key: { kty: 'OKP', crv: 'Ed25519', x: hex(key).toString('base64url') } })
-const isSigned = (t) => !isMalformed(t) && signersOf(t).every((key, i) => crypto.verify(null, t.message, publicKey(key), t.signatures.subarray(64 * i, 64 * i + 64)))
-
-// Two copies of a shared account's transfer may differ in who signed.
-function isSameTransfer(a, b) {
-  const { unsigned, policyAt } = unsignedOf(a)
-  return a === b || (unsigned.length > policyAt && b.startsWith(unsigned))
+  const bytes = hex(raw)
+  const [amount, fee, nonce] = [65, 73, 81].map((at) => bytes.readBigUInt64BE(at))
+  const id = sha256(DOMAIN, hex(chainID), bytes.subarray(0, -64)).toString('hex')
+  return { id, from: raw.slice(2, 66), to: raw.slice(66, 130), amount, fee, nonce: Number(nonce) }
 }
 
 // call never throws: a connection that fails or times out has status 0.
@@ -196,8 +145,4 @@ class Lab {
   }
 }
 
-module.exports = {
-  Lab, SAVED, call, flood, sha256, sleep, until,
-  accountOf, currencyOf, devAccount, hasMark, networkAccount, sharedAccount,
-  isMalformed, isSameTransfer, isSigned, parse, sign,
-}
+module.exports = { Lab, SAVED, call, devAccount, flood, parse, sha256, sign, sleep, until }

@@ -2,14 +2,12 @@
 // and a check of those notes against the chain that the gateways end up with.
 'use strict'
 const assert = require('node:assert/strict')
-const { checkMoney } = require('./banker')
-const { replay } = require('./books')
 const { checkPayments } = require('./cashier')
 const { checkHistory } = require('./historian')
-const { readHeader } = require('./proofs')
-const { SAVED, call, devAccount, networkAccount, parse, sign, sleep, until } = require('./wire')
+const { SAVED, call, devAccount, parse, sign, sleep, until } = require('./wire')
 
 const ACCOUNTS = 12 // the first devnet accounts, which other loads must leave alone
+const NETWORK_ACCOUNT = Buffer.from('quillway/network-account'.padEnd(32, '\0')).toString('hex')
 
 class Witness {
   // Each note is one answer. A reader waits for each answer before it asks again.
@@ -55,7 +53,7 @@ class Witness {
 
   async #read(reader, pick, keepsToken) {
     for (let n = 0, token; !this.#stopping; n++, await sleep(10)) {
-      const account = n % 2 ? [...this.keys, networkAccount(0)][(n >> 1) % (ACCOUNTS + 1)] : undefined
+      const account = n % 2 ? [...this.keys, NETWORK_ACCOUNT][(n >> 1) % (ACCOUNTS + 1)] : undefined
       const reply = await call(pick(n) + (account ? `/v1/accounts/${account}` : '/v1/status'), { token, timeoutMs: 1500 })
       if (!reply.ok) continue
       if (keepsToken) token = reply.token
@@ -65,22 +63,18 @@ class Witness {
   }
 }
 
-async function fetchChain(gateway, top, sets) {
+async function fetchChain(gateway, top) {
   const chain = []
   for (let height = 0; height <= top; height++) {
     const reply = await call(`${gateway}/v1/blocks/${height}?transfers=true`)
     assert(reply.ok, `P5: ${gateway} has lost block ${height}: ${reply.text}`)
     const { hash, parent, producer, status, time_ms: time, certificate, transfers } = reply.json
-    const header = readHeader(reply.json.header)
-    assert.equal(header.hash, hash, `block ${height} is shown with another's header`)
-    const [stateRoot, nextSettings] = [header.stateRoot, header.nextSettings].map((bytes) => bytes.toString('hex'))
-    const switches = sets.at(-1).switches.some((s) => s.height === height)
-    chain.push({ hash, parent, producer, status, time, stateRoot, nextSettings, switches, signers: certificate.signers, transfers: transfers ?? [] })
+    chain.push({ hash, parent, producer, status, time, signers: certificate.signers, transfers: transfers ?? [] })
   }
   return chain
 }
 
-// sets are the replies of /v1/signers, one for each epoch, with that epoch's min_fee and raw settings.
+// sets are the replies of /v1/signers, one for each epoch, with that epoch's min_fee.
 const setAt = (sets, height) => sets[sets.at(-1).switches.filter((s) => s.height < height).length]
 
 function checkChains(chains, sets) {
@@ -97,7 +91,29 @@ function checkChains(chains, sets) {
   }
 }
 
-function checkNotes(notes, chain, { chainID, heights, account, accountAfter }, prices) {
+// replay follows the witness's own accounts, and the network's. It gives each transfer's height, and their state after each block.
+function replay(chainID, chain, sets, opening) {
+  const own = Array.from({ length: ACCOUNTS }, (_, i) => devAccount(i).key)
+  const balances = new Map([...own.map((key) => [key, opening]), [NETWORK_ACCOUNT, 0n]])
+  const nonces = new Map()
+  const heights = new Map()
+  const states = chain.map((block, height) => {
+    const minFee = BigInt(setAt(sets, height).min_fee)
+    for (const t of block.transfers.map((raw) => parse(chainID, raw))) {
+      assert.equal(t.nonce, nonces.get(t.from) ?? 0, `P2: ${t.id} is out of its sender's order`)
+      assert(t.fee >= minFee, `${t.id} paid less than the least fee of block ${height}`)
+      balances.set(NETWORK_ACCOUNT, balances.get(NETWORK_ACCOUNT) + minFee)
+      nonces.set(t.from, t.nonce + 1)
+      heights.set(t.id, height)
+      if (balances.has(t.from)) balances.set(t.from, balances.get(t.from) - t.amount - t.fee)
+      if (balances.has(t.to)) balances.set(t.to, balances.get(t.to) + t.amount)
+    }
+    return new Map([...balances.keys()].map((key) => [key, { balance: String(balances.get(key)), nonce: nonces.get(key) ?? 0 }]))
+  })
+  return { heights, states, nonces, prices: sets.map((set) => set.min_fee) }
+}
+
+function checkNotes(notes, chainID, chain, { heights, states, nonces, prices }) {
   const shown = new Map()
   for (const note of notes) {
     const said = JSON.stringify(note)
@@ -108,12 +124,9 @@ function checkNotes(notes, chain, { chainID, heights, account, accountAfter }, p
     if (note.underpriced) assert(prices.includes(note.needed) && parse(chainID, note.underpriced).fee < BigInt(note.needed), `a wrong price: ${said}`)
     if (note.refused) {
       const { from, nonce } = parse(chainID, note.raw)
-      assert(!heights.has(note.refused) && account(from).nonce > nonce && note.why === 'nonce_used', `P5: wrongly refused for good: ${said}`)
+      assert(!heights.has(note.refused) && nonces.get(from) > nonce && note.why === 'nonce_used', `P5: wrongly refused for good: ${said}`)
     }
-    if (note.account) {
-      const { balance, nonce } = accountAfter(note.height, note.account)
-      assert.deepEqual([note.balance, note.nonce, note.height < chain.length], [String(balance), nonce, true], `P5: a wrong balance: ${said}`)
-    }
+    if (note.account) assert.deepEqual({ balance: note.balance, nonce: note.nonce }, states[note.height]?.get(note.account), `P5: a wrong balance: ${said}`)
     if (note.reader) {
       const before = shown.get(note.reader) ?? { height: 0, final: 0 }
       assert(note.height >= before.height, `P3: an older state than block ${before.height}: ${said}`)
@@ -124,14 +137,13 @@ function checkNotes(notes, chain, { chainID, heights, account, accountAfter }, p
 }
 
 // check throws if a promise was broken, or if doctored notes would have passed.
-async function check({ notes, chainID, gateways }, { historians, cashier, banker }, sets, genesis) {
+async function check({ notes, chainID, gateways }, history, payments, sets, opening) {
   const top = Math.max(...(await Promise.all(gateways.map(async (gateway) => (await call(`${gateway}/v1/status`)).json.height))))
   for (const gateway of gateways) await until(`${gateway} to have block ${top}`, async () => (await call(`${gateway}/v1/status`)).json.height >= top)
-  const chains = await Promise.all(gateways.map((gateway) => fetchChain(gateway, top, sets)))
+  const chains = await Promise.all(gateways.map((gateway) => fetchChain(gateway, top)))
   checkChains(chains, sets)
-  const books = replay(genesis, chainID, chains[0], sets.map((set) => set.settings))
-  const prices = sets.map((set) => set.min_fee)
-  checkNotes(notes, chains[0], books, prices)
+  const replayed = replay(chainID, chains[0], sets, opening)
+  checkNotes(notes, chainID, chains[0], replayed)
 
   const saved = notes.find((note) => note.saved)
   const status = notes.findLast((note) => note.keepsToken && note.final > 0)
@@ -143,16 +155,14 @@ async function check({ notes, chainID, gateways }, { historians, cashier, banker
     [/P5: a wrong/, { ...notes.findLast((note) => note.account), balance: '-1' }],
     [/P5: wrongly/, { ...notes.find((note) => note.refused), refused: saved.saved }],
   ]
-  for (const [promise, note] of doctored) assert.throws(() => checkNotes([...notes, note], chains[0], books, prices), promise)
+  for (const [promise, note] of doctored) assert.throws(() => checkNotes([...notes, note], chainID, chains[0], replayed), promise)
   assert.throws(() => checkChains([chains[0].with(1, { ...chains[0][1], signers: [0] })], sets), /P4/)
 
   const count = (kind) => notes.filter((note) => note[kind]).length
-  const witnessed = {
-    blocks: top, transfers: books.heights.size, double_spends: count('saved'), underpriced: count('underpriced'), reads: count('reader'),
-    ...checkHistory(historians[0].notes, chains[0]), ...checkPayments(cashier.notes, chainID, chains[0], books),
-    money: { ...checkMoney(banker.notes, chains[0], books), ...checkHistory(historians[1].notes, chains[0]) },
+  return {
+    blocks: top, transfers: replayed.heights.size, double_spends: count('saved'), underpriced: count('underpriced'), reads: count('reader'),
+    ...checkHistory(history, chains[0]), ...checkPayments(payments, chainID, chains[0], replayed),
   }
-  return { witnessed, books, chain: chains[0] }
 }
 
 module.exports = { ACCOUNTS, Witness, check }

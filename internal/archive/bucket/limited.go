@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tallyport/quillway/internal/sys/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const (
@@ -89,6 +89,6 @@ func (l *Limited) Space() (freeBytes, totalBytes uint64) {
 	if !ok {
 		return 0, 0
 	}
-	usage, _ := within(context.Background(), l, time.Second, func(context.Context) (vfs.Space, error) { return folder.FS.Space(folder.Dir) })
-	return usage.FreeBytes, usage.TotalBytes
+	usage, _ := within(context.Background(), l, time.Second, func(context.Context) (vfs.DiskUsage, error) { return folder.FS.GetDiskUsage(folder.Dir) })
+	return usage.AvailBytes, usage.TotalBytes
 }

@@ -7,11 +7,11 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/archive/bucket"
 	"github.com/tallyport/quillway/internal/chain"
-	"github.com/tallyport/quillway/internal/lab/memfs"
 	"github.com/tallyport/quillway/ledger/codec"
 )
 
@@ -27,7 +27,7 @@ func (o boundedObjects) Get(ctx context.Context, name string, offset, length int
 }
 
 func newStore(t *testing.T) *Store {
-	return NewStore(boundedObjects{bucket.Folder{FS: memfs.New(), Dir: "runs"}, t}, Sizes{PageEntries: 4, PartPages: 8}, 4)
+	return NewStore(boundedObjects{bucket.Folder{FS: vfs.NewMem(), Dir: "runs"}, t}, Sizes{PageEntries: 4, PartPages: 8}, 4)
 }
 
 func TestMergedRunsGiveWhatASortedListWould(t *testing.T) {

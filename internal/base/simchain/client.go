@@ -74,8 +74,7 @@ func (c *Client) PostWithInput(ctx context.Context, op, script []byte) error {
 	return call(ctx, c.http, c.at("/v1/ops"), posting{Op: op, Input: script}, new(any))
 }
 
-// A Control makes a Chain in another process misbehave, through its ControlHandler. Each method returns once
-// its fault has begun.
+// Control is the Controller for a Chain's ControlHandler.
 type Control struct{ http *http.Client }
 
 // NewControl reaches a ControlHandler through a transport that ignores the URL's host.

@@ -20,6 +20,17 @@ const (
 	maxSides       = 16
 )
 
+// Controller makes a base chain misbehave. Each method returns once its fault has begun.
+// A *Chain is one, and a *Control reaches one in another process.
+type Controller interface {
+	Reorg(ctx context.Context, depth int) (Reorg, error)
+	Withhold(ctx context.Context, blocks int) error
+	LateCommit(ctx context.Context, blocks int) error
+	Split(ctx context.Context, sides [][]string, d time.Duration) error
+	Halt(ctx context.Context, d time.Duration) error
+	Mine(ctx context.Context) error
+}
+
 // faults is the state of those under way. They end with the process.
 type faults struct {
 	hidden         []*block // mined on the tip but not shown, oldest first
@@ -153,7 +164,7 @@ func (c *Chain) Split(ctx context.Context, sides [][]string, d time.Duration) er
 
 func (c *Chain) endSplit() {
 	c.sides = nil
-	c.change.Announce()
+	c.notify()
 }
 
 // Halt mines nothing of its own accord for d. A new call replaces the last, so 0 ends a halt.

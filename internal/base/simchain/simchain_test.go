@@ -13,11 +13,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/base"
 	"github.com/tallyport/quillway/internal/lab/control"
-	"github.com/tallyport/quillway/internal/lab/memfs"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/ledgertest"
 )
@@ -62,7 +62,7 @@ func (r *rig) run(work func(context.Context) error) {
 }
 
 func (r *rig) follow(name string) *base.Follower {
-	f, err := base.Open(base.Config{FS: memfs.New(), Dir: "base", Genesis: r.config.Genesis, Source: NewClient(r.url, name)})
+	f, err := base.Open(base.Config{FS: vfs.NewMem(), Dir: "base", Genesis: r.config.Genesis, Source: NewClient(r.url, name)})
 	require.NoError(r, err)
 	r.run(f.Run)
 	return f

@@ -6,9 +6,8 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-// Other nodes decide what this one sends: the producer draws the trees, and any member may ask for repairs. A
-// hostile producer could name every signer as a relay for all the others, and so fill their links for long after
-// it had lost its turn. So forwarding and repairs each have a budget, counted in copies of the stream.
+// The producer draws the trees and any member may ask for repairs. Without budgets either could have
+// every signer send every chunk to all the others, which would fill their links for long after the turn.
 const (
 	// Any signer passes on forwardedCopies of a stream. That covers the deep tree, whose relays take turns.
 	forwardedCopies = 8
@@ -37,9 +36,7 @@ func (r *Relay) budget(v turnView) forwardBudget {
 	return forwardBudget{v.weightedCopies(r.self, listeners), listeners * burstBytesPerListener}
 }
 
-// weightedCopies is how many copies a signer may pass on beyond forwardedCopies. Each listener gets two copies,
-// and relays are drawn by weight, so a signer's fair part is its share of twice the listeners. It is allowed
-// double that, for luck in the draw.
+// weightedCopies tops forwardedCopies up to twice a signer's fair share of the two copies that each listener gets.
 func (v turnView) weightedCopies(signer ledger.Key, listeners int) int {
 	return min(max(int(4*float64(listeners)*v.share(signer))-forwardedCopies, 0), maxWeightedCopies)
 }

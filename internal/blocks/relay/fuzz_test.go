@@ -31,7 +31,7 @@ func FuzzAProducerThatSignsAnything(f *testing.F) {
 		const maxBytes = 600
 		delivered := map[*stream]uint32{}
 		var r *Relay
-		r = New(Config{Key: w.nodes[0].private, Network: mute{w.nodes[0]}, IsMember: func(ledger.Key) bool { return true }, MaxStreamBytes: func() int { return maxBytes }, Deliver: func(id Stream, index uint32, payload []byte) {
+		r = New(Config{Key: w.nodes[0].private, Network: mute{w.nodes[0]}, MaxStreamBytes: func() int { return maxBytes }, Deliver: func(id Stream, index uint32, payload []byte) {
 			require.Equal(t, delivered[r.streams[id.Height]], index)
 			require.Equal(t, bytes.Repeat([]byte{byte(id.Height + uint64(index))}, len(payload)), payload)
 			delivered[r.streams[id.Height]]++

@@ -20,7 +20,7 @@ import (
 //
 // Each row is one block of a second, in ten chunks, from a producer in each region in turn, with other
 // bad signers each time. Times are the network's alone, from the last chunk's Publish, as mean/worst.
-// CPU is real, for the whole process, and has no sockets or TLS in it.
+// CPU is real, for the whole process, and has no sockets or TLS in it: see bench/mesh for those.
 func TestMeasureSpreading(t *testing.T) {
 	if !*measure {
 		t.Skip("a benchmark; pass -measure")

@@ -53,23 +53,23 @@ func (m *model) credit(key ledger.Key, amount uint64) {
 
 func (m *model) apply(t ledger.Transfer, height uint64) bool {
 	from := m.accounts[t.From()]
-	if t.Nonce() != from.Nonce || t.Fee() < m.settings.Currency(0).MinFee || t.ValidUntil() != 0 && height > t.ValidUntil() ||
+	if t.Nonce() != from.Nonce || t.Fee() < m.settings.MinFee || t.ValidUntil() != 0 && height > t.ValidUntil() ||
 		t.Amount() > from.Balance || t.Fee() > from.Balance-t.Amount() {
 		return false
 	}
 	_, known := m.accounts[t.To()]
-	if from.Balance-t.Amount()-t.Fee() < m.settings.Currency(0).Reserve || !known && t.Amount() < m.settings.Currency(0).Reserve {
+	if from.Balance-t.Amount()-t.Fee() < m.settings.Reserve || !known && t.Amount() < m.settings.Reserve {
 		return false
 	}
 	m.accounts[t.From()] = Account{Balance: from.Balance - t.Amount() - t.Fee(), Nonce: from.Nonce + 1}
 	m.credit(t.To(), t.Amount())
-	m.least, m.tips = m.least+m.settings.Currency(0).MinFee, m.tips+t.Fee()-m.settings.Currency(0).MinFee
+	m.least, m.tips = m.least+m.settings.MinFee, m.tips+t.Fee()-m.settings.MinFee
 	return true
 }
 
 func (m *model) finish(producer ledger.Key) ledger.Hash {
 	_, known := m.accounts[producer]
-	if m.tips > 0 && !known && m.tips < m.settings.Currency(0).Reserve {
+	if m.tips > 0 && !known && m.tips < m.settings.Reserve {
 		m.least, m.tips = m.least+m.tips, 0
 	}
 	if m.least > 0 {
@@ -103,7 +103,7 @@ func TestStateAgreesWithAPlainMap(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		opening := rapid.IntRange(1, 20).Draw(t, "accounts")
 		settings := rapid.Custom(func(t *rapid.T) *ledger.Settings {
-			return &ledger.Settings{Currencies: []ledger.Currency{{MinFee: rapid.Uint64Range(0, 1).Draw(t, "fee"), Reserve: rapid.SampledFrom([]uint64{0, 2, 7, 69}).Draw(t, "reserve")}}}
+			return &ledger.Settings{MinFee: rapid.Uint64Range(0, 1).Draw(t, "fee"), Reserve: rapid.SampledFrom([]uint64{0, 2, 7, 69}).Draw(t, "reserve")}
 		})
 		s, err := Derive(uint64(opening), ledger.DevOpening{Balance: 100})
 		require.NoError(t, err)
@@ -133,7 +133,7 @@ func TestStateAgreesWithAPlainMap(t *testing.T) {
 			"finish": func(t *rapid.T) {
 				commit()
 				producer := key.Draw(t, "producer")
-				root, err := d.Finish(producer, nil)
+				root, err := d.Finish(producer)
 				require.NoError(t, err)
 				require.Equal(t, drafted.finish(producer), root)
 				drafted.settings = settings.Draw(t, "settings")

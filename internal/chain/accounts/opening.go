@@ -10,7 +10,7 @@ import (
 )
 
 // ErrSupply means that the opening balances add up to too much.
-var ErrSupply = errors.New("the balances add up to more than 2^63-1 in one currency")
+var ErrSupply = errors.New("the balances add up to more than 2^63-1")
 
 var errNoAccounts = errors.New("a network needs at least one opening balance")
 
@@ -36,7 +36,7 @@ func Derive(accounts uint64, dev ledger.DevOpening) (*State, error) {
 		spread(int(count+perTask-1)/perTask, func(task int) {
 			for slot := uint32(task) * perTask; slot < min(count, uint32(task+1)*perTask); slot++ {
 				r := recordIn(records, slot)
-				*r.key() = dev.Account(uint64(page)*pageAccounts + uint64(slot))
+				*r.key() = devAccount(uint64(page)*pageAccounts+uint64(slot), dev.Keyed)
 				r.setAccount(Account{Balance: dev.Balance})
 			}
 		})
@@ -44,68 +44,34 @@ func Derive(accounts uint64, dev ledger.DevOpening) (*State, error) {
 	}, nil)
 }
 
-// DevOpening fills in the opening of a devnet's genesis, and the supply of each currency. Unless balances is
+func devAccount(i, keyed uint64) ledger.Key {
+	if i < keyed {
+		return ledger.KeyOf(ledger.DevKey(i))
+	}
+	return ledger.IdleAccount(i)
+}
+
+// DevOpening returns the opening for the genesis of a devnet. Unless balances is
 // nil it also writes a balances file there, which loads faster than keys are derived.
-func DevOpening(genesis *ledger.Genesis, accounts uint64, dev ledger.DevOpening, balances io.Writer) error {
+func DevOpening(accounts uint64, dev ledger.DevOpening, balances io.Writer) (ledger.Opening, error) {
 	s, err := Derive(accounts, dev)
 	if err != nil {
-		return err
+		return ledger.Opening{}, err
 	}
 	defer s.Close()
-	genesis.Opening = ledger.Opening{Accounts: accounts, Root: s.Root(), Dev: &dev}
-	var sums supplies
-	for position := range s.count {
-		sums[s.pages.at(position).key().Currency()] += dev.Balance
-	}
-	for number := range genesis.Settings.Currencies {
-		genesis.Settings.Currencies[number].Supply = sums[number]
-	}
 	if balances != nil {
-		_, err = s.WriteTo(balances)
-	}
-	return err
-}
-
-// supplies are the sums of the balances in each currency that an address can name.
-type supplies [math.MaxUint8 + 1]uint64
-
-func (s *supplies) add(currency uint8, balance uint64) error {
-	if balance > math.MaxInt64-s[currency] {
-		return ErrSupply
-	}
-	s[currency] += balance
-	return nil
-}
-
-// CheckOpening checks that the state is one that a network could open with: the balances of each currency add up to
-// its supply, and no account has a past. Nothing else keeps a balance from overflowing, or an issuer's books true.
-func (s *State) CheckOpening(settings *ledger.Settings) error {
-	s.treeMu.RLock()
-	defer s.treeMu.RUnlock()
-	var sums supplies
-	for position := range s.count {
-		r := s.pages.at(position)
-		account, currency := r.account(), r.key().Currency()
-		if account != (Account{Balance: account.Balance}) || int(currency) >= len(settings.Currencies) {
-			return fmt.Errorf("%s cannot open with a nonce, a freeze, or a currency that is not listed", r.key().Address())
-		}
-		if err := sums.add(currency, account.Balance); err != nil {
-			return err
+		if _, err := s.WriteTo(balances); err != nil {
+			return ledger.Opening{}, err
 		}
 	}
-	for number, currency := range settings.Currencies {
-		if sums[number] != currency.Supply {
-			return fmt.Errorf("the opening balances add up to %s, but the supply is %s", currency.Format(sums[number]), currency.Format(currency.Supply))
-		}
-	}
-	return nil
+	return ledger.Opening{Accounts: accounts, Supply: accounts * dev.Balance, Root: s.Root(), Dev: &dev}, nil
 }
 
 // A Builder makes an opening from rows of key and balance. It holds them in
 // about 64 bytes each, until Close.
 type Builder struct {
-	state    *State
-	supplies supplies
+	state  *State
+	supply uint64
 }
 
 // NewBuilder returns a builder with no rows.
@@ -123,28 +89,23 @@ func (b *Builder) Add(key ledger.Key, balance uint64) error {
 	if position, ok := s.index.find(&s.pages, key); ok {
 		return &DuplicateError{Row: uint64(position)}
 	}
+	if balance > math.MaxInt64-b.supply {
+		return ErrSupply
+	}
 	if s.count+1 >= ledger.MaxAccounts {
 		return ErrFull
 	}
 	if err := s.makeRoom(s.count + 1); err != nil {
 		return err
 	}
-	if err := b.supplies.add(key.Currency(), balance); err != nil {
-		return err
-	}
 	r := s.pages.at(s.count)
 	*r.key() = key
 	r.setAccount(Account{Balance: balance})
 	s.count++
+	b.supply += balance
 	s.indexNewAccounts()
 	return nil
 }
-
-// Supply is the sum of the rows in a currency, which the genesis must give as its supply.
-func (b *Builder) Supply(currency uint8) uint64 { return b.supplies[currency] }
-
-// Check is State.CheckOpening for the rows so far.
-func (b *Builder) Check(settings *ledger.Settings) error { return b.state.CheckOpening(settings) }
 
 // Finish writes the balances file, and returns the opening for the genesis.
 func (b *Builder) Finish(balances io.Writer) (ledger.Opening, error) {
@@ -153,7 +114,7 @@ func (b *Builder) Finish(balances io.Writer) (ledger.Opening, error) {
 		return ledger.Opening{}, errNoAccounts
 	}
 	spread(pagesFor(s.count), func(number int) { s.pages.all[number].hash(accountsIn(number, s.count)) })
-	opening := ledger.Opening{Accounts: uint64(s.count), Root: s.rebuildTopTree()}
+	opening := ledger.Opening{Accounts: uint64(s.count), Supply: b.supply, Root: s.rebuildTopTree()}
 	if _, err := s.WriteTo(balances); err != nil {
 		return ledger.Opening{}, err
 	}

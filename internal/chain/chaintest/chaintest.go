@@ -5,12 +5,11 @@ package chaintest
 import (
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/chain/accounts"
-	"github.com/tallyport/quillway/internal/lab/memfs"
-	"github.com/tallyport/quillway/internal/sys/vfs"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/ledgertest"
 )
@@ -36,11 +35,12 @@ func New(t testing.TB, base ledger.BaseGenesis, opening uint64, weights ...uint6
 	genesis := signers.Genesis()
 	genesis.Base = base
 	genesis.TimeMillis = max(genesis.TimeMillis, uint64(base.Header.Time().UnixMilli()))
-	err := accounts.DevOpening(genesis, opening, ledger.DevOpening{Keyed: 1, Balance: 1 << 30}, nil)
+	var err error
+	genesis.Opening, err = accounts.DevOpening(opening, ledger.DevOpening{Keyed: 1, Balance: 1 << 30}, nil)
 	require.NoError(t, err)
 	s := &Story{Genesis: genesis, t: t, amount: 1}
 	s.Blocks, s.Signed, s.Signers = []*ledger.Block{nil}, []*ledger.Signed{&genesis.Tip().Signed}, []*ledgertest.Signers{signers}
-	s.chain = s.Open(memfs.New())
+	s.chain = s.Open(vfs.NewMem())
 	return s
 }
 
@@ -73,19 +73,19 @@ func (s *Story) Switch() *Story {
 // Renew adds a block that begins an epoch with the same signers, as a change of settings does.
 func (s *Story) Renew() *Story {
 	signers := s.Signers[s.Height()]
-	return s.Add(1, func(b *ledger.Block) { signers.SwitchTo(s.Genesis, &b.Head, nil) })
+	return s.Add(1, func(b *ledger.Block) { signers.SwitchTo(s.Genesis.ChainID(), &b.Head, nil) })
 }
 
 // Amend adds a block that changes the default settings. Later blocks keep them until the next switch.
 func (s *Story) Amend(edit func(*ledger.Settings)) *Story {
-	settings, old := s.Genesis.Settings.Clone(), s.Signers[s.Height()]
+	settings, old := ledgertest.Settings(), s.Signers[s.Height()]
 	edit(settings)
 	return s.Add(1, func(b *ledger.Block) { b.SetSwitch(old.Approve(s.Genesis.ChainID(), b.Epoch.Number+1, nil, settings)) })
 }
 
 func (s *Story) switchTo(next *ledgertest.Signers) *Story {
 	old := s.Signers[s.Height()]
-	s.Add(1, func(b *ledger.Block) { old.SwitchTo(s.Genesis, &b.Head, next.Set) })
+	s.Add(1, func(b *ledger.Block) { old.SwitchTo(s.Genesis.ChainID(), &b.Head, next.Set) })
 	s.Signers[s.Height()] = next
 	return s
 }
@@ -101,7 +101,7 @@ func (s *Story) Add(transfers int, edit func(*ledger.Block)) *Story {
 		require.NoError(s.t, draft.Apply(list[len(list)-1]))
 	}
 	b := signers.Next(tip, list...)
-	root, err := draft.Finish(b.Producer, b.Switch)
+	root, err := draft.Finish(b.Producer)
 	require.NoError(s.t, err)
 	b.StateRoot, b.History = root, history
 	edit(b)
@@ -115,7 +115,7 @@ func (s *Story) Add(transfers int, edit func(*ledger.Block)) *Story {
 func (s *Story) Branch(height uint64) *Story {
 	n := height + 1
 	b := &Story{Genesis: s.Genesis, Blocks: s.Blocks[:n:n], Signed: s.Signed[:n:n], Signers: s.Signers[:n:n], t: s.t, amount: s.amount + 1}
-	b.chain = s.Open(memfs.New())
+	b.chain = s.Open(vfs.NewMem())
 	b.Tell(b.chain, height)
 	return b
 }

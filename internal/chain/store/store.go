@@ -13,14 +13,14 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tallyport/quillway/internal/sys/durable"
-	"github.com/tallyport/quillway/internal/sys/vfs"
 )
 
 const (
@@ -189,23 +189,19 @@ func (l *Log) Beyond(bytes, leastBytes uint64) ([]uint64, error) {
 
 // DropBelow deletes every segment that lies wholly below a height.
 func (l *Log) DropBelow(height uint64) error {
-	numbers, err := l.segments()
-	// Each is a write of its own, so that an Append waits for one sync and not for all.
-	for i := 0; err == nil && i < len(numbers) && numbers[i] < height/l.heightsPerSegment; i++ {
-		err = l.write(func() error { return l.remove(numbers[i]) })
-	}
-	return err
+	return l.write(func() error {
+		return l.remove(func(number uint64) bool { return number < height/l.heightsPerSegment })
+	})
 }
 
 // DropFrom deletes every record at or above a height.
 func (l *Log) DropFrom(height uint64) error {
 	return l.write(func() error {
 		last := height / l.heightsPerSegment
-		numbers, err := l.segments()
-		for i := len(numbers) - 1; err == nil && i >= 0 && numbers[i] > last; i-- {
-			err = l.remove(numbers[i])
+		if err := l.remove(func(number uint64) bool { return number > last }); err != nil {
+			return err
 		}
-		if err := errors.Join(err, l.stopWriting()); err != nil {
+		if err := l.stopWriting(); err != nil {
 			return err
 		}
 		kept, err := l.segment(last).copyBelow(height)
@@ -243,7 +239,7 @@ func (l *Log) writeTo(number uint64) error {
 	if err := s.load(); err != nil {
 		return err
 	}
-	file, err := l.fs.OpenReadWrite(s.path)
+	file, err := l.fs.OpenReadWrite(s.path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
@@ -260,17 +256,25 @@ func (l *Log) stopWriting() error {
 	return file.Close()
 }
 
-// remove syncs each deletion. Otherwise a power loss could undo one and keep the next, and the hole would look like damage.
-func (l *Log) remove(number uint64) error {
-	if l.writing != nil && l.writing.number == number {
-		if err := l.stopWriting(); err != nil {
-			return err
-		}
-	}
-	if err := l.fs.Remove(l.path(number)); err != nil {
+func (l *Log) remove(doomed func(number uint64) bool) error {
+	numbers, err := l.segments()
+	if err != nil {
 		return err
 	}
-	l.forget(number)
+	for _, number := range numbers {
+		if !doomed(number) {
+			continue
+		}
+		if l.writing != nil && l.writing.number == number {
+			if err := l.stopWriting(); err != nil {
+				return err
+			}
+		}
+		if err := l.fs.Remove(l.path(number)); err != nil {
+			return err
+		}
+		l.forget(number)
+	}
 	return durable.SyncDir(l.fs, l.dir)
 }
 
@@ -292,7 +296,7 @@ func (l *Log) segments() ([]uint64, error) {
 }
 
 func (l *Log) path(number uint64) string {
-	return filepath.Join(l.dir, fmt.Sprintf("%012d%s", number*l.heightsPerSegment, segmentSuffix))
+	return l.fs.PathJoin(l.dir, fmt.Sprintf("%012d%s", number*l.heightsPerSegment, segmentSuffix))
 }
 
 func (l *Log) segment(number uint64) *segment {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"io"
 	"net/http"
-	"net/netip"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -186,8 +185,6 @@ func TestAClientsRepliesComeBeforeItsOwnNewWorkAndNobodyElses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, flood, wallet := NewServer(Config{}, nil), fair.Client{ID: 1, Weight: 1}, fair.Client{ID: 2, Weight: 1}
 		s.queues[Replies].Add(&fair.Task{Client: flood, Run: func(*fair.Slot) {}})
-		time.Sleep(replyBurst)
-		require.Zero(t, s.rest(flood, time.Millisecond), "one block's replies are no flood")
 		time.Sleep(time.Second)
 		require.InDelta(t, 0.125, timeGiven(s, transport, flood), 0.01)
 		require.InDelta(t, 1, timeGiven(s, transport, wallet), 0.01)
@@ -196,56 +193,5 @@ func TestAClientsRepliesComeBeforeItsOwnNewWorkAndNobodyElses(t *testing.T) {
 		time.Sleep(time.Second)
 		s.dispatch()
 		require.InDelta(t, 1, timeGiven(s, transport, flood), 0.01)
-	})
-}
-
-// Otherwise a client whose requests are quick to read, and slow to serve, would keep its credit and be refused for ever.
-func TestRequestsThatWaitForASlotUseCredit(t *testing.T) {
-	const reads = 20
-	s := open(t, Config{})
-	flood, slots := s.speakHTTP2(s.dial(1)), s.starve(Reads)
-	flood.get("/slow", MaxConnectionStreams)
-	s.awaitQueued(Reads, MaxConnectionStreams)
-	time.Sleep(maxLag)
-	another := s.speakHTTP2(s.dial(1))
-	require.Equal(t, leastCredit, another.lowest, "another connection gains it little")
-	slots.release()
-	s.await(func(u Usage) bool { return u.Queued == 0 })
-	flood.settle()
-	require.Less(t, flood.lowest, MaxConnectionStreams/2, "each request that began late has cost it credit")
-
-	s.starve(Reads)
-	flood.get("/slow", 1)
-	s.awaitQueued(Reads, 1)
-	time.Sleep(maxLag / 5)
-	third := s.speakHTTP2(s.dial(1))
-	third.get("/slow", reads)
-	third.settle()
-	require.LessOrEqual(t, third.limit, reads, "it may send no more until these have begun")
-}
-
-func TestOneClientCannotUseUpTheCreditOfAProxysConnection(t *testing.T) {
-	s := open(t, Config{TrustedProxies: []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}})
-	proxy, slots := s.speakHTTP2(s.dial(1)), s.starve(Reads)
-	proxy.get("/slow", MaxConnectionStreams, Field{Name: "x-forwarded-for", Value: "192.0.2.1"})
-	s.awaitQueued(Reads, MaxConnectionStreams)
-	time.Sleep(maxLag)
-	slots.release()
-	s.await(func(u Usage) bool { return u.Queued == 0 })
-	proxy.settle()
-	require.Equal(t, MaxConnectionStreams, proxy.lowest)
-}
-
-func TestASubmissionSitsOutABlocksReplies(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		queue := NewServer(Config{}, nil).queues[Submissions]
-		var refused atomic.Int32
-		for range 100 {
-			queue.Add(&fair.Task{Client: fair.Client{ID: 1, Weight: 1}, Refuse: func() { refused.Add(1) }})
-		}
-		time.Sleep(replyBurst - time.Millisecond)
-		require.Zero(t, refused.Load())
-		time.Sleep(time.Second)
-		require.NotZero(t, refused.Load())
 	})
 }

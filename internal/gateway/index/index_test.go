@@ -6,15 +6,13 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
-	"path/filepath"
 	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/chain"
-	"github.com/tallyport/quillway/internal/lab/memfs"
-	"github.com/tallyport/quillway/internal/sys/vfs"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -41,7 +39,7 @@ func block(height uint64, transfers int, accounts uint64) (*ledger.Block, []ledg
 }
 
 func TestIDsThatShareAFingerprintAreAllFound(t *testing.T) {
-	x := open(t, memfs.New(), "index")
+	x := open(t, vfs.NewMem(), "index")
 	b, _ := block(1, 3, 1)
 	require.NoError(t, x.Add(b, []ledger.Hash{{31: 1}, {0: 1}, {31: 2}}))
 	places, err := x.Candidates(ledger.Hash{31: 2}, 0, 1)
@@ -52,7 +50,7 @@ func TestIDsThatShareAFingerprintAreAllFound(t *testing.T) {
 }
 
 func TestAfterAPowerLossTheIndexHoldsAllThatItClaims(t *testing.T) {
-	disk := memfs.New()
+	disk := vfs.NewCrashableMem()
 	x := open(t, disk, "index")
 	var last []ledger.Hash
 	for height := uint64(1); height <= 20; height++ {
@@ -62,18 +60,18 @@ func TestAfterAPowerLossTheIndexHoldsAllThatItClaims(t *testing.T) {
 		if height == 5 || height%3 == 0 {
 			require.NoError(t, x.Flush())
 		}
-		after := open(t, disk.CrashKeeping(50, rand.New(rand.NewPCG(height, 0))), "index")
+		after := open(t, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: rand.New(rand.NewPCG(height, 0))}), "index")
 		for i, id := range last[:after.Height()] {
 			places, err := after.Candidates(id, 0, after.Height())
 			require.NoError(t, err)
 			require.Equal(t, []chain.Place{chain.At(uint64(i+1), 99)}, places)
 		}
 	}
-	require.GreaterOrEqual(t, open(t, disk.Crash(), "index").Height(), uint64(5))
+	require.GreaterOrEqual(t, open(t, disk.CrashClone(vfs.CrashCloneCfg{}), "index").Height(), uint64(5))
 }
 
 func TestAFilterThatMatchesNothingReadsNoOtherEntries(t *testing.T) {
-	x := open(t, memfs.New(), "index")
+	x := open(t, vfs.NewMem(), "index")
 	require.NoError(t, x.Add(block(1, 1000, 1)))
 	places, rest, err := x.History(chain.Query{Memo: []byte("rent"), High: chain.At(2, 0), Limit: 10})
 	require.NoError(t, err)
@@ -82,7 +80,7 @@ func TestAFilterThatMatchesNothingReadsNoOtherEntries(t *testing.T) {
 }
 
 func TestAnswersStayTheSameWhileRunsAreSavedMergedAndLoaded(t *testing.T) {
-	disk, random := memfs.New(), rand.New(rand.NewPCG(1, 0))
+	disk, random := vfs.NewMem(), rand.New(rand.NewPCG(1, 0))
 	x, blocks := open(t, disk, "index"), []*ledger.Block{nil}
 	x.partTransfers = 8000
 	for height := uint64(1); height <= 300; height++ {
@@ -134,14 +132,14 @@ func TestAnswersStayTheSameWhileRunsAreSavedMergedAndLoaded(t *testing.T) {
 }
 
 func TestADamagedListCostsOnlyTheBlocksFromThereOn(t *testing.T) {
-	disk := memfs.New()
+	disk := vfs.NewMem()
 	x := open(t, disk, "index")
 	for height := uint64(1); height <= 3; height++ {
 		require.NoError(t, errors.Join(x.Add(block(height, 3, 1)), x.Flush()))
 	}
 	x.Close()
 	p := x.list()[0]
-	file, err := disk.OpenReadWrite(p.path(p.saved[1].name() + listSuffix))
+	file, err := disk.OpenReadWrite(p.path(p.saved[1].name()+listSuffix), vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
 	_, err = file.WriteAt([]byte{1}, 100)
 	require.NoError(t, errors.Join(err, file.Close()))
@@ -150,7 +148,7 @@ func TestADamagedListCostsOnlyTheBlocksFromThereOn(t *testing.T) {
 
 // inParts has three parts of two blocks each, and returns an id from each block.
 func inParts(t *testing.T) (x *Index, ids map[uint64]ledger.Hash) {
-	x, ids = open(t, memfs.New(), "index"), map[uint64]ledger.Hash{}
+	x, ids = open(t, vfs.NewMem(), "index"), map[uint64]ledger.Hash{}
 	x.partTransfers = 6
 	for height := uint64(1); height <= 6; height++ {
 		b, all := block(height, 3, 1)
@@ -201,11 +199,11 @@ func TestOnlyWholePartsAreDroppedAndNothingIsSaidOfThem(t *testing.T) {
 }
 
 func TestAPartWhoseRunCannotBeReadIsRebuilt(t *testing.T) {
-	disk := memfs.New()
+	disk := vfs.NewMem()
 	x := open(t, disk, "index")
 	require.NoError(t, errors.Join(x.Add(block(1, 3, 1)), x.Flush()))
 	run := x.list()[0].saved[0]
-	require.NoError(t, disk.Remove(filepath.Join("index", run.Object(run.Parts[0]))))
+	require.NoError(t, disk.Remove(disk.PathJoin("index", run.Object(run.Parts[0]))))
 	_, err := x.Page(chain.At(1, 0))
 	require.ErrorIs(t, err, ErrNotReached)
 	require.NoError(t, x.Mend())

@@ -142,7 +142,7 @@ func (t *Target) prepareForgeries() {
 	var texts []string
 	var forged ledger.Transfer
 	for nonce := range uint64(1024) {
-		payment := ledger.Payment{To: t.busy[0], Amount: 1, Fee: t.Genesis.Settings.Currency(0).MinFee, Nonce: 10_000 + nonce}
+		payment := ledger.Payment{To: t.busy[0], Amount: 1, Fee: t.Genesis.Settings.MinFee, Nonce: 10_000 + nonce}
 		forged = forge(payment.Sign(t.Genesis.ChainID(), ledger.DevKey(t.Account)))
 		texts = append(texts, hex.EncodeToString(forged))
 	}
@@ -237,15 +237,15 @@ func protocolFloods(a *attacker) {
 func futureNoncesAndDust(a *attacker) {
 	const piece, firstNonce = 2048, 1000
 	settings, key := a.Genesis.Settings, ledger.DevKey(a.Account)
-	payment := ledger.Payment{To: a.busy[0], Amount: 1, Fee: settings.Currency(0).MinFee, Nonce: firstNonce}
+	payment := ledger.Payment{To: a.busy[0], Amount: 1, Fee: settings.MinFee, Nonce: firstNonce}
 	a.workers.Go(func() {
 		for a.ctx.Err() == nil && a.failure == nil {
 			_ = a.connected("http/1.1", func(conn net.Conn) error { // another connection follows if it fails
 				input, reply := bufio.NewReader(conn), new(bytes.Buffer)
 				newKey, _, _ := ed25519.GenerateKey(nil) // it never fails
-				dust := ledger.Payment{To: ledger.Key(newKey), Amount: 1, Fee: settings.Currency(0).MinFee}
+				dust := ledger.Payment{To: ledger.Key(newKey), Amount: 1, Fee: settings.MinFee}
 				_, err := a.ask(conn, input, single(dust.Sign(a.Genesis.ChainID(), key), ""), reply)
-				if err == nil && settings.Currency(0).Reserve > 1 && strings.Contains(reply.String(), `"status":"pending"`) {
+				if err == nil && settings.Reserve > 1 && strings.Contains(reply.String(), `"status":"pending"`) {
 					a.failure = fmt.Errorf("a payment of 1 to a new account was taken: %s", reply)
 				}
 				texts := make([]string, a.scaled(piece))
@@ -281,7 +281,7 @@ func (a *attacker) queueAndLetExpire(key ed25519.PrivateKey, life *time.Duration
 	if err != nil {
 		return err
 	}
-	payment := ledger.Payment{To: a.busy[0], Amount: 1, Fee: a.Genesis.Settings.Currency(0).MinFee, Nonce: uint64(a.scaled(pool.MaxNonceAhead - 1))}
+	payment := ledger.Payment{To: a.busy[0], Amount: 1, Fee: a.Genesis.Settings.MinFee, Nonce: uint64(a.scaled(pool.MaxNonceAhead - 1))}
 	payment.ValidUntil = status.Height + 1 + uint64(*life/a.Genesis.BlockInterval())
 	var reached bool
 	// A gateway that is busy with other attacks may refuse a piece, or close its connection.

@@ -1,11 +1,8 @@
 package audit
 
 import (
-	"context"
-	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"go/build"
 	"net/http"
@@ -60,14 +57,12 @@ func (w *world) doubleSignature(signer int) api.Evidence {
 	}))}
 }
 
-type fraud struct {
+var doctored = []struct {
 	name   string
 	check  Check
 	detail string
 	plot   plot
-}
-
-var doctored = []fraud{
+}{
 	{"69% of weight, though most heads", CheckCertificate, "69 of 100", after(func(w *world) { w.recertify(2, 0, 2, 3, 4) })},
 	{"a certificate that names a signer who did not vote", CheckCertificate, "not that of the signers", after(func(w *world) {
 		certificate := w.certify(2, w.blocks[2].Hash(), 0, 1)
@@ -78,7 +73,7 @@ var doctored = []fraud{
 		w.served[0][4] = describe(w.blocks[4], w.sets[0].Sign(w.chainID, w.blocks[4].Head).Certificate)
 	})},
 	{"a switch without approval", CheckCertificate, "the switch in block 5", plot{block: func(w *world, b *ledger.Block) {
-		w.sets[0].SwitchTo(w.genesis, &b.Head, &ledger.SignerSet{Generation: 2, Signers: w.sets[1].Set.Signers})
+		w.sets[0].SwitchTo(w.chainID, &b.Head, &ledger.SignerSet{Generation: 2, Signers: w.sets[1].Set.Signers})
 	}}},
 	{"gateways with two certified blocks", CheckOneCertificate, "at height 6", after(func(w *world) {
 		w.served[1][6] = describe(w.rival(6), w.certify(6, w.rival(6).Hash()))
@@ -134,7 +129,7 @@ var doctored = []fraud{
 		return ledger.Payment{To: dev(3), Amount: 1, Fee: fee, ValidUntil: 4}.Sign(w.chainID, ledger.DevKey(9))
 	})},
 	{"a wrong state root", CheckReplay, "block 5 has the state root", plot{block: func(_ *world, b *ledger.Block) { b.StateRoot[0]++ }}},
-	{"more money than the supply", CheckSupply, "add up to 20000", plot{genesis: func(g *ledger.Genesis) { g.Settings.Currency(0).Supply-- }}},
+	{"more money than the supply", CheckSupply, "add up to 20000", plot{genesis: func(g *ledger.Genesis) { g.Opening.Supply-- }}},
 	{"a wrong balance read", CheckBalance, "at height 3", after(func(w *world) { w.find(history.OpRead, "", 3).Tries[0].Balance++ })},
 	{"a wrong balance now", CheckBalance, "http://", after(func(w *world) { w.balances = func(a *api.Account) { a.Nonce++ } })},
 
@@ -212,7 +207,7 @@ var doctored = []fraud{
 }
 
 func TestEachBrokenPromiseIsFound(t *testing.T) {
-	for _, test := range slices.Concat(doctored, moneyFrauds) {
+	for _, test := range doctored {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
 			report, err := Run(t.Context(), newWorld(t, test.plot).config())
@@ -267,47 +262,6 @@ func TestWhatCannotBeCheckedIsSaid(t *testing.T) {
 	}
 }
 
-func TestANetworkThatIsNoDevnetIsReplayedFromItsOpeningBalances(t *testing.T) {
-	audit := func(p plot, doctor func([]account) []account) (*Report, error) {
-		p.genesis = func(g *ledger.Genesis) { g.Opening.Dev = nil }
-		config := newWorld(t, p).config()
-		if doctor != nil {
-			config.Balances = func(_ context.Context, open func(ledger.Key, uint64) error) (err error) {
-				s := opened()
-				for _, a := range doctor(s.pages[0][:s.count]) {
-					err = errors.Join(err, open(a.key, a.balance))
-				}
-				return err
-			}
-		}
-		return Run(t.Context(), config)
-	}
-	agreed := func(rows []account) []account { return rows }
-	report, err := audit(plot{}, agreed)
-	require.NoError(t, errors.Join(err, report.Err()))
-	require.Positive(t, report.Checked[CheckSupply]*report.Checked[CheckBalance])
-
-	overdraft := inBlock(func(w *world) ledger.Transfer { return w.pay(9, dev(3), balance, 0) })
-	report, err = audit(overdraft, agreed)
-	require.NoError(t, err)
-	require.ErrorContains(t, report.Err(), "overdraws")
-	report, err = audit(overdraft, nil)
-	require.NoError(t, err)
-	require.Contains(t, strings.Join(report.Unchecked, "\n"), "--balances")
-
-	for name, doctor := range map[string]func([]account) []account{
-		"money moved":   func(rows []account) []account { rows[0].balance--; rows[1].balance++; return rows },
-		"another order": func(rows []account) []account { slices.Reverse(rows); return rows },
-		"a row missing": func(rows []account) []account { return rows[1:] },
-		"no rows":       func([]account) []account { return nil },
-	} {
-		_, err := audit(plot{}, doctor)
-		require.ErrorContains(t, err, "that the genesis was made from", name)
-	}
-	_, err = audit(plot{}, func(rows []account) []account { return append(rows, rows[0]) })
-	require.ErrorContains(t, err, "already has an opening balance")
-}
-
 func TestAChainThatCannotBeReadToItsEndIsNoPass(t *testing.T) {
 	w := newWorld(t, after(func(w *world) { w.served[0][3].Transfers, w.served[1][3].Transfers = nil, nil }))
 	_, err := Run(t.Context(), w.config())
@@ -354,14 +308,14 @@ func TestTheStateRootIsTheOneThatBalanceProofsLeadTo(t *testing.T) {
 	proof := ledger.AccountProof{Accounts: uint64(s.count), Position: uint64(last)}
 	for i := range uint32(leafAccounts) {
 		a := s.at(last/leafAccounts*leafAccounts + i)
-		copy(proof.Leaf[48*i:], binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(a.key[:], a.balance), a.flaggedNonce))
+		copy(proof.Leaf[48*i:], fmt.Sprintf("%s%s", a.key[:], codec.Encode(&ledger.DevOpening{Keyed: a.balance, Balance: a.nonce})))
 	}
 	for depth := range proof.Path {
 		proof.Path[depth] = s.node(depth, last/leafAccounts>>depth^1)
 	}
-	held, err := proof.Check(s.root(), ledger.IdleAccount(1e6+pageAccounts-1))
+	held, _, err := proof.Check(s.root(), ledger.IdleAccount(1e6+pageAccounts-1))
 	require.NoError(t, err)
-	require.EqualValues(t, pageAccounts, held.Balance)
+	require.EqualValues(t, pageAccounts, held)
 }
 
 func TestTheRankingFollowsTheDocument(t *testing.T) {

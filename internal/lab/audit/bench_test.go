@@ -17,12 +17,9 @@ func BenchmarkReplay(b *testing.B) {
 	genesis.Opening = ledger.Opening{Accounts: all, Dev: &ledger.DevOpening{Balance: 1e9}}
 	a := &auditor{Config: Config{Genesis: genesis}, findings: newFindings()}
 	a.openChain()
-	if err := a.openAccounts(b.Context()); err != nil {
-		b.Fatal(err)
-	}
 	template, nonces := ledger.Payment{Amount: 1}.Sign(a.chainID, ledger.DevKey(0)), make([]uint64, active)
 
-	var header ledger.Head
+	var header ledger.Header
 	for b.Loop() {
 		b.StopTimer()
 		block := new(body)
@@ -32,8 +29,7 @@ func BenchmarkReplay(b *testing.B) {
 			copy(t[1:], append(from[:], to[:]...))
 			binary.BigEndian.PutUint64(t[81:], nonces[sender])
 			nonces[sender]++
-			read, _ := readTransfer(a.chainID, t)
-			block.transfers = append(block.transfers, read)
+			block.transfers, block.ids = append(block.transfers, t), append(block.ids, t.ID(a.chainID))
 		}
 		header.Height++
 		b.StartTimer()

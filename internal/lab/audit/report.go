@@ -7,8 +7,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-
-	"github.com/tallyport/quillway/ledger"
 )
 
 // A Check is one thing that the audit holds a network to.
@@ -23,19 +21,18 @@ const (
 	CheckRejected       Check = "rejected"        // what was rejected can never be
 	CheckOrder          Check = "order"           // P2: once each, in its sender's order, and one for each nonce
 	CheckReplay         Check = "replay"          // signed, funded, and leading to the signed state root
-	CheckControl        Check = "control"         // sent by the account's owner, or by the issuer if it was frozen; frozen by the freezer
-	CheckSupply         Check = "supply"          // each currency adds up, and grows only by a switch
-	CheckBalance        Check = "balance"         // P3: what was read is what the replay gives
-	CheckPrefix         Check = "prefix"          // P3: everyone reports one chain
-	CheckFresh          Check = "fresh"           // P3: no client saw an older state
-	CheckStream         Check = "stream"          // no event stream skipped a transfer
-	CheckMandate        Check = "mandate"         // every tenure is the one that sortition gave
-	CheckDepth          Check = "depth"           // P2: nothing was called anchored or final too early
-	CheckFinalKept      Check = "final_kept"      // P2: final was never taken back
+	CheckSupply         Check = "supply"
+	CheckBalance        Check = "balance"    // P3: what was read is what the replay gives
+	CheckPrefix         Check = "prefix"     // P3: everyone reports one chain
+	CheckFresh          Check = "fresh"      // P3: no client saw an older state
+	CheckStream         Check = "stream"     // no event stream skipped a transfer
+	CheckMandate        Check = "mandate"    // every tenure is the one that sortition gave
+	CheckDepth          Check = "depth"      // P2: nothing was called anchored or final too early
+	CheckFinalKept      Check = "final_kept" // P2: final was never taken back
 )
 
 var checks = []Check{
-	CheckCertificate, CheckOneCertificate, CheckOneSignature, CheckSaved, CheckRejected, CheckOrder, CheckReplay, CheckControl, CheckSupply,
+	CheckCertificate, CheckOneCertificate, CheckOneSignature, CheckSaved, CheckRejected, CheckOrder, CheckReplay, CheckSupply,
 	CheckBalance, CheckPrefix, CheckFresh, CheckStream, CheckMandate, CheckDepth, CheckFinalKept,
 }
 
@@ -59,10 +56,6 @@ type Report struct {
 	Unchecked []string `json:"unchecked"`
 	// Alarms are the gateways' own. They mean that the promises' assumptions do not hold.
 	Alarms []string `json:"alarms,omitempty"`
-
-	// These two are empty if the opening balances are not known.
-	Totals []Total                        `json:"currencies,omitempty"`
-	Kinds  map[ledger.TransferKind]uint64 `json:"kinds,omitempty"` // how many transfers of each were replayed
 
 	Height              uint64 `json:"height"`
 	Transfers           int    `json:"chain_transfers"`
@@ -89,14 +82,6 @@ func (r *Report) Print(w io.Writer) {
 	say := func(format string, args ...any) { _, _ = fmt.Fprintf(w, format+"\n", args...) }
 	say("%d blocks with %d transfers; final up to block %d; %d orphaned tenures adopted, with %d transfers",
 		r.Height, r.Transfers, r.FinalHeight, r.OrphanedTenures, r.AdoptedTransfers)
-	if len(r.Kinds) > 1 {
-		say("%d payments, %d freezes, %d unfreezes and %d seizures", r.Kinds[ledger.Pay], r.Kinds[ledger.Freeze], r.Kinds[ledger.Unfreeze], r.Kinds[ledger.Seize])
-	}
-	for _, t := range r.Totals {
-		show := t.Currency.Format
-		say("%s = %s in circulation + %s unissued + %s of fees; %d accounts, %d frozen",
-			show(t.Currency.Supply), show(t.Circulating), show(t.Unissued), show(t.Fees), t.Accounts, t.Frozen)
-	}
 	for _, check := range checks {
 		verdict := "ok"
 		switch {
@@ -128,7 +113,6 @@ type findings struct {
 	unchecked map[string]int
 	alarms    map[string]bool
 
-	totals                            []Total
 	finalHeight                       uint64
 	orphanedTenures, adoptedTransfers int
 }
@@ -179,7 +163,6 @@ func (a *auditor) report() *Report {
 	r := &Report{
 		Violations: []Violation{}, Unchecked: []string{}, Failed: a.failed, Checked: map[Check]int64{},
 		Alarms: slices.Sorted(maps.Keys(a.alarms)),
-		Totals: a.totals, Kinds: a.chain.kinds,
 		Height: a.chain.height(), Transfers: len(a.chain.places), LastConfirmedHeight: a.said.lastConfirmed.Load(),
 		FinalHeight: a.finalHeight, OrphanedTenures: a.orphanedTenures, AdoptedTransfers: a.adoptedTransfers,
 	}

@@ -18,7 +18,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/client/api"
-	"github.com/tallyport/quillway/internal/chain/accounts"
 	"github.com/tallyport/quillway/internal/lab/history"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
@@ -26,11 +25,11 @@ import (
 )
 
 const (
-	funded, balance = 20, 1000
-	worldHeight     = 6
-	switchHeight    = 3
-	leastFee, fee   = 1, 4
-	reserve         = 5
+	accounts, balance = 20, 1000
+	worldHeight       = 6
+	switchHeight      = 3
+	leastFee, fee     = 1, 4
+	reserve           = 5
 )
 
 // A world is a small network that kept its promises, until a test doctors it.
@@ -38,7 +37,6 @@ const (
 // At each height h, account 0 pays 10 to account 1, and account h+1 pays 5 to a
 // new one. Block 3 changes the signers. The first base block anchors block 2,
 // the second blocks 3 and 4, and there are seven: so block 4 is just final.
-// Its state roots are made by the nodes' code, so the audit's replay is compared with theirs.
 type world struct {
 	t       *testing.T
 	genesis *ledger.Genesis
@@ -49,28 +47,18 @@ type world struct {
 	base    fakeBase
 	fork    []ledger.Hash // the heaviest
 
-	records     []*history.Record
-	lab         LabRecord
-	evidence    []api.Evidence
-	balances    func(*api.Account)
-	circulation func(*api.Circulation)
-
-	state    *accounts.State // after the last block
-	settings *ledger.Settings
+	records  []*history.Record
+	lab      LabRecord
+	evidence []api.Evidence
+	balances func(*api.Account)
 }
 
 // A plot doctors the world as it is built. Any of its steps may be nil.
 type plot struct {
-	money   bool // it has pesos, and the story of moneyIn
 	genesis func(*ledger.Genesis)
-	change  func(*ledger.Settings)      // of the switch, before it is approved
 	block   func(*world, *ledger.Block) // block 5, before it is signed
 	after   func(*world)
 }
-
-var devOpening = ledger.DevOpening{Keyed: funded - 3, Balance: balance}
-
-func opened() *state { return newDevState(funded, &devOpening) }
 
 func dev(i uint64) ledger.Key { return ledger.KeyOf(ledger.DevKey(i)) }
 
@@ -89,28 +77,17 @@ func newWorld(t *testing.T, p plot) *world {
 	w := &world{t: t, base: fakeBase{blocks: map[ledger.Hash][]byte{}}}
 	w.sets = [2]*ledgertest.Signers{ledgertest.NewSigners(0, 30, 30, 10, 9, 20, 1), ledgertest.NewSigners(1, 1, 1, 1, 1)}
 	w.genesis = w.sets[0].Genesis()
-	count, opening := uint64(funded), devOpening
-	if p.money {
-		opening.Money, w.genesis.Settings.Currencies = true, ledger.DevCurrencies()
-		count = opening.Owned()
-	}
-	for number := range w.genesis.Settings.Currencies {
-		currency := w.genesis.Settings.Currency(uint8(number))
-		currency.MinFee, currency.Reserve = leastFee+uint64(number), reserve+uint64(number)
-	}
-	require.NoError(t, accounts.DevOpening(w.genesis, count, opening, nil))
-	var err error
-	w.state, err = accounts.Derive(count, opening)
-	require.NoError(t, err)
-	t.Cleanup(w.state.Close)
-	w.settings = &w.genesis.Settings
+	opening := &ledger.DevOpening{Keyed: accounts - 3, Balance: balance}
+	s := newDevState(accounts, opening)
+	w.genesis.Settings.MinFee, w.genesis.Settings.Reserve = leastFee, reserve
+	w.genesis.Opening = ledger.Opening{Accounts: accounts, Supply: accounts * balance, Root: s.root(), Dev: opening}
 	if p.genesis != nil {
 		p.genesis(w.genesis)
 	}
 	w.chainID = w.genesis.ChainID()
 	w.blocks = []*ledger.Block{{Head: w.genesis.Tip().Head}}
 	for height := uint64(1); height <= worldHeight; height++ {
-		b := w.nextBlock(p, height)
+		b := w.nextBlock(s, height)
 		if height == 5 && p.block != nil {
 			p.block(w, b)
 		}
@@ -131,39 +108,28 @@ func newWorld(t *testing.T, p plot) *world {
 	return w
 }
 
-func (w *world) nextBlock(p plot, height uint64) *ledger.Block {
+func (w *world) nextBlock(s *state, height uint64) *ledger.Block {
 	signers, ranking, origin := w.setOf(height), w.genesis.Ranking, &w.genesis.Base.Header
 	b := &ledger.Block{Transfers: []ledger.Transfer{w.pay(0, dev(1), 10, height-1), w.pay(height+1, dev(100+height), 5, 0)}}
+	for _, t := range b.Transfers {
+		sender := s.change(s.find(t.From()))
+		sender.balance, sender.nonce = sender.balance-t.Cost(), sender.nonce+1
+		s.credit(t.To(), t.Amount())
+	}
+	s.credit(ledger.NetworkAccount, 2*leastFee)
+	s.credit(ranking[0].Key, 2*(fee-leastFee))
+	s.seal(height)
 	b.Header = ledger.Header{
 		Height: height, Parent: w.blocks[height-1].Hash(), Turn: ledger.Turn{Work: origin.Work(), Base: origin.Hash()},
-		Producer: ranking[0].Key, NextSigners: signers.Set.Hash(), NextSettings: w.settings.Hash(),
+		Producer: ranking[0].Key, StateRoot: s.root(), NextSigners: signers.Set.Hash(), NextSettings: w.genesis.Settings.Hash(),
 		Epoch: w.blocks[height-1].NextEpoch(),
 	}
 	if height == 1 || height == switchHeight+1 {
 		w.mandate(b, ranking)
 	}
-	if p.money {
-		b.Transfers = append(b.Transfers, w.moneyIn(height)...)
-	}
-	draft := w.state.Draft(w.settings)
-	_, err := draft.ApplyAll(b.Transfers)
-	require.NoError(w.t, err)
-	var honest *ledger.Switch
 	if height == switchHeight {
-		w.settings = w.settings.Clone()
-		if p.money {
-			changeMoney(w.settings)
-		}
-		approved := w.settings.Clone()
-		if p.change != nil {
-			p.change(approved)
-		}
-		b.SetSwitch(signers.Approve(w.chainID, 1, w.sets[1].Set, approved))
-		honest = &ledger.Switch{Settings: w.settings}
+		b.SetSwitch(signers.Approve(w.chainID, 1, w.sets[1].Set, &w.genesis.Settings))
 	}
-	b.StateRoot, err = draft.Finish(b.Producer, honest)
-	require.NoError(w.t, err)
-	require.NoError(w.t, w.state.Commit(draft, func() {}))
 	return b
 }
 
@@ -300,6 +266,7 @@ func (w *world) find(op, kind string, height uint64) *history.Record {
 }
 
 func (w *world) gateway(blocks []api.Block) string {
+	replayed := newDevState(accounts, w.genesis.Opening.Dev) // the opening balances are true at height 0
 	mux := http.NewServeMux()
 	handle := func(pattern string, reply func(*http.Request) any) {
 		mux.HandleFunc(pattern, func(out http.ResponseWriter, r *http.Request) { _ = json.NewEncoder(out).Encode(reply(r)) })
@@ -314,23 +281,9 @@ func (w *world) gateway(blocks []api.Block) string {
 	})
 	handle("/v1/evidence", func(*http.Request) any { return api.EvidenceList{Evidence: w.evidence} })
 	handle("/v1/accounts/{key}", func(r *http.Request) any {
-		held, height := w.state.Account(ledger.Key(parseHash(r.PathValue("key"))))
-		reply := &api.Account{Height: height, Balance: held.Balance, Nonce: held.Nonce, Frozen: held.Frozen}
+		reply := &api.Account{Balance: replayed.heldAt(ledger.Key(parseHash(r.PathValue("key"))), 0).balance}
 		if w.balances != nil {
 			w.balances(reply)
-		}
-		return reply
-	})
-	handle("/v1/currencies", func(*http.Request) any {
-		reply := api.Currencies{Height: worldHeight}
-		for number, currency := range w.settings.Currencies {
-			issuer, _ := w.state.Account(currency.Issuer)
-			network, _ := w.state.Account(ledger.NetworkAccountOf(uint8(number)))
-			c := api.Circulation{Currency: api.Currency{Supply: currency.Supply}, Unissued: issuer.Balance, Fees: network.Balance}
-			if c.Circulating = c.Supply - c.Unissued - c.Fees; w.circulation != nil {
-				w.circulation(&c)
-			}
-			reply.Currencies = append(reply.Currencies, c)
 		}
 		return reply
 	})

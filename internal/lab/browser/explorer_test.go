@@ -4,7 +4,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 	"strconv"
 	"strings"
@@ -14,8 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/client/api"
-	"github.com/tallyport/quillway/internal/lab/browser"
-	"github.com/tallyport/quillway/internal/lab/devnet"
 	"github.com/tallyport/quillway/internal/lab/devnet/devnettest"
 	"github.com/tallyport/quillway/internal/lab/fault"
 	"github.com/tallyport/quillway/ledger"
@@ -131,8 +128,8 @@ func TestAPaymentCanBeSentFollowedAndFoundOnAPhone(t *testing.T) {
 		[]any{sent.From, sent.To, sent.Amount, sent.Memo})
 
 	v.search(receiver.Address())
-	v.seeExactly(".stat strong", "1,234,567 UNIT")
-	v.seeExactly("td .gain", "+1,234,567 UNIT")
+	v.seeExactly(".stat strong", "1,234,567")
+	v.seeExactly("td .gain", "+1,234,567")
 	v.onScreen(`td a[href$="` + sender.Address() + `"]`)
 	v.onScreen(`td time[datetime="` + time.UnixMilli(int64(sent.TimeMs)).UTC().Format(ledger.TimeLayout) + `"]`)
 	v.onScreen("td .gain")
@@ -147,7 +144,7 @@ func TestAPaymentCanBeSentFollowedAndFoundOnAPhone(t *testing.T) {
 	v.onScreen(`td a[href$="` + receiver.Address() + `"]`)
 	fits()
 	v.search(sender.String())
-	v.seeExactly("td", "−1,234,567 UNIT")
+	v.seeExactly("td", "−1,234,567")
 	v.search(id)
 	v.see("h1", "^Transfer")
 	v.see(".facts div", fmt.Sprint("^Time.*", time.UnixMilli(int64(sent.TimeMs)).Year()))
@@ -160,58 +157,10 @@ func TestAPaymentCanBeSentFollowedAndFoundOnAPhone(t *testing.T) {
 	v.search("999999999")
 	v.see(".empty", "There is no block 999999999 yet")
 
-	for tab, title := range map[string]string{"blocks": "Blocks", "currencies": "Currencies", "signers": "Signers", "settings": "Settings", "evidence": "Evidence", "api": "API reference"} {
+	for tab, title := range map[string]string{"blocks": "Blocks", "signers": "Signers", "settings": "Settings", "evidence": "Evidence", "api": "API reference"} {
 		v.press(`nav [href="#/` + tab + `"]`)
 		v.seeExactly("h1", title)
 		fits()
-	}
-}
-
-func TestCurrenciesAFreezeAndASeizureAreShown(t *testing.T) {
-	t.Parallel()
-	v := visitWith(t, devnet.Options{Gateways: 1, Money: true})
-	issuer, freezer, victim := ledger.DevIssuer(ledger.DevMXN), ledger.DevFreezer(ledger.DevMXN), ledger.NewDevOwner(ledger.DevMXN, 1, ledger.DevKey(123_456))
-	genesis := ask[*ledger.Genesis](v, "/v1/genesis")
-	confirm := func(by ledger.DevOwner, from ledger.Key, p ledger.Payment) string {
-		p.Fee = 20
-		transfer, err := p.SignAs(genesis.ChainID(), from, by.Policy, by.Signers...)
-		require.NoError(t, err)
-		reply, err := http.Post(v.site+"/v1/transfers?wait=confirmed&timeout=2m", "", strings.NewReader(fmt.Sprintf(`{"transfer":"%x"}`, []byte(transfer))))
-		require.NoError(t, err)
-		require.NoError(t, reply.Body.Close())
-		return transfer.ID(genesis.ChainID()).String()
-	}
-	confirm(issuer, issuer.Address(), ledger.Payment{To: victim.Address(), Amount: 1_234_505})
-	confirm(freezer, freezer.Address(), ledger.Payment{Kind: ledger.Freeze, To: victim.Address(), Memo: []byte("case 17")})
-	seizure := confirm(issuer, victim.Address(), ledger.Payment{Kind: ledger.Seize, To: issuer.Address(), Amount: 1_000_000})
-
-	for _, screen := range []browser.Screen{laptop, {Width: 768, Height: 1024}, phone} {
-		require.NoError(t, screen.Show(v.page))
-		fits := func() {
-			t.Helper()
-			require.Equal(t, strconv.Itoa(screen.Width), v.evaluate(`() => document.documentElement.scrollWidth`), "the page scrolls sideways")
-		}
-		v.open("account/" + victim.Address().Address())
-		v.see("main .notice", "This account is frozen.*issuer of MXN")
-		v.seeExactly(".stat strong", "2,344.85 MXN")
-		require.Equal(t, []string{"Seizure−10,000.00 MXN", "Freeze", "+12,345.05 MXN"}, v.texts("td .amount"))
-		v.onScreen("td .gain")
-		require.Equal(t, "0", v.evaluate(`() => (table => table.scrollWidth - table.clientWidth)(document.querySelector('.table'))`), "an amount is cut off")
-		fits()
-		v.open("transfer/" + seizure)
-		v.see(".facts div", "^KindSeizure")
-		v.seeExactly(".facts div", "Fee0.20 MXN")
-		fits()
-		v.open("currencies")
-		v.see(`[data-key=MXN] .stat`, `^Not issued999,997,654\.75 MXN`)
-		v.see(`[data-key=MXN] .stat`, `^Fees paid0\.60 MXN`)
-		shown := v.see(`[data-key=MXN] .stat`, `^In circulation([\d,.]+) MXN`)[1]
-		supply := genesis.Settings.Currency(ledger.DevMXN).Supply
-		require.Equal(t, fmt.Sprint(supply-99_999_765_475-60), strings.NewReplacer(",", "", ".", "").Replace(shown))
-		fits()
-		v.press(`[data-key=MXN] .facts a`)
-		v.seeExactly("h1 .badge", "MXN issuer")
-		require.Empty(t, v.texts("main .notice"))
 	}
 }
 
@@ -260,11 +209,7 @@ func TestALostQuorumABacklogAndAFrozenGatewayAreSaidInWords(t *testing.T) {
 	require.NoError(t, errors.Join(v.page.Navigate("about:blank"), v.page.WaitLoad()))
 	v.open("blocks")
 	require.Equal(t, "Outage", v.see("#network .badge", ".+")[0])
-	v.open("signers")
-	v.see("main .notice.orphaned", `2 signers are down.*: signer-\d, signer-\d\. That is [\d.]+% of weight\. No block can be confirmed`)
-	require.Equal(t, []string{"down", "down"}, v.texts("td .badge.orphaned"))
 	v.inject(fault.Spec{Kind: "heal", ID: outage.ID})
-	require.Eventually(t, func() bool { return len(v.texts("main .notice, td .badge.orphaned")) == 0 }, devnettest.Timeout, 25*time.Millisecond)
 	v.see("#network .final", "")
 
 	frozen := v.inject(fault.Spec{Kind: "pause", Role: "gateway", Count: 1})

@@ -18,16 +18,14 @@ import (
 	"github.com/tallyport/quillway/internal/lab/fault"
 	"github.com/tallyport/quillway/internal/lab/load"
 	"github.com/tallyport/quillway/internal/sys/wait"
-	"github.com/tallyport/quillway/ledger"
 )
 
 const (
-	baseInterval   = 5 * time.Second
-	blockInterval  = time.Second
-	crowdRate      = 200 // transfers a second, by everyone but the cast
-	crowdPesoShare = 0.3
-	castAccounts   = 10
-	finalDepth     = 6
+	baseInterval  = 5 * time.Second
+	blockInterval = time.Second
+	crowdRate     = 200 // transfers a second, by everyone but the cast
+	castAccounts  = 10
+	finalDepth    = 6
 	// sceneTimeout turns a network that is stuck into an error.
 	sceneTimeout = 3 * time.Minute
 )
@@ -57,7 +55,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	d := &demo{screen: newScreen(config.Out, config.Live)}
 	d.screen.title("Quillway: confirmed in seconds, settled on a slow base chain")
 	d.screen.note("Starting 7 signers, 3 producers, 2 gateways and a base chain, each in its own process.")
-	d.network, err = devnet.Start(ctx, devnet.Options{Dir: dir, BaseInterval: baseInterval, BlockInterval: blockInterval, Money: true})
+	d.network, err = devnet.Start(ctx, devnet.Options{Dir: dir, BaseInterval: baseInterval, BlockInterval: blockInterval})
 	if err != nil {
 		return err
 	}
@@ -71,7 +69,7 @@ func (d *demo) play(ctx context.Context) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 
-	d.wallet = &wallet{gateway: d.network.Manifest().Gateways[0], genesis: d.network.Genesis}
+	d.wallet = &wallet{gateway: d.network.Manifest().Gateways[0], chainID: d.network.Genesis.ChainID()}
 	d.crowd, err = startCrowd(ctx, d.network.Dir, &background)
 	if err != nil {
 		return err
@@ -84,7 +82,7 @@ func (d *demo) play(ctx context.Context) (err error) {
 		title string
 		play  func(context.Context) error
 	}{
-		{"Dollars in, pesos out", d.remittance},
+		{"A payment", d.payment},
 		{"The producer loses power", d.handOff},
 		{"The base chain rewrites its last three blocks", d.reorg},
 		{"Finality", d.finality},
@@ -98,19 +96,15 @@ func (d *demo) play(ctx context.Context) (err error) {
 			return fmt.Errorf("%s: %w", scene.title, err)
 		}
 	}
-	d.screen.title("Next: `quillway devnet --money` runs a network of your own, and `quillway fault` breaks it.")
+	d.screen.title("Next: `quillway devnet` runs a network of your own, and `quillway fault` breaks it.")
 	return nil
 }
 
 // pay tells of one payment, up to its confirmation.
-func (d *demo) pay(ctx context.Context, p payment) (api.Result, error) {
-	story := fmt.Sprintf("%s pays %s %s", p.from.name, p.to.name, d.wallet.currency(p).Format(p.amount))
-	if p.memo != "" {
-		story += fmt.Sprintf(", with the memo %q", p.memo)
-	}
-	d.screen.event(plain, "sent", "%s", story)
+func (d *demo) pay(ctx context.Context, from, to person, amount uint64) (api.Result, error) {
+	d.screen.event(plain, "sent", "%s pays %s %d", from.name, to.name, amount)
 	began := time.Now()
-	result, err := d.wallet.pay(ctx, p)
+	result, err := d.wallet.pay(ctx, from, to, amount)
 	if err != nil {
 		return result, err
 	}
@@ -132,14 +126,9 @@ func (d *demo) awaitAnchor(ctx context.Context, height uint64) (api.Anchor, erro
 	return *block.Anchor, nil
 }
 
-func (d *demo) remittance(ctx context.Context) error {
-	const cents, centavosPerDollar, quote = 250_00, 18_40, "quote 7"
-	d.screen.note("Alice sends money home to Bob, at %s to the dollar.", d.network.Genesis.Settings.Currency(ledger.DevMXN).Format(centavosPerDollar))
+func (d *demo) payment(ctx context.Context) error {
 	d.screen.note("A transfer is saved once signers with 70%% of the weight have signed its block.")
-	if _, err := d.pay(ctx, payment{alice, desk, ledger.DevUSD, cents, quote}); err != nil {
-		return err
-	}
-	result, err := d.pay(ctx, payment{desk, bob, ledger.DevMXN, cents * centavosPerDollar / 100, quote})
+	result, err := d.pay(ctx, alice, bob, 250)
 	if err == nil {
 		_, err = d.awaitAnchor(ctx, result.Height)
 	}
@@ -153,7 +142,7 @@ func (d *demo) handOff(ctx context.Context) error {
 		return err
 	}
 	d.screen.event(red, "killed", "%s, in the middle of its tenure", killed.Victims[0])
-	result, err := d.pay(ctx, payment{from: bob, to: carol, currency: ledger.DevMXN, amount: 1200_00})
+	result, err := d.pay(ctx, bob, carol, 100)
 	if err != nil {
 		return err
 	}
@@ -170,7 +159,7 @@ func (d *demo) handOff(ctx context.Context) error {
 
 func (d *demo) reorg(ctx context.Context) (err error) {
 	d.screen.note("A reorg takes away tenures and anchors, but never a signed block.")
-	d.saved, err = d.pay(ctx, payment{from: carol, to: alice, currency: ledger.DevUSD, amount: 12_50})
+	d.saved, err = d.pay(ctx, carol, alice, 75)
 	if err != nil {
 		return err
 	}
@@ -257,9 +246,6 @@ func (d *demo) audit(ctx context.Context) error {
 		report.Print(d.screen.out)
 		return report.Err()
 	}
-	for _, total := range report.Totals {
-		d.screen.event(plain, "adds up", "%d accounts hold the whole supply of %s; fees took %s", total.Accounts, total.Currency.Code, total.Currency.Format(total.Fees))
-	}
 	d.screen.event(green, "clean", "no promise was broken, and the %d transfers of orphaned tenures are all there", report.AdoptedTransfers)
 	return nil
 }
@@ -298,7 +284,7 @@ func startCrowd(ctx context.Context, dir string, background *sync.WaitGroup) (*c
 	}
 	c := &crowd{history: filepath.Join(dir, "history.jsonl"), stop: make(chan struct{}), done: make(chan struct{})}
 	config.Traffic = load.DefaultTraffic(crowdRate, time.Hour)
-	config.Traffic.FirstAccount, config.Traffic.ReadRate, config.Traffic.PesoShare = castAccounts, crowdRate, crowdPesoShare
+	config.Traffic.FirstAccount, config.Traffic.ReadRate = castAccounts, crowdRate
 	config.History, config.Stop, config.Subscribers = c.history, c.stop, 1
 	background.Go(func() {
 		defer close(c.done)

@@ -84,7 +84,6 @@ var kinds = map[string]kind{
 	"upgrade":          {aim: aimVictims, strike: (*Devnet).upgradeVictims},
 	"pause":            {aim: aimVictims, lasting: true},
 	"full_disk":        {aim: aimVictims, lift: (*Devnet).proveFullDisk, lasting: true},
-	"stall_disk":       {aim: aimVictims, lasting: true},
 	"wipe":             {aim: aimVictims, strike: (*Devnet).wipe},
 	"corrupt":          {aim: aimVictims, strike: (*Devnet).corrupt},
 	"restore":          {aim: (*Devnet).aimRestore, strike: (*Devnet).restore},

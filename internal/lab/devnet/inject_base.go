@@ -19,8 +19,12 @@ import (
 // untilLifted outlasts any fault.
 const untilLifted = 24 * time.Hour
 
-// BaseControl reaches the base chain's controls.
-func (d *Devnet) BaseControl() *simchain.Control {
+// ControlBase gives the caller the use of the base chain's controls.
+func (d *Devnet) ControlBase(use func(simchain.Controller) error) error {
+	return use(d.baseControl())
+}
+
+func (d *Devnet) baseControl() *simchain.Control {
 	return simchain.NewControl(control.Transport(rig.Socket(RigFolder(d.Dir, "base"))))
 }
 
@@ -56,12 +60,14 @@ func (d *Devnet) count(f *injection, what string, n int) {
 }
 
 func (d *Devnet) reorg(ctx context.Context, f *injection) error {
-	reorg, err := d.BaseControl().Reorg(ctx, f.Spec.Depth)
-	if err != nil {
-		return err
-	}
-	d.describeReorg(f, reorg)
-	return nil
+	return d.ControlBase(func(base simchain.Controller) error {
+		reorg, err := base.Reorg(ctx, f.Spec.Depth)
+		if err != nil {
+			return err
+		}
+		d.describeReorg(f, reorg)
+		return nil
+	})
 }
 
 func (d *Devnet) describeReorg(f *injection, reorg simchain.Reorg) {
@@ -80,7 +86,7 @@ func (d *Devnet) controlBitcoin(use func(regtest.Control) error) error {
 	if !d.Manifest().Bitcoin {
 		return errors.New("it needs a devnet that was started with --base bitcoin")
 	}
-	return use(regtest.Control{Control: d.BaseControl()})
+	return use(regtest.Control{Control: d.baseControl()})
 }
 
 func (d *Devnet) breakRPC(ctx context.Context, f *injection) error {
@@ -112,12 +118,12 @@ func (d *Devnet) mendRPC(ctx context.Context, f *injection) error {
 
 func (d *Devnet) withhold(ctx context.Context, f *injection) error {
 	d.summarise(f, "the next %d base blocks will be shown at once", f.Spec.Blocks)
-	return d.BaseControl().Withhold(ctx, f.Spec.Blocks)
+	return d.ControlBase(func(base simchain.Controller) error { return base.Withhold(ctx, f.Spec.Blocks) })
 }
 
 func (d *Devnet) lateCommit(ctx context.Context, f *injection) error {
 	d.summarise(f, "commitments for the next %d base blocks will land one block late", f.Spec.Blocks)
-	return d.BaseControl().LateCommit(ctx, f.Spec.Blocks)
+	return d.ControlBase(func(base simchain.Controller) error { return base.LateCommit(ctx, f.Spec.Blocks) })
 }
 
 func (d *Devnet) splitBase(ctx context.Context, f *injection) error {
@@ -127,12 +133,12 @@ func (d *Devnet) splitBase(ctx context.Context, f *injection) error {
 			sides[i] = append(sides[i], d.member(name).Key) // which is how a node names itself to the base chain
 		}
 	}
-	return d.BaseControl().Split(ctx, sides, f.Spec.Duration())
+	return d.ControlBase(func(base simchain.Controller) error { return base.Split(ctx, sides, f.Spec.Duration()) })
 }
 
 func (d *Devnet) haltBase(ctx context.Context, f *injection) error {
 	d.summarise(f, "no base block comes")
-	return d.BaseControl().Halt(ctx, untilLifted)
+	return d.ControlBase(func(base simchain.Controller) error { return base.Halt(ctx, untilLifted) })
 }
 
 // lastOfItsKind ends a fault, and reports whether no other like it goes on.
@@ -149,5 +155,5 @@ func (d *Devnet) resumeBase(ctx context.Context, f *injection) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	return d.BaseControl().Halt(ctx, 0)
+	return d.ControlBase(func(base simchain.Controller) error { return base.Halt(ctx, 0) })
 }

@@ -33,7 +33,6 @@ func TestEachFolderOfALayoutIsAllThatItsMachineNeeds(t *testing.T) {
 		require.NoError(t, err)
 		require.Empty(t, config.Balances)
 		listensIf(node.Role != "base", config.Listen)
-		listensIf(node.Role != "base", config.Admin)
 		listensIf(node.Role == "base" || node.Role == "gateway", config.API)
 		require.Equal(t, node.Role == "gateway", len(config.Peers) == 1, "gateways can fetch old blocks from each other")
 		genesis, err := service.LoadGenesis(config.Genesis)

@@ -47,8 +47,6 @@ type Node struct {
 	// URL serves a gateway's API, the base chain, or the /metrics, /healthz
 	// and /state of a signer or producer.
 	URL string `json:"url"`
-	// AdminURL serves those of a gateway that is laid out for a machine of its own.
-	AdminURL string `json:"admin_url,omitempty"`
 }
 
 // ManifestFile is the path of devnet.json.

@@ -37,11 +37,7 @@ type Options struct {
 	BaseInterval, BlockInterval time.Duration
 	MaxBlockBytes               uint64
 	PromisedRate                uint32
-	MinFee, Reserve             uint64 // of currency 0
-
-	// Money founds ledger.DevCurrencies, and funds their issuers and freezers, and a ledger.DevPesos and a
-	// ledger.DevShared for each of the Accounts.
-	Money bool
+	MinFee, Reserve             uint64
 
 	TLS            bool   // gateways serve it, with a certificate that the devnet makes
 	MaxConnections int    // of each gateway; 0 leaves its default
@@ -76,25 +72,7 @@ func (o Options) WithDefaults() Options {
 
 const maxOtherNodes = 64 // of each role
 
-// opening returns how many accounts the genesis has, and how they are derived.
-func (o Options) opening() (count uint64, dev ledger.DevOpening) {
-	dev = ledger.DevOpening{Keyed: o.Accounts, Balance: o.Balance, Money: o.Money}
-	return dev.Owned() + o.IdleAccounts, dev
-}
-
-func (o Options) currencies() []ledger.Currency {
-	currencies := []ledger.Currency{{Code: ledger.DefaultCurrencyCode}}
-	if o.Money {
-		currencies = ledger.DevCurrencies()
-	}
-	first := &currencies[0]
-	first.MinFee, first.Reserve = cmp.Or(o.MinFee, first.MinFee), cmp.Or(o.Reserve, first.Reserve)
-	return currencies
-}
-
 func (o Options) check() error {
-	accounts, _ := o.opening()
-	unaffordable := func(c ledger.Currency) bool { return c.MinFee >= o.Balance || c.Reserve >= o.Balance-c.MinFee }
 	switch {
 	case o.Signers < 1 || o.Signers > ledger.MaxSigners:
 		return fmt.Errorf("--signers must be from 1 to %d", ledger.MaxSigners)
@@ -108,9 +86,9 @@ func (o Options) check() error {
 		return fmt.Errorf("--base must be %s or %s", service.Simchain, service.Bitcoin)
 	case min(o.BaseInterval, o.BlockInterval) < time.Millisecond:
 		return errors.New("the intervals must be at least 1ms")
-	case max(o.Accounts, o.IdleAccounts) > math.MaxUint32 || o.Balance > math.MaxInt64/accounts:
+	case max(o.Accounts, o.IdleAccounts) > math.MaxUint32 || o.Balance > math.MaxInt64/(o.Accounts+o.IdleAccounts):
 		return errors.New("the supply would not fit in 63 bits; lower --balance or the number of accounts")
-	case slices.ContainsFunc(o.currencies(), unaffordable):
+	case o.MinFee >= o.Balance || o.Reserve >= o.Balance-o.MinFee:
 		return errors.New("no account could pay; keep --min-fee and --reserve together below --balance")
 	}
 	settings := ledger.Settings{MaxBlockBytes: o.MaxBlockBytes, PromisedRate: o.PromisedRate, Gateways: make(ledger.Members, o.Gateways)}

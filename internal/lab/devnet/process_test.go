@@ -90,5 +90,5 @@ func TestTheDemoTellsItsStoryToTheEnd(t *testing.T) {
 	t.Parallel()
 	out, err := exec.CommandContext(t.Context(), devnettest.Program(t), "demo").CombinedOutput()
 	require.NoError(t, err, "%s", out)
-	require.Regexp(t, `(?s)250.00 USD.*confirmed.*4600.00 MXN.*confirmed.*anchored.*killed.*confirmed.*reorg.*adopted.*anchored.*final.*clean`, string(out))
+	require.Regexp(t, `(?s)confirmed.*anchored.*killed.*confirmed.*reorg.*adopted.*anchored.*final.*clean`, string(out))
 }

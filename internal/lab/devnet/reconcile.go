@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"slices"
 	"syscall"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -130,9 +129,6 @@ func (d *Devnet) applyConditions() error {
 		conditions := rig.Conditions{Network: network}
 		if f := d.faultOn(m, "full_disk"); f != nil {
 			conditions.FullDisk, m.starved = true, f
-		}
-		if f := d.faultOn(m, "stall_disk"); f != nil {
-			conditions.SyncDelay = time.Duration(f.Spec.DelayMs) * time.Millisecond
 		}
 		for _, f := range d.faults {
 			if lie, ok := f.lies[m.Name]; ok && f.inForce {

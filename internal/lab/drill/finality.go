@@ -7,6 +7,7 @@ import (
 	"regexp"
 
 	"github.com/tallyport/quillway/internal/base"
+	"github.com/tallyport/quillway/internal/finality"
 	"github.com/tallyport/quillway/internal/sys/alarm"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -53,7 +54,7 @@ func stoppedFinality(r *Run) {
 		r.mine()
 		r.Inject("reorg depth=1")
 		r.Heal(halt)
-		gateway, lags := r.Net.Manifest().Gateways[0], alarm.FinalityLags
+		gateway, lags := r.Net.Manifest().Gateways[0], alarm.Kind(finality.FinalityLags)
 		r.Await("the alarm", func() bool { return r.alarmed(gateway, lags) })
 		r.Heal(paused)
 		r.Await("the alarm to end", func() bool { return !r.alarmed(gateway, lags) })

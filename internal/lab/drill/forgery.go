@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/base/simchain"
 	"github.com/tallyport/quillway/internal/lab/devnet"
 	"github.com/tallyport/quillway/internal/lab/forger"
 	"github.com/tallyport/quillway/internal/lab/wan"
@@ -104,7 +105,7 @@ func (r *Run) post(anchor ledger.Anchor) {
 }
 
 func (r *Run) mine() {
-	r.Must(r.Net.BaseControl().Mine(r.ctx))
+	r.Must(r.Net.ControlBase(func(base simchain.Controller) error { return base.Mine(r.ctx) }))
 }
 
 // awaitVerdict returns once every gateway keeps a forged block as evidence.

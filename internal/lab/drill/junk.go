@@ -82,7 +82,7 @@ func (r *Run) flood(gateway string) (map[string]int, error) {
 	for sender := range uint64(floodSenders) {
 		senders.Go(func() error {
 			key, chainID := ledger.DevKey(sender), genesis.ChainID()
-			payment := ledger.Payment{To: ledger.KeyOf(key), Amount: 1, Fee: genesis.Settings.Currency(0).MinFee}
+			payment := ledger.Payment{To: ledger.KeyOf(key), Amount: 1, Fee: genesis.Settings.MinFee}
 			for payment.Nonce < floodNonces {
 				var batch api.BatchRequest
 				for len(batch.Transfers) < batchSize && payment.Nonce < floodNonces {

@@ -64,7 +64,7 @@ func cutOff(r *Run) {
 // pay sends an account's first transfer to one gateway, and waits there for longer than any test would.
 func (r *Run) pay(gateway string, account uint64) (answer api.Result) {
 	key := ledger.DevKey(account)
-	transfer := ledger.Payment{To: ledger.KeyOf(key), Amount: 1, Fee: r.Net.Genesis.Settings.Currency(0).MinFee}.Sign(r.Net.Genesis.ChainID(), key)
+	transfer := ledger.Payment{To: ledger.KeyOf(key), Amount: 1, Fee: r.Net.Genesis.Settings.MinFee}.Sign(r.Net.Genesis.ChainID(), key)
 	ctx, cancel := context.WithTimeout(r.ctx, waitTimeout)
 	defer cancel()
 	r.Must(web.Call(ctx, gateway+"/v1/transfers?wait=confirmed&timeout=10m", api.SubmitRequest{Transfer: hex.EncodeToString(transfer)}, &answer))

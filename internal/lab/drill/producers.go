@@ -169,7 +169,7 @@ func censor(r *Run) {
 func (r *Run) censorOne(nonce uint64) bool {
 	const sender, within = 0, 20 * time.Second
 	lie := r.Inject("censor account=%d", sender)
-	payment := ledger.Payment{To: ledger.KeyOf(ledger.DevKey(sender + 1)), Amount: 1, Fee: r.Net.Genesis.Settings.Currency(0).MinFee, Nonce: nonce}
+	payment := ledger.Payment{To: ledger.KeyOf(ledger.DevKey(sender + 1)), Amount: 1, Fee: r.Net.Genesis.Settings.MinFee, Nonce: nonce}
 	request := api.SubmitRequest{Transfer: hex.EncodeToString(payment.Sign(r.Net.Genesis.ChainID(), ledger.DevKey(sender)))}
 	var result api.Result
 	sent := time.Now()

@@ -2,6 +2,7 @@ package drill
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
@@ -62,7 +63,7 @@ func (r *Run) settings() *ledger.Settings {
 	r.Must(err)
 	var said api.Settings
 	r.Get("/v1/settings", &said)
-	r.Require(said.Hash == proved.Hash().String() && said.MinFee == proved.Currency(0).MinFee && said.Reserve == proved.Currency(0).Reserve,
+	r.Require(said.Hash == proved.Hash().String() && said.MinFee == proved.MinFee && said.Reserve == proved.Reserve,
 		"a gateway describes other settings than its switches prove")
 	return proved
 }
@@ -89,25 +90,25 @@ func (r *Run) oustAgainstItsWill(flags ...string) string {
 func (r *Run) changePrices() {
 	const replacing, waiting, receiver = 4, 5, 6
 	old := r.settings()
-	r.Prove(old.Currency(0).MinFee < raisedFee && old.Currency(0).Reserve < raisedReserve, "the prices are high already; leave out --min-fee and --reserve")
+	r.Prove(old.MinFee < raisedFee && old.Reserve < raisedReserve, "the prices are high already; leave out --min-fee and --reserve")
 	tag := ledger.NewTag() // by which a client knows a payment at another fee for the same one
 	pay := func(from, nonce, fee uint64) ledger.Transfer {
 		payment := ledger.Payment{To: ledger.KeyOf(ledger.DevKey(receiver)), Amount: 1, Fee: fee, Nonce: nonce, Tag: tag}
 		return payment.Sign(r.Net.Genesis.ChainID(), ledger.DevKey(from))
 	}
 	// Each waits for nonce 0, which is sent only after the rise.
-	replaced, patient := pay(replacing, 1, old.Currency(0).MinFee), pay(waiting, 1, old.Currency(0).MinFee)
+	replaced, patient := pay(replacing, 1, old.MinFee), pay(waiting, 1, old.MinFee)
 	dust := ledger.Payment{To: ledger.IdleAccount(1 << 40), Amount: 1, Fee: raisedFee}.Sign(r.Net.Genesis.ChainID(), ledger.DevKey(receiver))
 	setPrices := func(fee, reserve uint64) {
 		r.submit(r.approved("--min-fee", strconv.FormatUint(fee, 10), "--reserve", strconv.FormatUint(reserve, 10)))
-		r.Require(r.settings().Currency(0).MinFee == fee, "the least fee is not the one that was approved")
+		r.Require(r.settings().MinFee == fee, "the least fee is not the one that was approved")
 	}
 
 	r.Scene("the fee and the reserve rise", HandOff, func() {
 		r.requireAnswer(replaced, api.Pending)
 		r.requireAnswer(patient, api.Pending)
 		setPrices(raisedFee, raisedReserve)
-		r.requireAnswer(pay(replacing, 0, old.Currency(0).MinFee), api.CodeFeeTooLow)
+		r.requireAnswer(pay(replacing, 0, old.MinFee), api.CodeFeeTooLow)
 		r.requireAnswer(dust, api.CodeBelowReserve)
 		r.requirePaid(pay(replacing, 0, raisedFee), pay(waiting, 0, raisedFee))
 		r.AwaitBlocks(4)
@@ -115,7 +116,7 @@ func (r *Run) changePrices() {
 		r.requirePaid(pay(replacing, 1, raisedFee))
 	})
 	r.Scene("they fall again", HandOff, func() {
-		setPrices(old.Currency(0).MinFee, old.Currency(0).Reserve)
+		setPrices(old.MinFee, old.Reserve)
 		r.requirePaid(patient, replaced) // the second through its replacement
 	})
 
@@ -130,37 +131,24 @@ func (r *Run) changePrices() {
 
 // requireAnswer sends a transfer to the first gateway, and requires a status, or a refusal that may be retried.
 func (r *Run) requireAnswer(t ledger.Transfer, want string) {
-	result := r.answer(0, t)
-	r.Require(result.Status == want || result.Code == want && result.Retryable() && result.Needed > 0, "a transfer that should be %s got %+v", want, result)
-}
-
-// answer sends a transfer to one gateway, and does not wait for a block.
-func (r *Run) answer(gateway int, t ledger.Transfer) (result api.Result) {
-	gateways := r.Net.Manifest().Gateways
+	var result api.Result
 	r.Await("an answer about a transfer", func() bool {
 		var reply api.BatchReply
-		err := call(r.ctx, gateways[gateway%len(gateways)]+"/v1/transfers/batch", batchOf(t), &reply)
+		err := call(r.ctx, r.Net.Manifest().Gateways[0]+"/v1/transfers/batch", api.BatchRequest{Transfers: []string{hex.EncodeToString(t)}}, &reply)
 		if err == nil {
 			result = reply.Results[0]
 		}
 		return err == nil && result.Code != api.CodeOverloaded
 	})
-	return result
+	r.Require(result.Status == want || result.Code == want && result.Retryable() && result.Needed > 0, "a transfer that should be %s got %+v", want, result)
 }
 
-func (r *Run) requirePaid(transfers ...ledger.Transfer) []client.Outcome {
-	outcomes := r.pursue(transfers...)
-	for _, o := range outcomes {
-		r.Require(o.Paid(), "the payment with nonce %d is %s: %s", o.Transfer.Nonce(), o.Status, o.Reason)
-	}
-	return outcomes
-}
-
-// pursue sends transfers through a new client, until it has proved what became of each.
-func (r *Run) pursue(transfers ...ledger.Transfer) []client.Outcome {
+func (r *Run) requirePaid(transfers ...ledger.Transfer) {
 	ctx, cancel := context.WithTimeout(r.ctx, waitTimeout)
 	defer cancel()
 	outcomes, err := r.newClient().Submit(ctx, transfers, client.Options{})
 	r.Must(errors.Join(err, r.ctx.Err()))
-	return outcomes
+	for _, o := range outcomes {
+		r.Require(o.Paid(), "the payment with nonce %d is %s: %s", o.Transfer.Nonce(), o.Status, o.Reason)
+	}
 }

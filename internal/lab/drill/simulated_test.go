@@ -31,7 +31,7 @@ func seeds(t *testing.T, d *Drill) (first, last uint64) {
 		require.NoError(t, err, "QUILLWAY_SEEDS must be a range, such as 100-199 or 7-7")
 		return first, last
 	}
-	if d.Name == "meddlers" || d.Name == "money" { // whose every seed is another attack, or another race
+	if d.Name == "meddlers" { // whose every seed is another attack
 		return 1, 3
 	}
 	return 1, 1

@@ -25,7 +25,6 @@ type Flood struct {
 	// Accounts are dealt to at most maxStreams streams, each of which keeps to one address and one gateway. A stream goes
 	// round its accounts, so with enough of them no account has more than one transfer pending.
 	Accounts Accounts
-	StartAt  time.Time // so that several machines begin together; the zero time is at once
 
 	Accepted, Refused atomic.Int64
 }
@@ -39,7 +38,6 @@ func (f *Flood) Start(ctx context.Context, t Target) (ended func(), err error) {
 	if err != nil {
 		return nil, err
 	}
-	wait.For(ctx, time.Until(f.StartAt))
 	// A stream makes about two requests a second.
 	count := min(len(accounts), maxStreams, max(f.Rate/f.Batch/2, f.Addresses*len(t.Gateways)))
 	period := time.Duration(count*f.Batch) * time.Second / time.Duration(f.Rate)

@@ -6,11 +6,12 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tallyport/quillway/internal/base"
 	"github.com/tallyport/quillway/internal/catchup"
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/finality"
-	"github.com/tallyport/quillway/internal/lab/memfs"
 	"github.com/tallyport/quillway/internal/node/service"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -38,7 +39,7 @@ func New(genesis *ledger.Genesis, keys []*service.Keys) (h *History, err error) 
 	if !h.commands(genesis.Signers) {
 		return nil, errors.New("the stolen keys are no quorum of the first signer set")
 	}
-	disk := memfs.New()
+	disk := vfs.NewMem()
 	h.chain, err = chain.Open(chain.Config{FS: disk, Dir: "chain", Genesis: genesis, KeepBodies: true})
 	if err != nil {
 		return nil, err
@@ -110,7 +111,7 @@ func (h *History) forge(height uint64, change *ledger.Switch) error {
 		if err := draft.Apply(block.Transfers[0]); err != nil {
 			return err
 		}
-		root, err := draft.Finish(tip.Producer, change)
+		root, err := draft.Finish(tip.Producer)
 		if err != nil {
 			return err
 		}

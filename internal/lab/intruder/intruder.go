@@ -4,7 +4,6 @@
 package intruder
 
 import (
-	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -21,11 +20,8 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-// How many loopback addresses the non-members come from. Honest nodes use none of them.
-const (
-	usualOrigins = 4
-	MaxOrigins   = 254
-)
+// origins is how many loopback addresses the non-members come from. Honest nodes use none of them.
+const origins = 4
 
 // A Target is the network to attack.
 type Target struct {
@@ -36,12 +32,8 @@ type Target struct {
 	Remote bool
 	// Group picks the loopback addresses that the attack comes from. Different groups share none.
 	Group int
-	// Origins, if it is set, is how many addresses that is. An attack then has at least one key at each.
-	Origins int
 	// Answers counts the signs that nodes have heard the attack. Without any, it has shown nothing.
 	Answers *atomic.Int64
-
-	junk [][]byte // see SignJunk
 }
 
 // An Attack goes on until ctx ends.
@@ -116,7 +108,6 @@ type plan struct {
 }
 
 func (t Target) play(ctx context.Context, plan plan) error {
-	plan.keys = max(plan.keys, t.Origins)
 	if t.Member != nil {
 		plan.keys = 1
 	}
@@ -161,7 +152,7 @@ func (t Target) origin(i int) origin {
 	if t.Remote {
 		return origin{}
 	}
-	return origin{address: net.IPv4(127, 66, byte(t.Group), byte(1+i%cmp.Or(t.Origins, usualOrigins)))}
+	return origin{address: net.IPv4(127, 66, byte(t.Group), byte(1+i%origins))}
 }
 
 func (o origin) Dial(ctx context.Context, address string) (conn net.Conn, err error) {

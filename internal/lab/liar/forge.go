@@ -9,7 +9,6 @@ import (
 	"github.com/tallyport/quillway/internal/chain/accounts"
 	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/ledger"
-	"github.com/tallyport/quillway/ledger/codec"
 )
 
 var errTooLate = errors.New("the chain has moved on")
@@ -25,7 +24,7 @@ func (l *Liar) twins(lie *Lie, p *tenure.Proposal, honest *ledger.Block) ([]vers
 			return nil, err
 		}
 		twin.TimeMillis += uint64(side)
-		twin.StateRoot, err = draft.Finish(l.self, twin.Switch)
+		twin.StateRoot, err = draft.Finish(l.self)
 		if err != nil {
 			return nil, err
 		}
@@ -47,27 +46,13 @@ func (l *Liar) spoil(lie *Lie, p *tenure.Proposal, honest *ledger.Block) ([]vers
 	if err != nil {
 		return nil, err
 	}
-	var added []ledger.Transfer
-	switch lie.Flaw {
-	case "bad_root":
-	case "overdraft", "bad_signature":
-		added = append(added, l.flawedTransfer(lie.Flaw, draft))
-		_ = draft.Apply(added[0]) // which takes a bad signature, and refuses an overdraft
-	case "forged_copy":
-		if !forgeCopy(block) {
-			added = l.breakMoney("repeated_signature", draft)
-		}
-	case "changed_decimals", "lowered_supply":
-		change := new(ledger.Switch)
-		if err := codec.Decode(lie.Switch, change); err != nil {
-			return nil, err
-		}
-		block.SetSwitch(change)
-	default:
-		added = l.breakMoney(lie.Flaw, draft)
+	var added ledger.Transfer
+	if lie.Flaw != "bad_root" {
+		added = l.flawedTransfer(lie.Flaw, draft)
+		_ = draft.Apply(added) // which takes a bad signature, and refuses an overdraft
+		block.Transfers = append(slices.Clip(block.Transfers), added)
 	}
-	block.Transfers = append(slices.Clip(block.Transfers), added...)
-	block.StateRoot, err = draft.Finish(l.self, block.Switch)
+	block.StateRoot, err = draft.Finish(l.self)
 	if err != nil {
 		return nil, err
 	}
@@ -85,7 +70,7 @@ func (l *Liar) ownTransfers(count int) []ledger.Transfer {
 	transfers := make([]ledger.Transfer, count)
 	account, _ := l.chain().Account(ledger.KeyOf(purse))
 	for i := range transfers {
-		payment := ledger.Payment{To: ledger.KeyOf(purse), Amount: 1, Fee: l.chain().Tip().Settings.Currency(0).MinFee, Nonce: account.Nonce + uint64(i)}
+		payment := ledger.Payment{To: ledger.KeyOf(purse), Amount: 1, Fee: l.chain().Tip().Settings.MinFee, Nonce: account.Nonce + uint64(i)}
 		transfers[i] = payment.Sign(l.chainID(), purse)
 	}
 	return transfers
@@ -98,7 +83,7 @@ func (l *Liar) flawedTransfer(flaw string, draft *accounts.Draft) ledger.Transfe
 		victim = ledger.DevKey(dev.Keyed - 1)
 	}
 	account := draft.Account(ledger.KeyOf(victim))
-	payment := ledger.Payment{To: l.self, Amount: 1, Fee: l.chain().Tip().Settings.Currency(0).MinFee, Nonce: account.Nonce}
+	payment := ledger.Payment{To: l.self, Amount: 1, Fee: l.chain().Tip().Settings.MinFee, Nonce: account.Nonce}
 	if flaw == "overdraft" {
 		payment.Amount = account.Balance + 1
 		return payment.Sign(l.chainID(), victim)
@@ -155,10 +140,10 @@ func (l *Liar) omitOrphaned(p *tenure.Proposal) (*ledger.Block, error) {
 	return block, nil
 }
 
-// propose seals a forged block, and signs it as the proposal's turn. Transfers
-// that were added to the host's block go out as one more chunk of its stream;
+// propose seals a forged block, and signs it as the proposal's turn. A transfer
+// that was added to the host's block goes out as one more chunk of its stream;
 // otherwise those who cannot put the block together will fetch it.
-func (l *Liar) propose(honest *tenure.Proposal, block *ledger.Block, added []ledger.Transfer) version {
+func (l *Liar) propose(honest *tenure.Proposal, block *ledger.Block, added ledger.Transfer) version {
 	block.Turn, block.Producer = honest.Mandate.Turn, l.self
 	block.Count, block.TransferRoot = uint32(len(block.Transfers)), ledger.TransferRoot(block.Transfers)
 	block.Extras = block.HashExtras()
@@ -166,7 +151,7 @@ func (l *Liar) propose(honest *tenure.Proposal, block *ledger.Block, added []led
 	v := newVersion(block)
 	p := &tenure.Proposal{Mandate: honest.Mandate, Head: block.Head, Chunks: honest.Chunks}
 	if added != nil {
-		chunk := relay.Chunk{Stream: relay.Stream{Turn: block.Turn, Height: block.Height}, Index: p.Chunks, Payload: blocks.Payload(false, added)}
+		chunk := relay.Chunk{Stream: relay.Stream{Turn: block.Turn, Height: block.Height}, Index: p.Chunks, Payload: blocks.Payload(false, []ledger.Transfer{added})}
 		chunk.Sign(l.chainID(), l.Key)
 		v.chunk, p.Chunks = chunk.Frame(), p.Chunks+1
 	}

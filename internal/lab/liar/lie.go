@@ -23,7 +23,6 @@ type Lie struct {
 	Padding int        `json:"padding,omitempty"` // the transfers that SlowServe adds to one block
 	Seed    uint64     `json:"seed,omitempty"`    // of meddle
 	Flaw    string     `json:"flaw,omitempty"`
-	Switch  []byte     `json:"switch,omitempty"` // that a bad block is to carry
 	Account ledger.Key `json:"account,omitzero"` // to censor
 	// OnlyAfterReorg holds the lie back but in a tenure that a base reorg gave.
 	OnlyAfterReorg bool `json:"only_after_reorg,omitempty"`

@@ -62,7 +62,7 @@ func (l *Liar) unstreamed(plot *plot, p *tenure.Proposal, honest *ledger.Block) 
 	if err != nil {
 		return nil, err
 	}
-	if block.StateRoot, err = draft.Finish(l.self, block.Switch); err != nil {
+	if block.StateRoot, err = draft.Finish(l.self); err != nil {
 		return nil, err
 	}
 	block.TimeMillis++

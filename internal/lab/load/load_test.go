@@ -3,9 +3,7 @@ package load
 import (
 	"bufio"
 	"context"
-	"encoding/hex"
 	"errors"
-	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -54,30 +52,6 @@ func refuseSubmissions(code string) func(*http.Request) *api.Problem {
 		}
 		return nil
 	}
-}
-
-func TestTrafficCanMixInPesosAndMultiKeyAccounts(t *testing.T) {
-	t.Parallel()
-	n := newFakeNetwork(200)
-	n.genesis.Opening.Dev.Money = true
-	config := Config{Genesis: n.genesis, Gateways: []string{n.gateway(t, nil).URL}, Traffic: DefaultTraffic(400, time.Second/4)}
-	config.Traffic.SingleShare, config.Traffic.PesoShare, config.Traffic.MultiKeyShare, config.Traffic.ReadRate = 1, 0.4, 0.3, 0
-	config.History = filepath.Join(t.TempDir(), "history")
-	for range 2 { // the second finds their nonces
-		result, err := Run(t.Context(), config)
-		require.NoError(t, err)
-		require.EqualValues(t, 100, result.Confirmed)
-	}
-	shapes := map[string]string{}
-	for _, r := range recorded(t, config.History, history.OpTransfer) {
-		raw, _ := hex.DecodeString(r.Transfer)
-		sent := ledger.Transfer(raw)
-		shapes[r.Group] = fmt.Sprint(sent.Currency(), sent.Policy().Needed, len(sent.Policy().Keys))
-	}
-	require.Equal(t, map[string]string{"": "0 0 0", GroupPesos: "1 1 1", GroupMultiKey: "0 3 5"}, shapes)
-
-	_, err := config.Traffic.complete(&ledger.DevOpening{Keyed: 200})
-	require.ErrorContains(t, err, "--money")
 }
 
 func TestGeneratedTrafficCanRunAgainOnTheSameChain(t *testing.T) {
@@ -213,7 +187,7 @@ func TestEachClientSendsBackItsOwnNewestToken(t *testing.T) {
 func TestTrafficIsUnevenAndKeepsToItsRange(t *testing.T) {
 	traffic := DefaultTraffic(5000, 4*time.Second)
 	traffic.FirstAccount, traffic.Accounts, traffic.HotSenderRate, traffic.JunkRate = 1_000_000, 2_000_000, 1000, 100
-	traffic, err := traffic.complete(&ledger.DevOpening{Keyed: 3_000_000})
+	traffic, err := traffic.complete(3_000_000)
 	require.NoError(t, err)
 	s := shape{Traffic: traffic, gateways: 3, balance: 1e11}
 	senders := s.senders()

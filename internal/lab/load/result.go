@@ -82,7 +82,6 @@ type Second struct {
 	Second int   `json:"second"`
 	UnixMs int64 `json:"unix_ms"`
 	Count  int64 `json:"count"`
-	Told   int64 `json:"told"` // how many learnt in this second that they were confirmed, whenever they were due
 	Waits
 	// Buckets are pairs of a wait in ms, at most 1% too high, and how many had
 	// it. Unlike percentiles, they can be added up over any window.

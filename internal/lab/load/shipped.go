@@ -93,12 +93,13 @@ func (d *devices) connect(name string, via int, own bool) (*client.Client, *link
 // open returns a sender's device. It is forgotten a while after its last user has closed it.
 func (d *devices) open(o *op, own bool) (_ *device, done func()) {
 	from, shard := o.from, &d.shards[o.from%keyShards]
+	key := d.signer.private(from)
 	shard.Lock()
 	defer shard.Unlock()
 	dev := shard.wallets[from]
 	if dev == nil {
 		c, l := d.connect(o.client, o.via, own)
-		dev = &device{Wallet: d.newWallet(c, from, entry(shard.stores, from, func() *store { return new(store) })), link: l}
+		dev = &device{Wallet: c.NewWallet(key, entry(shard.stores, from, func() *store { return new(store) })), link: l}
 		dev.LimitFee(math.MaxUint64)
 		shard.wallets[from] = dev
 	}
@@ -113,13 +114,6 @@ func (d *devices) open(o *op, own bool) (_ *device, done func()) {
 			}
 		})
 	}
-}
-
-func (d *devices) newWallet(c *client.Client, account uint64, kept client.Store) *client.Wallet {
-	if owner, ok := d.signer.policyOwner(account); ok {
-		return c.NewPolicyWallet(owner.Policy, owner.Currency, kept, owner.Signers[:owner.Policy.Needed]...)
-	}
-	return c.NewWallet(d.signer.private(account), kept)
 }
 
 func newDevices(r *run) *devices {
@@ -236,7 +230,7 @@ func (d *devices) read(ctx context.Context, record *history.Record, account uint
 	}
 	m := &meter{beganUs: d.nowUs(), via: via % len(d.Gateways)}
 	proven, err := reader.(*client.Client).Account(m.watch(ctx), d.signer.key(account))
-	answer := history.Answer{Height: proven.Height, Balance: proven.Balance, Nonce: proven.Nonce, Frozen: proven.Frozen}
+	answer := history.Answer{Height: proven.Height, Balance: proven.Balance, Nonce: proven.Nonce}
 	if problem, ok := errors.AsType[*api.Problem](err); ok {
 		answer = history.Answer{Code: problem.Code, Retry: problem.Retry}
 	} else if err != nil {

@@ -9,7 +9,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/lab/history"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -24,9 +23,8 @@ const (
 // a key costs as much as signing with it, so it remembers them.
 type signer struct {
 	chainID ledger.Hash
-	fees    [ledger.DevMXN + 1]atomic.Uint64 // by currency
+	fee     atomic.Uint64
 	cheap   bool
-	traced  bool // every index is a plain key's, whatever its bits
 	shipped bool // wallets sign their own transfers
 	shards  [keyShards]struct {
 		sync.Mutex
@@ -42,30 +40,6 @@ func newSigner(chainID ledger.Hash) *signer {
 	return s
 }
 
-// setFees has transfers pay the least fee in force, or the chosen one if that is more.
-func (s *signer) setFees(chosen uint64, settings api.Settings) {
-	for number := range s.fees {
-		var least uint64
-		if number < len(settings.Currencies) {
-			least = settings.Currencies[number].MinFee
-		}
-		s.fees[number].Store(max(chosen, least))
-	}
-}
-
-// policyOwner returns the owner of an account, unless that is a plain key.
-func (s *signer) policyOwner(index uint64) (owner ledger.DevOwner, ok bool) {
-	switch {
-	case s.traced || index >= firstUnfunded:
-	case index&inPesos != 0:
-		return ledger.DevPesos(index &^ inPesos), true
-	case index&shared != 0:
-		return ledger.DevShared(index &^ shared), true
-	}
-	return owner, false
-}
-
-// key returns an account's address.
 func (s *signer) key(index uint64) ledger.Key {
 	if index >= firstUnfunded {
 		return ledger.IdleAccount(index) // it only ever receives
@@ -77,11 +51,7 @@ func (s *signer) key(index uint64) ledger.Key {
 	if ok {
 		return key
 	}
-	if owner, ok := s.policyOwner(index); ok {
-		key = owner.Address()
-	} else {
-		key = ledger.KeyOf(ledger.DevKey(index))
-	}
+	key = ledger.KeyOf(ledger.DevKey(index))
 	shard.Lock()
 	defer shard.Unlock()
 	if len(shard.keys) < maxCachedKeys/keyShards {
@@ -100,16 +70,7 @@ func (s *signer) private(index uint64) ed25519.PrivateKey {
 }
 
 func (s *signer) sign(chainID ledger.Hash, o *op) ledger.Transfer {
-	owner, hasPolicy := s.policyOwner(o.from)
-	payment := ledger.Payment{To: s.key(o.to), Amount: o.amount, Fee: s.fees[owner.Currency].Load(), Nonce: o.nonce}
-	if hasPolicy {
-		t, err := owner.Sign(chainID, payment)
-		if err != nil {
-			panic(err) // the generator makes only payments that are well formed, and a trace names no such account
-		}
-		return t
-	}
-	key := s.private(o.from)
+	payment, key := ledger.Payment{To: s.key(o.to), Amount: o.amount, Fee: s.fee.Load(), Nonce: o.nonce}, s.private(o.from)
 	if s.cheap {
 		return SignCheaply(chainID, payment, [ed25519.SeedSize]byte(key), ledger.KeyOf(key))
 	}

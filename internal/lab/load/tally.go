@@ -48,7 +48,6 @@ type tally struct {
 	waits, reads, lateness  *hdrhistogram.Histogram
 	groups                  map[string]*groupTally
 	seconds                 map[int]*hdrhistogram.Histogram
-	told                    map[int]int64    // confirmations, by the second in which they came
 	shownUs                 map[uint64]int64 // when any gateway first showed each height
 	firstDoneUs, lastDoneUs int64            // of confirmations
 	endUs                   int64
@@ -72,7 +71,7 @@ func newTally(fromUs, untilUs int64) *tally {
 		waits:  newFineHistogram(), reads: newFineHistogram(), lateness: newFineHistogram(), recent: newFineHistogram(),
 		groups:  map[string]*groupTally{},
 		seconds: map[int]*hdrhistogram.Histogram{},
-		told:    map[int]int64{}, shownUs: map[uint64]int64{},
+		shownUs: map[uint64]int64{},
 	}
 }
 
@@ -131,7 +130,6 @@ func (t *tally) addTransfer(r *history.Record, last history.Answer) {
 	switch {
 	case last.Saved():
 		t.counts.Confirmed++
-		t.told[int((r.DoneUs-t.fromUs)/secondUs)]++
 		t.firstDoneUs, t.lastDoneUs = min(t.firstDoneUs, r.DoneUs), max(t.lastDoneUs, r.DoneUs)
 	case last.Never() && r.Rival:
 		t.counts.RivalsRejected++
@@ -193,7 +191,7 @@ func (t *tally) result() *Result {
 	}
 	for _, i := range slices.Sorted(maps.Keys(t.seconds)) {
 		waits := t.seconds[i]
-		s := Second{Second: i, UnixMs: t.fromUs/1000 + int64(i)*1000, Count: waits.TotalCount(), Told: t.told[i], Waits: waitsOf(waits, time.Millisecond)}
+		s := Second{Second: i, UnixMs: t.fromUs/1000 + int64(i)*1000, Count: waits.TotalCount(), Waits: waitsOf(waits, time.Millisecond)}
 		for _, bar := range waits.Distribution() {
 			if bar.Count > 0 {
 				s.Buckets = append(s.Buckets, [2]int64{bar.To, bar.Count})

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/tallyport/quillway/internal/lab/history"
-	"github.com/tallyport/quillway/ledger"
 )
 
 // Traffic describes generated load. Start from DefaultTraffic.
@@ -37,10 +36,6 @@ type Traffic struct {
 	HotSenderRate    int     // of Rate: one sender's, out of order and across gateways
 	HotReceiverShare float64 // go to one account
 	NewAccountShare  float64 // go to accounts that do not exist yet
-
-	// On a devnet with money, these shares of people and bulk senders pay from, and read, their other accounts.
-	PesoShare     float64 // ledger.DevPesos
-	MultiKeyShare float64 // ledger.DevShared
 }
 
 // DefaultTraffic is the usual mix at a rate.
@@ -58,8 +53,6 @@ const (
 	GroupHotSender   = "hot_sender"
 	GroupHotReceiver = "hot_receiver"
 	GroupNewAccount  = "new_account"
-	GroupPesos       = "pesos"
-	GroupMultiKey    = "multi_key"
 
 	// With the shipped clients, these take the place of GroupPlain.
 	GroupProven = "proven_wallet"
@@ -82,13 +75,10 @@ const (
 	shuffleRun = 16
 	// firstUnfunded begins the devnet indexes that no genesis funds.
 	firstUnfunded = 1 << 62
-	// Below that, one of these bits on an index names that key's ledger.DevPesos or ledger.DevShared.
-	inPesos, shared = 1 << 61, 1 << 60
 )
 
 // complete checks the traffic and fills in what was left open.
-func (t Traffic) complete(dev *ledger.DevOpening) (Traffic, error) {
-	keyedAccounts := dev.Keyed
+func (t Traffic) complete(keyedAccounts uint64) (Traffic, error) {
 	if t.Accounts == 0 && t.FirstAccount < keyedAccounts {
 		t.Accounts = keyedAccounts - t.FirstAccount
 	}
@@ -98,10 +88,7 @@ func (t Traffic) complete(dev *ledger.DevOpening) (Traffic, error) {
 	for t.Seed == 0 {
 		t.Seed = uint64(rand.Uint32())
 	}
-	shares := []float64{
-		t.SingleShare, t.NervousShare, t.RivalShare, t.HotReceiverShare, t.NewAccountShare, t.HotReceiverShare + t.NewAccountShare,
-		t.PesoShare, t.MultiKeyShare, t.PesoShare + t.MultiKeyShare,
-	}
+	shares := []float64{t.SingleShare, t.NervousShare, t.RivalShare, t.HotReceiverShare, t.NewAccountShare, t.HotReceiverShare + t.NewAccountShare}
 	switch {
 	case t.Rate < 0 || t.JunkRate < 0 || t.Rate+t.ReadRate+t.JunkRate == 0 || t.Duration <= 0:
 		return t, errors.New("give a rate and a duration above 0, or a trace")
@@ -112,9 +99,7 @@ func (t Traffic) complete(dev *ledger.DevOpening) (Traffic, error) {
 	case t.Clients < 1:
 		return t, errors.New("there must be at least one client")
 	case slices.Min(shares) < 0 || slices.Max(shares) > 1:
-		return t, errors.New("each share must be from 0 to 1, and so must those of the hot receiver and new accounts together, and of pesos and multi-key accounts")
-	case t.PesoShare+t.MultiKeyShare > 0 && !dev.Money:
-		return t, errors.New("this devnet has no pesos and no multi-key accounts; found one with --money")
+		return t, errors.New("each share must be from 0 to 1, and so must those of the hot receiver and new accounts together")
 	}
 	return t, nil
 }
@@ -225,7 +210,7 @@ func (g *generator) addSingles(n int, lengthUs int64) {
 		if g.chance(burstShare) {
 			atUs = burstAtUs + g.random.Int64N(widthUs)
 		}
-		o := g.transfer(g.person()|g.holding(), atUs)
+		o := g.transfer(g.person(), atUs)
 		o.rival = g.chance(g.RivalShare)
 		if g.chance(g.NervousShare) {
 			o.resendAfterUs = 200_000 + g.random.Int64N(2*secondUs)
@@ -239,7 +224,7 @@ func (g *generator) addPayouts(n int, lengthUs int64) {
 	largest := float64(min(max(g.Rate/10, 10), 2000))
 	for n > 0 {
 		size := min(n, int(10*math.Pow(largest/10, g.random.Float64())))
-		from := (g.FirstAccount + 2 + g.random.Uint64N(g.bulk)) | g.holding()
+		from := g.FirstAccount + 2 + g.random.Uint64N(g.bulk)
 		atUs := g.random.Int64N(lengthUs)
 		for range size {
 			o := g.transfer(from, atUs)
@@ -279,7 +264,7 @@ func (g *generator) addHotSender(n int, lengthUs int64) {
 
 func (g *generator) addReads(n int, lengthUs int64) {
 	for range n {
-		o := op{kind: history.OpRead, atUs: g.random.Int64N(lengthUs), from: g.person() | g.holding()}
+		o := op{kind: history.OpRead, atUs: g.random.Int64N(lengthUs), from: g.person()}
 		o.client, o.via = g.home(o.from)
 		if g.chance(roamShare) {
 			o.via += 1 + g.random.IntN(max(g.gateways-1, 1))
@@ -290,7 +275,7 @@ func (g *generator) addReads(n int, lengthUs int64) {
 
 func (g *generator) addJunk(n int, lengthUs int64) {
 	for range n {
-		o := op{kind: history.OpJunk, atUs: g.random.Int64N(lengthUs), via: g.random.IntN(g.gateways), amount: 1 + g.reserve}
+		o := op{kind: history.OpJunk, atUs: g.random.Int64N(lengthUs), via: g.random.IntN(g.gateways), amount: 1}
 		o.name = junkMix[g.random.IntN(len(junkMix))]
 		o.from, o.to = g.junkSender(), g.unfunded()
 		switch {
@@ -313,32 +298,14 @@ func (g *generator) transfer(from uint64, atUs int64) op {
 	o := op{kind: history.OpTransfer, atUs: atUs, from: from, amount: 1 + g.random.Uint64N(min(g.balance/1e8+1, 1000))}
 	o.client, o.via = g.home(from)
 	switch draw := g.random.Float64(); {
-	case from&inPesos != 0:
-		o.to, o.group = g.person()|inPesos, GroupPesos
-	case from&shared != 0:
-		o.to, o.group = g.person(), GroupMultiKey
 	case draw < g.HotReceiverShare:
 		o.to, o.group = g.FirstAccount+1, GroupHotReceiver
 	case draw < g.HotReceiverShare+g.NewAccountShare:
 		o.to, o.group, o.amount = g.unfunded(), GroupNewAccount, o.amount+g.reserve
 	default:
-		o.to = g.person() | g.holding()&shared
+		o.to = g.person()
 	}
 	return o
-}
-
-// holding picks which of a key's accounts is used: inPesos, shared, or 0 for the plain one.
-func (g *generator) holding() uint64 {
-	if g.PesoShare+g.MultiKeyShare == 0 {
-		return 0 // with no draw, so that a seed's plain traffic does not depend on this function
-	}
-	switch draw := g.random.Float64(); {
-	case draw < g.PesoShare:
-		return inPesos
-	case draw < g.PesoShare+g.MultiKeyShare:
-		return shared
-	}
-	return 0
 }
 
 // home returns the client that an account's owner uses, and its gateway.

@@ -167,7 +167,7 @@ func (r *run) readUntilAnswered(ctx context.Context, record *history.Record, via
 		var account api.Account
 		try := r.try(ctx, r.gateways.pick(via), q, &account)
 		if try.Code == "" {
-			try.Answer = history.Answer{Height: account.Height, Balance: account.Balance, Nonce: account.Nonce, Frozen: account.Frozen}
+			try.Answer = history.Answer{Height: account.Height, Balance: account.Balance, Nonce: account.Nonce}
 		}
 		addTry(record, try)
 		if !try.Retry || !r.pause(ctx, try, tries) {

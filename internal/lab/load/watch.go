@@ -61,7 +61,7 @@ func (r *run) followFee(ctx context.Context) {
 		var settings api.Settings
 		answer := r.gateways.pick(via).call(ctx, request{lane: laneWatch, client: r.caller("setup"), path: "/v1/settings"}, &settings)
 		if answer.Code == "" {
-			r.signer.setFees(r.Fee, settings)
+			r.signer.fee.Store(max(r.Fee, settings.MinFee))
 		}
 	}
 }

@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
-	"github.com/tallyport/quillway/internal/sys/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // Bounds on what waits for one file.
@@ -23,7 +23,7 @@ const (
 
 type inodeID struct{ device, number uint64 }
 
-func idOf(info fs.FileInfo) inodeID {
+func idOf(info vfs.FileInfo) inodeID {
 	stat := info.Sys().(*syscall.Stat_t)
 	return inodeID{uint64(stat.Dev), stat.Ino} //nolint:unconvert // Dev is narrower on some platforms
 }
@@ -135,7 +135,7 @@ func (n *inode) read(f vfs.File, p []byte, offset int64) (int, error) {
 	return count, nil
 }
 
-func (n *inode) stat(onDisk func() (fs.FileInfo, error)) (fs.FileInfo, error) {
+func (n *inode) stat(onDisk func() (vfs.FileInfo, error)) (vfs.FileInfo, error) {
 	n.mu.RLock()
 	defer n.mu.RUnlock()
 	info, err := onDisk()
@@ -150,7 +150,7 @@ func (n *inode) stat(onDisk func() (fs.FileInfo, error)) (fs.FileInfo, error) {
 }
 
 type resized struct {
-	fs.FileInfo
+	vfs.FileInfo
 	size int64
 }
 
@@ -206,7 +206,14 @@ func (f *file) Write(p []byte) (int, error) {
 	return n, err
 }
 
-func (f *file) Stat() (fs.FileInfo, error) { return f.inode.stat(f.File.Stat) }
+func (f *file) Preallocate(offset, length int64) error {
+	if err := f.fs.room("allocate", f.name); err != nil {
+		return err
+	}
+	return f.File.Preallocate(offset, length)
+}
+
+func (f *file) Stat() (vfs.FileInfo, error) { return f.inode.stat(f.File.Stat) }
 
 // Sync and SyncData still pay for the real call, so that timings stay honest.
 func (f *file) Sync() error     { return f.sync(f.File.Sync) }
@@ -216,11 +223,17 @@ func (f *file) sync(onDisk func() error) error {
 	if f.closed.Load() {
 		return fs.ErrClosed
 	}
-	f.fs.stall()
 	if err := f.inode.flush(); err != nil || f.fs.InstantSyncs {
 		return err
 	}
 	return onDisk()
+}
+
+// SyncTo promises nothing when it returns false, and so saves nothing here. It
+// only hurries the kernel along with what was written back early.
+func (f *file) SyncTo(length int64) (fullSync bool, err error) {
+	_, err = f.File.SyncTo(length)
+	return false, err
 }
 
 func (f *file) Close() error {

@@ -18,9 +18,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
-	"time"
 
-	"github.com/tallyport/quillway/internal/sys/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // Bounds on the files that were closed with unsynced writes.
@@ -35,9 +34,7 @@ type FS struct {
 	// InstantSyncs leaves out the real sync, which tells nothing in simulated time. Set it before any use.
 	InstantSyncs bool
 
-	full         atomic.Bool
-	syncDelay    atomic.Int64 // a time.Duration
-	stalledSyncs atomic.Uint64
+	full atomic.Bool
 
 	mu     sync.Mutex
 	inodes map[inodeID]*inode // open or parked
@@ -49,19 +46,6 @@ func New() *FS { return &FS{FS: vfs.Default, inodes: map[inodeID]*inode{}} }
 
 // SetFull makes every write and every new name fail with ENOSPC, or work again.
 func (l *FS) SetFull(full bool) { l.full.Store(full) }
-
-// SetSyncDelay makes every later sync, of a file or a folder, wait that long before it saves anything.
-func (l *FS) SetSyncDelay(delay time.Duration) { l.syncDelay.Store(int64(delay)) }
-
-// StalledSyncs counts the syncs that have been made to wait.
-func (l *FS) StalledSyncs() uint64 { return l.stalledSyncs.Load() }
-
-func (l *FS) stall() {
-	if delay := l.syncDelay.Load(); delay > 0 {
-		l.stalledSyncs.Add(1)
-		time.Sleep(time.Duration(delay))
-	}
-}
 
 // Flush hands every waiting write to the kernel. Call it before a clean exit,
 // which on a real machine loses nothing.
@@ -83,11 +67,11 @@ func (l *FS) room(op, name string) error {
 }
 
 // Create implements vfs.FS.
-func (l *FS) Create(name string) (vfs.File, error) {
+func (l *FS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if err := l.room("create", name); err != nil {
 		return nil, err
 	}
-	f, err := l.FS.Create(name)
+	f, err := l.FS.Create(name, category)
 	if err != nil {
 		return nil, err
 	}
@@ -95,24 +79,45 @@ func (l *FS) Create(name string) (vfs.File, error) {
 }
 
 // Open implements vfs.FS.
-func (l *FS) Open(name string) (vfs.File, error) {
-	f, err := l.FS.Open(name)
+func (l *FS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
+	f, err := l.FS.Open(name, opts...)
 	if err != nil {
 		return nil, err
 	}
 	return l.wrap(f, name, false)
 }
 
+// OpenDir implements vfs.FS.
+func (l *FS) OpenDir(name string) (vfs.File, error) {
+	dir, err := l.FS.OpenDir(name)
+	if err == nil && l.InstantSyncs {
+		dir = instantDir{dir}
+	}
+	return dir, err
+}
+
+type instantDir struct{ vfs.File }
+
+func (instantDir) Sync() error { return nil }
+
 // OpenReadWrite implements vfs.FS.
-func (l *FS) OpenReadWrite(name string) (vfs.File, error) {
+func (l *FS) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
 	if err := l.roomUnlessExists("create", name); err != nil {
 		return nil, err
 	}
-	f, err := l.FS.OpenReadWrite(name)
+	f, err := l.FS.OpenReadWrite(name, category, opts...)
 	if err != nil {
 		return nil, err
 	}
 	return l.wrap(f, name, true)
+}
+
+// ReuseForWrite implements vfs.FS.
+func (l *FS) ReuseForWrite(oldname, newname string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if err := l.Rename(oldname, newname); err != nil {
+		return nil, err
+	}
+	return l.OpenReadWrite(newname, category)
 }
 
 // MkdirAll implements vfs.FS.
@@ -146,7 +151,7 @@ func (l *FS) afterRemoval(err error) error {
 }
 
 // Stat implements vfs.FS.
-func (l *FS) Stat(name string) (fs.FileInfo, error) {
+func (l *FS) Stat(name string) (vfs.FileInfo, error) {
 	// Holding the table keeps a parked file from being written back and
 	// forgotten between the two looks.
 	l.mu.Lock()
@@ -156,19 +161,22 @@ func (l *FS) Stat(name string) (fs.FileInfo, error) {
 		return nil, err
 	}
 	if n := l.inodes[idOf(info)]; n != nil {
-		return n.stat(func() (fs.FileInfo, error) { return l.FS.Stat(name) })
+		return n.stat(func() (vfs.FileInfo, error) { return l.FS.Stat(name) })
 	}
 	return info, nil
 }
 
-// Space implements vfs.FS.
-func (l *FS) Space(path string) (vfs.Space, error) {
-	usage, err := l.FS.Space(path)
+// GetDiskUsage implements vfs.FS.
+func (l *FS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	usage, err := l.FS.GetDiskUsage(path)
 	if l.full.Load() {
-		usage.FreeBytes = 0
+		usage.AvailBytes, usage.UsedBytes = 0, usage.TotalBytes
 	}
 	return usage, err
 }
+
+// Unwrap implements vfs.FS.
+func (l *FS) Unwrap() vfs.FS { return l.FS }
 
 // wrap joins a new handle to the inode that all handles of its file share,
 // whatever names they were opened by.

@@ -12,17 +12,16 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/tallyport/quillway/internal/chain/store"
-	"github.com/tallyport/quillway/internal/sys/durable"
-	"github.com/tallyport/quillway/internal/sys/vfs"
 	"github.com/tallyport/quillway/internal/votes/register"
 )
 
 func create(t require.TestingT, l *FS, path string) vfs.File {
-	f, err := l.Create(path)
+	f, err := l.Create(path, vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
 	return f
 }
@@ -41,26 +40,19 @@ func readAll(t require.TestingT, disk vfs.FS, path string) []byte {
 	return data
 }
 
-func TestKillLosesWhatWasNotSyncedAndNothingElse(t *testing.T) {
-	const victimEnv, heights, heightsPerSegment = "LOSSY_VICTIM_DIR", 5000, 500
-	var records []store.LogRecord
-	for height := range uint64(heights) {
-		records = append(records, store.LogRecord{Height: height, Data: fmt.Appendf(nil, "%0500d", height)})
-	}
+func TestKillLosesWhatPebbleDidNotSyncAndNothingElse(t *testing.T) {
+	const victimEnv, keys = "LOSSY_VICTIM_DIR", 5000
+	key := func(i int) []byte { return fmt.Appendf(nil, "%06d", i) }
 	if dir := os.Getenv(victimEnv); dir != "" {
-		l := New()
-		log, err := store.Open(l, filepath.Join(dir, "log"), heightsPerSegment)
+		db, err := pebble.Open(dir, &pebble.Options{FS: New(), MemTableSize: 256 << 10})
 		require.NoError(t, err)
-		require.NoError(t, log.Append(records...))
-		require.NoError(t, durable.WriteFile(l, filepath.Join(dir, "replaced"), []byte("old")))
-		require.NoError(t, durable.WriteFile(l, filepath.Join(dir, "replaced"), []byte("new")))
-		open, closed := create(t, l, filepath.Join(dir, "open")), create(t, l, filepath.Join(dir, "closed"))
-		for _, f := range []vfs.File{open, closed} {
-			write(t, f, []byte("synced"))
-			require.NoError(t, f.SyncData())
-			write(t, f, make([]byte, 64<<10))
+		for i := range keys {
+			require.NoError(t, db.Set(key(i), make([]byte, 500), pebble.NoSync))
 		}
-		require.NoError(t, closed.Close())
+		require.NoError(t, db.Compact(t.Context(), key(0), key(keys), true))
+		require.NoError(t, db.Set([]byte("synced"), nil, pebble.Sync))
+		require.NoError(t, db.Set([]byte("unsynced"), nil, pebble.NoSync))
+		require.NoError(t, db.Set([]byte("pushes it out of Pebble's buffer"), make([]byte, 64<<10), pebble.NoSync))
 		require.NoError(t, syscall.Kill(os.Getpid(), syscall.SIGKILL))
 		select {}
 	}
@@ -70,15 +62,18 @@ func TestKillLosesWhatWasNotSyncedAndNothingElse(t *testing.T) {
 	output, err := victim.CombinedOutput()
 	require.EqualError(t, err, "signal: killed", "%s", output)
 
-	log, err := store.Open(New(), filepath.Join(dir, "log"), heightsPerSegment)
+	db, err := pebble.Open(dir, &pebble.Options{FS: New()})
 	require.NoError(t, err)
-	for _, saved := range records {
-		require.NoError(t, log.Read(saved.Height, nil, func(r store.LogRecord) bool { return bytes.Equal(r.Data, saved.Data) }))
+	has := func(key []byte) bool {
+		_, closer, err := db.Get(key)
+		return err == nil && closer.Close() == nil
 	}
-	require.NoError(t, log.Close())
-	for name, left := range map[string]string{"replaced": "new", "open": "synced", "closed": "synced"} {
-		require.Equal(t, left, string(readAll(t, New(), filepath.Join(dir, name))), name)
+	for i := range keys {
+		require.True(t, has(key(i)))
 	}
+	require.True(t, has([]byte("synced")))
+	require.False(t, has([]byte("unsynced")))
+	require.NoError(t, db.Close())
 }
 
 func TestReadsSeeEveryWriteAndTheDiskOnlySyncedOnes(t *testing.T) {
@@ -101,9 +96,8 @@ func TestReadsSeeEveryWriteAndTheDiskOnlySyncedOnes(t *testing.T) {
 			},
 			"close, rename and reopen": func(t *rapid.T) {
 				require.NoError(t, f.Close())
-				require.NoError(t, l.Rename(path, other))
 				var err error
-				f, err = l.OpenReadWrite(other)
+				f, err = l.ReuseForWrite(path, other, vfs.WriteCategoryUnspecified)
 				require.NoError(t, err)
 				path, other = other, path
 			},
@@ -156,7 +150,7 @@ func TestAFullDiskRefusesWritesAndServesReads(t *testing.T) {
 	l.SetFull(true)
 	_, err := f.Write([]byte("during"))
 	require.ErrorIs(t, err, syscall.ENOSPC)
-	_, err = l.Create(path + "2")
+	_, err = l.Create(path+"2", vfs.WriteCategoryUnspecified)
 	require.ErrorIs(t, err, syscall.ENOSPC)
 	require.Equal(t, []byte("before"), readAll(t, l, path))
 	l.SetFull(false)
@@ -171,7 +165,7 @@ func TestACopiedRegisterIsStillVisiblyACopy(t *testing.T) {
 	r, _, err := register.Open(vfs.Default, path, 8)
 	require.NoError(t, err)
 	require.NoError(t, r.Close())
-	require.NoError(t, durable.WriteFile(l, path+".copy", readAll(t, l, path)))
+	require.NoError(t, vfs.Copy(l, path, path+".copy"))
 	_, _, err = register.Open(l, path+".copy", 8)
 	require.ErrorIs(t, err, register.ErrLost)
 }

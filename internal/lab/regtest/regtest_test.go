@@ -11,12 +11,12 @@ import (
 	"time"
 
 	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/internal/base"
 	"github.com/tallyport/quillway/internal/base/bitcoin"
-	"github.com/tallyport/quillway/internal/lab/memfs"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/ledgertest"
 )
@@ -63,7 +63,7 @@ func (r *rig) source(key *bitcoin.Key) *bitcoin.Source {
 }
 
 func (r *rig) follow() *base.Follower {
-	f, err := base.Open(base.Config{FS: memfs.New(), Dir: "base", Genesis: r.config.Genesis, Source: r.source(nil)})
+	f, err := base.Open(base.Config{FS: vfs.NewMem(), Dir: "base", Genesis: r.config.Genesis, Source: r.source(nil)})
 	require.NoError(r, err)
 	done := make(chan error)
 	go func() { done <- f.Run(r.Context()) }()

@@ -5,9 +5,10 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tallyport/quillway/internal/node/service"
 	"github.com/tallyport/quillway/internal/sys/durable"
-	"github.com/tallyport/quillway/internal/sys/vfs"
 )
 
 // MigratedFile is what the next release's migration leaves in a data folder.
@@ -30,7 +31,7 @@ func releaseFor(folder string, this service.Release) service.Release {
 		return this
 	}
 	migration := func(disk vfs.FS, config *service.Config) error {
-		file, err := disk.Create(filepath.Join(config.Data, MigratedFile))
+		file, err := disk.Create(disk.PathJoin(config.Data, MigratedFile), vfs.WriteCategoryUnspecified)
 		if err != nil {
 			return err
 		}

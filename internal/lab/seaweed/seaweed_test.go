@@ -4,10 +4,10 @@ import (
 	"os"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/archive/bucket"
-	"github.com/tallyport/quillway/internal/sys/vfs"
 )
 
 func TestAFolderIsABucket(t *testing.T) {

@@ -2,10 +2,11 @@ package service
 
 import (
 	"context"
+	"slices"
 	"time"
 
+	"github.com/tallyport/quillway/internal/finality"
 	"github.com/tallyport/quillway/internal/node"
-	"github.com/tallyport/quillway/internal/sys/alarm"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -19,13 +20,13 @@ type Checkup struct {
 	Release     node.Release `json:"release"`
 	RuleVersion uint32       `json:"rule_version"` // in force
 
-	Flowing   bool          `json:"flowing"`
-	TipAge    time.Duration `json:"tip_age_ns"`
-	Backlog   time.Duration `json:"backlog_ns,omitempty"` // how long wallets have lately waited, if too long
-	Trouble   ledger.Cause  `json:"trouble"`              // why this node wants the turn to end
-	Stalled   string        `json:"stalled,omitempty"`
-	Alarms    alarm.List    `json:"alarms,omitempty"`
-	Convicted int           `json:"convicted"` // proofs of lying that it holds
+	Flowing   bool             `json:"flowing"`
+	TipAge    time.Duration    `json:"tip_age_ns"`
+	Backlog   time.Duration    `json:"backlog_ns,omitempty"` // how long wallets have lately waited, if too long
+	Trouble   ledger.Cause     `json:"trouble"`              // why this node wants the turn to end
+	Stalled   string           `json:"stalled,omitempty"`
+	Alarms    []finality.Alarm `json:"alarms,omitempty"`
+	Convicted int              `json:"convicted"` // proofs of lying that it holds
 
 	Complaints []node.Complaint `json:"complaints,omitempty"`
 
@@ -41,11 +42,16 @@ type Checkup struct {
 
 func (s *service) checkup(ctx context.Context, n *node.Node, key ledger.Key) Checkup {
 	signers, producers := n.RollCall(ctx)
+	view := n.Tracker().View()
+	alarms := slices.Clone(view.Alarms)
+	for _, a := range n.Alarms().List() {
+		alarms = append(alarms, finality.Alarm{Kind: finality.AlarmKind(a.Kind), Detail: a.Detail})
+	}
 	return Checkup{
 		Role: s.config.Role, Key: key, ChainID: s.genesis.ChainID(), Condition: n.Condition(),
 		Release: n.Release(), RuleVersion: n.Chain().Tip().Settings.RuleVersion,
 		Flowing: n.Flowing(), TipAge: n.TipAge(), Trouble: n.State().Trouble,
-		Backlog: n.Backlog(), Stalled: textOf(n.Stalled()), Alarms: n.Alarms(n.Tracker().View()), Convicted: len(n.Evidence()) + len(n.FalseMandates()),
+		Backlog: n.Backlog(), Stalled: textOf(n.Stalled()), Alarms: alarms, Convicted: len(n.Evidence()) + len(n.FalseMandates()),
 		Complaints: n.Complaints(),
 		BaseError:  textOf(n.Base().Failing()), BaseAge: time.Since(n.Base().Fork().Tip().Header.Time()),
 		BaseInterval: s.genesis.BaseInterval(),

@@ -10,9 +10,9 @@ import (
 	"os"
 
 	"filippo.io/age"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallyport/quillway/internal/sys/secret"
-	"github.com/tallyport/quillway/internal/sys/vfs"
 	"github.com/tallyport/quillway/internal/votes"
 	"github.com/tallyport/quillway/ledger"
 )

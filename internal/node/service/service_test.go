@@ -12,6 +12,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
@@ -19,10 +20,8 @@ import (
 	"github.com/tallyport/quillway/internal/archive/bucket"
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/chain/accounts"
-	"github.com/tallyport/quillway/internal/lab/memfs"
 	"github.com/tallyport/quillway/internal/node"
 	"github.com/tallyport/quillway/internal/sys/durable"
-	"github.com/tallyport/quillway/internal/sys/vfs"
 	"github.com/tallyport/quillway/internal/votes"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/ledgertest"
@@ -103,7 +102,7 @@ func TestEachRolesOwnSettingsAreChecked(t *testing.T) {
 }
 
 func TestAGatewayKeepsHistoryWhereItsConfigSays(t *testing.T) {
-	disk := memfs.New()
+	disk := vfs.NewMem()
 	optionsOf := func(text string) *archive.Options {
 		config, err := parseConfig([]byte(text), "/srv")
 		require.NoError(t, err)
@@ -127,11 +126,12 @@ func TestANetworkOnBitcoinHasNoBaseRole(t *testing.T) {
 
 func TestOnlyAGatewayMakesAKeyThatIsMissing(t *testing.T) {
 	s := &service{config: &Config{Role: Signer, Key: filepath.Join(t.TempDir(), "node.key")}}
-	require.ErrorIs(t, s.runVoter(t.Context()), fs.ErrNotExist)
-	require.NoFileExists(t, s.config.Key)
-	made, err := gatewayKeys(s.config.Key)
+	_, err := s.keys()
+	require.ErrorIs(t, err, fs.ErrNotExist)
+	s.config.Role = Gateway
+	made, err := s.keys()
 	require.NoError(t, err)
-	kept, err := gatewayKeys(s.config.Key)
+	kept, err := s.keys()
 	require.NoError(t, err)
 	require.Equal(t, made, kept)
 }
@@ -198,12 +198,12 @@ func openFolder(disk vfs.FS, role Role, genesis *ledger.Genesis, migrations ...M
 }
 
 func TestADataFolderServesOneChainAndRole(t *testing.T) {
-	disk, genesis := memfs.New(), ledgertest.NewSigners(0, 1).Genesis()
+	disk, genesis := vfs.NewCrashableMem(), ledgertest.NewSigners(0, 1).Genesis()
 	require.NoError(t, disk.MkdirAll("/srv/data", 0o700))
 	require.NoError(t, durable.SyncDir(disk, "/"))
 	require.NoError(t, durable.WriteFile(disk, "/srv/data/quillway.log", nil))
 	require.NoError(t, openFolder(disk, Signer, genesis))
-	disk = disk.Crash()
+	disk = disk.CrashClone(vfs.CrashCloneCfg{})
 	require.ErrorContains(t, openFolder(disk, Signer, ledgertest.NewSigners(0, 2).Genesis()), "check the setting genesis")
 	require.ErrorContains(t, openFolder(disk, Gateway, genesis), "a data folder of its own")
 	require.NoError(t, openFolder(disk, Signer, genesis))
@@ -213,7 +213,7 @@ func TestADataFolderServesOneChainAndRole(t *testing.T) {
 }
 
 func TestAMigrationThatIsCutShortIsTakenUpAgainAndNeverUndone(t *testing.T) {
-	disk, genesis := memfs.New(), ledgertest.NewSigners(0, 1).Genesis()
+	disk, genesis := vfs.NewCrashableMem(), ledgertest.NewSigners(0, 1).Genesis()
 	require.NoError(t, disk.MkdirAll("/srv", 0o700))
 	require.NoError(t, durable.SyncDir(disk, "/"))
 	var ran []string
@@ -226,10 +226,10 @@ func TestAMigrationThatIsCutShortIsTakenUpAgainAndNeverUndone(t *testing.T) {
 	require.NoError(t, openFolder(disk, Signer, genesis))
 	require.ErrorIs(t, openFolder(disk, Signer, genesis, step("first", nil), step("second", io.ErrShortWrite)), io.ErrShortWrite)
 	for range 2 {
-		disk = disk.Crash()
+		disk = disk.CrashClone(vfs.CrashCloneCfg{})
 		require.NoError(t, openFolder(disk, Signer, genesis, step("first", nil), step("second", nil)))
 	}
-	require.NoError(t, openFolder(memfs.New(), Signer, genesis, step("of a new folder", nil)))
+	require.NoError(t, openFolder(vfs.NewMem(), Signer, genesis, step("of a new folder", nil)))
 	require.Equal(t, []string{"first", "second", "second"}, ran)
 	require.ErrorContains(t, openFolder(disk, Signer, genesis), "has data in format 3, and this program reads up to format 1")
 }
@@ -240,7 +240,7 @@ func TestARunningSignerKeepsOthersOffItsDataAndItsVotes(t *testing.T) {
 	_, err = CreateKeys(Signer, config.Key, config.Votes)
 	require.NoError(t, err)
 	genesis := ledgertest.NewSigners(0, 1).Genesis()
-	err = accounts.DevOpening(genesis, 1, ledger.DevOpening{Keyed: 1, Balance: 1}, nil)
+	genesis.Opening, err = accounts.DevOpening(1, ledger.DevOpening{Keyed: 1, Balance: 1}, nil)
 	require.NoError(t, err)
 	data, err := json.Marshal(genesis)
 	require.NoError(t, err)
@@ -263,15 +263,6 @@ func TestARunningSignerKeepsOthersOffItsDataAndItsVotes(t *testing.T) {
 	require.ErrorIs(t, AcceptLostVotes(config), node.ErrVotesIntact)
 	require.NoError(t, os.RemoveAll(config.Votes))
 	require.NoError(t, AcceptLostVotes(config))
-}
-
-func TestAGatewayThatIsCutOffIsNotReady(t *testing.T) {
-	state := node.State{CaughtUp: true}
-	ready := readiness(func() node.State { return state })
-	require.HTTPSuccess(t, ready, http.MethodGet, "/readyz", nil)
-	state.CutOff = true
-	require.HTTPStatusCode(t, ready, http.MethodGet, "/readyz", nil, http.StatusServiceUnavailable)
-	require.HTTPBodyContains(t, ready, http.MethodGet, "/readyz", nil, "cut_off")
 }
 
 func TestTheCollectorsHeadroomStaysWithinItsBounds(t *testing.T) {

@@ -1,70 +1,103 @@
-// Package alarm names the conditions that need an operator.
-//
-// Nothing raises or clears an alarm. Each part of a node works its own out from its state when it is asked, so an
-// alarm cannot outlast its cause. Node.Alarms gathers them for the log, the metrics, the doctor and /v1/status.
+// Package alarm keeps the conditions that need an operator and that end with their cause. It shows
+// them in the log and the metrics, and decides nothing.
 package alarm
 
 import (
-	"fmt"
+	"cmp"
+	"log/slog"
+	"maps"
 	"slices"
+	"sync"
 
-	"github.com/tallyport/quillway/ledger/codec"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 )
-
-const maxTextBytes = 1024
 
 // A Kind names a condition.
 type Kind string
 
-// The first three are saved, and stay until an operator acknowledges them. A node that is merely cut off from its
-// peers can show HeadsMissing and BlocksMissing.
+// The kinds. None halts a node.
 const (
-	RivalChain     Kind = "rival_chain"     // a certified chain forks from ours above the final height
-	RivalWithheld  Kind = "rival_withheld"  // a rival is anchored, and its heads cannot be had
-	FinalDropped   Kind = "final_dropped"   // a base reorg took away a final anchor
-	HeadsWithheld  Kind = "heads_withheld"  // a quorum of signers lacks the heads behind a well-certified anchor
-	HeadsMissing   Kind = "heads_missing"   // no peer within reach has them
-	BlocksMissing  Kind = "blocks_missing"  // the blocks behind a valid anchor cannot be had
-	FinalityLags   Kind = "finality_lags"   // base blocks come, and a signed block gets no anchor
 	FutureTip      Kind = "future_tip"      // the newest block is dated well after this node's clock
 	HistoryGap     Kind = "history_gap"     // a node that keeps all history lacks some blocks' transfers
 	ArchiveFailing Kind = "archive_failing" // the bucket cannot be read or written
 	ArchiveDamaged Kind = "archive_damaged" // the bucket has lost or changed something
 )
 
-// Kinds lists them all.
-var Kinds = []Kind{
-	RivalChain, RivalWithheld, FinalDropped, HeadsWithheld, HeadsMissing, BlocksMissing, FinalityLags,
-	FutureTip, HistoryGap, ArchiveFailing, ArchiveDamaged,
-}
-
-// An Alarm says what is wrong, and what an operator should do.
+// An Alarm says what is wrong, and what to do about it.
 type Alarm struct {
 	Kind   Kind
 	Detail string
 }
 
-// New formats an alarm's detail.
-func New(kind Kind, format string, args ...any) Alarm {
-	return Alarm{kind, fmt.Sprintf(format, args...)}
+// A Board is safe for concurrent use.
+type Board struct {
+	log *slog.Logger
+
+	mu     sync.Mutex
+	raised map[Kind]condition
 }
 
-// Code implements codec.Value.
-func (a *Alarm) Code(c *codec.Codec) {
-	c.String((*string)(&a.Kind), maxTextBytes)
-	c.String(&a.Detail, maxTextBytes)
+type condition struct {
+	detail string
+	lasts  func() bool
 }
 
-// A List is some alarms. It may have several of one kind.
-type List []Alarm
-
-// Of returns the alarms of these kinds.
-func (l List) Of(kinds ...Kind) List {
-	return slices.DeleteFunc(slices.Clone(l), func(a Alarm) bool { return !slices.Contains(kinds, a.Kind) })
+// NewBoard returns an empty Board. Either argument may be nil.
+func NewBoard(log *slog.Logger, metrics prometheus.Registerer) *Board {
+	b := &Board{log: cmp.Or(log, slog.New(slog.DiscardHandler)), raised: map[Kind]condition{}}
+	for _, kind := range []Kind{FutureTip, HistoryGap, ArchiveFailing, ArchiveDamaged} {
+		promauto.With(metrics).NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "quillway_alarm", Help: "1 while an alarm of this kind is raised.", ConstLabels: prometheus.Labels{"kind": string(kind)},
+		}, func() float64 {
+			if b.Raised(kind) {
+				return 1
+			}
+			return 0
+		})
+	}
+	return b
 }
 
-// Has reports whether there is an alarm of any of these kinds.
-func (l List) Has(kinds ...Kind) bool { return len(l.Of(kinds...)) > 0 }
+// Raise raises an alarm, or brings its detail up to date. Only the first is logged.
+func (b *Board) Raise(kind Kind, detail string) {
+	b.RaiseWhile(kind, detail, func() bool { return true })
+}
 
-// Halts reports whether one of the alarms keeps a node from confirming.
-func (l List) Halts() bool { return l.Has(RivalChain, RivalWithheld, HeadsWithheld) }
+// RaiseWhile is Raise for a cause that may end before the caller looks again. The alarm is shown only while it lasts.
+func (b *Board) RaiseWhile(kind Kind, detail string, lasts func() bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if _, raised := b.raised[kind]; !raised {
+		b.log.Error("alarm: "+detail, "kind", kind)
+	}
+	b.raised[kind] = condition{detail, lasts}
+}
+
+// Clear ends an alarm, if it is raised.
+func (b *Board) Clear(kind Kind) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if _, raised := b.raised[kind]; raised {
+		b.log.Info("the alarm is over", "kind", kind)
+	}
+	delete(b.raised, kind)
+}
+
+// Raised reports whether an alarm is raised.
+func (b *Board) Raised(kind Kind) bool {
+	return slices.ContainsFunc(b.List(), func(a Alarm) bool { return a.Kind == kind })
+}
+
+// List returns the raised alarms, in the order of their kinds' names.
+func (b *Board) List() (alarms []Alarm) {
+	b.mu.Lock()
+	raised := maps.Clone(b.raised)
+	b.mu.Unlock()
+	for _, kind := range slices.Sorted(maps.Keys(raised)) {
+		if raised[kind].lasts() {
+			alarms = append(alarms, Alarm{kind, raised[kind].detail})
+		}
+	}
+	return alarms
+}

@@ -4,12 +4,10 @@ package durable
 
 import (
 	"errors"
-	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 
-	"github.com/tallyport/quillway/internal/sys/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // TemporarySuffix marks a file that is not complete. A crash may leave one behind.
@@ -17,7 +15,7 @@ const TemporarySuffix = ".tmp"
 
 // SyncDir makes the names in a folder survive a power loss.
 func SyncDir(disk vfs.FS, dir string) error {
-	d, err := disk.Open(dir)
+	d, err := disk.OpenDir(dir)
 	if err != nil {
 		return err
 	}
@@ -27,7 +25,7 @@ func SyncDir(disk vfs.FS, dir string) error {
 // MakeDir creates a folder and its parents so that they survive a power loss.
 func MakeDir(disk vfs.FS, dir string) error {
 	if _, err := disk.Stat(dir); err != nil {
-		if parent := filepath.Dir(dir); parent != dir {
+		if parent := disk.PathDir(dir); parent != dir {
 			if _, err := disk.Stat(parent); err != nil {
 				if err := MakeDir(disk, parent); err != nil {
 					return err
@@ -38,12 +36,12 @@ func MakeDir(disk vfs.FS, dir string) error {
 			return err
 		}
 	}
-	return SyncDir(disk, filepath.Dir(dir))
+	return SyncDir(disk, disk.PathDir(dir))
 }
 
 // WriteFile replaces a file. After a crash it is either as it was or as given.
 func WriteFile(disk vfs.FS, path string, contents []byte) error {
-	file, err := disk.Create(path + TemporarySuffix)
+	file, err := disk.Create(path+TemporarySuffix, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
@@ -61,42 +59,27 @@ func Publish(disk vfs.FS, file vfs.File, temporary, path string) error {
 	if err := disk.Rename(temporary, path); err != nil {
 		return err
 	}
-	return SyncDir(disk, filepath.Dir(path))
+	return SyncDir(disk, disk.PathDir(path))
 }
 
 // CreateSecret makes a file on the real disk that only its owner can read, whole or not at all. It
 // never replaces another: then it fails with fs.ErrExist.
 func CreateSecret(path string, contents []byte) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+	folder := filepath.Dir(path)
+	if err := os.MkdirAll(folder, 0o700); err != nil {
 		return err
 	}
-	return writeBeside(path, 0o600, Contents(contents), os.Link)
-}
-
-// Replace is WriteFile for a command: it writes to the real disk, and sets who may read the file.
-func Replace(path string, perm fs.FileMode, write func(io.Writer) error) error {
-	return writeBeside(path, perm, write, os.Rename)
-}
-
-// Contents is for Replace.
-func Contents(data []byte) func(io.Writer) error {
-	return func(w io.Writer) error {
-		_, err := w.Write(data)
-		return err
-	}
-}
-
-func writeBeside(path string, perm fs.FileMode, write func(io.Writer) error, name func(temporary, path string) error) error {
-	file, err := os.CreateTemp(filepath.Dir(path), ".unfinished-") // with mode 0600
+	file, err := os.CreateTemp(folder, ".new-") // with mode 0600
 	if err != nil {
 		return err
 	}
 	defer os.Remove(file.Name())
-	if err := errors.Join(write(file), file.Chmod(perm), file.Sync(), file.Close()); err != nil {
+	_, err = file.Write(contents)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	if err := name(file.Name(), path); err != nil {
+	if err := os.Link(file.Name(), path); err != nil {
 		return err
 	}
-	return SyncDir(vfs.Default, filepath.Dir(path))
+	return SyncDir(vfs.Default, folder)
 }

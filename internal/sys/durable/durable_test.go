@@ -7,18 +7,18 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tallyport/quillway/internal/lab/memfs"
 	"github.com/tallyport/quillway/internal/sys/durable"
 )
 
 func TestAReplacedFileInNewFoldersSurvivesAPowerLoss(t *testing.T) {
-	disk := memfs.New()
+	disk := vfs.NewCrashableMem()
 	require.NoError(t, durable.MakeDir(disk, "/a/b/c"))
 	for _, want := range []string{"the first", "second"} {
 		require.NoError(t, durable.WriteFile(disk, "/a/b/c/file", []byte(want)))
-		file, err := disk.Crash().Open("/a/b/c/file")
+		file, err := disk.CrashClone(vfs.CrashCloneCfg{}).Open("/a/b/c/file")
 		require.NoError(t, err)
 		got, err := io.ReadAll(file)
 		require.NoError(t, err)

@@ -14,24 +14,24 @@ import (
 
 	"filippo.io/age"
 	"filippo.io/age/armor"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallyport/quillway/internal/sys/durable"
 )
 
 // Create makes a file, encrypted if there are recipients. It never replaces another: then it fails
 // with fs.ErrExist.
-func Create(path string, contents []byte, recipients ...age.Recipient) error {
-	contents, err := encrypt(contents, recipients)
-	if err != nil {
-		return err
+func Create(path string, contents []byte, recipients ...age.Recipient) (err error) {
+	if len(recipients) > 0 {
+		contents, err = encrypt(contents, recipients)
+		if err != nil {
+			return err
+		}
 	}
 	return durable.CreateSecret(path, contents)
 }
 
 func encrypt(contents []byte, recipients []age.Recipient) ([]byte, error) {
-	if len(recipients) == 0 {
-		return contents, nil
-	}
 	var file bytes.Buffer
 	armored := armor.NewWriter(&file)
 	writer, err := age.Encrypt(armored, recipients...)
@@ -49,11 +49,15 @@ func Replace(path string, contents []byte, recipients ...age.Recipient) error {
 	if err != nil {
 		return err
 	}
-	contents, err = encrypt(contents, recipients)
-	if err != nil {
+	temporary := path + durable.TemporarySuffix
+	_ = os.Remove(temporary) // a crash may have left one; if it stays, Create says so
+	if err := Create(temporary, contents, recipients...); err != nil {
 		return err
 	}
-	return durable.Replace(path, 0o600, durable.Contents(contents))
+	if err := os.Rename(temporary, path); err != nil {
+		return err
+	}
+	return durable.SyncDir(vfs.Default, filepath.Dir(path))
 }
 
 // Read returns a file's contents, decrypted if need be. It refuses a file that others can read.

@@ -1,5 +1,4 @@
-// Package wait holds the ways in which a node's goroutines wait: for a time, for a change, for work, and
-// before they try again.
+// Package wait sleeps in a way that a stopping node can cut short. It keeps no state.
 package wait
 
 import (
@@ -24,16 +23,4 @@ func Unless(ctx context.Context, period time.Duration, news <-chan struct{}) boo
 	case <-ctx.Done():
 	}
 	return false
-}
-
-// A Backoff says how long to pause between attempts at something that keeps failing.
-type Backoff struct{ First, Last time.Duration }
-
-// After is the pause after so many failures in a row: First after one, and then twice as long each time, up to Last.
-func (b Backoff) After(failures int) time.Duration {
-	pause := b.First
-	for ; failures > 1 && pause < b.Last; failures-- {
-		pause *= 2
-	}
-	return min(pause, b.Last)
 }

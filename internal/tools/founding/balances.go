@@ -8,9 +8,12 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"sort"
 	"strconv"
 	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallyport/quillway/internal/chain/accounts"
 	"github.com/tallyport/quillway/internal/sys/durable"
@@ -34,26 +37,25 @@ type Balances struct {
 }
 
 // convert reads the CSV, and replaces the balances file at out if accept agrees to the opening.
-func (b Balances) convert(ctx context.Context, out string, accept func(ledger.Opening, *accounts.Builder) error) error {
+func (b Balances) convert(ctx context.Context, out string, accept func(ledger.Opening) error) error {
 	builder, err := accounts.NewBuilder()
 	if err != nil {
 		return err
 	}
 	defer builder.Close()
-	return durable.Replace(out, 0o644, func(w io.Writer) error {
-		if err := b.Read(ctx, builder.Add); err != nil {
+	return writeWhole(out, func(w io.Writer) error {
+		if err := b.read(ctx, builder); err != nil {
 			return err
 		}
 		opening, err := builder.Finish(w)
 		if err != nil {
 			return err
 		}
-		return accept(opening, builder)
+		return accept(opening)
 	})
 }
 
-// Read calls open with each row. Its error names the lines that could not be read, or that open refused.
-func (b Balances) Read(ctx context.Context, open func(ledger.Key, uint64) error) error {
+func (b Balances) read(ctx context.Context, builder *accounts.Builder) error {
 	file, err := os.Open(b.CSV)
 	if err != nil {
 		return fmt.Errorf("%w; name a CSV of address,amount with --balances", err)
@@ -63,7 +65,7 @@ func (b Balances) Read(ctx context.Context, open func(ledger.Key, uint64) error)
 	if err != nil {
 		return err
 	}
-	t := table{open: open}
+	t := table{builder: builder}
 	err = t.read(ctx, file, func(offset int64) {
 		if b.Progress != nil {
 			b.Progress(t.rows, float64(offset)/float64(max(info.Size(), offset, 1)))
@@ -75,11 +77,11 @@ func (b Balances) Read(ctx context.Context, open func(ledger.Key, uint64) error)
 	return nil
 }
 
-// A table passes rows to open, and remembers which line each came from.
+// A table feeds rows to a builder, and remembers which line each came from.
 type table struct {
-	open func(ledger.Key, uint64) error
-	rows uint64
-	runs []run
+	builder *accounts.Builder
+	rows    uint64
+	runs    []run
 }
 
 // A run is rows on consecutive lines, named by its first. Most files are one run.
@@ -138,7 +140,7 @@ func (t *table) add(line uint64, fields []string) error {
 	if err != nil {
 		return fmt.Errorf("%.40q is not an amount: it should be a whole number of the smallest unit, below 2^63", fields[1])
 	}
-	if err := t.open(key, amount); err != nil {
+	if err := t.builder.Add(key, amount); err != nil {
 		if duplicate, ok := errors.AsType[*accounts.DuplicateError](err); ok {
 			return fmt.Errorf("%w, on line %d; keep one of the two", err, t.lineOf(duplicate.Row))
 		}
@@ -157,3 +159,19 @@ func (t *table) lineOf(row uint64) uint64 {
 }
 
 func (r run) lineOf(row uint64) uint64 { return r.line + row - r.row }
+
+// writeWhole makes a public file that appears complete, or not at all.
+func writeWhole(path string, write func(io.Writer) error) error {
+	file, err := os.CreateTemp(filepath.Dir(path), ".unfinished-*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	if err := errors.Join(write(file), file.Chmod(0o644), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(file.Name(), path); err != nil {
+		return err
+	}
+	return durable.SyncDir(vfs.Default, filepath.Dir(path))
+}

@@ -52,7 +52,7 @@ func rows(t *testing.T, text string) Balances {
 }
 
 func settings() *ledger.Genesis {
-	return &ledger.Genesis{Name: "test", BlockIntervalMillis: 100, Settings: ledger.Settings{MaxBlockBytes: 1 << 20, PromisedRate: 100, Currencies: []ledger.Currency{{Code: "USD"}}}, Base: simchain.NewGenesis(time.Second)}
+	return &ledger.Genesis{Name: "test", BlockIntervalMillis: 100, Settings: ledger.Settings{MaxBlockBytes: 1 << 20, PromisedRate: 100}, Base: simchain.NewGenesis(time.Second)}
 }
 
 func smallest(t *testing.T) []string {
@@ -66,8 +66,7 @@ func TestAGenesisOpensWithExactlyTheRowsOfTheFile(t *testing.T) {
 	require.NoError(t, Found(t.Context(), settings(), Descriptors{Nodes: descriptors}, balances, dir))
 	genesis, err := service.LoadGenesis(filepath.Join(dir, GenesisFile))
 	require.NoError(t, err)
-	require.Equal(t, ledger.Opening{Accounts: 3, Root: genesis.Opening.Root}, genesis.Opening)
-	require.EqualValues(t, 12, genesis.Settings.Currency(0).Supply)
+	require.Equal(t, ledger.Opening{Accounts: 3, Supply: 12, Root: genesis.Opening.Root}, genesis.Opening)
 
 	state, err := accounts.Load(strings.NewReader(read(t, dir, BalancesFile)), 0, genesis.Opening.Root)
 	require.NoError(t, err)
@@ -81,25 +80,6 @@ func TestAGenesisOpensWithExactlyTheRowsOfTheFile(t *testing.T) {
 	require.NoError(t, Check(t.Context(), genesis, balances, elsewhere))
 	require.Equal(t, read(t, dir, BalancesFile), read(t, elsewhere, BalancesFile))
 	require.ErrorContains(t, Found(t.Context(), settings(), Descriptors{Nodes: descriptors}, balances, dir), "a new genesis is a new network")
-}
-
-func TestEachCurrencysRowsAreItsSupply(t *testing.T) {
-	descriptors, issuer := Descriptors{Nodes: smallest(t)}, ledger.DevIssuer(ledger.DevMXN).Address()
-	balances := rows(t, fmt.Sprintf("A,5\n%s,900\n%s,70\n", issuer.Address(), ledger.DevPesos(1).Address().Address()))
-	found := func(more ...ledger.Currency) (*ledger.Genesis, error) {
-		genesis := settings()
-		genesis.Settings.Currencies = append(genesis.Settings.Currencies, more...)
-		return genesis, Found(t.Context(), genesis, descriptors, balances, t.TempDir())
-	}
-	genesis, err := found(ledger.Currency{Code: "MXN", Issuer: issuer})
-	require.NoError(t, err)
-	require.Equal(t, []uint64{5, 970}, []uint64{genesis.Settings.Currency(0).Supply, genesis.Settings.Currency(1).Supply})
-	_, err = found()
-	require.ErrorContains(t, err, "not listed")
-	_, err = found(ledger.Currency{Code: "MXN", Supply: 1000})
-	require.ErrorContains(t, err, "add up to 970 MXN")
-	_, err = found(ledger.Currency{Code: "MXN", Reserve: 970})
-	require.ErrorContains(t, err, "nobody could ever pay")
 }
 
 func TestABadRowIsNamedByItsLineAndNothingIsWritten(t *testing.T) {
@@ -160,15 +140,6 @@ func TestTheFounderChoosesWhoStandsAndWhichGatewaysAreListed(t *testing.T) {
 	require.ErrorContains(t, err, "not the gateway.toml")
 }
 
-func TestAProducerKeepsTheNameThatItsOperatorGaveIt(t *testing.T) {
-	nodes, producer := smallest(t), newNode(t, service.Producer, "q")
-	producer.Name = "s" // as the signer is
-	nodes[1] = descriptorOf(t, producer)
-	genesis := settings()
-	require.NoError(t, Found(t.Context(), genesis, Descriptors{Nodes: nodes}, rows(t, "A,1"), t.TempDir()))
-	require.Equal(t, "s", genesis.Settings.Standing[0].Name)
-}
-
 func TestInitRefusesBeforeItMakesAKeyAndNeverReplacesOne(t *testing.T) {
 	for complaint, spoil := range map[string]func(*Node){
 		"--name":             func(n *Node) { n.Name = "" },
@@ -217,7 +188,7 @@ func FuzzBalances(f *testing.F) {
 		builder, err := accounts.NewBuilder()
 		require.NoError(t, err)
 		defer builder.Close()
-		_ = (&table{open: builder.Add}).read(t.Context(), strings.NewReader(text), func(int64) {})
+		_ = (&table{builder: builder}).read(t.Context(), strings.NewReader(text), func(int64) {})
 	})
 }
 

@@ -30,8 +30,8 @@ type network struct {
 
 func (n *network) nodes() []*machine { return slices.Concat(n.signers, n.producers, n.gateways) }
 
-// enrol makes every node's folder, and gives the founder their descriptors.
-func enrol(t *testing.T) *network {
+// found stops short of starting anything, and gives nobody the balances.
+func found(t *testing.T) *network {
 	n := &network{founder: newMachine(t, "", "founder", ""), base: newMachine(t, "base", "base", "")}
 	n.base.follow("On the machine that simulates the base chain.")
 	join := func(role string, names ...string) (machines []*machine) {
@@ -52,13 +52,7 @@ func enrol(t *testing.T) *network {
 		send(t, n.gateways[1-i].file("gateway.toml"), gateway.path("other-gateways", "other.toml"))
 		gateway.follow("On each gateway's machine, with the others' gateway.toml files.")
 	}
-	n.founder.vars["BLOCK_INTERVAL"], n.founder.vars["BASE_INTERVAL"] = "250ms", "2s"
-	return n
-}
 
-// found stops short of starting anything, and gives nobody the balances.
-func found(t *testing.T) *network {
-	n := enrol(t)
 	var treasury struct{ Address string }
 	require.NoError(t, json.Unmarshal([]byte(n.founder.run("quillway keys new treasury --json")), &treasury))
 	rows := []byte("address,amount\n" + treasury.Address + ",1000\n")
@@ -66,6 +60,7 @@ func found(t *testing.T) *network {
 		rows = fmt.Appendf(rows, "%s,7\n", ledger.IdleAccount(i))
 	}
 	require.NoError(t, os.WriteFile(n.founder.path("balances.csv"), rows, 0o644))
+	n.founder.vars["BLOCK_INTERVAL"], n.founder.vars["BASE_INTERVAL"] = "250ms", "2s"
 	n.founder.vars["MIN_FEE"], n.founder.vars["RESERVE"] = "1", "100"
 	require.Contains(t, n.founder.follow("On the founder's machine."), "allows at most 74911 accounts")
 	for _, m := range append(n.nodes(), n.base) {
@@ -114,7 +109,6 @@ func TestOperatorsWhoFollowTheGuideFoundANetworkThatConfirms(t *testing.T) {
 	}
 	require.Regexp(t, `\b257\b`, n.pay(gateway))
 
-	requireAuditable(t, n, gateway)
 	requireQuiet(t, ana)
 	requireMetricsNamedIn(t, n, guide, "../../../deploy/alerts.yml")
 

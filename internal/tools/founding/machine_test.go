@@ -22,8 +22,7 @@ import (
 
 func TestMain(m *testing.M) { devnettest.Main(m) }
 
-// guide is the operators' guide, all of its pages.
-const guide = "../../../docs/operate/*.md"
+const guide = "../../../docs/operating.md"
 
 // step returns the guide's commands that follow a comment.
 func step(t *testing.T, comment string) string {
@@ -32,17 +31,10 @@ func step(t *testing.T, comment string) string {
 	return found[1]
 }
 
-// contents joins the files that match a pattern.
-func contents(t *testing.T, pattern string) (text string) {
-	paths, err := filepath.Glob(pattern)
+func contents(t *testing.T, path string) string {
+	data, err := os.ReadFile(path)
 	require.NoError(t, err)
-	require.NotEmpty(t, paths, "there is no %s", pattern)
-	for _, path := range paths {
-		data, err := os.ReadFile(path)
-		require.NoError(t, err)
-		text += string(data)
-	}
-	return text
+	return string(data)
 }
 
 // A machine is one operator's folder and shell. It sees no other's files.

@@ -130,26 +130,24 @@ func (e *enrolment) add(argument string) error {
 			return err
 		}
 		e.gateways = append(e.gateways, listed...)
-		return e.claim(path, service.Gateway, listed[0])
+		return e.claim(path, listed[0])
 	}
 	d, err := ReadDescriptor(path)
 	if err != nil {
 		return err
 	}
 	m := ledger.Member{Name: d.Name, Key: d.Key, Address: d.Address}
-	role := service.Signer
 	if isProducer(d) {
-		role, m = service.Producer, named(m, service.Producer, name)
+		m = named(m, service.Producer, name)
 		e.producers = append(e.producers, m)
 	} else {
 		e.genesis.Signers.Signers = append(e.genesis.Signers.Signers, d)
 	}
-	return e.claim(path, role, m)
+	return e.claim(path, m)
 }
 
-// claim lets nodes of different roles share a name, since one operator may run a signer and a producer.
-func (e *enrolment) claim(path string, role service.Role, m ledger.Member) error {
-	for _, claim := range []string{"key " + m.Key.String(), "address " + m.Address, string(role) + " name " + m.Name} {
+func (e *enrolment) claim(path string, m ledger.Member) error {
+	for _, claim := range []string{"key " + m.Key.String(), "address " + m.Address, "name " + m.Name} {
 		if other, ok := e.taken[claim]; ok {
 			return fmt.Errorf("%s and %s both have the %s; each node needs its own", other, path, claim)
 		}

@@ -66,7 +66,7 @@ func (n Node) HistorySurvives() string {
 type Node struct {
 	Role    service.Role
 	Dir     string
-	Name    string // a signer's or a producer's
+	Name    string // a signer's
 	Weight  uint64 // a signer's
 	Address string // where peers dial it
 	Listen  string // if not that port on every interface
@@ -197,7 +197,7 @@ func (n Node) describe(keys *service.Keys) (name string, data []byte, err error)
 		data, err = indented(keys.Signer(n.Name, n.Address, n.Weight))
 		return "signer.json", data, err
 	case service.Producer:
-		data, err = indented(ledger.Member{Name: n.Name, Key: keys.Key(), Address: n.Address})
+		data, err = indented(ledger.Producer{Key: keys.Key(), Address: n.Address})
 		return "producer.json", data, err
 	}
 	data, err = toml.Marshal(map[string][]service.Peer{"peers": {{Key: keys.Key(), Address: n.Address}}})

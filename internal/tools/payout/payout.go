@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/tallyport/quillway/client"
@@ -29,7 +30,7 @@ var columns = []string{"to", "amount", "memo", "ref"}
 // Parse reads a whole payout, or nothing. A row's ref is its ref column if it has one. Otherwise it
 // is the payout's name, the receiver, and how many such rows name that receiver before it: not the
 // line, which moves, nor the amount, whose correction would then be paid as well.
-func Parse(data []byte, name string, currency ledger.Currency) (rows []Row, err error) {
+func Parse(data []byte, name string) (rows []Row, err error) {
 	reader := csv.NewReader(bytes.NewReader(bytes.TrimPrefix(data, []byte("\ufeff")))) // as spreadsheets write
 	reader.TrimLeadingSpace, reader.FieldsPerRecord = true, -1
 	header, earlier, lines := columns, map[ledger.Key]int{}, map[string]int{}
@@ -49,7 +50,7 @@ func Parse(data []byte, name string, currency ledger.Currency) (rows []Row, err 
 			}
 			continue
 		}
-		row.Payment, err = parseRow(header, fields, currency)
+		row.Payment, err = parseRow(header, fields)
 		if err != nil {
 			return nil, fmt.Errorf("line %d: %w", row.Line, err)
 		}
@@ -87,7 +88,7 @@ func parseHeader(fields []string) (header []string, err error) {
 	return header, nil
 }
 
-func parseRow(header, fields []string, currency ledger.Currency) (p client.Payment, err error) {
+func parseRow(header, fields []string) (p client.Payment, err error) {
 	if len(fields) > len(header) {
 		return p, fmt.Errorf("it has %d fields, and the columns are %s", len(fields), strings.Join(header, ", "))
 	}
@@ -101,7 +102,7 @@ func parseRow(header, fields []string, currency ledger.Currency) (p client.Payme
 	if err != nil {
 		return p, err
 	}
-	p.Amount, err = ParseAmount(field("amount"), currency)
+	p.Amount, err = ParseAmount(field("amount"))
 	if err != nil {
 		return p, err
 	}
@@ -112,11 +113,11 @@ func parseRow(header, fields []string, currency ledger.Currency) (p client.Payme
 	return p, nil
 }
 
-// ParseAmount reads an amount above 0.
-func ParseAmount(text string, currency ledger.Currency) (uint64, error) {
-	amount, err := currency.ParseTyped(text)
-	if err == nil && amount == 0 {
-		return 0, fmt.Errorf("the amount %.40q is not above 0", text)
+// ParseAmount reads a whole number above 0.
+func ParseAmount(text string) (uint64, error) {
+	amount, err := strconv.ParseUint(text, 10, 63)
+	if err != nil || amount == 0 {
+		return 0, fmt.Errorf("the amount %.40q is not a whole number above 0", text)
 	}
-	return amount, err
+	return amount, nil
 }

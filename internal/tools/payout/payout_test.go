@@ -11,9 +11,7 @@ import (
 
 var addresses = strings.NewReplacer("ANN", ledger.Key{1}.Address(), "ann", ledger.Key{1}.String(), "BOB", ledger.Key{2}.Address())
 
-func parse(text, name string) ([]Row, error) {
-	return Parse([]byte(addresses.Replace(text)), name, ledger.Currency{Code: "USD", Decimals: 2})
-}
+func parse(text, name string) ([]Row, error) { return Parse([]byte(addresses.Replace(text)), name) }
 
 func refs(t *testing.T, text, name string) (refs []string) {
 	rows, err := parse(text, name)
@@ -32,17 +30,10 @@ func TestARowKeepsItsRefWhenTheFileIsEdited(t *testing.T) {
 	require.Equal(t, []string{"r1"}, refs(t, "to,amount,ref\nANN,5,r1", "any"))
 }
 
-func TestAnAmountIsInWholeUnitsOnlyWithItsCode(t *testing.T) {
-	rows, err := parse("ANN,12\nANN,12USD\nANN,12.5 USD", "pay")
-	require.NoError(t, err)
-	require.Equal(t, []uint64{12, 1200, 1250}, []uint64{rows[0].Amount, rows[1].Amount, rows[2].Amount})
-}
-
 func TestAnErrorNamesItsLine(t *testing.T) {
 	for text, want := range map[string]string{
 		"ANN,5\nBOBx,5":                       "line 2",
 		"ANN,5\n\nBOB,0":                      "line 3",
-		"ANN,1.50USD\nBOB,1.50MXN":            "line 2",
 		"ANN,1.50":                            "line 1",
 		"to,amount\nANN,1,000":                "line 2",
 		"to,amount,fee\nANN,1,1":              "line 1",

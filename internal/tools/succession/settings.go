@@ -13,11 +13,9 @@ import (
 
 // SettingsEdits turn the settings into the next. What is nil stays as it is.
 type SettingsEdits struct {
-	RuleVersion, PromisedRate *uint32
-	MaxBlockBytes             *uint64
-	Currencies                []ledger.Currency // the whole list
-	MinFee, Reserve           *uint64           // of currency 0
-	Standing, Gateways        MemberEdits
+	RuleVersion, PromisedRate      *uint32
+	MaxBlockBytes, MinFee, Reserve *uint64
+	Standing, Gateways             MemberEdits
 }
 
 // MemberEdits change a list of members. One that is removed and added again has moved or been renamed.
@@ -26,20 +24,16 @@ type MemberEdits struct {
 	Add    []ledger.Member
 }
 
-func (e SettingsEdits) apply(current ledger.Settings) (*ledger.Settings, error) {
-	settings := current.Clone()
+func (e SettingsEdits) apply(settings ledger.Settings) (*ledger.Settings, error) {
 	replace(&settings.RuleVersion, e.RuleVersion)
 	replace(&settings.MaxBlockBytes, e.MaxBlockBytes)
 	replace(&settings.PromisedRate, e.PromisedRate)
-	if e.Currencies != nil {
-		settings.Currencies = slices.Clone(e.Currencies)
-	}
-	replace(&settings.Currency(0).MinFee, e.MinFee)
-	replace(&settings.Currency(0).Reserve, e.Reserve)
+	replace(&settings.MinFee, e.MinFee)
+	replace(&settings.Reserve, e.Reserve)
 	var standingErr, gatewaysErr error
 	settings.Standing, standingErr = e.Standing.apply("standing producer", settings.Standing)
 	settings.Gateways, gatewaysErr = e.Gateways.apply("listed gateway", settings.Gateways)
-	return settings, errors.Join(standingErr, gatewaysErr)
+	return &settings, errors.Join(standingErr, gatewaysErr)
 }
 
 func replace[T any](value, with *T) {
@@ -69,16 +63,11 @@ func (p *Proposal) checkSettings() error {
 	if err != nil {
 		return fmt.Errorf("no network could run on the new settings: %w", err)
 	}
-	if err := p.CurrentSettings.CheckSuccessor(p.Settings); err != nil {
-		return err
-	}
 	if p.Settings.RuleVersion < p.CurrentSettings.RuleVersion {
 		return fmt.Errorf("the rule version is %d and cannot go back; undo a rule with a later version", p.CurrentSettings.RuleVersion)
 	}
-	for number, c := range p.Settings.Currencies {
-		if c != *p.CurrentSettings.Currency(uint8(number)) && c.MinFee+c.Reserve >= c.Supply {
-			return fmt.Errorf("nobody could ever pay: the least fee and the reserve add up to the whole supply of %s", c.Format(c.Supply))
-		}
+	if supply := p.opening.Supply; p.Settings.MinFee >= supply || p.Settings.Reserve >= supply-p.Settings.MinFee {
+		return fmt.Errorf("nobody could ever pay: the least fee and the reserve add up to the whole supply of %d", supply)
 	}
 	if changesPromises(p.CurrentSettings, p.Settings) {
 		return p.Settings.CheckPromises(p.interval)
@@ -95,7 +84,7 @@ func DescribePromises(s *ledger.Settings, interval time.Duration) string {
 	perBlock := s.PromisedPerBlock(interval)
 	return fmt.Sprintf("The promises to the listed gateways add up to %d transfers a second: %d in each block, or %.0f%% of the largest.\n"+
 		"The slowest quorum of signers must be able to check that many, with time to spare.\n",
-		int(s.PromisedRate)*len(s.Gateways), perBlock, 100*float64(perBlock*ledger.MaxPlainTransferBytes)/float64(s.MaxBlockBytes))
+		int(s.PromisedRate)*len(s.Gateways), perBlock, 100*float64(perBlock*ledger.MaxTransferBytes)/float64(s.MaxBlockBytes))
 }
 
 // describeSettings says every way in which the two settings differ.
@@ -104,7 +93,7 @@ func (p *Proposal) describeSettings() string {
 	if old.Hash() == next.Hash() {
 		return "The settings would not change.\n"
 	}
-	text := "The settings would change:\n\n" + details(numbersOf(old), numbersOf(next)) + describeCurrencies(old, next) +
+	text := "The settings would change:\n\n" + details(numbersOf(old), numbersOf(next)) +
 		describeMembers("standing producer", old.Standing, next.Standing) + describeMembers("listed gateway", old.Gateways, next.Gateways)
 	if next.RuleVersion != old.RuleVersion {
 		text += fmt.Sprintf("\nEvery node that does not know rule version %d would stop. This program knows up to %d.\n", next.RuleVersion, ledger.NewestRuleVersion)
@@ -115,7 +104,7 @@ func (p *Proposal) describeSettings() string {
 	if changesPromises(old, next) {
 		text += "\n" + DescribePromises(next, p.interval)
 	}
-	if !slices.Equal(old.Currencies, next.Currencies) {
+	if next.MinFee != old.MinFee || next.Reserve != old.Reserve {
 		text += "\n" + DescribeBounds(p.opening, next)
 	}
 	return text
@@ -125,6 +114,8 @@ func numbersOf(s *ledger.Settings) []field {
 	return []field{
 		{"rule version", fmt.Sprint(s.RuleVersion)},
 		{"largest block", fmt.Sprintf("%d bytes", s.MaxBlockBytes)},
+		{"least fee", fmt.Sprint(s.MinFee)},
+		{"reserve", fmt.Sprint(s.Reserve)},
 		{"promised rate", fmt.Sprintf("%d a second", s.PromisedRate)},
 	}
 }
@@ -164,9 +155,6 @@ func ListSettings(s *ledger.Settings) string {
 	for _, f := range numbersOf(s) {
 		fmt.Fprintf(&text, "  %-14s %s\n", f.name, f.value)
 	}
-	for number, currency := range s.Currencies {
-		fmt.Fprintf(&text, "\n  %s is currency %d\n%s", printable(currency.Code), number, details(termsOf(currency), nil))
-	}
 	return text.String() + "\n" + listMembers(s, nil)
 }
 
@@ -180,4 +168,23 @@ func listMembers(s *ledger.Settings, notes map[ledger.Key]string) string {
 		rows = append(rows, []string{"listed gateway", printable(m.Name), printable(m.Address), m.Key.String(), notes[m.Key]})
 	}
 	return tabulate(rows)
+}
+
+// accountMemoryBytes is an account's record, with its share of the index and of the state tree.
+const accountMemoryBytes = 64
+
+// DescribeBounds says how far the prices let somebody who held the whole supply grow every node.
+func DescribeBounds(opening ledger.Opening, s *ledger.Settings) string {
+	const gigabyte = 1e9
+	text := "With no reserve, anybody can open accounts until every node runs out of memory.\n"
+	if s.Reserve > 0 {
+		most := min(opening.Accounts+opening.Supply/s.Reserve, ledger.MaxAccounts)
+		text = fmt.Sprintf("A reserve of %d allows at most %d accounts, besides any opened under a lower one: %.1f GB of every node's memory.\n",
+			s.Reserve, most, float64(most)*accountMemoryBytes/gigabyte)
+	}
+	if s.MinFee == 0 {
+		return text + "With no least fee, anybody can fill every block, and the archives, for nothing.\n"
+	}
+	return text + fmt.Sprintf("At a least fee of %d, a gigabyte of history costs at least %.0f of the supply of %d.\n",
+		s.MinFee, float64(s.MinFee)*gigabyte/float64(ledger.MaxTransferBytes), opening.Supply)
 }

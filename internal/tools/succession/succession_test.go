@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"reflect"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -21,8 +20,7 @@ var (
 )
 
 func withSupply(g *ledger.Genesis) *ledger.Genesis {
-	g.Opening = ledger.Opening{Accounts: 10}
-	g.Settings.Currency(0).Supply = 1e12
+	g.Opening = ledger.Opening{Accounts: 10, Supply: 1e12}
 	return g
 }
 
@@ -118,7 +116,7 @@ func TestASetThatIsUnfitIsNotProposed(t *testing.T) {
 func TestAProposerCannotMisstateTheCurrentSet(t *testing.T) {
 	switchTo := func(by *ledgertest.Signers) []ledger.Signed {
 		head := founders.Next(genesis.Tip()).Head
-		by.SwitchTo(genesis, &head, heirs.Set)
+		by.SwitchTo(genesis.ChainID(), &head, heirs.Set)
 		return []ledger.Signed{by.Sign(genesis.ChainID(), head)}
 	}
 	proposal, err := Propose(genesis, switchTo(founders), Edits{Remove: []string{"signer-1-0"}})
@@ -185,9 +183,6 @@ func TestAnApproverSeesEveryDifferenceInTheSettings(t *testing.T) {
 			requireShown("to 4321", func(v reflect.Value) { v.SetBytes([]byte{0x43, 0x21}) }, field)
 			continue
 		}
-		if reflect.TypeFor[ledger.Settings]().Field(field).Type == reflect.TypeFor[[]ledger.Currency]() {
-			continue // the next test has them
-		}
 		for shown, change := range map[string]func(ledger.Members){
 			"leaves":             func(l ledger.Members) { l[0] = member("x") },
 			"x joins":            func(l ledger.Members) { l[0] = member("x") },
@@ -200,47 +195,11 @@ func TestAnApproverSeesEveryDifferenceInTheSettings(t *testing.T) {
 	}
 }
 
-func TestAnApproverSeesEveryDifferenceInACurrencyAndWhatItAllows(t *testing.T) {
-	pesos, stranger := ledger.DevCurrencies()[ledger.DevMXN], ledger.DevPesos(7).Address()
-	pesos.Supply = 1e8
-	current := genesis.Settings.Clone()
-	current.Currencies = append(current.Currencies, pesos)
-	added := propose(t, Edits{Settings: SettingsEdits{Currencies: current.Currencies}}).Describe()
-	for _, shown := range []string{"+ MXN is listed for good, as currency 1", pesos.Issuer.Address(), pesos.Freezer.Address(), "gets 1000000.00 MXN of new money", "all currencies together"} {
-		require.Contains(t, added, shown)
-	}
-	changes := map[string]func(*ledger.Currency){
-		"code and decimals of MXN":                       func(c *ledger.Currency) { c.Code = "USD" },
-		"decimals of MXN can never":                      func(c *ledger.Currency) { c.Decimals++ },
-		"least fee 0.20 MXN -> 0.21 MXN":                 func(c *ledger.Currency) { c.MinFee++ },
-		"reserve   20.00 MXN -> 20.01 MXN":               func(c *ledger.Currency) { c.Reserve++ },
-		"The issuer gets 0.05 MXN":                       func(c *ledger.Currency) { c.Supply += 5 },
-		stranger.Address() + "\n    The new issuer's":    func(c *ledger.Currency) { c.Issuer = stranger },
-		stranger.Address() + "\n    The new freezer can": func(c *ledger.Currency) { c.Freezer = stranger },
-	}
-	require.Len(t, changes, reflect.TypeFor[ledger.Currency]().NumField())
-	for shown, change := range changes {
-		p := &Proposal{Current: founders.Set, Next: founders.Set, CurrentSettings: current, Settings: current.Clone()}
-		change(p.Settings.Currency(ledger.DevMXN))
-		if err := p.check(); err != nil {
-			require.ErrorContains(t, err, shown)
-		} else {
-			require.Contains(t, p.Describe(), shown)
-		}
-	}
-}
-
-func TestTheBoundOnMemoryIsOfAllCurrenciesTogether(t *testing.T) {
-	half := ledger.Currency{Code: "USD", Reserve: 10, Supply: 1e9}
-	require.NotContains(t, DescribeBounds(ledger.Opening{}, &ledger.Settings{Currencies: []ledger.Currency{half}}), "WARNING")
-	require.Regexp(t, "at most 200000007 accounts.*12.8 GB.*\nWARNING", DescribeBounds(ledger.Opening{Accounts: 7}, &ledger.Settings{Currencies: []ledger.Currency{half, half}}))
-}
-
 func TestAnApprovalOfOneFeeIsNoneOfAnother(t *testing.T) {
 	withFee := func(fee uint64) *Proposal { return propose(t, Edits{Settings: SettingsEdits{MinFee: &fee}}) }
 	swapped, err := ParseProposal(genesis, bytes.Replace(withFee(5).Bytes(), []byte(`"min_fee": "5"`), []byte(`"min_fee": "500"`), 1))
 	require.NoError(t, err)
-	require.Contains(t, swapped.Describe(), "least fee 0 UNIT -> 500 UNIT")
+	require.Contains(t, swapped.Describe(), "least fee 0 -> 500")
 	approval := approve(t, withFee(5), 0)
 	approval.Proposal = swapped.Hash()
 	require.Error(t, swapped.NewTally().Add(approval))
@@ -275,19 +234,4 @@ func FuzzDocuments(f *testing.F) {
 			_ = proposal.NewTally().Add(approval)
 		}
 	})
-}
-
-func TestAReserveIsWarnedOfIfNewAccountsCouldFillASignersMemory(t *testing.T) {
-	opening := ledger.Opening{Accounts: 10}
-	for reserve, warned := range map[uint64]bool{0: true, 1: true, 79_999: true, 80_001: false} {
-		text := DescribeBounds(opening, &ledger.Settings{Currencies: []ledger.Currency{{Reserve: reserve, Supply: 1e13}}})
-		require.Equal(t, warned, strings.Contains(text, "Make it at least 80001."), text)
-	}
-}
-
-func TestOnlyKeysThatRetireAreToBeDestroyed(t *testing.T) {
-	current, others := ledgertest.NewSigners(0, 10, 10, 10, 10).Set, ledgertest.NewSigners(1, 10).Set
-	require.Empty(t, (&Proposal{Current: current, Next: current}).DescribeRetiredKeys())
-	next := &ledger.SignerSet{Signers: append(others.Signers, current.Signers[1:]...)}
-	require.Contains(t, (&Proposal{Current: current, Next: next}).DescribeRetiredKeys(), "keys of "+printable(current.Signers[0].Name)+" until")
 }

@@ -1,20 +1,17 @@
-// Package guard makes the signatures that confirm blocks. It knows one rule: sign one hash for a height, ever, and
-// never at a lower height than the last. Once it has signed X at height 41, it will sign X at 41 again, or
-// anything at 42, but nothing else at 41 or below.
-//
-// The chain can fork only if signers break that rule. So the guard is kept small enough to check by eye, has a
-// file of its own, and trusts nothing else. A bug elsewhere can then stall the chain, but not fork it. Nothing
-// else in a node may sign a ledger.Signing statement.
+// Package guard makes the signatures that confirm blocks: one hash for a
+// height, ever, and never a lower height than the last. It keeps a file of its
+// own and trusts nothing else, so a bug elsewhere can stall the chain but not
+// fork it. Nothing else in a node may sign a ledger.Signing statement.
 package guard
 
 import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"sync"
 
-	"github.com/tallyport/quillway/internal/sys/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tallyport/quillway/internal/votes/register"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -42,7 +39,7 @@ type Guard struct {
 // Create makes the file of a guard that has signed nothing. It is for package
 // votes, which knows when that is safe.
 func Create(disk vfs.FS, dir string) error {
-	return register.Create(disk, filepath.Join(dir, fileName), markBytes, make([]byte, markBytes))
+	return register.Create(disk, disk.PathJoin(dir, fileName), markBytes, make([]byte, markBytes))
 }
 
 // Check reports whether Open would succeed.
@@ -57,7 +54,7 @@ func Check(disk vfs.FS, dir string) error {
 // Open never creates the file. If that is missing, damaged or visibly a copy,
 // the error is register.ErrLost.
 func Open(disk vfs.FS, dir string, chainID ledger.Hash, secret *ledger.VoteSecret) (*Guard, error) {
-	path := filepath.Join(dir, fileName)
+	path := disk.PathJoin(dir, fileName)
 	r, mark, err := register.Open(disk, path, markBytes)
 	if err != nil {
 		return nil, err

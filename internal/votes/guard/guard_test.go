@@ -3,11 +3,11 @@ package guard
 import (
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/tallyport/quillway/internal/lab/faulty"
-	"github.com/tallyport/quillway/internal/lab/memfs"
 	"github.com/tallyport/quillway/internal/votes/register"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -19,14 +19,14 @@ var (
 
 func TestOneHashForAHeightThroughPowerLossAndFailedWrites(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		disk, fault := memfs.New(), new(faulty.Toggle)
+		disk, fault := vfs.NewCrashableMem(), &errorfs.Toggle{Injector: errorfs.ErrInjected}
 		require.NoError(t, Create(disk, "/"))
 		var g *Guard
 		restart := func(t *rapid.T) {
 			fault.Off()
-			disk = disk.Crash()
+			disk = disk.CrashClone(vfs.CrashCloneCfg{})
 			var err error
-			g, err = Open(faulty.Wrap(disk, fault.Fault), "/", chainID, secret)
+			g, err = Open(errorfs.Wrap(disk, fault), "/", chainID, secret)
 			require.NoError(t, err)
 		}
 		restart(t)
@@ -40,7 +40,7 @@ func TestOneHashForAHeightThroughPowerLossAndFailedWrites(t *testing.T) {
 				signature, err := g.Sign(asked.Height, asked.Hash)
 				switch {
 				case asked.Height > last.Height && broken:
-					require.ErrorIs(t, err, faulty.ErrInjected)
+					require.ErrorIs(t, err, errorfs.ErrInjected)
 				case asked.Height > last.Height || asked == last:
 					require.Equal(t, secret.Vote(chainID, asked), signature)
 					last = asked
@@ -54,7 +54,7 @@ func TestOneHashForAHeightThroughPowerLossAndFailedWrites(t *testing.T) {
 }
 
 func TestAGuardWithoutItsFileDoesNotOpen(t *testing.T) {
-	disk := memfs.New()
+	disk := vfs.NewMem()
 	for range 2 {
 		_, err := Open(disk, "/", chainID, secret)
 		require.ErrorIs(t, err, register.ErrLost)
@@ -62,7 +62,7 @@ func TestAGuardWithoutItsFileDoesNotOpen(t *testing.T) {
 }
 
 func TestEachRefusalStandsAlone(t *testing.T) {
-	disk, fault := memfs.New(), new(faulty.Toggle)
+	disk, fault := vfs.NewMem(), &errorfs.Toggle{Injector: errorfs.ErrInjected}
 	require.NoError(t, Create(disk, "/"))
 	g, err := Open(disk, "/", chainID, secret)
 	require.NoError(t, err)
@@ -73,13 +73,13 @@ func TestEachRefusalStandsAlone(t *testing.T) {
 	require.ErrorIs(t, sign(0, ledger.Hash{}), ErrRefused, "the genesis")
 	for range 2 { // before a restart, and after it
 		require.NoError(t, sign(5, ledger.Hash{1}))
-		g, err = Open(faulty.Wrap(disk, fault.Fault), "/", chainID, secret)
+		g, err = Open(errorfs.Wrap(disk, fault), "/", chainID, secret)
 		require.NoError(t, err)
 		require.ErrorIs(t, sign(5, ledger.Hash{2}), ErrRefused, "another hash")
 		require.ErrorIs(t, sign(4, ledger.Hash{1}), ErrRefused, "a lower height")
 	}
 	fault.On()
-	require.ErrorIs(t, sign(6, ledger.Hash{1}), faulty.ErrInjected)
+	require.ErrorIs(t, sign(6, ledger.Hash{1}), errorfs.ErrInjected)
 
 	require.NoError(t, register.Create(disk, "/"+fileName, markBytes, []byte("short")))
 	require.ErrorIs(t, Check(disk, "/"), register.ErrLost)

@@ -6,11 +6,9 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
-
-	"github.com/tallyport/quillway/internal/lab/faulty"
-	"github.com/tallyport/quillway/internal/lab/memfs"
-	"github.com/tallyport/quillway/internal/sys/vfs"
 )
 
 // The property tests draw their cases at random. These take each check once, with nothing left to chance.
@@ -101,29 +99,29 @@ func TestEachCheckOfAFileStandsAlone(t *testing.T) {
 type watched struct {
 	*Register
 	disk    vfs.FS
-	seen    []faulty.Kind
-	refused []faulty.Kind
+	seen    []errorfs.OpKind
+	refused []errorfs.OpKind
 	images  []picture // before each write
 }
 
 func watch(t *testing.T, image []byte) *watched {
 	w, plain := new(watched), diskWith(t, image)
-	w.disk = faulty.Wrap(plain, func(op faulty.Op) error {
-		if op.Kind == faulty.WriteAt {
+	w.disk = errorfs.Wrap(plain, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWriteAt {
 			w.images = append(w.images, imageOf(t, plain))
 		}
-		if slices.Contains([]faulty.Kind{write, sync, syncData}, op.Kind) {
+		if slices.Contains([]errorfs.OpKind{write, sync, syncData}, op.Kind) {
 			w.seen = append(w.seen, op.Kind)
 		}
 		if slices.Contains(w.refused, op.Kind) {
-			return faulty.ErrInjected
+			return errorfs.ErrInjected
 		}
 		return nil
-	})
+	}))
 	return w
 }
 
-const write, sync, syncData = faulty.WriteAt, faulty.Sync, faulty.SyncData
+const write, sync, syncData = errorfs.OpFileWriteAt, errorfs.OpFileSync, errorfs.OpFileSyncData
 
 func (w *watched) open() (err error) {
 	w.Register, _, err = Open(w.disk, "r", small.capacityBytes)
@@ -141,7 +139,7 @@ func TestOpenSyncsWhatItFoundAndThenMendsEverySector(t *testing.T) {
 	}
 	w := watch(t, p)
 	require.NoError(t, w.open())
-	require.Equal(t, []faulty.Kind{sync, sync, write, write, syncData, write, write, syncData}, w.seen)
+	require.Equal(t, []errorfs.OpKind{sync, sync, write, write, syncData, write, write, syncData}, w.seen)
 	image := imageOf(t, w.disk)
 	for offset := 0; offset < len(image); offset += sectorBytes {
 		require.NotNil(t, small.sectorAt(image, offset).payload, offset)
@@ -169,35 +167,35 @@ func TestNoWriteTouchesTheSideThatHoldsTheNewestValue(t *testing.T) {
 
 // A disk that fails may yet be mended, so its errors must not pass for lost votes.
 func TestEachFailureOfTheDiskIsReported(t *testing.T) {
-	for _, kind := range []faulty.Kind{faulty.Open, faulty.ReadAt, sync, write, syncData} {
+	for _, kind := range []errorfs.OpKind{errorfs.OpOpen, errorfs.OpFileReadAt, sync, write, syncData} {
 		w := watch(t, newPicture())
-		w.refused = []faulty.Kind{kind}
+		w.refused = []errorfs.OpKind{kind}
 		err := w.open()
-		require.ErrorIs(t, err, faulty.ErrInjected, kind)
+		require.ErrorIs(t, err, errorfs.ErrInjected, kind)
 		require.False(t, errors.Is(err, ErrLost), kind)
 	}
-	for _, kind := range []faulty.Kind{write, syncData} {
+	for _, kind := range []errorfs.OpKind{write, syncData} {
 		w := watch(t, newPicture())
 		require.NoError(t, w.open())
-		w.refused = []faulty.Kind{kind}
-		require.ErrorIs(t, w.Save(nil), faulty.ErrInjected)
+		w.refused = []errorfs.OpKind{kind}
+		require.ErrorIs(t, w.Save(nil), errorfs.ErrInjected)
 		w.refused, w.seen = nil, nil
-		require.ErrorIs(t, w.Save(nil), faulty.ErrInjected)
+		require.ErrorIs(t, w.Save(nil), errorfs.ErrInjected)
 		require.Empty(t, w.seen, "nothing is written after a failure")
 	}
 	w := watch(t, newPicture())
-	w.refused = []faulty.Kind{faulty.Write}
-	require.ErrorIs(t, Create(w.disk, "r", small.capacityBytes, nil), faulty.ErrInjected)
+	w.refused = []errorfs.OpKind{errorfs.OpFileWrite}
+	require.ErrorIs(t, Create(w.disk, "r", small.capacityBytes, nil), errorfs.ErrInjected)
 	require.EqualValues(t, newPicture(), imageOf(t, w.disk), "the old file stays")
 }
 
 func TestAFileThatIsMissingOrCutShortIsLost(t *testing.T) {
 	image := newPicture()
-	for _, disk := range []vfs.FS{memfs.New(), diskWith(t, nil), diskWith(t, image[:len(image)-1])} {
+	for _, disk := range []vfs.FS{vfs.NewMem(), diskWith(t, nil), diskWith(t, image[:len(image)-1])} {
 		w := watched{disk: disk}
 		require.ErrorIs(t, w.open(), ErrLost)
 	}
-	w := watched{disk: memfs.New()}
+	w := watched{disk: vfs.NewMem()}
 	require.Error(t, w.open())
 	files, err := w.disk.List("")
 	require.NoError(t, err)
@@ -205,7 +203,7 @@ func TestAFileThatIsMissingOrCutShortIsLost(t *testing.T) {
 }
 
 func TestAValueMayFillTheCapacityAndNoMore(t *testing.T) {
-	w, full := watched{disk: memfs.New()}, filled('a', 3)
+	w, full := watched{disk: vfs.NewMem()}, filled('a', 3)
 	require.Error(t, Create(w.disk, "r", small.capacityBytes, append(full, 0)))
 	require.NoError(t, Create(w.disk, "r", small.capacityBytes, full))
 	require.NoError(t, w.open())

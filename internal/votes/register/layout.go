@@ -5,19 +5,14 @@ import (
 	"hash/crc32"
 )
 
-// The file has two sides, which saves use in turn, so a save never overwrites the newest value. A side has two
-// slots, twins that get the same content. A slot is a run of sectors, and each sector has its own checksum and the
-// serial number of the save that wrote it.
+// The file has two sides, which saves use in turn. A side has two slots, twins
+// that get the same content. A slot is a run of sectors, each with a checksum
+// and the serial number of the save that wrote it.
 //
-// A disk that loses power keeps any subset of the sectors in flight. Say that save 8 is overwriting save 6, and
-// needs three sectors:
-//
-//	8 8 8   finished: this is the newest value
-//	8 6 8   torn: the sound old sector proves that save 8 never finished, so save 7 stands
-//	8 ? 8   damaged: save 8 may have finished, so the value is lost
-//
-// Damage cannot forge a sound old sector. A power cut can leave one sector cut in the middle, and the twin stands
-// in for that one.
+// A disk that loses power keeps any subset of the sectors in flight, so a torn
+// save shows as a sound sector with an older serial: proof that the save never
+// finished, which damage cannot forge. The twin covers the one sector that may
+// be cut in the middle.
 const (
 	sectorBytes  = 512
 	headerBytes  = 16 // checksum:u32 | serial:u64 | content length:u32

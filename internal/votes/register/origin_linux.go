@@ -1,14 +1,13 @@
 package register
 
 import (
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
-
-	"github.com/tallyport/quillway/internal/sys/vfs"
 )
 
 func originOf(file vfs.File) origin {
 	var stat unix.Statx_t
-	if unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_INO|unix.STATX_BTIME, &stat) != nil {
+	if file.Fd() == vfs.InvalidFd || unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_INO|unix.STATX_BTIME, &stat) != nil {
 		return origin{}
 	}
 	o := origin{inode: stat.Ino}

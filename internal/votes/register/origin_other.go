@@ -2,6 +2,6 @@
 
 package register
 
-import "github.com/tallyport/quillway/internal/sys/vfs"
+import "github.com/cockroachdb/pebble/v2/vfs"
 
 func originOf(vfs.File) origin { return origin{} }

@@ -1,14 +1,10 @@
-// Package register keeps one small value in a file, for data that can be neither fetched nor recomputed. It knows
-// nothing of what the value means.
+// Package register keeps one small value in a file, for data that can be
+// neither fetched nor recomputed. It knows nothing of what the value means.
 //
-// The usual way is to keep two copies, and to fall back on the older if the newer has a bad checksum. That is not
-// safe for votes, because a bad checksum can mean two things. If a power cut tore the save, no vote was sent, and
-// the older value is right. If the disk damaged a finished save, the vote was sent, and the older value would let
-// the signer vote twice. Treating both as damage is no better: one power cut could then stop a whole cluster.
-//
-// So the package tells them apart, and makes two promises. A save that is cut short by a power loss leaves the
-// value before it or the value after it, and never looks like damage. And damage never looks like an older value:
-// Open gives the newest finished save or ErrLost. layout.go shows how, and docs/formats.md has the bytes.
+// It makes two promises. A save cut short by a power loss leaves the value
+// before it or the value after it, and never looks like damage. And damage
+// never looks like an older value: Open gives the newest finished save or
+// ErrLost. docs/formats.md has the layout.
 package register
 
 import (
@@ -16,10 +12,10 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallyport/quillway/internal/sys/durable"
-	"github.com/tallyport/quillway/internal/sys/vfs"
 )
 
 // ErrLost means that the file is missing, damaged or visibly a copy, so that
@@ -44,7 +40,7 @@ func Create(disk vfs.FS, path string, capacityBytes int, value []byte) error {
 		return tooLarge(path, len(value), capacityBytes)
 	}
 	draft := path + durable.TemporarySuffix
-	file, err := disk.Create(draft)
+	file, err := disk.Create(draft, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
@@ -61,7 +57,7 @@ func Open(disk vfs.FS, path string, capacityBytes int) (*Register, []byte, error
 	if _, err := disk.Stat(path); errors.Is(err, fs.ErrNotExist) {
 		return nil, nil, fmt.Errorf("%s %w: it is missing", path, ErrLost)
 	}
-	file, err := disk.OpenReadWrite(path)
+	file, err := disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -100,7 +96,7 @@ func (r *Register) load() ([]byte, error) {
 // finished, held only by the page cache or by one twin, and the caller is about
 // to act on it. And a sector left unsound would turn the next torn save into damage.
 func (r *Register) mend(disk vfs.FS, value []byte) error {
-	if err := errors.Join(r.file.Sync(), durable.SyncDir(disk, filepath.Dir(r.path))); err != nil {
+	if err := errors.Join(r.file.Sync(), durable.SyncDir(disk, disk.PathDir(r.path))); err != nil {
 		return err
 	}
 	for range 2 {

@@ -4,17 +4,14 @@ import (
 	"bytes"
 	"io"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"runtime"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
-
-	"github.com/tallyport/quillway/internal/lab/faulty"
-	"github.com/tallyport/quillway/internal/lab/memfs"
-	"github.com/tallyport/quillway/internal/sys/vfs"
 )
 
 const testCapacityBytes = 5000
@@ -29,8 +26,8 @@ func imageOf(t require.TestingT, disk vfs.FS) []byte {
 }
 
 func diskWith(t require.TestingT, image []byte) vfs.FS {
-	disk := memfs.New()
-	f, err := disk.Create("r")
+	disk := vfs.NewMem()
+	f, err := disk.Create("r", vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
 	_, err = f.WriteAt(image, 0)
 	require.NoError(t, err)
@@ -61,7 +58,7 @@ func tear(t *rapid.T, before, after []byte) []byte {
 
 // history opens a register after any number of finished and torn saves.
 func history(t *rapid.T) (disk vfs.FS, value []byte) {
-	disk, value = memfs.New(), drawValue(t)
+	disk, value = vfs.NewMem(), drawValue(t)
 	require.NoError(t, Create(disk, "r", testCapacityBytes, value))
 	r, _, err := Open(disk, "r", testCapacityBytes)
 	require.NoError(t, err)
@@ -115,7 +112,7 @@ func TestDamageNeverLooksLikeAnOlderValue(t *testing.T) {
 }
 
 func TestLosingTheNewestSideIsLostVotesAndLosingOneSlotIsNot(t *testing.T) {
-	disk, l := memfs.New(), layout{testCapacityBytes}
+	disk, l := vfs.NewMem(), layout{testCapacityBytes}
 	require.NoError(t, Create(disk, "r", testCapacityBytes, []byte("old")))
 	r, _, err := Open(disk, "r", testCapacityBytes)
 	require.NoError(t, err)
@@ -133,16 +130,16 @@ func TestLosingTheNewestSideIsLostVotesAndLosingOneSlotIsNot(t *testing.T) {
 }
 
 func TestASavedValueSurvivesPowerLoss(t *testing.T) {
-	disk := memfs.New()
+	disk := vfs.NewCrashableMem()
 	require.NoError(t, Create(disk, "/r", 8, []byte{0}))
-	r, _, err := Open(disk.Crash(), "/r", 8)
+	r, _, err := Open(disk.CrashClone(vfs.CrashCloneCfg{}), "/r", 8)
 	require.NoError(t, err)
 	require.NoError(t, r.Close())
 	r, _, err = Open(disk, "/r", 8)
 	require.NoError(t, err)
 	for i := range byte(5) {
 		require.NoError(t, r.Save([]byte{i}))
-		crashed := disk.CrashKeeping(10*int(i), rand.New(rand.NewPCG(1, uint64(i))))
+		crashed := disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 10 * int(i), RNG: rand.New(rand.NewPCG(1, uint64(i)))})
 		_, found, err := Open(crashed, "/r", 8)
 		require.NoError(t, err)
 		require.Equal(t, []byte{i}, found)
@@ -150,8 +147,8 @@ func TestASavedValueSurvivesPowerLoss(t *testing.T) {
 }
 
 func TestNoSaveSucceedsAfterAFailedOne(t *testing.T) {
-	fault := new(faulty.Toggle)
-	disk := faulty.Wrap(memfs.New(), fault.Fault)
+	fault := &errorfs.Toggle{Injector: errorfs.ErrInjected}
+	disk := errorfs.Wrap(vfs.NewMem(), fault)
 	require.NoError(t, Create(disk, "r", 8, nil))
 	r, _, err := Open(disk, "r", 8)
 	require.NoError(t, err)
@@ -167,13 +164,11 @@ func TestACopyIsLostAndAMoveIsNot(t *testing.T) {
 	}
 	path := filepath.Join(t.TempDir(), "r")
 	require.NoError(t, Create(vfs.Default, path, 8, []byte("vote")))
-	contents, err := os.ReadFile(path)
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(path+".copy", contents, 0o600))
+	require.NoError(t, vfs.Copy(vfs.Default, path, path+".copy"))
 	require.NoError(t, vfs.Default.Rename(path, path+".moved"))
 	require.NoError(t, vfs.Default.Rename(path+".copy", path))
 
-	_, _, err = Open(vfs.Default, path, 8)
+	_, _, err := Open(vfs.Default, path, 8)
 	require.ErrorIs(t, err, ErrLost)
 	r, found, err := Open(vfs.Default, path+".moved", 8)
 	require.NoError(t, err)

@@ -57,11 +57,6 @@ export class Reader {
     return this.#at === this.#data.length;
   }
 
-  /** How many bytes have been read. */
-  get offset(): number {
-    return this.#at;
-  }
-
   /** Passes over some bytes, and returns where they began. */
   #skip(n: number): number {
     demand(n <= this.#data.length - this.#at, "it is cut short");
@@ -93,8 +88,8 @@ export class Reader {
     return this.take(this.#length(limit));
   }
 
-  list<T>(limit: number, read: (r: Reader, index: number) => T): T[] {
-    return Array.from({ length: this.#length(limit) }, (_, i) => read(this, i));
+  list<T>(limit: number, read: (r: Reader) => T): T[] {
+    return Array.from({ length: this.#length(limit) }, () => read(this));
   }
 
   optional<T>(read: (r: Reader) => T): T | undefined {

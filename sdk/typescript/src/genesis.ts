@@ -17,22 +17,15 @@ export interface GenesisFile {
   settings: {
     rule_version: number;
     max_block_bytes: number;
-    currencies: {
-      code: string;
-      decimals: number;
-      min_fee: string;
-      reserve: string;
-      supply: string;
-      issuer?: string;
-      freezer?: string;
-    }[];
+    min_fee: string;
+    reserve: string;
     promised_rate: number;
     standing: Member[];
     gateways: Member[] | null;
     more?: string;
   };
   base: { header: string; height: number; easiest_bits: number; interval_ms: number };
-  opening: { accounts: number; root: string; dev?: { keyed: number; balance: string; money?: boolean } };
+  opening: { accounts: number; supply: string; root: string; dev?: { keyed: number; balance: string } };
   ranking: { key: string; address: string }[];
   signer_set: {
     generation: number;
@@ -64,14 +57,7 @@ function encodeSigners({ generation, signers }: GenesisFile["signer_set"]): Uint
 
 function encodeSettings(s: GenesisFile["settings"]): Uint8Array {
   const members = (all: Member[]) => list(all, (m) => [text(m.name), fixed(m.key, 32), text(m.address)]);
-  const role = (key?: string) => (key ? concat(Uint8Array.of(1), fixed(key, 32)) : Uint8Array.of(0));
-  const currencies = list(s.currencies, (c) => [
-    text(c.code),
-    Uint8Array.of(c.decimals),
-    ...[c.min_fee, c.reserve, c.supply].map(u64),
-    ...[c.issuer, c.freezer].map(role),
-  ]);
-  const limits = [u64(s.max_block_bytes), currencies];
+  const limits = [s.max_block_bytes, s.min_fee, s.reserve].map(u64);
   const [named, more] = [[s.standing, s.gateways ?? []].map(members), fromHex(s.more ?? "")];
   return concat(u32(s.rule_version), ...limits, u32(s.promised_rate), ...named, u32(more.length), more);
 }
@@ -82,10 +68,8 @@ function encode({ base, opening, opening: { dev }, ...g }: GenesisFile): Uint8Ar
     ...[g.time_ms, g.block_interval_ms].map(u64),
     encodeSettings(g.settings),
     concat(fixed(base.header, 80), u64(base.height), u32(base.easiest_bits), u64(base.interval_ms)),
-    concat(u64(opening.accounts), fixed(opening.root, 32)),
-    dev
-      ? concat(Uint8Array.of(1), u64(dev.keyed), u64(dev.balance), Uint8Array.of(dev.money ? 1 : 0))
-      : Uint8Array.of(0),
+    concat(u64(opening.accounts), u64(opening.supply), fixed(opening.root, 32)),
+    dev ? concat(Uint8Array.of(1), u64(dev.keyed), u64(dev.balance)) : Uint8Array.of(0),
     list(g.ranking, (producer) => [fixed(producer.key, 32), text(producer.address)]),
     encodeSigners(g.signer_set),
   );

@@ -1,34 +1,28 @@
 // The TypeScript client of a Quillway network, for Node and browsers. It takes no gateway's word for
-// anything that can be proven. docs/wallets is the guide.
+// anything that can be proven. docs/wallets.md is the guide.
 
 export type * as api from "./api.js";
 export { type BaseChain, baseHeaders, baseNode, checkpoints } from "./base.js";
-export { type Circulation, Client, type ClientConfig, type HistoryQuery, type IncomingOptions } from "./client.js";
+export { Client, type ClientConfig, type HistoryQuery, type IncomingOptions } from "./client.js";
 export { fromHex, InvalidError, toHex } from "./codec.js";
-export type { Currency } from "./currency.js";
 export type { Deadline } from "./deadline.js";
-export {
-  BelowReserveError,
-  FeeAboveLimitError,
-  FrozenError,
-  InsufficientFundsError,
-  NotAllowedError,
-  type OrderTerms,
-} from "./draft.js";
 export type { Event, Subscription } from "./events.js";
 export { type GatewayConfig, isNotFound, newerToken, ProblemError, UnreachableError } from "./gateways.js";
 export { Genesis, type GenesisFile } from "./genesis.js";
 export { type Cursor, HoleError } from "./incoming.js";
 export { parseAddress, PrivateKey, type Signer, toAddress, webCryptoSigner } from "./keys.js";
 export { ConflictError, RetiredError, type SignerCache, UnknownRulesError, type VerifierConfig } from "./lineage.js";
-export { Order, type OrderFile } from "./order.js";
 export { type Outcome, reached, type SendOptions, type Status } from "./outcome.js";
-export type { Owner } from "./owner.js";
-export { currencyOf, Policy } from "./policy.js";
 export type { Movement, Period, Statement } from "./statement.js";
 export type { Settings } from "./settings.js";
-export type { Lock, SharedStore } from "./shared.js";
 export { browserSignerCache, BrowserStore, MemoryStore, type Signed, type Store } from "./store.js";
-export { type Body, newTag, type Terms, Transfer, type TransferKind } from "./transfer.js";
+export { type Body, newTag, type Terms, Transfer } from "./transfer.js";
 export { type Account, checkBase, type Paid, type Receipt, Verifier, verifyReceipt } from "./verifier.js";
-export { type Payment, type Prepared, RefReusedError, Wallet } from "./wallet.js";
+export {
+  BelowReserveError,
+  FeeAboveLimitError,
+  InsufficientFundsError,
+  type Payment,
+  RefReusedError,
+  Wallet,
+} from "./wallet.js";

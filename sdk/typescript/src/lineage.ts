@@ -317,14 +317,9 @@ export class Lineage {
     }
     if (!last && top.height > (this.#highest?.height ?? 0)) this.#highest = top;
     // Rule versions come last, so that retired keys cannot tell anyone to upgrade.
-    this.noteRules(top.epoch.ruleVersion);
+    this.#ruleVersion = Math.max(this.#ruleVersion, top.epoch.ruleVersion);
+    checkRules(top.epoch.ruleVersion);
     return this.#known.slice(0, count + 1);
-  }
-
-  /** Takes a rule version that has been proven. One that is unknown stops all later checks too. */
-  noteRules(version: number): void {
-    this.#ruleVersion = Math.max(this.#ruleVersion, version);
-    checkRules(version);
   }
 
   /** Throws for a header that lies below a known change of signers. */

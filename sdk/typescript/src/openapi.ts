@@ -120,23 +120,6 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
-    "/v1/currencies": {
-        parameters: {
-            query?: never;
-            header?: never;
-            path?: never;
-            cookie?: never;
-        };
-        /** Each currency, and how much of it is in circulation. */
-        get: operations["listCurrencies"];
-        put?: never;
-        post?: never;
-        delete?: never;
-        options?: never;
-        head?: never;
-        patch?: never;
-        trace?: never;
-    };
     "/v1/events": {
         parameters: {
             query?: never;
@@ -354,13 +337,6 @@ export interface components {
             /** @description An amount, in decimal. It leaves out pending transfers. */
             balance: string;
             /**
-             * Format: int32
-             * @description The number of the currency that this address holds, for good.
-             */
-            currency: number;
-            /** @description Its owner cannot send, and its currency's issuer can. It can still be paid. */
-            frozen: boolean;
-            /**
              * Format: int64
              * @description The block after which this was so.
              */
@@ -560,44 +536,6 @@ export interface components {
         } & {
             [key: string]: unknown;
         };
-        Circulation: {
-            /** @description An amount, in decimal. The supply, less unissued and fees. It includes frozen accounts. */
-            circulating: string;
-            /** @description For people, such as USD. It never changes. */
-            code: string;
-            /**
-             * Format: int32
-             * @description With 2, an amount of 1250 is shown as 12.50. It never changes.
-             */
-            decimals: number;
-            /** @description An amount, in decimal. What the network's account holds. */
-            fees: string;
-            /** @description The account that may freeze and unfreeze others, in hex. */
-            freezer?: string;
-            /** @description The freezer in bech32m. */
-            freezer_address?: string;
-            /** @description The account that holds what is not issued, in hex. Its policy may seize from frozen accounts. */
-            issuer?: string;
-            /** @description The issuer in bech32m. */
-            issuer_address?: string;
-            /** @description An amount, in decimal. The least fee of a transfer. */
-            min_fee: string;
-            /** @description The account that receives the fees, in hex, but for a producer's share in currency 0. Nobody can spend from it. */
-            network_account: string;
-            /**
-             * Format: int32
-             * @description By which addresses, accounts and transfers name it.
-             */
-            number: number;
-            /** @description An amount, in decimal. What a new account must receive, and a sender keep. */
-            reserve: string;
-            /** @description An amount, in decimal. The sum of all balances, issued or not. It never falls. */
-            supply: string;
-            /** @description An amount, in decimal. What the issuer holds. */
-            unissued: string;
-        } & {
-            [key: string]: unknown;
-        };
         Commitment: {
             /** @description An amount, in decimal. What it burnt, in the base chain's coin. */
             burn: string;
@@ -605,49 +543,6 @@ export interface components {
             late: boolean;
             /** @description The bidder's key. */
             producer: string;
-        } & {
-            [key: string]: unknown;
-        };
-        Currencies: {
-            /** @description In the order of their numbers. */
-            currencies: components["schemas"]["Circulation"][];
-            /**
-             * Format: int64
-             * @description The block after which all of this was so.
-             */
-            height: number;
-        } & {
-            [key: string]: unknown;
-        };
-        Currency: {
-            /** @description For people, such as USD. It never changes. */
-            code: string;
-            /**
-             * Format: int32
-             * @description With 2, an amount of 1250 is shown as 12.50. It never changes.
-             */
-            decimals: number;
-            /** @description The account that may freeze and unfreeze others, in hex. */
-            freezer?: string;
-            /** @description The freezer in bech32m. */
-            freezer_address?: string;
-            /** @description The account that holds what is not issued, in hex. Its policy may seize from frozen accounts. */
-            issuer?: string;
-            /** @description The issuer in bech32m. */
-            issuer_address?: string;
-            /** @description An amount, in decimal. The least fee of a transfer. */
-            min_fee: string;
-            /** @description The account that receives the fees, in hex, but for a producer's share in currency 0. Nobody can spend from it. */
-            network_account: string;
-            /**
-             * Format: int32
-             * @description By which addresses, accounts and transfers name it.
-             */
-            number: number;
-            /** @description An amount, in decimal. What a new account must receive, and a sender keep. */
-            reserve: string;
-            /** @description An amount, in decimal. The sum of all balances, issued or not. It never falls. */
-            supply: string;
         } & {
             [key: string]: unknown;
         };
@@ -743,7 +638,7 @@ export interface components {
              * @description What went wrong, for programs.
              * @enum {string}
              */
-            code: "malformed" | "bad_signature" | "too_large" | "expired" | "nonce_used" | "not_found" | "fee_too_low" | "below_reserve" | "insufficient_funds" | "nonce_too_far" | "frozen" | "not_frozen" | "not_allowed" | "overloaded" | "behind" | "catching_up" | "halted" | "unavailable";
+            code: "malformed" | "bad_signature" | "too_large" | "expired" | "nonce_used" | "not_found" | "fee_too_low" | "below_reserve" | "insufficient_funds" | "nonce_too_far" | "overloaded" | "behind" | "catching_up" | "halted" | "unavailable";
             /** @description What happened and what to do next. */
             detail: string;
             /** @description With unavailable, the blocks that the answer depends on and that this gateway lacks. */
@@ -842,14 +737,12 @@ export interface components {
              * @description When its block was sealed, in Unix milliseconds, once confirmed.
              */
             time_ms?: number;
-            /** @description While pending: block, nonce N (which this gateway lacks), or what nonce N needs: funds, a higher fee, the receiver's reserve, an unfreeze, a freeze or the signers' role. */
+            /** @description While pending: block, nonce N (which this gateway lacks), or funds, a higher fee or the receiver's reserve for nonce N. */
             waiting_for?: string;
         } & {
             [key: string]: unknown;
         };
         Settings: {
-            /** @description In the order of their numbers. */
-            currencies: components["schemas"]["Currency"][];
             /** @description The gateways that producers must serve first. */
             gateways: components["schemas"]["Member"][];
             /** @description As in the next_settings of the header before height. */
@@ -864,9 +757,9 @@ export interface components {
              * @description Of transfers.
              */
             max_block_bytes: number;
-            /** @description An amount, in decimal. That of currency 0, in which plain keys pay. */
+            /** @description An amount, in decimal. The least fee of a transfer. */
             min_fee: string;
-            /** @description That of currency 0. */
+            /** @description It receives the least fee of each transfer, and nobody can spend from it. */
             network_account: string;
             /**
              * Format: int32
@@ -877,7 +770,7 @@ export interface components {
             proof?: string;
             /** @description The bytes that are hashed. */
             raw: string;
-            /** @description An amount, in decimal. That of currency 0. */
+            /** @description An amount, in decimal. The least amount that can create an account. */
             reserve: string;
             /**
              * Format: int32
@@ -995,8 +888,6 @@ export interface components {
              * @description Of the next block: how many switches there have been.
              */
             signer_epoch: number;
-            /** @description The indexes of the next block's signers that this gateway has no link to. Each is down, or cut off from this gateway. */
-            signers_out_of_reach: number[];
             /**
              * Format: int64
              * @description Of the newest block, in Unix milliseconds.
@@ -1101,18 +992,13 @@ export interface components {
             /** @description Of its block, once confirmed. */
             block_hash?: string;
             /**
-             * Format: int32
-             * @description The number of the currency of both accounts, the amount and the fee. The settings give its code and decimals.
-             */
-            currency: number;
-            /**
              * Format: int64
              * @description Of the first anchor that covers it; 0 if there is none.
              */
             depth: number;
             /** @description An amount, in decimal. What the sender pays besides the amount. */
             fee: string;
-            /** @description The sender's address, in hex. */
+            /** @description The sender's key. */
             from: string;
             /** @description The sender in bech32m. */
             from_address: string;
@@ -1121,18 +1007,13 @@ export interface components {
              * @description Of its block, once confirmed.
              */
             height?: number;
-            /** @description The SHA-256 of the message that was signed. It is the same whichever keys of a policy signed. */
+            /** @description The SHA-256 of the message that its sender signed. */
             id: string;
             /**
              * Format: int32
              * @description Its position in its block, once confirmed.
              */
             index: number;
-            /**
-             * @description Each moves its amount. A freeze also stops the receiver's owner from sending, and an unfreeze undoes that. A seizure is sent by the issuer, from a frozen account.
-             * @enum {string}
-             */
-            kind: "pay" | "freeze" | "unfreeze" | "seize";
             /** @description In hex. */
             memo: string;
             /**
@@ -1157,18 +1038,18 @@ export interface components {
              * @description When its block was sealed, in Unix milliseconds, once confirmed.
              */
             time_ms?: number;
-            /** @description The receiver's address, in hex. */
+            /** @description The receiver's key. */
             to: string;
             /** @description The receiver in bech32m. */
             to_address: string;
-            /** @description The signed transfer, in hex. Once confirmed it has the signatures that are in the block, which may be those of other co-signers than you sent. */
+            /** @description The signed transfer, in hex. */
             transfer: string;
             /**
              * Format: int64
              * @description The last height that may include it, or 0 for none.
              */
             valid_until: number;
-            /** @description While pending: block, nonce N (which this gateway lacks), or what nonce N needs: funds, a higher fee, the receiver's reserve, an unfreeze, a freeze or the signers' role. */
+            /** @description While pending: block, nonce N (which this gateway lacks), or funds, a higher fee or the receiver's reserve for nonce N. */
             waiting_for?: string;
         } & {
             [key: string]: unknown;
@@ -1250,7 +1131,7 @@ export interface operations {
                 from_height?: number;
                 /** @description The position in that block to start at. */
                 from_index?: number;
-                /** @description Only what others paid to the account. That leaves out a freeze or an unfreeze with an amount of 0. */
+                /** @description Only payments to the account from others. */
                 incoming?: boolean;
                 /** @description The most transfers to give. */
                 limit?: number;
@@ -1504,42 +1385,6 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["BlockTransfers"];
-                };
-            };
-            /** @description Error */
-            default: {
-                headers: {
-                    /** @description Send it with the next request. */
-                    "Quillway-Seen"?: string;
-                    [name: string]: unknown;
-                };
-                content: {
-                    "application/problem+json": components["schemas"]["Problem"];
-                };
-            };
-        };
-    };
-    listCurrencies: {
-        parameters: {
-            query?: never;
-            header?: {
-                /** @description The token of the last reply. The answer is never from an older state. */
-                "Quillway-Seen"?: string;
-            };
-            path?: never;
-            cookie?: never;
-        };
-        requestBody?: never;
-        responses: {
-            /** @description OK */
-            200: {
-                headers: {
-                    /** @description Send it with the next request. */
-                    "Quillway-Seen"?: string;
-                    [name: string]: unknown;
-                };
-                content: {
-                    "application/json": components["schemas"]["Currencies"];
                 };
             };
             /** @description Error */

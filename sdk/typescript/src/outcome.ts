@@ -48,8 +48,7 @@ export function confirm(outcome: Outcome, receipt: Receipt): void {
     blockHash,
     timeMs,
     reason: undefined,
-    // The block's copy may have been signed by other keys of the policy.
-    ...(receipt.id === outcome.id ? { receipt, transfer: receipt.transfer } : { receipt: undefined }),
+    receipt: receipt.id === outcome.id ? receipt : undefined,
   });
 }
 

@@ -1,6 +1,4 @@
-import { demand, hashOf, type Reader } from "./codec.js";
-import { Currency } from "./currency.js";
-import { MAX_CURRENCIES } from "./policy.js";
+import { hashOf, type Reader } from "./codec.js";
 import { MAX_ADDRESS_BYTES } from "./signers.js";
 
 const MAX_STANDING = 4;
@@ -16,8 +14,8 @@ export function readSettings(r: Reader) {
   const [fields, bytes] = r.spanned(() => ({
     ruleVersion: r.u32(),
     maxBlockBytes: r.count(),
-    /** By number. */
-    currencies: r.list(MAX_CURRENCIES, (_, number) => new Currency(r, number)),
+    minFee: r.u64(),
+    reserve: r.u64(),
     promisedRate: r.u32(),
     standing: r.list(MAX_STANDING, readMember),
     gateways: r.list(MAX_LISTED_GATEWAYS, readMember),
@@ -29,10 +27,3 @@ export function readSettings(r: Reader) {
 
 /** The rules that a network chooses for itself. Only a switch changes them. */
 export type Settings = ReturnType<typeof readSettings>;
-
-/** Finds a currency by its number or its code. */
-export function currencyIn({ currencies }: Settings, which: number | string): Currency {
-  const currency = currencies.find(({ number, code }) => which === number || which === code);
-  demand(currency, `the network has no currency ${which}, only ${currencies.map(({ code }) => code).join(", ")}`);
-  return currency;
-}

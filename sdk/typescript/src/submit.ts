@@ -43,7 +43,7 @@ export async function pursue(
           explain(batch)(error);
         });
         [left, at] = [left - batch.length + pendingOf(batch).length, answer.at];
-        if (batch.some((o) => reached(o.status))) route.noteServed(at);
+        if (batch.some((o) => reached(o.status))) at.servedAt = performance.now();
         // In a task of its own, so that a callback that throws cannot hide what has been sent.
         const decided = outcomes.length - left;
         queueMicrotask(() => options.onProgress?.(decided, outcomes.length));
@@ -53,10 +53,9 @@ export async function pursue(
         misses = 0;
         continue;
       }
-      route.noteMiss(at!);
+      if (!route.isServed()) route.move(at!); // the gateway may be withholding
       await prover.gateways.pauseIfQuick(began, misses++, signal);
       await stuck?.(pending);
-      prover.verifier.checkRunning(); // the wallet may have proven a switch to rules that it does not know
     }
   }
 }

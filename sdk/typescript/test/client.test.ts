@@ -1,7 +1,7 @@
 // These share one healthy devnet. Each has an account of its own, and its own gateway to blame.
 
 import assert from "node:assert/strict";
-import { readFileSync, writeFileSync } from "node:fs";
+import { mkdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, describe, it } from "node:test";
 
@@ -22,7 +22,7 @@ import {
 } from "../src/index.js";
 import { FileStore } from "../src/node.js";
 import { findChromium, runInBrowser } from "./browser.js";
-import { here, OPENING, PATIENCE_MS, runExamples, startDevnet, typesOf } from "./devnet.js";
+import { here, OPENING, PATIENCE_MS, run, startDevnet, typesOf } from "./devnet.js";
 
 const devnet = await startDevnet();
 const honest = devnet.connect();
@@ -267,12 +267,7 @@ describe("a client", () => {
       await client.receipt(paid.id, { wait: "confirmed" });
       assert.equal((await client.account(me.address)).balance, OPENING - 1n);
     }
-    assert.deepEqual(await honest.account(PrivateKey.generate().address), {
-      balance: 0n,
-      nonce: 0,
-      frozen: false,
-      height: 0,
-    });
+    assert.deepEqual(await honest.account(PrivateKey.generate().address), { balance: 0n, nonce: 0, height: 0 });
   });
 
   promise("gets past a gateway that swallows transfers and forges tokens", async (me, to) => {
@@ -317,21 +312,6 @@ describe("a client", () => {
     assert.deepEqual((await amountsFrom(repeating, 2, next)).amounts, [2n, 3n]);
   });
 
-  promise("a wallet that is kept waiting does not send its backlog twice", async (me, to) => {
-    let [polls, others] = [0, 0];
-    const slow: typeof fetch = async (url, init) => {
-      if (init?.method !== "POST") return fetch(url, init);
-      if (!new URL(String(url)).searchParams.has("wait")) others++;
-      else if (++polls <= 2) return Response.json({ results: Array(3).fill({ status: "pending" }) });
-      return fetch(url, init);
-    };
-    const wallet = new Client({ gateways: [gateways[0]!], genesis, fetch: slow }).wallet(me);
-    const outcomes = await wallet.sendAll(Array(3).fill({ to, amount: 5n }));
-    assert.ok(outcomes.every(({ status }) => reached(status, "confirmed")));
-    assert.ok(polls > 2);
-    assert.equal(others, 0, "it sent what its own call was sending");
-  });
-
   promise("costs no nonce or ref when its signer fails", async (me, to) => {
     let sign = (message: Uint8Array) => me.sign(message.subarray(1));
     const wallet = honest.wallet({ publicKey: me.publicKey, sign: async (message) => sign(message) });
@@ -363,9 +343,25 @@ describe("a client", () => {
   });
 
   it("does what the guide's examples say", { timeout: PATIENCE_MS }, async () => {
-    const pages = ["README", "keys", "send", "receive"];
-    const guide = pages.map((page) => readFileSync(here(`../../docs/wallets/${page}.md`), "utf8")).join("\n");
-    await runExamples("guide", guide, devnet);
+    const guide = readFileSync(here("../../docs/wallets.md"), "utf8");
+    const program = [...guide.matchAll(/^```ts\n(.*?)^```/gms)].map((block) => block[1]).join("\n");
+    mkdirSync(here("dist/guide"), { recursive: true });
+    writeFileSync(here("dist/guide/guide.ts"), program);
+    const flags = "--strict --skipLibCheck --module nodenext --target es2022".split(" ");
+    await run(here("node_modules/.bin/tsc"), [...flags, "dist/guide/guide.ts"], { cwd: here("") }).catch((e) =>
+      assert.fail(e.stdout),
+    );
+    const env = {
+      ...process.env,
+      QUILLWAY_GATEWAYS: gateways.join(),
+      QUILLWAY_BASE: devnet.base,
+      QUILLWAY_GENESIS: join(devnet.dir, "genesis.json"),
+    };
+    const { stdout } = await run(process.execPath, [here("dist/guide/guide.js")], { cwd: devnet.dir, env });
+    assert.deepEqual(
+      stdout.trim().split("\n"),
+      [...program.matchAll(/\/\/ prints: (.*)/g)].map((line) => line[1]),
+    );
   });
 
   const chromium = findChromium();

@@ -1,10 +1,8 @@
 // A real devnet for tests.
 
-import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
-import { randomUUID } from "node:crypto";
 import { once } from "node:events";
-import { existsSync, mkdirSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { createServer, type RequestListener, type Server } from "node:http";
 import type { AddressInfo } from "node:net";
 import { tmpdir } from "node:os";
@@ -63,40 +61,6 @@ export async function startDevnet(...flags: string[]) {
   };
 }
 export type Devnet = Awaited<ReturnType<typeof startDevnet>>;
-
-/** Makes a change with the operators' own commands. */
-export async function change(devnet: Devnet, what: "settings" | "signers", ...flags: string[]): Promise<void> {
-  const command = (...args: string[]) => run(here("dist/quillway"), [what, ...args]);
-  const [network, proposal] = [["--dir", devnet.dir], join(devnet.dir, `${randomUUID()}.json`)];
-  const { hash } = JSON.parse((await command("propose", ...network, ...flags, "--json", "-o", proposal)).stdout);
-  const approvals = [0, 1, 2].map((i) => `${proposal}.${i}`);
-  for (const [i, file] of approvals.entries()) {
-    await command("approve", proposal, "-c", join(devnet.dir, `signer-${i}/config.toml`), "--hash", hash, "-o", file);
-  }
-  await command("submit", ...network, proposal, ...approvals);
-}
-
-/** Runs a page's TypeScript blocks as one program, in a devnet's folder. It must print what its comments say. */
-export async function runExamples(name: string, page: string, devnet: Devnet): Promise<void> {
-  const program = [...page.matchAll(/^```ts\n(.*?)^```/gms)].map((block) => block[1]).join("\n");
-  mkdirSync(here("dist/guide"), { recursive: true });
-  writeFileSync(here(`dist/guide/${name}.ts`), program);
-  const flags = "--strict --skipLibCheck --module nodenext --target es2022".split(" ");
-  await run(here("node_modules/.bin/tsc"), [...flags, `dist/guide/${name}.ts`], { cwd: here("") }).catch((e) =>
-    assert.fail(e.stdout),
-  );
-  const env = {
-    ...process.env,
-    QUILLWAY_GATEWAYS: devnet.gateways.join(),
-    QUILLWAY_BASE: devnet.base,
-    QUILLWAY_GENESIS: join(devnet.dir, "genesis.json"),
-  };
-  const { stdout } = await run(process.execPath, [here(`dist/guide/${name}.js`)], { cwd: devnet.dir, env });
-  assert.deepEqual(
-    stdout.trim().split("\n"),
-    [...program.matchAll(/\/\/ prints: (.*)/g)].map((line) => line[1]),
-  );
-}
 
 /** What src/openapi.ts must hold. */
 export async function typesOf(gateway: string): Promise<string> {

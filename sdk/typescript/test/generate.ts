@@ -1,16 +1,6 @@
-import { readFileSync, writeFileSync } from "node:fs";
+import { writeFileSync } from "node:fs";
 
 import { here, startDevnet, typesOf } from "./devnet.js";
-
-const schema = readFileSync(here("../../client/postgres/schema.sql"), "utf8");
-writeFileSync(
-  here("src/schema.ts"),
-  `// Made from the Go client's schema.sql by \`npm run generate\`. Do not edit.
-
-/** Makes the tables and functions. \`PostgresStore.open\` runs it if they are missing. */
-export const SCHEMA = \`${schema}\`;
-`,
-);
 
 const devnet = await startDevnet();
 try {

@@ -186,7 +186,7 @@ test("a payment's bytes do not grow, and no change can be hidden", { timeout: PA
   const [client, old] = [start(), firstDay[0].receipt];
   await assert.rejects(client.verifier.receipt(old.bytes), RetiredError);
   await client.verifier.receipt((await client.receipt(old.id, { signal: t.signal })).bytes);
-  assert.equal((await client.currency(0, { signal: t.signal })).minFee, 2n);
+  assert.equal((await client.settings({ signal: t.signal })).minFee, 2n);
 
   // The first gateway passes off the settings of the epoch before, when the least fee was 1.
   const { since_height } = await (await fetch(`${gateways[0]}/v1/settings`)).json();
@@ -197,7 +197,7 @@ test("a payment's bytes do not grow, and no change can be hidden", { timeout: PA
   };
   const wary = start({ gateways: ["http://liar", ...gateways], fetch: lying });
   const [signal, to] = [t.signal, PrivateKey.dev(1).address];
-  assert.equal((await wary.currency(0, { signal })).minFee, 2n);
+  assert.equal((await wary.settings({ signal })).minFee, 2n);
   const { receipt } = await client.wallet(PrivateKey.dev(2)).send({ to, amount: 1n, fee: 100n }, { signal });
   const misled = start({ gateways: ["http://liar", ...gateways], fetch: lying });
   const { movements } = await misled.statement(toHex(receipt!.header.producer), { signal });

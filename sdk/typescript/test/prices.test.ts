@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
@@ -10,16 +11,27 @@ import {
   MemoryStore,
   PrivateKey,
   reached,
-  Transfer,
   type Wallet,
 } from "../src/index.js";
-import { change, type Devnet, OPENING, PATIENCE_MS, startDevnet } from "./devnet.js";
+import { type Devnet, here, OPENING, PATIENCE_MS, run, startDevnet } from "./devnet.js";
+
+/** Makes a change with the operators' own commands. */
+async function change(devnet: Devnet, what: "settings" | "signers", ...flags: string[]): Promise<void> {
+  const command = (...args: string[]) => run(here("dist/quillway"), [what, ...args]);
+  const [network, proposal] = [["--dir", devnet.dir], join(devnet.dir, `${flags.join("")}.json`)];
+  const { hash } = JSON.parse((await command("propose", ...network, ...flags, "--json", "-o", proposal)).stdout);
+  const approvals = [0, 1, 2].map((i) => `${proposal}.${i}`);
+  for (const [i, file] of approvals.entries()) {
+    await command("approve", proposal, "-c", join(devnet.dir, `signer-${i}/config.toml`), "--hash", hash, "-o", file);
+  }
+  await command("submit", ...network, proposal, ...approvals);
+}
 
 /** Returns once every gateway has the new prices. */
 async function setPrices(devnet: Devnet, fee: bigint, reserve: bigint): Promise<void> {
   await change(devnet, "settings", "--min-fee", `${fee}`, "--reserve", `${reserve}`);
   for (const gateway of devnet.gateways) {
-    while ((await devnet.connect(gateway).currency(0)).minFee !== fee) await sleep(20);
+    while ((await devnet.connect(gateway).settings()).minFee !== fee) await sleep(20);
   }
 }
 
@@ -38,14 +50,14 @@ test("a change of prices never pays twice, or above the limit", { timeout: PATIE
     };
     const client = new Client({ gateways: devnet.gateways, genesis: devnet.genesis, fetch: losing });
     const wallet = Object.assign(client.wallet(PrivateKey.dev(account), stores[account]), { maxFee });
-    return wallet.send({ ref: "order", to, amount: 10n, validUntil: 0 }, { signal: lost.signal });
+    return wallet.send({ ref: "order", to, amount: 10n }, { signal: lost.signal });
   }
   for (const account of stores.keys()) assert.equal((await send(account, undefined, 0)).status, "pending");
 
   await setPrices(devnet, 5n, 100n);
   for (const outcome of [await send(0, undefined, 3), await send(1, 4n, 3)]) {
     assert.deepEqual([outcome.status, outcome.transfer.fee], ["pending", 0n]);
-    assert.match(outcome.reason!, /the least fee is now 5 UNIT/);
+    assert.match(outcome.reason!, /the least fee is now 5/);
   }
   const replaced = await send(2, 50n);
   assert.deepEqual([replaced.status, replaced.transfer.fee], ["confirmed", 5n]);
@@ -67,21 +79,6 @@ test("a change of prices never pays twice, or above the limit", { timeout: PATIE
     await honest.receipt(outcome.id, { wait: "confirmed" });
   }
   assert.equal((await honest.account(to)).balance, OPENING + 5n * 10n);
-});
-
-test("a replacement keeps an expiry that is too large for a number", { timeout: PATIENCE_MS }, async (t) => {
-  const devnet = await startDevnet();
-  t.after(() => devnet.stop());
-  await setPrices(devnet, 5n, 0n);
-  const [client, key, store] = [devnet.connect(), PrivateKey.dev(1), new MemoryStore()];
-  const order = { ref: "order", to: PrivateKey.dev(9).address, amount: 10n };
-  // As a replica in Go signs it, when it is told that a payment is valid until math.MaxInt64.
-  const terms = { ...order, nonce: 0, validUntil: 2n ** 63n - 1n, tag: new Uint8Array(8) };
-  await store.save([{ ref: order.ref, transfer: Transfer.sign(devnet.genesis.chainId, key, terms) }]);
-
-  const outcome = await Object.assign(client.wallet(key, store), { maxFee: 5n }).send(order);
-  assert.equal((await client.account(order.to)).balance, OPENING + order.amount);
-  assert.equal(outcome.status, "confirmed", "it was paid, and would be paid again if it were called rejected");
 });
 
 /** A client of one gateway, and the requests and bytes that some work of it takes. */
@@ -118,7 +115,7 @@ test(
       const preparing = await costOf(() => Promise.all([prepared.prepare({ to }), prepared.prepare()]));
       assert.deepEqual(
         [first, second, preparing, await pay(prepared)].map((cost) => cost.requests),
-        [2, 1, 2, 1], // preparing proves the account, and whether the receiver is frozen
+        [2, 1, 1, 1],
       );
       return { bytes: second.bytes, wallet: prepared };
     }

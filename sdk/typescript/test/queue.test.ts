@@ -104,26 +104,3 @@ for (const [name, call] of Object.entries(calls)) {
     });
   }
 }
-
-test("a gateway that answers late is sent less until it is prompt again", async (t) => {
-  let delayMs = 6000;
-  const s = simulate(t, {
-    a: async (request) => {
-      await new Promise((resolve) => setTimeout(resolve, delayMs));
-      return (await eachResult({ status: "pending" })(request))!;
-    },
-  });
-  const sentDuring = async (ms: number) => {
-    const from = s.heard.length;
-    await s.pass(ms);
-    return noncesOf(s.heard.slice(from)).length;
-  };
-  for (let call = 0; call < 6; call++) {
-    s.submit(...transfers, ...transfers, ...transfers);
-    while (s.heard.length === call) await s.pass(10);
-  }
-  assert.ok((await sentDuring(10_000)) <= 600);
-  delayMs = 2000;
-  await s.pass(7000);
-  assert.ok((await sentDuring(2000)) > 600);
-});

@@ -17,9 +17,7 @@ import {
   Genesis,
   InvalidError,
   newerToken,
-  Order,
   parseAddress,
-  Policy,
   PrivateKey,
   RetiredError,
   toHex,
@@ -47,8 +45,7 @@ const verdicts = {
   unknown_rules: UnknownRulesError,
 };
 const vectors = JSON.parse(readFileSync(here("../../client/testdata/vectors.json"), "utf8"));
-const proofs: ProofVector[] = [...vectors.proofs, vectors.money.frozen];
-const { money } = vectors;
+const proofs: ProofVector[] = vectors.proofs;
 const genesis = new Genesis(vectors.genesis);
 const named = (name: string) => proofs.find((p) => p.name === name)!;
 
@@ -63,64 +60,27 @@ test("keys and addresses", () => {
   for (const address of vectors.bad_addresses) assert.throws(() => parseAddress(address), InvalidError, address);
 });
 
-const termsOf = (p: any) => ({
-  to: p.to,
-  amount: BigInt(p.amount),
-  fee: BigInt(p.fee),
-  nonce: p.nonce,
-  validUntil: p.valid_until,
-  memo: fromHex(p.memo),
-  tag: fromHex(p.tag),
-});
-
 test("payments are signed to the same bytes", () => {
   for (const p of vectors.payments) {
-    const terms = termsOf(p);
+    const terms = {
+      to: p.to,
+      amount: BigInt(p.amount),
+      fee: BigInt(p.fee),
+      nonce: p.nonce,
+      validUntil: p.valid_until,
+      memo: fromHex(p.memo),
+      tag: fromHex(p.tag),
+    };
     const transfer = Transfer.sign(genesis.chainId, PrivateKey.dev(p.from_dev), terms);
     assert.deepEqual([transfer.hex, transfer.id(genesis.chainId), transfer.amount], [p.transfer, p.id, terms.amount]);
   }
 });
 
 test("odd transfers get the nodes' verdict", () => {
-  for (const { name, transfer, verdict } of [...vectors.transfers, ...money.transfers]) {
+  for (const { name, transfer, verdict } of vectors.transfers) {
     if (verdict === "malformed") assert.throws(() => Transfer.parse(transfer), InvalidError, name);
     else assert.equal(Transfer.parse(transfer).verify(genesis.chainId), verdict === "valid", name);
   }
-});
-
-test("policies and their addresses", () => {
-  for (const { needed, devs, policy, currency, key, address } of money.policies) {
-    const made = Policy.of(
-      needed,
-      devs.map((i: number) => PrivateKey.dev(i).publicKey),
-    );
-    assert.deepEqual([made.hex, toHex(made.account(currency)), made.address(currency)], [policy, key, address]);
-    assert.deepEqual(Policy.parse(policy), made);
-  }
-  for (const policy of money.bad_policies) assert.throws(() => Policy.parse(policy), InvalidError, policy);
-});
-
-test("orders of every kind are signed to the same files and bytes", async () => {
-  for (const o of money.orders) {
-    const order = Order.create(genesis.chainId, o.from, o.policy && Policy.parse(o.policy), {
-      ...termsOf(o),
-      kind: o.kind,
-    });
-    for (const i of o.signer_devs) await order.sign(PrivateKey.dev(i));
-    assert.deepEqual([order.toJSON(), order.id(genesis.chainId)], [o.order, o.id], o.name);
-    for (const signed of [order, Order.parse(o.order)]) assert.equal(signed.transfer().hex, o.transfer, o.name);
-  }
-  for (const { name, order } of money.bad_orders) assert.throws(() => Order.parse(order), InvalidError, name);
-});
-
-test("currencies, and their amounts", () => {
-  const { currencies } = new Verifier(genesis).settings(money.settings, fromHex(money.settings_hash));
-  assert.deepEqual(currencies, genesis.settings.currencies);
-  for (const { currency, amount, text, also } of money.amounts) {
-    assert.equal(currencies[currency]!.format(BigInt(amount)), text);
-    for (const form of [text, ...also]) assert.equal(currencies[currency]!.parse(form), BigInt(amount), form);
-  }
-  for (const text of money.bad_amounts) assert.throws(() => currencies[0]!.parse(text), InvalidError, text);
 });
 
 test("tokens merge", () => {
@@ -130,8 +90,8 @@ test("tokens merge", () => {
 /** What a proof proves, in the vectors' form, which leaves out zeros but for the height. */
 async function facts(verifier: Verifier, { proof, account, trusted }: ProofVector): Promise<object> {
   if (account) {
-    const { height, balance, nonce, frozen } = await verifier.balance(proof, account);
-    return { height, balance: String(balance), nonce, ...(frozen && { frozen }) };
+    const { height, balance, nonce } = await verifier.balance(proof, account);
+    return { height, balance: String(balance), nonce };
   }
   const { height, id, blockHash, timeMs, status, signers, depth } = await checkBase(
     await verifier.receipt(proof),

@@ -1,17 +1,17 @@
 // The page of the network's settings.
 
 import {html} from './dom.js';
-import {chain} from './network.js';
-import {blockLink, card, empty, facts, heading, link, money, number, short, stat, table, untrusted} from './parts.js';
+import {chain, get} from './network.js';
+import {blockLink, card, empty, facts, heading, link, number, short, stat, table, untrusted} from './parts.js';
 
-export function settingsPage() {
+export async function settingsPage() {
   const {settings} = chain;
-  const [first] = settings.currencies;
+  const network = await get(`v1/accounts/${settings.network_account}`);
   return [
     heading('Settings', 'The rules that this network has chosen. Only 70% of signer weight can change them.'),
     html('div.stats',
-      stat('Currencies', link('currencies', number(settings.currencies.length)), 'each with its own prices'),
-      stat('Least fee', money(first.min_fee, first), `for a transfer in ${first.code}`),
+      stat('Least fee', number(settings.min_fee), 'for each transfer'),
+      stat('Reserve', number(settings.reserve), 'to open an account, and to keep'),
       stat('Largest block', number(settings.max_block_bytes), 'bytes of transfers'),
       stat('Rule version', number(settings.rule_version), `this gateway knows up to ${chain.status.newest_rule_version}`)),
     card('Standing producers', html('span.muted', 'Next in line after each winner, without bidding'), members(settings.standing)),
@@ -19,6 +19,7 @@ export function settingsPage() {
       settings.gateways.length === 0 ? empty('None', 'No gateway is listed.') : members(settings.gateways)),
     html('section.card', facts(
       ['In force since', settings.since_height > 1 ? ['the switch in block ', blockLink(settings.since_height - 1)] : 'the genesis'],
+      ['Least fees paid', [link(`account/${settings.network_account}`, number(network.balance)), ', to an account that nobody can spend']],
       ['This gateway runs', untrusted(chain.status.version)])),
   ];
 }

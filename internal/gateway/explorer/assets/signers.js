@@ -3,8 +3,8 @@
 import {html, svg} from './dom.js';
 import {chain, get, recentBlocks} from './network.js';
 import {
-  QUORUM, badge, blockLink, card, copyable, counted, empty, facts, heading, icon, link, number, percent, producerLink, raw, short,
-  stat, sum, table, untrusted,
+  QUORUM, badge, blockLink, card, copyable, counted, empty, facts, heading, link, number, percent, producerLink, raw, short, stat,
+  table, untrusted,
 } from './parts.js';
 
 const WATCHED_BLOCKS = 40;
@@ -38,12 +38,10 @@ export async function signersPage(_, query, once) {
   const blocks = recentBlocks(WATCHED_BLOCKS).filter(block => block.height > since);
   const certificates = blocks.map(block => new Set(block.certificate.signers));
   const filter = query.get('q') ?? '';
-  const down = new Set(chain.status.signers_out_of_reach);
   const shown = set.signers.filter(signer => signer.name.toLowerCase().includes(filter.toLowerCase()) || signer.key.startsWith(filter));
   const oninput = event => location.replace(`#/signers?${new URLSearchParams({q: event.target.value})}`);
   return [
     heading('Signers', 'Each checks every block for itself, and signs one block per height, ever.'),
-    down.size > 0 && downNotice(set, set.signers.filter(signer => down.has(signer.index))),
     html('div.stats',
       stat('Signers', number(set.signers.length), since ? [`set ${set.generation}, since block `, blockLink(since)] : 'the founding set'),
       stat('Fewest to confirm', fewest(set, weight => 10 * weight >= 7 * set.total_weight), 'with 70% of weight'),
@@ -51,27 +49,14 @@ export async function signersPage(_, query, once) {
       stat('Fewest to fork', fewest(set, weight => 10 * weight >= 4 * set.total_weight), `with ${Math.round(100 * LIARS_TOLERATED)}%, all lying`)),
     blocks.length > 0 && card('The newest certificate', html('span.muted', 'Block ', blockLink(blocks.at(-1).height)), weightBar(set, certificates.at(-1))),
     card('Members', html('input', {type: 'search', value: filter, oninput, placeholder: 'Name or key', 'aria-label': 'Filter the signers'}),
-      html('p.note.muted', 'A certificate is closed once it has 70%, so a signer that is missing from one may only be further away. '
-        + 'One that is down has no link to this gateway.'),
+      html('p.note.muted', 'A certificate is closed once it has 70%, so a signer that is missing from one may only be further away.'),
       shown.length === 0 ? empty('No such signer', 'No name or key matches.') : table(shown, signer => signer.key,
         ['Name', signer => untrusted(signer.name), 'clipped'],
-        ['Link', signer => (down.has(signer.index) ? badge('orphaned', 'down') : badge('final', 'up'))],
         ['Key', signer => html('code', {title: signer.key}, short(signer.key)), 'wide'],
         ['Weight', signer => number(signer.weight), 'right.wide'],
         ['Share', signer => percent(signer.weight / set.total_weight), 'right'],
         [`Last ${counted(blocks.length, 'block')}`, signer => presence(certificates.map(signed => signed.has(signer.index))), 'right'])),
   ];
-}
-
-// downNotice goes by the gateway's links, since certificates cannot tell who is missing once blocks have stopped.
-function downNotice(set, down) {
-  const NAMED = 8;
-  const weight = sum(down, signer => signer.weight);
-  const stalls = 10 * weight > 3 * set.total_weight;
-  return html(`div.notice.${stalls ? 'orphaned' : 'handoff'}`, icon('warning'), html('p',
-    html('b', `${counted(down.length, 'signer')} ${down.length === 1 ? 'is' : 'are'} down, or cut off from this gateway: `),
-    down.slice(0, NAMED).map((signer, i) => [i > 0 && ', ', untrusted(signer.name)]), down.length > NAMED && ` and ${down.length - NAMED} more`,
-    `. That is ${percent(weight / set.total_weight)} of weight. `, stalls ? 'No block can be confirmed without them.' : 'Blocks can be confirmed while 30% or less is missing.'));
 }
 
 // fewest counts the heaviest signers that it takes to have enough weight.

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// MaxWait is how long a task usually waits before it is refused: time for a burst or a block to pass.
+	// MaxWait is how long a task waits before it is refused: time for a burst or a block to pass.
 	MaxWait = 500 * time.Millisecond
 	// A client with no more tasks than this is refused none, since its wait is a pause and no flood.
 	// Large and small ones are counted apart.
@@ -35,9 +35,7 @@ const (
 type Queue struct {
 	// Rest, if it is set before the queue is used, says how long a slot stays idle after some work.
 	Rest func(client Client, worked time.Duration) time.Duration
-	// MaxWait may be changed before the queue is used.
-	MaxWait time.Duration
-	owed    atomic.Int64 // rest that is too short to be worth a sleep yet
+	owed atomic.Int64 // rest that is too short to be worth a sleep yet
 
 	mu          sync.Mutex
 	slots, free int
@@ -65,7 +63,7 @@ type flow struct {
 
 // NewQueue returns a queue that charges at most maxCharge each time a slot is held.
 func NewQueue(slots int, maxCharge time.Duration) *Queue {
-	return &Queue{MaxWait: MaxWait, slots: slots, free: slots, maxCharge: maxCharge, flows: map[Client]*flow{}}
+	return &Queue{slots: slots, free: slots, maxCharge: maxCharge, flows: map[Client]*flow{}}
 }
 
 // A Size says how dear a task is to send again. A few large ones are not refused for the many small
@@ -93,9 +91,6 @@ type Task struct {
 	order   uint64 // above 0 if it is deferred
 	index   int    // among those
 }
-
-// Waited is how long ago a task that may be refused was added.
-func (t *Task) Waited() time.Duration { return time.Since(t.added) }
 
 // A Slot is the right to run. It belongs to one goroutine.
 type Slot struct {
@@ -421,7 +416,7 @@ func (q *Queue) shed() {
 			if t.Refuse == nil || f.refusable[t.Size] <= shortQueue {
 				continue
 			}
-			if time.Since(t.added) < q.MaxWait {
+			if time.Since(t.added) < MaxWait {
 				q.shedding = true
 				break
 			}
