@@ -100,6 +100,33 @@ func TestAStuckTransferDoesNotHoldUpFreshOnes(t *testing.T) {
 	})
 }
 
+// No two events share an instant of simulated time, so the order in which the scheduler runs them decides nothing.
+func TestAStuckTransferNeverSharesARequestWithAFreshOne(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		g := r.honest
+		c, ctx := r.connect(g), r.within(5*time.Second)
+		var sending sync.WaitGroup
+		sendAt := func(at time.Duration, t ledger.Transfer) {
+			sending.Go(func() {
+				time.Sleep(at)
+				must(c.Submit(ctx, []ledger.Transfer{t}, client.Options{}))
+			})
+		}
+		sendAt(0, r.paying(1, 1))                     // its first wait ends at 4 s, and it queues again
+		sendAt(3983*time.Millisecond, r.paying(2, 0)) // leaves at once, so nothing else leaves until 4.023 s
+		sendAt(4011*time.Millisecond, r.paying(3, 0)) // queues beside the stuck one
+		sending.Wait()
+		var senders [][]ledger.Key
+		for _, post := range posts(g) {
+			senders = append(senders, nil)
+			for _, t := range carried(post) {
+				senders[len(senders)-1] = append(senders[len(senders)-1], t.From())
+			}
+		}
+		require.Equal(r, [][]ledger.Key{{dev(1)}, {dev(2)}, {dev(1)}, {dev(3)}}, senders)
+	})
+}
+
 func TestOneCallerLeavingEndsNobodyElsesRequestAndItsUnsentTransferStaysUnsent(t *testing.T) {
 	onPaper(t, func(r *rig) {
 		r.Interval = 2 * time.Second

@@ -1,0 +1,7 @@
+# A planted bug was caught only by a coincidence of times
+
+**How it showed.** CI refused a change because the planted bug "a stuck transfer travels with fresh ones" survived.
+
+**Cause.** `TestAStuckTransferDoesNotHoldUpFreshOnes` catches that bug only if the stuck transfer's resend shares a request with a fresh one. Its events share a grid of 10 ms, so the scheduler can decide that.
+
+**Fix.** `TestAStuckTransferNeverSharesARequestWithAFreshOne` puts no two events at one instant, and asserts what each request carried. The old test stays. No product code changed.
