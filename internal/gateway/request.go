@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"time"
 
 	"github.com/tallyport/quillway/client/api"
@@ -37,6 +38,9 @@ func notFound(format string, args ...any) *api.Problem {
 func problem(err error) *api.Problem {
 	if p, ok := errors.AsType[*api.Problem](err); ok {
 		return p
+	}
+	if _, ok := errors.AsType[*fs.PathError](err); ok { // where its files are is no client's business
+		return api.NewProblem(api.CodeUnavailable, "this gateway cannot read its disk now; try again, or ask another")
 	}
 	p := api.NewProblem(api.CodeUnavailable, err.Error())
 	if hole, ok := errors.AsType[*archive.Hole](err); ok {

@@ -1,0 +1,127 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/archive"
+	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/ledgertest"
+)
+
+type headlessPeers struct{ emptyPeers }
+
+func (headlessPeers) FetchHeads(context.Context, uint64, uint64, func([]ledger.Signed) bool) ([]ledger.Signed, error) {
+	return nil, chain.ErrPruned
+}
+
+// skipping replaces the gateway of stillIndexed as an old network's is replaced: the new one skips the old
+// heads, takes a snapshot, and has only the bucket for what came before.
+func skipping(t *testing.T) (s *site, in *moodyBucket, paid []ledger.Transfer) {
+	const skipTo, snapshot = 150, 3 * archive.SegmentBlocks
+	old, in, paid := stillIndexed(t)
+	w := old.world
+	w.eventually(func() bool {
+		return old.Gateway.archive.Through() == snapshot-1 && slices.ContainsFunc(old.blocks.Snapshots(), func(s chain.Snapshot) bool { return s.Height == snapshot })
+	})
+	heads := func(heights ...uint64) (list []*ledger.Signed) {
+		for _, height := range heights {
+			signed, err := w.chain.Signed(height)
+			require.NoError(t, err)
+			list = append(list, signed)
+		}
+		return list
+	}
+	disk := vfs.NewMem()
+	c := w.openChain(disk)
+	peaks, err := w.chain.ProveHistory(skipTo, skipTo+1)
+	require.NoError(t, err)
+	slices.Reverse(peaks)
+	require.NoError(t, c.SkipTo(heads(append(w.chain.Switches(), skipTo)...), peaks))
+	for height := uint64(skipTo + 1); height <= snapshot; height++ {
+		require.NoError(t, c.AddHeads(heads(height)))
+	}
+	install, err := c.BeginInstall(snapshot)
+	require.NoError(t, err)
+	for missing := install.Missing(); len(missing) > 0; missing = install.Missing() {
+		piece, err := old.blocks.SnapshotPiece(snapshot, missing[0])
+		require.NoError(t, err)
+		require.NoError(t, install.Put(missing[0], piece))
+	}
+	require.NoError(t, install.Finish())
+	skipped, err := w.chain.Block(snapshot)
+	require.NoError(t, err)
+	require.NoError(t, c.FillGap(skipped))
+	require.NoError(t, c.Close())
+
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	s = w.openOn(disk, func(g *Gateway) {
+		p, _ := g.node.(*parts)
+		g.chain.CloseGap(chain.Span{First: snapshot, Last: snapshot})
+		g.archive = archive.New(archive.Config{
+			Options: archive.Options{Bucket: in, WindowBytes: 1}, Genesis: w.genesis, Chain: g.chain, Key: ledgertest.Key("gateway"), Alarms: p.alarms,
+		})
+		p.archive = g.archive
+		running.Go(func() { // in place of its peers, who judge old anchors for it by their links
+			for ; ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
+				for _, want := range p.tracker.View().Wanted {
+					assert.NoError(t, p.tracker.ShowLinks(old.tracker.Links(want.BaseHeight, 100, 1<<20)))
+				}
+			}
+		})
+	})
+	running.Go(func() {
+		assert.NoError(t, s.parts.archive.Run(context.WithValue(ctx, backgroundKey{}, true), headlessPeers{}))
+	})
+	t.Cleanup(func() {
+		cancel()
+		running.Wait()
+	})
+	w.eventually(func() bool { return s.Gateway.archive.Through() == snapshot-1 })
+	return s.settle(), in, paid
+}
+
+// Incoming goes on after a hole that it is told of, so a reply that names one must have nothing to give before it.
+func TestABundleNamesNoHoleThatOnlyAProofMeets(t *testing.T) {
+	t.Parallel()
+	s, in, paid := skipping(t)
+	receipts := "/v1/accounts/" + key(1).String() + "/receipts?incoming=true&from_height="
+	as[api.Bundle](s.get(receipts + "1"))
+
+	// Blocks 64 to 127 are lost, with their heads. Their index stays, as it does once it has been merged. The signers
+	// changed in block 101.
+	folder := fmt.Sprintf("segments/%012d", archive.SegmentBlocks)
+	names, err := in.List(t.Context(), folder)
+	require.NoError(t, err)
+	for _, name := range slices.DeleteFunc(names, func(name string) bool { return strings.HasPrefix(name, "index-") }) {
+		require.NoError(t, in.DeleteAll(t.Context(), folder+"/"+name))
+	}
+	s.eventually(func() bool {
+		s.Gateway.archive.Forget()
+		return s.get("/v1/blocks/70?transfers=true").Hole != nil
+	})
+	for i := range s.historyPaths { // as after a restart
+		s.historyPaths[i].Store(nil)
+	}
+	require.EqualValues(t, 5, as[api.Block](s.get("/v1/blocks/5?transfers=true")).Height, "block 5 is whole, and pays %s", s.id(paid[4]))
+
+	for from := uint64(1); from < archive.SegmentBlocks; {
+		a := s.get(fmt.Sprint(receipts, from))
+		if !assert.Nil(t, a.Hole, "from block %d on: %s", from, a.body) || a.Code != "" {
+			break
+		}
+		from = as[api.Bundle](a).NextHeight
+	}
+}
