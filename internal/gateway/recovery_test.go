@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"encoding/hex"
 	"strings"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/finality"
 	"github.com/tallyport/quillway/internal/gateway/index"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -96,6 +98,41 @@ func TestAHaltedGatewayServesOnlyWhatIsFinal(t *testing.T) {
 	}
 	require.Equal(t, "rival_chain", as[api.Status](s.get("/v1/status")).Alarms[0].Kind)
 	require.Len(t, as[api.EvidenceList](s.get("/v1/evidence")).Evidence[0].Convicted, 3)
+}
+
+// halt shows the site a rival of one of its blocks.
+func (s *site) halt(rival ledger.Signed) {
+	s.eventually(func() bool {
+		s.tracker.Rival(ledger.Key{1}, rival.Anchor())
+		return s.tracker.Show([]ledger.Head{rival.Head}) == nil && s.now().view.Halted
+	})
+}
+
+// The rival pays one transfer, and this gateway's own block another with that nonce. Either may turn out to be the chain's.
+func TestAHaltedGatewayRulesNoTransferOut(t *testing.T) {
+	t.Parallel()
+	s := newWorld(t).open()
+	s.seal()
+	s.anchor(ledger.FinalDepth)
+	outrun, expiring := s.pay(0, 1, 0), s.pay(3, 1, 0, func(p *ledger.Payment) { p.ValidUntil = 2 })
+	rival := s.signers.Sign(s.genesis.ChainID(), s.draft(outrun, expiring).Head)
+	s.seal(s.pay(0, 2, 0))
+	s.halt(rival)
+	s.settle()
+
+	batch := api.BatchRequest{Transfers: []string{hex.EncodeToString(outrun), hex.EncodeToString(expiring)}}
+	results := as[api.BatchReply](s.post("/v1/transfers/batch", batch)).Results
+	for _, code := range []string{s.send(outrun, "").Code, s.send(expiring, "").Code, results[0].Code, results[1].Code} {
+		require.Equal(t, api.CodeHalted, code)
+	}
+}
+
+// An operator who moves a gateway to the rival's chain leaves it a record of a rival that is now its own block.
+func TestNobodyIsConvictedOfSigningTheGatewaysOwnBlock(t *testing.T) {
+	t.Parallel()
+	s := newWorld(t).open()
+	s.seal()
+	require.Empty(t, s.describeRival(finality.Rival{Anchor: s.blocks.Tip().Anchor()}).Convicted)
 }
 
 func TestAHaltedGatewayDoesNotAnswerATokenFromAnOlderState(t *testing.T) {
