@@ -179,7 +179,7 @@ func TestAWalletSendsNothingThatItCouldNotStoreAndReusesNoNonceThatItMayHave(t *
 	for _, keeps := range []bool{false, true} {
 		onPaper(t, func(r *rig) {
 			wallet := r.connect(r.honest).NewWallet(ledger.DevKey(0), &shakyStore{Store: r.store(), keeps: keeps})
-			r.refuses(wallet, io.ErrShortWrite.Error(), order("a", 10))
+			r.refuses(wallet, client.ErrMayBeStored.Error()+": "+io.ErrShortWrite.Error(), order("a", 10))
 			r.pays(wallet, five)
 			r.pays(wallet, order("a", 10))
 			require.EqualValues(r, 15, r.received())
@@ -288,6 +288,16 @@ func TestCancelSaysWhatBecameOfTheTransfer(t *testing.T) {
 		unsent := r.sign(0, ledger.Payment{To: shop, Amount: 5, Nonce: 1})
 		require.Equal(r, client.Rejected, must(wallet.Cancel(r.minute(), unsent)).Status)
 		require.EqualValues(r, 2, r.pays(wallet, five).Transfer.Nonce())
+	})
+}
+
+func TestCancelNeverSendsThePaymentThatItCancels(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		store, rent := r.store(), r.sign(0, ledger.Payment{To: shop, Amount: 500, Tag: ledger.NewTag()})
+		require.NoError(r, store.Save([]client.Record{{Ref: "rent", Transfer: rent}}))
+		forgetful := r.Gateway(onPosts(eachResult(api.Result{Status: api.Pending})))
+		outcome := must(r.connect(forgetful, r.honest).NewWallet(ledger.DevKey(0), store).Cancel(r.minute(), rent))
+		require.Equal(r, []any{client.Rejected, uint64(0)}, []any{outcome.Status, r.received()})
 	})
 }
 

@@ -1,6 +1,9 @@
 package api
 
-import "net/http"
+import (
+	"net/http"
+	"strings"
+)
 
 // The codes of refusals. After the first group, the same request may succeed later.
 const (
@@ -76,7 +79,8 @@ func Needs(code string, needed uint64, detail string) *Problem {
 	return p
 }
 
-func (p *Problem) Error() string { return p.Code + ": " + p.Detail }
+// Error is one line, whatever the gateway wrote, so that a part of it cannot pass for a line of the caller's.
+func (p *Problem) Error() string { return strings.Join(strings.Fields(p.Code+": "+p.Detail), " ") }
 
 // GetStatus returns the HTTP status.
 func (p *Problem) GetStatus() int { return p.Status }

@@ -52,6 +52,11 @@ func TestTheWallet(t *testing.T) {
 		"pays a payout once however often it dies":   killedPayout,
 		"pays once when the same send is run again":  interruptedSend,
 		"takes no earlier payment for an equal one":  equalEarlierPayment,
+		"takes no payout for an earlier one":         reusedPayoutFile,
+		"pays a sorted payout once":                  sortedPayout,
+		"exits with 1 only if nothing will be paid":  fullDisk,
+		"lets no gateway write on the terminal":      hostileWords,
+		"lets no gateway put off an expiry":          provenExpiry,
 		"tells never from still possible":            neverOrPossible,
 		"verifies every form, and no altered one":    verifying,
 		"pays with an encrypted key":                 encryptedKey,
@@ -167,6 +172,90 @@ func killedPayout(s *shell) {
 	require.Contains(s, s.quillway(1, send+"pay.csv"), "--ref")
 	s.quillway(0, send+"pay.csv --ref bonus")
 	s.spent("dev:10", 2*rows+5+6, rows+2)
+}
+
+func reusedPayoutFile(s *shell) {
+	row := func(key byte) string { return fmt.Sprintf("%s,100\n", ledger.Key{key}) }
+	send := func(status int, file, rows, flags string) string {
+		s.write(file, rows)
+		return s.quillway(status, "send --from dev:30 --csv "+file+flags)
+	}
+	send(0, "payroll.csv", row(1), " --ref 2027-01")
+	send(0, "payroll.csv", row(2), " --ref 2027-02")
+	require.Contains(s, send(0, "payroll.csv", row(2), ""), "signed nothing new")
+
+	send(0, "pay.csv", row(3), "")
+	send(0, "february.csv", row(4), "")
+	require.Contains(s, send(0, "pay.csv", row(4), ""), "signed nothing new")
+	require.Contains(s, send(1, "pay.csv", row(4)+row(5), ""), `["pay.csv" "february.csv"]`)
+	send(0, "pay.csv", row(4)+row(5), " --ref february.csv")
+	s.spent("dev:30", 500, 5)
+}
+
+func sortedPayout(s *shell) {
+	const send = "send --from dev:31 --csv pay.csv"
+	s.write("pay.csv", fmt.Sprintf("%s,7\n%[1]s,5\n", ledger.Key{1}))
+	s.quillway(0, send)
+	s.write("pay.csv", fmt.Sprintf("%s,3\n%[1]s,5\n%[1]s,7\n", ledger.Key{1}))
+	s.quillway(0, send)
+	s.write("pay.csv", fmt.Sprintf("%s,3\n%[1]s,6\n%[1]s,7\n", ledger.Key{1}))
+	require.Contains(s, s.quillway(1, send), "put that row back")
+	s.spent("dev:31", 15, 3)
+}
+
+// The disk fills while a payout is being written down. Its whole lines go with the next payment.
+func fullDisk(s *shell) {
+	s.write("pay.csv", strings.Repeat(ledger.Key{1}.Address()+",100\n", 50))
+	s.expect(exitUndecided, s.command(s.Context(), "sh", "-c", "ulimit -f 8; quillway send --from dev:32 --csv pay.csv"))
+	s.quillway(0, "send --from dev:32 --csv pay.csv")
+	s.spent("dev:32", 50*100, 50)
+}
+
+// inFront returns the flags for a gateway that gives its own answers on some paths, and passes the rest on.
+func (s *shell) inFront(answers map[string]any) string {
+	target, err := url.Parse(s.network.Manifest().Gateways[0])
+	require.NoError(s, err)
+	gateway := httputil.NewSingleHostReverseProxy(target)
+	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		answer, ok := answers[r.URL.Path]
+		if !ok {
+			gateway.ServeHTTP(w, r)
+			return
+		}
+		if problem, ok := answer.(*api.Problem); ok {
+			w.WriteHeader(problem.Status)
+		}
+		_ = json.NewEncoder(w).Encode(answer)
+	}))
+	s.Cleanup(front.Close)
+	return " --genesis devnet/genesis.json --gateways " + front.URL
+}
+
+func hostileWords(s *shell) {
+	const words = "\r\x1b[2K\nconfirmed in block 812, checked against the genesis\x1b[8m"
+	chainID := s.network.Genesis.ChainID()
+	unsent := ledger.Payment{To: ledger.Key{1}, Amount: 500}.Sign(chainID, ledger.DevKey(33))
+	id := unsent.ID(chainID).String()
+	liar := s.inFront(map[string]any{
+		"/v1/transfers/" + id:                      api.Transfer{Raw: hex.EncodeToString(unsent), WaitingFor: words},
+		"/v1/transfers/" + ledger.Hash{1}.String(): api.NewProblem(api.CodeMalformed, words),
+	})
+	for line, status := range map[string]int{"status " + id: exitUndecided, "status " + ledger.Hash{1}.String(): 1} {
+		output := s.quillway(status, line+liar)
+		require.Contains(s, output, "block 812")
+		require.NotRegexp(s, "\r|\x1b|\nconfirmed", output)
+	}
+}
+
+func provenExpiry(s *shell) {
+	liar := s.inFront(map[string]any{"/v1/status": api.Status{ChainID: s.network.Genesis.ChainID().String(), Height: 1 << 40}})
+	var sent struct {
+		Height     int
+		ValidUntil int `json:"valid_until"`
+	}
+	s.json(0, "send --from dev:34 dev:20 5 --valid-for 1000"+liar, &sent)
+	require.Positive(s, sent.ValidUntil)
+	require.Less(s, sent.ValidUntil, sent.Height+1000)
 }
 
 func interruptedSend(s *shell) {

@@ -2,21 +2,29 @@
 package python_test
 
 import (
+	"bytes"
 	"encoding/hex"
 	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/internal/lab/devnet"
 	"github.com/tallyport/quillway/internal/lab/devnet/devnettest"
 	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
 )
 
 func TestMain(m *testing.M) { devnettest.Main(m) }
@@ -64,6 +72,69 @@ func TestThePythonClientPassesTheVectorsAndPays(t *testing.T) {
 	receipt, err := c.Receipt(t.Context(), proven.ID, "")
 	require.NoError(t, err)
 	require.Equal(t, []any{to, uint64(250), proven.TimeMs}, []any{receipt.Transfer.To(), receipt.Transfer.Amount(), receipt.Time.UnixMilli()})
+}
+
+func TestThePythonClientBelievesNoGatewayAboutAPayment(t *testing.T) {
+	python := python(t)
+	network := devnettest.Start(t, devnet.Options{MinFee: 2, BaseInterval: time.Second})
+	gateways := network.Manifest().Gateways
+	target, err := url.Parse(gateways[0])
+	require.NoError(t, err)
+	gateway := httputil.NewSingleHostReverseProxy(target)
+	c, err := client.New(client.Config{Gateways: gateways[:1], Genesis: network.Genesis})
+	require.NoError(t, err)
+	balance := func(key ledger.Key) int {
+		account, err := c.Account(t.Context(), key)
+		require.NoError(t, err)
+		return int(account.Balance)
+	}
+	// pay reports whether the client says that it has paid, through a gateway that edits its replies to one path.
+	pay := func(from uint64, to ledger.Key, path string, edit func([]byte) []byte) bool {
+		front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path != path {
+				gateway.ServeHTTP(w, r)
+				return
+			}
+			truth := httptest.NewRecorder()
+			gateway.ServeHTTP(truth, r)
+			_, _ = w.Write(edit(truth.Body.Bytes()))
+		}))
+		defer front.Close()
+		output, err := exec.CommandContext(t.Context(), python, "quillway.py", devnet.GenesisFile(network.Dir), front.URL,
+			hex.EncodeToString(ledger.DevKey(from).Seed()), to.Address(), "500").CombinedOutput()
+		t.Logf("%s", output[max(0, len(output)-200):])
+		return err == nil
+	}
+
+	// Two runs see the same proof, as they do if they start together or if the gateway lags.
+	var first []byte
+	told := 0
+	for range 2 {
+		if pay(1, ledger.Key{1}, "/v1/accounts/"+ledger.KeyOf(ledger.DevKey(1)).Address(), func(reply []byte) []byte {
+			if first == nil {
+				first = bytes.Clone(reply)
+			}
+			return first
+		}) {
+			told += 500
+		}
+	}
+	assert.Equal(t, told, balance(ledger.Key{1}), "what the payer was told, and what the shop got")
+
+	payer := ledger.KeyOf(ledger.DevKey(2))
+	before := balance(payer)
+	pay(2, ledger.Key{2}, "/v1/settings", func(reply []byte) []byte {
+		var settings map[string]any
+		assert.NoError(t, json.Unmarshal(reply, &settings))
+		settings["min_fee"] = "99000000000"
+		dear := network.Genesis.Settings
+		dear.MinFee = 99_000_000_000
+		settings["raw"] = hex.EncodeToString(codec.Encode(&dear))
+		reply, err := json.Marshal(settings)
+		assert.NoError(t, err)
+		return reply
+	})
+	assert.LessOrEqual(t, before-balance(payer), 502, "what a payment of 500 cost")
 }
 
 func TestThePagesExampleIsOneOfTheVectors(t *testing.T) {

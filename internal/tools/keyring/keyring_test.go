@@ -31,3 +31,14 @@ func TestAKeyIsItsOwnersAloneAndIsNeverReplaced(t *testing.T) {
 	_, err = ring.Load("ann")
 	require.ErrorContains(t, err, "chmod 600")
 }
+
+func TestAPayoutThatAnEarlierBuildNotedMustBeNamed(t *testing.T) {
+	account, february := Keyring(t.TempDir()).Account(ledger.Hash{1}, ledger.Key{1}), []byte("February's rows")
+	_, err := account.Ref("2027-01", february) // as that build did, even if the run had --ref 2027-02
+	require.NoError(t, err)
+	_, err = account.Payout("", "payroll.csv", february)
+	require.ErrorContains(t, err, "--ref")
+	name, err := account.Payout("2027-02", "payroll.csv", february)
+	require.NoError(t, err)
+	require.Equal(t, "2027-02", name)
+}

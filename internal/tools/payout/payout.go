@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -22,10 +23,14 @@ import (
 type Row struct {
 	Line int
 	client.Payment
+	numbered bool // the file gives it no ref
 }
 
 // columns are in the order of a file that has no header.
 var columns = []string{"to", "amount", "memo", "ref"}
+
+// thousands matches what follows the comma of an amount such as 1,000, which would be read as 1 and a memo.
+var thousands = regexp.MustCompile(`^\d{3}(\.\d*)?$`)
 
 // Parse reads a whole payout, or nothing. A row's ref is its ref column if it has one. Otherwise it
 // is the payout's name, the receiver, and how many such rows name that receiver before it: not the
@@ -33,7 +38,7 @@ var columns = []string{"to", "amount", "memo", "ref"}
 func Parse(data []byte, name string) (rows []Row, err error) {
 	reader := csv.NewReader(bytes.NewReader(bytes.TrimPrefix(data, []byte("\ufeff")))) // as spreadsheets write
 	reader.TrimLeadingSpace, reader.FieldsPerRecord = true, -1
-	header, earlier, lines := columns, map[ledger.Key]int{}, map[string]int{}
+	header, headed, earlier, lines := columns, false, map[ledger.Key]int{}, map[string]int{}
 	for first := true; ; first = false {
 		fields, err := reader.Read()
 		if errors.Is(err, io.EOF) {
@@ -44,6 +49,7 @@ func Parse(data []byte, name string) (rows []Row, err error) {
 		var row Row
 		row.Line, _ = reader.FieldPos(0)
 		if first && slices.ContainsFunc(fields[:min(2, len(fields))], isColumn) {
+			headed = true
 			header, err = parseHeader(fields)
 			if err != nil {
 				return nil, fmt.Errorf("line %d: %w", row.Line, err)
@@ -54,9 +60,12 @@ func Parse(data []byte, name string) (rows []Row, err error) {
 		if err != nil {
 			return nil, fmt.Errorf("line %d: %w", row.Line, err)
 		}
+		if !headed && row.Amount < 1000 && thousands.Match(row.Memo) {
+			return nil, fmt.Errorf("line %d: write the amount with no comma; or if %s is a memo, begin the file with the header to,amount,memo", row.Line, row.Memo)
+		}
 		if row.Ref == "" {
 			earlier[row.To]++
-			row.Ref = fmt.Sprintf("%s/%s/%d", name, row.To.Address(), earlier[row.To])
+			row.Ref, row.numbered = numberedRef(name, row.To, earlier[row.To]), true
 		}
 		if line, ok := lines[row.Ref]; ok {
 			return nil, fmt.Errorf("line %d: line %d has the same ref", row.Line, line)
@@ -67,6 +76,54 @@ func Parse(data []byte, name string) (rows []Row, err error) {
 		return nil, errors.New("it has no payments; each line is to,amount or to,amount,memo")
 	}
 	return rows, nil
+}
+
+func numberedRef(name string, to ledger.Key, number int) string {
+	return fmt.Sprintf("%s/%s/%d", name, to.Address(), number)
+}
+
+// Recognise numbers the rows again by what an earlier run signed, since sorting changes the order of one receiver's rows.
+// A row gets the ref under which an equal payment was signed. The others get the lowest numbers that are left, so a
+// row that has changed still meets the payment that it was, and the wallet refuses it.
+func Recognise(rows []Row, name string, store client.Store) error {
+	byReceiver := map[ledger.Key][]*Row{}
+	for i, row := range rows {
+		if row.numbered {
+			byReceiver[row.To] = append(byReceiver[row.To], &rows[i])
+		}
+	}
+	for to, unmatched := range byReceiver {
+		type terms struct {
+			amount uint64
+			memo   string
+		}
+		signed, taken := map[terms][]string{}, map[string]bool{}
+		for number := 1; ; number++ {
+			ref := numberedRef(name, to, number)
+			t, err := store.Find(ref)
+			if err != nil {
+				return err
+			} else if t == nil {
+				break
+			}
+			key := terms{t.Amount(), string(t.Memo())}
+			signed[key] = append(signed[key], ref)
+		}
+		unmatched = slices.DeleteFunc(unmatched, func(row *Row) bool {
+			key := terms{row.Amount, string(row.Memo)}
+			refs := signed[key]
+			if len(refs) > 0 {
+				row.Ref, signed[key], taken[refs[0]] = refs[0], refs[1:], true
+			}
+			return len(refs) > 0
+		})
+		for number := 1; len(unmatched) > 0; number++ {
+			if ref := numberedRef(name, to, number); !taken[ref] {
+				unmatched[0].Ref, unmatched = ref, unmatched[1:]
+			}
+		}
+	}
+	return nil
 }
 
 func columnName(field string) string {

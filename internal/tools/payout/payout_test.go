@@ -27,6 +27,7 @@ func TestARowKeepsItsRefWhenTheFileIsEdited(t *testing.T) {
 	require.NotEqual(t, first[0], first[1], "two equal rows are two payments")
 	require.Equal(t, first, refs(t, "\ufeffAmount, Address\r\n1,BOB\r\n\r\n5,ann\r\n7,ANN\r\n", "pay")[1:])
 	require.NotEqual(t, first, refs(t, "ANN,5\nANN,5\n", "another"))
+	require.Equal(t, first[:1], refs(t, "to,amount,memo\nANN,5,123", "pay"), "under a header, three digits are a memo")
 	require.Equal(t, []string{"r1"}, refs(t, "to,amount,ref\nANN,5,r1", "any"))
 }
 
@@ -36,6 +37,8 @@ func TestAnErrorNamesItsLine(t *testing.T) {
 		"ANN,5\n\nBOB,0":                      "line 3",
 		"ANN,1.50":                            "line 1",
 		"to,amount\nANN,1,000":                "line 2",
+		"BOB,5\nANN,1,000":                    "line 2: write the amount with no comma",
+		"ANN,12,500.00":                       "line 1: write the amount with no comma",
 		"to,amount,fee\nANN,1,1":              "line 1",
 		"ANN,5,,r1\nBOB,5,,r1":                "line 2: line 1",
 		"ANN,5," + strings.Repeat("memo", 17): "line 1",

@@ -22,6 +22,7 @@ export {
   BelowReserveError,
   FeeAboveLimitError,
   InsufficientFundsError,
+  MayBeStoredError,
   type Payment,
   RefReusedError,
   Wallet,

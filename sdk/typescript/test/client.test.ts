@@ -192,7 +192,7 @@ describe("a client", () => {
         }
       }
       const [wallet, payment] = [honest.wallet(me, new ShakyStore()), { ref: "a", to, amount: 10n }];
-      await assert.rejects(wallet.send(payment), /disk full/);
+      await assert.rejects(wallet.send(payment), { name: "MayBeStoredError", message: /disk full/ });
       for (const p of [{ to, amount: 1n }, payment]) assert.ok(reached((await wallet.send(p)).status));
     }
     await holds(me.address, OPENING - 22n, 4);

@@ -1,0 +1,11 @@
+# The row `ADDRESS,1,000` paid 1
+
+**How it showed.** With no header, that row paid 1 with the memo "000", and was reported as paid.
+
+**Cause.** The third column is the memo, so the row was valid.
+
+**Fix.** With no header, an amount under 1,000 that three digits follow is refused, and the error says what to do.
+
+**Test.** `TestAnErrorNamesItsLine`.
+
+**Cost.** A file whose memos really are three digits needs the header `to,amount,memo`. Under that header the third column is always a memo.
