@@ -20,6 +20,10 @@ const (
 	postGap = 40 * time.Millisecond
 	// maxOpenPosts lasts a busy client through a block of 2.5 s. A gateway that takes longer gets no more.
 	maxOpenPosts = 64
+	// maxStuckPosts of those may be for postings that are stuck. They are the oldest, and would keep all others unsent.
+	maxStuckPosts = 32
+	// Postings that have waited so many times Patience count as equally old, or each would need a request of its own.
+	ancientPatiences = 32
 	// overloadRest stands in for Retry-After when a gateway refuses each transfer of a batch.
 	overloadRest = time.Second
 )
@@ -41,6 +45,8 @@ type terms struct {
 }
 
 const maxMisses = 4
+
+func (t terms) isStuck() bool { return t.misses == maxMisses }
 
 // An answer is what a gateway said of a posting.
 type answer struct {
@@ -69,6 +75,7 @@ type queue struct {
 	mu      sync.Mutex
 	waiting []*ticket // oldest first
 	open    int
+	stuck   int       // of the open requests
 	next    time.Time // no request leaves before this
 	timer   *time.Timer
 }
@@ -137,7 +144,13 @@ func (q *queue) dispatch() {
 	}
 	b := q.take()
 	if b.callers == 0 {
+		if len(q.waiting) > 0 { // all are stuck, and are not to be looked through again for each that joins
+			q.next = time.Now().Add(postGap)
+		}
 		return
+	}
+	if b.tickets[0].isStuck() {
+		q.stuck++
 	}
 	ctx := context.WithoutCancel(b.tickets[0].ctx)
 	if q.open > 0 && q.multiplexed.Load() {
@@ -152,11 +165,16 @@ func (q *queue) dispatch() {
 	q.dispatch()
 }
 
-// take makes a batch of the oldest posting, and of the next ones that have its terms.
+// take makes a batch of the oldest posting, and of the next ones that have its terms and are about as old. A backlog
+// drains over several blocks, and the oldest must not wait to hear of theirs until the newest are confirmed too.
 func (q *queue) take() *batch {
 	b, full := &batch{ended: make(chan struct{})}, false
+	now, patience := time.Now(), q.client.config.Patience
+	alike := func(first, t *ticket) bool {
+		return t.terms == first.terms && (t.since.Sub(first.since) <= patience || now.Sub(t.since) > ancientPatiences*patience)
+	}
 	q.waiting = slices.DeleteFunc(q.waiting, func(t *ticket) bool {
-		if t.left || full || b.callers > 0 && t.terms != b.tickets[0].terms {
+		if t.left || full || t.isStuck() && q.stuck == maxStuckPosts || b.callers > 0 && !alike(b.tickets[0], t) {
 			return t.left
 		}
 		full = len(b.transfers)+len(t.transfers) > api.MaxBatch
@@ -175,6 +193,9 @@ func (q *queue) finish(b *batch) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.open--
+	if b.tickets[0].isStuck() {
+		q.stuck--
+	}
 	if until := retryAt(b.err); until.After(q.next) {
 		q.next = until
 	}

@@ -330,3 +330,30 @@ func TestTransfersWaitForCreditAndOpenNoOtherConnection(t *testing.T) {
 		synctest.Wait()
 	})
 }
+
+func TestAGatewayThatConfirmsOneTransferAtATimeKeepsASenderForAMinute(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		var transfers []ledger.Transfer
+		for nonce := range uint64(30) {
+			transfers = append(transfers, r.sign(0, ledger.Payment{To: shop, Amount: 5, Nonce: nonce}))
+		}
+		left := transfers
+		dripping := r.Gateway(onPosts(func(w http.ResponseWriter, _ *http.Request) {
+			time.Sleep(4 * time.Second)
+			results := slices.Repeat([]api.Result{{Status: api.Pending}}, len(left))
+			results[0], left = api.Result{Status: api.Confirmed, Height: r.Seal(left[0])}, left[1:]
+			clienttest.Reply(w, api.BatchReply{Results: results})
+		}))
+		outcomes := must(r.connect(dripping, r.honest).Submit(r.within(70*time.Second), transfers, client.Options{}))
+		require.True(r, outcomes[len(outcomes)-1].Paid())
+		require.Len(r, posts(dripping), 15)
+	})
+}
+
+func TestAWalletThatIsKeptWaitingDoesNotSendItsBacklogTwice(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		r.Interval = 7 * time.Second
+		r.stream(r.wallet(r.honest), 10, 100*time.Millisecond)
+		require.LessOrEqual(r, len(noncesAt(r.honest, time.Time{})), 2*10, "once for each of two polls")
+	})
+}

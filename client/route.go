@@ -25,6 +25,7 @@ type route struct {
 	mu        sync.Mutex
 	stop      *stop
 	servedAt  time.Time // when a transfer was last proven confirmed at this stop
+	misses    int       // stops in a row that were left because nothing was confirmed there, up to maxMisses
 	transfers int       // of the calls that use the route
 }
 
@@ -33,6 +34,10 @@ type stop struct {
 	gateway uint64 // modulo their number
 	began   time.Time
 	ended   chan struct{}
+
+	// Of the oldest posting that was lately seen in an open request here: when its call began, and when it was seen.
+	// The route's lock guards them.
+	oldest, seenAt time.Time
 }
 
 func newStop(gateway uint64) *stop {
@@ -69,26 +74,43 @@ func (r *route) add(transfers int) (total int) {
 	return r.transfers
 }
 
-func (r *route) now() *stop {
+func (r *route) now() (_ *stop, misses int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.stop
+	return r.stop, r.misses
 }
 
 func (r *route) noteServed() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.servedAt = time.Now()
+	r.servedAt, r.misses = time.Now(), 0
 }
 
 // lately is how long a proven confirmation speaks for a gateway: one whole wait, and the next.
 func (r *route) lately(t time.Time) bool { return time.Since(t) < 2*r.client.config.Patience }
 
-// isServed reports whether the sender's gateway has lately proven one of its transfers confirmed.
-func (r *route) isServed() bool {
+// noteMiss is told of a wait that decided nothing. Unless the gateway has lately proven one of the sender's transfers
+// confirmed, it may be withholding them, so the sender moves on.
+//
+// A move sends all of the sender's open transfers again. So in an outage all its calls lengthen their waits together,
+// or each new one would move a busy sender's whole backlog after a single Patience.
+func (r *route) noteMiss(at *stop) {
 	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.lately(r.servedAt)
+	unserved := r.stop == at && !r.lately(r.servedAt)
+	if unserved && len(r.client.queues) > 1 {
+		r.misses = min(r.misses+1, maxMisses)
+	}
+	r.mu.Unlock()
+	if unserved {
+		r.move(at)
+	}
+}
+
+// hasOutstayed reports whether a call has spent too long at one stop. A gateway that confirms one transfer in each wait
+// seems to be serving the sender, and could otherwise hold a payout until it expired.
+func (r *route) hasOutstayed(at *stop, p posting) bool {
+	const patiences = 15
+	return min(time.Since(at.began), time.Since(p.since)) >= patiences*r.client.config.Patience
 }
 
 // bearsOverload reports whether to wait for a gateway that has no room. A lone transfer has nothing to keep together,
@@ -97,6 +119,18 @@ func (r *route) bearsOverload() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.transfers > 1 && (r.lately(r.stop.began) || r.lately(r.servedAt))
+}
+
+// isHeldUp is asked of each posting once in a Patience. It reports whether it is unsent, and not for waiting behind an
+// older one of its sender's. In an outage a busy sender's calls fill a queue's requests. How those end says whether to
+// move; if the unsent ones decided, the whole backlog would be sent again twice as often.
+func (r *route) isHeldUp(at *stop, p posting, sent bool) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if sent && (!p.since.After(at.oldest) || time.Since(at.seenAt) > r.client.config.Patience) {
+		at.oldest, at.seenAt = p.since, time.Now()
+	}
+	return !sent && (!r.lately(at.seenAt) || p.since.Before(at.oldest))
 }
 
 // move takes the sender on from a stop, unless another of its calls has done so.
@@ -115,7 +149,12 @@ func (r *route) post(ctx context.Context, p posting) (answer, *stop, error) {
 	c := r.client
 	var last error
 	for failures := 0; ctx.Err() == nil; {
-		at := r.now()
+		at, misses := r.now()
+		if r.hasOutstayed(at, p) {
+			r.move(at)
+			at, misses = r.now()
+		}
+		p.misses = max(p.misses, misses)
 		q := c.queues[at.gateway%uint64(len(c.queues))]
 		a, err := r.postAt(ctx, at, q, p)
 		if err == nil {
@@ -155,7 +194,7 @@ func (r *route) postAt(ctx context.Context, at *stop, q *queue, p posting) (answ
 		case <-at.ended:
 			return answer{}, errMoved
 		case <-patience.C:
-			if !q.isSent(t) && !r.bearsOverload() && len(r.client.queues) > 1 {
+			if r.isHeldUp(at, p, q.isSent(t)) && !r.bearsOverload() && len(r.client.queues) > 1 {
 				return answer{}, errUnsent
 			}
 		}

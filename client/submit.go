@@ -131,9 +131,7 @@ func (c *Client) decideAll(ctx context.Context, all []*Outcome, options Options,
 			p.misses = 0
 			continue
 		}
-		if !route.isServed() { // the gateway may be withholding
-			route.move(at)
-		}
+		route.noteMiss(at)
 		c.pauseIfQuick(ctx, began, p.misses)
 		p.misses = min(p.misses+1, maxMisses)
 		stuck(ctx, pending)

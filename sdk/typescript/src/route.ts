@@ -14,6 +14,9 @@ export interface Stop {
   began: number;
   /** When a transfer was last proven confirmed here. */
   servedAt: number;
+  /** Of the oldest posting that was lately seen in an open request here: when its call began, and when it was seen. */
+  oldest: number;
+  seenAt: number;
   /** Each ends one caller's wait here. */
   waits: Set<(error: unknown) => void>;
 }
@@ -22,6 +25,8 @@ const stopAt = (gateway: number): Stop => ({
   gateway,
   began: performance.now(),
   servedAt: -Infinity,
+  oldest: Infinity,
+  seenAt: -Infinity,
   waits: new Set(),
 });
 const MOVED = new Error("the sender has moved to another gateway");
@@ -62,6 +67,8 @@ export class Route {
   readonly #gateways: Prover["gateways"];
   readonly #queues: Queue[];
   #stop: Stop;
+  /** Stops in a row that were left because nothing was confirmed there. */
+  #misses = 0;
 
   constructor({ gateways }: Prover, queues: Queue[]) {
     this.#gateways = gateways;
@@ -75,17 +82,54 @@ export class Route {
   }
 
   /** Whether the sender's gateway has lately proven one of its transfers confirmed. */
-  isServed(): boolean {
+  #isServed(): boolean {
     return this.#lately(this.#stop.servedAt);
+  }
+
+  /**
+   * Whether a call has spent too long at one stop. A gateway that confirms one transfer in each wait seems to be
+   * serving the sender, and could otherwise hold a payout until it expired.
+   */
+  #hasOutstayed({ since }: Posting): boolean {
+    const patiences = 15;
+    return performance.now() - Math.max(this.#stop.began, since) >= patiences * this.#gateways.patienceMs;
   }
 
   /** Whether to wait for a gateway that has no room. A lone transfer has nothing to keep together, so it goes at once. */
   #bearsOverload(): boolean {
-    return this.transfers > 1 && (this.#lately(this.#stop.began) || this.isServed());
+    return this.transfers > 1 && (this.#lately(this.#stop.began) || this.#isServed());
+  }
+
+  /**
+   * Asked of each posting once in a patience: whether it is unsent, and not for waiting behind an older one of its
+   * sender's. In an outage a busy sender's calls fill a queue's requests. How those end says whether to move; if the
+   * unsent ones decided, the whole backlog would be sent again twice as often.
+   */
+  #isHeldUp(at: Stop, { since, batch }: Ticket): boolean {
+    const now = performance.now();
+    if (batch && (since <= at.oldest || now - at.seenAt > this.#gateways.patienceMs))
+      [at.oldest, at.seenAt] = [since, now];
+    return !batch && (!this.#lately(at.seenAt) || since < at.oldest);
+  }
+
+  /** Takes note that a transfer was proven confirmed at a stop. */
+  noteServed(at: Stop): void {
+    [at.servedAt, this.#misses] = [performance.now(), 0];
+  }
+
+  /**
+   * Takes note of a wait that decided nothing. Unless the gateway has lately served the sender, it may be withholding,
+   * so the sender moves on. That sends all its open transfers again. So in an outage all its calls lengthen their waits
+   * together, or each new one would move a busy sender's whole backlog after a single patience.
+   */
+  noteMiss(at: Stop): void {
+    if (this.#stop !== at || this.#isServed() || this.#queues.length === 1) return;
+    this.#misses++;
+    this.#move(at);
   }
 
   /** Takes the sender on from a stop, unless another of its calls has done so. */
-  move(from: Stop): void {
+  #move(from: Stop): void {
     if (this.#stop !== from || this.#queues.length === 1) return;
     this.#stop = stopAt((this.#gateways.preferred = from.gateway + 1));
     for (const end of from.waits) end(MOVED);
@@ -95,9 +139,10 @@ export class Route {
   async post(posting: Posting, signal: AbortSignal): Promise<Answer & { at: Stop }> {
     let last: unknown;
     for (let failures = 0; !signal.aborted;) {
+      if (this.#hasOutstayed(posting)) this.#move(this.#stop);
       const at = this.#stop;
       try {
-        const answer = await this.#postAt(at, posting, signal);
+        const answer = await this.#postAt(at, { ...posting, misses: Math.max(posting.misses, this.#misses) }, signal);
         if (answer.results.every(isOverloaded)) throw overloaded(0);
         const cutOff = posting.wait && answer.results.every((result) => result.reason === "cut_off");
         demand(!cutOff, "it holds the transfer, but is cut off from the chain");
@@ -109,7 +154,7 @@ export class Route {
         const asksToWait = error instanceof ProblemError && error.code === "overloaded" && retryAt(error) > -Infinity;
         if (asksToWait && this.#bearsOverload()) continue; // the queue waits as long as it was told to
       }
-      this.move(at);
+      this.#move(at);
       if (++failures % this.#queues.length === 0)
         await this.#gateways.pause(failures / this.#queues.length - 1, signal);
     }
@@ -131,7 +176,7 @@ export class Route {
         };
       const ticket: Ticket = { ...posting, resolve: leaving(resolve), reject: leaving(reject) };
       const patience = setInterval(() => {
-        if (ticket.batch || this.#bearsOverload() || this.#queues.length === 1) return;
+        if (!this.#isHeldUp(at, ticket) || this.#bearsOverload() || this.#queues.length === 1) return;
         ticket.reject(new Error("it takes no more transfers from this client"));
       }, this.#gateways.patienceMs);
       at.waits.add(ticket.reject);

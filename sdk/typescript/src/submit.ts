@@ -43,7 +43,7 @@ export async function pursue(
           explain(batch)(error);
         });
         [left, at] = [left - batch.length + pendingOf(batch).length, answer.at];
-        if (batch.some((o) => reached(o.status))) at.servedAt = performance.now();
+        if (batch.some((o) => reached(o.status))) route.noteServed(at);
         // In a task of its own, so that a callback that throws cannot hide what has been sent.
         const decided = outcomes.length - left;
         queueMicrotask(() => options.onProgress?.(decided, outcomes.length));
@@ -53,7 +53,7 @@ export async function pursue(
         misses = 0;
         continue;
       }
-      if (!route.isServed()) route.move(at!); // the gateway may be withholding
+      route.noteMiss(at!);
       await prover.gateways.pauseIfQuick(began, misses++, signal);
       await stuck?.(pending);
     }

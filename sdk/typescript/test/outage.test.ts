@@ -1,7 +1,10 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { eachResult, signed, simulate } from "./simulated.js";
+import type { Prover } from "../src/prover.js";
+import type { Queue, Ticket } from "../src/queue.js";
+import { Route } from "../src/route.js";
+import { eachResult, type Gateway, signed, simulate } from "./simulated.js";
 
 test("the same bytes go past a gateway that is cut off", async (t) => {
   const { submit, pass, heard } = simulate(t, {
@@ -25,4 +28,61 @@ test("waits grow in an outage, up to four times the patience", async (t) => {
     [1, 2, 9].map((misses) => heard[misses]!.query.get("timeout")),
     ["4000ms", "8000ms", "16000ms"],
   );
+});
+
+const holds: Gateway = async (request) => {
+  await new Promise((resolve) => setTimeout(resolve, parseInt(request.query.get("timeout")!)));
+  return eachResult({ status: "pending" })(request)!;
+};
+
+test("an outage does not keep moving a busy sender's backlog", async (t) => {
+  const { submit, pass, heard } = simulate(t, { a: holds, b: holds });
+  for (let second = 0; second < 60; second++) {
+    submit(signed(0, second));
+    await pass(1000);
+  }
+  const posts = heard.map(({ transfers }) => transfers.map(({ nonce }) => Number(nonce)));
+  assert.ok(
+    posts.every((nonces) => Math.max(...nonces) - Math.min(...nonces) <= 4),
+    "an old transfer would wait for a new one",
+  );
+  assert.ok(posts.filter((nonces) => nonces.includes(0)).length <= 7, "as often as a lone transfer is sent");
+});
+
+test("a busy sender's calls that wait behind its own do not move it", async (t) => {
+  const { submit, pass, heard } = simulate(t, { a: holds, b: holds, c: holds, d: holds, e: holds });
+  for (let nonce = 0; nonce < 300; nonce++) {
+    submit(signed(0, nonce));
+    await pass(200);
+  }
+  const posts = heard.filter(({ transfers }) => transfers.some(({ nonce }) => nonce === 0));
+  assert.ok(posts.length <= 7, `the oldest was sent ${posts.length} times, more than a lone transfer is`);
+});
+
+test("stuck transfers keep no other from being sent", async (t) => {
+  const { submit, pass, heard } = simulate(t, { a: holds });
+  const sent = (since: number) => new Set(heard.slice(since).flatMap((h) => h.transfers.map(({ nonce }) => nonce)));
+  for (let i = 0; i < 80; i++) {
+    submit(signed(i, i));
+    await pass(1000);
+    assert.equal(sent(0).size, i + 1, "a new transfer waits");
+    await pass(4000);
+  }
+  const before = heard.length;
+  await pass(150_000);
+  assert.equal(sent(before).size, 80, "an old transfer is no longer asked after");
+});
+
+test("a gateway that confirms one transfer at a time keeps a sender for a minute", async (t) => {
+  const { pass, signal } = simulate(t, { a: holds });
+  const answer = { results: [{ status: "confirmed" as const }], receipts: new Map() };
+  const queue = { join: (ticket: Ticket) => ticket.resolve(answer), leave() {} } as unknown as Queue;
+  const route = new Route({ gateways: { preferred: 0, patienceMs: 4000 } } as Prover, [queue, queue]);
+  const posting = { transfers: [signed(0, 0)], since: performance.now(), wait: true, misses: 0 };
+  for (let waits = 0; waits < 18; waits++) {
+    const { at } = await route.post(posting, signal());
+    assert.equal(at.gateway, waits < 15 ? 0 : 1);
+    route.noteServed(at);
+    await pass(4000);
+  }
 });
