@@ -22,7 +22,7 @@ export interface Heard {
 }
 
 /** With no response, the request hangs. */
-export type Gateway = (request: Heard) => Response | undefined;
+export type Gateway = (request: Heard) => Response | Promise<Response> | undefined;
 
 export const eachResult =
   (result: object): Gateway =>
