@@ -63,6 +63,11 @@ func (p *Proposal) checkSettings() error {
 	if err != nil {
 		return fmt.Errorf("no network could run on the new settings: %w", err)
 	}
+	for _, signer := range p.Next.Signers {
+		if p.Settings.Standing.Has(signer.Key) || p.Settings.Gateways.Has(signer.Key) {
+			return fmt.Errorf("the signer %q has the key of a standing producer or a listed gateway; each node needs its own", signer.Name)
+		}
+	}
 	if p.Settings.RuleVersion < p.CurrentSettings.RuleVersion {
 		return fmt.Errorf("the rule version is %d and cannot go back; undo a rule with a later version", p.CurrentSettings.RuleVersion)
 	}

@@ -235,3 +235,17 @@ func FuzzDocuments(f *testing.F) {
 		}
 	})
 }
+
+// Nothing proves that a signer holds the node key in its descriptor.
+func TestNoSignerIsProposedWithTheKeyOfAProducerOrAGateway(t *testing.T) {
+	impostor, signer := heirs.Set.Signers[0], ledger.Members{{Name: "other", Key: founders.Set.Signers[0].Key}}
+	impostor.Key = genesis.Settings.Standing[0].Key
+	for _, edits := range []Edits{
+		{Add: []ledger.Signer{impostor}},
+		{Settings: SettingsEdits{Standing: MemberEdits{Add: signer}}},
+		{Settings: SettingsEdits{Gateways: MemberEdits{Add: signer}}},
+	} {
+		_, err := Propose(genesis, nil, edits)
+		require.ErrorContains(t, err, "has the key of a standing producer or a listed gateway")
+	}
+}
