@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
@@ -114,4 +115,26 @@ func TestABlockIsFetchedByItsHashAlonePastLiars(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, codec.Encode(w.honest.Blocks[3]), codec.Encode(block))
 	}
+}
+
+// Nodes keep a rival's heads, and serve them oldest first. Nobody need have its transfers.
+func TestARivalsHeadIsEnoughToRefuseItsBlock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 2)
+		rival := w.honest.Grow(2).Branch(1).Add(2, func(b *ledger.Block) { b.TimeMillis++ }).Grow(3)
+		require.NotEqual(t, w.honest.Hash(2), rival.Hash(2))
+		n := w.holder(w.honest, 2)
+		keeper := n.link(func(_ context.Context, r request) ([]byte, error) {
+			if r.kind != kindTrace {
+				return nil, nil
+			}
+			return codec.Encode(&headList{rival.Blocks[2].Head, rival.Blocks[3].Head}), nil
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		block, err := n.FetchBlock(ctx, rival.Hash(3), nil, keeper)
+		require.NoError(t, err)
+		require.Equal(t, rival.Hash(3), block.Hash())
+		require.ErrorIs(t, n.chain.Hold(block, nil), chain.ErrInvalid)
+	})
 }

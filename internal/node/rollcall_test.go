@@ -144,3 +144,32 @@ func TestAGenesisInTheFutureRaisesNoAlarm(t *testing.T) {
 		require.False(t, n.Alarms().Raised(alarm.FutureTip))
 	})
 }
+
+// Such a block may be real and saved, so a node must wait for it. But it must say so.
+func TestACertificateWhoseBlockNobodyShowsRaisesAnAlarm(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, 1, 1, 1)
+		c.start()
+		c.confirm(0)
+		time.Sleep(withheldAfter + 500*time.Millisecond)
+		signer := c.signers[0]
+		require.Empty(t, signer.Alarms().List())
+
+		forged := ledger.Anchor{Height: signer.Chain().Tip().Height + 1, Hash: ledger.Hash{1}}
+		forged.Certificate = c.keys.Certify(c.genesis.ChainID(), ledger.Signing(forged.Height, forged.Hash))
+		for _, h := range c.hosts() {
+			(*handler)(h.Node).Receive(ledger.Key{9}, tenure.Encode(&tenure.Status{Tip: forged}))
+		}
+		time.Sleep(withheldAfter - 2*time.Second)
+		require.Empty(t, signer.Alarms().List())
+		time.Sleep(4 * time.Second)
+		require.True(t, signer.Alarms().Raised(alarm.BlockWithheld))
+
+		for _, h := range c.hosts() {
+			h.stop()
+		}
+		c.start()
+		c.confirm(1)
+		require.Empty(t, signer.Alarms().List())
+	})
+}
