@@ -3,12 +3,17 @@ package node
 import (
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/internal/tenure"
+	"github.com/tallyport/quillway/internal/votes"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
+	"github.com/tallyport/quillway/ledger/ledgertest"
 )
 
 func TestASwitchIsPassedOnUntilABlockIncludesIt(t *testing.T) {
@@ -49,5 +54,35 @@ func TestOnlyTheFirstSwitchToTheNextEpochIsTakenFromPeers(t *testing.T) {
 		c.gateway.openScripted()
 		require.NoError(t, c.gateway.receiveSwitch(approved(1)))
 		require.Nil(t, c.gateway.change.Load(), "a gateway takes one only through its API")
+	})
+}
+
+// The change is the example in docs/changing-settings.md, and then the same again. Neither heir has bid.
+func TestANewStandingProducerTakesOverWithoutABaseBlock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, 1, 1, 1)
+		c.start()
+		c.confirm(0)
+		acting := c.producer
+		for i, name := range []string{"heir", "second heir"} {
+			heir := &host{cluster: c, config: c.producer.config}
+			heir.config.Key, heir.config.FS = ledgertest.Key(name), vfs.NewMem()
+			heir.config.Connect = func(handler peer.Handler) (peer.Network, error) { return c.plug(heir.key(), handler), nil }
+			require.NoError(t, votes.Create(heir.config.FS, heir.config.VotesDir, heir.key()))
+			heir.start()
+			t.Cleanup(heir.stop)
+
+			epoch, settings := uint64(i+1), c.genesis.Settings
+			settings.Standing = ledger.Members{{Name: name, Key: heir.key(), Address: "127.0.0.1:2"}}
+			require.NoError(t, c.gateway.OfferSwitch(c.keys.Approve(c.genesis.ChainID(), epoch, nil, &settings)))
+			c.until("the change is in force", func() bool { return c.gateway.Chain().Tip().Epoch.Number == epoch && heir.caughtUp() })
+
+			acting.stop()
+			began := time.Now()
+			c.confirm(epoch)
+			require.Less(t, time.Since(began), 5*time.Second)
+			require.Empty(t, c.gateway.FalseMandates())
+			acting = heir
+		}
 	})
 }

@@ -334,6 +334,19 @@ func TestTheRankingFollowsTheDocument(t *testing.T) {
 	require.Equal(t, ledger.Ranking{b, c, a, d}, next(0, bid(c, 50, 2)), "a late commitment cannot win, but ranks a standby")
 }
 
+func TestTheRankingAfterASwitchIsTheOneThatSignersAskFor(t *testing.T) {
+	var full ledger.Ranking
+	for i := range byte(rankingLength) {
+		full = append(full, ledger.Producer{Key: ledger.Key{i}})
+	}
+	ranked, heir := ledger.Member{Key: full[3].Key}, ledger.Member{Key: ledger.Key{9}}
+	require.Equal(t, full, afterSwitch(full, ledger.Members{ranked}))
+	require.Equal(t, ledger.Ranking{full[0], full[3], {Key: heir.Key}, full[1], full[2], full[4], full[5], full[6]}, afterSwitch(full, ledger.Members{ranked, heir}))
+	for _, standing := range []ledger.Members{{ranked}, {heir}, {ranked, heir}, {heir, ranked}} {
+		require.Equal(t, afterSwitch(full, standing), full.AfterSwitch(standing))
+	}
+}
+
 func TestTheAuditSharesNoCodeWithTheNodes(t *testing.T) {
 	for _, dir := range []string{".", "../history"} {
 		p, err := build.ImportDir(dir, 0)
