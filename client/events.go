@@ -45,22 +45,35 @@ func (c *Client) Events(ctx context.Context, s Subscription) iter.Seq2[Event, er
 		count := uint64(len(c.config.Gateways))
 		var failures, refusals uint64
 		notBefore := make([]time.Time, count)
+		doubt, before := c.newTokenDoubt(), s // before the last gateway that gave events
 		for i := c.preferred.Load(); ctx.Err() == nil; i++ {
 			if time.Now().Before(notBefore[i%count]) {
 				c.pause(ctx, 0)
 				continue
 			}
-			stopped := false
-			err := c.stream(ctx, c.config.Gateways[i%count], s, func(event Event) bool {
+			gateway, from, delivered, stopped := c.config.Gateways[i%count], s, false, false
+			isCurrent := doubt.test(ctx, gateway)
+			if _, place, ok := strings.Cut(s.After, "."); ok && isCurrent {
+				from.After = c.tokenFor(gateway) + "." + place // the id's own token may be from the future too
+			}
+			err := c.stream(ctx, gateway, from, func(event Event) bool {
 				c.keepToken(api.TokenOf(event.ID))
-				s.After, failures, refusals = event.ID, 0, 0
+				s.After, failures, refusals, delivered = event.ID, 0, 0, true
 				stopped = !yield(event, nil)
 				return !stopped
 			})
 			if stopped {
 				return
 			}
-			notBefore[i%count] = retryAt(c.report(ctx, c.config.Gateways[i%count], err))
+			switch {
+			case delivered:
+				doubt, before = c.newTokenDoubt(), from
+			case isCurrent && isBehind(err): // so the last event was of a block that does not exist
+				s = before
+			default:
+				doubt.refused[gateway] = isBehind(err)
+			}
+			notBefore[i%count] = retryAt(c.report(ctx, gateway, err))
 			refusals++
 			if !isRefusal(err) {
 				refusals = 0

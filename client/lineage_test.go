@@ -362,3 +362,41 @@ func TestAClientThatStartedEarlierCannotMakeACacheForget(t *testing.T) {
 		require.ErrorIs(r, r.caching(file, r.honest, nil).Verifier().Err(), ledger.ErrConflict)
 	})
 }
+
+func TestRetiredKeysCannotAlterTheListOfSwitches(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		r.SetPrices(1, 0)
+		r.SetPrices(2, 0)
+		r.handOver(1)
+		truth := must(r.connect(r.honest).NewestSwitches(r.minute()))
+		fork := r.Fork(0)
+		fork.SetPrices(666, 0)
+		fork.SetPrices(2, 0)
+		forged := must(r.connect(r.showing(fork)).NewestSwitches(r.minute()))
+		splicing := r.Gateway(clienttest.Editing("/signers", func(reply *api.Signers) {
+			reply.Switches[0].Signed, reply.Switches[1].Signed = toHex(&forged[0]), toHex(&forged[1])
+		}))
+		_, switches, err := r.connect(splicing, r.honest).Signers(r.minute())
+		require.NoError(r, err)
+		require.Equal(r, truth, switches)
+
+		fork.Age(3, 0, 0) // its list is now the longer
+		require.Equal(r, truth, must(r.connect(r.showing(fork), r.honest).NewestSwitches(r.minute())))
+		require.Equal(r, truth, must(r.connect(r.showing(r.Fork(0)), splicing, r.honest).NewestSwitches(r.minute())))
+	})
+}
+
+func TestAPaymentUnderWayStopsAtTheSwitchToUnknownRules(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		wallet := r.wallet(r.Gateway(onPosts(eachResult(api.Result{Status: api.Pending}))))
+		require.NoError(r, wallet.Prepare(r.minute()))
+		r.SetSettings(func(s *ledger.Settings) { s.RuleVersion = 99 })
+		began := time.Now()
+		outcome := r.send(wallet, five)
+		require.Equal(r, client.Pending, outcome.Status)
+		require.Contains(r, outcome.Reason, "upgrade")
+		require.Less(r, time.Since(began), time.Second)
+		_, err := wallet.Send(r.minute(), client.Payment{To: shop, Amount: 6}, client.Options{})
+		require.ErrorIs(r, err, ledger.ErrUnknownRules)
+	})
+}

@@ -95,11 +95,15 @@ func (w *Wallet) checkReceivers(ctx context.Context, payments []Payment, signed 
 			continue
 		}
 		reads.Go(func() error {
+			floor := w.client.prove(0)
 			_, err := call(ctx, w.client, request{path: "/v1/accounts/" + p.To.String(), paying: true}, func(account *api.Account) error {
-				if account.Balance == 0 && account.Nonce == 0 {
-					return errNoAccount
+				switch {
+				case account.Balance != 0 || account.Nonce != 0:
+					return nil
+				case account.Height < floor:
+					return errLagging(floor)
 				}
-				return nil
+				return errNoAccount
 			})
 			if errors.Is(err, errNoAccount) {
 				return fmt.Errorf("payment %d: %w: the first payment to %s must be at least %d", i+1, ErrBelowReserve, p.To.Address(), reserve)

@@ -61,5 +61,5 @@ func (c *Client) checkSettings(reply *api.Settings, hash ledger.Hash) (*ledger.S
 	if err != nil {
 		return nil, err
 	}
-	return settings, ledger.CheckRules(settings.RuleVersion)
+	return settings, c.verifier.CheckNextRules(settings)
 }

@@ -121,3 +121,18 @@ func FuzzEventsCutShort(f *testing.F) {
 		require.Equal(t, read(text)[:len(some)], some)
 	})
 }
+
+func TestARefsSecondRecordIsNeverTaken(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "store")
+	first, unnamed := record("a", 0), []Record{record("", 2), record("", 3)}
+	store, err := OpenFileStore(t.Context(), path)
+	require.NoError(t, err)
+	require.NoError(t, store.Save(append([]Record{first, record("a", 1)}, unnamed...)))
+	require.NoError(t, store.Close())
+	store, err = OpenFileStore(t.Context(), path)
+	require.NoError(t, err)
+	defer store.Close()
+	found, _ := store.Find("a")
+	open, _ := store.Since(0)
+	require.Equal(t, []ledger.Transfer{first.Transfer, first.Transfer, unnamed[0].Transfer, unnamed[1].Transfer}, append([]ledger.Transfer{found}, open...))
+}

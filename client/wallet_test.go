@@ -2,9 +2,11 @@ package client_test
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"math"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -324,4 +326,45 @@ func TestOnlyTransfersThatDifferInNothingButTheFeeAreOnePayment(t *testing.T) {
 			require.Equal(r, client.Rejected, r.submit(r.connect(r.honest), r.sign(0, mine)).Status)
 		})
 	}
+}
+
+// A lateStore is a database whose first save times out, and is committed after the second.
+type lateStore struct {
+	records, late []client.Record
+	timedOut      bool
+}
+
+func (s *lateStore) Save(records []client.Record) error {
+	if !s.timedOut {
+		s.late, s.timedOut = slices.Clone(records), true
+		return context.DeadlineExceeded
+	}
+	s.records, s.late = slices.Concat(s.records, records, s.late), nil
+	return nil
+}
+
+func (s *lateStore) Find(ref string) (found ledger.Transfer, _ error) {
+	for _, record := range s.records {
+		if record.Ref == ref {
+			found = record.Transfer
+		}
+	}
+	return found, nil
+}
+
+func (s *lateStore) Since(uint64) (all []ledger.Transfer, _ error) {
+	for _, record := range s.records {
+		all = append(all, record.Transfer)
+	}
+	return all, nil
+}
+
+func TestASaveThatIsCommittedAfterItsTimeoutGivesItsRefNoSecondTransfer(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		wallet, order := r.connect(r.honest).NewWallet(ledger.DevKey(0), new(lateStore)), client.Payment{Ref: "order-1", To: shop, Amount: 500}
+		_, err := wallet.Send(r.minute(), order, client.Options{})
+		require.ErrorContains(r, err, "same ref")
+		require.Equal(r, r.pays(wallet, order).ID, r.pays(wallet, order).ID)
+		require.EqualValues(r, 500, r.received())
+	})
 }

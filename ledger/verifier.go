@@ -77,6 +77,16 @@ func CheckRules(version uint32) error {
 	return nil
 }
 
+// CheckNextRules is CheckRules for the settings that a checked header names. If they are too new the verifier stops, as it
+// does at a header under them: a network that no old node can follow may never show one.
+func (v *Verifier) CheckNextRules(settings *Settings) error {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	unknown := CheckRules(settings.RuleVersion)
+	v.outdated = cmp.Or(v.outdated, unknown)
+	return unknown
+}
+
 // Follow checks all of a chain's switch blocks, those of settings too, and returns the tip that the last one
 // made. They must include every change of signers that the verifier knows. Newer ones may have been left out.
 func (v *Verifier) Follow(switches []Signed) (*Tip, error) {

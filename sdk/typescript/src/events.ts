@@ -3,7 +3,7 @@ import { createParser, type EventSourceMessage } from "eventsource-parser";
 import type * as api from "./api.js";
 import { toHex } from "./codec.js";
 import { Watchdog } from "./deadline.js";
-import { type Gateways, isRefusal, newerToken, readText, retryAt } from "./gateways.js";
+import { type Gateways, isBehind, isRefusal, readText, retryAt, TokenDoubt } from "./gateways.js";
 import { parseAddress } from "./keys.js";
 
 /** A switch block of the largest signer set, in hex, with room to spare. */
@@ -38,21 +38,28 @@ export async function* resume(
   const { accounts = [], from, signal } = subscription;
   const query = new URLSearchParams(accounts.map((address) => ["account", toHex(parseAddress(address))]));
   if (from) query.set("from", String(from));
-  if (subscription.after) query.set("last_event_id", subscription.after);
+  // `before` is where the last gateway that gave events began.
+  let [after, before, doubt] = [subscription.after, subscription.after, new TokenDoubt(gateways)];
   const notBefore = gateways.urls.map(() => -Infinity);
   for (let i = gateways.preferred, failures = 0, refusals = 0; !signal?.aborted; i++) {
     if (performance.now() < notBefore[i % notBefore.length]!) {
       await gateways.pause(0, signal);
       continue;
     }
+    const isCurrent = await doubt.test(i, signal);
+    // The id's own token may be from the future too.
+    const start = isCurrent ? after?.replace(/^[^.]*/, gateways.tokens[i % notBefore.length]!.text) : after;
+    if (start) query.set("last_event_id", start);
+    else query.delete("last_event_id");
+    let delivered = false;
     const watchdog = new Watchdog(signal, gateways.patienceMs);
     try {
       const response = await gateways.open(i, { path: `/v1/events?${query}` }, watchdog.signal);
       watchdog.reset(silenceMs);
       for await (const event of readEvents(response)) {
-        query.set("last_event_id", event.id);
+        [after, delivered] = [event.id, true];
         // An id begins with a token, so that no read after the event is answered from an older state.
-        gateways.token = newerToken(gateways.token, event.id.split(".", 1)[0]!);
+        gateways.keepToken(event.id.split(".", 1)[0]!);
         failures = refusals = 0;
         watchdog.reset(Infinity);
         yield event;
@@ -60,12 +67,16 @@ export async function* resume(
       }
     } catch (error) {
       if (!signal?.aborted) gateways.report(i, error);
+      // If a gateway that is current lacks the last event's block, there is no such block.
+      if (!delivered && isCurrent && isBehind(error)) after = before;
+      doubt.note(i, error);
       notBefore[i % notBefore.length] = retryAt(error);
       refusals = isRefusal(error) ? refusals + 1 : 0;
       if (refusals === gateways.urls.length) throw error;
     } finally {
       watchdog.close();
     }
+    if (delivered) [before, doubt] = [start, new TokenDoubt(gateways)];
     await gateways.pause(Math.floor(failures++ / gateways.urls.length), signal);
   }
 }

@@ -175,6 +175,12 @@ export class Lineage {
     checkRules(this.#ruleVersion);
   }
 
+  /** Stops at a rule version that a proof has shown, if it is too new. */
+  meetRules(version: number): void {
+    this.#ruleVersion = Math.max(this.#ruleVersion, version);
+    checkRules(version);
+  }
+
   #demandNoConflict(): void {
     if (this.#conflict) throw conflictError(this.#conflict);
   }
@@ -317,8 +323,7 @@ export class Lineage {
     }
     if (!last && top.height > (this.#highest?.height ?? 0)) this.#highest = top;
     // Rule versions come last, so that retired keys cannot tell anyone to upgrade.
-    this.#ruleVersion = Math.max(this.#ruleVersion, top.epoch.ruleVersion);
-    checkRules(top.epoch.ruleVersion);
+    this.meetRules(top.epoch.ruleVersion);
     return this.#known.slice(0, count + 1);
   }
 

@@ -1,0 +1,177 @@
+package client_test
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/client/clienttest"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// having plays an honest gateway that has a chain up to a height, with read tokens as real gateways have them. Its
+// streams give one event, whose id is the token and the next height.
+func having(chain *clienttest.Network, height uint64) clienttest.Trick {
+	token := fmt.Sprintf("%016x-", height)
+	return func(w http.ResponseWriter, request *http.Request, _ http.Handler) bool {
+		w.Header().Set(api.SeenHeader, token)
+		shown, place, _ := strings.Cut(request.URL.Query().Get("last_event_id"), ".")
+		next, _ := strconv.ParseUint(place, 10, 64)
+		switch {
+		case api.Newer(token, api.Newer(shown, request.Header.Get(api.SeenHeader))) != token || next > height+1:
+			clienttest.Reply(w, api.NewProblem(api.CodeBehind, "it has not seen that much"))
+		case request.URL.Path == "/v1/events":
+			_, _ = fmt.Fprintf(w, "id: %s.%d\nevent: block\ndata: {}\n\n", token, height+1)
+		default:
+			chain.ServeHTTP(w, request)
+		}
+		return true
+	}
+}
+
+// giving answers truly, with a token of its own choice.
+func giving(token string) clienttest.Trick {
+	return func(w http.ResponseWriter, _ *http.Request, _ http.Handler) bool {
+		w.Header().Set(api.SeenHeader, token)
+		return false
+	}
+}
+
+func TestAnAccountIsEmptyOnlyIfEveryGatewayThatIsUpToDateSaysSo(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		const newcomer = 100
+		lagging := r.showing(r.Fork(r.Seal()))
+		r.Seal(r.sign(0, ledger.Payment{To: dev(newcomer), Amount: 500}))
+		denial := clienttest.Saying(map[string]any{dev(newcomer).String(): api.Account{Height: 99}})
+		isInDoubt := func(c *client.Client, why string) {
+			_, err := c.Account(r.minute(), dev(newcomer))
+			require.ErrorIs(r, err, context.DeadlineExceeded, why)
+		}
+		isInDoubt(r.connect(r.Gateway(denial), r.Gateway(always(hanging))), "the gateway that is down may have it")
+
+		turncoat := r.Gateway(nil)
+		c := r.connect(turncoat, lagging)
+		must(c.Account(r.minute(), shop))
+		turncoat.Play(denial)
+		isInDoubt(c, "the honest gateway has not reached a block that was proven")
+
+		turncoat.Play(nil)
+		c = r.connect(turncoat)
+		must(c.Account(r.minute(), dev(newcomer)))
+		turncoat.Play(denial)
+		isInDoubt(c, "it has been proven")
+
+		require.Nil(r, must(r.connect(lagging, r.honest).Account(r.minute(), ledger.Key{1})).Proof)
+	})
+}
+
+// Both gateways are honest. One is two blocks behind, and the other is overloaded for three seconds.
+func TestAGatewayThatLagsCannotUnproveAnything(t *testing.T) {
+	const newcomer = 100
+	for name, test := range map[string]func(*rig, *client.Client, ledger.Transfer){
+		"a balance": func(r *rig, c *client.Client, _ ledger.Transfer) {
+			r.pays(c.NewWallet(ledger.DevKey(newcomer), nil), five)
+		},
+		"a confirmation": func(r *rig, c *client.Client, paid ledger.Transfer) {
+			require.Equal(r, client.Confirmed, must(c.Check(r.minute(), paid)).Status)
+		},
+		"a receipt": func(r *rig, c *client.Client, paid ledger.Transfer) {
+			must(c.Receipt(r.minute(), paid.ID(r.Genesis.ChainID()), ""))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onPaper(t, func(r *rig) {
+				lagging := r.Gateway(having(r.Fork(r.Seal()), 1))
+				r.Seal(r.sign(0, ledger.Payment{To: dev(newcomer), Amount: 500}))
+				paid := r.paying(newcomer, 0)
+				r.Seal(paid)
+				fresh := r.Gateway(nil) // it gives no token, so only its proofs say how far the chain is
+				c := r.connect(fresh, lagging)
+				require.Equal(r, client.Confirmed, must(c.Check(r.minute(), paid)).Status)
+
+				fresh.Play(always(refusing(api.CodeOverloaded, "1")))
+				time.AfterFunc(3*time.Second, func() { fresh.Play(nil) })
+				test(r, c, paid)
+			})
+		})
+	}
+}
+
+func TestATokenFromTheFutureCostsOneWaitAndEndsNoRead(t *testing.T) {
+	for _, token := range []string{"00000000ffffffff-", "0000000000000001-ffff"} {
+		for _, read := range []func(*rig, *client.Client) error{
+			func(r *rig, c *client.Client) error { _, err := c.Account(r.minute(), shop); return err },
+			func(r *rig, c *client.Client) error { _, err := c.Status(r.minute()); return err },
+		} {
+			onPaper(t, func(r *rig) {
+				liar := r.Gateway(giving(token))
+				c := r.connect(liar, r.Gateway(having(r.Network, r.Seal())))
+				require.NoError(r, read(r, c))
+				liar.Play(always(hanging))
+				began := time.Now()
+				require.NoError(r, read(r, c))
+				require.WithinRange(r, time.Now(), began.Add(10*time.Second), began.Add(25*time.Second))
+				began = time.Now()
+				require.NoError(r, read(r, c))
+				require.Equal(r, began, time.Now())
+			})
+		}
+	}
+}
+
+func TestCallsWithShortDeadlinesGetPastATokenFromTheFuture(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		config := r.config(r.Gateway(having(r.Network, r.Seal())))
+		config.Token = "00000000ffffffff-ff"
+		c := must(client.New(config))
+		time.Sleep(10 * time.Second)
+		must(c.Status(r.within(time.Second)))
+		require.Equal(r, "0000000000000001-", c.Token())
+	})
+}
+
+func TestATrueTokenIsNeverGivenUpForAnOlderState(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		old := having(r.Fork(r.Seal()), 1)
+		cutOff := r.Gateway(func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
+			if request.Header.Get(api.SeenHeader) == "" && request.URL.Path != "/v1/status" {
+				return always(refusing(api.CodeBehind, ""))(w, request, honest)
+			}
+			return old(w, request, honest)
+		})
+		fresh := r.Gateway(having(r.Network, r.Seal()))
+		shown, proven := r.connect(fresh, cutOff), r.connect(fresh, r.Gateway(old))
+		must(shown.Status(r.minute()))
+		must(proven.Account(r.minute(), shop))
+		fresh.Play(always(hanging))
+		for _, c := range []*client.Client{shown, proven} {
+			_, err := c.Status(r.minute())
+			require.ErrorIs(r, err, context.DeadlineExceeded)
+		}
+	})
+}
+
+func TestAnEventFromTheFutureEndsNoStream(t *testing.T) {
+	for _, id := range []string{"00000000ffffffff-.2", "0000000000000001-.999"} {
+		onPaper(t, func(r *rig) {
+			liar := r.Gateway(always(func(w http.ResponseWriter, _ *http.Request) {
+				_, _ = fmt.Fprintf(w, "id: %s\nevent: block\ndata: {}\n\n", id)
+			}))
+			for event, err := range r.connect(liar, r.Gateway(having(r.Network, r.Seal()))).Events(r.minute(), client.Subscription{}) {
+				require.NoError(r, err)
+				liar.Play(always(hanging))
+				if event.ID != id {
+					break
+				}
+			}
+		})
+	}
+}

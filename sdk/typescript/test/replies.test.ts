@@ -1,0 +1,120 @@
+// What a client makes of replies that are too large, of the wrong shape, or from the future.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { Gateways } from "../src/gateways.js";
+import { PrivateKey } from "../src/index.js";
+import { eachResult, type Gateway, genesis, hanging, refusing, signed, simulate } from "./simulated.js";
+
+const never = new AbortController().signal;
+const replying = (body: () => BodyInit) =>
+  new Gateways({ gateways: ["http://gateway"], patienceMs: 600_000, fetch: async () => new Response(body()) });
+
+/** A body of so many copies of a piece, between two others. */
+const repeating = (start: string, piece: string, times: number, end: string) => {
+  const [first, middle, last] = [start, piece, end].map((text) => new TextEncoder().encode(text));
+  return new ReadableStream({
+    start: (stream) => stream.enqueue(first),
+    pull: (stream) => (times-- > 0 ? stream.enqueue(middle) : (stream.enqueue(last), stream.close())),
+  });
+};
+
+test("a reply is bounded in bytes and in values", async () => {
+  for (const body of [repeating("[", "{},".repeat(1000), 200, "0]"), repeating("0", " ".repeat(1 << 20), 33, " ")])
+    await assert.rejects(replying(() => body).ask(0, { path: "/" }, never), /too large/);
+});
+
+test("the largest block that the settings allow can be read", async () => {
+  const thousands = Math.floor((120 << 20) / 230_000);
+  const body = repeating("[", `"${"00".repeat(230)}",`.repeat(1000), thousands, '""]');
+  const reply = await replying(() => body).ask(0, { path: "/", transfers: 1000 * thousands + 1 }, never);
+  assert.equal((reply as string[]).length, 1000 * thousands + 1);
+});
+
+test("long replies of one gateway are read one at a time", async () => {
+  const order: number[] = [];
+  let replies = 0;
+  const gateways = replying(() => {
+    let [reply, left] = [replies++, 10];
+    const pull = (stream: ReadableStreamDefaultController) => {
+      if (left-- === 0) return (stream.enqueue(Uint8Array.of(0x30)), stream.close());
+      if (left < 9) order.push(reply);
+      stream.enqueue(new Uint8Array(300 << 10).fill(0x20));
+    };
+    return new ReadableStream({ pull }, { highWaterMark: 0 });
+  });
+  await Promise.all([0, 1].map(() => gateways.ask(0, { path: "/" }, never)));
+  assert.deepEqual(order, order.toSorted());
+});
+
+test("a payout goes past a gateway whose results have the wrong shape", async (t) => {
+  const { submit, pass, heard } = simulate(t, {
+    liar: () => Response.json({ results: [{ status: "pending" }, null] }),
+    well: eachResult({ status: "pending" }),
+  });
+  submit(signed(0, 0), signed(0, 1));
+  await pass(100);
+  assert.equal(heard[1]?.host, "well");
+});
+
+test("an account is empty only if every gateway says so", async (t) => {
+  let other: Gateway = refusing("overloaded", "1");
+  const denying: Gateway = () => Response.json({ balance: "0", nonce: 0, height: 1 });
+  const { client, pass, signal } = simulate(t, { denying, other: (request) => other(request) });
+  let balance: bigint | undefined;
+  void client.account(PrivateKey.dev(1).address, { signal: signal() }).then((account) => (balance = account.balance));
+  await pass(5000);
+  assert.equal(balance, undefined);
+  other = denying;
+  await pass(5000);
+  assert.equal(balance, 0n);
+});
+
+const TRUE_TOKEN = "0000000000000001-1";
+const answering = (token: string, place: string, { query }: Parameters<Gateway>[0]) =>
+  new Response(
+    query.has("from") ? `id: ${token}.${place}\nevent: block\ndata: {}\n\n` : `{"chain_id":"${genesis.chainId}"}`,
+    {
+      headers: { "Quillway-Seen": token },
+    },
+  );
+/** An honest gateway at height 1. */
+const current: Gateway = (request) => {
+  const [seen, id] = [request.headers.get("Quillway-Seen"), request.query.get("last_event_id")];
+  const isBehind = (seen ?? TRUE_TOKEN) !== TRUE_TOKEN || (id ?? `${TRUE_TOKEN}.2`) !== `${TRUE_TOKEN}.2`;
+  return isBehind ? refusing("behind", "1")(request) : answering(TRUE_TOKEN, "2", request);
+};
+
+for (const token of ["00000000ffffffff-1", "0000000000000001-ffff"]) {
+  test(`the token ${token}, from the future, costs one wait and ends no read`, async (t) => {
+    let liar: Gateway = (request) => answering(token, "2", request);
+    const { client, pass, signal } = simulate(t, { liar: (request) => liar(request), current });
+    let reads = 0;
+    const read = () => void client.status({ signal: signal() }).then(() => reads++);
+    read();
+    await pass(100);
+    liar = hanging;
+    read();
+    await pass(9000);
+    assert.equal(reads, 1, "the token may be true");
+    await pass(16_000);
+    read();
+    await pass(100);
+    assert.equal(reads, 3);
+  });
+}
+
+for (const [token, place] of [
+  ["00000000ffffffff-1", "2"],
+  [TRUE_TOKEN, "999"],
+] as const) {
+  test(`the event ${token}.${place}, from the future, ends no stream`, async (t) => {
+    let liar: Gateway = (request) => ((liar = hanging), answering(token, place, request));
+    const { client, pass, signal } = simulate(t, { liar: (request) => liar(request), current });
+    const [ids, events] = [[] as string[], client.events({ from: 1, signal: signal() })];
+    for (let i = 0; i < 2; i++) void events.next().then(({ value }) => ids.push(value?.id));
+    await pass(45_000);
+    assert.deepEqual(ids, [`${token}.${place}`, `${TRUE_TOKEN}.2`]);
+  });
+}

@@ -1,0 +1,103 @@
+// Whatever befalls a store, a ref never gets a second transfer in silence.
+
+import assert from "node:assert/strict";
+import { mkdirSync, readdirSync, readFileSync, rmdirSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { after, describe, it } from "node:test";
+
+import { MemoryStore, PrivateKey, type Signed, type Store } from "../src/index.js";
+import { FileStore } from "../src/node.js";
+import { findChromium } from "./browser.js";
+import { serveClient, visit } from "./chromium.js";
+import { PATIENCE_MS, startDevnet } from "./devnet.js";
+
+const devnet = await startDevnet("--producers", "1");
+const client = devnet.connect();
+const slow = { timeout: PATIENCE_MS };
+const inBrowser = { ...slow, skip: !findChromium() };
+const newOrder = () => ({ ref: "order-1", to: PrivateKey.generate().address, amount: 500n });
+
+describe("a store", () => {
+  after(() => devnet.stop());
+
+  it("takes nothing from a process that was frozen until its lock lapsed", slow, async () => {
+    const [path, key, order] = [join(devnet.dir, "frozen.jsonl"), PrivateKey.dev(1), newOrder()];
+    const pay = async () => {
+      const store = await FileStore.open(path);
+      return client
+        .wallet(key, store)
+        .send(order)
+        .finally(() => store.close());
+    };
+    const frozen = await FileStore.open(path);
+    rmdirSync(`${path}.lock`); // as its successor does
+    const paid = await pay();
+    mkdirSync(`${path}.lock`);
+    const [written, late] = [
+      readFileSync(path),
+      { ref: order.ref, transfer: devnet.sign(key, { ...order, nonce: 1 }) },
+    ];
+    await assert.rejects(frozen.save([late]), /open it again/);
+    await frozen.close().catch(() => rmdirSync(`${path}.lock`)); // if it has noticed that the lock is not its own
+    assert.deepEqual(readFileSync(path), written);
+
+    // One that froze just after it had looked at the file still appends its record.
+    const other = await FileStore.open(`${path}.other`);
+    await other.save([late]);
+    await other.close();
+    writeFileSync(path, readFileSync(`${path}.other`), { flag: "a" });
+    const again = await pay();
+    assert.deepEqual([again.status, again.id], ["confirmed", paid.id]);
+  });
+
+  it("may commit a save after its timeout, and the order is still paid once", slow, async () => {
+    const rows: Signed[] = [];
+    let late: Signed[] | undefined;
+    const database: Store = {
+      find: async (ref) => rows.findLast((row) => row.ref === ref)?.transfer,
+      since: async (nonce) => rows.map((row) => row.transfer).filter((transfer) => transfer.nonce >= nonce),
+      async save(records) {
+        if (late) return void rows.push(...records, ...late.splice(0));
+        late = [...records];
+        throw new Error("timeout");
+      },
+    };
+    const [wallet, order] = [client.wallet(PrivateKey.dev(2), database), newOrder()];
+    await assert.rejects(wallet.send(order), /same ref/);
+    for (let i = 0; i < 2; i++) assert.equal((await wallet.send(order)).status, "confirmed");
+    assert.equal((await client.account(order.to)).balance, 500n);
+  });
+
+  it("is given no ref that is not text", slow, async () => {
+    const wallet = client.wallet(PrivateKey.dev(3), new MemoryStore());
+    for (const ref of [0, 0n, NaN, false, 1])
+      await assert.rejects(wallet.send({ ...newOrder(), ref: ref as never }), /a ref is text/);
+  });
+
+  it("in a browser does not open once it has lost records", inBrowser, async (t) => {
+    const { url, server } = await serveClient();
+    t.after(() => server.close().closeAllConnections());
+    const [profile, to] = [join(devnet.dir, "chromium"), PrivateKey.generate().address];
+    const config = JSON.stringify({ gateways: devnet.gateways, chainId: devnet.genesis.chainId });
+    const payRent = `(async () => {
+      let asked = false;
+      navigator.storage.persist = async () => (asked = true);
+      const client = await Q.Client.connect(${config});
+      const wallet = client.wallet(Q.PrivateKey.dev(4), await Q.BrowserStore.open("mine"));
+      return [(await wallet.send({ ref: "rent", to: "${to}", amount: 500n })).status, asked];
+    })()`;
+    assert.deepEqual(await visit(profile, url, payRent), ["confirmed", true], "it pays, and asks not to be evicted");
+
+    const databases = join(profile, "Default", "IndexedDB");
+    const files = readdirSync(databases, { recursive: true, encoding: "utf8" }).map((name) => join(databases, name));
+    const holder = files.find((path) => /\.(log|ldb)$/.test(path) && readFileSync(path).includes("rent"))!;
+    const bytes = readFileSync(holder);
+    bytes[bytes.lastIndexOf("rent") + 40]! ^= 1;
+    writeFileSync(holder, bytes);
+
+    // The first visit may fail in the browser's own words, as it finds the damage and empties the database.
+    assert.match(String(await visit(profile, url, payRent)), /^threw/);
+    assert.match(String(await visit(profile, url, payRent)), /has lost records/);
+    assert.equal((await client.account(to)).balance, 500n);
+  });
+});
