@@ -310,7 +310,7 @@ func TestASwitchThatAQuorumDidNotApproveIsRefused(t *testing.T) {
 		forged := c.keys.Approve(c.genesis.ChainID(), 1, ledgertest.NewSigners(1, 1).Set, &c.genesis.Settings, 0)
 		for _, h := range c.hosts() {
 			require.Error(t, h.OfferSwitch(forged))
-			require.Nil(t, h.change.Load())
+			require.Empty(t, h.lookAtOffers())
 		}
 	})
 }

@@ -56,7 +56,7 @@ func (n *Node) Signers() []Presence {
 	presence := make([]Presence, len(tip.Signers.Signers))
 	for i, signer := range tip.Signers.Signers {
 		voted := n.votedAt[signer.Key]
-		if signer.Key == n.self && n.state.Phase == tenure.Active {
+		if signer.Key == n.self && n.state.Phase == tenure.Active && signer.VoteKey == n.voteKey {
 			voted = tip.Height + 1
 		}
 		presence[i] = Presence{signer, slices.Contains(connected, signer.Key), voted > 0 && voted+votingWindow > tip.Height}

@@ -53,7 +53,7 @@ func TestOnlyTheFirstSwitchToTheNextEpochIsTakenFromPeers(t *testing.T) {
 
 		c.gateway.openScripted()
 		require.NoError(t, c.gateway.receiveSwitch(approved(1)))
-		require.Nil(t, c.gateway.change.Load(), "a gateway takes one only through its API")
+		require.Empty(t, c.gateway.lookAtOffers(), "a gateway takes one only through its API")
 	})
 }
 

@@ -51,6 +51,21 @@ func TestNothingIsDoneForABlockThatIsNotValidAndOnDisk(t *testing.T) {
 	})
 }
 
+func TestABlockThatWaitsForItsNextSetIsPledgedOnceTheyAnswerOrAQuorumHasPledged(t *testing.T) {
+	for _, release := range []func(*subject, ledger.Head){
+		(*subject).hold,
+		func(s *subject, head ledger.Head) { s.hear(producer, s.proof(ledger.KindPledge, 0, head)) },
+	} {
+		s := activeSigner(t)
+		head := s.block(0)
+		s.hear(producer, s.proposal(0, head, nil))
+		s.step(tenure.Checked{Head: head, Valid: true, Waits: true})
+		require.False(t, s.voted(ledger.KindPledge, head))
+		release(s, head)
+		require.True(t, s.voted(ledger.KindPledge, head))
+	}
+}
+
 func TestOnlyTheActingProducersOwnSoundProposalIsPledged(t *testing.T) {
 	changed := func(change func(*ledger.Head)) func(*subject) (ledger.Key, *tenure.Proposal) {
 		return func(s *subject) (ledger.Key, *tenure.Proposal) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyport/quillway/internal/finality"
 	"github.com/tallyport/quillway/internal/node"
+	"github.com/tallyport/quillway/internal/sys/alarm"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -26,7 +27,8 @@ type Checkup struct {
 	Trouble   ledger.Cause     `json:"trouble"`              // why this node wants the turn to end
 	Stalled   string           `json:"stalled,omitempty"`
 	Alarms    []finality.Alarm `json:"alarms,omitempty"`
-	Convicted int              `json:"convicted"` // proofs of lying that it holds
+	Unready   alarm.Kind       `json:"unready,omitempty"` // though it may have caught up
+	Convicted int              `json:"convicted"`         // proofs of lying that it holds
 
 	Complaints []node.Complaint `json:"complaints,omitempty"`
 
@@ -38,6 +40,18 @@ type Checkup struct {
 
 	Signers   []node.Member `json:"signers"`
 	Producers []node.Member `json:"producers"`
+}
+
+// unready names what keeps a node from doing its share even when it has caught up, if anything does. An operator who restarts
+// nodes in turn must wait for that to end. It looks at the causes, since their alarms come a moment later.
+func unready(n *node.Node) alarm.Kind {
+	switch {
+	case n.LacksVoteKey():
+		return alarm.WrongVoteKey
+	case n.Gap().Len() > 0 || n.Alarms().Raised(alarm.HistoryGap):
+		return alarm.HistoryGap
+	}
+	return ""
 }
 
 func (s *service) checkup(ctx context.Context, n *node.Node, key ledger.Key) Checkup {
@@ -52,8 +66,8 @@ func (s *service) checkup(ctx context.Context, n *node.Node, key ledger.Key) Che
 		Release: n.Release(), RuleVersion: n.Chain().Tip().Settings.RuleVersion,
 		Flowing: n.Flowing(), TipAge: n.TipAge(), Trouble: n.State().Trouble,
 		Backlog: n.Backlog(), Stalled: textOf(n.Stalled()), Alarms: alarms, Convicted: len(n.Evidence()) + len(n.FalseMandates()),
-		Complaints: n.Complaints(),
-		BaseError:  textOf(n.Base().Failing()), BaseAge: time.Since(n.Base().Fork().Tip().Header.Time()),
+		Complaints: n.Complaints(), Unready: unready(n),
+		BaseError: textOf(n.Base().Failing()), BaseAge: time.Since(n.Base().Fork().Tip().Header.Time()),
 		BaseInterval: s.genesis.BaseInterval(),
 		Disk:         n.DiskOutlook(), Signers: signers, Producers: producers,
 	}

@@ -21,7 +21,9 @@ import (
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/chain/accounts"
 	"github.com/tallyport/quillway/internal/node"
+	"github.com/tallyport/quillway/internal/sys/alarm"
 	"github.com/tallyport/quillway/internal/sys/durable"
+	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/internal/votes"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/ledgertest"
@@ -251,6 +253,9 @@ func TestARunningSignerKeepsOthersOffItsDataAndItsVotes(t *testing.T) {
 		stop() // so that a twin which did start would end at once
 		admin := (&service{metrics: prometheus.NewRegistry()}).admin(n, ledger.Key{})
 		require.HTTPStatusCode(t, admin.ServeHTTP, http.MethodGet, "/readyz", nil, http.StatusServiceUnavailable)
+		require.Empty(t, unready(n))
+		n.Alarms().Raise(alarm.HistoryGap, "")
+		require.Equal(t, alarm.HistoryGap, unready(n))
 		_, err := AcknowledgeAlarms(config)
 		require.ErrorContains(t, err, "stop that one first")
 		require.ErrorContains(t, Run(ctx, config, Env{}), "stop that one first")
@@ -263,6 +268,19 @@ func TestARunningSignerKeepsOthersOffItsDataAndItsVotes(t *testing.T) {
 	require.ErrorIs(t, AcceptLostVotes(config), node.ErrVotesIntact)
 	require.NoError(t, os.RemoveAll(config.Votes))
 	require.NoError(t, AcceptLostVotes(config))
+}
+
+func TestANodeThatHasCaughtUpIsReadyOnlyIfItDoesItsShare(t *testing.T) {
+	type answer struct {
+		word  string
+		ready bool
+	}
+	of := func(word string, ready bool) answer { return answer{word, ready} }
+	caughtUp := node.State{CaughtUp: true, Phase: tenure.Active}
+	require.Equal(t, answer{"active", true}, of(readiness(caughtUp, false, "")))
+	require.Equal(t, answer{"halted", false}, of(readiness(caughtUp, true, "")))
+	require.Equal(t, answer{"history_gap", false}, of(readiness(caughtUp, false, alarm.HistoryGap)))
+	require.Equal(t, answer{"cut_off", false}, of(readiness(node.State{CaughtUp: true, CutOff: true}, false, "")))
 }
 
 func TestTheCollectorsHeadroomStaysWithinItsBounds(t *testing.T) {

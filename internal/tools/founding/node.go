@@ -82,8 +82,9 @@ type Node struct {
 // Made says what Init left in a node's folder.
 type Made struct {
 	Key        ledger.Key
-	Descriptor string       // the path of the one file to share, if there is one
-	Wallet     *bitcoin.Key // to be funded, for a producer on Bitcoin
+	VoteKey    ledger.VoteKey // a signer's
+	Descriptor string         // the path of the one file to share, if there is one
+	Wallet     *bitcoin.Key   // to be funded, for a producer on Bitcoin
 }
 
 // Init makes a node's keys, vote journal, config and descriptor. It replaces none of them.
@@ -174,6 +175,9 @@ func (n Node) makeKeys(config *service.Config) (made Made, err error) {
 		return made, err
 	}
 	made.Key = keys.Key()
+	if keys.Vote != nil {
+		made.VoteKey = keys.Vote.Key()
+	}
 	if config.Base.Key != "" {
 		wallet, err := service.CreateBitcoinKey(filepath.Join(n.Dir, config.Base.Key), n.Recipients...)
 		if err != nil {

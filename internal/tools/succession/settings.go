@@ -127,25 +127,25 @@ func numbersOf(s *ledger.Settings) []field {
 
 func describeMembers(role string, old, next ledger.Members) (text string) {
 	fields := func(m ledger.Member) []field {
-		return []field{{"name", printable(m.Name)}, {"address", printable(m.Address)}, {"key", m.Key.String()}}
+		return []field{{"name", Printable(m.Name)}, {"address", Printable(m.Address)}, {"key", m.Key.String()}}
 	}
 	var stayed, staying []ledger.Key // in the old order, and in the new
 	for _, m := range old {
 		if next.Has(m.Key) {
 			stayed = append(stayed, m.Key)
 		} else {
-			text += fmt.Sprintf("  - %s %s leaves\n%s", role, printable(m.Name), details(fields(m), nil))
+			text += fmt.Sprintf("  - %s %s leaves\n%s", role, Printable(m.Name), details(fields(m), nil))
 		}
 	}
 	for _, m := range next {
 		i := slices.IndexFunc(old, func(other ledger.Member) bool { return other.Key == m.Key })
 		if i < 0 {
-			text += fmt.Sprintf("  + %s %s joins\n%s", role, printable(m.Name), details(fields(m), nil))
+			text += fmt.Sprintf("  + %s %s joins\n%s", role, Printable(m.Name), details(fields(m), nil))
 			continue
 		}
 		staying = append(staying, m.Key)
 		if old[i] != m {
-			text += fmt.Sprintf("  ~ %s %s changes\n%s", role, printable(old[i].Name), details(fields(old[i]), fields(m)))
+			text += fmt.Sprintf("  ~ %s %s changes\n%s", role, Printable(old[i].Name), details(fields(old[i]), fields(m)))
 		}
 	}
 	if !slices.Equal(stayed, staying) {
@@ -167,10 +167,10 @@ func ListSettings(s *ledger.Settings) string {
 func listMembers(s *ledger.Settings, notes map[ledger.Key]string) string {
 	var rows [][]string
 	for _, m := range s.Standing {
-		rows = append(rows, []string{"standing producer", printable(m.Name), printable(m.Address), m.Key.String(), notes[m.Key]})
+		rows = append(rows, []string{"standing producer", Printable(m.Name), Printable(m.Address), m.Key.String(), notes[m.Key]})
 	}
 	for _, m := range s.Gateways {
-		rows = append(rows, []string{"listed gateway", printable(m.Name), printable(m.Address), m.Key.String(), notes[m.Key]})
+		rows = append(rows, []string{"listed gateway", Printable(m.Name), Printable(m.Address), m.Key.String(), notes[m.Key]})
 	}
 	return tabulate(rows)
 }

@@ -4,12 +4,17 @@ import (
 	"bytes"
 	"context"
 	"reflect"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/internal/lab/ports"
 	"github.com/tallyport/quillway/internal/node"
+	"github.com/tallyport/quillway/internal/peer"
+	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
 	"github.com/tallyport/quillway/ledger/ledgertest"
 )
 
@@ -157,6 +162,51 @@ func TestNobodyIsReadyWhoIsSilentOrBehindOrLacksTheRules(t *testing.T) {
 	require.EqualError(t, roll.Err(), "no standing producer is following the chain and knows rule version 2")
 	answer(standing, 100, 2)
 	require.NoError(t, roll.Err())
+}
+
+func TestASignerThatLacksItsVoteKeyIsNotReady(t *testing.T) {
+	proposal := propose(t, Edits{Weights: map[string]uint64{"signer-0-4": 16}})
+	signer := &proposal.Next.Signers[0]
+	held, claim := signer.VoteKey, must(ports.Find(1))
+	defer claim.Close()
+	signer.Address = claim.Address(0)
+	self := &standIn{condition: node.Condition{VoteKey: held}}
+	self.mesh.Store(must(peer.Listen(peer.Config{ChainID: genesis.ChainID(), Key: founders.Keys[0], Listen: signer.Address}, self)))
+	defer self.mesh.Load().Close()
+	for want, given := range map[string]ledger.VoteKey{"ready": held, "does not hold the vote key": heirs.Set.Signers[0].VoteKey} {
+		signer.VoteKey = given
+		roll, err := proposal.callRoll(t.Context(), 0, func(*Roll) bool { return true })
+		require.NoError(t, err)
+		require.Contains(t, roll.note(signer.Key), want)
+		require.Equal(t, given == held, roll.Ready(signer.Key))
+	}
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// A standIn answers a roll call as a signer at the genesis would.
+type standIn struct {
+	answers
+	mesh      atomic.Pointer[peer.Mesh]
+	condition node.Condition
+}
+
+func (s *standIn) Receive(from ledger.Key, frame []byte) {
+	if query, ok := must(tenure.Decode(frame)).(*tenure.Query); ok {
+		s.mesh.Load().Send(from, peer.Votes, tenure.Encode(&tenure.Answer{Nonce: query.Nonce}))
+	}
+}
+
+func (s *standIn) Serve(_ context.Context, _ ledger.Key, request []byte) ([]byte, error) {
+	if request[0] == 0x5d {
+		return codec.Encode(&node.Release{NewestRules: ledger.NewestRuleVersion}), nil
+	}
+	return codec.Encode(&s.condition), nil
 }
 
 // Each field of the settings is changed in turn, so that one added later cannot be left out.

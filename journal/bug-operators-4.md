@@ -1,0 +1,15 @@
+# A stranger could switch the chain to signers that were not running
+
+**How it showed.** Two approved newcomers never started. Somebody with no key gave the public approvals to a gateway, and the chain stopped for good.
+
+**Cause.** Only the command `submit` asked whether the next set was ready. Nodes took any approved switch at once, and deposed a producer that left it out.
+
+**Fix.** Signers keep asking the next set, and vouch to the producers while it could sign. A producer includes the switch only while a quorum vouches, a signer misses it only while it vouches, and a signer asks once more before it pledges. [The protocol](../docs/protocol.md#changing-the-signers) has the rules. They cover a new rule version too. Nodes hold every approved switch, so that one that waits cannot keep out the one that would cancel it.
+
+A first sketch had producers and signers each ask once, for themselves. If the next set died between the two, signers ended every turn for ever. It also kept the block's verdict from the rules, so a signer could not sign a block that the others had locked.
+
+Nodes do not check that the next standing producers or listed gateways run; only `submit` does. The present signers can undo such a switch, and any producer can bid.
+
+**Test.** `internal/node/nextset_test.go`: a set that is absent, a hostile producer, a set that dies at either moment, a producer that censors, and signers that vouch falsely.
+
+**Cost.** A switch of signers takes up to half a second and a round trip longer. `--force` no longer forces it. While one waits, each signer calls each next signer twice a second. There is a new frame, `0x52`. If the next set dies just after the vouches, one turn is lost.
