@@ -1,20 +1,30 @@
 package main
 
 import (
+	"context"
+	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/node/service"
 	"github.com/tallyport/quillway/internal/tools/founding"
 	"github.com/tallyport/quillway/internal/tools/succession"
 	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
 	"github.com/tallyport/quillway/ledger/ledgertest"
 )
 
@@ -126,4 +136,100 @@ func TestAFounderCannotKeepASignersWeightUnseen(t *testing.T) {
 	*entry = own
 	_, err = d.run("genesis", "check", d.writeGenesis())
 	require.NoError(t, err)
+}
+
+// serve starts a gateway that answers every call with what reply returns, and returns its URL.
+func (d *desk) serve(reply func() any) string {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(w).Encode(reply()) // a client that has gone needs no answer
+	}))
+	d.t.Cleanup(server.Close)
+	return server.URL
+}
+
+func (d *desk) serveStatus(status api.Status) string {
+	status.ChainID = d.genesis.ChainID().String()
+	return d.serve(func() any { return status })
+}
+
+func TestASlipOfAFlagCostsNoKey(t *testing.T) {
+	d := newDesk(t)
+	d.initSigner()
+	key, gateways := d.path("node.key"), []string{gatewayShowing(t, d.genesis)}
+	before, err := os.ReadFile(key)
+	require.NoError(t, err)
+	_, err = d.ask(gateways, "signers", "export", "--out", key)
+	require.ErrorContains(t, err, "perhaps a key")
+	require.ErrorContains(t, writeOverItsKind(key, []byte("QWr1, a receipt")), "perhaps a key")
+	if hasLab {
+		for _, line := range []string{"load --dir . --rate 1 --duration 1s --history", "load --dir . --rate 1 --duration 1s --series", "drill calm --history", "simulate attack bidder --out"} {
+			_, err := d.run(append(strings.Fields(line), key)...)
+			require.ErrorContains(t, err, "perhaps a key", line)
+		}
+	}
+	after, err := os.ReadFile(key)
+	require.NoError(t, err)
+	require.Equal(t, before, after)
+
+	for range 2 {
+		_, err = d.ask(gateways, "signers", "export", "--out", d.path("list"))
+		require.NoError(t, err, "a list may be made again")
+	}
+}
+
+func TestStatusReportsAnOutageInWordsAndInItsExitStatus(t *testing.T) {
+	d := newDesk(t)
+	now, old := uint64(time.Now().Add(time.Hour).UnixMilli()), uint64(time.Now().Add(-time.Minute).UnixMilli())
+	for want, status := range map[string]api.Status{
+		"":                       {TimeMs: now},
+		"has had no block for":   {TimeMs: old},
+		"cannot reach the chain": {TimeMs: now, CutOff: true},
+		"halted":                 {TimeMs: now, Halted: true},
+	} {
+		out, err := d.ask([]string{d.serveStatus(status)}, "status")
+		require.Contains(t, out, d.genesis.ChainID().String())
+		if want == "" {
+			require.NoError(t, err)
+			continue
+		}
+		require.ErrorContains(t, err, want)
+		exit, _ := errors.AsType[exitError](err)
+		require.Equal(t, exitUndecided, exit.status)
+	}
+}
+
+func TestAGatewayThatShowsASwitchOnlyOnceCannotCrashSubmit(t *testing.T) {
+	d := newDesk(t)
+	proposal, err := succession.Propose(d.genesis, nil, succession.Edits{Settings: succession.SettingsEdits{MinFee: new(uint64(5))}})
+	require.NoError(t, err)
+	args := []string{"settings", "submit", d.write("proposal.json", proposal.Bytes())}
+	for i, signer := range d.founders.Set.Signers {
+		approval, err := proposal.Approve(signer.Key, d.founders.Secrets[i])
+		require.NoError(t, err)
+		args = append(args, d.write(signer.Name, approval.Bytes()))
+	}
+	block := d.switchBlock(nil, proposal.Settings)
+	var shown atomic.Bool
+	out, err := d.ask([]string{d.serve(func() any {
+		if shown.Swap(true) {
+			return api.Signers{}
+		}
+		return api.Signers{Switches: []api.Switch{{Signed: hex.EncodeToString(codec.Encode(&block))}}}
+	})}, args...)
+	require.NoError(t, err)
+	require.Equal(t, "Epoch 1 began after block 1.\n", out)
+}
+
+func TestOneGatewayCannotLowerTheHeightThatNewSignersMustHaveReached(t *testing.T) {
+	d := newDesk(t)
+	low, high := d.serveStatus(api.Status{}), d.serveStatus(api.Status{Height: 12})
+	for _, gateways := range [][]string{{low, high}, {high, low}} {
+		c, err := client.New(client.Config{Genesis: d.genesis, Gateways: gateways, Patience: time.Minute})
+		require.NoError(t, err)
+		_, err = callRoll(t.Context(), c, func(_ context.Context, height uint64) (*succession.Roll, error) {
+			require.EqualValues(t, 12, height)
+			return new(succession.Roll), nil
+		}, time.Minute)
+		require.NoError(t, err)
+	}
 }

@@ -86,3 +86,27 @@ func TestANewStandingProducerTakesOverWithoutABaseBlock(t *testing.T) {
 		}
 	})
 }
+
+// wanting is a network that remembers whom its node last wanted.
+type wanting struct {
+	peer.Network
+	members []peer.Member
+}
+
+func (w *wanting) Want(members []peer.Member) { w.members = members }
+
+// If no producer bids and the founders have gone, a gateway with an empty disk knows of no node that runs.
+func TestAProducerDialsTheListedGatewaysAndASignerTheNextSet(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		gateway, heirs := &c.genesis.Settings.Gateways[0], ledgertest.NewSigners(1, 1).Set
+		gateway.Address, heirs.Signers[0].Address = "gateway:1", "heir:1"
+		for h, want := range map[*host]peer.Member{c.producer: {Key: gateway.Key, Address: "gateway:1"}, c.signers[0]: {Key: heirs.Signers[0].Key, Address: "heir:1"}} {
+			peers := h.openScripted()
+			network := &wanting{Network: peers.Network}
+			peers.Network = network
+			require.NoError(t, h.OfferSwitch(c.keys.Approve(c.genesis.ChainID(), 1, heirs, &c.genesis.Settings)))
+			require.Contains(t, network.members, want)
+		}
+	})
+}

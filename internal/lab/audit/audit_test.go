@@ -1,8 +1,10 @@
 package audit
 
 import (
+	"context"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"go/build"
 	"net/http"
@@ -57,6 +59,10 @@ func (w *world) doubleSignature(signer int) api.Evidence {
 	}))}
 }
 
+func rivalEvidence(height uint64, hash ledger.Hash, certificate ledger.Certificate) api.Evidence {
+	return api.Evidence{Kind: "rival", Raw: hex.EncodeToString(codec.Encode(&ledger.Anchor{Height: height, Hash: hash, Certificate: certificate}))}
+}
+
 var doctored = []struct {
 	name   string
 	check  Check
@@ -80,6 +86,14 @@ var doctored = []struct {
 	})},
 	{"a second certificate in an anchor", CheckOneCertificate, "base block 8", after(func(w *world) {
 		w.mine((&ledger.Anchor{Height: 5, Hash: ledger.Hash{1}, Certificate: w.certify(5, ledger.Hash{1})}).Op())
+	})},
+	{"a second certificate among the evidence", CheckOneCertificate, "at height 5", after(func(w *world) {
+		w.evidence = append(w.evidence, rivalEvidence(5, ledger.Hash{1}, w.certify(5, ledger.Hash{1})))
+	})},
+	{"two certificates among the evidence, above the chain", CheckOneCertificate, "at height 9", after(func(w *world) {
+		for _, hash := range []ledger.Hash{{1}, {2}} {
+			w.evidence = append(w.evidence, rivalEvidence(9, hash, w.certify(9, hash)))
+		}
 	})},
 	{"two votes at one height", CheckOneSignature, "signed both", after(func(w *world) {
 		w.lab.Signatures = append(w.lab.Signatures, Signature{"signer-0", 7, ledger.Hash{1}}, Signature{"signer-0", 7, ledger.Hash{2}})
@@ -239,6 +253,10 @@ func TestWhatIsAllowedIsNotAViolation(t *testing.T) {
 		"a rival anchored with retired keys": func(w *world) {
 			w.mine((&ledger.Anchor{Height: 5, Hash: ledger.Hash{1}, Certificate: w.sets[0].Certify(w.chainID, ledger.Signing(5, ledger.Hash{1}))}).Op())
 		},
+		"evidence of a rival by retired keys, or of the chain's own block": func(w *world) {
+			retired := w.sets[0].Certify(w.chainID, ledger.Signing(5, ledger.Hash{1}))
+			w.evidence = []api.Evidence{rivalEvidence(5, ledger.Hash{1}, retired), rivalEvidence(5, w.blocks[5].Hash(), w.anchor(5).Certificate)}
+		},
 		"the lab's own liar": func(w *world) {
 			w.lab.Liars, w.evidence = []ledger.Key{w.sets[0].Set.Signers[0].Key}, []api.Evidence{w.doubleSignature(0)}
 		},
@@ -250,6 +268,56 @@ func TestWhatIsAllowedIsNotAViolation(t *testing.T) {
 			require.Empty(t, report.Violations)
 		})
 	}
+}
+
+func TestANetworkThatIsNoDevnetIsReplayedFromItsOpeningBalances(t *testing.T) {
+	audit := func(p plot, doctor func([]account) []account) (*Report, error) {
+		p.genesis = func(g *ledger.Genesis) { g.Opening.Dev = nil }
+		config := newWorld(t, p).config()
+		if doctor != nil {
+			config.Balances = func(_ context.Context, open func(ledger.Key, uint64) error) (err error) {
+				for _, a := range doctor(opened().pages[0][:accounts]) {
+					err = errors.Join(err, open(a.key, a.balance))
+				}
+				return err
+			}
+		}
+		return Run(t.Context(), config)
+	}
+	agreed := func(rows []account) []account { return rows }
+	report, err := audit(plot{}, agreed)
+	require.NoError(t, errors.Join(err, report.Err()))
+	require.Positive(t, report.Checked[CheckSupply]*report.Checked[CheckBalance])
+	var last strings.Builder
+	require.NoError(t, report.WriteBalances(&last))
+	require.Contains(t, last.String(), fmt.Sprintf("\n%s,%d\n", dev(1).Address(), balance+10*worldHeight))
+	require.NotContains(t, last.String(), ledger.NetworkAccount.Address())
+
+	report, err = audit(inBlock(func(w *world) ledger.Transfer { return w.pay(9, dev(3), balance, 0) }), agreed)
+	require.NoError(t, err)
+	require.ErrorContains(t, report.Err(), "overdraws")
+	require.Error(t, report.WriteBalances(&last))
+
+	for name, doctor := range map[string]func([]account) []account{
+		"money moved":   func(rows []account) []account { rows[0].balance--; rows[1].balance++; return rows },
+		"another order": func(rows []account) []account { slices.Reverse(rows); return rows },
+		"a row missing": func(rows []account) []account { return rows[1:] },
+		"a row twice":   func(rows []account) []account { return append(rows, rows[0]) },
+		"no rows":       func([]account) []account { return nil },
+	} {
+		_, err := audit(plot{}, doctor)
+		require.ErrorContains(t, err, "that the genesis was made from", name)
+	}
+
+	t.Log("Without the balances it says what it could not do, and still finds a nonce that is spent twice.")
+	report, err = audit(plot{}, nil)
+	require.NoError(t, errors.Join(err, report.Err()))
+	require.Error(t, report.WriteBalances(&last))
+	report.Print(&last)
+	require.Regexp(t, `replay +\d+  in part`, last.String())
+	report, err = audit(inBlock(func(w *world) ledger.Transfer { return w.pay(0, dev(3), 1, 4) }), nil)
+	require.NoError(t, err)
+	require.Positive(t, report.Failed[CheckOrder])
 }
 
 func TestWhatCannotBeCheckedIsSaid(t *testing.T) {

@@ -63,6 +63,10 @@ type Report struct {
 	FinalHeight         uint64 `json:"final_height"`          // by the audit's own reading of the base chain
 	OrphanedTenures     int    `json:"orphaned_tenures"`
 	AdoptedTransfers    int    `json:"adopted_transfers"` // in the blocks of orphaned tenures
+
+	// Replayed is whether the balances were worked out, which takes the opening ones.
+	Replayed bool `json:"replayed"`
+	state    *state
 }
 
 // Err is nil if no promise was broken.
@@ -89,6 +93,8 @@ func (r *Report) Print(w io.Writer) {
 			verdict = fmt.Sprintf("%d FAILED", r.Failed[check])
 		case r.Checked[check] == 0:
 			verdict = "nothing to check"
+		case check == CheckReplay && !r.Replayed:
+			verdict = "in part: no balance or state root was checked"
 		}
 		say("  %-16s %12d  %s", check, r.Checked[check], verdict)
 	}
@@ -164,6 +170,7 @@ func (a *auditor) report() *Report {
 		Violations: []Violation{}, Unchecked: []string{}, Failed: a.failed, Checked: map[Check]int64{},
 		Alarms: slices.Sorted(maps.Keys(a.alarms)),
 		Height: a.chain.height(), Transfers: len(a.chain.places), LastConfirmedHeight: a.said.lastConfirmed.Load(),
+		Replayed: a.chain.state != nil, state: a.chain.state,
 		FinalHeight: a.finalHeight, OrphanedTenures: a.orphanedTenures, AdoptedTransfers: a.adoptedTransfers,
 	}
 	for _, check := range checks {

@@ -73,6 +73,10 @@ func (w *world) setOf(height uint64) *ledgertest.Signers {
 	return w.sets[0]
 }
 
+func opened() *state {
+	return newDevState(accounts, &ledger.DevOpening{Keyed: accounts - 3, Balance: balance})
+}
+
 func newWorld(t *testing.T, p plot) *world {
 	w := &world{t: t, base: fakeBase{blocks: map[ledger.Hash][]byte{}}}
 	w.sets = [2]*ledgertest.Signers{ledgertest.NewSigners(0, 30, 30, 10, 9, 20, 1), ledgertest.NewSigners(1, 1, 1, 1, 1)}
@@ -266,7 +270,7 @@ func (w *world) find(op, kind string, height uint64) *history.Record {
 }
 
 func (w *world) gateway(blocks []api.Block) string {
-	replayed := newDevState(accounts, w.genesis.Opening.Dev) // the opening balances are true at height 0
+	replayed := opened() // the opening balances are true at height 0
 	mux := http.NewServeMux()
 	handle := func(pattern string, reply func(*http.Request) any) {
 		mux.HandleFunc(pattern, func(out http.ResponseWriter, r *http.Request) { _ = json.NewEncoder(out).Encode(reply(r)) })

@@ -44,7 +44,7 @@ func (b Balances) convert(ctx context.Context, out string, accept func(ledger.Op
 	}
 	defer builder.Close()
 	return writeWhole(out, func(w io.Writer) error {
-		if err := b.read(ctx, builder); err != nil {
+		if err := b.Read(ctx, builder.Add); err != nil {
 			return err
 		}
 		opening, err := builder.Finish(w)
@@ -55,7 +55,8 @@ func (b Balances) convert(ctx context.Context, out string, accept func(ledger.Op
 	})
 }
 
-func (b Balances) read(ctx context.Context, builder *accounts.Builder) error {
+// Read calls open with each row. Its error names the lines that could not be read, or that open refused.
+func (b Balances) Read(ctx context.Context, open func(ledger.Key, uint64) error) error {
 	file, err := os.Open(b.CSV)
 	if err != nil {
 		return fmt.Errorf("%w; name a CSV of address,amount with --balances", err)
@@ -65,7 +66,7 @@ func (b Balances) read(ctx context.Context, builder *accounts.Builder) error {
 	if err != nil {
 		return err
 	}
-	t := table{builder: builder}
+	t := table{open: open}
 	err = t.read(ctx, file, func(offset int64) {
 		if b.Progress != nil {
 			b.Progress(t.rows, float64(offset)/float64(max(info.Size(), offset, 1)))
@@ -77,11 +78,11 @@ func (b Balances) read(ctx context.Context, builder *accounts.Builder) error {
 	return nil
 }
 
-// A table feeds rows to a builder, and remembers which line each came from.
+// A table passes rows to open, and remembers which line each came from.
 type table struct {
-	builder *accounts.Builder
-	rows    uint64
-	runs    []run
+	open func(ledger.Key, uint64) error
+	rows uint64
+	runs []run
 }
 
 // A run is rows on consecutive lines, named by its first. Most files are one run.
@@ -140,7 +141,7 @@ func (t *table) add(line uint64, fields []string) error {
 	if err != nil {
 		return fmt.Errorf("%.40q is not an amount: it should be a whole number of the smallest unit, below 2^63", fields[1])
 	}
-	if err := t.builder.Add(key, amount); err != nil {
+	if err := t.open(key, amount); err != nil {
 		if duplicate, ok := errors.AsType[*accounts.DuplicateError](err); ok {
 			return fmt.Errorf("%w, on line %d; keep one of the two", err, t.lineOf(duplicate.Row))
 		}

@@ -188,7 +188,7 @@ func FuzzBalances(f *testing.F) {
 		builder, err := accounts.NewBuilder()
 		require.NoError(t, err)
 		defer builder.Close()
-		_ = (&table{builder: builder}).read(t.Context(), strings.NewReader(text), func(int64) {})
+		_ = (&table{open: builder.Add}).read(t.Context(), strings.NewReader(text), func(int64) {})
 	})
 }
 
@@ -242,4 +242,19 @@ func TestAGatewaysOperatorMustChooseWhereHistoryLives(t *testing.T) {
 		require.Equal(t, []string{want.bucket, want.retention}, []string{strings.TrimPrefix(config.Archive.Bucket, n.Dir+"/"), config.Retention})
 		require.Contains(t, n.HistorySurvives(), want.survives)
 	}
+}
+
+func TestAFolderInsideDataIsNotSaidToSurviveIt(t *testing.T) {
+	n := newNode(t, service.Gateway, "g")
+	n.History = filepath.Join(n.Dir, "data", "history")
+	require.Contains(t, n.HistorySurvives(), "not the loss or restoring of that folder")
+}
+
+func TestNobodyElseCanReadTheBaseNodesPassword(t *testing.T) {
+	n := newNode(t, service.Signer, "s")
+	require.NoError(t, os.Chmod(n.Dir, 0o755)) // as a mount point is
+	descriptorOf(t, n)
+	config, err := os.Stat(filepath.Join(n.Dir, ConfigFile))
+	require.NoError(t, err)
+	require.Zero(t, config.Mode()&0o077)
 }

@@ -54,12 +54,19 @@ func (n Node) HistorySurvives() string {
 	switch {
 	case n.History == NoHistory:
 		return "It keeps no history. Signers drop old transfers unless another listed gateway keeps them."
-	case n.History == HistoryInData:
+	case n.History == HistoryInData || n.historyIsInsideData():
 		return "Its history is inside the folder data. It survives restarts, but not the loss or restoring of that folder." + second
 	case bucket.IsS3(n.History):
 		return "Its history survives the loss of this machine, but not of that bucket." + second
 	}
 	return fmt.Sprintf("Its history survives the loss or restoring of the folder data, but not of the disk that holds %s.%s", n.History, second)
+}
+
+func (n Node) historyIsInsideData() bool {
+	history, _ := filepath.Abs(n.History) // if that fails, so does Rel
+	data, _ := filepath.Abs(filepath.Join(n.Dir, "data"))
+	relative, err := filepath.Rel(data, history)
+	return err == nil && filepath.IsLocal(relative)
 }
 
 // A Node is what an operator decides about a new node.

@@ -164,6 +164,39 @@ func TestNobodyIsReadyWhoIsSilentOrBehindOrLacksTheRules(t *testing.T) {
 	require.NoError(t, roll.Err())
 }
 
+func TestAChangeThatRisksTheListedGatewaysNeedsOneThatIsReady(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	old, fresh := ledger.Member{Name: "old", Key: ledger.Key{1}}, ledger.Member{Name: "fresh", Key: ledger.Key{2}}
+	listing := withSupply(founders.Genesis())
+	listing.Settings.Gateways = ledger.Members{old}
+	for name, c := range map[string]struct {
+		edits SettingsEdits
+		risks bool
+	}{
+		"another gateway": {SettingsEdits{Gateways: MemberEdits{Remove: []string{"old"}, Add: ledger.Members{fresh}}}, true},
+		"other rules":     {SettingsEdits{RuleVersion: new(uint32(2))}, true},
+		"one more":        {SettingsEdits{Gateways: MemberEdits{Add: ledger.Members{fresh}}}, false},
+	} {
+		proposal := must(Propose(listing, nil, Edits{Settings: c.edits}))
+		roll := must(proposal.CallRoll(ctx, 0))
+		for _, signer := range founders.Set.Signers {
+			roll.noteHeight(signer.Key, 0)
+			roll.noteRelease(signer.Key, node.Release{NewestRules: 2})
+		}
+		roll.noteRelease(listing.Settings.Standing[0].Key, node.Release{NewestRules: 2})
+		require.Equal(t, c.risks, roll.Err() != nil, name)
+		roll.noteRelease(proposal.Settings.Gateways[0].Key, node.Release{NewestRules: 2})
+		require.NoError(t, roll.Err(), name)
+	}
+}
+
+func TestOnlyKeysThatRetireAreToBeDestroyed(t *testing.T) {
+	require.Empty(t, addHeir(t).DescribeRetiredKeys())
+	replaced := propose(t, Edits{Replace: map[string]ledger.Signer{"signer-0-4": heirs.Set.Signers[0]}})
+	require.Contains(t, replaced.DescribeRetiredKeys(), "keys of signer-0-4 until that block is final and six base intervals")
+}
+
 func TestASignerThatLacksItsVoteKeyIsNotReady(t *testing.T) {
 	proposal := propose(t, Edits{Weights: map[string]uint64{"signer-0-4": 16}})
 	signer := &proposal.Next.Signers[0]

@@ -1,0 +1,60 @@
+package audit
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"hash/maphash"
+	"io"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+// openAccounts makes the state at height 0, if it can.
+func (a *auditor) openAccounts(ctx context.Context) error {
+	switch opening := a.Genesis.Opening; {
+	case a.Balances != nil:
+		s := &state{seed: maphash.MakeSeed(), versions: map[uint32][]version{}}
+		if err := a.Balances(ctx, s.open); err != nil {
+			return err
+		}
+		s.hashOpening()
+		if a.fails(CheckReplay, s.root() == opening.Root && uint64(s.count) == opening.Accounts) {
+			return fmt.Errorf("these %d balances are not the %d that the genesis was made from; give the same rows, in the same order", s.count, opening.Accounts)
+		}
+		a.chain.state = s
+	case opening.Dev != nil && opening.Accounts < uint64(absent):
+		a.chain.state = newDevState(opening.Accounts, opening.Dev)
+		root := a.chain.state.root()
+		a.require(CheckReplay, root == opening.Root, "the genesis has the state root %s, but its accounts give %s", opening.Root, root)
+	default:
+		a.skip("balances, state roots, the supply and event streams: give the opening balances with --balances")
+	}
+	return nil
+}
+
+// open adds the next of the genesis's accounts.
+func (s *state) open(key ledger.Key, balance uint64) error {
+	if s.count%pageAccounts == 0 {
+		s.pages = append(s.pages, make([]account, pageAccounts))
+	}
+	*s.at(s.count), s.openedWith = account{key, holding{balance: balance}}, append(s.openedWith, balance)
+	s.count++
+	return nil
+}
+
+// WriteBalances writes the balances after the last block, as a CSV from which a new network can be founded. It leaves
+// out the fees that nobody can spend.
+func (r *Report) WriteBalances(out io.Writer) error {
+	if !r.Replayed || r.Err() != nil {
+		return fmt.Errorf("the balances after block %d are known only from a replay that found no violation", r.Height)
+	}
+	w := bufio.NewWriter(out) // it keeps the first error
+	_, _ = fmt.Fprintf(w, "# After block %d.\naddress,amount\n", r.Height)
+	for position := range r.state.count {
+		if a := r.state.at(position); a.key != networkAccount {
+			_, _ = fmt.Fprintf(w, "%s,%d\n", a.key.Address(), a.balance)
+		}
+	}
+	return w.Flush()
+}

@@ -1,0 +1,11 @@
+# `submit` listed only gateways that were not running
+
+**How it showed.** A change replaced the only listed gateway with one that was down. `submit` exited with 0, and every payment stayed pending.
+
+**Cause.** The roll call asked the gateways, and ignored their answers.
+
+**Fix.** A change that unlists a gateway or changes the rule version needs one listed gateway that is ready. Other changes do not, since a gateway need not listen for peers.
+
+**Test.** `TestAChangeThatRisksTheListedGatewaysNeedsOneThatIsReady`.
+
+**Cost.** Where no listed gateway has an address, such a change needs `--force`.

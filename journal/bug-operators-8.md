@@ -1,0 +1,11 @@
+# The audit passed a chain that had forked
+
+**How it showed.** A gateway showed a second certificate for one height at `/v1/evidence`, and the audit said `one_certificate ok`.
+
+**Cause.** It ignored evidence of the kind `rival`.
+
+**Fix.** It judges a rival's certificate by the set of that height, as it does one in an anchor. Above the gateways' chains it compares rivals with each other, and names a lone one as unchecked.
+
+**Test.** `TestEachBrokenPromiseIsFound`, with its two cases "among the evidence"; `TestWhatIsAllowedIsNotAViolation`.
+
+**Cost.** None.
