@@ -201,8 +201,8 @@ const (
 
 // Reorg is the data of a reorg event.
 type Reorg struct {
-	Depth          uint64  `json:"depth" doc:"How many base blocks were dropped."`
-	Old            BaseTip `json:"old" doc:"The base tip before the reorg."`
+	Depth          uint64  `json:"depth" doc:"How many base blocks were dropped; 0 if this gateway never saw the fork that lost."`
+	Old            BaseTip `json:"old" doc:"The base tip before the reorg. If depth is 0, only its hash is known."`
 	New            BaseTip `json:"new" doc:"The base tip after it."`
 	AnchoredHeight uint64  `json:"anchored_height" doc:"Blocks above it are confirmed again until they get a new anchor."`
 }

@@ -225,3 +225,50 @@ func TestHistoryCanBeAskedForByTimeAndByHeight(t *testing.T) {
 	}
 	require.Equal(t, api.CodeMalformed, s.get("/v1/accounts/"+key(1).String()+"/transfers?since=yesterday").Code)
 }
+
+// streamStatus returns the HTTP status with which a stream opens.
+func (s *site) streamStatus(query string) int {
+	response, err := s.client.Get(s.url + "/v1/events" + query)
+	require.NoError(s.t, err)
+	require.NoError(s.t, response.Body.Close())
+	return response.StatusCode
+}
+
+// eventsUntil returns the names of a stream's events, up to the first with a name.
+func (s *site) eventsUntil(query, last string) (names []string) {
+	response, err := s.client.Get(s.url + "/v1/events" + query)
+	require.NoError(s.t, err)
+	defer response.Body.Close()
+	for lines := bufio.NewScanner(response.Body); !slices.Contains(names, last) && lines.Scan(); {
+		if name, ok := strings.CutPrefix(lines.Text(), "event: "); ok {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+func TestAResumedStreamHearsOfAReorgOnEveryGateway(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	first := w.open()
+	w.seal()
+	w.anchor(1)
+	w.seal(w.pay(0, 1, 0))
+	w.anchor(1)
+	w.eventually(func() bool { return first.now().view.AnchoredHeight == 2 })
+	live, hangUp := first.listen("", "")
+	defer hangUp()
+	past, hangUp := first.listen("?from=1", "")
+	defer hangUp()
+	ids := []string{live(api.EventAnchor).id, past(api.EventBlock).id} // the second has yet to catch up
+	for _, id := range ids {
+		require.NotContains(t, first.eventsUntil("?last_event_id="+id, api.EventAnchor), api.EventReorg)
+	}
+	w.reorg(1)
+
+	for _, s := range []*site{first, w.open()} { // which never saw the fork that lost
+		for _, id := range ids {
+			require.Equal(t, api.EventReorg, s.eventsUntil("?last_event_id="+id, api.EventAnchor)[0])
+		}
+	}
+}

@@ -59,6 +59,7 @@ type request struct {
 	inline  bool   // it runs on the goroutine that reads its connection, so it may not block
 	seen    token
 	givesUp time.Time // zero until it first has to wait
+	sentOn  bool      // its wait ended early because the gateway was cut off
 
 	lastHead     *ledger.Signed // a page of history names one block many times
 	lastPage     *archive.Page
@@ -105,11 +106,14 @@ func (req *request) hold(bytes int) error {
 }
 
 // pause waits for an event, and reports false if the request has used up its catchUpTimeout first.
-func (req *request) pause(event <-chan struct{}) bool {
+func (req *request) pause(event <-chan struct{}) bool { return req.sleep(event, req.patience()) }
+
+// patience returns what is left of the request's catchUpTimeout.
+func (req *request) patience() time.Duration {
 	if req.givesUp.IsZero() && !req.inline {
 		req.givesUp = time.Now().Add(catchUpTimeout)
 	}
-	return req.sleep(event, time.Until(req.givesUp))
+	return time.Until(req.givesUp)
 }
 
 // sleep waits for an event. It reports false if the time runs out, the client leaves or the gateway stops.

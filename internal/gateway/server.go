@@ -83,6 +83,7 @@ func (h *handler) Serve(r *front.Request) front.Result {
 
 const (
 	accountRoute    = "GET /v1/accounts/{address}"
+	genesisRoute    = "GET /v1/genesis"
 	accountPrefix   = "/v1/accounts/"
 	maxAddressBytes = 90 // bech32m's limit
 )
@@ -151,7 +152,8 @@ func (req *request) respond(status int, contentType string, body []byte) front.R
 
 // complete adds what every response has in common, and counts it.
 func (req *request) complete(response front.Response) front.Response {
-	header := append(response.Header, front.Field{Name: seenField, Value: req.stamp(req.raw.Get(seenField))})
+	showsNothing := response.Status >= http.StatusTooManyRequests || req.route == genesisRoute
+	header := append(response.Header, front.Field{Name: seenField, Value: req.stamp(req.raw.Get(seenField), showsNothing)})
 	// The API holds no secret and takes no cookie. A devnet's controls are for its own pages only.
 	if !strings.HasPrefix(req.raw.Target, devnetPrefix) {
 		header = append(header,

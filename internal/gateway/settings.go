@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -54,6 +55,15 @@ func (g *Gateway) settingsAt(height uint64) (*ledger.Settings, uint64, error) {
 
 // heightOrNext returns a height whose signers and settings are known. Zero asks for the next.
 func (req *request) heightOrNext(height uint64) (uint64, error) {
+	var err error
+	if height == 0 {
+		err = req.currentOrSeen()
+	} else if height-1 > req.chain.Tip().Height {
+		err = req.awaitCurrent()
+	}
+	if err != nil {
+		return 0, err
+	}
 	s, err := req.blocks()
 	if err != nil {
 		return 0, err
@@ -61,7 +71,9 @@ func (req *request) heightOrNext(height uint64) (uint64, error) {
 	next := s.shownHeight() + 1
 	switch {
 	case height == 0:
-		return next, nil
+		return next, req.mayShow(s, chain.MaxHeight)
+	case height > next && s.view.Halted:
+		return 0, errHalted
 	case height > next:
 		return 0, notFound("the signers and settings of block %d are not known yet; the next is %d", height, next)
 	}

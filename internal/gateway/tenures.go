@@ -20,7 +20,7 @@ type tenuresInput struct {
 }
 
 func (req *request) listTenures(in *tenuresInput) (reply api.Tenures, err error) {
-	s, err := req.anchors()
+	s, err := req.page(&in.PageParams)
 	if err != nil {
 		return reply, err
 	}

@@ -56,9 +56,15 @@ func (t token) merge(other token) token {
 // stamp returns the token for a reply that is about to leave. The chain only grows, so this is no
 // older than anything the reply reflects; and it is never older than what the client sent, so that
 // a client may simply keep the last one, even from a refusal.
-func (g *Gateway) stamp(sent string) string {
+//
+// A reply that shows nothing of the chain leaves a client that has seen nothing with the token that says so. Any
+// other would get that client, when it tries again, the very answer that it has just been refused.
+func (g *Gateway) stamp(sent string, showsNothing bool) string {
 	s := g.now()
 	t, _ := parseToken(sent)
+	if showsNothing && t == (token{}) {
+		return t.String()
+	}
 	t = t.merge(s.token).merge(token{height: g.chain.Tip().Height})
 	if t == s.token {
 		return s.tokenText

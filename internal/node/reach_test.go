@@ -44,6 +44,8 @@ func TestAGatewayIsCutOffOnlyIfTheChainCanGoOnWithoutIt(t *testing.T) {
 		"its answers are old":               {answering: 4, stale: true, cutOff: true},
 		"answers may be on their way":       {early: true},
 		"a block has just come":             {contact: contact{blockAt: now.Add(time.Hour)}},
+		"blocks come without its transfers": {answering: 2, inTouch: true, backlog: time.Minute, contact: contact{blockAt: now.Add(time.Hour)}, cutOff: true},
+		"the producer has just failed":      {answering: 2, backlog: time.Minute, contact: contact{blockAt: now.Add(time.Hour)}},
 		"a helper's blocks outweigh delay":  {helped: true, answering: 4, inTouch: true, backlog: time.Minute, contact: contact{blockAt: now.Add(time.Hour)}},
 	} {
 		s := survey{ticks: ticksToConclude + 1, reports: map[ledger.Key]probed{}}

@@ -15,6 +15,7 @@ const votingWindow = 5
 type State struct {
 	CaughtUp  bool // it may vote, propose and answer clients
 	CutOff    bool // it is a gateway, and the chain may well be going on without it
+	Lagging   bool // it is CutOff because it takes blocks in more slowly than they come
 	Behind    bool // the next block is signed, and it has yet to commit that
 	Phase     tenure.Phase
 	Height    uint64          // of the signed tip
@@ -34,10 +35,10 @@ type Presence struct {
 
 // State describes the node now.
 func (n *Node) State() State {
-	s := n.rules()
+	s, c := n.rules(), n.lastContact()
 	return State{
 		CaughtUp: s.Phase == tenure.Active, Behind: s.Behind, Phase: s.Phase, Height: s.Height, Target: s.Target,
-		Mandate: s.Mandate, Leading: s.Leading, Trouble: s.Trouble, Connected: n.network.Connected(), CutOff: n.lastContact().cutOff,
+		Mandate: s.Mandate, Leading: s.Leading, Trouble: s.Trouble, Connected: n.network.Connected(), CutOff: c.cutOff || c.lagging, Lagging: c.lagging,
 	}
 }
 

@@ -692,12 +692,12 @@ export interface components {
             anchored_height: number;
             /**
              * Format: int64
-             * @description How many base blocks were dropped.
+             * @description How many base blocks were dropped; 0 if this gateway never saw the fork that lost.
              */
             depth: number;
             /** @description The base tip after it. */
             new: components["schemas"]["BaseTip"];
-            /** @description The base tip before the reorg. */
+            /** @description The base tip before the reorg. If depth is 0, only its hash is known. */
             old: components["schemas"]["BaseTip"];
         } & {
             [key: string]: unknown;

@@ -86,20 +86,21 @@ function hear(status) {
   chain.heard = {status, cameMs, tipAgeMs: now - cameMs};
 }
 
-async function readSettings(epoch) {
+async function readSettings(epoch, height) {
   if (chain.settings?.epoch === epoch) return;
-  chain.settings = {...await get('v1/settings'), epoch};
+  chain.settings = {...await get(`v1/settings?height=${height}`), epoch};
   for (const {key, name} of [...chain.genesis.settings.standing, ...chain.settings.standing]) chain.names.set(key, name);
 }
 
 async function readRecent(status) {
-  const missing = Math.min(BLOCKS, status.height - (recentBlocks(1)[0]?.height ?? -1));
-  const before = status.height + 1;
+  const top = status.halted ? status.final_height : status.height;
+  const missing = Math.min(BLOCKS, top - (recentBlocks(1)[0]?.height ?? -1));
+  const before = top + 1;
   const [base, {tenures}, {blocks}] = await Promise.all([
     get(`v1/base?limit=${BASE_HEIGHTS}`),
     get(`v1/tenures?limit=${TENURES}&before=${before}`),
     missing > 0 ? get(`v1/blocks?limit=${missing}&before=${before}`) : {blocks: []},
-    readSettings(status.signer_epoch),
+    readSettings(status.signer_epoch, before),
   ]);
   chain.base = base.blocks;
   chain.tenures = tenures.reverse();
