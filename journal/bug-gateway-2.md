@@ -1,0 +1,22 @@
+# A gateway that was cut off, or had just woken, denied confirmed payments and gave old balances
+
+**How it showed.** A shop asked a cut-off gateway about a confirmed payment, and got `not_found` with `retry: false`. A balance read with no token was the old one.
+After a pause or a partition the gateway did the same with `/readyz` at 200, until it had caught up.
+
+**Cause.** Reads never asked whether the gateway was cut off. And the gateway took any heartbeat and any new block, even an old one, as a sign that all was well.
+
+**Fix.** A gateway works out whether it is [current](../docs/protocol.md#a-gateway-that-is-current), from its tip's date or the word of signers with over 30% of the weight.
+Unless it is, it is not ready, and says `behind` to every read of the present state that has no token, and in place of every `not_found`. Three details matter:
+
+- A signer vouches by what it has signed, and not by its tip. A block can be confirmed elsewhere before its signers see the certificate.
+- A signer that has not caught up does not vouch, since an empty disk would vouch for anybody.
+- A refusal gives a client with no token the empty token. Clients keep the token of every reply, so any other would get the old answer at the next try.
+
+**Test.** `TestAGatewayThatMayBeBehindServesOnlyTokensAndDeniesNothing`, `TestARefusalGivesNoTokenThatWouldGetAnOldAnswer`,
+`TestAGatewayIsCurrentInAStallOnlyWhileOverThirtyPercentVouchForIt` and `TestSignersVouchOnlyForAGatewayThatHasAllThatTheySigned`.
+
+**Cost.** In a stall with no more than 30% of the weight in reach, only reads with a token are served. So it is in a stall that begins after the signers in reach have signed
+the next block. A gateway whose tip is over 1.25 s late, or dated over 1 s ahead, asks each signer twice a second. The reply to that call has two more fields.
+
+**What is left.** A read with no token can miss the blocks of the last interval and 2.5 s. A token is all that its client is held to, however old it is, and
+`/v1/status` gives one at any time. A gateway whose clock is behind can take a tip for newer than it is, by the clock's error, while it catches up.

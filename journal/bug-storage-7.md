@@ -1,0 +1,14 @@
+# A gateway whose disk hung stayed ready, and kept its wallets waiting
+
+**How it showed.** The gateway stood at block 31 of 157 with `/readyz` at 200 and `cut_off` false. With a disk that was only slow, it fell ever further behind in the same way.
+
+**Cause.** A gateway called itself cut off only if it lacked links or heartbeats. It ignored the heights in the signers' answers.
+
+**Fix.** Such a gateway soon stops being [current](bug-gateway-2.md), so it fails `/readyz`. Once it has lacked a block for 5 s that a quorum says it has, it is `cut_off`,
+whether or not older blocks still arrive, until it is current again. Its log says why, and `QuillwayCutOff` fires.
+
+**Test.** `TestAGatewayThatFallsBehindAQuorumSendsItsWalletsOn` and `TestAGatewayLagsOnlyWhileAQuorumHasLongHadALaterBlock`.
+
+**Cost.** A gateway that load has left 5 s behind also sends its wallets on.
+
+**What is left.** A gateway whose disk has just hung can still complain once of an honest producer, before signers see that its height is old. That costs one hand-off.
