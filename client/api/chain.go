@@ -178,7 +178,7 @@ type BaseBlock struct {
 	Orphaned    bool         `json:"orphaned" doc:"It is not on the heaviest fork."`
 	Header      string       `json:"header" doc:"Raw."`
 	Ranking     []string     `json:"ranking" nullable:"false" doc:"The producers' keys, the winner first."`
-	Commitments []Commitment `json:"commitments" nullable:"false" doc:"The bids that it holds."`
+	Commitments []Commitment `json:"commitments" nullable:"false" doc:"The bids that it holds, largest first; at most 100."`
 	Anchors     []Anchor     `json:"anchors" nullable:"false" doc:"As posted, valid or not."`
 }
 

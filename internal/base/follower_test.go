@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -50,7 +51,7 @@ func TestTheHeaviestForkWinsWhateverTheSourcePrefers(t *testing.T) {
 		require.Equal(t, last(long), f.Fork().Tip().Hash)
 		require.NotNil(t, f.Lookup(last(notHeavier)))
 	}
-	require.Len(t, f.Recent(3), 3+3+1)
+	require.Len(t, slices.Collect(f.Recent(3)), 3+3+1)
 	require.Equal(t, last(long), w.open(fs).Fork().Tip().Hash, "a restart must not pick the other of two equal forks")
 
 	shortButHeavy := w.show(w.grow(long[:3], 1, hardBits))

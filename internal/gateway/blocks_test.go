@@ -55,3 +55,13 @@ func TestAFalseMandateConvictsTheSetThatSignedIt(t *testing.T) {
 	require.Equal(t, []string{lie.Ranking.Hash().String(), w.genesis.Ranking.Hash().String()}, evidence[0].Hashes)
 	require.Equal(t, []string{w.signers.Set.Signers[0].Key.String(), w.signers.Set.Signers[1].Key.String()}, evidence[0].Convicted)
 }
+
+func TestCheapBidsDoNotSwellTheListOfBaseBlocks(t *testing.T) {
+	t.Parallel()
+	view := newWorld(t).open().now().view
+	full := *view.Fork.Tip()
+	full.Commitments = append(make([]ledger.Commitment, 20_000), ledger.Commitment{Burn: 5})
+	shown := describeBaseBlock(view, &full).Commitments
+	require.Equal(t, maxCommitmentsShown, len(shown))
+	require.EqualValues(t, 5, shown[0].Burn)
+}

@@ -100,3 +100,12 @@ func TestAParameterThatIsNotUnderstoodIsMalformed(t *testing.T) {
 	require.Equal(t, api.CodeMalformed, s.send(w.pay(0, 1, 0), "?await=confirmed").Code)
 	require.Zero(t, s.outbox.Len())
 }
+
+func TestNoCacheMayKeepAReply(t *testing.T) {
+	t.Parallel()
+	s := newWorld(t).open()
+	for _, path := range []string{"/v1/accounts/" + key(0).String(), "/v1/status", "/v1/blocks/1", "/v1/transfers/" + s.id(s.pay(0, 1, 0)), "/readyz"} {
+		require.Equal(t, []string{"no-store"}, s.get(path).header.Values("Cache-Control"), path)
+	}
+	require.Equal(t, []string{"no-cache"}, s.get("/").header.Values("Cache-Control"))
+}

@@ -145,7 +145,7 @@ func (req *request) refuse(err error) front.Result {
 }
 
 func (req *request) respond(status int, contentType string, body []byte) front.Result {
-	const usualFields = 7
+	const usualFields = 8
 	header := append(make([]front.Field, 0, usualFields), front.Field{Name: "content-type", Value: contentType})
 	return front.Result{Response: req.complete(front.Response{Status: status, Header: header, Body: body})}
 }
@@ -154,6 +154,10 @@ func (req *request) respond(status int, contentType string, body []byte) front.R
 func (req *request) complete(response front.Response) front.Response {
 	showsNothing := response.Status >= http.StatusTooManyRequests || req.route == genesisRoute
 	header := append(response.Header, front.Field{Name: seenField, Value: req.stamp(req.raw.Get(seenField), showsNothing)})
+	// A cache on the way would serve an old balance whatever the token. The explorer's files have a rule of their own.
+	if !slices.ContainsFunc(header, func(f front.Field) bool { return f.Name == "cache-control" }) {
+		header = append(header, front.Field{Name: "cache-control", Value: "no-store"})
+	}
 	// The API holds no secret and takes no cookie. A devnet's controls are for its own pages only.
 	if !strings.HasPrefix(req.raw.Target, devnetPrefix) {
 		header = append(header,

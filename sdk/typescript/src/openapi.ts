@@ -390,7 +390,7 @@ export interface components {
         BaseBlock: {
             /** @description As posted, valid or not. */
             anchors: components["schemas"]["Anchor"][];
-            /** @description The bids that it holds. */
+            /** @description The bids that it holds, largest first; at most 100. */
             commitments: components["schemas"]["Commitment"][];
             /** @description Of its header. */
             hash: string;
