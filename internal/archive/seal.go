@@ -158,7 +158,7 @@ func (a *Archive) seal(ctx context.Context, heads []ledger.Signed, source bodySo
 			return nil, err
 		}
 	}
-	if err := errors.Join(pages.flush(ctx, a), table.flush(ctx)); err != nil {
+	if err := errors.Join(pages.flush(ctx, a), table.flush(ctx), a.writePeaks(ctx, heads)); err != nil {
 		return nil, err
 	}
 	m.missing = m.missing.bridged(heads)

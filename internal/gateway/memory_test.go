@@ -125,6 +125,9 @@ func TestAnIdleConnectionKeepsNoMoreThanItCountsFor(t *testing.T) {
 
 // The rig's chain has 202 blocks. A real page has 1,000, each with the certificate of 200 signers.
 func TestAListOfBlocksIsChargedWhileItWaitsForTheBucket(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for a far bucket")
+	}
 	const requests = 200
 	s, _, _ := skipping(t)
 	require.NoError(t, s.archiveLimits.all.Acquire(t.Context(), archiveCalls)) // as a flood of reads does

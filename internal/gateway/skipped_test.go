@@ -93,35 +93,58 @@ func skipping(t *testing.T) (s *site, in *moodyBucket, paid []ledger.Transfer) {
 	return s.settle(), in, paid
 }
 
-// Incoming goes on after a hole that it is told of, so a reply that names one must have nothing to give before it.
-func TestABundleNamesNoHoleThatOnlyAProofMeets(t *testing.T) {
-	t.Parallel()
-	s, in, paid := skipping(t)
-	receipts := "/v1/accounts/" + key(1).String() + "/receipts?incoming=true&from_height="
-	as[api.Bundle](s.get(receipts + "1"))
-
-	// Blocks 64 to 127 are lost, with their heads. Their index stays, as it does once it has been merged. The signers
-	// changed in block 101.
+// loseSecondSegment loses blocks 64 to 127 with their heads. The signers changed in block 101, and block 90 was anchored.
+// Their index stays, as it does once it has been merged.
+func (s *site) loseSecondSegment(in *moodyBucket) {
 	folder := fmt.Sprintf("segments/%012d", archive.SegmentBlocks)
-	names, err := in.List(t.Context(), folder)
-	require.NoError(t, err)
+	names, err := in.List(s.t.Context(), folder)
+	require.NoError(s.t, err)
 	for _, name := range slices.DeleteFunc(names, func(name string) bool { return strings.HasPrefix(name, "index-") }) {
-		require.NoError(t, in.DeleteAll(t.Context(), folder+"/"+name))
+		require.NoError(s.t, in.DeleteAll(s.t.Context(), folder+"/"+name))
 	}
 	s.eventually(func() bool {
 		s.Gateway.archive.Forget()
 		return s.get("/v1/blocks/70?transfers=true").Hole != nil
 	})
-	for i := range s.historyPaths { // as after a restart
-		s.historyPaths[i].Store(nil)
-	}
-	require.EqualValues(t, 5, as[api.Block](s.get("/v1/blocks/5?transfers=true")).Height, "block 5 is whole, and pays %s", s.id(paid[4]))
+}
 
-	for from := uint64(1); from < archive.SegmentBlocks; {
-		a := s.get(fmt.Sprint(receipts, from))
-		if !assert.Nil(t, a.Hole, "from block %d on: %s", from, a.body) || a.Code != "" {
-			break
-		}
-		from = as[api.Bundle](a).NextHeight
+func TestASegmentThatIsLostWithItsHeadsCostsNoProofOfAnEarlierBlock(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for a far bucket")
 	}
+	t.Parallel()
+	s, in, paid := skipping(t)
+	s.loseSecondSegment(in)
+	for _, height := range []int{5, archive.SegmentBlocks - 1} {
+		receipt, err := ledger.ParseReceipt(unhex(t, as[api.Receipt](s.about(paid[height-1], "/receipt")).Receipt))
+		require.NoError(t, err)
+		proven, err := receipt.Verify(s.genesis)
+		require.NoError(t, err)
+		require.Equal(t, api.Final, proven.Claimed())
+		require.NotEmpty(t, as[api.Block](s.get(fmt.Sprint("/v1/blocks/", height, "?proof=true"))).Proof)
+	}
+	receipts := "/v1/accounts/" + key(1).String() + "/receipts?incoming=true&from_height="
+	for _, status := range []string{"&status=confirmed", "&status=final"} {
+		var blocks int
+		for from := uint64(1); from < archive.SegmentBlocks; {
+			reply := as[api.Bundle](s.get(fmt.Sprint(receipts, from, status)))
+			bundle, err := ledger.ParseBundle(unhex(t, reply.Bundle))
+			require.NoError(t, err)
+			proven, err := ledger.NewVerifier(s.genesis).Bundle(bundle)
+			require.NoError(t, err)
+			blocks, from = blocks+len(proven), reply.NextHeight
+		}
+		require.Equal(t, archive.SegmentBlocks-1, blocks)
+	}
+}
+
+// Incoming goes on after a hole that it is told of, so a reply that names one must have nothing to give before it.
+func TestABundleNamesNoHoleThatOnlyAProofMeets(t *testing.T) {
+	t.Parallel()
+	s, in, _ := skipping(t)
+	s.loseSecondSegment(in)
+	require.NoError(t, in.Put(t.Context(), fmt.Sprintf("switches/%012d", 101), make([]byte, 3*len(ledger.Hash{}))))
+	refusal := s.get("/v1/accounts/" + key(1).String() + "/receipts?from_height=1")
+	require.Equal(t, api.CodeUnavailable, refusal.Code, "the peaks before the switch are false")
+	require.Nil(t, refusal.Hole)
 }
