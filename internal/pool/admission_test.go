@@ -166,3 +166,15 @@ func TestOwedTransfersPassSpareOnesOnTheLinkAndInTheChecks(t *testing.T) {
 	require.Len(t, first, 1)
 	require.True(t, first[0].owed)
 }
+
+func TestAFloodThatBeginsInAStallIsRefusedToo(t *testing.T) {
+	withRig(t, options{}, func(r *rig) {
+		const rate, stall = 10, 10 * time.Second
+		r.promise(rate)
+		r.block()
+		r.pass(stall)
+		r.submitAs(1, payments(0, 0, 100*rate)...)
+		require.Equal(r, rate*int((leastRoom+stall-r.interval).Seconds()), r.gateways[0].Len())
+		require.Equal(r, []error{nil}, r.submitAs(2, pay(1, 0)), "a wallet is never refused for load")
+	})
+}

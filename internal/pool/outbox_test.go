@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -355,6 +356,51 @@ func TestNoAcceptedTransferIsDroppedOnTheWay(t *testing.T) {
 					state, _ := r.Account(key(account))
 					require.EqualValues(r, 10<<account, state.Nonce)
 				}
+			})
+		})
+	}
+}
+
+// A sponsor that is a block behind finds a transfer unfunded, and acknowledges it all the same. It must be sent again,
+// however busy its own gateway is.
+func TestWhatASponsorDroppedIsSentAgainByABusyGateway(t *testing.T) {
+	for name, perSecond := range map[string]int{"at half of the promised rate": 200, "at twice the promised rate": 800} {
+		t.Run(name, func(t *testing.T) {
+			withRig(t, options{}, func(r *rig) {
+				r.promise(400)
+				name, behind := ledger.Key{'s', 0}, newLedger(r, genesis)
+				defer behind.Close()
+				behind.settings.Store(r.settings.Load())
+				sponsor := NewOutbox(Config{Genesis: genesis, Ledger: behind, Network: port{r, name}})
+				r.start(name, func(from ledger.Key, frame []byte) { sponsor.ReceiveDetoured(from, true, frame) }, func(ctx context.Context) error { return sponsor.Run(ctx) })
+				sponsor.Direct(r.turn, r.producer)
+				r.gateways[0].Direct(r.turn, ledger.Key{})
+				r.gateways[0].Detour(name)
+
+				funding, spending := sign(1, ledger.Payment{To: key(funded), Amount: 100}), pay(funded, 0)
+				r.blockOf(funding)
+				r.submit(0, spending)
+				r.pass(37 * time.Millisecond)
+				sponsor.Committed(behind.commit(r, funding))
+
+				var next uint64
+				busyFor := func(quarters int) {
+					for range quarters {
+						next = r.offer(1, 0, next, perSecond/4)
+						r.pass(250 * time.Millisecond)
+					}
+				}
+				for range 15 {
+					busyFor(6)
+					sealed := take(r.pool, r.Draft(), ample)
+					if slices.ContainsFunc(sealed, func(t ledger.Transfer) bool { return t.From() == key(funded) }) {
+						return
+					}
+					busyFor(2) // while the block is signed
+					sponsor.Committed(behind.commit(r, r.blockOf(sealed...)...))
+				}
+				pending, _ := r.gateways[0].Lookup(spending.ID(genesis.ChainID()))
+				require.Failf(r, "stranded", "after 15 blocks with room it still waits for a %v, %v after it was accepted", pending.Wait, pending.Age)
 			})
 		})
 	}
