@@ -8,6 +8,6 @@ it took peers for liars that sent the rival's head after its ancestors', as the 
 **Fix.** A head with another parent is returned at once, and it is read from either end of a reply. If nobody shows the head, the node must still wait, since the block may be
 real. After 30 s it now raises the alarm `block_withheld`. For the same reason the forger in the drill `long-range` now stays until the real chain has outgrown its second forgery, which is never anchored.
 
-**Test.** `TestInSimulatedTimeAStrangerWhoRepeatsADismissedAnchorStopsNothing`, `TestARivalsHeadIsEnoughToRefuseItsBlock`, `TestACertificateWhoseBlockNobodyShowsRaisesAnAlarm`.
+**Test.** The scene `repeated-rival` of `TestInSimulatedTimeEverySceneMeetsItsTargets`, `TestARivalsHeadIsEnoughToRefuseItsBlock`, `TestACertificateWhoseBlockNobodyShowsRaisesAnAlarm`.
 
 **Cost.** A new kind of alarm.

@@ -104,3 +104,39 @@ func TestALargeBlockOpensTheWindowAndOneSmallBlockDoesNotCloseIt(t *testing.T) {
 	}
 	require.Equal(t, new(window).limit(), w.limit())
 }
+
+func TestLiarsCostAProducerOneTurnByReportingWhatTheyWillNotSign(t *testing.T) {
+	const liar, fast, slow, large = 0, 1, 2, 100_000
+	set := ledgertest.NewSigners(0, 29, 50, 21).Set
+	for name, c := range map[string]struct {
+		transfers          int
+		tipHeight          uint64
+		endsAfter, nextIn  time.Duration
+		waitsForTheSlowest bool
+	}{
+		"a large block was stuck":    {large, 0, 2 * time.Second, 0, true},
+		"that was long ago":          {large, 0, 2 * time.Second, cautiousFor + time.Second, false},
+		"it was signed":              {large, 1, 2 * time.Second, 0, false},
+		"it had only just been sent": {large, 0, 200 * time.Millisecond, 0, false},
+		"it was a peak's backlog":    {peakWindow, 0, 2 * time.Second, 0, false},
+	} {
+		var w window
+		id, now := relay.Stream{Height: 1}, time.Now()
+		stream := func() {
+			id.Turn.Attempt++
+			w.update(id, set, now)
+			for signer, checked := range map[int]uint32{liar: 1 << 30, fast: large, slow: progressStep} {
+				w.hear(set.Signers[signer].Key, Progress{id, checked})
+			}
+			w.update(id, set, now)
+		}
+		stream()
+		w.seal(1, c.transfers, now)
+		now = now.Add(c.endsAfter)
+		w.endTurn(c.tipHeight, now)
+		now = now.Add(c.nextIn)
+		stream()
+		require.Equal(t, c.waitsForTheSlowest, w.spareLimit(time.Second) <= progressStep+2*minWindow, name)
+		require.Greater(t, w.limit(), large, "%s: what is owed waits for no one signer", name)
+	}
+}

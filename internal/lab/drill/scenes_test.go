@@ -1,28 +1,45 @@
 package drill
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/finality"
 	"github.com/tallyport/quillway/internal/lab/devnet/devnettest"
+	"github.com/tallyport/quillway/internal/lab/flood"
+	"github.com/tallyport/quillway/internal/lab/load"
 	"github.com/tallyport/quillway/internal/lab/wan"
+	"github.com/tallyport/quillway/internal/lab/web"
 	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/internal/sys/wait"
 	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/ledger"
 )
 
-// playScene plays a drill that only the tests have, in simulated time, where a missed target fails the test.
-func playScene(t *testing.T, d *Drill) {
-	devnettest.Simulate(t, func(t *testing.T) {
-		seed, _ := seeds(t, d)
-		require.Empty(t, keepsThePromises(t, d, simulated(t, d, seed)).Missed)
-	})
+// These drills are played only here, and only in simulated time, where a missed target fails the test.
+func TestInSimulatedTimeEverySceneMeetsItsTargets(t *testing.T) {
+	for _, d := range []*Drill{repeatedRival(), slowLinks(), farGateway(), muteFlood(), floodInStall()} {
+		for seed, last := seeds(t, d); seed <= last; seed++ {
+			t.Run(fmt.Sprintf("%s/%d", d.Name, seed), func(t *testing.T) {
+				devnettest.Simulate(t, func(t *testing.T) {
+					require.Empty(t, keepsThePromises(t, d, simulated(t, d, seed)).Missed)
+				})
+			})
+		}
+	}
 }
 
 // A deafPeer ignores all that it is told, and has nothing.
@@ -34,8 +51,8 @@ func (deafPeer) Receive(ledger.Key, []byte)                                {}
 func (deafPeer) Serve(context.Context, ledger.Key, []byte) ([]byte, error) { return nil, nil }
 
 // A dismissed rival's anchor stays on the base chain, where anybody can copy it.
-func TestInSimulatedTimeAStrangerWhoRepeatsADismissedAnchorStopsNothing(t *testing.T) {
-	d := &Drill{Name: "repeated-rival", RaisesAlarms: true, Script: func(r *Run) {
+func repeatedRival() *Drill {
+	return &Drill{Name: "repeated-rival", RaisesAlarms: true, Script: func(r *Run) {
 		r.AwaitBlocks(4)
 		awaitFinality(r)
 		r.AwaitBlocks(2)
@@ -68,5 +85,161 @@ func TestInSimulatedTimeAStrangerWhoRepeatsADismissedAnchorStopsNothing(t *testi
 		r.Await("the real chain to outgrow the dismissed anchor", func() bool { return r.Status().Height > top.Height })
 		r.requireNoAlarm()
 	}}
-	playScene(t, d)
+}
+
+// Links that carry the load several times over must also carry the backlog of an outage.
+func slowLinks() *Drill {
+	return &Drill{
+		Name: "slow-links", Weights: quarters, MinSigners: 4,
+		InSimulation: func(config *Config) {
+			config.Network.Signers, config.Network.Regions, config.Network.LinkMbit = 24, true, 100
+			config.Load.Traffic.Rate, config.Load.Traffic.SingleShare, config.Load.CheapSignatures = 1000, 0.02, true
+		},
+		Script: func(r *Run) {
+			halt := r.Steady()
+			r.Inject("mute_signers weight_share=0.3 pick=heaviest")
+			r.Scene("30 s with no quorum", Outage, func() {
+				partition := r.Inject("partition split=0.5,0.5")
+				r.Sleep(15)
+				healed := time.Now()
+				r.Heal(partition)
+				r.resumed(healed, 5*time.Second)
+			})
+			r.Heal(halt)
+		},
+	}
+}
+
+func (r *Run) signCheaply(account uint64, p ledger.Payment) string {
+	key := ledger.DevKey(account)
+	p.To, p.Fee = ledger.KeyOf(ledger.DevKey(0)), r.Net.Genesis.Settings.MinFee
+	return hex.EncodeToString(load.SignCheaply(r.Net.Genesis.ChainID(), p, [ed25519.SeedSize]byte(key), ledger.KeyOf(key)))
+}
+
+// offerBatch sends a batch from an address that is not the load's, and returns how many were taken before the first refusal.
+func (r *Run) offerBatch(gateway string, batch []string) (taken int) {
+	body, err := json.Marshal(api.BatchRequest{Transfers: batch})
+	r.Must(err)
+	request, err := http.NewRequestWithContext(r.ctx, http.MethodPost, gateway+"/v1/transfers/batch", bytes.NewReader(body))
+	r.Must(err)
+	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set("X-Forwarded-For", "10.9.9.9")
+	response, err := web.Client().Do(request)
+	r.Must(err)
+	var reply api.BatchReply
+	r.Must(errors.Join(json.NewDecoder(response.Body).Decode(&reply), response.Body.Close()))
+	for taken < len(reply.Results) && reply.Results[taken].Code == "" {
+		taken++
+	}
+	return taken
+}
+
+func (r *Run) sendAll(gateway string, transfers ...string) {
+	for batch := range slices.Chunk(transfers, 4000) {
+		r.Prove(r.offerBatch(gateway, batch) == len(batch), "the gateway refused some of a batch")
+	}
+}
+
+// Every node is honest. A wallet parks transfers behind a gap at a far gateway, and lets a twin take the missing nonce.
+func farGateway() *Drill {
+	const parked, payer = 131_000, 3
+	parkers := []uint64{1, 2}
+	return &Drill{
+		Name:         "far-gateway",
+		InSimulation: func(config *Config) { config.Network.LinkMbit = 1000 },
+		Script: func(r *Run) {
+			far, near := r.Net.Manifest().Gateways[0], r.Net.Manifest().Gateways[1]
+			halt, slow := r.Steady(), r.Inject("slow nodes=gateway-0 delay_ms=215")
+			var fills, twins []string
+			for _, account := range parkers {
+				var state api.Account
+				r.Must(web.Call(r.ctx, near+"/v1/accounts/"+ledger.KeyOf(ledger.DevKey(account)).String(), nil, &state))
+				junk := make([]string, parked)
+				for i := range junk {
+					junk[i] = r.signCheaply(account, ledger.Payment{Amount: 1, Nonce: state.Nonce + 1 + uint64(i)})
+				}
+				r.sendAll(far, junk...)
+				settings := r.Net.Genesis.Settings
+				fills = append(fills, r.signCheaply(account, ledger.Payment{Amount: 1, Nonce: state.Nonce}))
+				twins = append(twins, r.signCheaply(account, ledger.Payment{Amount: state.Balance - settings.Reserve - settings.MinFee, Nonce: state.Nonce}))
+			}
+			r.AwaitBlocks(6)
+			r.Scene("the gap is filled", Unnoticed, func() {
+				began := time.Now()
+				r.AwaitBlocks(2)
+				r.sendAll(near, twins...)
+				r.SleepUntil(time.Now().Add(100 * time.Millisecond))
+				r.sendAll(far, fills...)
+				r.sendAll(far, r.signCheaply(payer, ledger.Payment{Amount: 1}))
+				r.AwaitBlocks(6)
+				r.Figure("hand_offs", float64(r.blocksSince(began).HandOffs), "", none)
+			})
+			r.Heal(slow)
+			r.Heal(halt)
+		},
+	}
+}
+
+// The lightest 30% of the weight relay nothing, while a flood offers more than the shallow tree carries.
+func muteFlood() *Drill {
+	return &Drill{
+		Name: "mute-flood", Weights: sevenHeavyManyLight, MinSigners: 24,
+		InSimulation: func(config *Config) {
+			network := &config.Network
+			network.Regions, network.LinkMbit, network.LibraryEvery, network.Producers = true, 1000, 0, 2
+			config.Load.Traffic.FirstAccount, config.Window = strangerAccounts.First, 6*time.Second
+		},
+		Script: func(r *Run) {
+			halt, target := r.Steady(), r.floodTarget()
+			r.Sleep(3)
+			r.Inject("mute_signers weight_share=0.3 pick=lightest")
+			r.Scene("a flood", Targets{P99: flooded.P99}, func() {
+				began := time.Now()
+				f := &flood.Flood{Rate: 50_000, Batch: 100, Addresses: 128, Accounts: floodAccounts}
+				ctx, cancel := context.WithTimeout(r.ctx, r.Window)
+				defer cancel()
+				ended, err := f.Start(ctx, target)
+				r.Must(err)
+				ended()
+				r.AwaitBlocks(2)
+				blocks := r.blocksSince(began.Add(-r.Net.Genesis.BlockInterval()))
+				r.Figure("in_blocks", math.Round(blocks.PerSecond), "a second", 0)
+				r.Figure("hand_offs", float64(blocks.HandOffs), "", none)
+			})
+			r.Heal(halt)
+		},
+	}
+}
+
+// The network is that of `test/outside/promises SEED floods`. What a gateway takes from a flood, blocks must soon carry.
+func floodInStall() *Drill {
+	return &Drill{
+		Name: "flood-in-stall",
+		InSimulation: func(config *Config) {
+			network := &config.Network
+			network.Regions, network.LinkMbit, network.LibraryEvery, network.Gateways = true, 1000, 0, 3
+			network.BlockInterval, network.BaseInterval, network.MaxBlockBytes, network.PromisedRate = 500*time.Millisecond, 2*time.Second, 128<<10, 200
+			config.Load.Traffic.FirstAccount, config.Load.Traffic.Rate = strangerAccounts.First, 200
+		},
+		Script: func(r *Run) {
+			r.Sleep(20)
+			r.Scene("a flood begins in a stall of 10 s", Outage, func() {
+				f := &flood.Flood{Rate: 15_000, Batch: 250, Addresses: 24, Accounts: floodAccounts}
+				ctx, cancel := context.WithTimeout(r.ctx, 16*time.Second)
+				defer cancel()
+				ended, err := f.Start(ctx, r.floodTarget().Only(0))
+				r.Must(err)
+				r.Inject("pause role=signer weight_share=0.5 for_ms=10000")
+				ended()
+				over := time.Now()
+				r.Figure("accepted", float64(f.Accepted.Load()), "", 0)
+				r.Await("the flood to be paid", func() bool {
+					var status api.Status
+					r.Sleep(1)
+					return call(r.ctx, r.Net.Manifest().Gateways[0]+"/v1/status", nil, &status) == nil && status.BacklogMs < 1000
+				})
+				r.Time("paid_after", time.Since(over), time.Minute)
+			})
+		},
+	}
 }

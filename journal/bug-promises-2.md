@@ -1,0 +1,11 @@
+# On thin links the chain did not resume at all after an outage
+
+**How it showed.** Seven signers had uplinks of 20 Mbit/s. After 15 s with no quorum, in which 90,000 transfers arrived, no block came for three minutes.
+
+**Cause.** That of [pool-2](bug-pool-2.md). Here the window's floor took longer to send than even the greatest slack.
+
+**Fix.** The same.
+
+**Test.** Those of [pool-2](bug-pool-2.md).
+
+**Cost.** On such links new payments still wait behind the backlog.
