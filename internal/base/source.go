@@ -7,6 +7,7 @@ package base
 
 import (
 	"context"
+	"time"
 
 	"github.com/tallyport/quillway/ledger"
 )
@@ -14,11 +15,14 @@ import (
 // MaxBlockBytes is Bitcoin's bound on a serialised block.
 const MaxBlockBytes = 4_000_000
 
+// MaxTipWait is the longest that Source.Tip waits for a change.
+const MaxTipWait = 5 * time.Second
+
 // Source is a node of the base chain. It is believed about nothing that proof of work can show.
 // Its methods are safe for concurrent use, and give up by themselves if the node does not answer.
 type Source interface {
 	// Tip returns the end of the source's best fork. While that is known, it first waits up to
-	// some seconds for a change.
+	// MaxTipWait for a change.
 	Tip(ctx context.Context, known ledger.Hash) (height uint64, hash ledger.Hash, err error)
 	// HashAt names the block at a height of the source's best fork.
 	HashAt(ctx context.Context, height uint64) (ledger.Hash, error)

@@ -105,10 +105,15 @@ type node struct {
 
 // node makes a node on a chain. Only its tracker runs.
 func (w *world) node(c *chain.Chain, keepBodies bool) *node {
+	return w.nodeOn(w.miner.Source("node"), c, keepBodies)
+}
+
+// nodeOn is node with a base source of the test's choosing.
+func (w *world) nodeOn(source base.Source, c *chain.Chain, keepBodies bool) *node {
 	n := &node{world: w, roundTrips: map[ledger.Key]time.Duration{}, links: map[ledger.Key]responder{}, calls: map[ledger.Key][]request{}}
 	genesis, disk := w.honest.Genesis, vfs.NewMem()
 	var err error
-	n.follower, err = base.Open(base.Config{FS: disk, Dir: "base", Genesis: genesis, Source: w.miner.Source("node")})
+	n.follower, err = base.Open(base.Config{FS: disk, Dir: "base", Genesis: genesis, Source: source})
 	require.NoError(w.t, err)
 	tracker, err := finality.New(finality.Config{Genesis: genesis, Chain: c, Base: n.follower, FS: disk, Dir: "finality", TraceBlocks: w.traceBlocks})
 	require.NoError(w.t, err)
@@ -147,6 +152,13 @@ func (n *node) link(far responder) ledger.Key {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	key := ledger.Key{byte(1 + len(n.links))}
+	n.links[key] = far
+	return key
+}
+
+func (n *node) linkAs(key ledger.Key, far responder) ledger.Key {
+	n.mu.Lock()
+	defer n.mu.Unlock()
 	n.links[key] = far
 	return key
 }

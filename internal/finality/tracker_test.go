@@ -2,12 +2,15 @@ package finality
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/internal/base/simchain"
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/sys/durable"
 	"github.com/tallyport/quillway/ledger"
@@ -168,5 +171,22 @@ func FuzzFindings(f *testing.F) {
 				require.NotEmpty(t, r.Verdict.String())
 			}
 		}
+	})
+}
+
+// The rules do not run while a node is paused, so its View is from before the pause.
+func TestAViewFromBeforeAPauseAdmitsNothingAndItsRenewalWakesWhoeverWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorldFrom(t, simchain.NewGenesis(20*time.Second), nil)
+		tr := w.judge(vfs.NewMem(), w.newNode(w.honest.Grow(3).Height()).chain)
+		next := w.honest.Grow(4).Hash(4)
+		require.True(t, tr.Admits(4, next))
+		changed := tr.Changed()
+		time.Sleep(ledger.FinalDepth * w.honest.Genesis.BaseInterval())
+		require.False(t, tr.Admits(4, next))
+
+		require.NoError(t, tr.Show(nil))
+		require.True(t, tr.Admits(4, next))
+		require.NotEqual(t, changed, tr.Changed())
 	})
 }

@@ -1,0 +1,196 @@
+package catchup
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/internal/base"
+	"github.com/tallyport/quillway/internal/base/simchain"
+	"github.com/tallyport/quillway/internal/chain/chaintest"
+	"github.com/tallyport/quillway/internal/sys/wait"
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
+)
+
+const (
+	baseInterval = 20 * time.Second
+	// longAgo is how many base blocks ago the old signers retired.
+	longAgo = 250
+)
+
+// newDatedWorld is for simulated time. Its blocks are dated from now on, one every block interval.
+func newDatedWorld(t *testing.T) *world {
+	time.Sleep(time.Until(time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC)))
+	return newWorldOf(t, chaintest.New(t, simchain.NewGenesis(baseInterval), 2))
+}
+
+// A heldSource is an honest base node 20 ms away. While it is held, its replies lie unread, as they do in a pause.
+type heldSource struct {
+	base.Source
+	held atomic.Bool
+}
+
+func (s *heldSource) travel(ctx context.Context) {
+	for wait.For(ctx, 20*time.Millisecond) && s.held.Load() {
+	}
+}
+
+func (s *heldSource) Tip(ctx context.Context, known ledger.Hash) (uint64, ledger.Hash, error) {
+	defer s.travel(ctx)
+	return s.Source.Tip(ctx, known)
+}
+
+func (s *heldSource) Block(ctx context.Context, hash ledger.Hash) ([]byte, error) {
+	defer s.travel(ctx)
+	return s.Source.Block(ctx, hash)
+}
+
+// sleeper starts a node at a height, lets it judge the base chain, and then cuts it off from its source.
+func (w *world) sleeper(height uint64) (*node, *heldSource) {
+	source, own := &heldSource{Source: w.miner.Source("node")}, w.honest.Open(vfs.NewMem())
+	w.honest.Tell(own, height)
+	n := w.nodeOn(source, own, false).start()
+	eventually(w.t, func() bool { return n.tracker.View().Settled })
+	source.held.Store(true)
+	time.Sleep(2 * base.MaxTipWait) // so that the reply which waits is from before all that follows
+	return n, source
+}
+
+func (w *world) mineEmpty(blocks int) {
+	for range blocks {
+		w.mine()
+	}
+}
+
+// catchesUp waits, in simulated time, until a node has the honest chain up to a height, and no alarm.
+func (n *node) catchesUp(height uint64, limit time.Duration) {
+	n.world.t.Helper()
+	for began := time.Now(); n.chain.Tip().Height < height && time.Since(began) < limit; {
+		time.Sleep(100 * time.Millisecond)
+	}
+	require.False(n.world.t, n.tracker.View().Halted, "alarms: %v", n.tracker.View().Alarms)
+	require.Equal(n.world.t, height, n.chain.Tip().Height, "stalled: %v", n.Stalled())
+	require.Equal(n.world.t, n.world.honest.Hash(height), n.chain.Tip().Hash)
+}
+
+func TestRetiredKeysCanNeitherForkNorHaltANodeThatWasPausedOrCutOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newDatedWorld(t)
+		w.mine(w.honest.Grow(2).Anchor(2))
+		rival, forged := w.honest.Grow(3).Branch(3).Grow(4), w.honest.Grow(4).Branch(4).Grow(7)
+		w.honest.Grow(5).Switch().Grow(8)
+		n, source := w.sleeper(4)
+		w.mine(w.honest.Anchor(6))
+		w.mineEmpty(longAgo)
+		time.Sleep(longAgo * baseInterval)
+
+		n.tracker.Rival(n.link(w.holder(rival, 4).respond), rival.Anchor(4))
+		n.Heard(n.link(w.holder(forged, 7).respond), 7)
+		time.Sleep(time.Second)
+		source.held.Store(false)
+		time.Sleep(3 * time.Second)
+		n.Heard(n.link(w.holder(w.honest, 8).respond), 8)
+		n.catchesUp(8, time.Minute)
+	})
+}
+
+// The liar has true blocks that the node lacks, and gives one just before the node would lose touch.
+func TestOldBlocksThatComeSlowlyKeepNoNodeTrustingRetiredKeys(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newDatedWorld(t)
+		forged := w.honest.Grow(6).Branch(6).Grow(7)
+		w.honest.Switch()
+		n, _ := w.sleeper(1)
+		liar := w.holder(forged, 1)
+		key := n.link(liar.respond)
+		for height := uint64(2); height <= 7; height++ {
+			time.Sleep((ledger.FinalDepth - 1) * baseInterval)
+			forged.Tell(liar.chain, height)
+			n.Heard(key, height)
+		}
+		time.Sleep(time.Second)
+		require.EqualValues(t, 2, n.chain.Tip().Height)
+	})
+}
+
+// The node cannot tell that the switch has become final, so it cannot tell a rival from a retired set's forgery.
+func TestAChainThatMakesBlocksNeedsNoBaseSourceAndIsNotHaltedByRetiredKeys(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const last = 150
+		w := newDatedWorld(t)
+		retired := w.honest.Grow(3).Branch(3).Grow(4)
+		present := w.honest.Grow(5).Switch().Grow(last - 1).Branch(last - 1).Grow(last)
+		w.honest.Grow(last)
+		n, _ := w.sleeper(4)
+		peer := w.holder(w.honest, 4)
+		key := n.link(peer.respond)
+		for height := uint64(10); height <= last; height += 10 {
+			time.Sleep(time.Until(w.honest.Signed[height].Time()))
+			w.honest.Tell(peer.chain, height)
+			n.Heard(key, height)
+			n.catchesUp(height, time.Second)
+		}
+
+		n.tracker.Rival(n.link(w.holder(retired, 4).respond), retired.Anchor(4))
+		time.Sleep(10 * time.Second)
+		require.Empty(t, n.tracker.View().Alarms)
+		n.tracker.Rival(n.link(w.holder(present, last).respond), present.Anchor(last))
+		time.Sleep(10 * time.Second)
+		require.True(t, n.tracker.View().Halted, "a rival of the present signers halts it")
+	})
+}
+
+// The node's disk is older than the shortcut's depth. It goes back to heads, and so forgets for a while the anchors
+// that it had judged by their links, and the switch among them.
+func TestRetiredKeysCanNeitherForkNorHaltANodeThatGoesBackToHeads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newDatedWorld(t)
+		w.traceBlocks = 100
+		w.mine(w.honest.Grow(2).Anchor(2))
+		rival, forged := w.honest.Grow(3).Branch(3).Grow(4), w.honest.Grow(4).Branch(4).Grow(9)
+		w.mine(w.honest.Grow(9).Switch().Anchor(10))
+		w.mine(w.honest.Grow(20).Anchor(20))
+		w.mineEmpty(longAgo)
+		honest := w.holder(w.honest, 20).start()
+		eventually(t, func() bool { return len(honest.tracker.Links(1, maxHeads, maxHeadsBytes)) == 3 })
+
+		n := w.holder(w.honest, 4)
+		n.linkAs(w.honest.Signers[20].Set.Signers[0].Key, func(ctx context.Context, r request) ([]byte, error) {
+			if r.kind == kindTrace || r.kind == kindHeads {
+				wait.For(ctx, 2*time.Second)
+			}
+			return honest.respond(ctx, r)
+		})
+		halter, forger := w.holder(rival, 4), w.holder(forged, 9)
+		retired := n.linkAs(w.honest.Genesis.Signers.Signers[0].Key, func(ctx context.Context, r request) ([]byte, error) {
+			switch {
+			case r.kind == kindOffers:
+				return codec.Encode(&offerList{}), nil
+			case r.kind == kindTrace && r.hash == rival.Hash(4):
+				return halter.respond(ctx, r)
+			case r.kind == kindHeads || r.kind == kindRun:
+				return forger.respond(ctx, r)
+			}
+			return hang(ctx, r)
+		})
+		var retraced atomic.Bool
+		run(t, func(ctx context.Context) error {
+			for wait.For(ctx, 10*time.Millisecond) {
+				if view := n.tracker.View(); view.Settled && view.Goal < 10 {
+					retraced.Store(true)
+					n.tracker.Rival(retired, rival.Anchor(4))
+					n.Heard(retired, 9)
+				}
+			}
+			return nil
+		})
+		n.start().catchesUp(20, 10*time.Minute)
+		require.True(t, retraced.Load())
+	})
+}
