@@ -40,7 +40,15 @@ func TestANodeThatIsNotSettledTakesNoReport(t *testing.T) {
 	w, n := forgery(t)
 	n.unread = true
 	n.restart()
-	require.Empty(t, n.report(w.honest.Branch(9).Grow(10).Anchor(10)).Wanted)
+	rival := w.honest.Branch(9).Grow(10).Anchor(10)
+	require.Empty(t, n.report(rival).Wanted)
+	require.False(t, n.view().Settled)
+
+	// It has now read the base chain, and waits for the heads of an anchor that is not final.
+	w.mine(w.honest.Grow(30).Anchor(30))
+	n.unread = false
+	require.Len(t, n.view().Wanted, 1)
+	require.Len(t, n.report(rival).Wanted, 1)
 }
 
 func TestItTakesAQuorumToSayThatHeadsAreWithheld(t *testing.T) {
