@@ -174,6 +174,4 @@
 
 ## Still open
 
-- **A devnet of 200 signers held to 8 cores once failed to start.** Tried again, it took 88 s, where 84a0c15 had taken 86 s. Over half of the
-  signers' time went on TLS handshakes, of which there are 60,000, and under 3% on the rules. Many ran out of their 6 s and began again.
-  On busier cores that may never end, but that is a guess. Nothing bounds how many peers a node dials at once.
+Nothing here. The README's known issues list what is open.

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"math/big"
 
+	"github.com/oasisprotocol/curve25519-voi/curve"
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"github.com/oasisprotocol/curve25519-voi/primitives/x25519"
 
@@ -36,7 +37,7 @@ func newIdentity(chainID ledger.Hash, private ed25519.PrivateKey) (*identity, er
 	if err != nil {
 		return nil, fmt.Errorf("make a TLS certificate from the node key: %w", err)
 	}
-	protocol := fmt.Sprintf("quillway/1/%x", chainID[:])
+	protocol := fmt.Sprintf("quillway/2/%x", chainID[:])
 	return &identity{
 		key:      ledger.KeyOf(private),
 		protocol: protocol,
@@ -58,7 +59,7 @@ func newIdentity(chainID ledger.Hash, private ed25519.PrivateKey) (*identity, er
 // this chain.
 func (id *identity) secure(ctx context.Context, conn *tls.Conn, want ledger.Key) error {
 	if err := conn.HandshakeContext(ctx); err != nil {
-		return fmt.Errorf("TLS handshake (do both nodes have the same genesis?): %w", err)
+		return fmt.Errorf("TLS handshake (do both nodes have the same genesis and version?): %w", err)
 	}
 	state := conn.ConnectionState()
 	if state.NegotiatedProtocol != id.protocol {
@@ -67,6 +68,11 @@ func (id *identity) secure(ctx context.Context, conn *tls.Conn, want ledger.Key)
 	got, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
 	if !ok || ledger.Key(got) != want {
 		return errors.New("the peer holds another key than expected; check its address")
+	}
+	// TLS accepts a key of small order, for which anyone can sign. One of them is the zero key, which stands for nobody.
+	point, err := new(curve.EdwardsPoint).SetCompressedY((*curve.CompressedEdwardsY)(&want))
+	if err != nil || point.IsSmallOrder() {
+		return errors.New("anyone can sign for the peer's key")
 	}
 	return nil
 }

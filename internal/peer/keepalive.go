@@ -3,7 +3,6 @@ package peer
 import (
 	"encoding/binary"
 	"errors"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,11 +15,11 @@ import (
 // or starved blames nobody.
 const (
 	beatInterval = time.Second
-	// quietBeats is how long a link that was in use may be silent before it is pinged.
+	// quietBeats is how long a lane that was in use may be silent before it is pinged.
 	quietBeats = 2
-	// answerBeats is how long it may then stay silent before it is dropped.
+	// answerBeats is how long it may then stay silent before the link is dropped.
 	answerBeats = 3
-	// Every link is pinged now and then besides: about routinePings of them in each beat, and none
+	// Every lane is pinged now and then besides: those of about routinePings links in each beat, and none
 	// more seldom than once in maxRoutineBeats. Most links of a large mesh are idle, and a message
 	// that wakes a process is dear.
 	routinePings    = 16
@@ -34,13 +33,15 @@ const (
 
 var errSilent = errors.New("the peer fell silent")
 
-// A keepalive decides when a link is pinged and when it is dead, and measures its round trip.
+// A keepalive decides when one lane of a link is pinged and when it is dead, and measures its round trip.
 //
 // A ping, and the pong that answers it, holds the sender's clock and the last reading it got of the
 // receiver's, advanced by how long it has held that reading. The receiver's clock is ahead of the
 // latter by one round trip, so both ends get a sample from each exchange.
 type keepalive struct {
-	used atomic.Bool // a message has gone either way since the link was last pinged for being quiet
+	used       atomic.Bool  // a message has gone either way since the lane was last pinged for being quiet
+	delivering atomic.Bool  // the lane's reader is not listening, through no fault of the peer
+	mute       atomic.Int32 // beats since this node sent anything
 
 	mu         sync.Mutex
 	theirs     time.Duration // the peer's clock when it last told it; 0 before that
@@ -53,13 +54,13 @@ type keepalive struct {
 }
 
 // newKeepalive starts from the handshake's round trip. Links that come up together get their first
-// pings in different beats.
-func newKeepalive(roundTrip time.Duration) *keepalive {
-	return &keepalive{least: roundTrip, stale: rand.N(maxRoutineBeats)}
+// pings in different beats, by their phase. The lanes of one link share it, and so wake the peer once.
+func newKeepalive(roundTrip time.Duration, phase int) *keepalive {
+	return &keepalive{least: roundTrip, stale: phase}
 }
 
 // beat advances the keepalive by one beat, given whether anything has come since the last. It reports whether
-// to send a ping, and whether the link is dead.
+// to send a ping, and whether the lane is dead.
 func (k *keepalive) beat(heard bool, routineBeats int) (ping, dead bool) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -110,30 +111,36 @@ func (k *keepalive) roundTrip() time.Duration {
 	return k.least
 }
 
-func (l *link) hearClocks(m message) error {
+func (l *link) hearClocks(lane Lane, m message) error {
 	if len(m.body) != pingBytes {
 		return errors.New("the peer sent a short ping")
 	}
-	l.keepalive.hear(time.Since(l.born), [pingBytes]byte(m.body))
+	l.keepalives[lane].hear(time.Since(l.born), [pingBytes]byte(m.body))
 	if m.kind == kindPing {
-		l.send(Votes, message{kind: kindPong, body: l.keepalive.clocks(time.Since(l.born))})
+		l.sendClocks(lane, kindPong)
 	}
 	return nil
 }
 
+func (l *link) sendClocks(lane Lane, kind kind) {
+	l.send(lane, message{kind: kind, body: l.keepalives[lane].clocks(time.Since(l.born))})
+}
+
 func (l *link) beat(routineBeats int) {
-	// While the handler holds up the votes lane, pings lie unread: so the peer is not blamed for
-	// silence, and is pinged so that it knows this node is alive.
-	busy := l.delivering.Load()
-	heard := busy
-	for _, w := range l.wires {
-		heard = w.socket.heard.Swap(false) || heard
-	}
-	switch ping, dead := l.keepalive.beat(heard, routineBeats); {
-	case dead:
-		l.drop(errSilent)
-	case ping || busy:
-		l.send(Votes, message{kind: kindPing, body: l.keepalive.clocks(time.Since(l.born))})
+	for lane := range laneCount {
+		// While the handler holds up a lane, pings lie unread: so the peer is not blamed for
+		// silence, and is pinged so that it knows this node is alive. A node that is too busy for votes blames no lane.
+		k := l.keepalives[lane]
+		busy, mute := k.delivering.Load() || l.keepalives[Votes].delivering.Load(), k.mute.Add(1)
+		heard := l.wires[lane].socket.heard.Swap(false) || busy
+		switch ping, dead := k.beat(heard, routineBeats); {
+		case dead:
+			l.drop(errSilent)
+		case ping || busy:
+			l.sendClocks(lane, kindPing)
+		case heard && mute > quietBeats: // on a slow link the peer's ping may be far behind what it is sending
+			l.sendClocks(lane, kindPong)
+		}
 	}
 }
 

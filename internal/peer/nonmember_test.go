@@ -3,8 +3,14 @@ package peer
 import (
 	"bytes"
 	"context"
+	"crypto"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
 	"encoding/binary"
 	"io"
+	"math/big"
 	"net"
 	"net/netip"
 	"runtime"
@@ -14,6 +20,8 @@ import (
 	"testing/iotest"
 	"time"
 
+	"github.com/oasisprotocol/curve25519-voi/curve"
+	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/ledger"
@@ -230,4 +238,62 @@ func TestMembersThatDoNotReadTheirRepliesAreShed(t *testing.T) {
 	}
 	m.shed()
 	require.Len(t, m.liveLinks(), maxNonMembers-members+maxMemberReplyBytes/(MaxReplyBytes+slotBytes))
+}
+
+// Whoever bids is a member until newer bids push it out, and each base block can bring seven new keys.
+func TestFormerMembersNeedRoomAsStrangersDo(t *testing.T) {
+	crowded, elsewhere := netip.MustParsePrefix("192.0.2.1/32"), netip.MustParsePrefix("192.0.2.2/32")
+	m, _ := crowd(t, crowded)
+	m.id = new(identity)
+	for i, origin := range []netip.Prefix{crowded, crowded, elsewhere} {
+		bidder := &link{key: publicKey(maxNonMembers + i), origin: origin}
+		bidder.ctx, bidder.drop = context.WithCancelCause(t.Context())
+		m.links[bidder.key] = bidder
+		m.Want([]Member{{Key: bidder.key}})
+		require.Len(t, m.Connected(), maxNonMembers+1)
+		m.Want(nil)
+		require.Len(t, m.Connected(), maxNonMembers)
+		require.Equal(t, origin == elsewhere, bidder.alive())
+	}
+}
+
+// An anybody signs for a public key of small order, which takes no secret: one in eight at least of the pairs
+// (aB, a) is a signature of any message, as crypto/ed25519 checks them.
+type anybody ledger.Key
+
+func (a anybody) Public() crypto.PublicKey { return ed25519.PublicKey(a[:]) }
+
+func (a anybody) Sign(random io.Reader, message []byte, _ crypto.SignerOpts) ([]byte, error) {
+	for {
+		s, err := scalar.New().SetRandom(random)
+		if err != nil {
+			return nil, err
+		}
+		point, _ := new(curve.EdwardsPoint).MulBasepoint(curve.ED25519_BASEPOINT_TABLE, s).MarshalBinary()
+		factor, _ := s.MarshalBinary()
+		if signature := slices.Concat(point, factor); ed25519.Verify(a[:], message, signature) {
+			return signature, nil
+		}
+	}
+}
+
+func TestAKeyForWhichAnyoneCanSignGetsNoLink(t *testing.T) {
+	t.Parallel()
+	victim := start(t, 1)
+	dialAs := func(signer crypto.Signer) error {
+		template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+		certificate, err := x509.CreateCertificate(rand.Reader, template, template, signer.Public(), privateKey(2))
+		require.NoError(t, err)
+		stranger := start(t, 2, dialOnly)
+		stranger.id.key = ledger.Key(signer.Public().(ed25519.PublicKey))
+		stranger.id.tls.Certificates = []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: signer}}
+		_ = stranger.dial(t.Context(), &member{Member: victim.member(), passes: func() (passes, error) { return passes{}, nil }})
+		_, err = stranger.Call(t.Context(), victim.key, nil, MaxReplyBytes)
+		return err
+	}
+	require.NoError(t, dialAs(privateKey(3)))
+	for _, point := range curve.EIGHT_TORSION {
+		key, _ := point.MarshalBinary()
+		require.ErrorIs(t, dialAs(anybody(key)), ErrNotConnected, "%x", key)
+	}
 }

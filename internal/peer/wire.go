@@ -51,8 +51,11 @@ const (
 // maxBodyBytes says which kinds may travel on which lane, and how large they may be.
 var maxBodyBytes = [laneCount]map[kind]int{
 	Votes: {kindFrame: MaxVotesFrameBytes, kindPing: pingBytes, kindPong: pingBytes},
-	Bulk:  {kindFrame: MaxBulkFrameBytes},
-	calls: {kindRequest: replyLimitBytes + MaxRequestBytes, kindReply: MaxReplyBytes, kindRefusal: maxRefusalBytes},
+	Bulk:  {kindFrame: MaxBulkFrameBytes, kindPing: pingBytes, kindPong: pingBytes},
+	calls: {
+		kindRequest: replyLimitBytes + MaxRequestBytes, kindReply: MaxReplyBytes, kindRefusal: maxRefusalBytes,
+		kindPing: pingBytes, kindPong: pingBytes,
+	},
 }
 
 func (m message) appendHeader(b []byte) []byte {

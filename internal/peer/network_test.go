@@ -1,0 +1,193 @@
+package peer
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// A pipeNetwork is Sockets for simulated time. Its faults are all at the dialler's end of a connection.
+type pipeNetwork struct {
+	// beforeWrite, if it is set, is told of each write. It can delay it.
+	beforeWrite func(bytes int)
+
+	mu        sync.Mutex
+	listeners map[string]*pipeListener
+}
+
+func (p *pipeNetwork) carry(n *node, c *Config) { c.Sockets, c.Listen = p, n.key.String() }
+
+func (p *pipeNetwork) Listen(address string) (net.Listener, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.listeners == nil {
+		p.listeners = map[string]*pipeListener{}
+	}
+	p.listeners[address] = &pipeListener{address: address, conns: make(chan net.Conn), closed: make(chan struct{})}
+	return p.listeners[address], nil
+}
+
+func (p *pipeNetwork) Dial(_ context.Context, address string) (net.Conn, error) {
+	p.mu.Lock()
+	to := p.listeners[address]
+	p.mu.Unlock()
+	near, far := net.Pipe()
+	if !to.frozen.Load() {
+		select {
+		case to.conns <- far:
+		case <-to.closed:
+			return nil, net.ErrClosed
+		}
+	}
+	return &pipeConn{Conn: near, network: p}, nil
+}
+
+type pipeListener struct {
+	address string
+	conns   chan net.Conn
+	closed  chan struct{}
+	frozen  atomic.Bool // connections are made, and nothing answers
+}
+
+func (l *pipeListener) Accept() (net.Conn, error) {
+	select {
+	case conn := <-l.conns:
+		return conn, nil
+	case <-l.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *pipeListener) Close() error   { close(l.closed); return nil }
+func (l *pipeListener) Addr() net.Addr { return &net.UnixAddr{Name: l.address} }
+
+type pipeConn struct {
+	net.Conn
+	network   *pipeNetwork
+	forgotten atomic.Bool // all that is written either way is lost
+}
+
+func (c *pipeConn) Write(data []byte) (written int, err error) {
+	const packetBytes = 1400
+	for ; written < len(data) && err == nil; written = min(written+packetBytes, len(data)) {
+		packet := data[written:min(written+packetBytes, len(data))]
+		if c.network.beforeWrite != nil {
+			c.network.beforeWrite(len(packet))
+		}
+		if !c.forgotten.Load() {
+			_, err = c.Conn.Write(packet)
+		}
+	}
+	return written, err
+}
+
+func (c *pipeConn) Read(data []byte) (int, error) {
+	for {
+		if n, err := c.Conn.Read(data); err != nil || !c.forgotten.Load() {
+			return n, err
+		}
+	}
+}
+
+func (n *node) timesUp() int {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.ups
+}
+
+// withPeers starts a node that dials so many others, none of which dials it.
+func (p *pipeNetwork) withPeers(t *testing.T, count int) (hub *node, members []Member) {
+	hub = start(t, 0, p.carry)
+	for i := range count {
+		peer := start(t, 1+i, p.carry)
+		peer.Want([]Member{{Key: hub.key}})
+		members = append(members, peer.member())
+	}
+	return hub, members
+}
+
+func TestALinkIsMadeAgainWhenTheNetworkForgetsOneOfItsConnections(t *testing.T) {
+	for lane := range laneCount {
+		t.Run(fmt.Sprint(lane), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var network pipeNetwork
+				a, b := start(t, 1, network.carry), start(t, 2, network.carry)
+				connect(a, b)
+				time.Sleep(time.Minute)
+				require.Equal(t, 1, a.timesUp())
+
+				a.link(b.key).wires[lane].socket.Conn.(*pipeConn).forgotten.Store(true)
+				time.Sleep((quietBeats+answerBeats)*beatInterval + minRedial)
+				require.Equal(t, 2, a.timesUp())
+			})
+		})
+	}
+}
+
+// The receiver has so many links that it seldom pings, and the sender's ping waits behind a minute of frames.
+func TestALaneThatIsOnlySlowKeepsItsLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const frames, frameBytes, bytesPerSecond = 6, 100_000, 10_000
+		network := pipeNetwork{beforeWrite: func(bytes int) { time.Sleep(time.Duration(bytes) * time.Second / bytesPerSecond) }}
+		sender, receiver := start(t, 1, network.carry), start(t, 2, network.carry)
+		connect(sender, receiver)
+		ours, theirs := sender.link(receiver.key), receiver.link(sender.key)
+		receiver.Mesh.mu.Lock()
+		delete(receiver.links, sender.key) // so that only the test beats it
+		receiver.Mesh.mu.Unlock()
+		for range frames {
+			sender.Send(receiver.key, Bulk, make([]byte, frameBytes))
+		}
+		for range frames * frameBytes / bytesPerSecond {
+			time.Sleep(beatInterval)
+			theirs.beat(maxRoutineBeats)
+		}
+		require.True(t, ours.alive())
+	})
+}
+
+// Each packet takes the one processor for a while, so that handshakes which all begin at once all run out of time.
+func TestAMeshFormsOnAStarvedMachine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const peers = 60
+		processor := make(chan struct{}, 1)
+		var starved atomic.Bool
+		network := pipeNetwork{beforeWrite: func(bytes int) {
+			if starved.Load() && bytes > 2*headerBytes+2*pingBytes { // pings and knocks are cheap
+				processor <- struct{}{}
+				time.Sleep(40 * time.Millisecond)
+				<-processor
+			}
+		}}
+		hub, members := network.withPeers(t, peers)
+		starved.Store(true)
+		hub.Want(members)
+		time.Sleep(2 * time.Minute)
+		starved.Store(false)
+		require.Len(t, hub.Connected(), peers)
+	})
+}
+
+func TestFrozenPeersDoNotHoldUpOnesThatHaveThawed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var network pipeNetwork
+		hub, members := network.withPeers(t, 60)
+		for _, m := range members {
+			network.listeners[m.Address].frozen.Store(true)
+		}
+		hub.Want(members)
+		time.Sleep(time.Minute)
+		for _, m := range members[:30] {
+			network.listeners[m.Address].frozen.Store(false)
+		}
+		time.Sleep(handshakeLimit + 2*maxRedial)
+		require.Len(t, hub.Connected(), 30)
+	})
+}

@@ -1,0 +1,14 @@
+# On a starved machine the mesh never formed
+
+**How it showed.** With 100 processes on one core, not one link had formed after 111 s, although the handshakes need about 30 s of that core.
+
+**The cause.** A node dialled every member at once. The handshakes shared the processor, ran out of their 6 s together, and began again together.
+
+**The fix.** A member whose last handshake ran out of time is dialled in turn, four at a time. A frozen peer's handshake runs out of time too, and 60
+of those would keep a gateway from a thawed one for a minute and a half. So a node first knocks, with a connection that costs neither end any
+cryptography, and waits for a turn only once the member has answered. Giving up on a turn after a while was tried, and brought the collapse back.
+
+**The test.** `TestAMeshFormsOnAStarvedMachine` and `TestFrozenPeersDoNotHoldUpOnesThatHaveThawed`.
+
+**What it cost.** One more round trip or two for each such retry. Hostile members that answer the knock and then stall can each hold a turn for 6 s.
+That delays only retries, and only of peers that do not dial back.

@@ -1,0 +1,11 @@
+# Bids bought any number of links
+
+**How it showed.** Seven new bidders in each of 60 base blocks left a node with 420 links to strangers, where 256 are promised.
+
+**The cause.** A ranked bidder is a member. When it left the ranking, `Mesh.Want` kept its link without asking whether there was room.
+
+**The fix.** A former member needs room as a newcomer does.
+
+**The test.** `TestFormerMembersNeedRoomAsStrangersDo`.
+
+**What it cost.** When all 256 places are taken, a producer that leaves the ranking may lose its link.

@@ -1,0 +1,15 @@
+# Payments stopped when the network forgot one connection of a link
+
+**How it showed.** With the bulk connections from gateways to producers forgotten, as by a firewall, no payment was confirmed for over a minute.
+Blocks went on, empty.
+
+**The cause.** A link is three TCP connections. Only the votes lane was pinged, and a link counted as alive if any lane was heard.
+
+**The fix.** Each lane has its own keepalive, and one silent lane ends the link. A ping can wait behind megabytes on a slow link, so a node that keeps
+getting bytes on a lane sends a pong unasked every few seconds.
+
+**The test.** `TestALinkIsMadeAgainWhenTheNetworkForgetsOneOfItsConnections` and `TestALaneThatIsOnlySlowKeepsItsLink`.
+
+**What it cost.** Three times as many routine pings: about 48 a second in a large mesh, sent three at a time. A link on which one lane gets nothing
+through for 3 s after a ping is now dropped and made again. Older nodes take a ping on another lane for an offence, so the protocol's name is now
+`quillway/2`.
