@@ -21,7 +21,7 @@ import (
 const (
 	baseInterval = 20 * time.Second
 	// longAgo is how many base blocks ago the old signers retired.
-	longAgo = 250
+	longAgo = 60
 )
 
 // newDatedWorld is for simulated time. Its blocks are dated from now on, one every block interval.
