@@ -17,10 +17,12 @@ import (
 const (
 	// burst is how much a queue that has been idle may spend at once.
 	burst = 250 * time.Millisecond
-	// halfLife is how soon what a party has spent is forgiven.
-	halfLife = 2 * time.Second
-	// maxRemembered bounds the parties whose spending outlasts a halfLife, since keys cost nothing.
-	maxRemembered = 4096
+	// A party pays off what it has spent with one part in so many of the time that passes. That is half of an
+	// equal share among all of a mesh's strangers, so however many are greedy, they cannot all be out of debt.
+	payOffShare = 512
+	payOffEvery = time.Second
+	// keptDebt is the part of a debt that only time pays off. It takes 51 s.
+	keptDebt = 100 * time.Millisecond
 )
 
 // A Party is whom a job is done for. Origins share a queue equally, and the keys of one origin share
@@ -34,15 +36,19 @@ type Party struct {
 func (p Party) wholeOrigin() Party { return Party{Origin: p.Origin} }
 
 // A Queue runs a few jobs at a time, and no more than a second's cost of them in a second. The party
-// that has lately cost least goes next, so one that asks for little waits only for the jobs that are
-// running. Its callers bound how many jobs wait. It is safe for concurrent use.
+// with the least debt goes next, so one that asks for little waits only for the jobs that are running,
+// and for one job of each party that has not yet shown what it costs, or has rested since.
+// Its callers bound how many jobs wait. It is safe for concurrent use.
+//
+// The gateway's queue would not do here. It gives an idle client no credit, so after one small job a
+// peer could wait for a dear job of every greedy one.
 type Queue struct {
-	mu       sync.Mutex
-	free     int
-	waiting  []*job
-	usage    map[Party]usage // of each party, and of each whole origin
-	halvedAt time.Time
-	paidAt   time.Time // when all that has been spent will have been made up for
+	mu        sync.Mutex
+	free      int
+	waiting   []*job
+	usage     map[Party]usage // of each party, and of each whole origin
+	paidOffAt time.Time
+	paidAt    time.Time // when all that has been spent will have been made up for
 }
 
 type job struct {
@@ -62,7 +68,7 @@ func (u usage) compare(other usage) int {
 
 // NewQueue returns a queue that runs so many jobs at a time.
 func NewQueue(slots int) *Queue {
-	return &Queue{free: slots, usage: map[Party]usage{}, halvedAt: time.Now()}
+	return &Queue{free: slots, usage: map[Party]usage{}, paidOffAt: time.Now()}
 }
 
 // Do waits for the party's turn and runs work, unless ctx ends first. Work returns its cost: for
@@ -111,6 +117,8 @@ func (q *Queue) startNext() {
 	i := slices.Index(q.waiting, next)
 	q.waiting = slices.Delete(q.waiting, i, i+1)
 	q.free--
+	q.forgive(next.party.wholeOrigin(), func(p Party) bool { return p == p.wholeOrigin() })
+	q.forgive(next.party, func(p Party) bool { return p != p.wholeOrigin() && p.Origin == next.party.Origin })
 	q.charge(next.party, usage{running: 1})
 	close(next.started)
 }
@@ -119,7 +127,7 @@ func (q *Queue) finish(party Party, cost time.Duration) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	now := time.Now()
-	q.forgive(now)
+	q.payOff(now)
 	q.charge(party, usage{running: -1, spent: cost})
 	q.paidAt = now.Add(max(q.paidAt.Sub(now), -burst) + cost)
 	if !q.paidAt.After(now) {
@@ -145,15 +153,28 @@ func (q *Queue) charge(party Party, more usage) {
 	}
 }
 
-func (q *Queue) forgive(now time.Time) {
-	halvings := now.Sub(q.halvedAt) / halfLife
-	if halvings == 0 {
+// forgive keeps time that nobody else wanted from being held against a party. If one that is deep in debt gets
+// a turn, all its rivals that wait are as deep, and all that they owe beyond keptDebt is halved.
+func (q *Queue) forgive(next Party, isRival func(Party) bool) {
+	for q.usage[next].spent > 3*keptDebt {
+		for payer, u := range q.usage {
+			if isRival(payer) && u.spent > keptDebt {
+				q.usage[payer] = usage{u.running, (u.spent + keptDebt) / 2}
+			}
+		}
+	}
+}
+
+// payOff also bounds q.usage, although keys cost nothing. Debts grow by a second in a second at most, which is what
+// payOffShare debtors pay off.
+func (q *Queue) payOff(now time.Time) {
+	elapsed := now.Sub(q.paidOffAt)
+	if elapsed < payOffEvery {
 		return
 	}
-	q.halvedAt = now
+	q.paidOffAt = now
 	for payer, u := range q.usage {
-		q.usage[payer] = usage{u.running, u.spent >> halvings}
+		q.usage[payer] = usage{u.running, max(0, u.spent-elapsed/payOffShare)}
 	}
-	crowded := len(q.usage) > maxRemembered
-	maps.DeleteFunc(q.usage, func(_ Party, u usage) bool { return u.running == 0 && (crowded || u.spent < time.Microsecond) })
+	maps.DeleteFunc(q.usage, func(_ Party, u usage) bool { return u == usage{} })
 }
