@@ -333,6 +333,21 @@ func TestTheBidderBidsForEachNextHeightThroughReorgsAndRefusals(t *testing.T) {
 	}
 }
 
+func TestTheBidderBurnsNothingForAHeightThatItsSourceHasPassed(t *testing.T) {
+	w := newWorld(t)
+	f, stop := w.follow(vfs.NewMem())
+	fork := w.show(w.grow(w.origin(), 2, easyBits))
+	reaches(t, f, fork)
+	stop()
+	w.show(w.grow(fork, 3, easyBits))
+
+	run(t, base.Bidder{Genesis: w.genesis, Base: f, Source: w, Key: ledgertest.Key("a"), Burn: 7}.Run)
+	var polls, posts int
+	w.with(func() { w.polls = 0 })
+	eventually(t, func() bool { w.with(func() { polls, posts = w.polls, len(w.posted) }); return polls >= 2 || posts > 0 })
+	require.Zero(t, posts)
+}
+
 // flaky refuses every other post.
 type flaky struct {
 	base.Source

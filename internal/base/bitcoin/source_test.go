@@ -1,10 +1,12 @@
 package bitcoin
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -54,4 +56,14 @@ func FuzzReplies(f *testing.F) {
 		_, _ = source.rpc.Mempool(t.Context(), nil)
 		require.Error(t, source.Post(t.Context(), []byte("QWa"), 0), "no one reply can show it a coin")
 	})
+}
+
+// btcd never says that it is downloading. The one reply here stands for the chain's summary and for its tip's header.
+func TestANodeWhoseTipIsOverADayOldHasNoTip(t *testing.T) {
+	for age, downloading := range map[time.Duration]bool{maxTipAge - time.Hour: false, maxTipAge + time.Hour: true} {
+		tipTime := time.Now().Add(-age)
+		source := answering(t, fmt.Sprintf(`{"result":{"blocks":5,"bestblockhash":"ab","mediantime":%d,"time":%d}}`, tipTime.Add(-2*time.Hour).Unix(), tipTime.Unix()))
+		_, _, err := source.Tip(t.Context(), ledger.Hash{})
+		require.Equal(t, downloading, err != nil, "a tip that is %v old: %v", age, err)
+	}
 }

@@ -1,0 +1,122 @@
+package regtest
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/internal/base/bitcoin"
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/ledgertest"
+)
+
+// A slowNode is in front of the rig's. It answers only so many calls of one method, and keeps the rest for later.
+type slowNode struct {
+	url string
+
+	mu      sync.Mutex
+	answers int
+	late    [][]byte
+}
+
+func (r *rig) slowTo(method string) *slowNode {
+	slow := new(slowNode)
+	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		slow.mu.Lock()
+		defer slow.mu.Unlock()
+		if bytes.Contains(body, []byte(method)) {
+			if slow.answers--; slow.answers < 0 {
+				slow.late = append(slow.late, body)
+				http.Error(w, "no reply in time", http.StatusGatewayTimeout)
+				return
+			}
+		}
+		request.Body = io.NopCloser(bytes.NewReader(body))
+		r.chain.Handler().ServeHTTP(w, request)
+	}))
+	r.Cleanup(front.Close)
+	slow.url = front.URL
+	return slow
+}
+
+// allow has it answer so many more calls, and returns those that it has not answered.
+func (s *slowNode) allow(answers int) [][]byte {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.answers = answers
+	return s.late
+}
+
+func (r *rig) sourceAt(url string, producer int) *bitcoin.Source {
+	source, err := bitcoin.New(bitcoin.Config{URL: url, Key: &r.keys[producer]})
+	require.NoError(r, err)
+	return source
+}
+
+// The key has two equal coins. The producer restarts between its tries.
+func TestACommitmentThatArrivesLateBurnsNoSecondTime(t *testing.T) {
+	r := newRig(t)
+	slow, bid := r.slowTo("sendrawtransaction"), r.bid(0)
+	for range 30 {
+		require.Error(t, r.sourceAt(slow.url, 0).Post(t.Context(), bid, burnSatoshis))
+	}
+	require.NoError(t, r.sources[0].Post(t.Context(), bid, burnSatoshis))
+	for _, call := range slow.allow(0) {
+		r.chain.Handler().ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", bytes.NewReader(call)))
+	}
+	require.Len(t, r.mine().Commitments, 1)
+}
+
+func TestAnAnchorIsPostedThoughNoOneTryCanReadTheWholeMempool(t *testing.T) {
+	const waiting, readInOneTry = 12, 5
+	r := newRig(t)
+	for range waiting {
+		require.NoError(t, r.sources[1].Post(t.Context(), r.anchor(), 0))
+	}
+	slow := r.slowTo("getrawtransaction")
+	source := r.sourceAt(slow.url, 0)
+	for range waiting / readInOneTry {
+		slow.allow(readInOneTry)
+		require.Error(t, source.Post(t.Context(), r.anchor(), 0))
+	}
+	slow.allow(readInOneTry)
+	require.NoError(t, source.Post(t.Context(), r.anchor(), 0))
+}
+
+func (r *rig) bidFor(height, burn uint64) []byte {
+	bid := ledger.NewCommitment(r.config.Genesis.ChainID(), ledgertest.Key("a"), "a", burn, height)
+	return bid.Op()
+}
+
+// Each of them will burn its coins too late to win.
+func TestFewCommitmentsWaitWhileNoneIsMined(t *testing.T) {
+	r := newRig(t)
+	for height := range uint64(3 * ledger.FinalDepth) {
+		err := r.sources[0].Post(t.Context(), r.bidFor(height, burnSatoshis), burnSatoshis)
+		require.Equal(t, height <= ledger.FinalDepth, err == nil, "bid %d: %v", height, err)
+	}
+	r.mine()
+	r.requireWorking()
+}
+
+func TestBidsNeverBurnTheCoinForAnchors(t *testing.T) {
+	r := newRig(t)
+	burn := uint64(rewardSatoshis/(coinsPerWallet*len(r.keys))) * 2 / 5
+	for producer, hasAnchored := range []bool{true, false} {
+		source := r.sources[producer]
+		if hasAnchored {
+			require.NoError(t, source.Post(t.Context(), r.anchor(), 0))
+		}
+		for height := range uint64(2) {
+			require.NoError(t, source.Post(t.Context(), r.bidFor(height, burn), burn))
+		}
+		require.ErrorContains(t, source.Post(t.Context(), r.bidFor(2, burn), burn), "no coin covers")
+		require.NoError(t, source.Post(t.Context(), r.anchor(), 0))
+	}
+}
