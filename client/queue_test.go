@@ -114,7 +114,7 @@ func TestAStuckTransferNeverSharesARequestWithAFreshOne(t *testing.T) {
 		}
 		sendAt(0, r.paying(1, 1))                     // its first wait ends at 4 s, and it queues again
 		sendAt(3983*time.Millisecond, r.paying(2, 0)) // leaves at once, so nothing else leaves until 4.023 s
-		sendAt(4011*time.Millisecond, r.paying(3, 0)) // queues beside the stuck one
+		sendAt(3991*time.Millisecond, r.paying(3, 0)) // queues beside the stuck one, and is near enough to it in age
 		sending.Wait()
 		var senders [][]ledger.Key
 		for _, post := range posts(g) {

@@ -4,4 +4,5 @@
 
 **Cause.** `TestAStuckTransferDoesNotHoldUpFreshOnes` catches that bug only if the stuck transfer's resend shares a request with a fresh one. Its events share a grid of 10 ms, so the scheduler can decide that.
 
-**Fix.** `TestAStuckTransferNeverSharesARequestWithAFreshOne` puts no two events at one instant, and asserts what each request carried. The old test stays. No product code changed.
+**Fix.** `TestAStuckTransferNeverSharesARequestWithAFreshOne` puts no two events at one instant, and asserts what each request carried. Its transfers are less than a patience apart,
+since [those of unlike ages](bug-clients-retries-in-an-outage.md) share no request anyway: with that rule and a wider gap, the bug survived again, 1 run in 20. The old test stays. No product code changed.

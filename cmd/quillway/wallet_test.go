@@ -57,6 +57,7 @@ func TestTheWallet(t *testing.T) {
 		"exits with 1 only if nothing will be paid":  fullDisk,
 		"lets no gateway write on the terminal":      hostileWords,
 		"lets no gateway put off an expiry":          provenExpiry,
+		"never shows an older balance than it did":   noOlderBalance,
 		"tells never from still possible":            neverOrPossible,
 		"verifies every form, and no altered one":    verifying,
 		"pays with an encrypted key":                 encryptedKey,
@@ -245,6 +246,17 @@ func hostileWords(s *shell) {
 		require.Contains(s, output, "block 812")
 		require.NotRegexp(s, "\r|\x1b|\nconfirmed", output)
 	}
+}
+
+// The first gateway listed lags: it still has the proof from before the payment.
+func noOlderBalance(s *shell) {
+	var before, after api.Account
+	honest, payer := s.network.Manifest().Gateways[0], ledger.KeyOf(ledger.DevKey(35))
+	remote := " --genesis devnet/genesis.json --gateways " + honest
+	s.json(0, "balance dev:35"+remote, &before)
+	s.quillway(0, "send dev:20 500 --from dev:35"+remote)
+	s.json(0, "balance dev:35"+s.inFront(map[string]any{"/v1/accounts/" + payer.String(): before})+","+honest, &after)
+	require.Equal(s, before.Balance-500, after.Balance)
 }
 
 func provenExpiry(s *shell) {
