@@ -126,3 +126,40 @@ func TestABucketThatFailsOrIsEmptiedEndsItsCustody(t *testing.T) {
 		require.Zero(t, through)
 	})
 }
+
+func TestNoGatewayVouchesForASharedBucketThatAnotherFoundEmptied(t *testing.T) {
+	far(t, func(t *testing.T) {
+		s, in := tell(2, 1), newBucket()
+		x := s.open(t, in, "a").settle()
+		other := x.emptied()
+		readNames := func() {
+			for range 5 {
+				_ = other.drain(other.namer.step) // it fails once, when it finds no name
+				require.NoError(t, other.drain(other.namer.step))
+				require.NoError(t, x.drain(x.namer.step))
+				time.Sleep(nameInterval)
+			}
+		}
+		readNames()
+		require.NoError(t, x.verify(t.Context(), segmentItem(0)))
+		_, through, _ := x.Custody(1, 8)
+		require.NotZero(t, through)
+		require.NoError(t, in.DeleteAll(t.Context(), ""))
+		readNames()
+		name, through, _ := x.Custody(1, 8)
+		require.NotZero(t, name)
+		require.Zero(t, through)
+	})
+}
+
+func TestASignerThatWasLongAwayDoesNotWaitForAllThatWasArchivedSince(t *testing.T) {
+	far(t, func(t *testing.T) {
+		x := tell(16, 1).open(t, newBucket(), "a").settle().emptied().run(noPeers{})
+		var through uint64
+		for range 60 {
+			_, through, _ = x.Custody(SegmentBlocks, 8)
+			time.Sleep(time.Second)
+		}
+		require.NotZero(t, through)
+	})
+}

@@ -181,6 +181,9 @@ func (n *node) Call(ctx context.Context, to ledger.Key, call []byte, maxReplyByt
 	far := n.links[to]
 	n.calls[to] = append(n.calls[to], r)
 	n.mu.Unlock()
+	if far == nil {
+		return nil, peer.ErrNotConnected
+	}
 	reply, err := far(ctx, r)
 	if len(reply) > maxReplyBytes {
 		return nil, peer.ErrRefused

@@ -62,8 +62,11 @@ type Config struct {
 	DeferOpening bool
 	// KeepBodies stops the chain from dropping any body that Release has not allowed it to.
 	KeepBodies bool
-	Log        *slog.Logger
-	Metrics    prometheus.Registerer // may be nil
+	// HoldForGateways is for a signer with KeepBodies. Its chain remembers how far it was Released, through
+	// snapshots and restarts, and keeps some Room on its disk.
+	HoldForGateways bool
+	Log             *slog.Logger
+	Metrics         prometheus.Registerer // may be nil
 }
 
 // A tipView is the chain at one height. Its fields never change, but later commits change the accounts that
@@ -90,10 +93,12 @@ type Chain struct {
 	firstBody atomic.Uint64
 	released  atomic.Uint64
 
-	hasBalances  atomic.Bool // the balances file loaded, and can be served
-	deferred     atomic.Bool // the opening balances were put off, and BuildOpening has not tried them
-	scrubFrom    uint64      // the tip at Open
-	droppedBelow uint64      // belongs to keepSnapshots
+	hasBalances atomic.Bool // the balances file loaded, and can be served
+	deferred    atomic.Bool // the opening balances were put off, and BuildOpening has not tried them
+	scrubFrom   uint64      // the tip at Open
+
+	dropMu       sync.Mutex // keeps CloseGap from lowering firstBody over bodies that are being dropped
+	droppedBelow uint64
 
 	writeMu  sync.Mutex // one change of the tip or the heads at a time
 	schedule schedule
@@ -127,7 +132,10 @@ func Open(config Config) (*Chain, error) {
 	if c.bodies, err = store.Open(fs, fs.PathJoin(config.Dir, "bodies"), bodiesPerSegment); err != nil {
 		return nil, errors.Join(err, c.heads.Close())
 	}
-	err = c.recover()
+	err = c.markFirstBody()
+	if err == nil {
+		err = c.recover()
+	}
 	if err == nil {
 		err = c.CheckRules(c.Tip())
 	}

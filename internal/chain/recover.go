@@ -213,7 +213,7 @@ func rehash(state *accounts.State, tip *ledger.Tip) error {
 }
 
 func (c *Chain) findFirstBody(start *checkpoint) error {
-	onDisk, err := c.bodies.First() // more may have been dropped since the checkpoint
+	onDisk, _, err := c.bodies.FirstUsed() // more may have been dropped since the checkpoint
 	if err != nil {
 		return err
 	}

@@ -234,10 +234,10 @@ func (c *Chain) keepSnapshots(ctx context.Context) error {
 func (c *Chain) writeWaiting(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	s := c.snapshots
+	s, room := c.snapshots, c.Room()
 	s.mu.Lock()
 	p := s.waiting
-	if p == nil || s.installing {
+	if p == nil || s.installing || room == Full {
 		s.mu.Unlock()
 		return nil
 	}

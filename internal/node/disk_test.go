@@ -3,7 +3,9 @@ package node
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -41,25 +43,119 @@ func TestASignerSaysHowManyDaysItsDiskHasLeftWhenAnchorsStall(t *testing.T) {
 	})
 }
 
+// archives gives a gateway a bucket.
+func (h *host) archives(inData bool) {
+	h.config.KeepBodies, h.config.Archive = true, &archive.Options{Bucket: bucket.Folder{FS: h.config.FS, Dir: "history"}, InData: inData}
+}
+
+// takeAllForFinal is for each look, since a node keeps setting the true final height, which is 0 here.
+func (c *cluster) takeAllForFinal() {
+	for _, h := range c.hosts() {
+		if h.Node != nil {
+			h.Chain().SetFinal(h.Chain().Tip().Height)
+		}
+	}
+}
+
+func (h *host) hasDropped() bool {
+	h.cluster.takeAllForFinal()
+	return h.Chain().FirstBody() > 1
+}
+
+func (c *cluster) never(what string, within time.Duration, happens func() bool) {
+	c.t.Helper()
+	for deadline := time.Now().Add(within); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+		require.False(c.t, happens(), what)
+	}
+}
+
 func TestASignerKeepsFinalBlocksWhileTheListedGatewayIsAway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1)
-		c.gateway.config.KeepBodies = true
 		signer := c.signers[0]
 		signer.start()
 		c.producer.start()
 		time.Sleep(200 * c.genesis.BlockInterval())
-		// The node keeps setting the true final height, which is 0 here, so each look sets it again.
-		hasDropped := func(h *host) bool {
-			h.Chain().SetFinal(h.Chain().Tip().Height)
-			return h.Chain().FirstBody() > 1
-		}
-		c.until("the producer has dropped blocks", func() bool { return hasDropped(c.producer) })
-		require.Never(t, func() bool { return hasDropped(signer) }, 10*time.Second, 10*time.Millisecond)
+		c.until("the producer has dropped blocks", c.producer.hasDropped)
+		c.never("the gateway is away, and the signer drops blocks", 10*time.Second, signer.hasDropped)
 
+		c.gateway.archives(true)
 		c.gateway.start()
 		c.until("the gateway has every block", func() bool { return c.gateway.caughtUp() && c.gateway.Gap().Len() == 0 })
-		c.until("the signer has dropped blocks", func() bool { return hasDropped(signer) })
+		c.until("it has archived some", func() bool { return signer.hasDropped() || c.gateway.Archive().Through() > 128 })
+		c.never("the bucket is inside data, and the signer drops blocks", 10*time.Second, signer.hasDropped)
+		require.True(t, signer.syncer.NoKeeper())
+
+		c.gateway.stop()
+		c.gateway.archives(false)
+		c.gateway.start()
+		c.until("the gateway has read its bucket back", func() bool { return signer.hasDropped() || c.gateway.Archive().Through() > 128 })
+		time.Sleep(time.Minute)
+		c.until("the signer has dropped blocks", signer.hasDropped)
+	})
+}
+
+// A fillingDisk has 100 KB, of which only the chain's bodies and a ballast take any.
+type fillingDisk struct {
+	vfs.FS
+	ballastBytes *atomic.Uint64
+}
+
+func (d fillingDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	const totalBytes = 100_000
+	usedBytes := d.ballastBytes.Load()
+	names, _ := d.List("data/chain/bodies")
+	for _, name := range names {
+		if info, err := d.Stat("data/chain/bodies/" + name); err == nil {
+			usedBytes += uint64(info.Size())
+		}
+	}
+	return vfs.DiskUsage{AvailBytes: totalBytes - min(usedBytes, totalBytes), TotalBytes: totalBytes}, nil
+}
+
+func TestSignersThatADeadGatewayHasFilledCanStillUnlistIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, ballastBytes := newCluster(t, 1), new(atomic.Uint64)
+		alive := c.genesis.Settings
+		c.genesis.Settings.Gateways = append(slices.Clone(alive.Gateways), ledger.Member{Name: "dead", Key: ledger.Key{0xff}})
+		signer := c.signers[0]
+		require.NoError(t, signer.config.FS.MkdirAll("data", 0o700))
+		signer.config.FS = fillingDisk{signer.config.FS, ballastBytes}
+		c.gateway.archives(false)
+		c.start()
+		time.Sleep(140 * c.genesis.BlockInterval())
+		free, total := signer.Chain().DiskSpace()
+		ballastBytes.Store(free - total/8)
+		c.until("the signer says that it is full", func() bool { return signer.Alarms().Raised(alarm.DiskFull) })
+		stopped := signer.Chain().Tip().Height
+		signer.stop()
+		signer.start()
+		c.never("the signer drops a block, or stores one", time.Minute, func() bool { return signer.hasDropped() || signer.Chain().Tip().Height > stopped })
+
+		require.NoError(t, c.gateway.OfferSwitch(c.keys.Approve(c.genesis.ChainID(), 1, nil, &alive)))
+		c.until("the signer has dropped blocks", signer.hasDropped)
+		c.confirm(0)
+		require.False(t, signer.Alarms().Raised(alarm.DiskFull))
+	})
+}
+
+func TestASignerKeepsASpareFileToStartOnAFullDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		n, disk := c.signers[0], c.signers[0].config.FS
+		hasSpare := func() bool {
+			n.start()
+			defer n.stop()
+			time.Sleep(time.Second)
+			_, err := disk.Stat(n.sparePath())
+			return err == nil
+		}
+		n.config.FS = smallDisk{disk}
+		require.True(t, hasSpare())
+		full := fillingDisk{disk, new(atomic.Uint64)}
+		full.ballastBytes.Store(1 << 30)
+		n.config.FS = full
+		require.False(t, hasSpare())
 	})
 }
 
@@ -109,6 +205,7 @@ func TestEachCauseOfGrowthIsNamedWithTheDaysThatItLeaves(t *testing.T) {
 func TestOnlyADiskThatWillBeFullWithinAWeekIsWarnedOfOnceAnHour(t *testing.T) {
 	require.Empty(t, DiskOutlook{}.Warning())
 	require.Empty(t, DiskOutlook{Cause: "some", DaysLeft: DiskWarningDays}.Warning())
+	require.NotEmpty(t, DiskOutlook{Cause: causeUntaken, DaysLeft: 29}.Warning(), "gateways are warned of sooner")
 	synctest.Test(t, func(t *testing.T) {
 		c, story, _ := newStoried(t)
 		n, log := c.signers[0], new(strings.Builder)

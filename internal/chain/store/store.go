@@ -167,6 +167,30 @@ func (l *Log) First() (uint64, error) {
 	return numbers[0] * l.heightsPerSegment, nil
 }
 
+// FirstUsed is First for the segments that are not empty. With none, it reports false.
+func (l *Log) FirstUsed() (height uint64, found bool, err error) {
+	numbers, err := l.segments()
+	if i := slices.IndexFunc(numbers, func(n uint64) bool { return !l.isEmpty(n) }); i >= 0 {
+		return numbers[i] * l.heightsPerSegment, true, nil
+	}
+	return 0, false, err
+}
+
+func (l *Log) isEmpty(number uint64) bool {
+	info, err := l.fs.Stat(l.path(number))
+	return err == nil && info.Size() == 0
+}
+
+// Touch creates the segment for a height, empty, unless it exists.
+func (l *Log) Touch(height uint64) error {
+	return l.write(func() error {
+		if _, err := l.fs.Stat(l.path(height / l.heightsPerSegment)); err == nil {
+			return nil
+		}
+		return l.writeTo(height / l.heightsPerSegment)
+	})
+}
+
 // Beyond returns the first heights of all but the newest segments that fit in so many bytes, rising.
 // Each counts for at least leastBytes, so that the files are bounded in number too.
 func (l *Log) Beyond(bytes, leastBytes uint64) ([]uint64, error) {

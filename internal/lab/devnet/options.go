@@ -44,7 +44,7 @@ type Options struct {
 	ProxyAddress   string // that gateways trust; by default the one that the lab's own clients come from
 
 	// Bucket is one that all gateways share. Without it each has a folder in the network's, where no
-	// fault reaches it; or in its data, as an operator's does, if BucketsInData or on a host of its own.
+	// fault reaches it; or beside its data, on a host of its own; or in its data, if BucketsInData.
 	Bucket        string
 	BucketsInData bool
 	Window        string // of the gateways' archives; empty leaves the default

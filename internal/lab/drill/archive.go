@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -23,10 +24,9 @@ import (
 
 func init() {
 	register(&Drill{
-		Name: "archive-gap", About: "A gateway comes back empty while the only other is frozen, and must fill the gap behind its snapshot",
+		Name: "archive-gap", About: "A gateway comes back with an empty disk and bucket while the only other is frozen, and must fill the gap behind its snapshot",
 		Script: archiveGap, Tune: func(config *Config) {
 			quickChain(config)
-			config.Network.BucketsInData = true
 			config.Network.Window = "1MB" // so that the gap is filled from the other's bucket
 		},
 	}, &Drill{
@@ -42,6 +42,7 @@ func quickChain(config *Config) {
 
 func archiveGap(r *Run) {
 	r.Prove(r.Network.Gateways == 2, "the gap needs exactly one other gateway; give --gateways 2")
+	r.Prove(r.Network.Bucket == "" && !r.Network.BucketsInData, "the drill erases the devnet's own buckets; give it no others")
 	empty, holder := r.node("gateway-1"), r.node("gateway-0")
 	r.awaitSignersDropping()
 	if r.Network.Window != "" {
@@ -49,6 +50,7 @@ func archiveGap(r *Run) {
 	}
 	r.Scene("the only archive is away", Outage, func() {
 		wipe := r.Inject("wipe nodes=%s %s", empty.Name, untilHealed)
+		r.eraseBucket(empty.Name)
 		pause := r.Inject("pause nodes=%s %s", holder.Name, untilHealed)
 		r.skipOldHeads(empty.Name)
 		r.Heal(wipe)
@@ -62,10 +64,19 @@ func archiveGap(r *Run) {
 	})
 	r.Scene("its disk is replaced", GatewayLost, func() {
 		wipe := r.Inject("wipe nodes=%s %s", holder.Name, untilHealed)
+		r.eraseBucket(holder.Name)
 		r.requireAllServed(empty.URL, r.Status().FinalHeight, everyReceipt)
 		r.Restart(wipe)
 		r.awaitWhole(holder.URL)
 	})
+}
+
+// eraseBucket is for a gateway that is down.
+func (r *Run) eraseBucket(gateway string) {
+	folder := filepath.Join(r.Net.Dir, "buckets", gateway)
+	_, err := os.Stat(filepath.Join(folder, "segments"))
+	r.Prove(err == nil, "%s has archived nothing: %v", gateway, err)
+	r.Must(os.RemoveAll(folder))
 }
 
 func (r *Run) startS3() (stop func(), err error) {

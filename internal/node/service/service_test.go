@@ -116,6 +116,14 @@ func TestAGatewayKeepsHistoryWhereItsConfigSays(t *testing.T) {
 		Bucket: bucket.Folder{FS: disk, Dir: "/srv/history"}, WindowBytes: archive.DefaultWindowBytes,
 		Trust: []ledger.Key{{7}}, Lost: []chain.Span{{First: 256, Last: 511}},
 	}, optionsOf(anyNode+aGateway+"archive = {bucket = 'history', lost = ['256-511'], trust = ['"+ledger.Key{7}.String()+"']}"))
+	data := t.TempDir()
+	link := filepath.Join(t.TempDir(), "link")
+	require.NoError(t, os.Symlink(data, link))
+	for folder, inData := range map[string]bool{"": true, data + "/archive": true, link + "/archive": true, data + "-history": false} {
+		options, err := (&Config{Role: Gateway, Data: data, Archive: ArchiveConfig{Bucket: folder}}).archiveOptions(disk)
+		require.NoError(t, err)
+		require.Equal(t, inData, options.InData, folder)
+	}
 	require.IsNotType(t, bucket.Folder{}, optionsOf(anyNode+aGateway+"archive.bucket = 's3://history'").Bucket)
 	require.Nil(t, optionsOf("retention = 'all'\n"+signerConfig))
 }

@@ -45,7 +45,7 @@ gateways have archived, so these are the only copies. Balances never depend on t
 
   s3://BUCKET/PREFIX  survives the loss of this machine
   FOLDER              survives the loss or restoring of the folder data, and of the machine only if it is a mount from elsewhere
-  data                is inside the folder data, and is lost or rolled back with it
+  data                is inside the folder data, and is lost or rolled back with it; signers do not rely on it
   none                keeps only recent blocks, and sends wallets to other gateways for older ones`
 
 // HistorySurvives says what a gateway's choice of history protects against.
@@ -53,9 +53,10 @@ func (n Node) HistorySurvives() string {
 	const second = " Only a gateway with another bucket can replace what this one loses."
 	switch {
 	case n.History == NoHistory:
-		return "It keeps no history. Signers drop old transfers unless another listed gateway keeps them."
+		return "It keeps no history. Signers keep every block unless another listed gateway has a bucket."
 	case n.History == HistoryInData || n.historyIsInsideData():
-		return "Its history is inside the folder data. It survives restarts, but not the loss or restoring of that folder." + second
+		return "Its history is inside the folder data. It survives restarts, but not the loss or restoring of that folder. " +
+			"So signers keep every block unless another listed gateway has a bucket." + second
 	case bucket.IsS3(n.History):
 		return "Its history survives the loss of this machine, but not of that bucket." + second
 	}

@@ -1,0 +1,13 @@
+# One lying gateway made signers drop blocks that were in no bucket
+
+**How it showed.** Of two gateways, one said that it had everything. A signer with under a tenth of its disk free dropped blocks that the honest one had not archived.
+
+**Cause.** `releasable` settled for one gateway's word when the disk was low, and the liar could bring that about.
+
+**Fix.** That exception is gone. With four or more keepers, all but one must vouch. A gateway that is away is taken to share a renamed bucket with those that it shared it with
+before, so that one dead gateway of three on one bucket stops nothing.
+
+**Tests.** `TestNoShortageOfDiskLetsOneLiarMakeASignerDropABlock`, `TestASignerReleasesOnlyWhatEnoughGatewaysKeep`, `TestAGatewayThatIsAwayStillSharesABucketThatIsRenamed`.
+
+**Cost.** Availability. Where two gateways keep history, one that is dead now fills the signers' disks, and payments then stop until it is back or unlisted.
+[storage-6](bug-storage-6.md) keeps that from being permanent. A signer that has restarted does not know a dead gateway's bucket, so it waits if all the others share one.

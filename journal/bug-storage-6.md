@@ -1,0 +1,14 @@
+# Signers whose disks had filled could not start again
+
+**How it showed.** A bucket failed until the signers' disks were full. Once it was mended, each signer still died of its first write, before it had asked a gateway.
+
+**Cause.** A signer wrote until the disk refused, and kept no room to run in.
+
+**Fix.** A signer keeps a reserve (`chain.Room`). Within it, it stays up, raises `disk_full`, asks the gateways four times a second, and votes only on a block with an
+approved change. So dead gateways can be unlisted however full the disks are. With half the reserve gone it stores no more blocks, and follows the chain by snapshots, so that it still
+sees that change. It may then prune with one snapshot. A small file, `spare`, is deleted at a start on a disk that something else has filled.
+A signer that waits for gateways logs that at once, and the doctor warns 30 days ahead.
+
+**Tests.** `TestSignersThatADeadGatewayHasFilledCanStillUnlistIt`, `TestASignerWithNoRoomFollowsBySnapshots`, `TestASignerKeepsASpareFileToStartOnAFullDisk`.
+
+**Cost.** 256 MiB and eight of the largest blocks of each signer's disk are not used for payments.
