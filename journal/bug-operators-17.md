@@ -6,6 +6,6 @@
 
 **Fix.** Producers dial the listed gateways. A node that nothing names, or that has no address, cannot be found by anyone; the guides now say that it needs `peers` if nobody bids.
 
-**Test.** `TestAProducerDialsTheListedGatewaysAndASignerTheNextSet`.
+**Test.** `TestAProducerDialsTheListedGateways`.
 
 **Cost.** Each producer keeps dialling a listed gateway that is down.

@@ -4,7 +4,7 @@
 
 **Cause.** Only the command `submit` asked whether the next set was ready. Nodes took any approved switch at once, and deposed a producer that left it out.
 
-**Fix.** Signers keep asking the next set, and vouch to the producers while it could sign. A producer includes the switch only while a quorum vouches, a signer misses it only while it vouches, and a signer asks once more before it pledges. [The protocol](../docs/protocol.md#changing-the-signers) has the rules. They cover a new rule version too. Nodes hold every approved switch, so that one that waits cannot keep out the one that would cancel it.
+**Fix.** Signers keep asking the next set, and vouch to the producers while it could sign. A producer includes the switch only while a quorum vouches, a signer misses it only while it vouches, and a signer asks once more before it pledges. [The protocol](../docs/protocol.md#changing-the-signers) has the rules. They cover a new rule version too. Nodes hold up to eight approved switches, so that one that waits cannot keep out the one that would cancel it.
 
 A first sketch had producers and signers each ask once, for themselves. If the next set died between the two, signers ended every turn for ever. It also kept the block's verdict from the rules, so a signer could not sign a block that the others had locked.
 

@@ -96,17 +96,31 @@ type wanting struct {
 func (w *wanting) Want(members []peer.Member) { w.members = members }
 
 // If no producer bids and the founders have gone, a gateway with an empty disk knows of no node that runs.
-func TestAProducerDialsTheListedGatewaysAndASignerTheNextSet(t *testing.T) {
+func TestAProducerDialsTheListedGateways(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1)
-		gateway, heirs := &c.genesis.Settings.Gateways[0], ledgertest.NewSigners(1, 1).Set
-		gateway.Address, heirs.Signers[0].Address = "gateway:1", "heir:1"
-		for h, want := range map[*host]peer.Member{c.producer: {Key: gateway.Key, Address: "gateway:1"}, c.signers[0]: {Key: heirs.Signers[0].Key, Address: "heir:1"}} {
-			peers := h.openScripted()
-			network := &wanting{Network: peers.Network}
-			peers.Network = network
-			require.NoError(t, h.OfferSwitch(c.keys.Approve(c.genesis.ChainID(), 1, heirs, &c.genesis.Settings)))
-			require.Contains(t, network.members, want)
+		gateway := &c.genesis.Settings.Gateways[0]
+		gateway.Address = "gateway:1"
+		peers := c.producer.openScripted()
+		network := &wanting{Network: peers.Network}
+		peers.Network = network
+		c.producer.wantMembers()
+		require.Contains(t, network.members, peer.Member{Key: gateway.Key, Address: "gateway:1"})
+	})
+}
+
+// Retired keys can approve any number of switches that follow the tip of a node that is behind.
+func TestANodeThatIsBehindHoldsFewSwitchesAndAdmitsNoneOfTheirSigners(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, strangers := newCluster(t, 1), ledgertest.NewSigners(1, 1).Set
+		signer := c.signers[0]
+		signer.openScripted()
+		for fee := range uint64(maxOffers + 1) {
+			settings := c.genesis.Settings
+			settings.MinFee = fee
+			require.NoError(t, signer.receiveSwitch(codec.Encode(c.keys.Approve(c.genesis.ChainID(), 1, strangers, &settings))))
 		}
+		require.Len(t, signer.lookAtOffers(), maxOffers)
+		require.False(t, signer.isMember(strangers.Signers[0].Key))
 	})
 }

@@ -113,7 +113,7 @@ func TestAGatewayKeepsHistoryWhereItsConfigSays(t *testing.T) {
 		return options
 	}
 	require.Equal(t, &archive.Options{
-		Bucket: bucket.Folder{FS: disk, Dir: "/srv/history"}, WindowBytes: archive.DefaultWindowBytes,
+		Bucket: bucket.Folder{FS: disk, Dir: "/srv/history", Note: "/srv/data/bucket"}, WindowBytes: archive.DefaultWindowBytes,
 		Trust: []ledger.Key{{7}}, Lost: []chain.Span{{First: 256, Last: 511}},
 	}, optionsOf(anyNode+aGateway+"archive = {bucket = 'history', lost = ['256-511'], trust = ['"+ledger.Key{7}.String()+"']}"))
 	data := t.TempDir()

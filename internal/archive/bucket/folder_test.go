@@ -1,0 +1,31 @@
+package bucket_test
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/internal/archive/bucket"
+)
+
+func TestAFolderThatHasGoneIsNotTakenForAnEmptyBucket(t *testing.T) {
+	disk, ctx := vfs.NewMem(), t.Context()
+	folder := bucket.Folder{FS: disk, Dir: "mount/history", Note: "note"}
+	_, err := folder.Get(ctx, "segments/1", 0, 1)
+	require.ErrorIs(t, err, bucket.ErrMissing, "a new one is empty")
+	require.NoError(t, folder.Put(ctx, "segments/1", []byte{1}))
+
+	require.NoError(t, disk.RemoveAll(folder.Dir))
+	_, getErr := folder.Get(ctx, "segments/1", 0, 1)
+	_, listErr := folder.List(ctx, "segments")
+	for _, err := range []error{getErr, listErr, folder.Put(ctx, "segments/2", []byte{2})} {
+		require.ErrorContains(t, err, "mount its disk")
+		require.NotErrorIs(t, err, bucket.ErrMissing)
+	}
+
+	require.NoError(t, disk.MkdirAll(folder.Dir, 0o700))
+	require.NoError(t, folder.Put(ctx, "segments/2", []byte{2}), "its operator has given the old one up")
+	folder.Dir = "elsewhere"
+	require.NoError(t, folder.Put(ctx, "segments/2", []byte{2}), "or has named another")
+}
