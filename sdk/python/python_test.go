@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -72,6 +73,24 @@ func TestThePythonClientPassesTheVectorsAndPays(t *testing.T) {
 	receipt, err := c.Receipt(t.Context(), proven.ID, "")
 	require.NoError(t, err)
 	require.Equal(t, []any{to, uint64(250), proven.TimeMs}, []any{receipt.Transfer.To(), receipt.Transfer.Amount(), receipt.Time.UnixMilli()})
+}
+
+func TestThePythonClientOutwaitsAGatewayThatIsBehind(t *testing.T) {
+	python := python(t)
+	network := devnettest.Start(t, devnet.Options{BaseInterval: time.Second})
+	target, err := url.Parse(network.Manifest().Gateways[0])
+	require.NoError(t, err)
+	var asked sync.Map
+	gateway := httputil.NewSingleHostReverseProxy(target)
+	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if _, again := asked.LoadOrStore(r.URL.Path, true); !again {
+			http.Error(w, `{"code":"behind","retry":true}`, http.StatusServiceUnavailable)
+			return
+		}
+		gateway.ServeHTTP(w, r)
+	}))
+	defer front.Close()
+	run(t, python, "quillway.py", devnet.GenesisFile(network.Dir), front.URL, hex.EncodeToString(ledger.DevKey(1).Seed()), ledger.Key{7}.Address(), "250")
 }
 
 func TestThePythonClientBelievesNoGatewayAboutAPayment(t *testing.T) {

@@ -56,7 +56,7 @@ func (w *wallet) awaitBlock(ctx context.Context, height uint64, done func(api.Bl
 func await[Reply any](ctx context.Context, w *wallet, path string, done func(Reply) bool) (Reply, error) {
 	for {
 		reply, err := get[Reply](ctx, w, path)
-		if err != nil || done(reply) {
+		if !web.IsBehind(err) && (err != nil || done(reply)) {
 			return reply, err
 		}
 		if !wait.For(ctx, pollInterval) {

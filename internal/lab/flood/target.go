@@ -40,7 +40,7 @@ func Scout(ctx context.Context, gateways []string) (Target, error) {
 	var status api.Status
 	var settings api.Settings
 	t := Target{Gateways: gateways}
-	err := errors.Join(web.Call(ctx, gateways[0]+"/v1/status", nil, &status), web.Call(ctx, gateways[0]+"/v1/settings", nil, &settings))
+	err := errors.Join(web.Call(ctx, gateways[0]+"/v1/status", nil, &status), t.get(ctx, "/v1/settings", &settings))
 	if err != nil {
 		return t, err
 	}
@@ -80,10 +80,16 @@ func (t Target) open(ctx context.Context, accounts Accounts) ([]*account, error)
 
 func (t Target) read(ctx context.Context, a *account) error {
 	var state api.Account
+	err := t.get(ctx, "/v1/accounts/"+a.key.String(), &state)
+	a.nonce, a.balance = state.Nonce, state.Balance
+	return err
+}
+
+// get asks the first gateway, and again for as long as that is overloaded or behind.
+func (t Target) get(ctx context.Context, path string, reply any) error {
 	for {
-		err := web.Call(ctx, t.Gateways[0]+"/v1/accounts/"+a.key.String(), nil, &state)
-		if !errors.Is(err, web.ErrOverloaded) || !wait.For(ctx, 100*time.Millisecond) {
-			a.nonce, a.balance = state.Nonce, state.Balance
+		err := web.Call(ctx, t.Gateways[0]+path, nil, reply)
+		if !errors.Is(err, web.ErrOverloaded) && !web.IsBehind(err) || !wait.For(ctx, 100*time.Millisecond) {
 			return err
 		}
 	}

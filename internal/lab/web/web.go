@@ -18,6 +18,12 @@ const maxReplyBytes = 16 << 20
 // ErrOverloaded is in the error for a request that was turned away whole, to be sent again later.
 var ErrOverloaded = errors.New(http.StatusText(http.StatusTooManyRequests))
 
+// IsBehind reports whether a gateway refused a request because it could not be sure, for now, that it is current.
+func IsBehind(err error) bool {
+	problem, ok := errors.AsType[*api.Problem](err)
+	return ok && problem.Code == api.CodeBehind
+}
+
 // Call is Fetch for a reply in JSON.
 func Call(ctx context.Context, url string, body, reply any) error {
 	data, err := Fetch(ctx, url, body)
