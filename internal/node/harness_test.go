@@ -31,6 +31,8 @@ type cluster struct {
 	keys              *ledgertest.Signers
 	signers           []*host
 	producer, gateway *host
+	standby           *host // a second producer, which runs only if the test starts it
+	baseChain         *simchain.Chain
 
 	mu      sync.Mutex
 	sockets map[ledger.Key]*socket
@@ -50,20 +52,25 @@ func newCluster(t testing.TB, weights ...uint64) *cluster {
 }
 
 func newClusterDated(t testing.TB, founded time.Time, weights ...uint64) *cluster {
+	return newClusterWith(t, func(g *ledger.Genesis) { g.TimeMillis = uint64(founded.UnixMilli()) }, weights...)
+}
+
+func newClusterWith(t testing.TB, amend func(*ledger.Genesis), weights ...uint64) *cluster {
 	c := &cluster{t: t, keys: ledgertest.NewSigners(0, weights...), sockets: map[ledger.Key]*socket{}}
 	c.genesis = c.keys.Genesis()
-	c.genesis.TimeMillis, c.genesis.Base = uint64(founded.UnixMilli()), simchain.NewGenesis(time.Hour)
+	c.genesis.TimeMillis, c.genesis.Base = uint64(time.Now().UnixMilli()), simchain.NewGenesis(time.Hour)
 	c.genesis.Settings.Gateways = ledger.Members{{Name: "gateway", Key: ledger.KeyOf(ledgertest.Key("gateway"))}}
 	var err error
 	c.genesis.Opening, err = accounts.DevOpening(2, ledger.DevOpening{Keyed: 2, Balance: 1000}, nil)
 	require.NoError(t, err)
-	baseChain, err := simchain.Open(simchain.Config{Genesis: c.genesis})
+	amend(c.genesis)
+	c.baseChain, err = simchain.Open(simchain.Config{Genesis: c.genesis})
 	require.NoError(t, err)
 
 	add := func(role Role, key ed25519.PrivateKey, secret *ledger.VoteSecret) *host {
 		h := &host{cluster: c, stop: func() {}, config: Config{
 			Role: role, Genesis: c.genesis, FS: vfs.NewMem(), Dir: "data", VotesDir: "votes", Key: key, VoteSecret: secret,
-			Burn: 1, Source: baseChain.Source("all"), Log: slog.New(slog.DiscardHandler),
+			Burn: 1, Source: c.baseChain.Source("all"), Log: slog.New(slog.DiscardHandler),
 		}}
 		h.config.Connect = func(handler peer.Handler) (peer.Network, error) { return c.plug(h.key(), handler), nil }
 		require.NoError(t, votes.Create(h.config.FS, h.config.VotesDir, h.key()))
@@ -74,6 +81,7 @@ func newClusterDated(t testing.TB, founded time.Time, weights ...uint64) *cluste
 		c.signers = append(c.signers, add(Signer, key, c.keys.Secrets[i]))
 	}
 	c.producer, c.gateway = add(Producer, ledgertest.Key("producer"), nil), add(Gateway, ledgertest.Key("gateway"), nil)
+	c.standby = add(Producer, ledgertest.Key("standby"), nil)
 	return c
 }
 

@@ -20,6 +20,7 @@ type VoteRecord struct {
 	Floor    ledger.Anchor // the block signed without it after it lost its votes; it never votes this low
 	Accepted bool          // an operator has accepted the loss, and it has not caught up since
 	Excused  uint64        // the height up to which that acceptance reaches
+	Released bool          // an operator has let it go on with no witness, and it has not been active since
 }
 
 // Code implements codec.Value.
@@ -30,8 +31,25 @@ func (r *VoteRecord) Code(c *codec.Codec) {
 	codec.Optional(c, &r.Decided)
 	c.Bool(&r.Lost)
 	r.Floor.Code(c)
-	c.Bool(&r.Accepted)
+	r.codeConsent(c)
 	c.U64(&r.Excused)
+}
+
+// codeConsent keeps Accepted and Released in one byte, so that a record from before Released reads as it did.
+func (r *VoteRecord) codeConsent(c *codec.Codec) {
+	const accepted, released = 1, 2
+	var bits uint8
+	if r.Accepted {
+		bits |= accepted
+	}
+	if r.Released {
+		bits |= released
+	}
+	if c.U8(&bits); bits > accepted|released {
+		c.Fail("there is no consent %d", bits)
+	} else if c.Decoding() {
+		r.Accepted, r.Released = bits&accepted != 0, bits&released != 0
+	}
 }
 
 // last returns the latest recorded vote of one step, or the zero statement.

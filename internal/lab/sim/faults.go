@@ -243,7 +243,8 @@ func (n *node) erase(votes, blocks bool) {
 	}
 }
 
-// restore takes a backup, and later puts it back with nothing to show that it is a copy.
+// restore takes a backup, and later puts it back with nothing to show that it is a copy. The votes may be on a
+// disk of their own, and go back alone.
 func (w *world) restore(n *node) func() {
 	if n.role == tenure.Signer && !w.forgetful.has(n.id) {
 		return nil
@@ -252,7 +253,13 @@ func (w *world) restore(n *node) func() {
 		n.backup = n.disk.clone()
 	}
 	return func() {
+		present := n.disk
 		n.putBack()
+		if w.dice.chance(25) {
+			w.counts["old journal beside present blocks"]++
+			present.record, present.guard = n.disk.record, n.disk.guard
+			n.disk = present
+		}
 		w.after(w.dice.upTo(time.Second), n.start)
 	}
 }

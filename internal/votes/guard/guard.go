@@ -86,6 +86,13 @@ func (g *Guard) Sign(height uint64, hash ledger.Hash) (ledger.VoteSignature, err
 	return g.secret.Vote(g.chainID, ledger.Signing(height, hash)), nil
 }
 
+// HasSigned reports whether the guard has ever signed.
+func (g *Guard) HasSigned() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.height > 0
+}
+
 // Close releases the file.
 func (g *Guard) Close() error {
 	g.mu.Lock()

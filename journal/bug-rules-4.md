@@ -1,0 +1,12 @@
+# A signer that sat out a switch block had to sit out again
+
+**How it showed.** One of four signers was wiped, and the block that it sat out was a switch to three signers. It went back to `asking`, and the other two were no quorum.
+
+**Cause.** `changeSigners` began recovery again before `recover` had seen that H+1 was signed.
+
+**Fix.** If the old set's answers and the anchors all end below the switch block, that block was signed after the node started, so recovery ends there. That also holds for a
+node that was still catching up.
+
+**Tests.** `TestASignerThatSatOutASwitchBlockVotesInTheNewSet`, `TestASignerThatLostItsVotesBeforeASwitchBlockWasSignedNeedNotSitOutAnother`, and a scenario in the simulator.
+
+**Cost.** None.
