@@ -273,3 +273,81 @@ func TestDamageThatNobodyCanMendStopsNeitherPruningNorMerging(t *testing.T) {
 		require.Less(t, len(peers.asked)-before, 20, "each try asks for one block")
 	})
 }
+
+// The bucket has been lost, and with it the first 260 segments: nine hours of 2 s blocks. The operator has
+// declared them lost, and the gateway has archived 12 segments since.
+func TestALongHoleHidesNoOtherTransfer(t *testing.T) {
+	far(t, func(t *testing.T) {
+		const lost, kept = 260, 12
+		s := tell(lost+kept, 31)
+		x := s.open(t, newBucket(), "a", func(c *Config) { c.Lost = []chain.Span{{First: 1, Last: lost*SegmentBlocks - 1}} })
+		x.disk.first.Store(lost * SegmentBlocks)
+		x.settle()
+		require.Equal(t, s.last(), x.Through())
+		require.True(t, x.Settled(), "no merge is left to wait for")
+		require.Zero(t, x.Unfilled().Len(), "so the gateway is ready")
+
+		for _, place := range s.places(nil) {
+			if place.Height() < lost*SegmentBlocks {
+				continue
+			}
+			found, err := x.find(s.id(place))
+			require.NoError(t, err, "a transfer of block %d, which is whole in the bucket", place.Height())
+			require.NotNil(t, found)
+			require.Equal(t, place, found.Place)
+		}
+		_, err := x.find(ledger.Hash{1})
+		require.True(t, holeIn(t, err).Lost, "an unknown id names the hole")
+
+		// Tenures are listed, and statements made, from the same indexes.
+		producer := account(1)
+		var want []uint64
+		for _, b := range s.blocks[:s.last()+1] {
+			if b.Mandate != nil && b.Producer == producer {
+				want = append(want, b.Height)
+			}
+		}
+		got, err := x.Tenures(t.Context(), chain.Span{First: 1, Last: s.last()}, &producer, true, 5)
+		require.NoError(t, err)
+		require.Len(t, got, 5)
+		require.Equal(t, want[len(want)-1], got[0])
+	})
+}
+
+// The bucket fails over to a replica that ends at segment 11, while the gateway runs. Its disk has 14 and 15, so
+// only 12 and 13 are lost.
+func TestAHoleThatOpensUnderARunningGatewayCostsOnlyItsOwnTransfers(t *testing.T) {
+	far(t, func(t *testing.T) {
+		s, in := tell(16, 1), newBucket()
+		written := s.open(t, in, "a").settle()
+		use := func(x *site) *site {
+			for range 20 {
+				_, _ = x.find(ledger.Hash{1})
+				time.Sleep(time.Minute)
+			}
+			x.lost()
+			time.Sleep(10 * time.Minute)
+			return x
+		}
+		x := written.restarted(14 * SegmentBlocks).run(noPeers{})
+		time.Sleep(10 * time.Second)
+		in.lose(t, 12, 13, 14, 15)
+		if lost := use(x).lost(); len(lost) > 2 {
+			t.Errorf("half an hour later, the transfers of segments %v cannot be found; only 12 and 13 are lost", lost)
+		}
+
+		// The operator does as the alarm says.
+		x = written.restarted(14 * SegmentBlocks)
+		x.config.Lost = []chain.Span{{First: 12 * SegmentBlocks, Last: 14*SegmentBlocks - 1}}
+		if lost := use(x.run(noPeers{})).lost(); len(lost) > 2 {
+			t.Errorf("after a declaration and a restart, those of %v cannot", lost)
+		}
+		if x.config.Alarms.Raised(alarm.ArchiveDamaged) {
+			t.Error("the declaration does not end the alarm")
+		}
+		_, err := x.pageThrough(chain.Query{Account: account(0), High: chain.At(s.last()+1, 0), Limit: 100})
+		if _, named := errors.AsType[*Hole](err); !named {
+			t.Errorf("a history does not name the hole, so clients wait for good: %v", err)
+		}
+	})
+}

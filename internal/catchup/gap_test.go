@@ -2,13 +2,18 @@ package catchup
 
 import (
 	"context"
+	"errors"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/internal/chain/chaintest"
 	"github.com/tallyport/quillway/internal/sys/alarm"
+	"github.com/tallyport/quillway/ledger"
 )
 
 func TestAnArchiveFillsWhatASnapshotSkippedAndRaisesAnAlarmUntilItHas(t *testing.T) {
@@ -67,4 +72,75 @@ func TestAnArchiveThatSkippedHeadsTakesOnlyThoseThatLeadToItsOwn(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, w.honest.Hash(height), block.Hash())
 	}
+}
+
+func TestASignerFetchesTheHeadsThatItSkippedAtItsOwnPace(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 2)
+		w.honest.Grow(179).Renew().Grow(200)
+		server := w.oldServer(192, 170, 180, 195)
+		n := w.signer(vfs.NewMem())
+		var asked []time.Time
+		n.link(func(ctx context.Context, r request) ([]byte, error) {
+			if r.kind == kindHeads && r.height < 128 {
+				asked = append(asked, time.Now())
+			}
+			return lacks(server.respond, kindTrace, 170)(ctx, r)
+		})
+		// The others have dropped the old blocks, so no gap calls for their heads.
+		n.hold.archived.Store(193)
+		n.start().reaches(200)
+		require.Greater(t, n.chain.FirstHead(), uint64(128))
+		time.Sleep(time.Minute)
+		synctest.Wait()
+		for height := uint64(1); height <= 200; height++ {
+			_, err := n.chain.Signed(height)
+			require.NoError(t, err)
+		}
+		require.GreaterOrEqual(t, asked[len(asked)-1].Sub(asked[0]), oldHeadsInterval)
+	})
+}
+
+// A storyArchive has a whole story.
+type storyArchive struct {
+	Archive
+	*chaintest.Story
+}
+
+func (a storyArchive) Through() uint64 { return a.Height() }
+
+func (a storyArchive) Signed(_ context.Context, height uint64) (*ledger.Signed, error) {
+	return a.Story.Signed[height], nil
+}
+
+func (a storyArchive) Block(_ context.Context, height uint64) (*ledger.Block, error) {
+	return a.Blocks[height], nil
+}
+
+func TestWhatNoPeerHasIsRepairedFromTheGatewaysOwnBucket(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		w, disk := newWorld(t, 2), vfs.NewMem()
+		n := w.node(w.honest.Grow(40).Open(disk), true)
+		w.honest.Tell(n.chain, 40)
+		for _, name := range []string{"chain/heads/000000000000.log", "chain/bodies/000000000000.log"} {
+			file, err := disk.OpenReadWrite(name, vfs.WriteCategoryUnspecified)
+			require.NoError(t, err)
+			_, err = file.WriteAt([]byte("rot"), 100)
+			require.NoError(t, errors.Join(err, file.Close()))
+		}
+		readFirst := func() error {
+			_, headErr := n.chain.Signed(1)
+			_, bodyErr := n.chain.Block(1)
+			return errors.Join(headErr, bodyErr)
+		}
+		require.ErrorIs(t, readFirst(), chain.ErrDamaged)
+		require.Len(t, n.chain.Damaged(), 2)
+		n.archive = storyArchive{Story: w.honest}
+		n.link(claiming(custody{}))
+		run(t, n.repair)
+		time.Sleep(time.Minute)
+		require.NoError(t, readFirst())
+	})
 }

@@ -2,8 +2,11 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"time"
 
+	"github.com/tallyport/quillway/internal/archive"
+	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/sys/wait"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -14,6 +17,8 @@ const (
 	flushBlocks = 1024
 	// indexRetry is how soon a repaired block, or damage to the index, is noticed with no new block.
 	indexRetry = 250 * time.Millisecond
+	// repairPatience is how long the index waits for a damaged block before it leaves that to the archive.
+	repairPatience = 3 * time.Second
 )
 
 // partTransfers cuts the index of the window into about eight parts.
@@ -38,13 +43,15 @@ func (g *Gateway) checkIndex() error {
 }
 
 func (g *Gateway) keepIndex(ctx context.Context) error {
+	var wanted repairWait
 	for ctx.Err() == nil {
-		if err := g.fitIndex(); err != nil {
+		if err := g.fitIndex(wanted.givenUp); err != nil {
 			return err
 		}
 		s := g.now()
 		block, ids := g.nextToIndex(s)
 		if block == nil {
+			g.awaitRepair(&wanted)
 			wait.Unless(ctx, indexRetry, s.replaced)
 			continue
 		}
@@ -61,8 +68,37 @@ func (g *Gateway) keepIndex(ctx context.Context) error {
 	return nil
 }
 
-// fitIndex makes the index's range match the blocks that are on disk or being fetched.
-func (g *Gateway) fitIndex() error {
+// A repairWait is the index's wait for a block that is damaged on the disk.
+type repairWait struct {
+	height  uint64
+	since   time.Time
+	givenUp uint64 // the archive answers for the blocks up to this one
+}
+
+// awaitRepair gives up on a damaged block that the archive covers. It may be in a hole as well, and must not then
+// cost the look-ups of all later blocks.
+func (g *Gateway) awaitRepair(w *repairWait) {
+	if g.archive == nil {
+		return
+	}
+	for _, height := range g.index.Wanted() {
+		if height > g.archive.Through() {
+			continue
+		}
+		if _, err := g.chain.Block(height); !errors.Is(err, chain.ErrDamaged) {
+			continue
+		}
+		if height != w.height {
+			w.height, w.since = height, time.Now()
+		} else if time.Since(w.since) >= repairPatience {
+			w.givenUp = height - height%archive.SegmentBlocks + archive.SegmentBlocks - 1
+		}
+		return
+	}
+}
+
+// fitIndex makes the index's range match the blocks above a height that are on disk or being fetched.
+func (g *Gateway) fitIndex(above uint64) error {
 	if err := g.index.Mend(); err != nil {
 		return err
 	}
@@ -72,7 +108,7 @@ func (g *Gateway) fitIndex() error {
 			return err
 		}
 	}
-	first := min(gap.First, gap.Last+1)
+	first := max(min(gap.First, gap.Last+1), above+1)
 	if g.index.Floor() >= first {
 		return g.index.Begin(first)
 	}

@@ -43,22 +43,48 @@ func (req *request) firstSince(s *state, name, text string) (uint64, error) {
 	if !ok {
 		return 0, malformed("%s must be Unix milliseconds, a time such as 2027-01-31T09:00:00Z, or a date such as 2027-01-31", name)
 	}
-	low, high := uint64(1), s.shownHeight()+1
+	end := s.shownHeight() + 1
+	low, high := uint64(1), end
 	if req.archive != nil { // then the search stays within one segment, or on the disk
 		from, to := req.archive.Bracket(millis)
 		high = min(high, cmp.Or(to, high))
 		low = min(max(low, from), high)
 	}
+	return searchAround(low, high, end, func(height uint64) (bool, error) {
+		signed, err := req.signed(height)
+		return err == nil && signed.TimeMillis >= millis, err
+	})
+}
+
+// searchAround returns the first height below end that is late enough, or else end. It should be from low to high, but
+// that is only the word of a manifest's signer, so an answer at either edge is checked against the block beyond it.
+func searchAround(low, high, end uint64, isLate func(height uint64) (bool, error)) (uint64, error) {
+	height, err := search(low, high, isLate)
+	var late bool
+	if err == nil && height == high && high < end {
+		if late, err = isLate(high); err == nil && !late {
+			return search(high+1, end, isLate)
+		}
+	}
+	if err == nil && height == low && low > 1 {
+		if late, err = isLate(low - 1); late {
+			return search(1, low-1, isLate)
+		}
+	}
+	return height, err
+}
+
+func search(low, high uint64, isLate func(height uint64) (bool, error)) (uint64, error) {
 	for low < high {
 		middle := low + (high-low)/2
-		signed, err := req.signed(middle)
+		late, err := isLate(middle)
 		if err != nil {
 			return 0, err
 		}
-		if signed.TimeMillis < millis {
-			low = middle + 1
-		} else {
+		if late {
 			high = middle
+		} else {
+			low = middle + 1
 		}
 	}
 	return low, nil

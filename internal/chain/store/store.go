@@ -211,21 +211,25 @@ func (l *Log) Beyond(bytes, leastBytes uint64) ([]uint64, error) {
 	return numbers, err
 }
 
-// DropBelow deletes every segment that lies wholly below a height.
+// DropBelow deletes every segment that lies wholly below a height. It syncs each deletion before the next, or a
+// power loss could undo only an earlier one, and leave a hole that looks like damage.
 func (l *Log) DropBelow(height uint64) error {
-	return l.write(func() error {
-		return l.remove(func(number uint64) bool { return number < height/l.heightsPerSegment })
-	})
+	numbers, err := l.segments()
+	for i := 0; err == nil && i < len(numbers) && numbers[i] < height/l.heightsPerSegment; i++ {
+		err = l.write(func() error { return l.remove(numbers[i]) }) // so an Append waits for one sync, and not for all
+	}
+	return err
 }
 
 // DropFrom deletes every record at or above a height.
 func (l *Log) DropFrom(height uint64) error {
 	return l.write(func() error {
 		last := height / l.heightsPerSegment
-		if err := l.remove(func(number uint64) bool { return number > last }); err != nil {
-			return err
+		numbers, err := l.segments()
+		for i := len(numbers) - 1; err == nil && i >= 0 && numbers[i] > last; i-- {
+			err = l.remove(numbers[i])
 		}
-		if err := l.stopWriting(); err != nil {
+		if err := errors.Join(err, l.stopWriting()); err != nil {
 			return err
 		}
 		kept, err := l.segment(last).copyBelow(height)
@@ -280,25 +284,16 @@ func (l *Log) stopWriting() error {
 	return file.Close()
 }
 
-func (l *Log) remove(doomed func(number uint64) bool) error {
-	numbers, err := l.segments()
-	if err != nil {
-		return err
-	}
-	for _, number := range numbers {
-		if !doomed(number) {
-			continue
-		}
-		if l.writing != nil && l.writing.number == number {
-			if err := l.stopWriting(); err != nil {
-				return err
-			}
-		}
-		if err := l.fs.Remove(l.path(number)); err != nil {
+func (l *Log) remove(number uint64) error {
+	if l.writing != nil && l.writing.number == number {
+		if err := l.stopWriting(); err != nil {
 			return err
 		}
-		l.forget(number)
 	}
+	if err := l.fs.Remove(l.path(number)); err != nil {
+		return err
+	}
+	l.forget(number)
 	return durable.SyncDir(l.fs, l.dir)
 }
 

@@ -7,9 +7,12 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/chain"
@@ -208,4 +211,53 @@ func TestAPartWhoseRunCannotBeReadIsRebuilt(t *testing.T) {
 	require.ErrorIs(t, err, ErrNotReached)
 	require.NoError(t, x.Mend())
 	require.Equal(t, []uint64{1}, x.Wanted())
+}
+
+// An old copy of a gateway's data is put back with cp or tar, which delete nothing. The index had been rebuilt
+// since, with its parts cut at other heights.
+func TestAnOldIndexCopiedOverANewOneRepeatsNothing(t *testing.T) {
+	disk := vfs.NewMem()
+	old, present := open(t, disk, "old"), open(t, disk, "index")
+	var want []chain.Place
+	for height := uint64(1); height <= 10; height++ {
+		if height == 6 {
+			require.NoError(t, present.Begin(height)) // as after a snapshot
+		}
+		b, ids := block(height, 1, 1)
+		require.NoError(t, errors.Join(old.Add(b, ids), present.Add(b, ids)))
+		want = append(want, chain.At(height, 0))
+	}
+	require.NoError(t, errors.Join(old.Flush(), present.Flush()))
+	old.Close()
+	present.Close()
+	names, err := disk.List("old/" + partName(1))
+	require.NoError(t, err)
+	for _, name := range names {
+		require.NoError(t, vfs.Copy(disk, "old/"+partName(1)+"/"+name, "index/"+partName(1)+"/"+name))
+	}
+
+	x := open(t, disk, "index")
+	for len(x.Wanted()) > 1 {
+		require.NoError(t, x.Add(block(x.Wanted()[1], 1, 1)))
+	}
+	places, _, err := x.History(chain.Query{Low: chain.At(1, 0), High: chain.At(11, 0), Limit: 100})
+	require.NoError(t, err)
+	require.Equal(t, want, places)
+}
+
+func TestARunThatCannotBeReadIsRebuiltAndStopsNoGateway(t *testing.T) {
+	for _, cause := range []error{syscall.EIO, syscall.EACCES} {
+		x := open(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt && strings.Contains(op.Path, "000000000001-000000000001.index-") {
+				return cause
+			}
+			return nil
+		})), "index")
+		for height := uint64(1); height <= fanOut; height++ {
+			require.NoError(t, errors.Join(x.Add(block(height, 3, 1)), x.Flush()))
+		}
+		x.list()[0].merger.Wait()
+		require.NoError(t, x.Mend())
+		require.Equal(t, []uint64{1}, x.Wanted(), "the part is made again after %v", cause)
+	}
 }

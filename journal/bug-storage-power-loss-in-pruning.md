@@ -1,0 +1,11 @@
+# A power loss during pruning could leave a hole that looked like damage
+
+**How it showed.** On a simulated disk that undoes unsynced deletions in any order, an old file of bodies came back while later ones stayed deleted.
+
+**Cause.** Several files were deleted with one sync of their folder.
+
+**Fix.** Each deletion is synced before the next.
+
+**Test.** `TestEachDroppedSegmentIsGoneForGoodBeforeTheNext`.
+
+**Cost.** One sync for each 32 blocks that are dropped.
