@@ -34,7 +34,7 @@ func TestHeadsAreFetchedWhileAnchorsAreJudgedAndNoFalseCertificateIsKept(t *test
 	require.NoError(t, err)
 	n := w.node(empty, false)
 
-	// The honest peer gives no certificate until the liar has, and the last anchor waits for the heads.
+	// The honest peer gives no link, and no certificate until the liar has, and the last anchor waits for the heads.
 	var lied atomic.Bool
 	n.link(func(ctx context.Context, r request) ([]byte, error) {
 		if r.kind != kindHeads {
@@ -50,7 +50,7 @@ func TestHeadsAreFetchedWhileAnchorsAreJudgedAndNoFalseCertificateIsKept(t *test
 		return codec.Encode(&heads), nil
 	})
 	n.link(func(ctx context.Context, r request) ([]byte, error) {
-		if r.kind == kindHeads && !lied.Load() || r.kind == kindTrace && r.height > height-maxHeads && n.chain.LastHead().Height == 0 {
+		if r.kind == kindLink || r.kind == kindHeads && !lied.Load() || r.kind == kindTrace && r.height > height-maxHeads && n.chain.LastHead().Height == 0 {
 			return nil, nil
 		}
 		return server.respond(ctx, r)

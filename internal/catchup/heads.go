@@ -192,6 +192,10 @@ func (s *Syncer) traceOnce(ctx context.Context, want finality.Want) error {
 		if shown {
 			return err
 		}
+		// Heads would do for this node. But it will skip them, and could then give later nodes neither.
+		if link, _ := s.fetchLink(ctx, want); link != nil {
+			return s.tracker.ShowLinks([]finality.Link{*link})
+		}
 	}
 	if held := s.chain.Held(want.Hash); held != nil {
 		return s.tracker.Show(headList{held.Head})

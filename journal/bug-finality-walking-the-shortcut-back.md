@@ -1,0 +1,11 @@
+# A liar could make a new node fetch all old heads, step by step
+
+**How it showed.** By reading. After the honest snapshot had failed once, a member could offer an older one, and then an older one again.
+
+**The cause.** An offer had to be near the last skipped head, but each return to heads lowered that.
+
+**The fix.** An offer must be near the highest head that has been skipped since the start.
+
+**The test.** `TestOffersOfOlderAndOlderSnapshotsMakeNobodyFetchOldHeads`.
+
+**What it cost.** Nothing.
