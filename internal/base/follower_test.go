@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/tallyport/quillway/internal/base"
 	"github.com/tallyport/quillway/internal/base/simchain"
+	"github.com/tallyport/quillway/internal/sys/wait"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/ledgertest"
 )
@@ -346,6 +348,26 @@ func TestTheBidderBurnsNothingForAHeightThatItsSourceHasPassed(t *testing.T) {
 	w.with(func() { w.polls = 0 })
 	eventually(t, func() bool { w.with(func() { polls, posts = w.polls, len(w.posted) }); return polls >= 2 || posts > 0 })
 	require.Zero(t, posts)
+}
+
+// paused gives each tip an hour after it was the tip.
+type paused struct{ base.Source }
+
+func (p paused) Tip(ctx context.Context, known ledger.Hash) (uint64, ledger.Hash, error) {
+	defer wait.For(ctx, time.Hour)
+	return p.Source.Tip(ctx, known)
+}
+
+func TestAReplyThatLayUnreadThroughAPauseSaysNothingOfThePresent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, asked := newWorld(t), time.Now()
+		f, err := base.Open(base.Config{FS: vfs.NewMem(), Dir: "base", Genesis: w.genesis, Source: paused{w}})
+		require.NoError(t, err)
+		run(t, f.Run)
+		time.Sleep(time.Hour + time.Minute)
+		require.True(t, f.Current())
+		require.WithinDuration(t, asked, f.ReadAt(), base.MaxTipWait)
+	})
 }
 
 // flaky refuses every other post.

@@ -5,8 +5,10 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/internal/base"
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/sys/durable"
 	"github.com/tallyport/quillway/ledger"
@@ -130,4 +132,36 @@ func TestAFileThatDecodesButFailsItsChecksumIsDamaged(t *testing.T) {
 	disk := vfs.NewMem()
 	require.NoError(t, durable.WriteFile(disk, finalFile, codec.Append(make([]byte, sha256.Size), &finalMark{height: 99})))
 	require.ErrorIs(t, load(disk, finalFile, new(finalMark)), errDamaged)
+}
+
+func TestARivalsHashThatWasFirstCertifiedAtAFinalHeightStillHalts(t *testing.T) {
+	w, n := forgery(t)
+	rival := w.honest.Branch(9).Grow(10)
+	decoy := ledger.Anchor{Height: 3, Hash: rival.Hash(10)}
+	decoy.Certificate = w.honest.Signers[3].Certify(w.honest.Genesis.ChainID(), ledger.Signing(decoy.Height, decoy.Hash))
+	requireRival(t, n.report(decoy), decoy, ContradictsFinal)
+	n.report(rival.Anchor(10))
+	requireAlarm(t, n.show(rival), RivalChain, true)
+}
+
+func TestDamageToTheBaseChainsCopyIsNotTakenForAReorg(t *testing.T) {
+	w, n := forgery(t)
+	for range 300 { // more than the copy keeps in memory
+		require.NoError(t, w.miner.Mine(t.Context()))
+	}
+	disk, failing := vfs.NewMem(), &errorfs.Toggle{Injector: errorfs.ErrInjected}
+	config := base.Config{FS: errorfs.Wrap(disk, failing), Dir: "base", Genesis: w.honest.Genesis, Source: w.miner.Source("node")}
+	var err error
+	w.follower, err = base.Open(config)
+	require.NoError(t, err)
+	stop := run(t, w.follower.Run)
+	w.await()
+	stop()
+	w.follower, err = base.Open(config)
+	require.NoError(t, err)
+
+	failing.On()
+	require.Nil(t, w.follower.Fork().At(n.rules.record.final.baseHeight))
+	n.view()
+	require.Empty(t, n.rules.record.alarms)
 }

@@ -1,6 +1,7 @@
 package finality
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/tallyport/quillway/internal/base"
 	"github.com/tallyport/quillway/internal/base/simchain"
+	"github.com/tallyport/quillway/internal/lab/knownbug"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 	"github.com/tallyport/quillway/ledger/ledgertest"
@@ -128,4 +130,28 @@ func TestABaseChainThatStandsStillIsNoLagOfFinality(t *testing.T) {
 	n := w.newNode(1)
 	n.now = time.Now().Add(100 * w.honest.Genesis.BaseInterval())
 	requireCalm(t, n.view())
+}
+
+// After six base blocks with no anchor, as in any outage of two minutes, a stranger signs junk with fresh keys.
+// Each anchor that counts costs a pairing, now and at every start from an empty disk.
+func TestJunkInALagCostsLaterStartsNoMoreThanOtherJunk(t *testing.T) {
+	if knownbug.Expect(t, "junk anchors that count") {
+		return
+	}
+	w := newWorld(t)
+	w.mine(w.honest.Grow(2).Anchor(1))
+	w.bury()
+	for i := range 100 {
+		junk := ledger.Anchor{Height: 1 << 40, Hash: ledger.Hash{byte(i)}}
+		posting := ledger.NewPosting(w.honest.Genesis.ChainID(), ledgertest.Key(fmt.Sprint("stranger ", i)), junk, 0)
+		require.NoError(t, w.miner.Source("stranger").Post(t.Context(), posting.Op(), 0))
+	}
+	w.mine()
+	last, block, counted := lastOf(w.honest.Genesis, w.newNode(2).rules.validAnchors), w.follower.Fork().Tip(), 0
+	for i := range block.Anchors {
+		if last.counts(block, &block.Anchors[i]) {
+			counted++
+		}
+	}
+	require.LessOrEqual(t, counted, base.OpenPlaces, "junk anchors that count")
 }

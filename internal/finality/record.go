@@ -84,8 +84,11 @@ func (f *findings) withhold(hash ledger.Hash) {
 	}
 }
 
-func (f *findings) rival(hash ledger.Hash) *Rival {
-	if i := slices.IndexFunc(f.rivals, func(r Rival) bool { return r.Hash == hash }); i >= 0 {
+// sameBlock compares heights too. A quorum that lies can certify a hash at a height that is not its block's.
+func sameBlock(a, b *ledger.Anchor) bool { return a.Height == b.Height && a.Hash == b.Hash }
+
+func (f *findings) rival(a *ledger.Anchor) *Rival {
+	if i := slices.IndexFunc(f.rivals, func(r Rival) bool { return sameBlock(&r.Anchor, a) }); i >= 0 {
 		return &f.rivals[i]
 	}
 	return nil
@@ -94,12 +97,12 @@ func (f *findings) rival(hash ledger.Hash) *Rival {
 // keep stores a rival if there is room, and reports whether it adds anything to what was known. A rival that is
 // kept already does not, so an alarm that an operator has acknowledged is not raised again.
 func (f *findings) keep(rival Rival) bool {
-	known := f.rival(rival.Hash)
+	known := f.rival(&rival.Anchor)
 	if known != nil && (known.Anchored || !rival.Anchored) && (known.Verdict != Untraced || rival.Verdict == Untraced) &&
 		(known.link != nil || rival.link == nil) {
 		return false
 	}
-	others := slices.DeleteFunc(slices.Clone(f.rivals), func(r Rival) bool { return r.Hash == rival.Hash })
+	others := slices.DeleteFunc(slices.Clone(f.rivals), func(r Rival) bool { return sameBlock(&r.Anchor, &rival.Anchor) })
 	// Retired keys can make any number of rivals to final blocks, which need no heads to judge. Those get only
 	// half the room, so that they cannot crowd out the rest.
 	if len(others) < maxRivals/2 || len(others) < maxRivals && (len(rival.heads) > 0 || rival.Verdict != ContradictsFinal) {

@@ -42,7 +42,7 @@ func (r *rules) maySkip(check *ancestryCheck) bool {
 // chain skipped heads that lead to it.
 func (r *rules) cannotLink(check *ancestryCheck) bool {
 	a := check.anchor
-	return r.isPruned(max(heightOf(r.validAnchors), 1)) && a.Height <= r.tip.Height && r.isOurs(a.Height, a.Hash)
+	return r.isPruned(max(heightOf(r.validAnchors), 1)) && r.firstHead <= a.Height && a.Height <= r.tip.Height && r.isOurs(a.Height, a.Hash)
 }
 
 // linkWanted asks for the link from the awaited anchor to the last valid one.

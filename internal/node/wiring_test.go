@@ -129,6 +129,24 @@ func TestFalseMandatesAreKeptOnceEachAndUpToALimit(t *testing.T) {
 	}
 }
 
+func TestANodeThatIsBehindASwitchDialsTheNewSignersAndKeepsNoMandateOfTheOld(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, story, baseChain := newStoried(t)
+		story.Switch()
+		postAnchor(t, baseChain, story.Anchor(story.Height()))
+		n := c.gateway
+		n.start()
+		c.until("it has read the base chain", func() bool { return len(n.Tracker().View().Wanted) > 0 })
+		time.Sleep(time.Second) // so that no news of the base chain is left to act on
+		n.learnOfAnchor(story)
+		time.Sleep(time.Second)
+		require.True(t, n.isMember(story.Signers[story.Height()].Set.Signers[0].Key))
+
+		n.checkTurn(&ledger.Mandate{Turn: baseChain.Tip().Turn(), Ranking: ledger.Ranking{{Key: ledger.Key{9}}}})
+		require.Empty(t, n.FalseMandates())
+	})
+}
+
 func TestOnlySoManyStrangersAreRelayedTo(t *testing.T) {
 	n, crowd := new(Node), &cluster{sockets: map[ledger.Key]*socket{}}
 	n.members.Store(&map[ledger.Key]slots{{1}: make(slots)})

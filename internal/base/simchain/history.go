@@ -40,7 +40,9 @@ func (b *Bytes) UnmarshalText(text []byte) (err error) {
 }
 
 // openHistory returns the saved blocks, and the file to append to. A torn last line was never
-// shown, and is cut off. Any other damage is an error, because nobody else has the base chain.
+// shown, and is cut off. So are the last few from one with zeros in it, which a power loss leaves in a write that was
+// not synced: if they were shown after all, that is no worse than a reorg. Any other damage is an error, because nobody
+// else has the base chain.
 func openHistory(dir string) (*os.File, []Shown, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, nil, err
@@ -51,6 +53,9 @@ func openHistory(dir string) (*os.File, []Shown, error) {
 		return nil, nil, err
 	}
 	data = data[:bytes.LastIndexByte(data, '\n')+1]
+	if hole := bytes.IndexByte(data, 0); hole >= 0 && bytes.Count(data[hole:], []byte("\n")) < ledger.FinalDepth {
+		data = data[:bytes.LastIndexByte(data[:hole], '\n')+1]
+	}
 	var history []Shown
 	for line := range bytes.Lines(data) {
 		var shown Shown

@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -247,6 +248,40 @@ func TestTheMempoolIsBoundedForEachClientAndFitsInABlock(t *testing.T) {
 	require.ErrorIs(t, post(99, 0), ErrFull)
 	require.NoError(t, r.chain.Mine(t.Context()))
 	require.NoError(t, post(99, 0))
+}
+
+func TestJunkCannotKeepAFundedProducersAnchorOut(t *testing.T) {
+	config, successor := newConfig(t, time.Hour), ledgertest.Key("successor")
+	chain, err := Open(Config{Genesis: config.Genesis, Funded: []ledger.Key{ledger.KeyOf(successor)}})
+	require.NoError(t, err)
+	source := chain.Source("the successor's name, which anyone can use")
+	for i := range maxWaitingPerClient {
+		require.NoError(t, source.Post(t.Context(), fmt.Append(nil, "junk ", i), 0))
+	}
+	stranger := ledger.NewPosting(config.Genesis.ChainID(), ledgertest.Key("stranger"), ledger.Anchor{Height: 1}, chain.Tip().Height)
+	require.ErrorIs(t, source.Post(t.Context(), stranger.Op(), 0), ErrFull)
+	funded := ledger.NewPosting(config.Genesis.ChainID(), successor, ledger.Anchor{Height: 1}, chain.Tip().Height)
+	require.NoError(t, source.Post(t.Context(), funded.Op(), 0))
+}
+
+// A power loss can keep the end of a write that was not synced, and leave zeros before it.
+func TestARestartDropsLastLinesWithAHoleAndRefusesOlderDamage(t *testing.T) {
+	r := newRig(t, time.Hour)
+	r.mine(ledger.FinalDepth + 1)
+	whole, err := os.ReadFile(filepath.Join(r.config.Dir, historyName))
+	require.NoError(t, err)
+	reopen := func(holeAt int) (*Chain, error) {
+		dir, data := t.TempDir(), slices.Clone(whole)
+		clear(data[holeAt : holeAt+10])
+		require.NoError(t, os.WriteFile(filepath.Join(dir, historyName), data, 0o600))
+		return Open(Config{Genesis: r.config.Genesis, Dir: dir})
+	}
+	again, err := reopen(len(whole) - 50)
+	require.NoError(t, err)
+	require.Equal(t, r.chain.Tip().Height-1, again.Tip().Height)
+	require.NoError(t, again.Close())
+	_, err = reopen(20)
+	require.ErrorContains(t, err, "is damaged")
 }
 
 func FuzzPost(f *testing.F) {
