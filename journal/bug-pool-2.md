@@ -4,8 +4,9 @@
 
 **Cause.** The window always allowed 28,672 transfers that no signer had reported on. After an outage that many are owed at once. Their copies took longer to send than a turn lasts, and each next producer sent the same.
 
-**Fix.** Once no block has come for two wait limits, which is 7 s, and for 16 s after the next block, only reports open the window. A producer that has seen no block counts from its own start, so a restart does not bring the floor back.
+**Fix.** Once no block has come for two wait limits, which is 7 s, only reports open the window, until 16 s after the pool last held more than a block's backlog. With a plain 16 s, the floor came back in the middle
+of the backlog: on links of 20 Mbit/s blocks stopped again and again for over 10 s, and the backlog took 95 s, where it now takes under 60. A producer that has seen no block counts from its own start, so a restart does not bring the floor back.
 
-**Test.** The scene `slow-links` of `TestInSimulatedTimeEverySceneMeetsItsTargets`, where blocks now resume in 2.5 s, and `TestInAnOutageAndJustAfterItOnlyReportsOpenTheWindow`.
+**Test.** The scene `slow-links` of `TestInSimulatedTimeEverySceneMeetsItsTargets`, where blocks now resume in 2.5 s; the scene `thin-links`; and `TestInAnOutageAndJustAfterItOnlyReportsOpenTheWindow`.
 
-**Cost.** The first blocks after an outage are smaller. If signers' reports take over 0.8 s, a backlog may not shrink until the 16 s are over.
+**Cost.** The first blocks after an outage are smaller. If a quorum's reports take over 0.8 s, the window stays at 4,096 transfers for as long as the backlog lasts. By calculation, the peak's backlog then no longer shrinks once they take about 1.2 s.

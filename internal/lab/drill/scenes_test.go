@@ -31,7 +31,7 @@ import (
 
 // These drills are played only here, and only in simulated time, where a missed target fails the test.
 func TestInSimulatedTimeEverySceneMeetsItsTargets(t *testing.T) {
-	for _, d := range []*Drill{repeatedRival(), slowLinks(), farGateway(), muteFlood(), floodInStall()} {
+	for _, d := range []*Drill{repeatedRival(), slowLinks(), thinLinks(), farGateway(), muteFlood(), floodInStall()} {
 		for seed, last := seeds(t, d); seed <= last; seed++ {
 			t.Run(fmt.Sprintf("%s/%d", d.Name, seed), func(t *testing.T) {
 				devnettest.Simulate(t, func(t *testing.T) {
@@ -104,6 +104,40 @@ func slowLinks() *Drill {
 				healed := time.Now()
 				r.Heal(partition)
 				r.resumed(healed, 5*time.Second)
+			})
+			r.Heal(halt)
+		},
+	}
+}
+
+// The links carry a third of one promise, so an outage's backlog lasts for a minute. Blocks must go on throughout.
+func thinLinks() *Drill {
+	return &Drill{
+		Name: "thin-links", Weights: quarters, MinSigners: 4,
+		InSimulation: func(config *Config) {
+			config.Network.LinkMbit = 20
+			config.Load.Traffic.Rate, config.Load.Traffic.SingleShare, config.Load.CheapSignatures = 100, 0.02, true
+			config.Load.Traffic.FirstAccount = strangerAccounts.First
+		},
+		Script: func(r *Run) {
+			halt := r.Steady()
+			f := &flood.Flood{Rate: 6000, Batch: 250, Addresses: 24, Accounts: floodAccounts}
+			ctx, cancel := context.WithTimeout(r.ctx, 14*time.Second)
+			defer cancel()
+			ended, err := f.Start(ctx, r.floodTarget())
+			r.Must(err)
+			r.Inject("pause role=signer weight_share=0.5 for_ms=15000")
+			ended()
+			r.Scene("the backlog is paid", Outage, func() {
+				r.AwaitBlocks(1)
+				var longest time.Duration
+				for r.Status().BacklogMs > 5000 {
+					began := time.Now()
+					r.AwaitBlocks(1)
+					longest = max(longest, time.Since(began))
+				}
+				r.Prove(longest > 0, "the outage left no backlog")
+				r.Time("gap_in_backlog", longest, 8*time.Second)
 			})
 			r.Heal(halt)
 		},
