@@ -186,6 +186,26 @@ func TestTheDoctorNamesEachCauseAndTheGuideMendsIt(t *testing.T) {
 	bo.start()
 	gateway.hears(true, "Nobody is missing")
 
+	t.Log("Every signer loses power, and a signer and a gateway stay away.")
+	away := []*machine{n.signers[3], n.gateways[1]}
+	for _, m := range append(away, ana, bo, cy) {
+		m.signal(syscall.SIGKILL)
+	}
+	for _, m := range []*machine{ana, bo, cy} {
+		m.start()
+	}
+	ana.hears(false, "cannot tell whether their disks are old", "the chain waits for operators")
+	for _, m := range []*machine{ana, bo} {
+		m.signal(syscall.SIGTERM)
+		m.run(strings.TrimSpace(step(t, "With the signer stopped, and the other operators agreed.")) + " --without-witness")
+		m.start()
+	}
+	cy.hears(true, "75.0% of the weight")
+	for _, m := range away {
+		m.start()
+	}
+	n.gateways[1].hears(true, "Nobody is missing")
+
 	t.Log("The base chain's node is lost, and then every producer.")
 	n.base.signal(syscall.SIGKILL)
 	gateway.hears(true, "Warning: This node cannot follow the base chain")
