@@ -21,3 +21,6 @@ but a network that needs longer would then never sign.
 expected to fail.
 
 **Cost.** None was seen.
+
+**Later.** The witnesses of [rules-1](bug-rules-1.md) add messages to every start, which gives each saved attack another story. A new search of 5,500 plays found 17 s (`one-long-turn.json`), and the
+test now replays that. Nothing has cured the attack that got 33 s.
