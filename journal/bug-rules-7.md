@@ -17,8 +17,8 @@ they had held back, and the hostile one has another. The code from before this f
 found 46 s. Signers gave the honest producer the short slack while it still gathered locks for the long one, so its every turn ended as `late`. We dropped that rule. Capping the slack at 4 s gives about 10 s,
 but a network that needs longer would then never sign.
 
-**Test.** `TestTurnsOfAProducerThatWasOutOfReachBuyNobodyTime` and `TestAnHonestProducersAbsenceBuysAHostileOneNoTime`. `TestAHostileProducerHoldsBlocksUpForSecondsAfterAPartition` shows what is left, and is
-expected to fail.
+**Test.** `TestTurnsOfAProducerThatWasOutOfReachBuyNobodyTime`. `TestAHostileProducerHoldsBlocksUpForSecondsAfterAPartition` shows what is left, and is
+expected to fail. The attack is saved as `two-long-turns.json`; like every saved attack, its figure moves with any change to the simulator's dice.
 
 **Cost.** None was seen.
 
