@@ -18,5 +18,9 @@ Unless it is, it is not ready, and says `behind` to every read of the present st
 **Cost.** In a stall with no more than 30% of the weight in reach, only reads with a token are served. So it is in a stall that begins after the signers in reach have signed
 the next block. A gateway whose tip is over 1.25 s late, or dated over 1 s ahead, asks each signer twice a second. The reply to that call has two more fields.
 
+Reads with no token were measured once on real processes, with four signers and two gateways on four cores. With half the weight paused, 693 of 693 were served.
+With three quarters paused, all 135 were refused, and all 135 with a token were served. In a flood of 80,000 transfers a second, of which blocks took 19,000,
+1,350 of 1,350 were served, the slowest in 30 ms. `balance`, `send` and `statement` waited out the refusals. The Python client now does too.
+
 **What is left.** A read with no token can miss the blocks of the last interval and 2.5 s. A token is all that its client is held to, however old it is, and
 `/v1/status` gives one at any time. A gateway whose clock is behind can take a tip for newer than it is, by the clock's error, while it catches up.

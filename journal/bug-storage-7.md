@@ -9,6 +9,7 @@ whether or not older blocks still arrive, until it is current again. Its log say
 
 **Test.** `TestAGatewayThatFallsBehindAQuorumSendsItsWalletsOn` and `TestAGatewayLagsOnlyWhileAQuorumHasLongHadALaterBlock`.
 
-**Cost.** A gateway that load has left 5 s behind also sends its wallets on.
+**Cost.** A gateway that load has left 5 s behind also sends its wallets on. With every sync held for 1.5 s, a gateway stopped being ready after 10 s, said
+`cut_off` after 14 s, and was ready within 2 s of the disk's recovery.
 
 **What is left.** A gateway whose disk has just hung can still complain once of an honest producer, before signers see that its height is old. That costs one hand-off.
