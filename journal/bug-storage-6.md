@@ -5,10 +5,11 @@
 **Cause.** A signer wrote until the disk refused, and kept no room to run in.
 
 **Fix.** A signer keeps a reserve (`chain.Room`). Within it, it stays up, raises `disk_full`, asks the gateways four times a second, and votes only on a block with an
-approved change. So dead gateways can be unlisted however full the disks are. With half the reserve gone it stores no more blocks, and follows the chain by snapshots, so that it still
-sees that change. It may then prune with one snapshot. A small file, `spare`, is deleted at a start on a disk that something else has filled.
+approved change. So dead gateways can be unlisted however full the disks are. With half the reserve gone it stores no more blocks, and stays behind. Once the others have archived beyond its tip, it
+takes a snapshot, and so sees that change. It may then prune with one snapshot. A small file, `spare`, is deleted at a start on a disk that something else has filled.
 A signer that waits for gateways logs that at once, and the doctor warns 30 days ahead.
 
-**Tests.** `TestSignersThatADeadGatewayHasFilledCanStillUnlistIt`, `TestASignerWithNoRoomFollowsBySnapshots`, `TestASignerKeepsASpareFileToStartOnAFullDisk`.
+**Tests.** `TestSignersThatADeadGatewayHasFilledCanStillUnlistIt`, `TestASignerWithNoRoomWaitsUntilTheOthersArchiveAgain`, `TestASignerKeepsASpareFileToStartOnAFullDisk`.
 
-**Cost.** 256 MiB and eight of the largest blocks of each signer's disk are not used for payments.
+**Cost.** 256 MiB and eight of the largest blocks of each signer's disk are not used for payments. A signer's copy of the base chain still grows meanwhile, and it stops if that uses up the reserve.
+On real processes with full disks, blocks flowed again 9 s after `settings submit` began.
