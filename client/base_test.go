@@ -30,20 +30,7 @@ func (r *rig) withAnchors(base baseFunc) (*client.Client, *ledger.Receipt) {
 	must(0, json.Unmarshal(must(os.ReadFile(vectorsFile)), &vectors))
 	text := vectors.Proofs[slices.IndexFunc(vectors.Proofs, func(p proof) bool { return p.Name == "six base headers that nobody vouches for" })].Proof
 	receipt := must(fromHex(text, ledger.ParseReceipt))
-	block := ledger.BundledBlock{
-		Transfers: []ledger.Placed{{Position: receipt.Position, Transfer: receipt.Transfer}},
-		Header:    receipt.Header, Certificate: receipt.Certificate, Settlement: receipt.Settlement,
-	}
-	// A bundle has the path's hashes from left to right, and the path has them from the smallest subtree up.
-	subtrees := ledger.OtherSubtrees(int(block.Header.Count), block.Transfers)
-	distance := func(s [2]int) int { return max(s[1]-1-int(receipt.Position), int(receipt.Position)-s[0]) }
-	upward := slices.SortedFunc(slices.Values(subtrees), func(a, b [2]int) int { return distance(a) - distance(b) })
-	for _, subtree := range subtrees {
-		block.Hashes = append(block.Hashes, receipt.Path[slices.Index(upward, subtree)])
-	}
-	config := r.config(r.saying(map[string]any{
-		"/receipt": api.Receipt{Receipt: text}, "/receipts": api.Bundle{Bundle: toHex(&ledger.Bundle{Blocks: []ledger.BundledBlock{block}})},
-	}))
+	config := r.config(r.saying(map[string]any{"/receipt": api.Receipt{Receipt: text}}))
 	config.Genesis, config.Base = must(ledger.ParseGenesis(vectors.Genesis)), base
 	return must(client.New(config)), receipt
 }
@@ -65,7 +52,8 @@ func TestOnlyTheBaseChainRaisesAStatusAndOnlyAWaitForThatNeedsIt(t *testing.T) {
 			require.LessOrEqual(r, time.Since(began), time.Second, name)
 			_, err := watcher.Receipt(r.minute(), id, client.Final)
 			require.Equal(r, c.want == api.Final, err == nil, name)
-			for _, err := range watcher.Incoming(r.minute(), receipt.Transfer.To(), client.Cursor{}, client.Final) {
+			r.payEach(shop, 5)
+			for _, err := range r.withBase(c.base, r.anchoring(0)).Incoming(r.minute(), shop, client.Cursor{}, client.Final) {
 				require.Equal(r, c.want == api.Final, err == nil, "%s: %v", name, err)
 				break
 			}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/client/clienttest"
+	"github.com/tallyport/quillway/ledger"
 )
 
 // lacking plays a gateway with a hole, for a client that starts in it or after it.
@@ -28,6 +30,20 @@ func lacking(hole api.Hole) clienttest.Trick {
 		problem.Hole = &hole
 		clienttest.Reply(w, problem)
 		return true
+	}
+}
+
+// servingUpTo plays a gateway that gives all that comes before its hole, and only then names it.
+func servingUpTo(hole api.Hole) clienttest.Trick {
+	return func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
+		if from, _ := strconv.ParseUint(request.URL.Query().Get("from_height"), 10, 64); from >= hole.FirstHeight {
+			return lacking(hole)(w, request, honest)
+		}
+		return clienttest.Editing("/receipts", func(reply *api.Bundle) {
+			bundle := must(fromHex(reply.Bundle, ledger.ParseBundle))
+			bundle.Blocks = slices.DeleteFunc(bundle.Blocks, func(b ledger.BundledBlock) bool { return b.Header.Height >= hole.FirstHeight })
+			*reply = api.Bundle{Bundle: toHex(bundle), NextHeight: hole.FirstHeight, More: true}
+		})(w, request, honest)
 	}
 }
 
@@ -90,5 +106,23 @@ func TestNoHoleSendsAFeedBackToPaymentsThatItHasGiven(t *testing.T) {
 		endless := api.Hole{FirstHeight: paid.Height + 1, LastHeight: math.MaxUint64, Lost: true} // after which comes height 0
 		_, err := r.firstIncoming(paid.Receipt.Next(), r.Gateway(lacking(endless)))
 		require.ErrorIs(r, err, context.DeadlineExceeded)
+	})
+}
+
+func TestAHoleIsOnlyWhatNoGatewayHas(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		r.payEach(marketStall, 1)
+		for range 8 {
+			r.Seal()
+		}
+		r.payEach(marketStall, 2)
+		holed := func(first, last uint64) *clienttest.Gateway {
+			return r.Gateway(servingUpTo(api.Hole{FirstHeight: first, LastHeight: last, Lost: true}))
+		}
+		require.Len(r, must(r.connect(holed(3, 4), holed(7, 8)).Statement(r.minute(), marketStall, client.Period{})).Movements, 2)
+		amounts, _, err := r.creditAll(r.connect(holed(7, 8), holed(3, 4)), marketStall, client.Cursor{}, "")
+		require.Equal(r, []any{[]uint64{1, 2}, nil}, []any{amounts, err})
+		_, err = r.connect(holed(3, 7), holed(6, 9)).Statement(r.minute(), marketStall, client.Period{})
+		require.Equal(r, &client.HoleError{Hole: api.Hole{FirstHeight: 6, LastHeight: 7, Lost: true}}, err)
 	})
 }

@@ -261,7 +261,7 @@ func (c *Client) checkAttached(text string, sent int) (map[ledger.Hash]*Receipt,
 	for _, block := range blocks {
 		c.prove(block[0].Height)
 		for _, verified := range block {
-			receipts[verified.ID] = new(Receipt(verified))
+			receipts[verified.ID] = &Receipt{Proven: verified.Proven, Proof: verified.Proof}
 		}
 	}
 	return receipts, nil

@@ -189,6 +189,14 @@ func TestAWalletSendsNothingThatItCouldNotStoreAndReusesNoNonceThatItMayHave(t *
 	}
 }
 
+func TestAWalletSendsNothingThatTakesTheNonceOfAFailedSaveWithNoRef(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		wallet := r.connect(r.honest).NewWallet(ledger.DevKey(0), &shakyStore{Store: r.store(), keeps: true})
+		r.refuses(wallet, client.ErrMayBeStored.Error(), order("", 10))
+		require.EqualValues(r, 1, r.pays(wallet, five).Transfer.Nonce())
+	})
+}
+
 // An unreadableStore fails one kind of read.
 type unreadableStore struct {
 	client.Store

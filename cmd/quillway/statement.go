@@ -23,6 +23,7 @@ func newStatementCommand() *cobra.Command {
 	var f networkFlags
 	var period client.Period
 	var asCSV bool
+	var known client.Cursor
 	command := &cobra.Command{
 		Use:   "statement [ACCOUNT]",
 		Short: "Show an account's opening balance, movements and closing balance",
@@ -32,6 +33,10 @@ balance, plus what came in, less what went out and its fees, is the closing bala
 A time is a date such as 2027-01-31, which means its first moment in UTC; or RFC 3339,
 such as 2027-01-31T00:00:00+01:00; or Unix milliseconds. The period includes --since
 and excludes --until, so one statement's closing balance is the next one's opening.
+
+To prove that nothing is left out, it reads all that the account has ever done. Give
+--from what an earlier statement printed for it, and it reads only from there. An
+account of the genesis needs --from for that proof: at first 1,0,OPENING_BALANCE,0.
 
 With --csv the first and last rows are those balances, and what is proven goes to
 standard error.`,
@@ -44,7 +49,7 @@ standard error.`,
 			if err != nil {
 				return err
 			}
-			s, err := c.Statement(ctx, account, period)
+			s, err := c.StatementFrom(ctx, account, period, known)
 			switch {
 			case err != nil:
 				return err
@@ -60,6 +65,7 @@ standard error.`,
 	f.bind(command, 5*time.Minute)
 	command.Flags().Var(timeFlag{&period.Since}, "since", "the start of the period (default: the genesis)")
 	command.Flags().Var(timeFlag{&period.Until}, "until", "the moment after its end (default: now)")
+	command.Flags().Var(cursorFlag{&known}, "from", "a known balance before the period, as HEIGHT,INDEX,BALANCE,NONCE")
 	command.Flags().BoolVar(&asCSV, "csv", false, "print CSV")
 	command.MarkFlagsMutuallyExclusive("csv", "json")
 	return command
@@ -75,6 +81,7 @@ type statementReport struct {
 	Height    uint64           `json:"height"` // of the proven balance
 	Ended     bool             `json:"ended"`
 	Complete  bool             `json:"complete"`
+	Next      string           `json:"next,omitempty"` // for --from
 	Proves    []string         `json:"proves"`
 	Unproven  string           `json:"unproven,omitempty"`
 }
@@ -95,7 +102,7 @@ type movementReport struct {
 func reportStatement(s *client.Statement) statementReport {
 	r := statementReport{
 		Address: s.Account.Address(), Since: formatTime(s.Since), Until: formatTime(s.Until), Opening: s.Opening, Movements: []movementReport{},
-		Closing: s.Closing, Height: s.Latest.Height, Ended: s.Ended(), Complete: s.Complete, Proves: s.Proves(), Unproven: s.Unproven(),
+		Closing: s.Closing, Height: s.Latest.Height, Ended: s.Ended(), Complete: s.Complete, Next: cursorFlag{&s.Next}.String(), Proves: s.Proves(), Unproven: s.Unproven(),
 	}
 	for _, m := range s.Movements {
 		r.Movements = append(r.Movements, movementReport{
@@ -174,6 +181,9 @@ func describeProof(s *client.Statement) (text string) {
 	if unproven := s.Unproven(); unproven != "" {
 		text += "Not proven:\n  - " + unproven + "\n"
 	}
+	if s.Next.Known {
+		text += fmt.Sprintf("For a later period, give --from %s\n", cursorFlag{&s.Next})
+	}
 	return text
 }
 
@@ -204,4 +214,27 @@ func (f timeFlag) Set(text string) error {
 		}
 	}
 	return fmt.Errorf("give a date such as 2027-01-31, a time such as 2027-01-31T18:00:00Z, or Unix milliseconds")
+}
+
+// cursorFlag is the value of --from.
+type cursorFlag struct{ cursor *client.Cursor }
+
+const cursorForm = "%d,%d,%d,%d"
+
+func (cursorFlag) Type() string { return "place" }
+
+func (f cursorFlag) String() string {
+	if c := f.cursor; c.Known {
+		return fmt.Sprintf(cursorForm, c.Height, c.Index, c.Balance, c.Nonce)
+	}
+	return ""
+}
+
+func (f cursorFlag) Set(text string) error {
+	c := f.cursor
+	_, err := fmt.Sscanf(text, cursorForm, &c.Height, &c.Index, &c.Balance, &c.Nonce)
+	if c.Known = true; err != nil || f.String() != text {
+		return fmt.Errorf("give what an earlier statement printed, such as 812,3,350,4")
+	}
+	return nil
 }

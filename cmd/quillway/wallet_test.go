@@ -396,6 +396,11 @@ func csvStatement(s *shell) {
 	}
 	require.Equal(s, []string{"opening,,,,30,", "received,12,0,0,42,0x3d636d642829", "sent,0,5,1,36,rent", "closing,,,,36,"}, got)
 	require.Contains(s, s.quillway(0, fmt.Sprint("statement shop --until ", first.TimeMs+1)), "Opening 0 + in 30 - out 0 - fees 0 = closing 30")
+	var earlier struct{ Next string }
+	s.json(0, fmt.Sprint("statement shop --until ", first.TimeMs+1), &earlier)
+	later := fmt.Sprint("statement shop --since ", first.TimeMs+1, " --from ")
+	require.Contains(s, s.quillway(0, later+earlier.Next), "Opening 30 + in 12 - out 5 - fees 1 = closing 36")
+	require.Contains(s, s.quillway(1, later+strings.Replace(earlier.Next, ",30,", ",20,", 1)), "credits of 10 are missing")
 }
 
 func noNetwork(s *shell) {

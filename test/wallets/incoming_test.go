@@ -168,7 +168,7 @@ func TestStatementsAddUpUnderFeesAndAReserve(t *testing.T) {
 	whole := statement(r.honest, shop.Key(), always, always)
 	require.Equal(t, []any{uint64(0), uint64(1393), 4, true}, []any{whole.Opening, whole.Closing, len(whole.Movements), whole.Complete})
 	part := statement(r.honest, shop.Key(), second, fourth)
-	require.Equal(t, []any{uint64(1000), uint64(1495), 2, false}, []any{part.Opening, part.Closing, len(part.Movements), part.Complete})
+	require.Equal(t, []any{uint64(1000), uint64(1495), 2, true}, []any{part.Opening, part.Closing, len(part.Movements), part.Complete})
 	require.True(t, part.Ended())
 	require.Equal(t, part.Closing, statement(r.honest, shop.Key(), fourth, always).Opening)
 	require.Equal(t, whole.Closing, statement(r.honest, shop.Key(), fourth.Add(time.Hour), always).Opening)
@@ -184,9 +184,8 @@ func TestStatementsAddUpUnderFeesAndAReserve(t *testing.T) {
 			b.Blocks = slices.DeleteFunc(b.Blocks, func(b ledger.BundledBlock) bool { return b.Header.Height == whole.Movements[movement].Height })
 		})))
 	}
-	require.False(t, statement(omitting(1), shop.Key(), always, always).Complete)
-	for _, sent := range []int{2, 3} {
-		_, err := omitting(sent).Statement(r.ctx, shop.Key(), client.Period{})
+	for movement := range 4 {
+		_, err := omitting(movement).Statement(r.ctx, shop.Key(), client.Period{})
 		require.ErrorContains(t, err, "missing")
 	}
 }

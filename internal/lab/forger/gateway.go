@@ -82,6 +82,7 @@ func findCarrier(s *ledger.Settlement, rawBlock, op []byte) error {
 }
 
 // Gateway shows wallets one forged receipt, alone or in a bundle, and the Shop's balance at the history's tip.
+// Among confirmed receipts it shows every forged one, since a wallet holds those to the balance.
 func (h *History) Gateway(receipt *ledger.Receipt) (http.Handler, error) {
 	account, tip, err := h.chain.ProveAccount(Shop)
 	if err != nil {
@@ -91,6 +92,20 @@ func (h *History) Gateway(receipt *ledger.Receipt) (http.Handler, error) {
 	bundle := &ledger.Bundle{Switches: receipt.Switches, Blocks: []ledger.BundledBlock{{
 		Transfers: []ledger.Placed{{Transfer: receipt.Transfer}}, Header: receipt.Header, Certificate: receipt.Certificate, Settlement: receipt.Settlement,
 	}}}
+	confirmed := new(ledger.Bundle)
+	for height := tip.Height + 1 - uint64(len(h.forged)); height <= tip.Height; height++ {
+		r, err := h.Receipt(height)
+		if err != nil {
+			return nil, err
+		}
+		block := ledger.BundledBlock{Transfers: []ledger.Placed{{Transfer: r.Transfer}}, Header: r.Header, Certificate: r.Certificate}
+		if tip.ChangesSigners() && height < tip.Height {
+			if block.Retirement, err = h.chain.ProveHistory(height, tip.Height); err != nil {
+				return nil, err
+			}
+		}
+		confirmed.Blocks, confirmed.Switches = append(confirmed.Blocks, block), r.Switches
+	}
 	text := func(proof codec.Value) string { return hex.EncodeToString(codec.Encode(proof)) }
 	mux := http.NewServeMux()
 	for route, reply := range map[string]any{
@@ -98,7 +113,11 @@ func (h *History) Gateway(receipt *ledger.Receipt) (http.Handler, error) {
 		"/v1/accounts/{address}":          api.Account{Proof: text(balance)},
 		"/v1/accounts/{address}/receipts": api.Bundle{Bundle: text(bundle), NextHeight: receipt.Header.Height + 1},
 	} {
-		mux.HandleFunc(route, func(w http.ResponseWriter, _ *http.Request) {
+		mux.HandleFunc(route, func(w http.ResponseWriter, request *http.Request) {
+			reply := reply
+			if request.URL.Query().Get("status") == api.Confirmed {
+				reply = api.Bundle{Bundle: text(confirmed), NextHeight: tip.Height + 1}
+			}
 			_ = json.NewEncoder(w).Encode(reply) // the client has gone
 		})
 	}

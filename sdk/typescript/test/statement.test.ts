@@ -26,20 +26,20 @@ test("statements add up under fees and a reserve", { timeout: PATIENCE_MS }, asy
 
   assert.deepEqual(await books(shop.address), [0n, 4, 1393n, true]);
   const period = { since: new Date(second.timeMs!), until: fourth.timeMs };
-  assert.deepEqual(await books(shop.address, period), [1000n, 2, 1495n, false]);
-  assert.deepEqual(await books(shop.address, { since: fourth.timeMs }), [1495n, 1, 1393n, false]);
+  assert.deepEqual(await books(shop.address, period), [1000n, 2, 1495n, true]);
+  assert.deepEqual(await books(shop.address, { since: fourth.timeMs }), [1495n, 1, 1393n, true]);
   assert.deepEqual(await books(payer.address), [OPENING, 3, OPENING - 1474n, false]);
   assert.equal((await client.history(shop.address, period)).transfers.length, 2);
 
   const producer = toAddress(genesis.settings.standing[0]!.key);
-  assert.deepEqual(await books(producer), [0n, 2, 63n, false]);
-  assert.deepEqual(await books(producer, { since: second.timeMs! + 1 }), [60n, 1, 63n, false]);
+  assert.deepEqual(await books(producer), [0n, 2, 63n, true]);
+  assert.deepEqual(await books(producer, { since: second.timeMs! + 1 }), [60n, 1, 63n, true]);
 
   const skippingTo = (height: number) => {
     const skip: typeof fetch = (url, init) =>
       fetch(String(url).replace("from_height=1&", `from_height=${height}&`), init);
     return new Client({ gateways, genesis, fetch: skip });
   };
-  assert.deepEqual(await books(shop.address, {}, skippingTo(second.height!)), [1000n, 3, 1393n, false]);
+  await assert.rejects(books(shop.address, {}, skippingTo(second.height!)), /credits of 1000 are missing/);
   await assert.rejects(books(shop.address, {}, skippingTo(fourth.height!)), /lacks some/);
 });

@@ -1,0 +1,11 @@
+# One liar kept a statement from ending, and stopped a TypeScript payout
+
+**How it showed.** A gateway that always had more, one index further on, held a statement until its deadline. A `null` among the results of a batch ended `sendAll` as `pending`.
+
+**Cause.** A feed left only a gateway that was idle. TypeScript did not check the results' shape.
+
+**Fix.** In Go and TypeScript a feed turns to a probed gateway that has got further. Results that are not objects are a failure of their gateway.
+
+**Test.** `TestAGatewayThatCrawlsHoldsUpNoStatement`; "is not waited for at a gateway that crawls" in `omissions.test.ts`; "a payout goes past a gateway whose results have the wrong shape" in `replies.test.ts`.
+
+**Cost.** Nothing.

@@ -1,0 +1,19 @@
+# One lying gateway made `Incoming` skip a payment for good, and falsified a statement
+
+**How it showed.** A gateway left one payment out and gave the next. The cursor passed it, with no error. A statement lost credits in the same way, and a false `from_height` hid payments from the account too.
+
+**Cause.** Nothing tied an account's history to its balance, and the start of a period was a gateway's word.
+
+**Fix.** In Go and TypeScript an audit (`client/audit.go`, `audit.ts`) holds both to proven balances. Nonces show any payment out that is missing, and all else adds to the balance. So movements that lead from a known balance to a proven one are all that there are.
+
+- The cursor carries the balance and nonce. One without them is read from the account's beginning: its position in the state proves that the genesis lacks it, and so that it began at 0.
+- If the sum is short, fees earned are looked for, then each gateway has its turn for 16 s, and then the error is `ErrOmission`. The cursor has not moved.
+- Payments that must be anchored or final are found while confirmed, and fetched again against that list.
+- Payments before a hole, or in a backlog too long to hold, are compared with every gateway that answers and then given. Their cursors carry the sum, so an omission gives the error later.
+- The start of a period is proven by the date of the block before it. A hole cannot reach beyond the proven balance.
+
+**Still open:** where no balance is known. That is an account of the genesis whose owner gives none, and the part just after a hole. The genesis has only the root of the opening state, and nodes keep no old state. So "opened with 100 and was paid 500" and "opened with 600" give a client the same proofs, and no client can tell them apart. There, up to the first proven balance, the gateways are compared. One that was away is asked again for as long as the call lasts, and if it proves more the error follows. A statement says that it is not complete. `TestALoneGatewayOmitsNoEarlyPaymentToAnAccountOfTheGenesis` shows what is left.
+
+**Test.** `client/audit_test.go`, above all `TestAnOmittedPaymentIsCreditedOrAnErrorSaysSo` and `TestAStatementOfAnyPeriodIsHeldToAKnownBalance`; `omissions.test.ts`.
+
+**Cost.** A credit takes one more round trip, and the feed also reads the account's payments out. A wait for `final` reads each payment twice, and stands still at a halted gateway. A long backlog is read from every gateway, and a dead one delays it by 4 s and twice the time of one part, once a minute. A statement with no `Next` to start from reads the account's whole life. A producer's account fetches its blocks. Cursors have two more fields.

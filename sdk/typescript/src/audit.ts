@@ -1,0 +1,360 @@
+// Holding an account's movements to its proven balances.
+
+import type * as api from "./api.js";
+import { demand, equal, fromHex, InvalidError, toHex } from "./codec.js";
+import { within } from "./deadline.js";
+import { ProblemError } from "./gateways.js";
+import {
+  after,
+  BUNDLE_TRANSFERS,
+  compare,
+  type Cursor,
+  farther,
+  Feed,
+  HOLE_PATIENCES,
+  holeAt,
+  HoleError,
+  OmissionError,
+} from "./incoming.js";
+import { parseAddress, toAddress } from "./keys.js";
+import type { Prover } from "./prover.js";
+import type { Movement } from "./statement.js";
+import type { Account, Receipt } from "./verifier.js";
+
+/** An audit holds at most so many receipts, or else movements without their receipts, before it gives them on. */
+const MAX_HELD_RECEIPTS = 1 << 15;
+const MAX_HELD_MOVEMENTS = 1 << 18;
+/** How long an audit goes on without the word of a gateway that has failed to give it. */
+export const EXCUSED_MS = 60_000;
+/** How many receipts a probe can fetch in its time. */
+const RECHECK_TRANSFERS = 256;
+
+/** The cursor's balance and nonce are not the account's at that place. */
+export class CursorError extends InvalidError {
+  override name = "CursorError";
+  constructor() {
+    super("the cursor's balance and nonce are not the account's at that place");
+  }
+}
+
+const missing = (nonce: number) =>
+  new OmissionError(`the history lacks some payments from the account: nonce ${nonce}`);
+
+/** A movement, and what an audit needs to know of it. */
+export interface Entry {
+  movement: Movement;
+  /** Just after it. */
+  next: Cursor;
+  /** Of a payment from the account. */
+  nonce?: number;
+  /** Fees too small to create the account. */
+  belowReserve?: boolean;
+  /** Of a credit, if the audit keeps them. */
+  receipt?: Receipt;
+}
+
+export type Proven = Required<Account>;
+
+export const isKnown = ({ balance, nonce }: Cursor) => balance != null && nonce != null;
+/** Whether nothing can have moved between a cursor and a later proven balance. */
+const isLevel = (at: Cursor, latest: Proven) =>
+  isKnown(at) && BigInt(at.balance!) === latest.balance && at.nonce === latest.nonce;
+
+/** Where to begin an audit that must cover all from a cursor on: at a known balance, if there is one. */
+export function knownBefore(prover: Prover, from: Cursor, latest: Proven): Cursor {
+  if (from.height === 0) from = { ...from, height: 1, index: 0 };
+  if (isKnown(from)) return from;
+  if (compare(from, latest.next) >= 0) return latest.next;
+  const isNew = latest.position >= prover.genesis.file.opening.accounts; // accounts never move, so the genesis lacks it
+  return isNew ? { height: 1, index: 0, balance: "0", nonce: 0 } : from;
+}
+
+/**
+ * Nonces show any payment from the account that is missing. All other movements add to the balance, and each is proven.
+ * So if those that a gateway gave lead from a known balance to a proven one, it has left none out.
+ *
+ * Some movements are given on before that is shown: those before a hole, and those of a backlog too long to hold. Their
+ * cursors carry the sum so far, so an omission still comes to light at the next proven balance. Those, and movements
+ * that follow no known balance, are compared with every other gateway's that answers.
+ */
+export class Audit {
+  /** All before it has been given on. */
+  at: Cursor = { height: 0, index: 0 };
+  /** Movements at a time. */
+  most: number;
+  /** What the last movements that followed no known balance were worked back to. */
+  workedBack?: { opening: bigint; complete: boolean };
+  /** For each gateway that has yet to vouch for what is unproven, how much of that it has given. */
+  readonly rechecks = new Map<number, { end: Cursor; transfers: number }>();
+  /** If the audit began with no known balance, what rests on the gateways' word alone. */
+  #unproven = { from: this.at, end: this.at, transfers: 0 };
+  readonly #prover: Prover;
+  readonly #key: Uint8Array;
+  readonly #feed: Feed;
+  readonly #keepsReceipts: boolean;
+  readonly #excused: number[];
+
+  constructor(prover: Prover, address: string, keepsReceipts = false) {
+    this.#prover = prover;
+    this.#key = parseAddress(address);
+    this.#feed = new Feed(prover, { address, wait: "confirmed", incoming: false });
+    this.#keepsReceipts = keepsReceipts;
+    this.most = keepsReceipts ? MAX_HELD_RECEIPTS : MAX_HELD_MOVEMENTS;
+    this.#excused = prover.gateways.urls.map(() => -Infinity);
+  }
+
+  /**
+   * Returns the next movements up to a proven balance, or up to a hole, and goes past them. If they do not add up, it
+   * gives every gateway its turn, and one that lags some time.
+   */
+  async next(latest: Proven, signal: AbortSignal): Promise<{ entries: Entry[]; hole?: HoleError }> {
+    if (isLevel(this.at, latest)) return ((this.at = latest.next), { entries: [] });
+    const [{ gateways }, count] = [this.#prover, this.#excused.length];
+    const [first, began] = [this.#feed.gateway, performance.now()];
+    for (let tries = 1; ; tries++) {
+      try {
+        return await this.#try(latest, signal);
+      } catch (error) {
+        const waited = performance.now() - began >= HOLE_PATIENCES * gateways.patienceMs;
+        if (!(error instanceof OmissionError) || count === 1 || (tries >= count && waited)) throw error;
+        gateways.report(this.#feed.gateway, error);
+        if (tries >= count) await gateways.pause(tries, signal);
+        if (signal.aborted) throw error;
+        gateways.preferred = (first + tries) % count; // the list of tenures comes from it too
+        this.#feed.turnTo(gateways.preferred);
+      }
+    }
+  }
+
+  async #try(latest: Proven, signal: AbortSignal): Promise<{ entries: Entry[]; hole?: HoleError }> {
+    const [began, known] = [performance.now(), isKnown(this.at)];
+    let { entries, end, sources, hole } = await this.#read(latest.next, signal);
+    if (hole && entries.length === 0) return { entries, hole };
+    if (!known || end !== latest.next)
+      [entries, end] = await this.#corroborate(entries, end, sources, performance.now() - began, signal);
+    signal.throwIfAborted();
+    const isWhole = end === latest.next;
+    if (!known && !isWhole) return (this.#passUnproven(entries, end), { entries, hole });
+    // Few accounts earn fees, so those are looked for only if something is missing.
+    let books = known ? pass(this.at, entries) : undefined;
+    if (!isWhole || !books || books instanceof Error || !isLevel(books.at, latest)) {
+      const fees = await feesEarned(this.#prover, this.#key, this.at.height, end.height - 1, signal);
+      const all = entries.concat(fees).sort((a, b) => a.movement.height - b.movement.height); // fees follow transfers
+      if (!known) {
+        const kept = this.#workBack(all, latest);
+        return (this.#passUnproven(entries, end), { entries: kept });
+      }
+      books = pass(this.at, all);
+    }
+    if (books instanceof Error) throw books;
+    const [nonce, short] = [books.at.nonce!, latest.balance - BigInt(books.at.balance!)];
+    if (isWhole && nonce < latest.nonce) throw missing(nonce);
+    if (isWhole && (nonce > latest.nonce || short < 0n)) throw new CursorError();
+    if (isWhole && short > 0n) throw new OmissionError(`credits of ${short} are missing up to block ${latest.height}`);
+    this.at = isWhole ? end : books.at;
+    return { entries: books.entries, hole };
+  }
+
+  /** Gives balances to movements that follow no known one. */
+  #workBack(entries: Entry[], latest: Proven): Entry[] {
+    const fill = (some: Entry[]) => {
+      let { balance, nonce } = latest;
+      for (let i = some.length - 1; i >= 0 && balance >= 0n; i--) {
+        const entry = some[i]!;
+        [entry.movement.balance, entry.next] = [balance, { ...entry.next, balance: String(balance), nonce }];
+        if (entry.nonce !== undefined && entry.nonce !== --nonce) throw missing(nonce);
+        balance += entry.movement.out + entry.movement.fee - entry.movement.in;
+      }
+      return { balance, nonce };
+    };
+    // Fees below the reserve are earned only by an account that exists. If it existed, counting them
+    // leaves a balance of at least 0 to start from. If not, they went to the network, and it started at 0.
+    let doubtful = 0;
+    while (entries[doubtful]?.belowReserve) doubtful++;
+    let start = fill(entries);
+    if (start.balance < 0n) {
+      start = fill((entries = entries.slice(doubtful)));
+      if (start.balance !== 0n) throw new OmissionError("the history does not add up to the proven balance");
+    }
+    if (compare(this.at, { height: 1, index: 0 }) === 0 && start.nonce > 0) throw missing(start.nonce - 1);
+    // Had a credit been left out, working back would have ended above 0. Had a payment, a nonce would be missing.
+    this.workedBack = { opening: start.balance, complete: start.balance === 0n && start.nonce === 0 && doubtful === 0 };
+    return entries;
+  }
+
+  /**
+   * Returns the account's transfers up to a place, or as many as the audit may hold, or those before a hole. It also
+   * returns where they end, and the gateways that gave them.
+   */
+  async #read(end: Cursor, signal: AbortSignal) {
+    const [entries, feed] = [[] as Entry[], this.#feed];
+    const upTo = (end: Cursor, hole?: HoleError) => ({ entries, end, sources: feed.sources, hole });
+    feed.rewind(this.at, end.height - 1);
+    try {
+      for await (const receipts of feed.blocks(signal)) {
+        if (receipts[0]!.height >= end.height) break;
+        if (entries.push(...this.#entriesOf(receipts, end)) >= this.most) return upTo(feed.proven);
+      }
+    } catch (error) {
+      if (!(error instanceof HoleError)) throw error;
+      return upTo(feed.proven, error);
+    }
+    return upTo(end);
+  }
+
+  #entriesOf(receipts: Receipt[], end: Cursor): Entry[] {
+    return receipts
+      .filter((receipt) => compare(receipt, end) < 0)
+      .map((receipt) => {
+        const { transfer: t, timeMs, height, id } = receipt;
+        const [pays, isPaid] = [equal(t.fromKey, this.#key), equal(t.toKey, this.#key)];
+        const movement: Movement = {
+          kind: !pays ? "received" : isPaid ? "self" : "sent",
+          timeMs,
+          height,
+          in: isPaid ? t.amount : 0n,
+          out: pays ? t.amount : 0n,
+          fee: pays ? t.fee : 0n,
+          balance: 0n,
+          id,
+          counterparty: this.#keepsReceipts ? undefined : toAddress(pays ? t.toKey : t.fromKey),
+          memo: t.memo.slice(),
+        };
+        const more = pays ? { nonce: t.nonce } : this.#keepsReceipts && { receipt };
+        return { movement, next: after(receipt), ...more };
+      });
+  }
+
+  /** Adds what other gateways prove in the same part of the chain. One that fails or lags is soon left out. */
+  async #corroborate(entries: Entry[], end: Cursor, sources: Set<number>, tookMs: number, signal: AbortSignal) {
+    const { gateways } = this.#prover;
+    for (const gateway of this.#excused.keys()) {
+      if (sources.size === 1 && sources.has(gateway)) continue;
+      if (performance.now() > this.#excused[gateway]!) {
+        const theirs: Entry[] = [];
+        const timeoutMs = gateways.patienceMs + 2 * tookMs;
+        await within({ signal, timeoutMs }, (limit) => this.#readAt(gateway, end, theirs, limit)).catch((error) => {
+          this.#excused[gateway] = performance.now() + EXCUSED_MS;
+          if (!signal.aborted) gateways.report(gateway, error);
+        });
+        const all = entries.concat(theirs).sort((a, b) => compare(a.next, b.next));
+        entries = all.filter((entry, i) => i === 0 || compare(entry.next, all[i - 1]!.next) !== 0);
+        if (entries.length > this.most + BUNDLE_TRANSFERS)
+          [entries, end] = [entries.slice(0, this.most), entries[this.most - 1]!.next];
+      }
+      if (!isKnown(this.at) && performance.now() <= this.#excused[gateway]!)
+        this.rechecks.set(gateway, { end: this.#unproven.from, transfers: 0 });
+    }
+    return [entries, end] as const;
+  }
+
+  /** `#read` from one gateway. It passes over that gateway's holes, and waits for one that is busy or behind. */
+  async #readAt(gateway: number, end: Cursor, entries: Entry[], signal: AbortSignal): Promise<void> {
+    for (let [from, misses] = [this.at, 0]; compare(from, end) < 0 && entries.length <= this.most + BUNDLE_TRANSFERS;) {
+      signal.throwIfAborted();
+      let more = false;
+      try {
+        const page = await this.#feed.page(gateway, from, BUNDLE_TRANSFERS, signal);
+        entries.push(...this.#entriesOf(page.receipts, end));
+        [from, more] = [page.next, page.more];
+      } catch (error) {
+        const hole = holeAt(error, from);
+        if (hole) [from, more] = [{ height: hole.last_height + 1, index: 0 }, true];
+        else if (!(error instanceof ProblemError && error.retry)) throw error;
+      }
+      if (!more && compare(from, end) < 0) await this.#prover.gateways.pause(misses++, signal);
+    }
+  }
+
+  #passUnproven(entries: Entry[], end: Cursor): void {
+    if (this.#unproven.end !== this.at) {
+      this.#unproven = { from: this.at, end, transfers: 0 };
+      for (const gateway of this.rechecks.keys()) this.rechecks.set(gateway, { end: this.at, transfers: 0 });
+    }
+    this.#unproven.transfers += entries.length;
+    this.at = this.#unproven.end = end;
+  }
+
+  /**
+   * Asks a gateway for a receipt beyond the audit. If it has one, no older balance is taken from any other, since every
+   * receipt raises the floor. A gateway that has yet to vouch for what is unproven is asked for that too.
+   */
+  async probe(gateway: number, signal: AbortSignal): Promise<void> {
+    const [{ gateways }, given, { from, end, transfers }] = [this.#prover, this.rechecks.get(gateway), this.#unproven];
+    this.#feed.proven = this.at;
+    await within({ signal, timeoutMs: gateways.patienceMs / 2 }, async (limit) => {
+      await this.#feed.hasReceipt(gateway, limit);
+      for (let more = true; given && more && compare(given.end, end) < 0;) {
+        const page = await this.#feed.page(gateway, farther(given.end, from), RECHECK_TRANSFERS, limit);
+        given.transfers += this.#entriesOf(page.receipts, end).length;
+        [given.end, more] = [page.next, page.more];
+      }
+    }).catch(() => undefined); // one that fails has proven nothing
+    if (given && given.transfers > transfers)
+      throw new OmissionError(
+        `${gateways.urls[gateway]} proves a transfer in blocks ${from.height} to ${end.height - 1} that was not given; make a statement of them`,
+      );
+    if (given && compare(given.end, end) >= 0) this.rechecks.delete(gateway);
+  }
+}
+
+/** Works forward from a cursor. Returns the movements that took place, with their balances, and the cursor after them. */
+function pass(at: Cursor, all: Entry[]): { entries: Entry[]; at: Cursor } | Error {
+  let [balance, nonce] = [BigInt(at.balance!), at.nonce!];
+  const entries: Entry[] = [];
+  for (const entry of all) {
+    const { movement: m } = entry;
+    if (entry.belowReserve && balance === 0n && nonce === 0) continue; // those fees went to the network
+    if (entry.nonce !== undefined && entry.nonce !== nonce++)
+      return entry.nonce < nonce ? new CursorError() : missing(nonce - 1);
+    m.balance = balance += m.in - m.out - m.fee;
+    if (balance < 0n) return new OmissionError(`credits are missing before block ${m.height}`);
+    at = entry.next = { ...entry.next, balance: String(balance), nonce };
+    entries.push(entry);
+  }
+  return { entries, at };
+}
+
+/** Returns what an account earned as a producer. It fetches whole blocks, since nothing less proves the sum of their fees. */
+async function feesEarned(prover: Prover, key: Uint8Array, first: number, last: number, signal: AbortSignal) {
+  const fees: Entry[] = [];
+  let { settings } = prover.genesis;
+  const add = async (height: number) => {
+    const header = await prover.header(height, signal);
+    if (header.count === 0 || !equal(header.producer, key)) return;
+    if (!equal(settings.hash, header.epoch.settings))
+      settings = await prover.settingsAt(height, header.epoch.settings, signal);
+    const { minFee, reserve } = settings;
+    const share = (await prover.blockTransfers(header, signal)).reduce((sum, t) => sum + t.fee - minFee, 0n);
+    const movement: Movement = {
+      kind: "fees",
+      timeMs: header.timeMs,
+      height,
+      in: share,
+      out: 0n,
+      fee: 0n,
+      balance: 0n,
+    };
+    if (share > 0n) fees.push({ movement, next: { height: height + 1, index: 0 }, belowReserve: share < reserve });
+  };
+  for (let before = last + 1; before > first;) {
+    const path = `/v1/tenures?producer=${toHex(key)}&from_height=${first}&before=${before}&limit=1000`;
+    const page = await prover.gateways.call({ path }, signal, ({ tenures, next_before = 0 }: api.Tenures) => {
+      demand(Number.isSafeInteger(next_before) && next_before < before, "its pages of tenures do not go back");
+      for (const { producer, first_height, last_height } of tenures) {
+        fromHex(producer);
+        demand(Number.isSafeInteger(first_height) && Number.isSafeInteger(last_height), "a tenure has no heights");
+      }
+      return { tenures, next_before };
+    });
+    // Each tenure takes the heights below the last, so no block can be counted twice.
+    for (const tenure of page.tenures) {
+      const low = Math.max(Math.min(tenure.first_height, before), first);
+      before = Math.min(before, tenure.last_height + 1);
+      if (equal(fromHex(tenure.producer), key)) for (; before > low; before--) await add(before - 1);
+      before = Math.min(before, low);
+    }
+    before = Math.min(before, page.next_before);
+  }
+  return fees;
+}

@@ -1,0 +1,160 @@
+// Whatever a gateway leaves out of an account's history, another gives it or an error says so.
+
+import assert from "node:assert/strict";
+import { after, describe, it } from "node:test";
+
+import {
+  baseNode,
+  Client,
+  type Cursor,
+  type IncomingOptions,
+  OmissionError,
+  type Outcome,
+  PrivateKey,
+} from "../src/index.js";
+import { PATIENCE_MS, startDevnet } from "./devnet.js";
+
+const devnet = await startDevnet("--producers", "1");
+const [real, slow] = [devnet.gateways[0], { timeout: PATIENCE_MS }];
+const honest = devnet.connect(real);
+
+/** It may edit the URL. What it does not answer, a real gateway does. */
+type Trick = (url: URL, forward: () => Promise<Response>) => Response | undefined | Promise<Response | undefined>;
+
+/** A client with one gateway for each trick. */
+function through(...tricks: Trick[]): Client {
+  const front: typeof fetch = async (address, init) => {
+    const url = new URL(String(address));
+    const forward = () => fetch(real + url.pathname + url.search, init);
+    return (await tricks[Number(url.port) - 1]!(url, forward)) ?? forward();
+  };
+  const gateways = tricks.map((_, i) => `http://gateway:${i + 1}`);
+  return new Client({ gateways, genesis: devnet.genesis, base: baseNode(devnet.base), fetch: front });
+}
+
+const truly: Trick = () => undefined;
+const dead: Trick = () => Promise.reject(new Error("connection refused"));
+const onReceipts =
+  (trick: (from: number, ...rest: Parameters<Trick>) => ReturnType<Trick>): Trick =>
+  (url, forward) =>
+    url.pathname.endsWith("/receipts") ? trick(Number(url.searchParams.get("from_height")), url, forward) : undefined;
+
+/** Leaves out the account's transfers below a height. */
+const skippingTo = (height: number, status = "confirmed") =>
+  onReceipts((from, { searchParams: query }) => {
+    if (from >= height || query.get("status") !== status) return undefined;
+    query.set("from_height", String(height));
+    return void query.set("from_index", "0");
+  });
+
+let payers = 0;
+
+/** Pays an account these amounts, each in a block of its own, and returns the outcomes. */
+async function pay(to: string, ...amounts: bigint[]) {
+  const [wallet, paid] = [honest.wallet(PrivateKey.dev(payers++)), [] as Outcome[]];
+  for (const amount of amounts) paid.push(await wallet.send({ to, amount }));
+  return paid.map(({ height, timeMs }) => ({ height: height!, timeMs: timeMs! }));
+}
+
+/** Credits up to the payment of 3. */
+async function credit(client: Client, to: string, options: IncomingOptions = {}) {
+  const amounts = [];
+  for await (const { transfer } of client.incoming(to, options)) {
+    if (amounts.push(transfer.amount) && transfer.amount === 3n) break;
+  }
+  return amounts;
+}
+
+describe("an omitted payment", { concurrency: true }, () => {
+  after(() => devnet.stop());
+
+  it("is credited, or an error says so, also after a restart", slow, async () => {
+    const to = PrivateKey.generate().address;
+    const liar = skippingTo((await pay(to, 1n, 500n, 3n))[2]!.height);
+    const first = (await honest.incoming(to).next()).value;
+    const from: Cursor = JSON.parse(JSON.stringify(first.next));
+    assert.equal(from.balance, "1");
+    for (const options of [{}, { from }, { from: { height: from.height, index: from.index } }]) {
+      await assert.rejects(credit(through(liar), to, options), OmissionError);
+      assert.deepEqual((await credit(through(liar, truly), to, options)).slice(-2), [500n, 3n]);
+    }
+    await assert.rejects(credit(through(liar, dead), to), OmissionError);
+    assert.deepEqual(await credit(through(truly, dead), to), [1n, 500n, 3n]);
+  });
+
+  it("is not hidden by an equal payment out", slow, async () => {
+    const shop = PrivateKey.dev(50);
+    const from = (await honest.account(shop.address)).next;
+    await pay(shop.address, 70n);
+    const { height } = await honest.wallet(shop).send({ to: PrivateKey.dev(51).address, amount: 70n });
+    await assert.rejects(credit(through(skippingTo(height! + 1)), shop.address, { from }), /nonce 0/);
+  });
+
+  it("is missed among the final ones too", slow, async () => {
+    const to = PrivateKey.generate().address;
+    const liar = skippingTo((await pay(to, 500n, 3n))[1]!.height, "final");
+    await assert.rejects(credit(through(liar), to, { wait: "final" }), OmissionError);
+    assert.deepEqual(await credit(through(liar, truly), to, { wait: "final" }), [500n, 3n]);
+  });
+
+  it("is shown by another gateway, even a late one, if no balance is known", slow, async () => {
+    const to = PrivateKey.dev(52).address;
+    const paid = await pay(to, 500n, 3n);
+    const liar = skippingTo(paid[1]!.height);
+    assert.deepEqual(await credit(through(liar, truly), to), [500n, 3n]);
+    assert.equal((await through(liar, truly).statement(to)).movements.length, 2);
+    const late: Trick = async (url, forward) =>
+      url.pathname.endsWith("/transfers")
+        ? Response.json({ ...(await (await forward()).json()), from_height: paid[1]!.height })
+        : undefined;
+    assert.equal((await through(late, truly).statement(to, { since: paid[0]!.timeMs })).movements.length, 2);
+
+    let other = dead;
+    const receipts = through(liar, (...request) => other(...request)).incoming(to);
+    await receipts.next();
+    other = truly;
+    await assert.rejects(receipts.next(), /proves a transfer/);
+  });
+
+  it("fails a statement of any period", slow, async () => {
+    const to = PrivateKey.dev(53).address;
+    const from = (await honest.account(to)).next;
+    const paid = await pay(to, 1n, 500n, 3n);
+    const [liar, since] = [skippingTo(paid[2]!.height), paid[1]!.timeMs];
+    const earlier = await honest.statement(to, { from, since: paid[0]!.timeMs, until: since });
+    await assert.rejects(through(liar).statement(to, { since, from: earlier.next }), OmissionError);
+    const later = await through(liar, truly).statement(to, { since, from: earlier.next });
+    assert.deepEqual([later.opening, later.movements.length, later.complete], [earlier.closing, 2, true]);
+    await assert.rejects(honest.statement(to, { since, from: later.next }), /the period begins before/);
+  });
+
+  it("is not in a hole that another gateway has served", slow, async () => {
+    const to = PrivateKey.generate().address;
+    const [{ height }] = (await pay(to, 500n)) as [{ height: number; timeMs: number }];
+    await pay(PrivateKey.dev(54).address, 1n, 1n, 1n, 1n);
+    const lacking = (at: number) =>
+      onReceipts(async (from, _, forward) => {
+        const hole = { first_height: at, last_height: at, lost: true };
+        if (from > at) return undefined;
+        return from === at
+          ? Response.json({ code: "unavailable", detail: "it has a hole", retry: true, hole }, { status: 503 })
+          : Response.json({ ...(await (await forward()).json()), next_height: at, next_index: 0, more: true });
+      });
+    assert.equal((await through(lacking(height + 1), lacking(height + 3)).statement(to)).closing, 500n);
+  });
+
+  it("is not waited for at a gateway that crawls, or whose tenures have the wrong shape", slow, async () => {
+    const to = PrivateKey.dev(55).address;
+    const crawling = onReceipts(async (_, url, forward) => {
+      const next_index = Number(url.searchParams.get("from_index")) + 1;
+      return Response.json({ ...(await (await forward()).json()), next_height: 1, next_index, more: true });
+    });
+    const saying =
+      (page: object): Trick =>
+      (url) =>
+        url.pathname === "/v1/tenures" ? Response.json(page) : undefined;
+    await pay(PrivateKey.dev(56).address, 1n);
+    const pages = [{}, { tenures: [null] }, { tenures: [{ producer: "zz", first_height: 1, last_height: 2 }] }];
+    for (const liar of [crawling, ...pages.map(saying)]) await through(liar, truly).statement(to);
+  });
+});
