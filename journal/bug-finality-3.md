@@ -12,3 +12,6 @@ cryptography, and waits for a turn only once the member has answered. Giving up 
 
 **What it cost.** One more round trip or two for each such retry. Hostile members that answer the knock and then stall can each hold a turn for 6 s.
 That delays only retries, and only of peers that do not dial back.
+
+The 100 processes now form all 4,950 links in 80 s, on one core of a machine that was otherwise overloaded. Several hundred processes on one core were not
+tried, and four turns each may be too many for them.
