@@ -100,6 +100,26 @@ func (a *Archive) firstHole(c *catalog, low, high chain.Place, backward bool) *H
 	return met
 }
 
+// firstHeadless returns the first segment that a query would meet which has an index of its own, and is lost with its
+// heads. That index cannot be made again, and without it the catalog does not know of the hole. It returns nil if there
+// is no such segment before the first hole that the catalog does know of.
+func (a *Archive) firstHeadless(c *catalog, q chain.Query) *Hole {
+	indexes := slices.Clone(c.runs)
+	if q.Backward {
+		slices.Reverse(indexes)
+	}
+	for _, run := range indexes {
+		switch low, high := run.places(); {
+		case high <= q.Low || q.High <= low:
+		case a.firstHole(c, max(low, q.Low), min(high, q.High), q.Backward) != nil:
+			return nil
+		case run.count == 1 && a.damage.get(segmentItem(run.first)).headless:
+			return a.hole(chain.Span{First: max(run.firstHeight(), 1), Last: run.lastHeight()})
+		}
+	}
+	return nil
+}
+
 // Unfilled returns the first hole in the indexes that has not been declared lost, or an empty span. While there
 // is one, the gateway cannot tell that a transfer does not exist, and another gateway may do better.
 func (a *Archive) Unfilled() chain.Span {

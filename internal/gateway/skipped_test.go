@@ -148,3 +148,25 @@ func TestABundleNamesNoHoleThatOnlyAProofMeets(t *testing.T) {
 	require.Equal(t, api.CodeUnavailable, refusal.Code, "the peaks before the switch are false")
 	require.Nil(t, refusal.Hole)
 }
+
+func TestASegmentThatIsLostWithItsIndexTooHidesNoPaymentBesideIt(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for a far bucket")
+	}
+	t.Parallel()
+	s, in, paid := skipping(t)
+	require.NoError(t, in.DeleteAll(t.Context(), fmt.Sprintf("segments/%012d", archive.SegmentBlocks)))
+	s.loseSecondSegment(in)
+	history := "/v1/accounts/" + key(1).String() + "/transfers?limit=1000&order="
+	// Block 101 has no payment.
+	for order, want := range map[string]int{"oldest": archive.SegmentBlocks - 1, "newest": len(paid) - (2*archive.SegmentBlocks - 2)} {
+		var got int
+		a := s.get(history + order)
+		for ; a.Code == ""; a = s.get(history + order + "&cursor=" + as[api.History](a).Next) {
+			require.NotEmpty(t, as[api.History](a).Next)
+			got += len(as[api.History](a).Transfers)
+		}
+		require.Equal(t, want, got, "%s first: %s", order, a.Detail)
+		require.Equal(t, &api.Hole{FirstHeight: archive.SegmentBlocks, LastHeight: 2*archive.SegmentBlocks - 1}, a.Hole, a.Detail)
+	}
+}
