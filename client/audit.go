@@ -18,6 +18,8 @@ const (
 	maxHeldMovements = 1 << 20
 	// excusedFor is how long an audit goes on without the word of a gateway that has failed to give it.
 	excusedFor = time.Minute
+	// turnLength is how long each gateway may take by itself, once something has been left out.
+	turnLength = time.Minute
 	// recheckTransfers is how many receipts a probe can fetch in its time.
 	recheckTransfers = 512
 )
@@ -91,7 +93,7 @@ func (a *audit) next(ctx context.Context, latest Account) ([]Movement, error) {
 	first, began := a.feed.gateway, time.Now()
 	for tries := 1; ; tries++ {
 		movements, err := a.try(ctx, latest)
-		if !errors.Is(err, ErrOmission) || count == 1 || tries >= count && time.Since(began) >= holePatiences*c.config.Patience {
+		if !errors.Is(err, ErrOmission) || count == 1 || tries > count && time.Since(began) >= holePatiences*c.config.Patience {
 			return movements, err
 		}
 		_ = c.report(ctx, c.config.Gateways[a.feed.gateway], err)
@@ -102,7 +104,8 @@ func (a *audit) next(ctx context.Context, latest Account) ([]Movement, error) {
 			return nil, fmt.Errorf("%w (%w)", err, ctx.Err())
 		}
 		a.feed.turnTo((first + tries) % count)
-		c.preferred.Store(uint64(a.feed.gateway)) // the list of tenures comes from it too
+		a.feed.keptUntil = time.Now().Add(turnLength) // or a liar could take over from a slow gateway every time
+		c.preferred.Store(uint64(a.feed.gateway))     // the list of tenures comes from it too
 	}
 }
 

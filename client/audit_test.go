@@ -379,3 +379,25 @@ func TestAFeedStopsAtAReceiptUnderUnknownRules(t *testing.T) {
 		require.ErrorIs(r, err, ledger.ErrUnknownRules)
 	})
 }
+
+// trickling returns a gateway that gives one receipt in three seconds.
+func (r *rig) trickling() *clienttest.Gateway {
+	return r.misreading(func(_ *string, query url.Values) {
+		time.Sleep(3 * time.Second)
+		query.Set("limit", "1")
+	})
+}
+
+func TestAGatewayThatTricklesHoldsUpNoStatement(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		r.payEach(marketStall, slices.Repeat([]uint64{1}, 12)...)
+		must(r.connect(r.trickling(), r.honest).Statement(r.within(25*time.Second), marketStall, client.Period{}))
+	})
+}
+
+func TestALiarThatIsQuickerThanTheHonestGatewayStopsNoStatement(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		r.payEach(marketStall, slices.Repeat([]uint64{1}, 12)...)
+		require.Len(r, must(r.connect(r.trickling(), r.omitting(12)).Statement(r.within(time.Hour), marketStall, client.Period{})).Movements, 12)
+	})
+}

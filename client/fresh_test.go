@@ -56,6 +56,7 @@ func TestAnAccountIsEmptyOnlyIfEveryGatewayThatIsUpToDateSaysSo(t *testing.T) {
 			require.ErrorIs(r, err, context.DeadlineExceeded, why)
 		}
 		isInDoubt(r.connect(r.Gateway(denial), r.Gateway(always(hanging))), "the gateway that is down may have it")
+		isInDoubt(r.connect(r.Gateway(always(refusing(api.CodeMalformed, ""))), r.Gateway(denial)), "and so may one that refuses to say")
 
 		turncoat := r.Gateway(nil)
 		c := r.connect(turncoat, lagging)

@@ -4,8 +4,8 @@
 
 **Cause.** A feed left only a gateway that was idle. TypeScript did not check the results' shape.
 
-**Fix.** In Go and TypeScript a feed turns to a probed gateway that has got further. Results that are not objects are a failure of their gateway.
+**Fix.** In Go and TypeScript a feed turns to a probed gateway that has got further, or that has a receipt while its own only trickles. Once something has been left out, each gateway gets a minute by itself, so that a quick liar cannot take over from a slow, honest gateway every time. Results that are not objects are a failure of their gateway.
 
-**Test.** `TestAGatewayThatCrawlsHoldsUpNoStatement`; "is not waited for at a gateway that crawls" in `omissions.test.ts`; "a payout goes past a gateway whose results have the wrong shape" in `replies.test.ts`.
+**Test.** `TestAGatewayThatCrawlsHoldsUpNoStatement`, `TestAGatewayThatTricklesHoldsUpNoStatement`, `TestALiarThatIsQuickerThanTheHonestGatewayStopsNoStatement`; "is not waited for at a gateway that crawls" in `omissions.test.ts`; "a payout goes past a gateway whose results have the wrong shape" in `replies.test.ts`.
 
-**Cost.** Nothing.
+**Cost.** A read that lasts over 8 s takes turns between the gateways.

@@ -26,7 +26,7 @@ func creditInGo(ctx context.Context) error {
 	}
 	var cursor client.Cursor
 	if data, _ := os.ReadFile(path); len(data) > 0 {
-		_, _ = fmt.Sscan(string(data[len(data)-lineBytes:]), &cursor.Height, &cursor.Index)
+		_, _ = fmt.Sscan(string(data[len(data)-lineBytes:]), &cursor.Height, &cursor.Index, &cursor.Known, &cursor.Balance, &cursor.Nonce)
 	}
 	books, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
@@ -40,7 +40,7 @@ func creditInGo(ctx context.Context) error {
 			return fmt.Errorf("a deposit came while %s", receipt.Status())
 		}
 		cursor = receipt.Next()
-		_, err = fmt.Fprintf(books, "%-*s\n", lineBytes-1, fmt.Sprint(cursor.Height, cursor.Index, receipt.ID, receipt.Transfer.Amount()))
+		_, err = fmt.Fprintf(books, "%-*s\n", lineBytes-1, fmt.Sprint(cursor.Height, cursor.Index, cursor.Known, cursor.Balance, cursor.Nonce, receipt.ID, receipt.Transfer.Amount()))
 		if err != nil {
 			return err
 		}

@@ -168,7 +168,7 @@ func creditAll(command []string, books string, paid []string) (time.Duration, er
 	data, err := os.ReadFile(books)
 	var credited []string
 	for line := range bytes.Lines(data) {
-		credited = append(credited, strings.Join(strings.Fields(string(line))[2:], " "))
+		credited = append(credited, strings.Join(strings.Fields(string(line))[5:], " "))
 	}
 	slices.Sort(credited)
 	if err == nil && !slices.Equal(paid, credited) {

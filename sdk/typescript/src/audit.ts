@@ -3,7 +3,7 @@
 import type * as api from "./api.js";
 import { demand, equal, fromHex, InvalidError, toHex } from "./codec.js";
 import { within } from "./deadline.js";
-import { ProblemError } from "./gateways.js";
+import { NETWORK_ACCOUNT, ProblemError } from "./gateways.js";
 import {
   after,
   BUNDLE_TRANSFERS,
@@ -26,6 +26,8 @@ const MAX_HELD_RECEIPTS = 1 << 15;
 const MAX_HELD_MOVEMENTS = 1 << 18;
 /** How long an audit goes on without the word of a gateway that has failed to give it. */
 export const EXCUSED_MS = 60_000;
+/** How long each gateway may take by itself, once something has been left out. */
+const TURN_MS = 60_000;
 /** How many receipts a probe can fetch in its time. */
 const RECHECK_TRANSFERS = 256;
 
@@ -97,6 +99,7 @@ export class Audit {
   constructor(prover: Prover, address: string, keepsReceipts = false) {
     this.#prover = prover;
     this.#key = parseAddress(address);
+    demand(toHex(this.#key) !== NETWORK_ACCOUNT, "the network's account has no list of credits");
     this.#feed = new Feed(prover, { address, wait: "confirmed", incoming: false });
     this.#keepsReceipts = keepsReceipts;
     this.most = keepsReceipts ? MAX_HELD_RECEIPTS : MAX_HELD_MOVEMENTS;
@@ -116,12 +119,13 @@ export class Audit {
         return await this.#try(latest, signal);
       } catch (error) {
         const waited = performance.now() - began >= HOLE_PATIENCES * gateways.patienceMs;
-        if (!(error instanceof OmissionError) || count === 1 || (tries >= count && waited)) throw error;
+        if (!(error instanceof OmissionError) || count === 1 || (tries > count && waited)) throw error;
         gateways.report(this.#feed.gateway, error);
         if (tries >= count) await gateways.pause(tries, signal);
         if (signal.aborted) throw error;
         gateways.preferred = (first + tries) % count; // the list of tenures comes from it too
         this.#feed.turnTo(gateways.preferred);
+        this.#feed.keptUntil = performance.now() + TURN_MS; // or a liar could take over from a slow gateway every time
       }
     }
   }

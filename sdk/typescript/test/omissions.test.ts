@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { after, describe, it } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import {
   baseNode,
@@ -141,6 +142,16 @@ describe("an omitted payment", { concurrency: true }, () => {
           : Response.json({ ...(await (await forward()).json()), next_height: at, next_index: 0, more: true });
       });
     assert.equal((await through(lacking(height + 1), lacking(height + 3)).statement(to)).closing, 500n);
+  });
+
+  it("is not waited for at a gateway that trickles", slow, async () => {
+    const to = PrivateKey.generate().address;
+    await honest.wallet(PrivateKey.dev(payers++)).sendAll(Array(60).fill({ to, amount: 1n }));
+    const trickling = onReceipts(async (_, url) => void url.searchParams.set("limit", await sleep(1000, "1")));
+    let pages = 0;
+    const counting = onReceipts((_, url) => void (url.searchParams.get("limit") !== "1" && pages++));
+    assert.equal((await through(trickling, counting).statement(to, { timeoutMs: PATIENCE_MS })).closing, 60n);
+    assert.ok(pages > 0, "the other gateway took over");
   });
 
   it("is not waited for at a gateway that crawls, or whose tenures have the wrong shape", slow, async () => {

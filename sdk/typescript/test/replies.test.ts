@@ -66,6 +66,8 @@ test("an account is empty only if every gateway says so", async (t) => {
   void client.account(PrivateKey.dev(1).address, { signal: signal() }).then((account) => (balance = account.balance));
   await pass(5000);
   assert.equal(balance, undefined);
+  other = () => Response.json({ code: "malformed", detail: "no", retry: false }, { status: 400 });
+  await pass(5000);
   other = denying;
   await pass(5000);
   assert.equal(balance, 0n);
