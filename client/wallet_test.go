@@ -301,7 +301,7 @@ func TestCancelSaysWhatBecameOfTheTransfer(t *testing.T) {
 	})
 }
 
-func TestCancelNeverSendsThePaymentThatItCancels(t *testing.T) {
+func TestACancellationNeverSendsThePaymentThatItCancels(t *testing.T) {
 	onPaper(t, func(r *rig) {
 		store, rent := r.store(), r.sign(0, ledger.Payment{To: shop, Amount: 500, Tag: ledger.NewTag()})
 		require.NoError(r, store.Save([]client.Record{{Ref: "rent", Transfer: rent}}))

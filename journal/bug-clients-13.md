@@ -6,4 +6,4 @@
 
 **Fix.** `Cancel` reads the store first, as TypeScript's already did.
 
-**Test.** `TestCancelNeverSendsThePaymentThatItCancels`. It cost nothing.
+**Test.** `TestACancellationNeverSendsThePaymentThatItCancels`. It cost nothing.
