@@ -10,7 +10,14 @@ import (
 	"github.com/tallyport/quillway/internal/tenure"
 )
 
-var accidentSeeds = flag.Uint64("accidents", 60, "how many seeds the tests of old disks and cold starts play")
+var accidents = flag.Uint64("accidents", 150, "how many seeds the tests of old disks and cold starts play")
+
+func accidentSeeds() uint64 {
+	if testing.Short() || raceDetector {
+		return 20
+	}
+	return *accidents
+}
 
 // honestWorld has no liars, two listed gateways, and no base block that could expose anything.
 func honestWorld(seed uint64) *world {
@@ -65,7 +72,7 @@ func (w *world) runToAFork(span time.Duration) (fork string) {
 // others are down, paused or cut off. A block that a listed gateway had by then must never be replaced.
 func TestOldDisksNeverReplaceABlockThatAListedGatewayHad(t *testing.T) {
 	var others int
-	for seed := range *accidentSeeds {
+	for seed := range accidentSeeds() {
 		w := honestWorld(seed)
 		d := w.dice
 		var signers, producers group
@@ -136,7 +143,7 @@ func TestOldDisksNeverReplaceABlockThatAListedGatewayHad(t *testing.T) {
 
 // Up to 30% of the signers are dead for good, or else the gateways are. The rest restart in any order.
 func TestBlocksGoOnAfterRestartsWhileOnlySignersOrOnlyGatewaysAreDead(t *testing.T) {
-	for seed := range *accidentSeeds {
+	for seed := range accidentSeeds() {
 		w := honestWorld(seed)
 		d := w.dice
 		dead := pick(d, w.drawSigners(everyone, w.canSpare), w.listed[0].alone()|w.listed[1].alone())
