@@ -126,3 +126,25 @@ func TestAHoleIsOnlyWhatNoGatewayHas(t *testing.T) {
 		require.Equal(r, &client.HoleError{Hole: api.Hole{FirstHeight: 6, LastHeight: 7, Lost: true}}, err)
 	})
 }
+
+func TestALiarCannotKeepAFeedWithOneSmallHoleAfterAnother(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		for range 20 {
+			r.Seal()
+		}
+		r.payEach(marketStall, 1)
+		faltering := r.Gateway(nil)
+		faltering.Play(func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
+			if request.URL.Query().Get("from_height") == "20" {
+				faltering.Play(nil) // after this one failure
+			}
+			return servingUpTo(api.Hole{FirstHeight: 20, LastHeight: 20})(w, request, honest)
+		})
+		liar := r.Gateway(func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
+			time.Sleep(10 * time.Second)
+			from, _ := strconv.ParseUint(request.URL.Query().Get("from_height"), 10, 64)
+			return lacking(api.Hole{FirstHeight: from, LastHeight: from})(w, request, honest)
+		})
+		must(r.connect(faltering, liar).Statement(r.minute(), marketStall, client.Period{}))
+	})
+}

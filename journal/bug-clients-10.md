@@ -6,6 +6,6 @@
 
 **Fix.** In Go and TypeScript a gateway is taken past as much of its hole as another has given, and the error names only what none has given.
 
-**Test.** `TestAHoleIsOnlyWhatNoGatewayHas`; "is not in a hole that another gateway has served" in `omissions.test.ts`.
+**Test.** `TestAHoleIsOnlyWhatNoGatewayHas`, `TestALiarCannotKeepAFeedWithOneSmallHoleAfterAnother`; "is not in a hole that another gateway has served" in `omissions.test.ts`.
 
 **Cost.** Nothing.

@@ -16,4 +16,11 @@
 
 **Test.** `client/audit_test.go`, above all `TestAnOmittedPaymentIsCreditedOrAnErrorSaysSo` and `TestAStatementOfAnyPeriodIsHeldToAKnownBalance`; `omissions.test.ts`.
 
-**Cost.** A credit takes one more round trip, and the feed also reads the account's payments out. A wait for `final` reads each payment twice, and stands still at a halted gateway. A long backlog is read from every gateway, and a dead one delays it by 4 s and twice the time of one part, once a minute. A statement with no `Next` to start from reads the account's whole life. A producer's account fetches its blocks. Cursors have two more fields.
+**Cost.** A credit takes one more round trip, and the feed also reads the account's payments out. A wait for `final` reads each payment twice, and stands still at a halted gateway. A long backlog is read from every gateway, and a dead one delays it by 4 s and twice the time of one part, once a minute. A statement with no `Next` to start from reads the account's whole life. A producer's account fetches its blocks. Cursors have more fields.
+
+`bench/receive -blocks 6 -repeats 1 -signers 4` credits 30,000 deposits, with a restart half way. These are credits a second, from one run of each version on four cores of a busy machine. [The earlier figures](receiving.md) are of the code before this fix.
+
+| Client | Confirmed | Anchored | Final |
+|---|---|---|---|
+| Go, before and after | 30,710 and 17,841 | 23,293 and 11,597 | 23,473 and 11,227 |
+| TypeScript | 6,543 and 4,050 | 6,624 and 2,685 | 5,884 and 2,876 |

@@ -23,15 +23,20 @@ const honest = devnet.connect(real);
 type Trick = (url: URL, forward: () => Promise<Response>) => Response | undefined | Promise<Response | undefined>;
 
 /** A client with one gateway for each trick. */
-function through(...tricks: Trick[]): Client {
+function connect(patienceMs: number, tricks: Trick[]): Client {
   const front: typeof fetch = async (address, init) => {
     const url = new URL(String(address));
     const forward = () => fetch(real + url.pathname + url.search, init);
     return (await tricks[Number(url.port) - 1]!(url, forward)) ?? forward();
   };
   const gateways = tricks.map((_, i) => `http://gateway:${i + 1}`);
-  return new Client({ gateways, genesis: devnet.genesis, base: baseNode(devnet.base), fetch: front });
+  return new Client({ gateways, genesis: devnet.genesis, base: baseNode(devnet.base), fetch: front, patienceMs });
 }
+
+/** It never gives up on a gateway that is only slow, as any is on a busy machine. */
+const through = (...tricks: Trick[]) => connect(30_000, tricks);
+/** For the tests that wait for its patience to end. */
+const briskly = (...tricks: Trick[]) => connect(2000, tricks);
 
 const truly: Trick = () => undefined;
 const dead: Trick = () => Promise.reject(new Error("connection refused"));
@@ -79,7 +84,7 @@ describe("an omitted payment", { concurrency: true }, () => {
       await assert.rejects(credit(through(liar), to, options), OmissionError);
       assert.deepEqual((await credit(through(liar, truly), to, options)).slice(-2), [500n, 3n]);
     }
-    await assert.rejects(credit(through(liar, dead), to), OmissionError);
+    await assert.rejects(credit(briskly(liar, dead), to), OmissionError);
     assert.deepEqual(await credit(through(truly, dead), to), [1n, 500n, 3n]);
   });
 
@@ -111,7 +116,7 @@ describe("an omitted payment", { concurrency: true }, () => {
     assert.equal((await through(late, truly).statement(to, { since: paid[0]!.timeMs })).movements.length, 2);
 
     let other = dead;
-    const receipts = through(liar, (...request) => other(...request)).incoming(to);
+    const receipts = briskly(liar, (...request) => other(...request)).incoming(to);
     await receipts.next();
     other = truly;
     await assert.rejects(receipts.next(), /proves a transfer/);
@@ -150,7 +155,7 @@ describe("an omitted payment", { concurrency: true }, () => {
     const trickling = onReceipts(async (_, url) => void url.searchParams.set("limit", await sleep(1000, "1")));
     let pages = 0;
     const counting = onReceipts((_, url) => void (url.searchParams.get("limit") !== "1" && pages++));
-    assert.equal((await through(trickling, counting).statement(to, { timeoutMs: PATIENCE_MS })).closing, 60n);
+    assert.equal((await briskly(trickling, counting).statement(to, { timeoutMs: PATIENCE_MS })).closing, 60n);
     assert.ok(pages > 0, "the other gateway took over");
   });
 
@@ -166,6 +171,7 @@ describe("an omitted payment", { concurrency: true }, () => {
         url.pathname === "/v1/tenures" ? Response.json(page) : undefined;
     await pay(PrivateKey.dev(56).address, 1n);
     const pages = [{}, { tenures: [null] }, { tenures: [{ producer: "zz", first_height: 1, last_height: 2 }] }];
-    for (const liar of [crawling, ...pages.map(saying)]) await through(liar, truly).statement(to);
+    for (const liar of [crawling, ...pages.map(saying)])
+      await briskly(liar, truly).statement(to, { timeoutMs: PATIENCE_MS });
   });
 });
