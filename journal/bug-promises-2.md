@@ -8,4 +8,5 @@
 
 **Test.** Those of [pool-2](bug-pool-2.md).
 
-**Cost.** On such links new payments still wait behind the backlog.
+**Cost.** On such links the second block still came 23 s after the heal, against a target of 12 s, and a new payment took up to 29 s. Everything that had been accepted was paid. The links are
+a twelfth of what the operator's guide asks of a producer. The likely cause is that they are still full of what was sent in the outage's first 7 s.
