@@ -13,7 +13,14 @@ without that flag the command does not. The doctor and the alarm `start_blocked`
 `go test ./internal/lab/sim -run 'OldDisks|AfterRestarts' -accidents 3000` plays both kinds from seeds.
 
 **Cost.** Nothing while over 30% of the weight stays active. After a colder start, 5 s if a signer or a listed gateway is missing. If one of each is missing, the chain waits for
-either, or for operators. An answer is a byte longer, so builds cannot be mixed. Old journals are read as before.
+either, or for operators. An answer is two bytes longer, so builds cannot be mixed. Old journals are read as before.
+
+**Two flaws of the first fix** each let a confirmed block be replaced, on whole nodes:
+
+- A wiped signer whose loss had been accepted counted towards "every signer", though it knew nothing. So plain `accept-lost-votes` did stand in for a witness.
+  Its answer now says that it forgot. After such a start with a listed gateway missing, operators need `--without-witness`. The test is `TestAnAcceptedLossBesideOldDisksReplacesNoConfirmedBlock`.
+- The 5 s for the rest ran from the quorum's answers. After a longer wait, an empty gateway that came back a moment before the signer that remembered set everyone off at once.
+  The 5 s now begin again with such a late witness, which is what that start costs. The test is `TestOldDisksWaitForTheRestOnceTheFirstWitnessIsBack`.
 
 **Still open.** A fork remains if old disks hold 40%, no more than 30% is active, every signer that remembers is away, and no listed gateway remembers. The nodes that come back then see
 just what they would after a power cut that killed one signer, so any rule either forks here or hangs there. Images from before block 1 are not guarded either, and a network that lists no gateway has only the 5 s.

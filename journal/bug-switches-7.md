@@ -5,11 +5,10 @@
 **Cause.** It led any turn that opened after it had caught up. A turn can open twice if nobody honest heard of the first time.
 
 **Fix.** Until a block is signed after its start, a producer resigns the turns that signers may have asked for before: an election, and the first turn that it sees.
-It does lead that turn if the one before, in the same epoch, was its own and is in its journal. Only a producer that is alone in its ranking follows itself.
+It does so whatever its journal holds. The first fix trusted a journal that held the turn before, but one that was rolled back to that turn looks the same.
 
-**Tests.** `TestAProducerResignsEveryTurnThatItMayHaveLedAndForgotten` and `TestAProducerThatStartsAtASwitchBlockResignsTheEpochsFirstTurn`.
+**Tests.** `TestAProducerResignsEveryTurnThatItMayHaveLedAndForgotten`, `TestAProducerOnAnOldJournalLeadsNoTurnTwice` and `TestAProducerThatStartsAtASwitchBlockResignsTheEpochsFirstTurn`.
 
-**Cost.** One quick hand-off, when a producer restarts in a stall and the next turn is its own.
+**Cost.** One quick hand-off, when a producer restarts in a stall and the next turn is its own. A network's only producer pays that at every restart.
 
-**Still open.** The journal of such a lone producer that was rolled back to just the turn before looks whole. Distrusting that too would cost a hand-off at every restart of a lone producer.
-`TestAProducerOnAnOldJournalLeadsNoTurnTwice` shows it, and is expected to fail. Block 1 is exempt as well.
+**What is left.** Block 1 is exempt, or every new network would begin with a resigned election.
