@@ -4,9 +4,10 @@
 
 **Cause.** That of [pool-2](bug-pool-2.md). Here the window's floor took longer to send than even the greatest slack.
 
-**Fix.** The same.
+**Fix.** The same. That alone left the second block 23 s late. The block after the one that the outage held up had been filled to the floor in the outage's first seconds. So a block now has no floor
+while its parent is unsigned, and in one more run the second block came within its target of 12 s.
 
 **Test.** Those of [pool-2](bug-pool-2.md).
 
-**Cost.** On such links the second block still came 23 s after the heal, against a target of 12 s, and a new payment took up to 29 s. Everything that had been accepted was paid. The links are
-a twelfth of what the operator's guide asks of a producer. The likely cause is that they are still full of what was sent in the outage's first 7 s.
+**Cost.** On such links a new payment still waits behind the backlog: up to 24 s in the last run, against a target of 10 s, with 82,000 transfers ahead of it. All were paid. The links
+are a twelfth of what the operator's guide asks of a producer.
