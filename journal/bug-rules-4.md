@@ -7,6 +7,8 @@
 **Fix.** If the old set's answers and the anchors all end below the switch block, that block was signed after the node started, so recovery ends there. That also holds for a
 node that was still catching up.
 
-**Tests.** `TestASignerThatSatOutASwitchBlockVotesInTheNewSet`, `TestASignerThatLostItsVotesBeforeASwitchBlockWasSignedNeedNotSitOutAnother`, and a scenario in the simulator.
+A signer that still lacked those answers passed for ready in [the check before a switch](bug-operators-4.md), and the new set then stopped for want of its vote. Now it does not.
+
+**Tests.** `TestASwitchWaitsForASignerThatHasLostItsVotesAndHasNoAnswers`, `TestASignerThatSatOutASwitchBlockVotesInTheNewSet`, `TestASignerThatLostItsVotesBeforeASwitchBlockWasSignedNeedNotSitOutAnother`, and a scenario in the simulator.
 
 **Cost.** None.

@@ -45,6 +45,9 @@ func (n *Node) isReadyFor(ctx context.Context, signer ledger.Signer, ruleVersion
 	} else if c, err := AskCondition(ctx, n.network, m.Key); err == nil { // one that follows the chain knows its rules
 		m.Condition = c
 	}
+	if c := m.Condition; c != nil && c.LostVotes && c.Phase == tenure.Asking {
+		return false // only a signer that has its answers before the switch block is spared sitting out the block after it
+	}
 	c, lag := m.Condition, nextSetLagBlocks+uint64(nextSetPatience/tip.Genesis.BlockInterval())
 	return c != nil && c.VoteKey == signer.VoteKey && c.BaseRead && !c.NeedsAccounts && !c.Halted && c.Height >= tip.Height-min(tip.Height, lag) &&
 		(m.Release == nil || m.Release.NewestRules >= ruleVersion)
