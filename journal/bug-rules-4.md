@@ -8,7 +8,9 @@
 node that was still catching up.
 
 A signer that still lacked those answers passed for ready in [the check before a switch](bug-operators-4.md), and the new set then stopped for want of its vote. Now it does not.
+And one signer could hold its answer back until the switch block was decided, with the same result. So a signer that lost its votes takes no more answers once it has a quorum's, and all the witnesses that it needs.
 
-**Tests.** `TestASwitchWaitsForASignerThatHasLostItsVotesAndHasNoAnswers`, `TestASignerThatSatOutASwitchBlockVotesInTheNewSet`, `TestASignerThatLostItsVotesBeforeASwitchBlockWasSignedNeedNotSitOutAnother`, and a scenario in the simulator.
+**Tests.** `TestASwitchWaitsForASignerThatHasLostItsVotesAndHasNoAnswers`, `TestAnAnswerThatIsHeldBackUntilTheSwitchBlockMakesNoHeirSitOutAnother`,
+`TestASignerThatSatOutASwitchBlockVotesInTheNewSet`, `TestASignerThatLostItsVotesBeforeASwitchBlockWasSignedNeedNotSitOutAnother`, and a scenario in the simulator.
 
 **Cost.** None.

@@ -227,6 +227,20 @@ func TestASignerThatLostItsVotesBeforeASwitchBlockWasSignedNeedNotSitOutAnother(
 	}
 }
 
+// The new set may have no quorum without the heir, and the founder that is leaving has a reason to stop it.
+func TestAnAnswerThatIsHeldBackUntilTheSwitchBlockMakesNoHeirSitOutAnother(t *testing.T) {
+	n := newSuccession(t)
+	s := newSubject(t, tenure.Signer, lostVotes, func(s *subject) {
+		s.config.Self, s.config.Crypto = n.heirs.Set.Signers[0].Key, tenure.Keys{ChainID: s.chainID, Node: n.heirs.Keys[0], Secret: n.heirs.Secrets[0]}
+	})
+	s.step(tenure.Anchored{Settled: true})
+	s.answers(tenure.Status{}, 1, 2, 3)
+	s.requirePhase(tenure.SittingOut)
+	s.answers(tenure.Status{Tip: n.switched.Anchor()}, 0)
+	s.step(tenure.Advanced{Tip: n.switched})
+	s.requirePhase(tenure.Active)
+}
+
 func TestASignerThatLostItsVotesKeepsTheAnswersThatItGotBeforeItKnewTheSigners(t *testing.T) {
 	n := newSuccession(t)
 	s := newSubject(t, tenure.Signer, lostVotes, func(s *subject) {
