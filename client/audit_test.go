@@ -401,3 +401,29 @@ func TestALiarThatIsQuickerThanTheHonestGatewayStopsNoStatement(t *testing.T) {
 		require.Len(r, must(r.connect(r.trickling(), r.omitting(12)).Statement(r.within(time.Hour), marketStall, client.Period{})).Movements, 12)
 	})
 }
+
+// The liar leaves a payment out, so that fees are looked for, and then draws that search out.
+func TestAFalseListOfTenuresStopsNoCredit(t *testing.T) {
+	for _, lie := range []func(before uint64) api.Tenures{
+		func(before uint64) api.Tenures {
+			return api.Tenures{Tenures: []api.Tenure{{Producer: marketStall.String(), FirstHeight: 1, LastHeight: before}}}
+		},
+		func(before uint64) api.Tenures { return api.Tenures{Next: before - 1} },
+	} {
+		onPaper(t, func(r *rig) {
+			r.payEach(marketStall, 500)
+			for range 60 {
+				r.Seal()
+			}
+			liar := r.Gateway(func(w http.ResponseWriter, request *http.Request, _ http.Handler) bool {
+				time.Sleep(3 * time.Second)
+				before, _ := strconv.ParseUint(request.URL.Query().Get("before"), 10, 64)
+				return clienttest.Saying(map[string]any{"/tenures": lie(before), "/receipts": api.Bundle{Bundle: toHex(&ledger.Bundle{}), NextHeight: 99}})(w, request, nil)
+			})
+			for _, err := range r.connect(liar, r.honest).Incoming(r.within(90*time.Second), marketStall, client.Cursor{}, "") {
+				require.NoError(r, err)
+				break
+			}
+		})
+	}
+}

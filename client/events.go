@@ -52,8 +52,8 @@ func (c *Client) Events(ctx context.Context, s Subscription) iter.Seq2[Event, er
 				continue
 			}
 			gateway, from, delivered, stopped := c.config.Gateways[i%count], s, false, false
-			isCurrent := doubt.test(ctx, gateway)
-			if _, place, ok := strings.Cut(s.After, "."); ok && isCurrent {
+			own := doubt.test(ctx, gateway)
+			if _, place, ok := strings.Cut(s.After, "."); ok && own != "" {
 				from.After = c.tokenFor(gateway) + "." + place // the id's own token may be from the future too
 			}
 			err := c.stream(ctx, gateway, from, func(event Event) bool {
@@ -68,8 +68,8 @@ func (c *Client) Events(ctx context.Context, s Subscription) iter.Seq2[Event, er
 			switch {
 			case delivered:
 				doubt, before = c.newTokenDoubt(), from
-			case isCurrent && isBehind(err): // so the last event was of a block that does not exist
-				s = before
+			case own != "" && c.tokenFor(gateway) == own && isBehind(err):
+				s = before // it is current, and was sent no newer token, so the last event's block does not exist
 			default:
 				doubt.refused[gateway] = isBehind(err)
 			}

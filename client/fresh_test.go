@@ -176,3 +176,49 @@ func TestAnEventFromTheFutureEndsNoStream(t *testing.T) {
 		})
 	}
 }
+
+func TestADeadGatewayHoldsUpNothingButTheBalanceOfAnAccountThatWasNeverPaid(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		r.SetPrices(0, 3)
+		c := r.connect(r.Gateway(always(hanging)), r.honest)
+		unfunded := r.sign(101, ledger.Payment{To: shop, Amount: 5, ValidUntil: 1})
+		outcome, err := c.Check(r.minute(), unfunded)
+		require.Equal(r, []any{client.Pending, nil}, []any{outcome.Status, err})
+
+		time.AfterFunc(10*time.Second, func() { r.Seal(r.paying(1, 0)) })
+		outcomes := must(c.Submit(r.minute(), []ledger.Transfer{unfunded, r.paying(1, 1)}, client.Options{}))
+		require.True(r, outcomes[1].Paid(), "another sender's transfer in the same call is seen through")
+
+		wallet := c.NewWallet(ledger.DevKey(0), nil)
+		_, err = wallet.Send(r.minute(), client.Payment{To: marketStall, Amount: 2}, client.Options{})
+		require.ErrorIs(r, err, client.ErrBelowReserve)
+		time.AfterFunc(10*time.Second, func() { _, _ = wallet.Send(r.Context(), client.Payment{To: marketStall, Amount: 7}, client.Options{}) })
+		amounts, _, err := r.creditAll(c, marketStall, client.Cursor{}, "")
+		require.Equal(r, []any{[]uint64{7}, nil}, []any{amounts, err})
+		require.True(r, must(c.Statement(r.minute(), marketStall, client.Period{})).Complete)
+	})
+}
+
+// Both gateways are honest. The second is current, but lacks a block that another call has just been shown.
+func TestAStreamKeepsItsPlaceAtAGatewayThatOnlyLacksANewerToken(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		first, second := r.Gateway(having(r.Network, r.Seal())), r.Gateway(having(r.Network, 1))
+		c, events := r.connect(first, second), 0
+		for _, err := range c.Events(r.minute(), client.Subscription{}) {
+			require.NoError(r, err)
+			if events++; events == 2 {
+				break
+			}
+			first.Play(func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
+				if request.URL.Path == "/v1/events" {
+					return always(refusing(api.CodeOverloaded, ""))(w, request, honest)
+				}
+				return having(r.Network, 2)(w, request, honest)
+			})
+			time.AfterFunc(time.Millisecond, func() { must(c.Status(r.Context())) })
+			time.AfterFunc(17*time.Second, func() { second.Play(having(r.Network, 2)) })
+		}
+		heard := second.Heard()
+		require.True(r, strings.HasSuffix(heard[len(heard)-1].URL.Query().Get("last_event_id"), ".2"), "it resumes after its last event")
+	})
+}

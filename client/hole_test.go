@@ -148,3 +148,30 @@ func TestALiarCannotKeepAFeedWithOneSmallHoleAfterAnother(t *testing.T) {
 		must(r.connect(faltering, liar).Statement(r.minute(), marketStall, client.Period{}))
 	})
 }
+
+// The hole hides only the balance at the cursor, so a client with no second gateway would go on too.
+func TestAHoleInThePastAndADeadGatewayStopNoCreditAndNoStatement(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		r.payEach(marketStall, 1, 2)
+		time.Sleep(time.Hour)
+		period := client.Period{Since: time.Now()}
+		r.payEach(marketStall, 3)
+		holed, dead := r.Gateway(servingUpTo(api.Hole{FirstHeight: 2, LastHeight: 2, Lost: true})), r.Gateway(always(hanging))
+		for _, other := range []*clienttest.Gateway{dead, r.showing(r.Fork(1))} {
+			amounts, _, err := r.creditAll(r.connect(holed, other), marketStall, client.Cursor{Height: 3}, "")
+			require.Equal(r, []any{[]uint64{3}, nil}, []any{amounts, err})
+			s, err := r.connect(holed, other).Statement(r.minute(), marketStall, period)
+			require.NoError(r, err)
+			require.Equal(r, []any{1, false}, []any{len(s.Movements), s.Complete})
+		}
+
+		amounts, _, err := r.creditAll(r.connect(holed, dead), marketStall, client.Cursor{Height: 2}, "")
+		require.Equal(r, []any{[]uint64(nil), nil}, []any{amounts, err}, "the dead gateway may have what is asked for")
+		_, err = r.connect(holed, dead).Statement(r.minute(), marketStall, client.Period{Since: period.Since.Add(-2 * time.Hour)})
+		require.ErrorIs(r, err, context.DeadlineExceeded)
+
+		busy := r.Gateway(always(refusing(api.CodeOverloaded, "")))
+		time.AfterFunc(10*time.Second, func() { busy.Play(nil) })
+		require.True(r, must(r.connect(holed, busy).Statement(r.minute(), marketStall, period)).Complete, "one that is busy is waited for")
+	})
+}

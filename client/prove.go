@@ -58,7 +58,7 @@ func (c *Client) proveConfirmed(ctx context.Context, claimed []*Outcome) error {
 // that another transfer with that nonce is confirmed. A used nonce alone proves nothing, since this
 // very transfer may have used it.
 func (c *Client) proveRejected(ctx context.Context, sender ledger.Key, claimed []*Outcome) error {
-	account, _, err := c.account(ctx, sender, request{paying: true})
+	account, _, err := c.account(ctx, sender, request{paying: true}) // a denial decides nothing, so it need not be unanimous
 	if err != nil || account.Proof == nil {
 		return err
 	}

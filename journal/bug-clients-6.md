@@ -9,3 +9,5 @@
 **Test.** `TestAnAccountIsEmptyOnlyIfEveryGatewayThatIsUpToDateSaysSo`, `TestAGatewayThatLagsCannotUnproveAnything`; "an account is empty only if every gateway says so" in `replies.test.ts`.
 
 **Cost.** While a listed gateway is down, reading an account that has never been paid times out, and so does paying from it.
+
+**A flaw of that fix.** The search for a rejection waited for every gateway too. So with one dead, `Check` of a transfer from such an account timed out, and so did a `Submit` that held one among other senders'. A denial decides nothing there, so one is now enough. `TestADeadGatewayHoldsUpNothingButTheBalanceOfAnAccountThatWasNeverPaid` shows it, and that a first payment, its credit and a statement go on.

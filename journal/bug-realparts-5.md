@@ -8,4 +8,4 @@
 
 **Test.** `TestASaveThatIsCommittedAfterItsTimeoutGivesItsRefNoSecondTransfer`, and its twin in `stores.test.ts`.
 
-**Cost.** A payment with a ref whose save failed goes with the next payment, as its error has always warned that it may.
+**Cost.** A payment with a ref whose save failed goes with the next payment, as its error has always warned that it may. A record that the database can never take, such as a ref too long for its column, fails every new payment until the wallet is made again.

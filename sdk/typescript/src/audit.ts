@@ -28,6 +28,8 @@ const MAX_HELD_MOVEMENTS = 1 << 18;
 export const EXCUSED_MS = 60_000;
 /** How long each gateway may take by itself, once something has been left out. */
 const TURN_MS = 60_000;
+/** So many times `patienceMs` is how long one gateway may take over its pages of tenures. */
+const LISTING_PATIENCES = 15;
 /** How many receipts a probe can fetch in its time. */
 const RECHECK_TRANSFERS = 256;
 
@@ -96,11 +98,12 @@ export class Audit {
   readonly #keepsReceipts: boolean;
   readonly #excused: number[];
 
-  constructor(prover: Prover, address: string, keepsReceipts = false) {
+  constructor(prover: Prover, address: string, wantedFrom: number, keepsReceipts = false) {
     this.#prover = prover;
     this.#key = parseAddress(address);
     demand(toHex(this.#key) !== NETWORK_ACCOUNT, "the network's account has no list of credits");
     this.#feed = new Feed(prover, { address, wait: "confirmed", incoming: false });
+    this.#feed.wantedFrom = wantedFrom;
     this.#keepsReceipts = keepsReceipts;
     this.most = keepsReceipts ? MAX_HELD_RECEIPTS : MAX_HELD_MOVEMENTS;
     this.#excused = prover.gateways.urls.map(() => -Infinity);
@@ -325,7 +328,9 @@ async function feesEarned(prover: Prover, key: Uint8Array, first: number, last: 
   let { settings } = prover.genesis;
   const add = async (height: number) => {
     const header = await prover.header(height, signal);
-    if (header.count === 0 || !equal(header.producer, key)) return;
+    // To go on would let a liar have every header of the chain fetched.
+    if (!equal(header.producer, key)) throw new OmissionError(`the list of tenures is false at block ${height}`);
+    if (header.count === 0) return;
     if (!equal(settings.hash, header.epoch.settings))
       settings = await prover.settingsAt(height, header.epoch.settings, signal);
     const { minFee, reserve } = settings;
@@ -341,7 +346,8 @@ async function feesEarned(prover: Prover, key: Uint8Array, first: number, last: 
     };
     if (share > 0n) fees.push({ movement, next: { height: height + 1, index: 0 }, belowReserve: share < reserve });
   };
-  for (let before = last + 1; before > first;) {
+  for (let [before, listingMs] = [last + 1, 0]; before > first;) {
+    const asked = performance.now();
     const path = `/v1/tenures?producer=${toHex(key)}&from_height=${first}&before=${before}&limit=1000`;
     const page = await prover.gateways.call({ path }, signal, ({ tenures, next_before = 0 }: api.Tenures) => {
       demand(Number.isSafeInteger(next_before) && next_before < before, "its pages of tenures do not go back");
@@ -351,6 +357,12 @@ async function feesEarned(prover: Prover, key: Uint8Array, first: number, last: 
       }
       return { tenures, next_before };
     });
+    listingMs += performance.now() - asked;
+    // A liar's pages could each go back by one block.
+    if (listingMs > LISTING_PATIENCES * prover.gateways.patienceMs) {
+      listingMs = 0;
+      prover.gateways.preferred++;
+    }
     // Each tenure takes the heights below the last, so no block can be counted twice.
     for (const tenure of page.tenures) {
       const low = Math.max(Math.min(tenure.first_height, before), first);

@@ -2,14 +2,14 @@
 
 import { Audit, CursorError, type Entry, EXCUSED_MS, knownBefore, type Proven } from "./audit.js";
 import { sleep } from "./deadline.js";
-import { compare, type Cursor, Feed } from "./incoming.js";
+import { compare, type Cursor, EarlyHoleError, Feed } from "./incoming.js";
 import type { Prover } from "./prover.js";
 import type { Paid, Receipt } from "./verifier.js";
 
 /** An audit finds the payments once they are confirmed. If they must have a higher status, a feed fetches them again. */
 export async function* credits(prover: Prover, address: string, from: Cursor, wait: Paid, signal: AbortSignal) {
   const [{ gateways, genesis }, count] = [prover, prover.gateways.urls.length];
-  const audit = new Audit(prover, address, wait === "confirmed");
+  const audit = new Audit(prover, address, from.height, wait === "confirmed");
   const settling = new Feed(prover, { address, wait, incoming: true });
   let [probed, probedAt, creditedAt] = [0, performance.now(), performance.now()];
 
@@ -24,9 +24,9 @@ export async function* credits(prover: Prover, address: string, from: Cursor, wa
     if (latest.proof && audit.at.height === 0) audit.at = knownBefore(prover, from, latest);
     while (latest.proof && compare(audit.at, latest.next) < 0) {
       const { entries, hole } = await audit.next(latest, signal).catch((error) => {
-        if (!(error instanceof CursorError)) throw error;
-        // It was worked back past an omission, which has now been mended.
-        audit.at = { height: audit.at.height, index: audit.at.index };
+        if (!(error instanceof CursorError || error instanceof EarlyHoleError)) throw error;
+        // A cursor is wrong if it was worked back past an omission, which has now been mended.
+        audit.at = error instanceof CursorError ? { height: audit.at.height, index: audit.at.index } : from;
         return { entries: [], hole: undefined };
       });
       const due = entries.filter(({ movement, next }) => movement.kind === "received" && compare(next, from) > 0);

@@ -46,9 +46,9 @@ export async function* resume(
       await gateways.pause(0, signal);
       continue;
     }
-    const isCurrent = await doubt.test(i, signal);
+    const own = await doubt.test(i, signal);
     // The id's own token may be from the future too.
-    const start = isCurrent ? after?.replace(/^[^.]*/, gateways.tokens[i % notBefore.length]!.text) : after;
+    const start = own ? after?.replace(/^[^.]*/, gateways.tokens[i % notBefore.length]!.text) : after;
     if (start) query.set("last_event_id", start);
     else query.delete("last_event_id");
     let delivered = false;
@@ -67,8 +67,8 @@ export async function* resume(
       }
     } catch (error) {
       if (!signal?.aborted) gateways.report(i, error);
-      // If a gateway that is current lacks the last event's block, there is no such block.
-      if (!delivered && isCurrent && isBehind(error)) after = before;
+      // If a gateway is current, and was sent no newer token, the last event's block does not exist.
+      if (!delivered && own && own === gateways.tokens[i % notBefore.length]!.text && isBehind(error)) after = before;
       doubt.note(i, error);
       notBefore[i % notBefore.length] = retryAt(error);
       refusals = isRefusal(error) ? refusals + 1 : 0;

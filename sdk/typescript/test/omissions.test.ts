@@ -149,6 +149,32 @@ describe("an omitted payment", { concurrency: true }, () => {
     assert.equal((await through(lacking(height + 1), lacking(height + 3)).statement(to)).closing, 500n);
   });
 
+  it("is not waited for at a dead gateway, if a hole hides only the balance at the cursor", slow, async () => {
+    const to = PrivateKey.generate().address;
+    const { height, timeMs } = (await pay(to, 500n, 3n))[1]!;
+    const hole = { first_height: 1, last_height: height - 1, lost: true };
+    const problem = { code: "unavailable", detail: "it has a hole", retry: true, hole };
+    const holed = onReceipts((from) => (from < height ? Response.json(problem, { status: 503 }) : undefined));
+    const [amounts, books] = await Promise.all([
+      credit(briskly(holed, dead), to, { from: { height, index: 0 } }),
+      briskly(holed, dead).statement(to, { since: timeMs, timeoutMs: PATIENCE_MS }),
+    ]);
+    assert.deepEqual([amounts, books.movements.length, books.complete], [[3n], 1, false]);
+  });
+
+  it("is not looked for in every block that a false tenure names", slow, async () => {
+    const key = PrivateKey.generate();
+    const { height } = (await pay(key.address, 500n, 3n))[1]!;
+    const headers = new Set<string>();
+    const liar: Trick = (url, forward) => {
+      if (url.pathname.startsWith("/v1/blocks/")) headers.add(url.pathname);
+      const tenures = [{ producer: url.searchParams.get("producer"), first_height: 1, last_height: height }];
+      return url.pathname === "/v1/tenures" ? Response.json({ tenures }) : skippingTo(height)(url, forward);
+    };
+    assert.deepEqual(await credit(through(liar, truly), key.address), [500n, 3n]);
+    assert.ok(headers.size <= 1, `${headers.size} headers were fetched`);
+  });
+
   it("is not waited for at a gateway that trickles", slow, async () => {
     const to = PrivateKey.generate().address;
     await honest.wallet(PrivateKey.dev(payers++)).sendAll(Array(60).fill({ to, amount: 1n }));

@@ -73,6 +73,19 @@ test("an account is empty only if every gateway says so", async (t) => {
   assert.equal(balance, 0n);
 });
 
+test("a dead gateway holds up no check of a transfer from an account that was never paid", async (t) => {
+  const denying: Gateway = ({ query }) =>
+    query.has("proof")
+      ? Response.json({ balance: "0", nonce: 0, height: 1 })
+      : Response.json({ code: "not_found", detail: "no", retry: false }, { status: 404 });
+  const { client, heard, pass, signal } = simulate(t, { denying, hanging });
+  let status: string | undefined;
+  void client.check(await signed(0, 0), { signal: signal() }).then((outcome) => (status = outcome.status));
+  while (heard.length === 0) await pass(10); // its signature is checked in real time
+  await pass(20_000);
+  assert.equal(status, "pending");
+});
+
 const TRUE_TOKEN = "0000000000000001-1";
 const answering = (token: string, place: string, { query }: Parameters<Gateway>[0]) =>
   new Response(
@@ -120,3 +133,20 @@ for (const [token, place] of [
     assert.deepEqual(ids, [`${token}.${place}`, `${TRUE_TOKEN}.2`]);
   });
 }
+
+test("a stream keeps its place at a gateway that only lacks a newer token", async (t) => {
+  let first: Gateway = (request) => answering(TRUE_TOKEN, "2", request);
+  const { client, heard, pass, signal } = simulate(t, { first: (request) => first(request), current });
+  const events = client.events({ from: 1, signal: signal() });
+  const opening = events.next();
+  await pass(10);
+  await opening;
+  first = (request) =>
+    request.query.has("from") ? refusing("overloaded", "1")(request) : answering("0000000000000002-1", "3", request);
+  void events.next();
+  await pass(10);
+  void client.status({ signal: signal() });
+  await pass(20_000);
+  const streams = heard.filter(({ host, query }) => host === "current" && query.has("from"));
+  assert.ok(streams.length > 0 && streams.every(({ query }) => query.get("last_event_id")?.endsWith(".2")));
+});
