@@ -10,6 +10,10 @@ If no signer has a block, the gateways' manifests are enough. The name of the fi
 
 **Tests.** `TestNewDisksOneAfterAnotherLoseNoBlockThatIsInNoBucket`, `TestANewDiskFetchesNothingThatIsArchived`, `TestAHoleThatNobodyCanFillDoesNotHoldANewDiskForGood`.
 
+**Two flaws in that fix.** A signer took a pass over its gap that had been cut short for a whole one, and so gave up a gateway's hole without having asked for it
+(`TestASignerGivesUpNoHoleThatItHasNotAskedItsPeersFor`). And gateways that its old tip listed could answer late, and so vouch for blocks after their retirement
+(`TestARetiredGatewayCannotSpeakForBlocksAfterTheTipThatListedIt`). The guide to changing signers now says to keep the old ones until the new ones have no gap.
+
 **Cost.** A new disk fetches what is not archived: about an hour of blocks on Bitcoin, which is 3 GB at 5,000 a second by calculation. It votes meanwhile, and raises `history_gap`.
 The answer about custody has one more field, so signers and gateways of different releases take each other for absent, and signers drop nothing until both are upgraded.
 Older `data` is read as it is.

@@ -9,5 +9,8 @@ before, so that one dead gateway of three on one bucket stops nothing.
 
 **Tests.** `TestNoShortageOfDiskLetsOneLiarMakeASignerDropABlock`, `TestASignerReleasesOnlyWhatEnoughGatewaysKeep`, `TestAGatewayThatIsAwayStillSharesABucketThatIsRenamed`.
 
+Two liars used to be enough, however many gateways were listed. Now no number of them is, if two honest gateways have buckets: `TestNoLiarsMakeASignerDropWhatTwoHonestGatewaysLack`
+tries every mix of their claims. Two liars of three still are, which is the price of going on while one of three is dead.
+
 **Cost.** Availability. Where two gateways keep history, one that is dead now fills the signers' disks, and payments then stop until it is back or unlisted.
 [storage-6](bug-storage-6.md) keeps that from being permanent. A signer that has restarted does not know a dead gateway's bucket, so it waits if all the others share one.

@@ -11,5 +11,18 @@ A signer that waits for gateways logs that at once, and the doctor warns 30 days
 
 **Tests.** `TestSignersThatADeadGatewayHasFilledCanStillUnlistIt`, `TestASignerWithNoRoomWaitsUntilTheOthersArchiveAgain`, `TestASignerKeepsASpareFileToStartOnAFullDisk`.
 
-**Cost.** 256 MiB and eight of the largest blocks of each signer's disk are not used for payments. A signer's copy of the base chain still grows meanwhile, and it stops if that uses up the reserve.
+**Three flaws in that fix** showed with four signers whose disks filled at different times.
+
+- Those that filled first were far behind when blocks stopped, so the change needed every one of the rest, and one dead signer made the stop permanent.
+  A signer now spends the second half of its reserve to catch up, by a snapshot and the blocks after it, while a change of gateways waits. The reserve grew from 256 MiB to hold those.
+  `TestASignerThatFilledFirstStillHelpsToUnlistADeadGateway`.
+- A block that a quorum had pledged had to come before the change, and a full signer that lacked it refused it. It now votes on any block while such a change waits.
+  `TestAPledgedBlockDoesNotKeepAFullSignerFromUnlistingADeadGateway`.
+- Full signers went on opening turns, and each turn left one more block on the disk of every gateway, producer and other signer. They now ask for no turn until they hold an approved change.
+  `TestSignersThatAreFullFillNoOtherNodesDisk`.
+
+A signer still cannot help if the blocks since the last snapshot do not fit in three eighths of its reserve, as on a small disk or far above the peak rate, or if it has missed
+an earlier switch. It then counts as one that is down, until it is given more disk.
+
+**Cost.** 768 MiB and eight of the largest blocks of each signer's disk are not used for payments. A signer's copy of the base chain still grows meanwhile, and it stops if that uses up the reserve.
 On real processes with full disks, blocks flowed again 9 s after `settings submit` began.

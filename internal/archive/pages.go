@@ -72,6 +72,9 @@ var (
 	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(1<<20))
 )
 
+// The compressor makes a channel at its first use. One made in a test's simulated time would be fatal outside it.
+var _ = compressor.EncodeAll([]byte{0}, nil)
+
 // appendPages appends a block's pages to an object, and returns their sizes.
 func appendPages(object []byte, transfers []ledger.Transfer) (_ []byte, pageBytes []size) {
 	pages := slices.Collect(slices.Chunk(transfers, PageTransfers))

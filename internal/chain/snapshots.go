@@ -237,7 +237,7 @@ func (c *Chain) writeWaiting(ctx context.Context) error {
 	s, room := c.snapshots, c.Room()
 	s.mu.Lock()
 	p := s.waiting
-	if p == nil || s.installing || room == Full {
+	if p == nil || s.installing || room >= Full {
 		s.mu.Unlock()
 		return nil
 	}

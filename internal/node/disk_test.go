@@ -15,7 +15,9 @@ import (
 
 	"github.com/tallyport/quillway/internal/archive"
 	"github.com/tallyport/quillway/internal/archive/bucket"
+	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/internal/sys/alarm"
+	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -89,8 +91,6 @@ func TestASignerKeepsFinalBlocksWhileTheListedGatewayIsAway(t *testing.T) {
 		c.gateway.stop()
 		c.gateway.archives(false)
 		c.gateway.start()
-		c.until("the gateway has read its bucket back", func() bool { return signer.hasDropped() || c.gateway.Archive().Through() > 128 })
-		time.Sleep(time.Minute)
 		c.until("the signer has dropped blocks", signer.hasDropped)
 	})
 }
@@ -136,6 +136,106 @@ func TestSignersThatADeadGatewayHasFilledCanStillUnlistIt(t *testing.T) {
 		c.until("the signer has dropped blocks", signer.hasDropped)
 		c.confirm(0)
 		require.False(t, signer.Alarms().Raised(alarm.DiskFull))
+	})
+}
+
+// newFilling starts four equal signers on filling disks, and lists a dead gateway beside the live one. After leave,
+// a signer has so many bytes free. unlist offers the change, and waits for it.
+func newFilling(t *testing.T, prepare func(*cluster)) (c *cluster, leave func(signer int, freeBytes uint64), unlist func()) {
+	c = newCluster(t, 1, 1, 1, 1)
+	alive, ballastBytes := c.genesis.Settings, make([]atomic.Uint64, len(c.signers))
+	c.genesis.Settings.Gateways = append(slices.Clone(alive.Gateways), ledger.Member{Name: "dead", Key: ledger.Key{0xff}})
+	for i, signer := range c.signers {
+		require.NoError(t, signer.config.FS.MkdirAll("data", 0o700))
+		signer.config.FS = fillingDisk{signer.config.FS, &ballastBytes[i]}
+	}
+	prepare(c)
+	c.start()
+	c.confirm(0)
+	leave = func(signer int, freeBytes uint64) {
+		free, _ := c.signers[signer].Chain().DiskSpace()
+		ballastBytes[signer].Add(free - freeBytes)
+	}
+	return c, leave, func() {
+		require.NoError(t, c.gateway.OfferSwitch(c.keys.Approve(c.genesis.ChainID(), 1, nil, &alive)))
+		c.until("the dead gateway is unlisted", func() bool { return len(c.gateway.Chain().Tip().Settings.Gateways) == 1 })
+	}
+}
+
+// What a fillingDisk has free when its room is Low, and Full.
+const lowBytes, fullBytes = 12_000, 6_200
+
+// Disks fill at different times, so nearly 30% of the weight is far behind by the time that blocks stop.
+func TestASignerThatFilledFirstStillHelpsToUnlistADeadGateway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, leave, unlist := newFilling(t, func(*cluster) {})
+		leave(0, fullBytes)
+		time.Sleep(60 * c.genesis.BlockInterval())
+		c.until("the others are past a snapshot", func() bool { return c.gateway.Chain().Tip().Height >= 68 })
+		leave(1, lowBytes)
+		time.Sleep(time.Minute)
+		require.Less(t, c.signers[0].Chain().Tip().Height, uint64(10))
+		require.False(t, c.signers[0].Alarms().Raised(alarm.BlockWithheld), "nobody withholds it")
+		c.signers[3].stop()
+		unlist()
+		require.True(t, c.signers[0].Chain().HasBody(1))
+	})
+}
+
+func TestSignersThatHaveSpentTheirReserveStillVoteOnTheChangeItself(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, leave, unlist := newFilling(t, func(*cluster) {})
+		time.Sleep(c.genesis.BlockInterval() / 2)
+		for i := range c.signers {
+			leave(i, 0)
+		}
+		time.Sleep(10 * time.Second)
+		unlist()
+	})
+}
+
+// A muting network sends no votes after a pledge.
+type muting struct {
+	peer.Network
+	on *atomic.Bool
+}
+
+func (m muting) Send(to ledger.Key, lane peer.Lane, frame []byte) {
+	message, _ := tenure.Decode(frame)
+	if vote, is := message.(*tenure.Vote); !is || vote.Kind == ledger.KindPledge || !m.on.Load() {
+		m.Network.Send(to, lane, frame)
+	}
+}
+
+func TestAPledgedBlockDoesNotKeepAFullSignerFromUnlistingADeadGateway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var mute atomic.Bool
+		c, leave, unlist := newFilling(t, func(c *cluster) {
+			for _, h := range c.signers {
+				h.config.Connect = func(handler peer.Handler) (peer.Network, error) { return muting{c.plug(h.key(), handler), &mute}, nil }
+			}
+		})
+		leave(0, lowBytes)
+		time.Sleep(2 * time.Second)
+		mute.Store(true)
+		time.Sleep(10 * time.Second)
+		c.signers[3].stop()
+		mute.Store(false)
+		unlist()
+	})
+}
+
+func TestSignersThatAreFullFillNoOtherNodesDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, leave, unlist := newFilling(t, func(*cluster) {})
+		leave(0, lowBytes)
+		leave(1, lowBytes)
+		time.Sleep(10 * time.Second)
+		before, _ := c.signers[2].Chain().DiskSpace()
+		time.Sleep(time.Minute)
+		after, _ := c.signers[2].Chain().DiskSpace()
+		require.Equal(t, before, after)
+		unlist()
 	})
 }
 
