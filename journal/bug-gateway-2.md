@@ -22,5 +22,17 @@ Reads with no token were measured once on real processes, with four signers and 
 With three quarters paused, all 135 were refused, and all 135 with a token were served. In a flood of 80,000 transfers a second, of which blocks took 19,000,
 1,350 of 1,350 were served, the slowest in 30 ms. `balance`, `send` and `statement` waited out the refusals. The Python client now does too.
 
-**What is left.** A read with no token can miss the blocks of the last interval and 2.5 s. A token is all that its client is held to, however old it is, and
-`/v1/status` gives one at any time. A gateway whose clock is behind can take a tip for newer than it is, by the clock's error, while it catches up.
+**What is left.** A read with no token can miss the blocks of the last interval and 2.5 s. A gateway whose clock is behind can take a tip for newer than it is, by the clock's error, while it catches up.
+
+**Still open.** A gateway that is cut off gives its old balances and histories to a client whose token it has reached, and `/v1/status` hands anybody such a token. It never says
+`not_found`, and one that [knows that it lags](bug-storage-7.md) refuses. `TestNoTokenGetsAnOldBalanceFromAGatewayThatIsCutOff` is expected to fail.
+The gateway cannot tell a cut from a stall of 70% of the weight, in which reads with a token are to go on. Three ways to close it for new clients were weighed:
+
+- With no token from `/v1/status`, or one with no base work, the client could next be shown less than that status, which breaks P3.
+- A mark in the token is dropped, or kept for good, by clients that merge tokens.
+- To refuse `/v1/status` would hide `cut_off` from those who look for it.
+
+None helps a wallet that comes back with yesterday's token. Only refusing every read would.
+
+**In the tests.** A busy machine can stall blocks for so long that a read with no token must be refused. Tests that read once now ask again after `behind`, and only after that.
+The audit's sample of balances sends a token, so that a gateway which is cut off is still checked.

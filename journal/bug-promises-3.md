@@ -6,6 +6,9 @@
 
 **Fix.** A gateway must read its source to the tip before it answers. Signers and producers keep the shortcut, since they show clients nothing.
 
-**Test.** `TestAGatewayThatRestartsAnswersOnlyOnceItHasReadTheBaseChain`.
+That was not enough if the base node was behind too, as when both come from one old copy. So the gateway also waits for as much base work as its tip's turn had when it caught up.
+Only a base block that no block's turn names yet can still be missed.
 
-**Cost.** A gateway that restarts while its base node is down answers nothing until that node is back.
+**Test.** `TestAGatewayThatRestartsAnswersOnlyOnceItHasReadTheBaseChain` and `TestAGatewayThatStartsWaitsForABaseNodeThatIsBehindTheSigners`.
+
+**Cost.** A gateway that restarts while its base node is down or behind answers nothing until that node has caught up. Its log says so.

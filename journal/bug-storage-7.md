@@ -7,9 +7,13 @@
 **Fix.** Such a gateway soon stops being [current](bug-gateway-2.md), so it fails `/readyz`. Once it has lacked a block for 5 s that a quorum says it has, it is `cut_off`,
 whether or not older blocks still arrive, until it is current again. Its log says why, and `QuillwayCutOff` fires.
 
-**Test.** `TestAGatewayThatFallsBehindAQuorumSendsItsWalletsOn` and `TestAGatewayLagsOnlyWhileAQuorumHasLongHadALaterBlock`.
+At first it still gave old balances to any client with a token, and such a client never turned to another gateway. It now says `behind` to them too.
 
-**Cost.** A gateway that load has left 5 s behind also sends its wallets on. With every sync held for 1.5 s, a gateway stopped being ready after 10 s, said
+**Test.** `TestAGatewayThatKnowsThatItLagsAnswersNoOldToken`, `TestAGatewayThatFallsBehindAQuorumSendsItsWalletsOn` and `TestAGatewayLagsOnlyWhileAQuorumHasLongHadALaterBlock`.
+
+**Cost.** A gateway that load has left 5 s behind also sends its wallets on, and refuses their reads. With every sync held for 1.5 s, a gateway stopped being ready after 10 s, said
 `cut_off` after 14 s, and was ready within 2 s of the disk's recovery.
 
 **What is left.** A gateway whose disk has just hung can still complain once of an honest producer, before signers see that its height is old. That costs one hand-off.
+Signers count a complaint from one block behind, since a far gateway always is. To silence a gateway that lacks a signed block would let a producer silence it by sending
+its blocks late, and so keep its payments out for longer. That is worse, so it was not built. `TestAGatewayWhoseDiskHangsDoesNotBlameTheProducer` is expected to fail.
