@@ -352,7 +352,12 @@ func TestADevnetCarriesOnWithTheSameChain(t *testing.T) {
 
 	second := newBench(t, devnet.Options{Dir: first.Dir, Signers: 9})
 	require.Equal(t, first.Genesis.ChainID(), second.Genesis.ChainID())
-	require.Contains(t, second.get("gateway-0", "/v1/blocks"), tip.Hash.String())
+	var blocks string
+	second.await("an answer", func() bool {
+		blocks = second.get("gateway-0", "/v1/blocks")
+		return !strings.Contains(blocks, `"code":"behind"`)
+	})
+	require.Contains(t, blocks, tip.Hash.String())
 	require.Contains(t, second.get("signer-0", "/state"), `"caught_up":true`)
 	require.Contains(t, second.get("signer-0", "/metrics"), "quillway_")
 	signed, err := rig.ReadSigned(devnet.RigFolder(second.Dir, "signer-0"))

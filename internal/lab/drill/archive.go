@@ -301,11 +301,11 @@ func (r *Run) checkReceipt(gateway string, verifier *ledger.Verifier, transfer l
 	return err
 }
 
-// insist makes a request, and retries only while the gateway says that it is overloaded.
+// insist makes a request, and retries only while the gateway says that it is overloaded or behind.
 func (r *Run) insist(url string, reply any) error {
 	for deadline := time.Now().Add(waitTimeout); ; {
 		err := call(r.ctx, url, nil, reply)
-		if !errors.Is(err, web.ErrOverloaded) || time.Now().After(deadline) || !wait.For(r.ctx, pollEvery) {
+		if !errors.Is(err, web.ErrOverloaded) && !web.IsBehind(err) || time.Now().After(deadline) || !wait.For(r.ctx, pollEvery) {
 			return err
 		}
 	}

@@ -40,6 +40,7 @@ func carriesEverything(t *testing.T, network *devnet.Devnet, url string) {
 	}
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, url+"/v1/events?account="+strings.Join(accounts, ","), nil)
 	require.NoError(t, err)
+	request.Header.Set(api.SeenHeader, "0000000000000000-1") // with no token, a busy machine could have it refused
 	stream, err := web.Client().Do(request)
 	require.NoError(t, err)
 	defer stream.Body.Close()

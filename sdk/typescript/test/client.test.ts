@@ -22,7 +22,7 @@ import {
 } from "../src/index.js";
 import { FileStore } from "../src/node.js";
 import { findChromium, runInBrowser } from "./browser.js";
-import { here, OPENING, PATIENCE_MS, run, startDevnet, typesOf } from "./devnet.js";
+import { here, OPENING, outwait, PATIENCE_MS, run, startDevnet, typesOf } from "./devnet.js";
 
 const devnet = await startDevnet();
 const honest = devnet.connect();
@@ -289,7 +289,7 @@ describe("a client", () => {
         ])),
       );
     await honest.receipt(paid.at(-1)!.id, { wait: "final" });
-    const ask = (address: string, query: string) => fetch(`${gateways[1]}/v1/accounts/${address}/receipts?${query}`);
+    const ask = (address: string, query: string) => outwait(`${gateways[1]}/v1/accounts/${address}/receipts?${query}`);
     const truth = await (await ask(to, "status=final")).json();
     const invented = devnet.sign(me, { to, amount: 1000n, nonce: 9 });
     const lies: Trick[] = [

@@ -62,6 +62,14 @@ export async function startDevnet(...flags: string[]) {
 }
 export type Devnet = Awaited<ReturnType<typeof startDevnet>>;
 
+/** Reads with no token, and outwaits a gateway that a busy machine has left unsure that it is current. */
+export async function outwait(url: string): Promise<Response> {
+  for (const end = Date.now() + PATIENCE_MS; ; await sleep(100)) {
+    const response = await fetch(url);
+    if (response.ok || Date.now() > end || (await response.clone().json()).code !== "behind") return response;
+  }
+}
+
 /** What src/openapi.ts must hold. */
 export async function typesOf(gateway: string): Promise<string> {
   const types = astToString(await openapiTS(await (await fetch(`${gateway}/openapi.json`)).text()));

@@ -24,7 +24,7 @@ import {
 } from "../src/index.js";
 import { fileSignerCache } from "../src/node.js";
 import { readReceipt } from "../src/proofs.js";
-import { here, PATIENCE_MS, run, startDevnet } from "./devnet.js";
+import { here, outwait, PATIENCE_MS, run, startDevnet } from "./devnet.js";
 
 const vectors = JSON.parse(readFileSync(here("../../client/testdata/vectors.json"), "utf8"));
 const genesis = new Genesis(vectors.genesis);
@@ -189,7 +189,7 @@ test("a payment's bytes do not grow, and no change can be hidden", { timeout: PA
   assert.equal((await client.settings({ signal: t.signal })).minFee, 2n);
 
   // The first gateway passes off the settings of the epoch before, when the least fee was 1.
-  const { since_height } = await (await fetch(`${gateways[0]}/v1/settings`)).json();
+  const { since_height } = await (await outwait(`${gateways[0]}/v1/settings`)).json();
   const { raw } = await (await fetch(`${gateways[0]}/v1/settings?height=${since_height - 1}`)).json();
   const lying: typeof fetch = async (url, init) => {
     const reply = await (await fetch(String(url).replace("http://liar", gateways[0]!), init)).json();

@@ -13,7 +13,7 @@ import {
   reached,
   type Wallet,
 } from "../src/index.js";
-import { type Devnet, here, OPENING, PATIENCE_MS, run, startDevnet } from "./devnet.js";
+import { type Devnet, here, OPENING, outwait, PATIENCE_MS, run, startDevnet } from "./devnet.js";
 
 /** Makes a change with the operators' own commands. */
 async function change(devnet: Devnet, what: "settings" | "signers", ...flags: string[]): Promise<void> {
@@ -122,7 +122,7 @@ test(
     const firstDay = await costs();
     await setPrices(devnet, 3n, 0n);
     assert.equal((await firstDay.wallet.send({ to, amount: 5n })).transfer.fee, 3n, "a remembered fee is corrected");
-    const { signers } = await (await fetch(`${devnet.gateways[0]}/v1/signers`)).json();
+    const { signers } = await (await outwait(`${devnet.gateways[0]}/v1/signers`)).json();
     await change(devnet, "signers", "--weight", `signer-0=${Number(signers[0].weight) + 1}`);
     const { bytes } = await costs();
     assert.ok(firstDay.bytes < 2500 && bytes <= 1.1 * firstDay.bytes, `${firstDay.bytes} bytes, and then ${bytes}`);
