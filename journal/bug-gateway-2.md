@@ -34,5 +34,9 @@ The gateway cannot tell a cut from a stall of 70% of the weight, in which reads 
 
 None helps a wallet that comes back with yesterday's token. Only refusing every read would.
 
+Signers also allow a date up to 5 s ahead. A block with such a date that reaches the gateway late looks new, which adds up to 5 s to the bound:
+`TestADateAheadDoesNotHideThatABlockCameLate` is expected to fail. To trust no date, every gateway would have to ask the signers all the time, and one that
+gets its blocks through another gateway could never answer. That was not built.
+
 **In the tests.** A busy machine can stall blocks for so long that a read with no token must be refused. Tests that read once now ask again after `behind`, and only after that.
 The audit's sample of balances sends a token, so that a gateway which is cut off is still checked.
