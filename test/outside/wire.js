@@ -89,7 +89,7 @@ async function until(what, done, patienceMs = 60_000) {
 class Lab {
   folder = fs.mkdtempSync(path.join(os.tmpdir(), 'quillway-outside-'))
   dir = path.join(this.folder, 'net')
-  program = process.env.QUILLWAY ? path.resolve(process.env.QUILLWAY) : path.join(this.folder, 'quillway')
+  program = process.env.QUILLWAY ? path.resolve(process.env.QUILLWAY) : path.join(this.folder, 'bin', 'quillway')
   #children = new Set()
 
   static async run(script) {
