@@ -140,3 +140,21 @@ func TestThePathToARetirementCrossesTheBucketAndAHole(t *testing.T) {
 	_, err := receipt.Verify(s.genesis)
 	require.NoError(t, err)
 }
+
+func TestABundleHoldsTogetherThoughTheSignersChangeWhileItIsBuilt(t *testing.T) {
+	t.Parallel()
+	s := newWorld(t).open()
+	transfers := []ledger.Transfer{s.pay(0, 1, 0), s.pay(0, 1, 1)}
+	s.seal(transfers[0])
+	s.seal(transfers[1])
+	req := &request{Gateway: s.settle().Gateway, ctx: t.Context()}
+	b := bundler{request: req, state: req.now(), in: &bundleInput{Status: api.Confirmed}}
+	for i, transfer := range transfers {
+		b.open, b.height = []ledger.Placed{{Transfer: transfer}}, uint64(i+1)
+		require.NoError(t, b.closeBlock())
+		s.amend(s.signers.Replacing(1))
+	}
+	blocks, err := ledger.NewVerifier(s.genesis).Bundle(&b.bundle)
+	require.NoError(t, err)
+	require.Len(t, blocks, 2)
+}
