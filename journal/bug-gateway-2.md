@@ -12,6 +12,10 @@ Unless it is, it is not ready, and says `behind` to every read of the present st
 - A signer that has not caught up does not vouch, since an empty disk would vouch for anybody.
 - A refusal gives a client with no token the empty token. Clients keep the token of every reply, so any other would get the old answer at the next try.
 
+At first a gateway failed `/readyz` for the whole of a stall that began while a block was being signed, and so the drill `long-outage` failed now and then. It must refuse reads
+with no token then, but it now stays ready while signers with over 30% have committed nothing above its tip. The chain cannot go on without them, so no other gateway would confirm
+a payment. See `TestAGatewayKnowsOfAStallThatBeganInTheMiddleOfABlock` and `TestAGatewayStaysReadyInAStallInWhichItCannotBeCurrent`.
+
 **Test.** `TestAGatewayThatMayBeBehindServesOnlyTokensAndDeniesNothing`, `TestARefusalGivesNoTokenThatWouldGetAnOldAnswer`,
 `TestAGatewayIsCurrentInAStallOnlyWhileOverThirtyPercentVouchForIt` and `TestSignersVouchOnlyForAGatewayThatHasAllThatTheySigned`.
 

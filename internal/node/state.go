@@ -13,9 +13,11 @@ const votingWindow = 5
 
 // State is what the node would tell an operator.
 type State struct {
-	CaughtUp  bool // it may vote, propose and answer clients
-	CutOff    bool // it is a gateway, and the chain may well be going on without it
-	Lagging   bool // it is CutOff because it takes blocks in more slowly than they come
+	CaughtUp bool // it may vote, propose and answer clients
+	CutOff   bool // it is a gateway, and the chain may well be going on without it
+	Lagging  bool // it is CutOff because it takes blocks in more slowly than they come
+	// Level says that the chain waits for signers that have no more than this gateway. They may have signed one more block.
+	Level     bool
 	Behind    bool // the next block is signed, and it has yet to commit that
 	Phase     tenure.Phase
 	Height    uint64          // of the signed tip
@@ -39,6 +41,7 @@ func (n *Node) State() State {
 	return State{
 		CaughtUp: s.Phase == tenure.Active, Behind: s.Behind, Phase: s.Phase, Height: s.Height, Target: s.Target,
 		Mandate: s.Mandate, Leading: s.Leading, Trouble: s.Trouble, Connected: n.network.Connected(), CutOff: c.cutOff || c.lagging, Lagging: c.lagging,
+		Level: isRecent(&c.levelAt),
 	}
 }
 
