@@ -27,4 +27,8 @@ just what they would after a power cut that killed one signer, so any rule eithe
 `TestOldDisksReplaceNoConfirmedBlockThoughTheGatewayHasAnOldDiskToo` shows it, and is expected to fail.
 
 Two things narrow it at no cost. Standing producers are asked too, and one that answers in the 5 s holds the others until they have its blocks. And accepting lost votes does not do away with the witness.
-Refusing empty or lagging gateways as witnesses would narrow it further, but a power cut after the gateways had lost their disks would then hang on one mute signer.
+Refusing a gateway that started on an empty disk as a witness would narrow it further, and was tried. The chain then hung in 7 of the simulator's first 5,000 seeds, with every node up:
+in each, a signer had lost its votes. Such a signer could be made to say that it is there. But one mute liar would still stop a chain whose honest nodes are all up, and that looks just like the fork.
+A gateway that merely lags is a true witness of all that it confirmed, and one on an old disk looks just the same.
+
+With 50 signers in simulated time, blocks came 0.8 s after a cold start, and 5.6 s after one with a quarter of the weight or a gateway dead.

@@ -24,3 +24,6 @@ expected to fail. The attack is saved as `two-long-turns.json`; like every saved
 
 **Later.** The witnesses of [rules-1](bug-rules-1.md) add messages to every start, which gives each saved attack another story. A new search of 5,500 plays found 17 s (`one-long-turn.json`), and the
 test now replays that. Nothing has cured the attack that got 33 s.
+
+The attacks that had lost most were then bred again, with 3,000 plays or more each. `two-long-turns.json` now gets 28 s. With no hostile producer at all, `slow-gathering.json` holds the first block up for 4.9 s:
+an honest producer gathers locks for the long slack, while signers that were cut off give it the short one.
