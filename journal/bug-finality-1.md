@@ -14,5 +14,20 @@ handing it old blocks one at a time.
 `TestAViewFromBeforeAPauseAdmitsNothingAndItsRenewalWakesWhoeverWaits`.
 
 **What it cost.** Availability. If the base chain is out of reach, and for six base intervals the chain stalls or its producers date their blocks in
-the past, blocks wait until the base chain is back. A base node that answers with an old tip is still believed, as the assumption about the base chain
-says.
+the past, blocks wait until the base chain is back.
+
+## A base node that was cut off too
+
+**How it showed.** The first fix took any answer of the base source for a fresh reading. A base node that has lost its peers, or wakes on the same
+machine, answers with its old tip. Keys that had retired 60 base blocks earlier then forked a running node, a restarted one and an empty one.
+
+**The fix.** A reading counts only until its tip is six base intervals old by the miner's date, or ten minutes if that is longer. The date of the node's
+own last block now counts after a restart too, so a node that was briefly down needs no new base block. The log says when blocks begin to wait.
+
+**The test.** `TestABaseNodeWithAnOldTipKeepsNoNodeTrustingRetiredKeys` and `TestANodeWithARecentBlockRestartsWhileTheBaseChainStandsStill`. The first
+test above now mines its base blocks at the usual pace, where it mined them all at once and then halted the base chain.
+
+**What it cost.** A node cannot tell a base chain that stands still from a base node that is cut off. So one whose own last block is also that old waits
+for the next base block. On Bitcoin the tip is an hour old about 0.25% of the time, by arithmetic. A node whose clock is ahead by that much commits nothing
+until the clock is right. On a base chain with intervals under 100 s, this case needs retired keys to be guarded for ten minutes, which is more than six
+intervals. A miner who dates the stranded node's last tip ahead adds that much, at most two hours on Bitcoin.

@@ -51,6 +51,21 @@ func (s *heldSource) Block(ctx context.Context, hash ledger.Hash) ([]byte, error
 	return s.Source.Block(ctx, hash)
 }
 
+// A strandedSource is a base node that has lost its peers. It answers with the last tip that it saw, until it finds them again.
+type strandedSource struct {
+	base.Source
+	last  *base.Block
+	found atomic.Bool
+}
+
+func (s *strandedSource) Tip(ctx context.Context, known ledger.Hash) (uint64, ledger.Hash, error) {
+	if s.found.Load() {
+		return s.Source.Tip(ctx, known)
+	}
+	wait.For(ctx, time.Second)
+	return s.last.Height, s.last.Hash, ctx.Err()
+}
+
 // sleeper starts a node at a height, lets it judge the base chain, and then cuts it off from its source.
 func (w *world) sleeper(height uint64) (*node, *heldSource) {
 	source, own := &heldSource{Source: w.miner.Source("node")}, w.honest.Open(vfs.NewMem())
@@ -64,6 +79,15 @@ func (w *world) sleeper(height uint64) (*node, *heldSource) {
 
 func (w *world) mineEmpty(blocks int) {
 	for range blocks {
+		w.mine()
+	}
+}
+
+// retireLongAgo anchors a switch, and lets time pass while the base chain grows at its usual pace.
+func (w *world) retireLongAgo(a ledger.Anchor) {
+	w.mine(a)
+	for range longAgo {
+		time.Sleep(baseInterval)
 		w.mine()
 	}
 }
@@ -86,15 +110,60 @@ func TestRetiredKeysCanNeitherForkNorHaltANodeThatWasPausedOrCutOff(t *testing.T
 		rival, forged := w.honest.Grow(3).Branch(3).Grow(4), w.honest.Grow(4).Branch(4).Grow(7)
 		w.honest.Grow(5).Switch().Grow(8)
 		n, source := w.sleeper(4)
-		w.mine(w.honest.Anchor(6))
-		w.mineEmpty(longAgo)
-		time.Sleep(longAgo * baseInterval)
+		w.retireLongAgo(w.honest.Anchor(6))
 
 		n.tracker.Rival(n.link(w.holder(rival, 4).respond), rival.Anchor(4))
 		n.Heard(n.link(w.holder(forged, 7).respond), 7)
 		time.Sleep(time.Second)
 		source.held.Store(false)
 		time.Sleep(3 * time.Second)
+		n.Heard(n.link(w.holder(w.honest, 8).respond), 8)
+		n.catchesUp(8, time.Minute)
+	})
+}
+
+// The node's own base node is cut off with it, and goes on answering with the last tip that it saw.
+func TestABaseNodeWithAnOldTipKeepsNoNodeTrustingRetiredKeys(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newDatedWorld(t)
+		w.mine(w.honest.Grow(2).Anchor(2))
+		rival, forged := w.honest.Grow(3).Branch(3).Grow(4), w.honest.Grow(4).Branch(4).Grow(7)
+		w.honest.Grow(5).Switch().Grow(8)
+		source := &strandedSource{Source: w.miner.Source("node"), last: w.miner.Tip()}
+		startAt := func(height uint64) *node {
+			own := w.honest.Open(vfs.NewMem())
+			w.honest.Tell(own, height)
+			return w.nodeOn(source, own, false).start()
+		}
+		running := startAt(4)
+		eventually(t, func() bool { return running.tracker.View().Settled })
+		w.retireLongAgo(w.honest.Anchor(6))
+
+		nodes := []*node{running, startAt(4), startAt(0)}
+		for _, n := range nodes {
+			n.tracker.Rival(n.link(w.holder(rival, 4).respond), rival.Anchor(4))
+			n.Heard(n.link(w.holder(forged, 7).respond), 7)
+		}
+		time.Sleep(time.Minute)
+		for _, n := range nodes {
+			require.LessOrEqual(t, n.chain.Tip().Height, uint64(4), "it committed a block of the retired keys")
+		}
+
+		source.found.Store(true)
+		time.Sleep(3 * time.Second)
+		for _, n := range nodes {
+			n.Heard(n.link(w.holder(w.honest, 8).respond), 8)
+			n.catchesUp(8, time.Minute)
+		}
+	})
+}
+
+// Bitcoin goes an hour without a block every few days.
+func TestANodeWithARecentBlockRestartsWhileTheBaseChainStandsStill(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorldOf(t, chaintest.New(t, simchain.NewGenesis(baseInterval), 2)) // whose blocks are years younger
+		time.Sleep(time.Until(w.honest.Grow(8).Signed[8].Time()))
+		n := w.holder(w.honest, 4).start()
 		n.Heard(n.link(w.holder(w.honest, 8).respond), 8)
 		n.catchesUp(8, time.Minute)
 	})

@@ -174,6 +174,23 @@ func FuzzFindings(f *testing.F) {
 	})
 }
 
+func TestSignersAreNotInOfficeOnceTheBaseChainShowsOrMayShowThatTheyRetired(t *testing.T) {
+	w := newWorld(t)
+	c := w.newNode(w.honest.Grow(3).Height()).chain
+	tr := w.judge(vfs.NewMem(), c)
+	require.True(t, tr.InOffice(c.Tip()))
+
+	w.mine(w.honest.Switch().Anchor(4))
+	w.bury()
+	require.NoError(t, tr.Show(nil))
+	require.False(t, tr.InOffice(c.Tip()), "a final anchor has not been judged")
+	require.NoError(t, tr.Show(w.honest.Heads()))
+	require.False(t, tr.InOffice(c.Tip()), "it is of a switch")
+	w.honest.Tell(c, 4)
+	require.NoError(t, tr.Show(nil))
+	require.True(t, tr.InOffice(c.Tip()))
+}
+
 // The rules do not run while a node is paused, so its View is from before the pause.
 func TestAViewFromBeforeAPauseAdmitsNothingAndItsRenewalWakesWhoeverWaits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -184,6 +201,7 @@ func TestAViewFromBeforeAPauseAdmitsNothingAndItsRenewalWakesWhoeverWaits(t *tes
 		changed := tr.Changed()
 		time.Sleep(ledger.FinalDepth * w.honest.Genesis.BaseInterval())
 		require.False(t, tr.Admits(4, next))
+		require.False(t, tr.InOffice(tr.config.Chain.Tip()))
 
 		require.NoError(t, tr.Show(nil))
 		require.True(t, tr.Admits(4, next))
