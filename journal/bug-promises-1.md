@@ -13,3 +13,8 @@ getting bytes on a lane sends a pong unasked every few seconds.
 **What it cost.** Three times as many routine pings: about 48 a second in a large mesh, sent three at a time. A link on which one lane gets nothing
 through for 3 s after a ping is now dropped and made again. Older nodes take a ping on another lane for an offence, so the protocol's name is now
 `quillway/2`.
+
+**A flaw of that fix.** A few losses in a row on any one lane ended a link. In simulated time, four links of 220 ms with 9% loss were dropped 36 times in an
+hour, and 64 times with 400 ms more delay. Before the fix they were never dropped. Now a silent lane has 15 round trips more while another is heard, and the
+counts were 2 and 1. So a forgotten connection is noticed 3 s later on a path of 220 ms, and no later on a short one. The test is
+`TestALaneThatLosesPacketsKeepsItsLinkWhileAnotherIsHeard`.

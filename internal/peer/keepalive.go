@@ -19,6 +19,10 @@ const (
 	quietBeats = 2
 	// answerBeats is how long it may then stay silent before the link is dropped.
 	answerBeats = 3
+	// While another lane is heard, the peer is there, and the silent lane may only be losing packets. It then has
+	// lossRoundTrips more, with which TCP gets over four losses in a row, up to maxLossBeats.
+	lossRoundTrips = 15
+	maxLossBeats   = 15
 	// Every lane is pinged now and then besides: those of about routinePings links in each beat, and none
 	// more seldom than once in maxRoutineBeats. Most links of a large mesh are idle, and a message
 	// that wakes a process is dear.
@@ -59,9 +63,9 @@ func newKeepalive(roundTrip time.Duration, phase int) *keepalive {
 	return &keepalive{least: roundTrip, stale: phase}
 }
 
-// beat advances the keepalive by one beat, given whether anything has come since the last. It reports whether
-// to send a ping, and whether the lane is dead.
-func (k *keepalive) beat(heard bool, routineBeats int) (ping, dead bool) {
+// beat advances the keepalive by one beat, given whether anything has come since the last, and whether any lane
+// has been heard lately. It reports whether to send a ping, and whether the lane is dead.
+func (k *keepalive) beat(heard, peerIsThere bool, routineBeats int) (ping, dead bool) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.stale++
@@ -71,7 +75,11 @@ func (k *keepalive) beat(heard bool, routineBeats int) (ping, dead bool) {
 	}
 	if k.unanswered > 0 {
 		k.unanswered++
-		return false, k.unanswered > answerBeats
+		patience := answerBeats
+		if peerIsThere {
+			patience += int(min(k.least/(beatInterval/lossRoundTrips), maxLossBeats))
+		}
+		return false, k.unanswered > patience
 	}
 	if k.silent >= quietBeats && k.used.Swap(false) || k.stale >= routineBeats {
 		k.stale, k.unanswered = 0, 1
@@ -127,13 +135,18 @@ func (l *link) sendClocks(lane Lane, kind kind) {
 }
 
 func (l *link) beat(routineBeats int) {
+	silent := l.silent.Add(1)
+	if slices.ContainsFunc(l.wires[:], func(w *wire) bool { return w.socket.heard.Load() }) {
+		silent = 0
+		l.silent.Store(0)
+	}
 	for lane := range laneCount {
 		// While the handler holds up a lane, pings lie unread: so the peer is not blamed for
 		// silence, and is pinged so that it knows this node is alive. A node that is too busy for votes blames no lane.
 		k := l.keepalives[lane]
 		busy, mute := k.delivering.Load() || l.keepalives[Votes].delivering.Load(), k.mute.Add(1)
 		heard := l.wires[lane].socket.heard.Swap(false) || busy
-		switch ping, dead := k.beat(heard, routineBeats); {
+		switch ping, dead := k.beat(heard, silent < answerBeats, routineBeats); {
 		case dead:
 			l.drop(errSilent)
 		case ping || busy:

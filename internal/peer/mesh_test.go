@@ -308,7 +308,7 @@ func TestAPeerIsNotBlamedWhileOurOwnHandlerIsBusy(t *testing.T) {
 func TestALinkInUseIsWatchedCloselyAndAnIdleOneCheaply(t *testing.T) {
 	beatsToDie := func(k *keepalive) (beats int) {
 		for dead := false; !dead; beats++ {
-			_, dead = k.beat(false, maxRoutineBeats)
+			_, dead = k.beat(false, false, maxRoutineBeats)
 		}
 		return beats
 	}
@@ -319,7 +319,7 @@ func TestALinkInUseIsWatchedCloselyAndAnIdleOneCheaply(t *testing.T) {
 
 	pings, answered := 0, false
 	for range 10 * maxRoutineBeats {
-		ping, dead := healthy.beat(answered, maxRoutineBeats)
+		ping, dead := healthy.beat(answered, answered, maxRoutineBeats)
 		require.False(t, dead)
 		answered = ping
 		if ping {

@@ -131,6 +131,46 @@ func TestALinkIsMadeAgainWhenTheNetworkForgetsOneOfItsConnections(t *testing.T) 
 	}
 }
 
+// After four losses in a row on a path of 400 ms, TCP has delivered nothing for over 8 s.
+func TestALaneThatLosesPacketsKeepsItsLinkWhileAnotherIsHeard(t *testing.T) {
+	for _, c := range []struct {
+		roundTrip  time.Duration
+		othersLive bool
+		beats      int
+	}{
+		{0, true, answerBeats},
+		{400 * time.Millisecond, true, 9},
+		{400 * time.Millisecond, false, answerBeats},
+		{time.Hour, true, answerBeats + maxLossBeats},
+	} {
+		k, beats := newKeepalive(c.roundTrip, 0), 0
+		ping, dead := k.beat(false, c.othersLive, 1)
+		require.True(t, ping)
+		for ; !dead; beats++ {
+			_, dead = k.beat(false, c.othersLive, 1)
+		}
+		require.Equal(t, c.beats, beats, "%+v", c)
+	}
+
+	synctest.Test(t, func(t *testing.T) {
+		var held atomic.Bool
+		network := pipeNetwork{beforeWrite: func(bytes int) {
+			time.Sleep(400 * time.Millisecond)
+			if bytes > 1000 && held.Swap(false) {
+				time.Sleep(7 * time.Second)
+			}
+		}}
+		a, b := start(t, 1, network.carry), start(t, 2, network.carry)
+		connect(a, b)
+		time.Sleep(time.Minute)
+		held.Store(true)
+		a.Send(b.key, Bulk, make([]byte, 1100))
+		time.Sleep(time.Minute)
+		require.False(t, held.Load())
+		require.Equal(t, 1, b.timesUp())
+	})
+}
+
 // The receiver has so many links that it seldom pings, and the sender's ping waits behind a minute of frames.
 func TestALaneThatIsOnlySlowKeepsItsLink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
