@@ -3,7 +3,7 @@
 One entry for each decision: the problem, what was tried and measured, and what failed. Figures are as they were on the
 day; [the current ones](../docs/performance.md) are elsewhere. [Bugs](bugs.md) lists what the tests, drills, simulator
 and audit found. [The records](../bench/results/README.md) says which tables have their raw results kept, and which do not.
-The last section says what became of [the losing designs](#the-losing-designs).
+The last two sections list [the bugs that were found since](#the-bugs), and say what became of [the losing designs](#the-losing-designs).
 
 | Agreeing | Chosen |
 |---|---|
@@ -79,6 +79,182 @@ The last section says what became of [the losing designs](#the-losing-designs).
 | [Drills](drills.md) | Prove the fault, require the promise, and only report the speed. |
 | [Whole nodes in simulated time](simulated-time.md) | The drills again, on a clock that a busy machine cannot move; an adversary that needs no list of frames; and tests in layers. |
 | [Measuring on one machine](one-machine.md) | Quiet cores and a tuned peer; two ideas for the read tail that failed. |
+
+## The bugs
+
+Each bug that was found since commit 59b8f94 has a page: how it showed, its cause, its fix, its test and what the fix cost. **Open** marks those that are
+still [known issues](../README.md#known-issues), in whole or in part. [What the fixes cost](costs-of-the-fixes.md) gathers the costs, and
+[the work that CI refused](refused-work.md) says which fixes came from there. [Earlier bugs](bugs.md) share one page.
+
+| Votes, turns and recovery | |
+|---|---|
+| [rules-1](bug-rules-1.md) | Old disks alone forked the chain. **Open.** |
+| [rules-2](bug-rules-2.md) | A certificate of the old signer set counted above a switch. |
+| [rules-3](bug-rules-3.md) | Two disks that were lost many blocks apart stopped the chain. |
+| [rules-4](bug-rules-4.md) | A signer that sat out a switch block had to sit out again. |
+| [rules-5](bug-rules-5.md) | A new standing producer got no hand-off until the next base block. |
+| [rules-6](bug-rules-6.md) | Hostile standing producers can starve an honest gateway for a minute. **Open.** |
+| [rules-7](bug-rules-7.md) | An honest producer's absence doubled a hostile one's slack. **Open.** |
+| [rules-8](bug-rules-8.md) | Blocks stopped while the producers' clocks were 10 s ahead. |
+| [rules-9](bug-rules-9.md) | A signer took another chain's votes for its own. |
+| [guide-after-a-rival](bug-guide-after-a-rival.md) | The guide's recovery from a rival left signers waiting for good. |
+
+| Changes of signers | |
+|---|---|
+| [switches-1](bug-switches-1.md) | Just after a change of signers, one that had lost its votes did not sit out. |
+| [switches-2](bug-switches-2.md) | Retired keys stalled a node that started on an old disk. |
+| [switches-3](bug-switches-3.md) | Retired keys halted a node, and forked one that had only restarted. |
+| [switches-4](bug-switches-4.md) | A signer of any weight could have an honest producer convicted for good. |
+| [switches-5](bug-switches-5.md) | A signer voted on an old journal, though its own blocks proved it old. |
+| [switches-6](bug-switches-6.md) | One lying gateway got `submit` to switch to signers that were not following. |
+| [switches-7](bug-switches-7.md) | An honest producer that lost its journal could be convicted for good. |
+| [switches-8](bug-switches-8.md) | A proposal from before a switch silenced the honest producer of the same turn after it. |
+| [switches-false-mandates](bug-switches-false-mandates.md) | Retired keys could fill the room for false mandates. |
+
+| The pool, and blocks | |
+|---|---|
+| [pool-1](bug-pool-1.md) | A flood and mute relays together stopped blocks, and got honest producers blamed. |
+| [pool-2](bug-pool-2.md) | On slow links, blocks stayed stopped after an outage had ended. |
+| [pool-3](bug-pool-3.md) | A funded wallet could have an honest producer replaced, through a far gateway. |
+| [pool-4](bug-pool-4.md) | A busy gateway never sent again a transfer that its sponsor or producer had dropped. |
+| [pool-5](bug-pool-5.md) | With blocks slower than 4 s, a gateway was not owed its promised rate. |
+| [pool-6](bug-pool-6.md) | A flood that began in a stall was all accepted, and took minutes to pay. |
+| [blocks-reports-without-votes](bug-blocks-reports-without-votes.md) | Signers could stop the chain in a flood by reporting progress and not signing. |
+
+| Disks and the archive | |
+|---|---|
+| [storage-1](bug-storage-1.md) | New disks, one node at a time, lost confirmed transfers. |
+| [storage-2](bug-storage-2.md) | Wiping one gateway lost all old transfers, if its bucket was in `data`. |
+| [storage-3](bug-storage-3.md) | After a long hole, no archived transfer could be found by id. |
+| [storage-4](bug-storage-4.md) | One lying gateway made signers drop blocks that were in no bucket. |
+| [storage-5](bug-storage-5.md) | One damaged block on a gateway's disk ended its look-ups, though its own bucket had the block. |
+| [storage-6](bug-storage-6.md) | Signers whose disks had filled could not start again. |
+| [storage-7](bug-storage-7.md) | A gateway whose disk hung stayed ready, and kept its wallets waiting. **Open.** |
+| [storage-8](bug-storage-8.md) | A file that could not be read was not taken for damage. |
+| [storage-9](bug-storage-9.md) | Once every signer had had a new disk, losing a bucket ended archiving for good. |
+| [storage-10](bug-storage-10.md) | One damaged manifest made a restarted gateway hold every old head in memory. |
+| [storage-11](bug-storage-11.md) | An old copy of `data`, put back over the present one, made histories repeat transfers. |
+| [storage-12](bug-storage-12.md) | A signer that came back by a snapshot dropped older blocks that would fill a hole. |
+| [storage-false-times](bug-storage-false-times.md) | False times in a merged manifest could make `since` and `until` choose the wrong blocks. |
+| [storage-power-loss-in-pruning](bug-storage-power-loss-in-pruning.md) | A power loss during pruning could leave a hole that looked like damage. |
+| [storage-ready-before-its-bucket](bug-storage-ready-before-its-bucket.md) | A gateway could be ready before it had read its bucket. |
+
+| Finality, catching up and links | |
+|---|---|
+| [finality-1](bug-finality-1.md) | Retired keys forked a node that was paused or cut off. |
+| [finality-2](bug-finality-2.md) | A stranger who signed for the zero key kept a node from catching up. |
+| [finality-3](bug-finality-3.md) | On a starved machine the mesh never formed. |
+| [finality-4](bug-finality-4.md) | Retired node keys, or a stranger who came first, held an empty node with a snapshot. |
+| [finality-5](bug-finality-5.md) | One false offer kept a node from the last blocks of a stalled chain. |
+| [finality-6](bug-finality-6.md) | Bids bought any number of links. |
+| [finality-7](bug-finality-7.md) | A standing producer that had never bid could not take over. |
+| [finality-8](bug-finality-8.md) | In a lag of finality, a stranger's junk slows every later start. **Open.** |
+| [finality-9](bug-finality-9.md) | A stranger kept a later standing producer out of the simulated base chain. |
+| [finality-10](bug-finality-10.md) | A commitment was burnt twice when the Bitcoin node was slow. |
+| [finality-11](bug-finality-11.md) | A link that a node failed to make was never made again, and new nodes then waited for good. |
+| [finality-false-claim](bug-finality-false-claim.md) | A stranger's false claim hid a block whose announcement was lost. |
+| [finality-false-final-dropped](bug-finality-false-final-dropped.md) | Damage to the copy of the base chain raised `final_dropped`. |
+| [finality-greedy-strangers](bug-finality-greedy-strangers.md) | Many greedy strangers kept an unlisted gateway from catching up. |
+| [finality-hole-in-last-line](bug-finality-hole-in-last-line.md) | The simulated base chain did not start after some power losses. |
+| [finality-retired-keys-vouch](bug-finality-retired-keys-vouch.md) | Retired keys could vouch that a gateway was current. |
+| [finality-rival-by-hash](bug-finality-rival-by-hash.md) | A rival raised no alarm if its hash had first been certified at a final height. |
+| [finality-stalling-peer-asked-first](bug-finality-stalling-peer-asked-first.md) | A peer that stalled was asked first as often as one that had only lacked an answer. |
+| [finality-walking-the-shortcut-back](bug-finality-walking-the-shortcut-back.md) | A liar could make a new node fetch all old heads, step by step. |
+
+| The gateway | |
+|---|---|
+| [gateway-1](bug-gateway-1.md) | One address could make a gateway take all the machine's memory. |
+| [gateway-2](bug-gateway-2.md) | A gateway that was cut off, or had just woken, denied confirmed payments and gave old balances. **Open.** |
+| [gateway-3](bug-gateway-3.md) | A halted gateway said `nonce_used` and `expired` on the word of blocks that were not final. |
+| [gateway-4](bug-gateway-4.md) | A bundle named a hole that lay beyond whole payments, and `Incoming` then skipped them. |
+| [gateway-5](bug-gateway-5.md) | Idle and closed connections kept three to five times the memory that they were allowed. |
+| [gateway-6](bug-gateway-6.md) | A list of blocks that waited for the bucket was not charged for. |
+| [gateway-7](bug-gateway-7.md) | A resumed stream was not told of a reorg by a gateway that never saw the losing fork. |
+| [gateway-8](bug-gateway-8.md) | A stream that met a hole opened, ended with no news, and never said why. |
+| [gateway-9](bug-gateway-9.md) | A bad sector under the index stopped the gateway. |
+| [gateway-10](bug-gateway-10.md) | `/v1/status` told anybody the bucket's own errors. |
+| [gateway-a-lost-index-hid-its-neighbours](bug-gateway-a-lost-index-hid-its-neighbours.md) | A segment that was lost with its heads and its index hid the payments on both sides. |
+| [gateway-bundle-across-a-switch](bug-gateway-bundle-across-a-switch.md) | A bundle that was built while the signers changed did not verify. |
+| [gateway-cheap-bids-swell-a-reply](bug-gateway-cheap-bids-swell-a-reply.md) | Cheap bids on the base chain made `/v1/base` take memory without a bound. |
+| [gateway-halted-and-a-newer-token](bug-gateway-halted-and-a-newer-token.md) | A halted gateway answered a newer token from its final height. |
+| [gateway-replies-could-be-cached](bug-gateway-replies-could-be-cached.md) | A cache in front of a gateway could serve old balances. |
+
+| The clients | |
+|---|---|
+| [clients-1](bug-clients-1.md) | After a pause, the TypeScript file store called a paid order `rejected`. |
+| [clients-2](bug-clients-2.md) | A payout was paid twice when its file's name had served an earlier payout. |
+| [clients-3](bug-clients-3.md) | One lying gateway made `Incoming` skip a payment for good, and falsified a statement. **Open.** |
+| [clients-4](bug-clients-4.md) | One small reply from any listed gateway exhausted a wallet's memory. |
+| [clients-5](bug-clients-5.md) | The command line showed an older state than it had shown a moment ago. |
+| [clients-6](bug-clients-6.md) | A proven balance became zero. |
+| [clients-7](bug-clients-7.md) | `send` said that it had signed nothing, and the payments were made later. |
+| [clients-8](bug-clients-8.md) | The Python client reported a payment that was not made, and signed any fee. |
+| [clients-9](bug-clients-9.md) | A gateway could make `status` and `send` display "confirmed". |
+| [clients-10](bug-clients-10.md) | Two honest gateways with different holes were reported to have lost the same blocks. |
+| [clients-11](bug-clients-11.md) | One liar kept a statement from ending, and stopped a TypeScript payout. |
+| [clients-12](bug-clients-12.md) | One token from the future ended a client's reads for good. |
+| [clients-13](bug-clients-13.md) | `cancel` sent the payment that it was asked to cancel. |
+| [clients-14](bug-clients-14.md) | `--valid-for` rested on a gateway's word. |
+| [clients-15](bug-clients-15.md) | Retired keys could falsify the list of their changes of settings. |
+| [clients-comma-in-an-amount](bug-clients-comma-in-an-amount.md) | The row `ADDRESS,1,000` paid 1. |
+| [clients-dripping-gateway](bug-clients-dripping-gateway.md) | A gateway could hold a payout for hours. |
+| [clients-retries-in-an-outage](bug-clients-retries-in-an-outage.md) | A busy sender made a storm of retries in an outage. |
+| [clients-sorted-payout](bug-clients-sorted-payout.md) | Sorting a payout stopped it, and the advice would have paid everybody again. |
+| [clients-stuck-transfers](bug-clients-stuck-transfers.md) | Stuck transfers kept a client's other payments unsent. |
+| [clients-unknown-rules](bug-clients-unknown-rules.md) | A payment under way did not stop at a switch to unknown rules. |
+
+| The operator's commands | |
+|---|---|
+| [operators-1](bug-operators-1.md) | Retired keys could hide a change from its approvers. |
+| [operators-2](bug-operators-2.md) | The founder could keep a signer's weight unseen. |
+| [operators-3](bug-operators-3.md) | `submit` switched to vote keys that nobody held. |
+| [operators-4](bug-operators-4.md) | A stranger could switch the chain to signers that were not running. |
+| [operators-5](bug-operators-5.md) | A rolling restart onto empty `data` folders lost confirmed transfers. |
+| [operators-6](bug-operators-6.md) | Replacing the standing producer, as the guide shows, stopped blocks. |
+| [operators-7](bug-operators-7.md) | A slip of `--out` overwrote a key. |
+| [operators-8](bug-operators-8.md) | The audit passed a chain that had forked. |
+| [operators-9](bug-operators-9.md) | The audit passed a double spend on a real network. |
+| [operators-10](bug-operators-10.md) | Nodes that had run on another genesis hung for ever. |
+| [operators-11](bug-operators-11.md) | `submit` listed only gateways that were not running. |
+| [operators-12](bug-operators-12.md) | A node that was halted or lacked history was called ready. |
+| [operators-13](bug-operators-13.md) | `status` exited with 0 in an outage. |
+| [operators-14](bug-operators-14.md) | After recovery from a rival, a gateway convicted signers of signing the true chain. |
+| [operators-15](bug-operators-15.md) | Other users could read the base node's password. |
+| [operators-16](bug-operators-16.md) | A lying gateway crashed `submit`, whose advice on keys was wrong too. |
+| [operators-17](bug-operators-17.md) | With no bids, a listed gateway with an empty disk never found the network. |
+| [operators-false-claims](bug-operators-false-claims.md) | Five things that the operator's pages said were false. |
+| [operators-unmounted-bucket](bug-operators-unmounted-bucket.md) | A disk that was not mounted became an empty bucket. |
+
+| Found by the check of the promises | |
+|---|---|
+| [promises-1](bug-promises-1.md) | Payments stopped when the network forgot one connection of a link. |
+| [promises-2](bug-promises-2.md) | On thin links the chain did not resume at all after an outage. |
+| [promises-3](bug-promises-3.md) | A gateway on an old copy of `data` took `final` back. |
+| [promises-4](bug-promises-4.md) | A gateway that got blocks, but could not get transfers out, never said `cut_off`. |
+| [promises-5](bug-promises-5.md) | At a gateway that was cut off, a wait ended early with a lower status and no reason. |
+
+| With Bitcoin, browsers, databases and buckets | |
+|---|---|
+| [realparts-1](bug-realparts-1.md) | A hole that opened under a running gateway hid the transfers around it. |
+| [realparts-2](bug-realparts-2.md) | A browser's store came back empty in silence, and refs were paid again. |
+| [realparts-3](bug-realparts-3.md) | With a large mempool, a producer that does not bid never posted an anchor. |
+| [realparts-4](bug-realparts-4.md) | A producer burnt coins, without limit, for heights that had passed. |
+| [realparts-5](bug-realparts-5.md) | With a database behind `Store`, a paid order could be reported `rejected`. |
+| [realparts-6](bug-realparts-6.md) | The guard against a Bitcoin node that is still downloading did nothing on btcd. |
+| [realparts-7](bug-realparts-7.md) | Bids burnt the coin that was meant for anchors. |
+| [realparts-8](bug-realparts-8.md) | Gateways that shared a bucket went on vouching for it after it was emptied. |
+| [realparts-9](bug-realparts-9.md) | A page of tenures of the wrong shape ended a TypeScript statement. |
+| [realparts-10](bug-realparts-10.md) | From JavaScript, `ref: 0` was paid every time. |
+| [realparts-11](bug-realparts-11.md) | TypeScript could not read a block of over 64 MiB. |
+
+| Found by the tests, or in them | |
+|---|---|
+| [tests-1](bug-tests-1.md) | A stranger who repeated a dismissed rival's anchor stopped the chain, with no alarm. |
+| [tests-2](bug-tests-2.md) | A bundle of receipts failed with `unavailable` although the bucket was sound. |
+| [tests-3](bug-tests-3.md) | A planted bug survived by a lucky draw. |
+| [tests-4](bug-tests-4.md) | A hedge hid a planted bug on a busy machine. |
+| [tests-5](bug-tests-5.md) | A fuzz target never checked a receipt behind a switch. |
+| [tests-stuck-transfer](bug-tests-stuck-transfer.md) | A planted bug was caught only by a coincidence of times. |
 
 ## The losing designs
 

@@ -6,7 +6,7 @@
 
 **Fix.** Signers keep asking the next set, and vouch to the producers while it could sign. A producer includes the switch only while a quorum vouches, a signer misses it only while it vouches, and a signer asks once more before it pledges. [The protocol](../docs/protocol.md#changing-the-signers) has the rules. They cover a new rule version too. Nodes hold up to eight approved switches, so that one that waits cannot keep out the one that would cancel it.
 
-A first sketch had producers and signers each ask once, for themselves. If the next set died between the two, signers ended every turn for ever. It also kept the block's verdict from the rules, so a signer could not sign a block that the others had locked.
+A first design had producers and signers each ask once, for themselves. If the next set died between the two, signers ended every turn for ever. It also kept the block's verdict from the rules, so a signer could not sign a block that the others had locked.
 
 Nodes do not check that the next standing producers or listed gateways run; only `submit` does. The present signers can undo such a switch, and any producer can bid.
 

@@ -174,4 +174,5 @@
 
 ## Still open
 
-Nothing here. The README's known issues list what is open.
+Every bug on this page is fixed. Those found since commit 59b8f94 have [a page each](README.md#the-bugs). The README's [known issues](../README.md#known-issues) list what is open,
+and the guarantees list [the targets that are still missed](../docs/guarantees.md#open-bugs-and-missed-targets).

@@ -1,0 +1,102 @@
+# What the fixes cost
+
+A right answer came before time and disk space. This page gathers what [the fixes since commit 59b8f94](README.md#the-bugs) gave up for that. Each bug's page has the detail, and says whether
+a figure was measured or calculated. Fixes that cost nothing, or only one more small read or call, are left out. Nothing here was measured on many machines.
+
+The five largest costs:
+
+1. With five gateways at the default rate, a network carries 25,000 transfers a second, and not 103,000.
+2. Where only one or two gateways keep history, a dead one fills the signers' disks, and payments then stop until it is back or unlisted.
+3. After a cold start, the chain waits for operators if both a signer and a listed gateway stay away.
+4. `Incoming` catches up about half as fast.
+5. Old and new nodes cannot link, so all must be upgraded together.
+
+## Speed
+
+| Fix | Cost |
+|---|---|
+| [pool-1](bug-pool-1.md) | The ceiling is 19,000 a second, or the sum of the promises. In a trial, the backlog of a minute's outage at peak took 16 s to clear, where it had taken 8 s, against a target of 15 s. |
+| [pool-2](bug-pool-2.md), [promises-2](bug-promises-2.md) | The first blocks after an outage are smaller. By calculation, the peak's backlog no longer shrinks once a quorum's reports take about 1.2 s. |
+| [blocks-reports-without-votes](bug-blocks-reports-without-votes.md) | For five minutes after a large block has outlasted its turn, one stopped signer can hold that producer's blocks to the sum of the promises. |
+| [pool-3](bug-pool-3.md) | A hostile producer with an accomplice can delay a gateway's spare transfers by one more interval. |
+| [clients-3](bug-clients-3.md) | A credit takes one more round trip. Catching up fell from 30,710 to 17,841 credits a second in Go, and from 6,543 to 4,050 in TypeScript; to about half for `anchored` and `final`. A statement with no `Next` reads the account's whole life. |
+| [clients-4](bug-clients-4.md), [clients-11](bug-clients-11.md) | Long replies from one gateway wait for each other. A read that lasts over 8 s takes turns between the gateways. |
+| [clients-12](bug-clients-12.md) | A false token holds reads up for 10 s. |
+| [clients-dripping-gateway](bug-clients-dripping-gateway.md) | A payout that takes over a minute moves to another gateway, and sends its open transfers once more. |
+| [clients-retries-in-an-outage](bug-clients-retries-in-an-outage.md), [clients-stuck-transfers](bug-clients-stuck-transfers.md) | After an outage, a gateway that withholds can keep a sender for 16 s, where it was 4 s. Many stuck transfers are each asked after less often. |
+| [rules-1](bug-rules-1.md) | After a cold start, 5 s if a signer or a listed gateway is missing, and 5 s more after a late witness. |
+| [switches-7](bug-switches-7.md) | One quick hand-off when a producer restarts in a stall. A network's only producer pays that at every restart. |
+| [switches-1](bug-switches-1.md), [switches-5](bug-switches-5.md) | A signer that lost its votes sits out a new set's first block. One that has been away reads up to 1,024 heads at its start. |
+| [rules-5](bug-rules-5.md) | A producer that holds a hand-off may lose it to a switch that names a new standing producer. |
+| [rules-8](bug-rules-8.md) | While the producers' clocks are ahead, each election costs a lap of hand-offs. |
+| [operators-4](bug-operators-4.md) | A switch of signers takes up to half a second and a round trip longer. While one waits, each signer calls each next signer twice a second. |
+| [promises-1](bug-promises-1.md) | Three times as many pings: about 48 a second in a large mesh. |
+| [finality-3](bug-finality-3.md), [finality-4](bug-finality-4.md), [finality-5](bug-finality-5.md) | A retry of a slow handshake takes a round trip or two more. A fetch of a snapshot that most peers have dropped starts again. A node may wait 5 s for each anchor's heads. |
+| [finality-greedy-strangers](bug-finality-greedy-strangers.md) | Against 50 attackers that come in bursts, a stranger's ten small jobs wait 4.6 s, and not 2 s. |
+| [storage-5](bug-storage-5.md), [storage-12](bug-storage-12.md) | After a damaged block that nobody mends, older look-ups go to the bucket until a restart. A signer that was long away prunes nothing until the gateways have read its blocks back. |
+| [tests-2](bug-tests-2.md) | From a far bucket, a page of history can be shorter than its `limit`. |
+
+## Availability
+
+| Fix | Cost |
+|---|---|
+| [rules-1](bug-rules-1.md) | After a cold start with both a signer and a listed gateway missing, the chain waits for either, or for `accept-lost-votes --without-witness`. |
+| [storage-4](bug-storage-4.md), [storage-6](bug-storage-6.md) | Dead gateways can fill the signers' disks. Payments then stop until those gateways are back or unlisted. |
+| [gateway-2](bug-gateway-2.md) | In a stall, reads with no token are refused unless signers with over 30% vouch for the gateway. |
+| [storage-7](bug-storage-7.md) | A gateway that load has left 5 s behind sends its wallets on, and refuses their reads. |
+| [promises-3](bug-promises-3.md), [storage-ready-before-its-bucket](bug-storage-ready-before-its-bucket.md) | A gateway that restarts answers nothing while its base node is down or behind. One that has pruned is not ready while its bucket is down. |
+| [gateway-3](bug-gateway-3.md), [gateway-halted-and-a-newer-token](bug-gateway-halted-and-a-newer-token.md) | A halted gateway says `halted` of every transfer that it would have ruled out, and to unbounded reads with a newer token. |
+| [finality-1](bug-finality-1.md), [switches-3](bug-switches-3.md) | If the chain stalls for six base intervals while the base chain is out of reach or stands still, blocks wait for the next base block. A node whose clock is that far ahead commits nothing. Such a node raises the alarm for a true rival later. |
+| [finality-retired-keys-vouch](bug-finality-retired-keys-vouch.md) | In such a stall, a gateway serves only reads that bring a token. |
+| [realparts-6](bug-realparts-6.md) | Nodes wait for a Bitcoin node whose tip is over a day old. |
+| [realparts-4](bug-realparts-4.md), [realparts-7](bug-realparts-7.md) | A producer stops bidding while seven commitments wait, or when only its coin for anchors is left. |
+| [pool-6](bug-pool-6.md) | In a stall, a bulk sender that offers more than the promised rate gets `overloaded`. |
+| [gateway-6](bug-gateway-6.md) | About 40 pages of 1,000 blocks can be made at once. |
+| [promises-1](bug-promises-1.md), [finality-6](bug-finality-6.md) | A link with one silent lane is dropped and made again. With 9% loss, that happened once or twice an hour among four links. When all 256 places for strangers are taken, a producer that leaves the ranking may lose its link. |
+| [realparts-1](bug-realparts-1.md) | After a hole opens under a merged index, look-ups are `unavailable` until the indexes are merged again. |
+| [clients-6](bug-clients-6.md) | While one of a client's gateways is down, reading an account that has never been paid times out. |
+| [clients-3](bug-clients-3.md) | A wait for `final` stands still at a halted gateway. |
+| [clients-4](bug-clients-4.md) | A client that knows only the genesis needs a shipped list after about 300 changes of 200 signers. |
+| [realparts-5](bug-realparts-5.md) | A record that a store's database can never take fails every new payment, until the wallet is made again. |
+| [operators-1](bug-operators-1.md), [operators-4](bug-operators-4.md), [operators-11](bug-operators-11.md) | A signer approves only once it has caught up with the last change. `--force` no longer forces a switch to signers that are not running. Unlisting a gateway needs `--force` where no listed gateway has an address. |
+| [operators-12](bug-operators-12.md) | A rolling restart waits for history to be fetched. |
+| [guide-after-a-rival](bug-guide-after-a-rival.md) | After a rival, signers of the other chain lose their votes, so a quorum that needs them takes `accept-lost-votes`. |
+| [switches-8](bug-switches-8.md), [switches-false-mandates](bug-switches-false-mandates.md) | A node that is behind can miss evidence that nodes which are up to date keep. |
+
+## Disk
+
+| Fix | Cost |
+|---|---|
+| [storage-2](bug-storage-2.md) | If no listed gateway has a bucket outside `data`, each signer's disk grows for ever: 70 GB a day at 5,000 a second. |
+| [storage-1](bug-storage-1.md) | A signer with a new disk fetches what is not archived: about 3 GB on Bitcoin, at 5,000 a second. |
+| [storage-9](bug-storage-9.md) | It also fetches all old heads: 8 GB, and at least seven hours, for each year. |
+| [storage-6](bug-storage-6.md) | Each signer keeps 768 MiB and eight of the largest blocks in reserve. |
+| [storage-power-loss-in-pruning](bug-storage-power-loss-in-pruning.md) | One sync for each 32 blocks that are dropped. |
+
+## Formats
+
+The data, buckets and vote journals of 59b8f94 are read as they are. No block, transfer or proof has changed.
+
+| Fix | Change |
+|---|---|
+| [rules-1](bug-rules-1.md), [rules-9](bug-rules-9.md) | The vote journal's record has a bit for `--without-witness`. The folder `votes` has a label with the chain id. |
+| [operators-1](bug-operators-1.md), [operators-unmounted-bucket](bug-operators-unmounted-bucket.md), [storage-6](bug-storage-6.md) | `data` has the new files `epoch`, `bucket` and `spare`. |
+| [gateway-4](bug-gateway-4.md) | A bucket has an object `switches/HEIGHT` for each change of signers. Older segments have none. |
+| [clients-3](bug-clients-3.md) | A cursor has a balance and a nonce. An older cursor has its account read from the beginning. |
+| [clients-2](bug-clients-2.md), [clients-comma-in-an-amount](bug-clients-comma-in-an-amount.md) | A payout's note is a list, so a file that an earlier build has run needs `--ref`. Memos of three digits need a header. |
+| [clients-8](bug-clients-8.md) | The Python client's transfers have a tag, and are 8 bytes longer. |
+| [finality-9](bug-finality-9.md) | The base role has a setting, `funded`, which its operator must keep up. |
+| [operators-13](bug-operators-13.md), [clients-7](bug-clients-7.md) | `status` exits with 2 in an outage, and `send` with 2 if its store may have kept the payment. |
+
+## Protocol and API
+
+| Fix | Change |
+|---|---|
+| [promises-1](bug-promises-1.md) | Every lane is pinged. The peers' protocol is `quillway/2`, and makes no link to an older node. |
+| [rules-1](bug-rules-1.md) | An answer to a node that starts is two bytes longer. Gateways and producers answer too. |
+| [gateway-2](bug-gateway-2.md), [storage-1](bug-storage-1.md), [operators-2](bug-operators-2.md) | The replies to `0x5e`, `0x4e` and `0x5f` have more fields. |
+| [operators-4](bug-operators-4.md) | A new frame, `0x52`, by which a signer vouches for a switch. |
+| [rules-5](bug-rules-5.md) | A switch that names a new standing producer changes the ranking within a tenure. |
+| [gateway-2](bug-gateway-2.md) | A read with no token can get `behind`. A refusal gives such a client the empty token. |
+| [gateway-7](bug-gateway-7.md), [gateway-cheap-bids-swell-a-reply](bug-gateway-cheap-bids-swell-a-reply.md), [gateway-replies-could-be-cached](bug-gateway-replies-could-be-cached.md) | A `reorg` event can have a `depth` of 0. `/v1/base` lists 100 bids for each base block. Every reply has `Cache-Control: no-store`. |
+| [tests-1](bug-tests-1.md), [rules-1](bug-rules-1.md), [storage-6](bug-storage-6.md), [operators-2](bug-operators-2.md) | Four new alarms: `block_withheld`, `start_blocked`, `disk_full` and `wrong_vote_key`. |
