@@ -24,5 +24,9 @@ A signer that waits for gateways logs that at once, and the doctor warns 30 days
 A signer still cannot help if the blocks since the last snapshot do not fit in three eighths of its reserve, as on a small disk or far above the peak rate, or if it has missed
 an earlier switch. It then counts as one that is down, until it is given more disk.
 
-**Cost.** 768 MiB and eight of the largest blocks of each signer's disk are not used for payments. A signer's copy of the base chain still grows meanwhile, and it stops if that uses up the reserve.
+**Cost.** 768 MiB and eight of the largest blocks of each signer's disk are not used for payments.
 On real processes with full disks, blocks flowed again 9 s after `settings submit` began.
+
+**Still open.** A signer's copy of the base chain grows meanwhile, and the signer stops if that uses up the reserve. By calculation that takes years at 100 MB a year, but about a day
+if a stranger fills every base block with signed junk. No fix was built: a signer that stopped following the base chain could not vote on the change either, and a larger reserve only
+puts it off. `TestAFullSignersReserveOutlastsAnyGrowthOfTheBaseChain` is marked as expected to fail.

@@ -93,8 +93,14 @@ func TestADamagedMergedManifestDoesNotPutEveryHeadInMemory(t *testing.T) {
 		written := s.open(t, in, "a").settle()
 		require.NoError(t, (&merger{Archive: written.Archive}).sweep(t.Context(), written.catalog.Load()))
 		in.spoil(t, span{0, 16}.manifestName(0))
-
 		x := written.emptied()
+		require.NoError(t, x.discover(t.Context()))
+		require.Equal(t, 1, x.Indexes(), "its spare saves a read for each segment")
+		require.NoError(t, x.check())
+		require.Empty(t, x.lost())
+
+		in.spoil(t, span{0, 16}.spareName())
+		x = written.emptied()
 		require.NoError(t, x.discover(t.Context()))
 		require.Equal(t, 16, x.Indexes())
 		for _, run := range x.catalog.Load().runs {

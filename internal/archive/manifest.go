@@ -70,6 +70,10 @@ func (s span) manifestName(missing blockSet) string {
 	return s.folder() + "/manifest"
 }
 
+// spareName is that of a merged manifest's copy. The smaller indexes are soon deleted, so without either a gateway that
+// starts must read the manifest of every segment.
+func (s span) spareName() string { return s.folder() + "/spare-manifest" }
+
 // A manifest describes a span's index and, if that is one segment, its blocks. It never changes.
 type manifest struct {
 	span
@@ -200,7 +204,13 @@ func (a *Archive) writeManifest(ctx context.Context, m *manifest) error {
 	body := codec.Encode(m)
 	p := preface{chainID: a.chainID, bodyBytes: uint64(len(body)), body: sha256.Sum256(body), key: ledger.KeyOf(a.config.Key)}
 	p.signature = ledger.Sign(a.config.Key, p.statement())
-	err := a.put(ctx, m.name(), append(codec.Encode(&p), body...))
+	data := append(codec.Encode(&p), body...)
+	if m.count > 1 {
+		if err := a.put(ctx, m.spareName(), data); err != nil && !errors.Is(err, errNotKept) {
+			return err
+		}
+	}
+	err := a.put(ctx, m.name(), data)
 	if errors.Is(err, errNotKept) {
 		if theirs, readErr := a.readManifest(ctx, m.span, m.missing); readErr == nil && theirs.marks[0] == m.marks[0] {
 			return nil
@@ -211,7 +221,10 @@ func (a *Archive) writeManifest(ctx context.Context, m *manifest) error {
 
 // readManifest returns a manifest that a trusted key has signed for this chain.
 func (a *Archive) readManifest(ctx context.Context, s span, missing blockSet) (*manifest, error) {
-	name := s.manifestName(missing)
+	return a.readManifestAt(ctx, s.manifestName(missing), s, missing)
+}
+
+func (a *Archive) readManifestAt(ctx context.Context, name string, s span, missing blockSet) (*manifest, error) {
 	data, err := a.get(ctx, name, 0, firstReadBytes)
 	if err != nil {
 		return nil, err

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tallyport/quillway/internal/archive"
 	"github.com/tallyport/quillway/internal/archive/bucket"
+	"github.com/tallyport/quillway/internal/lab/knownbug"
 	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/internal/sys/alarm"
 	"github.com/tallyport/quillway/internal/tenure"
@@ -191,6 +192,27 @@ func TestSignersThatHaveSpentTheirReserveStillVoteOnTheChangeItself(t *testing.T
 		}
 		time.Sleep(10 * time.Second)
 		unlist()
+	})
+}
+
+func TestAFullSignersReserveOutlastsAnyGrowthOfTheBaseChain(t *testing.T) {
+	if knownbug.Expect(t, "the base chain has used up the reserve") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		c, leave, _ := newFilling(t, func(*cluster) {})
+		copyBytes := func() int64 {
+			info, err := c.signers[0].config.FS.Stat("data/base/blocks")
+			require.NoError(t, err)
+			return info.Size()
+		}
+		leave(0, fullBytes)
+		before := copyBytes()
+		for range 64 {
+			require.NoError(t, c.baseChain.Mine(t.Context()))
+		}
+		time.Sleep(10 * time.Second)
+		require.Less(t, copyBytes()-before, int64(fullBytes), "the base chain has used up the reserve")
 	})
 }
 
