@@ -128,7 +128,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [storage-3](bug-storage-3.md) | After a long hole, no archived transfer could be found by id. |
 | [storage-4](bug-storage-4.md) | One lying gateway made signers drop blocks that were in no bucket. |
 | [storage-5](bug-storage-5.md) | One damaged block on a gateway's disk ended its look-ups, though its own bucket had the block. |
-| [storage-6](bug-storage-6.md) | Signers whose disks had filled could not start again. |
+| [storage-6](bug-storage-6.md) | Signers whose disks had filled could not start again. **Open.** |
 | [storage-7](bug-storage-7.md) | A gateway whose disk hung stayed ready, and kept its wallets waiting. **Open.** |
 | [storage-8](bug-storage-8.md) | A file that could not be read was not taken for damage. |
 | [storage-9](bug-storage-9.md) | Once every signer had had a new disk, losing a bucket ended archiving for good. |

@@ -82,6 +82,7 @@ The data, buckets and vote journals of 59b8f94 are read as they are. No block, t
 | [rules-1](bug-rules-1.md), [rules-9](bug-rules-9.md) | The vote journal's record has a bit for `--without-witness`. The folder `votes` has a label with the chain id. |
 | [operators-1](bug-operators-1.md), [operators-unmounted-bucket](bug-operators-unmounted-bucket.md), [storage-6](bug-storage-6.md) | `data` has the new files `epoch`, `bucket` and `spare`. |
 | [gateway-4](bug-gateway-4.md) | A bucket has an object `switches/HEIGHT` for each change of signers. Older segments have none. |
+| [storage-10](bug-storage-10.md) | A bucket has a second copy of each merged manifest. Indexes that were merged earlier have none. |
 | [clients-3](bug-clients-3.md) | A cursor has a balance and a nonce. An older cursor has its account read from the beginning. |
 | [clients-2](bug-clients-2.md), [clients-comma-in-an-amount](bug-clients-comma-in-an-amount.md) | A payout's note is a list, so a file that an earlier build has run needs `--ref`. Memos of three digits need a header. |
 | [clients-8](bug-clients-8.md) | The Python client's transfers have a tag, and are 8 bytes longer. |
