@@ -6,16 +6,15 @@
 
 **Fix.** Spare transfers fill a block at 19,000 a second, or up to the sum of the promises if that is more. The deep tree begins at 6 MB a second, above the default promises of five gateways.
 
-That alone still cost one hand-off in one run of 15. A signer whose neighbours were all mute kept going back to them for a lost chunk, and its block came a second late. It now asks anywhere, by weight,
-from its fourth ask on, where it had been the seventh.
-
-**What is left.** Whom to ask is drawn by lot, so a long run of mute signers is rarer, but not impossible. It costs one hand-off, and in the run that showed it the p99 was 3.5 s. No test can show that every time. The scene allows
-one hand-off and a p99 of 6 s, so that it does not fail by chance.
+That alone still cost one hand-off in one run of 15. Liars had used up the producer's repairs, and a signer drew mute signers by lot until its block was a second late. Asking
+anywhere from the fourth ask on made that rarer, but left it to chance. **For a while we relaxed the scene to allow one hand-off and a p99 of 6 s, which was no fix.** It allows none and 4 s again.
+A search that has failed for 160 ms now also asks the heaviest signers, with over 30% of the weight between them, for the chunk that holds its stream up. One of them is honest, whatever the lots.
 
 We first tried to keep the ceiling while relays are honest. When a quorum's reports stalled on deep chunks, the producer sent those again down shallow trees, and for a minute kept to them and to this limit.
 That had to pass ten seeds. It had a hand-off on the first, and passed the next three, where we stopped. The block in which the deep tree fails is already too large, and its turn may not survive.
 
-**Test.** The scene `mute-flood` of `TestInSimulatedTimeEverySceneMeetsItsTargets`, `TestAfterThreeAsksNearbyRepairsAreSoughtWhereverTheWeightIs` and `TestNoReportsLetAFloodOutrunRelaysThatLie`.
+**Test.** The scene `mute-flood` of `TestInSimulatedTimeEverySceneMeetsItsTargets`, `TestALostChunkComesInTimeHoweverTheLotsFall`,
+`TestAfterThreeAsksNearbyRepairsAreSoughtWhereverTheWeightIs` and `TestNoReportsLetAFloodOutrunRelaysThatLie`.
 
 **Cost.** With five gateways at the default rate, the ceiling falls from 103,000 a second to 25,000; only a higher promised rate brings it back. An outage's backlog clears more slowly for the same reason: an earlier
-trial of this limit took 16 s over that of a minute at peak, where it had been 8 s, against a target of 15 s.
+trial of this limit took 16 s over that of a minute at peak, where it had been 8 s, against a target of 15 s. A chunk that is hard to find may come in several copies: four among the scene's 24 signers, and 61 among 200 of equal weight.

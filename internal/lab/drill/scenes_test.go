@@ -214,8 +214,7 @@ func farGateway() *Drill {
 	}
 }
 
-// The lightest 30% of the weight relay nothing, while a flood offers more than the shallow tree carries. Repairs are drawn by
-// lot, so with bad luck one block is a second late and costs a hand-off. Blocks must not stop, and no second turn may be lost.
+// The lightest 30% of the weight relay nothing, while a flood offers more than the shallow tree carries.
 func muteFlood() *Drill {
 	return &Drill{
 		Name: "mute-flood", Weights: sevenHeavyManyLight, MinSigners: 24,
@@ -228,7 +227,7 @@ func muteFlood() *Drill {
 			halt, target := r.Steady(), r.floodTarget()
 			r.Sleep(3)
 			r.Inject("mute_signers weight_share=0.3 pick=lightest")
-			r.Scene("a flood", HandOff, func() {
+			r.Scene("a flood", Targets{P99: flooded.P99}, func() {
 				began := time.Now()
 				f := &flood.Flood{Rate: 50_000, Batch: 100, Addresses: 128, Accounts: floodAccounts}
 				ctx, cancel := context.WithTimeout(r.ctx, r.Window)
@@ -239,7 +238,7 @@ func muteFlood() *Drill {
 				r.AwaitBlocks(2)
 				blocks := r.blocksSince(began.Add(-r.Net.Genesis.BlockInterval()))
 				r.Figure("in_blocks", math.Round(blocks.PerSecond), "a second", 0)
-				r.Figure("hand_offs", float64(blocks.HandOffs), "", 1+none)
+				r.Figure("hand_offs", float64(blocks.HandOffs), "", none)
 			})
 			r.Heal(halt)
 		},
