@@ -9,4 +9,8 @@ of the backlog: on links of 20 Mbit/s blocks stopped again and again for over 10
 
 **Test.** The scene `slow-links` of `TestInSimulatedTimeEverySceneMeetsItsTargets`, where blocks now resume in 2.5 s; the scene `thin-links`; and `TestInAnOutageAndJustAfterItOnlyReportsOpenTheWindow`.
 
-**Cost.** The first blocks after an outage are smaller. If a quorum's reports take over 0.8 s, the window stays at 4,096 transfers for as long as the backlog lasts. By calculation, the peak's backlog then no longer shrinks once they take about 1.2 s.
+**Cost.** The first blocks after an outage are smaller. If a quorum's reports take over 0.8 s, the window stays at 4,096 transfers until the floor is back.
+
+**A flaw of the first fix.** It kept the floor away from far signers too. With half the weight delayed by 1.25 s, the peak's backlog grew by 0.6 s each second after an outage of 10 s, for as long as we watched; with the floor it shrank. Now
+a backlog keeps the floor away only while the round trip to a quorum is under 0.6 s. That backlog then peaked at 26 s and fell. The end of `TestInAnOutageAndJustAfterItOnlyReportsOpenTheWindow` shows the rule.
+Links that are both that far and too thin for the floor get the old stalls after those 16 s; we did not play that.
