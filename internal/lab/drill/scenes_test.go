@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -20,6 +21,7 @@ import (
 	"github.com/tallyport/quillway/internal/finality"
 	"github.com/tallyport/quillway/internal/lab/devnet/devnettest"
 	"github.com/tallyport/quillway/internal/lab/flood"
+	"github.com/tallyport/quillway/internal/lab/knownbug"
 	"github.com/tallyport/quillway/internal/lab/load"
 	"github.com/tallyport/quillway/internal/lab/wan"
 	"github.com/tallyport/quillway/internal/lab/web"
@@ -31,7 +33,7 @@ import (
 
 // These drills are played only here, and only in simulated time, where a missed target fails the test.
 func TestInSimulatedTimeEverySceneMeetsItsTargets(t *testing.T) {
-	for _, d := range []*Drill{repeatedRival(), slowLinks(), thinLinks(), farGateway(), muteFlood(), floodInStall()} {
+	for _, d := range []*Drill{repeatedRival(), slowLinks(), thinLinks(Outage), farGateway(), muteFlood(), floodInStall()} {
 		for seed, last := seeds(t, d); seed <= last; seed++ {
 			t.Run(fmt.Sprintf("%s/%d", d.Name, seed), func(t *testing.T) {
 				devnettest.Simulate(t, func(t *testing.T) {
@@ -111,7 +113,7 @@ func slowLinks() *Drill {
 }
 
 // The links carry a third of one promise, so an outage's backlog lasts for a minute. Blocks must go on throughout.
-func thinLinks() *Drill {
+func thinLinks(targets Targets) *Drill {
 	return &Drill{
 		Name: "thin-links", Weights: quarters, MinSigners: 4,
 		InSimulation: func(config *Config) {
@@ -128,7 +130,7 @@ func thinLinks() *Drill {
 			r.Must(err)
 			r.Inject("pause role=signer weight_share=0.5 for_ms=15000")
 			ended()
-			r.Scene("the backlog is paid", Outage, func() {
+			r.Scene("the backlog is paid", targets, func() {
 				r.AwaitBlocks(1)
 				var longest time.Duration
 				for r.Status().BacklogMs > 5000 {
@@ -142,6 +144,22 @@ func thinLinks() *Drill {
 			r.Heal(halt)
 		},
 	}
+}
+
+// Gateways are promised more than these links carry, and what is owed is paid in order.
+func TestOnThinLinksANewPaymentDoesNotWaitBehindAnOutagesBacklog(t *testing.T) {
+	if testing.Short() {
+		t.Skip("plays a minute of a flood")
+	}
+	if knownbug.Expect(t, "the backlog is paid: p99") {
+		return
+	}
+	d := thinLinks(Targets{P99: 10 * time.Second})
+	devnettest.Simulate(t, func(t *testing.T) {
+		config := simulated(t, d, 1)
+		defer os.RemoveAll(config.Network.Dir) // which a failure would keep
+		require.Empty(t, keepsThePromises(t, d, config).Missed)
+	})
 }
 
 func (r *Run) signCheaply(account uint64, p ledger.Payment) string {
