@@ -133,7 +133,9 @@ func (a *audit) try(ctx context.Context, latest Account) ([]Movement, error) {
 		return movements, hole
 	}
 	fees, err := a.feed.client.feesEarned(ctx, a.feed.account, a.at.Height, end.Height-1)
-	if err != nil {
+	if isRefusal(err) { // it may be a liar's, while the others were busy
+		return nil, fmt.Errorf("the search for fees earned was refused (%w): %w", err, ErrOmission)
+	} else if err != nil {
 		return nil, err
 	}
 	all := slices.Concat(movements, fees) // a block's fees are paid after its transfers

@@ -427,3 +427,14 @@ func TestAFalseListOfTenuresStopsNoCredit(t *testing.T) {
 		})
 	}
 }
+
+func TestARefusalToListTenuresEndsNoCreditsWhileTheHonestGatewayIsBusy(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		r.payEach(shop, 1)
+		liar := r.saying(map[string]any{"/tenures": api.NewProblem(api.CodeNotFound, "no")})
+		busy := r.saying(map[string]any{"/tenures": api.NewProblem(api.CodeOverloaded, "not now")})
+		time.AfterFunc(10*time.Second, func() { busy.Play(nil) })
+		amounts, _, err := r.creditAll(r.connect(liar, busy), shop, client.Cursor{}, "")
+		require.Equal(r, []any{[]uint64{1}, nil}, []any{amounts, err})
+	})
+}

@@ -25,7 +25,8 @@
 | Go, before and after | 30,710 and 17,841 | 23,293 and 11,597 | 23,473 and 11,227 |
 | TypeScript | 6,543 and 4,050 | 6,624 and 2,685 | 5,884 and 2,876 |
 
-**Two flaws of that fix** let one gateway stop credits, in Go and TypeScript.
+**Three flaws of that fix** let one gateway stop credits, in Go and TypeScript.
 
 - A cursor with no balance is read from the account's beginning, and so is a statement. If that met a hole while another gateway was dead or far behind, it waited for ever. The others now get 16 s to fill such a hole, and then no balance is known, as if they were not listed. So a liar can bring that about with a false hole while no honest gateway answers. `TestAHoleInThePastAndADeadGatewayStopNoCreditAndNoStatement`.
 - A liar could leave a payment out, and then draw out the search for fees: with a tenure as long as the chain, or with pages that each went back one block. The first false block now ends its turn, and it gets a minute for its pages. `TestAFalseListOfTenuresStopsNoCredit`.
+- A liar's refusal in that search ended `Incoming`, if the honest gateway was busy just then. It now counts as an omission, so each gateway has its turn. `TestARefusalToListTenuresEndsNoCreditsWhileTheHonestGatewayIsBusy`.

@@ -3,7 +3,7 @@
 import type * as api from "./api.js";
 import { demand, equal, fromHex, InvalidError, toHex } from "./codec.js";
 import { within } from "./deadline.js";
-import { NETWORK_ACCOUNT, ProblemError } from "./gateways.js";
+import { isRefusal, NETWORK_ACCOUNT, ProblemError } from "./gateways.js";
 import {
   after,
   BUNDLE_TRANSFERS,
@@ -145,7 +145,10 @@ export class Audit {
     // Few accounts earn fees, so those are looked for only if something is missing.
     let books = known ? pass(this.at, entries) : undefined;
     if (!isWhole || !books || books instanceof Error || !isLevel(books.at, latest)) {
-      const fees = await feesEarned(this.#prover, this.#key, this.at.height, end.height - 1, signal);
+      const fees = await feesEarned(this.#prover, this.#key, this.at.height, end.height - 1, signal).catch((error) => {
+        // It may be a liar's, while the others were busy.
+        throw isRefusal(error) ? new OmissionError(`the search for fees earned was refused (${error})`) : error;
+      });
       const all = entries.concat(fees).sort((a, b) => a.movement.height - b.movement.height); // fees follow transfers
       if (!known) {
         const kept = this.#workBack(all, latest);

@@ -175,6 +175,20 @@ describe("an omitted payment", { concurrency: true }, () => {
     assert.ok(headers.size <= 1, `${headers.size} headers were fetched`);
   });
 
+  it("is looked for again if one gateway refuses to list tenures while the other is busy", slow, async () => {
+    const to = PrivateKey.dev(57).address;
+    await pay(to, 3n);
+    const refusingOnce =
+      (code: string, retry: boolean, left = 1): Trick =>
+      (url) =>
+        url.pathname === "/v1/tenures" && left-- > 0
+          ? Response.json({ code, detail: "no", retry }, { status: 400 })
+          : undefined;
+    assert.deepEqual(await credit(through(refusingOnce("malformed", false), refusingOnce("overloaded", true)), to), [
+      3n,
+    ]);
+  });
+
   it("is not waited for at a gateway that trickles", slow, async () => {
     const to = PrivateKey.generate().address;
     await honest.wallet(PrivateKey.dev(payers++)).sendAll(Array(60).fill({ to, amount: 1n }));
