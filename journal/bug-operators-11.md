@@ -6,6 +6,8 @@
 
 **Fix.** A change that unlists a gateway or changes the rule version needs one listed gateway that is ready. Other changes do not, since a gateway need not listen for peers.
 
-**Test.** `TestAChangeThatRisksTheListedGatewaysNeedsOneThatIsReady`.
+That check was only in `submit`, and anyone can offer the public approvals without it. So the present signers now [wait](bug-operators-4.md) for one listed gateway too, and likewise for one standing producer.
 
-**Cost.** Where no listed gateway has an address, such a change needs `--force`.
+**Test.** `TestAChangeThatRisksTheListedGatewaysNeedsOneThatIsReady`, `TestASwitchWaitsUntilOneOfItsProducersAndOneOfItsGatewaysRun`.
+
+**Cost.** Where no listed gateway has an address, such a change needs `--force`. It takes up to half a second and three round trips longer, and waits while none of them runs.

@@ -261,6 +261,27 @@ func TestSignersThatAreFullFillNoOtherNodesDisk(t *testing.T) {
 	})
 }
 
+// Full signers vote only on a block with a switch, so a producer that gave the switch up at this height would stop the chain for good.
+func TestFullSignersCanStillHandOverToOneWithRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o, ballastBytes := newHandOver(t), new(atomic.Uint64)
+		o.standby.stop()
+		full := o.signers[0]
+		full.stop()
+		full.config.FS = fillingDisk{full.config.FS, ballastBytes}
+		full.start()
+		o.startHeir()
+		free, total := full.Chain().DiskSpace()
+		ballastBytes.Store(free - total/8)
+		o.until("the signer says that it is full", func() bool { return full.Alarms().Raised(alarm.DiskFull) })
+		time.Sleep(20 * time.Second)
+
+		require.NoError(t, o.gateway.OfferSwitch(o.change))
+		o.until("the set has changed", o.switched)
+		o.confirm(0)
+	})
+}
+
 func TestASignerKeepsASpareFileToStartOnAFullDisk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1)

@@ -19,25 +19,42 @@ const (
 	nextSetLagBlocks = 10
 )
 
-// couldSign reports whether a quorum of an offer's next set says, now, that it could sign after the switch. Their word
-// is enough: they have been approved, and could as well stop signing a moment later.
+// couldSign reports whether those that an offer waits for say, now, that they could go on after the switch. Their word
+// is enough: they have been approved, and could as well stop a moment later.
 func (n *Node) couldSign(ctx context.Context, o *offer) bool {
 	ctx, cancel := context.WithTimeout(ctx, nextSetPatience)
 	defer cancel()
+	rules := o.change.Settings.RuleVersion
+	for _, members := range o.oneOf {
+		asked := make([]ledger.Signer, len(members))
+		for i, m := range members {
+			asked[i] = ledger.Signer{Key: m.Key, Weight: 1}
+		}
+		if !n.enoughAreReady(ctx, asked, rules, func(weight uint64) bool { return weight > 0 }) {
+			return false
+		}
+	}
+	return n.enoughAreReady(ctx, o.next.Signers, rules, o.next.IsQuorum)
+}
+
+// enoughAreReady asks all at once, and stops waiting when the weight of those that are ready is enough.
+func (n *Node) enoughAreReady(ctx context.Context, asked []ledger.Signer, ruleVersion uint32, enough func(weight uint64) bool) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	var weight atomic.Uint64
 	var asking sync.WaitGroup
-	for _, signer := range o.next.Signers {
+	for _, signer := range asked {
 		asking.Go(func() {
-			if n.isReadyFor(ctx, signer, o.change.Settings.RuleVersion) && o.next.IsQuorum(weight.Add(signer.Weight)) {
+			if n.isReadyFor(ctx, signer, ruleVersion) && enough(weight.Add(signer.Weight)) {
 				cancel()
 			}
 		})
 	}
 	asking.Wait()
-	return o.next.IsQuorum(weight.Load())
+	return enough(weight.Load())
 }
 
-// isReadyFor asks a signer whether it follows the chain, holds its vote key and knows a rule version.
+// isReadyFor asks a node whether it follows the chain, knows a rule version, and holds its vote key, which is zero in other roles.
 func (n *Node) isReadyFor(ctx context.Context, signer ledger.Signer, ruleVersion uint32) bool {
 	tip, m := n.chain.Tip(), Member{Key: signer.Key}
 	if ruleVersion != tip.Settings.RuleVersion || m.Key == n.self {
