@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/archive/bucket"
+	"github.com/tallyport/quillway/internal/lab/knownbug"
 )
 
 func TestAFolderThatHasGoneIsNotTakenForAnEmptyBucket(t *testing.T) {
@@ -17,15 +18,31 @@ func TestAFolderThatHasGoneIsNotTakenForAnEmptyBucket(t *testing.T) {
 	require.NoError(t, folder.Put(ctx, "segments/1", []byte{1}))
 
 	require.NoError(t, disk.RemoveAll(folder.Dir))
-	_, getErr := folder.Get(ctx, "segments/1", 0, 1)
-	_, listErr := folder.List(ctx, "segments")
-	for _, err := range []error{getErr, listErr, folder.Put(ctx, "segments/2", []byte{2})} {
-		require.ErrorContains(t, err, "mount its disk")
-		require.NotErrorIs(t, err, bucket.ErrMissing)
+	for _, state := range []string{"missing", "a bare mount point"} {
+		_, getErr := folder.Get(ctx, "segments/1", 0, 1)
+		_, listErr := folder.List(ctx, "segments")
+		for _, err := range []error{getErr, listErr, folder.Put(ctx, "segments/2", []byte{2})} {
+			require.ErrorContains(t, err, "mount its disk", state)
+			require.NotErrorIs(t, err, bucket.ErrMissing)
+		}
+		require.NoError(t, disk.MkdirAll(folder.Dir, 0o700))
 	}
 
-	require.NoError(t, disk.MkdirAll(folder.Dir, 0o700))
+	require.NoError(t, disk.Remove(folder.Note))
 	require.NoError(t, folder.Put(ctx, "segments/2", []byte{2}), "its operator has given the old one up")
 	folder.Dir = "elsewhere"
 	require.NoError(t, folder.Put(ctx, "segments/2", []byte{2}), "or has named another")
+}
+
+func TestAFolderThatHasGoneIsNoticedByAGatewayWithNewData(t *testing.T) {
+	const symptom = "archived onto a disk that the mount will hide"
+	if knownbug.Expect(t, symptom) {
+		return
+	}
+	disk := vfs.NewMem()
+	folder := bucket.Folder{FS: disk, Dir: "mount/history", Note: "note"}
+	require.NoError(t, folder.Put(t.Context(), "segments/1", []byte{1}))
+	require.NoError(t, disk.RemoveAll(folder.Dir))
+	require.NoError(t, disk.Remove(folder.Note))
+	require.Error(t, folder.Put(t.Context(), "segments/2", []byte{2}), symptom)
 }

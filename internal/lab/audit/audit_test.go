@@ -336,6 +336,15 @@ func TestAChainThatCannotBeReadToItsEndIsNoPass(t *testing.T) {
 	require.ErrorContains(t, err, "no gateway serves a block 3")
 }
 
+// Halted gateways show only what is final, so the block that a rival contradicts may be out of sight.
+func TestACertifiedRivalAboveTheChainsThatAreShownIsNoPass(t *testing.T) {
+	w := newWorld(t, after(func(w *world) {
+		w.evidence = append(w.evidence, rivalEvidence(9, ledger.Hash{1}, w.certify(9, ledger.Hash{1})))
+	}))
+	_, err := Run(t.Context(), w.config())
+	require.ErrorContains(t, err, "certified rival at height 9")
+}
+
 func TestABitcoinNodeCanBeTheBaseChain(t *testing.T) {
 	w := newWorld(t, plot{})
 	node := httptest.NewServer(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
