@@ -8,9 +8,10 @@
 
 A first design had producers and signers each ask once, for themselves. If the next set died between the two, signers ended every turn for ever. It also kept the block's verdict from the rules, so a signer could not sign a block that the others had locked.
 
-That fix had two flaws. A stranger could still submit [a change that left no gateway or standing producer running](bug-operators-11.md). And a producer whose turn had failed
+That fix had three flaws. A stranger could still submit [a change that left no gateway or standing producer running](bug-operators-11.md). And a producer whose turn had failed
 left the switch out of every later block at that height. Signers whose disks are full vote on no other block, so they could never hand over. It now tries with and without the switch in turn.
+Last, a gateway sent a switch to every signer each time that it was offered, so one that waited let a stranger flood them. It now does so at most once a second.
 
-**Test.** `internal/node/nextset_test.go`: a set that is absent, a hostile producer, a set that dies at either moment, a producer that censors, and signers that vouch falsely. `TestFullSignersCanStillHandOverToOneWithRoom`.
+**Test.** `internal/node/nextset_test.go`: a set that is absent, a hostile producer, a set that dies at either moment, a producer that censors, and signers that vouch falsely. `TestFullSignersCanStillHandOverToOneWithRoom`, `TestAStrangerCannotHaveAGatewayFloodTheSignersWithASwitch`.
 
 **Cost.** A switch of signers takes up to half a second and a round trip longer. `--force` no longer forces it. While one waits, each signer calls each next signer twice a second. There is a new frame, `0x52`. If the next set dies just after the vouches, one turn is lost.

@@ -36,6 +36,22 @@ func TestASwitchIsPassedOnUntilABlockIncludesIt(t *testing.T) {
 	})
 }
 
+// A switch may wait for ever, and anyone can offer it again. Each copy that is passed on goes to every signer.
+func TestAStrangerCannotHaveAGatewayFloodTheSignersWithASwitch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		peers, change := c.gateway.openScripted(), c.keys.Approve(c.genesis.ChainID(), 1, ledgertest.NewSigners(1, 1).Set, &c.genesis.Settings)
+		for range 2 { // no block may come, so a later offer must be passed on
+			peers.sentTo = nil
+			for range 5 {
+				require.NoError(t, c.gateway.OfferSwitch(change))
+			}
+			require.Equal(t, []ledger.Key{c.producer.key(), c.signers[0].key()}, peers.sentTo)
+			time.Sleep(time.Second)
+		}
+	})
+}
+
 // Checking an approval costs a pairing, and an honest peer may be a block behind or ahead.
 func TestOnlyTheFirstSwitchToTheNextEpochIsTakenFromPeers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -49,6 +65,7 @@ func TestOnlyTheFirstSwitchToTheNextEpochIsTakenFromPeers(t *testing.T) {
 		for range 2 {
 			require.NoError(t, signer.receiveSwitch(approved(1)))
 			require.Len(t, peers.sentTo, 1)
+			time.Sleep(passOnPause)
 		}
 
 		c.gateway.openScripted()
