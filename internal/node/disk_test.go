@@ -261,6 +261,19 @@ func TestSignersThatAreFullFillNoOtherNodesDisk(t *testing.T) {
 	})
 }
 
+func TestAFullSignerSpendsNoReserveOnAChangeWhoseGatewaysAreNotRunning(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, leave, unlist := newFilling(t, func(*cluster) {})
+		leave(0, fullBytes)
+		time.Sleep(10 * time.Second)
+		stopped, onlyDead := c.signers[0].Chain().Tip().Height, c.genesis.Settings
+		onlyDead.Gateways = onlyDead.Gateways[1:]
+		require.NoError(t, c.gateway.OfferSwitch(c.keys.Approve(c.genesis.ChainID(), 1, nil, &onlyDead)))
+		c.never("it stores a block", 10*time.Second, func() bool { return c.signers[0].Chain().Tip().Height > stopped })
+		unlist()
+	})
+}
+
 // Full signers vote only on a block with a switch, so a producer that gave the switch up at this height would stop the chain for good.
 func TestFullSignersCanStillHandOverToOneWithRoom(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

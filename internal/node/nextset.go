@@ -34,7 +34,7 @@ func (n *Node) couldSign(ctx context.Context, o *offer) bool {
 			return false
 		}
 	}
-	return n.enoughAreReady(ctx, o.next.Signers, rules, o.next.IsQuorum)
+	return o.next == nil || n.enoughAreReady(ctx, o.next.Signers, rules, o.next.IsQuorum)
 }
 
 // enoughAreReady asks all at once, and stops waiting when the weight of those that are ready is enough.
@@ -74,7 +74,7 @@ func (n *Node) isReadyFor(ctx context.Context, signer ledger.Signer, ruleVersion
 // has answered, or ctx ends.
 func (n *Node) reportChecked(ctx context.Context, event tenure.Event) {
 	if checked, ok := event.(tenure.Checked); ok && checked.Valid && checked.Head.Switch != nil && n.config.Role == Signer {
-		if o := n.holdSwitch(n.chain.Tip(), checked.Head.Switch); o.next != nil {
+		if o := n.holdSwitch(n.chain.Tip(), checked.Head.Switch); o.waits() {
 			checked.Waits = true
 			n.inbox.post(checked)
 			for !n.couldSign(ctx, o) {
