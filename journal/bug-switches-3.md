@@ -15,3 +15,7 @@ read the base chain: it believes only rivals that the signers of its tip have ce
 
 **What it cost.** Such a node raises the alarm for a true rival later, once it has read the base chain and a peer repeats the report. A node that
 cannot judge an anchor, because its own disk has lost that head, stops committing when the anchor is final, until the head is repaired.
+
+**A case that this missed.** Retired keys could still halt a node that was behind, by saying that they lacked the heads of an anchor. It raised
+`heads_withheld` until an honest peer came. Their word now counts only for six base intervals after the node last knew them to be in office. So a node that first meets a withheld anchor once it is
+final raises `heads_missing` and waits, where it used to halt. The test is `TestRetiredKeysCannotHaltANodeBySayingThatTheyLackHeads`.

@@ -199,6 +199,23 @@ func TestAnAnchorThatItsOwnSignersLackHalts(t *testing.T) {
 	requireRival(t, n.view(), forged.Anchor(30), ContradictsFinal)
 }
 
+// They are all the peers that a node with an old or empty disk may have at first.
+func TestRetiredKeysCannotHaltANodeBySayingThatTheyLackHeads(t *testing.T) {
+	w := newWorld(t)
+	w.mine(w.honest.Grow(3).Switch().Anchor(4))
+	w.bury()
+	w.mine(w.honest.Grow(30).Anchor(30))
+	n := w.newNode(2)
+	deny := func(height uint64, by *ledger.SignerSet) *View {
+		n.update(input{lacked: w.honest.Hash(height), lacking: []ledger.Key{by.Signers[0].Key}})
+		return n.wait(headsTimeout)
+	}
+	requireAlarm(t, deny(4, w.honest.Genesis.Signers), HeadsMissing, false)
+	require.EqualValues(t, 4, n.update(input{heads: w.honest.Heads()[:4]}).Goal)
+	requireAlarm(t, deny(30, w.honest.Genesis.Signers), HeadsMissing, false)
+	requireAlarm(t, deny(30, w.honest.Signers[30].Set), HeadsWithheld, true)
+}
+
 func TestAnAnchoredRivalWithWithheldHeadsHalts(t *testing.T) {
 	for _, honestAnchor := range []uint64{7, 12} { // the rival could be valid, or comes too late to be
 		w, n := forgery(t)
