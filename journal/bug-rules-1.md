@@ -31,4 +31,4 @@ Refusing a gateway that started on an empty disk as a witness would narrow it fu
 in each, a signer had lost its votes. Such a signer could be made to say that it is there. But one mute liar would still stop a chain whose honest nodes are all up, and that looks just like the fork.
 A gateway that merely lags is a true witness of all that it confirmed, and one on an old disk looks just the same.
 
-With 50 signers in simulated time, blocks came 0.8 s after a cold start, and 5.6 s after one with a quarter of the weight or a gateway dead.
+With 50 and with 100 signers in simulated time, blocks came 0.8 s after a cold start, and within 5.7 s after one with a quarter of the weight or a gateway dead.

@@ -11,4 +11,4 @@ It does so whatever its journal holds. The first fix trusted a journal that held
 
 **Cost.** One quick hand-off, when a producer restarts in a stall and the next turn is its own. A network's only producer pays that at every restart.
 
-**What is left.** Block 1 is exempt, or every new network would begin with a resigned election.
+**Still open.** Block 1 is exempt, or every new network would begin with a resigned election. `TestAProducerThatLostItsJournalBeforeBlockOneLeadsNoTurnTwice` shows it, and is expected to fail.
