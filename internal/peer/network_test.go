@@ -1,8 +1,10 @@
 package peer
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -11,6 +13,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/internal/lab/knownbug"
 )
 
 // A pipeNetwork is Sockets for simulated time. Its faults are all at the dialler's end of a connection.
@@ -229,5 +233,43 @@ func TestFrozenPeersDoNotHoldUpOnesThatHaveThawed(t *testing.T) {
 		}
 		time.Sleep(handshakeLimit + 2*maxRedial)
 		require.Len(t, hub.Connected(), 30)
+	})
+}
+
+// Each hostile member hangs up on a knock, as a running node does, and then lets the handshake run out of time.
+func TestMembersWhoStallTheirHandshakesDoNotHoldUpOneThatHasThawed(t *testing.T) {
+	if knownbug.Expect(t, "the thawed member waited") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		var network pipeNetwork
+		hub, members := network.withPeers(t, 1)
+		honest := network.listeners[members[0].Address]
+		for i := range 60 {
+			hostile := Member{Key: publicKey(100 + i), Address: fmt.Sprint("hostile ", i)}
+			listener, _ := network.Listen(hostile.Address)
+			defer listener.Close()
+			members = append(members, hostile)
+			go func() {
+				for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+					go func() {
+						defer conn.Close()
+						opening := make([]byte, 1<<10)
+						if _, err := conn.Read(opening); err == nil && !bytes.HasPrefix(opening, hostile.Key[:]) {
+							_, _ = io.Copy(io.Discard, conn)
+						}
+					}()
+				}
+			}()
+		}
+		honest.frozen.Store(true)
+		hub.Want(members)
+		time.Sleep(time.Minute)
+		honest.frozen.Store(false)
+		thawed := time.Now()
+		for len(hub.Connected()) == 0 && time.Since(thawed) < 10*time.Minute {
+			time.Sleep(100 * time.Millisecond)
+		}
+		require.LessOrEqual(t, time.Since(thawed), handshakeLimit+2*maxRedial, "the thawed member waited")
 	})
 }
