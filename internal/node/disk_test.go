@@ -289,6 +289,12 @@ func TestFullSignersCanStillHandOverToOneWithRoom(t *testing.T) {
 		o.until("the signer says that it is full", func() bool { return full.Alarms().Raised(alarm.DiskFull) })
 		time.Sleep(20 * time.Second)
 
+		t.Log("The vouches reach the producer before its present turn ends, in which it has proposed already.")
+		require.NoError(t, o.producer.OfferSwitch(o.change))
+		hash := o.change.Statement().Hash
+		for _, signer := range o.signers {
+			require.NoError(t, o.producer.receiveVouch(signer.key(), hash[:]))
+		}
 		require.NoError(t, o.gateway.OfferSwitch(o.change))
 		o.until("the set has changed", o.switched)
 		o.confirm(0)
