@@ -5,6 +5,7 @@
 **Cause.** Spare transfers filled blocks as fast as a quorum had lately checked. So a flood took the stream into the deep tree, which names each signer once and loses many chunks to mute relays.
 
 **Fix.** Spare transfers fill a block at 19,000 a second, or up to the sum of the promises if that is more. The deep tree begins at 6 MB a second, above the default promises of five gateways.
+At first every block could hold 4,096 of them, which with blocks of 100 ms was enough for the deep tree. The rate now holds at any interval.
 
 That alone still cost one hand-off in one run of 15. Liars had used up the producer's repairs, and a signer drew mute signers by lot until its block was a second late. Asking
 anywhere from the fourth ask on made that rarer, but left it to chance. **For a while we relaxed the scene to allow one hand-off and a p99 of 6 s, which was no fix.** It allows none and 4 s again.
