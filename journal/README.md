@@ -107,7 +107,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [switches-4](bug-switches-4.md) | A signer of any weight could have an honest producer convicted for good. |
 | [switches-5](bug-switches-5.md) | A signer voted on an old journal, though its own blocks proved it old. |
 | [switches-6](bug-switches-6.md) | One lying gateway got `submit` to switch to signers that were not following. |
-| [switches-7](bug-switches-7.md) | An honest producer that lost its journal could be convicted for good. |
+| [switches-7](bug-switches-7.md) | An honest producer that lost its journal could be convicted for good. **Open.** |
 | [switches-8](bug-switches-8.md) | A proposal from before a switch silenced the honest producer of the same turn after it. |
 | [switches-false-mandates](bug-switches-false-mandates.md) | Retired keys could fill the room for false mandates. |
 
@@ -143,7 +143,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 |---|---|
 | [finality-1](bug-finality-1.md) | Retired keys forked a node that was paused or cut off. |
 | [finality-2](bug-finality-2.md) | A stranger who signed for the zero key kept a node from catching up. |
-| [finality-3](bug-finality-3.md) | On a starved machine the mesh never formed. |
+| [finality-3](bug-finality-3.md) | On a starved machine the mesh never formed. **Open.** |
 | [finality-4](bug-finality-4.md) | Retired node keys, or a stranger who came first, held an empty node with a snapshot. |
 | [finality-5](bug-finality-5.md) | One false offer kept a node from the last blocks of a stalled chain. |
 | [finality-6](bug-finality-6.md) | Bids bought any number of links. |
@@ -223,12 +223,12 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [operators-16](bug-operators-16.md) | A lying gateway crashed `submit`, whose advice on keys was wrong too. |
 | [operators-17](bug-operators-17.md) | With no bids, a listed gateway with an empty disk never found the network. |
 | [operators-false-claims](bug-operators-false-claims.md) | Five things that the operator's pages said were false. |
-| [operators-unmounted-bucket](bug-operators-unmounted-bucket.md) | A disk that was not mounted became an empty bucket. |
+| [operators-unmounted-bucket](bug-operators-unmounted-bucket.md) | A disk that was not mounted became an empty bucket. **Open.** |
 
 | Found by the check of the promises | |
 |---|---|
 | [promises-1](bug-promises-1.md) | Payments stopped when the network forgot one connection of a link. |
-| [promises-2](bug-promises-2.md) | On thin links the chain did not resume at all after an outage. |
+| [promises-2](bug-promises-2.md) | On thin links the chain did not resume at all after an outage. **Open.** |
 | [promises-3](bug-promises-3.md) | A gateway on an old copy of `data` took `final` back. |
 | [promises-4](bug-promises-4.md) | A gateway that got blocks, but could not get transfers out, never said `cut_off`. |
 | [promises-5](bug-promises-5.md) | At a gateway that was cut off, a wait ended early with a lower status and no reason. |

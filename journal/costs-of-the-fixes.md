@@ -15,8 +15,8 @@ The five largest costs:
 
 | Fix | Cost |
 |---|---|
-| [pool-1](bug-pool-1.md) | The ceiling is 19,000 a second, or the sum of the promises. In a trial, the backlog of a minute's outage at peak took 16 s to clear, where it had taken 8 s, against a target of 15 s. |
-| [pool-2](bug-pool-2.md), [promises-2](bug-promises-2.md) | The first blocks after an outage are smaller. By calculation, the peak's backlog no longer shrinks once a quorum's reports take about 1.2 s. |
+| [pool-1](bug-pool-1.md) | The ceiling is 19,000 a second, or the sum of the promises. In a trial, the backlog of a minute's outage at peak took 16 s to clear, where it had taken 8 s, against a target of 15 s. A chunk that is hard to find may come in several copies: 61, among 200 signers of equal weight. |
+| [pool-2](bug-pool-2.md), [promises-2](bug-promises-2.md) | The first blocks after an outage are smaller. With half the weight 1.25 s away, the peak's backlog after an outage of 10 s grew to 26 s before it fell. |
 | [blocks-reports-without-votes](bug-blocks-reports-without-votes.md) | For five minutes after a large block has outlasted its turn, one stopped signer can hold that producer's blocks to the sum of the promises. |
 | [pool-3](bug-pool-3.md) | A hostile producer with an accomplice can delay a gateway's spare transfers by one more interval. |
 | [clients-3](bug-clients-3.md) | A credit takes one more round trip. Catching up fell from 30,710 to 17,841 credits a second in Go, and from 6,543 to 4,050 in TypeScript; to about half for `anchored` and `final`. A statement with no `Next` reads the account's whole life. |
@@ -30,6 +30,7 @@ The five largest costs:
 | [rules-5](bug-rules-5.md) | A producer that holds a hand-off may lose it to a switch that names a new standing producer. |
 | [rules-8](bug-rules-8.md) | While the producers' clocks are ahead, each election costs a lap of hand-offs. |
 | [operators-4](bug-operators-4.md) | A switch of signers takes up to half a second and a round trip longer. While one waits, each signer calls each next signer twice a second. |
+| [operators-11](bug-operators-11.md) | A change that removes a listed gateway or a standing producer takes up to half a second and two round trips longer. |
 | [promises-1](bug-promises-1.md) | Three times as many pings: about 48 a second in a large mesh. |
 | [finality-3](bug-finality-3.md), [finality-4](bug-finality-4.md), [finality-5](bug-finality-5.md) | A retry of a slow handshake takes a round trip or two more. A fetch of a snapshot that most peers have dropped starts again. A node may wait 5 s for each anchor's heads. |
 | [finality-greedy-strangers](bug-finality-greedy-strangers.md) | Against 50 attackers that come in bursts, a stranger's ten small jobs wait 4.6 s, and not 2 s. |
@@ -48,6 +49,7 @@ The five largest costs:
 | [gateway-3](bug-gateway-3.md), [gateway-halted-and-a-newer-token](bug-gateway-halted-and-a-newer-token.md) | A halted gateway says `halted` of every transfer that it would have ruled out, and to unbounded reads with a newer token. |
 | [finality-1](bug-finality-1.md), [switches-3](bug-switches-3.md) | If the chain stalls for six base intervals while the base chain is out of reach or stands still, blocks wait for the next base block. A node whose clock is that far ahead commits nothing. Such a node raises the alarm for a true rival later. |
 | [finality-retired-keys-vouch](bug-finality-retired-keys-vouch.md) | In such a stall, a gateway serves only reads that bring a token. |
+| [finality-3](bug-finality-3.md) | Hostile members that stall their handshakes can delay a link to a node that was paused: by 90 s, if there are 60 of them. |
 | [realparts-6](bug-realparts-6.md) | Nodes wait for a Bitcoin node whose tip is over a day old. |
 | [realparts-4](bug-realparts-4.md), [realparts-7](bug-realparts-7.md) | A producer stops bidding while seven commitments wait, or when only its coin for anchors is left. |
 | [pool-6](bug-pool-6.md) | In a stall, a bulk sender that offers more than the promised rate gets `overloaded`. |
@@ -58,7 +60,8 @@ The five largest costs:
 | [clients-3](bug-clients-3.md) | A wait for `final` stands still at a halted gateway. |
 | [clients-4](bug-clients-4.md) | A client that knows only the genesis needs a shipped list after about 300 changes of 200 signers. |
 | [realparts-5](bug-realparts-5.md) | A record that a store's database can never take fails every new payment, until the wallet is made again. |
-| [operators-1](bug-operators-1.md), [operators-4](bug-operators-4.md), [operators-11](bug-operators-11.md) | A signer approves only once it has caught up with the last change. `--force` no longer forces a switch to signers that are not running. Unlisting a gateway needs `--force` where no listed gateway has an address. |
+| [operators-1](bug-operators-1.md), [operators-4](bug-operators-4.md), [operators-11](bug-operators-11.md) | A signer approves only once it has caught up with the last change. `--force` no longer forces a switch to signers, gateways or standing producers that are not running. Unlisting a gateway needs `--force` where no listed gateway has an address. |
+| [operators-unmounted-bucket](bug-operators-unmounted-bucket.md) | A gateway whose bucket's folder is lost for good archives nothing until its operator deletes `data/bucket`. |
 | [operators-12](bug-operators-12.md) | A rolling restart waits for history to be fetched. |
 | [guide-after-a-rival](bug-guide-after-a-rival.md) | After a rival, signers of the other chain lose their votes, so a quorum that needs them takes `accept-lost-votes`. |
 | [switches-8](bug-switches-8.md), [switches-false-mandates](bug-switches-false-mandates.md) | A node that is behind can miss evidence that nodes which are up to date keep. |
