@@ -11,6 +11,9 @@ That alone still cost one hand-off in one run of 15. Liars had used up the produ
 anywhere from the fourth ask on made that rarer, but left it to chance. **For a while we relaxed the scene to allow one hand-off and a p99 of 6 s, which was no fix.** It allows none and 4 s again.
 A search that has failed for 160 ms now also asks the heaviest signers, with over 30% of the weight between them, for the chunk that holds its stream up. One of them is honest, whatever the lots.
 
+A hand-off in such a flood still stopped blocks for 10 s, and cost two more. A turn's first block is sent at once, and that burst took it into the deep tree. Now only promises of over 27,000 a second
+allow that tree at all. It then cost only its own hand-off, and a gap of 3.8 s and 3.9 s in two runs. `TestNoBurstTakesAStreamIntoTheDeepTreeUnlessThePromisesNeedIt` shows the rule; the scene with a hand-off takes minutes, and is not among the tests.
+
 We first tried to keep the ceiling while relays are honest. When a quorum's reports stalled on deep chunks, the producer sent those again down shallow trees, and for a minute kept to them and to this limit.
 That had to pass ten seeds. It had a hand-off on the first, and passed the next three, where we stopped. The block in which the deep tree fails is already too large, and its turn may not survive.
 
@@ -19,3 +22,4 @@ That had to pass ten seeds. It had a hand-off on the first, and passed the next 
 
 **Cost.** With five gateways at the default rate, the ceiling falls from 103,000 a second to 25,000; only a higher promised rate brings it back. An outage's backlog clears more slowly for the same reason: an earlier
 trial of this limit took 16 s over that of a minute at peak, where it had been 8 s, against a target of 15 s. A chunk that is hard to find may come in several copies: four among the scene's 24 signers, and 61 among 200 of equal weight.
+Under smaller promises, a backlog beyond its first 4 MB now costs the producer's uplink 15 copies, where it cost 3. We did not measure that with 200 signers.

@@ -37,6 +37,13 @@ func TestABusyProducerReachesEveryoneWithFiveCopies(t *testing.T) {
 	}
 }
 
+func TestNoBurstTakesAStreamIntoTheDeepTreeUnlessThePromisesNeedIt(t *testing.T) {
+	for promised, deep := range map[int]bool{25_000: false, 50_000: true} {
+		r := &Relay{config: Config{PromisedBytes: func() int { return promised * ledger.MaxTransferBytes }}}
+		require.Equal(t, deep, r.busy(2*busyBytes), promised)
+	}
+}
+
 func TestAProducerIsBusyOnlyWellAboveThePeakAndNotForLong(t *testing.T) {
 	var p pace
 	now := time.Now()
