@@ -91,9 +91,13 @@ func (a *audit) next(ctx context.Context, latest Account) ([]Movement, error) {
 	}
 	c, count := a.feed.client, len(a.excused)
 	first, began := a.feed.gateway, time.Now()
+	a.feed.earlyHole = 0
 	for tries := 1; ; tries++ {
 		movements, err := a.try(ctx, latest)
 		if !errors.Is(err, ErrOmission) || count == 1 || tries > count && time.Since(began) >= holePatiences*c.config.Patience {
+			if errors.Is(err, ErrOmission) && a.feed.earlyHole > 0 {
+				err = holedOmissionError{err, a.feed.earlyHole}
+			}
 			return movements, err
 		}
 		_ = c.report(ctx, c.config.Gateways[a.feed.gateway], err)

@@ -175,3 +175,26 @@ func TestAHoleInThePastAndADeadGatewayStopNoCreditAndNoStatement(t *testing.T) {
 		require.True(r, must(r.connect(holed, busy).Statement(r.minute(), marketStall, period)).Complete, "one that is busy is waited for")
 	})
 }
+
+func TestALiarThatClaimsToHavePassedAHoleInThePastStopsNoCreditAndNoStatement(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		r.payEach(marketStall, 1, 2)
+		time.Sleep(time.Hour)
+		period := client.Period{Since: time.Now()}
+		r.payEach(marketStall, 3)
+		holed, liar := r.Gateway(servingUpTo(api.Hole{FirstHeight: 2, LastHeight: 2, Lost: true})), r.omitting(2)
+		for _, gateways := range [][]*clienttest.Gateway{{holed, liar}, {liar, holed}} {
+			amounts, _, err := r.creditAll(r.connect(gateways...), marketStall, client.Cursor{Height: 3}, "")
+			require.Equal(r, []any{[]uint64{3}, nil}, []any{amounts, err})
+			s, err := r.connect(gateways...).Statement(r.minute(), marketStall, period)
+			require.NoError(r, err)
+			require.Equal(r, []any{1, false}, []any{len(s.Movements), s.Complete})
+
+			_, _, err = r.creditAll(r.connect(gateways...), marketStall, client.Cursor{Height: 2}, "")
+			require.ErrorIs(r, err, client.ErrOmission, "that payment is asked for")
+			_, err = r.connect(gateways...).Statement(r.minute(), marketStall, client.Period{Since: period.Since.Add(-2 * time.Hour)})
+			require.ErrorIs(r, err, client.ErrOmission, "that payment is in the period")
+		}
+		require.True(r, must(r.connect(holed, liar, r.honest).Statement(r.minute(), marketStall, period)).Complete, "an honest gateway fills it")
+	})
+}

@@ -386,6 +386,22 @@ func TestRetiredKeysCannotAlterTheListOfSwitches(t *testing.T) {
 	})
 }
 
+func TestRetiredKeysCannotHaveTheListOfSwitchesAskForAnUpgrade(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		r.handOver(1)
+		truth, fork, lagging := must(r.connect(r.honest).NewestSwitches(r.minute())), r.Fork(0), r.showing(r.Fork(1))
+		fork.SetSettings(func(s *ledger.Settings) { s.RuleVersion = 99 })
+		fork.SetPrices(1, 0) // a switch under those rules
+		switches, err := r.connect(r.showing(fork), r.honest).NewestSwitches(r.minute())
+		require.Equal(r, []any{truth, nil}, []any{switches, err})
+
+		r.SetSettings(func(s *ledger.Settings) { s.RuleVersion = 99 })
+		r.SetPrices(1, 0)
+		_, err = r.connect(lagging, r.honest).NewestSwitches(r.minute())
+		require.ErrorIs(r, err, ledger.ErrUnknownRules, "the signers in office can")
+	})
+}
+
 func TestAPaymentUnderWayStopsAtTheSwitchToUnknownRules(t *testing.T) {
 	onPaper(t, func(r *rig) {
 		wallet := r.wallet(r.Gateway(onPosts(eachResult(api.Result{Status: api.Pending}))))

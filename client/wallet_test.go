@@ -3,6 +3,7 @@ package client_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"math"
 	"net/http"
@@ -374,5 +375,60 @@ func TestASaveThatIsCommittedAfterItsTimeoutGivesItsRefNoSecondTransfer(t *testi
 		require.ErrorContains(r, err, "same ref")
 		require.Equal(r, r.pays(wallet, order).ID, r.pays(wallet, order).ID)
 		require.EqualValues(r, 500, r.received())
+	})
+}
+
+// A narrowStore is a database whose column of refs holds so many bytes. With a width below 0 it takes no write.
+type narrowStore struct {
+	lateStore
+	width int
+}
+
+func (s *narrowStore) Save(records []client.Record) error {
+	if slices.ContainsFunc(records, func(r client.Record) bool { return len(r.Ref) > s.width }) {
+		return errors.New("not stored")
+	}
+	s.records = append(s.records, records...)
+	return nil
+}
+
+func TestARecordThatTheStoreNeverTakesStopsNoOtherPaymentAndItsRefGetsNoSecondTransfer(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		store := &narrowStore{width: 1}
+		wallet := r.connect(r.honest).NewWallet(ledger.DevKey(0), store)
+		orders := []client.Payment{{Ref: "too long", To: shop, Amount: 500}, {Ref: "a", To: shop, Amount: 20}}
+		_, err := wallet.SendAll(r.minute(), orders, client.Options{})
+		require.ErrorIs(r, err, client.ErrMayBeStored)
+		for _, ref := range []string{"b", "c"} {
+			began := time.Now()
+			r.pays(wallet, client.Payment{Ref: ref, To: shop, Amount: 1})
+			require.Less(r, time.Since(began), 3*time.Second)
+			_, err = wallet.Send(r.minute(), orders[0], client.Options{})
+			require.ErrorIs(r, err, client.ErrMayBeStored)
+		}
+		r.pays(wallet, orders[1])
+		store.width = 100
+		require.Equal(r, client.Rejected, r.send(wallet, orders[0]).Status)
+		require.EqualValues(r, 22, r.received())
+	})
+}
+
+func TestAnOutageOfTheStoreHasNoOrderRejected(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		store := &narrowStore{width: -1}
+		wallet := r.connect(r.honest).NewWallet(ledger.DevKey(0), store)
+		order := func(ref string) client.Payment { return client.Payment{Ref: ref, To: shop, Amount: 1} }
+		for _, ref := range []string{"aa", "bb", "cc"} {
+			_, err := wallet.Send(r.minute(), order(ref), client.Options{})
+			require.ErrorIs(r, err, client.ErrMayBeStored)
+		}
+		store.width = 0 // so a rival could be stored, but an order that is tried again must get none
+		_, err := wallet.Send(r.minute(), order("aa"), client.Options{})
+		require.ErrorIs(r, err, client.ErrMayBeStored)
+		store.width = 2
+		for _, ref := range []string{"cc", "bb", "aa"} {
+			r.pays(wallet, order(ref))
+		}
+		require.EqualValues(r, 3, r.received())
 	})
 }

@@ -9,3 +9,5 @@
 **Test.** `TestRetiredKeysCannotAlterTheListOfSwitches`.
 
 **Cost.** One more request for each change of settings that a retired set made.
+
+**A flaw of that fix.** While `NewestSwitches` learnt the changes of signers, it stopped at the first list under unknown rules. So retired keys could tell an operator to upgrade, though the next gateway's list retired them. Rule versions are now checked once all lists have been read. `TestRetiredKeysCannotHaveTheListOfSwitchesAskForAnUpgrade`.

@@ -30,3 +30,5 @@
 - A cursor with no balance is read from the account's beginning, and so is a statement. If that met a hole while another gateway was dead or far behind, it waited for ever. The others now get 16 s to fill such a hole, and then no balance is known, as if they were not listed. So a liar can bring that about with a false hole while no honest gateway answers. `TestAHoleInThePastAndADeadGatewayStopNoCreditAndNoStatement`.
 - A liar could leave a payment out, and then draw out the search for fees: with a tenure as long as the chain, or with pages that each went back one block. The first false block now ends its turn, and it gets a minute for its pages. `TestAFalseListOfTenuresStopsNoCredit`.
 - A liar's refusal in that search ended `Incoming`, if the honest gateway was busy just then. It now counts as an omission, so each gateway has its turn. `TestARefusalToListTenuresEndsNoCreditsWhileTheHonestGatewayIsBusy`.
+
+**A fourth flaw.** With a true hole before a cursor that has no balance, or before a period, a liar could claim to have passed it. The sum was then short for good, and every call ended with `ErrOmission`, though nothing that was asked for was missing. If a gateway has named such a hole, and no gateway's turn mends the sum in 16 s, the client now goes on with no known balance, as if all had named it. A hole in the blocks that are asked for still gives the error. `TestALiarThatClaimsToHavePassedAHoleInThePastStopsNoCreditAndNoStatement` and its twin show it. A liar gains nothing new by naming a false hole, since any honest gateway that answers mends the sum.

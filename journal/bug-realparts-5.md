@@ -8,4 +8,8 @@
 
 **Test.** `TestASaveThatIsCommittedAfterItsTimeoutGivesItsRefNoSecondTransfer`, and its twin in `stores.test.ts`.
 
-**Cost.** A payment with a ref whose save failed goes with the next payment, as its error has always warned that it may. A record that the database can never take, such as a ref too long for its column, fails every new payment until the wallet is made again.
+**Cost.** A payment with a ref whose save failed goes with the next payment, as its error has always warned that it may.
+
+**A flaw of that fix.** A record that the database could never take, such as a ref too long for its column, failed every new payment until the wallet was made again. Now the records are saved again one at a time. If one fails while another ref is being ordered, the wallet stores a filler for its nonce and goes on. It keeps the record, so that ref still gets no second transfer. A database that is down takes no filler either, so nothing is signed meanwhile. `TestARecordThatTheStoreNeverTakesStopsNoOtherPaymentAndItsRefGetsNoSecondTransfer`, `TestAnOutageOfTheStoreHasNoOrderRejected` and their twin show it.
+
+That costs the least fee for each such record, and one save for each row of a batch that failed. If a database comes back just between a record's save and its filler's, or commits the filler late, that order can end `rejected`, and truly is not paid.

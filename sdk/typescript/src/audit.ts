@@ -9,6 +9,7 @@ import {
   BUNDLE_TRANSFERS,
   compare,
   type Cursor,
+  EarlyHoleError,
   farther,
   Feed,
   HOLE_PATIENCES,
@@ -117,12 +118,16 @@ export class Audit {
     if (isLevel(this.at, latest)) return ((this.at = latest.next), { entries: [] });
     const [{ gateways }, count] = [this.#prover, this.#excused.length];
     const [first, began] = [this.#feed.gateway, performance.now()];
+    this.#feed.earlyHole = Infinity;
     for (let tries = 1; ; tries++) {
       try {
         return await this.#try(latest, signal);
       } catch (error) {
         const waited = performance.now() - began >= HOLE_PATIENCES * gateways.patienceMs;
-        if (!(error instanceof OmissionError) || count === 1 || (tries > count && waited)) throw error;
+        if (!(error instanceof OmissionError)) throw error;
+        const lastHeight = this.#feed.earlyHole;
+        if (count === 1 || (tries > count && waited))
+          throw lastHeight < Infinity ? new EarlyHoleError({ error, lastHeight }) : error;
         gateways.report(this.#feed.gateway, error);
         if (tries >= count) await gateways.pause(tries, signal);
         if (signal.aborted) throw error;

@@ -162,6 +162,23 @@ describe("an omitted payment", { concurrency: true }, () => {
     assert.deepEqual([amounts, books.movements.length, books.complete], [[3n], 1, false]);
   });
 
+  it("stops nothing if it lies in a hole before the cursor, which a liar claims to have passed", slow, async () => {
+    const to = PrivateKey.generate().address;
+    const paid = await pay(to, 500n, 3n);
+    const { height, timeMs } = paid[1]!;
+    const hole = { first_height: 1, last_height: height - 1, lost: true };
+    const problem = { code: "unavailable", detail: "it has a hole", retry: true, hole };
+    const holed = onReceipts((from) => (from < height ? Response.json(problem, { status: 503 }) : undefined));
+    const statement = (since: number) =>
+      briskly(holed, skippingTo(height)).statement(to, { since, timeoutMs: PATIENCE_MS });
+    const [amounts, books] = await Promise.all([
+      credit(briskly(holed, skippingTo(height)), to, { from: { height, index: 0 } }),
+      statement(timeMs),
+      assert.rejects(statement(paid[0]!.timeMs), OmissionError),
+    ]);
+    assert.deepEqual([amounts, books.movements.length, books.complete], [[3n], 1, false]);
+  });
+
   it("is not looked for in every block that a false tenure names", slow, async () => {
     const key = PrivateKey.generate();
     const { height } = (await pay(key.address, 500n, 3n))[1]!;

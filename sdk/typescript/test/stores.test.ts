@@ -68,6 +68,31 @@ describe("a store", () => {
     assert.equal((await client.account(order.to)).balance, 500n);
   });
 
+  it("may never take a record, which stops no other payment and gets no second transfer", slow, async () => {
+    let width = 1;
+    const database = new (class extends MemoryStore {
+      override async save(records: Signed[]) {
+        if (records.some(({ ref = "" }) => ref.length > width)) throw new Error("not stored");
+        return super.save(records);
+      }
+    })();
+    const [wallet, order] = [client.wallet(PrivateKey.dev(5), database), newOrder()];
+    const other = (ref: string) => ({ ...order, ref, amount: 1n });
+    await assert.rejects(wallet.sendAll([order, other("a")]), /same ref/);
+    for (const ref of ["b", "a", "c"]) {
+      await assert.rejects(wallet.send(order), /same ref/);
+      assert.equal((await wallet.send(other(ref))).status, "confirmed");
+    }
+    width = 100;
+    assert.equal((await wallet.send(order)).status, "rejected");
+
+    width = -1; // an outage, after which no order is rejected
+    for (const ref of ["d", "e"]) await assert.rejects(wallet.send(other(ref)), /same ref/);
+    width = 1;
+    for (const ref of ["e", "d"]) assert.equal((await wallet.send(other(ref))).status, "confirmed");
+    assert.equal((await client.account(order.to)).balance, 5n);
+  });
+
   it("is given no ref that is not text", slow, async () => {
     const wallet = client.wallet(PrivateKey.dev(3), new MemoryStore());
     for (const ref of [0, 0n, NaN, false, 1])
