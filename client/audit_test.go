@@ -438,3 +438,15 @@ func TestARefusalToListTenuresEndsNoCreditsWhileTheHonestGatewayIsBusy(t *testin
 		require.Equal(r, []any{[]uint64{1}, nil}, []any{amounts, err})
 	})
 }
+
+func TestARefusalToDateAPeriodEndsNoStatementWhileTheHonestGatewayIsBusy(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		period := client.Period{Since: time.Now()}
+		r.payEach(shop, 1)
+		liar := r.saying(map[string]any{"/transfers": api.NewProblem(api.CodeNotFound, "no")})
+		busy := r.saying(map[string]any{"/transfers": api.NewProblem(api.CodeOverloaded, "not now")})
+		time.AfterFunc(10*time.Second, func() { busy.Play(nil) })
+		_, err := r.connect(liar, busy).Statement(r.minute(), shop, period)
+		require.NoError(r, err)
+	})
+}

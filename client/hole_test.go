@@ -198,3 +198,24 @@ func TestALiarThatClaimsToHavePassedAHoleInThePastStopsNoCreditAndNoStatement(t 
 		require.True(r, must(r.connect(holed, liar, r.honest).Statement(r.minute(), marketStall, period)).Complete, "an honest gateway fills it")
 	})
 }
+
+// The honest gateway's hole comes between the liar's two refusals, so they are not those of every gateway.
+func TestALiarsRefusalsOnBothSidesOfAHoleEndNoCredits(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		r.payEach(shop, 1)
+		for range 3 {
+			r.Seal()
+		}
+		r.payEach(shop, 2)
+		from := client.Cursor{Height: 2, Known: true, Balance: clienttest.Opening + 1}
+		liar := r.Gateway(onReceipts(func(w http.ResponseWriter, request *http.Request) {
+			if request.URL.Query().Get("from_height") == "2" {
+				clienttest.Reply(w, api.Bundle{Bundle: toHex(&ledger.Bundle{}), NextHeight: 4, More: true})
+				return
+			}
+			refusing(api.CodeNotFound, "")(w, request)
+		}))
+		amounts, _, err := r.creditAll(r.connect(liar, r.Gateway(lacking(api.Hole{FirstHeight: 2, LastHeight: 2, Lost: true}))), shop, from, "")
+		require.Equal(r, []any{[]uint64{2}, nil}, []any{amounts, err})
+	})
+}

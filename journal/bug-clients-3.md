@@ -32,3 +32,6 @@
 - A liar's refusal in that search ended `Incoming`, if the honest gateway was busy just then. It now counts as an omission, so each gateway has its turn. `TestARefusalToListTenuresEndsNoCreditsWhileTheHonestGatewayIsBusy`.
 
 **A fourth flaw.** With a true hole before a cursor that has no balance, or before a period, a liar could claim to have passed it. The sum was then short for good, and every call ended with `ErrOmission`, though nothing that was asked for was missing. If a gateway has named such a hole, and no gateway's turn mends the sum in 16 s, the client now goes on with no known balance, as if all had named it. A hole in the blocks that are asked for still gives the error. `TestALiarThatClaimsToHavePassedAHoleInThePastStopsNoCreditAndNoStatement` and its twin show it. A liar gains nothing new by naming a false hole, since any honest gateway that answers mends the sum.
+
+**A fifth.** Two refusals by one liar, with the other gateway's bridged hole between them, counted as every gateway's, and ended `Incoming` or a statement. The count now starts again at such a hole. `TestALiarsRefusalsOnBothSidesOfAHoleEndNoCredits` and its twin show it.
+One liar's refusal to say where a period begins also ended a statement, if the honest gateway was busy just then. That now takes every gateway's: `TestARefusalToDateAPeriodEndsNoStatementWhileTheHonestGatewayIsBusy`.

@@ -179,6 +179,21 @@ describe("an omitted payment", { concurrency: true }, () => {
     assert.deepEqual([amounts, books.movements.length, books.complete], [[3n], 1, false]);
   });
 
+  it("is still looked for if a liar refuses on both sides of another gateway's hole", slow, async () => {
+    const to = PrivateKey.generate().address;
+    const { height } = (await pay(to, 500n, 3n))[1]!;
+    const from = (await honest.incoming(to).next()).value.next as Cursor;
+    const hole = { first_height: from.height, last_height: height - 1, lost: true };
+    const problem = { code: "unavailable", detail: "it has a hole", retry: true, hole };
+    const holed = onReceipts((at) => (at < height ? Response.json(problem, { status: 503 }) : undefined));
+    const liar = onReceipts(async (at, { searchParams: query }, forward) => {
+      if (at >= height) return Response.json({ code: "not_found", detail: "no", retry: false }, { status: 404 });
+      query.set("from_height", String(height + 1));
+      return Response.json({ ...(await (await forward()).json()), next_height: height, next_index: 0, more: true });
+    });
+    assert.deepEqual(await credit(through(liar, holed), to, { from }), [3n]);
+  });
+
   it("is not looked for in every block that a false tenure names", slow, async () => {
     const key = PrivateKey.generate();
     const { height } = (await pay(key.address, 500n, 3n))[1]!;
@@ -204,6 +219,19 @@ describe("an omitted payment", { concurrency: true }, () => {
     assert.deepEqual(await credit(through(refusingOnce("malformed", false), refusingOnce("overloaded", true)), to), [
       3n,
     ]);
+  });
+
+  it("is looked for in a period that one gateway refuses to date while the other is busy", slow, async () => {
+    const to = PrivateKey.dev(58).address;
+    const since = (await pay(to, 3n))[0]!.timeMs;
+    const refusingOnce =
+      (code: string, retry: boolean, left = 1): Trick =>
+      (url) =>
+        url.pathname.endsWith("/transfers") && left-- > 0
+          ? Response.json({ code, detail: "no", retry }, { status: 400 })
+          : undefined;
+    const client = through(refusingOnce("malformed", false), refusingOnce("overloaded", true));
+    assert.equal((await client.statement(to, { since, timeoutMs: PATIENCE_MS })).movements.length, 1);
   });
 
   it("is not waited for at a gateway that trickles", slow, async () => {
