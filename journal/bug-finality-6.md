@@ -9,3 +9,6 @@
 **The test.** `TestFormerMembersNeedRoomAsStrangersDo`.
 
 **What it cost.** When all 256 places are taken, a producer that leaves the ranking may lose its link.
+
+**A flaw of that fix.** `Want` looked for room while it was still marking the new members, in the order of a map. With every place taken, it could drop a new member's link as a stranger's.
+It now marks them first. The test is `TestAFormerMemberTakesThePlaceThatANewMemberLeaves`.

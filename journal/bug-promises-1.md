@@ -18,3 +18,6 @@ through for 3 s after a ping is now dropped and made again. Older nodes take a p
 hour, and 64 times with 400 ms more delay. Before the fix they were never dropped. Now a silent lane has 15 round trips more while another is heard, and the
 counts were 2 and 1. So a forgotten connection is noticed 3 s later on a path of 220 ms, and no later on a short one. The test is
 `TestALaneThatLosesPacketsKeepsItsLinkWhileAnotherIsHeard`.
+
+**A cost that remains.** A link that is far overloaded is dropped sooner than before. With 100 peers on 2 Mbit/s, offered twenty times that, there were about 200 drops
+in two simulated minutes, where there had been 100. With 14 or 200 peers on 20 Mbit/s there were none.

@@ -297,3 +297,16 @@ func TestAKeyForWhichAnyoneCanSignGetsNoLink(t *testing.T) {
 		require.ErrorIs(t, dialAs(anybody(key)), ErrNotConnected, "%x", key)
 	}
 }
+
+// A new ranking changes the members all at once. The links are in a map, so the test tries many orders.
+func TestAFormerMemberTakesThePlaceThatANewMemberLeaves(t *testing.T) {
+	for range 50 {
+		m, strangers := crowd(t, netip.MustParsePrefix("192.0.2.1/32"))
+		m.id = new(identity)
+		former := &link{key: publicKey(maxNonMembers), origin: netip.MustParsePrefix("192.0.2.2/32")}
+		former.ctx, former.drop = context.WithCancelCause(t.Context())
+		m.links[former.key] = former
+		m.Want([]Member{{Key: strangers[maxNonMembers-1].key}})
+		require.Len(t, m.Connected(), maxNonMembers+1)
+	}
+}
