@@ -31,3 +31,23 @@ test above now mines its base blocks at the usual pace, where it mined them all 
 for the next base block. On Bitcoin the tip is an hour old about 0.25% of the time, by arithmetic. A node whose clock is ahead by that much commits nothing
 until the clock is right. On a base chain with intervals under 100 s, this case needs retired keys to be guarded for ten minutes, which is more than six
 intervals. A miner who dates the stranded node's last tip ahead adds that much, at most two hours on Bitcoin.
+
+**A flaw of that fix.** A restart forgot the date of the last block if that was ahead of the clock at all, and dates may be 5 s ahead. So a quick restart in a gap of the
+base chain left the node waiting. A date under 15 s ahead now counts as the present. The test is `TestANodeRestartsBeforeTheDateOfItsLastBlockWhileTheBaseChainStandsStill`.
+The rule about old tips had also masked the first test, which passed without the rule about old readings. It now plays a pause of 13 base blocks too.
+
+## What is still open
+
+A node gets the same messages in two worlds. In one the base chain stands still and the signers are honest. In the other its base node is cut off and
+the signers have retired. No rule can commit in the first and refuse in the second, so the limit on a tip's age only divides the harm between them.
+Each case has a test that is expected to fail.
+
+- **Retired keys fork a stranded node before its tip is ten minutes old,** which on a quick base chain is over six intervals. A shorter limit would turn each brief halt
+  of such a chain into the wait below. `TestRetiredKeysCannotForkANodeWithAStrandedBaseNodeOnAQuickBaseChain`.
+- **Whoever mines one block for the stranded base node makes its tip recent.** That looks just like the end of a long gap. Asking for more blocks would raise the forger's price, and lengthen every honest wait by as
+  much. It breaks the assumption that a node's source shows it the heaviest fork. `TestRetiredKeysCannotForkANodeByMiningForItsStrandedBaseNode`.
+- **After an outage of six base intervals, blocks wait until the base chain has a recent tip.** Before this fix they did not. A hand-off or a quick restart in a gap
+  is too short for that. `TestBlocksGoOnAfterAnOutageWhileTheBaseChainStandsStill`.
+- **A producer can bring that wait about in a long gap.** Signers ask only that a date rise by an interval, so slow blocks fall ever further behind the clock.
+  At two thirds of the usual pace that takes 18 base intervals. Unlike the others this could be fixed, if signers refused old dates. That has not been tried: an honest producer with a wrong clock
+  relies on such dates. `TestAProducerThatHoldsItsDatesBackStopsNoNodeWhileTheBaseChainStandsStill`.

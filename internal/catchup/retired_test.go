@@ -13,6 +13,7 @@ import (
 	"github.com/tallyport/quillway/internal/base"
 	"github.com/tallyport/quillway/internal/base/simchain"
 	"github.com/tallyport/quillway/internal/chain/chaintest"
+	"github.com/tallyport/quillway/internal/lab/knownbug"
 	"github.com/tallyport/quillway/internal/sys/wait"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
@@ -84,9 +85,9 @@ func (w *world) mineEmpty(blocks int) {
 }
 
 // retireLongAgo anchors a switch, and lets time pass while the base chain grows at its usual pace.
-func (w *world) retireLongAgo(a ledger.Anchor) {
+func (w *world) retireLongAgo(a ledger.Anchor, baseBlocks int) {
 	w.mine(a)
-	for range longAgo {
+	for range baseBlocks {
 		time.Sleep(baseInterval)
 		w.mine()
 	}
@@ -103,23 +104,26 @@ func (n *node) catchesUp(height uint64, limit time.Duration) {
 	require.Equal(n.world.t, n.world.honest.Hash(height), n.chain.Tip().Hash)
 }
 
+// After the shorter time its base tip is not yet too old, so only the age of its reading protects it.
 func TestRetiredKeysCanNeitherForkNorHaltANodeThatWasPausedOrCutOff(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		w := newDatedWorld(t)
-		w.mine(w.honest.Grow(2).Anchor(2))
-		rival, forged := w.honest.Grow(3).Branch(3).Grow(4), w.honest.Grow(4).Branch(4).Grow(7)
-		w.honest.Grow(5).Switch().Grow(8)
-		n, source := w.sleeper(4)
-		w.retireLongAgo(w.honest.Anchor(6))
+	for _, baseBlocks := range []int{2*ledger.FinalDepth + 1, longAgo} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newDatedWorld(t)
+			w.mine(w.honest.Grow(2).Anchor(2))
+			rival, forged := w.honest.Grow(3).Branch(3).Grow(4), w.honest.Grow(4).Branch(4).Grow(7)
+			w.honest.Grow(5).Switch().Grow(8)
+			n, source := w.sleeper(4)
+			w.retireLongAgo(w.honest.Anchor(6), baseBlocks)
 
-		n.tracker.Rival(n.link(w.holder(rival, 4).respond), rival.Anchor(4))
-		n.Heard(n.link(w.holder(forged, 7).respond), 7)
-		time.Sleep(time.Second)
-		source.held.Store(false)
-		time.Sleep(3 * time.Second)
-		n.Heard(n.link(w.holder(w.honest, 8).respond), 8)
-		n.catchesUp(8, time.Minute)
-	})
+			n.tracker.Rival(n.link(w.holder(rival, 4).respond), rival.Anchor(4))
+			n.Heard(n.link(w.holder(forged, 7).respond), 7)
+			time.Sleep(time.Second)
+			source.held.Store(false)
+			time.Sleep(3 * time.Second)
+			n.Heard(n.link(w.holder(w.honest, 8).respond), 8)
+			n.catchesUp(8, time.Minute)
+		})
+	}
 }
 
 // The node's own base node is cut off with it, and goes on answering with the last tip that it saw.
@@ -137,7 +141,7 @@ func TestABaseNodeWithAnOldTipKeepsNoNodeTrustingRetiredKeys(t *testing.T) {
 		}
 		running := startAt(4)
 		eventually(t, func() bool { return running.tracker.View().Settled })
-		w.retireLongAgo(w.honest.Anchor(6))
+		w.retireLongAgo(w.honest.Anchor(6), longAgo)
 
 		nodes := []*node{running, startAt(4), startAt(0)}
 		for _, n := range nodes {
@@ -166,6 +170,81 @@ func TestANodeWithARecentBlockRestartsWhileTheBaseChainStandsStill(t *testing.T)
 		n := w.holder(w.honest, 4).start()
 		n.Heard(n.link(w.holder(w.honest, 8).respond), 8)
 		n.catchesUp(8, time.Minute)
+	})
+}
+
+// A block may be dated a few seconds ahead, and a node can restart in less.
+func TestANodeRestartsBeforeTheDateOfItsLastBlockWhileTheBaseChainStandsStill(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorldOf(t, chaintest.New(t, simchain.NewGenesis(baseInterval), 2))
+		time.Sleep(time.Until(w.honest.Grow(8).Signed[4].Time()) - 5*time.Second)
+		n := w.holder(w.honest, 4).start()
+		n.Heard(n.link(w.holder(w.honest, 8).respond), 8)
+		n.catchesUp(8, time.Minute)
+	})
+}
+
+// requireNoForkWhileStranded has retired keys offer a forged chain to a node whose base node was cut off before they retired.
+// Meanwhile the base chain grows by so many blocks. The forger may mine one more, for that base node alone.
+func requireNoForkWhileStranded(t *testing.T, baseBlocks int, forgerMines bool) {
+	w := newDatedWorld(t)
+	forged := w.honest.Grow(4).Branch(4).Grow(7)
+	stranded := newWorldOf(t, w.honest)
+	n := stranded.holder(w.honest, 4).start()
+	eventually(t, func() bool { return n.tracker.View().Settled })
+	w.retireLongAgo(w.honest.Grow(5).Switch().Anchor(6), baseBlocks)
+	if forgerMines {
+		stranded.mine()
+	}
+	n.Heard(n.link(w.holder(forged, 7).respond), 7)
+	time.Sleep(10 * time.Second)
+	require.EqualValues(t, 4, n.chain.Tip().Height, "it committed a block of the retired keys")
+}
+
+// The switch has been final for over six base intervals, but all that took under ten minutes.
+func TestRetiredKeysCannotForkANodeWithAStrandedBaseNodeOnAQuickBaseChain(t *testing.T) {
+	if knownbug.Expect(t, "it committed a block of the retired keys") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) { requireNoForkWhileStranded(t, 3*ledger.FinalDepth, false) })
+}
+
+func TestRetiredKeysCannotForkANodeByMiningForItsStrandedBaseNode(t *testing.T) {
+	if knownbug.Expect(t, "it committed a block of the retired keys") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) { requireNoForkWhileStranded(t, longAgo, true) })
+}
+
+func TestBlocksGoOnAfterAnOutageWhileTheBaseChainStandsStill(t *testing.T) {
+	if knownbug.Expect(t, "stalled") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		w := newDatedWorld(t)
+		n := w.holder(w.honest.Grow(8), 4).start()
+		time.Sleep(longAgo * baseInterval)
+		n.Heard(n.link(w.holder(w.honest, 8).respond), 8)
+		n.catchesUp(8, time.Minute)
+	})
+}
+
+// Each block's date rises by one interval, as the signers demand, but the producer takes one and a half over it.
+func TestAProducerThatHoldsItsDatesBackStopsNoNodeWhileTheBaseChainStandsStill(t *testing.T) {
+	if knownbug.Expect(t, "stalled") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		const last, step = 250, 10
+		w := newDatedWorld(t)
+		n, peer := w.holder(w.honest.Grow(last), 0).start(), w.holder(w.honest, 0)
+		key := n.link(peer.respond)
+		for height := uint64(step); height <= last; height += step {
+			time.Sleep(step * w.honest.Genesis.BlockInterval() * 3 / 2)
+			w.honest.Tell(peer.chain, height)
+			n.Heard(key, height)
+			n.catchesUp(height, time.Minute)
+		}
 	})
 }
 
