@@ -12,7 +12,13 @@ anywhere from the fourth ask on made that rarer, but left it to chance. **For a 
 A search that has failed for 160 ms now also asks the heaviest signers, with over 30% of the weight between them, for the chunk that holds its stream up. One of them is honest, whatever the lots.
 
 A hand-off in such a flood still stopped blocks for 10 s, and cost two more. A turn's first block is sent at once, and that burst took it into the deep tree. Now only promises of over 27,000 a second
-allow that tree at all. It then cost only its own hand-off, and a gap of 3.8 s and 3.9 s in two runs. `TestNoBurstTakesAStreamIntoTheDeepTreeUnlessThePromisesNeedIt` shows the rule; the scene with a hand-off takes minutes, and is not among the tests.
+allow that tree, or a stream of over 16 MiB, which is all that relays pass on in the shallow one. With two gateways, that was enough.
+It then cost only its own hand-off, and a gap of 3.8 s and 3.9 s in two runs.
+`TestNoBurstTakesAStreamIntoTheDeepTreeUnlessThePromisesNeedIt` shows the rule; the scene with a hand-off takes minutes, and is not among the tests.
+
+**Still open.** With five gateways, the same hand-off cost two more, with a gap of 5.2 s and a p99 of 6.0 s, in one run. The new producer's second block had to be fetched whole. Up to 100,000 transfers are owed by then,
+and the limit is only on spare ones. To hold back what is owed would make gateways complain, and so end the turn too; we did not try it.
+`TestTheBacklogOfAHandOffInAFloodSpreadsThoughRelaysAreMute` shows such a backlog reaching a quorum too late, and is expected to fail.
 
 We first tried to keep the ceiling while relays are honest. When a quorum's reports stalled on deep chunks, the producer sent those again down shallow trees, and for a minute kept to them and to this limit.
 That had to pass ten seeds. It had a hand-off on the first, and passed the next three, where we stopped. The block in which the deep tree fails is already too large, and its turn may not survive.
@@ -22,4 +28,4 @@ That had to pass ten seeds. It had a hand-off on the first, and passed the next 
 
 **Cost.** With five gateways at the default rate, the ceiling falls from 103,000 a second to 25,000; only a higher promised rate brings it back. An outage's backlog clears more slowly for the same reason: an earlier
 trial of this limit took 16 s over that of a minute at peak, where it had been 8 s, against a target of 15 s. A chunk that is hard to find may come in several copies: four among the scene's 24 signers, and 61 among 200 of equal weight.
-Under smaller promises, a backlog beyond its first 4 MB now costs the producer's uplink 15 copies, where it cost 3. We did not measure that with 200 signers.
+Under smaller promises, a backlog between 4 and 16 MiB now costs the producer's uplink 15 copies, where it cost 3. We did not measure that with 200 signers.

@@ -40,7 +40,9 @@ func TestABusyProducerReachesEveryoneWithFiveCopies(t *testing.T) {
 func TestNoBurstTakesAStreamIntoTheDeepTreeUnlessThePromisesNeedIt(t *testing.T) {
 	for promised, deep := range map[int]bool{25_000: false, 50_000: true} {
 		r := &Relay{config: Config{PromisedBytes: func() int { return promised * ledger.MaxTransferBytes }}}
-		require.Equal(t, deep, r.busy(2*busyBytes), promised)
+		require.Equal(t, deep, r.needsDeep(firstStream), promised)
+		r.streams = map[uint64]*stream{firstStream.Height: {payloadBytes: shallowBytes + 1}}
+		require.True(t, r.needsDeep(firstStream), "relays pass no more on in the shallow tree")
 	}
 }
 
