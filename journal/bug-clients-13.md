@@ -7,3 +7,5 @@
 **Fix.** `Cancel` reads the store first, as TypeScript's already did.
 
 **Test.** `TestACancellationNeverSendsThePaymentThatItCancels`. It cost nothing.
+
+**A flaw of that fix.** A command that was still running at a lagging gateway could overwrite a height that another had saved under newer signers, so the next command could go back as far as that change. It now saves nothing if the cache knows more changes than it does. `TestACommandThatMissedAChangeOfSignersDoesNotLowerTheSavedHeight`. That costs one read of the cache for each save.
