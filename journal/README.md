@@ -113,7 +113,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 
 | The pool, and blocks | |
 |---|---|
-| [pool-1](bug-pool-1.md) | A flood and mute relays together stopped blocks, and got honest producers blamed. |
+| [pool-1](bug-pool-1.md) | A flood and mute relays together stopped blocks, and got honest producers blamed. **Open.** |
 | [pool-2](bug-pool-2.md) | On slow links, blocks stayed stopped after an outage had ended. |
 | [pool-3](bug-pool-3.md) | A funded wallet could have an honest producer replaced, through a far gateway. |
 | [pool-4](bug-pool-4.md) | A busy gateway never sent again a transfer that its sponsor or producer had dropped. |
@@ -141,7 +141,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 
 | Finality, catching up and links | |
 |---|---|
-| [finality-1](bug-finality-1.md) | Retired keys forked a node that was paused or cut off. |
+| [finality-1](bug-finality-1.md) | Retired keys forked a node that was paused or cut off. **Open.** |
 | [finality-2](bug-finality-2.md) | A stranger who signed for the zero key kept a node from catching up. |
 | [finality-3](bug-finality-3.md) | On a starved machine the mesh never formed. **Open.** |
 | [finality-4](bug-finality-4.md) | Retired node keys, or a stranger who came first, held an empty node with a snapshot. |

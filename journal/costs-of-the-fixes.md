@@ -15,7 +15,7 @@ The five largest costs:
 
 | Fix | Cost |
 |---|---|
-| [pool-1](bug-pool-1.md) | The ceiling is 19,000 a second, or the sum of the promises. In a trial, the backlog of a minute's outage at peak took 16 s to clear, where it had taken 8 s, against a target of 15 s. A chunk that is hard to find may come in several copies: 61, among 200 signers of equal weight. |
+| [pool-1](bug-pool-1.md) | The ceiling is 19,000 a second, or the sum of the promises. In a trial, the backlog of a minute's outage at peak took 16 s to clear, where it had taken 8 s, against a target of 15 s. A chunk that is hard to find may come in several copies: 61, among 200 signers of equal weight. Under promises of up to 27,000 a second, a backlog of 4 to 16 MiB costs the producer's uplink 15 copies, where it cost 3. |
 | [pool-2](bug-pool-2.md), [promises-2](bug-promises-2.md) | The first blocks after an outage are smaller. With half the weight 1.25 s away, the peak's backlog after an outage of 10 s grew to 26 s before it fell. |
 | [blocks-reports-without-votes](bug-blocks-reports-without-votes.md) | For five minutes after a large block has outlasted its turn, one stopped signer can hold that producer's blocks to the sum of the promises. |
 | [pool-3](bug-pool-3.md) | A hostile producer with an accomplice can delay a gateway's spare transfers by one more interval. |
@@ -47,19 +47,19 @@ The five largest costs:
 | [storage-7](bug-storage-7.md) | A gateway that load has left 5 s behind sends its wallets on, and refuses their reads. |
 | [promises-3](bug-promises-3.md), [storage-ready-before-its-bucket](bug-storage-ready-before-its-bucket.md) | A gateway that restarts answers nothing while its base node is down or behind. One that has pruned is not ready while its bucket is down. |
 | [gateway-3](bug-gateway-3.md), [gateway-halted-and-a-newer-token](bug-gateway-halted-and-a-newer-token.md) | A halted gateway says `halted` of every transfer that it would have ruled out, and to unbounded reads with a newer token. |
-| [finality-1](bug-finality-1.md), [switches-3](bug-switches-3.md) | If the chain stalls for six base intervals while the base chain is out of reach or stands still, blocks wait for the next base block. A node whose clock is that far ahead commits nothing. Such a node raises the alarm for a true rival later. |
+| [finality-1](bug-finality-1.md), [switches-3](bug-switches-3.md) | If the chain stalls for six base intervals while the base chain is out of reach or stands still, blocks wait for the next base block. A producer that holds its dates back can bring that about in a long gap of the base chain. A node whose clock is that far ahead commits nothing. Such a node raises the alarm for a true rival later. |
 | [finality-retired-keys-vouch](bug-finality-retired-keys-vouch.md) | In such a stall, a gateway serves only reads that bring a token. |
 | [finality-3](bug-finality-3.md) | Hostile members that stall their handshakes can delay a link to a node that was paused: by 90 s, if there are 60 of them. |
 | [realparts-6](bug-realparts-6.md) | Nodes wait for a Bitcoin node whose tip is over a day old. |
 | [realparts-4](bug-realparts-4.md), [realparts-7](bug-realparts-7.md) | A producer stops bidding while seven commitments wait, or when only its coin for anchors is left. |
 | [pool-6](bug-pool-6.md) | In a stall, a bulk sender that offers more than the promised rate gets `overloaded`. |
 | [gateway-6](bug-gateway-6.md) | About 40 pages of 1,000 blocks can be made at once. |
-| [promises-1](bug-promises-1.md), [finality-6](bug-finality-6.md) | A link with one silent lane is dropped and made again. With 9% loss, that happened once or twice an hour among four links. When all 256 places for strangers are taken, a producer that leaves the ranking may lose its link. |
+| [promises-1](bug-promises-1.md), [finality-6](bug-finality-6.md) | A link with one silent lane is dropped and made again. With 9% loss, that happened once or twice an hour among four links. Links that are far overloaded are dropped about twice as often. When all 256 places for strangers are taken, a producer that leaves the ranking may lose its link. |
 | [realparts-1](bug-realparts-1.md) | After a hole opens under a merged index, look-ups are `unavailable` until the indexes are merged again. |
 | [clients-6](bug-clients-6.md) | While one of a client's gateways is down, reading an account that has never been paid times out. |
 | [clients-3](bug-clients-3.md) | A wait for `final` stands still at a halted gateway. |
 | [clients-4](bug-clients-4.md) | A client that knows only the genesis needs a shipped list after about 300 changes of 200 signers. |
-| [realparts-5](bug-realparts-5.md) | A record that a store's database can never take fails every new payment, until the wallet is made again. |
+| [realparts-5](bug-realparts-5.md) | A record that a store's database can never take costs the least fee, to fill its nonce. Nothing is signed while that database is down. |
 | [operators-1](bug-operators-1.md), [operators-4](bug-operators-4.md), [operators-11](bug-operators-11.md) | A signer approves only once it has caught up with the last change. `--force` no longer forces a switch to signers, gateways or standing producers that are not running. Unlisting a gateway needs `--force` where no listed gateway has an address. |
 | [operators-unmounted-bucket](bug-operators-unmounted-bucket.md) | A gateway whose bucket's folder is lost for good archives nothing until its operator deletes `data/bucket`. |
 | [operators-12](bug-operators-12.md) | A rolling restart waits for history to be fetched. |
