@@ -19,6 +19,7 @@ It then cost only its own hand-off, and a gap of 3.8 s and 3.9 s in two runs.
 **Still open.** With five gateways, the same hand-off cost two more, with a gap of 5.2 s and a p99 of 6.0 s, in one run. The new producer's second block had to be fetched whole. Up to 100,000 transfers are owed by then,
 and the limit is only on spare ones. To hold back what is owed would make gateways complain, and so end the turn too; we did not try it.
 `TestTheBacklogOfAHandOffInAFloodSpreadsThoughRelaysAreMute` shows such a backlog reaching a quorum too late, and is expected to fail.
+With no relay mute, that hand-off still cost three more, and two with this page's limits taken out, though the gap stayed under 4 s and the p99 under 4.5 s. We did not find why, and no test shows it.
 
 We first tried to keep the ceiling while relays are honest. When a quorum's reports stalled on deep chunks, the producer sent those again down shallow trees, and for a minute kept to them and to this limit.
 That had to pass ten seeds. It had a hand-off on the first, and passed the next three, where we stopped. The block in which the deep tree fails is already too large, and its turn may not survive.
