@@ -12,3 +12,6 @@ peer's heads before it falls back on the heads themselves. So a node that skips 
 **The test.** `TestANodeThatRebuiltItsLinksCanStillStartTheNext` and `TestALinkThatNoPeerKeptIsMadeForANodeThatWillSkipItsHeads`.
 
 **What it cost.** One more round of calls for each old anchor whose link no peer has kept.
+
+**Still open.** A node that gets no link for its first head within those 5 s never asks again. It works, but cannot start an empty node by itself. To wait longer would hang it
+where no peer has that link. Asking in the background has not been tried. `TestANodeThatRebuiltItsLinksWithNoPeerAtFirstCanStillStartTheNext` is expected to fail.

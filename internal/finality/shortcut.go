@@ -2,6 +2,7 @@ package finality
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sort"
 
@@ -99,6 +100,14 @@ func (r *rules) retrace(height uint64) {
 	if height < r.skipped {
 		r.skipThrough = height
 		r.reopen(r.validAnchors[firstCovering(r.validAnchors, height+1)].baseHeight)
+	}
+}
+
+// skipAgain has the anchors above the tip be judged anew, by their links where they are deep, as after a restart.
+func (r *rules) skipAgain() {
+	r.skipThrough = math.MaxUint64
+	if above := firstCovering(r.validAnchors, r.tip.Height+1); above < len(r.validAnchors) {
+		r.reopen(r.validAnchors[above].baseHeight)
 	}
 }
 
