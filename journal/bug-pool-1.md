@@ -10,6 +10,7 @@ At first every block could hold 4,096 of them, which with blocks of 100 ms was e
 That alone still cost one hand-off in one run of 15. Liars had used up the producer's repairs, and a signer drew mute signers by lot until its block was a second late. Asking
 anywhere from the fourth ask on made that rarer, but left it to chance. **For a while we relaxed the scene to allow one hand-off and a p99 of 6 s, which was no fix.** It allows none and 4 s again.
 A search that has failed for 160 ms now also asks the heaviest signers, with over 30% of the weight between them, for the chunk that holds its stream up. One of them is honest, whatever the lots.
+Among 200 signers their answers at first broke `TestEveryoneGetsEveryChunkInOrderWithinTheBudgetOfBytes`, 10 runs in 120. So they are asked only if their copies add at most a quarter to the stream; a smaller block still rests on lots, and on being fetched whole.
 
 A hand-off in such a flood still stopped blocks for 10 s, and cost two more. A turn's first block is sent at once, and that burst took it into the deep tree. Now only promises of over 27,000 a second
 allow that tree, or a stream of over 16 MiB, which is all that relays pass on in the shallow one. With two gateways, that was enough.
