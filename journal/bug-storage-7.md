@@ -8,6 +8,8 @@
 whether or not older blocks still arrive, until it is current again. Its log says why, and `QuillwayCutOff` fires.
 
 At first it still gave old balances to any client with a token, and such a client never turned to another gateway. It now says `behind` to them too.
+That then lasted for the whole of a stall that began while a block was being signed, even once the gateway had caught up, since it cannot be current there. So it also stops lagging
+when signers with over 30% have committed nothing above its tip: `TestAGatewayThatCatchesUpInAStallNoLongerLags`.
 
 **Test.** `TestAGatewayThatKnowsThatItLagsAnswersNoOldToken`, `TestAGatewayThatFallsBehindAQuorumSendsItsWalletsOn` and `TestAGatewayLagsOnlyWhileAQuorumHasLongHadALaterBlock`.
 
