@@ -29,15 +29,15 @@ With three quarters paused, all 135 were refused, and all 135 with a token were 
 
 **What is left.** A read with no token can miss the blocks of the last interval and 2.5 s. A gateway whose clock is behind can take a tip for newer than it is, by the clock's error, while it catches up.
 
-**Still open.** A gateway that is cut off gives its old balances and histories to a client whose token it has reached, and `/v1/status` hands anybody such a token. It never says
+**A new client** could at first get round the refusal. `/v1/status`, `/healthz` or a pending payment gave it a token, which then bought old balances. To give it no token would break P3,
+since another gateway could next show it less than that status. So a gateway that is not current gives it a *marked* token, with a zero before the work. No answer is older than that token,
+but it counts as none where the gateway must be current. A reply from a current gateway has no mark, and the Go and TypeScript clients and the explorer drop the mark when they merge the two.
+`TestANewClientGetsNoTokenThatBuysAnOldBalance` and the vectors' `tokens` show it. The cost is one more rule for clients that merge tokens. And in a stall in which the gateway cannot be current,
+a new client, such as an explorer page that has just been opened, gets the status but no present state.
+
+**Still open.** A gateway that is cut off gives its old balances and histories to a client that brings a token from a gateway that was current, however long ago. It never says
 `not_found`, and one that [knows that it lags](bug-storage-7.md) refuses. `TestNoTokenGetsAnOldBalanceFromAGatewayThatIsCutOff` is expected to fail.
-The gateway cannot tell a cut from a stall of 70% of the weight, in which reads with a token are to go on. Three ways to close it for new clients were weighed:
-
-- With no token from `/v1/status`, or one with no base work, the client could next be shown less than that status, which breaks P3.
-- A mark in the token is dropped, or kept for good, by clients that merge tokens.
-- To refuse `/v1/status` would hide `cut_off` from those who look for it.
-
-None helps a wallet that comes back with yesterday's token. Only refusing every read would.
+The gateway cannot tell a cut from a stall of 70% of the weight, in which reads with a token are to go on. So only refusing every read in such a stall would close it.
 
 Signers also allow a date up to 5 s ahead. A block with such a date that reaches the gateway late looks new, which adds up to 5 s to the bound:
 `TestADateAheadDoesNotHideThatABlockCameLate` is expected to fail. To trust no date, every gateway would have to ask the signers all the time, and one that

@@ -15,7 +15,8 @@ func TokenOf(eventID string) string {
 // A token that is empty or not understood counts as the oldest.
 func Newer(a, b string) string {
 	// A token is the height in 16 hex digits, a dash, and the base work in hex
-	// with no leading zeros.
+	// with no leading zeros. A zero before the work marks the token of a client
+	// that no current gateway has answered yet, so any other token removes it.
 	const split = 17
 	switch {
 	case len(b) < split:
@@ -25,9 +26,13 @@ func Newer(a, b string) string {
 	case a[split:] == b[split:]:
 		return max(a, b)
 	}
-	work := a[split:]
-	if other := b[split:]; len(other) > len(work) || len(other) == len(work) && other > work {
+	work, other := strings.TrimPrefix(a[split:], "0"), strings.TrimPrefix(b[split:], "0")
+	isPlain := work != "" && work == a[split:] || other != "" && other == b[split:]
+	if len(other) > len(work) || len(other) == len(work) && other > work {
 		work = other
+	}
+	if !isPlain {
+		work = "0" + work
 	}
 	return max(a[:split], b[:split]) + work
 }

@@ -58,6 +58,7 @@ type request struct {
 	route   string // as the metrics name it
 	inline  bool   // it runs on the goroutine that reads its connection, so it may not block
 	seen    token
+	unsure  bool      // it has no token, or a marked one
 	givesUp time.Time // zero until it first has to wait
 	sentOn  bool      // its wait ended early because the gateway was cut off
 
@@ -73,6 +74,7 @@ func (req *request) begin(seen string) error {
 	if !ok {
 		return malformed("the %s header is not a token; send back exactly what a gateway gave", api.SeenHeader)
 	}
+	req.unsure = isUnsure(seen, req.seen)
 	if !req.now().caughtUp {
 		return errCatchingUp
 	}

@@ -21,10 +21,12 @@ let seen = '';
 let gatewayNowMs; // by its clock, at its last reply, since the reader's may be wrong
 
 // A token is a height and a base work. Replies overtake each other, so keep the greater of each.
+// A zero before the work says that no current gateway has answered yet, so any other token removes it.
 function remember(token) {
   const greater = (a = '', b = '') => (a.length > b.length || (a.length === b.length && a > b) ? a : b);
-  const [ours, theirs] = [seen.split('-'), token.split('-')];
-  seen = theirs.map((part, i) => greater(part, ours[i])).join('-');
+  const [ours, theirs] = [seen.split(/-0?/), token.split(/-0?/)];
+  const both = `${seen} ${token}`;
+  seen = theirs.map((part, i) => greater(part, ours[i])).join(both.includes('-0') && !/-[1-9a-f]/.test(both) ? '-0' : '-');
 }
 
 export const get = path => request(path, {});
