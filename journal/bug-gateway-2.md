@@ -44,4 +44,5 @@ Signers also allow a date up to 5 s ahead. A block with such a date that reaches
 gets its blocks through another gateway could never answer. That was not built.
 
 **In the tests.** A busy machine can stall blocks for so long that a read with no token must be refused. Tests that read once now ask again after `behind`, and only after that.
+The drills ask again only where they expect another refusal, such as a hole's. The newcomer of `abuse` sends no token, and must still be served at every first try.
 The audit's sample of balances sends a token, so that a gateway which is cut off is still checked.

@@ -301,19 +301,31 @@ func (r *Run) checkReceipt(gateway string, verifier *ledger.Verifier, transfer l
 	return err
 }
 
-// insist makes a request, and retries only while the gateway says that it is overloaded or behind.
+// insist makes a request, and retries only while the gateway says that it is overloaded.
 func (r *Run) insist(url string, reply any) error {
 	for deadline := time.Now().Add(waitTimeout); ; {
 		err := call(r.ctx, url, nil, reply)
-		if !errors.Is(err, web.ErrOverloaded) && !web.IsBehind(err) || time.Now().After(deadline) || !wait.For(r.ctx, pollEvery) {
+		if !errors.Is(err, web.ErrOverloaded) || time.Now().After(deadline) || !wait.For(r.ctx, pollEvery) {
 			return err
+		}
+	}
+}
+
+// refusalOf returns the problem with which a gateway refuses a request, if it does. In a stall a gateway must say
+// `behind` before it says what it lacks, so that is outwaited.
+func (r *Run) refusalOf(url string) *api.Problem {
+	for deadline := time.Now().Add(waitTimeout); ; {
+		err := r.insist(url, new(any))
+		if !web.IsBehind(err) || time.Now().After(deadline) || !wait.For(r.ctx, pollEvery) {
+			problem, _ := errors.AsType[*api.Problem](err)
+			return problem
 		}
 	}
 }
 
 // codeOf returns the code with which a gateway refuses a request, if it does.
 func (r *Run) codeOf(url string) string {
-	if problem, ok := errors.AsType[*api.Problem](r.insist(url, new(any))); ok {
+	if problem := r.refusalOf(url); problem != nil {
 		return problem.Code
 	}
 	return ""

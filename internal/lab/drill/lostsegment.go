@@ -98,7 +98,7 @@ func lostSegment(r *Run) {
 		}
 	})
 	r.Scene("the hole is declared lost, and the disks are lost again", Outage, func() {
-		problem, _ := errors.AsType[*api.Problem](r.insist(urls[0]+"/v1/transfers/"+within.ID.String(), new(any)))
+		problem := r.refusalOf(urls[0] + "/v1/transfers/" + within.ID.String())
 		r.Prove(problem != nil && problem.Hole != nil, "the gateway names no hole: %v", problem)
 		wipe := r.Inject("wipe nodes=%s %s", everyGateway, untilHealed)
 		for _, name := range gateways {

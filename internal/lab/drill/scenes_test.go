@@ -205,7 +205,7 @@ func farGateway() *Drill {
 			var fills, twins []string
 			for _, account := range parkers {
 				var state api.Account
-				r.Must(r.insist(near+"/v1/accounts/"+ledger.KeyOf(ledger.DevKey(account)).String(), &state))
+				r.Must(web.Call(r.ctx, near+"/v1/accounts/"+ledger.KeyOf(ledger.DevKey(account)).String(), nil, &state))
 				junk := make([]string, parked)
 				for i := range junk {
 					junk[i] = r.signCheaply(account, ledger.Payment{Amount: 1, Nonce: state.Nonce + 1 + uint64(i)})
