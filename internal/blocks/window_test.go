@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/blocks/relay"
+	"github.com/tallyport/quillway/internal/lab/knownbug"
 	"github.com/tallyport/quillway/ledger/ledgertest"
 )
 
@@ -139,4 +140,30 @@ func TestLiarsCostAProducerOneTurnByReportingWhatTheyWillNotSign(t *testing.T) {
 		require.Equal(t, c.waitsForTheSlowest, w.spareLimit(time.Second) <= progressStep+2*minWindow, name)
 		require.Greater(t, w.limit(), large, "%s: what is owed waits for no one signer", name)
 	}
+}
+
+// The liar will not sign, so the block needs the slow signer. The producer has already lost one turn to them.
+func TestTheSameFalseReportsDoNotCostAProducerASecondTurn(t *testing.T) {
+	if knownbug.Expect(t, "the block outruns a signer that it needs") {
+		return
+	}
+	const liar, fast, slow, large = 0, 1, 2, 38_000
+	set := ledgertest.NewSigners(0, 29, 50, 21).Set
+	var w window
+	id, now := relay.Stream{Height: 1}, time.Now()
+	stream := func() {
+		id.Turn.Attempt++
+		w.update(id, set, now)
+		for signer, checked := range map[int]uint32{liar: 1 << 30, fast: large, slow: progressStep} {
+			w.hear(set.Signers[signer].Key, Progress{id, checked})
+		}
+		w.update(id, set, now)
+	}
+	stream()
+	w.seal(1, large, now)
+	now = now.Add(2 * time.Second)
+	w.endTurn(0, now)
+	now = now.Add(cautiousFor + time.Second)
+	stream()
+	require.LessOrEqual(t, w.spareLimit(time.Second), progressStep+peakWindow, "the block outruns a signer that it needs")
 }

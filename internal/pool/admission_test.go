@@ -1,12 +1,14 @@
 package pool
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/internal/lab/knownbug"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -176,5 +178,26 @@ func TestAFloodThatBeginsInAStallIsRefusedToo(t *testing.T) {
 		r.submitAs(1, payments(0, 0, 100*rate)...)
 		require.Equal(r, rate*int((leastRoom+stall-r.interval).Seconds()), r.gateways[0].Len())
 		require.Equal(r, []error{nil}, r.submitAs(2, pay(1, 0)), "a wallet is never refused for load")
+	})
+}
+
+// A simple client sends each refused batch again by itself, so its backlog comes in no order, and its share fills with nonces that cannot execute.
+func TestABacklogThatIsRetriedInAnyOrderStillDrains(t *testing.T) {
+	if knownbug.Expect(t, "it was held to a trickle") {
+		return
+	}
+	withFlood(t, func(r *rig, block func()) {
+		const size, rounds = 5, 20
+		batches, random := slices.Collect(slices.Chunk(payments(1, 0, rounds*capacity), size)), rand.New(rand.NewPCG(1, 0))
+		for range rounds {
+			random.Shuffle(len(batches), func(i, j int) { batches[i], batches[j] = batches[j], batches[i] })
+			for _, batch := range batches {
+				r.submitAs(2, batch...)
+			}
+			block()
+		}
+		account, _ := r.Account(key(1))
+		const fairPart = rounds * capacity / 2
+		require.Greater(r, account.Nonce, uint64(fairPart*2/3), "it was held to a trickle")
 	})
 }

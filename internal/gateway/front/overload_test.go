@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyport/quillway/internal/gateway/front/fair"
+	"github.com/tallyport/quillway/internal/lab/knownbug"
 )
 
 // A rawClient writes HTTP/2 frames of its own choosing, and remembers its limit on streams.
@@ -193,5 +194,21 @@ func TestAClientsRepliesComeBeforeItsOwnNewWorkAndNobodyElses(t *testing.T) {
 		time.Sleep(time.Second)
 		s.dispatch()
 		require.InDelta(t, 1, timeGiven(s, transport, flood), 0.01)
+	})
+}
+
+// Wallets read before they pay. Such requests are quick to take in and slow to serve, so a flood of them keeps its credit.
+func TestAClientWhoseReadsWaitForASlotIsToldToSendLess(t *testing.T) {
+	if knownbug.Expect(t, "it keeps its credit") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		s, flood := NewServer(Config{}, nil), fair.Client{ID: 1, Weight: 1}
+		s.queues[Reads].Add(&fair.Task{Client: flood})
+		time.Sleep(maxLag)
+		require.Equal(t, 1, s.queues[Reads].Len())
+		c := &conn{server: s}
+		c.owner.Store(&flood)
+		require.Less(t, int(c.firstCredit()), MaxConnectionStreams, "it keeps its credit")
 	})
 }
