@@ -10,3 +10,5 @@ a block full, wait for no one signer, so a liar cannot use the rule to make the 
 **Test.** `TestLiarsCostAProducerOneTurnByReportingWhatTheyWillNotSign`, `TestALargeBlockThatOutlastsItsTurnMakesItsProducerCautious`. The trial on real processes has not been repeated.
 
 **Cost.** Liars can still cost each producer one turn in five minutes of a flood. While a producer is cautious, one signer that has stopped can hold its blocks to the sum of the promises.
+
+**Still open.** `TestTheSameFalseReportsDoNotCostAProducerASecondTurn` is expected to fail. It shows the window opening to the same liars once the five minutes are over, and plays no hand-off.

@@ -31,3 +31,8 @@ That had to pass ten seeds. It had a hand-off on the first, and passed the next 
 **Cost.** With five gateways at the default rate, the ceiling falls from 103,000 a second to 25,000; only a higher promised rate brings it back. An outage's backlog clears more slowly for the same reason: an earlier
 trial of this limit took 16 s over that of a minute at peak, where it had been 8 s, against a target of 15 s. A chunk that is hard to find may come in several copies: four among the scene's 24 signers, and 61 among 200 of equal weight.
 Under smaller promises, a backlog between 4 and 16 MiB now costs the producer's uplink 15 copies, where it cost 3. We did not measure that with 200 signers.
+
+## Large promises
+
+Promises that add up to over 27,000 a second still allow the deep tree, so the bug is open for them. `TestABlockOfLargePromisesSpreadsThoughRelaysAreMute`
+spreads one block of 50,000 a second past mute relays, and is expected to fail: a quorum usually lacks the block 5 s after its seal. With honest relays the same test passes.
