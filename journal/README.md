@@ -97,6 +97,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [rules-7](bug-rules-7.md) | An honest producer's absence doubled a hostile one's slack. **Open.** |
 | [rules-8](bug-rules-8.md) | Blocks stopped while the producers' clocks were 10 s ahead. |
 | [rules-9](bug-rules-9.md) | A signer took another chain's votes for its own. |
+| [rules-lost-block](bug-rules-lost-block.md) | The chain stops if every copy of a locked block is lost. **Open.** |
 | [guide-after-a-rival](bug-guide-after-a-rival.md) | The guide's recovery from a rival left signers waiting for good. |
 
 | Changes of signers | |

@@ -27,3 +27,5 @@ test now replays that. Nothing has cured the attack that got 33 s.
 
 The attacks that had lost most were then bred again, with 3,000 plays or more each. `two-long-turns.json` now gets 28 s. With no hostile producer at all, `slow-gathering.json` holds the first block up for 4.9 s:
 an honest producer gathers locks for the long slack, while signers that were cut off give it the short one.
+A search that aimed at the first block alone then found 6.3 s (`slow-gathering-2.json`). A shorter one found 5.3 s on commit 59b8f94.
+`TestBlocksResumeWithinThreeSecondsOfAHealUnderHonestProducers` shows it, and is expected to fail.

@@ -6,9 +6,12 @@
 
 **Fix.** Until a block is signed after its start, a producer resigns the turns that signers may have asked for before: an election, and the first turn that it sees.
 It does so whatever its journal holds. The first fix trusted a journal that held the turn before, but one that was rolled back to that turn looks the same.
+That rule rests on the signers' telling it their last turn. But they saved a turn only when they voted in it. After a power cut they asked for two turns again, and the producer led
+the second once more. So a signer now saves a turn before it asks for the next.
 
-**Tests.** `TestAProducerResignsEveryTurnThatItMayHaveLedAndForgotten`, `TestAProducerOnAnOldJournalLeadsNoTurnTwice` and `TestAProducerThatStartsAtASwitchBlockResignsTheEpochsFirstTurn`.
+**Tests.** `TestAProducerLeadsNoTurnTwiceThoughTheSignersRestartToo`, `TestAProducerResignsEveryTurnThatItMayHaveLedAndForgotten`, `TestAProducerOnAnOldJournalLeadsNoTurnTwice` and `TestAProducerThatStartsAtASwitchBlockResignsTheEpochsFirstTurn`.
 
-**Cost.** One quick hand-off, when a producer restarts in a stall and the next turn is its own. A network's only producer pays that at every restart.
+**Cost.** One quick hand-off, when a producer restarts in a stall and the next turn is its own. A network's only producer pays that at every restart. A hand-off from a turn in which a signer cast no vote costs it one more fsync.
 
-**Still open.** Block 1 is exempt, or every new network would begin with a resigned election. `TestAProducerThatLostItsJournalBeforeBlockOneLeadsNoTurnTwice` shows it, and is expected to fail.
+**Still open.** Signers whose journals are old copies too can name too early a turn, and count as liars for that.
+Block 1 is exempt, or every new network would begin with a resigned election. `TestAProducerThatLostItsJournalBeforeBlockOneLeadsNoTurnTwice` shows it, and is expected to fail.

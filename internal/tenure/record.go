@@ -11,7 +11,7 @@ import (
 // height and turn, so its last vote of each step stands for all earlier ones, and the record never
 // grows. The zero VoteRecord belongs to a key that has never voted.
 type VoteRecord struct {
-	Mandate *ledger.Mandate  // of the latest turn in which it voted or led
+	Mandate *ledger.Mandate  // of the latest turn in which it voted or led, or that it asked to end
 	Pledge  ledger.Statement // its last pledge
 	Lock    *Proof           // the pledge certificate on which it last locked
 	Decided *Proof           // the lock certificate on which it last signed

@@ -1,0 +1,76 @@
+package node
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/internal/lab/knownbug"
+	"github.com/tallyport/quillway/internal/peer"
+	"github.com/tallyport/quillway/internal/tenure"
+	"github.com/tallyport/quillway/ledger"
+)
+
+type deafToLocks struct {
+	peer.Handler
+	deaf *atomic.Bool
+}
+
+func (d deafToLocks) Receive(from ledger.Key, frame []byte) {
+	message, _ := tenure.Decode(frame)
+	if vote, is := message.(*tenure.Vote); !is || vote.Kind != ledger.KindLock || !d.deaf.Load() {
+		d.Handler.Receive(from, frame)
+	}
+}
+
+// loseLockedBlock stops every node once the signers are locked on a block that is not decided. The gateway was down by then,
+// and all the others lose their data but keep their votes.
+func loseLockedBlock(t *testing.T) *cluster {
+	c, deaf := newCluster(t, 1, 1, 1, 1), new(atomic.Bool)
+	for _, h := range c.hosts() {
+		h.config.Connect = func(handler peer.Handler) (peer.Network, error) {
+			return c.plug(h.key(), deafToLocks{handler, deaf}), nil
+		}
+	}
+	c.start()
+	c.confirm(0)
+	time.Sleep(time.Second)
+	c.gateway.stop()
+	deaf.Store(true)
+	time.Sleep(3 * time.Second)
+	stopAll(c.hosts()...)
+	deaf.Store(false)
+	for _, h := range append([]*host{c.producer}, c.signers...) {
+		require.NoError(t, h.config.FS.RemoveAll("data"))
+	}
+	return c
+}
+
+func TestBlocksGoOnWhenEveryCopyOfALockedBlockIsLost(t *testing.T) {
+	if knownbug.Expect(t, "no blocks; the node is active") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		c := loseLockedBlock(t)
+		c.start()
+		c.requireBlocksAt(c.gateway)
+	})
+}
+
+// The guide's remedy.
+func TestOperatorsCanGiveUpALockedBlockThatIsLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := loseLockedBlock(t)
+		for i, h := range c.signers {
+			require.NoError(t, h.config.FS.RemoveAll("votes"))
+			if i > 0 {
+				require.NoError(t, AcceptLostVotes(h.config.FS, h.config.VotesDir, h.key()))
+			}
+		}
+		c.start()
+		c.confirm(1)
+	})
+}
