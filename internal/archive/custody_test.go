@@ -1,13 +1,16 @@
 package archive
 
 import (
+	"context"
 	"errors"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/internal/archive/bucket"
 	"github.com/tallyport/quillway/internal/sys/alarm"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -59,7 +62,9 @@ func TestCustodyIsClaimedOnlyOfWhatHasBeenReadFromTheBucket(t *testing.T) {
 
 func TestCustodyEndsAtASegmentThatAReadFoundWrong(t *testing.T) {
 	far(t, func(t *testing.T) {
-		x := tell(4, 1).open(t, newBucket(), "a").settle()
+		x := tell(4, 1).open(t, newBucket(), "a")
+		require.NoError(t, x.drain(x.namer.step))
+		x.settle()
 		for range 4 {
 			require.NoError(t, x.drain(x.namer.step))
 			time.Sleep(nameInterval)
@@ -162,4 +167,57 @@ func TestASignerThatWasLongAwayDoesNotWaitForAllThatWasArchivedSince(t *testing.
 		}
 		require.NotZero(t, through)
 	})
+}
+
+func TestABucketThatIsEmptiedInTheMiddleOfASegmentIsNotVouchedFor(t *testing.T) {
+	for _, c := range []struct{ named, sealed bool }{{true, false}, {false, false}, {true, true}} {
+		synctest.Test(t, func(t *testing.T) {
+			in := &emptyingBucket{Bucket: newBucket()}
+			x := tell(1, 1).open(t, in, "a")
+			x.indexes.Sizes = indexSizes // so that the index has one part
+			readNames := func() {
+				for range 5 {
+					_ = x.drain(x.namer.step) // it fails once, when it finds no name
+					time.Sleep(nameInterval)
+				}
+			}
+			if c.named {
+				readNames()
+			}
+			if c.sealed {
+				x.settle()
+			}
+			in.afterIndex = func() {
+				require.NoError(t, in.DeleteAll(t.Context(), ""))
+				readNames()
+			}
+			if c.sealed {
+				in.skipped = 1 // a check reads the index's directory first
+				require.NoError(t, x.verify(t.Context(), segmentItem(0)))
+			}
+			x.settle()
+			readNames()
+			name, through, _ := x.Custody(1, 8)
+			require.NotZero(t, name)
+			require.Zero(t, through, "%+v", c)
+		})
+	}
+}
+
+// An emptyingBucket calls afterIndex once, when an index has been read. That ends both the writing and the checking of a segment.
+type emptyingBucket struct {
+	bucket.Bucket
+	afterIndex func()
+	skipped    int // reads of an index before that
+}
+
+func (b *emptyingBucket) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	data, err := b.Bucket.Get(ctx, name, offset, length)
+	if then := b.afterIndex; then != nil && strings.Contains(name, "/index-") {
+		if b.skipped--; b.skipped < 0 {
+			b.afterIndex = nil
+			then()
+		}
+	}
+	return data, err
 }
