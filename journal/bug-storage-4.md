@@ -14,3 +14,10 @@ tries every mix of their claims. Two liars of three still are, which is the pric
 
 **Cost.** Availability. Where two gateways keep history, one that is dead now fills the signers' disks, and payments then stop until it is back or unlisted.
 [storage-6](bug-storage-6.md) keeps that from being permanent. A signer that has restarted does not know a dead gateway's bucket, so it waits if all the others share one.
+
+**Still open.** Both tests are marked as expected to fail.
+
+- `TestTwoLyingGatewaysOfThreeCannotMakeASignerDropABlock`. No fix keeps both promises. The signer hears two gateways vouch and one not, just as when two are honest and the third
+  is dead, and it must then drop the block. A proof of custody would not help, since the liars can delete the block once they have given it.
+- `TestASignerThatRestartsStillKnowsThatADeadGatewaySharesABucket`. To assume that the dead one shares the bucket would drop blocks on one copy when it has the only other bucket.
+  A file of the names would mend a restart, but not a new disk. It was not built, since this costs only disk and is warned of.

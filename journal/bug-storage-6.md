@@ -22,7 +22,8 @@ A signer that waits for gateways logs that at once, and the doctor warns 30 days
   `TestSignersThatAreFullFillNoOtherNodesDisk`.
 
 A signer still cannot help if the blocks since the last snapshot do not fit in three eighths of its reserve, as on a small disk or far above the peak rate, or if it has missed
-an earlier switch. It then counts as one that is down, until it is given more disk.
+an earlier switch. It then counts as one that is down, until it is given more disk. That is still open, and no fix was built.
+`TestASignerWhoseReserveCannotHoldWhatItMissedStillHelpsToUnlistADeadGateway` and `TestASignerThatFilledBeforeAnEarlierSwitchStillHelpsToUnlistADeadGateway` are marked as expected to fail.
 
 **Cost.** 768 MiB and eight of the largest blocks of each signer's disk are not used for payments.
 On real processes with full disks, blocks flowed again 9 s after `settings submit` began.

@@ -216,6 +216,44 @@ func TestAFullSignersReserveOutlastsAnyGrowthOfTheBaseChain(t *testing.T) {
 	})
 }
 
+func TestASignerThatFilledBeforeAnEarlierSwitchStillHelpsToUnlistADeadGateway(t *testing.T) {
+	if knownbug.Expect(t, "gave up waiting until the dead gateway is unlisted") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		c, leave, _ := newFilling(t, func(*cluster) {})
+		leave(0, fullBytes)
+		time.Sleep(10 * time.Second)
+		next := c.genesis.Settings
+		next.MinFee++
+		require.NoError(t, c.gateway.OfferSwitch(c.keys.Approve(c.genesis.ChainID(), 1, nil, &next)))
+		c.until("the fee has changed", func() bool { return c.gateway.Chain().Tip().NextEpochNumber() == 1 })
+		leave(1, lowBytes)
+		time.Sleep(10 * time.Second)
+		c.signers[3].stop()
+		alive := next
+		alive.Gateways = next.Gateways[:1]
+		require.NoError(t, c.gateway.OfferSwitch(c.keys.Approve(c.genesis.ChainID(), 2, nil, &alive)))
+		c.until("the dead gateway is unlisted", func() bool { return len(c.gateway.Chain().Tip().Settings.Gateways) == 1 })
+	})
+}
+
+func TestASignerWhoseReserveCannotHoldWhatItMissedStillHelpsToUnlistADeadGateway(t *testing.T) {
+	if knownbug.Expect(t, "gave up waiting until the dead gateway is unlisted") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		c, leave, unlist := newFilling(t, func(*cluster) {})
+		leave(0, fullBytes)
+		c.until("the others are some way on", func() bool { return c.gateway.Chain().Tip().Height >= 25 })
+		c.until("the others are nearly at a snapshot", func() bool { return c.gateway.Chain().Tip().Height >= 50 })
+		leave(1, lowBytes)
+		time.Sleep(10 * time.Second)
+		c.signers[3].stop()
+		unlist()
+	})
+}
+
 // A muting network sends no votes after a pledge.
 type muting struct {
 	peer.Network

@@ -65,6 +65,9 @@ func (n *Node) isReadyFor(ctx context.Context, signer ledger.Signer, ruleVersion
 	if c := m.Condition; c != nil && c.LostVotes && c.Phase == tenure.Asking {
 		return false // only a signer that has its answers before the switch block is spared sitting out the block after it
 	}
+	if c := m.Condition; c != nil && c.Fetching > 0 && n.chain.HasBody(c.Fetching) {
+		return false // those who leave may have the only copies; a block that this signer cannot give holds nothing up
+	}
 	c, lag := m.Condition, nextSetLagBlocks+uint64(nextSetPatience/tip.Genesis.BlockInterval())
 	return c != nil && c.VoteKey == signer.VoteKey && c.BaseRead && !c.NeedsAccounts && !c.Halted && c.Height >= tip.Height-min(tip.Height, lag) &&
 		(m.Release == nil || m.Release.NewestRules >= ruleVersion)
