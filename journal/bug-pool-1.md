@@ -8,9 +8,9 @@
 At first every block could hold 4,096 of them, which with blocks of 100 ms was enough for the deep tree. The rate now holds at any interval.
 
 That alone still cost one hand-off in one run of 15. Liars had used up the producer's repairs, and a signer drew mute signers by lot until its block was a second late. Asking
-anywhere from the fourth ask on made that rarer, but left it to chance. **For a while we relaxed the scene to allow one hand-off and a p99 of 6 s, which was no fix.** It allows none and 4 s again.
+anywhere from the fourth ask on made that rarer, but left it to chance, and broke the budget of bytes about once in 1,000 runs; it is undone. **For a while we relaxed the scene to allow one hand-off and a p99 of 6 s, which was no fix.** It allows none and 4 s again.
 A search that has failed for 160 ms now also asks the heaviest signers, with over 30% of the weight between them, for the chunk that holds its stream up. One of them is honest, whatever the lots.
-Among 200 signers their answers at first broke `TestEveryoneGetsEveryChunkInOrderWithinTheBudgetOfBytes`, 10 runs in 120. So they are asked only if their copies add at most a quarter to the stream; a smaller block still rests on lots, and on being fetched whole.
+Among 200 signers their answers at first broke `TestEveryoneGetsEveryChunkInOrderWithinTheBudgetOfBytes`, 10 runs in 120. So they are asked only if their copies add at most an eighth to the stream; a smaller block still rests on lots, and on being fetched whole.
 
 A hand-off in such a flood still stopped blocks for 10 s, and cost two more. A turn's first block is sent at once, and that burst took it into the deep tree. Now only promises of over 27,000 a second
 allow that tree, or a stream of over 16 MiB, which is all that relays pass on in the shallow one. With two gateways, that was enough.
@@ -26,10 +26,10 @@ We first tried to keep the ceiling while relays are honest. When a quorum's repo
 That had to pass ten seeds. It had a hand-off on the first, and passed the next three, where we stopped. The block in which the deep tree fails is already too large, and its turn may not survive.
 
 **Test.** The scene `mute-flood` of `TestInSimulatedTimeEverySceneMeetsItsTargets`, `TestALostChunkComesInTimeHoweverTheLotsFall`,
-`TestAfterThreeAsksNearbyRepairsAreSoughtWhereverTheWeightIs` and `TestNoReportsLetAFloodOutrunRelaysThatLie`.
+`TestManyLightSignersAreNotDrawnBeforeTheWeight` and `TestNoReportsLetAFloodOutrunRelaysThatLie`.
 
 **Cost.** With five gateways at the default rate, the ceiling falls from 103,000 a second to 25,000; only a higher promised rate brings it back. An outage's backlog clears more slowly for the same reason: an earlier
-trial of this limit took 16 s over that of a minute at peak, where it had been 8 s, against a target of 15 s. A chunk that is hard to find may come in several copies: four among the scene's 24 signers, and 61 among 200 of equal weight.
+trial of this limit took 16 s over that of a minute at peak, where it had been 8 s, against a target of 15 s. A chunk that is hard to find may come in several copies: four among the scene's 24 signers.
 Under smaller promises, a backlog between 4 and 16 MiB now costs the producer's uplink 15 copies, where it cost 3. We did not measure that with 200 signers.
 
 ## Large promises

@@ -1,0 +1,11 @@
+# A region that lacked a chunk asked the producer all at once
+
+**How it showed.** `TestEveryoneGetsEveryChunkInOrderWithinTheBudgetOfBytes` failed 4 runs in 1,440, with 200 signers and 30% of them bad. The producer sent up to 22 copies of a small stream, where 20 are allowed.
+
+**Cause.** Every signer's sixth ask goes to the producer, and each has an assured share of its repairs. When a chunk had missed a whole region, the producer sent it to everybody there.
+
+**Fix.** In a set of over 64 signers, only about 64 would ask the producer then. The others ask another signer, and get the chunk from a neighbour soon after.
+
+**Test.** The same one, unchanged. Repairs are drawn by lot, so this makes the excess rare, and not impossible.
+
+**Cost.** In a large set, a chunk that only the producer has takes one more step to reach most signers.
