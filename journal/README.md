@@ -97,8 +97,9 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [rules-7](bug-rules-7.md) | An honest producer's absence doubled a hostile one's slack. **Open.** |
 | [rules-8](bug-rules-8.md) | Blocks stopped while the producers' clocks were 10 s ahead. |
 | [rules-9](bug-rules-9.md) | A signer took another chain's votes for its own. |
-| [rules-lost-block](bug-rules-lost-block.md) | The chain stops if every copy of a locked block is lost. **Open.** |
 | [guide-after-a-rival](bug-guide-after-a-rival.md) | The guide's recovery from a rival left signers waiting for good. |
+| [rules-lost-block](bug-rules-lost-block.md) | The chain stops if every copy of a locked block is lost. **Open.** |
+| [turns-held-elections](bug-turns-held-elections.md) | One hostile standing producer can make wallets wait over 8 s. **Open.** |
 
 | Changes of signers | |
 |---|---|
@@ -120,14 +121,16 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [pool-4](bug-pool-4.md) | A busy gateway never sent again a transfer that its sponsor or producer had dropped. |
 | [pool-5](bug-pool-5.md) | With blocks slower than 4 s, a gateway was not owed its promised rate. |
 | [pool-6](bug-pool-6.md) | A flood that began in a stall was all accepted, and took minutes to pay. |
-| [blocks-reports-without-votes](bug-blocks-reports-without-votes.md) | Signers could stop the chain in a flood by reporting progress and not signing. |
+| [blocks-reports-without-votes](bug-blocks-reports-without-votes.md) | Signers could stop the chain in a flood by reporting progress and not signing. **Open.** |
+| [pool-backlog-in-no-order](bug-pool-backlog-in-no-order.md) | A backlog that is retried in no order is held to a trickle. **Open.** |
+| [relay-copies-from-the-producer](bug-relay-copies-from-the-producer.md) | A region that lacked a chunk asked the producer all at once. |
 
 | Disks and the archive | |
 |---|---|
 | [storage-1](bug-storage-1.md) | New disks, one node at a time, lost confirmed transfers. |
 | [storage-2](bug-storage-2.md) | Wiping one gateway lost all old transfers, if its bucket was in `data`. |
 | [storage-3](bug-storage-3.md) | After a long hole, no archived transfer could be found by id. |
-| [storage-4](bug-storage-4.md) | One lying gateway made signers drop blocks that were in no bucket. |
+| [storage-4](bug-storage-4.md) | One lying gateway made signers drop blocks that were in no bucket. **Open.** |
 | [storage-5](bug-storage-5.md) | One damaged block on a gateway's disk ended its look-ups, though its own bucket had the block. |
 | [storage-6](bug-storage-6.md) | Signers whose disks had filled could not start again. **Open.** |
 | [storage-7](bug-storage-7.md) | A gateway whose disk hung stayed ready, and kept its wallets waiting. **Open.** |
@@ -136,7 +139,9 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [storage-10](bug-storage-10.md) | One damaged manifest made a restarted gateway hold every old head in memory. |
 | [storage-11](bug-storage-11.md) | An old copy of `data`, put back over the present one, made histories repeat transfers. |
 | [storage-12](bug-storage-12.md) | A signer that came back by a snapshot dropped older blocks that would fill a hole. |
+| [storage-emptied-while-sealing](bug-storage-emptied-while-sealing.md) | A gateway vouched for a segment that its emptied bucket had lost. |
 | [storage-false-times](bug-storage-false-times.md) | False times in a merged manifest could make `since` and `until` choose the wrong blocks. |
+| [storage-new-signers-lack-blocks](bug-storage-new-signers-lack-blocks.md) | A change of signers took effect before the new ones had the unarchived blocks. |
 | [storage-power-loss-in-pruning](bug-storage-power-loss-in-pruning.md) | A power loss during pruning could leave a hole that looked like damage. |
 | [storage-ready-before-its-bucket](bug-storage-ready-before-its-bucket.md) | A gateway could be ready before it had read its bucket. |
 
@@ -152,7 +157,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [finality-8](bug-finality-8.md) | In a lag of finality, a stranger's junk slows every later start. **Open.** |
 | [finality-9](bug-finality-9.md) | A stranger kept a later standing producer out of the simulated base chain. |
 | [finality-10](bug-finality-10.md) | A commitment was burnt twice when the Bitcoin node was slow. |
-| [finality-11](bug-finality-11.md) | A link that a node failed to make was never made again, and new nodes then waited for good. |
+| [finality-11](bug-finality-11.md) | A link that a node failed to make was never made again, and new nodes then waited for good. **Open.** |
 | [finality-false-claim](bug-finality-false-claim.md) | A stranger's false claim hid a block whose announcement was lost. |
 | [finality-false-final-dropped](bug-finality-false-final-dropped.md) | Damage to the copy of the base chain raised `final_dropped`. |
 | [finality-greedy-strangers](bug-finality-greedy-strangers.md) | Many greedy strangers kept an unlisted gateway from catching up. |
@@ -178,6 +183,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [gateway-bundle-across-a-switch](bug-gateway-bundle-across-a-switch.md) | A bundle that was built while the signers changed did not verify. |
 | [gateway-cheap-bids-swell-a-reply](bug-gateway-cheap-bids-swell-a-reply.md) | Cheap bids on the base chain made `/v1/base` take memory without a bound. |
 | [gateway-halted-and-a-newer-token](bug-gateway-halted-and-a-newer-token.md) | A halted gateway answered a newer token from its final height. |
+| [gateway-reads-starve-payments](bug-gateway-reads-starve-payments.md) | A flood of wallets starves a gateway's payments with its reads. **Open.** |
 | [gateway-replies-could-be-cached](bug-gateway-replies-could-be-cached.md) | A cache in front of a gateway could serve old balances. |
 
 | The clients | |

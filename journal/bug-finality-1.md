@@ -51,3 +51,5 @@ Each case has a test that is expected to fail.
 - **A producer can bring that wait about in a long gap.** Signers ask only that a date rise by an interval, so slow blocks fall ever further behind the clock.
   At two thirds of the usual pace that takes 18 base intervals. Unlike the others this could be fixed, if signers refused old dates. That has not been tried: an honest producer with a wrong clock
   relies on such dates. `TestAProducerThatHoldsItsDatesBackStopsNoNodeWhileTheBaseChainStandsStill`.
+
+**The first reproduction** holds the base chain still for 250 intervals, and so now ends in [the wait that the fix costs](bug-finality-1.md#what-is-still-open). With one more base block mined, it passes.

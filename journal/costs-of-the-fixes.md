@@ -15,9 +15,10 @@ The five largest costs:
 
 | Fix | Cost |
 |---|---|
-| [pool-1](bug-pool-1.md) | The ceiling is 19,000 a second, or the sum of the promises. In a trial, the backlog of a minute's outage at peak took 16 s to clear, where it had taken 8 s, against a target of 15 s. A chunk that is hard to find may come in several copies: 61, among 200 signers of equal weight. Under promises of up to 27,000 a second, a backlog of 4 to 16 MiB costs the producer's uplink 15 copies, where it cost 3. |
+| [pool-1](bug-pool-1.md) | The ceiling is 19,000 a second, or the sum of the promises. In a trial, the backlog of a minute's outage at peak took 16 s to clear, where it had taken 8 s, against a target of 15 s. A chunk that is hard to find may come in several copies, up to an eighth of its block. Under promises of up to 27,000 a second, a backlog of 4 to 16 MiB costs the producer's uplink 15 copies, where it cost 3. |
 | [pool-2](bug-pool-2.md), [promises-2](bug-promises-2.md) | The first blocks after an outage are smaller. With half the weight 1.25 s away, the peak's backlog after an outage of 10 s grew to 26 s before it fell. |
 | [blocks-reports-without-votes](bug-blocks-reports-without-votes.md) | For five minutes after a large block has outlasted its turn, one stopped signer can hold that producer's blocks to the sum of the promises. |
+| [relay-copies-from-the-producer](bug-relay-copies-from-the-producer.md) | Among over 64 signers, a chunk that only the producer has takes one more step to reach most of them. |
 | [pool-3](bug-pool-3.md) | A hostile producer with an accomplice can delay a gateway's spare transfers by one more interval. |
 | [clients-3](bug-clients-3.md) | A credit takes one more round trip. Catching up fell from 30,710 to 17,841 credits a second in Go, and from 6,543 to 4,050 in TypeScript; to about half for `anchored` and `final`. A statement with no `Next` reads the account's whole life. |
 | [clients-4](bug-clients-4.md), [clients-11](bug-clients-11.md) | Long replies from one gateway wait for each other. A read that lasts over 8 s takes turns between the gateways. |
@@ -62,6 +63,7 @@ The five largest costs:
 | [realparts-5](bug-realparts-5.md) | A record that a store's database can never take costs the least fee, to fill its nonce. Nothing is signed while that database is down. |
 | [operators-1](bug-operators-1.md), [operators-4](bug-operators-4.md), [operators-11](bug-operators-11.md) | A signer approves only once it has caught up with the last change. `--force` no longer forces a switch to signers, gateways or standing producers that are not running. Unlisting a gateway needs `--force` where no listed gateway has an address. |
 | [operators-unmounted-bucket](bug-operators-unmounted-bucket.md) | A gateway whose bucket's folder is lost for good archives nothing until its operator deletes `data/bucket`. |
+| [storage-new-signers-lack-blocks](bug-storage-new-signers-lack-blocks.md) | A change of signers, even an urgent one, waits until 70% of the new weight has fetched the unarchived blocks. |
 | [operators-12](bug-operators-12.md) | A rolling restart waits for history to be fetched. |
 | [guide-after-a-rival](bug-guide-after-a-rival.md) | After a rival, signers of the other chain lose their votes, so a quorum that needs them takes `accept-lost-votes`. |
 | [switches-8](bug-switches-8.md), [switches-false-mandates](bug-switches-false-mandates.md) | A node that is behind can miss evidence that nodes which are up to date keep. |
@@ -101,6 +103,6 @@ The data, buckets and vote journals of 59b8f94 are read as they are. No block, t
 | [gateway-2](bug-gateway-2.md), [storage-1](bug-storage-1.md), [operators-2](bug-operators-2.md) | The replies to `0x5e`, `0x4e` and `0x5f` have more fields. |
 | [operators-4](bug-operators-4.md) | A new frame, `0x52`, by which a signer vouches for a switch. |
 | [rules-5](bug-rules-5.md) | A switch that names a new standing producer changes the ranking within a tenure. |
-| [gateway-2](bug-gateway-2.md) | A read with no token can get `behind`. A refusal gives such a client the empty token. |
+| [gateway-2](bug-gateway-2.md) | A read with no token can get `behind`. A refusal gives such a client the empty token, and a gateway that is not current gives a new client a marked one. |
 | [gateway-7](bug-gateway-7.md), [gateway-cheap-bids-swell-a-reply](bug-gateway-cheap-bids-swell-a-reply.md), [gateway-replies-could-be-cached](bug-gateway-replies-could-be-cached.md) | A `reorg` event can have a `depth` of 0. `/v1/base` lists 100 bids for each base block. Every reply has `Cache-Control: no-store`. |
 | [tests-1](bug-tests-1.md), [rules-1](bug-rules-1.md), [storage-6](bug-storage-6.md), [operators-2](bug-operators-2.md) | Four new alarms: `block_withheld`, `start_blocked`, `disk_full` and `wrong_vote_key`. |
