@@ -34,6 +34,7 @@ since another gateway could next show it less than that status. So a gateway tha
 but it counts as none where the gateway must be current. A reply from a current gateway has no mark, and the Go and TypeScript clients and the explorer drop the mark when they merge the two.
 `TestANewClientGetsNoTokenThatBuysAnOldBalance` and the vectors' `tokens` show it. The cost is one more rule for clients that merge tokens. And in a stall in which the gateway cannot be current,
 a new client, such as an explorer page that has just been opened, gets the status but no present state.
+The token that the Go client makes from `Config.Height` is marked too. At first it was not, so every wallet command after the first took old balances. The same test shows it.
 
 **Still open.** A gateway that is cut off gives its old balances and histories to a client that brings a token from a gateway that was current, however long ago. It never says
 `not_found`, and one that [knows that it lags](bug-storage-7.md) refuses. `TestNoTokenGetsAnOldBalanceFromAGatewayThatIsCutOff` is expected to fail.
