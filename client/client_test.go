@@ -35,3 +35,16 @@ func TestTheReadTokenIsCarriedToTheNextGatewayAndNeverGoesBack(t *testing.T) {
 		require.Equal(t, want, <-sent)
 	}
 }
+
+// Work is compared by its length first.
+func TestATokenThatIsPaddedWithZerosTakesNoWorkBack(t *testing.T) {
+	genesis, held := newPaperChain().genesis, "0000000000000009-ff"
+	liar := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set(api.SeenHeader, "0000000000000009-00001")
+		_ = json.NewEncoder(w).Encode(api.Status{ChainID: genesis.ChainID().String()})
+	}))
+	defer liar.Close()
+	c := must(client.New(client.Config{Gateways: []string{liar.URL}, Genesis: genesis, Token: held}))
+	must(c.Status(t.Context()))
+	require.Equal(t, held, c.Token())
+}

@@ -87,6 +87,10 @@ test("tokens merge", () => {
   for (const [a, b, kept] of vectors.tokens) assert.deepEqual([newerToken(a, b), newerToken(b, a)], [kept, kept]);
 });
 
+test("a token that is padded with zeros takes no work back", () => {
+  assert.equal(newerToken("0000000000000009-ff", "0000000000000009-00001"), "0000000000000009-ff");
+});
+
 /** What a proof proves, in the vectors' form, which leaves out zeros but for the height. */
 async function facts(verifier: Verifier, { proof, account, trusted }: ProofVector): Promise<object> {
   if (account) {
