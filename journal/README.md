@@ -205,6 +205,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [clients-15](bug-clients-15.md) | Retired keys could falsify the list of their changes of settings. |
 | [clients-comma-in-an-amount](bug-clients-comma-in-an-amount.md) | The row `ADDRESS,1,000` paid 1. |
 | [clients-dripping-gateway](bug-clients-dripping-gateway.md) | A gateway could hold a payout for hours. |
+| [clients-padded-token](bug-clients-padded-token.md) | A lying gateway could take back the base work in a client's token. |
 | [clients-retries-in-an-outage](bug-clients-retries-in-an-outage.md) | A busy sender made a storm of retries in an outage. |
 | [clients-sorted-payout](bug-clients-sorted-payout.md) | Sorting a payout stopped it, and the advice would have paid everybody again. |
 | [clients-stuck-transfers](bug-clients-stuck-transfers.md) | Stuck transfers kept a client's other payments unsent. |
