@@ -15,3 +15,6 @@ the second once more. So a signer now saves a turn before it asks for the next.
 
 **Still open.** Signers whose journals are old copies too can name too early a turn, and count as liars for that.
 Block 1 is exempt, or every new network would begin with a resigned election. `TestAProducerThatLostItsJournalBeforeBlockOneLeadsNoTurnTwice` shows it, and is expected to fail.
+
+Saving a turn put a write before the first pledge, so the planted bug "a vote is sent before it is saved" began to survive.
+`TestAVoteThatCannotBeSavedIsNeverSentAndStopsTheNode` now also has the disk fail only once a block is proposed.

@@ -65,14 +65,19 @@ func (w *wiretap) voted(kind ledger.Kind, height uint64) bool {
 }
 
 func TestAVoteThatCannotBeSavedIsNeverSentAndStopsTheNode(t *testing.T) {
-	for file, unsaved := range map[string]ledger.Kind{"votes/journal": ledger.KindPledge, "votes/guard": ledger.KindSign} {
+	for _, test := range []struct {
+		file    string
+		unsaved ledger.Kind
+		// A signer may save a turn before it saves any vote. So the disk must also fail only once there is a block to vote on.
+		onceProposed bool
+	}{{"votes/journal", ledger.KindPledge, false}, {"votes/journal", ledger.KindPledge, true}, {"votes/guard", ledger.KindSign, false}} {
 		synctest.Test(t, func(t *testing.T) {
-			c := newCluster(t, 1)
+			c, file, unsaved := newCluster(t, 1), test.file, test.unsaved
 			signer := c.signers[0]
-			tap := signer.tap()
+			tap, fromProducer := signer.tap(), c.producer.tap()
 			var failing atomic.Bool
 			signer.config.FS = errorfs.Wrap(signer.config.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
-				if failing.Load() && op.Path == file {
+				if failing.Load() && op.Path == file && (!test.onceProposed || len(tapped[*tenure.Proposal](fromProducer)) > 0) {
 					return errorfs.ErrInjected
 				}
 				return nil
