@@ -36,3 +36,9 @@ Under smaller promises, a backlog between 4 and 16 MiB now costs the producer's 
 
 Promises that add up to over 27,000 a second still allow the deep tree, so the bug is open for them. `TestABlockOfLargePromisesSpreadsThoughRelaysAreMute`
 spreads one block of 50,000 a second past mute relays, and is expected to fail: a quorum usually lacks the block 5 s after its seal. With honest relays the same test passes.
+
+## Short streams
+
+**This is still open.** Asking over 30% of the weight is certain, but brings a copy from each of those signers, and the budget of bytes allows that only in a stream of eight chunks for each copy. Among 40 signers of equal weight
+that is about 100 chunks, and among 200 about 500. In a shorter stream a search rests on lots, as it did at 59b8f94. With every neighbour mute, 51 of 150 searches took over 420 ms; with no chunk held yet, the worst took 740 ms.
+Asking them all regardless had no late search, but broke the budget. A cure would ask who has the chunk before it asks for the bytes. `TestALostChunkOfAShortStreamComesInTimeHoweverTheLotsFall` is expected to fail.
