@@ -262,6 +262,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [tests-3](bug-tests-3.md) | A planted bug survived by a lucky draw. |
 | [tests-4](bug-tests-4.md) | A hedge hid a planted bug on a busy machine. |
 | [tests-5](bug-tests-5.md) | A fuzz target never checked a receipt behind a switch. |
+| [tests-late-first-repair](bug-tests-late-first-repair.md) | A test counted a first repair as a retry. |
 | [tests-servers-delay](bug-tests-servers-delay.md) | A planted bug was caught only if a timer was on time. |
 | [tests-stuck-transfer](bug-tests-stuck-transfer.md) | A planted bug was caught only by a coincidence of times. |
 

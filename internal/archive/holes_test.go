@@ -268,6 +268,15 @@ func TestDamageThatNobodyCanMendStopsNeitherPruningNorMerging(t *testing.T) {
 		require.Equal(t, 8+2, x.Indexes())
 
 		time.Sleep(20 * time.Minute)
+		// The scrub starts at random, and a segment's first repair rightly asks for all its blocks. Only later tries are counted.
+		for segment, givesUp := uint64(0), time.Now().Add(time.Hour); segment < 8; {
+			if f := x.damage.get(segmentItem(segment)); f.retry > 0 && !f.suspected {
+				segment++
+				continue
+			}
+			require.True(t, time.Now().Before(givesUp), "segment %d never had its first repair", segment)
+			time.Sleep(time.Second)
+		}
 		before := len(peers.asked)
 		time.Sleep(time.Minute)
 		require.Less(t, len(peers.asked)-before, 20, "each try asks for one block")
