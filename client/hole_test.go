@@ -199,6 +199,27 @@ func TestALiarThatClaimsToHavePassedAHoleInThePastStopsNoCreditAndNoStatement(t 
 	})
 }
 
+func TestALiarThatClaimsToHavePassedAWantedHoleIsNamedAndCanBeLeftOut(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		r.payEach(marketStall, 1, 2, 3)
+		holed, liar := r.Gateway(servingUpTo(api.Hole{FirstHeight: 2, LastHeight: 2, Lost: true})), r.omitting(2)
+		c, failures := r.watching(holed, liar)
+		_, _, err := r.creditAll(c, marketStall, client.Cursor{}, "")
+		require.ErrorIs(r, err, client.ErrOmission)
+		blamed := map[string]bool{}
+		for len(failures) > 0 {
+			if f := <-failures; errors.Is(f.error, client.ErrOmission) {
+				blamed[f.gateway] = true
+			}
+		}
+		require.Equal(r, map[string]bool{liar.URL: true}, blamed)
+
+		amounts, _, err := r.creditAll(r.connect(holed), marketStall, client.Cursor{}, "")
+		require.Equal(r, []uint64{1}, amounts)
+		require.ErrorAs(r, err, new(*client.HoleError))
+	})
+}
+
 // The honest gateway's hole comes between the liar's two refusals, so they are not those of every gateway.
 func TestALiarsRefusalsOnBothSidesOfAHoleEndNoCredits(t *testing.T) {
 	onPaper(t, func(r *rig) {

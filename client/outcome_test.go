@@ -222,3 +222,31 @@ func TestABalanceIsProvenAndNoOlderThanWhatTheClientHasSeen(t *testing.T) {
 		})
 	}
 }
+
+func TestOneLiarsRefusalIsNoAnswerWhileTheHonestGatewayIsBusy(t *testing.T) {
+	for name, ask := range map[string]func(*rig, *client.Client) error{
+		"the settings": func(r *rig, c *client.Client) error {
+			_, err := c.Settings(r.minute())
+			return err
+		},
+		"the signers": func(r *rig, c *client.Client) error {
+			_, _, err := c.Signers(r.minute())
+			return err
+		},
+		"the block before a statement": func(r *rig, c *client.Client) error {
+			from := client.Cursor{Height: 2, Known: true, Balance: clienttest.Opening + 1}
+			_, err := c.StatementFrom(r.minute(), shop, client.Period{Since: time.Now()}, from)
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onPaper(t, func(r *rig) {
+				r.payEach(shop, 1)
+				time.Sleep(time.Hour)
+				liar, busy := r.Gateway(always(refusing(api.CodeNotFound, ""))), r.Gateway(always(refusing(api.CodeOverloaded, "")))
+				time.AfterFunc(10*time.Second, func() { busy.Play(nil) })
+				require.NoError(r, ask(r, r.connect(liar, busy)))
+			})
+		})
+	}
+}

@@ -106,7 +106,7 @@ func (w *Wallet) checkReceivers(ctx context.Context, payments []Payment, signed 
 				return errNoAccount
 			})
 			if errors.Is(err, errNoAccount) {
-				return fmt.Errorf("payment %d: %w: the first payment to %s must be at least %d", i+1, ErrBelowReserve, p.To.Address(), reserve)
+				return fmt.Errorf("payment %d: %w: no gateway that answered knows %s, and a first payment must be at least %d", i+1, ErrBelowReserve, p.To.Address(), reserve)
 			}
 			if err == nil {
 				w.noteOpen(p.To)

@@ -14,7 +14,7 @@ import (
 func (c *Client) Settings(ctx context.Context) (settings *ledger.Settings, err error) {
 	var header *ledger.Header
 	floor := c.prove(0)
-	_, err = call(ctx, c, c.proving(request{path: "/v1/settings?proof=true"}), func(reply *api.Settings) (err error) {
+	_, err = call(ctx, c, c.proving(request{path: "/v1/settings?proof=true", unanimous: true}), func(reply *api.Settings) (err error) {
 		header, err = c.checkHeader(reply.Proof)
 		if err == nil {
 			err = c.checkCurrent(header, floor)

@@ -184,7 +184,5 @@ These were seen in reviews of the fixes. None has a reproduction in the project 
 - On the simulated base chain, replaying a producer's posting that is not yet mined, with other burns, fills that producer's room for one base block.
 - On Bitcoin, seven stuck bids block new ones, even after `fee_rate` is raised.
 - A halted gateway that is not current can give event ids whose token is not marked. The explorer still takes a token that is padded with zeros.
-- Some plain reads of the clients, such as the first header of `StatementFrom`, take one gateway's refusal as final while the other is busy. That is an error, and no wrong answer.
-- A gateway that falsely claims to have passed a hole among the wanted blocks makes `Incoming` say `ErrOmission`, and not `HoleError`.
 - `blocks_missing` may come and go every three minutes while a node tries the shortcut again.
 - In a flood, a hand-off costs further turns even with honest relays. The cause is not known.

@@ -71,6 +71,18 @@ async function credit(client: Client, to: string, options: IncomingOptions = {})
   return amounts;
 }
 
+/** Refuses the first request whose path has some text. */
+const refusingOnce =
+  (part: string, code: string, retry: boolean, left = 1): Trick =>
+  (url) =>
+    url.pathname.includes(part) && left-- > 0
+      ? Response.json({ code, detail: "no", retry }, { status: 400 })
+      : undefined;
+
+/** A client whose first gateway refuses such a request for good, while the second is busy. */
+const refusedWhileBusy = (part: string) =>
+  through(refusingOnce(part, "malformed", false), refusingOnce(part, "overloaded", true));
+
 describe("an omitted payment", { concurrency: true }, () => {
   after(() => devnet.stop());
 
@@ -210,28 +222,23 @@ describe("an omitted payment", { concurrency: true }, () => {
   it("is looked for again if one gateway refuses to list tenures while the other is busy", slow, async () => {
     const to = PrivateKey.dev(57).address;
     await pay(to, 3n);
-    const refusingOnce =
-      (code: string, retry: boolean, left = 1): Trick =>
-      (url) =>
-        url.pathname === "/v1/tenures" && left-- > 0
-          ? Response.json({ code, detail: "no", retry }, { status: 400 })
-          : undefined;
-    assert.deepEqual(await credit(through(refusingOnce("malformed", false), refusingOnce("overloaded", true)), to), [
-      3n,
-    ]);
+    assert.deepEqual(await credit(refusedWhileBusy("/v1/tenures"), to), [3n]);
   });
 
   it("is looked for in a period that one gateway refuses to date while the other is busy", slow, async () => {
     const to = PrivateKey.dev(58).address;
     const since = (await pay(to, 3n))[0]!.timeMs;
-    const refusingOnce =
-      (code: string, retry: boolean, left = 1): Trick =>
-      (url) =>
-        url.pathname.endsWith("/transfers") && left-- > 0
-          ? Response.json({ code, detail: "no", retry }, { status: 400 })
-          : undefined;
-    const client = through(refusingOnce("malformed", false), refusingOnce("overloaded", true));
+    const client = refusedWhileBusy("/transfers");
     assert.equal((await client.statement(to, { since, timeoutMs: PATIENCE_MS })).movements.length, 1);
+  });
+
+  it("is looked for after a block that one gateway refuses to prove while the other is busy", slow, async () => {
+    const to = PrivateKey.dev(59).address;
+    await pay(to, 1n);
+    const from = (await honest.account(to)).next;
+    const options = { from, since: Date.now() + 3_600_000, timeoutMs: PATIENCE_MS };
+    assert.ok((await refusedWhileBusy("/v1/blocks/").statement(to, options)).complete);
+    await refusedWhileBusy("/v1/settings").settings();
   });
 
   it("is not waited for at a gateway that trickles", slow, async () => {
