@@ -14,6 +14,9 @@
 
 **Still open:** where no balance is known. That is an account of the genesis whose owner gives none, and the part just after a hole. The genesis has only the root of the opening state, and nodes keep no old state. So "opened with 100 and was paid 500" and "opened with 600" give a client the same proofs, and no client can tell them apart. There, up to the first proven balance, the gateways are compared. One that was away is asked again for as long as the call lasts, and if it proves more the error follows. A statement says that it is not complete. `TestALoneGatewayOmitsNoEarlyPaymentToAnAccountOfTheGenesis` shows what is left.
 
+The only way never to be wrong there is to refuse such a cursor, and that was tried. Honest gateways then credit no account of the genesis from its beginning, and nothing after a hole:
+14 of the client's tests failed, and so did this bug's first reproduction. A client with one honest gateway must work, and it cannot tell that one from the liar. So this part is given up.
+
 **Test.** `client/audit_test.go`, above all `TestAnOmittedPaymentIsCreditedOrAnErrorSaysSo` and `TestAStatementOfAnyPeriodIsHeldToAKnownBalance`; `omissions.test.ts`.
 
 **Cost.** A credit takes one more round trip, and the feed also reads the account's payments out. A wait for `final` reads each payment twice, and stands still at a halted gateway. A long backlog is read from every gateway, and a dead one delays it by 4 s and twice the time of one part, once a minute. A statement with no `Next` to start from reads the account's whole life. A producer's account fetches its blocks. Cursors have more fields.
