@@ -36,20 +36,37 @@ intervals. A miner who dates the stranded node's last tip ahead adds that much, 
 base chain left the node waiting. A date under 15 s ahead now counts as the present. The test is `TestANodeRestartsBeforeTheDateOfItsLastBlockWhileTheBaseChainStandsStill`.
 The rule about old tips had also masked the first test, which passed without the rule about old readings. It now plays a pause of 13 base blocks too.
 
+## The simulator is never stranded, and a forger needs six blocks
+
+**How it showed.** The rule about old tips left two forks and brought a wait. Retired keys forked a stranded node for ten minutes on a quick base chain, and at any time
+with one mined block. And after an outage, blocks waited for as long as the simulated base chain was halted.
+
+**The cause.** One rule served two kinds of source. A Bitcoin node hears of blocks from its peers, so an old tip may mean that it has lost them. The simulator mines every
+block itself, so its old tip is the truth. The floor of ten minutes was there only to spare the simulator's halts.
+
+**The fix.** A source says whether it mines (`Source.Mines`). The simulator's answer counts however old its tip is. A Bitcoin node's counts while its tip is under six base intervals old,
+with no floor, and while its six newest blocks are all under twelve intervals old. To keep a stranded node trusting for longer, a forger must mine six blocks.
+
+**The test.** `TestBlocksGoOnAfterAnOutageWhileTheBaseChainStandsStill`, `TestRetiredKeysCannotForkANodeWithAStrandedBaseNodeOnAQuickBaseChain` and
+`TestRetiredKeysCannotForkANodeByMiningForItsStrandedBaseNode`. The stranded base node of these tests, and of the earlier ones, now says that it does not mine.
+The first reproductions of this bug and of [switches-3](bug-switches-3.md) pass as they were written.
+
+**What it cost.** Bitcoin makes under six blocks in two hours about 2% of the time, by arithmetic. A node whose own last block is an hour old, or that has none, then waits for the next one or two.
+After a gap of two hours it waits for six. So does a devnet on Bitcoin that is started again after twelve of its base intervals. Keys must be guarded for twelve intervals on Bitcoin.
+
 ## What is still open
 
-A node gets the same messages in two worlds. In one the base chain stands still and the signers are honest. In the other its base node is cut off and
-the signers have retired. No rule can commit in the first and refuse in the second, so the limit on a tip's age only divides the harm between them.
+All of this is on Bitcoin only. A node that reaches no honest peer gets the same messages in two worlds. In one Bitcoin is slow and the signers are honest. In the other its Bitcoin node is cut off and
+the signers have retired. No rule can commit in the first and refuse in the second, so the limits on dates only divide the harm between them.
+
+Honest peers could tell the two worlds apart, by passing on the heavier fork's blocks. That was not built. Their bare word will not do, since one liar could then stop any node.
+And a node cannot wait for an honest peer that it may not have, so a forger who speaks first would still win. An honest peer that comes later already halts the node, with `rival_chain`.
 Each case has a test that is expected to fail.
 
-- **Retired keys fork a stranded node before its tip is ten minutes old,** which on a quick base chain is over six intervals. A shorter limit would turn each brief halt
-  of such a chain into the wait below. `TestRetiredKeysCannotForkANodeWithAStrandedBaseNodeOnAQuickBaseChain`.
-- **Whoever mines one block for the stranded base node makes its tip recent.** That looks just like the end of a long gap. Asking for more blocks would raise the forger's price, and lengthen every honest wait by as
-  much. It breaks the assumption that a node's source shows it the heaviest fork. `TestRetiredKeysCannotForkANodeByMiningForItsStrandedBaseNode`.
-- **After an outage of six base intervals, blocks wait until the base chain has a recent tip.** Before this fix they did not. A hand-off or a quick restart in a gap
-  is too short for that. `TestBlocksGoOnAfterAnOutageWhileTheBaseChainStandsStill`.
+- **Whoever mines six blocks for the stranded Bitcoin node makes its chain look alive.** Any number can be mined, so asking for more only raises the price, and lengthens every honest wait.
+  It breaks the assumption that a node's source shows it the heaviest fork. `TestRetiredKeysCannotForkANodeByMiningSixBlocksForItsStrandedBaseNode`.
+- **After an outage of six base intervals, blocks wait until Bitcoin has recent blocks.** A hand-off or a quick restart in a gap
+  is too short for that. `TestBlocksGoOnAfterAnOutageWhileBitcoinStandsStill`.
 - **A producer can bring that wait about in a long gap.** Signers ask only that a date rise by an interval, so slow blocks fall ever further behind the clock.
   At two thirds of the usual pace that takes 18 base intervals. Unlike the others this could be fixed, if signers refused old dates. That has not been tried: an honest producer with a wrong clock
   relies on such dates. `TestAProducerThatHoldsItsDatesBackStopsNoNodeWhileTheBaseChainStandsStill`.
-
-**The first reproduction** holds the base chain still for 250 intervals, and so now ends in [the wait that the fix costs](bug-finality-1.md#what-is-still-open). With one more base block mined, it passes.

@@ -19,5 +19,3 @@ cannot judge an anchor, because its own disk has lost that head, stops committin
 **A case that this missed.** Retired keys could still halt a node that was behind, by saying that they lacked the heads of an anchor. It raised
 `heads_withheld` until an honest peer came. Their word now counts only for six base intervals after the node last knew them to be in office. So a node that first meets a withheld anchor once it is
 final raises `heads_missing` and waits, where it used to halt. The test is `TestRetiredKeysCannotHaltANodeBySayingThatTheyLackHeads`.
-
-**The first reproduction** holds the base chain still for 250 intervals, and so now ends in [the wait that the fix costs](bug-finality-1.md#what-is-still-open). With one more base block mined, it passes.

@@ -1,8 +1,8 @@
 // Package base follows the base chain. It checks each block's work, picks the heaviest fork, reads
 // the commitments and anchors, and keeps a copy on disk.
 //
-// It does not judge anchors, which is finality's job, and it cannot tell the simulated base chain
-// from a Bitcoin node: both give it blocks in Bitcoin's format.
+// It does not judge anchors, which is finality's job, and it reads the simulated base chain
+// as it does a Bitcoin node: both give it blocks in Bitcoin's format.
 package base
 
 import (
@@ -31,4 +31,7 @@ type Source interface {
 	// Post offers an operation for the next block, and destroys burn with it. Operations of one
 	// kind land in the order they were posted. Posting one that is still waiting changes nothing.
 	Post(ctx context.Context, op []byte, burn uint64) error
+	// Mines reports whether the source makes every block of the base chain itself, as the simulator does. Its tip
+	// is then the newest, however old. Any other source may have lost its peers, and still answer.
+	Mines() bool
 }

@@ -83,6 +83,8 @@ func (w *world) Tip(context.Context, ledger.Hash) (uint64, ledger.Hash, error) {
 	return originHeight + uint64(len(w.fork)-1), last(w.fork), nil
 }
 
+func (*world) Mines() bool { return true }
+
 func (w *world) HashAt(_ context.Context, height uint64) (ledger.Hash, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()

@@ -32,7 +32,13 @@ type world struct {
 	miner  *simchain.Chain
 
 	traceBlocks uint64 // of its nodes
+	relayed     bool   // its nodes read the base chain as they would Bitcoin
 }
+
+// A relay is a base node that only hears of blocks from its peers.
+type relay struct{ base.Source }
+
+func (relay) Mines() bool { return false }
 
 func newWorld(t testing.TB, accounts uint64) *world {
 	return newWorldOf(t, chaintest.New(t, simchain.NewGenesis(time.Hour), accounts))
@@ -112,6 +118,9 @@ func (w *world) node(c *chain.Chain, keepBodies bool) *node {
 func (w *world) nodeOn(source base.Source, c *chain.Chain, keepBodies bool) *node {
 	n := &node{world: w, roundTrips: map[ledger.Key]time.Duration{}, links: map[ledger.Key]responder{}, calls: map[ledger.Key][]request{}}
 	genesis, disk := w.honest.Genesis, vfs.NewMem()
+	if w.relayed {
+		source = relay{source}
+	}
 	var err error
 	n.follower, err = base.Open(base.Config{FS: disk, Dir: "base", Genesis: genesis, Source: source})
 	require.NoError(w.t, err)

@@ -59,6 +59,8 @@ type strandedSource struct {
 	found atomic.Bool
 }
 
+func (*strandedSource) Mines() bool { return false }
+
 func (s *strandedSource) Tip(ctx context.Context, known ledger.Hash) (uint64, ledger.Hash, error) {
 	if s.found.Load() {
 		return s.Source.Tip(ctx, known)
@@ -166,6 +168,7 @@ func TestABaseNodeWithAnOldTipKeepsNoNodeTrustingRetiredKeys(t *testing.T) {
 func TestANodeWithARecentBlockRestartsWhileTheBaseChainStandsStill(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorldOf(t, chaintest.New(t, simchain.NewGenesis(baseInterval), 2)) // whose blocks are years younger
+		w.relayed = true
 		time.Sleep(time.Until(w.honest.Grow(8).Signed[8].Time()))
 		n := w.holder(w.honest, 4).start()
 		n.Heard(n.link(w.holder(w.honest, 8).respond), 8)
@@ -177,6 +180,7 @@ func TestANodeWithARecentBlockRestartsWhileTheBaseChainStandsStill(t *testing.T)
 func TestANodeRestartsBeforeTheDateOfItsLastBlockWhileTheBaseChainStandsStill(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorldOf(t, chaintest.New(t, simchain.NewGenesis(baseInterval), 2))
+		w.relayed = true
 		time.Sleep(time.Until(w.honest.Grow(8).Signed[4].Time()) - 5*time.Second)
 		n := w.holder(w.honest, 4).start()
 		n.Heard(n.link(w.holder(w.honest, 8).respond), 8)
@@ -185,17 +189,16 @@ func TestANodeRestartsBeforeTheDateOfItsLastBlockWhileTheBaseChainStandsStill(t 
 }
 
 // requireNoForkWhileStranded has retired keys offer a forged chain to a node whose base node was cut off before they retired.
-// Meanwhile the base chain grows by so many blocks. The forger may mine one more, for that base node alone.
-func requireNoForkWhileStranded(t *testing.T, baseBlocks int, forgerMines bool) {
+// Meanwhile the base chain grows by so many blocks. The forger may mine some, for that base node alone.
+func requireNoForkWhileStranded(t *testing.T, baseBlocks, forgerMines int) {
 	w := newDatedWorld(t)
 	forged := w.honest.Grow(4).Branch(4).Grow(7)
 	stranded := newWorldOf(t, w.honest)
+	stranded.relayed = true
 	n := stranded.holder(w.honest, 4).start()
 	eventually(t, func() bool { return n.tracker.View().Settled })
 	w.retireLongAgo(w.honest.Grow(5).Switch().Anchor(6), baseBlocks)
-	if forgerMines {
-		stranded.mine()
-	}
+	stranded.mineEmpty(forgerMines)
 	n.Heard(n.link(w.holder(forged, 7).respond), 7)
 	time.Sleep(10 * time.Second)
 	require.EqualValues(t, 4, n.chain.Tip().Height, "it committed a block of the retired keys")
@@ -203,30 +206,49 @@ func requireNoForkWhileStranded(t *testing.T, baseBlocks int, forgerMines bool) 
 
 // The switch has been final for over six base intervals, but all that took under ten minutes.
 func TestRetiredKeysCannotForkANodeWithAStrandedBaseNodeOnAQuickBaseChain(t *testing.T) {
-	if knownbug.Expect(t, "it committed a block of the retired keys") {
-		return
+	for _, baseBlocks := range []int{ledger.FinalDepth + 1, 3 * ledger.FinalDepth} {
+		synctest.Test(t, func(t *testing.T) { requireNoForkWhileStranded(t, baseBlocks, 0) })
 	}
-	synctest.Test(t, func(t *testing.T) { requireNoForkWhileStranded(t, 3*ledger.FinalDepth, false) })
 }
 
 func TestRetiredKeysCannotForkANodeByMiningForItsStrandedBaseNode(t *testing.T) {
+	for _, forgerMines := range []int{1, ledger.FinalDepth - 1} {
+		synctest.Test(t, func(t *testing.T) { requireNoForkWhileStranded(t, longAgo, forgerMines) })
+		synctest.Test(t, func(t *testing.T) { requireNoForkWhileStranded(t, 2*ledger.FinalDepth+1, forgerMines) })
+	}
+}
+
+func TestRetiredKeysCannotForkANodeByMiningSixBlocksForItsStrandedBaseNode(t *testing.T) {
 	if knownbug.Expect(t, "it committed a block of the retired keys") {
 		return
 	}
-	synctest.Test(t, func(t *testing.T) { requireNoForkWhileStranded(t, longAgo, true) })
+	synctest.Test(t, func(t *testing.T) { requireNoForkWhileStranded(t, longAgo, ledger.FinalDepth) })
+}
+
+// requireBlocksAfterAnOutage stops both chains for long. The base chain then grows by so many blocks.
+func requireBlocksAfterAnOutage(t *testing.T, relayed bool, baseBlocks int) {
+	w := newDatedWorld(t)
+	w.relayed = relayed
+	n := w.holder(w.honest.Grow(8), 4).start()
+	time.Sleep(longAgo * baseInterval)
+	w.mineEmpty(baseBlocks)
+	n.Heard(n.link(w.holder(w.honest, 8).respond), 8)
+	n.catchesUp(8, time.Minute)
 }
 
 func TestBlocksGoOnAfterAnOutageWhileTheBaseChainStandsStill(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { requireBlocksAfterAnOutage(t, false, 0) })
+}
+
+func TestBlocksGoOnAfterAnOutageOnceBitcoinHasSixRecentBlocks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { requireBlocksAfterAnOutage(t, true, ledger.FinalDepth) })
+}
+
+func TestBlocksGoOnAfterAnOutageWhileBitcoinStandsStill(t *testing.T) {
 	if knownbug.Expect(t, "stalled") {
 		return
 	}
-	synctest.Test(t, func(t *testing.T) {
-		w := newDatedWorld(t)
-		n := w.holder(w.honest.Grow(8), 4).start()
-		time.Sleep(longAgo * baseInterval)
-		n.Heard(n.link(w.holder(w.honest, 8).respond), 8)
-		n.catchesUp(8, time.Minute)
-	})
+	synctest.Test(t, func(t *testing.T) { requireBlocksAfterAnOutage(t, true, 0) })
 }
 
 // Each block's date rises by one interval, as the signers demand, but the producer takes one and a half over it.
@@ -237,6 +259,7 @@ func TestAProducerThatHoldsItsDatesBackStopsNoNodeWhileTheBaseChainStandsStill(t
 	synctest.Test(t, func(t *testing.T) {
 		const last, step = 250, 10
 		w := newDatedWorld(t)
+		w.relayed = true
 		n, peer := w.holder(w.honest.Grow(last), 0).start(), w.holder(w.honest, 0)
 		key := n.link(peer.respond)
 		for height := uint64(step); height <= last; height += step {

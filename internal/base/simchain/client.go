@@ -69,6 +69,9 @@ func (c *Client) Post(ctx context.Context, op []byte, burn uint64) error {
 	return call(ctx, c.http, c.at("/v1/ops"), posting{Op: op, Burn: burn}, new(any))
 }
 
+// Mines implements base.Source.
+func (*Client) Mines() bool { return true }
+
 // PostWithInput chooses the script of the transaction's input too, as anyone can on Bitcoin.
 func (c *Client) PostWithInput(ctx context.Context, op, script []byte) error {
 	return call(ctx, c.http, c.at("/v1/ops"), posting{Op: op, Input: script}, new(any))
