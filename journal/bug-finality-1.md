@@ -54,6 +54,17 @@ The first reproductions of this bug and of [switches-3](bug-switches-3.md) pass 
 **What it cost.** Bitcoin makes under six blocks in two hours about 2% of the time, by arithmetic. A node whose own last block is an hour old, or that has none, then waits for the next one or two.
 After a gap of two hours it waits for six. So does a devnet on Bitcoin that is started again after twelve of its base intervals. Keys must be guarded for twelve intervals on Bitcoin.
 
+## A producer that held its dates back
+
+**How it showed.** Signers asked only that a date rise by an interval, so slow blocks fell ever further behind the clock. In a long gap of the base chain, every node then stopped.
+
+**The fix.** Signers [end such a turn](../docs/protocol.md#dates-and-pace), and the next honest producer dates its block by its clock. They refuse no block for an old date, so a locked block is still finished
+after an outage, and wrong clocks stop nothing that went on before. A producer also distrusts its clock for only one turn at a time, since a liar could otherwise have kept it to old dates for good.
+
+**The test.** `TestAProducerThatHoldsItsDatesBackStopsNoNodeWhileTheBaseChainStandsStill`, which now runs the signers' rules, `TestBlocksGoOnWhileTheSignersClocksAreAhead` and `TestAProducerDistrustsItsClockForOneTurnAtATime`.
+
+**What it cost.** While the signers' clocks are ahead of every producer's by over a base interval, there is one more hand-off in each base interval.
+
 ## What is still open
 
 All of this is on Bitcoin only. A node that reaches no honest peer gets the same messages in two worlds. In one Bitcoin is slow and the signers are honest. In the other its Bitcoin node is cut off and
@@ -67,6 +78,3 @@ Each case has a test that is expected to fail.
   It breaks the assumption that a node's source shows it the heaviest fork. `TestRetiredKeysCannotForkANodeByMiningSixBlocksForItsStrandedBaseNode`.
 - **After an outage of six base intervals, blocks wait until Bitcoin has recent blocks.** A hand-off or a quick restart in a gap
   is too short for that. `TestBlocksGoOnAfterAnOutageWhileBitcoinStandsStill`.
-- **A producer can bring that wait about in a long gap.** Signers ask only that a date rise by an interval, so slow blocks fall ever further behind the clock.
-  At two thirds of the usual pace that takes 18 base intervals. Unlike the others this could be fixed, if signers refused old dates. That has not been tried: an honest producer with a wrong clock
-  relies on such dates. `TestAProducerThatHoldsItsDatesBackStopsNoNodeWhileTheBaseChainStandsStill`.

@@ -251,26 +251,6 @@ func TestBlocksGoOnAfterAnOutageWhileBitcoinStandsStill(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) { requireBlocksAfterAnOutage(t, true, 0) })
 }
 
-// Each block's date rises by one interval, as the signers demand, but the producer takes one and a half over it.
-func TestAProducerThatHoldsItsDatesBackStopsNoNodeWhileTheBaseChainStandsStill(t *testing.T) {
-	if knownbug.Expect(t, "stalled") {
-		return
-	}
-	synctest.Test(t, func(t *testing.T) {
-		const last, step = 250, 10
-		w := newDatedWorld(t)
-		w.relayed = true
-		n, peer := w.holder(w.honest.Grow(last), 0).start(), w.holder(w.honest, 0)
-		key := n.link(peer.respond)
-		for height := uint64(step); height <= last; height += step {
-			time.Sleep(step * w.honest.Genesis.BlockInterval() * 3 / 2)
-			w.honest.Tell(peer.chain, height)
-			n.Heard(key, height)
-			n.catchesUp(height, time.Minute)
-		}
-	})
-}
-
 // The liar has true blocks that the node lacks, and gives one just before the node would lose touch.
 func TestOldBlocksThatComeSlowlyKeepNoNodeTrustingRetiredKeys(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -147,3 +147,15 @@ func TestAProducerKeepsTheIntervalWhileDatesReturnToRealTime(t *testing.T) {
 		s.advance(s.dated(0, date))
 	}
 }
+
+// Whoever opens the next turn can say that the last one ended over an invalid block.
+func TestAProducerDistrustsItsClockForOneTurnAtATime(t *testing.T) {
+	s := leadingProducer(t, 0)
+	for attempt, distrusts := range []bool{true, false, true} {
+		m := s.mandate(uint32(attempt + 1))
+		m.Cause, s.effects = ledger.CauseInvalid, nil
+		s.hear(s.signer(1), &tenure.Status{Mandate: m})
+		s.wait(blockInterval)
+		require.Equal(t, distrusts, asked[tenure.Seal](s)[0].KeepDate)
+	}
+}
