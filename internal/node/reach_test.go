@@ -200,7 +200,8 @@ func TestAGatewayOffersADetourOnlyIfItIsInTouchAndMayHelp(t *testing.T) {
 
 func TestAGatewayOutOfTouchProbesOnlyThoseItKnowsAndEachOnceAtATime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, stranger := newCluster(t, 1, 1, 1), ledger.Key{9}
+		c, friend, stranger := newCluster(t, 1, 1, 1), ledger.Key{8}, ledger.Key{9}
+		c.gateway.config.Peers = []peer.Member{{Key: friend}}
 		honest, silent, garbling := c.signers[0].key(), c.signers[1].key(), c.signers[2].key()
 		n, peers := c.gateway, c.gateway.openScripted()
 		var mu sync.Mutex
@@ -229,9 +230,16 @@ func TestAGatewayOutOfTouchProbesOnlyThoseItKnowsAndEachOnceAtATime(t *testing.T
 		require.Empty(t, asked, "it has not caught up")
 		n.state.Phase, n.contact = tenure.Active, contact{heartbeatAt: time.Now().Add(time.Hour), blockAt: time.Now().Add(time.Hour), cutOff: true}
 		watchFor(10)
-		require.Empty(t, asked, "it is in touch")
 		require.False(t, n.lastContact().cutOff)
 
+		clear(asked)
+		n.completeAt.Store(new(time.Now().Add(time.Hour)))
+		peers.connected = append(peers.connected, friend)
+		watchFor(10)
+		require.Equal(t, map[ledger.Key]int{honest: 10 / ticksPerSignerProbe, silent: 1}, asked, "it is in touch, and only asks signers to vouch")
+
+		clear(asked)
+		peers.connected = peers.connected[:3]
 		n.contact = contact{}
 		watchFor(40)
 		require.Equal(t, map[ledger.Key]int{honest: 40 / ticksPerSignerProbe, silent: 2}, asked, "a probe is given up after 3 s")
