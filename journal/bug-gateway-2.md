@@ -5,7 +5,7 @@ After a pause or a partition the gateway did the same with `/readyz` at 200, unt
 
 **Cause.** Reads never asked whether the gateway was cut off. And the gateway took any heartbeat and any new block, even an old one, as a sign that all was well.
 
-**Fix.** A gateway works out whether it is [current](../docs/protocol.md#a-gateway-that-is-current), from its tip's date or the word of signers with over 30% of the weight.
+**Fix.** A gateway works out whether it is [current](../docs/protocol.md#a-gateway-that-is-current), from the word of signers with over 30% of the weight.
 Unless it is, it is not ready, and says `behind` to every read of the present state that has no token, and in place of every `not_found`. Three details matter:
 
 - A signer vouches by what it has signed, and not by its tip. A block can be confirmed elsewhere before its signers see the certificate.
@@ -21,13 +21,13 @@ In simulated time, with regions and blocks of 500 ms, a partition was begun at 1
 `TestAGatewayIsCurrentInAStallOnlyWhileOverThirtyPercentVouchForIt` and `TestSignersVouchOnlyForAGatewayThatHasAllThatTheySigned`.
 
 **Cost.** In a stall with no more than 30% of the weight in reach, only reads with a token are served. So it is in a stall that begins after the signers in reach have signed
-the next block. A gateway whose tip is over 1.25 s late, or dated over 1 s ahead, asks each signer twice a second. The reply to that call has two more fields.
+the next block. A gateway asks each signer twice a second. The reply to that call has three more fields.
 
 Reads with no token were measured once on real processes, with four signers and two gateways on four cores. With half the weight paused, 693 of 693 were served.
 With three quarters paused, all 135 were refused, and all 135 with a token were served. In a flood of 80,000 transfers a second, of which blocks took 19,000,
 1,350 of 1,350 were served, the slowest in 30 ms. `balance`, `send` and `statement` waited out the refusals. The Python client now does too.
 
-**What is left.** A read with no token can miss the blocks of the last interval and 2.5 s. A gateway whose clock is behind can take a tip for newer than it is, by the clock's error, while it catches up.
+**What is left.** A read with no token can miss the blocks of the last interval and 2.5 s.
 
 **A new client** could at first get round the refusal. `/v1/status`, `/healthz` or a pending payment gave it a token, which then bought old balances. To give it no token would break P3,
 since another gateway could next show it less than that status. So a gateway that is not current gives it a *marked* token, with a zero before the work. No answer is older than that token,
@@ -36,13 +36,24 @@ but it counts as none where the gateway must be current. A reply from a current 
 a new client, such as an explorer page that has just been opened, gets the status but no present state.
 The token that the Go client makes from `Config.Height` is marked too. At first it was not, so every wallet command after the first took old balances. The same test shows it.
 
-**Still open.** A gateway that is cut off gives its old balances and histories to a client that brings a token from a gateway that was current, however long ago. It never says
-`not_found`, and one that [knows that it lags](bug-storage-7.md) refuses. `TestNoTokenGetsAnOldBalanceFromAGatewayThatIsCutOff` is expected to fail.
-The gateway cannot tell a cut from a stall of 70% of the weight, in which reads with a token are to go on. So only refusing every read in such a stall would close it.
+**A token from before the cut** still buys an answer, since the gateway cannot tell a cut from a stall of 70% of the weight, in which such reads are to go on. A wallet used to take that answer, though its
+other gateway was current. The reply now has `Quillway-Current: false`, and the Go and TypeScript clients then ask their other gateways, take a current one's answer, and stay with that gateway.
+See `TestAWalletWithAnOldTokenPrefersAGatewayThatIsCurrent`, and "an answer that may be old" in TypeScript. In such a stall each read goes to every gateway, and one that is silent delays it by 4 s.
 
-Signers also allow a date up to 5 s ahead. A block with such a date that reaches the gateway late looks new, which adds up to 5 s to the bound:
-`TestADateAheadDoesNotHideThatABlockCameLate` is expected to fail. To trust no date, every gateway would have to ask the signers all the time, and one that
-gets its blocks through another gateway could never answer. That was not built.
+**Dates.** At first a recent date on the tip was enough. Signers allow a date 5 s ahead, so a block that came late could look new, and so could any block to a gateway whose clock was behind.
+Signers that held their votes until the date came would not have mended the second case, and would have cost a producer its turn for a clock 2 s ahead. So a date alone now counts for nothing, and a gateway
+asks the signers all the time. With 200 signers that is 400 small calls a second. One that reaches too few needs the word of another gateway as well as the date, and with neither it serves only tokens, even while
+it gets blocks. See `TestADateAheadDoesNotHideThatABlockCameLate` and `TestAGatewayThatReachesTooFewSignersNeedsAnotherGatewaysWordAndARecentDate`.
+
+**Two ways round the mark** were suspected, and both were real. A halted gateway opens a stream without being current, and gave a new client event ids with no mark:
+`TestAHaltedGatewaysEventsGiveNoTokenThatBuysAnOldBalance`. And the explorer kept any token, so one that was padded with zeros outranked all later ones:
+`TestTheExplorerKeepsOnlyTokensThatAreWellFormed`.
+
+**Still open.** Each case has a test that is expected to fail.
+
+- A client that reaches no current gateway gets the old balance for its token. Only refusing every read in a stall of 70% would close that. `TestNoTokenGetsAnOldBalanceFromAGatewayThatIsCutOff`.
+- A gateway that is cut off from 70% of the weight is misled if the gateway that it follows lies, and a date is wrong as well. Signers do not sign their answers, so the other cannot prove its word. To take no
+  such word would end reads with no token, and `/readyz`, at every gateway on a detour. `TestALyingGatewayAndADateAheadCannotHideThatABlockCameLate`.
 
 **In the tests.** A busy machine can stall blocks for so long that a read with no token must be refused. Tests that read once now ask again after `behind`, and only after that.
 The drills ask again only where they expect another refusal, such as a hole's. The newcomer of `abuse` sends no token, and must still be served at every first try.

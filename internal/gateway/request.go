@@ -53,14 +53,15 @@ func problem(err error) *api.Problem {
 // it will wait for the gateway to have seen as much.
 type request struct {
 	*Gateway
-	raw     *front.Request
-	ctx     context.Context
-	route   string // as the metrics name it
-	inline  bool   // it runs on the goroutine that reads its connection, so it may not block
-	seen    token
-	unsure  bool      // it has no token, or a marked one
-	givesUp time.Time // zero until it first has to wait
-	sentOn  bool      // its wait ended early because the gateway was cut off
+	raw      *front.Request
+	ctx      context.Context
+	route    string // as the metrics name it
+	inline   bool   // it runs on the goroutine that reads its connection, so it may not block
+	seen     token
+	unsure   bool      // it has no token, or a marked one
+	mayBeOld bool      // it is answered though the gateway is not current
+	givesUp  time.Time // zero until it first has to wait
+	sentOn   bool      // its wait ended early because the gateway was cut off
 
 	lastHead     *ledger.Signed // a page of history names one block many times
 	lastPage     *archive.Page

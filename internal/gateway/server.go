@@ -26,7 +26,7 @@ const (
 	devnetPrefix = "/v1/devnet/"
 )
 
-var seenField = strings.ToLower(api.SeenHeader)
+var seenField, currentField = strings.ToLower(api.SeenHeader), strings.ToLower(api.CurrentHeader)
 
 // Server returns what serves the gateway to its clients.
 func (g *Gateway) Server() *front.Server { return g.front }
@@ -154,6 +154,9 @@ func (req *request) respond(status int, contentType string, body []byte) front.R
 func (req *request) complete(response front.Response) front.Response {
 	showsNothing := response.Status >= http.StatusTooManyRequests || req.route == genesisRoute
 	header := append(response.Header, front.Field{Name: seenField, Value: req.stamp(req.raw.Get(seenField), showsNothing)})
+	if req.mayBeOld {
+		header = append(header, front.Field{Name: currentField, Value: "false"})
+	}
 	// A cache on the way would serve an old balance whatever the token. The explorer's files have a rule of their own.
 	if !slices.ContainsFunc(header, func(f front.Field) bool { return f.Name == "cache-control" }) {
 		header = append(header, front.Field{Name: "cache-control", Value: "no-store"})
@@ -162,7 +165,7 @@ func (req *request) complete(response front.Response) front.Response {
 	if !strings.HasPrefix(req.raw.Target, devnetPrefix) {
 		header = append(header,
 			front.Field{Name: "access-control-allow-origin", Value: "*"},
-			front.Field{Name: "access-control-expose-headers", Value: api.SeenHeader + ", Retry-After"})
+			front.Field{Name: "access-control-expose-headers", Value: api.SeenHeader + ", " + api.CurrentHeader + ", Retry-After"})
 	}
 	if response.Status == http.StatusTooManyRequests || response.Status == http.StatusServiceUnavailable {
 		header = append(header, front.Field{Name: "retry-after", Value: "1"})

@@ -25,6 +25,8 @@ func (t token) String() string {
 // work. No answer is older than such a token, but it buys no read that would be refused with none.
 const unsureMark = "-0"
 
+func (t token) marked() string { return strings.Replace(t.String(), "-", unsureMark, 1) }
+
 // isUnsure reports whether a token, which t was parsed from, is empty or marked.
 func isUnsure(text string, t token) bool {
 	return t == token{} || strings.Contains(api.TokenOf(text), unsureMark)
@@ -77,7 +79,7 @@ func (g *Gateway) stamp(sent string, showsNothing bool) string {
 	s := g.now()
 	t = t.merge(s.token).merge(token{height: g.chain.Tip().Height})
 	if marked {
-		return strings.Replace(t.String(), "-", unsureMark, 1)
+		return t.marked()
 	}
 	if t == s.token {
 		return s.tokenText

@@ -257,3 +257,24 @@ func TestTwoHundredSignersAndEveryRouteAreListed(t *testing.T) {
 	v.press("#theme")
 	require.NotEqual(t, light, v.evaluate(background))
 }
+
+// A token with more digits counts as newer, so one that is padded would outrank every later one.
+func TestTheExplorerKeepsOnlyTokensThatAreWellFormed(t *testing.T) {
+	t.Parallel()
+	v := visit(t)
+	v.open("")
+	v.element("main")
+	require.Equal(t, "0000000000000002-b", v.evaluate(`async () => {
+		const {get} = await import('./explorer/network.js?a-copy-of-its-own');
+		const tokens = ['0000000000000001-a', '0000000000000001-0001', '00000000000000001-a', '0000000000000002-b', ''];
+		const realFetch = fetch;
+		let sent;
+		globalThis.fetch = async (path, options) => {
+			if (path !== 'token') return realFetch(path, options);
+			sent = options.headers['Quillway-Seen'];
+			return Response.json({}, {headers: {'Quillway-Seen': tokens.shift()}});
+		};
+		while (tokens.length > 0) await get('token');
+		return sent;
+	}`))
+}

@@ -150,3 +150,21 @@ test("a stream keeps its place at a gateway that only lacks a newer token", asyn
   const streams = heard.filter(({ host, query }) => host === "current" && query.has("from"));
   assert.ok(streams.length > 0 && streams.every(({ query }) => query.get("last_event_id")?.endsWith(".2")));
 });
+
+test("an answer that may be old is taken only if no gateway is current", async () => {
+  const replies: Record<string, () => Response> = {
+    old: () => Response.json("old", { headers: { "Quillway-Current": "false" } }),
+    down: () => new Response("", { status: 502 }),
+    lying: () => Response.json("false"),
+    current: () => Response.json("new"),
+  };
+  const read = (...hosts: string[]) =>
+    new Gateways({
+      gateways: hosts.map((host) => `http://${host}`),
+      patienceMs: 600_000,
+      fetch: async (url) => replies[new URL(String(url)).host]!(),
+    }).call({ path: "/" }, never, (reply: string) => (assert.notEqual(reply, "false"), reply));
+  assert.equal(await read("old", "old", "down", "lying", "current"), "new");
+  assert.equal(await read("old", "old", "down", "lying"), "old");
+  assert.equal(await read("old"), "old");
+});

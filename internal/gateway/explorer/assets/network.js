@@ -18,11 +18,13 @@ export class Problem extends Error {
 // Behind a load balancer each reply may be from another gateway. The read token keeps any of them
 // from showing an older state than the last.
 let seen = '';
+const TOKEN_FORM = /^[0-9a-f]{16}-(0?|0[1-9a-f][0-9a-f]{0,30}|[1-9a-f][0-9a-f]{0,31})$/;
 let gatewayNowMs; // by its clock, at its last reply, since the reader's may be wrong
 
 // A token is a height and a base work. Replies overtake each other, so keep the greater of each.
 // A zero before the work says that no current gateway has answered yet, so any other token removes it.
 function remember(token) {
+  if (!TOKEN_FORM.test(token)) return; // every other gateway would refuse it, or it would outrank newer ones
   const greater = (a = '', b = '') => (a.length > b.length || (a.length === b.length && a > b) ? a : b);
   const [ours, theirs] = [seen.split(/-0?/), token.split(/-0?/)];
   const both = `${seen} ${token}`;
