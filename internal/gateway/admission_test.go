@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"runtime"
+	"runtime/debug"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -17,6 +18,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -130,6 +132,58 @@ func TestParkedHandlersDoNotLetAFloodIn(t *testing.T) {
 	require.Empty(t, s.send(s.pay(0, 1, 0), "").Code, "other classes have their own slots")
 	require.Equal(t, "ok\n", string(s.get("/healthz").body))
 	require.Equal(t, "ok\n", string(s.get("/readyz").body))
+}
+
+// The disk is slow, and the gateway has one slot left for reads. Work is counted, so a busy machine changes nothing.
+func TestALongListLetsOtherReadsGoFirst(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	const old, slowRead = 24, 6 * time.Millisecond
+	var reads, readsBefore, parked atomic.Int64
+	var onRead atomic.Pointer[func()]
+	disk := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if hook := onRead.Load(); hook != nil && op.Kind == errorfs.OpFileReadAt && bytes.Contains(debug.Stack(), []byte("(*request)")) {
+			(*hook)()
+		}
+		return nil
+	}))
+	unpark := make(chan struct{})
+	w := newWorld(t)
+	for nonce := range uint64(old) {
+		w.seal(w.pay(0, 1, nonce))
+	}
+	for range recentBlocks {
+		w.seal()
+	}
+	s := w.openOn(disk, func(g *Gateway) {
+		g.mux.HandleFunc("GET /parked", func(http.ResponseWriter, *http.Request) {
+			parked.Add(1)
+			<-unpark
+		})
+		g.mux.HandleFunc("GET /quick", func(http.ResponseWriter, *http.Request) { readsBefore.Store(reads.Load()) })
+	}).settle()
+	defer later(func() answer { return s.get("/parked") })()
+	defer close(unpark)
+	s.eventually(func() bool { return parked.Load() == 1 })
+
+	for _, list := range []string{"/v1/accounts/" + key(0).String() + "/transfers", "/v1/blocks"} {
+		began, queued := make(chan struct{}), make(chan struct{})
+		reads.Store(0)
+		onRead.Store(new(func() {
+			if reads.Add(1) == 1 {
+				close(began)
+				<-queued
+			}
+			time.Sleep(slowRead)
+		}))
+		long := later(func() answer { return s.get(list) })
+		<-began
+		quick := later(func() answer { return s.get("/quick") })
+		s.eventually(func() bool { return s.front.Usage().Queued == 1 })
+		close(queued)
+		require.Empty(t, long().Code+quick().Code)
+		require.GreaterOrEqual(t, reads.Load(), int64(old), list)
+		require.Less(t, readsBefore.Load(), int64(old), "a read waited for the whole of %s", list)
+	}
 }
 
 func protocols(http2 bool) *http.Protocols {

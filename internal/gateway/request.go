@@ -99,6 +99,13 @@ func (req *request) blocked(wait func()) {
 // yield lets other clients go first, between the pieces of a long request.
 func (req *request) yield() { req.blocked(func() {}) }
 
+// yieldIfDue is for each entry of a list that is read from the disk. Otherwise a few long lists would hold every slot.
+func (req *request) yieldIfDue() {
+	if req.raw.HasHadItsTurn() {
+		req.yield()
+	}
+}
+
 // hold reserves memory that the request is about to use, and charges it to the client until the handler
 // returns.
 func (req *request) hold(bytes int) error {

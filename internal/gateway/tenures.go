@@ -76,6 +76,7 @@ func (req *request) listTenures(in *tenuresInput) (reply api.Tenures, err error)
 			tenure.Adopted = tenure.Orphaned && first < adopter
 			reply.Tenures = append(reply.Tenures, tenure)
 		}
+		req.yieldIfDue()
 	}
 	return reply, nil
 }

@@ -5,6 +5,8 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -210,5 +212,44 @@ func TestAClientWhoseReadsWaitForASlotIsToldToSendLess(t *testing.T) {
 		c := &conn{server: s}
 		c.owner.Store(&flood)
 		require.Less(t, int(c.firstCredit()), MaxConnectionStreams, "it keeps its credit")
+	})
+}
+
+// longestWaitOfACarrier has 27 addresses each ask for a tenth of one slot, where there are two. The first is a mobile
+// carrier's, and the others copy it.
+func longestWaitOfACarrier(weight uint32) time.Duration {
+	const addresses, every, cost, length = 27, 100 * time.Millisecond, 10 * time.Millisecond, 20 * time.Second
+	queue := fair.NewQueue(2, time.Minute)
+	var requests sync.WaitGroup
+	waits := make([]time.Duration, length/every)
+	for i := range waits {
+		for address := range uint64(addresses) {
+			client, due := fair.Client{ID: address, Weight: 1}, time.Now()
+			if address == 0 {
+				client.Weight = weight
+			}
+			requests.Add(1)
+			queue.Add(&fair.Task{Client: client, Run: func(*fair.Slot) {
+				defer requests.Done()
+				if address == 0 {
+					waits[i] = time.Since(due)
+				}
+				time.Sleep(cost)
+			}})
+		}
+		queue.Dispatch()
+		time.Sleep(every)
+	}
+	requests.Wait()
+	return slices.Max(waits)
+}
+
+func TestAttackersWhoCopyACarrierDoNotSlowItsWallets(t *testing.T) {
+	if knownbug.Expect(t, "the carrier's wallets waited") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		require.Less(t, longestWaitOfACarrier(2), 250*time.Millisecond, "even a partner waited")
+		require.Less(t, longestWaitOfACarrier(1), 3*time.Second, "the carrier's wallets waited")
 	})
 }
