@@ -22,13 +22,24 @@ either, or for operators. An answer is two bytes longer, so builds cannot be mix
 - The 5 s for the rest ran from the quorum's answers. After a longer wait, an empty gateway that came back a moment before the signer that remembered set everyone off at once.
   The 5 s now begin again with such a late witness, which is what that start costs. The test is `TestOldDisksWaitForTheRestOnceTheFirstWitnessIsBack`.
 
-**Still open.** A fork remains if old disks hold 40%, no more than 30% is active, every signer that remembers is away, and no listed gateway remembers. The nodes that come back then see
-just what they would after a power cut that killed one signer, so any rule either forks here or hangs there. Images from before block 1 are not guarded either, and a network that lists no gateway has only the 5 s.
-`TestOldDisksReplaceNoConfirmedBlockThoughTheGatewayHasAnOldDiskToo` shows it, and is expected to fail.
+**An empty gateway** was a witness too, though it knew nothing, and was even its own. It now counts as missing until it has been active. The register `data/witness` keeps that across a restart,
+and also exposes `data` that was restored as new files. A first attempt at this hung 7 of 5,000 seeds, in which every node was up and a signer had lost its votes. Such a signer now says so, and
+when every signer and listed gateway has replied, nobody is left to wait for. None of 20,000 seeds then hung. The tests are `TestOldDisksReplaceNoConfirmedBlockThoughTheGatewayIsEmpty` and
+`TestBlocksGoOnAfterAPowerCutThatWipesASignerAndTheGateway`. The cost: a cold start with a signer away or mute, and a listed gateway empty, waits for that signer or for operators.
 
-Two things narrow it at no cost. Standing producers are asked too, and one that answers in the 5 s holds the others until they have its blocks. And accepting lost votes does not do away with the witness.
-Refusing a gateway that started on an empty disk as a witness would narrow it further, and was tried. The chain then hung in 7 of the simulator's first 5,000 seeds, with every node up:
-in each, a signer had lost its votes. Such a signer could be made to say that it is there. But one mute liar would still stop a chain whose honest nodes are all up, and that looks just like the fork.
-A gateway that merely lags is a true witness of all that it confirmed, and one on an old disk looks just the same.
+**Images from before block 1** were not guarded until the first anchor. A new network now needs a witness as any other start does, though there an empty gateway must count.
+The test is `TestImagesFromBeforeBlockOneReplaceNoConfirmedBlock`. The cost: a network cannot be founded with both a signer and a listed gateway missing, unless operators release it.
+
+**A network that lists no gateway** has only the 5 s, and has no payment to lose. Producers take transfers only from listed gateways, and the commands refuse a genesis or a change that lists none.
+
+**Still open.** A fork remains if old disks hold 40% and no more than 30% is active, in two cases.
+
+- Every signer that remembers is away, and every listed gateway is back on an image that was rolled back, or never saw the block. The nodes then see just what they would after a power cut that
+  killed one signer, so any rule either forks here or hangs there. `TestOldDisksReplaceNoConfirmedBlockThoughTheGatewayHasAnOldDiskToo` shows it, and is expected to fail.
+- No signer remembers at all. If every signer answers from an old disk, the gateways get only 5 s, since that is just what a power cut that killed one gateway looks like. And if all signers and listed gateways
+  have replied, and none remembers, waiting cannot bring the block back.
+
+No other witness closes these. Every node already catches up to the newest anchor, but the last minutes have none. Standing producers are asked, and one that answers in the 5 s holds the others until they have its blocks.
+To wait for them for ever would not help either: the producer may have been rolled back too, and one hostile producer beside one dead signer could then stop the chain.
 
 With 50 and with 100 signers in simulated time, blocks came 0.8 s after a cold start, and within 5.7 s after one with a quarter of the weight or a gateway dead.

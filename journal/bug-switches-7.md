@@ -13,8 +13,11 @@ the second once more. So a signer now saves a turn before it asks for the next.
 
 **Cost.** One quick hand-off, when a producer restarts in a stall and the next turn is its own. A network's only producer pays that at every restart. A hand-off from a turn in which a signer cast no vote costs it one more fsync.
 
-**Still open.** Signers whose journals are old copies too can name too early a turn, and count as liars for that.
-Block 1 is exempt, or every new network would begin with a resigned election. `TestAProducerThatLostItsJournalBeforeBlockOneLeadsNoTurnTwice` shows it, and is expected to fail.
+**Block 1** was exempt at first. It is no longer, since a journal from before the first start may be an old copy too. So every new network begins with a resigned election, which
+costs one quick hand-off. `TestAProducerThatLostItsJournalBeforeBlockOneLeadsNoTurnTwice` shows it. Only the simulator's attacks and the tests of single rules skip that hand-off, by `Config.Founding`, so that saved attacks replay as they did.
+`TestSignersThatVouchAndDoNotPledgeCannotStopBlocks` began in the network's first turn, which was an elected one. It now mines a base block to begin in such a turn.
+
+Signers whose journals are old copies too can name too early a turn. They count as liars for that, and it takes 40% of the weight.
 
 Saving a turn put a write before the first pledge, so the planted bug "a vote is sent before it is saved" began to survive.
 `TestAVoteThatCannotBeSavedIsNeverSentAndStopsTheNode` now also has the disk fail only once a block is proposed.

@@ -26,7 +26,7 @@ The five largest costs:
 | [clients-dripping-gateway](bug-clients-dripping-gateway.md) | A payout that takes over a minute moves to another gateway, and sends its open transfers once more. |
 | [clients-retries-in-an-outage](bug-clients-retries-in-an-outage.md), [clients-stuck-transfers](bug-clients-stuck-transfers.md) | After an outage, a gateway that withholds can keep a sender for 16 s, where it was 4 s. Many stuck transfers are each asked after less often. |
 | [rules-1](bug-rules-1.md) | After a cold start, 5 s if a signer or a listed gateway is missing, and 5 s more after a late witness. |
-| [switches-7](bug-switches-7.md) | One quick hand-off when a producer restarts in a stall. A network's only producer pays that at every restart. One more fsync in a hand-off from a turn with no votes. |
+| [switches-7](bug-switches-7.md) | One quick hand-off when a producer restarts in a stall. A network's only producer pays that at every restart, and every new network before block 1. One more fsync in a hand-off from a turn with no votes. |
 | [switches-1](bug-switches-1.md), [switches-5](bug-switches-5.md) | A signer that lost its votes sits out a new set's first block. One that has been away reads up to 1,024 heads at its start. |
 | [rules-5](bug-rules-5.md) | A producer that holds a hand-off may lose it to a switch that names a new standing producer. |
 | [rules-8](bug-rules-8.md) | While the producers' clocks are ahead, each election costs a lap of hand-offs. |
@@ -42,7 +42,7 @@ The five largest costs:
 
 | Fix | Cost |
 |---|---|
-| [rules-1](bug-rules-1.md) | After a cold start with both a signer and a listed gateway missing, the chain waits for either, or for `accept-lost-votes --without-witness`. |
+| [rules-1](bug-rules-1.md) | After a cold start with both a signer and a listed gateway missing, the chain waits for either, or for `accept-lost-votes --without-witness`. That holds for a new network too, and a gateway with new `data` counts as missing. |
 | [storage-4](bug-storage-4.md), [storage-6](bug-storage-6.md) | Dead gateways can fill the signers' disks. Payments then stop until those gateways are back or unlisted. |
 | [gateway-2](bug-gateway-2.md) | In a stall, reads with no token are refused unless signers with over 30% vouch for the gateway. A gateway that reaches neither so many nor another gateway refuses them even while it gets blocks. Each gateway calls each signer twice a second. While no gateway is current, the shipped clients send each read to all, and a silent one delays it by 4 s. |
 | [storage-7](bug-storage-7.md) | A gateway that load has left 5 s behind sends its wallets on, and refuses their reads. |
@@ -84,7 +84,7 @@ The data, buckets and vote journals of 59b8f94 are read as they are. No block, t
 
 | Fix | Change |
 |---|---|
-| [rules-1](bug-rules-1.md), [rules-9](bug-rules-9.md) | The vote journal's record has a bit for `--without-witness`. The folder `votes` has a label with the chain id. |
+| [rules-1](bug-rules-1.md), [rules-9](bug-rules-9.md) | The vote journal's record has a bit for `--without-witness`. The folder `votes` has a label with the chain id. A gateway has the file `data/witness`, and a signer that lost its votes replies to a query with an abstention. |
 | [operators-1](bug-operators-1.md), [operators-unmounted-bucket](bug-operators-unmounted-bucket.md), [storage-6](bug-storage-6.md) | `data` has the new files `epoch`, `bucket` and `spare`. |
 | [gateway-4](bug-gateway-4.md) | A bucket has an object `switches/HEIGHT` for each change of signers. Older segments have none. |
 | [storage-10](bug-storage-10.md) | A bucket has a second copy of each merged manifest. Indexes that were merged earlier have none. |

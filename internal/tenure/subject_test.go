@@ -43,7 +43,7 @@ func newSubject(t *testing.T, role tenure.Role, change ...func(*subject)) *subje
 	if role == tenure.Producer {
 		keys = tenure.Keys{ChainID: s.chainID, Node: producerKey}
 	}
-	s.config = tenure.Config{Self: ledger.KeyOf(keys.Node), Role: role, Crypto: keys, Timing: tenure.DefaultTiming, Tip: genesis.Tip()}
+	s.config = tenure.Config{Self: ledger.KeyOf(keys.Node), Role: role, Crypto: keys, Timing: tenure.DefaultTiming, Tip: genesis.Tip(), Founding: true}
 	for _, apply := range change {
 		apply(s)
 	}
@@ -61,6 +61,7 @@ func activeSigner(t *testing.T, change ...func(*subject)) *subject {
 func (s *subject) restart() {
 	s.config.Nonce[0]++
 	s.Machine, s.effects = tenure.New(s.now, s.config), nil
+	s.config.Founding = false
 	for _, key := range []ledger.Key{producer, s.signer(0), s.signer(1), s.signer(2), s.signer(3)} {
 		if key != s.config.Self {
 			s.step(tenure.Connected{Peer: key})

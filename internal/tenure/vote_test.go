@@ -11,6 +11,19 @@ import (
 	"github.com/tallyport/quillway/ledger/ledgertest"
 )
 
+// If over 30% of the weight restarted after votes that were lost, the turn could otherwise only time out.
+func TestASignerThatRestartsRepeatsTheVotesOfItsTurnOnce(t *testing.T) {
+	s := activeSigner(t)
+	head := s.lockOn(0)
+	s.restart()
+	s.comeBack()
+	s.offer(s.proposal(0, head, nil))
+	s.step(tenure.Tick{})
+	require.True(t, s.voted(ledger.KindPledge, head))
+	require.True(t, s.voted(ledger.KindLock, head))
+	require.Len(t, sent[*tenure.Vote](s), 2)
+}
+
 func TestASignerTakesEachStepOnlyOnTheCertificateOfTheOneBefore(t *testing.T) {
 	s := activeSigner(t)
 	head := s.block(0)

@@ -104,6 +104,7 @@ func (n *node) start() {
 	n.machine = tenure.New(n.clock(), tenure.Config{
 		Self: n.key, Role: n.role, Crypto: keys{n.key}, Timing: tenure.DefaultTiming, Tellers: w.tellers, Nonce: w.dice.hash(),
 		Tip: n.disk.tip(), Record: record, Evidence: n.disk.evidence,
+		Founding: w.adversary != nil && w.now == 0, // an attack is measured on a network that is running
 	})
 	n.post(0, tenure.Tick{})
 	n.openBase()

@@ -101,6 +101,8 @@ func describeMessage(message tenure.Message) string {
 		return "certified " + describe(m.Statement)
 	case *tenure.Answer:
 		return "answer " + describeStatus(&m.Status)
+	case *tenure.Abstention:
+		return "abstention"
 	case *tenure.Accusation:
 		return "accusation over " + describe(m.Statement)
 	case *tenure.Complaint:
