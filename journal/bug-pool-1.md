@@ -17,10 +17,7 @@ allow that tree, or a stream of over 16 MiB, which is all that relays pass on in
 It then cost only its own hand-off, and a gap of 3.8 s and 3.9 s in two runs.
 `TestNoBurstTakesAStreamIntoTheDeepTreeUnlessThePromisesNeedIt` shows the rule; the scene with a hand-off takes minutes, and is not among the tests.
 
-**Still open.** With five gateways, the same hand-off cost two more, with a gap of 5.2 s and a p99 of 6.0 s, in one run. The new producer's second block had to be fetched whole. Up to 100,000 transfers are owed by then,
-and the limit is only on spare ones. To hold back what is owed would make gateways complain, and so end the turn too; we did not try it.
-`TestTheBacklogOfAHandOffInAFloodSpreadsThoughRelaysAreMute` shows such a backlog reaching a quorum too late, and is expected to fail.
-With no relay mute, that hand-off still cost three more, and two with this page's limits taken out, though the gap stayed under 4 s and the p99 under 4.5 s. We did not find why, and no test shows it.
+With five gateways the same hand-off still cost further turns, even with honest relays. That had [another cause](bug-pool-hand-off-in-a-flood.md), and is fixed.
 
 We first tried to keep the ceiling while relays are honest. When a quorum's reports stalled on deep chunks, the producer sent those again down shallow trees, and for a minute kept to them and to this limit.
 That had to pass ten seeds. It had a hand-off on the first, and passed the next three, where we stopped. The block in which the deep tree fails is already too large, and its turn may not survive.
@@ -36,6 +33,7 @@ Under smaller promises, a backlog between 4 and 16 MiB now costs the producer's 
 
 Promises that add up to over 27,000 a second still allow the deep tree, so the bug is open for them. `TestABlockOfLargePromisesSpreadsThoughRelaysAreMute`
 spreads one block of 50,000 a second past mute relays, and is expected to fail: a quorum usually lacks the block 5 s after its seal. With honest relays the same test passes.
+`TestALargeBacklogSpreadsThoughRelaysAreMute` shows the same of a block of over 16 MiB under the default promises. That takes long memos after a long stall, or blocks slower than 2 s.
 
 ## Short streams
 

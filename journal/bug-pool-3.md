@@ -9,3 +9,17 @@
 **Test.** The scene `far-gateway` of `TestInSimulatedTimeEverySceneMeetsItsTargets`, and `TestVoidedTransfersExcuseOneIntervalAtMostAndNothingThatIsOwed`.
 
 **Cost.** A hostile producer whose accomplice voids 170,000 transfers can delay that gateway's spare transfers by one more interval.
+
+## Twins in several blocks
+
+**How it showed.** The same wallet used six accounts and 390,000 transfers, and gave the producer each twin just before that account's turn on the link. At a round trip of 215 ms the gateway held 3.9 s against an honest producer, and at 300 ms up to 6 s.
+
+**Cause.** The link was busy for longer than one interval, and each block's excuse replaced the last.
+
+**Fix.** A spare transfer is excused for all that has been voided since it became executable, up to what an outbox holds. The limit of one interval stays while over an interval's promise of clients, 10,000 by default, have spare transfers.
+With fewer, a wallet is owed within an interval, and what is owed gets no excuse. So a hostile producer can hold no wallet up for longer than before.
+
+**Test.** `TestTransfersThatAreVoidedInSeveralBlocksGiveNoCauseAgainstAnHonestProducer`.
+
+**Cost.** A hostile producer whose accomplice voids a whole outbox can delay a bulk sender's spare transfers by 6.4 s, where it was 2 s. A stranger who also has 10,000 addresses is held to the old limit, and so can still cost a producer its turn.
+A gateway cannot tell that stranger from a hostile producer's accomplice, and there we chose the wallets' wait.

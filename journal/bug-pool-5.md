@@ -9,3 +9,6 @@
 **Test.** `TestThePromisedRateIsOwedAtEveryBlockInterval`.
 
 **Cost.** None with blocks of 2 s or less.
+
+**A sibling.** While blocks were full, an outbox had room for only 8 s of the promised rate until a block had taken more. With 10 s blocks it so refused a client that kept to that rate.
+The room now grows with the interval too. `TestThePromisedRateIsNotRefusedAtAnyBlockInterval` shows it.

@@ -184,4 +184,3 @@ These were seen in reviews of the fixes. None has a reproduction in the project 
 - On the simulated base chain, replaying a producer's posting that is not yet mined, with other burns, fills that producer's room for one base block.
 - On Bitcoin, seven stuck bids block new ones, even after `fee_rate` is raised.
 - `blocks_missing` may come and go every three minutes while a node tries the shortcut again.
-- In a flood, a hand-off costs further turns even with honest relays. The cause is not known.

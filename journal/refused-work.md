@@ -33,7 +33,7 @@ To read a page of that work, run `git show 75133d4:journal/NAME.md`.
 | One client behind a proxy could use up the credit of the proxy's connections. | Such a client's requests use none of it. | It belongs to that tuning of credit. Its test was read, and not run on this code. |
 | After an outage, blocks left a gateway's memory before their waiters were answered, and reads gave way to replies at once. | The last five blocks stay, and replies may queue for 2 s. | It only adds speed. Those wallets fetch their proofs from the disk. |
 | The builder of blocks stopped at 174,000 transfers a second. | Small tables in place of its maps. | It only adds speed. |
-| A bulk sender that retried its backlog in no order was held to a trickle in overload: 175 transfers, where its fair part was 2,400. | An earlier nonce takes the place of its sender's last one. | That evicts transfers which a gateway has accepted, against the promise that those are paid. So it is [an open bug](bug-pool-backlog-in-no-order.md). The shipped clients send their oldest first. |
+| A bulk sender that retried its backlog in no order was held to a trickle in overload: 175 transfers, where its fair part was 2,400. | An earlier nonce takes the place of its sender's last one. | That evicts transfers which a gateway has accepted, against the promise that those are paid. It was [fixed in another way](bug-pool-backlog-in-no-order.md). |
 | A lying peer could stop a node that was mending its heads. | The heads in an answer must be those that were asked for. | The bug was in code that the same work had written. That was found by reading, and its two tests were not run here. |
 | A gateway from `devnet layout` has no `admin` address, and `genesis` gives no warning of a reserve that bounds nothing. | Both were added. | They are features. |
 

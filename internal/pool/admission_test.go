@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tallyport/quillway/internal/lab/knownbug"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -183,9 +182,6 @@ func TestAFloodThatBeginsInAStallIsRefusedToo(t *testing.T) {
 
 // A simple client sends each refused batch again by itself, so its backlog comes in no order, and its share fills with nonces that cannot execute.
 func TestABacklogThatIsRetriedInAnyOrderStillDrains(t *testing.T) {
-	if knownbug.Expect(t, "it was held to a trickle") {
-		return
-	}
 	withFlood(t, func(r *rig, block func()) {
 		const size, rounds = 5, 20
 		batches, random := slices.Collect(slices.Chunk(payments(1, 0, rounds*capacity), size)), rand.New(rand.NewPCG(1, 0))
@@ -199,5 +195,42 @@ func TestABacklogThatIsRetriedInAnyOrderStillDrains(t *testing.T) {
 		account, _ := r.Account(key(1))
 		const fairPart = rounds * capacity / 2
 		require.Greater(r, account.Nonce, uint64(fairPart*2/3), "it was held to a trickle")
+	})
+}
+
+func TestNoncesNearARunWinOneMoreShareHoweverManyAccountsTheyAreOf(t *testing.T) {
+	withFlood(t, func(r *rig, _ func()) {
+		const senders, far = 6, 10 * capacity
+		for from := 1; from <= senders; from++ {
+			require.NoError(r, r.submitAs(2, pay(from, 2*far))[0])
+		}
+		taken := func(first uint64) (count int) {
+			for from := 1; from <= senders; from++ {
+				for _, transfer := range payments(from, first, 2*capacity) {
+					if r.submitAs(2, transfer)[0] == nil {
+						count++
+					}
+				}
+			}
+			return count
+		}
+		const share = 3 * capacity / 2
+		require.Equal(r, 2*share, senders+taken(far))
+		near := taken(1)
+		require.Greater(r, near, share/2)
+		require.LessOrEqual(r, near, share)
+	})
+}
+
+func TestThePromisedRateIsNotRefusedAtAnyBlockInterval(t *testing.T) {
+	slow := signers.Genesis()
+	slow.BlockIntervalMillis = 10_000
+	withRig(t, options{genesis: slow}, func(r *rig) {
+		r.promise(promisedRate)
+		r.blockOf(payments(7, 0, r.settings.Load().PromisedPerBlock(slow.BlockInterval()))...)
+		for nonce := range uint64(10 * promisedRate) {
+			r.pass(time.Second / promisedRate)
+			require.NoError(r, r.submitAs(1, ledger.Payment{Amount: 1, Nonce: nonce}.Sign(slow.ChainID(), devKeys[0]))[0])
+		}
 	})
 }

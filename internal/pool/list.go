@@ -77,6 +77,14 @@ func (l *list[T]) pushBack(k *link[T], owner *T) {
 	}
 }
 
+// pushFront takes a value that is in no list. Cursors do not come back for it.
+func (l *list[T]) pushFront(k *link[T], owner *T) {
+	*k = link[T]{next: l.first, owner: owner}
+	*l.before(l.first) = k
+	l.first = k
+	l.length++
+}
+
 // remove does nothing to a value that is not in the list.
 func (l *list[T]) remove(k *link[T]) {
 	if !k.linked() {

@@ -33,7 +33,7 @@ import (
 
 // These drills are played only here, and only in simulated time, where a missed target fails the test.
 func TestInSimulatedTimeEverySceneMeetsItsTargets(t *testing.T) {
-	for _, d := range []*Drill{repeatedRival(), slowLinks(), thinLinks(Outage), farGateway(), muteFlood(), floodInStall()} {
+	for _, d := range []*Drill{repeatedRival(), slowLinks(), thinLinks(Outage), farGateway(), muteFlood(), floodInStall(), handOffInFlood()} {
 		for seed, last := seeds(t, d); seed <= last; seed++ {
 			t.Run(fmt.Sprintf("%s/%d", d.Name, seed), func(t *testing.T) {
 				devnettest.Simulate(t, func(t *testing.T) {
@@ -292,6 +292,36 @@ func floodInStall() *Drill {
 				})
 				r.Time("paid_after", time.Since(over), time.Minute)
 			})
+		},
+	}
+}
+
+// Blocks are as small as the promises allow, so that a small flood leaves more owed than a hand-off's first block can take.
+func handOffInFlood() *Drill {
+	const gateways, rate = 3, 100
+	return &Drill{
+		Name: "hand-off-in-flood", Weights: quarters, MinSigners: 4,
+		InSimulation: func(config *Config) {
+			network := &config.Network
+			network.Regions, network.LinkMbit, network.LibraryEvery, network.Producers, network.Gateways = true, 1000, 0, 3, gateways
+			network.PromisedRate, network.MaxBlockBytes = rate, uint64(2*gateways*rate*ledger.MaxTransferBytes)
+			config.Load.Traffic.FirstAccount, config.Window = strangerAccounts.First, 20*time.Second
+		},
+		Script: func(r *Run) {
+			halt := r.Steady()
+			r.Sleep(int(tenure.DefaultTiming.Drain / r.Net.Genesis.BlockInterval())) // in which no gateway would complain
+			r.Scene("a block is stuck in a flood", Outage, func() {
+				began := time.Now()
+				r.overloading(&flood.Flood{Rate: 10 * rate, Batch: 20, Addresses: 24, Accounts: floodAccounts}, r.floodTarget(), func() {
+					r.AwaitBlocks(1)
+					r.SleepUntil(time.Now().Add(time.Second))
+					r.Inject("pause role=signer weight_share=0.5 for_ms=4800")
+				})
+				handOffs := r.blocksSince(began).HandOffs
+				r.Prove(handOffs > 0, "the producer kept its turn")
+				r.Figure("further_hand_offs", float64(handOffs-1), "", none)
+			})
+			r.Heal(halt)
 		},
 	}
 }
