@@ -264,6 +264,28 @@ func TestJunkCannotKeepAFundedProducersAnchorOut(t *testing.T) {
 	require.NoError(t, source.Post(t.Context(), funded.Op(), 0))
 }
 
+// Whoever sees a producer's operation before it is mined can post it again with any burn.
+func TestReplaysOfAWaitingOperationCannotFillItsProducersRoom(t *testing.T) {
+	genesis, key := newConfig(t, time.Hour).Genesis, ledgertest.Key("successor")
+	for _, burn := range []uint64{0, 7} {
+		chain, err := Open(Config{Genesis: genesis, Funded: []ledger.Key{ledger.KeyOf(key)}})
+		require.NoError(t, err)
+		op := func(height uint64) []byte {
+			if burn > 0 {
+				return new(ledger.NewCommitment(genesis.ChainID(), key, "here", burn, chain.Tip().Height+height)).Op()
+			}
+			return new(ledger.NewPosting(genesis.ChainID(), key, ledger.Anchor{Height: height}, chain.Tip().Height)).Op()
+		}
+		source, first := chain.Source("the successor's name, which anyone can use"), op(1)
+		require.NoError(t, source.Post(t.Context(), first, burn))
+		for other := uint64(0); err == nil; other++ {
+			err = source.Post(t.Context(), first, other)
+		}
+		require.ErrorIs(t, err, ErrFull)
+		require.NoError(t, source.Post(t.Context(), op(2), burn))
+	}
+}
+
 // A power loss can keep the end of a write that was not synced, and leave zeros before it.
 func TestARestartDropsLastLinesWithAHoleAndRefusesOlderDamage(t *testing.T) {
 	r := newRig(t, time.Hour)
