@@ -2,6 +2,7 @@ package regtest
 
 import (
 	"bytes"
+	"encoding/json"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -119,4 +120,50 @@ func TestBidsNeverBurnTheCoinForAnchors(t *testing.T) {
 		require.ErrorContains(t, source.Post(t.Context(), r.bidFor(2, burn), burn), "no coin covers")
 		require.NoError(t, source.Post(t.Context(), r.anchor(), 0))
 	}
+}
+
+func TestAHigherFeeRateReplacesWhatIsStuck(t *testing.T) {
+	r := newRig(t)
+	for height := range uint64(ledger.FinalDepth + 1) {
+		require.NoError(t, r.sources[0].Post(t.Context(), r.bidFor(height, burnSatoshis), burnSatoshis))
+		require.NoError(t, r.sources[0].Post(t.Context(), r.anchor(), 0))
+	}
+	require.ErrorContains(t, r.sources[0].Post(t.Context(), r.bid(0), burnSatoshis), "fee_rate")
+
+	raised, err := bitcoin.New(bitcoin.Config{URL: r.url, Key: &r.keys[0], FeeRate: 11})
+	require.NoError(t, err)
+	for range 2 {
+		require.NoError(t, raised.Post(t.Context(), r.bid(0), burnSatoshis))
+		require.NoError(t, raised.Post(t.Context(), r.anchor(), 0))
+	}
+	b := r.mine()
+	require.Len(t, b.Commitments, 1)
+	landed := r.landed(b)
+	require.Len(t, landed, 2, "only those at the higher rate land")
+	require.Equal(t, r.anchors, landed[1].Height)
+	raw, err := raised.Block(t.Context(), b.Hash)
+	require.NoError(t, err)
+	require.False(t, bytes.Contains(raw, r.bidFor(0, burnSatoshis)), "a bid that was too late still burnt")
+	r.requireWorking()
+}
+
+// Bitcoin Core refuses a burn above its call's third parameter, and btcd refuses a third parameter.
+func TestACommitmentIsSentToANodeThatLimitsBurns(t *testing.T) {
+	r := newRig(t)
+	core := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		var call map[string]any
+		_ = json.NewDecoder(request.Body).Decode(&call)
+		if params, _ := call["params"].([]any); call["method"] == "sendrawtransaction" {
+			if len(params) != 3 || params[2] != "0.00020000" {
+				_, _ = io.WriteString(w, `{"error": {"code": -25, "message": "Unspendable output exceeds maximum configured by user (maxburnamount)"}}`)
+				return
+			}
+			call["params"] = params[:1]
+		}
+		body, _ := json.Marshal(call)
+		r.chain.Handler().ServeHTTP(w, httptest.NewRequestWithContext(request.Context(), http.MethodPost, "/", bytes.NewReader(body)))
+	}))
+	defer core.Close()
+	require.NoError(t, r.sourceAt(core.URL, 0).Post(t.Context(), r.bid(0), burnSatoshis))
+	require.Len(t, r.mine().Commitments, 1)
 }

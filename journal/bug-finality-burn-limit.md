@@ -1,0 +1,10 @@
+# Bitcoin Core would have refused every commitment
+
+**How it showed.** Core's `sendrawtransaction` refuses to burn more than its third parameter allows, and the wallet sent one parameter. This was read, and then played with a proxy in front of btcd that
+refuses in Core's words. Core itself has still not been run.
+
+**The fix.** After that refusal the wallet sends the transaction again, and allows exactly its burn. It does not do so at first, because btcd refuses a third parameter.
+
+**The test.** `TestACommitmentIsSentToANodeThatLimitsBurns`.
+
+**What it cost.** On Core, one more call for each bid.

@@ -1,0 +1,12 @@
+# On Bitcoin, a higher `fee_rate` did not free what was stuck
+
+**How it showed.** With seven bids waiting at a low fee, a producer posted no more, even after `fee_rate` was raised. New anchors waited behind the stuck ones, and Bitcoin Core would take only 25.
+
+**The cause.** Each operation spent the change of the last, and no transaction could be replaced.
+
+**The fix.** Every transaction now allows replacement. If one of its kind is waiting at less than the present rate, a new operation replaces that whole chain. So the stuck bids never burn their coins.
+
+**The test.** `TestAHigherFeeRateReplacesWhatIsStuck`, against btcd.
+
+**What it cost.** The replacement pays as much as all that it replaces would have. With a single coin, a bid also takes the place of waiting anchors, or an anchor that of waiting bids, once.
+Transactions that an earlier version sent cannot be replaced.
