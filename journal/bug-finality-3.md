@@ -10,12 +10,13 @@ cryptography, and waits for a turn only once the member has answered. Giving up 
 
 **The test.** `TestAMeshFormsOnAStarvedMachine` and `TestFrozenPeersDoNotHoldUpOnesThatHaveThawed`.
 
-**What it cost.** One more round trip or two for each such retry. Hostile members that answer the knock and then stall can each hold a turn for 6 s.
-That delays only retries, and only of peers that do not dial back.
+**What it cost.** One more round trip or two for each such retry.
 
-**Still open.** With 60 such members, the link to a peer that had thawed took 84 to 90 s in simulated time, where one handshake's limit is 6 s.
-`TestMembersWhoStallTheirHandshakesDoNotHoldUpOneThatHasThawed` is marked as expected to fail. No fix was built: a node cannot tell a member that stalls from one
-that is starved, and every way to let retries pass the queue risks the collapse, which was worse.
+**A flaw of that fix.** Hostile members that answered the knock and then stalled each held a turn for 6 s. With 60 of them, the link to a peer that had thawed took 84 to 90 s.
+A node cannot tell a member that stalls from one that is starved, but it can tell both from one that was frozen. So the first handshake after an answered knock now needs no turn.
+Only a member that is slow again, while it runs, waits for one. The test is `TestMembersWhoStallTheirHandshakesDoNotHoldUpOneThatHasThawed`.
+
+That costs a starved machine a second round of handshakes that may all run out of time. A member that is paused again in the middle of its second handshake still waits for a turn.
 
 The 100 processes now form all 4,950 links in 80 s, on one core of a machine that was otherwise overloaded. Several hundred processes on one core were not
 tried, and four turns each may be too many for them.

@@ -13,8 +13,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/tallyport/quillway/internal/lab/knownbug"
 )
 
 // A pipeNetwork is Sockets for simulated time. Its faults are all at the dialler's end of a connection.
@@ -238,9 +236,6 @@ func TestFrozenPeersDoNotHoldUpOnesThatHaveThawed(t *testing.T) {
 
 // Each hostile member hangs up on a knock, as a running node does, and then lets the handshake run out of time.
 func TestMembersWhoStallTheirHandshakesDoNotHoldUpOneThatHasThawed(t *testing.T) {
-	if knownbug.Expect(t, "the thawed member waited") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		var network pipeNetwork
 		hub, members := network.withPeers(t, 1)
