@@ -13,5 +13,14 @@ peer's heads before it falls back on the heads themselves. So a node that skips 
 
 **What it cost.** One more round of calls for each old anchor whose link no peer has kept.
 
-**Still open.** A node that gets no link for its first head within those 5 s never asks again. It works, but cannot start an empty node by itself. To wait longer would hang it
-where no peer has that link. Asking in the background has not been tried. `TestANodeThatRebuiltItsLinksWithNoPeerAtFirstCanStillStartTheNext` is expected to fail.
+## A node that had no peer at first
+
+**How it showed.** A node that got no link for its first head within those 5 s never asked again. It worked, but could not start an empty node by itself.
+The same went for the link of an anchor that skips a switch, just above its first head.
+
+**The fix.** The tracker lists the links that it lacks and cannot make (`MissingLinks`), from what is on its disk, so a restart forgets nothing. The syncer asks for them in
+the background, after 5 s at first and at last every five minutes.
+
+**The test.** `TestANodeThatRebuiltItsLinksWithNoPeerAtFirstCanStillStartTheNext`.
+
+**What it cost.** Where no peer has such a link, two rounds of calls every five minutes.

@@ -137,6 +137,48 @@ func (tr *Tracker) firstUnlinked(final []validAnchor) uint64 {
 	return tr.config.Genesis.Base.Height + 1
 }
 
+// MissingLinks lists the links that later nodes need, and that this node has not kept and cannot make: those from
+// its first heads to an anchor whose head it skipped. It is empty until the anchor of the first head is in the View.
+func (tr *Tracker) MissingLinks() (wants []Want) {
+	view, firstHead := tr.View(), tr.config.Chain.FirstHead()
+	i := firstCovering(view.validAnchors, firstHead)
+	if firstHead <= 1 || i == len(view.validAnchors) {
+		return nil
+	}
+	last, first := lastOf(tr.config.Genesis, view.validAnchors[:i]), view.validAnchors[i]
+	for baseHeight := last.baseHeight; baseHeight <= first.baseHeight; baseHeight++ {
+		block := view.Fork.At(baseHeight)
+		for index := 0; block != nil && index < len(block.Anchors); index++ {
+			a := &block.Anchors[index]
+			between := (baseHeight > last.baseHeight || index > last.index) && (baseHeight < first.baseHeight || index <= first.index)
+			if !between || !last.counts(block, a) {
+				continue
+			}
+			signed, err := tr.config.Chain.Signed(a.Height)
+			if err != nil || signed.Hash() != a.Hash || a.Height <= last.height {
+				continue
+			}
+			_, belongs := signed.SignersAfter(last.epoch, last.signers)
+			kept := tr.links.Read(baseHeight, (*[32]byte)(&a.Hash), func(store.LogRecord) bool { return true }) == nil
+			if !kept && (a.Hash == first.hash && baseHeight == first.baseHeight || !belongs) {
+				wants = append(wants, Want{Height: a.Height, Hash: a.Hash, BaseHeight: baseHeight, AncestorHeight: last.height})
+			}
+		}
+	}
+	return wants
+}
+
+// KeepLink saves a link that Answers one of MissingLinks.
+func (tr *Tracker) KeepLink(want Want, link Link) error {
+	block := tr.View().Fork.At(want.BaseHeight)
+	if block == nil {
+		return nil
+	}
+	index := slices.IndexFunc(block.Anchors, func(a base.Anchor) bool { return a.Hash == want.Hash })
+	link.BaseHeight, link.Index = want.BaseHeight, uint32(max(index, 0))
+	return tr.saveLinks([]Link{link})
+}
+
 // linksOf returns the links of a base block's valid anchors, and of those that are invalid for skipping a
 // switch, since only the head shows that. It leaves out any that the disk cannot give: other peers have them.
 func (tr *Tracker) linksOf(block *base.Block, final []validAnchor) (links []Link) {
