@@ -89,7 +89,10 @@ func (r *rules) skip(check *ancestryCheck) bool {
 	}
 	if belongs {
 		r.validAnchors = append(r.validAnchors, accepted)
-		r.pinned, r.skipped, r.advanced = pinnedHashes{end: a.Height}, a.Height, r.now
+		r.pinned, r.skipped = pinnedHashes{end: a.Height}, a.Height
+		if a.Height > r.newest.height { // to judge an anchor again is no progress
+			r.advanced = r.now
+		}
 	}
 	r.learned = append(r.learned, *check.link)
 	return true

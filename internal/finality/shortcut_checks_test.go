@@ -110,6 +110,27 @@ func TestANodeThatGetsOnByLinksMissesNoBlocks(t *testing.T) {
 	requireCalm(t, n.update(input{links: links}))
 }
 
+// The syncer goes back and forth between links and heads while no peer has what it needs.
+func TestJudgingTheSameAnchorsAgainDoesNotLiftTheAlarmForMissingBlocks(t *testing.T) {
+	w, links := oldAnchors(t)
+	n := w.newcomer()
+	n.update(input{links: links})
+	requireAlarm(t, n.wait(blocksTimeout), BlocksMissing, false)
+	for _, in := range []input{{retrace: new(uint64(0))}, {}, {skipAgain: true}, {}, {links: links}, {}} {
+		requireAlarm(t, n.update(in), BlocksMissing, false)
+	}
+}
+
+func TestAReorgThatDropsTheAnchorLiftsTheAlarmForItsBlocks(t *testing.T) {
+	w := newWorld(t)
+	n := w.newNode(0)
+	w.mine(w.honest.Grow(4).Anchor(4))
+	n.show(w.honest)
+	requireAlarm(t, n.wait(blocksTimeout), BlocksMissing, false)
+	w.reorg(1)
+	requireCalm(t, n.wait(time.Second))
+}
+
 func TestARetraceAboveWhatWasSkippedChangesNothing(t *testing.T) {
 	w, links := oldAnchors(t)
 	n := w.newcomer()
