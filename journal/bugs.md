@@ -179,8 +179,4 @@ and the guarantees list [the targets that are still missed](../docs/guarantees.m
 
 ## Suspected
 
-These were seen in reviews of the fixes. None has a reproduction in the project yet.
-
-- On the simulated base chain, replaying a producer's posting that is not yet mined, with other burns, fills that producer's room for one base block.
-- On Bitcoin, seven stuck bids block new ones, even after `fee_rate` is raised.
-- `blocks_missing` may come and go every three minutes while a node tries the shortcut again.
+Nothing is suspected now. Each suspicion has its own page among [the bugs](README.md#the-bugs), or is [listed as settled](base-chain.md#suspicions-that-were-settled).

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -56,4 +58,22 @@ func TestAnObjectMayBeLargerThanAListing(t *testing.T) {
 	data, err := s.Get(t.Context(), "object", 0, int64(len(object)))
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(object, data))
+}
+
+func TestNewCredentialsInTheirFileNeedNoRestart(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "credentials")
+	for _, variable := range []string{"AWS_ACCESS_KEY_ID", "AWS_ACCESS_KEY", "AWS_SECRET_ACCESS_KEY", "AWS_SECRET_KEY", "AWS_PROFILE"} {
+		t.Setenv(variable, "")
+	}
+	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", file)
+	var signed atomic.Value
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { signed.Store(r.Header.Get("Authorization")) }))
+	defer server.Close()
+	s, err := bucket.OpenS3("s3://history?region=us-east-1&endpoint=" + server.URL)
+	require.NoError(t, err)
+	for _, id := range []string{"first", "second"} {
+		require.NoError(t, os.WriteFile(file, []byte("[default]\naws_access_key_id = "+id+"\naws_secret_access_key = secret\n"), 0o600))
+		require.NoError(t, s.Put(t.Context(), "object", nil))
+		require.Contains(t, signed.Load(), "Credential="+id)
+	}
 }
