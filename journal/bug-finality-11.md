@@ -6,7 +6,7 @@ runs ended the same way with no folder lost.
 **The cause.** A node that has skipped heads cannot make the link of its first head, and did not keep a peer's. In the second case a peer had not kept
 a link, so the next node judged that anchor by heads, skipped them, and had neither to pass on.
 
-**The fix.** A node asks for the link of its first head, waits 5 s for it, and keeps it. Where no peer has kept a link, a node has one made from a
+**The fix.** A node asks for the link of its first head, and keeps it. Where no peer has kept a link, a node has one made from a
 peer's heads before it falls back on the heads themselves. So a node that skips heads has the link of every anchor below them.
 
 **The test.** `TestANodeThatRebuiltItsLinksCanStillStartTheNext` and `TestALinkThatNoPeerKeptIsMadeForANodeThatWillSkipItsHeads`.
@@ -15,11 +15,11 @@ peer's heads before it falls back on the heads themselves. So a node that skips 
 
 ## A node that had no peer at first
 
-**How it showed.** A node that got no link for its first head within those 5 s never asked again. It worked, but could not start an empty node by itself.
+**How it showed.** The first fix waited 5 s for that link, and never asked again. It worked, but could not start an empty node by itself.
 The same went for the link of an anchor that skips a switch, just above its first head.
 
 **The fix.** The tracker lists the links that it lacks and cannot make (`MissingLinks`), from what is on its disk, so a restart forgets nothing. The syncer asks for them in
-the background, after 5 s at first and at last every five minutes.
+the background, after 5 s at first and at last every five minutes. The tracker no longer waits.
 
 **The test.** `TestANodeThatRebuiltItsLinksWithNoPeerAtFirstCanStillStartTheNext`.
 

@@ -36,14 +36,7 @@ func (r *rules) isDeep(baseHeight uint64) bool {
 // since no peer may have kept them.
 func (r *rules) maySkip(check *ancestryCheck) bool {
 	height := check.anchor.Height
-	return r.isPruned(height) || r.cannotLink(check) || height > r.tip.Height && r.isDeep(r.next.baseHeight) && (height <= r.skipThrough || r.isOverdue(check))
-}
-
-// cannotLink reports whether the awaited anchor is of a committed block whose link only a peer can give, because this
-// chain skipped heads that lead to it.
-func (r *rules) cannotLink(check *ancestryCheck) bool {
-	a := check.anchor
-	return r.isPruned(max(heightOf(r.validAnchors), 1)) && r.firstHead <= a.Height && a.Height <= r.tip.Height && r.isOurs(a.Height, a.Hash)
+	return r.isPruned(height) || height > r.tip.Height && r.isDeep(r.next.baseHeight) && (height <= r.skipThrough || r.isOverdue(check))
 }
 
 // linkWanted asks for the link from the awaited anchor to the last valid one.
