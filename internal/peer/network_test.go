@@ -268,3 +268,31 @@ func TestMembersWhoStallTheirHandshakesDoNotHoldUpOneThatHasThawed(t *testing.T)
 		require.LessOrEqual(t, time.Since(thawed), handshakeLimit+2*maxRedial, "the thawed member waited")
 	})
 }
+
+func TestTheNextTurnGoesToWhoeverHasGoneLongestWithoutWastingOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var queue turns
+		for range maxRetries {
+			require.True(t, queue.take(t.Context(), 0, false))
+		}
+		require.True(t, queue.take(t.Context(), 0, true), "the spare turn")
+		dismissed, dismiss := context.WithCancel(t.Context())
+		dismiss()
+		require.False(t, queue.take(dismissed, 0, true))
+
+		granted := make(chan int)
+		for i, wastedAt := range []int64{5, 0, 0, 9, 3} {
+			go func() {
+				queue.take(t.Context(), wastedAt, false)
+				granted <- i
+			}()
+			synctest.Wait()
+		}
+		queue.pass()
+		require.Len(t, queue.waiting, 5, "the spare turn is not passed on")
+		for _, want := range []int{2, 1, 4, 0, 3} {
+			queue.pass()
+			require.Equal(t, want, <-granted)
+		}
+	})
+}
