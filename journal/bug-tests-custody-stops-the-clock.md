@@ -1,0 +1,13 @@
+# A signer with a new disk could stop simulated time
+
+**How it showed.** Seed 10 of the drill `mishaps` ended with "simulated time has stopped", just after a wiped signer's connections were forgotten.
+Any simulated drill that wipes a signer could have failed so, by chance.
+
+**Cause.** A signer held a mutex while it asked the gateways what they keep, and its filling of gaps waited for that mutex. Simulated time stands still while anyone waits for a mutex,
+so a question that nobody answered never timed out. On a real clock it did.
+
+**Fix.** The two take turns through a channel.
+
+**Test.** `TestTwoRoundsOfQuestionsToASilentGatewayBothEnd`.
+
+**Cost.** None.
