@@ -133,6 +133,10 @@ func TestAFounderCannotKeepASignersWeightUnseen(t *testing.T) {
 	require.Contains(t, shown, fmt.Sprintf("%x", entry.VoteKey[:]))
 	require.NotContains(t, shown, "\x1b")
 
+	entry.Key, entry.Name, entry.Address = ledger.Key{1}, own.Name, own.Address
+	_, err = d.run("genesis", "check", d.writeGenesis())
+	require.ErrorContains(t, err, "no signer has the keys", "the founder has replaced both keys")
+
 	*entry = own
 	_, err = d.run("genesis", "check", d.writeGenesis())
 	require.NoError(t, err)
