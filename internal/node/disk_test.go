@@ -177,6 +177,10 @@ func TestASignerThatFilledFirstStillHelpsToUnlistADeadGateway(t *testing.T) {
 		time.Sleep(time.Minute)
 		require.Less(t, c.signers[0].Chain().Tip().Height, uint64(10))
 		require.False(t, c.signers[0].Alarms().Raised(alarm.BlockWithheld), "nobody withholds it")
+		signers, _ := c.gateway.RollCall(t.Context())
+		for _, s := range signers {
+			require.Equal(t, s.Key == c.signers[0].self || s.Key == c.signers[1].self, s.Condition.DiskFull, "the doctor must hear who is full")
+		}
 		c.signers[3].stop()
 		unlist()
 		require.True(t, c.signers[0].Chain().HasBody(1))

@@ -48,6 +48,8 @@ func unready(n *node.Node) alarm.Kind {
 	switch {
 	case n.LacksVoteKey():
 		return alarm.WrongVoteKey
+	case n.Condition().DiskFull:
+		return alarm.DiskFull
 	case n.Gap().Len() > 0 || n.Alarms().Raised(alarm.HistoryGap):
 		return alarm.HistoryGap
 	}
