@@ -12,3 +12,12 @@ disk until its tip moves.
 **Test.** `TestRetiredKeysCannotKeepANodeBusyWithBlocksThatDoNotExist`.
 
 **Cost.** None while less than 40% lies, unless five different blocks at one height have pledge certificates and the node holds none of them.
+
+**Later: the fix was not enough.** On real links, retired keys that stayed connected and sent ten certificates a second, each for a later turn, kept a node at its old block for all of a run of 40 s.
+Each certificate replaced one fetch with another, and those used up the calls that honest peers allow a node that is not listed. Five certificates alone made a start take 18 s, and not 8 s.
+
+A node now sends for no block while it has not read the base chain, or while the anchors say that it needs later ones (`awaitAnchors`). Catching up fetches those. The same attacks then cost nothing: 8 s.
+`TestANodeThatIsCatchingUpToAnAnchorLooksForNoBlockThatItsOldSignersName` shows it.
+
+The wait ends after a minute, in case the base chain has dropped the anchor; such a node then gets its next block up to a minute late. So in a longer catch-up, the few fetches that retired keys leave standing
+for a minute still slow the node. And a node that wakes from a pause is not guarded until it has judged an anchor that is well ahead of it. Neither of those was played.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"sync"
@@ -203,6 +204,44 @@ func TestANodeThatStartsBelowAnAnchorIsNotCaughtUp(t *testing.T) {
 		signer.learnOfAnchor(story)
 		time.Sleep(time.Second)
 		require.Equal(t, tenure.CatchingUp, signer.State().Phase)
+	})
+}
+
+// A searchCounter counts the calls that name a hash.
+type searchCounter struct {
+	peer.Network
+	hash  ledger.Hash
+	calls *atomic.Int64
+}
+
+func (s searchCounter) Call(ctx context.Context, to ledger.Key, request []byte, maxReplyBytes int) ([]byte, error) {
+	if bytes.Contains(request, s.hash[:]) {
+		s.calls.Add(1)
+	}
+	return s.Network.Call(ctx, to, request, maxReplyBytes)
+}
+
+// Retired keys can name a new block at every moment, and the search for those would leave no calls for catching up.
+func TestANodeThatIsCatchingUpToAnAnchorLooksForNoBlockThatItsOldSignersName(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, story, baseChain := newStoried(t)
+		story.Switch()
+		postAnchor(t, baseChain, story.Anchor(story.Height()))
+		n, pledge := c.gateway, ledger.Statement{Kind: ledger.KindPledge, Height: 1, Hash: ledger.Hash{1, 2, 3}}
+		var calls atomic.Int64
+		n.config.Connect = func(handler peer.Handler) (peer.Network, error) {
+			return searchCounter{c.plug(n.key(), handler), pledge.Hash, &calls}, nil
+		}
+		c.signers[0].start()
+		n.start()
+		proof := &tenure.Proof{Statement: pledge, Certificate: story.Signers[0].Certify(story.Genesis.ChainID(), pledge)}
+		n.inbox.post(tenure.Received{From: c.signers[0].key(), Message: proof})
+		time.Sleep(5 * time.Second)
+		require.Zero(t, calls.Load(), "before it has judged the anchor")
+		n.learnOfAnchor(story)
+		time.Sleep(5 * time.Second)
+		require.Zero(t, calls.Load(), "below the anchor")
+		c.until("it looks after all, since nobody serves the anchored blocks", func() bool { return calls.Load() > 0 })
 	})
 }
 
