@@ -14,3 +14,6 @@ The nodes' check of mandates, the audit and the simulator's oracle know the rule
 
 **Cost.** The protocol changes. If neither the old build nor the new has 70% of the weight, no turn opens after such a switch until the next base block. So upgrade the signers
 before changing a standing producer. A producer that holds a hand-off may lose it to the switch.
+
+**Later.** `TestEveryPromiseHoldsWhileTheStandingProducersChange` plays seeded runs, with liars and faults, in which every switch names other standing producers that have never bid. At the end the former ones stop.
+3,000 seeds broke no promise (`-heirs 3000`).

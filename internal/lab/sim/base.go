@@ -32,6 +32,7 @@ type baseChain struct {
 	tip      *baseBlock
 	rival    *baseBlock // ties with the tip, if not nil
 	misled   group      // follow the rival
+	abstain  group      // producers that never bid
 	withheld int        // faults that keep blocks from being mined
 }
 
@@ -46,7 +47,7 @@ func (w *world) mineOn(parent *baseBlock) *baseBlock {
 	b.turn = ledger.Turn{Work: ledger.WorkOf(b.height + 1), Base: w.dice.hash()}
 	b.seed = sortition.Seed(parent.seed, b.turn.Base)
 	for _, n := range w.nodes {
-		if n.role != tenure.Producer || !n.up() || w.dice.chance(10) {
+		if n.role != tenure.Producer || !n.up() || w.base.abstain.has(n.id) || w.dice.chance(10) {
 			continue
 		}
 		bid := ledger.Commitment{Producer: ledger.Producer{Key: n.key}, Burn: 1 + w.dice.Uint64N(9), BaseHeight: b.height}
