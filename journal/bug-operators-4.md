@@ -15,3 +15,9 @@ Last, a gateway sent a switch to every signer each time that it was offered, so 
 **Test.** `internal/node/nextset_test.go`: a set that is absent, a hostile producer, a set that dies at either moment, a producer that censors, and signers that vouch falsely. `TestFullSignersCanStillHandOverToOneWithRoom`, `TestAStrangerCannotHaveAGatewayFloodTheSignersWithASwitch`.
 
 **Cost.** A switch of signers takes up to half a second and a round trip longer. `--force` no longer forces it. While one waits, each signer calls each next signer twice a second. There is a new frame, `0x52`. If the next set dies just after the vouches, one turn is lost.
+
+**Later.** Liars can ask to end a turn for a switch without vouching for it. If one honest signer cannot reach the next set, no honest producer includes the switch, and the other signers and the liars end every turn as `censored`.
+Blocks go on, but each such turn counted as a failure that more time might cure, so a hostile producer's slack rose to 16 s. Those turns now count as one together, as backlogs do: `TestASwitchThatIsLeftOutDoublesTheSlackOnlyOnce`.
+The hand-offs last until that signer reaches the next set, or operators cancel the switch.
+
+In 24 runs of whole nodes, the heir of half the weight was stopped, wiped and started at random moments while producers and signers restarted. Blocks went on without it, and each switch took effect in the end.

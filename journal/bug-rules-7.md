@@ -25,7 +25,37 @@ expected to fail. The attack is saved as `two-long-turns.json`; like every saved
 **Later.** The witnesses of [rules-1](bug-rules-1.md) add messages to every start, which gives each saved attack another story. A new search of 5,500 plays found 17 s (`one-long-turn.json`), and the
 test now replays that. Nothing has cured the attack that got 33 s.
 
-The attacks that had lost most were then bred again, with 3,000 plays or more each. `two-long-turns.json` now gets 28 s. With no hostile producer at all, `slow-gathering.json` holds the first block up for 4.9 s:
-an honest producer gathers locks for the long slack, while signers that were cut off give it the short one.
-A search that aimed at the first block alone then found 6.3 s (`slow-gathering-2.json`). A shorter one found 5.3 s on commit 59b8f94.
-`TestBlocksResumeWithinThreeSecondsOfAHealUnderHonestProducers` shows it, and is expected to fail.
+The attacks that had lost most were then bred again, with 3,000 plays or more each. `two-long-turns.json` now gets 28 s.
+
+## With honest producers: fixed
+
+**How it showed.** With no hostile producer at all, the first block after a heal took 6.3 s (`slow-gathering-2.json`), where the target is 3 s.
+
+**Cause.** A producer waited for every connected signer's lock, and that wait doubled with the slack, up to 2.4 s. Liars never report, so it always waited in full. Signers that had been cut off had seen no turn fail,
+gave it the short slack, and ended its turn as `late`.
+
+**Fix.** Once a quorum has reported, the wait doubles only as often as this producer has missed a lock at this height. That attack now gets 1.7 s. A fresh search of 6,000 plays, among partitions that had stopped the chain, found 2.75 s.
+Two simpler forms, with the full wait after any missed lock, gave 3.6 and 3.7 s.
+
+If liars kept blocks flowing through the partition, the nodes that were cut off must first fetch those. With 30 blocks to fetch a search found 4.1 s (`catching-up.json`). No rule can spare that, since a node must catch up before it votes.
+
+**Test.** `TestBlocksResumeWithinThreeSecondsOfAHealUnderHonestProducers`, `TestAProducerWaitsLongerForLocksOnlyAsOftenAsItHasMissedOne`.
+
+**Cost.** In a slow network, where a hostile producer hides a lock at a slow signer in every lap, an honest producer can need up to three more turns to hear of it in time. That is by reasoning.
+
+## With a hostile producer: a second attempt
+
+Signers forgot all failures when a signer or standing producer spoke after 4 s of silence, at most once for each of those at a height; and also when a block was signed within a second. A search of 2,000 plays then found 10 s, and not 26 s.
+
+But liars can fall silent and come back too. Among 30 signers, 9 did so in turn, in a network that needs the long slack. The first of the two rules alone cost it most of its blocks:
+
+| Longest trip | Blocks in ten minutes | With the rule |
+|---|---|---|
+| 1 s | 107 | 108 |
+| 2 s | 55 | 13 |
+| 3 s | 24 | 5 |
+| 4 s | 10 | 3 |
+
+More liars would cost more. That trades one delay after a partition for a lasting one, so the rule was kept out. Any sign of a heal has this flaw: the signers that come back can have as little weight as the liars.
+
+On the rules as they are, fresh searches of 5,500 plays found a wait of 26 s, and 19.6 s for the first block. Nothing has cured the attack that once got 33 s, so that stays the figure to plan for.
