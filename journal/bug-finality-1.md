@@ -44,7 +44,8 @@ with one mined block. And after an outage, blocks waited for as long as the simu
 **The cause.** One rule served two kinds of source. A Bitcoin node hears of blocks from its peers, so an old tip may mean that it has lost them. The simulator mines every
 block itself, so its old tip is the truth. The floor of ten minutes was there only to spare the simulator's halts.
 
-**The fix.** A source says whether it mines (`Source.Mines`). The simulator's answer counts however old its tip is. A Bitcoin node's counts while its tip is under six base intervals old,
+**The fix.** A source says whether it mines (`Source.Mines`). The simulator's answer counts however old its tip is, unless it has gone back to a lighter fork than the node's
+(`TestASimulatorThatWentBackKeepsNoNodeTrustingRetiredKeys`). A Bitcoin node's counts while its tip is under six base intervals old,
 with no floor, and while its six newest blocks are all under twelve intervals old. To keep a stranded node trusting for longer, a forger must mine six blocks.
 
 **The test.** `TestBlocksGoOnAfterAnOutageWhileTheBaseChainStandsStill`, `TestRetiredKeysCannotForkANodeWithAStrandedBaseNodeOnAQuickBaseChain` and

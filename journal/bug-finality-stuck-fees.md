@@ -9,4 +9,4 @@
 **The test.** `TestAHigherFeeRateReplacesWhatIsStuck`, against btcd.
 
 **What it cost.** The replacement pays as much as all that it replaces would have. With a single coin, a bid also takes the place of waiting anchors, or an anchor that of waiting bids, once.
-Transactions that an earlier version sent cannot be replaced.
+Transactions that an earlier version sent cannot be replaced, nor can a chain of over 100, which btcd allows and Bitcoin Core does not.

@@ -218,6 +218,30 @@ func TestRetiredKeysCannotForkANodeByMiningForItsStrandedBaseNode(t *testing.T) 
 	}
 }
 
+// A rewoundSource is a simulator that can be put back to an old disk.
+type rewoundSource struct{ strandedSource }
+
+func (*rewoundSource) Mines() bool { return true }
+
+// The node keeps its heavier fork, and so will not see what the simulator mines until that has caught up.
+func TestASimulatorThatWentBackKeepsNoNodeTrustingRetiredKeys(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newDatedWorld(t)
+		forged, own := w.honest.Grow(4).Branch(4).Grow(7), w.honest.Open(vfs.NewMem())
+		w.honest.Tell(own, 4)
+		source := &rewoundSource{strandedSource{Source: w.miner.Source("node"), last: w.miner.Tip()}}
+		source.found.Store(true)
+		w.mineEmpty(ledger.FinalDepth)
+		n := w.nodeOn(source, own, false).start()
+		eventually(t, func() bool { return n.tracker.View().Settled })
+		source.found.Store(false)
+		time.Sleep(longAgo * baseInterval)
+		n.Heard(n.link(w.holder(forged, 7).respond), 7)
+		time.Sleep(10 * time.Second)
+		require.EqualValues(t, 4, n.chain.Tip().Height, "it committed a block of the retired keys")
+	})
+}
+
 func TestRetiredKeysCannotForkANodeByMiningSixBlocksForItsStrandedBaseNode(t *testing.T) {
 	if knownbug.Expect(t, "it committed a block of the retired keys") {
 		return
