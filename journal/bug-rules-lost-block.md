@@ -1,15 +1,21 @@
-# The chain stops if every copy of a locked block is lost
-
-**This is open.**
+# The chain stopped if every copy of a locked block was lost
 
 **How it showed.** Four signers locked on a block while the gateway was down. They and the producer then lost `data`, and kept `votes`. All came back and were active, and no block was signed.
 
-**Cause.** A signer that is locked pledges for no other block, and nobody can propose this one again. Since [rules-1](bug-rules-1.md), one such signer is enough: the others are held to its lock
+**Cause.** A signer that is locked pledges for no other block, and nobody could propose this one again. Since [rules-1](bug-rules-1.md), one such signer is enough: the others are held to its lock
 as they come back, even if their own loss of votes was accepted.
 
-**Why the lock stays.** A block that is locked may have been signed, and confirmed by a gateway that is away. Dropping the lock after some time would replace it.
-A cure needs a new vote, by which a quorum says that it has not signed the block and never will. That has not been built.
+**Fix.** The lock and its block now share one fate. Before a signer saves a lock, it copies the block into `votes` (`internal/node/locked.go`). After a loss of `data` it takes the block from there,
+checks it again, and serves it to the producer. No rule of voting changed.
 
-**The way out** is in [the guide](../docs/operating.md#a-lost-quorum): every signer deletes `votes`, and 70% accepts the loss. `TestOperatorsCanGiveUpALockedBlockThatIsLost` plays it.
+Letting the lock go was rejected. The block may have been signed, and confirmed by a gateway that is away. It would take a new vote, by which a quorum says that it has not signed the block and never will,
+and signers on old disks would cast that vote in good faith.
 
-**Test.** `TestBlocksGoOnWhenEveryCopyOfALockedBlockIsLost`, which is expected to fail.
+**Tests.** `TestBlocksGoOnWhenEveryCopyOfALockedBlockIsLost` and `TestACrashWhileALockedBlockIsCopiedLeavesTheCopyBeforeIt`.
+`TestASignerThatLostOnlyItsBlocksStillVouchesForWhatItSigned` now deletes the copies too, since its signer would otherwise catch up from them.
+
+**Cost.** A signer writes each block twice, and `votes` holds two blocks. The copy delays the lock, and the signer's other messages. On a busy machine the median was 0.4 ms for an empty block,
+4.5 ms for 10,000 transfers and 12 ms for 50,000; the worst of 41 was 57 ms.
+
+A signer whose disk is full, or refuses the copy, votes without it. If the copies are gone as well as `data`, [the guide](../docs/operating.md#a-lost-quorum) says how operators give the block up.
+`TestOperatorsCanGiveUpALockedBlockThatIsLost` plays that.

@@ -6,12 +6,13 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tallyport/quillway/internal/lab/knownbug"
 	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/ledgertest"
 )
 
 type deafToLocks struct {
@@ -50,14 +51,26 @@ func loseLockedBlock(t *testing.T) *cluster {
 }
 
 func TestBlocksGoOnWhenEveryCopyOfALockedBlockIsLost(t *testing.T) {
-	if knownbug.Expect(t, "no blocks; the node is active") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		c := loseLockedBlock(t)
 		c.start()
 		c.requireBlocksAt(c.gateway)
 	})
+}
+
+func TestACrashWhileALockedBlockIsCopiedLeavesTheCopyBeforeIt(t *testing.T) {
+	keys, config := ledgertest.NewSigners(0, 1), Config{FS: vfs.NewMem(), VotesDir: "/"}
+	var lock *tenure.Proof
+	var last *ledger.Block
+	for i := range byte(4) {
+		k := openLockedBlocks(config, lock)
+		block := &ledger.Block{Head: keys.Next(keys.Genesis().Tip()).Head}
+		block.StateRoot, block.TransferRoot = ledger.Hash{i}, ledger.TransferRoot(nil)
+		require.NoError(t, k.write(block))
+		require.NotNil(t, k.read(k.slot, block.Hash()))
+		require.True(t, last == nil || k.read(1-k.slot, last.Hash()) != nil)
+		last, lock = block, &tenure.Proof{Statement: ledger.Statement{Hash: block.Hash()}}
+	}
 }
 
 // The guide's remedy.

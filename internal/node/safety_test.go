@@ -121,7 +121,9 @@ func TestASignerThatLostOnlyItsBlocksStillVouchesForWhatItSigned(t *testing.T) {
 			h.stop()
 		}
 		signer := c.signers[0]
-		require.NoError(t, signer.config.FS.RemoveAll(signer.config.Dir))
+		for _, blocks := range []string{signer.config.Dir, signer.locked.path(0), signer.locked.path(1)} {
+			require.NoError(t, signer.config.FS.RemoveAll(blocks))
+		}
 		tap := signer.tap()
 		signer.start()
 		time.Sleep(aWhile)

@@ -1,0 +1,107 @@
+package node
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallyport/quillway/internal/sys/durable"
+	"github.com/tallyport/quillway/internal/tenure"
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
+)
+
+// A copy is the block's hash, the block's length, and the block. Old bytes may follow.
+const copyPrefixBytes = len(ledger.Hash{}) + 4
+
+// lockedBlocks keeps the block on which a signer is locked beside its votes. A lock lets no other block be signed, so
+// the chain would stop if the lock outlived every copy of its block.
+//
+// It writes two files in turn, so a crash leaves the copy for whichever lock the journal then holds.
+type lockedBlocks struct {
+	disk vfs.FS
+	dir  string
+
+	// Only the loop uses these.
+	hash ledger.Hash // of the last lock
+	slot int         // the file that has its block
+}
+
+func openLockedBlocks(c Config, lock *tenure.Proof) *lockedBlocks {
+	k := &lockedBlocks{disk: c.FS, dir: c.VotesDir}
+	if lock != nil {
+		k.hash = lock.Hash
+		if k.read(1, k.hash) != nil {
+			k.slot = 1
+		}
+	}
+	return k
+}
+
+func (k *lockedBlocks) path(slot int) string {
+	return k.disk.PathJoin(k.dir, fmt.Sprint("locked-", slot))
+}
+
+// write overwrites the older file in place, which takes one fsync.
+func (k *lockedBlocks) write(block *ledger.Block) error {
+	const usualHeadBytes = 4 << 10
+	k.hash, k.slot = block.Hash(), 1-k.slot
+	data := codec.Append(make([]byte, copyPrefixBytes, usualHeadBytes+ledger.TransferBytes(block.Transfers)), block)
+	binary.BigEndian.PutUint32(data[copy(data, k.hash[:]):], uint32(len(data)-copyPrefixBytes))
+	if _, err := k.disk.Stat(k.path(k.slot)); err != nil {
+		return durable.WriteFile(k.disk, k.path(k.slot), data)
+	}
+	file, err := k.disk.OpenReadWrite(k.path(k.slot), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(data, 0)
+	return errors.Join(err, file.SyncData(), file.Close())
+}
+
+// read returns nil if the file holds another block, or is missing or damaged.
+func (k *lockedBlocks) read(slot int, hash ledger.Hash) *ledger.Block {
+	file, err := k.disk.Open(k.path(slot))
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	var prefix [copyPrefixBytes]byte
+	if _, err := io.ReadFull(file, prefix[:]); err != nil || ledger.Hash(prefix[:]) != hash {
+		return nil
+	}
+	data, err := io.ReadAll(io.LimitReader(file, int64(binary.BigEndian.Uint32(prefix[len(hash):]))))
+	block := new(ledger.Block)
+	if err != nil || codec.Decode(data, block) != nil || block.Hash() != hash || !block.MatchesRoot() {
+		return nil
+	}
+	return block
+}
+
+// keepLocked copies the block of a new lock. The chain has the block too, so a signer that cannot copy it still votes.
+func (n *Node) keepLocked(lock *tenure.Proof) {
+	if lock == nil || lock.Hash == n.locked.hash || n.lacksRoom() {
+		return
+	}
+	if block := n.chain.Held(lock.Hash); block != nil {
+		if err := n.locked.write(block); err != nil {
+			n.log.Warn("cannot copy a locked block to the folder votes; check that disk", "height", lock.Height, "error", err)
+		}
+	}
+}
+
+// fetchBlock finds a block for the next height that the chain does not hold.
+func (n *Node) fetchBlock(ctx context.Context, hash ledger.Hash, head *ledger.Head, hint ledger.Key) (*ledger.Block, error) {
+	if lock := n.votes.record.Lock; lock != nil && lock.Hash == hash {
+		for slot := range 2 {
+			if block := n.locked.read(slot, hash); block != nil {
+				return block, nil
+			}
+		}
+	}
+	return n.syncer.FetchBlock(ctx, hash, head, hint)
+}
