@@ -4,11 +4,13 @@
 
 **Cause.** A bucket that is a folder made whatever was missing, and took a missing folder for an empty one.
 
-**Fix.** The gateway notes in `data/bucket` that it has used the folder. If the folder is then missing, or empty as a bare mount point is, every call fails, which raises `archive_failing`.
+**Fix.** A gateway never makes a folder outside `data`. It uses one only if it holds a bucket, or the file `quillway-history`, which `init` puts there. Otherwise every call fails,
+which raises `archive_failing` with the command that begins a new bucket. The gateway then vouches for nothing, so signers keep their blocks.
 
-**Still open.** A gateway whose `data` is new too has no note, and cannot tell a disk that is not mounted from a bucket that was lost with its machine. Refusing both would stop a gateway that
-has really lost everything from archiving until its operator acts, while the signers' disks fill. No answer is wrong, and the hidden files are still there under the mount.
+The first fix only noted in `data/bucket` that the folder had been used, so a gateway whose `data` was new too still archived onto the root disk. That note now matters only for a
+bucket inside `data`, and on a devnet, which sets `archive.create` so that its drills can erase a gateway with its bucket.
 
-**Test.** `TestAFolderThatHasGoneIsNotTakenForAnEmptyBucket`. `TestAFolderThatHasGoneIsNoticedByAGatewayWithNewData` shows what is open.
+**Tests.** `TestAFolderThatHasGoneIsNotTakenForAnEmptyBucket`, `TestAFolderThatHasGoneIsNoticedByAGatewayWithNewData`, `TestInitMakesTheFolderForHistoryOrSaysHowTo`.
 
-**Cost.** After a bucket's folder is lost for good, its operator must delete `data/bucket`.
+**Cost.** A bucket that is lost for good looks like a disk that is not mounted. So its gateway archives nothing until the operator makes and marks a new folder, and the signers' disks
+fill meanwhile. A config that is written by hand needs that step too. Buckets that exist are used as they are.

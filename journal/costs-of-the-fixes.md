@@ -67,7 +67,7 @@ The five largest costs:
 | [clients-4](bug-clients-4.md) | A client that knows only the genesis needs a shipped list after about 300 changes of 200 signers. |
 | [realparts-5](bug-realparts-5.md) | A record that a store's database can never take costs the least fee, to fill its nonce. Nothing is signed while that database is down. |
 | [operators-1](bug-operators-1.md), [operators-4](bug-operators-4.md), [operators-11](bug-operators-11.md) | A signer approves only once it has caught up with the last change. `--force` no longer forces a switch to signers, gateways or standing producers that are not running. Unlisting a gateway needs `--force` where no listed gateway has an address. |
-| [operators-unmounted-bucket](bug-operators-unmounted-bucket.md) | A gateway whose bucket's folder is lost for good archives nothing until its operator deletes `data/bucket`. |
+| [operators-unmounted-bucket](bug-operators-unmounted-bucket.md) | A gateway whose bucket's folder is lost for good archives nothing until its operator makes and marks a new one. |
 | [storage-new-signers-lack-blocks](bug-storage-new-signers-lack-blocks.md) | A change of signers, even an urgent one, waits until 70% of the new weight has fetched the unarchived blocks. |
 | [operators-12](bug-operators-12.md) | A rolling restart waits for history to be fetched. |
 | [guide-after-a-rival](bug-guide-after-a-rival.md) | After a rival, signers of the other chain lose their votes, so a quorum that needs them takes `accept-lost-votes`. |

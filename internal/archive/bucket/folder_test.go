@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/archive/bucket"
-	"github.com/tallyport/quillway/internal/lab/knownbug"
 )
 
 func TestAFolderThatHasGoneIsNotTakenForAnEmptyBucket(t *testing.T) {
@@ -36,13 +35,18 @@ func TestAFolderThatHasGoneIsNotTakenForAnEmptyBucket(t *testing.T) {
 
 func TestAFolderThatHasGoneIsNoticedByAGatewayWithNewData(t *testing.T) {
 	const symptom = "archived onto a disk that the mount will hide"
-	if knownbug.Expect(t, symptom) {
-		return
-	}
 	disk := vfs.NewMem()
-	folder := bucket.Folder{FS: disk, Dir: "mount/history", Note: "note"}
+	folder := bucket.Folder{FS: disk, Dir: "mount/history", Note: "note", MustExist: true}
+	require.NoError(t, folder.Mark())
 	require.NoError(t, folder.Put(t.Context(), "segments/1", []byte{1}))
 	require.NoError(t, disk.RemoveAll(folder.Dir))
 	require.NoError(t, disk.Remove(folder.Note))
 	require.Error(t, folder.Put(t.Context(), "segments/2", []byte{2}), symptom)
+	require.NoError(t, disk.MkdirAll(folder.Dir+"/not-mounted", 0o700))
+	require.ErrorContains(t, folder.Put(t.Context(), "segments/2", []byte{2}), "touch mount/history/quillway-history", symptom)
+
+	require.NoError(t, folder.Mark())
+	require.NoError(t, folder.Put(t.Context(), "segments/2", []byte{2}), "its operator has given the old one up")
+	require.NoError(t, disk.Remove(folder.Dir+"/quillway-history"))
+	require.NoError(t, folder.Put(t.Context(), "segments/3", []byte{3}), "a bucket from before there were marks")
 }

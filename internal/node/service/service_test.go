@@ -113,7 +113,7 @@ func TestAGatewayKeepsHistoryWhereItsConfigSays(t *testing.T) {
 		return options
 	}
 	require.Equal(t, &archive.Options{
-		Bucket: bucket.Folder{FS: disk, Dir: "/srv/history", Note: "/srv/data/bucket"}, WindowBytes: archive.DefaultWindowBytes,
+		Bucket: bucket.Folder{FS: disk, Dir: "/srv/history", Note: "/srv/data/bucket", MustExist: true}, WindowBytes: archive.DefaultWindowBytes,
 		Trust: []ledger.Key{{7}}, Lost: []chain.Span{{First: 256, Last: 511}},
 	}, optionsOf(anyNode+aGateway+"archive = {bucket = 'history', lost = ['256-511'], trust = ['"+ledger.Key{7}.String()+"']}"))
 	data := t.TempDir()
@@ -123,6 +123,7 @@ func TestAGatewayKeepsHistoryWhereItsConfigSays(t *testing.T) {
 		options, err := (&Config{Role: Gateway, Data: data, Archive: ArchiveConfig{Bucket: folder}}).archiveOptions(disk)
 		require.NoError(t, err)
 		require.Equal(t, inData, options.InData, folder)
+		require.Equal(t, inData, options.Bucket.Put(t.Context(), "name", nil) == nil, "only a folder inside data is made unasked")
 	}
 	require.IsNotType(t, bucket.Folder{}, optionsOf(anyNode+aGateway+"archive.bucket = 's3://history'").Bucket)
 	require.Nil(t, optionsOf("retention = 'all'\n"+signerConfig))

@@ -2,6 +2,7 @@ package founding
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,8 +11,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/internal/archive/bucket"
 	"github.com/tallyport/quillway/internal/base"
 	"github.com/tallyport/quillway/internal/base/simchain"
 	"github.com/tallyport/quillway/internal/chain/accounts"
@@ -242,6 +245,20 @@ func TestAGatewaysOperatorMustChooseWhereHistoryLives(t *testing.T) {
 		require.Equal(t, []string{want.bucket, want.retention}, []string{strings.TrimPrefix(config.Archive.Bucket, n.Dir+"/"), config.Retention})
 		require.Contains(t, n.HistorySurvives(), want.survives)
 	}
+}
+
+func TestInitMakesTheFolderForHistoryOrSaysHowTo(t *testing.T) {
+	n := newNode(t, service.Gateway, "g")
+	n.History = filepath.Join(t.TempDir(), "mount", "history")
+	made, err := Init(n)
+	require.NoError(t, errors.Join(err, made.Unmarked))
+	require.NoError(t, bucket.Folder{FS: vfs.Default, Dir: n.History, MustExist: true}.Put(t.Context(), "name", nil))
+
+	blocked := newNode(t, service.Gateway, "h")
+	blocked.History = filepath.Join(n.History, "name", "history")
+	made, err = Init(blocked)
+	require.NoError(t, err)
+	require.ErrorContains(t, made.Unmarked, "mkdir -p "+blocked.History)
 }
 
 func TestAFolderInsideDataIsNotSaidToSurviveIt(t *testing.T) {

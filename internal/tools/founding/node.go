@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 
 	"filippo.io/age"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/tallyport/quillway/internal/archive/bucket"
@@ -93,11 +94,13 @@ type Made struct {
 	VoteKey    ledger.VoteKey // a signer's
 	Descriptor string         // the path of the one file to share, if there is one
 	Wallet     *bitcoin.Key   // to be funded, for a producer on Bitcoin
+	Unmarked   error          // why the folder for a gateway's history could not be made
 }
 
 // Init makes a node's keys, vote journal, config and descriptor. It replaces none of them.
 func Init(n Node) (made Made, err error) {
-	if n.History != "" && n.History != NoHistory && n.History != HistoryInData && !bucket.IsS3(n.History) {
+	inFolder := n.History != "" && n.History != NoHistory && n.History != HistoryInData && !bucket.IsS3(n.History)
+	if inFolder {
 		n.History, err = filepath.Abs(n.History) // in the config it would be relative to the node's folder
 		if err != nil {
 			return made, err
@@ -117,6 +120,11 @@ func Init(n Node) (made Made, err error) {
 		made, err = n.makeKeys(config)
 		if err != nil {
 			return made, err
+		}
+	}
+	if folder := (bucket.Folder{FS: vfs.Default, Dir: n.History}); inFolder && !n.historyIsInsideData() {
+		if err := folder.Mark(); err != nil { // the node may be meant for another machine
+			made.Unmarked = fmt.Errorf("%w; where the gateway will run, and as its user, run: %s", err, folder.MarkCommand())
 		}
 	}
 	return made, config.Write(path)
