@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/archive/bucket"
@@ -220,4 +223,41 @@ func (b *emptyingBucket) Get(ctx context.Context, name string, offset, length in
 		}
 	}
 	return data, err
+}
+
+// A gateway that was killed, or whose write failed, can leave files that it reads back and that the disk has not saved.
+func TestWhatIsVouchedForSurvivesAPowerLossWhicheverWriteFailed(t *testing.T) {
+	s := tell(1, 1)
+	for failing, failed := int64(1), true; failed; failing++ {
+		synctest.Test(t, func(t *testing.T) {
+			disk := vfs.NewCrashableMem()
+			var writes atomic.Int64
+			in := bucket.Folder{Dir: "mount/bucket", FS: errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && writes.Add(1) == failing {
+					return errorfs.ErrInjected
+				}
+				return nil
+			}))}
+			x := s.open(t, in, "a", func(c *Config) { c.NoParquet = true })
+			for range 5 {
+				for _, step := range []func(context.Context) (bool, error){x.namer.step, x.sealer.step, x.scrubber.step} {
+					x.Custody(1, 8)
+					_ = x.drain(step) // the next round tries again
+				}
+				time.Sleep(16 * time.Second)
+			}
+			require.NoError(t, x.drain(x.namer.step))
+			_, through, _ := x.Custody(1, 8)
+			require.Equal(t, s.last(), through)
+			failed = writes.Load() >= failing
+
+			in.FS = disk.CrashClone(vfs.CrashCloneCfg{})
+			after := s.open(t, in, "a")
+			require.NoError(t, after.discover(t.Context()))
+			next, _ := after.Next()
+			require.Greater(t, next, through, "write %d failed, and the power loss took a segment", failing)
+			_, err := after.verifySegment(t.Context(), 0, 0)
+			require.NoError(t, err, "write %d failed", failing)
+		})
+	}
 }

@@ -116,7 +116,7 @@ func (a *Archive) verify(ctx context.Context, it item) (err error) {
 
 // verifySegment reads all that one of a segment's manifests names.
 func (a *Archive) verifySegment(ctx context.Context, segment uint64, missing blockSet) (*manifest, error) {
-	noteReadBack := a.custody.beginReading(segment)
+	noteReadBack := a.beginReading(segment)
 	m, err := a.readSegment(ctx, segment, missing)
 	if err != nil {
 		return nil, err
@@ -131,6 +131,5 @@ func (a *Archive) verifySegment(ctx context.Context, segment uint64, missing blo
 			return nil, err
 		}
 	}
-	noteReadBack()
-	return m, nil
+	return m, noteReadBack(ctx)
 }

@@ -130,7 +130,7 @@ func (source bodySource) readAhead(ctx context.Context, heads []ledger.Signed) (
 // before it leaves only objects that the next try writes again.
 func (a *Archive) seal(ctx context.Context, heads []ledger.Signed, source bodySource) (_ *manifest, err error) {
 	m := &manifest{span: span{heads[0].Height / SegmentBlocks, 1}, marks: []mark{markOf(heads)}}
-	noteReadBack := a.custody.beginReading(m.first)
+	noteReadBack := a.beginReading(m.first)
 	entries, pages, table := make([][]runs.Entry, len(heads)), pageWriter{manifest: m}, parquetWriter{archive: a, off: a.config.NoParquet}
 	var ahead []*ledger.Block
 	for i := range heads {
@@ -171,8 +171,7 @@ func (a *Archive) seal(ctx context.Context, heads []ledger.Signed, source bodySo
 	if err := a.writeManifest(ctx, m); err != nil {
 		return nil, err
 	}
-	noteReadBack()
-	return m, nil
+	return m, noteReadBack(ctx)
 }
 
 // A pageWriter gathers blocks into objects, and records them in a manifest.

@@ -16,6 +16,8 @@ type Bucket interface {
 	Put(ctx context.Context, name string, data []byte) error
 	// Get returns an object's bytes from an offset: length of them, or fewer if it ends.
 	Get(ctx context.Context, name string, offset, length int64) ([]byte, error)
+	// Sync returns once what Get shows of a folder would survive a power loss. A Put that failed may show too.
+	Sync(ctx context.Context, folder string) error
 	// List returns the last elements of the names just below a folder, whether objects or folders.
 	List(ctx context.Context, folder string) ([]string, error)
 	// DeleteAll deletes every object in a folder.

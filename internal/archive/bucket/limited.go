@@ -71,6 +71,12 @@ func (l *Limited) Get(ctx context.Context, name string, offset, length int64) ([
 	return within(ctx, l, timeFor(length), func(ctx context.Context) ([]byte, error) { return l.Bucket.Get(ctx, name, offset, length) })
 }
 
+// Sync implements Bucket.
+func (l *Limited) Sync(ctx context.Context, folder string) error {
+	_, err := within(ctx, l, leastTime, func(ctx context.Context) (struct{}, error) { return struct{}{}, l.Bucket.Sync(ctx, folder) })
+	return err
+}
+
 // List implements Bucket.
 func (l *Limited) List(ctx context.Context, folder string) ([]string, error) {
 	return within(ctx, l, leastTime, func(ctx context.Context) ([]string, error) { return l.Bucket.List(ctx, folder) })

@@ -120,6 +120,9 @@ func (s *S3) Get(ctx context.Context, name string, offset, length int64) ([]byte
 	return data.Bytes(), err
 }
 
+// Sync implements Bucket. A server shows only what it has saved.
+func (*S3) Sync(context.Context, string) error { return nil }
+
 // List implements Bucket.
 func (s *S3) List(ctx context.Context, folder string) (names []string, err error) {
 	for object := range s.core.ListObjectsIter(ctx, s.name, minio.ListObjectsOptions{Prefix: path.Join(s.prefix, folder) + "/"}) {
