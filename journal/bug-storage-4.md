@@ -13,11 +13,17 @@ Two liars used to be enough, however many gateways were listed. Now no number of
 tries every mix of their claims. Two liars of three still are, which is the price of going on while one of three is dead.
 
 **Cost.** Availability. Where two gateways keep history, one that is dead now fills the signers' disks, and payments then stop until it is back or unlisted.
-[storage-6](bug-storage-6.md) keeps that from being permanent. A signer that has restarted does not know a dead gateway's bucket, so it waits if all the others share one.
+[storage-6](bug-storage-6.md) keeps that from being permanent.
 
-**Still open.** Both tests are marked as expected to fail.
+**A flaw in that fix.** A signer that restarted forgot a dead gateway's bucket. If the other two shared one, it dropped nothing more, since the dead one might have had the only other.
+It now keeps the names in `data/bucket-names`. With a new disk it asks the other signers, and believes those with over 30% of the weight that all the listed gateways share the bucket.
+`TestASignerThatRestartsStillKnowsThatADeadGatewaySharesABucket`, `TestANewDiskLearnsFromEnoughSignersThatADeadGatewaySharesABucket`.
+A gateway that has never named its bucket to so many signers may have another, so they still wait for it. A signer that was away while a gateway moved to a bucket of its own goes by the old name until it hears that gateway.
 
-- `TestTwoLyingGatewaysOfThreeCannotMakeASignerDropABlock`. No fix keeps both promises. The signer hears two gateways vouch and one not, just as when two are honest and the third
-  is dead, and it must then drop the block. A proof of custody would not help, since the liars can delete the block once they have given it.
-- `TestASignerThatRestartsStillKnowsThatADeadGatewaySharesABucket`. To assume that the dead one shares the bucket would drop blocks on one copy when it has the only other bucket.
-  A file of the names would mend a restart, but not a new disk. It was not built, since this costs only disk and is warned of.
+**Still open, and no fix is possible** while one dead gateway of three must stop nothing. `TestTwoLyingGatewaysOfThreeCannotMakeASignerDropABlock` is marked as expected to fail.
+
+Take gateways A, B and C. In one case A and B are honest, and C is dead, so the signer must drop the block. In the other, A and B do all that honest gateways do until the signer has dropped it,
+and then delete it, while C is cut off. Up to the drop, the signer gets the same messages in both cases, so it drops in both. No proof of custody helps, since A and B do hold the block when they are asked.
+
+A signer could wait for C only while C answers. That would let C alone stop payments, by answering that it has nothing, as it also does honestly when its bucket is down.
+And the two liars would lose nothing but the need to wait until C is away.

@@ -90,7 +90,7 @@ The data, buckets and vote journals of 59b8f94 are read as they are. No block, t
 | Fix | Change |
 |---|---|
 | [rules-1](bug-rules-1.md), [rules-9](bug-rules-9.md) | The vote journal's record has a bit for `--without-witness`. The folder `votes` has a label with the chain id. A gateway has the file `data/witness`, and a signer that lost its votes replies to a query with an abstention. |
-| [operators-1](bug-operators-1.md), [operators-unmounted-bucket](bug-operators-unmounted-bucket.md), [storage-6](bug-storage-6.md) | `data` has the new files `epoch`, `bucket` and `spare`. |
+| [operators-1](bug-operators-1.md), [operators-unmounted-bucket](bug-operators-unmounted-bucket.md), [storage-4](bug-storage-4.md), [storage-6](bug-storage-6.md) | `data` has the new files `epoch`, `bucket`, `bucket-names` and `spare`. |
 | [gateway-4](bug-gateway-4.md) | A bucket has an object `switches/HEIGHT` for each change of signers. Older segments have none. |
 | [storage-10](bug-storage-10.md) | A bucket has a second copy of each merged manifest. Indexes that were merged earlier have none. |
 | [clients-3](bug-clients-3.md) | A cursor has a balance and a nonce. An older cursor has its account read from the beginning. |

@@ -1,0 +1,105 @@
+package catchup
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"io"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tallyport/quillway/internal/sys/durable"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// Gateways that share a bucket are enough only if no other gateway has another. So a signer must know the bucket of
+// one that is dead. It remembers that on its disk, and with a new disk it asks the other signers.
+
+// noteBuckets takes the names in some claims. A bucket gets a new name whenever a gateway starts on it, so a
+// gateway that gives none is taken to be in the same bucket as those that it last shared one with.
+func (s *Syncer) noteBuckets(ctx context.Context, keys []ledger.Key, claims []custody) {
+	h := &s.hold
+	renamed := map[ledger.Hash]ledger.Hash{}
+	for i, claim := range claims {
+		if old, known := h.buckets[keys[i]]; known && claim.bucket != (ledger.Hash{}) && claim.bucket != old {
+			renamed[old] = claim.bucket
+		}
+	}
+	names := map[ledger.Key]ledger.Hash{}
+	var unknown []ledger.Key
+	for i, key := range keys {
+		if name := cmp.Or(claims[i].bucket, renamed[h.buckets[key]], h.buckets[key]); name != (ledger.Hash{}) {
+			names[key] = name
+		} else if claims[i].keepsAll {
+			unknown = append(unknown, key)
+		}
+	}
+	var shared ledger.Hash
+	if all := slices.Compact(slices.Collect(maps.Values(names))); len(all) == 1 {
+		if said := sharing(keys, all[0]); len(unknown) == 0 || len(names) > 1 && s.signersSay(ctx, said) {
+			shared = said
+			for _, key := range unknown {
+				names[key] = all[0]
+			}
+		}
+	}
+	h.shared.Store(shared)
+	if !maps.Equal(names, h.buckets) {
+		h.buckets = names
+		h.saveBuckets()
+	}
+}
+
+// sharing is how a signer says that, of these listed gateways, all that keep history have one bucket with this name.
+func sharing(gateways []ledger.Key, name ledger.Hash) ledger.Hash {
+	text := name[:]
+	for _, key := range gateways {
+		text = append(text, key[:]...)
+	}
+	return sha256.Sum256(text)
+}
+
+// signersSay reports whether signers with more weight than may lie claim a sharing.
+func (s *Syncer) signersSay(ctx context.Context, shared ledger.Hash) bool {
+	if time.Since(s.hold.askedSharing) < sharingInterval {
+		return false
+	}
+	s.hold.askedSharing = time.Now()
+	set, claims := s.signersClaims(ctx)
+	others := set.Total()
+	for i, claim := range claims {
+		if claim.bucket == shared {
+			others -= set.Signers[i].Weight
+		}
+	}
+	return !set.IsQuorum(others)
+}
+
+// The file has each key, followed by its bucket's name. Damage can only make two names differ, which costs a wait.
+const keyBytes, pairBytes = len(ledger.Key{}), len(ledger.Key{}) + len(ledger.Hash{})
+
+func (h *hold) saveBuckets() {
+	var pairs []byte
+	for key, name := range h.buckets {
+		pairs = slices.Concat(pairs, key[:], name[:])
+	}
+	if durable.WriteFile(h.disk, h.path, pairs) != nil {
+		_ = h.disk.Remove(h.path) // a disk may be full, and old names are worse than none
+	}
+}
+
+func (h *hold) loadBuckets() {
+	h.buckets = map[ledger.Key]ledger.Hash{}
+	file, err := h.disk.Open(h.path)
+	if err != nil {
+		return
+	}
+	defer file.Close()
+	for pair := make([]byte, pairBytes); ; {
+		if _, err := io.ReadFull(file, pair); err != nil {
+			return
+		}
+		h.buckets[ledger.Key(pair[:keyBytes])] = ledger.Hash(pair[keyBytes:])
+	}
+}
