@@ -21,13 +21,20 @@ A signer that waits for gateways logs that at once, and the doctor warns 30 days
 - Full signers went on opening turns, and each turn left one more block on the disk of every gateway, producer and other signer. They now ask for no turn until they hold an approved change.
   `TestSignersThatAreFullFillNoOtherNodesDisk`.
 
-A signer still cannot help if the blocks since the last snapshot do not fit in three eighths of its reserve, as on a small disk or far above the peak rate, or if it has missed
-an earlier switch. It then counts as one that is down, until it is given more disk. That is still open, and no fix was built.
-`TestASignerWhoseReserveCannotHoldWhatItMissedStillHelpsToUnlistADeadGateway` and `TestASignerThatFilledBeforeAnEarlierSwitchStillHelpsToUnlistADeadGateway` are marked as expected to fail.
+**Three more** were ways in which the reserve was not enough.
 
-**Cost.** 768 MiB and eight of the largest blocks of each signer's disk are not used for payments.
+- The blocks since the last snapshot might not fit in it. A full signer now checks and executes them, and saves only their heads (`Chain.CommitUnsaved`). They become a gap, as after a snapshot, and it fetches
+  them once it has room. A restart takes it back to before them. `TestASignerWhoseReserveCannotHoldWhatItMissedStillHelpsToUnlistADeadGateway`, `TestWhatAFullSignerPassedUnsavedIsNeitherClaimedNorGivenUp`.
+- A signer that had missed an earlier switch could not check the approvals of the next. It now checks new heads in memory while it stays behind, and catches up past each switch.
+  `TestASignerThatFilledBeforeAnEarlierSwitchStillHelpsToUnlistADeadGateway`.
+- Its copy of the base chain went on growing, until the signer died of it at each start. New base blocks now wait in memory until there is room. Beyond 512 MiB it reads no more of them, stays up, and still
+  drops blocks once the gateways are back. `TestAFullSignersReserveOutlastsAnyGrowthOfTheBaseChain`, `TestWithNoRoomNewBlocksWaitInMemoryUpToABound`.
+
+**Cost.** 768 MiB and eight of the largest blocks of each signer's disk are not used for payments, and a full signer may use 512 MiB more memory.
 On real processes with full disks, blocks flowed again 9 s after `settings submit` began.
 
-**Still open.** A signer's copy of the base chain grows meanwhile, and the signer stops if that uses up the reserve. By calculation that takes years at 100 MB a year, but about a day
-if a stranger fills every base block with signed junk. No fix was built: a signer that stopped following the base chain could not vote on the change either, and a larger reserve only
-puts it off. `TestAFullSignersReserveOutlastsAnyGrowthOfTheBaseChain` is marked as expected to fail.
+**Still open.** To vote, a signer needs every head since its tip, and the base chain. Both grow without end, so any reserve is used up at last, and the signer then counts as down until it has more disk.
+By calculation the heads take about two weeks, at 8 GB a year. The base chain takes five years, or a day if a stranger fills every base block with signed junk.
+The signers that filled last have missed no heads, and they have over 70% of the weight, so the first limit matters only if some of those are down too.
+A full signer could skip heads as an empty one does, but that shortcut would have to learn to keep a disk's old blocks, which is too large a change for what is left.
+`TestASignerWhoseReserveCannotHoldTheHeadsThatItMissedStillHelpsToUnlistADeadGateway` is marked as expected to fail.

@@ -80,7 +80,7 @@ The five largest costs:
 | [storage-2](bug-storage-2.md) | If no listed gateway has a bucket outside `data`, each signer's disk grows for ever: 70 GB a day at 5,000 a second. |
 | [storage-1](bug-storage-1.md) | A signer with a new disk fetches what is not archived: about 3 GB on Bitcoin, at 5,000 a second. |
 | [storage-9](bug-storage-9.md) | It also fetches all old heads: 8 GB, and at least seven hours, for each year. |
-| [storage-6](bug-storage-6.md) | Each signer keeps 768 MiB and eight of the largest blocks in reserve. |
+| [storage-6](bug-storage-6.md) | Each signer keeps 768 MiB and eight of the largest blocks in reserve. A full one keeps up to 512 MiB of the base chain in memory. |
 | [storage-power-loss-in-pruning](bug-storage-power-loss-in-pruning.md) | One sync for each 32 blocks that are dropped. |
 
 ## Formats

@@ -246,6 +246,29 @@ func TestAFailedWriteOrSyncStopsTheFollowerBeforeItShowsTheBlock(t *testing.T) {
 	}
 }
 
+func TestWithNoRoomNewBlocksWaitInMemoryUpToABound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var full atomic.Bool
+		full.Store(true)
+		w, fs := newWorld(t), vfs.NewCrashableMem()
+		f, err := base.Open(base.Config{FS: fs, Dir: "base", Genesis: w.genesis, Source: w, LacksRoom: full.Load, WaitingBytes: 100_000})
+		require.NoError(t, err)
+		run(t, f.Run)
+		empty := readCopy(t, fs)
+		fork := w.show(w.grow(w.origin(), 300, easyBits)) // more than are cached
+		requireFork(t, fork, reaches(t, f, fork))
+
+		fork = w.show(w.grow(fork, 300, easyBits))
+		time.Sleep(time.Minute)
+		require.ErrorContains(t, f.Failing(), "no room")
+		require.Equal(t, empty, readCopy(t, fs))
+
+		full.Store(false)
+		reaches(t, f, fork)
+		requireFork(t, fork, w.open(fs.CrashClone(vfs.CrashCloneCfg{})).Fork())
+	})
+}
+
 // diskCopy returns a folder that holds a copy of n blocks.
 func diskCopy(t testing.TB, n int) base.Config {
 	w := newWorld(t)

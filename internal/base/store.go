@@ -1,10 +1,12 @@
 package base
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"slices"
 	"sync"
 
@@ -60,6 +62,7 @@ type store struct {
 	origin  *blockRecord
 	salt    uint32 // ties each checksum to this chain and this format
 	damaged func()
+	written offset // records from here on are in unwritten
 
 	mu      sync.Mutex
 	end     offset
@@ -70,6 +73,8 @@ type store struct {
 	cache   map[offset]*blockRecord
 	ops     int // in the cached records
 	broken  bool
+
+	unwritten map[offset][]byte // the frames that wait for room on the disk
 }
 
 // openStore keeps the records before the first torn or damaged one. The rest will be overwritten.
@@ -87,10 +92,12 @@ func openStore(fs vfs.FS, dir string, genesis *ledger.Genesis, damaged func()) (
 	s := &store{
 		file: file, origin: origin, best: origin, damaged: damaged, end: offset(len(storeMagic)),
 		salt: crc32.ChecksumIEEE(append([]byte(storeMagic), chainID[:]...)), cache: make(map[offset]*blockRecord),
+		unwritten: make(map[offset][]byte),
 	}
 	for {
 		r, frame := s.load(s.end, offset(info.Size()))
 		if r == nil || r.previousSum != s.lastSum {
+			s.written = s.end
 			return s, nil
 		}
 		s.admit(r, frame)
@@ -119,7 +126,13 @@ func (s *store) checksum(at offset, payload []byte) uint32 {
 
 // load reads and checks the record that starts at one offset and ends by another.
 func (s *store) load(at, end offset) (r *blockRecord, frame [frameBytes]byte) {
-	if n, _ := s.file.ReadAt(frame[:], int64(at)); n < frameBytes {
+	source, from := io.ReaderAt(s.file), int64(at)
+	s.mu.Lock()
+	if data, waits := s.unwritten[at]; waits {
+		source, from = bytes.NewReader(data), 0
+	}
+	s.mu.Unlock()
+	if n, _ := source.ReadAt(frame[:], from); n < frameBytes {
 		return nil, frame
 	}
 	size := uint64(binary.BigEndian.Uint32(frame[:]))
@@ -127,7 +140,7 @@ func (s *store) load(at, end offset) (r *blockRecord, frame [frameBytes]byte) {
 		return nil, frame
 	}
 	payload := make([]byte, size)
-	if n, _ := s.file.ReadAt(payload, int64(at+frameBytes)); n < len(payload) {
+	if n, _ := source.ReadAt(payload, from+frameBytes); n < len(payload) {
 		return nil, frame
 	}
 	r = &blockRecord{at: at}
@@ -174,7 +187,7 @@ func (s *store) remember(r *blockRecord) {
 
 var errDamaged = errors.New("the copy of the base chain is damaged")
 
-// add appends a child of parent. It is durable after the file's next Sync.
+// add appends a child of parent. It is durable after the next write and Sync.
 func (s *store) add(b *Block, parent *blockRecord, atTipMillis uint64) (*blockRecord, error) {
 	r := &blockRecord{
 		Block: *b, at: s.end, parent: parent.at, jump: parent.at, jumpHeight: parent.Height,
@@ -191,12 +204,26 @@ func (s *store) add(b *Block, parent *blockRecord, atTipMillis uint64) (*blockRe
 	data := codec.Append(make([]byte, frameBytes), r)
 	binary.BigEndian.PutUint32(data, uint32(len(data)-frameBytes))
 	binary.BigEndian.PutUint32(data[4:], s.checksum(r.at, data[frameBytes:]))
-	frame := [frameBytes]byte(data)
-	if _, err := s.file.WriteAt(data, int64(r.at)); err != nil {
-		return nil, diskError{err}
-	}
-	s.admit(r, frame)
+	s.mu.Lock()
+	s.unwritten[r.at] = data
+	s.mu.Unlock()
+	s.admit(r, [frameBytes]byte(data))
 	return r, nil
+}
+
+// write puts records into the file for as long as the disk has room.
+func (s *store) write(lacksRoom func() bool) error {
+	for s.written < s.end && (lacksRoom == nil || !lacksRoom()) {
+		data := s.unwritten[s.written]
+		if _, err := s.file.WriteAt(data, int64(s.written)); err != nil {
+			return diskError{err}
+		}
+		s.mu.Lock()
+		delete(s.unwritten, s.written)
+		s.mu.Unlock()
+		s.written += offset(len(data))
+	}
+	return nil
 }
 
 // diskError is a failed write, which stops the node.

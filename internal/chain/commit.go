@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -216,6 +217,31 @@ func (c *Chain) Commit(hash ledger.Hash, certificate ledger.Certificate) error {
 		}
 		return fmt.Errorf("block %s is not held: %w", hash.Short(), ErrStale)
 	}
+	return c.commit(v, held, certificate, began)
+}
+
+// CommitUnsaved is Hold and Commit for a disk that has no room: it saves only the head. The block is then skipped, as
+// by a snapshot, but a restart goes back to before it.
+func (c *Chain) CommitUnsaved(b *ledger.Block, certificate ledger.Certificate) error {
+	c.writeMu.Lock()
+	defer c.writeMu.Unlock()
+	began, v := time.Now(), c.view.Load()
+	if v.missing || v.tip.Height+1 != b.Height {
+		return ErrStale
+	}
+	if err := cmp.Or(c.CheckRules(v.tip), v.checkShape(b)); err != nil {
+		return err
+	}
+	draft, err := v.check(b, nil, b.MatchesRoot)
+	if err != nil {
+		return err
+	}
+	c.firstBody.Store(b.Height + 1)
+	return c.commit(v, &heldBlock{block: b, draft: draft}, certificate, began)
+}
+
+// commit needs writeMu.
+func (c *Chain) commit(v *tipView, held *heldBlock, certificate ledger.Certificate, began time.Time) error {
 	signed := ledger.Signed{Head: held.block.Head, Certificate: certificate}
 	if err := c.writeHeads([]*ledger.Signed{&signed}); err != nil {
 		return err

@@ -276,7 +276,7 @@ func (c *Chain) writeSnapshot(ctx context.Context, p *pending) error {
 	for index := uint32(0); ; index++ {
 		piece, err = p.frozen.NextPiece(piece)
 		if errors.Is(err, io.EOF) {
-			return c.snapshots.complete(file, p.headState, c.FirstBody())
+			return c.snapshots.complete(file, p.headState, min(c.FirstBody(), p.tip.Height+1)) // later blocks may be unsaved
 		}
 		if err != nil || pace.WaitN(ctx, len(piece)) != nil {
 			return errors.Join(errInterrupted, file.Close())

@@ -200,9 +200,6 @@ func TestSignersThatHaveSpentTheirReserveStillVoteOnTheChangeItself(t *testing.T
 }
 
 func TestAFullSignersReserveOutlastsAnyGrowthOfTheBaseChain(t *testing.T) {
-	if knownbug.Expect(t, "the base chain has used up the reserve") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		c, leave, _ := newFilling(t, func(*cluster) {})
 		copyBytes := func() int64 {
@@ -221,9 +218,6 @@ func TestAFullSignersReserveOutlastsAnyGrowthOfTheBaseChain(t *testing.T) {
 }
 
 func TestASignerThatFilledBeforeAnEarlierSwitchStillHelpsToUnlistADeadGateway(t *testing.T) {
-	if knownbug.Expect(t, "gave up waiting until the dead gateway is unlisted") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		c, leave, _ := newFilling(t, func(*cluster) {})
 		leave(0, fullBytes)
@@ -243,14 +237,37 @@ func TestASignerThatFilledBeforeAnEarlierSwitchStillHelpsToUnlistADeadGateway(t 
 }
 
 func TestASignerWhoseReserveCannotHoldWhatItMissedStillHelpsToUnlistADeadGateway(t *testing.T) {
-	if knownbug.Expect(t, "gave up waiting until the dead gateway is unlisted") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		c, leave, unlist := newFilling(t, func(*cluster) {})
 		leave(0, fullBytes)
 		c.until("the others are some way on", func() bool { return c.gateway.Chain().Tip().Height >= 25 })
 		c.until("the others are nearly at a snapshot", func() bool { return c.gateway.Chain().Tip().Height >= 50 })
+		leave(1, lowBytes)
+		time.Sleep(10 * time.Second)
+		c.signers[3].stop()
+		unlist()
+	})
+}
+
+// A headsDisk counts the heads too.
+type headsDisk struct{ fillingDisk }
+
+func (d headsDisk) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	usage, _ := d.fillingDisk.GetDiskUsage(path)
+	if info, err := d.Stat("data/chain/heads/000000000000.log"); err == nil {
+		usage.AvailBytes -= min(usage.AvailBytes, uint64(info.Size()))
+	}
+	return usage, nil
+}
+
+func TestASignerWhoseReserveCannotHoldTheHeadsThatItMissedStillHelpsToUnlistADeadGateway(t *testing.T) {
+	if knownbug.Expect(t, "gave up waiting until the dead gateway is unlisted") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		c, leave, unlist := newFilling(t, func(c *cluster) { c.signers[0].config.FS = headsDisk{c.signers[0].config.FS.(fillingDisk)} })
+		leave(0, fullBytes)
+		time.Sleep(50 * c.genesis.BlockInterval())
 		leave(1, lowBytes)
 		time.Sleep(10 * time.Second)
 		c.signers[3].stop()
