@@ -16,6 +16,8 @@ when signers with over 30% have committed nothing above its tip: `TestAGatewayTh
 **Cost.** A gateway that load has left 5 s behind also sends its wallets on, and refuses their reads. With every sync held for 1.5 s, a gateway stopped being ready after 10 s, said
 `cut_off` after 14 s, and was ready within 2 s of the disk's recovery.
 
-**What is left.** A gateway whose disk has just hung can still complain once of an honest producer, before signers see that its height is old. That costs one hand-off.
-Signers count a complaint from one block behind, since a far gateway always is. To silence a gateway that lacks a signed block would let a producer silence it by sending
-its blocks late, and so keep its payments out for longer. That is worse, so it was not built. `TestAGatewayWhoseDiskHangsDoesNotBlameTheProducer` is expected to fail.
+**It also blamed an honest producer.** A gateway whose disk had just hung complained once, before signers saw that its height was old, and that cost a hand-off.
+To silence every gateway that lacks a signed block would let a producer silence one by sending its blocks late. So a gateway now takes off a wallet's wait only the time that the next block has
+spent in its own disk's writes (`Chain.WriteTime`). A block that comes late is not being written, so it is complained of as before. A complaint comes later by the time of one block's writes.
+
+`TestAGatewayWhoseDiskHangsDoesNotBlameTheProducer` shows it on whole nodes. It replaces a test of the rules alone, whose events could not tell a hung disk from a late block.

@@ -105,10 +105,11 @@ type Chain struct {
 
 	stateMu sync.RWMutex // holds readers back while a snapshot replaces the state
 
-	held      heldBlocks
-	snapshots *snapshots
-	damage    damage
-	signers   signerCache
+	held       heldBlocks
+	snapshots  *snapshots
+	damage     damage
+	signers    signerCache
+	writeTimer writeTimer
 }
 
 // Open recovers the chain in a folder, or starts one. Damage costs blocks, which

@@ -169,6 +169,9 @@ func apply(state *accounts.State, settings *ledger.Settings, b *ledger.Block) (*
 // has checked the signatures of their transfers.
 func (c *Chain) Store(blocks ...*ledger.Block) error {
 	const usualHeadBytes = 4 << 10
+	if next := c.Tip().Height + 1; len(blocks) > 0 && blocks[0].Height >= next {
+		defer c.writeTimer.begin(next)()
+	}
 	records := make([]store.LogRecord, len(blocks))
 	for i, b := range blocks {
 		data := codec.Append(make([]byte, 0, usualHeadBytes+ledger.TransferBytes(b.Transfers)), b)
@@ -242,6 +245,7 @@ func (c *Chain) CommitUnsaved(b *ledger.Block, certificate ledger.Certificate) e
 
 // commit needs writeMu.
 func (c *Chain) commit(v *tipView, held *heldBlock, certificate ledger.Certificate, began time.Time) error {
+	defer c.writeTimer.begin(held.block.Height)()
 	signed := ledger.Signed{Head: held.block.Head, Certificate: certificate}
 	if err := c.writeHeads([]*ledger.Signed{&signed}); err != nil {
 		return err

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/archive"
@@ -443,4 +444,57 @@ func TestOnlyADiskThatWillBeFullWithinAWeekIsWarnedOfOnceAnHour(t *testing.T) {
 		story.Tell(n.Chain(), story.Height())
 		require.Equal(t, 2, warningsIn(90*time.Minute))
 	})
+}
+
+// A complaining network counts a node's complaints. While the disk hangs it fetches nothing, since a second writer
+// would wait for a mutex, and simulated time would then stand still.
+type complaining struct {
+	peer.Network
+	count *atomic.Int64
+	hangs *atomic.Bool
+}
+
+func (c complaining) Call(ctx context.Context, to ledger.Key, request []byte, limit int) ([]byte, error) {
+	if c.hangs.Load() {
+		return nil, peer.ErrNotConnected
+	}
+	return c.Network.Call(ctx, to, request, limit)
+}
+
+func (c complaining) Send(to ledger.Key, lane peer.Lane, frame []byte) {
+	message, _ := tenure.Decode(frame)
+	if _, is := message.(*tenure.Complaint); is {
+		c.count.Add(1)
+	}
+	c.Network.Send(to, lane, frame)
+}
+
+// The next block is signed, and holds the transfer, but the gateway's disk does not take it.
+func TestAGatewayWhoseDiskHangsDoesNotBlameTheProducer(t *testing.T) {
+	for _, folder := range []string{"bodies", "heads"} {
+		synctest.Test(t, func(t *testing.T) {
+			var hangs atomic.Bool
+			var complaints atomic.Int64
+			c := newCluster(t, 1)
+			g := c.gateway
+			g.config.Connect = func(handler peer.Handler) (peer.Network, error) {
+				return complaining{c.plug(g.key(), handler), &complaints, &hangs}, nil
+			}
+			g.config.FS = errorfs.Wrap(g.config.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if op.Kind == errorfs.OpFileSyncData && strings.Contains(op.Path, folder) && hangs.Load() {
+					time.Sleep(10 * time.Second)
+					hangs.Store(false)
+				}
+				return nil
+			}))
+			c.start()
+			c.confirm(0)
+			time.Sleep(tenure.DefaultTiming.Drain)
+			c.confirm(1)
+			hangs.Store(true)
+			c.confirm(2)
+			require.NotZero(t, g.Backlog(), "its wallet has waited too long")
+			require.Zero(t, complaints.Load(), "it complained while it wrote to %s", folder)
+		})
+	}
 }
