@@ -1,17 +1,24 @@
 # What could be read back was taken for saved
 
-**How it showed.** Each write of a gateway to a folder bucket was failed in turn, and the power was then cut. After some of those failures the gateway had vouched for a segment that the
-power loss took. And after a failed sync of a block, a node that was restarted without a reboot found the block on its disk, though Linux would never save it. A signer then votes for it.
-Both were shown on simulated disks. A journaling file system makes the first unlikely, since any later sync saves all earlier names.
+**How it showed.** On real processes and ext4, writes failed for a moment on every node but the producer. They stopped, were restarted without a reboot, and confirmed the block whose sync had failed.
+A power cut then took it from all of them, and the producer had lost its `data`. 237 confirmed payments were gone.
 
-**Cause.** Both took a successful read as proof of a successful write. A manifest whose folder was not synced was adopted at the next try, as if another gateway had written it.
-A log synced its last file at a start, but Linux counts pages as clean once their sync has failed.
+The same mistake was in two other places. When each write of a gateway to a folder bucket was failed in turn, on a simulated disk, it sometimes vouched for a segment that a power loss then took.
+And a snapshot took over the keys of one that had failed, and did not write those that it could read.
 
-**Fix.** A gateway syncs a segment's folder, and those above it, before it vouches for the segment or drops its own copy. A log overwrites with zeros the records whose sync failed,
-so the node fetches and writes them again. The vote journal already wrote its value afresh at each start.
+**Cause.** Each took a successful read as proof of a successful write. Once a sync has failed, Linux goes on showing the pages and counts them as clean, so the sync at the next start saved nothing.
+A manifest whose folder was not synced was adopted at the next try, as if another gateway had written it.
 
-**Tests.** `TestWhatIsVouchedForSurvivesAPowerLossWhicheverWriteFailed`, `TestNoRestartFindsARecordWhoseSyncFailed`.
+**Fix.**
 
-**Cost.** A few syncs of folders for each 64 blocks.
+- A log that opens copies its last file, and the one that was changed last, and renames the copy into place. A new file has new blocks on the disk, and owes nothing to what the failure left of the old ones.
+  With no room for the copy, it writes the file again in place.
+- A snapshot takes over only the keys of one that was completed.
+- A gateway syncs a segment's folder, and those above it, before it vouches for the segment or drops its own copy.
 
-**Limit.** If the disk refuses the zeros too, or the node is killed before it writes them, one node's copy of that block is still unsaved. That is a damaged disk, which peers mend.
+The vote journal already wrote its value afresh at each start. What the copy of the base chain loses in this way is fetched again.
+
+**Tests.** `TestARecordWhoseSyncFailedIsSavedBeforeARestartShowsIt`, `TestASnapshotTakesOverNoKeysFromOneThatWasNotCompleted`, `TestWhatIsVouchedForSurvivesAPowerLossWhicheverWriteFailed`.
+
+**Cost.** Each start writes up to 32 blocks again, or 64 after a repair: by calculation about 50 MB at 5,000 transfers a second. A snapshot after one that was cut short writes all its keys.
+A gateway makes a few more syncs for each 64 blocks.

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"errors"
 	"io"
 	"math/rand/v2"
 	"slices"
@@ -347,4 +348,20 @@ func TestASnapshotWritesKeysOnlyIfTheOneThatItReplacesLacksThem(t *testing.T) {
 	written, err := files.writePiece(0, piece)
 	require.NoError(t, err)
 	require.Equal(t, lengthBytes+len(values), written)
+}
+
+// Their sync may have failed, after which Linux shows them and never saves them.
+func TestASnapshotTakesOverNoKeysFromOneThatWasNotCompleted(t *testing.T) {
+	s := theStory(t)
+	c := s.tell(t, s.open(t, vfs.NewMem()), every)
+	piece, err := c.SnapshotPiece(every, 0)
+	require.NoError(t, err)
+	keys, values := accounts.Split(nil, nil, piece)
+	for _, height := range []uint64{2 * every, 2 * every, 3 * every} {
+		files, err := c.snapshots.create(height)
+		require.NoError(t, err)
+		written, err := files.writePiece(0, piece)
+		require.NoError(t, errors.Join(err, files.Close()))
+		require.Equal(t, lengthBytes+len(keys)+len(values), written)
+	}
 }

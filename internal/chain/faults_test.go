@@ -72,10 +72,9 @@ func TestAnInterruptedInstallLeavesTheOldTipOrTheNew(t *testing.T) {
 
 func TestWhatWasShownAfterACrashSurvivesALaterPowerLoss(t *testing.T) {
 	s, disk := theStory(t), vfs.NewCrashableMem()
-	var killed, dead atomic.Bool
+	var killed atomic.Bool
 	c := s.open(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if killed.Load() && op.Kind == errorfs.OpFileSyncData || dead.Load() {
-			dead.Store(true) // it is killed at the sync, and does nothing more
+		if killed.Load() && op.Kind == errorfs.OpFileSyncData {
 			return syscall.EIO
 		}
 		return nil

@@ -169,10 +169,17 @@ func (s *snapshots) makeRoom(reuseAs string) error {
 	}
 	s.mu.Unlock()
 	names, err := s.fs.List(s.dir)
+	// The keys of a snapshot that failed may read rightly and yet not be saved, and the next would not write them.
+	completed := func(name string) bool {
+		return slices.Contains(names, strings.TrimSuffix(name, keysSuffix)+accountsSuffix)
+	}
 	reused := reuseAs == "" || slices.Contains(names, s.fs.PathBase(reuseAs))
 	for _, name := range names {
 		switch path := s.fs.PathJoin(s.dir, name); {
-		case path == reuseAs || slices.Contains(keep, path):
+		case slices.Contains(keep, path):
+		case strings.HasSuffix(name, keysSuffix) && !completed(name):
+			err = errors.Join(err, s.fs.RemoveAll(path))
+		case path == reuseAs:
 		case strings.HasSuffix(name, keysSuffix) && !reused:
 			reused, err = true, errors.Join(err, s.fs.Rename(path, reuseAs))
 		default:

@@ -69,6 +69,11 @@ func Open(fsys vfs.FS, dir string, heightsPerSegment uint64) (*Log, error) {
 	// A killed process may have left records that can be read but would not
 	// survive a power loss. Nobody may rely on them until they would.
 	if len(numbers) > 0 {
+		for _, number := range slices.Compact([]uint64{l.lastWritten(numbers), numbers[len(numbers)-1]}) {
+			if err := l.writeAgain(number); err != nil {
+				return nil, cannotWrite(dir, err)
+			}
+		}
 		if err := l.writeTo(numbers[len(numbers)-1]); err != nil {
 			return nil, err
 		}
@@ -246,10 +251,14 @@ func (l *Log) write(do func() error) error {
 	defer l.writeMu.Unlock()
 	if l.failure == nil {
 		if err := do(); err != nil {
-			l.failure = fmt.Errorf("cannot write to %s; free some space or replace the disk, then start again: %w", l.dir, err)
+			l.failure = cannotWrite(l.dir, err)
 		}
 	}
 	return l.failure
+}
+
+func cannotWrite(dir string, err error) error {
+	return fmt.Errorf("cannot write to %s; free some space or replace the disk, then start again: %w", dir, err)
 }
 
 // writeTo makes a segment the one that is open for writing.
