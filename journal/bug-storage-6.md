@@ -25,8 +25,9 @@ A signer that waits for gateways logs that at once, and the doctor warns 30 days
 
 - The blocks since the last snapshot might not fit in it. A full signer now checks and executes them, and saves only their heads (`Chain.CommitUnsaved`). They become a gap, as after a snapshot, and it fetches
   them once it has room. A restart takes it back to before them. `TestASignerWhoseReserveCannotHoldWhatItMissedStillHelpsToUnlistADeadGateway`, `TestWhatAFullSignerPassedUnsavedIsNeitherClaimedNorGivenUp`.
-- A signer that had missed an earlier switch could not check the approvals of the next. It now checks new heads in memory while it stays behind, and catches up past each switch.
-  `TestASignerThatFilledBeforeAnEarlierSwitchStillHelpsToUnlistADeadGateway`.
+- A signer that had missed an earlier switch could not check the approvals of the next. It now checks new heads in memory while it stays behind, and catches up after each switch.
+  At first it stopped at the switch, and on real processes `settings approve` then refused, since a signer notes its epoch only while it is level with the anchors. It now goes on that far.
+  `TestASignerThatFilledBeforeAnEarlierSwitchStillHelpsToUnlistADeadGateway`, `TestAFullSignerCatchesUpWithTheAnchorsAfterASwitchAndThenStaysBehind`.
 - Its copy of the base chain went on growing, until the signer died of it at each start. New base blocks now wait in memory until there is room. Beyond 512 MiB it reads no more of them, stays up, and still
   drops blocks once the gateways are back. `TestAFullSignersReserveOutlastsAnyGrowthOfTheBaseChain`, `TestWithNoRoomNewBlocksWaitInMemoryUpToABound`.
 

@@ -237,6 +237,28 @@ func TestASignerThatFilledBeforeAnEarlierSwitchStillHelpsToUnlistADeadGateway(t 
 	})
 }
 
+// A signer can approve a change only once it has been level with the anchors since the last.
+func TestAFullSignerCatchesUpWithTheAnchorsAfterASwitchAndThenStaysBehind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, leave, _ := newFilling(t, func(*cluster) {})
+		full, next := c.signers[0], c.genesis.Settings
+		leave(0, fullBytes)
+		full.stop()
+		next.MinFee++
+		require.NoError(t, c.gateway.OfferSwitch(c.keys.Approve(c.genesis.ChainID(), 1, nil, &next)))
+		c.until("the fee has changed", func() bool { return c.gateway.Chain().Tip().NextEpochNumber() == 1 })
+		postAnchor(t, c.baseChain, c.gateway.Chain().Tip().Anchor())
+		time.Sleep(10 * c.genesis.BlockInterval())
+		anchored := c.gateway.Chain().Tip()
+		postAnchor(t, c.baseChain, anchored.Anchor())
+		full.start()
+		c.until("it is level with the anchors", func() bool { return full.Chain().Tip().Height >= anchored.Height })
+		time.Sleep(10 * time.Second)
+		stopped := full.Chain().Tip().Height
+		c.never("it goes on following", 10*time.Second, func() bool { return full.Chain().Tip().Height > stopped })
+	})
+}
+
 func TestASignerWhoseReserveCannotHoldWhatItMissedStillHelpsToUnlistADeadGateway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, leave, unlist := newFilling(t, func(*cluster) {})
