@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/chain"
@@ -358,5 +359,31 @@ func TestAHoleThatOpensUnderARunningGatewayCostsOnlyItsOwnTransfers(t *testing.T
 		if _, named := errors.AsType[*Hole](err); !named {
 			t.Errorf("a history does not name the hole, so clients wait for good: %v", err)
 		}
+	})
+}
+
+func TestALongHoleHoldsUpNeitherAStartNorAnotherRepair(t *testing.T) {
+	far(t, func(t *testing.T) {
+		const lost = 100
+		s, in := tell(lost+1, 31), newBucket()
+		written := s.open(t, in, "a")
+		written.disk.first.Store(lost * SegmentBlocks)
+		x, began := written.settle().restarted(lost*SegmentBlocks), time.Now()
+		require.Equal(t, s.last(), x.settle().Through())
+		assert.Less(t, time.Since(began), lost*bucketDelay, "it read the hole's manifests one after another")
+
+		t.Log("A segment is damaged, and the first try to mend it fails.")
+		x.repair(noPeers{})
+		time.Sleep(lastRepairRetry)
+		require.NoError(t, in.DeleteAll(t.Context(), span{lost, 1}.folder()))
+		_ = x.suspect(ErrDamaged, segmentItem(lost))
+		in.onPut = func(string) (bool, error) { return false, errors.New("down") }
+		_, err := x.repairer.step(t.Context())
+		require.Error(t, err)
+		in.onPut = nil
+		time.Sleep(firstRepairRetry)
+		_, err = x.repairer.step(t.Context())
+		require.NoError(t, err)
+		require.Zero(t, x.damage.get(segmentItem(lost)), "the second try waits for the whole hole")
 	})
 }
