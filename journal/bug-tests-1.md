@@ -26,7 +26,7 @@ raise an alarm, and then the forger comes back and stays until it is outgrown. O
 | Attack | Longest wait then | Blunted | Now | Limit |
 |---|---|---|---|---|
 | `heal.json` | 3.8 s | 2.7 s | 3.7 s | 4 s |
-| `hostile-heal-2.json` | 19.4 s | 3.1 s | 19.6 s | 22 s |
+| `hostile-heal-2.json` | 19.4 s | 3.1 s, since [its bug](bug-rules-7.md) is fixed | 19.6 s, as `hostile-heal-3.json` | 22 s |
 | `outsiders-3.json` | 6.9 s | 5.9 s | 6.9 s, as `outsiders-4.json`, whose limit had been 8 s | 7 s |
 | `insider-2.json` | 8.1 s | 7.1 s | 8.6 s | 9 s |
 | `held-elections-of-three.json` | 9.1 s | 8.3 s | 8.6 s | 10 s |

@@ -227,19 +227,27 @@ func (s searchCounter) Call(ctx context.Context, to ledger.Key, request []byte, 
 func TestANodeThatIsCatchingUpToAnAnchorLooksForNoBlockThatItsOldSignersName(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, story, baseChain := newStoried(t)
+		c.gateway.start()
+		c.until("it has accounts", func() bool { return !c.gateway.Chain().NeedsSnapshot() })
+		story.Tell(c.gateway.Chain(), 1)
+		c.gateway.stop()
 		story.Switch()
 		postAnchor(t, baseChain, story.Anchor(story.Height()))
-		n, pledge := c.gateway, ledger.Statement{Kind: ledger.KindPledge, Height: 1, Hash: ledger.Hash{1, 2, 3}}
+		n, pledge := c.gateway, ledger.Statement{Kind: ledger.KindPledge, Height: 2, Hash: ledger.Hash{1, 2, 3}}
 		var calls atomic.Int64
 		n.config.Connect = func(handler peer.Handler) (peer.Network, error) {
 			return searchCounter{c.plug(n.key(), handler), pledge.Hash, &calls}, nil
 		}
+		var down atomic.Bool
+		down.Store(true)
+		n.config.Source = downSource{n.config.Source, &down}
 		c.signers[0].start()
 		n.start()
 		proof := &tenure.Proof{Statement: pledge, Certificate: story.Signers[0].Certify(story.Genesis.ChainID(), pledge)}
 		n.inbox.post(tenure.Received{From: c.signers[0].key(), Message: proof})
 		time.Sleep(5 * time.Second)
-		require.Zero(t, calls.Load(), "before it has judged the anchor")
+		require.Zero(t, calls.Load(), "before it has read the base chain")
+		down.Store(false)
 		n.learnOfAnchor(story)
 		time.Sleep(5 * time.Second)
 		require.Zero(t, calls.Load(), "below the anchor")
