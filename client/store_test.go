@@ -93,6 +93,18 @@ func TestSaveReturnsOnlyOnceTheFileIsSynced(t *testing.T) {
 	require.ErrorContains(t, (&FileStore{refs: refs{}, file: pipe}).Save([]Record{record("a", 0)}), "sync")
 }
 
+// Whoever opens the store next would send its transfer, and a power loss would then take the only record of that.
+func TestALineWhoseSyncFailedIsTakenBack(t *testing.T) {
+	path, before := savedFile(t)
+	store, err := OpenFileStore(t.Context(), path)
+	require.NoError(t, err)
+	defer store.Close()
+	require.Error(t, store.save([]Record{record("c", 2)}, func() error { return os.ErrInvalid }))
+	after, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, string(before), string(after))
+}
+
 func FuzzStoredLine(f *testing.F) {
 	_, data := savedFile(f)
 	f.Add(data[:bytes.IndexByte(data, '\n')])
