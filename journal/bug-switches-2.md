@@ -19,5 +19,8 @@ Each certificate replaced one fetch with another, and those used up the calls th
 A node now sends for no block while it has not read the base chain, or while the anchors say that it needs later ones (`awaitAnchors`). Catching up fetches those. The same attacks then cost nothing: 8 s.
 `TestANodeThatIsCatchingUpToAnAnchorLooksForNoBlockThatItsOldSignersName` shows it.
 
-The wait ends after a minute, in case the base chain has dropped the anchor; such a node then gets its next block up to a minute late. So in a longer catch-up, the few fetches that retired keys leave standing
-for a minute still slow the node. And a node that wakes from a pause is not guarded until it has judged an anchor that is well ahead of it. Neither of those was played.
+That does not guard a node that wakes from a pause, since it must fetch heads before it can judge the anchors. A hundred certificates a second kept such a node at its old block for all of a run.
+So a node also asks its peers for the next block at most 100 times at one tip, and then five times a second (`searchLimit`). It then caught up in 13 to 15 s, against 7 s with no attack.
+`TestSearchesForBlocksThatNobodyHasLeaveCallsForCatchingUp` shows the limit.
+
+**What those cost.** After a long stall, a block that must be fetched can come about 0.2 s later. The wait for the anchors ends after a minute, in case the base chain has dropped the anchor; such a node then gets its next block up to a minute late.

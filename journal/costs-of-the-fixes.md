@@ -33,7 +33,7 @@ The five largest costs:
 | [switches-1](bug-switches-1.md), [switches-5](bug-switches-5.md) | A signer that lost its votes sits out a new set's first block. One that has been away reads up to 1,024 heads at its start. |
 | [rules-5](bug-rules-5.md) | A producer that holds a hand-off may lose it to a switch that names a new standing producer. |
 | [rules-7](bug-rules-7.md) | In a slow network, a hostile producer that hides locks can cost an honest one up to three more turns. |
-| [switches-2](bug-switches-2.md) | A node that is below an anchor which the base chain has dropped can get its next block up to a minute late. |
+| [switches-2](bug-switches-2.md) | After a long stall, a block that must be fetched can come about 0.2 s later. A node that is below an anchor which the base chain has dropped can get its next block up to a minute late. |
 | [rules-8](bug-rules-8.md) | While the producers' clocks are ahead, each election costs a lap of hand-offs. |
 | [operators-4](bug-operators-4.md) | A switch of signers takes up to half a second and a round trip longer. While one waits, each signer calls each next signer twice a second. |
 | [operators-11](bug-operators-11.md) | A change that removes a listed gateway or a standing producer takes up to half a second and two round trips longer. |

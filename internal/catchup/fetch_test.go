@@ -118,6 +118,29 @@ func TestABlockIsFetchedByItsHashAlonePastLiars(t *testing.T) {
 }
 
 // Nodes keep a rival's heads, and serve them oldest first. Nobody need have its transfers.
+// Retired keys can name a new block at every moment, to a node that has yet to learn that it is behind.
+func TestSearchesForBlocksThatNobodyHasLeaveCallsForCatchingUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 2)
+		n := w.holder(w.honest.Grow(2), 1)
+		lacking := n.link(func(context.Context, request) ([]byte, error) { return nil, nil })
+		search := func(span time.Duration) (calls int) {
+			before := n.asked(kindTrace, lacking)
+			for i := range span / (10 * time.Millisecond) {
+				ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
+				_, err := n.FetchBlock(ctx, ledger.Hash{1, byte(i), byte(i >> 8)}, nil, lacking)
+				cancel()
+				require.Error(t, err)
+			}
+			return n.asked(kindTrace, lacking) - before
+		}
+		require.Equal(t, freeSearches, search(time.Second))
+		require.InDelta(t, 11*searchesPerSecond, search(10*time.Second), 2)
+		w.honest.Tell(n.chain, 2)
+		require.Equal(t, freeSearches, search(time.Second), "at a new tip")
+	})
+}
+
 func TestARivalsHeadIsEnoughToRefuseItsBlock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, 2)
