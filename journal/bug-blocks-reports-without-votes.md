@@ -4,11 +4,17 @@
 
 **Cause.** The window goes by a quorum's reports. Liars can make up that quorum with the fastest signers, and leave the block to the slowest. Each producer filled a block at the fast signers' pace, and lost its turn.
 
-**Fix.** A producer whose block of over 28,672 transfers outlasts its turn becomes cautious. For five minutes its spare transfers stay within 8,192 of every signer that reported on that block. Owed transfers, and the spare ones that make
-a block full, wait for no one signer, so a liar cannot use the rule to make the producer break its promise. Signers are assumed to be able to check those.
+**Fix.** A producer whose large block outlasts its turn becomes cautious, until it restarts. Large means over 28,672 transfers, or over 8,192 more than the promises. Its spare transfers then stay within 8,192 of every signer that reports on the
+present block, or did on its last. Owed transfers, and spare ones up to a quarter more than a full block, wait for no one signer. So a liar cannot use the rule to make the producer break its promise, or to keep a backlog for ever. Signers are assumed to be able to check those.
 
-**Test.** `TestLiarsCostAProducerOneTurnByReportingWhatTheyWillNotSign`, `TestALargeBlockThatOutlastsItsTurnMakesItsProducerCautious`. The trial on real processes has not been repeated.
+At first the caution ended after five minutes, because a signer that had stopped would have held blocks down for ever. Liars could then take another turn. Now a signer that has stopped holds up one block, and is awaited again once it reports.
+Under small promises, liars could also keep the block that they stalled just below 28,672 transfers, so that its producer never became cautious.
 
-**Cost.** Liars can still cost each producer one turn in five minutes of a flood. While a producer is cautious, one signer that has stopped can hold its blocks to the sum of the promises.
+**Test.** `TestLiarsCostAProducerOneTurnByReportingWhatTheyWillNotSign`, `TestTheSameFalseReportsDoNotCostAProducerASecondTurn`, `TestALargeBlockThatOutlastsItsTurnMakesItsProducerCautious`,
+`TestASignerThatStopsHoldsUpOneBlockOfACautiousProducerAndIsAwaitedOnceItIsBack` and `TestNoSignerKeepsACautiousProducerFromClearingABacklog`. They play no hand-off, and the trial on real processes has not been repeated.
 
-**Still open.** `TestTheSameFalseReportsDoNotCostAProducerASecondTurn` is expected to fail. It shows the window opening to the same liars once the five minutes are over, and plays no hand-off.
+**Cost.** While a producer is cautious, one slow or lying signer can hold its blocks to a quarter more than the sum of the promises. That changes nothing where the promises add up to over 15,200 a second, as those of four gateways do by default.
+
+**Still open.** Liars can cost a producer one turn each time that it starts, where the promises add up to under 19,000 a second. Until a block has failed, the producer cannot tell a slow signer that it will need from one that only pretends to be slow.
+If it were cautious from the start, any one signer could hold every block down. With one gateway at peak, a minute's backlog would then take four minutes to clear, which is worse than one hand-off.
+`TestFalseReportsDoNotCostAProducerEvenOneTurn` is expected to fail.

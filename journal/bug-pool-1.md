@@ -35,6 +35,18 @@ Promises that add up to over 27,000 a second still allow the deep tree, so the b
 spreads one block of 50,000 a second past mute relays, and is expected to fail: a quorum usually lacks the block 5 s after its seal. With honest relays the same test passes.
 `TestALargeBacklogSpreadsThoughRelaysAreMute` shows the same of a block of over 16 MiB under the default promises. That takes long memos after a long stall, or blocks slower than 2 s.
 
+We tried three sturdier deep trees on that block, with gigabit links. The table has the worst time from the seal to a quorum, of four runs with 24 signers and one with 200, whichever 30% was mute. In time is 750 ms.
+
+| The deep tree | 24 signers | 200 signers | Most copies that a signer sent |
+|---|---|---|---|
+| As it is | over 5 s | over 5 s | 4 |
+| Roots and relays drawn by weight | over 5 s | over 5 s | 17 |
+| That, with three relays in each region and everyone named twice | 948 ms | over 5 s | 18 |
+| That, with five roots from any region | 763 ms | 1,535 ms | 19 |
+
+None is kept. Liars are bounded by weight, so only heavy relays can be counted on. But the heaviest then have up to 19 copies to send, which at this rate is nearly twice what a gigabit link carries, and they do so when nobody lies too.
+To spare links such a load is the deep tree's whole purpose.
+
 ## Short streams
 
 **This is still open.** Asking over 30% of the weight is certain, but brings a copy from each of those signers, and the budget of bytes allows that only in a stream of eight chunks for each copy. Among 40 signers of equal weight

@@ -12,6 +12,7 @@ while its parent is unsigned, and in one more run the second block came within i
 **Cost.** That of [pool-2](bug-pool-2.md).
 
 **Still open.** On such links a new payment waits behind the backlog: up to 24 s on real processes, with 82,000 transfers ahead of it, against a target of 10 s. In the scene `thin-links` the p99 is 30 to 32 s. All are paid.
-Each gateway is promised 5,000 a second, the links carry about 1,500, and what is owed is paid in order. No rule can pay everybody in time then. A rule could put a new payment before older ones that are owed, but those
-would wait longer, and we did not try it. With a promised rate of 500, which the links do carry, gateways refused more of the flood, and the p99 was 12 s in one run.
+Each gateway is promised 5,000 a second, the links carry about 1,500, and what is owed is paid in order. No rule can pay everybody in time then. The scene's load is one busy client.
+Wallets that each paid once, from their own addresses and just as the outage ended, waited at most 9.6 s in two runs. We also tried giving a backlog's newest transfers the turns that go to its oldest.
+The load's median fell from 23 to 13 s, but its p99 rose from 32 to 43 s, so that is not kept. With a promised rate of 500, which the links do carry, gateways refused more of the flood, and the p99 was 12 s in one run.
 `TestOnThinLinksANewPaymentDoesNotWaitBehindAnOutagesBacklog` shows the wait, and is expected to fail.

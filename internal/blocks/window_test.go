@@ -110,16 +110,17 @@ func TestLiarsCostAProducerOneTurnByReportingWhatTheyWillNotSign(t *testing.T) {
 	const liar, fast, slow, large = 0, 1, 2, 100_000
 	set := ledgertest.NewSigners(0, 29, 50, 21).Set
 	for name, c := range map[string]struct {
-		transfers          int
-		tipHeight          uint64
-		endsAfter, nextIn  time.Duration
-		waitsForTheSlowest bool
+		transfers, promised int
+		tipHeight           uint64
+		endsAfter, nextIn   time.Duration
+		waitsForTheSlowest  bool
 	}{
-		"a large block was stuck":    {large, 0, 2 * time.Second, 0, true},
-		"that was long ago":          {large, 0, 2 * time.Second, cautiousFor + time.Second, false},
-		"it was signed":              {large, 1, 2 * time.Second, 0, false},
-		"it had only just been sent": {large, 0, 200 * time.Millisecond, 0, false},
-		"it was a peak's backlog":    {peakWindow, 0, 2 * time.Second, 0, false},
+		"a large block was stuck":    {large, 50_000, 0, 2 * time.Second, 0, true},
+		"that was long ago":          {large, 50_000, 0, 2 * time.Second, 24 * time.Hour, true},
+		"it was twice the promises":  {20_000, 10_000, 0, 2 * time.Second, 0, true},
+		"it was signed":              {large, 50_000, 1, 2 * time.Second, 0, false},
+		"it had only just been sent": {large, 50_000, 0, 200 * time.Millisecond, 0, false},
+		"it was a peak's backlog":    {peakWindow, 50_000, 0, 2 * time.Second, 0, false},
 	} {
 		var w window
 		id, now := relay.Stream{Height: 1}, time.Now()
@@ -132,7 +133,7 @@ func TestLiarsCostAProducerOneTurnByReportingWhatTheyWillNotSign(t *testing.T) {
 			w.update(id, set, now)
 		}
 		stream()
-		w.seal(1, c.transfers, now)
+		w.seal(1, c.transfers, c.promised, now)
 		now = now.Add(c.endsAfter)
 		w.endTurn(c.tipHeight, now)
 		now = now.Add(c.nextIn)
@@ -142,28 +143,53 @@ func TestLiarsCostAProducerOneTurnByReportingWhatTheyWillNotSign(t *testing.T) {
 	}
 }
 
-// The liar will not sign, so the block needs the slow signer. The producer has already lost one turn to them.
-func TestTheSameFalseReportsDoNotCostAProducerASecondTurn(t *testing.T) {
+// falseReports begins the next turn's stream. The first signer reports it all and will not sign, so the block needs the third,
+// which is slow. Only the first so many signers report.
+func (w *window) falseReports(reporters int, now time.Time) {
+	set, id := ledgertest.NewSigners(0, 29, 50, 21).Set, w.stream
+	id.Turn.Attempt++
+	w.update(id, set, now)
+	for signer, checked := range []uint32{1 << 30, floodBlock, progressStep}[:reporters] {
+		w.hear(set.Signers[signer].Key, Progress{id, checked})
+	}
+	w.update(id, set, now)
+}
+
+const floodBlock = 38_000
+
+// loseTurn returns the window of a producer that has lost a turn to falseReports.
+func loseTurn(now time.Time) *window {
+	w := new(window)
+	w.falseReports(3, now)
+	w.seal(1, floodBlock, 10_000, now)
+	w.endTurn(0, now.Add(2*time.Second))
+	return w
+}
+
+func TestFalseReportsDoNotCostAProducerEvenOneTurn(t *testing.T) {
 	if knownbug.Expect(t, "the block outruns a signer that it needs") {
 		return
 	}
-	const liar, fast, slow, large = 0, 1, 2, 38_000
-	set := ledgertest.NewSigners(0, 29, 50, 21).Set
 	var w window
-	id, now := relay.Stream{Height: 1}, time.Now()
-	stream := func() {
-		id.Turn.Attempt++
-		w.update(id, set, now)
-		for signer, checked := range map[int]uint32{liar: 1 << 30, fast: large, slow: progressStep} {
-			w.hear(set.Signers[signer].Key, Progress{id, checked})
-		}
-		w.update(id, set, now)
-	}
-	stream()
-	w.seal(1, large, now)
-	now = now.Add(2 * time.Second)
-	w.endTurn(0, now)
-	now = now.Add(cautiousFor + time.Second)
-	stream()
+	w.falseReports(3, time.Now())
 	require.LessOrEqual(t, w.spareLimit(time.Second), progressStep+peakWindow, "the block outruns a signer that it needs")
+}
+
+func TestTheSameFalseReportsDoNotCostAProducerASecondTurn(t *testing.T) {
+	now := time.Now()
+	w := loseTurn(now)
+	w.falseReports(3, now.Add(time.Hour))
+	require.LessOrEqual(t, w.spareLimit(time.Second), progressStep+peakWindow, "the block outruns a signer that it needs")
+}
+
+func TestASignerThatStopsHoldsUpOneBlockOfACautiousProducerAndIsAwaitedOnceItIsBack(t *testing.T) {
+	now := time.Now()
+	w := loseTurn(now)
+	w.falseReports(2, now.Add(time.Minute))
+	require.Equal(t, 2*minWindow, w.spareLimit(time.Second))
+	w.seal(1, 2*minWindow, 10_000, now.Add(time.Minute))
+	w.falseReports(2, now.Add(2*time.Minute))
+	require.Greater(t, w.spareLimit(time.Second), floodBlock)
+	w.falseReports(3, now.Add(3*time.Minute))
+	require.Equal(t, progressStep+2*minWindow, w.spareLimit(time.Second))
 }
