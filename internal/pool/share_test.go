@@ -239,3 +239,17 @@ func TestWhatIsOwedAfreshIsNotTrimmedAsOld(t *testing.T) {
 		require.Equal(r, payments(0, 0, 6), r.block())
 	})
 }
+
+// The gateway that had queued most has nothing left after a block, so the room must come from the next.
+func TestAfterABlockAPoolStillMakesRoomAtTheCostOfWhoeverQueuesMost(t *testing.T) {
+	withRig(t, options{pool: 100}, func(r *rig) {
+		r.inject(0, payments(0, 1, 26)...)
+		r.inject(1, payments(1, 1, 24)...)
+		r.claim(1, payments(2, 1, 26)...) // owed, so these never make way
+		r.blockOf(payments(0, 0, 27)...)
+		r.pool.Receive(ledger.Key{'g', 0}, message{kind: kindBatch, transfers: payments(3, 1, 1)}.encode())
+		r.settle()
+		r.blockOf(pay(3, 0))
+		require.Equal(r, payments(3, 1, 1), r.block())
+	})
+}
