@@ -51,4 +51,8 @@ To spare links such a load is the deep tree's whole purpose.
 
 **This is still open.** Asking over 30% of the weight is certain, but brings a copy from each of those signers, and the budget of bytes allows that only in a stream of eight chunks for each copy. Among 40 signers of equal weight
 that is about 100 chunks, and among 200 about 500. In a shorter stream a search rests on lots, as it did at 59b8f94. With every neighbour mute, 51 of 150 searches took over 420 ms; with no chunk held yet, the worst took 740 ms.
-Asking them all regardless had no late search, but broke the budget. A cure would ask who has the chunk before it asks for the bytes. `TestALostChunkOfAShortStreamComesInTimeHoweverTheLotsFall` is expected to fail.
+Asking them all regardless had no late search, but broke the budget. `TestALostChunkOfAShortStreamComesInTimeHoweverTheLotsFall` is expected to fail.
+
+To ask first who has the chunk is no cure: it takes a second round trip, and liars can all say that they have it. We tried asking the signer that had ended the last long search, in place of one lot. That test then passed 30 runs of 30,
+because its mute signers never change. But in 240 short blocks among 60 equal signers, with 30% mute, the last honest signer had a block at most 465 ms after its seal, against 501 ms without the rule, and the medians were the same.
+A liar could also become that signer by answering once. So the rule is not kept. Only erasure-coded pieces could be both certain and cheap, and that is a new protocol.

@@ -3,6 +3,7 @@ package relay
 import (
 	"cmp"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -110,7 +111,7 @@ func TestAnHonestProducersTreesAreAlwaysWithinWhatASignerPassesOn(t *testing.T) 
 			tree := planDeep(listeners, signers, sent)
 			if !deep {
 				tree = nil
-				for _, b := range plan(listeners, signers) {
+				for _, b := range plan(listeners, signers, rand.New(unforeseen{})) {
 					if b.route != nil {
 						tree = append(tree, deepBranch{uint32(b.relay[1]), *b.route})
 					}

@@ -114,6 +114,15 @@ func (w *network) follow(turn ledger.Turn, tipHeight uint64) {
 	}
 }
 
+// fixLots has every node draw the same lots in each run. No budget of bytes can hold however they fall: a chunk may draw only bad relays.
+func (w *network) fixLots() {
+	for i, n := range w.nodes {
+		n.mu.Lock()
+		n.lots = rand.New(rand.NewPCG(uint64(i), 0))
+		n.mu.Unlock()
+	}
+}
+
 // spoil gives a share of the signers, by head count and drawn at random, these conducts in turn.
 func (w *network) spoil(seed uint64, share float64, conducts ...conduct) {
 	count := len(w.signers.Signers)
