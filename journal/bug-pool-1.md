@@ -10,7 +10,7 @@ At first every block could hold 4,096 of them, which with blocks of 100 ms was e
 That alone still cost one hand-off in one run of 15. Liars had used up the producer's repairs, and a signer drew mute signers by lot until its block was a second late. Asking
 anywhere from the fourth ask on made that rarer, but left it to chance, and broke the budget of bytes about once in 1,000 runs; it is undone. **For a while we relaxed the scene to allow one hand-off and a p99 of 6 s, which was no fix.** It allows none and 4 s again.
 A search that has failed for 160 ms now also asks the heaviest signers, with over 30% of the weight between them, for the chunk that holds its stream up. One of them is honest, whatever the lots.
-Among 200 signers their answers at first broke `TestEveryoneGetsEveryChunkInOrderWithinTheBudgetOfBytes`, 10 runs in 120. So they are asked only if their copies add at most an eighth to the stream; a smaller block still rests on lots, and on being fetched whole.
+Among 200 signers their answers at first broke `TestEveryoneGetsEveryChunkInOrderWithinTheBudgetOfBytes`, 10 runs in 120. So they are asked only if their copies add at most a quarter to the stream; a smaller block still rests on lots, and on being fetched whole.
 
 A hand-off in such a flood still stopped blocks for 10 s, and cost two more. A turn's first block is sent at once, and that burst took it into the deep tree. Now only promises of over 27,000 a second
 allow that tree, or a stream of over 16 MiB, which is all that relays pass on in the shallow one. With two gateways, that was enough.
@@ -49,9 +49,12 @@ To spare links such a load is the deep tree's whole purpose.
 
 ## Short streams
 
-**This is still open.** Asking over 30% of the weight is certain, but brings a copy from each of those signers, and the budget of bytes allows that only in a stream of eight chunks for each copy. Among 40 signers of equal weight
-that is about 100 chunks, and among 200 about 500. In a shorter stream a search rests on lots, as it did at 59b8f94. With every neighbour mute, 51 of 150 searches took over 420 ms; with no chunk held yet, the worst took 740 ms.
+**This is still open.** Asking over 30% of the weight is certain, but brings a copy from each of those signers, and the budget of bytes allows that only in a stream of four chunks for each copy. Among 40 signers of equal weight
+that is about 50 chunks, and among 200 about 250. In a shorter stream a search rests on lots, as it did at 59b8f94. With every neighbour mute, 51 of 150 searches took over 420 ms; with no chunk held yet, the worst took 740 ms.
 Asking them all regardless had no late search, but broke the budget. `TestALostChunkOfAShortStreamComesInTimeHoweverTheLotsFall` is expected to fail.
+
+It was eight chunks at first, which left out a peak block among 200 signers of uneven weight. With the lightest 30% mute, that block took up to 942 ms to reach a quorum in 140 runs, so `TestAPeakBlockSpreadsWhicheverThirtyPercentIsMute`,
+which allows a second, could have failed by chance. With four the worst of 100 runs was 429 ms, and the median fell from 333 to 217 ms. `TestALostChunkComesInTimeOnceAStreamHasFourForEachCopy` shows the rule. The test of the peak block now also fixes its lots.
 
 To ask first who has the chunk is no cure: it takes a second round trip, and liars can all say that they have it. We tried asking the signer that had ended the last long search, in place of one lot. That test then passed 30 runs of 30,
 because its mute signers never change. But in 240 short blocks among 60 equal signers, with 30% mute, the last honest signer had a block at most 465 ms after its seal, against 501 ms without the rule, and the medians were the same.

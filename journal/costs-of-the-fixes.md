@@ -15,7 +15,7 @@ The five largest costs:
 
 | Fix | Cost |
 |---|---|
-| [pool-1](bug-pool-1.md) | The ceiling is 19,000 a second, or the sum of the promises. In a trial, the backlog of a minute's outage at peak took 16 s to clear, where it had taken 8 s, against a target of 15 s. A chunk that is hard to find may come in several copies, up to an eighth of its block. Under promises of up to 27,000 a second, a backlog of 4 to 16 MiB costs the producer's uplink 15 copies, where it cost 3. |
+| [pool-1](bug-pool-1.md) | The ceiling is 19,000 a second, or the sum of the promises. In a trial, the backlog of a minute's outage at peak took 16 s to clear, where it had taken 8 s, against a target of 15 s. A chunk that is hard to find may come in several copies, up to a quarter of its block. Under promises of up to 27,000 a second, a backlog of 4 to 16 MiB costs the producer's uplink 15 copies, where it cost 3. |
 | [pool-2](bug-pool-2.md), [promises-2](bug-promises-2.md) | The first blocks after an outage are smaller. With half the weight 1.25 s away, the peak's backlog after an outage of 10 s grew to 26 s before it fell. |
 | [blocks-reports-without-votes](bug-blocks-reports-without-votes.md) | Once a large block has outlasted its turn, and until that producer restarts, one slow or lying signer can hold its blocks to a quarter more than the sum of the promises. |
 | [relay-copies-from-the-producer](bug-relay-copies-from-the-producer.md) | Among over 64 signers, a chunk that only the producer has takes one more step to reach most of them. With the lightest 30% of 200 mute, the median time to a quorum rose from 238 to 314 ms. |
