@@ -27,6 +27,9 @@ and also exposes `data` that was restored as new files. A first attempt at this 
 when every signer and listed gateway has replied, nobody is left to wait for. None of 20,000 seeds then hung. The tests are `TestOldDisksReplaceNoConfirmedBlockThoughTheGatewayIsEmpty` and
 `TestBlocksGoOnAfterAPowerCutThatWipesASignerAndTheGateway`. The cost: a cold start with a signer away or mute, and a listed gateway empty, waits for that signer or for operators.
 
+**A damaged gateway** answered with the tip to which damage had set it back, though it still had the heads of later blocks. It now tells of the last of those, and catches up to it.
+The test is `TestOldDisksReplaceNoConfirmedBlockThoughTheGatewayHasLostItsLastBlocks`.
+
 **Images from before block 1** were not guarded until the first anchor. A new network now needs a witness as any other start does, though there an empty gateway must count.
 The test is `TestImagesFromBeforeBlockOneReplaceNoConfirmedBlock`. The cost: a network cannot be founded with both a signer and a listed gateway missing, unless operators release it.
 

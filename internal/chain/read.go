@@ -28,6 +28,21 @@ func (c *Chain) Signed(height uint64) (*ledger.Signed, error) {
 	return signed, err
 }
 
+// Reached returns the last head on disk, looking some hours past the tip. It is above the tip if damage has set the tip
+// back, or if the node stopped between AddHeads and its snapshot.
+func (c *Chain) Reached() *ledger.Signed {
+	const maxHeads = 1 << 14
+	last := &c.Tip().Signed
+	for range maxHeads {
+		next, err := c.readHead(last.Height + 1)
+		if err != nil || next.Parent != last.Hash() {
+			break
+		}
+		last = next
+	}
+	return last
+}
+
 func (c *Chain) readHead(height uint64) (signed *ledger.Signed, err error) {
 	err = c.heads.Read(height, nil, func(r store.LogRecord) bool {
 		signed = new(ledger.Signed)
