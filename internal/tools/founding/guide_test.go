@@ -55,14 +55,14 @@ func found(t *testing.T) *network {
 
 	var treasury struct{ Address string }
 	require.NoError(t, json.Unmarshal([]byte(n.founder.run("quillway keys new treasury --json")), &treasury))
-	rows := []byte("address,amount\n" + treasury.Address + ",1000\n")
+	rows := []byte("address,amount\n" + treasury.Address + ",4000\n")
 	for i := range uint64(70_000) { // more than one piece of a snapshot
 		rows = fmt.Appendf(rows, "%s,7\n", ledger.IdleAccount(i))
 	}
 	require.NoError(t, os.WriteFile(n.founder.path("balances.csv"), rows, 0o644))
 	n.founder.vars["BLOCK_INTERVAL"], n.founder.vars["BASE_INTERVAL"] = "250ms", "2s"
 	n.founder.vars["MIN_FEE"], n.founder.vars["RESERVE"] = "1", "100"
-	require.Contains(t, n.founder.follow("On the founder's machine."), "allows at most 74911 accounts")
+	require.Contains(t, n.founder.follow("On the founder's machine."), "allows at most 74941 accounts")
 	for _, m := range append(n.nodes(), n.base) {
 		send(t, n.founder.path("network", "genesis.json"), m.file("genesis.json"))
 	}
