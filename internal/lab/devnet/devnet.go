@@ -79,6 +79,7 @@ type member struct {
 	waiting    bool       // for its first start
 	died       bool       // of itself; it stays down until a fault's end starts it
 	starved    *injection // the last fault that filled its disk
+	unsynced   *injection // the last fault that failed its syncs
 	conditions []byte     // as last written
 }
 
@@ -378,6 +379,9 @@ func (d *Devnet) noticeExit(m *member, p *process) {
 		f.count("stopped_cleanly", 1)
 		// Stopping takes a while, in which the disk may have been given room again.
 		m.died = d.faultOn(m, "full_disk") != nil
+	} else if f := m.unsynced; f != nil && p.status == 1 && strings.Contains(logTail(log, 12), syscall.EIO.Error()) {
+		f.count("stopped_cleanly", 1)
+		m.died = d.faultOn(m, "failed_sync") != nil
 	} else if p.status == service.OutdatedStatus {
 		d.log.Warn("a node stopped for a rule version that it does not know; `quillway fault upgrade` starts it as the next release", "node", m.Name, "log", log)
 	} else {

@@ -130,6 +130,13 @@ func (d *Devnet) applyConditions() error {
 		if f := d.faultOn(m, "full_disk"); f != nil {
 			conditions.FullDisk, m.starved = true, f
 		}
+		if f := d.faultOn(m, "failed_sync"); f != nil {
+			conditions.FailingSyncs, m.unsynced = true, f
+		}
+		conditions.HungDisk = d.faultOn(m, "hung_disk") != nil
+		if f := d.faultOn(m, "forget"); f != nil {
+			conditions.Network.Forget = f.ID
+		}
 		for _, f := range d.faults {
 			if lie, ok := f.lies[m.Name]; ok && f.inForce {
 				conditions.Lies = append(conditions.Lies, d.conspire(lie))

@@ -65,7 +65,7 @@ func meddlers(r *Run) {
 		r.Inject("backup nodes=%s", strings.Join(signers, ","))
 		r.Scene("30%, among overlapping faults", Outage, func() {
 			lie := meddle()
-			r.overlapFaults(signers)
+			r.overlapFaults(signers, r.drawFault)
 			r.lift(lie)
 		})
 		awaitFinality(r) // so that the empty node has a snapshot to fetch

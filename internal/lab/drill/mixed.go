@@ -24,13 +24,13 @@ func mixed(r *Run) {
 	// Only these signers ever lie or lose votes. With more of them the chain
 	// may wait for an operator, and rightly.
 	frail := r.Inject("backup weight_share=0.3").Victims
-	r.Scene("overlapping faults", Outage, func() { r.overlapFaults(frail) })
+	r.Scene("overlapping faults", Outage, func() { r.overlapFaults(frail, r.drawFault) })
 }
 
-func (r *Run) overlapFaults(frail []string) {
+func (r *Run) overlapFaults(frail []string, draw func(frail string) (fault.Spec, time.Duration)) {
 	var begun []fault.Report
 	for end := time.Now().Add(r.Load.Traffic.Duration); len(begun) < minMixedFaults || time.Now().Before(end); {
-		spec, gap := r.drawFault(strings.Join(frail, ","))
+		spec, gap := draw(strings.Join(frail, ","))
 		// One fault may leave another nothing to act on.
 		if f, err := r.Net.Inject(r.ctx, spec); err != nil {
 			r.Say("%v: %v", spec, err)

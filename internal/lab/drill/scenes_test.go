@@ -33,7 +33,7 @@ import (
 
 // These drills are played only here, and only in simulated time, where a missed target fails the test.
 func TestInSimulatedTimeEverySceneMeetsItsTargets(t *testing.T) {
-	for _, d := range []*Drill{repeatedRival(), slowLinks(), thinLinks(Outage), farGateway(), muteFlood(), floodInStall(), handOffInFlood()} {
+	for _, d := range []*Drill{anySize(), repeatedRival(), slowLinks(), thinLinks(Outage), farGateway(), muteFlood(), floodInStall(), handOffInFlood()} {
 		for seed, last := seeds(t, d); seed <= last; seed++ {
 			t.Run(fmt.Sprintf("%s/%d", d.Name, seed), func(t *testing.T) {
 				devnettest.Simulate(t, func(t *testing.T) {

@@ -94,6 +94,12 @@ func (n *inode) flush() error {
 	return n.writeBack(0, 0)
 }
 
+func (n *inode) discard() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.waiting, n.waitingBytes = nil, 0
+}
+
 func (n *inode) close() error {
 	if n.disk == nil {
 		return nil
@@ -222,6 +228,10 @@ func (f *file) SyncData() error { return f.sync(f.File.SyncData) }
 func (f *file) sync(onDisk func() error) error {
 	if f.closed.Load() {
 		return fs.ErrClosed
+	}
+	if err := f.fs.beginSync(f.name); err != nil {
+		f.inode.discard()
+		return err
 	}
 	if err := f.inode.flush(); err != nil || f.fs.InstantSyncs {
 		return err

@@ -13,11 +13,13 @@ package lossy
 import (
 	"errors"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -34,7 +36,7 @@ type FS struct {
 	// InstantSyncs leaves out the real sync, which tells nothing in simulated time. Set it before any use.
 	InstantSyncs bool
 
-	full atomic.Bool
+	full, failing, hung atomic.Bool
 
 	mu     sync.Mutex
 	inodes map[inodeID]*inode // open or parked
@@ -46,6 +48,24 @@ func New() *FS { return &FS{FS: vfs.Default, inodes: map[inodeID]*inode{}} }
 
 // SetFull makes every write and every new name fail with ENOSPC, or work again.
 func (l *FS) SetFull(full bool) { l.full.Store(full) }
+
+// SetFailing makes one sync in four fail with EIO, or none. As on Linux, what such a sync was to save is
+// lost, and the next sync does not say so.
+func (l *FS) SetFailing(failing bool) { l.failing.Store(failing) }
+
+// SetHung makes every sync wait, or lets them go on.
+func (l *FS) SetHung(hung bool) { l.hung.Store(hung) }
+
+// beginSync waits for as long as the disk hangs, and returns an error if this sync is to fail.
+func (l *FS) beginSync(name string) error {
+	for l.hung.Load() {
+		time.Sleep(10 * time.Millisecond)
+	}
+	if l.failing.Load() && rand.IntN(4) == 0 {
+		return &fs.PathError{Op: "sync", Path: name, Err: syscall.EIO}
+	}
+	return nil
+}
 
 // Flush hands every waiting write to the kernel. Call it before a clean exit,
 // which on a real machine loses nothing.
@@ -90,15 +110,24 @@ func (l *FS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
 // OpenDir implements vfs.FS.
 func (l *FS) OpenDir(name string) (vfs.File, error) {
 	dir, err := l.FS.OpenDir(name)
-	if err == nil && l.InstantSyncs {
-		dir = instantDir{dir}
+	if err != nil {
+		return nil, err
 	}
-	return dir, err
+	return folder{dir, l, name}, nil
 }
 
-type instantDir struct{ vfs.File }
+type folder struct {
+	vfs.File
+	fs   *FS
+	name string
+}
 
-func (instantDir) Sync() error { return nil }
+func (f folder) Sync() error {
+	if err := f.fs.beginSync(f.name); err != nil || f.fs.InstantSyncs {
+		return err
+	}
+	return f.File.Sync()
+}
 
 // OpenReadWrite implements vfs.FS.
 func (l *FS) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {

@@ -169,3 +169,24 @@ func TestACopiedRegisterIsStillVisiblyACopy(t *testing.T) {
 	_, _, err = register.Open(l, path+".copy", 8)
 	require.ErrorIs(t, err, register.ErrLost)
 }
+
+func TestAFailedSyncLosesItsWritesAndTheNextDoesNotSaySo(t *testing.T) {
+	disk, path := New(), filepath.Join(t.TempDir(), "file")
+	disk.InstantSyncs = true
+	file, err := disk.Create(path, vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	disk.SetFailing(true)
+	saved := -1
+	for ; err == nil; saved++ {
+		_, err = file.Write([]byte{1})
+		require.NoError(t, err)
+		err = file.Sync()
+	}
+	require.ErrorIs(t, err, syscall.EIO)
+	disk.SetFailing(false)
+	require.NoError(t, file.Sync())
+	require.NoError(t, file.Close())
+	left, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Len(t, left, saved)
+}

@@ -44,9 +44,9 @@ func (w *world) calm() time.Duration {
 		w.reformSigners()
 	}
 	for _, n := range w.nodes {
-		if n.skew.Abs() > 2*time.Second {
+		if n.skew.Abs() > 2*time.Second || n.hungUntil > w.now {
 			n.crash()
-			n.skew = 0
+			n.skew, n.hungUntil = 0, 0
 		}
 		n.resume()
 	}

@@ -102,9 +102,14 @@ func (c *cast) canBear(g group) bool {
 	})
 }
 
-func drawCast(d dice) *cast {
+func drawCast(d dice) *cast { return drawCastOf(d, 1, 3, 4, 4, 4, 5, 5, 5, 6, 7, 7, 10) }
+
+// drawCrowd has more signers than there are tellers. A group has room for 64 members.
+func drawCrowd(d dice) *cast { return drawCastOf(d, 20, 30, 50) }
+
+func drawCastOf(d dice, sizes ...int) *cast {
 	c := &cast{interval: pick(d, 300*time.Millisecond, time.Second, 2*time.Second, 2*time.Second)}
-	signers := c.addMany(d, tenure.Signer, pick(d, 1, 3, 4, 4, 4, 5, 5, 5, 6, 7, 7, 10))
+	signers := c.addMany(d, tenure.Signer, pick(d, sizes...))
 	c.addSet(signers, drawWeights(d, len(signers)))
 	for range pick(d, 0, 0, 0, 0, 1, 2, 3) {
 		signers = shuffled(d, c.changeSigners(d, signers))
@@ -132,7 +137,7 @@ func drawCast(d dice) *cast {
 // changeSigners adds, removes or replaces signers, or none; the next set is weighed afresh anyway.
 func (c *cast) changeSigners(d dice, signers []*member) []*member {
 	const maxSigners = 14 // in all sets together, to keep a run quick
-	room, kept := maxSigners-len(c.members), shuffled(d, signers)
+	room, kept := max(maxSigners-len(c.members), 0), shuffled(d, signers)
 	leaving, joining := 0, 0
 	switch d.IntN(5) {
 	case 0:

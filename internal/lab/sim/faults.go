@@ -59,14 +59,17 @@ type ambush struct {
 
 // storm is the first part of a run. Each run draws only a few kinds of fault, and strikes with them
 // often: all kinds at once would mostly just keep anything from happening.
-func (w *world) storm() {
+func (w *world) storm() { w.stormOf(faults, (*node).crash) }
+
+func (w *world) stormOf(faults []fault, sleep func(*node)) {
 	d := w.dice
 	length, gap := d.between(4*time.Second, 20*time.Second), pick(d, 400*time.Millisecond, time.Second, 3*time.Second)
 	baseInterval, switchesBy := pick(d, time.Second, 4*time.Second, 20*time.Second), length
 	if len(w.sets) > 1 && d.chance(40) {
 		// One node sleeps through the switches, and the base chain has time to make them final.
 		length, baseInterval, switchesBy = 20*time.Second, time.Second, 6*time.Second
-		w.after(d.between(time.Second, 3*time.Second), pick(d, w.nodes...).crash)
+		at, sleeper := d.between(time.Second, 3*time.Second), pick(d, w.nodes...)
+		w.after(at, func() { sleep(sleeper) })
 	}
 	w.keepMining(baseInterval)
 	w.plot.tidy = d.chance(30)

@@ -36,6 +36,7 @@ type node struct {
 	backup      disk
 	skew        time.Duration // of its clock at dawn
 	drift       int64         // of its clock, in parts per thousand
+	hungUntil   time.Duration // its disk finishes no write before this
 	hears       group         // everyone, unless it is a twin
 	incarnation int           // rises at each start and crash
 	process
@@ -224,8 +225,16 @@ func (n *node) step(event tenure.Event) {
 // nothing, or leave the data with nobody told of it.
 func (n *node) write(land, then func()) {
 	w, incarnation := n.world, n.incarnation
-	took := w.dice.between(0, w.diskTime)
+	took := n.writeTime()
 	n.writing = true
+	if w.failing.has(n.id) && !w.calmed {
+		w.counts["sync failed"]++
+		w.after(w.dice.between(0, took), func() {
+			if n.incarnation == incarnation {
+				n.crash()
+			}
+		})
+	}
 	w.after(w.dice.between(0, took), func() {
 		if n.incarnation == incarnation {
 			land()

@@ -42,14 +42,6 @@ func (w *world) drawSigners(among group, allowed func(group) bool) (g group) {
 	return g
 }
 
-func (w *world) eachOf(g group, do func(*node)) {
-	for _, n := range w.nodes {
-		if g.has(n.id) {
-			do(n)
-		}
-	}
-}
-
 // runToAFork goes on past the oracle's lesser complaints, which assume under 40%. It returns the first fork.
 func (w *world) runToAFork(span time.Duration) (fork string) {
 	end := w.now + span

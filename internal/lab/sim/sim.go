@@ -43,14 +43,22 @@ type Result struct {
 // Run plays one seed. If trace is not nil, it gets a line for everything that happens.
 func Run(seed uint64, trace io.Writer) Result {
 	dice := newDice(seed)
-	w := newWorld(dice, drawCast(dice), trace)
+	storm, draw := (*world).storm, drawCast
+	if seed >= FirstMishap {
+		kinds := withMishaps(dice)
+		storm = func(w *world) { w.stormOf(kinds, (*node).pause) }
+	}
+	if seed >= FirstCrowd {
+		draw = drawCrowd
+	}
+	w := newWorld(dice, draw(dice), trace)
 	result := Result{Seed: seed, Counts: w.counts}
 	w.play(func() {
 		if len(w.listed) > 0 {
 			w.wallets = newWallets(w.listed[0].nodes[0], 0)
 		}
 		w.startAll()
-		w.storm()
+		storm(w)
 		result.Recovery, result.Bound = w.calm(), w.recoveryBound()
 	})
 	w.counts["steps"], w.counts["blocks"] = w.steps, len(w.oracle.chain)-1

@@ -33,6 +33,30 @@ func TestThePromisesHoldAndBlocksFlowAgain(t *testing.T) {
 	}
 }
 
+func TestThePromisesHoldWhenMishapsMeetTheOtherFaults(t *testing.T) {
+	seeds, crowds := uint64(500), uint64(10)
+	if testing.Short() || raceDetector {
+		seeds, crowds = 30, 0
+	}
+	counts := map[string]int{}
+	for first, count := range map[uint64]uint64{FirstMishap: seeds, FirstCrowd: crowds} {
+		Sweep(t.Context(), first, count, runtime.GOMAXPROCS(0), func(result Result) {
+			if result.Violation != nil {
+				t.Errorf("%s\nsee how with: go run ./cmd/quillway simulate --trace --from %d", result.Violation, result.Seed)
+			}
+			for name, count := range result.Counts {
+				counts[name] += count
+			}
+		})
+	}
+	for _, f := range mishaps {
+		require.Positive(t, counts["fault: "+f.name], f.name)
+	}
+	for _, name := range []string{"switch", "sync failed", "disk wiped"} {
+		require.Positive(t, counts[name], name)
+	}
+}
+
 // A change to the simulator gives a seed another story, so each bug has a scenario as well.
 func TestEverySeedThatOnceFailed(t *testing.T) {
 	for _, seed := range []uint64{

@@ -33,6 +33,9 @@ type Conditions struct {
 	Nodes      []Node      `json:"nodes"`
 	Partitions []Partition `json:"partitions,omitempty"`
 	Slow       []Slow      `json:"slow,omitempty"`
+	// Forget is given to some nodes only. Each new number above 0 has the network forget half of the node's open
+	// connections, as a firewall may: they carry nothing more in either direction, and neither end is told.
+	Forget int `json:"forget,omitempty"`
 }
 
 // A Node is known to those who dial it by its address, and to those it dials by its key.

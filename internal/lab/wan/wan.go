@@ -10,6 +10,7 @@ package wan
 
 import (
 	"context"
+	"math/rand/v2"
 	"net"
 	"sync/atomic"
 	"time"
@@ -25,6 +26,7 @@ type Sockets struct {
 	name   string
 	under  peer.Sockets
 	routes atomic.Pointer[routes]
+	forget atomic.Int64 // the last Conditions.Forget
 }
 
 var _ peer.Sockets = (*Sockets)(nil)
@@ -56,6 +58,38 @@ func (s *Sockets) Set(conditions Conditions) {
 		r.byAddress[node.Address], r.byKey[node.Key] = p, p
 	}
 	s.routes.Store(r)
+	if conditions.Forget > 0 {
+		s.forget.Store(int64(conditions.Forget))
+	}
+}
+
+// wrap puts a new connection under the conditions.
+func (s *Sockets) wrap(raw net.Conn, route func() path) net.Conn {
+	opened, doomed := s.forget.Load(), rand.IntN(2) == 0
+	forgotten := func() bool { return doomed && s.forget.Load() != opened }
+	return newConn(forgettable{raw, forgotten}, func() path {
+		p := route()
+		p.cut = p.cut || forgotten()
+		return p
+	})
+}
+
+// A forgettable connection drops what arrives, once the network has forgotten it.
+type forgettable struct {
+	net.Conn
+	forgotten func() bool
+}
+
+func (f forgettable) Read(p []byte) (int, error) {
+	for {
+		n, err := f.Conn.Read(p)
+		if !f.forgotten() {
+			return n, err
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
 }
 
 // Dial implements peer.Sockets. Across a partition it hears nothing, and tries again as TCP does.
@@ -75,7 +109,7 @@ func (s *Sockets) Dial(ctx context.Context, address string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newConn(raw, route), nil
+	return s.wrap(raw, route), nil
 }
 
 // Listen implements peer.Sockets.
@@ -98,7 +132,7 @@ func (l listener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	caller := &caller{Conn: raw}
-	return newConn(caller, func() path {
+	return l.sockets.wrap(caller, func() path {
 		if key := caller.key.Load(); key != nil {
 			return l.sockets.routes.Load().byKey[*key]
 		}

@@ -188,3 +188,37 @@ func TestALinkInMemoryIsSharedByItsConnectionsEachWay(t *testing.T) {
 		require.InDelta(t, 2, sendAll(t, []*Host{a, b}, []*Host{slow, slow}).Seconds(), 0.01)
 	})
 }
+
+func TestTheNetworkForgetsSomeOpenConnectionsAndNoNewOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const count = 64
+		s := New("a", nil)
+		open := func() (near, far []net.Conn) {
+			for range count {
+				one, other := net.Pipe()
+				near, far = append(near, s.wrap(one, func() path { return path{} })), append(far, other)
+			}
+			return near, far
+		}
+		carried := func(from, to []net.Conn) (n int) {
+			for i := range from {
+				go func() { _, _ = from[i].Write([]byte{1}) }()
+				require.NoError(t, to[i].SetReadDeadline(time.Now().Add(time.Second)))
+				read, _ := to[i].Read(make([]byte, 1))
+				n += read
+			}
+			return n
+		}
+		near, far := open()
+		s.Set(Conditions{Forget: 1})
+		left := carried(near, far)
+		require.Positive(t, left)
+		require.Less(t, left, count)
+		require.Equal(t, left, carried(far, near))
+		require.Equal(t, count, carried(open()))
+		for _, c := range near {
+			require.NoError(t, c.Close())
+		}
+		time.Sleep(5 * lingerLimit)
+	})
+}

@@ -1,0 +1,34 @@
+package drill
+
+import (
+	"os"
+	"strconv"
+	"time"
+)
+
+// anySize plays the worst failures and two cold starts. QUILLWAY_SIGNERS=200 gives it the full set, in five regions, which
+// takes over half an hour of a core and about 10 GB.
+func anySize() *Drill {
+	size := func(config *Config) {
+		config.Network.BaseInterval = 10 * time.Second
+		if signers, err := strconv.Atoi(os.Getenv("QUILLWAY_SIGNERS")); err == nil {
+			config.Network.Signers, config.Network.Regions = signers, true
+		}
+	}
+	return &Drill{Name: "any-size", Weights: quarters, MinSigners: 4, InSimulation: size, Script: func(r *Run) {
+		r.Scene("a silent producer", HandOff, func() {
+			halt := r.Steady()
+			r.Heal(r.replaced(r.Inject("silence_producer")))
+			r.Heal(halt)
+		})
+		r.Scene("two blocks for two halves", Outage, func() { r.equivocateInPartition("0.5,0.5", partitionIntervals/3) })
+		r.Scene("a reorg", Unnoticed, func() { r.orphanTenures("reorg") })
+		r.Scene("every node loses power, and a quarter of the weight stays away", Outage, func() {
+			away := r.Inject("kill weight_share=0.25")
+			r.Heal(r.Inject("kill role=all"))
+			r.resumed(time.Now(), 0)
+			r.Restart(away)
+		})
+		r.Scene("every node loses power", Outage, func() { r.Resume(r.Inject("kill role=all"), afterRestart) })
+	}}
+}

@@ -1,0 +1,40 @@
+# The faults that the tests lacked
+
+The project's tests passed with over a hundred bugs in it, mostly because they never played the faults behind those bugs. Each fix brought a scene of its own.
+This page says where each kind of fault is now also drawn from a seed, so that it meets the others.
+
+| Fault | As a single scene | In the simulator of the rules | On whole nodes |
+|---|---|---|---|
+| A pause across a switch | `TestRetiredKeysCanNeitherForkNorHaltANodeThatWasPausedOrCutOff` | The sleeper of a mishap seed; `long pause` | `mishaps`; by hand, below |
+| Old disks on many signers | `TestOldDisksWaitForThoseWhoRememberAndThenForOperators` and its kin | `TestOldDisksNeverReplaceABlockThatAListedGatewayHad` | `mishaps`, on half of the weight |
+| New disks in turn | `TestDisksThatAreLostTenBlocksApartNeedNoOperator` | `new disks in turn` | `mishaps`, with a fault on each while it fills; by hand |
+| A disk that hangs | `TestAGatewayWhoseDiskHangsDoesNotBlameTheProducer` | `hung disks` | `hung_disk` in `mishaps`, on real processes only |
+| A forgotten connection | `TestALinkIsMadeAgainWhenTheNetworkForgetsOneOfItsConnections` | `filter` and `one-way cut` lose traffic unnoticed | `forget` in `mishaps` |
+| Reads with no token | `TestAGatewayIsCurrentInAStallOnlyWhileOverThirtyPercentVouchForIt` | It has no reads | Five a second at each gateway, throughout `mishaps` |
+| A network founded by hand | `TestTheDoctorNamesEachCauseAndTheGuideMendsIt` | | The two tests `TestANetworkFoundedByHand...`. `mishaps` keeps buckets inside `data` on real processes, and on half of its simulated seeds. |
+| A failed sync | `TestAVoteThatCannotBeSavedIsNeverSentAndStopsTheNode` | `failed sync` | `failed_sync` in `mishaps` |
+| Wrong clocks | `bench/clock-jump` | `clocks far off`: up to an hour, on many nodes, with a restart | `bench/wrong-clocks`: jumps in running nodes, beside any drill. Not in CI. |
+| Many signers | | Seeds with 20 to 50 | `any-size`, which CI plays with 4 |
+
+No older seed plays anything else than it did. The simulator's new faults are in seeds from 1,000,000,000,000, and its large sets in those from twice that.
+
+    quillway simulate --from 1000000000000 --seeds 10000
+    QUILLWAY_SEEDS=1-50 go test ./internal/lab/drill -timeout 2h -run 'InSimulatedTime/^mishaps$'
+    QUILLWAY_SIGNERS=200 go test ./internal/lab/drill -timeout 2h -v -run 'InSimulatedTime/^any-size$'
+
+## The operator's procedures
+
+| Procedure | Played on real processes, with the shipped commands, by |
+|---|---|
+| Founding | `TestOperatorsWhoFollowTheGuideFoundANetworkThatConfirms` |
+| A lost quorum: lost votes, and no witness | `TestTheDoctorNamesEachCauseAndTheGuideMendsIt` |
+| A lost quorum: giving up a lock, and writing out the last balances | `TestANetworkFoundedByHandChangesItsMembersWhileOthersArePausedOrDead` |
+| Replacing a signer, and the standing producers; unlisting a dead gateway | The same |
+| A lost disk, on every node in turn | `TestANetworkFoundedByHandLosesNothingWhenEveryDiskIsReplacedAsTheGuideSays` |
+| A disk that fills | By hand, on disks of 48 MB, since mounting them takes root. Unlisting worked, but [full signers were called ready](bug-operators-full-signer-called-ready.md). |
+
+## What these tests cannot see
+
+- After a failed sync, Linux may go on showing the lost writes to a process that restarts with no reboot. The lab's disk drops them at once, so [that bug](bug-storage-unsaved-but-readable.md) has tests of its own.
+- The far end of a forgotten connection closes it in the end, and the lab lets that news through.
+- `test/outside/promises` has none of the new faults.
