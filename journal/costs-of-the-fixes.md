@@ -51,7 +51,7 @@ The five largest costs:
 | [storage-4](bug-storage-4.md), [storage-6](bug-storage-6.md) | Dead gateways can fill the signers' disks. Payments then stop until those gateways are back or unlisted. |
 | [gateway-2](bug-gateway-2.md) | In a stall, reads with no token are refused unless signers with over 30% vouch for the gateway. A gateway that reaches neither so many nor another gateway refuses them even while it gets blocks. Each gateway calls each signer twice a second. While no gateway is current, the shipped clients send each read to all, and a silent one delays it by 4 s. |
 | [gateway-paused-machine](bug-gateway-paused-machine.md) | A read with no token, and every `not_found`, waits for a round trip to the signers, and for any block that they have just signed. |
-| [storage-7](bug-storage-7.md) | A gateway that load has left 5 s behind sends its wallets on, and refuses their reads. |
+| [storage-7](bug-storage-7.md) | A gateway that load has left 5 s behind sends its wallets on, and refuses their reads. A gateway's complaint comes later by the time that its disk takes for one block. |
 | [promises-3](bug-promises-3.md), [storage-ready-before-its-bucket](bug-storage-ready-before-its-bucket.md) | A gateway that restarts answers nothing while its base node is down or behind. One that has pruned is not ready while its bucket is down. |
 | [gateway-3](bug-gateway-3.md), [gateway-halted-and-a-newer-token](bug-gateway-halted-and-a-newer-token.md) | A halted gateway says `halted` of every transfer that it would have ruled out, and to unbounded reads with a newer token. |
 | [finality-1](bug-finality-1.md), [switches-3](bug-switches-3.md) | If the chain stalls for six base intervals while the base chain is out of reach, blocks wait for it. On Bitcoin they also wait until its tip is under six intervals old and its six newest blocks are under twelve, which is not so about 2% of the time, by arithmetic. While signers' clocks are a base interval ahead of the producers', each base interval has one more hand-off. A node whose clock is that far ahead commits nothing. Such a node raises the alarm for a true rival later. |
