@@ -36,6 +36,7 @@ On real processes with full disks, blocks flowed again 9 s after `settings submi
 
 **Still open.** To vote, a signer needs every head since its tip, and the base chain. Both grow without end, so any reserve is used up at last, and the signer then counts as down until it has more disk.
 By calculation the heads take about two weeks, at 8 GB a year. The base chain takes five years, or a day if a stranger fills every base block with signed junk.
+The links that a signer saves for anchors also go on growing, by roughly 60 MB a year.
 The signers that filled last have missed no heads, and they have over 70% of the weight, so the first limit matters only if some of those are down too.
 A full signer could skip heads as an empty one does, but that shortcut would have to learn to keep a disk's old blocks, which is too large a change for what is left.
 `TestASignerWhoseReserveCannotHoldTheHeadsThatItMissedStillHelpsToUnlistADeadGateway` is marked as expected to fail.

@@ -23,7 +23,8 @@ The vote journal already wrote its value afresh at each start. What the copy of 
 **Tests.** `TestARecordWhoseSyncFailedIsSavedBeforeARestartShowsIt`, `TestASnapshotTakesOverNoKeysFromOneThatWasNotCompleted`, `TestWhatIsVouchedForSurvivesAPowerLossWhicheverWriteFailed`,
 `TestALineWhoseSyncFailedIsTakenBack`, and "takes back a stored line whose sync failed".
 
-**Cost.** Each start writes up to 32 blocks again, or 64 after a repair: by calculation about 50 MB at 5,000 transfers a second. A snapshot after one that was cut short writes all its keys.
+**Cost.** Each start writes up to 32 blocks again, or 64 after a repair: by calculation about 50 MB at 5,000 transfers a second. On a full disk that never writes in place, such as ZFS, a node needs that much room to start.
+A snapshot after one that was cut short writes all its keys.
 A gateway makes a few more syncs for each 64 blocks.
 
 **Limit.** A client that is killed during the very sync that fails cuts nothing off. Its disk has then lost a write, and the payment's record is safe only until the next power loss.
