@@ -13,12 +13,13 @@ cryptography, and waits for a turn only once the member has answered. Giving up 
 **What it cost.** One more round trip or two for each such retry.
 
 **A flaw of that fix.** Hostile members that answered the knock and then stalled each held a turn for 6 s. With 60 of them, the link to a peer that had thawed took 84 to 90 s.
-A node cannot tell a member that stalls from one that is starved, so the four turns stay, and their order has changed. The next goes to whoever has gone longest without wasting one,
-and among those that never have, to the last to come. A thawed peer then waits only for one turn to end, which is 6 s at most, and one that had missed a knock may take a fifth turn at once. The tests are
+A node cannot tell a member that stalls from one that is starved, so there are still only four turns, and their order has changed. The next goes to whoever has gone longest without wasting one,
+and among those that never have, to the last to come. A thawed peer then waits only for one turn to end, which is 6 s at most, and one of the four is kept for a peer that had missed a knock. The tests are
 `TestMembersWhoStallTheirHandshakesDoNotHoldUpOneThatHasThawed` and `TestTheNextTurnGoesToWhoeverHasGoneLongestWithoutWastingOne`.
 
-Each hostile member can still go ahead of a peer once, if it has kept its first turn until that peer thaws, or if the peer has wasted a turn since. It cannot do so again and again.
+Each hostile member can still go ahead of a peer once, if it has kept its first turn until that peer thaws, or if the peer has wasted a turn since. Sixty that time it so can
+delay one link by two minutes, but they cannot do so again and again.
 Letting each member's second handshake go with no turn would close that, and was tried. It brought the collapse back: 26 of 4,950 links after 122 s.
 
-The 100 processes now form all 4,950 links in 80 s, on one core of a machine that was otherwise overloaded. Several hundred processes on one core were not
+The 100 processes now form all 4,950 links in 103 to 109 s, on one core of a machine that was otherwise overloaded. With the old order it was 90 to 126 s, and with a fifth turn 120 s or more. Several hundred processes on one core were not
 tried, and four turns each may be too many for them.
