@@ -17,8 +17,8 @@ A node cannot tell a member that stalls from one that is starved, so there are s
 and among those that never have, to the last to come. A thawed peer then waits only for one turn to end, which is 6 s at most, and one of the four is kept for a peer that had missed a knock. The tests are
 `TestMembersWhoStallTheirHandshakesDoNotHoldUpOneThatHasThawed` and `TestTheNextTurnGoesToWhoeverHasGoneLongestWithoutWastingOne`.
 
-Each hostile member can still go ahead of a peer once, if it has kept its first turn until that peer thaws, or if the peer has wasted a turn since. Sixty that time it so can
-delay one link by two minutes, but they cannot do so again and again.
+**Still open.** Each hostile member can still go ahead of a peer once, if it has kept its first turn until that peer thaws, or if the peer has wasted a turn since. Sixty that time it so can
+delay one link by two minutes, but they cannot do so again and again. `TestMembersWhoSaveTheirFirstTurnsDoNotHoldUpOneThatHasThawed` is marked as expected to fail.
 Letting each member's second handshake go with no turn would close that, and was tried. It brought the collapse back: 26 of 4,950 links after 122 s.
 
 The 100 processes now form all 4,950 links in 103 to 109 s, on one core of a machine that was otherwise overloaded. With the old order it was 90 to 126 s, and with a fifth turn 120 s or more. Several hundred processes on one core were not

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/internal/lab/knownbug"
 )
 
 // A pipeNetwork is Sockets for simulated time. Its faults are all at the dialler's end of a connection.
@@ -294,5 +296,32 @@ func TestTheNextTurnGoesToWhoeverHasGoneLongestWithoutWastingOne(t *testing.T) {
 			queue.pass()
 			require.Equal(t, want, <-granted)
 		}
+	})
+}
+
+// The hostile members seem frozen until the honest one thaws. Some then answer just before it, and the rest just after.
+func TestMembersWhoSaveTheirFirstTurnsDoNotHoldUpOneThatHasThawed(t *testing.T) {
+	if knownbug.Expect(t, "the thawed member waited") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		var queue turns
+		var waited time.Duration
+		var members sync.WaitGroup
+		began := time.Now()
+		for i := range 61 {
+			members.Go(func() {
+				queue.take(t.Context(), 0, true)
+				defer queue.pass()
+				if i == maxRetries+1 {
+					waited = time.Since(began)
+				} else {
+					time.Sleep(handshakeLimit)
+				}
+			})
+			synctest.Wait()
+		}
+		members.Wait()
+		require.LessOrEqual(t, waited, handshakeLimit, "the thawed member waited")
 	})
 }
