@@ -12,3 +12,5 @@ descriptors with one key, whatever their roles. A genesis that is edited by hand
 **Test.** `TestOnlyTwoProposalsPassAProducerOver`, `TestNoSignerIsProposedWithTheKeyOfAProducerOrAGateway`.
 
 **Cost.** Up to two pieces of evidence for an author, in place of one, within the same bound.
+
+**Attacks on the fix.** Such a signer made double statements of every kind, and showed them to every node. All nodes then restarted. The payment took 5.5 s, as it did with no attack.
