@@ -310,11 +310,12 @@ func handOffInFlood() *Drill {
 		Script: func(r *Run) {
 			halt := r.Steady()
 			r.Sleep(int(tenure.DefaultTiming.Drain / r.Net.Genesis.BlockInterval())) // in which no gateway would complain
-			r.Scene("a block is stuck in a flood", Outage, func() {
+			r.Scene("a turn fails slowly in a flood", Outage, func() {
 				began := time.Now()
 				r.overloading(&flood.Flood{Rate: 10 * rate, Batch: 20, Addresses: 24, Accounts: floodAccounts}, r.floodTarget(), func() {
 					r.AwaitBlocks(1)
 					r.SleepUntil(time.Now().Add(time.Second))
+					r.Inject("silence_producer for_ms=4800") // so that its block is lost, and not just late
 					r.Inject("pause role=signer weight_share=0.5 for_ms=4800")
 				})
 				handOffs := r.blocksSince(began).HandOffs
