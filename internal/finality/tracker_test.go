@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/internal/base"
 	"github.com/tallyport/quillway/internal/base/simchain"
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/sys/durable"
@@ -207,4 +208,12 @@ func TestAViewFromBeforeAPauseAdmitsNothingAndItsRenewalWakesWhoeverWaits(t *tes
 		require.True(t, tr.Admits(4, next))
 		require.NotEqual(t, changed, tr.Changed())
 	})
+}
+
+func TestAForgerCannotPassOldBaseBlocksOffAsTheOriginByTheirDate(t *testing.T) {
+	genesis := newWorld(t).honest.Genesis
+	tip := base.Origin(genesis)
+	require.True(t, tooOldAt(genesis, tip, time.Hour).After(tip.Header.Time()))
+	tip.Height += 2 // and the block before it is dated zero
+	require.True(t, tooOldAt(genesis, tip, time.Hour).Before(tip.Header.Time()))
 }
