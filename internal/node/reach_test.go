@@ -234,8 +234,9 @@ func TestAGatewayOutOfTouchProbesOnlyThoseItKnowsAndEachOnceAtATime(t *testing.T
 
 		clear(asked)
 		n.completeAt.Store(new(time.Now().Add(time.Hour)))
-		peers.connected = append(peers.connected, friend)
+		peers.connected, n.contact.cutOff = append(peers.connected, friend), true
 		watchFor(10)
+		require.False(t, n.lastContact().cutOff, "it is in touch, and current")
 		require.Equal(t, map[ledger.Key]int{honest: 10 / ticksPerSignerProbe, silent: 1}, asked, "it is in touch, and only asks signers to vouch")
 
 		clear(asked)
