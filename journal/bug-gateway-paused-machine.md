@@ -11,5 +11,6 @@
 
 **Cost.** Such a read takes a round trip to the nearest 30% of the weight, and with 200 signers up to 100 ms more. One that comes while a block is being signed waits for that block, and one at a gateway on a detour
 waits for the other gateway's next round. A new wallet's first payment begins with such a read. While they keep coming, a gateway makes up to 2,000 small calls a second.
+Rounds are at least 20 ms apart. With no such floor, a flooded gateway on a tenth of a core confirmed 250 to 312 payments a second, against 325 to 460 before the fix and 409 with the floor.
 
 **What is left.** A read with a token is answered at once. So just after such a pause, its old answer does not yet have `Quillway-Current: false`.

@@ -33,7 +33,7 @@ import (
 
 // These drills are played only here, and only in simulated time, where a missed target fails the test.
 func TestInSimulatedTimeEverySceneMeetsItsTargets(t *testing.T) {
-	for _, d := range []*Drill{anySize(), repeatedRival(), slowLinks(), thinLinks(Outage), farGateway(), muteFlood(), floodInStall(), handOffInFlood()} {
+	for _, d := range []*Drill{anySize(), repeatedRival(), slowLinks(), thinLinks(Outage), farGateway(), muteFlood(), floodInStall(), handOffInFlood(), minuteAtPeak()} {
 		for seed, last := seeds(t, d); seed <= last; seed++ {
 			t.Run(fmt.Sprintf("%s/%d", d.Name, seed), func(t *testing.T) {
 				devnettest.Simulate(t, func(t *testing.T) {
@@ -142,6 +142,32 @@ func thinLinks(targets Targets) *Drill {
 				r.Time("gap_in_backlog", longest, 8*time.Second)
 			})
 			r.Heal(halt)
+		},
+	}
+}
+
+// The peak and the room in blocks are both a twentieth of a real network's, so the backlog takes as long to pay.
+func minuteAtPeak() *Drill {
+	const rate, transferBytes = 250, 160
+	return &Drill{
+		Name: "minute-at-peak", Weights: quarters, MinSigners: 4,
+		InSimulation: func(config *Config) {
+			config.Network.Accounts, config.Network.LinkMbit = 100_000, 1000
+			config.Network.PromisedRate, config.Network.MaxBlockBytes = rate, 5*2*rate*transferBytes
+			config.Load.Shipped = load.Shipped{On: true, NewShare: 0.1}
+			config.Load.Traffic.Rate, config.Load.CheapSignatures = rate, true
+		},
+		Script: func(r *Run) {
+			r.Scene("a minute with no quorum", Outage, func() {
+				partition := r.Inject("partition split=0.5,0.5")
+				r.Sleep(30)
+				r.Heal(partition)
+				r.AwaitBlocks(10)
+				longest, refused := r.Time("longest_wait_of_all", 0, 65*time.Second), r.Figure("overloaded", 0, "", 0.5)
+				r.later = append(r.later, func(result *load.Result) {
+					longest.Value, refused.Value = result.MaxMs, float64(result.Refusals[api.CodeOverloaded])
+				})
+			})
 		},
 	}
 }

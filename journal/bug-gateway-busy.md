@@ -1,0 +1,22 @@
+# Attacks on a busy gateway slowed other clients (partly open)
+
+## A long list held its slot to the end
+
+**How it showed.** A flood of reads of large pages [took other reads to 325 ms](sharing-a-gateway.md#what-the-drill-missed), where the target is 250 ms.
+
+**Cause.** One cause was found by reading. Time is shared out when a slot comes free, and a page of 1,000 transfers or blocks made all its reads of the disk in one turn. So one address could hold every slot for a whole page.
+
+**Fix.** Histories and the lists of blocks and tenures let others go first every 5 ms, as streams do. A page is still encoded in one turn, and the flood was not timed again.
+
+**Test.** `TestALongListLetsOtherReadsGoFirst` counts the reads of the disk that another request waits for.
+
+**Cost.** A long list takes longer while others wait.
+
+## A carrier's address gets one share (open)
+
+**How it showed.** Under attacks from 26 addresses, wallets behind one carrier's address [waited 6 to 10 s](refused-work.md#found-and-not-mended), where the target is 3 s.
+
+**Why no rule can mend it.** Attackers can send just what the carrier sends, payments included. The gateway then sees 27 addresses that are alike, so whatever it gives the carrier it must give the others too.
+A carrier that needs more than a 27th of the gateway then waits. Only a weight that the operator gives it can tell them apart.
+
+**Test.** `TestAttackersWhoCopyACarrierDoNotSlowItsWallets` is expected to fail. In simulated time the carrier waits 7 s with the weight of one address, and under 250 ms with the weight of two.
