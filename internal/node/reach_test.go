@@ -238,6 +238,7 @@ func TestAGatewayOutOfTouchProbesOnlyThoseItKnowsAndEachOnceAtATime(t *testing.T
 		watchFor(10)
 		require.False(t, n.lastContact().cutOff, "it is in touch, and current")
 		require.Equal(t, map[ledger.Key]int{honest: 10 / ticksPerSignerProbe, silent: 1}, asked, "it is in touch, and only asks signers to vouch")
+		require.False(t, n.lastContact().cutOff)
 
 		clear(asked)
 		peers.connected = peers.connected[:3]
