@@ -105,7 +105,7 @@ func (c *cast) canBear(g group) bool {
 func drawCast(d dice) *cast { return drawCastOf(d, 1, 3, 4, 4, 4, 5, 5, 5, 6, 7, 7, 10) }
 
 // drawCrowd has more signers than there are tellers. A group has room for 64 members.
-func drawCrowd(d dice) *cast { return drawCastOf(d, 20, 30, 50) }
+func drawCrowd(d dice) *cast { return drawCastOf(d, 20, 30, 47) }
 
 func drawCastOf(d dice, sizes ...int) *cast {
 	c := &cast{interval: pick(d, 300*time.Millisecond, time.Second, 2*time.Second, 2*time.Second)}
@@ -136,8 +136,11 @@ func drawCastOf(d dice, sizes ...int) *cast {
 
 // changeSigners adds, removes or replaces signers, or none; the next set is weighed afresh anyway.
 func (c *cast) changeSigners(d dice, signers []*member) []*member {
-	const maxSigners = 14 // in all sets together, to keep a run quick
-	room, kept := max(maxSigners-len(c.members), 0), shuffled(d, signers)
+	maxSigners := 14 // in all sets together, to keep a run quick
+	if len(c.members) > maxSigners {
+		maxSigners = 56 // a crowd, which leaves a group room for the producers and gateways
+	}
+	room, kept := maxSigners-len(c.members), shuffled(d, signers)
 	leaving, joining := 0, 0
 	switch d.IntN(5) {
 	case 0:

@@ -5,7 +5,7 @@ import "time"
 // Seeds come in families, so that a new kind of fault changes no older seed's story.
 const (
 	FirstMishap = 1_000_000_000_000 // from here on, mishaps meet the other faults, and a node sleeps through switches by a pause
-	FirstCrowd  = 2_000_000_000_000 // from here on, that befalls 20 to 50 signers
+	FirstCrowd  = 2_000_000_000_000 // from here on, that befalls 20 to 47 signers
 )
 
 var mishaps = []fault{
