@@ -7,7 +7,7 @@ import (
 )
 
 // anySize plays the worst failures and two cold starts. QUILLWAY_SIGNERS=200 gives it the full set, in five regions, which
-// takes over half an hour of a core and about 10 GB.
+// takes about 20 minutes and 7 GB. It needs idle cores, or a cold start is taken for a clock that has stopped.
 func anySize() *Drill {
 	size := func(config *Config) {
 		config.Network.BaseInterval = 10 * time.Second
