@@ -56,8 +56,6 @@ The five largest costs:
 | [promises-3](bug-promises-3.md), [storage-ready-before-its-bucket](bug-storage-ready-before-its-bucket.md) | A gateway that restarts answers nothing while its base node is down or behind. One that has pruned is not ready while its bucket is down. |
 | [gateway-3](bug-gateway-3.md), [gateway-halted-and-a-newer-token](bug-gateway-halted-and-a-newer-token.md) | A halted gateway says `halted` of every transfer that it would have ruled out, and to unbounded reads with a newer token. |
 | [finality-1](bug-finality-1.md), [switches-3](bug-switches-3.md) | If the chain stalls for six base intervals while the base chain is out of reach, blocks wait for it. On Bitcoin they also wait until its tip is under six intervals old and its six newest blocks are under twelve, which is not so about 2% of the time, by arithmetic. While signers' clocks are a base interval ahead of the producers', each base interval has one more hand-off. A node whose clock is that far ahead commits nothing. Such a node raises the alarm for a true rival later. |
-| [finality-8](bug-finality-8.md) | In a lag, junk that fills base blocks keeps a new standing producer's first anchor out for 32 of them on average, unless an old one posts it. Which anchors count has changed, for base blocks that hold over 128. |
-| [finality-3](bug-finality-3.md) | Hostile members that time their stalled handshakes can delay a link to a node that was paused, once: by two minutes, if there are 60 of them. |
 | [finality-retired-keys-vouch](bug-finality-retired-keys-vouch.md) | In such a stall, a gateway serves only reads that bring a token. |
 | [realparts-6](bug-realparts-6.md) | Nodes wait for a Bitcoin node whose tip is over a day old. |
 | [realparts-4](bug-realparts-4.md), [realparts-7](bug-realparts-7.md) | A producer stops bidding while seven commitments wait, or when only its coin for anchors is left. |

@@ -1,10 +1,7 @@
 package finality
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/tallyport/quillway/internal/base"
@@ -15,23 +12,12 @@ import (
 //
 // Junk costs every node a pairing, so it gets only the open places, and a standing producer has a place that junk
 // cannot take. That is not enough. A new standing producer is unknown until its switch block is anchored, and
-// those that it replaces may be dead or hostile. So while finality lags, other signed anchors count too.
+// those that it replaces may be dead or hostile. So while finality lags, every signed anchor counts.
 //
 // Invariant: the answer depends only on the base chain and on the last valid anchor's head. Every node has seen
 // that head, whether it judged by heads or by links, so all nodes count the same anchors.
 func (valid validAnchor) counts(block *base.Block, a *base.Anchor) bool {
-	return a.Open || valid.settings.Standing.Has(a.Producer) || valid.lagsAt(block) && isDrawn(block, a)
-}
-
-// lagPlaces is about how many signed anchors count in a lag. Their pairings take as long as it does to read a base
-// block that is full of signed junk, which a stranger can impose at any time.
-const lagPlaces = 128
-
-// isDrawn reports whether an anchor has one of the lagPlaces. All have, unless the block holds more anchors than that.
-// Then the block's hash draws them, which no poster could foresee, so a successor's chance is as good as any junk's.
-func isDrawn(block *base.Block, a *base.Anchor) bool {
-	lot := sha256.Sum256(slices.Concat(block.Hash[:], a.Producer[:]))
-	return binary.BigEndian.Uint64(lot[:])%uint64(len(block.Anchors)) < lagPlaces
+	return a.Open || valid.settings.Standing.Has(a.Producer) || valid.lagsAt(block)
 }
 
 // lagsAt reports whether a base block is the sixth or a later one since the anchor landed, or since its block was

@@ -132,73 +132,63 @@ func TestABaseChainThatStandsStillIsNoLagOfFinality(t *testing.T) {
 	requireCalm(t, n.view())
 }
 
-// flood has a stranger sign junk anchors with fresh keys, for the next base block.
-func (w *world) flood(count int) {
-	for i := range count {
+// After six base blocks with no anchor, as in any outage of two minutes, a stranger signs junk with fresh keys.
+// Each anchor that counts costs a pairing, now and at every start from an empty disk.
+func TestJunkInALagCostsLaterStartsNoMoreThanOtherJunk(t *testing.T) {
+	if knownbug.Expect(t, "junk anchors that count") {
+		return
+	}
+	w := newWorld(t)
+	w.mine(w.honest.Grow(2).Anchor(1))
+	w.bury()
+	for i := range 100 {
+		junk := ledger.Anchor{Height: 1 << 40, Hash: ledger.Hash{byte(i)}}
+		posting := ledger.NewPosting(w.honest.Genesis.ChainID(), ledgertest.Key(fmt.Sprint("stranger ", i)), junk, 0)
+		require.NoError(t, w.miner.Source("stranger").Post(t.Context(), posting.Op(), 0))
+	}
+	w.mine()
+	last, block, counted := lastOf(w.honest.Genesis, w.newNode(2).rules.validAnchors), w.follower.Fork().Tip(), 0
+	for i := range block.Anchors {
+		if last.counts(block, &block.Anchors[i]) {
+			counted++
+		}
+	}
+	require.LessOrEqual(t, counted, base.OpenPlaces, "junk anchors that count")
+}
+
+// mineFlooded adds a base block that is full of signed junk, and in which a key has signed an anchor.
+func (w *world) mineFlooded(key string, a ledger.Anchor) {
+	if testing.Short() {
+		w.t.Skip("it signs and checks thousands of anchors")
+	}
+	for i := range 4000 {
 		junk := ledger.Anchor{Height: 1 << 40, Hash: ledger.Hash{byte(i)}}
 		posting := ledger.NewPosting(w.honest.Genesis.ChainID(), ledgertest.Key(fmt.Sprint("stranger ", i)), junk, 0)
 		require.NoError(w.t, w.miner.Source(fmt.Sprint("stranger ", i%4)).Post(w.t.Context(), posting.Op(), 0))
 	}
+	w.mineBought(key, a)
 }
 
-// After six base blocks with no anchor, as in any outage of two minutes, a stranger signs junk with fresh keys.
-// Each anchor that counts costs a pairing, now and at every start from an empty disk.
-func TestJunkInALagCostsLaterStartsNoMoreThanOtherJunk(t *testing.T) {
-	w := newWorld(t)
-	w.mine(w.honest.Grow(2).Anchor(1))
-	w.bury()
-	last := lastOf(w.honest.Genesis, w.newNode(2).rules.validAnchors)
-	counted := func(junk int) (count int) {
-		w.flood(junk)
-		w.mine()
-		block := w.follower.Fork().Tip()
-		for i := range block.Anchors {
-			if last.counts(block, &block.Anchors[i]) {
-				count++
-			}
-		}
-		return count
-	}
-	require.Equal(t, lagPlaces, counted(lagPlaces), "all count where there is room")
-	require.InDelta(t, lagPlaces, counted(8*lagPlaces), lagPlaces*3/4, "junk anchors that count") // nine standard deviations
-}
-
-// The successor is drawn in about two base blocks of three.
-func TestJunkCannotKeepASuccessorOutForGood(t *testing.T) {
+func TestAFloodDoesNotDelayASuccessorBeyondTheSixthBaseBlock(t *testing.T) {
 	w := succession(t, time.Now().Add(time.Hour))
 	w.bury()
-	n := w.newNode(9)
-	for tries := 0; n.view().AnchoredHeight < 3; tries++ {
-		require.Less(t, tries, 40)
-		w.flood(3 * lagPlaces / 2)
-		w.mineBought("successor", w.honest.Anchor(3))
-	}
+	w.mineFlooded("successor", w.honest.Anchor(3))
+	require.EqualValues(t, 3, w.newNode(9).view().AnchoredHeight)
+}
+
+// A version that no longer counted this anchor of a switch would take the retired keys to be in force.
+func TestRetiredKeysCannotForkANewNodeAfterASwitchWasAnchoredInAFlood(t *testing.T) {
+	w := newWorld(t)
+	forged := w.honest.Grow(2).Branch(2).Grow(6)
+	w.honest.Switch().Grow(5)
+	w.bury()
+	w.mineFlooded("bidder", w.honest.Anchor(3))
+	w.mine(w.honest.Anchor(5))
 	w.age()
-	byLinks := w.newcomer()
-	byLinks.update(input{links: w.links(n)})
-	require.Equal(t, verdicts(n.view().validAnchors), verdicts(byLinks.rules.validAnchors))
-}
-
-// drawsWon says in how many of 3,200 base blocks, each lagging and full of junk, a successor's anchor counts.
-func drawsWon(t *testing.T) (won int) {
-	last := lastOf(newWorld(t).honest.Genesis, nil)
-	block := base.Block{Height: last.baseHeight + ledger.FinalDepth, Anchors: make([]base.Anchor, 4096)}
-	for i := range 3200 {
-		block.Hash = ledger.Hash{byte(i), byte(i >> 8)}
-		if last.counts(&block, &base.Anchor{Producer: ledger.Key{1}}) {
-			won++
-		}
-	}
-	return won
-}
-
-func TestASuccessorHasAFreshChanceInEachBaseBlockThatIsFullOfJunk(t *testing.T) {
-	require.InDelta(t, 100, drawsWon(t), 30)
-}
-
-func TestJunkDoesNotDelayASuccessorInALag(t *testing.T) {
-	if knownbug.Expect(t, "base blocks in which its anchor counts") {
-		return
-	}
-	require.Equal(t, 3200, drawsWon(t), "base blocks in which its anchor counts")
+	w.mine(forged.Anchor(6))
+	w.bury()
+	n := w.newNode(0)
+	n.show(forged, w.honest)
+	require.False(t, n.admits(forged, 3), "it would commit a block of the retired keys")
+	require.True(t, n.admits(w.honest, 3))
 }
