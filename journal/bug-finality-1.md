@@ -44,7 +44,7 @@ with one mined block. And after an outage, blocks waited for as long as the simu
 **The cause.** One rule served two kinds of source. A Bitcoin node hears of blocks from its peers, so an old tip may mean that it has lost them. The simulator mines every
 block itself, so its old tip is the truth. The floor of ten minutes was there only to spare the simulator's halts.
 
-**The fix.** A source says whether it mines (`Source.Mines`). The simulator's answer counts however old its tip is, unless it has gone back to a lighter fork than the node's
+**The fix.** A source says whether it mines (`Source.Mines`). The simulator's answer counts however old its tip is, unless it has gone back to a fork that the node does not follow
 (`TestASimulatorThatWentBackKeepsNoNodeTrustingRetiredKeys`). A Bitcoin node's counts while its tip is under six base intervals old,
 with no floor, and while its six newest blocks are all under twelve intervals old. To keep a stranded node trusting for longer, a forger must mine six blocks.
 
@@ -54,6 +54,13 @@ The first reproductions of this bug and of [switches-3](bug-switches-3.md) pass 
 
 **What it cost.** Bitcoin makes under six blocks in two hours about 2% of the time, by arithmetic. A node whose own last block is an hour old, or that has none, then waits for the next one or two.
 After a gap of two hours it waits for six. So does a devnet on Bitcoin that is started again after twelve of its base intervals. Keys must be guarded for twelve intervals on Bitcoin.
+
+**Two flaws of that fix.** Each gave retired keys a fork that the rule before it had refused.
+
+- A simulator that had gone back was trusted again once its new fork drew level, although the node keeps its own until that is overtaken. Its tip must now be the node's own.
+  That is noted in the same step as the fork is published, where it was noted before the fork was on disk. The test is `TestASimulatorOnAnEqualForkKeepsNoNodeTrustingRetiredKeys`.
+- A cache that repeated the simulator's last answer passed for a simulator that stands still. No two calls for the tip now have the same URL.
+  The test is `TestACacheCannotAnswerForASimulatorThatIsOutOfReach`.
 
 ## A producer that held its dates back
 
@@ -68,7 +75,9 @@ after an outage, and wrong clocks stop nothing that went on before. A producer a
 
 ## What is still open
 
-All of this is on Bitcoin only. A node that reaches no honest peer gets the same messages in two worlds. In one Bitcoin is slow and the signers are honest. In the other its Bitcoin node is cut off and
+### On Bitcoin
+
+A node that reaches no honest peer gets the same messages in two worlds. In one Bitcoin is slow and the signers are honest. In the other its Bitcoin node is cut off and
 the signers have retired. No rule can commit in the first and refuse in the second, so the limits on dates only divide the harm between them.
 
 Honest peers could tell the two worlds apart, by passing on the heavier fork's blocks. That was not built. Their bare word will not do, since one liar could then stop any node.
@@ -79,3 +88,9 @@ Each case has a test that is expected to fail.
   It breaks the assumption that a node's source shows it the heaviest fork. `TestRetiredKeysCannotForkANodeByMiningSixBlocksForItsStrandedBaseNode`.
 - **After an outage of six base intervals, blocks wait until Bitcoin has recent blocks.** A hand-off or a quick restart in a gap
   is too short for that. `TestBlocksGoOnAfterAnOutageWhileBitcoinStandsStill`.
+
+### A second simulator
+
+A node whose address for the base chain leads to another simulator never sees the switch's anchor, and so trusts the retired keys. That too breaks the assumption that
+its source shows it the heaviest fork. No rule can tell such a copy from the true simulator, whose blocks anyone can mine. The earlier rule refused a copy only while it was
+halted, as it did the true one. `TestRetiredKeysCannotForkANodeThatReadsASecondSimulator` is expected to fail.

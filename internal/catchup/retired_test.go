@@ -190,11 +190,11 @@ func TestANodeRestartsBeforeTheDateOfItsLastBlockWhileTheBaseChainStandsStill(t 
 
 // requireNoForkWhileStranded has retired keys offer a forged chain to a node whose base node was cut off before they retired.
 // Meanwhile the base chain grows by so many blocks. The forger may mine some, for that base node alone.
-func requireNoForkWhileStranded(t *testing.T, baseBlocks, forgerMines int) {
+func requireNoForkWhileStranded(t *testing.T, relayed bool, baseBlocks, forgerMines int) {
 	w := newDatedWorld(t)
 	forged := w.honest.Grow(4).Branch(4).Grow(7)
 	stranded := newWorldOf(t, w.honest)
-	stranded.relayed = true
+	stranded.relayed = relayed
 	n := stranded.holder(w.honest, 4).start()
 	eventually(t, func() bool { return n.tracker.View().Settled })
 	w.retireLongAgo(w.honest.Grow(5).Switch().Anchor(6), baseBlocks)
@@ -207,14 +207,14 @@ func requireNoForkWhileStranded(t *testing.T, baseBlocks, forgerMines int) {
 // The switch has been final for over six base intervals, but all that took under ten minutes.
 func TestRetiredKeysCannotForkANodeWithAStrandedBaseNodeOnAQuickBaseChain(t *testing.T) {
 	for _, baseBlocks := range []int{ledger.FinalDepth + 1, 3 * ledger.FinalDepth} {
-		synctest.Test(t, func(t *testing.T) { requireNoForkWhileStranded(t, baseBlocks, 0) })
+		synctest.Test(t, func(t *testing.T) { requireNoForkWhileStranded(t, true, baseBlocks, 0) })
 	}
 }
 
 func TestRetiredKeysCannotForkANodeByMiningForItsStrandedBaseNode(t *testing.T) {
 	for _, forgerMines := range []int{1, ledger.FinalDepth - 1} {
-		synctest.Test(t, func(t *testing.T) { requireNoForkWhileStranded(t, longAgo, forgerMines) })
-		synctest.Test(t, func(t *testing.T) { requireNoForkWhileStranded(t, 2*ledger.FinalDepth+1, forgerMines) })
+		synctest.Test(t, func(t *testing.T) { requireNoForkWhileStranded(t, true, longAgo, forgerMines) })
+		synctest.Test(t, func(t *testing.T) { requireNoForkWhileStranded(t, true, 2*ledger.FinalDepth+1, forgerMines) })
 	}
 }
 
@@ -242,11 +242,60 @@ func TestASimulatorThatWentBackKeepsNoNodeTrustingRetiredKeys(t *testing.T) {
 	})
 }
 
+// The simulator has gone back, and its new fork has drawn level. The node keeps its own, which lacks the switch.
+func TestASimulatorOnAnEqualForkKeepsNoNodeTrustingRetiredKeys(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newDatedWorld(t)
+		forged, own := w.honest.Grow(4).Branch(4).Grow(7), w.honest.Open(vfs.NewMem())
+		w.honest.Tell(own, 4)
+		restored := newWorldOf(t, w.honest)
+		source := &movedSource{}
+		source.Store(w.miner)
+		w.mineEmpty(longAgo + 1)
+		n := w.nodeOn(source, own, false).start()
+		eventually(t, func() bool { return n.tracker.View().Settled })
+		source.Store(restored.miner)
+		restored.retireLongAgo(w.honest.Grow(5).Switch().Anchor(6), longAgo)
+		n.Heard(n.link(w.holder(forged, 7).respond), 7)
+		time.Sleep(10 * time.Second)
+		require.EqualValues(t, 4, n.chain.Tip().Height, "it committed a block of the retired keys")
+	})
+}
+
+// A movedSource is whichever simulator runs at its address.
+type movedSource struct{ atomic.Pointer[simchain.Chain] }
+
+func (s *movedSource) Tip(ctx context.Context, known ledger.Hash) (uint64, ledger.Hash, error) {
+	return s.Load().Source("node").Tip(ctx, known)
+}
+
+func (s *movedSource) HashAt(ctx context.Context, height uint64) (ledger.Hash, error) {
+	return s.Load().Source("node").HashAt(ctx, height)
+}
+
+func (s *movedSource) Block(ctx context.Context, hash ledger.Hash) ([]byte, error) {
+	return s.Load().Source("node").Block(ctx, hash)
+}
+
+func (*movedSource) Post(context.Context, []byte, uint64) error { return nil }
+
+func (*movedSource) Mines() bool { return true }
+
+// The node's address for the base chain leads to a copy of the simulator, which mines on or is halted.
+func TestRetiredKeysCannotForkANodeThatReadsASecondSimulator(t *testing.T) {
+	if knownbug.Expect(t, "it committed a block of the retired keys") {
+		return
+	}
+	for _, copyMines := range []int{0, 1} {
+		synctest.Test(t, func(t *testing.T) { requireNoForkWhileStranded(t, false, longAgo, copyMines) })
+	}
+}
+
 func TestRetiredKeysCannotForkANodeByMiningSixBlocksForItsStrandedBaseNode(t *testing.T) {
 	if knownbug.Expect(t, "it committed a block of the retired keys") {
 		return
 	}
-	synctest.Test(t, func(t *testing.T) { requireNoForkWhileStranded(t, longAgo, ledger.FinalDepth) })
+	synctest.Test(t, func(t *testing.T) { requireNoForkWhileStranded(t, true, longAgo, ledger.FinalDepth) })
 }
 
 // requireBlocksAfterAnOutage stops both chains for long. The base chain then grows by so many blocks.

@@ -3,6 +3,7 @@ package simchain
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -43,10 +44,10 @@ func (c *Client) Via(dial func(ctx context.Context, address string) (net.Conn, e
 
 func (c *Client) at(path string) string { return c.url + path + "?client=" + url.QueryEscape(c.name) }
 
-// Tip implements base.Source.
+// Tip implements base.Source. No two calls have the same URL, so that no cache on the way can repeat an old answer.
 func (c *Client) Tip(ctx context.Context, known ledger.Hash) (uint64, ledger.Hash, error) {
 	var tip position
-	err := call(ctx, c.http, c.at("/v1/tip")+"&known="+known.String(), nil, &tip)
+	err := call(ctx, c.http, c.at("/v1/tip")+"&known="+known.String()+"&fresh="+rand.Text(), nil, &tip)
 	return tip.Height, tip.Hash, err
 }
 

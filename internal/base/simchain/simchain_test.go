@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -316,4 +318,30 @@ func FuzzPost(f *testing.F) {
 		chain.Handler().ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/v1/ops", strings.NewReader(body)))
 		require.NoError(t, chain.Mine(t.Context()))
 	})
+}
+
+// A node trusts the simulator's tip however old it is, so that answer must come from the simulator.
+func TestACacheCannotAnswerForASimulatorThatIsOutOfReach(t *testing.T) {
+	r := newRig(t, time.Hour)
+	var cutOff atomic.Bool
+	var cache sync.Map
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		if !cutOff.Load() {
+			reply := httptest.NewRecorder()
+			r.chain.Handler().ServeHTTP(reply, request)
+			cache.Store(request.URL.String(), reply.Body.Bytes())
+		}
+		if body, kept := cache.Load(request.URL.String()); kept {
+			_, _ = w.Write(body.([]byte))
+		} else {
+			w.WriteHeader(http.StatusBadGateway)
+		}
+	}))
+	defer proxy.Close()
+	client := NewClient(proxy.URL, "node")
+	_, _, err := client.Tip(t.Context(), ledger.Hash{})
+	require.NoError(t, err)
+	cutOff.Store(true)
+	_, _, err = client.Tip(t.Context(), ledger.Hash{})
+	require.Error(t, err)
 }
