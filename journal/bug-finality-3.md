@@ -13,11 +13,14 @@ cryptography, and waits for a turn only once the member has answered. Giving up 
 **What it cost.** One more round trip or two for each such retry.
 
 **A flaw of that fix.** Hostile members that answered the knock and then stalled each held a turn for 6 s. With 60 of them, the link to a peer that had thawed took 84 to 90 s.
-A node cannot tell a member that stalls from one that is starved, so there are still only four turns, and their order has changed. The next goes to whoever has gone longest without wasting one,
-and among those that never have, to the last to come. A thawed peer then waits only for one turn to end, which is 6 s at most, and one of the four is kept for a peer that had missed a knock. The tests are
-`TestMembersWhoStallTheirHandshakesDoNotHoldUpOneThatHasThawed` and `TestTheNextTurnGoesToWhoeverHasGoneLongestWithoutWastingOne`.
+A node cannot tell a member that stalls from one that is starved, so there are still only four turns, and their order has changed. The next goes to whoever has gone longest without one,
+and among those that have had none, to the last to come. A thawed peer then waits only for one turn to end, which is 6 s at most, and one of the four is kept for a peer that had missed a knock. The tests are
+`TestMembersWhoStallTheirHandshakesDoNotHoldUpOneThatHasThawed` and `TestTheNextTurnGoesToWhoeverHasGoneLongestWithoutOne`.
 
-**Still open.** Each hostile member can still go ahead of a peer once, if it has kept its first turn until that peer thaws, or if the peer has wasted a turn since. Sixty that time it so can
+**A flaw of that order.** At first only a turn that made no link was counted. Twelve members that let each turn succeed slowly, and then dropped the link, stayed ahead of an honest one
+for good: it had no link after 20 minutes. Every turn now counts. The test is `TestMembersWhoUseTheirTurnsSlowlyCannotKeepAnotherWaitingForGood`.
+
+**Still open.** Each hostile member can still go ahead of a peer once, if it has kept its first turn until that peer thaws, or if the peer has had a turn since. Sixty that time it so can
 delay one link by two minutes, but they cannot do so again and again. `TestMembersWhoSaveTheirFirstTurnsDoNotHoldUpOneThatHasThawed` is marked as expected to fail.
 Letting each member's second handshake go with no turn would close that, and was tried. It brought the collapse back: 26 of 4,950 links after 122 s.
 

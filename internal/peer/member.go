@@ -30,10 +30,10 @@ type member struct {
 	handshakes *rate.Limiter
 	dismiss    context.CancelFunc
 	absent     atomic.Pointer[error] // why, once it has long been out of reach
-	// wastedTurnAt is when dialInTurn last made no link to it, in Unix nanoseconds, or 0. No link resets it, or a
-	// member that stalls could get ahead of others again by linking in between.
-	wastedTurnAt atomic.Int64
-	silent       atomic.Bool // it did not answer the last knock
+	// lastTurnAt is when dialInTurn last dialled it, in Unix nanoseconds, or 0. A turn that made a link counts too, or a
+	// member could get ahead of others again and again by linking slowly.
+	lastTurnAt atomic.Int64
+	silent     atomic.Bool // it did not answer the last knock
 
 	// Handshakes are most of what it costs to form a mesh, so two members avoid making them both ways
 	// at once. This only saves work: join settles the crossings that remain.

@@ -271,7 +271,7 @@ func TestMembersWhoStallTheirHandshakesDoNotHoldUpOneThatHasThawed(t *testing.T)
 	})
 }
 
-func TestTheNextTurnGoesToWhoeverHasGoneLongestWithoutWastingOne(t *testing.T) {
+func TestTheNextTurnGoesToWhoeverHasGoneLongestWithoutOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var queue turns
 		for range maxRetries {
@@ -283,9 +283,9 @@ func TestTheNextTurnGoesToWhoeverHasGoneLongestWithoutWastingOne(t *testing.T) {
 		require.False(t, queue.take(dismissed, 0, true))
 
 		granted := make(chan int)
-		for i, wastedAt := range []int64{5, 0, 0, 9, 3} {
+		for i, lastAt := range []int64{5, 0, 0, 9, 3} {
 			go func() {
-				queue.take(t.Context(), wastedAt, false)
+				queue.take(t.Context(), lastAt, false)
 				granted <- i
 			}()
 			synctest.Wait()
@@ -323,5 +323,63 @@ func TestMembersWhoSaveTheirFirstTurnsDoNotHoldUpOneThatHasThawed(t *testing.T) 
 		}
 		members.Wait()
 		require.LessOrEqual(t, waited, handshakeLimit, "the thawed member waited")
+	})
+}
+
+// hogTurns stands in front of a member. It lets each first handshake run out of time. The one that follows a knock it lets
+// succeed, but only just, and then it drops the link.
+func (p *pipeNetwork) hogTurns(listener net.Listener, m Member) {
+	var knocked atomic.Bool
+	var turnAt atomic.Int64
+	for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+		go func() {
+			defer conn.Close()
+			opening := make([]byte, 1<<10)
+			n, _ := conn.Read(opening)
+			if bytes.HasPrefix(opening, m.Key[:]) {
+				knocked.Store(true)
+				return
+			}
+			if now := time.Now().UnixNano(); knocked.Load() {
+				turnAt.Store(now)
+				knocked.Store(false)
+			} else if turnAt.Load() != now {
+				_, _ = io.Copy(io.Discard, conn)
+				return
+			}
+			time.Sleep(handshakeLimit - time.Second)
+			if far, err := p.Dial(context.Background(), m.Address); err == nil {
+				defer far.Close()
+				go io.Copy(far, io.MultiReader(bytes.NewReader(opening[:n]), conn)) //nolint:errcheck // it ends when either is closed
+				go io.Copy(conn, far)                                               //nolint:errcheck // likewise
+				time.Sleep(time.Second / 2)
+			}
+		}()
+	}
+}
+
+// A few of them hold the turns when the honest member begins to wait, and the rest come just after it.
+func TestMembersWhoUseTheirTurnsSlowlyCannotKeepAnotherWaitingForGood(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const hogs = 12
+		var network pipeNetwork
+		hub, members := network.withPeers(t, hogs+1)
+		defer time.Sleep(2 * handshakeLimit) // for the hogs' last connections
+		for i, m := range members[:hogs] {
+			members[i].Address = fmt.Sprint("hostile ", i)
+			listener, _ := network.Listen(members[i].Address)
+			defer listener.Close()
+			go network.hogTurns(listener, m)
+		}
+		honest := members[hogs]
+		network.listeners[honest.Address].frozen.Store(true)
+		hub.Want(members[:maxRetries])
+		time.Sleep(time.Second)
+		hub.Want(append(members[:maxRetries:maxRetries], honest))
+		time.Sleep(time.Second)
+		hub.Want(members)
+		network.listeners[honest.Address].frozen.Store(false)
+		time.Sleep(handshakeLimit * (2 + hogs/maxRetries))
+		require.Contains(t, hub.Connected(), honest.Key)
 	})
 }

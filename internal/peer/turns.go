@@ -9,7 +9,7 @@ import (
 // turns lets maxRetries members be dialled at a time.
 //
 // A hostile member can stall its handshake, and so hold a turn until its time is up. So the next turn goes to
-// whoever has gone longest without wasting one. Among those that never have, it goes to the last to come, since a
+// whoever has gone longest without one. Among those that have had none, it goes to the last to come, since a
 // node that has just thawed would otherwise wait for the first turn of every one that stalls.
 type turns struct {
 	mu      sync.Mutex
@@ -18,20 +18,20 @@ type turns struct {
 }
 
 type turnWait struct {
-	wastedAt int64
-	granted  chan struct{}
+	lastAt  int64
+	granted chan struct{}
 }
 
 // take waits for a turn, which the caller must pass on. It returns false if ctx ends first. There is one spare turn, for a
 // member that has just come back, since finding that out may have taken as long as a turn.
-func (t *turns) take(ctx context.Context, wastedAt int64, cameBack bool) bool {
+func (t *turns) take(ctx context.Context, lastAt int64, cameBack bool) bool {
 	t.mu.Lock()
 	if t.held < maxRetries || cameBack && t.held == maxRetries {
 		t.held++
 		t.mu.Unlock()
 		return true
 	}
-	w := &turnWait{wastedAt, make(chan struct{})}
+	w := &turnWait{lastAt, make(chan struct{})}
 	t.waiting = append(t.waiting, w)
 	t.mu.Unlock()
 	select {
@@ -57,7 +57,7 @@ func (t *turns) pass() {
 	}
 	next := 0
 	for i, w := range t.waiting {
-		if w.wastedAt <= t.waiting[next].wastedAt {
+		if w.lastAt <= t.waiting[next].lastAt {
 			next = i
 		}
 	}
