@@ -9,4 +9,7 @@
 **The test.** `TestAHigherFeeRateReplacesWhatIsStuck`, against btcd.
 
 **What it cost.** The replacement pays as much as all that it replaces would have. With a single coin, a bid also takes the place of waiting anchors, or an anchor that of waiting bids, once.
-Transactions that an earlier version sent cannot be replaced, nor can a chain of over 100, which btcd allows and Bitcoin Core does not.
+Transactions that an earlier version sent cannot be replaced.
+
+**A flaw of that fix.** btcd lets any number wait, but replaces at most 100. After about 25 base intervals, a higher `fee_rate` therefore had every anchor refused.
+A wallet now lets no more than 100 of its transactions wait. The test is `TestAHigherFeeRateFreesAnchorsHoweverLongTheyWereStuck`.

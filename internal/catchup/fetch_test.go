@@ -117,7 +117,6 @@ func TestABlockIsFetchedByItsHashAlonePastLiars(t *testing.T) {
 	}
 }
 
-// Nodes keep a rival's heads, and serve them oldest first. Nobody need have its transfers.
 // Retired keys can name a new block at every moment, to a node that has yet to learn that it is behind.
 func TestSearchesForBlocksThatNobodyHasLeaveCallsForCatchingUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -141,6 +140,7 @@ func TestSearchesForBlocksThatNobodyHasLeaveCallsForCatchingUp(t *testing.T) {
 	})
 }
 
+// Nodes keep a rival's heads, and serve them oldest first. Nobody need have its transfers.
 func TestARivalsHeadIsEnoughToRefuseItsBlock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, 2)

@@ -167,3 +167,17 @@ func TestACommitmentIsSentToANodeThatLimitsBurns(t *testing.T) {
 	require.NoError(t, r.sourceAt(core.URL, 0).Post(t.Context(), r.bid(0), burnSatoshis))
 	require.Len(t, r.mine().Commitments, 1)
 }
+
+// A node lets one transaction replace at most 100, and a producer posts that many anchors in 25 base intervals.
+func TestAHigherFeeRateFreesAnchorsHoweverLongTheyWereStuck(t *testing.T) {
+	r := newRig(t)
+	for range 110 {
+		_ = r.sources[0].Post(t.Context(), r.anchor(), 0) // the wallet may refuse to add to those that wait
+	}
+	raised, err := bitcoin.New(bitcoin.Config{URL: r.url, Key: &r.keys[0], FeeRate: 11})
+	require.NoError(t, err)
+	require.NoError(t, raised.Post(t.Context(), r.anchor(), 0))
+	landed := r.landed(r.mine())
+	require.Len(t, landed, 1)
+	require.Equal(t, r.anchors, landed[0].Height)
+}
