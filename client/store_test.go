@@ -93,18 +93,6 @@ func TestSaveReturnsOnlyOnceTheFileIsSynced(t *testing.T) {
 	require.ErrorContains(t, (&FileStore{refs: refs{}, file: pipe}).Save([]Record{record("a", 0)}), "sync")
 }
 
-// Whoever opens the store next would send its transfer, and a power loss would then take the only record of that.
-func TestALineWhoseSyncFailedIsTakenBack(t *testing.T) {
-	path, before := savedFile(t)
-	store, err := OpenFileStore(t.Context(), path)
-	require.NoError(t, err)
-	defer store.Close()
-	require.Error(t, store.save([]Record{record("c", 2)}, func() error { return os.ErrInvalid }))
-	after, err := os.ReadFile(path)
-	require.NoError(t, err)
-	require.Equal(t, string(before), string(after))
-}
-
 func FuzzStoredLine(f *testing.F) {
 	_, data := savedFile(f)
 	f.Add(data[:bytes.IndexByte(data, '\n')])
@@ -147,4 +135,19 @@ func TestARefsSecondRecordIsNeverTaken(t *testing.T) {
 	found, _ := store.Find("a")
 	open, _ := store.Since(0)
 	require.Equal(t, []ledger.Transfer{first.Transfer, first.Transfer, unnamed[0].Transfer, unnamed[1].Transfer}, append([]ledger.Transfer{found}, open...))
+}
+
+// After a failed sync, Linux goes on showing the lines and never writes them. Only writing them again makes the next sync save them.
+func TestOpeningAStoreWritesItsLinesAgain(t *testing.T) {
+	path, before := savedFile(t)
+	require.NoError(t, os.Chtimes(path, time.Time{}, time.Unix(1, 0)))
+	store, err := OpenFileStore(t.Context(), path)
+	require.NoError(t, err)
+	require.NoError(t, store.Close())
+	after, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, before, after)
+	info, err := os.Stat(path)
+	require.NoError(t, err)
+	require.Greater(t, info.ModTime().Unix(), int64(1))
 }

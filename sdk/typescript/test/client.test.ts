@@ -2,7 +2,6 @@
 
 import assert from "node:assert/strict";
 import { mkdirSync, readFileSync, writeFileSync } from "node:fs";
-import { type FileHandle, open } from "node:fs/promises";
 import { join } from "node:path";
 import { after, describe, it } from "node:test";
 
@@ -181,25 +180,6 @@ describe("a client", () => {
     writeFileSync(path, line + line.slice(0, -1));
     await (await FileStore.open(path)).close();
     assert.equal(readFileSync(path, "utf8"), line);
-  });
-
-  promise("takes back a stored line whose sync failed", async (me, to) => {
-    const path = join(devnet.dir, "stores", me.address);
-    const [store, other] = [await FileStore.open(path), await open(path)];
-    const [handles, records] = [
-      Object.getPrototypeOf(other),
-      [{ transfer: devnet.sign(me, { to, amount: 1n, nonce: 0 }) }],
-    ];
-    const sync = handles.sync;
-    // Other tests run beside this one, so only this file's syncs fail.
-    const { ino } = await other.stat();
-    handles.sync = async function (this: FileHandle) {
-      if ((await this.stat()).ino === ino) throw new Error("EIO");
-      return sync.call(this);
-    };
-    await assert.rejects(store.save(records), /EIO/).finally(() => (handles.sync = sync));
-    await Promise.all([store.close(), other.close()]);
-    assert.equal(readFileSync(path, "utf8"), "");
   });
 
   promise("sends nothing that it could not store", async (me, to) => {

@@ -1,7 +1,7 @@
 // Whatever befalls a store, a ref never gets a second transfer in silence.
 
 import assert from "node:assert/strict";
-import { mkdirSync, readdirSync, readFileSync, rmdirSync, writeFileSync } from "node:fs";
+import { mkdirSync, readdirSync, readFileSync, rmdirSync, statSync, utimesSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, describe, it } from "node:test";
 
@@ -48,6 +48,18 @@ describe("a store", () => {
     writeFileSync(path, readFileSync(`${path}.other`), { flag: "a" });
     const again = await pay();
     assert.deepEqual([again.status, again.id], ["confirmed", paid.id]);
+  });
+
+  it("writes its lines again when it is opened, since a failed sync leaves them readable and unsaved", async () => {
+    const [path, order] = [join(devnet.dir, "unsaved.jsonl"), newOrder()];
+    const store = await FileStore.open(path);
+    await store.save([{ ref: order.ref, transfer: devnet.sign(PrivateKey.dev(1), { ...order, nonce: 0 }) }]);
+    await store.close();
+    const before = readFileSync(path);
+    utimesSync(path, 0, 0);
+    await (await FileStore.open(path)).close();
+    assert.deepEqual(readFileSync(path), before);
+    assert.ok(statSync(path).mtimeMs > 0);
   });
 
   it("may commit a save after its timeout, and the order is still paid once", slow, async () => {
