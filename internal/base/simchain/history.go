@@ -52,6 +52,7 @@ func openHistory(dir string) (*os.File, []Shown, error) {
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, nil, err
 	}
+	size := len(data)
 	data = data[:bytes.LastIndexByte(data, '\n')+1]
 	if hole := bytes.IndexByte(data, 0); hole >= 0 && bytes.Count(data[hole:], []byte("\n")) < ledger.FinalDepth {
 		data = data[:bytes.LastIndexByte(data[:hole], '\n')+1]
@@ -64,11 +65,15 @@ func openHistory(dir string) (*os.File, []Shown, error) {
 		}
 		history = append(history, shown)
 	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := errors.Join(file.Truncate(int64(len(data))), durable.SyncDir(vfs.Default, dir)); err != nil {
+	// The lines may come from a write that was killed before its sync. If that sync failed, no later one would save them.
+	if _, err = file.Write(data); err == nil && len(data) < size {
+		err = file.Truncate(int64(len(data)))
+	}
+	if err := errors.Join(err, file.Sync(), durable.SyncDir(vfs.Default, dir)); err != nil {
 		return nil, nil, errors.Join(err, file.Close())
 	}
 	return file, history, nil

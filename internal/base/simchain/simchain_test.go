@@ -308,6 +308,20 @@ func TestARestartDropsLastLinesWithAHoleAndRefusesOlderDamage(t *testing.T) {
 	require.ErrorContains(t, err, "is damaged")
 }
 
+// After a failed sync, Linux goes on showing the lines and never writes them. A restart shows their blocks to every node.
+func TestARestartWritesTheHistoryAgain(t *testing.T) {
+	r := newRig(t, time.Hour)
+	r.mine(2)
+	path := filepath.Join(r.config.Dir, historyName)
+	require.NoError(t, os.Chtimes(path, time.Time{}, time.Unix(1, 0)))
+	again, err := Open(r.config)
+	require.NoError(t, err)
+	require.NoError(t, again.Close())
+	info, err := os.Stat(path)
+	require.NoError(t, err)
+	require.Greater(t, info.ModTime().Unix(), int64(1))
+}
+
 func FuzzPost(f *testing.F) {
 	genesis := newConfig(f, time.Hour).Genesis
 	f.Add(`{"op":"515761ff","burn":"5"}`)

@@ -3,8 +3,11 @@ package keyring
 import (
 	"io/fs"
 	"os"
+	"path/filepath"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/ledger"
@@ -41,4 +44,31 @@ func TestAPayoutThatAnEarlierBuildNotedMustBeNamed(t *testing.T) {
 	name, err := account.Payout("2027-02", "payroll.csv", february)
 	require.NoError(t, err)
 	require.Equal(t, "2027-02", name)
+}
+
+// The payment goes out under the ref, so a power loss that took the ref would have the same command pay again.
+func TestARefIsNotUsedUntilItsFolderIsSynced(t *testing.T) {
+	account, disk := Account(filepath.Join(t.TempDir(), "account")), vfs.Default
+	t.Cleanup(func() { vfs.Default = disk })
+	uses := []func() (string, error){
+		func() (string, error) { return account.Ref("ref", []byte("order")) },
+		func() (string, error) { return account.Payout("", "wages.csv", []byte("rows")) },
+	}
+	vfs.Default = errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSync && op.Path == string(account)+".refs" {
+			return errorfs.ErrInjected
+		}
+		return nil
+	}))
+	for _, use := range uses {
+		for range 3 { // each leaves one more file that can be read
+			_, err := use()
+			require.ErrorIs(t, err, errorfs.ErrInjected)
+		}
+	}
+	vfs.Default = disk
+	for _, use := range uses {
+		_, err := use()
+		require.NoError(t, err)
+	}
 }
