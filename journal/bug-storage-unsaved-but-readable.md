@@ -13,19 +13,30 @@ A manifest whose folder was not synced was adopted at the next try, as if anothe
 **Fix.**
 
 - A log that opens copies its last file, and the one that was changed last, and renames the copy into place. A new file has new blocks on the disk, and owes nothing to what the failure left of the old ones.
-  With no room for the copy, it writes the file again in place.
+  With no room for the copy, it writes the file again in place, and then has Linux forget the file's pages. So what it shows is what the disk has.
 - A snapshot takes over only the keys of one that was completed.
 - A gateway syncs a segment's folder, and those above it, before it vouches for the segment or drops its own copy.
-- The Go and TypeScript clients cut off the lines whose sync failed. Those were never sent.
+- The Go and TypeScript clients, and the simulated base chain, write their lines again in place when they open their files.
+- The command line syncs the folder of a payment's ref each time it uses the ref, and not only when it makes it.
 
-The vote journal already wrote its value afresh at each start. What the copy of the base chain loses in this way is fetched again.
+The vote journal and `data/witness` already wrote their values afresh at each start. What the copy of the base chain loses in this way is fetched again, and a locked block's copy is checked against its hash.
+Keys, evidence and the buckets' names get their file's name only after a sync has succeeded.
+
+**Flaws of the first fix.**
+
+- The clients cut off the lines whose sync had failed. A client that was killed during that sync cut off nothing. And a TypeScript client whose lock had lapsed could cut off a line that its successor had sent.
+- Of two files that were changed in one tick of the kernel's clock, a start copied only the later, though the earlier may be the one that failed. It now copies both.
+- The copy leaves out pages that cannot be read. If the disk was only away for a moment, the copy made that damage last. The start now fails if such a page can be read after all.
+
+**On real ext4** (Linux 7.3, a loop device whose writes failed for a moment), each program opened a file whose sync had failed, and the disk was then mounted afresh.
+The Go client and the simulated base chain lost their lines before this fix, and kept them after it, as did the TypeScript client.
+Writing in place saved the bytes in every case that was tried: on a full disk too, and with `nodelalloc`, `dioread_lock`, `data=writeback` and `data=journal`. No other kernel or file system was tried.
 
 **Tests.** `TestARecordWhoseSyncFailedIsSavedBeforeARestartShowsIt`, `TestASnapshotTakesOverNoKeysFromOneThatWasNotCompleted`, `TestWhatIsVouchedForSurvivesAPowerLossWhicheverWriteFailed`,
-`TestALineWhoseSyncFailedIsTakenBack`, and "takes back a stored line whose sync failed".
+`TestARecordThatAFullDiskCannotSaveInPlaceIsNotShown`, `TestReadsThatFailOnlyDuringAStartCostNoRecord`, `TestARefIsNotUsedUntilItsFolderIsSynced`.
+`TestOpeningAStoreWritesItsLinesAgain`, `TestARestartWritesTheHistoryAgain` and TypeScript's "writes its lines again when it is opened" show the write, and model no failing disk.
 
 **Cost.** Each start writes up to 32 blocks again, or 64 after a repair: by calculation about 50 MB at 5,000 transfers a second. On a full disk that never writes in place, such as ZFS, a node needs that much room to start.
 A snapshot after one that was cut short writes all its keys.
 A gateway makes a few more syncs for each 64 blocks.
-
-**Limit.** A client that is killed during the very sync that fails cuts nothing off. Its disk has then lost a write, and the payment's record is safe only until the next power loss.
-A copy at each opening would mend that, but a TypeScript client whose lock had lapsed could then write to the old file unnoticed, and pay twice on a sound disk.
+A client writes its whole store once each time it opens it, which is about 400 bytes for each payment that it has made.

@@ -82,7 +82,7 @@ The five largest costs:
 | [storage-1](bug-storage-1.md) | A signer with a new disk fetches what is not archived: about 3 GB on Bitcoin, at 5,000 a second. |
 | [storage-9](bug-storage-9.md) | It also fetches all old heads: 8 GB, and at least seven hours, for each year. |
 | [storage-6](bug-storage-6.md) | Each signer keeps 768 MiB and eight of the largest blocks in reserve. A full one keeps up to 512 MiB of the base chain in memory. |
-| [storage-unsaved-but-readable](bug-storage-unsaved-but-readable.md) | Each start writes the last file of blocks again: about 50 MB at 5,000 a second. |
+| [storage-unsaved-but-readable](bug-storage-unsaved-but-readable.md) | Each start writes the last file of blocks again: about 50 MB at 5,000 a second. A client writes its whole store again each time it opens it. |
 | [storage-power-loss-in-pruning](bug-storage-power-loss-in-pruning.md) | One sync for each 32 blocks that are dropped. |
 
 ## Formats

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"io"
+	"slices"
 	"syscall"
 	"time"
 
@@ -16,19 +17,23 @@ import (
 
 const copyBytes, pageBytes = 1 << 20, 4 << 10
 
-// lastWritten returns the segment that was changed last, which is an old one if a record was being mended.
-func (l *Log) lastWritten(numbers []uint64) (last uint64) {
+// lastWritten returns the last segment, and any that was changed last, which is an old one if a record was being mended.
+// There may be several, since a file's date is only as fine as the kernel's tick.
+func (l *Log) lastWritten(numbers []uint64) (last []uint64) {
 	var at time.Time
 	for _, number := range numbers {
 		if info, err := l.fs.Stat(l.path(number)); err == nil && !info.ModTime().Before(at) {
-			last, at = number, info.ModTime()
+			if info.ModTime().After(at) {
+				last, at = nil, info.ModTime()
+			}
+			last = append(last, number)
 		}
 	}
-	return last
+	return slices.Compact(append(last, numbers[len(numbers)-1]))
 }
 
-// writeAgain replaces a segment with a copy, since ext4 may not save even what is written again in the same place.
-// That must do only on a disk with no room for the copy.
+// writeAgain replaces a segment with a copy, which owes nothing to what a failure left of the old file. With no room
+// for a copy it writes in place. Not every file system need save that, so later reads must then go to the disk.
 func (l *Log) writeAgain(number uint64) error {
 	if l.isEmpty(number) {
 		return nil
@@ -51,17 +56,19 @@ func (l *Log) writeAgain(number uint64) error {
 		_ = l.fs.Remove(draft) // or else the next start replaces it
 	}
 	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
-		return copyReadable(old, old)
+		return errors.Join(copyReadable(old, old), dropCache(old))
 	}
 	return err
 }
 
-// copyReadable leaves out what cannot be read, which is damage in the copy as it was in the original.
+// copyReadable leaves out what cannot be read, which is damage in the copy as it was in the original. It fails if the
+// disk was only away for a moment, since the copy would make that damage last.
 func copyReadable(to, from vfs.File) error {
 	info, err := from.Stat()
 	if err != nil {
 		return err
 	}
+	var unread []int64
 	buffer := make([]byte, min(copyBytes, info.Size()))
 	for at := int64(0); at < info.Size(); {
 		n, err := from.ReadAt(buffer, at)
@@ -71,10 +78,18 @@ func copyReadable(to, from vfs.File) error {
 		if at += int64(n); errors.Is(err, io.EOF) {
 			break
 		} else if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) {
-			at += pageBytes - at%pageBytes
+			unread, at = append(unread, at), at+pageBytes-at%pageBytes
 		} else if err != nil {
 			return err
 		}
 	}
-	return to.SyncData()
+	if err := to.SyncData(); err != nil {
+		return err
+	}
+	for _, at := range unread {
+		if n, _ := from.ReadAt(buffer[:1], at); n > 0 {
+			return errors.New("the disk failed a read, and then answered it")
+		}
+	}
+	return nil
 }

@@ -69,7 +69,7 @@ func Open(fsys vfs.FS, dir string, heightsPerSegment uint64) (*Log, error) {
 	// A killed process may have left records that can be read but would not
 	// survive a power loss. Nobody may rely on them until they would.
 	if len(numbers) > 0 {
-		for _, number := range slices.Compact([]uint64{l.lastWritten(numbers), numbers[len(numbers)-1]}) {
+		for _, number := range l.lastWritten(numbers) {
 			if err := l.writeAgain(number); err != nil {
 				return nil, cannotWrite(dir, err)
 			}
