@@ -24,3 +24,6 @@ the background, after 5 s at first and at last every five minutes. The tracker n
 **The test.** `TestANodeThatRebuiltItsLinksWithNoPeerAtFirstCanStillStartTheNext`.
 
 **What it cost.** Where no peer has such a link, two rounds of calls every five minutes.
+
+**A flaw of that fix.** Once the syncer had found no link missing, it did not look again before a restart. So a link that rotted afterwards stayed lost. It now looks every five minutes.
+The test is `TestTheLinkOfTheFirstHeadIsFetchedAgainWhenItRots`.

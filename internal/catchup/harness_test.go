@@ -99,8 +99,9 @@ func (far responder) call(ctx context.Context, call []byte) ([]byte, error) {
 type node struct {
 	peer.Network // only calls are made
 	*Syncer
-	world    *world
-	follower *base.Follower
+	world       *world
+	follower    *base.Follower
+	trackerDisk vfs.FS
 
 	roundTrips map[ledger.Key]time.Duration
 
@@ -118,6 +119,7 @@ func (w *world) node(c *chain.Chain, keepBodies bool) *node {
 func (w *world) nodeOn(source base.Source, c *chain.Chain, keepBodies bool) *node {
 	n := &node{world: w, roundTrips: map[ledger.Key]time.Duration{}, links: map[ledger.Key]responder{}, calls: map[ledger.Key][]request{}}
 	genesis, disk := w.honest.Genesis, vfs.NewMem()
+	n.trackerDisk = disk
 	if w.relayed {
 		source = relay{source}
 	}
