@@ -17,9 +17,18 @@
 **Cause.** The link was busy for longer than one interval, and each block's excuse replaced the last.
 
 **Fix.** A spare transfer is excused for all that has been voided since it became executable, up to what an outbox holds. The limit of one interval stays while over an interval's promise of clients, 10,000 by default, have spare transfers.
-With fewer, a wallet is owed within an interval, and what is owed gets no excuse. So a hostile producer can hold no wallet up for longer than before.
+With fewer, an address's first transfer is owed within an interval, and what is owed gets no excuse. So a hostile producer can hold that one up for no longer than before.
 
 **Test.** `TestTransfersThatAreVoidedInSeveralBlocksGiveNoCauseAgainstAnHonestProducer`.
 
-**Cost.** A hostile producer whose accomplice voids a whole outbox can delay a bulk sender's spare transfers by 6.4 s, where it was 2 s. A stranger who also has 10,000 addresses is held to the old limit, and so can still cost a producer its turn.
-A gateway cannot tell that stranger from a hostile producer's accomplice, and there we chose the wallets' wait.
+**Cost.** A hostile producer whose accomplice voids a whole outbox can delay an address's other spare transfers by 6.4 s, where it was 2 s.
+
+## What is still open
+
+A hostile producer can acknowledge as slowly as a far one, so a gateway cannot tell its accomplice from a stranger who attacks an honest producer. Each side of the limit therefore leaves one attack, and each has a test that is expected to fail.
+
+- A stranger with over 10,000 addresses is held to the old limit, and so can still cost an honest producer its turn: `TestAStrangerWithManyAddressesGivesNoCauseAgainstAnHonestProducer`.
+- An accomplice with fewer can keep an address that has several payments, such as a carrier's, from being owed. The gateway then has cause only after 10 s, where it was 5.5 s and the target is 8 s: `TestVoidedTransfersHoldUpNoAddressForOverEightSeconds`.
+  Full blocks could always do that, but they cost fees.
+
+We ran both with the limit of one interval for all. The second then passes, and a stranger needs only one address for the first. A cure for both might be to share the link among clients, so that nothing waits behind another's queue. We have not built that.

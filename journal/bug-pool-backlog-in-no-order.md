@@ -11,3 +11,6 @@ The same sender now has 2,400 confirmed. Nothing is evicted: [earlier work](refu
 with batches of 1 to 100, and with half of its backlog queued before blocks were full.
 
 **Cost.** While blocks are full, a client can hold three shares of an outbox behind gaps, where it could hold two.
+
+**A flaw of that fix.** A client that held nothing yet had its extra share counted afresh for each transfer, so its first batch could queue all its 8,192, however small a share was. It is now counted through the batch.
+`TestAClientThatHoldsNothingYetQueuesNoMoreThanThreeSharesInOneBatch` shows it. The bound on memory was never at risk: queued transfers are admitted only to half of an outbox.

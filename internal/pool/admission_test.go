@@ -234,3 +234,18 @@ func TestThePromisedRateIsNotRefusedAtAnyBlockInterval(t *testing.T) {
 		}
 	})
 }
+
+// Another address has brought the sender's last nonce, so that all the rest are in the middle.
+func TestAClientThatHoldsNothingYetQueuesNoMoreThanThreeSharesInOneBatch(t *testing.T) {
+	withFlood(t, func(r *rig, _ func()) {
+		const share, senders = 3 * capacity / 2, 6
+		var batch []ledger.Transfer
+		for from := 1; from <= senders; from++ {
+			require.NoError(r, r.submitAs(2, pay(from, 2*share))[0])
+			batch = append(batch, payments(from, 1, share-1)...)
+		}
+		before := r.gateways[0].Len()
+		r.submitAs(3, batch...)
+		require.LessOrEqual(r, r.gateways[0].Len()-before, 3*share)
+	})
+}
