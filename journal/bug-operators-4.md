@@ -18,6 +18,12 @@ Last, a gateway sent a switch to every signer each time that it was offered, so 
 
 **Later.** Liars can ask to end a turn for a switch without vouching for it. If one honest signer cannot reach the next set, no honest producer includes the switch, and the other signers and the liars end every turn as `censored`.
 Blocks go on, but each such turn counted as a failure that more time might cure, so a hostile producer's slack rose to 16 s. Those turns now count as one together, as backlogs do: `TestASwitchThatIsLeftOutDoublesTheSlackOnlyOnce`.
-The hand-offs last until that signer reaches the next set, or operators cancel the switch.
+
+That still left a hand-off for every block, 18 in 30 s, until that signer reached the next set. A hostile producer got a turn in each lap. Now signers end turns for a switch for one lap of the ranking, and then not again until a minute
+has passed since the first, or there is an election, or the next set has gone and come back. `TestASwitchThatNoProducerMayIncludeCostsOneLapOfHandOffsAMinute` and
+`TestAfterALapThatLeftASwitchOutOnlyTimeOrNewsEndsATurnForIt` show it. The cost: once every producer has had a turn without including a switch, a hostile one that then has the job can hold the switch up for the rest of that minute.
 
 In 24 runs of whole nodes, the heir of half the weight was stopped, wiped and started at random moments while producers and signers restarted. Blocks went on without it, and each switch took effect in the end.
+
+In 40 more runs the heir could also be wiped after the switch block was signed. Blocks stopped in exactly the 18 runs where it was. That is [a lost quorum](../docs/operating.md#a-lost-quorum), as in any set that loses the votes
+of half its weight. Each time the heir raised `start_blocked`, and blocks went on once the loss was accepted: `TestASetThatLosesItsVotesJustAfterTheSwitchSaysSoAndGoesOnOnceThatIsAccepted`.
