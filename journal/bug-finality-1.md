@@ -72,6 +72,8 @@ after an outage, and wrong clocks stop nothing that went on before. A producer a
 **The test.** `TestAProducerThatHoldsItsDatesBackStopsNoNodeWhileTheBaseChainStandsStill`, which now runs the signers' rules, `TestBlocksGoOnWhileTheSignersClocksAreAhead` and `TestAProducerDistrustsItsClockForOneTurnAtATime`.
 
 **What it cost.** While the signers' clocks are ahead of every producer's by over a base interval, there is one more hand-off in each base interval.
+If every producer's clock is ahead, the dates never make up for an outage, and each base interval then costs a lap of hand-offs. In simulated time the longest gap was 2 s. With 40 to 60% of the signers' clocks ahead as well it was 27 s,
+where there had been none. Wrong clocks on 30% of the weight cost no turn while one producer's clock was right, nor did an outage of ten minutes leave the dates old.
 
 ## What is still open
 

@@ -37,11 +37,16 @@ gave it the short slack, and ended its turn as `late`.
 **Fix.** Once a quorum has reported, the wait doubles only as often as this producer has missed a lock at this height. That attack now gets 1.7 s. A fresh search of 6,000 plays, among partitions that had stopped the chain, found 2.75 s.
 Two simpler forms, with the full wait after any missed lock, gave 3.6 and 3.7 s.
 
-If liars kept blocks flowing through the partition, the nodes that were cut off must first fetch those. With 30 blocks to fetch a search found 4.1 s (`catching-up.json`). No rule can spare that, since a node must catch up before it votes.
-
 **Test.** `TestBlocksResumeWithinThreeSecondsOfAHealUnderHonestProducers`, `TestAProducerWaitsLongerForLocksOnlyAsOftenAsItHasMissedOne`.
 
 **Cost.** In a slow network, where a hostile producer hides a lock at a slow signer in every lap, an honest producer can need up to three more turns to hear of it in time. That is by reasoning.
+
+## With blocks to fetch: open
+
+If liars kept blocks flowing through the partition, the nodes that were cut off must first fetch those. With 30 blocks to fetch, searches found two cases. In `catching-up.json` the next block is signed after 0.8 s, but the
+wallets' gateway has it only after 4.1 s. In `heal.json` the liars stop voting, so the quorum needs the signer that is fetching, and the block is signed after 3.6 s.
+
+No rule can keep the target here. A node must catch up before it votes or answers, and a longer partition leaves it more to fetch. `TestBlocksResumeWithinThreeSecondsOfAHealThatLeftASignerBehind` is expected to fail.
 
 ## With a hostile producer: a second attempt
 

@@ -16,5 +16,6 @@
 
 None reaches 8 s, and the first would let complaints stop blocks. So they were kept out. A held election cannot be prevented: signers see a base block at different moments, and liars can complete the quorum when it suits them.
 
-**Test.** `TestOneHostileStandingProducerHoldsNoWalletUpForOverEightSeconds` replays that attack, and is expected to fail. A change to the messages that nodes send can blunt a saved attack
+**Test.** `TestOneHostileStandingProducerHoldsNoWalletUpForOverEightSeconds` replays that attack, and is expected to fail. So is
+`TestOneHostileStandingProducerHoldsNoWalletUpForOverEightSecondsWithinOneTenure`, for the 8.6 s. A change to the messages that nodes send can blunt a saved attack
 and leave the bug: breed it again with `quillway simulate attack` before you call it fixed.
