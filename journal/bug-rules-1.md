@@ -30,8 +30,12 @@ when every signer and listed gateway has replied, nobody is left to wait for. No
 **A damaged gateway** answered with the tip to which damage had set it back, though it still had the heads of later blocks. It now tells of the last of those, and catches up to it.
 The test is `TestOldDisksReplaceNoConfirmedBlockThoughTheGatewayHasLostItsLastBlocks`.
 
-**Images from before block 1** were not guarded until the first anchor. A new network now needs a witness as any other start does, though there an empty gateway must count.
+**Images from before block 1** were not guarded until the first anchor. A new network now needs a witness as any other start does.
 The test is `TestImagesFromBeforeBlockOneReplaceNoConfirmedBlock`. The cost: a network cannot be founded with both a signer and a listed gateway missing, unless operators release it.
+
+**An empty gateway beside such images** still counted, since every gateway is empty at a founding. That forked 31 of 3,000 seeds of old disks, empty gateways, pauses and switches.
+`init` now marks a gateway's `data` as unused, as it makes a signer's empty journal, and only that mark lets a gateway with no block count. None of those seeds forks any more.
+The test is `TestImagesFromBeforeBlockOneReplaceNoConfirmedBlockThoughTheGatewayIsEmpty`. The cost: if a gateway's `data` is not the one that `init` made, a founding waits for every signer.
 
 **A network that lists no gateway** has only the 5 s, and has no payment to lose. Producers take transfers only from listed gateways, and the commands refuse a genesis or a change that lists none.
 
@@ -39,8 +43,6 @@ The test is `TestImagesFromBeforeBlockOneReplaceNoConfirmedBlock`. The cost: a n
 
 - Every signer that remembers is away, and every listed gateway is back on an image that was rolled back, or never saw the block. The nodes then see just what they would after a power cut that
   killed one signer, so any rule either forks here or hangs there. `TestOldDisksReplaceNoConfirmedBlockThoughTheGatewayHasAnOldDiskToo` shows it, and is expected to fail.
-  Until the first anchor, an empty gateway beside images from before block 1 is such a case too: it looks like a new network that one signer has yet to join. In 3,000 seeds of old disks,
-  empty gateways, pauses and switches, that was the only fork, and it came 31 times.
 - No signer remembers at all. If every signer answers from an old disk, the gateways get only 5 s, since that is just what a power cut that killed one gateway looks like. And if all signers and listed gateways
   have replied, and none remembers, waiting cannot bring the block back.
 

@@ -47,7 +47,7 @@ The five largest costs:
 
 | Fix | Cost |
 |---|---|
-| [rules-1](bug-rules-1.md) | After a cold start with both a signer and a listed gateway missing, the chain waits for either, or for `accept-lost-votes --without-witness`. That holds for a new network too, and a gateway with new `data` counts as missing. |
+| [rules-1](bug-rules-1.md) | After a cold start with both a signer and a listed gateway missing, the chain waits for either, or for `accept-lost-votes --without-witness`. That holds for a new network too, and a gateway counts as missing if its `data` is a copy, or is new and was not made by `init`. |
 | [storage-4](bug-storage-4.md), [storage-6](bug-storage-6.md) | Dead gateways can fill the signers' disks. Payments then stop until those gateways are back or unlisted. |
 | [gateway-2](bug-gateway-2.md) | In a stall, reads with no token are refused unless signers with over 30% vouch for the gateway. A gateway that reaches neither so many nor another gateway refuses them even while it gets blocks. Each gateway calls each signer twice a second. While no gateway is current, the shipped clients send each read to all, and a silent one delays it by 4 s. |
 | [gateway-busy](bug-gateway-busy.md) | A long list takes longer while other reads wait. |
