@@ -27,6 +27,9 @@ and also exposes `data` that was restored as new files. A first attempt at this 
 when every signer and listed gateway has replied, nobody is left to wait for. None of 20,000 seeds then hung. The tests are `TestOldDisksReplaceNoConfirmedBlockThoughTheGatewayIsEmpty` and
 `TestBlocksGoOnAfterAPowerCutThatWipesASignerAndTheGateway`. The cost: a cold start with a signer away or mute, and a listed gateway empty, waits for that signer or for operators.
 
+**A signer that had lost its votes but not its blocks** at first told nothing of those. If it was the last to remember, and took over 5 s to hand them over, old disks replaced them.
+Its reply now names its tip, and the asker catches up to that. The test is `TestOldDisksWaitForTheBlocksOfASignerThatLostOnlyItsVotes`.
+
 **A damaged gateway** answered with the tip to which damage had set it back, though it still had the heads of later blocks. It now tells of the last of those, and catches up to it.
 The test is `TestOldDisksReplaceNoConfirmedBlockThoughTheGatewayHasLostItsLastBlocks`.
 

@@ -236,6 +236,7 @@ func TestAnAnswerThatIsHeldBackUntilTheSwitchBlockMakesNoHeirSitOutAnother(t *te
 	s.step(tenure.Anchored{Settled: true})
 	s.answers(tenure.Status{}, 1, 2, 3)
 	s.requirePhase(tenure.SittingOut)
+	s.hear(s.signer(0), &tenure.Abstention{Nonce: s.config.Nonce, Status: tenure.Status{Tip: n.switched.Anchor()}})
 	s.answers(tenure.Status{Tip: n.switched.Anchor()}, 0)
 	s.step(tenure.Advanced{Tip: n.switched})
 	s.requirePhase(tenure.Active)
