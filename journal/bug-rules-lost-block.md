@@ -15,7 +15,8 @@ and signers on old disks would cast that vote in good faith.
 `TestASignerThatLostOnlyItsBlocksStillVouchesForWhatItSigned` now deletes the copies too, since its signer would otherwise catch up from them.
 
 **Cost.** A signer writes each block twice, and `votes` holds two blocks. The copy delays the lock, and the signer's other messages. On a busy machine the median was 0.4 ms for an empty block,
-4.5 ms for 10,000 transfers and 12 ms for 50,000; the worst of 41 was 57 ms.
+4.5 ms for 10,000 transfers and 12 ms for 50,000; the worst of 41 was 57 ms. A block of 120 MiB took 0.08 s, or 0.6 s while the file grew. The two files keep the size of the largest blocks.
 
-A signer whose disk is full, or refuses the copy, votes without it. If the copies are gone as well as `data`, [the guide](../docs/operating.md#a-lost-quorum) says how operators give the block up.
+A signer whose disk is full, or refuses the copy, votes without it. At first it left the part that it had written, which could keep the disk of `votes` full for good. It now removes that:
+`TestASignerThatCannotCopyALockedBlockVotesAndLeavesNoPartOfIt`. If the copies are gone as well as `data`, [the guide](../docs/operating.md#a-lost-quorum) says how operators give the block up.
 `TestOperatorsCanGiveUpALockedBlockThatIsLost` plays that.

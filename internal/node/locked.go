@@ -63,6 +63,12 @@ func (k *lockedBlocks) write(block *ledger.Block) error {
 	return errors.Join(err, file.SyncData(), file.Close())
 }
 
+// discard gives back the room that a failed write took, which the journal may need.
+func (k *lockedBlocks) discard() {
+	_ = k.disk.Remove(k.path(k.slot)) // the failure has been reported
+	_ = k.disk.Remove(k.path(k.slot) + durable.TemporarySuffix)
+}
+
 // read returns nil if the file holds another block, or is missing or damaged.
 func (k *lockedBlocks) read(slot int, hash ledger.Hash) *ledger.Block {
 	file, err := k.disk.Open(k.path(slot))
@@ -89,6 +95,7 @@ func (n *Node) keepLocked(lock *tenure.Proof) {
 	}
 	if block := n.chain.Held(lock.Hash); block != nil {
 		if err := n.locked.write(block); err != nil {
+			n.locked.discard()
 			n.log.Warn("cannot copy a locked block to the folder votes; check that disk", "height", lock.Height, "error", err)
 		}
 	}

@@ -1,12 +1,14 @@
 package node
 
 import (
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/peer"
@@ -71,6 +73,29 @@ func TestACrashWhileALockedBlockIsCopiedLeavesTheCopyBeforeIt(t *testing.T) {
 		require.True(t, last == nil || k.read(1-k.slot, last.Hash()) != nil)
 		last, lock = block, &tenure.Proof{Statement: ledger.Statement{Hash: block.Hash()}}
 	}
+}
+
+// What a failed copy has written may be the last of the room on the disk of votes.
+func TestASignerThatCannotCopyALockedBlockVotesAndLeavesNoPartOfIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		signer := c.signers[0]
+		var failing atomic.Bool
+		signer.config.FS = errorfs.Wrap(signer.config.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if failing.Load() && op.Kind == errorfs.OpFileWriteAt && strings.Contains(op.Path, "locked-") {
+				return errorfs.ErrInjected
+			}
+			return nil
+		}))
+		c.start()
+		c.awaitBlocks(3)
+		failing.Store(true)
+		c.awaitBlocks(5)
+		signer.stop()
+		names, err := signer.config.FS.List("votes")
+		require.NoError(t, err)
+		require.NotContains(t, strings.Join(names, " "), "locked-")
+	})
 }
 
 // The guide's remedy.
