@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 	"github.com/tallyport/quillway/ledger/ledgertest"
@@ -271,4 +272,40 @@ func TestAResumedStreamHearsOfAReorgOnEveryGateway(t *testing.T) {
 			require.Equal(t, api.EventReorg, s.eventsUntil("?last_event_id="+id, api.EventAnchor)[0])
 		}
 	}
+}
+
+// A slow client's stream passes over the states that come while it reads, so the test gives it each state by hand.
+func TestAStreamThatLagsHearsOfTheReorgOfAnAnchorThatItShowed(t *testing.T) {
+	t.Parallel()
+	s := newWorld(t).open()
+	s.eventually(func() bool { return s.now().caughtUp })
+	live := &stream{request: &request{Gateway: s.Gateway, ctx: t.Context()}, next: chain.At(1, 0), moved: true}
+	read := func() (events string) {
+		for now := s.now(); ; {
+			part := live.advanceTo(now)
+			require.NoError(t, live.err)
+			if events += string(part.Body); part.Pending.Event != nil {
+				return events
+			}
+		}
+	}
+	read()
+	live.accounts = []ledger.Key{key(0)}
+	var many []ledger.Transfer
+	for nonce := range uint64(200) { // more than one part
+		many = append(many, s.pay(0, 1, nonce))
+	}
+	s.seal(many...)
+	s.anchor(1)
+	s.eventually(func() bool { return s.now().view.AnchoredHeight == 1 })
+	var shown string
+	for !strings.Contains(shown, "event: transfer") {
+		shown = string(live.advanceTo(s.now()).Body)
+	}
+	require.Contains(t, shown, `"status":"anchored"`)
+	id, _, _ := strings.Cut(strings.TrimPrefix(shown, "id: "), "\n")
+
+	s.reorg(1)
+	require.Equal(t, 1, strings.Count(read(), "event: reorg"))
+	require.Contains(t, s.eventsUntil("?last_event_id="+id, api.EventBlock), api.EventReorg)
 }
