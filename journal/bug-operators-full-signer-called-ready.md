@@ -8,6 +8,8 @@ By the same count, a rolling restart beside one full signer would stop the chain
 
 **Fix.** The account says so. The doctor counts such a signer as missing and says why, and its `/readyz` answers `disk_full`. `submit` still counts it as ready, since it votes on a change.
 
+Its own metrics and `/state` counted it as voting too, and now do not. Other nodes stop counting it five blocks after its last vote. While no block is made their margin stays as it was, and the doctor must be asked.
+
 **Test.** `TestASignerWithAFullDiskIsNoPartOfTheMargin`, `TestASignerThatFilledFirstStillHelpsToUnlistADeadGateway`.
 
 **Cost.** The reply to a roll call has one more byte, so all nodes and the command must be upgraded together.

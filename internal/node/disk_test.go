@@ -177,6 +177,7 @@ func TestASignerThatFilledFirstStillHelpsToUnlistADeadGateway(t *testing.T) {
 		leave(1, lowBytes)
 		time.Sleep(time.Minute)
 		require.Less(t, c.signers[0].Chain().Tip().Height, uint64(10))
+		require.False(t, slices.ContainsFunc(c.signers[0].Signers(), func(p Presence) bool { return p.Key == c.signers[0].self && p.Voting }), "it is no part of its own margin")
 		require.False(t, c.signers[0].Alarms().Raised(alarm.BlockWithheld), "nobody withholds it")
 		signers, _ := c.gateway.RollCall(t.Context())
 		for _, s := range signers {

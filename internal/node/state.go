@@ -54,13 +54,15 @@ func (n *Node) Changed() <-chan struct{} {
 
 // Signers says who of the present set is connected and voting.
 func (n *Node) Signers() []Presence {
-	tip, connected := n.chain.Tip(), append(n.network.Connected(), n.self)
+	tip, connected, full := n.chain.Tip(), append(n.network.Connected(), n.self), n.lacksRoom()
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	presence := make([]Presence, len(tip.Signers.Signers))
 	for i, signer := range tip.Signers.Signers {
 		voted := n.votedAt[signer.Key]
-		if signer.Key == n.self && n.state.Phase == tenure.Active && signer.VoteKey == n.voteKey {
+		if signer.Key == n.self && full {
+			voted = 0
+		} else if signer.Key == n.self && n.state.Phase == tenure.Active && signer.VoteKey == n.voteKey {
 			voted = tip.Height + 1
 		}
 		presence[i] = Presence{signer, slices.Contains(connected, signer.Key), voted > 0 && voted+votingWindow > tip.Height}
