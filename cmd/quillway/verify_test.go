@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -57,4 +58,38 @@ func TestVerifyKnowsWhatOtherCommandsHaveLearntAndTeachesThemNothing(t *testing.
 	require.Contains(t, verify(forgery), `"retired"`)
 	require.Contains(t, verify("after two switches"), `"valid":true`)
 	require.Contains(t, verify("a forged switch, unbeknown"), `"conflict"`)
+}
+
+func TestNoFalseFieldCanStandBesideAReceiptsTrueOnes(t *testing.T) {
+	var vectors struct {
+		Genesis json.RawMessage
+		Proofs  []struct{ Name, Proof string }
+	}
+	data, err := os.ReadFile("../../client/testdata/vectors.json")
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal(data, &vectors))
+	genesis, err := ledger.ParseGenesis(vectors.Genesis)
+	require.NoError(t, err)
+	verify := func(text string) (*ledger.Proven, error) {
+		return verifyReceipt([]byte(text), ledger.NewVerifier(genesis))
+	}
+	proof := vectors.Proofs[0].Proof
+	p, err := verify(proof)
+	require.NoError(t, err)
+	data, err = json.Marshal(api.Receipt{
+		ID: p.ID.String(), Status: p.Claimed(), Height: p.Height, BlockHash: p.BlockHash.String(), TimeMs: uint64(p.Time.UnixMilli()), Receipt: proof,
+	})
+	require.NoError(t, err)
+	honest := string(data)
+	_, err = verify(honest)
+	require.NoError(t, err)
+	for _, altered := range []string{
+		strings.Replace(honest, `"id":`, `"id":"another","ID":`, 1),
+		strings.Replace(honest, `"id":`, `"id":"another","id":`, 1),
+		strings.Replace(honest, `"id":`, `"amount":"1000","id":`, 1),
+		honest + `{"id":"another"}`,
+	} {
+		_, err = verify(altered)
+		require.Error(t, err, "%.120s", altered)
+	}
 }
