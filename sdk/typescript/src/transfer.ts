@@ -5,6 +5,7 @@ import { parseAddress, PrivateKey, type Signer, toAddress, verifyQuickly, verify
 const PAYMENT = 1;
 const TAGGED = 0x80;
 const TAG_BYTES = 8;
+const FEE_AT = 73;
 const SIGNATURE_BYTES = 64;
 const MAX_MEMO_BYTES = 64;
 export const MAX_TRANSFER_BYTES = 98 + MAX_MEMO_BYTES + TAG_BYTES + SIGNATURE_BYTES;
@@ -47,6 +48,23 @@ function bodyOf(from: Uint8Array, terms: Body): Uint8Array {
   return concat(kind, from, parseAddress(terms.to), ...numbers, Uint8Array.of(memo.length), memo, tag);
 }
 
+/** Goes by the bytes, since a number rounds a `validUntil` above 2^53, which other clients can sign. */
+const bodyAtFee = ({ bytes }: Transfer, fee: bigint): Uint8Array =>
+  concat(bytes.subarray(0, FEE_AT), u64(fee), bytes.subarray(FEE_AT + 8, -SIGNATURE_BYTES));
+
+async function signBody(chainId: string, signer: Signer, body: Uint8Array): Promise<Transfer> {
+  const transfer = Transfer.parse(concat(body, await signer.sign(tagged("transfer", fromHex(chainId), body))));
+  demand(
+    signer instanceof PrivateKey || transfer.verify(chainId),
+    "the signer's signature does not match its public key",
+  );
+  return transfer;
+}
+
+/** Signs the same payment again, at another fee. */
+export const signAtFee = (chainId: string, signer: Signer, transfer: Transfer, fee: bigint): Promise<Transfer> =>
+  signBody(chainId, signer, bodyAtFee(transfer, fee));
+
 /** A well-formed transfer. Its signature may still be wrong. */
 export class Transfer {
   readonly bytes: Uint8Array;
@@ -88,11 +106,7 @@ export class Transfer {
 
   /** `sign` for any signer. It checks the signature, since a wallet that stored a wrong one would never get past that nonce. */
   static async signWith(chainId: string, signer: Signer, terms: Body): Promise<Transfer> {
-    if (signer instanceof PrivateKey) return Transfer.sign(chainId, signer, terms);
-    const body = bodyOf(signer.publicKey, terms);
-    const transfer = Transfer.parse(concat(body, await signer.sign(tagged("transfer", fromHex(chainId), body))));
-    demand(transfer.verify(chainId), "the signer's signature does not match its public key");
-    return transfer;
+    return signBody(chainId, signer, bodyOf(signer.publicKey, terms));
   }
 
   get from(): string {
@@ -122,8 +136,7 @@ export class Transfer {
   }
 
   equalButForFee(other: Transfer): boolean {
-    const terms = (t: Transfer) => bodyOf(t.fromKey, { ...t, to: toHex(t.toKey), fee: 0n });
-    return equal(terms(this), terms(other));
+    return equal(bodyAtFee(this, 0n), bodyAtFee(other, 0n));
   }
 
   /** The hash of the signed message. It leaves out the signature, so a forged copy has the same id. */

@@ -26,6 +26,7 @@ import {
   Verifier,
 } from "../src/index.js";
 import { readPosting, readReceipt } from "../src/proofs.js";
+import { signAtFee } from "../src/transfer.js";
 import { here } from "./devnet.js";
 
 interface ProofVector {
@@ -50,6 +51,18 @@ const genesis = new Genesis(vectors.genesis);
 const named = (name: string) => proofs.find((p) => p.name === name)!;
 
 test("the chain id is the hash of the genesis", () => assert.equal(genesis.chainId, vectors.chain_id));
+
+test("a last height that a number cannot hold is neither rounded nor refused", async () => {
+  const [key, tag] = [PrivateKey.dev(0), new Uint8Array(8)];
+  // Go can sign these.
+  const sign = (validUntil: bigint, fee = 1n) =>
+    Transfer.sign(genesis.chainId, key, { to: key.address, amount: 1n, fee, nonce: 0, tag, validUntil } as never);
+  const [never, far] = [2n ** 64n - 1n, 2n ** 63n - 1n];
+  assert.ok(sign(never).isSamePayment(sign(never, 2n)));
+  assert.ok(!sign(far).isSamePayment(sign(far + 1n)));
+  for (const last of [never, far])
+    assert.equal((await signAtFee(genesis.chainId, key, sign(last), 2n)).hex, sign(last, 2n).hex);
+});
 
 test("keys and addresses", () => {
   for (const { dev, seed, key, address } of vectors.keys) {
