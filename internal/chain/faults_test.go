@@ -13,6 +13,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/internal/chain/store"
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
 )
 
 // fillsUp lets so many writing calls through, and then fails them all.
@@ -224,4 +228,40 @@ func TestRunFindsOldDamageAndResumesBeyondAGap(t *testing.T) {
 	require.NoError(t, c.Commit(s.signed[96].Hash(), s.signed[96].Certificate))
 	require.Eventually(t, func() bool { return c.Tip().Height == top }, timeout, time.Millisecond)
 	s.requireTrue(t, c)
+}
+
+// Any bidder chooses bytes of a head, namely its address. A scan that has lost its place may take them for a record.
+func TestARecordThatHidesInAnotherIsNeverTakenForAHead(t *testing.T) {
+	const victim, segment = 5, "chain/heads/000000000000.log"
+	s := theStory(t)
+	forged := &ledger.Block{Head: s.blocks[victim].Head, Transfers: s.blocks[victim+1].Transfers}
+	forged.Count, forged.TransferRoot = s.blocks[victim+1].Count, s.blocks[victim+1].TransferRoot
+	for name, data := range map[string][]byte{"in one address": nil, "across several": codec.Encode(&ledger.Signed{Head: forged.Head})} {
+		t.Run(name, func(t *testing.T) {
+			scratch, disk := vfs.NewMem(), vfs.NewMem()
+			log, err := store.Open(scratch, "chain/heads", headsPerSegment)
+			require.NoError(t, err)
+			require.NoError(t, log.Append(store.LogRecord{Height: victim, Hash: forged.Hash(), Data: data}))
+			var hidden []byte
+			rewrite(t, scratch, segment, func(frame []byte) []byte { hidden = frame; return frame })
+
+			c := s.tell(t, s.open(t, disk, keepBodies), 2*every)
+			require.NoError(t, c.heads.Append(store.LogRecord{Height: 2*every + 1, Data: hidden}))
+			require.NoError(t, c.Close())
+			rewrite(t, disk, segment, func(file []byte) []byte {
+				file[len(file)-len(hidden)-1] ^= 1 // in the header of the record that holds it
+				return file
+			})
+			for range 2 { // the second time, the segment has been copied
+				c = s.open(t, disk, keepBodies)
+				require.ErrorIs(t, c.RepairBody(forged), ErrInvalid)
+				b, err := c.Block(victim)
+				require.NoError(t, err)
+				require.Equal(t, s.blocks[victim].Header, b.Header)
+				s.requireTrue(t, c)
+				require.NoError(t, c.heads.DropFrom(2*every+1))
+				require.NoError(t, c.Close())
+			}
+		})
+	}
 }

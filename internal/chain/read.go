@@ -43,15 +43,48 @@ func (c *Chain) Reached() *ledger.Signed {
 	return last
 }
 
-func (c *Chain) readHead(height uint64) (signed *ledger.Signed, err error) {
+func (c *Chain) readHead(height uint64) (*ledger.Signed, error) {
+	return c.findHead(height, func(signed *ledger.Signed) bool { return !c.heads.Doubtful(height) || !c.isStray(signed) })
+}
+
+func (c *Chain) findHead(height uint64, accept func(*ledger.Signed) bool) (signed *ledger.Signed, err error) {
 	err = c.heads.Read(height, nil, func(r store.LogRecord) bool {
 		signed = new(ledger.Signed)
-		return codec.Decode(r.Data, signed) == nil && signed.Height == height && signed.Hash() == r.Hash
+		return codec.Decode(r.Data, signed) == nil && signed.Height == height && signed.Hash() == r.Hash && accept(signed)
 	})
 	if err != nil {
 		return nil, err
 	}
 	return signed, nil
+}
+
+// isStray reports whether the disk has heads just above this one, and none is its child. With none above, it goes by those
+// just below. The addresses of a ranking have room to forge one head, and not two.
+func (c *Chain) isStray(signed *ledger.Signed) bool {
+	var neighbours bool
+	hasKin := func(height uint64, isKin func(*ledger.Signed) bool) bool {
+		_, err := c.findHead(height, func(other *ledger.Signed) bool {
+			neighbours = true
+			return isKin(other)
+		})
+		return err == nil
+	}
+	if hasChild := hasKin(signed.Height+1, func(above *ledger.Signed) bool { return above.Parent == signed.Hash() }); neighbours {
+		return !hasChild
+	}
+	return !hasKin(signed.Height-1, func(below *ledger.Signed) bool { return below.Hash() == signed.Parent }) && neighbours
+}
+
+// savedHash reads the head itself only where the log is in doubt.
+func (c *Chain) savedHash(height uint64) (ledger.Hash, error) {
+	if !c.heads.Doubtful(height) {
+		return c.heads.Hash(height)
+	}
+	signed, err := c.readHead(height)
+	if err != nil {
+		return ledger.Hash{}, err
+	}
+	return signed.Hash(), nil
 }
 
 // HashAt returns the hash of a committed block.
@@ -64,7 +97,7 @@ func (c *Chain) HashAt(height uint64) (ledger.Hash, error) {
 	case height == 0:
 		return c.config.Genesis.Tip().Hash, nil
 	}
-	hash, err := c.heads.Hash(height)
+	hash, err := c.savedHash(height)
 	if !errors.Is(err, store.ErrMissing) {
 		return hash, err
 	}

@@ -151,7 +151,14 @@ func (l *Log) ReadPart(height uint64, hash [32]byte, fromEnd, length uint32) ([]
 	return nil, ErrMissing
 }
 
-// Hash returns the hash of the newest record at a height without reading its data.
+// Doubtful reports whether a height's records may include one that was never appended. After damage a scan searches
+// for records, and whoever chose some bytes of one can have made them look like another, with true checksums.
+func (l *Log) Doubtful(height uint64) bool {
+	s := l.segment(height / l.heightsPerSegment)
+	return s.load() != nil || s.searched
+}
+
+// Hash returns the hash of the newest record at a height without reading its data. See Doubtful.
 func (l *Log) Hash(height uint64) ([32]byte, error) {
 	frames, err := l.segment(height / l.heightsPerSegment).at(height)
 	if err != nil {
