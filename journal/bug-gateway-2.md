@@ -39,6 +39,8 @@ The token that the Go client makes from `Config.Height` is marked too. At first 
 **A token from before the cut** still buys an answer, since the gateway cannot tell a cut from a stall of 70% of the weight, in which such reads are to go on. A wallet used to take that answer, though its
 other gateway was current. The reply now has `Quillway-Current: false`, and the Go and TypeScript clients then ask their other gateways, take a current one's answer, and stay with that gateway.
 See `TestAWalletWithAnOldTokenPrefersAGatewayThatIsCurrent`, and "an answer that may be old" in TypeScript. In such a stall each read goes to every gateway, and one that is silent delays it by 4 s.
+A lying gateway that never sends the header then becomes the client's first choice, as it does whenever the honest ones refuse. Proofs still hold it.
+The Python client sends no token, so it needs no such rule. The explorer has one gateway, and shows when that is cut off. The API's description at first lacked the header.
 
 **Dates.** At first a recent date on the tip was enough. Signers allow a date 5 s ahead, so a block that came late could look new, and so could any block to a gateway whose clock was behind.
 Signers that held their votes until the date came would not have mended the second case, and would have cost a producer its turn for a clock 2 s ahead. So a date alone now counts for nothing, and a gateway

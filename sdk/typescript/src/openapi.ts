@@ -1101,6 +1101,8 @@ export interface operations {
             /** @description OK */
             200: {
                 headers: {
+                    /** @description If false, another gateway may have a newer answer. */
+                    "Quillway-Current"?: string;
                     /** @description Send it with the next request. */
                     "Quillway-Seen"?: string;
                     [name: string]: unknown;
@@ -1153,6 +1155,8 @@ export interface operations {
             /** @description OK */
             200: {
                 headers: {
+                    /** @description If false, another gateway may have a newer answer. */
+                    "Quillway-Current"?: string;
                     /** @description Send it with the next request. */
                     "Quillway-Seen"?: string;
                     [name: string]: unknown;
@@ -1209,6 +1213,8 @@ export interface operations {
             /** @description OK */
             200: {
                 headers: {
+                    /** @description If false, another gateway may have a newer answer. */
+                    "Quillway-Current"?: string;
                     /** @description Send it with the next request. */
                     "Quillway-Seen"?: string;
                     [name: string]: unknown;
@@ -1248,6 +1254,8 @@ export interface operations {
             /** @description OK */
             200: {
                 headers: {
+                    /** @description If false, another gateway may have a newer answer. */
+                    "Quillway-Current"?: string;
                     /** @description Send it with the next request. */
                     "Quillway-Seen"?: string;
                     [name: string]: unknown;
@@ -1289,6 +1297,8 @@ export interface operations {
             /** @description OK */
             200: {
                 headers: {
+                    /** @description If false, another gateway may have a newer answer. */
+                    "Quillway-Current"?: string;
                     /** @description Send it with the next request. */
                     "Quillway-Seen"?: string;
                     [name: string]: unknown;
@@ -1335,6 +1345,8 @@ export interface operations {
             /** @description OK */
             200: {
                 headers: {
+                    /** @description If false, another gateway may have a newer answer. */
+                    "Quillway-Current"?: string;
                     /** @description Send it with the next request. */
                     "Quillway-Seen"?: string;
                     [name: string]: unknown;
@@ -1379,6 +1391,8 @@ export interface operations {
             /** @description OK */
             200: {
                 headers: {
+                    /** @description If false, another gateway may have a newer answer. */
+                    "Quillway-Current"?: string;
                     /** @description Send it with the next request. */
                     "Quillway-Seen"?: string;
                     [name: string]: unknown;
@@ -1487,6 +1501,8 @@ export interface operations {
             /** @description OK */
             200: {
                 headers: {
+                    /** @description If false, another gateway may have a newer answer. */
+                    "Quillway-Current"?: string;
                     /** @description Send it with the next request. */
                     "Quillway-Seen"?: string;
                     [name: string]: unknown;
@@ -1559,6 +1575,8 @@ export interface operations {
             /** @description OK */
             200: {
                 headers: {
+                    /** @description If false, another gateway may have a newer answer. */
+                    "Quillway-Current"?: string;
                     /** @description Send it with the next request. */
                     "Quillway-Seen"?: string;
                     [name: string]: unknown;
@@ -1598,6 +1616,8 @@ export interface operations {
             /** @description OK */
             200: {
                 headers: {
+                    /** @description If false, another gateway may have a newer answer. */
+                    "Quillway-Current"?: string;
                     /** @description Send it with the next request. */
                     "Quillway-Seen"?: string;
                     [name: string]: unknown;
@@ -1674,6 +1694,8 @@ export interface operations {
             /** @description OK */
             200: {
                 headers: {
+                    /** @description If false, another gateway may have a newer answer. */
+                    "Quillway-Current"?: string;
                     /** @description Send it with the next request. */
                     "Quillway-Seen"?: string;
                     [name: string]: unknown;
@@ -1719,6 +1741,8 @@ export interface operations {
             /** @description OK */
             200: {
                 headers: {
+                    /** @description If false, another gateway may have a newer answer. */
+                    "Quillway-Current"?: string;
                     /** @description Send it with the next request. */
                     "Quillway-Seen"?: string;
                     [name: string]: unknown;
@@ -1861,6 +1885,8 @@ export interface operations {
             /** @description OK */
             200: {
                 headers: {
+                    /** @description If false, another gateway may have a newer answer. */
+                    "Quillway-Current"?: string;
                     /** @description Send it with the next request. */
                     "Quillway-Seen"?: string;
                     [name: string]: unknown;
@@ -1907,6 +1933,8 @@ export interface operations {
             /** @description OK */
             200: {
                 headers: {
+                    /** @description If false, another gateway may have a newer answer. */
+                    "Quillway-Current"?: string;
                     /** @description Send it with the next request. */
                     "Quillway-Seen"?: string;
                     [name: string]: unknown;
