@@ -51,7 +51,7 @@ The five largest costs:
 | [storage-4](bug-storage-4.md), [storage-6](bug-storage-6.md) | Dead gateways can fill the signers' disks. Payments then stop until those gateways are back or unlisted. |
 | [gateway-2](bug-gateway-2.md) | In a stall, reads with no token are refused unless signers with over 30% vouch for the gateway. A gateway that reaches neither so many nor another gateway refuses them even while it gets blocks. Each gateway calls each signer twice a second. While no gateway is current, the shipped clients send each read to all, and a silent one delays it by 4 s. |
 | [gateway-busy](bug-gateway-busy.md) | A long list takes longer while other reads wait. |
-| [gateway-paused-machine](bug-gateway-paused-machine.md) | A read with no token, and every `not_found`, waits for a round trip to the signers, and for any block that they have just signed. |
+| [gateway-paused-machine](bug-gateway-paused-machine.md) | A read with no token, and every `not_found`, waits for a round trip to the signers, and for any block that they have just signed. With regions its p99 went from 1 ms to between 86 and 295 ms, and to 611 ms on a detour, where the target is 250 ms. |
 | [storage-7](bug-storage-7.md) | A gateway that load has left 5 s behind sends its wallets on, and refuses their reads. A gateway's complaint comes later by the time that its disk takes for one block. |
 | [promises-3](bug-promises-3.md), [storage-ready-before-its-bucket](bug-storage-ready-before-its-bucket.md) | A gateway that restarts answers nothing while its base node is down or behind. One that has pruned is not ready while its bucket is down. |
 | [gateway-3](bug-gateway-3.md), [gateway-halted-and-a-newer-token](bug-gateway-halted-and-a-newer-token.md) | A halted gateway says `halted` of every transfer that it would have ruled out, and to unbounded reads with a newer token. |
