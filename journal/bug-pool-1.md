@@ -54,7 +54,8 @@ that is about 50 chunks, and among 200 about 250. In a shorter stream a search r
 Asking them all regardless had no late search, but broke the budget. `TestALostChunkOfAShortStreamComesInTimeHoweverTheLotsFall` is expected to fail.
 
 It was eight chunks at first, which left out a peak block among 200 signers of uneven weight. With the lightest 30% mute, that block took up to 942 ms to reach a quorum in 140 runs, so `TestAPeakBlockSpreadsWhicheverThirtyPercentIsMute`,
-which allows a second, could have failed by chance. With four the worst of 100 runs was 429 ms, and the median fell from 333 to 217 ms. `TestALostChunkComesInTimeOnceAStreamHasFourForEachCopy` shows the rule. The test of the peak block now also fixes its lots.
+which allows a second, could have failed by chance. With four the worst of 100 runs was 429 ms, and the median fell from 333 to 217 ms. `TestALostChunkComesInTimeOnceAStreamHasFourForEachCopy` shows the rule.
+For a while the test of the peak block fixed its lots, which it does not need. It draws them afresh again: in 1,500 runs with 30% mute, the worst took 485 ms, and no signer sent over 26 copies of the 40 allowed.
 
 To ask first who has the chunk is no cure: it takes a second round trip, and liars can all say that they have it. We tried asking the signer that had ended the last long search, in place of one lot. That test then passed 30 runs of 30,
 because its mute signers never change. But in 240 short blocks among 60 equal signers, with 30% mute, the last honest signer had a block at most 465 ms after its seal, against 501 ms without the rule, and the medians were the same.

@@ -114,11 +114,15 @@ func (w *network) follow(turn ledger.Turn, tipHeight uint64) {
 	}
 }
 
-// fixLots has every node draw the same lots in each run. No budget of bytes can hold however they fall: a chunk may draw only bad relays.
-func (w *network) fixLots() {
+// fixLots has every node draw the same lots in each run.
+func (w *network) fixLots(forRelays, forRepairs uint64) {
 	for i, n := range w.nodes {
+		seed := forRepairs
+		if n == w.producer {
+			seed = forRelays
+		}
 		n.mu.Lock()
-		n.lots = rand.New(rand.NewPCG(uint64(i), 0))
+		n.lots = rand.New(rand.NewPCG(uint64(i), seed))
 		n.mu.Unlock()
 	}
 }

@@ -1,0 +1,16 @@
+# Forgers could take a signer past its budget of bytes (partly open)
+
+**How it showed.** `TestEveryoneGetsEveryChunkInOrderWithinTheBudgetOfBytes` had been given fixed lots, so we played its scene on others. With 200 signers, 30% of them dead or forging,
+one run in 1,745 sent a signer over three times a short stream, which is the budget. Ten sent one 2.7 times or more.
+
+**Cause.** A node does not listen to a forger for 10 s, but it went on asking that forger for chunks. Each answer cost a chunk's bytes, and the search a step.
+
+**Fix.** A search draws its lots among those that it would listen to. Of 5,914 runs, none was then over the budget, and three came to 2.7 times or more.
+
+**Test.** `TestAForgerIsNotAskedWhileItsAnswersGoUnheard`.
+
+**Cost.** None.
+
+**Still open.** The excess is rarer, and still possible. Every forger is listened to once, and a search does not wait for a far answer before it asks again. With the worst of those runs' relays, 2 of 1,095 draws of
+repairs sent a signer 3.05 times the stream. `TestTheBudgetOfBytesHoldsHoweverTheLotsFall` replays them, and is expected to fail.
+No rule can bound what forgers send, since they need not wait to be asked. So the first test keeps its fixed lots: it shows the budget for those, and not for all.
