@@ -10,12 +10,15 @@ newest frame's header alone.
 **Fix.** A segment whose scan had to search is in doubt, and so is a copy of it. There a hash comes only from a whole head, which no address has room for. Several addresses
 together might have, so the head must also be the parent of the one above it, or with none above, the child of the one below.
 
+A memo can hide a frame in the same way, under a true block's hash. A gateway reads single pages of a block and checks them by CRC alone, so it could have shown other transfers
+in their place, or denied one. A block in a doubtful segment is now read whole, and checked against its hash. The test shows the false bytes; forging the page's CRC was not played.
+
 **Not tried further.** Dropping short runs of frames between two damaged places would need no such check, but could drop committed heads after two power losses in a row.
 A secret in each file's checksums would end the matter, and would change the format.
 
 **What is left.** A forged head still passes at the damaged height or the one below, if it names the true parent and no head above it is on the disk.
 That takes about four bids that are ranked side by side in a foreseen order, a chain that stands still from those bids until their tenure, and damage to that one header and not to the bytes after it.
 
-**Test.** `TestARecordThatHidesInAnotherIsNeverTakenForAHead`.
+**Test.** `TestARecordThatHidesInAnotherIsNeverTakenForAHead`, `TestARecordThatHidesInAMemoIsNeverReadInPart`.
 
-**Cost.** In a damaged segment of 1,024 heads, reading a head or its hash takes two reads of heads. No format changes.
+**Cost.** In a damaged segment of 1,024 heads, reading a head or its hash takes two reads of heads. In a damaged segment of 32 bodies, each page costs its whole block. No format changes.

@@ -31,8 +31,9 @@ These runs were on several commits of one day, on busy cores.
 | 18,100 mishap seeds and 300 seeds with large sets, in the simulator | No violation. |
 | `mishaps` in simulated time, 20 seeds | One [stopped the clock](bug-tests-custody-stops-the-clock.md). The others were clean. |
 | `mishaps` on real processes, 20 seeds | Clean. |
-| `mishaps` with wrong clocks, 31 seeds | Every check of the audit held, and every wait ended. Four ended with `future_tip` raised, as it should be. Four missed a target of the first scene, during which clocks are wrong. |
+| `mishaps` with wrong clocks, 31 seeds | Every check of the audit held, and every wait ended. Four ended with `future_tip` raised, as it should be. Four missed a target of the first scene, during which clocks are wrong. With right clocks those four seeds met every target, on 94edca8. |
 | `any-size` with 200 signers in five regions, at 30 transfers a second | Blocks went on after the silent producer, the two versions across a partition, the reorg, and a cold start without 58 signers. **No audit ran:** in the last cold start, one simulated second of handshakes took over two real minutes, which ends the test. |
+| The same again, on 94edca8, to its end | **Every check of the audit held, and every target was met.** All 2,761 transfers were confirmed. It took 15 minutes, run directly with `QUILLWAY_SIMULATING=1`, four cores, `GOMEMLIMIT=30GiB` and an hour's patience with the clock. The test otherwise gives itself one core and a limit of 1 GiB. |
 | An earlier run with 200, of the cold starts alone | A gateway was active 1.1 s after the power came back, and 6.1 s if 66 signers stayed away. It was cut short too, with no audit. |
 
 ## The operator's procedures

@@ -265,3 +265,28 @@ func TestARecordThatHidesInAnotherIsNeverTakenForAHead(t *testing.T) {
 		})
 	}
 }
+
+// A memo can begin a record whose data is the transfers after it. Whoever reads a part checks only a CRC, which can be forged too.
+func TestARecordThatHidesInAMemoIsNeverReadInPart(t *testing.T) {
+	const victim, segment = 5, "chain/bodies/000000000000.log"
+	s, scratch, disk := theStory(t), vfs.NewMem(), vfs.NewMem()
+	log, err := store.Open(scratch, "chain/bodies", bodiesPerSegment)
+	require.NoError(t, err)
+	require.NoError(t, log.Append(store.LogRecord{Height: victim, Hash: s.blocks[victim].Hash(), Data: s.blocks[victim+1].Transfers[0]}))
+	var hidden []byte
+	rewrite(t, scratch, segment, func(frame []byte) []byte { hidden = frame; return frame })
+
+	c := s.tell(t, s.open(t, disk, keepBodies), victim+1)
+	require.NoError(t, c.bodies.Append(store.LogRecord{Height: victim + 2, Data: hidden}))
+	require.NoError(t, c.Close())
+	rewrite(t, disk, segment, func(file []byte) []byte {
+		file[len(file)-len(hidden)-1] ^= 1 // in the header of the record that holds it
+		return file
+	})
+	c = s.open(t, disk, keepBodies)
+	last := s.blocks[victim].Transfers[len(s.blocks[victim].Transfers)-1]
+	if part, err := c.TransferBytes(victim, uint32(len(last)), uint32(len(last))); err == nil {
+		require.EqualValues(t, last, part)
+	}
+	s.requireTrue(t, c)
+}

@@ -159,6 +159,9 @@ func (c *Chain) TransferBytes(height uint64, fromEnd, length uint32) ([]byte, er
 	if err != nil {
 		return nil, err
 	}
+	if c.bodies.Doubtful(height) { // a forged record can have the caller's checksum too
+		return nil, fmt.Errorf("block %d lies in a damaged file, and must be read whole", height)
+	}
 	return c.bodies.ReadPart(height, hash, fromEnd, length)
 }
 
