@@ -21,4 +21,4 @@ That takes about four bids that are ranked side by side in a foreseen order, a c
 
 **Test.** `TestARecordThatHidesInAnotherIsNeverTakenForAHead`, `TestARecordThatHidesInAMemoIsNeverReadInPart`.
 
-**Cost.** In a damaged segment of 1,024 heads, reading a head or its hash takes two reads of heads. In a damaged segment of 32 bodies, each page costs its whole block. No format changes.
+**Cost.** In a damaged segment of 1,024 heads, reading a head or its hash takes two reads of heads. In a damaged segment of 32 bodies, a request reads whole each block that it touches. No format changes.

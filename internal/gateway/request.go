@@ -65,6 +65,7 @@ type request struct {
 
 	lastHead     *ledger.Signed // a page of history names one block many times
 	lastPage     *archive.Page
+	lastBlock    *ledger.Block // of which no single page could be read
 	archiveSpent time.Duration
 }
 
