@@ -17,9 +17,10 @@ A manifest whose folder was not synced was adopted at the next try, as if anothe
 - A snapshot takes over only the keys of one that was completed.
 - A gateway syncs a segment's folder, and those above it, before it vouches for the segment or drops its own copy.
 - The Go and TypeScript clients, and the simulated base chain, write their lines again in place when they open their files.
+- The copy of the base chain is synced after each MiB, and a start writes its last MiB again. Its blocks could be fetched again, but a power loss long after the failure cut the copy off there.
 - The command line syncs the folder of a payment's ref each time it uses the ref, and not only when it makes it.
 
-The vote journal and `data/witness` already wrote their values afresh at each start. What the copy of the base chain loses in this way is fetched again, and a locked block's copy is checked against its hash.
+The vote journal and `data/witness` already wrote their values afresh at each start. A locked block's copy is checked against its hash.
 Keys, evidence and the buckets' names get their file's name only after a sync has succeeded.
 
 **Flaws of the first fix.**
@@ -33,7 +34,8 @@ The Go client and the simulated base chain lost their lines before this fix, and
 Writing in place saved the bytes in every case that was tried: on a full disk too, and with `nodelalloc`, `dioread_lock`, `data=writeback` and `data=journal`. No other kernel or file system was tried.
 
 **Tests.** `TestARecordWhoseSyncFailedIsSavedBeforeARestartShowsIt`, `TestASnapshotTakesOverNoKeysFromOneThatWasNotCompleted`, `TestWhatIsVouchedForSurvivesAPowerLossWhicheverWriteFailed`,
-`TestARecordThatAFullDiskCannotSaveInPlaceIsNotShown`, `TestReadsThatFailOnlyDuringAStartCostNoRecord`, `TestARefIsNotUsedUntilItsFolderIsSynced`.
+`TestARecordThatAFullDiskCannotSaveInPlaceIsNotShown`, `TestReadsThatFailOnlyDuringAStartCostNoRecord`, `TestARefIsNotUsedUntilItsFolderIsSynced`,
+`TestBlocksWhoseSyncFailedAreSavedBeforeARestartShowsThem`.
 `TestOpeningAStoreWritesItsLinesAgain`, `TestARestartWritesTheHistoryAgain` and TypeScript's "writes its lines again when it is opened" show the write, and model no failing disk.
 
 **Cost.** Each start writes up to 32 blocks again, or 64 after a repair: by calculation about 50 MB at 5,000 transfers a second. On a full disk that never writes in place, such as ZFS, a node needs that much room to start.

@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
@@ -266,6 +267,61 @@ func TestWithNoRoomNewBlocksWaitInMemoryUpToABound(t *testing.T) {
 		full.Store(false)
 		reaches(t, f, fork)
 		requireFork(t, fork, w.open(fs.CrashClone(vfs.CrashCloneCfg{})).Fork())
+	})
+}
+
+// A forgetfulDisk is Linux after a failed sync: what was written can be read, and is saved only if it is written again.
+type forgetfulDisk struct {
+	vfs.FS
+	failBeyond int    // a sync of a longer file fails, once
+	saved      []byte // what a power loss would leave
+}
+
+type forgetfulFile struct {
+	vfs.File
+	disk    *forgetfulDisk
+	waiting map[int][]byte
+}
+
+func (d *forgetfulDisk) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := d.FS.OpenReadWrite(name, category, options...)
+	return forgetfulFile{file, d, map[int][]byte{}}, err
+}
+
+func (f forgetfulFile) WriteAt(data []byte, at int64) (int, error) {
+	f.waiting[int(at)] = slices.Clone(data)
+	f.disk.saved = append(f.disk.saved, make([]byte, max(0, int(at)+len(data)-len(f.disk.saved)))...)
+	return f.File.WriteAt(data, at)
+}
+
+func (f forgetfulFile) Sync() error {
+	defer clear(f.waiting)
+	if d := f.disk; d.failBeyond > 0 && len(d.saved) > d.failBeyond {
+		d.failBeyond = 0
+		return errorfs.ErrInjected
+	}
+	for at, data := range f.waiting {
+		copy(f.disk.saved[at:], data)
+	}
+	return nil
+}
+
+func TestBlocksWhoseSyncFailedAreSavedBeforeARestartShowsThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, disk := newWorld(t), &forgetfulDisk{FS: vfs.NewMem(), failBeyond: 3 << 19}
+		var anchors []*wire.MsgTx
+		for height := range uint64(10) {
+			anchors = append(anchors, w.anchor(1+height))
+		}
+		w.show(w.grow(w.origin(), 1200, easyBits, anchors...))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		require.ErrorIs(t, w.open(disk).Run(ctx), errorfs.ErrInjected)
+		shown := w.open(disk).Fork().Tip().Height
+
+		afterPowerLoss := vfs.NewMem()
+		writeCopy(t, afterPowerLoss, 0, disk.saved)
+		require.Equal(t, shown, w.open(afterPowerLoss).Fork().Tip().Height)
 	})
 }
 

@@ -26,6 +26,8 @@ const (
 	cachedRecords = 256
 	cachedOps     = 1 << 15 // about 32 MiB, if someone pays to fill base blocks with anchors
 	recentRecords = 256
+	// No more than unsyncedBytes and one record ever wait for a sync, so a start knows how much to write again.
+	unsyncedBytes = 1 << 20
 )
 
 // offset is where a record starts in the file. 0 stands for the origin, which is not stored.
@@ -63,6 +65,8 @@ type store struct {
 	salt    uint32 // ties each checksum to this chain and this format
 	damaged func()
 	written offset // records from here on are in unwritten
+	synced  offset // and those from here on wait for a sync
+	failure error  // of a sync; another would succeed, and save nothing
 
 	mu      sync.Mutex
 	end     offset
@@ -94,14 +98,35 @@ func openStore(fs vfs.FS, dir string, genesis *ledger.Genesis, damaged func()) (
 		salt: crc32.ChecksumIEEE(append([]byte(storeMagic), chainID[:]...)), cache: make(map[offset]*blockRecord),
 		unwritten: make(map[offset][]byte),
 	}
+	var last offset
 	for {
 		r, frame := s.load(s.end, offset(info.Size()))
 		if r == nil || r.previousSum != s.lastSum {
-			s.written = s.end
-			return s, nil
+			break
 		}
+		last = r.at
 		s.admit(r, frame)
 	}
+	s.written, s.synced = s.end, s.end
+	if last > 0 {
+		if err := s.writeAgain(last - min(last, unsyncedBytes)); err != nil {
+			return nil, errors.Join(fmt.Errorf("opening the copy of the base chain in %s: %w", dir, err), file.Close())
+		}
+	}
+	return s, nil
+}
+
+// writeAgain saves the end of the file. After a failed sync Linux goes on showing records that no later sync would
+// save, and a power loss would then take them and all that came after.
+func (s *store) writeAgain(from offset) error {
+	tail := make([]byte, s.end-from)
+	if n, _ := s.file.ReadAt(tail, int64(from)); n < len(tail) {
+		return nil // it is damage, which the next read finds
+	}
+	if _, err := s.file.WriteAt(tail, int64(from)); err != nil {
+		return err
+	}
+	return s.file.Sync()
 }
 
 func createDurably(fs vfs.FS, dir string) (vfs.File, error) {
@@ -214,6 +239,11 @@ func (s *store) add(b *Block, parent *blockRecord, atTipMillis uint64) (*blockRe
 // write puts records into the file for as long as the disk has room.
 func (s *store) write(lacksRoom func() bool) error {
 	for s.written < s.end && (lacksRoom == nil || !lacksRoom()) {
+		if s.written-s.synced > unsyncedBytes {
+			if err := s.sync(); err != nil {
+				return err
+			}
+		}
 		data := s.unwritten[s.written]
 		if _, err := s.file.WriteAt(data, int64(s.written)); err != nil {
 			return diskError{err}
@@ -224,6 +254,17 @@ func (s *store) write(lacksRoom func() bool) error {
 		s.written += offset(len(data))
 	}
 	return nil
+}
+
+func (s *store) sync() error {
+	if s.failure == nil {
+		if err := s.file.Sync(); err != nil {
+			s.failure = diskError{err}
+		} else {
+			s.synced = s.written
+		}
+	}
+	return s.failure
 }
 
 // diskError is a failed write, which stops the node.
