@@ -22,5 +22,6 @@ A node now sends for no block while it has not read the base chain, or while the
 That does not guard a node that wakes from a pause, since it must fetch heads before it can judge the anchors. A hundred certificates a second kept such a node at its old block for all of a run.
 So a node also asks its peers for the next block at most 100 times at one tip, and then five times a second (`searchLimit`). It then caught up in 13 to 15 s, against 7 s with no attack.
 `TestSearchesForBlocksThatNobodyHasLeaveCallsForCatchingUp` shows the limit.
+The limit also covers a node whose wait for the anchors has run out. When honest peers came back after 70 s, such a node caught up in 12 s, against 2 s with no attack.
 
 **What those cost.** After a long stall, a block that must be fetched can come about 0.2 s later. The wait for the anchors ends after a minute, in case the base chain has dropped the anchor; such a node then gets its next block up to a minute late.
