@@ -60,3 +60,11 @@ it gets blocks. See `TestADateAheadDoesNotHideThatABlockCameLate` and `TestAGate
 **In the tests.** A busy machine can stall blocks for so long that a read with no token must be refused. Tests that read once now ask again after `behind`, and only after that.
 The drills ask again only where they expect another refusal, such as a hole's. The newcomer of `abuse` sends no token, and must still be served at every first try.
 The audit's sample of balances sends a token, so that a gateway which is cut off is still checked.
+
+## A stall in the middle of a block
+
+A check from outside saw reads with no token refused for a whole stall, with over 30% of the weight in reach. Those signers had signed the next block, so they did not vouch.
+
+No rule can serve those reads rightly. Say that 60% have signed a block, and the rest go silent with the producer. Either they are down, or they signed too, and a gateway on their side has confirmed
+the block to a wallet. This gateway and the 60% see the same in both cases. In the second, the old balance is wrong. In the first, the new one is not confirmed, and may never be.
+So the gateway refuses. `TestAGatewayIsCurrentInAStallThatBeganInTheMiddleOfABlock` is expected to fail.
