@@ -48,6 +48,9 @@ On real processes, 40 strangers kept 8,000 reads with no token open at one gatew
 | The gateway's cores, and its peak memory | 0.95 and 138 MiB | 1.54 and 284 MiB |
 | One signer's cores | 0.025 | 0.042 |
 
+The drill `abuse` was played on both versions at once, on four busy cores. Its newcomer was served every time. In the two scenes with all attacks together, its reads had a p99 of 454 and 420 ms before,
+and 916 and 767 ms now. Of the other 30 scenes, none was over 250 ms before, and one is now, at 306 ms. In simulated time, a flood of 40,000 transfers a second on links of 100 Mbit had no read refused.
+
 **Still open.** Far from the signers, such a read misses the target of 250 ms. A stranger can double its wait, since a signer is asked one question at a time.
 Questions that overlap would save one round trip, by arithmetic, and with 200 signers that is still too slow from 140 ms. No rule can save the other: a paused machine learns only from outside that time has passed.
 `TestReadsWithNoTokenAreQuickThoughTheSignersAreFarAway` is expected to fail.
