@@ -78,6 +78,7 @@ The last two sections list [the bugs that were found since](#the-bugs), and say 
 | [The audit](audit.md) | Written from the documents, without the nodes' code. |
 | [Drills](drills.md) | Prove the fault, require the promise, and only report the speed. |
 | [Whole nodes in simulated time](simulated-time.md) | The drills again, on a clock that a busy machine cannot move; an adversary that needs no list of frames; and tests in layers. |
+| [The faults that the tests lacked](faults-that-were-lacking.md) | Pauses, old and hung disks, failed syncs and wrong clocks, drawn from seeds so that they meet. |
 | [Measuring on one machine](one-machine.md) | Quiet cores and a tuned peer; two ideas for the read tail that failed. |
 
 ## The bugs
@@ -98,7 +99,9 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [rules-8](bug-rules-8.md) | Blocks stopped while the producers' clocks were 10 s ahead. |
 | [rules-9](bug-rules-9.md) | A signer took another chain's votes for its own. |
 | [guide-after-a-rival](bug-guide-after-a-rival.md) | The guide's recovery from a rival left signers waiting for good. |
-| [rules-lost-block](bug-rules-lost-block.md) | The chain stops if every copy of a locked block is lost. **Open.** |
+| [rules-false-vouches](bug-rules-false-vouches.md) | Signers that vouched and did not pledge let a block through only every 19 s. **Open.** |
+| [rules-lost-block](bug-rules-lost-block.md) | The chain stopped if every copy of a locked block was lost. |
+| [rules-votes-not-repeated](bug-rules-votes-not-repeated.md) | A signer that restarted did not repeat its votes. |
 | [turns-held-elections](bug-turns-held-elections.md) | One hostile standing producer can make wallets wait over 8 s. **Open.** |
 
 | Changes of signers | |
@@ -109,7 +112,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [switches-4](bug-switches-4.md) | A signer of any weight could have an honest producer convicted for good. |
 | [switches-5](bug-switches-5.md) | A signer voted on an old journal, though its own blocks proved it old. |
 | [switches-6](bug-switches-6.md) | One lying gateway got `submit` to switch to signers that were not following. |
-| [switches-7](bug-switches-7.md) | An honest producer that lost its journal could be convicted for good. **Open.** |
+| [switches-7](bug-switches-7.md) | An honest producer that lost its journal could be convicted for good. |
 | [switches-8](bug-switches-8.md) | A proposal from before a switch silenced the honest producer of the same turn after it. |
 | [switches-false-mandates](bug-switches-false-mandates.md) | Retired keys could fill the room for false mandates. |
 
@@ -117,12 +120,16 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 |---|---|
 | [pool-1](bug-pool-1.md) | A flood and mute relays together stopped blocks, and got honest producers blamed. **Open.** |
 | [pool-2](bug-pool-2.md) | On slow links, blocks stayed stopped after an outage had ended. |
-| [pool-3](bug-pool-3.md) | A funded wallet could have an honest producer replaced, through a far gateway. |
+| [pool-3](bug-pool-3.md) | A funded wallet could have an honest producer replaced, through a far gateway. **Open.** |
 | [pool-4](bug-pool-4.md) | A busy gateway never sent again a transfer that its sponsor or producer had dropped. |
 | [pool-5](bug-pool-5.md) | With blocks slower than 4 s, a gateway was not owed its promised rate. |
 | [pool-6](bug-pool-6.md) | A flood that began in a stall was all accepted, and took minutes to pay. |
 | [blocks-reports-without-votes](bug-blocks-reports-without-votes.md) | Signers could stop the chain in a flood by reporting progress and not signing. **Open.** |
-| [pool-backlog-in-no-order](bug-pool-backlog-in-no-order.md) | A backlog that is retried in no order is held to a trickle. **Open.** |
+| [pool-backlog-in-no-order](bug-pool-backlog-in-no-order.md) | A backlog that was retried in no order was held to a trickle. |
+| [pool-greediest-after-a-block](bug-pool-greediest-after-a-block.md) | After a block, a producer's pool refused a gateway that had queued nothing. |
+| [pool-hand-off-in-a-flood](bug-pool-hand-off-in-a-flood.md) | In a flood, a hand-off cost further honest producers their turns. **Open.** |
+| [pool-size-fixed-at-start](bug-pool-size-fixed-at-start.md) | A producer's pool kept the size that it had at the start. |
+| [relay-asks-of-forgers](bug-relay-asks-of-forgers.md) | Forgers could take a signer past its budget of bytes (partly open). **Open.** |
 | [relay-copies-from-the-producer](bug-relay-copies-from-the-producer.md) | A region that lacked a chunk asked the producer all at once. |
 
 | Disks and the archive | |
@@ -133,7 +140,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [storage-4](bug-storage-4.md) | One lying gateway made signers drop blocks that were in no bucket. **Open.** |
 | [storage-5](bug-storage-5.md) | One damaged block on a gateway's disk ended its look-ups, though its own bucket had the block. |
 | [storage-6](bug-storage-6.md) | Signers whose disks had filled could not start again. **Open.** |
-| [storage-7](bug-storage-7.md) | A gateway whose disk hung stayed ready, and kept its wallets waiting. **Open.** |
+| [storage-7](bug-storage-7.md) | A gateway whose disk hung stayed ready, and kept its wallets waiting. |
 | [storage-8](bug-storage-8.md) | A file that could not be read was not taken for damage. |
 | [storage-9](bug-storage-9.md) | Once every signer had had a new disk, losing a bucket ended archiving for good. |
 | [storage-10](bug-storage-10.md) | One damaged manifest made a restarted gateway hold every old head in memory. |
@@ -141,9 +148,12 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [storage-12](bug-storage-12.md) | A signer that came back by a snapshot dropped older blocks that would fill a hole. |
 | [storage-emptied-while-sealing](bug-storage-emptied-while-sealing.md) | A gateway vouched for a segment that its emptied bucket had lost. |
 | [storage-false-times](bug-storage-false-times.md) | False times in a merged manifest could make `since` and `until` choose the wrong blocks. |
+| [storage-long-hole-delays](bug-storage-long-hole-delays.md) | A long hole held up every start, and every other repair. |
 | [storage-new-signers-lack-blocks](bug-storage-new-signers-lack-blocks.md) | A change of signers took effect before the new ones had the unarchived blocks. |
 | [storage-power-loss-in-pruning](bug-storage-power-loss-in-pruning.md) | A power loss during pruning could leave a hole that looked like damage. |
 | [storage-ready-before-its-bucket](bug-storage-ready-before-its-bucket.md) | A gateway could be ready before it had read its bucket. |
+| [storage-record-hidden-in-an-address](bug-storage-record-hidden-in-an-address.md) | After one damaged byte, a bidder's address could replace a committed block. |
+| [storage-unsaved-but-readable](bug-storage-unsaved-but-readable.md) | What could be read back was taken for saved. |
 
 | Finality, catching up and links | |
 |---|---|
@@ -157,14 +167,18 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [finality-8](bug-finality-8.md) | In a lag of finality, a stranger's junk slows every later start. **Open.** |
 | [finality-9](bug-finality-9.md) | A stranger kept a later standing producer out of the simulated base chain. |
 | [finality-10](bug-finality-10.md) | A commitment was burnt twice when the Bitcoin node was slow. |
-| [finality-11](bug-finality-11.md) | A link that a node failed to make was never made again, and new nodes then waited for good. **Open.** |
+| [finality-11](bug-finality-11.md) | A link that a node failed to make was never made again, and new nodes then waited for good. |
+| [finality-burn-limit](bug-finality-burn-limit.md) | Bitcoin Core would have refused every commitment. |
 | [finality-false-claim](bug-finality-false-claim.md) | A stranger's false claim hid a block whose announcement was lost. |
 | [finality-false-final-dropped](bug-finality-false-final-dropped.md) | Damage to the copy of the base chain raised `final_dropped`. |
+| [finality-flapping-alarm](bug-finality-flapping-alarm.md) | `blocks_missing` was lifted while the blocks were still missing. |
 | [finality-greedy-strangers](bug-finality-greedy-strangers.md) | Many greedy strangers kept an unlisted gateway from catching up. |
 | [finality-hole-in-last-line](bug-finality-hole-in-last-line.md) | The simulated base chain did not start after some power losses. |
+| [finality-replayed-posting](bug-finality-replayed-posting.md) | Replays filled a producer's room in the simulated base chain. |
 | [finality-retired-keys-vouch](bug-finality-retired-keys-vouch.md) | Retired keys could vouch that a gateway was current. |
 | [finality-rival-by-hash](bug-finality-rival-by-hash.md) | A rival raised no alarm if its hash had first been certified at a final height. |
 | [finality-stalling-peer-asked-first](bug-finality-stalling-peer-asked-first.md) | A peer that stalled was asked first as often as one that had only lacked an answer. |
+| [finality-stuck-fees](bug-finality-stuck-fees.md) | On Bitcoin, a higher `fee_rate` did not free what was stuck. |
 | [finality-walking-the-shortcut-back](bug-finality-walking-the-shortcut-back.md) | A liar could make a new node fetch all old heads, step by step. |
 
 | The gateway | |
@@ -180,11 +194,17 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [gateway-9](bug-gateway-9.md) | A bad sector under the index stopped the gateway. |
 | [gateway-10](bug-gateway-10.md) | `/v1/status` told anybody the bucket's own errors. |
 | [gateway-a-lost-index-hid-its-neighbours](bug-gateway-a-lost-index-hid-its-neighbours.md) | A segment that was lost with its heads and its index hid the payments on both sides. |
+| [gateway-after-a-minute](bug-gateway-after-a-minute.md) | After a minute with no quorum, wallets waited 74 s (not measured again). **Open.** |
 | [gateway-bundle-across-a-switch](bug-gateway-bundle-across-a-switch.md) | A bundle that was built while the signers changed did not verify. |
+| [gateway-busy](bug-gateway-busy.md) | Attacks on a busy gateway slowed other clients (partly open). **Open.** |
 | [gateway-cheap-bids-swell-a-reply](bug-gateway-cheap-bids-swell-a-reply.md) | Cheap bids on the base chain made `/v1/base` take memory without a bound. |
 | [gateway-halted-and-a-newer-token](bug-gateway-halted-and-a-newer-token.md) | A halted gateway answered a newer token from its final height. |
+| [gateway-liars-vouch](bug-gateway-liars-vouch.md) | Lying signers could vouch for a gateway that was behind. **Open.** |
+| [gateway-paused-machine](bug-gateway-paused-machine.md) | A gateway whose virtual machine had been paused gave old balances. **Open.** |
 | [gateway-reads-starve-payments](bug-gateway-reads-starve-payments.md) | A flood of wallets starves a gateway's payments with its reads. **Open.** |
 | [gateway-replies-could-be-cached](bug-gateway-replies-could-be-cached.md) | A cache in front of a gateway could serve old balances. |
+| [gateway-resumed-snapshot](bug-gateway-resumed-snapshot.md) | A gateway that was resumed from a snapshot with its memory took back what it had shown. **Open.** |
+| [gateway-slow-stream-missed-a-reorg](bug-gateway-slow-stream-missed-a-reorg.md) | A stream that lagged was not told of the reorg of an anchor that it had shown. |
 
 | The clients | |
 |---|---|
@@ -205,8 +225,11 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [clients-15](bug-clients-15.md) | Retired keys could falsify the list of their changes of settings. |
 | [clients-comma-in-an-amount](bug-clients-comma-in-an-amount.md) | The row `ADDRESS,1,000` paid 1. |
 | [clients-dripping-gateway](bug-clients-dripping-gateway.md) | A gateway could hold a payout for hours. |
+| [clients-false-field-beside-a-receipt](bug-clients-false-field-beside-a-receipt.md) | `verify` passed a receipt whose JSON named another transfer. |
+| [clients-one-refusal](bug-clients-one-refusal.md) | One liar's refusal ended a read while the honest gateway was busy. |
 | [clients-padded-token](bug-clients-padded-token.md) | A lying gateway could take back the base work in a client's token. |
 | [clients-retries-in-an-outage](bug-clients-retries-in-an-outage.md) | A busy sender made a storm of retries in an outage. |
+| [clients-rounded-last-height](bug-clients-rounded-last-height.md) | TypeScript rounded a transfer's last height. |
 | [clients-sorted-payout](bug-clients-sorted-payout.md) | Sorting a payout stopped it, and the advice would have paid everybody again. |
 | [clients-stuck-transfers](bug-clients-stuck-transfers.md) | Stuck transfers kept a client's other payments unsent. |
 | [clients-unknown-rules](bug-clients-unknown-rules.md) | A payment under way did not stop at a switch to unknown rules. |
@@ -231,7 +254,8 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [operators-16](bug-operators-16.md) | A lying gateway crashed `submit`, whose advice on keys was wrong too. |
 | [operators-17](bug-operators-17.md) | With no bids, a listed gateway with an empty disk never found the network. |
 | [operators-false-claims](bug-operators-false-claims.md) | Five things that the operator's pages said were false. |
-| [operators-unmounted-bucket](bug-operators-unmounted-bucket.md) | A disk that was not mounted became an empty bucket. **Open.** |
+| [operators-full-signer-called-ready](bug-operators-full-signer-called-ready.md) | A signer with a full disk was called ready. |
+| [operators-unmounted-bucket](bug-operators-unmounted-bucket.md) | A disk that was not mounted became an empty bucket. |
 
 | Found by the check of the promises | |
 |---|---|
@@ -262,8 +286,11 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [tests-3](bug-tests-3.md) | A planted bug survived by a lucky draw. |
 | [tests-4](bug-tests-4.md) | A hedge hid a planted bug on a busy machine. |
 | [tests-5](bug-tests-5.md) | A fuzz target never checked a receipt behind a switch. |
+| [drill-junk-flood-in-a-stall](bug-drill-junk-flood-in-a-stall.md) | `junk-flood` failed whenever a block was late. |
+| [tests-custody-stops-the-clock](bug-tests-custody-stops-the-clock.md) | A signer with a new disk could stop simulated time. |
 | [tests-late-first-repair](bug-tests-late-first-repair.md) | A test counted a first repair as a retry. |
 | [tests-servers-delay](bug-tests-servers-delay.md) | A planted bug was caught only if a timer was on time. |
+| [tests-starved-strangers](bug-tests-starved-strangers.md) | The drill `intruders` gave up waiting for its own strangers. |
 | [tests-stuck-transfer](bug-tests-stuck-transfer.md) | A planted bug was caught only by a coincidence of times. |
 
 ## The losing designs
