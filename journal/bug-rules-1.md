@@ -52,4 +52,9 @@ The test is `TestImagesFromBeforeBlockOneReplaceNoConfirmedBlockThoughTheGateway
 No other witness closes these. Every node already catches up to the newest anchor, but the last minutes have none. Standing producers are asked, and one that answers in the 5 s holds the others until they have its blocks.
 To wait for them for ever would not help either: the producer may have been rolled back too, and one hostile producer beside one dead signer could then stop the chain.
 
+**Also open: machines that are resumed with their memory.** On real processes, 79% of the weight and the acting producer went back 9 s, and were out of the others' reach for 4 s. They signed another block 62 at once,
+when 90 had been confirmed, and every node then halted with `rival_chain`. With 30% or less resumed there was no fork. Such a signer never starts, so it asks nobody, and sees only what a pause and a partition would show it.
+A rule that waited for a witness after each jump of the clock would miss a machine whose clock is resumed too. One that waited before each block would let a dead signer and a dead gateway stop the chain at any time.
+Neither was built. `TestASignerThatIsResumedWithItsMemorySignsNoSecondBlock` shows the cause, and is expected to fail.
+
 With 50 and with 100 signers in simulated time, blocks came 0.8 s after a cold start, and within 5.7 s after one with a quarter of the weight or a gateway dead.
