@@ -46,7 +46,8 @@ type FS struct {
 // New returns a file system with nothing waiting and room to spare.
 func New() *FS { return &FS{FS: vfs.Default, inodes: map[inodeID]*inode{}} }
 
-// SetFull makes every write and every new name fail with ENOSPC, or work again.
+// SetFull makes every write and every new name fail with ENOSPC, or work again. As with a quota, the free space that the disk reports
+// gives no warning: a signer that saw it coming would write nothing, and so meet no failure.
 func (l *FS) SetFull(full bool) { l.full.Store(full) }
 
 // SetFailing makes one sync in four fail with EIO, or none. As on Linux, what such a sync was to save is
@@ -193,15 +194,6 @@ func (l *FS) Stat(name string) (vfs.FileInfo, error) {
 		return n.stat(func() (vfs.FileInfo, error) { return l.FS.Stat(name) })
 	}
 	return info, nil
-}
-
-// GetDiskUsage implements vfs.FS.
-func (l *FS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
-	usage, err := l.FS.GetDiskUsage(path)
-	if l.full.Load() {
-		usage.AvailBytes, usage.UsedBytes = 0, usage.TotalBytes
-	}
-	return usage, err
 }
 
 // Unwrap implements vfs.FS.
