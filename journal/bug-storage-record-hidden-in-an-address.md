@@ -7,18 +7,29 @@ transfers for damaged, and accepted the forged block, which nobody had signed, a
 **Cause.** After a damaged header a scan searches for the next frame, and believed any whose checksums held. Anybody can compute those. The hash of a height was then read from the
 newest frame's header alone.
 
-**Fix.** A segment whose scan had to search is in doubt, and so is a copy of it. There a hash comes only from a whole head, which no address has room for. Several addresses
-together might have, so the head must also be the parent of the one above it, or with none above, the child of the one below.
+**Fix.** A segment whose scan had to search is in doubt, and so is a copy of it. There a head counts only if its certificate holds, under the signers of its height.
+Of several such heads the oldest counts, since keys that have retired can certify a rival afterwards.
+
+A first fix compared a head with its neighbours instead. Tests broke it in five ways, of which the first four need a head forged across about four adjacent bids:
+
+- With no head above it, a forged head passed at the damaged height or the one below.
+- Two forged heads vouched for each other.
+- A true head with a false certificate passed. The node served it, and never took it for damage.
+- A forged head with no parent made the true one below it look false.
+- One address was enough to make the repair of the damaged height look like a change of chain. That deleted every head above it, which may be the last copies.
 
 A memo can hide a frame in the same way, under a true block's hash. A gateway reads single pages of a block and checks them by CRC alone, so it could have shown other transfers
-in their place, or denied one. A block in a doubtful segment is now read whole, and checked against its hash. The test shows the false bytes; forging the page's CRC was not played.
+in their place, or denied one. A block in a doubtful segment is now read whole, and checked against its hash, also to say whether the disk has it. The test shows the false bytes; forging the page's CRC was not played.
 
 **Not tried further.** Dropping short runs of frames between two damaged places would need no such check, but could drop committed heads after two power losses in a row.
 A secret in each file's checksums would end the matter, and would change the format.
 
-**What is left.** A forged head still passes at the damaged height or the one below, if it names the true parent and no head above it is on the disk.
-That takes about four bids that are ranked side by side in a foreseen order, a chain that stands still from those bids until their tenure, and damage to that one header and not to the bytes after it.
+**What is left.** Keys that have retired could certify a rival to a head of their own time. It would pass only if it hid in the same file of 1,024 heads, and the true head was
+damaged as well as the one that hid it.
 
-**Test.** `TestARecordThatHidesInAnotherIsNeverTakenForAHead`, `TestARecordThatHidesInAMemoIsNeverReadInPart`.
+**Test.** `TestARecordThatHidesInAnotherIsNeverTakenForAHead`, `TestAHeadThatHidesInARankingIsBelievedOnlyIfItIsCertified`, `TestARecordThatHidesInAnAddressCostsNoHeadsAboveIt`,
+`TestHeadsInDoubtReturnOnceTheirSwitchIsRepaired`, `TestARecordThatHidesInAMemoIsNeverReadInPart`, `TestARecordThatHidesInAMemoIsNoBody`.
 
-**Cost.** In a damaged segment of 1,024 heads, reading a head or its hash takes two reads of heads. In a damaged segment of 32 bodies, a request reads whole each block that it touches. No format changes.
+**Cost.** In a damaged segment of 1,024 heads, the first read of a head or its hash took 0.9 ms with one signer, and later reads 7 µs. The last 16,384 checks are remembered.
+Those heads wait for the repair of the switch block that named their signers, if that is damaged too.
+In a damaged segment of 32 bodies, a request reads whole each block that it touches. No format changes.

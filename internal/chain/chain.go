@@ -13,6 +13,7 @@ package chain
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -20,6 +21,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
@@ -108,7 +110,8 @@ type Chain struct {
 	held       heldBlocks
 	snapshots  *snapshots
 	damage     damage
-	signers    signerCache
+	signers    atomic.Pointer[signerCache]
+	certified  *lru.Cache[[sha256.Size]byte, struct{}] // the records of heads in doubt whose certificates hold
 	writeTimer writeTimer
 }
 
@@ -122,6 +125,7 @@ func Open(config Config) (*Chain, error) {
 	if c.log == nil {
 		c.log = slog.New(slog.DiscardHandler)
 	}
+	c.certified, _ = lru.New[[sha256.Size]byte, struct{}](certifiedHeads) // it fails only for a size below 1
 	fs := config.FS
 	var err error
 	if c.snapshots, err = openSnapshots(fs, fs.PathJoin(config.Dir, "snapshots")); err != nil {

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"bytes"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -289,4 +290,104 @@ func TestARecordThatHidesInAMemoIsNeverReadInPart(t *testing.T) {
 		require.EqualValues(t, last, part)
 	}
 	s.requireTrue(t, c)
+}
+
+// Whoever fills a gap asks HasBody, and does not fetch a block that it thinks is there.
+func TestARecordThatHidesInAMemoIsNoBody(t *testing.T) {
+	const victim, segment = 5, "chain/bodies/000000000000.log"
+	s, disk := theStory(t), vfs.NewMem()
+	c := s.tell(t, s.open(t, disk, keepBodies), 2*every)
+	require.NoError(t, c.bodies.Append(store.LogRecord{Height: victim, Hash: s.blocks[victim].Hash()}))
+	require.NoError(t, c.Close())
+	rewrite(t, disk, segment, func(file []byte) []byte {
+		file[bytes.Index(file, codec.Encode(s.blocks[victim]))-1] ^= 1
+		return file
+	})
+	c = s.open(t, disk, keepBodies)
+	require.False(t, c.HasBody(victim))
+	require.NoError(t, c.FillGap(s.blocks[victim]))
+	require.True(t, c.HasBody(victim))
+}
+
+// hide damages the header of the record that holds a head, and leaves forged records where that head's bytes were.
+func hide(t *testing.T, disk vfs.FS, host *ledger.Signed, forged ...store.LogRecord) {
+	const segment = "chain/heads/000000000000.log"
+	scratch := vfs.NewMem()
+	log, err := store.Open(scratch, "chain/heads", headsPerSegment)
+	require.NoError(t, err)
+	require.NoError(t, log.Append(forged...))
+	var hidden []byte
+	rewrite(t, scratch, segment, func(frames []byte) []byte { hidden = frames; return frames })
+	rewrite(t, disk, segment, func(file []byte) []byte {
+		before, after, found := bytes.Cut(file, codec.Encode(host))
+		require.True(t, found)
+		before[len(before)-1] ^= 1
+		return slices.Concat(before, hidden, host.Certificate.Signature[:], after)
+	})
+}
+
+// The addresses of one ranking have room for whole heads, and most of a true head is public.
+func TestAHeadThatHidesInARankingIsBelievedOnlyIfItIsCertified(t *testing.T) {
+	const top, switched = 20, 10
+	s := theStory(t)
+	record := func(signed *ledger.Signed) store.LogRecord {
+		return store.LogRecord{Height: signed.Height, Hash: signed.Hash(), Data: codec.Encode(signed)}
+	}
+	forge := func(height uint64, change func(*ledger.Signed)) *ledger.Signed {
+		signed := *s.signed[height]
+		change(&signed)
+		return &signed
+	}
+	later := func(signed *ledger.Signed) { signed.TimeMillis++ }
+	parent := forge(5, later)
+	for name, forged := range map[string][]store.LogRecord{
+		"below the damage":     {record(forge(top-1, later))},
+		"at the damage":        {record(forge(top, later))},
+		"with a child":         {record(parent), record(forge(6, func(child *ledger.Signed) { child.Parent = parent.Hash() }))},
+		"an orphan on top":     {record(forge(top, func(signed *ledger.Signed) { signed.Parent[0]++ }))},
+		"a false certificate":  {record(forge(5, func(signed *ledger.Signed) { signed.Certificate = s.signed[6].Certificate }))},
+		"a switch left out":    {record(forge(switched, func(signed *ledger.Signed) { signed.Switch = nil }))},
+		"by keys that retired": {record(new(s.signers[5].Sign(s.genesis.ChainID(), parent.Head)))},
+	} {
+		t.Run(name, func(t *testing.T) {
+			disk := vfs.NewMem()
+			require.NoError(t, s.tell(t, s.open(t, disk, keepBodies), top).Close())
+			hide(t, disk, s.signed[top], forged...)
+			c := s.open(t, disk, keepBodies)
+			require.EqualValues(t, top-1, c.Tip().Height)
+			require.Equal(t, s.signed[top-1].Hash(), c.Reached().Hash())
+			s.tell(t, c, top+1)
+			for height := uint64(1); height <= top; height++ {
+				signed, err := c.Signed(height)
+				require.NoError(t, err)
+				require.Equal(t, codec.Encode(s.signed[height]), codec.Encode(signed), "head %d", height)
+			}
+			require.Empty(t, c.Damaged())
+		})
+	}
+}
+
+// The heads above a gap may be the last copies, so a record that hides in one address must not pass for another chain's.
+func TestARecordThatHidesInAnAddressCostsNoHeadsAboveIt(t *testing.T) {
+	const gap, top = 15, 20
+	s, disk := theStory(t), vfs.NewMem()
+	require.NoError(t, s.tell(t, s.open(t, disk, keepBodies), top).Close())
+	hide(t, disk, s.signed[gap], store.LogRecord{Height: gap})
+	c := s.tell(t, s.open(t, disk, keepBodies), gap)
+	require.EqualValues(t, top, c.Reached().Height)
+}
+
+// A head in doubt is checked with the signers that a switch named, and that switch may be lost or in doubt too.
+func TestHeadsInDoubtReturnOnceTheirSwitchIsRepaired(t *testing.T) {
+	const first, second, top = 10, 100, 2 * every
+	s, disk := theStory(t), vfs.NewMem()
+	require.NoError(t, s.tell(t, s.open(t, disk, keepBodies), max(top, second+1)).Close())
+	hide(t, disk, s.signed[first], store.LogRecord{Height: first})
+	c := s.open(t, disk, keepBodies)
+	_, err := c.Signed(second)
+	require.ErrorIs(t, err, ErrDamaged)
+	require.Equal(t, []Damage{{Height: first, Head: true}}, c.Damaged())
+	require.NoError(t, c.RepairHead(s.signed[first]))
+	s.requireTrue(t, c)
+	require.Empty(t, c.Damaged())
 }

@@ -1,15 +1,19 @@
 package chain
 
 import (
+	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
 	"github.com/tallyport/quillway/internal/chain/store"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
+
+// certifiedHeads bounds the checks of certificates that are remembered. One proof of history reads up to two segments of heads.
+const certifiedHeads = 16 * headsPerSegment
 
 // Signed returns the head of a committed block, with its certificate.
 func (c *Chain) Signed(height uint64) (*ledger.Signed, error) {
@@ -21,7 +25,7 @@ func (c *Chain) Signed(height uint64) (*ledger.Signed, error) {
 	case height == 0:
 		return &c.config.Genesis.Tip().Signed, nil
 	}
-	signed, err := c.readHead(height)
+	signed, err := c.readHead(height, nil)
 	if errors.Is(err, store.ErrMissing) {
 		return nil, c.missingHead(height)
 	}
@@ -32,55 +36,58 @@ func (c *Chain) Signed(height uint64) (*ledger.Signed, error) {
 // back, or if the node stopped between AddHeads and its snapshot.
 func (c *Chain) Reached() *ledger.Signed {
 	const maxHeads = 1 << 14
-	last := &c.Tip().Signed
+	last := c.Tip()
 	for range maxHeads {
-		next, err := c.readHead(last.Height + 1)
-		if err != nil || next.Parent != last.Hash() {
+		next, err := c.readHead(last.Height+1, last.Signers)
+		if err != nil || next.Parent != last.Hash {
 			break
 		}
-		last = next
+		last = last.After(*next)
 	}
-	return last
+	return &last.Signed
 }
 
-func (c *Chain) readHead(height uint64) (*ledger.Signed, error) {
-	return c.findHead(height, func(signed *ledger.Signed) bool { return !c.heads.Doubtful(height) || !c.isStray(signed) })
-}
-
-func (c *Chain) findHead(height uint64, accept func(*ledger.Signed) bool) (signed *ledger.Signed, err error) {
+// readHead returns a head from the disk. signers are those of its height, and may be nil up to the one after the tip.
+func (c *Chain) readHead(height uint64, signers *ledger.SignerSet) (found *ledger.Signed, err error) {
+	doubtful := c.heads.Doubtful(height)
+	var unknown error
 	err = c.heads.Read(height, nil, func(r store.LogRecord) bool {
-		signed = new(ledger.Signed)
-		return codec.Decode(r.Data, signed) == nil && signed.Height == height && signed.Hash() == r.Hash && accept(signed)
+		signed := new(ledger.Signed)
+		if codec.Decode(r.Data, signed) != nil || signed.Height != height || signed.Hash() != r.Hash {
+			return false
+		}
+		if !doubtful {
+			found = signed
+			return true
+		}
+		// Bidders choose enough bytes of a ranking to forge heads in it, so only a certificate proves one.
+		digest := sha256.Sum256(r.Data)
+		if _, checked := c.certified.Get(digest); !checked {
+			if signers == nil {
+				if signers, unknown = c.SignersAt(height); unknown != nil {
+					return true
+				}
+			}
+			if signers.Verify(c.config.Genesis.ChainID(), ledger.Signing(height, r.Hash), signed.Certificate) != nil {
+				return false
+			}
+			c.certified.Add(digest, struct{}{})
+		}
+		found = signed
+		return false // the oldest counts, since keys that have retired can certify a rival afterwards
 	})
-	if err != nil {
-		return nil, err
+	if found != nil && errors.Is(err, store.ErrMissing) {
+		return found, nil
 	}
-	return signed, nil
+	return found, cmp.Or(unknown, err)
 }
 
-// isStray reports whether the disk has heads just above this one, and none is its child. With none above, it goes by those
-// just below. The addresses of a ranking have room to forge one head, and not two.
-func (c *Chain) isStray(signed *ledger.Signed) bool {
-	var neighbours bool
-	hasKin := func(height uint64, isKin func(*ledger.Signed) bool) bool {
-		_, err := c.findHead(height, func(other *ledger.Signed) bool {
-			neighbours = true
-			return isKin(other)
-		})
-		return err == nil
-	}
-	if hasChild := hasKin(signed.Height+1, func(above *ledger.Signed) bool { return above.Parent == signed.Hash() }); neighbours {
-		return !hasChild
-	}
-	return !hasKin(signed.Height-1, func(below *ledger.Signed) bool { return below.Hash() == signed.Parent }) && neighbours
-}
-
-// savedHash reads the head itself only where the log is in doubt.
-func (c *Chain) savedHash(height uint64) (ledger.Hash, error) {
+// savedHash reads the head itself only where the log is in doubt. signers are as for readHead.
+func (c *Chain) savedHash(height uint64, signers *ledger.SignerSet) (ledger.Hash, error) {
 	if !c.heads.Doubtful(height) {
 		return c.heads.Hash(height)
 	}
-	signed, err := c.readHead(height)
+	signed, err := c.readHead(height, signers)
 	if err != nil {
 		return ledger.Hash{}, err
 	}
@@ -97,7 +104,7 @@ func (c *Chain) HashAt(height uint64) (ledger.Hash, error) {
 	case height == 0:
 		return c.config.Genesis.Tip().Hash, nil
 	}
-	hash, err := c.savedHash(height)
+	hash, err := c.savedHash(height, nil)
 	if !errors.Is(err, store.ErrMissing) {
 		return hash, err
 	}
@@ -213,7 +220,6 @@ func (c *Chain) SignerChanges() []uint64 {
 // signerCache keeps the last retired set that was asked for. Callers tend to ask
 // for one many times, and its keys are slow to unpack.
 type signerCache struct {
-	mu       sync.Mutex
 	switched uint64 // the height of the block that brought it in
 	set      *ledger.SignerSet
 }
@@ -234,15 +240,14 @@ func (c *Chain) SignersAt(height uint64) (*ledger.SignerSet, error) {
 	if before == 0 {
 		return c.config.Genesis.Signers, nil
 	}
-	cache, switched := &c.signers, v.switches[before-1].height
-	cache.mu.Lock()
-	defer cache.mu.Unlock()
-	if cache.switched != switched {
-		signed, err := c.Signed(switched)
-		if err != nil {
-			return nil, err
-		}
-		cache.switched, cache.set = switched, signed.Switch.Signers
+	switched := v.switches[before-1].height
+	if cached := c.signers.Load(); cached != nil && cached.switched == switched {
+		return cached.set, nil
 	}
-	return cache.set, nil
+	signed, err := c.Signed(switched) // with no lock held, since a head in doubt needs the set before it
+	if err != nil {
+		return nil, err
+	}
+	c.signers.Store(&signerCache{switched, signed.Switch.Signers})
+	return signed.Switch.Signers, nil
 }
