@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -150,4 +151,26 @@ func TestOpeningAStoreWritesItsLinesAgain(t *testing.T) {
 	info, err := os.Stat(path)
 	require.NoError(t, err)
 	require.Greater(t, info.ModTime().Unix(), int64(1))
+}
+
+// A store that a power loss takes away with its folder would pay every ref a second time.
+func TestTheFoldersAboveAStoreSurviveAPowerLoss(t *testing.T) {
+	home := t.TempDir()
+	path, fails := filepath.Join(home, "wallet", "stores", "mine.jsonl"), map[string]error{filepath.Dir(home): syscall.EACCES}
+	var synced []string
+	defer func(usual func(string) error) { syncFolder = usual }(syncFolder)
+	syncFolder = func(folder string) error {
+		synced = append(synced, folder)
+		return fails[folder]
+	}
+	for range 2 { // whoever made the folders may have been killed before it synced them
+		synced = nil
+		store, err := OpenFileStore(t.Context(), path)
+		require.NoError(t, err)
+		require.NoError(t, store.Close())
+		require.Subset(t, synced, []string{home, filepath.Join(home, "wallet"), filepath.Dir(path)})
+	}
+	fails[home] = syscall.EIO
+	_, err := OpenFileStore(t.Context(), path)
+	require.ErrorIs(t, err, syscall.EIO)
 }

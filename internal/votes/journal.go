@@ -101,5 +101,5 @@ func makeDir(disk vfs.FS, dir string) error {
 	if err := disk.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	return durable.SyncDir(disk, disk.PathDir(dir))
+	return durable.SyncParents(disk, dir)
 }

@@ -35,6 +35,14 @@ func TestTheLargestRecordSurvivesPowerLoss(t *testing.T) {
 	require.Equal(t, record, found)
 }
 
+func TestAJournalInNewFoldersSurvivesPowerLoss(t *testing.T) {
+	const dir = "/srv/signer/votes"
+	disk := vfs.NewCrashableMem()
+	require.NoError(t, Create(disk, dir, key))
+	_, _, err := Open(disk.CrashClone(vfs.CrashCloneCfg{}), dir, key)
+	require.NoError(t, err)
+}
+
 func TestCreateNeverReplacesVotes(t *testing.T) {
 	require.ErrorIs(t, Create(diskWithRecord(t, []byte("voted")), dir, key), fs.ErrExist)
 }

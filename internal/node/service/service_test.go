@@ -223,6 +223,13 @@ func TestADataFolderServesOneChainAndRole(t *testing.T) {
 	require.ErrorContains(t, openFolder(disk, Signer, genesis), "has data in format 0")
 }
 
+func TestADataFolderInNewFoldersSurvivesAPowerLoss(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	require.NoError(t, openFolder(disk, Gateway, ledgertest.NewSigners(0, 1).Genesis()))
+	_, err := disk.CrashClone(vfs.CrashCloneCfg{}).Stat("/srv/data")
+	require.NoError(t, err)
+}
+
 func TestAMigrationThatIsCutShortIsTakenUpAgainAndNeverUndone(t *testing.T) {
 	disk, genesis := vfs.NewCrashableMem(), ledgertest.NewSigners(0, 1).Genesis()
 	require.NoError(t, disk.MkdirAll("/srv", 0o700))

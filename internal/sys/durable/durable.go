@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -20,6 +21,18 @@ func SyncDir(disk vfs.FS, dir string) error {
 		return err
 	}
 	return errors.Join(d.Sync(), d.Close())
+}
+
+// SyncParents makes the whole path to a folder survive a power loss, whoever created it. It passes over a parent that
+// may not be read or cannot be synced, since that is no reason to refuse a folder that works.
+func SyncParents(disk vfs.FS, dir string) error {
+	for parent := disk.PathDir(dir); parent != dir; dir, parent = parent, disk.PathDir(parent) {
+		err := SyncDir(disk, parent)
+		if err != nil && !errors.Is(err, os.ErrPermission) && !errors.Is(err, errors.ErrUnsupported) && !errors.Is(err, syscall.EINVAL) && !errors.Is(err, syscall.EROFS) {
+			return err
+		}
+	}
+	return nil
 }
 
 // MakeDir creates a folder and its parents so that they survive a power loss.
@@ -67,6 +80,9 @@ func Publish(disk vfs.FS, file vfs.File, temporary, path string) error {
 func CreateSecret(path string, contents []byte) error {
 	folder := filepath.Dir(path)
 	if err := os.MkdirAll(folder, 0o700); err != nil {
+		return err
+	}
+	if err := SyncParents(vfs.Default, folder); err != nil {
 		return err
 	}
 	file, err := os.CreateTemp(folder, ".new-") // with mode 0600

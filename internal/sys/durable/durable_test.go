@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -37,4 +38,30 @@ func TestASecretIsPrivateAndNeverReplaced(t *testing.T) {
 	info, err := os.Stat(path)
 	require.NoError(t, err)
 	require.Equal(t, fs.FileMode(0o600), info.Mode().Perm())
+}
+
+// watched notes the folders that are opened, which is done only to sync them.
+type watched struct {
+	vfs.FS
+	folders []string
+	fails   map[string]error
+}
+
+func (w *watched) OpenDir(dir string) (vfs.File, error) {
+	if w.folders = append(w.folders, dir); w.fails[dir] != nil {
+		return nil, w.fails[dir]
+	}
+	return w.FS.OpenDir(dir)
+}
+
+func TestTheFoldersAboveASecretSurviveAPowerLoss(t *testing.T) {
+	home := t.TempDir()
+	disk := &watched{FS: vfs.Default, fails: map[string]error{filepath.Dir(home): syscall.EACCES}}
+	vfs.Default = disk
+	defer func() { vfs.Default = disk.FS }()
+	require.NoError(t, durable.CreateSecret(filepath.Join(home, "config", "keys", "key"), nil))
+	require.Subset(t, disk.folders, []string{home, filepath.Join(home, "config"), filepath.Join(home, "config", "keys")})
+
+	disk.fails[home] = syscall.EIO
+	require.ErrorIs(t, durable.CreateSecret(filepath.Join(home, "other", "key"), nil), syscall.EIO)
 }

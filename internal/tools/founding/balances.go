@@ -174,5 +174,5 @@ func writeWhole(path string, write func(io.Writer) error) error {
 	if err := os.Rename(file.Name(), path); err != nil {
 		return err
 	}
-	return durable.SyncDir(vfs.Default, filepath.Dir(path))
+	return errors.Join(durable.SyncDir(vfs.Default, filepath.Dir(path)), durable.SyncParents(vfs.Default, filepath.Dir(path)))
 }

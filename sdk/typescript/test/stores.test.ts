@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { mkdirSync, readdirSync, readFileSync, rmdirSync, statSync, utimesSync, writeFileSync } from "node:fs";
+import { type FileHandle, open } from "node:fs/promises";
 import { join } from "node:path";
 import { after, describe, it } from "node:test";
 
@@ -60,6 +61,17 @@ describe("a store", () => {
     await (await FileStore.open(path)).close();
     assert.deepEqual(readFileSync(path), before);
     assert.ok(statSync(path).mtimeMs > 0);
+  });
+
+  it("syncs the folders above it, since a power loss could take a new one with the store", async (t) => {
+    const folders = [devnet.dir, join(devnet.dir, "wallet"), join(devnet.dir, "wallet", "stores")];
+    const [anyFile, synced] = [await open(devnet.dir), new Set<bigint>()];
+    await anyFile.close();
+    t.mock.method(Object.getPrototypeOf(anyFile), "sync", async function (this: FileHandle) {
+      synced.add((await this.stat({ bigint: true })).ino);
+    });
+    await (await FileStore.open(join(folders[2]!, "mine.jsonl"))).close();
+    for (const folder of folders) assert.ok(synced.has(statSync(folder, { bigint: true }).ino), folder);
   });
 
   it("may commit a save after its timeout, and the order is still paid once", slow, async () => {
