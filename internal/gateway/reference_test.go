@@ -5,10 +5,13 @@ import (
 	"flag"
 	"fmt"
 	"maps"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -123,4 +126,26 @@ func TestTheReferenceExplainsEveryCallAndField(t *testing.T) {
 	written, err := os.ReadFile(referenceFile)
 	require.NoError(t, err)
 	require.True(t, string(written) == page.String(), "the API has changed; run go test ./internal/gateway -run Reference -update")
+}
+
+// A reader that met a description half stored could get a wrong reply. The race detector sees that far more often.
+func TestTheFirstReadersOfTheDescriptionAllGetItWhole(t *testing.T) {
+	t.Parallel()
+	mux := newWorld(t).open().mux
+	for _, target := range []string{"/openapi.json", "/openapi-3.0.json", "/openapi.yaml", "/openapi-3.0.yaml"} {
+		var replies [4]*httptest.ResponseRecorder
+		var readers sync.WaitGroup
+		for i := range replies {
+			replies[i] = httptest.NewRecorder()
+			readers.Go(func() {
+				mux.ServeHTTP(replies[i], httptest.NewRequestWithContext(t.Context(), http.MethodGet, target, nil))
+			})
+		}
+		readers.Wait()
+		require.Contains(t, replies[0].Body.String(), "/v1/transfers/batch", target)
+		for _, reply := range replies {
+			require.Equal(t, "application/openapi+"+path.Ext(target)[1:], reply.Header().Get("Content-Type"))
+			require.Equal(t, replies[0].Body.String(), reply.Body.String())
+		}
+	}
 }

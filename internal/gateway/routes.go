@@ -8,7 +8,9 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"path"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -66,6 +68,7 @@ func (g *Gateway) routes() *http.ServeMux {
 	config := huma.DefaultConfig("Quillway", "1")
 	config.Info.Description = overview
 	config.DocsPath, config.SchemasPath, config.CreateHooks = "", "", nil // no outside host, and no $schema in replies
+	config.OpenAPIPath = ""                                               // see serveDescription
 	config.AllowAdditionalPropertiesByDefault = true
 	format := huma.Format{Marshal: huma.DefaultJSONFormat.Marshal, Unmarshal: decode}
 	config.Formats = map[string]huma.Format{jsonType: format, "json": format}
@@ -92,6 +95,7 @@ func (g *Gateway) routes() *http.ServeMux {
 	r.events()
 	r.genesis()
 	describeAmounts(config.Components.Schemas)
+	serveDescription(mux, config.OpenAPI)
 
 	explorer.Mount(mux)
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "ok\n") })
@@ -104,6 +108,21 @@ func (g *Gateway) routes() *http.ServeMux {
 	}
 	mux.HandleFunc("/", unrouted)
 	return mux
+}
+
+// serveDescription stands in for Huma's own routes, which store each form at its first request with no lock.
+func serveDescription(mux *http.ServeMux, description *huma.OpenAPI) {
+	for name, encode := range map[string]func() ([]byte, error){
+		"openapi.json": func() ([]byte, error) { return json.Marshal(description) }, "openapi-3.0.json": description.Downgrade,
+		"openapi.yaml": description.YAML, "openapi-3.0.yaml": description.DowngradeYAML,
+	} {
+		encoded := sync.OnceValues(encode)
+		mux.HandleFunc("GET /"+name, func(w http.ResponseWriter, _ *http.Request) {
+			body, _ := encoded() // it is the same at every gateway, and a test reads it
+			w.Header().Set("Content-Type", "application/openapi+"+path.Ext(name)[1:])
+			_, _ = w.Write(body)
+		})
+	}
 }
 
 // SeenParam is part of every input. Huma sees only exported fields.
