@@ -12,7 +12,7 @@ A manifest whose folder was not synced was adopted at the next try, as if anothe
 
 **Fix.**
 
-- A log that opens copies its last file, and the one that was changed last, and renames the copy into place. A new file has new blocks on the disk, and owes nothing to what the failure left of the old ones.
+- A log that opens copies its last file, and any older one that is [marked](bug-storage-clock-hides-failed-sync.md), and renames the copy into place. A new file has new blocks on the disk, and owes nothing to what the failure left of the old ones.
   With no room for the copy, it writes the file again in place, and then has Linux forget the file's pages. So what it shows is what the disk has.
 - A snapshot takes over only the keys of one that was completed.
 - A gateway syncs a segment's folder, and those above it, before it vouches for the segment or drops its own copy.
@@ -26,7 +26,7 @@ Keys, evidence and the buckets' names get their file's name only after a sync ha
 **Flaws of the first fix.**
 
 - The clients cut off the lines whose sync had failed. A client that was killed during that sync cut off nothing. And a TypeScript client whose lock had lapsed could cut off a line that its successor had sent.
-- Of two files that were changed in one tick of the kernel's clock, a start copied only the later, though the earlier may be the one that failed. It now copies both.
+- Of two files that were changed in one tick of the kernel's clock, a start copied only the later, though the earlier may be the one that failed. It no longer goes by dates.
 - The copy leaves out pages that cannot be read. If the disk was only away for a moment, the copy made that damage last. The start now fails if such a page can be read after all.
 
 **On real ext4** (Linux 7.3, a loop device whose writes failed for a moment), each program opened a file whose sync had failed, and the disk was then mounted afresh.

@@ -3,9 +3,8 @@ package store
 import (
 	"errors"
 	"io"
-	"slices"
+	"io/fs"
 	"syscall"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -13,23 +12,48 @@ import (
 )
 
 // Once a write has failed to reach the disk, Linux goes on showing it, and later syncs succeed without saving it. A
-// process that starts cannot tell whether that has happened. So Open writes again the file that was written last.
+// process that starts cannot tell whether that has happened. So Open writes again the last segment, and any that is marked.
 
 const copyBytes, pageBytes = 1 << 20, 4 << 10
 
-// lastWritten returns the last segment, and any that was changed last, which is an old one if a record was being mended.
-// There may be several, since a file's date is only as fine as the kernel's tick.
-func (l *Log) lastWritten(numbers []uint64) (last []uint64) {
-	var at time.Time
-	for _, number := range numbers {
-		if info, err := l.fs.Stat(l.path(number)); err == nil && !info.ModTime().Before(at) {
-			if info.ModTime().After(at) {
-				last, at = nil, info.ModTime()
-			}
-			last = append(last, number)
+// markSuffix names an empty file that lies beside an older segment from before a write to it until its sync has succeeded.
+// A mark needs no sync itself: after a power loss, a segment shows only what the disk has.
+const markSuffix = ".unsynced"
+
+// appendMarked appends to the segment that is open for writing.
+func (l *Log) appendMarked(records []LogRecord) error {
+	if l.writing.number >= l.highest {
+		return l.writing.append(l.file, records)
+	}
+	path := l.writing.path + markSuffix
+	mark, err := l.fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err := mark.Close(); err != nil {
+		return err
+	}
+	if err := l.writing.append(l.file, records); err != nil {
+		return err
+	}
+	return l.fs.Remove(path)
+}
+
+// saveUnsynced writes again each segment whose sync may have failed.
+func (l *Log) saveUnsynced(numbers []uint64) error {
+	for i, number := range numbers {
+		mark := l.path(number) + markSuffix
+		if _, err := l.fs.Stat(mark); errors.Is(err, fs.ErrNotExist) && i < len(numbers)-1 {
+			continue
+		}
+		if err := l.writeAgain(number); err != nil {
+			return err
+		}
+		if err := l.fs.Remove(mark); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
 		}
 	}
-	return slices.Compact(append(last, numbers[len(numbers)-1]))
+	return nil
 }
 
 // writeAgain replaces a segment with a copy, which owes nothing to what a failure left of the old file. With no room

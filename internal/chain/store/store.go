@@ -49,7 +49,8 @@ type Log struct {
 	writeMu sync.Mutex // taken before mu
 	writing *segment   // kept in memory while file is open, so that it is never scanned mid-write
 	file    vfs.File
-	failure error // after a failed write nothing is known about the file, so no more are tried
+	highest uint64 // no segment on disk has a higher number
+	failure error  // after a failed write nothing is known about the file, so no more are tried
 
 	mu     sync.Mutex
 	pinned *segment   // the same as writing, for readers
@@ -69,10 +70,8 @@ func Open(fsys vfs.FS, dir string, heightsPerSegment uint64) (*Log, error) {
 	// A killed process may have left records that can be read but would not
 	// survive a power loss. Nobody may rely on them until they would.
 	if len(numbers) > 0 {
-		for _, number := range l.lastWritten(numbers) {
-			if err := l.writeAgain(number); err != nil {
-				return nil, cannotWrite(dir, err)
-			}
+		if err := l.saveUnsynced(numbers); err != nil {
+			return nil, cannotWrite(dir, err)
 		}
 		if err := l.writeTo(numbers[len(numbers)-1]); err != nil {
 			return nil, err
@@ -103,7 +102,7 @@ func (l *Log) Append(records ...LogRecord) error {
 			if err := l.writeTo(number); err != nil {
 				return err
 			}
-			if err := l.writing.append(l.file, records[:n]); err != nil {
+			if err := l.appendMarked(records[:n]); err != nil {
 				return err
 			}
 			records = records[n:]
@@ -249,6 +248,7 @@ func (l *Log) DropFrom(height uint64) error {
 			return err
 		}
 		defer l.forget(last)
+		l.highest = last
 		return durable.WriteFile(l.fs, l.path(last), kept)
 	})
 }
@@ -287,7 +287,7 @@ func (l *Log) writeTo(number uint64) error {
 	if err != nil {
 		return err
 	}
-	l.writing, l.file = s, file
+	l.writing, l.file, l.highest = s, file, max(l.highest, number)
 	return durable.SyncDir(l.fs, l.dir)
 }
 
