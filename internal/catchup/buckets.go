@@ -16,20 +16,16 @@ import (
 // Gateways that share a bucket are enough only if no other gateway has another. So a signer must know the bucket of
 // one that is dead. It remembers that on its disk, and with a new disk it asks the other signers.
 
-// noteBuckets takes the names in some claims. A bucket gets a new name whenever a gateway starts on it, so a
-// gateway that gives none is taken to be in the same bucket as those that it last shared one with.
+// noteBuckets takes the names in some claims. A gateway that gives none is taken to be in the bucket that it last named.
 func (s *Syncer) noteBuckets(ctx context.Context, keys []ledger.Key, claims []custody) {
 	h := &s.hold
-	renamed := map[ledger.Hash]ledger.Hash{}
-	for i, claim := range claims {
-		if old, known := h.buckets[keys[i]]; known && claim.bucket != (ledger.Hash{}) && claim.bucket != old {
-			renamed[old] = claim.bucket
-		}
-	}
+	renamed := h.renamed(keys, claims)
 	names := map[ledger.Key]ledger.Hash{}
 	var unknown []ledger.Key
 	for i, key := range keys {
-		if name := cmp.Or(claims[i].bucket, renamed[h.buckets[key]], h.buckets[key]); name != (ledger.Hash{}) {
+		if renamed != (ledger.Hash{}) && claims[i].keepsAll {
+			names[key] = renamed
+		} else if name := cmp.Or(claims[i].bucket, h.buckets[key]); name != (ledger.Hash{}) {
 			names[key] = name
 		} else if claims[i].keepsAll {
 			unknown = append(unknown, key)
@@ -49,6 +45,26 @@ func (s *Syncer) noteBuckets(ctx context.Context, keys []ledger.Key, claims []cu
 		h.buckets = names
 		h.saveBuckets()
 	}
+}
+
+// renamed returns the present name of a bucket that all the keepers shared, or else zero. A bucket gets a new name
+// whenever a gateway starts on it. But a gateway that moves or lies changes its name too, and must not take a dead one
+// with it into the bucket of a third. Two keepers are too few to tell, and neither may be dead anyway.
+func (h *hold) renamed(keys []ledger.Key, claims []custody) ledger.Hash {
+	var before, now []ledger.Hash
+	for i, claim := range claims {
+		if claim.keepsAll {
+			before = append(before, h.buckets[keys[i]])
+			if claim.bucket != (ledger.Hash{}) {
+				now = append(now, claim.bucket)
+			}
+		}
+	}
+	allShared := len(before) > 2 && before[0] != (ledger.Hash{}) && len(slices.Compact(before)) == 1
+	if !allShared || len(slices.Compact(now)) != 1 {
+		return ledger.Hash{}
+	}
+	return now[0]
 }
 
 // sharing is how a signer says that, of these listed gateways, all that keep history have one bucket with this name.
