@@ -40,3 +40,4 @@ The links that a signer saves for anchors also go on growing, by roughly 60 MB a
 The signers that filled last have missed no heads, and they have over 70% of the weight, so the first limit matters only if some of those are down too.
 A full signer could skip heads as an empty one does, but that shortcut would have to learn to keep a disk's old blocks, which is too large a change for what is left.
 `TestASignerWhoseReserveCannotHoldTheHeadsThatItMissedStillHelpsToUnlistADeadGateway` is marked as expected to fail.
+So is `TestASignerWhoseMemoryCannotHoldTheBaseChainStillHelpsToUnlistADeadGateway`, which lowers the 512 MiB to 1,000 bytes and restarts the signer. In that test, a signer that is not restarted still helps.

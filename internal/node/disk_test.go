@@ -299,6 +299,36 @@ func TestASignerWhoseReserveCannotHoldTheHeadsThatItMissedStillHelpsToUnlistADea
 	})
 }
 
+// unlistsAfterTheBaseChainGrows has 64 base blocks come while a signer is full, and then needs that signer's vote.
+func unlistsAfterTheBaseChainGrows(t *testing.T, waitingBytes uint64, restart bool) {
+	synctest.Test(t, func(t *testing.T) {
+		c, leave, unlist := newFilling(t, func(c *cluster) { c.signers[0].config.waitingBaseBytes = waitingBytes })
+		leave(0, fullBytes)
+		for range 64 {
+			require.NoError(t, c.baseChain.Mine(t.Context()))
+		}
+		leave(1, lowBytes)
+		if time.Sleep(10 * time.Second); restart {
+			c.signers[0].stop()
+			c.signers[0].start()
+		}
+		c.signers[3].stop()
+		unlist()
+	})
+}
+
+func TestASignerThatKeepsTheBaseChainInMemoryStillHelpsToUnlistADeadGateway(t *testing.T) {
+	unlistsAfterTheBaseChainGrows(t, waitingBaseBytes, false)
+	unlistsAfterTheBaseChainGrows(t, waitingBaseBytes, true)
+}
+
+func TestASignerWhoseMemoryCannotHoldTheBaseChainStillHelpsToUnlistADeadGateway(t *testing.T) {
+	if knownbug.Expect(t, "gave up waiting until the dead gateway is unlisted") {
+		return
+	}
+	unlistsAfterTheBaseChainGrows(t, 1000, true)
+}
+
 // A muting network sends no votes after a pledge.
 type muting struct {
 	peer.Network
