@@ -3,8 +3,10 @@ package client
 import (
 	"bytes"
 	"context"
+	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"syscall"
 	"testing"
@@ -173,4 +175,29 @@ func TestTheFoldersAboveAStoreSurviveAPowerLoss(t *testing.T) {
 	fails[home] = syscall.EIO
 	_, err := OpenFileStore(t.Context(), path)
 	require.ErrorIs(t, err, syscall.EIO)
+}
+
+// The store reads from the middle of a file whose first half is zeros. So it sees lines that are not where they belong, as after a failed sync.
+func TestOpeningAStoreWritesEveryByteAgain(t *testing.T) {
+	path, lines := savedFile(t)
+	require.NoError(t, os.WriteFile(path, append(make([]byte, len(lines)), lines...), 0o600))
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	require.NoError(t, err)
+	defer file.Close()
+	_, err = file.Seek(int64(len(lines)), io.SeekStart)
+	require.NoError(t, err)
+	require.NoError(t, (&FileStore{refs: refs{}, file: file}).load())
+	after, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, lines, after[:len(lines)])
+}
+
+func TestAStoreOpensOnlyOnceItsFileIsSynced(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux refuses to sync the null device")
+	}
+	file, err := os.OpenFile(os.DevNull, os.O_RDWR, 0)
+	require.NoError(t, err)
+	defer file.Close()
+	require.ErrorContains(t, (&FileStore{refs: refs{}, file: file}).load(), "sync "+os.DevNull)
 }

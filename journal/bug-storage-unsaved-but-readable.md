@@ -26,6 +26,8 @@ Keys, evidence and the buckets' names get their file's name only after a sync ha
 **Flaws of the first fix.**
 
 - The clients cut off the lines whose sync had failed. A client that was killed during that sync cut off nothing. And a TypeScript client whose lock had lapsed could cut off a line that its successor had sent.
+- A TypeScript client wrote its lines again only after it had checked them all. If it was frozen meanwhile, and Linux forgot a line whose sync had failed, it wrote that line over one that its successor had sent.
+  It now writes straight after it reads. Node has no lock that outlasts a freeze, so a freeze between those two calls could still do that.
 - Of two files that were changed in one tick of the kernel's clock, a start copied only the later, though the earlier may be the one that failed. It no longer goes by dates.
 - The copy leaves out pages that cannot be read. If the disk was only away for a moment, the copy made that damage last. The start now fails if such a page can be read after all.
 
@@ -37,8 +39,10 @@ Writing in place saved the bytes in every case that was tried: on a full disk to
 `TestARecordThatAFullDiskCannotSaveInPlaceIsNotShown`, `TestReadsThatFailOnlyDuringAStartCostNoRecord`, `TestARefIsNotUsedUntilItsFolderIsSynced`,
 `TestBlocksWhoseSyncFailedAreSavedBeforeARestartShowsThem`.
 `TestOpeningAStoreWritesItsLinesAgain`, `TestARestartWritesTheHistoryAgain` and TypeScript's "writes its lines again when it is opened" show the write, and model no failing disk.
+`TestOpeningAStoreWritesEveryByteAgain`, `TestAStoreOpensOnlyOnceItsFileIsSynced` and their TypeScript twin show that all of it is written and synced.
 
 **Cost.** Each start writes up to 32 blocks again, or 64 after a repair: by calculation about 50 MB at 5,000 transfers a second. On a full disk that never writes in place, such as ZFS, a node needs that much room to start.
 A snapshot after one that was cut short writes all its keys.
 A gateway makes a few more syncs for each 64 blocks.
 A client writes its whole store once each time it opens it, which is about 400 bytes for each payment that it has made.
+On busy cores, a store of a million lines (378 MB) opened in 6 to 9 s in Go, of which writing and syncing took 0.4 s, and in about 8 s in TypeScript.

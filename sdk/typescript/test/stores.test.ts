@@ -1,8 +1,9 @@
 // Whatever befalls a store, a ref never gets a second transfer in silence.
 
 import assert from "node:assert/strict";
-import { mkdirSync, readdirSync, readFileSync, rmdirSync, statSync, utimesSync, writeFileSync } from "node:fs";
+import fs, { mkdirSync, readdirSync, readFileSync, rmdirSync, statSync, utimesSync, writeFileSync } from "node:fs";
 import { type FileHandle, open } from "node:fs/promises";
+import { syncBuiltinESMExports } from "node:module";
 import { join } from "node:path";
 import { after, describe, it } from "node:test";
 
@@ -17,6 +18,15 @@ const client = devnet.connect();
 const slow = { timeout: PATIENCE_MS };
 const inBrowser = { ...slow, skip: !findChromium() };
 const newOrder = () => ({ ref: "order-1", to: PrivateKey.generate().address, amount: 500n });
+
+/** Returns the path and contents of a closed store with one line. */
+async function savedStore(ref: string): Promise<[string, Buffer]> {
+  const path = join(devnet.dir, `${ref}.jsonl`);
+  const store = await FileStore.open(path);
+  await store.save([{ ref, transfer: devnet.sign(PrivateKey.dev(1), { ...newOrder(), nonce: 0 }) }]);
+  await store.close();
+  return [path, readFileSync(path)];
+}
 
 describe("a store", () => {
   after(() => devnet.stop());
@@ -72,6 +82,31 @@ describe("a store", () => {
     });
     await (await FileStore.open(join(folders[2]!, "mine.jsonl"))).close();
     for (const folder of folders) assert.ok(synced.has(statSync(folder, { bigint: true }).ino), folder);
+  });
+
+  it("writes every byte again, and opens only once they are synced", async (t) => {
+    const [path, lines] = await savedStore("forgotten");
+    const [read, file] = [fs.readFileSync, await open(path)];
+    await file.close();
+    writeFileSync(path, Buffer.alloc(lines.length)); // what the disk has, while a read shows the lines
+    t.mock.method(fs, "readFileSync", (...call: Parameters<typeof read>) => (call[0] === path ? lines : read(...call)));
+    t.mock.method(Object.getPrototypeOf(file), "sync", async function (this: FileHandle) {
+      if ((await this.stat()).isFile()) throw new Error("EIO");
+    });
+    syncBuiltinESMExports();
+    await assert.rejects(FileStore.open(path), /EIO/).finally(() => (t.mock.restoreAll(), syncBuiltinESMExports()));
+    assert.deepEqual(readFileSync(path), lines);
+  });
+
+  it("writes over nothing of its successor's if it is frozen while it checks its lines", async (t) => {
+    const [[path], [, sent], parse] = [await savedStore("unsaved-1"), await savedStore("was-sent1"), JSON.parse];
+    t.mock.method(JSON, "parse", (text: string) => {
+      // Linux forgets the line whose sync failed, and the next holder of the lock puts its own there.
+      if (text.includes("unsaved-1")) writeFileSync(path, sent);
+      return parse(text);
+    });
+    await (await FileStore.open(path)).close();
+    assert.deepEqual(readFileSync(path), sent);
   });
 
   it("may commit a save after its timeout, and the order is still paid once", slow, async () => {
