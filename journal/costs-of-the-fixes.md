@@ -49,6 +49,7 @@ The five largest costs:
 |---|---|
 | [rules-1](bug-rules-1.md) | After a cold start with both a signer and a listed gateway missing, the chain waits for either, or for `accept-lost-votes --without-witness`. That holds for a new network too, and a gateway counts as missing if its `data` is a copy, or is new and was not made by `init`. |
 | [storage-4](bug-storage-4.md), [storage-6](bug-storage-6.md) | Dead gateways can fill the signers' disks. Payments then stop until those gateways are back or unlisted. |
+| [storage-dead-gateway-moved](bug-storage-dead-gateway-moved.md) | Signers follow a renamed bucket for a dead gateway only if all the gateways shared it. Otherwise they may wait until that one is back or unlisted. |
 | [gateway-2](bug-gateway-2.md) | In a stall, reads with no token are refused unless signers with over 30% vouch for the gateway. A gateway that reaches neither so many nor another gateway refuses them even while it gets blocks. Each gateway calls each signer twice a second. While no gateway is current, the shipped clients send each read to all, and a silent one delays it by 4 s. |
 | [gateway-busy](bug-gateway-busy.md) | A long list takes longer while other reads wait. |
 | [gateway-paused-machine](bug-gateway-paused-machine.md) | A read with no token, and every `not_found`, waits for a round trip to the signers, and for any block that they have just signed. With regions its p99 went from 1 ms to between 86 and 295 ms, and to 611 ms on a detour, where the target is 250 ms. |
@@ -83,6 +84,7 @@ The five largest costs:
 | [storage-9](bug-storage-9.md) | It also fetches all old heads: 8 GB, and at least seven hours, for each year. |
 | [storage-6](bug-storage-6.md) | Each signer keeps 768 MiB and eight of the largest blocks in reserve. A full one keeps up to 512 MiB of the base chain in memory. |
 | [storage-unsaved-but-readable](bug-storage-unsaved-but-readable.md) | Each start writes the last file of blocks again: about 50 MB at 5,000 a second. A client writes its whole store again each time it opens it. |
+| [storage-clock-hides-failed-sync](bug-storage-clock-hides-failed-sync.md) | Each write to an older file of a log makes and removes an empty file. |
 | [storage-power-loss-in-pruning](bug-storage-power-loss-in-pruning.md) | One sync for each 32 blocks that are dropped. |
 
 ## Formats
