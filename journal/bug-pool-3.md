@@ -16,19 +16,34 @@
 
 **Cause.** The link was busy for longer than one interval, and each block's excuse replaced the last.
 
-**Fix.** A spare transfer is excused for all that has been voided since it became executable, up to what an outbox holds. The limit of one interval stays while over an interval's promise of clients, 10,000 by default, have spare transfers.
+**Fix.** A spare transfer is excused for all that has been voided since it became executable, up to 3 s. The limit of one interval stays while over an interval's promise of clients, 10,000 by default, have spare transfers.
 With fewer, an address's first transfer is owed within an interval, and what is owed gets no excuse. So a hostile producer can hold that one up for no longer than before.
 
 **Test.** `TestTransfersThatAreVoidedInSeveralBlocksGiveNoCauseAgainstAnHonestProducer`.
 
-**Cost.** A hostile producer whose accomplice voids a whole outbox can delay an address's other spare transfers by 6.4 s, where it was 2 s.
+**Cost.** A hostile producer whose accomplice voids 250,000 transfers can delay an address's other spare transfers by 3 s, where it was 2 s.
+
+## The excuse was too long
+
+**How it showed.** At first the excuse grew to what an outbox holds, which is 6.4 s. A hostile producer's accomplice could then keep an address that has several payments, such as a carrier's, from being owed.
+The gateway had cause only after 10 s, where it had been 5.5 s and the target is 8 s.
+
+**Fix.** The excuse is 3 s at most, or an interval and a half if blocks are slower than 2 s. So the gateway has cause at 6.5 s, which leaves 1.5 s for the hand-off. We timed the cause in an outbox alone, and not the payment.
+
+An honest producer needs no more than that against deep queues, since those get only three quarters of an outbox. We played 390,000 voided transfers with the seals at ten different moments.
+The longest wait was 5 s at a round trip of 215 ms, and 6 s at 300 ms. That leaves out the time to sign a block.
+
+**Test.** `TestVoidedTransfersHoldUpNoAddressForOverEightSeconds`.
+
+**Cost.** The second attack below, which the longer excuse covered. It costs a turn, and the longer excuse cost wallets their target.
 
 ## What is still open
 
-A hostile producer can acknowledge as slowly as a far one, so a gateway cannot tell its accomplice from a stranger who attacks an honest producer. Each side of the limit therefore leaves one attack, and each has a test that is expected to fail.
+A hostile producer can acknowledge as slowly as a far one, so a gateway cannot tell its accomplice from a stranger who attacks an honest producer. Each limit on the excuse therefore leaves an attack that costs an honest producer its turn.
+Each has a test that is expected to fail.
 
-- A stranger with over 10,000 addresses is held to the old limit, and so can still cost an honest producer its turn: `TestAStrangerWithManyAddressesGivesNoCauseAgainstAnHonestProducer`.
-- An accomplice with fewer can keep an address that has several payments, such as a carrier's, from being owed. The gateway then has cause only after 10 s, where it was 5.5 s and the target is 8 s: `TestVoidedTransfersHoldUpNoAddressForOverEightSeconds`.
-  Full blocks could always do that, but they cost fees.
+- A stranger with over 10,000 addresses is held to one interval: `TestAStrangerWithManyAddressesGivesNoCauseAgainstAnHonestProducer`.
+- A stranger with about 70 funded accounts can fill the rest of the outbox with shallow queues. With 455,000 voided at a round trip of 300 ms, a payment that just missed a seal waited up to 6.8 s:
+  `TestAStrangerWhoVoidsAWholeOutboxGivesNoCauseAgainstAnHonestProducer`.
 
-We ran both with the limit of one interval for all. The second then passes, and a stranger needs only one address for the first. A cure for both might be to share the link among clients, so that nothing waits behind another's queue. We have not built that.
+With the limit of one interval for all, a stranger needs only one address and six accounts. A cure might be to share the link among clients, so that nothing waits behind another's queue. We have not built that.

@@ -19,8 +19,8 @@ The five largest costs:
 | [pool-2](bug-pool-2.md), [promises-2](bug-promises-2.md) | The first blocks after an outage are smaller. With half the weight 1.25 s away, the peak's backlog after an outage of 10 s grew to 26 s before it fell. |
 | [blocks-reports-without-votes](bug-blocks-reports-without-votes.md) | Once a large block has outlasted its turn, and until that producer restarts, one slow or lying signer can hold its blocks to a quarter more than the sum of the promises. |
 | [relay-copies-from-the-producer](bug-relay-copies-from-the-producer.md) | Among over 64 signers, a chunk that only the producer has takes one more step to reach most of them. With the lightest 30% of 200 mute, the median time to a quorum rose from 238 to 314 ms. |
-| [pool-3](bug-pool-3.md) | A hostile producer with an accomplice can delay a gateway's spare transfers by one more interval, and those of an address that has several by 6.4 s. Such an address can then wait over 10 s, against a target of 8 s. |
-| [pool-hand-off-in-a-flood](bug-pool-hand-off-in-a-flood.md) | In a flood, a hostile producer that takes over by a hand-off can leave out a busy gateway's transfer for 3.5 s more, and so can each hostile one after it. One is enough to miss the target of 8 s. After a stall of 4.8 s in a flood, the p99 rose from 7.4 to 8.6 s. |
+| [pool-3](bug-pool-3.md) | A hostile producer with an accomplice can delay a gateway's spare transfers by one more interval, and those of an address that has several by 3 s. The gateway then has cause at 6.5 s. |
+| [pool-hand-off-in-a-flood](bug-pool-hand-off-in-a-flood.md) | In a flood, a hostile producer that takes over by a hand-off can leave out a busy gateway's transfer for 3.5 s more, once for each transfer. That is enough to miss the target of 8 s. After a stall of 4.8 s in a flood, the p99 rose from 7.4 to 8.6 s. |
 | [pool-backlog-in-no-order](bug-pool-backlog-in-no-order.md) | While blocks are full, a client can hold three shares of an outbox behind gaps, where it could hold two. |
 | [clients-3](bug-clients-3.md) | A credit takes one more round trip. Catching up fell from 30,710 to 17,841 credits a second in Go, and from 6,543 to 4,050 in TypeScript; to about half for `anchored` and `final`. A statement with no `Next` reads the account's whole life. |
 | [clients-4](bug-clients-4.md), [clients-11](bug-clients-11.md) | Long replies from one gateway wait for each other. A read that lasts over 8 s takes turns between the gateways. |
