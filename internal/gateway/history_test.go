@@ -309,3 +309,38 @@ func TestAStreamThatLagsHearsOfTheReorgOfAnAnchorThatItShowed(t *testing.T) {
 	require.Equal(t, 1, strings.Count(read(), "event: reorg"))
 	require.Contains(t, s.eventsUntil("?last_event_id="+id, api.EventBlock), api.EventReorg)
 }
+
+func TestAStreamThatLagsHearsAgainOfAnAnchorWhoseForkCameBack(t *testing.T) {
+	t.Parallel()
+	s := newWorld(t).open()
+	s.seal()
+	s.anchor(1)
+	s.eventually(func() bool { return s.now().caughtUp && s.now().view.AnchoredHeight == 1 })
+	live := &stream{request: &request{Gateway: s.Gateway, ctx: t.Context()}, next: chain.At(1, 0), moved: true, accounts: []ledger.Key{key(0)}}
+	live.baseTip = s.now().view.Fork.Tip().Hash
+	read := func(now *state) (events string) {
+		for {
+			part := live.advanceTo(now)
+			require.NoError(t, live.err)
+			if events += string(part.Body); part.Pending.Event != nil {
+				return events
+			}
+		}
+	}
+	require.Contains(t, read(s.now()), "event: anchor")
+	var many []ledger.Transfer
+	for nonce := range uint64(200) { // more than one part
+		many = append(many, s.pay(0, 1, nonce))
+	}
+	s.seal(many...)
+	s.eventually(func() bool { return s.now().shownHeight() == 2 })
+	first := s.now()
+	s.reorg(1)
+	s.anchor(1)
+	s.eventually(func() bool { return s.now().view.AnchoredHeight == 2 })
+	require.Contains(t, string(live.advanceTo(s.now()).Body), "event: reorg")
+
+	_, after, _ := strings.Cut(read(first), "event: reorg") // the old state stands in for its fork's return
+	require.Equal(t, 1, strings.Count(after, "event: anchor"))
+	require.NotContains(t, read(first), "event: anchor")
+}
