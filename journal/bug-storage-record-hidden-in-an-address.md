@@ -21,6 +21,9 @@ A first fix compared a head with its neighbours instead. Tests broke it in five 
 A memo can hide a frame in the same way, under a true block's hash. A gateway reads single pages of a block and checks them by CRC alone, so it could have shown other transfers
 in their place, or denied one. A block in a doubtful segment is now read whole, and checked against its hash, also to say whether the disk has it. The test shows the false bytes; forging the page's CRC was not played.
 
+Links hold heads too. Whoever uses one checks it, but a forged record made a node that started think that it had kept the links below it. A damaged file of links now counts for none,
+so its links are made again at each start while it is the last.
+
 **Not tried further.** Dropping short runs of frames between two damaged places would need no such check, but could drop committed heads after two power losses in a row.
 A secret in each file's checksums would end the matter, and would change the format.
 
@@ -28,7 +31,8 @@ A secret in each file's checksums would end the matter, and would change the for
 damaged as well as the one that hid it.
 
 **Test.** `TestARecordThatHidesInAnotherIsNeverTakenForAHead`, `TestAHeadThatHidesInARankingIsBelievedOnlyIfItIsCertified`, `TestARecordThatHidesInAnAddressCostsNoHeadsAboveIt`,
-`TestHeadsInDoubtReturnOnceTheirSwitchIsRepaired`, `TestARecordThatHidesInAMemoIsNeverReadInPart`, `TestARecordThatHidesInAMemoIsNoBody`.
+`TestHeadsInDoubtReturnOnceTheirSwitchIsRepaired`, `TestARecordThatHidesInAMemoIsNeverReadInPart`, `TestARecordThatHidesInAMemoIsNoBody`,
+`TestARecordThatHidesInALinkStopsNoLinkFromBeingKept`.
 
 **Cost.** In a damaged segment of 1,024 heads, the first read of a head or its hash took 0.9 ms with one signer, and later reads 7 µs. The last 16,384 checks are remembered.
 Those heads wait for the repair of the switch block that named their signers, if that is damaged too.

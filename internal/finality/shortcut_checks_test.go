@@ -1,6 +1,7 @@
 package finality
 
 import (
+	"errors"
 	"math"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/internal/chain/store"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
@@ -226,4 +228,26 @@ func TestLinksAreKeptOfFinalAnchorsFromWhereACrashLeftOff(t *testing.T) {
 	eventually(t, func() bool { return len(tr.Links(2, 100, 1<<20)) > 0 }) // all are written together
 	require.Len(t, tr.Links(1, 100, 1<<20), 3)
 	require.EqualValues(t, 3, tr.Links(1, 100, 1<<20)[2].Head.Height)
+}
+
+// A link holds a head, and so bidders' addresses, in which a record can hide.
+func TestARecordThatHidesInALinkStopsNoLinkFromBeingKept(t *testing.T) {
+	w, disk := newWorld(t), vfs.NewMem()
+	n := w.newNode(w.honest.Grow(4).Height())
+	for height := range uint64(3) {
+		w.mine(w.honest.Anchor(height + 1))
+	}
+	w.bury()
+	tr := w.judge(disk, n.chain)
+	require.NoError(t, tr.links.Append(store.LogRecord{Height: 1}, store.LogRecord{Height: 3}))
+	require.NoError(t, tr.Close())
+	file, err := disk.OpenReadWrite("finality/links/000000000000.log", vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	_, err = file.WriteAt([]byte{0}, 0) // the second record now looks as one inside the first would
+	require.NoError(t, errors.Join(err, file.Close()))
+
+	tr = w.judge(disk, n.chain)
+	run(t, tr.Run)
+	eventually(t, func() bool { return len(tr.Links(3, 100, 1<<20)) > 0 }) // all are written together
+	require.Len(t, tr.Links(1, 100, 1<<20), 3)
 }
