@@ -21,7 +21,7 @@ the past, blocks wait until the base chain is back.
 **How it showed.** The first fix took any answer of the base source for a fresh reading. A base node that has lost its peers, or wakes on the same
 machine, answers with its old tip. Keys that had retired 60 base blocks earlier then forked a running node, a restarted one and an empty one.
 
-**The fix.** A reading counts only until its tip is six base intervals old by the miner's date, or ten minutes if that is longer. The date of the node's
+**The fix,** which [the next section](#the-simulator-is-never-stranded-and-a-forger-needs-six-blocks) changed. A reading counted only until its tip was six base intervals old by the miner's date, or ten minutes if that was longer. The date of the node's
 own last block now counts after a restart too, so a node that was briefly down needs no new base block. The log says when blocks begin to wait.
 
 **The test.** `TestABaseNodeWithAnOldTipKeepsNoNodeTrustingRetiredKeys` and `TestANodeWithARecentBlockRestartsWhileTheBaseChainStandsStill`. The first
@@ -29,7 +29,7 @@ test above now mines its base blocks at the usual pace, where it mined them all 
 
 **What it cost.** A node cannot tell a base chain that stands still from a base node that is cut off. So one whose own last block is also that old waits
 for the next base block. On Bitcoin the tip is an hour old about 0.25% of the time, by arithmetic. A node whose clock is ahead by that much commits nothing
-until the clock is right. On a base chain with intervals under 100 s, this case needs retired keys to be guarded for ten minutes, which is more than six
+until the clock is right. On a base chain with intervals under 100 s, this case then needed retired keys to be guarded for ten minutes, which is more than six
 intervals. A miner who dates the stranded node's last tip ahead adds that much, at most two hours on Bitcoin.
 
 **A flaw of that fix.** A restart forgot the date of the last block if that was ahead of the clock at all, and dates may be 5 s ahead. So a quick restart in a gap of the

@@ -27,7 +27,7 @@ Reads with no token were measured once on real processes, with four signers and 
 With three quarters paused, all 135 were refused, and all 135 with a token were served. In a flood of 80,000 transfers a second, of which blocks took 19,000,
 1,350 of 1,350 were served, the slowest in 30 ms. `balance`, `send` and `statement` waited out the refusals. The Python client now does too.
 
-**What is left.** A read with no token can miss the blocks of the last interval and 2.5 s.
+**What is left.** A read with no token can miss the blocks of the last interval and 2.5 s. It seldom misses any, since it now [waits for the signers](bug-gateway-paused-machine.md); the times above are from before that.
 
 **A new client** could at first get round the refusal. `/v1/status`, `/healthz` or a pending payment gave it a token, which then bought old balances. To give it no token would break P3,
 since another gateway could next show it less than that status. So a gateway that is not current gives it a *marked* token, with a zero before the work. No answer is older than that token,

@@ -9,7 +9,9 @@ The five largest costs:
 2. Where only one or two gateways keep history, a dead one fills the signers' disks, and payments then stop until it is back or unlisted.
 3. After a cold start, the chain waits for operators if both a signer and a listed gateway stay away.
 4. `Incoming` catches up about half as fast.
-5. Old and new nodes cannot link, so all must be upgraded together.
+5. A read with no token waits for a round trip to the signers.
+
+Old and new nodes cannot work together, so all must be upgraded at once.
 
 ## Speed
 
@@ -34,6 +36,7 @@ The five largest costs:
 | [rules-5](bug-rules-5.md) | A producer that holds a hand-off may lose it to a switch that names a new standing producer. |
 | [rules-7](bug-rules-7.md) | In a slow network, a hostile producer that hides locks can cost an honest one up to three more turns. |
 | [switches-2](bug-switches-2.md) | After a long stall, a block that must be fetched can come about 0.2 s later. A node that is below an anchor which the base chain has dropped can get its next block up to a minute late. |
+| [finality-1](bug-finality-1.md#a-producer-that-held-its-dates-back) | While signers' clocks are a base interval ahead of the producers', each base interval has one more hand-off. If every producer's clock is ahead, each costs a lap after an outage. With 40 to 60% of the signers' clocks ahead as well, blocks came up to 27 s apart, where there had been no gap. |
 | [rules-8](bug-rules-8.md) | While the producers' clocks are ahead, each election costs a lap of hand-offs. |
 | [operators-4](bug-operators-4.md) | A switch of signers takes up to half a second and a round trip longer. While one waits, each signer calls each next signer twice a second. After a lap of turns that all left a switch out, a hostile producer can hold it up for a minute. One that has [failed a producer twice](bug-rules-false-vouches.md) is left out for a minute. |
 | [operators-11](bug-operators-11.md) | A change that removes a listed gateway or a standing producer takes up to half a second and two round trips longer. |
@@ -41,6 +44,8 @@ The five largest costs:
 | [finality-3](bug-finality-3.md), [finality-4](bug-finality-4.md), [finality-5](bug-finality-5.md) | A retry of a slow handshake takes a round trip or two more. A fetch of a snapshot that most peers have dropped starts again. A node may wait 5 s for each anchor's heads. |
 | [finality-greedy-strangers](bug-finality-greedy-strangers.md) | Against 50 attackers that come in bursts, a stranger's ten small jobs wait 4.6 s, and not 2 s. |
 | [storage-5](bug-storage-5.md), [storage-12](bug-storage-12.md) | After a damaged block that nobody mends, older look-ups go to the bucket until a restart. A signer that was long away prunes nothing until the gateways have read its blocks back. |
+| [storage-record-hidden-in-an-address](bug-storage-record-hidden-in-an-address.md) | In a damaged file, the first read of each head checks its certificate, which took 0.9 ms with one signer. A request reads whole each block that it touches there. |
+| [finality-stuck-fees](bug-finality-stuck-fees.md) | A replacement on Bitcoin pays as much as all that it replaces would have. |
 | [tests-2](bug-tests-2.md) | From a far bucket, a page of history can be shorter than its `limit`. |
 
 ## Availability
@@ -50,32 +55,34 @@ The five largest costs:
 | [rules-1](bug-rules-1.md) | After a cold start with both a signer and a listed gateway missing, the chain waits for either, or for `accept-lost-votes --without-witness`. That holds for a new network too, and a gateway counts as missing if its `data` is a copy, or is new and was not made by `init`. |
 | [storage-4](bug-storage-4.md), [storage-6](bug-storage-6.md) | Dead gateways can fill the signers' disks. Payments then stop until those gateways are back or unlisted. |
 | [storage-dead-gateway-moved](bug-storage-dead-gateway-moved.md) | Signers follow a renamed bucket for a dead gateway only if all the gateways shared it. Otherwise they may wait until that one is back or unlisted. |
-| [gateway-2](bug-gateway-2.md) | In a stall, reads with no token are refused unless signers with over 30% vouch for the gateway. A gateway that reaches neither so many nor another gateway refuses them even while it gets blocks. Each gateway calls each signer twice a second. While no gateway is current, the shipped clients send each read to all, and a silent one delays it by 4 s. |
+| [gateway-2](bug-gateway-2.md) | In a stall, reads with no token are refused unless signers with over 30% vouch for the gateway, and so throughout one that begins while a block is being signed. A gateway that reaches neither so many nor another gateway refuses them even while it gets blocks. Each gateway calls each signer twice a second. While no gateway is current, the shipped clients send each read to all, and a silent one delays it by 4 s. |
 | [gateway-busy](bug-gateway-busy.md) | A long list takes longer while other reads wait. |
-| [gateway-paused-machine](bug-gateway-paused-machine.md) | A read with no token, and every `not_found`, waits for a round trip to the signers, and for any block that they have just signed. With regions its p99 went from 1 ms to between 86 and 295 ms, and to 611 ms on a detour, where the target is 250 ms. |
+| [gateway-paused-machine](bug-gateway-paused-machine.md) | A read with no token, and every `not_found`, waits for a round trip to the signers, and for any block that they have just signed. With regions its p99 went from 1 ms to between 86 and 295 ms, and to 611 ms on a detour, where the target is 250 ms. While such reads keep coming, a gateway makes up to 2,000 small calls a second. In a flood of them it used 1.54 cores and 284 MiB, where it had used 0.95 and 138. |
 | [storage-7](bug-storage-7.md) | A gateway that load has left 5 s behind sends its wallets on, and refuses their reads. A gateway's complaint comes later by the time that its disk takes for one block. |
 | [promises-3](bug-promises-3.md), [storage-ready-before-its-bucket](bug-storage-ready-before-its-bucket.md) | A gateway that restarts answers nothing while its base node is down or behind. One that has pruned is not ready while its bucket is down. |
 | [gateway-3](bug-gateway-3.md), [gateway-halted-and-a-newer-token](bug-gateway-halted-and-a-newer-token.md) | A halted gateway says `halted` of every transfer that it would have ruled out, and to unbounded reads with a newer token. |
-| [finality-1](bug-finality-1.md), [switches-3](bug-switches-3.md) | If the chain stalls for six base intervals while the base chain is out of reach, blocks wait for it. On Bitcoin they also wait until its tip is under six intervals old and its six newest blocks are under twelve, which is not so about 2% of the time, by arithmetic. While signers' clocks are a base interval ahead of the producers', each base interval has one more hand-off. A node whose clock is that far ahead commits nothing. Such a node raises the alarm for a true rival later. |
+| [finality-1](bug-finality-1.md), [switches-3](bug-switches-3.md) | If the chain stalls for six base intervals while the base chain is out of reach, blocks wait for it. On Bitcoin they also wait until its tip is under six intervals old and its six newest blocks are under twelve, which is not so about 2% of the time, by arithmetic. A node whose clock is six base intervals ahead commits nothing on Bitcoin. A node that waits so raises the alarm for a true rival later. |
 | [finality-retired-keys-vouch](bug-finality-retired-keys-vouch.md) | In such a stall, a gateway serves only reads that bring a token. |
 | [realparts-6](bug-realparts-6.md) | Nodes wait for a Bitcoin node whose tip is over a day old. |
-| [realparts-4](bug-realparts-4.md), [realparts-7](bug-realparts-7.md) | A producer stops bidding while seven commitments wait, or when only its coin for anchors is left. |
+| [realparts-4](bug-realparts-4.md), [realparts-7](bug-realparts-7.md) | A producer stops bidding while seven commitments wait, or when only its coin for anchors is left. It [posts nothing](bug-finality-stuck-fees.md) while 100 of its transactions wait, until `fee_rate` is raised. |
 | [pool-6](bug-pool-6.md) | In a stall, a bulk sender that offers more than the promised rate gets `overloaded`. |
 | [gateway-6](bug-gateway-6.md) | About 40 pages of 1,000 blocks can be made at once. |
 | [promises-1](bug-promises-1.md), [finality-6](bug-finality-6.md) | A link with one silent lane is dropped and made again. With 9% loss, that happened once or twice an hour among four links. Links that are far overloaded are dropped about twice as often. When all 256 places for strangers are taken, a producer that leaves the ranking may lose its link. |
 | [realparts-1](bug-realparts-1.md) | After a hole opens under a merged index, look-ups are `unavailable` until the indexes are merged again. |
 | [clients-6](bug-clients-6.md) | While one of a client's gateways is down, reading an account that has never been paid times out. |
+| [clients-one-refusal](bug-clients-one-refusal.md) | With one gateway dead, a statement from a cursor beyond the chain waits for its deadline, where it failed at once. |
 | [clients-3](bug-clients-3.md) | A wait for `final` stands still at a halted gateway. |
 | [clients-4](bug-clients-4.md) | A client that knows only the genesis needs a shipped list after about 300 changes of 200 signers. |
 | [realparts-5](bug-realparts-5.md) | A record that a store's database can never take costs the least fee, to fill its nonce. Nothing is signed while that database is down. |
 | [operators-1](bug-operators-1.md), [operators-4](bug-operators-4.md), [operators-11](bug-operators-11.md) | A signer approves only once it has caught up with the last change. `--force` no longer forces a switch to signers, gateways or standing producers that are not running. Unlisting a gateway needs `--force` where no listed gateway has an address. |
 | [operators-unmounted-bucket](bug-operators-unmounted-bucket.md) | A gateway whose bucket's folder is lost for good archives nothing until its operator makes and marks a new one. |
 | [storage-new-signers-lack-blocks](bug-storage-new-signers-lack-blocks.md) | A change of signers, even an urgent one, waits until 70% of the new weight has fetched the unarchived blocks. |
-| [operators-12](bug-operators-12.md) | A rolling restart waits for history to be fetched. |
+| [operators-12](bug-operators-12.md), [operators-full-signer-called-ready](bug-operators-full-signer-called-ready.md) | A rolling restart waits for history to be fetched, and for a full signer to have room. |
+| [operators-2](bug-operators-2.md) | `genesis check` fails in the folder of a signer that joins later. |
 | [guide-after-a-rival](bug-guide-after-a-rival.md) | After a rival, signers of the other chain lose their votes, so a quorum that needs them takes `accept-lost-votes`. |
 | [switches-8](bug-switches-8.md), [switches-false-mandates](bug-switches-false-mandates.md) | A node that is behind can miss evidence that nodes which are up to date keep. |
 
-## Disk
+## Disk and memory
 
 | Fix | Cost |
 |---|---|
@@ -83,8 +90,9 @@ The five largest costs:
 | [storage-1](bug-storage-1.md) | A signer with a new disk fetches what is not archived: about 3 GB on Bitcoin, at 5,000 a second. |
 | [storage-9](bug-storage-9.md) | It also fetches all old heads: 8 GB, and at least seven hours, for each year. |
 | [storage-6](bug-storage-6.md) | Each signer keeps 768 MiB and eight of the largest blocks in reserve. A full one keeps up to 512 MiB of the base chain in memory. |
-| [storage-unsaved-but-readable](bug-storage-unsaved-but-readable.md) | Each start writes the last file of blocks again: about 50 MB at 5,000 a second. A client writes its whole store again each time it opens it. |
+| [storage-unsaved-but-readable](bug-storage-unsaved-but-readable.md) | Each start writes the last file of blocks again: about 50 MB at 5,000 a second. A full disk that never writes in place, such as ZFS, needs that much room for a start. A client writes its whole store again each time it opens it. |
 | [storage-clock-hides-failed-sync](bug-storage-clock-hides-failed-sync.md) | Each write to an older file of a log makes and removes an empty file. |
+| [pool-size-fixed-at-start](bug-pool-size-fixed-at-start.md) | A producer's memory can grow as soon as `max_block_bytes` is raised. |
 | [storage-power-loss-in-pruning](bug-storage-power-loss-in-pruning.md) | One sync for each 32 blocks that are dropped. |
 
 ## Formats
@@ -93,7 +101,9 @@ The data, buckets and vote journals of 59b8f94 are read as they are. No block, t
 
 | Fix | Change |
 |---|---|
-| [rules-1](bug-rules-1.md), [rules-9](bug-rules-9.md) | The vote journal's record has a bit for `--without-witness`. The folder `votes` has a label with the chain id. A gateway has the file `data/witness`, and a signer that lost its votes replies to a query with an abstention. |
+| [rules-1](bug-rules-1.md), [rules-9](bug-rules-9.md) | The vote journal's record has a bit for `--without-witness`. The folder `votes` has a label with the chain id. A gateway has the file `data/witness`. |
+| [rules-lost-block](bug-rules-lost-block.md) | A signer's `votes` has the files `locked-0` and `locked-1`. |
+| [operators-unmounted-bucket](bug-operators-unmounted-bucket.md) | A new bucket's folder needs the file `quillway-history`, unless the new setting `archive.create` is true. |
 | [operators-1](bug-operators-1.md), [operators-unmounted-bucket](bug-operators-unmounted-bucket.md), [storage-4](bug-storage-4.md), [storage-6](bug-storage-6.md) | `data` has the new files `epoch`, `bucket`, `bucket-names` and `spare`. |
 | [gateway-4](bug-gateway-4.md) | A bucket has an object `switches/HEIGHT` for each change of signers. Older segments have none. |
 | [storage-10](bug-storage-10.md) | A bucket has a second copy of each merged manifest. Indexes that were merged earlier have none. |
@@ -108,10 +118,10 @@ The data, buckets and vote journals of 59b8f94 are read as they are. No block, t
 | Fix | Change |
 |---|---|
 | [promises-1](bug-promises-1.md) | Every lane is pinged. The peers' protocol is `quillway/2`, and makes no link to an older node. |
-| [rules-1](bug-rules-1.md) | An answer to a node that starts is two bytes longer. Gateways and producers answer too. |
+| [rules-1](bug-rules-1.md) | An answer to a node that starts is two bytes longer. Gateways and producers answer too. A signer that lost its votes replies with a new frame, `0x0b`. |
 | [gateway-2](bug-gateway-2.md), [storage-1](bug-storage-1.md), [operators-2](bug-operators-2.md) | The replies to `0x5e`, `0x4e` and `0x5f` have more fields. |
 | [operators-4](bug-operators-4.md) | A new frame, `0x52`, by which a signer vouches for a switch. |
 | [rules-5](bug-rules-5.md) | A switch that names a new standing producer changes the ranking within a tenure. |
-| [gateway-2](bug-gateway-2.md) | A read with no token can get `behind`. A refusal gives such a client the empty token, and a gateway that is not current gives a new client a marked one. |
-| [gateway-7](bug-gateway-7.md), [gateway-cheap-bids-swell-a-reply](bug-gateway-cheap-bids-swell-a-reply.md), [gateway-replies-could-be-cached](bug-gateway-replies-could-be-cached.md) | A `reorg` event can have a `depth` of 0. `/v1/base` lists 100 bids for each base block. Every reply has `Cache-Control: no-store`. |
+| [gateway-2](bug-gateway-2.md) | A read with no token can get `behind`. A refusal gives such a client the empty token, and a gateway that is not current gives a new client a marked one. Its answer to a token has the header `Quillway-Current: false`. |
+| [gateway-7](bug-gateway-7.md), [gateway-cheap-bids-swell-a-reply](bug-gateway-cheap-bids-swell-a-reply.md), [gateway-replies-could-be-cached](bug-gateway-replies-could-be-cached.md) | A `reorg` event can have a `depth` of 0, and can come [between two transfers of a block](bug-gateway-slow-stream-missed-a-reorg.md). `/v1/base` lists 100 bids for each base block. Every reply has `Cache-Control: no-store`. |
 | [tests-1](bug-tests-1.md), [rules-1](bug-rules-1.md), [storage-6](bug-storage-6.md), [operators-2](bug-operators-2.md) | Four new alarms: `block_withheld`, `start_blocked`, `disk_full` and `wrong_vote_key`. |
