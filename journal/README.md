@@ -146,14 +146,16 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [storage-10](bug-storage-10.md) | One damaged manifest made a restarted gateway hold every old head in memory. |
 | [storage-11](bug-storage-11.md) | An old copy of `data`, put back over the present one, made histories repeat transfers. |
 | [storage-12](bug-storage-12.md) | A signer that came back by a snapshot dropped older blocks that would fill a hole. |
+| [storage-clock-hides-failed-sync](bug-storage-clock-hides-failed-sync.md) | A clock that was set back hid a failed sync. |
+| [storage-dead-gateway-moved](bug-storage-dead-gateway-moved.md) | One gateway could make signers misplace a dead one's bucket. |
 | [storage-emptied-while-sealing](bug-storage-emptied-while-sealing.md) | A gateway vouched for a segment that its emptied bucket had lost. |
 | [storage-false-times](bug-storage-false-times.md) | False times in a merged manifest could make `since` and `until` choose the wrong blocks. |
 | [storage-long-hole-delays](bug-storage-long-hole-delays.md) | A long hole held up every start, and every other repair. |
 | [storage-new-signers-lack-blocks](bug-storage-new-signers-lack-blocks.md) | A change of signers took effect before the new ones had the unarchived blocks. |
 | [storage-power-loss-in-pruning](bug-storage-power-loss-in-pruning.md) | A power loss during pruning could leave a hole that looked like damage. |
 | [storage-ready-before-its-bucket](bug-storage-ready-before-its-bucket.md) | A gateway could be ready before it had read its bucket. |
-| [storage-record-hidden-in-an-address](bug-storage-record-hidden-in-an-address.md) | After one damaged byte, a bidder's address could replace a committed block. |
-| [storage-unsaved-but-readable](bug-storage-unsaved-but-readable.md) | What could be read back was taken for saved. |
+| [storage-record-hidden-in-an-address](bug-storage-record-hidden-in-an-address.md) | After one damaged byte, a bidder's address could replace a committed block. **Open.** |
+| [storage-unsaved-but-readable](bug-storage-unsaved-but-readable.md) | What could be read back was taken for saved. **Open.** |
 
 | Finality, catching up and links | |
 |---|---|
@@ -198,6 +200,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [gateway-bundle-across-a-switch](bug-gateway-bundle-across-a-switch.md) | A bundle that was built while the signers changed did not verify. |
 | [gateway-busy](bug-gateway-busy.md) | Attacks on a busy gateway slowed other clients (partly open). **Open.** |
 | [gateway-cheap-bids-swell-a-reply](bug-gateway-cheap-bids-swell-a-reply.md) | Cheap bids on the base chain made `/v1/base` take memory without a bound. |
+| [gateway-description-race](bug-gateway-description-race.md) | The first readers of /openapi.json raced. |
 | [gateway-halted-and-a-newer-token](bug-gateway-halted-and-a-newer-token.md) | A halted gateway answered a newer token from its final height. |
 | [gateway-liars-vouch](bug-gateway-liars-vouch.md) | Lying signers could vouch for a gateway that was behind. **Open.** |
 | [gateway-paused-machine](bug-gateway-paused-machine.md) | A gateway whose virtual machine had been paused gave old balances. **Open.** |
@@ -226,6 +229,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [clients-comma-in-an-amount](bug-clients-comma-in-an-amount.md) | The row `ADDRESS,1,000` paid 1. |
 | [clients-dripping-gateway](bug-clients-dripping-gateway.md) | A gateway could hold a payout for hours. |
 | [clients-false-field-beside-a-receipt](bug-clients-false-field-beside-a-receipt.md) | `verify` passed a receipt whose JSON named another transfer. |
+| [clients-new-folders-were-not-synced](bug-clients-new-folders-were-not-synced.md) | A power loss could take a new key or store away with its folder. |
 | [clients-one-refusal](bug-clients-one-refusal.md) | One liar's refusal ended a read while the honest gateway was busy. |
 | [clients-padded-token](bug-clients-padded-token.md) | A lying gateway could take back the base work in a client's token. |
 | [clients-retries-in-an-outage](bug-clients-retries-in-an-outage.md) | A busy sender made a storm of retries in an outage. |
@@ -239,7 +243,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [operators-1](bug-operators-1.md) | Retired keys could hide a change from its approvers. |
 | [operators-2](bug-operators-2.md) | The founder could keep a signer's weight unseen. |
 | [operators-3](bug-operators-3.md) | `submit` switched to vote keys that nobody held. |
-| [operators-4](bug-operators-4.md) | A stranger could switch the chain to signers that were not running. |
+| [operators-4](bug-operators-4.md) | A stranger could switch the chain to signers that were not running. **Open.** |
 | [operators-5](bug-operators-5.md) | A rolling restart onto empty `data` folders lost confirmed transfers. |
 | [operators-6](bug-operators-6.md) | Replacing the standing producer, as the guide shows, stopped blocks. |
 | [operators-7](bug-operators-7.md) | A slip of `--out` overwrote a key. |
@@ -288,6 +292,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [tests-5](bug-tests-5.md) | A fuzz target never checked a receipt behind a switch. |
 | [drill-junk-flood-in-a-stall](bug-drill-junk-flood-in-a-stall.md) | `junk-flood` failed whenever a block was late. |
 | [tests-custody-stops-the-clock](bug-tests-custody-stops-the-clock.md) | A signer with a new disk could stop simulated time. |
+| [tests-full-disk-forewarned](bug-tests-full-disk-forewarned.md) | The fault `full_disk` did not always make a signer's write fail. |
 | [tests-late-first-repair](bug-tests-late-first-repair.md) | A test counted a first repair as a retry. |
 | [tests-servers-delay](bug-tests-servers-delay.md) | A planted bug was caught only if a timer was on time. |
 | [tests-starved-strangers](bug-tests-starved-strangers.md) | The drill `intruders` gave up waiting for its own strangers. |

@@ -5,7 +5,7 @@
 **Cause.** `releasable` settled for one gateway's word when the disk was low, and the liar could bring that about.
 
 **Fix.** That exception is gone. With four or more keepers, all but one must vouch. A gateway that is away is taken to share a renamed bucket with those that it shared it with
-before, so that one dead gateway of three on one bucket stops nothing.
+before, so that one dead gateway of three on one bucket stops nothing. That rule was [later narrowed](bug-storage-dead-gateway-moved.md).
 
 **Tests.** `TestNoShortageOfDiskLetsOneLiarMakeASignerDropABlock`, `TestASignerReleasesOnlyWhatEnoughGatewaysKeep`, `TestAGatewayThatIsAwayStillSharesABucketThatIsRenamed`.
 

@@ -28,7 +28,7 @@ so its links are made again at each start while it is the last.
 A secret in each file's checksums would end the matter, and would change the format.
 
 **What is left.** Keys that have retired could certify a rival to a head of their own time. It would pass only if it hid in the same file of 1,024 heads, and the true head was
-damaged as well as the one that hid it.
+damaged as well as the one that hid it. That is by reasoning, and has no test. It is [a known issue](../README.md#known-issues).
 
 **Test.** `TestARecordThatHidesInAnotherIsNeverTakenForAHead`, `TestAHeadThatHidesInARankingIsBelievedOnlyIfItIsCertified`, `TestARecordThatHidesInAnAddressCostsNoHeadsAboveIt`,
 `TestHeadsInDoubtReturnOnceTheirSwitchIsRepaired`, `TestARecordThatHidesInAMemoIsNeverReadInPart`, `TestARecordThatHidesInAMemoIsNoBody`,

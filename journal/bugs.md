@@ -179,4 +179,7 @@ and the guarantees list [the targets that are still missed](../docs/guarantees.m
 
 ## Suspected
 
-Nothing is suspected now. Each suspicion has its own page among [the bugs](README.md#the-bugs), or is [listed as settled](base-chain.md#suspicions-that-were-settled).
+These are still unsettled. Every earlier suspicion has its own page among [the bugs](README.md#the-bugs), or is [listed as settled](base-chain.md#suspicions-that-were-settled).
+
+- **Retired keys that serve valid blocks may slow a node that wakes.** The attacks on [switches-2](bug-switches-2.md) only named blocks that nobody had. A node would also fetch
+  real ones, and write them to its disk. That has not been played.

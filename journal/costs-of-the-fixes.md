@@ -30,7 +30,7 @@ Old and new nodes cannot work together, so all must be upgraded at once.
 | [clients-dripping-gateway](bug-clients-dripping-gateway.md) | A payout that takes over a minute moves to another gateway, and sends its open transfers once more. |
 | [clients-retries-in-an-outage](bug-clients-retries-in-an-outage.md), [clients-stuck-transfers](bug-clients-stuck-transfers.md) | After an outage, a gateway that withholds can keep a sender for 16 s, where it was 4 s. Many stuck transfers are each asked after less often. |
 | [rules-1](bug-rules-1.md) | After a cold start, 5 s if a signer or a listed gateway is missing, and 5 s more after a late witness. |
-| [rules-lost-block](bug-rules-lost-block.md) | A signer writes each block twice, with one more fsync before its lock: 4.5 ms for 10,000 transfers. The folder `votes` holds two blocks. |
+| [rules-lost-block](bug-rules-lost-block.md) | A signer writes each block twice, with one more fsync before its lock: 4.5 ms for 10,000 transfers. The folder `votes` holds two blocks. That copy is a write whose failure does not stop the node: the signer logs it, and votes without the copy. |
 | [switches-7](bug-switches-7.md) | One quick hand-off when a producer restarts in a stall. A network's only producer pays that at every restart, and every new network before block 1. One more fsync in a hand-off from a turn with no votes. |
 | [switches-1](bug-switches-1.md), [switches-5](bug-switches-5.md) | A signer that lost its votes sits out a new set's first block. One that has been away reads up to 1,024 heads at its start. |
 | [rules-5](bug-rules-5.md) | A producer that holds a hand-off may lose it to a switch that names a new standing producer. |
