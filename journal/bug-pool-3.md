@@ -4,7 +4,7 @@
 
 **Cause.** The parked transfers all became spare and were sent again, ahead of that payment. None confirmed, so blocks were not full, and the gateway held the payment's wait against the producer.
 
-**Fix.** When a block takes transfers out of their runs without confirming them, the spare ones that were already waiting are excused 300 ms for each window of those, and one interval at most. Excuses do not add up, and what is owed gets none.
+**Fix.** When a block takes transfers out of their runs without confirming them, the spare ones that were already waiting are excused 300 ms for each window of those. What is owed gets no excuse. At first the excuse was one interval at most, and excuses did not add up; the next sections changed that.
 
 **Test.** The scene `far-gateway` of `TestInSimulatedTimeEverySceneMeetsItsTargets`, and `TestVoidedTransfersExcuseOneIntervalAtMostAndNothingThatIsOwed`.
 
