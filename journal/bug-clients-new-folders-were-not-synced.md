@@ -8,7 +8,10 @@ the tests watch which folders are synced, and no real power was cut. A lost key 
 **Fix.** Every folder on the path is synced, whoever made it, since a process may be killed between making and syncing. That covers the stores of Go and TypeScript, every key file,
 the command line's refs, a genesis, and a node's votes and data. A folder further up that may not be read, or cannot be synced, is passed over.
 
-**Test.** `TestTheFoldersAboveAStoreSurviveAPowerLoss`, `TestTheFoldersAboveASecretSurviveAPowerLoss`, `TestAJournalInNewFoldersSurvivesPowerLoss`,
+A search with failed writes and power losses in a row found a sibling. A start made `chain` and failed before it synced that name. The next start made its folders inside it, and a power loss
+then took all seven committed blocks. Only the chain's own package was played. The path to any new folder is now synced before that folder is made.
+
+**Test.** `TestAFolderSurvivesAPowerLossThoughWhoeverMadeItsParentWasKilled`, `TestTheFoldersAboveAStoreSurviveAPowerLoss`, `TestTheFoldersAboveASecretSurviveAPowerLoss`, `TestAJournalInNewFoldersSurvivesPowerLoss`,
 `TestADataFolderInNewFoldersSurvivesAPowerLoss`, and "syncs the folders above it" in `stores.test.ts`.
 
-**Cost.** One sync for each folder of the path, when a store is opened or one of those files is made.
+**Cost.** One sync for each folder of the path, when a store is opened or one of those files or a folder is made.

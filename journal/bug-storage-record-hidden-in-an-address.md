@@ -28,7 +28,9 @@ so its links are made again at each start while it is the last.
 A secret in each file's checksums would end the matter, and would change the format.
 
 **What is left.** Keys that have retired could certify a rival to a head of their own time. It would pass only if it hid in the same file of 1,024 heads, and the true head was
-damaged as well as the one that hid it. That is by reasoning, and has no test. It is [a known issue](../README.md#known-issues).
+damaged as well as the one that hid it. `TestRetiredKeysCannotHideARivalToAHeadThatIsDamagedToo` shows that, and is expected to fail. It is [a known issue](../README.md#known-issues).
+The first fix's comparison with the next head would stop this case, but not two forged heads in a row. Only an unbroken run of heads up to the switch would, and then one lost head would withhold
+all those below it. That was not built.
 
 **Test.** `TestARecordThatHidesInAnotherIsNeverTakenForAHead`, `TestAHeadThatHidesInARankingIsBelievedOnlyIfItIsCertified`, `TestARecordThatHidesInAnAddressCostsNoHeadsAboveIt`,
 `TestHeadsInDoubtReturnOnceTheirSwitchIsRepaired`, `TestARecordThatHidesInAMemoIsNeverReadInPart`, `TestARecordThatHidesInAMemoIsNoBody`,

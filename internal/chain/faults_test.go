@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/chain/store"
+	"github.com/tallyport/quillway/internal/lab/knownbug"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
@@ -365,6 +366,21 @@ func TestAHeadThatHidesInARankingIsBelievedOnlyIfItIsCertified(t *testing.T) {
 			require.Empty(t, c.Damaged())
 		})
 	}
+}
+
+func TestRetiredKeysCannotHideARivalToAHeadThatIsDamagedToo(t *testing.T) {
+	if knownbug.Expect(t, "head 5 is wrong") {
+		return
+	}
+	const victim, host = 5, 20
+	s, disk := theStory(t), vfs.NewMem()
+	require.NoError(t, s.tell(t, s.open(t, disk, keepBodies), 2*every).Close())
+	head := s.signed[victim].Head
+	head.TimeMillis++
+	rival := s.signers[victim].Sign(s.genesis.ChainID(), head)
+	hide(t, disk, s.signed[victim], store.LogRecord{Height: victim})
+	hide(t, disk, s.signed[host], store.LogRecord{Height: victim, Hash: rival.Hash(), Data: codec.Encode(&rival)})
+	s.requireTrue(t, s.open(t, disk, keepBodies))
 }
 
 // The heads above a gap may be the last copies, so a record that hides in one address must not pass for another chain's.

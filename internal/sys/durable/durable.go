@@ -39,10 +39,12 @@ func SyncParents(disk vfs.FS, dir string) error {
 func MakeDir(disk vfs.FS, dir string) error {
 	if _, err := disk.Stat(dir); err != nil {
 		if parent := disk.PathDir(dir); parent != dir {
+			save := SyncParents // whoever made the parent may have been killed before it synced
 			if _, err := disk.Stat(parent); err != nil {
-				if err := MakeDir(disk, parent); err != nil {
-					return err
-				}
+				save = MakeDir
+			}
+			if err := save(disk, parent); err != nil {
+				return err
 			}
 		}
 		if err := disk.MkdirAll(dir, 0o750); err != nil {

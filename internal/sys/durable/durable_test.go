@@ -27,6 +27,14 @@ func TestAReplacedFileInNewFoldersSurvivesAPowerLoss(t *testing.T) {
 	}
 }
 
+func TestAFolderSurvivesAPowerLossThoughWhoeverMadeItsParentWasKilled(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	require.NoError(t, disk.MkdirAll("/a/b", 0o700))
+	require.NoError(t, durable.MakeDir(disk, "/a/b/c"))
+	_, err := disk.CrashClone(vfs.CrashCloneCfg{}).Stat("/a/b/c")
+	require.NoError(t, err)
+}
+
 func TestASecretIsPrivateAndNeverReplaced(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "keys", "key")
 	require.NoError(t, durable.CreateSecret(path, []byte("first")))
