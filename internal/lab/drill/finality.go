@@ -49,14 +49,25 @@ func stoppedFinality(r *Run) {
 		}
 	})
 	r.Scene("nobody posts anchors", Outage, func() {
-		r.AwaitBlocks(2)
-		paused := r.Inject("pause nodes=%s", successor)
-		r.mine()
-		r.Inject("reorg depth=1")
-		r.Heal(halt)
 		gateway, lags := r.Net.Manifest().Gateways[0], alarm.Kind(finality.FinalityLags)
-		r.Await("the alarm", func() bool { return r.alarmed(gateway, lags) })
-		r.Heal(paused)
+		// A post that is on its way at the pause may still make the last block final. Nothing lags then, so the fault is set up again.
+		for tries, raised := 0, false; !raised; tries++ {
+			r.Prove(tries < 4, "a late anchor made the last block final each time")
+			if tries > 0 {
+				halt = r.Steady()
+			}
+			r.AwaitBlocks(2)
+			paused := r.Inject("pause nodes=%s", successor)
+			r.mine()
+			r.Inject("reorg depth=1")
+			r.Heal(halt)
+			r.Await("the alarm", func() bool {
+				status := r.Status()
+				raised = r.alarmed(gateway, lags)
+				return raised || status.FinalHeight == status.Height
+			})
+			r.Heal(paused)
+		}
 		r.Await("the alarm to end", func() bool { return !r.alarmed(gateway, lags) })
 	})
 }
