@@ -10,7 +10,8 @@ it tries it again at once, as before.
 
 **Test.** That test now plays both kinds of turn, with its first limit. It then asks for ten more blocks in a minute, and for the switch once the next set runs.
 
-**Cost.** A switch can come a minute later, if it has failed every standing producer twice.
+**Cost.** A switch can come a minute later, if it has failed every standing producer twice. That minute and [the signers' own](bug-operators-4.md) can add up if another standing producer is hostile:
+in 24 such runs of whole nodes, the switch came at most 95 s after its signers had started.
 
 **Still open.** The first two rounds of failures held a block for up to 11 and 19 s, with two standing producers. After those, two blocks in each minute take 4.4 s.
 `TestSignersThatVouchAndDoNotPledgeKeepNoWalletWaitingLong` is expected to fail. A minute's pause after the first failure would spare the second round. But any honest accident during a switch would then delay

@@ -93,11 +93,11 @@ func CreateKeys(role Role, path, votesDir string, recipients ...age.Recipient) (
 }
 
 // MarkNewGateway follows CreateKeys for a gateway. It lets the gateway be a witness at the founding of its network.
-func MarkNewGateway(dataDir string) error {
+func MarkNewGateway(dataDir string, key ledger.Key) error {
 	if err := os.MkdirAll(dataDir, 0o700); err != nil {
 		return err
 	}
-	return node.MarkNewGateway(vfs.Default, dataDir)
+	return node.MarkNewGateway(vfs.Default, dataDir, key)
 }
 
 func readSecret(path, ifMissing string) ([]byte, error) {

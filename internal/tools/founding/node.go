@@ -191,7 +191,7 @@ func (n Node) makeKeys(config *service.Config) (made Made, err error) {
 		return made, err
 	}
 	if n.Role == service.Gateway {
-		if err := service.MarkNewGateway(filepath.Join(n.Dir, config.Data)); err != nil {
+		if err := service.MarkNewGateway(filepath.Join(n.Dir, config.Data), keys.Key()); err != nil {
 			return made, err
 		}
 	}
