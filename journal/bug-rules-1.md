@@ -40,6 +40,10 @@ The test is `TestImagesFromBeforeBlockOneReplaceNoConfirmedBlock`. The cost: a n
 `init` now marks a gateway's `data` as unused, as it makes a signer's empty journal, and only that mark lets a gateway with no block count. None of those seeds forks any more.
 The test is `TestImagesFromBeforeBlockOneReplaceNoConfirmedBlockThoughTheGatewayIsEmpty`. The cost: if a gateway's `data` is not the one that `init` made, a founding waits for every signer.
 
+**The mark of another key.** An operator who had lost a gateway's disk could run `init` again and put the old key in the new folder. The empty gateway then had the mark, and was a witness at any height.
+The mark now names its key, as a signer's journal does. The test is `TestOldDisksReplaceNoConfirmedBlockThoughTheGatewayHasTheMarkOfANewKey`.
+A disk image from before the first start still brings the mark back. It is an image that was rolled back like any other, so `data/witness` must be deleted from it.
+
 **A network that lists no gateway** has only the 5 s, and has no payment to lose. Producers take transfers only from listed gateways, and the commands refuse a genesis or a change that lists none.
 
 **Still open.** A fork remains if old disks hold 40% and no more than 30% is active, in two cases.
@@ -54,7 +58,19 @@ To wait for them for ever would not help either: the producer may have been roll
 
 **Also open: machines that are resumed with their memory.** On real processes, 79% of the weight and the acting producer went back 9 s, and were out of the others' reach for 4 s. They signed another block 62 at once,
 when 90 had been confirmed, and every node then halted with `rival_chain`. With 30% or less resumed there was no fork. Such a signer never starts, so it asks nobody, and sees only what a pause and a partition would show it.
-A rule that waited for a witness after each jump of the clock would miss a machine whose clock is resumed too. One that waited before each block would let a dead signer and a dead gateway stop the chain at any time.
-Neither was built. `TestASignerThatIsResumedWithItsMemorySignsNoSecondBlock` shows the cause, and is expected to fail.
+`TestASignerThatIsResumedWithItsMemorySignsNoSecondBlock` shows the cause, and is expected to fail.
+
+No rule can close this and keep blocks flowing. Take two histories that are the same until the snapshot. In one, all but a quorum and a producer die at that moment, and blocks must go on.
+In the other, everyone goes on, and later that quorum and producer are resumed, out of reach of the rest. Their memory, disks, clocks and messages are the same in both, so they sign in both.
+Whatever they learn from the base chain is the same too, until a later block is anchored. If their clocks are set right as they resume, add a pause of that length to the first history.
+
+The attempt was a guard that sent an active signer back through `recover` whenever its clock had jumped by over 2 s between two events. It failed both ways:
+
+- It misses a machine whose clock is resumed too, or is set right only after the first vote. The test above still failed.
+- With one signer of four and one listed gateway of two dead, a pause of the signers or a step of the clocks left the other three `wary`, with no block in the minute that was played. Only operators could have released them.
+  `TestBlocksGoOnAfterAPauseOrAStepOfTheClocksBesideADeadSignerAndADeadGateway` stays, to catch such a rule.
+
+Comparing `votes` with memory was not tried: a snapshot takes the disk and its cache back together, so they agree. It would take something that the snapshot does not hold,
+such as a counter on another machine or a hypervisor's generation ID, which not every host has.
 
 With 50 and with 100 signers in simulated time, blocks came 0.8 s after a cold start, and within 5.7 s after one with a quarter of the weight or a gateway dead.

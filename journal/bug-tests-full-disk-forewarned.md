@@ -7,4 +7,4 @@ Since it keeps new base blocks in memory too, it stopped only if some other writ
 
 **Fix.** The fault gives no warning, as a quota gives none. So every victim meets a failed write, which is what this test and the drill `corrupt` are for. Their limits and assertions are unchanged.
 
-**Cost.** Only the tests in `internal/node/disk_test.go` now play a signer that sees its disk fill.
+With `warns=true` the disk reports no free space, as it did before. The drills of overlapping faults play that, and so does `TestEveryRoleComesBackFromADiskThatReportsNoFreeSpace`.

@@ -313,6 +313,22 @@ func TestBlocksGoOnAfterAnOutageWhileTheBaseChainStandsStill(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) { requireBlocksAfterAnOutage(t, false, 0) })
 }
 
+// Each block's date rises by one interval, as the signers demand, but every producer takes one and a half over it.
+func TestDatesThatAreHeldBackStopNoNodeWhileTheSimulatorStandsStill(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const last, step = 250, 10
+		w := newDatedWorld(t)
+		n, peer := w.holder(w.honest.Grow(last), 0).start(), w.holder(w.honest, 0)
+		key := n.link(peer.respond)
+		for height := uint64(step); height <= last; height += step {
+			time.Sleep(step * w.honest.Genesis.BlockInterval() * 3 / 2)
+			w.honest.Tell(peer.chain, height)
+			n.Heard(key, height)
+			n.catchesUp(height, time.Minute)
+		}
+	})
+}
+
 func TestBlocksGoOnAfterAnOutageOnceBitcoinHasSixRecentBlocks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) { requireBlocksAfterAnOutage(t, true, ledger.FinalDepth) })
 }

@@ -128,7 +128,7 @@ func (d *Devnet) applyConditions() error {
 		}
 		conditions := rig.Conditions{Network: network}
 		if f := d.faultOn(m, "full_disk"); f != nil {
-			conditions.FullDisk, m.starved = true, f
+			conditions.FullDisk, conditions.DiskWarns, m.starved = true, f.Spec.Warns, f
 		}
 		if f := d.faultOn(m, "failed_sync"); f != nil {
 			conditions.FailingSyncs, m.unsynced = true, f

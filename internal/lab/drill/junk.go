@@ -80,6 +80,7 @@ const (
 // flood sends every nonce but the first of some funded accounts, as fast as the
 // gateway takes them, and counts its answers.
 func (r *Run) flood(gateway string) (map[string]int, error) {
+	shedBefore := r.counter(gateway, shedSeries)
 	const batchSize = 2048
 	var mu sync.Mutex
 	answers, genesis := map[string]int{}, r.Net.Genesis
@@ -88,7 +89,7 @@ func (r *Run) flood(gateway string) (map[string]int, error) {
 		senders.Go(func() error {
 			key, chainID := ledger.DevKey(sender), genesis.ChainID()
 			payment := ledger.Payment{To: ledger.KeyOf(key), Amount: 1, Fee: genesis.Settings.MinFee}
-			var shed float64
+			shed := shedBefore
 			for payment.Nonce < floodNonces {
 				var batch api.BatchRequest
 				for len(batch.Transfers) < batchSize && payment.Nonce < floodNonces {
@@ -112,6 +113,8 @@ func (r *Run) flood(gateway string) (map[string]int, error) {
 	return answers, err
 }
 
+const shedSeries = "quillway_outbox_shed_total"
+
 // postBatch lets nothing turn a batch away whole but the outbox, which refuses a flood while a block is an interval late, as
 // on a busy machine. It must then have counted more than shed, and the batch goes again.
 func postBatch(ctx context.Context, gateway string, batch api.BatchRequest, shed *float64) (reply api.BatchReply, _ error) {
@@ -122,7 +125,7 @@ func postBatch(ctx context.Context, gateway string, batch api.BatchRequest, shed
 		if !errors.Is(refusal, web.ErrOverloaded) {
 			return reply, refusal
 		}
-		count, err := readCounter(ctx, gateway, "quillway_outbox_shed_total")
+		count, err := readCounter(ctx, gateway, shedSeries)
 		if count <= *shed || !wait.For(ctx, time.Second) {
 			return reply, errors.Join(refusal, err)
 		}

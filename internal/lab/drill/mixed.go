@@ -93,7 +93,7 @@ func (r *Run) drawFault(frail string) (fault.Spec, time.Duration) {
 		"pause "+anyone+lasts,
 		fmt.Sprintf("slow %s delay_ms=%d loss_percent=%d%s", anyone, 1+random.IntN(400), random.IntN(10), lasts),
 		oneOf(random, "wipe ", "corrupt ", "restore ")+expendable+lasts,
-		"full_disk "+anyone+lasts,
+		"full_disk warns=true "+anyone+lasts,
 	))
 	spec, err := fault.Parse(words[0], words[1:]...)
 	r.Must(err)

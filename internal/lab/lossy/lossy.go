@@ -36,7 +36,7 @@ type FS struct {
 	// InstantSyncs leaves out the real sync, which tells nothing in simulated time. Set it before any use.
 	InstantSyncs bool
 
-	full, failing, hung atomic.Bool
+	full, warns, failing, hung atomic.Bool
 
 	mu     sync.Mutex
 	inodes map[inodeID]*inode // open or parked
@@ -47,8 +47,11 @@ type FS struct {
 func New() *FS { return &FS{FS: vfs.Default, inodes: map[inodeID]*inode{}} }
 
 // SetFull makes every write and every new name fail with ENOSPC, or work again. As with a quota, the free space that the disk reports
-// gives no warning: a signer that saw it coming would write nothing, and so meet no failure.
+// gives no warning, but for SetWarns: a signer that saw it coming would write nothing, and so meet no failure.
 func (l *FS) SetFull(full bool) { l.full.Store(full) }
+
+// SetWarns makes a full disk report that it has no free space, or not.
+func (l *FS) SetWarns(warns bool) { l.warns.Store(warns) }
 
 // SetFailing makes one sync in four fail with EIO, or none. As on Linux, what such a sync was to save is
 // lost, and the next sync does not say so.
@@ -194,6 +197,15 @@ func (l *FS) Stat(name string) (vfs.FileInfo, error) {
 		return n.stat(func() (vfs.FileInfo, error) { return l.FS.Stat(name) })
 	}
 	return info, nil
+}
+
+// GetDiskUsage implements vfs.FS.
+func (l *FS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	usage, err := l.FS.GetDiskUsage(path)
+	if l.full.Load() && l.warns.Load() {
+		usage.AvailBytes, usage.UsedBytes = 0, usage.TotalBytes
+	}
+	return usage, err
 }
 
 // Unwrap implements vfs.FS.
