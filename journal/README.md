@@ -182,6 +182,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [finality-rival-by-hash](bug-finality-rival-by-hash.md) | A rival raised no alarm if its hash had first been certified at a final height. |
 | [finality-stalling-peer-asked-first](bug-finality-stalling-peer-asked-first.md) | A peer that stalled was asked first as often as one that had only lacked an answer. |
 | [finality-stuck-fees](bug-finality-stuck-fees.md) | On Bitcoin, a higher `fee_rate` did not free what was stuck. |
+| [finality-wait-for-each-anchor](bug-finality-wait-for-each-anchor.md) | Signers that had all lost their data waited 5 s for each anchor whose heads nobody had, or without end. |
 | [finality-walking-the-shortcut-back](bug-finality-walking-the-shortcut-back.md) | A liar could make a new node fetch all old heads, step by step. |
 
 | The gateway | |

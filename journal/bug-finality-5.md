@@ -11,7 +11,7 @@ node goes back to heads. Only if nobody gives those does it try any offer, and t
 **The test.** `TestOneFalseOfferCannotKeepANodeFromTheLastBlocksOfAStalledChain` and `TestASnapshotThatFewOfferIsTakenIfNobodyHasTheHeads`.
 
 **What it cost.** A node that is under two snapshots blocks behind, and whose peers have neither the heads nor a common snapshot, first waits 5 s for
-each anchor's heads.
+the heads. It used to wait so long [for each anchor](bug-finality-wait-for-each-anchor.md).
 
 **A case that this missed.** A search with random liars found it. An empty node whose only peer offered no snapshot went back to heads. That peer showed the heads, and withheld
 their certificates. An honest peer that had itself skipped them could then never help, though it had a snapshot. Now a node that is stalled for want of heads that it went back for

@@ -41,7 +41,7 @@ Old and new nodes cannot work together, so all must be upgraded at once.
 | [operators-4](bug-operators-4.md) | A switch of signers takes up to half a second and a round trip longer. While one waits, each signer calls each next signer twice a second. After a lap of turns that all left a switch out, a hostile producer can hold it up for a minute. One that has [failed a producer twice](bug-rules-false-vouches.md) is left out for a minute. |
 | [operators-11](bug-operators-11.md) | A change that removes a listed gateway or a standing producer takes up to half a second and two round trips longer. |
 | [promises-1](bug-promises-1.md) | Three times as many pings: about 48 a second in a large mesh. |
-| [finality-3](bug-finality-3.md), [finality-4](bug-finality-4.md), [finality-5](bug-finality-5.md) | A retry of a slow handshake takes a round trip or two more. A fetch of a snapshot that most peers have dropped starts again. A node may wait 5 s for each anchor's heads. |
+| [finality-3](bug-finality-3.md), [finality-4](bug-finality-4.md), [finality-5](bug-finality-5.md) | A retry of a slow handshake takes a round trip or two more. A fetch of a snapshot that most peers have dropped starts again. A node may wait 5 s for heads that no peer has. |
 | [finality-greedy-strangers](bug-finality-greedy-strangers.md) | Against 50 attackers that come in bursts, a stranger's ten small jobs wait 4.6 s, and not 2 s. |
 | [storage-5](bug-storage-5.md), [storage-12](bug-storage-12.md) | After a damaged block that nobody mends, older look-ups go to the bucket until a restart. A signer that was long away prunes nothing until the gateways have read its blocks back. |
 | [storage-record-hidden-in-an-address](bug-storage-record-hidden-in-an-address.md) | In a damaged file, the first read of each head checks its certificate, which took 0.9 ms with one signer. A request reads whole each block that it touches there. |

@@ -86,6 +86,9 @@ func (r *rules) skip(check *ancestryCheck) bool {
 		if a.Height > r.newest.height { // to judge an anchor again is no progress
 			r.advanced = r.now
 		}
+		if r.isOverdue(check) { // peers may have skipped many anchors' heads, and one wait must do for them all
+			r.skipThrough = math.MaxUint64
+		}
 	}
 	r.learned = append(r.learned, *check.link)
 	return true

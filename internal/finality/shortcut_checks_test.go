@@ -140,6 +140,15 @@ func TestARetraceAboveWhatWasSkippedChangesNothing(t *testing.T) {
 	require.EqualValues(t, 6, n.update(input{retrace: new(uint64(4)), links: links}).Skipped)
 }
 
+func TestARetraceWaitsOnlyOnceForHeadsThatDoNotCome(t *testing.T) {
+	w, links := oldAnchors(t)
+	n := w.newcomer()
+	n.update(input{links: links})
+	require.Zero(t, n.update(input{retrace: new(uint64(0)), links: links}).Skipped)
+	n.now = n.now.Add(headsTimeout)
+	require.EqualValues(t, 6, n.update(input{links: links}).Skipped)
+}
+
 func TestAShortcutListsOnlyWhatLiesAboveTheChain(t *testing.T) {
 	w, links := oldAnchors(t)
 	v := w.newcomer().update(input{links: links})
