@@ -109,6 +109,24 @@ describe("a store", () => {
     assert.deepEqual(readFileSync(path), sent);
   });
 
+  // This bug is open. The test is expected to fail, and breaks the build once it passes.
+  it("known bug: writes over nothing of its successor's if it is frozen just after it has read", async (t) => {
+    const [[path], [, sent], read] = [await savedStore("unsaved-2"), await savedStore("was-sent2"), fs.readFileSync];
+    const frozen = t.mock.method(fs, "readFileSync", (...args: Parameters<typeof read>) => {
+      const data = read(...args);
+      if (args[0] === path) writeFileSync(path, sent);
+      return data;
+    });
+    syncBuiltinESMExports();
+    try {
+      await (await FileStore.open(path)).close();
+    } finally {
+      frozen.mock.restore();
+      syncBuiltinESMExports();
+    }
+    assert.throws(() => assert.ok(readFileSync(path).equals(sent), "a sent line is gone"), /a sent line is gone/);
+  });
+
   it("may commit a save after its timeout, and the order is still paid once", slow, async () => {
     const rows: Signed[] = [];
     let late: Signed[] | undefined;
