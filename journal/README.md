@@ -100,8 +100,8 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [rules-9](bug-rules-9.md) | A signer took another chain's votes for its own. |
 | [guide-after-a-rival](bug-guide-after-a-rival.md) | The guide's recovery from a rival left signers waiting for good. |
 | [rules-false-vouches](bug-rules-false-vouches.md) | Signers that vouched and did not pledge let a block through only every 19 s. **Open.** |
-| [rules-one-switch-keeps-another-out](bug-rules-one-switch-keeps-another-out.md) | A switch that liars vouched for kept every later change of signers out. |
 | [rules-lost-block](bug-rules-lost-block.md) | The chain stopped if every copy of a locked block was lost. |
+| [rules-one-switch-keeps-another-out](bug-rules-one-switch-keeps-another-out.md) | A switch that liars vouched for kept every later change of signers out. |
 | [rules-votes-not-repeated](bug-rules-votes-not-repeated.md) | A signer that restarted did not repeat its votes. |
 | [turns-held-elections](bug-turns-held-elections.md) | One hostile standing producer can make wallets wait over 8 s. **Open.** |
 
@@ -182,7 +182,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [finality-rival-by-hash](bug-finality-rival-by-hash.md) | A rival raised no alarm if its hash had first been certified at a final height. |
 | [finality-stalling-peer-asked-first](bug-finality-stalling-peer-asked-first.md) | A peer that stalled was asked first as often as one that had only lacked an answer. |
 | [finality-stuck-fees](bug-finality-stuck-fees.md) | On Bitcoin, a higher `fee_rate` did not free what was stuck. |
-| [finality-wait-for-each-anchor](bug-finality-wait-for-each-anchor.md) | Signers that had all lost their data waited 5 s for each anchor whose heads nobody had, or without end. |
+| [finality-wait-for-each-anchor](bug-finality-wait-for-each-anchor.md) | Signers that had all lost their data waited 5 s for each old anchor. **Open.** |
 | [finality-walking-the-shortcut-back](bug-finality-walking-the-shortcut-back.md) | A liar could make a new node fetch all old heads, step by step. |
 
 | The gateway | |
@@ -293,6 +293,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [tests-4](bug-tests-4.md) | A hedge hid a planted bug on a busy machine. |
 | [tests-5](bug-tests-5.md) | A fuzz target never checked a receipt behind a switch. |
 | [drill-junk-flood-in-a-stall](bug-drill-junk-flood-in-a-stall.md) | `junk-flood` failed whenever a block was late. |
+| [drill-late-anchor](bug-drill-late-anchor.md) | A drill waited for an alarm that was rightly not raised. |
 | [tests-custody-stops-the-clock](bug-tests-custody-stops-the-clock.md) | A signer with a new disk could stop simulated time. |
 | [tests-full-disk-forewarned](bug-tests-full-disk-forewarned.md) | The fault `full_disk` did not always make a signer's write fail. |
 | [tests-late-first-repair](bug-tests-late-first-repair.md) | A test counted a first repair as a retry. |
