@@ -19,6 +19,7 @@ try that only goes back for heads is not over.
 **The test.** `TestSignersThatAllLostTheirDataWaitOnlyOnceForHeadsThatNobodyHas` fails without either half. `TestARetraceWaitsOnlyOnceForHeadsThatDoNotCome` has the tracker's.
 
 **What it cost.** Nothing that was measured. One wait of 5 s remains: it keeps a lone false offer from coming before heads that peers do have.
+Seed 460 met that wait again on real processes, and blocks resumed after 5.6 s.
 
 ## What is still open
 
