@@ -118,7 +118,7 @@ The data, buckets and vote journals of 59b8f94 are read as they are. No block, t
 
 | Fix | Change |
 |---|---|
-| [promises-1](bug-promises-1.md) | Every lane is pinged. The peers' protocol is `quillway/2`, and makes no link to an older node. |
+| [promises-1](bug-promises-1.md) | Every lane is pinged. The peers' protocol is now `quillway/3`, after later fixes too, and makes no link to an older node. |
 | [rules-1](bug-rules-1.md) | An answer to a node that starts is two bytes longer. Gateways and producers answer too. A signer that lost its votes replies with a new frame, `0x0b`. |
 | [gateway-2](bug-gateway-2.md), [storage-1](bug-storage-1.md), [operators-2](bug-operators-2.md) | The replies to `0x5e`, `0x4e` and `0x5f` have more fields. |
 | [operators-4](bug-operators-4.md) | A new frame, `0x52`, by which a signer vouches for a switch. |

@@ -225,6 +225,7 @@ func TestANetworkStartsOnABaseBlockThatNoReorgCanTake(t *testing.T) {
 }
 
 func TestAGatewaysOperatorMustChooseWhereHistoryLives(t *testing.T) {
+	t.Chdir(t.TempDir())
 	folder, err := filepath.Abs("history")
 	require.NoError(t, err)
 	for choice, want := range map[string]struct{ bucket, retention, survives string }{
