@@ -22,6 +22,7 @@ Blocks go on, but each such turn counted as a failure that more time might cure,
 That still left a hand-off for every block, 18 in 30 s, until that signer reached the next set. A hostile producer got a turn in each lap. Now signers end turns for a switch for one lap of the ranking, and then not again until a minute
 has passed since the first, or there is an election, or the next set has gone and come back. `TestASwitchThatNoProducerMayIncludeCostsOneLapOfHandOffsAMinute` and
 `TestAfterALapThatLeftASwitchOutOnlyTimeOrNewsEndsATurnForIt` show it. The cost: once every producer has had a turn without including a switch, a hostile one that then has the job can hold the switch up for the rest of that minute. That is [a known issue](../README.md#known-issues).
+`TestAProducerThatLeavesASwitchOutLosesItsTurnThoughOthersHaveLeftItOut` is expected to fail: such a producer still has its turn after 30 s, where 6 s cost each of the others theirs.
 
 In 24 runs of whole nodes, the heir of half the weight was stopped, wiped and started at random moments while producers and signers restarted. Blocks went on without it, and each switch took effect in the end.
 
