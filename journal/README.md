@@ -100,7 +100,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [rules-9](bug-rules-9.md) | A signer took another chain's votes for its own. |
 | [guide-after-a-rival](bug-guide-after-a-rival.md) | The guide's recovery from a rival left signers waiting for good. |
 | [rules-false-vouches](bug-rules-false-vouches.md) | Signers that vouched and did not pledge let a block through only every 19 s. **Open.** |
-| [rules-lost-block](bug-rules-lost-block.md) | The chain stopped if every copy of a locked block was lost. |
+| [rules-lost-block](bug-rules-lost-block.md) | The chain stopped if every copy of a locked block was lost. **Open.** |
 | [rules-one-switch-keeps-another-out](bug-rules-one-switch-keeps-another-out.md) | A switch that liars vouched for kept every later change of signers out. **Open.** |
 | [rules-votes-not-repeated](bug-rules-votes-not-repeated.md) | A signer that restarted did not repeat its votes. |
 | [turns-held-elections](bug-turns-held-elections.md) | One hostile standing producer can make wallets wait over 8 s. **Open.** |

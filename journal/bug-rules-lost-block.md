@@ -20,3 +20,6 @@ and signers on old disks would cast that vote in good faith.
 A signer whose disk is full, or refuses the copy, votes without it. At first it left the part that it had written, which could keep the disk of `votes` full for good. It now removes that:
 `TestASignerThatCannotCopyALockedBlockVotesAndLeavesNoPartOfIt`. If the copies are gone as well as `data`, [the guide](../docs/operating.md#a-lost-quorum) says how operators give the block up.
 `TestOperatorsCanGiveUpALockedBlockThatIsLost` plays that.
+
+**Still open.** To vote on breaks the promise that a failed write stops the node. `TestAFailedCopyOfALockedBlockStopsTheNodeAsAnyFailedWriteDoes` is expected to fail.
+To stop would mend that, and has not been tried: a signer whose disk of `votes` has no room for a large block would then stop at each one.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/internal/lab/knownbug"
 	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/ledger"
@@ -95,6 +97,27 @@ func TestASignerThatCannotCopyALockedBlockVotesAndLeavesNoPartOfIt(t *testing.T)
 		names, err := signer.config.FS.List("votes")
 		require.NoError(t, err)
 		require.NotContains(t, strings.Join(names, " "), "locked-")
+	})
+}
+
+func TestAFailedCopyOfALockedBlockStopsTheNodeAsAnyFailedWriteDoes(t *testing.T) {
+	if knownbug.Expect(t, "it went on after a failed write") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		signer := c.signers[0]
+		signer.config.FS = errorfs.Wrap(signer.config.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileWriteAt && strings.Contains(op.Path, "locked-") {
+				return errorfs.ErrInjected
+			}
+			return nil
+		}))
+		signer.open()
+		c.producer.start()
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		require.ErrorIs(t, signer.Run(ctx), errorfs.ErrInjected, "it went on after a failed write")
 	})
 }
 
