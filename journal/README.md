@@ -156,7 +156,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [storage-power-loss-in-pruning](bug-storage-power-loss-in-pruning.md) | A power loss during pruning could leave a hole that looked like damage. |
 | [storage-ready-before-its-bucket](bug-storage-ready-before-its-bucket.md) | A gateway could be ready before it had read its bucket. |
 | [storage-record-hidden-in-an-address](bug-storage-record-hidden-in-an-address.md) | After one damaged byte, a bidder's address could replace a committed block. **Open.** |
-| [storage-unsaved-but-readable](bug-storage-unsaved-but-readable.md) | What could be read back was taken for saved. **Open.** |
+| [storage-unsaved-but-readable](bug-storage-unsaved-but-readable.md) | What could be read back was taken for saved. |
 
 | Finality, catching up and links | |
 |---|---|
@@ -231,6 +231,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [clients-comma-in-an-amount](bug-clients-comma-in-an-amount.md) | The row `ADDRESS,1,000` paid 1. |
 | [clients-dripping-gateway](bug-clients-dripping-gateway.md) | A gateway could hold a payout for hours. |
 | [clients-false-field-beside-a-receipt](bug-clients-false-field-beside-a-receipt.md) | `verify` passed a receipt whose JSON named another transfer. |
+| [clients-frozen-store](bug-clients-frozen-store.md) | A TypeScript wallet that was frozen could erase a payment that its successor had sent. |
 | [clients-new-folders-were-not-synced](bug-clients-new-folders-were-not-synced.md) | A power loss could take a new key or store away with its folder. |
 | [clients-one-refusal](bug-clients-one-refusal.md) | One liar's refusal ended a read while the honest gateway was busy. |
 | [clients-padded-token](bug-clients-padded-token.md) | A lying gateway could take back the base work in a client's token. |

@@ -16,7 +16,7 @@ A manifest whose folder was not synced was adopted at the next try, as if anothe
   With no room for the copy, it writes the file again in place, and then has Linux forget the file's pages. So what it shows is what the disk has.
 - A snapshot takes over only the keys of one that was completed.
 - A gateway syncs a segment's folder, and those above it, before it vouches for the segment or drops its own copy.
-- The Go and TypeScript clients, and the simulated base chain, write their lines again in place when they open their files.
+- The Go client and the simulated base chain write their lines again in place when they open their files. The TypeScript client writes a copy, and renames it into place.
 - The copy of the base chain is synced after each MiB, and a start writes its last MiB again. Its blocks could be fetched again, but a power loss long after the failure cut the copy off there.
 - The command line syncs the folder of a payment's ref each time it uses the ref, and not only when it makes it.
 
@@ -27,8 +27,7 @@ Keys, evidence and the buckets' names get their file's name only after a sync ha
 
 - The clients cut off the lines whose sync had failed. A client that was killed during that sync cut off nothing. And a TypeScript client whose lock had lapsed could cut off a line that its successor had sent.
 - A TypeScript client wrote its lines again only after it had checked them all. If it was frozen meanwhile, and Linux forgot a line whose sync had failed, it wrote that line over one that its successor had sent.
-  It now writes straight after it reads. Node has no lock that outlasts a freeze, so a freeze between those two calls could still do that. That is [a known issue](../README.md#known-issues), shown by the test "known bug: writes over nothing of its successor's…" in `stores.test.ts`.
-  So could a freeze just before it cuts off a torn line. A store that only ever appends would close both. That changes the format in Go too, and has not been tried.
+  That has [its own page](bug-clients-frozen-store.md).
 - Of two files that were changed in one tick of the kernel's clock, a start copied only the later, though the earlier may be the one that failed. It no longer goes by dates.
 - The copy leaves out pages that cannot be read. If the disk was only away for a moment, the copy made that damage last. The start now fails if such a page can be read after all.
 

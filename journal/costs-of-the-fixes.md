@@ -92,6 +92,7 @@ Old and new nodes cannot work together, so all must be upgraded at once.
 | [storage-9](bug-storage-9.md) | It also fetches all old heads: 8 GB, and at least seven hours, for each year. |
 | [storage-6](bug-storage-6.md) | Each signer keeps 768 MiB and eight of the largest blocks in reserve. A full one keeps up to 512 MiB of the base chain in memory. |
 | [storage-unsaved-but-readable](bug-storage-unsaved-but-readable.md) | Each start writes the last file of blocks again: about 50 MB at 5,000 a second. A full disk that never writes in place, such as ZFS, needs that much room for a start. A client writes its whole store again each time it opens it. |
+| [clients-frozen-store](bug-clients-frozen-store.md) | A TypeScript file store needs room for a copy of itself each time it is opened, and cannot be a file that is mounted alone into a container. |
 | [storage-clock-hides-failed-sync](bug-storage-clock-hides-failed-sync.md) | Each write to an older file of a log makes and removes an empty file. |
 | [pool-size-fixed-at-start](bug-pool-size-fixed-at-start.md) | A producer's memory can grow as soon as `max_block_bytes` is raised. |
 | [storage-power-loss-in-pruning](bug-storage-power-loss-in-pruning.md) | One sync for each 32 blocks that are dropped. |

@@ -1,17 +1,19 @@
 // Whatever befalls a store, a ref never gets a second transfer in silence.
 
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import fs, { mkdirSync, readdirSync, readFileSync, rmdirSync, statSync, utimesSync, writeFileSync } from "node:fs";
 import { type FileHandle, open } from "node:fs/promises";
 import { syncBuiltinESMExports } from "node:module";
 import { join } from "node:path";
-import { after, describe, it } from "node:test";
+import { after, describe, it, type TestContext } from "node:test";
+import { pathToFileURL } from "node:url";
 
 import { MemoryStore, PrivateKey, type Signed, type Store } from "../src/index.js";
 import { FileStore } from "../src/node.js";
 import { findChromium } from "./browser.js";
 import { serveClient, visit } from "./chromium.js";
-import { PATIENCE_MS, startDevnet } from "./devnet.js";
+import { here, PATIENCE_MS, startDevnet } from "./devnet.js";
 
 const devnet = await startDevnet("--producers", "1");
 const client = devnet.connect();
@@ -26,6 +28,41 @@ async function savedStore(ref: string): Promise<[string, Buffer]> {
   await store.save([{ ref, transfer: devnet.sign(PrivateKey.dev(1), { ...newOrder(), nonce: 0 }) }]);
   await store.close();
   return [path, readFileSync(path)];
+}
+
+const newRecord = (ref: string) => ({ ref, transfer: devnet.sign(PrivateKey.dev(1), { ...newOrder(), nonce: 0 }) });
+
+/** Runs `work`, with `hook` before each of its calls on files. A call waits for a hook that returns a promise. */
+async function hooked<T>(t: TestContext, hook: (call: string) => Promise<void> | void, work: () => Promise<T>) {
+  const anyFile = await open(devnet.dir);
+  await anyFile.close();
+  const calls = "appendFile fstat ftruncate open readdir readFile rename rm stat sync truncate write writeFile".split(
+    " ",
+  );
+  let inHook = false;
+  for (const [owner, suffix] of [
+    [fs, "Sync"],
+    [fs.promises, ""],
+    [Object.getPrototypeOf(anyFile), ""],
+  ]) {
+    for (const call of calls.filter((call) => owner[call + suffix])) {
+      const real = owner[call + suffix];
+      t.mock.method(owner, call + suffix, function (this: unknown, ...args: unknown[]) {
+        if (inHook) return real.apply(this, args);
+        const proceed = () => ((inHook = false), real.apply(this, args));
+        inHook = true;
+        return hook(call)?.then(proceed) ?? proceed();
+      });
+    }
+  }
+  syncBuiltinESMExports();
+  return work().finally(() => (t.mock.restoreAll(), syncBuiltinESMExports()));
+}
+
+async function assertHolds(path: string, records: Signed[], message: string): Promise<void> {
+  const store = await FileStore.open(path);
+  for (const { ref, transfer } of records) assert.equal((await store.find(ref!))?.hex, transfer.hex, message);
+  await store.close();
 }
 
 describe("a store", () => {
@@ -52,7 +89,7 @@ describe("a store", () => {
     await frozen.close().catch(() => rmdirSync(`${path}.lock`)); // if it has noticed that the lock is not its own
     assert.deepEqual(readFileSync(path), written);
 
-    // One that froze just after it had looked at the file still appends its record.
+    // An earlier version that froze just after it had looked at the file still appended its record.
     const other = await FileStore.open(`${path}.other`);
     await other.save([late]);
     await other.close();
@@ -86,45 +123,102 @@ describe("a store", () => {
 
   it("writes every byte again, and opens only once they are synced", async (t) => {
     const [path, lines] = await savedStore("forgotten");
-    const [read, file] = [fs.readFileSync, await open(path)];
+    const [read, file] = [fs.promises.readFile, await open(path)];
     await file.close();
     writeFileSync(path, Buffer.alloc(lines.length)); // what the disk has, while a read shows the lines
-    t.mock.method(fs, "readFileSync", (...call: Parameters<typeof read>) => (call[0] === path ? lines : read(...call)));
+    t.mock.method(fs.promises, "readFile", async (name: string) =>
+      name.endsWith("forgotten.jsonl") ? lines : read(name),
+    );
+    let failing = true;
+    const synced = new Map<number, number>(); // the size of each inode at its last sync
     t.mock.method(Object.getPrototypeOf(file), "sync", async function (this: FileHandle) {
-      if ((await this.stat()).isFile()) throw new Error("EIO");
+      const info = await this.stat();
+      if (info.isFile() && failing) throw new Error("EIO");
+      synced.set(info.ino, info.size);
     });
     syncBuiltinESMExports();
-    await assert.rejects(FileStore.open(path), /EIO/).finally(() => (t.mock.restoreAll(), syncBuiltinESMExports()));
-    assert.deepEqual(readFileSync(path), lines);
-  });
-
-  it("writes over nothing of its successor's if it is frozen while it checks its lines", async (t) => {
-    const [[path], [, sent], parse] = [await savedStore("unsaved-1"), await savedStore("was-sent1"), JSON.parse];
-    t.mock.method(JSON, "parse", (text: string) => {
-      // Linux forgets the line whose sync failed, and the next holder of the lock puts its own there.
-      if (text.includes("unsaved-1")) writeFileSync(path, sent);
-      return parse(text);
-    });
+    t.after(() => (t.mock.restoreAll(), syncBuiltinESMExports()));
+    const before = statSync(path).ino;
+    await assert.rejects(FileStore.open(path), /EIO/);
+    assert.equal(statSync(path).ino, before, "a copy that is not synced has replaced the file");
+    failing = false;
     await (await FileStore.open(path)).close();
-    assert.deepEqual(readFileSync(path), sent);
+    assert.deepEqual(readFileSync(path), lines);
+    assert.equal(synced.get(statSync(path).ino), lines.length);
   });
 
-  // This bug is open. The test is expected to fail, and breaks the build once it passes.
-  it("known bug: writes over nothing of its successor's if it is frozen just after it has read", async (t) => {
-    const [[path], [, sent], read] = [await savedStore("unsaved-2"), await savedStore("was-sent2"), fs.readFileSync];
-    const frozen = t.mock.method(fs, "readFileSync", (...args: Parameters<typeof read>) => {
-      const data = read(...args);
-      if (args[0] === path) writeFileSync(path, sent);
-      return data;
-    });
-    syncBuiltinESMExports();
-    try {
-      await (await FileStore.open(path)).close();
-    } finally {
-      frozen.mock.restore();
-      syncBuiltinESMExports();
+  it("loses no saved line, at whichever step a process is frozen until another has taken over", slow, async (t) => {
+    const [[, first], [, unsaved]] = [await savedStore("first"), await savedStore("unsaved")];
+    const [theirs, mine] = [newRecord("was-sent"), newRecord("late")];
+    const successor = `
+      import { Transfer } from "${pathToFileURL(here("dist/src/transfer.js"))}";
+      import { FileStore } from "${pathToFileURL(here("dist/src/node.js"))}";
+      const store = await FileStore.open(process.argv[1]);
+      await store.save([{ ref: "${theirs.ref}", transfer: Transfer.parse("${theirs.transfer.hex}") }]);
+      await store.close();`;
+    for (let step = 0, frozenAt = "the start"; frozenAt; step++) {
+      const path = join(devnet.dir, `step-${step}.jsonl`);
+      writeFileSync(path, Buffer.concat([first, unsaved, unsaved.subarray(0, 20)]));
+      const [original, saved] = [fs.openSync(path, "r+"), [] as Signed[]];
+      let calls = 0;
+      frozenAt = "";
+      const freeze = (call: string) => {
+        if (calls++ !== step) return;
+        frozenAt = call;
+        // Linux forgets the line whose sync failed, unless it has been written again. Then the lock lapses.
+        const forgotten = Buffer.alloc(unsaved.length + 20);
+        if (fs.fstatSync(original).mtimeMs === 0) fs.writeSync(original, forgotten, 0, forgotten.length, first.length);
+        fs.rmSync(`${path}.lock`, { recursive: true, force: true });
+        execFileSync(process.execPath, ["--input-type=module", "-e", successor, path]);
+        saved.push(theirs);
+      };
+      utimesSync(path, 0, 0);
+      let store: FileStore | undefined;
+      await hooked(t, freeze, async () => {
+        store = await FileStore.open(path);
+        await store.save([mine]);
+        saved.push(mine);
+      }).catch((error) => assert.ok(frozenAt, error));
+      await store?.close().catch(() => undefined); // it may have noticed that the lock is gone
+      fs.closeSync(original);
+      await assertHolds(path, saved, `frozen before call ${step}, ${frozenAt}`);
+      assert.ok(readFileSync(path).subarray(0, first.length).equals(first));
+      assert.ok(frozenAt || step > 10, "the calls were not seen");
     }
-    assert.throws(() => assert.ok(readFileSync(path).equals(sent), "a sent line is gone"), /a sent line is gone/);
+  });
+
+  it("loses no line that is saved while a process that had been frozen goes on opening it", slow, async (t) => {
+    const [path, saved] = [join(devnet.dir, "overtaken.jsonl"), [] as Signed[]];
+    const holder = await FileStore.open(path);
+    rmdirSync(`${path}.lock`); // the other process believes that the lock is its own
+    const save = async () => {
+      const record = newRecord(`order-${saved.length}`);
+      await holder.save([record]).then(
+        () => saved.push(record),
+        () => undefined,
+      );
+    };
+    await (await hooked(t, save, () => FileStore.open(path))).close();
+    await assert.rejects(holder.save([newRecord("too-late")]), /open it again/);
+    await holder.close().catch(() => undefined);
+    assert.ok(saved.length > 0);
+    await assertHolds(path, saved, "a saved line is gone");
+  });
+
+  it("keeps its file's links and mode, and leaves no other file behind, nor any that a killed process left", async () => {
+    const folder = join(devnet.dir, "tidy");
+    const [path, link, record] = [join(folder, "mine"), join(folder, "link"), newRecord("rent")];
+    mkdirSync(folder);
+    for (const name of ["mine", "mine.claimed-by-killed", "mine.claimed-by-killed.draft"])
+      writeFileSync(join(folder, name), "");
+    fs.chmodSync(path, 0o640);
+    fs.symlinkSync(path, link);
+    const store = await FileStore.open(link);
+    await store.save([record]);
+    await store.close();
+    assert.deepEqual(readdirSync(folder).sort(), ["link", "mine"]);
+    assert.equal(statSync(path).mode & 0o777, 0o640);
+    await assertHolds(path, [record], "the link was replaced");
   });
 
   it("may commit a save after its timeout, and the order is still paid once", slow, async () => {

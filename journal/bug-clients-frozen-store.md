@@ -1,0 +1,22 @@
+# A TypeScript wallet that was frozen could erase a payment that its successor had sent
+
+**How it showed.** A process was frozen while it opened its file store, just after it had read it. Its lock lapsed, and its successor saved and sent a payment. The first process then woke, and wrote what it had read over that line.
+The ref was new again, and could be paid twice. It took a torn line in the file, or one whose sync had failed, since only then did the successor write at the same place.
+
+**Cause.** Node has no lock that outlasts a freeze. The store checked the file's size before it wrote, but a process can freeze between any check and the write that follows it.
+
+**Fix.** No process writes to a file that another has written. To open the store, a process:
+
+1. makes an empty file as its claim, and an empty draft;
+2. removes the claims and drafts of all others;
+3. reads the store, writes its whole lines to the draft, syncs that, and renames it into place.
+
+A save counts only if the claim still exists after the sync. Any successor has then yet to read the store, and will see the line. A frozen process finds its draft gone, or else appends to a file that no longer has a name.
+The checks of the size, the cut and the write in place are gone, and the format is the same. Go needs none of this, since the kernel keeps its lock for as long as the process lives.
+
+**Tests.** In `stores.test.ts`, "loses no saved line, at whichever step a process is frozen…" stops a process before each of its calls on files in turn, while a second process takes over and saves.
+"loses no line that is saved while a process that had been frozen goes on opening it" plays the other order. The first replaces two tests that each played one step.
+
+**Cost.** Opening a store needs room on the disk for a second copy, and the file gets a new inode each time. So give a container the store's folder, and not the file alone, which could not be renamed.
+An empty file lies beside the store while it is open. A process that wakes from a freeze can make its successor's saves fail until that opens the store again.
+On busy cores, a store of a million lines (374 MB) opened in 7.4 s, where it had taken about 8.
