@@ -7,35 +7,23 @@ transfers for damaged, and accepted the forged block, which nobody had signed, a
 **Cause.** After a damaged header a scan searches for the next frame, and believed any whose checksums held. Anybody can compute those. The hash of a height was then read from the
 newest frame's header alone.
 
-**Fix.** A segment whose scan had to search is in doubt, and so is a copy of it. There a head counts only if its certificate holds, under the signers of its height.
-Of several such heads the oldest counts, since keys that have retired can certify a rival afterwards.
+A memo could hide a frame in the same way, and so could a link, which holds a head. A forged frame could also claim the true frames after it as its data, and so hide them.
 
-A first fix compared a head with its neighbours instead. Tests broke it in five ways, of which the first four need a head forged across about four adjacent bids:
+**Fix.** A record's data is stored under a mask that is drawn at random as the record is written, and kept in its header. Nobody can choose the bytes on the disk, so no data looks like a frame,
+except by a chance of 1 in 2^64 at each byte. A secret for each file would do as well, but damage to that secret would cost the whole file. With masks, a damaged byte still costs only its own record.
 
-- With no head above it, a forged head passed at the damaged height or the one below.
-- Two forged heads vouched for each other.
-- A true head with a false certificate passed. The node served it, and never took it for damage.
-- A forged head with no parent made the true one below it look false.
-- One address was enough to make the repair of the damaged height look like a change of chain. That deleted every head above it, which may be the last copies.
+Files of earlier versions are converted at the start. One with frames after a damaged header is refused and left whole, since it may hold a forged one. A forged frame that an earlier version had already
+copied into a sound file cannot be told from a true one.
 
-A memo can hide a frame in the same way, under a true block's hash. A gateway reads single pages of a block and checks them by CRC alone, so it could have shown other transfers
-in their place, or denied one. A block in a doubtful segment is now read whole, and checked against its hash, also to say whether the disk has it. The test shows the false bytes; forging the page's CRC was not played.
+**Two earlier fixes were removed,** since both only judged what a search had found.
 
-Links hold heads too. Whoever uses one checks it, but a forged record made a node that started think that it had kept the links below it. A damaged file of links now counts for none,
-so its links are made again at each start while it is the last.
+- The first compared a head with its neighbours. Tests broke it in five ways, such as two forged heads that vouched for each other.
+- The second believed a head in a damaged file only if its certificate held, and read the blocks of such a file whole. Retired keys could still certify a rival to a head that was damaged too.
 
-**Not tried further.** Dropping short runs of frames between two damaged places would need no such check, but could drop committed heads after two power losses in a row.
-A secret in each file's checksums would end the matter, and would change the format.
+**Test.** `TestRetiredKeysCannotHideARivalToAHeadThatIsDamagedToo`, `TestAForgedFrameCannotSwallowTheRecordsAfterIt`, `TestNobodyCanChooseWhatLiesOnTheDisk`,
+`TestARecordThatHidesInAnotherIsNeverTakenForAHead`, `TestAHeadThatHidesInARankingIsNeverBelieved`, `TestARecordThatHidesInAnAddressCostsNoHeadsAboveIt`,
+`TestARecordThatHidesInAMemoIsNeverReadInPart`, `TestARecordThatHidesInAMemoIsNoBody`, `TestARecordThatHidesInALinkStopsNoLinkFromBeingKept`.
+For old files: `TestAnEarlierVersionsRecordsSurviveAnyFailureOfTheirConversion` and `TestAnEarlierVersionsFileThatMayHoldAForgedRecordIsRefusedAndAllAreLeftWhole`.
 
-**What is left.** Keys that have retired could certify a rival to a head of their own time. It would pass only if it hid in the same file of 1,024 heads, and the true head was
-damaged as well as the one that hid it. `TestRetiredKeysCannotHideARivalToAHeadThatIsDamagedToo` shows that, and is expected to fail. It is [a known issue](../README.md#known-issues).
-The first fix's comparison with the next head would stop this case, but not two forged heads in a row. Only an unbroken run of heads up to the switch would, and then one lost head would withhold
-all those below it. That was not built.
-
-**Test.** `TestARecordThatHidesInAnotherIsNeverTakenForAHead`, `TestAHeadThatHidesInARankingIsBelievedOnlyIfItIsCertified`, `TestARecordThatHidesInAnAddressCostsNoHeadsAboveIt`,
-`TestHeadsInDoubtReturnOnceTheirSwitchIsRepaired`, `TestARecordThatHidesInAMemoIsNeverReadInPart`, `TestARecordThatHidesInAMemoIsNoBody`,
-`TestARecordThatHidesInALinkStopsNoLinkFromBeingKept`.
-
-**Cost.** In a damaged segment of 1,024 heads, the first read of a head or its hash took 0.9 ms with one signer, and later reads 7 µs. The last 16,384 checks are remembered.
-Those heads wait for the repair of the switch block that named their signers, if that is damaged too.
-In a damaged segment of 32 bodies, a request reads whole each block that it touches. No format changes.
+**Cost.** The format changed, and earlier versions cannot read it. A frame is 16 bytes longer, and masking takes about 0.1 ms for each megabyte written or read. A file system can no longer compress the logs.
+The first start copies every log once.

@@ -13,7 +13,6 @@ package chain
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -21,7 +20,6 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
@@ -110,8 +108,7 @@ type Chain struct {
 	held       heldBlocks
 	snapshots  *snapshots
 	damage     damage
-	signers    atomic.Pointer[signerCache]
-	certified  *lru.Cache[[sha256.Size]byte, struct{}] // the records of heads in doubt whose certificates hold
+	signers    signerCache
 	writeTimer writeTimer
 }
 
@@ -125,7 +122,6 @@ func Open(config Config) (*Chain, error) {
 	if c.log == nil {
 		c.log = slog.New(slog.DiscardHandler)
 	}
-	c.certified, _ = lru.New[[sha256.Size]byte, struct{}](certifiedHeads) // it fails only for a size below 1
 	fs := config.FS
 	var err error
 	if c.snapshots, err = openSnapshots(fs, fs.PathJoin(config.Dir, "snapshots")); err != nil {

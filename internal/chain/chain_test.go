@@ -268,7 +268,7 @@ func TestHeadsOfAnAbandonedChainLeaveNoTrace(t *testing.T) {
 	require.EqualValues(t, 5, c.LastHead().Height)
 	s.tell(t, c, 2)
 	require.Equal(t, c.Tip(), c.LastHead())
-	_, err := s.open(t, disk).readHead(3, nil)
+	_, err := s.open(t, disk).readHead(3)
 	require.Error(t, err)
 }
 

@@ -247,7 +247,7 @@ func (c *Chain) CommitUnsaved(b *ledger.Block, certificate ledger.Certificate) e
 func (c *Chain) commit(v *tipView, held *heldBlock, certificate ledger.Certificate, began time.Time) error {
 	defer c.writeTimer.begin(held.block.Height)()
 	signed := ledger.Signed{Head: held.block.Head, Certificate: certificate}
-	if err := c.writeHeads([]*ledger.Signed{&signed}, v.tip.Signers); err != nil {
+	if err := c.writeHeads([]*ledger.Signed{&signed}); err != nil {
 		return err
 	}
 	// A crash from here on is made good by replay.
@@ -268,12 +268,12 @@ func (c *Chain) commit(v *tipView, held *heldBlock, certificate ledger.Certifica
 
 // writeHeads saves rising heads above the tip. Some may be there already,
 // from AddHeads or from before damage set the tip back; if those are of another
-// chain they go first, so that a height never has two. signers are those of the first. It needs writeMu.
-func (c *Chain) writeHeads(heads []*ledger.Signed, signers *ledger.SignerSet) error {
+// chain they go first, so that a height never has two. It needs writeMu.
+func (c *Chain) writeHeads(heads []*ledger.Signed) error {
 	records := make([]store.LogRecord, 0, len(heads))
 	for _, head := range heads {
 		hash := head.Hash()
-		switch saved, err := c.savedHash(head.Height, signers); {
+		switch saved, err := c.heads.Hash(head.Height); {
 		case errors.Is(err, store.ErrMissing):
 		case err != nil:
 			return err
@@ -284,9 +284,6 @@ func (c *Chain) writeHeads(heads []*ledger.Signed, signers *ledger.SignerSet) er
 			}
 		}
 		records = append(records, store.LogRecord{Height: head.Height, Hash: hash, Data: codec.Encode(head)})
-		if head.Switch != nil {
-			signers = cmp.Or(head.Switch.Signers, signers)
-		}
 	}
 	return c.heads.Append(records...)
 }

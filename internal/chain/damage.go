@@ -165,7 +165,7 @@ func (c *Chain) scrub(ctx context.Context) error {
 	pace := rate.NewLimiter(scrubBytesPerSecond, ledger.MaxBlockBytes+scrubBytesPerHead)
 	for height := c.scrubFrom; height >= c.FirstHead(); height-- {
 		cost := scrubBytesPerHead
-		if _, err := c.readHead(height, nil); errors.Is(err, store.ErrMissing) {
+		if _, err := c.readHead(height); errors.Is(err, store.ErrMissing) {
 			_ = c.noteDamage(Damage{Height: height, Head: true})
 		}
 		if height >= c.FirstBody() {
@@ -197,7 +197,7 @@ func (d *damage) count() int {
 func (c *Chain) resume(ctx context.Context) error {
 	for {
 		v := c.view.Load()
-		if next, err := c.readHead(v.tip.Height+1, v.tip.Signers); err == nil && c.ahead.Load() == nil {
+		if next, err := c.readHead(v.tip.Height + 1); err == nil && c.ahead.Load() == nil {
 			if err := c.Commit(next.Hash(), next.Certificate); err != nil && !errors.Is(err, ErrStale) {
 				return err
 			}

@@ -16,7 +16,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/chain/store"
-	"github.com/tallyport/quillway/internal/lab/knownbug"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
@@ -297,38 +296,45 @@ func TestARecordThatHidesInAMemoIsNeverReadInPart(t *testing.T) {
 func TestARecordThatHidesInAMemoIsNoBody(t *testing.T) {
 	const victim, segment = 5, "chain/bodies/000000000000.log"
 	s, disk := theStory(t), vfs.NewMem()
-	c := s.tell(t, s.open(t, disk, keepBodies), 2*every)
-	require.NoError(t, c.bodies.Append(store.LogRecord{Height: victim, Hash: s.blocks[victim].Hash()}))
-	require.NoError(t, c.Close())
-	rewrite(t, disk, segment, func(file []byte) []byte {
-		file[bytes.Index(file, codec.Encode(s.blocks[victim]))-1] ^= 1
-		return file
-	})
-	c = s.open(t, disk, keepBodies)
+	require.NoError(t, s.tell(t, s.open(t, disk, keepBodies), 2*every).Close())
+	forged := store.LogRecord{Height: victim, Hash: s.blocks[victim].Hash()}
+	hideIn(t, disk, segment, store.LogRecord{Height: victim, Hash: forged.Hash, Data: codec.Encode(s.blocks[victim])}, forged)
+	c := s.open(t, disk, keepBodies)
 	require.False(t, c.HasBody(victim))
 	require.NoError(t, c.FillGap(s.blocks[victim]))
 	require.True(t, c.HasBody(victim))
 }
 
-// hide damages the header of the record that holds a head, and leaves forged records where that head's bytes were.
-func hide(t *testing.T, disk vfs.FS, host *ledger.Signed, forged ...store.LogRecord) {
-	const segment = "chain/heads/000000000000.log"
+// framed returns records as a log writes them. They must belong in one segment.
+func framed(t *testing.T, records ...store.LogRecord) (frames []byte) {
 	scratch := vfs.NewMem()
-	log, err := store.Open(scratch, "chain/heads", headsPerSegment)
+	log, err := store.Open(scratch, "log", headsPerSegment)
 	require.NoError(t, err)
-	require.NoError(t, log.Append(forged...))
-	var hidden []byte
-	rewrite(t, scratch, segment, func(frames []byte) []byte { hidden = frames; return frames })
+	require.NoError(t, log.Append(records...))
+	rewrite(t, scratch, "log/000000000000.log", func(file []byte) []byte { frames = file; return file })
+	return frames
+}
+
+// hideIn makes a segment look as if a record had been appended with forged frames for data, and its header were damaged.
+func hideIn(t *testing.T, disk vfs.FS, segment string, host store.LogRecord, forged ...store.LogRecord) {
+	size := len(framed(t, host))
+	host.Data = append(framed(t, forged...), make([]byte, 100)...)
+	damaged := framed(t, host)
+	damaged[len(damaged)-len(host.Data)-1] ^= 1
 	rewrite(t, disk, segment, func(file []byte) []byte {
-		before, after, found := bytes.Cut(file, codec.Encode(host))
-		require.True(t, found)
-		before[len(before)-1] ^= 1
-		return slices.Concat(before, hidden, host.Certificate.Signature[:], after)
+		start := bytes.Index(file, damaged[:bytes.Index(damaged, host.Hash[:])+len(host.Hash)])
+		require.GreaterOrEqual(t, start, 0)
+		return slices.Concat(file[:start], damaged, file[start+size:])
 	})
 }
 
+func hide(t *testing.T, disk vfs.FS, host *ledger.Signed, forged ...store.LogRecord) {
+	record := store.LogRecord{Height: host.Height, Hash: host.Hash(), Data: codec.Encode(host)}
+	hideIn(t, disk, "chain/heads/000000000000.log", record, forged...)
+}
+
 // The addresses of one ranking have room for whole heads, and most of a true head is public.
-func TestAHeadThatHidesInARankingIsBelievedOnlyIfItIsCertified(t *testing.T) {
+func TestAHeadThatHidesInARankingIsNeverBelieved(t *testing.T) {
 	const top, switched = 20, 10
 	s := theStory(t)
 	record := func(signed *ledger.Signed) store.LogRecord {
@@ -369,9 +375,6 @@ func TestAHeadThatHidesInARankingIsBelievedOnlyIfItIsCertified(t *testing.T) {
 }
 
 func TestRetiredKeysCannotHideARivalToAHeadThatIsDamagedToo(t *testing.T) {
-	if knownbug.Expect(t, "head 5 is wrong") {
-		return
-	}
 	const victim, host = 5, 20
 	s, disk := theStory(t), vfs.NewMem()
 	require.NoError(t, s.tell(t, s.open(t, disk, keepBodies), 2*every).Close())
@@ -393,14 +396,16 @@ func TestARecordThatHidesInAnAddressCostsNoHeadsAboveIt(t *testing.T) {
 	require.EqualValues(t, top, c.Reached().Height)
 }
 
-// A head in doubt is checked with the signers that a switch named, and that switch may be lost or in doubt too.
-func TestHeadsInDoubtReturnOnceTheirSwitchIsRepaired(t *testing.T) {
+func TestADamagedSwitchCostsNoOtherHeadAndIsRepaired(t *testing.T) {
 	const first, second, top = 10, 100, 2 * every
 	s, disk := theStory(t), vfs.NewMem()
 	require.NoError(t, s.tell(t, s.open(t, disk, keepBodies), max(top, second+1)).Close())
 	hide(t, disk, s.signed[first], store.LogRecord{Height: first})
 	c := s.open(t, disk, keepBodies)
-	_, err := c.Signed(second)
+	signed, err := c.Signed(second)
+	require.NoError(t, err)
+	require.Equal(t, codec.Encode(s.signed[second]), codec.Encode(signed))
+	_, err = c.Signed(first)
 	require.ErrorIs(t, err, ErrDamaged)
 	require.Equal(t, []Damage{{Height: first, Head: true}}, c.Damaged())
 	require.NoError(t, c.RepairHead(s.signed[first]))

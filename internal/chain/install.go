@@ -40,14 +40,13 @@ func (c *Chain) AddHeads(heads []*ledger.Signed) error {
 	if heads[0].Height != h.tip.Height+1 {
 		return ErrStale
 	}
-	signers := h.tip.Signers
 	for _, head := range heads {
 		if err := h.checkLink(&head.Head); err != nil {
 			return err
 		}
 		h = h.after(*head)
 	}
-	if err := c.writeHeads(heads, signers); err != nil {
+	if err := c.writeHeads(heads); err != nil {
 		return err
 	}
 	c.ahead.Store(h)

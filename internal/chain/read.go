@@ -1,19 +1,15 @@
 package chain
 
 import (
-	"cmp"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/tallyport/quillway/internal/chain/store"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
-
-// certifiedHeads bounds the checks of certificates that are remembered. One proof of history reads up to two segments of heads.
-const certifiedHeads = 16 * headsPerSegment
 
 // Signed returns the head of a committed block, with its certificate.
 func (c *Chain) Signed(height uint64) (*ledger.Signed, error) {
@@ -25,7 +21,7 @@ func (c *Chain) Signed(height uint64) (*ledger.Signed, error) {
 	case height == 0:
 		return &c.config.Genesis.Tip().Signed, nil
 	}
-	signed, err := c.readHead(height, nil)
+	signed, err := c.readHead(height)
 	if errors.Is(err, store.ErrMissing) {
 		return nil, c.missingHead(height)
 	}
@@ -36,62 +32,26 @@ func (c *Chain) Signed(height uint64) (*ledger.Signed, error) {
 // back, or if the node stopped between AddHeads and its snapshot.
 func (c *Chain) Reached() *ledger.Signed {
 	const maxHeads = 1 << 14
-	last := c.Tip()
+	last := &c.Tip().Signed
 	for range maxHeads {
-		next, err := c.readHead(last.Height+1, last.Signers)
-		if err != nil || next.Parent != last.Hash {
+		next, err := c.readHead(last.Height + 1)
+		if err != nil || next.Parent != last.Hash() {
 			break
 		}
-		last = last.After(*next)
+		last = next
 	}
-	return &last.Signed
+	return last
 }
 
-// readHead returns a head from the disk. signers are those of its height, and may be nil up to the one after the tip.
-func (c *Chain) readHead(height uint64, signers *ledger.SignerSet) (found *ledger.Signed, err error) {
-	doubtful := c.heads.Doubtful(height)
-	var unknown error
+func (c *Chain) readHead(height uint64) (signed *ledger.Signed, err error) {
 	err = c.heads.Read(height, nil, func(r store.LogRecord) bool {
-		signed := new(ledger.Signed)
-		if codec.Decode(r.Data, signed) != nil || signed.Height != height || signed.Hash() != r.Hash {
-			return false
-		}
-		if !doubtful {
-			found = signed
-			return true
-		}
-		// Bidders choose enough bytes of a ranking to forge heads in it, so only a certificate proves one.
-		digest := sha256.Sum256(r.Data)
-		if _, checked := c.certified.Get(digest); !checked {
-			if signers == nil {
-				if signers, unknown = c.SignersAt(height); unknown != nil {
-					return true
-				}
-			}
-			if signers.Verify(c.config.Genesis.ChainID(), ledger.Signing(height, r.Hash), signed.Certificate) != nil {
-				return false
-			}
-			c.certified.Add(digest, struct{}{})
-		}
-		found = signed
-		return false // the oldest counts, since keys that have retired can certify a rival afterwards
+		signed = new(ledger.Signed)
+		return codec.Decode(r.Data, signed) == nil && signed.Height == height && signed.Hash() == r.Hash
 	})
-	if found != nil && errors.Is(err, store.ErrMissing) {
-		return found, nil
-	}
-	return found, cmp.Or(unknown, err)
-}
-
-// savedHash reads the head itself only where the log is in doubt. signers are as for readHead.
-func (c *Chain) savedHash(height uint64, signers *ledger.SignerSet) (ledger.Hash, error) {
-	if !c.heads.Doubtful(height) {
-		return c.heads.Hash(height)
-	}
-	signed, err := c.readHead(height, signers)
 	if err != nil {
-		return ledger.Hash{}, err
+		return nil, err
 	}
-	return signed.Hash(), nil
+	return signed, nil
 }
 
 // HashAt returns the hash of a committed block.
@@ -104,7 +64,7 @@ func (c *Chain) HashAt(height uint64) (ledger.Hash, error) {
 	case height == 0:
 		return c.config.Genesis.Tip().Hash, nil
 	}
-	hash, err := c.savedHash(height, nil)
+	hash, err := c.heads.Hash(height)
 	if !errors.Is(err, store.ErrMissing) {
 		return hash, err
 	}
@@ -166,9 +126,6 @@ func (c *Chain) TransferBytes(height uint64, fromEnd, length uint32) ([]byte, er
 	if err != nil {
 		return nil, err
 	}
-	if c.bodies.Doubtful(height) { // a forged record can have the caller's checksum too
-		return nil, fmt.Errorf("block %d lies in a damaged file, and must be read whole", height)
-	}
 	return c.bodies.ReadPart(height, hash, fromEnd, length)
 }
 
@@ -220,6 +177,7 @@ func (c *Chain) SignerChanges() []uint64 {
 // signerCache keeps the last retired set that was asked for. Callers tend to ask
 // for one many times, and its keys are slow to unpack.
 type signerCache struct {
+	mu       sync.Mutex
 	switched uint64 // the height of the block that brought it in
 	set      *ledger.SignerSet
 }
@@ -240,14 +198,15 @@ func (c *Chain) SignersAt(height uint64) (*ledger.SignerSet, error) {
 	if before == 0 {
 		return c.config.Genesis.Signers, nil
 	}
-	switched := v.switches[before-1].height
-	if cached := c.signers.Load(); cached != nil && cached.switched == switched {
-		return cached.set, nil
+	cache, switched := &c.signers, v.switches[before-1].height
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	if cache.switched != switched {
+		signed, err := c.Signed(switched)
+		if err != nil {
+			return nil, err
+		}
+		cache.switched, cache.set = switched, signed.Switch.Signers
 	}
-	signed, err := c.Signed(switched) // with no lock held, since a head in doubt needs the set before it
-	if err != nil {
-		return nil, err
-	}
-	c.signers.Store(&signerCache{switched, signed.Switch.Signers})
-	return signed.Switch.Signers, nil
+	return cache.set, nil
 }

@@ -106,7 +106,7 @@ func (c *Chain) checkpointAt(height uint64) (*checkpoint, error) {
 // walk extends a head state to a height by the heads on disk.
 func (c *Chain) walk(h *headState, height uint64) (*headState, error) {
 	for h.tip.Height < height {
-		next, err := c.readHead(h.tip.Height+1, h.tip.Signers)
+		next, err := c.readHead(h.tip.Height + 1)
 		if err == nil {
 			err = h.checkLink(&next.Head)
 		}
@@ -173,9 +173,6 @@ func (c *Chain) replay(start *checkpoint, state *accounts.State) error {
 	c.schedule = schedule{}
 	for result := range c.readAhead(ctx, h.tip.Height+1) {
 		next := <-result
-		if next.block == nil { // a head in doubt must wait until its signers are known
-			next = c.readSaved(h.tip.Height+1, h.tip.Signers)
-		}
 		if next.block == nil || h.checkLink(&next.signed.Head) != nil {
 			break
 		}
@@ -230,15 +227,7 @@ type savedBlock struct {
 	block  *ledger.Block
 }
 
-func (c *Chain) readSaved(height uint64, signers *ledger.SignerSet) (saved savedBlock) {
-	if signed, err := c.readHead(height, signers); err == nil {
-		saved.signed = signed
-		saved.block, _ = c.readBody(height, signed.Hash())
-	}
-	return saved
-}
-
-// readAhead yields the blocks from a height on, in order, until ctx ends. It leaves out those whose heads are in doubt.
+// readAhead yields the blocks from a height on, in order, until ctx ends.
 func (c *Chain) readAhead(ctx context.Context, height uint64) <-chan chan savedBlock {
 	results := make(chan chan savedBlock, replayAhead)
 	go func() {
@@ -251,8 +240,9 @@ func (c *Chain) readAhead(ctx context.Context, height uint64) <-chan chan savedB
 			}
 			go func(height uint64) {
 				var saved savedBlock
-				if !c.heads.Doubtful(height) {
-					saved = c.readSaved(height, nil)
+				saved.signed, _ = c.readHead(height)
+				if saved.signed != nil {
+					saved.block, _ = c.readBody(height, saved.signed.Hash())
 				}
 				result <- saved
 			}(height)

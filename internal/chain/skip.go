@@ -51,7 +51,7 @@ func (c *Chain) SkipTo(heads []*ledger.Signed, peaks []ledger.Hash) error {
 		// A placeholder with enough to check the next heads by, until one of them carries a real mandate.
 		h.tip.Tenure = &ledger.Mandate{Turn: h.tip.Turn, Ranking: ledger.Ranking{{Key: h.tip.Producer}}, Epoch: h.tip.Epoch.Number}
 	}
-	if err := c.writeHeads(heads, from.tip.Signers); err != nil {
+	if err := c.writeHeads(heads); err != nil {
 		return err
 	}
 	c.ahead.Store(h)

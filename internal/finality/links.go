@@ -126,11 +126,11 @@ func (tr *Tracker) keepLinks(ctx context.Context) error {
 }
 
 // firstUnlinked returns the base height at which keepLinks resumes: the last that has a link, since a crash may
-// have left it with only some of them. A damaged file may show a link that was never kept, so it counts for none.
+// have left it with only some of them.
 func (tr *Tracker) firstUnlinked(final []validAnchor) uint64 {
 	for _, valid := range slices.Backward(final) {
 		_, err := tr.links.Hash(valid.baseHeight)
-		if !errors.Is(err, store.ErrMissing) && !tr.links.Doubtful(valid.baseHeight) {
+		if !errors.Is(err, store.ErrMissing) {
 			return valid.baseHeight
 		}
 	}

@@ -2,6 +2,7 @@ package finality
 
 import (
 	"errors"
+	"io"
 	"math"
 	"testing"
 	"time"
@@ -248,11 +249,18 @@ func TestARecordThatHidesInALinkStopsNoLinkFromBeingKept(t *testing.T) {
 	}
 	w.bury()
 	tr := w.judge(disk, n.chain)
-	require.NoError(t, tr.links.Append(store.LogRecord{Height: 1}, store.LogRecord{Height: 3}))
+	forger, err := store.Open(disk, "forged", baseBlocksPerSegment)
+	require.NoError(t, err)
+	require.NoError(t, forger.Append(store.LogRecord{Height: 3}))
+	forged, err := disk.Open("forged/000000000000.log")
+	require.NoError(t, err)
+	hidden, err := io.ReadAll(forged)
+	require.NoError(t, err)
+	require.NoError(t, tr.links.Append(store.LogRecord{Height: 1, Data: hidden}))
 	require.NoError(t, tr.Close())
 	file, err := disk.OpenReadWrite("finality/links/000000000000.log", vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
-	_, err = file.WriteAt([]byte{0}, 0) // the second record now looks as one inside the first would
+	_, err = file.WriteAt([]byte{0}, 0)
 	require.NoError(t, errors.Join(err, file.Close()))
 
 	tr = w.judge(disk, n.chain)

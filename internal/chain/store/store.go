@@ -67,6 +67,9 @@ func Open(fsys vfs.FS, dir string, heightsPerSegment uint64) (*Log, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := l.convert(numbers); err != nil {
+		return nil, err
+	}
 	// A killed process may have left records that can be read but would not
 	// survive a power loss. Nobody may rely on them until they would.
 	if len(numbers) > 0 {
@@ -144,20 +147,13 @@ func (l *Log) ReadPart(height uint64, hash [32]byte, fromEnd, length uint32) ([]
 	}
 	for _, f := range slices.Backward(frames) {
 		if f.Hash == hash && length <= fromEnd && fromEnd <= f.length {
-			return s.readAt(f.end()-int64(fromEnd), length)
+			return s.readPart(f, f.length-fromEnd, length)
 		}
 	}
 	return nil, ErrMissing
 }
 
-// Doubtful reports whether a height's records may include one that was never appended. After damage a scan searches
-// for records, and whoever chose some bytes of one can have made them look like another, with true checksums.
-func (l *Log) Doubtful(height uint64) bool {
-	s := l.segment(height / l.heightsPerSegment)
-	return s.load() != nil || s.searched
-}
-
-// Hash returns the hash of the newest record at a height without reading its data. See Doubtful.
+// Hash returns the hash of the newest record at a height without reading its data.
 func (l *Log) Hash(height uint64) ([32]byte, error) {
 	frames, err := l.segment(height / l.heightsPerSegment).at(height)
 	if err != nil {
