@@ -17,9 +17,7 @@ and signers on old disks would cast that vote in good faith.
 **Cost.** A signer writes each block twice, and `votes` holds two blocks. The copy delays the lock, and the signer's other messages. On a busy machine the median was 0.4 ms for an empty block,
 4.5 ms for 10,000 transfers and 12 ms for 50,000; the worst of 41 was 57 ms. A block of 120 MiB took 0.08 s, or 0.6 s while the file grew. The two files keep the size of the largest blocks.
 
-A signer whose disk is full, or refuses the copy, votes without it. At first it left the part that it had written, which could keep the disk of `votes` full for good. It now removes that:
-`TestASignerThatCannotCopyALockedBlockVotesAndLeavesNoPartOfIt`. If the copies are gone as well as `data`, [the guide](../docs/operating.md#a-lost-quorum) says how operators give the block up.
-`TestOperatorsCanGiveUpALockedBlockThatIsLost` plays that.
+A signer whose disk is full, or whose `votes` has no room for the block, tries no copy and votes without it. If the copies are gone as well as `data`,
+[the guide](../docs/operating.md#a-lost-quorum) says how operators give the block up. `TestOperatorsCanGiveUpALockedBlockThatIsLost` plays that.
 
-**Still open.** To vote on breaks the promise that a failed write stops the node. `TestAFailedCopyOfALockedBlockStopsTheNodeAsAnyFailedWriteDoes` is expected to fail.
-To stop would mend that, and has not been tried: a signer whose disk of `votes` has no room for a large block would then stop at each one.
+At first a signer also voted on after a copy had failed. It now [stops](bug-storage-failed-copy-of-a-locked-block.md).

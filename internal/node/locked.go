@@ -18,6 +18,8 @@ import (
 // A copy is the block's hash, the block's length, and the block. Old bytes may follow.
 const copyPrefixBytes = len(ledger.Hash{}) + 4
 
+const usualHeadBytes = 4 << 10
+
 // lockedBlocks keeps the block on which a signer is locked beside its votes. A lock lets no other block be signed, so
 // the chain would stop if the lock outlived every copy of its block.
 //
@@ -48,7 +50,6 @@ func (k *lockedBlocks) path(slot int) string {
 
 // write overwrites the older file in place, which takes one fsync.
 func (k *lockedBlocks) write(block *ledger.Block) error {
-	const usualHeadBytes = 4 << 10
 	k.hash, k.slot = block.Hash(), 1-k.slot
 	data := codec.Append(make([]byte, copyPrefixBytes, usualHeadBytes+ledger.TransferBytes(block.Transfers)), block)
 	binary.BigEndian.PutUint32(data[copy(data, k.hash[:]):], uint32(len(data)-copyPrefixBytes))
@@ -65,7 +66,7 @@ func (k *lockedBlocks) write(block *ledger.Block) error {
 
 // discard gives back the room that a failed write took, which the journal may need.
 func (k *lockedBlocks) discard() {
-	_ = k.disk.Remove(k.path(k.slot)) // the failure has been reported
+	_ = k.disk.Remove(k.path(k.slot)) // the node is stopping for the failure
 	_ = k.disk.Remove(k.path(k.slot) + durable.TemporarySuffix)
 }
 
@@ -88,17 +89,35 @@ func (k *lockedBlocks) read(slot int, hash ledger.Hash) *ledger.Block {
 	return block
 }
 
-// keepLocked copies the block of a new lock. The chain has the block too, so a signer that cannot copy it still votes.
-func (n *Node) keepLocked(lock *tenure.Proof) {
+// hasRoom reports whether the disk can take the next copy. One that does not say is taken to have room.
+func (k *lockedBlocks) hasRoom(block *ledger.Block) bool {
+	needed := int64(usualHeadBytes + ledger.TransferBytes(block.Transfers))
+	if info, err := k.disk.Stat(k.path(1 - k.slot)); err == nil {
+		needed -= info.Size()
+	}
+	usage, err := k.disk.GetDiskUsage(k.dir)
+	return err != nil || usage.TotalBytes == 0 || needed <= int64(usage.AvailBytes)
+}
+
+// keepLocked copies the block of a new lock. A signer with no room tries no copy, since the chain has the block too:
+// it must be able to sign the change that unlists a dead gateway, and no producer may stop it with a large block.
+func (n *Node) keepLocked(lock *tenure.Proof) error {
 	if lock == nil || lock.Hash == n.locked.hash || n.lacksRoom() {
-		return
+		return nil
 	}
-	if block := n.chain.Held(lock.Hash); block != nil {
-		if err := n.locked.write(block); err != nil {
-			n.locked.discard()
-			n.log.Warn("cannot copy a locked block to the folder votes; check that disk", "height", lock.Height, "error", err)
-		}
+	block := n.chain.Held(lock.Hash)
+	if block == nil {
+		return nil
 	}
+	if !n.locked.hasRoom(block) {
+		n.log.Warn("the folder votes has no room for a copy of a locked block; give it room for two blocks", "height", lock.Height)
+		return nil
+	}
+	err := n.locked.write(block)
+	if err != nil {
+		n.locked.discard()
+	}
+	return err
 }
 
 // fetchBlock finds a block for the next height that the chain does not hold.

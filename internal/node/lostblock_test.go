@@ -4,6 +4,7 @@ import (
 	"context"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,7 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tallyport/quillway/internal/lab/knownbug"
 	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/ledger"
@@ -78,7 +78,7 @@ func TestACrashWhileALockedBlockIsCopiedLeavesTheCopyBeforeIt(t *testing.T) {
 }
 
 // What a failed copy has written may be the last of the room on the disk of votes.
-func TestASignerThatCannotCopyALockedBlockVotesAndLeavesNoPartOfIt(t *testing.T) {
+func TestASignerThatCannotCopyALockedBlockLeavesNoPartOfItAndVotesAfterARestart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1)
 		signer := c.signers[0]
@@ -91,9 +91,47 @@ func TestASignerThatCannotCopyALockedBlockVotesAndLeavesNoPartOfIt(t *testing.T)
 		}))
 		c.start()
 		c.awaitBlocks(3)
-		failing.Store(true)
-		c.awaitBlocks(5)
 		signer.stop()
+		failing.Store(true)
+		for range 2 { // once over the older copy, and once with that gone
+			signer.open()
+			height := signer.Chain().Tip().Height
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			require.ErrorIs(t, signer.Run(ctx), errorfs.ErrInjected)
+			cancel()
+			require.LessOrEqual(t, c.gateway.Chain().Tip().Height, height+1, "only a lock that was saved before may be signed")
+			names, err := signer.config.FS.List("votes")
+			require.NoError(t, err)
+			require.Equal(t, 1, strings.Count(strings.Join(names, " "), "locked-"), "the copy for the saved lock must stay, and no other: %v", names)
+		}
+		failing.Store(false)
+		signer.start()
+		c.confirm(0)
+	})
+}
+
+// A crampedVotes has no room for a copy of a block, and plenty for the chain.
+type crampedVotes struct{ vfs.FS }
+
+func (d crampedVotes) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	if path == "votes" {
+		return vfs.DiskUsage{TotalBytes: 1 << 20, AvailBytes: 100}, nil
+	}
+	return d.FS.GetDiskUsage(path)
+}
+
+func TestASignerWithNoRoomToCopyALockedBlockVotesWithoutTrying(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		signer := c.signers[0]
+		signer.config.FS = crampedVotes{errorfs.Wrap(signer.config.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileWriteAt && strings.Contains(op.Path, "locked-") {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))}
+		c.start()
+		c.awaitBlocks(5)
 		names, err := signer.config.FS.List("votes")
 		require.NoError(t, err)
 		require.NotContains(t, strings.Join(names, " "), "locked-")
@@ -101,9 +139,6 @@ func TestASignerThatCannotCopyALockedBlockVotesAndLeavesNoPartOfIt(t *testing.T)
 }
 
 func TestAFailedCopyOfALockedBlockStopsTheNodeAsAnyFailedWriteDoes(t *testing.T) {
-	if knownbug.Expect(t, "it went on after a failed write") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1)
 		signer := c.signers[0]
