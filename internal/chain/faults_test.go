@@ -305,6 +305,12 @@ func TestARecordThatHidesInAMemoIsNoBody(t *testing.T) {
 	require.True(t, c.HasBody(victim))
 }
 
+func reached(t *testing.T, c *Chain) *ledger.Signed {
+	signed, err := c.Reached()
+	require.NoError(t, err)
+	return signed
+}
+
 // framed returns records as a log writes them. They must belong in one segment.
 func framed(t *testing.T, records ...store.LogRecord) (frames []byte) {
 	scratch := vfs.NewMem()
@@ -362,7 +368,7 @@ func TestAHeadThatHidesInARankingIsNeverBelieved(t *testing.T) {
 			hide(t, disk, s.signed[top], forged...)
 			c := s.open(t, disk, keepBodies)
 			require.EqualValues(t, top-1, c.Tip().Height)
-			require.Equal(t, s.signed[top-1].Hash(), c.Reached().Hash())
+			require.Equal(t, s.signed[top-1].Hash(), reached(t, c).Hash())
 			s.tell(t, c, top+1)
 			for height := uint64(1); height <= top; height++ {
 				signed, err := c.Signed(height)
@@ -393,7 +399,7 @@ func TestARecordThatHidesInAnAddressCostsNoHeadsAboveIt(t *testing.T) {
 	require.NoError(t, s.tell(t, s.open(t, disk, keepBodies), top).Close())
 	hide(t, disk, s.signed[gap], store.LogRecord{Height: gap})
 	c := s.tell(t, s.open(t, disk, keepBodies), gap)
-	require.EqualValues(t, top, c.Reached().Height)
+	require.EqualValues(t, top, reached(t, c).Height)
 }
 
 func TestADamagedSwitchCostsNoOtherHeadAndIsRepaired(t *testing.T) {

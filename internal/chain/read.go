@@ -28,19 +28,23 @@ func (c *Chain) Signed(height uint64) (*ledger.Signed, error) {
 	return signed, err
 }
 
-// Reached returns the last head on disk, looking some hours past the tip. It is above the tip if damage has set the tip
-// back, or if the node stopped between AddHeads and its snapshot.
-func (c *Chain) Reached() *ledger.Signed {
-	const maxHeads = 1 << 14
-	last := &c.Tip().Signed
-	for range maxHeads {
-		next, err := c.readHead(last.Height + 1)
-		if err != nil || next.Parent != last.Hash() {
-			break
-		}
-		last = next
+// Reached returns the highest intact head on disk. It is above the tip if damage has set the tip back, or if the node
+// stopped between AddHeads and its snapshot. It is nil if the disk has lost even the tip's, and so perhaps later ones.
+func (c *Chain) Reached() (*ledger.Signed, error) {
+	tip := c.Tip()
+	top, err := c.heads.Top()
+	if err != nil {
+		return nil, err
 	}
-	return last
+	for height := top; height >= max(tip.Height, 1); height-- {
+		if signed, err := c.readHead(height); !errors.Is(err, store.ErrMissing) {
+			return signed, err
+		}
+	}
+	if tip.Height == 0 {
+		return &tip.Signed, nil
+	}
+	return nil, nil
 }
 
 func (c *Chain) readHead(height uint64) (signed *ledger.Signed, err error) {

@@ -113,8 +113,8 @@ func (l *Log) walkOld(number uint64, visit func(frame, io.ReaderAt) error) error
 }
 
 func cannotConvert(path string, why error) error {
-	return fmt.Errorf("cannot convert %s from an earlier version's format; move it out of its folder and start again, "+
-		"and keep it until the node has fetched its blocks from peers: %w", path, why)
+	return fmt.Errorf("cannot convert %s from an earlier version's format; move it out of its folder, delete a gateway's data/witness, "+
+		"and start again; keep it until the node has fetched its blocks from peers: %w", path, why)
 }
 
 func (l *Log) convertSegment(number uint64) error {

@@ -165,6 +165,17 @@ func (l *Log) Hash(height uint64) ([32]byte, error) {
 	return frames[len(frames)-1].Hash, nil
 }
 
+// Top returns the highest height that has a record, without reading its data. With none it returns 0.
+func (l *Log) Top() (uint64, error) {
+	numbers, err := l.segments()
+	for _, number := range slices.Backward(numbers) {
+		if top, found, err := l.segment(number).top(); found || err != nil {
+			return top, err
+		}
+	}
+	return 0, err
+}
+
 // First returns the lowest height that the segments on disk could hold.
 func (l *Log) First() (uint64, error) {
 	numbers, err := l.segments()
