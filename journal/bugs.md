@@ -183,5 +183,4 @@ These are still unsettled. Every earlier suspicion has its own page among [the b
 
 - **Retired keys that serve valid blocks may slow a node that wakes.** The attacks on [switches-2](bug-switches-2.md) only named blocks that nobody had. A node would also fetch
   real ones, and write them to its disk. That has not been played.
-- **`init` does not sync its config and descriptor.** A power cut just after it could leave them empty. That was seen by reading; the keys are synced.
 - **A cold start of 200 signers may miss its target.** With all of them on 16 cores of one machine, blocks came back after 24 and 28 s. The cores were starved, but that has not been shown to be the only cause.

@@ -45,6 +45,8 @@ Old and new nodes cannot work together, so all must be upgraded at once.
 | [finality-3](bug-finality-3.md), [finality-4](bug-finality-4.md), [finality-5](bug-finality-5.md) | A retry of a slow handshake takes a round trip or two more. A fetch of a snapshot that most peers have dropped starts again. A node may wait 5 s for heads that no peer has. |
 | [finality-greedy-strangers](bug-finality-greedy-strangers.md) | Against 50 attackers that come in bursts, a stranger's ten small jobs wait 4.6 s, and not 2 s. |
 | [storage-5](bug-storage-5.md), [storage-12](bug-storage-12.md) | After a damaged block that nobody mends, older look-ups go to the bucket until a restart. A signer that was long away prunes nothing until the gateways have read its blocks back. |
+| [storage-failed-copy-of-a-locked-block](bug-storage-failed-copy-of-a-locked-block.md) | A signer whose disk fails that copy is down until it is restarted. |
+| [storage-witness-with-damaged-heads](bug-storage-witness-with-damaged-heads.md) | After a gateway has lost its last heads, a cold start with a signer missing waits for that signer, or for operators. |
 | [storage-record-hidden-in-an-address](bug-storage-record-hidden-in-an-address.md) | The format of the logs changed. A frame is 16 bytes longer, and masking takes about 0.1 ms for each megabyte written or read. The first start copies every log once, and refuses a file with frames after a damaged header. |
 | [finality-stuck-fees](bug-finality-stuck-fees.md) | A replacement on Bitcoin pays as much as all that it replaces would have. |
 | [tests-2](bug-tests-2.md) | From a far bucket, a page of history can be shorter than its `limit`. |

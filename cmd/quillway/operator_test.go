@@ -16,6 +16,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/client"
@@ -236,4 +238,26 @@ func TestOneGatewayCannotLowerTheHeightThatNewSignersMustHaveReached(t *testing.
 		}, time.Minute)
 		require.NoError(t, err)
 	}
+}
+
+// watchSyncs notes which files are synced until the test ends.
+func watchSyncs(t *testing.T) map[string]bool {
+	disk, synced := vfs.Default, map[string]bool{}
+	vfs.Default = errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		synced[op.Path] = synced[op.Path] || op.Kind == errorfs.OpFileSync
+		return nil
+	}))
+	t.Cleanup(func() { vfs.Default = disk })
+	return synced
+}
+
+func TestWhatACommandHasWrittenSurvivesAPowerLoss(t *testing.T) {
+	d, synced := newDesk(t), watchSyncs(t)
+	d.initSigner()
+	require.NoError(t, writeDocument(d.path("approval"), []byte("{}")))
+	require.NoError(t, writeOverItsKind(d.path("receipt"), []byte("QWr1")))
+	for _, name := range []string{"config.toml", "signer.json", "approval", "receipt"} {
+		require.True(t, synced[d.path(name)], name)
+	}
+	require.NoError(t, writeOverItsKind(os.DevNull, []byte("QWr1")), "a device cannot be synced")
 }

@@ -7,6 +7,10 @@ import (
 	"os"
 	"slices"
 	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallyport/quillway/internal/sys/durable"
 )
 
 // A slip of a flag could name a key, so no command replaces a file of another kind than it writes.
@@ -18,7 +22,7 @@ func writeDocument(path string, data []byte) error {
 		return fmt.Errorf("%w; choose another --out", err)
 	}
 	_, err = file.Write(data)
-	if err = errors.Join(err, file.Close()); err != nil {
+	if err = errors.Join(err, file.Close(), durable.SyncFile(vfs.Default, path)); err != nil {
 		_ = os.Remove(path) // a part might pass for the whole
 	}
 	return err
@@ -30,7 +34,7 @@ func writeOverItsKind(path string, data []byte) error {
 	if err := mayReplace(path, string(data[:markBytes])); err != nil {
 		return err
 	}
-	return os.WriteFile(path, data, 0o644)
+	return durable.Overwrite(path, data, 0o644)
 }
 
 // mayReplace fails if there is a file at path that holds something, and begins in none of these ways.

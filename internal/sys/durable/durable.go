@@ -77,6 +77,30 @@ func Publish(disk vfs.FS, file vfs.File, temporary, path string) error {
 	return SyncDir(disk, disk.PathDir(path))
 }
 
+// SyncFile makes a file that was just written, and the whole path to it, survive a power loss. It passes over a device
+// or a pipe, which a user may name as a command's output.
+func SyncFile(disk vfs.FS, path string) error {
+	if info, err := disk.Stat(path); err != nil || !info.Mode().IsRegular() {
+		return err
+	}
+	file, err := disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return SyncParents(disk, path)
+}
+
+// Overwrite is os.WriteFile for a file that must survive a power loss once it returns. A crash before that may leave a part.
+func Overwrite(path string, contents []byte, mode os.FileMode) error {
+	if err := os.WriteFile(path, contents, mode); err != nil {
+		return err
+	}
+	return SyncFile(vfs.Default, path)
+}
+
 // CreateSecret makes a file on the real disk that only its owner can read, whole or not at all. It
 // never replaces another: then it fails with fs.ErrExist.
 func CreateSecret(path string, contents []byte) error {

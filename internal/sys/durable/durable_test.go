@@ -1,6 +1,7 @@
 package durable_test
 
 import (
+	"errors"
 	"io"
 	"io/fs"
 	"os"
@@ -33,6 +34,18 @@ func TestAFolderSurvivesAPowerLossThoughWhoeverMadeItsParentWasKilled(t *testing
 	require.NoError(t, durable.MakeDir(disk, "/a/b/c"))
 	_, err := disk.CrashClone(vfs.CrashCloneCfg{}).Stat("/a/b/c")
 	require.NoError(t, err)
+}
+
+func TestASyncedFileInNewFoldersSurvivesAPowerLoss(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	require.NoError(t, disk.MkdirAll("/a/b", 0o700))
+	file, err := disk.Create("/a/b/file", vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	_, err = file.Write([]byte("whole"))
+	require.NoError(t, errors.Join(err, file.Close(), durable.SyncFile(disk, "/a/b/file")))
+	info, err := disk.CrashClone(vfs.CrashCloneCfg{}).Stat("/a/b/file")
+	require.NoError(t, err)
+	require.EqualValues(t, len("whole"), info.Size())
 }
 
 func TestASecretIsPrivateAndNeverReplaced(t *testing.T) {

@@ -22,6 +22,7 @@ import (
 	"github.com/tallyport/quillway/internal/archive/bucket"
 	"github.com/tallyport/quillway/internal/base/bitcoin"
 	"github.com/tallyport/quillway/internal/node/service"
+	"github.com/tallyport/quillway/internal/sys/durable"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -211,7 +212,7 @@ func (n Node) makeKeys(config *service.Config) (made Made, err error) {
 		return made, err
 	}
 	made.Descriptor = filepath.Join(n.Dir, name)
-	return made, os.WriteFile(made.Descriptor, data, 0o644)
+	return made, durable.Overwrite(made.Descriptor, data, 0o644)
 }
 
 // describe returns the node's descriptor. A gateway's is also a
