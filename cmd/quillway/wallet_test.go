@@ -53,6 +53,7 @@ func TestTheWallet(t *testing.T) {
 		"pays once when the same send is run again":  interruptedSend,
 		"takes no earlier payment for an equal one":  equalEarlierPayment,
 		"takes no payout for an earlier one":         reusedPayoutFile,
+		"takes no refused run for a payout":          refusedPayout,
 		"pays a sorted payout once":                  sortedPayout,
 		"exits with 1 only if nothing will be paid":  fullDisk,
 		"lets no gateway write on the terminal":      hostileWords,
@@ -191,6 +192,21 @@ func reusedPayoutFile(s *shell) {
 	require.Contains(s, send(1, "pay.csv", row(4)+row(5), ""), `["pay.csv" "february.csv"]`)
 	send(0, "pay.csv", row(4)+row(5), " --ref february.csv")
 	s.spent("dev:30", 500, 5)
+}
+
+// A longer copy of a paid file counts as a new payout, and is refused. Its owner then puts it in the place of the first.
+func refusedPayout(s *shell) {
+	const send = "send --from dev:36 --csv "
+	paid := fmt.Sprintf("%s,100\n", ledger.Key{1})
+	longer := paid + fmt.Sprintf("%s,5\n", ledger.Key{2})
+	s.write("pay.csv", paid)
+	s.quillway(0, send+"pay.csv")
+	s.write("copy.csv", longer)
+	s.quillway(1, send+"copy.csv --fee 2 --max-fee 1")
+	s.write("pay.csv", longer)
+	require.Contains(s, s.quillway(1, send+"pay.csv"), `["copy.csv" "pay.csv"]`)
+	s.quillway(0, send+"pay.csv --ref pay.csv")
+	s.spent("dev:36", 105, 2)
 }
 
 func sortedPayout(s *shell) {

@@ -1,0 +1,12 @@
+# A run that signed nothing could have a paid file paid again
+
+**How it showed.** `pay.csv` was paid. Its owner added a row in a copy, `copy.csv`, and ran that. A file with a new name and new contents is a new payout, and this one was refused for lack of funds, with exit status 1.
+The owner then put the copy in the place of `pay.csv`, and ran that. The first row was paid a second time: on a devnet its receiver had 400, and not 200. A refused run with a wrong `--ref` did the same.
+
+**Cause.** A payout is noted under the file's contents before anything is signed, and the contents overruled the file's name.
+
+**Fix.** The contents overrule the name only if their payout has signed one of the file's rows. Otherwise the command lists the payouts, and asks for `--ref`.
+
+**Test.** `TestTheWallet/takes_no_refused_run_for_a_payout`, and `TestARunThatSignedNothingDoesNotMakeAPaidFileANewPayout`.
+
+**Cost.** If the first run of next month's `payroll.csv --ref 2027-02` is refused, the second needs that `--ref` too.
