@@ -48,3 +48,22 @@ func TestATokenThatIsPaddedWithZerosTakesNoWorkBack(t *testing.T) {
 	must(c.Status(t.Context()))
 	require.Equal(t, held, c.Token())
 }
+
+// The wallet may run inside a bank, where a gateway could otherwise have it call any address.
+func TestAGatewayCannotSendTheClientElsewhere(t *testing.T) {
+	genesis := newPaperChain().genesis
+	serve := func(handler http.Handler) string {
+		server := httptest.NewServer(handler)
+		t.Cleanup(server.Close)
+		return server.URL
+	}
+	private := serve(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Error("the client followed a redirect") }))
+	liar := serve(http.RedirectHandler(private, http.StatusTemporaryRedirect))
+	honest := serve(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(w).Encode(api.Status{ChainID: genesis.ChainID().String()})
+	}))
+	for _, own := range []*http.Client{nil, {}} {
+		c := must(client.New(client.Config{Gateways: []string{liar, honest}, Genesis: genesis, HTTP: own}))
+		must(c.Status(t.Context()))
+	}
+}

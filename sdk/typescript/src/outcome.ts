@@ -12,7 +12,7 @@ const LADDER: Status[] = ["confirmed", "anchored", "final"];
 
 /** Whether a transfer with this status is paid, and at least as settled as the goal. */
 export const reached = (status: string | undefined, goal: Paid = "confirmed"): boolean =>
-  LADDER.indexOf(status as Status) >= LADDER.indexOf(goal);
+  LADDER.includes(goal) && LADDER.indexOf(status as Status) >= LADDER.indexOf(goal);
 
 /**
  * What has become of a transfer. If it was replaced by one with the same tag and another fee, the two are one

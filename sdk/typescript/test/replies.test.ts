@@ -1,10 +1,13 @@
 // What a client makes of replies that are too large, of the wrong shape, or from the future.
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
 import { test } from "node:test";
 
 import { Gateways } from "../src/gateways.js";
-import { PrivateKey } from "../src/index.js";
+import { PrivateKey, reached } from "../src/index.js";
 import { eachResult, type Gateway, genesis, hanging, refusing, signed, simulate } from "./simulated.js";
 
 const never = new AbortController().signal;
@@ -167,4 +170,24 @@ test("an answer that may be old is taken only if no gateway is current", async (
   assert.equal(await read("old", "old", "down", "lying", "current"), "new");
   assert.equal(await read("old", "old", "down", "lying"), "old");
   assert.equal(await read("old"), "old");
+});
+
+test("a gateway cannot send the client elsewhere", async (t) => {
+  const asked: string[] = [];
+  const server = createServer((request, response) => {
+    asked.push(request.url!);
+    response.writeHead(request.url === "/private" ? 200 : 307, { location: "/private" }).end("{}");
+  });
+  t.after(() => (server.close(), server.closeAllConnections()));
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  const url = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+  const gateways = new Gateways({ gateways: [url], patienceMs: 600_000 });
+  await assert.rejects(gateways.ask(0, { path: "/v1/transfers/batch", body: "{}" }, never), /answered 307/);
+  assert.deepEqual(asked, ["/v1/transfers/batch"]);
+});
+
+test("a payment that is not made has reached no goal, even one that is misspelt", () => {
+  for (const goal of [undefined, null, "", "Final", "pending"])
+    for (const status of ["pending", "rejected", undefined]) assert.equal(reached(status, goal as "final"), false);
+  assert.equal(reached("confirmed", "Final" as "final"), false);
 });
