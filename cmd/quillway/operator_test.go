@@ -261,3 +261,25 @@ func TestWhatACommandHasWrittenSurvivesAPowerLoss(t *testing.T) {
 	}
 	require.NoError(t, writeOverItsKind(os.DevNull, []byte("QWr1")), "a device cannot be synced")
 }
+
+// A thief's gateway once showed this machine a forged change of signers. The list is how wallets get past such a forgery.
+func TestTheExportedSignersRestOnlyOnTheGatewaysThatAreNamed(t *testing.T) {
+	d := newDesk(t)
+	truth := d.switchBlock(ledgertest.NewSigners(1, 10, 10, 10, 10).Set, &d.genesis.Settings)
+	forgery := d.switchBlock(ledgertest.NewSigners(1, 10).Set, &d.genesis.Settings)
+	_, err := d.ask([]string{gatewayShowing(t, d.genesis, forgery)}, "signers", "show")
+	require.NoError(t, err)
+
+	own := []string{gatewayShowing(t, d.genesis, truth)}
+	export := func() {
+		out, err := d.ask(own, "signers", "export", "--out", d.path("list"))
+		require.NoError(t, err)
+		require.Contains(t, out, truth.NextSigners.String())
+	}
+	export()
+	_, err = d.ask(own, "signers", "show")
+	require.ErrorIs(t, err, ledger.ErrConflict)
+	export()
+	_, err = d.ask(own, "signers", "show", "--signers", d.path("list"))
+	require.NoError(t, err)
+}
