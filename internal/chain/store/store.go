@@ -250,6 +250,10 @@ func (l *Log) DropFrom(height uint64) error {
 		if err := errors.Join(err, l.stopWriting()); err != nil {
 			return err
 		}
+		if err := l.writeAgain(last); err != nil { // so that a bad sector fails no read
+			return err
+		}
+		l.forget(last)
 		kept, err := l.segment(last).copyBelow(height)
 		if err != nil {
 			return err
@@ -283,11 +287,18 @@ func (l *Log) writeTo(number uint64) error {
 	if err := l.stopWriting(); err != nil {
 		return err
 	}
-	l.mu.Lock()
-	s := l.segmentLocked(number)
-	l.pinned = s
-	l.mu.Unlock()
-	if err := s.load(); err != nil {
+	s, err := l.pin(number)
+	// A later scan may read what this one could not, and find a frame where the next would go. A copy reads the same each time.
+	if err == nil && s.unread != nil {
+		if err = l.writeAgain(number); err == nil {
+			l.forget(number)
+			s, err = l.pin(number)
+		}
+	}
+	if err == nil {
+		err = s.unread
+	}
+	if err != nil {
 		return err
 	}
 	file, err := l.fs.OpenReadWrite(s.path, vfs.WriteCategoryUnspecified)
@@ -296,6 +307,14 @@ func (l *Log) writeTo(number uint64) error {
 	}
 	l.writing, l.file, l.highest = s, file, max(l.highest, number)
 	return durable.SyncDir(l.fs, l.dir)
+}
+
+func (l *Log) pin(number uint64) (*segment, error) {
+	l.mu.Lock()
+	s := l.segmentLocked(number)
+	l.pinned = s
+	l.mu.Unlock()
+	return s, s.load()
 }
 
 func (l *Log) stopWriting() error {

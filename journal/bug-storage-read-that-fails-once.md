@@ -1,0 +1,13 @@
+# A read that failed once could cost a log two saved records
+
+**How it showed.** In a random search over failed calls and restarts, a record whose append had succeeded was missing at the next start.
+
+**Cause.** A scan takes what it cannot read for damage, and carries on. If that was the end of an older file, the next frame went three bytes before the end, over the last record. A later scan that could read the file
+then hopped over the start of the new frame too. And to drop the heads of an abandoned chain, a log copied those that stay, and left out for good any whose read had failed.
+
+**Fix.** Before it writes to a file whose scan had a failed read, or drops part of one, a log replaces the file with a copy, as it does at a start. The copy has zeros for a bad sector, so every later scan agrees.
+A read that fails and then succeeds stops the node, and changes nothing.
+
+**Tests.** `TestAReadThatFailsOnceCostsNoRecordAtTheNextWrite`, `TestASectorThatCanNeverBeReadStopsNoRepair`.
+
+**Cost.** Such a write waits for the copy of one file. With a bad sector in that file and no room for the copy, the node stops.
