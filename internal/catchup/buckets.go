@@ -17,6 +17,9 @@ import (
 // one that is dead. It remembers that on its disk, and with a new disk it asks the other signers.
 
 // noteBuckets takes the names in some claims. A gateway that gives none is taken to be in the bucket that it last named.
+//
+// It voids a claim that changes a gateway's name, for this round. Answers can be seconds apart, so another gateway may
+// just have given the old name for the same bucket.
 func (s *Syncer) noteBuckets(ctx context.Context, keys []ledger.Key, claims []custody) {
 	h := &s.hold
 	renamed := h.renamed(keys, claims)
@@ -29,6 +32,9 @@ func (s *Syncer) noteBuckets(ctx context.Context, keys []ledger.Key, claims []cu
 			names[key] = name
 		} else if claims[i].keepsAll {
 			unknown = append(unknown, key)
+		}
+		if before, known := h.buckets[key]; known && renamed == (ledger.Hash{}) && names[key] != before {
+			claims[i] = custody{keepsAll: claims[i].keepsAll}
 		}
 	}
 	var shared ledger.Hash
