@@ -334,7 +334,8 @@ func TestAStreamThatLagsHearsAgainOfAnAnchorWhoseForkCameBack(t *testing.T) {
 	}
 	s.seal(many...)
 	s.eventually(func() bool { return s.now().shownHeight() == 2 })
-	first := s.now()
+	first := new(*s.now())
+	first.view = new(*first.view) // a fork that returns comes in a new view, and never in one that the stream has told of
 	s.reorg(1)
 	s.anchor(1)
 	s.eventually(func() bool { return s.now().view.AnchoredHeight == 2 })
