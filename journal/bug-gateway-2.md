@@ -44,18 +44,15 @@ The Python client sends no token, so it needs no such rule. The explorer has one
 
 **Dates.** At first a recent date on the tip was enough. Signers allow a date 5 s ahead, so a block that came late could look new, and so could any block to a gateway whose clock was behind.
 Signers that held their votes until the date came would not have mended the second case, and would have cost a producer its turn for a clock 2 s ahead. So a date alone now counts for nothing, and a gateway
-asks the signers all the time. With 200 signers that is 400 small calls a second. One that reaches too few needs the word of another gateway as well as the date, and with neither it serves only tokens, even while
-it gets blocks. See `TestADateAheadDoesNotHideThatABlockCameLate` and `TestAGatewayThatReachesTooFewSignersNeedsAnotherGatewaysWordAndARecentDate`.
+asks the signers all the time. With 200 signers that is 400 small calls a second. One that reaches too few [asks them through another gateway](bug-gateway-second-hand.md). If it cannot, it serves only tokens, even while
+it gets blocks. See `TestADateAheadDoesNotHideThatABlockCameLate`.
 
 **Two ways round the mark** were suspected, and both were real. A halted gateway opens a stream without being current, and gave a new client event ids with no mark:
 `TestAHaltedGatewaysEventsGiveNoTokenThatBuysAnOldBalance`. And the explorer kept any token, so one that was padded with zeros outranked all later ones:
 `TestTheExplorerKeepsOnlyTokensThatAreWellFormed`.
 
-**Still open.** Each case has a test that is expected to fail.
-
-- A client that reaches no current gateway gets the old balance for its token. Only refusing every read in a stall of 70% would close that. `TestNoTokenGetsAnOldBalanceFromAGatewayThatIsCutOff`.
-- A gateway that is cut off from 70% of the weight is misled if the gateway that it follows lies, and a date is wrong as well. Signers do not sign their answers, so the other cannot prove its word. To take no
-  such word would end reads with no token, and `/readyz`, at every gateway on a detour. `TestALyingGatewayAndADateAheadCannotHideThatABlockCameLate`.
+**Still open.** A client that reaches no current gateway gets the old balance for its token. Only refusing every read in a stall of 70% would close that.
+`TestNoTokenGetsAnOldBalanceFromAGatewayThatIsCutOff` is expected to fail.
 
 **In the tests.** A busy machine can stall blocks for so long that a read with no token must be refused. Tests that read once now ask again after `behind`, and only after that.
 The drills ask again only where they expect another refusal, such as a hole's. The newcomer of `abuse` sends no token, and must still be served at every first try.

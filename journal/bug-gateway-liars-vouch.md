@@ -11,6 +11,15 @@ had later blocks. The gateway stayed [current](bug-gateway-2.md) for all 20 s of
 
 **Cost.** None while nobody lies, since no block can then be confirmed before the time that is vouched for.
 
-**Still open.** A gateway that hears only the liars and the late signers is misled as before. It gets exactly the answers that it would get in a stall with the other 69% down, so no rule can tell the two apart.
-To be safe it would have to demand over 60%. It would then refuse reads with no token in every stall with 40% of the weight down, and the choice was to serve them while over 30% vouch.
+**Through other gateways.** A gateway that hears under 70% of the weight now also [asks the signers through other gateways](bug-gateway-second-hand.md). So one honest gateway on the other side of the cut
+ends the lie within 2.5 s: `TestLiarsAndALateSignerCannotVouchForAGatewayThatReachesAnHonestGateway`.
+
+**Still open.** A gateway that hears only the liars and the late signers is misled as before. Take liars with 30%, a late signer with 1%, and the other 69% out of reach by every way.
+
+- If the 69% are down and nobody lies, the chain is stalled, and the gateway must answer: reads are to go on while over 30% vouch.
+- If the 69% are signing with the liars, the gateway must refuse.
+
+The gateway gets the same bytes in both cases, so no rule can do both. To demand 70% whenever 70% can be had does not help, since here they cannot be had.
+Signed answers would convict the liars afterwards, but would not stop the lie. Only the base chain differs, once it has an anchor of a later block.
+To be safe the gateway would have to demand over 60%, and so refuse reads with no token in every stall with 40% of the weight down.
 `TestLiarsAndALateSignerCannotVouchForAGatewayThatHearsNobodyElse` is expected to fail.

@@ -61,6 +61,7 @@ Old and new nodes cannot work together, so all must be upgraded at once.
 | [storage-4](bug-storage-4.md), [storage-6](bug-storage-6.md) | Dead gateways can fill the signers' disks. Payments then stop until those gateways are back or unlisted. |
 | [storage-dead-gateway-moved](bug-storage-dead-gateway-moved.md) | Signers follow a renamed bucket for a dead gateway only if all the gateways shared it. Otherwise they may wait until that one is back or unlisted. |
 | [gateway-2](bug-gateway-2.md) | In a stall, reads with no token are refused unless signers with over 30% vouch for the gateway, and so throughout one that begins while a block is being signed. A gateway that reaches neither so many nor another gateway refuses them even while it gets blocks. Each gateway calls each signer twice a second. While no gateway is current, the shipped clients send each read to all, and a silent one delays it by 4 s. |
+| [gateway-second-hand](bug-gateway-second-hand.md) | A gateway that hears under 70% of the weight has every other gateway ask the signers for it, twice a second, and checks their signatures. One that is two gateways away from the signers refuses reads with no token. |
 | [gateway-busy](bug-gateway-busy.md) | A long list takes longer while other reads wait. |
 | [gateway-paused-machine](bug-gateway-paused-machine.md) | A read with no token, and every `not_found`, waits for a round trip to the signers, and for any block that they have just signed. With regions its p99 went from 1 ms to between 86 and 295 ms, and to 611 ms on a detour, where the target is 250 ms. While such reads keep coming, a gateway makes up to 2,000 small calls a second. In a flood of them it used 1.54 cores and 284 MiB, where it had used 0.95 and 138. |
 | [storage-7](bug-storage-7.md) | A gateway that load has left 5 s behind sends its wallets on, and refuses their reads. A gateway's complaint comes later by the time that its disk takes for one block. |
@@ -123,7 +124,7 @@ The data, buckets and vote journals of 59b8f94 are read as they are. No block, t
 
 | Fix | Change |
 |---|---|
-| [promises-1](bug-promises-1.md) | Every lane is pinged. The peers' protocol is now `quillway/3`, after later fixes too, and makes no link to an older node. |
+| [promises-1](bug-promises-1.md) | Every lane is pinged. The peers' protocol is now `quillway/4`, after later fixes too, and makes no link to an older node. |
 | [rules-1](bug-rules-1.md) | An answer to a node that starts is two bytes longer. Gateways and producers answer too. A signer that lost its votes replies with a new frame, `0x0b`. |
 | [gateway-2](bug-gateway-2.md), [storage-1](bug-storage-1.md), [operators-2](bug-operators-2.md) | The replies to `0x5e`, `0x4e` and `0x5f` have more fields. |
 | [operators-4](bug-operators-4.md) | A new frame, `0x52`, by which a signer vouches for a switch. |

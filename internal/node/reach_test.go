@@ -205,11 +205,15 @@ func TestAGatewayOutOfTouchProbesOnlyThoseItKnowsAndEachOnceAtATime(t *testing.T
 		honest, silent, garbling := c.signers[0].key(), c.signers[1].key(), c.signers[2].key()
 		n, peers := c.gateway, c.gateway.openScripted()
 		var mu sync.Mutex
-		asked := map[ledger.Key]int{}
+		asked, askedThrough := map[ledger.Key]int{}, map[ledger.Key]int{}
 		peers.connected = []ledger.Key{honest, silent, stranger}
-		peers.answer = func(ctx context.Context, from ledger.Key, _ []byte) ([]byte, error) {
+		peers.answer = func(ctx context.Context, from ledger.Key, request []byte) ([]byte, error) {
 			mu.Lock()
-			asked[from]++
+			if request[0] == callReach {
+				asked[from]++
+			} else {
+				askedThrough[from]++
+			}
 			mu.Unlock()
 			switch from {
 			case silent:
@@ -238,6 +242,7 @@ func TestAGatewayOutOfTouchProbesOnlyThoseItKnowsAndEachOnceAtATime(t *testing.T
 		watchFor(10)
 		require.False(t, n.lastContact().cutOff, "it is in touch, and current")
 		require.Equal(t, map[ledger.Key]int{honest: 10 / ticksPerSignerProbe, silent: 1}, asked, "it is in touch, and only asks signers to vouch")
+		require.Equal(t, map[ledger.Key]int{friend: 10 / ticksPerSignerProbe}, askedThrough, "under a quorum of them answers")
 		require.False(t, n.lastContact().cutOff)
 
 		clear(asked)
