@@ -1,17 +1,23 @@
 # A gateway that was resumed from a snapshot with its memory took back what it had shown
 
-This bug is open.
+This bug is partly open.
 
 **How it showed.** A check from outside put a gateway back to an earlier moment, with its memory and clocks. With no token, `/v1/status` then gave height 23 after 52, and a final height of 0 after 17.
 A transfer that had been `final` was `anchored`. Balances and `not_found` were right, and so was every read with a token.
 
-**Cause.** Nothing inside such a machine shows that it has gone back. Balances [wait for the signers](bug-gateway-paused-machine.md), but the status does not, nor does a look-up that finds its transfer.
+**Cause.** Nothing inside such a machine shows that it has gone back. Balances [wait for the signers](bug-gateway-paused-machine.md), but the status did not, nor did a look-up that found its transfer.
 
-**The attempt.** Both were made to wait for the signers too. In two runs of that check the height no longer fell, but the final height still did, for 3 and 4.5 s.
-Signers vouch for blocks, and not for the base chain. So each such read would also have to wait for a new answer from the base node. The attempt also put a round trip before every receipt
-that a payment asks for, and before every look at a gateway's health. It was left out.
+**Fix.** A first attempt made both wait as balances do. The final height still fell, for 3 and 4.5 s, since signers vouched only for blocks. Signers now name their final height too.
+With no token, every read that shows something not yet final waits until signers with over 30%, asked after it came, have no more blocks and no higher final height than the gateway.
+
+**Test.** `TestAGatewayThatIsResumedInReachOfTheSignersTakesBackNothingThatItShowed`, `TestAGatewayIsSettledOnlyIfSignersHaveNoMoreBlocksAndNoMoreThatAreFinal` and `TestAGatewayThatIsResumedAndCutOffSaysThatItsAnswersMayBeOld`.
+
+**Cost.** Such a read takes [a round trip to the signers](bug-gateway-paused-machine.md#what-it-costs-measured). When a gateway or its base node falls behind, such reads wait for up to 8 s. A signer's report has one more field.
+
+**Still open.** A gateway that is cut off, or that the signers have not vouched for in 8 s, answers as before, but with `Quillway-Current: false`. A resumed gateway whose links take over a second to come back is cut off for that time.
+It sees just what any gateway sees that is cut off. That one has promised to say `cut_off` in its status, and to answer `pending` to a transfer, so no rule can keep both promises.
+The reply to a submission does not wait either, since that would put a round trip into a wallet's first payment. So a transfer that is sent again with no token can be told a lower status.
+`TestAGatewayThatIsResumedFromASnapshotTakesBackNothingThatItShowed` is expected to fail.
 
 **What cannot be fixed.** If over 30% of the weight is resumed with the gateway and cut off from the rest, they all see just what they saw at the snapshot. The check then got balances that were 18 s old,
 and `not_found` for a confirmed transfer, for the whole cut. [The guide](../docs/operating.md) now forbids resuming memory.
-
-**Test.** `TestAGatewayThatIsResumedFromASnapshotTakesBackNothingThatItShowed` is expected to fail.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/archive"
+	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/gateway/front"
 	"github.com/tallyport/quillway/internal/gateway/index"
 	"github.com/tallyport/quillway/ledger"
@@ -172,7 +173,13 @@ func (req *request) blocks() (*state, error) {
 }
 
 // anchors is blocks for a reply that speaks of anchors, and so waits for the base chain too.
-func (req *request) anchors() (*state, error) {
+func (req *request) anchors() (*state, error) { return req.anchorsOf(chain.MaxHeight) }
+
+// anchorsOf is anchors for a reply about one block. If that is final, no gateway has shown more of it.
+func (req *request) anchorsOf(height uint64) (*state, error) {
+	if height > req.now().finalHeight() {
+		req.awaitSettled()
+	}
 	return req.reach(req.seen.merge(token{height: req.chain.Tip().Height}))
 }
 
