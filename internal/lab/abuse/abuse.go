@@ -116,6 +116,9 @@ func (k Attack) Run(ctx context.Context, target Target, begun func()) error {
 	}()
 	k.play(a)
 	a.workers.Wait()
+	if a.heard.Load() == 0 && a.queued.Load() {
+		return fmt.Errorf("%s: the gateway answered, but the attack was stopped before its transfers expired, which takes three blocks or more; give a longer --duration", k.Name)
+	}
 	if a.heard.Load() == 0 {
 		return fmt.Errorf("%s: nothing answered the attack", k.Name)
 	}
@@ -130,6 +133,7 @@ type attacker struct {
 	sources []netip.Addr // none for the machine's own
 	dials   atomic.Uint32
 	heard   atomic.Int64
+	queued  atomic.Bool // the target has been given transfers, and the attack begins when they expire
 	workers sync.WaitGroup
 	failure error // the target gave in, or the attack could not go on
 }

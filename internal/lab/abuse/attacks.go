@@ -297,7 +297,9 @@ func (a *attacker) queueAndLetExpire(key ed25519.PrivateKey, life *time.Duration
 			return err
 		})
 	}
-	if !reached {
+	if reached {
+		a.queued.Store(true)
+	} else {
 		*life = min(2**life, time.Minute)
 	}
 	for status.Height <= payment.ValidUntil && wait.For(a.ctx, retryAfter) {
