@@ -12,9 +12,9 @@ With no token, every read that shows something not yet final waits until signers
 
 **Test.** `TestAGatewayThatIsResumedInReachOfTheSignersTakesBackNothingThatItShowed`, `TestAGatewayIsSettledOnlyIfSignersHaveNoMoreBlocksAndNoMoreThatAreFinal` and `TestAGatewayThatIsResumedAndCutOffSaysThatItsAnswersMayBeOld`.
 
-**Cost.** Such a read takes [a round trip to the signers](bug-gateway-paused-machine.md#what-it-costs-measured). When a gateway or its base node falls behind, such reads wait for up to 8 s. A signer's report has one more field.
+**Cost.** Such a read takes [a round trip to the signers](bug-gateway-paused-machine.md#what-it-costs-measured). In the first 8 s after a gateway or its base node falls behind, such a read waits for up to 5 s. A signer's report has one more field.
 
-**Still open.** A gateway that is cut off, or that the signers have not vouched for in 8 s, answers as before, but with `Quillway-Current: false`. A resumed gateway whose links take over a second to come back is cut off for that time.
+**Still open.** A gateway that is cut off, or that the signers have not vouched for by then, answers as before, but with `Quillway-Current: false`. A resumed gateway whose links take over a second to come back is cut off for that time.
 It sees just what any gateway sees that is cut off. That one has promised to say `cut_off` in its status, and to answer `pending` to a transfer, so no rule can keep both promises.
 The reply to a submission does not wait either, since that would put a round trip into a wallet's first payment. So a transfer that is sent again with no token can be told a lower status.
 `TestAGatewayThatIsResumedFromASnapshotTakesBackNothingThatItShowed` is expected to fail.
