@@ -13,6 +13,15 @@ it tries it again at once, as before.
 **Cost.** A switch can come a minute later, if it has failed every standing producer twice. That minute and [the signers' own](bug-operators-4.md) can add up if another standing producer is hostile:
 in 24 such runs of whole nodes, the switch came at most 95 s after its signers had started.
 
-**Still open.** The first two rounds of failures held a block for up to 11 and 19 s, with two standing producers. After those, two blocks in each minute take 4.4 s.
-`TestSignersThatVouchAndDoNotPledgeKeepNoWalletWaitingLong` is expected to fail. A minute's pause after the first failure would spare the second round. But any honest accident during a switch would then delay
-it by that minute, and each standing producer would still fail once. No producer may go by another's failure, since a hostile one could then keep any switch out.
+## What is still open
+
+Each of the first two rounds of failures holds a block up for as much as 11 s, with two standing producers. The second took 19 s until [such failures doubled the slack only once](bug-rules-one-switch-keeps-another-out.md#each-switch-doubled-the-slack-again).
+By arithmetic, each further standing producer adds up to 4.5 s, and each further false switch adds a round. After those, two blocks in each minute take 4.4 s, or one takes 6.9 s.
+`TestSignersThatVouchAndDoNotPledgeKeepNoWalletWaitingLong` is expected to fail.
+
+A round is long because every producer tries the switch in its hand-off's first block. We built the other way: that block has no switch, and signers give a hand-off two blocks before they miss one.
+That test then passed, and no block took over 6.4 s, but for 10.9 s now and then among elections. It is not kept, because only a first block has a grace against complaints. A lying gateway complained as each second block was sealed,
+and with one hostile producer it kept a ready switch out for the whole minute of the run, with no false vouch at all. `TestAHostileProducerAndALyingGatewayCannotKeepASwitchOut` now guards against that.
+
+A grace for the second block would close that hole. But a hostile producer would get the grace too, so by arithmetic it could hold wallets up for 17 s, where it now gets 11 s.
+A minute's pause after the first failure would spare the second round and not the first, and any honest accident during a switch would then delay it by that minute.

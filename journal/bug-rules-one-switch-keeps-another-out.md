@@ -8,12 +8,29 @@
 
 **Test.** `TestASwitchThatIsFalselyVouchedForKeepsNoOtherOut`.
 
-**Cost.** Of two approved switches that are both ready, the later one can take effect if a turn fails by accident. Each switch that fails brings a round of failed turns of its own,
-so with two such switches a block was held up for 27 s, where it had been 19 s.
+**Cost.** Of two approved switches that are both ready, the later one can take effect if a turn fails by accident. Each switch that fails brings a round of failed turns of its own.
 
-## What is still open
+## A ready switch waited for the other's pauses
 
-A switch that is offered during a pause joins the list behind the one that has failed. So it waits for the end of that pause, for the other to fail again, and for the pause which that brings.
-With whole nodes in simulated time, and no hostile producer, a ready switch took 95 to 117 s behind one that liars vouched for, 130 s behind two, and 300 s behind four. Each figure is of a single run.
+**How it showed.** With whole nodes in simulated time, and no hostile producer, a ready switch took 95 to 117 s behind one that liars vouched for, and up to 300 s behind four.
 
-`TestAReadySwitchWaitsForAtMostOnePauseThatAnotherHasCaused` is expected to fail. No fix has been tried. Choosing an offer that has never failed before any that has should spare the second pause.
+**Cause.** The pause held up every switch. One that was offered meanwhile waited for its end, for the other to fail again, and for the pause which that brought.
+
+**Fix.** The pause holds up only switches that have failed this producer. In 18 runs behind one, two and four false switches, a ready one that was offered during a pause took at most 3.5 s.
+Outside a pause it can wait for one round of failed turns for each switch ahead of it.
+
+**Test.** `TestAReadySwitchDoesNotWaitForThePauseThatAnotherHasCaused` and `TestAReadySwitchWaitsForAtMostOnePauseThatAnotherHasCaused`.
+
+**Cost.** A false switch that is offered during a pause has its first round of failed turns at once. A switch that has itself failed still takes its turn behind the other failed ones, at one a minute.
+
+## Each switch doubled the slack again
+
+**How it showed.** With two false switches a block was held up for 27 s, and with four for 30 s.
+
+**Cause.** Signers counted each round of failed turns as a sign of a slow network, although a block without the switch was signed at once after each.
+
+**Fix.** A turn that fails over a valid switch block counts only if its producer has no other recent failure, or a whole lap has had no block. So the slack doubles once. In those 18 runs no block was held up for over 11 s.
+
+**Test.** `TestASecondSwitchThatIsFalselyVouchedForHoldsNoBlockUpForLonger` and `TestSwitchBlocksThatFailDoubleTheSlackOnlyOnceWhileOthersAreSigned`.
+
+**Cost.** A switch block gets 4 s for its pledges, or as long as other blocks have needed, where repeated failures could earn it 16 s. A signer waits at most 2 s for the next set to answer.
