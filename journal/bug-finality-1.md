@@ -75,6 +75,10 @@ after an outage, and wrong clocks stop nothing that went on before. A producer a
 If every producer's clock is ahead, the dates never make up for an outage, and each base interval then costs a lap of hand-offs. In simulated time the longest gap was 2 s. With 40 to 60% of the signers' clocks ahead as well it was 27 s,
 where there had been none. Wrong clocks on 30% of the weight cost no turn while one producer's clock was right, nor did an outage of ten minutes leave the dates old.
 
+Those gaps break no promise: [speed may depend on clocks](../docs/guarantees.md#what-is-assumed), and blocks must go on once the clocks are right. We played 28 cases of 120 blocks, with every producer and 20 to 80% of the signers
+10 s or an hour ahead. Blocks never stopped. With 40 to 60%, neither the signers that accept a date nor those that refuse it can end the turn, so each producer's turn times out, and an election can cost a lap of 9.6 s.
+`TestClocksThatSplitTheSignersSlowBlocksOnlyUntilTheyAreRight` holds the rules to that promise.
+
 ## What is still open
 
 ### On Bitcoin
