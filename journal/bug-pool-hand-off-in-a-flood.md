@@ -34,6 +34,19 @@ They now keep their order, which `TestAHandOffInAFloodKeepsWalletsInTheirOrder` 
 **Cost.** An honest producer that takes over while excused transfers still wait must carry those in its first block, or lose its turn. We played the scene with a second stall of 4.8 s just after the successor's first block, on three seeds.
 Besides the two stalled turns, one turn was lost on each seed. With an excuse at every hand-off it was none, one and one, and with no excuse one, two and two. We did not play that at full size.
 
+## The same clients went first again
+
+**How it showed.** In an attack on that fix, an accomplice had three seconds' promise of addresses ahead of a wallet. Each censor confirmed their excused transfers in a quick second block, before they were picked again.
+After four such turns and 10 s, the wallet was still not owed, where its turn was 3 s away. So its gateway had no cause either.
+
+**Cause.** Those clients got their turns back, and used them for fresh transfers. The next hand-off excused those, and put the same clients first again.
+
+**Fix.** The transfer that is picked with a turn that was given back counts as excused, whichever it is. So the turns move on.
+
+**Test.** `TestCensorsInARowKeepAWalletFromBeingOwedOnlyOnce`.
+
+**Cost.** At a second hand-off just after an excused one, up to one more transfer of each client stays owed.
+
 ## A censor that takes over
 
 **This is still open, and the fix brought it.** A producer stalls for 4 s after a full block. Its hostile successor sends its first block after 1.5 s, with one transfer of a busy gateway's, and then empty ones.

@@ -7,6 +7,6 @@ disk took the size from the genesis, so the guide's advice to restart did not he
 
 **Fix.** The pool works it out again at each block, and grows. It shrinks only at a restart, so that nothing that it has taken is dropped.
 
-**Test.** `TestAPoolGrowsWithTheLargestBlock`.
+**Test.** `TestAPoolGrowsWithTheLargestBlock`. Without the fix, the pool keeps room for 1,048,576 transfers where it needs 2,330,168.
 
 **Cost.** A producer's memory can grow as soon as the setting is raised.
