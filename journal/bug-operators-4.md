@@ -24,6 +24,11 @@ has passed since the first, or there is an election, or the next set has gone an
 `TestAfterALapThatLeftASwitchOutOnlyTimeOrNewsEndsATurnForIt` show it. The cost: once every producer has had a turn without including a switch, a hostile one that then has the job can hold the switch up for the rest of that minute. That is [a known issue](../README.md#known-issues).
 `TestAProducerThatLeavesASwitchOutLosesItsTurnThoughOthersHaveLeftItOut` is expected to fail: such a producer still has its turn after 30 s, where 6 s cost each of the others theirs.
 
+**No other limit cures that.** Say that A has the job after the lap, and B is next. Either A is hostile and B would include the switch, or A is honest, lacks a quorum's vouches, and B is hostile. A signer sees the same in both cases.
+So the time that it leaves to A is both how long a switch can wait and how often a hostile B gets a turn. We tried giving each standing producer an equal share of the minute. That test then passed, and with two producers a turn lasted 30 s.
+But a producer that lost every turn to a complaint got the job 10 times in five minutes, where it now gets it 5 times. Each such turn can delay wallets, and a switch that waits delays none, so the rule is not kept.
+To show signers the vouches would not help, since liars could vouch to them and not to the producers.
+
 In 24 runs of whole nodes, the heir of half the weight was stopped, wiped and started at random moments while producers and signers restarted. Blocks went on without it, and each switch took effect in the end.
 
 In 40 more runs the heir could also be wiped after the switch block was signed. Blocks stopped in exactly the 18 runs where it was. That is [a lost quorum](../docs/operating.md#a-lost-quorum), as in any set that loses the votes
