@@ -6,7 +6,7 @@
 
 **Fix.** An offer that has failed a producer goes to the end of its list. Each offer remembers its own failure, so two that fail by turns still bring [the minute's pause](bug-rules-false-vouches.md).
 
-**Test.** `TestASwitchThatIsFalselyVouchedForKeepsNoOtherOut`.
+**Test.** `TestASwitchThatIsFalselyVouchedForKeepsNoOtherOut` and `TestSwitchesThatHaveFailedTakeTurns`.
 
 **Cost.** Of two approved switches that are both ready, the later one can take effect if a turn fails by accident. Each switch that fails brings a round of failed turns of its own.
 
