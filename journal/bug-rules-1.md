@@ -44,13 +44,21 @@ The test is `TestImagesFromBeforeBlockOneReplaceNoConfirmedBlockThoughTheGateway
 The mark now names its key, as a signer's journal does. The test is `TestOldDisksReplaceNoConfirmedBlockThoughTheGatewayHasTheMarkOfANewKey`.
 A disk image from before the first start still brings the mark back. It is an image that was rolled back like any other, so `data/witness` must be deleted from it.
 
+**Every signer rolled back at once,** as when they share storage, left the gateways only 5 s. With two listed gateways away for longer, or one away and one empty, a confirmed block was replaced.
+Where several are listed, "every signer" now also needs one of them, on the disk that it had. A power cut that kills one gateway still leaves another, and a network that lists only one, or has no block yet, goes on as before.
+The tests are `TestSignersThatAllHaveOldDisksWaitForOneOfSeveralGateways` and `TestBlocksGoOnAfterAPowerCutThatKillsOneGatewayOfTwo`. The cost: after a cold start with all of several gateways away, there are no blocks until one is back.
+Nobody could pay then anyway, but to replace them all, operators now need `--without-witness` first. So they do if one gateway is dead and the others are empty. The simulator's test of cold starts had required blocks with both of its gateways dead.
+It now requires them with one dead, whether the other was there throughout or comes back last.
+
+To wait for all but one of the gateways was weighed, and not built. It would help only where the first gateway to come back is itself behind, and it would let two dead or lying gateways keep the rest from serving wallets.
+
 **A network that lists no gateway** has only the 5 s, and has no payment to lose. Producers take transfers only from listed gateways, and the commands refuse a genesis or a change that lists none.
 
 **Still open.** A fork remains if old disks hold 40% and no more than 30% is active, in two cases.
 
 - Every signer that remembers is away, and every listed gateway is back on an image that was rolled back, or never saw the block. The nodes then see just what they would after a power cut that
   killed one signer, so any rule either forks here or hangs there. `TestOldDisksReplaceNoConfirmedBlockThoughTheGatewayHasAnOldDiskToo` shows it, and is expected to fail.
-- No signer remembers at all. If every signer answers from an old disk, the gateways get only 5 s, since that is just what a power cut that killed one gateway looks like. And if all signers and listed gateways
+- No signer remembers at all. If every signer answers from an old disk, and so does one gateway of several, the other gateways get only 5 s. So does a gateway that is the only one listed. That is just what a power cut that killed them looks like. And if all signers and listed gateways
   have replied, and none remembers, waiting cannot bring the block back.
 
 No other witness closes these. Every node already catches up to the newest anchor, but the last minutes have none. Standing producers are asked, and one that answers in the 5 s holds the others until they have its blocks.

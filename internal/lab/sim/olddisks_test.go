@@ -133,22 +133,31 @@ func TestOldDisksNeverReplaceABlockThatAListedGatewayHad(t *testing.T) {
 	t.Logf("%d forks were of blocks that no listed gateway had", others)
 }
 
-// Up to 30% of the signers are dead for good, or else the gateways are. The rest restart in any order.
+// Up to 30% of the signers are dead for good, or else a gateway is. The rest restart in any order. The other gateway
+// may be away until they have, and blocks must then go on as soon as it is back.
 func TestBlocksGoOnAfterRestartsWhileOnlySignersOrOnlyGatewaysAreDead(t *testing.T) {
 	for seed := range accidentSeeds() {
-		w := honestWorld(seed)
-		d := w.dice
-		dead := pick(d, w.drawSigners(everyone, w.canSpare), w.listed[0].alone()|w.listed[1].alone())
-		w.eachOf(dead, (*node).crash)
-		for range 1 + d.IntN(6) {
-			victims := pick(d, everyone, d.some(), d.some()) &^ dead
-			w.eachOf(victims, (*node).crash)
-			w.eachOf(victims, func(n *node) { w.after(d.upTo(2*time.Second), n.start) })
-			w.runFor(d.upTo(8 * time.Second))
-		}
-		height := w.oracle.height()
-		if !w.runUntil(25*time.Second, func() bool { return w.oracle.height() > height+1 }) {
-			t.Errorf("seed %d: no blocks; %v", seed, w.violation)
+		for _, otherIsAway := range []bool{true, false} {
+			w := honestWorld(seed)
+			d, other := w.dice, w.listed[1].alone()
+			dead := pick(d, w.drawSigners(everyone, w.canSpare), w.listed[0].alone()|other)
+			if !otherIsAway && dead&other == 0 {
+				continue
+			} else if !otherIsAway {
+				dead &^= other
+			}
+			w.eachOf(dead, (*node).crash)
+			for range 1 + d.IntN(6) {
+				victims := pick(d, everyone, d.some(), d.some()) &^ dead
+				w.eachOf(victims, (*node).crash)
+				w.eachOf(victims, func(n *node) { w.after(d.upTo(2*time.Second), n.start) })
+				w.runFor(d.upTo(8 * time.Second))
+			}
+			w.eachOf(dead&other, (*node).start)
+			height := w.oracle.height()
+			if !w.runUntil(25*time.Second, func() bool { return w.oracle.height() > height+1 }) {
+				t.Errorf("seed %d: no blocks; %v", seed, w.violation)
+			}
 		}
 	}
 }
