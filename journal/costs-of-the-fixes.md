@@ -57,6 +57,7 @@ Old and new nodes cannot work together, so all must be upgraded at once.
 
 | Fix | Cost |
 |---|---|
+| [rules-held-to-a-lost-block](bug-rules-held-to-a-lost-block.md) | A signer that is held for a minute to a block that it cannot get is no longer active until it has a quorum's answers and a witness again. |
 | [rules-1](bug-rules-1.md) | After a cold start with both a signer and a listed gateway missing, the chain waits for either, or for `accept-lost-votes --without-witness`. That holds for a new network too, and a gateway counts as missing if its `data` is a copy, or is new and was not made by `init`. After block 1 it also waits while all of several listed gateways are missing, though every signer is back. |
 | [storage-4](bug-storage-4.md), [storage-6](bug-storage-6.md) | Dead gateways can fill the signers' disks. Payments then stop until those gateways are back or unlisted. |
 | [storage-dead-gateway-moved](bug-storage-dead-gateway-moved.md) | Signers follow a renamed bucket for a dead gateway only if all the gateways shared it. Otherwise they may wait until that one is back or unlisted. |

@@ -2,7 +2,9 @@ package node
 
 import (
 	"context"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -168,5 +170,67 @@ func TestOperatorsCanGiveUpALockedBlockThatIsLost(t *testing.T) {
 		}
 		c.start()
 		c.confirm(1)
+	})
+}
+
+// A hoarder is a lying signer that casts no vote, and answers every node that starts with a pledge certificate.
+type hoarder struct {
+	*socket
+	keys *ledgertest.Signers
+
+	mu      sync.Mutex
+	pledges map[ledger.Statement][]int
+	told    *tenure.Proof
+}
+
+func (*hoarder) Up(ledger.Key)                                             {}
+func (*hoarder) Down(ledger.Key)                                           {}
+func (*hoarder) Serve(context.Context, ledger.Key, []byte) ([]byte, error) { return nil, nil }
+
+func (h *hoarder) Receive(from ledger.Key, frame []byte) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	chainID := h.cluster.genesis.ChainID()
+	switch m, _ := tenure.Decode(frame); m := m.(type) {
+	case *tenure.Vote:
+		signer, _ := h.keys.Set.Index(from)
+		if m.Kind == ledger.KindPledge && h.told == nil && !slices.Contains(h.pledges[m.Statement], signer) {
+			h.pledges[m.Statement] = append(h.pledges[m.Statement], signer)
+		}
+		if voters := h.pledges[m.Statement]; len(voters) == 2 && h.told == nil {
+			h.told = &tenure.Proof{Statement: m.Statement, Certificate: h.keys.Certify(chainID, m.Statement, append(voters, 0)...)}
+		}
+	case *tenure.Query:
+		answer := &tenure.Answer{Nonce: m.Nonce, Status: tenure.Status{Pledged: h.told}}
+		answer.Signature = ledger.Sign(h.keys.Keys[0], answer.Statement().Message(chainID))
+		h.Send(from, peer.Votes, tenure.Encode(answer))
+	}
+}
+
+// Two honest signers pledge while the third is down, so only the liar has a certificate, and nobody locks or copies the block.
+func TestALiarCannotHoldSignersForEverToAPledgedBlockThatIsLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, 1, 1, 1)
+		c.start()
+		c.confirm(0)
+		time.Sleep(time.Second)
+		stopAll(c.signers[0], c.signers[3], c.gateway)
+		liar := &hoarder{keys: c.keys, pledges: map[ledger.Statement][]int{}}
+		liar.mu.Lock()
+		liar.socket = c.plug(c.signers[0].key(), liar)
+		liar.mu.Unlock()
+		defer liar.Close()
+		time.Sleep(3 * time.Second)
+		for _, h := range []*host{c.producer, c.signers[1], c.signers[2]} {
+			h.stop()
+			require.NoError(t, h.config.FS.RemoveAll("data"))
+		}
+
+		startAll(c.hosts()[1:]...)
+		height := c.gateway.Chain().Tip().Height
+		time.Sleep(50 * time.Second)
+		require.Equal(t, height, c.gateway.Chain().Tip().Height, "the signers were not held, or did not wait for the block")
+		time.Sleep(20 * time.Second)
+		c.requireBlocksAt(c.gateway)
 	})
 }

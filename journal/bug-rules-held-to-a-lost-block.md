@@ -1,0 +1,17 @@
+# One liar could hold signers for ever to a block that was lost
+
+**How it showed.** One signer of four and the gateway were down. Two honest signers pledged for a block, and a lying one kept its own pledge back, so that it alone had the certificate.
+The two and the producer then lost `data`, and all came back. The liar told them of the certificate as they started. Every node was active, 75% of the weight was honest, and no block was ever signed again.
+
+**Cause.** Since [rules-1](bug-rules-1.md), a signer that starts is held to any lock that it is told of. [A locked block is copied into `votes`](bug-rules-lost-block.md), but nobody had locked on this one, so it had no copy.
+Signers that were held passed the lock on, and the liar could tell of it again after every restart.
+
+**Fix.** If the block has not come after a minute, and the signer is not locked on it itself, it goes back to asking (`startAgainIfWithheld`). At that height it then takes no answer that tells of a block which it lacks.
+It needs a quorum and a witness among the rest. So it ends where it would have after a restart with the teller away, which could always happen.
+
+Simply letting the lock lapse was rejected: the teller may be honest, and the others' disks old. So was copying a block at the pledge. In a stall a signer pledges in every turn, and the liar can choose any of those blocks.
+
+**Tests.** `TestALiarCannotHoldSignersForEverToAPledgedBlockThatIsLost` plays the accident, and `TestASignerThatIsHeldToABlockWhichNeverComesAsksAgainAndNeedsOtherWitnesses` has each rule.
+
+**Cost.** None while the block comes. The accident now stops blocks for a minute and some seconds, and the teller counts as a missing witness.
+An honest teller that dies between its answer and handing the block over used to hold the others until they restarted. It now holds them for a minute, and then counts as away, as in [what is left of rules-1](bug-rules-1.md).
