@@ -5,7 +5,7 @@ The owner then put the copy in the place of `pay.csv`, and ran that. The first r
 
 **Cause.** A payout is noted under the file's contents before anything is signed, and the contents overruled the file's name.
 
-**Fix.** The contents overrule the name only if their payout has signed one of the file's rows. Otherwise the command lists the payouts, and asks for `--ref`.
+**Fix.** The contents overrule the name only if one of the file's rows has been signed under their payout; a row with a ref of its own does not count. Otherwise the command lists the payouts, and asks for `--ref`.
 
 **Test.** `TestTheWallet/takes_no_refused_run_for_a_payout`, and `TestARunThatSignedNothingDoesNotMakeAPaidFileANewPayout`.
 

@@ -197,7 +197,7 @@ func reusedPayoutFile(s *shell) {
 // A longer copy of a paid file counts as a new payout, and is refused. Its owner then puts it in the place of the first.
 func refusedPayout(s *shell) {
 	const send = "send --from dev:36 --csv "
-	paid := fmt.Sprintf("%s,100\n", ledger.Key{1})
+	paid := fmt.Sprintf("%s,100\n%[1]s,20,,its-own-ref\n", ledger.Key{1})
 	longer := paid + fmt.Sprintf("%s,5\n", ledger.Key{2})
 	s.write("pay.csv", paid)
 	s.quillway(0, send+"pay.csv")
@@ -206,7 +206,7 @@ func refusedPayout(s *shell) {
 	s.write("pay.csv", longer)
 	require.Contains(s, s.quillway(1, send+"pay.csv"), `["copy.csv" "pay.csv"]`)
 	s.quillway(0, send+"pay.csv --ref pay.csv")
-	s.spent("dev:36", 105, 2)
+	s.spent("dev:36", 125, 3)
 }
 
 func sortedPayout(s *shell) {

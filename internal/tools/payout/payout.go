@@ -126,6 +126,16 @@ func Recognise(rows []Row, name string, store client.Store) error {
 	return nil
 }
 
+// HasBegun reports whether a row of a file has been signed under a payout's name. A row with a ref of its own
+// belongs to no payout, and so shows nothing.
+func HasBegun(data []byte, name string, store client.Store) bool {
+	rows, _ := Parse(data, name) // a file that cannot be read has paid nobody
+	return slices.ContainsFunc(rows, func(row Row) bool {
+		signed, _ := store.Find(row.Ref)
+		return row.numbered && signed != nil
+	})
+}
+
 func columnName(field string) string {
 	if name := strings.ToLower(strings.TrimSpace(field)); name != "address" {
 		return name
