@@ -197,7 +197,11 @@ func (s *Syncer) traceOnce(ctx context.Context, want finality.Want) error {
 			return s.tracker.ShowLinks([]finality.Link{*link})
 		}
 	}
-	if held := s.chain.Held(want.Hash); held != nil {
+	held := s.chain.Held(want.Hash)
+	if held == nil && s.spare != nil { // the chain cannot reach that block's parent until its anchor is judged
+		held = s.spare(want.Hash)
+	}
+	if held != nil {
 		return s.tracker.Show(headList{held.Head})
 	}
 	var heads headList

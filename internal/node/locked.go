@@ -120,14 +120,18 @@ func (n *Node) keepLocked(lock *tenure.Proof) error {
 	return err
 }
 
+// lockedCopy returns a block from either file, or nil. The older may be all that is left of the locked block's parent.
+func (n *Node) lockedCopy(hash ledger.Hash) (block *ledger.Block) {
+	for slot := 0; slot < 2 && block == nil && n.votes.record.Lock != nil; slot++ {
+		block = n.locked.read(slot, hash)
+	}
+	return block
+}
+
 // fetchBlock finds a block for the next height that the chain does not hold.
 func (n *Node) fetchBlock(ctx context.Context, hash ledger.Hash, head *ledger.Head, hint ledger.Key) (*ledger.Block, error) {
-	if lock := n.votes.record.Lock; lock != nil && lock.Hash == hash {
-		for slot := range 2 {
-			if block := n.locked.read(slot, hash); block != nil {
-				return block, nil
-			}
-		}
+	if block := n.lockedCopy(hash); block != nil {
+		return block, nil
 	}
 	return n.syncer.FetchBlock(ctx, hash, head, hint)
 }

@@ -35,7 +35,10 @@ func (d deafToLocks) Receive(from ledger.Key, frame []byte) {
 
 // loseLockedBlock stops every node once the signers are locked on a block that is not decided. The gateway was down by then,
 // and all the others lose their data but keep their votes.
-func loseLockedBlock(t *testing.T) *cluster {
+func loseLockedBlock(t *testing.T) *cluster { return loseLockedBlockAfter(t, 0) }
+
+// loseLockedBlockAfter first has some blocks signed without the gateway.
+func loseLockedBlockAfter(t *testing.T, missed uint64) *cluster {
 	c, deaf := newCluster(t, 1, 1, 1, 1), new(atomic.Bool)
 	for _, h := range c.hosts() {
 		h.config.Connect = func(handler peer.Handler) (peer.Network, error) {
@@ -46,6 +49,7 @@ func loseLockedBlock(t *testing.T) *cluster {
 	c.confirm(0)
 	time.Sleep(time.Second)
 	c.gateway.stop()
+	c.until("the blocks are signed", func() bool { return c.producer.Chain().Tip().Height == c.gateway.Chain().Tip().Height+missed })
 	deaf.Store(true)
 	time.Sleep(3 * time.Second)
 	stopAll(c.hosts()...)
@@ -61,6 +65,41 @@ func TestBlocksGoOnWhenEveryCopyOfALockedBlockIsLost(t *testing.T) {
 		c := loseLockedBlock(t)
 		c.start()
 		c.requireBlocksAt(c.gateway)
+	})
+}
+
+func TestBlocksGoOnWhenALockedBlockAndItsParentAreLeftOnlyBesideTheVotes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := loseLockedBlockAfter(t, 1)
+		c.start()
+		c.requireBlocksAt(c.gateway)
+	})
+}
+
+// Nodes commit nothing past an anchor that they cannot judge, so the copy must give its head before its parent is the tip.
+func TestBlocksGoOnWhenAnAnchoredBlockIsLeftOnlyBesideTheVotes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, 1, 1, 1)
+		c.start()
+		c.confirm(0)
+		time.Sleep(time.Second)
+		c.gateway.stop()
+		height := c.gateway.Chain().Tip().Height + 1
+		c.until("one more block is signed", func() bool { return c.producer.Chain().Tip().Height == height })
+		last := c.producer.Chain().Tip()
+		stopAll(c.hosts()...)
+		posting := ledger.NewPosting(c.genesis.ChainID(), c.producer.config.Key, last.Anchor(), 0)
+		require.NoError(t, c.producer.config.Source.Post(t.Context(), posting.Op(), 0))
+		require.NoError(t, c.baseChain.Mine(t.Context()))
+		for _, h := range append([]*host{c.producer}, c.signers...) {
+			require.NoError(t, h.config.FS.RemoveAll("data"))
+		}
+
+		c.start()
+		c.requireBlocksAt(c.gateway)
+		hash, err := c.gateway.Chain().HashAt(height)
+		require.NoError(t, err)
+		require.Equal(t, last.Hash, hash)
 	})
 }
 
