@@ -69,9 +69,10 @@ func (w *world) settle(a ledger.Anchor) {
 
 func run(t testing.TB, tasks ...func(context.Context) error) {
 	var running sync.WaitGroup
+	ctx := t.Context() // a fuzz test may no longer ask for it once its target runs
 	for _, task := range tasks {
 		running.Go(func() {
-			if err := task(t.Context()); err != nil {
+			if err := task(ctx); err != nil {
 				t.Error(err)
 			}
 		})
