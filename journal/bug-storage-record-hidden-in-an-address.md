@@ -15,6 +15,9 @@ except by a chance of 1 in 2^64 at each byte. A secret for each file would do as
 Files of earlier versions are converted at the start. One with frames after a damaged header is refused and left whole, since it may hold a forged one. A forged frame that an earlier version had already
 copied into a sound file cannot be told from a true one.
 
+At first, a conversion that resumed after a crash could erase a file that it had already converted, if that file's first header was damaged or failed to read. It now replaces only a file in which it has found
+an old frame: `TestAConversionErasesNoConvertedFileWhoseFirstHeaderIsDamaged`.
+
 **Two earlier fixes were removed,** since both only judged what a search had found.
 
 - The first compared a head with its neighbours. Tests broke it in five ways, such as two forged heads that vouched for each other.

@@ -206,6 +206,20 @@ func TestAnyOneDamagedSnapshotFileCostsNoBlock(t *testing.T) {
 	require.Equal(t, []uint64{2 * every}, heightsOf(c.Snapshots()))
 }
 
+func TestASnapshotThatCannotBeOpenedForNowIsNotTakenForDamaged(t *testing.T) {
+	s, disk := theStory(t), vfs.NewMem()
+	require.NoError(t, s.tell(t, s.open(t, disk), every+2).Close())
+	for _, failure := range []error{syscall.EMFILE, syscall.ENFILE, syscall.EACCES} {
+		_, err := Open(Config{Dir: "chain", Genesis: s.genesis, FS: errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpOpen && strings.Contains(op.Path, "snapshots/") {
+				return failure
+			}
+			return nil
+		}))})
+		require.ErrorIs(t, err, failure)
+	}
+}
+
 func TestRunFindsOldDamageAndResumesBeyondAGap(t *testing.T) {
 	const top = every + 40
 	s, disk := theStory(t), vfs.NewMem()

@@ -33,7 +33,7 @@ func (c *Chain) recover() error {
 	}
 	for i, height := range slices.Backward(saved) {
 		start, state, err := c.loadSnapshot(height)
-		if errors.Is(err, errOtherChain) || errors.Is(err, syscall.ENOMEM) {
+		if errors.Is(err, errOtherChain) || isNoDamage(err) {
 			return err
 		} else if err != nil {
 			c.log.Warn("a snapshot is damaged; falling back to what came before", "height", height, "error", err)
@@ -52,6 +52,11 @@ func (c *Chain) recover() error {
 		return nil
 	}
 	return c.startFromOpening()
+}
+
+// isNoDamage reports whether a read failed for a reason that says nothing of the file.
+func isNoDamage(err error) bool {
+	return errors.Is(err, syscall.ENOMEM) || errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, fs.ErrPermission)
 }
 
 // OpeningDeferred reports whether the chain NeedsSnapshot only because of Config.DeferOpening, as

@@ -37,12 +37,16 @@ func (l *Log) convert(numbers []uint64) error {
 	if !anyOld {
 		return nil
 	}
+	hasOld := map[uint64]bool{}
 	for _, number := range old {
-		if err := l.walkOld(number, func(frame, io.ReaderAt) error { return nil }); err != nil {
+		if err := l.walkOld(number, func(frame, io.ReaderAt) error { hasOld[number] = true; return nil }); err != nil {
 			return err
 		}
 	}
 	for _, number := range slices.Backward(old) {
+		if !hasOld[number] {
+			continue // it may have been converted before a crash, and then had its first header misread
+		}
 		if err := l.convertSegment(number); err != nil {
 			return fmt.Errorf("converting %s from an earlier version's format, which needs room for a copy of it: %w", l.path(number), err)
 		}
