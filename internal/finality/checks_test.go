@@ -134,6 +134,28 @@ func TestAFileThatDecodesButFailsItsChecksumIsDamaged(t *testing.T) {
 	require.ErrorIs(t, load(disk, finalFile, new(finalMark)), errDamaged)
 }
 
+func TestABadSectorInTheCheckpointStopsNoStartAndOneElsewhereSaysWhatToDo(t *testing.T) {
+	w := newWorld(t)
+	n := w.newNode(w.honest.Grow(3).Height())
+	for _, name := range []string{checkpointFile, finalFile, findingsFile} {
+		disk, path := vfs.NewMem(), "finality/"+name
+		require.NoError(t, durable.MakeDir(disk, "finality"))
+		require.NoError(t, durable.WriteFile(disk, path, []byte("unreadable")))
+		failing := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileRead && op.Path == path {
+				return errorfs.ErrInjected
+			}
+			return nil
+		}))
+		if name != checkpointFile {
+			_, err := New(Config{Genesis: w.honest.Genesis, Chain: n.chain, Base: w.follower, FS: failing, Dir: "finality"})
+			require.ErrorContains(t, err, "delete it")
+			require.NoError(t, disk.Remove(path))
+		}
+		require.NoError(t, w.judge(failing, n.chain).Close())
+	}
+}
+
 func TestARivalsHashThatWasFirstCertifiedAtAFinalHeightStillHalts(t *testing.T) {
 	w, n := forgery(t)
 	rival := w.honest.Branch(9).Grow(10)

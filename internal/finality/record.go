@@ -157,7 +157,11 @@ func load[T any, P codec.Pointer[T]](disk vfs.FS, path string, v *T) error {
 	}
 	contents, err := io.ReadAll(io.LimitReader(file, maxFileBytes))
 	if err := errors.Join(err, file.Close()); err != nil {
-		return fmt.Errorf("read %s: %w", path, err)
+		// Only the checkpoint can be worked out again in full. To forget the rest for a passing failure could lift a halt.
+		if disk.PathBase(path) == checkpointFile {
+			return fmt.Errorf("%s %w: %w", path, errDamaged, err)
+		}
+		return fmt.Errorf("read %s (if the disk can never read it, delete it, and the node judges again from the base chain): %w", path, err)
 	}
 	var read T
 	body := contents[min(sha256.Size, len(contents)):]

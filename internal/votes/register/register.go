@@ -78,7 +78,7 @@ func (r *Register) load() ([]byte, error) {
 		if errors.Is(err, io.EOF) {
 			return nil, fmt.Errorf("%s %w: it is cut short", r.path, ErrLost)
 		}
-		return nil, fmt.Errorf("read %s: %w", r.path, err)
+		return nil, fmt.Errorf("read %s (if the disk can never read it, delete the folder votes, or a gateway's data/witness): %w", r.path, err)
 	}
 	found, ok := r.layout.read(image)
 	if !ok {
