@@ -105,7 +105,7 @@ func (s *S3) Get(ctx context.Context, name string, offset, length int64) ([]byte
 	if err := options.SetRange(offset, offset+length-1); err != nil {
 		return nil, err
 	}
-	body, info, _, err := s.core.GetObject(ctx, s.name, path.Join(s.prefix, name), options)
+	body, info, header, err := s.core.GetObject(ctx, s.name, path.Join(s.prefix, name), options)
 	switch refusal := minio.ToErrorResponse(err); {
 	case refusal.Code == minio.NoSuchKey:
 		return nil, fmt.Errorf("%s: %w", name, ErrMissing)
@@ -115,6 +115,11 @@ func (s *S3) Get(ctx context.Context, name string, offset, length int64) ([]byte
 		return nil, err
 	}
 	defer body.Close()
+	if header.Get("Content-Range") == "" { // the server has ignored the range, as HTTP allows
+		if _, err := io.Copy(io.Discard, io.LimitReader(body, offset)); err != nil {
+			return nil, err
+		}
+	}
 	data := bytes.NewBuffer(make([]byte, 0, max(0, min(info.Size, length))+bytes.MinRead))
 	_, err = data.ReadFrom(io.LimitReader(body, length))
 	return data.Bytes(), err

@@ -77,3 +77,23 @@ func TestNewCredentialsInTheirFileNeedNoRestart(t *testing.T) {
 		require.Contains(t, signed.Load(), "Credential="+id)
 	}
 }
+
+// HTTP lets a server, or a proxy before it, answer a request for a range with the whole object.
+func TestAServerThatIgnoresARangeGivesTheSameBytes(t *testing.T) {
+	for _, heedsRanges := range []bool{true, false} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if !heedsRanges {
+				r.Header.Del("Range")
+			}
+			http.ServeContent(w, r, "", time.Unix(1e9, 0), bytes.NewReader([]byte("0123456789")))
+		}))
+		t.Cleanup(server.Close)
+		s, err := bucket.OpenS3("s3://history?region=here&endpoint=" + server.URL)
+		require.NoError(t, err)
+		for offset, want := range map[int64]string{0: "0123", 3: "3456", 8: "89", 10: "", 20: ""} {
+			got, err := s.Get(t.Context(), "object", offset, 4)
+			require.NoError(t, err)
+			require.Equal(t, want, string(got))
+		}
+	}
+}
