@@ -126,13 +126,14 @@ func Recognise(rows []Row, name string, store client.Store) error {
 	return nil
 }
 
-// HasBegun reports whether a row of a file has been signed under a payout's name. A row with a ref of its own
-// belongs to no payout, and so shows nothing.
+// HasBegun reports whether a row of a file has been signed under a payout's name. A row with a ref of its own belongs to
+// no payout, and so shows nothing. If all rows have one, the name does not matter, and any will do.
 func HasBegun(data []byte, name string, store client.Store) bool {
-	rows, _ := Parse(data, name) // a file that cannot be read has paid nobody
-	return slices.ContainsFunc(rows, func(row Row) bool {
+	rows, _ := Parse(data, name) // the caller parses it again, and says what is wrong
+	rows = slices.DeleteFunc(rows, func(row Row) bool { return !row.numbered })
+	return len(rows) == 0 || slices.ContainsFunc(rows, func(row Row) bool {
 		signed, _ := store.Find(row.Ref)
-		return row.numbered && signed != nil
+		return signed != nil
 	})
 }
 
