@@ -1,10 +1,12 @@
-# `junk-flood` failed whenever a block was late
+# A late block made a gateway turn whole batches away
 
-**How it showed.** On starved cores the drill failed once, because a batch of its flood was refused whole. A pause of half the weight for 1.6 s during the flood brought the same failure.
+**How it showed.** On starved cores `junk-flood` failed once, because a batch of its flood was refused whole. A pause of half the weight during the flood brought the same failure.
 
-**Cause.** The drill was wrong. Since 387deac an outbox refuses a flood once a block is an interval late, and then refuses a batch by its first transfer, [as the API says](../docs/api.md).
-The drill dated from when only full blocks could do that.
+**Cause.** Since 387deac an outbox refuses a flood once a block is an interval late. Each such refusal also told the gateway to judge whole batches by their first transfer, a shortcut that was meant for full blocks.
+We first blamed the drill, and had it send such a batch again. That made it looser than it had been.
 
-**Fix.** A batch that is refused whole goes again, but only if the outbox's count of refusals has risen. Every transfer must still get an answer of its own. With the same pause, the flood now ends well.
+**Fix.** The shortcut is for full blocks only, as it was. In a stall each transfer of a batch gets its own answer. The drill again lets no batch be turned away whole.
 
-**Cost.** In a stall, a batch that the door refuses could pass for one that the outbox refused.
+**Test.** `TestALateBlockIsNoReasonToTurnWholeBatchesAway`. By hand, with half of the weight paused for 4 s on real processes, the drill's flood fails without the fix, and has every transfer answered with it.
+
+**Cost.** In a stall a gateway parses each transfer that it refuses. It still checks none of their signatures.

@@ -249,3 +249,14 @@ func TestAClientThatHoldsNothingYetQueuesNoMoreThanThreeSharesInOneBatch(t *test
 		require.LessOrEqual(r, r.gateways[0].Len()-before, 3*share)
 	})
 }
+
+// While its outbox is shedding, a gateway turns whole batches away by their first transfer.
+func TestALateBlockIsNoReasonToTurnWholeBatchesAway(t *testing.T) {
+	withRig(t, options{}, func(r *rig) {
+		r.promise(10)
+		r.block()
+		r.pass(3 * r.interval)
+		require.Contains(r, r.submitAs(1, payments(0, 0, 1000)...), ErrOverloaded)
+		require.False(r, r.gateways[0].Shedding())
+	})
+}

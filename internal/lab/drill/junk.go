@@ -3,7 +3,6 @@ package drill
 import (
 	"context"
 	"encoding/hex"
-	"errors"
 	"regexp"
 	"strconv"
 	"sync"
@@ -15,7 +14,6 @@ import (
 	"github.com/tallyport/quillway/internal/lab/load"
 	"github.com/tallyport/quillway/internal/lab/web"
 	"github.com/tallyport/quillway/internal/pool"
-	"github.com/tallyport/quillway/internal/sys/wait"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -54,20 +52,17 @@ func junkFlood(r *Run) {
 
 // counter reads one series of a gateway's metrics. One that is not there yet is 0.
 func (r *Run) counter(gateway, series string) float64 {
-	value, err := readCounter(r.ctx, gateway, series)
-	r.Must(err)
-	return value
-}
-
-func readCounter(ctx context.Context, gateway, series string) (float64, error) {
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	ctx, cancel := context.WithTimeout(r.ctx, askTimeout)
 	defer cancel()
 	metrics, err := web.Fetch(ctx, gateway+"/metrics", nil)
+	r.Must(err)
 	match := regexp.MustCompile(`(?m)^` + regexp.QuoteMeta(series) + ` (\S+)$`).FindSubmatch(metrics)
 	if match == nil {
-		return 0, err
+		return 0
 	}
-	return strconv.ParseFloat(string(match[1]), 64)
+	value, err := strconv.ParseFloat(string(match[1]), 64)
+	r.Must(err)
+	return value
 }
 
 // The flood is over twice what a gateway keeps of transfers that wait for a
@@ -80,7 +75,6 @@ const (
 // flood sends every nonce but the first of some funded accounts, as fast as the
 // gateway takes them, and counts its answers.
 func (r *Run) flood(gateway string) (map[string]int, error) {
-	shedBefore := r.counter(gateway, shedSeries)
 	const batchSize = 2048
 	var mu sync.Mutex
 	answers, genesis := map[string]int{}, r.Net.Genesis
@@ -89,14 +83,16 @@ func (r *Run) flood(gateway string) (map[string]int, error) {
 		senders.Go(func() error {
 			key, chainID := ledger.DevKey(sender), genesis.ChainID()
 			payment := ledger.Payment{To: ledger.KeyOf(key), Amount: 1, Fee: genesis.Settings.MinFee}
-			shed := shedBefore
 			for payment.Nonce < floodNonces {
 				var batch api.BatchRequest
 				for len(batch.Transfers) < batchSize && payment.Nonce < floodNonces {
 					payment.Nonce++
 					batch.Transfers = append(batch.Transfers, hex.EncodeToString(payment.Sign(chainID, key)))
 				}
-				reply, err := postBatch(r.ctx, gateway, batch, &shed)
+				var reply api.BatchReply
+				ctx, cancel := context.WithTimeout(r.ctx, waitTimeout)
+				err := web.Call(ctx, gateway+"/v1/transfers/batch", batch, &reply) // no batch may be turned away whole
+				cancel()
 				if err != nil {
 					return err
 				}
@@ -111,24 +107,4 @@ func (r *Run) flood(gateway string) (map[string]int, error) {
 	}
 	err := senders.Wait()
 	return answers, err
-}
-
-const shedSeries = "quillway_outbox_shed_total"
-
-// postBatch lets nothing turn a batch away whole but the outbox, which refuses a flood while a block is an interval late, as
-// on a busy machine. It must then have counted more than shed, and the batch goes again.
-func postBatch(ctx context.Context, gateway string, batch api.BatchRequest, shed *float64) (reply api.BatchReply, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, waitTimeout)
-	defer cancel()
-	for {
-		refusal := web.Call(ctx, gateway+"/v1/transfers/batch", batch, &reply)
-		if !errors.Is(refusal, web.ErrOverloaded) {
-			return reply, refusal
-		}
-		count, err := readCounter(ctx, gateway, shedSeries)
-		if count <= *shed || !wait.For(ctx, time.Second) {
-			return reply, errors.Join(refusal, err)
-		}
-		*shed = count
-	}
 }
