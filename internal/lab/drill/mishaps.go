@@ -2,6 +2,7 @@ package drill
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"github.com/tallyport/quillway/internal/lab/fault"
 	"github.com/tallyport/quillway/internal/lab/wan"
 	"github.com/tallyport/quillway/internal/lab/web"
+	"github.com/tallyport/quillway/internal/node"
 	"github.com/tallyport/quillway/internal/node/service"
 	"github.com/tallyport/quillway/internal/sys/wait"
 	"github.com/tallyport/quillway/internal/tools/succession"
@@ -162,7 +164,11 @@ func (r *Run) oldDisksOnMany() {
 		for _, name := range sides[0].Nodes {
 			if time.Now().After(patience) && strings.Contains(r.page(name, "/metrics"), "\nquillway_votes_lost 1") {
 				stop := r.Inject("stop nodes=%s", name)
-				r.Must(service.AcceptLostVotes(r.configOf(name)))
+				if err := service.AcceptLostVotes(r.configOf(name)); errors.Is(err, node.ErrVotesIntact) {
+					r.Await("the block that gave "+name+" its vote back just before it stopped", func() bool { return r.Status().Height > height })
+				} else {
+					r.Must(err)
+				}
 				r.Heal(stop)
 				patience = time.Now().Add(10 * r.Net.Genesis.BlockInterval())
 			}

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/lab/flood"
 	"github.com/tallyport/quillway/internal/lab/liar"
 	"github.com/tallyport/quillway/internal/tenure"
@@ -211,10 +212,14 @@ func (r *Run) amid(targets Targets, target flood.Target, play func()) (refusals 
 	r.Must(bulk.Start(ctx, sending, r.floodTarget()))
 	play()
 	ended := time.Now()
-	r.Await("the gateways to have no backlog", func() bool {
-		r.AwaitBlocks(1)
-		return time.Duration(r.Status().BacklogMs)*time.Millisecond < r.Net.Genesis.BlockInterval()
-	})
+	// What a liar has thrown away may be left at one gateway alone, and would cost that producer a turn in the next scene.
+	for _, gateway := range r.Net.Manifest().Gateways {
+		r.Await(gateway+" to have no backlog", func() bool {
+			r.AwaitBlocks(1)
+			var status api.Status
+			return call(r.ctx, gateway+"/v1/status", nil, &status) == nil && time.Duration(status.BacklogMs)*time.Millisecond < r.Net.Genesis.BlockInterval()
+		})
+	}
 	stop()
 	r.Await("the honest clients to be paid", func() bool { return wallets.Waits(ended, 0).Unpaid+bulk.Waits(ended, 0).Unpaid == 0 })
 
