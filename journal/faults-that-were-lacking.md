@@ -56,4 +56,4 @@ Three suspicions about operators were settled earlier: [a signer's journal after
 
 - After a failed sync, Linux may go on showing the lost writes to a process that restarts with no reboot. The lab's disk drops them at once, so [that bug](bug-storage-unsaved-but-readable.md) has tests of its own.
 - The far end of a forgotten connection closes it in the end, and the lab lets that news through.
-- `test/outside/promises` has none of the new faults.
+- `test/outside/promises SEED mishaps` plays the first six faults of the table, and failed syncs, with buckets inside `data`. Its network is not founded by hand. `make check-promises` runs it, and CI does not.

@@ -45,7 +45,7 @@ class Witness {
     for (; ; await sleep(200)) {
       const gateway = this.gateways[via++ % this.gateways.length]
       const { json, token } = await call(`${gateway}/v1/transfers?wait=confirmed&timeout=2s`, { body: { transfer: raw }, timeoutMs: 3000 })
-      if (SAVED.includes(json.status)) return this.notes.push({ saved: id, raw, token, height: json.height, hash: json.block_hash, time: json.time_ms })
+      if (SAVED.includes(json.status)) return this.notes.push({ saved: id, raw, token, height: json.height, hash: json.block_hash, time: json.time_ms, heard: performance.now() })
       if (json.status === 'rejected' || json.retry === false) return this.notes.push({ refused: id, raw, why: json.reason ?? json.code })
       if (json.code === 'fee_too_low') this.notes.push({ underpriced: raw, needed: json.needed })
     }
@@ -54,11 +54,12 @@ class Witness {
   async #read(reader, pick, keepsToken) {
     for (let n = 0, token; !this.#stopping; n++, await sleep(10)) {
       const account = n % 2 ? [...this.keys, NETWORK_ACCOUNT][(n >> 1) % (ACCOUNTS + 1)] : undefined
+      const asked = performance.now()
       const reply = await call(pick(n) + (account ? `/v1/accounts/${account}` : '/v1/status'), { token, timeoutMs: 1500 })
       if (!reply.ok) continue
       if (keepsToken) token = reply.token
       const { height, hash, balance, nonce, final_height: final } = reply.json
-      this.notes.push({ reader, keepsToken, account, height, hash, balance, nonce, final })
+      this.notes.push({ reader, keepsToken, account, height, hash, balance, nonce, final, asked })
     }
   }
 }
@@ -136,6 +137,15 @@ function checkNotes(notes, chainID, chain, { heights, states, nonces, prices }) 
   }
 }
 
+// checkRecency throws if a balance that was read with no token lacked a block which had been confirmed for so long, or if it would miss such a read.
+function checkRecency(notes, stalenessMs) {
+  const saved = notes.filter((note) => note.saved) // in the order in which they were heard
+  const isStale = (read) => read.asked - saved.find((note) => note.height > read.height)?.heard > stalenessMs
+  const reads = notes.filter((note) => note.account && !note.keepsToken)
+  assert.equal(reads.find(isStale), undefined, 'P5: an old balance with no token')
+  assert(isStale({ ...reads.at(-1), height: 0 }), 'a doctored read passed')
+}
+
 // check throws if a promise was broken, or if doctored notes would have passed.
 async function check({ notes, chainID, gateways }, history, payments, sets, opening) {
   const top = Math.max(...(await Promise.all(gateways.map(async (gateway) => (await call(`${gateway}/v1/status`)).json.height))))
@@ -165,4 +175,4 @@ async function check({ notes, chainID, gateways }, history, payments, sets, open
   }
 }
 
-module.exports = { ACCOUNTS, Witness, check }
+module.exports = { ACCOUNTS, Witness, check, checkRecency }
