@@ -15,4 +15,4 @@ the heads. It used to wait so long [for each anchor](bug-finality-wait-for-each-
 
 **A case that this missed.** A search with random liars found it. An empty node whose only peer offered no snapshot went back to heads. That peer showed the heads, and withheld
 their certificates. An honest peer that had itself skipped them could then never help, though it had a snapshot. Now a node that is stalled for want of heads that it went back for
-takes the shortcut again, at most every three minutes. Each try restarts the two minutes before `blocks_missing`. The test is `TestALiarCannotHoldANodeThatWentBackToHeadsWhichNoHonestPeerHas`.
+takes the shortcut again, every 20 s. The test is `TestALiarCannotHoldANodeThatWentBackToHeadsWhichNoHonestPeerHas`.

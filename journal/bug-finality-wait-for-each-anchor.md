@@ -21,10 +21,4 @@ try that only goes back for heads is not over.
 **What it cost.** Nothing that was measured. One wait of 5 s remains: it keeps a lone false offer from coming before heads that peers do have.
 Seed 460 met that wait again on real processes, and blocks resumed after 5.6 s.
 
-## What is still open
-
-A liar that outweighs the honest peers with a snapshot can offer one at a recent height whose heads they all skipped. `jump` tries the heaviest offer first,
-and going back for its heads ends the jump, so the honest offer is never tried. With 18% of the weight, a liar held a node for all of 10 simulated minutes, before
-this fix and after it. `TestOneFalseOfferCannotHoldSignersThatAllLostTheirData` shows it, and is expected to fail.
-
-No fix has been tried. One must remember which offer sent the node back in vain, and must not pass over an honest one for good after a short outage.
+A liar could still hold such a node. That has [a page of its own](bug-finality-false-offer-holds-empty-signers.md).

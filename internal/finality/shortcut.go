@@ -102,10 +102,11 @@ func (r *rules) retrace(height uint64) {
 	}
 }
 
-// skipAgain has the anchors above the tip be judged anew, by their links where they are deep, as after a restart.
+// skipAgain has the deep anchors above the tip that were judged by their heads be judged anew by their links, as after a restart.
 func (r *rules) skipAgain() {
 	r.skipThrough = math.MaxUint64
-	if above := firstCovering(r.validAnchors, r.tip.Height+1); above < len(r.validAnchors) {
+	above := firstCovering(r.validAnchors, max(r.tip.Height, r.skipped)+1)
+	if above < len(r.validAnchors) && r.isDeep(r.validAnchors[above].baseHeight) {
 		r.reopen(r.validAnchors[above].baseHeight)
 	}
 }
