@@ -100,3 +100,11 @@ Each case has a test that is expected to fail.
 A node whose address for the base chain leads to another simulator never sees the switch's anchor, and so trusts the retired keys. That too breaks the assumption that
 its source shows it the heaviest fork. No rule can tell such a copy from the true simulator, whose blocks anyone can mine. The earlier rule refused a copy only while it was
 halted, as it did the true one. `TestRetiredKeysCannotForkANodeThatReadsASecondSimulator` is expected to fail.
+
+Two ways to refuse a halted copy again were weighed.
+
+- *Count the simulator's answer only while its tip is recent,* as before. That was run: the halted copy was refused, and `TestBlocksGoOnAfterAnOutageWhileTheBaseChainStandsStill` failed.
+  The two tests give the node the same messages, so no rule passes both. Nor would it protect anyone. A release cannot halt the simulator, since only the lab serves its controls.
+  So a copy that an operator starts by mistake mines, and a forger's copy mines if he wants it to.
+- *Bind a node to one simulator, by a key that signs each tip.* That was not built. A copy of the simulator's folder has the key too, so it would refuse only a stranger's simulator.
+  The key would have to be in the genesis or in every config, since a node that learns it at first contact can be misled then, as in the test.

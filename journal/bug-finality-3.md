@@ -23,6 +23,7 @@ for good: it had no link after 20 minutes. Every turn now counts. The test is `T
 **Still open.** Each hostile member can still go ahead of a peer once, if it has kept its first turn until that peer thaws, or if the peer has had a turn since. Sixty that time it so can
 delay one link by two minutes, but they cannot do so again and again. `TestMembersWhoSaveTheirFirstTurnsDoNotHoldUpOneThatHasThawed` is marked as expected to fail.
 Letting each member's second handshake go with no turn would close that, and was tried. It brought the collapse back: 26 of 4,950 links after 122 s.
+No other order of the turns can close it. Until a member has had its turn, a hostile one looks like the thawed one, so the hostile members can take whichever places the order serves first.
 
 The 100 processes now form all 4,950 links in 103 to 109 s, on one core of a machine that was otherwise overloaded. With the old order it was 90 to 126 s, and with a fifth turn 120 s or more. Several hundred processes on one core were not
 tried, and four turns each may be too many for them.
