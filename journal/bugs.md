@@ -181,6 +181,4 @@ and the guarantees list [the targets that are still missed](../docs/guarantees.m
 
 These are still unsettled. Every earlier suspicion has its own page among [the bugs](README.md#the-bugs), or is [listed as settled](base-chain.md#suspicions-that-were-settled).
 
-- **Retired keys that serve valid blocks may slow a node that wakes.** The attacks on [switches-2](bug-switches-2.md) only named blocks that nobody had. A node would also fetch
-  real ones, and write them to its disk. That has not been played.
 - **A cold start of 200 signers may miss its target.** With all of them on 16 cores of one machine, blocks came back after 24 and 28 s. The cores were starved, but that has not been shown to be the only cause.

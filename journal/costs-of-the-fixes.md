@@ -35,7 +35,7 @@ Old and new nodes cannot work together, so all must be upgraded at once.
 | [switches-1](bug-switches-1.md), [switches-5](bug-switches-5.md) | A signer that lost its votes sits out a new set's first block. One that has been away reads up to 1,024 heads at its start. |
 | [rules-5](bug-rules-5.md) | A producer that holds a hand-off may lose it to a switch that names a new standing producer. |
 | [rules-7](bug-rules-7.md) | In a slow network, a hostile producer that hides locks can cost an honest one up to three more turns. |
-| [switches-2](bug-switches-2.md) | After a long stall, a block that must be fetched can come about 0.2 s later. A node that is below an anchor which the base chain has dropped can get its next block up to a minute late. |
+| [switches-2](bug-switches-2.md) | After a long stall, a block that must be fetched can come about 0.2 s later. |
 | [finality-1](bug-finality-1.md#a-producer-that-held-its-dates-back) | While signers' clocks are a base interval ahead of the producers', each base interval has one more hand-off. If every producer's clock is ahead, each costs a lap after an outage. With 40 to 60% of the signers' clocks ahead as well, blocks came up to 27 s apart, where there had been no gap. |
 | [rules-8](bug-rules-8.md) | While the producers' clocks are ahead, each election costs a lap of hand-offs. |
 | [operators-4](bug-operators-4.md) | A switch of signers takes up to half a second and a round trip longer. While one waits, each signer calls each next signer twice a second. After a lap of turns that all left a switch out, a hostile producer can hold it up for a minute. One that has [failed a producer twice](bug-rules-false-vouches.md) is left out for a minute. The two can add up: the longest of 24 runs was 95 s. |
@@ -43,6 +43,7 @@ Old and new nodes cannot work together, so all must be upgraded at once.
 | [operators-11](bug-operators-11.md) | A change that removes a listed gateway or a standing producer takes up to half a second and two round trips longer. |
 | [promises-1](bug-promises-1.md) | Three times as many pings: about 48 a second in a large mesh. |
 | [finality-3](bug-finality-3.md), [finality-4](bug-finality-4.md), [finality-5](bug-finality-5.md) | A retry of a slow handshake takes a round trip or two more. A fetch of a snapshot that most peers have dropped starts again. A node may wait 5 s for heads that no peer has. |
+| [finality-false-offer-holds-empty-signers](bug-finality-false-offer-holds-empty-signers.md) | If under a third of the weight offers a snapshot that takes over a minute to fetch, a member that claims to be ahead can make the fetch take up to three times as long. |
 | [finality-greedy-strangers](bug-finality-greedy-strangers.md) | Against 50 attackers that come in bursts, a stranger's ten small jobs wait 4.6 s, and not 2 s. |
 | [storage-5](bug-storage-5.md), [storage-12](bug-storage-12.md) | After a damaged block that nobody mends, older look-ups go to the bucket until a restart. A signer that was long away prunes nothing until the gateways have read its blocks back. |
 | [storage-failed-copy-of-a-locked-block](bug-storage-failed-copy-of-a-locked-block.md) | A signer whose disk fails that copy is down until it is restarted. |

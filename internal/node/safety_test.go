@@ -251,8 +251,50 @@ func TestANodeThatIsCatchingUpToAnAnchorLooksForNoBlockThatItsOldSignersName(t *
 		n.learnOfAnchor(story)
 		time.Sleep(5 * time.Second)
 		require.Zero(t, calls.Load(), "below the anchor")
-		c.until("it looks after all, since nobody serves the anchored blocks", func() bool { return calls.Load() > 0 })
+		time.Sleep(2 * time.Minute)
+		require.Zero(t, calls.Load(), "for a block that the anchor rules out")
+		_, err := baseChain.Reorg(t.Context(), 1)
+		require.NoError(t, err)
+		c.until("it looks after all, since the base chain has dropped the anchor", func() bool { return calls.Load() > 0 })
 	})
+}
+
+// The signers have been replaced, and the node reaches only the retired ones. It may or may not have the heads that show it.
+func TestRetiredKeysCannotFillTheDiskOfANodeThatIsBehindWithValidBlocks(t *testing.T) {
+	for _, hasHeads := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			c, story, baseChain := newStoried(t)
+			n, retired := c.gateway, c.signers[0]
+			withoutAnchor, err := simchain.Open(simchain.Config{Genesis: story.Genesis})
+			require.NoError(t, err)
+			retired.config.Source = withoutAnchor.Source("all")
+			retired.start()
+			n.start()
+			c.until("it has caught up", n.caughtUp)
+			postAnchor(t, baseChain, story.Switch().Anchor(story.Height()))
+			for range 2 * ledger.FinalDepth {
+				require.NoError(t, baseChain.Mine(t.Context()))
+			}
+			if hasHeads {
+				n.learnOfAnchor(story)
+			}
+			time.Sleep(time.Second)
+
+			var forged []ledger.Hash
+			for transfers := range 10 {
+				block := story.Branch(0).Add(transfers, func(*ledger.Block) {}).Blocks[1]
+				require.NoError(t, retired.Chain().Hold(block, nil))
+				pledge := ledger.Statement{Kind: ledger.KindPledge, Height: 1, Hash: block.Hash()}
+				proof := &tenure.Proof{Statement: pledge, Certificate: story.Signers[0].Certify(story.Genesis.ChainID(), pledge)}
+				n.inbox.post(tenure.Received{From: retired.key(), Message: proof})
+				forged = append(forged, block.Hash())
+				time.Sleep(time.Second)
+			}
+			time.Sleep(2 * time.Minute)
+			written := slices.DeleteFunc(forged, func(hash ledger.Hash) bool { return n.Chain().Held(hash) == nil })
+			require.Zero(t, len(written), "forged blocks on its disk")
+		})
+	}
 }
 
 func TestBelowAnAnchorANodeNeitherVotesNorCommitsAnotherBlock(t *testing.T) {

@@ -32,6 +32,10 @@ func TestEveryRoleRefusesABlockWithAForgedTransfer(t *testing.T) {
 			for _, h := range c.hosts() {
 				h.open()
 				require.NoError(t, h.Chain().BuildOpening())
+				reading, stop := context.WithTimeout(t.Context(), time.Second) // it holds no block before it has read the base chain
+				require.NoError(t, h.base.Run(reading))
+				stop()
+				require.NoError(t, h.Tracker().Show(nil))
 				h.assembler.Follow(block.Turn, 0)
 				h.assembler.Deliver(relay.Stream{Turn: block.Turn, Height: 1}, 0, blocks.Payload(false, block.Transfers))
 				proposal := &tenure.Proposal{Mandate: *block.Mandate, Head: block.Head, Chunks: 1}
