@@ -297,6 +297,17 @@ func TestRetiredKeysCannotFillTheDiskOfANodeThatIsBehindWithValidBlocks(t *testi
 	}
 }
 
+// takeProposed gives the rules the last block that was proposed, as a fetch does that began while the tracker still admitted it.
+func (h *host) takeProposed(producer *wiretap) {
+	proposals := tapped[*tenure.Proposal](producer)
+	head := proposals[len(proposals)-1].Head
+	checked, err := h.assembler.Obtain(h.cluster.t.Context(), tenure.Obtain{Height: head.Height, Hash: head.Hash(), From: head.Producer})
+	require.NoError(h.cluster.t, err)
+	require.True(h.cluster.t, checked.(tenure.Checked).Valid)
+	h.inbox.post(checked)
+	time.Sleep(time.Second)
+}
+
 func TestBelowAnAnchorANodeNeitherVotesNorCommitsAnotherBlock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, story, baseChain := newStoried(t)
@@ -314,6 +325,7 @@ func TestBelowAnAnchorANodeNeitherVotesNorCommitsAnotherBlock(t *testing.T) {
 		c.producer.start()
 		c.until("a block is proposed", func() bool { return len(tapped[*tenure.Proposal](producerTap)) > 0 })
 		time.Sleep(time.Second)
+		signer.takeProposed(producerTap)
 		require.Empty(t, tapped[*tenure.Vote](tap))
 
 		rival := story.Branch(0).Grow(1)
@@ -329,7 +341,7 @@ func TestAPeersRivalTipHaltsASigner(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, rival, _ := newStoried(t)
 		signer := c.signers[0]
-		tap := signer.tap()
+		tap, producerTap := signer.tap(), c.producer.tap()
 		c.start()
 		c.until("it has signed two blocks", func() bool { return signer.Chain().Tip().Height == 2 })
 		(*handler)(signer.Node).Receive(c.gateway.key(), tenure.Encode(&tenure.Status{Tip: rival.Anchor(2)}))
@@ -337,6 +349,11 @@ func TestAPeersRivalTipHaltsASigner(t *testing.T) {
 			require.NoError(t, signer.Tracker().Show(rival.Heads()))
 			return signer.Tracker().View().Halted
 		})
+		c.until("the next block is proposed", func() bool {
+			return slices.ContainsFunc(tapped[*tenure.Proposal](producerTap), func(p *tenure.Proposal) bool { return p.Head.Height == 3 })
+		})
+		time.Sleep(time.Second)
+		signer.takeProposed(producerTap)
 		time.Sleep(aWhile)
 		require.False(t, tap.voted(ledger.KindPledge, 3))
 	})
