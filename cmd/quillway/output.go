@@ -15,15 +15,14 @@ import (
 
 // A slip of a flag could name a key, so no command replaces a file of another kind than it writes.
 
-// writeDocument never replaces a file.
+// writeDocument never replaces a file. A crash leaves the new one whole or empty, since a part might pass for the whole.
 func writeDocument(path string, data []byte) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
 	if err != nil {
 		return fmt.Errorf("%w; choose another --out", err)
 	}
-	_, err = file.Write(data)
-	if err = errors.Join(err, file.Close(), durable.SyncFile(vfs.Default, path)); err != nil {
-		_ = os.Remove(path) // a part might pass for the whole
+	if err = errors.Join(file.Close(), durable.WriteFile(vfs.Default, path, data), durable.SyncFile(vfs.Default, path)); err != nil {
+		_ = errors.Join(os.Remove(path), os.Remove(path+durable.TemporarySuffix))
 	}
 	return err
 }

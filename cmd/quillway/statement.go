@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"io"
+	"math/big"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -163,9 +164,11 @@ func printStatement(w io.Writer, s *client.Statement) error {
 	if err != nil {
 		return err
 	}
-	var in, out, fees uint64
+	in, out, fees := new(big.Int), new(big.Int), new(big.Int) // the same money can come and go any number of times
 	for _, m := range s.Movements {
-		in, out, fees = in+m.In, out+m.Out, fees+m.Fee
+		in.Add(in, new(big.Int).SetUint64(m.In))
+		out.Add(out, new(big.Int).SetUint64(m.Out))
+		fees.Add(fees, new(big.Int).SetUint64(m.Fee))
 	}
 	_, err = fmt.Fprintf(w, "\nOpening %d + in %d - out %d - fees %d = closing %d\n\n%s", s.Opening, in, out, fees, s.Closing, describeProof(s))
 	return err

@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/lab/devnet/devnettest"
 	"github.com/tallyport/quillway/internal/lab/fault"
@@ -277,4 +279,15 @@ func TestTheExplorerKeepsOnlyTokensThatAreWellFormed(t *testing.T) {
 		while (tokens.length > 0) await get('token');
 		return sent;
 	}`))
+}
+
+func TestTheLargestExpiryIsShownExactly(t *testing.T) {
+	t.Parallel()
+	v := visit(t)
+	c, err := client.New(client.Config{Gateways: []string{v.site}, Genesis: v.network.Genesis})
+	require.NoError(t, err)
+	sent, err := c.NewWallet(ledger.DevKey(7), nil).Send(t.Context(), client.Payment{To: ledger.Key{1}, Amount: 5, ValidUntil: math.MaxUint64}, client.Options{})
+	require.NoError(t, err)
+	v.open("transfer/" + sent.ID.String())
+	require.Equal(t, "18,446,744,073,709,551,615", v.see(".facts div", "^Valid untilBlock (.*)")[1])
 }

@@ -34,6 +34,9 @@ export function progress({status, height, depth, waiting_for: waitingFor}) {
     html('span.symbol', i <= reached && icon('check')), html('p', html('b', name), html('span.muted', note)))));
 }
 
+// validUntil reads the signed bytes, since a number in JSON is rounded above 2^53.
+const validUntil = hex => `0x${hex.slice(2 * 89, 2 * 97)}`;
+
 export async function transferPage(id) {
   const transfer = await get(`v1/transfers/${encodeURIComponent(id)}`);
   const party = address => copyable(address, link(`account/${address}`, html('code', address)));
@@ -51,7 +54,7 @@ export async function transferPage(id) {
       ['Memo', memo(transfer.memo)],
       ['Fee', number(transfer.fee)],
       ['Nonce', number(transfer.nonce)],
-      ['Valid until', transfer.valid_until ? `Block ${number(transfer.valid_until)}` : 'No limit'],
+      ['Valid until', transfer.valid_until ? `Block ${number(validUntil(transfer.transfer))}` : 'No limit'],
       transfer.height && ['Block', blockLink(transfer.height), `, at position ${number(transfer.index)}`],
     ), raw('The signed transfer, in hex', transfer.transfer)),
   ];
