@@ -7,6 +7,6 @@ business that runs a wallet. It chose the address and the path, but not the body
 
 **Fix.** No client follows one. It counts as that gateway's failure, and the next is asked.
 
-**Test.** `TestAGatewayCannotSendTheClientElsewhere`, and "a gateway cannot send the client elsewhere" in TypeScript. The Python sample has no test of this.
+**Test.** `TestAGatewayCannotSendTheClientElsewhere`, and "a gateway cannot send the client elsewhere" in TypeScript, and `TestAGatewayCannotSendThePythonClientElsewhere`.
 
 **Cost.** A gateway must be listed by the URL at which it answers, and not by one that redirects there.

@@ -22,6 +22,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/client/clienttest"
 	"github.com/tallyport/quillway/internal/lab/devnet"
 	"github.com/tallyport/quillway/internal/lab/devnet/devnettest"
 	"github.com/tallyport/quillway/ledger"
@@ -91,6 +92,21 @@ func TestThePythonClientOutwaitsAGatewayThatIsBehind(t *testing.T) {
 	}))
 	defer front.Close()
 	run(t, python, "quillway.py", devnet.GenesisFile(network.Dir), front.URL, hex.EncodeToString(ledger.DevKey(1).Seed()), ledger.Key{7}.Address(), "250")
+}
+
+func TestAGatewayCannotSendThePythonClientElsewhere(t *testing.T) {
+	python := python(t)
+	private := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Error("the client followed a redirect") }))
+	defer private.Close()
+	liar := httptest.NewServer(http.RedirectHandler(private.URL, http.StatusFound))
+	defer liar.Close()
+	genesis, err := json.Marshal(clienttest.New(nil).Genesis)
+	require.NoError(t, err)
+	pay := exec.CommandContext(t.Context(), python, "quillway.py", "/dev/stdin", liar.URL, hex.EncodeToString(ledger.DevKey(1).Seed()), ledger.Key{7}.Address(), "250")
+	pay.Stdin = bytes.NewReader(genesis)
+	output, err := pay.CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "HTTP Error 302")
 }
 
 func TestThePythonClientBelievesNoGatewayAboutAPayment(t *testing.T) {
