@@ -5,8 +5,9 @@ The owner then put the copy in the place of `pay.csv`, and ran that. The first r
 
 **Cause.** A payout is noted under the file's contents before anything is signed, and the contents overruled the file's name.
 
-**Fix.** The contents overrule the name only if one of the file's rows has been signed under their payout; a row with a ref of its own does not count. Otherwise the command lists the payouts, and asks for `--ref`.
+**Fix.** At first, the contents overruled the name only if a row had been signed under their payout. That left other ways to pay twice, so it was replaced by
+[a check against what has been signed](bug-clients-edited-copy-of-a-payout.md). A run that fails that check is not noted.
 
-**Test.** `TestTheWallet/takes_no_refused_run_for_a_payout`, and `TestARunThatSignedNothingDoesNotMakeAPaidFileANewPayout`.
+**Test.** `TestTheWallet/takes_no_refused_run_for_a_payout`, and `TestARunThatWasNotAcceptedDoesNotMakeAPaidFileANewPayout`.
 
-**Cost.** If the first run of next month's `payroll.csv --ref 2027-02` is refused, the second needs that `--ref` too.
+**Cost.** If the first run of next month's `payroll.csv --ref 2027-02` is refused, the second may need that `--ref` too.

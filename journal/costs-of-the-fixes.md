@@ -120,6 +120,7 @@ The data, buckets and vote journals of 59b8f94 are read as they are. No block, t
 | [clients-3](bug-clients-3.md) | A cursor has a balance and a nonce. An older cursor has its account read from the beginning. |
 | [clients-2](bug-clients-2.md), [clients-comma-in-an-amount](bug-clients-comma-in-an-amount.md) | A payout's note is a list, so a file that an earlier build has run needs `--ref`. Memos of three digits need a header. |
 | [clients-refused-run-named-a-payout](bug-clients-refused-run-named-a-payout.md) | After a run of `send --csv` that was refused, the next may need its `--ref` again. |
+| [clients-edited-copy-of-a-payout](bug-clients-edited-copy-of-a-payout.md) | `send --csv` needs `--ref` to pay someone whom another payout has paid, even from a file with a new name. |
 | [clients-redirects](bug-clients-redirects.md) | Clients follow no redirect, so a gateway must be listed by the URL at which it answers. |
 | [clients-8](bug-clients-8.md) | The Python client's transfers have a tag, and are 8 bytes longer. |
 | [finality-9](bug-finality-9.md) | The base role has a setting, `funded`, which its operator must keep up. |

@@ -194,7 +194,7 @@ func reusedPayoutFile(s *shell) {
 	s.spent("dev:30", 500, 5)
 }
 
-// A longer copy of a paid file counts as a new payout, and is refused. Its owner then puts it in the place of the first.
+// A longer copy of a paid file is refused, with and without a wrong --ref. Its owner then puts it in the place of the first.
 func refusedPayout(s *shell) {
 	const send = "send --from dev:36 --csv "
 	paid := fmt.Sprintf("%s,100\n%[1]s,20,,its-own-ref\n", ledger.Key{1})
@@ -202,9 +202,10 @@ func refusedPayout(s *shell) {
 	s.write("pay.csv", paid)
 	s.quillway(0, send+"pay.csv")
 	s.write("copy.csv", longer)
-	s.quillway(1, send+"copy.csv --fee 2 --max-fee 1")
+	require.Contains(s, s.quillway(1, send+"copy.csv"), `the payout "pay.csv"`)
+	s.quillway(1, send+"copy.csv --ref slip --fee 2 --max-fee 1")
 	s.write("pay.csv", longer)
-	require.Contains(s, s.quillway(1, send+"pay.csv"), `["copy.csv" "pay.csv"]`)
+	require.Contains(s, s.quillway(1, send+"pay.csv"), `the payout "pay.csv"`)
 	s.quillway(0, send+"pay.csv --ref pay.csv")
 	s.spent("dev:36", 125, 3)
 }

@@ -35,22 +35,19 @@ func TestAKeyIsItsOwnersAloneAndIsNeverReplaced(t *testing.T) {
 	require.ErrorContains(t, err, "chmod 600")
 }
 
-func begun(string) bool { return true }
+func anyName(string) error { return nil }
 
-func TestARunThatSignedNothingDoesNotMakeAPaidFileANewPayout(t *testing.T) {
+func TestARunThatWasNotAcceptedDoesNotMakeAPaidFileANewPayout(t *testing.T) {
 	for _, slip := range [][2]string{{"", "copy.csv"}, {"slip", "pay.csv"}} {
 		account, longer := Keyring(t.TempDir()).Account(ledger.Hash{1}, ledger.Key{1}), []byte("a row, and another")
-		onlyFirst := func(name string) bool { return name == "pay.csv" }
-		_, err := account.Payout("", "pay.csv", []byte("a row"), onlyFirst)
+		_, err := account.Payout("", "pay.csv", []byte("a row"), anyName)
 		require.NoError(t, err)
-		refused, err := account.Payout(slip[0], slip[1], longer, onlyFirst)
-		require.NoError(t, err)
+		_, err = account.Payout(slip[0], slip[1], longer, func(string) error { return fs.ErrInvalid })
+		require.ErrorIs(t, err, fs.ErrInvalid)
 
-		_, err = account.Payout("", "pay.csv", longer, onlyFirst)
-		require.ErrorContains(t, err, "--ref")
-		name, err := account.Payout("", "pay.csv", longer, begun)
+		name, err := account.Payout("", "pay.csv", longer, anyName)
 		require.NoError(t, err)
-		require.Equal(t, refused, name, "had it signed, that payout would go on")
+		require.Equal(t, "pay.csv", name)
 	}
 }
 
@@ -58,9 +55,9 @@ func TestAPayoutThatAnEarlierBuildNotedMustBeNamed(t *testing.T) {
 	account, february := Keyring(t.TempDir()).Account(ledger.Hash{1}, ledger.Key{1}), []byte("February's rows")
 	_, err := account.Ref("2027-01", february) // as that build did, even if the run had --ref 2027-02
 	require.NoError(t, err)
-	_, err = account.Payout("", "payroll.csv", february, begun)
+	_, err = account.Payout("", "payroll.csv", february, anyName)
 	require.ErrorContains(t, err, "--ref")
-	name, err := account.Payout("2027-02", "payroll.csv", february, begun)
+	name, err := account.Payout("2027-02", "payroll.csv", february, anyName)
 	require.NoError(t, err)
 	require.Equal(t, "2027-02", name)
 }
@@ -71,7 +68,7 @@ func TestARefIsNotUsedUntilItsFolderIsSynced(t *testing.T) {
 	t.Cleanup(func() { vfs.Default = disk })
 	uses := []func() (string, error){
 		func() (string, error) { return account.Ref("ref", []byte("order")) },
-		func() (string, error) { return account.Payout("", "wages.csv", []byte("rows"), begun) },
+		func() (string, error) { return account.Payout("", "wages.csv", []byte("rows"), anyName) },
 	}
 	vfs.Default = errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileSync && op.Path == string(account)+".refs" {

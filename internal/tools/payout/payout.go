@@ -126,15 +126,57 @@ func Recognise(rows []Row, name string, store client.Store) error {
 	return nil
 }
 
-// HasBegun reports whether a row of a file has been signed under a payout's name. A row with a ref of its own belongs to
-// no payout, and so shows nothing. If all rows have one, the name does not matter, and any will do.
-func HasBegun(data []byte, name string, store client.Store) bool {
-	rows, _ := Parse(data, name) // the caller parses it again, and says what is wrong
-	rows = slices.DeleteFunc(rows, func(row Row) bool { return !row.numbered })
-	return len(rows) == 0 || slices.ContainsFunc(rows, func(row Row) bool {
-		signed, _ := store.Find(row.Ref)
-		return signed != nil
-	})
+// RefuseRepeats fails if a row that is yet to be signed may be an earlier payment under a new ref, as it is in a copy that
+// was then edited, or once a ref has been added to it. It goes only by what was signed, so it holds even if the payout's
+// name is a wrong guess. A name that the user gave says that payments outside that payout are other payments.
+func RefuseRepeats(rows []Row, name string, isGiven bool, signed map[string]ledger.Transfer) error {
+	inFile, unsigned, hasBegun := map[string]bool{}, map[ledger.Key][]Row{}, false
+	for _, row := range rows {
+		inFile[row.Ref] = true
+		if signed[row.Ref] == nil {
+			unsigned[row.To] = append(unsigned[row.To], row)
+		} else if row.numbered {
+			hasBegun = true
+		}
+	}
+	var repeat Row
+	var earlier string // of several, the last that was signed
+	for ref, t := range signed {
+		if inFile[ref] || len(unsigned[t.To()]) == 0 || earlier != "" && t.Nonce() < signed[earlier].Nonce() {
+			continue
+		}
+		payout, numbered := payoutOf(ref, t.To())
+		isOwn := numbered && payout == name
+		if isGiven && !isOwn {
+			continue
+		}
+		for _, row := range unsigned[t.To()] {
+			isEqual := row.Amount == t.Amount() && bytes.Equal(row.Memo, t.Memo())
+			if isOwn || numbered && row.numbered || isEqual && (numbered || row.numbered) {
+				repeat, earlier = row, ref
+				break
+			}
+		}
+	}
+	if earlier == "" {
+		return nil
+	}
+	where := fmt.Sprintf("with the ref %q", earlier)
+	if payout, numbered := payoutOf(earlier, repeat.To); numbered {
+		where = fmt.Sprintf("of the payout %q", payout)
+	}
+	switch {
+	case !repeat.numbered:
+		return fmt.Errorf("line %d may repeat a payment %s, which had no ref. If so, put that row back as it was; if not, pay it from a file of its own, with a new --ref", repeat.Line, where)
+	case hasBegun:
+		return fmt.Errorf("line %d may repeat a payment %s. This file has begun as the payout %q, so to go on with it, give that as --ref; any other would pay its rows again", repeat.Line, where, name)
+	}
+	return fmt.Errorf("line %d may repeat a payment %s. Say with --ref which payout this file is; a new name pays every row again", repeat.Line, where)
+}
+
+// payoutOf undoes numberedRef, and reports whether the ref has that form.
+func payoutOf(ref string, to ledger.Key) (name string, numbered bool) {
+	return strings.CutSuffix(strings.TrimRight(ref, "0123456789"), "/"+to.Address()+"/")
 }
 
 func columnName(field string) string {
