@@ -6,7 +6,11 @@
 
 **Cause.** One cause was found by reading. Time is shared out when a slot comes free, and a page of 1,000 transfers or blocks made all its reads of the disk in one turn. So one address could hold every slot for a whole page.
 
-**Fix.** Histories and the lists of blocks and tenures let others go first every 5 ms, as streams do. A page is still encoded in one turn, and the flood was not timed again.
+**Fix.** Histories and the lists of blocks and tenures let others go first every 5 ms, as streams do. A page is still encoded in one turn.
+
+**Measured.** One address kept 8,000 requests for pages of 1,000 archived transfers open, beside 500 honest payments a second. The nodes, the load and the flood shared four cores, and the flood had a low priority.
+Another address made 150 reads of each of three kinds: a proven balance, a short history and a receipt. The worst kind had a p99 of 89, 71 and 70 ms in three runs. With four addresses it had 77 ms, and under pages of
+1,000 blocks 52 ms. No honest read was refused. The 325 ms had been measured at a load average of about 220.
 
 **Test.** `TestALongListLetsOtherReadsGoFirst` counts the reads of the disk that another request waits for.
 

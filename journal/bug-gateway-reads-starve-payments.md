@@ -1,20 +1,30 @@
-# A flood of wallets starves a gateway's payments with its reads (open)
+# A flood of wallets starved a gateway's payments with its reads
 
 **How it showed.** On a fifth of a core, a gateway that told 1,000 payments a second told under 100 when wallets of the shipped Go client offered 10,000. [Earlier work](refused-work.md#left-out) measured that with five addresses.
 
-**Cause.** A gateway tells a client to send less only when it cannot read that client's bytes in time. Wallets read before they pay, and such requests are quick to take in and slow to serve, so their client keeps its credit.
+**Cause.** There were three.
 
-**What was tried.** That work tuned the gateway's credit and gave the clients a congestion window. It was left out, since no answer is wrong.
+- Wallets read before they pay, and reads had slots of their own. So they took the gateway's time for payments that it then had no time to take.
+- A read is quick to take in, so its connection kept its credit. The excess was refused, came back a second later, and the refusals took the time instead.
+- The load's wallets share connections. It opened thousands more when their credit fell, and its requests used up their timeouts in its own queue. No shipped client does that.
 
-The gateway's part was then tried on this code: a request used credit until it got a slot. The flood came from one address, since the load has no more, and the gateway had a tenth of a core.
-Each figure is one run, in payments confirmed a second.
+**Fix.** A client's reads give way while its bytes wait to be read or its submissions wait for a slot. A request uses credit until it gets a slot. And the load's shared connections obey credit, as the clients' own do.
 
-| Offered a second | As it is | With that credit |
+**Measured.** A gateway on an eighth of a core, which confirmed all of 600 payments a second, was offered 3,000 from five addresses, over TLS. Each figure is the payments a second that one run told, after its first 8 s.
+
+| The gateway | The old load, for 22 s | A load that obeys credit, for 40 s |
 |---|---|---|
-| 2,000, all from new wallets | 301 | 270 |
-| 4,000, a tenth from new wallets | 312 and 250 | 322 |
+| Before | 173, 235 and 56 | 335, falling to under 200 |
+| With only the credit | 110 | 470, in 22 s |
+| With only a stronger form of giving way | 242, falling to 10 | 643, falling to 250 |
+| With both, as fixed | 182 | 759, and steady |
 
-So it gained nothing, and was left out again. Nor did that flood bring the fall about: 200 a second already took 0.07 of the gateway's 0.10 cores.
-Credit cannot hold back real wallets in any case, since each has a connection of its own and one request on it.
+Both, with the stronger form, told 1,227. That form rests a slot for up to 100 ms, which other clients' reads would wait for, so it was left out.
+Wallets that each open a connection were timed only before the fix: the gateway told all of 100 a second, and 117 when it was offered 1,000.
 
-**Test.** `TestAClientWhoseReadsWaitForASlotIsToldToSendLess`, which is expected to fail. It shows in simulated time that such a client's new connection gets full credit. It does not measure the fall in rate, which needs starved cores in real time.
+**Test.** `TestAClientsReadsGiveWayToItsOwnPaymentsAndToNobodyElses`, `TestRequestsThatWaitForASlotUseCredit`, `TestAClientWhoseReadsWaitForASlotIsToldToSendLess` and `TestOneClientCannotUseUpTheCreditOfAProxysConnection`.
+None measures the rate, which needs starved cores in real time.
+
+**Cost.** While an address sends more than the gateway can read, its reads that need a slot get as little as an eighth of the time, and more of them are refused.
+
+**What is left.** A backend that ignores credit, as the old load did, still loses most of its rate. A trusted proxy's requests use no credit while they wait for a slot, and a flood through one was not timed.

@@ -62,6 +62,8 @@ func (s *site) Serve(r *Request) Result {
 		return Result{Pending: Pending{Class: Background, Event: &s.news, Deadline: time.Now().Add(time.Hour), Resume: func() Result { return text("news") }}}
 	case "/block":
 		return Result{Pending: Pending{Class: Reads, Resume: func() Result { return s.block(r) }}}
+	case "/slow":
+		return Result{Pending: Pending{Class: Reads, Resume: func() Result { return text("read") }}}
 	case "/dear":
 		s.dear.Add(1)
 		time.Sleep(time.Millisecond)

@@ -10,40 +10,63 @@ import (
 //
 // Refusing the excess does not work, because a refusal costs a fifth of a payment. Nor does leaving it in the
 // sockets: each unread transfer strands its sender's later nonces, which time out and are sent again. So an
-// HTTP/2 connection may open only a few streams beyond those that have been read. That number is its credit.
-// It falls to leastCredit when the connection's bytes wait for maxLag, and grows by one for each request that
-// is read sooner, and fourfold while it goes unused. The fair queue reads a client with little to say at once,
-// so only a flood loses its credit.
+// HTTP/2 connection may have only so many streams whose work has not begun, whether they are unread or wait for
+// a slot. That number is its credit. It falls to leastCredit when the connection's bytes wait for maxLag, or a
+// request waits so long for a slot. It grows by one for each that begins sooner, and fourfold while it
+// goes unused. The fair queue serves a client with little to say at once, so only a flood loses its credit.
 const (
 	leastCredit = 8
 	maxLag      = 250 * time.Millisecond
 )
 
-// firstCredit is small for a client whose other connections wait to be read, since one that is held back opens more.
+// firstCredit is small for a client whose other requests are waiting, since one that is held back opens more.
 func (c *conn) firstCredit() int32 {
-	if c.server.queues[transport].Backlogged(c.client()) > maxLag/10 {
-		return leastCredit
+	for _, class := range []Class{transport, Reads, Submissions} {
+		if c.server.queues[class].Backlogged(c.client()) > maxLag/10 {
+			return leastCredit
+		}
 	}
 	return MaxConnectionStreams
 }
 
 // noteLag is told, after each read, how long ago the connection was last read to its end.
 func (c *conn) noteLag(lag time.Duration) {
-	c.lagging = lag > maxLag
-	if c.lagging {
+	c.lagging.Store(lag > maxLag)
+	if lag > maxLag {
+		c.credit.Store(leastCredit)
+	}
+}
+
+// noteQueued counts a request that waits for its first slot. It costs nothing on a connection that a proxy shares
+// among its clients, or one of them could use up the credit of all.
+func (c *conn) noteQueued() {
+	if !c.forwards {
+		c.unbegun.Add(1)
+	}
+}
+
+// noteBegun is told how long such a request waited, whether or not it got a slot.
+func (c *conn) noteBegun(waited time.Duration) {
+	if c.forwards {
+		return
+	}
+	c.unbegun.Add(-1)
+	if waited <= maxLag {
+		c.earnCredit()
+	} else {
 		c.credit.Store(leastCredit)
 	}
 }
 
 func (c *conn) earnCredit() {
-	if !c.lagging && c.credit.Load() < MaxConnectionStreams {
+	if !c.lagging.Load() && c.credit.Load() < MaxConnectionStreams {
 		c.credit.Add(1)
 	}
 }
 
 // regainCredit is for a connection that has opened no stream lately, unless that is because it has not been read.
 func (c *conn) regainCredit() {
-	if !c.socket.queued.Load() {
+	if !c.socket.queued.Load() && c.unbegun.Load() == 0 {
 		c.credit.Store(min(4*c.credit.Load(), MaxConnectionStreams))
 	}
 }
@@ -70,10 +93,16 @@ func (s *Server) Behind() time.Duration {
 // this is how new work gives way: everyone's to a process that is behind, and a client's to its own replies.
 // Replies hold back only their own client, since a client can choose how many there are.
 //
+// A client's reads also give way to its unread bytes and its submissions. A wallet reads before it pays, so a flood of
+// wallets would otherwise spend the gateway's time on payments that it then has no time to take.
+//
 // For example, 400 ms behind, a slot rests for three times as long as it worked. Clients always keep an eighth of
 // the slots' time, because it may be the network that the process is waiting for.
-func (s *Server) rest(client fair.Client, worked time.Duration) time.Duration {
+func (s *Server) rest(class Class, client fair.Client, worked time.Duration) time.Duration {
 	const step, mostSteps, longest = 100 * time.Millisecond, 7, 50 * time.Millisecond
-	steps := max(s.Behind(), s.queues[Replies].Backlogged(client))/step - 1
-	return min(worked*min(max(steps, 0), mostSteps), longest)
+	behind := max(s.Behind(), s.queues[Replies].Backlogged(client))
+	if class == Reads {
+		behind = max(behind, s.queues[transport].Backlogged(client), s.queues[Submissions].Backlogged(client))
+	}
+	return min(worked*min(max(behind/step-1, 0), mostSteps), longest)
 }

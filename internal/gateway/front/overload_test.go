@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -199,11 +200,8 @@ func TestAClientsRepliesComeBeforeItsOwnNewWorkAndNobodyElses(t *testing.T) {
 	})
 }
 
-// Wallets read before they pay. Such requests are quick to take in and slow to serve, so a flood of them keeps its credit.
+// Wallets read before they pay. Such requests are quick to take in and slow to serve, so a flood of them could keep its credit.
 func TestAClientWhoseReadsWaitForASlotIsToldToSendLess(t *testing.T) {
-	if knownbug.Expect(t, "it keeps its credit") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		s, flood := NewServer(Config{}, nil), fair.Client{ID: 1, Weight: 1}
 		s.queues[Reads].Add(&fair.Task{Client: flood})
@@ -213,6 +211,56 @@ func TestAClientWhoseReadsWaitForASlotIsToldToSendLess(t *testing.T) {
 		c.owner.Store(&flood)
 		require.Less(t, int(c.firstCredit()), MaxConnectionStreams, "it keeps its credit")
 	})
+}
+
+func TestAClientsReadsGiveWayToItsOwnPaymentsAndToNobodyElses(t *testing.T) {
+	for _, payments := range []Class{transport, Submissions} {
+		synctest.Test(t, func(t *testing.T) {
+			s, flood, wallet := NewServer(Config{}, nil), fair.Client{ID: 1, Weight: 1}, fair.Client{ID: 2, Weight: 1}
+			s.queues[payments].Add(&fair.Task{Client: flood})
+			time.Sleep(time.Second)
+			require.InDelta(t, 0.125, timeGiven(s, Reads, flood), 0.01)
+			require.InDelta(t, 1, timeGiven(s, Reads, wallet), 0.01)
+			require.Zero(t, s.rest(payments, flood, time.Millisecond))
+		})
+	}
+}
+
+// Otherwise a client whose requests are quick to read, and slow to serve, would keep its credit and be refused for ever.
+func TestRequestsThatWaitForASlotUseCredit(t *testing.T) {
+	const reads = 20
+	s := open(t, Config{})
+	flood, slots := s.speakHTTP2(s.dial(1)), s.starve(Reads)
+	flood.get("/slow", MaxConnectionStreams)
+	s.awaitQueued(Reads, MaxConnectionStreams)
+	time.Sleep(maxLag)
+	another := s.speakHTTP2(s.dial(1))
+	require.Equal(t, leastCredit, another.lowest, "another connection gains it little")
+	slots.release()
+	s.await(func(u Usage) bool { return u.Queued == 0 })
+	flood.settle()
+	require.Less(t, flood.lowest, MaxConnectionStreams/2, "each request that began late has cost it credit")
+
+	s.starve(Reads)
+	flood.get("/slow", 1)
+	s.awaitQueued(Reads, 1)
+	time.Sleep(maxLag / 5)
+	third := s.speakHTTP2(s.dial(1))
+	third.get("/slow", reads)
+	third.settle()
+	require.LessOrEqual(t, third.limit, reads, "it may send no more until these have begun")
+}
+
+func TestOneClientCannotUseUpTheCreditOfAProxysConnection(t *testing.T) {
+	s := open(t, Config{TrustedProxies: []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}})
+	proxy, slots := s.speakHTTP2(s.dial(1)), s.starve(Reads)
+	proxy.get("/slow", leastCredit, Field{Name: "x-forwarded-for", Value: "192.0.2.1"})
+	s.awaitQueued(Reads, leastCredit)
+	time.Sleep(maxLag)
+	slots.release()
+	s.await(func(u Usage) bool { return u.Queued == 0 })
+	proxy.settle()
+	require.Equal(t, MaxConnectionStreams, proxy.lowest)
 }
 
 // longestWaitOfACarrier has 27 addresses each ask for a tenth of one slot, where there are two. The first is a mobile

@@ -92,6 +92,9 @@ type Task struct {
 	index   int    // among those
 }
 
+// Waited is how long ago a task that may be refused was added.
+func (t *Task) Waited() time.Duration { return time.Since(t.added) }
+
 // A Slot is the right to run. It belongs to one goroutine.
 type Slot struct {
 	queue   *Queue
