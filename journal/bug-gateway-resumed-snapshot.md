@@ -14,6 +14,9 @@ With no token, every read that shows something not yet final waits until signers
 
 **Cost.** Such a read takes [a round trip to the signers](bug-gateway-paused-machine.md#what-it-costs-measured). In the first 8 s after a gateway or its base node falls behind, such a read waits for up to 5 s. A signer's report has one more field.
 
+**Checked again.** In two more runs of the check from outside, with nothing cut off, the height no longer fell. The final height still fell in 7 replies, each after the whole 5 s and with the warning below.
+The likely cause, not shown, is the call to the base node that was open at the snapshot. **Left to try:** drop that call, and ask anew, as soon as signers name a higher final height.
+
 **Still open.** A gateway that is cut off, or that the signers have not vouched for by then, answers as before, but with `Quillway-Current: false`. A resumed gateway whose links take over a second to come back is cut off for that time.
 It sees just what any gateway sees that is cut off. That one has promised to say `cut_off` in its status, and to answer `pending` to a transfer, so no rule can keep both promises.
 The reply to a submission does not wait either, since that would put a round trip into a wallet's first payment. So a transfer that is sent again with no token can be told a lower status.
