@@ -20,3 +20,27 @@ The checks of the size, the cut and the write in place are gone, and the format 
 **Cost.** Opening a store needs room on the disk for a second copy, and the file gets a new inode each time. So give a container the store's folder, and not the file alone, which could not be renamed.
 An empty file lies beside the store while it is open. A process that wakes from a freeze can make its successor's saves fail until that opens the store again.
 On busy cores, a store of a million lines (374 MB) opened in 7.4 s, where it had taken about 8.
+
+## An earlier version saved to the file that had been replaced
+
+**How it showed.** A store of 59b8f94 waited for the lock while a new one opened and closed the same file. The old one then saved a payment, and the file stayed empty.
+
+**Cause.** Earlier versions open the file before they take the lock. After the rename, the file that they hold has no name.
+
+**Fix.** Once the rename is synced, the store appends a line that is no record to the old file, if that has no other name. An earlier version then refuses to load it, and one that had loaded it fails its check of the size.
+That leaves a short gap, from the read to that line, in which an earlier version that wakes from a freeze can still save. So the changelog asks for the older processes to be stopped first.
+
+**Test.** "leaves no usable file to an earlier version…".
+
+**Cost.** A backup that is reading the store just as it is opened can end with that line, and is then refused as damaged.
+
+## A store that Go had used could not be opened
+
+Go's lock is a file that stays, and TypeScript's is a folder of the same name. So TypeScript waited 20 s and failed with `ENOTDIR`, as it did before this fix. It cannot tell whether Go still holds that file,
+so it now refuses at once and says what to remove: "says what to do about the lock file…". After that, each client read what the other had written.
+
+## On real processes
+
+Four processes contended for one store. They were stopped, continued and killed at random moments, and their lock was made to lapse every few milliseconds.
+That was played on a plain disk, on an ext4 disk that was filled again and again, and on one whose writes of data failed for a while. Each run on those two disks ended with a power cut.
+Of 15,803 saved lines none was lost, and no ref was saved twice. Windows has not been tried.

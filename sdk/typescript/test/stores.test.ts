@@ -205,6 +205,27 @@ describe("a store", () => {
     await assertHolds(path, saved, "a saved line is gone");
   });
 
+  it("leaves no usable file to an earlier version that opened it and then waited for the lock", async () => {
+    const [path, lines] = await savedStore("upgraded");
+    fs.linkSync(path, `${path}.backup`);
+    await (await FileStore.open(path)).close();
+    assert.deepEqual(readFileSync(`${path}.backup`), lines, "a file that still has a name was spoilt");
+
+    const waiting = await open(path, "a+");
+    await (await FileStore.open(path)).close();
+    assert.deepEqual(readFileSync(path), lines);
+    writeFileSync(`${path}.seen`, await waiting.readFile().finally(() => waiting.close()));
+    await assert.rejects(FileStore.open(`${path}.seen`), /line 2 .* is damaged/);
+  });
+
+  it("says what to do about the lock file that the Go client leaves", async () => {
+    const [path] = await savedStore("from-go");
+    writeFileSync(`${path}.lock`, "");
+    await assert.rejects(FileStore.open(path), /no Go program has it open, remove .*from-go\.jsonl\.lock/);
+    fs.rmSync(`${path}.lock`);
+    await (await FileStore.open(path)).close();
+  });
+
   it("keeps its file's links and mode, and leaves no other file behind, nor any that a killed process left", async () => {
     const folder = join(devnet.dir, "tidy");
     const [path, link, record] = [join(folder, "mine"), join(folder, "link"), newRecord("rent")];
