@@ -16,7 +16,8 @@ in 24 such runs of whole nodes, the switch came at most 95 s after its signers h
 ## What is still open
 
 Each of the first two rounds of failures holds a block up for as much as 11 s, with two standing producers. The second took 19 s until [such failures doubled the slack only once](bug-rules-one-switch-keeps-another-out.md#each-switch-doubled-the-slack-again).
-By arithmetic, each further standing producer adds up to 4.5 s, and each further false switch adds a round. After those, two blocks in each minute take 4.4 s, or one takes 6.9 s.
+With whole nodes in simulated time, the second round took 10.9 s with two standing producers, 15.5 s with three and 20 s with four, which is the most that a network may have. After those, one block in each minute for each producer takes 4.4 s, or fewer take longer.
+Each further false switch adds a round, and with several a hold of 10.9 s came again in later minutes.
 `TestSignersThatVouchAndDoNotPledgeKeepNoWalletWaitingLong` is expected to fail.
 
 A round is long because every producer tries the switch in its hand-off's first block. We built the other way: that block has no switch, and signers give a hand-off two blocks before they miss one.

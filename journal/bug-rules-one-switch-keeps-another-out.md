@@ -21,7 +21,10 @@ Outside a pause it can wait for one round of failed turns for each switch ahead 
 
 **Test.** `TestAReadySwitchDoesNotWaitForThePauseThatAnotherHasCaused` and `TestAReadySwitchWaitsForAtMostOnePauseThatAnotherHasCaused`.
 
-**Cost.** A false switch that is offered during a pause has its first round of failed turns at once. A switch that has itself failed still takes its turn behind the other failed ones, at one a minute.
+**Cost.** A false switch that is offered during a pause has its first round of failed turns at once. 
+**Still open.** A switch that has itself failed takes its turn behind the other failed ones, at one a minute. Once it was ready, it waited up to 89 s behind one, 163 s behind two and 186 s behind four, in three runs each.
+`TestASwitchThatHasFailedWaitsForAtMostOnePauseOnceItIsReady` is expected to fail. We tried a pause of its own for each switch. The wait was then under a minute, but four false switches held blocks up by 11 s several times in each minute,
+and in one run by 19 s. A switch that waits delays no wallet, so that is not kept.
 
 ## Each switch doubled the slack again
 
@@ -34,3 +37,4 @@ Outside a pause it can wait for one round of failed turns for each switch ahead 
 **Test.** `TestASecondSwitchThatIsFalselyVouchedForHoldsNoBlockUpForLonger` and `TestSwitchBlocksThatFailDoubleTheSlackOnlyOnceWhileOthersAreSigned`.
 
 **Cost.** A switch block gets 4 s for its pledges, or as long as other blocks have needed, where repeated failures could earn it 16 s. A signer waits at most 2 s for the next set to answer.
+With trips of up to 0.9 s, that answer after 1.9 s, or a check of the switch that took 2 s, every switch still took effect. [Those that did not](bug-turns-large-switch.md#what-is-still-open) failed without this rule too.

@@ -40,6 +40,7 @@ Old and new nodes cannot work together, so all must be upgraded at once.
 | [rules-8](bug-rules-8.md) | While the producers' clocks are ahead, each election costs a lap of hand-offs. |
 | [operators-4](bug-operators-4.md) | A switch of signers takes up to half a second and a round trip longer. While one waits, each signer calls each next signer twice a second. After a lap of turns that all left a switch out, a hostile producer can hold it up for a minute. One that has [failed a producer twice](bug-rules-false-vouches.md) is left out for a minute. The two can add up: the longest of 24 runs was 95 s. |
 | [rules-one-switch-keeps-another-out](bug-rules-one-switch-keeps-another-out.md) | Of two approved switches that are both ready, the later can take effect if a turn fails by accident. Each switch that liars vouch for holds one more block up for 11 s. Failing does not earn a switch block more than 4 s for its pledges. |
+| [turns-large-switch](bug-turns-large-switch.md) | While a switch is due, a producer that sends heartbeats and no proposal loses its turn 1.5 s later. |
 | [operators-11](bug-operators-11.md) | A change that removes a listed gateway or a standing producer takes up to half a second and two round trips longer. |
 | [promises-1](bug-promises-1.md) | Three times as many pings: about 48 a second in a large mesh. |
 | [finality-3](bug-finality-3.md), [finality-4](bug-finality-4.md), [finality-5](bug-finality-5.md) | A retry of a slow handshake takes a round trip or two more. A fetch of a snapshot that most peers have dropped starts again. A node may wait 5 s for heads that no peer has. |
