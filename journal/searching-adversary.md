@@ -159,6 +159,8 @@ The 11.3 s attack made gateways guess the next producer wrongly. They now send t
 that is marked "not mended" above, with a second held election; no search had found it with four standing producers. Later rounds still
 raised three of these searches' figures by 0.4 to 1.1 s, so none of them is a limit.
 
+A later 23,000 plays, in eight arenas, raised only one figure: a producer that is not standing held a wallet up for 6.7 s. That attack is `outsider-2.json`.
+
 ## A model that tries every case
 
 `internal/tenure/model_test.go` has two honest signers, liars with 30%, a lying gateway and a ranking of three with one honest producer. Any
