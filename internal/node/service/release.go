@@ -29,8 +29,12 @@ type Migration func(disk vfs.FS, config *Config) error
 
 // ThisRelease describes this program.
 func ThisRelease(version string) Release {
-	return Release{Version: version, NewestRules: ledger.NewestRuleVersion}
+	return Release{Version: version, NewestRules: ledger.NewestRuleVersion, Migrations: []Migration{allowMaskedLogs}}
 }
+
+// allowMaskedLogs changes only the label. Each log converts itself when it is opened, and by then earlier releases must
+// be shut out: they would take masked records for damage, and carry on without those blocks.
+func allowMaskedLogs(vfs.FS, *Config) error { return nil }
 
 // format is that of the data folders that the release reads and writes.
 func (r Release) format() int { return 1 + len(r.Migrations) }

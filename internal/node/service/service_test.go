@@ -252,6 +252,16 @@ func TestAMigrationThatIsCutShortIsTakenUpAgainAndNeverUndone(t *testing.T) {
 	require.ErrorContains(t, openFolder(disk, Signer, genesis), "has data in format 3, and this program reads up to format 1")
 }
 
+// Those releases would take masked records for damage, and carry on without their blocks.
+func TestReleasesFromBeforeMaskedLogsRefuseAFolderThatThisOneHasOpened(t *testing.T) {
+	genesis, upgraded := ledgertest.NewSigners(0, 1).Genesis(), vfs.NewMem()
+	require.NoError(t, openFolder(upgraded, Gateway, genesis))
+	for _, disk := range []vfs.FS{upgraded, vfs.NewMem()} {
+		require.NoError(t, openFolder(disk, Gateway, genesis, ThisRelease("test").Migrations...))
+		require.ErrorContains(t, openFolder(disk, Gateway, genesis), "this program reads up to format 1")
+	}
+}
+
 func TestARunningSignerKeepsOthersOffItsDataAndItsVotes(t *testing.T) {
 	config, err := parseConfig([]byte(signerConfig), t.TempDir())
 	require.NoError(t, err)
