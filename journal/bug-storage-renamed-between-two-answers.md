@@ -6,8 +6,8 @@ The test plays the two answers, and no whole gateways.
 **Cause.** Two gateways never give different names for one bucket at the same time. But a signer waits 3 s for a round's answers, and that is long enough for B to begin with the new name after A has given the old.
 
 **Fix.** An answer that changes a gateway's name vouches for nothing, unless all the gateways share the bucket. By the next round, nobody gives the old name any more.
-A signer that has never heard a gateway takes its first name at once, so its very first round is not guarded.
+At first a signer believed the first name that it ever heard from a gateway, so one with a new disk could still be misled. That name now vouches for nothing either, and the signer asks again at once.
 
-**Test.** `TestOneBucketThatIsRenamedBetweenTwoAnswersIsNotTakenForTwo`.
+**Tests.** `TestOneBucketThatIsRenamedBetweenTwoAnswersIsNotTakenForTwo`, `TestOneBucketThatIsRenamedAsASignerFirstHearsOfItIsNotTakenForTwo`.
 
 **Cost.** After a gateway starts, signers can keep blocks for 3 s more.

@@ -18,7 +18,7 @@ import (
 
 // noteBuckets takes the names in some claims. A gateway that gives none is taken to be in the bucket that it last named.
 //
-// It voids a claim that changes a gateway's name, for this round. Answers can be seconds apart, so another gateway may
+// It voids a claim that gives a gateway's name for the first time. Answers can be seconds apart, so another gateway may
 // just have given the old name for the same bucket.
 func (s *Syncer) noteBuckets(ctx context.Context, keys []ledger.Key, claims []custody) {
 	h := &s.hold
@@ -33,7 +33,7 @@ func (s *Syncer) noteBuckets(ctx context.Context, keys []ledger.Key, claims []cu
 		} else if claims[i].keepsAll {
 			unknown = append(unknown, key)
 		}
-		if before, known := h.buckets[key]; known && renamed == (ledger.Hash{}) && names[key] != before {
+		if renamed == (ledger.Hash{}) && names[key] != h.buckets[key] {
 			claims[i] = custody{keepsAll: claims[i].keepsAll}
 		}
 	}
@@ -51,6 +51,16 @@ func (s *Syncer) noteBuckets(ctx context.Context, keys []ledger.Key, claims []cu
 		h.buckets = names
 		h.saveBuckets()
 	}
+}
+
+// hasFirstName reports whether a gateway that has never named its bucket does so now.
+func (h *hold) hasFirstName(keys []ledger.Key, claims []custody) bool {
+	for i, key := range keys {
+		if _, known := h.buckets[key]; !known && claims[i].bucket != (ledger.Hash{}) {
+			return true
+		}
+	}
+	return false
 }
 
 // renamed returns the present name of a bucket that all the keepers shared, or else zero. A bucket gets a new name
