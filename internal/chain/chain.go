@@ -65,8 +65,11 @@ type Config struct {
 	// HoldForGateways is for a signer with KeepBodies. Its chain remembers how far it was Released, through
 	// snapshots and restarts, and keeps some Room on its disk.
 	HoldForGateways bool
-	Log             *slog.Logger
-	Metrics         prometheus.Registerer // may be nil
+	// BeforeTip, unless nil, is called once a new tip's head is safely on disk, and before any reader can see that tip.
+	// Open calls it too. Its error counts as a failed write.
+	BeforeTip func(height uint64) error
+	Log       *slog.Logger
+	Metrics   prometheus.Registerer // may be nil
 }
 
 // A tipView is the chain at one height. Its fields never change, but later commits change the accounts that
@@ -121,6 +124,9 @@ func Open(config Config) (*Chain, error) {
 	c := &Chain{config: config, log: config.Log}
 	if c.log == nil {
 		c.log = slog.New(slog.DiscardHandler)
+	}
+	if config.BeforeTip == nil {
+		c.config.BeforeTip = func(uint64) error { return nil }
 	}
 	fs := config.FS
 	var err error

@@ -204,6 +204,9 @@ func (c *Chain) replay(start *checkpoint, state *accounts.State) error {
 	if err := rehash(state, h.tip); err != nil {
 		return err
 	}
+	if err := c.config.BeforeTip(h.tip.Height); err != nil {
+		return err
+	}
 	c.publish(&tipView{headState: h, state: state})
 	return nil
 }
