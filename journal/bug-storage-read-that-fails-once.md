@@ -11,7 +11,9 @@ And a snapshot that could not be opened for lack of file descriptors was taken f
 **Fix.** A scan with a failed read is made again. A node that lacks descriptors or permission to read a snapshot refuses to start. Before it writes to a file whose scan had a failed read, or drops part of one, a log replaces the file with a copy, as it does at a start. The copy has zeros for a bad sector, so every later scan agrees.
 If a read fails during that copy and then succeeds, that stops the node, and changes nothing.
 
-**Tests.** `TestAReadThatFailsOnceCostsNoRecordAtTheNextWrite`, `TestASectorThatCanNeverBeReadStopsNoRepair`, `TestAReadThatFailsOnceInAScanHidesNoRecord`,
+One failed read at a start also cut the copy of the base chain short, so that a node could forget the heaviest fork. It now reads such a record again.
+
+**Tests.** `TestAReadThatFailsOnceAtAStartDoesNotLoseTheHeaviestFork`, `TestAReadThatFailsOnceCostsNoRecordAtTheNextWrite`, `TestASectorThatCanNeverBeReadStopsNoRepair`, `TestAReadThatFailsOnceInAScanHidesNoRecord`,
 `TestASnapshotThatCannotBeOpenedForNowIsNotTakenForDamaged`.
 
 **Cost.** Such a write waits for the copy of one file. With a bad sector in that file and no room for the copy, the node stops.

@@ -18,6 +18,13 @@ copied into a sound file cannot be told from a true one.
 At first, a conversion that resumed after a crash could erase a file that it had already converted, if that file's first header was damaged or failed to read. It now replaces only a file in which it has found
 an old frame: `TestAConversionErasesNoConvertedFileWhoseFirstHeaderIsDamaged`.
 
+Two more flaws of the conversion were found:
+
+- Earlier versions did not refuse the new files. On real processes, they took every record for damage, started at their snapshot 19 blocks back, and wrote to the logs. The data folder is now labelled as format 2
+  before anything is converted: `TestReleasesFromBeforeMaskedLogsRefuseAFolderThatThisOneHasOpened`.
+- An old file could stay unconverted for good behind a masked one, and its blocks could not be read. That took one failed read of its first header, and such a start is now refused: `TestAReadThatFailsAtAStartLeavesNoFileUnconvertedForGood`.
+  Or it took a failed sync of the folder and then a power cut, so a conversion now begins with that sync: `TestAConversionThatIsKilledAndThenLosesPowerLeavesNoOldFileBehind`.
+
 **Two earlier fixes were removed,** since both only judged what a search had found.
 
 - The first compared a head with its neighbours. Tests broke it in five ways, such as two forged heads that vouched for each other.

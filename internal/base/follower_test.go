@@ -61,6 +61,26 @@ func TestTheHeaviestForkWinsWhateverTheSourcePrefers(t *testing.T) {
 	requireFork(t, shortButHeavy, reaches(t, f, shortButHeavy))
 }
 
+func TestAReadThatFailsOnceAtAStartDoesNotLoseTheHeaviestFork(t *testing.T) {
+	w, fs := newWorld(t), vfs.NewMem()
+	f, _ := w.follow(fs)
+	long := w.show(w.grow(w.origin(), 4, easyBits))
+	reaches(t, f, long)
+	for failing, done := 1, false; !done; failing++ {
+		reads := 0
+		opened := w.open(errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt {
+				if reads++; reads == failing {
+					return errorfs.ErrInjected
+				}
+			}
+			return nil
+		})))
+		require.Equal(t, last(long), opened.Fork().Tip().Hash, "read %d", failing)
+		done = reads < failing
+	}
+}
+
 func TestDifficultyIsFollowedDownAsFastAsBitcoinCanLowerIt(t *testing.T) {
 	const quarterBits, eighthBits = 0x2003fffc, 0x2007fff8 // of hardBits' work
 	w := newWorld(t)

@@ -101,6 +101,9 @@ func openStore(fs vfs.FS, dir string, genesis *ledger.Genesis, damaged func()) (
 	var last offset
 	for {
 		r, frame := s.load(s.end, offset(info.Size()))
+		if r == nil { // the disk may have been away for a moment, and the source may no longer show these blocks
+			r, frame = s.load(s.end, offset(info.Size()))
+		}
 		if r == nil || r.previousSum != s.lastSum {
 			break
 		}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"syscall"
@@ -19,6 +20,10 @@ const copyBytes, pageBytes = 1 << 20, 4 << 10
 // markSuffix names an empty file that lies beside an older segment from before a write to it until its sync has succeeded.
 // A mark needs no sync itself: after a power loss, a segment shows only what the disk has.
 const markSuffix = ".unsynced"
+
+// unreadSuffix names a segment as it was before a copy replaced it, if the copy lacks pages that could not be read.
+// They may come back, and nobody else may have them. Only an operator reads such a file.
+const unreadSuffix = ".unread"
 
 // appendMarked appends to the segment that is open for writing.
 func (l *Log) appendMarked(records []LogRecord) error {
@@ -70,7 +75,13 @@ func (l *Log) writeAgain(number uint64) error {
 	defer old.Close()
 	fresh, err := l.fs.Create(draft, vfs.WriteCategoryUnspecified)
 	if err == nil {
-		if err = copyReadable(fresh, old); err == nil {
+		var unread []int64
+		if unread, err = copyReadable(fresh, old); err == nil && len(unread) > 0 {
+			if err = checkBadSectors(fresh, old, unread); err == nil {
+				_ = l.fs.Link(path, path+unreadSuffix) // an earlier one stays, and a disk without links must still mend itself
+			}
+		}
+		if err == nil {
 			err = durable.Publish(l.fs, fresh, draft, path)
 		} else {
 			err = errors.Join(err, fresh.Close())
@@ -80,38 +91,54 @@ func (l *Log) writeAgain(number uint64) error {
 		_ = l.fs.Remove(draft) // or else the next start replaces it
 	}
 	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
-		return errors.Join(copyReadable(old, old), dropCache(old))
+		unread, err := copyReadable(old, old)
+		return errors.Join(err, dropCache(old), checkStillUnread(old, unread))
 	}
 	return err
 }
 
-// copyReadable leaves out what cannot be read, which is damage in the copy as it was in the original. It fails if the
-// disk was only away for a moment, since the copy would make that damage last.
-func copyReadable(to, from vfs.File) error {
+// copyReadable leaves out what cannot be read, and returns an offset in each such page.
+func copyReadable(to, from vfs.File) (unread []int64, err error) {
 	info, err := from.Stat()
 	if err != nil {
-		return err
+		return nil, err
 	}
-	var unread []int64
 	buffer := make([]byte, min(copyBytes, info.Size()))
 	for at := int64(0); at < info.Size(); {
 		n, err := from.ReadAt(buffer, at)
 		if _, err := to.WriteAt(buffer[:n], at); err != nil {
-			return err
+			return nil, err
 		}
 		if at += int64(n); errors.Is(err, io.EOF) {
 			break
 		} else if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) {
 			unread, at = append(unread, at), at+pageBytes-at%pageBytes
 		} else if err != nil {
-			return err
+			return nil, err
 		}
 	}
-	if err := to.SyncData(); err != nil {
+	return unread, to.SyncData()
+}
+
+// checkBadSectors fails if the disk was only away, since the copy would make that damage last. A sector is bad if its
+// reads fail both before and after the disk has given back a byte that was just written to the copy.
+func checkBadSectors(fresh, old vfs.File, unread []int64) error {
+	probe := []byte{0}
+	if _, err := fresh.WriteAt(probe, unread[0]); err != nil {
 		return err
 	}
+	if err := errors.Join(fresh.SyncData(), dropCache(fresh)); err != nil {
+		return err
+	}
+	if n, err := fresh.ReadAt(probe, unread[0]); n == 0 {
+		return fmt.Errorf("the disk answers no reads: %w", err)
+	}
+	return checkStillUnread(old, unread)
+}
+
+func checkStillUnread(file vfs.File, unread []int64) error {
 	for _, at := range unread {
-		if n, _ := from.ReadAt(buffer[:1], at); n > 0 {
+		if n, _ := file.ReadAt([]byte{0}, at); n > 0 {
 			return errors.New("the disk failed a read, and then answered it")
 		}
 	}

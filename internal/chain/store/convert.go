@@ -35,6 +35,11 @@ func (l *Log) convert(numbers []uint64) error {
 		old, anyOld = append(old, number), anyOld || isOld
 	}
 	if !anyOld {
+		for _, number := range old { // a scan refuses an old file, which no start would look at once a newer one is masked
+			if err := (&segment{fs: l.fs, path: l.path(number)}).load(); err != nil {
+				return err
+			}
+		}
 		return nil
 	}
 	hasOld := map[uint64]bool{}
@@ -42,6 +47,9 @@ func (l *Log) convert(numbers []uint64) error {
 		if err := l.walkOld(number, func(frame, io.ReaderAt) error { hasOld[number] = true; return nil }); err != nil {
 			return err
 		}
+	}
+	if err := durable.SyncDir(l.fs, l.dir); err != nil { // a killed start may have converted one, and not saved its name
+		return err
 	}
 	for _, number := range slices.Backward(old) {
 		if !hasOld[number] {
@@ -117,7 +125,7 @@ func (l *Log) walkOld(number uint64, visit func(frame, io.ReaderAt) error) error
 }
 
 func cannotConvert(path string, why error) error {
-	return fmt.Errorf("cannot convert %s from an earlier version's format; move it out of its folder, delete a gateway's data/witness, "+
+	return fmt.Errorf("cannot convert %s from an earlier version's format; if a second start fails too, move it out of its folder, delete a gateway's data/witness, "+
 		"and start again; keep it until the node has fetched its blocks from peers: %w", path, why)
 }
 

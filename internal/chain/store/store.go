@@ -332,6 +332,7 @@ func (l *Log) remove(number uint64) error {
 			return err
 		}
 	}
+	_ = l.fs.Remove(l.path(number) + unreadSuffix) // there is seldom one
 	if err := l.fs.Remove(l.path(number)); err != nil {
 		return err
 	}
