@@ -63,6 +63,34 @@ func TestADamagedStoreIsRefusedAndLeftAsItIs(t *testing.T) {
 	}
 }
 
+// The lines were synced and their payments sent long ago. Taken for a save that a crash cut short, each would be paid again.
+func TestAStoreWhoseEndIsBlankedIsRefusedButNoneThatIsCutShort(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "store")
+	load := func(data []byte) error {
+		require.NoError(t, os.WriteFile(path, data, 0o600))
+		store, err := OpenFileStore(t.Context(), path)
+		if err != nil {
+			return err
+		}
+		return store.Close()
+	}
+	store, err := OpenFileStore(t.Context(), path)
+	require.NoError(t, err)
+	require.NoError(t, store.Save([]Record{record("é\"crc\":1}\\\x00💶", 0), record("", 1)}))
+	require.NoError(t, store.Close())
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+	for at := range data {
+		if end := data[bytes.LastIndexByte(data[:at], '\n')+1 : at]; !isCutShort(end) {
+			require.Failf(t, "a crash would leave a store that does not open", "%q", end)
+		}
+		for _, blank := range []byte{0, 0xff} {
+			damaged := append(data[:at:at], bytes.Repeat([]byte{blank}, len(data)-at)...)
+			require.ErrorContains(t, load(damaged), "is damaged", "%q from byte %d", blank, at)
+		}
+	}
+}
+
 func TestAStoreHasOneUserAtATime(t *testing.T) {
 	path, _ := savedFile(t)
 	store, err := OpenFileStore(t.Context(), path)

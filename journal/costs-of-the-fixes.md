@@ -85,6 +85,7 @@ Old and new nodes cannot work together, so all must be upgraded at once.
 | [clients-one-refusal](bug-clients-one-refusal.md) | With one gateway dead, a statement from a cursor beyond the chain waits for its deadline, where it failed at once. |
 | [clients-3](bug-clients-3.md) | A wait for `final` stands still at a halted gateway. |
 | [clients-4](bug-clients-4.md) | A client that knows only the genesis needs a shipped list after about 300 changes of 200 signers. |
+| [clients-blanked-store](bug-clients-blanked-store.md) | A file store that ends in zeros does not open until its owner has checked it, even if a failed write left them. |
 | [realparts-5](bug-realparts-5.md) | A record that a store's database can never take costs the least fee, to fill its nonce. Nothing is signed while that database is down. |
 | [operators-1](bug-operators-1.md), [operators-4](bug-operators-4.md), [operators-11](bug-operators-11.md) | A signer approves only once it has caught up with the last change. `--force` no longer forces a switch to signers, gateways or standing producers that are not running. Unlisting a gateway needs `--force` where no listed gateway has an address. |
 | [operators-unmounted-bucket](bug-operators-unmounted-bucket.md) | A gateway whose bucket's folder is lost for good archives nothing until its operator makes and marks a new one. |

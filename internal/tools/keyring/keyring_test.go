@@ -4,6 +4,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -60,6 +61,27 @@ func TestAPayoutThatAnEarlierBuildNotedMustBeNamed(t *testing.T) {
 	name, err := account.Payout("2027-02", "payroll.csv", february, anyName)
 	require.NoError(t, err)
 	require.Equal(t, "2027-02", name)
+}
+
+func TestADamagedRefIsNotTakenForANewOne(t *testing.T) {
+	account, order := Account(filepath.Join(t.TempDir(), "account")), []byte("order")
+	ref, err := account.InventRef(order)
+	require.NoError(t, err)
+	damages := []string{"", strings.Repeat("\x00", len(ref))}
+	for at := range ref {
+		damages = append(damages, ref[:at]+string(ref[at]^1)+ref[at+1:])
+	}
+	for _, damaged := range damages {
+		require.NoError(t, os.WriteFile(account.refPath(order), []byte(damaged), 0o600))
+		_, err := account.InventRef(order)
+		require.ErrorContains(t, err, "is damaged", "%q", damaged)
+	}
+	for _, whole := range []string{ref, "ANEARLIERBUILDINVENTEDTHIS"} {
+		require.NoError(t, os.WriteFile(account.refPath(order), []byte(whole), 0o600))
+		again, err := account.InventRef(order)
+		require.NoError(t, err)
+		require.Equal(t, whole, again)
+	}
 }
 
 // The payment goes out under the ref, so a power loss that took the ref would have the same command pay again.

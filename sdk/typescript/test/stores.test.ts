@@ -166,8 +166,7 @@ describe("a store", () => {
         if (calls++ !== step) return;
         frozenAt = call;
         // Linux forgets the line whose sync failed, unless it has been written again. Then the lock lapses.
-        const forgotten = Buffer.alloc(unsaved.length + 20);
-        if (fs.fstatSync(original).mtimeMs === 0) fs.writeSync(original, forgotten, 0, forgotten.length, first.length);
+        if (fs.fstatSync(original).mtimeMs === 0) fs.ftruncateSync(original, first.length);
         fs.rmSync(`${path}.lock`, { recursive: true, force: true });
         execFileSync(process.execPath, ["--input-type=module", "-e", successor, path]);
         saved.push(theirs);
@@ -241,6 +240,29 @@ describe("a store", () => {
     assert.equal(statSync(path).mode & 0o777, 0o640);
     await assertHolds(path, [record], "the link was replaced");
   });
+
+  it(
+    "is refused if its end is blanked, since that may hide sent payments, but not if it is cut short",
+    slow,
+    async () => {
+      const path = join(devnet.dir, "blanked.jsonl");
+      const store = await FileStore.open(path);
+      await store.save([newRecord('é"crc":1}\\\0💶'), newRecord("")]);
+      await store.close();
+      const data = readFileSync(path);
+      for (let at = 0; at < data.length; at++) {
+        if (/^[0-9a-f]{9}$/.test(data.toString("latin1", at - 4, at + 5))) continue; // like its neighbours, and syncs are slow
+        writeFileSync(path, data.subarray(0, at));
+        await (await FileStore.open(path)).close();
+        for (const blank of [0, 0xff]) {
+          const damaged = Buffer.from(data).fill(blank, at);
+          writeFileSync(path, damaged);
+          await assert.rejects(FileStore.open(path), /is damaged/, `${blank} from byte ${at}`);
+          assert.deepEqual(readFileSync(path), damaged);
+        }
+      }
+    },
+  );
 
   it("may commit a save after its timeout, and the order is still paid once", slow, async () => {
     const rows: Signed[] = [];
