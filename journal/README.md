@@ -99,9 +99,11 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [rules-8](bug-rules-8.md) | Blocks stopped while the producers' clocks were 10 s ahead. |
 | [rules-9](bug-rules-9.md) | A signer took another chain's votes for its own. |
 | [guide-after-a-rival](bug-guide-after-a-rival.md) | The guide's recovery from a rival left signers waiting for good. |
+| [rules-anchored-block-left-beside-the-votes](bug-rules-anchored-block-left-beside-the-votes.md) | The chain halted for good, though its last block was still beside the signers' votes. |
 | [rules-false-vouches](bug-rules-false-vouches.md) | Signers that vouched and did not pledge let a block through only every 19 s. **Open.** |
-| [rules-lost-block](bug-rules-lost-block.md) | The chain stopped if every copy of a locked block was lost. **Open.** |
-| [rules-one-switch-keeps-another-out](bug-rules-one-switch-keeps-another-out.md) | A switch that liars vouched for kept every later change of signers out. **Open.** |
+| [rules-held-to-a-lost-block](bug-rules-held-to-a-lost-block.md) | One liar could hold signers for ever to a block that was lost. |
+| [rules-lost-block](bug-rules-lost-block.md) | The chain stopped if every copy of a locked block was lost. |
+| [rules-one-switch-keeps-another-out](bug-rules-one-switch-keeps-another-out.md) | A switch that liars vouched for kept every later change of signers out. |
 | [rules-votes-not-repeated](bug-rules-votes-not-repeated.md) | A signer that restarted did not repeat its votes. |
 | [turns-held-elections](bug-turns-held-elections.md) | One hostile standing producer can make wallets wait over 8 s. **Open.** |
 
@@ -116,6 +118,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [switches-7](bug-switches-7.md) | An honest producer that lost its journal could be convicted for good. |
 | [switches-8](bug-switches-8.md) | A proposal from before a switch silenced the honest producer of the same turn after it. |
 | [switches-false-mandates](bug-switches-false-mandates.md) | Retired keys could fill the room for false mandates. |
+| [switches-retired-keys-fill-a-disk](bug-switches-retired-keys-fill-a-disk.md) | Retired keys could fill the disk of a node that was behind. |
 
 | The pool, and blocks | |
 |---|---|
@@ -147,16 +150,23 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [storage-10](bug-storage-10.md) | One damaged manifest made a restarted gateway hold every old head in memory. |
 | [storage-11](bug-storage-11.md) | An old copy of `data`, put back over the present one, made histories repeat transfers. |
 | [storage-12](bug-storage-12.md) | A signer that came back by a snapshot dropped older blocks that would fill a hole. |
+| [storage-bad-sector-in-a-small-file](bug-storage-bad-sector-in-a-small-file.md) | A bad sector in a small file stopped a node at every start. |
 | [storage-clock-hides-failed-sync](bug-storage-clock-hides-failed-sync.md) | A clock that was set back hid a failed sync. |
+| [storage-commands-did-not-sync](bug-storage-commands-did-not-sync.md) | A power cut just after `init` left an empty config. |
 | [storage-dead-gateway-moved](bug-storage-dead-gateway-moved.md) | One gateway could make signers misplace a dead one's bucket. |
 | [storage-emptied-while-sealing](bug-storage-emptied-while-sealing.md) | A gateway vouched for a segment that its emptied bucket had lost. |
+| [storage-failed-copy-of-a-locked-block](bug-storage-failed-copy-of-a-locked-block.md) | A signer voted on after it had failed to copy a locked block. |
 | [storage-false-times](bug-storage-false-times.md) | False times in a merged manifest could make `since` and `until` choose the wrong blocks. |
+| [storage-ignored-range](bug-storage-ignored-range.md) | A server that ignored a range made a sound bucket look damaged. |
 | [storage-long-hole-delays](bug-storage-long-hole-delays.md) | A long hole held up every start, and every other repair. |
 | [storage-new-signers-lack-blocks](bug-storage-new-signers-lack-blocks.md) | A change of signers took effect before the new ones had the unarchived blocks. |
 | [storage-power-loss-in-pruning](bug-storage-power-loss-in-pruning.md) | A power loss during pruning could leave a hole that looked like damage. |
+| [storage-read-that-fails-once](bug-storage-read-that-fails-once.md) | A read that failed once could cost a log two saved records. |
 | [storage-ready-before-its-bucket](bug-storage-ready-before-its-bucket.md) | A gateway could be ready before it had read its bucket. |
-| [storage-record-hidden-in-an-address](bug-storage-record-hidden-in-an-address.md) | After one damaged byte, a bidder's address could replace a committed block. **Open.** |
+| [storage-record-hidden-in-an-address](bug-storage-record-hidden-in-an-address.md) | After one damaged byte, a bidder's address could replace a committed block. |
+| [storage-renamed-between-two-answers](bug-storage-renamed-between-two-answers.md) | One bucket could count as two while it was renamed. |
 | [storage-unsaved-but-readable](bug-storage-unsaved-but-readable.md) | What could be read back was taken for saved. |
+| [storage-witness-with-damaged-heads](bug-storage-witness-with-damaged-heads.md) | A gateway with damaged heads let old disks replace a block that it had confirmed. |
 
 | Finality, catching up and links | |
 |---|---|
@@ -174,15 +184,17 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [finality-burn-limit](bug-finality-burn-limit.md) | Bitcoin Core would have refused every commitment. |
 | [finality-false-claim](bug-finality-false-claim.md) | A stranger's false claim hid a block whose announcement was lost. |
 | [finality-false-final-dropped](bug-finality-false-final-dropped.md) | Damage to the copy of the base chain raised `final_dropped`. |
+| [finality-false-offer-holds-empty-signers](bug-finality-false-offer-holds-empty-signers.md) | One false offer held signers that had all lost their data. |
 | [finality-flapping-alarm](bug-finality-flapping-alarm.md) | `blocks_missing` was lifted while the blocks were still missing. |
 | [finality-greedy-strangers](bug-finality-greedy-strangers.md) | Many greedy strangers kept an unlisted gateway from catching up. |
 | [finality-hole-in-last-line](bug-finality-hole-in-last-line.md) | The simulated base chain did not start after some power losses. |
+| [finality-later-gateway-a-stranger](bug-finality-later-gateway-a-stranger.md) | Signers that had all lost their data refused the snapshot of a gateway that was listed after the genesis. |
 | [finality-replayed-posting](bug-finality-replayed-posting.md) | Replays filled a producer's room in the simulated base chain. |
 | [finality-retired-keys-vouch](bug-finality-retired-keys-vouch.md) | Retired keys could vouch that a gateway was current. |
 | [finality-rival-by-hash](bug-finality-rival-by-hash.md) | A rival raised no alarm if its hash had first been certified at a final height. |
 | [finality-stalling-peer-asked-first](bug-finality-stalling-peer-asked-first.md) | A peer that stalled was asked first as often as one that had only lacked an answer. |
 | [finality-stuck-fees](bug-finality-stuck-fees.md) | On Bitcoin, a higher `fee_rate` did not free what was stuck. |
-| [finality-wait-for-each-anchor](bug-finality-wait-for-each-anchor.md) | Signers that had all lost their data waited 5 s for each old anchor. **Open.** |
+| [finality-wait-for-each-anchor](bug-finality-wait-for-each-anchor.md) | Signers that had all lost their data waited 5 s for each old anchor. |
 | [finality-walking-the-shortcut-back](bug-finality-walking-the-shortcut-back.md) | A liar could make a new node fetch all old heads, step by step. |
 
 | The gateway | |
@@ -198,7 +210,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [gateway-9](bug-gateway-9.md) | A bad sector under the index stopped the gateway. |
 | [gateway-10](bug-gateway-10.md) | `/v1/status` told anybody the bucket's own errors. |
 | [gateway-a-lost-index-hid-its-neighbours](bug-gateway-a-lost-index-hid-its-neighbours.md) | A segment that was lost with its heads and its index hid the payments on both sides. |
-| [gateway-after-a-minute](bug-gateway-after-a-minute.md) | After a minute with no quorum, wallets waited 74 s (not measured again). **Open.** |
+| [gateway-after-a-minute](bug-gateway-after-a-minute.md) | After a minute with no quorum, wallets waited 74 s (narrowed, and open). **Open.** |
 | [gateway-bundle-across-a-switch](bug-gateway-bundle-across-a-switch.md) | A bundle that was built while the signers changed did not verify. |
 | [gateway-busy](bug-gateway-busy.md) | Attacks on a busy gateway slowed other clients (partly open). **Open.** |
 | [gateway-cheap-bids-swell-a-reply](bug-gateway-cheap-bids-swell-a-reply.md) | Cheap bids on the base chain made `/v1/base` take memory without a bound. |
@@ -206,9 +218,10 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [gateway-halted-and-a-newer-token](bug-gateway-halted-and-a-newer-token.md) | A halted gateway answered a newer token from its final height. |
 | [gateway-liars-vouch](bug-gateway-liars-vouch.md) | Lying signers could vouch for a gateway that was behind. **Open.** |
 | [gateway-paused-machine](bug-gateway-paused-machine.md) | A gateway whose virtual machine had been paused gave old balances. **Open.** |
-| [gateway-reads-starve-payments](bug-gateway-reads-starve-payments.md) | A flood of wallets starves a gateway's payments with its reads. **Open.** |
+| [gateway-reads-starve-payments](bug-gateway-reads-starve-payments.md) | A flood of wallets starved a gateway's payments with its reads. |
 | [gateway-replies-could-be-cached](bug-gateway-replies-could-be-cached.md) | A cache in front of a gateway could serve old balances. |
 | [gateway-resumed-snapshot](bug-gateway-resumed-snapshot.md) | A gateway that was resumed from a snapshot with its memory took back what it had shown. **Open.** |
+| [gateway-second-hand](bug-gateway-second-hand.md) | A gateway on a detour took another gateway's word that it was current. |
 | [gateway-slow-stream-missed-a-reorg](bug-gateway-slow-stream-missed-a-reorg.md) | A stream that lagged was not told of the reorg of an anchor that it had shown. |
 
 | The clients | |
@@ -228,13 +241,19 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [clients-13](bug-clients-13.md) | `cancel` sent the payment that it was asked to cancel. |
 | [clients-14](bug-clients-14.md) | `--valid-for` rested on a gateway's word. |
 | [clients-15](bug-clients-15.md) | Retired keys could falsify the list of their changes of settings. |
+| [clients-blanked-store](bug-clients-blanked-store.md) | A store whose last sector read as zeros paid confirmed orders again. |
 | [clients-comma-in-an-amount](bug-clients-comma-in-an-amount.md) | The row `ADDRESS,1,000` paid 1. |
 | [clients-dripping-gateway](bug-clients-dripping-gateway.md) | A gateway could hold a payout for hours. |
+| [clients-edited-copy-of-a-payout](bug-clients-edited-copy-of-a-payout.md) | An edited copy of a paid file was paid again. |
 | [clients-false-field-beside-a-receipt](bug-clients-false-field-beside-a-receipt.md) | `verify` passed a receipt whose JSON named another transfer. |
 | [clients-frozen-store](bug-clients-frozen-store.md) | A TypeScript wallet that was frozen could erase a payment that its successor had sent. |
+| [clients-large-numbers-shown-wrong](bug-clients-large-numbers-shown-wrong.md) | A statement's totals and a transfer's expiry were shown wrong when they were very large. |
+| [clients-misspelt-goal](bug-clients-misspelt-goal.md) | TypeScript's `reached` called a rejected payment paid, if the goal was misspelt. |
 | [clients-new-folders-were-not-synced](bug-clients-new-folders-were-not-synced.md) | A power loss could take a new key or store away with its folder. |
 | [clients-one-refusal](bug-clients-one-refusal.md) | One liar's refusal ended a read while the honest gateway was busy. |
 | [clients-padded-token](bug-clients-padded-token.md) | A lying gateway could take back the base work in a client's token. |
+| [clients-redirects](bug-clients-redirects.md) | A gateway could have a wallet call any address. |
+| [clients-refused-run-named-a-payout](bug-clients-refused-run-named-a-payout.md) | A run that signed nothing could have a paid file paid again. |
 | [clients-retries-in-an-outage](bug-clients-retries-in-an-outage.md) | A busy sender made a storm of retries in an outage. |
 | [clients-rounded-last-height](bug-clients-rounded-last-height.md) | TypeScript rounded a transfer's last height. |
 | [clients-sorted-payout](bug-clients-sorted-payout.md) | Sorting a payout stopped it, and the advice would have paid everybody again. |
@@ -260,8 +279,10 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [operators-15](bug-operators-15.md) | Other users could read the base node's password. |
 | [operators-16](bug-operators-16.md) | A lying gateway crashed `submit`, whose advice on keys was wrong too. |
 | [operators-17](bug-operators-17.md) | With no bids, a listed gateway with an empty disk never found the network. |
+| [operators-export-used-the-cache](bug-operators-export-used-the-cache.md) | One forged change of signers kept an operator from exporting the true list. |
 | [operators-false-claims](bug-operators-false-claims.md) | Five things that the operator's pages said were false. |
 | [operators-full-signer-called-ready](bug-operators-full-signer-called-ready.md) | A signer with a full disk was called ready. |
+| [operators-part-of-a-document](bug-operators-part-of-a-document.md) | A killed audit left part of the balances. |
 | [operators-unmounted-bucket](bug-operators-unmounted-bucket.md) | A disk that was not mounted became an empty bucket. |
 
 | Found by the check of the promises | |
@@ -293,11 +314,13 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [tests-3](bug-tests-3.md) | A planted bug survived by a lucky draw. |
 | [tests-4](bug-tests-4.md) | A hedge hid a planted bug on a busy machine. |
 | [tests-5](bug-tests-5.md) | A fuzz target never checked a receipt behind a switch. |
-| [drill-junk-flood-in-a-stall](bug-drill-junk-flood-in-a-stall.md) | `junk-flood` failed whenever a block was late. |
+| [abuse-stopped-too-soon](bug-abuse-stopped-too-soon.md) | An attack that was stopped too soon said that nothing had answered it. |
+| [drill-junk-flood-in-a-stall](bug-drill-junk-flood-in-a-stall.md) | A late block made a gateway turn whole batches away. |
 | [drill-late-anchor](bug-drill-late-anchor.md) | A drill waited for an alarm that was rightly not raised. |
 | [tests-custody-stops-the-clock](bug-tests-custody-stops-the-clock.md) | A signer with a new disk could stop simulated time. |
 | [tests-full-disk-forewarned](bug-tests-full-disk-forewarned.md) | The fault `full_disk` did not always make a signer's write fail. |
 | [tests-late-first-repair](bug-tests-late-first-repair.md) | A test counted a first repair as a retry. |
+| [tests-scenes-that-raced](bug-tests-scenes-that-raced.md) | Two drills could fail by chance. |
 | [tests-servers-delay](bug-tests-servers-delay.md) | A planted bug was caught only if a timer was on time. |
 | [tests-starved-strangers](bug-tests-starved-strangers.md) | The drill `intruders` gave up waiting for its own strangers. |
 | [tests-stuck-transfer](bug-tests-stuck-transfer.md) | A planted bug was caught only by a coincidence of times. |
