@@ -13,6 +13,6 @@ The gateway counted as [a witness](bug-rules-1.md), named the block below the da
 
 **A flaw of that fix.** Damage that took only the last heads, above the newest snapshot, left a disk that looked whole, and a confirmed block was replaced again.
 Nothing in a log can show that its end is missing. So `data/witness` now holds the gateway's highest height too, and a gateway with no head that high counts as missing.
-The height is saved after the head, so a power cut never costs a witness, and before the chain shows the block, so it is never too low. The test above has this case too.
+The height is saved after the head, so a power cut never costs a witness, and before the chain shows the block, so it is never too low. The test above has this case too, and `TestATipIsAnnouncedAfterItsHeadIsSavedAndBeforeItIsShown` has that order.
 
 That costs a gateway one more sync for each block, before it confirms and while it catches up. A disk that is rolled back as a whole takes the height with it: that is [still open](bug-rules-1.md).

@@ -412,8 +412,9 @@ func TestARecordThatHidesInAnAddressCostsNoHeadsAboveIt(t *testing.T) {
 	s, disk := theStory(t), vfs.NewMem()
 	require.NoError(t, s.tell(t, s.open(t, disk, keepBodies), top).Close())
 	hide(t, disk, s.signed[gap], store.LogRecord{Height: gap})
-	c := s.tell(t, s.open(t, disk, keepBodies), gap)
+	c := s.open(t, disk, keepBodies)
 	require.EqualValues(t, top, reached(t, c).Height)
+	require.EqualValues(t, top, reached(t, s.tell(t, c, gap)).Height)
 }
 
 func TestADamagedSwitchCostsNoOtherHeadAndIsRepaired(t *testing.T) {
