@@ -11,7 +11,15 @@ It needs a quorum and a witness among the rest. So it ends where it would have a
 
 Simply letting the lock lapse was rejected: the teller may be honest, and the others' disks old. So was copying a block at the pledge. In a stall a signer pledges in every turn, and the liar can choose any of those blocks.
 
-**Tests.** `TestALiarCannotHoldSignersForEverToAPledgedBlockThatIsLost` plays the accident, and `TestASignerThatIsHeldToABlockWhichNeverComesAsksAgainAndNeedsOtherWitnesses` has each rule.
+**The first fix could lose a confirmed block,** with no liar. Half the weight and the gateway were rolled back. An honest signer told another of its lock, and died. That other was cut off for two minutes,
+dropped the certificate, and then signed a second block beside the old disks. Before the fix it would have shown them the certificate, and they would have found their own pledges in it.
+So it now sends the certificate ahead of each query, takes no answer from a signer that is too far behind to check it, and gives the block 5 s more once a quorum has answered.
+Any quorum shares 40% with those who pledged. Each of them then either finds that its disk is old, or remembers its pledge and so had the block.
+
+What is left needs 40% of the weight to have forgotten a lock and be unable to hand over its block, yet not to be exposed: their losses were accepted, or their images are from between pledge and lock.
+From inside, that is the liar's accident. It also needs all that [the fork that is left of rules-1](bug-rules-1.md) needs, but that the teller may have answered before it went away.
+
+**Tests.** `TestALiarCannotHoldSignersForEverToAPledgedBlockThatIsLost` plays the accident, `TestASignerThatStopsWaitingForABlockStillExposesOldDisksThatPledgedForIt` the first fix's flaw, and `TestASignerThatIsHeldToABlockWhichNeverComesAsksAgainAndNeedsOtherWitnesses` has each rule.
 
 **Cost.** None while the block comes. The accident now stops blocks for a minute and some seconds, and the teller counts as a missing witness.
-An honest teller that dies between its answer and handing the block over used to hold the others until they restarted. It now holds them for a minute, and then counts as away, as in [what is left of rules-1](bug-rules-1.md).
+An honest teller that dies between its answer and handing the block over used to hold the others until they restarted. It now holds them for a minute, and then counts as away.

@@ -273,3 +273,63 @@ func TestALiarCannotHoldSignersForEverToAPledgedBlockThatIsLost(t *testing.T) {
 		c.requireBlocksAt(c.gateway)
 	})
 }
+
+// A choosy node takes frames only from those whom it hears.
+type choosy struct {
+	peer.Handler
+	hears func(from ledger.Key) bool
+}
+
+func (c choosy) Receive(from ledger.Key, frame []byte) {
+	if c.hears(from) {
+		c.Handler.Receive(from, frame)
+	}
+}
+
+// Nobody lies. All that is left of a confirmed block is one signer's lock. It tells another of that, and dies before it has handed
+// the block over. That other is cut off meanwhile, for longer than it waits for the block.
+func TestASignerThatStopsWaitingForABlockStillExposesOldDisksThatPledgedForIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := runningCluster(t, 1, 1, 1, 1)
+		all, a, d := append(c.hosts(), c.standby), c.signers[0], c.signers[3]
+		var deaf, cut, slow atomic.Bool
+		stopAll(all...)
+		for _, h := range all {
+			hears := func(from ledger.Key) bool {
+				return !cut.Load() || (from == a.key() || from == d.key()) == (h == a || h == d)
+			}
+			h.config.Connect = func(handler peer.Handler) (peer.Network, error) {
+				return c.plug(h.key(), choosy{deafToLocks{busy{handler, &slow}, &deaf}, hears}), nil
+			}
+		}
+		startAll(all...)
+		c.confirm(1)
+		time.Sleep(time.Second)
+
+		stopAll(d, c.standby)
+		restored := []*host{c.signers[1], c.signers[2], c.gateway}
+		putBack := takeImages(restored...)
+		deaf.Store(true)
+		time.Sleep(3 * time.Second)
+		putBackLocked := takeImages(a)
+		deaf.Store(false)
+		requireKept := c.confirmForGood(2)
+
+		c.producer.stop()
+		putBack()
+		putBackLocked()
+		startAll(append(restored, d)...)
+		time.Sleep(time.Second)
+		cut.Store(true)
+		slow.Store(true)
+		a.start()
+		time.Sleep(time.Second)
+		a.stop()
+		time.Sleep(2 * time.Minute)
+		cut.Store(false)
+		slow.Store(false)
+		c.standby.start()
+		requireKept(d)
+		require.True(t, c.signers[1].Condition().LostVotes)
+	})
+}
