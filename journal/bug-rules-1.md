@@ -47,8 +47,12 @@ A disk image from before the first start still brings the mark back. It is an im
 **Every signer rolled back at once,** as when they share storage, left the gateways only 5 s. With two listed gateways away for longer, or one away and one empty, a confirmed block was replaced.
 Where several are listed, "every signer" now also needs one of them, on the disk that it had. A power cut that kills one gateway still leaves another, and a network that lists only one, or has no block yet, goes on as before.
 The tests are `TestSignersThatAllHaveOldDisksWaitForOneOfSeveralGateways` and `TestBlocksGoOnAfterAPowerCutThatKillsOneGatewayOfTwo`. The cost: after a cold start with all of several gateways away, there are no blocks until one is back.
-Nobody could pay then anyway, but to replace them all, operators now need `--without-witness` first. So they do if one gateway is dead and the others are empty. The simulator's test of cold starts had required blocks with both of its gateways dead.
-It now requires them with one dead, whether the other was there throughout or comes back last.
+Nobody could pay then anyway, but to replace them all, operators now need `--without-witness` first. So they do if one gateway is dead and the others are empty. Gateways that are not listed answer nothing meanwhile.
+
+The simulator's test of cold starts had required blocks with both of its gateways dead. The signers see just the same when they have all been rolled back, so to pass it was to fork there.
+It plays the same seeds, and still requires blocks within the same 25 s, unless both gateways are dead and 70% of the weight was not active at once. Then 70% must say that they lack a witness,
+and blocks must come within 25 s of either remedy: one gateway is back, or operators release over 30%. It also plays those seeds with one gateway dead.
+`TestAfterAPowerCutThatKillsEveryGatewayBlocksGoOnOnceOneIsBackOrOperatorsStepIn` has the alarm and both remedies on whole nodes.
 
 To wait for all but one of the gateways was weighed, and not built. It would help only where the first gateway to come back is itself behind, and it would let two dead or lying gateways keep the rest from serving wallets.
 

@@ -60,8 +60,8 @@ Old and new nodes cannot work together, so all must be upgraded at once.
 
 | Fix | Cost |
 |---|---|
-| [rules-held-to-a-lost-block](bug-rules-held-to-a-lost-block.md) | A signer that is held for a minute to a block that it cannot get is no longer active until it has a quorum's answers and a witness again. |
-| [rules-1](bug-rules-1.md) | After a cold start with both a signer and a listed gateway missing, the chain waits for either, or for `accept-lost-votes --without-witness`. That holds for a new network too, and a gateway counts as missing if its `data` is a copy, or is new and was not made by `init`. After block 1 it also waits while all of several listed gateways are missing, though every signer is back. |
+| [rules-held-to-a-lost-block](bug-rules-held-to-a-lost-block.md) | A signer that is held for a minute to a block that it cannot get is no longer active until it has a quorum's answers and a witness again, and for at least 5 s. |
+| [rules-1](bug-rules-1.md) | After a cold start with both a signer and a listed gateway missing, the chain waits for either, or for `accept-lost-votes --without-witness`. That holds for a new network too, and a gateway counts as missing if its `data` is a copy, or is new and was not made by `init`. After block 1 it also waits while all of several listed gateways are missing, though every signer is back. So 70% and one producer do not then restart the chain by themselves, as D2 has it, and gateways that are not listed answer nothing meanwhile. |
 | [storage-4](bug-storage-4.md), [storage-6](bug-storage-6.md) | Dead gateways can fill the signers' disks. Payments then stop until those gateways are back or unlisted. |
 | [storage-dead-gateway-moved](bug-storage-dead-gateway-moved.md) | Signers follow a renamed bucket for a dead gateway only if all the gateways shared it. Otherwise they may wait until that one is back or unlisted. |
 | [gateway-2](bug-gateway-2.md) | In a stall, reads with no token are refused unless signers with over 30% vouch for the gateway, and so throughout one that begins while a block is being signed. A gateway that reaches neither so many nor another gateway refuses them even while it gets blocks. Each gateway calls each signer twice a second. While no gateway is current, the shipped clients send each read to all, and a silent one delays it by 4 s. |

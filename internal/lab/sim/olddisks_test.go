@@ -133,31 +133,80 @@ func TestOldDisksNeverReplaceABlockThatAListedGatewayHad(t *testing.T) {
 	t.Logf("%d forks were of blocks that no listed gateway had", others)
 }
 
-// Up to 30% of the signers are dead for good, or else a gateway is. The rest restart in any order. The other gateway
-// may be away until they have, and blocks must then go on as soon as it is back.
+// Up to 30% of the signers are dead for good, or else one gateway is, or both are. The rest restart in any order.
+// Only a cold start with both gateways dead may stop the blocks. The signers must then say so, and either remedy must work.
 func TestBlocksGoOnAfterRestartsWhileOnlySignersOrOnlyGatewaysAreDead(t *testing.T) {
 	for seed := range accidentSeeds() {
-		for _, otherIsAway := range []bool{true, false} {
-			w := honestWorld(seed)
-			d, other := w.dice, w.listed[1].alone()
-			dead := pick(d, w.drawSigners(everyone, w.canSpare), w.listed[0].alone()|other)
-			if !otherIsAway && dead&other == 0 {
-				continue
-			} else if !otherIsAway {
-				dead &^= other
-			}
-			w.eachOf(dead, (*node).crash)
-			for range 1 + d.IntN(6) {
-				victims := pick(d, everyone, d.some(), d.some()) &^ dead
-				w.eachOf(victims, (*node).crash)
-				w.eachOf(victims, func(n *node) { w.after(d.upTo(2*time.Second), n.start) })
-				w.runFor(d.upTo(8 * time.Second))
-			}
-			w.eachOf(dead&other, (*node).start)
-			height := w.oracle.height()
-			if !w.runUntil(25*time.Second, func() bool { return w.oracle.height() > height+1 }) {
+		w, dead, cold := restartBesideTheDead(seed, true)
+		gatewaysDead := dead.has(w.listed[1].id)
+		if !w.blocksGoOn() {
+			waiting := w.where(func(s tenure.State) bool { return s.NoWitness })
+			if !gatewaysDead || !cold || !isQuorum(waiting, w.sets[0]) || w.violation != nil {
 				t.Errorf("seed %d: no blocks; %v", seed, w.violation)
+			}
+			w.eachOf(w.listed[1].alone(), (*node).start)
+			if !w.blocksGoOn() {
+				t.Errorf("seed %d: no blocks once a gateway is back; %v", seed, w.violation)
+			}
+			w, _, _ = restartBesideTheDead(seed, true)
+			w.releaseOverThirtyPercent()
+			if !w.blocksGoOn() {
+				t.Errorf("seed %d: no blocks once operators have stepped in; %v", seed, w.violation)
+			}
+		}
+		if gatewaysDead {
+			if w, _, _ = restartBesideTheDead(seed, false); !w.blocksGoOn() {
+				t.Errorf("seed %d: no blocks with one gateway dead; %v", seed, w.violation)
 			}
 		}
 	}
+}
+
+// restartBesideTheDead plays a seed. It reports who is dead, and whether 70% of the weight was ever not active at once.
+func restartBesideTheDead(seed uint64, bothGateways bool) (w *world, dead group, cold bool) {
+	w = honestWorld(seed)
+	d := w.dice
+	dead = pick(d, w.drawSigners(everyone, w.canSpare), w.listed[0].alone()|w.listed[1].alone())
+	if !bothGateways {
+		dead &^= w.listed[1].alone()
+	}
+	w.eachOf(dead, (*node).crash)
+	for range 1 + d.IntN(6) {
+		victims := pick(d, everyone, d.some(), d.some()) &^ dead
+		w.eachOf(victims, (*node).crash)
+		cold = cold || isQuorum(^w.where(func(s tenure.State) bool { return s.Phase == tenure.Active }), w.sets[0])
+		w.eachOf(victims, func(n *node) { w.after(d.upTo(2*time.Second), n.start) })
+		w.runFor(d.upTo(8 * time.Second))
+	}
+	return w, dead, cold
+}
+
+func (w *world) blocksGoOn() bool {
+	height := w.oracle.height()
+	return w.runUntil(25*time.Second, func() bool { return w.oracle.height() > height+1 })
+}
+
+// where returns the nodes that are up, and in such a state.
+func (w *world) where(is func(tenure.State) bool) (g group) {
+	for _, n := range w.nodes {
+		if n.up() && is(n.state) {
+			g |= n.alone()
+		}
+	}
+	return g
+}
+
+// releaseOverThirtyPercent is "accept-lost-votes --without-witness", on no more signers than it takes.
+func (w *world) releaseOverThirtyPercent() {
+	var released group
+	for _, m := range shuffled(w.dice, w.withRole(tenure.Signer)) {
+		if w.canSpare(released) {
+			released |= m.alone()
+		}
+	}
+	w.eachOf(released, func(n *node) {
+		n.crash()
+		n.disk.record.Released = true
+		n.start()
+	})
 }
