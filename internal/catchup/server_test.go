@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -93,4 +94,26 @@ func FuzzReplies(f *testing.F) {
 			require.Equal(t, reply, codec.Encode(&offers))
 		}
 	})
+}
+
+// contextCounter counts how often a test is asked for its context.
+type contextCounter struct {
+	testing.TB
+	asked atomic.Int32
+}
+
+func (c *contextCounter) Context() context.Context {
+	c.asked.Add(1)
+	return c.TB.Context()
+}
+
+// A task that asked by itself could do so once a fuzz target runs, and that panics.
+func TestTasksAreHandedAContextThatWasTakenBeforeTheyBegan(t *testing.T) {
+	var began sync.WaitGroup
+	began.Add(2)
+	task := func(context.Context) error { began.Done(); return nil }
+	counter := &contextCounter{TB: t}
+	run(counter, task, task)
+	began.Wait()
+	require.EqualValues(t, 1, counter.asked.Load())
 }
