@@ -179,6 +179,8 @@ and the guarantees list [the targets that are still missed](../docs/guarantees.m
 
 ## Suspected
 
-These are still unsettled. Every earlier suspicion has its own page among [the bugs](README.md#the-bugs), or is [listed as settled](base-chain.md#suspicions-that-were-settled).
+None is open. Every earlier suspicion has its own page among [the bugs](README.md#the-bugs), or is [listed as settled](base-chain.md#suspicions-that-were-settled), but for this one:
 
-- **A cold start of 200 signers may miss its target.** With all of them on 16 cores of one machine, blocks came back after 24 and 28 s. The cores were starved, but that has not been shown to be the only cause.
+- **A cold start of 200 signers took 24 and 28 s on 16 busy cores. The cause was the cores.** On 32 free ones the second block came after 10 s, where the check allows 12.
+  All 32 were full for about 7 s, and all signers became active within 0.25 s of each other as the cores came free. That is about 1.2 s of one core for each signer.
+  It is one run on one machine, so it does not show the target of 8 s on 200 machines.
