@@ -76,7 +76,7 @@ func TestAStoreWhoseEndIsBlankedIsRefusedButNoneThatIsCutShort(t *testing.T) {
 	}
 	store, err := OpenFileStore(t.Context(), path)
 	require.NoError(t, err)
-	require.NoError(t, store.Save([]Record{record("é\"crc\":1}\\\x00💶", 0), record("", 1)}))
+	require.NoError(t, store.Save([]Record{record("é\"crc\":1}\\\x00\ufffd💶", 0), record("", 1)}))
 	require.NoError(t, store.Close())
 	data, err := os.ReadFile(path)
 	require.NoError(t, err)

@@ -8,6 +8,8 @@ The command line had a sibling: it did not check the ref that it keeps for a `se
 **Fix.** A store drops its end only if that is the start of a line. Any other end is damage, so the store does not open, and is left whole. A ref that the command line invents carries a checksum.
 A file that loses its end with no trace looks like an old copy, and the guide says that an old copy pays again.
 
+The first fix also refused a line that was only cut short, if its ref held the character U+FFFD, as text that was read in the wrong encoding does.
+
 **Tests.** `TestAStoreWhoseEndIsBlankedIsRefusedButNoneThatIsCutShort`, its twin in `stores.test.ts`, and `TestADamagedRefIsNotTakenForANewOne`.
 
 **Cost.** A write that fails, or a power cut on some file systems, can leave zeros where nothing was ever sent. The store cannot tell those from lost lines, so it too now waits for [its owner](../docs/wallets.md).

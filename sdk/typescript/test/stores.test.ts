@@ -247,7 +247,7 @@ describe("a store", () => {
     async () => {
       const path = join(devnet.dir, "blanked.jsonl");
       const store = await FileStore.open(path);
-      await store.save([newRecord('é"crc":1}\\\0💶'), newRecord("")]);
+      await store.save([newRecord('é"crc":1}\\\0\ufffd💶'), newRecord("")]);
       await store.close();
       const data = readFileSync(path);
       for (let at = 0; at < data.length; at++) {
