@@ -23,6 +23,8 @@ since an honest peer's turn may have fallen in an outage.
 **The tests.** `TestOneFalseOfferCannotHoldSignersThatAllLostTheirData`, `TestNoMinorityCanHoldSignersThatAllLostTheirData`, `TestSnapshotsThatFewOfferTakeTurns`,
 `TestALiarThatComesFirstCannotKeepANodeFromTheShortcut` and `TestANodeThatWentBackToItsTipForAMandateStillTakesTheSnapshot`.
 
-**What it cost.** Nothing where a third of the weight offers the snapshot, which is the usual case. Otherwise each liar can still use up one turn in each lap.
+**What it cost.** Nothing where over 30% of the weight offers the snapshot, which is the usual case. Otherwise each liar can still use up one turn in each lap.
 A fetch whose turn ends begins again from its first piece. So if the only honest snapshot takes over a minute to fetch, a member that claims to be ahead can make it take
 up to three times as long, by arithmetic, besides the liars' own turns.
+
+Liars had [three further ways](bug-finality-third-of-the-connected-weight.md).

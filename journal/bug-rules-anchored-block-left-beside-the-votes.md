@@ -13,3 +13,4 @@ And it read only the copy for its latest lock, though the other file still held 
 **Tests.** `TestBlocksGoOnWhenAnAnchoredBlockIsLeftOnlyBesideTheVotes` and `TestBlocksGoOnWhenALockedBlockAndItsParentAreLeftOnlyBesideTheVotes`.
 
 **Cost.** A signer reads the start of two files before it asks its peers for a whole block, or for an anchor's head. The copies hold two blocks, so they are no help to a network that has lost more everywhere.
+Nor do they hold signature certificates. If two signed blocks are left only there and the second is anchored, the first has no certificate, and nodes wait with `blocks_missing` until some node's `data` comes back.

@@ -44,7 +44,7 @@ Old and new nodes cannot work together, so all must be upgraded at once.
 | [operators-11](bug-operators-11.md) | A change that removes a listed gateway or a standing producer takes up to half a second and two round trips longer. |
 | [promises-1](bug-promises-1.md) | Three times as many pings: about 48 a second in a large mesh. |
 | [finality-3](bug-finality-3.md), [finality-4](bug-finality-4.md), [finality-5](bug-finality-5.md) | A retry of a slow handshake takes a round trip or two more. A fetch of a snapshot that most peers have dropped starts again. A node may wait 5 s for heads that no peer has. |
-| [finality-false-offer-holds-empty-signers](bug-finality-false-offer-holds-empty-signers.md) | If under a third of the weight offers a snapshot that takes over a minute to fetch, a member that claims to be ahead can make the fetch take up to three times as long. |
+| [finality-false-offer-holds-empty-signers](bug-finality-false-offer-holds-empty-signers.md) | If a node reaches at most 30% of the weight that offers a snapshot, and it takes over a minute to fetch, a member that claims to be ahead can make the fetch take up to three times as long. A liar can add two false offers to every three minutes of a long replay. |
 | [finality-greedy-strangers](bug-finality-greedy-strangers.md) | Against 50 attackers that come in bursts, a stranger's ten small jobs wait 4.6 s, and not 2 s. |
 | [storage-5](bug-storage-5.md), [storage-12](bug-storage-12.md) | After a damaged block that nobody mends, older look-ups go to the bucket until a restart. A signer that was long away prunes nothing until the gateways have read its blocks back. |
 | [storage-failed-copy-of-a-locked-block](bug-storage-failed-copy-of-a-locked-block.md) | A signer whose disk fails that copy is down until it is restarted. |
