@@ -1,18 +1,20 @@
 # A flood of wallets starved a gateway's payments with its reads
 
+This bug is partly open: the flood that first showed it still does.
+
 **How it showed.** On a fifth of a core, a gateway that told 1,000 payments a second told under 100 when wallets of the shipped Go client offered 10,000. [Earlier work](refused-work.md#left-out) measured that with five addresses.
 
 **Cause.** There were three.
 
 - Wallets read before they pay, and reads had slots of their own. So they took the gateway's time for payments that it then had no time to take.
 - A read is quick to take in, so its connection kept its credit. The excess was refused, came back a second later, and the refusals took the time instead.
-- The load's wallets share connections. It opened thousands more when their credit fell, and its requests used up their timeouts in its own queue. No shipped client does that.
+- The load's wallets share connections. It opened thousands more when their credit fell, and its requests used up their timeouts in its own queue.
 
-**Fix.** A client's reads give way while its bytes wait to be read or its submissions wait for a slot. A request uses credit until it gets a slot. And the load's shared connections obey credit, as the clients' own do.
+**Fix.** A client's reads give way while its bytes wait to be read or its submissions wait for a slot. A request uses credit until it gets a slot.
 
 **Measured.** A gateway on an eighth of a core, which confirmed all of 600 payments a second, was offered 3,000 from five addresses, over TLS. Each figure is the payments a second that one run told, after its first 8 s.
 
-| The gateway | The old load, for 22 s | A load that obeys credit, for 40 s |
+| The gateway | `quillway load`, for 22 s | A copy of it that obeys credit, for 40 s |
 |---|---|---|
 | Before | 173, 235 and 56 | 335, falling to under 200 |
 | With only the credit | 110 | 470, in 22 s |
@@ -27,4 +29,6 @@ None measures the rate, which needs starved cores in real time.
 
 **Cost.** While an address sends more than the gateway can read, its reads that need a slot get as little as an eighth of the time, and more of them are refused.
 
-**What is left.** A backend that ignores credit, as the old load did, still loses most of its rate. A trusted proxy's requests use no credit while they wait for a slot, and a flood through one was not timed.
+**Still open.** Under `quillway load` the gateway still loses most of its rate, since each new connection brings more credit. For a while the load itself was made to obey credit. That changed the workload of a drill and mended nothing, so it was undone.
+`TestAFloodGainsNoCreditByOpeningMoreConnections` is expected to fail. It shows that cause, and measures no rate.
+A trusted proxy's requests use no credit while they wait for a slot, and a flood through one was not timed.

@@ -29,7 +29,7 @@ To read a page of that work, run `git show 75133d4:journal/NAME.md`.
 
 | What that work found | Its change | Why it was left |
 |---|---|---|
-| A flood of wallets of the shipped Go client collapsed a gateway. On a fifth of a core, one that told 1,000 payments a second told 76 and 88 when it was offered 10,000. | A congestion window in the clients. At the gateway, requests that wait for a slot use credit, credit falls at once, and a submission may wait 2 s before it is refused. | It only adds speed: no answer was wrong. The collapse [has since been fixed](bug-gateway-reads-starve-payments.md), with its rule for credit. |
+| A flood of wallets of the shipped Go client collapsed a gateway. On a fifth of a core, one that told 1,000 payments a second told 76 and 88 when it was offered 10,000. | A congestion window in the clients. At the gateway, requests that wait for a slot use credit, credit falls at once, and a submission may wait 2 s before it is refused. | It only adds speed: no answer was wrong. The collapse is [partly open](bug-gateway-reads-starve-payments.md), though its rule for credit has since come back. |
 | One client behind a proxy could use up the credit of the proxy's connections. | Such a client's requests use none of it. | It belongs to that tuning of credit. It came back with that fix. |
 | After an outage, blocks left a gateway's memory before their waiters were answered, and reads gave way to replies at once. | The last five blocks stay, and replies may queue for 2 s. | It only adds speed. Those wallets fetch their proofs from the disk. |
 | The builder of blocks stopped at 174,000 transfers a second. | Small tables in place of its maps. | It only adds speed. |

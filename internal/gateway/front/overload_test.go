@@ -251,6 +251,24 @@ func TestRequestsThatWaitForASlotUseCredit(t *testing.T) {
 	require.LessOrEqual(t, third.limit, reads, "it may send no more until these have begun")
 }
 
+// A backend that pools wallets' requests can dial its way round the gateway's credit. Refusing the excess then takes the gateway's time.
+func TestAFloodGainsNoCreditByOpeningMoreConnections(t *testing.T) {
+	if knownbug.Expect(t, "each connection has added to its credit") {
+		return
+	}
+	s := open(t, Config{})
+	flood := s.speakHTTP2(s.dial(1))
+	s.starve(Reads)
+	flood.get("/slow", 1)
+	s.awaitQueued(Reads, 1)
+	time.Sleep(maxLag / 5)
+	credit := 0
+	for range 20 {
+		credit += s.speakHTTP2(s.dial(1)).lowest
+	}
+	require.LessOrEqual(t, credit, 2*leastCredit, "each connection has added to its credit")
+}
+
 func TestOneClientCannotUseUpTheCreditOfAProxysConnection(t *testing.T) {
 	s := open(t, Config{TrustedProxies: []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}})
 	proxy, slots := s.speakHTTP2(s.dial(1)), s.starve(Reads)

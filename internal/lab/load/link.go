@@ -6,12 +6,10 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
-	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/client/api"
@@ -29,15 +27,10 @@ type link struct {
 	from      *caller
 	own       *http.Client // nil if it shares
 	connected atomic.Bool
-	pool      uint32          // of each lane
-	posting   []chan struct{} // for each gateway; held by the post that waits for a shared stream
 }
 
 func (r *run) newLink(from *caller, own bool) *link {
-	l := &link{run: r, from: from, pool: rand.Uint32N(poolsPerLane)}
-	for range r.gateways {
-		l.posting = append(l.posting, make(chan struct{}, 1))
-	}
+	l := &link{run: r, from: from}
 	if own {
 		l.own = client.NewHTTP(&http.Transport{
 			ForceAttemptHTTP2: true, DisableCompression: true, DialContext: wan.Dial, DialTLSContext: web.DialTLS(nil, "h2", "http/1.1"),
@@ -87,13 +80,10 @@ func (l *link) exchange(g *gateway, request *http.Request) (response *http.Respo
 			}
 		}
 		response, err = l.own.Transport.RoundTrip(request)
-	case g.http1 != nil:
-		response, err = g.roundTrip(laneOf(request), request)
+	case request.Method == http.MethodPost:
+		response, err = g.roundTrip(laneSubmit, request)
 	default:
-		var conn *http.ClientConn
-		if conn, err = l.reserve(g, request); err == nil {
-			response, err = conn.RoundTrip(request)
-		}
+		response, err = g.roundTrip(laneRead, request)
 	}
 	if err != nil {
 		return nil, nil, err
@@ -106,32 +96,6 @@ func (l *link) exchange(g *gateway, request *http.Request) (response *http.Respo
 	whole := *response
 	whole.Body = io.NopCloser(bytes.NewReader(buffer.Bytes()))
 	return &whole, buffer.Bytes(), nil
-}
-
-func laneOf(request *http.Request) lane {
-	if request.Method == http.MethodPost {
-		return laneSubmit
-	}
-	return laneRead
-}
-
-// reserve finds room for a request on the shared connections. A phone's own connection would keep its posts in order,
-// and would not spend their timeouts before sending them. So a request that finds no room soon goes back to its client
-// unsent, and so do the posts that came behind it.
-func (l *link) reserve(g *gateway, request *http.Request) (*http.ClientConn, error) {
-	const longestWait = time.Second
-	if laneOf(request) == laneSubmit {
-		defer func() { <-l.posting[g.index] }()
-		select {
-		case l.posting[g.index] <- struct{}{}:
-		default:
-			l.posting[g.index] <- struct{}{}
-			return nil, client.ErrNoCredit
-		}
-	}
-	patience := time.NewTimer(longestWait)
-	defer patience.Stop()
-	return g.pools[laneOf(request)][l.pool].reserve(request.Context(), patience.C)
 }
 
 // handshakeTrips is how many round trips a new connection takes: TCP's, and that of TLS 1.3.
