@@ -15,9 +15,17 @@ With no token, every read that shows something not yet final waits until signers
 **Cost.** Such a read takes [a round trip to the signers](bug-gateway-paused-machine.md#what-it-costs-measured). In the first 8 s after a gateway or its base node falls behind, such a read waits for up to 5 s. A signer's report has one more field.
 
 **Checked again.** In two more runs of the check from outside, with nothing cut off, the height no longer fell. The final height still fell in 7 replies, each after the whole 5 s and with the warning below.
-The likely cause, not shown, is the call to the base node that was open at the snapshot. **Left to try:** drop that call, and ask anew, as soon as signers name a higher final height.
+The cause was the call to the base node that was open at the snapshot. Its answer had gone to the copy that ran on.
 
-**Still open.** A gateway that is cut off, or that the signers have not vouched for by then, answers as before, but with `Quillway-Current: false`. A resumed gateway whose links take over a second to come back is cut off for that time.
+**Second fix.** Once signers with over 30% name a higher final height than the gateway's, it drops that call and asks anew. Until it has as much, it refuses each read with no token that could show one of those blocks as not final.
+Liars alone have too little weight to cause either. The tests are `TestAGatewayAsksItsBaseNodeAgainOnceSignersSayThatMoreIsFinal`, `TestAGatewayThatKnowsThatMoreIsFinalTakesNoStatusBack`,
+`TestAGatewayThatIsCatchingUpWithTheSignersGivesNoLowerStatus` and `TestLiarsCannotMakeAGatewayThinkThatItIsBehind`.
+
+It costs availability. A gateway that has lost its base node, while signers have not, refuses lists, histories, streams and such look-ups to clients with no token. It still serves balances and takes payments.
+While signers say nothing, as when they all start, a read now waits for 1.5 s and not 5, since monitors give the status 2 s.
+
+**Still open.** A gateway that is cut off, or that hears too few signers in those 1.5 s, answers as before, but with `Quillway-Current: false`. So does the status of one that has lacked a block for 5 s, or a final height for 8 s, since its operator needs to see why.
+A resumed gateway whose links take over a second to come back is cut off for that time.
 It sees just what any gateway sees that is cut off. That one has promised to say `cut_off` in its status, and to answer `pending` to a transfer, so no rule can keep both promises.
 The reply to a submission does not wait either, since that would put a round trip into a wallet's first payment. So a transfer that is sent again with no token can be told a lower status.
 `TestAGatewayThatIsResumedFromASnapshotTakesBackNothingThatItShowed` is expected to fail.

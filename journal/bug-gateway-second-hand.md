@@ -11,6 +11,9 @@ To refuse every read with no token on a detour would have been simpler. But the 
 
 **Test.** `TestALyingGatewayAndADateAheadCannotHideThatABlockCameLate` plays five lies. `TestAGatewayThatReachesTooFewSignersAsksThemThroughAnother` and `TestAGatewayAsksTheSignersForOthersAtItsOwnPace` play the two sides.
 
+**A flaw in that fix.** The helper stopped listening once any 70% had answered. So liars that answered first, with a denial or with no valid signature, could keep the honest answers under the 30% that ends their lie.
+Only a signed answer that has the helper's own height now counts towards that. The helper checks those signatures too. `TestLiarsCannotMakeAGatewayPassOnTooFewOfTheSignersAnswers` shows it.
+
 **Cost.** The peers' protocol has two more calls, and is now `quillway/4`. While a gateway hears under 70%, as in a stall, each other gateway asks every signer for it twice a second.
 By arithmetic, with five gateways a signer then makes 40 signatures a second, and with 200 signers a gateway checks up to 1,100. Reads with no token on a detour make up to five times as many rounds.
 A gateway whose helper is itself on a detour now refuses reads with no token. Gateways that a helper does not know share one round at a time, so a stranger can make those refuse too.

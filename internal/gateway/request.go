@@ -178,7 +178,9 @@ func (req *request) anchors() (*state, error) { return req.anchorsOf(chain.MaxHe
 // anchorsOf is anchors for a reply about one block. If that is final, no gateway has shown more of it.
 func (req *request) anchorsOf(height uint64) (*state, error) {
 	if height > req.now().finalHeight() {
-		req.awaitSettled()
+		if err := req.awaitSettled(height); err != nil {
+			return nil, err
+		}
 	}
 	return req.reach(req.seen.merge(token{height: req.chain.Tip().Height}))
 }

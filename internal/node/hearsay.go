@@ -57,8 +57,9 @@ func (n *Node) signReport(to ledger.Key, asked nonce) *signedReport {
 	return r
 }
 
-// askAround puts another gateway's question to the signers, and returns once a quorum has answered. Each gateway that this one
-// knows gets one round at a time, at the pace of its own, and so do all strangers together.
+// askAround puts another gateway's question to the signers, and returns once a quorum has sworn to this one's height. Over 30% of
+// the weight has then said so honestly, whatever the liars tell the other gateway. Each gateway that this one knows
+// gets one round at a time, at the pace of its own, and so do all strangers together.
 func (n *Node) askAround(ctx context.Context, from ledger.Key, asked nonce) (hearsay, error) {
 	if !n.helps(from) {
 		return nil, errors.New("this node does not ask the signers for you")
@@ -69,7 +70,8 @@ func (n *Node) askAround(ctx context.Context, from ledger.Key, asked nonce) (hea
 	if _, busy := n.askingFor.LoadOrStore(from, true); busy {
 		return nil, errAskedTooOften
 	}
-	signers := n.chain.Tip().Signers
+	tip := n.chain.Tip()
+	signers := tip.Signers
 	free := time.Now().Add(roundGap(signers) / 2)
 	defer func() { time.AfterFunc(time.Until(free), func() { n.askingFor.Delete(from) }) }()
 
@@ -86,9 +88,12 @@ func (n *Node) askAround(ctx context.Context, from ledger.Key, asked nonce) (hea
 			if err != nil || codec.Decode(reply, &r) != nil || r.signer != signer.Key {
 				return
 			}
+			counts := r.height >= tip.Height && !r.catchingUp && signer.Key.Verify(r.message(tip.Genesis.ChainID(), asked), r.signature)
 			mu.Lock()
 			defer mu.Unlock()
-			heard, weight = append(heard, r), weight+signer.Weight
+			if heard = append(heard, r); counts {
+				weight += signer.Weight
+			}
 			if signers.IsQuorum(weight) {
 				quorate()
 			}
