@@ -22,7 +22,7 @@ Liars alone have too little weight to cause either. The tests are `TestAGatewayA
 `TestAGatewayThatIsCatchingUpWithTheSignersGivesNoLowerStatus` and `TestLiarsCannotMakeAGatewayThinkThatItIsBehind`.
 
 It costs availability. A gateway that has lost its base node, while signers have not, refuses lists, histories, streams and such look-ups to clients with no token. It still serves balances and takes payments.
-While signers say nothing, as when they all start, a read now waits for 1.5 s and not 5, since monitors give the status 2 s.
+While signers say nothing, as when they all start, a read now waits for 1.5 s and not 5, since monitors give the status 2 s. One that is known to be behind waits for 3.5 s, since the shipped clients give it 4.
 
 **Still open.** A gateway that is cut off, or that hears too few signers in those 1.5 s, answers as before, but with `Quillway-Current: false`. So does the status of one that has lacked a block for 5 s, or a final height for 8 s, since its operator needs to see why.
 A resumed gateway whose links take over a second to come back is cut off for that time.
