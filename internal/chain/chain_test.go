@@ -357,7 +357,7 @@ func TestASnapshotWritesKeysOnlyIfTheOneThatItReplacesLacksThem(t *testing.T) {
 	piece, err := s.tell(t, c, 3*every).SnapshotPiece(3*every, 0)
 	require.NoError(t, err, "it took over damaged keys, and mended them")
 
-	files, err := c.snapshots.create(4 * every)
+	files, err := c.snapshots.create(c.Tip().Height, 4*every)
 	require.NoError(t, err)
 	defer files.Close()
 	keys, values := accounts.Split(nil, nil, piece)
@@ -376,7 +376,7 @@ func TestASnapshotTakesOverNoKeysFromOneThatWasNotCompleted(t *testing.T) {
 	require.NoError(t, err)
 	keys, values := accounts.Split(nil, nil, piece)
 	for _, height := range []uint64{2 * every, 2 * every, 3 * every} {
-		files, err := c.snapshots.create(height)
+		files, err := c.snapshots.create(c.Tip().Height, height)
 		require.NoError(t, err)
 		written, err := files.writePiece(0, piece)
 		require.NoError(t, errors.Join(err, files.Close()))

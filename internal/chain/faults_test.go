@@ -433,3 +433,53 @@ func TestADamagedSwitchCostsNoOtherHeadAndIsRepaired(t *testing.T) {
 	s.requireTrue(t, c)
 	require.Empty(t, c.Damaged())
 }
+
+// The blocks below the snapshots have been dropped, so if every node's disk was away at once, those are all that is left.
+func TestASnapshotThatCouldNotBeReadAtAStartOutlivesTheNextOne(t *testing.T) {
+	const top = 3*every + 8
+	s, whole := theStory(t), vfs.NewCrashableMem()
+	c := s.open(t, whole)
+	c.SetFinal(top)
+	require.NoError(t, s.tell(t, c, top).Close())
+	for name, next := range map[string]func(*Chain){
+		"it replays what a gateway has": func(c *Chain) { s.tell(t, c, every+1) },
+		"it replays past two snapshots": func(c *Chain) { s.tell(t, c, 2*every+1) },
+		"a peer offers a snapshot, and sends none": func(c *Chain) {
+			require.NoError(t, c.AddHeads(s.signed[1:every+1]))
+			in, err := c.BeginInstall(every)
+			require.NoError(t, err)
+			in.Abort()
+		},
+	} {
+		disk, away := whole.CrashClone(vfs.CrashCloneCfg{}), true
+		c := s.open(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt && strings.Contains(op.Path, "snapshots/") && away {
+				return syscall.EIO
+			}
+			return nil
+		})))
+		require.Zero(t, c.Tip().Height)
+		away = false
+		next(c)
+		require.NoError(t, c.Close())
+		c = s.open(t, disk)
+		require.EqualValues(t, top, c.Tip().Height, name)
+		require.Equal(t, s.accounts[top], watchedAccounts(c))
+	}
+}
+
+func TestASnapshotThatSeemedDamagedToAPeerStaysUntilAnotherIsWhole(t *testing.T) {
+	s, disk := theStory(t), vfs.NewMem()
+	c := s.open(t, disk)
+	c.SetFinal(2 * every)
+	s.tell(t, c, 2*every+1)
+	for _, snapshot := range c.Snapshots() { // as when reads give zeros for a moment
+		c.withdraw(snapshot)
+	}
+	require.NoError(t, c.AddHeads(s.signed[2*every+2:3*every+1]))
+	in, err := c.BeginInstall(3 * every)
+	require.NoError(t, err)
+	in.Abort()
+	require.NoError(t, c.Close())
+	require.EqualValues(t, 2*every+1, s.open(t, disk).Tip().Height)
+}

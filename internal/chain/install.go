@@ -80,7 +80,7 @@ func (c *Chain) BeginInstall(height uint64) (*Install, error) {
 	if !s.beginInstall() {
 		return nil, fmt.Errorf("another snapshot is being installed: %w", ErrStale)
 	}
-	file, err := s.create(height)
+	file, err := s.create(c.Tip().Height, height)
 	if err != nil {
 		s.endInstall()
 		return nil, err
@@ -188,14 +188,14 @@ func (in *Install) end() *snapshotFiles {
 func (in *Install) Abort() {
 	if file := in.end(); file != nil {
 		defer in.chain.snapshots.endInstall()
-		in.chain.snapshots.discard(file)
+		in.chain.discard(file)
 	}
 }
 
 // discard ignores errors: what it leaves behind goes before the next snapshot is written.
-func (s *snapshots) discard(file *snapshotFiles) {
+func (c *Chain) discard(file *snapshotFiles) {
 	_ = file.Close()
-	_ = s.makeRoom("")
+	_ = c.snapshots.makeRoom(c.Tip().Height, "")
 }
 
 // Finish moves the tip to the snapshot's height, or gives ErrStale if blocks have
@@ -215,7 +215,7 @@ func (in *Install) Finish() error {
 	old := c.view.Load()
 	saved, _ := c.heads.Hash(height) // the heads may have been replaced meanwhile
 	if (!old.missing && old.tip.Height >= height) || (height > 0 && saved != in.to.tip.Hash) {
-		c.snapshots.discard(file)
+		c.discard(file)
 		return ErrStale
 	}
 	if err := c.snapshots.complete(file, in.to, height+1); err != nil {

@@ -160,14 +160,27 @@ func (s *snapshots) offer(h *headState, state *accounts.State) {
 // makeRoom deletes all but the newest kept snapshot, and whatever else a crash or damage has left in the
 // folder. If reuseAs is not empty, one old file of keys is renamed to it instead of being deleted. It needs
 // filesMu.
-func (s *snapshots) makeRoom(reuseAs string) error {
+//
+// It spares the newest that seemed damaged, if that is above the tip or no other is kept. The disk may only have been
+// away, and the blocks that led to it may be gone.
+func (s *snapshots) makeRoom(tip uint64, reuseAs string) error {
+	saved, err := s.onDisk()
+	if err != nil {
+		return err
+	}
+	var keep []string
+	spare := func(height uint64) {
+		keep = append(keep, s.path(height, accountsSuffix), s.path(height, keysSuffix), s.path(height, checkpointSuffix))
+	}
 	s.mu.Lock()
 	s.kept = s.kept[max(0, len(s.kept)+1-keptSnapshots):]
-	var keep []string
 	for _, kept := range s.kept {
-		keep = append(keep, kept.path, keysPath(kept.path), s.path(kept.Height, checkpointSuffix))
+		spare(kept.Height)
 	}
 	s.mu.Unlock()
+	if len(saved) > 0 && (slices.Max(saved) > tip || len(keep) == 0) {
+		spare(slices.Max(saved))
+	}
 	names, err := s.fs.List(s.dir)
 	// The keys of a snapshot that failed may read rightly and yet not be saved, and the next would not write them.
 	completed := func(name string) bool {
@@ -190,8 +203,8 @@ func (s *snapshots) makeRoom(reuseAs string) error {
 }
 
 // create opens the files of a new snapshot. It needs filesMu.
-func (s *snapshots) create(height uint64) (*snapshotFiles, error) {
-	if err := s.makeRoom(s.path(height, keysSuffix)); err != nil {
+func (s *snapshots) create(tip, height uint64) (*snapshotFiles, error) {
+	if err := s.makeRoom(tip, s.path(height, keysSuffix)); err != nil {
 		return nil, err
 	}
 	keys, err := s.fs.OpenReadWrite(s.path(height, keysSuffix), vfs.WriteCategoryUnspecified)
@@ -274,7 +287,7 @@ func (c *Chain) writeSnapshot(ctx context.Context, p *pending) error {
 	if ctx.Err() != nil {
 		return errInterrupted
 	}
-	file, err := c.snapshots.create(p.tip.Height)
+	file, err := c.snapshots.create(c.Tip().Height, p.tip.Height)
 	if err != nil {
 		return err
 	}
