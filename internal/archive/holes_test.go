@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -237,6 +238,35 @@ func TestACopyOnTheDiskStaysThereUntilItHasFilledItsHole(t *testing.T) {
 			_, err := x.emptied().settle().Block(t.Context(), height)
 			require.NoError(t, err)
 		}
+	})
+}
+
+// A gateway whose bucket has been down seals blocks that are already beyond its window.
+func TestADiskThatIsAwayForAMomentIsNotReleasedOfBlocksThatTheBucketLacks(t *testing.T) {
+	for _, failure := range []error{syscall.EMFILE, chain.ErrDamaged} {
+		t.Run(failure.Error(), func(t *testing.T) {
+			far(t, func(t *testing.T) {
+				x := tell(2, 1).open(t, newBucket(), "a")
+				x.disk.away.Store(&failure)
+				x.run(noPeers{})
+				time.Sleep(5 * time.Second)
+				x.disk.first.Store(x.disk.released.Load())
+				x.disk.away.Store(nil)
+				time.Sleep(2 * time.Minute)
+				require.Empty(t, x.emptied().settle().lost())
+				require.EqualValues(t, 2*SegmentBlocks, x.disk.released.Load())
+			})
+		})
+	}
+}
+
+func TestBlocksThatStayDamagedOnTheDiskDoNotStopPruning(t *testing.T) {
+	far(t, func(t *testing.T) {
+		x := tell(2, 1).open(t, newBucket(), "a")
+		x.disk.away.Store(&chain.ErrDamaged)
+		x.run(noPeers{})
+		time.Sleep(3 * time.Minute)
+		require.EqualValues(t, 2*SegmentBlocks, x.disk.released.Load())
 	})
 }
 

@@ -125,8 +125,9 @@ type disk struct {
 	*story
 	first, released atomic.Uint64
 	firstHead       atomic.Uint64
-	notFinal        atomic.Uint64 // how many of the newest blocks
-	lost            sync.Map      // heights whose transfers it lacks all the same
+	notFinal        atomic.Uint64         // how many of the newest blocks
+	lost            sync.Map              // heights whose transfers it lacks all the same
+	away            atomic.Pointer[error] // what every read of a block gives for now
 }
 
 func (d *disk) Tip() *ledger.Tip {
@@ -142,6 +143,8 @@ func (d *disk) Block(height uint64) (*ledger.Block, error) {
 		return nil, chain.ErrNotFound
 	} else if _, lost := d.lost.Load(height); lost || height < d.first.Load() {
 		return nil, chain.ErrPruned
+	} else if err := d.away.Load(); err != nil {
+		return nil, *err
 	}
 	return d.blocks[height], nil
 }

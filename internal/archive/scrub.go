@@ -2,9 +2,12 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/tallyport/quillway/internal/chain"
 )
 
 const (
@@ -13,6 +16,8 @@ const (
 	// Segments that signers wait for are read back at readBackSpeed times the pace of the chain. Any peer
 	// can ask for that, so it is not much faster than the scrub.
 	readBackSpeed = 8
+	// damagePatience is how long a block that the bucket lacks must be unreadable on the disk before it may go.
+	damagePatience = time.Minute
 )
 
 // A scrubber reads back each segment before it leaves the disk, and those that signers wait for. It slowly reads
@@ -20,9 +25,10 @@ const (
 type scrubber struct {
 	*Archive
 
-	listedAt  uint64   // how many segments there were when leaving was made
-	leaving   []uint64 // the segments with blocks on disk that are beyond the window, rising
-	released  uint64   // every segment below it may go
+	listedAt  uint64    // how many segments there were when leaving was made
+	leaving   []uint64  // the segments with blocks on disk that are beyond the window, rising
+	released  uint64    // every segment below it may go
+	doubted   time.Time // since when the disk has failed to give a block that the first of leaving lacks
 	readBack  time.Time
 	scrubbed  time.Time
 	scrubNext uint64
@@ -46,7 +52,7 @@ func (s *scrubber) step(ctx context.Context) (worked bool, err error) {
 }
 
 // release lets the next segment below the window leave the disk, once the bucket has given back every block of
-// it that the disk has.
+// it that the disk has. One that the disk cannot read may be sound, and the only copy.
 func (s *scrubber) release(ctx context.Context) (worked bool, err error) {
 	checked := s.catalog.Load().checked
 	if len(s.leaving) == 0 && checked != s.listedAt {
@@ -59,20 +65,43 @@ func (s *scrubber) release(ctx context.Context) (worked bool, err error) {
 		}
 		s.listedAt, s.leaving = checked, slices.DeleteFunc(slices.Compact(heights), func(n uint64) bool { return n < s.released || n >= checked })
 	}
-	if len(s.leaving) == 0 || s.damage.get(segmentItem(s.leaving[0])).suspected {
+	if len(s.leaving) == 0 || s.damage.get(segmentItem(s.leaving[0])).suspected || time.Since(s.doubted) < damagePatience {
 		return false, nil
 	}
 	it := segmentItem(s.leaving[0])
 	m, err := s.verifySegment(ctx, it.first, s.damage.get(it).missing)
-	if err == nil && slices.ContainsFunc(m.blocks, func(b blockRecord) bool { return m.lacks(&b.Header) && s.onDisk(&b.Head) != nil }) {
-		err = damaged(m.name())
+	if err == nil {
+		err = s.checkLacking(m)
 	}
-	if err != nil {
+	if errors.Is(err, chain.ErrDamaged) && s.doubted.IsZero() {
+		s.doubted = time.Now()
+		return false, nil
+	} else if err != nil && !errors.Is(err, chain.ErrDamaged) {
+		s.doubted = time.Time{}
 		return false, s.suspect(err, it)
 	}
-	s.released, s.leaving = it.end(), s.leaving[1:]
+	s.released, s.leaving, s.doubted = it.end(), s.leaving[1:], time.Time{}
 	s.chain.Release(s.released * SegmentBlocks)
 	return true, nil
+}
+
+// checkLacking looks on the disk for the blocks that a manifest lacks. It returns chain.ErrDamaged if it finds none,
+// and cannot read some.
+func (s *scrubber) checkLacking(m *manifest) (unread error) {
+	for _, b := range m.blocks {
+		if !m.lacks(&b.Header) {
+			continue
+		}
+		switch _, err := s.chain.Block(b.Height); {
+		case err == nil:
+			return damaged(m.name())
+		case errors.Is(err, chain.ErrDamaged):
+			unread = err
+		case !errors.Is(err, chain.ErrPruned):
+			return err
+		}
+	}
+	return unread
 }
 
 func (s *scrubber) scrub(ctx context.Context, c *catalog) error {
