@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -15,7 +16,12 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-const historyName = "blocks.jsonl"
+const (
+	historyName = "blocks.jsonl"
+	// countName holds a number of lines that the history has had at least. Zeros hide the ends of lines, so without it a
+	// blank end of the history could pass for one torn line.
+	countName = "blocks.count"
+)
 
 // Shown is a block of any fork, and when a client could first see it. Apart from Raw and the time,
 // its fields are a convenience that an auditor can work out for itself.
@@ -65,6 +71,9 @@ func openHistory(dir string) (*os.File, []Shown, error) {
 		}
 		history = append(history, shown)
 	}
+	if count := readCount(dir); len(data) < size && count >= len(history)+ledger.FinalDepth {
+		return nil, nil, fmt.Errorf("%s is damaged from line %d of %d; if a restart does not mend that, start a new network", path, len(history)+1, count)
+	}
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, nil, err
@@ -77,6 +86,23 @@ func openHistory(dir string) (*os.File, []Shown, error) {
 		return nil, nil, errors.Join(err, file.Close())
 	}
 	return file, history, nil
+}
+
+// readCount returns 0 if it cannot tell.
+func readCount(dir string) int {
+	text, _ := os.ReadFile(filepath.Join(dir, countName))
+	count, _ := strconv.Atoi(string(text))
+	return count
+}
+
+// noteCount follows a sync of the history. It needs none itself, since an old count is still true.
+func noteCount(dir string, count int) error {
+	file, err := os.OpenFile(filepath.Join(dir, countName), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(file, "%012d", count)
+	return errors.Join(err, file.Close())
 }
 
 func appendHistory(file *os.File, blocks []Shown) error {

@@ -308,6 +308,34 @@ func TestARestartDropsLastLinesWithAHoleAndRefusesOlderDamage(t *testing.T) {
 	require.ErrorContains(t, err, "is damaged")
 }
 
+// Zeros wipe out the ends of lines too, so the file alone cannot say how many blocks they hide.
+func TestARestartTakesBackNoFinalBlockForZerosAndErasesNothing(t *testing.T) {
+	r := newRig(t, time.Hour)
+	r.mine(3 * ledger.FinalDepth)
+	path := filepath.Join(r.config.Dir, historyName)
+	whole, err := os.ReadFile(path)
+	require.NoError(t, err)
+	for _, blank := range [][2]int{{0, len(whole)}, {len(whole) / 2, len(whole)}, {len(whole) / 2, len(whole) - 50}} {
+		data := slices.Clone(whole)
+		clear(data[blank[0]:blank[1]])
+		require.NoError(t, os.WriteFile(path, data, 0o600))
+		again, err := Open(r.config)
+		if err == nil {
+			t.Fatalf("it went back from block %d to %d", r.chain.Tip().Height, again.Tip().Height)
+		}
+		require.ErrorContains(t, err, "is damaged")
+		left, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.Equal(t, data, left)
+	}
+	// A long write that was never synced is no such thing.
+	require.NoError(t, os.WriteFile(path, append(whole, make([]byte, 1<<20)...), 0o600))
+	again, err := Open(r.config)
+	require.NoError(t, err)
+	require.Equal(t, r.chain.Tip().Hash, again.Tip().Hash)
+	require.NoError(t, again.Close())
+}
+
 // After a failed sync, Linux goes on showing the lines and never writes them. A restart shows their blocks to every node.
 func TestARestartWritesTheHistoryAgain(t *testing.T) {
 	r := newRig(t, time.Hour)
