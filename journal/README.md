@@ -282,6 +282,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [operators-export-used-the-cache](bug-operators-export-used-the-cache.md) | One forged change of signers kept an operator from exporting the true list. |
 | [operators-false-claims](bug-operators-false-claims.md) | Five things that the operator's pages said were false. |
 | [operators-full-signer-called-ready](bug-operators-full-signer-called-ready.md) | A signer with a full disk was called ready. |
+| [operators-no-balances-after-a-rival](bug-operators-no-balances-after-a-rival.md) | After a fork, the last balances could never be written. |
 | [operators-part-of-a-document](bug-operators-part-of-a-document.md) | A killed audit left part of the balances. |
 | [operators-unmounted-bucket](bug-operators-unmounted-bucket.md) | A disk that was not mounted became an empty bucket. |
 

@@ -13,6 +13,7 @@ In 27 of 100 sequences a row was paid twice. For example: pay `a.csv`, copy it t
 
 **Test.** `TestNoRowIsPaidTwiceWhateverIsDoneToItsFile` is the model, and passed 8,000 sequences. `TestAPayoutAsksForARefOnlyWhereItMightPayAgain` has each rule and what must still go through.
 `TestAPayoutThatHasBegunIsNotAdvisedToTakeANewName` checks the advice.
+The first advice for a row whose own ref had been taken out was to give a `--ref`, which paid it again. It now says to put the ref back: `TestARowThatHasLostItsRefIsAdvisedToGetItBack`.
 
 **What no check can tell.** A `--ref` or a row's ref that the user changes is an order to pay again, and looks just like next month's. So does a row whose ref is taken out, in a run with `--ref`.
 Two payouts that are joined in one file and run with the `--ref` of one pay the other's rows again.

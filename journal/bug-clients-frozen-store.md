@@ -28,9 +28,10 @@ On busy cores, a store of a million lines (374 MB) opened in 7.4 s, where it had
 **Cause.** Earlier versions open the file before they take the lock. After the rename, the file that they hold has no name.
 
 **Fix.** Once the rename is synced, the store appends a line that is no record to the old file, if that has no other name. An earlier version then refuses to load it, and one that had loaded it fails its check of the size.
-That leaves a short gap, from the read to that line, in which an earlier version that wakes from a freeze can still save. So the changelog asks for the older processes to be stopped first.
+An earlier version that wakes from a freeze can still save between the read and that line. So the store then reads the old file once more, and keeps any such line.
+If the new process dies in just that moment, the line is lost, so the changelog still asks for the older processes to be stopped first.
 
-**Test.** "leaves no usable file to an earlier version…".
+**Test.** "leaves no usable file to an earlier version…", and "loses no line that an earlier version saves…".
 
 **Cost.** A backup that is reading the store just as it is opened can end with that line, and is then refused as damaged.
 

@@ -206,3 +206,15 @@ func TestAPayoutThatHasBegunIsNotAdvisedToTakeANewName(t *testing.T) {
 	_, _, err := c.read("pay.csv", "", february)
 	require.ErrorContains(t, err, `has begun as the payout "february"`)
 }
+
+func TestARowThatHasLostItsRefIsAdvisedToGetItBack(t *testing.T) {
+	c, row := newClerk(t, 0), ledger.Key{1}.Address()+",5,,"
+	_, records, err := c.read("pay.csv", "", row+"invoice-1")
+	require.NoError(t, err)
+	require.NoError(t, c.payer.store.Save(records))
+	_, _, err = c.read("pay.csv", "", row)
+	require.ErrorContains(t, err, `"invoice-1". If so, give the row that ref, since any --ref would pay it again`)
+	_, records, err = c.read("pay.csv", "pay.csv", row+"invoice-1")
+	require.NoError(t, err)
+	require.Empty(t, records)
+}

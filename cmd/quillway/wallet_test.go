@@ -51,6 +51,7 @@ func TestTheWallet(t *testing.T) {
 		"does what the API's examples say":           apiExamples,
 		"pays a payout once however often it dies":   killedPayout,
 		"pays once when the same send is run again":  interruptedSend,
+		"cancels once however often it dies":         killedCancel,
 		"takes no earlier payment for an equal one":  equalEarlierPayment,
 		"takes no payout for an earlier one":         reusedPayoutFile,
 		"takes no refused run for a payout":          refusedPayout,
@@ -295,6 +296,19 @@ func interruptedSend(s *shell) {
 	s.quillway(0, send+" --ref once")
 	s.quillway(0, send+" --ref once")
 	s.spent("dev:11", 3*7, 3)
+}
+
+func killedCancel(s *shell) {
+	const send = "send dev:20 7 --from dev:47 --ref order --json"
+	var sent struct{ ID string }
+	_, stdout := s.cutShort(os.Interrupt, false, send)
+	require.NoError(s, json.Unmarshal(stdout, &sent))
+	cancel := "cancel --from dev:47 " + sent.ID
+	s.cutShort(os.Kill, false, cancel)
+	s.cutShort(os.Kill, true, cancel)
+	s.quillway(0, cancel)
+	s.quillway(exitRejected, send)
+	s.spent("dev:47", 0, 1)
 }
 
 func neverOrPossible(s *shell) {

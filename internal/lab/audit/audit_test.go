@@ -345,6 +345,29 @@ func TestACertifiedRivalAboveTheChainsThatAreShownIsNoPass(t *testing.T) {
 	require.ErrorContains(t, err, "certified rival at height 9")
 }
 
+// Liars who made a fork can refuse to be removed. All that remains is a new network, and the evidence never goes away.
+func TestTheLastBalancesAreWrittenOnceAForkIsSettled(t *testing.T) {
+	for _, height := range []uint64{5, 9} { // on the chain, and above it
+		for _, state := range []string{"settled", "halted", "gateways differ"} {
+			w := newWorld(t, after(func(w *world) {
+				w.evidence = append(w.evidence, rivalEvidence(height, ledger.Hash{1}, w.certify(height, ledger.Hash{1})))
+				w.halted = state == "halted"
+				if state == "gateways differ" {
+					w.served[1][6] = describe(w.rival(6), w.certify(6, w.rival(6).Hash()))
+				}
+			}))
+			report, err := Run(t.Context(), w.config())
+			require.Error(t, errors.Join(err, report.Err()), "the fork is still reported")
+			var last strings.Builder
+			if err := report.WriteBalances(&last); state != "settled" {
+				require.Error(t, err, state)
+				continue
+			}
+			require.Contains(t, last.String(), fmt.Sprintf("\n%s,%d\n", dev(1).Address(), balance+10*worldHeight))
+		}
+	}
+}
+
 func TestABitcoinNodeCanBeTheBaseChain(t *testing.T) {
 	w := newWorld(t, plot{})
 	node := httptest.NewServer(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {

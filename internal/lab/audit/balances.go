@@ -3,6 +3,7 @@ package audit
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"hash/maphash"
 	"io"
@@ -44,10 +45,14 @@ func (s *state) open(key ledger.Key, balance uint64) error {
 }
 
 // WriteBalances writes the balances after the last block, as a CSV from which a new network can be founded. It leaves
-// out the fees that nobody can spend.
+// out the fees that nobody can spend. Evidence of a fork is no obstacle once the operators have settled it, since the
+// liars may then refuse to be removed, and a new network is all that remains.
 func (r *Report) WriteBalances(out io.Writer) error {
-	if !r.Replayed || r.Err() != nil {
-		return fmt.Errorf("the balances after block %d are known only from a replay that found no violation", r.Height)
+	if !r.Replayed {
+		return errors.New("the last balances are known only from a replay; give the opening ones with --balances")
+	}
+	if !r.isSound {
+		return errors.New("the last balances are not written: the audit must finish, and find no violation but the evidence of a fork that no gateway is halted over")
 	}
 	w := bufio.NewWriter(out) // it keeps the first error
 	_, _ = fmt.Fprintf(w, "# After block %d.\naddress,amount\n", r.Height)

@@ -67,6 +67,7 @@ type Report struct {
 	// Replayed is whether the balances were worked out, which takes the opening ones.
 	Replayed bool `json:"replayed"`
 	state    *state
+	isSound  bool // nothing casts doubt on that state
 }
 
 // Err is nil if no promise was broken.
@@ -74,11 +75,14 @@ func (r *Report) Err() error {
 	if len(r.Violations) == 0 {
 		return nil
 	}
-	var total int64
-	for _, n := range r.Failed {
+	return fmt.Errorf("the audit found %d violations; the first is of %s: %s", violations(r.Failed), r.Violations[0].Check, r.Violations[0].Detail)
+}
+
+func violations(failed map[Check]int64) (total int64) {
+	for _, n := range failed {
 		total += n
 	}
-	return fmt.Errorf("the audit found %d violations; the first is of %s: %s", total, r.Violations[0].Check, r.Violations[0].Detail)
+	return total
 }
 
 // Print writes the report for people.
@@ -170,7 +174,7 @@ func (a *auditor) report() *Report {
 		Violations: []Violation{}, Unchecked: []string{}, Failed: a.failed, Checked: map[Check]int64{},
 		Alarms: slices.Sorted(maps.Keys(a.alarms)),
 		Height: a.chain.height(), Transfers: len(a.chain.places), LastConfirmedHeight: a.said.lastConfirmed.Load(),
-		Replayed: a.chain.state != nil, state: a.chain.state,
+		Replayed: a.chain.state != nil, state: a.chain.state, isSound: a.isSettled && violations(a.failed) == a.provenLies,
 		FinalHeight: a.finalHeight, OrphanedTenures: a.orphanedTenures, AdoptedTransfers: a.adoptedTransfers,
 	}
 	for _, check := range checks {

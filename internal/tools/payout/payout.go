@@ -161,17 +161,18 @@ func RefuseRepeats(rows []Row, name string, isGiven bool, signed map[string]ledg
 	if earlier == "" {
 		return nil
 	}
-	where := fmt.Sprintf("with the ref %q", earlier)
-	if payout, numbered := payoutOf(earlier, repeat.To); numbered {
-		where = fmt.Sprintf("of the payout %q", payout)
+	advice := "say with --ref which payout this file is; a new name pays every row again"
+	if hasBegun {
+		advice = fmt.Sprintf("this file has begun as the payout %q, so to go on with it, give that as --ref; any other would pay its rows again", name)
 	}
+	payout, numbered := payoutOf(earlier, repeat.To)
 	switch {
+	case !numbered:
+		return fmt.Errorf("line %d may repeat the payment with the ref %q. If so, give the row that ref, since any --ref would pay it again. If not, %s", repeat.Line, earlier, advice)
 	case !repeat.numbered:
-		return fmt.Errorf("line %d may repeat a payment %s, which had no ref. If so, put that row back as it was; if not, pay it from a file of its own, with a new --ref", repeat.Line, where)
-	case hasBegun:
-		return fmt.Errorf("line %d may repeat a payment %s. This file has begun as the payout %q, so to go on with it, give that as --ref; any other would pay its rows again", repeat.Line, where, name)
+		return fmt.Errorf("line %d may repeat a payment of the payout %q, which had no ref. If so, put that row back as it was; if not, pay it from a file of its own, with a new --ref", repeat.Line, payout)
 	}
-	return fmt.Errorf("line %d may repeat a payment %s. Say with --ref which payout this file is; a new name pays every row again", repeat.Line, where)
+	return fmt.Errorf("line %d may repeat a payment of the payout %q: %s", repeat.Line, payout, advice)
 }
 
 // payoutOf undoes numberedRef, and reports whether the ref has that form.

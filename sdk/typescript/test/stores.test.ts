@@ -217,6 +217,29 @@ describe("a store", () => {
     await assert.rejects(FileStore.open(`${path}.seen`), /line 2 .* is damaged/);
   });
 
+  it("loses no line that an earlier version saves, at whichever step of a takeover it wakes", slow, async (t) => {
+    const [[, first], [, line]] = [await savedStore("before"), await savedStore("woken")];
+    for (let step = 0, wokeAt = "the start"; wokeAt; step++) {
+      const path = join(devnet.dir, `woken-${step}.jsonl`);
+      writeFileSync(path, first);
+      const earlier = fs.openSync(path, "a");
+      let [calls, wasSent] = [0, false];
+      wokeAt = "";
+      const wake = (call: string) => {
+        if (calls++ !== step) return;
+        wokeAt = call;
+        fs.writeSync(earlier, line);
+        wasSent = fs.fstatSync(earlier).size === first.length + line.length; // its only check
+      };
+      const store = await hooked(t, wake, () => FileStore.open(path));
+      const found = await store.find("woken").finally(() => store.close());
+      fs.closeSync(earlier);
+      assert.equal(Boolean(found), wasSent, `woken before call ${step}, ${wokeAt}`);
+      assert.deepEqual(readFileSync(path), wasSent ? Buffer.concat([first, line]) : first);
+      assert.ok(wokeAt || step > 10, "the calls were not seen");
+    }
+  });
+
   it("says what to do about the lock file that the Go client leaves", async () => {
     const [path] = await savedStore("from-go");
     writeFileSync(`${path}.lock`, "");
