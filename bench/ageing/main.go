@@ -30,12 +30,15 @@ var (
 	blockTransfers = flag.Int("transfers", 10_000, "transfers in each block; fewer give a year's number of indexes sooner")
 	bucketDelay    = flag.Duration("bucket-delay", 30*time.Millisecond, "added to each read of the bucket while measuring")
 	windowBytes    = flag.Uint64("window", 2<<30, "the gateway's window, in bytes")
-	noParquet      = flag.Bool("no-parquet", false, "leave out the Parquet files")
-	blank          = flag.Bool("blank-signatures", false, "make signatures zeros, which spares the bucket 64 bytes of each transfer")
-	s3             = flag.String("bucket", "", "an S3 URL, in place of a folder in -dir")
-	limit          = flag.Duration("for", time.Hour, "begin no stage after this long")
-	spareBytes     = flag.Uint64("spare", 15e9, "begin no stage with fewer bytes free on the disk")
-	child          = flag.String("child", "", "age or measure, for this program's own use")
+	// These two together cut the run's disk from 90 GB to 40; neither was measured alone. They are off because the bucket
+	// is then smaller than a real one. Turn them on to measure look-ups and starts on a small disk, and never to size a
+	// bucket. See "Ageing" in journal/archive.md.
+	noParquet  = flag.Bool("no-parquet", false, "leave out the Parquet files")
+	blank      = flag.Bool("blank-signatures", false, "make signatures zeros, which spares the bucket 64 bytes of each transfer")
+	s3         = flag.String("bucket", "", "an S3 URL, in place of a folder in -dir")
+	limit      = flag.Duration("for", time.Hour, "begin no stage after this long")
+	spareBytes = flag.Uint64("spare", 15e9, "begin no stage with fewer bytes free on the disk")
+	child      = flag.String("child", "", "age or measure, for this program's own use")
 )
 
 // A row is what is known of the gateway at one age. Sizes are in MB.

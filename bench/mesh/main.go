@@ -28,8 +28,10 @@ import (
 )
 
 var (
-	signers   = flag.Int("signers", 200, "how many signers")
-	gateways  = flag.Int("gateways", 5, "how many followers, which the others do not dial")
+	signers  = flag.Int("signers", 200, "how many signers")
+	gateways = flag.Int("gateways", 5, "how many followers, which the others do not dial")
+	// This adds real distances; the difference that makes was not measured. It is off so that a plain run shows the cost
+	// of the links alone. Turn it on to repeat the figures of journal/peer-links.md.
 	regions   = flag.Bool("regions", false, "apply the delays of the five regions")
 	megabytes = flag.Float64("megabytes", 0.8, "payload a second")
 	chunkGap  = flag.Duration("chunk-gap", 100*time.Millisecond, "time between chunks")

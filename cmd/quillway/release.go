@@ -13,6 +13,8 @@ import (
 
 // A release holds nothing of the lab but the audit. So none of its nodes can be told to lie, and its wallet never takes
 // a genesis from a devnet that it happens to find.
+// No other gain was measured. The build tag is off because the tests and the demo need the lab. Turn it on, as `make
+// release` does, for every program that holds real keys. The journal has no entry for it.
 const hasLab = false
 
 var errNoDevnets = errors.New("name a network with --gateways and --genesis; a release knows no devnets, but the program from `make build` does")

@@ -2,6 +2,10 @@
 
 package wide
 
+// The build tag purego leaves out the assembly, which spares a reviewer that code; no other gain was measured. It is
+// off because a signer without the assembly takes about 17 µs a transfer, and not 9. Turn it on where none is
+// allowed. See journal/checking-signatures.md.
+
 // Available reports whether this processor can run All and Each.
 func Available() bool { return false }
 

@@ -25,8 +25,13 @@ type Options struct {
 	// them, weights are equal, or skewed by rank if Regions or Skewed is set.
 	Weights []uint64
 	Skewed  bool
+	// Regions shows what distance costs: a p99 of 2.62 s in five regions, where a lighter run with no distance had 2.02 s.
+	// It is off because its delays slow every test. Turn it on to measure waits as wallets would see them. See
+	// journal/one-request.md.
 	Regions bool // spreads the nodes over five regions, with their delays
 	// LibraryEvery makes every nth signer check signatures with the library alone. 0 makes none.
+	// That would show a signature on which the two checks differ; none has been found. It is off because such a signer
+	// takes about 17 µs a transfer, and not 9. Drills turn it on. See journal/checking-signatures.md.
 	LibraryEvery int
 
 	Accounts     uint64 // whose keys are ledger.DevKey(i)
@@ -39,13 +44,19 @@ type Options struct {
 	PromisedRate                uint32
 	MinFee, Reserve             uint64
 
+	// TLS puts handshakes and encryption into a run; their cost was not measured alone. It is off because every other
+	// program must then be told to trust the certificate. Turn it on to measure or attack a gateway as the internet would.
+	// See journal/sharing-a-gateway.md.
 	TLS            bool   // gateways serve it, with a certificate that the devnet makes
 	MaxConnections int    // of each gateway; 0 leaves its default
 	ProxyAddress   string // that gateways trust; by default the one that the lab's own clients come from
 
 	// Bucket is one that all gateways share. Without it each has a folder in the network's, where no
 	// fault reaches it; or beside its data, on a host of its own; or in its data, if BucketsInData.
-	Bucket        string
+	Bucket string
+	// BucketsInData lets a disk's faults reach the bucket too; that gain has no figure. It is off because signers then
+	// drop no block, so pruning would go untested. Turn it on to play faults of the disk, as the drill mishaps does. See
+	// journal/bug-storage-1.md.
 	BucketsInData bool
 	Window        string // of the gateways' archives; empty leaves the default
 

@@ -29,6 +29,9 @@ type Target struct {
 	// Member, if it is set, is the only key used: a listed gateway's, a producer's or a signer's.
 	Member ed25519.PrivateKey
 	// Remote says that the nodes are on other machines. Otherwise only loopback is dialled.
+	// It lets an attack reach a network on several machines; that gain has no figure. It is off so that a wrong genesis
+	// cannot aim an attack at a stranger. Turn it on only for machines of your own. journal/sharing-between-nodes.md has
+	// the attacks.
 	Remote bool
 	// Group picks the loopback addresses that the attack comes from. Different groups share none.
 	Group int

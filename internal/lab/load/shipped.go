@@ -28,13 +28,21 @@ const (
 
 // Shipped says how wallets pay through the Go client, which signs each payment when it is due and checks its proof.
 type Shipped struct {
+	// On makes a wait end where a user's does, at a checked proof: a p99 of 2.62 s in five regions, where bare requests
+	// had 2.54 s. It is off because the load then does more work; at the peak it was given nine cores. Turn it on to
+	// report what wallets wait. See journal/one-request.md.
 	On bool
 	// NewShare of single payments are not prepared, so their wait includes proving the account, unless the wallet
 	// happens to be open already.
 	NewShare float64
 	// NewConnections has each new wallet open its own connection, in its wait. Otherwise all connections are open.
+	// It shows a first payment's whole wait: a p99 of 3.27 s in five regions, and not 2.79 s. It is off because the other
+	// figures are for open connections. Turn it on to measure a wallet that has just started. See journal/one-request.md.
 	NewConnections bool
 	// UnprovenReads has reads ask for a bare balance, which the shipped clients never do.
+	// That spares the load the checking of proofs; the gain was not measured. It is off because no real wallet reads that
+	// way. Turn it on to tell the cost of payments from that of proven reads. journal/one-request.md has the runs with
+	// proofs.
 	UnprovenReads bool
 }
 

@@ -34,6 +34,8 @@ const (
 type FS struct {
 	vfs.FS
 	// InstantSyncs leaves out the real sync, which tells nothing in simulated time. Set it before any use.
+	// The real time that this saves was not measured. It is off because drills on real processes must wait for a real
+	// disk. Turn it on only in simulated time. See journal/simulated-time.md.
 	InstantSyncs bool
 
 	full, warns, failing, hung atomic.Bool

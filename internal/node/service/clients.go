@@ -16,13 +16,22 @@ import (
 
 // ClientsConfig is how a gateway faces the internet.
 type ClientsConfig struct {
-	TLSCertificate  string    `toml:"tls_certificate,omitempty" comment:"With tls_key: serve TLS, and HTTP/2 over it, with this PEM chain. Renewed files are taken up within a minute."`
-	TLSKey          string    `toml:"tls_key,omitempty"`
-	MaxConnections  int       `toml:"max_connections,omitempty" comment:"65536 by default, 20000 with trusted_proxies, or what the limit on open files allows. Each may take 32 KiB."`
-	MaxHeldMiB      int       `toml:"max_held_mib,omitempty" comment:"The memory for all requests, waits and streams: 256 by default, which is about 150,000 waits."`
-	TrustedProxies  []string  `toml:"trusted_proxies,omitempty" comment:"Addresses or prefixes of your own proxies, which name each client in a PROXY header or else in forwarded_header."`
-	ForwardedHeader string    `toml:"forwarded_header,omitempty" comment:"X-Forwarded-For by default. The proxy must add to it on every request."`
-	Partners        []Partner `toml:"partners,omitempty" comment:"Clients that send Authorization: Bearer KEY, and get a larger share of a gateway that is full."`
+	// TLSCertificate turns on TLS, which keeps others from reading or changing requests; its cost was not measured alone.
+	// It is off because only the operator has a certificate. Turn it on for any gateway on the internet.
+	// journal/sharing-a-gateway.md has the runs over TLS.
+	TLSCertificate string `toml:"tls_certificate,omitempty" comment:"With tls_key: serve TLS, and HTTP/2 over it, with this PEM chain. Renewed files are taken up within a minute."`
+	TLSKey         string `toml:"tls_key,omitempty"`
+	MaxConnections int    `toml:"max_connections,omitempty" comment:"65536 by default, 20000 with trusted_proxies, or what the limit on open files allows. Each may take 32 KiB."`
+	MaxHeldMiB     int    `toml:"max_held_mib,omitempty" comment:"The memory for all requests, waits and streams: 256 by default, which is about 150,000 waits."`
+	// TrustedProxies gives each client behind a proxy its own share, where all would otherwise have one between them; that
+	// gain was not measured. It is off because a listed address may name any client. Turn it on for proxies of your own.
+	// See journal/sharing-a-gateway.md.
+	TrustedProxies  []string `toml:"trusted_proxies,omitempty" comment:"Addresses or prefixes of your own proxies, which name each client in a PROXY header or else in forwarded_header."`
+	ForwardedHeader string   `toml:"forwarded_header,omitempty" comment:"X-Forwarded-For by default. The proxy must add to it on every request."`
+	// Partners get a larger share of a full gateway, which attackers with many addresses cannot take; that gain was not
+	// measured. It is off because each key is the operator's to give. Turn it on for every business that depends on the
+	// gateway. See journal/sharing-a-gateway.md.
+	Partners []Partner `toml:"partners,omitempty" comment:"Clients that send Authorization: Bearer KEY, and get a larger share of a gateway that is full."`
 }
 
 // A Partner is a client with a key.
