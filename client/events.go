@@ -68,8 +68,10 @@ func (c *Client) Events(ctx context.Context, s Subscription) iter.Seq2[Event, er
 			switch {
 			case delivered:
 				doubt, before = c.newTokenDoubt(), from
-			case own != "" && c.tokenFor(gateway) == own && isBehind(err):
-				s = before // it is current, and was sent no newer token, so the last event's block does not exist
+			case isBelow(own, api.HeightOf(s.After)) && isBehind(err):
+				// A current gateway lacks the last event's block, so that does not exist. The refusal alone would not
+				// show it: behind a load balancer, it may be another gateway's.
+				s = before
 			default:
 				doubt.refused[gateway] = isBehind(err)
 			}

@@ -18,18 +18,18 @@ import (
 )
 
 // having plays an honest gateway that has a chain up to a height, with read tokens as real gateways have them. Its
-// streams give one event, whose id is the token and the next height.
+// streams give one event, whose id is the token and the next place.
 func having(chain *clienttest.Network, height uint64) clienttest.Trick {
 	token := fmt.Sprintf("%016x-", height)
 	return func(w http.ResponseWriter, request *http.Request, _ http.Handler) bool {
 		w.Header().Set(api.SeenHeader, token)
 		shown, place, _ := strings.Cut(request.URL.Query().Get("last_event_id"), ".")
-		next, _ := strconv.ParseUint(place, 10, 64)
+		next, _ := strconv.ParseUint(place, 16, 64)
 		switch {
-		case api.Newer(token, api.Newer(shown, request.Header.Get(api.SeenHeader))) != token || next > height+1:
+		case api.Newer(token, api.Newer(shown, request.Header.Get(api.SeenHeader))) != token || next > (height+1)<<24:
 			clienttest.Reply(w, api.NewProblem(api.CodeBehind, "it has not seen that much"))
 		case request.URL.Path == "/v1/events":
-			_, _ = fmt.Fprintf(w, "id: %s.%d\nevent: block\ndata: {}\n\n", token, height+1)
+			_, _ = fmt.Fprintf(w, "id: %s.%x\nevent: block\ndata: {}\n\n", token, (height+1)<<24)
 		default:
 			chain.ServeHTTP(w, request)
 		}
@@ -161,7 +161,7 @@ func TestATrueTokenIsNeverGivenUpForAnOlderState(t *testing.T) {
 }
 
 func TestAnEventFromTheFutureEndsNoStream(t *testing.T) {
-	for _, id := range []string{"00000000ffffffff-.2", "0000000000000001-.999"} {
+	for _, id := range []string{"00000000ffffffff-.2000000", "0000000000000001-.999000000"} {
 		onPaper(t, func(r *rig) {
 			liar := r.Gateway(always(func(w http.ResponseWriter, _ *http.Request) {
 				_, _ = fmt.Fprintf(w, "id: %s\nevent: block\ndata: {}\n\n", id)
@@ -219,6 +219,29 @@ func TestAStreamKeepsItsPlaceAtAGatewayThatOnlyLacksANewerToken(t *testing.T) {
 			time.AfterFunc(17*time.Second, func() { second.Play(having(r.Network, 2)) })
 		}
 		heard := second.Heard()
-		require.True(r, strings.HasSuffix(heard[len(heard)-1].URL.Query().Get("last_event_id"), ".2"), "it resumes after its last event")
+		require.True(r, strings.HasSuffix(heard[len(heard)-1].URL.Query().Get("last_event_id"), ".2000000"), "it resumes after its last event")
+	})
+}
+
+// Two honest gateways share an address. One is current and gets the reads, and the other is behind and gets the streams.
+func TestAStreamKeepsItsPlaceBehindALoadBalancer(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		current := having(r.Network, r.Seal())
+		balancer, events := r.Gateway(current), 0
+		for _, err := range r.connect(balancer).Events(r.minute(), client.Subscription{}) {
+			require.NoError(r, err)
+			if events++; events == 2 {
+				break
+			}
+			balancer.Play(func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
+				if request.URL.Path == "/v1/events" {
+					return always(refusing(api.CodeBehind, ""))(w, request, honest)
+				}
+				return current(w, request, honest)
+			})
+			time.AfterFunc(30*time.Second, func() { balancer.Play(current) })
+		}
+		heard := balancer.Heard()
+		require.True(r, strings.HasSuffix(heard[len(heard)-1].URL.Query().Get("last_event_id"), ".2000000"), "it resumes after its last event")
 	})
 }

@@ -248,6 +248,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [clients-false-field-beside-a-receipt](bug-clients-false-field-beside-a-receipt.md) | `verify` passed a receipt whose JSON named another transfer. |
 | [clients-frozen-store](bug-clients-frozen-store.md) | A TypeScript wallet that was frozen could erase a payment that its successor had sent. |
 | [clients-large-numbers-shown-wrong](bug-clients-large-numbers-shown-wrong.md) | A statement's totals and a transfer's expiry were shown wrong when they were very large. |
+| [clients-many-accounts-over-tls](bug-clients-many-accounts-over-tls.md) | A TypeScript stream of over 890 accounts never began. |
 | [clients-misspelt-goal](bug-clients-misspelt-goal.md) | TypeScript's `reached` called a rejected payment paid, if the goal was misspelt. |
 | [clients-new-folders-were-not-synced](bug-clients-new-folders-were-not-synced.md) | A power loss could take a new key or store away with its folder. |
 | [clients-one-refusal](bug-clients-one-refusal.md) | One liar's refusal ended a read while the honest gateway was busy. |
@@ -257,6 +258,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [clients-retries-in-an-outage](bug-clients-retries-in-an-outage.md) | A busy sender made a storm of retries in an outage. |
 | [clients-rounded-last-height](bug-clients-rounded-last-height.md) | TypeScript rounded a transfer's last height. |
 | [clients-sorted-payout](bug-clients-sorted-payout.md) | Sorting a payout stopped it, and the advice would have paid everybody again. |
+| [clients-stream-behind-a-balancer](bug-clients-stream-behind-a-balancer.md) | Behind a load balancer, a stream missed or repeated transfers. |
 | [clients-stuck-transfers](bug-clients-stuck-transfers.md) | Stuck transfers kept a client's other payments unsent. |
 | [clients-unknown-rules](bug-clients-unknown-rules.md) | A payment under way did not stop at a switch to unknown rules. |
 

@@ -1,12 +1,28 @@
 package api
 
-import "strings"
+import (
+	"strconv"
+	"strings"
+)
 
 // TokenOf returns the token in an event's id. A client that keeps it is never
 // answered from a state older than the event.
 func TokenOf(eventID string) string {
 	token, _, _ := strings.Cut(eventID, ".")
 	return token
+}
+
+// HeightOf returns the last block that a stream had come to when it gave an event's id, or 0 if the id is not understood.
+func HeightOf(eventID string) uint64 {
+	// After the token comes the stream's next place, in hex: a height, and then a position in that block.
+	const positionBits = 24
+	_, rest, _ := strings.Cut(eventID, ".")
+	place, _, _ := strings.Cut(rest, ".")
+	next, err := strconv.ParseUint(place, 16, 64)
+	if err != nil || next == 0 {
+		return 0
+	}
+	return (next - 1) >> positionBits
 }
 
 // Newer returns the token to keep of two that gateways gave. Replies to

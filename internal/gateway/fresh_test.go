@@ -27,6 +27,18 @@ func TestNoReadIsOlderThanAnEventThatWasShown(t *testing.T) {
 	}
 }
 
+func TestAnEventsIDNamesItsBlock(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	s := w.open()
+	w.seal()
+	next, _ := s.listen("?account="+key(1).String(), "")
+	next(api.EventBlock)
+	w.seal(w.pay(0, 1, 0))
+	require.EqualValues(t, 2, api.HeightOf(next(api.EventTransfer).id))
+	require.EqualValues(t, 2, api.HeightOf(next(api.EventBlock).id))
+}
+
 func TestTheClientKeepsTheTokenOfEachEvent(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)

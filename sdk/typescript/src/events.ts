@@ -29,6 +29,9 @@ export type Event = { id: string } & (
   | { name: "reorg"; data: api.Reorg }
 );
 
+/** The last block that a stream had come to. After an id's token comes its next place: a height, and 24 bits of position. */
+const heightOf = (id = "") => Math.floor((parseInt(id.split(".")[1] ?? "", 16) - 1) / 2 ** 24);
+
 /** Streams from one gateway after another. A stream with no event for silenceMs counts as broken. */
 export async function* resume(
   gateways: Gateways,
@@ -67,8 +70,9 @@ export async function* resume(
       }
     } catch (error) {
       if (!signal?.aborted) gateways.report(i, error);
-      // If a gateway is current, and was sent no newer token, the last event's block does not exist.
-      if (!delivered && own && own === gateways.tokens[i % notBefore.length]!.text && isBehind(error)) after = before;
+      // If a current gateway lacks the last event's block, that does not exist. The refusal alone would not show it:
+      // behind a load balancer, it may be another gateway's.
+      if (!delivered && parseInt(own, 16) < heightOf(after) && isBehind(error)) after = before;
       doubt.note(i, error);
       notBefore[i % notBefore.length] = retryAt(error);
       refusals = isRefusal(error) ? refusals + 1 : 0;

@@ -7,6 +7,8 @@ const IDLE_MS = 30_000;
 const PING_MS = 4_000;
 /** What a server allows until it has said. */
 const USUAL_STREAMS = 100;
+/** A stream names up to 1,000 accounts in its path, which is more than the 64 KiB that Node sends by default. */
+const MAX_HEADER_BYTES = 128 << 10;
 
 // Not imports, so that a bundle for browsers needs nothing of Node's.
 const http2 = globalThis.process?.getBuiltinModule?.("node:http2");
@@ -71,7 +73,11 @@ function connectionTo(url: URL, posting: boolean): Connection {
         socket.destroy();
         return resolve(undefined);
       }
-      const opened = http2!.connect(url.origin, { createConnection: () => socket, settings: { enablePush: false } });
+      const opened = http2!.connect(url.origin, {
+        createConnection: () => socket,
+        settings: { enablePush: false },
+        maxSendHeaderBlockLength: MAX_HEADER_BYTES,
+      });
       opened.on("remoteSettings", (settings) => (connection.most = settings.maxConcurrentStreams ?? USUAL_STREAMS));
       opened.on("error", forget).on("goaway", forget).on("close", forget);
       opened.setTimeout(IDLE_MS, () => connection.open === 0 && forget() && opened.close());

@@ -17,18 +17,26 @@ const script = (gateway: string, genesis: string) => `
   const paid = await Promise.all(Array.from({ length: ${WALLETS} }, (_, i) => client.wallet(PrivateKey.dev(i)).send({ to, amount: 1n })));
   let heard = 0;
   for await (const event of client.events({ accounts: [to], from: 1 })) if (event.name === "transfer" && ++heard === ${WALLETS}) break;
+  const most = Array.from({ length: 1000 }, (_, i) => PrivateKey.dev(i).address);
+  const followed = client.events({ accounts: most, signal: AbortSignal.timeout(${PATIENCE_MS / 2}) });
+  if ((await followed.next()).done) throw new Error("a stream of 1,000 accounts gave no event");
+  await followed.return();
   const metrics = await (await sharedFetch("${gateway}/metrics")).text();
   console.log(paid.filter((outcome) => outcome.status === "confirmed").length, metrics.match(/^quillway_gateway_connections (.*)/m)[1]);
 `;
 
-test("over TLS, many waits and a stream share a connection", { timeout: PATIENCE_MS }, async (t) => {
-  const devnet = await startDevnet("--tls");
-  t.after(() => devnet.stop());
-  const code = script(devnet.gateways[0], join(devnet.dir, "genesis.json"));
-  const { stdout } = await run(process.execPath, ["--input-type=module", "-e", code], {
-    env: { ...process.env, NODE_EXTRA_CA_CERTS: join(devnet.dir, "tls.crt") },
-  });
-  const [confirmed, connections] = stdout.trim().split(" ").map(Number);
-  assert.equal(confirmed, WALLETS);
-  assert.ok(connections! < 5, `${connections} connections, with the devnet's own`);
-});
+test(
+  "over TLS, many waits and a stream share a connection, and a stream follows 1,000 accounts",
+  { timeout: PATIENCE_MS },
+  async (t) => {
+    const devnet = await startDevnet("--tls");
+    t.after(() => devnet.stop());
+    const code = script(devnet.gateways[0], join(devnet.dir, "genesis.json"));
+    const { stdout } = await run(process.execPath, ["--input-type=module", "-e", code], {
+      env: { ...process.env, NODE_EXTRA_CA_CERTS: join(devnet.dir, "tls.crt") },
+    });
+    const [confirmed, connections] = stdout.trim().split(" ").map(Number);
+    assert.equal(confirmed, WALLETS);
+    assert.ok(connections! < 5, `${connections} connections, with the devnet's own`);
+  },
+);

@@ -100,13 +100,13 @@ const answering = (token: string, place: string, { query }: Parameters<Gateway>[
 /** An honest gateway at height 1. */
 const current: Gateway = (request) => {
   const [seen, id] = [request.headers.get("Quillway-Seen"), request.query.get("last_event_id")];
-  const isBehind = (seen ?? TRUE_TOKEN) !== TRUE_TOKEN || (id ?? `${TRUE_TOKEN}.2`) !== `${TRUE_TOKEN}.2`;
-  return isBehind ? refusing("behind", "1")(request) : answering(TRUE_TOKEN, "2", request);
+  const isBehind = (seen ?? TRUE_TOKEN) !== TRUE_TOKEN || (id ?? `${TRUE_TOKEN}.2000000`) !== `${TRUE_TOKEN}.2000000`;
+  return isBehind ? refusing("behind", "1")(request) : answering(TRUE_TOKEN, "2000000", request);
 };
 
 for (const token of ["00000000ffffffff-1", "0000000000000001-ffff"]) {
   test(`the token ${token}, from the future, costs one wait and ends no read`, async (t) => {
-    let liar: Gateway = (request) => answering(token, "2", request);
+    let liar: Gateway = (request) => answering(token, "2000000", request);
     const { client, pass, signal } = simulate(t, { liar: (request) => liar(request), current });
     let reads = 0;
     const read = () => void client.status({ signal: signal() }).then(() => reads++);
@@ -124,8 +124,8 @@ for (const token of ["00000000ffffffff-1", "0000000000000001-ffff"]) {
 }
 
 for (const [token, place] of [
-  ["00000000ffffffff-1", "2"],
-  [TRUE_TOKEN, "999"],
+  ["00000000ffffffff-1", "2000000"],
+  [TRUE_TOKEN, "999000000"],
 ] as const) {
   test(`the event ${token}.${place}, from the future, ends no stream`, async (t) => {
     let liar: Gateway = (request) => ((liar = hanging), answering(token, place, request));
@@ -133,25 +133,43 @@ for (const [token, place] of [
     const [ids, events] = [[] as string[], client.events({ from: 1, signal: signal() })];
     for (let i = 0; i < 2; i++) void events.next().then(({ value }) => ids.push(value?.id));
     await pass(45_000);
-    assert.deepEqual(ids, [`${token}.${place}`, `${TRUE_TOKEN}.2`]);
+    assert.deepEqual(ids, [`${token}.${place}`, `${TRUE_TOKEN}.2000000`]);
   });
 }
 
 test("a stream keeps its place at a gateway that only lacks a newer token", async (t) => {
-  let first: Gateway = (request) => answering(TRUE_TOKEN, "2", request);
+  let first: Gateway = (request) => answering(TRUE_TOKEN, "2000000", request);
   const { client, heard, pass, signal } = simulate(t, { first: (request) => first(request), current });
   const events = client.events({ from: 1, signal: signal() });
   const opening = events.next();
   await pass(10);
   await opening;
   first = (request) =>
-    request.query.has("from") ? refusing("overloaded", "1")(request) : answering("0000000000000002-1", "3", request);
+    request.query.has("from")
+      ? refusing("overloaded", "1")(request)
+      : answering("0000000000000002-1", "3000000", request);
   void events.next();
   await pass(10);
   void client.status({ signal: signal() });
   await pass(20_000);
   const streams = heard.filter(({ host, query }) => host === "current" && query.has("from"));
-  assert.ok(streams.length > 0 && streams.every(({ query }) => query.get("last_event_id")?.endsWith(".2")));
+  assert.ok(streams.length > 0 && streams.every(({ query }) => query.get("last_event_id")?.endsWith(".2000000")));
+});
+
+test("a stream keeps its place behind a load balancer", async (t) => {
+  let isBehind = false;
+  const balancer: Gateway = (request) =>
+    (isBehind && request.query.has("from") ? refusing("behind", "1") : current)(request);
+  const { client, heard, pass, signal } = simulate(t, { balancer });
+  const events = client.events({ from: 1, signal: signal() });
+  const opening = events.next();
+  await pass(10);
+  await opening;
+  isBehind = true;
+  void events.next();
+  await pass(30_000);
+  const streams = heard.filter(({ query }) => query.has("from")).slice(1);
+  assert.ok(streams.length > 0 && streams.every(({ query }) => query.get("last_event_id")?.endsWith(".2000000")));
 });
 
 test("an answer that may be old is taken only if no gateway is current", async () => {
