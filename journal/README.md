@@ -154,6 +154,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [storage-clock-hides-failed-sync](bug-storage-clock-hides-failed-sync.md) | A clock that was set back hid a failed sync. |
 | [storage-commands-did-not-sync](bug-storage-commands-did-not-sync.md) | A power cut just after `init` left an empty config. |
 | [storage-dead-gateway-moved](bug-storage-dead-gateway-moved.md) | One gateway could make signers misplace a dead one's bucket. |
+| [storage-disk-away-at-a-start](bug-storage-disk-away-at-a-start.md) | Half a second of failed reads at a start erased the newest blocks. |
 | [storage-emptied-while-sealing](bug-storage-emptied-while-sealing.md) | A gateway vouched for a segment that its emptied bucket had lost. |
 | [storage-failed-copy-of-a-locked-block](bug-storage-failed-copy-of-a-locked-block.md) | A signer voted on after it had failed to copy a locked block. |
 | [storage-false-times](bug-storage-false-times.md) | False times in a merged manifest could make `since` and `until` choose the wrong blocks. |
@@ -165,6 +166,9 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [storage-ready-before-its-bucket](bug-storage-ready-before-its-bucket.md) | A gateway could be ready before it had read its bucket. |
 | [storage-record-hidden-in-an-address](bug-storage-record-hidden-in-an-address.md) | After one damaged byte, a bidder's address could replace a committed block. |
 | [storage-renamed-between-two-answers](bug-storage-renamed-between-two-answers.md) | One bucket could count as two while it was renamed. |
+| [storage-unread-blocks-released](bug-storage-unread-blocks-released.md) | A gateway dropped blocks that it had failed to read, and so had not archived. |
+| [storage-unread-files-stay-hidden](bug-storage-unread-files-stay-hidden.md) | Blocks that a start could not read stayed hidden, or were lost, once the disk was back. |
+| [storage-unread-snapshots-deleted](bug-storage-unread-snapshots-deleted.md) | Sound snapshots were deleted because one start could not read them. |
 | [storage-unsaved-but-readable](bug-storage-unsaved-but-readable.md) | What could be read back was taken for saved. |
 | [storage-witness-with-damaged-heads](bug-storage-witness-with-damaged-heads.md) | A gateway with damaged heads let old disks replace a block that it had confirmed. |
 
@@ -181,6 +185,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [finality-9](bug-finality-9.md) | A stranger kept a later standing producer out of the simulated base chain. |
 | [finality-10](bug-finality-10.md) | A commitment was burnt twice when the Bitcoin node was slow. |
 | [finality-11](bug-finality-11.md) | A link that a node failed to make was never made again, and new nodes then waited for good. |
+| [finality-blank-end-of-the-simulator](bug-finality-blank-end-of-the-simulator.md) | Zeros at the end of the simulator's history took final base blocks away. |
 | [finality-burn-limit](bug-finality-burn-limit.md) | Bitcoin Core would have refused every commitment. |
 | [finality-false-claim](bug-finality-false-claim.md) | A stranger's false claim hid a block whose announcement was lost. |
 | [finality-false-final-dropped](bug-finality-false-final-dropped.md) | Damage to the copy of the base chain raised `final_dropped`. |

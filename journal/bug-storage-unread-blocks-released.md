@@ -3,6 +3,8 @@
 **How it showed.** For five seconds a gateway's reads of blocks failed, while it was sealing segments that were already beyond its window, as after an outage of its bucket.
 It wrote them as holes, and released them from its disk. With no peer to ask, their transfers were lost. It never vouched for them, so signers would have kept theirs.
 
+**Found by** a developer, who looked for failed reads that are taken for damage or absence.
+
 **Cause.** The check that the disk has no block that the bucket lacks took any error for "has none".
 
 **Fix.** Only a pruned block counts as absent. One that reads as damaged holds its segment for a minute, and is then read again. Any other error holds it until that ends.

@@ -161,6 +161,7 @@ func (c *Chain) Run(ctx context.Context) error {
 	group.Go(func() error { return c.keepSnapshots(inner) })
 	group.Go(func() error { return c.resume(inner) })
 	group.Go(func() error { return c.scrub(inner) })
+	group.Go(func() error { return c.reread(inner) })
 	if err := group.Wait(); ctx.Err() == nil {
 		return err
 	}

@@ -25,6 +25,8 @@ const (
 
 	scrubBytesPerSecond = 8 << 20
 	scrubBytesPerHead   = 8 << 10 // what reading a head costs, as if it were so many bytes
+
+	minRereadPeriod, maxRereadPeriod = time.Second, time.Minute
 )
 
 // Damage is a part of a committed block that the disk has lost.
@@ -193,19 +195,37 @@ func (d *damage) count() int {
 
 // resume moves the tip over blocks that are already on disk with their
 // certificates. They lie beyond a gap that damage left, and once a peer has
-// filled that, this node may be the only one that has them.
+// filled that, this node may be the only one that has them. Or the disk was
+// away when they were last read, so it also looks when nothing has changed.
 func (c *Chain) resume(ctx context.Context) error {
-	for {
+	for ctx.Err() == nil {
 		v := c.view.Load()
 		if next, err := c.readHead(v.tip.Height + 1); err == nil && c.ahead.Load() == nil {
 			if err := c.Commit(next.Hash(), next.Certificate); err != nil && !errors.Is(err, ErrStale) {
 				return err
 			}
 		}
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-v.changed:
+		wait.Unless(ctx, minRereadPeriod, v.changed)
+	}
+	return nil
+}
+
+// reread tries again what failed reads have hidden. If every node's disk was away at once, no peer can supply that.
+// It slows down while reads go on failing, since they may be of a bad sector.
+func (c *Chain) reread(ctx context.Context) error {
+	// Only a start can pass a snapshot over.
+	passedOver := true
+	for period := minRereadPeriod; wait.For(ctx, period); {
+		heads, bodies := c.heads.Rescan(), c.bodies.Rescan()
+		if passedOver {
+			var err error
+			if passedOver, err = c.retrySnapshot(ctx); err != nil {
+				return err
+			}
+		}
+		if period = min(2*period, maxRereadPeriod); !heads && !bodies && !passedOver {
+			period = minRereadPeriod
 		}
 	}
+	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/chain/store"
+	"github.com/tallyport/quillway/internal/sys/durable"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
@@ -450,6 +452,12 @@ func TestASnapshotThatCouldNotBeReadAtAStartOutlivesTheNextOne(t *testing.T) {
 			require.NoError(t, err)
 			in.Abort()
 		},
+		"the same, once it has a snapshot of its own again": func(c *Chain) {
+			require.NoError(t, s.tell(t, c, every+1).AddHeads(s.signed[every+2:2*every+1]))
+			in, err := c.BeginInstall(2 * every)
+			require.NoError(t, err)
+			in.Abort()
+		},
 	} {
 		disk, away := whole.CrashClone(vfs.CrashCloneCfg{}), true
 		c := s.open(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
@@ -482,4 +490,63 @@ func TestASnapshotThatSeemedDamagedToAPeerStaysUntilAnotherIsWhole(t *testing.T)
 	in.Abort()
 	require.NoError(t, c.Close())
 	require.EqualValues(t, 2*every+1, s.open(t, disk).Tip().Height)
+}
+
+// If this happens to every node at once, no peer has the blocks either.
+func TestReadsThatFailForAWhileAtAStartHideNoBlockOnceTheyEnd(t *testing.T) {
+	const top = 3*every + 8
+	s, whole := theStory(t), vfs.NewCrashableMem()
+	c := s.open(t, whole)
+	c.SetFinal(top)
+	require.NoError(t, s.tell(t, c, top).Close())
+	first := c.FirstBody()
+	for _, files := range []string{"chain/", ".log", "heads/", "bodies/", "snapshots/"} {
+		for began, done := int64(0), false; !done; began++ {
+			synctest.Test(t, func(t *testing.T) {
+				var reads atomic.Int64
+				mended := time.Now().Add(10 * time.Second)
+				disk := errorfs.Wrap(whole.CrashClone(vfs.CrashCloneCfg{}), errorfs.InjectorFunc(func(op errorfs.Op) error {
+					isRead := op.Kind == errorfs.OpFileReadAt || op.Kind == errorfs.OpFileRead
+					if isRead && strings.Contains(op.Path, files) && time.Now().Before(mended) && reads.Add(1) > began {
+						return syscall.EIO
+					}
+					return nil
+				}))
+				c, err := Open(Config{FS: disk, Dir: "chain", Genesis: s.genesis})
+				done = reads.Load() <= began
+				if err != nil {
+					time.Sleep(time.Until(mended))
+					c = s.open(t, disk)
+				}
+				run(t, c)
+				time.Sleep(time.Minute)
+				require.EqualValues(t, top, c.Tip().Height, "%s from read %d", files, began)
+				require.Equal(t, s.accounts[top], watchedAccounts(c))
+				for height := first; height <= top; height++ {
+					_, err := c.Block(height)
+					require.NoError(t, err, "%s from read %d", files, began)
+				}
+			})
+		}
+	}
+}
+
+func TestOpeningBalancesThatOneStartCouldNotReadAreLoadedOnceTheyCanBe(t *testing.T) {
+	s, disk := newStory(t, 20, false, 3), vfs.NewMem()
+	require.NoError(t, durable.WriteFile(disk, "balances", s.balances))
+	withBalances := func(config *Config) { config.Balances = "balances" }
+	require.NoError(t, s.tell(t, s.open(t, disk, withBalances), 3).Close())
+	synctest.Test(t, func(t *testing.T) {
+		mended := time.Now().Add(10 * time.Second)
+		c := s.open(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt && op.Path == "balances" && time.Now().Before(mended) {
+				return syscall.EIO
+			}
+			return nil
+		})), withBalances)
+		require.True(t, c.NeedsSnapshot())
+		run(t, c)
+		time.Sleep(time.Minute)
+		require.Equal(t, s.accounts[3], watchedAccounts(c))
+	})
 }

@@ -221,10 +221,14 @@ func (in *Install) Finish() error {
 	if err := c.snapshots.complete(file, in.to, height+1); err != nil {
 		return err
 	}
-	// From here on it is just a restart.
+	return c.restart(height)
+}
+
+// restart does what Open does, to reach a snapshot that is on disk. It needs writeMu and beginInstall.
+func (c *Chain) restart(height uint64) error {
 	c.stateMu.Lock()
 	defer c.stateMu.Unlock()
-	old.state.Close()
+	c.view.Load().state.Close()
 	if err := c.recover(); err != nil {
 		c.publishMissing()
 		return err
@@ -233,7 +237,7 @@ func (in *Install) Finish() error {
 		c.ahead.Store(nil)
 	}
 	if c.NeedsSnapshot() || c.Tip().Height < height {
-		return errors.New("the disk did not give back the snapshot that was just written; replace it")
+		return errors.New("the disk did not give back a snapshot that it had a moment ago; replace it")
 	}
 	return nil
 }

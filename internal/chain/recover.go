@@ -54,6 +54,46 @@ func (c *Chain) recover() error {
 	return c.startFromOpening()
 }
 
+// retrySnapshot moves the tip to the newest snapshot above it that can be read whole, or else to the balances file if
+// the chain lacks even those. It reports whether one may be left that cannot be read.
+func (c *Chain) retrySnapshot(ctx context.Context) (left bool, err error) {
+	isAhead := func(height uint64) bool { return height > c.Tip().Height || c.NeedsSnapshot() }
+	saved, listErr := c.snapshots.onDisk()
+	candidates := c.describe(slices.DeleteFunc(slices.Clone(saved), func(height uint64) bool { return !isAhead(height) }))
+	if opening := c.config.Genesis.Opening; c.config.Balances != "" && c.NeedsSnapshot() && !c.deferred.Load() {
+		candidates = slices.Insert(candidates, 0, Snapshot{root: opening.Root, path: c.config.Balances})
+	}
+	for _, s := range slices.Backward(candidates) {
+		if c.readsWhole(ctx, s) && c.snapshots.beginInstall() {
+			c.writeMu.Lock()
+			if isAhead(s.Height) {
+				c.log.Info("a snapshot that could not be read at the start now can be; loading it", "height", s.Height)
+				err = c.restart(s.Height)
+			}
+			c.writeMu.Unlock()
+			c.snapshots.endInstall()
+			break
+		}
+	}
+	return listErr != nil || c.NeedsSnapshot() || slices.ContainsFunc(saved, isAhead), err
+}
+
+func (c *Chain) readsWhole(ctx context.Context, s Snapshot) bool {
+	file, err := c.openPieces(s.path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	for index, pieces := uint32(0), uint32(1); index < pieces; index++ {
+		_, header, err := accounts.ReadPiece(file, index, s.root)
+		if err != nil || ctx.Err() != nil {
+			return false
+		}
+		pieces = accounts.Pieces(header.Accounts)
+	}
+	return true
+}
+
 // isNoDamage reports whether a read failed for a reason that says nothing of the file.
 func isNoDamage(err error) bool {
 	return errors.Is(err, syscall.ENOMEM) || errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, fs.ErrPermission)

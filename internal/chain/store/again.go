@@ -21,10 +21,6 @@ const copyBytes, pageBytes = 1 << 20, 4 << 10
 // A mark needs no sync itself: after a power loss, a segment shows only what the disk has.
 const markSuffix = ".unsynced"
 
-// unreadSuffix names a segment as it was before a copy replaced it, if the copy lacks pages that could not be read.
-// They may come back, and nobody else may have them. Only an operator reads such a file.
-const unreadSuffix = ".unread"
-
 // appendMarked appends to the segment that is open for writing.
 func (l *Log) appendMarked(records []LogRecord) error {
 	if l.writing.number >= l.highest {
@@ -78,7 +74,7 @@ func (l *Log) writeAgain(number uint64) error {
 		var unread []int64
 		if unread, err = copyReadable(fresh, old); err == nil && len(unread) > 0 {
 			if err = checkBadSectors(fresh, old, unread); err == nil {
-				_ = l.fs.Link(path, path+unreadSuffix) // an earlier one stays, and a disk without links must still mend itself
+				err = l.keepOriginal(number)
 			}
 		}
 		if err == nil {
@@ -120,7 +116,7 @@ func copyReadable(to, from vfs.File) (unread []int64, err error) {
 	return unread, to.SyncData()
 }
 
-// checkBadSectors fails if the disk was only away, since the copy would make that damage last. A sector is bad if its
+// checkBadSectors fails if the disk was only away, since the node would seem to have lost blocks. A sector is bad if its
 // reads fail both before and after the disk has given back a byte that was just written to the copy.
 func checkBadSectors(fresh, old vfs.File, unread []int64) error {
 	probe := []byte{0}

@@ -18,6 +18,15 @@ const (
 	oldHeaderBytes = headerBytes - maskBytes
 )
 
+// convertedSuffix names an empty file beside a log's folder, which says that a start has left no old segment. Until then,
+// a segment that cannot be read may be an old one, and must not be passed over as damaged.
+const convertedSuffix = ".converted"
+
+func (l *Log) isConverted() bool {
+	_, err := l.fs.Stat(l.dir + convertedSuffix)
+	return err == nil
+}
+
 // convert gives the segments of an earlier version their masks. It goes from the oldest to the newest, so the newest
 // says whether any are left after a crash. It changes nothing unless it can read them all.
 func (l *Log) convert(numbers []uint64) error {
@@ -36,8 +45,11 @@ func (l *Log) convert(numbers []uint64) error {
 	}
 	if !anyOld {
 		for _, number := range old { // a scan refuses an old file, which no start would look at once a newer one is masked
-			if err := (&segment{fs: l.fs, path: l.path(number)}).load(); err != nil {
+			s := &segment{fs: l.fs, path: l.path(number)}
+			if err := s.load(); err != nil {
 				return err
+			} else if s.unread != nil && len(s.frames) == 0 && !l.isConverted() {
+				return cannotConvert(s.path, s.unread)
 			}
 		}
 		return nil

@@ -10,9 +10,11 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -55,6 +57,8 @@ type Log struct {
 	mu     sync.Mutex
 	pinned *segment   // the same as writing, for readers
 	cache  []*segment // most recently used last
+
+	originals []original // under mu; each segment's newest first
 }
 
 // Open opens the log in dir, creating it if need be.
@@ -67,7 +71,7 @@ func Open(fsys vfs.FS, dir string, heightsPerSegment uint64) (*Log, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := l.convert(numbers); err != nil {
+	if err := cmp.Or(l.findOriginals(), l.convert(numbers)); err != nil {
 		return nil, err
 	}
 	// A killed process may have left records that can be read but would not
@@ -82,6 +86,9 @@ func Open(fsys vfs.FS, dir string, heightsPerSegment uint64) (*Log, error) {
 		if err := l.file.SyncData(); err != nil {
 			return nil, errors.Join(err, l.Close())
 		}
+	}
+	if !l.isConverted() {
+		_ = durable.WriteFile(fsys, dir+convertedSuffix, nil) // a full disk must still start, and the next start tries again
 	}
 	return l, nil
 }
@@ -114,63 +121,80 @@ func (l *Log) Append(records ...LogRecord) error {
 	})
 }
 
-// Read returns the newest intact record at a height that accept agrees to. With
-// a hash it looks only at records filed under it.
-func (l *Log) Read(height uint64, hash *[32]byte, accept func(LogRecord) bool) error {
-	s := l.segment(height / l.heightsPerSegment)
-	frames, err := s.at(height)
-	if err != nil {
-		return err
-	}
-	for _, f := range slices.Backward(frames) {
-		if hash != nil && f.Hash != *hash {
-			continue
+// find calls visit with each frame of a height, newest first, until visit returns something other than ErrMissing.
+func (l *Log) find(height uint64, visit func(*segment, frame) error) error {
+	number := height / l.heightsPerSegment
+	files := []*segment{l.segment(number)}
+	for _, o := range l.originalsOf(number) {
+		if height < o.limit {
+			files = append(files, o.segment)
 		}
-		data, err := s.read(f)
+	}
+	for _, s := range files {
+		frames, err := s.at(height)
 		if err != nil {
 			return err
 		}
-		if data != nil && accept(LogRecord{Height: height, Hash: f.Hash, Data: data}) {
-			return nil
+		for _, f := range slices.Backward(frames) {
+			if err := visit(s, f); !errors.Is(err, ErrMissing) {
+				return err
+			}
 		}
 	}
 	return ErrMissing
 }
 
+// Read returns the newest intact record at a height that accept agrees to. With
+// a hash it looks only at records filed under it. It may offer a record twice.
+func (l *Log) Read(height uint64, hash *[32]byte, accept func(LogRecord) bool) error {
+	return l.find(height, func(s *segment, f frame) error {
+		if hash != nil && f.Hash != *hash {
+			return ErrMissing
+		}
+		data, err := s.read(f)
+		if err != nil || data != nil && accept(LogRecord{Height: height, Hash: f.Hash, Data: data}) {
+			return err
+		}
+		return ErrMissing
+	})
+}
+
 // ReadPart returns some bytes of the newest record with a height and hash, from a
 // distance before its end. Unlike Read it checks nothing: that is left to the caller.
-func (l *Log) ReadPart(height uint64, hash [32]byte, fromEnd, length uint32) ([]byte, error) {
-	s := l.segment(height / l.heightsPerSegment)
-	frames, err := s.at(height)
-	if err != nil {
-		return nil, err
-	}
-	for _, f := range slices.Backward(frames) {
-		if f.Hash == hash && length <= fromEnd && fromEnd <= f.length {
-			return s.readPart(f, f.length-fromEnd, length)
+func (l *Log) ReadPart(height uint64, hash [32]byte, fromEnd, length uint32) (part []byte, err error) {
+	err = l.find(height, func(s *segment, f frame) (err error) {
+		if f.Hash != hash || length > fromEnd || fromEnd > f.length {
+			return ErrMissing
 		}
-	}
-	return nil, ErrMissing
+		part, err = s.readPart(f, f.length-fromEnd, length)
+		return err
+	})
+	return part, err
 }
 
 // Hash returns the hash of the newest record at a height without reading its data.
-func (l *Log) Hash(height uint64) ([32]byte, error) {
-	frames, err := l.segment(height / l.heightsPerSegment).at(height)
-	if err != nil {
-		return [32]byte{}, err
-	}
-	if len(frames) == 0 {
-		return [32]byte{}, ErrMissing
-	}
-	return frames[len(frames)-1].Hash, nil
+func (l *Log) Hash(height uint64) (hash [32]byte, err error) {
+	err = l.find(height, func(_ *segment, f frame) error {
+		hash = f.Hash
+		return nil
+	})
+	return hash, err
 }
 
 // Top returns the highest height that has a record, without reading its data. With none it returns 0.
 func (l *Log) Top() (uint64, error) {
 	numbers, err := l.segments()
 	for _, number := range slices.Backward(numbers) {
-		if top, found, err := l.segment(number).top(); found || err != nil {
-			return top, err
+		var tops []uint64
+		for _, file := range append(l.originalsOf(number), original{segment: l.segment(number), limit: math.MaxUint64}) {
+			if top, found, err := file.top(file.limit); err != nil {
+				return 0, err
+			} else if found {
+				tops = append(tops, top)
+			}
+		}
+		if len(tops) > 0 {
+			return slices.Max(tops), nil
 		}
 	}
 	return 0, err
@@ -253,6 +277,9 @@ func (l *Log) DropFrom(height uint64) error {
 		if err := l.writeAgain(last); err != nil { // so that a bad sector fails no read
 			return err
 		}
+		if err := l.limitOriginals(last, height); err != nil {
+			return err
+		}
 		l.forget(last)
 		kept, err := l.segment(last).copyBelow(height)
 		if err != nil {
@@ -332,7 +359,9 @@ func (l *Log) remove(number uint64) error {
 			return err
 		}
 	}
-	_ = l.fs.Remove(l.path(number) + unreadSuffix) // there is seldom one
+	if err := l.removeOriginals(number); err != nil {
+		return err
+	}
 	if err := l.fs.Remove(l.path(number)); err != nil {
 		return err
 	}
