@@ -167,6 +167,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [storage-record-hidden-in-an-address](bug-storage-record-hidden-in-an-address.md) | After one damaged byte, a bidder's address could replace a committed block. |
 | [storage-renamed-between-two-answers](bug-storage-renamed-between-two-answers.md) | One bucket could count as two while it was renamed. |
 | [storage-unread-blocks-released](bug-storage-unread-blocks-released.md) | A gateway dropped blocks that it had failed to read, and so had not archived. |
+| [storage-unread-copies-dropped](bug-storage-unread-copies-dropped.md) | Signers dropped the last copies of final blocks because their reads failed for some seconds. |
 | [storage-unread-files-stay-hidden](bug-storage-unread-files-stay-hidden.md) | Blocks that a start could not read stayed hidden, or were lost, once the disk was back. |
 | [storage-unread-snapshots-deleted](bug-storage-unread-snapshots-deleted.md) | Sound snapshots were deleted because one start could not read them. |
 | [storage-unsaved-but-readable](bug-storage-unsaved-but-readable.md) | What could be read back was taken for saved. |

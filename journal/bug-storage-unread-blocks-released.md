@@ -7,8 +7,8 @@ It wrote them as holes, and released them from its disk. With no peer to ask, th
 
 **Cause.** The check that the disk has no block that the bucket lacks took any error for "has none".
 
-**Fix.** Only a pruned block counts as absent. One that reads as damaged holds its segment for a minute, and is then read again. Any other error holds it until that ends.
+**Fix.** Only a pruned block counts as absent. One that reads as damaged holds its segment for a minute, and is then read again. A read that fails, or any other error, holds it until that ends.
 
 **Test.** `TestADiskThatIsAwayForAMomentIsNotReleasedOfBlocksThatTheBucketLacks`, and `TestBlocksThatStayDamagedOnTheDiskDoNotStopPruning`.
 
-**Cost.** Pruning waits a minute for each segment with a block that both the disk and the bucket have lost. A disk that gives EIO at both looks, and in the repairer's tries between them, still counts as damaged.
+**Cost.** Pruning waits a minute for each segment with a block that both the disk and the bucket have lost.

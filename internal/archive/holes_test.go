@@ -243,13 +243,16 @@ func TestACopyOnTheDiskStaysThereUntilItHasFilledItsHole(t *testing.T) {
 
 // A gateway whose bucket has been down seals blocks that are already beyond its window.
 func TestADiskThatIsAwayForAMomentIsNotReleasedOfBlocksThatTheBucketLacks(t *testing.T) {
-	for _, failure := range []error{syscall.EMFILE, chain.ErrDamaged} {
+	for failure, outage := range map[error]time.Duration{
+		syscall.EMFILE: 5 * time.Second, chain.ErrDamaged: 5 * time.Second,
+		errors.Join(chain.ErrDamaged, chain.ErrUnread): 5 * time.Minute, errors.Join(chain.ErrPruned, chain.ErrUnread): 5 * time.Second,
+	} {
 		t.Run(failure.Error(), func(t *testing.T) {
 			far(t, func(t *testing.T) {
 				x := tell(2, 1).open(t, newBucket(), "a")
 				x.disk.away.Store(&failure)
 				x.run(noPeers{})
-				time.Sleep(5 * time.Second)
+				time.Sleep(outage)
 				x.disk.first.Store(x.disk.released.Load())
 				x.disk.away.Store(nil)
 				time.Sleep(2 * time.Minute)

@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -16,7 +17,7 @@ const (
 	// Segments that signers wait for are read back at readBackSpeed times the pace of the chain. Any peer
 	// can ask for that, so it is not much faster than the scrub.
 	readBackSpeed = 8
-	// damagePatience is how long a block that the bucket lacks must be unreadable on the disk before it may go.
+	// damagePatience is how long a block that the bucket lacks must read wrongly from the disk before it may go.
 	damagePatience = time.Minute
 )
 
@@ -86,7 +87,7 @@ func (s *scrubber) release(ctx context.Context) (worked bool, err error) {
 }
 
 // checkLacking looks on the disk for the blocks that a manifest lacks. It returns chain.ErrDamaged if it finds none,
-// and cannot read some.
+// and some read wrongly.
 func (s *scrubber) checkLacking(m *manifest) (unread error) {
 	for _, b := range m.blocks {
 		if !m.lacks(&b.Header) {
@@ -95,6 +96,8 @@ func (s *scrubber) checkLacking(m *manifest) (unread error) {
 		switch _, err := s.chain.Block(b.Height); {
 		case err == nil:
 			return damaged(m.name())
+		case errors.Is(err, chain.ErrUnread):
+			return fmt.Errorf("block %d is not in the bucket, and may be on the disk: %w", b.Height, chain.ErrUnread)
 		case errors.Is(err, chain.ErrDamaged):
 			unread = err
 		case !errors.Is(err, chain.ErrPruned):

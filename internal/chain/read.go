@@ -23,7 +23,7 @@ func (c *Chain) Signed(height uint64) (*ledger.Signed, error) {
 	}
 	signed, err := c.readHead(height)
 	if errors.Is(err, store.ErrMissing) {
-		return nil, c.missingHead(height)
+		return nil, withCause(c.missingHead(height), err)
 	}
 	return signed, err
 }
@@ -72,7 +72,7 @@ func (c *Chain) HashAt(height uint64) (ledger.Hash, error) {
 	if !errors.Is(err, store.ErrMissing) {
 		return hash, err
 	}
-	damaged := c.missingHead(height)
+	damaged := withCause(c.missingHead(height), err)
 	if errors.Is(damaged, ErrPruned) {
 		return ledger.Hash{}, damaged
 	}
@@ -118,9 +118,17 @@ func (c *Chain) Block(height uint64) (*ledger.Block, error) {
 	case !errors.Is(err, store.ErrMissing):
 		return b, err
 	case height < c.FirstBody():
-		return nil, fmt.Errorf("block %d: %w", height, ErrPruned)
+		return nil, withCause(fmt.Errorf("block %d: %w", height, ErrPruned), err)
 	}
-	return nil, c.noteDamage(Damage{Height: height})
+	return nil, withCause(c.noteDamage(Damage{Height: height}), err)
+}
+
+// withCause adds ErrUnread to an error, if that is why a log found no record.
+func withCause(err, missing error) error {
+	if errors.Is(missing, ErrUnread) {
+		return fmt.Errorf("%w (%w)", err, ErrUnread)
+	}
+	return err
 }
 
 // TransferBytes returns part of a committed block's transfers, laid end to end, from a

@@ -66,7 +66,7 @@ func (tr *Tracker) Links(baseHeight uint64, maxLinks, maxBytes int) (links []Lin
 	const maxEmptyBaseBlocks = 64
 	for empty := 0; empty < maxEmptyBaseBlocks && len(links) < maxLinks && maxBytes > 0; baseHeight++ {
 		empty++
-		offered := map[string]bool{} // a file with a bad sector is kept beside its copy
+		offered := map[string]bool{}                                      // a file with a bad sector is kept beside its copy
 		_ = tr.links.Read(baseHeight, nil, func(r store.LogRecord) bool { // what cannot be read is lacking
 			var link Link
 			if len(links) < maxLinks && !offered[string(r.Data)] && codec.Decode(r.Data, &link) == nil {

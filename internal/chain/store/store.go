@@ -35,6 +35,11 @@ const (
 // dropped, or is damaged.
 var ErrMissing = errors.New("no intact record")
 
+// ErrUnread comes with ErrMissing if a read has failed, so that the record may be there all the same.
+var ErrUnread = errors.New("the disk failed a read")
+
+var errHidden = fmt.Errorf("%w: %w", ErrMissing, ErrUnread)
+
 // A LogRecord is some bytes filed under a height and a hash. A height may have several.
 type LogRecord struct {
 	Height uint64
@@ -121,7 +126,7 @@ func (l *Log) Append(records ...LogRecord) error {
 	})
 }
 
-// find calls visit with each frame of a height, newest first, until visit returns something other than ErrMissing.
+// find calls visit with each frame of a height, newest first, until visit returns something other than ErrMissing or ErrUnread.
 func (l *Log) find(height uint64, visit func(*segment, frame) error) error {
 	number := height / l.heightsPerSegment
 	files := []*segment{l.segment(number)}
@@ -130,18 +135,23 @@ func (l *Log) find(height uint64, visit func(*segment, frame) error) error {
 			files = append(files, o.segment)
 		}
 	}
+	missing := ErrMissing
 	for _, s := range files {
-		frames, err := s.at(height)
+		frames, failing, err := s.at(height)
 		if err != nil {
 			return err
+		} else if failing {
+			missing = errHidden
 		}
 		for _, f := range slices.Backward(frames) {
-			if err := visit(s, f); !errors.Is(err, ErrMissing) {
+			if err := visit(s, f); errors.Is(err, ErrUnread) {
+				missing = errHidden
+			} else if !errors.Is(err, ErrMissing) {
 				return err
 			}
 		}
 	}
-	return ErrMissing
+	return missing
 }
 
 // Read returns the newest intact record at a height that accept agrees to. With
