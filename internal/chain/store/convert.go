@@ -74,6 +74,33 @@ func (l *Log) convert(numbers []uint64) error {
 	return nil
 }
 
+var errUnconverted = errors.New("its first header is damaged, or it was out of reach when the node started")
+
+// load scans a segment, and converts it first if it is an old one. A start does not look behind the newest masked file,
+// where an operator may have put old ones back. It needs writeMu.
+func (l *Log) load(s *segment) error {
+	if err := s.load(); !errors.Is(err, errUnconverted) {
+		return err
+	}
+	if err := l.convertSegment(s.number); err != nil {
+		return err
+	}
+	return s.load()
+}
+
+// forReading returns a segment. It waits for a write only if the segment must be converted.
+func (l *Log) forReading(number uint64) (*segment, error) {
+	s := l.segment(number)
+	err := s.load()
+	if errors.Is(err, errUnconverted) {
+		err = l.write(func() error {
+			s = l.segment(number)
+			return l.load(s)
+		})
+	}
+	return s, err
+}
+
 // readStart returns as much of a segment's first header as can be read.
 func (l *Log) readStart(number uint64) ([]byte, error) {
 	file, err := l.fs.Open(l.path(number))

@@ -129,7 +129,11 @@ func (l *Log) Append(records ...LogRecord) error {
 // find calls visit with each frame of a height, newest first, until visit returns something other than ErrMissing or ErrUnread.
 func (l *Log) find(height uint64, visit func(*segment, frame) error) error {
 	number := height / l.heightsPerSegment
-	files := []*segment{l.segment(number)}
+	present, err := l.forReading(number)
+	if err != nil {
+		return err
+	}
+	files := []*segment{present}
 	for _, o := range l.originalsOf(number) {
 		if height < o.limit {
 			files = append(files, o.segment)
@@ -195,8 +199,12 @@ func (l *Log) Hash(height uint64) (hash [32]byte, err error) {
 func (l *Log) Top() (uint64, error) {
 	numbers, err := l.segments()
 	for _, number := range slices.Backward(numbers) {
+		present, err := l.forReading(number)
+		if err != nil {
+			return 0, err
+		}
 		var tops []uint64
-		for _, file := range append(l.originalsOf(number), original{segment: l.segment(number), limit: math.MaxUint64}) {
+		for _, file := range append(l.originalsOf(number), original{segment: present, limit: math.MaxUint64}) {
 			if top, found, err := file.top(file.limit); err != nil {
 				return 0, err
 			} else if found {
@@ -291,7 +299,11 @@ func (l *Log) DropFrom(height uint64) error {
 			return err
 		}
 		l.forget(last)
-		kept, err := l.segment(last).copyBelow(height)
+		s := l.segment(last)
+		if err := l.load(s); err != nil {
+			return err
+		}
+		kept, err := s.copyBelow(height)
 		if err != nil {
 			return err
 		}
@@ -351,7 +363,7 @@ func (l *Log) pin(number uint64) (*segment, error) {
 	s := l.segmentLocked(number)
 	l.pinned = s
 	l.mu.Unlock()
-	return s, s.load()
+	return s, l.load(s)
 }
 
 func (l *Log) stopWriting() error {

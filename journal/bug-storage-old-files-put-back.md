@@ -1,0 +1,13 @@
+# A backup from before the upgrade, put back over `data`, left a gateway that answered no look-up
+
+**How it showed.** A gateway was upgraded, and ran for 70 blocks. An older copy of `data` was then copied over the present one. The gateway followed the chain with no alarm, but answered every look-up with `catching_up`, for good.
+
+**Found by** a tester of the fixes to storage, on real processes.
+
+**Cause.** A start converts old files only back to the newest masked one. Every read of an old file behind that gave an error which counted neither as damage nor as a reason to stop.
+
+**Fix.** A log converts such a file when it first needs it. If it cannot, its next write stops the node, with an error that names the file.
+
+**Tests.** `TestAnEarlierVersionsFileBehindANewerOneIsConvertedWhenItIsNeeded`, `TestAnEarlierVersionsFileThatCannotBeConvertedLaterStopsTheNextWrite`.
+
+**Cost.** The log's next write waits for the copy of one file.
