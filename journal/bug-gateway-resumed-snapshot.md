@@ -12,7 +12,7 @@ With no token, every read that shows something not yet final waits until signers
 
 **Test.** `TestAGatewayThatIsResumedInReachOfTheSignersTakesBackNothingThatItShowed`, `TestAGatewayIsSettledOnlyIfSignersHaveNoMoreBlocksAndNoMoreThatAreFinal` and `TestAGatewayThatIsResumedAndCutOffSaysThatItsAnswersMayBeOld`.
 
-**Cost.** Such a read takes [a round trip to the signers](bug-gateway-paused-machine.md#what-it-costs-measured). In the first 8 s after a gateway or its base node falls behind, such a read waits for up to 5 s. A signer's report has one more field.
+**Cost.** Such a read takes [a round trip to the signers](bug-gateway-paused-machine.md#what-it-costs-measured). In the first 8 s after a gateway or its base node falls behind, such a read at first waited for up to 5 s. A signer's report has one more field.
 
 **Checked again.** In two more runs of the check from outside, with nothing cut off, the height no longer fell. The final height still fell in 7 replies, each after the whole 5 s and with the warning below.
 The cause was the call to the base node that was open at the snapshot. Its answer had gone to the copy that ran on.
@@ -22,12 +22,29 @@ Liars alone have too little weight to cause either. The tests are `TestAGatewayA
 `TestAGatewayThatIsCatchingUpWithTheSignersGivesNoLowerStatus` and `TestLiarsCannotMakeAGatewayThinkThatItIsBehind`.
 
 It costs availability. A gateway that has lost its base node, while signers have not, refuses lists, histories, streams and such look-ups to clients with no token. It still serves balances and takes payments.
+The shipped clients follow incoming payments with no token, so they then need another gateway for that.
 While signers say nothing, as when they all start, a read now waits for 1.5 s and not 5, since monitors give the status 2 s. One that is known to be behind waits for 3.5 s, since the shipped clients give it 4.
+
+**Two flaws of the second fix.** The status of a gateway that was behind waited for those 3.5 s too, so a monitor took the gateway for dead. It now waits for 1.5 s at most: `TestTheStatusOfAGatewayThatIsBehindComesWithinAMonitorsPatience`.
+And a stalled gateway gave its status to a client whose marked token had more of the base chain than it had: `TestAStalledGatewaysStatusIsNoOlderThanAMarkedToken`.
+
+**A transfer that is sent again** was still told a lower status: `confirmed` after `final`, or `pending` if the gateway lacked its block. The reply to a submission with no token now waits for the signers, for up to 1.5 s, in three cases:
+
+- The transfer was already in a block that is not final.
+- The reply would be `pending`. The gateway cannot tell a new transfer from one in a block that it has forgotten.
+- Signers have said that the transfer's block is final, and it is not final here. If that lasts, this transfer alone gets `behind`.
+
+The tests are `TestAGatewayThatIsResumedTakesBackNoStatusOfAConfirmedTransferThatIsSentAgain`, `TestAGatewayThatIsResumedTakesBackNoTransferOfALaterBlockThatIsSentAgain` and `TestOnlyATransferThatSignersShowToBeFinalIsRefusedWhenItIsSentAgain`.
+A submission that does not ask to wait now takes a round trip to the signers, and a second while the gateway's base node is away. Its transfer is passed on first, so no confirmation is later:
+`TestANewPaymentsConfirmationDoesNotWaitForTheSigners`.
+
+**Found by** a check from outside, on real processes. Developers found the two flaws and the transfer that is sent again, reading the code.
 
 **Still open.** A gateway that is cut off, or that hears too few signers in those 1.5 s, answers as before, but with `Quillway-Current: false`. So does the status of one that has lacked a block for 5 s, or a final height for 8 s, since its operator needs to see why.
 A resumed gateway whose links take over a second to come back is cut off for that time.
 It sees just what any gateway sees that is cut off. That one has promised to say `cut_off` in its status, and to answer `pending` to a transfer, so no rule can keep both promises.
-The reply to a submission does not wait either, since that would put a round trip into a wallet's first payment. So a transfer that is sent again with no token can be told a lower status.
+A transfer that is confirmed during its own wait is answered at once, since the shipped clients send no token with a payment, and every payment would otherwise wait for the signers.
+So one that is sent again before the gateway has its block is told `confirmed`, though it was `anchored`, or was `final` and the signers have yet to say so. A refusal that may be retried, such as `insufficient_funds`, does not wait either.
 `TestAGatewayThatIsResumedFromASnapshotTakesBackNothingThatItShowed` is expected to fail.
 
 **What cannot be fixed.** If over 30% of the weight is resumed with the gateway and cut off from the rest, they all see just what they saw at the snapshot. The check then got balances that were 18 s old,

@@ -178,10 +178,15 @@ func (req *request) anchors() (*state, error) { return req.anchorsOf(chain.MaxHe
 // anchorsOf is anchors for a reply about one block. If that is final, no gateway has shown more of it.
 func (req *request) anchorsOf(height uint64) (*state, error) {
 	if height > req.now().finalHeight() {
-		if err := req.awaitSettled(height); err != nil {
+		if err := req.awaitSettled(height, longestCatchUp); err != nil {
 			return nil, err
 		}
 	}
+	return req.bothChains()
+}
+
+// bothChains is blocks, with as much of the base chain as the client has seen.
+func (req *request) bothChains() (*state, error) {
 	return req.reach(req.seen.merge(token{height: req.chain.Tip().Height}))
 }
 

@@ -221,7 +221,7 @@ func register[In, Out any](to huma.API, pattern, id, summary string, handle func
 	for _, response := range described.Responses {
 		response.Headers = map[string]*huma.Param{api.SeenHeader: {Description: "Send it with the next request.", Schema: &huma.Schema{Type: huma.TypeString}}}
 	}
-	if answer := described.Responses["200"]; answer != nil && method == http.MethodGet {
+	if answer := described.Responses["200"]; answer != nil && (method == http.MethodGet || strings.HasPrefix(path, "/v1/transfers")) {
 		answer.Headers[api.CurrentHeader] = &huma.Param{Description: "If false, another gateway may have a newer answer.", Schema: &huma.Schema{Type: huma.TypeString}}
 	}
 	return described

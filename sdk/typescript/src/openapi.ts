@@ -1792,6 +1792,8 @@ export interface operations {
             /** @description OK */
             200: {
                 headers: {
+                    /** @description If false, another gateway may have a newer answer. */
+                    "Quillway-Current"?: string;
                     /** @description Send it with the next request. */
                     "Quillway-Seen"?: string;
                     [name: string]: unknown;
@@ -1841,6 +1843,8 @@ export interface operations {
             /** @description OK */
             200: {
                 headers: {
+                    /** @description If false, another gateway may have a newer answer. */
+                    "Quillway-Current"?: string;
                     /** @description Send it with the next request. */
                     "Quillway-Seen"?: string;
                     [name: string]: unknown;
