@@ -160,6 +160,23 @@ func TestATrueTokenIsNeverGivenUpForAnOlderState(t *testing.T) {
 	})
 }
 
+// The second gateway has every block, so it answers a read of a balance with no token. But it has lost its base node.
+func TestATrueTokenIsNeverGivenUpForLessOfTheBaseChain(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		fresh := r.Gateway(giving("0000000000000001-9"))
+		c := r.connect(fresh, r.Gateway(func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
+			if strings.HasSuffix(request.Header.Get(api.SeenHeader), "-9") {
+				return always(refusing(api.CodeBehind, ""))(w, request, honest)
+			}
+			return giving("0000000000000001-05")(w, request, honest)
+		}))
+		must(c.Status(r.minute()))
+		fresh.Play(always(hanging))
+		_, err := c.Status(r.minute())
+		require.ErrorIs(r, err, context.DeadlineExceeded)
+	})
+}
+
 func TestAnEventFromTheFutureEndsNoStream(t *testing.T) {
 	for _, id := range []string{"00000000ffffffff-.2000000", "0000000000000001-.999000000"} {
 		onPaper(t, func(r *rig) {

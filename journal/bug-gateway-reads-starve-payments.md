@@ -4,6 +4,8 @@ This bug is partly open: the flood that first showed it still does.
 
 **How it showed.** On a fifth of a core, a gateway that told 1,000 payments a second told under 100 when wallets of the shipped Go client offered 10,000. [Earlier work](refused-work.md#left-out) measured that with five addresses.
 
+**Found by** a developer, measuring a gateway under a flood.
+
 **Cause.** There were three.
 
 - Wallets read before they pay, and reads had slots of their own. So they took the gateway's time for payments that it then had no time to take.

@@ -21,8 +21,8 @@ func (t token) String() string {
 	return fmt.Sprintf("%016x-%s", t.height, strings.TrimLeft(hex.EncodeToString(t.work[:]), "0"))
 }
 
-// A client that has only heard from gateways that were not current gets a token with this between its height and its
-// work. No answer is older than such a token, but it buys no read that would be refused with none.
+// A client that has only heard from gateways that were not current, or whose base chain lagged, gets a token with this between
+// its height and its work. No answer is older than such a token, but it buys no read that would be refused with none.
 const unsureMark = "-0"
 
 func (t token) marked() string { return strings.Replace(t.String(), "-", unsureMark, 1) }
@@ -75,7 +75,7 @@ func (g *Gateway) stamp(sent string, showsNothing bool) string {
 	if showsNothing && t == (token{}) {
 		return t.String()
 	}
-	marked := isUnsure(sent, t) && !g.isCurrent()
+	marked := isUnsure(sent, t) && (!g.isCurrent() || g.node.BaseLags())
 	s := g.now()
 	t = t.merge(s.token).merge(token{height: g.chain.Tip().Height})
 	if marked {

@@ -123,6 +123,29 @@ for (const token of ["00000000ffffffff-1", "0000000000000001-ffff"]) {
   });
 }
 
+test("a true token is never given up for less of the base chain", async (t) => {
+  const newer = "0000000000000001-9";
+  let fresh: Gateway = (request) => answering(newer, "2", request);
+  // It has every block, so it answers a read with no token. But it has lost its base node, and so marks its own.
+  const late: Gateway = (request) =>
+    request.headers.get("Quillway-Seen") === newer
+      ? refusing("behind", "1")(request)
+      : answering("0000000000000001-05", "2", request);
+  const { client, pass, signal } = simulate(t, { fresh: (request) => fresh(request), late });
+  let reads = 0;
+  const read = () =>
+    void client.status({ signal: signal() }).then(
+      () => reads++,
+      () => undefined,
+    );
+  read();
+  await pass(100);
+  fresh = hanging;
+  read();
+  await pass(25_000);
+  assert.equal(reads, 1);
+});
+
 for (const [token, place] of [
   ["00000000ffffffff-1", "2000000"],
   [TRUE_TOKEN, "999000000"],
