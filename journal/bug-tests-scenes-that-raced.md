@@ -7,7 +7,8 @@
 - A scene of `overload` ended when one gateway had no backlog. The other still held thousands of transfers that the scene's liar had thrown away. That producer won the next election, lacked them, and rightly lost its turn 34 ms before it was told to lie again.
 - The scripted operator saw a signer sit out, and stopped it. In between, a block had been signed without that signer, which gave it its vote back.
 
-**Fix.** A scene ends only when every gateway has no backlog. The operator takes "nothing to accept" for an answer only if a new block then shows, while that signer is still stopped.
+**Fix.** A scene ends only when every gateway has no backlog. The operator takes "nothing to accept" for an answer only if, while that signer is still stopped, the chain is above the height at which the wait began.
+That is a little less strict than failing at once: after such a block, a signer that showed its loss and had not saved it would pass. The tests of `internal/tenure` hold it to saving.
 
 **Test.** The drills themselves. Neither race can be brought about at will.
 

@@ -44,6 +44,7 @@ func newSubject(t *testing.T, role tenure.Role, change ...func(*subject)) *subje
 		keys = tenure.Keys{ChainID: s.chainID, Node: producerKey}
 	}
 	s.config = tenure.Config{Self: ledger.KeyOf(keys.Node), Role: role, Crypto: keys, Timing: tenure.DefaultTiming, Tip: genesis.Tip(), Founding: true}
+	s.config.SwitchBlock = func(uint64) *ledger.Anchor { return nil }
 	for _, apply := range change {
 		apply(s)
 	}

@@ -28,6 +28,13 @@ func (d disk) clone() disk {
 
 func (d *disk) tip() *ledger.Tip { return d.chain[len(d.chain)-1] }
 
+func (d *disk) switchBlock(epoch uint64) *ledger.Anchor {
+	if i := slices.IndexFunc(d.chain, func(t *ledger.Tip) bool { return t.NextEpochNumber() > epoch }); i >= 0 {
+		return new(d.chain[i].Anchor())
+	}
+	return nil
+}
+
 // node drives one machine as package node does: one event at a time, deaf while it writes to disk.
 type node struct {
 	*member
@@ -104,7 +111,7 @@ func (n *node) start() {
 	n.process = process{links: map[int]int{}, wanted: map[ledger.Hash]bool{}, alarmAt: math.MaxInt64, mustHave: w.oracle.height()}
 	n.machine = tenure.New(n.clock(), tenure.Config{
 		Self: n.key, Role: n.role, Crypto: keys{n.key}, Timing: tenure.DefaultTiming, Tellers: w.tellers, Nonce: w.dice.hash(),
-		Tip: n.disk.tip(), Record: record, Evidence: n.disk.evidence,
+		Tip: n.disk.tip(), Record: record, Evidence: n.disk.evidence, SwitchBlock: n.disk.switchBlock,
 		Founding: w.adversary != nil && w.now == 0, // an attack is measured on a network that is running
 	})
 	n.post(0, tenure.Tick{})
