@@ -71,6 +71,7 @@ type queue struct {
 	client      *Client
 	gateway     string
 	multiplexed atomic.Bool // the gateway speaks HTTP/2
+	portion     portion
 
 	mu      sync.Mutex
 	waiting []*ticket // oldest first
@@ -169,7 +170,7 @@ func (q *queue) dispatch() {
 // drains over several blocks, and the oldest must not wait to hear of theirs until the newest are confirmed too.
 func (q *queue) take() *batch {
 	b, full := &batch{ended: make(chan struct{})}, false
-	now, patience := time.Now(), q.client.config.Patience
+	now, patience, most := time.Now(), q.client.config.Patience, q.portion.of(api.MaxBatch)
 	alike := func(first, t *ticket) bool {
 		return t.terms == first.terms && (t.since.Sub(first.since) <= patience || now.Sub(t.since) > ancientPatiences*patience)
 	}
@@ -177,7 +178,7 @@ func (q *queue) take() *batch {
 		if t.left || full || t.isStuck() && q.stuck == maxStuckPosts || b.callers > 0 && !alike(b.tickets[0], t) {
 			return t.left
 		}
-		full = len(b.transfers)+len(t.transfers) > api.MaxBatch
+		full = b.callers > 0 && len(b.transfers)+len(t.transfers) > most
 		if !full {
 			t.batch, t.offset = b, len(b.transfers)
 			b.tickets, b.transfers, b.callers = append(b.tickets, t), append(b.transfers, t.transfers...), b.callers+1
@@ -221,7 +222,9 @@ func (q *queue) exchange(ctx context.Context, b *batch) (a answer, err error) {
 		r = c.proving(r)
 	}
 	var reply api.BatchReply
+	began := time.Now()
 	err = c.ask(ctx, q.gateway, r, &reply)
+	q.portion.note(ctx, len(b.transfers), time.Since(began), c.config.Patience, err)
 	switch {
 	case err != nil:
 		return a, err

@@ -144,7 +144,8 @@ func (r *route) move(from *stop) {
 	}
 }
 
-// post sends transfers until some gateway gives a good answer, and returns it with the stop that gave it.
+// post sends transfers until some gateway gives a good answer, and returns it with the stop that gave it. On a slow link
+// it sends only the first ones, and the answer has only their results.
 func (r *route) post(ctx context.Context, p posting) (answer, *stop, error) {
 	c := r.client
 	var last error
@@ -181,6 +182,7 @@ func asksToWait(err error) bool {
 
 // postAt sends transfers once. A request's own timeout begins only when it leaves the queue.
 func (r *route) postAt(ctx context.Context, at *stop, q *queue, p posting) (answer, error) {
+	p.transfers = p.transfers[:min(len(p.transfers), q.portion.of(api.MaxBatch))]
 	t := q.join(ctx, p)
 	defer q.leave(t)
 	patience := time.NewTicker(r.client.config.Patience)

@@ -102,13 +102,15 @@ func (c *Client) decideAll(ctx context.Context, all []*Outcome, options Options,
 	for pending := all; len(pending) > 0 && ctx.Err() == nil; pending = pendingOf(pending) {
 		began, left := time.Now(), len(pending)
 		var at *stop
-		for batch := range slices.Chunk(pending, api.MaxBatch) {
+		for rest := pending; len(rest) > 0; {
+			batch := rest[:min(len(rest), api.MaxBatch)]
 			p.transfers = transfersOf(batch)
 			a, from, err := route.post(ctx, p)
 			if err != nil {
 				explain(batch, err)
 				return
 			}
+			batch, rest = rest[:len(a.results)], rest[len(a.results):]
 			c.decide(ctx, batch, a, len(all) <= transfersPerReceipt)
 			if err := c.verifier.Err(); err != nil {
 				for _, o := range pendingOf(all) {

@@ -9,6 +9,8 @@ const PING_MS = 4_000;
 const USUAL_STREAMS = 100;
 /** A stream names up to 1,000 accounts in its path, which is more than the 64 KiB that Node sends by default. */
 const MAX_HEADER_BYTES = 128 << 10;
+/** What a reply may have on its way. With the usual 64 KiB a round trip, a far gateway's bundles would run out of time. */
+const WINDOW_BYTES = 4 << 20;
 
 // Not imports, so that a bundle for browsers needs nothing of Node's.
 const http2 = globalThis.process?.getBuiltinModule?.("node:http2");
@@ -75,9 +77,10 @@ function connectionTo(url: URL, posting: boolean): Connection {
       }
       const opened = http2!.connect(url.origin, {
         createConnection: () => socket,
-        settings: { enablePush: false },
+        settings: { enablePush: false, initialWindowSize: WINDOW_BYTES },
         maxSendHeaderBlockLength: MAX_HEADER_BYTES,
       });
+      opened.once("connect", () => opened.setLocalWindowSize(4 * WINDOW_BYTES));
       opened.on("remoteSettings", (settings) => (connection.most = settings.maxConcurrentStreams ?? USUAL_STREAMS));
       opened.on("error", forget).on("goaway", forget).on("close", forget);
       opened.setTimeout(IDLE_MS, () => connection.open === 0 && forget() && opened.close());

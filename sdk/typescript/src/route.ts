@@ -1,5 +1,6 @@
 // Keeping each sender at one gateway.
 
+import { MAX_BATCH } from "./api.js";
 import { demand, equal, toHex } from "./codec.js";
 import { overloaded, ProblemError, retryAt, unanswered } from "./gateways.js";
 import { mustStop } from "./lineage.js";
@@ -135,7 +136,10 @@ export class Route {
     for (const end of from.waits) end(MOVED);
   }
 
-  /** Sends transfers until some gateway gives a good answer, and returns it with the stop that gave it. */
+  /**
+   * Sends transfers until some gateway gives a good answer, and returns it with the stop that gave it. On a slow link
+   * it sends only the first ones, and the answer has only their results.
+   */
   async post(posting: Posting, signal: AbortSignal): Promise<Answer & { at: Stop }> {
     let last: unknown;
     for (let failures = 0; !signal.aborted;) {
@@ -174,7 +178,8 @@ export class Route {
           signal.removeEventListener("abort", ticket.reject);
           settle(value);
         };
-      const ticket: Ticket = { ...posting, resolve: leaving(resolve), reject: leaving(reject) };
+      const transfers = posting.transfers.slice(0, queue.portion.of(MAX_BATCH));
+      const ticket: Ticket = { ...posting, transfers, resolve: leaving(resolve), reject: leaving(reject) };
       const patience = setInterval(() => {
         if (!this.#isHeldUp(at, ticket) || this.#bearsOverload() || this.#queues.length === 1) return;
         ticket.reject(new Error("it takes no more transfers from this client"));

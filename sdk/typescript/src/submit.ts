@@ -35,9 +35,10 @@ export async function pursue(
     for (let misses = 0; pending.length > 0 && !signal.aborted; pending = pendingOf(pending)) {
       const began = performance.now();
       let [left, at] = [pending.length, undefined as Stop | undefined];
-      for (let i = 0; i < pending.length; i += api.MAX_BATCH) {
-        const batch = pending.slice(i, i + api.MAX_BATCH);
-        const answer = await route.post({ transfers: batch.map((o) => o.transfer), since, wait: true, misses }, signal);
+      for (let i = 0; i < pending.length;) {
+        const transfers = pending.slice(i, i + api.MAX_BATCH).map((o) => o.transfer);
+        const answer = await route.post({ transfers, since, wait: true, misses }, signal);
+        const batch = pending.slice(i, (i += answer.results.length));
         await decide(prover, batch, answer, outcomes.length <= MAX_KEPT_RECEIPTS, signal).catch((error) => {
           if (mustStop(error)) throw error;
           explain(batch)(error);

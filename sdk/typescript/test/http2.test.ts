@@ -40,3 +40,28 @@ test(
     assert.ok(connections! < 5, `${connections} connections, with the devnet's own`);
   },
 );
+
+// It prints how much the server may send before it must wait for the client.
+const windowScript = (dir: string) => `
+  import { once } from "node:events";
+  import { readFileSync } from "node:fs";
+  import { createSecureServer } from "node:http2";
+  import { sharedFetch } from ${JSON.stringify(here("dist/src/http2.js"))};
+  const [cert, key] = ${JSON.stringify(["tls.crt", "tls.key"].map((name) => join(dir, "gateway-0", name)))}.map((path) => readFileSync(path));
+  const server = createSecureServer({ cert, key }, ({ stream: { session } }, response) =>
+    response.end(String(Math.min(session.remoteSettings.initialWindowSize, session.state.remoteWindowSize))));
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  const ask = async () => (await sharedFetch("https://127.0.0.1:" + server.address().port)).text();
+  await ask(); // the client's settings are there by the second request
+  console.log(await ask());
+  process.exit();
+`;
+
+test("a far gateway can send a whole bundle in one round trip", { timeout: PATIENCE_MS }, async (t) => {
+  const devnet = await startDevnet("--tls"); // for its certificate
+  t.after(() => devnet.stop());
+  const { stdout } = await run(process.execPath, ["--input-type=module", "-e", windowScript(devnet.dir)], {
+    env: { ...process.env, NODE_EXTRA_CA_CERTS: join(devnet.dir, "tls.crt") },
+  });
+  assert.ok(Number(stdout) > 3e6, stdout);
+});

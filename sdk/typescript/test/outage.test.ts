@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
+import { Portion } from "../src/portion.js";
 import type { Prover } from "../src/prover.js";
 import type { Queue, Ticket } from "../src/queue.js";
 import { Route } from "../src/route.js";
@@ -76,7 +77,11 @@ test("stuck transfers keep no other from being sent", async (t) => {
 test("a gateway that confirms one transfer at a time keeps a sender for a minute", async (t) => {
   const { pass, signal } = simulate(t, { a: holds });
   const answer = { results: [{ status: "confirmed" as const }], receipts: new Map() };
-  const queue = { join: (ticket: Ticket) => ticket.resolve(answer), leave() {} } as unknown as Queue;
+  const queue = {
+    join: (ticket: Ticket) => ticket.resolve(answer),
+    leave() {},
+    portion: new Portion(),
+  } as unknown as Queue;
   const route = new Route({ gateways: { preferred: 0, patienceMs: 4000 } } as Prover, [queue, queue]);
   const posting = { transfers: [signed(0, 0)], since: performance.now(), wait: true, misses: 0 };
   for (let waits = 0; waits < 18; waits++) {

@@ -1,8 +1,12 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
+import { sleep } from "../src/deadline.js";
+import { Gateways } from "../src/gateways.js";
+import { BUNDLE_TRANSFERS, Feed } from "../src/incoming.js";
 import type { Client } from "../src/index.js";
-import { eachResult, type Gateway, hanging, type Heard, refusing, signed, simulate } from "./simulated.js";
+import { Prover } from "../src/prover.js";
+import { eachResult, type Gateway, genesis, hanging, type Heard, refusing, signed, simulate } from "./simulated.js";
 
 const transfers = Array.from({ length: 100 }, (_, nonce) => signed(0, nonce));
 const noncesOf = (heard: Heard[]) => heard.flatMap((request) => request.transfers.map((t) => t.nonce));
@@ -104,3 +108,30 @@ for (const [name, call] of Object.entries(calls)) {
     });
   }
 }
+
+test("a payout is sent in smaller batches while they run out of time, and none is left out", async (t) => {
+  const payout = Array.from({ length: 700 }, (_, nonce) => signed(0, nonce));
+  const slow: Gateway = (request) =>
+    request.transfers.length > 512 ? undefined : eachResult({ status: "pending" })(request);
+  const { submit, pass, heard } = simulate(t, { slow });
+  submit(...payout);
+  while (heard.length === 0) await pass(10); // the signatures are checked in real time
+  await pass(30_000);
+  const sizes = heard.map((request) => request.transfers.length);
+  assert.deepEqual(sizes.slice(0, 4), [700, 700, 512, 188]);
+  assert.deepEqual(noncesOf(heard.slice(2, 4)), [...payout.keys()]);
+});
+
+test("a feed asks for smaller bundles while they run out of time", async () => {
+  const limits: (string | null)[] = [];
+  const fetch = async (url: unknown) => {
+    limits.push(new URL(String(url)).searchParams.get("limit"));
+    await sleep(20);
+    throw new Error("time is up");
+  };
+  const prover = new Prover(new Gateways({ gateways: ["http://slow"], patienceMs: 1, fetch }), genesis);
+  const feed = new Feed(prover, { address: transfers[0]!.to, wait: "confirmed", incoming: false });
+  for (let i = 0; i < 3; i++)
+    await assert.rejects(feed.page(0, feed.proven, BUNDLE_TRANSFERS, new AbortController().signal));
+  assert.deepEqual(limits, ["4096", "1024", "256"]);
+});

@@ -1,0 +1,43 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/tallyport/quillway/client/api"
+)
+
+const (
+	// leastPortion passes a link of 200 kbit/s in time.
+	leastPortion = 256
+	maxHalvings  = 5
+)
+
+// A portion says how many transfers one request to a gateway may carry. A request that is too large for a slow link
+// would otherwise run out of time, and be repeated for ever.
+type portion struct {
+	mu       sync.Mutex
+	halvings int
+}
+
+// of returns how many transfers to send or ask for, where a request may have at most a limit.
+func (p *portion) of(limit int) int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return min(limit, max(limit>>p.halvings, leastPortion))
+}
+
+// note quarters the portion after a large request that failed slowly, and doubles it after a quick answer.
+func (p *portion) note(ctx context.Context, count int, took, patience time.Duration, err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	problem, isProblem := errors.AsType[*api.Problem](err)
+	switch {
+	case err == nil && took < patience:
+		p.halvings = max(p.halvings-1, 0)
+	case err != nil && took >= patience && count > leastPortion && ctx.Err() == nil && (!isProblem || problem.Code != api.CodeOverloaded):
+		p.halvings = min(p.halvings+2, maxHalvings)
+	}
+}

@@ -1,0 +1,34 @@
+import { ProblemError } from "./gateways.js";
+
+/** Passes a link of 200 kbit/s in time. */
+const LEAST_PORTION = 256;
+const MAX_HALVINGS = 5;
+
+/**
+ * How many transfers one request to a gateway may carry. A request that is too large for a slow link would otherwise
+ * run out of time, and be repeated for ever.
+ */
+export class Portion {
+  #halvings = 0;
+
+  /** How many transfers to send or ask for, where a request may have at most a limit. */
+  of(limit: number): number {
+    return Math.min(limit, Math.max(limit >> this.#halvings, LEAST_PORTION));
+  }
+
+  /** Quarters the portion after a large request that fails slowly, and doubles it after a quick answer. */
+  async note<T>(count: number, patienceMs: number, signal: AbortSignal, request: Promise<T>): Promise<T> {
+    const began = performance.now();
+    const isSlow = () => performance.now() - began >= patienceMs;
+    try {
+      const reply = await request;
+      if (!isSlow()) this.#halvings = Math.max(this.#halvings - 1, 0);
+      return reply;
+    } catch (error) {
+      const isOverloaded = error instanceof ProblemError && error.code === "overloaded";
+      if (isSlow() && count > LEAST_PORTION && !signal.aborted && !isOverloaded)
+        this.#halvings = Math.min(this.#halvings + 2, MAX_HALVINGS);
+      throw error;
+    }
+  }
+}
