@@ -97,6 +97,31 @@ func TestASignerKeepsFinalBlocksWhileTheListedGatewayIsAway(t *testing.T) {
 	})
 }
 
+// The doctor and /readyz go by this, and an operator who trusts them goes on to replace the next disk.
+func TestAGatewayWithoutItsOldBlocksLacksHistoryUntilItsBucketAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		c.start()
+		time.Sleep(200 * c.genesis.BlockInterval())
+		c.until("the gateway has dropped blocks", c.gateway.hasDropped)
+		c.gateway.stop()
+		var mounted atomic.Bool
+		c.gateway.archives(false)
+		c.gateway.config.Archive.Bucket = bucket.Folder{Dir: "history", FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(errorfs.Op) error {
+			if !mounted.Load() {
+				return errorfs.ErrInjected
+			}
+			return nil
+		}))}
+		c.gateway.start()
+		c.until("the gateway has caught up", c.gateway.caughtUp)
+		c.never("it lacks nothing", time.Minute, func() bool { return !c.gateway.LacksHistory() })
+		mounted.Store(true)
+		c.until("it has every block", func() bool { return !c.gateway.LacksHistory() })
+		require.True(t, c.gateway.Chain().HasBody(1) || c.gateway.Archive().Through() > 0)
+	})
+}
+
 // A fillingDisk has 100 KB, of which only the chain's bodies and a ballast take any.
 type fillingDisk struct {
 	vfs.FS

@@ -50,7 +50,7 @@ func unready(n *node.Node) alarm.Kind {
 		return alarm.WrongVoteKey
 	case n.Condition().DiskFull:
 		return alarm.DiskFull
-	case n.Gap().Len() > 0 || n.Alarms().Raised(alarm.HistoryGap):
+	case n.LacksHistory() || n.Alarms().Raised(alarm.HistoryGap):
 		return alarm.HistoryGap
 	}
 	return ""
