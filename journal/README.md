@@ -170,6 +170,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [storage-renamed-between-two-answers](bug-storage-renamed-between-two-answers.md) | One bucket could count as two while it was renamed. |
 | [storage-unread-blocks-released](bug-storage-unread-blocks-released.md) | A gateway dropped blocks that it had failed to read, and so had not archived. |
 | [storage-unread-copies-dropped](bug-storage-unread-copies-dropped.md) | Signers dropped the last copies of final blocks because their reads failed for some seconds. |
+| [storage-unread-evidence](bug-storage-unread-evidence.md) | Evidence that one start could not read was written over. |
 | [storage-unread-files-stay-hidden](bug-storage-unread-files-stay-hidden.md) | Blocks that a start could not read stayed hidden, or were lost, once the disk was back. |
 | [storage-unread-snapshots-deleted](bug-storage-unread-snapshots-deleted.md) | Sound snapshots were deleted because one start could not read them. |
 | [storage-unsaved-but-readable](bug-storage-unsaved-but-readable.md) | What could be read back was taken for saved. |
@@ -232,6 +233,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [gateway-resumed-snapshot](bug-gateway-resumed-snapshot.md) | A gateway that was resumed from a snapshot with its memory took back what it had shown. **Open.** |
 | [gateway-second-hand](bug-gateway-second-hand.md) | A gateway on a detour took another gateway's word that it was current. |
 | [gateway-slow-stream-missed-a-reorg](bug-gateway-slow-stream-missed-a-reorg.md) | A stream that lagged was not told of the reorg of an anchor that it had shown. |
+| [gateway-unread-base-blocks](bug-gateway-unread-base-blocks.md) | A gateway that could not read an old base block called it orphaned, and left anchors out of receipts. |
 
 | The clients | |
 |---|---|

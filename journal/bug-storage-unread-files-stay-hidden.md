@@ -4,6 +4,7 @@
 If only one file was out of reach, a copy without its records replaced it. The old file was kept only the first time, and no node read it. A file of an earlier version was then never converted.
 
 **Found by** a developer who tried to break [the fix before it](bug-storage-disk-away-at-a-start.md), and by a test that begins the failure at each read of a start in turn.
+A tester of the fixes to storage found the scan that is never made again, on real processes: it stopped a chain until a restart, and had a gateway drop blocks that its bucket lacked.
 
 **Cause.** Nothing tells a bad sector from a read that will work later, and each part of a start took its first answer for the last: the copy of a log's newest file, the scan of an older one, the replay, and the choice of a snapshot.
 

@@ -51,6 +51,7 @@ Old and new nodes cannot work together, so all must be upgraded at once.
 | [storage-witness-with-damaged-heads](bug-storage-witness-with-damaged-heads.md) | After a gateway has lost its last heads, a cold start with a signer missing waits for that signer, or for operators. A gateway syncs once more for each block. |
 | [storage-disk-away-at-a-start](bug-storage-disk-away-at-a-start.md) | A node whose disk answers no reads as it starts must be started again. A log file with a bad sector takes its room twice. |
 | [storage-unread-copies-dropped](bug-storage-unread-copies-dropped.md) | A bad sector in a block that no other node or bucket has stops that node's pruning, until an operator moves the file away. |
+| [gateway-unread-base-blocks](bug-gateway-unread-base-blocks.md), [storage-unread-evidence](bug-storage-unread-evidence.md) | A gateway refuses some reads about old base blocks while it fetches its copy of them again. With a bad sector in `evidence`, a node saves no new proof in its first minute. |
 | [storage-unread-files-stay-hidden](bug-storage-unread-files-stay-hidden.md) | A log file with a bad sector is read again once a minute, for as long as it is kept. It stops a node whose file system has no hard links, until an operator renames it. |
 | [storage-unread-snapshots-deleted](bug-storage-unread-snapshots-deleted.md), [storage-unread-blocks-released](bug-storage-unread-blocks-released.md) | A node that has fallen back below a snapshot can hold three. A gateway's pruning waits a minute for each segment with a block that both its disk and its bucket have lost. |
 | [storage-read-that-fails-once](bug-storage-read-that-fails-once.md) | A write to a log file with a bad sector first copies that file. With no room for the copy, the node stops. |

@@ -47,6 +47,11 @@ func (f *Fork) Contains(hash ledger.Hash) bool {
 	return r != nil && f.has(&r.Block)
 }
 
+// MayHide reports whether a block with so much work may have seemed not to be on this fork only because a read failed.
+func (f *Fork) MayHide(work ledger.Work) bool {
+	return work.Compare(f.held[len(f.held)-1].Work) < 0 && f.store.isBroken()
+}
+
 func (f *Fork) has(b *Block) bool {
 	if b == nil {
 		return false

@@ -3,15 +3,20 @@ package gateway
 import (
 	"encoding/hex"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/finality"
 	"github.com/tallyport/quillway/internal/gateway/index"
 	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
 )
 
 func TestATokenIsNeverAnsweredFromAnOlderState(t *testing.T) {
@@ -269,4 +274,58 @@ func TestADamagedTransferIsNeverShown(t *testing.T) {
 	history := s.get("/v1/accounts/" + key(1).String() + "/transfers?order=oldest")
 	require.Equal(t, []any{api.CodeUnavailable, true}, []any{history.Code, history.Retry})
 	require.NotEmpty(t, s.blocks.Damaged(), "the chain is to fetch it again")
+}
+
+// Few old base blocks are in memory, and which ones is left to chance, so this asks about many.
+func TestABaseBlockThatCannotBeReadIsNotCalledOrphanedNorItsAnchorAbsent(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	var transfers []ledger.Transfer
+	for nonce := range uint64(30) {
+		transfers = append(transfers, w.pay(0, 1, nonce))
+		w.seal(transfers[nonce])
+		w.anchor(1)
+	}
+	w.mine(400)
+	var away atomic.Bool
+	s := w.openOn(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && strings.HasPrefix(op.Path, "base") && away.Load() {
+			return syscall.EIO
+		}
+		return nil
+	}))).settle()
+	s.eventually(func() bool { return s.now().view.FinalHeight == uint64(len(transfers)) })
+	s.stopBase()
+	for i := range uint64(4000) { // which pushes the oldest out of memory
+		require.NotNil(t, s.now().view.Fork.At(w.miner.Tip().Height-i%390))
+	}
+	away.Store(true)
+
+	refused := 0
+	right := func(path string, wrong ...string) {
+		a := s.get(path)
+		if a.Code != "" {
+			require.Equal(t, api.CodeUnavailable, a.Code, path)
+			refused++
+		}
+		for _, text := range wrong {
+			assert.False(t, strings.Contains(string(a.body), text), "%s has %s", path, text)
+		}
+	}
+	right("/v1/tenures", `"orphaned":true`)
+	require.Equal(t, api.CodeUnavailable, s.get("/v1/base?limit=200").Code)
+	for _, transfer := range transfers {
+		right("/v1/transfers/"+w.id(transfer)+"/receipt", `"status":"confirmed"`)
+		require.Equal(t, api.Final, as[api.Transfer](s.about(transfer, "")).Status)
+	}
+	require.Positive(t, refused)
+	if a := s.get("/v1/accounts/" + key(1).String() + "/receipts?status=final"); a.Code != api.CodeUnavailable { // or it ends early
+		data, err := hex.DecodeString(as[api.Bundle](a).Bundle)
+		require.NoError(t, err)
+		var bundle ledger.Bundle
+		require.NoError(t, codec.Decode(data, &bundle))
+		for _, block := range bundle.Blocks {
+			require.NotNil(t, block.Settlement, "block %d", block.Header.Height)
+		}
+	}
 }

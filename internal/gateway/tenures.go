@@ -72,7 +72,10 @@ func (req *request) listTenures(in *tenuresInput) (reply api.Tenures, err error)
 			return reply, err
 		}
 		if producer == nil || mandate.Producer().Key == *producer {
-			tenure := req.describeTenure(s, mandate, first, last)
+			tenure, err := req.describeTenure(s, mandate, first, last)
+			if err != nil {
+				return reply, err
+			}
 			tenure.Adopted = tenure.Orphaned && first < adopter
 			reply.Tenures = append(reply.Tenures, tenure)
 		}
@@ -156,14 +159,17 @@ func (req *request) mandateIn(height uint64) (*ledger.Mandate, error) {
 	return signed.Mandate, nil
 }
 
-func (g *Gateway) describeTenure(s *state, mandate *ledger.Mandate, first, last uint64) api.Tenure {
+func (g *Gateway) describeTenure(s *state, mandate *ledger.Mandate, first, last uint64) (api.Tenure, error) {
 	tenure := api.Tenure{
 		Turn: describeTurn(mandate.Turn), Producer: mandate.Producer().Key.String(), Cause: mandate.Cause.String(),
 		Ranking: describeRanking(mandate.Ranking), FirstHeight: first, LastHeight: last, Blocks: last - first + 1,
 		Orphaned: s.view.Orphaned(mandate.Turn),
 	}
+	if tenure.Orphaned && s.view.Fork.MayHide(mandate.Turn.Work) {
+		return api.Tenure{}, errBaseUnread
+	}
 	if block := g.node.Base().Lookup(mandate.Turn.Base); block != nil {
 		tenure.BaseHeight = &block.Height
 	}
-	return tenure
+	return tenure, nil
 }

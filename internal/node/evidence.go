@@ -2,14 +2,18 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallyport/quillway/internal/sys/durable"
+	"github.com/tallyport/quillway/internal/sys/wait"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
@@ -18,6 +22,8 @@ const (
 	maxKeptEvidence       = 4 * ledger.MaxSigners
 	maxFalseMandates      = 64
 	maxEvidenceStoreBytes = 4 << 20
+	// evidenceRereads are made, a second apart, before a file that cannot be read counts as damaged.
+	evidenceRereads = 60
 )
 
 // evidenceStore keeps proofs of lying. Peers repeat evidence for ever, so it is written in the
@@ -26,6 +32,8 @@ type evidenceStore struct {
 	disk  vfs.FS
 	dir   string
 	dirty chan struct{}
+	// unread says that the file could not be read at the start.
+	unread bool
 
 	mu sync.Mutex
 	proofs
@@ -47,23 +55,50 @@ func (s *evidenceStore) path() string { return s.disk.PathJoin(s.dir, "evidence"
 
 func openEvidenceStore(disk vfs.FS, dir string) *evidenceStore {
 	s := &evidenceStore{disk: disk, dir: dir, dirty: make(chan struct{}, 1)}
-	file, err := disk.Open(s.path())
+	s.proofs, s.unread = s.read()
+	return s
+}
+
+// read returns no proofs for a file that is missing or damaged.
+func (s *evidenceStore) read() (saved proofs, failed bool) {
+	file, err := s.disk.Open(s.path())
 	if err != nil {
-		return s
+		return proofs{}, !errors.Is(err, fs.ErrNotExist)
 	}
 	defer file.Close()
 	const sumBytes = len(ledger.Hash{})
 	data, err := io.ReadAll(io.LimitReader(file, maxEvidenceStoreBytes))
-	if err != nil || len(data) < sumBytes || ledger.Hash(data) != ledger.LeafHash(data[sumBytes:]) || codec.Decode(data[sumBytes:], &s.proofs) != nil {
-		s.proofs = proofs{}
+	if err != nil || len(data) < sumBytes || ledger.Hash(data) != ledger.LeafHash(data[sumBytes:]) || codec.Decode(data[sumBytes:], &saved) != nil {
+		return proofs{}, err != nil
 	}
-	return s
+	return saved, false
+}
+
+// reread comes before the first write, since the disk may only have been away.
+func (s *evidenceStore) reread(ctx context.Context) {
+	for try := 0; s.unread && try < evidenceRereads && wait.For(ctx, time.Second); try++ {
+		var saved proofs
+		saved, s.unread = s.read()
+		for _, e := range saved.evidence {
+			s.keepEvidence(e)
+		}
+		for _, m := range saved.mandates {
+			s.keepMandate(m)
+		}
+	}
 }
 
 func (s *evidenceStore) keepEvidence(e ledger.Evidence) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.evidence = append(s.evidence, e) // the rules bound these
+	// The rules bound these and repeat none, unless they started without the file.
+	repeats := func(kept ledger.Evidence) bool {
+		return kept.Author == e.Author && kept.Statement.Kind == e.Statement.Kind
+	}
+	if len(s.evidence) == maxKeptEvidence || slices.ContainsFunc(s.evidence, repeats) {
+		return
+	}
+	s.evidence = append(s.evidence, e)
 	s.touch()
 }
 
@@ -87,7 +122,8 @@ func (s *evidenceStore) touch() {
 }
 
 func (s *evidenceStore) run(ctx context.Context) error {
-	for {
+	s.reread(ctx)
+	for ctx.Err() == nil {
 		select {
 		case <-ctx.Done():
 			return nil
@@ -97,6 +133,7 @@ func (s *evidenceStore) run(ctx context.Context) error {
 			return fmt.Errorf("saving evidence: %w", err)
 		}
 	}
+	return nil
 }
 
 func (s *evidenceStore) write() error {

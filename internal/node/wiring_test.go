@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/blocks"
@@ -191,4 +192,29 @@ func TestANodeStopsIfItCannotSaveEvidence(t *testing.T) {
 		defer cancel()
 		require.ErrorContains(t, s.run(ctx), "saving evidence")
 	})
+}
+
+func TestEvidenceThatOneStartCouldNotReadIsNotWrittenOver(t *testing.T) {
+	for outage, proofs := range map[time.Duration]int{5 * time.Second: 2, time.Hour: 1} { // a bad sector stops no saving
+		synctest.Test(t, func(t *testing.T) {
+			disk, mended := vfs.NewMem(), time.Now().Add(outage)
+			s := openEvidenceStore(disk, "")
+			s.keepMandate(*ledgertest.NewSigners(0, 1).Next(ledgertest.NewSigners(0, 1).Genesis().Tip()).Mandate)
+			s.keepEvidence(equivocation(ledger.Hash{}))
+			require.NoError(t, s.write())
+
+			s = openEvidenceStore(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if op.Kind == errorfs.OpFileRead && time.Now().Before(mended) {
+					return errorfs.ErrInjected
+				}
+				return nil
+			})), "")
+			s.keepEvidence(equivocation(ledger.Hash{})) // which a peer repeats
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+			defer cancel()
+			require.NoError(t, s.run(ctx))
+			saved := openEvidenceStore(disk, "")
+			require.Equal(t, proofs, len(saved.evidence)+len(saved.mandates))
+		})
+	}
 }
