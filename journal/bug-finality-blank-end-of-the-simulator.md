@@ -7,6 +7,7 @@
 **Cause.** A start may cut off up to five lines after a power loss. It counted them by their ends, which zeros wipe out too.
 
 **Fix.** After each sync the simulator notes the number of lines in `blocks.count`. A start that would cut off six or more of those is refused, and changes nothing.
+A tester then found that a file which was emptied, or cut at the end of a line, still passed. That is now refused too.
 
 **Test.** `TestARestartTakesBackNoFinalBlockForZerosAndErasesNothing`.
 

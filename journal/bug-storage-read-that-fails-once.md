@@ -9,7 +9,7 @@ A scan was also kept for good. On real processes, one failed read on each node h
 And a snapshot that could not be opened for lack of file descriptors was taken for damaged.
 
 **Fix.** A scan with a failed read is made again. A node that lacks descriptors or permission to read a snapshot refuses to start. Before it writes to a file whose scan had a failed read, or drops part of one, a log replaces the file with a copy, as it does at a start. The copy has zeros for a bad sector, so every later scan agrees.
-If a read fails during that copy and then succeeds, that stops the node, and changes nothing.
+If a read fails during that copy and then succeeds, the log makes the copy again. A second such failure stops the node, and changes nothing.
 
 One failed read at a start also cut the copy of the base chain short, so that a node could forget the heaviest fork. It now reads such a record again.
 

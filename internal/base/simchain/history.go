@@ -71,7 +71,7 @@ func openHistory(dir string) (*os.File, []Shown, error) {
 		}
 		history = append(history, shown)
 	}
-	if count := readCount(dir); len(data) < size && count >= len(history)+ledger.FinalDepth {
+	if count := readCount(dir); count >= len(history)+ledger.FinalDepth {
 		return nil, nil, fmt.Errorf("%s is damaged from line %d of %d; if a restart does not mend that, start a new network", path, len(history)+1, count)
 	}
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)

@@ -1,6 +1,7 @@
 package simchain
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -327,6 +328,11 @@ func TestARestartTakesBackNoFinalBlockForZerosAndErasesNothing(t *testing.T) {
 		left, err := os.ReadFile(path)
 		require.NoError(t, err)
 		require.Equal(t, data, left)
+	}
+	for _, size := range []int{0, bytes.IndexByte(whole, '\n') + 1} {
+		require.NoError(t, os.WriteFile(path, whole[:size], 0o600))
+		_, err := Open(r.config)
+		require.ErrorContains(t, err, "is damaged", "it was cut at the end of a line")
 	}
 	// A long write that was never synced is no such thing.
 	require.NoError(t, os.WriteFile(path, append(whole, make([]byte, 1<<20)...), 0o600))

@@ -57,9 +57,19 @@ func (l *Log) saveUnsynced(numbers []uint64) error {
 	return nil
 }
 
-// writeAgain replaces a segment with a copy, which owes nothing to what a failure left of the old file. With no room
-// for a copy it writes in place. Not every file system need save that, so later reads must then go to the disk.
+var errReadAtLast = errors.New("the disk failed a read, and then answered it")
+
+// writeAgain is tryWriteAgain, and once more if the disk came back during the first try.
 func (l *Log) writeAgain(number uint64) error {
+	if err := l.tryWriteAgain(number); !errors.Is(err, errReadAtLast) {
+		return err
+	}
+	return l.tryWriteAgain(number)
+}
+
+// tryWriteAgain replaces a segment with a copy, which owes nothing to what a failure left of the old file. With no room
+// for a copy it writes in place. Not every file system need save that, so later reads must then go to the disk.
+func (l *Log) tryWriteAgain(number uint64) error {
 	if l.isEmpty(number) {
 		return nil
 	}
@@ -135,7 +145,7 @@ func checkBadSectors(fresh, old vfs.File, unread []int64) error {
 func checkStillUnread(file vfs.File, unread []int64) error {
 	for _, at := range unread {
 		if n, _ := file.ReadAt([]byte{0}, at); n > 0 {
-			return errors.New("the disk failed a read, and then answered it")
+			return errReadAtLast
 		}
 	}
 	return nil
