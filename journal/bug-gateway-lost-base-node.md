@@ -10,9 +10,14 @@
 **Cause.** Such a gateway is [current](../docs/protocol.md#a-gateway-that-is-current), since that speaks only of blocks. A client that is told `behind` for 10 s [tests its token](bug-clients-12.md) by reading a balance with no token.
 The gateway answered, so the client took its own token for false, and went on with the gateway's, which had less of the base chain.
 
-**Fix.** Signers now report how far they have read the base chain. Once signers with over 30% have had more of it for 5 s, the gateway fails `/readyz`, and marks the token that it gives a client with none.
+**Fix.** Signers now report how far they have read the base chain. While signers with over 30% have more of it, the gateway marks the token that it gives a client with none. After 5 s of that it fails `/readyz`.
 The Go and TypeScript clients never give up a token for a marked one. The final height alone would not do, since an anchor or a base block can come while nothing becomes final.
 
 **Test.** `TestAGatewayKnowsThatItsBaseChainLagsOnceOverThirtyPercentHaveLongHadMore`, `TestAGatewayThatHasLostItsBaseNodeIsNotReadyAndMarksANewClientsToken`, and `TestATrueTokenIsNeverGivenUpForLessOfTheBaseChain` with its twin in `replies.test.ts`.
+
+**A flaw of that fix.** At first the mark also waited for 5 s. The same tester froze the gateway, and woke it before its base node. The clients were already trying again, so they took its token in those 5 s.
+
+**The command line.** That tester also saw `quillway status` print a final height of 11 after 61, since each run starts with no token. The status now has `base_lags`, and the command then prints no heights, and exits with 2.
+`TestTheStatusCommandShowsNoFinalHeightOfAGatewayThatHasLostItsBaseNode` shows it. Any other caller with no token still gets that status, with `Quillway-Current: false`, since a gateway's operator needs it.
 
 **Cost.** A signer's report has one more field. A client that has seen more of the base chain gets no status, history or stream from such a gateway until its base node is back. Balances and payments go on.

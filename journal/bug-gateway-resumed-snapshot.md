@@ -45,7 +45,7 @@ A resumed gateway whose links take over a second to come back is cut off for tha
 It sees just what any gateway sees that is cut off. That one has promised to say `cut_off` in its status, and to answer `pending` to a transfer, so no rule can keep both promises.
 A transfer that is confirmed during its own wait is answered at once, since the shipped clients send no token with a payment, and every payment would otherwise wait for the signers.
 So one that is sent again before the gateway has its block is told `confirmed`, though it was `anchored`, or was `final` and the signers have yet to say so. A refusal that may be retried, such as `insufficient_funds`, does not wait either.
-`TestAGatewayThatIsResumedFromASnapshotTakesBackNothingThatItShowed` is expected to fail.
+`TestAGatewayThatIsResumedTakesBackNoFinalStatusAtTheEndOfAWait` is expected to fail, and shows the first of those. `TestAGatewayThatIsResumedFromASnapshotTakesBackNothingThatItShowed` is expected to fail.
 
 **What cannot be fixed.** If over 30% of the weight is resumed with the gateway and cut off from the rest, they all see just what they saw at the snapshot. The check then got balances that were 18 s old,
 and `not_found` for a confirmed transfer, for the whole cut. [The guide](../docs/operating.md) now forbids resuming memory.

@@ -15,6 +15,7 @@ type Status struct {
 	BacklogMs         uint64  `json:"backlog_ms" doc:"How long the oldest transfer here that could execute has waited. In calm running it stays under the block interval plus 1.5 s."`
 	Halted            bool    `json:"halted" doc:"An alarm has stopped this gateway from showing anything that is not final."`
 	CutOff            bool    `json:"cut_off" doc:"This gateway cannot reach the chain, which may have gone on without it."`
+	BaseLags          bool    `json:"base_lags,omitempty" doc:"The signers have had more of the base chain for 5 s, so more may be anchored and final than this gateway shows. Ask another."`
 	Alarms            []Alarm `json:"alarms" nullable:"false" doc:"Empty while all is well."`
 	Version           string  `json:"version" doc:"Of this gateway's program."`
 	RuleVersion       uint32  `json:"rule_version" doc:"In force for the next block."`

@@ -851,6 +851,8 @@ export interface components {
             backlog_ms: number;
             /** @description The tip of the base chain's heaviest fork. */
             base: components["schemas"]["BaseTip"];
+            /** @description The signers have had more of the base chain for 5 s, so more may be anchored and final than this gateway shows. Ask another. */
+            base_lags?: boolean;
             /** @description Names the network. Every signature covers it. */
             chain_id: string;
             /** @description This gateway cannot reach the chain, which may have gone on without it. */
