@@ -299,6 +299,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [operators-no-balances-after-a-rival](bug-operators-no-balances-after-a-rival.md) | After a fork, the last balances could never be written. |
 | [operators-part-of-a-document](bug-operators-part-of-a-document.md) | A killed audit left part of the balances. |
 | [operators-unmounted-bucket](bug-operators-unmounted-bucket.md) | A disk that was not mounted became an empty bucket. |
+| [operators-base-node-behind](bug-operators-base-node-behind.md) | The doctor passed a gateway that refused every read because its base node was behind. |
 | [operators-unread-bucket](bug-operators-unread-bucket.md) | The doctor passed a gateway that had no history and could not read its bucket. |
 
 | Found by the check of the promises | |

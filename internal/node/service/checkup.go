@@ -33,6 +33,7 @@ type Checkup struct {
 	Complaints []node.Complaint `json:"complaints,omitempty"`
 
 	BaseError    string        `json:"base_error,omitempty"`
+	BaseBehind   bool          `json:"base_behind,omitempty"` // a gateway has less of it than the signers, and refuses reads
 	BaseAge      time.Duration `json:"base_age_ns"`
 	BaseInterval time.Duration `json:"base_interval_ns"`
 
@@ -63,6 +64,7 @@ func (s *service) checkup(ctx context.Context, n *node.Node, key ledger.Key) Che
 	for _, a := range n.Alarms().List() {
 		alarms = append(alarms, finality.Alarm{Kind: finality.AlarmKind(a.Kind), Detail: a.Detail})
 	}
+	g := s.gateway.Load()
 	return Checkup{
 		Role: s.config.Role, Key: key, ChainID: s.genesis.ChainID(), Condition: n.Condition(),
 		Release: n.Release(), RuleVersion: n.Chain().Tip().Settings.RuleVersion,
@@ -70,8 +72,8 @@ func (s *service) checkup(ctx context.Context, n *node.Node, key ledger.Key) Che
 		Backlog: n.Backlog(), Stalled: textOf(n.Stalled()), Alarms: alarms, Convicted: len(n.Evidence()) + len(n.FalseMandates()),
 		Complaints: n.Complaints(), Unready: unready(n),
 		BaseError: textOf(n.Base().Failing()), BaseAge: time.Since(n.Base().Fork().Tip().Header.Time()),
-		BaseInterval: s.genesis.BaseInterval(),
-		Disk:         n.DiskOutlook(), Signers: signers, Producers: producers,
+		BaseInterval: s.genesis.BaseInterval(), BaseBehind: g != nil && (n.BaseLags() || n.State().CaughtUp && !g.CaughtUp()),
+		Disk: n.DiskOutlook(), Signers: signers, Producers: producers,
 	}
 }
 

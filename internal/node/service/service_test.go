@@ -262,6 +262,20 @@ func TestReleasesFromBeforeMaskedLogsRefuseAFolderThatThisOneHasOpened(t *testin
 	}
 }
 
+// An old copy of the folder that is put back over the present one brings its label with it.
+func TestAFolderWithTwoLabelsIsLeftWithOnlyTheNewer(t *testing.T) {
+	genesis, migrations := ledgertest.NewSigners(0, 1).Genesis(), ThisRelease("test").Migrations
+	for range 30 { // a folder is listed in any order
+		disk := vfs.NewMem()
+		require.NoError(t, openFolder(disk, Gateway, genesis, migrations...))
+		require.NoError(t, durable.WriteFile(disk, "/srv/data/"+label(1, Gateway, genesis.ChainID()), nil))
+		require.ErrorContains(t, openFolder(disk, Gateway, genesis), "this program reads up to format 1")
+		require.NoError(t, openFolder(disk, Gateway, genesis, migrations...))
+		_, err := disk.Stat("/srv/data/" + label(1, Gateway, genesis.ChainID()))
+		require.ErrorIs(t, err, os.ErrNotExist, "releases that read only the first label would take the folder")
+	}
+}
+
 func TestARunningSignerKeepsOthersOffItsDataAndItsVotes(t *testing.T) {
 	config, err := parseConfig([]byte(signerConfig), t.TempDir())
 	require.NoError(t, err)
