@@ -72,7 +72,7 @@ func (s *service) checkup(ctx context.Context, n *node.Node, key ledger.Key) Che
 		Backlog: n.Backlog(), Stalled: textOf(n.Stalled()), Alarms: alarms, Convicted: len(n.Evidence()) + len(n.FalseMandates()),
 		Complaints: n.Complaints(), Unready: unready(n),
 		BaseError: textOf(n.Base().Failing()), BaseAge: time.Since(n.Base().Fork().Tip().Header.Time()),
-		BaseInterval: s.genesis.BaseInterval(), BaseBehind: g != nil && (n.BaseLags() || n.State().CaughtUp && !g.CaughtUp()),
+		BaseInterval: s.genesis.BaseInterval(), BaseBehind: g != nil && g.WaitsForBase(),
 		Disk: n.DiskOutlook(), Signers: signers, Producers: producers,
 	}
 }
