@@ -119,6 +119,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [switches-7](bug-switches-7.md) | An honest producer that lost its journal could be convicted for good. |
 | [switches-8](bug-switches-8.md) | A proposal from before a switch silenced the honest producer of the same turn after it. |
 | [switches-false-mandates](bug-switches-false-mandates.md) | Retired keys could fill the room for false mandates. |
+| [switches-next-signers-were-full](bug-switches-next-signers-were-full.md) | A change of signers passed the chain to signers whose disks were full. |
 | [switches-retired-keys-fill-a-disk](bug-switches-retired-keys-fill-a-disk.md) | Retired keys could fill the disk of a node that was behind. |
 
 | The pool, and blocks | |

@@ -24,28 +24,27 @@ const (
 func (n *Node) couldSign(ctx context.Context, o *offer) bool {
 	ctx, cancel := context.WithTimeout(ctx, nextSetPatience)
 	defer cancel()
-	rules := o.change.Settings.RuleVersion
 	for _, members := range o.oneOf {
 		asked := make([]ledger.Signer, len(members))
 		for i, m := range members {
 			asked[i] = ledger.Signer{Key: m.Key, Weight: 1}
 		}
-		if !n.enoughAreReady(ctx, asked, rules, func(weight uint64) bool { return weight > 0 }) {
+		if !n.enoughAreReady(ctx, asked, o.change, func(weight uint64) bool { return weight > 0 }) {
 			return false
 		}
 	}
-	return o.next == nil || n.enoughAreReady(ctx, o.next.Signers, rules, o.next.IsQuorum)
+	return o.next == nil || n.enoughAreReady(ctx, o.next.Signers, o.change, o.next.IsQuorum)
 }
 
 // enoughAreReady asks all at once, and stops waiting when the weight of those that are ready is enough.
-func (n *Node) enoughAreReady(ctx context.Context, asked []ledger.Signer, ruleVersion uint32, enough func(weight uint64) bool) bool {
+func (n *Node) enoughAreReady(ctx context.Context, asked []ledger.Signer, change *ledger.Switch, enough func(weight uint64) bool) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var weight atomic.Uint64
 	var asking sync.WaitGroup
 	for _, signer := range asked {
 		asking.Go(func() {
-			if n.isReadyFor(ctx, signer, ruleVersion) && enough(weight.Add(signer.Weight)) {
+			if n.isReadyFor(ctx, signer, change) && enough(weight.Add(signer.Weight)) {
 				cancel()
 			}
 		})
@@ -54,9 +53,9 @@ func (n *Node) enoughAreReady(ctx context.Context, asked []ledger.Signer, ruleVe
 	return enough(weight.Load())
 }
 
-// isReadyFor asks a node whether it follows the chain, knows a rule version, and holds its vote key, which is zero in other roles.
-func (n *Node) isReadyFor(ctx context.Context, signer ledger.Signer, ruleVersion uint32) bool {
-	tip, m := n.chain.Tip(), Member{Key: signer.Key}
+// isReadyFor asks a node whether it follows the chain, knows a switch's rules, and holds its vote key, which is zero in other roles.
+func (n *Node) isReadyFor(ctx context.Context, signer ledger.Signer, change *ledger.Switch) bool {
+	tip, m, ruleVersion := n.chain.Tip(), Member{Key: signer.Key}, change.Settings.RuleVersion
 	if ruleVersion != tip.Settings.RuleVersion || m.Key == n.self {
 		n.call(ctx, &m)
 	} else if c, err := AskCondition(ctx, n.network, m.Key); err == nil { // one that follows the chain knows its rules
@@ -67,6 +66,9 @@ func (n *Node) isReadyFor(ctx context.Context, signer ledger.Signer, ruleVersion
 	}
 	if c := m.Condition; c != nil && c.Fetching > 0 && n.chain.HasBody(c.Fetching) {
 		return false // those who leave may have the only copies; a block that this signer cannot give holds nothing up
+	}
+	if c := m.Condition; c != nil && c.DiskFull && change.Signers != nil {
+		return false // it would sign no payment; a change of settings is no worse for that, and may be what frees its disk
 	}
 	c, lag := m.Condition, nextSetLagBlocks+uint64(nextSetPatience/tip.Genesis.BlockInterval())
 	return c != nil && c.VoteKey == signer.VoteKey && c.BaseRead && !c.NeedsAccounts && !c.Halted && c.Height >= tip.Height-min(tip.Height, lag) &&

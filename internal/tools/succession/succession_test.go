@@ -215,6 +215,13 @@ func TestASignerThatLacksItsVoteKeyIsNotReady(t *testing.T) {
 	}
 }
 
+func TestAFullSignerIsReadyForAChangeOfSettingsButNotOfSigners(t *testing.T) {
+	signer, fee := founders.Set.Signers[0], uint64(5)
+	full := &node.Condition{VoteKey: signer.VoteKey, DiskFull: true}
+	require.Empty(t, propose(t, Edits{Settings: SettingsEdits{MinFee: &fee}}).misfit(signer, full))
+	require.Equal(t, "has a full disk", propose(t, Edits{Add: heirs.Set.Signers[:1]}).misfit(signer, full))
+}
+
 func must[T any](value T, err error) T {
 	if err != nil {
 		panic(err)
