@@ -11,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/internal/base/simchain"
+	"github.com/tallyport/quillway/internal/lab/knownbug"
 	"github.com/tallyport/quillway/internal/sys/alarm"
 	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/ledger"
@@ -24,6 +26,50 @@ func FuzzCondition(f *testing.F) {
 		if condition := new(Condition); codec.Decode(reply, condition) == nil {
 			_ = condition.Phase.String()
 		}
+	})
+}
+
+// restartOn stops every node for some base intervals, and starts them on another simulator.
+func (c *cluster) restartOn(baseChain *simchain.Chain) {
+	stopAll(c.hosts()...)
+	time.Sleep(2 * ledger.FinalDepth * c.genesis.BaseInterval())
+	for _, h := range c.hosts() {
+		h.config.Source = baseChain.Source("all")
+	}
+	startAll(c.hosts()...)
+	time.Sleep(30 * time.Second)
+}
+
+// newClusterThatLostItsBase returns nodes that have restarted, and whose base role has come back with an empty disk.
+func newClusterThatLostItsBase(t *testing.T) *cluster {
+	c := newCluster(t, 1, 1)
+	c.start()
+	for range 2 * ledger.FinalDepth {
+		require.NoError(t, c.baseChain.Mine(t.Context()))
+		time.Sleep(c.genesis.BlockInterval())
+	}
+	empty, err := simchain.Open(simchain.Config{Genesis: c.genesis})
+	require.NoError(t, err)
+	c.restartOn(empty)
+	return c
+}
+
+func TestNodesSayThatTheBaseRoleHasGoneBackAndGoOnOnceItHasItsData(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newClusterThatLostItsBase(t)
+		require.True(t, c.signers[0].Alarms().Raised(alarm.BaseWentBack))
+		c.restartOn(c.baseChain)
+		require.False(t, c.signers[0].Alarms().Raised(alarm.BaseWentBack))
+		c.confirm(0)
+	})
+}
+
+func TestAStoppedChainGoesOnThoughTheBaseRoleHasGoneBack(t *testing.T) {
+	if knownbug.Expect(t, "the chain stays stopped") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		require.True(t, newClusterThatLostItsBase(t).signers[0].Flowing(), "the chain stays stopped")
 	})
 }
 

@@ -22,6 +22,7 @@ const (
 	BlockWithheld  Kind = "block_withheld"  // the next block has a certificate, and no peer shows the block
 	WrongVoteKey   Kind = "wrong_vote_key"  // the signer set gives this signer a vote key that it does not hold
 	StartBlocked   Kind = "start_blocked"   // a node that has started waits for others who may never come
+	BaseWentBack   Kind = "base_went_back"  // the base role has lost blocks, so nothing is anchored
 	HistoryGap     Kind = "history_gap"     // a node lacks some blocks' transfers that it should keep
 	DiskFull       Kind = "disk_full"       // a signer has room only for a change of signers or settings
 	ArchiveFailing Kind = "archive_failing" // the bucket cannot be read or written
@@ -50,7 +51,7 @@ type condition struct {
 // NewBoard returns an empty Board. Either argument may be nil.
 func NewBoard(log *slog.Logger, metrics prometheus.Registerer) *Board {
 	b := &Board{log: cmp.Or(log, slog.New(slog.DiscardHandler)), raised: map[Kind]condition{}}
-	for _, kind := range []Kind{FutureTip, BlockWithheld, WrongVoteKey, StartBlocked, HistoryGap, DiskFull, ArchiveFailing, ArchiveDamaged} {
+	for _, kind := range []Kind{FutureTip, BlockWithheld, WrongVoteKey, StartBlocked, BaseWentBack, HistoryGap, DiskFull, ArchiveFailing, ArchiveDamaged} {
 		promauto.With(metrics).NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "quillway_alarm", Help: "1 while an alarm of this kind is raised.", ConstLabels: prometheus.Labels{"kind": string(kind)},
 		}, func() float64 {
