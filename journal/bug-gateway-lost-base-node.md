@@ -1,5 +1,7 @@
 # A gateway that had lost its base node stayed ready, and clients gave up true tokens for its own
 
+This bug is partly open.
+
 **How it showed.** One of two gateways lost its base node, and went on following blocks. All nodes were honest.
 
 - The other gateway was then killed. About 10 s later the Go and TypeScript clients showed a final height of 10 after 44, a `final` transfer as `confirmed`, and a `reorg` that had not happened.
@@ -17,7 +19,14 @@ The Go and TypeScript clients never give up a token for a marked one. The final 
 
 **A flaw of that fix.** At first the mark also waited for 5 s. The same tester froze the gateway, and woke it before its base node. The clients were already trying again, so they took its token in those 5 s.
 
-**The command line.** That tester also saw `quillway status` print a final height of 11 after 61, since each run starts with no token. The status now has `base_lags`, and the command then prints no heights, and exits with 2.
+**A second flaw.** If the signers shared the lost base node, they had no more than the gateway, and it marked nothing. A tester of that fix found it, on real processes.
+A gateway now also marks the token once its base node has been silent for 9 s: `TestAGatewayWhoseBaseNodeIsSilentMarksANewClientsToken`.
+
+**The command line.** The tester of the clients also saw `quillway status` print a final height of 11 after 61, since each run starts with no token. The status now has `base_lags`, and the command then prints no heights, and exits with 2.
 `TestTheStatusCommandShowsNoFinalHeightOfAGatewayThatHasLostItsBaseNode` shows it. Any other caller with no token still gets that status, with `Quillway-Current: false`, since a gateway's operator needs it.
 
 **Cost.** A signer's report has one more field. A client that has seen more of the base chain gets no status, history or stream from such a gateway until its base node is back. Balances and payments go on.
+While a gateway's base node is silent, a new client's reads all wait for the signers, as those with no token do, and a false token cannot be given up there.
+
+**Still open.** The shared base node may answer, and have lost its peers. The gateway then sees only a base chain that is slow, and its client cannot tell a true token from [a liar's](bug-clients-12.md), which must not end its reads.
+A client with a base node of its own could check the token's work against that. That has not been tried. `TestAClientKeepsItsTokenAtAGatewayWhoseBaseNodeHasLostItsPeers` is expected to fail.

@@ -70,7 +70,7 @@ Old and new nodes cannot work together, so all must be upgraded at once.
 | [storage-dead-gateway-moved](bug-storage-dead-gateway-moved.md) | Signers follow a renamed bucket for a dead gateway only if all the gateways shared it. Otherwise they may wait until that one is back or unlisted. |
 | [gateway-2](bug-gateway-2.md) | In a stall, reads with no token are refused unless signers with over 30% vouch for the gateway, and so throughout one that begins while a block is being signed. A gateway that reaches neither so many nor another gateway refuses them even while it gets blocks. Each gateway calls each signer twice a second. While no gateway is current, the shipped clients send each read to all, and a silent one delays it by 4 s. |
 | [gateway-second-hand](bug-gateway-second-hand.md) | A gateway that hears under 70% of the weight has every other gateway ask the signers for it, twice a second, and checks their signatures. One that is two gateways away from the signers refuses reads with no token. |
-| [gateway-lost-base-node](bug-gateway-lost-base-node.md) | A gateway that has lost its base node is not ready. A client that has seen more of the base chain gets no status, history or stream from it until the base node is back. |
+| [gateway-lost-base-node](bug-gateway-lost-base-node.md) | A gateway that has lost its base node is not ready. A client that has seen more of the base chain gets no status, history or stream from it until the base node is back. While its base node is silent, every read of a new client waits for the signers. |
 | [gateway-resumed-snapshot](bug-gateway-resumed-snapshot.md) | With no token, the status and a look-up of anything that is not yet final wait for a round trip to the signers. So does the reply to a submission, if it is `pending` or its transfer was in a block already. Just after the gateway or its base node falls behind, a look-up waits up to 3.5 s, and the others 1.5 s. A gateway that has less as final than the signers refuses lists, streams and some look-ups with no token, for as long as its base node is away. |
 | [gateway-reads-starve-payments](bug-gateway-reads-starve-payments.md) | While an address sends more than a gateway can read, its reads of proofs and lists get as little as an eighth of the time. |
 | [gateway-busy](bug-gateway-busy.md) | A long list takes longer while other reads wait. |

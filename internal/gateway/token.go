@@ -75,7 +75,7 @@ func (g *Gateway) stamp(sent string, showsNothing bool) string {
 	if showsNothing && t == (token{}) {
 		return t.String()
 	}
-	marked := isUnsure(sent, t) && (!g.isCurrent() || g.lacksBaseBlocks())
+	marked := isUnsure(sent, t) && (!g.isCurrent() || g.mayLackBaseBlocks())
 	s := g.now()
 	t = t.merge(s.token).merge(token{height: g.chain.Tip().Height})
 	if marked {
