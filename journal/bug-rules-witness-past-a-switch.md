@@ -15,3 +15,20 @@ A liar cannot forge it, so nobody waits on a mere claim. A gateway or producer t
 `TestANodeShowsWhoeverAsksTheSwitchThatEndedTheirEpoch` have the rule. `TestAGatewayThatIsAboutToConfirmABlockNamesItAndDoesNotLookAbsent` replaces a test that required silence, and like it allows no answer below that block.
 
 **Cost.** Queries, answers and abstentions have a new field, as part of `quillway/4`.
+The gateway that is fetching a certified block now holds every node that starts. If every disk that had that block is gone, operators must [stop all nodes at once](../docs/operating.md#a-lost-quorum).
+
+## Three ways round the first fix
+
+**Found by** a second tester, on real processes. Each replaced confirmed blocks again.
+
+- **The one who remembered had been brought in by the switch,** so nobody asked it. While witnesses are short, a node that starts now asks non-members too, and takes only the switch block from their replies.
+- **Damage had set the gateway's tip back to before the switch.** It now looks for the switch in the heads above its tip too.
+- **The gateway's reads failed just when it was asked.** It now keeps recent switch blocks in memory.
+
+The damaged gateway then took the other blocks over its own saved heads, raised no alarm, and denied what it had confirmed. It now refuses to replace a head that it has confirmed, and exits, saying that the chain has forked.
+
+**Test.** The three cases of `TestOldDisksWaitForTheBlocksOfAGatewayThatIsPastASwitch`, `TestANonMemberIsHeededOnASwitchOnlyWhileWitnessesAreShort`, `TestANodeKeepsARecentSwitchThoughItsDiskCanNoLongerBeRead`
+and `TestADamagedGatewayStopsIfABlockThatItConfirmedHasBeenReplaced`.
+
+**What is left** belongs to [rules-1](bug-rules-1.md). Nodes cannot wait for a signer or gateway that their disks do not name. It stops them only if it connects before they have their witnesses, or in the 5 s after that if one is missing.
+Nor does a gateway dial signers that the switch has retired. Those can go active without it, and only the standing producers, who do reach it, then keep blocks from being made.

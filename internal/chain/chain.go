@@ -94,6 +94,7 @@ type Chain struct {
 
 	view      atomic.Pointer[tipView]
 	ahead     atomic.Pointer[headState] // heads above the tip, on the way to a snapshot; or nil
+	confirmed atomic.Uint64             // see KeepHeads
 	final     atomic.Uint64
 	firstBody atomic.Uint64
 	released  atomic.Uint64

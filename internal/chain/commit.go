@@ -269,6 +269,9 @@ func (c *Chain) commit(v *tipView, held *heldBlock, certificate ledger.Certifica
 	return nil
 }
 
+// KeepHeads has the chain refuse to replace a saved head up to a height, since wallets may have been told of it.
+func (c *Chain) KeepHeads(height uint64) { c.confirmed.Store(height) }
+
 // writeHeads saves rising heads above the tip. Some may be there already,
 // from AddHeads or from before damage set the tip back; if those are of another
 // chain they go first, so that a height never has two. It needs writeMu.
@@ -281,6 +284,10 @@ func (c *Chain) writeHeads(heads []*ledger.Signed) error {
 		case err != nil:
 			return err
 		case saved != hash:
+			if head.Height <= c.confirmed.Load() {
+				return fmt.Errorf("block %d is now signed as %s, but this node has confirmed %s there: the chain has forked. "+
+					"Keep this node's data, and see \"rival_chain\" in the operators' guide", head.Height, hash.Short(), ledger.Hash(saved).Short())
+			}
 			c.ahead.Store(nil)
 			if err := c.heads.DropFrom(head.Height); err != nil {
 				return err

@@ -63,6 +63,7 @@ func (v *voteStore) openWitness(c Config, blocks *chain.Chain) error {
 	rest, wasActive := bytes.CutPrefix(mark, []byte(hasBeenActive))
 	if wasActive && len(rest) == 8 { // an earlier version saved no height
 		w.height = binary.BigEndian.Uint64(rest)
+		blocks.KeepHeads(min(w.height, v.record.Floor.Height))
 	}
 	isWhole := wasActive && height > 0 && reached != nil && reached.Height >= w.height
 	if isWhole || string(mark) == unusedMark(ledger.KeyOf(c.Key)) {
