@@ -52,6 +52,23 @@ func TestPaymentsAreCreditedOverALinkThatIsTooSlowForAWholeBundle(t *testing.T) 
 	})
 }
 
+func TestAPayoutIsProvenByItsBlockOverASlowLink(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		payout := r.payout(600)
+		r.Seal(payout...)
+		slow := r.Gateway(func(_ http.ResponseWriter, request *http.Request, _ http.Handler) bool {
+			request.URL.RawQuery = strings.Replace(request.URL.RawQuery, "&proof=true", "", 1) // as for an old block
+			if request.URL.Query().Has("transfers") {
+				time.Sleep(6 * time.Second)
+			}
+			return false
+		})
+		for _, outcome := range must(r.connect(slow).Submit(r.minute(), payout, client.Options{})) {
+			require.True(r, outcome.Paid())
+		}
+	})
+}
+
 func TestBatchesGrowAgainOnceAGatewayAnswersQuickly(t *testing.T) {
 	onPaper(t, func(r *rig) {
 		g := r.Gateway(onPosts(hanging))

@@ -160,6 +160,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [storage-emptied-while-sealing](bug-storage-emptied-while-sealing.md) | A gateway vouched for a segment that its emptied bucket had lost. |
 | [storage-failed-copy-of-a-locked-block](bug-storage-failed-copy-of-a-locked-block.md) | A signer voted on after it had failed to copy a locked block. |
 | [storage-false-times](bug-storage-false-times.md) | False times in a merged manifest could make `since` and `until` choose the wrong blocks. |
+| [storage-full-signers-and-a-waiting-change](bug-storage-full-signers-and-a-waiting-change.md) | While a change waited, full signers filled every other node's disk. |
 | [storage-ignored-range](bug-storage-ignored-range.md) | A server that ignored a range made a sound bucket look damaged. |
 | [storage-long-hole-delays](bug-storage-long-hole-delays.md) | A long hole held up every start, and every other repair. |
 | [storage-new-signers-lack-blocks](bug-storage-new-signers-lack-blocks.md) | A change of signers took effect before the new ones had the unarchived blocks. |

@@ -412,6 +412,22 @@ func TestAFullSignerSpendsNoReserveOnAChangeWhoseGatewaysAreNotRunning(t *testin
 	})
 }
 
+func TestAChangeThatWaitsHasFullSignersFillNoOtherNodesDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, leave, unlist := newFilling(t, func(*cluster) {})
+		leave(0, lowBytes)
+		leave(1, lowBytes)
+		notRunning := c.keys.Replacing(2).Set
+		require.NoError(t, c.gateway.OfferSwitch(c.keys.Approve(c.genesis.ChainID(), 1, notRunning, &c.genesis.Settings)))
+		time.Sleep(10 * time.Second)
+		before, _ := c.signers[2].Chain().DiskSpace()
+		time.Sleep(time.Minute)
+		after, _ := c.signers[2].Chain().DiskSpace()
+		require.Equal(t, before, after)
+		unlist()
+	})
+}
+
 // Full signers vote only on a block with a switch, so a producer that gave the switch up at this height would stop the chain for good.
 func TestFullSignersCanStillHandOverToOneWithRoom(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -135,3 +135,13 @@ test("a feed asks for smaller bundles while they run out of time", async () => {
     await assert.rejects(feed.page(0, feed.proven, BUNDLE_TRANSFERS, new AbortController().signal));
   assert.deepEqual(limits, ["4096", "1024", "256"]);
 });
+
+test("a whole block gets more time each time that it has run out", async () => {
+  const fetch = async (_: unknown, { signal }: RequestInit = {}) => {
+    await sleep(200, signal!);
+    signal!.throwIfAborted();
+    return Response.json("block");
+  };
+  const gateways = new Gateways({ gateways: ["http://slow"], patienceMs: 1, fetch });
+  assert.equal(await gateways.call({ path: "/", transfers: 50 }, AbortSignal.timeout(30_000), String), "block");
+});
