@@ -337,6 +337,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [abuse-stopped-too-soon](bug-abuse-stopped-too-soon.md) | An attack that was stopped too soon said that nothing had answered it. |
 | [drill-junk-flood-in-a-stall](bug-drill-junk-flood-in-a-stall.md) | A late block made a gateway turn whole batches away. |
 | [drill-late-anchor](bug-drill-late-anchor.md) | A drill waited for an alarm that was rightly not raised. |
+| [tests-cached-base-block](bug-tests-cached-base-block.md) | A test of the base chain's copy could fail by chance. |
 | [tests-custody-stops-the-clock](bug-tests-custody-stops-the-clock.md) | A signer with a new disk could stop simulated time. |
 | [tests-full-disk-forewarned](bug-tests-full-disk-forewarned.md) | The fault `full_disk` did not always make a signer's write fail. |
 | [tests-late-first-repair](bug-tests-late-first-repair.md) | A test counted a first repair as a retry. |

@@ -179,10 +179,15 @@ func TestDamageToTheBaseChainsCopyIsNotTakenForAReorg(t *testing.T) {
 	stop := run(t, w.follower.Run)
 	w.await()
 	stop()
-	w.follower, err = base.Open(config)
-	require.NoError(t, err)
-
-	failing.On()
+	// The copy's cache drops blocks at random, so an open can leave it with the final one and all that lead to it.
+	for range 100 {
+		failing.Off()
+		w.follower, err = base.Open(config)
+		require.NoError(t, err)
+		if failing.On(); w.follower.Fork().At(n.rules.record.final.baseHeight) == nil {
+			break
+		}
+	}
 	require.Nil(t, w.follower.Fork().At(n.rules.record.final.baseHeight))
 	n.view()
 	require.Empty(t, n.rules.record.alarms)

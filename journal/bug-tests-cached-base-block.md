@@ -1,0 +1,9 @@
+# A test of the base chain's copy could fail by chance
+
+**Found by** CI.
+
+**How it showed.** `TestDamageToTheBaseChainsCopyIsNotTakenForAReorg` once read a block that it expected to be unreadable.
+
+**Cause.** The test's. It fails every read of the disk, but the copy keeps 256 of the test's 300 blocks in memory, and chooses them at random. Now and then those included the final block and all that lead to it.
+
+**Fix.** The test opens the copy again until that block has to come from the disk. What it then requires is the same.
