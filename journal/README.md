@@ -119,6 +119,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [switches-7](bug-switches-7.md) | An honest producer that lost its journal could be convicted for good. |
 | [switches-8](bug-switches-8.md) | A proposal from before a switch silenced the honest producer of the same turn after it. |
 | [switches-false-mandates](bug-switches-false-mandates.md) | Retired keys could fill the room for false mandates. |
+| [switches-forgotten-in-restarts](bug-switches-forgotten-in-restarts.md) | A rolling restart dropped a change of signers that was waiting. |
 | [switches-next-signers-were-full](bug-switches-next-signers-were-full.md) | A change of signers passed the chain to signers whose disks were full. |
 | [switches-retired-keys-fill-a-disk](bug-switches-retired-keys-fill-a-disk.md) | Retired keys could fill the disk of a node that was behind. |
 
@@ -170,13 +171,16 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [storage-ready-before-its-bucket](bug-storage-ready-before-its-bucket.md) | A gateway could be ready before it had read its bucket. |
 | [storage-record-hidden-in-an-address](bug-storage-record-hidden-in-an-address.md) | After one damaged byte, a bidder's address could replace a committed block. |
 | [storage-renamed-between-two-answers](bug-storage-renamed-between-two-answers.md) | One bucket could count as two while it was renamed. |
+| [storage-reserve-grew-at-a-switch](bug-storage-reserve-grew-at-a-switch.md) | Raising the largest block made signers full, and stopped payments. |
 | [storage-unread-blocks-released](bug-storage-unread-blocks-released.md) | A gateway dropped blocks that it had failed to read, and so had not archived. |
 | [storage-unread-copies-dropped](bug-storage-unread-copies-dropped.md) | Signers dropped the last copies of final blocks because their reads failed for some seconds. |
 | [storage-unread-evidence](bug-storage-unread-evidence.md) | Evidence that one start could not read was written over. |
 | [storage-unread-files-stay-hidden](bug-storage-unread-files-stay-hidden.md) | Blocks that a start could not read stayed hidden, or were lost, once the disk was back. |
+| [storage-unread-files-unnamed](bug-storage-unread-files-unnamed.md) | No log named a file that was kept because it could not be read. |
 | [storage-unread-snapshots-deleted](bug-storage-unread-snapshots-deleted.md) | Sound snapshots were deleted because one start could not read them. |
 | [storage-unsaved-but-readable](bug-storage-unsaved-but-readable.md) | What could be read back was taken for saved. |
 | [storage-witness-with-damaged-heads](bug-storage-witness-with-damaged-heads.md) | A gateway with damaged heads let old disks replace a block that it had confirmed. |
+| [storage-wrong-bytes](bug-storage-wrong-bytes.md) | A signer whose disk gave wrong bytes for a moment dropped blocks that no bucket had. |
 
 | Finality, catching up and links | |
 |---|---|

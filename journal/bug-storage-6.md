@@ -31,7 +31,7 @@ A signer that waits for gateways logs that at once, and the doctor warns 30 days
 - Its copy of the base chain went on growing, until the signer died of it at each start. New base blocks now wait in memory until there is room. Beyond 512 MiB it reads no more of them, stays up, and still
   drops blocks once the gateways are back. `TestAFullSignersReserveOutlastsAnyGrowthOfTheBaseChain`, `TestWithNoRoomNewBlocksWaitInMemoryUpToABound`.
 
-**Cost.** 768 MiB and eight of the largest blocks of each signer's disk are not used for payments, and a full signer may use 512 MiB more memory.
+**Cost.** [1.7 GiB](bug-storage-reserve-grew-at-a-switch.md) of each signer's disk are not used for payments, and a full signer may use 512 MiB more memory.
 On real processes with full disks, blocks flowed again 9 s after `settings submit` began.
 
 **Still open.** To vote, a signer needs every head since its tip, and the base chain. Both grow without end, so any reserve is used up at last, and the signer then counts as down until it has more disk.

@@ -7,7 +7,7 @@ It wrote them as holes, and released them from its disk. With no peer to ask, th
 
 **Cause.** The check that the disk has no block that the bucket lacks took any error for "has none".
 
-**Fix.** Only a pruned block counts as absent. One that reads as damaged holds its segment for a minute, and is then read again. A read that fails, or any other error, holds it until that ends.
+**Fix.** Only a pruned block counts as absent. One that is missing holds its segment for a minute, and is then read again. A read that fails or [gives wrong bytes](bug-storage-wrong-bytes.md), or any other error, holds it until that ends.
 
 **Test.** `TestADiskThatIsAwayForAMomentIsNotReleasedOfBlocksThatTheBucketLacks`, and `TestBlocksThatStayDamagedOnTheDiskDoNotStopPruning`.
 

@@ -7,7 +7,7 @@ Within 3 s each signer deleted those blocks. The disks were sound, but the trans
 
 **Cause.** A hole holds a signer only at a block that it could give. The signer took any error for "I have no copy".
 
-**Fix.** A log now says when a failed read may be hiding a record. A signer keeps such a block, and one that it cannot read for any other reason but that it is absent or reads wrongly. A gateway does the same.
+**Fix.** A log now says when a failed read may be hiding a record. A signer keeps such a block, and one that it cannot read for any other reason but that it is absent. A gateway does the same. [Wrong bytes](bug-storage-wrong-bytes.md) came later.
 
 **Tests.** `TestASignerKeepsBlocksThatItCannotReadIfTheyMayFillAHole`, `TestADiskThatIsAwayForAMomentIsNotReleasedOfBlocksThatTheBucketLacks`.
 

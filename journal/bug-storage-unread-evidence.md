@@ -6,8 +6,8 @@
 
 **Cause.** Any failure to open or read the file counted as damage.
 
-**Fix.** The node starts as before, but tries the file again each second for a minute before it writes, and adds what it finds.
+**Fix.** The node starts as before, but renames the file to `evidence.N.unread` before it writes. It tries such files every 10 s, and adds what it finds. A first fix waited for a minute, and then still wrote over the file.
 
-**Test.** `TestEvidenceThatOneStartCouldNotReadIsNotWrittenOver`.
+**Tests.** `TestEvidenceThatOneStartCouldNotReadIsNotWrittenOver` and `TestEvidenceComesBackHoweverLongItCouldNotBeRead`.
 
-**Cost.** With a bad sector in the file, new evidence is not saved in the first minute. Until the file has been read, `/v1/evidence` lacks its proofs.
+**Cost.** A file that stays damaged is kept, and read every 10 s. Until the file has been read, `/v1/evidence` lacks its proofs.

@@ -51,7 +51,9 @@ Old and new nodes cannot work together, so all must be upgraded at once.
 | [storage-witness-with-damaged-heads](bug-storage-witness-with-damaged-heads.md) | After a gateway has lost its last heads, a cold start with a signer missing waits for that signer, or for operators. A gateway syncs once more for each block. |
 | [storage-disk-away-at-a-start](bug-storage-disk-away-at-a-start.md) | A node whose disk answers no reads as it starts must be started again. A log file with a bad sector takes its room twice. |
 | [storage-unread-copies-dropped](bug-storage-unread-copies-dropped.md) | A bad sector in a block that no other node or bucket has stops that node's pruning, until an operator moves the file away. |
-| [gateway-unread-base-blocks](bug-gateway-unread-base-blocks.md), [storage-unread-evidence](bug-storage-unread-evidence.md) | A gateway refuses some reads about old base blocks while it fetches its copy of them again. With a bad sector in `evidence`, a node saves no new proof in its first minute. |
+| [gateway-unread-base-blocks](bug-gateway-unread-base-blocks.md), [storage-unread-evidence](bug-storage-unread-evidence.md) | A gateway refuses some reads about old base blocks while it fetches its copy of them again. A damaged `evidence` file is kept, and read every 10 s. |
+| [storage-wrong-bytes](bug-storage-wrong-bytes.md) | Lasting damage to a block that no other node or bucket has stops that node's pruning, until an operator moves the file away. |
+| [switches-forgotten-in-restarts](bug-switches-forgotten-in-restarts.md) | Nodes keep a new file, `data/changes`. Restarting them all no longer withdraws a change that waits. |
 | [storage-unread-files-stay-hidden](bug-storage-unread-files-stay-hidden.md) | A log file with a bad sector is read again once a minute, for as long as it is kept. It stops a node whose file system has no hard links, until an operator renames it. |
 | [storage-unread-snapshots-deleted](bug-storage-unread-snapshots-deleted.md), [storage-unread-blocks-released](bug-storage-unread-blocks-released.md) | A node that has fallen back below a snapshot can hold three. A gateway's pruning waits a minute for each segment with a block that both its disk and its bucket have lost. |
 | [storage-read-that-fails-once](bug-storage-read-that-fails-once.md) | A write to a log file with a bad sector first copies that file. With no room for the copy, the node stops. |
@@ -107,7 +109,7 @@ Old and new nodes cannot work together, so all must be upgraded at once.
 | [storage-2](bug-storage-2.md) | If no listed gateway has a bucket outside `data`, each signer's disk grows for ever: 70 GB a day at 5,000 a second. |
 | [storage-1](bug-storage-1.md) | A signer with a new disk fetches what is not archived: about 3 GB on Bitcoin, at 5,000 a second. |
 | [storage-9](bug-storage-9.md) | It also fetches all old heads: 8 GB, and at least seven hours, for each year. |
-| [storage-6](bug-storage-6.md) | Each signer keeps 768 MiB and eight of the largest blocks in reserve. A full one keeps up to 512 MiB of the base chain in memory. |
+| [storage-6](bug-storage-6.md) | Each signer keeps [1.7 GiB](bug-storage-reserve-grew-at-a-switch.md) in reserve. A full one keeps up to 512 MiB of the base chain in memory. |
 | [storage-unsaved-but-readable](bug-storage-unsaved-but-readable.md) | Each start writes the last file of blocks again: about 50 MB at 5,000 a second. A full disk that never writes in place, such as ZFS, needs that much room for a start. A client writes its whole store again each time it opens it. |
 | [clients-frozen-store](bug-clients-frozen-store.md) | A TypeScript file store needs room for a copy of itself each time it is opened, and cannot be a file that is mounted alone into a container. |
 | [storage-clock-hides-failed-sync](bug-storage-clock-hides-failed-sync.md) | Each write to an older file of a log makes and removes an empty file. |

@@ -17,7 +17,7 @@ const (
 	// Segments that signers wait for are read back at readBackSpeed times the pace of the chain. Any peer
 	// can ask for that, so it is not much faster than the scrub.
 	readBackSpeed = 8
-	// damagePatience is how long a block that the bucket lacks must read wrongly from the disk before it may go.
+	// damagePatience is how long a block that the bucket lacks must be missing from the disk before it may go.
 	damagePatience = time.Minute
 )
 
@@ -87,7 +87,7 @@ func (s *scrubber) release(ctx context.Context) (worked bool, err error) {
 }
 
 // checkLacking looks on the disk for the blocks that a manifest lacks. It returns chain.ErrDamaged if it finds none,
-// and some read wrongly.
+// and some should be there.
 func (s *scrubber) checkLacking(m *manifest) (unread error) {
 	for _, b := range m.blocks {
 		if !m.lacks(&b.Header) {

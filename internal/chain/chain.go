@@ -45,7 +45,7 @@ var (
 	ErrPruned = errors.New("this node no longer keeps the block's transfers; ask a gateway that keeps them all")
 	// ErrDamaged means that the disk lost something. Damaged lists it until it is repaired.
 	ErrDamaged = errors.New("damaged on this node's disk; it will be fetched again from peers")
-	// ErrUnread comes with ErrDamaged or ErrPruned if a read has failed. The disk may then have the block all the same.
+	// ErrUnread comes with ErrDamaged or ErrPruned if a read has failed or given wrong bytes. The disk may then have the block all the same.
 	ErrUnread = store.ErrUnread
 )
 

@@ -214,8 +214,8 @@ func (c *Chain) resume(ctx context.Context) error {
 // It slows down while reads go on failing, since they may be of a bad sector.
 func (c *Chain) reread(ctx context.Context) error {
 	// Only a start can pass a snapshot over.
-	passedOver := true
-	for period := minRereadPeriod; wait.For(ctx, period); {
+	passedOver, named := true, c.nameOriginals(nil)
+	for period := minRereadPeriod; wait.For(ctx, period); named = c.nameOriginals(named) {
 		heads, bodies := c.heads.Rescan(), c.bodies.Rescan()
 		if passedOver {
 			var err error
@@ -228,4 +228,16 @@ func (c *Chain) reread(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// nameOriginals warns of each kept file that is not among those named already, and returns them all.
+func (c *Chain) nameOriginals(named []string) []string {
+	kept := append(c.heads.Originals(), c.bodies.Originals()...)
+	for _, path := range kept {
+		if !slices.Contains(named, path) {
+			c.log.Warn("part of this file could not be read, and it may have the only copy of some blocks; "+
+				"check the disk, and delete neither the file nor data until the node has caught up", "file", path)
+		}
+	}
+	return kept
 }

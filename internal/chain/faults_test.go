@@ -3,6 +3,7 @@ package chain
 import (
 	"bytes"
 	"errors"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -529,6 +530,18 @@ func TestReadsThatFailForAWhileAtAStartHideNoBlockOnceTheyEnd(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAFileThatIsKeptBecauseItCouldNotBeReadIsNamedOnceInTheLog(t *testing.T) {
+	s, disk := theStory(t), vfs.NewMem()
+	require.NoError(t, s.tell(t, s.open(t, disk), 3).Close())
+	require.NoError(t, disk.Link("chain/bodies/000000000000.log", "chain/bodies/000000000000.log.1-32.unread"))
+	var logged bytes.Buffer
+	synctest.Test(t, func(t *testing.T) {
+		run(t, s.open(t, disk, func(config *Config) { config.Log = slog.New(slog.NewTextHandler(&logged, nil)) }))
+		time.Sleep(time.Minute)
+	})
+	require.Equal(t, 1, strings.Count(logged.String(), "bodies/000000000000.log.1-32.unread"))
 }
 
 func TestOpeningBalancesThatOneStartCouldNotReadAreLoadedOnceTheyCanBe(t *testing.T) {

@@ -399,6 +399,31 @@ func TestSignersThatAreFullFillNoOtherNodesDisk(t *testing.T) {
 	})
 }
 
+// A largeDisk has 16 GiB.
+type largeDisk struct {
+	vfs.FS
+	freeBytes uint64
+}
+
+func (d largeDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: d.freeBytes, TotalBytes: 16 << 30}, nil
+}
+
+func TestRaisingTheLargestBlockMakesNoSignerFull(t *testing.T) {
+	for _, freeBytes := range []uint64{1500 << 20, 1800 << 20} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newCluster(t, 1)
+			signer, larger := c.signers[0], c.genesis.Settings
+			signer.config.FS, larger.MaxBlockBytes = largeDisk{signer.config.FS, freeBytes}, ledger.MaxBlockBytes
+			c.start()
+			wasFull := signer.lacksRoom()
+			require.NoError(t, c.gateway.OfferSwitch(c.keys.Approve(c.genesis.ChainID(), 1, nil, &larger)))
+			c.until("the change is in force", func() bool { return signer.Chain().Tip().NextEpochNumber() == 1 })
+			require.Equal(t, wasFull, signer.lacksRoom())
+		})
+	}
+}
+
 func TestAFullSignerSpendsNoReserveOnAChangeWhoseGatewaysAreNotRunning(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, leave, unlist := newFilling(t, func(*cluster) {})

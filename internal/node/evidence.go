@@ -13,7 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallyport/quillway/internal/sys/durable"
-	"github.com/tallyport/quillway/internal/sys/wait"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
@@ -22,18 +21,18 @@ const (
 	maxKeptEvidence       = 4 * ledger.MaxSigners
 	maxFalseMandates      = 64
 	maxEvidenceStoreBytes = 4 << 20
-	// evidenceRereads are made, a second apart, before a file that cannot be read counts as damaged.
-	evidenceRereads = 60
+	// evidenceRereadPeriod is the time between tries of a file that could not be read.
+	evidenceRereadPeriod = 10 * time.Second
 )
 
 // evidenceStore keeps proofs of lying. Peers repeat evidence for ever, so it is written in the
-// background, and a damaged file is simply started again.
+// background. A file that cannot be read whole is set aside and never written over, since the failure may pass.
 type evidenceStore struct {
 	disk  vfs.FS
 	dir   string
 	dirty chan struct{}
-	// unread says that the file could not be read at the start.
-	unread bool
+	// unread says that the file at path could not be read, and failing says so of that or one that was set aside.
+	unread, failing bool
 
 	mu sync.Mutex
 	proofs
@@ -53,15 +52,42 @@ func (k *proofs) Code(c *codec.Codec) {
 // path names the file, which holds a hash of the encoded proofs, and then the proofs.
 func (s *evidenceStore) path() string { return s.disk.PathJoin(s.dir, "evidence") }
 
+// asidePath names a file that was set aside. Serials count from 1.
+func (s *evidenceStore) asidePath(serial int) string {
+	return fmt.Sprintf("%s.%d.unread", s.path(), serial)
+}
+
 func openEvidenceStore(disk vfs.FS, dir string) *evidenceStore {
-	s := &evidenceStore{disk: disk, dir: dir, dirty: make(chan struct{}, 1)}
-	s.proofs, s.unread = s.read()
+	s := &evidenceStore{disk: disk, dir: dir}
+	s.proofs, s.unread = s.read(s.path())
+	s.load()
+	s.dirty = make(chan struct{}, 1) // only now, since what was loaded needs no write
 	return s
 }
 
-// read returns no proofs for a file that is missing or damaged.
-func (s *evidenceStore) read() (saved proofs, failed bool) {
-	file, err := s.disk.Open(s.path())
+// load adds the proofs of the files that were set aside, and of the present one if it is still unread.
+func (s *evidenceStore) load() {
+	s.unread = s.unread && s.add(s.path())
+	count, err := s.countAside()
+	s.failing = s.unread || err != nil
+	for serial := 1; serial <= count; serial++ {
+		s.failing = s.add(s.asidePath(serial)) || s.failing
+	}
+}
+
+func (s *evidenceStore) countAside() (count int, err error) {
+	for ; ; count++ {
+		if _, err := s.disk.Stat(s.asidePath(count + 1)); errors.Is(err, fs.ErrNotExist) {
+			return count, nil
+		} else if err != nil {
+			return count, err
+		}
+	}
+}
+
+// read returns no proofs, and no failure, for a file that is missing.
+func (s *evidenceStore) read(path string) (saved proofs, failed bool) {
+	file, err := s.disk.Open(path)
 	if err != nil {
 		return proofs{}, !errors.Is(err, fs.ErrNotExist)
 	}
@@ -69,23 +95,20 @@ func (s *evidenceStore) read() (saved proofs, failed bool) {
 	const sumBytes = len(ledger.Hash{})
 	data, err := io.ReadAll(io.LimitReader(file, maxEvidenceStoreBytes))
 	if err != nil || len(data) < sumBytes || ledger.Hash(data) != ledger.LeafHash(data[sumBytes:]) || codec.Decode(data[sumBytes:], &saved) != nil {
-		return proofs{}, err != nil
+		return proofs{}, true
 	}
 	return saved, false
 }
 
-// reread comes before the first write, since the disk may only have been away.
-func (s *evidenceStore) reread(ctx context.Context) {
-	for try := 0; s.unread && try < evidenceRereads && wait.For(ctx, time.Second); try++ {
-		var saved proofs
-		saved, s.unread = s.read()
-		for _, e := range saved.evidence {
-			s.keepEvidence(e)
-		}
-		for _, m := range saved.mandates {
-			s.keepMandate(m)
-		}
+func (s *evidenceStore) add(path string) (failed bool) {
+	saved, failed := s.read(path)
+	for _, e := range saved.evidence {
+		s.keepEvidence(e)
 	}
+	for _, m := range saved.mandates {
+		s.keepMandate(m)
+	}
+	return failed
 }
 
 func (s *evidenceStore) keepEvidence(e ledger.Evidence) {
@@ -122,21 +145,35 @@ func (s *evidenceStore) touch() {
 }
 
 func (s *evidenceStore) run(ctx context.Context) error {
-	s.reread(ctx)
-	for ctx.Err() == nil {
+	for {
+		var reread <-chan time.Time
+		if s.failing {
+			reread = time.After(evidenceRereadPeriod)
+		}
 		select {
 		case <-ctx.Done():
 			return nil
+		case <-reread:
+			s.load()
 		case <-s.dirty:
-		}
-		if err := s.write(); err != nil {
-			return fmt.Errorf("saving evidence: %w", err)
+			if err := s.write(); err != nil {
+				return fmt.Errorf("saving evidence: %w", err)
+			}
 		}
 	}
-	return nil
 }
 
 func (s *evidenceStore) write() error {
+	if s.unread {
+		count, err := s.countAside()
+		if err == nil {
+			err = s.disk.Rename(s.path(), s.asidePath(count+1))
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		s.unread = false
+	}
 	s.mu.Lock()
 	data := codec.Encode(&s.proofs)
 	s.mu.Unlock()

@@ -194,8 +194,33 @@ func TestANodeStopsIfItCannotSaveEvidence(t *testing.T) {
 	})
 }
 
+func TestEvidenceComesBackHoweverLongItCouldNotBeRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk, mended := vfs.NewMem(), time.Now().Add(time.Hour)
+		s := openEvidenceStore(disk, "")
+		s.keepMandate(*ledgertest.NewSigners(0, 1).Next(ledgertest.NewSigners(0, 1).Genesis().Tip()).Mandate)
+		require.NoError(t, s.write())
+		failing := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileRead && time.Now().Before(mended) {
+				return errorfs.ErrInjected
+			}
+			return nil
+		}))
+		for _, lasts := range []time.Duration{10 * time.Minute, time.Hour} {
+			s = openEvidenceStore(failing, "")
+			s.keepEvidence(equivocation(ledger.Hash{}))
+			ctx, cancel := context.WithTimeout(t.Context(), lasts)
+			require.NoError(t, s.run(ctx))
+			cancel()
+		}
+		require.Len(t, s.mandates, 1, "with no restart")
+		require.Len(t, s.evidence, 1)
+		require.Equal(t, s.proofs, openEvidenceStore(disk, "").proofs)
+	})
+}
+
 func TestEvidenceThatOneStartCouldNotReadIsNotWrittenOver(t *testing.T) {
-	for outage, proofs := range map[time.Duration]int{5 * time.Second: 2, time.Hour: 1} { // a bad sector stops no saving
+	for outage, proofs := range map[time.Duration]int{5 * time.Second: 2, time.Hour: 2} { // a bad sector stops no saving
 		synctest.Test(t, func(t *testing.T) {
 			disk, mended := vfs.NewMem(), time.Now().Add(outage)
 			s := openEvidenceStore(disk, "")

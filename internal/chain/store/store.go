@@ -35,8 +35,8 @@ const (
 // dropped, or is damaged.
 var ErrMissing = errors.New("no intact record")
 
-// ErrUnread comes with ErrMissing if a read has failed, so that the record may be there all the same.
-var ErrUnread = errors.New("the disk failed a read")
+// ErrUnread comes with ErrMissing if a read has failed or given wrong bytes. That may pass, so the record may be there all the same.
+var ErrUnread = errors.New("the disk failed a read, or gave wrong bytes")
 
 var errHidden = fmt.Errorf("%w: %w", ErrMissing, ErrUnread)
 
@@ -141,11 +141,9 @@ func (l *Log) find(height uint64, visit func(*segment, frame) error) error {
 	}
 	missing := ErrMissing
 	for _, s := range files {
-		frames, failing, err := s.at(height)
+		frames, err := s.at(height)
 		if err != nil {
 			return err
-		} else if failing {
-			missing = errHidden
 		}
 		for _, f := range slices.Backward(frames) {
 			if err := visit(s, f); errors.Is(err, ErrUnread) {
@@ -153,6 +151,9 @@ func (l *Log) find(height uint64, visit func(*segment, frame) error) error {
 			} else if !errors.Is(err, ErrMissing) {
 				return err
 			}
+		}
+		if s.miss() {
+			missing = errHidden
 		}
 	}
 	return missing

@@ -42,6 +42,16 @@ func (l *Log) findOriginals() error {
 	return err
 }
 
+// Originals returns the paths of the files that are kept because a copy could not take them whole.
+func (l *Log) Originals() (paths []string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, o := range l.originals {
+		paths = append(paths, o.path)
+	}
+	return paths
+}
+
 // originalsOf returns those of one segment, newest first.
 func (l *Log) originalsOf(number uint64) []original {
 	l.mu.Lock()
@@ -103,8 +113,8 @@ func (l *Log) removeOriginals(number uint64) error {
 	return nil
 }
 
-// Rescan scans again each file in which a read has failed, and reports whether one still does. A bad sector can take
-// seconds to fail, so no read or write waits for this.
+// Rescan scans again each file in which a read has failed or gone wrong, and reports whether one still fails. A bad sector
+// can take seconds to fail, so no read or write waits for this.
 func (l *Log) Rescan() (failing bool) {
 	l.mu.Lock()
 	segments := slices.Clone(l.cache)

@@ -1,0 +1,65 @@
+package node
+
+import (
+	"context"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/tallyport/quillway/internal/sys/durable"
+	"github.com/tallyport/quillway/internal/sys/wait"
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
+)
+
+// saveOffersEvery also bounds the writes that a stranger can cause by offering approved switches in turn.
+const saveOffersEvery = 500 * time.Millisecond
+
+// savedOffers needs no checksum, since each switch carries its approval.
+type savedOffers []ledger.Switch
+
+// Code implements codec.Value.
+func (s *savedOffers) Code(c *codec.Codec) { codec.List(c, (*[]ledger.Switch)(s), maxOffers) }
+
+// keepOffers keeps the offers through a restart, since a switch may wait for longer than any node runs.
+// Other nodes hold them too, so a disk that fails or is full here stops nothing.
+func (n *Node) keepOffers(ctx context.Context) error {
+	path := n.config.FS.PathJoin(n.config.Dir, "changes")
+	var saved []*offer
+	changes := n.readOffers(path)
+	for i := range changes {
+		if n.OfferSwitch(&changes[i]) != nil {
+			continue // another has cancelled it, or it is damaged
+		}
+		if o := n.findOffer(changes[i].Statement().Hash); o != nil {
+			saved = append(saved, o)
+		}
+	}
+	for running := true; running; {
+		running = wait.For(ctx, saveOffersEvery)
+		if held := n.lookAtOffers(); !slices.Equal(held, saved) && n.writeOffers(path, held) == nil {
+			saved = held
+		}
+	}
+	return nil
+}
+
+func (n *Node) readOffers(path string) (changes savedOffers) {
+	file, err := n.config.FS.Open(path)
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	if data, err := io.ReadAll(file); err != nil || codec.Decode(data, &changes) != nil {
+		return nil
+	}
+	return changes
+}
+
+func (n *Node) writeOffers(path string, held []*offer) error {
+	var changes savedOffers
+	for _, o := range held {
+		changes = append(changes, *o.change)
+	}
+	return durable.WriteFile(n.config.FS, path, codec.Encode(&changes))
+}
