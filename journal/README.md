@@ -121,6 +121,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [switches-false-mandates](bug-switches-false-mandates.md) | Retired keys could fill the room for false mandates. |
 | [switches-forgotten-in-restarts](bug-switches-forgotten-in-restarts.md) | A rolling restart dropped a change of signers that was waiting. |
 | [switches-next-signers-were-full](bug-switches-next-signers-were-full.md) | A change of signers passed the chain to signers whose disks were full. |
+| [switches-not-repeated-in-a-stop](bug-switches-not-repeated-in-a-stop.md) | While no block came, a change never reached a node that had missed it. |
 | [switches-retired-keys-fill-a-disk](bug-switches-retired-keys-fill-a-disk.md) | Retired keys could fill the disk of a node that was behind. |
 
 | The pool, and blocks | |

@@ -453,6 +453,30 @@ func TestAChangeThatWaitsHasFullSignersFillNoOtherNodesDisk(t *testing.T) {
 	})
 }
 
+func TestAChangeThatEndsAStopReachesThoseWhoWereAwayWhenItWasOffered(t *testing.T) {
+	for name, away := range map[string]func(*cluster) *host{
+		"the producer":           func(c *cluster) *host { return c.producer },
+		"a signer that it needs": func(c *cluster) *host { return c.signers[1] },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c, leave, _ := newFilling(t, func(*cluster) {})
+				leave(0, lowBytes)
+				leave(1, lowBytes)
+				time.Sleep(10 * time.Second)
+				c.signers[3].stop()
+				away(c).stop()
+				alive := c.genesis.Settings
+				alive.Gateways = alive.Gateways[:1]
+				require.NoError(t, c.gateway.OfferSwitch(c.keys.Approve(c.genesis.ChainID(), 1, nil, &alive)))
+				time.Sleep(time.Second)
+				away(c).start()
+				c.until("the dead gateway is unlisted", func() bool { return len(c.gateway.Chain().Tip().Settings.Gateways) == 1 })
+			})
+		})
+	}
+}
+
 // Full signers vote only on a block with a switch, so a producer that gave the switch up at this height would stop the chain for good.
 func TestFullSignersCanStillHandOverToOneWithRoom(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
