@@ -1,15 +1,15 @@
 # A gateway that could not read an old base block answered as if it were on no fork
 
 **How it showed.** While reads of the copy of the base chain gave EIO, `/v1/tenures` and `/v1/base` called sound base blocks orphaned.
-The receipts of final transfers had the status `confirmed` and no settlement, and so had a bundle's blocks. The transfers themselves stayed `final`.
+The receipts of final transfers had the status `confirmed` and no settlement, and so had a bundle's blocks. The transfers themselves stayed `final`. A stream that was resumed from such a block began with a `reorg` that had not happened.
 
 **Found by** a developer, who looked for failed reads that are taken for damage or absence.
 
 **Cause.** A fork gives the same answer for a block that it lacks and for one that it cannot read.
 
 **Fix.** A receipt or bundle of an anchored block is refused with `unavailable` if its anchor cannot be read. While the copy is being fetched again, so is a reply that would call a block
-below the newest 64 orphaned, and a list of base blocks that goes that deep or may lack some.
+below the newest 64 orphaned, and a list of base blocks that goes that deep or may lack some. A resumed stream that would begin with a `reorg` ends instead.
 
-**Test.** `TestABaseBlockThatCannotBeReadIsNotCalledOrphanedNorItsAnchorAbsent`.
+**Tests.** `TestABaseBlockThatCannotBeReadIsNotCalledOrphanedNorItsAnchorAbsent` and `TestAResumedStreamHearsOfNoReorgBecauseItsBaseBlockCannotBeRead`.
 
 **Cost.** Those requests must wait, or go to another gateway. Fields that a reply may leave out, such as `depth` and a block's `anchor`, are still left out meanwhile.

@@ -329,3 +329,30 @@ func TestABaseBlockThatCannotBeReadIsNotCalledOrphanedNorItsAnchorAbsent(t *test
 		}
 	}
 }
+
+func TestAResumedStreamHearsOfNoReorgBecauseItsBaseBlockCannotBeRead(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	var away atomic.Bool
+	s := w.openOn(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && strings.HasPrefix(op.Path, "base") && away.Load() {
+			return syscall.EIO
+		}
+		return nil
+	})))
+	w.seal()
+	w.anchor(1)
+	old := w.miner.Tip().Hash
+	w.mine(400)
+	s.settle().eventually(func() bool { return s.now().view.Fork.Tip().Hash == w.miner.Tip().Hash })
+	s.stopBase()
+	for i := range uint64(4000) { // which pushes the oldest out of memory
+		require.NotNil(t, s.now().view.Fork.At(w.miner.Tip().Height-i%390))
+	}
+	away.Store(true)
+
+	resumed := &stream{request: &request{Gateway: s.Gateway, ctx: t.Context()}, baseTip: old}
+	resumed.sendMissedReorg(s.now().view)
+	require.Empty(t, string(resumed.part))
+	require.Equal(t, errBaseUnread, resumed.err)
+}
