@@ -37,6 +37,16 @@ type Event struct {
 	Data json.RawMessage // its type is given beside the name
 }
 
+// shows returns the status that an event gives a block, if any.
+func (e Event) shows() (Status, uint64) {
+	var data struct {
+		Status Status
+		Height uint64
+	}
+	_ = json.Unmarshal(e.Data, &data) // the caller cannot read it either
+	return cmp.Or(map[string]Status{api.EventAnchor: Anchored, api.EventFinal: Final}[e.Name], data.Status), data.Height
+}
+
 // Events streams until the context ends or the gateways refuse the subscription, and yields that
 // error last. When a gateway fails it resumes on the next, with no transfer missed or repeated.
 // No read after an event is answered from an older state.
@@ -45,6 +55,7 @@ func (c *Client) Events(ctx context.Context, s Subscription) iter.Seq2[Event, er
 		count := uint64(len(c.config.Gateways))
 		var failures, refusals uint64
 		notBefore := make([]time.Time, count)
+		c.restoreToken(api.TokenOf(s.After))
 		doubt, before := c.newTokenDoubt(), s // before the last gateway that gave events
 		for i := c.preferred.Load(); ctx.Err() == nil; i++ {
 			if time.Now().Before(notBefore[i%count]) {
@@ -58,6 +69,7 @@ func (c *Client) Events(ctx context.Context, s Subscription) iter.Seq2[Event, er
 			}
 			err := c.stream(ctx, gateway, from, func(event Event) bool {
 				c.keepToken(api.TokenOf(event.ID))
+				c.noteShown(event.shows())
 				s.After, failures, refusals, delivered = event.ID, 0, 0, true
 				stopped = !yield(event, nil)
 				return !stopped

@@ -177,6 +177,116 @@ func TestATrueTokenIsNeverGivenUpForLessOfTheBaseChain(t *testing.T) {
 	})
 }
 
+// reading plays an honest gateway that has block 1, and so much of the base chain. It marks no token.
+func reading(r *rig, work int, status string) clienttest.Trick {
+	token := fmt.Sprintf("0000000000000001-%x", work)
+	chain := api.Status{ChainID: r.Genesis.ChainID().String(), Height: 1}
+	if status != api.Confirmed {
+		chain.AnchoredHeight = 1
+	}
+	if status == api.Final {
+		chain.FinalHeight = 1
+	}
+	return func(w http.ResponseWriter, request *http.Request, _ http.Handler) bool {
+		w.Header().Set(api.SeenHeader, token)
+		seen := api.Newer(request.Header.Get(api.SeenHeader), api.TokenOf(request.URL.Query().Get("last_event_id")))
+		switch path := request.URL.Path; {
+		case api.Newer(token, seen) != token:
+			clienttest.Reply(w, api.NewProblem(api.CodeBehind, "it has not seen that much"))
+		case path == "/v1/events":
+			_, _ = fmt.Fprintf(w, "id: %s.2000000\nevent: block\ndata: {\"height\":1,\"status\":%q}\n\n", token, status)
+		case strings.HasSuffix(path, "/transfers"):
+			clienttest.Reply(w, api.History{Transfers: []api.Transfer{{Height: 1, Status: status}}})
+		default:
+			clienttest.Reply(w, chain)
+		}
+		return true
+	}
+}
+
+// The second gateway's base node answers, and the signers read it too. So it does not know that it lags. The first may as
+// well be a liar, so its token must not outlast what it has shown.
+func TestAGatewayWhoseBaseNodeHasLostItsPeersTakesNoStatusBack(t *testing.T) {
+	for name, read := range map[string]func(*rig, *client.Client) error{
+		"status": func(r *rig, c *client.Client) error { _, err := c.Status(r.minute()); return err },
+		"history": func(r *rig, c *client.Client) error {
+			_, err := c.History(r.minute(), shop, client.HistoryQuery{})
+			return err
+		},
+		"events": func(r *rig, c *client.Client) (err error) {
+			for _, err = range c.Events(r.minute(), client.Subscription{}) {
+				break
+			}
+			return err
+		},
+	} {
+		for shown, lower := range map[string]string{api.Final: api.Anchored, api.Anchored: api.Confirmed} {
+			onPaper(t, func(r *rig) {
+				ahead, behind := r.Gateway(reading(r, 9, shown)), r.Gateway(reading(r, 5, lower))
+				c := r.connect(ahead, behind)
+				require.NoError(r, read(r, c))
+				ahead.Play(always(hanging))
+				require.ErrorIs(r, read(r, c), context.DeadlineExceeded, "%s took %s back", name, shown)
+				behind.Play(reading(r, 6, shown))
+				require.NoError(r, read(r, c))
+			})
+		}
+	}
+}
+
+func TestASavedTokensWorkIsGivenUpOnlyOnceItsBlocksAreFinal(t *testing.T) {
+	const saved = "0000000000000001-9"
+	for _, start := range [][2]string{{saved, ""}, {"", saved + ".2000000"}} {
+		onPaper(t, func(r *rig) {
+			behind := r.Gateway(reading(r, 5, api.Anchored))
+			config := r.config(behind)
+			config.Token = start[0]
+			time.AfterFunc(30*time.Second, func() { behind.Play(reading(r, 6, api.Final)) })
+			for event, err := range must(client.New(config)).Events(r.minute(), client.Subscription{After: start[1]}) {
+				require.NoError(r, err)
+				require.Contains(r, string(event.Data), api.Final)
+				break
+			}
+		})
+	}
+}
+
+func TestAFinalHeightFromTheFutureEndsNoRead(t *testing.T) {
+	for _, token := range []string{"00000000ffffffff-5", "0000000000000001-ffff"} {
+		onPaper(t, func(r *rig) {
+			liar := r.Gateway(always(func(w http.ResponseWriter, _ *http.Request) {
+				w.Header().Set(api.SeenHeader, token)
+				clienttest.Reply(w, api.Status{ChainID: r.Genesis.ChainID().String(), FinalHeight: 1 << 30})
+			}))
+			c := r.connect(liar, r.Gateway(reading(r, 5, api.Final)))
+			must(c.Status(r.minute()))
+			liar.Play(always(hanging))
+			require.EqualValues(r, 1, must(c.Status(r.minute())).FinalHeight)
+		})
+	}
+}
+
+// Its balances are served all the while, and each raises the height of its token.
+func TestABusyClientGetsPastFalseWorkInItsToken(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		liar := r.Gateway(giving("0000000000000001-ffff"))
+		c := r.connect(liar, r.Gateway(func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
+			if strings.HasSuffix(request.Header.Get(api.SeenHeader), "-ffff") && request.URL.Path == "/v1/status" {
+				return always(refusing(api.CodeBehind, ""))(w, request, honest)
+			}
+			return giving(fmt.Sprintf("%016x-5", r.Seal()))(w, request, honest)
+		}))
+		_, err := c.Status(r.minute())
+		require.NoError(r, err)
+		liar.Play(always(refusing(api.CodeOverloaded, "")))
+		for range 15 {
+			must(c.Account(r.minute(), shop))
+			_, err = c.Status(r.within(time.Second))
+		}
+		require.NoError(r, err)
+	})
+}
+
 func TestAnEventFromTheFutureEndsNoStream(t *testing.T) {
 	for _, id := range []string{"00000000ffffffff-.2000000", "0000000000000001-.999000000"} {
 		onPaper(t, func(r *rig) {

@@ -28,5 +28,16 @@ A gateway now also marks the token once its base node has been silent for 9 s: `
 **Cost.** A signer's report has one more field. A client that has seen more of the base chain gets no status, history or stream from such a gateway until its base node is back. Balances and payments go on.
 While a gateway's base node is silent, a new client's reads all wait for the signers, as those with no token do, and a false token cannot be given up there.
 
-**Still open.** The shared base node may answer, and have lost its peers. The gateway then sees only a base chain that is slow, and its client cannot tell a true token from [a liar's](bug-clients-12.md), which must not end its reads.
-A client with a base node of its own could check the token's work against that. That has not been tried. `TestAClientKeepsItsTokenAtAGatewayWhoseBaseNodeHasLostItsPeers` is expected to fail.
+**A third flaw.** The shared base node may answer, and have lost its peers. The gateway then sees only a base chain that is slow, and marks nothing, so clients still took `final` back. The same tester pointed that out.
+
+The Go and TypeScript clients now remember the highest blocks that they have shown as anchored and as final. Before they give up a token they read the gateway's status, and keep the token if that has less.
+A token from an earlier run counts as having shown all its blocks as final. A status that was shown for a block which does not exist counts for nothing, so [a liar](bug-clients-12.md) still cannot end a client's reads.
+The tests are `TestAGatewayWhoseBaseNodeHasLostItsPeersTakesNoStatusBack` with its twin, `TestASavedTokensWorkIsGivenUpOnlyOnceItsBlocksAreFinal` and `TestAFinalHeightFromTheFutureEndsNoRead`.
+
+It costs time. A liar that gives a false token, and calls a true block final too early, holds up the status, histories, streams and receipts at other gateways until that block is final. On Bitcoin that is about an hour, where it was 10 s.
+So does a saved token with false work. Payments go on.
+
+**Still open.** If no status would be taken back, the client gives the token up. The base tip and the depths can then be lower than it had shown, and a stream reports a reorg of depth 0 that takes no anchor away.
+A client with no base node gets the same bytes from an honest gateway that is ahead as from one that lies about the work, and that lie never comes true. So it cannot both keep the one token and get past the other.
+A client with a base node of its own could tell them apart, but `ledger.BaseChain` says only whether it holds a block, and not which of two is later. That has not been tried.
+`TestAClientKeepsItsTokenAtAGatewayWhoseBaseNodeHasLostItsPeers` is expected to fail.

@@ -17,6 +17,7 @@ import (
 )
 
 // That base node answers, and the signers read it too. So the gateway does not know that it lags, and marks no token.
+// No status is taken back here, so the client cannot tell the first gateway from one that lies about the work.
 func TestAClientKeepsItsTokenAtAGatewayWhoseBaseNodeHasLostItsPeers(t *testing.T) {
 	if knownbug.Expect(t, "it was shown less of the base chain") {
 		return

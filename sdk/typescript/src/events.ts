@@ -41,6 +41,7 @@ export async function* resume(
   const { accounts = [], from, signal } = subscription;
   const query = new URLSearchParams(accounts.map((address) => ["account", toHex(parseAddress(address))]));
   if (from) query.set("from", String(from));
+  gateways.restoreToken(subscription.after?.split(".", 1)[0] ?? "");
   // `before` is where the last gateway that gave events began.
   let [after, before, doubt] = [subscription.after, subscription.after, new TokenDoubt(gateways)];
   const notBefore = gateways.urls.map(() => -Infinity);
@@ -63,6 +64,8 @@ export async function* resume(
         [after, delivered] = [event.id, true];
         // An id begins with a token, so that no read after the event is answered from an older state.
         gateways.keepToken(event.id.split(".", 1)[0]!);
+        const { status, height } = (event.data ?? {}) as Partial<api.Block>;
+        gateways.noteShown(event.name === "final" ? "final" : event.name === "anchor" ? "anchored" : status, height);
         failures = refusals = 0;
         watchdog.reset(Infinity);
         yield event;

@@ -146,6 +146,75 @@ test("a true token is never given up for less of the base chain", async (t) => {
   assert.equal(reads, 1);
 });
 
+/** An honest gateway that has block 1, and so much of the base chain. It marks no token. One reply suits every route. */
+const reading =
+  (work: number, status: string): Gateway =>
+  (request) => {
+    const token = `0000000000000001-${work}`;
+    if ((request.headers.get("Quillway-Seen") ?? "") > token) return refusing("behind", "1")(request);
+    const block = { height: 1, status };
+    const heights = { anchored_height: Number(status !== "confirmed"), final_height: Number(status === "final") };
+    const body = request.query.has("from")
+      ? `id: ${token}.2000000\nevent: block\ndata: ${JSON.stringify(block)}\n\n`
+      : JSON.stringify({ chain_id: genesis.chainId, ...heights, transfers: [block] });
+    return new Response(body, { headers: { "Quillway-Seen": token } });
+  };
+
+for (const [shown, lower] of [
+  ["final", "anchored"],
+  ["anchored", "confirmed"],
+] as const) {
+  for (const route of ["status", "history", "events"] as const) {
+    test(`a gateway whose base node has lost its peers takes no ${shown} back from the ${route}`, async (t) => {
+      let [ahead, behind] = [reading(9, shown), reading(5, lower)];
+      const { client, pass, signal } = simulate(t, { ahead: (r) => ahead(r), behind: (r) => behind(r) });
+      const calls = {
+        status: () => client.status({ signal: signal() }),
+        history: () => client.history(PrivateKey.dev(1).address, { signal: signal() }),
+        events: () => client.events({ from: 1, signal: signal() }).next(),
+      };
+      let reads = 0;
+      const read = () => void calls[route]().then(() => reads++);
+      read();
+      await pass(100);
+      ahead = hanging;
+      read();
+      await pass(25_000);
+      assert.equal(reads, 1);
+      behind = reading(6, shown);
+      await pass(15_000);
+      assert.equal(reads, 2);
+    });
+  }
+}
+
+test("a busy client gets past false work in its token", async (t) => {
+  let [liar, height]: [Gateway, number] = [(request) => answering("0000000000000001-ffff", "2", request), 1];
+  // It serves histories all the while, and each raises the height of the client's token.
+  const honest: Gateway = (request) => {
+    if (request.headers.get("Quillway-Seen")?.endsWith("-ffff") && !request.query.has("limit"))
+      return refusing("behind", "0")(request);
+    const headers = { "Quillway-Seen": `${(++height).toString(16).padStart(16, "0")}-5` };
+    return Response.json({ chain_id: genesis.chainId, transfers: [] }, { headers });
+  };
+  const { client, pass, signal } = simulate(t, { liar: (request) => liar(request), honest });
+  let reads = 0;
+  const read = () =>
+    void client.status({ timeoutMs: 900 }).then(
+      () => reads++,
+      () => undefined,
+    );
+  read();
+  await pass(100);
+  liar = refusing("overloaded", "1");
+  for (let i = 0; i < 15; i++) {
+    void client.history(PrivateKey.dev(1).address, { signal: signal() });
+    read();
+    await pass(1000);
+  }
+  assert.ok(reads > 1);
+});
+
 for (const [token, place] of [
   ["00000000ffffffff-1", "2000000"],
   [TRUE_TOKEN, "999000000"],
