@@ -35,17 +35,21 @@ And a stalled gateway gave its status to a client whose marked token had more of
 - Signers have said that the transfer's block is final, and it is not final here. If that lasts, this transfer alone gets `behind`.
 
 The tests are `TestAGatewayThatIsResumedTakesBackNoStatusOfAConfirmedTransferThatIsSentAgain`, `TestAGatewayThatIsResumedTakesBackNoTransferOfALaterBlockThatIsSentAgain` and `TestOnlyATransferThatSignersShowToBeFinalIsRefusedWhenItIsSentAgain`.
-A submission that does not ask to wait now takes a round trip to the signers, and a second while the gateway's base node is away. Its transfer is passed on first, so no confirmation is later:
-`TestANewPaymentsConfirmationDoesNotWaitForTheSigners`.
+A submission that does not ask to wait now takes a round trip to the signers, and a second while the gateway's base node is away. Its transfer is passed on first.
+
+**A transfer that was confirmed during its own wait** was still answered at once, and so could be told `confirmed` after `final`. A refusal such as `insufficient_funds` did not wait either, though a forgotten block held the transfer.
+The first block after a snapshot looks just like a new one. So these replies now wait, for up to 1.5 s, until signers that were asked after the request came have vouched for the gateway. The three cases above then apply.
+The tests are `TestATransferThatIsConfirmedDuringItsWaitIsFinalIfTheSignersThenSaySo`, `TestAGatewayThatIsResumedTakesBackNoFinalStatusAtTheEndOfAWait` and `TestAGatewayThatIsResumedDoesNotRefuseAConfirmedTransferForFundsThatItHasForgotten`.
+
+The shipped clients send no token with a payment, so this costs payments time. Signers are asked twice a second anyway. A payment that is confirmed before the next such answer takes a round trip to them more, and so does such a refusal.
+That has not been measured at peak load. A gateway that has lost its base node confirms as soon as any other: `TestANewPaymentsConfirmationDoesNotWaitForTheBaseChain`.
 
 **Found by** a check from outside, on real processes. Developers found the two flaws and the transfer that is sent again, reading the code.
 
 **Still open.** A gateway that is cut off, or that hears too few signers in those 1.5 s, answers as before, but with `Quillway-Current: false`. So does the status of one that has lacked a block for 5 s, or a final height for 8 s, since its operator needs to see why.
 A resumed gateway whose links take over a second to come back is cut off for that time.
 It sees just what any gateway sees that is cut off. That one has promised to say `cut_off` in its status, and to answer `pending` to a transfer, so no rule can keep both promises.
-A transfer that is confirmed during its own wait is answered at once, since the shipped clients send no token with a payment, and every payment would otherwise wait for the signers.
-So one that is sent again before the gateway has its block is told `confirmed`, though it was `anchored`, or was `final` and the signers have yet to say so. A refusal that may be retried, such as `insufficient_funds`, does not wait either.
-`TestAGatewayThatIsResumedTakesBackNoFinalStatusAtTheEndOfAWait` is expected to fail, and shows the first of those. `TestAGatewayThatIsResumedFromASnapshotTakesBackNothingThatItShowed` is expected to fail.
+`TestAGatewayThatIsResumedFromASnapshotTakesBackNothingThatItShowed` is expected to fail.
 
 **What cannot be fixed.** If over 30% of the weight is resumed with the gateway and cut off from the rest, they all see just what they saw at the snapshot. The check then got balances that were 18 s old,
 and `not_found` for a confirmed transfer, for the whole cut. [The guide](../docs/operating.md) now forbids resuming memory.
