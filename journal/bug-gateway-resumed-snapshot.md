@@ -44,7 +44,10 @@ The tests are `TestATransferThatIsConfirmedDuringItsWaitIsFinalIfTheSignersThenS
 The shipped clients send no token with a payment, so this costs payments time. Signers are asked twice a second anyway. A payment that is confirmed before the next such answer takes a round trip to them more, and so does such a refusal.
 That has not been measured at peak load. A gateway that has lost its base node confirms as soon as any other: `TestANewPaymentsConfirmationDoesNotWaitForTheBaseChain`.
 
-**Found by** a check from outside, on real processes. Developers found the two flaws and the transfer that is sent again, reading the code.
+**`anchored` could be taken back too,** if nothing had become final since the snapshot. Signers now also name their anchored height. While they have more of the base chain, it counts as the final height does, at the same cost:
+`TestAGatewayThatKnowsThatMoreIsAnchoredTakesNoStatusBack`.
+
+**Found by** a check from outside, on real processes. Developers found the later flaws, reading the code.
 
 **Still open.** A gateway that is cut off, or that hears too few signers in those 1.5 s, answers as before, but with `Quillway-Current: false`. So does the status of one that has lacked a block for 5 s, or a final height for 8 s, since its operator needs to see why.
 A resumed gateway whose links take over a second to come back is cut off for that time.
