@@ -32,3 +32,19 @@ and `TestADamagedGatewayStopsIfABlockThatItConfirmedHasBeenReplaced`.
 
 **What is left** belongs to [rules-1](bug-rules-1.md). Nodes cannot wait for a signer or gateway that their disks do not name. It stops them only if it connects before they have their witnesses, or in the 5 s after that if one is missing.
 Nor does a gateway dial signers that the switch has retired. Those can go active without it, and only the standing producers, who do reach it, then keep blocks from being made.
+
+## Two more
+
+**Found by** a third tester, on real processes.
+
+- **A signer whose tip damage had set back showed no switch,** since only gateways looked above their tips. Old disks replaced its blocks. Every role now looks: `TestOldDisksWaitForADamagedSignerThatIsPastASwitch`.
+- **A gateway that had also lost its last head refused the other blocks at only one start.** That start emptied `data/witness`, with the height that it had confirmed, so the next took them and denied confirmed transfers.
+  The register now keeps that height under a new mark, `behind`: `TestADamagedGatewayThatHasAlsoLostItsLastHeadStopsAtEveryStartAfterAFork`. A gateway whose register is lost or deleted still has no such guard.
+
+## What is still open
+
+The same tester zeroed the page of a gateway's heads that held the switch block's. The gateway then has no certificate that the old set can check, so it counts as absent, and old disks replace its blocks.
+`TestOldDisksWaitForAGatewayThatHasLostTheHeadOfASwitch` shows that, and is expected to fail.
+
+Two fixes are untried. Nodes could wait for any member that signs a height which they cannot check, but one liar could then hold up a start. Or an answer could carry the approved switch, from the block's body,
+with a later certificate of the next set. That needs a change of the protocol.

@@ -17,6 +17,9 @@ type testimony struct {
 
 // newTestimony also looks in the heads that damage has left above the tip, up to the highest that the node has reached.
 func newTestimony(blocks *chain.Chain, reached uint64) *testimony {
+	if top, _ := blocks.Reached(); top != nil { // only a gateway's record names it
+		reached = max(reached, top.Height)
+	}
 	t := &testimony{chain: blocks, switches: map[uint64]*ledger.Anchor{}}
 	for height := max(blocks.Tip().Height, reached-min(reached, testimonyBlocks)) + 1; height <= reached; height++ {
 		if signed := blocks.SavedAboveTip(height); signed != nil && signed.Switch != nil {

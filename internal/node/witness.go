@@ -13,11 +13,12 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-// A gateway is a witness while its register holds one of these two marks.
+// A gateway is a witness while its register holds one of the first two marks.
 const (
 	witnessFile   = "witness"
 	hadNoBlock    = "unused" // see unusedMark
 	hasBeenActive = "active" // and then the highest height that it may have confirmed
+	mustKeep      = "behind" // the gateway is no witness, but may have confirmed its heads up to the height that follows
 	witnessBytes  = len(hadNoBlock) + len(ledger.Key{})
 )
 
@@ -61,7 +62,7 @@ func (v *voteStore) openWitness(c Config, blocks *chain.Chain) error {
 	w := &witnessMark{saving: make(chan struct{}, 1), register: file}
 	v.witness = w
 	rest, wasActive := bytes.CutPrefix(mark, []byte(hasBeenActive))
-	if wasActive && len(rest) == 8 { // an earlier version saved no height
+	if rest = bytes.TrimPrefix(rest, []byte(mustKeep)); len(rest) == 8 { // an earlier version saved no height
 		w.height = binary.BigEndian.Uint64(rest)
 		blocks.KeepHeads(min(w.height, v.record.Floor.Height))
 	}
@@ -69,8 +70,12 @@ func (v *voteStore) openWitness(c Config, blocks *chain.Chain) error {
 	if isWhole || string(mark) == unusedMark(ledger.KeyOf(c.Key)) {
 		return v.noteTip(height)
 	}
+	var next []byte
+	if kept := min(w.height, v.record.Floor.Height); kept > 0 {
+		next = binary.BigEndian.AppendUint64([]byte(mustKeep), kept)
+	}
 	v.record.Accepted, w.isEmpty, w.height = true, true, height
-	return file.Save(nil)
+	return file.Save(next)
 }
 
 // noteTip must return before the chain shows a new tip.
