@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -21,8 +22,9 @@ const (
 )
 
 // proveConfirmed confirms transfers that are said to share a block. The first one's receipt proves
-// the header; the rest are proven by the block's transfers, or by receipts if that is cheaper.
-func (c *Client) proveConfirmed(ctx context.Context, claimed []*Outcome) error {
+// the header; the rest are proven by the block's transfers, or by receipts if that is cheaper. Those transfers also
+// confirm any others that they have, so that a payout in many batches fetches each block once.
+func (c *Client) proveConfirmed(ctx context.Context, claimed []*Outcome, others ...*Outcome) error {
 	receipt, err := c.receipt(ctx, claimed[0].ID, "", true)
 	if err != nil {
 		return err
@@ -45,7 +47,7 @@ func (c *Client) proveConfirmed(ctx context.Context, claimed []*Outcome) error {
 	for _, t := range transfers {
 		included[t.ID(c.config.Genesis.ChainID())] = true
 	}
-	for _, o := range rest {
+	for _, o := range slices.Concat(rest, others) {
 		if included[o.ID] {
 			o.confirm(receipt)
 		}

@@ -72,6 +72,9 @@ type queue struct {
 	gateway     string
 	multiplexed atomic.Bool // the gateway speaks HTTP/2
 	portion     portion
+	// proofTooLong says that the reply to a post which cannot be made smaller ran out of time. A first proof may be so long.
+	// The next post asks for no proof, which is then fetched apart, with more time.
+	proofTooLong atomic.Bool
 
 	mu      sync.Mutex
 	waiting []*ticket // oldest first
@@ -218,13 +221,18 @@ func (q *queue) exchange(ctx context.Context, b *batch) (a answer, err error) {
 	r := request{path: "/v1/transfers/batch", body: batchBody(b.transfers), extra: time.Duration(len(b.transfers)) * timePerTransfer, paying: true}
 	if terms.wait {
 		r = r.waiting(Confirmed, c.config.Patience<<(terms.misses/2))
-		r.path += "&proof=true"
-		r = c.proving(r)
+		if !q.proofTooLong.Swap(false) {
+			r.path += "&proof=true"
+			r = c.proving(r)
+		}
 	}
 	var reply api.BatchReply
 	began := time.Now()
 	err = c.ask(ctx, q.gateway, r, &reply)
 	q.portion.note(ctx, len(b.transfers), time.Since(began), c.config.Patience, err)
+	if errors.Is(err, errSlowReply) && len(b.transfers) <= leastPortion {
+		q.proofTooLong.Store(true)
+	}
 	switch {
 	case err != nil:
 		return a, err

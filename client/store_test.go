@@ -102,6 +102,21 @@ func TestAStoreHasOneUserAtATime(t *testing.T) {
 	require.ErrorContains(t, err, "another process")
 }
 
+// Two wallets would each pay the same ref, and write over each other's lines.
+func TestAStoreHasOneUserUnderAllItsNames(t *testing.T) {
+	path, link := filepath.Join(t.TempDir(), "store"), filepath.Join(t.TempDir(), "link")
+	if err := os.Symlink(path, link); err != nil {
+		t.Skip(err) // Windows asks for a privilege
+	}
+	store, err := OpenFileStore(t.Context(), link) // the file is not there yet
+	require.NoError(t, err)
+	defer store.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	_, err = OpenFileStore(ctx, path)
+	require.ErrorContains(t, err, "another process")
+}
+
 func TestAStoreThatFailedTakesNothingMoreUntilItIsOpenedAgain(t *testing.T) {
 	path, _ := savedFile(t)
 	store, err := OpenFileStore(t.Context(), path)

@@ -111,7 +111,8 @@ func (c *Client) decideAll(ctx context.Context, all []*Outcome, options Options,
 				return
 			}
 			batch, rest = rest[:len(a.results)], rest[len(a.results):]
-			c.decide(ctx, batch, a, len(all) <= transfersPerReceipt)
+			c.decide(ctx, batch, rest, a, len(all) <= transfersPerReceipt)
+			left, rest = left-len(rest), pendingOf(rest)
 			if err := c.verifier.Err(); err != nil {
 				for _, o := range pendingOf(all) {
 					o.Reason = err.Error()
@@ -121,7 +122,7 @@ func (c *Client) decideAll(ctx context.Context, all []*Outcome, options Options,
 			if slices.ContainsFunc(batch, (*Outcome).Paid) {
 				route.noteServed()
 			}
-			at, left = from, left-len(batch)+len(pendingOf(batch))
+			at, left = from, left-len(batch)+len(pendingOf(batch))+len(rest)
 			if options.Progress != nil {
 				options.Progress(len(all)-left, len(all))
 			}
@@ -150,7 +151,7 @@ func transfersOf(outcomes []*Outcome) []ledger.Transfer {
 
 // decide takes the proofs in an answer. The gateway's results decide nothing: they only say which other proofs to
 // ask for. A large payout keeps no receipts, which would take a kilobyte each.
-func (c *Client) decide(ctx context.Context, batch []*Outcome, a answer, keepReceipts bool) {
+func (c *Client) decide(ctx context.Context, batch, unsent []*Outcome, a answer, keepReceipts bool) {
 	blocks, senders := map[uint64][]*Outcome{}, map[ledger.Key][]*Outcome{}
 	for i, result := range a.results {
 		o := batch[i]
@@ -172,7 +173,7 @@ func (c *Client) decide(ctx context.Context, batch []*Outcome, a answer, keepRec
 		}
 	}
 	for _, claimed := range blocks {
-		if err := c.proveConfirmed(ctx, claimed); err != nil {
+		if err := c.proveConfirmed(ctx, claimed, unsent...); err != nil {
 			explain(claimed, err)
 			break // a liar could name a block for each transfer
 		}

@@ -162,6 +162,19 @@ func TestAGapThatAnExpiredTransferLeftIsFilledWithinTheLimit(t *testing.T) {
 	}
 }
 
+func TestAWalletKeepsTheFeesOfTheGapsThatItMustFill(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		r.SetPrices(2, 0)
+		expired := func(nonce uint64) ledger.Payment { return ledger.Payment{Amount: 7, Nonce: nonce, ValidUntil: 1} }
+		wallet, _ := r.left(expired(0), expired(1), ledger.Payment{Amount: 5, Fee: 2, Nonce: 2})
+		most := uint64(clienttest.Opening) - 5 - 3*2 // its own fee, the filler's, and the last payment's
+		_, err := wallet.Send(r.minute(), order("all", most+1), client.Options{})
+		require.ErrorIs(r, err, client.ErrInsufficientFunds)
+		r.pays(wallet, order("all", most))
+		r.pays(wallet, order("c", 5))
+	})
+}
+
 // A shakyStore fails its first Save, having kept the records or not.
 type shakyStore struct {
 	client.Store

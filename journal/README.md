@@ -263,11 +263,16 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [clients-15](bug-clients-15.md) | Retired keys could falsify the list of their changes of settings. |
 | [clients-blanked-store](bug-clients-blanked-store.md) | A store whose last sector read as zeros paid confirmed orders again. |
 | [clients-comma-in-an-amount](bug-clients-comma-in-an-amount.md) | The row `ADDRESS,1,000` paid 1. |
+| [clients-dead-connection](bug-clients-dead-connection.md) | A TypeScript client could not reach a gateway again after one connection had died under a batch. |
 | [clients-dripping-gateway](bug-clients-dripping-gateway.md) | A gateway could hold a payout for hours. |
 | [clients-edited-copy-of-a-payout](bug-clients-edited-copy-of-a-payout.md) | An edited copy of a paid file was paid again. |
+| [clients-explorer-kept-its-token](bug-clients-explorer-kept-its-token.md) | An open explorer did not notice a halt, or a new chain at the same address. |
 | [clients-false-field-beside-a-receipt](bug-clients-false-field-beside-a-receipt.md) | `verify` passed a receipt whose JSON named another transfer. |
+| [clients-filler-took-a-fee](bug-clients-filler-took-a-fee.md) | A wallet could spend the fee that it needed to fill a gap. |
 | [clients-frozen-store](bug-clients-frozen-store.md) | A TypeScript wallet that was frozen could erase a payment that its successor had sent. |
+| [clients-gateway-with-no-history](bug-clients-gateway-with-no-history.md) | `Incoming` and statements never ended at a gateway that keeps only recent blocks. |
 | [clients-large-numbers-shown-wrong](bug-clients-large-numbers-shown-wrong.md) | A statement's totals and a transfer's expiry were shown wrong when they were very large. |
+| [clients-linked-store](bug-clients-linked-store.md) | Two Go wallets could use one store at once, through a symbolic link. |
 | [clients-many-accounts-over-tls](bug-clients-many-accounts-over-tls.md) | A TypeScript stream of over 890 accounts never began. |
 | [clients-misspelt-goal](bug-clients-misspelt-goal.md) | TypeScript's `reached` called a rejected payment paid, if the goal was misspelt. |
 | [clients-new-folders-were-not-synced](bug-clients-new-folders-were-not-synced.md) | A power loss could take a new key or store away with its folder. |

@@ -64,7 +64,8 @@ func (g *Gateway) floor() uint64 {
 // a request's reads together get archiveTimeout.
 func fromArchive[T any](req *request, through uint64, read func(context.Context) (T, error)) (result T, err error) {
 	if req.archive == nil {
-		return result, fmt.Errorf("blocks up to %d: %w", through, chain.ErrPruned)
+		// Unless it is told of a hole, a client takes the failure for a passing one, and asks again for ever.
+		return result, fmt.Errorf("this gateway keeps only recent blocks: %w", &archive.Hole{Span: chain.Span{First: 1, Last: through}, Lost: true})
 	}
 	if req.archiveSpent >= archiveTimeout || req.inline {
 		return result, errArchiveSlow

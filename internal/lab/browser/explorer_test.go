@@ -281,6 +281,32 @@ func TestTheExplorerKeepsOnlyTokensThatAreWellFormed(t *testing.T) {
 	}`))
 }
 
+// The old chain's token is from the new one's future, and a halted gateway never reaches a later token.
+func TestTheExplorerLearnsOfANewChainOrAHaltThoughItsTokenIsRefused(t *testing.T) {
+	t.Parallel()
+	v := visit(t)
+	refuseTokens := func(code, change string) {
+		v.evaluate(`() => {
+			const realFetch = globalThis.realFetch ??= fetch;
+			globalThis.fetch = async (path, options) => options.headers['Quillway-Seen']
+				? Response.json({code: '` + code + `', detail: 'no', retry: true}, {status: 503})
+				: Response.json({...await (await realFetch(path, options)).json(), ` + change + `});
+		}`)
+	}
+	holds := func(condition string) {
+		require.Eventually(t, func() bool {
+			result, err := v.page.Eval(`async () => { const {chain} = await import('./explorer/network.js'); return ` + condition + ` }`)
+			return err == nil && result.Value.Bool()
+		}, time.Minute, 100*time.Millisecond, condition)
+	}
+	v.open("")
+	holds("chain.status !== undefined")
+	refuseTokens("halted", "halted: true")
+	holds("chain.status.halted === true")
+	refuseTokens("behind", "chain_id: 'another'")
+	holds("globalThis.realFetch === undefined")
+}
+
 func TestTheLargestExpiryIsShownExactly(t *testing.T) {
 	t.Parallel()
 	v := visit(t)

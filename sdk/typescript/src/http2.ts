@@ -22,6 +22,8 @@ interface Connection {
   open: number;
   most: number;
   posts: number;
+  /** Takes it out of use, and ends it. */
+  drop(): void;
 }
 
 const connections = new Map<string, Set<Connection>>();
@@ -36,12 +38,12 @@ export const sharedFetch: typeof fetch = async (input, init = {}) => {
   const connection = connectionTo(target, posts > 0);
   connection.open++;
   connection.posts += posts;
-  let session: ClientHttp2Session | undefined;
+  let reply: Promise<Response> | undefined;
   try {
-    session = await connection.session;
-    if (session) return await request(session, connection, target, init);
+    const session = await connection.session;
+    if (session) return await (reply = request(session, connection, target, init));
   } finally {
-    if (!session) connection.open--;
+    if (!reply) connection.open--; // otherwise its stream does that as it closes
     connection.posts -= posts;
   }
   return fetch(input, init);
@@ -87,7 +89,12 @@ function connectionTo(url: URL, posting: boolean): Connection {
       resolve(opened);
     });
   });
-  const connection: Connection = { session, open: 0, most: USUAL_STREAMS, posts: 0 };
+  // Not the session's destroy, which waits until all that is unsent has left.
+  const drop = () => {
+    forget();
+    socket.destroy();
+  };
+  const connection: Connection = { session, open: 0, most: USUAL_STREAMS, posts: 0, drop };
   pool.add(connection);
   return connection;
 }
@@ -95,15 +102,15 @@ function connectionTo(url: URL, posting: boolean): Connection {
 function request(session: ClientHttp2Session, connection: Connection, url: URL, init: RequestInit): Promise<Response> {
   const headers = { ":method": init.method ?? "GET", ":path": url.pathname + url.search } as Record<string, string>;
   new Headers(init.headers).forEach((value, name) => (headers[name] = value));
-  session.ref();
   const stream = session.request(headers, { endStream: init.body == null, signal: init.signal ?? undefined });
+  session.ref();
   if (init.body != null) stream.end(init.body as string);
   return new Promise((resolve, reject) => {
     let answered = false;
     stream.on("error", reject);
     stream.once("close", () => {
       if (--connection.open === 0) session.unref();
-      if (!answered) checkAlive(session);
+      if (!answered) checkAlive(session, connection);
       reject(new Error(`${url.origin} closed the request`));
     });
     stream.once("response", (reply) => {
@@ -121,10 +128,10 @@ function request(session: ClientHttp2Session, connection: Connection, url: URL, 
 const checking = new WeakSet<ClientHttp2Session>();
 
 /** Ends a connection that has died in silence, or every later request would wait on it too. */
-function checkAlive(session: ClientHttp2Session): void {
+function checkAlive(session: ClientHttp2Session, connection: Connection): void {
   if (session.destroyed || session.closed || checking.has(session)) return;
   checking.add(session);
-  const timer = setTimeout(() => session.destroy(), PING_MS).unref();
+  const timer = setTimeout(connection.drop, PING_MS).unref();
   session.ping(() => {
     clearTimeout(timer);
     checking.delete(session);

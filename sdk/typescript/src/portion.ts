@@ -1,7 +1,7 @@
 import { ProblemError } from "./gateways.js";
 
 /** Passes a link of 200 kbit/s in time. */
-const LEAST_PORTION = 256;
+export const LEAST_PORTION = 256;
 const MAX_HALVINGS = 5;
 
 /**

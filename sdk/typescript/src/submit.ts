@@ -35,15 +35,17 @@ export async function pursue(
     for (let misses = 0; pending.length > 0 && !signal.aborted; pending = pendingOf(pending)) {
       const began = performance.now();
       let [left, at] = [pending.length, undefined as Stop | undefined];
-      for (let i = 0; i < pending.length;) {
-        const transfers = pending.slice(i, i + api.MAX_BATCH).map((o) => o.transfer);
+      for (let rest = pending; rest.length > 0;) {
+        const transfers = rest.slice(0, api.MAX_BATCH).map((o) => o.transfer);
         const answer = await route.post({ transfers, since, wait: true, misses }, signal);
-        const batch = pending.slice(i, (i += answer.results.length));
-        await decide(prover, batch, answer, outcomes.length <= MAX_KEPT_RECEIPTS, signal).catch((error) => {
+        const [batch, unsent] = [rest.slice(0, answer.results.length), rest.slice(answer.results.length)];
+        await decide(prover, batch, unsent, answer, outcomes.length <= MAX_KEPT_RECEIPTS, signal).catch((error) => {
           if (mustStop(error)) throw error;
           explain(batch)(error);
         });
-        [left, at] = [left - batch.length + pendingOf(batch).length, answer.at];
+        left -= rest.length;
+        rest = pendingOf(unsent);
+        [left, at] = [left + pendingOf(batch).length + rest.length, answer.at];
         if (batch.some((o) => reached(o.status))) route.noteServed(at);
         // In a task of its own, so that a callback that throws cannot hide what has been sent.
         const decided = outcomes.length - left;
@@ -70,6 +72,7 @@ const explain = (outcomes: Outcome[]) => (error: unknown) => {
 async function decide(
   prover: Prover,
   batch: Outcome[],
+  unsent: Outcome[],
   { results, receipts }: Answer,
   keepReceipts: boolean,
   signal: AbortSignal,
@@ -91,7 +94,7 @@ async function decide(
       outcome.reason = status === "pending" ? `waiting for ${waiting_for}` : `refused for now: ${detail ?? code}`;
     }
   }
-  for (const claimed of blocks.values()) await prover.proveConfirmed(claimed, signal);
+  for (const claimed of blocks.values()) await prover.proveConfirmed(claimed, signal, unsent);
   for (const [sender, claimed] of senders) await prover.proveRejected(sender, claimed, signal);
 }
 

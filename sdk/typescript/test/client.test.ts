@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { mkdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, describe, it } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import {
   baseNode,
@@ -207,6 +208,30 @@ describe("a client", () => {
     assert.equal((await honest.submit([expired]))[0]?.reason, "expired");
     assert.ok(reached((await honest.wallet(me, store).send({ ref: "queued", to, amount: 5n })).status));
     await holds(me.address, OPENING - 5n, 2);
+  });
+
+  promise("sends no row of a payout again once it has fetched that row's block", async (me, to) => {
+    const payments = Array.from({ length: 600 }, () => ({ to, amount: 1n }));
+    const paid = await honest.wallet(me).sendAll(payments, { timeoutMs: PATIENCE_MS });
+    const heights = new Map(paid.map(({ transfer, height }) => [transfer.hex, height]));
+    const fetched = new Set<number | undefined>();
+    let needless = 0;
+    const slow: typeof fetch = async (input, init) => {
+      const url = new URL(String(input));
+      if (url.searchParams.has("transfers")) fetched.add(Number(url.pathname.split("/").at(-1)));
+      const sent: string[] = init?.body ? JSON.parse(init.body as string).transfers : [];
+      needless += sent.filter((hex) => fetched.has(heights.get(hex))).length;
+      if (sent.length > 512) await sleep(1100).then(() => Promise.reject(new Error("too large for this link")));
+      if (init?.body) url.searchParams.delete("proof"); // as for an old block
+      return fetch(url, init);
+    };
+    const client = new Client({ gateways: [gateways[0]!], genesis, patienceMs: 1000, fetch: slow });
+    const again = await client.submit(
+      paid.map(({ transfer }) => transfer),
+      { timeoutMs: PATIENCE_MS },
+    );
+    assert.ok(again.every((outcome) => reached(outcome.status)));
+    assert.equal(needless, 0);
   });
 
   promise("pays in bulk, proves which of two rivals won, and cancels", async (me, to) => {

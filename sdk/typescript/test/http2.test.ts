@@ -65,3 +65,46 @@ test("a far gateway can send a whole bundle in one round trip", { timeout: PATIE
   });
   assert.ok(Number(stdout) > 3e6, stdout);
 });
+
+// The relay forgets its first connection, as a NAT may. The post is more than the kernel's buffers take.
+const silenceScript = (dir: string) => `
+  import { once } from "node:events";
+  import { readFileSync } from "node:fs";
+  import { createSecureServer } from "node:http2";
+  import { connect, createServer } from "node:net";
+  import { setTimeout as sleep } from "node:timers/promises";
+  import { sharedFetch } from ${JSON.stringify(here("dist/src/http2.js"))};
+  const [cert, key] = ${JSON.stringify(["tls.crt", "tls.key"].map((name) => join(dir, "gateway-0", name)))}.map((path) => readFileSync(path));
+  const server = createSecureServer({ cert, key, settings: { initialWindowSize: 1 << 30 } }, (_, response) => response.end("ok"));
+  server.on("session", (session) => session.setLocalWindowSize(1 << 30));
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  const relayed = [];
+  const relay = createServer((near) => {
+    const far = connect(server.address().port, "127.0.0.1");
+    for (const socket of [near, far]) socket.on("error", () => {});
+    near.pipe(far).pipe(near);
+    relayed.push(near);
+  });
+  await once(relay.listen(0, "127.0.0.1"), "listening");
+  const ask = async (init) => (await sharedFetch("https://127.0.0.1:" + relay.address().port, init)).text();
+  const answer = async () => {
+    for (const until = Date.now() + ${PATIENCE_MS / 3}; Date.now() < until; await sleep(100)) {
+      try { return await ask({ signal: AbortSignal.timeout(1000) }) } catch {}
+    }
+  };
+  await answer();
+  await answer(); // the server's settings are there by the second request
+  for (const near of relayed) near.unpipe().pause();
+  await ask({ method: "POST", body: "x".repeat(64 << 20), signal: AbortSignal.timeout(1000) }).catch(() => {});
+  console.log(await answer());
+  process.exit();
+`;
+
+test("a connection that dies in silence under a large post is replaced", { timeout: PATIENCE_MS }, async (t) => {
+  const devnet = await startDevnet("--tls"); // for its certificate
+  t.after(() => devnet.stop());
+  const { stdout } = await run(process.execPath, ["--input-type=module", "-e", silenceScript(devnet.dir)], {
+    env: { ...process.env, NODE_EXTRA_CA_CERTS: join(devnet.dir, "tls.crt") },
+  });
+  assert.equal(stdout.trim(), "ok");
+});

@@ -128,3 +128,16 @@ test(
     assert.ok(firstDay.bytes < 2500 && bytes <= 1.1 * firstDay.bytes, `${firstDay.bytes} bytes, and then ${bytes}`);
   },
 );
+
+test("a wallet keeps the fees of the gaps that it must fill", { timeout: PATIENCE_MS }, async (t) => {
+  const devnet = await startDevnet();
+  t.after(() => devnet.stop());
+  await setPrices(devnet, 2n, 0n);
+  const [me, to, store] = [PrivateKey.dev(0), PrivateKey.dev(9).address, new MemoryStore()];
+  await store.save([{ ref: "queued", transfer: devnet.sign(me, { to, amount: 5n, fee: 2n, nonce: 2 }) }]);
+  const wallet = devnet.connect().wallet(me, store);
+  const most = OPENING - 5n - 3n * 2n; // its own fee, the filler's, and the last payment's
+  await assert.rejects(wallet.send({ to, amount: most + 1n }), InsufficientFundsError);
+  assert.ok(reached((await wallet.send({ to, amount: most })).status));
+  assert.ok(reached((await wallet.send({ ref: "queued", to, amount: 5n })).status));
+});

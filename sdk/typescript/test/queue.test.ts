@@ -145,3 +145,33 @@ test("a whole block gets more time each time that it has run out", async () => {
   const gateways = new Gateways({ gateways: ["http://slow"], patienceMs: 1, fetch });
   assert.equal(await gateways.call({ path: "/", transfers: 50 }, AbortSignal.timeout(30_000), String), "block");
 });
+
+/** A reply that begins at once, and ends after a time. */
+const slowReply = (ms: number, signal: AbortSignal) =>
+  new Response(
+    new ReadableStream({
+      async pull(stream) {
+        await sleep(ms, signal);
+        signal.throwIfAborted();
+        stream.enqueue(new TextEncoder().encode(`"page"`));
+        stream.close();
+      },
+    }),
+  );
+
+test("a reply that is too long for its time gets more", async () => {
+  const fetch = async (_: unknown, { signal }: RequestInit = {}) => slowReply(200, signal!);
+  const gateways = new Gateways({ gateways: ["http://slow"], patienceMs: 20, fetch });
+  assert.equal(await gateways.call({ path: "/" }, AbortSignal.timeout(30_000), String), "page");
+});
+
+test("a post whose proof was too long for its time is sent once with no proof asked for", async (t) => {
+  const broken = () => new Response(new ReadableStream({ pull: (stream) => sleep(9000).then(() => stream.error()) }));
+  const { submit, pass, heard } = simulate(t, { broken });
+  submit(transfers[0]!);
+  while (heard.length < 2) await pass(10);
+  assert.deepEqual(
+    heard.map(({ query }) => query.has("proof")),
+    [true, false],
+  );
+});

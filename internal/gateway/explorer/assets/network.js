@@ -34,10 +34,10 @@ function remember(token) {
 export const get = path => request(path, {});
 export const post = (path, body = {}) => request(path, {method: 'POST', body: JSON.stringify(body)});
 
-async function request(path, options) {
+async function request(path, options, token = seen) {
   let reply, body;
   try {
-    reply = await fetch(path, {...options, headers: {'Quillway-Seen': seen}, signal: AbortSignal.timeout(TIMEOUT_MS)});
+    reply = await fetch(path, {...options, headers: {'Quillway-Seen': token}, signal: AbortSignal.timeout(TIMEOUT_MS)});
     body = await reply.json();
   } catch {
     throw new Problem({code: 'unreachable', detail: 'the gateway does not answer', retry: true});
@@ -72,13 +72,25 @@ export const recentBlocks = count => [...chain.blocks.values()].slice(-count);
 async function read() {
   chain.genesis ??= await get('v1/genesis');
   chain.asked = performance.now();
-  const status = await get('v1/status').finally(() => { chain.asked = undefined; });
+  const status = await readStatus().finally(() => { chain.asked = undefined; });
   hear(status);
   if (chain.status && chain.status.chain_id !== status.chain_id) location.reload();
   try {
     await readRecent(status);
   } finally {
     chain.status = status; // its alarms matter most when nothing else can be read
+  }
+}
+
+// A gateway that has halted, or that now serves another chain, may never reach the token. Only with no token does it say so.
+async function readStatus() {
+  try {
+    return await get('v1/status');
+  } catch (problem) {
+    if (problem.code !== 'behind' && problem.code !== 'halted') throw problem;
+    const status = await request('v1/status', {}, '');
+    if (status.halted || (chain.status && chain.status.chain_id !== status.chain_id)) return status;
+    throw problem; // it only lags
   }
 }
 
