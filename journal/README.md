@@ -266,6 +266,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [clients-dead-connection](bug-clients-dead-connection.md) | A TypeScript client could not reach a gateway again after one connection had died under a batch. |
 | [clients-dripping-gateway](bug-clients-dripping-gateway.md) | A gateway could hold a payout for hours. |
 | [clients-edited-copy-of-a-payout](bug-clients-edited-copy-of-a-payout.md) | An edited copy of a paid file was paid again. |
+| [clients-explorer-green-without-a-base-node](bug-clients-explorer-green-without-a-base-node.md) | An open explorer stayed green after its gateway had lost its base node. |
 | [clients-explorer-kept-its-token](bug-clients-explorer-kept-its-token.md) | An open explorer did not notice a halt, or a new chain at the same address. |
 | [clients-false-field-beside-a-receipt](bug-clients-false-field-beside-a-receipt.md) | `verify` passed a receipt whose JSON named another transfer. |
 | [clients-filler-took-a-fee](bug-clients-filler-took-a-fee.md) | A wallet could spend the fee that it needed to fill a gap. |

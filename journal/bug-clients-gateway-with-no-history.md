@@ -7,5 +7,9 @@
 **Cause.** Clients go on past missing blocks only if the refusal names a hole, and only an archive named one.
 
 **Fix.** A gateway with no archive names all that it has dropped as a lost hole. Clients then do [what they do at any hole](../docs/wallets.md#when-history-has-a-hole).
+On real processes, two more questions then still needed dropped blocks, however recent the period. The list of a producer's tenures now passes over another's tenure whose start is gone,
+and the search by time begins among the heads that are kept.
+
+**What is left.** Such a gateway still refuses, with `retry`, a time before its oldest head, and the tenures of the producer whose tenure it has only the end of. Those calls end at their deadline, with that reason. List a gateway that keeps history.
 
 **Test.** `TestAGatewayThatKeepsNoHistoryNamesWhatItHasDroppedAsAHole`.

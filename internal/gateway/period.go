@@ -49,6 +49,8 @@ func (req *request) firstSince(s *state, name, text string) (uint64, error) {
 		from, to := req.archive.Bracket(millis)
 		high = min(high, cmp.Or(to, high))
 		low = min(max(low, from), high)
+	} else { // or it would ask for heads that are gone, however recent the time
+		low = min(req.chain.FirstHead()+1, high)
 	}
 	return searchAround(low, high, end, func(height uint64) (bool, error) {
 		signed, err := req.signed(height)

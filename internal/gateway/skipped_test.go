@@ -170,3 +170,14 @@ func TestASegmentThatIsLostWithItsIndexTooHidesNoPaymentBesideIt(t *testing.T) {
 		require.Equal(t, &api.Hole{FirstHeight: archive.SegmentBlocks, LastHeight: 2*archive.SegmentBlocks - 1}, a.Hole, a.Detail)
 	}
 }
+
+func TestAGatewayThatKeepsNoHistoryFindsATimeAmongTheHeadsThatItHas(t *testing.T) {
+	s, _, _ := skipping(t)
+	bare := &Gateway{chain: s.Gateway.chain}
+	bare.state.Store(s.now())
+	signed, err := bare.chain.Signed(160)
+	require.NoError(t, err)
+	first, err := (&request{Gateway: bare}).firstSince(s.now(), "since", fmt.Sprint(signed.TimeMillis))
+	require.NoError(t, err)
+	require.EqualValues(t, 160, first)
+}

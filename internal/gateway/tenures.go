@@ -2,10 +2,12 @@ package gateway
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/archive"
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -33,6 +35,9 @@ func (req *request) listTenures(in *tenuresInput) (reply api.Tenures, err error)
 		producer = &key
 	}
 	starts, err := req.tenureStarts(in.FromHeight, in.top(s), in.Limit+1)
+	if err != nil && req.isAnothersBeyond(err, min(in.FromHeight, in.top(s)), producer) {
+		err = nil
+	}
 	switch {
 	case len(starts) > in.Limit:
 		starts, reply.Next = starts[:in.Limit], starts[in.Limit-1]
@@ -44,6 +49,10 @@ func (req *request) listTenures(in *tenuresInput) (reply api.Tenures, err error)
 	wanted, err := req.mayBeOf(producer, starts)
 	if err != nil {
 		return reply, err
+	}
+	if len(wanted) == 0 { // what follows may need blocks that have been dropped
+		reply.Tenures = []api.Tenure{}
+		return reply, nil
 	}
 	covered, err := req.prefetchHeads(wanted)
 	if err != nil {
@@ -82,6 +91,16 @@ func (req *request) listTenures(in *tenuresInput) (reply api.Tenures, err error)
 		req.yieldIfDue()
 	}
 	return reply, nil
+}
+
+// isAnothersBeyond reports whether the search for tenures has failed only for the start of one that is not wanted. On a
+// gateway with no archive, the oldest blocks are of a tenure whose start it has dropped.
+func (req *request) isAnothersBeyond(failure error, from uint64, producer *ledger.Key) bool {
+	if _, isHole := errors.AsType[*archive.Hole](failure); !isHole || producer == nil || from <= req.floor() {
+		return false
+	}
+	signed, err := req.signed(from)
+	return err == nil && signed.Producer != *producer
 }
 
 // mayBeOf leaves out the starts of tenures that the archive's index shows not to be a producer's, so that their

@@ -307,6 +307,21 @@ func TestTheExplorerLearnsOfANewChainOrAHaltThoughItsTokenIsRefused(t *testing.T
 	holds("globalThis.realFetch === undefined")
 }
 
+func TestTheExplorerSaysThatItsGatewayLagsBehindTheBaseChain(t *testing.T) {
+	t.Parallel()
+	v := visit(t)
+	v.open("")
+	v.element("main")
+	v.evaluate(`() => {
+		const realFetch = fetch;
+		globalThis.fetch = async (path, options) => {
+			const reply = await realFetch(path, options);
+			return path === 'v1/status' && reply.ok ? Response.json({...await reply.json(), base_lags: true}) : reply;
+		};
+	}`)
+	v.see(".notice", "behind the base chain")
+}
+
 func TestTheLargestExpiryIsShownExactly(t *testing.T) {
 	t.Parallel()
 	v := visit(t)
