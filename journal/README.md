@@ -105,7 +105,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [rules-lost-block](bug-rules-lost-block.md) | The chain stopped if every copy of a locked block was lost. |
 | [rules-one-switch-keeps-another-out](bug-rules-one-switch-keeps-another-out.md) | A switch that liars vouched for kept every later change of signers out. |
 | [rules-votes-not-repeated](bug-rules-votes-not-repeated.md) | A signer that restarted did not repeat its votes. |
-| [rules-witness-past-a-switch](bug-rules-witness-past-a-switch.md) | Old disks replaced confirmed blocks though a gateway that remembered them was up. **Open.** |
+| [rules-witness-past-a-switch](bug-rules-witness-past-a-switch.md) | Old disks replaced confirmed blocks though a gateway that remembered them was up. |
 | [turns-held-elections](bug-turns-held-elections.md) | One hostile standing producer can make wallets wait over 8 s. **Open.** |
 
 | Changes of signers | |

@@ -41,10 +41,11 @@ Nor does a gateway dial signers that the switch has retired. Those can go active
 - **A gateway that had also lost its last head refused the other blocks at only one start.** That start emptied `data/witness`, with the height that it had confirmed, so the next took them and denied confirmed transfers.
   The register now keeps that height under a new mark, `behind`: `TestADamagedGatewayThatHasAlsoLostItsLastHeadStopsAtEveryStartAfterAFork`. A gateway whose register is lost or deleted still has no such guard.
 
-## What is still open
+## A lost head of the switch
 
-The same tester zeroed the page of a gateway's heads that held the switch block's. The gateway then has no certificate that the old set can check, so it counts as absent, and old disks replace its blocks.
-`TestOldDisksWaitForAGatewayThatHasLostTheHeadOfASwitch` shows that, and is expected to fail.
+The same tester zeroed the page of a gateway's heads that held the switch block's. The gateway then had no certificate that the old set could check, and old disks replaced its blocks. A signer that had lost all of `data` was as silent.
 
-Two fixes are untried. Nodes could wait for any member that signs a height which they cannot check, but one liar could then hold up a start. Or an answer could carry the approved switch, from the block's body,
-with a later certificate of the next set. That needs a change of the protocol.
+Every node now saves the certificates of its last 16 switch blocks in a small file, `switches`, which a signer keeps beside its votes. That takes the place of looking above the tip, and costs one synced write at each switch and start.
+To wait for any member that claims a height which cannot be checked was weighed, and not built: one liar could then hold up every cold start.
+
+**Test.** `TestOldDisksWaitForAGatewayThatHasLostTheHeadOfASwitch` and `TestOldDisksWaitForASignerThatIsPastASwitchAndHasOnlyItsVotes`.

@@ -1,41 +1,95 @@
 package node
 
 import (
+	"io"
+	"math"
+
 	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/internal/sys/durable"
 	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/codec"
 )
 
-// testimonyBlocks is how far back old disks could replace a block. Older ones have long been anchored.
-const testimonyBlocks = 4096
+// savedSwitches is how many switches back old disks could replace a block. Older ones have long been anchored.
+const savedSwitches = 16
 
-// A testimony is what a node can show against signers whose disks have gone back. It is kept in memory, so that a disk
-// which fails just then does not silence it. It belongs to the rules' goroutine.
+// A testimony is what a node can show against signers whose disks have gone back: the certificates of its switch blocks.
+// The last ones are in memory and in a file of their own, so that no loss of blocks or failing disk silences it.
+// It belongs to the rules' goroutine.
 type testimony struct {
+	config   Config
 	chain    *chain.Chain
 	switches map[uint64]*ledger.Anchor // by the epoch that each ended
+	saved    int                       // how many switches the chain had when the file was last written
 }
 
-// newTestimony also looks in the heads that damage has left above the tip, up to the highest that the node has reached.
-func newTestimony(blocks *chain.Chain, reached uint64) *testimony {
-	if top, _ := blocks.Reached(); top != nil { // only a gateway's record names it
-		reached = max(reached, top.Height)
-	}
-	t := &testimony{chain: blocks, switches: map[uint64]*ledger.Anchor{}}
-	for height := max(blocks.Tip().Height, reached-min(reached, testimonyBlocks)) + 1; height <= reached; height++ {
-		if signed := blocks.SavedAboveTip(height); signed != nil && signed.Switch != nil {
-			t.switches[signed.Epoch.Number] = new(signed.Anchor())
-		}
+// An epochEnd is an entry of that file.
+type epochEnd struct {
+	epoch uint64
+	block ledger.Anchor
+}
+
+func (e *epochEnd) Code(c *codec.Codec) {
+	c.U64(&e.epoch)
+	e.block.Code(c)
+}
+
+type epochEnds []epochEnd
+
+func (e *epochEnds) Code(c *codec.Codec) { codec.List(c, (*[]epochEnd)(e), math.MaxInt16) }
+
+func newTestimony(config Config, blocks *chain.Chain) *testimony {
+	t := &testimony{config: config, chain: blocks, switches: map[uint64]*ledger.Anchor{}}
+	for _, end := range t.read() {
+		t.switches[end.epoch] = &end.block
 	}
 	t.keepSwitches()
 	return t
 }
 
-// keepSwitches reads the recent switch blocks before anybody asks for them.
+// path is in the folder that holds the node's word, and that operators delete if it was on the losing side of a fork.
+func (t *testimony) path() string {
+	if t.config.Role == Signer {
+		return t.config.FS.PathJoin(t.config.VotesDir, "switches")
+	}
+	return t.config.FS.PathJoin(t.config.Dir, "chain", "switches")
+}
+
+// read returns nothing of a file that is missing or damaged, since the chain has the same certificates.
+func (t *testimony) read() (ends epochEnds) {
+	file, err := t.config.FS.Open(t.path())
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	const sumBytes = len(ledger.Hash{})
+	data, err := io.ReadAll(file)
+	if err != nil || len(data) < sumBytes || ledger.Hash(data) != ledger.LeafHash(data[sumBytes:]) || codec.Decode(data[sumBytes:], &ends) != nil {
+		return nil
+	}
+	return ends
+}
+
+// keepSwitches follows each new tip. It saves the last switch blocks before the rules hear of them.
 func (t *testimony) keepSwitches() {
-	for epoch, height := range t.chain.Switches() {
-		if height+testimonyBlocks > t.chain.Tip().Height {
-			t.switchBlock(uint64(epoch))
+	count := len(t.chain.Switches())
+	if count == t.saved {
+		return
+	}
+	var ends epochEnds
+	end := uint64(count)
+	for epoch := range t.switches { // the file knows of later switches than a chain that has lost blocks
+		end = max(end, epoch+1)
+	}
+	for epoch := end - min(end, savedSwitches); epoch < end; epoch++ {
+		if block := t.switchBlock(epoch); block != nil {
+			ends = append(ends, epochEnd{epoch, *block})
 		}
+	}
+	data := codec.Encode(&ends)
+	sum := ledger.LeafHash(data)
+	if durable.WriteFile(t.config.FS, t.path(), append(sum[:], data...)) == nil { // or the next tip tries again
+		t.saved = count
 	}
 }
 
