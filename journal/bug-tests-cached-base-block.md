@@ -7,3 +7,7 @@
 **Cause.** The test's. It fails every read of the disk, but the copy keeps 256 of the test's 300 blocks in memory, and chooses them at random. Now and then those included the final block and all that lead to it.
 
 **Fix.** The test opens the copy again until that block has to come from the disk. What it then requires is the same.
+
+## A planted bug's control ran out of time
+
+**Found by** CI, on a busy machine. After a planted bug is caught, the same tests run with no bug, and they had the 90 s that mark a hang. The pool's tests then took longer than that. The run with no bug now has ten times as long, and that planted bug names its test.

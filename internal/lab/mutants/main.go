@@ -232,7 +232,11 @@ func (t *trial) programs(ctx context.Context, m *mutant, pkg string) (planted, c
 }
 
 func (t *trial) test(ctx context.Context, program string, m *mutant, pkg, chosen string) (string, error) {
-	command := exec.CommandContext(ctx, program, "-test.v", "-test.short", "-test.failfast", "-test.timeout", t.timeout.String(), "-test.run", m.run)
+	timeout := t.timeout
+	if chosen == "" { // with no bug nothing should hang, and on a busy machine a whole package's tests can take longer than that
+		timeout *= 10
+	}
+	command := exec.CommandContext(ctx, program, "-test.v", "-test.short", "-test.failfast", "-test.timeout", timeout.String(), "-test.run", m.run)
 	command.Dir = filepath.Join(m.dir, pkg)
 	// A property test must neither spend time on shrinking its failure, nor leave it in testdata.
 	command.Env = append(command.Environ(), chooser+"="+chosen, "RAPID_NOFAILFILE=true", "RAPID_SHRINKTIME=0s")
