@@ -155,6 +155,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [storage-11](bug-storage-11.md) | An old copy of `data`, put back over the present one, made histories repeat transfers. |
 | [storage-12](bug-storage-12.md) | A signer that came back by a snapshot dropped older blocks that would fill a hole. |
 | [storage-bad-sector-in-a-small-file](bug-storage-bad-sector-in-a-small-file.md) | A bad sector in a small file stopped a node at every start. |
+| [storage-bucket-went-back](bug-storage-bucket-went-back.md) | A running gateway did not notice that its bucket had been emptied or restored. |
 | [storage-clock-hides-failed-sync](bug-storage-clock-hides-failed-sync.md) | A clock that was set back hid a failed sync. |
 | [storage-commands-did-not-sync](bug-storage-commands-did-not-sync.md) | A power cut just after `init` left an empty config. |
 | [storage-dead-gateway-moved](bug-storage-dead-gateway-moved.md) | One gateway could make signers misplace a dead one's bucket. |

@@ -135,6 +135,85 @@ func TestABucketThatFailsOrIsEmptiedEndsItsCustody(t *testing.T) {
 	})
 }
 
+// The newest segment is there again, as when another gateway has just written it, so only the name shows the loss.
+func TestCustodyEndsWithTheBucketsName(t *testing.T) {
+	for name, shared := range map[string]bool{"own": false, "shared": true} {
+		t.Run(name, func(t *testing.T) {
+			far(t, func(t *testing.T) {
+				in := newBucket()
+				x := tell(2, 1).open(t, in, "a").settle()
+				finder := x
+				if shared {
+					finder = x.emptied()
+				}
+				vouched := func() (through uint64) {
+					for range 5 {
+						_ = finder.drain(finder.namer.step) // it fails once, when it finds no name
+						require.NoError(t, errors.Join(finder.drain(finder.namer.step), x.drain(x.namer.step)))
+						time.Sleep(nameInterval)
+					}
+					_, through, _ = x.Custody(1, 8)
+					return through
+				}
+				vouched()
+				require.NoError(t, x.verify(t.Context(), segmentItem(0)))
+				require.NotZero(t, vouched())
+				in.lose(t, 0)
+				require.NoError(t, in.Put(t.Context(), nameObject, nil))
+				require.Zero(t, vouched())
+			})
+		})
+	}
+}
+
+func TestAPartialSegmentIsTheRepairersFromTheStart(t *testing.T) {
+	far(t, func(t *testing.T) {
+		_, _, x := holed(t)
+		fresh := x.emptied()
+		require.NoError(t, fresh.discover(t.Context()))
+		_, due := fresh.damage.next()
+		require.True(t, due)
+	})
+}
+
+// Nobody reads the lost segments, and the scrub would take a minute for each.
+func TestARunningGatewayRefillsABucketThatWasEmptiedOrRestoredAndSaysSoUntilItHas(t *testing.T) {
+	for _, lost := range [][]uint64{{0, 1, 2, 3, 4, 5}, {3, 4, 5}} {
+		synctest.Test(t, func(t *testing.T) {
+			s, in := tell(6, 1), newBucket()
+			peers := heldPeers{s, make(chan struct{})}
+			x := s.open(t, in, "a").settle().emptied().run(peers)
+			time.Sleep(5 * time.Second)
+			require.False(t, x.config.Alarms.Raised(alarm.ArchiveDamaged))
+			in.lose(t, lost...)
+			time.Sleep(3 * time.Second)
+			require.True(t, x.config.Alarms.Raised(alarm.ArchiveDamaged))
+			close(peers.released)
+			for began := time.Now(); x.config.Alarms.Raised(alarm.ArchiveDamaged); time.Sleep(time.Millisecond) {
+				require.Less(t, time.Since(began), 20*time.Second)
+			}
+			for _, segment := range lost {
+				_, err := x.verifySegment(t.Context(), segment, 0)
+				require.NoError(t, err, "segment %d", segment)
+			}
+		})
+	}
+}
+
+// heldPeers give no block until they are released.
+type heldPeers struct {
+	Peers
+	released chan struct{}
+}
+
+func (p heldPeers) FetchBody(ctx context.Context, head *ledger.Head) (*ledger.Block, error) {
+	select {
+	case <-p.released:
+	case <-ctx.Done():
+	}
+	return p.Peers.FetchBody(ctx, head)
+}
+
 func TestNoGatewayVouchesForASharedBucketThatAnotherFoundEmptied(t *testing.T) {
 	far(t, func(t *testing.T) {
 		s, in := tell(2, 1), newBucket()

@@ -1,0 +1,64 @@
+package archive
+
+import (
+	"context"
+	"errors"
+)
+
+// A bucket that is emptied, or restored from a backup, loses its newest segments and says nothing. So a running gateway
+// keeps looking for the newest manifest. From one that is gone, the repairer works outwards until it meets one that is there.
+
+// watchNewest looks for the manifest that was the newest at the last look, and then for those that have come since.
+// Looking only for the newest would miss a loss that came just before it was written.
+func (n *namer) watchNewest(ctx context.Context) error {
+	end := n.catalog.Load().checked
+	if n.seenEnd == 0 || end > n.seenEnd+readsAtOnce { // a start has just read them
+		n.seenEnd = end
+	}
+	for segment := max(n.seenEnd, 1) - 1; segment < end; segment++ {
+		if err := n.suspectIfGone(ctx, segment); err != nil {
+			return err
+		}
+	}
+	n.seenEnd = end
+	return nil
+}
+
+// suspectNeighbours looks at the nearest segment on each side of a damaged one, of those that are thought to be whole.
+func (a *Archive) suspectNeighbours(ctx context.Context, segment uint64) error {
+	isKnown := func(segment uint64) bool { return a.damage.get(segmentItem(segment)) != finding{} }
+	below, above, end := segment, segment+1, a.catalog.Load().checked
+	for below > 0 && isKnown(below-1) {
+		below--
+	}
+	for above < end && isKnown(above) {
+		above++
+	}
+	var err error
+	if below > 0 {
+		err = a.suspectIfGone(ctx, below-1)
+	}
+	if above < end {
+		err = errors.Join(err, a.suspectIfGone(ctx, above))
+	}
+	return err
+}
+
+// suspectIfGone gives a segment with no manifest to the repairer. Nothing is then vouched for until it has been read back again.
+func (a *Archive) suspectIfGone(ctx context.Context, segment uint64) error {
+	it := segmentItem(segment)
+	found := a.damage.get(it)
+	if found.suspected {
+		return nil
+	}
+	if _, err := a.get(ctx, it.manifestName(found.missing), 0, 1); !errors.Is(err, ErrDamaged) {
+		return err
+	}
+	a.manifests.Remove(segment)
+	a.damage.update(it, func(f *finding) { f.suspected, f.confirmed = true, true })
+	a.reportDamage()
+	a.custody.mu.Lock()
+	defer a.custody.mu.Unlock()
+	clear(a.custody.readBack)
+	return nil
+}
