@@ -1,5 +1,7 @@
 # Signers could stop the chain in a flood by reporting progress and not signing
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** Four signers had weights of 29, 25, 25 and 21. The first reported every stream as checked and sent nothing else, the last could check 13,000 a second, and a flood offered 30,000. In an earlier trial on real processes no block was signed for 113 s.
 
 **Cause.** The window goes by a quorum's reports. Liars can make up that quorum with the fastest signers, and leave the block to the slowest. Each producer filled a block at the fast signers' pace, and lost its turn.

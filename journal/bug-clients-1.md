@@ -1,5 +1,7 @@
 # After a pause, the TypeScript file store called a paid order `rejected`
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** A paying process was frozen for 10 s. Its lock lapsed, and its replacement paid the order. From the next restart on that ref was `rejected`, which the guide says to pay again.
 
 **Cause.** `FileStore.save` appended first, and noticed the other writer afterwards. So the file held a second transfer for the ref, and the later one won on loading.

@@ -1,5 +1,7 @@
 # One liar kept a statement from ending, and stopped a TypeScript payout
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** A gateway that always had more, one index further on, held a statement until its deadline. A `null` among the results of a batch ended `sendAll` as `pending`.
 
 **Cause.** A feed left only a gateway that was idle. TypeScript did not check the results' shape.

@@ -1,5 +1,7 @@
 # One token from the future ended a client's reads for good
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** After one reply from a liar, every honest gateway said `behind` to every read, also after a restart with the saved token.
 
 **Cause.** The client kept any token that was well formed. Neither its height nor its base work can be checked.

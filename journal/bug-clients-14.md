@@ -1,5 +1,7 @@
 # `--valid-for` rested on a gateway's word
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** A gateway that named a great height in `/v1/status` got a payment that never expired. It could keep that payment, and send it when it liked.
 
 **Cause.** `send` counted the blocks from that unproven height.

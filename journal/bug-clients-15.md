@@ -1,5 +1,7 @@
 # Retired keys could falsify the list of their changes of settings
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** `Client.Signers` returned a forged least fee of 666, even to a client with a shipped list.
 
 **Cause.** Those blocks had only the word of signers who had since retired.

@@ -1,5 +1,7 @@
 # One lying gateway made `Incoming` skip a payment for good, and falsified a statement
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** A gateway left one payment out and gave the next. The cursor passed it, with no error. A statement lost credits in the same way, and a false `from_height` hid payments from the account too.
 
 **Cause.** Nothing tied an account's history to its balance, and the start of a period was a gateway's word.

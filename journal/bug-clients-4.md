@@ -1,5 +1,7 @@
 # One small reply from any listed gateway exhausted a wallet's memory
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** 8 KB of gzip grew a Go client's heap by 1.2 GiB, and 117 KB made Node abort.
 
 **Cause.** Every reply was allowed the size of a block, and the number of values in it had no bound.

@@ -1,5 +1,7 @@
 # The command line showed an older state than it had shown a moment ago
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** The first gateway was honest and cut off. `quillway send` moved on, and printed "confirmed in block 7". `quillway balance` then printed the balance of block 2, as proven.
 
 **Cause.** The commands kept the signers between runs, but neither the read token nor the proven height.

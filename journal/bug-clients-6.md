@@ -1,5 +1,7 @@
 # A proven balance became zero
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** With one gateway lagging and the other overloaded, a wallet that had just been shown 495 refused to pay with "has 0 to spend". A liar could do the same on purpose.
 
 **Cause.** One refusal was final if the other gateways gave any error, and a denial's height was not compared with what had been proven.

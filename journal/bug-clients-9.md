@@ -1,5 +1,7 @@
 # A gateway could make `status` and `send` display "confirmed"
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** A gateway's `waiting_for` had a carriage return and two escapes. It erased "pending", and wrote the usual line of success.
 
 **Cause.** The commands printed a gateway's reasons, alarms and errors as they came.

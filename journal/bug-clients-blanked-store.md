@@ -1,5 +1,7 @@
 # A store whose last sector read as zeros paid confirmed orders again
 
+**Found by** the checker of the promises, on real processes.
+
 **How it showed.** Three orders were paid and confirmed. The last 4 KiB of the wallet's store then read as zeros, and the same three commands paid all three again, with no warning.
 
 **Cause.** The Go and TypeScript stores took any end with no newline for a line that a crash had cut short. They dropped it, and the evidence with it.

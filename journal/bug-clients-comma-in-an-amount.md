@@ -1,5 +1,7 @@
 # The row `ADDRESS,1,000` paid 1
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** With no header, that row paid 1 with the memo "000", and was reported as paid.
 
 **Cause.** The third column is the memo, so the row was valid.

@@ -1,5 +1,7 @@
 # An edited copy of a paid file was paid again
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** A model of a clerk adds rows, sorts, edits, copies and renames files at random, and runs them with and without `--ref`. Its runs are refused or killed at any row.
 In 27 of 100 sequences a row was paid twice. For example: pay `a.csv`, copy it to `b.csv`, add a row, and run that. Or pay a file, give its rows a `ref` column as the guide advises, and run it again.
 

@@ -1,5 +1,7 @@
 # A TypeScript wallet that was frozen could erase a payment that its successor had sent
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** A process was frozen while it opened its file store, just after it had read it. Its lock lapsed, and its successor saved and sent a payment. The first process then woke, and wrote what it had read over that line.
 The ref was new again, and could be paid twice. It took a torn line in the file, or one whose sync had failed, since only then did the successor write at the same place.
 

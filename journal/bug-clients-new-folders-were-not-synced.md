@@ -1,5 +1,7 @@
 # A power loss could take a new key or store away with its folder
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** By reading, and then in tests. On a simulated disk, votes that were made three new folders deep were gone after a power loss. For keys and the wallets' stores
 the tests watch which folders are synced, and no real power was cut. A lost key loses what was paid to it, and a lost store pays its refs again.
 

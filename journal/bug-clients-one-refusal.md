@@ -1,5 +1,7 @@
 # One liar's refusal ended a read while the honest gateway was busy
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** One gateway said `not_found` to everything, and the other said `overloaded` for ten seconds. `Settings`, `Signers` and `StatementFrom` each returned the liar's refusal at once.
 
 **Cause.** A refusal is final after one round in which no gateway gave a good reply. That suits a look-up of something that may not exist. The settings, the signers and a block below a proven one do exist.

@@ -1,5 +1,7 @@
 # A run that signed nothing could have a paid file paid again
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** `pay.csv` was paid. Its owner added a row in a copy, `copy.csv`, and ran that. A file with a new name and new contents is a new payout, and this one was refused for lack of funds, with exit status 1.
 The owner then put the copy in the place of `pay.csv`, and ran that. The first row was paid a second time: on a devnet its receiver had 400, and not 200. A refused run with a wrong `--ref` did the same.
 

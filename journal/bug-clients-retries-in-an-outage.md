@@ -1,5 +1,7 @@
 # A busy sender made a storm of retries in an outage
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** After a minute with no quorum at full size, gateways refused 65,000 requests. The slowest transfers were those of senders with many payments open.
 
 **Cause.** There were three. Waits grow in an outage, but each new call began with a short one, and its miss moved the sender's whole backlog to the next gateway. A wallet that was kept

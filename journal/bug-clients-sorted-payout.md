@@ -1,5 +1,7 @@
 # Sorting a payout stopped it, and the advice would have paid everybody again
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** A file had two unlike rows for one receiver. Once it was sorted, the run stopped with "the ref already names another payment", though the guide allows sorting. The error advised a new `--ref`.
 
 **Cause.** A row's ref counts the rows of its receiver that come before it, and sorting changes that count.

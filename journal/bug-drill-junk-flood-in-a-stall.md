@@ -1,5 +1,7 @@
 # A late block made a gateway turn whole batches away
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** On starved cores `junk-flood` failed once, because a batch of its flood was refused whole. A pause of half the weight during the flood brought the same failure.
 
 **Cause.** Since 387deac an outbox refuses a flood once a block is an interval late. Each such refusal also told the gateway to judge whole batches by their first transfer, a shortcut that was meant for full blocks.

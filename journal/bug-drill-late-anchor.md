@@ -1,5 +1,7 @@
 # A drill waited for an alarm that was rightly not raised
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** `stopped-finality` failed once on busy cores. With its only producer paused, it waited in vain for `finality_lags`.
 
 **Cause.** The drill pauses the producer, mines its waiting anchors, and drops them in a reorg. In that run the mined block held an anchor of block 35, and an anchor of block 36 landed after the reorg:

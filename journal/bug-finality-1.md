@@ -1,5 +1,7 @@
 # Retired keys forked a node that was paused or cut off
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** A node was paused while the signers were replaced. When it woke, 250 base blocks later, the retired keys gave it forged blocks, and
 it committed them before it had read the base chain.
 

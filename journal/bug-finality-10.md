@@ -1,5 +1,7 @@
 # A commitment was burnt twice when the Bitcoin node was slow
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** `sendrawtransaction` timed out and was acted on later. The bidder's next try had spent the producer's other coin, and both landed.
 
 **The cause.** `wallet.pay` chose between two equal coins by the order of a map.

@@ -1,5 +1,7 @@
 # A link that a node failed to make was never made again, and new nodes then waited for good
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** A node took the shortcut, and later lost its `finality` folder. An empty node that had only such peers stayed at block 0. Random
 runs ended the same way with no folder lost.
 

@@ -1,5 +1,7 @@
 # A stranger who signed for the zero key kept a node from catching up
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** A stranger linked under the public key of 32 zero bytes, and was asked first for every head. By answering slowly it held a node to
 ten heads a second.
 

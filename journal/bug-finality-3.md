@@ -1,5 +1,7 @@
 # On a starved machine the mesh never formed
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** With 100 processes on one core, not one link had formed after 111 s, although the handshakes need about 30 s of that core.
 
 **The cause.** A node dialled every member at once. The handshakes shared the processor, ran out of their 6 s together, and began again together.

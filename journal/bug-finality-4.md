@@ -1,5 +1,7 @@
 # Retired node keys, or a stranger who came first, held an empty node with a snapshot
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** An empty node stayed at block 0 for a simulated hour, with a link to the present signer, because the founders' node keys offered
 other snapshots. A stranger that was its only peer at the moment of the survey held it for four minutes with a snapshot of two pieces, and could have
 for days with a full one.

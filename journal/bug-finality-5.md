@@ -1,5 +1,7 @@
 # One false offer kept a node from the last blocks of a stalled chain
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** The chain had stood still for longer than the shortcut's depth. A signer came back one block behind, and never fetched that block,
 because a member with 0.2% of the weight offered a snapshot that did not exist.
 

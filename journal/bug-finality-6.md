@@ -1,5 +1,7 @@
 # Bids bought any number of links
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** Seven new bidders in each of 60 base blocks left a node with 420 links to strangers, where 256 are promised.
 
 **The cause.** A ranked bidder is a member. When it left the ranking, `Mesh.Want` kept its link without asking whether there was room.

@@ -1,5 +1,7 @@
 # In a lag of finality, a stranger's junk slows every later start (open)
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it shows.** After six base blocks with no anchor, a stranger signs 4,096 junk anchors a block with fresh keys. Each such block costs every
 node 4.6 s, then and at every start from an empty disk. An hour's outage on the simulated base chain adds 14 minutes.
 

@@ -1,5 +1,7 @@
 # A stranger kept a later standing producer out of the simulated base chain
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** Once the founding producers had been replaced, a stranger bought the ranking and filled the mempool under the successor's name.
 Only 8 of 20 base blocks anchored anything.
 

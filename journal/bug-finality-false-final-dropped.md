@@ -1,5 +1,7 @@
 # Damage to the copy of the base chain raised `final_dropped`
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** The last final anchor was deeper than the blocks that are kept in memory, and a read of the copy failed. The node raised an alarm
 that said the base chain had been rewritten, and kept it across restarts.
 

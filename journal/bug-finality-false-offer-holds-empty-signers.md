@@ -1,5 +1,7 @@
 # One false offer held signers that had all lost their data
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** With every signer empty, no snapshot has a third of the weight behind it. A liar with 18% of the weight outweighed the one honest peer with a snapshot,
 and offered one at a height whose heads that peer had skipped. It held a node for all of 10 simulated minutes.
 

@@ -1,5 +1,7 @@
 # Many greedy strangers kept an unlisted gateway from catching up
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** With 250 greedy addresses, a stranger that asked for ten tiny jobs waited a minute for them. So an unlisted gateway that had been
 down did not catch up until the attack ended.
 

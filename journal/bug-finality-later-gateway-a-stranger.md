@@ -1,5 +1,7 @@
 # Signers that had all lost their data refused the snapshot of a gateway that was listed after the genesis
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** Whole nodes ran through accidents drawn from seeds. In one, a switch had replaced the gateway, and then every signer and producer lost `data`. The gateway had the whole chain and offered its snapshots.
 The others logged "no peer offers a snapshot that would help" for ever, and no block was signed.
 

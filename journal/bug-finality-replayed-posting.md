@@ -1,5 +1,7 @@
 # Replays filled a producer's room in the simulated base chain
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** Someone who saw a producer's anchor or bid before it was mined posted it again with 63 other burns. The producer's next operation was refused until the next base block.
 
 **The cause.** The simulator gave the producer's room to anything that it had signed, and the burn of a transaction is not signed.

@@ -1,5 +1,7 @@
 # Retired keys could vouch that a gateway was current
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** A gateway that had long lost both new blocks and the base chain stayed current for as long as over 30% of the signers that it knew
 said that they had signed nothing later. If they had been replaced meanwhile, their node keys could make it answer from its old state, as with
 `not_found` for a confirmed payment.

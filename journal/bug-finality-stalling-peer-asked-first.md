@@ -1,5 +1,7 @@
 # A peer that stalled was asked first as often as one that had only lacked an answer
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** By reading. Once an honest peer had lacked one answer, a peer that doles out links one at a time was asked first in every second
 round.
 

@@ -1,5 +1,7 @@
 # On Bitcoin, a higher `fee_rate` did not free what was stuck
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** With seven bids waiting at a low fee, a producer posted no more, even after `fee_rate` was raised. New anchors waited behind the stuck ones, and Bitcoin Core would take only 25.
 
 **The cause.** Each operation spent the change of the last, and no transaction could be replaced.

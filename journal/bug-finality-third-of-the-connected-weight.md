@@ -1,5 +1,7 @@
 # Liars with a third of the connected weight, or with the only blocks, held a node that was catching up
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** An attack on [the turns among snapshots](bug-finality-false-offer-holds-empty-signers.md) found three ways, each with liars of at most 30% of the weight.
 
 - A signer with 25% came back one block behind a chain that had long stood still. Every other signer was up, and had the block. One with 30% offered a snapshot that did not exist, and the node tried only that.

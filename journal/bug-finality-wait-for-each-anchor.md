@@ -1,5 +1,7 @@
 # Signers that had all lost their data waited 5 s for each old anchor
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** In the outside check (seed 460), all four signers lost `data` at once. Blocks resumed after 10.6 s, where 8 s is promised. Every
 other node had itself started from a snapshot, and skipped the oldest heads. In simulated time the same start took 20 s and 35 s with more anchors. With
 an anchor just below the peer's first head, the node had not caught up after 15 minutes.

@@ -1,5 +1,7 @@
 # One address could make a gateway take all the machine's memory
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** A stranger left 28,800 waits open whose URLs were 90 KB long. They were charged 43 MiB, and the gateway grew to 2.6 GiB.
 
 **Cause.** A request stops being charged for its URL when it begins to wait. But a wait for a receipt kept the parsed query, and a submission kept

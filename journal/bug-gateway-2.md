@@ -1,5 +1,7 @@
 # A gateway that was cut off, or had just woken, denied confirmed payments and gave old balances
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** A shop asked a cut-off gateway about a confirmed payment, and got `not_found` with `retry: false`. A balance read with no token was the old one.
 After a pause or a partition the gateway did the same with `/readyz` at 200, until it had caught up.
 

@@ -1,5 +1,7 @@
 # A bundle named a hole that lay beyond whole payments, and `Incoming` then skipped them
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** Blocks 64 to 127 were lost with their heads, and the signers had changed in block 101. A shop that read from block 1 was told of that hole,
 went on from block 128, and never credited the 63 payments before it.
 

@@ -1,5 +1,7 @@
 # A resumed stream was not told of a reorg by a gateway that never saw the losing fork
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** A client heard that block 2 was anchored. A reorg dropped the anchor, and the client resumed at a gateway that had been down at the time. It got no `reorg`.
 Nor did a client that had opened its stream with `from`, if the reorg came before it had caught up.
 

@@ -1,5 +1,7 @@
 # A stream that met a hole opened, ended with no news, and never said why
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** A stream resumed at a block whose transfers were lost. It got 200 and ended, and its client opened it again for ever.
 
 **Cause.** Before it answered, the gateway tried only the first account, at the first place of the block.

@@ -1,5 +1,7 @@
 # Attacks on a busy gateway slowed other clients (partly open)
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 ## A long list held its slot to the end
 
 **How it showed.** A flood of reads of large pages [took other reads to 325 ms](sharing-a-gateway.md#what-the-drill-missed), where the target is 250 ms.

@@ -1,5 +1,7 @@
 # The first readers of /openapi.json raced
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** A devnet that was built with `-race` reported a data race in a gateway under `quillway abuse`.
 
 **Cause.** Huma, the library behind the routes, encodes the description at its first request and stores the bytes with no lock. So strangers who

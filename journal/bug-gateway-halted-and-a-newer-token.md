@@ -1,5 +1,7 @@
 # A halted gateway answered a newer token from its final height
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** A client that had been shown block 18 asked a halted gateway for a history, and got one of height 0. So it was with the lists of blocks and tenures, the settings and the signers.
 
 **Cause.** The token was compared with the gateway's tip, but a halted gateway shows only what is final.

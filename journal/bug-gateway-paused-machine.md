@@ -1,5 +1,7 @@
 # A gateway whose virtual machine had been paused gave old balances
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** A check from outside stopped both of a gateway's clocks for 10 s, as a hypervisor does. For about a second after it woke, the gateway answered reads with no token from before the pause.
 42 of 1,001 reads lacked blocks that were up to 10.5 s old.
 

@@ -1,5 +1,7 @@
 # A gateway on a detour took another gateway's word that it was current
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** A gateway that reached no signer followed one that lied, and its tip was dated ahead. It took itself for [current](bug-gateway-2.md), so it would have given old balances and denied confirmed payments.
 
 **Cause.** Signers did not sign their answers, so the other gateway could not prove its word. The tip's date was the only check on that word, and the producer chooses the date.

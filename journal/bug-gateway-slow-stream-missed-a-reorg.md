@@ -1,5 +1,7 @@
 # A stream that lagged was not told of the reorg of an anchor that it had shown
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** A client read slowly, so a block was anchored before its stream had sent it, and its transfers came as `anchored`. A reorg then dropped that
 anchor's base block. The client got no `reorg`, on that connection or on resuming anywhere.
 

@@ -1,5 +1,7 @@
 # Retired keys could hide a change from its approvers
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** A thief with 70% of a retired set's keys sent a proposal whose switch blocks were forged. Approvers were shown a change of fee, and their approvals gave him 80% of the weight.
 
 **Cause.** `approve` worked out the present signers from the proposal's own switch blocks, which retired keys can sign. An approval covers the next epoch, and not the one that it follows.

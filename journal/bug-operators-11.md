@@ -1,5 +1,7 @@
 # `submit` listed only gateways that were not running
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** A change replaced the only listed gateway with one that was down. `submit` exited with 0, and every payment stayed pending.
 
 **Cause.** The roll call asked the gateways, and ignored their answers.

@@ -1,5 +1,7 @@
 # A node that was halted or lacked history was called ready
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** The admin `/readyz` answered 200 at a halted signer. It and the doctor also passed a node that was still fetching history, so a rolling restart went on to wipe the other copy.
 
 **Cause.** Both looked only at the phase, and `/readyz` at `cut_off`.

@@ -1,5 +1,7 @@
 # `status` exited with 0 in an outage
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** With half of the weight down, or at a halted gateway, it printed the last block's age and exited with 0.
 
 **Cause.** It judged nothing.

@@ -1,5 +1,7 @@
 # The founder could keep a signer's weight unseen
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** A genesis gave an operator's name and node key the founder's own vote key. `genesis check` showed nothing of it, the signer ran with no warning, and the doctor called it ready. An address could also hold escape codes that hid lines.
 
 **Cause.** Only the vote key signs blocks, and nothing showed it or compared it with the one that the node holds.

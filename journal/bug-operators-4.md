@@ -1,5 +1,7 @@
 # A stranger could switch the chain to signers that were not running
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** Two approved newcomers never started. Somebody with no key gave the public approvals to a gateway, and the chain stopped for good.
 
 **Cause.** Only the command `submit` asked whether the next set was ready. Nodes took any approved switch at once, and deposed a producer that left it out.

@@ -1,5 +1,7 @@
 # A slip of `--out` overwrote a key
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** `signers export --out node.key` and `receipt -o treasury.key` exited with 0, and the key was gone.
 
 **Cause.** They replaced whatever was there. So did the lab's `--history`, `--series` and `simulate attack --out`.

@@ -1,5 +1,7 @@
 # The audit passed a chain that had forked
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** A gateway showed a second certificate for one height at `/v1/evidence`, and the audit said `one_certificate ok`.
 
 **Cause.** It ignored evidence of the kind `rival`.

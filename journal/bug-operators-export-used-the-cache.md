@@ -1,5 +1,7 @@
 # One forged change of signers kept an operator from exporting the true list
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** A command had once been shown a change of signers that retired keys had forged. `signers export` then failed with a conflict, though it was given only the operator's own gateway.
 Its advice was to get a list from `signers export`. That list is the only way for wallets to get past the forgery. No forged list was written.
 

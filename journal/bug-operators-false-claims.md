@@ -1,5 +1,7 @@
 # Five things that the operator's pages said were false
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** By following them.
 
 - "An old copy of `data` is safe to restore" was not true of the role `base`, whose folder is the only copy.

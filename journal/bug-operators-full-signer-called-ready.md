@@ -1,5 +1,7 @@
 # A signer with a full disk was called ready
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** Four signers of a network founded by hand kept `data` on disks of 48 MB, which a dead gateway filled. Blocks stopped, as they should. But a signer's `/readyz`
 answered 200, and every doctor said "100.0% of the weight is ready to sign. Nobody is missing". At a gateway it blamed the network or the producers.
 By the same count, a rolling restart beside one full signer would stop the chain, though the doctor showed a margin.

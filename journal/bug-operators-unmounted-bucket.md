@@ -1,5 +1,7 @@
 # A disk that was not mounted became an empty bucket
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** A gateway started before the disk with its history was mounted. It made the folder again on the root disk, with no alarm, though the guide said that the bucket must exist. What it archived there would be hidden by the mount.
 
 **Cause.** A bucket that is a folder made whatever was missing, and took a missing folder for an empty one.

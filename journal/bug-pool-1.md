@@ -1,5 +1,7 @@
 # A flood and mute relays together stopped blocks, and got honest producers blamed
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** Signers with 30% of the weight passed on no chunks, while a flood offered 50,000 a second. Blocks stopped for 7 s, three honest producers lost their turns, and the p99 was 9.2 s.
 
 **Cause.** Spare transfers filled blocks as fast as a quorum had lately checked. So a flood took the stream into the deep tree, which names each signer once and loses many chunks to mute relays.

@@ -1,5 +1,7 @@
 # On slow links, blocks stayed stopped after an outage had ended
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** After 30 s with no quorum, on links of 100 Mbit/s and with 30% of the weight mute, the first block came 30 s after the heal.
 
 **Cause.** The window always allowed 28,672 transfers that no signer had reported on. After an outage that many are owed at once. Their copies took longer to send than a turn lasts, and each next producer sent the same.

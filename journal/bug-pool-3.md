@@ -1,5 +1,7 @@
 # A funded wallet could have an honest producer replaced, through a far gateway
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** A wallet parked 262,000 transfers behind gaps at a gateway that was 215 ms away, gave the producer twins, and filled the gaps. Its next payment missed a block, and the gateway complained.
 
 **Cause.** The parked transfers all became spare and were sent again, ahead of that payment. None confirmed, so blocks were not full, and the gateway held the payment's wait against the producer.

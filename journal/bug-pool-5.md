@@ -1,5 +1,7 @@
 # With blocks slower than 4 s, a gateway was not owed its promised rate
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** With 5 s blocks, a producer that filled blocks with its own transfers held a gateway to 80% of its promise. Waits rose to 15 s, and the gateway had no cause to complain.
 
 **Cause.** At most 4 s of the rate could be owed at once, which is less than one such block is promised.

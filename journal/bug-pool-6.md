@@ -1,5 +1,7 @@
 # A flood that began in a stall was all accepted, and took minutes to pay
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** 15,000 a second were offered as a small network stalled for 10 s. The gateway took 145,000, and needed 99 s to have them paid.
 
 **Cause.** A gateway refused for load only after a full block, and in a stall there is none.

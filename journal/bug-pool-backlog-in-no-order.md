@@ -1,5 +1,7 @@
 # A backlog that was retried in no order was held to a trickle
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** While a flood filled blocks, a sender sent each refused batch again by itself, so that its nonces came in no order. In 20 blocks it had 175 transfers confirmed, where its fair part was 2,400.
 
 **Cause.** Its share of the gateway fills with late nonces, which cannot execute yet. Each round of retries then gets in only the few that fill the first hole.

@@ -1,5 +1,7 @@
 # In a flood, a hand-off cost further honest producers their turns
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** Five gateways were offered 50,000 a second, among 24 signers, and the producer fell silent. Its successor lost its turn too, to a complaint of a backlog.
 With 30% of the weight relaying nothing, six more turns were lost in 14 s.
 

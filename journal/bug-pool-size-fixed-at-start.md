@@ -1,5 +1,7 @@
 # A producer's pool kept the size that it had at the start
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** By reading. A pool must hold three of the largest blocks. After `max_block_bytes` was raised, a producer kept its smaller pool until it restarted. One that started on an empty
 disk took the size from the genesis, so the guide's advice to restart did not help it. It matters only for blocks of over 56 MB, since smaller ones fit the default pool. No answer was wrong.
 

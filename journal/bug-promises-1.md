@@ -1,5 +1,7 @@
 # Payments stopped when the network forgot one connection of a link
 
+**Found by** the outside check of commit 59b8f94, on real processes.
+
 **How it showed.** With the bulk connections from gateways to producers forgotten, as by a firewall, no payment was confirmed for over a minute.
 Blocks went on, empty.
 

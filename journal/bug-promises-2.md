@@ -1,5 +1,7 @@
 # On thin links the chain did not resume at all after an outage
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** Seven signers had uplinks of 20 Mbit/s. After 15 s with no quorum, in which 90,000 transfers arrived, no block came for three minutes.
 
 **Cause.** That of [pool-2](bug-pool-2.md). Here the window's floor took longer to send than even the greatest slack.

@@ -1,5 +1,7 @@
 # A gateway on an old copy of `data` took `final` back
 
+**Found by** the outside check of commit 59b8f94, on real processes.
+
 **How it showed.** A gateway was restored from a recent copy while its base node was down. It caught up with the signers, and answered with a lower `final_height` than it had shown.
 
 **Cause.** A copy of the base chain that was under six base intervals old counted as read, so the node became active without its source.

@@ -1,5 +1,7 @@
 # A gateway that got blocks, but could not get transfers out, never said `cut_off`
 
+**Found by** the outside check of commit 59b8f94, on real processes.
+
 **How it showed.** A gateway lost the producers, the other gateways and 40% of the weight. It saw every block, and kept its wallets `pending` with no reason for as long as the cut lasted.
 
 **Cause.** It needed a quorum either in touch or out of reach. With neither, it assumed that the chain had stalled, even while blocks arrived.

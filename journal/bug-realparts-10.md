@@ -1,5 +1,7 @@
 # From JavaScript, `ref: 0` was paid every time
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** Two orders with the number 0 for a ref were both paid.
 
 **Cause.** `checkRefs` took any falsy value for no ref.

@@ -1,5 +1,7 @@
 # TypeScript could not read a block of over 64 MiB
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** The settings allow 120 MiB, and such a reply was "too large".
 
 **Cause.** One bound of 128 MiB of hex served all replies.

@@ -1,5 +1,7 @@
 # A browser's store came back empty in silence, and refs were paid again
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** One bit changed in Chromium's IndexedDB files. It made a new database, and the rent was paid twice.
 
 **Cause.** `BrowserStore.open` could not tell a new store from an emptied one, and never asked not to be evicted.

@@ -1,5 +1,7 @@
 # A producer burnt coins, without limit, for heights that had passed
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** While its btcd caught up with 60 blocks, or while miners left its transactions out, a producer posted 58 commitments that could not
 win. One that restarted burnt once for a height that had passed.
 

@@ -1,5 +1,7 @@
 # With a database behind `Store`, a paid order could be reported `rejected`
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** A save timed out and was committed later. The retry had signed a second transfer for the ref by then.
 
 **Cause.** The wallet forgot the records of a save that failed.

@@ -1,5 +1,7 @@
 # The guard against a Bitcoin node that is still downloading did nothing on btcd
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** A new node took a tip that was a month old for the end of the base chain.
 
 **The cause.** The source read `initialblockdownload`, which btcd never sets.

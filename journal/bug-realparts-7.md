@@ -1,5 +1,7 @@
 # Bids burnt the coin that was meant for anchors
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** A producer with a coin for 10 bids and one for 300 anchors made 58 bids, and then could post no anchor.
 
 **The cause.** Once the bids' coin was used up, `wallet.pay` fell back on any other.

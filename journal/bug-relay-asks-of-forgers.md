@@ -1,5 +1,7 @@
 # Forgers could take a signer past its budget of bytes (partly open)
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** `TestEveryoneGetsEveryChunkInOrderWithinTheBudgetOfBytes` had been given fixed lots, so we played its scene on others. With 200 signers, 30% of them dead or forging,
 one run in 1,745 sent a signer over three times a short stream, which is the budget. Ten sent one 2.7 times or more.
 

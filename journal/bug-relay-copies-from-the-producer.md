@@ -1,5 +1,7 @@
 # A region that lacked a chunk asked the producer all at once
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** `TestEveryoneGetsEveryChunkInOrderWithinTheBudgetOfBytes` failed 4 runs in 1,440, with 200 signers and 30% of them bad. The producer sent up to 22 copies of a small stream, where 20 are allowed.
 
 **Cause.** Every signer's sixth ask goes to the producer, and each has an assured share of its repairs. When a chunk had missed a whole region, the producer sent it to everybody there.

@@ -1,5 +1,7 @@
 # Old disks alone forked the chain
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** Signer D was down while A, B and C confirmed a block. All three were killed, and B and C came back on images that were seconds old, beside D.
 They signed a second block at that height, and two gateways confirmed different blocks. Nobody lied.
 

@@ -1,5 +1,7 @@
 # A certificate of the old signer set counted above a switch
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** A node that started below a switch, and stopped on the switch block, confirmed or signed a next block that 30% of the new set had voted for. One liar had numbered
 honest votes as the old set did. Retired keys could also make a signer mark its votes lost.
 

@@ -1,5 +1,7 @@
 # Two disks that were lost many blocks apart stopped the chain
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** One of four signers was wiped. Ten blocks later, while it was still fetching its accounts, a second was wiped. Both stayed `asking` until operators accepted the loss.
 
 **Cause.** A node dropped answers until it had accounts, and forgot them at each switch. So the first signer began to count only when no quorum was left to answer.

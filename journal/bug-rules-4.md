@@ -1,5 +1,7 @@
 # A signer that sat out a switch block had to sit out again
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** One of four signers was wiped, and the block that it sat out was a switch to three signers. It went back to `asking`, and the other two were no quorum.
 
 **Cause.** `changeSigners` began recovery again before `recover` had seen that H+1 was signed.

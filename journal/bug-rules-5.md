@@ -1,5 +1,7 @@
 # A new standing producer got no hand-off until the next base block
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** The operators replaced the standing producer, and the old one stopped. The new one was running and connected, but had not bid. No block came until the next
 base block.
 

@@ -1,5 +1,7 @@
 # Hostile standing producers can starve an honest gateway for a minute
 
+**Found by** a reviewer of commit 59b8f94.
+
 **This is open.**
 
 **How it showed.** Wallets at one gateway waited 77 s while blocks flowed. It took three hostile standing producers of four, a lying listed gateway, and 30% of the weight. Later searches of 2,500 plays found

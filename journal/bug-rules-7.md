@@ -1,5 +1,7 @@
 # An honest producer's absence doubled a hostile one's slack
 
+**Found by** a reviewer of commit 59b8f94.
+
 **This is fixed in part.** A hostile standing producer can still hold the first block up for 33 s after some partitions.
 
 **How it showed.** After a partition healed, a hostile standing producer held the first block up for 19 s.

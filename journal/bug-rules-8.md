@@ -1,5 +1,7 @@
 # Blocks stopped while the producers' clocks were 10 s ahead
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** Every node was honest and every signer's clock was right. No block was signed until somebody set a producer's clock.
 
 **Cause.** A producer always dated a block by its own clock, and signers refuse a date that is over 5 s ahead of theirs.

@@ -1,5 +1,7 @@
 # The chain halted for good, though its last block was still beside the signers' votes
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** A block was signed while the gateway was down, and its anchor landed. The signers and the producer then lost `data`. Each signer still had the block
 [in `votes`](bug-rules-lost-block.md), yet every node halted with `heads_withheld`, and stayed so. Operators could not have given the block up, since it was anchored.
 

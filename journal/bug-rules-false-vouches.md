@@ -1,5 +1,7 @@
 # Signers that vouched and did not pledge let a block through only every 19 s
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** `TestSignersThatVouchAndDoNotPledgeCannotStopBlocks` missed its 60 s for three blocks in 8 of 20 runs, once a new network began with a hand-off.
 Left running, it gave one block every 19 to 30 s for as long as the liars liked, in either kind of turn.
 

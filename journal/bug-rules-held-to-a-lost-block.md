@@ -1,5 +1,7 @@
 # One liar could hold signers for ever to a block that was lost
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** One signer of four and the gateway were down. Two honest signers pledged for a block, and a lying one kept its own pledge back, so that it alone had the certificate.
 The two and the producer then lost `data`, and all came back. The liar told them of the certificate as they started. Every node was active, 75% of the weight was honest, and no block was ever signed again.
 

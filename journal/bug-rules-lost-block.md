@@ -1,5 +1,7 @@
 # The chain stopped if every copy of a locked block was lost
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** Four signers locked on a block while the gateway was down. They and the producer then lost `data`, and kept `votes`. All came back and were active, and no block was signed.
 
 **Cause.** A signer that is locked pledges for no other block, and nobody could propose this one again. Since [rules-1](bug-rules-1.md), one such signer is enough: the others are held to its lock

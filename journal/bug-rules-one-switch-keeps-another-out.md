@@ -1,5 +1,7 @@
 # A switch that liars vouched for kept every later change of signers out
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** One approved switch could not get a quorum's pledges, but had its vouches. A second, whose signers were running, was never included. That second one may be what removes the liars, or a stolen key.
 
 **Cause.** A producer always chose the oldest offer that a quorum vouched for. After it failed, the producer left out every switch that needs vouching, and then chose the same one again.

@@ -1,5 +1,7 @@
 # New disks, one node at a time, lost confirmed transfers
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** Each signer and producer got a new disk in turn, and then the gateway did. Every transfer that was not yet archived was gone.
 
 **Cause.** An empty signer started from a snapshot, and never fetched the older blocks that signers were keeping for the gateways. Each new disk removed a copy.

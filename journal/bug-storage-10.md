@@ -1,5 +1,7 @@
 # One damaged manifest made a restarted gateway hold every old head in memory
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** With the largest merged manifest damaged, a gateway that started kept 36 KB for each segment, which is 9 GB for a year.
 
 **Cause.** It read each segment's manifest instead, and kept the 64 heads of each in its catalog.

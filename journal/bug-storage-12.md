@@ -1,5 +1,7 @@
 # A signer that came back by a snapshot dropped older blocks that would fill a hole
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** A signer had blocks 1 to 40, skipped to 128, and deleted block 5 while a gateway's hole was waiting for it.
 
 **Cause.** It asked the gateways only about the blocks after the snapshot, and deleted everything below their answer.

@@ -1,5 +1,7 @@
 # Wiping one gateway lost all old transfers, if its bucket was in `data`
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** The only listed gateway had `--history data`. Signers dropped blocks on its word, and one wipe lost them.
 
 **Cause.** A gateway vouched for any bucket, and with no keeper at all signers dropped everything.

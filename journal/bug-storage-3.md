@@ -1,5 +1,7 @@
 # After a long hole, no archived transfer could be found by id
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** After a hole of some 260 segments, every look-up of an archived transfer was `unavailable`, for good.
 
 **Cause.** Partial segments are never merged, and each counted against the limit on the indexes that a look-up may read.

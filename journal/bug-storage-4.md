@@ -1,5 +1,7 @@
 # One lying gateway made signers drop blocks that were in no bucket
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** Of two gateways, one said that it had everything. A signer with under a tenth of its disk free dropped blocks that the honest one had not archived.
 
 **Cause.** `releasable` settled for one gateway's word when the disk was low, and the liar could bring that about.

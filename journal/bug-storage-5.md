@@ -1,5 +1,7 @@
 # One damaged block on a gateway's disk ended its look-ups, though its own bucket had the block
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** One byte changed in a block that signers had dropped. The only gateway's index stopped there, and the gateway was never ready again.
 
 **Cause.** Repairs asked only peers, and the index waited for the repair.

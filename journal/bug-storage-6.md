@@ -1,5 +1,7 @@
 # Signers whose disks had filled could not start again
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** A bucket failed until the signers' disks were full. Once it was mended, each signer still died of its first write, before it had asked a gateway.
 
 **Cause.** A signer wrote until the disk refused, and kept no room to run in.

@@ -1,5 +1,7 @@
 # A gateway whose disk hung stayed ready, and kept its wallets waiting
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** The gateway stood at block 31 of 157 with `/readyz` at 200 and `cut_off` false. With a disk that was only slow, it fell ever further behind in the same way.
 
 **Cause.** A gateway called itself cut off only if it lacked links or heartbeats. It ignored the heights in the signers' answers.

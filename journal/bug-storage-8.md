@@ -1,5 +1,7 @@
 # A file that could not be read was not taken for damage
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** One file of a folder bucket gave EIO. Archiving or pruning then stopped for good, or the file was never mended.
 
 **Cause.** Only missing or wrong bytes counted as damage.

@@ -1,5 +1,7 @@
 # Once every signer had had a new disk, losing a bucket ended archiving for good
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** No node had the old heads any more. A gateway with an empty bucket could seal nothing, and declaring the blocks lost did not help.
 
 **Cause.** A new disk skips old heads, and only gateways ever fetched them. The archive needs every head from the genesis on.

@@ -1,5 +1,7 @@
 # A bad sector in a small file stopped a node at every start
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** On real processes, a page of `data/finality/precedents` could not be read. The node exited at each start, with no word of what to do, though it passes over the same file with a flipped bit.
 So it did for `final` beside that file, for a gateway's `data/witness`, and for the files in `votes`.
 

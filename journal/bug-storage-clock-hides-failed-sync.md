@@ -1,5 +1,7 @@
 # A clock that was set back hid a failed sync
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** On a simulated disk, a record was added to an older file of a log, as when a block is mended or a gap is filled, and its sync failed.
 The clock had been set back. After a restart the log showed the record, and a power loss then took it.
 

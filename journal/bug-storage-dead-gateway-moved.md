@@ -1,5 +1,7 @@
 # One gateway could make signers misplace a dead one's bucket
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** In a test, gateway A had one bucket, and dead gateway C had the only other. B gave the name of C's bucket, and then that of A's.
 The signer concluded that all three shared a bucket, and dropped blocks that were only in A's. B need not lie: it may really have moved.
 

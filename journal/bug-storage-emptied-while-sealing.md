@@ -1,5 +1,7 @@
 # A gateway vouched for a segment that its emptied bucket had lost
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** A bucket was emptied after a segment's blocks were written, and before its manifest. The gateway noticed, and gave the bucket a new name. It then
 finished the segment and vouched for it, so signers could drop blocks that were in no bucket.
 

@@ -1,5 +1,7 @@
 # A signer voted on after it had failed to copy a locked block
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** The documents promise that a failed write stops the node. A signer whose disk refused [the copy of a locked block](bug-rules-lost-block.md) logged a warning, saved its lock, and voted on.
 
 **Cause.** The error was passed over on purpose, so that a large block could not stop a signer with little room in `votes`. That excused a failing disk too.

@@ -1,5 +1,7 @@
 # A long hole held up every start, and every other repair
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** With a hole of 100 segments, a gateway that started read their manifests one after another, at three requests each, before its archive answered.
 By calculation that is half an hour on S3 for a hole of a month. And a repair whose first try had failed then waited until every segment of the hole had been tried again.
 

@@ -1,5 +1,7 @@
 # A change of signers took effect before the new ones had the unarchived blocks
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** A new signer started from a snapshot, and the switch was signed while it still lacked 256 blocks that were in no bucket. If the old signers were then
 erased, only the gateways' disks had those transfers. Nothing but a sentence in the guide prevented that.
 

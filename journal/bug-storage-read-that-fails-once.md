@@ -1,5 +1,7 @@
 # A read that failed once could cost a log two saved records
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** In a random search over failed calls and restarts, a record whose append had succeeded was missing at the next start.
 
 **Cause.** A scan takes what it cannot read for damage, and carries on. If that was the end of an older file, the next frame went three bytes before the end, over the last record. A later scan that could read the file

@@ -1,5 +1,7 @@
 # After one damaged byte, a bidder's address could replace a committed block
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** A head holds its ranking, and so up to 128 bytes of each bidder's choosing. In the test those bytes were a frame of the log, with true checksums, that
 named a forged block at an earlier height. One bit then changed in the header of the frame around them. After a restart the node gave the forged hash for that height, took the true
 transfers for damaged, and accepted the forged block, which nobody had signed, as their repair. Balances stayed right. Only the chain's own package was played, and no whole node.

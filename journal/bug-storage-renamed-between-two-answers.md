@@ -1,5 +1,7 @@
 # One bucket could count as two while it was renamed
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** Gateways A and B shared a bucket, and C, which lagged, had another. In a test A gave the bucket's old name and B its new one, in the same round of questions. The signer dropped blocks that only that bucket had.
 The test plays the two answers, and no whole gateways.
 

@@ -1,5 +1,7 @@
 # What could be read back was taken for saved
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** On real processes and ext4, writes failed for a moment on every node but the producer. They stopped, were restarted without a reboot, and confirmed the block whose sync had failed.
 A power cut then took it from all of them, and the producer had lost its `data`. 237 confirmed payments were gone.
 

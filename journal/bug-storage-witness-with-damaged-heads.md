@@ -1,5 +1,7 @@
 # A gateway with damaged heads let old disks replace a block that it had confirmed
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** In a test, half of the signers came back on old disks, and the one that remembered was away. The gateway's disk was its own, but three bytes of one head were damaged.
 The gateway counted as [a witness](bug-rules-1.md), named the block below the damage as its last, and the signers replaced a confirmed block. So they did when its file of heads was gone.
 

@@ -1,5 +1,7 @@
 # Retired keys stalled a node that started on an old disk
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** A gateway started below a switch that had long been final. The retired keys sent it 2,000 pledge certificates of blocks that did not exist, and left. It never
 got another block.
 

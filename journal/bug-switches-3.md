@@ -1,5 +1,7 @@
 # Retired keys halted a node, and forked one that had only restarted
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** Keys that had retired 250 base blocks ago showed a rival to a node that was cut off, or that had started on an old disk, and it
 halted until its operator came. The restarted node also committed their blocks.
 

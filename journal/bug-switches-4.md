@@ -1,5 +1,7 @@
 # A signer of any weight could have an honest producer convicted for good
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** A switch added a signer whose descriptor had its own vote key and an honest producer's node key. It voted twice, and every node passed that producer over
 for good. The other standing producer then censored: a payment that took 3.9 s was unpaid 150 blocks later.
 

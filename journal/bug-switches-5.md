@@ -1,5 +1,7 @@
 # A signer voted on an old journal, though its own blocks proved it old
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** A signer started once with the disk of its `votes` not mounted, and voted on a new journal. At the next start the disk was back, and it went `active` on the old one.
 
 **Cause.** It looked for its own signature only in each new tip, and in answers above its tip.

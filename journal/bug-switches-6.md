@@ -1,5 +1,7 @@
 # One lying gateway got `submit` to switch to signers that were not following
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** The first of two gateways said that the height was 0, so two newcomers that were stuck at block 0 counted as ready, and the chain stopped.
 
 **Cause.** The roll call took the height from one gateway's unproven word.

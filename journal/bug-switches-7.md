@@ -1,5 +1,7 @@
 # An honest producer that lost its journal could be convicted for good
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** Its mandate and proposal reached only a liar, and it lost `votes`. The signers still asked for the same turn, so it opened that turn again and proposed another block.
 
 **Cause.** It led any turn that opened after it had caught up. A turn can open twice if nobody honest heard of the first time.

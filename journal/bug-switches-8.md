@@ -1,5 +1,7 @@
 # A proposal from before a switch silenced the honest producer of the same turn after it
 
+**Found by** a reviewer of commit 59b8f94.
+
 **How it showed.** A hostile producer proposed for the height after a switch block. The same turn then opened for another producer. Signers took that one for a forger, and did not
 hear it for 4 s.
 

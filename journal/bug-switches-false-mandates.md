@@ -1,5 +1,7 @@
 # Retired keys could fill the room for false mandates
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** By reading. A node that was behind a switch kept every false mandate that the retired set showed it. It has room for 64, for good,
 so later evidence was not kept.
 

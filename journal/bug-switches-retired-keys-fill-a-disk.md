@@ -1,5 +1,7 @@
 # Retired keys could fill the disk of a node that was behind
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** It was suspected after [switches-2](bug-switches-2.md), and then played. A running gateway saw the anchor of a switch, and reached only the retired signers.
 They certified ten different valid blocks at its next height, and served them. It fetched all ten, and wrote them to its disk. Only the limit of five searches a second bounded that,
 for as long as no honest peer was in reach.

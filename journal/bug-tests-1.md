@@ -1,5 +1,7 @@
 # A stranger who repeated a dismissed rival's anchor stopped the chain, with no alarm
 
+**Found by** a reviewer of commit 59b8f94, by repeating and fuzzing its tests.
+
 **How it showed.** A forged block had been anchored and dismissed. When the real tip was one below it, a stranger sent that anchor as its tip. Every node stayed at that height for good.
 
 **Cause.** The rules take a certificate for the next height as real until they see that the block has another parent. They never saw it: the fetch waited for transfers that nobody had, and

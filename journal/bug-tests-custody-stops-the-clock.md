@@ -1,5 +1,7 @@
 # A signer with a new disk could stop simulated time
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** Seed 10 of the drill `mishaps` ended with "simulated time has stopped", just after a wiped signer's connections were forgotten.
 Any simulated drill that wipes a signer could have failed so, by chance.
 

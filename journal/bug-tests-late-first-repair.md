@@ -1,5 +1,7 @@
 # A test counted a first repair as a retry
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** `TestDamageThatNobodyCanMendStopsNeitherPruningNorMerging` failed about one run in 110, at 59b8f94 too: "each try asks for one block".
 
 **Cause.** It counts the questions to peers in the 21st minute, and takes all for retries. But the scrub starts at a random segment. In each failure that we traced, a segment had its first repair in that minute, which rightly asks for every block.

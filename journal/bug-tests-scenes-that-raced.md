@@ -1,5 +1,7 @@
 # Two drills could fail by chance
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** On busy cores, `overload` once waited in vain for a liar to lie. And in `test/outside/promises mishaps`, `accept-lost-votes` once answered that the signer had lost nothing. The drill `mishaps` plays that scene in the same way.
 
 **Cause.** Both faults were the tests'.

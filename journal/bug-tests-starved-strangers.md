@@ -1,5 +1,7 @@
 # The drill `intruders` gave up waiting for its own strangers
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** Built with the race detector, and played on three saturated cores, the drill gave up waiting for "a node to answer each attack". The chain was well throughout.
 
 **Cause.** It is no bug of the nodes. The strangers run at a low priority on purpose, so that they cannot take the nodes' processor time, and on saturated cores they get little. The scene follows the load: on four cores, without

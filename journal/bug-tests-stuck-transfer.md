@@ -1,5 +1,7 @@
 # A planted bug was caught only by a coincidence of times
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** CI refused a change because the planted bug "a stuck transfer travels with fresh ones" survived.
 
 **Cause.** `TestAStuckTransferDoesNotHoldUpFreshOnes` catches that bug only if the stuck transfer's resend shares a request with a fresh one. Its events share a grid of 10 ms, so the scheduler can decide that.

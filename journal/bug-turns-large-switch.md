@@ -1,5 +1,7 @@
 # A switch whose proposal was slow to arrive was kept out
 
+**Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
+
 **How it showed.** With whole nodes in simulated time, producers took 1.1 to 1.8 s to send a proposal that carried a switch. The switch came after up to three minutes. In some runs where false vouches had failed it earlier, it had not come after five.
 
 **Cause.** A proposal lists the whole next set, and goes to every signer: by calculation 9 MB in all for 200. Signers ended the turn as `late` after a quarter of the slack.

@@ -61,6 +61,9 @@ Old and new nodes cannot work together, so all must be upgraded at once.
 | [storage-record-hidden-in-an-address](bug-storage-record-hidden-in-an-address.md) | The format of the logs changed. A frame is 16 bytes longer, and masking takes about 0.1 ms for each megabyte written or read. The first start copies every log once, and refuses a file with frames after a damaged header. |
 | [finality-stuck-fees](bug-finality-stuck-fees.md) | A replacement on Bitcoin pays as much as all that it replaces would have. |
 | [tests-2](bug-tests-2.md) | From a far bucket, a page of history can be shorter than its `limit`. |
+| [clients-slow-links](bug-clients-slow-links.md) | After a gateway has hung, a client needs five quick answers to be back at full batches. While no other gateway answers, one that drips its reply can get up to 32 times the usual time. |
+| [storage-bucket-went-back](bug-storage-bucket-went-back.md) | A gateway reads its bucket once more each second. |
+| The fixes from 69bf07d to ee4d3aa, together | With 7 signers in five regions and 1,000 single payments a second, the p99 was 2,308 to 2,314 ms, where 69bf07d had 2,304 to 2,316 ms. That is three runs of each, in turn, on a quiet machine. |
 
 ## Availability
 
@@ -101,6 +104,8 @@ Old and new nodes cannot work together, so all must be upgraded at once.
 | [operators-2](bug-operators-2.md) | `genesis check` fails in the folder of a signer that joins later. |
 | [guide-after-a-rival](bug-guide-after-a-rival.md) | After a rival, signers of the other chain lose their votes, so a quorum that needs them takes `accept-lost-votes`. |
 | [switches-8](bug-switches-8.md), [switches-false-mandates](bug-switches-false-mandates.md) | A node that is behind can miss evidence that nodes which are up to date keep. |
+| [rules-witness-past-a-switch](bug-rules-witness-past-a-switch.md) | A gateway that knows the certificate of a block which every disk has lost holds all starts, until operators stop every node at once. A damaged gateway exits if a block that it confirmed has been replaced. |
+| [switches-next-signers-were-full](bug-switches-next-signers-were-full.md) | A change of signers waits while over 30% of the next set is full. |
 
 ## Disk and memory
 
@@ -136,6 +141,7 @@ The data, buckets and vote journals of 59b8f94 are read as they are. No block, t
 | [clients-8](bug-clients-8.md) | The Python client's transfers have a tag, and are 8 bytes longer. |
 | [finality-9](bug-finality-9.md) | The base role has a setting, `funded`, which its operator must keep up. |
 | [operators-13](bug-operators-13.md), [clients-7](bug-clients-7.md) | `status` exits with 2 in an outage, and `send` with 2 if its store may have kept the payment. |
+| [rules-witness-past-a-switch](bug-rules-witness-past-a-switch.md) | Each node has a small file, `switches`. |
 
 ## Protocol and API
 
@@ -143,9 +149,11 @@ The data, buckets and vote journals of 59b8f94 are read as they are. No block, t
 |---|---|
 | [promises-1](bug-promises-1.md) | Every lane is pinged. The peers' protocol is now `quillway/4`, after later fixes too, and makes no link to an older node. |
 | [rules-1](bug-rules-1.md) | An answer to a node that starts is two bytes longer. Gateways and producers answer too. A signer that lost its votes replies with a new frame, `0x0b`. |
+| [rules-witness-past-a-switch](bug-rules-witness-past-a-switch.md) | A query names its epoch, and the reply can have a switch block's certificate. |
+| [clients-stream-behind-a-balancer](bug-clients-stream-behind-a-balancer.md) | The clients read the height in an event's id, so its form is now fixed. |
 | [gateway-2](bug-gateway-2.md), [storage-1](bug-storage-1.md), [operators-2](bug-operators-2.md) | The replies to `0x5e`, `0x4e` and `0x5f` have more fields. |
 | [operators-4](bug-operators-4.md) | A new frame, `0x52`, by which a signer vouches for a switch. |
 | [rules-5](bug-rules-5.md) | A switch that names a new standing producer changes the ranking within a tenure. |
 | [gateway-2](bug-gateway-2.md) | A read with no token can get `behind`. A refusal gives such a client the empty token, and a gateway that is not current gives a new client a marked one. Its answer to a token has the header `Quillway-Current: false`. |
 | [gateway-7](bug-gateway-7.md), [gateway-cheap-bids-swell-a-reply](bug-gateway-cheap-bids-swell-a-reply.md), [gateway-replies-could-be-cached](bug-gateway-replies-could-be-cached.md) | A `reorg` event can have a `depth` of 0, and can come [between two transfers of a block](bug-gateway-slow-stream-missed-a-reorg.md). `/v1/base` lists 100 bids for each base block. Every reply has `Cache-Control: no-store`. |
-| [tests-1](bug-tests-1.md), [rules-1](bug-rules-1.md), [storage-6](bug-storage-6.md), [operators-2](bug-operators-2.md) | Four new alarms: `block_withheld`, `start_blocked`, `disk_full` and `wrong_vote_key`. |
+| [tests-1](bug-tests-1.md), [rules-1](bug-rules-1.md), [storage-6](bug-storage-6.md), [operators-2](bug-operators-2.md), [finality-base-role-went-back](bug-finality-base-role-went-back.md) | Five new alarms: `base_went_back`, `block_withheld`, `start_blocked`, `disk_full` and `wrong_vote_key`. |
