@@ -167,6 +167,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [storage-ignored-range](bug-storage-ignored-range.md) | A server that ignored a range made a sound bucket look damaged. |
 | [storage-long-hole-delays](bug-storage-long-hole-delays.md) | A long hole held up every start, and every other repair. |
 | [storage-new-signers-lack-blocks](bug-storage-new-signers-lack-blocks.md) | A change of signers took effect before the new ones had the unarchived blocks. |
+| [storage-object-a-server-cannot-read](bug-storage-object-a-server-cannot-read.md) | An object that an S3 server could not read was never mended. |
 | [storage-old-files-put-back](bug-storage-old-files-put-back.md) | A backup from before the upgrade, put back over `data`, left a gateway that answered no look-up. |
 | [storage-power-loss-in-pruning](bug-storage-power-loss-in-pruning.md) | A power loss during pruning could leave a hole that looked like damage. |
 | [storage-read-that-fails-once](bug-storage-read-that-fails-once.md) | A read that failed once could cost a log two saved records. |
@@ -267,6 +268,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [clients-dead-connection](bug-clients-dead-connection.md) | A TypeScript client could not reach a gateway again after one connection had died under a batch. |
 | [clients-dripping-gateway](bug-clients-dripping-gateway.md) | A gateway could hold a payout for hours. |
 | [clients-edited-copy-of-a-payout](bug-clients-edited-copy-of-a-payout.md) | An edited copy of a paid file was paid again. |
+| [clients-explorer-green-while-its-gateway-hung](bug-clients-explorer-green-while-its-gateway-hung.md) | The explorer stayed green for 15 s if its gateway hung after giving its status. |
 | [clients-explorer-green-without-a-base-node](bug-clients-explorer-green-without-a-base-node.md) | An open explorer stayed green after its gateway had lost its base node. |
 | [clients-explorer-kept-its-token](bug-clients-explorer-kept-its-token.md) | An open explorer did not notice a halt, or a new chain at the same address. |
 | [clients-false-field-beside-a-receipt](bug-clients-false-field-beside-a-receipt.md) | `verify` passed a receipt whose JSON named another transfer. |

@@ -127,6 +127,7 @@ The data, buckets and vote journals of 59b8f94 are read as they are. No block, t
 
 | Fix | Change |
 |---|---|
+| [storage-object-a-server-cannot-read](bug-storage-object-a-server-cannot-read.md) | A bucket may have a new object, `probe`. A read that fails is made once more, at most four a second. |
 | [rules-1](bug-rules-1.md), [rules-9](bug-rules-9.md) | The vote journal's record has a bit for `--without-witness`. The folder `votes` has a label with the chain id. A gateway has the file `data/witness`. |
 | [rules-lost-block](bug-rules-lost-block.md) | A signer's `votes` has the files `locked-0` and `locked-1`. |
 | [operators-unmounted-bucket](bug-operators-unmounted-bucket.md) | A new bucket's folder needs the file `quillway-history`, unless the new setting `archive.create` is true. |

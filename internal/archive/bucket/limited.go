@@ -15,6 +15,8 @@ const (
 	slowestBytesPerSecond = 256 << 10
 	// folderTime is for deleting a folder, which takes a request for each object.
 	folderTime = 2 * time.Minute
+	// verdictTime lets a server finish its own retries. SeaweedFS takes 13 s, and is asked twice.
+	verdictTime = time.Minute
 	// maxHung bounds the threads that a hung mount can keep.
 	maxHung = 1024
 )
@@ -69,6 +71,11 @@ func (l *Limited) Put(ctx context.Context, name string, data []byte) error {
 // Get implements Bucket.
 func (l *Limited) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
 	return within(ctx, l, timeFor(length), func(ctx context.Context) ([]byte, error) { return l.Bucket.Get(ctx, name, offset, length) })
+}
+
+// GetPatiently is Get, but waits long enough to hear why a server fails.
+func (l *Limited) GetPatiently(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	return within(ctx, l, verdictTime+timeFor(length), func(ctx context.Context) ([]byte, error) { return l.Bucket.Get(ctx, name, offset, length) })
 }
 
 // Sync implements Bucket.

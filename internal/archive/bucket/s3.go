@@ -111,6 +111,8 @@ func (s *S3) Get(ctx context.Context, name string, offset, length int64) ([]byte
 		return nil, fmt.Errorf("%s: %w", name, ErrMissing)
 	case refusal.StatusCode == http.StatusRequestedRangeNotSatisfiable:
 		return nil, nil
+	case refusal.StatusCode == http.StatusInternalServerError:
+		return nil, fmt.Errorf("%w: %w", ErrUnreadable, err)
 	case err != nil:
 		return nil, err
 	}

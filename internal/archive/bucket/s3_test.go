@@ -2,6 +2,7 @@ package bucket_test
 
 import (
 	"bytes"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -95,5 +96,17 @@ func TestAServerThatIgnoresARangeGivesTheSameBytes(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, want, string(got))
 		}
+	}
+}
+
+func TestOnlyAServersOwnFailureMakesAnObjectUnreadable(t *testing.T) {
+	for _, status := range []int{http.StatusInternalServerError, http.StatusServiceUnavailable, http.StatusGatewayTimeout, http.StatusForbidden} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(status) }))
+		t.Cleanup(server.Close)
+		s, err := bucket.OpenS3("s3://history?region=here&endpoint=" + server.URL)
+		require.NoError(t, err)
+		_, err = s.Get(t.Context(), "object", 0, 4)
+		require.Error(t, err)
+		require.Equal(t, status == http.StatusInternalServerError, errors.Is(err, bucket.ErrUnreadable), status)
 	}
 }

@@ -1,0 +1,111 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/tallyport/quillway/internal/archive/bucket"
+)
+
+// A server that checks its disks never gives a flipped bit back. It fails every read of that object, and may take
+// longer over that than any reader waits. So a read that fails is tried again in the background, with more time.
+//
+// The object counts as lost only if the server itself keeps saying that it cannot read it, and each time takes a new
+// object and gives that back. A bucket that is slow says no such thing, and one that is down takes nothing.
+const (
+	probeObject = "probe"
+	// An object is read every examineInterval, and is lost once the server has failed for unreadablePatience.
+	examineInterval    = 5 * time.Second
+	unreadablePatience = 20 * time.Second
+	// maxFailedReads bounds the list. A read that finds it full is noted when it fails again.
+	maxFailedReads = 1024
+)
+
+type failedRead struct {
+	offset, length int64
+	due            time.Time
+	since          time.Time // when the server first said that it cannot read this, while it could read the probe
+	lost           bool
+}
+
+// failedReads has one read for each object that has neither been examined and found sound, nor written since.
+type failedReads struct {
+	mu     sync.Mutex
+	byName map[string]*failedRead
+}
+
+func (f *failedReads) note(name string, offset, length int64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.byName[name] == nil && len(f.byName) < maxFailedReads {
+		f.byName[name] = &failedRead{offset: offset, length: length, due: time.Now()}
+	}
+}
+
+func (f *failedReads) forget(name string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	delete(f.byName, name)
+}
+
+func (f *failedReads) isLost(name string) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.byName[name] != nil && f.byName[name].lost
+}
+
+// next returns the read that has been due for longest, or nil.
+func (f *failedReads) next() (name string, next *failedRead) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	soonest := time.Now()
+	for n, read := range f.byName {
+		if !read.due.After(soonest) {
+			name, next, soonest = n, read, read.due
+		}
+	}
+	return name, next
+}
+
+// failedAgain reports whether the object has only now come to count as lost.
+func (f *failedReads) failedAgain(read *failedRead) (newlyLost bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if read.since.IsZero() {
+		read.since = time.Now()
+	}
+	was := read.lost
+	read.lost, read.due = time.Since(read.since) >= unreadablePatience, time.Now().Add(examineInterval)
+	return read.lost && !was
+}
+
+// examine tries one failed read again. It never claims to have worked, so that it adds little to the load on a bucket
+// in trouble, and never fails, since the task whose read it was has the alarm.
+func (a *Archive) examine(ctx context.Context) (worked bool, _ error) {
+	name, read := a.failedReads.next()
+	if read == nil {
+		return false, nil
+	}
+	if _, err := a.bucket.GetPatiently(ctx, name, read.offset, read.length); !errors.Is(err, bucket.ErrUnreadable) || !a.bucketWorks(ctx) {
+		a.failedReads.forget(name)
+	} else if a.failedReads.failedAgain(read) {
+		a.log.Warn("the bucket's server cannot read an object, which now counts as damaged", "object", name)
+		var height uint64
+		if _, err := fmt.Sscanf(name, "segments/%d/", &height); err == nil { // the scrub may not come by again for months
+			_ = a.suspect(damaged(name), segmentItem(height/SegmentBlocks))
+		}
+	}
+	return false, nil
+}
+
+// bucketWorks writes before it reads, since a server whose disks are all away may still answer from its cache.
+func (a *Archive) bucketWorks(ctx context.Context) bool {
+	if a.bucket.Put(ctx, probeObject, []byte{0}) != nil {
+		return false
+	}
+	_, err := a.bucket.Get(ctx, probeObject, 0, 1)
+	return err == nil
+}

@@ -1,0 +1,129 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/internal/archive/bucket"
+)
+
+// A checkingServer fails to read some objects until they are replaced, and says so only after a reader has given up.
+type checkingServer struct {
+	*testBucket
+	bad          sync.Map // the error, by name
+	refusesPuts  atomic.Bool
+	refusesProbe atomic.Bool
+}
+
+func (s *checkingServer) Put(ctx context.Context, name string, data []byte) error {
+	if s.refusesPuts.Load() {
+		return errors.New("no disk takes it")
+	}
+	s.bad.Delete(name)
+	return s.testBucket.Put(ctx, name, data)
+}
+
+func (s *checkingServer) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	if name == probeObject && s.refusesProbe.Load() {
+		return nil, bucket.ErrUnreadable
+	}
+	bad, _ := s.bad.Load(name)
+	if err, ok := bad.(error); ok {
+		time.Sleep(13 * time.Second)
+		return nil, err
+	}
+	return s.testBucket.Get(ctx, name, offset, length)
+}
+
+func TestAnObjectThatAServerCannotReadIsMended(t *testing.T) {
+	t.Run("the newest manifest, at a restart", func(t *testing.T) {
+		far(t, func(t *testing.T) {
+			s, in := tell(7, 41), &checkingServer{testBucket: newBucket()}
+			before := (&story{s.genesis, s.blocks[:5*SegmentBlocks+1]}).open(t, in, "a").settle()
+			in.bad.Store(span{4, 1}.manifestName(0), bucket.ErrUnreadable)
+			before.disk.story = s
+			x := before.restarted(5 * SegmentBlocks).run(s)
+			time.Sleep(5 * time.Minute)
+			require.Equal(t, s.last(), x.Through())
+			require.Empty(t, x.lost())
+			require.Empty(t, x.config.Alarms.List())
+		})
+	})
+	t.Run("old blocks, after one reader that did not wait", func(t *testing.T) {
+		far(t, func(t *testing.T) {
+			x, in, name := serverWithBadBlocks(t, bucket.ErrUnreadable)
+			x.repairer.peers = x.disk.story
+			x.examineFor(time.Minute)
+			require.NoError(t, x.drain(x.repairer.step))
+			_, bad := in.bad.Load(name)
+			require.False(t, bad, "it was not written again")
+			require.Empty(t, x.lost())
+		})
+	})
+}
+
+func TestASlowOrFailingBucketIsNotDamaged(t *testing.T) {
+	for name, c := range map[string]struct {
+		err                       error
+		refusesPuts, refusesProbe bool
+		lasts                     time.Duration
+	}{
+		"too slow for large objects":      {err: context.DeadlineExceeded, lasts: time.Hour},
+		"down, but for what is cached":    {err: bucket.ErrUnreadable, refusesPuts: true, lasts: time.Hour},
+		"every read fails":                {err: bucket.ErrUnreadable, refusesProbe: true, lasts: time.Hour},
+		"one object fails for some while": {err: bucket.ErrUnreadable, lasts: 15 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			far(t, func(t *testing.T) {
+				x, in, name := serverWithBadBlocks(t, c.err)
+				require.True(t, x.bucketWorks(t.Context()))
+				in.refusesPuts.Store(c.refusesPuts)
+				in.refusesProbe.Store(c.refusesProbe)
+				for began := time.Now(); time.Since(began) < c.lasts; {
+					x.examineFor(time.Second)
+					_, err := x.get(t.Context(), name, 0, 1)
+					require.NotErrorIs(t, err, ErrDamaged)
+				}
+				require.Empty(t, x.damage.items)
+			})
+		})
+	}
+}
+
+func TestAnObjectThatCanBeReadAgainIsNoLongerLost(t *testing.T) {
+	far(t, func(t *testing.T) {
+		x, in, name := serverWithBadBlocks(t, bucket.ErrUnreadable)
+		x.examineFor(time.Minute)
+		_, err := x.get(t.Context(), name, 0, 1)
+		require.ErrorIs(t, err, ErrDamaged)
+		in.bad.Delete(name)
+		x.examineFor(time.Minute)
+		require.Empty(t, x.lost())
+	})
+}
+
+// serverWithBadBlocks returns a gateway with an empty disk, which has once waited a second for an object in vain.
+func serverWithBadBlocks(t *testing.T, failure error) (x *site, in *checkingServer, name string) {
+	t.Cleanup(func() { time.Sleep(time.Minute) }) // for the requests that were left behind
+	in = &checkingServer{testBucket: newBucket()}
+	x = tell(2, 42).open(t, in, "a").settle().emptied().settle()
+	name = in.named(span{1, 1}.folder() + "/blocks")[0]
+	in.bad.Store(name, failure)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	_, err := x.get(ctx, name, 0, 1)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	return x, in, name
+}
+
+func (x *site) examineFor(duration time.Duration) {
+	for began := time.Now(); time.Since(began) < duration; time.Sleep(idleInterval) {
+		require.NoError(x.t, x.drain(x.examine))
+	}
+}
