@@ -225,6 +225,19 @@ func TestALostQuorumABacklogAndAFrozenGatewayAreSaidInWords(t *testing.T) {
 	v.seeExactly("#network .badge", "Backlog")
 }
 
+// The page's requests here have no time limit, so only its watch for silence can end the green badge.
+func TestAGatewayThatFreezesAfterItsStatusIsNotLive(t *testing.T) {
+	t.Parallel()
+	v := visit(t)
+	v.open("")
+	v.see("#network .final", "")
+	v.evaluate(`() => {
+		const real = window.fetch;
+		window.fetch = (path, options) => path.startsWith('v1/base?') ? new Promise(() => {}) : real(path, options);
+	}`)
+	v.see("#alarms", "Not live. The gateway does not answer")
+}
+
 func TestTwoHundredSignersAndEveryRouteAreListed(t *testing.T) {
 	t.Parallel()
 	v := visit(t)

@@ -5,7 +5,7 @@ import {chain} from './network.js';
 import {duration, icon, number, sentence, untrusted} from './parts.js';
 
 const LATE_MS = 3000; // beyond the block interval; about what a hand-off takes
-const SILENT_MS = 3000; // that the gateway may take to say how it is
+const SILENT_MS = 3000; // that the gateway may take to answer
 
 // troubles returns what is wrong, the worst first. Each has a word for the badge and the page's title.
 export function troubles() {

@@ -53,7 +53,7 @@ export const chain = {
   genesis: undefined,
   status: undefined, // as of the blocks below
   heard: undefined, // the newest status, and the age that its tip had then
-  asked: undefined, // when the request for a status that is still unanswered was sent
+  asked: undefined, // since when the reading that is under way has had no reply
   settings: undefined,
   names: new Map(), // of the producers that are or were standing ones, by key
   base: [], // lowest first, of every fork
@@ -69,10 +69,16 @@ export function statusOf(height) {
 
 export const recentBlocks = count => [...chain.blocks.values()].slice(-count);
 
+// answered passes on a reply to a reading, and starts the wait for the next one afresh.
+function answered(reply) {
+  chain.asked &&= performance.now();
+  return reply;
+}
+
 async function read() {
-  chain.genesis ??= await get('v1/genesis');
   chain.asked = performance.now();
-  const status = await readStatus().finally(() => { chain.asked = undefined; });
+  chain.genesis ??= await get('v1/genesis').then(answered);
+  const status = await readStatus().then(answered);
   hear(status);
   if (chain.status && chain.status.chain_id !== status.chain_id) location.reload();
   try {
@@ -104,7 +110,7 @@ function hear(status) {
 
 async function readSettings(epoch, height) {
   if (chain.settings?.epoch === epoch) return;
-  chain.settings = {...await get(`v1/settings?height=${height}`), epoch};
+  chain.settings = {...await get(`v1/settings?height=${height}`).then(answered), epoch};
   for (const {key, name} of [...chain.genesis.settings.standing, ...chain.settings.standing]) chain.names.set(key, name);
 }
 
@@ -113,9 +119,9 @@ async function readRecent(status) {
   const missing = Math.min(BLOCKS, top - (recentBlocks(1)[0]?.height ?? -1));
   const before = top + 1;
   const [base, {tenures}, {blocks}] = await Promise.all([
-    get(`v1/base?limit=${BASE_HEIGHTS}`),
-    get(`v1/tenures?limit=${TENURES}&before=${before}`),
-    missing > 0 ? get(`v1/blocks?limit=${missing}&before=${before}`) : {blocks: []},
+    get(`v1/base?limit=${BASE_HEIGHTS}`).then(answered),
+    get(`v1/tenures?limit=${TENURES}&before=${before}`).then(answered),
+    missing > 0 ? get(`v1/blocks?limit=${missing}&before=${before}`).then(answered) : {blocks: []},
     readSettings(status.signer_epoch, before),
   ]);
   chain.base = base.blocks;
@@ -135,6 +141,7 @@ export async function follow(changed) {
     } else {
       if (!events || events.readyState === EventSource.CLOSED) events = listen(() => wake());
       chain.problem = await read().catch(problem => problem);
+      chain.asked = undefined;
       changed();
     }
     await sleep(REST_MS);
