@@ -246,8 +246,10 @@ func TestAHungBucketHoldsNoReaderAndRaisesAnAlarm(t *testing.T) {
 		x.run(noPeers{})
 		ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
 		defer cancel()
+		began := time.Now()
 		_, err := x.Find(ctx, ledger.Hash{1}, 0, s.last())
 		require.ErrorIs(t, err, context.DeadlineExceeded)
+		require.Equal(t, 4*time.Second, time.Since(began), "how long the reader was held")
 		time.Sleep(7 * time.Second)
 		require.True(t, x.config.Alarms.Raised(alarm.ArchiveFailing))
 
