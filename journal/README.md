@@ -107,6 +107,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [rules-votes-not-repeated](bug-rules-votes-not-repeated.md) | A signer that restarted did not repeat its votes. |
 | [rules-witness-past-a-switch](bug-rules-witness-past-a-switch.md) | Old disks replaced confirmed blocks though a gateway that remembered them was up. |
 | [turns-held-elections](bug-turns-held-elections.md) | One hostile standing producer can make wallets wait over 8 s. **Open.** |
+| [turns-large-switch](bug-turns-large-switch.md) | A switch whose proposal was slow to arrive was kept out. **Open.** |
 
 | Changes of signers | |
 |---|---|
@@ -158,6 +159,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [storage-bucket-went-back](bug-storage-bucket-went-back.md) | A running gateway did not notice that its bucket had been emptied or restored. |
 | [storage-clock-hides-failed-sync](bug-storage-clock-hides-failed-sync.md) | A clock that was set back hid a failed sync. |
 | [storage-commands-did-not-sync](bug-storage-commands-did-not-sync.md) | A power cut just after `init` left an empty config. |
+| [storage-days-left-counted-the-reserve](bug-storage-days-left-counted-the-reserve.md) | A signer stopped voting while it said that its disk had ten days left. |
 | [storage-dead-gateway-moved](bug-storage-dead-gateway-moved.md) | One gateway could make signers misplace a dead one's bucket. |
 | [storage-disk-away-at-a-start](bug-storage-disk-away-at-a-start.md) | Half a second of failed reads at a start erased the newest blocks. |
 | [storage-emptied-while-sealing](bug-storage-emptied-while-sealing.md) | A gateway vouched for a segment that its emptied bucket had lost. |
@@ -213,6 +215,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [finality-rival-by-hash](bug-finality-rival-by-hash.md) | A rival raised no alarm if its hash had first been certified at a final height. |
 | [finality-stalling-peer-asked-first](bug-finality-stalling-peer-asked-first.md) | A peer that stalled was asked first as often as one that had only lacked an answer. |
 | [finality-stuck-fees](bug-finality-stuck-fees.md) | On Bitcoin, a higher `fee_rate` did not free what was stuck. |
+| [finality-third-of-the-connected-weight](bug-finality-third-of-the-connected-weight.md) | Liars with a third of the connected weight, or with the only blocks, held a node that was catching up. |
 | [finality-wait-for-each-anchor](bug-finality-wait-for-each-anchor.md) | Signers that had all lost their data waited 5 s for each old anchor. |
 | [finality-walking-the-shortcut-back](bug-finality-walking-the-shortcut-back.md) | A liar could make a new node fetch all old heads, step by step. |
 

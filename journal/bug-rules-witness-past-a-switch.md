@@ -45,7 +45,8 @@ Nor does a gateway dial signers that the switch has retired. Those can go active
 
 The same tester zeroed the page of a gateway's heads that held the switch block's. The gateway then had no certificate that the old set could check, and old disks replaced its blocks. A signer that had lost all of `data` was as silent.
 
-Every node now saves the certificates of its last 16 switch blocks in a small file, `switches`, which a signer keeps beside its votes. That takes the place of looking above the tip, and costs one synced write at each switch and start.
+Every node now saves the certificates of its last 16 switch blocks in a small file, `switches`, which a signer keeps beside its votes. That costs one synced write at each switch and start. It first took the place of looking above the tip, and a fourth tester then forked a network at its first start after an upgrade, when there is no such file. Nodes now do both,
+and a gateway whose mark is from an earlier version keeps all its heads.
 To wait for any member that claims a height which cannot be checked was weighed, and not built: one liar could then hold up every cold start.
 
 **Test.** `TestOldDisksWaitForAGatewayThatHasLostTheHeadOfASwitch` and `TestOldDisksWaitForASignerThatIsPastASwitchAndHasOnlyItsVotes`.

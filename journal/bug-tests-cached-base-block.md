@@ -10,4 +10,4 @@
 
 ## A planted bug's control ran out of time
 
-**Found by** CI, on a busy machine. After a planted bug is caught, the same tests run with no bug, and they had the 90 s that mark a hang. The pool's tests then took longer than that. The run with no bug now has ten times as long, and that planted bug names its test.
+**Found by** CI, on a busy machine. After a planted bug is caught, the same tests run with no bug, and they had the 90 s that mark a hang. The pool's tests then took longer than that. The run with no bug now has ten times as long, unless the bug was caught by running out of time: a tester showed that slow tests would otherwise catch anything. That planted bug also names its test.

@@ -47,6 +47,15 @@ func (c *Chain) Reached() (*ledger.Signed, error) {
 	return nil, nil
 }
 
+// SavedAboveTip returns a head that is on disk and not committed: see Reached. It is nil if there is none at that height.
+func (c *Chain) SavedAboveTip(height uint64) *ledger.Signed {
+	if height <= c.Tip().Height {
+		return nil
+	}
+	signed, _ := c.readHead(height) // one that cannot be read is fetched again
+	return signed
+}
+
 func (c *Chain) readHead(height uint64) (signed *ledger.Signed, err error) {
 	err = c.heads.Read(height, nil, func(r store.LogRecord) bool {
 		signed = new(ledger.Signed)

@@ -42,7 +42,7 @@ func TestASignerSaysHowManyDaysItsDiskHasLeftWhenAnchorsStall(t *testing.T) {
 
 		time.Sleep(time.Minute)
 		outlook := signer.DiskOutlook()
-		require.InDelta(t, 100e6/(1024*43_200), outlook.DaysLeft, 0.1, "empty blocks, 2 s apart")
+		require.InDelta(t, 75e6/(1024*43_200), outlook.DaysLeft, 0.1, "empty blocks, 2 s apart, until only its reserve is left")
 		require.Contains(t, outlook.Warning(), "not becoming final")
 	})
 }

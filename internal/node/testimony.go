@@ -10,8 +10,11 @@ import (
 	"github.com/tallyport/quillway/ledger/codec"
 )
 
-// savedSwitches is how many switches back old disks could replace a block. Older ones have long been anchored.
-const savedSwitches = 16
+// Old disks could replace a block only so many switches or blocks back. Older ones have long been anchored.
+const (
+	savedSwitches   = 16
+	testimonyBlocks = 4096
+)
 
 // A testimony is what a node can show against signers whose disks have gone back: the certificates of its switch blocks.
 // The last ones are in memory and in a file of their own, so that no loss of blocks or failing disk silences it.
@@ -43,8 +46,22 @@ func newTestimony(config Config, blocks *chain.Chain) *testimony {
 	for _, end := range t.read() {
 		t.switches[end.epoch] = &end.block
 	}
+	t.lookAboveTip()
 	t.keepSwitches()
 	return t
+}
+
+// lookAboveTip finds the switches among the heads that damage has left above the tip. The file may lack them, as after an upgrade.
+func (t *testimony) lookAboveTip() {
+	top, _ := t.chain.Reached()
+	if top == nil {
+		return
+	}
+	for height := max(t.chain.Tip().Height, top.Height-min(top.Height, testimonyBlocks)) + 1; height <= top.Height; height++ {
+		if signed := t.chain.SavedAboveTip(height); signed != nil && signed.Switch != nil {
+			t.switches[signed.Epoch.Number] = new(signed.Anchor())
+		}
+	}
 }
 
 // path is in the folder that holds the node's word, and that operators delete if it was on the losing side of a fork.

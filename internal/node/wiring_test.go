@@ -220,7 +220,7 @@ func TestEvidenceComesBackHoweverLongItCouldNotBeRead(t *testing.T) {
 }
 
 func TestEvidenceThatOneStartCouldNotReadIsNotWrittenOver(t *testing.T) {
-	for outage, proofs := range map[time.Duration]int{5 * time.Second: 2, time.Hour: 2} { // a bad sector stops no saving
+	for outage, proofs := range map[time.Duration]int{5 * time.Second: 3, time.Hour: 3} { // a bad sector stops no saving
 		synctest.Test(t, func(t *testing.T) {
 			disk, mended := vfs.NewMem(), time.Now().Add(outage)
 			s := openEvidenceStore(disk, "")
@@ -235,6 +235,9 @@ func TestEvidenceThatOneStartCouldNotReadIsNotWrittenOver(t *testing.T) {
 				return nil
 			})), "")
 			s.keepEvidence(equivocation(ledger.Hash{})) // which a peer repeats
+			fresh := equivocation(ledger.Hash{})
+			fresh.Author[0]++
+			s.keepEvidence(fresh)
 			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 			defer cancel()
 			require.NoError(t, s.run(ctx))

@@ -62,10 +62,12 @@ func (v *voteStore) openWitness(c Config, blocks *chain.Chain) error {
 	w := &witnessMark{saving: make(chan struct{}, 1), register: file}
 	v.witness = w
 	rest, wasActive := bytes.CutPrefix(mark, []byte(hasBeenActive))
-	if rest = bytes.TrimPrefix(rest, []byte(mustKeep)); len(rest) == 8 { // an earlier version saved no height
+	if rest = bytes.TrimPrefix(rest, []byte(mustKeep)); len(rest) == 8 {
 		w.height = binary.BigEndian.Uint64(rest)
-		blocks.KeepHeads(min(w.height, v.record.Floor.Height))
+	} else if wasActive { // an earlier version saved no height
+		w.height = v.record.Floor.Height
 	}
+	blocks.KeepHeads(min(w.height, v.record.Floor.Height))
 	isWhole := wasActive && height > 0 && reached != nil && reached.Height >= w.height
 	if isWhole || string(mark) == unusedMark(ledger.KeyOf(c.Key)) {
 		return v.noteTip(height)

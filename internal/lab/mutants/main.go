@@ -189,7 +189,7 @@ func (t *trial) try(ctx context.Context, m *mutant) (string, error) {
 		if err != nil {
 			return "", err
 		}
-		output, err := t.test(ctx, planted, m, pkg, m.id)
+		output, err := t.test(ctx, planted, m, pkg, m.id, t.timeout)
 		if planted != control {
 			_ = os.Remove(planted) // it goes with the scratch folder anyway
 		}
@@ -205,7 +205,12 @@ func (t *trial) try(ctx context.Context, m *mutant) (string, error) {
 			return "", fmt.Errorf("its tests did not run: %w\n%s", err, output)
 		}
 		// If the tests fail with no bug too, their failing proves nothing.
-		output, err = t.once(func() (string, error) { return t.test(ctx, control, m, pkg, "") }, "control", control, m.run)
+		// On a busy machine they can be slow, so they get more time, unless it was the time that caught the bug.
+		timeout := t.timeout
+		if !strings.Contains(caught[2], "test timed out") {
+			timeout *= 10
+		}
+		output, err = t.once(func() (string, error) { return t.test(ctx, control, m, pkg, "", timeout) }, "control", control, m.run, timeout.String())
 		if err != nil {
 			return "", fmt.Errorf("its tests fail with no bug planted:\n%s", output)
 		}
@@ -231,11 +236,7 @@ func (t *trial) programs(ctx context.Context, m *mutant, pkg string) (planted, c
 	return planted, control, err
 }
 
-func (t *trial) test(ctx context.Context, program string, m *mutant, pkg, chosen string) (string, error) {
-	timeout := t.timeout
-	if chosen == "" { // with no bug nothing should hang, and on a busy machine a whole package's tests can take longer than that
-		timeout *= 10
-	}
+func (t *trial) test(ctx context.Context, program string, m *mutant, pkg, chosen string, timeout time.Duration) (string, error) {
 	command := exec.CommandContext(ctx, program, "-test.v", "-test.short", "-test.failfast", "-test.timeout", timeout.String(), "-test.run", m.run)
 	command.Dir = filepath.Join(m.dir, pkg)
 	// A property test must neither spend time on shrinking its failure, nor leave it in testdata.
