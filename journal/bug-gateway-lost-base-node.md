@@ -25,7 +25,7 @@ A gateway now also marks the token once its base node has been silent for 9 s: `
 **The command line.** The tester of the clients also saw `quillway status` print a final height of 11 after 61, since each run starts with no token. The status now has `base_lags`, and the command then prints no heights, and exits with 2.
 `TestTheStatusCommandShowsNoFinalHeightOfAGatewayThatHasLostItsBaseNode` shows it. Any other caller with no token still gets that status, with `Quillway-Current: false`, since a gateway's operator needs it.
 
-**Cost.** A signer's report has one more field. A client that has seen more of the base chain gets no status, history or stream from such a gateway until its base node is back. Balances and payments go on.
+**Cost.** A signer's report has one more field. A client that has seen more of the base chain gets no status, history or stream from such a gateway until its base node is back. Balances and new payments go on. A payment that is sent again once others have it anchored stays pending at that gateway.
 While a gateway's base node is silent, a new client's reads all wait for the signers, as those with no token do, and a false token cannot be given up there.
 
 **A third flaw.** The shared base node may answer, and have lost its peers. The gateway then sees only a base chain that is slow, and marks nothing, so clients still took `final` back. The same tester pointed that out.

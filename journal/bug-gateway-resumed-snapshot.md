@@ -56,3 +56,9 @@ It sees just what any gateway sees that is cut off. That one has promised to say
 
 **What cannot be fixed.** If over 30% of the weight is resumed with the gateway and cut off from the rest, they all see just what they saw at the snapshot. The check then got balances that were 18 s old,
 and `not_found` for a confirmed transfer, for the whole cut. [The guide](../docs/operating.md) now forbids resuming memory.
+
+## Two waits that those fixes brought
+
+- **Found by** a tester, on real processes: at a gateway that got blocks but heard no signer, every confirmation waited 1.5 s for nothing. A gateway that has long been unvouched for now answers at once: `TestANewPaymentIsConfirmedSoonThoughTheSignersAreSilent`.
+- **Found by** CI: in the drill `abuse`, on starved cores, a new stream with no token was once refused as `behind`. A read has 1 s to see the newest block shown, and its wait for the signers was counted in that.
+  It no longer is: `TestAWaitForTheSignersLeavesAReadItsTimeToReachTheNewestBlock`. That this was the drill's cause is inferred from the refusal's text, since it was not brought about again.

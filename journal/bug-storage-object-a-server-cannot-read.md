@@ -16,3 +16,5 @@ dead bucket is not taken for a damaged one. The object is still tried while it c
 A server that hangs on one object for ever, or cuts its reply short, cannot be told from a slow one, and is only tried again.
 
 **Test.** `TestAnObjectThatAServerCannotReadIsMended`, `TestASlowOrFailingBucketIsNotDamaged` and `TestAnObjectThatCanBeReadAgainIsNoLongerLost`.
+
+**A flaw of that fix,** found by a second tester: every range of such an object counted as missing, so one bad byte took its sound blocks away too. Other ranges are now really read: `TestTheSoundPartOfAnObjectThatCountsAsLostIsStillRead`.

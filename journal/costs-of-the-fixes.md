@@ -76,7 +76,7 @@ Old and new nodes cannot work together, so all must be upgraded at once.
 | [gateway-2](bug-gateway-2.md) | In a stall, reads with no token are refused unless signers with over 30% vouch for the gateway, and so throughout one that begins while a block is being signed. A gateway that reaches neither so many nor another gateway refuses them even while it gets blocks. Each gateway calls each signer twice a second. While no gateway is current, the shipped clients send each read to all, and a silent one delays it by 4 s. |
 | [gateway-second-hand](bug-gateway-second-hand.md) | A gateway that hears under 70% of the weight has every other gateway ask the signers for it, twice a second, and checks their signatures. One that is two gateways away from the signers refuses reads with no token. |
 | [gateway-lost-base-node](bug-gateway-lost-base-node.md) | A gateway that has lost its base node is not ready. A client that has seen more of the base chain gets no status, history or stream from it until the base node is back. While its base node is silent, every read of a new client waits for the signers. |
-| [gateway-resumed-snapshot](bug-gateway-resumed-snapshot.md) | With no token, the status and a look-up of anything that is not yet final wait for a round trip to the signers. So does the reply to a submission, unless the signers have answered since it came. Just after the gateway or its base node falls behind, a look-up waits up to 3.5 s, and the others 1.5 s. A gateway that has less as final than the signers refuses lists, streams and some look-ups with no token, for as long as its base node is away. |
+| [gateway-resumed-snapshot](bug-gateway-resumed-snapshot.md) | With no token, the status and a look-up of anything that is not yet final wait for a round trip to the signers. So does the reply to a submission, unless the signers have answered since it came. Just after the gateway or its base node falls behind, a look-up waits up to 3.5 s, and the others 1.5 s. A gateway that has less as anchored or final than the signers refuses lists, streams, some look-ups and a paid transfer that is sent again, if they bring no token, for as long as its base node is away. |
 | [gateway-reads-starve-payments](bug-gateway-reads-starve-payments.md) | While an address sends more than a gateway can read, its reads of proofs and lists get as little as an eighth of the time. |
 | [gateway-busy](bug-gateway-busy.md) | A long list takes longer while other reads wait. |
 | [gateway-paused-machine](bug-gateway-paused-machine.md) | A read with no token, and every `not_found`, waits for a round trip to the signers, and for any block that they have just signed. With regions its p99 went from 1 ms to between 86 and 295 ms, and to 611 ms on a detour, where the target is 250 ms. While such reads keep coming, a gateway makes up to 2,000 small calls a second. In a flood of them it used 1.54 cores and 284 MiB, where it had used 0.95 and 138. |

@@ -200,6 +200,27 @@ func TestARunningGatewayRefillsABucketThatWasEmptiedOrRestoredAndSaysSoUntilItHa
 	}
 }
 
+// A slowBucket takes over half of a name's life for each read.
+type slowBucket struct{ *testBucket }
+
+func (b slowBucket) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	time.Sleep(nameLife * 6 / 10)
+	return b.testBucket.Get(ctx, name, offset, length)
+}
+
+func TestAGatewayVouchesForASlowBucket(t *testing.T) {
+	far(t, func(t *testing.T) {
+		s, in := tell(1, 1), newBucket()
+		s.open(t, in, "a").settle()
+		x := s.open(t, slowBucket{in}, "a").settle()
+		for range 5 {
+			require.NoError(t, x.drain(x.namer.step))
+		}
+		name, _, _ := x.Custody(1, 8)
+		require.NotZero(t, name)
+	})
+}
+
 // heldPeers give no block until they are released.
 type heldPeers struct {
 	Peers

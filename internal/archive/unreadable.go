@@ -51,10 +51,15 @@ func (f *failedReads) forget(name string) {
 	delete(f.byName, name)
 }
 
-func (f *failedReads) isLost(name string) bool {
+// isLost also reports whether a range overlaps the one that could not be read.
+func (f *failedReads) isLost(name string, offset, length int64) (lost, overlaps bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.byName[name] != nil && f.byName[name].lost
+	read := f.byName[name]
+	if read == nil {
+		return false, false
+	}
+	return read.lost, offset < read.offset+read.length && read.offset < offset+length
 }
 
 // next returns the read that has been due for longest, or nil.

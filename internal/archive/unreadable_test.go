@@ -68,6 +68,20 @@ func TestAnObjectThatAServerCannotReadIsMended(t *testing.T) {
 	})
 }
 
+func TestTheSoundPartOfAnObjectThatCountsAsLostIsStillRead(t *testing.T) {
+	far(t, func(t *testing.T) {
+		x, in, name := serverWithBadBlocks(t, bucket.ErrUnreadable)
+		x.examineFor(time.Minute)
+		_, err := x.get(t.Context(), name, 1, 1)
+		require.ErrorIs(t, err, ErrDamaged, "the server fails that part too")
+		in.bad.Delete(name) // as if it failed only on the first byte
+		_, err = x.get(t.Context(), name, 0, 2)
+		require.ErrorIs(t, err, ErrDamaged)
+		_, err = x.get(t.Context(), name, 1, 1)
+		require.NoError(t, err)
+	})
+}
+
 func TestASlowOrFailingBucketIsNotDamaged(t *testing.T) {
 	for name, c := range map[string]struct {
 		err                       error

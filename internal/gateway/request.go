@@ -181,6 +181,9 @@ func (req *request) anchorsOf(height uint64) (*state, error) {
 		if err := req.awaitSettled(height, longestCatchUp); err != nil {
 			return nil, err
 		}
+		if req.unsure { // its wait for the signers may have used up the time for the next block to be shown
+			req.renew()
+		}
 	}
 	return req.bothChains()
 }
