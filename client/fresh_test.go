@@ -128,6 +128,18 @@ func TestATokenFromTheFutureCostsOneWaitAndEndsNoRead(t *testing.T) {
 	}
 }
 
+func TestACheckOfATransferIsHeldToWhatTheClientHasSeen(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		paid := r.paying(1, 0)
+		r.Seal(paid)
+		g := r.Gateway(nil)
+		config := r.config(g)
+		config.Token = "0000000000000001-ff"
+		require.True(r, must(must(client.New(config)).Check(r.minute(), paid)).Paid())
+		require.Equal(r, config.Token, g.Heard()[0].Header.Get(api.SeenHeader))
+	})
+}
+
 func TestCallsWithShortDeadlinesGetPastATokenFromTheFuture(t *testing.T) {
 	onPaper(t, func(r *rig) {
 		config := r.config(r.Gateway(having(r.Network, r.Seal())))

@@ -30,12 +30,19 @@ func (c *Client) Submit(ctx context.Context, transfers []ledger.Transfer, option
 
 // Check says what has become of a transfer, without sending it or waiting for it.
 func (c *Client) Check(ctx context.Context, t ledger.Transfer) (Outcome, error) {
+	return c.check(ctx, t, false)
+}
+
+// check goes without the read token if a payment depends on it. It may then give a lower status than was shown before.
+func (c *Client) check(ctx context.Context, t ledger.Transfer, paying bool) (Outcome, error) {
 	if err := c.checkSigned(t); err != nil {
 		return Outcome{}, err
 	}
 	outcome := c.newOutcome(t)
-	err := c.proveConfirmed(ctx, []*Outcome{&outcome})
-	if isRefusal(err) {
+	receipt, err := c.receipt(ctx, outcome.ID, "", paying)
+	if err == nil {
+		outcome.confirm(receipt)
+	} else if isRefusal(err) {
 		err = c.proveRejected(ctx, t.From(), []*Outcome{&outcome})
 	}
 	return outcome, err

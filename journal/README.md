@@ -267,6 +267,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [clients-14](bug-clients-14.md) | `--valid-for` rested on a gateway's word. |
 | [clients-15](bug-clients-15.md) | Retired keys could falsify the list of their changes of settings. |
 | [clients-blanked-store](bug-clients-blanked-store.md) | A store whose last sector read as zeros paid confirmed orders again. |
+| [clients-check-took-final-back](bug-clients-check-took-final-back.md) | `Check` could take `final` back. |
 | [clients-comma-in-an-amount](bug-clients-comma-in-an-amount.md) | The row `ADDRESS,1,000` paid 1. |
 | [clients-dead-connection](bug-clients-dead-connection.md) | A TypeScript client could not reach a gateway again after one connection had died under a batch. |
 | [clients-dripping-gateway](bug-clients-dripping-gateway.md) | A gateway could hold a payout for hours. |

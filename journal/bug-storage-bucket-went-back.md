@@ -15,3 +15,4 @@ Each repair first looks at the segment's neighbours, so the alarm lasts until th
 **Cost.** One more small read of the bucket each second. A loss that spares the newest segment is still found only by a reader or the scrub.
 
 **A flaw of that fix,** found by a third tester: the name was read after the manifest, so from a bucket that took 1.5 s it had expired when it came, and signers never pruned. The two are now read side by side: `TestAGatewayVouchesForASlowBucket`.
+The same tester found that after an outage of over 16 segments the gateway skipped its look at the old newest one. It no longer does: `TestALossIsNoticedThoughManySegmentsWereWrittenAfterIt`.

@@ -200,6 +200,17 @@ func TestARunningGatewayRefillsABucketThatWasEmptiedOrRestoredAndSaysSoUntilItHa
 	}
 }
 
+func TestALossIsNoticedThoughManySegmentsWereWrittenAfterIt(t *testing.T) {
+	far(t, func(t *testing.T) {
+		s, in := tell(4+readsAtOnce, 1), newBucket()
+		x := s.open(t, in, "a").settle()
+		x.namer.seenEnd = 2 // its last look was before a long outage
+		in.lose(t, 1)
+		require.NoError(t, x.namer.watchNewest(t.Context()))
+		require.True(t, x.config.Alarms.Raised(alarm.ArchiveDamaged))
+	})
+}
+
 // A slowBucket takes over half of a name's life for each read.
 type slowBucket struct{ *testBucket }
 

@@ -12,10 +12,10 @@ import (
 // Looking only for the newest would miss a loss that came just before it was written.
 func (n *namer) watchNewest(ctx context.Context) error {
 	end := n.catalog.Load().checked
-	if n.seenEnd == 0 || end > n.seenEnd+readsAtOnce { // a start has just read them
+	if n.seenEnd == 0 { // a start has just read them
 		n.seenEnd = end
 	}
-	for segment := max(n.seenEnd, 1) - 1; segment < end; segment++ {
+	for segment := max(n.seenEnd, 1) - 1; segment < min(end, n.seenEnd+readsAtOnce); segment++ {
 		if err := n.suspectIfGone(ctx, segment); err != nil {
 			return err
 		}

@@ -7,7 +7,7 @@ import type { AddressInfo } from "node:net";
 import { test } from "node:test";
 
 import { Gateways } from "../src/gateways.js";
-import { PrivateKey, reached } from "../src/index.js";
+import { Client, PrivateKey, reached } from "../src/index.js";
 import { eachResult, type Gateway, genesis, hanging, refusing, signed, simulate } from "./simulated.js";
 
 const never = new AbortController().signal;
@@ -300,4 +300,17 @@ test("a payment that is not made has reached no goal, even one that is misspelt"
   for (const goal of [undefined, null, "", "Final", "pending"])
     for (const status of ["pending", "rejected", undefined]) assert.equal(reached(status, goal as "final"), false);
   assert.equal(reached("confirmed", "Final" as "final"), false);
+});
+
+test("a check of a transfer is held to what the client has seen", async () => {
+  const tokens: (string | null)[] = [];
+  const end = new AbortController();
+  const fetch = async (_: unknown, { headers }: RequestInit = {}) => {
+    tokens.push(new Headers(headers).get("Quillway-Seen"));
+    end.abort();
+    return new Response("", { status: 502 });
+  };
+  const client = new Client({ genesis, gateways: ["http://gateway"], token: TRUE_TOKEN, fetch });
+  await assert.rejects(client.check(signed(0, 0), { signal: end.signal }));
+  assert.deepEqual(tokens, [TRUE_TOKEN]);
 });
