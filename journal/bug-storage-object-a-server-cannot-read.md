@@ -13,7 +13,7 @@ and after each answer has taken a small object, `probe`, and given it back. A ti
 dead bucket is not taken for a damaged one. The object is still tried while it counts as missing, and is used again if it comes back.
 
 **Limits.** On SeaweedFS the verdict takes about a minute. A server that loses some of its disks for that long has those segments written again, which does no harm.
-A server that hangs on one object for ever, or cuts its reply short, cannot be told from a slow one, and is only tried again.
+A server that hangs on one object for ever, or cuts its reply short, cannot be told from a slow one, and is only tried again. That stays open: `TestAnObjectOnWhichAServerHangsForEverIsMended` is expected to fail.
 
 **Test.** `TestAnObjectThatAServerCannotReadIsMended`, `TestASlowOrFailingBucketIsNotDamaged` and `TestAnObjectThatCanBeReadAgainIsNoLongerLost`.
 

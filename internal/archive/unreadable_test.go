@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/archive/bucket"
+	"github.com/tallyport/quillway/internal/lab/knownbug"
 )
 
 // A checkingServer fails to read some objects until they are replaced, and says so only after a reader has given up.
@@ -65,6 +66,19 @@ func TestAnObjectThatAServerCannotReadIsMended(t *testing.T) {
 			require.False(t, bad, "it was not written again")
 			require.Empty(t, x.lost())
 		})
+	})
+}
+
+func TestAnObjectOnWhichAServerHangsForEverIsMended(t *testing.T) {
+	if knownbug.Expect(t, "it was not written again") {
+		return
+	}
+	far(t, func(t *testing.T) {
+		x, in, name := serverWithBadBlocks(t, context.DeadlineExceeded)
+		x.run(x.disk.story)
+		time.Sleep(time.Hour)
+		_, bad := in.bad.Load(name)
+		require.False(t, bad, "it was not written again")
 	})
 }
 
