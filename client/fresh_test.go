@@ -140,6 +140,22 @@ func TestACheckOfATransferIsHeldToWhatTheClientHasSeen(t *testing.T) {
 	})
 }
 
+func TestACheckOfATransferThatWasPaidAtAnotherFeeIsHeldToWhatTheClientHasSeen(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		payment := ledger.Payment{To: shop, Amount: 5, Tag: ledger.NewTag()}
+		first := r.sign(1, payment)
+		payment.Fee++
+		r.Seal(r.sign(1, payment))
+		g := r.Gateway(nil)
+		config := r.config(g)
+		config.Token = "0000000000000001-ff"
+		require.True(r, must(must(client.New(config)).Check(r.minute(), first)).Paid())
+		heard := g.Heard()
+		require.True(r, strings.HasSuffix(heard[len(heard)-1].URL.Path, "/receipt"))
+		require.Equal(r, config.Token, heard[len(heard)-1].Header.Get(api.SeenHeader))
+	})
+}
+
 func TestCallsWithShortDeadlinesGetPastATokenFromTheFuture(t *testing.T) {
 	onPaper(t, func(r *rig) {
 		config := r.config(r.Gateway(having(r.Network, r.Seal())))

@@ -44,6 +44,12 @@ func (c *Client) check(ctx context.Context, t ledger.Transfer, paying bool) (Out
 		outcome.confirm(receipt)
 	} else if isRefusal(err) {
 		err = c.proveRejected(ctx, t.From(), []*Outcome{&outcome})
+		if err == nil && outcome.Paid() && !paying { // at another fee, and that one's receipt was fetched with no token
+			if receipt, err = c.receipt(ctx, outcome.ID, "", false); err != nil {
+				return c.newOutcome(t), err
+			}
+			outcome.confirm(receipt)
+		}
 	}
 	return outcome, err
 }

@@ -8,6 +8,8 @@
 
 **Fix.** `Check` sends the token, as `Receipt` and `Lookup` do. A wallet's `Cancel` still goes without.
 
-**Test.** `TestACheckOfATransferIsHeldToWhatTheClientHasSeen`, and its twin in `replies.test.ts`.
+A second tester showed the same for a transfer that had been paid at a higher fee, so that one's receipt is now fetched with the token too.
+
+**Test.** `TestACheckOfATransferIsHeldToWhatTheClientHasSeen`, with its twin in `replies.test.ts`, and `TestACheckOfATransferThatWasPaidAtAnotherFeeIsHeldToWhatTheClientHasSeen`, which has none.
 
 **Cost.** A false token now holds `Check` up, as it does other reads.

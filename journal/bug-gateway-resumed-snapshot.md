@@ -59,6 +59,7 @@ and `not_found` for a confirmed transfer, for the whole cut. [The guide](../docs
 
 ## Two waits that those fixes brought
 
-- **Found by** a tester, on real processes: at a gateway that got blocks but heard no signer, every confirmation waited 1.5 s for nothing. A gateway that has long been unvouched for now answers at once: `TestANewPaymentIsConfirmedSoonThoughTheSignersAreSilent`.
+- **Found by** a tester, on real processes: at a gateway that got blocks but heard no signer, every confirmation waited 1.5 s for nothing. A gateway that has long been unvouched for now counts that time from the request's start: `TestAGatewayThatHearsNoSignersAddsNothingToALongWait`.
+  At first it did not wait at all. Another tester paused a gateway for 11 s, and it then refused a final payment for lack of funds: `TestAGatewayThatWasPausedHearsTheSignersBeforeItAnswersAResentTransfer`.
 - **Found by** CI: in the drill `abuse`, on starved cores, a new stream with no token was once refused as `behind`. A read has 1 s to see the newest block shown, and its wait for the signers was counted in that.
   It no longer is: `TestAWaitForTheSignersLeavesAReadItsTimeToReachTheNewestBlock`. That this was the drill's cause is inferred from the refusal's text, since it was not brought about again.
