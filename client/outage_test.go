@@ -38,7 +38,7 @@ func (o *outage) RoundTrip(request *http.Request) (*http.Response, error) {
 	result := api.Result{Status: api.Pending, Reason: api.ReasonCutOff}
 	if !strings.HasPrefix(request.Host, "cut-off") {
 		result.Reason = ""
-		time.Sleep(must(time.ParseDuration(request.URL.Query().Get("timeout"))))
+		time.Sleep(heldFor(request))
 	}
 	body := must(json.Marshal(api.BatchReply{Results: []api.Result{result}}))
 	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(string(body)))}, nil
@@ -91,7 +91,7 @@ func (s *stalled) RoundTrip(request *http.Request) (*http.Response, error) {
 	select {
 	case <-request.Context().Done():
 		return nil, request.Context().Err()
-	case <-time.After(must(time.ParseDuration(request.URL.Query().Get("timeout")))):
+	case <-time.After(heldFor(request)):
 		return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(bytes.NewReader(must(json.Marshal(reply))))}, nil
 	}
 }
@@ -176,7 +176,7 @@ func TestABusySenderSitsOutAnOutageAndHearsOfItsOldestFirst(t *testing.T) {
 			case <-sealed[last]:
 				return false
 			case <-request.Context().Done():
-			case <-time.After(must(time.ParseDuration(request.URL.Query().Get("timeout")))):
+			case <-time.After(heldFor(request)):
 				eachResult(api.Result{Status: api.Pending})(w, request)
 			}
 			return true
@@ -210,4 +210,13 @@ func TestABusySenderSitsOutAnOutageAndHearsOfItsOldestFirst(t *testing.T) {
 		}
 		require.Equal(r, sealedAt[0], toldAt[0])
 	})
+}
+
+// heldFor is how long a gateway may hold a post. It is 0 for one that asks for no wait, as a wallet's does when it sends
+// a transfer that has just been signed, and that no call is pursuing yet.
+func heldFor(request *http.Request) time.Duration {
+	if timeout := request.URL.Query().Get("timeout"); timeout != "" {
+		return must(time.ParseDuration(timeout))
+	}
+	return 0
 }

@@ -11,3 +11,8 @@
 ## A planted bug's control ran out of time
 
 **Found by** CI, on a busy machine. After a planted bug is caught, the same tests run with no bug, and they had the 90 s that mark a hang. The pool's tests then took longer than that. The run with no bug now has ten times as long, unless the bug was caught by running out of time: a tester showed that slow tests would otherwise catch anything. That planted bug also names its test.
+
+## A stand-in gateway panicked on a post with no wait
+
+**Found by** CI, under the race detector. `TestABusySenderSitsOutAnOutageAndHearsOfItsOldestFirst` read every post's timeout. A wallet that is stuck also posts, with none, any transfer that no call is pursuing, and by the order of goroutines
+that can be one which has just been signed. The stand-in now answers such a post at once, as a gateway does.
