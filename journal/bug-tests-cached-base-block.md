@@ -16,3 +16,11 @@
 
 **Found by** CI, under the race detector. `TestABusySenderSitsOutAnOutageAndHearsOfItsOldestFirst` read every post's timeout. A wallet that is stuck also posts, with none, any transfer that no call is pursuing, and by the order of goroutines
 that can be one which has just been signed. The stand-in now answers such a post at once, as a gateway does.
+
+## Two more
+
+**Found by** CI.
+
+- The planted bug "a turn never ends" survived once in four runs, most likely because the honest peer was drawn first. Its test now plays that case eight times.
+- `TestAnUnfinishedReplyIsFreedWhenItsCallerGivesUp` required all eight links at its end, and on a slow machine one had ended. Why is inferred: the test leaves a frame unfinished on each. It now requires each link just after its call,
+  and three at the end, which are enough to show a leak.

@@ -51,8 +51,10 @@ func TestAnUnfinishedReplyIsFreedWhenItsCallerGivesUp(t *testing.T) {
 		}()
 		_, err := victim.Call(ctx, stranger.key, nil, replyBytes)
 		require.ErrorIs(t, err, context.Canceled)
+		require.Contains(t, victim.Connected(), stranger.key, "giving up costs no link")
 	}
-	require.Len(t, victim.Connected(), strangers)
+	// On a slow machine the first links, whose frames are unfinished, may have ended by now. Any three would hold too much.
+	require.GreaterOrEqual(t, len(victim.Connected()), 3)
 	require.Less(t, liveHeapBytes()-before, strangers*replyBytes/4)
 }
 
