@@ -107,7 +107,7 @@ func TestAGatewayThatLagsCannotUnproveAnything(t *testing.T) {
 }
 
 func TestATokenFromTheFutureCostsOneWaitAndEndsNoRead(t *testing.T) {
-	for _, token := range []string{"00000000ffffffff-", "0000000000000001-ffff"} {
+	for _, token := range []string{"00000000ffffffff-", "00000000ffffffff-ffff"} {
 		for _, read := range []func(*rig, *client.Client) error{
 			func(r *rig, c *client.Client) error { _, err := c.Account(r.minute(), shop); return err },
 			func(r *rig, c *client.Client) error { _, err := c.Status(r.minute()); return err },
@@ -190,30 +190,37 @@ func TestATrueTokenIsNeverGivenUpForAnOlderState(t *testing.T) {
 
 // The second gateway has every block, so it answers a read of a balance with no token. But it has lost its base node.
 func TestATrueTokenIsNeverGivenUpForLessOfTheBaseChain(t *testing.T) {
-	onPaper(t, func(r *rig) {
-		fresh := r.Gateway(giving("0000000000000001-9"))
-		c := r.connect(fresh, r.Gateway(func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
-			if strings.HasSuffix(request.Header.Get(api.SeenHeader), "-9") {
-				return always(refusing(api.CodeBehind, ""))(w, request, honest)
-			}
-			return giving("0000000000000001-05")(w, request, honest)
-		}))
-		must(c.Status(r.minute()))
-		fresh.Play(always(hanging))
-		_, err := c.Status(r.minute())
-		require.ErrorIs(r, err, context.DeadlineExceeded)
-	})
+	for _, token := range []string{"0000000000000001-9", "00000000ffffffff-9"} { // a liar may have added to its height
+		onPaper(t, func(r *rig) {
+			fresh := r.Gateway(giving(token))
+			c := r.connect(fresh, r.Gateway(func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
+				if strings.HasSuffix(request.Header.Get(api.SeenHeader), "-9") {
+					return always(refusing(api.CodeBehind, ""))(w, request, honest)
+				}
+				return giving("0000000000000001-05")(w, request, honest)
+			}))
+			must(c.Status(r.minute()))
+			fresh.Play(always(hanging))
+			_, err := c.Status(r.minute())
+			require.ErrorIs(r, err, context.DeadlineExceeded)
+		})
+	}
 }
 
 // reading plays an honest gateway that has block 1, and so much of the base chain. It marks no token.
 func reading(r *rig, work int, status string) clienttest.Trick {
-	token := fmt.Sprintf("0000000000000001-%x", work)
-	chain := api.Status{ChainID: r.Genesis.ChainID().String(), Height: 1}
+	return readingAt(r, 1, work, 1, status)
+}
+
+// readingAt is reading for a gateway whose token has any height, and whose blocks have that status up to a given one.
+func readingAt(r *rig, height uint64, work int, upTo uint64, status string) clienttest.Trick {
+	token := fmt.Sprintf("%016x-%x", height, work)
+	chain := api.Status{ChainID: r.Genesis.ChainID().String(), Height: height}
 	if status != api.Confirmed {
-		chain.AnchoredHeight = 1
+		chain.AnchoredHeight = upTo
 	}
 	if status == api.Final {
-		chain.FinalHeight = 1
+		chain.FinalHeight = upTo
 	}
 	return func(w http.ResponseWriter, request *http.Request, _ http.Handler) bool {
 		w.Header().Set(api.SeenHeader, token)
@@ -232,8 +239,8 @@ func reading(r *rig, work int, status string) clienttest.Trick {
 	}
 }
 
-// The second gateway's base node answers, and the signers read it too. So it does not know that it lags. The first may as
-// well be a liar, so its token must not outlast what it has shown.
+// The second gateway's base node answers, and the signers read it too. So it does not know that it lags. A liar may
+// have added a false height to the first one's token, which must then not outlast what has been shown.
 func TestAGatewayWhoseBaseNodeHasLostItsPeersTakesNoStatusBack(t *testing.T) {
 	for name, read := range map[string]func(*rig, *client.Client) error{
 		"status": func(r *rig, c *client.Client) error { _, err := c.Status(r.minute()); return err },
@@ -249,17 +256,46 @@ func TestAGatewayWhoseBaseNodeHasLostItsPeersTakesNoStatusBack(t *testing.T) {
 		},
 	} {
 		for shown, lower := range map[string]string{api.Final: api.Anchored, api.Anchored: api.Confirmed} {
-			onPaper(t, func(r *rig) {
-				ahead, behind := r.Gateway(reading(r, 9, shown)), r.Gateway(reading(r, 5, lower))
-				c := r.connect(ahead, behind)
-				require.NoError(r, read(r, c))
-				ahead.Play(always(hanging))
-				require.ErrorIs(r, read(r, c), context.DeadlineExceeded, "%s took %s back", name, shown)
-				behind.Play(reading(r, 6, shown))
-				require.NoError(r, read(r, c))
-			})
+			for height, enoughWork := range map[uint64]int{1: 9, 0xffffffff: 6} {
+				onPaper(t, func(r *rig) {
+					ahead, behind := r.Gateway(readingAt(r, height, 9, 1, shown)), r.Gateway(reading(r, 5, lower))
+					c := r.connect(ahead, behind)
+					require.NoError(r, read(r, c))
+					ahead.Play(always(hanging))
+					require.ErrorIs(r, read(r, c), context.DeadlineExceeded, "%s took %s back", name, shown)
+					behind.Play(reading(r, enoughWork, shown))
+					require.NoError(r, read(r, c))
+				})
+			}
 		}
 	}
+}
+
+// The first gateway may be honest and ahead, or lie about the work. Only base blocks that were mined since can tell.
+func TestATokensWorkIsGivenUpExactlyWhenAYoungerBlockIsFinal(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		first, second := r.Gateway(nil), r.Gateway(nil)
+		c := r.connect(first, second)
+		for _, height := range []uint64{10, 20} { // the wait for one token does not count for the next
+			work := int(height) * 10
+			first.Play(readingAt(r, height-1, work, 1, api.Final))
+			second.Play(always(hanging))
+			must(c.Status(r.minute()))
+			first.Play(always(hanging))
+			for _, lagging := range []clienttest.Trick{
+				readingAt(r, 0xffffffff, 5, 1, api.Final), // a liar that shares its address
+				readingAt(r, height, 5, 1, api.Final),
+				readingAt(r, height+5, 6, height, api.Final),
+				readingAt(r, height+5, 7, height+1, api.Anchored),
+			} {
+				second.Play(lagging)
+				_, err := c.Status(r.minute())
+				require.ErrorIs(r, err, context.DeadlineExceeded, "it was shown less of the base chain")
+			}
+			second.Play(readingAt(r, height+5, 8, height+1, api.Final))
+			must(c.Status(r.within(25 * time.Second)))
+		}
+	})
 }
 
 func TestASavedTokensWorkIsGivenUpOnlyOnceItsBlocksAreFinal(t *testing.T) {
@@ -267,20 +303,29 @@ func TestASavedTokensWorkIsGivenUpOnlyOnceItsBlocksAreFinal(t *testing.T) {
 	for _, start := range [][2]string{{saved, ""}, {"", saved + ".2000000"}} {
 		onPaper(t, func(r *rig) {
 			behind := r.Gateway(reading(r, 5, api.Anchored))
-			config := r.config(behind)
+			liar := r.Gateway(nil)
+			liar.Play(func(w http.ResponseWriter, _ *http.Request, _ http.Handler) bool {
+				liar.Play(always(hanging))
+				w.Header().Set(api.SeenHeader, "00000000ffffffff-") // with a true height, the work would be kept for longer
+				_, _ = fmt.Fprint(w, "id: 00000000ffffffff-9.2000000\nevent: tenure\ndata: {}\n\n")
+				return true
+			})
+			config := r.config(liar, behind)
 			config.Token = start[0]
 			time.AfterFunc(30*time.Second, func() { behind.Play(reading(r, 6, api.Final)) })
 			for event, err := range must(client.New(config)).Events(r.minute(), client.Subscription{After: start[1]}) {
 				require.NoError(r, err)
-				require.Contains(r, string(event.Data), api.Final)
-				break
+				if event.Name == api.EventBlock {
+					require.Contains(r, string(event.Data), api.Final)
+					break
+				}
 			}
 		})
 	}
 }
 
 func TestAFinalHeightFromTheFutureEndsNoRead(t *testing.T) {
-	for _, token := range []string{"00000000ffffffff-5", "0000000000000001-ffff"} {
+	for _, token := range []string{"00000000ffffffff-5", "00000000ffffffff-ffff"} {
 		onPaper(t, func(r *rig) {
 			liar := r.Gateway(always(func(w http.ResponseWriter, _ *http.Request) {
 				w.Header().Set(api.SeenHeader, token)
@@ -294,7 +339,7 @@ func TestAFinalHeightFromTheFutureEndsNoRead(t *testing.T) {
 	}
 }
 
-// Its balances are served all the while, and each raises the height of its token.
+// Its balances are served all the while, and each raises the height of its token. Blocks here become final at once.
 func TestABusyClientGetsPastFalseWorkInItsToken(t *testing.T) {
 	onPaper(t, func(r *rig) {
 		liar := r.Gateway(giving("0000000000000001-ffff"))
@@ -302,7 +347,11 @@ func TestABusyClientGetsPastFalseWorkInItsToken(t *testing.T) {
 			if strings.HasSuffix(request.Header.Get(api.SeenHeader), "-ffff") && request.URL.Path == "/v1/status" {
 				return always(refusing(api.CodeBehind, ""))(w, request, honest)
 			}
-			return giving(fmt.Sprintf("%016x-5", r.Seal()))(w, request, honest)
+			height := r.Seal()
+			if request.URL.Path == "/v1/status" {
+				return readingAt(r, height, 5, height, api.Final)(w, request, honest)
+			}
+			return giving(fmt.Sprintf("%016x-5", height))(w, request, honest)
 		}))
 		_, err := c.Status(r.minute())
 		require.NoError(r, err)

@@ -10,6 +10,6 @@
 
 **Test.** `TestATokenFromTheFutureCostsOneWaitAndEndsNoRead`, `TestCallsWithShortDeadlinesGetPastATokenFromTheFuture`, `TestATrueTokenIsNeverGivenUpForAnOlderState`, `TestAnEventFromTheFutureEndsNoStream`, and their twins in `replies.test.ts`.
 
-**Cost.** A false token holds reads at the other gateways up for 10 s. An honest network pays nothing.
+**Cost.** A false height holds reads at the other gateways up for 10 s, and false work [holds some up for longer](bug-gateway-lost-base-node.md). An honest network pays nothing.
 
 **A flaw of that fix.** Among honest gateways a stream could lose its place, and so miss or repeat transfers. Another call had raised the token, a current gateway said `behind` to that, and the stream took its own last event for false. It now goes back only if the gateway was sent no newer token than its own. `TestAStreamKeepsItsPlaceAtAGatewayThatOnlyLacksANewerToken` and its twin show it.

@@ -1,7 +1,5 @@
 # A gateway that had lost its base node stayed ready, and clients gave up true tokens for its own
 
-This bug is partly open.
-
 **How it showed.** One of two gateways lost its base node, and went on following blocks. All nodes were honest.
 
 - The other gateway was then killed. About 10 s later the Go and TypeScript clients showed a final height of 10 after 44, a `final` transfer as `confirmed`, and a `reorg` that had not happened.
@@ -37,7 +35,15 @@ The tests are `TestAGatewayWhoseBaseNodeHasLostItsPeersTakesNoStatusBack` with i
 It costs time. A liar that gives a false token, and calls a true block final too early, holds up the status, histories, streams and receipts at other gateways until that block is final. On Bitcoin that is about an hour, where it was 10 s.
 So does a saved token with false work. Payments go on.
 
-**Still open.** If no status would be taken back, the client gives the token up. The base tip and the depths can then be lower than it had shown, and a stream reports a reorg of depth 0 that takes no anchor away.
-A client with no base node gets the same bytes from an honest gateway that is ahead as from one that lies about the work, and that lie never comes true. So it cannot both keep the one token and get past the other.
-A client with a base node of its own could tell them apart, but `ledger.BaseChain` says only whether it holds a block, and not which of two is later. That has not been tried.
-`TestAClientKeepsItsTokenAtAGatewayWhoseBaseNodeHasLostItsPeers` is expected to fail.
+**A fourth flaw.** If no status would be taken back, the client still gave the token up. The base tip and the depths were then lower than it had shown, and a stream reported a reorg that had not happened.
+The developer of the third fix noted that. An honest gateway that is ahead sends the same bytes as one that lies about the work, and that lie never comes true, so it seemed that a client could not keep the one token and get past the other.
+
+Time tells them apart. The client notes the gateway's height when it first doubts the work. The gateway is current, so every later block was signed after the token was given. Once such a block is final there, the gateway has six
+base blocks that were mined after any that a true token can name. If it still has less work than the token, the token is false, and only then does the client give it up. A token whose height does not exist is a lie in any case, and goes after 10 s as before.
+
+Asking the client's own base node was weighed. Most clients have none, and that node can lose its peers too.
+
+The tests are `TestAClientKeepsItsTokenAtAGatewayWhoseBaseNodeHasLostItsPeers`, and `TestATokensWorkIsGivenUpExactlyWhenAYoungerBlockIsFinal` with its twin. Older tests had required that false work alone be given up within 25 s, at a gateway whose base chain
+stood still. That was this bug, so they now use a token whose height is false too, or a gateway at which blocks become final.
+
+False work with a true height now costs as much as a status that is shown too early: about an hour on Bitcoin, and longer if the chain is stopped. A liar could already cause that hour. Honest gateways pay nothing.

@@ -26,7 +26,7 @@ Old and new nodes cannot work together, so all must be upgraded at once.
 | [pool-backlog-in-no-order](bug-pool-backlog-in-no-order.md) | While blocks are full, a client can hold three shares of an outbox behind gaps, where it could hold two. |
 | [clients-3](bug-clients-3.md) | A credit takes one more round trip. Catching up fell from 30,710 to 17,841 credits a second in Go, and from 6,543 to 4,050 in TypeScript; to about half for `anchored` and `final`. A statement with no `Next` reads the account's whole life. |
 | [clients-4](bug-clients-4.md), [clients-11](bug-clients-11.md) | Long replies from one gateway wait for each other. A read that lasts over 8 s takes turns between the gateways. |
-| [clients-12](bug-clients-12.md) | A false token holds reads up for 10 s. With a status that is shown too early, it holds up all but balances and payments [until that comes true](bug-gateway-lost-base-node.md). |
+| [clients-12](bug-clients-12.md) | A false height in a token holds reads up for 10 s. False base work, or a status that is shown too early, holds up all but balances and payments [until more blocks are final](bug-gateway-lost-base-node.md): about an hour on Bitcoin. |
 | [clients-dripping-gateway](bug-clients-dripping-gateway.md) | A payout that takes over a minute moves to another gateway, and sends its open transfers once more. |
 | [clients-retries-in-an-outage](bug-clients-retries-in-an-outage.md), [clients-stuck-transfers](bug-clients-stuck-transfers.md) | After an outage, a gateway that withholds can keep a sender for 16 s, where it was 4 s. Many stuck transfers are each asked after less often. |
 | [rules-1](bug-rules-1.md) | After a cold start, 5 s if a signer or a listed gateway is missing, and 5 s more after a late witness. |

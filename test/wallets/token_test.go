@@ -13,15 +13,11 @@ import (
 	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/client/clienttest"
-	"github.com/tallyport/quillway/internal/lab/knownbug"
 )
 
 // That base node answers, and the signers read it too. So the gateway does not know that it lags, and marks no token.
-// No status is taken back here, so the client cannot tell the first gateway from one that lies about the work.
+// No status would be taken back here, only the base tip and the depths.
 func TestAClientKeepsItsTokenAtAGatewayWhoseBaseNodeHasLostItsPeers(t *testing.T) {
-	if knownbug.Expect(t, "it was shown less of the base chain") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		network := clienttest.New(nil)
 		ahead := network.Gateway(func(w http.ResponseWriter, _ *http.Request, _ http.Handler) bool {

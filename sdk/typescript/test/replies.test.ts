@@ -6,7 +6,7 @@ import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { test } from "node:test";
 
-import { Gateways } from "../src/gateways.js";
+import { Gateways, newerToken } from "../src/gateways.js";
 import { Client, PrivateKey, reached } from "../src/index.js";
 import { eachResult, type Gateway, genesis, hanging, refusing, signed, simulate } from "./simulated.js";
 
@@ -104,7 +104,7 @@ const current: Gateway = (request) => {
   return isBehind ? refusing("behind", "1")(request) : answering(TRUE_TOKEN, "2000000", request);
 };
 
-for (const token of ["00000000ffffffff-1", "0000000000000001-ffff"]) {
+for (const token of ["00000000ffffffff-1", "00000000ffffffff-ffff"]) {
   test(`the token ${token}, from the future, costs one wait and ends no read`, async (t) => {
     let liar: Gateway = (request) => answering(token, "2000000", request);
     const { client, pass, signal } = simulate(t, { liar: (request) => liar(request), current });
@@ -123,50 +123,59 @@ for (const token of ["00000000ffffffff-1", "0000000000000001-ffff"]) {
   });
 }
 
-test("a true token is never given up for less of the base chain", async (t) => {
-  const newer = "0000000000000001-9";
-  let fresh: Gateway = (request) => answering(newer, "2", request);
-  // It has every block, so it answers a read with no token. But it has lost its base node, and so marks its own.
-  const late: Gateway = (request) =>
-    request.headers.get("Quillway-Seen") === newer
-      ? refusing("behind", "1")(request)
-      : answering("0000000000000001-05", "2", request);
-  const { client, pass, signal } = simulate(t, { fresh: (request) => fresh(request), late });
-  let reads = 0;
-  const read = () =>
-    void client.status({ signal: signal() }).then(
-      () => reads++,
-      () => undefined,
-    );
-  read();
-  await pass(100);
-  fresh = hanging;
-  read();
-  await pass(25_000);
-  assert.equal(reads, 1);
-});
+// A liar may have added to its height.
+for (const newer of ["0000000000000001-9", "00000000ffffffff-9"]) {
+  test(`the true work of ${newer} is never given up for less of the base chain`, async (t) => {
+    let fresh: Gateway = (request) => answering(newer, "2", request);
+    // It has every block, so it answers a read with no token. But it has lost its base node, and so marks its own.
+    const late: Gateway = (request) =>
+      request.headers.get("Quillway-Seen") === newer
+        ? refusing("behind", "1")(request)
+        : answering("0000000000000001-05", "2", request);
+    const { client, pass, signal } = simulate(t, { fresh: (request) => fresh(request), late });
+    let reads = 0;
+    const read = () =>
+      void client.status({ signal: signal() }).then(
+        () => reads++,
+        () => undefined,
+      );
+    read();
+    await pass(100);
+    fresh = hanging;
+    read();
+    await pass(25_000);
+    assert.equal(reads, 1);
+  });
+}
 
-/** An honest gateway that has block 1, and so much of the base chain. It marks no token. One reply suits every route. */
+/**
+ * An honest gateway that has so much of the base chain, and whose blocks have a status up to a given one. It marks no
+ * token. One reply suits every route.
+ */
 const reading =
-  (work: number, status: string): Gateway =>
+  (work: number, status: string, height = 1, upTo = 1): Gateway =>
   (request) => {
-    const token = `0000000000000001-${work}`;
-    if ((request.headers.get("Quillway-Seen") ?? "") > token) return refusing("behind", "1")(request);
+    const token = `${height.toString(16).padStart(16, "0")}-${work}`;
+    if (newerToken(token, request.headers.get("Quillway-Seen") ?? "") !== token)
+      return refusing("behind", "1")(request);
     const block = { height: 1, status };
-    const heights = { anchored_height: Number(status !== "confirmed"), final_height: Number(status === "final") };
+    const heights = { anchored_height: status === "confirmed" ? 0 : upTo, final_height: status === "final" ? upTo : 0 };
     const body = request.query.has("from")
       ? `id: ${token}.2000000\nevent: block\ndata: ${JSON.stringify(block)}\n\n`
       : JSON.stringify({ chain_id: genesis.chainId, ...heights, transfers: [block] });
     return new Response(body, { headers: { "Quillway-Seen": token } });
   };
 
-for (const [shown, lower] of [
-  ["final", "anchored"],
-  ["anchored", "confirmed"],
+// A liar may have added a false height to the first gateway's token, which must then not outlast what has been shown.
+for (const [shown, lower, height, enoughWork] of [
+  ["final", "anchored", 1, 9],
+  ["anchored", "confirmed", 1, 9],
+  ["final", "anchored", 0xffffffff, 6],
+  ["anchored", "confirmed", 0xffffffff, 6],
 ] as const) {
   for (const route of ["status", "history", "events"] as const) {
-    test(`a gateway whose base node has lost its peers takes no ${shown} back from the ${route}`, async (t) => {
-      let [ahead, behind] = [reading(9, shown), reading(5, lower)];
+    test(`a gateway whose base node has lost its peers takes no ${shown} back from the ${route}, at ${height}`, async (t) => {
+      let [ahead, behind] = [reading(9, shown, height), reading(5, lower)];
       const { client, pass, signal } = simulate(t, { ahead: (r) => ahead(r), behind: (r) => behind(r) });
       const calls = {
         status: () => client.status({ signal: signal() }),
@@ -181,21 +190,48 @@ for (const [shown, lower] of [
       read();
       await pass(25_000);
       assert.equal(reads, 1);
-      behind = reading(6, shown);
+      behind = reading(enoughWork, shown);
       await pass(15_000);
       assert.equal(reads, 2);
     });
   }
 }
 
+test("a token's work is given up exactly when a younger block is final", async (t) => {
+  let [first, second]: [Gateway, Gateway] = [hanging, hanging];
+  const { client, pass, signal } = simulate(t, { first: (r) => first(r), second: (r) => second(r) });
+  let reads = 0;
+  const read = () => void client.status({ signal: signal() }).then(() => reads++);
+  // The wait for one token does not count for the next.
+  for (const height of [10, 20]) {
+    [first, second, reads] = [reading(10 * height, "final", height - 1), hanging, 0];
+    read();
+    await pass(25_000);
+    first = hanging;
+    read();
+    for (second of [
+      reading(5, "final", 0xffffffff), // a liar that shares its address
+      reading(5, "final", height),
+      reading(6, "final", height + 5, height),
+      reading(7, "anchored", height + 5, height + 1),
+    ]) {
+      await pass(25_000);
+      assert.equal(reads, 1, "it was shown less of the base chain");
+    }
+    second = reading(8, "final", height + 5, height + 1);
+    await pass(25_000);
+    assert.equal(reads, 2);
+  }
+});
+
 test("a busy client gets past false work in its token", async (t) => {
   let [liar, height]: [Gateway, number] = [(request) => answering("0000000000000001-ffff", "2", request), 1];
-  // It serves histories all the while, and each raises the height of the client's token.
+  // It serves histories all the while, and each raises the height of the client's token. Blocks become final at once.
   const honest: Gateway = (request) => {
     if (request.headers.get("Quillway-Seen")?.endsWith("-ffff") && !request.query.has("limit"))
       return refusing("behind", "0")(request);
     const headers = { "Quillway-Seen": `${(++height).toString(16).padStart(16, "0")}-5` };
-    return Response.json({ chain_id: genesis.chainId, transfers: [] }, { headers });
+    return Response.json({ chain_id: genesis.chainId, final_height: height, transfers: [] }, { headers });
   };
   const { client, pass, signal } = simulate(t, { liar: (request) => liar(request), honest });
   let reads = 0;
