@@ -38,7 +38,7 @@ func (o *outage) RoundTrip(request *http.Request) (*http.Response, error) {
 	result := api.Result{Status: api.Pending, Reason: api.ReasonCutOff}
 	if !strings.HasPrefix(request.Host, "cut-off") {
 		result.Reason = ""
-		time.Sleep(heldFor(request))
+		time.Sleep(must(time.ParseDuration(request.URL.Query().Get("timeout"))))
 	}
 	body := must(json.Marshal(api.BatchReply{Results: []api.Result{result}}))
 	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(string(body)))}, nil
@@ -91,7 +91,7 @@ func (s *stalled) RoundTrip(request *http.Request) (*http.Response, error) {
 	select {
 	case <-request.Context().Done():
 		return nil, request.Context().Err()
-	case <-time.After(heldFor(request)):
+	case <-time.After(must(time.ParseDuration(request.URL.Query().Get("timeout")))):
 		return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(bytes.NewReader(must(json.Marshal(reply))))}, nil
 	}
 }
@@ -176,14 +176,17 @@ func TestABusySenderSitsOutAnOutageAndHearsOfItsOldestFirst(t *testing.T) {
 			case <-sealed[last]:
 				return false
 			case <-request.Context().Done():
-			case <-time.After(heldFor(request)):
+			case <-time.After(must(time.ParseDuration(request.URL.Query().Get("timeout")))):
 				eachResult(api.Result{Status: api.Pending})(w, request)
 			}
 			return true
 		}
 		wallet := r.wallet(r.Gateway(holding), r.Gateway(holding), r.Gateway(holding), r.Gateway(holding), r.Gateway(holding))
 		var paying sync.WaitGroup
+		// Every post must ask for a wait. A stuck wallet sends a transfer with none if no call is pursuing it, as in the instant
+		// when its call begins or ends. So the waits that run out at such an instant are dealt with first.
 		for nonce := range calls {
+			synctest.Wait()
 			paying.Go(func() {
 				assert.True(r, must(wallet.Send(r.within(2*time.Minute), five, client.Options{})).Paid())
 				toldAt[nonce] = time.Now()
@@ -191,6 +194,7 @@ func TestABusySenderSitsOutAnOutageAndHearsOfItsOldestFirst(t *testing.T) {
 			time.Sleep(apart)
 		}
 		for next := 0; next < calls; time.Sleep(2 * time.Second) {
+			synctest.Wait()
 			mu.Lock()
 			first := next
 			for next < min(first+perBlock, calls) && held[next] != nil {
@@ -210,13 +214,4 @@ func TestABusySenderSitsOutAnOutageAndHearsOfItsOldestFirst(t *testing.T) {
 		}
 		require.Equal(r, sealedAt[0], toldAt[0])
 	})
-}
-
-// heldFor is how long a gateway may hold a post. It is 0 for one that asks for no wait, as a wallet's does when it sends
-// a transfer that has just been signed, and that no call is pursuing yet.
-func heldFor(request *http.Request) time.Duration {
-	if timeout := request.URL.Query().Get("timeout"); timeout != "" {
-		return must(time.ParseDuration(timeout))
-	}
-	return 0
 }

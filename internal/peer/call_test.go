@@ -4,6 +4,8 @@ import (
 	"context"
 	"runtime"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -34,28 +36,32 @@ func liveHeapBytes() int {
 	return int(stats.HeapAlloc)
 }
 
+// It runs in simulated time, since a link whose frame stays unfinished ends after a few seconds, and so frees anything.
 func TestAnUnfinishedReplyIsFreedWhenItsCallerGivesUp(t *testing.T) {
-	const strangers, replyBytes = 8, 4 << 20
-	victim, asked := start(t, 1), make(chan struct{})
-	before := liveHeapBytes()
-	for i := range strangers {
-		stranger := start(t, 100+i, dialOnly, silent(asked))
-		stranger.Want([]Member{victim.member()})
-		awaitLink(stranger, victim)
+	synctest.Test(t, func(t *testing.T) {
+		const strangers, replyBytes = 8, 4 << 20
+		var network pipeNetwork
+		victim, asked := start(t, 1, network.carry), make(chan struct{})
+		before := liveHeapBytes()
+		for i := range strangers {
+			stranger := start(t, 100+i, network.carry, dialOnly, silent(asked))
+			stranger.Want([]Member{victim.member()})
+			awaitLink(stranger, victim)
 
-		ctx, giveUp := context.WithCancel(t.Context())
-		go func() {
-			<-asked
-			answerByHand(t, stranger, victim, replyBytes, make([]byte, replyBytes-1))
-			giveUp()
-		}()
-		_, err := victim.Call(ctx, stranger.key, nil, replyBytes)
-		require.ErrorIs(t, err, context.Canceled)
-		require.Contains(t, victim.Connected(), stranger.key, "giving up costs no link")
-	}
-	// On a slow machine the first links, whose frames are unfinished, may have ended by now. Any three would hold too much.
-	require.GreaterOrEqual(t, len(victim.Connected()), 3)
-	require.Less(t, liveHeapBytes()-before, strangers*replyBytes/4)
+			ctx, giveUp := context.WithCancel(t.Context())
+			go func() {
+				<-asked
+				answerByHand(t, stranger, victim, replyBytes, make([]byte, replyBytes-1))
+				giveUp()
+			}()
+			_, err := victim.Call(ctx, stranger.key, nil, replyBytes)
+			require.ErrorIs(t, err, context.Canceled)
+		}
+		require.Less(t, liveHeapBytes()-before, strangers*replyBytes/4)
+		time.Sleep(beatInterval / 2)
+		require.Len(t, victim.Connected(), strangers)
+		require.Equal(t, strangers, victim.timesUp(), "giving up costs no link")
+	})
 }
 
 func TestAPeerThatBeginsALargerReplyThanWasAskedForLosesItsLink(t *testing.T) {
