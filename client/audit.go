@@ -27,6 +27,10 @@ const (
 // ErrOmission says that a gateway has left something out of an account's history, and that no other has given it.
 var ErrOmission = errors.New("a gateway has left something out; try again, or with another operator's gateway")
 
+// ErrNoOpening says that an account is in the genesis, and that no gateway proves its balance there. A payment could then
+// be left out unnoticed.
+var ErrNoOpening = errors.New("no gateway proves the account's opening balance; list one that has balances.bin, or start from a cursor with a known balance")
+
 var (
 	errBooks  = fmt.Errorf("the history does not add up to the proven balance: %w", ErrOmission)
 	errCursor = errors.New("the cursor's balance and nonce are not the account's at that place")
@@ -67,19 +71,43 @@ func (c *Client) newAudit(account ledger.Key, most int) *audit {
 	}
 }
 
-// knownBefore returns where to begin an audit that must cover all from a cursor on: at a known balance, if there is one.
-func (c *Client) knownBefore(from Cursor, latest Account) Cursor {
+// knownBefore returns where to begin an audit that must cover all from a cursor on: at a known balance. With patient, it
+// returns ErrNoOpening only once every gateway has refused.
+func (c *Client) knownBefore(ctx context.Context, account ledger.Key, from Cursor, latest Account, patient bool) (Cursor, error) {
 	if from.Height == 0 {
 		from.Height, from.Index = 1, 0
 	}
+	opening, beginning := c.config.Genesis.Opening, Cursor{Height: 1, Known: true}
 	switch {
 	case from.Known:
+		return from, nil
 	case from.compare(latest.Next()) >= 0:
-		return latest.Next()
-	case latest.Proof.Account.Position >= c.config.Genesis.Opening.Accounts: // accounts never move, so the genesis lacks it
-		return Cursor{Height: 1, Known: true}
+		return latest.Next(), nil
+	case !c.isInGenesis(latest):
+		return beginning, nil
+	case opening.Dev != nil:
+		beginning.Balance = opening.Dev.Balance
+		return beginning, nil
 	}
-	return from
+	_, err := call(ctx, c, request{path: "/v1/accounts/" + account.String() + "/opening", paying: true, unanimous: patient}, func(reply *api.Opening) (err error) {
+		beginning.Balance, err = fromHex(reply.Proof, func(data []byte) (balance uint64, err error) {
+			var proof ledger.AccountProof
+			if err = proof.UnmarshalBinary(data); err == nil {
+				balance, _, err = proof.Check(opening.Root, account)
+			}
+			return balance, err
+		})
+		return err
+	})
+	if isRefusal(err) {
+		err = fmt.Errorf("%w (%w)", ErrNoOpening, err)
+	}
+	return beginning, err
+}
+
+// isInGenesis tells from a proven account's position, since accounts never move.
+func (c *Client) isInGenesis(latest Account) bool {
+	return latest.Proof.Account.Position < c.config.Genesis.Opening.Accounts
 }
 
 // next returns the next movements up to a proven balance, and goes past them. With a *HoleError it returns those before
@@ -141,6 +169,11 @@ func (a *audit) try(ctx context.Context, latest Account) ([]Movement, error) {
 		return nil, fmt.Errorf("the search for fees earned was refused (%w): %w", err, ErrOmission)
 	} else if err != nil {
 		return nil, err
+	}
+	if a.feed.client.isInGenesis(latest) { // it has always existed, even with a balance of 0
+		for i := range fees {
+			fees[i].belowReserve = false
+		}
 	}
 	all := slices.Concat(movements, fees) // a block's fees are paid after its transfers
 	slices.SortStableFunc(all, func(a, b Movement) int { return cmp.Compare(a.Height, b.Height) })

@@ -75,6 +75,7 @@ func TestAnOmissionComesToLightAcrossARestartAndBehindAnEqualPaymentOut(t *testi
 	onPaper(t, func(r *rig) {
 		r.payEach(shop, 1)
 		_, cursor, _ := r.creditAll(r.connect(r.honest), shop, client.Cursor{}, "")
+		require.True(r, cursor.Known)
 		hidden := r.Seal(r.sign(1, ledger.Payment{To: shop, Amount: 70}), r.sign(9, ledger.Payment{To: dev(2), Amount: 70}))
 		for range 2 { // with nothing after it, and with a payment out
 			_, _, err := r.creditAll(r.connect(r.omitting(hidden)), shop, cursor, "")
@@ -100,19 +101,20 @@ func TestACursorWithNoBalanceIsHeldToTheAccountsBeginning(t *testing.T) {
 
 func TestWithNoKnownBalanceAnyGatewayCanStillShowAnOmission(t *testing.T) {
 	onPaper(t, func(r *rig) {
+		r.Seal()
 		r.payEach(shop, 1, 500, 3)
-		amounts, _, err := r.creditAll(r.connect(r.omitting(2), r.honest), shop, client.Cursor{}, "")
+		amounts, _, err := r.creditAll(r.allPlaying(firstBlockLost, r.omitting(3), r.honest), shop, afterFirstBlock, "")
 		require.Equal(r, []any{[]uint64{1, 500, 3}, nil}, []any{amounts, err})
 
-		for _, first := range []*clienttest.Gateway{r.honest, r.omitting(2)} {
+		for _, first := range []*clienttest.Gateway{r.honest, r.omitting(3)} {
 			away := r.Gateway(always(hanging))
 			time.AfterFunc(20*time.Second, func() { away.Play(nil) })
-			_, _, err = r.creditAll(r.connect(first, away), shop, client.Cursor{}, "")
+			_, _, err = r.creditAll(r.allPlaying(firstBlockLost, first, away), shop, afterFirstBlock, "")
 			require.Equal(r, first != r.honest, errors.Is(err, client.ErrOmission), "%v", err)
 		}
 
 		// The cursor after the first payment is then 500 too high, which must not hide the second.
-		for receipt := range r.connect(r.omitting(2)).Incoming(r.minute(), shop, client.Cursor{}, "") {
+		for receipt := range r.allPlaying(firstBlockLost, r.omitting(3)).Incoming(r.minute(), shop, afterFirstBlock, "") {
 			amounts, _, err = r.creditAll(r.connect(r.honest), shop, receipt.Next(), "")
 			require.Equal(r, []any{[]uint64{500, 3}, nil}, []any{amounts, err})
 			break
@@ -127,6 +129,9 @@ func TestASecondGatewayThatIsDeadOrLiesStopsNoCredit(t *testing.T) {
 		for _, other := range []*clienttest.Gateway{r.Gateway(always(hanging)), r.Gateway(back), r.omitting(1), r.Gateway(crawlingOn)} {
 			began := time.Now()
 			require.Equal(r, []uint64{1, 2}, r.credits(r.connect(r.honest, other), client.Cursor{}, 2))
+			require.LessOrEqual(r, time.Since(began), 5*time.Second)
+			began = time.Now()
+			require.Len(r, must(r.allPlaying(noOpening, r.honest, other).Statement(r.minute(), shop, client.Period{})).Movements, 2)
 			require.LessOrEqual(r, time.Since(began), 5*time.Second)
 			began = time.Now()
 			r.credits(r.connect(r.honest, other), client.Cursor{Height: 1, Known: true, Balance: clienttest.Opening}, 2)
@@ -242,7 +247,7 @@ func TestABacklogTooLongToHoldIsCreditedWholeOrAnErrorSaysSo(t *testing.T) {
 			amounts, cursor, err := r.creditAll(r.connect(liar, r.honest).HoldAtMost(2), account, client.Cursor{}, "")
 			require.Equal(r, []any{[]uint64{1, 500, 3, 4, 5}, true, nil}, []any{amounts, cursor.Known, err})
 			amounts, _, err = r.creditAll(r.connect(liar).HoldAtMost(2), account, client.Cursor{}, "")
-			require.Equal(r, []any{[]uint64{1, 3}, account == marketStall}, []any{amounts[:2], errors.Is(err, client.ErrOmission)})
+			require.Equal(r, []any{[]uint64{1, 3}, true}, []any{amounts[:2], errors.Is(err, client.ErrOmission)})
 		})
 	}
 }
@@ -271,7 +276,9 @@ func TestAStatementOfAnyPeriodIsHeldToAKnownBalance(t *testing.T) {
 			_, err = r.connect(r.honest).StatementFrom(r.minute(), account, client.Period{Since: days[2]}, known)
 			require.ErrorContains(r, err, "are not the account's")
 
-			s, err := r.connect(r.omitting(3)).Statement(r.minute(), account, client.Period{Since: days[1]})
+			_, err = r.connect(r.omitting(3)).Statement(r.minute(), account, client.Period{Since: days[1]})
+			require.ErrorIs(r, err, client.ErrOmission)
+			s, err := r.allPlaying(noOpening, r.omitting(3)).Statement(r.minute(), account, client.Period{Since: days[1]})
 			require.True(r, account == shop && !s.Complete && !s.Next.Known || errors.Is(err, client.ErrOmission))
 			s = must(r.connect(r.Gateway(lacking(api.Hole{FirstHeight: 1, LastHeight: 1, Lost: true}))).Statement(r.minute(), account, client.Period{Since: days[1]}))
 			require.Equal(r, []any{2, false}, []any{len(s.Movements), s.Complete}, "a hole before the period stops nothing")
@@ -288,7 +295,7 @@ func TestAStatementWithNoKnownBalanceHasAllThatAnyGatewayProves(t *testing.T) {
 		r.payEach(shop, 500)
 		late := r.Gateway(clienttest.Editing("/transfers", func(h *api.History) { h.FromHeight = 4 }))
 		for _, liar := range []*clienttest.Gateway{r.omitting(3), late} {
-			s := must(r.connect(liar, r.honest).Statement(r.minute(), shop, period))
+			s := must(r.allPlaying(noOpening, liar, r.honest).Statement(r.minute(), shop, period))
 			require.Equal(r, []any{uint64(clienttest.Opening), 2}, []any{s.Opening, len(s.Movements)})
 		}
 	})
@@ -309,7 +316,7 @@ func TestAGatewayThatCrawlsHoldsUpNoStatement(t *testing.T) {
 	onPaper(t, func(r *rig) {
 		r.Seal()
 		r.Seal()
-		must(r.connect(r.Gateway(crawlingOn), r.honest).Statement(r.minute(), shop, client.Period{}))
+		must(r.allPlaying(noOpening, r.Gateway(crawlingOn), r.honest).Statement(r.minute(), shop, client.Period{}))
 	})
 }
 
@@ -323,14 +330,14 @@ func TestAnAuditTakesNoReceiptFromBeforeItsPlace(t *testing.T) {
 
 func TestAGatewayThatStartsAgainHasNothingCreditedTwice(t *testing.T) {
 	onPaper(t, func(r *rig) {
-		r.payEach(shop, 1, 2)
+		r.payEach(shop, 7, 1, 2)
 		again := r.misreading(func(_ *string, query url.Values) {
-			if query.Get("from_height") == "1" {
+			if query.Get("from_height") == "2" {
 				query.Set("limit", "1")
 			}
-			query.Set("from_height", "1")
+			query.Set("from_height", "2")
 		})
-		amounts, _, _ := r.creditAll(r.connect(again), shop, client.Cursor{}, "")
+		amounts, _, _ := r.creditAll(r.allPlaying(firstBlockLost, again), shop, afterFirstBlock, "")
 		require.Empty(r, amounts)
 	})
 }
@@ -430,11 +437,11 @@ func TestAFalseListOfTenuresStopsNoCredit(t *testing.T) {
 
 func TestARefusalToListTenuresEndsNoCreditsWhileTheHonestGatewayIsBusy(t *testing.T) {
 	onPaper(t, func(r *rig) {
-		r.payEach(shop, 1)
+		r.payEach(shop, 1, 1)
 		liar := r.saying(map[string]any{"/tenures": api.NewProblem(api.CodeNotFound, "no")})
 		busy := r.saying(map[string]any{"/tenures": api.NewProblem(api.CodeOverloaded, "not now")})
 		time.AfterFunc(10*time.Second, func() { busy.Play(nil) })
-		amounts, _, err := r.creditAll(r.connect(liar, busy), shop, client.Cursor{}, "")
+		amounts, _, err := r.creditAll(r.allPlaying(firstBlockLost, liar, busy), shop, afterFirstBlock, "")
 		require.Equal(r, []any{[]uint64{1}, nil}, []any{amounts, err})
 	})
 }
@@ -446,7 +453,7 @@ func TestARefusalToDateAPeriodEndsNoStatementWhileTheHonestGatewayIsBusy(t *test
 		liar := r.saying(map[string]any{"/transfers": api.NewProblem(api.CodeNotFound, "no")})
 		busy := r.saying(map[string]any{"/transfers": api.NewProblem(api.CodeOverloaded, "not now")})
 		time.AfterFunc(10*time.Second, func() { busy.Play(nil) })
-		_, err := r.connect(liar, busy).Statement(r.minute(), shop, period)
+		_, err := r.allPlaying(noOpening, liar, busy).Statement(r.minute(), shop, period)
 		require.NoError(r, err)
 	})
 }

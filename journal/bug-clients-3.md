@@ -8,16 +8,13 @@
 
 **Fix.** In Go and TypeScript an audit (`client/audit.go`, `audit.ts`) holds both to proven balances. Nonces show any payment out that is missing, and all else adds to the balance. So movements that lead from a known balance to a proven one are all that there are.
 
-- The cursor carries the balance and nonce. One without them is read from the account's beginning: its position in the state proves that the genesis lacks it, and so that it began at 0.
+- The cursor carries the balance and nonce. One without them is read from the account's beginning. If its position in the state proves that the genesis lacks it, it began at 0.
 - If the sum is short, fees earned are looked for, then each gateway has its turn for 16 s, and then the error is `ErrOmission`. The cursor has not moved.
 - Payments that must be anchored or final are found while confirmed, and fetched again against that list.
 - Payments before a hole, or in a backlog too long to hold, are compared with every gateway that answers and then given. Their cursors carry the sum, so an omission gives the error later.
 - The start of a period is proven by the date of the block before it. A hole cannot reach beyond the proven balance.
 
-**Still open:** where no balance is known. That is an account of the genesis whose owner gives none, and the part just after a hole. The genesis has only the root of the opening state, and nodes keep no old state. So "opened with 100 and was paid 500" and "opened with 600" give a client the same proofs, and no client can tell them apart. There, up to the first proven balance, the gateways are compared. One that was away is asked again for as long as the call lasts, and if it proves more the error follows. A statement says that it is not complete. `TestALoneGatewayOmitsNoEarlyPaymentToAnAccountOfTheGenesis` shows what is left.
-
-The only way never to be wrong there is to refuse such a cursor, and that was tried. Honest gateways then credit no account of the genesis from its beginning, and nothing after a hole:
-14 of the client's tests failed, and so did this bug's first reproduction. A client with one honest gateway must work, and it cannot tell that one from the liar. So this part is given up.
+That left two places with no known balance: [an account of the genesis](#an-account-of-the-genesis), which has been closed since, and [the part just after a hole](#what-is-still-open).
 
 **Test.** `client/audit_test.go`, above all `TestAnOmittedPaymentIsCreditedOrAnErrorSaysSo` and `TestAStatementOfAnyPeriodIsHeldToAKnownBalance`; `omissions.test.ts`.
 
@@ -40,3 +37,36 @@ The only way never to be wrong there is to refuse such a cursor, and that was tr
 
 **A fifth.** Two refusals by one liar, with the other gateway's bridged hole between them, counted as every gateway's, and ended `Incoming` or a statement. The count now starts again at such a hole. `TestALiarsRefusalsOnBothSidesOfAHoleEndNoCredits` and its twin show it.
 One liar's refusal to say where a period begins also ended a statement, if the honest gateway was busy just then. That now takes every gateway's: `TestARefusalToDateAPeriodEndsNoStatementWhileTheHonestGatewayIsBusy`.
+
+## An account of the genesis
+
+**Found by** the developer of the first fix, who left it open. A developer found the wrong cursor and the empty account, reading the code.
+
+**How it showed.** The genesis has only the root of the opening state. So "opened with 100 and was paid 500" and "opened with 600" gave a client the same proofs, and a lone liar could hide the 500 with no error.
+A first attempt refused every cursor with no known balance. Honest gateways then credited no account of the genesis from its beginning, so that was given up.
+
+**Fix.** `balances.bin` is the state at block 0, and each of its pieces has its path to the root. A gateway now makes a proof of one account from it (`GET /v1/accounts/{address}/opening`).
+Both clients check that proof against the genesis, and start the audit there. A devnet's genesis names the balance itself.
+
+- A liar gains nothing by refusing the proof. If every gateway refuses, `Incoming` ends with `ErrNoOpening`, and a statement says that it is not complete. One refusal does not end `Incoming` while another gateway may yet answer.
+- A cursor whose balance was too high, such as a mistyped one, used to be treated as having none, so a liar could hide a payment from it too. It is now read again from the account's beginning.
+- Fees below the reserve go to the network if the producer has no account. The audit took a balance and nonce of 0 to mean that, but an account of the genesis exists even with 0. Its statement would now have failed for good, so its fees always count.
+
+**Test.** `client/opening_test.go`, `TestALoneGatewayOmitsNoEarlyPaymentToAnAccountOfTheGenesis`, `TestAnOpeningBalanceIsProvenFromTheBalancesFileAfterItHasChanged`, and three in `omissions.test.ts`. The empty account is tested only in Go.
+
+**Cost.** Gateways must keep `balances.bin`. If none that a client lists has it, the client must be given the opening balance. A proof has the gateway read one piece of 3 MB and hash it twice.
+An account of the genesis is now read from its beginning, like any other, unless the caller gives a known balance.
+
+## What is still open
+
+A cursor with no balance, after a hole, true or invented. Up to the first proven balance the gateways are only compared. One that was away is asked again for as long as the call lasts, and if it proves more the error follows.
+`Incoming` tells `OnError` which blocks are unproven, and a statement says that it is not complete. A caller that starts from the beginning, or from a known balance, gets there only by choosing to pass a `HoleError`.
+`TestALoneGatewayOmitsNoPaymentJustAfterAHole` shows it.
+
+Say that block 1 is lost, and the proven balance has grown by 504. "1 in the hole, then 500 and 3" and "501 in the hole, then 3" give the client the same proofs. Only two things could tell them apart:
+
+- **A proof of the balance at the hole's end.** An honest gateway has none. It keeps two recent snapshots, and a hole can appear at any old height, when a bucket loses an object. It would have to keep the whole state of every block,
+  or undo every later block for each request. So a client could not insist on that proof, and a liar would simply not give it.
+- **Every transfer of every block since the hole.** That is sound, but at 5,000 transfers a second it is about 70 GB for each day since the hole. No wallet can fetch that.
+
+To refuse such a cursor instead was tried. Nothing after a true hole is then ever credited, even through honest gateways, and a client with one honest gateway must work.

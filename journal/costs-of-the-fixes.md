@@ -24,7 +24,7 @@ Old and new nodes cannot work together, so all must be upgraded at once.
 | [pool-3](bug-pool-3.md) | A hostile producer with an accomplice can delay a gateway's spare transfers by one more interval, and those of an address that has several by 3 s. The gateway then has cause at 6.5 s. |
 | [pool-hand-off-in-a-flood](bug-pool-hand-off-in-a-flood.md) | In a flood, a hostile producer that takes over by a hand-off can leave out a busy gateway's transfer for 3.5 s more, once for each transfer. That is enough to miss the target of 8 s. After a stall of 4.8 s in a flood, the p99 rose from 7.4 to 8.6 s. |
 | [pool-backlog-in-no-order](bug-pool-backlog-in-no-order.md) | While blocks are full, a client can hold three shares of an outbox behind gaps, where it could hold two. |
-| [clients-3](bug-clients-3.md) | A credit takes one more round trip. Catching up fell from 30,710 to 17,841 credits a second in Go, and from 6,543 to 4,050 in TypeScript; to about half for `anchored` and `final`. A statement with no `Next` reads the account's whole life. |
+| [clients-3](bug-clients-3.md) | A credit takes one more round trip. Catching up fell from 30,710 to 17,841 credits a second in Go, and from 6,543 to 4,050 in TypeScript; to about half for `anchored` and `final`. A statement with no `Next` reads the account's whole life, also for an account of the genesis. A proof of an opening balance has a gateway read and hash 3 MB. |
 | [clients-4](bug-clients-4.md), [clients-11](bug-clients-11.md) | Long replies from one gateway wait for each other. A read that lasts over 8 s takes turns between the gateways. |
 | [clients-12](bug-clients-12.md) | A false height in a token holds reads up for 10 s. False base work, or a status that is shown too early, holds up all but balances and payments [until more blocks are final](bug-gateway-lost-base-node.md): about an hour on Bitcoin. |
 | [clients-dripping-gateway](bug-clients-dripping-gateway.md) | A payout that takes over a minute moves to another gateway, and sends its open transfers once more. |
@@ -93,7 +93,7 @@ Old and new nodes cannot work together, so all must be upgraded at once.
 | [realparts-1](bug-realparts-1.md) | After a hole opens under a merged index, look-ups are `unavailable` until the indexes are merged again. |
 | [clients-6](bug-clients-6.md) | While one of a client's gateways is down, reading an account that has never been paid times out. |
 | [clients-one-refusal](bug-clients-one-refusal.md) | With one gateway dead, a statement from a cursor beyond the chain waits for its deadline, where it failed at once. |
-| [clients-3](bug-clients-3.md) | A wait for `final` stands still at a halted gateway. |
+| [clients-3](bug-clients-3.md) | A wait for `final` stands still at a halted gateway. If no gateway has `balances.bin`, an account of the genesis is credited only from a known balance. So a gateway keeps that file: 1.92 GB for 40 million accounts. |
 | [clients-4](bug-clients-4.md) | A client that knows only the genesis needs a shipped list after about 300 changes of 200 signers. |
 | [clients-blanked-store](bug-clients-blanked-store.md) | A file store that ends in zeros does not open until its owner has checked it, even if a failed write left them. |
 | [realparts-5](bug-realparts-5.md) | A record that a store's database can never take costs the least fee, to fill its nonce. Nothing is signed while that database is down. |
@@ -151,6 +151,7 @@ The data, buckets and vote journals of 59b8f94 are read as they are. No block, t
 | [promises-1](bug-promises-1.md) | Every lane is pinged. The peers' protocol is now `quillway/4`, after later fixes too, and makes no link to an older node. |
 | [rules-1](bug-rules-1.md) | An answer to a node that starts is two bytes longer. Gateways and producers answer too. A signer that lost its votes replies with a new frame, `0x0b`. |
 | [rules-witness-past-a-switch](bug-rules-witness-past-a-switch.md) | A query names its epoch, and the reply can have a switch block's certificate. |
+| [clients-3](bug-clients-3.md) | A new call, `GET /v1/accounts/{address}/opening`. |
 | [clients-stream-behind-a-balancer](bug-clients-stream-behind-a-balancer.md) | The clients read the height in an event's id, so its form is now fixed. |
 | [gateway-2](bug-gateway-2.md), [storage-1](bug-storage-1.md), [operators-2](bug-operators-2.md) | The replies to `0x5e`, `0x4e` and `0x5f` have more fields. |
 | [operators-4](bug-operators-4.md) | A new frame, `0x52`, by which a signer vouches for a switch. |

@@ -118,6 +118,12 @@ type Account struct {
 	Settings string `json:"settings,omitempty" doc:"With known_settings, if the proof's header names other settings for the next block: those, in hex."`
 }
 
+// Opening answers GET /v1/accounts/{address}/opening.
+type Opening struct {
+	Balance uint64 `json:"balance,string" doc:"At block 0."`
+	Proof   string `json:"proof" doc:"The binary opening proof, in hex. It leads to the root in the genesis."`
+}
+
 // History answers GET /v1/accounts/{address}/transfers.
 type History struct {
 	Transfers  []Transfer `json:"transfers" nullable:"false" doc:"In the order that was asked for."`

@@ -55,8 +55,8 @@ type place struct {
 	position int
 }
 
-// New founds a network with these signers. With nil it has one, which is the quickest.
-func New(signers *ledgertest.Signers) *Network {
+// New founds a network with these signers. With nil it has one, which is the quickest. The genesis also has the empty accounts.
+func New(signers *ledgertest.Signers, empty ...ledger.Key) *Network {
 	if signers == nil {
 		signers = ledgertest.NewSigners(0, 1)
 	}
@@ -64,9 +64,12 @@ func New(signers *ledgertest.Signers) *Network {
 	for i := range uint64(Funded) {
 		opening = append(opening, account{key: ledger.KeyOf(ledger.DevKey(i)), balance: Opening})
 	}
+	for _, key := range empty {
+		opening = append(opening, account{key: key})
+	}
 	genesis := signers.Genesis()
 	_, root := opening.prove(0)
-	genesis.Opening = ledger.Opening{Accounts: Funded, Supply: Funded * Opening, Root: root}
+	genesis.Opening = ledger.Opening{Accounts: uint64(len(opening)), Supply: Funded * Opening, Root: root}
 	return &Network{
 		Genesis: genesis, tip: genesis.Tip(), signers: signers, blocks: []block{{Signed: genesis.Tip().Signed, state: opening}},
 		sealedAt: time.Now(), places: map[ledger.Hash]place{}, gateways: map[string]*Gateway{},

@@ -41,6 +41,12 @@ func (n *Network) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 		}
 	case "GET accounts/":
 		reply = n.account(key, query)
+	case "GET accounts/opening":
+		if opening := n.blocks[0].state; opening.find(key) >= 0 {
+			proof, _ := opening.prove(opening.find(key))
+			data, _ := proof.MarshalBinary() // its size is fixed
+			reply = api.Opening{Balance: opening.get(key).balance, Proof: hex.EncodeToString(data)}
+		}
 	case "GET accounts/transfers":
 		reply = n.history(key, query)
 	case "GET accounts/receipts":

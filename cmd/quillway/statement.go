@@ -36,8 +36,8 @@ such as 2027-01-31T00:00:00+01:00; or Unix milliseconds. The period includes --s
 and excludes --until, so one statement's closing balance is the next one's opening.
 
 To prove that nothing is left out, it reads all that the account has ever done. Give
---from what an earlier statement printed for it, and it reads only from there. An
-account of the genesis needs --from for that proof: at first 1,0,OPENING_BALANCE,0.
+--from what an earlier statement printed for it, and it reads only from there. If
+no gateway proves what the genesis gave the account, give --from 1,0,THAT_BALANCE,0.
 
 With --csv the first and last rows are those balances, and what is proven goes to
 standard error.`,

@@ -15,6 +15,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -235,6 +236,33 @@ func (c *Chain) ProveAccount(key ledger.Key) (*ledger.AccountProof, *ledger.Sign
 	}
 	signed, err := c.Signed(height)
 	return proof, signed, err
+}
+
+// ProveOpening returns a proof of an account under the genesis's state root, from the balances file. It returns
+// accounts.ErrUnknownAccount if the genesis lacks the account, and ErrNotFound if that file is missing or wrong.
+func (c *Chain) ProveOpening(key ledger.Key) (*ledger.AccountProof, error) {
+	now, _, err := c.ProveAccount(key) // accounts never move
+	opening := c.config.Genesis.Opening
+	switch {
+	case err != nil:
+		return nil, err
+	case now.Position >= opening.Accounts:
+		return nil, accounts.ErrUnknownAccount
+	case c.config.Balances == "":
+		return nil, ErrNotFound
+	}
+	file, err := c.config.FS.Open(c.config.Balances)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, ErrNotFound
+	} else if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	proof, err := accounts.ProveSaved(file, now.Position, opening.Root)
+	if errors.Is(err, accounts.ErrBadPiece) {
+		return nil, ErrNotFound
+	}
+	return proof, err
 }
 
 // SetFinal says that blocks up to a height are final. No others are ever dropped.

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"math/rand/v2"
@@ -14,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/chain/accounts"
+	"github.com/tallyport/quillway/internal/sys/durable"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 	"github.com/tallyport/quillway/ledger/ledgertest"
@@ -382,4 +384,31 @@ func TestASnapshotTakesOverNoKeysFromOneThatWasNotCompleted(t *testing.T) {
 		require.NoError(t, errors.Join(err, files.Close()))
 		require.Equal(t, lengthBytes+len(keys)+len(values), written)
 	}
+}
+
+func TestAnOpeningBalanceIsProvenFromTheBalancesFileAfterItHasChanged(t *testing.T) {
+	const count = 140_003 // its last page and its last leaf are short
+	s := newStory(t, count, false, 2)
+	c := s.tell(t, s.openWithBalances(t), 2)
+	root := c.config.Genesis.Opening.Root
+	opening, err := accounts.Load(bytes.NewReader(s.balances), 0, root)
+	require.NoError(t, err)
+	defer opening.Close()
+	keys := []ledger.Key{devKeys()[0], devKeys()[1], ledger.IdleAccount(65_535), ledger.IdleAccount(65_536), ledger.IdleAccount(count - 1)}
+	for _, key := range keys {
+		want, _, err := opening.Prove(key)
+		require.NoError(t, err)
+		proof, err := c.ProveOpening(key)
+		require.NoError(t, err)
+		require.Equal(t, want, proof)
+	}
+	_, err = c.ProveOpening(ledger.Key{1})
+	require.ErrorIs(t, err, accounts.ErrUnknownAccount)
+
+	require.NoError(t, durable.WriteFile(c.config.FS, "balances", s.balances[:1000]))
+	_, err = c.ProveOpening(keys[0])
+	require.ErrorIs(t, err, ErrNotFound)
+	require.NoError(t, c.config.FS.Remove("balances"))
+	_, err = c.ProveOpening(keys[0])
+	require.ErrorIs(t, err, ErrNotFound)
 }

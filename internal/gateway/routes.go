@@ -80,6 +80,7 @@ func (g *Gateway) routes() *http.ServeMux {
 	own[transferInput, api.Transfer](r, "GET /v1/transfers/{id}", "getTransfer", "A transfer and its status.", (*request).transfer)
 	own[receiptInput, api.Receipt](r, "GET /v1/transfers/{id}/receipt", "getReceipt", "A proof of a transfer that can be checked offline.", (*request).receipt)
 	route(r, accountRoute, "getAccount", "A balance and nonce. An unknown account has zeros.", (*request).account)
+	route(r, "GET /v1/accounts/{address}/opening", "getOpening", "The balance that the genesis gave an account, with a proof.", (*request).opening)
 	route(r, "GET /v1/accounts/{address}/transfers", "getHistory", "What an account sent and received.", (*request).accountHistory)
 	route(r, "GET /v1/accounts/{address}/receipts", "listReceipts", "The receipts of an account's transfers, thousands at a time, from a place in the chain on.", (*request).bundle)
 	route(r, "GET /v1/status", "getStatus", "The tip, what is anchored and final, and any alarm.", (*request).status)

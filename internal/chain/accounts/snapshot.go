@@ -45,24 +45,28 @@ func CheckPiece(piece []byte, root ledger.Hash) (PieceHeader, error) {
 		len(records) != int(accountsIn(int(h.Index), uint32(h.Accounts)))*ledger.AccountBytes {
 		return PieceHeader{}, ErrBadPiece
 	}
-	if ledger.StateRoot(h.Accounts, ledger.ClimbState(rootOfRecords(records), uint64(h.Index), h.Siblings[:])) != root {
+	top, _ := hashRecords(records, 0)
+	if ledger.StateRoot(h.Accounts, ledger.ClimbState(top, uint64(h.Index), h.Siblings[:])) != root {
 		return PieceHeader{}, ErrBadPiece
 	}
 	return h, nil
 }
 
-// rootOfRecords returns the root that a page of these records would have.
-func rootOfRecords(records []byte) ledger.Hash {
+// hashRecords returns the root that a page of these records would have, and the path to it from one leaf.
+func hashRecords(records []byte, from int) (_ ledger.Hash, path [pageDepth]ledger.Hash) {
 	nodes := make([]ledger.Hash, 0, len(records)/ledger.LeafBytes+2)
 	for chunk := range slices.Chunk(records, ledger.LeafBytes) {
 		var leaf [ledger.LeafBytes]byte
 		copy(leaf[:], chunk)
 		nodes = append(nodes, sha256.Sum256(leaf[:]))
 	}
-	for range pageDepth {
+	for level := range pageDepth {
+		if sibling := from>>level ^ 1; sibling < len(nodes) {
+			path[level] = nodes[sibling]
+		}
 		nodes = parentsOf(nodes)
 	}
-	return nodes[0]
+	return nodes[0], path
 }
 
 // ReadPiece reads one piece of a snapshot and checks it.
@@ -77,6 +81,22 @@ func ReadPiece(snapshot io.ReaderAt, index uint32, root ledger.Hash) ([]byte, Pi
 		return nil, PieceHeader{}, fmt.Errorf("piece %d: %w", index, ErrBadPiece)
 	}
 	return piece[:n], h, nil
+}
+
+// ProveSaved returns a proof of the account at a position in a snapshot. It reads one piece.
+func ProveSaved(snapshot io.ReaderAt, position uint64, root ledger.Hash) (*ledger.AccountProof, error) {
+	piece, h, err := ReadPiece(snapshot, uint32(position/pageAccounts), root)
+	if err != nil {
+		return nil, err
+	} else if position >= h.Accounts {
+		return nil, ErrUnknownAccount
+	}
+	records, leaf := piece[pieceHeaderBytes:], int(position%pageAccounts/ledger.AccountsPerLeaf)
+	_, path := hashRecords(records, leaf)
+	proof := &ledger.AccountProof{Accounts: h.Accounts, Position: position}
+	copy(proof.Leaf[:], records[leaf*ledger.LeafBytes:])
+	copy(proof.Path[:], slices.Concat(path[:], h.Siblings[:]))
+	return proof, nil
 }
 
 // Load reads a snapshot of the state at a height, on every core, and checks it

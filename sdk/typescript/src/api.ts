@@ -11,6 +11,7 @@ export type BatchRequest = Schemas["BatchRequest"];
 export type Block = Schemas["Block"];
 export type Bundle = Schemas["Bundle"];
 export type History = Schemas["History"];
+export type Opening = Schemas["Opening"];
 export type Problem = Schemas["Problem"];
 export type Receipt = Schemas["Receipt"];
 export type Reorg = Schemas["Reorg"];

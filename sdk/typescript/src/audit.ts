@@ -1,7 +1,7 @@
 // Holding an account's movements to its proven balances.
 
 import type * as api from "./api.js";
-import { demand, equal, fromHex, InvalidError, toHex } from "./codec.js";
+import { demand, equal, fromHex, InvalidError, Reader, toHex } from "./codec.js";
 import { within } from "./deadline.js";
 import { isRefusal, NETWORK_ACCOUNT, ProblemError } from "./gateways.js";
 import {
@@ -15,12 +15,14 @@ import {
   HOLE_PATIENCES,
   holeAt,
   HoleError,
+  NoOpeningError,
   OmissionError,
 } from "./incoming.js";
 import { parseAddress, toAddress } from "./keys.js";
-import type { Prover } from "./prover.js";
+import { readAccountProof } from "./proofs.js";
+import { accountPath, type Prover } from "./prover.js";
 import type { Movement } from "./statement.js";
-import type { Account, Receipt } from "./verifier.js";
+import { type Account, checkAccount, type Receipt } from "./verifier.js";
 
 /** An audit holds at most so many receipts, or else movements without their receipts, before it gives them on. */
 const MAX_HELD_RECEIPTS = 1 << 15;
@@ -65,13 +67,33 @@ export const isKnown = ({ balance, nonce }: Cursor) => balance != null && nonce 
 const isLevel = (at: Cursor, latest: Proven) =>
   isKnown(at) && BigInt(at.balance!) === latest.balance && at.nonce === latest.nonce;
 
-/** Where to begin an audit that must cover all from a cursor on: at a known balance, if there is one. */
-export function knownBefore(prover: Prover, from: Cursor, latest: Proven): Cursor {
+/** Accounts never move, so a proven position tells. */
+const isInGenesis = (prover: Prover, latest: Proven) => latest.position < prover.genesis.file.opening.accounts;
+
+/**
+ * Where to begin an audit that must cover all from a cursor on: at a known balance. With `patient`, it throws a
+ * `NoOpeningError` only once every gateway has refused.
+ */
+export async function knownBefore(
+  prover: Prover,
+  address: string,
+  from: Cursor,
+  latest: Proven,
+  { patient, signal }: { patient: boolean; signal: AbortSignal },
+): Promise<Cursor> {
   if (from.height === 0) from = { ...from, height: 1, index: 0 };
   if (isKnown(from)) return from;
   if (compare(from, latest.next) >= 0) return latest.next;
-  const isNew = latest.position >= prover.genesis.file.opening.accounts; // accounts never move, so the genesis lacks it
-  return isNew ? { height: 1, index: 0, balance: "0", nonce: 0 } : from;
+  const beginning = (balance: bigint | string) => ({ height: 1, index: 0, balance: String(balance), nonce: 0 });
+  const { dev, root } = prover.genesis.file.opening;
+  if (!isInGenesis(prover, latest)) return beginning(0n);
+  if (dev) return beginning(dev.balance);
+  const request = { path: `${accountPath(address)}/opening`, paying: true, unanimous: patient };
+  const check = ({ proof }: api.Opening) =>
+    beginning(checkAccount(Reader.whole(fromHex(proof), readAccountProof), fromHex(root), address).balance);
+  return prover.gateways.call(request, signal, check).catch((error) => {
+    throw isRefusal(error) ? new NoOpeningError(error) : error;
+  });
 }
 
 /**
@@ -108,6 +130,16 @@ export class Audit {
     this.#keepsReceipts = keepsReceipts;
     this.most = keepsReceipts ? MAX_HELD_RECEIPTS : MAX_HELD_MOVEMENTS;
     this.#excused = prover.gateways.urls.map(() => -Infinity);
+  }
+
+  /** Earlier blocks are read only for the balance that they lead to. */
+  set wantedFrom(height: number) {
+    this.#feed.wantedFrom = height;
+  }
+
+  /** The gateway that it reads from. */
+  get gateway(): number {
+    return this.#feed.gateway;
   }
 
   /**
@@ -154,6 +186,8 @@ export class Audit {
         // It may be a liar's, while the others were busy.
         throw isRefusal(error) ? new OmissionError(`the search for fees earned was refused (${error})`) : error;
       });
+      // An account of the genesis has always existed, even with a balance of 0.
+      if (isInGenesis(this.#prover, latest)) for (const entry of fees) entry.belowReserve = false;
       const all = entries.concat(fees).sort((a, b) => a.movement.height - b.movement.height); // fees follow transfers
       if (!known) {
         const kept = this.#workBack(all, latest);

@@ -1,6 +1,6 @@
 // Giving each payment to an account once, and all of them.
 
-import { Audit, CursorError, type Entry, EXCUSED_MS, knownBefore, type Proven } from "./audit.js";
+import { Audit, CursorError, type Entry, EXCUSED_MS, isKnown, knownBefore, type Proven } from "./audit.js";
 import { sleep } from "./deadline.js";
 import { compare, type Cursor, EarlyHoleError, Feed } from "./incoming.js";
 import type { Prover } from "./prover.js";
@@ -19,14 +19,28 @@ export async function* credits(prover: Prover, address: string, from: Cursor, wa
     for await (const receipts of settling.blocks(signal)) yield* receipts;
   }
 
+  const begin = async (latest: Proven) => {
+    audit.at = await knownBefore(prover, address, from, latest, { patient: true, signal });
+  };
+  /** The hole hides only the balance at the cursor. */
+  const passEarlyHole = (latest: Proven) => {
+    audit.at = from;
+    const doubt = `nothing proves that no payment is left out from there to block ${latest.height}`;
+    gateways.report(audit.gateway, new Error(`a hole hides the balance at block ${from.height}, so ${doubt}`));
+  };
+
   for (;;) {
     const latest = (await prover.account(address, true, signal)) as Proven;
-    if (latest.proof && audit.at.height === 0) audit.at = knownBefore(prover, from, latest);
+    if (latest.proof && audit.at.height === 0) await begin(latest);
     while (latest.proof && compare(audit.at, latest.next) < 0) {
-      const { entries, hole } = await audit.next(latest, signal).catch((error) => {
-        if (!(error instanceof CursorError || error instanceof EarlyHoleError)) throw error;
-        // A cursor is wrong if it was worked back past an omission, which has now been mended.
-        audit.at = error instanceof CursorError ? { height: audit.at.height, index: audit.at.index } : from;
+      const { entries, hole } = await audit.next(latest, signal).catch(async (error) => {
+        if (error instanceof EarlyHoleError) passEarlyHole(latest);
+        else if (error instanceof CursorError && isKnown(from)) {
+          // It was worked back past an omission, or mistyped.
+          from = { height: audit.at.height, index: audit.at.index };
+          audit.wantedFrom = from.height;
+          await begin(latest);
+        } else throw error;
         return { entries: [], hole: undefined };
       });
       const due = entries.filter(({ movement, next }) => movement.kind === "received" && compare(next, from) > 0);
@@ -37,7 +51,7 @@ export async function* credits(prover: Prover, address: string, from: Cursor, wa
       }
       if (!hole) continue;
       if (compare(audit.at, from) >= 0 || hole.firstHeight > from.height) throw hole;
-      audit.at = from; // the hole hides only the balance at the cursor
+      passEarlyHole(latest);
     }
     // Now and then it probes each gateway in turn, since the one that proves the balances could keep to an old one.
     const [sinceProbe, isQuiet] = [performance.now() - probedAt, performance.now() - creditedAt > gateways.patienceMs];

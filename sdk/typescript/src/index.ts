@@ -9,7 +9,7 @@ export type { Deadline } from "./deadline.js";
 export type { Event, Subscription } from "./events.js";
 export { type GatewayConfig, isNotFound, newerToken, ProblemError, UnreachableError } from "./gateways.js";
 export { Genesis, type GenesisFile } from "./genesis.js";
-export { type Cursor, HoleError, OmissionError } from "./incoming.js";
+export { type Cursor, HoleError, NoOpeningError, OmissionError } from "./incoming.js";
 export { parseAddress, PrivateKey, type Signer, toAddress, webCryptoSigner } from "./keys.js";
 export { ConflictError, RetiredError, type SignerCache, UnknownRulesError, type VerifierConfig } from "./lineage.js";
 export { type Outcome, reached, type SendOptions, type Status } from "./outcome.js";

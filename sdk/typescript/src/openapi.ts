@@ -18,6 +18,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/v1/accounts/{address}/opening": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** The balance that the genesis gave an account, with a proof. */
+        get: operations["getOpening"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/v1/accounts/{address}/receipts": {
         parameters: {
             query?: never;
@@ -633,6 +650,14 @@ export interface components {
         } & {
             [key: string]: unknown;
         };
+        Opening: {
+            /** @description An amount, in decimal. At block 0. */
+            balance: string;
+            /** @description The binary opening proof, in hex. It leads to the root in the genesis. */
+            proof: string;
+        } & {
+            [key: string]: unknown;
+        };
         Problem: {
             /**
              * @description What went wrong, for programs.
@@ -1111,6 +1136,47 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Account"];
+                };
+            };
+            /** @description Error */
+            default: {
+                headers: {
+                    /** @description Send it with the next request. */
+                    "Quillway-Seen"?: string;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    getOpening: {
+        parameters: {
+            query?: never;
+            header?: {
+                /** @description The token of the last reply. The answer is never from an older state. */
+                "Quillway-Seen"?: string;
+            };
+            path: {
+                /** @description Bech32m, or 64 hex digits. */
+                address: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    /** @description If false, another gateway may have a newer answer. */
+                    "Quillway-Current"?: string;
+                    /** @description Send it with the next request. */
+                    "Quillway-Seen"?: string;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Opening"];
                 };
             };
             /** @description Error */

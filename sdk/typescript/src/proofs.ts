@@ -135,13 +135,19 @@ export function readBundle(r: Reader) {
   };
 }
 
-export function readBalanceProof(r: Reader) {
-  r.mark("QWb1");
+export function readAccountProof(r: Reader) {
   return {
     accounts: r.count(),
     position: r.count(),
     leaf: r.take(ACCOUNTS_PER_LEAF * ACCOUNT_BYTES),
     path: Array.from({ length: STATE_DEPTH }, r.hash),
+  };
+}
+
+export function readBalanceProof(r: Reader) {
+  r.mark("QWb1");
+  return {
+    ...readAccountProof(r),
     header: readHeader(r),
     certificate: readCertificate(r),
     switches: readLineage(r),

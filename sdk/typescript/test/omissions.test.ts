@@ -8,29 +8,36 @@ import {
   baseNode,
   Client,
   type Cursor,
+  Genesis,
   type IncomingOptions,
+  NoOpeningError,
   OmissionError,
   type Outcome,
   PrivateKey,
+  toHex,
 } from "../src/index.js";
-import { PATIENCE_MS, startDevnet } from "./devnet.js";
+import { OPENING, PATIENCE_MS, startDevnet } from "./devnet.js";
 
 const devnet = await startDevnet("--producers", "1");
 const [real, slow] = [devnet.gateways[0], { timeout: PATIENCE_MS }];
 const honest = devnet.connect(real);
 
+/** Like a real network's, it does not say what its accounts open with. */
+const genesis = new Genesis(structuredClone(devnet.genesis.file));
+delete genesis.file.opening.dev;
+
 /** It may edit the URL. What it does not answer, a real gateway does. */
 type Trick = (url: URL, forward: () => Promise<Response>) => Response | undefined | Promise<Response | undefined>;
 
 /** A client with one gateway for each trick. */
-function connect(patienceMs: number, tricks: Trick[]): Client {
+function connect(patienceMs: number, tricks: Trick[], onError?: (error: unknown) => void): Client {
   const front: typeof fetch = async (address, init) => {
     const url = new URL(String(address));
     const forward = () => fetch(real + url.pathname + url.search, init);
     return (await tricks[Number(url.port) - 1]!(url, forward)) ?? forward();
   };
   const gateways = tricks.map((_, i) => `http://gateway:${i + 1}`);
-  return new Client({ gateways, genesis: devnet.genesis, base: baseNode(devnet.base), fetch: front, patienceMs });
+  return new Client({ gateways, genesis, base: baseNode(devnet.base), fetch: front, patienceMs, onError });
 }
 
 /** It never gives up on a gateway that is only slow, as any is on a busy machine. */
@@ -52,6 +59,24 @@ const skippingTo = (height: number, status = "confirmed") =>
     query.set("from_height", String(height));
     return void query.set("from_index", "0");
   });
+
+/** Has a gateway play one trick, and where that gives no answer another. */
+const both =
+  (first: Trick, second: Trick): Trick =>
+  async (...request) =>
+    (await first(...request)) ?? second(...request);
+
+const noOpening: Trick = (url) =>
+  url.pathname.endsWith("/opening")
+    ? Response.json({ code: "not_found", detail: "no", retry: false }, { status: 404 })
+    : undefined;
+
+/** Has lost every block below a height. */
+function lostBelow(height: number): Trick {
+  const hole = { first_height: 1, last_height: height - 1, lost: true };
+  const problem = { code: "unavailable", detail: "it has a hole", retry: true, hole };
+  return onReceipts((from) => (from < height ? Response.json(problem, { status: 503 }) : undefined));
+}
 
 let payers = 0;
 
@@ -80,8 +105,8 @@ const refusingOnce =
       : undefined;
 
 /** A client whose first gateway refuses such a request for good, while the second is busy. */
-const refusedWhileBusy = (part: string) =>
-  through(refusingOnce(part, "malformed", false), refusingOnce(part, "overloaded", true));
+const refusedWhileBusy = (part: string, shared = truly) =>
+  through(both(shared, refusingOnce(part, "malformed", false)), both(shared, refusingOnce(part, "overloaded", true)));
 
 describe("an omitted payment", { concurrency: true }, () => {
   after(() => devnet.stop());
@@ -115,20 +140,64 @@ describe("an omitted payment", { concurrency: true }, () => {
     assert.deepEqual(await credit(through(liar, truly), to, { wait: "final" }), [500n, 3n]);
   });
 
+  it("is missed at an account of the genesis, whose opening balance is proven", slow, async () => {
+    const to = PrivateKey.dev(60).address;
+    const liar = skippingTo((await pay(to, 500n, 3n))[1]!.height);
+    await assert.rejects(credit(through(liar), to), /credits of 500 are missing/);
+    await assert.rejects(through(liar).statement(to), OmissionError);
+    assert.deepEqual(await credit(through(truly), to), [500n, 3n]);
+    assert.deepEqual(await credit(refusedWhileBusy("/opening"), to), [500n, 3n]);
+    const { opening, complete } = await through(truly).statement(to);
+    assert.deepEqual([opening, complete], [OPENING, true]);
+  });
+
+  it("is not hidden by a false opening balance, or a mistyped one", slow, async () => {
+    const to = PrivateKey.dev(61).address;
+    await pay(to, 500n);
+    const later = toHex((await honest.account(to)).proof!.subarray(4, 4 + 1296));
+    const omitting = skippingTo((await pay(to, 3n))[0]!.height);
+    const balance = String(OPENING + 500n);
+    const saying =
+      (edit: object): Trick =>
+      async (url, forward) =>
+        url.pathname.endsWith("/opening") ? Response.json({ ...(await (await forward()).json()), ...edit }) : undefined;
+    for (const edit of [{ balance }, { balance, proof: later }, { balance, proof: undefined }])
+      assert.deepEqual(await credit(through(both(saying(edit), omitting), truly), to), [500n, 3n]);
+    const from = { height: 1, index: 0, balance: String(2n * OPENING), nonce: 0 };
+    await assert.rejects(credit(through(omitting), to, { from }), OmissionError);
+    assert.deepEqual(await credit(through(truly), to, { from }), [500n, 3n]);
+  });
+
+  it("is not passed over in silence if no gateway proves the opening balance", slow, async () => {
+    const to = PrivateKey.dev(62).address;
+    await pay(to, 3n);
+    await assert.rejects(credit(through(noOpening), to), NoOpeningError);
+    const from = { height: 1, index: 0, balance: String(OPENING), nonce: 0 };
+    assert.deepEqual(await credit(through(noOpening), to, { from }), [3n]);
+    assert.equal((await briskly(noOpening, dead).statement(to, { timeoutMs: PATIENCE_MS })).complete, false);
+  });
+
   it("is shown by another gateway, even a late one, if no balance is known", slow, async () => {
     const to = PrivateKey.dev(52).address;
-    const paid = await pay(to, 500n, 3n);
-    const liar = skippingTo(paid[1]!.height);
-    assert.deepEqual(await credit(through(liar, truly), to), [500n, 3n]);
-    assert.equal((await through(liar, truly).statement(to)).movements.length, 2);
+    const paid = (await pay(to, 1n, 500n, 3n)).slice(1);
+    const [lost, from] = [lostBelow(paid[0]!.height), { height: paid[0]!.height, index: 0 }];
+    const [liar, errors] = [skippingTo(paid[1]!.height), [] as unknown[]];
+    const watched = connect(30_000, [both(lost, liar), lost], (error) => errors.push(error));
+    assert.deepEqual(await credit(watched, to, { from }), [500n, 3n]);
+    assert.match(errors.join(), /a hole hides the balance/);
+    assert.equal((await through(both(noOpening, liar), noOpening).statement(to)).movements.length, 3);
     const late: Trick = async (url, forward) =>
       url.pathname.endsWith("/transfers")
         ? Response.json({ ...(await (await forward()).json()), from_height: paid[1]!.height })
         : undefined;
-    assert.equal((await through(late, truly).statement(to, { since: paid[0]!.timeMs })).movements.length, 2);
+    const books = await through(both(noOpening, late), noOpening).statement(to, { since: paid[0]!.timeMs });
+    assert.equal(books.movements.length, 2);
 
     let other = dead;
-    const receipts = briskly(liar, (...request) => other(...request)).incoming(to);
+    const receipts = briskly(
+      both(lost, liar),
+      both(lost, (...request) => other(...request)),
+    ).incoming(to, { from });
     await receipts.next();
     other = truly;
     await assert.rejects(receipts.next(), /proves a transfer/);
@@ -164,9 +233,7 @@ describe("an omitted payment", { concurrency: true }, () => {
   it("is not waited for at a dead gateway, if a hole hides only the balance at the cursor", slow, async () => {
     const to = PrivateKey.generate().address;
     const { height, timeMs } = (await pay(to, 500n, 3n))[1]!;
-    const hole = { first_height: 1, last_height: height - 1, lost: true };
-    const problem = { code: "unavailable", detail: "it has a hole", retry: true, hole };
-    const holed = onReceipts((from) => (from < height ? Response.json(problem, { status: 503 }) : undefined));
+    const holed = lostBelow(height);
     const [amounts, books] = await Promise.all([
       credit(briskly(holed, dead), to, { from: { height, index: 0 } }),
       briskly(holed, dead).statement(to, { since: timeMs, timeoutMs: PATIENCE_MS }),
@@ -178,9 +245,7 @@ describe("an omitted payment", { concurrency: true }, () => {
     const to = PrivateKey.generate().address;
     const paid = await pay(to, 500n, 3n);
     const { height, timeMs } = paid[1]!;
-    const hole = { first_height: 1, last_height: height - 1, lost: true };
-    const problem = { code: "unavailable", detail: "it has a hole", retry: true, hole };
-    const holed = onReceipts((from) => (from < height ? Response.json(problem, { status: 503 }) : undefined));
+    const holed = lostBelow(height);
     const statement = (since: number) =>
       briskly(holed, skippingTo(height)).statement(to, { since, timeoutMs: PATIENCE_MS });
     const [amounts, books] = await Promise.all([
@@ -221,14 +286,14 @@ describe("an omitted payment", { concurrency: true }, () => {
 
   it("is looked for again if one gateway refuses to list tenures while the other is busy", slow, async () => {
     const to = PrivateKey.dev(57).address;
-    await pay(to, 3n);
-    assert.deepEqual(await credit(refusedWhileBusy("/v1/tenures"), to), [3n]);
+    const from = { height: (await pay(to, 1n, 3n))[1]!.height, index: 0 };
+    assert.deepEqual(await credit(refusedWhileBusy("/v1/tenures", lostBelow(from.height)), to, { from }), [3n]);
   });
 
   it("is looked for in a period that one gateway refuses to date while the other is busy", slow, async () => {
     const to = PrivateKey.dev(58).address;
     const since = (await pay(to, 3n))[0]!.timeMs;
-    const client = refusedWhileBusy("/transfers");
+    const client = refusedWhileBusy("/transfers", noOpening);
     assert.equal((await client.statement(to, { since, timeoutMs: PATIENCE_MS })).movements.length, 1);
   });
 
@@ -264,6 +329,6 @@ describe("an omitted payment", { concurrency: true }, () => {
     await pay(PrivateKey.dev(56).address, 1n);
     const pages = [{}, { tenures: [null] }, { tenures: [{ producer: "zz", first_height: 1, last_height: 2 }] }];
     for (const liar of [crawling, ...pages.map(saying)])
-      await briskly(liar, truly).statement(to, { timeoutMs: PATIENCE_MS });
+      await briskly(both(noOpening, liar), noOpening).statement(to, { timeoutMs: PATIENCE_MS });
   });
 });

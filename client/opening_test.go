@@ -1,0 +1,163 @@
+package client_test
+
+import (
+	"encoding/hex"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/client/clienttest"
+	"github.com/tallyport/quillway/ledger"
+	"github.com/tallyport/quillway/ledger/ledgertest"
+)
+
+// noOpening plays a gateway that lacks the file of opening balances.
+var noOpening = clienttest.Saying(map[string]any{"/opening": api.NewProblem(api.CodeNotFound, "no")})
+
+// firstBlockLost, with a cursor at afterFirstBlock, leaves a client no balance to start from.
+var (
+	firstBlockLost  = lacking(api.Hole{FirstHeight: 1, LastHeight: 1, Lost: true})
+	afterFirstBlock = client.Cursor{Height: 2}
+)
+
+// A sharedTrick is played by every gateway, before its own.
+type sharedTrick struct {
+	*clienttest.Network
+	trick clienttest.Trick
+}
+
+func (s sharedTrick) RoundTrip(request *http.Request) (*http.Response, error) {
+	if w := httptest.NewRecorder(); s.trick(w, request, s.Network) {
+		return w.Result(), nil
+	}
+	return s.Network.RoundTrip(request)
+}
+
+// allPlaying returns a client whose gateways all play one more trick.
+func (r *rig) allPlaying(trick clienttest.Trick, gateways ...*clienttest.Gateway) *client.Client {
+	config := r.config(gateways...)
+	config.HTTP = &http.Client{Transport: sharedTrick{r.Network, trick}}
+	return must(client.New(config))
+}
+
+func TestAnAccountOfTheGenesisIsHeldToItsProvenOpeningBalance(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		r.payEach(shop, 500, 3)
+		r.SetSigners(ledgertest.NewSigners(1, 1)) // the genesis is never retired
+		for _, from := range []client.Cursor{{}, {Height: 1}, {Height: 2}} {
+			amounts, _, err := r.creditAll(r.connect(r.omitting(max(from.Height, 1))), shop, from, "")
+			require.ErrorIs(r, err, client.ErrOmission)
+			require.Empty(r, amounts)
+		}
+		_, err := r.connect(r.omitting(1)).Statement(r.minute(), shop, client.Period{})
+		require.ErrorIs(r, err, client.ErrOmission)
+		amounts, _, err := r.creditAll(r.connect(r.honest), shop, client.Cursor{}, "")
+		require.Equal(r, []any{[]uint64{500, 3}, nil}, []any{amounts, err})
+	})
+}
+
+func TestNoFalseOpeningBalanceHidesAPaymentOrStopsCredits(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		r.payEach(shop, 500)
+		later := must(r.connect(r.honest).Account(r.minute(), shop))
+		r.payEach(shop, 3)
+		for name, lie := range map[string]clienttest.Trick{
+			"none":          noOpening,
+			"no proof":      clienttest.Saying(map[string]any{"/opening": api.Opening{Balance: later.Balance}}),
+			"a later proof": clienttest.Saying(map[string]any{"/opening": api.Opening{Proof: hex.EncodeToString(must(later.Proof.Account.MarshalBinary()))}}),
+			"beside it":     clienttest.Editing("/opening", func(reply *api.Opening) { reply.Balance += 500 }),
+		} {
+			liar := r.Gateway(func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
+				request.URL.RawQuery = strings.Replace(request.URL.RawQuery, "from_height=1&", "from_height=2&", 1)
+				return lie(w, request, honest)
+			})
+			amounts, _, _ := r.creditAll(r.connect(liar), shop, client.Cursor{}, "")
+			require.Empty(r, amounts, name)
+
+			busy := r.saying(map[string]any{"/opening": api.NewProblem(api.CodeOverloaded, "not now")})
+			time.AfterFunc(10*time.Second, func() { busy.Play(nil) })
+			amounts, _, err := r.creditAll(r.connect(liar, busy), shop, client.Cursor{}, "")
+			require.Equal(r, []any{[]uint64{500, 3}, nil}, []any{amounts, err}, name)
+		}
+	})
+}
+
+func TestWithNoProofOfAnOpeningBalanceTheAnswerSaysSo(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		r.payEach(shop, 500, 3)
+		lacks := r.Gateway(noOpening)
+		_, _, err := r.creditAll(r.connect(lacks), shop, client.Cursor{}, "")
+		require.ErrorIs(r, err, client.ErrNoOpening)
+		require.Equal(r, []uint64{500, 3}, r.credits(r.connect(lacks), client.Cursor{Height: 1, Known: true, Balance: clienttest.Opening}, 2))
+		s := must(r.connect(lacks, r.Gateway(always(hanging))).Statement(r.minute(), shop, client.Period{}))
+		require.Equal(r, []any{2, false}, []any{len(s.Movements), s.Complete})
+	})
+}
+
+func TestACursorWithAWrongBalanceIsHeldToTheAccountsBeginning(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		r.payEach(shop, 1, 500, 3)
+		wrong := client.Cursor{Height: 2, Known: true, Balance: 2 * clienttest.Opening}
+		_, _, err := r.creditAll(r.connect(r.omitting(2)), shop, wrong, "")
+		require.ErrorIs(r, err, client.ErrOmission)
+		for _, g := range []*clienttest.Gateway{r.honest, r.Gateway(firstBlockLost)} {
+			amounts, _, err := r.creditAll(r.connect(g), shop, wrong, "")
+			require.Equal(r, []any{[]uint64{500, 3}, nil}, []any{amounts, err})
+		}
+	})
+}
+
+func TestACallerIsToldWhenAHoleLeavesPaymentsUnproven(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		r.payEach(shop, 1, 2)
+		c, failures := r.watching(r.Gateway(firstBlockLost))
+		r.credits(c, afterFirstBlock, 1)
+		var last failure
+		for len(failures) > 0 {
+			last = <-failures
+		}
+		require.ErrorContains(r, last.error, "a hole hides the balance at block 2")
+	})
+}
+
+func TestALongBacklogAfterAHoleHasAllThatAnyGatewayProves(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		r.payEach(shop, 7, 1, 500, 3, 4, 5)
+		liar := r.misreading(func(_ *string, query url.Values) {
+			query.Set("limit", "1")
+			if query.Get("from_height") == "3" {
+				query.Set("from_height", "4")
+			}
+		})
+		amounts, cursor, err := r.creditAll(r.allPlaying(firstBlockLost, liar, r.honest).HoldAtMost(2), shop, afterFirstBlock, "")
+		require.Equal(r, []any{[]uint64{1, 500, 3, 4, 5}, true, nil}, []any{amounts, cursor.Known, err})
+	})
+}
+
+func TestAnEmptyAccountOfTheGenesisEarnsFeesBelowTheReserve(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		r.Seal()
+		producer := must(r.connect(r.honest).Account(r.minute(), shop)).Proof.Header.Producer
+		r.Network = clienttest.New(nil, producer)
+		r.SetPrices(2, 50)
+		r.Seal(r.sign(0, ledger.Payment{To: shop, Amount: 1, Fee: 9}))
+		s := must(r.connect(r.Gateway(nil)).Statement(r.minute(), producer, client.Period{}))
+		require.Equal(r, []any{uint64(0), uint64(7), true}, []any{s.Opening, s.Closing, s.Complete})
+	})
+}
+
+// A devnet's nodes may have no file of balances.
+func TestADevnetsOpeningBalanceIsReadFromItsGenesis(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		r.payEach(shop, 500)
+		r.Genesis.Opening.Dev = &ledger.DevOpening{Keyed: clienttest.Funded, Balance: clienttest.Opening}
+		require.True(r, must(r.connect(r.Gateway(noOpening)).Statement(r.minute(), shop, client.Period{})).Complete)
+	})
+}
