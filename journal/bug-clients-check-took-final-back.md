@@ -10,6 +10,6 @@
 
 A second tester showed the same for a transfer that had been paid at a higher fee, so that one's receipt is now fetched with the token too.
 
-**Test.** `TestACheckOfATransferIsHeldToWhatTheClientHasSeen`, with its twin in `replies.test.ts`, and `TestACheckOfATransferThatWasPaidAtAnotherFeeIsHeldToWhatTheClientHasSeen`, which has none.
+**Test.** `TestACheckOfATransferIsHeldToWhatTheClientHasSeen`, with its twin in `replies.test.ts`, and `TestACheckOfATransferThatWasPaidAtAnotherFeeIsHeldToWhatTheClientHasSeen`, with its twin in `client.test.ts`.
 
 **Cost.** A false token now holds `Check` up, as it does other reads.

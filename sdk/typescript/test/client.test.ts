@@ -13,6 +13,7 @@ import {
   InsufficientFundsError,
   isNotFound,
   MemoryStore,
+  newTag,
   type Outcome,
   type Payment,
   PrivateKey,
@@ -232,6 +233,20 @@ describe("a client", () => {
     );
     assert.ok(again.every((outcome) => reached(outcome.status)));
     assert.equal(needless, 0);
+  });
+
+  promise("holds a check to its token also if the payment was made at another fee", async (me, to) => {
+    const terms = { to, amount: 5n, nonce: 0, tag: newTag() };
+    const [paid] = await honest.submit([devnet.sign(me, { ...terms, fee: 1n })], { timeoutMs: PATIENCE_MS });
+    let lastHadToken = false;
+    const watching: typeof fetch = (url, init) => {
+      if (String(url).includes(`${paid!.id}/receipt`)) lastHadToken = new Headers(init?.headers).has("Quillway-Seen");
+      return fetch(url, init);
+    };
+    const client = new Client({ gateways: [gateways[0]!], genesis, fetch: watching });
+    await client.receipt(paid!.id, { wait: "confirmed" }); // so that this gateway has the block, and gives a token
+    const outcome = await client.check(devnet.sign(me, terms), { timeoutMs: PATIENCE_MS });
+    assert.deepEqual([outcome.id, reached(outcome.status), lastHadToken], [paid!.id, true, true]);
   });
 
   promise("pays in bulk, proves which of two rivals won, and cancels", async (me, to) => {
