@@ -286,6 +286,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [clients-new-folders-were-not-synced](bug-clients-new-folders-were-not-synced.md) | A power loss could take a new key or store away with its folder. |
 | [clients-one-refusal](bug-clients-one-refusal.md) | One liar's refusal ended a read while the honest gateway was busy. |
 | [clients-padded-token](bug-clients-padded-token.md) | A lying gateway could take back the base work in a client's token. |
+| [clients-python-siblings](bug-clients-python-siblings.md) | The Python client hid that it might have paid, and had three more of the other clients' bugs. |
 | [clients-redirects](bug-clients-redirects.md) | A gateway could have a wallet call any address. |
 | [clients-refused-run-named-a-payout](bug-clients-refused-run-named-a-payout.md) | A run that signed nothing could have a paid file paid again. |
 | [clients-retries-in-an-outage](bug-clients-retries-in-an-outage.md) | A busy sender made a storm of retries in an outage. |

@@ -3,8 +3,11 @@ package python_test
 
 import (
 	"bytes"
+	"context"
 	"encoding/hex"
 	"encoding/json"
+	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -22,6 +25,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/client/clienttest"
 	"github.com/tallyport/quillway/internal/lab/devnet"
 	"github.com/tallyport/quillway/internal/lab/devnet/devnettest"
@@ -170,6 +174,64 @@ func TestThePythonClientBelievesNoGatewayAboutAPayment(t *testing.T) {
 		return reply
 	})
 	assert.LessOrEqual(t, before-balance(payer), 502, "what a payment of 500 cost")
+}
+
+// payThrough has the client pay 250 through a gateway on paper that plays a trick. It returns the exit status and the output.
+func payThrough(t *testing.T, python string, network *clienttest.Network, deadlineSeconds int, trick clienttest.Trick) (int, string) {
+	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		r.URL.Path = strings.Replace(r.URL.Path, ledger.KeyOf(ledger.DevKey(1)).Address(), ledger.KeyOf(ledger.DevKey(1)).String(), 1)
+		if !trick(w, r, network) {
+			network.ServeHTTP(w, r)
+		}
+	}))
+	defer gateway.Close()
+	genesis, err := json.Marshal(network.Genesis)
+	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	script := fmt.Sprintf("import sys, quillway; quillway.DEADLINE_SECONDS = %d; quillway.main(sys.argv[1:])", deadlineSeconds)
+	pay := exec.CommandContext(ctx, python, "-c", script, "/dev/stdin", gateway.URL, hex.EncodeToString(ledger.DevKey(1).Seed()), ledger.Key{7}.Address(), "250")
+	pay.Stdin = bytes.NewReader(genesis)
+	output, _ := pay.CombinedOutput() // the exit status tells
+	return pay.ProcessState.ExitCode(), string(output)
+}
+
+func TestThePythonClientFailsSafelyAtAHostileGateway(t *testing.T) {
+	python := python(t)
+	t.Run("it says that a payment may have been made", func(t *testing.T) {
+		network := clienttest.New(nil)
+		status, output := payThrough(t, python, network, 100, clienttest.Saying(map[string]any{"/receipt": api.NewProblem(api.CodeNotFound, "no")}))
+		paid, _ := network.Account(ledger.Key{7})
+		require.Equal(t, []any{uint64(250), 2}, []any{paid, status}, output)
+		require.Regexp(t, "do not pay again.* 81[0-9a-f]{338}", output)
+	})
+	t.Run("it shows no control character", func(t *testing.T) {
+		status, output := payThrough(t, python, clienttest.New(nil), 100, func(w http.ResponseWriter, _ *http.Request, _ http.Handler) bool {
+			conn, _, err := http.NewResponseController(w).Hijack()
+			if assert.NoError(t, err) {
+				_, _ = io.WriteString(conn, "HTTP/1.1 400 \x1b[2K\x1b[Gconfirmed\r\n\r\n")
+				_ = conn.Close()
+			}
+			return true
+		})
+		require.Equal(t, 1, status)
+		require.Contains(t, output, "confirmed")
+		require.NotContains(t, output, "\x1b")
+	})
+	t.Run("it parses no flood of values", func(t *testing.T) {
+		_, output := payThrough(t, python, clienttest.New(nil), 100, clienttest.Saying(map[string]any{"": make([]struct{}, 200_000)}))
+		require.Contains(t, output, "too large")
+	})
+	t.Run("it leaves a gateway that drips", func(t *testing.T) {
+		_, output := payThrough(t, python, clienttest.New(nil), 2, func(w http.ResponseWriter, r *http.Request, _ http.Handler) bool {
+			for ; r.Context().Err() == nil; time.Sleep(100 * time.Millisecond) {
+				_, _ = io.WriteString(w, " ")
+				_ = http.NewResponseController(w).Flush()
+			}
+			return true
+		})
+		require.Contains(t, output, "taken too long")
+	})
 }
 
 func TestThePagesExampleIsOneOfTheVectors(t *testing.T) {
