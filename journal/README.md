@@ -106,6 +106,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [rules-one-switch-keeps-another-out](bug-rules-one-switch-keeps-another-out.md) | A switch that liars vouched for kept every later change of signers out. |
 | [rules-votes-not-repeated](bug-rules-votes-not-repeated.md) | A signer that restarted did not repeat its votes. |
 | [rules-witness-past-a-switch](bug-rules-witness-past-a-switch.md) | Old disks replaced confirmed blocks though a gateway that remembered them was up. |
+| [rules-deleted-witness](bug-rules-deleted-witness.md) | A gateway whose mark had been deleted took other blocks over those that it had confirmed. |
 | [turns-held-elections](bug-turns-held-elections.md) | One hostile standing producer can make wallets wait over 8 s. **Open.** |
 | [turns-large-switch](bug-turns-large-switch.md) | A switch whose proposal was slow to arrive was kept out. **Open.** |
 
@@ -164,6 +165,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [storage-disk-away-at-a-start](bug-storage-disk-away-at-a-start.md) | Half a second of failed reads at a start erased the newest blocks. |
 | [storage-emptied-while-sealing](bug-storage-emptied-while-sealing.md) | A gateway vouched for a segment that its emptied bucket had lost. |
 | [storage-failed-copy-of-a-locked-block](bug-storage-failed-copy-of-a-locked-block.md) | A signer voted on after it had failed to copy a locked block. |
+| [storage-failing-switch-used-the-reserve](bug-storage-failing-switch-used-the-reserve.md) | A change that kept failing used up a full signer's reserve. |
 | [storage-false-times](bug-storage-false-times.md) | False times in a merged manifest could make `since` and `until` choose the wrong blocks. |
 | [storage-full-signers-and-a-waiting-change](bug-storage-full-signers-and-a-waiting-change.md) | While a change waited, full signers filled every other node's disk. |
 | [storage-ignored-range](bug-storage-ignored-range.md) | A server that ignored a range made a sound bucket look damaged. |
@@ -318,8 +320,10 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [operators-17](bug-operators-17.md) | With no bids, a listed gateway with an empty disk never found the network. |
 | [operators-export-used-the-cache](bug-operators-export-used-the-cache.md) | One forged change of signers kept an operator from exporting the true list. |
 | [operators-false-claims](bug-operators-false-claims.md) | Five things that the operator's pages said were false. |
+| [operators-base-role-advised-to-start-empty](bug-operators-base-role-advised-to-start-empty.md) | The base role advised an empty data folder, which can stop the chain. |
 | [operators-full-signer-called-ready](bug-operators-full-signer-called-ready.md) | A signer with a full disk was called ready. |
 | [operators-no-balances-after-a-rival](bug-operators-no-balances-after-a-rival.md) | After a fork, the last balances could never be written. |
+| [operators-old-address-under-peers](bug-operators-old-address-under-peers.md) | An old address under `peers` hid a peer that had moved. |
 | [operators-part-of-a-document](bug-operators-part-of-a-document.md) | A killed audit left part of the balances. |
 | [operators-unmounted-bucket](bug-operators-unmounted-bucket.md) | A disk that was not mounted became an empty bucket. |
 | [operators-base-node-behind](bug-operators-base-node-behind.md) | The doctor passed a gateway that refused every read because its base node was behind. |

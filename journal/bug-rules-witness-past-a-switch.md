@@ -39,7 +39,7 @@ Nor does a gateway dial signers that the switch has retired. Those can go active
 
 - **A signer whose tip damage had set back showed no switch,** since only gateways looked above their tips. Old disks replaced its blocks. Every role now looks: `TestOldDisksWaitForADamagedSignerThatIsPastASwitch`.
 - **A gateway that had also lost its last head refused the other blocks at only one start.** That start emptied `data/witness`, with the height that it had confirmed, so the next took them and denied confirmed transfers.
-  The register now keeps that height under a new mark, `behind`: `TestADamagedGatewayThatHasAlsoLostItsLastHeadStopsAtEveryStartAfterAFork`. A gateway whose register is lost or deleted still has no such guard.
+  The register now keeps that height under a new mark, `behind`: `TestADamagedGatewayThatHasAlsoLostItsLastHeadStopsAtEveryStartAfterAFork`. A gateway whose register is lost or deleted [keeps all its heads](bug-rules-deleted-witness.md).
 
 ## A lost head of the switch
 

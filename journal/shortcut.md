@@ -60,3 +60,10 @@ head, and a gateway with a gap needs heads from whoever has them. At [8 GB a yea
 
 **The copy of the base chain** was to be made plainer, with its index in memory. That would be 5 MB more each year, where today's takes none,
 and reading it was a tenth of the judge's time. It was left as it is.
+
+## A node that slept
+
+A node makes an anchor's link once that anchor is final. One that slept has a few anchors that were not yet final, and it can no longer make their links once it has skipped heads. A tester, reading the code, asked whether they are then lost.
+
+They are made as the node wakes, since it judges every anchor before it fetches a snapshot. A crash at that moment could still leave them out. That stops nobody: the node keeps its old heads, and an empty node judges those anchors by the heads.
+`TestANodeThatSleptAndTookTheShortcutCanStillStartTheNext` plays both cases, with the sleeper as the empty node's only peer.

@@ -504,6 +504,70 @@ func TestFullSignersCanStillHandOverToOneWithRoom(t *testing.T) {
 	})
 }
 
+// A cutFrom is a network on which calls to one peer fail.
+type cutFrom struct {
+	peer.Network
+	key ledger.Key
+}
+
+func (c cutFrom) Call(ctx context.Context, to ledger.Key, request []byte, maxReplyBytes int) ([]byte, error) {
+	if to == c.key {
+		return nil, peer.ErrNotConnected
+	}
+	return c.Network.Call(ctx, to, request, maxReplyBytes)
+}
+
+// The other signer cannot reach the next set, and a liar vouches in its place. So every turn brings one more block with the
+// switch, and none is signed.
+func TestASwitchThatKeepsFailingLeavesAFullSignerTheRoomToChangeTheGateways(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o, ballastBytes := newHandOver(t), new(atomic.Uint64)
+		full, other := o.signers[0], o.signers[1]
+		full.stop()
+		other.stop()
+		full.config.FS, other.config.FS = fillingDisk{full.config.FS, ballastBytes}, fillingDisk{other.config.FS, new(atomic.Uint64)}
+		other.config.Connect = func(handler peer.Handler) (peer.Network, error) {
+			return cutFrom{o.plug(other.key(), handler), o.heir.key()}, nil
+		}
+		startAll(full, other)
+		o.startHeir()
+		free, _ := full.Chain().DiskSpace()
+		ballastBytes.Store(free - lowBytes)
+		o.until("the signer says that it is full", func() bool { return full.Alarms().Raised(alarm.DiskFull) })
+		require.NoError(t, o.gateway.OfferSwitch(o.change))
+		for end := time.Now().Add(5 * time.Minute); time.Now().Before(end); time.Sleep(vouchEvery) {
+			o.forgeVouches(o.change)
+		}
+		free, _ = full.Chain().DiskSpace()
+		require.Less(t, free, uint64(fullBytes), "few turns have failed")
+		require.Positive(t, free, "the switch has used up the reserve")
+
+		before, _ := other.Chain().DiskSpace()
+		for end := time.Now().Add(2 * time.Minute); time.Now().Before(end); time.Sleep(vouchEvery) {
+			o.forgeVouches(o.change)
+		}
+		after, _ := other.Chain().DiskSpace()
+		require.Equal(t, before, after, "turns that cannot succeed fill other disks")
+
+		t.Log("Others may open turns without it, and bring another block like the last that it pledged for.")
+		full.stop()
+		full.start()
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		pledged := full.Chain().Held(full.votes.record.Pledge.Hash)
+		require.NotNil(t, pledged.Switch)
+		require.False(t, full.awaitRoom(ctx, tenure.Obtain{Hash: ledger.Hash{1}, Streamed: &tenure.Proposal{Head: pledged.Head}}))
+
+		next := o.genesis.Settings
+		next.Gateways = append(slices.Clone(next.Gateways), ledger.Member{Name: "new", Key: ledger.Key{0xff}})
+		require.NoError(t, o.gateway.OfferSwitch(o.keys.Approve(o.genesis.ChainID(), 1, nil, &next)))
+		o.until("the gateways have changed", func() bool {
+			o.forgeVouches(o.change)
+			return len(o.gateway.Chain().Tip().Settings.Gateways) == 2
+		})
+	})
+}
+
 func TestASignerKeepsASpareFileToStartOnAFullDisk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1)

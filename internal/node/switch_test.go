@@ -126,6 +126,23 @@ func TestAProducerDialsTheListedGateways(t *testing.T) {
 	})
 }
 
+// The config's address may be from before a move, and signers do not dial gateways.
+func TestAPeerInTheConfigIsDialledAtItsAddressOnTheChainToo(t *testing.T) {
+	for configured, fallback := range map[string]string{"old:1": "new:1", "new:1": ""} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newCluster(t, 1)
+			moved := &c.genesis.Signers.Signers[0]
+			moved.Address = "new:1"
+			c.gateway.config.Peers = []peer.Member{{Key: moved.Key, Address: configured}}
+			peers := c.gateway.openScripted()
+			network := &wanting{Network: peers.Network}
+			peers.Network = network
+			c.gateway.wantMembers()
+			require.Contains(t, network.members, peer.Member{Key: moved.Key, Address: configured, Fallback: fallback})
+		})
+	}
+}
+
 // Retired keys can approve any number of switches that follow the tip of a node that is behind.
 func TestANodeThatIsBehindHoldsFewSwitchesAndAdmitsNoneOfTheirSigners(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

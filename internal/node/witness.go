@@ -25,6 +25,14 @@ const (
 // unusedMark names the key, since an operator who has lost a disk may make a new folder and put the old key in it.
 func unusedMark(key ledger.Key) string { return hadNoBlock + string(key[:]) }
 
+// behindMark is the mark of a gateway that is no witness, and must keep its heads up to a height.
+func behindMark(height uint64) []byte {
+	if height == 0 {
+		return nil
+	}
+	return binary.BigEndian.AppendUint64([]byte(mustKeep), height)
+}
+
 // A witnessMark says how far a gateway has confirmed. The heads alone cannot: a log that has lost its end looks whole.
 //
 // Invariant: a height is saved after its head, so no crash leaves the mark above the heads; and before the chain shows
@@ -50,9 +58,10 @@ func (v *voteStore) openWitness(c Config, blocks *chain.Chain) error {
 	if reached != nil && reached.Height > height {
 		v.record.Floor = reached.Anchor() // it may have confirmed that block, so it tells of it and catches up to it
 	}
+	saved := max(height, v.record.Floor.Height)
 	file, mark, err := register.Open(c.FS, path, witnessBytes)
-	if errors.Is(err, register.ErrLost) {
-		if err = register.Create(c.FS, path, witnessBytes, nil); err == nil {
+	if errors.Is(err, register.ErrLost) { // it may have confirmed any of its heads
+		if err = register.Create(c.FS, path, witnessBytes, behindMark(saved)); err == nil {
 			file, mark, err = register.Open(c.FS, path, witnessBytes)
 		}
 	}
@@ -72,10 +81,7 @@ func (v *voteStore) openWitness(c Config, blocks *chain.Chain) error {
 	if isWhole || string(mark) == unusedMark(ledger.KeyOf(c.Key)) {
 		return v.noteTip(height)
 	}
-	var next []byte
-	if kept := min(w.height, v.record.Floor.Height); kept > 0 {
-		next = binary.BigEndian.AppendUint64([]byte(mustKeep), kept)
-	}
+	next := behindMark(min(w.height, saved))
 	v.record.Accepted, w.isEmpty, w.height = true, true, height
 	return file.Save(next)
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/lab/knownbug"
+	"github.com/tallyport/quillway/ledger"
 )
 
 // A pipeNetwork is Sockets for simulated time. Its faults are all at the dialler's end of a connection.
@@ -131,6 +132,27 @@ func TestALinkIsMadeAgainWhenTheNetworkForgetsOneOfItsConnections(t *testing.T) 
 				time.Sleep((quietBeats+answerBeats)*beatInterval + minRedial)
 				require.Equal(t, 2, a.timesUp())
 			})
+		})
+	}
+}
+
+func TestAMemberThatHasMovedIsFoundAtItsFallbackOnceItsAddressHasHadTime(t *testing.T) {
+	for _, oldAddressHangs := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			var network pipeNetwork
+			a, b := start(t, 1, network.carry), start(t, 2, network.carry)
+			old, err := network.Listen("old")
+			require.NoError(t, err)
+			network.listeners["old"].frozen.Store(oldAddressHangs)
+			require.NoError(t, old.Close())
+			b.Want([]Member{{Key: a.key}})
+			a.Want([]Member{{Key: b.key, Address: "old", Fallback: b.Address()}})
+			time.Sleep(fallbackAfter - time.Second)
+			require.Zero(t, a.timesUp())
+			time.Sleep(2 * time.Second)
+			require.Equal(t, 1, a.timesUp())
+			time.Sleep(time.Minute)
+			require.Equal(t, []any{1, []ledger.Key{b.key}}, []any{a.timesUp(), a.Connected()})
 		})
 	}
 }

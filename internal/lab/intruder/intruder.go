@@ -44,7 +44,7 @@ type Attack func(context.Context, Target) error
 
 func (t Target) producers() (victims []peer.Member) {
 	for _, p := range t.Genesis.Ranking {
-		victims = append(victims, peer.Member(p))
+		victims = append(victims, peer.Member{Key: p.Key, Address: p.Address})
 	}
 	return victims
 }

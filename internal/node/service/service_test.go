@@ -223,6 +223,18 @@ func TestADataFolderServesOneChainAndRole(t *testing.T) {
 	require.ErrorContains(t, openFolder(disk, Signer, genesis), "has data in format 0")
 }
 
+func TestTheBaseRoleIsNeverAdvisedToStartOnAnEmptyFolder(t *testing.T) {
+	genesis := ledgertest.NewSigners(0, 1).Genesis()
+	for role, advice := range map[Role]string{Signer: "set data to an empty folder", Base: "keep the base role's data"} {
+		disk := vfs.NewMem()
+		require.NoError(t, openFolder(disk, role, genesis, func(vfs.FS, *Config) error { return nil }))
+		require.ErrorContains(t, openFolder(disk, role, genesis), advice, "after a later release")
+		disk = vfs.NewMem()
+		require.NoError(t, openFolder(disk, role, genesis))
+		require.ErrorContains(t, openFolder(disk, role, ledgertest.NewSigners(0, 2).Genesis()), advice, "with another genesis")
+	}
+}
+
 func TestADataFolderInNewFoldersSurvivesAPowerLoss(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	require.NoError(t, openFolder(disk, Gateway, ledgertest.NewSigners(0, 1).Genesis()))
