@@ -170,6 +170,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [storage-full-signers-and-a-waiting-change](bug-storage-full-signers-and-a-waiting-change.md) | While a change waited, full signers filled every other node's disk. |
 | [storage-ignored-range](bug-storage-ignored-range.md) | A server that ignored a range made a sound bucket look damaged. |
 | [storage-long-hole-delays](bug-storage-long-hole-delays.md) | A long hole held up every start, and every other repair. |
+| [storage-misread-copy](bug-storage-misread-copy.md) | Wrong bytes that a start read replaced a sound file of blocks. |
 | [storage-new-signers-lack-blocks](bug-storage-new-signers-lack-blocks.md) | A change of signers took effect before the new ones had the unarchived blocks. |
 | [storage-object-a-server-cannot-read](bug-storage-object-a-server-cannot-read.md) | An object that an S3 server could not read was never mended. **Open.** |
 | [storage-old-files-put-back](bug-storage-old-files-put-back.md) | A backup from before the upgrade, put back over `data`, left a gateway that answered no look-up. |
@@ -177,8 +178,11 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [storage-read-that-fails-once](bug-storage-read-that-fails-once.md) | A read that failed once could cost a log two saved records. |
 | [storage-ready-before-its-bucket](bug-storage-ready-before-its-bucket.md) | A gateway could be ready before it had read its bucket. |
 | [storage-record-hidden-in-an-address](bug-storage-record-hidden-in-an-address.md) | After one damaged byte, a bidder's address could replace a committed block. |
+| [storage-refused-manifest](bug-storage-refused-manifest.md) | One manifest that the bucket refused ended the watch for a restored bucket. |
 | [storage-renamed-between-two-answers](bug-storage-renamed-between-two-answers.md) | One bucket could count as two while it was renamed. |
 | [storage-reserve-grew-at-a-switch](bug-storage-reserve-grew-at-a-switch.md) | Raising the largest block made signers full, and stopped payments. |
+| [storage-retention-lowered](bug-storage-retention-lowered.md) | A signer whose retention was lowered took the blocks that it had skipped for archived. |
+| [storage-unread-block-ended-vouching](bug-storage-unread-block-ended-vouching.md) | One damaged block on a gateway's disk kept signers from pruning. |
 | [storage-unread-blocks-released](bug-storage-unread-blocks-released.md) | A gateway dropped blocks that it had failed to read, and so had not archived. |
 | [storage-unread-copies-dropped](bug-storage-unread-copies-dropped.md) | Signers dropped the last copies of final blocks because their reads failed for some seconds. |
 | [storage-unread-evidence](bug-storage-unread-evidence.md) | Evidence that one start could not read was written over. |

@@ -14,4 +14,4 @@ and new records go after its last byte.
 
 **Cost.** Lasting damage to a block that no other node or bucket has stops that node's pruning, until an operator [moves the file away](../docs/archive.md#holes). Before, a gateway gave such a block up after a minute.
 
-**What it leaves.** A start copies each log's newest file. Wrong bytes that it reads then go into the copy, and are damage like any other, which the node must mend from peers.
+**What it left.** Wrong bytes could still go into [a start's copy of a log](bug-storage-misread-copy.md).

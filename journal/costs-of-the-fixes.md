@@ -52,6 +52,7 @@ Old and new nodes cannot work together, so all must be upgraded at once.
 | [storage-disk-away-at-a-start](bug-storage-disk-away-at-a-start.md) | A node whose disk answers no reads as it starts must be started again. A log file with a bad sector takes its room twice. |
 | [storage-unread-copies-dropped](bug-storage-unread-copies-dropped.md) | A bad sector in a block that no other node or bucket has stops that node's pruning, until an operator moves the file away. |
 | [gateway-unread-base-blocks](bug-gateway-unread-base-blocks.md), [storage-unread-evidence](bug-storage-unread-evidence.md) | A gateway refuses some reads about old base blocks while it fetches its copy of them again. A damaged `evidence` file is kept, and read every 10 s. |
+| [storage-misread-copy](bug-storage-misread-copy.md) | A start reads each log's newest file twice. A damaged file is written again in place, and not replaced by a copy. |
 | [storage-wrong-bytes](bug-storage-wrong-bytes.md) | Lasting damage to a block that no other node or bucket has stops that node's pruning, until an operator moves the file away. |
 | [switches-forgotten-in-restarts](bug-switches-forgotten-in-restarts.md) | Nodes keep a new file, `data/changes`. Restarting them all no longer withdraws a change that waits. |
 | [storage-unread-files-stay-hidden](bug-storage-unread-files-stay-hidden.md) | A log file with a bad sector is read again once a minute, for as long as it is kept. It stops a node whose file system has no hard links, until an operator renames it. |

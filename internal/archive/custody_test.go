@@ -211,6 +211,36 @@ func TestALossIsNoticedThoughManySegmentsWereWrittenAfterIt(t *testing.T) {
 	})
 }
 
+func TestAManifestThatIsRefusedRaisesAnAlarmAndHidesNoLoss(t *testing.T) {
+	for _, lost := range []uint64{1, 2} { // the one that was refused, and a later one
+		synctest.Test(t, func(t *testing.T) {
+			s, in := tell(3, 1), newBucket()
+			x := s.open(t, in, "a")
+			x.disk.notFinal.Store(SegmentBlocks)
+			x.run(noPeers{})
+			time.Sleep(5 * time.Second)
+			in.hooksMu.Lock()
+			in.onRead = func(name string, data []byte) ([]byte, error) {
+				if name == segmentItem(1).manifestName(0) {
+					return nil, errors.New("403 Forbidden")
+				}
+				return data, nil
+			}
+			in.hooksMu.Unlock()
+			time.Sleep(5 * time.Second)
+			x.disk.notFinal.Store(0)
+			time.Sleep(20 * time.Second) // the scrub begins after a minute
+			require.True(t, x.config.Alarms.Raised(alarm.ArchiveFailing))
+			x.disk.first.Store(x.disk.last() + 1)
+			in.lose(t, lost)
+			time.Sleep(3 * time.Second)
+			require.NotZero(t, x.damage.get(segmentItem(lost)), "segment %d", lost)
+			time.Sleep(time.Second)
+			require.True(t, lost == 1 || x.bucketName() != ledger.Hash{}, "it still vouches for the rest")
+		})
+	}
+}
+
 // A slowBucket takes over half of a name's life for each read.
 type slowBucket struct{ *testBucket }
 

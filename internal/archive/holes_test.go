@@ -263,6 +263,29 @@ func TestADiskThatIsAwayForAMomentIsNotReleasedOfBlocksThatTheBucketLacks(t *tes
 	}
 }
 
+// The gateway keeps the block's file, in case it reads rightly again.
+func TestABlockThatStaysUnreadOnAGatewaysDiskDoesNotFillTheSigners(t *testing.T) {
+	far(t, func(t *testing.T) {
+		x, unread := tell(3, 1).open(t, newBucket(), "a"), errors.Join(chain.ErrDamaged, chain.ErrUnread)
+		x.disk.notFinal.Store(2 * SegmentBlocks)
+		x.disk.away.Store(&unread)
+		x.settle()
+		x.disk.notFinal.Store(0)
+		x.disk.away.Store(nil)
+		x = x.settle().restarted(0)
+		x.disk.away.Store(&unread)
+		x.run(noPeers{})
+		require.Equal(t, x.disk.last(), x.vouches(1))
+		require.Zero(t, x.disk.released.Load())
+		require.True(t, x.config.Alarms.Raised(alarm.ArchiveFailing))
+
+		x.disk.first.Store(SegmentBlocks) // the operator moves the file away
+		time.Sleep(time.Minute)
+		require.False(t, x.config.Alarms.Raised(alarm.ArchiveFailing))
+		require.EqualValues(t, 3*SegmentBlocks, x.disk.released.Load())
+	})
+}
+
 func TestBlocksThatStayDamagedOnTheDiskDoNotStopPruning(t *testing.T) {
 	far(t, func(t *testing.T) {
 		x := tell(2, 1).open(t, newBucket(), "a")

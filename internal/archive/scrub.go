@@ -36,9 +36,18 @@ type scrubber struct {
 }
 
 func (s *scrubber) step(ctx context.Context) (worked bool, err error) {
-	if worked, err := s.release(ctx); worked || err != nil {
-		return worked, err
+	worked, stopped := s.release(ctx)
+	if errors.Is(stopped, chain.ErrUnread) { // that may last, and signers must not fill up meanwhile
+		_, _ = s.readBucket(ctx) // damage has an alarm of its own, and any other failure shares this one's
 	}
+	if worked || stopped != nil {
+		return worked, stopped
+	}
+	return s.readBucket(ctx)
+}
+
+// readBucket reads a segment that a signer waits for, or else scrubs one, if either is due.
+func (s *scrubber) readBucket(ctx context.Context) (worked bool, err error) {
 	c := s.catalog.Load()
 	if time.Since(s.readBack) >= SegmentBlocks/readBackSpeed*s.config.Genesis.BlockInterval() {
 		if segment, ok := s.wanted(c.checked); ok {
@@ -97,7 +106,8 @@ func (s *scrubber) checkLacking(m *manifest) (unread error) {
 		case err == nil:
 			return damaged(m.name())
 		case errors.Is(err, chain.ErrUnread):
-			return fmt.Errorf("block %d is not in the bucket, and may be on the disk: %w", b.Height, chain.ErrUnread)
+			return fmt.Errorf("block %d is not in the bucket, and may be on the disk: %w; if that lasts and nobody else has the block, "+
+				"stop this gateway, and move the block's file out of bodies; see \"Holes\" in the archive's guide", b.Height, chain.ErrUnread)
 		case errors.Is(err, chain.ErrDamaged):
 			unread = err
 		case !errors.Is(err, chain.ErrPruned):

@@ -68,6 +68,8 @@ type Config struct {
 	// HoldForGateways is for a signer with KeepBodies. Its chain remembers how far it was Released, through
 	// snapshots and restarts, and keeps some Room on its disk.
 	HoldForGateways bool
+	// MayHoldLater is for any signer. Its chain notes what HoldForGateways would need to know at a later start.
+	MayHoldLater bool
 	// BeforeTip, unless nil, is called once a new tip's head is safely on disk, and before any reader can see that tip.
 	// Open calls it too. Its error counts as a failed write.
 	BeforeTip func(height uint64) error

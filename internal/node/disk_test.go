@@ -47,6 +47,18 @@ func TestASignerSaysHowManyDaysItsDiskHasLeftWhenAnchorsStall(t *testing.T) {
 	})
 }
 
+// The name of its first file says so, and counts once its retention is lowered.
+func TestASignerThatKeepsEverythingNotesThatNothingWasReleased(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		signer := newCluster(t, 4).signers[0]
+		signer.config.KeepBodies = true
+		signer.start()
+		disk := signer.config.FS
+		_, err := disk.Stat(disk.PathJoin(signer.config.Dir, "chain", "bodies", "000000000000.log"))
+		require.NoError(t, err)
+	})
+}
+
 // archives gives a gateway a bucket.
 func (h *host) archives(inData bool) {
 	h.config.KeepBodies, h.config.Archive = true, &archive.Options{Bucket: bucket.Folder{FS: h.config.FS, Dir: "history"}, InData: inData}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -67,8 +68,8 @@ func (l *Log) writeAgain(number uint64) error {
 	return l.tryWriteAgain(number)
 }
 
-// tryWriteAgain replaces a segment with a copy, which owes nothing to what a failure left of the old file. With no room
-// for a copy it writes in place. Not every file system need save that, so later reads must then go to the disk.
+// tryWriteAgain replaces a segment with a copy, which owes nothing to what a failure left of the old file. It writes in
+// place if there is no room for a copy, or if the copy is damaged: the old file may be sound, and only have been misread.
 func (l *Log) tryWriteAgain(number uint64) error {
 	if l.isEmpty(number) {
 		return nil
@@ -86,6 +87,8 @@ func (l *Log) tryWriteAgain(number uint64) error {
 			if err = checkBadSectors(fresh, old, unread); err == nil {
 				err = l.keepOriginal(number)
 			}
+		} else if err == nil {
+			err = checkCopy(fresh, old)
 		}
 		if err == nil {
 			err = durable.Publish(l.fs, fresh, draft, path)
@@ -93,14 +96,48 @@ func (l *Log) tryWriteAgain(number uint64) error {
 			err = errors.Join(err, fresh.Close())
 		}
 	}
-	if err != nil {
+	if errors.Is(err, errDamagedCopy) {
+		return errors.Join(l.fs.Remove(draft), writeInPlace(old))
+	} else if err != nil {
 		_ = l.fs.Remove(draft) // or else the next start replaces it
 	}
 	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
-		unread, err := copyReadable(old, old)
-		return errors.Join(err, dropCache(old), checkStillUnread(old, unread))
+		return writeInPlace(old)
 	}
 	return err
+}
+
+var errDamagedCopy = errors.New("the copy is damaged")
+
+// checkCopy fails unless the copy has nothing but intact frames, and perhaps one that the old file's end cuts short.
+func checkCopy(fresh, old vfs.File) error {
+	info, err := old.Stat()
+	if err != nil {
+		return err
+	}
+	frames, _, garbled := scan(fresh, info.Size())
+	if garbled || slices.ContainsFunc(frames, func(f frame) bool { return f.end() <= info.Size() && f.data(fresh) == nil }) {
+		return errDamagedCopy
+	}
+	return nil
+}
+
+// writeInPlace writes only intact frames, so that it never saves what was misread. Not every file system need save
+// such a write, so later reads must go to the disk.
+func writeInPlace(file vfs.File) error {
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	frames, _, _ := scan(file, info.Size())
+	for _, f := range frames {
+		if stored := f.stored(file); stored != nil {
+			if _, err := file.WriteAt(stored, f.offset-headerBytes); err != nil {
+				return err
+			}
+		}
+	}
+	return errors.Join(file.SyncData(), dropCache(file))
 }
 
 // copyReadable leaves out what cannot be read, and returns an offset in each such page.
@@ -139,12 +176,8 @@ func checkBadSectors(fresh, old vfs.File, unread []int64) error {
 	if n, err := fresh.ReadAt(probe, unread[0]); n == 0 {
 		return fmt.Errorf("the disk answers no reads: %w", err)
 	}
-	return checkStillUnread(old, unread)
-}
-
-func checkStillUnread(file vfs.File, unread []int64) error {
 	for _, at := range unread {
-		if n, _ := file.ReadAt([]byte{0}, at); n > 0 {
+		if n, _ := old.ReadAt([]byte{0}, at); n > 0 {
 			return errReadAtLast
 		}
 	}

@@ -296,16 +296,19 @@ func (l *Log) DropFrom(height uint64) error {
 		if err := l.writeAgain(last); err != nil { // so that a bad sector fails no read
 			return err
 		}
-		if err := l.limitOriginals(last, height); err != nil {
-			return err
-		}
 		l.forget(last)
 		s := l.segment(last)
 		if err := l.load(s); err != nil {
 			return err
 		}
-		kept, err := s.copyBelow(height)
+		kept, whole, err := s.copyBelow(height)
+		if err == nil && !whole { // what it left out may only have been misread
+			err = l.keepOriginal(last)
+		}
 		if err != nil {
+			return err
+		}
+		if err := l.limitOriginals(last, height); err != nil {
 			return err
 		}
 		defer l.forget(last)
