@@ -182,6 +182,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [storage-renamed-between-two-answers](bug-storage-renamed-between-two-answers.md) | One bucket could count as two while it was renamed. |
 | [storage-reserve-grew-at-a-switch](bug-storage-reserve-grew-at-a-switch.md) | Raising the largest block made signers full, and stopped payments. |
 | [storage-retention-lowered](bug-storage-retention-lowered.md) | A signer whose retention was lowered took the blocks that it had skipped for archived. |
+| [storage-snapshot-outlasted](bug-storage-snapshot-outlasted.md) | A node on a slow link may never finish a snapshot. **Open.** |
 | [storage-unread-block-ended-vouching](bug-storage-unread-block-ended-vouching.md) | One damaged block on a gateway's disk kept signers from pruning. |
 | [storage-unread-blocks-released](bug-storage-unread-blocks-released.md) | A gateway dropped blocks that it had failed to read, and so had not archived. |
 | [storage-unread-copies-dropped](bug-storage-unread-copies-dropped.md) | Signers dropped the last copies of final blocks because their reads failed for some seconds. |
