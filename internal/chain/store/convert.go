@@ -44,19 +44,15 @@ func (l *Log) convert(numbers []uint64) error {
 		old, anyOld = append(old, number), anyOld || isOld
 	}
 	if !anyOld {
-		for _, number := range old { // a scan refuses an old file, which no start would look at once a newer one is masked
-			s := &segment{fs: l.fs, path: l.path(number)}
-			if err := s.load(); err != nil {
+		for _, number := range old {
+			if err := l.examineUnknown(number); err != nil {
 				return err
-			} else if s.unread != nil && len(s.frames) == 0 && !l.isConverted() {
-				return cannotConvert(s.path, s.unread)
 			}
 		}
 		return nil
 	}
-	hasOld := map[uint64]bool{}
 	for _, number := range old {
-		if err := l.walkOld(number, func(frame, io.ReaderAt) error { hasOld[number] = true; return nil }); err != nil {
+		if err := l.walkOld(number, func(frame, io.ReaderAt) error { return nil }); err != nil {
 			return err
 		}
 	}
@@ -64,12 +60,24 @@ func (l *Log) convert(numbers []uint64) error {
 		return err
 	}
 	for _, number := range slices.Backward(old) {
-		if !hasOld[number] {
-			continue // it may have been converted before a crash, and then had its first header misread
-		}
 		if err := l.convertSegment(number); err != nil {
 			return fmt.Errorf("converting %s from an earlier version's format, which needs room for a copy of it: %w", l.path(number), err)
 		}
+	}
+	return nil
+}
+
+// examineUnknown is for a segment whose first header shows no version. A scan refuses an old file, which no start would
+// look at once a newer one is masked. One that shows no frame at all may be an old one that is misread, so it becomes an original.
+func (l *Log) examineUnknown(number uint64) error {
+	s := &segment{fs: l.fs, path: l.path(number)}
+	switch err := s.load(); {
+	case err != nil || len(s.frames) > 0 || l.isConverted():
+		return err
+	case s.unread != nil:
+		return cannotConvert(s.path, s.unread)
+	case s.garbled:
+		return l.convertSegment(number)
 	}
 	return nil
 }
@@ -118,6 +126,7 @@ func parseOldHeader(b []byte, offset int64) (frame, bool) {
 		return frame{}, false
 	}
 	f := parseFields(b, offset+oldHeaderBytes)
+	f.unmasked = true
 	return f, f.length <= MaxRecordBytes
 }
 
@@ -128,6 +137,20 @@ func holdsOldFrame(data []byte) bool {
 		}
 	}
 	return false
+}
+
+// scanOld returns an earlier version's frames, as far as the first bytes that are no header.
+func scanOld(file io.ReaderAt, size int64) (frames []frame, garbled bool) {
+	header := make([]byte, oldHeaderBytes)
+	for at := int64(0); at+oldHeaderBytes <= size; {
+		n, _ := file.ReadAt(header, at)
+		f, ok := parseOldHeader(header[:n], at)
+		if !ok {
+			return frames, true
+		}
+		frames, at = append(frames, f), f.end()
+	}
+	return frames, false
 }
 
 // walkOld hops from header to header. It refuses a segment with frames after a damaged header, since it cannot tell
@@ -168,13 +191,19 @@ func cannotConvert(path string, why error) error {
 		"and start again; keep it until the node has fetched its blocks from peers: %w", path, why)
 }
 
+// convertSegment keeps the old file as an original if it leaves out damage, which may only have been misread. The file
+// may even be one that was converted before a crash, and has had its first header misread.
 func (l *Log) convertSegment(number uint64) error {
+	info, err := l.fs.Stat(l.path(number))
+	if err != nil {
+		return err
+	}
 	draft := l.fs.PathJoin(l.dir, "copy"+durable.TemporarySuffix)
 	fresh, err := l.fs.Create(draft, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	w := frameWriter{file: fresh}
+	w, leftBytes := frameWriter{file: fresh}, info.Size()
 	err = l.walkOld(number, func(f frame, file io.ReaderAt) error {
 		data := make([]byte, f.length)
 		n, err := file.ReadAt(data, f.offset)
@@ -183,11 +212,17 @@ func (l *Log) convertSegment(number uint64) error {
 		}
 		if n == len(data) && checksum(data) == f.checksum {
 			w.add(LogRecord{Height: f.Height, Hash: f.Hash, Data: data})
+		} else if n == len(data) {
+			return nil
 		}
+		leftBytes -= oldHeaderBytes + int64(n) // a record that the file's end cuts short was never saved
 		return w.err
 	})
 	if err == nil {
 		err = w.flush()
+	}
+	if err == nil && leftBytes >= oldHeaderBytes {
+		err = l.keepOriginal(number)
 	}
 	if err != nil {
 		return errors.Join(err, fresh.Close(), l.fs.Remove(draft))

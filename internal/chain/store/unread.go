@@ -25,7 +25,7 @@ type original struct {
 
 func (l *Log) original(number, serial, limit uint64) original {
 	path := l.fs.PathJoin(l.dir, fmt.Sprintf(originalName, number*l.heightsPerSegment, serial, limit))
-	return original{&segment{fs: l.fs, path: path, number: number}, serial, limit}
+	return original{&segment{fs: l.fs, path: path, number: number, kept: true}, serial, limit}
 }
 
 func (l *Log) findOriginals() error {
