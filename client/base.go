@@ -17,6 +17,9 @@ import (
 // baseTimeout bounds one call to a base node.
 const baseTimeout = 10 * time.Second
 
+// rpcWarmingUp is Bitcoin Core's answer to every call while it starts.
+const rpcWarmingUp = -28
+
 // ErrNoBase is returned when a client with no Config.Base is asked to wait for anchored or final.
 var ErrNoBase = errors.New("anchored and final are proven only against base blocks that you trust; set Config.Base")
 
@@ -49,6 +52,9 @@ func (n BaseNode) Holds(ctx context.Context, block ledger.Hash) (bool, error) {
 	if err != nil || reply.Result == nil && reply.Error == nil {
 		return false, fmt.Errorf("the base node answered %s, and not as Bitcoin's JSON-RPC does; check its URL and password", response.Status)
 	}
+	if reply.Error != nil && reply.Error.Code == rpcWarmingUp {
+		return false, errors.New("the base node is still starting")
+	}
 	return reply.Result != nil && reply.Result.Confirmations > 0, nil
 }
 
@@ -63,13 +69,13 @@ func (c *Client) checkGoal(wait Status) error {
 	return c.verifier.Err()
 }
 
-// checkBase raises a receipt's status as far as the base chain bears it out. A base node that is
-// down fails only a wait that needs it: a confirmation stands without it.
-func (c *Client) checkBase(ctx context.Context, receipt *Receipt, wait Status) error {
+// checkBase raises a receipt's status as far as the base chain bears it out. A confirmation stands without the base node. So one
+// that is down fails only a wait that needs it, and a read that could take back a status which has been shown.
+func (c *Client) checkBase(ctx context.Context, receipt *Receipt, wait Status, paying bool) error {
 	if c.config.Base == nil {
 		return nil
 	}
-	if wait.Reached(Anchored) {
+	if wait.Reached(Anchored) || !paying && c.mayHaveShownAnchored(receipt.Height) {
 		return receipt.CheckBase(ctx, c.config.Base)
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.config.Patience/4)

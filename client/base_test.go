@@ -4,8 +4,11 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
+	"net/http"
 	"os"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,6 +16,7 @@ import (
 
 	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/client/clienttest"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -59,4 +63,45 @@ func TestOnlyTheBaseChainRaisesAStatusAndOnlyAWaitForThatNeedsIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestABaseNodeThatIsDownTakesNoStatusBack(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		var down atomic.Bool
+		watcher, receipt := r.withAnchors(func(context.Context) (bool, error) {
+			if down.Load() {
+				return false, errors.New("the base node is down")
+			}
+			return true, nil
+		})
+		config := watcher.Config()
+		config.HTTP = &http.Client{Transport: sharedTrick{r.Network, func(w http.ResponseWriter, request *http.Request, _ http.Handler) bool {
+			w.Header().Set(api.SeenHeader, fmt.Sprintf("%016x-ff", receipt.Header.Height))
+			if request.Method == http.MethodPost {
+				eachResult(api.Result{Status: api.Confirmed})(w, request)
+			} else {
+				clienttest.Reply(w, api.Receipt{Receipt: toHex(receipt)})
+			}
+			return true
+		}}}
+		watcher = must(client.New(config))
+		require.Equal(r, client.Final, must(watcher.Check(r.minute(), receipt.Transfer)).Status)
+		config.Height = receipt.Header.Height
+		for _, c := range []*client.Client{watcher, must(client.New(config))} { // the second has been restarted
+			down.Store(true)
+			_, err := c.Check(r.minute(), receipt.Transfer)
+			require.ErrorContains(r, err, "the base node is down")
+			require.True(r, r.submit(c, receipt.Transfer).Paid(), "a payment needs no base node")
+			time.AfterFunc(10*time.Second, func() { down.Store(false) })
+			require.Equal(r, client.Final, must(c.Check(r.minute(), receipt.Transfer)).Status)
+		}
+	})
+}
+
+func TestABaseNodeThatIsStartingDeniesNoBlock(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		starting := r.Gateway(clienttest.Saying(map[string]any{"": json.RawMessage(`{"result":null,"error":{"code":-28}}`)}))
+		_, err := client.BaseNode{URL: starting.URL, HTTP: r.HTTP()}.Holds(r.minute(), ledger.Hash{1})
+		require.ErrorContains(r, err, "starting")
+	})
 }

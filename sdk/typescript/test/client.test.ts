@@ -249,6 +249,18 @@ describe("a client", () => {
     assert.deepEqual([outcome.id, reached(outcome.status), lastHadToken], [paid!.id, true, true]);
   });
 
+  promise("takes no status back while its base node is down or starting", async (me, to) => {
+    const { id, transfer } = await honest.wallet(me).send({ to, amount: 5n });
+    const starting = async () => Response.json({ result: null, error: { code: -28 } });
+    const failures: (typeof fetch)[] = [];
+    const base = baseNode(devnet.base, (...request) => (failures.pop() ?? fetch)(...request));
+    const client = new Client({ gateways: [gateways[0]!], genesis, base });
+    await client.receipt(id, { wait: "final" });
+    failures.push(starting, () => Promise.reject(new Error("connection refused")));
+    assert.equal((await client.check(transfer, { timeoutMs: PATIENCE_MS })).status, "final");
+    assert.equal(failures.length, 0);
+  });
+
   promise("pays in bulk, proves which of two rivals won, and cancels", async (me, to) => {
     const [wallet, progress] = [honest.wallet(me), [] as number[]];
     const payments = Array.from({ length: 1100 }, (_, i) => ({ to, amount: 1n, memo: `row ${i}` }));
