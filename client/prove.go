@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -25,7 +26,7 @@ const (
 // the header; the rest are proven by the block's transfers, or by receipts if that is cheaper. Those transfers also
 // confirm any others that they have, so that a payout in many batches fetches each block once.
 func (c *Client) proveConfirmed(ctx context.Context, claimed []*Outcome, others ...*Outcome) error {
-	receipt, err := c.receipt(ctx, claimed[0].ID, "", true)
+	receipt, err := c.receipt(ctx, claimed[0].ID, "", request{paying: true, mayBeLost: true})
 	if err != nil {
 		return err
 	}
@@ -72,7 +73,7 @@ func (c *Client) proveRejected(ctx context.Context, sender ledger.Key, claimed [
 			o.reject(api.CodeExpired)
 		}
 	}
-	blocks, err := c.findUsers(ctx, sender, used)
+	blocks, unfinished := c.findUsers(ctx, sender, used)
 	for _, users := range blocks {
 		if err == nil {
 			err = c.proveConfirmed(ctx, users)
@@ -83,7 +84,7 @@ func (c *Client) proveRejected(ctx context.Context, sender ledger.Key, claimed [
 			}
 		}
 	}
-	return err
+	return cmp.Or(err, unfinished)
 }
 
 // yieldTo decides an outcome from another transfer with the same sender and nonce. If that one is
@@ -101,7 +102,7 @@ func (o *Outcome) yieldTo(user *Outcome) {
 }
 
 // findUsers returns the transfers that are said to have used some of a sender's nonces, by the
-// height of their block. None is proven yet.
+// height of their block. None is proven yet. With an error it returns those that it had found.
 func (c *Client) findUsers(ctx context.Context, sender ledger.Key, nonces map[uint64][]*Outcome) (map[uint64][]*Outcome, error) {
 	blocks, query := map[uint64][]*Outcome{}, HistoryQuery{Limit: 1000}
 	lowest, reached := uint64(math.MaxUint64), uint64(math.MaxUint64)
@@ -109,9 +110,9 @@ func (c *Client) findUsers(ctx context.Context, sender ledger.Key, nonces map[ui
 		lowest = min(lowest, nonce)
 	}
 	for page := 0; page < maxSearchPages && reached > lowest; page++ {
-		history, err := call[api.History](ctx, c, request{path: query.path(sender), paying: true}, nil)
+		history, err := call[api.History](ctx, c, request{path: query.path(sender), paying: true, mayBeLost: true}, nil)
 		if err != nil {
-			return nil, err
+			return blocks, err
 		}
 		for _, entry := range history.Transfers {
 			t, err := fromHex(entry.Raw, ledger.ParseTransfer)

@@ -38,14 +38,27 @@ func (c *Client) check(ctx context.Context, t ledger.Transfer, paying bool) (Out
 	if err := c.checkSigned(t); err != nil {
 		return Outcome{}, err
 	}
+	for misses := 0; ; misses++ {
+		outcome, err := c.checkOnce(ctx, t, paying)
+		if !isUnavailable(err) {
+			return outcome, err
+		}
+		// Its nonce was used in blocks that cannot be read now.
+		if c.pause(ctx, misses); ctx.Err() != nil {
+			return outcome, unanswered(ctx, err)
+		}
+	}
+}
+
+func (c *Client) checkOnce(ctx context.Context, t ledger.Transfer, paying bool) (Outcome, error) {
 	outcome := c.newOutcome(t)
-	receipt, err := c.receipt(ctx, outcome.ID, "", paying)
+	receipt, err := c.receipt(ctx, outcome.ID, "", request{paying: paying, mayBeLost: true})
 	if err == nil {
 		outcome.confirm(receipt)
-	} else if isRefusal(err) {
+	} else if isRefusal(err) || isUnavailable(err) {
 		err = c.proveRejected(ctx, t.From(), []*Outcome{&outcome})
 		if err == nil && outcome.Paid() && !paying { // at another fee, and that one's receipt was fetched with no token
-			if receipt, err = c.receipt(ctx, outcome.ID, "", false); err != nil {
+			if receipt, err = c.receipt(ctx, outcome.ID, "", request{}); err != nil {
 				return c.newOutcome(t), err
 			}
 			outcome.confirm(receipt)
@@ -183,6 +196,9 @@ func (c *Client) decide(ctx context.Context, batch, unsent []*Outcome, a answer,
 			o.Reason = fmt.Sprintf("waiting for %.80s", result.WaitingFor)
 		default:
 			o.Reason = fmt.Sprintf("refused for now: %.300s", cmp.Or(result.Detail, result.Code))
+			if result.Code == api.CodeUnavailable { // a gateway with a hole says so of every used nonce that it cannot explain
+				senders[o.Transfer.From()] = append(senders[o.Transfer.From()], o)
+			}
 		}
 	}
 	for _, claimed := range blocks {
@@ -217,7 +233,7 @@ func (c *Client) settle(ctx context.Context, outcomes []*Outcome, goal Status) {
 	for _, block := range blocks {
 		for misses := 0; ctx.Err() == nil && c.verifier.Err() == nil && !block[0].Status.Reached(goal); misses++ {
 			began := time.Now()
-			if receipt, err := c.receipt(ctx, block[0].ID, goal, true); err == nil {
+			if receipt, err := c.receipt(ctx, block[0].ID, goal, request{paying: true}); err == nil {
 				for _, o := range block {
 					o.confirm(receipt)
 				}

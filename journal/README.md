@@ -292,6 +292,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [clients-many-accounts-over-tls](bug-clients-many-accounts-over-tls.md) | A TypeScript stream of over 890 accounts never began. |
 | [clients-misspelt-goal](bug-clients-misspelt-goal.md) | TypeScript's `reached` called a rejected payment paid, if the goal was misspelt. |
 | [clients-new-folders-were-not-synced](bug-clients-new-folders-were-not-synced.md) | A power loss could take a new key or store away with its folder. |
+| [clients-old-hole-left-new-transfers-undecided](bug-clients-old-hole-left-new-transfers-undecided.md) | After one old hole, `cancel` never worked again, and a paid order could stay `pending`. |
 | [clients-one-refusal](bug-clients-one-refusal.md) | One liar's refusal ended a read while the honest gateway was busy. |
 | [clients-padded-token](bug-clients-padded-token.md) | A lying gateway could take back the base work in a client's token. |
 | [clients-python-siblings](bug-clients-python-siblings.md) | The Python client hid that it might have paid, and had three more of the other clients' bugs. |

@@ -1,6 +1,7 @@
 // Seeing signed transfers through: the same bytes again and again, until there is proof.
 
 import * as api from "./api.js";
+import { isUnavailable } from "./gateways.js";
 import { mustStop } from "./lineage.js";
 import { addTo, confirm, type Outcome, pendingOf, reached, type SendOptions } from "./outcome.js";
 import type { Prover } from "./prover.js";
@@ -92,10 +93,13 @@ async function decide(
       addTo(senders, outcome.transfer.from, outcome);
     } else {
       outcome.reason = status === "pending" ? `waiting for ${waiting_for}` : `refused for now: ${detail ?? code}`;
+      // A gateway with a hole says so of every used nonce that it cannot explain.
+      if (code === "unavailable") addTo(senders, outcome.transfer.from, outcome);
     }
   }
   for (const claimed of blocks.values()) await prover.proveConfirmed(claimed, signal, unsent);
-  for (const [sender, claimed] of senders) await prover.proveRejected(sender, claimed, signal);
+  for (const [sender, claimed] of senders)
+    await prover.proveRejected(sender, claimed, signal).catch((error) => isUnavailable(error) || Promise.reject(error));
 }
 
 /** Waits for the confirmed transfers to reach a status. One receipt speaks for a whole block. */

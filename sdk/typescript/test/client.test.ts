@@ -261,6 +261,26 @@ describe("a client", () => {
     assert.equal(failures.length, 0);
   });
 
+  promise("decides new transfers at a gateway that has an old hole", async (me, to) => {
+    const lost = { code: "unavailable", detail: "it has a hole", retry: true };
+    const holed: typeof fetch = async (url, init) => {
+      const response = await fetch(url, init);
+      if (response.status === 404) return Response.json(lost, { status: 503 });
+      if (!response.ok || init?.method !== "POST") return response;
+      const reply = await response.json();
+      const isRefused = (result: { status?: string; code?: string }) => result.code || result.status === "rejected";
+      return Response.json({ ...reply, results: reply.results.map((r: object) => (isRefused(r) ? lost : r)) });
+    };
+    const [client, deadline] = [
+      new Client({ gateways: [gateways[0]!], genesis, fetch: holed }),
+      { timeoutMs: PATIENCE_MS / 2 },
+    ];
+    const unsent = devnet.sign(me, { to, amount: 5n, nonce: 0 });
+    assert.equal((await client.check(unsent, deadline)).status, "pending");
+    assert.equal((await client.wallet(me).cancel(unsent, deadline)).status, "rejected");
+    assert.equal((await client.submit([unsent], deadline))[0]!.status, "rejected");
+  });
+
   promise("pays in bulk, proves which of two rivals won, and cancels", async (me, to) => {
     const [wallet, progress] = [honest.wallet(me), [] as number[]];
     const payments = Array.from({ length: 1100 }, (_, i) => ({ to, amount: 1n, memo: `row ${i}` }));

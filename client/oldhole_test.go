@@ -1,0 +1,93 @@
+package client_test
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/client/clienttest"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// withOldHole plays a gateway that has lost block 1. It cannot say that it lacks a transfer, or that another has used a nonce.
+func (r *rig) withOldHole() clienttest.Trick {
+	lost := api.NewProblem(api.CodeUnavailable, "block 1 is lost")
+	posts := clienttest.Editing("/batch", func(reply *api.BatchReply) {
+		for i, result := range reply.Results {
+			if result.Code == api.CodeNonceUsed || result.Code == api.CodeExpired || result.Height == 1 {
+				reply.Results[i], reply.Bundle = api.Result{ID: result.ID, Code: lost.Code, Retry: new(true)}, ""
+			}
+		}
+	})
+	history := clienttest.Editing("/transfers", func(page *api.History) {
+		page.Transfers, page.Next = slices.DeleteFunc(page.Transfers, func(t api.Transfer) bool { return t.Height == 1 }), "hole"
+	})
+	return func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
+		isLost := request.URL.Query().Get("cursor") == "hole"
+		if path, ok := strings.CutSuffix(request.URL.Path, "/receipt"); ok {
+			truth := httptest.NewRecorder()
+			honest.ServeHTTP(truth, httptest.NewRequestWithContext(request.Context(), http.MethodGet, path, nil))
+			var found api.Transfer
+			isLost = truth.Code != http.StatusOK || json.Unmarshal(truth.Body.Bytes(), &found) != nil || found.Height == 1
+		}
+		if isLost {
+			clienttest.Reply(w, lost)
+		}
+		return isLost || posts(w, request, honest) || history(w, request, honest)
+	}
+}
+
+func TestAnOldHoleLeavesNoNewTransferUndecided(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		old := r.paying(0, 0)
+		r.Seal(old)
+		c := r.connect(r.Gateway(r.withOldHole()), r.Gateway(r.withOldHole()))
+		unsent := r.paying(0, 1)
+		require.Equal(r, client.Pending, must(c.Check(r.minute(), unsent)).Status)
+		require.Equal(r, client.Rejected, must(c.NewWallet(ledger.DevKey(0), nil).Cancel(r.minute(), unsent)).Status)
+		require.Equal(r, client.Rejected, r.submit(c, unsent).Status)
+
+		expired := r.sign(1, ledger.Payment{To: shop, Amount: 5, ValidUntil: 1})
+		require.Equal(r, client.Rejected, must(c.Check(r.minute(), expired)).Status)
+
+		payment := ledger.Payment{To: shop, Amount: 5, Nonce: 2, Tag: ledger.NewTag()}
+		cheap := r.sign(0, payment)
+		payment.Fee++
+		r.Seal(r.sign(0, payment))
+		require.True(r, must(c.Check(r.minute(), cheap)).Paid())
+		outcomes := must(c.Submit(r.minute(), []ledger.Transfer{old, cheap, r.paying(0, 3)}, client.Options{}))
+		require.Equal(r, []any{client.Pending, true, true}, []any{outcomes[0].Status, outcomes[1].Paid(), outcomes[2].Paid()})
+	})
+}
+
+func TestAnOldHoleLetsNoFalseConfirmationStopAPayment(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		r.Seal()
+		swallowing := onPosts(eachResult(api.Result{Status: api.Confirmed, Height: 2}))
+		liar := r.Gateway(func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
+			return swallowing(w, request, honest) || r.withOldHole()(w, request, honest)
+		})
+		require.True(r, r.submit(r.connect(liar, r.Gateway(r.withOldHole())), r.paying(0, 0)).Paid())
+	})
+}
+
+func TestATransferInAHoleIsNeverCalledPendingByACheck(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		old := r.paying(0, 0)
+		r.Seal(old)
+		holed := r.Gateway(r.withOldHole())
+		_, err := r.connect(holed).Check(r.minute(), old)
+		require.ErrorIs(r, err, context.DeadlineExceeded)
+		time.AfterFunc(10*time.Second, func() { holed.Play(nil) })
+		require.True(r, must(r.connect(holed).Check(r.minute(), old)).Paid())
+	})
+}
