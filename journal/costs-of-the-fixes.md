@@ -123,6 +123,7 @@ Old and new nodes cannot work together, so all must be upgraded at once.
 | [storage-clock-hides-failed-sync](bug-storage-clock-hides-failed-sync.md) | Each write to an older file of a log makes and removes an empty file. |
 | [pool-size-fixed-at-start](bug-pool-size-fixed-at-start.md) | A producer's memory can grow as soon as `max_block_bytes` is raised. |
 | [storage-power-loss-in-pruning](bug-storage-power-loss-in-pruning.md) | One sync for each 32 blocks that are dropped. |
+| [gateway-dropped-as-it-became-final](bug-gateway-dropped-as-it-became-final.md) | A gateway with no history holds a few base intervals more of blocks: 0.5 GB for each, at peak load on Bitcoin. |
 
 ## Formats
 

@@ -19,6 +19,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
@@ -65,6 +66,8 @@ type Config struct {
 	DeferOpening bool
 	// KeepBodies stops the chain from dropping any body that Release has not allowed it to.
 	KeepBodies bool
+	// FinalGrace is the least time for which a body is kept after it has become final, so that clients can prove that it is.
+	FinalGrace time.Duration
 	// HoldForGateways is for a signer with KeepBodies. Its chain remembers how far it was Released, through
 	// snapshots and restarts, and keeps some Room on its disk.
 	HoldForGateways bool
@@ -108,6 +111,7 @@ type Chain struct {
 
 	dropMu       sync.Mutex // keeps CloseGap from lowering firstBody over bodies that are being dropped
 	droppedBelow uint64
+	grace        grace
 
 	writeMu  sync.Mutex // one change of the tip or the heads at a time
 	schedule schedule

@@ -237,6 +237,20 @@ func TestOnlyFinalBodiesBelowBothSnapshotsAreDropped(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestABodyIsKeptForAWhileAfterItHasBecomeFinal(t *testing.T) {
+	s := theStory(t)
+	c := s.tell(t, s.open(t, vfs.NewMem(), func(config *Config) { config.FinalGrace = time.Hour }), 200)
+	for _, step := range []struct {
+		later        time.Duration
+		final, first uint64
+	}{{time.Hour, 70, 1}, {time.Minute, 200, 1}, {time.Hour, 200, 64}, {time.Minute, 200, 64}, {time.Hour, 200, 2 * every}} {
+		c.grace.since = c.grace.since.Add(-step.later)
+		c.SetFinal(step.final)
+		require.NoError(t, c.dropBodies())
+		require.Equal(t, step.first, c.FirstBody())
+	}
+}
+
 func TestAnInstalledSnapshotCarriesOnInStepWithOthers(t *testing.T) {
 	s, disk := theStory(t), vfs.NewCrashableMem()
 	peer, c := s.tell(t, s.open(t, vfs.NewMem()), 2*every), s.tell(t, s.open(t, disk), every+3)

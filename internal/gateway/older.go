@@ -60,12 +60,17 @@ func (g *Gateway) floor() uint64 {
 	return max(g.index.Floor(), g.archivedThrough())
 }
 
+// dropped is the error of a gateway with no archive. Unless it is told of a hole, a client takes the failure for a passing
+// one, and asks again for ever.
+func dropped(through uint64) error {
+	return fmt.Errorf("this gateway keeps only recent blocks: %w", &archive.Hole{Span: chain.Span{First: 1, Last: through}, Lost: true})
+}
+
 // fromArchive runs a read of the archive, for blocks up to a height, with the request's slot released. All of
 // a request's reads together get archiveTimeout.
 func fromArchive[T any](req *request, through uint64, read func(context.Context) (T, error)) (result T, err error) {
 	if req.archive == nil {
-		// Unless it is told of a hole, a client takes the failure for a passing one, and asks again for ever.
-		return result, fmt.Errorf("this gateway keeps only recent blocks: %w", &archive.Hole{Span: chain.Span{First: 1, Last: through}, Lost: true})
+		return result, dropped(through)
 	}
 	if req.archiveSpent >= archiveTimeout || req.inline {
 		return result, errArchiveSlow

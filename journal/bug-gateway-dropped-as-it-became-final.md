@@ -1,0 +1,14 @@
+# A gateway with no history dropped a block as it became final, so no client could prove that
+
+**Found by** a tester of the clients, on real processes.
+
+**How it showed.** At a gateway with `--history none`, `Incoming` for final payments credited none of ten, and gave no error, in Go and in TypeScript. Six of ten `send --wait final` stayed `anchored`.
+It takes a chain on which finality comes later than two snapshots, as it does on Bitcoin under load.
+
+**Cause.** Finality was then the last condition for dropping a block, so the drop raced the clients that waited for it. While the index still had the block, the refusal named no hole, so `Incoming` asked again for ever.
+
+**Fix.** Such a gateway keeps a block for at least a base interval after it has become final, and for at least a minute. It names every dropped block as a hole, so a client that comes later gets a `HoleError`.
+
+**Test.** `TestABodyIsKeptForAWhileAfterItHasBecomeFinal`, `TestOnlyAGatewayWithNoHistoryGivesFinalBlocksAGrace` and `TestAGatewayThatKeepsNoHistoryNamesADroppedBlockAsAHoleWhileItsIndexStillHasIt`.
+
+**Cost.** Such a gateway holds a few base intervals more of blocks. By calculation that is 0.5 GB for each, at 5,000 transfers a second on Bitcoin.
