@@ -445,3 +445,17 @@ func TestAnOutageOfTheStoreHasNoOrderRejected(t *testing.T) {
 		require.EqualValues(r, 3, r.received())
 	})
 }
+
+// Gateways refuse such a payment until its receiver exists, and hold every later nonce behind it.
+func TestSmallPaymentsToAccountsThatAPayoutOpensHoldUpNoOther(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		r.SetPrices(0, 100)
+		payments := []client.Payment{{To: dev(100), Amount: 100}, {To: dev(100), Amount: 99}, five, five, {To: dev(101), Amount: 100}}
+		var nonces []uint64
+		for i, o := range must(r.wallet(r.honest).SendAll(r.minute(), payments, client.Options{})) {
+			require.Equal(r, []any{true, payments[i].Amount}, []any{o.Paid(), o.Transfer.Amount()})
+			nonces = append(nonces, o.Transfer.Nonce())
+		}
+		require.Equal(r, []uint64{0, 4, 1, 2, 3}, nonces)
+	})
+}

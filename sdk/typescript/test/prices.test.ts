@@ -141,3 +141,18 @@ test("a wallet keeps the fees of the gaps that it must fill", { timeout: PATIENC
   assert.ok(reached((await wallet.send({ to, amount: most })).status));
   assert.ok(reached((await wallet.send({ ref: "queued", to, amount: 5n })).status));
 });
+
+test("small payments to accounts that a payout opens hold up no other", { timeout: PATIENCE_MS }, async (t) => {
+  const devnet = await startDevnet("--producers", "1", "--reserve", "100");
+  t.after(() => devnet.stop());
+  const payments = [0, 1].flatMap(() => {
+    const to = PrivateKey.generate().address;
+    return [100n, 99n].map((amount) => ({ to, amount }));
+  });
+  const outcomes = await devnet.connect().wallet(PrivateKey.dev(0)).sendAll(payments, { timeoutMs: PATIENCE_MS });
+  assert.ok(outcomes.every(({ status }) => reached(status)));
+  assert.deepEqual(
+    outcomes.map(({ transfer }) => transfer.nonce),
+    [0, 2, 1, 3],
+  );
+});
