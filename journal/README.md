@@ -160,6 +160,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [storage-bucket-went-back](bug-storage-bucket-went-back.md) | A running gateway did not notice that its bucket had been emptied or restored. |
 | [storage-clock-hides-failed-sync](bug-storage-clock-hides-failed-sync.md) | A clock that was set back hid a failed sync. |
 | [storage-commands-did-not-sync](bug-storage-commands-did-not-sync.md) | A power cut just after `init` left an empty config. |
+| [storage-copied-segments-and-sql](bug-storage-copied-segments-and-sql.md) | A hole that was filled by copying stayed in the files for SQL. |
 | [storage-days-left-counted-the-reserve](bug-storage-days-left-counted-the-reserve.md) | A signer stopped voting while it said that its disk had ten days left. |
 | [storage-dead-gateway-moved](bug-storage-dead-gateway-moved.md) | One gateway could make signers misplace a dead one's bucket. |
 | [storage-disk-away-at-a-start](bug-storage-disk-away-at-a-start.md) | Half a second of failed reads at a start erased the newest blocks. |
@@ -183,6 +184,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [storage-reserve-grew-at-a-switch](bug-storage-reserve-grew-at-a-switch.md) | Raising the largest block made signers full, and stopped payments. |
 | [storage-retention-lowered](bug-storage-retention-lowered.md) | A signer whose retention was lowered took the blocks that it had skipped for archived. |
 | [storage-snapshot-outlasted](bug-storage-snapshot-outlasted.md) | A node on a slow link may never finish a snapshot. **Open.** |
+| [storage-unlisted-gateway-came-first](bug-storage-unlisted-gateway-came-first.md) | An unlisted gateway wrote a shared bucket's first manifest, and the listed gateway stopped archiving. |
 | [storage-unread-block-ended-vouching](bug-storage-unread-block-ended-vouching.md) | One damaged block on a gateway's disk kept signers from pruning. |
 | [storage-unread-blocks-released](bug-storage-unread-blocks-released.md) | A gateway dropped blocks that it had failed to read, and so had not archived. |
 | [storage-unread-copies-dropped](bug-storage-unread-copies-dropped.md) | Signers dropped the last copies of final blocks because their reads failed for some seconds. |

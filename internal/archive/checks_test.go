@@ -147,6 +147,20 @@ func TestAWriteCountsOnlyIfTheSameBytesComeBack(t *testing.T) {
 	})
 }
 
+func TestAGatewayThatIsNotListedDoesNotWriteTheFirstManifestOfTheListedOnesBucket(t *testing.T) {
+	far(t, func(t *testing.T) {
+		s, in := tell(2, 1), newBucket()
+		s.genesis.Settings.Gateways = ledger.Members{{Name: "a", Key: ledger.KeyOf(ledgertest.Key("a"))}}
+		listed, unlisted := s.open(t, in, "a"), s.open(t, in, "b")
+		for _, x := range []*site{unlisted, listed} {
+			x.disk.notFinal.Store(2 * SegmentBlocks)
+			x.settle().disk.notFinal.Store(0)
+		}
+		require.ErrorIs(t, unlisted.drain(unlisted.sealer.step), errUnlisted)
+		require.Equal(t, s.last(), listed.settle().Through())
+	})
+}
+
 func TestAGatewayThatIsNotListedWritesNothingIntoTheListedOnesBucket(t *testing.T) {
 	far(t, func(t *testing.T) {
 		s, in := tell(8, 1), newBucket()

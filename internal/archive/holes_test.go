@@ -223,6 +223,31 @@ func TestAGatewayStartsFromThePartialSegmentThatLacksLeast(t *testing.T) {
 	})
 }
 
+func TestAHoleThatIsFilledByCopyingSegmentsIsFilledForSQLToo(t *testing.T) {
+	far(t, func(t *testing.T) {
+		s, other, in := tell(3, 1), newBucket(), newBucket()
+		s.open(t, other, "a").settle()
+		x := s.open(t, in, "a").restarted(100).settle()
+		x.repair(noPeers{})
+		contents := func(b *testBucket, prefix string) map[string][]byte {
+			objects := map[string][]byte{}
+			for _, name := range b.named(prefix) {
+				data, err := b.Bucket.Get(t.Context(), name, 0, 1<<30)
+				require.NoError(t, err)
+				objects[name] = data
+			}
+			return objects
+		}
+		for name, data := range contents(other, "segments/") {
+			require.NoError(t, in.Bucket.Put(t.Context(), name, data))
+		}
+		x.repair(noPeers{})
+		require.Zero(t, x.Unfilled().Len())
+		require.Equal(t, other.named("transfers/"), in.named("transfers/"))
+		require.Equal(t, contents(other, "transfers/"), contents(in, "transfers/"))
+	})
+}
+
 func TestACopyOnTheDiskStaysThereUntilItHasFilledItsHole(t *testing.T) {
 	far(t, func(t *testing.T) {
 		_, _, x := holed(t)

@@ -80,3 +80,21 @@ func (w *parquetWriter) flush(ctx context.Context) error {
 	}
 	return w.archive.put(ctx, fmt.Sprintf("transfers/date=%s/%012d.parquet", w.date, w.first), w.file.Bytes())
 }
+
+// writeTable writes the files of a whole segment that is in the bucket.
+func (a *Archive) writeTable(ctx context.Context, m *manifest) error {
+	if a.config.NoParquet || !a.mayWrite() {
+		return nil
+	}
+	table := parquetWriter{archive: a}
+	for i := range m.blocks {
+		block, err := m.blocks[i].read(ctx, a)
+		if err != nil {
+			return err
+		}
+		if err := table.add(ctx, block, a.idsOf(block)); err != nil {
+			return err
+		}
+	}
+	return table.flush(ctx)
+}

@@ -40,6 +40,9 @@ func (s *sealer) step(ctx context.Context) (worked bool, err error) {
 		if err := errors.Join(s.discover(ctx), s.check()); err != nil {
 			return false, err
 		}
+		if err := s.claim(ctx); err != nil {
+			return false, err
+		}
 		s.discovered = time.Now()
 	}
 	if err := s.check(); err != nil {
@@ -52,6 +55,11 @@ func (s *sealer) step(ctx context.Context) (worked bool, err error) {
 	}
 	if err := s.discoverAt(ctx, next); err != nil || s.catalog.Load().segments() > next {
 		return true, err
+	}
+	if next == 0 {
+		if err := s.heedClaim(ctx); err != nil {
+			return false, err
+		}
 	}
 	sealed := make([]*manifest, min(due-next, uint64(max(1, runtime.GOMAXPROCS(0)/coresPerSealer))))
 	errs := make([]error, len(sealed))
@@ -75,6 +83,27 @@ func (s *sealer) step(ctx context.Context) (worked bool, err error) {
 		}
 	}
 	return true, s.check()
+}
+
+// listedObject says that a listed gateway uses the bucket. Before the first manifest, nothing else does.
+const listedObject = "listed"
+
+func (a *Archive) claim(ctx context.Context) error {
+	if a.catalog.Load().segments() > 0 || !a.everListed(ledger.KeyOf(a.config.Key)) {
+		return nil
+	}
+	return a.bucket.Put(ctx, listedObject, []byte{0})
+}
+
+// heedClaim comes before a bucket's first manifest is written.
+func (a *Archive) heedClaim(ctx context.Context) error {
+	_, err := a.get(ctx, listedObject, 0, 1)
+	if errors.Is(err, ErrDamaged) {
+		return nil
+	} else if err == nil {
+		a.shared.Store(true)
+	}
+	return err
 }
 
 func (a *Archive) sealFromDisk(ctx context.Context, segment uint64) (*manifest, error) {
@@ -146,10 +175,7 @@ func (a *Archive) seal(ctx context.Context, heads []ledger.Signed, source bodySo
 			block, table.off = &ledger.Block{Head: heads[i].Head}, true // or its files would be cut elsewhere than the whole segment's
 			m.missing |= 1 << i
 		}
-		ids := make([]ledger.Hash, len(block.Transfers))
-		for position, t := range block.Transfers {
-			ids[position] = t.ID(a.chainID)
-		}
+		ids := a.idsOf(block)
 		entries[i] = runs.EntriesOf(block, ids)
 		pages.add(&heads[i], block)
 		if len(pages.object) >= objectBytes {
@@ -172,6 +198,14 @@ func (a *Archive) seal(ctx context.Context, heads []ledger.Signed, source bodySo
 		return nil, err
 	}
 	return m, noteReadBack(ctx)
+}
+
+func (a *Archive) idsOf(block *ledger.Block) []ledger.Hash {
+	ids := make([]ledger.Hash, len(block.Transfers))
+	for position, t := range block.Transfers {
+		ids[position] = t.ID(a.chainID)
+	}
+	return ids
 }
 
 // A pageWriter gathers blocks into objects, and records them in a manifest.

@@ -1,0 +1,13 @@
+# An unlisted gateway wrote a shared bucket's first manifest, and the listed gateway stopped archiving
+
+**How it showed.** A listed and an unlisted gateway shared a bucket from a network's founding. In two runs of five the unlisted one wrote the first manifest. The listed one refused it, raised `archive_failing`, and archived nothing. Nothing was lost.
+
+**Found by** a tester of the operator's tools, on real processes.
+
+**Cause.** An unlisted gateway keeps out of a bucket that others use, but it knew of others only from their manifests.
+
+**Fix.** While a bucket has no manifest, a listed gateway writes the object `listed` into it, at its start and once a minute. An unlisted gateway looks for that object before it writes the first manifest.
+
+**Test.** `TestAGatewayThatIsNotListedDoesNotWriteTheFirstManifestOfTheListedOnesBucket`.
+
+**Cost.** A new object of one byte. A bucket that an unlisted gateway has begun before any listed one came is still that gateway's own, and the listed one's alarm says what to do.
