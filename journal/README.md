@@ -249,6 +249,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [gateway-dropped-as-it-became-final](bug-gateway-dropped-as-it-became-final.md) | A gateway with no history dropped a block as it became final, so no client could prove that. |
 | [gateway-halted-and-a-newer-token](bug-gateway-halted-and-a-newer-token.md) | A halted gateway answered a newer token from its final height. |
 | [gateway-liars-vouch](bug-gateway-liars-vouch.md) | Lying signers could vouch for a gateway that was behind. **Open.** |
+| [gateway-paused-answered-at-once](bug-gateway-paused-answered-at-once.md) | A gateway that had been paused answered from before the pause. |
 | [gateway-paused-machine](bug-gateway-paused-machine.md) | A gateway whose virtual machine had been paused gave old balances. **Open.** |
 | [gateway-reads-starve-payments](bug-gateway-reads-starve-payments.md) | A flood of wallets starved a gateway's payments with its reads. **Open.** |
 | [gateway-replies-could-be-cached](bug-gateway-replies-could-be-cached.md) | A cache in front of a gateway could serve old balances. |
