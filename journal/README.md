@@ -138,6 +138,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [pool-backlog-in-no-order](bug-pool-backlog-in-no-order.md) | A backlog that was retried in no order was held to a trickle. |
 | [pool-greediest-after-a-block](bug-pool-greediest-after-a-block.md) | After a block, a producer's pool refused a gateway that had queued nothing. |
 | [pool-hand-off-in-a-flood](bug-pool-hand-off-in-a-flood.md) | In a flood, a hand-off cost further honest producers their turns. **Open.** |
+| [pool-lost-batches-silenced-a-gateway](bug-pool-lost-batches-silenced-a-gateway.md) | A few dropped batches silenced a gateway for 12 s. |
 | [pool-size-fixed-at-start](bug-pool-size-fixed-at-start.md) | A producer's pool kept the size that it had at the start. |
 | [relay-asks-of-forgers](bug-relay-asks-of-forgers.md) | Forgers could take a signer past its budget of bytes (partly open). **Open.** |
 | [relay-copies-from-the-producer](bug-relay-copies-from-the-producer.md) | A region that lacked a chunk asked the producer all at once. |
@@ -249,6 +250,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [gateway-dropped-as-it-became-final](bug-gateway-dropped-as-it-became-final.md) | A gateway with no history dropped a block as it became final, so no client could prove that. |
 | [gateway-halted-and-a-newer-token](bug-gateway-halted-and-a-newer-token.md) | A halted gateway answered a newer token from its final height. |
 | [gateway-liars-vouch](bug-gateway-liars-vouch.md) | Lying signers could vouch for a gateway that was behind. **Open.** |
+| [gateway-no-sponsor](bug-gateway-no-sponsor.md) | A gateway that reached no listed gateway stayed ready, and kept its wallets waiting. |
 | [gateway-paused-answered-at-once](bug-gateway-paused-answered-at-once.md) | A gateway that had been paused answered from before the pause. |
 | [gateway-paused-machine](bug-gateway-paused-machine.md) | A gateway whose virtual machine had been paused gave old balances. **Open.** |
 | [gateway-reads-starve-payments](bug-gateway-reads-starve-payments.md) | A flood of wallets starved a gateway's payments with its reads. **Open.** |

@@ -16,3 +16,7 @@ That now happens before the client's own wait, so a payment that is then accepte
 **Test.** `TestAGatewayThatWasPausedHearsTheSignersBeforeItSaysPendingOrGivesAStatus` and `TestAGatewayThatWasPausedTakesAPaymentWhoseFundsCameMeanwhile`.
 
 **Cost.** At a gateway that gets blocks but hears no signers, those replies take 1.5 s for as long as that lasts, and not only for the first 8 s. A refused transfer's signature is checked twice if a block comes during its request.
+
+**A longer pause.** The same tester paused a gateway for 60 s under load. It then needed more than 1.5 s to catch up, and so still refused a final payment for lack of funds, though the signers had told it that it lacked blocks.
+Such a refusal, and a reply that would be `pending`, now become `behind`. A gateway that is cut off still says `pending`, with that reason. The test is `TestAGatewayThatIsStillCatchingUpNeitherRefusesATransferForFundsNorCallsItPending`.
+A new payment at a gateway that is over 1.5 s behind the signers can therefore get `behind`, though it has been passed on. Sending it again is safe.

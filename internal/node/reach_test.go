@@ -3,7 +3,9 @@ package node
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -146,6 +148,78 @@ func TestAGatewayThatIsNotListedPaysThroughOneThatIs(t *testing.T) {
 		require.EqualValues(t, 1, c.gateway.nonce())
 		listed.start()
 		c.until("the transfer is confirmed", func() bool { return c.gateway.nonce() == 2 })
+	})
+}
+
+// addUnlisted starts a gateway that is not listed. wrap may change what it sees of the network.
+func (c *cluster) addUnlisted(wrap func(peer.Network) peer.Network) *host {
+	h := &host{cluster: c, config: c.gateway.config}
+	h.config.Key, h.config.FS = ledgertest.Key("stranger"), vfs.NewMem()
+	h.config.Connect = func(handler peer.Handler) (peer.Network, error) { return wrap(c.plug(h.key(), handler)), nil }
+	h.start()
+	c.t.Cleanup(func() { h.stop() })
+	c.until("the unlisted gateway has caught up", h.caughtUp)
+	return h
+}
+
+// A sponsor is linked before it has caught up, which here takes as long as its base node is away.
+func TestAPaymentGoesOnSoonAfterASponsorThatWasCatchingUpIsReady(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, down := newCluster(t, 1), new(atomic.Bool)
+		c.start()
+		c.confirm(0)
+		require.NoError(t, c.baseChain.Mine(t.Context()))
+		unlisted := c.addUnlisted(func(n peer.Network) peer.Network { return n })
+		c.gateway.stop()
+		down.Store(true)
+		c.gateway.config.Source = downSource{c.gateway.config.Source, down}
+		c.gateway.start()
+		require.NoError(t, unlisted.Outbox().Submit(t.Context(), []ledger.Transfer{c.payment(1)})[0])
+		time.Sleep(11 * time.Second)
+		require.False(t, c.gateway.caughtUp())
+		down.Store(false)
+		c.until("the sponsor has caught up", c.gateway.caughtUp)
+		time.Sleep(3 * c.genesis.BlockInterval())
+		require.EqualValues(t, 2, unlisted.nonce())
+	})
+}
+
+// A hiding network has no link to one peer while hidden is set.
+type hiding struct {
+	peer.Network
+	key    ledger.Key
+	hidden *atomic.Bool
+}
+
+func (h hiding) Connected() []ledger.Key {
+	return slices.DeleteFunc(h.Network.Connected(), func(key ledger.Key) bool { return key == h.key && h.hidden.Load() })
+}
+
+// If every listed gateway is down, no other would do better, and operators need this one's answers to list another.
+func TestAGatewayThatReachesNoListedOneIsCutOffOnlyWhileOthersPay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, hidden := newCluster(t, 1), new(atomic.Bool)
+		c.start()
+		unlisted := c.addUnlisted(func(n peer.Network) peer.Network { return hiding{n, c.gateway.key(), hidden} })
+		cutOff := func() bool { return unlisted.State().CutOff }
+		hidden.Store(true)
+		c.confirm(0)
+		c.never("it holds no payment, and is cut off", 5*time.Second, cutOff)
+
+		stuck := ledger.Payment{To: ledger.Key{1}, Amount: 1}.Sign(c.genesis.ChainID(), ledger.DevKey(1))
+		require.NoError(t, unlisted.Outbox().Submit(t.Context(), []ledger.Transfer{stuck})[0])
+		c.never("nobody pays, and it is cut off", 20*time.Second, cutOff)
+		c.confirm(1)
+		time.Sleep(time.Second)
+		c.never("others pay, and it keeps its wallets", 5*time.Second, func() bool { return !cutOff() })
+		time.Sleep(passedOverFor)
+		require.False(t, cutOff(), "the listed gateway may have died since")
+
+		c.confirm(2)
+		c.until("it is cut off again", cutOff)
+		hidden.Store(false)
+		time.Sleep(time.Second)
+		require.False(t, cutOff())
 	})
 }
 

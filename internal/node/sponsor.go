@@ -14,7 +14,12 @@ import (
 type sponsor struct {
 	key      ledger.Key
 	chosenAt time.Time
+	// While there is none: when a block last brought other gateways' transfers, though this one's were overdue.
+	passedOverAt time.Time
 }
+
+// passedOverFor is how long such a block shows that some listed gateway works.
+const passedOverFor = 10 * time.Second
 
 // choose keeps to one listed gateway, so that a sender's nonces stay together. It goes on to the next if that one's
 // link is down, or if transfers have waited there for longer than a producer may keep them. It returns the zero key
@@ -29,11 +34,23 @@ func (s *sponsor) choose(tip *ledger.Tip, connected []ledger.Key, backlog time.D
 	patience := tenure.DefaultTiming.WaitLimit(tip.Genesis.BlockInterval())
 	switch i := slices.Index(choices, s.key); {
 	case len(choices) == 0:
-		*s = sponsor{}
+		s.key = ledger.Key{}
 	case i < 0:
-		*s = sponsor{choices[rand.IntN(len(choices))], now}
+		*s = sponsor{key: choices[rand.IntN(len(choices))], chosenAt: now}
 	case min(backlog, now.Sub(s.chosenAt)) > patience:
-		*s = sponsor{choices[(i+1)%len(choices)], now}
+		*s = sponsor{key: choices[(i+1)%len(choices)], chosenAt: now}
 	}
 	return s.key
+}
+
+// isStranded reports whether the gateway's transfers wait for want of a sponsor, while those of others get in. If nobody's do,
+// every listed gateway may be down, and operators then need this one's answers in order to list another.
+func (s *sponsor) isStranded(tip *ledger.Tip, blockAt time.Time, backlog time.Duration) bool {
+	if s.key != (ledger.Key{}) || backlog <= tenure.DefaultTiming.WaitLimit(tip.Genesis.BlockInterval()) {
+		return false
+	}
+	if tip.Count > 0 {
+		s.passedOverAt = blockAt
+	}
+	return time.Since(s.passedOverAt) < passedOverFor
 }

@@ -51,3 +51,13 @@ func (o *Outbox) ReceiveDetoured(from ledger.Key, known bool, frame []byte) {
 	// of them can cause, does not count.
 	o.config.Network.Send(from, peer.Bulk, message{kind: kindAck, serial: m.serial, full: slices.Contains(refusals, ErrOverloaded)}.encode())
 }
+
+// Decline is Receive for a peer whose transfers this gateway does not pass on, as while it catches up. It answers a batch as
+// full, so that the peer sends it again after the next block. Silence would have the peer wait ever longer.
+func (o *Outbox) Decline(from ledger.Key, frame []byte) {
+	if m, ok := decode(frame); ok && m.kind == kindBatch {
+		o.config.Network.Send(from, peer.Bulk, message{kind: kindAck, serial: m.serial, full: true}.encode())
+	} else {
+		o.Receive(from, frame)
+	}
+}

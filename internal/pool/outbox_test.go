@@ -223,6 +223,20 @@ func TestALostFrameIsSentAgainWithoutWaitingForABlock(t *testing.T) {
 	})
 }
 
+func TestSeveralLostFramesDoNotSilenceAProducerThatHasAnsweredSince(t *testing.T) {
+	withRig(t, options{}, func(r *rig) {
+		r.setTamper(func([]byte) []byte { return nil })
+		for nonce := range uint64(5) {
+			r.submit(0, pay(0, nonce))
+			r.pass(2 * reviewEvery)
+		}
+		r.setTamper(nil)
+		r.submit(0, pay(1, 0))
+		r.pass(ackWait + 2*reviewEvery)
+		require.Equal(r, 6, r.pool.Len())
+	})
+}
+
 func TestWhatTheProducerEvictedIsSentAgainOnceItCanExecute(t *testing.T) {
 	withRig(t, options{pool: 20}, func(r *rig) {
 		r.submit(0, payments(0, 1, 10)...)
