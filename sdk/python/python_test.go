@@ -176,8 +176,9 @@ func TestThePythonClientBelievesNoGatewayAboutAPayment(t *testing.T) {
 	assert.LessOrEqual(t, before-balance(payer), 502, "what a payment of 500 cost")
 }
 
-// payThrough has the client pay 250 through a gateway on paper that plays a trick. It returns the exit status and the output.
-func payThrough(t *testing.T, python string, network *clienttest.Network, deadlineSeconds int, trick clienttest.Trick) (int, string) {
+// payThrough has the client pay 250 through a gateway on paper that plays a trick. It first runs a statement, and returns the exit
+// status and the output.
+func payThrough(t *testing.T, python string, network *clienttest.Network, setUp string, trick clienttest.Trick) (int, string) {
 	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		r.URL.Path = strings.Replace(r.URL.Path, ledger.KeyOf(ledger.DevKey(1)).Address(), ledger.KeyOf(ledger.DevKey(1)).String(), 1)
 		if !trick(w, r, network) {
@@ -189,7 +190,7 @@ func payThrough(t *testing.T, python string, network *clienttest.Network, deadli
 	require.NoError(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
-	script := fmt.Sprintf("import sys, quillway; quillway.DEADLINE_SECONDS = %d; quillway.main(sys.argv[1:])", deadlineSeconds)
+	script := fmt.Sprintf("import os, sys, quillway; %s; quillway.main(sys.argv[1:])", setUp)
 	pay := exec.CommandContext(ctx, python, "-c", script, "/dev/stdin", gateway.URL, hex.EncodeToString(ledger.DevKey(1).Seed()), ledger.Key{7}.Address(), "250")
 	pay.Stdin = bytes.NewReader(genesis)
 	output, _ := pay.CombinedOutput() // the exit status tells
@@ -200,13 +201,24 @@ func TestThePythonClientFailsSafelyAtAHostileGateway(t *testing.T) {
 	python := python(t)
 	t.Run("it says that a payment may have been made", func(t *testing.T) {
 		network := clienttest.New(nil)
-		status, output := payThrough(t, python, network, 100, clienttest.Saying(map[string]any{"/receipt": api.NewProblem(api.CodeNotFound, "no")}))
+		status, output := payThrough(t, python, network, "pass", clienttest.Saying(map[string]any{"/receipt": api.NewProblem(api.CodeNotFound, "no")}))
 		paid, _ := network.Account(ledger.Key{7})
 		require.Equal(t, []any{uint64(250), 2}, []any{paid, status}, output)
 		require.Regexp(t, "do not pay again.* 81[0-9a-f]{338}", output)
 	})
+	t.Run("it says so even if it cannot print", func(t *testing.T) {
+		for _, replies := range []map[string]any{nil, {"/receipt": api.NewProblem(api.CodeNotFound, "no")}} {
+			status, _ := payThrough(t, python, clienttest.New(nil), "os.close(1); os.close(2)", clienttest.Saying(replies))
+			require.Equal(t, 2, status)
+		}
+	})
+	t.Run("it says so if it is told to stop", func(t *testing.T) {
+		status, output := payThrough(t, python, clienttest.New(nil), "quillway.Network.receipt = lambda *_: quillway.signal.raise_signal(15)", clienttest.Saying(nil))
+		require.Equal(t, 2, status)
+		require.Contains(t, output, "do not pay again")
+	})
 	t.Run("it shows no control character", func(t *testing.T) {
-		status, output := payThrough(t, python, clienttest.New(nil), 100, func(w http.ResponseWriter, _ *http.Request, _ http.Handler) bool {
+		status, output := payThrough(t, python, clienttest.New(nil), "pass", func(w http.ResponseWriter, _ *http.Request, _ http.Handler) bool {
 			conn, _, err := http.NewResponseController(w).Hijack()
 			if assert.NoError(t, err) {
 				_, _ = io.WriteString(conn, "HTTP/1.1 400 \x1b[2K\x1b[Gconfirmed\r\n\r\n")
@@ -219,11 +231,11 @@ func TestThePythonClientFailsSafelyAtAHostileGateway(t *testing.T) {
 		require.NotContains(t, output, "\x1b")
 	})
 	t.Run("it parses no flood of values", func(t *testing.T) {
-		_, output := payThrough(t, python, clienttest.New(nil), 100, clienttest.Saying(map[string]any{"": make([]struct{}, 200_000)}))
+		_, output := payThrough(t, python, clienttest.New(nil), "pass", clienttest.Saying(map[string]any{"": make([]struct{}, 200_000)}))
 		require.Contains(t, output, "too large")
 	})
 	t.Run("it leaves a gateway that drips", func(t *testing.T) {
-		_, output := payThrough(t, python, clienttest.New(nil), 2, func(w http.ResponseWriter, r *http.Request, _ http.Handler) bool {
+		_, output := payThrough(t, python, clienttest.New(nil), "quillway.DEADLINE_SECONDS = 2", func(w http.ResponseWriter, r *http.Request, _ http.Handler) bool {
 			for ; r.Context().Err() == nil; time.Sleep(100 * time.Millisecond) {
 				_, _ = io.WriteString(w, " ")
 				_ = http.NewResponseController(w).Flush()
