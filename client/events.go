@@ -85,7 +85,9 @@ func (c *Client) Events(ctx context.Context, s Subscription) iter.Seq2[Event, er
 				// show it: behind a load balancer, it may be another gateway's.
 				s = before
 			default:
-				doubt.refused[gateway] = isBehind(err)
+				if doubt.refused[gateway] = isBehind(err); doubt.refused[gateway] {
+					doubt.recall(gateway) // the false token may have come since the stream began
+				}
 			}
 			notBefore[i%count] = retryAt(c.report(ctx, gateway, err))
 			refusals++

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -276,26 +277,62 @@ func TestATokensWorkIsGivenUpExactlyWhenAYoungerBlockIsFinal(t *testing.T) {
 	onPaper(t, func(r *rig) {
 		first, second := r.Gateway(nil), r.Gateway(nil)
 		c := r.connect(first, second)
-		for _, height := range []uint64{10, 20} { // the wait for one token does not count for the next
+		for _, height := range []uint64{10, 20} { // the first token comes true, and its wait does not count for the next
 			work := int(height) * 10
 			first.Play(readingAt(r, height-1, work, 1, api.Final))
 			second.Play(always(hanging))
 			must(c.Status(r.minute()))
 			first.Play(always(hanging))
 			for _, lagging := range []clienttest.Trick{
-				readingAt(r, 0xffffffff, 5, 1, api.Final), // a liar that shares its address
-				readingAt(r, height, 5, 1, api.Final),
-				readingAt(r, height+5, 6, height, api.Final),
-				readingAt(r, height+5, 7, height+1, api.Anchored),
+				readingAt(r, 0xffffffff, work-9, height-9, api.Final), // a liar that shares its address
+				readingAt(r, height, work-9, height-9, api.Final),
+				readingAt(r, height+5, work-8, height, api.Final),
+				readingAt(r, height+5, work-7, height+1, api.Anchored),
 			} {
 				second.Play(lagging)
 				_, err := c.Status(r.minute())
 				require.ErrorIs(r, err, context.DeadlineExceeded, "it was shown less of the base chain")
 			}
-			second.Play(readingAt(r, height+5, 8, height+1, api.Final))
-			must(c.Status(r.within(25 * time.Second)))
+			time.AfterFunc(20*time.Second, func() { second.Play(readingAt(r, height+5, max(work-6, 100), height+1, api.Final)) })
+			must(c.Status(r.within(45 * time.Second)))
 		}
+
+		r.Log("The second token was false, so the client knows that a gateway lies.")
+		first.Play(readingAt(r, 25, 300, 1, api.Final))
+		second.Play(always(hanging))
+		must(c.Status(r.minute()))
+		first.Play(always(hanging))
+		second.Play(readingAt(r, 25, 250, 21, api.Final))
+		must(c.Status(r.within(25 * time.Second)))
 	})
+}
+
+// The liar's replies have a token and nothing else, so every call goes on to the honest gateway, and then back to the liar.
+func TestALiarThatRepeatsOrRaisesItsTokenEndsNoReadAndNoStream(t *testing.T) {
+	for _, format := range []string{"00000000ffff%04x-", "0000000000000001-ffff%04x"} {
+		for _, step := range []int64{0, 1} {
+			for _, streams := range []bool{false, true} {
+				onPaper(t, func(r *rig) {
+					var lies atomic.Int64
+					began := time.Now()
+					c := r.connect(r.Gateway(always(func(w http.ResponseWriter, _ *http.Request) {
+						w.Header().Set(api.SeenHeader, fmt.Sprintf(format, lies.Add(step)))
+					})), r.Gateway(func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
+						height := 1 + uint64(time.Since(began)/time.Second)
+						return readingAt(r, height, 5, height, api.Final)(w, request, honest)
+					}))
+					if !streams {
+						must(c.Status(r.minute()))
+						return
+					}
+					for _, err := range c.Events(r.minute(), client.Subscription{}) {
+						require.NoError(r, err)
+						break
+					}
+				})
+			}
+		}
+	}
 }
 
 func TestASavedTokensWorkIsGivenUpOnlyOnceItsBlocksAreFinal(t *testing.T) {

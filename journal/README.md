@@ -276,6 +276,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [clients-11](bug-clients-11.md) | One liar kept a statement from ending, and stopped a TypeScript payout. |
 | [clients-12](bug-clients-12.md) | One token from the future ended a client's reads for good. |
 | [clients-busy-false-token](bug-clients-busy-false-token.md) | A busy client never got past false work in its token. |
+| [clients-rising-false-token](bug-clients-rising-false-token.md) | A liar that raised its false token with each reply ended a client's reads. |
 | [clients-13](bug-clients-13.md) | `cancel` sent the payment that it was asked to cancel. |
 | [clients-14](bug-clients-14.md) | `--valid-for` rested on a gateway's word. |
 | [clients-15](bug-clients-15.md) | Retired keys could falsify the list of their changes of settings. |

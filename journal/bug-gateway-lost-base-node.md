@@ -46,4 +46,4 @@ Asking the client's own base node was weighed. Most clients have none, and that 
 The tests are `TestAClientKeepsItsTokenAtAGatewayWhoseBaseNodeHasLostItsPeers`, and `TestATokensWorkIsGivenUpExactlyWhenAYoungerBlockIsFinal` with its twin. Older tests had required that false work alone be given up within 25 s, at a gateway whose base chain
 stood still. That was this bug, so they now use a token whose height is false too, or a gateway at which blocks become final.
 
-False work with a true height now costs as much as a status that is shown too early: about an hour on Bitcoin, and longer if the chain is stopped. A liar could already cause that hour. Honest gateways pay nothing.
+False work with a true height now costs as much as a status that is shown too early: about an hour on Bitcoin, and longer if the chain is stopped. A liar could already cause that hour. Honest gateways pay nothing, and a client that has caught the liar [does not wait so long again](bug-clients-rising-false-token.md).

@@ -77,6 +77,7 @@ export async function* resume(
       // behind a load balancer, it may be another gateway's.
       if (!delivered && parseInt(own, 16) < heightOf(after) && isBehind(error)) after = before;
       doubt.note(i, error);
+      doubt.recall(i); // the false token may have come since the stream began
       notBefore[i % notBefore.length] = retryAt(error);
       refusals = isRefusal(error) ? refusals + 1 : 0;
       if (refusals === gateways.urls.length) throw error;

@@ -202,27 +202,57 @@ test("a token's work is given up exactly when a younger block is final", async (
   const { client, pass, signal } = simulate(t, { first: (r) => first(r), second: (r) => second(r) });
   let reads = 0;
   const read = () => void client.status({ signal: signal() }).then(() => reads++);
-  // The wait for one token does not count for the next.
+  // The first token comes true, and its wait does not count for the next.
   for (const height of [10, 20]) {
-    [first, second, reads] = [reading(10 * height, "final", height - 1), hanging, 0];
+    const work = 10 * height;
+    [first, second, reads] = [reading(work, "final", height - 1), hanging, 0];
     read();
     await pass(25_000);
     first = hanging;
     read();
     for (second of [
-      reading(5, "final", 0xffffffff), // a liar that shares its address
-      reading(5, "final", height),
-      reading(6, "final", height + 5, height),
-      reading(7, "anchored", height + 5, height + 1),
+      reading(work - 9, "final", 0xffffffff, height - 9), // a liar that shares its address
+      reading(work - 9, "final", height, height - 9),
+      reading(work - 8, "final", height + 5, height),
+      reading(work - 7, "anchored", height + 5, height + 1),
     ]) {
       await pass(25_000);
       assert.equal(reads, 1, "it was shown less of the base chain");
     }
-    second = reading(8, "final", height + 5, height + 1);
+    second = reading(Math.max(work - 6, 100), "final", height + 5, height + 1);
     await pass(25_000);
     assert.equal(reads, 2);
   }
+
+  // The second token was false, so the client knows that a gateway lies.
+  [first, second] = [reading(300, "final", 25), hanging];
+  read();
+  await pass(25_000);
+  [first, second] = [hanging, reading(250, "final", 25, 21)];
+  read();
+  await pass(25_000);
+  assert.equal(reads, 4);
 });
+
+// The liar's replies have a token and nothing else, so every call goes on to the honest gateway, and then back to the liar.
+for (const lie of ["00000000ffffLIES-", "0000000000000001-ffffLIES"]) {
+  for (const step of [0, 1]) {
+    test(`a liar that raises ${lie} by ${step} with each reply ends no read and no stream`, async (t) => {
+      let [lies, height, reads] = [1000, 1, 0];
+      const liar = () => new Response("", { headers: { "Quillway-Seen": lie.replace("LIES", `${(lies += step)}`) } });
+      const honest: Gateway = (request) => reading(5, "final", height, height)(request);
+      const { client, pass, signal } = simulate(t, { liar, honest });
+      for (const read of [
+        () => client.events({ from: 1, signal: signal() }).next(),
+        () => client.status({ signal: signal() }),
+      ]) {
+        void read().then(() => reads++);
+        for (let i = 0; i < 40; i++, height++) await pass(1000);
+      }
+      assert.equal(reads, 2);
+    });
+  }
+}
 
 test("a busy client gets past false work in its token", async (t) => {
   let [liar, height]: [Gateway, number] = [(request) => answering("0000000000000001-ffff", "2", request), 1];

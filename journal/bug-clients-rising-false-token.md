@@ -1,0 +1,19 @@
+# A liar that raised its false token with each reply ended a client's reads
+
+**Found by** a tester of the clients' fixes, on real processes.
+
+**How it showed.** A client had a lying gateway and an honest one. The liar's replies had only a token from the future. Go and TypeScript behaved alike.
+
+- If the liar raised the token by one each time, the honest gateway refused reads for good.
+- If a stream's first reply brought the token, the stream never opened, even if the token stayed the same.
+- If the client also followed incoming payments, it took the same false work again as soon as it had given it up. Each time it [waited for finality](bug-gateway-lost-base-node.md) anew.
+
+**Cause.** A client [gives up](bug-clients-12.md) a token that is 10 s old, and it kept whatever had come since. Each lap of a call asks the liar again, so something newer had always come.
+A stream tested only the token that it had when it began. And the client did not remember that it had been lied to.
+
+**Fix.** A height or work that proves false goes with all that has been added to it. A stream tests the token that was refused, as other calls do.
+Once work has proved false at a gateway, later work is given up there after 10 s, unless that would take back an `anchored` or `final`.
+
+**Test.** `TestALiarThatRepeatsOrRaisesItsTokenEndsNoReadAndNoStream`, the end of `TestATokensWorkIsGivenUpExactlyWhenAYoungerBlockIsFinal`, and their twins in `replies.test.ts`.
+
+**Cost.** A liar that is still asked can cost 10 s again and again. A client that has been lied to may give up true work along with the false, and then be shown an older base tip. The liar could have shown it one anyway.
