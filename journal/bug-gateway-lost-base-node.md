@@ -47,3 +47,7 @@ The tests are `TestAClientKeepsItsTokenAtAGatewayWhoseBaseNodeHasLostItsPeers`, 
 stood still. That was this bug, so they now use a token whose height is false too, or a gateway at which blocks become final.
 
 False work with a true height now costs as much as a status that is shown too early: about an hour on Bitcoin, and longer if the chain is stopped. A liar could already cause that hour. Honest gateways pay nothing, and a client that has caught the liar [does not wait so long again](bug-clients-rising-false-token.md).
+
+**With a liar among the gateways** a client can still be shown an older base tip. A tester of that fix showed it on real processes: a third gateway gave a false height, and the client gave up the true work along with it.
+The work could be made to wait for finality in that case too. But the base tip has no proof, so the same liar, asked at the same moment, could answer with the older tip itself. No rule about tokens can prevent that,
+and it is listed under [what a gateway can still do](../docs/wallets.md#what-a-gateway-can-still-do).
