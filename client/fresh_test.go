@@ -361,6 +361,34 @@ func TestASavedTokensWorkIsGivenUpOnlyOnceItsBlocksAreFinal(t *testing.T) {
 	}
 }
 
+// The height is true. The work comes from a saved token, a saved event's id, or a status that also has a false final height.
+func TestAStreamGetsPastFalseWorkOnceAYoungerBlockIsFinal(t *testing.T) {
+	const token = "0000000000000001-9"
+	for _, source := range []string{"token", "id", "status"} {
+		onPaper(t, func(r *rig) {
+			g, from := r.Gateway(readingAt(r, 1, 9, 1<<30, api.Final)), client.Subscription{}
+			config := r.config(g)
+			switch source {
+			case "token":
+				config.Token = token
+			case "id":
+				from.After = token + ".2000000"
+			}
+			c, began := must(client.New(config)), time.Now()
+			if source == "status" {
+				must(c.Status(r.minute()))
+			}
+			g.Play(reading(r, 5, api.Final))
+			time.AfterFunc(30*time.Second, func() { g.Play(readingAt(r, 2, 6, 2, api.Final)) })
+			for _, err := range c.Events(r.minute(), from) {
+				require.NoError(r, err, source)
+				break
+			}
+			require.WithinRange(r, time.Now(), began.Add(30*time.Second), began.Add(45*time.Second), source)
+		})
+	}
+}
+
 func TestAFinalHeightFromTheFutureEndsNoRead(t *testing.T) {
 	for _, token := range []string{"00000000ffffffff-5", "00000000ffffffff-ffff"} {
 		onPaper(t, func(r *rig) {

@@ -234,6 +234,21 @@ test("a token's work is given up exactly when a younger block is final", async (
   assert.equal(reads, 4);
 });
 
+test("a stream gets past the false work of a saved id once a younger block is final", async (t) => {
+  let honest = reading(5, "final");
+  const gateway: Gateway = (request) =>
+    request.query.get("last_event_id")?.includes("-9.") ? refusing("behind", "1")(request) : honest(request);
+  const { client, pass, signal } = simulate(t, { gateway });
+  let reads = 0;
+  const events = client.events({ from: 1, after: "0000000000000001-9.2000000", signal: signal() });
+  void events.next().then(() => reads++);
+  await pass(30_000);
+  assert.equal(reads, 0);
+  honest = reading(6, "final", 2, 2);
+  await pass(15_000);
+  assert.equal(reads, 1);
+});
+
 // The liar's replies have a token and nothing else, so every call goes on to the honest gateway, and then back to the liar.
 for (const lie of ["00000000ffffLIES-", "0000000000000001-ffffLIES"]) {
   for (const step of [0, 1]) {
