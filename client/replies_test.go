@@ -27,6 +27,16 @@ func TestAReplyIsBoundedInBytesAndInValues(t *testing.T) {
 	}
 }
 
+func TestTheListOfSwitchesMayBeLongerThanOtherReplies(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		c := r.connect(r.Gateway(always(func(w http.ResponseWriter, _ *http.Request) {
+			_, _ = io.WriteString(w, "{}"+strings.Repeat(" ", 33<<20))
+		})))
+		_, _, err := c.Signers(r.within(100 * time.Millisecond))
+		require.NoError(r, err)
+	})
+}
+
 // A longReply gives every request 8 MiB, and then falls silent.
 type longReply struct{ taken atomic.Int64 }
 

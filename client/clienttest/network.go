@@ -125,7 +125,7 @@ func (n *Network) SetSigners(next *ledgertest.Signers) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.switchTo(&ledger.SignerSet{Generation: n.tip.Signers.Generation + 1, Signers: next.Set.Signers}, n.tip.Settings)
-	n.signers = &ledgertest.Signers{Set: n.tip.Signers, Keys: next.Keys, Secrets: next.Secrets}
+	n.signers = &ledgertest.Signers{Set: n.tip.Signers, Keys: next.Keys, Secrets: next.Secrets, Voters: next.Voters}
 }
 
 func (n *Network) switchTo(signers *ledger.SignerSet, settings *ledger.Settings) {

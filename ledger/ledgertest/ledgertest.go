@@ -17,6 +17,7 @@ type Signers struct {
 	Set     *ledger.SignerSet
 	Keys    []ed25519.PrivateKey
 	Secrets []*ledger.VoteSecret
+	Voters  []int // if it is set, the others do not vote unless they are named
 }
 
 // Key derives a node key from a name.
@@ -43,7 +44,7 @@ func NewSigners(generation uint64, weights ...uint64) *Signers {
 // replaces the ones after those that the last did.
 func (s *Signers) Replacing(count int) *Signers {
 	generation := s.Set.Generation + 1
-	next := &Signers{&ledger.SignerSet{Generation: generation, Signers: slices.Clone(s.Set.Signers)}, slices.Clone(s.Keys), slices.Clone(s.Secrets)}
+	next := &Signers{&ledger.SignerSet{Generation: generation, Signers: slices.Clone(s.Set.Signers)}, slices.Clone(s.Keys), slices.Clone(s.Secrets), s.Voters}
 	heirs := NewSigners(generation, make([]uint64, count)...)
 	for i, heir := range heirs.Set.Signers {
 		at := (int(s.Set.Generation)*count + i) % len(s.Keys)
@@ -53,8 +54,11 @@ func (s *Signers) Replacing(count int) *Signers {
 	return next
 }
 
-// Certify sums the votes of the given signers, or of all if none is given.
+// Certify sums the votes of the given signers, or else of the Voters, or else of all.
 func (s *Signers) Certify(chainID ledger.Hash, statement ledger.Statement, signers ...int) ledger.Certificate {
+	if len(signers) == 0 {
+		signers = s.Voters
+	}
 	if len(signers) == 0 {
 		for i := range s.Secrets {
 			signers = append(signers, i)
