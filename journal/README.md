@@ -289,6 +289,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [clients-edited-copy-of-a-payout](bug-clients-edited-copy-of-a-payout.md) | An edited copy of a paid file was paid again. |
 | [clients-explorer-green-while-its-gateway-hung](bug-clients-explorer-green-while-its-gateway-hung.md) | The explorer stayed green for 15 s if its gateway hung after giving its status. |
 | [clients-explorer-green-without-a-base-node](bug-clients-explorer-green-without-a-base-node.md) | An open explorer stayed green after its gateway had lost its base node. |
+| [clients-explorer-in-the-background](bug-clients-explorer-in-the-background.md) | An explorer in a background tab kept a healthy title through an outage. |
 | [clients-explorer-kept-its-token](bug-clients-explorer-kept-its-token.md) | An open explorer did not notice a halt, or a new chain at the same address. |
 | [clients-false-field-beside-a-receipt](bug-clients-false-field-beside-a-receipt.md) | `verify` passed a receipt whose JSON named another transfer. |
 | [clients-filler-took-a-fee](bug-clients-filler-took-a-fee.md) | A wallet could spend the fee that it needed to fill a gap. |

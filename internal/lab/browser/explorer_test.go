@@ -335,6 +335,38 @@ func TestTheExplorerSaysThatItsGatewayLagsBehindTheBaseChain(t *testing.T) {
 	v.see(".notice", "behind the base chain")
 }
 
+func TestATabInTheBackgroundSaysInItsTitleThatThereIsAnOutage(t *testing.T) {
+	t.Parallel()
+	v := visit(t)
+	v.open("")
+	v.see("#network .final", "")
+	v.evaluate(`() => { Object.defineProperty(document, 'hidden', {value: true}); }`)
+	v.inject(fault.Spec{Kind: "kill", Role: "signer", Count: 2})
+	v.seeExactly("title", "Outage · Live · Quillway")
+}
+
+func TestAPageThatHasSleptGoesByTheLastBlocksTime(t *testing.T) {
+	t.Parallel()
+	v := visit(t)
+	v.open("")
+	v.see("#network .final", "")
+	// As a new block comes, a minute passes at once. That block is dated 1970, and is the last.
+	v.evaluate(`() => {
+		const [realFetch, realNow] = [fetch, performance.now.bind(performance)];
+		let first, last;
+		performance.now = () => realNow() + (last ? 60_000 : 0);
+		globalThis.fetch = async (path, options) => {
+			const reply = await realFetch(path, options);
+			if (path !== 'v1/status' || !reply.ok) return reply;
+			const status = await reply.json();
+			first ??= status;
+			if (status.height > first.height) last ??= {...status, time_ms: 0};
+			return Response.json(last ?? status);
+		};
+	}`)
+	v.see("#alarms", `came [\d,]+ days ago`)
+}
+
 func TestTheLargestExpiryIsShownExactly(t *testing.T) {
 	t.Parallel()
 	v := visit(t)

@@ -5,6 +5,7 @@ const TENURES = 60;
 const BLOCKS = 240;
 const TIMEOUT_MS = 15_000;
 const QUIET_MS = 1000; // a base block with no anchor brings no event, and nor does an alarm
+const GAP_MS = 10_000; // between readings, as when a browser has slowed a hidden tab
 const REST_MS = 200; // between readings, however fast events come
 
 // A Problem is a refusal by the gateway, or a failure to reach it.
@@ -101,11 +102,13 @@ async function readStatus() {
 }
 
 // hear dates the first tip that the page sees by the block's own time, so that an outage shows at
-// once; and later ones by when they came, since a producer's clock may lag.
+// once; and later ones by when they came, since a producer's clock may lag. After a long gap it does
+// not know when a tip came, and goes by the block's time again.
 function hear(status) {
   const [before, now] = [chain.heard, performance.now()];
-  const cameMs = !before ? now - Math.max(0, gatewayNowMs - status.time_ms) : before.status.height === status.height ? before.cameMs : now;
-  chain.heard = {status, cameMs, tipAgeMs: now - cameMs};
+  const newMs = before && now - before.atMs < GAP_MS ? now : now - Math.max(0, gatewayNowMs - status.time_ms);
+  const cameMs = before?.status.height === status.height ? before.cameMs : newMs;
+  chain.heard = {status, cameMs, atMs: now, tipAgeMs: now - cameMs};
 }
 
 async function readSettings(epoch, height) {
@@ -136,14 +139,12 @@ export async function follow(changed) {
   let events, wake;
   for (;;) {
     const woken = new Promise(resolve => { wake = resolve; });
-    if (document.hidden && chain.status) {
-      events?.close(); // a browser has only six connections to a host, for all its tabs
-    } else {
-      if (!events || events.readyState === EventSource.CLOSED) events = listen(() => wake());
-      chain.problem = await read().catch(problem => problem);
-      chain.asked = undefined;
-      changed();
-    }
+    // A hidden tab still reads, since its title must stay true. But a browser has only six connections to a host, for all its tabs.
+    if (document.hidden) events?.close();
+    else if (!events || events.readyState === EventSource.CLOSED) events = listen(() => wake());
+    chain.problem = await read().catch(problem => problem);
+    chain.asked = undefined;
+    changed();
     await sleep(REST_MS);
     await Promise.race([woken, sleep(QUIET_MS)]);
   }
