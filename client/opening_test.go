@@ -136,8 +136,10 @@ func TestALongBacklogAfterAHoleHasAllThatAnyGatewayProves(t *testing.T) {
 				query.Set("from_height", "4")
 			}
 		})
-		amounts, cursor, err := r.creditAll(r.allPlaying(firstBlockLost, liar, r.honest).HoldAtMost(2), shop, afterFirstBlock, "")
-		require.Equal(r, []any{[]uint64{1, 500, 3, 4, 5}, true, nil}, []any{amounts, cursor.Known, err})
+		for _, gateways := range [][]*clienttest.Gateway{{liar, r.honest}, {r.honest, liar}} { // the hole moves the feed on by one
+			amounts, cursor, err := r.creditAll(r.allPlaying(firstBlockLost, gateways...).HoldAtMost(2), shop, afterFirstBlock, "")
+			require.Equal(r, []any{[]uint64{1, 500, 3, 4, 5}, true, nil}, []any{amounts, cursor.Known, err})
+		}
 	})
 }
 
