@@ -89,7 +89,7 @@ func (c *Client) knownBefore(ctx context.Context, account ledger.Key, from Curso
 		beginning.Balance = opening.Dev.Balance
 		return beginning, nil
 	}
-	_, err := call(ctx, c, request{path: "/v1/accounts/" + account.String() + "/opening", paying: true, unanimous: patient}, func(reply *api.Opening) (err error) {
+	_, err := call(ctx, c, request{path: "/v1/accounts/" + account.String() + "/opening", paying: true, unanimous: patient, mayBeLost: !patient}, func(reply *api.Opening) (err error) {
 		beginning.Balance, err = fromHex(reply.Proof, func(data []byte) (balance uint64, err error) {
 			var proof ledger.AccountProof
 			if err = proof.UnmarshalBinary(data); err == nil {
@@ -99,7 +99,7 @@ func (c *Client) knownBefore(ctx context.Context, account ledger.Key, from Curso
 		})
 		return err
 	})
-	if isRefusal(err) {
+	if isRefusal(err) || isUnavailable(err) {
 		err = fmt.Errorf("%w (%w)", ErrNoOpening, err)
 	}
 	return beginning, err

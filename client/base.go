@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/tallyport/quillway/ledger"
@@ -17,8 +18,11 @@ import (
 // baseTimeout bounds one call to a base node.
 const baseTimeout = 10 * time.Second
 
-// rpcWarmingUp is Bitcoin Core's answer to every call while it starts.
-const rpcWarmingUp = -28
+// How base nodes deny a block. btcd has no code of its own for one that it has seen orphaned.
+const (
+	rpcNotFound = -5
+	rpcOrphaned = "is not in the main chain"
+)
 
 // ErrNoBase is returned when a client with no Config.Base is asked to wait for anchored or final.
 var ErrNoBase = errors.New("anchored and final are proven only against base blocks that you trust; set Config.Base")
@@ -46,14 +50,17 @@ func (n BaseNode) Holds(ctx context.Context, block ledger.Hash) (bool, error) {
 	// A block off the heaviest fork gives an error or -1 confirmations, depending on the node.
 	var reply struct {
 		Result *struct{ Confirmations int64 }
-		Error  *struct{ Code int }
+		Error  *struct {
+			Code    int
+			Message string
+		}
 	}
 	err = json.NewDecoder(io.LimitReader(response.Body, 1<<16)).Decode(&reply)
 	if err != nil || reply.Result == nil && reply.Error == nil {
 		return false, fmt.Errorf("the base node answered %s, and not as Bitcoin's JSON-RPC does; check its URL and password", response.Status)
 	}
-	if reply.Error != nil && reply.Error.Code == rpcWarmingUp {
-		return false, errors.New("the base node is still starting")
+	if e := reply.Error; e != nil && e.Code != rpcNotFound && !strings.Contains(e.Message, rpcOrphaned) {
+		return false, fmt.Errorf("the base node cannot answer now: error %d, %.100q", e.Code, e.Message)
 	}
 	return reply.Result != nil && reply.Result.Confirmations > 0, nil
 }

@@ -98,10 +98,15 @@ func TestABaseNodeThatIsDownTakesNoStatusBack(t *testing.T) {
 	})
 }
 
-func TestABaseNodeThatIsStartingDeniesNoBlock(t *testing.T) {
-	onPaper(t, func(r *rig) {
-		starting := r.Gateway(clienttest.Saying(map[string]any{"": json.RawMessage(`{"result":null,"error":{"code":-28}}`)}))
-		_, err := client.BaseNode{URL: starting.URL, HTTP: r.HTTP()}.Holds(r.minute(), ledger.Hash{1})
-		require.ErrorContains(r, err, "starting")
-	})
+func TestABaseNodeThatCannotAnswerDeniesNoBlock(t *testing.T) {
+	for failure, denies := range map[string]bool{
+		`{"code":-28}`: false, `{"code":-32603}`: false, `{"code":503}`: false, `"it is down"`: false,
+		`{"code":-32603,"message":"block 01 is not in the main chain"}`: true,
+	} {
+		onPaper(t, func(r *rig) {
+			node := r.Gateway(clienttest.Saying(map[string]any{"": json.RawMessage(`{"result":null,"error":` + failure + `}`)}))
+			_, err := client.BaseNode{URL: node.URL, HTTP: r.HTTP()}.Holds(r.minute(), ledger.Hash{1})
+			require.Equal(r, denies, err == nil, failure)
+		})
+	}
 }

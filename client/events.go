@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"iter"
 	"net/url"
@@ -48,7 +49,7 @@ func (e Event) shows() (Status, uint64) {
 }
 
 // Events streams until the context ends or the gateways refuse the subscription, and yields that
-// error last. When a gateway fails it resumes on the next, with no transfer missed or repeated.
+// error last. They also refuse it at a hole that all have given up, and the *api.Problem then names that hole. When a gateway fails it resumes on the next, with no transfer missed or repeated.
 // No read after an event is answered from an older state.
 func (c *Client) Events(ctx context.Context, s Subscription) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
@@ -91,7 +92,7 @@ func (c *Client) Events(ctx context.Context, s Subscription) iter.Seq2[Event, er
 			}
 			notBefore[i%count] = retryAt(c.report(ctx, gateway, err))
 			refusals++
-			if !isRefusal(err) {
+			if !isRefusal(err) && !isLost(err) {
 				refusals = 0
 			} else if refusals == count {
 				yield(Event{}, err)
@@ -102,6 +103,11 @@ func (c *Client) Events(ctx context.Context, s Subscription) iter.Seq2[Event, er
 		}
 		yield(Event{}, ctx.Err())
 	}
+}
+
+func isLost(err error) bool {
+	problem, ok := errors.AsType[*api.Problem](err)
+	return ok && problem.Hole != nil && problem.Hole.Lost
 }
 
 func (s Subscription) path() string {

@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -89,5 +90,20 @@ func TestATransferInAHoleIsNeverCalledPendingByACheck(t *testing.T) {
 		require.ErrorIs(r, err, context.DeadlineExceeded)
 		time.AfterFunc(10*time.Second, func() { holed.Play(nil) })
 		require.True(r, must(r.connect(holed).Check(r.minute(), old)).Paid())
+	})
+}
+
+func TestAStreamEndsAtAHoleThatEveryGatewayHasGivenUp(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		holed := func(lost bool) *clienttest.Gateway {
+			problem := api.NewProblem(api.CodeUnavailable, "it has a hole")
+			problem.Hole = &api.Hole{FirstHeight: 1, LastHeight: 5, Lost: lost}
+			return r.saying(map[string]any{"/events": problem})
+		}
+		for _, lost := range []bool{true, false} {
+			for _, err := range r.connect(holed(true), holed(lost)).Events(r.minute(), client.Subscription{From: 1}) {
+				require.Equal(r, !lost, errors.Is(err, context.DeadlineExceeded), err)
+			}
+		}
 	})
 }

@@ -98,6 +98,8 @@ func TestWithNoProofOfAnOpeningBalanceTheAnswerSaysSo(t *testing.T) {
 		require.Equal(r, []uint64{500, 3}, r.credits(r.connect(lacks), client.Cursor{Height: 1, Known: true, Balance: clienttest.Opening}, 2))
 		s := must(r.connect(lacks, r.Gateway(always(hanging))).Statement(r.minute(), shop, client.Period{}))
 		require.Equal(r, []any{2, false}, []any{len(s.Movements), s.Complete})
+		unreadable := r.saying(map[string]any{"/opening": api.NewProblem(api.CodeUnavailable, "it cannot read its disk")})
+		require.False(r, must(r.connect(unreadable).Statement(r.minute(), shop, client.Period{})).Complete)
 	})
 }
 

@@ -311,6 +311,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [clients-slow-links](bug-clients-slow-links.md) | On a slow or distant link, a payout was never paid and a backlog never credited. |
 | [clients-small-rows-to-new-accounts](bug-clients-small-rows-to-new-accounts.md) | A payout with small second rows for new accounts paid one receiver in 4 s. |
 | [clients-sorted-payout](bug-clients-sorted-payout.md) | Sorting a payout stopped it, and the advice would have paid everybody again. |
+| [clients-stream-at-a-lost-hole](bug-clients-stream-at-a-lost-hole.md) | A stream asked again for ever at a hole that every gateway had given up. |
 | [clients-stream-behind-a-balancer](bug-clients-stream-behind-a-balancer.md) | Behind a load balancer, a stream missed or repeated transfers. |
 | [clients-stuck-transfers](bug-clients-stuck-transfers.md) | Stuck transfers kept a client's other payments unsent. |
 | [clients-unknown-rules](bug-clients-unknown-rules.md) | A payment under way did not stop at a switch to unknown rules. |

@@ -54,7 +54,7 @@ Both clients check that proof against the genesis, and start the audit there. A 
 
 **Test.** `client/opening_test.go`, `TestALoneGatewayOmitsNoEarlyPaymentToAnAccountOfTheGenesis`, `TestAnOpeningBalanceIsProvenFromTheBalancesFileAfterItHasChanged`, and three in `omissions.test.ts`. The empty account is tested only in Go.
 
-**Cost.** Gateways must keep `balances.bin`. If none that a client lists has it, the client must be given the opening balance. A proof has the gateway read one piece of 3 MB and hash it twice.
+**Cost.** Gateways must keep `balances.bin`. If none that a client lists has it, the client must be given a known balance, even to go on after a hole. A proof has the gateway read one piece of 3 MB and hash it twice.
 An account of the genesis is now read from its beginning, like any other, unless the caller gives a known balance.
 
 ## What is still open

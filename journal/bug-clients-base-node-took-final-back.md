@@ -4,12 +4,12 @@
 
 **How it showed.** `Check`, `Receipt`, `Lookup` and `quillway status` said `final`. The wallet's own base node was paused, and the same calls said `confirmed`, with no error, in Go and in TypeScript. To a poller that looks like a reorg.
 
-**Cause.** A read that waits for no anchor gave the base node a second, and then went on without it. Bitcoin Core's answer while it starts also counted as "that block is not on the chain".
+**Cause.** A read that waits for no anchor gave the base node a second, and then went on without it. Any JSON-RPC error, such as Bitcoin Core's while it starts, also counted as "that block is not on the chain".
 
-**Fix.** If the client may have shown the transfer's block as anchored or final, a read keeps asking the base node until its deadline. After a restart that is any block up to the saved token or height. A base node that is starting counts as down.
+**Fix.** If the client may have shown the transfer's block as anchored or final, a read keeps asking the base node until its deadline. After a restart that is any block up to the saved token or height. Only the errors by which Bitcoin Core, btcd and the simulator deny a block count as an answer. The first version of this fix excepted only the error of a start, and a second tester showed the rest.
 
 Paying still needs no base node, so the status that `Send` or `Submit` returns is only at least the goal. The guide now says so. The client also still believes a base node that answers, even one that has gone back to an old disk: it is the user's own, and the client's only source for the base chain.
 
-**Test.** `TestABaseNodeThatIsDownTakesNoStatusBack`, `TestABaseNodeThatIsStartingDeniesNoBlock`, and their twin in `client.test.ts`.
+**Test.** `TestABaseNodeThatIsDownTakesNoStatusBack`, `TestABaseNodeThatCannotAnswerDeniesNoBlock`, and their twins in `client.test.ts` and `replies.test.ts`.
 
 **Cost.** While the base node is down, such a read of a transfer that has an anchor fails, where it used to say `confirmed`.

@@ -3,7 +3,7 @@
 import type * as api from "./api.js";
 import { demand, equal, fromHex, InvalidError, Reader, toHex } from "./codec.js";
 import { within } from "./deadline.js";
-import { isRefusal, NETWORK_ACCOUNT, ProblemError } from "./gateways.js";
+import { isRefusal, isUnavailable, NETWORK_ACCOUNT, ProblemError } from "./gateways.js";
 import {
   after,
   BUNDLE_TRANSFERS,
@@ -88,11 +88,11 @@ export async function knownBefore(
   const { dev, root } = prover.genesis.file.opening;
   if (!isInGenesis(prover, latest)) return beginning(0n);
   if (dev) return beginning(dev.balance);
-  const request = { path: `${accountPath(address)}/opening`, paying: true, unanimous: patient };
+  const request = { path: `${accountPath(address)}/opening`, paying: true, unanimous: patient, mayBeLost: !patient };
   const check = ({ proof }: api.Opening) =>
     beginning(checkAccount(Reader.whole(fromHex(proof), readAccountProof), fromHex(root), address).balance);
   return prover.gateways.call(request, signal, check).catch((error) => {
-    throw isRefusal(error) ? new NoOpeningError(error) : error;
+    throw isRefusal(error) || isUnavailable(error) ? new NoOpeningError(error) : error;
   });
 }
 

@@ -16,8 +16,9 @@ export interface BaseChain {
 
 const HEADER_BYTES = 80;
 const CALL_TIMEOUT_MS = 10_000;
-/** Bitcoin Core's answer to every call while it starts. */
-const RPC_WARMING_UP = -28;
+/** How base nodes deny a block. btcd has no code of its own for one that it has seen orphaned. */
+const isDenial = ({ code, message }: { code?: number; message?: string }) =>
+  code === -5 || String(message).includes("is not in the main chain");
 const reversed = (hash: string) => toHex(fromHex(hash).reverse());
 
 /** Asks your own Bitcoin node, or a devnet's simulator: `http://user:password@127.0.0.1:8332`. */
@@ -35,7 +36,8 @@ export function baseNode(address: string, send: typeof fetch = (...args) => fetc
       const reply = await response.json().catch(() => undefined);
       if (!reply?.result && !reply?.error)
         throw new Error(`the base node answered ${response.status}, and not as Bitcoin's JSON-RPC does`);
-      if (reply.error?.code === RPC_WARMING_UP) throw new Error("the base node is still starting");
+      if (reply.error && !isDenial(reply.error))
+        throw new Error(`the base node cannot answer now: ${JSON.stringify(reply.error).slice(0, 100)}`);
       return reply.result?.confirmations > 0;
     },
   };

@@ -3,7 +3,7 @@ import { createParser, type EventSourceMessage } from "eventsource-parser";
 import type * as api from "./api.js";
 import { toHex } from "./codec.js";
 import { Watchdog } from "./deadline.js";
-import { type Gateways, isBehind, isRefusal, readText, retryAt, TokenDoubt } from "./gateways.js";
+import { type Gateways, isBehind, isRefusal, ProblemError, readText, retryAt, TokenDoubt } from "./gateways.js";
 import { parseAddress } from "./keys.js";
 
 /** A switch block of the largest signer set, in hex, with room to spare. */
@@ -79,7 +79,7 @@ export async function* resume(
       doubt.note(i, error);
       doubt.recall(i); // the false token may have come since the stream began
       notBefore[i % notBefore.length] = retryAt(error);
-      refusals = isRefusal(error) ? refusals + 1 : 0;
+      refusals = isRefusal(error) || (error instanceof ProblemError && error.hole?.lost) ? refusals + 1 : 0;
       if (refusals === gateways.urls.length) throw error;
     } finally {
       watchdog.close();

@@ -175,6 +175,8 @@ describe("an omitted payment", { concurrency: true }, () => {
     const from = { height: 1, index: 0, balance: String(OPENING), nonce: 0 };
     assert.deepEqual(await credit(through(noOpening), to, { from }), [3n]);
     assert.equal((await briskly(noOpening, dead).statement(to, { timeoutMs: PATIENCE_MS })).complete, false);
+    const unreadable = refusingOnce("/opening", "unavailable", true);
+    assert.equal((await through(unreadable).statement(to, { timeoutMs: PATIENCE_MS })).complete, false);
   });
 
   it("is shown by another gateway, even a late one, if no balance is known", slow, async () => {

@@ -7,7 +7,7 @@ import type { AddressInfo } from "node:net";
 import { test } from "node:test";
 
 import { Gateways, newerToken } from "../src/gateways.js";
-import { Client, PrivateKey, reached } from "../src/index.js";
+import { baseNode, Client, PrivateKey, reached } from "../src/index.js";
 import { eachResult, type Gateway, genesis, hanging, refusing, signed, simulate } from "./simulated.js";
 
 const never = new AbortController().signal;
@@ -394,4 +394,25 @@ test("a check of a transfer is held to what the client has seen", async () => {
   const client = new Client({ genesis, gateways: ["http://gateway"], token: TRUE_TOKEN, fetch });
   await assert.rejects(client.check(signed(0, 0), { signal: end.signal }));
   assert.deepEqual(tokens, [TRUE_TOKEN]);
+});
+
+test("a base node that cannot answer denies no block", async () => {
+  const holds = (error: unknown) =>
+    baseNode("http://base", async () => Response.json({ error })).holds("00".repeat(32));
+  for (const error of [{ code: -28 }, { code: -32603 }, { code: 503 }, "it is down"])
+    await assert.rejects(holds(error));
+  for (const error of [{ code: -5 }, { code: -32603, message: "block 00 is not in the main chain" }])
+    assert.equal(await holds(error), false);
+});
+
+test("a stream ends at a hole that every gateway has given up", async () => {
+  const [verdicts, end] = [[true, false, true, true], new AbortController()];
+  const fetch = async () => {
+    if (verdicts.length === 0) end.abort();
+    const hole = { first_height: 1, last_height: 5, lost: verdicts.shift() };
+    return Response.json({ code: "unavailable", detail: "it has a hole", retry: true, hole }, { status: 503 });
+  };
+  const client = new Client({ genesis, gateways: ["http://a", "http://b"], fetch });
+  await assert.rejects(client.events({ from: 1, signal: end.signal }).next(), { code: "unavailable" });
+  assert.deepEqual([verdicts, end.signal.aborted], [[], false]);
 });

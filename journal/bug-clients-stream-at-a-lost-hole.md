@@ -1,0 +1,11 @@
+# A stream asked again for ever at a hole that every gateway had given up
+
+**Found by** a tester of the clients, on real processes.
+
+**How it showed.** `Events` from a block that was declared lost gave no event and no error, in Go and in TypeScript. Only `OnError` was told.
+
+**Cause.** A gateway names a hole with `unavailable`, which is worth asking again, since another gateway may have the blocks.
+
+**Fix.** A hole that is declared lost counts as a refusal. Once every gateway in a row has refused, the stream ends with the last problem, which names the hole.
+
+**Test.** `TestAStreamEndsAtAHoleThatEveryGatewayHasGivenUp`, and its twin in `replies.test.ts`.
