@@ -12,4 +12,7 @@ Without such a block it stays ready. Every listed gateway may then be down, so n
 
 **Test.** `TestAGatewayThatReachesNoListedOneIsCutOffOnlyWhileOthersPay`.
 
+**A flaw of that fix.** A tester paused such a gateway for 7 s. As it woke it had no links, old transfers, and a recent block from before the pause. It called itself cut off for 0.1 s, and so [did not wait for the signers](bug-gateway-paused-answered-at-once.md).
+A block now counts only if it comes 2 s or more after the sponsor was lost: `TestAGatewayThatWakesGetsTimeToReachASponsor`.
+
 **Cost.** That gateway refuses reads with no token while it is cut off, as any other does. On a network where nobody else pays, its wallets still wait until they try another gateway, as the shipped clients do after 4 s.

@@ -74,7 +74,7 @@ Old and new nodes cannot work together, so all must be upgraded at once.
 | [rules-1](bug-rules-1.md) | After a cold start with both a signer and a listed gateway missing, the chain waits for either, or for `accept-lost-votes --without-witness`. That holds for a new network too, and a gateway counts as missing if its `data` is a copy, or is new and was not made by `init`. After block 1 it also waits while all of several listed gateways are missing, though every signer is back. So 70% and one producer do not then restart the chain by themselves, as D2 has it, and gateways that are not listed answer nothing meanwhile. |
 | [storage-4](bug-storage-4.md), [storage-6](bug-storage-6.md) | Dead gateways can fill the signers' disks. Payments then stop until those gateways are back or unlisted. |
 | [storage-dead-gateway-moved](bug-storage-dead-gateway-moved.md) | Signers follow a renamed bucket for a dead gateway only if all the gateways shared it. Otherwise they may wait until that one is back or unlisted. |
-| [storage-failing-switch-used-the-reserve](bug-storage-failing-switch-used-the-reserve.md) | A signer with under an eighth of its reserve left votes on no change but one of the listed gateways. |
+| [storage-failing-switch-used-the-reserve](bug-storage-failing-switch-used-the-reserve.md) | A signer with under an eighth of its reserve left votes on no change of signers or rules, nor on the removal of a standing producer. |
 | [gateway-2](bug-gateway-2.md) | In a stall, reads with no token are refused unless signers with over 30% vouch for the gateway, and so throughout one that begins while a block is being signed. A gateway that reaches neither so many nor another gateway refuses them even while it gets blocks. Each gateway calls each signer twice a second. While no gateway is current, the shipped clients send each read to all, and a silent one delays it by 4 s. |
 | [gateway-second-hand](bug-gateway-second-hand.md) | A gateway that hears under 70% of the weight has every other gateway ask the signers for it, twice a second, and checks their signatures. One that is two gateways away from the signers refuses reads with no token. |
 | [gateway-lost-base-node](bug-gateway-lost-base-node.md) | A gateway that has lost its base node is not ready. A client that has seen more of the base chain gets no status, history or stream from it until the base node is back. While its base node is silent, every read of a new client waits for the signers. |

@@ -238,6 +238,41 @@ func TestSignersThatHaveSpentTheirReserveStillVoteOnTheChangeItself(t *testing.T
 	})
 }
 
+// Producers never leave out a change that needs no vouching, so one that these signers refused would keep the unlisting out.
+func TestAChangeOfPricesDoesNotKeepSpentSignersFromUnlistingADeadGateway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, leave, _ := newFilling(t, func(*cluster) {})
+		time.Sleep(c.genesis.BlockInterval() / 2)
+		for i := range c.signers {
+			leave(i, 0)
+		}
+		time.Sleep(10 * time.Second)
+		next := c.genesis.Settings
+		next.MinFee++
+		require.NoError(t, c.gateway.OfferSwitch(c.keys.Approve(c.genesis.ChainID(), 1, nil, &next)))
+		c.until("the fee has changed", func() bool { return c.gateway.Chain().Tip().NextEpochNumber() == 1 })
+		alive := next
+		alive.Gateways = next.Gateways[:1]
+		require.NoError(t, c.gateway.OfferSwitch(c.keys.Approve(c.genesis.ChainID(), 2, nil, &alive)))
+		c.until("the dead gateway is unlisted", func() bool { return len(c.gateway.Chain().Tip().Settings.Gateways) == 1 })
+	})
+}
+
+// Producers put a change that needs vouching behind the others once it has failed.
+func TestAChangeThatSpentSignersRefuseDoesNotKeepThemFromUnlistingADeadGateway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, leave, unlist := newFilling(t, func(*cluster) {})
+		time.Sleep(c.genesis.BlockInterval() / 2)
+		leave(0, 0)
+		leave(1, 0)
+		time.Sleep(10 * time.Second)
+		withRoom := &ledger.SignerSet{Generation: 1, Signers: c.keys.Set.Signers[2:]}
+		require.NoError(t, c.gateway.OfferSwitch(c.keys.Approve(c.genesis.ChainID(), 1, withRoom, &c.genesis.Settings)))
+		time.Sleep(20 * time.Second)
+		unlist()
+	})
+}
+
 func TestAFullSignersReserveOutlastsAnyGrowthOfTheBaseChain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, leave, _ := newFilling(t, func(*cluster) {})

@@ -238,6 +238,18 @@ func TestAGatewayThatIsNotListedKeepsToOneSponsorUntilThatFailsIt(t *testing.T) 
 	require.Zero(t, s.choose(tip, connected[:1], 0, now))
 }
 
+// Its links have timed out and its transfers have aged, and its last block, from before the pause, had transfers.
+func TestAGatewayThatWakesGetsTimeToReachASponsor(t *testing.T) {
+	tip, listed, woke := ledgertest.NewSigners(0, 1).Genesis().Tip(), ledger.Key{1}, time.Now().Add(time.Hour)
+	tip.Settings, tip.Count = &ledger.Settings{Gateways: ledger.Members{{Key: listed}}}, 1
+	var s sponsor
+	s.choose(tip, []ledger.Key{listed}, 0, woke.Add(-time.Minute))
+	for _, blockAfter := range []time.Duration{-7 * time.Second, time.Second, 3 * time.Second} {
+		s.choose(tip, nil, time.Minute, woke.Add(max(blockAfter, 0)))
+		require.Equal(t, blockAfter > relinkTime, s.isStranded(tip, woke.Add(blockAfter), time.Minute), blockAfter)
+	}
+}
+
 func TestNoOneGatewayIsReliedOnForLong(t *testing.T) {
 	tip, helping := ledgertest.NewSigners(0, 1).Genesis().Tip(), probed{reachReport: reachReport{forwards: true}, at: time.Now().Add(time.Hour)}
 	s := survey{reports: map[ledger.Key]probed{{1}: helping, {2}: helping}}

@@ -13,13 +13,17 @@ import (
 // would ignore them.
 type sponsor struct {
 	key      ledger.Key
-	chosenAt time.Time
+	chosenAt time.Time // or since when there has been none
 	// While there is none: when a block last brought other gateways' transfers, though this one's were overdue.
 	passedOverAt time.Time
 }
 
-// passedOverFor is how long such a block shows that some listed gateway works.
-const passedOverFor = 10 * time.Second
+const (
+	// passedOverFor is how long such a block shows that some listed gateway works.
+	passedOverFor = 10 * time.Second
+	// relinkTime is how long blocks show nothing after the sponsor is lost, since a gateway that wakes makes all its links anew.
+	relinkTime = 2 * time.Second
+)
 
 // choose keeps to one listed gateway, so that a sender's nonces stay together. It goes on to the next if that one's
 // link is down, or if transfers have waited there for longer than a producer may keep them. It returns the zero key
@@ -34,7 +38,9 @@ func (s *sponsor) choose(tip *ledger.Tip, connected []ledger.Key, backlog time.D
 	patience := tenure.DefaultTiming.WaitLimit(tip.Genesis.BlockInterval())
 	switch i := slices.Index(choices, s.key); {
 	case len(choices) == 0:
-		s.key = ledger.Key{}
+		if s.key != (ledger.Key{}) || s.chosenAt.IsZero() {
+			*s = sponsor{chosenAt: now}
+		}
 	case i < 0:
 		*s = sponsor{key: choices[rand.IntN(len(choices))], chosenAt: now}
 	case min(backlog, now.Sub(s.chosenAt)) > patience:
@@ -49,7 +55,7 @@ func (s *sponsor) isStranded(tip *ledger.Tip, blockAt time.Time, backlog time.Du
 	if s.key != (ledger.Key{}) || backlog <= tenure.DefaultTiming.WaitLimit(tip.Genesis.BlockInterval()) {
 		return false
 	}
-	if tip.Count > 0 {
+	if tip.Count > 0 && blockAt.Sub(s.chosenAt) > relinkTime {
 		s.passedOverAt = blockAt
 	}
 	return time.Since(s.passedOverAt) < passedOverFor
