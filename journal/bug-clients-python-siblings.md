@@ -13,7 +13,7 @@
 
 **Fix.** A failure after the transfer has left gives exit status 2, with the transfer's id and bytes. Errors are printed in plain ASCII. A reply may have 131,072 values, and the command ends after five minutes.
 
-A tester of that fix found that a failure to print, as on a full disk, still gave status 1 after a payment, and that `SIGTERM` named no transfer. Both now give status 2.
+A tester of that fix found that a failure to print, as on a full disk, still gave status 1 after a payment, and that `SIGTERM` named no transfer. Another found that a second signal, just after the first, gave status 1 too. The status now follows from whether the transfer has left, and not from the kind of error.
 
 The other bugs have no sibling here. The client has no store, read token, stream, batch, payout or second gateway, and its integers have no limit. It already follows no redirect, and stops at unknown rules.
 

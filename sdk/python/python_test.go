@@ -213,7 +213,10 @@ func TestThePythonClientFailsSafelyAtAHostileGateway(t *testing.T) {
 		}
 	})
 	t.Run("it says so if it is told to stop", func(t *testing.T) {
-		status, output := payThrough(t, python, clienttest.New(nil), "quillway.Network.receipt = lambda *_: quillway.signal.raise_signal(15)", clienttest.Saying(nil))
+		// The second signal comes while the first is being described.
+		const twice = "stop = quillway.signal.raise_signal; quillway.Network.receipt = lambda *_: stop(15); " +
+			"quillway.Invalid.__str__ = lambda e: (delattr(quillway.Invalid, '__str__'), stop(1), e.args[0])[2]"
+		status, output := payThrough(t, python, clienttest.New(nil), twice, clienttest.Saying(nil))
 		require.Equal(t, 2, status)
 		require.Contains(t, output, "do not pay again")
 	})
