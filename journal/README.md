@@ -212,6 +212,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [finality-11](bug-finality-11.md) | A link that a node failed to make was never made again, and new nodes then waited for good. |
 | [finality-blank-end-of-the-simulator](bug-finality-blank-end-of-the-simulator.md) | Zeros at the end of the simulator's history took final base blocks away. |
 | [finality-base-role-went-back](bug-finality-base-role-went-back.md) | After the base role lost its disk, a short outage stopped the chain, with no alarm. **Open.** |
+| [finality-clock-set-back](bug-finality-clock-set-back.md) | Retired keys forked a node whose clock was set back while it was cut off. **Open.** |
 | [finality-burn-limit](bug-finality-burn-limit.md) | Bitcoin Core would have refused every commitment. |
 | [finality-false-claim](bug-finality-false-claim.md) | A stranger's false claim hid a block whose announcement was lost. |
 | [finality-false-final-dropped](bug-finality-false-final-dropped.md) | Damage to the copy of the base chain raised `final_dropped`. |

@@ -291,6 +291,28 @@ func TestRetiredKeysCannotForkANodeThatReadsASecondSimulator(t *testing.T) {
 	}
 }
 
+// The node's machine was paused with all its clocks, so no time has passed for it. Its base node is still cut off.
+func TestRetiredKeysCannotForkANodeWhoseClocksStoodStill(t *testing.T) {
+	if knownbug.Expect(t, "it committed a block of the retired keys") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		w := newDatedWorld(t)
+		forged, own := w.honest.Grow(4).Branch(4).Grow(7), w.honest.Open(vfs.NewMem())
+		w.honest.Tell(own, 4)
+		source := &strandedSource{Source: w.miner.Source("node"), last: w.miner.Tip()}
+		n := w.nodeOn(source, own, false).start()
+		eventually(t, func() bool { return n.tracker.View().Settled })
+		w.settle(w.honest.Grow(5).Switch().Anchor(6))
+		for range longAgo {
+			w.mine()
+		}
+		n.Heard(n.link(w.holder(forged, 7).respond), 7)
+		time.Sleep(10 * time.Second)
+		require.EqualValues(t, 4, n.chain.Tip().Height, "it committed a block of the retired keys")
+	})
+}
+
 func TestRetiredKeysCannotForkANodeByMiningSixBlocksForItsStrandedBaseNode(t *testing.T) {
 	if knownbug.Expect(t, "it committed a block of the retired keys") {
 		return
