@@ -65,10 +65,11 @@ func (c *Client) Events(ctx context.Context, s Subscription) iter.Seq2[Event, er
 			}
 			gateway, from, delivered, stopped := c.config.Gateways[i%count], s, false, false
 			own := doubt.test(ctx, gateway)
+			token := doubt.tokenAfter(gateway, own)
 			if _, place, ok := strings.Cut(s.After, "."); ok && own != "" {
-				from.After = c.tokenFor(gateway) + "." + place // the id's own token may be from the future too
+				from.After = token.text + "." + place // the id's own token may be from the future too
 			}
-			err := c.stream(ctx, gateway, from, func(event Event) bool {
+			err := c.stream(ctx, gateway, request{path: from.path(), token: token}, func(event Event) bool {
 				c.keepToken(api.TokenOf(event.ID))
 				c.noteShown(event.shows())
 				s.After, failures, refusals, delivered = event.ID, 0, 0, true
@@ -86,9 +87,7 @@ func (c *Client) Events(ctx context.Context, s Subscription) iter.Seq2[Event, er
 				// show it: behind a load balancer, it may be another gateway's.
 				s = before
 			default:
-				if doubt.refused[gateway] = isBehind(err); doubt.refused[gateway] {
-					doubt.recall(gateway) // the false token may have come since the stream began
-				}
+				doubt.refused[gateway] = isBehind(err)
 			}
 			notBefore[i%count] = retryAt(c.report(ctx, gateway, err))
 			refusals++
@@ -124,12 +123,12 @@ func (s Subscription) path() string {
 }
 
 // stream reads one connection until it ends or falls silent, or deliver says to stop.
-func (c *Client) stream(ctx context.Context, gateway string, s Subscription, deliver func(Event) bool) error {
+func (c *Client) stream(ctx context.Context, gateway string, r request, deliver func(Event) bool) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	watchdog := time.AfterFunc(c.config.Patience, cancel)
 	defer watchdog.Stop()
-	response, err := c.open(ctx, gateway, request{path: s.path()})
+	response, err := c.open(ctx, gateway, r)
 	if err != nil {
 		return err
 	}

@@ -322,6 +322,8 @@ func TestALiarThatRepeatsOrRaisesItsTokenEndsNoReadAndNoStream(t *testing.T) {
 						return readingAt(r, height, 5, height, api.Final)(w, request, honest)
 					}))
 					if !streams {
+						_, err := c.Status(r.within(time.Second)) // so that the next call begins with the lie
+						require.Error(r, err)
 						must(c.Status(r.minute()))
 						return
 					}
@@ -357,6 +359,47 @@ func TestASavedTokensWorkIsGivenUpOnlyOnceItsBlocksAreFinal(t *testing.T) {
 					break
 				}
 			}
+		})
+	}
+}
+
+// Each of the liar's tokens has come true by the time that it is tested.
+func TestALiarThatKeepsItsTokenALittleAheadEndsNoReadAndNoStream(t *testing.T) {
+	for _, ahead := range [][2]uint64{{8, 0}, {0, 8}} {
+		onPaper(t, func(r *rig) {
+			began := time.Now()
+			age := func() uint64 { return 1 + uint64(time.Since(began)/time.Second) }
+			c := r.connect(r.Gateway(always(func(w http.ResponseWriter, _ *http.Request) {
+				w.Header().Set(api.SeenHeader, fmt.Sprintf("%016x-%x", age()+ahead[0], age()+ahead[1]))
+			})), r.Gateway(func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
+				return readingAt(r, age(), int(age()), 1, api.Final)(w, request, honest)
+			}))
+			for _, err := range c.Events(r.minute(), client.Subscription{}) {
+				require.NoError(r, err)
+				break
+			}
+			must(c.Status(r.minute()))
+		})
+	}
+}
+
+// An earlier call was refused for a token that has come true. This call began after more had been shown.
+func TestACallIsHeldToAllThatWasShownBeforeItBegan(t *testing.T) {
+	for _, newer := range [][2]int{{3, 5}, {2, 9}} {
+		onPaper(t, func(r *rig) {
+			first, second := r.Gateway(readingAt(r, 2, 5, 0, api.Final)), r.Gateway(readingAt(r, 1, 5, 0, api.Final))
+			c := r.connect(first, second)
+			must(c.Status(r.minute()))
+			first.Play(always(refusing(api.CodeOverloaded, "")))
+			_, err := c.Status(r.within(time.Second))
+			require.Error(r, err)
+			first.Play(readingAt(r, uint64(newer[0]), newer[1], 0, api.Final))
+			must(c.Status(r.minute()))
+			first.Play(always(refusing(api.CodeOverloaded, "")))
+			second.Play(readingAt(r, 2, 5, 0, api.Final))
+			time.Sleep(5 * time.Second)
+			_, err = c.Status(r.within(9 * time.Second))
+			require.ErrorIs(r, err, context.DeadlineExceeded)
 		})
 	}
 }

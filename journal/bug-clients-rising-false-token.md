@@ -11,9 +11,12 @@
 **Cause.** A client [gives up](bug-clients-12.md) a token that is 10 s old, and it kept whatever had come since. Each lap of a call asks the liar again, so something newer had always come.
 A stream tested only the token that it had when it began. And the client did not remember that it had been lied to.
 
-**Fix.** A height or work that proves false goes with all that has been added to it. A stream tests the token that was refused, as other calls do.
+**Fix.** A height or work that proves false goes with all that has been added to it. A stream is not held to a token that came after it began, once the gateway has passed the test.
 Once work has proved false at a gateway, later work is given up there after 10 s, unless that would take back an `anchored` or `final`.
 
 **Test.** `TestALiarThatRepeatsOrRaisesItsTokenEndsNoReadAndNoStream`, the end of `TestATokensWorkIsGivenUpExactlyWhenAYoungerBlockIsFinal`, and their twins in `replies.test.ts`.
+
+**A token that stays a little ahead.** Another tester's liar named a block three ahead of the true one. Each token had come true by the time that it was tested, and a newer false one had taken its place, so reads still never ended.
+A gateway that has passed the test is now sent only what the client held when the call began. The tests are `TestALiarThatKeepsItsTokenALittleAheadEndsNoReadAndNoStream`, with its twin, and `TestACallIsHeldToAllThatWasShownBeforeItBegan`.
 
 **Cost.** A liar that is still asked can cost 10 s again and again. A client that has been lied to may give up true work along with the false, and then be shown an older base tip. The liar could have shown it one anyway.

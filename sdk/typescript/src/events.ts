@@ -51,14 +51,15 @@ export async function* resume(
       continue;
     }
     const own = await doubt.test(i, signal);
+    const token = doubt.tokenAfter(i, own);
     // The id's own token may be from the future too.
-    const start = own ? after?.replace(/^[^.]*/, gateways.tokens[i % notBefore.length]!.text) : after;
+    const start = token ? after?.replace(/^[^.]*/, token.text) : after;
     if (start) query.set("last_event_id", start);
     else query.delete("last_event_id");
     let delivered = false;
     const watchdog = new Watchdog(signal, gateways.patienceMs);
     try {
-      const response = await gateways.open(i, { path: `/v1/events?${query}` }, watchdog.signal);
+      const response = await gateways.open(i, { path: `/v1/events?${query}`, token }, watchdog.signal);
       watchdog.reset(silenceMs);
       for await (const event of readEvents(response)) {
         [after, delivered] = [event.id, true];
@@ -77,7 +78,6 @@ export async function* resume(
       // behind a load balancer, it may be another gateway's.
       if (!delivered && parseInt(own, 16) < heightOf(after) && isBehind(error)) after = before;
       doubt.note(i, error);
-      doubt.recall(i); // the false token may have come since the stream began
       notBefore[i % notBefore.length] = retryAt(error);
       refusals = isRefusal(error) || (error instanceof ProblemError && error.hole?.lost) ? refusals + 1 : 0;
       if (refusals === gateways.urls.length) throw error;

@@ -234,6 +234,28 @@ test("a token's work is given up exactly when a younger block is final", async (
   assert.equal(reads, 4);
 });
 
+// Each of the liar's tokens has come true by the time that it is tested.
+for (const [blocks, work] of [
+  [8, 0],
+  [0, 8],
+] as const) {
+  test(`a liar that stays ${blocks} blocks and ${work} of work ahead ends no read and no stream`, async (t) => {
+    let [age, reads] = [1, 0];
+    const token = () => `${(age + blocks).toString(16).padStart(16, "0")}-${age + work}`;
+    const liar = () => new Response("", { headers: { "Quillway-Seen": token() } });
+    const honest: Gateway = (request) => reading(age, "final", age)(request);
+    const { client, pass, signal } = simulate(t, { liar, honest });
+    for (const read of [
+      () => client.events({ from: 1, signal: signal() }).next(),
+      () => client.status({ signal: signal() }),
+    ]) {
+      void read().then(() => reads++);
+      for (let i = 0; i < 40; i++, age++) await pass(1000);
+    }
+    assert.equal(reads, 2);
+  });
+}
+
 test("a stream gets past the false work of a saved id once a younger block is final", async (t) => {
   let honest = reading(5, "final");
   const gateway: Gateway = (request) =>
