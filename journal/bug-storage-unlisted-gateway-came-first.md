@@ -10,4 +10,7 @@
 
 **Test.** `TestAGatewayThatIsNotListedDoesNotWriteTheFirstManifestOfTheListedOnesBucket`.
 
-**Cost.** A new object of one byte. A bucket that an unlisted gateway has begun before any listed one came is still that gateway's own, and the listed one's alarm says what to do.
+**A flaw of that fix,** found by a second tester on real processes: the same happened in a bucket that was emptied, or to which both gateways moved at once. A listed gateway now claims the bucket whenever its name changes too,
+and an unlisted one waits 6 s for that before the first manifest: `TestAGatewayThatIsNotListedKeepsOutOfTheListedOnesBucketOnceItIsEmptied`.
+
+**Cost.** A new object of one byte, and those 6 s. A bucket that an unlisted gateway has begun while no listed one was running on it is still that gateway's own, and the listed one's alarm says what to do.

@@ -161,6 +161,27 @@ func TestAGatewayThatIsNotListedDoesNotWriteTheFirstManifestOfTheListedOnesBucke
 	})
 }
 
+func TestAGatewayThatIsNotListedKeepsOutOfTheListedOnesBucketOnceItIsEmptied(t *testing.T) {
+	far(t, func(t *testing.T) {
+		s, in := tell(2, 1), newBucket()
+		s.genesis.Settings.Gateways = ledger.Members{{Name: "a", Key: ledger.KeyOf(ledgertest.Key("a"))}}
+		listed := s.open(t, in, "a").settle().emptied()
+		emptiedAt := time.Now().Add(5 * time.Second)
+		in.onPut = func(name string) (bool, error) {
+			if late := time.Since(emptiedAt); name == listedObject && 0 <= late && late < 3*time.Second {
+				return false, errors.New("the claim comes late")
+			}
+			return false, nil
+		}
+		listed.run(heldPeers{s, make(chan struct{})})
+		time.Sleep(time.Until(emptiedAt))
+		require.NoError(t, in.DeleteAll(t.Context(), ""))
+		unlisted := s.open(t, in, "b")
+		require.NoError(t, unlisted.drain(unlisted.namer.step))
+		require.ErrorIs(t, unlisted.drain(unlisted.sealer.step), errUnlisted)
+	})
+}
+
 func TestAGatewayThatIsNotListedWritesNothingIntoTheListedOnesBucket(t *testing.T) {
 	far(t, func(t *testing.T) {
 		s, in := tell(8, 1), newBucket()

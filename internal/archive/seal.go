@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallyport/quillway/internal/archive/runs"
 	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/internal/sys/wait"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -33,6 +34,7 @@ const (
 type sealer struct {
 	*Archive
 	discovered time.Time
+	waited     bool // for a claim
 }
 
 func (s *sealer) step(ctx context.Context) (worked bool, err error) {
@@ -40,8 +42,10 @@ func (s *sealer) step(ctx context.Context) (worked bool, err error) {
 		if err := errors.Join(s.discover(ctx), s.check()); err != nil {
 			return false, err
 		}
-		if err := s.claim(ctx); err != nil {
-			return false, err
+		if s.catalog.Load().segments() == 0 { // it may have been listed since it saw the bucket's name
+			if err := s.claim(ctx); err != nil {
+				return false, err
+			}
 		}
 		s.discovered = time.Now()
 	}
@@ -85,23 +89,30 @@ func (s *sealer) step(ctx context.Context) (worked bool, err error) {
 	return true, s.check()
 }
 
-// listedObject says that a listed gateway uses the bucket. Before the first manifest, nothing else does.
-const listedObject = "listed"
+const (
+	// listedObject says that a listed gateway uses the bucket. Before the first manifest, nothing else does.
+	listedObject = "listed"
+	// claimPatience is how long a listed gateway may take to claim a bucket that has just been emptied, or come back.
+	claimPatience = lastRetry + nameInterval
+)
 
 func (a *Archive) claim(ctx context.Context) error {
-	if a.catalog.Load().segments() > 0 || !a.everListed(ledger.KeyOf(a.config.Key)) {
+	if !a.everListed(ledger.KeyOf(a.config.Key)) {
 		return nil
 	}
 	return a.bucket.Put(ctx, listedObject, []byte{0})
 }
 
 // heedClaim comes before a bucket's first manifest is written.
-func (a *Archive) heedClaim(ctx context.Context) error {
-	_, err := a.get(ctx, listedObject, 0, 1)
+func (s *sealer) heedClaim(ctx context.Context) error {
+	if !s.waited && len(s.chain.Tip().Settings.Gateways) > 0 && s.config.Trust == nil && !s.everListed(ledger.KeyOf(s.config.Key)) {
+		s.waited = wait.For(ctx, claimPatience)
+	}
+	_, err := s.get(ctx, listedObject, 0, 1)
 	if errors.Is(err, ErrDamaged) {
 		return nil
 	} else if err == nil {
-		a.shared.Store(true)
+		s.shared.Store(true)
 	}
 	return err
 }
