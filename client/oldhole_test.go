@@ -107,3 +107,27 @@ func TestAStreamEndsAtAHoleThatEveryGatewayHasGivenUp(t *testing.T) {
 		}
 	})
 }
+
+func TestANonceThatWasUsedBeforeAHoleIsStillExplained(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		r.Seal(r.paying(0, 0))
+		r.Seal(r.paying(0, 1))
+		lost := api.NewProblem(api.CodeUnavailable, "block 2 is lost")
+		lost.Hole = &api.Hole{FirstHeight: 2, LastHeight: 2, Lost: true}
+		before := r.Fork(1)
+		c := r.connect(r.Gateway(func(w http.ResponseWriter, request *http.Request, _ http.Handler) bool {
+			switch path := request.URL.Path; {
+			case request.URL.Query().Get("to_height") == "1", strings.Contains(path, r.paying(0, 0).ID(r.Genesis.ChainID()).String()):
+				before.ServeHTTP(w, request)
+			case strings.Contains(path, "/transfers"):
+				clienttest.Reply(w, lost)
+			default:
+				return false
+			}
+			return true
+		}))
+		require.Equal(r, client.Rejected, must(c.Check(r.minute(), r.sign(0, ledger.Payment{To: shop, Amount: 77}))).Status)
+		_, err := c.Check(r.minute(), r.paying(0, 1))
+		require.ErrorContains(r, err, "block 2 is lost", "a transfer in the hole is not pending")
+	})
+}

@@ -109,9 +109,14 @@ func (c *Client) findUsers(ctx context.Context, sender ledger.Key, nonces map[ui
 	for nonce := range nonces {
 		lowest = min(lowest, nonce)
 	}
+	var skipped error // a hole that it has gone past
+	missing := len(nonces)
 	for page := 0; page < maxSearchPages && reached > lowest; page++ {
 		history, err := call[api.History](ctx, c, request{path: query.path(sender), paying: true, mayBeLost: true}, nil)
-		if err != nil {
+		if hole := holeAt(err, Cursor{}); hole != nil && hole.FirstHeight > 1 && (query.ToHeight == 0 || hole.FirstHeight <= query.ToHeight) {
+			skipped, query.ToHeight, query.Cursor = err, hole.FirstHeight-1, ""
+			continue
+		} else if err != nil {
 			return blocks, err
 		}
 		for _, entry := range history.Transfers {
@@ -122,6 +127,7 @@ func (c *Client) findUsers(ctx context.Context, sender ledger.Key, nonces map[ui
 			reached = t.Nonce()
 			if nonces[reached] != nil {
 				blocks[entry.Height] = append(blocks[entry.Height], new(c.newOutcome(t)))
+				missing--
 			}
 		}
 		query.Cursor = history.Next
@@ -129,5 +135,8 @@ func (c *Client) findUsers(ctx context.Context, sender ledger.Key, nonces map[ui
 			break
 		}
 	}
-	return blocks, nil
+	if missing == 0 {
+		return blocks, nil
+	}
+	return blocks, skipped
 }

@@ -11,8 +11,10 @@ history: the sender's balance, and the recent transfer that used the nonce.
 **Fix.** In Go and TypeScript, a search for a receipt or for the user of a nonce now ends after a round in which a gateway said `unavailable` and none gave a good reply. The client then looks for those other proofs, as it does after `not_found`.
 So a liar's false "confirmed" no longer holds a payment at such gateways either. If the nonce was used in blocks that cannot be read, `Check` still waits for them, and ends with an error.
 
+A tester of that fix found that the search for a nonce's user stopped at the first hole. It now goes on below it.
+
 An id alone proves nothing, so `Lookup` and `Receipt` of an unknown id still wait until their deadline.
 
-**Test.** `client/oldhole_test.go`, and "decides new transfers at a gateway that has an old hole" in TypeScript.
+**Test.** `client/oldhole_test.go`, and "decides new transfers at a gateway that has an old hole" and "explains a nonce that was used before a hole" in TypeScript.
 
 **Cost.** A transfer that is refused as `unavailable` has the client ask for its sender's balance too.

@@ -281,6 +281,19 @@ describe("a client", () => {
     assert.equal((await client.submit([unsent], deadline))[0]!.status, "rejected");
   });
 
+  promise("explains a nonce that was used before a hole", async (me, to) => {
+    const { id, height } = await honest.wallet(me).send({ to, amount: 5n });
+    const hole = { first_height: height! + 1, last_height: height! + 1, lost: true };
+    const holed: typeof fetch = async (url, init) =>
+      String(url).includes("/transfers?") && !String(url).includes(`to_height=${height}`)
+        ? Response.json({ code: "unavailable", detail: "it has a hole", retry: true, hole }, { status: 503 })
+        : fetch(url, init);
+    const client = new Client({ gateways: [gateways[0]!], genesis, fetch: holed });
+    await client.receipt(id, { wait: "confirmed" }); // so that this gateway has the block
+    const rival = devnet.sign(me, { to, amount: 6n, nonce: 0 });
+    assert.equal((await client.check(rival, { timeoutMs: PATIENCE_MS / 2 })).status, "rejected");
+  });
+
   promise("pays in bulk, proves which of two rivals won, and cancels", async (me, to) => {
     const [wallet, progress] = [honest.wallet(me), [] as number[]];
     const payments = Array.from({ length: 1100 }, (_, i) => ({ to, amount: 1n, memo: `row ${i}` }));
