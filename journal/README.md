@@ -248,7 +248,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [gateway-busy](bug-gateway-busy.md) | Attacks on a busy gateway slowed other clients (partly open). **Open.** |
 | [gateway-cheap-bids-swell-a-reply](bug-gateway-cheap-bids-swell-a-reply.md) | Cheap bids on the base chain made `/v1/base` take memory without a bound. |
 | [gateway-description-race](bug-gateway-description-race.md) | The first readers of /openapi.json raced. |
-| [gateway-dropped-as-it-became-final](bug-gateway-dropped-as-it-became-final.md) | A gateway with no history dropped a block as it became final, so no client could prove that. |
+| [gateway-dropped-as-it-became-final](bug-gateway-dropped-as-it-became-final.md) | A gateway with no history dropped a block as it became final, so no client could prove that. **Open.** |
 | [gateway-halted-and-a-newer-token](bug-gateway-halted-and-a-newer-token.md) | A halted gateway answered a newer token from its final height. |
 | [gateway-liars-vouch](bug-gateway-liars-vouch.md) | Lying signers could vouch for a gateway that was behind. **Open.** |
 | [gateway-no-sponsor](bug-gateway-no-sponsor.md) | A gateway that reached no listed gateway stayed ready, and kept its wallets waiting. |

@@ -12,3 +12,11 @@ It takes a chain on which finality comes later than two snapshots, as it does on
 **Test.** `TestABodyIsKeptForAWhileAfterItHasBecomeFinal`, `TestOnlyAGatewayWithNoHistoryGivesFinalBlocksAGrace` and `TestAGatewayThatKeepsNoHistoryNamesADroppedBlockAsAHoleWhileItsIndexStillHasIt`.
 
 **Cost.** Such a gateway holds a few base intervals more of blocks. By calculation that is 0.5 GB for each, at 5,000 transfers a second on Bitcoin.
+
+## What is still open
+
+A tester of this fix found the same symptom after an absence. Such a gateway was away for 30 s of 100 ms blocks. It skipped to a snapshot, and named all before that as lost, though none of it was final. A `send --wait final` there never ended.
+The grace guards only the dropping of blocks, and a node that keeps no history never fetches what a snapshot skipped. `TestANodeWithNoHistoryMeansToHaveTheBlocksThatAreNotFinal` shows it.
+
+No fix has been tried. The likely one is to have `Syncer.Gap` begin above the final height at such a gateway, since signers keep every block that is not final. But a gap makes a gateway not ready until it is filled,
+which on Bitcoin is an hour of blocks, and the final height is not yet known when a node has just started. That needs its own fault tests.
