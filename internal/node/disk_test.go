@@ -113,9 +113,11 @@ func TestASignerKeepsFinalBlocksWhileTheListedGatewayIsAway(t *testing.T) {
 func TestAGatewayWithoutItsOldBlocksLacksHistoryUntilItsBucketAnswers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1)
-		c.start()
-		time.Sleep(200 * c.genesis.BlockInterval())
-		c.until("the gateway has dropped blocks", c.gateway.hasDropped)
+		c.signers[0].start()
+		c.producer.start()
+		time.Sleep(400 * c.genesis.BlockInterval())
+		c.gateway.start()
+		c.until("a snapshot has taken the gateway past its old blocks", func() bool { return c.gateway.caughtUp() && c.gateway.Chain().FirstBody() > 1 })
 		c.gateway.stop()
 		var mounted atomic.Bool
 		c.gateway.archives(false)
