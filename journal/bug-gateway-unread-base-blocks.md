@@ -12,4 +12,11 @@ below the newest 64 orphaned, and a list of base blocks that goes that deep or m
 
 **Tests.** `TestABaseBlockThatCannotBeReadIsNotCalledOrphanedNorItsAnchorAbsent` and `TestAResumedStreamHearsOfNoReorgBecauseItsBaseBlockCannotBeRead`.
 
-**Cost.** Those requests must wait, or go to another gateway. Fields that a reply may leave out, such as `depth` and a block's `anchor`, are still left out meanwhile.
+**Cost.** Those requests must wait, or go to another gateway. A block's `anchor`, which a reply may leave out, is still left out meanwhile.
+
+## A depth of 0
+
+**Found by** a tester of the core, on real processes.
+
+Final transfers and blocks were given a `depth` of 0 in that state. A plain SIGTERM was enough, since a gateway closes its files while its last replies are being made.
+The depth is now worked out from what is in memory, and needs no read. The first test above checks it.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"encoding/hex"
+	"fmt"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -316,7 +317,10 @@ func TestABaseBlockThatCannotBeReadIsNotCalledOrphanedNorItsAnchorAbsent(t *test
 	require.Equal(t, api.CodeUnavailable, s.get("/v1/base?limit=200").Code)
 	for _, transfer := range transfers {
 		right("/v1/transfers/"+w.id(transfer)+"/receipt", `"status":"confirmed"`)
-		require.Equal(t, api.Final, as[api.Transfer](s.about(transfer, "")).Status)
+		found := as[api.Transfer](s.about(transfer, ""))
+		require.Equal(t, api.Final, found.Status)
+		require.GreaterOrEqual(t, found.Depth, uint64(ledger.FinalDepth))
+		require.Equal(t, found.Depth, as[api.Block](s.get(fmt.Sprint("/v1/blocks/", found.Height))).Depth)
 	}
 	require.Positive(t, refused)
 	if a := s.get("/v1/accounts/" + key(1).String() + "/receipts?status=final"); a.Code != api.CodeUnavailable { // or it ends early
