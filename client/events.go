@@ -49,12 +49,14 @@ func (e Event) shows() (Status, uint64) {
 }
 
 // Events streams until the context ends or the gateways refuse the subscription, and yields that
-// error last. They also refuse it at a hole that all have given up, and the *api.Problem then names that hole. When a gateway fails it resumes on the next, with no transfer missed or repeated.
+// error last. They also refuse it at a hole that all have given up, and the *api.Problem then names that hole.
+// When a gateway fails it resumes on the next, with no transfer missed or repeated.
 // No read after an event is answered from an older state.
 func (c *Client) Events(ctx context.Context, s Subscription) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
 		count := uint64(len(c.config.Gateways))
-		var failures, refusals uint64
+		var failures uint64
+		refusers := map[uint64]bool{} // since the last other answer. A gateway that is resting is skipped, so another can refuse twice.
 		notBefore := make([]time.Time, count)
 		c.restoreToken(api.TokenOf(s.After))
 		doubt, before := c.newTokenDoubt(), s // before the last gateway that gave events
@@ -72,7 +74,8 @@ func (c *Client) Events(ctx context.Context, s Subscription) iter.Seq2[Event, er
 			err := c.stream(ctx, gateway, request{path: from.path(), token: token}, func(event Event) bool {
 				c.keepToken(api.TokenOf(event.ID))
 				c.noteShown(event.shows())
-				s.After, failures, refusals, delivered = event.ID, 0, 0, true
+				s.After, failures, delivered = event.ID, 0, true
+				clear(refusers)
 				stopped = !yield(event, nil)
 				return !stopped
 			})
@@ -90,10 +93,10 @@ func (c *Client) Events(ctx context.Context, s Subscription) iter.Seq2[Event, er
 				doubt.refused[gateway] = isBehind(err)
 			}
 			notBefore[i%count] = retryAt(c.report(ctx, gateway, err))
-			refusals++
+			refusers[i%count] = true
 			if !isRefusal(err) && !isLost(err) {
-				refusals = 0
-			} else if refusals == count {
+				clear(refusers)
+			} else if uint64(len(refusers)) == count {
 				yield(Event{}, err)
 				return
 			}

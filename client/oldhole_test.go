@@ -105,6 +105,10 @@ func TestAStreamEndsAtAHoleThatEveryGatewayHasGivenUp(t *testing.T) {
 				require.Equal(r, !lost, errors.Is(err, context.DeadlineExceeded), err)
 			}
 		}
+		restarting := r.Gateway(always(refusing(api.CodeCatchingUp, "10")))
+		for _, err := range r.connect(restarting, holed(true)).Events(r.minute(), client.Subscription{From: 1}) {
+			require.ErrorIs(r, err, context.DeadlineExceeded, "one gateway's refusals count once")
+		}
 	})
 }
 

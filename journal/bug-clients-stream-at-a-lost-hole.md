@@ -8,4 +8,6 @@
 
 **Fix.** A hole that is declared lost counts as a refusal. Once every gateway in a row has refused, the stream ends with the last problem, which names the hole.
 
-**Test.** `TestAStreamEndsAtAHoleThatEveryGatewayHasGivenUp`, and its twin in `replies.test.ts`.
+A tester found a flaw in the first version, which counted refusals and not gateways. While a restarting gateway was skipped for its `Retry-After`, another's hole counted twice, and ended the stream. Each gateway now counts once.
+
+**Test.** `TestAStreamEndsAtAHoleThatEveryGatewayHasGivenUp`, and its two twins in `replies.test.ts`.

@@ -45,7 +45,9 @@ export async function* resume(
   // `before` is where the last gateway that gave events began.
   let [after, before, doubt] = [subscription.after, subscription.after, new TokenDoubt(gateways)];
   const notBefore = gateways.urls.map(() => -Infinity);
-  for (let i = gateways.preferred, failures = 0, refusals = 0; !signal?.aborted; i++) {
+  // Since the last other answer. A gateway that is resting is skipped, so another can refuse twice.
+  const refusers = new Set<number>();
+  for (let i = gateways.preferred, failures = 0; !signal?.aborted; i++) {
     if (performance.now() < notBefore[i % notBefore.length]!) {
       await gateways.pause(0, signal);
       continue;
@@ -67,7 +69,8 @@ export async function* resume(
         gateways.keepToken(event.id.split(".", 1)[0]!);
         const { status, height } = (event.data ?? {}) as Partial<api.Block>;
         gateways.noteShown(event.name === "final" ? "final" : event.name === "anchor" ? "anchored" : status, height);
-        failures = refusals = 0;
+        failures = 0;
+        refusers.clear();
         watchdog.reset(Infinity);
         yield event;
         watchdog.reset(silenceMs);
@@ -79,8 +82,9 @@ export async function* resume(
       if (!delivered && parseInt(own, 16) < heightOf(after) && isBehind(error)) after = before;
       doubt.note(i, error);
       notBefore[i % notBefore.length] = retryAt(error);
-      refusals = isRefusal(error) || (error instanceof ProblemError && error.hole?.lost) ? refusals + 1 : 0;
-      if (refusals === gateways.urls.length) throw error;
+      if (isRefusal(error) || (error instanceof ProblemError && error.hole?.lost)) refusers.add(i % notBefore.length);
+      else refusers.clear();
+      if (refusers.size === gateways.urls.length) throw error;
     } finally {
       watchdog.close();
     }

@@ -438,3 +438,15 @@ test("a stream ends at a hole that every gateway has given up", async () => {
   await assert.rejects(client.events({ from: 1, signal: end.signal }).next(), { code: "unavailable" });
   assert.deepEqual([verdicts, end.signal.aborted], [[], false]);
 });
+
+test("one gateway's hole ends no stream while another is to be asked later", async () => {
+  const [end, hole] = [new AbortController(), { first_height: 1, last_height: 5, lost: true }];
+  let refusals = 0;
+  const fetch = async (url: unknown) => {
+    if (String(url).startsWith("http://restarting")) return refusing("catching_up", "10")(undefined!)!;
+    if (++refusals === 3) end.abort();
+    return Response.json({ code: "unavailable", detail: "it has a hole", retry: true, hole }, { status: 503 });
+  };
+  const client = new Client({ genesis, gateways: ["http://restarting", "http://holed"], fetch });
+  assert.ok((await client.events({ from: 1, signal: end.signal }).next()).done);
+});
