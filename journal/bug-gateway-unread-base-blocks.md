@@ -12,7 +12,7 @@ below the newest 64 orphaned, and a list of base blocks that goes that deep or m
 
 **Tests.** `TestABaseBlockThatCannotBeReadIsNotCalledOrphanedNorItsAnchorAbsent` and `TestAResumedStreamHearsOfNoReorgBecauseItsBaseBlockCannotBeRead`.
 
-**Cost.** Those requests must wait, or go to another gateway. A block's `anchor`, which a reply may leave out, is still left out meanwhile.
+**Cost.** Those requests must wait, or go to another gateway.
 
 ## A depth of 0
 
@@ -20,3 +20,12 @@ below the newest 64 orphaned, and a list of base blocks that goes that deep or m
 
 Final transfers and blocks were given a `depth` of 0 in that state. A plain SIGTERM was enough, since a gateway closes its files while its last replies are being made.
 The depth is now worked out from what is in memory, and needs no read. The first test above checks it.
+
+## A block with no anchor
+
+**Found by** the same tester. A developer found the two cases in streams, reading the code.
+
+In that state an anchored block was shown with no `anchor`, as after a reorg. A new stream opened with no `anchor` or `final` event, and one that had lagged by over 64 base blocks was told of a reorg that had not happened.
+All three now get `unavailable`, which may be retried. The second test above checks each.
+
+**Cost.** While the copy is unreadable, that gateway refuses old blocks, their pages of transfers, and streams that replay them.

@@ -320,7 +320,10 @@ func TestABaseBlockThatCannotBeReadIsNotCalledOrphanedNorItsAnchorAbsent(t *test
 		found := as[api.Transfer](s.about(transfer, ""))
 		require.Equal(t, api.Final, found.Status)
 		require.GreaterOrEqual(t, found.Depth, uint64(ledger.FinalDepth))
-		require.Equal(t, found.Depth, as[api.Block](s.get(fmt.Sprint("/v1/blocks/", found.Height))).Depth)
+		if a := s.get(fmt.Sprint("/v1/blocks/", found.Height)); a.Code != api.CodeUnavailable {
+			require.Equal(t, found.Depth, as[api.Block](a).Depth)
+			require.NotNil(t, as[api.Block](a).Anchor)
+		}
 	}
 	require.Positive(t, refused)
 	if a := s.get("/v1/accounts/" + key(1).String() + "/receipts?status=final"); a.Code != api.CodeUnavailable { // or it ends early
@@ -347,6 +350,8 @@ func TestAResumedStreamHearsOfNoReorgBecauseItsBaseBlockCannotBeRead(t *testing.
 	w.seal()
 	w.anchor(1)
 	old := w.miner.Tip().Hash
+	s.settle().eventually(func() bool { return s.now().view.AnchoredHeight == 1 })
+	shown := s.now().view
 	w.mine(400)
 	s.settle().eventually(func() bool { return s.now().view.Fork.Tip().Hash == w.miner.Tip().Hash })
 	s.stopBase()
@@ -359,4 +364,15 @@ func TestAResumedStreamHearsOfNoReorgBecauseItsBaseBlockCannotBeRead(t *testing.
 	resumed.sendMissedReorg(s.now().view)
 	require.Empty(t, string(resumed.part))
 	require.Equal(t, errBaseUnread, resumed.err)
+
+	for name, send := range map[string]func(*stream, *finality.View){"a new stream": (*stream).sendAnchors, "one that lagged": (*stream).sendReorg} {
+		st := &stream{request: resumed.request, shown: shown}
+		send(st, s.now().view)
+		require.Empty(t, string(st.part), name)
+		require.Equal(t, errBaseUnread, st.err, name)
+	}
+	for _, path := range []string{"/v1/blocks/1", "/v1/blocks"} {
+		a := s.get(path)
+		require.Equal(t, []any{api.CodeUnavailable, true}, []any{a.Code, a.Retry}, "%s is not to be given without its anchor", path)
+	}
 }
