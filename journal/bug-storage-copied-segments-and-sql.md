@@ -6,6 +6,16 @@
 
 **Cause.** Only sealing wrote those files, and the repairer does not seal a segment that it finds whole.
 
-**Fix.** The repairer now writes them for a segment that was partial or damaged, and turns up whole. A gateway that starts on copied segments cannot tell them from its own, so the guide now has `transfers/` copied too.
+**Fix.** The repairer now writes them for a segment that was partial or damaged, and turns up whole.
 
 **Test.** `TestAHoleThatIsFilledByCopyingSegmentsIsFilledForSQLToo`.
+
+## Copied while the gateway was stopped
+
+**Found by** the same tester, reading the code.
+
+A gateway that started on copied segments took them for its own, and never wrote their files. Before it merges any index, a gateway now looks for the last file of each segment that is not yet merged, and writes the segment's files if that one is missing.
+
+**Test.** `TestSegmentsThatAreCopiedWhileTheGatewayIsStoppedGetTheirFilesForSQL`.
+
+**Cost.** Two more reads of the bucket for each new segment, and for each unmerged one at a start. After a large copy, merging waits for the files, so look-ups are slow for longer. Segments that come with a merged index are not looked at.

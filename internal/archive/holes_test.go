@@ -468,3 +468,22 @@ func TestALongHoleHoldsUpNeitherAStartNorAnotherRepair(t *testing.T) {
 		require.Zero(t, x.damage.get(segmentItem(lost)), "the second try waits for the whole hole")
 	})
 }
+
+func TestSegmentsThatAreCopiedWhileTheGatewayIsStoppedGetTheirFilesForSQL(t *testing.T) {
+	far(t, func(t *testing.T) {
+		s, other, in := tell(fanOut+1, 1), newBucket(), newBucket()
+		s.open(t, other, "a").settle()
+		x := s.open(t, in, "a").restarted(200).settle()
+		require.NotEqual(t, other.named("transfers/"), in.named("transfers/"))
+		for _, name := range other.named("segments/") {
+			data, err := other.Bucket.Get(t.Context(), name, 0, 1<<30)
+			require.NoError(t, err)
+			require.NoError(t, in.Bucket.Put(t.Context(), name, data))
+		}
+		require.Zero(t, x.restarted(200).settle().Unfilled().Len())
+		require.Equal(t, other.named("transfers/"), in.named("transfers/"))
+
+		in.onPut = func(name string) (bool, error) { return false, errors.New("the next start writes " + name) }
+		x.restarted(200).settle()
+	})
+}

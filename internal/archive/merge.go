@@ -18,7 +18,8 @@ const sweepInterval = 2 * discoverInterval
 // holds up no other. One that a restart cuts short begins again.
 type merger struct {
 	*Archive
-	begun map[span]*runs.Merge
+	begun  map[span]*runs.Merge
+	tabled map[span]bool // the segments, not yet merged, that are known to have their files for SQL
 
 	swept  time.Time
 	doomed []span // replaced by the last sweep, and deleted by the next
@@ -53,6 +54,9 @@ func (m *merger) step(ctx context.Context) (worked bool, err error) {
 			return false, err
 		}
 	}
+	if worked, err := m.completeNextTable(ctx, c); worked {
+		return true, err
+	}
 	inputs := m.nextMerge(c)
 	maps.DeleteFunc(m.begun, func(s span, _ *runs.Merge) bool { return c.runAt(s.first).holds(s) })
 	if inputs == nil {
@@ -69,6 +73,27 @@ func (m *merger) step(ctx context.Context) (worked bool, err error) {
 		m.begun[whole] = &runs.Merge{Run: (&manifest{span: whole}).index()}
 	}
 	return true, m.advance(ctx, whole, inputs)
+}
+
+// completeNextTable sees to one segment's files for SQL. It comes before any merge, since a start finds segments
+// one by one only until they are merged.
+func (m *merger) completeNextTable(ctx context.Context, c *catalog) (worked bool, err error) {
+	i := slices.IndexFunc(c.runs, func(run *manifest) bool {
+		return run.count == 1 && run.missing == 0 && run.end() <= c.checked && !m.tabled[run.span] && !m.damage.get(segmentItem(run.first)).suspected
+	})
+	if i < 0 || m.config.NoParquet {
+		maps.DeleteFunc(m.tabled, func(s span, _ bool) bool { run := c.runAt(s.first); return run == nil || run.span != s })
+		return false, nil
+	}
+	if m.tabled == nil {
+		m.tabled = map[span]bool{}
+	}
+	err = m.completeTable(ctx, c.runs[i].first)
+	m.tabled[c.runs[i].span] = err == nil
+	if errors.Is(m.suspect(err, segmentItem(c.runs[i].first)), ErrDamaged) {
+		return true, nil // it is the repairer's now
+	}
+	return true, err
 }
 
 // advance writes a merge's next part, or else its manifest.

@@ -3,6 +3,7 @@ package archive
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -78,7 +79,36 @@ func (w *parquetWriter) flush(ctx context.Context) error {
 	if err := w.writer.Close(); err != nil {
 		return err
 	}
-	return w.archive.put(ctx, fmt.Sprintf("transfers/date=%s/%012d.parquet", w.date, w.first), w.file.Bytes())
+	return w.archive.put(ctx, tableFile(w.date, w.first), w.file.Bytes())
+}
+
+func tableFile(date string, first uint64) string {
+	return fmt.Sprintf("transfers/date=%s/%012d.parquet", date, first)
+}
+
+// lastTableFile names the file that a parquetWriter writes last for a segment, or is empty if it writes none.
+func lastTableFile(m *manifest) (name string) {
+	var day string
+	var rows int
+	for _, b := range m.blocks {
+		if date := b.Time().UTC().Format(time.DateOnly); b.Count > 0 && (date != day || rows >= fileRows) {
+			name, day, rows = tableFile(date, b.Height), date, 0
+		}
+		rows += int(b.Count)
+	}
+	return name
+}
+
+// completeTable writes a whole segment's files unless they are there. An operator may have copied only its folder.
+func (a *Archive) completeTable(ctx context.Context, segment uint64) error {
+	m, err := a.readSegment(ctx, segment, 0)
+	if err != nil || lastTableFile(m) == "" {
+		return err
+	}
+	if _, err := a.get(ctx, lastTableFile(m), 0, 1); !errors.Is(err, ErrDamaged) {
+		return err
+	}
+	return a.writeTable(ctx, m)
 }
 
 // writeTable writes the files of a whole segment that is in the bucket.
