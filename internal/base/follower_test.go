@@ -481,3 +481,41 @@ func (f flaky) Post(ctx context.Context, op []byte, burn uint64) error {
 	}
 	return f.Source.Post(ctx, op, burn)
 }
+
+// A misreader spoils what one read of its files gives.
+type misreader struct {
+	vfs.FS
+	readsBefore int
+}
+
+type misreadFile struct {
+	vfs.File
+	disk *misreader
+}
+
+func (d *misreader) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := d.FS.OpenReadWrite(name, category, options...)
+	return misreadFile{file, d}, err
+}
+
+func (f misreadFile) ReadAt(data []byte, at int64) (int, error) {
+	n, err := f.File.ReadAt(data, at)
+	if f.disk.readsBefore--; f.disk.readsBefore == -1 && n > 0 {
+		data[n/2]++
+	}
+	return n, err
+}
+
+func TestWrongBytesAtAStartAreNotWrittenIntoTheCopy(t *testing.T) {
+	w, fs := newWorld(t), vfs.NewMem()
+	f, stop := w.follow(fs)
+	reaches(t, f, w.show(w.grow(w.origin(), 3, easyBits)))
+	stop()
+	sound := readCopy(t, fs)
+	for reads, done := 0, false; !done; reads++ {
+		disk := &misreader{fs, reads}
+		w.open(disk)
+		done = disk.readsBefore >= 0
+		require.Equal(t, sound, readCopy(t, fs), "after %d reads", reads)
+	}
+}

@@ -98,7 +98,7 @@ func openStore(fs vfs.FS, dir string, genesis *ledger.Genesis, damaged func()) (
 		salt: crc32.ChecksumIEEE(append([]byte(storeMagic), chainID[:]...)), cache: make(map[offset]*blockRecord),
 		unwritten: make(map[offset][]byte),
 	}
-	var last offset
+	var tail []offset // the records that may have been waiting for a sync
 	for {
 		r, frame := s.load(s.end, offset(info.Size()))
 		if r == nil { // the disk may have been away for a moment, and the source may no longer show these blocks
@@ -107,12 +107,15 @@ func openStore(fs vfs.FS, dir string, genesis *ledger.Genesis, damaged func()) (
 		if r == nil || r.previousSum != s.lastSum {
 			break
 		}
-		last = r.at
+		tail = append(tail, r.at)
+		for len(tail) > 1 && tail[1]+unsyncedBytes <= r.at {
+			tail = tail[1:]
+		}
 		s.admit(r, frame)
 	}
 	s.written, s.synced = s.end, s.end
-	if last > 0 {
-		if err := s.writeAgain(last - min(last, unsyncedBytes)); err != nil {
+	if len(tail) > 0 {
+		if err := s.writeAgain(tail); err != nil {
 			return nil, errors.Join(fmt.Errorf("opening the copy of the base chain in %s: %w", dir, err), file.Close())
 		}
 	}
@@ -121,13 +124,14 @@ func openStore(fs vfs.FS, dir string, genesis *ledger.Genesis, damaged func()) (
 
 // writeAgain saves the end of the file. After a failed sync Linux goes on showing records that no later sync would
 // save, and a power loss would then take them and all that came after.
-func (s *store) writeAgain(from offset) error {
-	tail := make([]byte, s.end-from)
-	if n, _ := s.file.ReadAt(tail, int64(from)); n < len(tail) {
-		return nil // it is damage, which the next read finds
-	}
-	if _, err := s.file.WriteAt(tail, int64(from)); err != nil {
-		return err
+// It writes only records that pass their check, so that it never saves what was misread.
+func (s *store) writeAgain(records []offset) error {
+	for _, at := range records {
+		if payload, frame := s.loadBytes(at, s.end); payload != nil {
+			if _, err := s.file.WriteAt(append(frame[:], payload...), int64(at)); err != nil {
+				return err
+			}
+		}
 	}
 	return s.file.Sync()
 }
@@ -153,7 +157,17 @@ func (s *store) checksum(at offset, payload []byte) uint32 {
 }
 
 // load reads and checks the record that starts at one offset and ends by another.
-func (s *store) load(at, end offset) (r *blockRecord, frame [frameBytes]byte) {
+func (s *store) load(at, end offset) (*blockRecord, [frameBytes]byte) {
+	r := &blockRecord{at: at}
+	payload, frame := s.loadBytes(at, end)
+	if payload == nil || codec.Decode(payload, r) != nil {
+		return nil, frame
+	}
+	return r, frame
+}
+
+// loadBytes is load without the decoding.
+func (s *store) loadBytes(at, end offset) (payload []byte, frame [frameBytes]byte) {
 	source, from := io.ReaderAt(s.file), int64(at)
 	s.mu.Lock()
 	if data, waits := s.unwritten[at]; waits {
@@ -167,15 +181,14 @@ func (s *store) load(at, end offset) (r *blockRecord, frame [frameBytes]byte) {
 	if size > maxRecordBytes || at+frameBytes+size > end {
 		return nil, frame
 	}
-	payload := make([]byte, size)
+	payload = make([]byte, size)
 	if n, _ := source.ReadAt(payload, from+frameBytes); n < len(payload) {
 		return nil, frame
 	}
-	r = &blockRecord{at: at}
-	if s.checksum(at, payload) != binary.BigEndian.Uint32(frame[4:]) || codec.Decode(payload, r) != nil {
+	if s.checksum(at, payload) != binary.BigEndian.Uint32(frame[4:]) {
 		return nil, frame
 	}
-	return r, frame
+	return payload, frame
 }
 
 // maxRecordBytes allows for a block of nothing but the smallest anchors, each with its path.
