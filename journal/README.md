@@ -158,6 +158,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [storage-11](bug-storage-11.md) | An old copy of `data`, put back over the present one, made histories repeat transfers. |
 | [storage-12](bug-storage-12.md) | A signer that came back by a snapshot dropped older blocks that would fill a hole. |
 | [storage-bad-sector-in-a-small-file](bug-storage-bad-sector-in-a-small-file.md) | A bad sector in a small file stopped a node at every start. |
+| [storage-base-copy-misread](bug-storage-base-copy-misread.md) | A start wrote misread bytes into the copy of the base chain. |
 | [storage-bucket-went-back](bug-storage-bucket-went-back.md) | A running gateway did not notice that its bucket had been emptied or restored. |
 | [storage-clock-hides-failed-sync](bug-storage-clock-hides-failed-sync.md) | A clock that was set back hid a failed sync. |
 | [storage-commands-did-not-sync](bug-storage-commands-did-not-sync.md) | A power cut just after `init` left an empty config. |
@@ -185,6 +186,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [storage-reserve-grew-at-a-switch](bug-storage-reserve-grew-at-a-switch.md) | Raising the largest block made signers full, and stopped payments. |
 | [storage-retention-lowered](bug-storage-retention-lowered.md) | A signer whose retention was lowered took the blocks that it had skipped for archived. |
 | [storage-snapshot-outlasted](bug-storage-snapshot-outlasted.md) | A node on a slow link may never finish a snapshot. **Open.** |
+| [storage-torn-and-misread](bug-storage-torn-and-misread.md) | A torn record whose header was misread hid the records after it. **Open** in part. |
 | [storage-unlisted-gateway-came-first](bug-storage-unlisted-gateway-came-first.md) | An unlisted gateway wrote a shared bucket's first manifest, and the listed gateway stopped archiving. |
 | [storage-unread-block-ended-vouching](bug-storage-unread-block-ended-vouching.md) | One damaged block on a gateway's disk kept signers from pruning. |
 | [storage-unread-blocks-released](bug-storage-unread-blocks-released.md) | A gateway dropped blocks that it had failed to read, and so had not archived. |
