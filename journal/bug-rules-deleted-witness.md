@@ -14,4 +14,13 @@ The height is kept even if the tip is whole at that start, since damage may come
 
 **Cost.** A gateway that loses the register while it holds a liar's heads that it never confirmed also exits. Deleting `data/chain` ends that.
 
-The guard only reports a fork that has already happened, and only at a height whose head the gateway fetches again. By reading, one that is over `trace_blocks` behind skips those heights, and is not stopped.
+## What is still open
+
+The guard only reports a fork that has already happened, and only at a height whose head the gateway fetches again. A gateway that is over `trace_blocks` behind [takes the shortcut](shortcut.md) past those heights.
+It then follows the other chain, and raises no alarm. `TestADamagedGatewayThatIsFarBehindStopsAfterAFork` shows it, and is expected to fail. With the damage left out of that test, the gateway did the same:
+nothing checks that a node's own tip is an ancestor of the block that it skips to.
+
+**The attempt.** A node that starts with any blocks was made to try the heads first, as after a retrace. The test then passed. But that takes the shortcut from every node that has been away,
+`TestANodeThatSleptAndTookTheShortcutCanStillStartTheNext` failed, and such a node still skips once the heads are overdue. So it was not kept.
+
+**Left to try.** Before it skips, a node could ask for a proof of its highest confirmed head under the history root that it skips to. That needs a rule for when no peer can give the proof.
