@@ -14,8 +14,8 @@
 
 **Found by** the same tester, reading the code.
 
-A gateway that started on copied segments took them for its own, and never wrote their files. Before it merges any index, a gateway now looks for the last file of each segment that is not yet merged, and writes the segment's files if that one is missing.
+A gateway that started on copied segments took them for its own, and never wrote their files. Before it merges any index, a gateway now looks for the last file of each unmerged segment that it has not just written itself, and writes the segment's files if that one is missing.
 
 **Test.** `TestSegmentsThatAreCopiedWhileTheGatewayIsStoppedGetTheirFilesForSQL`.
 
-**Cost.** Two more reads of the bucket for each new segment, and for each unmerged one at a start. After a large copy, merging waits for the files, so look-ups are slow for longer. Segments that come with a merged index are not looked at.
+**Cost.** Two more reads of the bucket for each segment that another gateway wrote, and for each unmerged one at a start. After a large copy, merging waits for the files, so look-ups are slow for longer. Segments that come with a merged index are not looked at.

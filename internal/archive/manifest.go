@@ -81,6 +81,9 @@ type manifest struct {
 	marks   []mark      // one for each segment
 	parts   []runs.Part // of the index, rising
 	blocks  []blockRecord
+
+	// hasTable says that a segment is known to have its files for SQL. It is not stored, and in a catalog only the merger touches it.
+	hasTable bool
 }
 
 func (m *manifest) name() string { return m.manifestName(m.missing) }

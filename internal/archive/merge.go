@@ -18,8 +18,7 @@ const sweepInterval = 2 * discoverInterval
 // holds up no other. One that a restart cuts short begins again.
 type merger struct {
 	*Archive
-	begun  map[span]*runs.Merge
-	tabled map[span]bool // the segments, not yet merged, that are known to have their files for SQL
+	begun map[span]*runs.Merge
 
 	swept  time.Time
 	doomed []span // replaced by the last sweep, and deleted by the next
@@ -79,17 +78,13 @@ func (m *merger) step(ctx context.Context) (worked bool, err error) {
 // one by one only until they are merged.
 func (m *merger) completeNextTable(ctx context.Context, c *catalog) (worked bool, err error) {
 	i := slices.IndexFunc(c.runs, func(run *manifest) bool {
-		return run.count == 1 && run.missing == 0 && run.end() <= c.checked && !m.tabled[run.span] && !m.damage.get(segmentItem(run.first)).suspected
+		return run.count == 1 && run.missing == 0 && run.end() <= c.checked && !run.hasTable && !m.damage.get(segmentItem(run.first)).suspected
 	})
 	if i < 0 || m.config.NoParquet {
-		maps.DeleteFunc(m.tabled, func(s span, _ bool) bool { run := c.runAt(s.first); return run == nil || run.span != s })
 		return false, nil
 	}
-	if m.tabled == nil {
-		m.tabled = map[span]bool{}
-	}
 	err = m.completeTable(ctx, c.runs[i].first)
-	m.tabled[c.runs[i].span] = err == nil
+	c.runs[i].hasTable = err == nil
 	if errors.Is(m.suspect(err, segmentItem(c.runs[i].first)), ErrDamaged) {
 		return true, nil // it is the repairer's now
 	}

@@ -204,7 +204,7 @@ func (a *Archive) seal(ctx context.Context, heads []ledger.Signed, source bodySo
 	if err := a.indexes.Write(ctx, &index, entries...); err != nil {
 		return nil, err
 	}
-	m.parts = index.Parts
+	m.parts, m.hasTable = index.Parts, !table.off
 	if err := a.writeManifest(ctx, m); err != nil {
 		return nil, err
 	}
