@@ -112,10 +112,12 @@ func (c *Client) pursue(ctx context.Context, transfers []ledger.Transfer, option
 	for i, t := range transfers {
 		outcomes[i], all[i] = c.newOutcome(t), &outcomes[i]
 	}
+	proven := c.prove(0)
 	if len(transfers) > 0 {
 		c.decideAll(ctx, all, options, stuck)
 	}
 	c.settle(ctx, all, options.Wait)
+	c.recheck(ctx, all, proven)
 	return outcomes
 }
 
@@ -240,6 +242,31 @@ func (c *Client) settle(ctx context.Context, outcomes []*Outcome, goal Status) {
 			}
 			if !block[0].Status.Reached(goal) {
 				c.moveOn(ctx, began, misses)
+			}
+		}
+	}
+}
+
+// recheck reads the status of transfers that were sent again after they may have been shown as anchored, since the reply to a post
+// proves no anchor. A new payment never waits for this: its block is above all that had been proven when the call began.
+// Nor does an old one wait longer than Config.Patience for a node that is down.
+func (c *Client) recheck(ctx context.Context, outcomes []*Outcome, proven uint64) {
+	blocks := map[uint64][]*Outcome{}
+	for _, o := range outcomes {
+		if c.config.Base != nil && o.Paid() && o.Status != Final && o.Height <= proven && c.mayHaveShownAnchored(o.Height) {
+			blocks[o.Height] = append(blocks[o.Height], o)
+		}
+	}
+	for _, block := range blocks {
+		brief, cancel := context.WithTimeout(ctx, c.config.Patience)
+		receipt, err := c.receipt(brief, block[0].ID, "", request{})
+		cancel()
+		if err != nil {
+			return
+		}
+		for _, o := range block {
+			if !o.Status.Reached(Status(receipt.Status())) {
+				o.confirm(receipt)
 			}
 		}
 	}

@@ -8,7 +8,7 @@
 
 **Fix.** If the client may have shown the transfer's block as anchored or final, a read keeps asking the base node until its deadline. After a restart that is any block up to the saved token or height. Only the errors by which Bitcoin Core, btcd and the simulator deny a block count as an answer. The first version of this fix excepted only the error of a start, and a second tester showed the rest.
 
-Paying still needs no base node, so the status that `Send` or `Submit` returns is only at least the goal. The guide now says so. The client also still believes a base node that answers, even one that has gone back to an old disk: it is the user's own, and the client's only source for the base chain.
+Paying still needs no base node. A repeated payment, and a base node that answers from an old disk, have [a page of their own](bug-clients-final-went-back.md).
 
 **Test.** `TestABaseNodeThatIsDownTakesNoStatusBack`, `TestABaseNodeThatCannotAnswerDeniesNoBlock`, and their twins in `client.test.ts` and `replies.test.ts`.
 

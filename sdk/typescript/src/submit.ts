@@ -1,6 +1,7 @@
 // Seeing signed transfers through: the same bytes again and again, until there is proof.
 
 import * as api from "./api.js";
+import { within } from "./deadline.js";
 import { isUnavailable } from "./gateways.js";
 import { mustStop } from "./lineage.js";
 import { addTo, confirm, type Outcome, pendingOf, reached, type SendOptions } from "./outcome.js";
@@ -25,8 +26,10 @@ export async function pursue(
   stuck?: (pending: Outcome[]) => Promise<void>,
 ): Promise<Outcome[]> {
   const outcomes = transfers.map((transfer) => prover.newOutcome(transfer));
+  const { proven } = prover.gateways;
   if (transfers.length > 0) await prover.routes.using(transfers, decideAll).catch(explain(outcomes));
   await settle(prover, outcomes, options.wait ?? "confirmed", signal);
+  await recheck(prover, outcomes, proven, signal);
   return outcomes;
 
   async function decideAll(route: Route): Promise<void> {
@@ -118,5 +121,23 @@ async function settle(prover: Prover, outcomes: Outcome[], wait: Paid, signal: A
       }
       await prover.gateways.moveOn(began, misses, signal);
     }
+  }
+}
+
+/**
+ * Reads the status of transfers that were sent again after they may have been shown as anchored, since the reply to a
+ * post proves no anchor. A new payment never waits for this: its block is above all that had been proven when the call
+ * began. Nor does an old one wait longer than the patience for a node that is down.
+ */
+async function recheck(prover: Prover, outcomes: Outcome[], proven: number, signal: AbortSignal): Promise<void> {
+  const blocks = new Map<number | undefined, Outcome[]>();
+  for (const o of outcomes)
+    if (reached(o.status) && o.status !== "final" && o.height! <= proven && prover.mayHaveShownAnchored(o.height!))
+      addTo(blocks, o.height, o);
+  for (const block of blocks.values()) {
+    const brief = { signal, timeoutMs: prover.gateways.patienceMs };
+    const receipt = await within(brief, (signal) => prover.receipt(block[0]!.id, {}, signal)).catch(() => undefined);
+    if (!receipt) return;
+    for (const outcome of block) if (!reached(outcome.status, receipt.status)) confirm(outcome, receipt);
   }
 }

@@ -294,6 +294,18 @@ describe("a client", () => {
     assert.equal((await client.check(rival, { timeoutMs: PATIENCE_MS / 2 })).status, "rejected");
   });
 
+  promise("takes final back neither when it sends again nor when its base node is on an old disk", async (me, to) => {
+    const node = baseNode(devnet.base);
+    let denials = 0;
+    const base = { holds: async (block: string, signal?: AbortSignal) => denials-- <= 0 && node.holds(block, signal) };
+    const client = new Client({ gateways: [gateways[0]!], genesis, base, patienceMs: 30_000 });
+    const [wallet, payment] = [client.wallet(me), { to, amount: 5n, ref: "a" }];
+    const { transfer, status } = await wallet.send(payment, { wait: "final", timeoutMs: PATIENCE_MS });
+    assert.deepEqual([status, (await wallet.send(payment)).status], ["final", "final"]);
+    denials = 10;
+    assert.equal((await client.check(transfer, { timeoutMs: PATIENCE_MS })).status, "final");
+  });
+
   promise("pays in bulk, proves which of two rivals won, and cancels", async (me, to) => {
     const [wallet, progress] = [honest.wallet(me), [] as number[]];
     const payments = Array.from({ length: 1100 }, (_, i) => ({ to, amount: 1n, memo: `row ${i}` }));

@@ -1,0 +1,58 @@
+package wallets_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/internal/lab/devnet"
+	"github.com/tallyport/quillway/internal/lab/devnet/devnettest"
+	"github.com/tallyport/quillway/internal/lab/knownbug"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// An emptyBase is a base node that has none of the recent blocks, or that fails with err.
+type emptyBase struct{ err error }
+
+func (b emptyBase) Holds(context.Context, ledger.Hash) (bool, error) { return false, b.err }
+
+// restartedAfterFinal has a client prove a transfer final, and starts it again with all that it can save, and another base node.
+func restartedAfterFinal(t *testing.T, base emptyBase) (*rig, *client.Client, ledger.Transfer) {
+	r := newRig(t, devnettest.Start(t, devnet.Options{BaseInterval: time.Second}))
+	wallet := r.honest.NewWallet(ledger.DevKey(0), nil)
+	paid := must(wallet.Send(r.ctx, client.Payment{To: dev(1), Amount: 1}, client.Options{Wait: client.Final}))
+	require.Equal(t, client.Final, paid.Status)
+	config := r.honest.Config()
+	config.Token, config.Height, config.Base = r.honest.Token(), paid.Height, base
+	return r, must(client.New(config)), paid.Transfer
+}
+
+func TestABaseNodeOnAnOldDiskTakesNoFinalBackFromARestartedClient(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it starts a devnet")
+	}
+	t.Parallel()
+	if knownbug.Expect(t, "final went back to confirmed") {
+		return
+	}
+	r, restarted, transfer := restartedAfterFinal(t, emptyBase{})
+	outcome, err := restarted.Check(r.ctx, transfer)
+	require.True(t, err != nil || outcome.Status == client.Final, "final went back to %s", outcome.Status)
+}
+
+func TestATransferThatIsSentAgainWhileTheBaseNodeIsDownIsStillFinal(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it starts a devnet")
+	}
+	t.Parallel()
+	if knownbug.Expect(t, "final went back to confirmed") {
+		return
+	}
+	r, restarted, transfer := restartedAfterFinal(t, emptyBase{errors.New("the base node is down")})
+	status := r.submit(restarted, transfer).Status
+	require.Equal(t, client.Final, status, "final went back to %s", status)
+}
