@@ -13,4 +13,7 @@
 **A flaw of that fix,** found by a second tester on real processes: the same happened in a bucket that was emptied, or to which both gateways moved at once. A listed gateway now claims the bucket whenever its name changes too,
 and an unlisted one waits 6 s for that before the first manifest: `TestAGatewayThatIsNotListedKeepsOutOfTheListedOnesBucketOnceItIsEmptied`.
 
+**A second flaw,** found by CI in the drill `reorg`: `listed` could be the first object in a new folder. The gateway then noted that the folder had held a bucket, found none of the names by which it knows one, and took it
+for an unmounted disk for good. A folder is now noted only once it has such a name: `TestANewFolderStaysABucketWhateverIsPutThereFirst`.
+
 **Cost.** A new object of one byte, and those 6 s. A bucket that an unlisted gateway has begun while no listed one was running on it is still that gateway's own, and the listed one's alarm says what to do.

@@ -33,6 +33,16 @@ func TestAFolderThatHasGoneIsNotTakenForAnEmptyBucket(t *testing.T) {
 	require.NoError(t, folder.Put(ctx, "segments/2", []byte{2}), "or has named another")
 }
 
+func TestANewFolderStaysABucketWhateverIsPutThereFirst(t *testing.T) {
+	for _, first := range []string{"listed", "transfers/1"} {
+		folder := bucket.Folder{FS: vfs.NewMem(), Dir: "history", Note: "note"}
+		require.NoError(t, folder.Put(t.Context(), first, []byte{1}))
+		require.NoError(t, folder.Put(t.Context(), "name", []byte{1}))
+		require.NoError(t, folder.FS.RemoveAll(folder.Dir))
+		require.ErrorContains(t, folder.Put(t.Context(), "name", []byte{1}), "mount its disk")
+	}
+}
+
 func TestAFolderThatHasGoneIsNoticedByAGatewayWithNewData(t *testing.T) {
 	const symptom = "archived onto a disk that the mount will hide"
 	disk := vfs.NewMem()
