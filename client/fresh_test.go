@@ -311,7 +311,7 @@ func TestATokensWorkIsGivenUpExactlyWhenAYoungerBlockIsFinal(t *testing.T) {
 func TestALiarThatRepeatsOrRaisesItsTokenEndsNoReadAndNoStream(t *testing.T) {
 	for _, format := range []string{"00000000ffff%04x-", "0000000000000001-ffff%04x"} {
 		for _, step := range []int64{0, 1} {
-			for _, streams := range []bool{false, true} {
+			for _, way := range []string{"a read with no token", "a read with the lie", "a stream"} {
 				onPaper(t, func(r *rig) {
 					var lies atomic.Int64
 					began := time.Now()
@@ -321,9 +321,11 @@ func TestALiarThatRepeatsOrRaisesItsTokenEndsNoReadAndNoStream(t *testing.T) {
 						height := 1 + uint64(time.Since(began)/time.Second)
 						return readingAt(r, height, 5, height, api.Final)(w, request, honest)
 					}))
-					if !streams {
+					if way == "a read with the lie" {
 						_, err := c.Status(r.within(time.Second)) // so that the next call begins with the lie
 						require.Error(r, err)
+					}
+					if way != "a stream" {
 						must(c.Status(r.minute()))
 						return
 					}

@@ -135,3 +135,30 @@ func TestANonceThatWasUsedBeforeAHoleIsStillExplained(t *testing.T) {
 		require.ErrorContains(r, err, "block 2 is lost", "a transfer in the hole is not pending")
 	})
 }
+
+func TestAGatewayWithNoHistoryDoesNotEndTheSearchBelowAnothersHole(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		r.Seal(r.paying(0, 0))
+		r.Seal(r.paying(0, 1))
+		before := r.Fork(1)
+		lacking := func(first uint64) func(http.ResponseWriter, *http.Request, http.Handler) bool {
+			lost := api.NewProblem(api.CodeUnavailable, "blocks are lost")
+			lost.Hole = &api.Hole{FirstHeight: first, LastHeight: 2, Lost: true}
+			return func(w http.ResponseWriter, request *http.Request, _ http.Handler) bool {
+				switch path := request.URL.Path; {
+				case first > 1 && (request.URL.Query().Get("to_height") == "1" || strings.Contains(path, r.paying(0, 0).ID(r.Genesis.ChainID()).String())):
+					before.ServeHTTP(w, request)
+				case strings.Contains(path, "/transfers"):
+					clienttest.Reply(w, lost)
+				default:
+					return false
+				}
+				return true
+			}
+		}
+		for _, firsts := range [][2]uint64{{1, 2}, {2, 1}} {
+			c := r.connect(r.Gateway(lacking(firsts[0])), r.Gateway(lacking(firsts[1])))
+			require.Equal(r, client.Rejected, must(c.Check(r.minute(), r.sign(0, ledger.Payment{To: shop, Amount: 77}))).Status)
+		}
+	})
+}

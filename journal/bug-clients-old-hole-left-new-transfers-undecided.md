@@ -12,6 +12,7 @@ history: the sender's balance, and the recent transfer that used the nonce.
 So a liar's false "confirmed" no longer holds a payment at such gateways either. If the nonce was used in blocks that cannot be read, `Check` still waits for them, and ends with an error.
 
 A tester of that fix found that the search for a nonce's user stopped at the first hole. It now goes on below it.
+Another tester found that it still stopped if the last gateway of the round kept no history, since only that gateway's answer was looked at. A hole with blocks below it now goes first.
 
 An id alone proves nothing, so `Lookup` and `Receipt` of an unknown id still wait until their deadline.
 

@@ -306,6 +306,27 @@ describe("a client", () => {
     assert.equal((await client.check(transfer, { timeoutMs: PATIENCE_MS })).status, "final");
   });
 
+  promise("looks below one gateway's hole though another has no history", async (me, to) => {
+    const { id, height } = await honest.wallet(me).send({ to, amount: 5n });
+    const [holed, empty] = [gateways[0]!, "http://empty.invalid"];
+    const lacking: typeof fetch = async (url, init) => {
+      const [text, isEmpty] = [String(url), String(url).startsWith(empty)];
+      const hole = { first_height: isEmpty ? 1 : height! + 1, last_height: height! + 1, lost: true };
+      return text.includes("/transfers?") && (isEmpty || !text.includes(`to_height=${height}`))
+        ? Response.json({ code: "unavailable", detail: "it has a hole", retry: true, hole }, { status: 503 })
+        : fetch(text.replace(empty, holed), init);
+    };
+    const rival = devnet.sign(me, { to, amount: 6n, nonce: 0 });
+    for (const list of [
+      [holed, empty],
+      [empty, holed],
+    ]) {
+      const client = new Client({ gateways: list, genesis, fetch: lacking });
+      await client.receipt(id, { wait: "confirmed" }); // so that this gateway has the block
+      assert.equal((await client.check(rival, { timeoutMs: PATIENCE_MS / 2 })).status, "rejected");
+    }
+  });
+
   promise("pays in bulk, proves which of two rivals won, and cancels", async (me, to) => {
     const [wallet, progress] = [honest.wallet(me), [] as number[]];
     const payments = Array.from({ length: 1100 }, (_, i) => ({ to, amount: 1n, memo: `row ${i}` }));
