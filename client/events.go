@@ -90,7 +90,9 @@ func (c *Client) Events(ctx context.Context, s Subscription) iter.Seq2[Event, er
 				// show it: behind a load balancer, it may be another gateway's.
 				s = before
 			default:
-				doubt.refused[gateway] = isBehind(err)
+				if doubt.refused[gateway] = isBehind(err); doubt.refused[gateway] {
+					doubt.recall(gateway) // another false token may have taken the place of the one that the stream began with
+				}
 			}
 			notBefore[i%count] = retryAt(c.report(ctx, gateway, err))
 			refusers[i%count] = true

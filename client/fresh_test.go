@@ -339,6 +339,36 @@ func TestALiarThatRepeatsOrRaisesItsTokenEndsNoReadAndNoStream(t *testing.T) {
 	}
 }
 
+// A read gives up the lie that the stream began with, before the stream gets to test it.
+func TestALiarThatLowersItsTokenEndsNoStream(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		var lies atomic.Int64
+		began := time.Now()
+		c := r.connect(r.Gateway(always(func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set(api.SeenHeader, fmt.Sprintf("%016x-", 0xffffffff-lies.Add(1)))
+		})), r.Gateway(func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
+			if request.URL.Path == "/v1/events" && time.Since(began) < 20*time.Second {
+				refusing(api.CodeOverloaded, "")(w, request)
+				return true
+			}
+			height := 1 + uint64(time.Since(began)/time.Second)
+			return readingAt(r, height, 5, height, api.Final)(w, request, honest)
+		}))
+		_, err := c.Status(r.within(time.Second))
+		require.Error(r, err)
+		read, ctx := make(chan error, 1), r.minute()
+		go func() {
+			_, err := c.Status(ctx)
+			read <- err
+		}()
+		for _, err := range c.Events(ctx, client.Subscription{}) {
+			require.NoError(r, err)
+			break
+		}
+		require.NoError(r, <-read)
+	})
+}
+
 func TestASavedTokensWorkIsGivenUpOnlyOnceItsBlocksAreFinal(t *testing.T) {
 	const saved = "0000000000000001-9"
 	for _, start := range [][2]string{{saved, ""}, {"", saved + ".2000000"}} {

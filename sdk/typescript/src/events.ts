@@ -81,6 +81,7 @@ export async function* resume(
       // behind a load balancer, it may be another gateway's.
       if (!delivered && parseInt(own, 16) < heightOf(after) && isBehind(error)) after = before;
       doubt.note(i, error);
+      doubt.recall(i); // another false token may have taken the place of the one that the stream began with
       notBefore[i % notBefore.length] = retryAt(error);
       if (isRefusal(error) || (error instanceof ProblemError && error.hole?.lost)) refusers.add(i % notBefore.length);
       else refusers.clear();

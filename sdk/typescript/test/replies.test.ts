@@ -256,6 +256,23 @@ for (const [blocks, work] of [
   });
 }
 
+// A read gives up the lie that the stream began with, before the stream gets to test it.
+test("a liar that lowers its token ends no stream", async (t) => {
+  let [age, lie, reads] = [1, 0xffffffff, 0];
+  const liar = () => new Response("", { headers: { "Quillway-Seen": `${(lie--).toString(16).padStart(16, "0")}-` } });
+  const honest: Gateway = (request) =>
+    request.query.has("from") && age < 30 ? new Response("", { status: 503 }) : reading(age, "final")(request);
+  const { client, pass, signal } = simulate(t, { liar, honest });
+  void client.status({ signal: signal() }).then(() => reads++);
+  await pass(1000);
+  void client
+    .events({ from: 1, signal: signal() })
+    .next()
+    .then(() => reads++);
+  for (; age < 70; age++) await pass(1000);
+  assert.equal(reads, 2);
+});
+
 test("a stream gets past the false work of a saved id once a younger block is final", async (t) => {
   let honest = reading(5, "final");
   const gateway: Gateway = (request) =>
