@@ -327,6 +327,7 @@ func TestALiarThatRepeatsOrRaisesItsTokenEndsNoReadAndNoStream(t *testing.T) {
 					}
 					if way != "a stream" {
 						must(c.Status(r.minute()))
+						must(c.Status(r.within(time.Second))) // the lie has gone from the client, and not only from that call
 						return
 					}
 					for _, err := range c.Events(r.minute(), client.Subscription{}) {
@@ -341,11 +342,22 @@ func TestALiarThatRepeatsOrRaisesItsTokenEndsNoReadAndNoStream(t *testing.T) {
 
 // A read gives up the lie that the stream began with, before the stream gets to test it.
 func TestALiarThatLowersItsTokenEndsNoStream(t *testing.T) {
+	var lies atomic.Int64
+	streamPastALiar(t, func(int64) string { return fmt.Sprintf("%016x-", 0xffffffff-lies.Add(1)) })
+	streamPastALiar(t, func(int64) string { return fmt.Sprintf("0000000000000001-%x", 0xffffffff-lies.Add(1)) })
+	streamPastALiar(t, func(seconds int64) string {
+		if seconds < 5 {
+			return "00000000ffffffff-"
+		}
+		return fmt.Sprintf("%016x-", seconds+9)
+	})
+}
+
+func streamPastALiar(t *testing.T, tokenAt func(seconds int64) string) {
 	onPaper(t, func(r *rig) {
-		var lies atomic.Int64
 		began := time.Now()
 		c := r.connect(r.Gateway(always(func(w http.ResponseWriter, _ *http.Request) {
-			w.Header().Set(api.SeenHeader, fmt.Sprintf("%016x-", 0xffffffff-lies.Add(1)))
+			w.Header().Set(api.SeenHeader, tokenAt(int64(time.Since(began)/time.Second)))
 		})), r.Gateway(func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
 			if request.URL.Path == "/v1/events" && time.Since(began) < 20*time.Second {
 				refusing(api.CodeOverloaded, "")(w, request)
