@@ -251,10 +251,15 @@ func (c *Client) settle(ctx context.Context, outcomes []*Outcome, goal Status) {
 // proves no anchor. A new payment never waits for this: its block is above all that had been proven when the call began.
 // Nor does an old one wait longer than Config.Patience for a node that is down.
 func (c *Client) recheck(ctx context.Context, outcomes []*Outcome, proven uint64) {
-	blocks := map[uint64][]*Outcome{}
+	type group struct {
+		height  uint64
+		receipt *Receipt // an outcome that has one needs a new one of its own
+	}
+	blocks := map[group][]*Outcome{}
 	for _, o := range outcomes {
 		if c.config.Base != nil && o.Paid() && o.Status != Final && o.Height <= proven && c.mayHaveShownAnchored(o.Height) {
-			blocks[o.Height] = append(blocks[o.Height], o)
+			g := group{o.Height, o.Receipt}
+			blocks[g] = append(blocks[g], o)
 		}
 	}
 	for _, block := range blocks {

@@ -16,7 +16,9 @@ And if the wallet's own base node came back on an old disk, `Check`, `Receipt` a
 
 **Test.** `TestATransferThatIsSentAgainIsStillFinal`, `TestANewPaymentWaitsForNoStatusWhateverATokenSays`, `TestABaseNodeOnAnOldDiskTakesNoFinalBack`, and a twin of the first and last in `client.test.ts`.
 
-**Cost.** A repeated payment fetches one more receipt for each block. It waits up to 4 s for each, and gives up at the first that fails. A read of a final transfer asks the base node one more question.
+**A flaw of that fix,** found by a tester on real processes: of a few payments that were sent again, only one in each block kept its receipt. Each that has a receipt now gets a new one: `TestAFewPaymentsThatAreSentAgainKeepTheirReceipts` and its twin.
+
+**Cost.** A repeated payment fetches one more receipt, and a repeated batch of over 100 fetches one for each block. It waits up to 4 s for each, and gives up at the first that fails. A read of a final transfer asks the base node one more question.
 Such a read fails while that node is behind, and after a base reorg so deep that it undoes the anchor, until the transfer is final again.
 
 ## What is still open

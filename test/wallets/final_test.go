@@ -56,3 +56,18 @@ func TestATransferThatIsSentAgainWhileTheBaseNodeIsDownIsStillFinal(t *testing.T
 	status := r.submit(restarted, transfer).Status
 	require.Equal(t, client.Final, status, "final went back to %s", status)
 }
+
+func TestAFewPaymentsThatAreSentAgainKeepTheirReceipts(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it starts a devnet")
+	}
+	t.Parallel()
+	r := newRig(t, devnettest.Start(t, devnet.Options{BaseInterval: time.Second}))
+	wallet := r.honest.NewWallet(ledger.DevKey(0), nil)
+	payments := []client.Payment{{To: dev(1), Amount: 1, Ref: "a"}, {To: dev(1), Amount: 2, Ref: "b"}, {To: dev(1), Amount: 3, Ref: "c"}}
+	must(wallet.SendAll(r.ctx, payments, client.Options{Wait: client.Final}))
+	for _, o := range must(wallet.SendAll(r.ctx, payments, plainly)) {
+		require.NotNil(t, o.Receipt, "a repeated payment has no receipt")
+		require.EqualValues(t, o.Status, o.Receipt.Status())
+	}
+}

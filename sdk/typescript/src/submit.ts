@@ -130,10 +130,10 @@ async function settle(prover: Prover, outcomes: Outcome[], wait: Paid, signal: A
  * began. Nor does an old one wait longer than the patience for a node that is down.
  */
 async function recheck(prover: Prover, outcomes: Outcome[], proven: number, signal: AbortSignal): Promise<void> {
-  const blocks = new Map<number | undefined, Outcome[]>();
+  const blocks = new Map<string | number | undefined, Outcome[]>();
   for (const o of outcomes)
     if (reached(o.status) && o.status !== "final" && o.height! <= proven && prover.mayHaveShownAnchored(o.height!))
-      addTo(blocks, o.height, o);
+      addTo(blocks, o.receipt ? o.id : o.height, o); // an outcome that has a receipt needs a new one of its own
   for (const block of blocks.values()) {
     const brief = { signal, timeoutMs: prover.gateways.patienceMs };
     const receipt = await within(brief, (signal) => prover.receipt(block[0]!.id, {}, signal)).catch(() => undefined);

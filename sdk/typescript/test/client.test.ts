@@ -327,6 +327,14 @@ describe("a client", () => {
     }
   });
 
+  promise("keeps the receipts of a few payments that it sends again", async (me, to) => {
+    const base = baseNode(devnet.base);
+    const wallet = new Client({ gateways: [gateways[0]!], genesis, base, patienceMs: 30_000 }).wallet(me);
+    const payments = ["a", "b", "c"].map((ref) => ({ to, amount: 5n, ref }));
+    await wallet.sendAll(payments, { wait: "final", timeoutMs: PATIENCE_MS });
+    for (const outcome of await wallet.sendAll(payments)) assert.equal(outcome.receipt?.status, "final");
+  });
+
   promise("pays in bulk, proves which of two rivals won, and cancels", async (me, to) => {
     const [wallet, progress] = [honest.wallet(me), [] as number[]];
     const payments = Array.from({ length: 1100 }, (_, i) => ({ to, amount: 1n, memo: `row ${i}` }));
