@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io"
 	"iter"
+	"math"
 	"net/url"
 	"strconv"
 	"strings"
@@ -49,14 +50,14 @@ func (e Event) shows() (Status, uint64) {
 }
 
 // Events streams until the context ends or the gateways refuse the subscription, and yields that
-// error last. They also refuse it at a hole that all have given up, and the *api.Problem then names that hole.
+// error last. They also refuse it at a hole that all have given up, and the *api.Problem then names the hole that ends first.
 // When a gateway fails it resumes on the next, with no transfer missed or repeated.
 // No read after an event is answered from an older state.
 func (c *Client) Events(ctx context.Context, s Subscription) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
 		count := uint64(len(c.config.Gateways))
 		var failures uint64
-		refusers := map[uint64]bool{} // since the last other answer. A gateway that is resting is skipped, so another can refuse twice.
+		refusers := map[uint64]error{} // since the last other answer. A gateway that is resting is skipped, so another can refuse twice.
 		notBefore := make([]time.Time, count)
 		c.restoreToken(api.TokenOf(s.After))
 		doubt, before := c.newTokenDoubt(), s // before the last gateway that gave events
@@ -95,10 +96,15 @@ func (c *Client) Events(ctx context.Context, s Subscription) iter.Seq2[Event, er
 				}
 			}
 			notBefore[i%count] = retryAt(c.report(ctx, gateway, err))
-			refusers[i%count] = true
+			refusers[i%count] = err
 			if !isRefusal(err) && !isLost(err) {
 				clear(refusers)
 			} else if uint64(len(refusers)) == count {
+				for _, other := range refusers {
+					if lostThrough(other) < lostThrough(err) {
+						err = other // or the caller would skip blocks that this gateway has
+					}
+				}
 				yield(Event{}, err)
 				return
 			}
@@ -112,6 +118,14 @@ func (c *Client) Events(ctx context.Context, s Subscription) iter.Seq2[Event, er
 func isLost(err error) bool {
 	problem, ok := errors.AsType[*api.Problem](err)
 	return ok && problem.Hole != nil && problem.Hole.Lost
+}
+
+// lostThrough returns the last height of a lost hole, and the greatest of all heights for any other error.
+func lostThrough(err error) uint64 {
+	if problem, _ := errors.AsType[*api.Problem](err); isLost(err) {
+		return problem.Hole.LastHeight
+	}
+	return math.MaxUint64
 }
 
 func (s Subscription) path() string {

@@ -162,3 +162,18 @@ func TestAGatewayWithNoHistoryDoesNotEndTheSearchBelowAnothersHole(t *testing.T)
 		}
 	})
 }
+
+func TestAStreamNamesTheHoleThatEndsFirst(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		holed := func(last uint64) *clienttest.Gateway {
+			problem := api.NewProblem(api.CodeUnavailable, "it has a hole")
+			problem.Hole = &api.Hole{FirstHeight: 1, LastHeight: last, Lost: true}
+			return r.saying(map[string]any{"/events": problem})
+		}
+		for _, err := range r.connect(holed(900), holed(5), holed(700)).Events(r.minute(), client.Subscription{From: 1}) {
+			var problem *api.Problem
+			require.ErrorAs(r, err, &problem)
+			require.EqualValues(r, 5, problem.Hole.LastHeight, "its caller would skip blocks that a gateway has")
+		}
+	})
+}

@@ -11,3 +11,6 @@
 A tester found a flaw in the first version, which counted refusals and not gateways. While a restarting gateway was skipped for its `Retry-After`, another's hole counted twice, and ended the stream. Each gateway now counts once.
 
 **Test.** `TestAStreamEndsAtAHoleThatEveryGatewayHasGivenUp`, and its two twins in `replies.test.ts`.
+
+**Another flaw of that fix,** seen by a tester on real processes: the error named the last gateway's hole, so a caller that went on after it skipped blocks that another gateway had. It now names the hole that ends first:
+`TestAStreamNamesTheHoleThatEndsFirst` and its twin.

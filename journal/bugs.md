@@ -179,7 +179,19 @@ and the guarantees list [the targets that are still missed](../docs/guarantees.m
 
 ## Suspected
 
-None is open. Every earlier suspicion has its own page among [the bugs](README.md#the-bugs), or is [listed as settled](base-chain.md#suspicions-that-were-settled), but for this one:
+These come from reading the code, unless they say otherwise. None has been reproduced, or has a test.
+
+- A stream that lags by about 60 base blocks may leave out anchors that the gateway cannot read. A new stream may begin with less base work than a read beside it has shown.
+- A statement whose period or whose producer's blocks lie in a hole may run to its deadline.
+- A small row that is added to a payout whose opening row has expired may hold up its account.
+- `NewestSwitches` gives each gateway one try, so on a slow link it may miss a long list.
+- The doctor may pass a bucket that lacks segments under a merged index, until the scrub finds one. It does not check that the node which answers is the one in `--config`.
+- A listed gateway on a detour through an unlisted one, whose only sponsor it is, may send transfers round and never say `cut_off`.
+- `finality_lags` may not be raised while blocks are dated ahead. A stranger's small coin may stop the bids of a producer that has one coin.
+- TypeScript's `FileStore` may keep a dead lock alive after its clock is set back.
+- Seen once each on a machine short of processor time, and not traced: 11.8 s with no payment through an unlisted gateway, 20 s to resume after a signer moved, and 16 s to resume with 22 signers.
+
+Every earlier suspicion has its own page among [the bugs](README.md#the-bugs), or is [listed as settled](base-chain.md#suspicions-that-were-settled), but for this one:
 
 - **A cold start of 200 signers took 24 and 28 s on 16 busy cores. The cause was the cores.** On 32 free ones the second block came after 10 s, where the check allows 12.
   All 32 were full for about 7 s, and all signers became active within 0.25 s of each other as the cores came free. That is about 1.2 s of one core for each signer.

@@ -96,7 +96,7 @@ Old and new nodes cannot work together, so all must be upgraded at once.
 | [clients-6](bug-clients-6.md) | While one of a client's gateways is down, reading an account that has never been paid times out. |
 | [clients-one-refusal](bug-clients-one-refusal.md) | With one gateway dead, a statement from a cursor beyond the chain waits for its deadline, where it failed at once. |
 | [clients-base-node-took-final-back](bug-clients-base-node-took-final-back.md) | While a wallet's base node is down, a read of a transfer that it may have shown as anchored fails. Paying goes on. |
-| [clients-final-went-back](bug-clients-final-went-back.md) | A repeated payment fetches one more receipt for each block, and waits up to 4 s for each. Reads of final transfers fail while the base node is on an old disk. |
+| [clients-final-went-back](bug-clients-final-went-back.md) | A repeated payment fetches one more receipt (one for each block, in a batch of over 100), and waits up to 4 s for each. Reads of final transfers fail while the base node is on an old disk. |
 | [clients-3](bug-clients-3.md) | A wait for `final` stands still at a halted gateway. If no gateway has `balances.bin`, an account of the genesis is credited only from a known balance. So a gateway keeps that file: 1.92 GB for 40 million accounts. |
 | [clients-4](bug-clients-4.md) | A client that knows only the genesis needs a shipped list after about 300 changes of 200 signers. |
 | [clients-blanked-store](bug-clients-blanked-store.md) | A file store that ends in zeros does not open until its owner has checked it, even if a failed write left them. |

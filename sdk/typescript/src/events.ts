@@ -46,7 +46,7 @@ export async function* resume(
   let [after, before, doubt] = [subscription.after, subscription.after, new TokenDoubt(gateways)];
   const notBefore = gateways.urls.map(() => -Infinity);
   // Since the last other answer. A gateway that is resting is skipped, so another can refuse twice.
-  const refusers = new Set<number>();
+  const refusers = new Map<number, unknown>();
   for (let i = gateways.preferred, failures = 0; !signal?.aborted; i++) {
     if (performance.now() < notBefore[i % notBefore.length]!) {
       await gateways.pause(0, signal);
@@ -83,9 +83,11 @@ export async function* resume(
       doubt.note(i, error);
       doubt.recall(i); // another false token may have taken the place of the one that the stream began with
       notBefore[i % notBefore.length] = retryAt(error);
-      if (isRefusal(error) || (error instanceof ProblemError && error.hole?.lost)) refusers.add(i % notBefore.length);
+      if (isRefusal(error) || lostThrough(error) < Infinity) refusers.set(i % notBefore.length, error);
       else refusers.clear();
-      if (refusers.size === gateways.urls.length) throw error;
+      // It names the hole that ends first, or the caller would skip blocks that a gateway has.
+      if (refusers.size === gateways.urls.length)
+        throw [...refusers.values()].reduce((a, b) => (lostThrough(b) < lostThrough(a) ? b : a), error);
     } finally {
       watchdog.close();
     }
@@ -106,4 +108,9 @@ async function* readEvents(response: Response): AsyncGenerator<Event> {
       if (id) yield { id, name: event, data: JSON.parse(data) } as Event;
     }
   }
+}
+
+/** The last height of a lost hole, and Infinity for any other error. */
+function lostThrough(error: unknown): number {
+  return error instanceof ProblemError && error.hole?.lost ? error.hole.last_height : Infinity;
 }

@@ -467,3 +467,13 @@ test("one gateway's hole ends no stream while another is to be asked later", asy
   const client = new Client({ genesis, gateways: ["http://restarting", "http://holed"], fetch });
   assert.ok((await client.events({ from: 1, signal: end.signal }).next()).done);
 });
+
+test("a stream names the hole that ends first", async () => {
+  const gateways = [900, 5, 700].map((last) => `http://ends-${last}`);
+  const fetch = async (url: unknown) => {
+    const hole = { first_height: 1, last_height: Number(/ends-(\d+)/.exec(String(url))![1]), lost: true };
+    return Response.json({ code: "unavailable", detail: "it has a hole", retry: true, hole }, { status: 503 });
+  };
+  const first = new Client({ genesis, gateways, fetch }).events({ from: 1 }).next();
+  await assert.rejects(first, { hole: { first_height: 1, last_height: 5, lost: true } });
+});
