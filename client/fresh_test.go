@@ -353,6 +353,38 @@ func TestALiarThatLowersItsTokenEndsNoStream(t *testing.T) {
 	})
 }
 
+// At every lap of the stream a read gives up the lie first, and the liar then puts in a lower one.
+func TestALiarThatLowersItsWorkHoldsNoStreamOfABusyClient(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		var lies atomic.Int64
+		var c *client.Client
+		began, reading := time.Now(), false
+		liar := r.Gateway(always(func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set(api.SeenHeader, fmt.Sprintf("0000000000000001-%x", 0xffffffff-lies.Add(1)))
+		}))
+		honest := r.Gateway(func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
+			height := 1 + uint64(time.Since(began)/time.Second)
+			return readingAt(r, height, 5, height, api.Final)(w, request, honest)
+		})
+		config := r.config(liar, honest)
+		config.OnError = func(gateway string, _ error) {
+			if gateway == honest.URL && !reading {
+				reading = true
+				must(c.Status(r.minute()))
+				reading = false
+			}
+		}
+		c, reading = must(client.New(config)), true
+		_, err := c.Status(r.within(time.Second))
+		require.Error(r, err)
+		reading = false
+		for _, err := range c.Events(r.within(2*time.Minute), client.Subscription{}) {
+			require.NoError(r, err)
+			break
+		}
+	})
+}
+
 func streamPastALiar(t *testing.T, tokenAt func(seconds int64) string) {
 	onPaper(t, func(r *rig) {
 		began := time.Now()

@@ -21,6 +21,7 @@ A gateway that has passed the test is now sent only what the client held when th
 
 **A token that falls.** That fix brought a bug, which a tester of the fixes found on real processes. A stream had come to doubt only the token that it began with. If another call gave that one up first, and the liar then
 put in a lower false one, the stream was refused for ever. A stream again tests the token that was refused, as other calls do.
-That alone left some streams hanging, so a call that is 10 s old also drops the height that it began with once a current gateway lacks it. Falling work was tried only in the Go test. The tests are `TestALiarThatLowersItsTokenEndsNoStream` and its twin.
+That alone left some streams hanging, so a call that is 10 s old also drops the height that it began with once a current gateway lacks it. The tests are `TestALiarThatLowersItsTokenEndsNoStream` and its twin.
+Another tester found that falling work still held a busy client's stream, once for over 90 s. Such a call now drops its work too, if the client has already caught a lie about work at that gateway: `TestALiarThatLowersItsWorkHoldsNoStreamOfABusyClient` and its twin.
 
 **Cost.** A liar that is still asked can cost 10 s again and again. A client that has been lied to may give up true work along with the false, and then be shown an older base tip. The liar could have shown it one anyway.

@@ -273,6 +273,27 @@ test("a liar that lowers its token ends no stream", async (t) => {
   assert.equal(reads, 2);
 });
 
+// A read gives up the lie before the stream tests it, and the liar then puts in a lower one.
+test("a liar that lowers its work holds no stream of a busy client", async (t) => {
+  let [age, lie, reads] = [1, 0xffffffff, 0];
+  const liar = () => new Response("", { headers: { "Quillway-Seen": `0000000000000001-${(lie--).toString(16)}` } });
+  const honest: Gateway = (request) =>
+    request.query.has("from") && age < 40 ? refusing("behind", "1")(request) : reading(5, "final", age, age)(request);
+  const { client, pass, signal } = simulate(t, { liar, honest });
+  const read = () => void client.status({ signal: signal() }).catch(() => undefined);
+  read();
+  await pass(1000);
+  void client
+    .events({ from: 1, signal: signal() })
+    .next()
+    .then(() => reads++);
+  for (; age < 70; age++) {
+    read();
+    await pass(1000);
+  }
+  assert.equal(reads, 1);
+});
+
 test("a stream gets past the false work of a saved id once a younger block is final", async (t) => {
   let honest = reading(5, "final");
   const gateway: Gateway = (request) =>
