@@ -107,6 +107,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [rules-votes-not-repeated](bug-rules-votes-not-repeated.md) | A signer that restarted did not repeat its votes. |
 | [rules-witness-past-a-switch](bug-rules-witness-past-a-switch.md) | Old disks replaced confirmed blocks though a gateway that remembered them was up. |
 | [rules-deleted-witness](bug-rules-deleted-witness.md) | A gateway whose mark had been deleted took other blocks over those that it had confirmed. **Open** in part. |
+| [turns-convicted-producer-alone](bug-turns-convicted-producer-alone.md) | A convicted producer that alone reached a quorum made no block. **Open.** |
 | [turns-held-elections](bug-turns-held-elections.md) | One hostile standing producer can make wallets wait over 8 s. **Open.** |
 | [turns-large-switch](bug-turns-large-switch.md) | A switch whose proposal was slow to arrive was kept out. **Open.** |
 
