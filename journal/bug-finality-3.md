@@ -30,4 +30,4 @@ No other order of the turns can close it. Until a member has had its turn, a hos
 The 100 processes now form all 4,950 links in 103 to 109 s, on one core of a machine that was otherwise overloaded. With the old order it was 90 to 126 s, and with a fifth turn 120 s or more. Several hundred processes on one core were not
 tried, and four turns each may be too many for them.
 
-A later check of that case missed its limit of 120 s in four runs of four, on a machine with a load average of 170 to 300. Given longer, the links formed in 149 s. The fix's own commit missed the limit there too.
+A later check of that case missed its limit of 120 s in four runs of four, on a machine with a load average of 170 to 300. Given longer, the links formed in 149 s. The fix's own commit missed the limit there too. On a quiet machine the case then passed, in one run of 104 s.
