@@ -6,10 +6,12 @@ import (
 	"runtime/pprof"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/gateway/front"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -52,6 +54,24 @@ func TestAWaitEndsWithItsBlockItsTimeItsClientOrItsGateway(t *testing.T) {
 			s.awaitNothingHeld()
 		})
 	}
+}
+
+// The block is on disk, and the gateway is too slow to show it within the request's patience.
+func TestAWaitIsNotRefusedBecauseItsBlockIsShownLate(t *testing.T) {
+	t.Parallel()
+	s := newWorld(t).open().settle()
+	payment, before := s.pay(0, 1, 0), s.now()
+	s.seal(payment)
+	s.eventually(func() bool { return s.now().tip.Height == 1 })
+	slow := &Gateway{chain: s.Gateway.chain, node: s.Gateway.node}
+	slow.state.Store(before)
+	l := &lookup{id: payment.ID(s.genesis.ChainID()), transfer: payment}
+	w := &waiter{
+		request: &request{Gateway: slow, raw: new(front.Request), inline: true},
+		goal:    goal{status: api.Confirmed, deadline: time.Now().Add(time.Hour)}, waiting: []*lookup{l},
+	}
+	require.False(t, w.over(before))
+	require.True(t, l.open())
 }
 
 // It is not parallel, since it looks at every goroutine.
