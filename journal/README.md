@@ -260,7 +260,7 @@ still [known issues](../README.md#known-issues), in whole or in part. [What the 
 | [gateway-reads-starve-payments](bug-gateway-reads-starve-payments.md) | A flood of wallets starved a gateway's payments with its reads. **Open.** |
 | [gateway-replies-could-be-cached](bug-gateway-replies-could-be-cached.md) | A cache in front of a gateway could serve old balances. |
 | [gateway-lost-base-node](bug-gateway-lost-base-node.md) | A gateway that had lost its base node stayed ready, and clients gave up true tokens for its own. |
-| [gateway-block-shown-late](bug-gateway-block-shown-late.md) | A payment that was waiting for its block was refused if the gateway took a second to show it. |
+| [gateway-block-shown-late](bug-gateway-block-shown-late.md) | A payment that was waiting for its block was refused if it woke just before the gateway showed that block. |
 | [gateway-no-time-left-for-the-anchor](bug-gateway-no-time-left-for-the-anchor.md) | A payment that had waited for its block was refused, since signers had read its anchor first. |
 | [gateway-resumed-snapshot](bug-gateway-resumed-snapshot.md) | A gateway that was resumed from a snapshot with its memory took back what it had shown. **Open.** |
 | [gateway-second-hand](bug-gateway-second-hand.md) | A gateway on a detour took another gateway's word that it was current. |

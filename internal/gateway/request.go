@@ -58,6 +58,7 @@ type request struct {
 	ctx      context.Context
 	route    string // as the metrics name it
 	inline   bool   // it runs on the goroutine that reads its connection, so it may not block
+	wakes    bool   // the next state wakes it, so it need not block for that
 	seen     token
 	unsure   bool      // it has no token, or a marked one
 	mayBeOld bool      // it is answered though the gateway is not current

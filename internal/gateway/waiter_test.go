@@ -56,7 +56,7 @@ func TestAWaitEndsWithItsBlockItsTimeItsClientOrItsGateway(t *testing.T) {
 	}
 }
 
-// The block is on disk, and the gateway is too slow to show it within the request's patience.
+// The block is on disk, and not yet shown. The request has no slot, so it panics if it blocks.
 func TestAWaitIsNotRefusedBecauseItsBlockIsShownLate(t *testing.T) {
 	t.Parallel()
 	s := newWorld(t).open().settle()
@@ -67,7 +67,7 @@ func TestAWaitIsNotRefusedBecauseItsBlockIsShownLate(t *testing.T) {
 	slow.state.Store(before)
 	l := &lookup{id: payment.ID(s.genesis.ChainID()), transfer: payment}
 	w := &waiter{
-		request: &request{Gateway: slow, raw: new(front.Request), inline: true},
+		request: &request{Gateway: slow, raw: new(front.Request)},
 		goal:    goal{status: api.Confirmed, deadline: time.Now().Add(time.Hour)}, waiting: []*lookup{l},
 	}
 	require.False(t, w.over(before))
