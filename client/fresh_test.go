@@ -633,3 +633,20 @@ func TestAStreamKeepsItsPlaceBehindALoadBalancer(t *testing.T) {
 		require.True(r, strings.HasSuffix(heard[len(heard)-1].URL.Query().Get("last_event_id"), ".2000000"), "it resumes after its last event")
 	})
 }
+
+func TestStreamsWithShortDeadlinesGetPastARisingFalseToken(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		var lies atomic.Int64
+		c := r.connect(r.Gateway(always(func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set(api.SeenHeader, fmt.Sprintf("00000000ffff%04x-", lies.Add(1)))
+		})), r.Gateway(reading(r, 5, api.Final)))
+		_, err := c.Status(r.within(time.Second))
+		require.Error(r, err)
+		for tries := 0; err != nil && tries < 20; tries++ {
+			for _, err = range c.Events(r.within(5*time.Second), client.Subscription{}) {
+				break
+			}
+		}
+		require.NoError(r, err)
+	})
+}

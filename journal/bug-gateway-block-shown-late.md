@@ -9,4 +9,7 @@
 **Fix.** A waiter no longer blocks there: it goes back to sleep, and the next state wakes it. The test that failed is unchanged.
 A first fix took the cause for a stall of over 1 s, and only withdrew the refusal. The test then still failed in 6 of 4,400 runs.
 
+**A flaw of that fix,** found by a tester who slowed the gateway with a debugger: while it was always a block behind its disk, a waiter never looked, and waited until its timeout. It now searches the blocks that are shown:
+`TestAWaitEndsWithItsBlockThoughALaterOneIsNotYetShown`.
+
 **Test.** `TestAWaitIsNotRefusedBecauseItsBlockIsShownLate`.

@@ -189,6 +189,7 @@ These come from reading the code, unless they say otherwise. None has been repro
 - A listed gateway on a detour through an unlisted one, whose only sponsor it is, may send transfers round and never say `cut_off`.
 - `finality_lags` may not be raised while blocks are dated ahead. A stranger's small coin may stop the bids of a producer that has one coin.
 - TypeScript's `FileStore` may keep a dead lock alive after its clock is set back.
+- `TestAGrownHTTP2ConnectionTakesNoMoreThanItIsCharged` failed once under the race detector: a connection took 32,826 bytes, and is charged 32,768. The cause was not looked for.
 - Seen once each on a machine short of processor time, and not traced: 11.8 s with no payment through an unlisted gateway, 20 s to resume after a signer moved, and 16 s to resume with 22 signers.
 
 Every earlier suspicion has its own page among [the bugs](README.md#the-bugs), or is [listed as settled](base-chain.md#suspicions-that-were-settled), but for this one:

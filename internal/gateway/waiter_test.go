@@ -106,3 +106,18 @@ func TestClientsGiveWayFromWhenABlockIsSignedUntilItIsShown(t *testing.T) {
 	s.eventually(func() bool { return s.front.Behind() == 0 })
 	require.EqualValues(t, 1, s.now().tip.Height)
 }
+
+func TestAWaitEndsWithItsBlockThoughALaterOneIsNotYetShown(t *testing.T) {
+	t.Parallel()
+	s := newWorld(t).open().settle()
+	payment := s.pay(0, 1, 0)
+	s.seal(payment)
+	s.eventually(func() bool { return s.now().tip.Height == 1 })
+	shown := s.now()
+	s.seal()
+	slow := &Gateway{chain: s.Gateway.chain, node: s.Gateway.node, index: s.Gateway.index, chainID: s.Gateway.chainID}
+	slow.state.Store(shown)
+	l := &lookup{id: payment.ID(s.genesis.ChainID()), transfer: payment}
+	(&request{Gateway: slow, raw: new(front.Request), wakes: true}).advance(l)
+	require.NotNil(t, l.entry)
+}
