@@ -48,7 +48,7 @@ groups:
         expr: quillway_alarm == 1
         labels: { severity: page }
         annotations:
-          summary: The alarm {{ $labels.kind }} is raised. Read the log, and Alarms in docs/operating.md.
+          summary: The alarm {{ $labels.kind }} is raised. Read the log, and docs/operate/alarms.md.
 
       - alert: QuillwayQuorumThin
         expr: quillway_quorum_margin_ratio < 0.1

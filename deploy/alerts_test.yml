@@ -81,7 +81,7 @@ tests:
         exp_alerts:
           - exp_labels: { severity: page, instance: "n", kind: rival_chain }
             exp_annotations:
-              summary: The alarm rival_chain is raised. Read the log, and Alarms in docs/operating.md.
+              summary: The alarm rival_chain is raised. Read the log, and docs/operate/alarms.md.
 
   - name: QuorumThin is quiet through a margin of 15 points
     interval: 1m

@@ -1,6 +1,6 @@
 # Adopting orphaned blocks, against replaying their transfers
 
-*Written afterwards,* from [the protocol](../docs/protocol.md#reorgs-adopted-not-replayed) and git. The protocol has adopted since it was
+*Written afterwards,* from [the protocol](../docs/protocol/overview.md#reorgs-adopted-not-replayed) and git. The protocol has adopted since it was
 first described (5409afd). Replay was never built, so there is no code or figure for it: the verdicts are reasoning.
 
 **The problem.** A 3-deep base reorg orphans three tenures. At the peak that is 300,000 confirmed transfers with 20 s base blocks,

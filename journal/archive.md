@@ -2,7 +2,7 @@
 
 **The problems.** At peak a gateway's disk grew by 92 GB a day, and a new gateway would have needed 25 days to replay a year. And history
 could be lost: a gateway that found no peer with the next block for 10 s jumped to a snapshot and never went back, while signers dropped final
-blocks whether or not anybody had them. [The guide](../docs/archive.md) says what there is now. This says why.
+blocks whether or not anybody had them. [The guide](../docs/operate/archive.md) says what there is now. This says why.
 
 **Signers wait for gateways.** Filling gaps is not enough, since with every gateway away there is soon nothing to fill them from. So a signer
 asks the listed gateways what is in their buckets. One gateway's word would let one liar or one lost disk erase history; all gateways' would

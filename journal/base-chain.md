@@ -44,7 +44,7 @@ each kind of operation.
 | `blocks_missing` comes and goes. | [Fixed](bug-finality-flapping-alarm.md). |
 | Bids and anchors stay stuck behind a low fee. | [Fixed](bug-finality-stuck-fees.md). |
 | Bitcoin Core refuses commitments. | [Fixed](bug-finality-burn-limit.md), though not run against Core. |
-| A new node finds no peer if the founders are gone and no producer bids. | True, and the guide was wrong. Nothing that such a node has names a living peer, so [the guide](../docs/changing-signers.md) now says to name one. |
-| A producer cannot post after a restart if its Bitcoin node is pruned. | True by design, since the wallet keeps nothing on disk. An empty node needs every block since the genesis too. [The guide](../docs/bitcoin.md) now says which blocks to keep. |
-| The systemd unit makes a `--history` folder elsewhere read-only. | True, and meant. [The guide](../docs/operating.md) now names `ReadWritePaths` for it. |
+| A new node finds no peer if the founders are gone and no producer bids. | True, and the guide was wrong. Nothing that such a node has names a living peer, so [the guide](../docs/operate/change-signers.md) now says to name one. |
+| A producer cannot post after a restart if its Bitcoin node is pruned. | True by design, since the wallet keeps nothing on disk. An empty node needs every block since the genesis too. [The guide](../docs/operate/bitcoin.md) now says which blocks to keep. |
+| The systemd unit makes a `--history` folder elsewhere read-only. | True, and meant. [The guide](../docs/operate/found.md) now names `ReadWritePaths` for it. |
 | S3 credentials from a file are read only once. | No bug: `TestNewCredentialsInTheirFileNeedNoRestart` passed with no change. |

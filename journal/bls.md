@@ -1,6 +1,6 @@
 # BLS for votes, ed25519 for the rest
 
-*Written afterwards,* from [the formats](../docs/formats.md#certificates-and-signer-sets) and git. Votes have been BLS since the first formats
+*Written afterwards,* from [the formats](../docs/reference/formats.md#certificates-and-signer-sets) and git. Votes have been BLS since the first formats
 (91b0ae5), and no other scheme was built. Nothing records which others were weighed then, so the verdicts are today's reasoning.
 The figures were measured for this entry, and played no part in the choice.
 

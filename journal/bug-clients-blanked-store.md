@@ -14,4 +14,4 @@ The first fix also refused a line that was only cut short, if its ref held the c
 
 **Tests.** `TestAStoreWhoseEndIsBlankedIsRefusedButNoneThatIsCutShort`, its twin in `stores.test.ts`, and `TestADamagedRefIsNotTakenForANewOne`.
 
-**Cost.** A write that fails, or a power cut on some file systems, can leave zeros where nothing was ever sent. The store cannot tell those from lost lines, so it too now waits for [its owner](../docs/wallets.md).
+**Cost.** A write that fails, or a power cut on some file systems, can leave zeros where nothing was ever sent. The store cannot tell those from lost lines, so it too now waits for [its owner](../docs/wallets/send.md).

@@ -55,7 +55,7 @@ It sees just what any gateway sees that is cut off. That one has promised to say
 `TestAGatewayThatIsResumedFromASnapshotTakesBackNothingThatItShowed` is expected to fail.
 
 **What cannot be fixed.** If over 30% of the weight is resumed with the gateway and cut off from the rest, they all see just what they saw at the snapshot. The check then got balances that were 18 s old,
-and `not_found` for a confirmed transfer, for the whole cut. [The guide](../docs/operating.md) now forbids resuming memory.
+and `not_found` for a confirmed transfer, for the whole cut. [The guide](../docs/operate/found.md) now forbids resuming memory.
 
 ## Two waits that those fixes brought
 

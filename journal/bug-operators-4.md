@@ -6,7 +6,7 @@
 
 **Cause.** Only the command `submit` asked whether the next set was ready. Nodes took any approved switch at once, and deposed a producer that left it out.
 
-**Fix.** Signers keep asking the next set, and vouch to the producers while it could sign. A producer includes the switch only while a quorum vouches, a signer misses it only while it vouches, and a signer asks once more before it pledges. [The protocol](../docs/protocol.md#changing-the-signers) has the rules. They cover a new rule version too. Nodes hold up to eight approved switches, so that one that waits cannot keep out the one that would cancel it.
+**Fix.** Signers keep asking the next set, and vouch to the producers while it could sign. A producer includes the switch only while a quorum vouches, a signer misses it only while it vouches, and a signer asks once more before it pledges. [The protocol](../docs/protocol/overview.md#changing-the-signers) has the rules. They cover a new rule version too. Nodes hold up to eight approved switches, so that one that waits cannot keep out the one that would cancel it.
 
 A first design had producers and signers each ask once, for themselves. If the next set died between the two, signers ended every turn for ever. It also kept the block's verdict from the rules, so a signer could not sign a block that the others had locked.
 
@@ -33,5 +33,5 @@ To show signers the vouches would not help, since liars could vouch to them and 
 
 In 24 runs of whole nodes, the heir of half the weight was stopped, wiped and started at random moments while producers and signers restarted. Blocks went on without it, and each switch took effect in the end.
 
-In 40 more runs the heir could also be wiped after the switch block was signed. Blocks stopped in exactly the 18 runs where it was. That is [a lost quorum](../docs/operating.md#a-lost-quorum), as in any set that loses the votes
+In 40 more runs the heir could also be wiped after the switch block was signed. Blocks stopped in exactly the 18 runs where it was. That is [a lost quorum](../docs/operate/found.md#a-lost-quorum), as in any set that loses the votes
 of half its weight. Each time the heir raised `start_blocked`, and blocks went on once the loss was accepted: `TestASetThatLosesItsVotesJustAfterTheSwitchSaysSoAndGoesOnOnceThatIsAccepted`.

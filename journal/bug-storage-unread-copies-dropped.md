@@ -11,4 +11,4 @@ Within 3 s each signer deleted those blocks. The disks were sound, but the trans
 
 **Tests.** `TestASignerKeepsBlocksThatItCannotReadIfTheyMayFillAHole`, `TestADiskThatIsAwayForAMomentIsNotReleasedOfBlocksThatTheBucketLacks`.
 
-**Cost.** A bad sector in a block that no other node or bucket has stops that node's pruning, until an operator [moves the file away](../docs/archive.md#holes).
+**Cost.** A bad sector in a block that no other node or bucket has stops that node's pruning, until an operator [moves the file away](../docs/operate/archive.md#holes).

@@ -12,6 +12,6 @@ and new records go after its last byte.
 
 **Tests.** `TestASignerKeepsBlocksThatReadWronglyIfTheyMayFillAHole` and `TestAScanThatReadWrongBytesCostsNoRecord`.
 
-**Cost.** Lasting damage to a block that no other node or bucket has stops that node's pruning, until an operator [moves the file away](../docs/archive.md#holes). Before, a gateway gave such a block up after a minute.
+**Cost.** Lasting damage to a block that no other node or bucket has stops that node's pruning, until an operator [moves the file away](../docs/operate/archive.md#holes). Before, a gateway gave such a block up after a minute.
 
 **What it left.** Wrong bytes could still go into [a start's copy of a log](bug-storage-misread-copy.md).

@@ -43,7 +43,7 @@ enough. It was not (run 5).
 
 **Cold links.** Run 6 showed why. In a producer's first block ever, signers' reports advanced at 13,000 a second, which is about one packet for each
 round trip on its links to the roots. That block's wallets waited 4.4 s. Four later changes of producer cost nothing (p99 2.8 s). Larger initial
-TCP buffers removed it in run 7; we did not isolate the cause further. [Operators must set them](../docs/operating.md#beyond-the-peak).
+TCP buffers removed it in run 7; we did not isolate the cause further. [Operators must set them](../docs/operate/found.md#beyond-the-peak).
 
 ## With 200 signers
 

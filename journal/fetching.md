@@ -6,7 +6,7 @@ processes wallets' p99 was 17 s, and 75 s when it padded that block with 50,000 
 nearness, and the lightest 30% of the weight are 137 of 200 signers.
 
 **The choice.** No wait is learnt. A block is fetched in runs of 1,024 transfers, so one short wait suits a block of any size. After
-that wait another peer is asked too, drawn by weight. [The protocol](../docs/protocol.md#fetching-a-block) has the rules. One routine, `ask`, serves heads,
+that wait another peer is asked too, drawn by weight. [The protocol](../docs/protocol/overview.md#fetching-a-block) has the rules. One routine, `ask`, serves heads,
 runs and the pieces of snapshots.
 
 | Option | Why not |
@@ -44,7 +44,7 @@ block in each. With 200,000 transfers of padding, 4 signers and 2,000 a second, 
 **Snapshots.** A node used to hear the five quickest peers, so ten near ones could say "none" for ever. It now asks everyone, waits for 60% of the weight, and takes the
 offer with most weight behind it. A false offer costs 27 s, so one that only strangers make is ignored, and one that would merely save time needs a third of the weight.
 
-**What the table of bounds found.** Writing [it](../docs/bounds.md) showed four costs that a peer could choose. They were found by reading, and were not played as attacks.
+**What the table of bounds found.** Writing [it](../docs/reference/bounds.md) showed four costs that a peer could choose. They were found by reading, and were not played as attacks.
 
 - A status with an old tip made the rules' goroutine look up that height, which can mean scanning a file. That is now done elsewhere, 50 times a second at most.
 - A signer could have a node that was coming back spend a pairing on every answer. It now gets one in 4 s.

@@ -2,7 +2,7 @@
 
 **The problem.** A reviewer let a bucket fail over to a replica that lacked its newest segments. The archive took segments only in order, so it never took
 another. To keep signers' disks from filling, its gateway then claimed custody of what was on its own disk, and signers dropped those blocks. A second lost disk took a
-payment that had been confirmed long after the first loss. [The guide](../docs/archive.md#holes) says what happens now.
+payment that had been confirmed long after the first loss. [The guide](../docs/operate/archive.md#holes) says what happens now.
 
 **Options,** weighed on paper. Only the last was built.
 

@@ -11,7 +11,7 @@ stop every payment on c750059, with every signer honest and nothing false signed
 | Bids with eight keys and goes silent | No block for 13 base blocks | Nothing promised that any ranked producer was honest. |
 
 Each rule had been added to shorten one honest failure, and each took its input from the producer that it judged. Those reproductions were
-not kept. The drills play the same four against [the present rules](../docs/protocol.md#turns-and-hand-off), and
+not kept. The drills play the same four against [the present rules](../docs/protocol/overview.md#turns-and-hand-off), and
 [the search](searching-adversary.md) finds three of them on the old ones by itself.
 
 ## The second design

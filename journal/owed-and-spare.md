@@ -6,7 +6,7 @@ offered 200,000 a second for a minute took ordinary wallets' p99 to 82 s. A wall
 two gateways. And one key could hold a pool's lock for tens of seconds, with a deep queue that expired all at once.
 
 **The choice.** A producer answers for a promised rate that each gateway picks, and for the rest only while its blocks are not full.
-[The protocol](../docs/protocol.md#what-a-producer-owes) has the rules. Four things went with it:
+[The protocol](../docs/protocol/overview.md#what-a-producer-owes) has the rules. Four things went with it:
 
 - **The watchlist.** A listed gateway's complaint already catches a censor, and sooner: the drill `censor` takes 3.9 s, and took 12.0. The
   watchlist never protected other gateways, since a producer could include what signers asked for and nothing else.

@@ -12,7 +12,7 @@ Four faults had one root: a proof did not say what its block was made under, and
 
 ## What was chosen
 
-[The formats](../docs/formats.md#receipts-and-balance-proofs) have the details. They came in with 0ff1686.
+[The formats](../docs/reference/formats.md#receipts-and-balance-proofs) have the details. They came in with 0ff1686.
 
 **A header names its own epoch:** the count of switches, the rule version, and the hashes of the signers and settings. That costs 76 bytes a block, 1.2 GB a year.
 Settings are then proven by a hash, so a proof needs no switch of settings, and nothing is left to hide. The count moved out of the signer set, whose hash

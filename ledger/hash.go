@@ -2,7 +2,7 @@
 // certificates, mandates, anchors and receipts. It is all that a wallet needs in order to trust no
 // gateway. It touches no clock or socket, and knows nothing of how nodes come to agree.
 //
-// docs/formats.md gives every layout byte by byte.
+// docs/reference/formats.md gives every layout byte by byte.
 package ledger
 
 import (

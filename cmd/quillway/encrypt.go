@@ -24,7 +24,7 @@ type encryptionFlags struct {
 func (f *encryptionFlags) bind(cmd *cobra.Command) {
 	// Encryption keeps a key from whoever steals the disk or a backup; no gain or cost was measured. It is off for a new
 	// key because every start then needs a passphrase or an identity. Turn it on for a key that holds money or votes, if
-	// that secret can be kept elsewhere. The journal has no entry for it: see "Encrypted keys" in docs/operating.md.
+	// that secret can be kept elsewhere. The journal has no entry for it: see "Encrypted keys" in docs/operate/install.md.
 	cmd.Flags().BoolVar(&f.encrypt, "encrypt", f.encrypt, "encrypt the key, under a passphrase unless --recipient is given")
 	cmd.Flags().StringArrayVar(&f.to, "recipient", nil, "encrypt the key to this age `recipient`; it may be repeated")
 }

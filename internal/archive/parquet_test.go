@@ -48,7 +48,7 @@ func TestDuckDBGivesADaysTotalsWithTheQueryInTheGuide(t *testing.T) {
 			}
 		}
 	}
-	guide, err := os.ReadFile("../../docs/archive.md")
+	guide, err := os.ReadFile("../../docs/operate/archive.md")
 	require.NoError(t, err)
 	sql := regexp.MustCompile("(?s)```sql\n(.*?)```").FindStringSubmatch(string(guide))[1]
 	require.Equal(t, []map[string]string{

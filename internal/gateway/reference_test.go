@@ -20,7 +20,7 @@ import (
 	"github.com/tallyport/quillway/client/api"
 )
 
-const referenceFile = "../../docs/api-reference.md"
+const referenceFile = "../../docs/reference/api-calls.md"
 
 var update = flag.Bool("update", false, "write "+referenceFile+" anew")
 

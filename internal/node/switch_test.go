@@ -74,7 +74,7 @@ func TestOnlyTheFirstSwitchToTheNextEpochIsTakenFromPeers(t *testing.T) {
 	})
 }
 
-// The change is the example in docs/changing-settings.md, and then the same again. Neither heir has bid.
+// The change is the example in docs/operate/change-settings.md, and then the same again. Neither heir has bid.
 func TestANewStandingProducerTakesOverWithoutABaseBlock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1, 1, 1, 1)

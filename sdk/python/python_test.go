@@ -1,4 +1,4 @@
-// Package python_test runs the Python client, which shows that docs/formats.md is enough to write one from.
+// Package python_test runs the Python client, which shows that docs/reference/formats.md is enough to write one from.
 package python_test
 
 import (
@@ -250,7 +250,7 @@ func TestThePythonClientFailsSafelyAtAHostileGateway(t *testing.T) {
 }
 
 func TestThePagesExampleIsOneOfTheVectors(t *testing.T) {
-	page, err := os.ReadFile("../../docs/formats.md")
+	page, err := os.ReadFile("../../docs/reference/formats.md")
 	require.NoError(t, err)
 	vectors, err := os.ReadFile("../../client/testdata/vectors.json")
 	require.NoError(t, err)

@@ -1,4 +1,4 @@
-// Reads receipts and bundles by docs/formats.md. It follows each transfer's path to its header, and gives
+// Reads receipts and bundles by docs/reference/formats.md. It follows each transfer's path to its header, and gives
 // that header's hash. It does not check BLS signatures: its caller compares the hash with the chain's.
 'use strict'
 const assert = require('node:assert/strict')

@@ -22,7 +22,7 @@ func pay(from, to ledger.Key, amount, fee, nonce, validUntil uint64) ledger.Tran
 	return t[:cap(t)]
 }
 
-// A model is the ledger as docs/formats.md tells it, with a plain map and no shared code.
+// A model is the ledger as docs/reference/formats.md tells it, with a plain map and no shared code.
 type model struct {
 	order    []ledger.Key
 	accounts map[ledger.Key]Account

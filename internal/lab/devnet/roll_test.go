@@ -15,7 +15,7 @@ import (
 	"github.com/tallyport/quillway/internal/node/service"
 )
 
-// It follows docs/changing-signers.md, with the slips that an operator might make.
+// It follows docs/operate/change-signers.md, with the slips that an operator might make.
 func TestOperatorsChangeTheSignersAndTheDevnetCarriesOn(t *testing.T) {
 	t.Parallel()
 	network := devnettest.Start(t, devnet.Options{Signers: 3, Producers: 1, Gateways: 1})

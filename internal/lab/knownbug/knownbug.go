@@ -1,4 +1,4 @@
-// Package knownbug marks the test of an open bug as expected to fail. The README lists each such bug under "Known issues".
+// Package knownbug marks the test of an open bug as expected to fail. docs/known-issues.md has a row for each such bug.
 package knownbug
 
 import (
@@ -41,7 +41,7 @@ func judge(name, symptom, output string, err error) string {
 	case strings.Contains(output, "--- SKIP: "+name+" "):
 		return "the test skipped itself; skip before knownbug.Expect, not after it"
 	case err == nil:
-		return "the test passes; if its bug is fixed, remove knownbug.Expect and the README's known issue"
+		return "the test passes; if its bug is fixed, remove knownbug.Expect and its row in docs/known-issues.md"
 	case !strings.Contains(output, symptom):
 		return fmt.Sprintf("the test fails, but not with %q: %v", symptom, err)
 	}

@@ -22,7 +22,7 @@ import (
 
 func TestMain(m *testing.M) { devnettest.Main(m) }
 
-const guide = "../../../docs/operating.md"
+const guide = "../../../docs/operate/*.md"
 
 // step returns the guide's commands that follow a comment.
 func step(t *testing.T, comment string) string {
@@ -31,10 +31,17 @@ func step(t *testing.T, comment string) string {
 	return found[1]
 }
 
-func contents(t *testing.T, path string) string {
-	data, err := os.ReadFile(path)
+// contents joins the files that a pattern matches.
+func contents(t *testing.T, pattern string) (text string) {
+	paths, err := filepath.Glob(pattern)
 	require.NoError(t, err)
-	return string(data)
+	require.NotEmpty(t, paths, "there is no %s", pattern)
+	for _, path := range paths {
+		data, err := os.ReadFile(path)
+		require.NoError(t, err)
+		text += string(data)
+	}
+	return text
 }
 
 // A machine is one operator's folder and shell. It sees no other's files.

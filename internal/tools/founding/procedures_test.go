@@ -35,7 +35,7 @@ func (n *network) turnTo(gateways ...*machine) {
 	n.founder.vars["QUILLWAY_GATEWAYS"] = strings.Join(urls, ",")
 }
 
-// change takes a proposal through the steps of docs/changing-signers.md. The command is "signers" or "settings".
+// change takes a proposal through the steps of docs/operate/change-signers.md. The command is "signers" or "settings".
 func (n *network) change(t *testing.T, command, flags string, approvers ...*machine) {
 	n.founder.run("rm -f proposal.json *.approval\nquillway " + command + " propose " + flags + " --out proposal.json")
 	for _, m := range approvers {

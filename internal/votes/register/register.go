@@ -4,7 +4,7 @@
 // It makes two promises. A save cut short by a power loss leaves the value
 // before it or the value after it, and never looks like damage. And damage
 // never looks like an older value: Open gives the newest finished save or
-// ErrLost. docs/formats.md has the layout.
+// ErrLost. layout.go has the layout.
 package register
 
 import (

@@ -1,5 +1,5 @@
 // The TypeScript client of a Quillway network, for Node and browsers. It takes no gateway's word for
-// anything that can be proven. docs/wallets.md is the guide.
+// anything that can be proven. docs/wallets is the guide.
 
 export type * as api from "./api.js";
 export { type BaseChain, baseHeaders, baseNode, checkpoints } from "./base.js";

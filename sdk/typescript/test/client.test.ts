@@ -469,7 +469,9 @@ describe("a client", () => {
   });
 
   it("does what the guide's examples say", { timeout: PATIENCE_MS }, async () => {
-    const guide = readFileSync(here("../../docs/wallets.md"), "utf8");
+    const page = (name: string) => readFileSync(here(`../../docs/${name}`), "utf8");
+    const links = page("README.md").matchAll(/\]\(((?:start|wallets\/[\w-]+)\.md)\)/g);
+    const guide = [...links].map((link) => page(link[1])).join("\n");
     const program = [...guide.matchAll(/^```ts\n(.*?)^```/gms)].map((block) => block[1]).join("\n");
     mkdirSync(here("dist/guide"), { recursive: true });
     writeFileSync(here("dist/guide/guide.ts"), program);

@@ -53,7 +53,7 @@ form.onsubmit = async event => {
   }
 };
 
-// sign makes a transfer as docs/formats.md describes it.
+// sign makes a transfer as docs/reference/formats.md describes it.
 async function sign({from, to, amount, memo}) {
   if (!crypto.subtle) throw new Error('the browser signs only on pages from localhost or over HTTPS');
   if (utf8(memo).length > MAX_MEMO_BYTES) throw new Error(`the memo is longer than ${MAX_MEMO_BYTES} bytes`);
