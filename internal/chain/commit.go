@@ -272,6 +272,27 @@ func (c *Chain) commit(v *tipView, held *heldBlock, certificate ledger.Certifica
 // KeepHeads has the chain refuse to replace a saved head up to a height, since wallets may have been told of it.
 func (c *Chain) KeepHeads(height uint64) { c.confirmed.Store(height) }
 
+// LastConfirmed returns the highest block that KeepHeads covers and whose hash is known, or height 0 if it covers none.
+// The tip stands for every block below it.
+func (c *Chain) LastConfirmed() (uint64, ledger.Hash) {
+	confirmed, tip := c.confirmed.Load(), c.Tip()
+	if confirmed == 0 {
+		return 0, ledger.Hash{}
+	}
+	for height := confirmed; height > tip.Height; height-- {
+		if hash, err := c.heads.Hash(height); err == nil {
+			return height, hash
+		}
+	}
+	return tip.Height, tip.Hash
+}
+
+// Forked is the error of a node that finds another block in place of one that it has confirmed.
+func Forked(height uint64, signed, confirmed ledger.Hash) error {
+	return fmt.Errorf("block %d is now signed as %s, but this node has confirmed %s there: the chain has forked. "+
+		"Keep this node's data, and see \"rival_chain\" in the operators' guide", height, signed.Short(), confirmed.Short())
+}
+
 // writeHeads saves rising heads above the tip. Some may be there already,
 // from AddHeads or from before damage set the tip back; if those are of another
 // chain they go first, so that a height never has two. It needs writeMu.
@@ -285,8 +306,7 @@ func (c *Chain) writeHeads(heads []*ledger.Signed) error {
 			return err
 		case saved != hash:
 			if head.Height <= c.confirmed.Load() {
-				return fmt.Errorf("block %d is now signed as %s, but this node has confirmed %s there: the chain has forked. "+
-					"Keep this node's data, and see \"rival_chain\" in the operators' guide", head.Height, hash.Short(), ledger.Hash(saved).Short())
+				return Forked(head.Height, hash, saved)
 			}
 			c.ahead.Store(nil)
 			if err := c.heads.DropFrom(head.Height); err != nil {

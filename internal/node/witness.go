@@ -40,6 +40,7 @@ func behindMark(height uint64) []byte {
 type witnessMark struct {
 	saving   chan struct{} // one save at a time; a mutex would stop simulated time during a slow one
 	register *register.Register
+	blocks   *chain.Chain
 	isEmpty  bool // and stays so until the gateway is active
 	height   uint64
 }
@@ -68,7 +69,7 @@ func (v *voteStore) openWitness(c Config, blocks *chain.Chain) error {
 	if err != nil {
 		return err
 	}
-	w := &witnessMark{saving: make(chan struct{}, 1), register: file}
+	w := &witnessMark{saving: make(chan struct{}, 1), register: file, blocks: blocks}
 	v.witness = w
 	rest, wasActive := bytes.CutPrefix(mark, []byte(hasBeenActive))
 	if rest = bytes.TrimPrefix(rest, []byte(mustKeep)); len(rest) == 8 {
@@ -76,7 +77,7 @@ func (v *voteStore) openWitness(c Config, blocks *chain.Chain) error {
 	} else if wasActive { // an earlier version saved no height
 		w.height = v.record.Floor.Height
 	}
-	blocks.KeepHeads(min(w.height, v.record.Floor.Height))
+	blocks.KeepHeads(min(w.height, saved))
 	isWhole := wasActive && height > 0 && reached != nil && reached.Height >= w.height
 	if isWhole || string(mark) == unusedMark(ledger.KeyOf(c.Key)) {
 		return v.noteTip(height)
@@ -112,6 +113,7 @@ func (w *witnessMark) noteActive() error {
 }
 
 func (w *witnessMark) save() error {
+	w.blocks.KeepHeads(w.height)
 	return w.register.Save(binary.BigEndian.AppendUint64([]byte(hasBeenActive), w.height))
 }
 
