@@ -74,8 +74,6 @@ func (c *clerk) read(file, ref, text string) (name string, unsigned []client.Rec
 			c.nonce++
 			transfer := ledger.Payment{To: row.To, Amount: row.Amount, Nonce: c.nonce}.Sign(ledger.Hash{1}, ledger.DevKey(1))
 			unsigned = append(unsigned, client.Record{Ref: row.Ref, Transfer: transfer})
-		} else if earlier.Amount() != row.Amount {
-			return "", nil, client.ErrRefReused
 		}
 	}
 	return name, unsigned, nil
@@ -217,4 +215,40 @@ func TestARowThatHasLostItsRefIsAdvisedToGetItBack(t *testing.T) {
 	_, records, err = c.read("pay.csv", "pay.csv", row+"invoice-1")
 	require.NoError(t, err)
 	require.Empty(t, records)
+}
+
+func TestAPayrollThatASpreadsheetHasSavedIsNotPaidAgain(t *testing.T) {
+	c, row := newClerk(t, 0), ledger.Key{1}.Address()+",5,,"
+	_, records, err := c.read("pay.csv", "january", row+"004471")
+	require.NoError(t, err)
+	require.NoError(t, c.payer.store.Save(records))
+	for _, ref := range []string{"january", "", "february"} {
+		_, _, err = c.read("pay.csv", ref, row+"4471")
+		require.ErrorContains(t, err, `line 1: the ref "4471" may be "004471"`)
+	}
+}
+
+func TestADryRunDoesNotNameItsFilesPayout(t *testing.T) {
+	c, row := newClerk(t, 0), ledger.Key{1}.Address()+",5"
+	flags := sendFlags{csv: filepath.Join(c.dir, "pay.csv"), ref: "trial", dryRun: true}
+	require.NoError(t, os.WriteFile(flags.csv, []byte(row), 0o600))
+	name, rows, err := flags.readPayout(c.payer)
+	require.NoError(t, err)
+	require.Equal(t, []any{"trial", 1}, []any{name, len(rows)})
+	name, _, err = c.read("pay.csv", "", row)
+	require.NoError(t, err)
+	require.Equal(t, "pay.csv", name)
+}
+
+func checkedPayout(s *shell) {
+	const send = "send --from dev:93 --csv pay.csv"
+	s.write("pay.csv", fmt.Sprintf("To;Amount;\r\n%s;4120;\r\n;;\r\n%s;80;\r\n", ledger.Key{1}, ledger.Key{2}))
+	require.Contains(s, s.quillway(0, send+" --dry-run"), "2 rows, with a total of 4200")
+	require.Contains(s, s.quillway(1, send+" --expect-total 4201"), "add up to 4200")
+	s.quillway(1, send+" --expect-total 0")
+	s.quillway(1, "send dev:1 5 --from dev:93 --dry-run")
+	require.Contains(s, s.quillway(0, send+" --dry-run"), "leaves 4200 to pay")
+	require.Contains(s, s.quillway(0, send+" --expect-total 4200"), "2 rows, with a total of 4200")
+	require.Contains(s, s.quillway(0, send+" --expect-total 4200 --dry-run"), "leaves 0 to pay")
+	s.spent("dev:93", 4200, 2)
 }

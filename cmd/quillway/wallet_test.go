@@ -56,6 +56,7 @@ func TestTheWallet(t *testing.T) {
 		"takes no payout for an earlier one":         reusedPayoutFile,
 		"takes no refused run for a payout":          refusedPayout,
 		"pays a sorted payout once":                  sortedPayout,
+		"pays no payout on a dry run or wrong total": checkedPayout,
 		"exits with 1 only if nothing will be paid":  fullDisk,
 		"lets no gateway write on the terminal":      hostileWords,
 		"lets no gateway put off an expiry":          provenExpiry,

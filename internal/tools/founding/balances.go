@@ -1,22 +1,19 @@
 package founding
 
 import (
-	"bufio"
 	"context"
-	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"sort"
-	"strconv"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallyport/quillway/internal/chain/accounts"
 	"github.com/tallyport/quillway/internal/sys/durable"
+	"github.com/tallyport/quillway/internal/tools/sheet"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -29,8 +26,7 @@ const (
 // Progress is told how many rows have been read, and what share of the file that is.
 type Progress func(rows uint64, share float64)
 
-// Balances names a CSV of opening balances, in rows of address and amount. A first
-// row of headings, blank lines and lines that start with # are skipped.
+// Balances names a CSV of opening balances, in rows of address and amount, in any form that package sheet reads.
 type Balances struct {
 	CSV      string
 	Progress Progress // may be nil
@@ -89,57 +85,38 @@ type table struct {
 type run struct{ row, line uint64 }
 
 func (t *table) read(ctx context.Context, text io.Reader, progress func(offset int64)) error {
-	reader := csv.NewReader(skipByteOrderMark(text))
-	reader.Comment, reader.FieldsPerRecord, reader.ReuseRecord = '#', -1, true
+	reader, err := sheet.NewReader(text, sheet.Column{"address", "account"}, sheet.Column{"amount", "balance"})
+	if err != nil {
+		return err
+	}
 	var faults []error
 	for count := 0; len(faults) < maxFaults && ctx.Err() == nil; count++ {
-		fields, err := reader.Read()
-		if err == io.EOF {
-			progress(reader.InputOffset())
+		row, err := reader.Read()
+		if errors.Is(err, io.EOF) {
+			progress(reader.Offset())
 			return errors.Join(faults...)
+		} else if _, ofOneRow := errors.AsType[*sheet.RowError](err); ofOneRow {
+			faults = append(faults, err)
 		} else if err != nil {
-			return errors.Join(append(faults, err)...) // it names the line
-		}
-		if count == 0 && isHeading(fields) {
-			continue
-		}
-		line, _ := reader.FieldPos(0)
-		if err := t.add(uint64(line), fields); err != nil {
-			faults = append(faults, fmt.Errorf("line %d: %w", line, err))
+			return errors.Join(append(faults, err)...)
+		} else if err := t.add(uint64(row.Line), row.Cells[0], row.Cells[1]); err != nil {
+			faults = append(faults, &sheet.RowError{Line: row.Line, Err: err})
 		}
 		if count%rowsPerReport == 0 {
-			progress(reader.InputOffset())
+			progress(reader.Offset())
 		}
 	}
 	return errors.Join(append(faults, ctx.Err(), errors.New("the rest was not read"))...)
 }
 
-// Spreadsheets put a byte order mark before the first cell.
-func skipByteOrderMark(text io.Reader) io.Reader {
-	buffered := bufio.NewReaderSize(text, 1<<20)
-	if first, _, err := buffered.ReadRune(); err == nil && first != '\ufeff' {
-		_ = buffered.UnreadRune() // it cannot fail after a read
-	}
-	return buffered
-}
-
-// isHeading is strict, so that a first row with a typo is an error and not a lost balance.
-func isHeading(fields []string) bool {
-	first := strings.ToLower(strings.TrimSpace(fields[0]))
-	return first == "address" || first == "account"
-}
-
-func (t *table) add(line uint64, fields []string) error {
-	if len(fields) != 2 {
-		return fmt.Errorf("a row is address,amount, but this one has %d fields", len(fields))
-	}
-	key, err := ledger.ParseAddress(strings.TrimSpace(fields[0]))
+func (t *table) add(line uint64, address, balance string) error {
+	key, err := sheet.Address(address)
 	if err != nil {
 		return err
 	}
-	amount, err := strconv.ParseUint(strings.TrimSpace(fields[1]), 10, 63)
+	amount, err := sheet.Amount(balance)
 	if err != nil {
-		return fmt.Errorf("%.40q is not an amount: it should be a whole number of the smallest unit, below 2^63", fields[1])
+		return err
 	}
 	if err := t.open(key, amount); err != nil {
 		if duplicate, ok := errors.AsType[*accounts.DuplicateError](err); ok {

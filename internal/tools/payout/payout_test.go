@@ -11,7 +11,7 @@ import (
 
 var addresses = strings.NewReplacer("ANN", ledger.Key{1}.Address(), "ann", ledger.Key{1}.String(), "BOB", ledger.Key{2}.Address())
 
-func parse(text, name string) ([]Row, error) { return Parse([]byte(addresses.Replace(text)), name) }
+func parse(text, name string) ([]Row, error) { return Parse([]byte(addresses.Replace(text)), name, 0) }
 
 func refs(t *testing.T, text, name string) (refs []string) {
 	rows, err := parse(text, name)
@@ -27,7 +27,7 @@ func TestARowKeepsItsRefWhenTheFileIsEdited(t *testing.T) {
 	require.NotEqual(t, first[0], first[1], "two equal rows are two payments")
 	require.Equal(t, first, refs(t, "\ufeffAmount, Address\r\n1,BOB\r\n\r\n5,ann\r\n7,ANN\r\n", "pay")[1:])
 	require.NotEqual(t, first, refs(t, "ANN,5\nANN,5\n", "another"))
-	require.Equal(t, first[:1], refs(t, "to,amount,memo\nANN,5,123", "pay"), "under a header, three digits are a memo")
+	require.Equal(t, first[:1], refs(t, "to,amount,memo\nANN,5,\"123\"", "pay"), "in quotes, three digits are a memo")
 	require.Equal(t, []string{"r1"}, refs(t, "to,amount,ref\nANN,5,r1", "any"))
 }
 
@@ -47,6 +47,34 @@ func TestAnErrorNamesItsLine(t *testing.T) {
 		_, err := parse(text, "pay")
 		require.ErrorContains(t, err, want, text)
 	}
+}
+
+func TestAnAmountThatMayHaveACommaInItIsRefusedUntilTheUserSettlesIt(t *testing.T) {
+	for _, text := range []string{
+		"to,amount,memo\nANN,4,120", "to,amount,memo\nANN,4,120,", "to,amount,memo\nANN, 4, 120.00", "to,amount,ref\nANN,4,120",
+		"to,amount,memo,ref\nANN,4,120,rent", "ANN,4,120 USD", "ANN,4,50", "ANN,4,50 €", "to,amount,ref,memo\nANN,4,20,000", "ref,to,amount,memo\nr,ANN,4,120",
+	} {
+		_, err := parse(text, "pay")
+		require.ErrorContains(t, err, "could be one amount, or 4 with the", text)
+		_, err = Parse([]byte(addresses.Replace(text)), "pay", 4120)
+		require.ErrorContains(t, err, "could be one amount", "a total that does not fit settles nothing: %s", text)
+		rows, err := Parse([]byte(addresses.Replace(text)), "pay", 4)
+		require.NoError(t, err, text)
+		require.EqualValues(t, 4, rows[0].Amount)
+	}
+	for _, text := range []string{`ANN,4,"120"`, `ANN,"4",120`, "ANN;4;120", "ANN\t4\t120", "to,memo,amount\nANN,120,4"} {
+		rows, err := parse(text, "pay")
+		require.NoError(t, err, text)
+		require.Equal(t, []any{uint64(4), "120"}, []any{rows[0].Amount, string(rows[0].Memo)}, text)
+	}
+	require.Equal(t, []string{"12", "120"}, refs(t, "to,amount,ref\nANN,4,12\nBOB,4000,120", "pay"))
+}
+
+func TestAPayoutMustAddUpToTheTotalThatIsExpected(t *testing.T) {
+	_, err := Parse([]byte(addresses.Replace("ANN,4\nBOB,5")), "pay", 10)
+	require.ErrorContains(t, err, "its 2 rows add up to 9, and --expect-total is 10")
+	_, err = Parse([]byte(addresses.Replace("ANN,9223372036854775807\nBOB,9223372036854775807\nBOB,12")), "pay", 10)
+	require.ErrorContains(t, err, "line 2: the amounts add up to more")
 }
 
 func FuzzParse(f *testing.F) {

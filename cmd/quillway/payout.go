@@ -1,0 +1,136 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/internal/tools/payout"
+)
+
+type payoutReport struct {
+	Name          string      `json:"name"`
+	Paid          int         `json:"paid"`
+	Pending       int         `json:"pending"`
+	Rejected      int         `json:"rejected"`
+	SignedEarlier int         `json:"signed_earlier"`
+	Count         int         `json:"count"`
+	Total         uint64      `json:"total,string"`
+	TotalToSign   uint64      `json:"total_to_sign,string"` // of the rows that no earlier run signed
+	DryRun        bool        `json:"dry_run,omitempty"`
+	Rows          []rowReport `json:"rows,omitempty"`
+}
+
+type rowReport struct {
+	Line int `json:"line"`
+	outcomeReport
+}
+
+func (f *sendFlags) sendFile(ctx context.Context, cmd *cobra.Command, p *payer, terms client.Payment) error {
+	name, rows, err := f.readPayout(p)
+	if err != nil {
+		return err
+	}
+	report, payments := payoutReport{Name: name, Count: len(rows), DryRun: f.dryRun}, make([]client.Payment, len(rows))
+	for i, row := range rows {
+		payments[i] = row.Payment
+		payments[i].Fee, payments[i].ValidUntil = terms.Fee, terms.ValidUntil
+		report.Total += row.Amount
+		if earlier, _ := p.store.Find(row.Ref); earlier != nil {
+			report.SignedEarlier++
+		} else {
+			report.TotalToSign += row.Amount
+		}
+	}
+	if f.dryRun {
+		return show(cmd, f.asJSON, &report, "%sThis was a dry run: nothing was signed or sent.\n", report.plan())
+	}
+	cmd.PrintErr(report.plan())
+	outcomes, err := p.SendAll(ctx, payments, client.Options{Wait: f.wait, Progress: func(decided, total int) {
+		cmd.PrintErrf("  %d of %d done\n", decided, total)
+	}})
+	if err != nil {
+		return err
+	}
+	if err := show(cmd, f.asJSON, &report, "%s", report.tally(rows, outcomes)); err != nil {
+		return exitError{err, exitUndecided}
+	}
+	return verdict(f.wait, outcomes...)
+}
+
+// readPayout reads a payout file. It recognises one that was run before by its contents, or else by its
+// name.
+func (f *sendFlags) readPayout(p *payer) (accepted string, rows []payout.Row, err error) {
+	data, err := os.ReadFile(f.csv)
+	if err != nil {
+		return "", nil, err
+	}
+	_, err = p.folder.Payout(f.ref, filepath.Base(f.csv), data, func(name string) (err error) {
+		rows, err = payout.Parse(data, name, f.expectTotal)
+		if err == nil {
+			err = payout.Recognise(rows, name, p.store)
+		}
+		if err == nil {
+			err = payout.RefuseRepeats(rows, name, f.ref != "", p.store.ByRef())
+		}
+		if err == nil {
+			err = payout.RefuseChanges(rows, p.store.ByRef())
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", f.csv, err)
+		}
+		if accepted = name; f.dryRun {
+			return errDryRun
+		}
+		return nil
+	})
+	if errors.Is(err, errDryRun) {
+		err = nil
+	}
+	return accepted, rows, err
+}
+
+// errDryRun keeps a dry run from noting which payout its file belongs to, since later runs would go by that.
+var errDryRun = errors.New("a dry run")
+
+// plan says what is about to be paid.
+func (r *payoutReport) plan() string {
+	return fmt.Sprintf("Payout %q has %d rows, with a total of %d. An earlier run signed %d of them, which leaves %d to pay, plus fees.\n",
+		r.Name, r.Count, r.Total, r.SignedEarlier, r.TotalToSign)
+}
+
+// tally fills in the report, and returns it in words.
+func (r *payoutReport) tally(rows []payout.Row, outcomes []client.Outcome) string {
+	const maxPendingShown = 10
+	const ownRefs = "A row that has a ref of its own needs a new one instead, since --ref does not apply to it.\n"
+	var text strings.Builder
+	for i, o := range outcomes {
+		r.Rows = append(r.Rows, rowReport{rows[i].Line, reportOutcome(o)})
+		switch {
+		case o.Paid():
+			r.Paid++
+			continue
+		case o.Status == client.Rejected:
+			r.Rejected++
+		default:
+			r.Pending++
+			if r.Pending > maxPendingShown {
+				continue
+			}
+		}
+		fmt.Fprintf(&text, "line %d: %s (%s), id %s\n", rows[i].Line, o.Status, oneLine(o.Reason), o.ID)
+	}
+	fmt.Fprintf(&text, "%d paid, %d pending, %d rejected.\n", r.Paid, r.Pending, r.Rejected)
+	if r.Rejected > 0 {
+		text.WriteString("To pay the rejected rows, put those alone in a file, and give it a new --ref.\n" + ownRefs)
+	} else if r.SignedEarlier == len(rows) && r.Paid == len(rows) {
+		text.WriteString("This run signed nothing new. To pay these people again, name a new payout with --ref.\n" + ownRefs)
+	}
+	return text.String()
+}

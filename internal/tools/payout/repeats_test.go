@@ -1,0 +1,103 @@
+package payout
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/ledger"
+)
+
+var fiveToAnn = ledger.Payment{To: ledger.Key{1}, Amount: 5}.Sign(ledger.Hash{1}, ledger.DevKey(1))
+
+// afterPaying judges a file, once 5 has been paid to Ann under a ref.
+func afterPaying(t *testing.T, ref, text string) error {
+	rows, err := parse("to;amount;ref;memo\n"+text, "pay")
+	require.NoError(t, err)
+	return RefuseChanges(rows, map[string]ledger.Transfer{ref: fiveToAnn})
+}
+
+func TestARefThatASpreadsheetMayHaveChangedStopsThePayout(t *testing.T) {
+	for typed, saved := range map[string][]string{
+		"004471":              {"4471", "4471.00", "4,471", "'004471"},
+		"+4471":               {"4471"},
+		"(12)":                {"-12"},
+		"1.10":                {"1.1", "1,1", "01.Oct"},
+		"12E3":                {"12000", "1.20E+04"},
+		"202701080001":        {"2.02701E+11", "2.03E+11"},
+		"4111111111111119":    {"4111111111111110", "4111111111111120", "4.11111E+15"},
+		"2027-01":             {"Jan-27", "1/1/2027", "2027-01-01", "46388"},
+		"2027-01-08":          {"08/01/2027", "1/8/27", "08.01.2027", "8-Jan-27", "January 8, 2027"},
+		"01/08/2027":          {"1/8/27"},
+		"4471-01":             {"Jan-71"},
+		"3-4":                 {"4-Mar", "03-Apr"},
+		"SEPT2":               {"2-Sep"},
+		"10:30":               {"10:30:00 AM"},
+		"2027-01-08 10:30:15": {"1/8/2027 10:30"},
+		"true":                {"TRUE"},
+		"nómina-1":            {"n?mina-1", "nÃ³mina-1", "no\u0301mina-1"},
+	} {
+		for _, saved := range saved {
+			assert.ErrorContains(t, afterPaying(t, typed, "BOB;1;new\nANN;5;"+saved), fmt.Sprintf("line 3: the ref %q", saved), typed)
+			assert.ErrorContains(t, afterPaying(t, saved, "ANN;6;"+typed), fmt.Sprintf("may be %q as a spreadsheet", saved), "the saved copy of %s was paid first", typed)
+		}
+	}
+}
+
+func TestARefThatStandsForManyIsNeverSigned(t *testing.T) {
+	for _, ref := range []string{"1.23457E+15", "1,23457E+15", "#NAME?", "#####"} {
+		require.ErrorContains(t, afterPaying(t, "other", "BOB;5;"+ref), "what a spreadsheet leaves")
+		require.NoError(t, afterPaying(t, ref, "ANN;5;"+ref), "one that was signed can still be followed")
+	}
+}
+
+func TestRefsThatOnlyLookAlikeAreSeparatePayments(t *testing.T) {
+	for _, pair := range [][2]string{
+		{"004471", "004472"}, {"inv-01", "inv-1"}, {"2027-01", "2027-02"}, {"2027-01-02", "2027-02-01"}, {"Jan-27", "Feb-27"}, {"2027-01/2", "2027-02/1"},
+		{"4111111111111118", "4111111111111119"}, {"100000000000", "100000000001"}, {"46388", "46389"}, {"4471-01", "4571-01"}, {"一月", "二月"}, {"aB", "Ab"},
+	} {
+		assert.NoError(t, afterPaying(t, pair[0], "ANN;5;"+pair[1]), pair)
+	}
+	require.NoError(t, afterPaying(t, "004471", "BOB;5;4471"), "a spreadsheet changes no address")
+	require.NoError(t, afterPaying(t, "004471", "ANN;5;004471\nANN;5;4471"), "the paid row is still there")
+}
+
+func TestARowThatHasChangedSinceItWasSignedIsNamed(t *testing.T) {
+	for _, row := range []string{"BOB;5;r", "ANN;6;r", "ANN;5;r;memo"} {
+		err := afterPaying(t, "r", row)
+		require.ErrorIs(t, err, client.ErrRefReused)
+		require.ErrorContains(t, err, "line 2")
+	}
+}
+
+func TestARowThatLosesItsRefAndItsMemosZerosIsNotPaidAgain(t *testing.T) {
+	rows, err := parse("ANN,5,4471", "pay")
+	require.NoError(t, err)
+	paid := ledger.Payment{To: ledger.Key{1}, Amount: 5, Memo: []byte("004471")}.Sign(ledger.Hash{1}, ledger.DevKey(1))
+	require.ErrorContains(t, RefuseRepeats(rows, "pay", false, map[string]ledger.Transfer{"r": paid}), "may repeat")
+}
+
+func FuzzSpelling(f *testing.F) {
+	f.Add("004471", "1e999")
+	f.Add("2027-01", "Jan-27")
+	f.Fuzz(func(t *testing.T, a, b string) {
+		require.True(t, mayBeSame(a, a))
+		require.Equal(t, mayBeSame(a, b), mayBeSame(b, a))
+	})
+}
+
+// Every row has the same receiver, which is the worst case.
+func BenchmarkCheckingAPayoutAgainstAnEarlierOne(b *testing.B) {
+	rows, signed := make([]Row, 100_000), map[string]ledger.Transfer{}
+	for i := range rows {
+		rows[i].Payment = client.Payment{To: ledger.Key{1}, Amount: 5, Ref: fmt.Sprintf("%08d", len(rows)+i)}
+		signed[fmt.Sprintf("%08d", i)] = fiveToAnn
+	}
+	for b.Loop() {
+		require.NoError(b, RefuseRepeats(rows, "pay", false, signed))
+		require.NoError(b, RefuseChanges(rows, signed))
+	}
+}

@@ -1,0 +1,216 @@
+// Package sheet reads a table of accounts and amounts, as a person types it or a spreadsheet saves it.
+//
+// It owns the file's form: separators, the header, empty rows and the encoding. What a row means is its caller's.
+package sheet
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode/utf8"
+)
+
+const (
+	bufferBytes   = 1 << 20
+	byteOrderMark = "\ufeff"
+)
+
+var (
+	errEncoding = errors.New(`it is not UTF-8 text; in a spreadsheet, save the file as "CSV UTF-8"`)
+	errLineEnds = errors.New(`its lines end in carriage returns alone; in a spreadsheet, save the file as "CSV UTF-8"`)
+
+	// separator finds the end of a line's first cell. A tab before a comma or a semicolon is only padding.
+	separator = regexp.MustCompile(`[ \t]*[,;]|\t`)
+)
+
+// A Column is the names that a header may give it, in lower case. Messages use the first.
+type Column []string
+
+// A Reader gives a file's rows, with their cells in the order of its columns.
+//
+// Cells are separated by commas, semicolons or tabs, whichever the first row has. That row may be a header, which
+// puts the columns in any order. Empty rows, empty cells at the end of a row and lines that begin with # are skipped.
+type Reader struct {
+	csv     *csv.Reader
+	columns []Column
+	order   []int // the column of each cell of a row, or -1 where the header has none
+	cells   []string
+	begun   bool
+	skipped int64 // bytes that csv did not see
+}
+
+// NewReader begins a file. The first two columns are the account and the amount, which a header must name.
+func NewReader(text io.Reader, columns ...Column) (*Reader, error) {
+	buffered := bufio.NewReaderSize(text, bufferBytes)
+	head, err := buffered.Peek(bufferBytes)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	// A workbook or a UTF-16 file would otherwise fail as a misplaced quote.
+	if first, _, _ := bytes.Cut(head, []byte("\n")); !bytes.HasPrefix(first, []byte("#")) {
+		if err := checkText(strings.TrimSpace(string(first))); err != nil {
+			return nil, fmt.Errorf("line 1: %w", err)
+		}
+	}
+	r := &Reader{csv: csv.NewReader(buffered), columns: columns, cells: make([]string, len(columns))}
+	head, marked := bytes.CutPrefix(head, []byte(byteOrderMark))
+	r.csv.Comma, r.csv.Comment, r.csv.FieldsPerRecord, r.csv.ReuseRecord = separatorOf(head), '#', -1, true
+	r.csv.TrimLeadingSpace = r.csv.Comma != '\t' // it would swallow an empty cell between two tabs
+	if marked {
+		skipped, _ := buffered.Discard(len(byteOrderMark)) // it is in the buffer
+		r.skipped = int64(skipped)
+	}
+	for column := range columns {
+		r.order = append(r.order, column)
+	}
+	return r, nil
+}
+
+// separatorOf goes by the first row's first cell, which is an address or a heading and so holds no separator itself.
+func separatorOf(head []byte) rune {
+	for line := range bytes.Lines(head) {
+		if found := separator.Find(bytes.TrimLeft(line, " \t")); found != nil && line[0] != '#' {
+			return rune(found[len(found)-1])
+		}
+	}
+	return ','
+}
+
+// A Row is valid until the next is read.
+type Row struct {
+	Line  int
+	Cells []string // one for each column, without the spaces around it
+}
+
+// A RowError is a fault of one row. The rows after it can still be read.
+type RowError struct {
+	Line int
+	Err  error
+}
+
+func (e *RowError) Error() string { return fmt.Sprintf("line %d: %v", e.Line, e.Err) }
+func (e *RowError) Unwrap() error { return e.Err }
+
+// Read returns the next row, or io.EOF. Every other fault of the text names its line.
+func (r *Reader) Read() (Row, error) {
+	for {
+		fields, err := r.csv.Read()
+		if err != nil {
+			return Row{}, err
+		}
+		line, _ := r.csv.FieldPos(0)
+		fields, err = tidy(fields)
+		switch {
+		case err != nil:
+			return Row{}, fmt.Errorf("line %d: %w", line, err)
+		case len(fields) == 0:
+		case !r.begun && len(fields) == 1 && strings.EqualFold(fields[0], "sep="): // Excel's way to name the separator
+		case !r.begun && r.isHeader(fields):
+			r.begun = true
+			if err := r.readHeader(fields); err != nil {
+				return Row{}, fmt.Errorf("line %d: %w", line, err)
+			}
+		default:
+			r.begun = true
+			return r.arrange(line, fields)
+		}
+	}
+}
+
+// Offset is how many bytes of the file have been read, to the end of the last row.
+func (r *Reader) Offset() int64 { return r.skipped + r.csv.InputOffset() }
+
+// After returns the columns that stand to the right of one in this file, from left to right.
+func (r *Reader) After(column int) []int {
+	return slices.DeleteFunc(slices.Clone(r.order[slices.Index(r.order, column)+1:]), func(c int) bool { return c < 0 })
+}
+
+// tidy trims each field, and drops the empty ones at the end.
+func tidy(fields []string) ([]string, error) {
+	filled := 0
+	for i := range fields {
+		fields[i] = strings.TrimSpace(fields[i])
+		if err := checkText(fields[i]); err != nil {
+			return nil, err
+		}
+		if fields[i] != "" {
+			filled = i + 1
+		}
+	}
+	return fields[:filled], nil
+}
+
+func checkText(text string) error {
+	switch {
+	case !utf8.ValidString(text) || strings.Contains(text, "\x00"): // UTF-16 has a zero in every Latin letter
+		return errEncoding
+	case strings.Contains(text, "\r"):
+		return errLineEnds
+	}
+	return nil
+}
+
+func (r *Reader) columnOf(heading string) int {
+	heading = strings.ToLower(heading)
+	return slices.IndexFunc(r.columns, func(c Column) bool { return slices.Contains(c, heading) })
+}
+
+// isHeader looks only where a row has its account and amount. So a first row with a typo is an error and not a lost
+// row, even if its memo is the word "ref".
+func (r *Reader) isHeader(fields []string) bool {
+	fields = fields[slices.IndexFunc(fields, func(field string) bool { return field != "" }):]
+	return slices.ContainsFunc(fields[:min(2, len(fields))], func(field string) bool { return r.columnOf(field) >= 0 })
+}
+
+func (r *Reader) readHeader(headings []string) error {
+	all := r.describeOrder()
+	r.order = nil
+	for _, heading := range headings {
+		column := r.columnOf(heading)
+		if heading != "" && (column < 0 || slices.Contains(r.order, column)) {
+			return fmt.Errorf("the column %.40q is repeated, or is not one of %s", heading, all)
+		}
+		r.order = append(r.order, column)
+	}
+	for column := range 2 {
+		if !slices.Contains(r.order, column) {
+			return fmt.Errorf("the header has no column %q", r.columns[column][0])
+		}
+	}
+	if r.order[0] >= 2 {
+		r.csv.Comment = 0 // rows begin with free text, such as the ref #1042
+	}
+	return nil
+}
+
+func (r *Reader) describeOrder() string {
+	names := make([]string, len(r.order))
+	for i, column := range r.order {
+		if column >= 0 {
+			names[i] = r.columns[column][0]
+		}
+	}
+	return strings.Join(names, ",")
+}
+
+func (r *Reader) arrange(line int, fields []string) (Row, error) {
+	if len(fields) > len(r.order) {
+		return Row{}, &RowError{line, fmt.Errorf("a row is %s, but this one has %d fields; write amounts in digits alone, and put text that has a %q in quotes",
+			r.describeOrder(), len(fields), r.csv.Comma)}
+	}
+	clear(r.cells)
+	for i, field := range fields {
+		if column := r.order[i]; column >= 0 {
+			r.cells[column] = field
+		} else if field != "" {
+			return Row{}, &RowError{line, fmt.Errorf("%.40q is in a column that has no heading", field)}
+		}
+	}
+	return Row{line, r.cells}, nil
+}

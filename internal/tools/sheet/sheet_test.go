@@ -1,0 +1,76 @@
+package sheet
+
+import (
+	"errors"
+	"io"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+func readAll(text string) (rows []string, err error) {
+	reader, err := NewReader(strings.NewReader(text), Column{"to", "address"}, Column{"amount"}, Column{"memo"}, Column{"ref"})
+	for err == nil {
+		var row Row
+		row, err = reader.Read()
+		if errors.Is(err, io.EOF) {
+			return rows, nil
+		}
+		rows = append(rows, strings.Join(row.Cells, "|"))
+	}
+	return nil, err
+}
+
+func TestAFileAsPeopleSaveItReadsAsACleanOne(t *testing.T) {
+	for form, text := range map[string]string{
+		"clean":                    "A,5,,#1\nB,7,\"a,b;é\"\n",
+		"semicolons":               "A;5;;#1\nB;7;\"a,b;é\"",
+		"tabs":                     "to\tamount\tmemo\tref\r\nA\t5\t\t#1\r\nB\t7\ta,b;é\t\r\n",
+		"a named separator":        "\ufeffsep=;\r\nA;5;;#1\r\nB;7;\"a,b;é\"",
+		"trailing commas":          "to,amount,memo,ref,,\nA,5,,#1,,\nB,7,\"a,b;é\",,,\n",
+		"empty rows":               "\n;;;\n \nto;amount;memo;ref\nA;5;;#1\n\"\";;\n\t\nB;7;\"a,b;é\"\n;;;\n",
+		"an empty first column":    ",Address,Amount,Memo,Ref\n,A,5,,#1\n,B,7,\"a,b;é\"",
+		"padding":                  "\tA\t, 5\u00a0,, #1\nB , 7, \"a,b;é\"",
+		"all in quotes":            "\ufeff\"A\",\"5\",\"\",\"#1\"\n\"B\",\"7\",\"a,b;é\",\"\"",
+		"notes":                    "# \"paid; or not\nA,5,,#1\n#C,9\nB,7,\"a,b;é\"",
+		"a ref that is not a note": "ref,amount,to,memo\n#1,5,A\n,7,B,\"a,b;é\"",
+	} {
+		rows, err := readAll(text)
+		require.NoError(t, err, form)
+		assert.Equal(t, []string{"A|5||#1", "B|7|a,b;é|"}, rows, form)
+	}
+}
+
+func TestAFileThatCannotBeReadIsRefusedWithItsLineAndCause(t *testing.T) {
+	for text, want := range map[string]string{
+		"A,5\nB,7,caf\xe9":               "line 2: it is not UTF-8",
+		"\xff\xfe\"\x00A\x00\"\x00,\x00": "line 1: it is not UTF-8",
+		"A\x00,\x005\x00":                "line 1: it is not UTF-8",
+		"A,5,x\rB,7":                     "line 1: its lines end in carriage returns",
+		"\nto,amount,fee":                `line 2: the column "fee" is repeated, or is not one of to,amount,memo,ref`,
+		"to,amount,address":              `the column "address" is repeated`,
+		"to,memo":                        `line 1: the header has no column "amount"`,
+		"to,amount,,\nA,4,120,":          "line 2: a row is to,amount, but this one has 3 fields",
+		"to,amount,,memo\nA,4,120":       `line 2: "120" is in a column that has no heading`,
+		"A,5\nB,7,\"open":                "line 2",
+	} {
+		_, err := readAll(text)
+		assert.ErrorContains(t, err, want, text)
+	}
+}
+
+func TestACellThatIsNotWhatItsColumnHoldsIsRefusedWithItsCause(t *testing.T) {
+	address := ledger.Key{1}.Address()
+	for cell, want := range map[string]string{"Total": "a title, a total or a note", address + ";5": "separate the cells", address + "q": "typo"} {
+		_, err := Address(cell)
+		assert.ErrorContains(t, err, want)
+	}
+	for cell, want := range map[string]string{"": "missing", "4,120": "separator", "4.120": "decimals", "4E+11": "exponent", "-4": "sign", "9223372036854775808": "below 2^63"} {
+		_, err := Amount(cell)
+		assert.ErrorContains(t, err, want)
+	}
+}
