@@ -138,7 +138,7 @@ func TestAPaymentCanBeSentFollowedAndFoundOnAPhone(t *testing.T) {
 	fits()
 	v.fill("[name=memo][type=search]", "another")
 	v.press("[name=memo][type=search]")
-	v.see(".empty", "No transfers")
+	v.seeExactly(".empty h2", "No match for that memo")
 
 	v.search(strconv.FormatUint(sent.Height, 10))
 	v.seeExactly(".facts code", sent.BlockHash)

@@ -64,7 +64,7 @@ function tenureEntry(tenure) {
   const producer = producerLink(tenure.producer);
   const began = handOff(tenure);
   if (began) {
-    const text = [began.from ? producerLink(began.from) : 'The producer', ` ${began.failure}. `, producer, ' took over at block ',
+    const text = [producerLink(began.from), ` ${began.failure}. `, producer, ' took over at block ',
       blockLink(tenure.first_height), began.gapMs ? `, ${duration(began.gapMs)} after the last.` : '.'];
     return {...entry, kind: 'handoff', symbol: 'handoff', title: 'Hand-off.', text};
   }

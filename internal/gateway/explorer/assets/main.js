@@ -18,6 +18,7 @@ const PAGES = new Map([
   ['api', referencePage], ['search', searchPage],
 ]);
 const HEALTH_MS = 500;
+const REFINE_MS = 500; // for which a page stays up while another filter or part of it is fetched
 
 const main = document.querySelector('main');
 let current;
@@ -31,8 +32,17 @@ function visit() {
     if (!fetched.has(key)) fetched.set(key, await fetch());
     return fetched.get(key);
   };
-  if (current?.path !== path) scrollTo(0, 0);
-  current = {path, name, draw: () => (PAGES.get(name) ?? missingPage)(subject, new URLSearchParams(query), once)};
+  const stay = {path, name, draw: () => (PAGES.get(name) ?? missingPage)(subject, new URLSearchParams(query), once)};
+  // While a gateway hangs, the last page must not pass for the answer to this one.
+  const clear = () => stay === current && !stay.shown && show(main, html('section.card', html('p.muted.asking', 'Asking the gateway…')));
+  const isRefined = current?.path === path;
+  current = stay;
+  if (isRefined) {
+    setTimeout(clear, REFINE_MS);
+  } else {
+    clear();
+    scrollTo(0, 0);
+  }
   for (const tab of document.querySelectorAll('nav a')) {
     tab.ariaCurrent = [`#/${name}`, `#/${name}s`].includes(tab.hash) ? 'page' : null;
   }
@@ -55,6 +65,7 @@ async function drawPage() {
     stay.drawing = false;
   }
   if (stay !== current) return;
+  stay.shown = true;
   show(main, html('div.page', {'data-key': stay.path}, content));
   drawHealth();
 }

@@ -17,11 +17,13 @@ const FAILURES = {
   passed_over: 'lost its turn',
 };
 
-// handOff describes how a tenure began, if the producer before it failed.
+// handOff describes how a tenure began, if the turn before it failed. That turn may have made no block, as when a dead
+// producer wins an election, so its holder is read from the ranking. A winner follows no failure, whatever it claims.
 export function handOff(tenure) {
-  if (!Object.hasOwn(FAILURES, tenure.cause)) return undefined;
+  const {ranking, turn: {attempt}} = tenure;
+  if (attempt === 0 || !Object.hasOwn(FAILURES, tenure.cause)) return undefined;
   const [last, first] = [chain.blocks.get(tenure.first_height - 1), chain.blocks.get(tenure.first_height)];
-  return {failure: `reportedly ${FAILURES[tenure.cause]}`, from: last?.producer, gapMs: last && first && first.time_ms - last.time_ms};
+  return {failure: `reportedly ${FAILURES[tenure.cause]}`, from: ranking[(attempt - 1) % ranking.length], gapMs: last?.height > 0 && first && first.time_ms - last.time_ms};
 }
 
 // forks returns each run of orphaned base blocks, lowest first, with the tenures that it elected.

@@ -82,15 +82,20 @@ export async function accountPage(given, query) {
       html('div.actions',
         html('form', {onsubmit}, html('input', {name: 'memo', type: 'search', value: filter, placeholder: 'Exact memo', 'aria-label': 'Filter by memo'})),
         pager(['Newest', query.has('cursor') && at({memo: filter})], ['Older', history.next_cursor && at({memo: filter, cursor: history.next_cursor})])),
-      historyTable(address, history)),
+      historyTable(address, history, filter),
+      chain.names.has(address) && html('p.muted', 'The fees that it has earned as a producer are in its balance, and have no rows.')),
   ];
 }
 
-function historyTable(address, {transfers, problem, next_cursor: more}) {
+function historyTable(address, {transfers, problem, next_cursor: more}, filter) {
   if (problem) return empty('Not available here', problem.message);
+  if (transfers.length === 0 && filter) {
+    return empty('No match for that memo', more ? 'An older transfer may have it.' : 'A memo must match exactly. Clear the filter to see all its transfers.');
+  }
   if (transfers.length === 0) return empty('No transfers', more ? 'There may be older ones.' : 'Those that it sends or receives appear here once confirmed.');
   const sent = transfer => address === transfer.from || address === transfer.from_address;
   const amount = transfer => html(sent(transfer) ? 'span' : 'span.gain', transfer.from === transfer.to ? '±' : sent(transfer) ? '−' : '+', number(transfer.amount));
+  const fee = transfer => sent(transfer) && transfer.fee !== '0' && `−${number(transfer.fee)}`; // only the sender pays it
   return table(transfers, transfer => transfer.id,
     ['Time', transfer => link(`transfer/${transfer.id}`, stamp(transfer.time_ms))],
     [...idColumn, 'wide'],
@@ -98,5 +103,6 @@ function historyTable(address, {transfers, problem, next_cursor: more}) {
     ['Block', transfer => blockLink(transfer.height), 'wide'],
     ['With', transfer => html('span.stacked', accountLink(sent(transfer) ? transfer.to_address : transfer.from_address), html('span.narrow', badge(transfer.status)))],
     memoColumn,
-    ['Amount', amount, 'right']);
+    ['Amount', transfer => html('span.stacked', amount(transfer), fee(transfer) && html('span.narrow.muted', `fee ${fee(transfer)}`)), 'right'],
+    ['Fee', transfer => fee(transfer) || html('span.muted', '–'), 'right.wide']);
 }
