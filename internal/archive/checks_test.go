@@ -216,7 +216,7 @@ func TestAnIndexCanOnlySuggestWhereATransferIs(t *testing.T) {
 			}
 			p, err := x.indexes.WritePart(t.Context(), x.catalog.Load().runs[0].index(), entries)
 			require.NoError(t, err)
-			return x.findIn(t.Context(), &manifest{span: span{0, 1}, parts: []runs.Part{p}}, id, 0, chain.At(SegmentBlocks, 0))
+			return x.findIn(t.Context(), &manifest{span: span{0, 1}, parts: []runs.Part{p}, sound: true}, id, 0, chain.At(SegmentBlocks, 0))
 		}
 		found, err := suggest(3, chain.At(7, 0))
 		require.NoError(t, err)

@@ -5,7 +5,6 @@ import (
 	"errors"
 
 	"github.com/tallyport/quillway/internal/archive/runs"
-	"github.com/tallyport/quillway/internal/chain"
 )
 
 // indexSizes make pages of about 14 KB, directories of 53 KB, and parts of 14 MB. Damaged parts are
@@ -14,7 +13,7 @@ var indexSizes = runs.Sizes{PageEntries: 2048, PartPages: 1024}
 
 // index returns the run of entries that a manifest describes.
 func (m *manifest) index() runs.Run {
-	return runs.Run{Span: chain.Span{First: m.firstHeight(), Last: m.lastHeight()}, Prefix: m.folder() + "/index-", Parts: m.parts}
+	return runs.Run{Span: m.heights(), Prefix: m.folder() + "/index-", Parts: m.parts}
 }
 
 // indexObjects keeps runs in the bucket, and reads each object back.

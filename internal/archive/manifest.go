@@ -43,6 +43,8 @@ func (s span) holds(other span) bool {
 	return s.first <= other.first && other.end() <= s.end()
 }
 
+func (s span) heights() chain.Span { return chain.Span{First: s.firstHeight(), Last: s.lastHeight()} }
+
 func (s span) places() (low, high chain.Place) {
 	return chain.At(s.firstHeight(), 0), chain.At(s.lastHeight()+1, 0)
 }
@@ -82,11 +84,21 @@ type manifest struct {
 	parts   []runs.Part // of the index, rising
 	blocks  []blockRecord
 
-	// hasTable says that a segment is known to have its files for SQL. It is not stored, and in a catalog only the merger touches it.
+	// The rest is not part of the stored body.
+	signer ledger.Key
+	sound  bool // the index is known to leave nothing out (audit.go)
+	// hasTable says that a segment is known to have its files for SQL. In a catalog only the merger touches it.
 	hasTable bool
 }
 
 func (m *manifest) name() string { return m.manifestName(m.missing) }
+
+// withoutBlocks returns what a catalog keeps of a manifest when there may be many.
+func (m *manifest) withoutBlocks() *manifest {
+	light := *m
+	light.blocks = nil
+	return &light
+}
 
 // lacks reports whether a block of the segment has transfers that the manifest does not name.
 func (m *manifest) lacks(h *ledger.Header) bool { return h.Count > 0 && m.missing.has(h.Height) }
@@ -205,9 +217,14 @@ func (p *preface) statement() []byte {
 // gateway may overwrite it at once, so it is enough to read back any trusted manifest for the same blocks.
 func (a *Archive) writeManifest(ctx context.Context, m *manifest) error {
 	body := codec.Encode(m)
-	p := preface{chainID: a.chainID, bodyBytes: uint64(len(body)), body: sha256.Sum256(body), key: ledger.KeyOf(a.config.Key)}
+	p := preface{chainID: a.chainID, bodyBytes: uint64(len(body)), body: sha256.Sum256(body), key: a.self}
 	p.signature = ledger.Sign(a.config.Key, p.statement())
 	data := append(codec.Encode(&p), body...)
+	if m.count > 1 && m.sound {
+		if err := a.endorse(ctx, m); err != nil {
+			return err
+		}
+	}
 	if m.count > 1 {
 		if err := a.put(ctx, m.spareName(), data); err != nil && !errors.Is(err, errNotKept) {
 			return err
@@ -244,7 +261,7 @@ func (a *Archive) readManifestAt(ctx context.Context, name string, s span, missi
 	case p.bodyBytes > maxManifestBytes+min(s.count, a.chain.Tip().Height/SegmentBlocks)*maxManifestBytesPerSegment:
 		return nil, fmt.Errorf("%s is larger than the chain so far could need; if this gateway has caught up, delete it and distrust %s", name, p.key)
 	}
-	if p.key != ledger.KeyOf(a.config.Key) {
+	if p.key != a.self {
 		a.shared.Store(true)
 	}
 	body := data[prefaceBytes:]
@@ -259,6 +276,7 @@ func (a *Archive) readManifestAt(ctx context.Context, name string, s span, missi
 	if sha256.Sum256(body) != p.body || codec.Decode(body, m) != nil || !m.fits(s, missing) {
 		return nil, damaged(name)
 	}
+	m.signer, m.sound = p.key, s.count == 1 && p.key == a.self
 	return m, nil
 }
 

@@ -25,16 +25,10 @@ type merger struct {
 }
 
 // nextMerge returns the smallest fanOut runs that make a span together, or nil. It passes over runs that are
-// partial or under repair, so that one which nobody can mend holds up no other merge.
+// partial or under repair, so that one which nobody can mend holds up no other merge. It takes only sound
+// runs, so that what it makes is sound too.
 func (a *Archive) nextMerge(c *catalog) (inputs []*manifest) {
-	unfit := func(run *manifest) bool {
-		for part := noPart; part < len(run.parts); part++ {
-			if a.damage.get(item{run.span, part}).suspected {
-				return true
-			}
-		}
-		return run.missing != 0
-	}
+	unfit := func(run *manifest) bool { return !run.sound || run.missing != 0 || a.isSuspected(run) }
 	for i := 0; i+fanOut <= len(c.runs); i++ {
 		first, last := c.runs[i], c.runs[i+fanOut-1]
 		whole := span{first.first, first.count * fanOut}
@@ -78,7 +72,7 @@ func (m *merger) step(ctx context.Context) (worked bool, err error) {
 // one by one only until they are merged.
 func (m *merger) completeNextTable(ctx context.Context, c *catalog) (worked bool, err error) {
 	i := slices.IndexFunc(c.runs, func(run *manifest) bool {
-		return run.count == 1 && run.missing == 0 && run.end() <= c.checked && !run.hasTable && !m.damage.get(segmentItem(run.first)).suspected
+		return run.count == 1 && run.sound && run.missing == 0 && run.end() <= c.checked && !run.hasTable && !m.damage.get(segmentItem(run.first)).suspected
 	})
 	if i < 0 || m.config.NoParquet {
 		return false, nil
@@ -94,7 +88,7 @@ func (m *merger) completeNextTable(ctx context.Context, c *catalog) (worked bool
 // advance writes a merge's next part, or else its manifest.
 func (m *merger) advance(ctx context.Context, whole span, inputs []*manifest) error {
 	work := m.begun[whole]
-	merged := &manifest{span: whole, parts: work.Parts}
+	merged := &manifest{span: whole, parts: work.Parts, sound: true}
 	var sources []runs.Run
 	for _, input := range inputs {
 		sources = append(sources, input.index())
@@ -129,7 +123,7 @@ func (m *merger) sweep(ctx context.Context, c *catalog) error {
 	}
 	for _, s := range replaced {
 		if m.swept.IsZero() || slices.Contains(m.doomed, s) { // the first sweep does not wait, since the gateway may restart often
-			err = errors.Join(err, m.bucket.DeleteAll(ctx, s.folder()))
+			err = errors.Join(err, m.leave(ctx, s))
 		}
 	}
 	m.swept, m.doomed = time.Now(), replaced

@@ -36,7 +36,9 @@ const storyAccounts = 50
 func account(i int) ledger.Key { return ledger.Key{1, byte(i)} }
 
 // tell makes so many segments and a block. Account 0 sends half the transfers, and a few blocks have several pages.
-func tell(segments int, seed uint64) *story {
+func tell(segments int, seed uint64) *story { return tellWith(segments, seed, 2) }
+
+func tellWith(segments int, seed uint64, blockTransfers int) *story {
 	s := &story{genesis: ledgertest.NewSigners(0, 1).Genesis()}
 	s.blocks = []*ledger.Block{{Head: s.genesis.Tip().Head}}
 	random := rand.New(rand.NewPCG(seed, 0))
@@ -49,7 +51,7 @@ func tell(segments int, seed uint64) *story {
 		stored = append(stored, more...)
 		read = (&catalog{tree: stored}).ReadHashes
 		history, _ := tlog.TreeHash(int64(height), read)
-		count := random.IntN(4)
+		count := random.IntN(2 * blockTransfers)
 		if height%200 == 7 {
 			count = 2*PageTransfers + 9
 		}
@@ -264,16 +266,17 @@ func (b *testBucket) spoil(t *testing.T, name string) {
 // A site is an archive whose tasks run only when a test says so.
 type site struct {
 	*Archive
-	t        *testing.T
+	t        testing.TB
 	disk     *disk
 	sealer   sealer
+	auditor  *auditor
 	merger   merger
 	repairer repairer
 	scrubber scrubber
 	namer    namer
 }
 
-func (s *story) open(t *testing.T, in bucket.Bucket, key string, edits ...func(*Config)) *site {
+func (s *story) open(t testing.TB, in bucket.Bucket, key string, edits ...func(*Config)) *site {
 	x := &site{t: t, disk: &disk{story: s}}
 	config := Config{Options: Options{Bucket: in}, Genesis: s.genesis, Chain: x.disk, Key: ledgertest.Key(key), Alarms: alarm.NewBoard(nil, nil)}
 	for _, edit := range edits {
@@ -282,7 +285,7 @@ func (s *story) open(t *testing.T, in bucket.Bucket, key string, edits ...func(*
 	x.Archive = New(config)
 	x.indexes.Sizes = runs.Sizes{PageEntries: 16, PartPages: 32}
 	x.sealer, x.merger, x.repairer = sealer{Archive: x.Archive}, merger{Archive: x.Archive}, repairer{Archive: x.Archive, peers: noPeers{}}
-	x.scrubber, x.namer = scrubber{Archive: x.Archive}, namer{Archive: x.Archive}
+	x.scrubber, x.namer, x.auditor = scrubber{Archive: x.Archive}, namer{Archive: x.Archive}, newAuditor(x.Archive)
 	return x
 }
 
@@ -326,6 +329,7 @@ func (x *site) drain(step func(context.Context) (bool, error)) error {
 func (x *site) settle() *site {
 	x.t.Helper()
 	require.NoError(x.t, x.drain(x.sealer.step))
+	require.NoError(x.t, x.drain(x.auditor.step))
 	require.NoError(x.t, x.drain(x.merger.step))
 	return x
 }

@@ -97,7 +97,7 @@ const (
 )
 
 func (a *Archive) claim(ctx context.Context) error {
-	if !a.everListed(ledger.KeyOf(a.config.Key)) {
+	if !a.everListed(a.self) {
 		return nil
 	}
 	return a.bucket.Put(ctx, listedObject, []byte{0})
@@ -105,7 +105,7 @@ func (a *Archive) claim(ctx context.Context) error {
 
 // heedClaim comes before a bucket's first manifest is written.
 func (s *sealer) heedClaim(ctx context.Context) error {
-	if !s.waited && len(s.chain.Tip().Settings.Gateways) > 0 && s.config.Trust == nil && !s.everListed(ledger.KeyOf(s.config.Key)) {
+	if !s.waited && len(s.chain.Tip().Settings.Gateways) > 0 && s.config.Trust == nil && !s.everListed(s.self) {
 		s.waited = wait.For(ctx, claimPatience)
 	}
 	_, err := s.get(ctx, listedObject, 0, 1)
@@ -169,7 +169,7 @@ func (source bodySource) readAhead(ctx context.Context, heads []ledger.Signed) (
 // seal writes a segment, which is partial if the source lacks some of it. The manifest comes last, so a crash
 // before it leaves only objects that the next try writes again.
 func (a *Archive) seal(ctx context.Context, heads []ledger.Signed, source bodySource) (_ *manifest, err error) {
-	m := &manifest{span: span{heads[0].Height / SegmentBlocks, 1}, marks: []mark{markOf(heads)}}
+	m := &manifest{span: span{heads[0].Height / SegmentBlocks, 1}, marks: []mark{markOf(heads)}, sound: true}
 	noteReadBack := a.beginReading(m.first)
 	entries, pages, table := make([][]runs.Entry, len(heads)), pageWriter{manifest: m}, parquetWriter{archive: a, off: a.config.NoParquet}
 	var ahead []*ledger.Block

@@ -84,6 +84,11 @@ func (s *Store) Write(ctx context.Context, run *Run, lists ...[]Entry) error {
 
 // WritePart stores sorted entries, of which there is at least one. The same entries give the same bytes.
 func (s *Store) WritePart(ctx context.Context, run Run, entries []Entry) (Part, error) {
+	p, object := s.encodePart(run, entries)
+	return p, s.objects.Put(ctx, run.Object(p), object)
+}
+
+func (s *Store) encodePart(run Run, entries []Entry) (_ Part, object []byte) {
 	var d directory
 	pages := make([]byte, 0, 8*len(entries))
 	for page := range slices.Chunk(entries, s.PageEntries) {
@@ -92,8 +97,7 @@ func (s *Store) WritePart(ctx context.Context, run Run, entries []Entry) (Part, 
 		d = append(d, pageRecord{page[0], uint32(len(pages)), sha256.Sum256(pages[start:])})
 	}
 	encoded := codec.Encode(&d)
-	p := Part{entries[0], sha256.Sum256(encoded), uint32(len(encoded))}
-	return p, s.objects.Put(ctx, run.Object(p), append(encoded, pages...))
+	return Part{entries[0], sha256.Sum256(encoded), uint32(len(encoded))}, append(encoded, pages...)
 }
 
 // read returns so many bytes of a part's object.
