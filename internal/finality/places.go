@@ -35,16 +35,30 @@ func lastOf(genesis *ledger.Genesis, validAnchors []validAnchor) validAnchor {
 	return validAnchors[len(validAnchors)-1]
 }
 
+// An anchorWait says when this node first saw a block with no anchor, by its own clock and by the base chain.
+type anchorWait struct {
+	height     uint64
+	baseHeight uint64
+	since      time.Time
+}
+
 // lagAlarm returns the alarm for a block that has waited for an anchor through six base blocks. Base blocks can
 // come in a burst, so six usual intervals must have passed too. A node with anchors still to judge cannot tell.
+//
+// The block's date shows a wait that began before this node started. A producer may date its blocks ahead, though, so the
+// node times the wait itself too.
 func (r *rules) lagAlarm() (Alarm, bool) {
 	oldest := heightOf(r.validAnchors) + 1
 	if !r.current || r.next.baseHeight <= r.fork.Tip().Height || oldest > r.tip.Height {
 		return Alarm{}, false
 	}
+	if r.unanchored.height < oldest {
+		r.unanchored = anchorWait{r.tip.Height, r.fork.Tip().Height, r.now}
+	}
+	patience := time.Duration(ledger.FinalDepth) * r.genesis.BaseInterval()
 	signed, err := r.chain.Signed(oldest)
-	lags := err == nil && signed.TimeMillis < r.fork.Tip().EarliestMillis &&
-		r.now.Sub(signed.Time()) > time.Duration(ledger.FinalDepth)*r.genesis.BaseInterval()
+	lags := err == nil && signed.TimeMillis < r.fork.Tip().EarliestMillis && r.now.Sub(signed.Time()) > patience ||
+		r.fork.Tip().Height >= r.unanchored.baseHeight+ledger.FinalDepth && r.now.Sub(r.unanchored.since) > patience
 	return Alarm{FinalityLags, fmt.Sprintf("block %d has had no anchor for %d base blocks or more, so nothing new becomes final and no "+
 		"block is pruned. Check the standing producers, their funds and their base nodes", oldest, ledger.FinalDepth)}, lags
 }

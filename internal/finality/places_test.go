@@ -114,6 +114,7 @@ func TestFinalityThatLagsRaisesAnAlarmUntilAnAnchorLands(t *testing.T) {
 	w.honest.Add(1, func(b *ledger.Block) { b.TimeMillis = uint64(made.UnixMilli()) }).Grow(2)
 	n, behind := w.newNode(2), w.newNode(1)
 	w.age()
+	n.rules.unanchored = anchorWait{} // as after a start, so that only the block's date tells
 	n.now = made.Add(ledger.FinalDepth * w.honest.Genesis.BaseInterval())
 	requireCalm(t, n.view())
 	requireAlarm(t, n.wait(time.Second), FinalityLags, false)
@@ -123,11 +124,28 @@ func TestFinalityThatLagsRaisesAnAlarmUntilAnAnchorLands(t *testing.T) {
 	requireCalm(t, behind.view())
 }
 
+func TestFinalityThatLagsRaisesAnAlarmThoughBlocksAreDatedAhead(t *testing.T) {
+	w := newWorld(t)
+	w.honest.Add(1, func(b *ledger.Block) { b.TimeMillis = uint64(time.Now().Add(1000 * time.Hour).UnixMilli()) }).Grow(2)
+	n := w.newNode(2)
+	requireCalm(t, n.view())
+	for range ledger.FinalDepth {
+		w.mine()
+	}
+	requireCalm(t, n.wait(ledger.FinalDepth*w.honest.Genesis.BaseInterval()))
+	requireAlarm(t, n.wait(time.Second), FinalityLags, false)
+	w.mine(w.honest.Anchor(1))
+	requireAlarm(t, n.view(), FinalityLags, false)
+	w.mine(w.honest.Anchor(2))
+	requireCalm(t, n.view())
+}
+
 func TestABaseChainThatStandsStillIsNoLagOfFinality(t *testing.T) {
 	w := newWorld(t)
 	w.bury()
 	w.honest.Add(1, func(b *ledger.Block) { b.TimeMillis = uint64(time.Now().Add(time.Minute).UnixMilli()) })
 	n := w.newNode(1)
+	requireCalm(t, n.view())
 	n.now = time.Now().Add(100 * w.honest.Genesis.BaseInterval())
 	requireCalm(t, n.view())
 }
