@@ -30,8 +30,9 @@ is. It exits with 0 only if blocks are flowing and that node is caught up.`,
 		Example: "  quillway doctor --config signer/config.toml\n  quillway doctor --admin 127.0.0.1:7101 --json",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			var meant *service.Config
 			if admin == "" {
-				admin, err = adminOf(config)
+				meant, admin, err = adminOf(config)
 				if err != nil {
 					return err
 				}
@@ -41,6 +42,11 @@ is. It exits with 0 only if blocks are flowing and that node is caught up.`,
 				return fmt.Errorf("the node does not answer (%w); it is stopped, frozen or still loading its accounts, and its log says which", err)
 			}
 			report := doctor.Diagnose(checkup)
+			if meant != nil {
+				if err := report.Identify(checkup, meant); err != nil {
+					return fmt.Errorf("the node at %s is not the one of %s: %w; that one is probably stopped, so give each node an admin address of its own", admin, config, err)
+				}
+			}
 			if asJSON {
 				err = json.NewEncoder(cmd.OutOrStdout()).Encode(report)
 			} else {
@@ -59,19 +65,19 @@ is. It exits with 0 only if blocks are flowing and that node is caught up.`,
 	return command
 }
 
-func adminOf(path string) (string, error) {
+func adminOf(path string) (_ *service.Config, address string, _ error) {
 	config, err := service.LoadConfig(path)
 	if err != nil {
-		return "", err
+		return nil, "", err
 	}
 	host, port, err := net.SplitHostPort(config.Admin)
 	if err != nil {
-		return "", fmt.Errorf("%s has no setting admin; give a signer, producer or gateway one, and restart it", path)
+		return nil, "", fmt.Errorf("%s has no setting admin; give a signer, producer or gateway one, and restart it", path)
 	}
 	if host == "" || net.ParseIP(host).IsUnspecified() {
 		host = "localhost"
 	}
-	return net.JoinHostPort(host, port), nil
+	return config, net.JoinHostPort(host, port), nil
 }
 
 func fetchCheckup(ctx context.Context, admin string) (*service.Checkup, error) {

@@ -38,6 +38,8 @@ type Checkup struct {
 	BaseInterval time.Duration `json:"base_interval_ns"`
 
 	Disk node.DiskOutlook `json:"disk,omitzero"`
+	// CheckingBucket says that a gateway has yet to find out whether its bucket is whole.
+	CheckingBucket bool `json:"checking_bucket,omitempty"`
 
 	Signers   []node.Member `json:"signers"`
 	Producers []node.Member `json:"producers"`
@@ -59,6 +61,7 @@ func unready(n *node.Node) alarm.Kind {
 
 func (s *service) checkup(ctx context.Context, n *node.Node, key ledger.Key) Checkup {
 	signers, producers := n.RollCall(ctx)
+	checking := n.Archive() != nil && n.Archive().IsChecking() // before the alarms, which a check raises before it ends
 	view := n.Tracker().View()
 	alarms := slices.Clone(view.Alarms)
 	for _, a := range n.Alarms().List() {
@@ -73,7 +76,7 @@ func (s *service) checkup(ctx context.Context, n *node.Node, key ledger.Key) Che
 		Complaints: n.Complaints(), Unready: unready(n),
 		BaseError: textOf(n.Base().Failing()), BaseAge: time.Since(n.Base().Fork().Tip().Header.Time()),
 		BaseInterval: s.genesis.BaseInterval(), BaseBehind: g != nil && g.WaitsForBase(),
-		Disk: n.DiskOutlook(), Signers: signers, Producers: producers,
+		Disk: n.DiskOutlook(), CheckingBucket: checking, Signers: signers, Producers: producers,
 	}
 }
 

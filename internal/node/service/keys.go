@@ -121,6 +121,16 @@ func LoadKeys(role Role, path string) (*Keys, error) {
 	return keys, nil
 }
 
+// ReadPublicKey returns the node's key from a key file that is not encrypted. It never asks for a passphrase.
+func ReadPublicKey(path string) (ledger.Key, error) {
+	var file keyFile
+	data, err := os.ReadFile(path)
+	if err == nil && json.Unmarshal(data, &file) != nil {
+		err = fmt.Errorf("%s is encrypted or damaged", path)
+	}
+	return file.Key, err
+}
+
 func parseKeys(role Role, data []byte) (*Keys, error) {
 	var file keyFile
 	// The parser's own error might quote a secret.
