@@ -162,7 +162,7 @@ func TestARenewedReceiptHoldsForEverAndDoesNotGrow(t *testing.T) {
 }
 
 func TestAVerifierStopsAtRulesThatItDoesNotKnow(t *testing.T) {
-	before := newTale().underRules(2)
+	before := newTale().underRules(ledger.NewestRuleVersion + 1)
 	after := before.plain()
 	v := before.told(t)
 	require.NoError(t, v.Err())
@@ -180,7 +180,7 @@ func TestAVerifierStopsAtRulesThatItDoesNotKnow(t *testing.T) {
 	require.ErrorIs(t, err, ledger.ErrUnknownRules)
 
 	future := newTale().signers.Genesis()
-	future.Settings.RuleVersion = 2
+	future.Settings.RuleVersion = ledger.NewestRuleVersion + 1
 	require.ErrorIs(t, ledger.NewVerifier(future).Header(&ledger.HeaderProof{Header: future.Tip().Header}), ledger.ErrUnknownRules)
 }
 

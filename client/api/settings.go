@@ -14,6 +14,8 @@ type Settings struct {
 	NetworkAccount string   `json:"network_account" doc:"It receives the least fee of each transfer, and nobody can spend from it."`
 	Standing       []Member `json:"standing" nullable:"false" doc:"The producers that are ranked without bidding."`
 	Gateways       []Member `json:"gateways" nullable:"false" doc:"The gateways that producers must serve first."`
+	Keepers        []Member `json:"keepers" nullable:"false" doc:"From rule version 2: the listed gateways that must all have archived a block before signers drop it."`
+	SimulatorKey   string   `json:"simulator_key,omitempty" doc:"From rule version 2: the key with which the simulated base chain must sign."`
 	Proof          string   `json:"proof,omitempty" doc:"With proof=true: a proof of the header before height."`
 }
 

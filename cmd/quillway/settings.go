@@ -2,12 +2,14 @@ package main
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"github.com/tallyport/quillway/client"
+	"github.com/tallyport/quillway/internal/base/simchain"
 	"github.com/tallyport/quillway/internal/tools/founding"
 	"github.com/tallyport/quillway/internal/tools/succession"
 	"github.com/tallyport/quillway/ledger"
@@ -18,18 +20,20 @@ func newSettingsCommand() *cobra.Command {
 		Use:   "settings",
 		Short: "Show the network's settings, or change them without stopping it",
 		Long: `Show or change the network's settings: the least fee, the reserve, the largest block,
-the promised rate, the rule version, the standing producers and the listed gateways.
+the promised rate, the rule version, the standing producers, the listed gateways, which
+of those are keepers, and the key of the simulated base chain.
 
 They change as signers do, and one proposal may change both. Anyone may propose.
 Each signer approves on its own machine, and once 70% of the weight has, anyone
-may submit. docs/changing-settings.md is the guide.`,
+may submit. docs/operate/change-settings.md is the guide.`,
 		Example: `  quillway settings propose --min-fee 5 --remove-standing acme --out proposal.json
   quillway settings approve proposal.json --config signer.toml --out alice.approval
   quillway settings submit proposal.json *.approval`,
 	}
 	propose := newProposeCommand(`  quillway settings propose --min-fee 5 --reserve 1000
   quillway settings propose --add-standing bolt=producer.json --remove-standing acme --add-gateway gateway.toml
-  quillway settings propose --rule-version 2`)
+  quillway settings propose --keepers east,west
+  quillway settings propose --rule-version 2 --keepers east,west --simulator base.json`)
 	command.AddCommand(newShowSettingsCommand(), propose, newApproveCommand(), newSubmitCommand())
 	return command
 }
@@ -49,12 +53,35 @@ func newShowSettingsCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return show(cmd, network.asJSON, settings, "The settings, with hash %s:\n\n%s\n%s",
-				settings.Hash(), succession.ListSettings(settings), succession.DescribeBounds(c.Genesis().Opening, settings))
+			return show(cmd, network.asJSON, spelledOut(settings), "The settings, with hash %s:\n\n%s\n%s%s",
+				settings.Hash(), succession.ListSettings(settings), succession.DescribeBounds(c.Genesis().Opening, settings), succession.DescribeKeepers(settings))
 		}),
 	}
 	network.bind(command, time.Minute)
 	return command
+}
+
+// spelledOut adds, for a reader of JSON, what the settings hold only as hex.
+func spelledOut(s *ledger.Settings) any {
+	return struct {
+		*ledger.Settings
+		Keepers   ledger.Members `json:"keepers"`
+		Simulator ledger.Key     `json:"simulator_key,omitzero"`
+	}{s, append(ledger.Members{}, s.Keepers()...), s.Additions().Simulator}
+}
+
+// checkSimulator refuses a new key that the simulator does not sign with, since every node would then lose the base chain.
+func checkSimulator(ctx context.Context, c *client.Client, proposal *succession.Proposal) error {
+	key := proposal.Settings.Additions().Simulator
+	if key == (ledger.Key{}) || key == proposal.CurrentSettings.Additions().Simulator {
+		return nil
+	}
+	node, named := c.Config().Base.(client.BaseNode)
+	if !named {
+		return errors.New("the proposal names a new key for the simulator; give the simulator's URL with --base, to check that it has that key")
+	}
+	_, _, err := simchain.NewClient(node.URL, "").SignedBy(c.Genesis().ChainID(), func() ledger.Key { return key }).Tip(ctx, ledger.Hash{})
+	return err
 }
 
 // settingsFlags are a succession.SettingsEdits as the command line gives it.
@@ -62,6 +89,8 @@ type settingsFlags struct {
 	set                                                      *pflag.FlagSet
 	numbers                                                  ledger.Settings
 	addStanding, removeStanding, addGateways, removeGateways []string
+	keepers                                                  []string
+	simulator                                                string
 }
 
 func (f *settingsFlags) bind(set *pflag.FlagSet) {
@@ -75,6 +104,8 @@ func (f *settingsFlags) bind(set *pflag.FlagSet) {
 	set.StringArrayVar(&f.removeStanding, "remove-standing", nil, "the name or key of a standing `PRODUCER` that leaves")
 	set.StringArrayVar(&f.addGateways, "add-gateway", nil, "`[NAME=]DESCRIPTOR` of a gateway to list")
 	set.StringArrayVar(&f.removeGateways, "remove-gateway", nil, "the name or key of a listed `GATEWAY` that leaves")
+	set.StringSliceVar(&f.keepers, "keepers", nil, "the names or keys of all the `GATEWAYS` that are to keep history: at least two with separate buckets, or none")
+	set.StringVar(&f.simulator, "simulator", "", "the `DESCRIPTOR` of the base simulator whose key nodes are to demand, or none")
 }
 
 func (f *settingsFlags) read() (edits succession.SettingsEdits, err error) {
@@ -83,6 +114,13 @@ func (f *settingsFlags) read() (edits succession.SettingsEdits, err error) {
 		MaxBlockBytes: given(f.set, "max-block-bytes", &f.numbers.MaxBlockBytes), RuleVersion: given(f.set, "rule-version", &f.numbers.RuleVersion),
 		PromisedRate: given(f.set, "promised-rate", &f.numbers.PromisedRate),
 		Standing:     succession.MemberEdits{Remove: f.removeStanding}, Gateways: succession.MemberEdits{Remove: f.removeGateways},
+	}
+	edits.Keepers, edits.NoBucket = f.keepers, founding.WithoutBuckets(f.addGateways)
+	if edits.Simulator = given(f.set, "simulator", new(ledger.Key)); edits.Simulator != nil && f.simulator != succession.None {
+		*edits.Simulator, err = founding.ReadSimulator(f.simulator)
+		if err != nil {
+			return edits, err
+		}
 	}
 	edits.Standing.Add, err = founding.ReadMembers("producer", f.addStanding)
 	if err != nil {

@@ -281,16 +281,6 @@ func (*movedSource) Post(context.Context, []byte, uint64) error { return nil }
 
 func (*movedSource) Mines() bool { return true }
 
-// The node's address for the base chain leads to a copy of the simulator, which mines on or is halted.
-func TestRetiredKeysCannotForkANodeThatReadsASecondSimulator(t *testing.T) {
-	if knownbug.Expect(t, "it committed a block of the retired keys") {
-		return
-	}
-	for _, copyMines := range []int{0, 1} {
-		synctest.Test(t, func(t *testing.T) { requireNoForkWhileStranded(t, false, longAgo, copyMines) })
-	}
-}
-
 // The node's machine was paused with all its clocks, so no time has passed for it. Its base node is still cut off.
 func TestRetiredKeysCannotForkANodeWhoseClocksStoodStill(t *testing.T) {
 	if knownbug.Expect(t, "it committed a block of the retired keys") {

@@ -28,7 +28,10 @@ func (req *request) settings(in *settingsInput) (reply api.Settings, err error) 
 		Hash: settings.Hash().String(), Raw: raw(settings), Height: height, SinceHeight: since,
 		RuleVersion: settings.RuleVersion, MaxBlockBytes: settings.MaxBlockBytes, MinFee: settings.MinFee, Reserve: settings.Reserve,
 		PromisedRate: settings.PromisedRate, NetworkAccount: ledger.NetworkAccount.String(),
-		Standing: describeMembers(settings.Standing), Gateways: describeMembers(settings.Gateways),
+		Standing: describeMembers(settings.Standing), Gateways: describeMembers(settings.Gateways), Keepers: describeMembers(settings.Keepers()),
+	}
+	if key := settings.Additions().Simulator; key != (ledger.Key{}) {
+		reply.SimulatorKey = key.String()
 	}
 	if in.Proof {
 		reply.Proof, err = req.proveHeader(req.now(), height-1, in.KnownSigners)

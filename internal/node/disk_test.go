@@ -100,7 +100,7 @@ func TestASignerKeepsFinalBlocksWhileTheListedGatewayIsAway(t *testing.T) {
 		c.until("the gateway has every block", func() bool { return c.gateway.caughtUp() && c.gateway.Gap().Len() == 0 })
 		c.until("it has archived some", func() bool { return signer.hasDropped() || c.gateway.Archive().Through() > 128 })
 		c.never("the bucket is inside data, and the signer drops blocks", 10*time.Second, signer.hasDropped)
-		require.True(t, signer.syncer.NoKeeper())
+		require.True(t, signer.syncer.Holdup().NoKeeper)
 
 		c.gateway.stop()
 		c.gateway.archives(false)

@@ -27,13 +27,18 @@ const (
 type Client struct {
 	url, name string
 	http      *http.Client
+	chainID   ledger.Hash
+	key       func() ledger.Key // see SignedBy
 }
 
 // NewClient reaches the simulator at a URL such as http://127.0.0.1:7000. A split picks its sides
 // by name.
 func NewClient(address, name string) *Client {
 	transport := &http.Transport{IdleConnTimeout: time.Minute, MaxIdleConnsPerHost: base.BlocksAtOnce}
-	return &Client{strings.TrimSuffix(address, "/"), name, &http.Client{Transport: transport, Timeout: callTimeout}}
+	return &Client{
+		url: strings.TrimSuffix(address, "/"), name: name, http: &http.Client{Transport: transport, Timeout: callTimeout},
+		key: func() ledger.Key { return ledger.Key{} },
+	}
 }
 
 // Via has a new client make its connections with dial, and returns the client.
@@ -44,17 +49,16 @@ func (c *Client) Via(dial func(ctx context.Context, address string) (net.Conn, e
 
 func (c *Client) at(path string) string { return c.url + path + "?client=" + url.QueryEscape(c.name) }
 
-// Tip implements base.Source. No two calls have the same URL, so that no cache on the way can repeat an old answer.
+// Tip implements base.Source. Each call has a new challenge, so that no cache or stranger on the way can repeat an old answer.
 func (c *Client) Tip(ctx context.Context, known ledger.Hash) (uint64, ledger.Hash, error) {
-	var tip position
-	err := call(ctx, c.http, c.at("/v1/tip")+"&known="+known.String()+"&fresh="+rand.Text(), nil, &tip)
+	challenge := rand.Text()
+	tip, err := c.askPosition(ctx, c.at("/v1/tip")+"&known="+known.String()+"&fresh="+challenge, challenge)
 	return tip.Height, tip.Hash, err
 }
 
 // HashAt implements base.Source.
 func (c *Client) HashAt(ctx context.Context, height uint64) (ledger.Hash, error) {
-	var p position
-	err := call(ctx, c.http, c.at(fmt.Sprint("/v1/heights/", height)), nil, &p)
+	p, err := c.askPosition(ctx, c.at(fmt.Sprint("/v1/heights/", height)), "")
 	return p.Hash, err
 }
 

@@ -15,11 +15,6 @@ const (
 	maxNameBytes    = 128
 )
 
-type position struct {
-	Height uint64      `json:"height"`
-	Hash   ledger.Hash `json:"hash"`
-}
-
 type posting struct {
 	Op    Bytes  `json:"op"`
 	Burn  uint64 `json:"burn,string"`
@@ -36,7 +31,7 @@ type Order struct {
 // Duration is how long the fault lasts.
 func (o Order) Duration() time.Duration { return time.Duration(o.ForMillis) * time.Millisecond }
 
-// Handler serves nodes and auditors; docs/formats.md lists its calls. It has no controls.
+// Handler serves nodes and auditors; docs/reference/formats.md lists its calls. It has no controls.
 func (c *Chain) Handler() http.Handler {
 	mux := http.NewServeMux()
 	handle := func(pattern string, serve func(*http.Request, clientView) (any, error)) {
@@ -87,7 +82,7 @@ func serveTip(r *http.Request, source clientView) (any, error) {
 		}
 	}
 	height, hash, err := source.Tip(r.Context(), known)
-	return position{height, hash}, err
+	return source.signed(height, hash, r.URL.Query().Get("fresh")), err
 }
 
 func serveHashAt(r *http.Request, source clientView) (any, error) {
@@ -96,7 +91,7 @@ func serveHashAt(r *http.Request, source clientView) (any, error) {
 		return nil, err
 	}
 	hash, err := source.HashAt(r.Context(), height)
-	return position{height, hash}, err
+	return source.signed(height, hash, ""), err
 }
 
 func serveBlock(r *http.Request, source clientView) (any, error) {

@@ -43,6 +43,10 @@ type Options struct {
 	MaxBlockBytes               uint64
 	PromisedRate                uint32
 	MinFee, Reserve             uint64
+	RuleVersion                 uint32
+	// AnySimulator leaves the simulator's key out of the settings, so that a test can mine the base chain itself; it saves no
+	// time. It is off because nodes then believe a stranger's simulator too. See journal/signing-the-simulator.md.
+	AnySimulator bool
 
 	// TLS puts handshakes and encryption into a run; their cost was not measured alone. It is off because every other
 	// program must then be told to trust the certificate. Turn it on to measure or attack a gateway as the internet would.
@@ -58,7 +62,10 @@ type Options struct {
 	// drop no block, so pruning would go untested. Turn it on to play faults of the disk, as the drill mishaps does. See
 	// journal/bug-storage-1.md.
 	BucketsInData bool
-	Window        string // of the gateways' archives; empty leaves the default
+	// Keepers is how many of the first gateways are keepers. Nil means all of them, if they have two buckets apart from
+	// their data, and otherwise none.
+	Keepers *int
+	Window  string // of the gateways' archives; empty leaves the default
 
 	LinkMbit int // of each node, each way, in simulated time; 0 is unlimited
 
@@ -78,7 +85,18 @@ func (o Options) WithDefaults() Options {
 	o.BlockInterval = cmp.Or(o.BlockInterval, 2*time.Second)
 	o.MaxBlockBytes = cmp.Or(o.MaxBlockBytes, 32<<20)
 	o.PromisedRate = cmp.Or(o.PromisedRate, ledger.DefaultPromisedRate)
+	o.RuleVersion = cmp.Or(o.RuleVersion, ledger.NewestRuleVersion)
 	return o
+}
+
+func (o Options) keepers() int {
+	switch {
+	case o.Keepers != nil:
+		return *o.Keepers
+	case o.Bucket != "" || o.BucketsInData || o.Gateways < ledger.MinKeepers:
+		return 0
+	}
+	return o.Gateways
 }
 
 const maxOtherNodes = 64 // of each role
@@ -91,6 +109,12 @@ func (o Options) check() error {
 		return fmt.Errorf("--producers and --gateways must be from 1 to %d", maxOtherNodes)
 	case o.Outsiders < 0 || o.Outsiders > maxOtherNodes:
 		return fmt.Errorf("--outsiders must be from 0 to %d", maxOtherNodes)
+	case o.RuleVersion > ledger.NewestRuleVersion:
+		return fmt.Errorf("--rule-version must be from %d to %d", ledger.FirstRuleVersion, ledger.NewestRuleVersion)
+	case o.Keepers != nil && o.RuleVersion == ledger.FirstRuleVersion:
+		return errors.New("rule version 1 names no keepers; leave out --keepers")
+	case o.keepers() != 0 && (o.keepers() < ledger.MinKeepers || o.keepers() > o.Gateways):
+		return fmt.Errorf("--keepers must be 0, or from %d to the number of gateways", ledger.MinKeepers)
 	case len(o.Weights) > 0 && len(o.Weights) != o.Signers:
 		return fmt.Errorf("there are %d weights for %d signers; give --weights alone", len(o.Weights), o.Signers)
 	case o.Base != service.Simchain && o.Base != service.Bitcoin:

@@ -39,14 +39,20 @@ func (n Node) DescriptorFile() string {
 	return filepath.Join(n.Dir, n.Role+".json")
 }
 
-// describeMember writes the descriptor of a producer or a gateway, for a change of the settings.
-func (n Node) describeMember(dir string) error {
+// describeMember writes the descriptor of a producer, a gateway or the simulator, for a change of the settings.
+func (n Node) describeMember(dir string, config *service.Config) error {
 	n.Dir = dir
 	switch n.Role {
 	case "producer":
 		return writeJSON(n.DescriptorFile(), ledger.Member{Name: n.Name, Key: n.key(), Address: n.Address})
+	case "base":
+		return writeJSON(n.DescriptorFile(), map[string]string{"simulator_key": n.Key})
 	case "gateway":
-		return os.WriteFile(n.DescriptorFile(), fmt.Appendf(nil, "\n[[peers]]\nkey = %q\naddress = %q\n", n.Key, n.Address), 0o644)
+		text := fmt.Appendf(nil, "\n[[peers]]\nkey = %q\naddress = %q\n", n.Key, n.Address)
+		if config.Archive.Bucket == "" {
+			text = append(text, "no_bucket = true\n"...)
+		}
+		return os.WriteFile(n.DescriptorFile(), text, 0o644)
 	}
 	return nil
 }
@@ -127,6 +133,9 @@ func (d *Devnet) layOut(role service.Role, firstPort int) (Node, error) {
 			return node, err
 		}
 		config.API, config.Clients = web, first.Clients
+		if first.Archive.Bucket != "" { // so that it can take a keeper's place
+			config.Archive = service.ArchiveConfig{Bucket: filepath.Join("..", "buckets", name), Create: true}
+		}
 		if config.Clients.TLSKey != "" {
 			node.URL = "https://" + web
 		}
@@ -146,7 +155,7 @@ func (d *Devnet) layOut(role service.Role, firstPort int) (Node, error) {
 	if role == service.Signer {
 		err = writeJSON(placed.DescriptorFile(), keys.Signer(name, node.Address, d.Genesis.Signers.Total()/uint64(len(d.Genesis.Signers.Signers))))
 	}
-	return node, errors.Join(err, node.describeMember(placed.Dir), config.Write(placed.ConfigFile()), writeJSON(GenesisFile(placed.Dir), d.Genesis))
+	return node, errors.Join(err, node.describeMember(placed.Dir, &config), config.Write(placed.ConfigFile()), writeJSON(GenesisFile(placed.Dir), d.Genesis))
 }
 
 // enrol makes a member of a node in the plan. The caller holds d.mu.

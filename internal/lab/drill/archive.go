@@ -31,7 +31,10 @@ func init() {
 		},
 	}, &Drill{
 		Name: "lost-gateways", About: "Every gateway's disk is destroyed, and all history comes back from an S3 bucket; then the bucket hangs",
-		Script: lostGateways, RealTime: true, Tune: quickChain, NeedsS3: true,
+		Script: lostGateways, RealTime: true, NeedsS3: true, Tune: func(config *Config) {
+			quickChain(config)
+			config.Network.RuleVersion = ledger.FirstRuleVersion // the last under which signers rely on one bucket
+		},
 	})
 }
 

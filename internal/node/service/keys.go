@@ -70,7 +70,7 @@ func (k *Keys) Signer(name, address string, weight uint64) ledger.Signer {
 	}
 }
 
-// CreateKeys makes new keys at path and, but for a gateway, their empty vote
+// CreateKeys makes new keys at path and, for a signer or producer, their empty vote
 // journal in the folder votes. Nothing else makes an empty journal: it says
 // "this key has never voted", which is only certain of a new key. With
 // recipients, the keys are encrypted to them.
@@ -80,7 +80,7 @@ func CreateKeys(role Role, path, votesDir string, recipients ...age.Recipient) (
 	}
 	file := newKeyFile(role)
 	// The journal goes first, so that a crash leaves no key without one.
-	if role != Gateway {
+	if role == Signer || role == Producer {
 		if err := votes.Create(vfs.Default, votesDir, file.Key); err != nil {
 			return nil, err
 		}

@@ -34,6 +34,7 @@ func (n *network) nodes() []*machine { return slices.Concat(n.signers, n.produce
 func found(t *testing.T) *network {
 	n := &network{founder: newMachine(t, "", "founder", ""), base: newMachine(t, "base", "base", "")}
 	n.base.follow("On the machine that simulates the base chain.")
+	send(t, n.base.file("base.json"), n.founder.path("descriptors", "base.json"))
 	join := func(role string, names ...string) (machines []*machine) {
 		for _, name := range names {
 			m := newMachine(t, role, name, "http://"+n.base.vars["API"])

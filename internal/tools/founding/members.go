@@ -2,22 +2,28 @@ package founding
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/tallyport/quillway/internal/node/service"
+	"github.com/tallyport/quillway/internal/tools/succession"
 	"github.com/tallyport/quillway/ledger"
 )
 
 // Descriptors name the public files of a network's first nodes.
 type Descriptors struct {
-	Nodes    []string // of signers, producers and gateways, each as [NAME=]FILE
+	Nodes    []string // of signers, producers, gateways and the simulator, each as [NAME=]FILE
 	Standing []string // of the producers that stand; by default, the first in Nodes
+	Keepers  []string // names or keys of gateways, or succession.None; by default, those that have buckets
+	// NeedsSimulator refuses Nodes that lack the simulator's descriptor.
+	NeedsSimulator bool
 }
 
 // ReadMembers reads descriptors of producers or of gateways, each given as FILE or NAME=FILE.
@@ -31,6 +37,18 @@ func ReadMembers(role service.Role, arguments []string) (members ledger.Members,
 		members = append(members, named(m, role, name))
 	}
 	return members, nil
+}
+
+// WithoutBuckets returns the keys of those gateways whose descriptors say that they could not be keepers.
+func WithoutBuckets(arguments []string) (keys []ledger.Key) {
+	for _, argument := range arguments {
+		_, path := splitName(argument)
+		data, _ := os.ReadFile(path) // ReadMembers reports what is wrong with a file
+		if gateway, err := parseGateway(data); err == nil && gateway.NoBucket {
+			keys = append(keys, gateway.Key)
+		}
+	}
+	return keys
 }
 
 // splitName takes the whole argument for a path if there is such a file.
@@ -61,7 +79,8 @@ func readMember(role service.Role, path string) (ledger.Member, error) {
 		return ledger.Member{}, err
 	}
 	if role == service.Gateway {
-		return parseGateway(data)
+		gateway, err := parseGateway(data)
+		return ledger.Member{Key: gateway.Key, Address: gateway.Address}, err
 	}
 	d, err := parseDescriptor(data)
 	if err != nil || !isProducer(d) {
@@ -71,15 +90,15 @@ func readMember(role service.Role, path string) (ledger.Member, error) {
 }
 
 // parseGateway does not repeat the decoder's error, which could quote a secret from the wrong file.
-func parseGateway(data []byte) (ledger.Member, error) {
+func parseGateway(data []byte) (service.Peer, error) {
 	var file struct {
 		Peers []service.Peer `toml:"peers"`
 	}
 	err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(&file)
 	if err != nil || len(file.Peers) != 1 || file.Peers[0].Key == (ledger.Key{}) {
-		return ledger.Member{}, errors.New("this is not the gateway.toml that `quillway init gateway` made")
+		return service.Peer{}, errors.New("this is not the gateway.toml that `quillway init gateway` made")
 	}
-	return ledger.Member{Key: file.Peers[0].Key, Address: file.Peers[0].Address}, checkDialable(file.Peers[0].Address)
+	return file.Peers[0], checkDialable(file.Peers[0].Address)
 }
 
 // enrol enters the nodes in the order of their files.
@@ -93,7 +112,7 @@ func enrol(genesis *ledger.Genesis, descriptors Descriptors) (err error) {
 		}
 	}
 	settings := &genesis.Settings
-	settings.RuleVersion = ledger.NewestRuleVersion
+	settings.RuleVersion = cmp.Or(settings.RuleVersion, ledger.NewestRuleVersion)
 	settings.Gateways = append(ledger.Members{}, e.gateways...)
 	settings.Standing, err = ReadMembers(service.Producer, descriptors.Standing)
 	if err != nil {
@@ -113,12 +132,31 @@ func enrol(genesis *ledger.Genesis, descriptors Descriptors) (err error) {
 	for _, m := range e.producers {
 		genesis.Ranking = append(genesis.Ranking, ledger.Producer{Key: m.Key, Address: m.Address})
 	}
-	return err
+	return cmp.Or(err, e.nameAdditions(descriptors))
+}
+
+// nameAdditions fills in the settings that rule version 2 adds.
+func (e *enrolment) nameAdditions(descriptors Descriptors) error {
+	switch settings := &e.genesis.Settings; {
+	case settings.RuleVersion > ledger.NewestRuleVersion:
+		return fmt.Errorf("--rule-version must be from %d to %d", ledger.FirstRuleVersion, ledger.NewestRuleVersion)
+	case settings.RuleVersion == ledger.FirstRuleVersion:
+	case descriptors.NeedsSimulator && e.simulator == (ledger.Key{}):
+		return errors.New("give the base.json that `quillway init base` made too, so that nodes refuse any other simulator; or else --any-simulator, or --bitcoin-url")
+	case !descriptors.NeedsSimulator && e.simulator != (ledger.Key{}):
+		return errors.New("the simulator's descriptor has no use with --any-simulator or --bitcoin-url; leave it out")
+	default:
+		settings.SetSimulator(e.simulator)
+	}
+	unfit := WithoutBuckets(descriptors.Nodes)
+	usual := slices.DeleteFunc(e.gateways.Keys(), func(key ledger.Key) bool { return slices.Contains(unfit, key) })
+	return succession.ChooseKeepers(&e.genesis.Settings, descriptors.Keepers, usual)
 }
 
 type enrolment struct {
 	genesis             *ledger.Genesis
 	producers, gateways ledger.Members
+	simulator           ledger.Key
 	taken               map[string]string // a key, name or address, and the file that has it
 }
 
@@ -131,6 +169,13 @@ func (e *enrolment) add(argument string) error {
 		}
 		e.gateways = append(e.gateways, listed...)
 		return e.claim(path, listed[0])
+	}
+	if key, err := ReadSimulator(path); err == nil {
+		if e.simulator != (ledger.Key{}) {
+			return fmt.Errorf("%s describes a second simulator; a network has one", path)
+		}
+		e.simulator = key
+		return nil
 	}
 	d, err := ReadDescriptor(path)
 	if err != nil {

@@ -43,7 +43,7 @@ const (
 
 // HistoryChoices explains Node.History.
 const HistoryChoices = `Choose where the gateway keeps old transfers and their receipts, with --history. Signers drop what
-gateways have archived, so these are the only copies. Balances never depend on them.
+the keepers have archived, so these are the only copies. Balances never depend on them.
 
   s3://BUCKET/PREFIX  survives the loss of this machine
   FOLDER              survives the loss or restoring of the folder data, and of the machine only if it is a mount from elsewhere
@@ -55,10 +55,10 @@ func (n Node) HistorySurvives() string {
 	const second = " Only a gateway with another bucket can replace what this one loses."
 	switch {
 	case n.History == NoHistory:
-		return "It keeps no history. Signers keep every block unless another listed gateway has a bucket."
+		return "It keeps no history, so it cannot be a keeper. Signers keep every block unless two other gateways are."
 	case n.History == HistoryInData || n.historyIsInsideData():
 		return "Its history is inside the folder data. It survives restarts, but not the loss or restoring of that folder. " +
-			"So signers keep every block unless another listed gateway has a bucket." + second
+			"So it cannot be a keeper, and signers keep every block unless two other gateways are." + second
 	case bucket.IsS3(n.History):
 		return "Its history survives the loss of this machine, but not of that bucket." + second
 	}
@@ -93,7 +93,7 @@ type Node struct {
 type Made struct {
 	Key        ledger.Key
 	VoteKey    ledger.VoteKey // a signer's
-	Descriptor string         // the path of the one file to share, if there is one
+	Descriptor string         // the path of the one file to share
 	Wallet     *bitcoin.Key   // to be funded, for a producer on Bitcoin
 	Unmarked   error          // why the folder for a gateway's history could not be made
 }
@@ -111,17 +111,18 @@ func Init(n Node) (made Made, err error) {
 	if err := cmp.Or(n.check(), config.Check()); err != nil {
 		return made, err
 	}
+	if old, err := service.LoadConfig(path); err == nil && n.Role == service.Base && old.Role == service.Base && old.Key == "" {
+		return n.addSimulatorKey(path)
+	}
 	if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
 		return made, cmp.Or(err, fmt.Errorf("%s already holds a node; choose another --dir", n.Dir))
 	}
 	if err := os.MkdirAll(n.Dir, 0o700); err != nil {
 		return made, err
 	}
-	if n.Role != service.Base {
-		made, err = n.makeKeys(config)
-		if err != nil {
-			return made, err
-		}
+	made, err = n.makeKeys(config)
+	if err != nil {
+		return made, err
 	}
 	if folder := (bucket.Folder{FS: vfs.Default, Dir: n.History}); inFolder && !n.historyIsInsideData() {
 		if err := folder.Mark(); err != nil { // the node may be meant for another machine
@@ -158,11 +159,11 @@ func checkDialable(address string) error {
 }
 
 func (n Node) config() *service.Config {
-	c := &service.Config{Role: n.Role, Genesis: GenesisFile, Data: "data", API: n.API}
+	c := &service.Config{Role: n.Role, Genesis: GenesisFile, Data: "data", Key: keyFile, API: n.API}
 	if n.Role == service.Base {
 		return c
 	}
-	c.Key, c.Balances, c.Listen, c.Admin, c.Base = keyFile, BalancesFile, n.Listen, n.Admin, n.Base
+	c.Balances, c.Listen, c.Admin, c.Base = BalancesFile, n.Listen, n.Admin, n.Base
 	if _, port, err := net.SplitHostPort(n.Address); err == nil {
 		c.Listen = cmp.Or(n.Listen, ":"+port)
 	}
@@ -225,8 +226,12 @@ func (n Node) describe(keys *service.Keys) (name string, data []byte, err error)
 	case service.Producer:
 		data, err = indented(ledger.Producer{Key: keys.Key(), Address: n.Address})
 		return "producer.json", data, err
+	case service.Base:
+		data, err = indented(simulatorDescriptor{keys.Key()})
+		return "base.json", data, err
 	}
-	data, err = toml.Marshal(map[string][]service.Peer{"peers": {{Key: keys.Key(), Address: n.Address}}})
+	noBucket := n.History == NoHistory || n.History == HistoryInData || n.historyIsInsideData()
+	data, err = toml.Marshal(map[string][]service.Peer{"peers": {{Key: keys.Key(), Address: n.Address, NoBucket: noBucket}}})
 	return "gateway.toml", append([]byte("\n"), data...), err
 }
 

@@ -16,6 +16,10 @@ type SettingsEdits struct {
 	RuleVersion, PromisedRate      *uint32
 	MaxBlockBytes, MinFee, Reserve *uint64
 	Standing, Gateways             MemberEdits
+
+	Keepers   []string     // all of them, by name or key; or None
+	NoBucket  []ledger.Key // the added gateways that could not be keepers
+	Simulator *ledger.Key
 }
 
 // MemberEdits change a list of members. One that is removed and added again has moved or been renamed.
@@ -25,6 +29,7 @@ type MemberEdits struct {
 }
 
 func (e SettingsEdits) apply(settings ledger.Settings) (*ledger.Settings, error) {
+	usual := e.usualKeepers(&settings)
 	replace(&settings.RuleVersion, e.RuleVersion)
 	replace(&settings.MaxBlockBytes, e.MaxBlockBytes)
 	replace(&settings.PromisedRate, e.PromisedRate)
@@ -33,7 +38,13 @@ func (e SettingsEdits) apply(settings ledger.Settings) (*ledger.Settings, error)
 	var standingErr, gatewaysErr error
 	settings.Standing, standingErr = e.Standing.apply("standing producer", settings.Standing)
 	settings.Gateways, gatewaysErr = e.Gateways.apply("listed gateway", settings.Gateways)
-	return &settings, errors.Join(standingErr, gatewaysErr)
+	if e.Simulator != nil {
+		if settings.RuleVersion == ledger.FirstRuleVersion {
+			return nil, errors.New("only settings of rule version 2 or later name the simulator's key; add --rule-version 2")
+		}
+		settings.SetSimulator(*e.Simulator)
+	}
+	return &settings, errors.Join(standingErr, gatewaysErr, ChooseKeepers(&settings, e.Keepers, usual))
 }
 
 func replace[T any](value, with *T) {
@@ -45,13 +56,27 @@ func replace[T any](value, with *T) {
 func (e MemberEdits) apply(role string, members ledger.Members) (ledger.Members, error) {
 	members = append(ledger.Members{}, members...)
 	for _, who := range e.Remove {
-		before := len(members)
-		members = slices.DeleteFunc(members, func(m ledger.Member) bool { return m.Name == who || m.Key.String() == who })
-		if len(members) != before-1 {
-			return nil, fmt.Errorf("%d of the %ss have the name or key %.80q; `quillway settings show` lists them", before-len(members), role, who)
+		i, err := findMember(role, members, who)
+		if err != nil {
+			return nil, err
 		}
+		members = slices.Delete(members, i, i+1)
 	}
 	return append(members, e.Add...), nil
+}
+
+func findMember(role string, members ledger.Members, who string) (int, error) {
+	var found []int
+	var names []string
+	for i, m := range members {
+		if names = append(names, Printable(m.Name)); m.Name == who || m.Key.String() == who {
+			found = append(found, i)
+		}
+	}
+	if len(found) != 1 {
+		return 0, fmt.Errorf("%d of the %ss have the name or key %.80q; their names are: %s", len(found), role, who, strings.Join(names, ", "))
+	}
+	return found[0], nil
 }
 
 // checkSettings is stricter than the chain: it also refuses valid settings that must be a mistake.
@@ -99,12 +124,16 @@ func (p *Proposal) describeSettings() string {
 		return "The settings would not change.\n"
 	}
 	text := "The settings would change:\n\n" + details(numbersOf(old), numbersOf(next)) +
-		describeMembers("standing producer", old.Standing, next.Standing) + describeMembers("listed gateway", old.Gateways, next.Gateways)
+		describeMembers("standing producer", old.Standing, next.Standing) + describeMembers("listed gateway", old.Gateways, next.Gateways) +
+		describeMembers("keeper", old.Keepers(), next.Keepers())
 	if next.RuleVersion != old.RuleVersion {
 		text += fmt.Sprintf("\nEvery node that does not know rule version %d would stop. This program knows up to %d.\n", next.RuleVersion, ledger.NewestRuleVersion)
 	}
-	if !bytes.Equal(next.More, old.More) {
+	if !bytes.Equal(next.More, old.More) && !bytes.Equal(next.More, next.Additions().More()) {
 		text += fmt.Sprintf("\nSettings that this program cannot read would change, to %x.\n", []byte(next.More))
+	}
+	if DescribeKeepers(next) != DescribeKeepers(old) || !slices.Equal(next.Gateways, old.Gateways) {
+		text += "\n" + DescribeKeepers(next)
 	}
 	if changesPromises(old, next) {
 		text += "\n" + DescribePromises(next, p.interval)
@@ -116,12 +145,17 @@ func (p *Proposal) describeSettings() string {
 }
 
 func numbersOf(s *ledger.Settings) []field {
+	simulator := None
+	if key := s.Additions().Simulator; key != (ledger.Key{}) {
+		simulator = key.String()
+	}
 	return []field{
 		{"rule version", fmt.Sprint(s.RuleVersion)},
 		{"largest block", fmt.Sprintf("%d bytes", s.MaxBlockBytes)},
 		{"least fee", fmt.Sprint(s.MinFee)},
 		{"reserve", fmt.Sprint(s.Reserve)},
 		{"promised rate", fmt.Sprintf("%d a second", s.PromisedRate)},
+		{"simulator key", simulator},
 	}
 }
 
@@ -170,7 +204,11 @@ func listMembers(s *ledger.Settings, notes map[ledger.Key]string) string {
 		rows = append(rows, []string{"standing producer", Printable(m.Name), Printable(m.Address), m.Key.String(), notes[m.Key]})
 	}
 	for _, m := range s.Gateways {
-		rows = append(rows, []string{"listed gateway", Printable(m.Name), Printable(m.Address), m.Key.String(), notes[m.Key]})
+		role := "listed gateway"
+		if s.Keepers().Has(m.Key) {
+			role += ", keeper"
+		}
+		rows = append(rows, []string{role, Printable(m.Name), Printable(m.Address), m.Key.String(), notes[m.Key]})
 	}
 	return tabulate(rows)
 }

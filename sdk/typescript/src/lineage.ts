@@ -8,10 +8,9 @@ import { yieldIfDue } from "./deadline.js";
 import type { Genesis } from "./genesis.js";
 import { leafHash, onPath } from "./merkle.js";
 import { type Header, readLineage, type SwitchBlock } from "./proofs.js";
+import { NEWEST_RULE_VERSION } from "./settings.js";
 import { approving, type Certificate, type SignerSet, signing } from "./signers.js";
 
-/** The last version of the rules that this client knows. */
-export const NEWEST_RULE_VERSION = 1;
 const REMEMBERED_CERTIFICATES = 64;
 
 /**

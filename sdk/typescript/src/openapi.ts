@@ -777,6 +777,8 @@ export interface components {
              * @description They are in force at this height: by default, that of the next block.
              */
             height: number;
+            /** @description From rule version 2: the listed gateways that must all have archived a block before signers drop it. */
+            keepers: components["schemas"]["Member"][];
             /**
              * Format: int64
              * @description Of transfers.
@@ -802,6 +804,8 @@ export interface components {
              * @description A program that does not know this version of the rules must stop.
              */
             rule_version: number;
+            /** @description From rule version 2: the key with which the simulated base chain must sign. */
+            simulator_key?: string;
             /**
              * Format: int64
              * @description They have not changed since this height.

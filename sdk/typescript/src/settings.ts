@@ -1,5 +1,8 @@
-import { hashOf, type Reader } from "./codec.js";
+import { demand, hashOf, Reader, toHex } from "./codec.js";
 import { MAX_ADDRESS_BYTES } from "./signers.js";
+
+/** The last version of the rules that this client knows. */
+export const NEWEST_RULE_VERSION = 2;
 
 const MAX_STANDING = 4;
 const MAX_LISTED_GATEWAYS = 64;
@@ -8,6 +11,33 @@ const MAX_MORE_BYTES = 64 << 10;
 function readMember(r: Reader) {
   const text = (limit: number) => new TextDecoder().decode(r.bytes(limit));
   return { name: text(64), key: r.hash(), address: text(MAX_ADDRESS_BYTES) };
+}
+
+/** The settings that rule version 2 adds, each with its reader. Its tag is its place in the list, counted from 1. */
+const ADDITIONS = {
+  /** The keys of the listed gateways that are not keepers. */
+  nonKeepers: (r: Reader) => r.list(MAX_LISTED_GATEWAYS, r.hash),
+  /** The key with which the simulated base chain must sign. */
+  simulatorKey: (r: Reader) => r.hash(),
+};
+
+type Additions = { [Name in keyof typeof ADDITIONS]?: ReturnType<(typeof ADDITIONS)[Name]> };
+
+/** Reads the tag and the value of each addition that is not zero. */
+function readAdditions(more: Uint8Array): Additions {
+  return Reader.whole(more, (r) => {
+    const additions: Record<string, unknown> = {};
+    let at = 0;
+    for (const [i, [name, read]] of Object.entries(ADDITIONS).entries()) {
+      if (more[at] !== i + 1) continue;
+      r.u8();
+      const [value, bytes] = r.spanned<unknown>(read);
+      additions[name] = value;
+      at += 1 + bytes.length;
+    }
+    demand(at === more.length, `no setting has the tag ${more[at]} at that place`);
+    return additions;
+  });
 }
 
 export function readSettings(r: Reader) {
@@ -22,7 +52,13 @@ export function readSettings(r: Reader) {
     /** What later versions of the rules add. */
     more: r.bytes(MAX_MORE_BYTES),
   }));
-  return { ...fields, hash: hashOf("settings", bytes) };
+  // A switch to a later version must still be read, so that the client can stop there and say why.
+  const known = fields.ruleVersion >= 2 && fields.ruleVersion <= NEWEST_RULE_VERSION;
+  const additions = known ? readAdditions(fields.more) : {};
+  const others = new Set(additions.nonKeepers?.map(toHex));
+  /** The listed gateways that must all have archived a block before signers drop it. Rule version 1 names none. */
+  const keepers = known ? fields.gateways.filter((gateway) => !others.has(toHex(gateway.key))) : [];
+  return { ...fields, ...additions, keepers, hash: hashOf("settings", bytes) };
 }
 
 /** The rules that a network chooses for itself. Only a switch changes them. */

@@ -17,6 +17,8 @@ export async function settingsPage() {
     card('Standing producers', html('span.muted', 'Next in line after each winner, without bidding'), members(settings.standing)),
     card('Listed gateways', html('span.muted', 'Served first; their backlog ends a turn'),
       settings.gateways.length === 0 ? empty('None', 'No gateway is listed.') : members(settings.gateways)),
+    ...settings.rule_version < 2 ? [] : [card('Keepers', html('span.muted', 'Signers drop a block once all of these have archived it'),
+      settings.keepers.length === 0 ? empty('None', 'Signers keep every block.') : members(settings.keepers))],
     html('section.card', facts(
       ['In force since', settings.since_height > 1 ? ['the switch in block ', blockLink(settings.since_height - 1)] : 'the genesis'],
       ['Least fees paid', [link(`account/${settings.network_account}`, number(network.balance)), ', to an account that nobody can spend']],

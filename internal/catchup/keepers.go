@@ -1,0 +1,64 @@
+package catchup
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+// A keeper is a gateway that must have a block before signers drop it, as one signer sees it.
+type keeper struct {
+	name     string
+	noBucket bool        // it says that it has none apart from its data
+	bucket   ledger.Hash // the name that it gave its bucket in the last two rounds; zero if it gave none, or two
+	reach    uint64      // it has every body below this height that the signer has
+}
+
+// A release says which bodies a signer may drop, and why it may drop no more.
+type release struct {
+	below uint64
+	Holdup
+}
+
+// A Holdup says what a signer keeps old blocks for.
+type Holdup struct {
+	NoKeeper bool     // it keeps them all
+	Fault    string   // how the keepers' buckets fall short of what the settings promise; it then keeps them all too
+	Slowest  []string // the keepers that have archived least
+}
+
+// decideRelease lets a signer drop what every keeper has. So one honest keeper saves a block, however many lie. The price
+// is that one which is dead, or says that it has nothing, holds the signers until the settings stop naming it. A disk that
+// fills changes nothing, since a liar can bring that about.
+//
+// Keepers that the settings name must also have two buckets between them, so that a block outlives either. Under the
+// first rule version the candidates are all the listed gateways, each may decline, and one bucket is enough.
+func decideRelease(candidates []keeper, named bool) release {
+	r, buckets, heard := release{below: math.MaxUint64}, map[ledger.Hash]bool{}, 0
+	for _, k := range candidates {
+		if k.noBucket && named {
+			return release{Holdup: Holdup{Fault: fmt.Sprintf("the keeper %q has no bucket apart from its data folder", k.name)}}
+		} else if k.noBucket {
+			continue
+		}
+		if k.reach < r.below {
+			r.below, r.Slowest = k.reach, nil
+		}
+		if k.reach == r.below {
+			r.Slowest = append(r.Slowest, k.name)
+		}
+		if k.bucket != (ledger.Hash{}) {
+			buckets[k.bucket], heard = true, heard+1
+		}
+	}
+	switch {
+	case len(r.Slowest) == 0:
+		return release{Holdup: Holdup{NoKeeper: true}}
+	case !named || len(buckets) >= ledger.MinKeepers:
+		return r
+	case heard == len(candidates):
+		r.Fault = "the keepers all share one bucket"
+	}
+	return release{Holdup: r.Holdup}
+}

@@ -1,0 +1,112 @@
+package succession
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tallyport/quillway/internal/catchup"
+	"github.com/tallyport/quillway/internal/peer"
+	"github.com/tallyport/quillway/internal/sys/wait"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// None stands, on the command line, for no keepers or for no key of a simulator.
+const None = "none"
+
+// ChooseKeepers makes keepers of the listed gateways that are wanted, by name or key. If nobody said which, it takes
+// those that have one of the usual keys, or none if they are too few.
+func ChooseKeepers(s *ledger.Settings, wanted []string, usual []ledger.Key) error {
+	var keys []ledger.Key
+	switch {
+	case !s.NamesKeepers() && wanted != nil:
+		return errors.New("only settings of rule version 2 or later name keepers; add --rule-version 2")
+	case !s.NamesKeepers():
+		return nil
+	case wanted == nil:
+		keys = slices.DeleteFunc(s.Gateways.Keys(), func(key ledger.Key) bool { return !slices.Contains(usual, key) })
+		if len(keys) < ledger.MinKeepers {
+			keys = nil
+		}
+	case len(wanted) == 0:
+		return fmt.Errorf("--keepers is empty; give the names of listed gateways, or %s", None)
+	case !slices.Equal(wanted, []string{None}):
+		for _, who := range wanted {
+			i, err := findMember("listed gateway", s.Gateways, strings.TrimSpace(who))
+			if err != nil {
+				return fmt.Errorf("a keeper must be a listed gateway: %w", err)
+			}
+			keys = append(keys, s.Gateways[i].Key)
+		}
+	}
+	s.SetKeepers(keys)
+	return nil
+}
+
+// usualKeepers returns who keeps history after the edits, unless the proposer says otherwise: those who did before, and
+// the gateways that join with a bucket. A network that has no keepers gets none unasked.
+func (e SettingsEdits) usualKeepers(old *ledger.Settings) []ledger.Key {
+	keys := old.Keepers().Keys()
+	if !old.NamesKeepers() {
+		keys = old.Gateways.Keys()
+	}
+	for _, m := range e.Gateways.Add {
+		if len(keys) > 0 && !old.Gateways.Has(m.Key) && !slices.Contains(e.NoBucket, m.Key) {
+			keys = append(keys, m.Key)
+		}
+	}
+	return keys
+}
+
+// DescribeKeepers says when signers drop old blocks.
+func DescribeKeepers(s *ledger.Settings) string {
+	switch keepers := s.Keepers(); {
+	case !s.NamesKeepers():
+		return "Signers drop an old block once every listed gateway that has a bucket has archived it, even if that leaves one copy. Rule version 2 demands two.\n"
+	case len(keepers) == 0:
+		return "There are no keepers, so signers keep every block, and their disks grow without end. Name two gateways with separate buckets, with --keepers.\n"
+	default:
+		return fmt.Sprintf("Signers drop an old block once all %d keepers have archived it, in at least two separate buckets.\n", len(keepers))
+	}
+}
+
+// newKeepers returns the keepers that the proposal names for the first time.
+func (p *Proposal) newKeepers() ledger.Members {
+	old := p.CurrentSettings.Keepers()
+	return slices.DeleteFunc(p.Settings.Keepers(), func(m ledger.Member) bool { return old.Has(m.Key) })
+}
+
+// askBucket returns once a keeper has said where it keeps history, or ctx ends.
+func (r *Roll) askBucket(ctx context.Context, network peer.Network, key ledger.Key) {
+	for wait.For(ctx, askEvery) {
+		if bucket, err := catchup.AskBucket(ctx, network, key); err == nil && (!bucket.Apart || bucket.Name != ledger.Hash{}) {
+			r.noteBucket(key, bucket)
+			return
+		}
+	}
+}
+
+func (r *Roll) noteBucket(key ledger.Key, bucket catchup.Bucket) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.buckets[key] = bucket
+}
+
+// bucketsErr refuses new keepers whose own word shows that signers could never drop a block. It has nothing against a
+// proposal that names no new one, so that no keeper can stand in the way of unlisting a dead gateway.
+func (r *Roll) bucketsErr() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	keepers := r.proposal.Settings.Keepers()
+	for _, m := range r.proposal.newKeepers() {
+		switch bucket, heard := r.buckets[m.Key]; {
+		case heard && !bucket.Apart:
+			return fmt.Errorf("%s would be a keeper, but has no bucket apart from its data; set its archive.bucket, or propose other --keepers", Printable(m.Name))
+		case heard && !slices.ContainsFunc(keepers, func(other ledger.Member) bool { return r.buckets[other.Key] != bucket }):
+			return errors.New("the keepers all share one bucket, which is one copy of history; give one of them another, or propose other --keepers")
+		}
+	}
+	return nil
+}

@@ -1,0 +1,104 @@
+package succession
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/internal/catchup"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// gateways makes a member for each letter.
+func gateways(letters string) (members ledger.Members) {
+	for _, letter := range []byte(letters) {
+		members = append(members, ledger.Member{Name: string(letter), Key: ledger.Key{letter}})
+	}
+	return members
+}
+
+// keeping founds a network with the gateways a, b and c.
+func keeping(version uint32, keepers string) *ledger.Genesis {
+	g := withSupply(founders.Genesis())
+	if g.Settings.RuleVersion, g.Settings.Gateways = version, gateways("abc"); version > 1 {
+		g.Settings.SetKeepers(gateways(keepers).Keys())
+		g.Settings.SetSimulator(ledger.Key{7})
+	}
+	return g
+}
+
+func TestAProposalKeepsTheKeepersUnlessItSaysOtherwise(t *testing.T) {
+	two, swap := new(uint32(2)), func(out, in string) MemberEdits { return MemberEdits{Remove: []string{out}, Add: gateways(in)} }
+	for name, c := range map[string]struct {
+		before         *ledger.Genesis
+		edits          SettingsEdits
+		keepers, shown string
+	}{
+		"another fee":              {keeping(2, "ab"), SettingsEdits{MinFee: new(uint64(1))}, "ab", "least fee"},
+		"the upgrade":              {keeping(1, ""), SettingsEdits{RuleVersion: two}, "abc", "+ keeper c joins"},
+		"the upgrade, by choice":   {keeping(1, ""), SettingsEdits{RuleVersion: two, Keepers: []string{"c", " a"}}, "ac", "all 2 keepers"},
+		"one of three is unlisted": {keeping(2, "abc"), SettingsEdits{Gateways: swap("b", "")}, "ac", "- keeper b leaves"},
+		"one of two is unlisted":   {keeping(2, "ab"), SettingsEdits{Gateways: swap("b", "")}, "", "signers keep every block"},
+		"another is unlisted":      {keeping(2, "ab"), SettingsEdits{Gateways: swap("c", "")}, "ab", "gateway c leaves"},
+		"one is replaced":          {keeping(2, "ab"), SettingsEdits{Gateways: swap("b", "d")}, "ad", "+ keeper d joins"},
+		"a keeper moves":           {keeping(2, "ab"), SettingsEdits{Gateways: swap("a", "a")}, "ba", "order"},
+		"another moves":            {keeping(2, "bc"), SettingsEdits{Gateways: swap("a", "a")}, "bc", "order"},
+		"one with no bucket joins": {keeping(2, "ab"), SettingsEdits{Gateways: swap("c", "d"), NoBucket: gateways("d").Keys()}, "ab", "d joins"},
+		"two join where none keep": {keeping(2, ""), SettingsEdits{Gateways: swap("c", "de")}, "", "signers keep every block"},
+		"none":                     {keeping(2, "ab"), SettingsEdits{Keepers: []string{None}}, "", "- keeper a leaves"},
+	} {
+		proposal, err := Propose(c.before, nil, Edits{Settings: c.edits})
+		require.NoError(t, err, name)
+		proposal = must(ParseProposal(c.before, proposal.Bytes()))
+		require.Equal(t, gateways(c.keepers).Keys(), proposal.Settings.Keepers().Keys(), name)
+		require.Equal(t, c.before.Settings.Additions().Simulator, proposal.Settings.Additions().Simulator, name)
+		require.Contains(t, proposal.Describe(), c.shown, name)
+		require.NotContains(t, proposal.Describe(), "cannot read", name)
+	}
+}
+
+func TestAnApproverSeesAChangeOfTheSimulatorsKey(t *testing.T) {
+	proposal := must(Propose(keeping(2, "ab"), nil, Edits{Settings: SettingsEdits{Simulator: &ledger.Key{}}}))
+	require.Contains(t, proposal.Describe(), ledger.Key{7}.String()+" -> none")
+}
+
+func TestKeepersThatAreUnfitAreNotProposed(t *testing.T) {
+	for advice, c := range map[string]struct {
+		version uint32
+		edits   SettingsEdits
+	}{
+		"the only keeper":          {2, SettingsEdits{Keepers: []string{"a", "a"}}},
+		"their names are: a, b, c": {2, SettingsEdits{Keepers: []string{"a", "x"}}},
+		"--keepers is empty":       {2, SettingsEdits{Keepers: []string{}}},
+		"name keepers; add":        {1, SettingsEdits{Keepers: []string{"a", "b"}}},
+		"simulator's key; add":     {1, SettingsEdits{Simulator: &ledger.Key{1}}},
+	} {
+		_, err := Propose(keeping(c.version, "abc"), nil, Edits{Settings: c.edits})
+		require.ErrorContains(t, err, advice)
+	}
+}
+
+func TestOnlyNewKeepersAreRefusedForTheirBuckets(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	for _, c := range []struct {
+		before  string
+		buckets []byte // of a and b; 0 is none
+		refusal string
+	}{
+		{"", []byte{1, 2}, ""}, {"", []byte{1}, ""}, {"", []byte{1, 1}, "share one bucket"}, {"ac", []byte{1, 0}, "b would be a keeper"},
+		{"abc", []byte{1, 1}, ""}, {"abc", []byte{1, 0}, ""},
+	} {
+		proposal := must(Propose(keeping(2, c.before), nil, Edits{Settings: SettingsEdits{Keepers: []string{"a", "b"}}}))
+		roll := must(proposal.CallRoll(ctx, 0))
+		for i, name := range c.buckets {
+			roll.noteBucket(gateways("ab")[i].Key, catchup.Bucket{Apart: name != 0, Name: ledger.Hash{name}})
+		}
+		if c.refusal == "" {
+			require.NoError(t, roll.bucketsErr(), c)
+		} else {
+			require.ErrorContains(t, roll.Err(), c.refusal)
+		}
+	}
+}

@@ -1,0 +1,125 @@
+package ledger
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tallyport/quillway/ledger/codec"
+)
+
+// MinKeepers is the fewest keepers that settings may name, unless they name none. With fewer, one lost bucket would
+// lose history.
+const MinKeepers = 2
+
+// Additions are the settings that rule version 2 adds. They travel in Settings.More.
+//
+// To add one, give it a field here and the next line of fields. Its zero value must mean what held before it was added,
+// since settings that are already in a chain lack it.
+type Additions struct {
+	// NonKeepers are the listed gateways that signers do not wait for, in the order in which they are listed. The others
+	// are keepers, which is the safe meaning for a gateway that nobody thought about. See Settings.Keepers.
+	NonKeepers []Key
+	// Simulator is the key with which the simulated base chain signs. If it is zero, nodes believe any simulator.
+	Simulator Key
+}
+
+// fields gives the layout of each addition. Its tag is its place in the list, counted from 1.
+func (a *Additions) fields() []layout {
+	return []layout{
+		func(c *codec.Codec) { codec.List(c, &a.NonKeepers, MaxListedGateways) },
+		a.Simulator.Code,
+	}
+}
+
+// A layout is a codec.Value that is made of a function.
+type layout func(*codec.Codec)
+
+func (l layout) Code(c *codec.Codec) { l(c) }
+
+// More encodes the additions: the tag and the value of each that is not zero, in the order of the tags.
+func (a Additions) More() (more More) {
+	zeros := new(Additions).fields()
+	for i, field := range a.fields() {
+		if value := codec.Encode(field); !bytes.Equal(value, codec.Encode(zeros[i])) {
+			more = append(append(more, byte(i+1)), value...)
+		}
+	}
+	return more
+}
+
+func (m More) parse() (Additions, error) {
+	var a Additions
+	fields := a.fields()
+	err := codec.Decode(m, layout(func(c *codec.Codec) {
+		for len(c.Rest()) > 0 {
+			if tag := int(c.Take(1)[0]); tag >= 1 && tag <= len(fields) {
+				fields[tag-1](c)
+			} else {
+				c.Fail("no setting has the tag %d", tag)
+			}
+		}
+	}))
+	if err != nil {
+		return Additions{}, err
+	}
+	if !bytes.Equal(a.More(), m) {
+		return Additions{}, errors.New("its tags must rise, and a setting that is zero must be left out")
+	}
+	return a, nil
+}
+
+// Additions decodes More. They are all zero under the first rule version, and if More is from a later version than
+// this program can read.
+func (s *Settings) Additions() Additions {
+	a, _ := s.More.parse() // Validate reports the error, under the versions that this program knows
+	return a
+}
+
+// NamesKeepers reports whether the settings say who keeps history. Under the first rule version each listed gateway
+// says for itself whether it does.
+func (s *Settings) NamesKeepers() bool { return s.RuleVersion > FirstRuleVersion }
+
+// Keepers returns the listed gateways that must all have a block in their buckets before signers drop it. If settings
+// that name keepers name none, signers keep every block.
+func (s *Settings) Keepers() Members {
+	if !s.NamesKeepers() {
+		return nil
+	}
+	others := s.Additions().NonKeepers
+	return slices.DeleteFunc(slices.Clone(s.Gateways), func(m Member) bool { return slices.Contains(others, m.Key) })
+}
+
+// SetKeepers makes keepers of exactly those listed gateways that have one of these keys. Call it after any change
+// to Gateways.
+func (s *Settings) SetKeepers(keys []Key) {
+	a := s.Additions()
+	a.NonKeepers = slices.DeleteFunc(s.Gateways.Keys(), func(key Key) bool { return slices.Contains(keys, key) })
+	s.More = a.More()
+}
+
+// SetSimulator names the key of the simulated base chain.
+func (s *Settings) SetSimulator(key Key) {
+	a := s.Additions()
+	a.Simulator = key
+	s.More = a.More()
+}
+
+// validateAdditions passes a version that this program does not know, so that it can follow a switch to it, and stop.
+func (s *Settings) validateAdditions() error {
+	if s.RuleVersion == FirstRuleVersion || s.RuleVersion > NewestRuleVersion {
+		return nil
+	}
+	if _, err := s.More.parse(); err != nil {
+		return fmt.Errorf("more does not hold settings of rule version %d: %w", s.RuleVersion, err)
+	}
+	keepers, again := s.Keepers(), *s
+	if again.SetKeepers(keepers.Keys()); !bytes.Equal(again.More, s.More) {
+		return errors.New("the gateways that are not keepers must be listed ones, each named once and in the order of the list")
+	}
+	if len(keepers) > 0 && len(keepers) < MinKeepers {
+		return fmt.Errorf("%.64q would be the only keeper, and its bucket the only copy of history; name at least %d keepers, or none", keepers[0].Name, MinKeepers)
+	}
+	return nil
+}
