@@ -443,12 +443,25 @@ func noNetwork(s *shell) {
 	s.quillway(0, fmt.Sprint("status", gateway, " --genesis ", s.network.Genesis.ChainID()))
 }
 
-// examples returns a page's blocks in one language, joined.
-func (s *shell) examples(page, language string) (program string) {
-	guide, err := os.ReadFile(filepath.Join("../../docs", page))
+// inPage returns what a pattern's one group captures in a page of the manual.
+func (s *shell) inPage(page, pattern string) (found []string) {
+	text, err := os.ReadFile(filepath.Join("../../docs", page))
 	require.NoError(s, err)
-	for _, block := range regexp.MustCompile("(?ms)^```"+language+"\n(.*?)^```").FindAllSubmatch(guide, -1) {
-		program += string(block[1])
+	for _, match := range regexp.MustCompile(pattern).FindAllSubmatch(text, -1) {
+		found = append(found, string(match[1]))
+	}
+	return found
+}
+
+// walletPages lists the pages for wallet developers in the index's order, in which their examples build on each other.
+func (s *shell) walletPages() []string {
+	return s.inPage("README.md", `\]\(((?:start|wallets/[\w-]+)\.md)\)`)
+}
+
+// examples returns the pages' blocks in one language, joined.
+func (s *shell) examples(language string, pages ...string) (program string) {
+	for _, page := range pages {
+		program += strings.Join(s.inPage(page, "(?ms)^```"+language+"\n(.*?)^```"), "")
 	}
 	return program
 }
@@ -465,7 +478,7 @@ func (s *shell) printsAsItSays(program string, command *exec.Cmd) {
 }
 
 func guideInAShell(s *shell) {
-	script := s.examples("wallets.md", "sh")
+	script := s.examples("sh", s.walletPages()...)
 	s.printsAsItSays(script, s.command(s.Context(), "sh", "-ec", script))
 }
 
@@ -474,10 +487,10 @@ func apiExamples(s *shell) {
 	if s.command(s.Context(), "sh", "-c", hasTools).Run() != nil {
 		s.Skip("the examples need jq, xxd, curl 7.82 and openssl 3")
 	}
-	const page = "api-examples.md"
-	output := s.expect(0, s.command(s.Context(), "sh", "-ec", s.examples(page, "sh")))
+	const page = "reference/api-examples.md"
+	output := s.expect(0, s.command(s.Context(), "sh", "-ec", s.examples("sh", page)))
 	require.Contains(s, output, "Valid: the transfer is final")
-	for _, field := range regexp.MustCompile(`"\w+":`).FindAllString(s.examples(page, "json"), -1) {
+	for _, field := range regexp.MustCompile(`"\w+":`).FindAllString(s.examples("json", page), -1) {
 		if field != `"anchor":` { // which a block has only once a base block has come
 			require.Contains(s, output, field)
 		}
@@ -485,7 +498,7 @@ func apiExamples(s *shell) {
 }
 
 func guideInGo(s *shell) {
-	body := s.examples("wallets.md", "go")
+	body := s.examples("go", s.walletPages()...)
 	s.write("guide.go", `package main
 import ("context"; "fmt"; "os"; "strings"; "time"; "github.com/tallyport/quillway/client"; "github.com/tallyport/quillway/ledger")
 func check(err error) { if err != nil { panic(err) } }
