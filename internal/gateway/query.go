@@ -37,9 +37,13 @@ func parseQuery(op *huma.Operation, rawQuery string) (url.Values, *api.Problem) 
 // requireKnownQuery applies parseQuery to every operation that huma serves.
 func requireKnownQuery(ctx huma.Context, next func(huma.Context)) {
 	r, w := humago.Unwrap(ctx)
-	_, refusal := parseQuery(ctx.Operation(), r.URL.RawQuery)
+	query, refusal := parseQuery(ctx.Operation(), r.URL.RawQuery)
 	if refusal != nil {
 		writeProblem(w, refusal)
+		return
+	}
+	if err := requestOf(r.Context()).parseAllowStale(query); err != nil {
+		writeProblem(w, problem(err))
 		return
 	}
 	next(ctx)

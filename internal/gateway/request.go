@@ -9,9 +9,9 @@ import (
 
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/archive"
-	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/gateway/front"
 	"github.com/tallyport/quillway/internal/gateway/index"
+	"github.com/tallyport/quillway/internal/standing"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -60,10 +60,12 @@ type request struct {
 	inline   bool   // it runs on the goroutine that reads its connection, so it may not block
 	wakes    bool   // the next state wakes it, so it need not block for that
 	seen     token
-	unsure   bool      // it has no token, or a marked one
-	mayBeOld bool      // it is answered though the gateway is not current
+	hasToken bool      // seen alone cannot tell, since a cursor raises it
 	givesUp  time.Time // zero until it first has to wait
 	sentOn   bool      // its wait ended early because the gateway was cut off
+
+	allowStale bool       // its client takes an answer that too few signers vouch for
+	stale      *api.Stale // is set if it gets one
 
 	lastHead     *ledger.Signed // a page of history names one block many times
 	lastPage     *archive.Page
@@ -78,7 +80,7 @@ func (req *request) begin(seen string) error {
 	if !ok {
 		return malformed("the %s header is not a token; send back exactly what a gateway gave", api.SeenHeader)
 	}
-	req.unsure = isUnsure(seen, req.seen)
+	req.hasToken = req.seen != token{}
 	if !req.now().caughtUp {
 		return errCatchingUp
 	}
@@ -173,18 +175,10 @@ func (req *request) blocks() (*state, error) {
 	return req.reach(token{height: max(req.seen.height, req.chain.Tip().Height)})
 }
 
-// anchors is blocks for a reply that speaks of anchors, and so waits for the base chain too.
-func (req *request) anchors() (*state, error) { return req.anchorsOf(chain.MaxHeight) }
-
-// anchorsOf is anchors for a reply about one block. If that is final, no gateway has shown more of it.
+// anchorsOf is blocks for a reply that gives one block's status, and so waits for the base chain too.
 func (req *request) anchorsOf(height uint64) (*state, error) {
-	if height > req.now().finalHeight() {
-		if err := req.awaitSettled(height, longestCatchUp); err != nil {
-			return nil, err
-		}
-		if req.unsure { // its wait for the signers may have used up the time for the next block to be shown
-			req.renew()
-		}
+	if err := req.awaitStatuses(standing.Heights{First: height, Last: height}); err != nil {
+		return nil, err
 	}
 	return req.bothChains()
 }

@@ -26,6 +26,8 @@ const overview = `Fast confirmations that settle on a base chain. Hashes, keys a
 
 Every reply has the header Quillway-Seen. A request that sends it back is never answered from an older state, on any gateway: it waits briefly or gets 503 behind. The id of an event may be sent in its place.
 
+A read of the present, such as a balance, the status, a list or not_found, is answered only while signers with 70% of the weight vouch that the gateway has missed no block. Otherwise it gets 503 behind, unless it has allow_stale=true. Blocks, receipts and confirmed transfers are served all the same, and transfers are still taken.
+
 A query parameter that a call does not have gets malformed.
 
 Errors are RFC 9457 problem documents with a code, and with retry saying whether the same request may succeed later.`
@@ -222,9 +224,7 @@ func register[In, Out any](to huma.API, pattern, id, summary string, handle func
 	for _, response := range described.Responses {
 		response.Headers = map[string]*huma.Param{api.SeenHeader: {Description: "Send it with the next request.", Schema: &huma.Schema{Type: huma.TypeString}}}
 	}
-	if answer := described.Responses["200"]; answer != nil && (method == http.MethodGet || strings.HasPrefix(path, "/v1/transfers")) {
-		answer.Headers[api.CurrentHeader] = &huma.Param{Description: "If false, another gateway may have a newer answer.", Schema: &huma.Schema{Type: huma.TypeString}}
-	}
+	describeStale(described)
 	return described
 }
 

@@ -26,7 +26,7 @@ const (
 	devnetPrefix = "/v1/devnet/"
 )
 
-var seenField, currentField = strings.ToLower(api.SeenHeader), strings.ToLower(api.CurrentHeader)
+var seenField, staleField = strings.ToLower(api.SeenHeader), strings.ToLower(api.StaleHeader)
 
 // Server returns what serves the gateway to its clients.
 func (g *Gateway) Server() *front.Server { return g.front }
@@ -65,7 +65,10 @@ func (h *handler) Serve(r *front.Request) front.Result {
 		if refusal != nil {
 			return req.refuse(refusal)
 		}
-		err := req.begin(r.Get(seenField))
+		err := req.parseAllowStale(values)
+		if err == nil {
+			err = req.begin(r.Get(seenField))
+		}
 		if err != nil {
 			return req.refuse(err)
 		}
@@ -75,7 +78,7 @@ func (h *handler) Serve(r *front.Request) front.Result {
 	switch {
 	case r.Method == http.MethodPost:
 		class = front.Submissions
-	case slices.Contains([]string{"/healthz", "/readyz", "/v1/status", "/metrics"}, r.Target):
+	case slices.Contains([]string{"/healthz", "/readyz", "/v1/status", "/metrics"}, path):
 		class = front.Checks
 	}
 	return req.inSlot(class, req.serveOrdinary)
@@ -154,8 +157,8 @@ func (req *request) respond(status int, contentType string, body []byte) front.R
 func (req *request) complete(response front.Response) front.Response {
 	showsNothing := response.Status >= http.StatusTooManyRequests || req.route == genesisRoute
 	header := append(response.Header, front.Field{Name: seenField, Value: req.stamp(req.raw.Get(seenField), showsNothing)})
-	if req.mayBeOld {
-		header = append(header, front.Field{Name: currentField, Value: "false"})
+	if req.stale != nil && !showsNothing {
+		header = append(header, front.Field{Name: staleField, Value: req.stale.String()})
 	}
 	// A cache on the way would serve an old balance whatever the token. The explorer's files have a rule of their own.
 	if !slices.ContainsFunc(header, func(f front.Field) bool { return f.Name == "cache-control" }) {
@@ -165,7 +168,7 @@ func (req *request) complete(response front.Response) front.Response {
 	if !strings.HasPrefix(req.raw.Target, devnetPrefix) {
 		header = append(header,
 			front.Field{Name: "access-control-allow-origin", Value: "*"},
-			front.Field{Name: "access-control-expose-headers", Value: api.SeenHeader + ", " + api.CurrentHeader + ", Retry-After"})
+			front.Field{Name: "access-control-expose-headers", Value: api.SeenHeader + ", " + api.StaleHeader + ", Retry-After"})
 	}
 	if response.Status == http.StatusTooManyRequests || response.Status == http.StatusServiceUnavailable {
 		header = append(header, front.Field{Name: "retry-after", Value: "1"})

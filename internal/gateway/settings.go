@@ -60,9 +60,9 @@ func (g *Gateway) settingsAt(height uint64) (*ledger.Settings, uint64, error) {
 func (req *request) heightOrNext(height uint64) (uint64, error) {
 	var err error
 	if height == 0 {
-		err = req.currentOrSeen()
+		err = req.awaitPresent()
 	} else if height-1 > req.chain.Tip().Height {
-		err = req.awaitCurrent()
+		err = req.awaitAbsence()
 	}
 	if err != nil {
 		return 0, err

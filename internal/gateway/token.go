@@ -21,17 +21,6 @@ func (t token) String() string {
 	return fmt.Sprintf("%016x-%s", t.height, strings.TrimLeft(hex.EncodeToString(t.work[:]), "0"))
 }
 
-// A client that has only heard from gateways that were not current, or whose base chain lagged, gets a token with this between
-// its height and its work. No answer is older than such a token, but it buys no read that would be refused with none.
-const unsureMark = "-0"
-
-func (t token) marked() string { return strings.Replace(t.String(), "-", unsureMark, 1) }
-
-// isUnsure reports whether a token, which t was parsed from, is empty or marked.
-func isUnsure(text string, t token) bool {
-	return t == token{} || strings.Contains(api.TokenOf(text), unsureMark)
-}
-
 // parseToken accepts a token, or an event id, which begins with one. Empty text is the token of a client that
 // has seen nothing.
 func parseToken(text string) (t token, ok bool) {
@@ -69,18 +58,14 @@ func (t token) merge(other token) token {
 // a client may simply keep the last one, even from a refusal.
 //
 // A reply that shows nothing of the chain leaves a client that has seen nothing with the token that says so. Any
-// other would get that client, when it tries again, the very answer that it has just been refused.
+// other could get that client, at a machine that has just woken, the very answer that it has just been refused.
 func (g *Gateway) stamp(sent string, showsNothing bool) string {
 	t, _ := parseToken(sent)
 	if showsNothing && t == (token{}) {
 		return t.String()
 	}
-	marked := isUnsure(sent, t) && (!g.isCurrent() || g.mayLackBaseBlocks())
 	s := g.now()
 	t = t.merge(s.token).merge(token{height: g.chain.Tip().Height})
-	if marked {
-		return t.marked()
-	}
 	if t == s.token {
 		return s.tokenText
 	}

@@ -13,11 +13,7 @@ const votingWindow = 5
 
 // State is what the node would tell an operator.
 type State struct {
-	CaughtUp bool // it may vote, propose and answer clients
-	CutOff   bool // it is a gateway, and the chain may well be going on without it
-	Lagging  bool // it is CutOff because it takes blocks in more slowly than they come
-	// Level says that the chain waits for signers that have no more than this gateway. They may have signed one more block.
-	Level     bool
+	CaughtUp  bool // it may vote, propose and answer clients
 	Behind    bool // the next block is signed, and it has yet to commit that
 	Phase     tenure.Phase
 	Height    uint64          // of the signed tip
@@ -37,15 +33,14 @@ type Presence struct {
 
 // State describes the node now.
 func (n *Node) State() State {
-	s, c := n.rules(), n.lastContact()
+	s := n.rules()
 	return State{
 		CaughtUp: s.Phase == tenure.Active, Behind: s.Behind, Phase: s.Phase, Height: s.Height, Target: s.Target,
-		Mandate: s.Mandate, Leading: s.Leading, Trouble: s.Trouble, Connected: n.network.Connected(), CutOff: c.cutOff || c.lagging, Lagging: c.lagging,
-		Level: isRecent(&c.levelAt),
+		Mandate: s.Mandate, Leading: s.Leading, Trouble: s.Trouble, Connected: n.network.Connected(),
 	}
 }
 
-// Changed returns a channel that is closed when the phase, the turn, the tip, Behind or CutOff next changes.
+// Changed returns a channel that is closed when the phase, the turn, the tip, Behind, or whether a gateway is cut off next changes.
 func (n *Node) Changed() <-chan struct{} {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -80,17 +75,23 @@ func (n *Node) publish(state tenure.State) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if state.Height != n.state.Height {
-		n.contact.blockAt = time.Now()
-		if n.contact.cutOff && n.Backlog() == 0 { // a block has come, and it leaves nothing behind
-			n.contact.cutOff = false
-			n.log.Info(noLongerCutOff)
-		}
+		n.contact.BlockAt = time.Now()
 	}
 	n.state = state
 	n.announceChange()
 }
 
-func (n *Node) caughtUp() bool { return n.rules().Phase == tenure.Active }
+func (n *Node) noteHeartbeat(from ledger.Key, turn ledger.Turn) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if m := n.state.Mandate; m != nil && m.Turn == turn && m.Producer().Key == from {
+		n.contact.HeartbeatAt = time.Now()
+	}
+}
+
+func (n *Node) caughtUp() bool { return isCaughtUp(n.rules()) }
+
+func isCaughtUp(rules tenure.State) bool { return rules.Phase == tenure.Active }
 
 // announceChange wakes those who wait on Changed. The caller holds n.mu.
 func (n *Node) announceChange() {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tallyport/quillway/internal/blocks"
 	"github.com/tallyport/quillway/internal/blocks/relay"
+	"github.com/tallyport/quillway/internal/standing"
 	"github.com/tallyport/quillway/internal/sys/durable"
 	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/ledger"
@@ -71,7 +72,7 @@ func TestOnlyThoseWithAStandingAreBelieved(t *testing.T) {
 		c.gateway.stop()
 		synctest.Wait()
 		n.mu.Lock()
-		n.contact = contact{}
+		n.contact = standing.Contact{}
 		n.mu.Unlock()
 		say := func(from ledger.Key, message tenure.Message) {
 			require.NoError(t, n.receiveMessage(from, tenure.Encode(message)))
@@ -84,7 +85,7 @@ func TestOnlyThoseWithAStandingAreBelieved(t *testing.T) {
 		say(c.producer.key(), &tenure.Heartbeat{Turn: turn, Resigned: true})
 		require.Zero(t, n.Backlog())
 		require.NotContains(t, n.votedAt, stranger)
-		require.Zero(t, n.lastContact().heartbeatAt)
+		require.Zero(t, n.facts().HeartbeatAt)
 		require.False(t, n.isMember(stranger))
 		say(c.gateway.key(), complaint)
 		require.Positive(t, n.Backlog())

@@ -137,13 +137,16 @@ function checkNotes(notes, chainID, chain, { heights, states, nonces, prices }) 
   }
 }
 
-// checkRecency throws if a balance that was read with no token lacked a block which had been confirmed for so long, or if it would miss such a read.
-function checkRecency(notes, stalenessMs) {
+// checkRecency throws if a read lacked a block that had been confirmed before it was sent, or 2.5 s before that if it had a
+// token. It also throws if it would miss such a read.
+function checkRecency(notes) {
   const saved = notes.filter((note) => note.saved) // in the order in which they were heard
-  const isStale = (read) => read.asked - saved.find((note) => note.height > read.height)?.heard > stalenessMs
-  const reads = notes.filter((note) => note.account && !note.keepsToken)
-  assert.equal(reads.find(isStale), undefined, 'P5: an old balance with no token')
-  assert(isStale({ ...reads.at(-1), height: 0 }), 'a doctored read passed')
+  const isStale = (read) => read.asked - saved.find((note) => note.height > read.height)?.heard > (read.keepsToken ? 2500 : 0)
+  for (const keepsToken of [false, true]) {
+    const reads = notes.filter((note) => note.reader && note.keepsToken === keepsToken)
+    assert.equal(reads.find(isStale), undefined, 'P5: an old answer')
+    assert(isStale({ ...reads.at(-1), height: 0 }), 'a doctored read passed')
+  }
 }
 
 // check throws if a promise was broken, or if doctored notes would have passed.

@@ -157,6 +157,11 @@ var doctored = []struct {
 	{"pending after confirmed", CheckFresh, "height of at most 5", after(func(w *world) {
 		w.toldOf(history.OpResend, w.blocks[6].Transfers[0], history.Answer{Status: api.Pending})
 	})},
+	{"an old balance with no token", CheckRecent, "height of at most 5", after(func(w *world) { w.toldBalance("", 5) })},
+	{"an old balance for a token", CheckRecent, "height of at most 5", after(func(w *world) { w.toldBalance("new", 5).Tries[0].SentUs += 2_500_000 })},
+	{"a payment that is denied to its receiver", CheckRecent, "height of at most 5", after(func(w *world) {
+		w.toldOf(history.OpLookup, w.blocks[6].Transfers[0], history.Answer{Code: api.CodeNotFound}).Client = "new"
+	})},
 	{"an older base tip", CheckFresh, "base work", after(func(w *world) { w.toldStatus("new", 4, 4, 0); w.toldStatus("new", 3, 4, 0) })},
 	{"a gateway that answers before catching up", CheckFresh, "gateway 99", after(func(w *world) {
 		w.toldStatus("", 7, 4, 4).Tries[0].Via = 99
@@ -235,10 +240,10 @@ func TestEachBrokenPromiseIsFound(t *testing.T) {
 
 func TestWhatIsAllowedIsNotAViolation(t *testing.T) {
 	for name, allow := range map[string]func(*world){
-		"exactly 70%, in another certificate than the other gateway's": func(w *world) { w.recertify(2, 0, 1, 2) },
-		"a gateway that is behind":                                     func(w *world) { w.served[0] = w.served[0][:3] },
-		"an older answer to a request that was already under way":      func(w *world) { w.toldBalance("wallet", 1).Tries[0].SentUs = 1 },
-		"an older answer to a request with no token":                   func(w *world) { w.toldBalance("", 6); w.toldBalance("", 1) },
+		"exactly 70%, in another certificate than the other gateway's":     func(w *world) { w.recertify(2, 0, 1, 2) },
+		"a gateway that is behind":                                         func(w *world) { w.served[0] = w.served[0][:3] },
+		"an older answer to a request that was already under way":          func(w *world) { w.toldBalance("wallet", 1).Tries[0].SentUs = 1 },
+		"an answer to a token that lacks what another has just been shown": func(w *world) { w.toldBalance("new", 5).Tries[0].SentUs = 2_500_000 },
 		"the genesis, shown as final to a subscriber that came before the first block": func(w *world) {
 			w.toldBlock(w.saved(api.Final, 0, 0))
 		},

@@ -15,6 +15,7 @@ const (
 	signedHeight measure = iota
 	finalHeight
 	baseWork
+	anyonesHeight
 	measures
 )
 
@@ -22,9 +23,10 @@ var measureRules = [measures]struct {
 	name  string
 	check Check
 }{
-	signedHeight: {"height", CheckFresh},
-	finalHeight:  {"final height", CheckFinalKept},
-	baseWork:     {"base work", CheckFresh},
+	signedHeight:  {"height", CheckFresh},
+	finalHeight:   {"final height", CheckFinalKept},
+	baseWork:      {"base work", CheckFresh},
+	anyonesHeight: {"height", CheckRecent},
 }
 
 // A client is what one client was shown, for the check of monotonic reads. That is broken if the client

@@ -25,6 +25,7 @@ const (
 	CheckBalance        Check = "balance"    // P3: what was read is what the replay gives
 	CheckPrefix         Check = "prefix"     // P3: everyone reports one chain
 	CheckFresh          Check = "fresh"      // P3: no client saw an older state
+	CheckRecent         Check = "recent"     // P5: no read lacked a block that anyone had been shown
 	CheckStream         Check = "stream"     // no event stream skipped a transfer
 	CheckMandate        Check = "mandate"    // every tenure is the one that sortition gave
 	CheckDepth          Check = "depth"      // P2: nothing was called anchored or final too early
@@ -33,7 +34,7 @@ const (
 
 var checks = []Check{
 	CheckCertificate, CheckOneCertificate, CheckOneSignature, CheckSaved, CheckRejected, CheckOrder, CheckReplay, CheckSupply,
-	CheckBalance, CheckPrefix, CheckFresh, CheckStream, CheckMandate, CheckDepth, CheckFinalKept,
+	CheckBalance, CheckPrefix, CheckFresh, CheckRecent, CheckStream, CheckMandate, CheckDepth, CheckFinalKept,
 }
 
 // maxExamples is how many violations of one check a report spells out.

@@ -130,6 +130,7 @@ func (a *auditor) hear(from source, r *history.Record) {
 	if r.Client != "" {
 		c = entryOf[client](&a.said.clients, clientName{from.name, r.Client})
 	}
+	a.hearOfThePresent(from, r)
 	switch r.Op {
 	case history.OpTransfer, history.OpResend, history.OpLookup, history.OpJunk:
 		for _, try := range r.Tries {

@@ -40,6 +40,7 @@ func cutOff(r *Run) {
 		r.Require(answer.Status == api.Pending && answer.Reason == api.ReasonCutOff, "a wait at the cut-off gateway ended with %+v", answer)
 		r.Require(!r.ready(gateway), "the cut-off gateway passes /readyz")
 		r.AwaitBlocks(5)
+		r.requireOnlyThePast(gateway)
 
 		began = time.Now()
 		r.SleepUntil(began.Add(4 * time.Second))
@@ -86,6 +87,7 @@ func longOutage(r *Run) {
 		r.Stopped(partition)
 		for _, gateway := range r.Net.Manifest().Gateways {
 			r.Require(r.ready(gateway), "%s sends wallets elsewhere, although the whole chain is stalled", gateway)
+			r.requireOnlyThePast(gateway)
 		}
 		healed := time.Now()
 		r.Resume(partition, afterPartition)

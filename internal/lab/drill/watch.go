@@ -71,7 +71,7 @@ func (w *watch) sleep(period time.Duration) {
 
 func (w *watch) poll(ctx context.Context, gateway string) {
 	var status api.Status
-	if call(ctx, gateway+"/v1/status", nil, &status) != nil {
+	if call(ctx, gateway+"/v1/status?allow_stale=true", nil, &status) != nil {
 		return // it is a victim
 	}
 	w.mu.Lock()

@@ -67,7 +67,7 @@ type account struct {
 func (t Target) open(ctx context.Context, accounts Accounts) ([]*account, error) {
 	all := make([]*account, accounts.Count)
 	var readers errgroup.Group
-	readers.SetLimit(16)
+	readers.SetLimit(128) // each read waits for a round trip to 70% of the weight
 	for i := range all {
 		readers.Go(func() error {
 			private := ledger.DevKey(accounts.First + uint64(i))

@@ -67,8 +67,12 @@ func (r *run) followFee(ctx context.Context) {
 }
 
 func (r *run) askStatus(ctx context.Context, g *gateway, c *caller) history.Try {
+	path := "/v1/status"
+	if c == nil { // it only watches the gateway, which still takes payments in an outage
+		path += "?allow_stale=true"
+	}
 	var status api.Status
-	try := r.try(ctx, g, request{lane: laneWatch, client: c, path: "/v1/status"}, &status)
+	try := r.try(ctx, g, request{lane: laneWatch, client: c, path: path}, &status)
 	if try.Code == "" {
 		try.Answer = history.Answer{
 			Height: status.Height, Hash: status.Hash, CutOff: status.CutOff,

@@ -329,10 +329,10 @@ func TestANodeThatHasCaughtUpIsReadyOnlyIfItDoesItsShare(t *testing.T) {
 	}
 	of := func(word string, ready bool) answer { return answer{word, ready} }
 	caughtUp := node.State{CaughtUp: true, Phase: tenure.Active}
-	require.Equal(t, answer{"active", true}, of(readiness(caughtUp, false, "")))
-	require.Equal(t, answer{"halted", false}, of(readiness(caughtUp, true, "")))
-	require.Equal(t, answer{"history_gap", false}, of(readiness(caughtUp, false, alarm.HistoryGap)))
-	require.Equal(t, answer{"cut_off", false}, of(readiness(node.State{CaughtUp: true, CutOff: true}, false, "")))
+	require.Equal(t, answer{"active", true}, of(readiness(caughtUp, false, false, "")))
+	require.Equal(t, answer{"halted", false}, of(readiness(caughtUp, false, true, "")))
+	require.Equal(t, answer{"history_gap", false}, of(readiness(caughtUp, false, false, alarm.HistoryGap)))
+	require.Equal(t, answer{"cut_off", false}, of(readiness(caughtUp, true, false, "")))
 }
 
 func TestTheCollectorsHeadroomStaysWithinItsBounds(t *testing.T) {

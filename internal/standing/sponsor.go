@@ -1,7 +1,6 @@
-package node
+package standing
 
 import (
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -28,7 +27,7 @@ const (
 // choose keeps to one listed gateway, so that a sender's nonces stay together. It goes on to the next if that one's
 // link is down, or if transfers have waited there for longer than a producer may keep them. It returns the zero key
 // if no listed gateway is connected.
-func (s *sponsor) choose(tip *ledger.Tip, connected []ledger.Key, backlog time.Duration, now time.Time) ledger.Key {
+func (s *sponsor) choose(now time.Time, self ledger.Key, tip *ledger.Tip, connected []ledger.Key, backlog time.Duration) ledger.Key {
 	var choices []ledger.Key
 	for _, gateway := range tip.Settings.Gateways {
 		if slices.Contains(connected, gateway.Key) {
@@ -41,8 +40,8 @@ func (s *sponsor) choose(tip *ledger.Tip, connected []ledger.Key, backlog time.D
 		if s.key != (ledger.Key{}) || s.chosenAt.IsZero() {
 			*s = sponsor{chosenAt: now}
 		}
-	case i < 0:
-		*s = sponsor{key: choices[rand.IntN(len(choices))], chosenAt: now}
+	case i < 0: // keys are random, so this spreads the unlisted gateways over the listed ones
+		*s = sponsor{key: choices[int(self[0])%len(choices)], chosenAt: now}
 	case min(backlog, now.Sub(s.chosenAt)) > patience:
 		*s = sponsor{key: choices[(i+1)%len(choices)], chosenAt: now}
 	}
@@ -51,12 +50,12 @@ func (s *sponsor) choose(tip *ledger.Tip, connected []ledger.Key, backlog time.D
 
 // isStranded reports whether the gateway's transfers wait for want of a sponsor, while those of others get in. If nobody's do,
 // every listed gateway may be down, and operators then need this one's answers in order to list another.
-func (s *sponsor) isStranded(tip *ledger.Tip, blockAt time.Time, backlog time.Duration) bool {
+func (s *sponsor) isStranded(now time.Time, tip *ledger.Tip, blockAt time.Time, backlog time.Duration) bool {
 	if s.key != (ledger.Key{}) || backlog <= tenure.DefaultTiming.WaitLimit(tip.Genesis.BlockInterval()) {
 		return false
 	}
 	if tip.Count > 0 && blockAt.Sub(s.chosenAt) > relinkTime {
 		s.passedOverAt = blockAt
 	}
-	return time.Since(s.passedOverAt) < passedOverFor
+	return now.Sub(s.passedOverAt) < passedOverFor
 }

@@ -1,0 +1,100 @@
+package gateway
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/standing"
+)
+
+// A gateway takes a payment whether or not anyone vouches for it. But the transfer may have been sent and confirmed before,
+// in a block that the gateway lacks or has forgotten. So some replies wait to hear from the signers.
+
+// mayHaveShownMore reports whether a transfer is in a block that is not yet final here, and the client has no token to say
+// what it was shown of that block.
+func (req *request) mayHaveShownMore(l *lookup) bool {
+	return !req.hasToken && l.entry != nil && l.entry.place.Height() > req.now().finalHeight()
+}
+
+// awaitSettledTransfers keeps the reply to a submission with no token from taking a status back. A transfer is refused only if
+// signers show it to have a higher status, or if it would be pending while they have blocks that the gateway could not fetch in time.
+//
+// Signers are asked twice a second anyway, so a payment that has waited for its block seldom waits here.
+func (req *request) awaitSettledTransfers(lookups []*lookup) {
+	mayRise := func(l *lookup) bool { return l.open() || req.mayHaveShownMore(l) }
+	if req.hasToken || req.raw.CutShort() || !slices.ContainsFunc(lookups, mayRise) {
+		return
+	}
+	longest := req.longestSilence
+	if req.standing().Lapsed { // the signers will hardly answer, so nothing is added to a wait that was as long
+		longest -= time.Since(req.raw.Began)
+	}
+	heard := req.awaitSigners(standing.Need{}, longest) == standing.Met
+
+	// A lost base node must not hold up a new payment, so only a transfer that has a higher status elsewhere waits for that.
+	givesUp := time.Now().Add(req.longestSilence)
+	for _, l := range lookups {
+		if req.advance(l); l.refusal == nil && req.hasHigherStatusElsewhere(l) &&
+			req.awaitSigners(standing.Need{Statuses: blockOf(l)}, time.Until(givesUp)) == standing.Outdated {
+			l.refusal = errOutdated
+		}
+	}
+	// A gateway that is cut off has promised to say pending, with that reason.
+	if !heard && !req.now().cutOff && req.standing().Elsewhere.Height > req.chain.Tip().Height {
+		refuseAsBehind(lookups, (*lookup).open)
+	}
+}
+
+func (req *request) hasHigherStatusElsewhere(l *lookup) bool {
+	return l.entry != nil && req.standing().HasHigherStatus(blockOf(l), req.now().progress())
+}
+
+func blockOf(l *lookup) standing.Heights {
+	return standing.Heights{First: l.entry.place.Height(), Last: l.entry.place.Height()}
+}
+
+// isRefusedByState reports whether a transfer was refused for a reason that a block which the gateway lacks may have removed.
+func (l *lookup) isRefusedByState() bool {
+	codes := []string{api.CodeInsufficientFunds, api.CodeNonceTooFar, api.CodeFeeTooLow, api.CodeBelowReserve}
+	return l.refusal != nil && slices.Contains(codes, l.refusal.Code)
+}
+
+// reconsider gives such a reason only once the signers have vouched for the gateway, since it speaks of the present. If there
+// are then more blocks than the height at which the request began, the transfers are judged again.
+func (req *request) reconsider(lookups []*lookup, height uint64) {
+	if req.raw.CutShort() || req.now().view.Halted || !slices.ContainsFunc(lookups, (*lookup).isRefusedByState) {
+		return
+	}
+	vouched := req.awaitSigners(standing.Need{Present: true, HasToken: req.hasToken}, req.longestSilence) == standing.Met
+	if req.chain.Tip().Height > height && !req.now().view.Halted {
+		req.offerAgain(lookups)
+	}
+	if !vouched {
+		refuseAsBehind(lookups, (*lookup).isRefusedByState)
+	}
+}
+
+func (req *request) offerAgain(lookups []*lookup) {
+	for piece := range slices.Chunk(lookups, pieceTransfers) {
+		var fresh []*lookup
+		for _, l := range piece {
+			if l.isRefusedByState() {
+				l.refusal = nil
+				fresh = append(fresh, l)
+			}
+		}
+		req.toOutbox(fresh)
+		req.yieldIfDue()
+	}
+}
+
+var errMayLackBlocks = api.NewProblem(api.CodeBehind, "blocks that this gateway lacks may bear on the transfer; send the same bytes again, or to another gateway")
+
+func refuseAsBehind(lookups []*lookup, which func(*lookup) bool) {
+	for _, l := range lookups {
+		if which(l) {
+			l.refusal = errMayLackBlocks
+		}
+	}
+}

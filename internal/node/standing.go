@@ -1,0 +1,194 @@
+package node
+
+import (
+	"context"
+	"crypto/rand"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyport/quillway/internal/peer"
+	"github.com/tallyport/quillway/internal/standing"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// A surveyor holds a gateway's standing.Machine, which the readers of its links and watchStanding share.
+type surveyor struct {
+	published atomic.Pointer[publishedView]
+	readWaits chan struct{} // a read has begun to wait for the signers
+	dueSooner chan struct{} // a message has brought the machine's next step forward
+
+	mu      sync.Mutex
+	machine *standing.Machine // nil at other roles
+}
+
+type publishedView struct {
+	standing.View
+	replaced chan struct{}
+}
+
+func (c Config) standing() standing.Config {
+	config := standing.Config{
+		Self: ledger.KeyOf(c.Key), ChainID: c.Genesis.ChainID(), Gateway: c.Role == Gateway, Verify: ledger.Key.Verify,
+		Sign: func(text []byte) ledger.Signature { return ledger.Sign(c.Key, text) },
+		NewNonce: func() (nonce standing.Nonce) {
+			_, _ = rand.Read(nonce[:]) // it never fails
+			return nonce
+		},
+	}
+	for _, named := range c.Peers {
+		config.Peers = append(config.Peers, named.Key)
+	}
+	return config
+}
+
+func (n *Node) openStanding() {
+	s := &n.surveyor
+	s.published.Store(&publishedView{replaced: make(chan struct{})})
+	if n.config.Role == Gateway {
+		s.readWaits, s.dueSooner = make(chan struct{}, 1), make(chan struct{}, 1)
+		s.machine = standing.New(time.Now(), n.standing, n.gatewayFacts())
+	}
+}
+
+// Standing says where a gateway stands. The channel is closed when that changes. Whatever is read of the chain afterwards is
+// at least as new as what the signers vouched for.
+func (n *Node) Standing() (view *standing.View, replaced <-chan struct{}) {
+	published := n.surveyor.published.Load()
+	return &published.View, published.replaced
+}
+
+// AskSigners has a gateway begin a round of questions as soon as it may.
+func (n *Node) AskSigners() { nudge(n.surveyor.readWaits) }
+
+func nudge(waiter chan<- struct{}) {
+	select {
+	case waiter <- struct{}{}:
+	default:
+	}
+}
+
+func (n *Node) facts() standing.Facts {
+	n.mu.Lock()
+	rules, contact := n.state, n.contact
+	n.mu.Unlock()
+	view := n.tracker.View() // before the tip, which must be no older
+	return standing.Facts{
+		Tip: n.chain.Tip(), LastSigned: rules.Signed, Anchored: view.AnchoredHeight, Final: view.FinalHeight, Base: view.Fork.Tip().Height,
+		CaughtUp: isCaughtUp(rules), Contact: contact,
+	}
+}
+
+func (n *Node) gatewayFacts() standing.GatewayFacts {
+	facts := n.facts()
+	return standing.GatewayFacts{
+		Facts: facts, InOffice: n.tracker.InOffice(facts.Tip), AnchorAbove: n.tracker.View().HasAnchorAbove(facts.Tip.Height),
+		Connected: n.network.Connected(), Waits: n.waits(),
+	}
+}
+
+func (n *Node) receiveStanding(from ledger.Key, frame []byte) error {
+	message, err := standing.Decode(frame)
+	if err != nil {
+		return err
+	}
+	if question, ok := message.(*standing.Question); ok {
+		n.network.Send(from, peer.Votes, standing.Encode(n.standing.Answer(time.Now(), n.facts(), from, question)))
+		return nil
+	}
+	s := &n.surveyor
+	if s.machine == nil {
+		return nil
+	}
+	s.mu.Lock()
+	due := s.machine.Wake()
+	sends := s.machine.Receive(time.Now(), from, message)
+	if s.machine.Wake().Before(due) {
+		nudge(s.dueSooner)
+	}
+	s.mu.Unlock()
+	n.sendStanding(sends)
+	if answer, ok := message.(*standing.Answer); ok && answer.Forwards && answer.Signed == nil && n.standing.Knows(n.chain.Tip(), from) {
+		n.syncer.Heard(from, answer.Height) // on a detour, this may be the only news of blocks
+	}
+	return nil
+}
+
+func (n *Node) sendStanding(sends []standing.Send) {
+	for _, send := range sends {
+		frame := standing.Encode(send.Message)
+		for _, to := range send.To {
+			n.network.Send(to, peer.Votes, frame)
+		}
+	}
+}
+
+// watchStanding steps a gateway's machine, and publishes what it concludes.
+func (n *Node) watchStanding(ctx context.Context) error {
+	s, timer := &n.surveyor, time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		changed, facts := n.Changed(), n.gatewayFacts()
+		s.mu.Lock()
+		out, view := s.machine.Step(time.Now(), facts), s.machine.View()
+		s.mu.Unlock()
+		n.publishStanding(view)
+		n.sendStanding(out.Sends)
+		if out.RereadBase {
+			n.base.AskAgain()
+		}
+		if !s.awaitStep(ctx, timer, changed) {
+			return nil
+		}
+	}
+}
+
+// awaitStep waits until the machine is due, or the node has changed. It reports false if ctx ends first.
+func (s *surveyor) awaitStep(ctx context.Context, timer *time.Timer, changed <-chan struct{}) bool {
+	for readWaits := s.readWaits; ; {
+		s.mu.Lock()
+		timer.Reset(time.Until(s.machine.Wake()))
+		s.mu.Unlock()
+		select {
+		case <-readWaits:
+			readWaits = nil // all reads share the next round, so a flood of them costs nothing here
+			s.mu.Lock()
+			s.machine.Hurry(time.Now())
+			s.mu.Unlock()
+		case <-s.dueSooner:
+		case <-changed:
+			return true
+		case <-timer.C:
+			return true
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
+func (n *Node) publishStanding(view standing.View) {
+	old := n.surveyor.published.Load()
+	if view == old.View {
+		return
+	}
+	n.surveyor.published.Store(&publishedView{view, make(chan struct{})})
+	close(old.replaced)
+	if view.Detour != old.Detour {
+		n.outbox.Detour(view.Detour)
+	}
+	switch {
+	case view.Lagging && !old.Lagging:
+		n.log.Warn("this gateway cannot keep up with the chain, and sends wallets elsewhere; check its disk, its processor and its link", "height", n.chain.Tip().Height)
+	case !view.Lagging && old.Lagging:
+		n.log.Info("this gateway keeps up with the chain again")
+	case view.CutOff && !old.CutOff:
+		n.log.Warn("this gateway is cut off from the chain, and sends wallets elsewhere; `quillway doctor` says whom it cannot reach")
+	case !view.CutOff && old.CutOff:
+		n.log.Info("this gateway is no longer cut off")
+	default:
+		return
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.announceChange()
+}

@@ -1,0 +1,67 @@
+package standing
+
+import "time"
+
+// A Need says what must be known of a gateway before it gives one answer.
+type Need struct {
+	// Came is when the request came.
+	Came time.Time
+	// HasToken lets an answer rest on vouching of the last MaxStaleness, since the token keeps it from going back. Without one,
+	// the signers must have been asked after the request came. A virtual machine that is paused stops all its clocks, so when
+	// it wakes, their last word looks as recent as it did before.
+	HasToken bool
+	// Present says that the answer speaks of the chain as it is now: a balance, the newest blocks, or that something does not
+	// exist. Otherwise it speaks of the past, which stays true: only a status in it may have risen.
+	Present bool
+	// Statuses are the blocks whose status the answer shows.
+	Statuses Heights
+}
+
+// Heights run from First to Last. The zero value has none.
+type Heights struct{ First, Last uint64 }
+
+// A Verdict says whether a Need is met.
+type Verdict uint8
+
+// The verdicts.
+const (
+	// Met means that the gateway may answer.
+	Met Verdict = iota
+	// Unheard means that too few signers have spoken for the gateway.
+	Unheard
+	// Outdated means that signers give one of the blocks a higher status. The gateway may have shown that to the same client,
+	// and forgotten it, as a machine does that is resumed from a snapshot.
+	Outdated
+)
+
+// Judge is the rule for reads. shown is how much of both chains the answer would reflect.
+func (v *View) Judge(now time.Time, need Need, shown Progress) Verdict {
+	if need.Present && !v.Current(now) {
+		return Unheard
+	}
+	switch vouched := !v.VouchedAt.Before(need.Came); {
+	case need.HasToken:
+		return Met
+	case v.HasHigherStatus(need.Statuses, shown):
+		return Outdated
+	case vouched:
+		return Met
+	case !need.Present && !v.SettledAt.Before(need.Came): // the nearest signers will do, so that no payment waits for a quorum
+		return Met
+	}
+	return Unheard
+}
+
+// HasHigherStatus reports whether more signers than may lie give one of some blocks a higher status than the gateway shows.
+func (v *View) HasHigherStatus(of Heights, shown Progress) bool {
+	lacks := func(here, elsewhere uint64) bool { return max(of.First, here+1) <= min(of.Last, elsewhere) }
+	return lacks(shown.Final, v.Elsewhere.Final) || lacks(max(shown.Anchored, shown.Final), v.Elsewhere.Anchored)
+}
+
+// Age is how long ago the gateway was last known to be current. If it has not been since it started, that was at its tip's date.
+func (v *View) Age(now, tipDate time.Time) time.Duration {
+	if v.VouchedAt.IsZero() {
+		return max(now.Sub(tipDate), 0)
+	}
+	return since(now, v.VouchedAt)
+}

@@ -1,0 +1,73 @@
+package standing
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestTheRuleForReads(t *testing.T) {
+	came, shown := dawn, Progress{Height: 30, Anchored: 20, Final: 10}
+	after, lately, long := came.Add(time.Millisecond), came.Add(-2*time.Second), came.Add(-MaxStaleness)
+	present, withToken, past := Need{Present: true}, Need{Present: true, HasToken: true}, Need{}
+	block := func(height uint64) Need { return Need{Statuses: Heights{height, height}} }
+	further := View{VouchedAt: after, Elsewhere: Progress{Anchored: 25, Final: 15}}
+	for name, c := range map[string]struct {
+		view View
+		need Need
+		want Verdict
+	}{
+		"a new round has vouched":               {View{VouchedAt: after}, present, Met},
+		"the last round began before the read":  {View{VouchedAt: lately}, present, Unheard},
+		"under a quorum has answered since":     {View{VouchedAt: lately, SettledAt: after, LevelAt: after}, present, Unheard},
+		"a token rests on the last round":       {View{VouchedAt: lately}, withToken, Met},
+		"a token does not rest on an old round": {View{VouchedAt: long, SettledAt: after, LevelAt: after}, withToken, Unheard},
+		"nobody has ever vouched":               {View{}, withToken, Unheard},
+		"the past needs nobody with a token":    {View{}, Need{HasToken: true}, Met},
+		"with none it needs the nearest":        {View{SettledAt: after}, past, Met},
+		"asked after the read came":             {View{VouchedAt: lately, SettledAt: lately}, past, Unheard},
+		"a balance needs no statuses":           {further, present, Met},
+		"a list needs them all":                 {further, Need{Present: true, Statuses: Heights{1, 30}}, Outdated},
+		"a block is final here":                 {further, block(10), Met},
+		"a block is final only elsewhere":       {further, block(11), Outdated},
+		"a block is anchored everywhere":        {further, block(16), Met},
+		"a block is anchored only elsewhere":    {further, block(25), Outdated},
+		"a block is anchored nowhere":           {further, block(26), Met},
+	} {
+		c.need.Came = came
+		require.Equal(t, c.want, c.view.Judge(after, c.need, shown), name)
+	}
+}
+
+func TestAGatewayLapsesOnlyOnceItHasAskedInVain(t *testing.T) {
+	r := newRig(t, 1)
+	r.facts.CaughtUp = false
+	r.run(time.Minute)
+	r.facts.CaughtUp = true
+	require.InDelta(t, ticksToLapse*tick, r.timeTo(func() bool { return r.view.Lapsed }), float64(tick))
+	r.sayAll(vouching(0))
+	r.timeTo(r.current)
+	require.False(t, r.view.Lapsed)
+
+	r.now = r.now.Add(time.Hour) // it was frozen
+	r.step()
+	require.False(t, r.current() || r.view.Lapsed)
+}
+
+// The gateway hears only 40% of the weight.
+func TestAGatewayThatIsNotCurrentStaysInServiceOnlyInAStall(t *testing.T) {
+	r := newRig(t, 40, 60)
+	r.facts.BlockAt = time.Time{}
+	r.say(vouching(0), 0)
+	inService := func() bool { return !r.view.Unvouched(r.now) }
+	r.stays("no block comes, so no gateway would do better", inService)
+	r.facts.BlockAt = r.now
+	r.commit(1)
+	r.run(r.facts.Tip.Genesis.BlockInterval())
+	require.False(t, inService(), "the chain goes on")
+	r.timeTo(inService)
+	clear(r.reports)
+	r.run(MaxStaleness)
+	require.False(t, inService(), "it cannot tell")
+}
