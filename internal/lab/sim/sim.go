@@ -1,4 +1,4 @@
-// Package sim runs the rules of package tenure, many nodes in one goroutine, in a world drawn from a
+// Package sim runs the rules of packages tenure and standing, many nodes in one goroutine, in a world drawn from a
 // seed: who signs and with what weight, who lies and how, and what goes wrong when. It checks the
 // promises at every step, from outside the rules, and ends each run with a calm in which blocks must
 // flow and wallets be served within a bound. A seed replays exactly.
@@ -57,9 +57,11 @@ func Run(seed uint64, trace io.Writer) Result {
 		if len(w.listed) > 0 {
 			w.wallets = newWallets(w.listed[0].nodes[0], 0)
 		}
+		w.readers = newReaders(w, seed)
 		w.startAll()
 		storm(w)
 		result.Recovery, result.Bound = w.calm(), w.recoveryBound()
+		w.readers.awaitCurrent()
 	})
 	w.counts["steps"], w.counts["blocks"] = w.steps, len(w.oracle.chain)-1
 	result.Violation = w.violation
