@@ -38,6 +38,7 @@ func TestAnEqualEarlierPaymentNeverPassesForThisOne(t *testing.T) {
 			time.Sleep(10 * time.Second)
 
 			wallet := r.connect(second, r.honest).NewWallet(ledger.DevKey(0), r.store())
+			wallet.ShareKey()
 			rent.Fee = fee
 			outcome := r.send(wallet, rent)
 			require.Equal(r, []any{client.Rejected, api.CodeNonceUsed, uint64(500)}, []any{outcome.Status, outcome.Reason, r.received()})

@@ -66,7 +66,7 @@ func TestAWalletSignsNoneOfAnOrderThatHasABadPayment(t *testing.T) {
 func TestARefIsPaidOnceAndNamesOnePayment(t *testing.T) {
 	onPaper(t, func(r *rig) {
 		store, rent := r.store(), order("rent", 5)
-		for _, kept := range []client.Store{nil, store} {
+		for _, kept := range []client.Store{store, nil} {
 			wallet := r.connect(r.honest).NewWallet(ledger.DevKey(0), kept)
 			require.Equal(r, r.pays(wallet, rent).ID, r.pays(wallet, rent).ID)
 			for _, other := range []client.Payment{order("rent", 6), {Ref: "rent", To: dev(1), Amount: 5}, {Ref: "rent", To: shop, Amount: 5, Memo: []byte("x")}} {

@@ -51,6 +51,7 @@ func TestTheWallet(t *testing.T) {
 		"does what the API's examples say":           apiExamples,
 		"pays a payout once however often it dies":   killedPayout,
 		"pays once when the same send is run again":  interruptedSend,
+		"pays no ref twice from a restored home":     restoredHome,
 		"cancels once however often it dies":         killedCancel,
 		"takes no earlier payment for an equal one":  equalEarlierPayment,
 		"takes no payout for an earlier one":         reusedPayoutFile,
@@ -531,7 +532,10 @@ func equalEarlierPayment(s *shell) {
 	for _, order := range []string{"dev:71 500", "dev:71 500 --fee 2", "--csv rent.csv"} {
 		s.env = append(s.env, "HOME="+s.TempDir())
 		lying.Store(true)
-		s.quillway(exitRejected, fmt.Sprintf("send %s --from dev:70 --gateways %s --genesis devnet/genesis.json", order, liar.URL))
+		send := fmt.Sprintf("send %s --from dev:70 --gateways %s --genesis devnet/genesis.json", order, liar.URL)
+		require.Contains(s, s.quillway(exitUndecided, send), "quillway reconcile")
+		s.quillway(0, "reconcile --from dev:70 --accept 0")
+		s.quillway(exitRejected, send)
 	}
 	s.spent("dev:70", 500, 1)
 }

@@ -109,6 +109,7 @@ func (d *devices) open(o *op, own bool) (_ *device, done func()) {
 		c, l := d.connect(o.client, o.via, own)
 		dev = &device{Wallet: c.NewWallet(key, entry(shard.stores, from, func() *store { return new(store) })), link: l}
 		dev.LimitFee(math.MaxUint64)
+		dev.ShareKey() // earlier runs have used the account, and their stores are gone
 		shard.wallets[from] = dev
 	}
 	dev.users++

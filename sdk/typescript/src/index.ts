@@ -16,6 +16,7 @@ export { type Outcome, reached, type SendOptions, type Status } from "./outcome.
 export type { Movement, Period, Statement, StatementOptions } from "./statement.js";
 export type { Settings } from "./settings.js";
 export { browserSignerCache, BrowserStore, MemoryStore, type Signed, type Store } from "./store.js";
+export { StoreBehindError } from "./tally.js";
 export { type Body, newTag, type Terms, Transfer } from "./transfer.js";
 export { type Account, checkBase, type Paid, type Receipt, Verifier, verifyReceipt } from "./verifier.js";
 export {

@@ -194,6 +194,7 @@ describe("a client", () => {
         }
       }
       const [wallet, payment] = [honest.wallet(me, new ShakyStore()), { ref: "a", to, amount: 10n }];
+      await wallet.checkStore().catch((behind) => wallet.reconcile(behind)); // the second store is new to a used key
       await assert.rejects(wallet.send(payment), { name: "MayBeStoredError", message: /disk full/ });
       for (const p of [{ to, amount: 1n }, payment]) assert.ok(reached((await wallet.send(p)).status));
     }

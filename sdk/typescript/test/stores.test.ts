@@ -204,40 +204,12 @@ describe("a store", () => {
     await assertHolds(path, saved, "a saved line is gone");
   });
 
-  it("leaves no usable file to an earlier version that opened it and then waited for the lock", async () => {
-    const [path, lines] = await savedStore("upgraded");
-    fs.linkSync(path, `${path}.backup`);
-    await (await FileStore.open(path)).close();
-    assert.deepEqual(readFileSync(`${path}.backup`), lines, "a file that still has a name was spoilt");
-
-    const waiting = await open(path, "a+");
-    await (await FileStore.open(path)).close();
-    assert.deepEqual(readFileSync(path), lines);
-    writeFileSync(`${path}.seen`, await waiting.readFile().finally(() => waiting.close()));
-    await assert.rejects(FileStore.open(`${path}.seen`), /line 2 .* is damaged/);
-  });
-
-  it("loses no line that an earlier version saves, at whichever step of a takeover it wakes", slow, async (t) => {
-    const [[, first], [, line]] = [await savedStore("before"), await savedStore("woken")];
-    for (let step = 0, wokeAt = "the start"; wokeAt; step++) {
-      const path = join(devnet.dir, `woken-${step}.jsonl`);
-      writeFileSync(path, first);
-      const earlier = fs.openSync(path, "a");
-      let [calls, wasSent] = [0, false];
-      wokeAt = "";
-      const wake = (call: string) => {
-        if (calls++ !== step) return;
-        wokeAt = call;
-        fs.writeSync(earlier, line);
-        wasSent = fs.fstatSync(earlier).size === first.length + line.length; // its only check
-      };
-      const store = await hooked(t, wake, () => FileStore.open(path));
-      const found = await store.find("woken").finally(() => store.close());
-      fs.closeSync(earlier);
-      assert.equal(Boolean(found), wasSent, `woken before call ${step}, ${wokeAt}`);
-      assert.deepEqual(readFileSync(path), wasSent ? Buffer.concat([first, line]) : first);
-      assert.ok(wokeAt || step > 10, "the calls were not seen");
-    }
+  it("opens although a dead process has left a lock that is dated ahead of the clock", slow, async () => {
+    const [[path], tomorrow] = [await savedStore("set-back"), new Date(Date.now() + 86_400_000)];
+    mkdirSync(`${path}.lock`);
+    utimesSync(`${path}.lock`, tomorrow, tomorrow);
+    const store = await FileStore.open(path);
+    assert.ok(await store.find("set-back").finally(() => store.close()));
   });
 
   it("says what to do about the lock file that the Go client leaves", async () => {

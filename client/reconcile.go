@@ -1,0 +1,183 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tallyport/quillway/ledger"
+)
+
+const (
+	// maxMissing bounds the transfers that Missing reads.
+	maxMissing = 1 << 20
+	// reconciledMemo marks the record with which Reconcile settles all nonces up to the record's own.
+	reconciledMemo = "reconciled"
+)
+
+// A StoreBehindError says that the account has made transfers which the wallet's store does not have: the store is an
+// old copy or a new one, or another wallet has used the key. Any of them may have paid a ref that the store takes for
+// new, so the wallet signs no new payment until Reconcile is called.
+type StoreBehindError struct {
+	First, End uint64 // the missing transfers have nonces from First up to, and not including, End
+}
+
+func (e *StoreBehindError) Error() string {
+	return fmt.Sprintf("the account has made payments that this store lacks, among nonces %d to %d, so a new order may be paid already; reconcile the store first", e.First, e.End-1)
+}
+
+// ShareKey lets the wallet go on paying when the account has made transfers that its store lacks. Several wallets can
+// then use one key, at the price of a rejection whenever two take the same nonce. It is off by default, because such a
+// wallet cannot notice that its store was lost or restored, and then pays refs again. Call it only if something else
+// keeps you from ordering a paid ref. See journal/restored-stores.md.
+func (w *Wallet) ShareKey() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.tally.off = true
+}
+
+// CheckStore proves the account, and returns a *StoreBehindError if the store lacks any of its transfers. Send checks
+// the same before it signs.
+func (w *Wallet) CheckStore(ctx context.Context) error {
+	if w.badKey != nil {
+		return w.badKey
+	}
+	if err := w.refresh(ctx, time.Now()); err != nil {
+		return err
+	}
+	return w.checkStore(ctx)
+}
+
+// Missing returns the confirmed transfers that the store lacks, each proven, oldest first. If it cannot read them all,
+// as when some lie in a hole, it returns an error with those that it could read.
+func (w *Wallet) Missing(ctx context.Context, behind *StoreBehindError) (missing []Outcome, _ error) {
+	stored, err := w.storedSince(behind.First)
+	if err != nil {
+		return nil, err
+	}
+	nonces := map[uint64][]*Outcome{}
+	for nonce := max(behind.First, behind.End-min(behind.End, maxMissing)); nonce < behind.End; nonce++ {
+		nonces[nonce] = []*Outcome{}
+	}
+	unread := behind.End - behind.First
+	blocks, unfinished := w.client.findUsers(ctx, w.Key(), nonces)
+	for _, users := range blocks {
+		unfinished = cmp.Or(unfinished, w.client.proveConfirmed(ctx, users))
+		for _, user := range slices.DeleteFunc(users, func(o *Outcome) bool { return !o.Paid() }) {
+			unread--
+			if !hasTransfer(stored[user.Transfer.Nonce()], user.Transfer) {
+				missing = append(missing, *user)
+			}
+		}
+	}
+	slices.SortFunc(missing, func(a, b Outcome) int { return cmp.Compare(a.Transfer.Nonce(), b.Transfer.Nonce()) })
+	if unread > 0 {
+		return missing, fmt.Errorf("%d of the account's transfers could not be read: %w", unread, cmp.Or(unfinished, ErrOmission))
+	}
+	return missing, nil
+}
+
+// Reconcile lets the wallet pay again after a StoreBehindError. In paid, name the ref of each missing transfer that you
+// might order again: Send then follows that transfer, and pays nothing. By calling it you declare that the other missing
+// transfers paid for nothing that this wallet will be asked to pay. So a new store that gets only new orders needs none.
+func (w *Wallet) Reconcile(ctx context.Context, behind *StoreBehindError, paid []Record) error {
+	if err := w.CheckStore(ctx); err != nil && !isStoreBehind(err) {
+		return err
+	}
+	records, err := w.recordsFor(ctx, behind, paid)
+	if err != nil {
+		return err
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if behind.End == 0 || behind.End > w.account.Nonce {
+		return fmt.Errorf("the account has used %d nonces, so the store cannot be reconciled up to %d", w.account.Nonce, behind.End)
+	}
+	// A store holds only transfers, so the decision is saved as one that can never be confirmed. It comes last: a save
+	// that is cut short leaves the store behind.
+	mark, err := ledger.Payment{To: w.Key(), Amount: 1, Nonce: behind.End - 1, ValidUntil: 1, Memo: []byte(reconciledMemo)}.
+		SignWith(w.client.Genesis().ChainID(), w.signer)
+	if err == nil {
+		err = w.store.Save(append(records, Record{Transfer: mark}))
+	}
+	if err != nil {
+		return err
+	}
+	maps.DeleteFunc(w.tally.own, func(nonce uint64, _ bool) bool { return nonce < behind.End })
+	w.tally.checked = max(w.tally.checked, behind.End)
+	w.tally.advance()
+	w.saveCheckpoint()
+	return nil
+}
+
+func isStoreBehind(err error) bool {
+	_, ok := errors.AsType[*StoreBehindError](err)
+	return ok
+}
+
+func isReconciledMark(t ledger.Transfer) bool {
+	return t.To() == t.From() && t.ValidUntil() == 1 && string(t.Memo()) == reconciledMemo
+}
+
+// recordsFor checks what the caller of Reconcile says, and returns the records that the store needs for it.
+func (w *Wallet) recordsFor(ctx context.Context, behind *StoreBehindError, paid []Record) (records []Record, _ error) {
+	orders, named := make([]Payment, len(paid)), map[uint64]bool{}
+	for i, r := range paid {
+		t := r.Transfer
+		if w.client.checkSigned(t) != nil || t.From() != w.Key() || t.Nonce() < behind.First || t.Nonce() >= behind.End {
+			return nil, fmt.Errorf("the transfer for %q is not one of the missing", r.Ref)
+		}
+		if named[t.Nonce()] {
+			return nil, fmt.Errorf("the transfer for %q is named twice, and can have paid only one ref", r.Ref)
+		}
+		orders[i], named[t.Nonce()] = Payment{Ref: r.Ref, To: t.To(), Amount: t.Amount(), Memo: t.Memo()}, true
+	}
+	if err := checkPayments(orders); err != nil {
+		return nil, err
+	}
+	earlier := make([]ledger.Transfer, len(paid))
+	w.mu.Lock()
+	_, err := w.recall(orders, earlier)
+	w.mu.Unlock()
+	if err != nil {
+		return nil, err
+	}
+	for i, r := range paid {
+		if earlier[i] == nil {
+			records = append(records, r)
+			continue
+		}
+		// The ref was signed again before the wallet could know that its store was behind.
+		switch outcome, err := w.client.check(ctx, earlier[i], true); {
+		case err != nil:
+			return nil, err
+		case outcome.Status == Rejected:
+			records = append(records, Record{w.insteadOf(earlier[i]), r.Transfer})
+		case !slices.Equal(outcome.Transfer, r.Transfer):
+			return nil, fmt.Errorf("%w: %q has transfer %s, which is %s", ErrRefReused, r.Ref, outcome.ID, outcome.Status)
+		}
+	}
+	return records, nil
+}
+
+// insteadOf is the ref under which Reconcile saves what paid a rejected transfer's order, since a store takes no second
+// transfer for the order's own ref.
+func (w *Wallet) insteadOf(rejected ledger.Transfer) string {
+	return "instead of " + rejected.ID(w.client.Genesis().ChainID()).String()
+}
+
+// find returns the transfer that pays a ref, or nil. The caller holds w.mu.
+func (w *Wallet) find(ref string) (ledger.Transfer, error) {
+	t, err := w.store.Find(ref)
+	if t == nil || err != nil {
+		return nil, err
+	}
+	if other, err := w.store.Find(w.insteadOf(t)); other != nil || err != nil {
+		return other, err
+	}
+	return t, nil
+}

@@ -1,0 +1,248 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// maxCheckedByReceipt is the most transfers that are looked up one by one. For more, the account's history is quicker.
+const maxCheckedByReceipt = 8
+
+// A tally matches the nonces that an account has used with the transfers in its wallet's store. A nonce is accounted for
+// once a stored transfer is proven to have used it, or Reconcile has settled it. That the store has some transfer with the
+// nonce is not enough: that one may have expired, or been signed on an old proof.
+type tally struct {
+	off     bool // the wallet has no store, or shares its key
+	begun   bool
+	checked uint64          // every nonce below this is accounted for
+	own     map[uint64]bool // the higher ones that are
+	scanned uint64          // every nonce below this is accounted for, or has a call waiting for it
+}
+
+func (t *tally) accountFor(nonce uint64) {
+	if !t.begun || nonce < t.checked {
+		return
+	}
+	t.own[nonce] = true
+	t.advance()
+}
+
+func (t *tally) advance() {
+	for ; t.own[t.checked]; t.checked++ {
+		delete(t.own, t.checked)
+	}
+}
+
+// checkStore returns a *StoreBehindError unless the store accounts for the nonces of the account as last proven. It asks
+// a gateway only about transfers whose outcome the wallet has not seen.
+func (w *Wallet) checkStore(ctx context.Context) error {
+	select {
+	case w.checking <- struct{}{}:
+		defer func() { <-w.checking }()
+	case <-ctx.Done():
+		return fmt.Errorf("the store has not been compared with the account: %w", ctx.Err())
+	}
+	w.mu.Lock()
+	off, begun, end := w.tally.off || w.account.Proof == nil, w.tally.begun, w.account.Nonce
+	w.mu.Unlock()
+	if off {
+		return nil
+	}
+	if !begun {
+		if err := w.beginTally(ctx, end); err != nil {
+			return err
+		}
+	}
+	first, doubtful := w.doubtfulNonces(end)
+	if first == end {
+		return nil
+	}
+	stored, err := w.storedSince(first)
+	if err != nil {
+		return err
+	}
+	own, err := w.accountedFor(ctx, stored, first, end, doubtful)
+	if err != nil {
+		return err
+	}
+	w.mu.Lock()
+	for _, nonce := range own {
+		w.tally.accountFor(nonce)
+	}
+	w.saveCheckpoint()
+	w.mu.Unlock()
+	for nonce := first; nonce < end; nonce++ {
+		if _, isOwn := slices.BinarySearch(own, nonce); doubtful(nonce) && !isOwn {
+			return &StoreBehindError{First: nonce, End: end}
+		}
+	}
+	return nil
+}
+
+// doubtfulNonces says which nonces below end are neither accounted for nor waited for, and returns the first, or else end.
+func (w *Wallet) doubtfulNonces(end uint64) (first uint64, doubtful func(uint64) bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	t := &w.tally
+	for t.scanned = max(t.scanned, t.checked); t.scanned < end && (t.own[t.scanned] || w.pursued[t.scanned] != nil); {
+		t.scanned++
+	}
+	if t.scanned >= end {
+		return end, nil
+	}
+	sure := map[uint64]bool{}
+	for nonce := range t.own {
+		sure[nonce] = true
+	}
+	for nonce := range w.pursued {
+		sure[nonce] = true
+	}
+	return t.scanned, func(nonce uint64) bool { return !sure[nonce] }
+}
+
+// beginTally starts from the store's checkpoint. With none, it searches back from the account's last nonce for one that
+// the store accounts for, and takes those before it on trust: the wallet that signed it had checked them.
+func (w *Wallet) beginTally(ctx context.Context, end uint64) error {
+	var start uint64
+	var found bool
+	if store, ok := w.store.(CheckpointStore); ok {
+		w.mu.Lock()
+		start, found = store.Checkpoint()
+		w.mu.Unlock()
+	}
+	for top, back := end, uint64(1); !found && top > 0; back *= 2 {
+		first := end - min(end, back)
+		stored, err := w.storedSince(first)
+		if err != nil {
+			return err
+		}
+		own, err := w.accountedFor(ctx, stored, first, top, func(uint64) bool { return true })
+		if err != nil {
+			return err
+		}
+		if top, found = first, len(own) > 0; found {
+			start = own[len(own)-1] + 1
+		}
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.tally.begun, w.tally.checked, w.tally.own = true, start, map[uint64]bool{}
+	w.saveCheckpoint()
+	return nil
+}
+
+// storedSince returns the store's transfers from a nonce on, by nonce.
+func (w *Wallet) storedSince(first uint64) (map[uint64][]ledger.Transfer, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	transfers, err := w.store.Since(first)
+	stored := map[uint64][]ledger.Transfer{}
+	for _, t := range transfers {
+		if t.From() == w.Key() {
+			stored[t.Nonce()] = append(stored[t.Nonce()], t)
+		}
+	}
+	return stored, err
+}
+
+func hasTransfer(transfers []ledger.Transfer, t ledger.Transfer) bool {
+	return slices.ContainsFunc(transfers, func(held ledger.Transfer) bool { return bytes.Equal(held, t) })
+}
+
+// accountedFor returns, in order, those of some used nonces that the stored transfers account for.
+func (w *Wallet) accountedFor(ctx context.Context, stored map[uint64][]ledger.Transfer, first, end uint64, wanted func(uint64) bool) (own []uint64, _ error) {
+	for nonce, transfers := range stored {
+		for ; first <= nonce && first < end && slices.ContainsFunc(transfers, isReconciledMark); first++ {
+			own = append(own, first)
+		}
+	}
+	var outcomes []*Outcome
+	for nonce, transfers := range stored {
+		for _, t := range transfers {
+			if first <= nonce && nonce < end && wanted(nonce) {
+				outcomes = append(outcomes, new(w.client.newOutcome(t)))
+			}
+		}
+	}
+	err := w.lookUp(ctx, outcomes)
+	// Nobody can say any more which transfer used a nonce in a hole, so there the store gets the benefit of the doubt.
+	inHole := holeAt(err, Cursor{}) != nil
+	if err != nil && !inHole {
+		return nil, fmt.Errorf("the store could not be compared with the account: %w", err)
+	}
+	for _, o := range outcomes {
+		if o.Paid() || inHole && o.Status == Pending {
+			own = append(own, o.Transfer.Nonce())
+		}
+	}
+	slices.Sort(own)
+	return own, nil
+}
+
+// lookUp decides what it can of transfers whose nonces are used. It waits for gateways that are unavailable, but not at a hole.
+func (w *Wallet) lookUp(ctx context.Context, outcomes []*Outcome) (err error) {
+	for misses := 0; ctx.Err() == nil; misses++ {
+		err = nil
+		if outcomes = pendingOf(outcomes); len(outcomes) > maxCheckedByReceipt {
+			err = w.client.proveRejected(ctx, w.Key(), outcomes)
+		} else {
+			for _, o := range outcomes {
+				var failure error
+				if *o, failure = w.client.checkOnce(ctx, o.Transfer, true); failure != nil && (err == nil || holeAt(err, Cursor{}) != nil) {
+					err = failure
+				}
+			}
+		}
+		if !isUnavailable(err) || holeAt(err, Cursor{}) != nil {
+			return err
+		}
+		w.client.pause(ctx, misses)
+	}
+	return unanswered(ctx, err)
+}
+
+// tallyOutcomes takes the outcomes of a call that no longer waits for them. The caller holds w.mu.
+func (w *Wallet) tallyOutcomes(outcomes []Outcome) {
+	before := w.tally.checked
+	for _, o := range outcomes {
+		if nonce := o.Transfer.Nonce(); o.Paid() {
+			w.tally.accountFor(nonce)
+		} else {
+			w.tally.scanned = min(w.tally.scanned, nonce)
+		}
+	}
+	// A busy wallet saves only now and then. After a crash it looks up the transfers since.
+	if checked := w.tally.checked; checked > before && (len(w.pursued) == 0 || checked/api.MaxBatch > before/api.MaxBatch) {
+		w.saveCheckpoint()
+	}
+}
+
+// saveCheckpoint is called with w.mu held.
+func (w *Wallet) saveCheckpoint() {
+	if store, ok := w.store.(CheckpointStore); ok {
+		store.SetCheckpoint(w.tally.checked)
+	}
+}
+
+// withholdRejections leaves a payment pending if it lost its nonce while the store is behind. Rejected would mean that it
+// is safe to pay again, and one of the missing transfers may have paid this very order.
+func (w *Wallet) withholdRejections(ctx context.Context, outcomes []Outcome) {
+	lostNonce := func(o Outcome) bool { return o.Status == Rejected && o.Reason == api.CodeNonceUsed }
+	w.mu.Lock()
+	off := w.tally.off
+	w.mu.Unlock()
+	if off || !slices.ContainsFunc(outcomes, lostNonce) {
+		return
+	}
+	err := w.CheckStore(ctx)
+	for i, o := range outcomes {
+		if err != nil && lostNonce(o) {
+			outcomes[i].Status, outcomes[i].Reason = Pending, "another transfer has used its nonce, and "+err.Error()
+		}
+	}
+}

@@ -1,0 +1,94 @@
+// A store that lacks some of its account's transfers pays no ref twice.
+
+import assert from "node:assert/strict";
+import { copyFileSync, rmSync } from "node:fs";
+import { join } from "node:path";
+import { after, describe, it } from "node:test";
+
+import { Client, PrivateKey, reached, StoreBehindError, type Wallet } from "../src/index.js";
+import { FileStore } from "../src/node.js";
+import { PATIENCE_MS, startDevnet } from "./devnet.js";
+
+const devnet = await startDevnet("--producers", "1");
+const slow = { timeout: PATIENCE_MS };
+const newOrder = (ref: string) => ({ ref, to: PrivateKey.generate().address, amount: 250n });
+const pathOf = (name: string) => join(devnet.dir, `${name}.jsonl`);
+
+/** Runs a new client's wallet on a store, as a process would. */
+async function running<T>(name: string, account: number, work: (wallet: Wallet) => Promise<T>, send = fetch) {
+  const store = await FileStore.open(pathOf(name));
+  const client = new Client({ gateways: devnet.gateways, genesis: devnet.genesis, token, fetch: send });
+  return work(client.wallet(PrivateKey.dev(account), store)).finally(() => ((token = client.token), store.close()));
+}
+let token = "";
+
+async function stops(call: Promise<unknown>): Promise<StoreBehindError> {
+  const result = await call.catch((error) => error);
+  assert.ok(result instanceof StoreBehindError, `it did not stop: ${result}`);
+  return result;
+}
+
+describe("a store that is behind its account", { concurrency: true }, () => {
+  after(() => devnet.stop());
+
+  it("pays no ref twice after it is restored from a backup", slow, async () => {
+    const [milk, rent, tea] = [newOrder("milk"), newOrder("rent"), newOrder("tea")];
+    await running("restored", 1, (wallet) => wallet.send(milk));
+    copyFileSync(pathOf("restored"), pathOf("backup"));
+    const [paid] = await running("restored", 1, (wallet) => wallet.sendAll([rent, tea]));
+    copyFileSync(pathOf("backup"), pathOf("restored"));
+    await running("restored", 1, async (wallet) => {
+      assert.ok(reached((await wallet.send(milk)).status));
+      const behind = await stops(wallet.send(rent));
+      const { missing, unread } = await wallet.missing(behind);
+      assert.deepEqual([missing.length, unread, missing[0]!.id], [2, 0, paid!.id]);
+      const { transfer } = missing[0]!;
+      await assert.rejects(wallet.reconcile(behind, [{ ref: "milk", transfer }]), /another payment/);
+      await wallet.reconcile(behind, [{ ref: "rent", transfer }]);
+    });
+    rmSync(`${pathOf("restored")}.checkpoint`); // the store itself has the decision
+    await running("restored", 1, async (wallet) => {
+      assert.equal((await wallet.send(rent)).id, paid!.id);
+      assert.ok(reached((await wallet.send(newOrder("bread"))).status));
+    });
+  });
+
+  it("calls no order rejected that a missing transfer may have paid", slow, async () => {
+    const rent = newOrder("rent");
+    const paid = await running("late", 2, async (wallet) => {
+      await wallet.prepare();
+      const paid = await running("early", 2, (other) => other.send(rent));
+      const [lost, next] = await wallet.sendAll([rent, newOrder("tea")]);
+      assert.deepEqual([lost!.status, reached(next!.status)], ["pending", true]);
+      assert.match(lost!.reason!, /reconcile/);
+      return paid;
+    });
+    await running("late", 2, async (wallet) => {
+      await wallet.reconcile(await stops(wallet.send(newOrder("more"))), [{ ref: "rent", transfer: paid.transfer }]);
+      assert.equal((await wallet.send(rent)).id, paid.id);
+    });
+  });
+
+  it("pays from a used key only once it is reconciled, or said to share the key", slow, async () => {
+    await running("first", 3, (wallet) => wallet.send(newOrder("a")));
+    await running("new", 3, async (wallet) => {
+      await wallet.reconcile(await stops(wallet.prepare()));
+      assert.ok(reached((await wallet.send(newOrder("b"))).status));
+    });
+    await running("first", 3, async (wallet) => {
+      wallet.sharesKey = true;
+      assert.ok(reached((await wallet.send(newOrder("c"))).status));
+    });
+  });
+
+  it("is told from a whole one with no request, or with one if the checkpoint is lost", slow, async () => {
+    await running("whole", 4, (wallet) => wallet.send(newOrder("a")));
+    for (const isLost of [false, true]) {
+      if (isLost) rmSync(`${pathOf("whole")}.checkpoint`);
+      let lookedUp = false;
+      const watching: typeof fetch = (url, init) => ((lookedUp ||= String(url).includes("/receipt")), fetch(url, init));
+      await running("whole", 4, (wallet) => wallet.checkStore(), watching);
+      assert.equal(lookedUp, isLost);
+    }
+  });
+});
