@@ -64,9 +64,6 @@ func (m More) parse() (Additions, error) {
 	if err != nil {
 		return Additions{}, err
 	}
-	if !bytes.Equal(a.More(), m) {
-		return Additions{}, errors.New("its tags must rise, and a setting that is zero must be left out")
-	}
 	return a, nil
 }
 
@@ -116,7 +113,7 @@ func (s *Settings) validateAdditions() error {
 	}
 	keepers, again := s.Keepers(), *s
 	if again.SetKeepers(keepers.Keys()); !bytes.Equal(again.More, s.More) {
-		return errors.New("the gateways that are not keepers must be listed ones, each named once and in the order of the list")
+		return errors.New("more must have rising tags and no setting that is zero, and name only listed gateways, each once and in their order")
 	}
 	if len(keepers) > 0 && len(keepers) < MinKeepers {
 		return fmt.Errorf("%.64q would be the only keeper, and its bucket the only copy of history; name at least %d keepers, or none", keepers[0].Name, MinKeepers)
