@@ -19,7 +19,7 @@ func TestTheTestsThatTheGuaranteesNameExist(t *testing.T) {
 			return err
 		}))
 	}
-	for _, name := range matches(read(t, "docs/guarantees.md"), "`((?:Test|Fuzz)\\w+)`") {
+	for _, name := range matches(read(t, "docs/reference/promises.md"), "`((?:Test|Fuzz)\\w+)`") {
 		require.True(t, strings.Contains(tests.String(), "func "+name), "%s is gone", name)
 	}
 }

@@ -28,7 +28,7 @@ func TestLinksInAReleasesDocumentsLeadSomewhere(t *testing.T) {
 	output, err := exec.CommandContext(t.Context(), "../deploy/documents", folder).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	checkLinks(t, os.DirFS(folder))
-	guide, err := os.ReadFile(path.Join(folder, "docs/operate/found.md"))
+	guide, err := os.ReadFile(path.Join(folder, "docs/operate/install.md"))
 	require.NoError(t, err)
 	require.Contains(t, string(guide), "the Containerfile (`Containerfile` in the source)")
 	require.Contains(t, string(guide), "](../../deploy/quillway@.service)")

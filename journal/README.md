@@ -84,7 +84,7 @@ The last two sections list [the bugs that were found since](#the-bugs), and say 
 ## The bugs
 
 Each bug that was found since commit 59b8f94 has a page: how it showed, its cause, its fix, its test and what the fix cost. **Open** marks those that are
-still [known issues](../README.md#known-issues), in whole or in part. [What the fixes cost](costs-of-the-fixes.md) gathers the costs, and
+still [known issues](../docs/known-issues.md), in whole or in part. [What the fixes cost](costs-of-the-fixes.md) gathers the costs, and
 [the work that CI refused](refused-work.md) says which fixes came from there. [Earlier bugs](bugs.md) share one page.
 
 | Votes, turns and recovery | |

@@ -1,6 +1,6 @@
 # Adopting orphaned blocks, against replaying their transfers
 
-*Written afterwards,* from [the protocol](../docs/protocol/overview.md#reorgs-adopted-not-replayed) and git. The protocol has adopted since it was
+*Written afterwards,* from [the protocol](../docs/protocol/finality.md#reorgs) and git. The protocol has adopted since it was
 first described (5409afd). Replay was never built, so there is no code or figure for it: the verdicts are reasoning.
 
 **The problem.** A 3-deep base reorg orphans three tenures. At the peak that is 300,000 confirmed transfers with 20 s base blocks,
@@ -30,7 +30,7 @@ runs once in a long while is the one that runs for every block, and the accounts
 | Commit | Network | Adopted | p99 after the reorg | p99 in calm |
 |---|---|---|---|---|
 | 39d571d | [7 signers on one machine](../bench/BASELINE.md) | 259,602 transfers | 2.08 s | 2.08 s |
-| 8a8de91 | [192 signers in five regions](../docs/performance.md#at-full-size) | three base blocks' tenures | 2.46 s | 2.47 s |
+| 8a8de91 | [192 signers in five regions](measurements.md#at-full-size) | three base blocks' tenures | 2.46 s | 2.47 s |
 
 `TestAReorgAdoptsTheOrphanedTenures` and the drill `reorg` hold it to that. The drill `bad-block` has a producer that leaves the orphaned
 blocks out, and is refused.

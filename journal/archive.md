@@ -52,7 +52,7 @@ the second to come back filled its disk from the first one's.
 
 ## Ageing
 
-[The performance page](../docs/performance.md#a-gateway-as-it-ages) has the run of 301 million. An earlier one, of the code that became 45fb851, was
+[The performance page](measurements.md#a-gateway-as-it-ages) has the run of 301 million. An earlier one, of the code that became 45fb851, was
 stopped at 168 million to spare the disk. It started in 330 to 350 MB where the later took 490 to 640; the likely cause is the buffers that
 [smaller snapshots](smaller-snapshots.md) load through, one set for each of 32 cores.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Clients go on past missing blocks only if the refusal names a hole, and only an archive named one.
 
-**Fix.** A gateway with no archive names all that it has dropped as a lost hole. Clients then do [what they do at any hole](../docs/wallets/send.md#when-history-has-a-hole).
+**Fix.** A gateway with no archive names all that it has dropped as a lost hole. Clients then do [what they do at any hole](../docs/wallets/receive.md#when-history-has-a-hole).
 On real processes, two more questions then still needed dropped blocks, however recent the period. The list of a producer's tenures now passes over another's tenure whose start is gone,
 and the search by time begins among the heads that are kept.
 

@@ -68,7 +68,7 @@ After a gap of two hours it waits for six. So does a devnet on Bitcoin that is s
 
 **How it showed.** Signers asked only that a date rise by an interval, so slow blocks fell ever further behind the clock. In a long gap of the base chain, every node then stopped.
 
-**The fix.** Signers [end such a turn](../docs/protocol/overview.md#dates-and-pace), and the next honest producer dates its block by its clock. They refuse no block for an old date, so a locked block is still finished
+**The fix.** Signers [end such a turn](../docs/protocol/turns.md#dates-and-pace), and the next honest producer dates its block by its clock. They refuse no block for an old date, so a locked block is still finished
 after an outage, and wrong clocks stop nothing that went on before. A producer also distrusts its clock for only one turn at a time, since a liar could otherwise have kept it to old dates for good.
 
 **The test.** `TestAProducerThatHoldsItsDatesBackStopsNoNodeWhileTheBaseChainStandsStill`, which now runs the signers' rules, `TestBlocksGoOnWhileTheSignersClocksAreAhead` and `TestAProducerDistrustsItsClockForOneTurnAtATime`.

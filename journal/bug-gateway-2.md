@@ -7,7 +7,7 @@ After a pause or a partition the gateway did the same with `/readyz` at 200, unt
 
 **Cause.** Reads never asked whether the gateway was cut off. And the gateway took any heartbeat and any new block, even an old one, as a sign that all was well.
 
-**Fix.** A gateway works out whether it is [current](../docs/protocol/overview.md#a-gateway-that-is-current), from the word of signers with over 30% of the weight.
+**Fix.** A gateway works out whether it is [current](../docs/protocol/reads.md#a-gateway-that-is-current), from the word of signers with over 30% of the weight.
 Unless it is, it is not ready, and says `behind` to every read of the present state that has no token, and in place of every `not_found`. Three details matter:
 
 - A signer vouches by what it has signed, and not by its tip. A block can be confirmed elsewhere before its signers see the certificate.

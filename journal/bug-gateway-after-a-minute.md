@@ -2,7 +2,7 @@
 
 **Found by** a developer or a reviewer, while the bugs of commit 59b8f94 were being fixed; which of them was not recorded.
 
-**How it showed.** [On many machines](../docs/performance.md#floods-and-outages), the longest wait was 73.7 s, against 65 s, and gateways answered `overloaded` 65,000 times.
+**How it showed.** [On many machines](measurements.md#floods-and-outages), the longest wait was 73.7 s, against 65 s, and gateways answered `overloaded` 65,000 times.
 
 **Cause.** Busy senders kept moving their whole backlog between gateways. And one large block brought each gateway 60,000 waiters to answer with proofs.
 

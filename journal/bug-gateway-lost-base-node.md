@@ -7,7 +7,7 @@
 
 **Found by** a tester of the clients, on real processes.
 
-**Cause.** Such a gateway is [current](../docs/protocol/overview.md#a-gateway-that-is-current), since that speaks only of blocks. A client that is told `behind` for 10 s [tests its token](bug-clients-12.md) by reading a balance with no token.
+**Cause.** Such a gateway is [current](../docs/protocol/reads.md#a-gateway-that-is-current), since that speaks only of blocks. A client that is told `behind` for 10 s [tests its token](bug-clients-12.md) by reading a balance with no token.
 The gateway answered, so the client took its own token for false, and went on with the gateway's, which had less of the base chain.
 
 **Fix.** Signers now report how far they have read the base chain. While signers with over 30% have more of it, the gateway marks the token that it gives a client with none. After 5 s of that it fails `/readyz`.
@@ -50,7 +50,7 @@ False work with a true height now costs as much as a status that is shown too ea
 
 **With a liar among the gateways** a client can still be shown an older base tip. A tester of that fix showed it on real processes: a third gateway gave a false height, and the client gave up the true work along with it.
 The work could be made to wait for finality in that case too. But the base tip has no proof, so the same liar, asked at the same moment, could answer with the older tip itself. No rule about tokens can prevent that,
-and it is listed under [what a gateway can still do](../docs/wallets/send.md#what-a-gateway-can-still-do).
+and it is listed under [what a gateway can still do](../docs/wallets/trust.md#what-a-gateway-can-still-do).
 
 That breaks no promise that the documents had made. `Status` checks only the chain's id, and in both clients its documentation already said "Nothing in it is proven" before any of these fixes.
 The guide promised that the token keeps answers from going back only "among honest gateways". Its list of what a liar can do did not name the base tip, and now does.

@@ -6,7 +6,7 @@
 
 **Cause.** Only the command `submit` asked whether the next set was ready. Nodes took any approved switch at once, and deposed a producer that left it out.
 
-**Fix.** Signers keep asking the next set, and vouch to the producers while it could sign. A producer includes the switch only while a quorum vouches, a signer misses it only while it vouches, and a signer asks once more before it pledges. [The protocol](../docs/protocol/overview.md#changing-the-signers) has the rules. They cover a new rule version too. Nodes hold up to eight approved switches, so that one that waits cannot keep out the one that would cancel it.
+**Fix.** Signers keep asking the next set, and vouch to the producers while it could sign. A producer includes the switch only while a quorum vouches, a signer misses it only while it vouches, and a signer asks once more before it pledges. [The protocol](../docs/protocol/finality.md#changing-the-signers) has the rules. They cover a new rule version too. Nodes hold up to eight approved switches, so that one that waits cannot keep out the one that would cancel it.
 
 A first design had producers and signers each ask once, for themselves. If the next set died between the two, signers ended every turn for ever. It also kept the block's verdict from the rules, so a signer could not sign a block that the others had locked.
 
@@ -23,7 +23,7 @@ Blocks go on, but each such turn counted as a failure that more time might cure,
 
 That still left a hand-off for every block, 18 in 30 s, until that signer reached the next set. A hostile producer got a turn in each lap. Now signers end turns for a switch for one lap of the ranking, and then not again until a minute
 has passed since the first, or there is an election, or the next set has gone and come back. `TestASwitchThatNoProducerMayIncludeCostsOneLapOfHandOffsAMinute` and
-`TestAfterALapThatLeftASwitchOutOnlyTimeOrNewsEndsATurnForIt` show it. The cost: once every producer has had a turn without including a switch, a hostile one that then has the job can hold the switch up for the rest of that minute. That is [a known issue](../README.md#known-issues).
+`TestAfterALapThatLeftASwitchOutOnlyTimeOrNewsEndsATurnForIt` show it. The cost: once every producer has had a turn without including a switch, a hostile one that then has the job can hold the switch up for the rest of that minute. That is [a known issue](../docs/known-issues.md).
 `TestAProducerThatLeavesASwitchOutLosesItsTurnThoughOthersHaveLeftItOut` is expected to fail: such a producer still has its turn after 30 s, where 6 s cost each of the others theirs.
 
 **No other limit cures that.** Say that A has the job after the lap, and B is next. Either A is hostile and B would include the switch, or A is honest, lacks a quorum's vouches, and B is hostile. A signer sees the same in both cases.
@@ -33,5 +33,5 @@ To show signers the vouches would not help, since liars could vouch to them and 
 
 In 24 runs of whole nodes, the heir of half the weight was stopped, wiped and started at random moments while producers and signers restarted. Blocks went on without it, and each switch took effect in the end.
 
-In 40 more runs the heir could also be wiped after the switch block was signed. Blocks stopped in exactly the 18 runs where it was. That is [a lost quorum](../docs/operate/found.md#a-lost-quorum), as in any set that loses the votes
+In 40 more runs the heir could also be wiped after the switch block was signed. Blocks stopped in exactly the 18 runs where it was. That is [a lost quorum](../docs/operate/recover.md#a-lost-quorum), as in any set that loses the votes
 of half its weight. Each time the heir raised `start_blocked`, and blocks went on once the loss was accepted: `TestASetThatLosesItsVotesJustAfterTheSwitchSaysSoAndGoesOnOnceThatIsAccepted`.

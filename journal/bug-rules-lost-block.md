@@ -20,6 +20,6 @@ and signers on old disks would cast that vote in good faith.
 4.5 ms for 10,000 transfers and 12 ms for 50,000; the worst of 41 was 57 ms. A block of 120 MiB took 0.08 s, or 0.6 s while the file grew. The two files keep the size of the largest blocks.
 
 A signer whose disk is full, or whose `votes` has no room for the block, tries no copy and votes without it. If the copies are gone as well as `data`,
-[the guide](../docs/operate/found.md#a-lost-quorum) says how operators give the block up. `TestOperatorsCanGiveUpALockedBlockThatIsLost` plays that.
+[the guide](../docs/operate/recover.md#a-lost-quorum) says how operators give the block up. `TestOperatorsCanGiveUpALockedBlockThatIsLost` plays that.
 
 At first a signer also voted on after a copy had failed. It now [stops](bug-storage-failed-copy-of-a-locked-block.md).

@@ -15,7 +15,7 @@ A liar cannot forge it, so nobody waits on a mere claim. A gateway or producer t
 `TestANodeShowsWhoeverAsksTheSwitchThatEndedTheirEpoch` have the rule. `TestAGatewayThatIsAboutToConfirmABlockNamesItAndDoesNotLookAbsent` replaces a test that required silence, and like it allows no answer below that block.
 
 **Cost.** Queries, answers and abstentions have a new field, as part of `quillway/4`.
-The gateway that is fetching a certified block now holds every node that starts. If every disk that had that block is gone, operators must [stop all nodes at once](../docs/operate/found.md#a-lost-quorum).
+The gateway that is fetching a certified block now holds every node that starts. If every disk that had that block is gone, operators must [stop all nodes at once](../docs/operate/recover.md#a-lost-quorum).
 
 ## Three ways round the first fix
 

@@ -8,7 +8,7 @@
 
 **Fix.** Before that second try, the log writes a byte to the copy, and reads it back from the disk. If that fails, the disk is away: the node refuses to start, and changes nothing.
 
-A disk that hides just one file, and answers for others, looks exactly like one with bad sectors, which must not stop a node. So the copy still takes its place, but the old file [is kept](../docs/reference/formats.md#a-nodes-chain-folder) beside it.
+A disk that hides just one file, and answers for others, looks exactly like one with bad sectors, which must not stop a node. So the copy still takes its place, but the old file [is kept](../internal/chain/doc.go) beside it.
 At first only an operator could put that file back. The node [now reads it](bug-storage-unread-files-stay-hidden.md).
 
 **Test.** `TestADiskThatAnswersNoReadForAWholeStartLosesNoRecord`.

@@ -10,7 +10,7 @@ A tester of the fixes to storage found the scan that is never made again, on rea
 
 **Fix.** The node no longer has to tell them apart.
 
-- A copy that lacks pages replaces a file only once that file has [a second name](../docs/reference/formats.md#a-nodes-chain-folder) that is saved. That holds each time, and reads fall back on those files.
+- A copy that lacks pages replaces a file only once that file has [a second name](../internal/chain/doc.go) that is saved. That holds each time, and reads fall back on those files.
 - A running node scans again each file in which a read failed, looks each second for the block after its tip, and loads a snapshot or a balances file that it had passed over once that reads whole.
 - Until one start has seen that no file of an earlier version is left, a file that cannot be read stops the start, and nothing is changed.
 

@@ -174,8 +174,8 @@
 
 ## Still open
 
-Every bug on this page is fixed. Those found since commit 59b8f94 have [a page each](README.md#the-bugs). The README's [known issues](../README.md#known-issues) list what is open,
-and the guarantees list [the targets that are still missed](../docs/guarantees.md#open-bugs-and-missed-targets).
+Every bug on this page is fixed. Those found since commit 59b8f94 have [a page each](README.md#the-bugs). The README's [known issues](../docs/known-issues.md) list what is open,
+and the guarantees list [the targets that are still missed](cases.md#open-bugs-and-missed-targets).
 
 ## Suspected
 

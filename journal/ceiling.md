@@ -43,11 +43,11 @@ enough. It was not (run 5).
 
 **Cold links.** Run 6 showed why. In a producer's first block ever, signers' reports advanced at 13,000 a second, which is about one packet for each
 round trip on its links to the roots. That block's wallets waited 4.4 s. Four later changes of producer cost nothing (p99 2.8 s). Larger initial
-TCP buffers removed it in run 7; we did not isolate the cause further. [Operators must set them](../docs/operate/found.md#beyond-the-peak).
+TCP buffers removed it in run 7; we did not isolate the cause further. [Operators must set them](../docs/operate/size.md#beyond-the-peak).
 
 ## With 200 signers
 
-These runs are of 8480b8c, on other machines of the same sizes, with one signer to a machine. [The conditions and the figures](../docs/performance.md#the-ceiling)
+These runs are of 8480b8c, on other machines of the same sizes, with one signer to a machine. [The conditions and the figures](measurements.md#the-ceiling)
 are with the other measurements. Runs 8 to 10 shared a chain. Runs 8 to 11 had 500,000 active accounts each, a ramp of 15 s, and a profiler on four nodes.
 Times are from the start of the load, its ramp included.
 
@@ -60,7 +60,7 @@ Times are from the start of the load, its ramp included.
 | 12 | 200 | 200,000 for 180 s | collapsed | Waits rose at 74 s, about two blocks before an election. Hand-offs began at 80 s. |
 | 13 | 200 | 150,000 | void | Our mistake: run 12's load was still sending. |
 | 14 | 200 | 150,000 for 180 s | collapsed | It recovered from a hand-off at 75 s. Waits rose again at 112 s, before an election, and hand-offs began at 117 s. |
-| 15 | 200 | **100,000 for 180 s** | **2.59 to 2.73 s** | No retry or hand-off through ten elections. A signer used 0.75 core and 3.3 GiB, a producer 1.5 cores, a gateway 2.4. [Audited clean](../docs/performance.md#the-ceiling). |
+| 15 | 200 | **100,000 for 180 s** | **2.59 to 2.73 s** | No retry or hand-off through ten elections. A signer used 0.75 core and 3.3 GiB, a producer 1.5 cores, a gateway 2.4. [Audited clean](measurements.md#the-ceiling). |
 
 **We had blamed the change of turn, and that is not all of it.** In runs 11 and 14 the stream fell 10 to 20% behind in the middle of a turn, and in run 12 too waits
 rose before the election. No processor was full. In profiles of runs 10 and 11, which include the collapse, the builder used 0.16 to 0.37 of a core,
@@ -68,7 +68,7 @@ admission to the pool 0.8 to 1.1, and the producer's collector 0.3 to 0.4. We di
 (run 14 had one of the block at 103 s) are the candidates. Nor do we know whether run 7 did better through its code, its machines or luck: its signers used 1.0 core at 200,000,
 and those of run 9 used 1.2 at 150,000.
 
-In the [trial of more gateways](../docs/performance.md#the-ceiling), a gateway of 2 cores that was offered too much collapsed as well: at 15,000 a second it
+In the [trial of more gateways](measurements.md#the-ceiling), a gateway of 2 cores that was offered too much collapsed as well: at 15,000 a second it
 confirmed 2,000, on a chain that earlier overloads had used, and at 18,000 it confirmed 10,000. At 12,000 each, one of two fell behind, two of three, and four of five.
 At 7,000 each, the first gateway's records were lost with its machine, and with them the row for one gateway.
 
@@ -115,7 +115,7 @@ under the lock, or a sender could have the lock let go and waited for at every t
 At this rate one and a half are always in it, so the shortfall was refused, and that left holes in senders' nonces. The pool was also too small for two blocks and a backlog. An outbox
 now holds three, and a pool at least three (8331754). We also turned off TCP's slow start after idling. The run after that had a p99 of 3.5 s, and no retry.
 
-**With 200 signers it failed,** at 48 s, and [we do not know why](../docs/performance.md#the-ceiling). They had two cores each, and too little disk, which was our mistake.
+**With 200 signers it failed,** at 48 s, and [we do not know why](measurements.md#the-ceiling). They had two cores each, and too little disk, which was our mistake.
 The run should be repeated with four.
 
 ## A gateway's collector

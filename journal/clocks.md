@@ -11,7 +11,7 @@ blocks were dated an hour ahead, and no valid next block existed for an hour. Th
 | Allow a small rise in date, and pace only such blocks by elapsed time | Small rises leave the date behind the clock, and a producer could spend that on a burst of blocks with full rises. By reasoning, that doubles the rate. |
 | Pace each block from when its parent was first heard of | A producer proposes each block early. Its child then counts from that moment, so two fit in an interval. |
 | Pace each block from when its parent was signed | It adds the time to sign to every interval, in calm too. |
-| **Separate rules for date and pace** | [Dates wait for real time](../docs/protocol/overview.md#dates-and-pace), 1 ms a block. Each signer keeps a running count of intervals by its elapsed time, with the same 5 s of allowance as before. |
+| **Separate rules for date and pace** | [Dates wait for real time](../docs/protocol/turns.md#dates-and-pace), 1 ms a block. Each signer keeps a running count of intervals by its elapsed time, with the same 5 s of allowance as before. |
 
 **Measured** with `bench/clock-jump`, on four signers, two producers and a gateway as separate processes, one run each:
 

@@ -6,7 +6,7 @@ processes wallets' p99 was 17 s, and 75 s when it padded that block with 50,000 
 nearness, and the lightest 30% of the weight are 137 of 200 signers.
 
 **The choice.** No wait is learnt. A block is fetched in runs of 1,024 transfers, so one short wait suits a block of any size. After
-that wait another peer is asked too, drawn by weight. [The protocol](../docs/protocol/overview.md#fetching-a-block) has the rules. One routine, `ask`, serves heads,
+that wait another peer is asked too, drawn by weight. [The protocol](../docs/protocol/blocks.md#fetching-a-block) has the rules. One routine, `ask`, serves heads,
 runs and the pieces of snapshots.
 
 | Option | Why not |

@@ -79,7 +79,7 @@ alternately, and every audit was clean.
 The last row is the one that gathering through the producer lost. It flatters tellers: signers are dealt round the regions
 by weight, so each has three, and there is no distance within one.
 
-Tellers have since run [on separate machines](../docs/performance.md#at-full-size), one for each signer, in five regions. The calm p99 was 2.47 s with
+Tellers have since run [on separate machines](measurements.md#at-full-size), one for each signer, in five regions. The calm p99 was 2.47 s with
 them (8a8de91, with 192 signers up) and 2.45 s all to all (84a0c15, with 200). That is one run each, on two networks and with other changes between
 them, so it shows only that the added hop costs little. With 21% of the weight forging votes it was 2.8 s.
 

@@ -41,4 +41,4 @@ All of the archive's tests had used a bucket that answers at once, which hid thr
   with a replaced gateway, a statement of the last five seconds had failed after 40 s, and now takes 26 ms.
 - A bundle read a whole block for each receipt. The pages that it has already read hold every hash that it needs.
 
-[The performance page](../docs/performance.md#a-bucket-30-ms-away) has the figures for an aged archive.
+[The performance page](measurements.md#a-bucket-30-ms-away) has the figures for an aged archive.

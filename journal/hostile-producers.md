@@ -11,7 +11,7 @@ stop every payment on c750059, with every signer honest and nothing false signed
 | Bids with eight keys and goes silent | No block for 13 base blocks | Nothing promised that any ranked producer was honest. |
 
 Each rule had been added to shorten one honest failure, and each took its input from the producer that it judged. Those reproductions were
-not kept. The drills play the same four against [the present rules](../docs/protocol/overview.md#turns-and-hand-off), and
+not kept. The drills play the same four against [the present rules](../docs/protocol/turns.md#hand-offs), and
 [the search](searching-adversary.md) finds three of them on the old ones by itself.
 
 ## The second design
@@ -64,5 +64,5 @@ themselves. It now doubles only when every standing producer has failed: the sea
 
 ## What it measured
 
-[At full size](../docs/performance.md#at-full-size) the scripted attackers stay well inside the targets. The searching one does worse to
-wallets than they do, and [the guarantees](../docs/guarantees.md#how-long-an-attacker-can-make-a-wallet-wait) give its figures.
+[At full size](measurements.md#at-full-size) the scripted attackers stay well inside the targets. The searching one does worse to
+wallets than they do, and [the guarantees](measurements.md#how-long-an-attacker-can-make-a-wallet-wait) give its figures.

@@ -1,6 +1,6 @@
 # A block every two seconds
 
-*Written afterwards,* from [the protocol](../docs/protocol/overview.md#turns-and-hand-off), git and the recorded runs. Quillway was asked for a block
+*Written afterwards,* from [the protocol](../docs/protocol/turns.md#hand-offs), git and the recorded runs. Quillway was asked for a block
 every 2 to 5 s, and took the short end. Git holds no trial behind that: the verdicts are today's reasoning, and shorter intervals were measured later.
 
 **The problem.** A transfer waits for the next seal, and then for three votes. The unluckiest arrives just after a seal, so the 99th
@@ -20,13 +20,13 @@ a block is [spread and checked while it is filled](spreading-blocks.md), so sign
 
 | Interval | Network | Calm p99 | Through a silent producer | Record |
 |---|---|---|---|---|
-| 2 s | 192 signers in five regions, one run of 8a8de91 | 2.47 s | 3.2 s | [performance](../docs/performance.md#at-full-size) |
+| 2 s | 192 signers in five regions, one run of 8a8de91 | 2.47 s | 3.2 s | [performance](measurements.md#at-full-size) |
 | 500 ms | 40 signers in five regions, one run, not audited | 1.09 to 1.17 s | 2.09 to 2.32 s | [the ceiling](ceiling.md#half-second-blocks) |
-| 100 ms | 16 signers with no distance, three runs of e7ef8c6 | 147 to 155 ms | not run | [performance](../docs/performance.md#on-one-machine-beside-cometbft) |
+| 100 ms | 16 signers with no distance, three runs of e7ef8c6 | 147 to 155 ms | not run | [performance](measurements.md#on-one-machine-beside-cometbft) |
 
 A signer spent 59 to 62 µs on a transfer in those last runs, and 21 to 25 µs with 2 s blocks at twice the rate.
 
-**Why the default stays.** Half a second halves the wait, and [an operator may choose it](../docs/operate/found.md#half-second-blocks). But signing takes
+**Why the default stays.** Half a second halves the wait, and [an operator may choose it](../docs/operate/size.md#half-second-blocks). But signing takes
 about 0.4 s across the world, so that leaves almost no room for a slow signer or disk, and it makes four times the heads. Two seconds leaves room for
 both, and for [a block to be streamed again](ceiling.md#what-went-wrong) at a change of turn.
 

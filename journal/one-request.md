@@ -7,7 +7,7 @@ it signed the very bytes of an earlier, equal payment.
 ## A tag, and not a date
 
 One cure for the second problem is to refuse an old balance. But a header's date may be far from a phone's clock, an outage makes every true proof old, and an equal payment may be
-only ten seconds old. So each payment gets [8 random bytes](../docs/wallets/send.md#why-each-payment-has-a-tag), which cost 5% of a transfer. The tag is also what makes the next step safe:
+only ten seconds old. So each payment gets [8 random bytes](../docs/wallets/send.md#keep-the-store), which cost 5% of a transfer. The tag is also what makes the next step safe:
 a wallet that remembers a used nonce is now told `rejected`, where it could have been told `confirmed`.
 
 ## Remember the account, and attach the proof

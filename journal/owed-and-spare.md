@@ -6,7 +6,7 @@ offered 200,000 a second for a minute took ordinary wallets' p99 to 82 s. A wall
 two gateways. And one key could hold a pool's lock for tens of seconds, with a deep queue that expired all at once.
 
 **The choice.** A producer answers for a promised rate that each gateway picks, and for the rest only while its blocks are not full.
-[The protocol](../docs/protocol/overview.md#what-a-producer-owes) has the rules. Four things went with it:
+[The protocol](../docs/protocol/floods.md#what-a-producer-owes) has the rules. Four things went with it:
 
 - **The watchlist.** A listed gateway's complaint already catches a censor, and sooner: the drill `censor` takes 3.9 s, and took 12.0. The
   watchlist never protected other gateways, since a producer could include what signers asked for and nothing else.
@@ -65,14 +65,14 @@ never says that it has stopped counting on a transfer.
 
 A gateway has 24,576 spare transfers on their way to a producer at once, so 260,000 take eleven round trips. A wallet can make that many executable at a gateway
 in an instant, by filling a gap, while a twin makes sure that none confirms. Its own next payment then waited 3.7 s behind them, and the gateway
-[complained of an honest producer](../docs/guarantees.md#known-limits). That was on real processes, with five signers and five gateways in five regions.
+[complained of an honest producer](cases.md#known-limits). That was on real processes, with five signers and five gateways in five regions.
 
 Timing a spare transfer from when it is sent would stop this. But a hostile producer decides when that is, by acknowledging slowly, so the delay would need a cap, and
 it would get all of the cap: 2 s more against every spare transfer. The attack costs other wallets less than that, so the rule stays. This cure was reasoned about, and not built.
 
 ## Measured
 
-[The curves](../docs/performance.md#overload) are from `bench/overload`, and `bench/results/overload.jsonl` has every run. Its other scenes, each run once:
+[The curves](measurements.md#overload) are from `bench/overload`, and `bench/results/overload.jsonl` has every run. Its other scenes, each run once:
 
 | Scene | Offered | In blocks | Hand-offs | Wallets' p99 |
 |---|---|---|---|---|

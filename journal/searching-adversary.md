@@ -142,7 +142,7 @@ seeing 20,000 seeds.
 
 Each search began from nothing, so it spent most of its plays finding again what earlier ones had found. Given saved attacks, from any arena, a search
 now plays each of them first, and breeds one child in twelve from them. The runs are in [bred.txt](../bench/results/search/bred.txt), and
-[the guarantees](../docs/guarantees.md#how-long-an-attacker-can-make-a-wallet-wait) list the worst. No play broke a promise.
+[the guarantees](measurements.md#how-long-an-attacker-can-make-a-wallet-wait) list the worst. No play broke a promise.
 
     quillway simulate attack bidder --standing 4 --plays 20000 --seconds 20 internal/lab/sim/testdata/attacks/*.json
 

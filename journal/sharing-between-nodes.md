@@ -9,7 +9,7 @@ attacks showed it; these are single runs on a shared, busy machine, before and a
 | 32 keys ask for all heads, for 70 s; a gateway restarts | ready after 64 s | ready in under a second |
 | One key does so | 0.5 cores of a signer | 0.26 |
 
-[The protocol](../docs/protocol/overview.md#who-is-served-first) has the shares. Three choices lie behind them.
+[The protocol](../docs/protocol/floods.md#who-is-served-first) has the shares. Three choices lie behind them.
 
 **Strangers pay for time, in one place.** The other way was a price for each kind of frame. A message of 300 bytes can cost four pairings,
 and the next kind that someone adds would be free. So the mesh times whatever its handler does for a stranger, and later strangers wait that out.

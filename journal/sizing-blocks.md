@@ -44,7 +44,7 @@ take that floor away. Transfers that can wait get less: they go in only if they 
 those are signers that take over 80 µs for each. The doubling of the slack is what is left for them.
 
 The drill `slow-signers` plays the case. Such a quorum still costs about a second, which is distance, and that puts waits near the 3.5 s at which
-gateways complain. At full size that cost ten needless hand-offs in 85 s, and [a p99 of 4.19 s](../docs/performance.md#under-attack).
+gateways complain. At full size that cost ten needless hand-offs in 85 s, and [a p99 of 4.19 s](measurements.md#under-attack).
 
 The floor has a second price, which a seeded adversary found. A backlog of 24,576 transfers, sent 18 times, is more than an uplink of 100 Mbit/s carries in a turn. With such links
 blocks resumed 15.6 s after a partition, and with 250 Mbit/s after 1.9 s. Producers are now asked for the larger link.

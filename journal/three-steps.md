@@ -1,6 +1,6 @@
 # Three voting steps
 
-*Written afterwards,* from [the protocol](../docs/protocol/overview.md#why-three-steps), git and the model. The rules have had three steps since
+*Written afterwards,* from [the protocol](../docs/protocol/voting.md#why-three-steps), git and the model. The rules have had three steps since
 their first commit (49e9641). One and two steps exist only in the model and as bugs planted in [the simulator](simulator.md#planted-bugs);
 the other verdicts are reasoning.
 
@@ -36,7 +36,7 @@ project later; the tidied version finds exactly as many states as the first did.
 
 The third row is the guard's worth: with the locks broken, the chain can stall, but it does not fork.
 
-The same model checks [the rule for a signer that has lost its votes](../docs/protocol/overview.md#coming-back). H is the highest decided height that a quorum tells it of.
+The same model checks [the rule for a signer that has lost its votes](../docs/protocol/recovery.md). H is the highest decided height that a quorum tells it of.
 
 | A wiped signer | Weight that lies | Heights, turns, wipes | States | Split | Fork |
 |---|---|---|---|---|---|

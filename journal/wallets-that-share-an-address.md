@@ -33,4 +33,4 @@ first request, and a client's 5 s ran on while the gateway kept it waiting.
 
 **What is not solved.** The first form of the scene with 1,000 addresses failed: its long headers made each connection count as three, which filled the drill's 2,000
 connections, and the carrier's were closed. The attack now fills only the memory. A crowd that fills the connections still squeezes a carrier to one share, and so does
-a crowd that keeps renewing its requests. [The operator's guide](../docs/operate/found.md#3-introduce-the-gateways) says how few addresses that takes.
+a crowd that keeps renewing its requests. [The operator's guide](../docs/operate/gateway.md) says how few addresses that takes.

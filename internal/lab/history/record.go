@@ -1,6 +1,6 @@
 // Package history is the record of what clients sent, when it was due, and
 // what came back when. The load writes it, and the audit and the figures are
-// made from it. docs/testing/load.md describes the file.
+// made from it. doc.go describes the file.
 //
 // It holds what was said, and no opinion of whether that was right.
 package history

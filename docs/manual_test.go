@@ -1,0 +1,66 @@
+package docs_test
+
+import (
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// A manual that grows by a case for each fix soon cannot be read. Cases and runs belong in the journal.
+func TestTheManualStaysShort(t *testing.T) {
+	assert.LessOrEqual(t, len(read(t, "README.md")), 8_000, "the README's bytes")
+	total := 0
+	for _, page := range pages(t) {
+		total += len(read(t, page))
+	}
+	t.Logf("the pages under docs have %d bytes", total)
+	assert.LessOrEqual(t, total, 300_000, "the bytes of the pages under docs")
+}
+
+func TestOnlyThePerformancePageNamesCommits(t *testing.T) {
+	for _, page := range append(pages(t), "README.md") {
+		if page != "docs/performance.md" {
+			assert.Empty(t, commits(read(t, page)), "%s should describe the product as it is; put its history in the journal", page)
+		}
+	}
+}
+
+func TestCommitsAreToldFromNumbersWordsAndShortenedHashes(t *testing.T) {
+	const text = "On 82e19f7 (and `11c79563`). 3000000 defaced ed25519 a2bc018bd1bb... 892838f3... on chain a2bc018b, up to 59b8f94."
+	assert.Equal(t, []string{"82e19f7", "11c79563", "59b8f94"}, commits(text))
+}
+
+// The tests of the wallets' examples find their pages through the index, so a page that it lacked would go untested.
+func TestTheIndexListsEveryPageOnce(t *testing.T) {
+	listed := []string{"docs/README.md"}
+	for _, link := range links(read(t, "docs/README.md")) {
+		if !strings.HasPrefix(link, "../") {
+			listed = append(listed, "docs/"+link)
+		}
+	}
+	assert.ElementsMatch(t, pages(t), listed)
+}
+
+func pages(t *testing.T) (found []string) {
+	for _, document := range documents(t, repository) {
+		if strings.HasPrefix(document, "docs/") {
+			found = append(found, document)
+		}
+	}
+	return found
+}
+
+// The examples shorten a chain's id after the word "chain", and any other hash with an ellipsis.
+var shortHex = regexp.MustCompile(`(?:chain )?\b([0-9a-f]{7,9}|[0-9a-f]{40})\b(?:\.\.\.)?`)
+
+// commits returns what looks like a commit's id. One with only digits, or only letters, passes for a number or a word.
+func commits(text string) (ids []string) {
+	for _, match := range shortHex.FindAllStringSubmatch(text, -1) {
+		if id := match[1]; id == match[0] && id != "ed25519" && strings.ContainsAny(id, "abcdef") && strings.ContainsAny(id, "0123456789") {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}

@@ -1,0 +1,47 @@
+package chain
+
+// Layouts are in the notation of docs/reference/formats.md.
+//
+// # A node's chain folder
+//
+//   - `heads/N.log`. Heads with their certificates, for the 1,024 heights from `N`. Never dropped.
+//   - `bodies/N.log`. Whole blocks for the 32 heights from `N`, including any that were held and never signed.
+//   - `heads/N.log.unsynced`, `bodies/N.log.unsynced`. Nothing. It marks an older file whose last write may not be saved,
+//     which the next start writes again.
+//   - `heads/N.log.S-L.unread`, `bodies/N.log.S-L.unread`. A file as it was when some of it could not be read, or read as
+//     damaged, and a copy took its place. The node reads it for whatever the copy lacks below height `L`, in case the
+//     failure passes. `S` counts such files from 1. The node's log names each. They are deleted with `N.log`. Delete one
+//     yourself only once the node has fetched its blocks again.
+//   - `heads.converted`, `bodies.converted`. Nothing. It says that the folder has no file of an earlier version left.
+//     Without it, a start refuses a file that it cannot read.
+//   - `snapshots/H.accounts`. The snapshot at height `H`. There are at most two, counting one that is being written, and a
+//     third while one that could not be read is above the tip.
+//   - `snapshots/H.checkpoint`. What a start at `H` needs to know of earlier heads. It can be rebuilt from them.
+//
+//	frame      = "QWL2" | height:u64 | block hash:32 | length:u32 | CRC-32C of data:u32 | mask:16
+//	             | CRC-32C of those 68 bytes:u32 | data, masked
+//	checkpoint = chain_id:32 | first height whose body is kept:u64 | head and certificate | signer set and settings for H+1
+//	             | 0, or 1 and the last mandate | peaks | upper | switches | first head:u64 | edge | SHA-256 of all that:32
+//
+// A log is a run of frames. A reader skips a frame whose data is damaged, and after a damaged frame header searches for the
+// next whole frame. Of several good frames for one block, the last counts. A block is committed once its head is in `heads`;
+// its body was synced before that.
+//
+// The mask keeps that search from finding a frame that somebody wrote into a memo or an address. It is drawn at random for
+// each frame, so nobody can choose the bytes that reach the disk. Data is masked with AES-128 in counter mode, with the mask
+// as the key and a counter that starts at 0. This hides nothing from whoever reads the file.
+//
+// Earlier versions wrote `"QWL1"` frames, with no mask. A node converts those files when it starts, one at a time. If one is
+// put back later, as from a backup, the node converts it when it first needs it. It refuses a file that has frames after a
+// damaged header, and leaves that file whole, since it cannot tell which of them are true. The error names the file: move it
+// out of its folder, and the node fetches its blocks from peers. On a gateway, delete `data/witness` too, as after any
+// rollback. Before it converts anything, the node labels `data` as format 2, which earlier versions refuse. A file that has
+// other damage stays beside its converted copy as an `.unread` file, in case it was only misread. There is no way back:
+// nothing converts the files again.
+//
+// The checkpoint's `peaks`, `upper`, `switches` and `edge` are lists, each a `u32` count and then its items. `peaks` are the
+// roots of the complete subtrees of the history of blocks 0 to `H`, largest first; `upper` is every complete node over 1,024
+// blocks or more, in the order in which they were completed; `switches` are `height:u64 | hash:32 | changes the
+// signers:flag` for each switch block. A node that took the shortcut has no heads below `first head` but the switch blocks;
+// `edge` is the peaks of the blocks below it, and `upper` has zeros for the nodes that lie wholly among them. Otherwise
+// `first head` is 0.

@@ -1,0 +1,59 @@
+package tenure
+
+// Layouts are in the notation of docs/reference/formats.md. The limits in docs/reference/bounds.md apply to every bound
+// below.
+//
+// # Frames of the rules
+//
+// All go on the votes lane. A frame that does not decode gets its sender shunned for 5 s.
+//
+//   - heartbeat. From, to: producer, all. Layout: `0x01 | turn | resigned:flag`.
+//   - ready. From, to: signer, the ranked producers. Layout: `0x02 | turn | ranking | signer set's hash:32 | cause:u8 |
+//     signature:48`.
+//   - proposal. From, to: producer, all. Layout: `0x03 | mandate | head | chunks:u32 | pledged:proof? | signature:64`.
+//   - vote. From, to: signer, those who count it. Layout: `0x04 | statement | signature:48`.
+//   - status. From, to: any. Layout: `0x05 | status`.
+//   - query. From, to: any, any. Layout: `0x06 | nonce:32 | epoch:u64`, which is that of the asker's next block.
+//   - answer. From, to: any, the asker. Layout: `0x07 | nonce:32 | status | switch:anchor? | starting:flag | forgot:flag |
+//     signature:64`.
+//   - accusation. From, to: any. Layout: `0x08 | evidence`.
+//   - proof. From, to: producer, all; teller, signers. Layout: `0x09 | proof`: a new pledge, lock or signature certificate.
+//   - complaint. From, to: listed gateway, signers and standing producers. Layout: `0x0a | its height:u64 | waited_ms:u32`.
+//   - abstention. From, to: signer that lost its votes, the asker. Layout: `0x0b | nonce:32 | status | switch:anchor?`, in
+//     place of an answer.
+//
+//	status = tip:anchor | mandate? | pledged:proof? | decided:proof? | offer? | refusing:flag | reply:flag
+//	offer  = statement | signature:64          the last proposal that the sender saw
+//
+// A proposal's signature covers neither `chunks`, the length of a new block's stream, nor `pledged`, the certificate of a
+// block that is proposed again. So it counts only from the producer itself, and from anyone else only as evidence.
+//
+// # Bounds: the rules
+//
+//   - Queue for the rules. From: Anyone. Time: A member's message waits behind at most 8 of each other member's. Strangers
+//     get one event in 64, and any spare time. Memory: 1,024 messages of members, and one of a stranger.
+//   - `0x01` heartbeat. From: Counts from the acting producer. Time: No check. The node sends: A status, if the turns
+//     differ.
+//   - `0x02` ready. From: Signers, to a producer. Time: One pairing for a quorum. A forgery among them is found by halving.
+//     Memory: 4 for each signer. The node sends: A status, if the turn is past.
+//   - `0x03` proposal. From: Counts from the acting producer. Time: One signature, and a pairing for each certificate that
+//     is news. Then one block is checked for each turn and height. Memory: One for each of 3 heights; 64 offers; its block.
+//     The node sends: Votes.
+//   - `0x04` vote. From: Signers. Time: One pairing for a quorum. A forger is found by halving, goes unheard for 4 to 64 s,
+//     and is then checked alone. Memory: One for each signer, step and height, for 3 heights of one turn. The node sends: A
+//     status, if it is for another block.
+//   - `0x05` status, `0x09` proof. From: Anyone. Time: A pairing for each certificate that is news. After a false one the
+//     sender goes unheard for 4 to 64 s; one that is no signer, only until it connects again. Memory: The height that the
+//     peer claims. Of the blocks that pledge certificates name, the four of the latest turns are fetched. The node sends:
+//     One status; a reply gets no reply.
+//   - A tip in a status. From: Anyone. Time: One that is more than 8 blocks old is looked up away from the rules, 50 a
+//     second. Rival tips cost a pairing each, 32 a second. Memory: 16 old tips, and 8 rival ones; the rest are dropped.
+//   - `0x06` query. From: Anyone. Time: One signature. The node sends: One answer, or an abstention.
+//   - `0x07` answer. From: Counts from signers. Time: As a status. While a node is coming back, a pairing for each signer in
+//     4 s. Memory: One for each signer; at a signer that has lost its votes, one for each peer.
+//   - `0x0b` abstention. From: Counts from signers, once each, while a node is coming back. Time: As an answer. Memory: One
+//     flag for each signer.
+//   - `0x08` accusation. From: Anyone. Time: Two pairings each: 8 at once, and then 4 a second, signers' first. Memory:
+//     4,096 kept, half of them for signers and standing producers; 1,024 waiting. The node sends: Passed on once; then one
+//     piece to 2 peers in each beat.
+//   - `0x0a` complaint. From: Counts from listed gateways. Time: No check. Memory: One for each listed gateway.
