@@ -206,11 +206,14 @@ func TestALostQuorumABacklogAndAFrozenGatewayAreSaidInWords(t *testing.T) {
 	v.seeExactly("title", "Outage · Live · Quillway")
 	// One who comes later is told with the first thing that the page draws.
 	require.Eventually(t, func() bool {
-		return time.Since(time.UnixMilli(int64(ask[api.Status](v, "/v1/status").TimeMs))) > 5*time.Second
+		return time.Since(time.UnixMilli(int64(ask[api.Status](v, "/v1/status?allow_stale=true").TimeMs))) > 5*time.Second
 	}, devnettest.Timeout, 25*time.Millisecond)
 	require.NoError(t, errors.Join(v.page.Navigate("about:blank"), v.page.WaitLoad()))
 	v.open("blocks")
 	require.Equal(t, "Outage", v.see("#network .badge", ".+")[0])
+	v.open("account/" + ledger.Key{7}.Address())
+	v.see("h1", "^Account")
+	v.see("#alarms", `What you see may be old\. Too few signers vouch that block \d+ is the newest`)
 	v.inject(fault.Spec{Kind: "heal", ID: outage.ID})
 	v.see("#network .final", "")
 
@@ -329,7 +332,7 @@ func TestTheExplorerSaysThatItsGatewayLagsBehindTheBaseChain(t *testing.T) {
 		const realFetch = fetch;
 		globalThis.fetch = async (path, options) => {
 			const reply = await realFetch(path, options);
-			return path === 'v1/status' && reply.ok ? Response.json({...await reply.json(), base_lags: true}) : reply;
+			return path.startsWith('v1/status') && reply.ok ? Response.json({...await reply.json(), base_lags: true}) : reply;
 		};
 	}`)
 	v.see(".notice", "behind the base chain")
@@ -357,7 +360,7 @@ func TestAPageThatHasSleptGoesByTheLastBlocksTime(t *testing.T) {
 		performance.now = () => realNow() + (last ? 60_000 : 0);
 		globalThis.fetch = async (path, options) => {
 			const reply = await realFetch(path, options);
-			if (path !== 'v1/status' || !reply.ok) return reply;
+			if (!path.startsWith('v1/status') || !reply.ok) return reply;
 			const status = await reply.json();
 			first ??= status;
 			if (status.height > first.height) last ??= {...status, time_ms: 0};

@@ -54,3 +54,20 @@ func TestAnAccountShowsItsFeesAndASearchLeavesNoEarlierTransferOnScreen(t *testi
 	v.see("main .asking", "Asking the gateway")
 	require.Empty(t, v.texts("main .badge, main .progress, main .facts"))
 }
+
+func TestASearchForgivesQuotesAndSpacesAndKeepsWhatWasTyped(t *testing.T) {
+	t.Parallel()
+	v := visit(t)
+	address := ledger.Key{7}.Address()
+	for typed, heading := range map[string]string{
+		`"` + address + `",`:                          "^Account",
+		"“" + address[:20] + " " + address[20:] + "”": "^Account",
+		" '#1' ": "^Block 1",
+	} {
+		v.open("evidence")
+		v.see("h1", "^Evidence")
+		v.search(typed)
+		v.see("h1", heading)
+		require.Equal(t, typed, v.evaluate(`() => document.querySelector('#search input').value`))
+	}
+}

@@ -22,6 +22,8 @@ export function troubles() {
     stopped && trouble('orphaned', 'Outage', 'Outage: no payment is being confirmed here.',
       `The last block, ${number(status.height)}, came ${duration(heard.tipAgeMs)} ago. What was confirmed stays confirmed.`),
     status?.cut_off && trouble('orphaned', 'Cut off', 'This gateway is cut off.', 'It cannot reach the chain, which may have gone on without it. Try another gateway.'),
+    heard?.stale && !status.halted && trouble('handoff', 'Stale', 'What you see may be old.',
+      `Too few signers vouch that block ${number(status.height)} is the newest, so balances may have changed, and transfers may be missing.`),
     status?.base_lags && trouble('handoff', 'Behind', 'This gateway is behind the base chain.', 'Payments may be anchored or final already, though it does not show them so. Try another gateway.'),
     status && isLate(status.backlog_ms) && trouble('handoff', 'Backlog', 'Backlog: wallets are waiting.',
       `${stopped ? 'The' : 'Blocks are flowing, but the'} oldest payment at this gateway has waited ${duration(status.backlog_ms)}.`),

@@ -19,6 +19,7 @@ const PAGES = new Map([
 ]);
 const HEALTH_MS = 500;
 const REFINE_MS = 500; // for which a page stays up while another filter or part of it is fetched
+const WRAPPING = /^[\s"'`<(\p{Pi}\p{Pf}\p{Cf}]+|[\s"'`>).,;\p{Pi}\p{Pf}\p{Cf}]+$/gu; // what comes with text that is copied from JSON or a message
 
 const main = document.querySelector('main');
 let current;
@@ -77,7 +78,7 @@ function missingPage() {
 async function searchPage(_, query) {
   const stay = current;
   const text = (query.get('q') ?? '').trim();
-  const path = await find(text.toLowerCase().replace(/^(#|0x)/, '').replaceAll(',', ''));
+  const path = await find(text.toLowerCase().replace(WRAPPING, ''));
   if (!path) {
     return html('section.card', empty('Nothing matches', untrusted(text),
       " is not a block's height, an address, a signer's name, or the id of a transfer that this gateway knows."));
@@ -86,11 +87,14 @@ async function searchPage(_, query) {
   return [];
 }
 
-async function find(text) {
+async function find(name) {
+  const text = name.replace(/^(#|0x)/, '').replace(/[\s,\p{Cf}]/gu, ''); // numbers are grouped, and long ids are broken across lines
+  if (text === '') return undefined;
   if (/^\d{1,15}$/.test(text)) return `block/${text}`;
   if (text.startsWith('qw1')) return `account/${encodeURIComponent(text)}`;
   const {signers} = await get('v1/signers');
-  if (signers.some(signer => signer.name.toLowerCase().includes(text) || signer.key === text)) return `signers?${new URLSearchParams({q: text})}`;
+  if (signers.some(signer => signer.name.toLowerCase().includes(name))) return `signers?${new URLSearchParams({q: name})}`;
+  if (signers.some(signer => signer.key === text)) return `signers?q=${text}`;
   return /^[0-9a-f]{64}$/.test(text) ? findHash(text) : undefined;
 }
 
@@ -129,7 +133,6 @@ document.getElementById('search').onsubmit = event => {
   event.preventDefault();
   const query = new URLSearchParams(new FormData(event.target));
   if (query.get('q').trim()) location.hash = `#/search?${query}`;
-  event.target.reset();
 };
 
 const root = document.documentElement;

@@ -19,20 +19,22 @@ export class Problem extends Error {
 // Behind a load balancer each reply may be from another gateway. The read token keeps any of them
 // from showing an older state than the last.
 let seen = '';
-const TOKEN_FORM = /^[0-9a-f]{16}-(0?|0[1-9a-f][0-9a-f]{0,30}|[1-9a-f][0-9a-f]{0,31})$/;
+const TOKEN_FORM = /^[0-9a-f]{16}-([1-9a-f][0-9a-f]{0,31})?$/;
+const staleAnswers = new WeakSet(); // those that too few signers vouched for
 let gatewayNowMs; // by its clock, at its last reply, since the reader's may be wrong
 
 // A token is a height and a base work. Replies overtake each other, so keep the greater of each.
-// A zero before the work says that no current gateway has answered yet, so any other token removes it.
 function remember(token) {
   if (!TOKEN_FORM.test(token)) return; // every other gateway would refuse it, or it would outrank newer ones
   const greater = (a = '', b = '') => (a.length > b.length || (a.length === b.length && a > b) ? a : b);
-  const [ours, theirs] = [seen.split(/-0?/), token.split(/-0?/)];
-  const both = `${seen} ${token}`;
-  seen = theirs.map((part, i) => greater(part, ours[i])).join(both.includes('-0') && !/-[1-9a-f]/.test(both) ? '-0' : '-');
+  const ours = seen.split('-');
+  seen = token.split('-').map((part, i) => greater(part, ours[i])).join('-');
 }
 
-export const get = path => request(path, {});
+// In an outage a gateway refuses reads of the present. The explorer has to show the outage, so it takes old answers, and says so.
+const evenIfOld = path => (path.startsWith('v1/') && !/^v1\/(genesis|devnet)/.test(path) ? `${path}${path.includes('?') ? '&' : '?'}allow_stale=true` : path);
+
+export const get = (path, token = seen) => request(evenIfOld(path), {}, token);
 export const post = (path, body = {}) => request(path, {method: 'POST', body: JSON.stringify(body)});
 
 async function request(path, options, token = seen) {
@@ -45,6 +47,7 @@ async function request(path, options, token = seen) {
   }
   gatewayNowMs = Date.parse(reply.headers.get('Date')) || Date.now();
   if (!reply.ok) throw new Problem(body);
+  if (reply.headers.has('Quillway-Stale')) staleAnswers.add(body);
   if (reply.headers.has('Quillway-Seen')) remember(reply.headers.get('Quillway-Seen'));
   return body;
 }
@@ -53,7 +56,7 @@ async function request(path, options, token = seen) {
 export const chain = {
   genesis: undefined,
   status: undefined, // as of the blocks below
-  heard: undefined, // the newest status, and the age that its tip had then
+  heard: undefined, // the newest status, the age that its tip had then, and whether it was stale
   asked: undefined, // since when the reading that is under way has had no reply
   settings: undefined,
   names: new Map(), // of the producers that are or were standing ones, by key
@@ -95,7 +98,7 @@ async function readStatus() {
     return await get('v1/status');
   } catch (problem) {
     if (problem.code !== 'behind' && problem.code !== 'halted') throw problem;
-    const status = await request('v1/status', {}, '');
+    const status = await get('v1/status', '');
     if (status.halted || (chain.status && chain.status.chain_id !== status.chain_id)) return status;
     throw problem; // it only lags
   }
@@ -108,7 +111,7 @@ function hear(status) {
   const [before, now] = [chain.heard, performance.now()];
   const newMs = before && now - before.atMs < GAP_MS ? now : now - Math.max(0, gatewayNowMs - status.time_ms);
   const cameMs = before?.status.height === status.height ? before.cameMs : newMs;
-  chain.heard = {status, cameMs, atMs: now, tipAgeMs: now - cameMs};
+  chain.heard = {status, cameMs, atMs: now, tipAgeMs: now - cameMs, stale: staleAnswers.has(status)};
 }
 
 async function readSettings(epoch, height) {
@@ -151,7 +154,7 @@ export async function follow(changed) {
 }
 
 function listen(wake) {
-  const events = new EventSource('v1/events');
+  const events = new EventSource(evenIfOld('v1/events'));
   for (const name of ['block', 'anchor', 'final', 'reorg']) events.addEventListener(name, wake);
   return events;
 }
