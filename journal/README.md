@@ -65,6 +65,8 @@ The last two sections list [the bugs that were found since](#the-bugs), and say 
 | [Proofs that do not grow](proofs.md) | A header that names its own epoch, a path to a set's retirement, and clients that remember the signers. |
 | [Receiving and books](receiving.md) | Receipts in bundles, from one gateway until it is shown to hold back; balances worked back from a proven one. |
 | [The explorer](explorer.md) | A column for each base height, drawn from state, with no framework. |
+| [Spreadsheets](spreadsheets.md) | One reader that guesses nothing, and a stop at a ref that may be a paid one, changed. |
+| [The manual](manual.md) | A page for each task. [The cases](cases.md), [the runs of the checks](checking-the-promises.md) and [older figures](measurements.md) moved here. |
 | [Operating](operating.md) | A roll call to find the missing weight, and a guide that is run as a test. |
 
 | Doubting it | Chosen |
@@ -294,6 +296,7 @@ still [known issues](../docs/known-issues.md), in whole or in part. [What the fi
 | [clients-dead-connection](bug-clients-dead-connection.md) | A TypeScript client could not reach a gateway again after one connection had died under a batch. |
 | [clients-dripping-gateway](bug-clients-dripping-gateway.md) | A gateway could hold a payout for hours. |
 | [clients-edited-copy-of-a-payout](bug-clients-edited-copy-of-a-payout.md) | An edited copy of a paid file was paid again. |
+| [explorer-blamed-a-healthy-producer](bug-explorer-blamed-a-healthy-producer.md) | The explorer blamed the wrong producer for a hand-off, and left an earlier transfer on screen. |
 | [clients-explorer-green-while-its-gateway-hung](bug-clients-explorer-green-while-its-gateway-hung.md) | The explorer stayed green for 15 s if its gateway hung after giving its status. |
 | [clients-explorer-green-without-a-base-node](bug-clients-explorer-green-without-a-base-node.md) | An open explorer stayed green after its gateway had lost its base node. |
 | [clients-explorer-in-the-background](bug-clients-explorer-in-the-background.md) | An explorer in a background tab kept a healthy title through an outage. |

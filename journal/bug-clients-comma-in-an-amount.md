@@ -10,4 +10,4 @@
 
 **Test.** `TestAnErrorNamesItsLine`.
 
-**Cost.** A file whose memos really are three digits needs the header `to,amount,memo`. Under that header the third column is always a memo.
+**Cost.** A file whose memos really are three digits needed the header `to,amount,memo`. Under that header the same row still paid 1, until [a later fix](spreadsheets.md).
