@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/client/internal/decision"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -89,7 +90,11 @@ func (c *Client) knownBefore(ctx context.Context, account ledger.Key, from Curso
 		beginning.Balance = opening.Dev.Balance
 		return beginning, nil
 	}
-	_, err := call(ctx, c, request{path: "/v1/accounts/" + account.String() + "/opening", paying: true, unanimous: patient, mayBeLost: !patient}, func(reply *api.Opening) (err error) {
+	goal := decision.Search
+	if patient {
+		goal = decision.Fetch
+	}
+	_, err := call(ctx, c, request{path: "/v1/accounts/" + account.String() + "/opening", tokenless: true, goal: goal}, func(reply *api.Opening) (err error) {
 		beginning.Balance, err = fromHex(reply.Proof, func(data []byte) (balance uint64, err error) {
 			var proof ledger.AccountProof
 			if err = proof.UnmarshalBinary(data); err == nil {

@@ -133,8 +133,9 @@ func TestASecondGatewayThatIsDeadOrLiesStopsNoCredit(t *testing.T) {
 			began = time.Now()
 			require.Len(r, must(r.allPlaying(noOpening, r.honest, other).Statement(r.minute(), shop, client.Period{})).Movements, 2)
 			require.LessOrEqual(r, time.Since(began), 5*time.Second)
+			c := r.surveyed(r.honest, other)
 			began = time.Now()
-			r.credits(r.connect(r.honest, other), client.Cursor{Height: 1, Known: true, Balance: clienttest.Opening}, 2)
+			r.credits(c, client.Cursor{Height: 1, Known: true, Balance: clienttest.Opening}, 2)
 			require.Equal(r, began, time.Now(), "from a known balance no second gateway is needed")
 		}
 	})
@@ -142,10 +143,11 @@ func TestASecondGatewayThatIsDeadOrLiesStopsNoCredit(t *testing.T) {
 
 func TestAGatewayThatKeepsToAnOldBalanceHoldsNoCreditBack(t *testing.T) {
 	onPaper(t, func(r *rig) {
+		r.Skew = time.Hour // so its date does not give the old balance away
 		r.payEach(shop, 1)
-		old := r.showing(r.Fork(1))
+		c := r.surveyed(r.showing(r.Fork(1)), r.honest)
 		r.payEach(shop, 2)
-		require.Equal(r, []uint64{1, 2}, r.credits(r.connect(old, r.honest), client.Cursor{Height: 1, Known: true, Balance: clienttest.Opening}, 2))
+		require.Equal(r, []uint64{1, 2}, r.credits(c, client.Cursor{Height: 1, Known: true, Balance: clienttest.Opening}, 2))
 	})
 }
 
@@ -212,7 +214,7 @@ func TestAWaitForFinalLeavesOnlyAGatewayThatHoldsAPaymentBack(t *testing.T) {
 		other := quiet()
 		amounts, _, _ = r.creditAll(r.withBase(holdsAll, quiet(), other), marketStall, client.Cursor{}, client.Final)
 		require.Empty(r, amounts)
-		for _, probe := range other.Heard() {
+		for _, probe := range unsurveyed(other) {
 			require.Equal(r, "1", probe.URL.Query().Get("limit"))
 		}
 	})
@@ -255,7 +257,8 @@ func TestABacklogTooLongToHoldIsCreditedWholeOrAnErrorSaysSo(t *testing.T) {
 func TestAStatementOfAnyPeriodIsHeldToAKnownBalance(t *testing.T) {
 	for _, account := range []ledger.Key{marketStall, shop} {
 		onPaper(t, func(r *rig) {
-			known := must(r.connect(r.honest).Account(r.minute(), account)).Next()
+			latest, _ := r.connect(r.honest).Account(r.minute(), account) // the stall has yet to be paid
+			known := latest.Next()
 			var days []time.Time
 			for _, amount := range []uint64{1, 500, 3} {
 				days = append(days, time.Now())
@@ -358,7 +361,7 @@ func TestOneGatewaysWordThatThereIsNothingBindsNoOther(t *testing.T) {
 			}
 		}))
 		must(r.connect(liar, r.honest).Statement(r.minute(), marketStall, client.Period{}))
-		require.Equal(r, "1", r.honest.Heard()[0].URL.Query().Get("from_height"))
+		require.Equal(r, "1", unsurveyed(r.honest)[0].URL.Query().Get("from_height"))
 	})
 }
 

@@ -70,7 +70,7 @@ func (c *Client) Events(ctx context.Context, s Subscription) iter.Seq2[Event, er
 			own := doubt.test(ctx, gateway)
 			token := doubt.tokenAfter(gateway, own)
 			if _, place, ok := strings.Cut(s.After, "."); ok && own != "" {
-				from.After = token.text + "." + place // the id's own token may be from the future too
+				from.After = token + "." + place // the id's own token may be from the future too
 			}
 			err := c.stream(ctx, gateway, request{path: from.path(), token: token}, func(event Event) bool {
 				c.keepToken(api.TokenOf(event.ID))
@@ -152,6 +152,7 @@ func (c *Client) stream(ctx context.Context, gateway string, r request, deliver 
 		return err
 	}
 	defer response.Body.Close()
+	c.keepToken(response.Header.Get(api.SeenHeader))
 	silence := max(streamSilence, 3*c.config.Genesis.BlockInterval())
 	watchdog.Reset(silence)
 	return readEvents(response.Body, func(event Event) bool {

@@ -46,35 +46,6 @@ func giving(token string) clienttest.Trick {
 	}
 }
 
-func TestAnAccountIsEmptyOnlyIfEveryGatewayThatIsUpToDateSaysSo(t *testing.T) {
-	onPaper(t, func(r *rig) {
-		const newcomer = 100
-		lagging := r.showing(r.Fork(r.Seal()))
-		r.Seal(r.sign(0, ledger.Payment{To: dev(newcomer), Amount: 500}))
-		denial := clienttest.Saying(map[string]any{dev(newcomer).String(): api.Account{Height: 99}})
-		isInDoubt := func(c *client.Client, why string) {
-			_, err := c.Account(r.minute(), dev(newcomer))
-			require.ErrorIs(r, err, context.DeadlineExceeded, why)
-		}
-		isInDoubt(r.connect(r.Gateway(denial), r.Gateway(always(hanging))), "the gateway that is down may have it")
-		isInDoubt(r.connect(r.Gateway(always(refusing(api.CodeMalformed, ""))), r.Gateway(denial)), "and so may one that refuses to say")
-
-		turncoat := r.Gateway(nil)
-		c := r.connect(turncoat, lagging)
-		must(c.Account(r.minute(), shop))
-		turncoat.Play(denial)
-		isInDoubt(c, "the honest gateway has not reached a block that was proven")
-
-		turncoat.Play(nil)
-		c = r.connect(turncoat)
-		must(c.Account(r.minute(), dev(newcomer)))
-		turncoat.Play(denial)
-		isInDoubt(c, "it has been proven")
-
-		require.Nil(r, must(r.connect(lagging, r.honest).Account(r.minute(), ledger.Key{1})).Proof)
-	})
-}
-
 // Both gateways are honest. One is two blocks behind, and the other is overloaded for three seconds.
 func TestAGatewayThatLagsCannotUnproveAnything(t *testing.T) {
 	const newcomer = 100
@@ -157,6 +128,16 @@ func TestACheckOfATransferThatWasPaidAtAnotherFeeIsHeldToWhatTheClientHasSeen(t 
 	})
 }
 
+func TestASavedHeightIsAFloorAndNoToken(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		behind := r.Gateway(having(r.Fork(r.Seal()), 1))
+		config := r.config(behind, r.Gateway(having(r.Network, r.Seal())))
+		config.Height = 2
+		require.EqualValues(r, 2, must(must(client.New(config)).Status(r.minute())).Height)
+		require.Empty(r, behind.Heard()[0].Header.Get(api.SeenHeader))
+	})
+}
+
 func TestCallsWithShortDeadlinesGetPastATokenFromTheFuture(t *testing.T) {
 	onPaper(t, func(r *rig) {
 		config := r.config(r.Gateway(having(r.Network, r.Seal())))
@@ -198,7 +179,8 @@ func TestATrueTokenIsNeverGivenUpForLessOfTheBaseChain(t *testing.T) {
 				if strings.HasSuffix(request.Header.Get(api.SeenHeader), "-9") {
 					return always(refusing(api.CodeBehind, ""))(w, request, honest)
 				}
-				return giving("0000000000000001-05")(w, request, honest)
+				w.Header().Set(api.SeenHeader, "0000000000000001-5")
+				return clienttest.Editing("/status", func(s *api.Status) { s.BaseLags = true })(w, request, honest)
 			}))
 			must(c.Status(r.minute()))
 			fresh.Play(always(hanging))
@@ -208,7 +190,7 @@ func TestATrueTokenIsNeverGivenUpForLessOfTheBaseChain(t *testing.T) {
 	}
 }
 
-// reading plays an honest gateway that has block 1, and so much of the base chain. It marks no token.
+// reading plays an honest gateway that has block 1, and so much of the base chain.
 func reading(r *rig, work int, status string) clienttest.Trick {
 	return readingAt(r, 1, work, 1, status)
 }
@@ -565,7 +547,7 @@ func TestAnEventFromTheFutureEndsNoStream(t *testing.T) {
 	}
 }
 
-func TestADeadGatewayHoldsUpNothingButTheBalanceOfAnAccountThatWasNeverPaid(t *testing.T) {
+func TestADeadGatewayHoldsUpNoCallAboutAnAccountThatWasNeverPaid(t *testing.T) {
 	onPaper(t, func(r *rig) {
 		r.SetPrices(0, 3)
 		c := r.connect(r.Gateway(always(hanging)), r.honest)

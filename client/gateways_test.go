@@ -100,6 +100,24 @@ func TestAPartnersKeyGoesToItsOwnGatewayAlone(t *testing.T) {
 	})
 }
 
+func TestAPartnersKeyIsNeverSentInTheClear(t *testing.T) {
+	genesis := ledgertest.NewSigners(0, 1).Genesis()
+	for gateway, isSafe := range map[string]bool{
+		"https://a.example": true, "http://127.0.0.1:80": true, "http://[::1]/": true, "http://localhost": true,
+		"http://a.example": false, "HTTP://a.example/": false, "http://10.0.0.1": false, "http://127.0.0.1.example": false,
+		"http://localhost@a.example": false,
+	} {
+		config := client.Config{Genesis: genesis, Gateways: []string{gateway}}
+		must(client.New(config))
+		config.PartnerKeys = map[string]string{gateway: "secret"}
+		if _, err := client.New(config); isSafe {
+			require.NoError(t, err)
+		} else {
+			require.ErrorContains(t, err, "could read its partner key", gateway)
+		}
+	}
+}
+
 // A flood answers every request with a body that has no end.
 type flood struct{ status, bytes int }
 

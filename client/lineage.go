@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/ledger"
@@ -94,15 +93,16 @@ func (config Config) supersedes(knowledge, saved []byte) bool {
 // proofs too.
 func (c *Client) Verifier() *ledger.Verifier { return c.verifier }
 
-// proving has a request's proof leave out the changes of signers that the client knows.
+// proving marks a request whose reply is a proof.
 func (c *Client) proving(r request) request {
-	known := c.verifier.KnownSigners()
-	switch {
-	case known == "":
-	case strings.Contains(r.path, "?"):
-		r.path += "&" + api.KnownSignersParam + "=" + known
-	default:
-		r.path += "?" + api.KnownSignersParam + "=" + known
+	r.proves = true
+	return c.withKnownSigners(r)
+}
+
+// withKnownSigners has a request's proof leave out the changes of signers that the client knows.
+func (c *Client) withKnownSigners(r request) request {
+	if known := c.verifier.KnownSigners(); known != "" {
+		return r.with(api.KnownSignersParam, known)
 	}
 	return r
 }
@@ -133,13 +133,4 @@ func (c *Client) checkHeader(text string) (*ledger.Header, error) {
 		return nil, err
 	}
 	return &proof.Header, c.verifier.Header(proof)
-}
-
-// checkCurrent refuses a checked header that is older than the floor, or than a change of signers. It comes after the
-// check of the proof: if a forger has raised the floor, the true switch in the proof is what shows it.
-func (c *Client) checkCurrent(header *ledger.Header, floor uint64) error {
-	if header.Height < floor {
-		return fmt.Errorf("its proof is from block %d, and block %d has been seen", header.Height, floor)
-	}
-	return c.verifier.CheckCurrent(header)
 }

@@ -195,7 +195,7 @@ func TestSettingsAreProvenByACurrentHeader(t *testing.T) {
 			c := r.connect(g)
 			require.EqualValues(r, 2, must(c.Settings(r.minute())).MinFee)
 			g.Play(clienttest.Editing("/settings", lie))
-			_, err := c.Settings(r.minute())
+			_, err := c.Settings(r.within(time.Second)) // so that no header is refused only for its date
 			require.Error(r, err, name)
 		}
 	})
@@ -397,6 +397,7 @@ func TestRetiredKeysCannotHaveTheListOfSwitchesAskForAnUpgrade(t *testing.T) {
 
 		r.SetSettings(func(s *ledger.Settings) { s.RuleVersion = 99 })
 		r.SetPrices(1, 0)
+		r.honest.Play(clienttest.Saying(map[string]any{"/settings": api.Settings{}})) // so only its list shows the new rules
 		_, err = r.connect(lagging, r.honest).NewestSwitches(r.minute())
 		require.ErrorIs(r, err, ledger.ErrUnknownRules, "the signers in office can")
 	})

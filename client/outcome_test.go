@@ -79,6 +79,7 @@ func TestNoncesBehindARefusedTailAreNotSent(t *testing.T) {
 
 func TestAGatewaysWordDecidesNothing(t *testing.T) {
 	onPaper(t, func(r *rig) {
+		r.Stalled = true // or lastChance would really expire
 		paid, rival := r.paying(0, 0), r.sign(0, ledger.Payment{To: shop, Amount: 6})
 		height := r.Seal(paid)
 		receipt := api.Receipt{Receipt: toHex(must(r.connect(r.honest).Receipt(r.minute(), r.id(paid), "")).Proof)}
@@ -210,15 +211,17 @@ func TestABalanceIsProvenAndNoOlderThanWhatTheClientHasSeen(t *testing.T) {
 		onPaper(t, func(r *rig) {
 			r.Seal()
 			stale, transfer := must(r.connect(r.honest).Account(r.minute(), dev(0))), r.paying(0, 0)
+			var clients []*client.Client
+			for _, lie := range []api.Account{{Proof: toHex(stale.Proof)}, {}} {
+				clients = append(clients, r.surveyed(r.saying(map[string]any{dev(0).String(): lie}), r.honest))
+			}
 			r.Seal(transfer)
-			for _, lie := range []api.Account{{}, {Proof: toHex(stale.Proof)}} {
-				c := r.connect(r.saying(map[string]any{dev(0).String(): lie}), r.honest)
+			for _, c := range clients {
 				see(r, c, transfer)
 				require.EqualValues(r, clienttest.Opening-5, must(c.Account(r.minute(), dev(0))).Balance, name)
 			}
 			_, err := r.connect(r.saying(map[string]any{dev(0).String(): api.Account{Balance: 7}})).Account(r.minute(), dev(0))
 			require.ErrorContains(r, err, "without a proof")
-			require.Zero(r, must(r.connect(r.honest).Account(r.minute(), ledger.Key{1})))
 		})
 	}
 }

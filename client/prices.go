@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/client/internal/decision"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -96,16 +97,20 @@ func (w *Wallet) checkReceivers(ctx context.Context, payments []Payment, signed 
 		}
 		reads.Go(func() error {
 			floor := w.client.prove(0)
-			_, err := call(ctx, w.client, request{path: "/v1/accounts/" + p.To.String(), paying: true}, func(account *api.Account) error {
+			// No account is ever closed, so an old answer shows one open as well as a new one does.
+			r := request{path: "/v1/accounts/" + p.To.String(), goal: decision.ProveAbsent, tokenless: true}.allowingStale()
+			_, err := callChecking(ctx, w.client, r, func(account *api.Account, s stamp) error {
 				switch {
 				case account.Balance != 0 || account.Nonce != 0:
 					return nil
 				case account.Height < floor:
 					return errLagging(floor)
+				case s.stale != nil:
+					return api.NewProblem(api.CodeBehind, "it does not know the receiver, but the chain may have gone on without it")
 				}
 				return errNoAccount
 			})
-			if errors.Is(err, errNoAccount) {
+			if errors.Is(err, ErrUnknownAccount) {
 				return fmt.Errorf("payment %d: %w: no gateway that answered knows %s, and a first payment must be at least %d", i+1, ErrBelowReserve, p.To.Address(), reserve)
 			}
 			if err == nil {

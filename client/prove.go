@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/client/internal/decision"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -26,7 +28,7 @@ const (
 // the header; the rest are proven by the block's transfers, or by receipts if that is cheaper. Those transfers also
 // confirm any others that they have, so that a payout in many batches fetches each block once.
 func (c *Client) proveConfirmed(ctx context.Context, claimed []*Outcome, others ...*Outcome) error {
-	receipt, err := c.receipt(ctx, claimed[0].ID, "", request{paying: true, mayBeLost: true})
+	receipt, err := c.receipt(ctx, claimed[0].ID, "", request{tokenless: true, goal: decision.Search})
 	if err != nil {
 		return err
 	}
@@ -61,8 +63,10 @@ func (c *Client) proveConfirmed(ctx context.Context, claimed []*Outcome, others 
 // that another transfer with that nonce is confirmed. A used nonce alone proves nothing, since this
 // very transfer may have used it.
 func (c *Client) proveRejected(ctx context.Context, sender ledger.Key, claimed []*Outcome) error {
-	account, _, err := c.account(ctx, sender, request{paying: true}) // a denial decides nothing, so it need not be unanimous
-	if err != nil || account.Proof == nil {
+	account, err := c.account(ctx, sender, request{goal: decision.ProveAbsent, tokenless: true}, anyAge)
+	if errors.Is(err, ErrUnknownAccount) {
+		return nil // which decides nothing
+	} else if err != nil {
 		return err
 	}
 	used := map[uint64][]*Outcome{}
@@ -112,7 +116,7 @@ func (c *Client) findUsers(ctx context.Context, sender ledger.Key, nonces map[ui
 	var skipped error // a hole that it has gone past
 	missing := len(nonces)
 	for page := 0; page < maxSearchPages && reached > lowest; page++ {
-		history, err := call[api.History](ctx, c, request{path: query.path(sender), paying: true, mayBeLost: true}, nil)
+		history, err := call[api.History](ctx, c, request{path: query.path(sender), tokenless: true, goal: decision.Search}, nil)
 		if hole := holeAt(err, Cursor{}); hole != nil && hole.FirstHeight > 1 && (query.ToHeight == 0 || hole.FirstHeight <= query.ToHeight) {
 			skipped, query.ToHeight, query.Cursor = err, hole.FirstHeight-1, ""
 			continue

@@ -218,12 +218,12 @@ func (q *queue) finish(b *batch) {
 // soon as there is news, so in an outage this costs no time and spares the gateways most of the retries.
 func (q *queue) exchange(ctx context.Context, b *batch) (a answer, err error) {
 	c, terms := q.client, b.tickets[0].terms
-	r := request{path: "/v1/transfers/batch", body: batchBody(b.transfers), extra: time.Duration(len(b.transfers)) * timePerTransfer, paying: true}
+	r := request{path: "/v1/transfers/batch", body: batchBody(b.transfers), extra: time.Duration(len(b.transfers)) * timePerTransfer, tokenless: true}
 	if terms.wait {
 		r = r.waiting(Confirmed, c.config.Patience<<(terms.misses/2))
 		if !q.proofTooLong.Swap(false) {
 			r.path += "&proof=true"
-			r = c.proving(r)
+			r = c.withKnownSigners(r)
 		}
 	}
 	var reply api.BatchReply
@@ -242,7 +242,7 @@ func (q *queue) exchange(ctx context.Context, b *batch) (a answer, err error) {
 		return a, later(errOverloaded, overloadRest)
 	}
 	a.results = reply.Results
-	a.receipts, err = c.checkAttached(reply.Bundle, len(b.transfers))
+	a.receipts, err = c.checkAttached(ctx, reply.Bundle, len(b.transfers))
 	if err != nil { // the results say which receipts to fetch instead
 		_ = c.report(ctx, q.gateway, err)
 	}
@@ -250,9 +250,12 @@ func (q *queue) exchange(ctx context.Context, b *batch) (a answer, err error) {
 }
 
 // checkAttached returns what the bundle in a reply proves, by id.
-func (c *Client) checkAttached(text string, sent int) (map[ledger.Hash]*Receipt, error) {
+func (c *Client) checkAttached(ctx context.Context, text string, sent int) (map[ledger.Hash]*Receipt, error) {
 	if text == "" {
 		return nil, nil
+	}
+	if err := c.survey.await(ctx, 0); err != nil { // only now, so that a refusal is acted on at once
+		return nil, err
 	}
 	bundle, err := fromHex(text, ledger.ParseBundle)
 	if err != nil {

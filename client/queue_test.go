@@ -205,7 +205,7 @@ func TestASenderMovesWholeAndAtOnce(t *testing.T) {
 		dying, third := r.Gateway(onPosts(hanging)), r.Gateway(nil)
 		time.AfterFunc(time.Second, func() { dying.Play(losingPosts) })
 		require.Less(r, r.stream(r.wallet(dying, r.honest, third), 150, 10*time.Millisecond), 1200*time.Millisecond)
-		require.Empty(r, third.Heard())
+		require.Empty(r, unsurveyed(third))
 	})
 }
 
@@ -217,7 +217,7 @@ func TestASenderThatIsBeingServedStaysThoughOneOfItsWaitsRunsOut(t *testing.T) {
 		ahead.Go(func() { assert.True(r, r.submit(c, r.sign(0, ledger.Payment{To: shop, Amount: 5, Nonce: 20})).Paid()) })
 		r.stream(c.NewWallet(ledger.DevKey(0), nil), 20, time.Second)
 		ahead.Wait()
-		require.Empty(r, other.Heard())
+		require.Empty(r, unsurveyed(other))
 	})
 }
 

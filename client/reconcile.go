@@ -46,7 +46,7 @@ func (w *Wallet) CheckStore(ctx context.Context) error {
 	if w.badKey != nil {
 		return w.badKey
 	}
-	if err := w.refresh(ctx, time.Now()); err != nil {
+	if err := w.refresh(ctx, time.Now()); err != nil && !errors.Is(err, ErrUnknownAccount) {
 		return err
 	}
 	return w.checkStore(ctx)

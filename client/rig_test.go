@@ -59,6 +59,13 @@ func (r *rig) connect(gateways ...*clienttest.Gateway) *client.Client {
 	return must(client.New(r.config(gateways...)))
 }
 
+// surveyed returns a client that has already asked every gateway for its newest block.
+func (r *rig) surveyed(gateways ...*clienttest.Gateway) *client.Client {
+	c := r.connect(gateways...)
+	must(c.Settings(r.minute()))
+	return c
+}
+
 func (r *rig) within(d time.Duration) context.Context {
 	ctx, cancel := context.WithTimeout(r.Context(), d)
 	r.Cleanup(cancel)
@@ -110,6 +117,15 @@ func (r *rig) received() uint64 {
 // posts returns the requests that carried transfers to a gateway.
 func posts(g *clienttest.Gateway) []clienttest.Exchange {
 	return slices.DeleteFunc(g.Heard(), func(e clienttest.Exchange) bool { return e.Method != http.MethodPost })
+}
+
+// unsurveyed returns what a gateway was asked, but for the surveys that go to every gateway.
+func unsurveyed(g *clienttest.Gateway) []clienttest.Exchange {
+	return slices.DeleteFunc(g.Heard(), func(e clienttest.Exchange) bool { return isSurvey(e.Request) })
+}
+
+func isSurvey(request *http.Request) bool {
+	return request.URL.Path == "/v1/settings" && request.URL.Query().Has(api.AllowStale)
 }
 
 // carried returns the transfers of a post.

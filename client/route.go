@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/client/internal/decision"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -149,7 +150,8 @@ func (r *route) move(from *stop) {
 func (r *route) post(ctx context.Context, p posting) (answer, *stop, error) {
 	c := r.client
 	var last error
-	for failures := 0; ctx.Err() == nil; {
+	round := decision.Round{Gateways: len(c.queues)}
+	for laps := 0; ctx.Err() == nil; {
 		at, misses := r.now()
 		if r.hasOutstayed(at, p) {
 			r.move(at)
@@ -158,18 +160,30 @@ func (r *route) post(ctx context.Context, p posting) (answer, *stop, error) {
 		p.misses = max(p.misses, misses)
 		q := c.queues[at.gateway%uint64(len(c.queues))]
 		a, err := r.postAt(ctx, at, q, p)
-		if err == nil {
-			return a, at, nil
-		}
-		if !errors.Is(err, errMoved) && (ctx.Err() == nil || last == nil) {
+		if err != nil && !errors.Is(err, errMoved) && (ctx.Err() == nil || last == nil) {
 			last = c.report(ctx, q.gateway, err)
 		}
-		if ctx.Err() != nil || asksToWait(err) && r.bearsOverload() {
-			continue // the queue waits as long as it was told to
+		if err != nil && ctx.Err() != nil {
+			break
 		}
-		r.move(at)
-		if failures++; failures%len(c.queues) == 0 {
-			c.pause(ctx, failures/len(c.queues)-1)
+		reply := classify(err)
+		if asksToWait(err) && r.bearsOverload() {
+			reply.Kind = decision.Early // the queue waits as long as it was told to
+		}
+		round.Replies = append(round.Replies, reply)
+		switch action, _ := decision.Next(decision.Pay, round); action {
+		case decision.Accept:
+			return a, at, nil
+		case decision.Fail:
+			return answer{}, nil, last
+		case decision.AskAgain:
+			round.Replies = round.Replies[:len(round.Replies)-1]
+		case decision.AskNext:
+			r.move(at)
+		case decision.Pause:
+			r.move(at)
+			c.pause(ctx, laps)
+			round.Replies, laps = nil, laps+1
 		}
 	}
 	return answer{}, nil, unanswered(ctx, last)

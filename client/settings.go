@@ -1,28 +1,32 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
+	"errors"
 	"fmt"
 
 	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/client/internal/decision"
 	"github.com/tallyport/quillway/ledger"
 )
 
-// Settings returns the network's settings, proven by their hash in a header no older than any that this
-// client has been shown.
+// Settings returns the network's settings, proven by their hash in a header that is as recent as that of Account.
 func (c *Client) Settings(ctx context.Context) (settings *ledger.Settings, err error) {
 	var header *ledger.Header
 	floor := c.prove(0)
-	_, err = call(ctx, c, c.proving(request{path: "/v1/settings?proof=true", unanimous: true}), func(reply *api.Settings) (err error) {
+	_, err = callChecking(ctx, c, c.proving(request{path: "/v1/settings?proof=true", goal: decision.Fetch}), func(reply *api.Settings, s stamp) (err error) {
 		header, err = c.checkHeader(reply.Proof)
-		if err == nil {
-			err = c.checkCurrent(header, floor)
+		if err != nil {
+			return err
 		}
-		if err == nil {
-			settings, err = c.checkSettings(reply, header.NextSettings)
+		age := c.checkCurrent(header, floor, s, c.oldestProof())
+		if errors.Is(age, errOutdated) {
+			return age
 		}
-		return err
+		settings, err = c.checkSettings(reply, header.NextSettings)
+		return cmp.Or(err, age)
 	})
 	if err != nil {
 		return nil, err
@@ -42,7 +46,7 @@ func (c *Client) settingsAt(ctx context.Context, height uint64, hash ledger.Hash
 	if founding := &c.config.Genesis.Settings; hash == founding.Hash() {
 		return founding, nil
 	}
-	_, err = call(ctx, c, request{path: fmt.Sprintf("/v1/settings?height=%d", height), paying: true}, func(reply *api.Settings) (err error) {
+	_, err = call(ctx, c, request{path: fmt.Sprintf("/v1/settings?height=%d", height), tokenless: true}, func(reply *api.Settings) (err error) {
 		settings, err = c.checkSettings(reply, hash)
 		return err
 	})

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/client/internal/decision"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -52,7 +53,7 @@ func (c *Client) check(ctx context.Context, t ledger.Transfer, paying bool) (Out
 
 func (c *Client) checkOnce(ctx context.Context, t ledger.Transfer, paying bool) (Outcome, error) {
 	outcome := c.newOutcome(t)
-	receipt, err := c.receipt(ctx, outcome.ID, "", request{paying: paying, mayBeLost: true})
+	receipt, err := c.receipt(ctx, outcome.ID, "", request{tokenless: paying, goal: decision.Search})
 	if err == nil {
 		outcome.confirm(receipt)
 	} else if isRefusal(err) || isUnavailable(err) {
@@ -217,7 +218,7 @@ func (c *Client) decide(ctx context.Context, batch, unsent []*Outcome, a answer,
 // explain gives an error as the reason for those still pending, unless they have a better one.
 func explain(outcomes []*Outcome, err error) {
 	for _, o := range pendingOf(outcomes) {
-		if err != nil && o.Reason == "" {
+		if mustStop(err) || err != nil && o.Reason == "" {
 			o.Reason = err.Error()
 		}
 	}
@@ -235,7 +236,7 @@ func (c *Client) settle(ctx context.Context, outcomes []*Outcome, goal Status) {
 	for _, block := range blocks {
 		for misses := 0; ctx.Err() == nil && c.verifier.Err() == nil && !block[0].Status.Reached(goal); misses++ {
 			began := time.Now()
-			if receipt, err := c.receipt(ctx, block[0].ID, goal, request{paying: true}); err == nil {
+			if receipt, err := c.receipt(ctx, block[0].ID, goal, request{tokenless: true}); err == nil {
 				for _, o := range block {
 					o.confirm(receipt)
 				}

@@ -37,7 +37,7 @@ func TestAnEqualEarlierPaymentNeverPassesForThisOne(t *testing.T) {
 			r.pays(r.connect(first).NewWallet(ledger.DevKey(0), r.store()), rent)
 			time.Sleep(10 * time.Second)
 
-			wallet := r.connect(second, r.honest).NewWallet(ledger.DevKey(0), r.store())
+			wallet := r.connect(second).NewWallet(ledger.DevKey(0), r.store())
 			wallet.ShareKey()
 			rent.Fee = fee
 			outcome := r.send(wallet, rent)

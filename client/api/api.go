@@ -9,10 +9,6 @@ package api
 // sends it back is never answered from an older state, on any gateway.
 const SeenHeader = "Quillway-Seen"
 
-// CurrentHeader is "false" on an answer about the present state from a gateway
-// that may have been left behind. Another gateway may have a newer one.
-const CurrentHeader = "Quillway-Current"
-
 // MaxBatch is the most transfers that one batch may hold.
 const MaxBatch = 8192
 

@@ -31,8 +31,7 @@ func HeightOf(eventID string) uint64 {
 // A token that is empty or not understood counts as the oldest.
 func Newer(a, b string) string {
 	// A token is the height in 16 hex digits, a dash, and the base work in hex
-	// with no leading zeros. A zero before the work marks the token of a client
-	// that no current gateway has answered yet, so any other token removes it.
+	// with no leading zeros. A saved token may have one, which means nothing.
 	const split = 17
 	switch {
 	case len(b) < split:
@@ -43,12 +42,8 @@ func Newer(a, b string) string {
 		return max(a, b)
 	}
 	work, other := strings.TrimPrefix(a[split:], "0"), strings.TrimPrefix(b[split:], "0")
-	isPlain := work != "" && work == a[split:] || other != "" && other == b[split:]
 	if len(other) > len(work) || len(other) == len(work) && other > work {
 		work = other
-	}
-	if !isPlain {
-		work = "0" + work
 	}
 	return max(a[:split], b[:split]) + work
 }

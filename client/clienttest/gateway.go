@@ -43,7 +43,7 @@ func (n *Network) Gateway(trick Trick) *Gateway {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	host := fmt.Sprint("gateway-", len(n.gateways))
-	n.gateways[host] = &Gateway{URL: "http://" + host, trick: trick}
+	n.gateways[host] = &Gateway{URL: "https://" + host, trick: trick}
 	return n.gateways[host]
 }
 

@@ -32,6 +32,9 @@ type Network struct {
 	Interval time.Duration
 	// Skew is how far the dates of blocks are ahead of the clients' clock.
 	Skew time.Duration
+	// Stalled stops the empty block that a read of a balance or the settings brings about when the last block is 10 s old.
+	// A Fork begins stalled.
+	Stalled bool
 
 	mu       sync.Mutex
 	tip      *ledger.Tip
@@ -68,6 +71,7 @@ func New(signers *ledgertest.Signers, empty ...ledger.Key) *Network {
 		opening = append(opening, account{key: key})
 	}
 	genesis := signers.Genesis()
+	genesis.TimeMillis = uint64(time.Now().UnixMilli())
 	_, root := opening.prove(0)
 	genesis.Opening = ledger.Opening{Accounts: uint64(len(opening)), Supply: Funded * Opening, Root: root}
 	return &Network{
@@ -138,7 +142,7 @@ func (n *Network) Fork(height uint64) *Network {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	fork := &Network{
-		Genesis: n.Genesis, tip: n.Genesis.Tip(), signers: n.signers, blocks: slices.Clone(n.blocks[:height+1]),
+		Genesis: n.Genesis, Stalled: true, tip: n.Genesis.Tip(), signers: n.signers, blocks: slices.Clone(n.blocks[:height+1]),
 		sealedAt: time.Now(), places: maps.Clone(n.places), gateways: map[string]*Gateway{},
 	}
 	maps.DeleteFunc(fork.places, func(_ ledger.Hash, at place) bool { return at.height > height })

@@ -19,6 +19,9 @@ import (
 // tick is how often a waiting request looks for news.
 const tick = 10 * time.Millisecond
 
+// maxTipAge is the age at which clients begin to doubt a proof.
+const maxTipAge = 10 * time.Second
+
 var errNotFound = api.NewProblem(api.CodeNotFound, "there is no such thing")
 
 // ServeHTTP is an honest gateway, with the routes that the shipped clients use but for the stream of events.
@@ -146,7 +149,19 @@ func (n *Network) result(t ledger.Transfer) api.Result {
 	return api.Result{ID: id.String(), Code: code, Retry: &api.NewProblem(code, "").Retry, Detail: code}
 }
 
+// keepTime adds an empty block if the last is old. Real networks make one in each interval, and clients take no old proof
+// for the present. This one makes them only when they are needed, so that most tests know every height.
+func (n *Network) keepTime() {
+	if !n.Stalled && time.Now().Add(n.Skew).Sub(n.tip.Time()) > maxTipAge {
+		held := n.pool
+		n.pool = nil
+		n.seal(nil)
+		n.pool = held
+	}
+}
+
 func (n *Network) account(key ledger.Key, query url.Values) api.Account {
+	n.keepTime()
 	a := n.state().get(key)
 	reply := api.Account{Balance: a.balance, Nonce: a.nonce, Height: n.tip.Height}
 	if position := n.state().find(key); position >= 0 && query.Get("proof") == "true" {
@@ -189,6 +204,7 @@ func (n *Network) proveHeader(height uint64, query url.Values) string {
 }
 
 func (n *Network) settings(query url.Values) any {
+	n.keepTime()
 	height, settings := cmp.Or(number(query.Get("height")), n.tip.Height+1), &n.Genesis.Settings
 	if height > n.tip.Height+1 {
 		return errNotFound

@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -124,7 +125,9 @@ func TestThePythonClientBelievesNoGatewayAboutAPayment(t *testing.T) {
 	require.NoError(t, err)
 	balance := func(key ledger.Key) int {
 		account, err := c.Account(t.Context(), key)
-		require.NoError(t, err)
+		if !errors.Is(err, client.ErrUnknownAccount) {
+			require.NoError(t, err)
+		}
 		return int(account.Balance)
 	}
 	// pay reports whether the client says that it has paid, through a gateway that edits its replies to one path.
@@ -219,6 +222,11 @@ func TestThePythonClientFailsSafelyAtAHostileGateway(t *testing.T) {
 		status, output := payThrough(t, python, clienttest.New(nil), twice, clienttest.Saying(nil))
 		require.Equal(t, 2, status)
 		require.Contains(t, output, "do not pay again")
+	})
+	t.Run("it says that the gateway does not know the account", func(t *testing.T) {
+		status, output := payThrough(t, python, clienttest.New(nil), "pass", clienttest.Saying(map[string]any{"": api.Account{}}))
+		require.Equal(t, 1, status)
+		require.Contains(t, output, "the gateway does not know qw1")
 	})
 	t.Run("it shows no control character", func(t *testing.T) {
 		status, output := payThrough(t, python, clienttest.New(nil), "pass", func(w http.ResponseWriter, _ *http.Request, _ http.Handler) bool {

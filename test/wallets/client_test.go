@@ -265,7 +265,8 @@ func falseBalance(r *rig, me uint64) {
 		must(c.Receipt(r.ctx, paid.ID, client.Confirmed))
 		require.Equal(r, r.opening()-1, must(c.Account(r.ctx, dev(me))).Balance)
 	}
-	require.Equal(r, client.Account{}, must(r.honest.Account(r.ctx, ledger.Key{1})))
+	_, err := r.honest.Account(r.ctx, ledger.Key{1})
+	require.ErrorIs(r, err, client.ErrUnknownAccount)
 }
 
 func swallowing(r *rig, me uint64) {

@@ -66,7 +66,7 @@ func (l *link) RoundTrip(request *http.Request) (*http.Response, error) {
 		try.Answer = history.Answer{Status: api.Pending, CutOff: true}
 	}
 	if m, ok := request.Context().Value(meterKey{}).(*meter); ok {
-		m.add(try, len(request.URL.RequestURI())+int(request.ContentLength)+len(body))
+		m.add(try, isSurvey(request), len(request.URL.RequestURI())+int(request.ContentLength)+len(body))
 	}
 	return response, err
 }
@@ -117,10 +117,19 @@ func (m *meter) watch(ctx context.Context) context.Context {
 	return context.WithValue(ctx, meterKey{}, m)
 }
 
-func (m *meter) add(try history.Try, bytes int) {
+// isSurvey reports whether a request is one that a client sends to every gateway, to hear who the signers are. It
+// costs the call time and bytes, but is no try at the call's own question.
+func isSurvey(request *http.Request) bool {
+	return request.URL.Path == "/v1/settings" && request.URL.Query().Has(api.AllowStale)
+}
+
+func (m *meter) add(try history.Try, isSurvey bool, bytes int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.via, m.requests, m.bytes = try.Via, m.requests+1, m.bytes+bytes
+	if m.requests, m.bytes = m.requests+1, m.bytes+bytes; isSurvey {
+		return
+	}
+	m.via = try.Via
 	if try.Answer != (history.Answer{}) && len(m.failed) < maxTries-1 {
 		m.failed = append(m.failed, try)
 	}

@@ -242,10 +242,10 @@ func (d *devices) read(ctx context.Context, record *history.Record, account uint
 	answer := history.Answer{Height: proven.Height, Balance: proven.Balance, Nonce: proven.Nonce}
 	if problem, ok := errors.AsType[*api.Problem](err); ok {
 		answer = history.Answer{Code: problem.Code, Retry: problem.Retry}
+	} else if errors.Is(err, client.ErrUnknownAccount) { // which has no height for the audit to look at
+		answer = history.Answer{Code: api.CodeNotFound}
 	} else if err != nil {
 		answer = history.Answer{Code: history.CodeTimeout, Retry: true}
-	} else if proven.Proof == nil { // which has no height for the audit to look at
-		answer = history.Answer{Code: api.CodeNotFound}
 	}
 	m.fill(record, answer, d.nowUs(), false)
 }

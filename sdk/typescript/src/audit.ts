@@ -3,7 +3,7 @@
 import type * as api from "./api.js";
 import { demand, equal, fromHex, InvalidError, Reader, toHex } from "./codec.js";
 import { within } from "./deadline.js";
-import { isRefusal, isUnavailable, NETWORK_ACCOUNT, ProblemError } from "./gateways.js";
+import { isRefusal, isUnavailable, ProblemError } from "./errors.js";
 import {
   after,
   BUNDLE_TRANSFERS,
@@ -18,11 +18,28 @@ import {
   NoOpeningError,
   OmissionError,
 } from "./incoming.js";
-import { parseAddress, toAddress } from "./keys.js";
+import { NETWORK_ACCOUNT, parseAddress, toAddress } from "./keys.js";
 import { readAccountProof } from "./proofs.js";
 import { accountPath, type Prover } from "./prover.js";
-import type { Movement } from "./statement.js";
 import { type Account, checkAccount, type Receipt } from "./verifier.js";
+
+/** One line of a statement. It changes the balance by `in - out - fee`. */
+export interface Movement {
+  /** `self` is a payment to the account itself, and `fees` its share of those of a block that it produced. */
+  kind: "received" | "sent" | "self" | "fees";
+  timeMs: number;
+  height: number;
+  in: bigint;
+  out: bigint;
+  /** What this account paid. */
+  fee: bigint;
+  /** After it. */
+  balance: bigint;
+  /** These are absent for `fees`. */
+  id?: string;
+  counterparty?: string;
+  memo?: Uint8Array;
+}
 
 /** An audit holds at most so many receipts, or else movements without their receipts, before it gives them on. */
 const MAX_HELD_RECEIPTS = 1 << 15;
@@ -88,7 +105,11 @@ export async function knownBefore(
   const { dev, root } = prover.genesis.file.opening;
   if (!isInGenesis(prover, latest)) return beginning(0n);
   if (dev) return beginning(dev.balance);
-  const request = { path: `${accountPath(address)}/opening`, paying: true, unanimous: patient, mayBeLost: !patient };
+  const request = {
+    path: `${accountPath(address)}/opening`,
+    tokenless: true,
+    goal: patient ? "fetch" : "search",
+  } as const;
   const check = ({ proof }: api.Opening) =>
     beginning(checkAccount(Reader.whole(fromHex(proof), readAccountProof), fromHex(root), address).balance);
   return prover.gateways.call(request, signal, check).catch((error) => {

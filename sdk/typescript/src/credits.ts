@@ -30,9 +30,9 @@ export async function* credits(prover: Prover, address: string, from: Cursor, wa
   };
 
   for (;;) {
-    const latest = (await prover.account(address, true, signal)) as Proven;
-    if (latest.proof && audit.at.height === 0) await begin(latest);
-    while (latest.proof && compare(audit.at, latest.next) < 0) {
+    const latest = await prover.accountIfKnown(address, signal);
+    if (latest && audit.at.height === 0) await begin(latest);
+    while (latest && compare(audit.at, latest.next) < 0) {
       const { entries, hole } = await audit.next(latest, signal).catch(async (error) => {
         if (error instanceof EarlyHoleError) passEarlyHole(latest);
         else if (error instanceof CursorError && isKnown(from)) {

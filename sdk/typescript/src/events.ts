@@ -3,7 +3,9 @@ import { createParser, type EventSourceMessage } from "eventsource-parser";
 import type * as api from "./api.js";
 import { toHex } from "./codec.js";
 import { Watchdog } from "./deadline.js";
-import { type Gateways, isBehind, isRefusal, ProblemError, readText, retryAt, TokenDoubt } from "./gateways.js";
+import { isBehind, isRefusal, ProblemError, retryAt } from "./errors.js";
+import { type Gateways, readText, SEEN_HEADER } from "./gateways.js";
+import { TokenDoubt } from "./tokens.js";
 import { parseAddress } from "./keys.js";
 
 /** A switch block of the largest signer set, in hex, with room to spare. */
@@ -41,7 +43,7 @@ export async function* resume(
   const { accounts = [], from, signal } = subscription;
   const query = new URLSearchParams(accounts.map((address) => ["account", toHex(parseAddress(address))]));
   if (from) query.set("from", String(from));
-  gateways.restoreToken(subscription.after?.split(".", 1)[0] ?? "");
+  gateways.tokens.restore(subscription.after?.split(".", 1)[0] ?? "");
   // `before` is where the last gateway that gave events began.
   let [after, before, doubt] = [subscription.after, subscription.after, new TokenDoubt(gateways)];
   const notBefore = gateways.urls.map(() => -Infinity);
@@ -55,20 +57,24 @@ export async function* resume(
     const own = await doubt.test(i, signal);
     const token = doubt.tokenAfter(i, own);
     // The id's own token may be from the future too.
-    const start = token ? after?.replace(/^[^.]*/, token.text) : after;
+    const start = token ? after?.replace(/^[^.]*/, token) : after;
     if (start) query.set("last_event_id", start);
     else query.delete("last_event_id");
     let delivered = false;
     const watchdog = new Watchdog(signal, gateways.patienceMs);
     try {
       const response = await gateways.open(i, { path: `/v1/events?${query}`, token }, watchdog.signal);
+      gateways.tokens.keep(response.headers.get(SEEN_HEADER) ?? "");
       watchdog.reset(silenceMs);
       for await (const event of readEvents(response)) {
         [after, delivered] = [event.id, true];
         // An id begins with a token, so that no read after the event is answered from an older state.
-        gateways.keepToken(event.id.split(".", 1)[0]!);
+        gateways.tokens.keep(event.id.split(".", 1)[0]!);
         const { status, height } = (event.data ?? {}) as Partial<api.Block>;
-        gateways.noteShown(event.name === "final" ? "final" : event.name === "anchor" ? "anchored" : status, height);
+        gateways.tokens.noteShown(
+          event.name === "final" ? "final" : event.name === "anchor" ? "anchored" : status,
+          height,
+        );
         failures = 0;
         refusers.clear();
         watchdog.reset(Infinity);

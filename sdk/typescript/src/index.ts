@@ -2,18 +2,21 @@
 // anything that can be proven. docs/wallets is the guide.
 
 export type * as api from "./api.js";
+export type { Movement } from "./audit.js";
 export { type BaseChain, baseHeaders, baseNode, checkpoints } from "./base.js";
-export { Client, type ClientConfig, type HistoryQuery, type IncomingOptions } from "./client.js";
+export { Client, type ClientConfig, type HistoryQuery, type IncomingOptions, type ReadOptions } from "./client.js";
 export { fromHex, InvalidError, toHex } from "./codec.js";
 export type { Deadline } from "./deadline.js";
 export type { Event, Subscription } from "./events.js";
-export { type GatewayConfig, isNotFound, newerToken, ProblemError, UnreachableError } from "./gateways.js";
+export { isNotFound, ProblemError, UnknownAccountError, UnreachableError } from "./errors.js";
+export { type GatewayConfig, type Stale } from "./gateways.js";
+export { newerToken } from "./tokens.js";
 export { Genesis, type GenesisFile } from "./genesis.js";
 export { type Cursor, HoleError, NoOpeningError, OmissionError } from "./incoming.js";
 export { parseAddress, PrivateKey, type Signer, toAddress, webCryptoSigner } from "./keys.js";
 export { ConflictError, RetiredError, type SignerCache, UnknownRulesError, type VerifierConfig } from "./lineage.js";
 export { type Outcome, reached, type SendOptions, type Status } from "./outcome.js";
-export type { Movement, Period, Statement, StatementOptions } from "./statement.js";
+export type { Period, Statement, StatementOptions } from "./statement.js";
 export type { Settings } from "./settings.js";
 export { browserSignerCache, BrowserStore, MemoryStore, type Signed, type Store } from "./store.js";
 export { StoreBehindError } from "./tally.js";

@@ -3,7 +3,7 @@ import { bytesToNumberLE } from "@noble/curves/utils.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bech32m } from "@scure/base";
 
-import { demand, fromHex, InvalidError, utf8 } from "./codec.js";
+import { demand, fromHex, InvalidError, toHex, utf8 } from "./codec.js";
 
 const PREFIX = "qw";
 
@@ -97,3 +97,5 @@ export async function verifyQuickly(key: Uint8Array, message: Uint8Array, signat
   }
   return verifySignature(key, message, signature);
 }
+
+export const NETWORK_ACCOUNT = toHex(utf8("quillway/network-account")).padEnd(64, "0");

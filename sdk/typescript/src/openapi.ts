@@ -1116,6 +1116,8 @@ export interface operations {
                 proof?: boolean;
                 /** @description The hash of the settings that you have. With proof=true, the reply then brings any others that are in force, which saves a wallet a request. */
                 known_settings?: string;
+                /** @description Answer even if too few signers vouch for this gateway. The answer is still never older than the token. */
+                allow_stale?: boolean;
             };
             header?: {
                 /** @description The token of the last reply. The answer is never from an older state. */
@@ -1132,10 +1134,10 @@ export interface operations {
             /** @description OK */
             200: {
                 headers: {
-                    /** @description If false, another gateway may have a newer answer. */
-                    "Quillway-Current"?: string;
                     /** @description Send it with the next request. */
                     "Quillway-Seen"?: string;
+                    /** @description height=N, age_ms=M if too few signers vouch for the answer: the gateway's height, and how long ago it was last known to be current. */
+                    "Quillway-Stale"?: string;
                     [name: string]: unknown;
                 };
                 content: {
@@ -1147,6 +1149,8 @@ export interface operations {
                 headers: {
                     /** @description Send it with the next request. */
                     "Quillway-Seen"?: string;
+                    /** @description height=N, age_ms=M if too few signers vouch for the answer: the gateway's height, and how long ago it was last known to be current. */
+                    "Quillway-Stale"?: string;
                     [name: string]: unknown;
                 };
                 content: {
@@ -1157,7 +1161,10 @@ export interface operations {
     };
     getOpening: {
         parameters: {
-            query?: never;
+            query?: {
+                /** @description Answer even if too few signers vouch for this gateway. The answer is still never older than the token. */
+                allow_stale?: boolean;
+            };
             header?: {
                 /** @description The token of the last reply. The answer is never from an older state. */
                 "Quillway-Seen"?: string;
@@ -1173,10 +1180,10 @@ export interface operations {
             /** @description OK */
             200: {
                 headers: {
-                    /** @description If false, another gateway may have a newer answer. */
-                    "Quillway-Current"?: string;
                     /** @description Send it with the next request. */
                     "Quillway-Seen"?: string;
+                    /** @description height=N, age_ms=M if too few signers vouch for the answer: the gateway's height, and how long ago it was last known to be current. */
+                    "Quillway-Stale"?: string;
                     [name: string]: unknown;
                 };
                 content: {
@@ -1188,6 +1195,8 @@ export interface operations {
                 headers: {
                     /** @description Send it with the next request. */
                     "Quillway-Seen"?: string;
+                    /** @description height=N, age_ms=M if too few signers vouch for the answer: the gateway's height, and how long ago it was last known to be current. */
+                    "Quillway-Stale"?: string;
                     [name: string]: unknown;
                 };
                 content: {
@@ -1211,6 +1220,8 @@ export interface operations {
                 limit?: number;
                 /** @description Only blocks that have reached this status. Beyond confirmed, each comes with its anchor. */
                 status?: "confirmed" | "anchored" | "final";
+                /** @description Answer even if too few signers vouch for this gateway. The answer is still never older than the token. */
+                allow_stale?: boolean;
             };
             header?: {
                 /** @description The token of the last reply. The answer is never from an older state. */
@@ -1227,10 +1238,10 @@ export interface operations {
             /** @description OK */
             200: {
                 headers: {
-                    /** @description If false, another gateway may have a newer answer. */
-                    "Quillway-Current"?: string;
                     /** @description Send it with the next request. */
                     "Quillway-Seen"?: string;
+                    /** @description height=N, age_ms=M if too few signers vouch for the answer: the gateway's height, and how long ago it was last known to be current. */
+                    "Quillway-Stale"?: string;
                     [name: string]: unknown;
                 };
                 content: {
@@ -1242,6 +1253,8 @@ export interface operations {
                 headers: {
                     /** @description Send it with the next request. */
                     "Quillway-Seen"?: string;
+                    /** @description height=N, age_ms=M if too few signers vouch for the answer: the gateway's height, and how long ago it was last known to be current. */
+                    "Quillway-Stale"?: string;
                     [name: string]: unknown;
                 };
                 content: {
@@ -1269,6 +1282,8 @@ export interface operations {
                 cursor?: string;
                 /** @description The most entries to give. */
                 limit?: number;
+                /** @description Answer even if too few signers vouch for this gateway. The answer is still never older than the token. */
+                allow_stale?: boolean;
             };
             header?: {
                 /** @description The token of the last reply. The answer is never from an older state. */
@@ -1285,10 +1300,10 @@ export interface operations {
             /** @description OK */
             200: {
                 headers: {
-                    /** @description If false, another gateway may have a newer answer. */
-                    "Quillway-Current"?: string;
                     /** @description Send it with the next request. */
                     "Quillway-Seen"?: string;
+                    /** @description height=N, age_ms=M if too few signers vouch for the answer: the gateway's height, and how long ago it was last known to be current. */
+                    "Quillway-Stale"?: string;
                     [name: string]: unknown;
                 };
                 content: {
@@ -1300,6 +1315,8 @@ export interface operations {
                 headers: {
                     /** @description Send it with the next request. */
                     "Quillway-Seen"?: string;
+                    /** @description height=N, age_ms=M if too few signers vouch for the answer: the gateway's height, and how long ago it was last known to be current. */
+                    "Quillway-Stale"?: string;
                     [name: string]: unknown;
                 };
                 content: {
@@ -1313,6 +1330,8 @@ export interface operations {
             query?: {
                 /** @description How many heights to go back. */
                 limit?: number;
+                /** @description Answer even if too few signers vouch for this gateway. The answer is still never older than the token. */
+                allow_stale?: boolean;
             };
             header?: {
                 /** @description The token of the last reply. The answer is never from an older state. */
@@ -1326,10 +1345,10 @@ export interface operations {
             /** @description OK */
             200: {
                 headers: {
-                    /** @description If false, another gateway may have a newer answer. */
-                    "Quillway-Current"?: string;
                     /** @description Send it with the next request. */
                     "Quillway-Seen"?: string;
+                    /** @description height=N, age_ms=M if too few signers vouch for the answer: the gateway's height, and how long ago it was last known to be current. */
+                    "Quillway-Stale"?: string;
                     [name: string]: unknown;
                 };
                 content: {
@@ -1341,6 +1360,8 @@ export interface operations {
                 headers: {
                     /** @description Send it with the next request. */
                     "Quillway-Seen"?: string;
+                    /** @description height=N, age_ms=M if too few signers vouch for the answer: the gateway's height, and how long ago it was last known to be current. */
+                    "Quillway-Stale"?: string;
                     [name: string]: unknown;
                 };
                 content: {
@@ -1356,6 +1377,8 @@ export interface operations {
                 before?: number;
                 /** @description The most entries to give. */
                 limit?: number;
+                /** @description Answer even if too few signers vouch for this gateway. The answer is still never older than the token. */
+                allow_stale?: boolean;
             };
             header?: {
                 /** @description The token of the last reply. The answer is never from an older state. */
@@ -1369,10 +1392,10 @@ export interface operations {
             /** @description OK */
             200: {
                 headers: {
-                    /** @description If false, another gateway may have a newer answer. */
-                    "Quillway-Current"?: string;
                     /** @description Send it with the next request. */
                     "Quillway-Seen"?: string;
+                    /** @description height=N, age_ms=M if too few signers vouch for the answer: the gateway's height, and how long ago it was last known to be current. */
+                    "Quillway-Stale"?: string;
                     [name: string]: unknown;
                 };
                 content: {
@@ -1384,6 +1407,8 @@ export interface operations {
                 headers: {
                     /** @description Send it with the next request. */
                     "Quillway-Seen"?: string;
+                    /** @description height=N, age_ms=M if too few signers vouch for the answer: the gateway's height, and how long ago it was last known to be current. */
+                    "Quillway-Stale"?: string;
                     [name: string]: unknown;
                 };
                 content: {
@@ -1401,6 +1426,8 @@ export interface operations {
                 proof?: boolean;
                 /** @description Add the block's transfers. */
                 transfers?: boolean;
+                /** @description Answer even if too few signers vouch for this gateway. The answer is still never older than the token. */
+                allow_stale?: boolean;
             };
             header?: {
                 /** @description The token of the last reply. The answer is never from an older state. */
@@ -1417,10 +1444,10 @@ export interface operations {
             /** @description OK */
             200: {
                 headers: {
-                    /** @description If false, another gateway may have a newer answer. */
-                    "Quillway-Current"?: string;
                     /** @description Send it with the next request. */
                     "Quillway-Seen"?: string;
+                    /** @description height=N, age_ms=M if too few signers vouch for the answer: the gateway's height, and how long ago it was last known to be current. */
+                    "Quillway-Stale"?: string;
                     [name: string]: unknown;
                 };
                 content: {
@@ -1432,6 +1459,8 @@ export interface operations {
                 headers: {
                     /** @description Send it with the next request. */
                     "Quillway-Seen"?: string;
+                    /** @description height=N, age_ms=M if too few signers vouch for the answer: the gateway's height, and how long ago it was last known to be current. */
+                    "Quillway-Stale"?: string;
                     [name: string]: unknown;
                 };
                 content: {
@@ -1447,6 +1476,8 @@ export interface operations {
                 from?: number;
                 /** @description The most entries to give. */
                 limit?: number;
+                /** @description Answer even if too few signers vouch for this gateway. The answer is still never older than the token. */
+                allow_stale?: boolean;
             };
             header?: {
                 /** @description The token of the last reply. The answer is never from an older state. */
@@ -1463,10 +1494,10 @@ export interface operations {
             /** @description OK */
             200: {
                 headers: {
-                    /** @description If false, another gateway may have a newer answer. */
-                    "Quillway-Current"?: string;
                     /** @description Send it with the next request. */
                     "Quillway-Seen"?: string;
+                    /** @description height=N, age_ms=M if too few signers vouch for the answer: the gateway's height, and how long ago it was last known to be current. */
+                    "Quillway-Stale"?: string;
                     [name: string]: unknown;
                 };
                 content: {
@@ -1478,6 +1509,8 @@ export interface operations {
                 headers: {
                     /** @description Send it with the next request. */
                     "Quillway-Seen"?: string;
+                    /** @description height=N, age_ms=M if too few signers vouch for the answer: the gateway's height, and how long ago it was last known to be current. */
+                    "Quillway-Stale"?: string;
                     [name: string]: unknown;
                 };
                 content: {
@@ -1497,6 +1530,8 @@ export interface operations {
                 from?: number;
                 /** @description Last-Event-ID, for clients that cannot set a header. */
                 last_event_id?: string;
+                /** @description Answer even if too few signers vouch for this gateway. The answer is still never older than the token. */
+                allow_stale?: boolean;
             };
             header?: {
                 /** @description The id of the last event received, to go on after it. */
@@ -1511,6 +1546,8 @@ export interface operations {
             /** @description OK */
             200: {
                 headers: {
+                    /** @description height=N, age_ms=M if too few signers vouch for the answer: the gateway's height, and how long ago it was last known to be current. */
+                    "Quillway-Stale"?: string;
                     [name: string]: unknown;
                 };
                 content: {
@@ -1550,6 +1587,8 @@ export interface operations {
             /** @description Error */
             default: {
                 headers: {
+                    /** @description height=N, age_ms=M if too few signers vouch for the answer: the gateway's height, and how long ago it was last known to be current. */
+                    "Quillway-Stale"?: string;
                     [name: string]: unknown;
                 };
                 content: {
@@ -1560,7 +1599,10 @@ export interface operations {
     };
     listEvidence: {
         parameters: {
-            query?: never;
+            query?: {
+                /** @description Answer even if too few signers vouch for this gateway. The answer is still never older than the token. */
+                allow_stale?: boolean;
+            };
             header?: {
                 /** @description The token of the last reply. The answer is never from an older state. */
                 "Quillway-Seen"?: string;
@@ -1573,10 +1615,10 @@ export interface operations {
             /** @description OK */
             200: {
                 headers: {
-                    /** @description If false, another gateway may have a newer answer. */
-                    "Quillway-Current"?: string;
                     /** @description Send it with the next request. */
                     "Quillway-Seen"?: string;
+                    /** @description height=N, age_ms=M if too few signers vouch for the answer: the gateway's height, and how long ago it was last known to be current. */
+                    "Quillway-Stale"?: string;
                     [name: string]: unknown;
                 };
                 content: {
@@ -1588,6 +1630,8 @@ export interface operations {
                 headers: {
                     /** @description Send it with the next request. */
                     "Quillway-Seen"?: string;
+                    /** @description height=N, age_ms=M if too few signers vouch for the answer: the gateway's height, and how long ago it was last known to be current. */
+                    "Quillway-Stale"?: string;
                     [name: string]: unknown;
                 };
                 content: {
@@ -1634,6 +1678,8 @@ export interface operations {
                 proof?: boolean;
                 /** @description Give the settings in force at this height, in place of those of the next block. */
                 height?: number;
+                /** @description Answer even if too few signers vouch for this gateway. The answer is still never older than the token. */
+                allow_stale?: boolean;
             };
             header?: {
                 /** @description The token of the last reply. The answer is never from an older state. */
@@ -1647,10 +1693,10 @@ export interface operations {
             /** @description OK */
             200: {
                 headers: {
-                    /** @description If false, another gateway may have a newer answer. */
-                    "Quillway-Current"?: string;
                     /** @description Send it with the next request. */
                     "Quillway-Seen"?: string;
+                    /** @description height=N, age_ms=M if too few signers vouch for the answer: the gateway's height, and how long ago it was last known to be current. */
+                    "Quillway-Stale"?: string;
                     [name: string]: unknown;
                 };
                 content: {
@@ -1662,6 +1708,8 @@ export interface operations {
                 headers: {
                     /** @description Send it with the next request. */
                     "Quillway-Seen"?: string;
+                    /** @description height=N, age_ms=M if too few signers vouch for the answer: the gateway's height, and how long ago it was last known to be current. */
+                    "Quillway-Stale"?: string;
                     [name: string]: unknown;
                 };
                 content: {
@@ -1675,6 +1723,8 @@ export interface operations {
             query?: {
                 /** @description Give the set that signs this height, in place of the one that signs the next block. */
                 height?: number;
+                /** @description Answer even if too few signers vouch for this gateway. The answer is still never older than the token. */
+                allow_stale?: boolean;
             };
             header?: {
                 /** @description The token of the last reply. The answer is never from an older state. */
@@ -1688,10 +1738,10 @@ export interface operations {
             /** @description OK */
             200: {
                 headers: {
-                    /** @description If false, another gateway may have a newer answer. */
-                    "Quillway-Current"?: string;
                     /** @description Send it with the next request. */
                     "Quillway-Seen"?: string;
+                    /** @description height=N, age_ms=M if too few signers vouch for the answer: the gateway's height, and how long ago it was last known to be current. */
+                    "Quillway-Stale"?: string;
                     [name: string]: unknown;
                 };
                 content: {
@@ -1703,6 +1753,8 @@ export interface operations {
                 headers: {
                     /** @description Send it with the next request. */
                     "Quillway-Seen"?: string;
+                    /** @description height=N, age_ms=M if too few signers vouch for the answer: the gateway's height, and how long ago it was last known to be current. */
+                    "Quillway-Stale"?: string;
                     [name: string]: unknown;
                 };
                 content: {
@@ -1732,6 +1784,8 @@ export interface operations {
                 headers: {
                     /** @description Send it with the next request. */
                     "Quillway-Seen"?: string;
+                    /** @description height=N, age_ms=M if too few signers vouch for the answer: the gateway's height, and how long ago it was last known to be current. */
+                    "Quillway-Stale"?: string;
                     [name: string]: unknown;
                 };
                 content: {
@@ -1743,6 +1797,8 @@ export interface operations {
                 headers: {
                     /** @description Send it with the next request. */
                     "Quillway-Seen"?: string;
+                    /** @description height=N, age_ms=M if too few signers vouch for the answer: the gateway's height, and how long ago it was last known to be current. */
+                    "Quillway-Stale"?: string;
                     [name: string]: unknown;
                 };
                 content: {
@@ -1753,7 +1809,10 @@ export interface operations {
     };
     getStatus: {
         parameters: {
-            query?: never;
+            query?: {
+                /** @description Answer even if too few signers vouch for this gateway. The answer is still never older than the token. */
+                allow_stale?: boolean;
+            };
             header?: {
                 /** @description The token of the last reply. The answer is never from an older state. */
                 "Quillway-Seen"?: string;
@@ -1766,10 +1825,10 @@ export interface operations {
             /** @description OK */
             200: {
                 headers: {
-                    /** @description If false, another gateway may have a newer answer. */
-                    "Quillway-Current"?: string;
                     /** @description Send it with the next request. */
                     "Quillway-Seen"?: string;
+                    /** @description height=N, age_ms=M if too few signers vouch for the answer: the gateway's height, and how long ago it was last known to be current. */
+                    "Quillway-Stale"?: string;
                     [name: string]: unknown;
                 };
                 content: {
@@ -1781,6 +1840,8 @@ export interface operations {
                 headers: {
                     /** @description Send it with the next request. */
                     "Quillway-Seen"?: string;
+                    /** @description height=N, age_ms=M if too few signers vouch for the answer: the gateway's height, and how long ago it was last known to be current. */
+                    "Quillway-Stale"?: string;
                     [name: string]: unknown;
                 };
                 content: {
@@ -1800,6 +1861,8 @@ export interface operations {
                 from_height?: number;
                 /** @description Only this producer's. A page may then be empty, and still have a next one. */
                 producer?: string;
+                /** @description Answer even if too few signers vouch for this gateway. The answer is still never older than the token. */
+                allow_stale?: boolean;
             };
             header?: {
                 /** @description The token of the last reply. The answer is never from an older state. */
@@ -1813,10 +1876,10 @@ export interface operations {
             /** @description OK */
             200: {
                 headers: {
-                    /** @description If false, another gateway may have a newer answer. */
-                    "Quillway-Current"?: string;
                     /** @description Send it with the next request. */
                     "Quillway-Seen"?: string;
+                    /** @description height=N, age_ms=M if too few signers vouch for the answer: the gateway's height, and how long ago it was last known to be current. */
+                    "Quillway-Stale"?: string;
                     [name: string]: unknown;
                 };
                 content: {
@@ -1828,6 +1891,8 @@ export interface operations {
                 headers: {
                     /** @description Send it with the next request. */
                     "Quillway-Seen"?: string;
+                    /** @description height=N, age_ms=M if too few signers vouch for the answer: the gateway's height, and how long ago it was last known to be current. */
+                    "Quillway-Stale"?: string;
                     [name: string]: unknown;
                 };
                 content: {
@@ -1864,10 +1929,10 @@ export interface operations {
             /** @description OK */
             200: {
                 headers: {
-                    /** @description If false, another gateway may have a newer answer. */
-                    "Quillway-Current"?: string;
                     /** @description Send it with the next request. */
                     "Quillway-Seen"?: string;
+                    /** @description height=N, age_ms=M if too few signers vouch for the answer: the gateway's height, and how long ago it was last known to be current. */
+                    "Quillway-Stale"?: string;
                     [name: string]: unknown;
                 };
                 content: {
@@ -1879,6 +1944,8 @@ export interface operations {
                 headers: {
                     /** @description Send it with the next request. */
                     "Quillway-Seen"?: string;
+                    /** @description height=N, age_ms=M if too few signers vouch for the answer: the gateway's height, and how long ago it was last known to be current. */
+                    "Quillway-Stale"?: string;
                     [name: string]: unknown;
                 };
                 content: {
@@ -1915,10 +1982,10 @@ export interface operations {
             /** @description OK */
             200: {
                 headers: {
-                    /** @description If false, another gateway may have a newer answer. */
-                    "Quillway-Current"?: string;
                     /** @description Send it with the next request. */
                     "Quillway-Seen"?: string;
+                    /** @description height=N, age_ms=M if too few signers vouch for the answer: the gateway's height, and how long ago it was last known to be current. */
+                    "Quillway-Stale"?: string;
                     [name: string]: unknown;
                 };
                 content: {
@@ -1930,6 +1997,8 @@ export interface operations {
                 headers: {
                     /** @description Send it with the next request. */
                     "Quillway-Seen"?: string;
+                    /** @description height=N, age_ms=M if too few signers vouch for the answer: the gateway's height, and how long ago it was last known to be current. */
+                    "Quillway-Stale"?: string;
                     [name: string]: unknown;
                 };
                 content: {
@@ -1945,6 +2014,8 @@ export interface operations {
                 wait?: "confirmed" | "anchored" | "final";
                 /** @description How long to wait before replying with the present status, such as 500ms or 2m. More than 10m counts as 10m. */
                 timeout?: string;
+                /** @description Answer even if too few signers vouch for this gateway. The answer is still never older than the token. */
+                allow_stale?: boolean;
             };
             header?: {
                 /** @description The token of the last reply. The answer is never from an older state. */
@@ -1961,10 +2032,10 @@ export interface operations {
             /** @description OK */
             200: {
                 headers: {
-                    /** @description If false, another gateway may have a newer answer. */
-                    "Quillway-Current"?: string;
                     /** @description Send it with the next request. */
                     "Quillway-Seen"?: string;
+                    /** @description height=N, age_ms=M if too few signers vouch for the answer: the gateway's height, and how long ago it was last known to be current. */
+                    "Quillway-Stale"?: string;
                     [name: string]: unknown;
                 };
                 content: {
@@ -1976,6 +2047,8 @@ export interface operations {
                 headers: {
                     /** @description Send it with the next request. */
                     "Quillway-Seen"?: string;
+                    /** @description height=N, age_ms=M if too few signers vouch for the answer: the gateway's height, and how long ago it was last known to be current. */
+                    "Quillway-Stale"?: string;
                     [name: string]: unknown;
                 };
                 content: {
@@ -1993,6 +2066,8 @@ export interface operations {
                 timeout?: string;
                 /** @description The id of the changes of signers that you have checked, which the proof then leaves out. An id that this gateway does not know is ignored. */
                 known_signers?: string;
+                /** @description Answer even if too few signers vouch for this gateway. The answer is still never older than the token. */
+                allow_stale?: boolean;
             };
             header?: {
                 /** @description The token of the last reply. The answer is never from an older state. */
@@ -2009,10 +2084,10 @@ export interface operations {
             /** @description OK */
             200: {
                 headers: {
-                    /** @description If false, another gateway may have a newer answer. */
-                    "Quillway-Current"?: string;
                     /** @description Send it with the next request. */
                     "Quillway-Seen"?: string;
+                    /** @description height=N, age_ms=M if too few signers vouch for the answer: the gateway's height, and how long ago it was last known to be current. */
+                    "Quillway-Stale"?: string;
                     [name: string]: unknown;
                 };
                 content: {
@@ -2024,6 +2099,8 @@ export interface operations {
                 headers: {
                     /** @description Send it with the next request. */
                     "Quillway-Seen"?: string;
+                    /** @description height=N, age_ms=M if too few signers vouch for the answer: the gateway's height, and how long ago it was last known to be current. */
+                    "Quillway-Stale"?: string;
                     [name: string]: unknown;
                 };
                 content: {

@@ -1,4 +1,4 @@
-import { ProblemError } from "./gateways.js";
+import { ProblemError } from "./errors.js";
 
 /** Passes a link of 200 kbit/s in time. */
 export const LEAST_PORTION = 256;

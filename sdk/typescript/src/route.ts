@@ -2,10 +2,10 @@
 
 import { MAX_BATCH } from "./api.js";
 import { demand, equal, toHex } from "./codec.js";
-import { overloaded, ProblemError, retryAt, unanswered } from "./gateways.js";
-import { mustStop } from "./lineage.js";
-import type { Prover } from "./prover.js";
-import { type Answer, isOverloaded, type Posting, Queue, type Ticket } from "./queue.js";
+import { next, type Reply } from "./decision.js";
+import { overloaded, ProblemError, retryAt, unanswered } from "./errors.js";
+import { classify, type Gateways } from "./gateways.js";
+import { type Answer, isOverloaded, type Posting, Queue, type ReceiptChecker, type Ticket } from "./queue.js";
 import type { Transfer } from "./transfer.js";
 
 /** A sender's stay at one gateway. */
@@ -34,11 +34,11 @@ const MOVED = new Error("the sender has moved to another gateway");
 
 /** A client's queues, and the routes of its senders that have transfers open. */
 export class Routes {
-  readonly #prover: Prover;
+  readonly #prover: ReceiptChecker;
   readonly #queues: Queue[];
   readonly #bySender = new Map<string, Route>();
 
-  constructor(prover: Prover) {
+  constructor(prover: ReceiptChecker) {
     this.#prover = prover;
     this.#queues = prover.gateways.urls.map((_, i) => new Queue(prover, i));
   }
@@ -65,13 +65,13 @@ export class Routes {
 export class Route {
   /** Of the calls that use the route. */
   transfers = 0;
-  readonly #gateways: Prover["gateways"];
+  readonly #gateways: Gateways;
   readonly #queues: Queue[];
   #stop: Stop;
   /** Stops in a row that were left because nothing was confirmed there. */
   #misses = 0;
 
-  constructor({ gateways }: Prover, queues: Queue[]) {
+  constructor({ gateways }: ReceiptChecker, queues: Queue[]) {
     this.#gateways = gateways;
     this.#queues = queues;
     this.#stop = stopAt(gateways.preferred);
@@ -142,7 +142,8 @@ export class Route {
    */
   async post(posting: Posting, signal: AbortSignal): Promise<Answer & { at: Stop }> {
     let last: unknown;
-    for (let failures = 0; !signal.aborted;) {
+    const round = { gateways: this.#queues.length, replies: [] as Reply[], overdue: false };
+    for (let laps = 0; !signal.aborted;) {
       if (this.#hasOutstayed(posting)) this.#move(this.#stop);
       const at = this.#stop;
       try {
@@ -152,15 +153,20 @@ export class Route {
         demand(!cutOff, "it holds the transfer, but is cut off from the chain");
         return { ...answer, at };
       } catch (error) {
-        if (mustStop(error)) throw error;
+        const asksToWait = error instanceof ProblemError && error.code === "overloaded" && retryAt(error) > -Infinity;
+        // The queue waits as long as it was told to.
+        round.replies.push(asksToWait && this.#bearsOverload() ? { kind: "early" } : classify(error));
+        const { action } = next("pay", round);
+        if (action === "fail") throw error;
         if (signal.aborted) break;
         if (error !== MOVED) this.#gateways.report(at.gateway, (last = error));
-        const asksToWait = error instanceof ProblemError && error.code === "overloaded" && retryAt(error) > -Infinity;
-        if (asksToWait && this.#bearsOverload()) continue; // the queue waits as long as it was told to
+        if (action === "again") round.replies.pop();
+        else this.#move(at);
+        if (action === "pause") {
+          await this.#gateways.pause(laps++, signal);
+          round.replies = [];
+        }
       }
-      this.#move(at);
-      if (++failures % this.#queues.length === 0)
-        await this.#gateways.pause(failures / this.#queues.length - 1, signal);
     }
     throw unanswered(last);
   }

@@ -2,7 +2,7 @@
 
 import * as api from "./api.js";
 import { within } from "./deadline.js";
-import { isUnavailable } from "./gateways.js";
+import { isUnavailable } from "./errors.js";
 import { mustStop } from "./lineage.js";
 import { addTo, confirm, type Outcome, pendingOf, reached, type SendOptions } from "./outcome.js";
 import type { Prover } from "./prover.js";
@@ -113,7 +113,7 @@ async function settle(prover: Prover, outcomes: Outcome[], wait: Paid, signal: A
     for (let misses = 0; !signal.aborted; misses++) {
       const began = performance.now();
       try {
-        const receipt = await prover.receipt(block[0]!.id, { wait, paying: true }, signal);
+        const receipt = await prover.receipt(block[0]!.id, { wait, tokenless: true }, signal);
         for (const outcome of block) confirm(outcome, receipt);
         if (reached(receipt.status, wait)) break;
       } catch (error) {

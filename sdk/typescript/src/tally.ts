@@ -3,7 +3,7 @@
 import { MAX_BATCH } from "./api.js";
 import { equal, utf8 } from "./codec.js";
 import { unlessAborted } from "./deadline.js";
-import { isUnavailable, unanswered } from "./gateways.js";
+import { isUnavailable, unanswered } from "./errors.js";
 import { holeAt } from "./incoming.js";
 import { parseAddress } from "./keys.js";
 import { addTo, type Outcome, pendingOf, reached } from "./outcome.js";

@@ -44,7 +44,7 @@ const saying =
  * A client whose first gateway plays a trick. Its signal aborts when it posts for the n-th time, by when
  * it has drawn every conclusion from the replies to the others. That post goes nowhere.
  */
-function tricked(trick: Trick = () => undefined, timesOutAtPost = Infinity) {
+function tricked(trick: Trick = () => undefined, timesOutAtPost = Infinity, listed: string[] = gateways) {
   const timeout = new AbortController();
   const front: typeof fetch = async (url, init) => {
     if (init?.method === "POST" && --timesOutAtPost === 0) timeout.abort();
@@ -55,7 +55,7 @@ function tricked(trick: Trick = () => undefined, timesOutAtPost = Infinity) {
   // If it gave up on a slow reply, it would use up a post without having heard the trick.
   const patienceMs = timesOutAtPost === Infinity ? 1000 : 30_000;
   return {
-    client: new Client({ gateways, genesis, base: baseNode(devnet.base), patienceMs, fetch: front }),
+    client: new Client({ gateways: listed, genesis, base: baseNode(devnet.base), patienceMs, fetch: front }),
     signal: timeout.signal,
   };
 }
@@ -110,7 +110,7 @@ describe("a client", () => {
       let lies = 1;
       const trick: Trick = (path) =>
         path.endsWith(toHex(me.publicKey)) && lies-- > 0 ? Response.json(old) : undefined;
-      return tricked(trick).client.wallet(me);
+      return tricked(trick, Infinity, gateways.slice(0, 1)).client.wallet(me);
     };
     const first = await misled().send({ ref: "rent", to, amount: 500n });
     assert.ok(reached(first.status));
@@ -394,7 +394,7 @@ describe("a client", () => {
       await client.receipt(paid.id, { wait: "confirmed" });
       assert.equal((await client.account(me.address)).balance, OPENING - 1n);
     }
-    assert.deepEqual(await honest.account(PrivateKey.generate().address), { balance: 0n, nonce: 0, height: 0 });
+    await assert.rejects(honest.account(PrivateKey.generate().address), { name: "UnknownAccountError" });
   });
 
   promise("gets past a gateway that swallows transfers and forges tokens", async (me, to) => {
@@ -472,7 +472,7 @@ describe("a client", () => {
   it("does what the guide's examples say", { timeout: PATIENCE_MS }, async () => {
     const page = (name: string) => readFileSync(here(`../../docs/${name}`), "utf8");
     const links = page("README.md").matchAll(/\]\(((?:start|wallets\/[\w-]+)\.md)\)/g);
-    const guide = [...links].map((link) => page(link[1])).join("\n");
+    const guide = [...links].map((link) => page(link[1]!)).join("\n");
     const program = [...guide.matchAll(/^```ts\n(.*?)^```/gms)].map((block) => block[1]).join("\n");
     mkdirSync(here("dist/guide"), { recursive: true });
     writeFileSync(here("dist/guide/guide.ts"), program);

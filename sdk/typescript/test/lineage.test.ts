@@ -129,7 +129,8 @@ test("a client says at once that it cannot go on", { timeout: 20_000 }, async ()
     [[truth, named("under rule version 99")], UnknownRulesError],
   ] as const) {
     let asked = 0;
-    const fetch = async () => Response.json({ receipt: receipts[Math.min(asked++, 1)] });
+    const fetch = async (url: unknown) =>
+      Response.json(String(url).includes("/receipt") ? { receipt: receipts[Math.min(asked++, 1)] } : {});
     const client = new Client({ gateways: ["http://a", "http://b"], genesis, fetch });
     await client.receipt((await verifyReceipt(receipts[0], genesis)).id);
     await assert.rejects(client.receipt(id), error);

@@ -6,7 +6,8 @@ import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { test } from "node:test";
 
-import { Gateways, newerToken } from "../src/gateways.js";
+import { Gateways } from "../src/gateways.js";
+import { newerToken } from "../src/tokens.js";
 import { baseNode, Client, PrivateKey, reached } from "../src/index.js";
 import { eachResult, type Gateway, genesis, hanging, refusing, signed, simulate } from "./simulated.js";
 
@@ -61,21 +62,6 @@ test("a payout goes past a gateway whose results have the wrong shape", async (t
   assert.equal(heard[1]?.host, "well");
 });
 
-test("an account is empty only if every gateway says so", async (t) => {
-  let other: Gateway = refusing("overloaded", "1");
-  const denying: Gateway = () => Response.json({ balance: "0", nonce: 0, height: 1 });
-  const { client, pass, signal } = simulate(t, { denying, other: (request) => other(request) });
-  let balance: bigint | undefined;
-  void client.account(PrivateKey.dev(1).address, { signal: signal() }).then((account) => (balance = account.balance));
-  await pass(5000);
-  assert.equal(balance, undefined);
-  other = () => Response.json({ code: "malformed", detail: "no", retry: false }, { status: 400 });
-  await pass(5000);
-  other = denying;
-  await pass(5000);
-  assert.equal(balance, 0n);
-});
-
 test("a dead gateway holds up no check of a transfer from an account that was never paid", async (t) => {
   const denying: Gateway = ({ query }) =>
     query.has("proof")
@@ -127,11 +113,14 @@ for (const token of ["00000000ffffffff-1", "00000000ffffffff-ffff"]) {
 for (const newer of ["0000000000000001-9", "00000000ffffffff-9"]) {
   test(`the true work of ${newer} is never given up for less of the base chain`, async (t) => {
     let fresh: Gateway = (request) => answering(newer, "2", request);
-    // It has every block, so it answers a read with no token. But it has lost its base node, and so marks its own.
+    // It has every block, so it answers a read with no token. But it has lost its base node.
     const late: Gateway = (request) =>
       request.headers.get("Quillway-Seen") === newer
         ? refusing("behind", "1")(request)
-        : answering("0000000000000001-05", "2", request);
+        : Response.json(
+            { chain_id: genesis.chainId, base_lags: true },
+            { headers: { "Quillway-Seen": "0000000000000001-5" } },
+          );
     const { client, pass, signal } = simulate(t, { fresh: (request) => fresh(request), late });
     let reads = 0;
     const read = () =>
@@ -149,8 +138,8 @@ for (const newer of ["0000000000000001-9", "00000000ffffffff-9"]) {
 }
 
 /**
- * An honest gateway that has so much of the base chain, and whose blocks have a status up to a given one. It marks no
- * token. One reply suits every route.
+ * An honest gateway that has so much of the base chain, and whose blocks have a status up to a given one.
+ * One reply suits every route.
  */
 const reading =
   (work: number, status: string, height = 1, upTo = 1): Gateway =>
@@ -403,24 +392,6 @@ test("a stream keeps its place behind a load balancer", async (t) => {
   await pass(30_000);
   const streams = heard.filter(({ query }) => query.has("from")).slice(1);
   assert.ok(streams.length > 0 && streams.every(({ query }) => query.get("last_event_id")?.endsWith(".2000000")));
-});
-
-test("an answer that may be old is taken only if no gateway is current", async () => {
-  const replies: Record<string, () => Response> = {
-    old: () => Response.json("old", { headers: { "Quillway-Current": "false" } }),
-    down: () => new Response("", { status: 502 }),
-    lying: () => Response.json("false"),
-    current: () => Response.json("new"),
-  };
-  const read = (...hosts: string[]) =>
-    new Gateways({
-      gateways: hosts.map((host) => `http://${host}`),
-      patienceMs: 600_000,
-      fetch: async (url) => replies[new URL(String(url)).host]!(),
-    }).call({ path: "/" }, never, (reply: string) => (assert.notEqual(reply, "false"), reply));
-  assert.equal(await read("old", "old", "down", "lying", "current"), "new");
-  assert.equal(await read("old", "old", "down", "lying"), "old");
-  assert.equal(await read("old"), "old");
 });
 
 test("a gateway cannot send the client elsewhere", async (t) => {

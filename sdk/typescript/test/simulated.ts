@@ -10,11 +10,14 @@ import { here } from "./devnet.js";
 const vectors = JSON.parse(readFileSync(here("../../client/testdata/vectors.json"), "utf8"));
 export const genesis = new Genesis(vectors.genesis);
 
+export const proofNamed = (name: string): string => vectors.proofs.find((p: { name: string }) => p.name === name).proof;
+
 export const signed = (from: number, nonce: number) =>
   Transfer.sign(genesis.chainId, PrivateKey.dev(from), { to: PrivateKey.dev(9).address, amount: 1n, nonce });
 
 export interface Heard {
   host: string;
+  path: string;
   query: URLSearchParams;
   atMs: number;
   transfers: Transfer[];
@@ -36,21 +39,24 @@ export const refusing =
 
 export const hanging: Gateway = () => undefined;
 
-export function simulate(t: TestContext, gateways: Record<string, Gateway>) {
-  t.mock.timers.enable({ apis: ["setTimeout", "setInterval", "Date"] });
-  const now = t.mock.method(performance, "now", () => Date.now());
+export function simulate(t: TestContext, gateways: Record<string, Gateway>, nowMs = 0) {
+  t.mock.timers.enable({ apis: ["setTimeout", "setInterval", "Date"], now: nowMs });
+  const now = t.mock.method(performance, "now", () => Date.now() - nowMs);
   const [heard, errorsAtMs, end] = [[] as Heard[], [] as number[], new AbortController()];
+  /** The requests of surveys, which go to every gateway, are kept apart from the rest. */
+  const surveyed: Heard[] = [];
   const client = new Client({
     genesis,
     gateways: Object.keys(gateways).map((host) => `http://${host}`),
     onError: () => errorsAtMs.push(Date.now()),
     fetch: async (url, { body, signal, headers } = {}) => {
-      const { host, searchParams: query } = new URL(String(url));
+      const { host, pathname: path, searchParams: query } = new URL(String(url));
       const transfers = body ? JSON.parse(body as string).transfers.map((hex: string) => Transfer.parse(hex)) : [];
-      heard.push({ host, query, atMs: Date.now(), transfers, headers: new Headers(headers) });
+      const request = { host, path, query, atMs: Date.now(), transfers, headers: new Headers(headers) };
+      (path === "/v1/settings" && query.has("allow_stale") ? surveyed : heard).push(request);
       const hang = () =>
         new Promise<never>((_, reject) => signal!.addEventListener("abort", () => reject(signal!.reason)));
-      return gateways[host]!(heard.at(-1)!) ?? hang();
+      return gateways[host]!(request) ?? hang();
     },
   });
   t.after(() => end.abort());
@@ -58,6 +64,7 @@ export function simulate(t: TestContext, gateways: Record<string, Gateway>) {
   return {
     client,
     heard,
+    surveyed,
     errorsAtMs,
     signal,
     submit: (...transfers: Transfer[]) => void client.submit(transfers, { signal: signal() }),

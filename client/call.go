@@ -1,0 +1,220 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/client/internal/decision"
+)
+
+// maxDoublings of a request's time allow for a link 32 times slower than expected.
+const maxDoublings = 5
+
+// call asks the gateways in turn until decision.Next ends the call, or ctx does. A reply is good if it passes check,
+// which may be nil. The reply that call returns is the last that check was given.
+func call[T any](ctx context.Context, c *Client, r request, check func(*T) error) (*T, error) {
+	return callChecking(ctx, c, r, func(reply *T, _ stamp) error {
+		if check == nil {
+			return nil
+		}
+		return check(reply)
+	})
+}
+
+// callChecking is call for a check that needs the reply's stamp too.
+func callChecking[T any](ctx context.Context, c *Client, r request, check func(*T, stamp) error) (*T, error) {
+	k := &caller[T]{client: c, request: r, check: check, doubt: c.newTokenDoubt(), failures: map[string]error{}}
+	began, count := time.Now(), len(c.config.Gateways)
+	first, round, attempts := c.preferred.Load(), decision.Round{Gateways: count}, make([]attempt[T], count)
+	for laps := 0; ctx.Err() == nil; {
+		place := len(round.Replies)
+		attempts[place] = k.try(ctx, c.config.Gateways[(first+uint64(place))%uint64(count)])
+		if attempts[place].err != nil && ctx.Err() != nil {
+			break // that gateway has not had its chance
+		}
+		round.Replies, round.Overdue = append(round.Replies, attempts[place].Reply), time.Since(began) >= c.config.Patience
+		switch action, believed := decision.Next(r.goal, round); action {
+		case decision.AskNext:
+		case decision.AskAgain:
+			round.Replies = round.Replies[:place]
+		case decision.Fail:
+			return nil, k.verdict(attempts, believed)
+		case decision.Accept:
+			if k.stillHolds(attempts[believed]) {
+				c.preferred.CompareAndSwap(first, first+uint64(believed))
+				return attempts[believed].body, nil
+			}
+			fallthrough
+		case decision.Pause:
+			c.pause(ctx, laps)
+			first, round.Replies, laps = c.preferred.Load(), nil, laps+1
+		}
+	}
+	return nil, unanswered(ctx, k.last)
+}
+
+// A caller is what one call remembers from round to round.
+type caller[T any] struct {
+	client  *Client
+	request request
+	check   func(*T, stamp) error
+	doubt   *tokenDoubt
+	// failures has each gateway's last. Its Retry-After holds back only this call: that also comes with refusals that
+	// concern one request alone, such as for a token from the future, and those must not stop payments.
+	failures map[string]error
+	last     error
+	// After a reply that was too long for its time the next try gets twice that, or a slow link would never
+	// carry a block, a long page or a first proof.
+	doublings int
+}
+
+// An attempt is one request to one gateway, and what came of it.
+type attempt[T any] struct {
+	decision.Reply
+	gateway string
+	body    *T
+	stamp   stamp
+	err     error
+}
+
+func (k *caller[T]) try(ctx context.Context, gateway string) attempt[T] {
+	c, r := k.client, k.request
+	if err := k.failures[gateway]; time.Now().Before(retryAt(err)) {
+		return attempt[T]{Reply: decision.Reply{Kind: decision.Busy}, gateway: gateway, err: err}
+	}
+	r.token = k.doubt.tokenAfter(gateway, k.doubt.test(ctx, gateway))
+	r.extra = (c.config.Patience+r.extra)<<k.doublings - c.config.Patience
+	a, surveyed := attempt[T]{gateway: gateway, body: new(T)}, c.survey.newest()
+	if a.stamp, a.err = c.askStamped(ctx, gateway, r, a.body); a.err == nil {
+		a.err = k.check(a.body, a.stamp)
+	}
+	a.Reply = classify(a.err)
+	switch ranOut := errors.Is(a.err, errSlowReply) || r.listed > 0 && errors.Is(a.err, context.DeadlineExceeded); {
+	case a.Kind == decision.Good || a.Kind == decision.Old || a.Kind == decision.Fatal:
+		return a
+	case errors.Is(a.err, errOvertaken) && c.survey.newest() > surveyed: // the others were asked later than this one
+		a.Kind = decision.Early
+		return a
+	case ranOut && k.doublings < maxDoublings:
+		a.Kind = decision.Slow
+		k.doublings++
+	}
+	k.failures[gateway] = a.err
+	k.doubt.refused[gateway] = !r.tokenless && isBehind(a.err) && c.tokenFor(gateway) != ""
+	if k.doubt.refused[gateway] {
+		k.doubt.recall(gateway)
+	}
+	// An outdated proof says more about why the call fails than another gateway's silence does.
+	if err := c.report(ctx, gateway, a.err); k.last == nil || ctx.Err() == nil && (a.Kind != decision.Failed || !errors.Is(k.last, errOutdated)) {
+		k.last = err
+	}
+	return a
+}
+
+// stillHolds checks an old reply again, since check has seen others after it, and those may have retired its signers.
+func (k *caller[T]) stillHolds(a attempt[T]) bool {
+	return a.Kind == decision.Good || classify(k.check(a.body, a.stamp)).Kind == decision.Old
+}
+
+// verdict returns the error of a call that ends on one attempt's word.
+func (k *caller[T]) verdict(attempts []attempt[T], believed int) error {
+	if a := attempts[believed]; a.Kind != decision.Absent {
+		return fmt.Errorf("%s: %w", a.gateway, a.err)
+	}
+	unknown := &UnknownAccountError{}
+	for _, a := range attempts {
+		if a.Kind != decision.Absent {
+			unknown.Unanswered = append(unknown.Unanswered, a.gateway)
+		}
+	}
+	return unknown
+}
+
+// classify says what the outcome of a request and of its check amounts to.
+func classify(err error) decision.Reply {
+	problem, isProblem := errors.AsType[*api.Problem](err)
+	old, isOld := errors.AsType[oldAnswerError](err)
+	switch {
+	case err == nil:
+		return decision.Reply{Kind: decision.Good}
+	case mustStop(err):
+		return decision.Reply{Kind: decision.Fatal}
+	case isOld:
+		return decision.Reply{Kind: decision.Old, Height: old.height}
+	case errors.Is(err, errOutdated):
+		return decision.Reply{Kind: decision.Outdated}
+	case errors.Is(err, errNoAccount):
+		return decision.Reply{Kind: decision.Absent}
+	case isRefusal(err):
+		return decision.Reply{Kind: decision.Refused}
+	case isUnavailable(err) && holeAt(err, Cursor{}) != nil:
+		return decision.Reply{Kind: decision.Hole, Height: problem.Hole.FirstHeight}
+	case isUnavailable(err):
+		return decision.Reply{Kind: decision.Hole}
+	case isProblem || !retryAt(err).IsZero():
+		return decision.Reply{Kind: decision.Busy}
+	}
+	return decision.Reply{Kind: decision.Failed}
+}
+
+// report tells Config.OnError of a gateway's failure, and returns the error with the gateway's name. A refusal for
+// good, such as not_found, is an answer and no failure.
+func (c *Client) report(ctx context.Context, gateway string, err error) error {
+	if c.config.OnError != nil && ctx.Err() == nil && !isRefusal(err) {
+		c.config.OnError(gateway, err)
+	}
+	return fmt.Errorf("%s: %w", gateway, err)
+}
+
+// unanswered is the error of a call whose context has ended. The last error is not wrapped: the caller must not
+// take a refusal for final when the other gateways had no time to contradict it.
+func unanswered(ctx context.Context, last error) error {
+	if last == nil {
+		return ctx.Err()
+	}
+	return fmt.Errorf("no gateway gave a good answer (%w); the last was %v", ctx.Err(), last) //nolint:errorlint // an old refusal must not pass for the outcome
+}
+
+func isRefusal(err error) bool {
+	problem, ok := errors.AsType[*api.Problem](err)
+	return ok && !problem.Retry
+}
+
+func isUnavailable(err error) bool {
+	problem, ok := errors.AsType[*api.Problem](err)
+	return ok && problem.Code == api.CodeUnavailable
+}
+
+// IsNotFound reports whether an error says that no gateway that answered knows the thing asked for.
+// That proves nothing about a transfer: Client.Check does.
+func IsNotFound(err error) bool {
+	problem, ok := errors.AsType[*api.Problem](err)
+	return ok && problem.Code == api.CodeNotFound
+}
+
+// pause is backoff with jitter. It waits longer after each failure in a row, up to half of
+// Config.Patience, so that the clients of a gateway that comes back do not all arrive together.
+func (c *Client) pause(ctx context.Context, failures int) {
+	longest := c.config.Patience / 32 << min(failures, 4)
+	select {
+	case <-ctx.Done():
+	case <-time.After(longest/2 + rand.N(longest/2+1)):
+	}
+}
+
+// moveOn is called after a long poll that brought nothing. It prefers the next gateway, since this one may
+// be cut off or withholding, and pauses if this one answered at once, so that the client does not spin.
+func (c *Client) moveOn(ctx context.Context, began time.Time, misses int) {
+	c.preferred.Add(1)
+	c.pauseIfQuick(ctx, began, misses)
+}
+
+func (c *Client) pauseIfQuick(ctx context.Context, began time.Time, misses int) {
+	if time.Since(began) < c.config.Patience/2 {
+		c.pause(ctx, misses)
+	}
+}

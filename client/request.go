@@ -1,0 +1,193 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/client/internal/decision"
+	"github.com/tallyport/quillway/ledger"
+)
+
+const (
+	// timePerTransfer is added to a request's timeout for each transfer sent or fetched. It allows for a
+	// link of 3 Mbit/s.
+	timePerTransfer = time.Millisecond
+	// A reply has at most these, and what a block's transfers add. The values are bounded too, since three bytes of JSON
+	// can become hundreds in memory. The bytes allow for a first proof with 300 changes of 200 signers.
+	maxReplyBytes  = 32 << 20
+	maxReplyValues = 16 * api.MaxBatch
+	// maxSwitchListBytes takes the place of maxReplyBytes for the list of all switches, which only operators need.
+	// It allows for 3,000 changes of 200 signers.
+	maxSwitchListBytes = 256 << 20
+	// Of the replies that are longer than this and four times their request, a client reads one at a time from each gateway.
+	smallReplyBytes = 256 << 10
+)
+
+// A request is a GET, or a POST if it has a body.
+type request struct {
+	path  string
+	body  []byte
+	goal  decision.Goal
+	extra time.Duration // how long an honest gateway may take, beyond the usual patience
+	// listed is how many transfers the block that is asked for has, by its checked header.
+	listed int
+	// mostBytes, if set, takes the place of maxReplyBytes.
+	mostBytes int
+	// token, if set, is sent in place of the read token that the client holds.
+	token string
+	// tokenless sends none. Whatever a payment depends on goes so: proofs already make payments safe, and a token cannot be
+	// checked, so one lying gateway could stop all payments by handing out a token from the future.
+	tokenless bool
+	// proves says that the reply will be believed on the signers' word.
+	proves bool
+}
+
+// with adds a parameter to the query.
+func (r request) with(name, value string) request {
+	separator := "?"
+	if strings.Contains(r.path, "?") {
+		separator = "&"
+	}
+	r.path += separator + name + "=" + value
+	return r
+}
+
+// allowingStale has a gateway answer even if the signers do not vouch for it.
+func (r request) allowingStale() request { return r.with(api.AllowStale, "true") }
+
+// waiting has the gateway hold its reply until a status is reached.
+func (r request) waiting(wait Status, hold time.Duration) request {
+	if wait != "" {
+		r.path += fmt.Sprintf("?wait=%s&timeout=%dms", wait, hold.Milliseconds())
+		r.extra += hold
+	}
+	return r
+}
+
+// A stamp is what is known, apart from its body, of the state that a reply is from.
+type stamp struct {
+	askedAt time.Time
+	token   string
+	stale   *api.Stale // nil if the gateway claims that the signers vouch for it
+}
+
+func stampOf(response *http.Response, askedAt time.Time) stamp {
+	s := stamp{askedAt: askedAt, token: response.Header.Get(api.SeenHeader)}
+	if text := response.Header.Get(api.StaleHeader); text != "" {
+		stale, _ := api.ParseStale(text) // it is stale even if it does not say how much
+		s.stale = &stale
+	}
+	return s
+}
+
+// ask puts a request to one gateway, once.
+func (c *Client) ask(ctx context.Context, gateway string, r request, reply any) error {
+	_, err := c.askStamped(ctx, gateway, r, reply)
+	return err
+}
+
+// askStamped keeps the reply's token. It holds a proof back until the client has heard from every gateway who the signers are.
+func (c *Client) askStamped(ctx context.Context, gateway string, r request, reply any) (stamp, error) {
+	s, err := c.exchange(ctx, gateway, r, reply)
+	c.keepToken(s.token)
+	if err == nil && r.proves {
+		err = c.survey.await(ctx, time.Since(s.askedAt)-r.extra)
+	}
+	return s, err
+}
+
+var errSlowReply = errors.New("its reply began, and did not end in time")
+
+// exchange sends a request and reads its reply, of which the client keeps nothing.
+func (c *Client) exchange(ctx context.Context, gateway string, r request, reply any) (stamp, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.config.Patience+r.extra)
+	defer cancel()
+	askedAt := time.Now()
+	response, err := c.open(ctx, gateway, r)
+	if err != nil {
+		return stamp{}, err
+	}
+	defer response.Body.Close()
+	return stampOf(response, askedAt), c.readReply(ctx, gateway, r, response.Body, reply)
+}
+
+func (c *Client) readReply(ctx context.Context, gateway string, r request, body io.Reader, reply any) error {
+	var data bytes.Buffer
+	small, most := smallReplyBytes+4*len(r.body), cmp.Or(r.mostBytes, maxReplyBytes)+r.listed*(2*ledger.MaxTransferBytes+3)
+	_, err := data.ReadFrom(io.LimitReader(body, int64(small)))
+	if err == nil && data.Len() == small {
+		select {
+		case c.largeReply[gateway] <- struct{}{}:
+			defer func() { <-c.largeReply[gateway] }()
+			_, err = data.ReadFrom(io.LimitReader(body, int64(most-small)))
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+	}
+	if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		return fmt.Errorf("%w: %w", errSlowReply, err)
+	} else if err != nil {
+		return err
+	}
+	if data.Len() >= most || bytes.Count(data.Bytes(), []byte(",")) > maxReplyValues+r.listed {
+		return errors.New("its reply is too large")
+	}
+	return json.Unmarshal(data.Bytes(), reply)
+}
+
+// open returns a successful response, or else the gateway's problem if it gave one.
+func (c *Client) open(ctx context.Context, gateway string, r request) (*http.Response, error) {
+	method := http.MethodGet
+	if r.body != nil {
+		method = http.MethodPost
+	}
+	outgoing, err := http.NewRequestWithContext(ctx, method, gateway+r.path, bytes.NewReader(r.body))
+	if err != nil {
+		return nil, err
+	}
+	if r.body != nil {
+		outgoing.Header.Set("Content-Type", "application/json")
+	}
+	if seen := cmp.Or(r.token, c.tokenFor(gateway)); !r.tokenless && seen != "" {
+		outgoing.Header.Set(api.SeenHeader, seen)
+	}
+	if key := c.config.partnerKey(gateway); key != "" {
+		outgoing.Header.Set("Authorization", "Bearer "+key)
+	}
+	floor := c.prove(0)
+	response, err := c.config.HTTP.Do(outgoing)
+	if err != nil {
+		return nil, err
+	}
+	c.queues[slices.Index(c.config.Gateways, gateway)].multiplexed.Store(response.ProtoMajor == 2)
+	token, isOK := response.Header.Get(api.SeenHeader), response.StatusCode == http.StatusOK
+	// Config.Height is sent in no token, which would also claim to cover the statuses that the client has been shown.
+	if isOK && (r.tokenless || !isBelow(token, c.config.Height)) {
+		return response, nil
+	}
+	defer response.Body.Close()
+	if isOK || response.StatusCode == http.StatusNotFound && isBelow(token, floor) {
+		return nil, errLagging(floor)
+	}
+	problem := new(api.Problem)
+	if json.NewDecoder(io.LimitReader(response.Body, 1<<16)).Decode(problem) != nil || problem.Code == "" {
+		return nil, withRetryAfter(fmt.Errorf("it answered %s", response.Status), response)
+	}
+	return nil, withRetryAfter(problem, response)
+}
+
+// errLagging stands for an answer with no proof from a gateway that has not seen what the client has. That it does not
+// know a thing is then no verdict.
+func errLagging(floor uint64) error {
+	return api.NewProblem(api.CodeBehind, fmt.Sprintf("it has not reached block %d, which has been seen", floor))
+}

@@ -1,0 +1,55 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/client/clienttest"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// askOnPaper runs a command against one gateway of a network on paper, and returns its JSON and its exit status.
+func askOnPaper(t *testing.T, network *clienttest.Network, gateway http.HandlerFunc, args ...string) (report map[string]any, status int) {
+	d, server := newDesk(t), httptest.NewServer(gateway)
+	defer server.Close()
+	d.genesis = network.Genesis
+	d.writeGenesis()
+	out, err := d.ask([]string{server.URL}, append(args, "--json")...)
+	require.NoError(t, json.Unmarshal([]byte(out), &report), "%s %v", out, err)
+	exit, isExit := errors.AsType[exitError](err)
+	require.True(t, err == nil || isExit, err)
+	return report, exit.status
+}
+
+func TestTheBalanceOfAnAccountThatTheGatewayDeniesIsUnknownAndNotZero(t *testing.T) {
+	funded := ledger.KeyOf(ledger.DevKey(0)).Address()
+	denying := func(w http.ResponseWriter, _ *http.Request) { clienttest.Reply(w, api.Account{}) }
+	report, status := askOnPaper(t, clienttest.New(nil), denying, "balance", funded)
+	require.Equal(t, []any{map[string]any{"address": funded, "unknown": true}, exitUndecided}, []any{report, status})
+}
+
+func TestAnAnswerThatTheSignersDoNotVouchForIsShownAsStale(t *testing.T) {
+	network := clienttest.New(nil)
+	network.Skew = time.Hour // so only the header says that the answer is old
+	network.Seal()
+	unvouched := func(w http.ResponseWriter, request *http.Request) {
+		if !request.URL.Query().Has(api.AllowStale) {
+			clienttest.Reply(w, api.NewProblem(api.CodeBehind, "too few signers vouch for it"))
+			return
+		}
+		w.Header().Set(api.StaleHeader, api.Stale{Height: 1, Age: time.Minute}.String())
+		network.ServeHTTP(w, request)
+	}
+	for _, args := range [][]string{{"status"}, {"balance", ledger.KeyOf(ledger.DevKey(0)).Address(), "--allow-stale"}} {
+		report, status := askOnPaper(t, network, unvouched, args...)
+		require.Equal(t, exitUndecided, status, args)
+		require.Contains(t, report["stale"], "age_ms")
+	}
+}

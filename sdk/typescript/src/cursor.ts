@@ -1,0 +1,11 @@
+/** A place in the chain: the block at `height`, from its transfer number `index` on. Store all of it. */
+export interface Cursor {
+  height: number;
+  index: number;
+  /**
+   * The account's balance there, in decimal, and its next nonce. From a cursor that has both, no gateway can leave a
+   * payment out unnoticed.
+   */
+  balance?: string;
+  nonce?: number;
+}

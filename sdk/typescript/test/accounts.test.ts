@@ -1,0 +1,210 @@
+// Whom a client believes about the present: unknown accounts, old proofs, retired keys and outages.
+
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+
+import { fromHex, Reader, toHex, utf8 } from "../src/codec.js";
+import {
+  Client,
+  ConflictError,
+  InsufficientFundsError,
+  PrivateKey,
+  UnknownAccountError,
+  UnreachableError,
+  verifyReceipt,
+} from "../src/index.js";
+import { encodeLineage } from "../src/lineage.js";
+import { readBalanceProof, readReceipt } from "../src/proofs.js";
+import { eachResult, type Gateway, genesis, hanging, proofNamed, refusing, simulate } from "./simulated.js";
+
+const [payer, order] = [PrivateKey.dev(3), { to: PrivateKey.dev(9).address, amount: 1000n }];
+/** The payer's balance, by height. Blocks 1 and 5 change the signers, and block 4 is dated 8 s after the genesis. */
+const balances = {
+  0: proofNamed("an opening balance"),
+  2: proofNamed("a balance after a switch"),
+  4: proofNamed("a balance below a known switch"),
+};
+
+/** A header's proof is a balance's with another mark, no account, and an empty path before the list of switches. */
+function headerProof(balance: string, list?: Uint8Array): string {
+  const { switches } = Reader.whole(fromHex(balance), readBalanceProof);
+  const listAt = balance.length - 2 * switches.reduce((sum, { bytes }) => sum + bytes.length, 4);
+  return `${toHex(utf8("QWh1"))}${balance.slice(2 * 1300, listAt)}00000000${list ? toHex(list) : balance.slice(listAt)}`;
+}
+
+/** Has the chain up to a height. */
+const having =
+  (height: keyof typeof balances): Gateway =>
+  (request) => {
+    if (request.transfers.length > 0) return eachResult({ status: "pending" })(request);
+    const proof = request.path === "/v1/settings" ? headerProof(balances[height]) : balances[height];
+    return Response.json({ chain_id: genesis.chainId, height, proof });
+  };
+
+/** Is honest, but too few signers vouch for it. */
+const unvouched =
+  (height: keyof typeof balances): Gateway =>
+  async (request) => {
+    if (request.transfers.length === 0 && !request.query.has("allow_stale")) return refusing("behind", "1")(request)!;
+    const response = (await having(height)(request))!;
+    response.headers.set("Quillway-Stale", `height=${height}, age_ms=3000`);
+    return response;
+  };
+
+const denying: Gateway = () => Response.json({ balance: "0", nonce: 0, height: 99 });
+const down: Gateway = () => new Response("", { status: 502 });
+
+/** Begins at the date of block 4. `settle` lets time pass until a call has ended. */
+function start(t: TestContext, gateways: Record<string, Gateway>) {
+  const world = simulate(t, gateways, genesis.file.time_ms + 8000);
+  async function settle<T>(call: Promise<T>): Promise<T> {
+    let ended = false;
+    void call.catch(() => undefined).then(() => (ended = true));
+    while (!ended) await world.pass(10);
+    return call;
+  }
+  return { ...world, settle };
+}
+
+test("an account that the gateways do not know is no balance of 0", async (t) => {
+  const { client, settle } = start(t, { denying });
+  await assert.rejects(settle(client.account(payer.address)), UnknownAccountError);
+  await assert.rejects(settle(client.statement(payer.address)), UnknownAccountError);
+  await settle(client.wallet(payer).prepare());
+  await assert.rejects(settle(client.wallet(payer).send(order)), InsufficientFundsError);
+});
+
+for (const [state, third, timeoutMs] of [
+  ["is down", down, 100],
+  ["hangs", hanging, 5500],
+  ["catches up", refusing("catching_up", "30"), 6500],
+] as const) {
+  test(`an unknown account is reported promptly while one gateway of three ${state}`, async (t) => {
+    const { client, settle } = start(t, { first: denying, third, second: denying });
+    const unknown = { name: "UnknownAccountError", unanswered: ["http://third"] };
+    await assert.rejects(settle(client.account(payer.address, { timeoutMs })), unknown);
+    await assert.rejects(settle(client.wallet(payer).send(order)), unknown);
+  });
+}
+
+test("liars hide no account that a busy honest gateway has", async (t) => {
+  let honest = refusing("overloaded", "1");
+  const { client, settle } = start(t, { first: denying, second: denying, honest: (request) => honest(request) });
+  setTimeout(() => (honest = having(4)), 3000);
+  assert.equal((await settle(client.account(payer.address))).nonce, 12);
+});
+
+test("a liar that is listed first gives a new client no old balance", async (t) => {
+  const { client, settle } = start(t, { liar: having(2), honest: having(4) });
+  assert.equal((await settle(client.account(payer.address))).height, 4);
+});
+
+test("a proof with an old date has the other gateways asked, and the newest is taken", async (t) => {
+  let honest = having(2);
+  const { client, pass, settle } = start(t, {
+    first: having(2),
+    honest: (request) => honest(request),
+    last: having(2),
+  });
+  await settle(client.account(payer.address));
+  honest = having(4);
+  await pass(11_000);
+  assert.equal((await settle(client.account(payer.address))).height, 4);
+});
+
+test("a proof that is over half a minute old is given only on request, and still lets a wallet pay", async (t) => {
+  const { client, pass, settle } = start(t, { liar: having(0), down });
+  await pass(23_000);
+  assert.deepEqual((await settle(client.account(payer.address, { allowStale: true }))).stale, {
+    height: 0,
+    ageMs: 31_000,
+  });
+  await assert.rejects(settle(client.account(payer.address, { timeoutMs: 5000 })), /out of date/);
+  await assert.rejects(settle(client.settings({ timeoutMs: 5000 })), /out of date/);
+  assert.equal((await settle(client.wallet(payer).send(order, { timeoutMs: 5000 }))).transfer.nonce, 12);
+});
+
+test("an unvouched answer is given only on request, and if there is no better", async (t) => {
+  let last = down;
+  const { client, settle } = start(t, { old: unvouched(2), older: unvouched(0), last: (request) => last(request) });
+  await assert.rejects(settle(client.status({ timeoutMs: 5000 })), UnreachableError);
+  assert.deepEqual((await settle(client.status({ allowStale: true }))).stale, { height: 2, ageMs: 3000 });
+  assert.equal((await settle(client.account(payer.address, { allowStale: true }))).stale?.height, 2);
+  last = having(4);
+  const { height, stale } = await settle(client.status({ allowStale: true }));
+  assert.deepEqual([height, stale], [4, undefined]);
+});
+
+test("a wallet that knows its nonce hands over its payments while reads are refused", async (t) => {
+  let gateway = having(0);
+  const { client, heard, pass, settle } = start(t, { gateway: (request) => gateway(request) });
+  const wallet = client.wallet(payer);
+  await settle(wallet.prepare());
+  gateway = unvouched(0);
+  await pass(61_000);
+  await settle(wallet.prepare());
+  await settle(wallet.send(order, { timeoutMs: 5000 }));
+  heard.length = 0;
+  await settle(wallet.send(order, { timeoutMs: 5000 }));
+  assert.deepEqual(new Set(heard.flatMap(({ transfers }) => transfers.map(({ nonce }) => nonce))), new Set([12, 13]));
+  const tooMuch = wallet.send({ ...order, amount: 2n ** 63n - 1000n }, { timeoutMs: 5000 });
+  await assert.rejects(settle(tooMuch), UnreachableError, "only a new proof may refuse a payment");
+});
+
+const forged = proofNamed("signed by a retired set, unbeknown");
+const forger: Gateway = (request) =>
+  request.path.endsWith("/receipt") ? Response.json({ receipt: forged }) : having(0)(request);
+
+/** Has block 5, in which the forger's signers retire. */
+const retiring: Gateway = (request) => {
+  if (!request.query.has("allow_stale")) return refusing("behind", "1")(request);
+  const { switches } = Reader.whole(fromHex(proofNamed("after two switches")), readReceipt);
+  return Response.json({
+    proof: headerProof(proofNamed("a balance in the last block of a retired set"), encodeLineage(switches)),
+  });
+};
+
+test("one honest gateway keeps retired keys from fooling a new client", async (t) => {
+  const { id } = await verifyReceipt(forged, genesis);
+  const { client, settle } = start(t, { forger, hanging, retiring });
+  const calls = [1, 2].map(() => assert.rejects(client.receipt(id, { timeoutMs: 10_000 }), UnreachableError));
+  await settle(Promise.all(calls));
+  assert.notEqual(await client.verifier.knownSigners(), "");
+});
+
+test("a forged switch stops a new client before it believes anything", async (t) => {
+  const receipt = proofNamed("a forged switch, unbeknown");
+  const { id } = await verifyReceipt(receipt, genesis);
+  const { client, settle } = start(t, { forger: () => Response.json({ receipt }), honest: having(4) });
+  await assert.rejects(settle(client.receipt(id)), ConflictError);
+});
+
+for (const [atFirst, afterMs] of [
+  [having(0), 600_000],
+  [down, 60_000],
+] as const) {
+  test(`every gateway is asked again for newer signers after ${afterMs} ms`, async (t) => {
+    const { id } = await verifyReceipt(forged, genesis);
+    let honest = atFirst;
+    const { client, surveyed, settle } = start(t, { forger, honest: (request) => honest(request) });
+    for (let i = 0; i < 2; i++) await settle(client.account(payer.address));
+    assert.equal(surveyed.filter(({ host }) => host === "honest").length, 1);
+    honest = retiring;
+    t.mock.timers.tick(afterMs);
+    await assert.rejects(settle(client.receipt(id, { timeoutMs: 5000 })), UnreachableError);
+  });
+}
+
+test("calls with short deadlines share the wait for a gateway that hangs", async (t) => {
+  const { client, settle } = start(t, { honest: having(0), hanging });
+  const read = () => settle(client.account(payer.address, { timeoutMs: 400 }));
+  for (let i = 0; i < 2; i++) await assert.rejects(read(), UnreachableError);
+  await read();
+});
+
+test("a partner's key is never sent in the clear", () => {
+  const connect = (url: string) => new Client({ genesis, gateways: [url], partnerKeys: { [url]: "secret" } });
+  for (const url of ["https://a.example", "http://127.0.0.1:80", "http://[::1]/", "http://localhost"]) connect(url);
+  for (const url of ["http://a.example/", "http://10.0.0.1", "http://127.0.0.1.example", "http://localhost@a.example"])
+    assert.throws(() => connect(url), /could read its partner key/);
+});
