@@ -186,7 +186,7 @@ describe("a client", () => {
 
   promise("sends nothing that it could not store", async (me, to) => {
     for (const keeps of [false, true]) {
-      let failures = 1;
+      let failures = 0;
       class ShakyStore extends MemoryStore {
         override async save(records: Signed[]) {
           if (keeps || failures < 1) await super.save(records);
@@ -195,6 +195,7 @@ describe("a client", () => {
       }
       const [wallet, payment] = [honest.wallet(me, new ShakyStore()), { ref: "a", to, amount: 10n }];
       await wallet.checkStore().catch((behind) => wallet.reconcile(behind)); // the second store is new to a used key
+      failures = 1;
       await assert.rejects(wallet.send(payment), { name: "MayBeStoredError", message: /disk full/ });
       for (const p of [{ to, amount: 1n }, payment]) assert.ok(reached((await wallet.send(p)).status));
     }
