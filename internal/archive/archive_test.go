@@ -141,7 +141,7 @@ func TestABucketThatShowsAnOldStateCannotDenyATransfer(t *testing.T) {
 		require.ErrorIs(t, x.drain(x.sealer.step), errNotKept)
 		require.EqualValues(t, 5*SegmentBlocks-1, x.Through())
 		_, err := x.find(ledger.Hash{1})
-		require.ErrorIs(t, err, ErrNotCovered)
+		require.ErrorIs(t, err, chain.NotRead)
 	})
 }
 

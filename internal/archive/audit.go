@@ -16,8 +16,10 @@ import (
 // has left a transfer out. So a gateway takes only a sound index's word that there is no more: one that it has made
 // itself, or has audited by comparing all its entries with the blocks. No signature of another gateway stands in for that.
 
-// ErrUnaudited means that an answer would rest on an index which may have left a transfer out.
-var ErrUnaudited = errors.New("this gateway is still checking its archive's index of those blocks; try again, or ask another")
+// notAudited is the error of an answer that would rest on an index which may have left a transfer out.
+func notAudited(run *manifest) error {
+	return &chain.Missing{Span: run.heights(), Cause: chain.NotAudited}
+}
 
 // An audit is under way. It reads one segment or one part at each step, and a restart begins it again.
 type audit struct {

@@ -165,7 +165,7 @@ func TestAnotherGatewaysIndexFindsTransfersAtOnceAndIsAuditedOnlyOnce(t *testing
 		require.NoError(t, x.drain(x.sealer.step))
 		require.Empty(t, x.lost())
 		_, err := x.find(ledger.Hash{})
-		require.ErrorIs(t, err, ErrUnaudited)
+		require.ErrorIs(t, err, chain.NotAudited)
 		require.Equal(t, chain.Coverage{{First: 0, Last: s.last()}}, x.Unaudited())
 
 		log := x.logged()
@@ -200,7 +200,7 @@ func TestAnIndexOverAHoleThatCannotBeAuditedCostsOnlyTheHole(t *testing.T) {
 		x := s.open(t, in, "b").emptied().run(noPeers{})
 		time.Sleep(time.Minute)
 		places, err := x.pageThrough(chain.Query{Account: account(0), Low: chain.At(1, 0), High: chain.At(s.last()+1, 0), Limit: 1000})
-		require.Equal(t, &Hole{Span: span{2, 1}.heights()}, err)
+		require.Equal(t, &chain.Missing{Span: span{2, 1}.heights(), Cause: chain.Sought}, err)
 		require.NotEmpty(t, places)
 		require.Equal(t, []uint64{2}, x.lost())
 		require.Equal(t, []uint64{2}, writer.lost(), "the index is still there for the gateway that made it")

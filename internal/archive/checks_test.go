@@ -123,9 +123,9 @@ func TestNothingIsServedOrMergedUntilTheChainHasVouchedForIt(t *testing.T) {
 		behind := (&story{s.genesis, s.blocks[:10]}).open(t, in, "a").settle()
 		require.Equal(t, 4, behind.Indexes())
 		_, err := behind.Signed(t.Context(), 5)
-		require.ErrorIs(t, err, ErrNotCovered)
+		require.ErrorIs(t, err, chain.NotRead)
 		_, err = behind.Find(t.Context(), ledger.Hash{1}, 0, 5)
-		require.ErrorIs(t, err, ErrNotCovered)
+		require.ErrorIs(t, err, chain.NotRead)
 	})
 }
 

@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"fmt"
 	"math/bits"
 	"slices"
 
@@ -13,20 +12,6 @@ import (
 // there are. Such a partial segment keeps the catalog unbroken, so that later blocks are archived, checked and
 // pruned as usual. Its manifest has a name of its own, so it never replaces one that has more. Its index is not
 // merged until it is whole.
-
-// A Hole is a run of blocks whose transfers the archive lacks. It is the error of every read that touches it.
-type Hole struct {
-	chain.Span
-	// Lost says that the operator has declared it lost. A copy that turns up still fills it.
-	Lost bool
-}
-
-func (h *Hole) Error() string {
-	if h.Lost {
-		return fmt.Sprintf("the transfers of blocks %d to %d are lost, says this gateway's operator; ask about other blocks, or ask another gateway", h.First, h.Last)
-	}
-	return fmt.Sprintf("this gateway lacks the transfers of blocks %d to %d, and is looking for a copy; try again, or ask another", h.First, h.Last)
-}
 
 // A blockSet has a bit for each block of a segment, the lowest for the first.
 type blockSet uint64
@@ -49,61 +34,59 @@ func (s blockSet) bridged(heads []ledger.Signed) blockSet {
 	return s
 }
 
-// appendSpans appends the set's heights to rising spans, and joins those that touch.
-func (s blockSet) appendSpans(spans []chain.Span, segment uint64) []chain.Span {
+// in returns the set's heights, given its segment.
+func (s blockSet) in(segment uint64) (heights chain.Coverage) {
 	for s != 0 {
 		first := bits.TrailingZeros64(uint64(s))
 		end := first + bits.TrailingZeros64(^uint64(s>>first))
-		next := chain.Span{First: segment*SegmentBlocks + uint64(first), Last: segment*SegmentBlocks + uint64(end) - 1}
-		if last := len(spans) - 1; last >= 0 && spans[last].Last+1 == next.First {
-			spans[last].Last = next.Last
-		} else {
-			spans = append(spans, next)
-		}
+		heights = append(heights, chain.Span{First: segment*SegmentBlocks + uint64(first), Last: segment*SegmentBlocks + uint64(end) - 1})
 		s &= allBlocks << end
 	}
-	return spans
+	return heights
 }
 
-// declared reports whether the operator has declared all of some blocks lost. A declaration counts for every
-// segment that it touches.
-func (a *Archive) declared(blocks chain.Span) bool {
-	for segment := blocks.First / SegmentBlocks; segment <= blocks.Last/SegmentBlocks; {
-		i := slices.IndexFunc(a.config.Lost, func(l chain.Span) bool { return l.First/SegmentBlocks <= segment && segment <= l.Last/SegmentBlocks })
-		if i < 0 {
-			return false
-		}
-		segment = a.config.Lost[i].Last/SegmentBlocks + 1
+// givenUp returns the blocks that the operator has declared lost. A declaration counts for every segment that it touches.
+func (a *Archive) givenUp() chain.Coverage {
+	var spans []chain.Span
+	for _, s := range a.config.Lost {
+		spans = append(spans, chain.Span{First: s.First - s.First%SegmentBlocks, Last: min(s.Last, chain.MaxHeight) | (SegmentBlocks - 1)})
 	}
-	return true
+	return chain.Cover(spans...)
 }
 
-func (a *Archive) hole(blocks chain.Span) *Hole { return &Hole{blocks, a.declared(blocks)} }
+// hole returns the error of every read that touches some blocks whose transfers the archive lacks.
+func (a *Archive) hole(blocks chain.Span) *chain.Missing {
+	if a.givenUp().Covers(blocks) {
+		return &chain.Missing{Span: blocks, Cause: chain.GivenUp}
+	}
+	return &chain.Missing{Span: blocks, Cause: chain.Sought}
+}
 
 // holeAt returns the hole around a height that a partial segment lacks.
-func (a *Archive) holeAt(height uint64, missing blockSet) *Hole {
-	if hole := a.firstHole(a.catalog.Load(), chain.At(height, 0), chain.At(height+1, 0), false); hole != nil {
-		return hole // which may go on in other segments
+func (a *Archive) holeAt(height uint64, missing blockSet) *chain.Missing {
+	blocks, known := a.catalog.Load().holes.Around(height) // which may go on in other segments
+	if !known {
+		blocks, _ = missing.in(height / SegmentBlocks).Around(height)
 	}
-	spans := missing.appendSpans(nil, height/SegmentBlocks)
-	return a.hole(spans[slices.IndexFunc(spans, func(s chain.Span) bool { return height <= s.Last })])
+	return a.hole(blocks)
 }
 
 // firstHole returns the first hole in the indexes that a scan from low up to but excluding high would meet, or nil.
-func (a *Archive) firstHole(c *catalog, low, high chain.Place, backward bool) *Hole {
-	var met *Hole
-	for _, blocks := range c.holes {
-		if low < high && low < chain.At(blocks.Last+1, 0) && chain.At(blocks.First, 0) < high && (met == nil || backward) {
-			met = a.hole(blocks)
-		}
+func (a *Archive) firstHole(c *catalog, low, high chain.Place, backward bool) *chain.Missing {
+	switch met := c.holes.Meeting(chain.Span{First: low.Height(), Last: (high - 1).Height()}); {
+	case low >= high || len(met) == 0:
+		return nil
+	case backward:
+		return a.hole(met[len(met)-1])
+	default:
+		return a.hole(met[0])
 	}
-	return met
 }
 
 // firstHeadless returns the first segment that a query would meet which has an index of its own, and is lost with its
 // heads. That index cannot be made again, and without it the catalog does not know of the hole. It returns nil if there
 // is no such segment before the first hole that the catalog does know of.
-func (a *Archive) firstHeadless(c *catalog, q chain.Query) *Hole {
+func (a *Archive) firstHeadless(c *catalog, q chain.Query) *chain.Missing {
 	indexes := slices.Clone(c.runs)
 	if q.Backward {
 		slices.Reverse(indexes)
@@ -120,13 +103,19 @@ func (a *Archive) firstHeadless(c *catalog, q chain.Query) *Hole {
 	return nil
 }
 
-// Unfilled returns the first hole in the indexes that has not been declared lost, or an empty span. While there
-// is one, the gateway cannot tell that a transfer does not exist, and another gateway may do better.
-func (a *Archive) Unfilled() chain.Span {
-	for _, blocks := range a.catalog.Load().holes {
-		if !a.declared(blocks) {
-			return blocks
-		}
+// Sought returns the holes in the indexes that the operator has not given up. While there is one, the gateway
+// cannot tell that a transfer does not exist, and another gateway may do better.
+func (a *Archive) Sought() chain.Coverage {
+	return slices.DeleteFunc(slices.Clone(a.catalog.Load().holes), a.givenUp().Covers)
+}
+
+// MissingBelow returns the first hole that is Sought, or else the blocks below a height that the archive has yet to
+// read of, as just after a start. It returns nil if there are neither.
+func (a *Archive) MissingBelow(height uint64) *chain.Missing {
+	if sought := a.Sought(); len(sought) > 0 {
+		return a.hole(sought[0])
+	} else if first := a.Through() + 1; first < height {
+		return &chain.Missing{Span: chain.Span{First: first, Last: height - 1}, Cause: chain.NotRead}
 	}
-	return chain.Span{First: 1}
+	return nil
 }

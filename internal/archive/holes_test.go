@@ -26,10 +26,10 @@ func holed(t *testing.T) (*story, *testBucket, *site) {
 	return s, in, written.restarted(350).settle()
 }
 
-func holeIn(t *testing.T, err error) Hole {
+func holeIn(t *testing.T, err error) chain.Missing {
 	t.Helper()
-	hole, ok := errors.AsType[*Hole](err)
-	require.True(t, ok, "%v", err)
+	hole := chain.HoleIn(err)
+	require.NotNil(t, hole, "%v", err)
 	return *hole
 }
 
@@ -49,7 +49,7 @@ func TestAHoleCostsOnlyItsOwnTransfers(t *testing.T) {
 			require.Equal(t, b.Hash(), signed.Hash())
 			_, err = x.Block(t.Context(), b.Height)
 			if b.Count > 0 && 256 <= b.Height && b.Height < 350 {
-				require.Equal(t, x.Unfilled(), holeIn(t, err).Span)
+				require.Equal(t, x.Sought()[0], holeIn(t, err).Span)
 			} else {
 				require.NoError(t, err)
 			}
@@ -140,12 +140,12 @@ func TestADeclarationOnlyEndsTheAlarmAndTellsClients(t *testing.T) {
 	far(t, func(t *testing.T) {
 		s, _, x := holed(t)
 		x.config.Lost = []chain.Span{{First: 256, Last: 300}}
-		require.NotZero(t, x.Unfilled().Len(), "segment 5 is not declared")
+		require.NotEmpty(t, x.Sought(), "segment 5 is not declared")
 		x.config.Lost = append(x.config.Lost, chain.Span{First: 340, Last: 700})
 		x = x.emptied().settle()
-		require.Zero(t, x.Unfilled().Len())
+		require.Empty(t, x.Sought())
 		_, err := x.find(ledger.Hash{1})
-		require.True(t, holeIn(t, err).Lost)
+		require.True(t, holeIn(t, err).Cause == chain.GivenUp)
 		x.repair(noPeers{})
 		require.Equal(t, []uint64{4, 5}, x.lost(), "what it has is still served")
 
@@ -170,7 +170,7 @@ func TestDamageThatIsDeclaredLostRaisesNoAlarm(t *testing.T) {
 		x.repair(noPeers{})
 		require.Empty(t, x.config.Alarms.List())
 		_, err := x.Block(t.Context(), 130)
-		require.Equal(t, Hole{x.config.Lost[0], true}, holeIn(t, err), "though not even its heads are left")
+		require.Equal(t, chain.Missing{Span: x.config.Lost[0], Cause: chain.GivenUp}, holeIn(t, err), "though not even its heads are left")
 		x.repair(s)
 		require.Empty(t, x.lost())
 	})
@@ -218,7 +218,7 @@ func TestAGatewayStartsFromThePartialSegmentThatLacksLeast(t *testing.T) {
 			_, err := x.sealFromDisk(t.Context(), 0)
 			require.NoError(t, err)
 		}
-		require.Less(t, x.emptied().settle().Unfilled().Last, uint64(20))
+		require.Less(t, x.emptied().settle().Sought()[0].Last, uint64(20))
 		require.Empty(t, in.named("transfers/"), "its rows would be there twice once the segment is whole")
 	})
 }
@@ -242,7 +242,7 @@ func TestAHoleThatIsFilledByCopyingSegmentsIsFilledForSQLToo(t *testing.T) {
 			require.NoError(t, in.Bucket.Put(t.Context(), name, data))
 		}
 		x.repair(noPeers{})
-		require.Zero(t, x.Unfilled().Len())
+		require.Empty(t, x.Sought())
 		require.Equal(t, other.named("transfers/"), in.named("transfers/"))
 		require.Equal(t, contents(other, "transfers/"), contents(in, "transfers/"))
 	})
@@ -376,7 +376,7 @@ func TestALongHoleHidesNoOtherTransfer(t *testing.T) {
 		x.settle()
 		require.Equal(t, s.last(), x.Through())
 		require.True(t, x.Settled(), "no merge is left to wait for")
-		require.Zero(t, x.Unfilled().Len(), "so the gateway is ready")
+		require.Empty(t, x.Sought(), "so the gateway is ready")
 
 		for _, place := range s.places(nil) {
 			if place.Height() < lost*SegmentBlocks {
@@ -388,7 +388,7 @@ func TestALongHoleHidesNoOtherTransfer(t *testing.T) {
 			require.Equal(t, place, found.Place)
 		}
 		_, err := x.find(ledger.Hash{1})
-		require.True(t, holeIn(t, err).Lost, "an unknown id names the hole")
+		require.True(t, holeIn(t, err).Cause == chain.GivenUp, "an unknown id names the hole")
 
 		// Tenures are listed, and statements made, from the same indexes.
 		producer := account(1)
@@ -437,7 +437,7 @@ func TestAHoleThatOpensUnderARunningGatewayCostsOnlyItsOwnTransfers(t *testing.T
 			t.Error("the declaration does not end the alarm")
 		}
 		_, err := x.pageThrough(chain.Query{Account: account(0), High: chain.At(s.last()+1, 0), Limit: 100})
-		if _, named := errors.AsType[*Hole](err); !named {
+		if chain.HoleIn(err) == nil {
 			t.Errorf("a history does not name the hole, so clients wait for good: %v", err)
 		}
 	})
@@ -480,7 +480,7 @@ func TestSegmentsThatAreCopiedWhileTheGatewayIsStoppedGetTheirFilesForSQL(t *tes
 			require.NoError(t, err)
 			require.NoError(t, in.Bucket.Put(t.Context(), name, data))
 		}
-		require.Zero(t, x.restarted(200).settle().Unfilled().Len())
+		require.Empty(t, x.restarted(200).settle().Sought())
 		require.Equal(t, other.named("transfers/"), in.named("transfers/"))
 
 		in.onPut = func(name string) (bool, error) { return false, errors.New("the next start writes " + name) }

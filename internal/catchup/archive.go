@@ -14,10 +14,10 @@ type Archive interface {
 	Next() (height uint64, known bool)
 	// Through is the height up to which it has been checked against the chain, and answers.
 	Through() uint64
-	// Unfilled is its first hole that the operator has not declared lost, or is empty.
-	Unfilled() chain.Span
+	// Sought is its holes that the operator has not given up.
+	Sought() chain.Coverage
 	// Custody says which bucket it vouches that the blocks from a height up to through are in, but for the holes.
-	Custody(from uint64, maxHoles int) (bucket ledger.Hash, through uint64, holes []chain.Span)
+	Custody(from uint64, maxHoles int) (bucket ledger.Hash, through uint64, holes chain.Coverage)
 	Signed(ctx context.Context, height uint64) (*ledger.Signed, error)
 	Block(ctx context.Context, height uint64) (*ledger.Block, error)
 }

@@ -3,7 +3,21 @@ package chain
 import (
 	"slices"
 	"sort"
+
+	"github.com/tallyport/quillway/ledger/codec"
 )
+
+// A Span is the heights from First to Last. It is empty if Last is below First.
+type Span struct{ First, Last uint64 }
+
+// Len is the number of heights in the span.
+func (s Span) Len() uint64 { return max(s.Last+1, s.First) - s.First }
+
+// Code implements codec.Value.
+func (s *Span) Code(c *codec.Codec) {
+	c.U64(&s.First)
+	c.U64(&s.Last)
+}
 
 // A Coverage is a set of heights, such as the blocks that a node has or lacks. Its spans rise, and none is empty
 // or touches another. The zero value is the empty set, and no method changes its receiver.

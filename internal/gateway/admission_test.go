@@ -23,6 +23,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/history"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -151,7 +152,7 @@ func TestALongListLetsOtherReadsGoFirst(t *testing.T) {
 	for nonce := range uint64(old) {
 		w.seal(w.pay(0, 1, nonce))
 	}
-	for range recentBlocks {
+	for range history.RecentBlocks {
 		w.seal()
 	}
 	s := w.openOn(disk, func(g *Gateway) {
@@ -281,7 +282,7 @@ func TestAStreamThatNamesAnAccountOftenSendsEachTransferOnce(t *testing.T) {
 	next, _ := s.listen("?account="+strings.Repeat(key(0).String()+",", maxStreamAccounts-1)+key(1).String(), "")
 	s.eventually(func() bool { u := s.front.Usage(); return u.Streams == 1 && u.HeldBytes < 4<<10 })
 	var transfers []ledger.Transfer
-	for nonce := range uint64(streamStride + 100) {
+	for nonce := range uint64(history.CandidateStride + 100) {
 		transfers = append(transfers, s.pay(0, 1, nonce))
 	}
 	s.seal(transfers...)
@@ -290,7 +291,7 @@ func TestAStreamThatNamesAnAccountOftenSendsEachTransferOnce(t *testing.T) {
 	}
 	block := as[api.Block](s.get("/v1/blocks/1?transfers=true"))
 	require.Len(t, block.Transfers, len(transfers), "a block that is sent in parts is whole")
-	require.Equal(t, hex.EncodeToString(transfers[streamStride]), block.Transfers[streamStride])
+	require.Equal(t, hex.EncodeToString(transfers[history.CandidateStride]), block.Transfers[history.CandidateStride])
 }
 
 func TestProbesAreAnsweredWhenWaitsHaveTakenAllTheRoom(t *testing.T) {

@@ -7,24 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/history"
 	"github.com/tallyport/quillway/ledger"
 )
-
-func TestABlocksTreeGivesThePathsAndRootsThatHashingWould(t *testing.T) {
-	t.Parallel()
-	var leaves []ledger.Hash
-	for count := 1; count <= 70; count++ {
-		leaves = append(leaves, ledger.LeafHash([]byte{byte(count)}))
-		tree := newMerkleTree(leaves)
-		for position := range count {
-			require.Equal(t, append([]ledger.Hash{}, ledger.MerklePath(leaves, position)...), tree.path(position))
-			subtrees := ledger.OtherSubtrees(count, []ledger.Placed{{Position: uint32(position)}})
-			for i, root := range tree.roots(subtrees) {
-				require.Equal(t, ledger.MerkleRoot(leaves[subtrees[i][0]:subtrees[i][1]]), root)
-			}
-		}
-	}
-}
 
 func (s *site) sendBatch(query string, transfers ...ledger.Transfer) api.BatchReply {
 	var batch api.BatchRequest
@@ -85,7 +70,7 @@ func TestSendingAnOldTransferAgainBuysNoProof(t *testing.T) {
 	s := newWorld(t).open()
 	old := s.pay(0, 1, 0)
 	s.seal(old)
-	for range lagAllowance*recentBlocks + 1 {
+	for range history.LagAllowance*history.RecentBlocks + 1 {
 		s.seal()
 	}
 	reply := as[api.Result](s.settle().send(old, "?proof=true"))

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/history"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -21,7 +22,7 @@ func BenchmarkHandler(b *testing.B) {
 		transfers = append(transfers, s.pay(0, nonce%100, nonce))
 	}
 	s.seal(transfers...)
-	for range recentBlocks + 2 {
+	for range history.RecentBlocks + 2 {
 		s.settle().seal()
 	}
 	var batch api.BatchRequest

@@ -8,7 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/client/api"
-	"github.com/tallyport/quillway/internal/gateway/index"
+	"github.com/tallyport/quillway/internal/history"
+	"github.com/tallyport/quillway/internal/history/index"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -32,7 +33,7 @@ func TestPagesOfABlockHoldEachOfItsTransfersInOrder(t *testing.T) {
 		return ids
 	}
 	require.Equal(t, want, read(), "from memory")
-	for range recentBlocks + 1 {
+	for range history.RecentBlocks + 1 {
 		w.seal()
 	}
 	s.settle()

@@ -16,6 +16,8 @@ import (
 
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/internal/gateway/front"
+	"github.com/tallyport/quillway/internal/history"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 	"github.com/tallyport/quillway/ledger/ledgertest"
@@ -36,7 +38,7 @@ func TestHistoryPagesMissNothingAcrossGateways(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	sites := []*site{w.open(), w.open()}
-	want := w.trade(recentBlocks + 6)
+	want := w.trade(history.RecentBlocks + 6)
 	read := func(query string) (ids []string) {
 		for page, cursor := 0, ""; page == 0 || cursor != ""; page++ {
 			history := as[api.History](sites[page%2].settle().get("/v1/accounts/" + key(0).Address() + "/transfers?limit=7&cursor=" + cursor + query))
@@ -279,7 +281,7 @@ func TestAStreamThatLagsHearsOfTheReorgOfAnAnchorThatItShowed(t *testing.T) {
 	t.Parallel()
 	s := newWorld(t).open()
 	s.eventually(func() bool { return s.now().caughtUp })
-	live := &stream{request: &request{Gateway: s.Gateway, ctx: t.Context()}, next: chain.At(1, 0), moved: true}
+	live := &stream{request: s.newRequest(new(front.Request)), next: chain.At(1, 0), moved: true}
 	read := func() (events string) {
 		for now := s.now(); ; {
 			part := live.advanceTo(now)
@@ -316,7 +318,7 @@ func TestAStreamThatLagsHearsAgainOfAnAnchorWhoseForkCameBack(t *testing.T) {
 	s.seal()
 	s.anchor(1)
 	s.eventually(func() bool { return s.now().caughtUp && s.now().view.AnchoredHeight == 1 })
-	live := &stream{request: &request{Gateway: s.Gateway, ctx: t.Context()}, next: chain.At(1, 0), moved: true, accounts: []ledger.Key{key(0)}}
+	live := &stream{request: s.newRequest(new(front.Request)), next: chain.At(1, 0), moved: true, accounts: []ledger.Key{key(0)}}
 	live.baseTip = s.now().view.Fork.Tip().Hash
 	read := func(now *state) (events string) {
 		for {

@@ -11,6 +11,8 @@ import (
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/archive"
 	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/internal/gateway/front"
+	"github.com/tallyport/quillway/internal/history"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/ledgertest"
 )
@@ -147,14 +149,15 @@ func TestABundleHoldsTogetherThoughTheSignersChangeWhileItIsBuilt(t *testing.T) 
 	transfers := []ledger.Transfer{s.pay(0, 1, 0), s.pay(0, 1, 1)}
 	s.seal(transfers[0])
 	s.seal(transfers[1])
-	req := &request{Gateway: s.settle().Gateway, ctx: t.Context()}
-	b := bundler{request: req, state: req.now(), in: &bundleInput{Status: api.Confirmed}}
+	prover := s.settle().newRequest(new(front.Request)).prover(s.now(), "")
+	var bundle ledger.Bundle
 	for i, transfer := range transfers {
-		b.open, b.height = []ledger.Placed{{Transfer: transfer}}, uint64(i+1)
-		require.NoError(t, b.closeBlock())
+		part, err := prover.BundleOf([]*history.Entry{{Transfer: transfer, Place: chain.At(uint64(i+1), 0)}}, false)
+		require.NoError(t, err)
+		bundle.Blocks, bundle.Switches = append(bundle.Blocks, part.Blocks...), part.Switches
 		s.amend(s.signers.Replacing(1))
 	}
-	blocks, err := ledger.NewVerifier(s.genesis).Bundle(&b.bundle)
+	blocks, err := ledger.NewVerifier(s.genesis).Bundle(&bundle)
 	require.NoError(t, err)
 	require.Len(t, blocks, 2)
 }

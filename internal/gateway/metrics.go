@@ -16,7 +16,7 @@ func newMetrics(registry prometheus.Registerer, g *Gateway) *metrics {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "quillway_gateway_" + name, Help: help}, func() float64 { return float64(value()) })
 	}
 	gauge("index_lag_blocks", "Committed blocks that are not indexed yet.", func() int64 {
-		indexed := g.index.Height()
+		indexed := g.store.Index().Height()
 		return max(0, int64(g.chain.Tip().Height-indexed))
 	})
 	return &metrics{

@@ -36,60 +36,12 @@ func (req *request) heights(s *state, p PeriodParams) (span chain.Span, err erro
 	return span, nil
 }
 
-// firstSince returns the first height whose block was sealed at or after a time, or else the one after
-// the last that is shown. Times rise with height.
 func (req *request) firstSince(s *state, name, text string) (uint64, error) {
 	millis, ok := parseTime(text)
 	if !ok {
 		return 0, malformed("%s must be Unix milliseconds, a time such as 2027-01-31T09:00:00Z, or a date such as 2027-01-31", name)
 	}
-	end := s.shownHeight() + 1
-	low, high := uint64(1), end
-	if req.archive != nil { // then the search stays within one segment, or on the disk
-		from, to := req.archive.Bracket(millis)
-		high = min(high, cmp.Or(to, high))
-		low = min(max(low, from), high)
-	} else { // or it would ask for heads that are gone, however recent the time
-		low = min(req.chain.FirstHead()+1, high)
-	}
-	return searchAround(low, high, end, func(height uint64) (bool, error) {
-		signed, err := req.signed(height)
-		return err == nil && signed.TimeMillis >= millis, err
-	})
-}
-
-// searchAround returns the first height below end that is late enough, or else end. It should be from low to high, but
-// that is only the word of a manifest's signer, so an answer at either edge is checked against the block beyond it.
-func searchAround(low, high, end uint64, isLate func(height uint64) (bool, error)) (uint64, error) {
-	height, err := search(low, high, isLate)
-	var late bool
-	if err == nil && height == high && high < end {
-		if late, err = isLate(high); err == nil && !late {
-			return search(high+1, end, isLate)
-		}
-	}
-	if err == nil && height == low && low > 1 {
-		if late, err = isLate(low - 1); late {
-			return search(1, low-1, isLate)
-		}
-	}
-	return height, err
-}
-
-func search(low, high uint64, isLate func(height uint64) (bool, error)) (uint64, error) {
-	for low < high {
-		middle := low + (high-low)/2
-		late, err := isLate(middle)
-		if err != nil {
-			return 0, err
-		}
-		if late {
-			high = middle
-		} else {
-			low = middle + 1
-		}
-	}
-	return low, nil
+	return req.history.FirstSince(millis, s.shownHeight())
 }
 
 // parseTime rounds up to a millisecond, which keeps the order with any block's time.

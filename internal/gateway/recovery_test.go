@@ -15,7 +15,9 @@ import (
 
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/finality"
-	"github.com/tallyport/quillway/internal/gateway/index"
+	"github.com/tallyport/quillway/internal/gateway/front"
+	"github.com/tallyport/quillway/internal/history"
+	"github.com/tallyport/quillway/internal/history/index"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
 )
@@ -205,12 +207,16 @@ func savedSite(t *testing.T) (*site, []ledger.Transfer) {
 		s.seal()
 	}
 	s.settle().stop()
-	x, err := index.Open(s.disk, "gateway/index", s.partTransfers(), s.config.Log)
+	x, err := index.Open(s.disk, "gateway/index", 1_000_000, s.config.Log)
 	require.NoError(t, err)
 	for height := x.Height() + 1; height <= s.blocks.Tip().Height; height++ {
 		block, err := s.world.chain.Block(height)
 		require.NoError(t, err)
-		require.NoError(t, x.Add(block, s.ids(block)))
+		var ids []ledger.Hash
+		for _, transfer := range block.Transfers {
+			ids = append(ids, transfer.ID(s.chainID))
+		}
+		require.NoError(t, x.Add(block, ids))
 	}
 	require.NoError(t, x.Flush())
 	x.Close()
@@ -248,7 +254,7 @@ func TestConfirmationsGoOnWhileTheIndexIsStuck(t *testing.T) {
 	t.Parallel()
 	old, transfers := savedSite(t)
 	s := old.openOn(old.disk, func(g *Gateway) {
-		require.NoError(t, g.index.Check(old.blocks.Tip().Height, func(uint64, ledger.Hash) bool { return false }))
+		require.NoError(t, g.store.Index().Check(old.blocks.Tip().Height, func(uint64, ledger.Hash) bool { return false }))
 		require.True(t, flipBytes(t, old.disk, "chain/bodies", ".log", 5000))
 	})
 	require.Equal(t, api.CodeCatchingUp, s.send(transfers[0], "").Code, "it cannot tell confirmed from nonce_used")
@@ -259,7 +265,7 @@ func TestConfirmationsGoOnWhileTheIndexIsStuck(t *testing.T) {
 	s.eventually(func() bool { return s.outbox.Len() == 1 })
 	s.seal(fresh)
 	require.Equal(t, api.Confirmed, as[api.Result](reply()).Status)
-	require.Zero(t, s.index.Height())
+	require.Zero(t, s.store.Index().Height())
 
 	block, err := s.world.chain.Block(1)
 	require.NoError(t, err)
@@ -360,16 +366,16 @@ func TestAResumedStreamHearsOfNoReorgBecauseItsBaseBlockCannotBeRead(t *testing.
 	}
 	away.Store(true)
 
-	resumed := &stream{request: &request{Gateway: s.Gateway, ctx: t.Context()}, baseTip: old}
+	resumed := &stream{request: s.newRequest(new(front.Request)), baseTip: old}
 	resumed.sendMissedReorg(s.now().view)
 	require.Empty(t, string(resumed.part))
-	require.Equal(t, errBaseUnread, resumed.err)
+	require.Equal(t, history.ErrBaseUnread, resumed.err)
 
 	for name, send := range map[string]func(*stream, *finality.View){"a new stream": (*stream).sendAnchors, "one that lagged": (*stream).sendReorg} {
 		st := &stream{request: resumed.request, shown: shown}
 		send(st, s.now().view)
 		require.Empty(t, string(st.part), name)
-		require.Equal(t, errBaseUnread, st.err, name)
+		require.Equal(t, history.ErrBaseUnread, st.err, name)
 	}
 	for _, path := range []string{"/v1/blocks/1", "/v1/blocks"} {
 		a := s.get(path)

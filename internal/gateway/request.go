@@ -8,11 +8,10 @@ import (
 	"time"
 
 	"github.com/tallyport/quillway/client/api"
-	"github.com/tallyport/quillway/internal/archive"
+	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/gateway/front"
-	"github.com/tallyport/quillway/internal/gateway/index"
+	"github.com/tallyport/quillway/internal/history"
 	"github.com/tallyport/quillway/internal/standing"
-	"github.com/tallyport/quillway/ledger"
 )
 
 // catchUpTimeout is how long a request waits, in all, for this gateway to reach what it is about. One
@@ -22,7 +21,6 @@ const catchUpTimeout = time.Second
 var (
 	errBehind     = api.NewProblem(api.CodeBehind, "this gateway has not yet seen all that you have; try again, or ask another")
 	errCatchingUp = api.NewProblem(api.CodeCatchingUp, "this gateway is catching up with the chain; try again, or ask another")
-	errIndexing   = api.NewProblem(api.CodeCatchingUp, "this gateway is still indexing the chain; try again, or ask another")
 	errHalted     = api.NewProblem(api.CodeHalted, "an alarm has halted this gateway, so it serves only what is final; /v1/status, asked with no token, says why")
 	errOverloaded = api.NewProblem(api.CodeOverloaded, "this gateway is doing all it can; try again, or ask another")
 )
@@ -43,9 +41,12 @@ func problem(err error) *api.Problem {
 	if _, ok := errors.AsType[*fs.PathError](err); ok { // where its files are is no client's business
 		return api.NewProblem(api.CodeUnavailable, "this gateway cannot read its disk now; try again, or ask another")
 	}
+	if errors.Is(err, chain.NotIndexed) {
+		return api.NewProblem(api.CodeCatchingUp, err.Error())
+	}
 	p := api.NewProblem(api.CodeUnavailable, err.Error())
-	if hole, ok := errors.AsType[*archive.Hole](err); ok {
-		p.Hole = &api.Hole{FirstHeight: hole.First, LastHeight: hole.Last, Lost: hole.Lost}
+	if hole := chain.HoleIn(err); hole != nil {
+		p.Hole = &api.Hole{FirstHeight: hole.First, LastHeight: hole.Last, Lost: hole.Cause == chain.GivenUp}
 	}
 	return p
 }
@@ -67,10 +68,13 @@ type request struct {
 	allowStale bool       // its client takes an answer that too few signers vouch for
 	stale      *api.Stale // is set if it gets one
 
-	lastHead     *ledger.Signed // a page of history names one block many times
-	lastPage     *archive.Page
-	lastBlock    *ledger.Block // of which no single page could be read
-	archiveSpent time.Duration
+	history history.Reader
+}
+
+func (g *Gateway) newRequest(raw *front.Request) *request {
+	req := &request{Gateway: g, raw: raw, ctx: raw}
+	req.history = g.store.Reader((*caller)(req))
+	return req
 }
 
 // begin refuses a request unless the gateway has caught up.
@@ -119,6 +123,10 @@ func (req *request) hold(bytes int) error {
 	}
 	return nil
 }
+
+// holdEntries charges for a page of history before it is read, since thousands of requests may each have most of
+// theirs while they wait for the bucket, or for their turn.
+func (req *request) holdEntries(count int) error { return req.hold(count * history.EntryBytes) }
 
 // pause waits for an event, and reports false if the request has used up its catchUpTimeout first.
 func (req *request) pause(event <-chan struct{}) bool { return req.sleep(event, req.patience()) }
@@ -186,21 +194,4 @@ func (req *request) anchorsOf(height uint64) (*state, error) {
 // bothChains is blocks, with as much of the base chain as the client has seen.
 func (req *request) bothChains() (*state, error) {
 	return req.reach(req.seen.merge(token{height: req.chain.Tip().Height}))
-}
-
-// consult runs a read of the index, waiting for the index to reach what it asks about.
-func (req *request) consult(read func() error) error {
-	for {
-		grown := req.indexGrown()
-		if err := read(); !errors.Is(err, index.ErrNotReached) {
-			return err
-		}
-		switch {
-		case req.pause(grown):
-		case req.node.Gap().Len() > 0:
-			return req.errGap()
-		default:
-			return errIndexing
-		}
-	}
 }

@@ -14,7 +14,7 @@ import (
 // mayHaveShownMore reports whether a transfer is in a block that is not yet final here, and the client has no token to say
 // what it was shown of that block.
 func (req *request) mayHaveShownMore(l *lookup) bool {
-	return !req.hasToken && l.entry != nil && l.entry.place.Height() > req.now().finalHeight()
+	return !req.hasToken && l.entry != nil && l.entry.Place.Height() > req.now().finalHeight()
 }
 
 // awaitSettledTransfers keeps the reply to a submission with no token from taking a status back. A transfer is refused only if
@@ -51,7 +51,7 @@ func (req *request) hasHigherStatusElsewhere(l *lookup) bool {
 }
 
 func blockOf(l *lookup) standing.Heights {
-	return standing.Heights{First: l.entry.place.Height(), Last: l.entry.place.Height()}
+	return standing.Heights{First: l.entry.Place.Height(), Last: l.entry.Place.Height()}
 }
 
 // isRefusedByState reports whether a transfer was refused for a reason that a block which the gateway lacks may have removed.

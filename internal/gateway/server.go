@@ -47,7 +47,8 @@ func (*handler) MaxBodyBytes(r *front.Request) int {
 // Serve routes a request. Those that may wait or stream have handlers of their own, and so does the
 // read of a balance, which costs no more than a refusal. Huma serves the rest.
 func (h *handler) Serve(r *front.Request) front.Result {
-	req := &request{Gateway: (*Gateway)(h), raw: r, ctx: r, inline: true}
+	req := (*Gateway)(h).newRequest(r)
+	req.inline = true
 	path, query, _ := strings.Cut(r.Target, "?")
 	reads := r.Method == http.MethodGet || r.Method == http.MethodHead
 	if address, ok := strings.CutPrefix(r.Target, accountPrefix); ok && reads && len(address) <= maxAddressBytes {

@@ -16,6 +16,7 @@ import (
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/internal/archive"
 	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/internal/history"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/ledgertest"
 )
@@ -33,7 +34,7 @@ func skipping(t *testing.T) (s *site, in *moodyBucket, paid []ledger.Transfer) {
 	old, in, paid := stillIndexed(t)
 	w := old.world
 	w.eventually(func() bool {
-		return old.Gateway.archive.Through() == snapshot-1 && slices.ContainsFunc(old.blocks.Snapshots(), func(s chain.Snapshot) bool { return s.Height == snapshot })
+		return old.archive.Through() == snapshot-1 && slices.ContainsFunc(old.blocks.Snapshots(), func(s chain.Snapshot) bool { return s.Height == snapshot })
 	})
 	heads := func(heights ...uint64) (list []*ledger.Signed) {
 		for _, height := range heights {
@@ -67,13 +68,11 @@ func skipping(t *testing.T) (s *site, in *moodyBucket, paid []ledger.Transfer) {
 
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
-	s = w.openOn(disk, func(g *Gateway) {
-		p, _ := g.node.(*parts)
-		g.chain.CloseGap(chain.Span{First: snapshot, Last: snapshot})
-		g.archive = archive.New(archive.Config{
-			Options: archive.Options{Bucket: in, WindowBytes: 1}, Genesis: w.genesis, Chain: g.chain, Key: ledgertest.Key("gateway"), Alarms: p.alarms,
+	s = w.openWith(disk, func(p *parts) {
+		p.blocks.CloseGap(chain.Span{First: snapshot, Last: snapshot})
+		p.archive = archive.New(archive.Config{
+			Options: archive.Options{Bucket: in, WindowBytes: 1}, Genesis: w.genesis, Chain: p.blocks, Key: ledgertest.Key("gateway"), Alarms: p.alarms,
 		})
-		p.archive = g.archive
 		running.Go(func() { // in place of its peers, who judge old anchors for it by their links
 			for ; ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
 				for _, want := range p.tracker.View().Wanted {
@@ -89,7 +88,7 @@ func skipping(t *testing.T) (s *site, in *moodyBucket, paid []ledger.Transfer) {
 		cancel()
 		running.Wait()
 	})
-	w.eventually(func() bool { return s.Gateway.archive.Through() == snapshot-1 })
+	w.eventually(func() bool { return s.archive.Through() == snapshot-1 })
 	return s.settle(), in, paid
 }
 
@@ -103,7 +102,7 @@ func (s *site) loseSecondSegment(in *moodyBucket) {
 		require.NoError(s.t, in.DeleteAll(s.t.Context(), folder+"/"+name))
 	}
 	s.eventually(func() bool {
-		s.Gateway.archive.Forget()
+		s.archive.Forget()
 		return s.get("/v1/blocks/70?transfers=true").Hole != nil
 	})
 }
@@ -173,11 +172,12 @@ func TestASegmentThatIsLostWithItsIndexTooHidesNoPaymentBesideIt(t *testing.T) {
 
 func TestAGatewayThatKeepsNoHistoryFindsATimeAmongTheHeadsThatItHas(t *testing.T) {
 	s, _, _ := skipping(t)
-	bare := &Gateway{chain: s.Gateway.chain}
-	bare.state.Store(s.now())
-	signed, err := bare.chain.Signed(160)
+	bare, err := history.Open(history.Config{Chain: s.blocks, Gap: s.node.Gap, FS: s.disk, Dir: "bare", Log: s.config.Log})
 	require.NoError(t, err)
-	first, err := (&request{Gateway: bare}).firstSince(s.now(), "since", fmt.Sprint(signed.TimeMillis))
+	defer bare.Close()
+	signed, err := s.blocks.Signed(160)
+	require.NoError(t, err)
+	first, err := new(bare.Reader(nil)).FirstSince(signed.TimeMillis, s.blocks.Tip().Height)
 	require.NoError(t, err)
 	require.EqualValues(t, 160, first)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/history"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -129,7 +130,7 @@ func TestATransferThatCanNeverBeConfirmedIsRejected(t *testing.T) {
 func TestATransferIsNeverLostBetweenOutboxAndBlock(t *testing.T) {
 	t.Parallel()
 	s := newWorld(t).open()
-	for nonce := range uint64(2 * recentBlocks) {
+	for nonce := range uint64(2 * history.RecentBlocks) {
 		transfer := s.pay(0, 1, nonce, func(p *ledger.Payment) { p.ValidUntil = nonce + 1 })
 		require.Equal(t, api.Pending, as[api.Result](s.send(transfer, "")).Status)
 		var wallets sync.WaitGroup
@@ -181,7 +182,7 @@ func TestAReceiptVerifiesAtEveryStageAndAcrossSwitches(t *testing.T) {
 	check(api.Anchored)
 	s.reorg(2)
 	check(api.Confirmed)
-	for range recentBlocks + 2 {
+	for range history.RecentBlocks + 2 {
 		s.seal()
 	}
 	s.switchSigners()

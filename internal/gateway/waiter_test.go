@@ -67,7 +67,7 @@ func TestAWaitIsNotRefusedBecauseItsBlockIsShownLate(t *testing.T) {
 	slow.state.Store(before)
 	l := &lookup{id: payment.ID(s.genesis.ChainID()), transfer: payment}
 	w := &waiter{
-		request: &request{Gateway: slow, raw: new(front.Request)},
+		request: slow.newRequest(new(front.Request)),
 		goal:    goal{status: api.Confirmed, deadline: time.Now().Add(time.Hour)}, waiting: []*lookup{l},
 	}
 	require.False(t, w.over(before))
@@ -115,9 +115,11 @@ func TestAWaitEndsWithItsBlockThoughALaterOneIsNotYetShown(t *testing.T) {
 	s.eventually(func() bool { return s.now().tip.Height == 1 })
 	shown := s.now()
 	s.seal()
-	slow := &Gateway{chain: s.Gateway.chain, node: s.Gateway.node, index: s.Gateway.index, chainID: s.Gateway.chainID}
+	slow := &Gateway{chain: s.Gateway.chain, node: s.Gateway.node, store: s.store, chainID: s.Gateway.chainID}
 	slow.state.Store(shown)
 	l := &lookup{id: payment.ID(s.genesis.ChainID()), transfer: payment}
-	(&request{Gateway: slow, raw: new(front.Request), wakes: true}).advance(l)
+	req := slow.newRequest(new(front.Request))
+	req.wakes = true
+	req.advance(l)
 	require.NotNil(t, l.entry)
 }

@@ -1,4 +1,4 @@
-package gateway
+package history
 
 import (
 	"context"
@@ -22,45 +22,46 @@ const (
 )
 
 // partTransfers cuts the index of the window into about eight parts.
-func (g *Gateway) partTransfers() uint64 {
+func (s *Store) partTransfers() uint64 {
 	const parts, leastTransfers = 8, 10_000
-	if g.archive == nil {
+	if s.archive == nil {
 		return 100 * leastTransfers
 	}
-	return max(g.archive.WindowBytes()/uint64(ledger.MinTransferBytes)/parts, leastTransfers)
+	return max(s.archive.WindowBytes()/uint64(ledger.MinTransferBytes)/parts, leastTransfers)
 }
 
 // checkIndex empties any part of the index that describes blocks which the chain does not have.
-func (g *Gateway) checkIndex() error {
-	err := g.index.Check(g.chain.Tip().Height, func(height uint64, hash ledger.Hash) bool {
-		ours, err := g.chain.HashAt(height)
+func (s *Store) checkIndex() error {
+	err := s.index.Check(s.chain.Tip().Height, func(height uint64, hash ledger.Hash) bool {
+		ours, err := s.chain.HashAt(height)
 		return err == nil && ours == hash
 	})
 	if err != nil {
 		return err
 	}
-	return g.index.Mend()
+	return s.index.Mend()
 }
 
-func (g *Gateway) keepIndex(ctx context.Context) error {
+// Run indexes the chain behind the blocks in memory, until ctx ends or the index cannot be written.
+func (s *Store) Run(ctx context.Context) error {
 	var wanted repairWait
 	for ctx.Err() == nil {
-		if err := g.fitIndex(wanted.givenUp); err != nil {
+		if err := s.fitIndex(wanted.givenUp); err != nil {
 			return err
 		}
-		s := g.now()
-		block, ids := g.nextToIndex(s)
+		m := s.memory.Load()
+		block, ids := s.nextToIndex(m)
 		if block == nil {
-			g.awaitRepair(&wanted)
-			wait.Unless(ctx, indexRetry, s.replaced)
+			s.awaitRepair(&wanted)
+			wait.Unless(ctx, indexRetry, m.replaced)
 			continue
 		}
-		if err := g.index.Add(block, ids); err != nil {
+		if err := s.index.Add(block, ids); err != nil {
 			return err
 		}
-		g.announceIndex()
+		s.announceIndex()
 		if block.Height%flushBlocks == 0 {
-			if err := g.index.Flush(); err != nil {
+			if err := s.index.Flush(); err != nil {
 				return err
 			}
 		}
@@ -77,15 +78,15 @@ type repairWait struct {
 
 // awaitRepair gives up on a damaged block that the archive covers. It may be in a hole as well, and must not then
 // cost the look-ups of all later blocks.
-func (g *Gateway) awaitRepair(w *repairWait) {
-	if g.archive == nil {
+func (s *Store) awaitRepair(w *repairWait) {
+	if s.archive == nil {
 		return
 	}
-	for _, height := range g.index.Wanted() {
-		if height > g.archive.Through() {
+	for _, height := range s.index.Wanted() {
+		if height > s.archive.Through() {
 			continue
 		}
-		if _, err := g.chain.Block(height); !errors.Is(err, chain.ErrDamaged) {
+		if _, err := s.chain.Block(height); !errors.Is(err, chain.ErrDamaged) {
 			continue
 		}
 		if height != w.height {
@@ -98,45 +99,42 @@ func (g *Gateway) awaitRepair(w *repairWait) {
 }
 
 // fitIndex makes the index's range match the blocks above a height that are on disk or being fetched.
-func (g *Gateway) fitIndex(above uint64) error {
-	if err := g.index.Mend(); err != nil {
+func (s *Store) fitIndex(above uint64) error {
+	if err := s.index.Mend(); err != nil {
 		return err
 	}
-	gap := g.node.Gap()
-	if gap.Last > g.index.Height() { // new blocks must not wait for those that a snapshot skipped
-		if err := g.index.Begin(gap.Last + 1); err != nil {
+	gap := s.gap()
+	if gap.Last > s.index.Height() { // new blocks must not wait for those that a snapshot skipped
+		if err := s.index.Begin(gap.Last + 1); err != nil {
 			return err
 		}
 	}
 	first := max(min(gap.First, gap.Last+1), above+1)
-	if g.index.Floor() >= first {
-		return g.index.Begin(first)
+	if s.index.Floor() >= first {
+		return s.index.Begin(first)
 	}
-	return g.index.Drop(first - 1)
+	return s.index.Drop(first - 1)
 }
 
 // nextToIndex returns the newest block that the index wants and that can be had now, or nil. A damaged
 // or skipped block cannot, until the chain has fetched it.
-func (g *Gateway) nextToIndex(s *state) (*ledger.Block, []ledger.Hash) {
-	for _, height := range g.index.Wanted() {
-		if height > s.tip.Height {
+func (s *Store) nextToIndex(m *memory) (*ledger.Block, []ledger.Hash) {
+	for _, height := range s.index.Wanted() {
+		if height > m.tip {
 			continue
 		}
-		if b := s.block(height); b != nil {
+		if b := m.block(height); b != nil {
 			return b.Block, b.ids
 		}
-		if block, err := g.chain.Block(height); err == nil {
-			return block, g.ids(block)
+		if block, err := s.chain.Block(height); err == nil {
+			return block, s.ids(block)
 		}
 	}
 	return nil, nil
 }
 
-func (g *Gateway) announceIndex() {
-	if old := g.indexed.Swap(new(make(chan struct{}))); old != nil {
+func (s *Store) announceIndex() {
+	if old := s.indexed.Swap(new(make(chan struct{}))); old != nil {
 		close(*old)
 	}
 }
-
-// indexGrown returns a channel that is closed when the index next takes a block.
-func (g *Gateway) indexGrown() <-chan struct{} { return *g.indexed.Load() }

@@ -1,0 +1,177 @@
+package history
+
+import (
+	"cmp"
+	"encoding/binary"
+	"runtime"
+	"slices"
+	"sync"
+
+	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// The blocks kept in memory. The tip always is; others make room once they are indexed, and
+// without waiting for that at LagAllowance times these bounds.
+const (
+	RecentBlocks    = 64
+	recentTransfers = 200_000
+	LagAllowance    = 4
+)
+
+// memory is the newest blocks, which answer those who wait for a confirmation. It never changes.
+type memory struct {
+	tip      uint64
+	blocks   []*recentBlock // consecutive and ending with the tip, or none
+	replaced chan struct{}  // closed when there is a newer one
+}
+
+type recentBlock struct {
+	*ledger.Block
+	hash      ledger.Hash
+	ids       []ledger.Hash
+	positions map[ledger.Hash]uint32
+	// What all questions about the block share is made when the first needs it.
+	mentions func() []mention
+	signed   func() (*ledger.Signed, error)
+	tree     func() merkleTree
+}
+
+// floor is the highest block that is not in memory.
+func (m *memory) floor() uint64 { return m.tip - uint64(len(m.blocks)) }
+
+// block returns a block if it is in memory, or nil.
+func (m *memory) block(height uint64) *recentBlock {
+	if height <= m.floor() || height > m.tip {
+		return nil
+	}
+	return m.blocks[height-m.floor()-1]
+}
+
+func (m *memory) find(id ledger.Hash, in chain.Span) *Entry {
+	for height := min(m.tip, in.Last); height >= in.First && height > m.floor(); height-- {
+		b := m.block(height)
+		if position, ok := b.positions[id]; ok {
+			return b.entry(int(position))
+		}
+	}
+	return nil
+}
+
+// entry copies the transfer, since a long wait must not keep the whole block in memory.
+func (b *recentBlock) entry(position int) *Entry {
+	return &Entry{slices.Clone(b.Transfers[position]), chain.At(b.Height, position), b.hash, b.TimeMillis}
+}
+
+func (s *Store) recent(height uint64) *recentBlock { return s.memory.Load().block(height) }
+
+// InMemory reports whether a block is so recent that its transfers can be found and proven without reading them.
+func (s *Store) InMemory(height uint64) bool { return s.recent(height) != nil }
+
+// FindInMemory is Reader.Find for a caller that may not wait. Nil proves nothing.
+func (s *Store) FindInMemory(id ledger.Hash, in chain.Span) *Entry {
+	return s.memory.Load().find(id, in)
+}
+
+// Advance takes the chain's blocks up to a height into memory, or if not keep, only notes the height. Readers must
+// not be asked about a higher block. One goroutine calls it.
+func (s *Store) Advance(tip uint64, keep bool) {
+	old := s.memory.Load()
+	if tip == old.tip {
+		return
+	}
+	next := &memory{tip: tip, replaced: make(chan struct{})}
+	if keep {
+		next.blocks = s.trim(s.extend(old, tip))
+	}
+	s.memory.Store(next)
+	close(old.replaced)
+}
+
+// extend returns the blocks in memory and those that followed them. After a leap, or a block
+// that cannot be read, it starts afresh and leaves the others to the index.
+func (s *Store) extend(old *memory, height uint64) []*recentBlock {
+	const maxLeapBlocks = 8
+	recent, from := slices.Clone(old.blocks), old.tip+1
+	if height-old.tip > maxLeapBlocks {
+		recent, from = nil, height
+	}
+	for ; from <= height; from++ {
+		block, err := s.chain.Block(from)
+		if err != nil {
+			recent = nil
+			continue
+		}
+		b := &recentBlock{Block: block, hash: block.Hash(), ids: s.ids(block), positions: make(map[ledger.Hash]uint32, block.Count)}
+		for position, id := range b.ids {
+			b.positions[id] = uint32(position)
+		}
+		b.mentions = sync.OnceValue(func() []mention { return mentionsIn(block) })
+		b.signed = sync.OnceValues(func() (*ledger.Signed, error) { return s.chain.Signed(block.Height) })
+		b.tree = sync.OnceValue(func() merkleTree { return newMerkleTree(ledger.TransferLeaves(block.Transfers)) })
+		recent = append(recent, b)
+	}
+	return recent
+}
+
+func (s *Store) trim(recent []*recentBlock) []*recentBlock {
+	indexed, transfers := s.index.Height(), 0
+	for i, b := range slices.Backward(recent) {
+		transfers += len(b.ids)
+		allowance, blocks := 1, len(recent)-i
+		if b.Height > indexed {
+			allowance = LagAllowance
+		}
+		if blocks > 1 && (blocks > allowance*RecentBlocks || transfers > allowance*recentTransfers) {
+			return slices.Delete(recent, 0, i+1)
+		}
+	}
+	return recent
+}
+
+// ids hashes a block's transfers on every core, since all who wait for them wait for this.
+func (s *Store) ids(block *ledger.Block) []ledger.Hash {
+	ids := make([]ledger.Hash, len(block.Transfers))
+	share := max(2048, len(ids)/runtime.GOMAXPROCS(0)+1)
+	var workers sync.WaitGroup
+	for from := 0; from < len(ids); from += share {
+		workers.Go(func() {
+			for i := from; i < min(from+share, len(ids)); i++ {
+				ids[i] = block.Transfers[i].ID(s.chainID)
+			}
+		})
+	}
+	workers.Wait()
+	return ids
+}
+
+// A mention says that a transfer is from or to an account whose key begins in a certain way.
+type mention struct {
+	account  uint64
+	position uint32
+}
+
+func mentionOf(account ledger.Key, position int) mention {
+	return mention{binary.BigEndian.Uint64(account[:]), uint32(position)}
+}
+
+func (m mention) compare(other mention) int {
+	return cmp.Or(cmp.Compare(m.account, other.account), cmp.Compare(m.position, other.position))
+}
+
+func mentionsIn(block *ledger.Block) []mention {
+	mentions := make([]mention, 0, 2*len(block.Transfers))
+	for position, t := range block.Transfers {
+		mentions = append(mentions, mentionOf(t.From(), position), mentionOf(t.To(), position))
+	}
+	slices.SortFunc(mentions, mention.compare)
+	return mentions
+}
+
+// mentioning returns an account's mentions from one position up to but excluding another.
+func (b *recentBlock) mentioning(account ledger.Key, from, to int) []mention {
+	mentions := b.mentions()
+	first, _ := slices.BinarySearchFunc(mentions, mentionOf(account, from), mention.compare)
+	end, _ := slices.BinarySearchFunc(mentions, mentionOf(account, to), mention.compare)
+	return mentions[first:end]
+}
