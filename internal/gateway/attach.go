@@ -32,21 +32,21 @@ func (req *request) attachedReceipt(l *lookup, v verdict, known string) string {
 }
 
 // attachedBundle returns the bundle of a batch's confirmed transfers in hex, or nothing.
-func (req *request) attachedBundle(s submission, lookups []*lookup, results []api.Result) string {
-	now := req.now()
+func (s *submission) attachedBundle(lookups []*lookup, results []api.Result) string {
+	now := s.now()
 	var entries []*history.Entry
 	for i, l := range lookups {
-		if height := results[i].Height; height <= now.shownHeight() && req.history.InMemory(height) {
+		if height := results[i].Height; height <= now.shownHeight() && s.history.InMemory(height) {
 			entries = append(entries, l.entry)
 		}
 	}
 	slices.SortFunc(entries, func(a, b *history.Entry) int { return cmp.Compare(a.Place, b.Place) })
 	entries = slices.CompactFunc(entries, func(a, b *history.Entry) bool { return a.Place == b.Place })
-	bundle, err := req.prover(now, s.knownSigners).BundleOf(entries, cmp.Or(s.goal.status, api.Confirmed) != api.Confirmed)
+	bundle, err := s.prover(now, s.knownSigners).BundleOf(entries, cmp.Or(s.goal.status, api.Confirmed) != api.Confirmed)
 	if err != nil || len(entries) == 0 {
 		return ""
 	}
-	return req.attach(bundle)
+	return s.attach(bundle)
 }
 
 func (req *request) attach(proof codec.Value) string {

@@ -1,0 +1,299 @@
+package gateway
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"net/url"
+
+	"github.com/tallyport/quillway/client/api"
+	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/internal/gateway/front"
+	"github.com/tallyport/quillway/internal/pool"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// This file is a payment's path, in the order in which a payment takes it:
+//
+//	submit or submitBatch, then start
+//	acceptLone or acceptAll   to the outbox; body.go parses, and gather.go makes batches of lone transfers
+//	settle                    the outbox's answer
+//	wait                      for the block (waiter.go)
+//	answer                    with any proof (attach.go)
+//
+// A transfer that may have been sent before leaves the path for lookup.go and resent.go.
+
+type submitInput struct {
+	SeenParam
+	WaitParams
+	ProofParams
+	Body api.SubmitRequest
+}
+
+type batchInput struct {
+	SeenParam
+	WaitParams
+	ProofParams
+	Body api.BatchRequest
+}
+
+// A submission is a POST of one transfer or of a batch.
+type submission struct {
+	*request
+	batch        bool
+	goal         goal
+	proof        bool
+	knownSigners string
+	height       uint64 // of the chain when the request came
+}
+
+func (req *request) submit(_ string, query url.Values) front.Result {
+	return (&submission{request: req}).start(query, plainText(req.raw.Body))
+}
+
+// submitBatch gives a batch of one the hot path, since that is how the shipped clients send a single payment.
+func (req *request) submitBatch(_ string, query url.Values) front.Result {
+	return (&submission{request: req, batch: true}).start(query, loneText(req.raw.Body))
+}
+
+// start chooses the way to the outbox. A plain body with one fresh transfer, whose text is lone, is parsed on the goroutine
+// that read it, without waiting for a slot. Anything else takes a slot.
+func (s *submission) start(query url.Values, lone []byte) front.Result {
+	var err error
+	s.goal, err = parseGoal(query)
+	if err == nil {
+		s.knownSigners = knownSigners(query)
+		s.proof, err = parseFlag(query, "proof")
+	}
+	if err != nil {
+		return s.refuse(err)
+	}
+	if s.refusedAtSight() {
+		return s.refuse(errOverloaded)
+	}
+	s.height = s.chain.Tip().Height
+	switch l := s.parse(lone); {
+	case !l.open() || !s.resolveInMemory(l):
+	case l.open():
+		return s.acceptLone(l)
+	case !s.proof && !s.mayHaveShownMore(l) && (s.goal.status == "" || s.goal.met(s.now(), l)): // confirmed already
+		return s.reply(s.answer([]*lookup{l}))
+	}
+	return s.inSlot(front.Submissions, s.acceptAll)
+}
+
+// refusedAtSight judges a plain body by its first transfer, while the outbox is shedding load. A batch of thousands
+// then costs no more to refuse than one transfer.
+func (req *request) refusedAtSight() bool {
+	outbox := req.node.Outbox()
+	if !outbox.Shedding() {
+		return false
+	}
+	first, err := firstTransfer(req.raw.Body)
+	return err == nil && outbox.Refuses(first, pool.Client(req.raw.Client))
+}
+
+// resolveInMemory tries to resolve a lookup with no disk read and no wait, and reports whether it could. If so
+// the transfer is either open, and needs only the outbox, or is byte for byte the one in a recent block.
+func (req *request) resolveInMemory(l *lookup) bool {
+	s := req.now()
+	if s.view.Halted || s.tip.Height < req.seen.height || s.token.work.Compare(req.seen.work) < 0 {
+		return false
+	}
+	account, height := req.chain.Account(l.transfer.From())
+	if account.Nonce <= l.transfer.Nonce() {
+		l.absent = height
+		return !l.transfer.ExpiredAt(height+1) && !req.isSuspect()
+	}
+	l.entry = req.history.FindInMemory(l.id, chain.Span{First: 1, Last: s.tip.Height})
+	return l.entry != nil && bytes.Equal(l.entry.Transfer, l.transfer)
+}
+
+// acceptLone is the hot path: the transfer joins those of other requests for the signature check.
+func (s *submission) acceptLone(l *lookup) front.Result {
+	linger := waitingLinger
+	if s.goal.status == "" {
+		linger = promptLinger
+	}
+	batch, place := s.gatherer.add(l.transfer, s.raw.Client, linger)
+	s.inline = false
+	return front.Result{Pending: front.Pending{Class: front.Replies, Event: &batch.checked, KeptBytes: waiterBytes + lookupBytes, Resume: func() front.Result {
+		s.settle(l, batch.errs[place])
+		return s.wait([]*lookup{l})
+	}}}
+}
+
+// acceptAll takes any body.
+func (s *submission) acceptAll() front.Result {
+	texts, err := s.texts()
+	if err != nil {
+		return s.refuse(err)
+	}
+	lookups, err := s.accept(texts)
+	if err != nil {
+		return s.refuse(err)
+	}
+	return s.wait(lookups)
+}
+
+const pieceTransfers, suspectPieceTransfers = 1024, 128
+
+// accept hands the transfers that are new to the outbox, a piece at a time so that other clients need
+// not wait for them all. A forger's pieces are smaller, since each of its transfers costs ten times as much.
+func (req *request) accept(texts [][]byte) ([]*lookup, error) {
+	s, err := req.reach(token{height: req.seen.height})
+	if err != nil {
+		return nil, err
+	}
+	lookups := make([]*lookup, 0, len(texts))
+	for len(lookups) < len(texts) {
+		if len(lookups) > 0 {
+			req.yield()
+			if req.ctx.Err() != nil {
+				return nil, errOverloaded
+			}
+		}
+		piece := texts[len(lookups):]
+		piece = piece[:min(len(piece), pieceTransfers)]
+		if req.isSuspect() {
+			piece = piece[:min(len(piece), suspectPieceTransfers)]
+		}
+		var fresh []*lookup
+		for _, text := range piece {
+			l := req.parse(text)
+			req.advance(l)
+			if l.open() {
+				fresh = append(fresh, l)
+			} else {
+				req.checkDecided(l)
+			}
+			lookups = append(lookups, l)
+		}
+		if !s.view.Halted {
+			req.toOutbox(fresh)
+		}
+	}
+	return lookups, nil
+}
+
+func (req *request) toOutbox(fresh []*lookup) {
+	if len(fresh) == 0 {
+		return
+	}
+	transfers, from := make([]ledger.Transfer, len(fresh)), make([]pool.Client, len(fresh))
+	for i, l := range fresh {
+		transfers[i], from[i] = l.transfer, pool.Client(req.raw.Client)
+	}
+	errs := req.node.Outbox().SubmitFrom(req.ctx, transfers, from)
+	req.renew()
+	for i, err := range errs {
+		req.settle(fresh[i], err)
+	}
+}
+
+// settle records the outbox's answer for a transfer in its lookup.
+func (req *request) settle(l *lookup, err error) {
+	if err == nil {
+		return
+	}
+	if errors.Is(err, pool.ErrBadSignature) {
+		l.refusal = errBadSignature
+		req.punishForgery()
+		return
+	}
+	// A block may have come meanwhile, and it may hold this very transfer.
+	req.advance(l)
+	if l.open() {
+		l.refusal = outboxRefusal(err, req.chain.Tip().Settings)
+	} else {
+		req.checkDecided(l)
+	}
+}
+
+var (
+	errBadSignature = api.NewProblem(api.CodeBadSignature, pool.ErrBadSignature.Error())
+	errRuledOut     = map[string]*api.Problem{
+		api.CodeExpired:   api.NewProblem(api.CodeExpired, "the chain is past valid_until; sign a new transfer"),
+		api.CodeNonceUsed: api.NewProblem(api.CodeNonceUsed, "another transfer has used this nonce; read the account for its next"),
+	}
+	outboxCodes = map[error]string{
+		pool.ErrInsufficientFunds: api.CodeInsufficientFunds,
+		pool.ErrNonceTooFar:       api.CodeNonceTooFar, pool.ErrOverloaded: api.CodeOverloaded,
+	}
+)
+
+// checkDecided finishes with a submission that was confirmed or ruled out before it came, and so never reaches
+// the outbox's signature check. A forged copy has the id of the real transfer, and must not be told its
+// status. One that is ruled out gets the status rejected only if this gateway once accepted it, and otherwise
+// a refusal.
+func (req *request) checkDecided(l *lookup) {
+	switch {
+	case l.refusal != nil || l.entry != nil && bytes.Equal(l.entry.Transfer, l.transfer):
+	case !l.transfer.Verify(req.chainID):
+		l.refusal = errBadSignature
+		req.punishForgery()
+	case l.rejected != "" && req.held(l.id) == nil:
+		l.refusal = errRuledOut[l.rejected]
+	}
+}
+
+func outboxRefusal(err error, settings *ledger.Settings) *api.Problem {
+	switch {
+	case errors.Is(err, pool.ErrFeeTooLow):
+		return api.Needs(api.CodeFeeTooLow, settings.MinFee, fmt.Sprintf(
+			"the least fee is now %d; sign the same nonce again with that fee, and never a new nonce, since this transfer may still confirm if the fee falls", settings.MinFee))
+	case errors.Is(err, pool.ErrSpendsReserve), errors.Is(err, pool.ErrOpensBelowReserve):
+		return api.Needs(api.CodeBelowReserve, settings.Reserve, fmt.Sprintf(
+			"%v, which is now %d; replace the transfer only at the same nonce, since it may still confirm", err, settings.Reserve))
+	}
+	for cause, code := range outboxCodes {
+		if errors.Is(err, cause) {
+			return api.NewProblem(code, err.Error())
+		}
+	}
+	return problem(err)
+}
+
+// wait replies once the transfers have met the goal, or time is up.
+func (s *submission) wait(lookups []*lookup) front.Result {
+	s.reconsider(lookups, s.height)
+	return s.await(s.goal, lookups, func() (any, error) {
+		s.awaitSettledTransfers(lookups)
+		return s.answer(lookups)
+	})
+}
+
+func (s *submission) answer(lookups []*lookup) (any, error) {
+	if s.batch {
+		reply := api.BatchReply{Results: s.results(lookups)}
+		if s.proof {
+			reply.Bundle = s.attachedBundle(lookups, reply.Results)
+		}
+		return reply, nil
+	}
+	v, refusal := s.conclude(lookups[0])
+	if refusal != nil {
+		s.metrics.refusals.WithLabelValues(refusal.Code).Inc()
+		return nil, refusal
+	}
+	if s.proof {
+		v.Receipt = s.attachedReceipt(lookups[0], v, s.knownSigners)
+	}
+	return &v.Result, nil
+}
+
+func (req *request) results(lookups []*lookup) []api.Result {
+	results := make([]api.Result, len(lookups))
+	for i, l := range lookups {
+		v, refusal := req.conclude(l)
+		results[i] = v.Result
+		if refusal != nil {
+			req.metrics.refusals.WithLabelValues(refusal.Code).Inc()
+			results[i] = api.Result{Code: refusal.Code, Retry: &refusal.Retry, Detail: refusal.Detail, Needed: refusal.Needed}
+			if l.transfer != nil {
+				results[i].ID = v.ID
+			}
+		}
+	}
+	return results
+}
