@@ -17,6 +17,7 @@ import (
 	"github.com/tallyport/quillway/internal/archive"
 	"github.com/tallyport/quillway/internal/archive/bucket"
 	"github.com/tallyport/quillway/internal/lab/knownbug"
+	"github.com/tallyport/quillway/internal/offers"
 	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/internal/sys/alarm"
 	"github.com/tallyport/quillway/internal/tenure"
@@ -545,7 +546,7 @@ func TestFullSignersCanStillHandOverToOneWithRoom(t *testing.T) {
 		require.NoError(t, o.producer.OfferSwitch(o.change))
 		hash := o.change.Statement().Hash
 		for _, signer := range o.signers {
-			require.NoError(t, o.producer.receiveVouch(signer.key(), hash[:]))
+			require.NoError(t, o.producer.offers.ReceiveVouch(signer.key(), hash[:]))
 		}
 		require.NoError(t, o.gateway.OfferSwitch(o.change))
 		o.until("the set has changed", o.switched)
@@ -584,7 +585,7 @@ func TestASwitchThatKeepsFailingLeavesAFullSignerTheRoomToChangeTheGateways(t *t
 		ballastBytes.Store(free - lowBytes)
 		o.until("the signer says that it is full", func() bool { return full.Alarms().Raised(alarm.DiskFull) })
 		require.NoError(t, o.gateway.OfferSwitch(o.change))
-		for end := time.Now().Add(5 * time.Minute); time.Now().Before(end); time.Sleep(vouchEvery) {
+		for end := time.Now().Add(5 * time.Minute); time.Now().Before(end); time.Sleep(offers.VouchEvery) {
 			o.forgeVouches(o.change)
 		}
 		free, _ = full.Chain().DiskSpace()
@@ -592,7 +593,7 @@ func TestASwitchThatKeepsFailingLeavesAFullSignerTheRoomToChangeTheGateways(t *t
 		require.Positive(t, free, "the switch has used up the reserve")
 
 		before, _ := other.Chain().DiskSpace()
-		for end := time.Now().Add(2 * time.Minute); time.Now().Before(end); time.Sleep(vouchEvery) {
+		for end := time.Now().Add(2 * time.Minute); time.Now().Before(end); time.Sleep(offers.VouchEvery) {
 			o.forgeVouches(o.change)
 		}
 		after, _ := other.Chain().DiskSpace()

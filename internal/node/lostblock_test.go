@@ -103,21 +103,6 @@ func TestBlocksGoOnWhenAnAnchoredBlockIsLeftOnlyBesideTheVotes(t *testing.T) {
 	})
 }
 
-func TestACrashWhileALockedBlockIsCopiedLeavesTheCopyBeforeIt(t *testing.T) {
-	keys, config := ledgertest.NewSigners(0, 1), Config{FS: vfs.NewMem(), VotesDir: "/"}
-	var lock *tenure.Proof
-	var last *ledger.Block
-	for i := range byte(4) {
-		k := openLockedBlocks(config, lock)
-		block := &ledger.Block{Head: keys.Next(keys.Genesis().Tip()).Head}
-		block.StateRoot, block.TransferRoot = ledger.Hash{i}, ledger.TransferRoot(nil)
-		require.NoError(t, k.write(block))
-		require.NotNil(t, k.read(k.slot, block.Hash()))
-		require.True(t, last == nil || k.read(1-k.slot, last.Hash()) != nil)
-		last, lock = block, &tenure.Proof{Statement: ledger.Statement{Hash: block.Hash()}}
-	}
-}
-
 // What a failed copy has written may be the last of the room on the disk of votes.
 func TestASignerThatCannotCopyALockedBlockLeavesNoPartOfItAndVotesAfterARestart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -13,6 +13,8 @@ import (
 
 	"github.com/tallyport/quillway/internal/base/simchain"
 	"github.com/tallyport/quillway/internal/lab/knownbug"
+	"github.com/tallyport/quillway/internal/rollcall"
+	"github.com/tallyport/quillway/internal/standing"
 	"github.com/tallyport/quillway/internal/sys/alarm"
 	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/ledger"
@@ -20,10 +22,10 @@ import (
 )
 
 func FuzzCondition(f *testing.F) {
-	f.Add(codec.Encode(&Condition{Phase: tenure.Active}))
-	f.Add(codec.Encode(&Condition{Phase: tenure.Active + 1}))
+	f.Add(codec.Encode(&standing.Condition{Phase: tenure.Active}))
+	f.Add(codec.Encode(&standing.Condition{Phase: tenure.Active + 1}))
 	f.Fuzz(func(_ *testing.T, reply []byte) {
-		if condition := new(Condition); codec.Decode(reply, condition) == nil {
+		if condition := new(standing.Condition); codec.Decode(reply, condition) == nil {
 			_ = condition.Phase.String()
 		}
 	})
@@ -107,12 +109,12 @@ func TestARollCallEndsInTimeAndTellsSkewFromDelay(t *testing.T) {
 		}
 		peers.answer = func(ctx context.Context, from ledger.Key, request []byte) ([]byte, error) {
 			who, _ := c.keys.Set.Index(from)
-			condition := Condition{TimeMillis: uint64(time.Now().Add(map[int]time.Duration{ahead: time.Minute, behind: -time.Minute}[who]).UnixMilli())}
+			condition := standing.Condition{TimeMillis: uint64(time.Now().Add(map[int]time.Duration{ahead: time.Minute, behind: -time.Minute}[who]).UnixMilli())}
 			switch {
-			case request[0] == callRelease && who == foreign:
+			case request[0] == rollcall.CallRelease && who == foreign:
 				return nil, nil
-			case request[0] == callRelease:
-				return codec.Encode(&Release{Version: "v1"}), nil
+			case request[0] == rollcall.CallRelease:
+				return codec.Encode(&rollcall.Release{Version: "v1"}), nil
 			case who == slow:
 				time.Sleep(time.Second)
 			case who == garbling:
@@ -127,7 +129,7 @@ func TestARollCallEndsInTimeAndTellsSkewFromDelay(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		signers, producers := n.RollCall(ctx)
-		require.Equal(t, rollCallLimit, time.Since(began))
+		require.Equal(t, rollcall.Patience, time.Since(began))
 		require.Len(t, producers, 1)
 		for who, m := range signers {
 			require.Equal(t, who != absent, m.Connected, who)

@@ -121,7 +121,7 @@ func TestASignerThatLostOnlyItsBlocksStillVouchesForWhatItSigned(t *testing.T) {
 			h.stop()
 		}
 		signer := c.signers[0]
-		for _, blocks := range []string{signer.config.Dir, signer.locked.path(0), signer.locked.path(1)} {
+		for _, blocks := range []string{signer.config.Dir, signer.config.VotesDir + "/locked-0", signer.config.VotesDir + "/locked-1"} {
 			require.NoError(t, signer.config.FS.RemoveAll(blocks))
 		}
 		tap := signer.tap()
@@ -423,7 +423,7 @@ func TestASwitchThatAQuorumDidNotApproveIsRefused(t *testing.T) {
 		forged := c.keys.Approve(c.genesis.ChainID(), 1, ledgertest.NewSigners(1, 1).Set, &c.genesis.Settings, 0)
 		for _, h := range c.hosts() {
 			require.Error(t, h.OfferSwitch(forged))
-			require.Empty(t, h.lookAtOffers())
+			require.Empty(t, h.offers.Pending())
 		}
 	})
 }

@@ -89,8 +89,6 @@ func (n *Node) noteHeartbeat(from ledger.Key, turn ledger.Turn) {
 	}
 }
 
-func (n *Node) caughtUp() bool { return isCaughtUp(n.rules()) }
-
 func isCaughtUp(rules tenure.State) bool { return rules.Phase == tenure.Active }
 
 // announceChange wakes those who wait on Changed. The caller holds n.mu.

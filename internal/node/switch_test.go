@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallyport/quillway/internal/offers"
 	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/internal/votes"
@@ -29,7 +30,7 @@ func TestASwitchIsPassedOnUntilABlockIncludesIt(t *testing.T) {
 
 			peers.sentTo = nil
 			story.Tell(n.Chain(), 3)
-			n.passOnSwitch()
+			n.offers.Advanced()
 			require.NoError(t, n.OfferSwitch(change), "offering it again is no error")
 			require.Empty(t, peers.sentTo)
 		}
@@ -60,17 +61,17 @@ func TestOnlyTheFirstSwitchToTheNextEpochIsTakenFromPeers(t *testing.T) {
 			return codec.Encode(c.keys.Approve(c.genesis.ChainID(), epoch, nil, &c.genesis.Settings))
 		}
 		signer, peers := c.signers[0], c.signers[0].openScripted()
-		require.NoError(t, signer.receiveSwitch(approved(2)))
+		require.NoError(t, signer.offers.ReceiveSwitch(approved(2)))
 		require.Empty(t, peers.sentTo)
 		for range 2 {
-			require.NoError(t, signer.receiveSwitch(approved(1)))
+			require.NoError(t, signer.offers.ReceiveSwitch(approved(1)))
 			require.Len(t, peers.sentTo, 1)
-			time.Sleep(passOnPause)
+			time.Sleep(offers.PassOnPause)
 		}
 
 		c.gateway.openScripted()
-		require.NoError(t, c.gateway.receiveSwitch(approved(1)))
-		require.Empty(t, c.gateway.lookAtOffers(), "a gateway takes one only through its API")
+		require.NoError(t, c.gateway.offers.ReceiveSwitch(approved(1)))
+		require.Empty(t, c.gateway.offers.Pending(), "a gateway takes one only through its API")
 	})
 }
 
@@ -149,12 +150,12 @@ func TestANodeThatIsBehindHoldsFewSwitchesAndAdmitsNoneOfTheirSigners(t *testing
 		c, strangers := newCluster(t, 1), ledgertest.NewSigners(1, 1).Set
 		signer := c.signers[0]
 		signer.openScripted()
-		for fee := range uint64(maxOffers + 1) {
+		for fee := range uint64(offers.MaxHeld + 1) {
 			settings := c.genesis.Settings
 			settings.MinFee = fee
-			require.NoError(t, signer.receiveSwitch(codec.Encode(c.keys.Approve(c.genesis.ChainID(), 1, strangers, &settings))))
+			require.NoError(t, signer.offers.ReceiveSwitch(codec.Encode(c.keys.Approve(c.genesis.ChainID(), 1, strangers, &settings))))
 		}
-		require.Len(t, signer.lookAtOffers(), maxOffers)
+		require.Len(t, signer.offers.Pending(), offers.MaxHeld)
 		require.False(t, signer.isMember(strangers.Signers[0].Key))
 	})
 }

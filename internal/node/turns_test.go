@@ -13,6 +13,7 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
+
 func valueOf(t *testing.T, counter prometheus.Counter) float64 {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(counter)
@@ -23,7 +24,7 @@ func valueOf(t *testing.T, counter prometheus.Counter) float64 {
 
 func TestOperatorsSeeWhoComplainedAndNotWhatAMandateClaims(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		n := &Node{log: slog.New(slog.DiscardHandler), metrics: newMetrics(nil, nil)}
+		n := &Node{self: ledger.Key{2}, log: slog.New(slog.DiscardHandler), metrics: newMetrics(nil, nil)}
 		next := &ledger.Mandate{Turn: ledger.Turn{Attempt: 1}, Ranking: ledger.Ranking{{}}, Cause: ledger.CauseEquivocated}
 		gateway := ledger.Key{1}
 		n.ended(tenure.Ended{Next: next})

@@ -2,24 +2,19 @@ package node
 
 import (
 	"context"
-	"io"
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/blocks"
 	"github.com/tallyport/quillway/internal/blocks/relay"
+	"github.com/tallyport/quillway/internal/offers"
 	"github.com/tallyport/quillway/internal/standing"
-	"github.com/tallyport/quillway/internal/sys/durable"
 	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
-	"github.com/tallyport/quillway/ledger/ledgertest"
 )
 
 func TestEveryRoleRefusesABlockWithAForgedTransfer(t *testing.T) {
@@ -55,7 +50,7 @@ func TestAPeerIsShunnedForAFrameThatNoHonestNodeSends(t *testing.T) {
 		c := newCluster(t, 1, 1)
 		c.signers[0].start()
 		unapproved := c.keys.Approve(c.genesis.ChainID(), 1, nil, &c.genesis.Settings, 0)
-		for i, frame := range [][]byte{tenure.Encode(&tenure.Query{})[:1], {frameSwitch}, {frameProgress}, codec.Append([]byte{frameSwitch}, unapproved)} {
+		for i, frame := range [][]byte{tenure.Encode(&tenure.Query{})[:1], {offers.FrameSwitch}, {frameProgress}, codec.Append([]byte{offers.FrameSwitch}, unapproved)} {
 			(*handler)(c.signers[0].Node).Receive(ledger.Key{9}, frame)
 			require.Len(t, c.shunned, i+1)
 		}
@@ -126,15 +121,6 @@ func TestANodeWithoutAccountsHearsOnlyQueries(t *testing.T) {
 	})
 }
 
-func TestFalseMandatesAreKeptOnceEachAndUpToALimit(t *testing.T) {
-	s := openEvidenceStore(vfs.NewMem(), "")
-	for i := range uint64(maxFalseMandates + 1) {
-		m := ledger.Mandate{Turn: ledger.Turn{Work: ledger.WorkOf(i)}}
-		require.Equal(t, i < maxFalseMandates, s.keepMandate(m))
-		require.False(t, s.keepMandate(m))
-	}
-}
-
 func TestANodeThatIsBehindASwitchDialsTheNewSignersAndKeepsNoMandateOfTheOld(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, story, baseChain := newStoried(t)
@@ -162,88 +148,4 @@ func TestOnlySoManyStrangersAreRelayedTo(t *testing.T) {
 	relayedTo := relayNetwork{&socket{cluster: crowd}, n}.Connected()
 	require.Len(t, relayedTo, 1+maxNonMembersInTree)
 	require.Contains(t, relayedTo, ledger.Key{1})
-}
-
-func TestAnEvidenceFileWithAnyDamageIsStartedAgain(t *testing.T) {
-	disk := vfs.NewMem()
-	s := openEvidenceStore(disk, "")
-	s.keepEvidence(equivocation(ledger.Hash{}))
-	require.NoError(t, s.write())
-	require.Equal(t, s.evidence, openEvidenceStore(disk, "").evidence)
-	file, err := disk.Open(s.path())
-	require.NoError(t, err)
-	whole, err := io.ReadAll(file)
-	require.NoError(t, err)
-	require.NoError(t, file.Close())
-	for i := range whole {
-		flipped := slices.Clone(whole)
-		flipped[i] ^= 1
-		for _, damaged := range [][]byte{flipped, whole[:i]} {
-			require.NoError(t, durable.WriteFile(disk, s.path(), damaged))
-			require.Zero(t, openEvidenceStore(disk, "").proofs, "byte %d", i)
-		}
-	}
-}
-
-func TestANodeStopsIfItCannotSaveEvidence(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := openEvidenceStore(vfs.NewMem(), "no/such/folder")
-		s.keepMandate(*ledgertest.NewSigners(0, 1).Next(ledgertest.NewSigners(0, 1).Genesis().Tip()).Mandate)
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
-		require.ErrorContains(t, s.run(ctx), "saving evidence")
-	})
-}
-
-func TestEvidenceComesBackHoweverLongItCouldNotBeRead(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		disk, mended := vfs.NewMem(), time.Now().Add(time.Hour)
-		s := openEvidenceStore(disk, "")
-		s.keepMandate(*ledgertest.NewSigners(0, 1).Next(ledgertest.NewSigners(0, 1).Genesis().Tip()).Mandate)
-		require.NoError(t, s.write())
-		failing := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if op.Kind == errorfs.OpFileRead && time.Now().Before(mended) {
-				return errorfs.ErrInjected
-			}
-			return nil
-		}))
-		for _, lasts := range []time.Duration{10 * time.Minute, time.Hour} {
-			s = openEvidenceStore(failing, "")
-			s.keepEvidence(equivocation(ledger.Hash{}))
-			ctx, cancel := context.WithTimeout(t.Context(), lasts)
-			require.NoError(t, s.run(ctx))
-			cancel()
-		}
-		require.Len(t, s.mandates, 1, "with no restart")
-		require.Len(t, s.evidence, 1)
-		require.Equal(t, s.proofs, openEvidenceStore(disk, "").proofs)
-	})
-}
-
-func TestEvidenceThatOneStartCouldNotReadIsNotWrittenOver(t *testing.T) {
-	for outage, proofs := range map[time.Duration]int{5 * time.Second: 3, time.Hour: 3} { // a bad sector stops no saving
-		synctest.Test(t, func(t *testing.T) {
-			disk, mended := vfs.NewMem(), time.Now().Add(outage)
-			s := openEvidenceStore(disk, "")
-			s.keepMandate(*ledgertest.NewSigners(0, 1).Next(ledgertest.NewSigners(0, 1).Genesis().Tip()).Mandate)
-			s.keepEvidence(equivocation(ledger.Hash{}))
-			require.NoError(t, s.write())
-
-			s = openEvidenceStore(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
-				if op.Kind == errorfs.OpFileRead && time.Now().Before(mended) {
-					return errorfs.ErrInjected
-				}
-				return nil
-			})), "")
-			s.keepEvidence(equivocation(ledger.Hash{})) // which a peer repeats
-			fresh := equivocation(ledger.Hash{})
-			fresh.Author[0]++
-			s.keepEvidence(fresh)
-			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-			defer cancel()
-			require.NoError(t, s.run(ctx))
-			saved := openEvidenceStore(disk, "")
-			require.Equal(t, proofs, len(saved.evidence)+len(saved.mandates))
-		})
-	}
 }

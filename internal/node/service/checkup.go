@@ -7,6 +7,8 @@ import (
 
 	"github.com/tallyport/quillway/internal/finality"
 	"github.com/tallyport/quillway/internal/node"
+	"github.com/tallyport/quillway/internal/rollcall"
+	"github.com/tallyport/quillway/internal/standing"
 	"github.com/tallyport/quillway/internal/sys/alarm"
 	"github.com/tallyport/quillway/ledger"
 )
@@ -17,9 +19,9 @@ type Checkup struct {
 	Role    Role        `json:"role"`
 	Key     ledger.Key  `json:"key"`
 	ChainID ledger.Hash `json:"chain_id"`
-	node.Condition
-	Release     node.Release `json:"release"`
-	RuleVersion uint32       `json:"rule_version"` // in force
+	standing.Condition
+	Release     rollcall.Release `json:"release"`
+	RuleVersion uint32           `json:"rule_version"` // in force
 
 	Flowing   bool             `json:"flowing"`
 	TipAge    time.Duration    `json:"tip_age_ns"`
@@ -41,8 +43,8 @@ type Checkup struct {
 	// CheckingBucket says that a gateway has yet to find out whether its bucket is whole.
 	CheckingBucket bool `json:"checking_bucket,omitempty"`
 
-	Signers   []node.Member `json:"signers"`
-	Producers []node.Member `json:"producers"`
+	Signers   []rollcall.Member `json:"signers"`
+	Producers []rollcall.Member `json:"producers"`
 }
 
 // unready names what keeps a node from doing its share even when it has caught up, if anything does. An operator who restarts

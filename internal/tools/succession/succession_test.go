@@ -10,8 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/lab/ports"
-	"github.com/tallyport/quillway/internal/node"
 	"github.com/tallyport/quillway/internal/peer"
+	"github.com/tallyport/quillway/internal/rollcall"
+	"github.com/tallyport/quillway/internal/standing"
 	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/ledger"
 	"github.com/tallyport/quillway/ledger/codec"
@@ -146,14 +147,14 @@ func TestNobodyIsReadyWhoIsSilentOrBehindOrLacksTheRules(t *testing.T) {
 	require.NoError(t, err)
 	answer := func(key ledger.Key, height uint64, rules uint32) {
 		roll.noteHeight(key, height)
-		roll.noteRelease(key, node.Release{NewestRules: rules, Height: height})
+		roll.noteRelease(key, rollcall.Release{NewestRules: rules, Height: height})
 	}
 	signers, standing := founders.Set.Signers, genesis.Settings.Standing[0].Key
 	answer(signers[0].Key, 100, 2)
 	answer(signers[1].Key, 100-maxLagBlocks, 3)
 	answer(signers[2].Key, 99-maxLagBlocks, 2)
 	answer(signers[3].Key, 100, 1)
-	roll.noteRelease(signers[4].Key, node.Release{NewestRules: 2, Height: 100}) // but it would not answer a node
+	roll.noteRelease(signers[4].Key, rollcall.Release{NewestRules: 2, Height: 100}) // but it would not answer a node
 	require.ErrorContains(t, roll.Err(), "50.0% of signer set 0 is following")
 	require.Contains(t, roll.List(), "would stop")
 
@@ -182,11 +183,11 @@ func TestAChangeThatRisksTheListedGatewaysNeedsOneThatIsReady(t *testing.T) {
 		roll := must(proposal.CallRoll(ctx, 0))
 		for _, signer := range founders.Set.Signers {
 			roll.noteHeight(signer.Key, 0)
-			roll.noteRelease(signer.Key, node.Release{NewestRules: 2})
+			roll.noteRelease(signer.Key, rollcall.Release{NewestRules: 2})
 		}
-		roll.noteRelease(listing.Settings.Standing[0].Key, node.Release{NewestRules: 2})
+		roll.noteRelease(listing.Settings.Standing[0].Key, rollcall.Release{NewestRules: 2})
 		require.Equal(t, c.risks, roll.Err() != nil, name)
-		roll.noteRelease(proposal.Settings.Gateways[0].Key, node.Release{NewestRules: 2})
+		roll.noteRelease(proposal.Settings.Gateways[0].Key, rollcall.Release{NewestRules: 2})
 		require.NoError(t, roll.Err(), name)
 	}
 }
@@ -203,7 +204,7 @@ func TestASignerThatLacksItsVoteKeyIsNotReady(t *testing.T) {
 	held, claim := signer.VoteKey, must(ports.Find(1))
 	defer claim.Close()
 	signer.Address = claim.Address(0)
-	self := &standIn{condition: node.Condition{VoteKey: held}}
+	self := &standIn{condition: standing.Condition{VoteKey: held}}
 	self.mesh.Store(must(peer.Listen(peer.Config{ChainID: genesis.ChainID(), Key: founders.Keys[0], Listen: signer.Address}, self)))
 	defer self.mesh.Load().Close()
 	for want, given := range map[string]ledger.VoteKey{"ready": held, "does not hold the vote key": heirs.Set.Signers[0].VoteKey} {
@@ -217,7 +218,7 @@ func TestASignerThatLacksItsVoteKeyIsNotReady(t *testing.T) {
 
 func TestAFullSignerIsReadyForAChangeOfSettingsButNotOfSigners(t *testing.T) {
 	signer, fee := founders.Set.Signers[0], uint64(5)
-	full := &node.Condition{VoteKey: signer.VoteKey, DiskFull: true}
+	full := &standing.Condition{VoteKey: signer.VoteKey, DiskFull: true}
 	require.Empty(t, propose(t, Edits{Settings: SettingsEdits{MinFee: &fee}}).misfit(signer, full))
 	require.Equal(t, "has a full disk", propose(t, Edits{Add: heirs.Set.Signers[:1]}).misfit(signer, full))
 }
@@ -233,7 +234,7 @@ func must[T any](value T, err error) T {
 type standIn struct {
 	answers
 	mesh      atomic.Pointer[peer.Mesh]
-	condition node.Condition
+	condition standing.Condition
 }
 
 func (s *standIn) Receive(from ledger.Key, frame []byte) {
@@ -244,7 +245,7 @@ func (s *standIn) Receive(from ledger.Key, frame []byte) {
 
 func (s *standIn) Serve(_ context.Context, _ ledger.Key, request []byte) ([]byte, error) {
 	if request[0] == 0x5d {
-		return codec.Encode(&node.Release{NewestRules: ledger.NewestRuleVersion}), nil
+		return codec.Encode(&rollcall.Release{NewestRules: ledger.NewestRuleVersion}), nil
 	}
 	return codec.Encode(&s.condition), nil
 }

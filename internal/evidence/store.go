@@ -1,4 +1,10 @@
-package node
+// Package evidence keeps the proofs of lying that a node has seen.
+//
+// The file `evidence` is `SHA-256(0x00 | body)` and then the body: a list of evidence, and a list of the mandates that
+// contradict their base blocks. One that is damaged or cannot be read is renamed to `evidence.N.unread` before the next is
+// written, with `N` counting from 1. The node tries those files at each start, and every 10 s while one fails. It adds
+// whatever proofs they give.
+package evidence
 
 import (
 	"context"
@@ -18,16 +24,16 @@ import (
 )
 
 const (
-	maxKeptEvidence       = 4 * ledger.MaxSigners
-	maxFalseMandates      = 64
-	maxEvidenceStoreBytes = 4 << 20
-	// evidenceRereadPeriod is the time between tries of a file that could not be read.
-	evidenceRereadPeriod = 10 * time.Second
+	maxKeptEvidence  = 4 * ledger.MaxSigners
+	maxFalseMandates = 64
+	maxFileBytes     = 4 << 20
+	// rereadPeriod is the time between tries of a file that could not be read.
+	rereadPeriod = 10 * time.Second
 )
 
-// evidenceStore keeps proofs of lying. Peers repeat evidence for ever, so it is written in the
+// Store keeps proofs of lying. Peers repeat evidence for ever, so it is written in the
 // background. A file that cannot be read whole is set aside and never written over, since the failure may pass.
-type evidenceStore struct {
+type Store struct {
 	disk  vfs.FS
 	dir   string
 	dirty chan struct{}
@@ -38,7 +44,7 @@ type evidenceStore struct {
 	proofs
 }
 
-// proofs is what an evidenceStore saves.
+// proofs is what a Store saves.
 type proofs struct {
 	evidence []ledger.Evidence
 	mandates []ledger.Mandate // that contradict their base blocks
@@ -50,15 +56,16 @@ func (k *proofs) Code(c *codec.Codec) {
 }
 
 // path names the file, which holds a hash of the encoded proofs, and then the proofs.
-func (s *evidenceStore) path() string { return s.disk.PathJoin(s.dir, "evidence") }
+func (s *Store) path() string { return s.disk.PathJoin(s.dir, "evidence") }
 
 // asidePath names a file that was set aside. Serials count from 1.
-func (s *evidenceStore) asidePath(serial int) string {
+func (s *Store) asidePath(serial int) string {
 	return fmt.Sprintf("%s.%d.unread", s.path(), serial)
 }
 
-func openEvidenceStore(disk vfs.FS, dir string) *evidenceStore {
-	s := &evidenceStore{disk: disk, dir: dir}
+// Open loads what was saved in a folder.
+func Open(disk vfs.FS, dir string) *Store {
+	s := &Store{disk: disk, dir: dir}
 	s.proofs, s.unread = s.read(s.path())
 	s.load()
 	s.dirty = make(chan struct{}, 1) // only now, since what was loaded needs no write
@@ -66,7 +73,7 @@ func openEvidenceStore(disk vfs.FS, dir string) *evidenceStore {
 }
 
 // load adds the proofs of the files that were set aside, and of the present one if it is still unread.
-func (s *evidenceStore) load() {
+func (s *Store) load() {
 	s.unread = s.unread && s.add(s.path())
 	count, err := s.countAside()
 	s.failing = s.unread || err != nil
@@ -75,7 +82,7 @@ func (s *evidenceStore) load() {
 	}
 }
 
-func (s *evidenceStore) countAside() (count int, err error) {
+func (s *Store) countAside() (count int, err error) {
 	for ; ; count++ {
 		if _, err := s.disk.Stat(s.asidePath(count + 1)); errors.Is(err, fs.ErrNotExist) {
 			return count, nil
@@ -86,24 +93,24 @@ func (s *evidenceStore) countAside() (count int, err error) {
 }
 
 // read returns no proofs, and no failure, for a file that is missing.
-func (s *evidenceStore) read(path string) (saved proofs, failed bool) {
+func (s *Store) read(path string) (saved proofs, failed bool) {
 	file, err := s.disk.Open(path)
 	if err != nil {
 		return proofs{}, !errors.Is(err, fs.ErrNotExist)
 	}
 	defer file.Close()
 	const sumBytes = len(ledger.Hash{})
-	data, err := io.ReadAll(io.LimitReader(file, maxEvidenceStoreBytes))
+	data, err := io.ReadAll(io.LimitReader(file, maxFileBytes))
 	if err != nil || len(data) < sumBytes || ledger.Hash(data) != ledger.LeafHash(data[sumBytes:]) || codec.Decode(data[sumBytes:], &saved) != nil {
 		return proofs{}, true
 	}
 	return saved, false
 }
 
-func (s *evidenceStore) add(path string) (failed bool) {
+func (s *Store) add(path string) (failed bool) {
 	saved, failed := s.read(path)
 	for _, e := range saved.evidence {
-		s.keepEvidence(e)
+		s.Keep(e)
 	}
 	for _, m := range saved.mandates {
 		s.keepMandate(m)
@@ -111,7 +118,8 @@ func (s *evidenceStore) add(path string) (failed bool) {
 	return failed
 }
 
-func (s *evidenceStore) keepEvidence(e ledger.Evidence) {
+// Keep stores a proof that an author equivocated.
+func (s *Store) Keep(e ledger.Evidence) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	// The rules bound these and repeat none, unless they started without the file.
@@ -126,7 +134,7 @@ func (s *evidenceStore) keepEvidence(e ledger.Evidence) {
 }
 
 // keepMandate stores a false mandate, and reports whether it is new.
-func (s *evidenceStore) keepMandate(m ledger.Mandate) bool {
+func (s *Store) keepMandate(m ledger.Mandate) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(s.mandates) == maxFalseMandates || slices.ContainsFunc(s.mandates, func(kept ledger.Mandate) bool { return kept.Turn == m.Turn }) {
@@ -137,18 +145,19 @@ func (s *evidenceStore) keepMandate(m ledger.Mandate) bool {
 	return true
 }
 
-func (s *evidenceStore) touch() {
+func (s *Store) touch() {
 	select {
 	case s.dirty <- struct{}{}:
 	default:
 	}
 }
 
-func (s *evidenceStore) run(ctx context.Context) error {
+// Run saves new proofs until ctx ends, or a write fails.
+func (s *Store) Run(ctx context.Context) error {
 	for {
 		var reread <-chan time.Time
 		if s.failing {
-			reread = time.After(evidenceRereadPeriod)
+			reread = time.After(rereadPeriod)
 		}
 		select {
 		case <-ctx.Done():
@@ -163,7 +172,7 @@ func (s *evidenceStore) run(ctx context.Context) error {
 	}
 }
 
-func (s *evidenceStore) write() error {
+func (s *Store) write() error {
 	if s.unread {
 		count, err := s.countAside()
 		if err == nil {
@@ -182,16 +191,16 @@ func (s *evidenceStore) write() error {
 }
 
 // Evidence returns a proof against each author known to have equivocated.
-func (n *Node) Evidence() []ledger.Evidence {
-	n.evidence.mu.Lock()
-	defer n.evidence.mu.Unlock()
-	return slices.Clone(n.evidence.evidence)
+func (s *Store) Evidence() []ledger.Evidence {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Clone(s.evidence)
 }
 
 // FalseMandates returns the mandates whose rankings contradict their base blocks. Each convicts
 // all who signed it.
-func (n *Node) FalseMandates() []ledger.Mandate {
-	n.evidence.mu.Lock()
-	defer n.evidence.mu.Unlock()
-	return slices.Clone(n.evidence.mandates)
+func (s *Store) FalseMandates() []ledger.Mandate {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Clone(s.mandates)
 }

@@ -1,4 +1,4 @@
-package node
+package rollcall
 
 import (
 	"context"
@@ -7,8 +7,8 @@ import (
 	"github.com/tallyport/quillway/ledger/codec"
 )
 
-// callRelease and its reply must never change: releases that share nothing else compare themselves by them.
-const callRelease = 0x5d
+// CallRelease and its reply must never change: releases that share nothing else compare themselves by them.
+const CallRelease = 0x5d
 
 const maxVersionBytes = 128
 
@@ -19,17 +19,16 @@ type Release struct {
 	Version     string `json:"version"`
 }
 
+// NewRelease cuts a version that is too long to send.
+func NewRelease(version string, newestRules uint32, height uint64) Release {
+	return Release{NewestRules: newestRules, Height: height, Version: version[:min(len(version), maxVersionBytes)]}
+}
+
 // Code implements codec.Value.
 func (r *Release) Code(c *codec.Codec) {
 	c.U32(&r.NewestRules)
 	c.U64(&r.Height)
 	c.String(&r.Version, maxVersionBytes)
-}
-
-// Release describes this node's software.
-func (n *Node) Release() Release {
-	version := n.config.Version
-	return Release{NewestRules: n.chain.NewestRules(), Height: n.chain.Tip().Height, Version: version[:min(len(version), maxVersionBytes)]}
 }
 
 // A Caller is the part of peer.Network that asks a question.
@@ -39,7 +38,7 @@ type Caller interface {
 
 // AskRelease asks a peer for its Release.
 func AskRelease(ctx context.Context, network Caller, key ledger.Key) (release Release, err error) {
-	reply, err := network.Call(ctx, key, []byte{callRelease}, maxReportBytes)
+	reply, err := network.Call(ctx, key, []byte{CallRelease}, maxReportBytes)
 	if err != nil {
 		return release, err
 	}

@@ -1,7 +1,7 @@
-package node
+// Package locked keeps a copy of the block on which a signer is locked.
+package locked
 
 import (
-	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -20,11 +20,11 @@ const copyPrefixBytes = len(ledger.Hash{}) + 4
 
 const usualHeadBytes = 4 << 10
 
-// lockedBlocks keeps the block on which a signer is locked beside its votes. A lock lets no other block be signed, so
+// Blocks keeps the block on which a signer is locked beside its votes. A lock lets no other block be signed, so
 // the chain would stop if the lock outlived every copy of its block.
 //
 // It writes two files in turn, so a crash leaves the copy for whichever lock the journal then holds.
-type lockedBlocks struct {
+type Blocks struct {
 	disk vfs.FS
 	dir  string
 
@@ -33,8 +33,9 @@ type lockedBlocks struct {
 	slot int         // the file that has its block
 }
 
-func openLockedBlocks(c Config, lock *tenure.Proof) *lockedBlocks {
-	k := &lockedBlocks{disk: c.FS, dir: c.VotesDir}
+// Open takes the lock that the vote journal holds, or nil.
+func Open(disk vfs.FS, dir string, lock *tenure.Proof) *Blocks {
+	k := &Blocks{disk: disk, dir: dir}
 	if lock != nil {
 		k.hash = lock.Hash
 		if k.read(1, k.hash) != nil {
@@ -44,12 +45,12 @@ func openLockedBlocks(c Config, lock *tenure.Proof) *lockedBlocks {
 	return k
 }
 
-func (k *lockedBlocks) path(slot int) string {
+func (k *Blocks) path(slot int) string {
 	return k.disk.PathJoin(k.dir, fmt.Sprint("locked-", slot))
 }
 
 // write overwrites the older file in place, which takes one fsync.
-func (k *lockedBlocks) write(block *ledger.Block) error {
+func (k *Blocks) write(block *ledger.Block) error {
 	k.hash, k.slot = block.Hash(), 1-k.slot
 	data := codec.Append(make([]byte, copyPrefixBytes, usualHeadBytes+ledger.TransferBytes(block.Transfers)), block)
 	binary.BigEndian.PutUint32(data[copy(data, k.hash[:]):], uint32(len(data)-copyPrefixBytes))
@@ -65,13 +66,13 @@ func (k *lockedBlocks) write(block *ledger.Block) error {
 }
 
 // discard gives back the room that a failed write took, which the journal may need.
-func (k *lockedBlocks) discard() {
+func (k *Blocks) discard() {
 	_ = k.disk.Remove(k.path(k.slot)) // the node is stopping for the failure
 	_ = k.disk.Remove(k.path(k.slot) + durable.TemporarySuffix)
 }
 
 // read returns nil if the file holds another block, or is missing or damaged.
-func (k *lockedBlocks) read(slot int, hash ledger.Hash) *ledger.Block {
+func (k *Blocks) read(slot int, hash ledger.Hash) *ledger.Block {
 	file, err := k.disk.Open(k.path(slot))
 	if err != nil {
 		return nil
@@ -89,8 +90,8 @@ func (k *lockedBlocks) read(slot int, hash ledger.Hash) *ledger.Block {
 	return block
 }
 
-// hasRoom reports whether the disk can take the next copy. One that does not say is taken to have room.
-func (k *lockedBlocks) hasRoom(block *ledger.Block) bool {
+// HasRoom reports whether the disk can take the next copy. One that does not say is taken to have room.
+func (k *Blocks) HasRoom(block *ledger.Block) bool {
 	needed := int64(usualHeadBytes + ledger.TransferBytes(block.Transfers))
 	if info, err := k.disk.Stat(k.path(1 - k.slot)); err == nil {
 		needed -= info.Size()
@@ -99,39 +100,22 @@ func (k *lockedBlocks) hasRoom(block *ledger.Block) bool {
 	return err != nil || usage.TotalBytes == 0 || needed <= int64(usage.AvailBytes)
 }
 
-// keepLocked copies the block of a new lock. A signer with no room tries no copy, since the chain has the block too:
-// it must be able to sign the change that unlists a dead gateway, and no producer may stop it with a large block.
-func (n *Node) keepLocked(lock *tenure.Proof) error {
-	if lock == nil || lock.Hash == n.locked.hash || n.lacksRoom() {
-		return nil
-	}
-	block := n.chain.Held(lock.Hash)
-	if block == nil {
-		return nil
-	}
-	if !n.locked.hasRoom(block) {
-		n.log.Warn("the folder votes has no room for a copy of a locked block; give it room for two blocks", "height", lock.Height)
-		return nil
-	}
-	err := n.locked.write(block)
+// IsLast reports whether a hash is that of the last lock.
+func (k *Blocks) IsLast(hash ledger.Hash) bool { return hash == k.hash }
+
+// Keep copies the block of a new lock. If that fails, it leaves no part of the copy.
+func (k *Blocks) Keep(block *ledger.Block) error {
+	err := k.write(block)
 	if err != nil {
-		n.locked.discard()
+		k.discard()
 	}
 	return err
 }
 
-// lockedCopy returns a block from either file, or nil. The older may be all that is left of the locked block's parent.
-func (n *Node) lockedCopy(hash ledger.Hash) (block *ledger.Block) {
-	for slot := 0; slot < 2 && block == nil && n.votes.record.Lock != nil; slot++ {
-		block = n.locked.read(slot, hash)
+// Find returns a block from either file, or nil. The older may be all that is left of the locked block's parent.
+func (k *Blocks) Find(hash ledger.Hash) *ledger.Block {
+	if block := k.read(0, hash); block != nil {
+		return block
 	}
-	return block
-}
-
-// fetchBlock finds a block for the next height that the chain does not hold.
-func (n *Node) fetchBlock(ctx context.Context, hash ledger.Hash, head *ledger.Head, hint ledger.Key) (*ledger.Block, error) {
-	if block := n.lockedCopy(hash); block != nil {
-		return block, nil
-	}
-	return n.syncer.FetchBlock(ctx, hash, head, hint)
+	return k.read(1, hash)
 }

@@ -1,4 +1,4 @@
-package node
+package offers
 
 import (
 	"context"
@@ -19,33 +19,33 @@ const saveOffersEvery = 500 * time.Millisecond
 type savedOffers []ledger.Switch
 
 // Code implements codec.Value.
-func (s *savedOffers) Code(c *codec.Codec) { codec.List(c, (*[]ledger.Switch)(s), maxOffers) }
+func (s *savedOffers) Code(c *codec.Codec) { codec.List(c, (*[]ledger.Switch)(s), MaxHeld) }
 
-// keepOffers keeps the offers through a restart, since a switch may wait for longer than any node runs.
+// Keep keeps the offers through a restart, since a switch may wait for longer than any node runs.
 // Other nodes hold them too, so a disk that fails or is full here stops nothing.
-func (n *Node) keepOffers(ctx context.Context) error {
-	path := n.config.FS.PathJoin(n.config.Dir, "changes")
+func (b *Book) Keep(ctx context.Context) error {
+	path := b.FS.PathJoin(b.Dir, "changes")
 	var saved []*offer
-	changes := n.readOffers(path)
+	changes := b.readOffers(path)
 	for i := range changes {
-		if n.OfferSwitch(&changes[i]) != nil {
+		if b.Offer(&changes[i]) != nil {
 			continue // another has cancelled it, or it is damaged
 		}
-		if o := n.findOffer(changes[i].Statement().Hash); o != nil {
+		if o := b.findOffer(changes[i].Statement().Hash); o != nil {
 			saved = append(saved, o)
 		}
 	}
 	for running := true; running; {
 		running = wait.For(ctx, saveOffersEvery)
-		if held := n.lookAtOffers(); !slices.Equal(held, saved) && n.writeOffers(path, held) == nil {
+		if held := b.lookAtOffers(); !slices.Equal(held, saved) && b.writeOffers(path, held) == nil {
 			saved = held
 		}
 	}
 	return nil
 }
 
-func (n *Node) readOffers(path string) (changes savedOffers) {
-	file, err := n.config.FS.Open(path)
+func (b *Book) readOffers(path string) (changes savedOffers) {
+	file, err := b.FS.Open(path)
 	if err != nil {
 		return nil
 	}
@@ -56,10 +56,10 @@ func (n *Node) readOffers(path string) (changes savedOffers) {
 	return changes
 }
 
-func (n *Node) writeOffers(path string, held []*offer) error {
+func (b *Book) writeOffers(path string, held []*offer) error {
 	var changes savedOffers
 	for _, o := range held {
 		changes = append(changes, *o.change)
 	}
-	return durable.WriteFile(n.config.FS, path, codec.Encode(&changes))
+	return durable.WriteFile(b.FS, path, codec.Encode(&changes))
 }

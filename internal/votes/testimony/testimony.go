@@ -1,8 +1,11 @@
-package node
+// Package testimony keeps what a node can show to signers whose disks have gone back past a switch.
+package testimony
 
 import (
 	"io"
 	"math"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/sys/durable"
@@ -16,11 +19,12 @@ const (
 	testimonyBlocks = 4096
 )
 
-// A testimony is what a node can show against signers whose disks have gone back: the certificates of its switch blocks.
+// A Testimony is what a node can show against signers whose disks have gone back: the certificates of its switch blocks.
 // The last ones are in memory and in a file of their own, so that no loss of blocks or failing disk silences it.
 // It belongs to the rules' goroutine.
-type testimony struct {
-	config   Config
+type Testimony struct {
+	disk     vfs.FS
+	path     string
 	chain    *chain.Chain
 	switches map[uint64]*ledger.Anchor // by the epoch that each ended
 	saved    int                       // how many switches the chain had when the file was last written
@@ -41,18 +45,19 @@ type epochEnds []epochEnd
 
 func (e *epochEnds) Code(c *codec.Codec) { codec.List(c, (*[]epochEnd)(e), math.MaxInt16) }
 
-func newTestimony(config Config, blocks *chain.Chain) *testimony {
-	t := &testimony{config: config, chain: blocks, switches: map[uint64]*ledger.Anchor{}}
+// Open reads the file at path, and adds the switches that the chain has.
+func Open(disk vfs.FS, path string, blocks *chain.Chain) *Testimony {
+	t := &Testimony{disk: disk, path: path, chain: blocks, switches: map[uint64]*ledger.Anchor{}}
 	for _, end := range t.read() {
 		t.switches[end.epoch] = &end.block
 	}
 	t.lookAboveTip()
-	t.keepSwitches()
+	t.Keep()
 	return t
 }
 
 // lookAboveTip finds the switches among the heads that damage has left above the tip. The file may lack them, as after an upgrade.
-func (t *testimony) lookAboveTip() {
+func (t *Testimony) lookAboveTip() {
 	top, _ := t.chain.Reached()
 	if top == nil {
 		return
@@ -64,17 +69,9 @@ func (t *testimony) lookAboveTip() {
 	}
 }
 
-// path is in the folder that holds the node's word, and that operators delete if it was on the losing side of a fork.
-func (t *testimony) path() string {
-	if t.config.Role == Signer {
-		return t.config.FS.PathJoin(t.config.VotesDir, "switches")
-	}
-	return t.config.FS.PathJoin(t.config.Dir, "chain", "switches")
-}
-
 // read returns nothing of a file that is missing or damaged, since the chain has the same certificates.
-func (t *testimony) read() (ends epochEnds) {
-	file, err := t.config.FS.Open(t.path())
+func (t *Testimony) read() (ends epochEnds) {
+	file, err := t.disk.Open(t.path)
 	if err != nil {
 		return nil
 	}
@@ -87,8 +84,8 @@ func (t *testimony) read() (ends epochEnds) {
 	return ends
 }
 
-// keepSwitches follows each new tip. It saves the last switch blocks before the rules hear of them.
-func (t *testimony) keepSwitches() {
+// Keep follows each new tip. It saves the last switch blocks before the rules hear of them.
+func (t *Testimony) Keep() {
 	count := len(t.chain.Switches())
 	if count == t.saved {
 		return
@@ -99,19 +96,19 @@ func (t *testimony) keepSwitches() {
 		end = max(end, epoch+1)
 	}
 	for epoch := end - min(end, savedSwitches); epoch < end; epoch++ {
-		if block := t.switchBlock(epoch); block != nil {
+		if block := t.SwitchBlock(epoch); block != nil {
 			ends = append(ends, epochEnd{epoch, *block})
 		}
 	}
 	data := codec.Encode(&ends)
 	sum := ledger.LeafHash(data)
-	if durable.WriteFile(t.config.FS, t.path(), append(sum[:], data...)) == nil { // or the next tip tries again
+	if durable.WriteFile(t.disk, t.path, append(sum[:], data...)) == nil { // or the next tip tries again
 		t.saved = count
 	}
 }
 
-// switchBlock is a tenure.Config's SwitchBlock. It reads each only once, since any peer may ask, and the rules wait.
-func (t *testimony) switchBlock(epoch uint64) *ledger.Anchor {
+// SwitchBlock is a tenure.Config's SwitchBlock. It reads each only once, since any peer may ask, and the rules wait.
+func (t *Testimony) SwitchBlock(epoch uint64) *ledger.Anchor {
 	if heights := t.chain.Switches(); epoch < uint64(len(heights)) && (t.switches[epoch] == nil || t.switches[epoch].Height != heights[epoch]) {
 		if signed, err := t.chain.Signed(heights[epoch]); err == nil {
 			t.switches[epoch] = new(signed.Anchor())

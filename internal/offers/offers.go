@@ -1,0 +1,223 @@
+// Package offers holds the approved switches of signers or settings that no block has carried yet. It passes them on, saves
+// them, and says when a block should carry one. It casts no vote.
+//
+// Approvals are public, so anyone can offer an approved switch at any time. But only a signer set can replace
+// itself, so a switch to one that cannot sign would stop the chain for good. Hence:
+//
+//   - each signer keeps asking the next set whether it could sign, and vouches to the producers while it could;
+//   - a producer includes the switch only while a quorum vouches, and a signer misses it only while it vouches
+//     itself, so no quorum ever ends turns for a switch that producers are right to leave out;
+//   - a signer asks once more before it pledges, since the producer may be hostile.
+//
+// A node checks each saved switch again when it starts, and ignores a damaged file.
+package offers
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/internal/finality"
+	"github.com/tallyport/quillway/internal/peer"
+	"github.com/tallyport/quillway/internal/rollcall"
+	"github.com/tallyport/quillway/internal/tenure"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// The first bytes of this package's frames.
+const (
+	// FrameSwitch is followed by a switch. It takes the bulk lane, to signers and producers.
+	FrameSwitch = 0x50
+	// FrameVouch is followed by the hash that a switch's approvals sign. It takes the votes' lane, from a signer to producers.
+	FrameVouch = 0x52
+)
+
+const (
+	VouchEvery = 500 * time.Millisecond
+	vouchLasts = VouchEvery + nextSetPatience + time.Second
+
+	// A switch is passed on after each of this many blocks, and then after one in as many, since it may wait for ever.
+	passOnBlocks = 16
+	// It is also passed on when it is offered, but no more often than this, since anyone can offer it again.
+	PassOnPause = time.Second
+	// While no block comes it is passed on this often, since it may be what the next block needs.
+	passOnInAStall = 8 * time.Second
+
+	// Each offer takes a quorum's approval, so there are few. But at a node that is behind, retired keys can approve any number.
+	MaxHeld = 8
+)
+
+// An offer is an approved switch that no block has carried yet.
+type offer struct {
+	change *ledger.Switch
+	hash   ledger.Hash
+	since  uint64            // the height of the tip when it came
+	next   *ledger.SignerSet // see whoMustRun
+	oneOf  []ledger.Members  // likewise
+
+	passedAt time.Time                // when an offer of it was last passed on
+	answered atomic.Bool              // at a signer: the next set could sign, when it was last asked
+	vouched  map[ledger.Key]time.Time // at a producer: when each signer last said so
+	failed   bool                     // at a producer: a turn of its own has ended while its builder had this
+}
+
+// waits reports whether the switch needs vouching.
+func (o *offer) waits() bool { return o.next != nil || len(o.oneOf) > 0 }
+
+// isPossible reports, at a signer, whether a block could carry the switch now.
+func (o *offer) isPossible() bool { return !o.waits() || o.answered.Load() }
+
+// Config connects a Book to its node.
+type Config struct {
+	Role    tenure.Role
+	FS      vfs.FS
+	Dir     string
+	Chain   *chain.Chain
+	Tracker *finality.Tracker
+	Network peer.Network
+	Roll    *rollcall.Roll
+
+	Producers func() ledger.Ranking // those that may have a turn soon
+	Post      func(tenure.Event)    // to the rules
+	Redial    func()                // is called when ToAsk may have changed
+	Include   func(*ledger.Switch)  // gives a producer's builder the switch for its next block, or nil
+}
+
+// New returns a Book with no offers. Keep loads those that were saved.
+func New(config Config) *Book { return &Book{Config: config} }
+
+// A Book holds a node's offers. It holds several, so that one that must wait keeps no other out.
+type Book struct {
+	Config
+
+	mu       sync.Mutex
+	list     []*offer
+	included *offer      // at a producer: the one that its builder has
+	failedOn ledger.Hash // the tip on which its turn last ended while its builder had a switch that needs vouching
+	resumeAt time.Time   // if that one had failed before: until when it includes none that has failed
+}
+
+// pendingOffers returns those that begin the next epoch, and forgets the rest. The caller holds b.mu.
+func (b *Book) pendingOffers() []*offer {
+	next := b.Chain.Tip().NextEpochNumber() + 1
+	b.list = slices.DeleteFunc(b.list, func(o *offer) bool { return o.change.Epoch != next })
+	return b.list
+}
+
+// lookAtOffers returns the pending offers, for their fields that never change.
+func (b *Book) lookAtOffers() []*offer {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return slices.Clone(b.pendingOffers())
+}
+
+func (b *Book) findOffer(hash ledger.Hash) *offer {
+	for _, o := range b.lookAtOffers() {
+		if o.hash == hash {
+			return o
+		}
+	}
+	return nil
+}
+
+// Offer checks an approved change of signers or settings, and passes it on until a block includes it.
+// Signers get it too, and end the turn of a producer that leaves it out.
+func (b *Book) Offer(change *ledger.Switch) error {
+	tip := b.Chain.Tip()
+	if tip.TookEffect(change) {
+		return nil
+	}
+	if err := change.Verify(tip.Genesis.ChainID(), tip.NextEpochNumber(), tip.Signers); err != nil {
+		return err
+	}
+	o := b.holdSwitch(tip, change)
+	if b.Role != tenure.Producer && b.mayPassOn(o) {
+		b.passOn(o)
+	}
+	b.Choose()
+	if !o.waits() {
+		b.Post(tenure.Approved{Epoch: change.Epoch})
+	}
+	return nil
+}
+
+// whoMustRun returns those that must be ready before a switch takes effect: a quorum of a set, and one of each list that
+// may lose the only member that works. Without a standing producer there may be no block, and without a listed gateway
+// nobody can pay. The set is nil if the signers and their rules stay.
+func whoMustRun(tip *ledger.Tip, change *ledger.Switch) (set *ledger.SignerSet, oneOf []ledger.Members) {
+	newRules := change.Settings.RuleVersion != tip.Settings.RuleVersion
+	consider := func(now, next ledger.Members) {
+		leaves := func(m ledger.Member) bool { return !next.Has(m.Key) }
+		if len(next) > 0 && (newRules || slices.ContainsFunc(now, leaves)) {
+			oneOf = append(oneOf, next)
+		}
+	}
+	consider(tip.Settings.Standing, change.Settings.Standing)
+	consider(tip.Settings.Gateways, change.Settings.Gateways)
+	if change.Signers == nil && newRules {
+		return tip.Signers, oneOf
+	}
+	return change.Signers, oneOf
+}
+
+// asks reports whether this node dials and asks those that offers wait for. It does not while the base chain shows it to be
+// behind, or retired keys could make any number of strangers its members.
+func (b *Book) asks() bool {
+	view := b.Tracker.View()
+	return b.Role == tenure.Signer && view.Settled && b.Chain.Tip().Height >= view.Needed
+}
+
+// holdSwitch returns the offer of a switch that has been checked against the tip.
+func (b *Book) holdSwitch(tip *ledger.Tip, change *ledger.Switch) *offer {
+	o := &offer{change: change, hash: change.Statement().Hash, since: tip.Height, vouched: map[ledger.Key]time.Time{}}
+	o.next, o.oneOf = whoMustRun(tip, change)
+	defer b.Redial()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, held := range b.pendingOffers() {
+		if held.hash == o.hash {
+			return held
+		}
+	}
+	b.list = append(b.list[max(0, len(b.list)+1-MaxHeld):], o)
+	return o
+}
+
+// A Held is an offer as others may see it.
+type Held struct {
+	*ledger.Switch
+	Included bool // this producer's builder has it
+	Failed   bool // a turn of this producer's has ended while its builder had it
+}
+
+// Pending returns the offers that would begin the next epoch.
+func (b *Book) Pending() (held []Held) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, o := range b.pendingOffers() {
+		held = append(held, Held{o.change, o == b.included, o.failed})
+	}
+	return held
+}
+
+// ToAsk returns the nodes that this signer must stay connected to, in order to ask whether they are ready.
+func (b *Book) ToAsk() (members []peer.Member) {
+	if !b.asks() {
+		return nil
+	}
+	for _, o := range b.lookAtOffers() {
+		if o.next != nil {
+			for _, signer := range o.next.Signers {
+				members = append(members, peer.Member{Key: signer.Key, Address: signer.Address})
+			}
+		}
+		for _, m := range slices.Concat(o.oneOf...) {
+			members = append(members, peer.Member{Key: m.Key, Address: m.Address})
+		}
+	}
+	return members
+}

@@ -1,0 +1,37 @@
+package offers
+
+import (
+	"slices"
+
+	"github.com/tallyport/quillway/internal/chain"
+	"github.com/tallyport/quillway/ledger"
+)
+
+// GatewaysChange reports whether an approved change of the listed gateways waits for nothing but a block. A signer that
+// is too far behind to ask the next gateways must suppose so, since the change may need its vote.
+func (b *Book) GatewaysChange() bool {
+	return slices.ContainsFunc(b.lookAtOffers(), func(o *offer) bool {
+		return o.next == nil && b.relistsGateways(o.change) && (!o.waits() || o.answered.Load() || !b.asks())
+	})
+}
+
+// relistsGateways reports whether a switch changes the listed gateways, or which of them the signers keep blocks for.
+func (b *Book) relistsGateways(change *ledger.Switch) bool {
+	old, next := b.Chain.Tip().Settings, change.Settings
+	return !slices.Equal(next.Gateways, old.Gateways) || !slices.Equal(next.Keepers(), old.Keepers())
+}
+
+// HasRoomFor reports whether a signer that lacks room still takes a block with this switch. False vouches can make a switch
+// fail in turn after turn, and each leaves a block on its disk. So the last of the reserve is kept for a change of the gateways,
+// and for those that need no vouching, which producers would never put behind it.
+func (b *Book) HasRoomFor(change *ledger.Switch) bool {
+	set, oneOf := whoMustRun(b.Chain.Tip(), change)
+	return b.Chain.Room() != chain.Spent || set == nil && (len(oneOf) == 0 || b.relistsGateways(change))
+}
+
+// OpensNoTurn reports whether a signer would vote for no block that a new turn could bring. If too few would, each
+// turn would only leave one more block on every other node's disk, until those were full too.
+func (b *Book) OpensNoTurn() bool {
+	couldPass := func(o *offer) bool { return o.isPossible() && b.HasRoomFor(o.change) }
+	return b.Chain.Room() != chain.Enough && !slices.ContainsFunc(b.lookAtOffers(), couldPass) && !b.GatewaysChange()
+}
