@@ -109,6 +109,9 @@ func (c collector) Collect(samples chan<- prometheus.Metric) {
 	g, state, tip, view := gauges(samples), c.rules(), c.chain.Tip(), c.tracker.View()
 	g.set("quillway_caught_up", oneIf[state.Phase == tenure.Active], "1 once the node may vote, propose and answer.")
 	g.set("quillway_cut_off", oneIf[c.surveyor.published.Load().CutOff], "1 while a gateway is cut off from the chain, and sends wallets elsewhere.")
+	if c.config.Role == Gateway {
+		g.set("quillway_current", oneIf[c.surveyor.published.Load().Current(time.Now())], "1 while a quorum vouches for a gateway, so that it answers reads of the present.")
+	}
 	g.set("quillway_votes_lost", oneIf[state.LostVotes], "1 while a signer that lost its vote journal sits out.")
 	g.set("quillway_leading", oneIf[state.Leading], "1 while the node is the acting producer.")
 	g.set("quillway_wide_signature_check", oneIf[ledger.UsesWideCheck()], "1 while signatures are checked with AVX-512 IFMA. It falls to 0 if the library ever disagrees.")

@@ -13,7 +13,6 @@ import (
 	"github.com/tallyport/quillway/ledger"
 )
 
-
 func valueOf(t *testing.T, counter prometheus.Counter) float64 {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(counter)

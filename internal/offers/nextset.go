@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyport/quillway/internal/peer"
 	"github.com/tallyport/quillway/internal/rollcall"
+	"github.com/tallyport/quillway/internal/standing"
 	"github.com/tallyport/quillway/internal/sys/wait"
 	"github.com/tallyport/quillway/internal/tenure"
 	"github.com/tallyport/quillway/ledger"
@@ -64,17 +65,11 @@ func (b *Book) IsReadyFor(ctx context.Context, signer ledger.Signer, change *led
 	} else if c, err := rollcall.AskCondition(ctx, b.Network, m.Key); err == nil { // one that follows the chain knows its rules
 		m.Condition = c
 	}
-	if c := m.Condition; c != nil && c.LostVotes && c.Phase == tenure.Asking {
-		return false // only a signer that has its answers before the switch block is spared sitting out the block after it
-	}
 	if c := m.Condition; c != nil && c.Fetching > 0 && b.Chain.HasBody(c.Fetching) {
 		return false // those who leave may have the only copies; a block that this signer cannot give holds nothing up
 	}
-	if c := m.Condition; c != nil && c.DiskFull && change.Signers != nil {
-		return false // it would sign no payment; a change of settings is no worse for that, and may be what frees its disk
-	}
 	c, lag := m.Condition, nextSetLagBlocks+uint64(nextSetPatience/tip.Genesis.BlockInterval())
-	return c != nil && c.VoteKey == signer.VoteKey && c.BaseRead && !c.NeedsAccounts && !c.Halted && c.Height >= tip.Height-min(tip.Height, lag) &&
+	return c != nil && c.UnfitForSwitch(signer.VoteKey, change.Signers != nil) == standing.Ready && c.Height >= tip.Height-min(tip.Height, lag) &&
 		(m.Release == nil || m.Release.NewestRules >= ruleVersion)
 }
 

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/tallyport/quillway/internal/finality"
 	"github.com/tallyport/quillway/internal/node"
 	"github.com/tallyport/quillway/internal/rollcall"
@@ -29,13 +31,12 @@ type Checkup struct {
 	Trouble   ledger.Cause     `json:"trouble"`              // why this node wants the turn to end
 	Stalled   string           `json:"stalled,omitempty"`
 	Alarms    []finality.Alarm `json:"alarms,omitempty"`
-	Unready   alarm.Kind       `json:"unready,omitempty"` // though it may have caught up
+	Unready   standing.Reason  `json:"unready,omitempty"` // as /readyz says
 	Convicted int              `json:"convicted"`         // proofs of lying that it holds
 
 	Complaints []node.Complaint `json:"complaints,omitempty"`
 
 	BaseError    string        `json:"base_error,omitempty"`
-	BaseBehind   bool          `json:"base_behind,omitempty"` // a gateway has less of it than the signers, and refuses reads
 	BaseAge      time.Duration `json:"base_age_ns"`
 	BaseInterval time.Duration `json:"base_interval_ns"`
 
@@ -47,18 +48,23 @@ type Checkup struct {
 	Producers []rollcall.Member `json:"producers"`
 }
 
-// unready names what keeps a node from doing its share even when it has caught up, if anything does. An operator who restarts
-// nodes in turn must wait for that to end. It looks at the causes, since their alarms come a moment later.
-func unready(n *node.Node) alarm.Kind {
-	switch {
-	case n.LacksVoteKey():
-		return alarm.WrongVoteKey
-	case n.Condition().DiskFull:
-		return alarm.DiskFull
-	case n.LacksHistory() || n.Alarms().Raised(alarm.HistoryGap):
-		return alarm.HistoryGap
+// own gathers what decides whether a node is ready. It looks at the causes, since their alarms come a moment later.
+func (s *service) own(n *node.Node) standing.Own {
+	own := standing.Own{Condition: n.Condition(), LacksVoteKey: n.LacksVoteKey(), LacksHistory: n.LacksHistory() || n.Alarms().Raised(alarm.HistoryGap)}
+	if g := s.gateway.Load(); g != nil {
+		own.View, _ = n.Standing()
+		own.LacksBase = g.WaitsForBase()
 	}
-	return ""
+	return own
+}
+
+func (s *service) registerReadiness(n *node.Node) {
+	s.metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "quillway_ready", Help: "1 while /readyz on the admin address passes."}, func() float64 {
+		if s.own(n).Unready(time.Now()) == standing.Ready {
+			return 1
+		}
+		return 0
+	}))
 }
 
 func (s *service) checkup(ctx context.Context, n *node.Node, key ledger.Key) Checkup {
@@ -69,16 +75,16 @@ func (s *service) checkup(ctx context.Context, n *node.Node, key ledger.Key) Che
 	for _, a := range n.Alarms().List() {
 		alarms = append(alarms, finality.Alarm{Kind: finality.AlarmKind(a.Kind), Detail: a.Detail})
 	}
-	g := s.gateway.Load()
+	own := s.own(n)
 	return Checkup{
-		Role: s.config.Role, Key: key, ChainID: s.genesis.ChainID(), Condition: n.Condition(),
+		Role: s.config.Role, Key: key, ChainID: s.genesis.ChainID(), Condition: own.Condition,
 		Release: n.Release(), RuleVersion: n.Chain().Tip().Settings.RuleVersion,
 		Flowing: n.Flowing(), TipAge: n.TipAge(), Trouble: n.State().Trouble,
 		Backlog: n.Backlog(), Stalled: textOf(n.Stalled()), Alarms: alarms, Convicted: len(n.Evidence()) + len(n.FalseMandates()),
-		Complaints: n.Complaints(), Unready: unready(n),
+		Complaints: n.Complaints(), Unready: own.Unready(time.Now()),
 		BaseError: textOf(n.Base().Failing()), BaseAge: time.Since(n.Base().Fork().Tip().Header.Time()),
-		BaseInterval: s.genesis.BaseInterval(), BaseBehind: g != nil && g.WaitsForBase(),
-		Disk: n.DiskOutlook(), CheckingBucket: checking, Signers: signers, Producers: producers,
+		BaseInterval: s.genesis.BaseInterval(),
+		Disk:         n.DiskOutlook(), CheckingBucket: checking, Signers: signers, Producers: producers,
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
@@ -21,6 +22,7 @@ import (
 	"github.com/tallyport/quillway/internal/chain"
 	"github.com/tallyport/quillway/internal/chain/accounts"
 	"github.com/tallyport/quillway/internal/node"
+	"github.com/tallyport/quillway/internal/standing"
 	"github.com/tallyport/quillway/internal/sys/alarm"
 	"github.com/tallyport/quillway/internal/sys/durable"
 	"github.com/tallyport/quillway/internal/tenure"
@@ -305,9 +307,9 @@ func TestARunningSignerKeepsOthersOffItsDataAndItsVotes(t *testing.T) {
 		stop() // so that a twin which did start would end at once
 		admin := (&service{metrics: prometheus.NewRegistry()}).admin(n, ledger.Key{})
 		require.HTTPStatusCode(t, admin.ServeHTTP, http.MethodGet, "/readyz", nil, http.StatusServiceUnavailable)
-		require.Empty(t, unready(n))
+		require.Equal(t, standing.Ready, onceCaughtUp(n))
 		n.Alarms().Raise(alarm.HistoryGap, "")
-		require.Equal(t, alarm.HistoryGap, unready(n))
+		require.Equal(t, standing.HistoryGap, onceCaughtUp(n))
 		_, err := AcknowledgeAlarms(config)
 		require.ErrorContains(t, err, "stop that one first")
 		require.ErrorContains(t, Run(ctx, config, Env{}), "stop that one first")
@@ -322,17 +324,10 @@ func TestARunningSignerKeepsOthersOffItsDataAndItsVotes(t *testing.T) {
 	require.NoError(t, AcceptLostVotes(config))
 }
 
-func TestANodeThatHasCaughtUpIsReadyOnlyIfItDoesItsShare(t *testing.T) {
-	type answer struct {
-		word  string
-		ready bool
-	}
-	of := func(word string, ready bool) answer { return answer{word, ready} }
-	caughtUp := node.State{CaughtUp: true, Phase: tenure.Active}
-	require.Equal(t, answer{"active", true}, of(readiness(caughtUp, false, false, "")))
-	require.Equal(t, answer{"halted", false}, of(readiness(caughtUp, false, true, "")))
-	require.Equal(t, answer{"history_gap", false}, of(readiness(caughtUp, false, false, alarm.HistoryGap)))
-	require.Equal(t, answer{"cut_off", false}, of(readiness(caughtUp, true, false, "")))
+func onceCaughtUp(n *node.Node) standing.Reason {
+	own := new(service).own(n)
+	own.Phase = tenure.Active
+	return own.Unready(time.Now())
 }
 
 func TestTheCollectorsHeadroomStaysWithinItsBounds(t *testing.T) {

@@ -204,7 +204,7 @@ func TestASignerThatLacksItsVoteKeyIsNotReady(t *testing.T) {
 	held, claim := signer.VoteKey, must(ports.Find(1))
 	defer claim.Close()
 	signer.Address = claim.Address(0)
-	self := &standIn{condition: standing.Condition{VoteKey: held}}
+	self := &standIn{condition: standing.Condition{Phase: tenure.Active, BaseRead: true, VoteKey: held}}
 	self.mesh.Store(must(peer.Listen(peer.Config{ChainID: genesis.ChainID(), Key: founders.Keys[0], Listen: signer.Address}, self)))
 	defer self.mesh.Load().Close()
 	for want, given := range map[string]ledger.VoteKey{"ready": held, "does not hold the vote key": heirs.Set.Signers[0].VoteKey} {
@@ -218,9 +218,9 @@ func TestASignerThatLacksItsVoteKeyIsNotReady(t *testing.T) {
 
 func TestAFullSignerIsReadyForAChangeOfSettingsButNotOfSigners(t *testing.T) {
 	signer, fee := founders.Set.Signers[0], uint64(5)
-	full := &standing.Condition{VoteKey: signer.VoteKey, DiskFull: true}
+	full := &standing.Condition{Phase: tenure.Active, BaseRead: true, VoteKey: signer.VoteKey, DiskFull: true}
 	require.Empty(t, propose(t, Edits{Settings: SettingsEdits{MinFee: &fee}}).misfit(signer, full))
-	require.Equal(t, "has a full disk", propose(t, Edits{Add: heirs.Set.Signers[:1]}).misfit(signer, full))
+	require.Equal(t, standing.DiskFull, propose(t, Edits{Add: heirs.Set.Signers[:1]}).misfit(signer, full))
 }
 
 func must[T any](value T, err error) T {
