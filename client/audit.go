@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -14,15 +15,13 @@ import (
 )
 
 const (
-	// An audit holds at most so many receipts, or else movements without their receipts, before it gives them on.
+	// An audit holds at most so many receipts, or else movements without their receipts. It reads a longer backlog twice.
 	maxHeldReceipts  = 1 << 16
 	maxHeldMovements = 1 << 20
 	// excusedFor is how long an audit goes on without the word of a gateway that has failed to give it.
 	excusedFor = time.Minute
 	// turnLength is how long each gateway may take by itself, once something has been left out.
 	turnLength = time.Minute
-	// recheckTransfers is how many receipts a probe can fetch in its time.
-	recheckTransfers = 512
 )
 
 // ErrOmission says that a gateway has left something out of an account's history, and that no other has given it.
@@ -42,34 +41,32 @@ var (
 // Nonces show any payment from the account that is missing. All other movements add to the balance, and each is proven. So
 // if those that a gateway gave lead from a known balance to a proven one, it has left none out.
 //
-// Some movements are given on before that is shown: those before a hole, and those of a backlog too long to hold. Their
-// cursors carry the sum so far, so an omission still comes to light at the next proven balance. Those, and movements
-// that follow no known balance, are compared with every other gateway's that answers.
+// No movement is given on before that is shown. A backlog that is too long to hold is first only added up. Once the sum is
+// right, so is each balance on the way, and the backlog is read again from one such balance to the next.
+//
+// With no known balance nothing of the kind can be shown: see unproven.go.
 type audit struct {
 	feed *feed
 	at   Cursor // all before it has been given on
+	// waypoints are the known balances ahead, in a backlog that has been added up.
+	waypoints []Cursor
 
 	keepsReceipts bool
 	most          int // movements at a time
 	excused       []time.Time
-
-	// If the audit began with no known balance, these say what rests on the gateways' word alone.
-	unproven   span
-	rechecks   map[int]*span // for each gateway that has yet to vouch for it, how much it has given
-	workedBack *Statement    // of its last part
+	workedBack    *Statement // if it began with no known balance, and no accepted gap
 }
 
-// A span is a part of the chain, and a number of the account's transfers in it.
-type span struct {
+// A stretch is what the gateways have given of an account's transfers, from one place to another.
+type stretch struct {
 	from, end Cursor
-	transfers int
+	movements []Movement
+	holes     []api.Hole   // that no gateway has filled, in order
+	sources   map[int]bool // the gateways
 }
 
 func (c *Client) newAudit(account ledger.Key, most int) *audit {
-	return &audit{
-		feed: c.newFeed(account, Cursor{}, Confirmed, false), most: most,
-		excused: make([]time.Time, len(c.config.Gateways)), rechecks: map[int]*span{},
-	}
+	return &audit{feed: c.newFeed(account, Cursor{}, Confirmed, false), most: most, excused: make([]time.Time, len(c.config.Gateways))}
 }
 
 // knownBefore returns where to begin an audit that must cover all from a cursor on: at a known balance. With patient, it
@@ -80,7 +77,7 @@ func (c *Client) knownBefore(ctx context.Context, account ledger.Key, from Curso
 	}
 	opening, beginning := c.config.Genesis.Opening, Cursor{Height: 1, Known: true}
 	switch {
-	case from.Known:
+	case from.Known || from.isInGap():
 		return from, nil
 	case from.compare(latest.Next()) >= 0:
 		return latest.Next(), nil
@@ -115,21 +112,21 @@ func (c *Client) isInGenesis(latest Account) bool {
 	return latest.Proof.Account.Position < c.config.Genesis.Opening.Accounts
 }
 
-// next returns the next movements up to a proven balance, and goes past them. With a *HoleError it returns those before
-// the hole. If they do not add up, it gives every gateway its turn, and one that lags some time.
+// next returns the next movements up to a proven balance, and goes past them. If they do not add up, and no
+// hole explains that, it gives every gateway its turn, and one that lags some time.
 func (a *audit) next(ctx context.Context, latest Account) ([]Movement, error) {
-	if a.at.isLevelWith(latest) {
-		a.at = latest.Next()
+	if a.at.isLevelWith(latest.Next()) {
+		a.at, a.waypoints = latest.Next(), nil
 		return nil, nil
 	}
 	c, count := a.feed.client, len(a.excused)
 	first, began := a.feed.gateway, time.Now()
-	a.feed.earlyHole = 0
+	a.feed.earlyHole = nil
 	for tries := 1; ; tries++ {
 		movements, err := a.try(ctx, latest)
 		if !errors.Is(err, ErrOmission) || count == 1 || tries > count && time.Since(began) >= holePatiences*c.config.Patience {
-			if errors.Is(err, ErrOmission) && a.feed.earlyHole > 0 {
-				err = holedOmissionError{err, a.feed.earlyHole}
+			if errors.Is(err, ErrOmission) && a.feed.earlyHole != nil {
+				err = holedOmissionError{err, *a.feed.earlyHole}
 			}
 			return movements, err
 		}
@@ -146,64 +143,80 @@ func (a *audit) next(ctx context.Context, latest Account) ([]Movement, error) {
 	}
 }
 
-func (a *audit) try(ctx context.Context, latest Account) ([]Movement, error) {
-	began := time.Now()
-	movements, end, sources, hole := a.read(ctx, latest.Next())
-	if _, isHole := errors.AsType[*HoleError](hole); hole != nil && (!isHole || len(movements) == 0) {
-		return nil, hole
-	}
-	if !a.at.Known || end != latest.Next() {
-		movements, end = a.corroborate(ctx, movements, end, sources, time.Since(began))
-	}
-	if ctx.Err() != nil {
-		return nil, ctx.Err()
-	}
-	isWhole := end == latest.Next()
-	// Few accounts earn fees, so those are looked for only if something is missing.
-	if kept, at, err := a.at.pass(movements); isWhole && err == nil && at.isLevelWith(latest) {
-		a.at = end
-		return kept, nil
-	}
-	if !isWhole && !a.at.Known {
-		a.noteUnproven(movements, end)
-		a.at = end
-		return movements, hole
-	}
-	fees, err := a.feed.client.feesEarned(ctx, a.feed.account, a.at.Height, end.Height-1)
-	if isRefusal(err) { // it may be a liar's, while the others were busy
-		return nil, fmt.Errorf("the search for fees earned was refused (%w): %w", err, ErrOmission)
-	} else if err != nil {
-		return nil, err
-	}
-	if a.feed.client.isInGenesis(latest) { // it has always existed, even with a balance of 0
-		for i := range fees {
-			fees[i].belowReserve = false
-		}
-	}
-	all := slices.Concat(movements, fees) // a block's fees are paid after its transfers
-	slices.SortStableFunc(all, func(a, b Movement) int { return cmp.Compare(a.Height, b.Height) })
+func (a *audit) try(ctx context.Context, latest Account) (first []Movement, _ error) {
 	if !a.at.Known {
-		if all, err = a.workBack(all, latest); err == nil {
-			a.noteUnproven(movements, end)
-			a.at = end
+		return a.tryUnproven(ctx, latest)
+	}
+	goal, most, later := latest.Next(), a.most, a.waypoints
+	if len(later) > 0 {
+		goal, most, later = later[0], math.MaxInt, later[1:] // no gateway can prove more than were added up
+	}
+	var passed []Cursor
+	var holes []api.Hole
+	for at := a.at; at != goal; passed = append(passed, at) {
+		s, err := a.read(ctx, at, goal, most)
+		if err != nil {
+			return nil, err
 		}
-		return all, err
+		var movements []Movement
+		movements, at, err = a.addUp(ctx, s, latest)
+		if holes = append(holes, s.holes...); errors.Is(err, errBooks) && len(holes) > 0 {
+			// A caller that accepts only what is lost for good must not pass a hole that may yet be filled.
+			return nil, &HoleError{Hole: holes[max(0, slices.IndexFunc(holes, func(h api.Hole) bool { return !h.Lost }))]}
+		} else if err != nil {
+			return nil, err
+		}
+		if passed == nil {
+			first = movements
+		}
 	}
-	all, at, err := a.at.pass(all)
+	a.at, a.waypoints = passed[0], append(passed[1:], later...)
+	return first, nil
+}
+
+// addUp gives balances to a stretch that begins at a known one, and returns the cursor after it. If the stretch ends at a
+// known balance too, the movements must lead there.
+func (a *audit) addUp(ctx context.Context, s stretch, latest Account) ([]Movement, Cursor, error) {
+	// Few accounts earn fees, so those are looked for only if something may be missing.
+	if kept, at, err := s.from.pass(s.movements); s.end.Known && err == nil && at.isLevelWith(s.end) {
+		return kept, s.end, nil
+	}
+	all, err := a.withFees(ctx, s, latest)
+	if err != nil {
+		return nil, Cursor{}, err
+	}
+	all, at, err := s.from.pass(all)
 	switch {
-	case err != nil:
-		return nil, err
-	case !isWhole:
-		a.at = at
-		return all, hole
-	case at.Nonce < latest.Nonce:
-		return nil, errMissing(at.Nonce)
-	case at.Nonce > latest.Nonce || at.Balance > latest.Balance:
-		return nil, errCursor
-	case at.Balance < latest.Balance:
-		return nil, fmt.Errorf("credits of %d are missing up to block %d: %w", latest.Balance-at.Balance, latest.Height, errBooks)
+	case err != nil || !s.end.Known:
+		return all, at, err
+	case at.Nonce < s.end.Nonce:
+		err = errMissing(at.Nonce)
+	case at.Nonce > s.end.Nonce || at.Balance > s.end.Balance:
+		err = errCursor
+	case at.Balance < s.end.Balance:
+		err = fmt.Errorf("credits of %d are missing up to block %d: %w", s.end.Balance-at.Balance, s.end.Height-1, errBooks)
 	}
-	a.at = end
+	return all, s.end, err
+}
+
+// withFees returns a stretch's transfers together with the fees that the account earned in it, outside its holes.
+func (a *audit) withFees(ctx context.Context, s stretch, latest Account) ([]Movement, error) {
+	c, all, first := a.feed.client, slices.Clone(s.movements), s.from.Height
+	for _, hole := range append(slices.Clone(s.holes), api.Hole{FirstHeight: s.end.Height}) {
+		fees, err := c.feesEarned(ctx, a.feed.account, first, max(hole.FirstHeight, 1)-1)
+		if isRefusal(err) { // it may be a liar's, while the others were busy
+			return nil, fmt.Errorf("the search for fees earned was refused (%w): %w", err, ErrOmission)
+		} else if err != nil {
+			return nil, err
+		}
+		if c.isInGenesis(latest) { // it has always existed, even with a balance of 0
+			for i := range fees {
+				fees[i].belowReserve = false
+			}
+		}
+		all, first = append(all, fees...), hole.LastHeight+1
+	}
+	slices.SortStableFunc(all, func(a, b Movement) int { return cmp.Compare(a.Height, b.Height) }) // a block's fees are paid after its transfers
 	return all, nil
 }
 
@@ -212,8 +225,8 @@ func errMissing(nonce uint64) error {
 }
 
 // isLevelWith reports whether nothing can have moved between a cursor and a later proven balance.
-func (c Cursor) isLevelWith(latest Account) bool {
-	return c.Known && c.Balance == latest.Balance && c.Nonce == latest.Nonce
+func (c Cursor) isLevelWith(later Cursor) bool {
+	return c.Known && c.Balance == later.Balance && c.Nonce == later.Nonce
 }
 
 // pass works forward from a cursor. It returns the movements that took place, with their balances, and the cursor after them.
@@ -239,53 +252,27 @@ func (c Cursor) pass(movements []Movement) (kept []Movement, _ Cursor, _ error) 
 	return kept, c, nil
 }
 
-// workBack gives balances to movements that follow no known one.
-func (a *audit) workBack(movements []Movement, latest Account) ([]Movement, error) {
-	nonce := latest.Nonce
-	for i := len(movements) - 1; i >= 0; i-- {
-		m := &movements[i]
-		m.next.Nonce = nonce
-		if m.Kind == Sent || m.Kind == SentToSelf {
-			if nonce--; m.nonce != nonce {
-				return nil, errMissing(nonce)
-			}
+// read returns the account's transfers from one place to another, going past holes. It stops early once it has most.
+func (a *audit) read(ctx context.Context, from, end Cursor, most int) (stretch, error) {
+	a.feed.rewind(from)
+	s := stretch{from: from, end: end, sources: map[int]bool{}}
+	for reached := from; reached.compare(end) < 0; {
+		if len(s.movements) >= most {
+			s.end = s.movements[len(s.movements)-1].next
+			break
 		}
-	}
-	if a.at == (Cursor{Height: 1}) && nonce > 0 {
-		return nil, errMissing(nonce - 1)
-	}
-	a.workedBack = &Statement{Latest: latest}
-	err := a.workedBack.balance(movements, nonce)
-	for i := range a.workedBack.Movements {
-		m := &a.workedBack.Movements[i]
-		m.next.Known, m.next.Balance = true, m.Balance
-	}
-	return a.workedBack.Movements, err
-}
-
-// read returns the account's transfers up to a place, or as many as the audit may hold, or those before an error. It
-// also returns where they end, and the gateways that gave them.
-func (a *audit) read(ctx context.Context, end Cursor) (movements []Movement, _ Cursor, sources map[int]bool, err error) {
-	a.feed.rewind(a.at)
-	sources = map[int]bool{}
-	if a.at.compare(end) >= 0 {
-		return nil, end, sources, nil
-	}
-	for err == nil && len(movements) < a.most {
-		var receipts []*Receipt
-		var reached Cursor
-		receipts, reached, err = a.feed.read(ctx)
-		sources[a.feed.gateway] = true
-		movements = append(movements, a.movementsOf(receipts, end)...)
-		if reached.compare(end) >= 0 {
-			return movements, end, sources, nil
+		receipts, next, err := a.feed.read(ctx)
+		if hole, ok := errors.AsType[*HoleError](err); ok {
+			hole.LastHeight = max(min(hole.LastHeight, end.Height-1), reached.Height) // no hole has blocks that are yet to be made
+			hole.FirstHeight = min(hole.FirstHeight, hole.LastHeight)
+			s.holes, next = append(s.holes, hole.Hole), hole.Next()
+			a.feed.rewind(next)
+		} else if err != nil {
+			return s, err
 		}
+		s.movements, s.sources[a.feed.gateway], reached = append(s.movements, a.movementsOf(receipts, end)...), true, next
 	}
-	if hole, ok := errors.AsType[*HoleError](err); ok { // or gateways could have a caller skip blocks that are yet to be made
-		hole.LastHeight = min(hole.LastHeight, end.Height-1)
-		hole.FirstHeight = min(hole.FirstHeight, hole.LastHeight)
-	}
-	return movements, a.feed.proven, sources, err
+	return s, nil
 }
 
 func (a *audit) movementsOf(receipts []*Receipt, end Cursor) (movements []Movement) {
@@ -302,69 +289,8 @@ func (a *audit) movementsOf(receipts []*Receipt, end Cursor) (movements []Moveme
 	return movements
 }
 
-// corroborate adds what other gateways prove in the same part of the chain. One that fails or lags is soon left out.
-func (a *audit) corroborate(ctx context.Context, movements []Movement, end Cursor, sources map[int]bool, took time.Duration) ([]Movement, Cursor) {
-	c := a.feed.client
-	for gateway := range a.excused {
-		if len(sources) == 1 && sources[gateway] {
-			continue
-		}
-		if time.Now().After(a.excused[gateway]) {
-			limit, cancel := context.WithTimeout(ctx, c.config.Patience+2*took)
-			theirs, err := a.readAt(limit, gateway, end)
-			cancel()
-			movements = append(movements, theirs...)
-			slices.SortStableFunc(movements, func(a, b Movement) int { return a.next.compare(b.next) })
-			movements = slices.CompactFunc(movements, func(a, b Movement) bool { return a.next == b.next })
-			if len(movements)-bundleTransfers > a.most {
-				movements, end = movements[:a.most], movements[a.most-1].next
-			}
-			if err == nil {
-				continue
-			}
-			a.excused[gateway] = time.Now().Add(excusedFor)
-			_ = c.report(ctx, c.config.Gateways[gateway], err)
-		}
-		if !a.at.Known {
-			a.rechecks[gateway] = new(span)
-		}
-	}
-	return movements, end
-}
-
-// readAt is read from one gateway. It passes over that gateway's holes, and waits for one that is busy or behind.
-func (a *audit) readAt(ctx context.Context, gateway int, end Cursor) (movements []Movement, _ error) {
-	for from, misses := a.at, 0; from.compare(end) < 0 && len(movements)-bundleTransfers <= a.most; {
-		receipts, next, more, err := a.feed.fetchFrom(ctx, gateway, from, bundleTransfers)
-		movements = append(movements, a.movementsOf(receipts, end)...)
-		problem, isProblem := errors.AsType[*api.Problem](err)
-		if hole := holeAt(err, from); hole != nil {
-			next, more, a.feed.failures[gateway] = Cursor{Height: hole.LastHeight + 1}, true, nil
-		} else if err != nil && (!isProblem || !problem.Retry) || ctx.Err() != nil {
-			return movements, cmp.Or(err, ctx.Err())
-		}
-		if from = next; !more && from.compare(end) < 0 {
-			a.feed.client.pause(ctx, misses)
-			misses++
-		}
-	}
-	return movements, nil
-}
-
-func (a *audit) noteUnproven(movements []Movement, end Cursor) {
-	if a.unproven.end != a.at {
-		a.unproven = span{from: a.at}
-		for gateway := range a.rechecks {
-			a.rechecks[gateway] = new(span)
-		}
-	}
-	a.unproven.end = end
-	a.unproven.transfers += len(movements)
-}
-
-// probe asks a gateway for a receipt beyond the audit. If it has one, no older balance is taken from any other. A gateway
-// that has yet to vouch for the unproven span is asked for that too.
-func (a *audit) probe(ctx context.Context, gateway int) error {
+// probe asks a gateway for a receipt beyond the audit. If it has one, no older balance is taken from any other.
+func (a *audit) probe(ctx context.Context, gateway int) {
 	f := a.feed
 	ctx, cancel := context.WithTimeout(ctx, f.client.config.Patience/2)
 	defer cancel()
@@ -377,18 +303,4 @@ func (a *audit) probe(ctx context.Context, gateway int) error {
 			break
 		}
 	}
-	for given, more := a.rechecks[gateway], true; given != nil && more; {
-		var receipts []*Receipt
-		receipts, given.end, more, _ = f.fetchFrom(ctx, gateway, farther(given.end, a.unproven.from), recheckTransfers)
-		given.transfers += len(a.movementsOf(receipts, a.unproven.end))
-		if given.transfers > a.unproven.transfers {
-			return fmt.Errorf("%s proves a transfer in blocks %d to %d that was not given; make a statement of them: %w",
-				f.client.config.Gateways[gateway], a.unproven.from.Height, a.unproven.end.Height-1, ErrOmission)
-		}
-		if given.end.compare(a.unproven.end) >= 0 {
-			delete(a.rechecks, gateway)
-			break
-		}
-	}
-	return nil
 }

@@ -94,31 +94,18 @@ func TestACursorWithNoBalanceIsHeldToTheAccountsBeginning(t *testing.T) {
 		require.ErrorIs(r, err, client.ErrOmission)
 		amounts, _, err := r.creditAll(r.connect(r.honest), marketStall, client.Cursor{Height: 2}, "")
 		require.Equal(r, []any{[]uint64{500, 3}, nil}, []any{amounts, err})
-		amounts, _, err = r.creditAll(r.connect(r.Gateway(lacking(api.Hole{FirstHeight: 1, LastHeight: 1, Lost: true}))), marketStall, client.Cursor{Height: 2}, "")
-		require.Equal(r, []any{[]uint64{500, 3}, nil}, []any{amounts, err}, "a hole before the cursor stops nothing")
+		amounts, _, err = r.creditAccepting(r.connect(r.Gateway(lacking(api.Hole{FirstHeight: 1, LastHeight: 1, Lost: true}))), marketStall, client.Cursor{Height: 2}, "")
+		require.Equal(r, []any{[]uint64{500, 3}, nil}, []any{amounts, err})
 	})
 }
 
 func TestWithNoKnownBalanceAnyGatewayCanStillShowAnOmission(t *testing.T) {
 	onPaper(t, func(r *rig) {
-		r.Seal()
-		r.payEach(shop, 1, 500, 3)
-		amounts, _, err := r.creditAll(r.allPlaying(firstBlockLost, r.omitting(3), r.honest), shop, afterFirstBlock, "")
+		r.payEach(shop, 7, 1, 500, 3)
+		amounts, _, err := r.creditAccepting(r.allPlaying(firstBlockLost, r.omitting(3), r.honest), shop, afterFirstBlock, "")
 		require.Equal(r, []any{[]uint64{1, 500, 3}, nil}, []any{amounts, err})
-
-		for _, first := range []*clienttest.Gateway{r.honest, r.omitting(3)} {
-			away := r.Gateway(always(hanging))
-			time.AfterFunc(20*time.Second, func() { away.Play(nil) })
-			_, _, err = r.creditAll(r.allPlaying(firstBlockLost, first, away), shop, afterFirstBlock, "")
-			require.Equal(r, first != r.honest, errors.Is(err, client.ErrOmission), "%v", err)
-		}
-
-		// The cursor after the first payment is then 500 too high, which must not hide the second.
-		for receipt := range r.allPlaying(firstBlockLost, r.omitting(3)).Incoming(r.minute(), shop, afterFirstBlock, "") {
-			amounts, _, err = r.creditAll(r.connect(r.honest), shop, receipt.Next(), "")
-			require.Equal(r, []any{[]uint64{500, 3}, nil}, []any{amounts, err})
-			break
-		}
+		amounts, _, err = r.creditAccepting(r.allPlaying(firstBlockLost, r.honest, r.omitting(3)), shop, afterFirstBlock, "")
+		require.Equal(r, []any{[]uint64{1, 500, 3}, nil}, []any{amounts, err})
 	})
 }
 
@@ -169,8 +156,10 @@ func TestFeesThatAProducerEarnsAreNoOmissionAndHideNone(t *testing.T) {
 }
 
 // anchoring returns a gateway that calls every block final, and leaves one out when it is asked for the final ones.
-func (r *rig) anchoring(omitted uint64) *clienttest.Gateway {
-	return r.Gateway(func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
+func (r *rig) anchoring(omitted uint64) *clienttest.Gateway { return r.Gateway(r.anchors(omitted)) }
+
+func (r *rig) anchors(omitted uint64) clienttest.Trick {
+	return func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
 		return request.URL.Query().Get("status") == api.Final && clienttest.Editing("/receipts", func(reply *api.Bundle) {
 			bundle := must(fromHex(reply.Bundle, ledger.ParseBundle))
 			bundle.Blocks = slices.DeleteFunc(bundle.Blocks, func(b ledger.BundledBlock) bool { return b.Header.Height == omitted })
@@ -181,7 +170,7 @@ func (r *rig) anchoring(omitted uint64) *clienttest.Gateway {
 			}
 			reply.Bundle = toHex(bundle)
 		})(w, request, honest)
-	})
+	}
 }
 
 func (r *rig) withBase(base baseFunc, gateways ...*clienttest.Gateway) *client.Client {
@@ -220,19 +209,21 @@ func TestAWaitForFinalLeavesOnlyAGatewayThatHoldsAPaymentBack(t *testing.T) {
 	})
 }
 
-func TestAnOmissionBeforeAHoleComesToLightOnceTheHoleIsFilled(t *testing.T) {
+func TestAnOmissionBeforeAHoleIsCreditedOnceTheHoleIsFilled(t *testing.T) {
 	onPaper(t, func(r *rig) {
+		r.Stalled = true // no empty block may shift the heights
 		r.payEach(marketStall, 500, 1, 3)
 		holed := servingUpTo(api.Hole{FirstHeight: 3, LastHeight: 1 << 30, Lost: true})
 		liar := r.Gateway(func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {
 			request.URL.RawQuery = strings.Replace(request.URL.RawQuery, "from_height=1&", "from_height=2&", 1)
 			return holed(w, request, honest)
 		})
-		amounts, _, err := r.creditAll(r.connect(liar, r.Gateway(holed)), marketStall, client.Cursor{}, "")
-		require.Equal(r, []any{[]uint64{500, 1}, &client.HoleError{Hole: api.Hole{FirstHeight: 3, LastHeight: 3, Lost: true}}}, []any{amounts, err})
-		_, cursor, _ := r.creditAll(r.connect(liar), marketStall, client.Cursor{}, "")
-		_, _, err = r.creditAll(r.connect(r.honest), marketStall, cursor, "")
-		require.ErrorContains(r, err, "credits of 500 are missing")
+		amounts, _, err := r.creditAccepting(r.connect(liar, r.Gateway(holed)), marketStall, client.Cursor{}, "")
+		require.Equal(r, []any{[]uint64{500, 1}, nil}, []any{amounts, err})
+		_, cursor, err := r.creditAll(r.connect(liar), marketStall, client.Cursor{}, "")
+		require.Equal(r, api.Hole{FirstHeight: 3, LastHeight: 3, Lost: true}, r.holeIn(err).Hole)
+		amounts, _, err = r.creditAll(r.connect(r.honest), marketStall, cursor, "")
+		require.Equal(r, []any{[]uint64{500, 1, 3}, nil}, []any{amounts, err})
 	})
 }
 
@@ -249,7 +240,7 @@ func TestABacklogTooLongToHoldIsCreditedWholeOrAnErrorSaysSo(t *testing.T) {
 			amounts, cursor, err := r.creditAll(r.connect(liar, r.honest).HoldAtMost(2), account, client.Cursor{}, "")
 			require.Equal(r, []any{[]uint64{1, 500, 3, 4, 5}, true, nil}, []any{amounts, cursor.Known, err})
 			amounts, _, err = r.creditAll(r.connect(liar).HoldAtMost(2), account, client.Cursor{}, "")
-			require.Equal(r, []any{[]uint64{1, 3}, true}, []any{amounts[:2], errors.Is(err, client.ErrOmission)})
+			require.Equal(r, []any{0, true}, []any{len(amounts), errors.Is(err, client.ErrOmission)}, "no cursor may pass the payment")
 		})
 	}
 }
@@ -340,7 +331,8 @@ func TestAGatewayThatStartsAgainHasNothingCreditedTwice(t *testing.T) {
 			}
 			query.Set("from_height", "2")
 		})
-		amounts, _, _ := r.creditAll(r.allPlaying(firstBlockLost, again), shop, afterFirstBlock, "")
+		_, _, err := r.creditAll(r.allPlaying(firstBlockLost, r.honest), shop, afterFirstBlock, "")
+		amounts, _, _ := r.creditAll(r.allPlaying(firstBlockLost, again), shop, r.holeIn(err).Next(), "") // where no sum would show it
 		require.Empty(r, amounts)
 	})
 }
@@ -444,7 +436,7 @@ func TestARefusalToListTenuresEndsNoCreditsWhileTheHonestGatewayIsBusy(t *testin
 		liar := r.saying(map[string]any{"/tenures": api.NewProblem(api.CodeNotFound, "no")})
 		busy := r.saying(map[string]any{"/tenures": api.NewProblem(api.CodeOverloaded, "not now")})
 		time.AfterFunc(10*time.Second, func() { busy.Play(nil) })
-		amounts, _, err := r.creditAll(r.allPlaying(firstBlockLost, liar, busy), shop, afterFirstBlock, "")
+		amounts, _, err := r.creditAccepting(r.allPlaying(firstBlockLost, liar, busy), shop, afterFirstBlock, "")
 		require.Equal(r, []any{[]uint64{1}, nil}, []any{amounts, err})
 	})
 }

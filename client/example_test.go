@@ -86,5 +86,5 @@ func ExampleClient_Incoming() {
 		}
 		break // a real service stays in the loop
 	}
-	// Output: 250 for invoice 77; go on from {Height:1 Index:1 Known:true Balance:1000250 Nonce:0}
+	// Output: 250 for invoice 77; go on from {Height:1 Index:1 Known:true Balance:1000250 Nonce:0 Gap:{Height:0 Balance:0 Nonce:0}}
 }

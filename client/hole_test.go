@@ -73,15 +73,15 @@ func TestAHoleIsReportedOnlyIfEveryGatewayHasItAndNeverPassedOver(t *testing.T) 
 
 		began := time.Now()
 		_, err = r.firstIncoming(client.Cursor{}, liar, holed)
-		require.Equal(r, &client.HoleError{Hole: actual}, err)
+		hole := r.holeIn(err)
+		require.Equal(r, actual, hole.Hole)
 		require.Less(r, time.Since(began), time.Second)
-		hole, _ := errors.AsType[*client.HoleError](err)
 		height, err = r.firstIncoming(hole.Next(), liar, holed)
 		require.NoError(r, err)
 		require.Equal(r, second.Height, height)
 
 		_, err = r.connect(liar, holed).Statement(r.minute(), shop, client.Period{})
-		require.Equal(r, hole, err)
+		require.Equal(r, actual, r.holeIn(err).Hole)
 	})
 }
 
@@ -91,7 +91,7 @@ func TestAHoleThatIsBeingFilledIsWaitedForAWhile(t *testing.T) {
 		hole := api.Hole{FirstHeight: 1, LastHeight: paid.Height}
 		filling := r.Gateway(lacking(hole))
 		_, err := r.firstIncoming(client.Cursor{}, filling, r.Gateway(lacking(api.Hole{FirstHeight: 1, LastHeight: paid.Height, Lost: true})))
-		require.Equal(r, &client.HoleError{Hole: hole}, err)
+		require.Equal(r, hole, r.holeIn(err).Hole)
 
 		time.AfterFunc(10*time.Second, func() { filling.Play(nil) })
 		height, err := r.firstIncoming(client.Cursor{}, filling)
@@ -112,16 +112,19 @@ func TestNoHoleSendsAFeedBackToPaymentsThatItHasGiven(t *testing.T) {
 func TestAHoleIsOnlyWhatNoGatewayHas(t *testing.T) {
 	onPaper(t, func(r *rig) {
 		r.payEach(marketStall, 1)
-		for range 8 {
+		for height := 2; height < 10; height++ {
+			if height == 6 {
+				r.Hold(r.sign(1, ledger.Payment{To: marketStall, Amount: 6}))
+			}
 			r.Seal()
 		}
 		r.payEach(marketStall, 2)
 		holed := func(first, last uint64) *clienttest.Gateway {
 			return r.Gateway(servingUpTo(api.Hole{FirstHeight: first, LastHeight: last, Lost: true}))
 		}
-		require.Len(r, must(r.connect(holed(3, 4), holed(7, 8)).Statement(r.minute(), marketStall, client.Period{})).Movements, 2)
+		require.Len(r, must(r.connect(holed(3, 4), holed(7, 8)).Statement(r.minute(), marketStall, client.Period{})).Movements, 3)
 		amounts, _, err := r.creditAll(r.connect(holed(7, 8), holed(3, 4)), marketStall, client.Cursor{}, "")
-		require.Equal(r, []any{[]uint64{1, 2}, nil}, []any{amounts, err})
+		require.Equal(r, []any{[]uint64{1, 6, 2}, nil}, []any{amounts, err})
 		_, err = r.connect(holed(3, 7), holed(6, 9)).Statement(r.minute(), marketStall, client.Period{})
 		require.Equal(r, &client.HoleError{Hole: api.Hole{FirstHeight: 6, LastHeight: 7, Lost: true}}, err)
 	})
@@ -149,8 +152,8 @@ func TestALiarCannotKeepAFeedWithOneSmallHoleAfterAnother(t *testing.T) {
 	})
 }
 
-// The hole hides only the balance at the cursor, so a client with no second gateway would go on too.
-func TestAHoleInThePastAndADeadGatewayStopNoCreditAndNoStatement(t *testing.T) {
+// The hole hides only the balance at the cursor, so the dead gateway is not waited for.
+func TestAHoleInThePastCanBeAcceptedWhileAGatewayIsDead(t *testing.T) {
 	onPaper(t, func(r *rig) {
 		r.payEach(marketStall, 1, 2)
 		time.Sleep(time.Hour)
@@ -158,7 +161,7 @@ func TestAHoleInThePastAndADeadGatewayStopNoCreditAndNoStatement(t *testing.T) {
 		r.payEach(marketStall, 3)
 		holed, dead := r.Gateway(servingUpTo(api.Hole{FirstHeight: 2, LastHeight: 2, Lost: true})), r.Gateway(always(hanging))
 		for _, other := range []*clienttest.Gateway{dead, r.showing(r.Fork(1))} {
-			amounts, _, err := r.creditAll(r.connect(holed, other), marketStall, client.Cursor{Height: 3}, "")
+			amounts, _, err := r.creditAccepting(r.connect(holed, other), marketStall, client.Cursor{Height: 3}, "")
 			require.Equal(r, []any{[]uint64{3}, nil}, []any{amounts, err})
 			s, err := r.connect(holed, other).Statement(r.minute(), marketStall, period)
 			require.NoError(r, err)
@@ -168,7 +171,7 @@ func TestAHoleInThePastAndADeadGatewayStopNoCreditAndNoStatement(t *testing.T) {
 		amounts, _, err := r.creditAll(r.connect(holed, dead), marketStall, client.Cursor{Height: 2}, "")
 		require.Equal(r, []any{[]uint64(nil), nil}, []any{amounts, err}, "the dead gateway may have what is asked for")
 		_, err = r.connect(holed, dead).Statement(r.minute(), marketStall, client.Period{Since: period.Since.Add(-2 * time.Hour)})
-		require.ErrorIs(r, err, context.DeadlineExceeded)
+		require.False(r, r.holeIn(err).Lost, "a statement does not run to its deadline")
 
 		busy := r.Gateway(always(refusing(api.CodeOverloaded, "")))
 		time.AfterFunc(10*time.Second, func() { busy.Play(nil) })
@@ -176,7 +179,7 @@ func TestAHoleInThePastAndADeadGatewayStopNoCreditAndNoStatement(t *testing.T) {
 	})
 }
 
-func TestALiarThatClaimsToHavePassedAHoleInThePastStopsNoCreditAndNoStatement(t *testing.T) {
+func TestAHoleInThePastCanBeAcceptedThoughALiarClaimsToHavePassedIt(t *testing.T) {
 	onPaper(t, func(r *rig) {
 		r.payEach(marketStall, 1, 2)
 		time.Sleep(time.Hour)
@@ -184,7 +187,7 @@ func TestALiarThatClaimsToHavePassedAHoleInThePastStopsNoCreditAndNoStatement(t 
 		r.payEach(marketStall, 3)
 		holed, liar := r.Gateway(servingUpTo(api.Hole{FirstHeight: 2, LastHeight: 2, Lost: true})), r.omitting(2)
 		for _, gateways := range [][]*clienttest.Gateway{{holed, liar}, {liar, holed}} {
-			amounts, _, err := r.creditAll(r.connect(gateways...), marketStall, client.Cursor{Height: 3}, "")
+			amounts, _, err := r.creditAccepting(r.connect(gateways...), marketStall, client.Cursor{Height: 3}, "")
 			require.Equal(r, []any{[]uint64{3}, nil}, []any{amounts, err})
 			s, err := r.connect(gateways...).Statement(r.minute(), marketStall, period)
 			require.NoError(r, err)
@@ -214,9 +217,8 @@ func TestALiarThatClaimsToHavePassedAWantedHoleIsNamedAndCanBeLeftOut(t *testing
 		}
 		require.Equal(r, map[string]bool{liar.URL: true}, blamed)
 
-		amounts, _, err := r.creditAll(r.connect(holed), marketStall, client.Cursor{}, "")
-		require.Equal(r, []uint64{1}, amounts)
-		require.ErrorAs(r, err, new(*client.HoleError))
+		amounts, _, err := r.creditAccepting(r.connect(holed), marketStall, client.Cursor{}, "")
+		require.Equal(r, []any{[]uint64{1, 3}, nil}, []any{amounts, err})
 	})
 }
 

@@ -109,28 +109,16 @@ func TestACursorWithAWrongBalanceIsHeldToTheAccountsBeginning(t *testing.T) {
 		wrong := client.Cursor{Height: 2, Known: true, Balance: 2 * clienttest.Opening}
 		_, _, err := r.creditAll(r.connect(r.omitting(2)), shop, wrong, "")
 		require.ErrorIs(r, err, client.ErrOmission)
-		for _, g := range []*clienttest.Gateway{r.honest, r.Gateway(firstBlockLost)} {
-			amounts, _, err := r.creditAll(r.connect(g), shop, wrong, "")
-			require.Equal(r, []any{[]uint64{500, 3}, nil}, []any{amounts, err})
-		}
-	})
-}
-
-func TestACallerIsToldWhenAHoleLeavesPaymentsUnproven(t *testing.T) {
-	onPaper(t, func(r *rig) {
-		r.payEach(shop, 1, 2)
-		c, failures := r.watching(r.Gateway(firstBlockLost))
-		r.credits(c, afterFirstBlock, 1)
-		var last failure
-		for len(failures) > 0 {
-			last = <-failures
-		}
-		require.ErrorContains(r, last.error, "a hole hides the balance at block 2")
+		amounts, _, err := r.creditAll(r.connect(r.honest), shop, wrong, "")
+		require.Equal(r, []any{[]uint64{500, 3}, nil}, []any{amounts, err})
+		amounts, _, err = r.creditAccepting(r.connect(r.Gateway(firstBlockLost)), shop, wrong, "")
+		require.Equal(r, []any{[]uint64{500, 3}, nil}, []any{amounts, err})
 	})
 }
 
 func TestALongBacklogAfterAHoleHasAllThatAnyGatewayProves(t *testing.T) {
 	onPaper(t, func(r *rig) {
+		r.Stalled = true // no empty block may shift the heights
 		r.payEach(shop, 7, 1, 500, 3, 4, 5)
 		liar := r.misreading(func(_ *string, query url.Values) {
 			query.Set("limit", "1")
@@ -139,8 +127,8 @@ func TestALongBacklogAfterAHoleHasAllThatAnyGatewayProves(t *testing.T) {
 			}
 		})
 		for _, gateways := range [][]*clienttest.Gateway{{liar, r.honest}, {r.honest, liar}} { // the hole moves the feed on by one
-			amounts, cursor, err := r.creditAll(r.allPlaying(firstBlockLost, gateways...).HoldAtMost(2), shop, afterFirstBlock, "")
-			require.Equal(r, []any{[]uint64{1, 500, 3, 4, 5}, true, nil}, []any{amounts, cursor.Known, err})
+			amounts, cursor, err := r.creditAccepting(r.allPlaying(firstBlockLost, gateways...).HoldAtMost(2), shop, afterFirstBlock, "")
+			require.Equal(r, []any{[]uint64{1, 500, 3, 4, 5}, uint64(7), nil}, []any{amounts, cursor.Gap.Height, err})
 		}
 	})
 }

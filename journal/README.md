@@ -62,6 +62,8 @@ The last two sections list [the bugs that were found since](#the-bugs), and say 
 | [A gateway that is offered too much](credit-and-priority.md) | Credit for each connection by HTTP/2's limit on streams, and slots that rest while the chain waits. |
 | [Wallets that share an address](wallets-that-share-an-address.md) | A queue for handshakes, parked memory that gives way, and a proxy that decides nothing. |
 | [Clients](clients.md) | A proof for "paid" and for "never"; a timeout is an outcome. |
+| [No cursor passes what is unproven](proven-stretches.md) | `Incoming` adds up before it gives, and stops at a hole until its caller accepts the gap. |
+| [Restored stores](restored-stores.md) | A wallet signs only while its store accounts for every nonce that the account has used. |
 | [Proofs that do not grow](proofs.md) | A header that names its own epoch, a path to a set's retirement, and clients that remember the signers. |
 | [Receiving and books](receiving.md) | Receipts in bundles, from one gateway until it is shown to hold back; balances worked back from a proven one. |
 | [The explorer](explorer.md) | A column for each base height, drawn from state, with no framework. |
@@ -273,7 +275,7 @@ still [known issues](../docs/known-issues.md), in whole or in part. [What the fi
 |---|---|
 | [clients-1](bug-clients-1.md) | After a pause, the TypeScript file store called a paid order `rejected`. |
 | [clients-2](bug-clients-2.md) | A payout was paid twice when its file's name had served an earlier payout. |
-| [clients-3](bug-clients-3.md) | One lying gateway made `Incoming` skip a payment for good, and falsified a statement. **Open.** |
+| [clients-3](bug-clients-3.md) | One lying gateway made `Incoming` skip a payment for good, and falsified a statement. |
 | [clients-4](bug-clients-4.md) | One small reply from any listed gateway exhausted a wallet's memory. |
 | [clients-5](bug-clients-5.md) | The command line showed an older state than it had shown a moment ago. |
 | [clients-6](bug-clients-6.md) | A proven balance became zero. |

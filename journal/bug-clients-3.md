@@ -14,7 +14,7 @@
 - Payments before a hole, or in a backlog too long to hold, are compared with every gateway that answers and then given. Their cursors carry the sum, so an omission gives the error later.
 - The start of a period is proven by the date of the block before it. A hole cannot reach beyond the proven balance.
 
-That left two places with no known balance: [an account of the genesis](#an-account-of-the-genesis), which has been closed since, and [the part just after a hole](#what-is-still-open).
+That left two places with no known balance: [an account of the genesis](#an-account-of-the-genesis), which has been closed since, and [the part just after a hole](#just-after-a-hole).
 
 **Test.** `client/audit_test.go`, above all `TestAnOmittedPaymentIsCreditedOrAnErrorSaysSo` and `TestAStatementOfAnyPeriodIsHeldToAKnownBalance`; `omissions.test.ts`.
 
@@ -57,7 +57,9 @@ Both clients check that proof against the genesis, and start the audit there. A 
 **Cost.** Gateways must keep `balances.bin`. If none that a client lists has it, the client must be given a known balance, even to go on after a hole. A proof has the gateway read one piece of 3 MB and hash it twice.
 An account of the genesis is now read from its beginning, like any other, unless the caller gives a known balance.
 
-## What is still open
+## Just after a hole
+
+This was open in 82e19f7, as told here. [`Incoming` now stops there](proven-stretches.md).
 
 A cursor with no balance, after a hole, true or invented. Up to the first proven balance the gateways are only compared. One that was away is asked again for as long as the call lasts, and if it proves more the error follows.
 `Incoming` tells `OnError` which blocks are unproven, and a statement says that it is not complete. A caller that starts from the beginning, or from a known balance, gets there only by choosing to pass a `HoleError`.

@@ -182,13 +182,11 @@ and the guarantees list [the targets that are still missed](cases.md#open-bugs-a
 These come from reading the code, unless they say otherwise. None has been reproduced, or has a test.
 
 - A stream that lags by about 60 base blocks may leave out anchors that the gateway cannot read. A new stream may begin with less base work than a read beside it has shown.
-- A statement whose period or whose producer's blocks lie in a hole may run to its deadline.
 - A small row that is added to a payout whose opening row has expired may hold up its account.
 - `NewestSwitches` gives each gateway one try, so on a slow link it may miss a long list.
 - The doctor may pass a bucket that lacks segments under a merged index, until the scrub finds one. It does not check that the node which answers is the one in `--config`.
 - A listed gateway on a detour through an unlisted one, whose only sponsor it is, may send transfers round and never say `cut_off`.
 - `finality_lags` may not be raised while blocks are dated ahead. A stranger's small coin may stop the bids of a producer that has one coin.
-- TypeScript's `FileStore` may keep a dead lock alive after its clock is set back.
 - `TestAGrownHTTP2ConnectionTakesNoMoreThanItIsCharged` failed once under the race detector: a connection took 32,826 bytes, and is charged 32,768. The cause was not looked for.
 - Seen once each on a machine short of processor time, and not traced: 11.8 s with no payment through an unlisted gateway, 20 s to resume after a signer moved, and 16 s to resume with 22 signers.
 

@@ -12,7 +12,6 @@ import (
 	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/client/clienttest"
-	"github.com/tallyport/quillway/internal/lab/knownbug"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -39,11 +38,9 @@ func TestALoneGatewayOmitsNoEarlyPaymentToAnAccountOfTheGenesis(t *testing.T) {
 	require.True(t, err != nil || receipt.Transfer.Amount() == 500, "the payment of 500 was passed over")
 }
 
-// Nobody has the state at the end of a hole. So the client cannot tell the payment that is left out from one in the hole.
+// Nobody has the state at the end of a hole. So the client cannot tell the payment that is left out from one in the hole,
+// and must stop.
 func TestALoneGatewayOmitsNoPaymentJustAfterAHole(t *testing.T) {
-	if knownbug.Expect(t, "the payment of 500 was passed over") {
-		return
-	}
 	problem := api.NewProblem(api.CodeUnavailable, "it has a hole")
 	problem.Hole = &api.Hole{FirstHeight: 1, LastHeight: 1, Lost: true}
 	receipt, err := firstCredit(t, func(w http.ResponseWriter, request *http.Request, honest http.Handler) bool {

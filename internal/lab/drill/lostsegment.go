@@ -128,11 +128,11 @@ func lostSegment(r *Run) {
 func (s shop) requireHoleReported(before, within, after client.Outcome) {
 	ids, err := s.incoming(client.Cursor{}, 2)
 	hole, reported := errors.AsType[*client.HoleError](err)
-	s.Require(reported && hole.Lost && hole.FirstHeight <= within.Height && within.Height <= hole.LastHeight && slices.Equal(ids, []ledger.Hash{before.ID}),
-		"the shop was given %v and then %v, not its first payment and the hole", ids, err)
+	s.Require(reported && hole.Lost && hole.FirstHeight <= within.Height && within.Height <= hole.LastHeight && len(ids) == 0,
+		"the shop was given %v and then %v, not the hole alone", ids, err)
 	if reported {
-		ids, err = s.incoming(hole.Next(), 1)
-		s.Require(slices.Equal(ids, []ledger.Hash{after.ID}), "after the hole the shop was given %v and %v", ids, err)
+		ids, err = s.incoming(hole.Next(), 2)
+		s.Require(slices.Equal(ids, []ledger.Hash{before.ID, after.ID}), "once it had accepted the gap, the shop was given %v and %v", ids, err)
 	}
 	_, err = s.statement()
 	_, reported = errors.AsType[*client.HoleError](err)

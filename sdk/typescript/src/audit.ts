@@ -9,11 +9,10 @@ import {
   BUNDLE_TRANSFERS,
   compare,
   type Cursor,
-  EarlyHoleError,
-  farther,
   Feed,
   HOLE_PATIENCES,
   holeAt,
+  HoledOmissionError,
   HoleError,
   NoOpeningError,
   OmissionError,
@@ -41,7 +40,7 @@ export interface Movement {
   memo?: Uint8Array;
 }
 
-/** An audit holds at most so many receipts, or else movements without their receipts, before it gives them on. */
+/** An audit holds at most so many receipts, or else movements without their receipts. It reads a longer backlog twice. */
 const MAX_HELD_RECEIPTS = 1 << 15;
 const MAX_HELD_MOVEMENTS = 1 << 18;
 /** How long an audit goes on without the word of a gateway that has failed to give it. */
@@ -50,8 +49,6 @@ export const EXCUSED_MS = 60_000;
 const TURN_MS = 60_000;
 /** So many times `patienceMs` is how long one gateway may take over its pages of tenures. */
 const LISTING_PATIENCES = 15;
-/** How many receipts a probe can fetch in its time. */
-const RECHECK_TRANSFERS = 256;
 
 /** The cursor's balance and nonce are not the account's at that place. */
 export class CursorError extends InvalidError {
@@ -61,8 +58,11 @@ export class CursorError extends InvalidError {
   }
 }
 
+/** The movements do not lead to the proven balance. */
+class ShortfallError extends OmissionError {}
+
 const missing = (nonce: number) =>
-  new OmissionError(`the history lacks some payments from the account: nonce ${nonce}`);
+  new ShortfallError(`the history lacks some payments from the account: nonce ${nonce}`);
 
 /** A movement, and what an audit needs to know of it. */
 export interface Entry {
@@ -77,12 +77,23 @@ export interface Entry {
   receipt?: Receipt;
 }
 
+/** What the gateways have given of an account's transfers, from one place to another. */
+interface Stretch {
+  from: Cursor;
+  end: Cursor;
+  entries: Entry[];
+  /** That no gateway has filled, in order. */
+  holes: HoleError[];
+  /** The gateways. */
+  sources: Set<number>;
+}
+
 export type Proven = Required<Account>;
 
 export const isKnown = ({ balance, nonce }: Cursor) => balance != null && nonce != null;
 /** Whether nothing can have moved between a cursor and a later proven balance. */
-const isLevel = (at: Cursor, latest: Proven) =>
-  isKnown(at) && BigInt(at.balance!) === latest.balance && at.nonce === latest.nonce;
+const isLevel = (at: Cursor, later: Cursor) =>
+  isKnown(at) && isKnown(later) && BigInt(at.balance!) === BigInt(later.balance!) && at.nonce === later.nonce;
 
 /** Accounts never move, so a proven position tells. */
 const isInGenesis = (prover: Prover, latest: Proven) => latest.position < prover.genesis.file.opening.accounts;
@@ -99,7 +110,7 @@ export async function knownBefore(
   { patient, signal }: { patient: boolean; signal: AbortSignal },
 ): Promise<Cursor> {
   if (from.height === 0) from = { ...from, height: 1, index: 0 };
-  if (isKnown(from)) return from;
+  if (isKnown(from) || from.gap) return from;
   if (compare(from, latest.next) >= 0) return latest.next;
   const beginning = (balance: bigint | string) => ({ height: 1, index: 0, balance: String(balance), nonce: 0 });
   const { dev, root } = prover.genesis.file.opening;
@@ -121,9 +132,8 @@ export async function knownBefore(
  * Nonces show any payment from the account that is missing. All other movements add to the balance, and each is proven.
  * So if those that a gateway gave lead from a known balance to a proven one, it has left none out.
  *
- * Some movements are given on before that is shown: those before a hole, and those of a backlog too long to hold. Their
- * cursors carry the sum so far, so an omission still comes to light at the next proven balance. Those, and movements
- * that follow no known balance, are compared with every other gateway's that answers.
+ * No movement is given on before that is shown. A backlog that is too long to hold is first only added up. Once the sum
+ * is right, so is each balance on the way, and the backlog is read again from one such balance to the next.
  */
 export class Audit {
   /** All before it has been given on. */
@@ -132,10 +142,8 @@ export class Audit {
   most: number;
   /** What the last movements that followed no known balance were worked back to. */
   workedBack?: { opening: bigint; complete: boolean };
-  /** For each gateway that has yet to vouch for what is unproven, how much of that it has given. */
-  readonly rechecks = new Map<number, { end: Cursor; transfers: number }>();
-  /** If the audit began with no known balance, what rests on the gateways' word alone. */
-  #unproven = { from: this.at, end: this.at, transfers: 0 };
+  /** The known balances ahead, in a backlog that has been added up. */
+  waypoints: Cursor[] = [];
   readonly #prover: Prover;
   readonly #key: Uint8Array;
   readonly #feed: Feed;
@@ -158,29 +166,24 @@ export class Audit {
     this.#feed.wantedFrom = height;
   }
 
-  /** The gateway that it reads from. */
-  get gateway(): number {
-    return this.#feed.gateway;
-  }
-
   /**
-   * Returns the next movements up to a proven balance, or up to a hole, and goes past them. If they do not add up, it
-   * gives every gateway its turn, and one that lags some time.
+   * Returns the next movements up to a proven balance, and goes past them. If they do not add up, and no hole explains
+   * that, it gives every gateway its turn, and one that lags some time.
    */
-  async next(latest: Proven, signal: AbortSignal): Promise<{ entries: Entry[]; hole?: HoleError }> {
-    if (isLevel(this.at, latest)) return ((this.at = latest.next), { entries: [] });
+  async next(latest: Proven, signal: AbortSignal): Promise<Entry[]> {
+    if (isLevel(this.at, latest.next)) return (([this.at, this.waypoints] = [latest.next, []]), []);
     const [{ gateways }, count] = [this.#prover, this.#excused.length];
     const [first, began] = [this.#feed.gateway, performance.now()];
-    this.#feed.earlyHole = Infinity;
+    this.#feed.earlyHole = undefined;
     for (let tries = 1; ; tries++) {
       try {
         return await this.#try(latest, signal);
       } catch (error) {
         const waited = performance.now() - began >= HOLE_PATIENCES * gateways.patienceMs;
         if (!(error instanceof OmissionError)) throw error;
-        const lastHeight = this.#feed.earlyHole;
+        const { earlyHole } = this.#feed;
         if (count === 1 || (tries > count && waited))
-          throw lastHeight < Infinity ? new EarlyHoleError({ error, lastHeight }) : error;
+          throw earlyHole ? new HoledOmissionError(error, earlyHole) : error;
         gateways.report(this.#feed.gateway, error);
         if (tries >= count) await gateways.pause(tries, signal);
         if (signal.aborted) throw error;
@@ -191,38 +194,70 @@ export class Audit {
     }
   }
 
-  async #try(latest: Proven, signal: AbortSignal): Promise<{ entries: Entry[]; hole?: HoleError }> {
-    const [began, known] = [performance.now(), isKnown(this.at)];
-    let { entries, end, sources, hole } = await this.#read(latest.next, signal);
-    if (hole && entries.length === 0) return { entries, hole };
-    if (!known || end !== latest.next)
-      [entries, end] = await this.#corroborate(entries, end, sources, performance.now() - began, signal);
-    signal.throwIfAborted();
-    const isWhole = end === latest.next;
-    if (!known && !isWhole) return (this.#passUnproven(entries, end), { entries, hole });
-    // Few accounts earn fees, so those are looked for only if something is missing.
-    let books = known ? pass(this.at, entries) : undefined;
-    if (!isWhole || !books || books instanceof Error || !isLevel(books.at, latest)) {
-      const fees = await feesEarned(this.#prover, this.#key, this.at.height, end.height - 1, signal).catch((error) => {
+  async #try(latest: Proven, signal: AbortSignal): Promise<Entry[]> {
+    if (!isKnown(this.at)) return this.#tryUnproven(latest, signal);
+    const [goal = latest.next, ...later] = this.waypoints;
+    const most = this.waypoints.length > 0 ? Infinity : this.most; // no gateway can prove more than were added up
+    const passed: Cursor[] = [];
+    let [first, hole]: [Entry[]?, HoleError?] = [];
+    for (let at = this.at; at !== goal; passed.push(at)) {
+      const stretch = await this.#read(at, goal, most, signal);
+      // A caller that accepts only what is lost for good must not pass a hole that may yet be filled.
+      for (const met of stretch.holes) if (!hole || (hole.lost && !met.lost)) hole = met;
+      const books = await this.#addUp(stretch, latest, signal).catch((error) => {
+        throw (error instanceof ShortfallError && hole) || error;
+      });
+      [first, at] = [first ?? books.entries, books.at];
+    }
+    [this.at, this.waypoints] = [passed[0]!, passed.slice(1).concat(later)];
+    return first!;
+  }
+
+  /** Gives balances to a stretch that begins at a known one. If it ends at a known one too, the movements must lead there. */
+  async #addUp(stretch: Stretch, latest: Proven, signal: AbortSignal): Promise<{ entries: Entry[]; at: Cursor }> {
+    const { from, end } = stretch;
+    // Few accounts earn fees, so those are looked for only if something may be missing.
+    let books = pass(from, stretch.entries);
+    if (books instanceof Error || !isLevel(books.at, end))
+      books = pass(from, await this.#withFees(stretch, latest, signal));
+    if (books instanceof Error) throw books;
+    if (!isKnown(end)) return books;
+    const [nonce, short] = [books.at.nonce!, BigInt(end.balance!) - BigInt(books.at.balance!)];
+    if (nonce < end.nonce!) throw missing(nonce);
+    if (nonce > end.nonce! || short < 0n) throw new CursorError();
+    if (short > 0n) throw new ShortfallError(`credits of ${short} are missing up to block ${end.height - 1}`);
+    return { entries: books.entries, at: end };
+  }
+
+  /** A stretch's transfers together with the fees that the account earned in it, outside its holes. */
+  async #withFees({ from, end, entries, holes }: Stretch, latest: Proven, signal: AbortSignal): Promise<Entry[]> {
+    let first = from.height;
+    for (const hole of [...holes, { firstHeight: end.height, lastHeight: end.height }]) {
+      const fees = await feesEarned(this.#prover, this.#key, first, hole.firstHeight - 1, signal).catch((error) => {
         // It may be a liar's, while the others were busy.
         throw isRefusal(error) ? new OmissionError(`the search for fees earned was refused (${error})`) : error;
       });
       // An account of the genesis has always existed, even with a balance of 0.
       if (isInGenesis(this.#prover, latest)) for (const entry of fees) entry.belowReserve = false;
-      const all = entries.concat(fees).sort((a, b) => a.movement.height - b.movement.height); // fees follow transfers
-      if (!known) {
-        const kept = this.#workBack(all, latest);
-        return (this.#passUnproven(entries, end), { entries: kept });
-      }
-      books = pass(this.at, all);
+      [entries, first] = [entries.concat(fees), hole.lastHeight + 1];
     }
-    if (books instanceof Error) throw books;
-    const [nonce, short] = [books.at.nonce!, latest.balance - BigInt(books.at.balance!)];
-    if (isWhole && nonce < latest.nonce) throw missing(nonce);
-    if (isWhole && (nonce > latest.nonce || short < 0n)) throw new CursorError();
-    if (isWhole && short > 0n) throw new OmissionError(`credits of ${short} are missing up to block ${latest.height}`);
-    this.at = isWhole ? end : books.at;
-    return { entries: books.entries, hole };
+    return entries.sort((a, b) => a.movement.height - b.movement.height); // fees follow transfers
+  }
+
+  /**
+   * Returns the next movements after a place with no known balance: in a gap that the caller of `incoming` has accepted,
+   * or for a statement that will not be complete. All that can be done for them is to ask every gateway.
+   */
+  async #tryUnproven(latest: Proven, signal: AbortSignal): Promise<Entry[]> {
+    const [began, { gap }] = [performance.now(), this.at];
+    const stretch = await this.#read(this.at, gap ? { ...gap, index: 0 } : latest.next, this.most, signal);
+    if (!gap && stretch.holes[0]) throw stretch.holes[0]; // no balance can be worked back through a hole
+    await this.#corroborate(stretch, performance.now() - began, signal);
+    signal.throwIfAborted();
+    const entries = gap ? stretch.entries : this.#workBack(await this.#withFees(stretch, latest, signal), latest);
+    if (gap) for (const entry of entries) entry.next.gap = gap;
+    this.at = isKnown(stretch.end) ? stretch.end : { ...stretch.end, gap };
+    return entries;
   }
 
   /** Gives balances to movements that follow no known one. */
@@ -252,24 +287,25 @@ export class Audit {
     return entries;
   }
 
-  /**
-   * Returns the account's transfers up to a place, or as many as the audit may hold, or those before a hole. It also
-   * returns where they end, and the gateways that gave them.
-   */
-  async #read(end: Cursor, signal: AbortSignal) {
-    const [entries, feed] = [[] as Entry[], this.#feed];
-    const upTo = (end: Cursor, hole?: HoleError) => ({ entries, end, sources: feed.sources, hole });
-    feed.rewind(this.at, end.height - 1);
-    try {
-      for await (const receipts of feed.blocks(signal)) {
-        if (receipts[0]!.height >= end.height) break;
-        if (entries.push(...this.#entriesOf(receipts, end)) >= this.most) return upTo(feed.proven);
+  /** Returns the account's transfers from one place to another, going past holes. It stops early once it has `most`. */
+  async #read(from: Cursor, end: Cursor, most: number, signal: AbortSignal): Promise<Stretch> {
+    const [stretch, feed]: [Stretch, Feed] = [{ from, end, entries: [], holes: [], sources: new Set() }, this.#feed];
+    feed.sources = stretch.sources;
+    for (let at = from; ;) {
+      feed.rewind(at, end.index > 0 ? end.height : end.height - 1);
+      try {
+        for await (const receipts of feed.blocks(signal)) {
+          stretch.entries.push(...this.#entriesOf(receipts, end));
+          if (compare(feed.proven, end) >= 0) break;
+          if (stretch.entries.length >= most) return { ...stretch, end: feed.proven };
+        }
+        return stretch;
+      } catch (error) {
+        if (!(error instanceof HoleError)) throw error;
+        stretch.holes.push(error);
+        at = error.next;
       }
-    } catch (error) {
-      if (!(error instanceof HoleError)) throw error;
-      return upTo(feed.proven, error);
     }
-    return upTo(end);
   }
 
   #entriesOf(receipts: Receipt[], end: Cursor): Entry[] {
@@ -296,26 +332,24 @@ export class Audit {
   }
 
   /** Adds what other gateways prove in the same part of the chain. One that fails or lags is soon left out. */
-  async #corroborate(entries: Entry[], end: Cursor, sources: Set<number>, tookMs: number, signal: AbortSignal) {
-    const { gateways } = this.#prover;
+  async #corroborate(stretch: Stretch, tookMs: number, signal: AbortSignal): Promise<void> {
+    const [{ gateways }, { sources }] = [this.#prover, stretch];
     for (const gateway of this.#excused.keys()) {
-      if (sources.size === 1 && sources.has(gateway)) continue;
-      if (performance.now() > this.#excused[gateway]!) {
-        const theirs: Entry[] = [];
-        const timeoutMs = gateways.patienceMs + 2 * tookMs;
-        await within({ signal, timeoutMs }, (limit) => this.#readAt(gateway, end, theirs, limit)).catch((error) => {
+      if ((sources.size === 1 && sources.has(gateway)) || performance.now() < this.#excused[gateway]!) continue;
+      const [theirs, timeoutMs] = [[] as Entry[], gateways.patienceMs + 2 * tookMs];
+      await within({ signal, timeoutMs }, (limit) => this.#readAt(gateway, stretch.end, theirs, limit)).catch(
+        (error) => {
           this.#excused[gateway] = performance.now() + EXCUSED_MS;
           if (!signal.aborted) gateways.report(gateway, error);
-        });
-        const all = entries.concat(theirs).sort((a, b) => compare(a.next, b.next));
-        entries = all.filter((entry, i) => i === 0 || compare(entry.next, all[i - 1]!.next) !== 0);
-        if (entries.length > this.most + BUNDLE_TRANSFERS)
-          [entries, end] = [entries.slice(0, this.most), entries[this.most - 1]!.next];
+        },
+      );
+      const all = stretch.entries.concat(theirs).sort((a, b) => compare(a.next, b.next));
+      stretch.entries = all.filter((entry, i) => i === 0 || compare(entry.next, all[i - 1]!.next) !== 0);
+      if (stretch.entries.length > this.most + BUNDLE_TRANSFERS) {
+        stretch.entries.length = this.most;
+        stretch.end = stretch.entries.at(-1)!.next;
       }
-      if (!isKnown(this.at) && performance.now() <= this.#excused[gateway]!)
-        this.rechecks.set(gateway, { end: this.#unproven.from, transfers: 0 });
     }
-    return [entries, end] as const;
   }
 
   /** `#read` from one gateway. It passes over that gateway's holes, and waits for one that is busy or behind. */
@@ -336,35 +370,14 @@ export class Audit {
     }
   }
 
-  #passUnproven(entries: Entry[], end: Cursor): void {
-    if (this.#unproven.end !== this.at) {
-      this.#unproven = { from: this.at, end, transfers: 0 };
-      for (const gateway of this.rechecks.keys()) this.rechecks.set(gateway, { end: this.at, transfers: 0 });
-    }
-    this.#unproven.transfers += entries.length;
-    this.at = this.#unproven.end = end;
-  }
-
   /**
    * Asks a gateway for a receipt beyond the audit. If it has one, no older balance is taken from any other, since every
-   * receipt raises the floor. A gateway that has yet to vouch for what is unproven is asked for that too.
+   * receipt raises the floor.
    */
   async probe(gateway: number, signal: AbortSignal): Promise<void> {
-    const [{ gateways }, given, { from, end, transfers }] = [this.#prover, this.rechecks.get(gateway), this.#unproven];
     this.#feed.proven = this.at;
-    await within({ signal, timeoutMs: gateways.patienceMs / 2 }, async (limit) => {
-      await this.#feed.hasReceipt(gateway, limit);
-      for (let more = true; given && more && compare(given.end, end) < 0;) {
-        const page = await this.#feed.page(gateway, farther(given.end, from), RECHECK_TRANSFERS, limit);
-        given.transfers += this.#entriesOf(page.receipts, end).length;
-        [given.end, more] = [page.next, page.more];
-      }
-    }).catch(() => undefined); // one that fails has proven nothing
-    if (given && given.transfers > transfers)
-      throw new OmissionError(
-        `${gateways.urls[gateway]} proves a transfer in blocks ${from.height} to ${end.height - 1} that was not given; make a statement of them`,
-      );
-    if (given && compare(given.end, end) >= 0) this.rechecks.delete(gateway);
+    const deadline = { signal, timeoutMs: this.#prover.gateways.patienceMs / 2 };
+    await within(deadline, (limit) => this.#feed.hasReceipt(gateway, limit)).catch(() => undefined); // one that fails has proven nothing
   }
 }
 
@@ -378,7 +391,7 @@ function pass(at: Cursor, all: Entry[]): { entries: Entry[]; at: Cursor } | Erro
     if (entry.nonce !== undefined && entry.nonce !== nonce++)
       return entry.nonce < nonce ? new CursorError() : missing(nonce - 1);
     m.balance = balance += m.in - m.out - m.fee;
-    if (balance < 0n) return new OmissionError(`credits are missing before block ${m.height}`);
+    if (balance < 0n) return new ShortfallError(`credits are missing before block ${m.height}`);
     at = entry.next = { ...entry.next, balance: String(balance), nonce };
     entries.push(entry);
   }

@@ -2,14 +2,14 @@
 
 import { Audit, CursorError, type Entry, EXCUSED_MS, isKnown, knownBefore, type Proven } from "./audit.js";
 import { sleep } from "./deadline.js";
-import { compare, type Cursor, EarlyHoleError, Feed } from "./incoming.js";
+import { compare, type Cursor, farther, Feed, HoleError } from "./incoming.js";
 import type { Prover } from "./prover.js";
 import type { Paid, Receipt } from "./verifier.js";
 
 /** An audit finds the payments once they are confirmed. If they must have a higher status, a feed fetches them again. */
 export async function* credits(prover: Prover, address: string, from: Cursor, wait: Paid, signal: AbortSignal) {
   const [{ gateways, genesis }, count] = [prover, prover.gateways.urls.length];
-  const audit = new Audit(prover, address, from.height, wait === "confirmed");
+  const audit = new Audit(prover, address, from.gap?.height ?? from.height, wait === "confirmed");
   const settling = new Feed(prover, { address, wait, incoming: true });
   let [probed, probedAt, creditedAt] = [0, performance.now(), performance.now()];
 
@@ -22,26 +22,21 @@ export async function* credits(prover: Prover, address: string, from: Cursor, wa
   const begin = async (latest: Proven) => {
     audit.at = await knownBefore(prover, address, from, latest, { patient: true, signal });
   };
-  /** The hole hides only the balance at the cursor. */
-  const passEarlyHole = (latest: Proven) => {
-    audit.at = from;
-    const doubt = `nothing proves that no payment is left out from there to block ${latest.height}`;
-    gateways.report(audit.gateway, new Error(`a hole hides the balance at block ${from.height}, so ${doubt}`));
-  };
 
   for (;;) {
     const latest = await prover.accountIfKnown(address, signal);
     if (latest && audit.at.height === 0) await begin(latest);
     while (latest && compare(audit.at, latest.next) < 0) {
-      const { entries, hole } = await audit.next(latest, signal).catch(async (error) => {
-        if (error instanceof EarlyHoleError) passEarlyHole(latest);
-        else if (error instanceof CursorError && isKnown(from)) {
-          // It was worked back past an omission, or mistyped.
-          from = { height: audit.at.height, index: audit.at.index };
-          audit.wantedFrom = from.height;
-          await begin(latest);
-        } else throw error;
-        return { entries: [], hole: undefined };
+      const entries = await audit.next(latest, signal).catch(async (error) => {
+        const { height, index } = farther(from, audit.at);
+        if (error instanceof HoleError) {
+          const gap = { height: latest.height + 1, balance: String(latest.balance), nonce: latest.nonce };
+          error.next = { height, index, gap };
+        }
+        if (!(error instanceof CursorError && isKnown(from))) throw error;
+        [from, audit.wantedFrom] = [{ height, index }, height]; // its balance was mistyped
+        await begin(latest);
+        return [];
       });
       const due = entries.filter(({ movement, next }) => movement.kind === "received" && compare(next, from) > 0);
       let given = 0;
@@ -49,9 +44,8 @@ export async function* credits(prover: Prover, address: string, from: Cursor, wa
         yield Object.assign(receipt, { next: due[given++]!.next });
         creditedAt = performance.now();
       }
-      if (!hole) continue;
-      if (compare(audit.at, from) >= 0 || hole.firstHeight > from.height) throw hole;
-      passEarlyHole(latest);
+      // What lies before the cursor is not read twice.
+      while (audit.waypoints[0] && compare(audit.waypoints[0], from) <= 0) audit.at = audit.waypoints.shift()!;
     }
     // Now and then it probes each gateway in turn, since the one that proves the balances could keep to an old one.
     const [sinceProbe, isQuiet] = [performance.now() - probedAt, performance.now() - creditedAt > gateways.patienceMs];

@@ -8,4 +8,9 @@ export interface Cursor {
    */
   balance?: string;
   nonce?: number;
+  /**
+   * Set while the place lies in a gap that the caller has accepted with a `HoleError`'s `next`. The gap ends before the
+   * block at `height`, where the account had this proven balance and next nonce.
+   */
+  gap?: { height: number; balance: string; nonce: number };
 }

@@ -4,11 +4,14 @@ import assert from "node:assert/strict";
 import { after, describe, it } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
+import { Audit, type Proven } from "../src/audit.js";
+import { Gateways } from "../src/gateways.js";
 import {
   baseNode,
   Client,
   type Cursor,
   Genesis,
+  HoleError,
   type IncomingOptions,
   NoOpeningError,
   OmissionError,
@@ -16,6 +19,7 @@ import {
   PrivateKey,
   toHex,
 } from "../src/index.js";
+import { Prover } from "../src/prover.js";
 import { OPENING, PATIENCE_MS, startDevnet } from "./devnet.js";
 
 const devnet = await startDevnet("--producers", "1");
@@ -94,6 +98,16 @@ async function credit(client: Client, to: string, options: IncomingOptions = {})
     if (amounts.push(transfer.amount) && transfer.amount === 3n) break;
   }
   return amounts;
+}
+
+/** Requires a `HoleError` before any payment, accepts the gap, and credits. */
+async function creditAccepting(client: Client, to: string, options: IncomingOptions = {}) {
+  const hole = await client
+    .incoming(to, options)
+    .next()
+    .catch((error: unknown) => error);
+  assert.ok(hole instanceof HoleError, `${hole}`);
+  return credit(client, to, { ...options, from: JSON.parse(JSON.stringify(hole.next)) });
 }
 
 /** Refuses the first request whose path has some text. */
@@ -179,14 +193,13 @@ describe("an omitted payment", { concurrency: true }, () => {
     assert.equal((await through(unreadable).statement(to, { timeoutMs: PATIENCE_MS })).complete, false);
   });
 
-  it("is shown by another gateway, even a late one, if no balance is known", slow, async () => {
+  it("is shown by another gateway if no balance is known", slow, async () => {
     const to = PrivateKey.dev(52).address;
     const paid = (await pay(to, 1n, 500n, 3n)).slice(1);
     const [lost, from] = [lostBelow(paid[0]!.height), { height: paid[0]!.height, index: 0 }];
-    const [liar, errors] = [skippingTo(paid[1]!.height), [] as unknown[]];
-    const watched = connect(30_000, [both(lost, liar), lost], (error) => errors.push(error));
-    assert.deepEqual(await credit(watched, to, { from }), [500n, 3n]);
-    assert.match(errors.join(), /a hole hides the balance/);
+    const liar = skippingTo(paid[1]!.height);
+    await assert.rejects(credit(through(both(lost, liar)), to, { from }), HoleError);
+    assert.deepEqual(await creditAccepting(through(both(lost, liar), lost), to, { from }), [500n, 3n]);
     assert.equal((await through(both(noOpening, liar), noOpening).statement(to)).movements.length, 3);
     const late: Trick = async (url, forward) =>
       url.pathname.endsWith("/transfers")
@@ -194,15 +207,51 @@ describe("an omitted payment", { concurrency: true }, () => {
         : undefined;
     const books = await through(both(noOpening, late), noOpening).statement(to, { since: paid[0]!.timeMs });
     assert.equal(books.movements.length, 2);
+  });
 
-    let other = dead;
-    const receipts = briskly(
-      both(lost, liar),
-      both(lost, (...request) => other(...request)),
-    ).incoming(to, { from });
-    await receipts.next();
-    other = truly;
-    await assert.rejects(receipts.next(), /proves a transfer/);
+  it("is missed again after an accepted gap, and a hole that hides nothing needs no accepting", slow, async () => {
+    const to = PrivateKey.generate().address;
+    await pay(PrivateKey.dev(63).address, 1n);
+    const paid = await pay(to, 7n, 1n);
+    assert.ok((await through(lostBelow(paid[0]!.height)).statement(to)).complete);
+    const lost = lostBelow(paid[1]!.height);
+    const hole: HoleError = await through(lost)
+      .incoming(to)
+      .next()
+      .catch((error) => error);
+    const { next: from } = (await through(lost).incoming(to, { from: hole.next }).next()).value;
+    const liar = skippingTo((await pay(to, 500n, 3n))[1]!.height);
+    await assert.rejects(credit(through(both(lost, liar)), to, { from }), /credits of 500 are missing/);
+    assert.deepEqual(await credit(through(lost), to, { from }), [500n, 3n]);
+  });
+
+  it("is missed before any of a backlog that is too long to hold is given", slow, async () => {
+    const [to, { signal }] = [PrivateKey.generate().address, new AbortController()];
+    const payments = [1n, 2n, 4n, 5n, 6n].map((amount) => ({ to, amount }));
+    await honest.wallet(PrivateKey.dev(payers++)).sendAll(payments);
+    const [hidden, last] = await pay(to, 500n, 3n);
+    const latest = (await honest.account(to)) as Proven;
+    const auditing = (lies: boolean) => {
+      let pages = 0;
+      const oneByOne: typeof fetch = (address, init) => {
+        const url = new URL(String(address));
+        if (url.pathname.endsWith("/receipts")) url.searchParams.set("limit", "1");
+        const isAtHidden =
+          url.pathname.endsWith("/receipts") &&
+          ++pages > payments.length &&
+          Number(url.searchParams.get("from_height")) <= hidden!.height;
+        if (lies && isAtHidden)
+          url.search = url.search.replace(/from_height=\d+&from_index=\d+/, `from_height=${last!.height}`);
+        return fetch(url, init);
+      };
+      const gateways = new Gateways({ gateways: [real], fetch: oneByOne, patienceMs: 30_000 });
+      const audit = new Audit(new Prover(gateways, genesis), to, 0);
+      return Object.assign(audit, { most: 2, at: { height: 1, index: 0, balance: "0", nonce: 0 } });
+    };
+    await assert.rejects(auditing(true).next(latest, signal), OmissionError);
+    const [audit, parts] = [auditing(false), [] as bigint[][]];
+    while (audit.at.height <= latest.height) parts.push((await audit.next(latest, signal)).map((e) => e.movement.in));
+    assert.deepEqual(parts, [[1n, 2n], [4n, 5n], [6n, 500n], [3n]]);
   });
 
   it("fails a statement of any period", slow, async () => {
@@ -237,13 +286,13 @@ describe("an omitted payment", { concurrency: true }, () => {
     const { height, timeMs } = (await pay(to, 500n, 3n))[1]!;
     const holed = lostBelow(height);
     const [amounts, books] = await Promise.all([
-      credit(briskly(holed, dead), to, { from: { height, index: 0 } }),
+      creditAccepting(briskly(holed, dead), to, { from: { height, index: 0 } }),
       briskly(holed, dead).statement(to, { since: timeMs, timeoutMs: PATIENCE_MS }),
     ]);
     assert.deepEqual([amounts, books.movements.length, books.complete], [[3n], 1, false]);
   });
 
-  it("stops nothing if it lies in a hole before the cursor, which a liar claims to have passed", slow, async () => {
+  it("can be accepted if it lies in a hole before the cursor, which a liar claims to have passed", slow, async () => {
     const to = PrivateKey.generate().address;
     const paid = await pay(to, 500n, 3n);
     const { height, timeMs } = paid[1]!;
@@ -251,7 +300,7 @@ describe("an omitted payment", { concurrency: true }, () => {
     const statement = (since: number) =>
       briskly(holed, skippingTo(height)).statement(to, { since, timeoutMs: PATIENCE_MS });
     const [amounts, books] = await Promise.all([
-      credit(briskly(holed, skippingTo(height)), to, { from: { height, index: 0 } }),
+      creditAccepting(briskly(holed, skippingTo(height)), to, { from: { height, index: 0 } }),
       statement(timeMs),
       assert.rejects(statement(paid[0]!.timeMs), OmissionError),
     ]);
@@ -289,7 +338,9 @@ describe("an omitted payment", { concurrency: true }, () => {
   it("is looked for again if one gateway refuses to list tenures while the other is busy", slow, async () => {
     const to = PrivateKey.dev(57).address;
     const from = { height: (await pay(to, 1n, 3n))[1]!.height, index: 0 };
-    assert.deepEqual(await credit(refusedWhileBusy("/v1/tenures", lostBelow(from.height)), to, { from }), [3n]);
+    assert.deepEqual(await creditAccepting(refusedWhileBusy("/v1/tenures", lostBelow(from.height)), to, { from }), [
+      3n,
+    ]);
   });
 
   it("is looked for in a period that one gateway refuses to date while the other is busy", slow, async () => {

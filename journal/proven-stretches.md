@@ -1,0 +1,33 @@
+# No cursor passes what is unproven
+
+## The problem
+
+`Incoming` [holds an account's payments to its proven balance](bug-clients-3.md). But in three cases it gave payments first, so the caller's saved cursor could pass one that a gateway had left out:
+after a hole, before a hole, and in a backlog of over 65,536. The first gave no error at all. The other two gave it too late, when calling again could no longer credit the payment.
+
+## The options
+
+| Option | Why not |
+|---|---|
+| Chain each account's credits in the blocks, so that any omission breaks the chain. | By estimate 12 bytes a transfer and 8 an account, and it would hold only from its switch on. Not built. |
+| Refuse every cursor with no balance. | Tried earlier. Nothing after a true hole is ever credited. |
+| Hold the whole backlog in memory. | It has no bound. |
+| **Add up first, and let only the caller accept a gap.** | Chosen. It needs no new format. |
+
+A long backlog is read once for its sum. If that is right, so is each balance on the way, and the second reading is held to those balances, a part at a time.
+
+The audit now reads past holes. If the sum is right, the holes hide nothing, so an account that they do not touch no longer stops at them. If it is short, the caller gets a `HoleError` and no payment.
+That error's cursor records the balance that was proven then. So the gap has an end, across restarts too, and a later omission is noticed.
+The code that asked a returning gateway to vouch for payments already given is gone.
+
+**A flaw of the first draft.** Accepting a gap passes all its holes, but the error named only the first. A caller that accepts only lost blocks would have passed a later hole that was still being filled. The error now names such a hole first.
+
+**A suspicion that was true.** A statement whose period lay in a hole ran to its deadline while another gateway was dead. It now gives the `HoleError` after 16 s. Fees are no longer looked for inside holes.
+
+Python has no `Incoming`. The command line's `statement` uses the Go client's.
+
+**Tests.** `client/gap_test.go`, `TestABacklogTooLongToHoldIsCreditedWholeOrAnErrorSaysSo`, `TestALoneGatewayOmitsNoPaymentJustAfterAHole` and `omissions.test.ts`.
+
+## The cost
+
+COST

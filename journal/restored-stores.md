@@ -1,0 +1,29 @@
+# A store from a backup paid a ref twice
+
+## The problem
+
+A ref is only in the wallet's store. With a home folder from a backup, `quillway send --ref rent` paid 250 a second time on a devnet, and gave no warning. Go and TypeScript had the same fault. Python keeps no store and has no refs.
+
+## The options
+
+| Option | Why not |
+|---|---|
+| Derive a transfer's tag from the key and the ref, so that history shows which refs are paid. | An old receipt could then pass for a new payment under a ref that is used again. Not built. |
+| Stop only if the account's nonce is above the store's highest. | The store may hold another transfer with that nonce, which expired or was signed on an old proof. |
+| **Sign only while a stored transfer is proven to have used each nonce.** | Chosen. |
+
+The wallet cannot know which refs the missing transfers paid, so its caller says, through `Reconcile`. That decision is saved as a transfer that can never be confirmed, so the format of stores and the three methods of `Store` are unchanged.
+A file store keeps a checkpoint beside it, which names its last record and so counts for nothing beside an older copy.
+
+`ShareKey` turns the check off. It lets several wallets use one key, as they could before, and is off because such a wallet cannot notice a restore.
+
+## Limits
+
+- A store with no checkpoint, as from 82e19f7, is checked back only to its last confirmed transfer. A restore from before that goes unnoticed.
+- For a nonce that was used in a hole, the store's transfer gets the benefit of the doubt.
+
+**Tests.** `client/reconcile_test.go`, `cmd/quillway/reconcile_test.go` and `reconcile.test.ts`.
+
+## The cost
+
+COST
