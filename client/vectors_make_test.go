@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/btcsuite/btcd/address/v2/bech32"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
@@ -250,6 +251,19 @@ func (c *paperChain) buryTransaction(s *ledger.Settlement, transaction []byte, d
 	}
 }
 
+// redate gives one base header another date, and links the rest to it again.
+func redate(s *ledger.Settlement, index int, date time.Time) {
+	s.BaseTip = s.BaseHeaders[0].Parent()
+	for i, old := range s.BaseHeaders {
+		at := old.Time()
+		if i == index {
+			at = date
+		}
+		s.BaseHeaders[i] = ledger.NewBaseHeader(s.BaseTip, old.Root(), at, old.Bits())
+		s.BaseTip = s.BaseHeaders[i].Hash()
+	}
+}
+
 func (c *paperChain) certify(generation int, header ledger.Header, signers ...int) ledger.Certificate {
 	return c.sets[generation].Certify(c.genesis.ChainID(), ledger.Signing(header.Height, header.Hash()), signers...)
 }
@@ -310,6 +324,20 @@ func (c *paperChain) trueReceipts() (proofs []proofVector) {
 	refuse("a known switch with a bad certificate", informed, spoilt, "")
 	refuse("a true receipt from before its signers retired", informed, c.receipt(0, 2, 2, 0), "retired")
 	refuse("a true final receipt from before its signers retired", informed, c.receipt(0, 2, 4, 6), "retired")
+	saved, settled := c.receipt(0, 2, 4, 6), facts{Status: "final", Generation: 1, Weight: 3, Depth: 6}
+	add("final on the base chain before its signers retired", saved, settled)
+	after(informed)
+	saved.Switches = c.switchesBelow(6)
+	add("final on the base chain before the retirement that it shows", saved, settled)
+	refuseTrusting := func(name string, depth int) {
+		refuse(name, "", saved, "retired")
+		proofs[len(proofs)-1].Trusted = saved.Settlement.BaseHeaders[depth-1].Hash()
+	}
+	refuseTrusting("a retired set's anchor, of whose base blocks only five are trusted", 5)
+	redate(saved.Settlement, 2, c.blocks[5].Time())
+	refuseTrusting("a retired set's anchor, under one base block from the second in which it retired", 6)
+	saved.Settlement = c.receipt(0, 2, 4, 5).Settlement
+	refuseTrusting("a retired set's anchor, five deep", 5)
 	refuse("forged by a retired set, above its last block", informed, c.forged(4, 6), "")
 	refuse("forged by a retired set, below its last block", informed, c.forged(4, 4), "retired")
 	refuse("forged by a retired set, in place of its last block", informed, c.forged(4, 5), "retired")

@@ -145,11 +145,11 @@ func (p proofVector) check(verifier *ledger.Verifier) (*facts, error) {
 	if err != nil {
 		return nil, err
 	}
-	r, err := verifier.Receipt(receipt)
+	trusted := ledger.Checkpoints{p.Trusted: true}
+	r, err := verifier.SavedReceipt(context.Background(), receipt, trusted)
 	if err != nil {
 		return nil, err
 	}
-	trusted := ledger.Checkpoints{p.Trusted: true}
 	if err := r.CheckBase(context.Background(), trusted); err != nil {
 		return nil, err
 	}

@@ -1,7 +1,9 @@
 package ledger
 
+import "time"
+
 // Believe lets a test put the learning of a switch between a proof's last two steps, as another goroutine might.
 func (v *Verifier) Believe(top *Header) error {
-	_, err := v.believe(top, nil)
+	_, err := v.believe(top, nil, time.Time{})
 	return err
 }

@@ -157,7 +157,41 @@ func (r *Receipt) Bytes() []byte { return codec.Encode(r) }
 func (r *Receipt) Verify(genesis *Genesis) (*Proven, error) { return NewVerifier(genesis).Receipt(r) }
 
 // Receipt checks a receipt. Its error is ErrRetired for one that may be true, and has to be renewed.
-func (v *Verifier) Receipt(r *Receipt) (*Proven, error) {
+func (v *Verifier) Receipt(r *Receipt) (*Proven, error) { return v.receipt(r, time.Time{}) }
+
+// SavedReceipt is Receipt for one that may be older than a change of signers. If the base chain shows that the receipt was
+// final before its signers retired, it needs no renewal: they signed it while in office. For its status, call CheckBase.
+func (v *Verifier) SavedReceipt(ctx context.Context, r *Receipt, trusted BaseChain) (*Proven, error) {
+	p, verdict := v.Receipt(r)
+	finalBy := r.Settlement.finalBy()
+	if !errors.Is(verdict, ErrRetired) || trusted == nil || finalBy.IsZero() {
+		return p, verdict
+	}
+	switch held, err := trusted.Holds(ctx, r.Settlement.BaseTip); {
+	case err != nil:
+		return nil, fmt.Errorf("%w (the base chain might prove it, but %w)", verdict, err)
+	case !held:
+		return nil, verdict
+	}
+	return v.receipt(r, finalBy)
+}
+
+// finalBy returns the latest date in the base headers, or zero if they are too few for final. One miner can backdate a
+// block, but to backdate all six takes as much work as to undo them.
+func (s *Settlement) finalBy() (latest time.Time) {
+	if s == nil || len(s.BaseHeaders) < FinalDepth {
+		return latest
+	}
+	for _, header := range s.BaseHeaders {
+		if end := header.Time().Add(time.Second); end.After(latest) { // dates are rounded down
+			latest = end
+		}
+	}
+	return latest
+}
+
+// receipt takes the date by which the base chain has shown the receipt to be final, or zero.
+func (v *Verifier) receipt(r *Receipt, finalBy time.Time) (*Proven, error) {
 	chainID := v.genesis.ChainID()
 	if _, err := ParseTransfer(r.Transfer); err != nil {
 		return nil, err
@@ -186,7 +220,7 @@ func (v *Verifier) Receipt(r *Receipt) (*Proven, error) {
 		}
 	}
 	// The top block's history root vouches for the transfer's block, even if the signers of that have retired.
-	if p.Switches, err = v.believe(topOf(&r.Header, r.Settlement), r.Retirement); err != nil {
+	if p.Switches, err = v.believe(topOf(&r.Header, r.Settlement), r.Retirement, finalBy); err != nil {
 		return nil, err
 	}
 	if err := CheckRules(r.Header.Epoch.RuleVersion); err != nil {

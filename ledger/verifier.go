@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 )
 
 // The verdicts on a proof that are neither "proven" nor "false".
@@ -220,8 +221,8 @@ func (v *Verifier) checkCertificate(signers *SignerSet, header *Header, certific
 }
 
 // believe is the last step of every proof, and decides whether to take the word of those who certified its highest
-// block. It returns the switch blocks that the proof rests on.
-func (v *Verifier) believe(top *Header, retirement []Hash) (Lineage, error) {
+// block. It returns the switch blocks that the proof rests on. If finalBy is not zero, the block was final by then.
+func (v *Verifier) believe(top *Header, retirement []Hash, finalBy time.Time) (Lineage, error) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.conflict != nil {
@@ -237,7 +238,9 @@ func (v *Verifier) believe(top *Header, retirement []Hash) (Lineage, error) {
 			return nil, fmt.Errorf("block %d has a path to a later switch block, and needs none", top.Height)
 		}
 	case len(retirement) == 0:
-		return nil, fmt.Errorf("block %d: %w", top.Height, ErrRetired)
+		if finalBy.IsZero() || finalBy.After(later[0].Time()) {
+			return nil, fmt.Errorf("block %d: %w", top.Height, ErrRetired)
+		}
 	case CheckMerklePath(later[0].History, LeafHash(shown.hash[:]), top.Height, later[0].Height, retirement) != nil:
 		return nil, fmt.Errorf("block %d is forged: it is not in the history of block %d, in which its signers retired", top.Height, later[0].Height)
 	}

@@ -19,7 +19,7 @@ func TestVerifyKnowsWhatOtherCommandsHaveLearntAndTeachesThemNothing(t *testing.
 	var vectors struct {
 		Genesis   json.RawMessage
 		Knowledge string
-		Proofs    []struct{ Name, Proof string }
+		Proofs    []struct{ Name, Proof, Trusted string }
 	}
 	data, err := os.ReadFile("../../client/testdata/vectors.json")
 	require.NoError(t, err)
@@ -31,14 +31,14 @@ func TestVerifyKnowsWhatOtherCommandsHaveLearntAndTeachesThemNothing(t *testing.
 	t.Setenv("XDG_CACHE_HOME", home)
 	genesisFile, cache := filepath.Join(home, "genesis.json"), signerCache("", genesis)
 	require.NoError(t, os.WriteFile(genesisFile, vectors.Genesis, 0o600))
-	proofs := map[string]string{}
+	proofs, trusted := map[string]string{}, map[string]string{}
 	for _, p := range vectors.Proofs {
-		proofs[p.Name] = p.Proof
+		proofs[p.Name], trusted[p.Name] = p.Proof, p.Trusted
 	}
-	verify := func(name string) string {
+	verify := func(name string, flags ...string) string {
 		var output bytes.Buffer
 		command := newVerifyCommand()
-		command.SetArgs([]string{"-", "--json", "--genesis", genesisFile})
+		command.SetArgs(append(flags, "-", "--json", "--genesis", genesisFile))
 		command.SetIn(strings.NewReader(proofs[name]))
 		command.SetOut(&output)
 		command.SetErr(&output)
@@ -56,6 +56,9 @@ func TestVerifyKnowsWhatOtherCommandsHaveLearntAndTeachesThemNothing(t *testing.
 	require.NoError(t, err)
 	require.NoError(t, cache.Save(knowledge))
 	require.Contains(t, verify(forgery), `"retired"`)
+	const saved = "final on the base chain before its signers retired"
+	require.Contains(t, verify(saved), `"retired"`)
+	require.Contains(t, verify(saved, "--base-checkpoint", trusted[saved]), `"status":"final"`)
 	require.Contains(t, verify("after two switches"), `"valid":true`)
 	require.Contains(t, verify("a forged switch, unbeknown"), `"conflict"`)
 }
@@ -71,7 +74,7 @@ func TestNoFalseFieldCanStandBesideAReceiptsTrueOnes(t *testing.T) {
 	genesis, err := ledger.ParseGenesis(vectors.Genesis)
 	require.NoError(t, err)
 	verify := func(text string) (*ledger.Proven, error) {
-		return verifyReceipt([]byte(text), ledger.NewVerifier(genesis))
+		return verifyReceipt(t.Context(), []byte(text), ledger.NewVerifier(genesis), nil)
 	}
 	proof := vectors.Proofs[0].Proof
 	p, err := verify(proof)

@@ -65,6 +65,9 @@ export function baseHeaders(file: Uint8Array | string): BaseChain {
   return knowing(blocks);
 }
 
+/** The end of the second in which a base header is dated, in Unix milliseconds. */
+export const minedByMs = (header: Uint8Array) => 1000 * (Number(bytesToNumberLE(header.subarray(68, 72))) + 1);
+
 export const MAX_CARRIER_BYTES = 1024;
 const [OP_PUSHDATA1, OP_PUSHDATA4, OP_RETURN] = [0x4c, 0x4e, 0x6a];
 const littleEndian = (r: Reader, bytes: number) => Number(bytesToNumberLE(r.take(bytes)));

@@ -304,17 +304,18 @@ export class Lineage {
   /**
    * The last step of every proof, which decides whether to take the word of those who certified its highest
    * block. It goes by what is known now, which another proof may have added to since the certificate was
-   * checked. It returns the switch blocks that the proof rests on.
+   * checked. It returns the switch blocks that the proof rests on. The base chain may have shown the block final by some date.
    */
-  believe(top: Header, retirement: Uint8Array[]): SwitchBlock[] {
+  believe(top: Header, retirement: Uint8Array[], finalByMs = Infinity): SwitchBlock[] {
     this.#demandNoConflict();
     const count = this.below(top.height).length;
     const last = this.#known[count]?.header;
     if (!equal(top.epoch.signers, this.#signersAt(top.height).hash)) throw new RetiredError(top.height);
     if (!last || equal(last.hash, top.hash)) {
       demand(retirement.length === 0, `block ${top.height} has a path to a later switch block, and needs none`);
+    } else if (retirement.length === 0) {
+      if (finalByMs > last.timeMs) throw new RetiredError(top.height);
     } else {
-      if (retirement.length === 0) throw new RetiredError(top.height);
       demand(
         onPath(last.history, leafHash(top.hash), top.height, last.height, retirement),
         `block ${top.height} is forged: it is not in the history of block ${last.height}, in which its signers retired`,

@@ -110,9 +110,10 @@ async function facts(verifier: Verifier, { proof, account, trusted }: ProofVecto
     const { height, balance, nonce } = await verifier.balance(proof, account);
     return { height, balance: String(balance), nonce };
   }
+  const base = trusted ? checkpoints(trusted) : checkpoints();
   const { height, id, blockHash, timeMs, status, signers, depth } = await checkBase(
-    await verifier.receipt(proof),
-    trusted ? checkpoints(trusted) : checkpoints(),
+    await verifier.savedReceipt(proof, base),
+    base,
   );
   const all = {
     height,
