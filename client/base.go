@@ -27,8 +27,6 @@ const (
 // ErrNoBase is returned when a client with no Config.Base is asked to wait for anchored or final.
 var ErrNoBase = errors.New("anchored and final are proven only against base blocks that you trust; set Config.Base")
 
-var errBaseWentBack = errors.New("the base node no longer has a base block that it had proven a transfer final with; let it catch up")
-
 // A BaseNode is a ledger.BaseChain that asks the user's own Bitcoin node, or a devnet's simulator.
 type BaseNode struct {
 	URL  string       // of its JSON-RPC, such as http://user:password@127.0.0.1:8332
@@ -79,54 +77,20 @@ func (c *Client) checkGoal(wait Status) error {
 }
 
 // checkBase raises a receipt's status as far as the base chain bears it out. A confirmation stands without the base node. So one
-// that is down fails only a wait that needs it, and a read that could take back a status which has been shown.
+// that is down fails only a wait that needs it, and a read that could take back a status which no final block covers.
 func (c *Client) checkBase(ctx context.Context, receipt *Receipt, wait Status, paying bool) error {
+	covered := receipt.Height <= c.provenFinal().Height
+	if !paying && covered && Status(receipt.Claimed()) != Final {
+		return errLacksAnchor
+	}
 	if c.config.Base == nil {
 		return nil
 	}
-	if final := c.provenFinal(); !paying && receipt.Height <= final.height && Status(receipt.Claimed()) == Final {
-		return c.checkStillFinal(ctx, receipt, final.base)
-	}
-	if wait.Reached(Anchored) || !paying && c.mayHaveShownAnchored(receipt.Height) {
+	if wait.Reached(Anchored) || !covered && !paying && c.mayHaveShownAnchored(receipt.Height) {
 		return receipt.CheckBase(ctx, c.config.Base)
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.config.Patience/4)
 	defer cancel()
 	_ = receipt.CheckBase(ctx, c.config.Base)
 	return nil
-}
-
-// A finalBlock is the height of a block, and the base block that made it final.
-type finalBlock struct {
-	height uint64
-	base   ledger.Hash
-}
-
-func (c *Client) provenFinal() finalBlock {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.final
-}
-
-// noteChecked records that the caller is given a receipt, with the status that the base chain has borne out.
-func (c *Client) noteChecked(receipt *Receipt) {
-	c.noteShown(Status(receipt.Status()), receipt.Height)
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if Status(receipt.Status()) == Final && receipt.Height >= c.final.height {
-		c.final = finalBlock{receipt.Height, receipt.BaseBlocks[ledger.FinalDepth-1]}
-	}
-}
-
-// checkStillFinal takes nothing less than final from a base node that has lost a base block which it once had. A list of
-// checkpoints loses none, and may rightly know a later block's anchor and not an earlier one's.
-func (c *Client) checkStillFinal(ctx context.Context, receipt *Receipt, had ledger.Hash) error {
-	has, err := c.config.Base.Holds(ctx, had) // first, since the node may catch up between the two questions
-	if err == nil {
-		err = receipt.CheckBase(ctx, c.config.Base)
-	}
-	if err == nil && !has && Status(receipt.Status()) != Final {
-		return errBaseWentBack
-	}
-	return err
 }

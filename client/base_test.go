@@ -87,14 +87,14 @@ func TestABaseNodeThatIsDownTakesNoStatusBack(t *testing.T) {
 		watcher = must(client.New(config))
 		require.Equal(r, client.Final, must(watcher.Check(r.minute(), receipt.Transfer)).Status)
 		config.Height = receipt.Header.Height
-		for _, c := range []*client.Client{watcher, must(client.New(config))} { // the second has been restarted
-			down.Store(true)
-			_, err := c.Check(r.minute(), receipt.Transfer)
-			require.ErrorContains(r, err, "the base node is down")
-			require.True(r, r.submit(c, receipt.Transfer).Paid(), "a payment needs no base node")
-			time.AfterFunc(10*time.Second, func() { down.Store(false) })
-			require.Equal(r, client.Final, must(c.Check(r.minute(), receipt.Transfer)).Status)
-		}
+		down.Store(true)
+		require.Equal(r, client.Final, must(watcher.Check(r.minute(), receipt.Transfer)).Status)
+		c := must(client.New(config)) // restarted, with no cache
+		_, err := c.Check(r.minute(), receipt.Transfer)
+		require.ErrorContains(r, err, "the base node is down")
+		require.True(r, r.submit(c, receipt.Transfer).Paid(), "a payment needs no base node")
+		time.AfterFunc(10*time.Second, func() { down.Store(false) })
+		require.Equal(r, client.Final, must(c.Check(r.minute(), receipt.Transfer)).Status)
 	})
 }
 

@@ -1,10 +1,14 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
+
+	"github.com/gofrs/flock"
 
 	"github.com/tallyport/quillway/client/api"
 	"github.com/tallyport/quillway/ledger"
@@ -43,6 +47,19 @@ func (f SignerFile) Save(data []byte) error {
 		return err
 	}
 	return os.Rename(file.Name(), string(f))
+}
+
+// Final implements FinalCache.
+func (f SignerFile) Final() SignerCache { return f + ".final" }
+
+// Lock keeps processes that read the file and then replace it from doing so in the wrong order. It gives up after a second,
+// since one that is frozen must not hold up the others.
+func (f SignerFile) Lock() (unlock func()) {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	lock := flock.New(string(f) + ".lock")
+	_, _ = lock.TryLockContext(ctx, 5*time.Millisecond)
+	return func() { _ = lock.Close() }
 }
 
 // NewVerifier returns the verifier that a client with this config starts with. It needs no gateway, so it

@@ -45,7 +45,8 @@ type Outcome struct {
 	BlockHash ledger.Hash // of its block, once confirmed
 	Time      time.Time   // of its block, once confirmed
 	// Receipt proves the Status of a confirmed transfer. It may be nil for one of several, which are
-	// proven a block at a time; Client.Receipt fetches it.
+	// proven a block at a time; Client.Receipt fetches it. If a final payment is sent again while the base
+	// node is down, this receipt may lack its anchor; that of Client.Receipt has it.
 	Receipt *Receipt
 }
 

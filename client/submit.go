@@ -34,7 +34,7 @@ func (c *Client) Check(ctx context.Context, t ledger.Transfer) (Outcome, error) 
 	return c.check(ctx, t, false)
 }
 
-// check goes without the read token if a payment depends on it. It may then give a lower status than was shown before.
+// check goes without the read token if a payment depends on it. It may then say confirmed of what was shown as anchored.
 func (c *Client) check(ctx context.Context, t ledger.Transfer, paying bool) (Outcome, error) {
 	if err := c.checkSigned(t); err != nil {
 		return Outcome{}, err
@@ -42,6 +42,7 @@ func (c *Client) check(ctx context.Context, t ledger.Transfer, paying bool) (Out
 	for misses := 0; ; misses++ {
 		outcome, err := c.checkOnce(ctx, t, paying)
 		if !isUnavailable(err) {
+			c.keepFinal(ctx, &outcome)
 			return outcome, err
 		}
 		// Its nonce was used in blocks that cannot be read now.
@@ -113,12 +114,15 @@ func (c *Client) pursue(ctx context.Context, transfers []ledger.Transfer, option
 	for i, t := range transfers {
 		outcomes[i], all[i] = c.newOutcome(t), &outcomes[i]
 	}
-	proven := c.prove(0)
+	proven := max(c.prove(0), c.provenFinal().Height)
 	if len(transfers) > 0 {
 		c.decideAll(ctx, all, options, stuck)
 	}
+	// A new payment never waits for these two: its block is above all that had been proven when the call began.
+	repeated := slices.DeleteFunc(slices.Clone(all), func(o *Outcome) bool { return o.Height > proven })
+	c.recheck(ctx, repeated)
+	c.keepFinal(ctx, repeated...)
 	c.settle(ctx, all, options.Wait)
-	c.recheck(ctx, all, proven)
 	return outcomes
 }
 
@@ -249,16 +253,15 @@ func (c *Client) settle(ctx context.Context, outcomes []*Outcome, goal Status) {
 }
 
 // recheck reads the status of transfers that were sent again after they may have been shown as anchored, since the reply to a post
-// proves no anchor. A new payment never waits for this: its block is above all that had been proven when the call began.
-// Nor does an old one wait longer than Config.Patience for a node that is down.
-func (c *Client) recheck(ctx context.Context, outcomes []*Outcome, proven uint64) {
+// proves no anchor. It waits no longer than Config.Patience for a node that is down.
+func (c *Client) recheck(ctx context.Context, outcomes []*Outcome) {
 	type group struct {
 		height  uint64
 		receipt *Receipt // an outcome that has one needs a new one of its own
 	}
 	blocks := map[group][]*Outcome{}
 	for _, o := range outcomes {
-		if c.config.Base != nil && o.Paid() && o.Status != Final && o.Height <= proven && c.mayHaveShownAnchored(o.Height) {
+		if c.config.Base != nil && o.Paid() && o.Status != Final && c.mayHaveShownAnchored(o.Height) {
 			g := group{o.Height, o.Receipt}
 			blocks[g] = append(blocks[g], o)
 		}
@@ -274,6 +277,9 @@ func (c *Client) recheck(ctx context.Context, outcomes []*Outcome, proven uint64
 			if !o.Status.Reached(Status(receipt.Status())) {
 				o.confirm(receipt)
 			}
+		}
+		if receipt.underFinal { // the base node is of no help, and may be slow to show it
+			return
 		}
 	}
 }

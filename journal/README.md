@@ -292,7 +292,7 @@ still [known issues](../docs/known-issues.md), in whole or in part. [What the fi
 | [clients-14](bug-clients-14.md) | `--valid-for` rested on a gateway's word. |
 | [clients-15](bug-clients-15.md) | Retired keys could falsify the list of their changes of settings. |
 | [clients-base-node-took-final-back](bug-clients-base-node-took-final-back.md) | A wallet's base node that was down took `final` back. |
-| [clients-final-went-back](bug-clients-final-went-back.md) | A repeated payment, or a base node on an old disk, took `final` back. **Open.** |
+| [clients-final-went-back](bug-clients-final-went-back.md) | A repeated payment, or a base node on an old disk, took `final` back. |
 | [clients-blanked-store](bug-clients-blanked-store.md) | A store whose last sector read as zeros paid confirmed orders again. |
 | [clients-check-took-final-back](bug-clients-check-took-final-back.md) | `Check` could take `final` back. |
 | [clients-comma-in-an-amount](bug-clients-comma-in-an-amount.md) | The row `ADDRESS,1,000` paid 1. |

@@ -21,7 +21,9 @@ And if the wallet's own base node came back on an old disk, `Check`, `Receipt` a
 **Cost.** A repeated payment fetches one more receipt, and a repeated batch of over 100 fetches one for each block. It waits up to 4 s for each, and gives up at the first that fails. A read of a final transfer asks the base node one more question.
 Such a read fails while that node is behind, and after a base reorg so deep that it undoes the anchor, until the transfer is final again.
 
-## What is still open
+## What was still open in 82e19f7
+
+Clients now [save their final header](final-for-good.md#final-went-back), which closes all of these.
 
 **A restarted client believes a base node on an old disk.** What it saves, a token or a height, says that a block *may* have been shown as final. Refusing every receipt below that height whose base blocks the node lacks would also refuse true
 answers: from a list of checkpoints, or from a node that has yet to hear of the newest base block. A fix must save the base block too, which changes what wallets and the command line store. That was not built.

@@ -18,3 +18,26 @@ A base block that is dated ahead only gives the old verdict, `retired`. On Bitco
 **Cost.** Such a receipt is checked twice, though its certificates only once, and the base chain is asked one more question. Other receipts cost what they did.
 
 **Tests.** Five shared vectors, which Go, TypeScript and Python run, and `TestVerifyKnowsWhatOtherCommandsHaveLearntAndTeachesThemNothing`.
+
+## Final went back
+
+A client said `confirmed` of a payment that it had shown as `final`: after a restart beside a base node on an old disk, or when the payment was sent again while that node was down.
+[The first fix](bug-clients-final-went-back.md) held that to remember every final block has no bound. That was wrong, since one header's history root covers them all.
+
+| Option | Why not |
+|---|---|
+| Save the final height. | Signers who lie together can sign a second block below it. |
+| Save the base block that made it final. | It vouches only for receipts that contain that base block, so an older payment still goes back. |
+| **Save the final header, and ask a gateway for a path to its history root.** | Chosen. |
+
+The header lies beside the cache of signers, so the commands, and every app that has such a file, keep it with no change. It counts only while its signers are those of its height.
+Otherwise a block that retired keys had forged far ahead would outlast the operators' list, and leave every payment pending. The check for a base node that had gone back is gone.
+
+**A trap.** With no base node, `quillway receipt --wait final` believes any base block, and then disowns the status. It would have saved an unproven header, so it now runs without the cache.
+
+**Cost.** A new payment makes no further request. A client writes 136 bytes, with one sync, for each higher anchor that it proves final. While the base node fails, an old transfer takes one more request for each block, whose reply has at most 24 hashes in a chain's first year.
+With a healthy base node, a read of a final transfer asks it one question fewer than before. If no gateway can give a path and the base node fails too, a repeated payment stays `pending`, where it used to say `confirmed`.
+
+**Left.** TypeScript takes no lock on the cache, so of two processes that save in the same instant, the lower block may stay.
+
+**Tests.** `client/final_test.go`, `test/wallets/final_test.go`, and their twins in `client.test.ts` and `TestTheWallet`.

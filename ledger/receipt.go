@@ -32,6 +32,9 @@ type Receipt struct {
 	Switches Lineage
 }
 
+// Top returns the anchored block, or else the receipt's own.
+func (r *Receipt) Top() *Header { return topOf(&r.Header, r.Settlement) }
+
 // topOf returns the highest block that a receipt names.
 func topOf(header *Header, s *Settlement) *Header {
 	if s != nil && s.Anchored != nil {

@@ -62,6 +62,11 @@ type Block struct {
 	Transfers     []string    `json:"transfers,omitzero" required:"false" nullable:"false" doc:"With transfers=true: raw."`
 }
 
+// BlockPath answers GET /v1/blocks/{height}/path.
+type BlockPath struct {
+	Path []string `json:"path" nullable:"false" doc:"The hashes that lead from the block's own to the history root in the later block's header, the lowest first."`
+}
+
 // Blocks answers GET /v1/blocks.
 type Blocks struct {
 	Blocks []Block `json:"blocks" nullable:"false" doc:"Newest first."`

@@ -58,6 +58,10 @@ func (n *Network) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 		if height := number(subject); height <= n.tip.Height {
 			reply = n.block(height, query)
 		}
+	case "GET blocks/path":
+		if height, to := number(subject), number(query.Get("to")); height < to && to <= n.tip.Height {
+			reply = n.blockPath(height, to)
+		}
 	case "GET genesis/":
 		reply = n.Genesis
 	case "GET status/":
@@ -192,6 +196,13 @@ func (n *Network) attest(top uint64, query url.Values) (retirement []ledger.Hash
 		retirement = ledger.MerklePath(n.ancestors(switches[last].Height), int(top))
 	}
 	return retirement, switches[min(known, len(switches)):]
+}
+
+func (n *Network) blockPath(height, to uint64) (reply api.BlockPath) {
+	for _, hash := range ledger.MerklePath(n.ancestors(to), int(height)) {
+		reply.Path = append(reply.Path, hash.String())
+	}
+	return reply
 }
 
 func (n *Network) proveHeader(height uint64, query url.Values) string {

@@ -73,7 +73,7 @@ func (anyBaseBlock) Holds(context.Context, ledger.Hash) (bool, error) { return t
 func fetchReceipt(ctx context.Context, config client.Config, id ledger.Hash, wait client.Status) (*client.Receipt, error) {
 	blind := config.Base == nil
 	if blind {
-		config.Base = anyBaseBlock{}
+		config.Base, config.SignerCache = anyBaseBlock{}, nil // what it calls final must not be saved; config.Verifier keeps the signers
 	}
 	c, err := client.New(config)
 	if err != nil {

@@ -66,6 +66,7 @@ func TestTheWallet(t *testing.T) {
 		"verifies every form, and no altered one":    verifying,
 		"pays with an encrypted key":                 encryptedKey,
 		"calls final only what the base chain holds": finalOnlyIfTrusted,
+		"takes no final back in a later command":     finalIsRemembered,
 		"gives a statement that is safe to open":     csvStatement,
 		"says what to do when it knows of no devnet": noNetwork,
 	} {
@@ -408,6 +409,22 @@ func finalOnlyIfTrusted(s *shell) {
 		require.Contains(s, s.quillway(0, "verify true "+trust+genesis), "the transfer is final")
 		require.Regexp(s, "(?s)the transfer is confirmed.*does NOT prove", s.quillway(0, "verify forged "+trust+genesis))
 	}
+}
+
+func finalIsRemembered(s *shell) {
+	var sent struct{ ID, Status string }
+	s.env = append(s.env, "XDG_CACHE_HOME="+s.TempDir(), "HOME="+s.TempDir())
+	manifest := s.network.Manifest()
+	remote := " --genesis devnet/genesis.json --gateways " + manifest.Gateways[0]
+	older := "send dev:20 7 --from dev:59 --ref older" + remote
+	s.json(0, older, &sent)
+	s.quillway(0, "receipt --wait final "+sent.ID+remote)
+	s.json(0, older, &sent)
+	require.Equal(s, api.Confirmed, sent.Status, "only a gateway has said final")
+
+	s.quillway(0, "send dev:20 8 --from dev:59 --wait final --base "+manifest.Base+remote)
+	s.json(0, older+" --base-checkpoint "+ledger.Hash{1}.String(), &sent)
+	require.Equal(s, api.Final, sent.Status)
 }
 
 func csvStatement(s *shell) {

@@ -89,6 +89,7 @@ func (g *Gateway) routes() *http.ServeMux {
 	route(r, "GET /v1/blocks", "listBlocks", "Recent blocks, without their transfers.", (*request).listBlocks)
 	own[blockInput, api.Block](r, "GET /v1/blocks/{height}", "getBlock", "A block.", (*request).block)
 	route(r, "GET /v1/blocks/{height}/transfers", "listBlockTransfers", "A page of a block's transfers, with their fields.", (*request).blockTransfers)
+	route(r, "GET /v1/blocks/{height}/path", "getBlockPath", "The proof that a later block descends from this one.", (*request).blockPath)
 	route(r, "GET /v1/signers", "getSigners", "A signer set, and the switches that lead to it from the genesis.", (*request).signers)
 	route(r, "GET /v1/settings", "getSettings", "The network's settings, and the switches that lead to them from the genesis.", (*request).settings)
 	route(r, "POST /v1/signers/switch", "offerSwitch", "Offer an approved change of the signers or the settings.", (*request).offerSwitch, checksOwnBody)

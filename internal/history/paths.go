@@ -147,7 +147,8 @@ type cachedPath struct {
 // historyPathCache has one slot for each height modulo its length.
 type historyPathCache [1024]atomic.Pointer[cachedPath]
 
-func (r *Reader) historyPath(height, inHeaderAt uint64) ([]ledger.Hash, error) {
+// HistoryPath is proveHistory, through a cache.
+func (r *Reader) HistoryPath(height, inHeaderAt uint64) ([]ledger.Hash, error) {
 	slot := &r.historyPaths[height%uint64(len(r.historyPaths))]
 	if p := slot.Load(); p != nil && p.height == height && p.inHeaderAt == inHeaderAt {
 		return p.path, nil

@@ -67,7 +67,7 @@ func (p *Prover) attest(top uint64) (retirement []ledger.Hash, switches ledger.L
 		return nil, nil, err
 	}
 	if needed := p.changes.blocks.For(top); len(needed) > 0 && needed[len(needed)-1].Height > top {
-		retirement, err = p.historyPath(top, needed[len(needed)-1].Height)
+		retirement, err = p.HistoryPath(top, needed[len(needed)-1].Height)
 	}
 	return retirement, p.changes.switchesFor(top, p.KnownSigners), err
 }
@@ -98,7 +98,7 @@ func (p *Prover) settlement(height uint64) (*ledger.Settlement, error) {
 			return nil, err
 		}
 		settlement.Anchored = &anchored.Header
-		settlement.HistoryPath, err = p.historyPath(height, cover.Height)
+		settlement.HistoryPath, err = p.HistoryPath(height, cover.Height)
 		if err != nil {
 			return nil, err
 		}

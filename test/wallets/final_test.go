@@ -3,6 +3,7 @@ package wallets_test
 import (
 	"context"
 	"errors"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -11,7 +12,6 @@ import (
 	"github.com/tallyport/quillway/client"
 	"github.com/tallyport/quillway/internal/lab/devnet"
 	"github.com/tallyport/quillway/internal/lab/devnet/devnettest"
-	"github.com/tallyport/quillway/internal/lab/knownbug"
 	"github.com/tallyport/quillway/ledger"
 )
 
@@ -20,15 +20,18 @@ type emptyBase struct{ err error }
 
 func (b emptyBase) Holds(context.Context, ledger.Hash) (bool, error) { return false, b.err }
 
-// restartedAfterFinal has a client prove a transfer final, and starts it again with all that it can save, and another base node.
+// restartedAfterFinal has a client prove a transfer final, and starts it again with its cache and another base node.
+// It returns a transfer from an earlier block.
 func restartedAfterFinal(t *testing.T, base emptyBase) (*rig, *client.Client, ledger.Transfer) {
 	r := newRig(t, devnettest.Start(t, devnet.Options{BaseInterval: time.Second}))
-	wallet := r.honest.NewWallet(ledger.DevKey(0), nil)
+	config := r.honest.Config()
+	config.SignerCache = client.SignerFile(filepath.Join(t.TempDir(), "signers"))
+	wallet := must(client.New(config)).NewWallet(ledger.DevKey(0), nil)
+	older := must(wallet.Send(r.ctx, client.Payment{To: dev(1), Amount: 1}, plainly))
 	paid := must(wallet.Send(r.ctx, client.Payment{To: dev(1), Amount: 1}, client.Options{Wait: client.Final}))
 	require.Equal(t, client.Final, paid.Status)
-	config := r.honest.Config()
-	config.Token, config.Height, config.Base = r.honest.Token(), paid.Height, base
-	return r, must(client.New(config)), paid.Transfer
+	config.Base = base
+	return r, must(client.New(config)), older.Transfer
 }
 
 func TestABaseNodeOnAnOldDiskTakesNoFinalBackFromARestartedClient(t *testing.T) {
@@ -36,12 +39,10 @@ func TestABaseNodeOnAnOldDiskTakesNoFinalBackFromARestartedClient(t *testing.T) 
 		t.Skip("it starts a devnet")
 	}
 	t.Parallel()
-	if knownbug.Expect(t, "final went back to confirmed") {
-		return
-	}
 	r, restarted, transfer := restartedAfterFinal(t, emptyBase{})
 	outcome, err := restarted.Check(r.ctx, transfer)
-	require.True(t, err != nil || outcome.Status == client.Final, "final went back to %s", outcome.Status)
+	require.NoError(t, err)
+	require.Equal(t, client.Final, outcome.Status)
 }
 
 func TestATransferThatIsSentAgainWhileTheBaseNodeIsDownIsStillFinal(t *testing.T) {
@@ -49,9 +50,6 @@ func TestATransferThatIsSentAgainWhileTheBaseNodeIsDownIsStillFinal(t *testing.T
 		t.Skip("it starts a devnet")
 	}
 	t.Parallel()
-	if knownbug.Expect(t, "final went back to confirmed") {
-		return
-	}
 	r, restarted, transfer := restartedAfterFinal(t, emptyBase{errors.New("the base node is down")})
 	status := r.submit(restarted, transfer).Status
 	require.Equal(t, client.Final, status, "final went back to %s", status)

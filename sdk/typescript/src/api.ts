@@ -9,6 +9,7 @@ export type Anchor = Schemas["Anchor"];
 export type BatchReply = Schemas["BatchReply"];
 export type BatchRequest = Schemas["BatchRequest"];
 export type Block = Schemas["Block"];
+export type BlockPath = Schemas["BlockPath"];
 export type Bundle = Schemas["Bundle"];
 export type History = Schemas["History"];
 export type Opening = Schemas["Opening"];

@@ -51,6 +51,11 @@ export const mustStop = (error: unknown) => error instanceof ConflictError || er
 export interface SignerCache {
   load(): Promise<Uint8Array | undefined>;
   save(knowledge: Uint8Array): Promise<void>;
+  /**
+   * A second cache, for the highest block that the client has proven final. Without one, a client that restarts needs its
+   * base node to prove any transfer final again.
+   */
+  final?: Omit<SignerCache, "final">;
 }
 
 export interface VerifierConfig {
@@ -186,6 +191,11 @@ export class Lineage {
 
   below(height: number): SwitchBlock[] {
     return this.#known.filter((block) => block.header.height < height);
+  }
+
+  async successorsAt(height: number): Promise<Uint8Array> {
+    await this.#settled;
+    return this.below(height).at(-1)?.header.nextSigners ?? new Uint8Array(32);
   }
 
   #signersAt(height: number) {

@@ -120,6 +120,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/v1/blocks/{height}/path": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** The proof that a later block descends from this one. */
+        get: operations["getBlockPath"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/v1/blocks/{height}/transfers": {
         parameters: {
             query?: never;
@@ -507,6 +524,12 @@ export interface components {
             transfers?: string[];
             /** @description The turn in which it was made. */
             turn: components["schemas"]["Turn"];
+        } & {
+            [key: string]: unknown;
+        };
+        BlockPath: {
+            /** @description The hashes that lead from the block's own to the history root in the later block's header, the lowest first. */
+            path: string[];
         } & {
             [key: string]: unknown;
         };
@@ -1452,6 +1475,54 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Block"];
+                };
+            };
+            /** @description Error */
+            default: {
+                headers: {
+                    /** @description Send it with the next request. */
+                    "Quillway-Seen"?: string;
+                    /** @description height=N, age_ms=M if too few signers vouch for the answer: the gateway's height, and how long ago it was last known to be current. */
+                    "Quillway-Stale"?: string;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    getBlockPath: {
+        parameters: {
+            query: {
+                /** @description The height of a later block. */
+                to: number;
+                /** @description Answer even if too few signers vouch for this gateway. The answer is still never older than the token. */
+                allow_stale?: boolean;
+            };
+            header?: {
+                /** @description The token of the last reply. The answer is never from an older state. */
+                "Quillway-Seen"?: string;
+            };
+            path: {
+                /** @description Of the block. */
+                height: number;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    /** @description Send it with the next request. */
+                    "Quillway-Seen"?: string;
+                    /** @description height=N, age_ms=M if too few signers vouch for the answer: the gateway's height, and how long ago it was last known to be current. */
+                    "Quillway-Stale"?: string;
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["BlockPath"];
                 };
             };
             /** @description Error */

@@ -5,6 +5,7 @@ import { within } from "./deadline.js";
 import { isUnavailable } from "./errors.js";
 import { mustStop } from "./lineage.js";
 import { addTo, confirm, type Outcome, pendingOf, reached, type SendOptions } from "./outcome.js";
+import { FINAL_DEPTH } from "./proofs.js";
 import type { Prover } from "./prover.js";
 import { type Answer, isOverloaded } from "./queue.js";
 import type { Route, Stop } from "./route.js";
@@ -26,10 +27,14 @@ export async function pursue(
   stuck?: (pending: Outcome[]) => Promise<void>,
 ): Promise<Outcome[]> {
   const outcomes = transfers.map((transfer) => prover.newOutcome(transfer));
-  const { proven } = prover.gateways;
+  const [{ proven }, finalHeight] = [prover.gateways, prover.final.height()];
   if (transfers.length > 0) await prover.routes.using(transfers, decideAll).catch(explain(outcomes));
+  // A new payment never waits for these two: its block is above all that had been proven when the call began.
+  const highest = Math.max(proven, await finalHeight);
+  const repeated = outcomes.filter((o) => reached(o.status) && o.height! <= highest);
+  await recheck(prover, repeated, await finalHeight, signal);
+  await prover.final.keep(repeated, signal);
   await settle(prover, outcomes, options.wait ?? "confirmed", signal);
-  await recheck(prover, outcomes, proven, signal);
   return outcomes;
 
   async function decideAll(route: Route): Promise<void> {
@@ -126,18 +131,18 @@ async function settle(prover: Prover, outcomes: Outcome[], wait: Paid, signal: A
 
 /**
  * Reads the status of transfers that were sent again after they may have been shown as anchored, since the reply to a
- * post proves no anchor. A new payment never waits for this: its block is above all that had been proven when the call
- * began. Nor does an old one wait longer than the patience for a node that is down.
+ * post proves no anchor. It waits no longer than the patience for a node that is down.
  */
-async function recheck(prover: Prover, outcomes: Outcome[], proven: number, signal: AbortSignal): Promise<void> {
+async function recheck(prover: Prover, outcomes: Outcome[], finalHeight: number, signal: AbortSignal): Promise<void> {
   const blocks = new Map<string | number | undefined, Outcome[]>();
   for (const o of outcomes)
-    if (reached(o.status) && o.status !== "final" && o.height! <= proven && prover.mayHaveShownAnchored(o.height!))
+    if (o.status !== "final" && prover.mayHaveShownAnchored(o.height!, finalHeight))
       addTo(blocks, o.receipt ? o.id : o.height, o); // an outcome that has a receipt needs a new one of its own
   for (const block of blocks.values()) {
     const brief = { signal, timeoutMs: prover.gateways.patienceMs };
     const receipt = await within(brief, (signal) => prover.receipt(block[0]!.id, {}, signal)).catch(() => undefined);
     if (!receipt) return;
     for (const outcome of block) if (!reached(outcome.status, receipt.status)) confirm(outcome, receipt);
+    if (receipt.status === "final" && receipt.depth < FINAL_DEPTH) return; // the base node is of no help
   }
 }

@@ -22,7 +22,7 @@ import {
   type Signed,
   toHex,
 } from "../src/index.js";
-import { FileStore } from "../src/node.js";
+import { fileSignerCache, FileStore } from "../src/node.js";
 import { findChromium, runInBrowser } from "./browser.js";
 import { here, OPENING, outwait, PATIENCE_MS, run, startDevnet, typesOf } from "./devnet.js";
 
@@ -259,7 +259,8 @@ describe("a client", () => {
     const client = new Client({ gateways: [gateways[0]!], genesis, base });
     await client.receipt(id, { wait: "final" });
     failures.push(starting, () => Promise.reject(new Error("connection refused")));
-    assert.equal((await client.check(transfer, { timeoutMs: PATIENCE_MS })).status, "final");
+    const restarted = new Client({ gateways: [gateways[0]!], genesis, base, token: client.token }); // with no cache
+    assert.equal((await restarted.check(transfer, { timeoutMs: PATIENCE_MS })).status, "final");
     assert.equal(failures.length, 0);
   });
 
@@ -306,6 +307,27 @@ describe("a client", () => {
     assert.deepEqual([status, (await wallet.send(payment)).status], ["final", "final"]);
     denials = 10;
     assert.equal((await client.check(transfer, { timeoutMs: PATIENCE_MS })).status, "final");
+  });
+
+  promise("takes no final back after a restart, though its base node is down", async (me, to) => {
+    const config = { gateways: [gateways[0]!], genesis, patienceMs: 30_000 };
+    const signerCache = fileSignerCache(`${devnet.dir}/${me.address}.signers`);
+    const wallet = new Client({ ...config, signerCache, base: baseNode(devnet.base) }).wallet(me);
+    const older = await wallet.send({ to, amount: 5n });
+    const newer = await wallet.send({ to, amount: 6n }, { wait: "final", timeoutMs: PATIENCE_MS });
+    for (const holds of [async () => false, () => Promise.reject(new Error("it is down"))]) {
+      const restarted = () => new Client({ ...config, signerCache, base: { holds } });
+      const again = await restarted().submit([older.transfer, newer.transfer]);
+      const read = [await restarted().check(older.transfer), await restarted().receipt(older.id)];
+      assert.deepEqual(
+        [...again, ...read].map(({ status }) => status),
+        ["final", "final", "final", "final"],
+      );
+    }
+    const pathless: typeof fetch = async (url, init) =>
+      String(url).includes("/path?") ? Response.json({ path: [] }) : fetch(url, init);
+    const misled = new Client({ ...config, signerCache, fetch: pathless });
+    assert.equal((await misled.submit([older.transfer], { timeoutMs: 3000 }))[0]!.status, "pending");
   });
 
   promise("looks below one gateway's hole though another has no history", async (me, to) => {
