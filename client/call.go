@@ -82,12 +82,11 @@ type attempt[T any] struct {
 }
 
 func (k *caller[T]) try(ctx context.Context, gateway string) attempt[T] {
-	c, r := k.client, k.request
+	c, r := k.client, k.client.doubled(k.request, k.doublings)
 	if err := k.failures[gateway]; time.Now().Before(retryAt(err)) {
 		return attempt[T]{Reply: decision.Reply{Kind: decision.Busy}, gateway: gateway, err: err}
 	}
 	r.token = k.doubt.tokenAfter(gateway, k.doubt.test(ctx, gateway))
-	r.extra = (c.config.Patience+r.extra)<<k.doublings - c.config.Patience
 	a, surveyed := attempt[T]{gateway: gateway, body: new(T)}, c.survey.newest()
 	if a.stamp, a.err = c.askStamped(ctx, gateway, r, a.body); a.err == nil {
 		a.err = k.check(a.body, a.stamp)
@@ -113,6 +112,12 @@ func (k *caller[T]) try(ctx context.Context, gateway string) attempt[T] {
 		k.last = err
 	}
 	return a
+}
+
+// doubled doubles a request's time so often.
+func (c *Client) doubled(r request, times int) request {
+	r.extra = (c.config.Patience+r.extra)<<times - c.config.Patience
+	return r
 }
 
 // stillHolds checks an old reply again, since check has seen others after it, and those may have retired its signers.

@@ -79,7 +79,7 @@ func TestAStoreFromABackupPaysNoRefTwice(t *testing.T) {
 			r.pays(d.start(r.honest), order("tea", 2))
 			restore()
 
-			r.stops(d.start(r.honest), order("bread", 4))
+			_ = r.stops(d.start(r.honest), order("bread", 4))
 			wallet := d.start(r.honest)
 			r.pays(wallet, order("milk", 1))
 			behind := r.stops(wallet, order("rent", 250))
@@ -118,7 +118,7 @@ func TestABackupWhoseLastTransferExpiredPaysNoRefTwice(t *testing.T) {
 		r.Seal()
 		r.pays(d.start(r.honest), order("rent", 250)) // with the same nonce
 		restore()
-		r.stops(d.start(r.honest), order("rent", 250))
+		_ = r.stops(d.start(r.honest), order("rent", 250))
 	})
 }
 
@@ -197,7 +197,7 @@ func TestACheckpointSparesANewWalletEveryLookUp(t *testing.T) {
 		saved := string(must(os.ReadFile(d.path + ".checkpoint")))
 		require.NoError(r, os.WriteFile(d.path+".checkpoint", []byte(strings.Replace(saved, "2 ", "3 ", 1)), 0o600))
 		r.payEach(shop, 1)
-		r.stops(d.start(r.honest), five)
+		_ = r.stops(d.start(r.honest), five)
 	})
 }
 
@@ -237,6 +237,6 @@ func TestReconcileRefusesWhatCannotBeTrue(t *testing.T) {
 			require.ErrorContains(r, wallet.Reconcile(r.minute(), behind, paid), want)
 		}
 		require.ErrorContains(r, wallet.Reconcile(r.minute(), &client.StoreBehindError{End: 3}, nil), "has used 2 nonces")
-		r.stops(wallet, five)
+		_ = r.stops(wallet, five)
 	})
 }

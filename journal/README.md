@@ -322,6 +322,7 @@ still [known issues](../docs/known-issues.md), in whole or in part. [What the fi
 | [clients-retries-in-an-outage](bug-clients-retries-in-an-outage.md) | A busy sender made a storm of retries in an outage. |
 | [clients-rounded-last-height](bug-clients-rounded-last-height.md) | TypeScript rounded a transfer's last height. |
 | [clients-slow-links](bug-clients-slow-links.md) | On a slow or distant link, a payout was never paid and a backlog never credited. |
+| [clients-slow-list-of-switches](bug-clients-slow-list-of-switches.md) | On a slow link, the operators' commands could miss the newest switches. |
 | [clients-small-rows-to-new-accounts](bug-clients-small-rows-to-new-accounts.md) | A payout with small second rows for new accounts paid one receiver in 4 s. |
 | [clients-sorted-payout](bug-clients-sorted-payout.md) | Sorting a payout stopped it, and the advice would have paid everybody again. |
 | [clients-stream-at-a-lost-hole](bug-clients-stream-at-a-lost-hole.md) | A stream asked again for ever at a hole that every gateway had given up. |

@@ -182,8 +182,7 @@ and the guarantees list [the targets that are still missed](cases.md#open-bugs-a
 These come from reading the code, unless they say otherwise. None has been reproduced, or has a test.
 
 - A stream that lags by about 60 base blocks may leave out anchors that the gateway cannot read. A new stream may begin with less base work than a read beside it has shown.
-- A small row that is added to a payout whose opening row has expired may hold up its account.
-- `NewestSwitches` gives each gateway one try, so on a slow link it may miss a long list.
+- A small row that is added to a payout whose opening row has expired may hold up its account. That would be a stop, and no wrong answer: the row stays `pending`.
 - The doctor may pass a bucket that lacks segments under a merged index, until the scrub finds one. It does not check that the node which answers is the one in `--config`.
 - A listed gateway on a detour through an unlisted one, whose only sponsor it is, may send transfers round and never say `cut_off`.
 - `finality_lags` may not be raised while blocks are dated ahead. A stranger's small coin may stop the bids of a producer that has one coin.
