@@ -38,7 +38,7 @@ func TestAnInventedHoleHidesNoPaymentAfterIt(t *testing.T) {
 		liar := r.allPlaying(firstBlockLost, r.omitting(2))
 		amounts, _, err := r.creditAll(liar, shop, afterFirstBlock, "")
 		require.Empty(r, amounts)
-		r.holeIn(err)
+		require.True(r, r.holeIn(err).Lost)
 
 		named := client.Cursor{Height: 2, Known: true, Balance: clienttest.Opening + 1}
 		_, _, err = r.creditAll(liar, shop, named, "")

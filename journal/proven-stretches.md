@@ -30,4 +30,11 @@ Python has no `Incoming`. The command line's `statement` uses the Go client's.
 
 ## The cost
 
-COST
+An account that a hole touches gets no credits until its caller decides. The first credit of a long backlog waits until all of it has been read once.
+
+These are credits a second before and after, from `bench/receive -others 500 -repeats 1 -signers 4`, which restarts the client half way. Each is one run, on three cores of a busy machine.
+
+| Client | Deposits | Confirmed | Anchored | Final |
+|---|---|---|---|---|
+| Go | 30,000 | 15,697 and 14,810 | 9,691 and 9,282 | 9,493 and 9,375 |
+| TypeScript | 30,000 | 2,707 and 2,808 | 1,721 and 1,642 | 1,622 and 1,688 |

@@ -26,4 +26,7 @@ A file store keeps a checkpoint beside it, which names its last record and so co
 
 ## The cost
 
-COST
+A wallet that has seen its own outcomes makes no further request. One with no checkpoint makes one, once. After a restore, nothing is paid until a person has reconciled the store.
+
+On a devnet, a store of 5,001 payments that 82e19f7 had written opened as it was, and paid none of its refs again. Opening and checking it with `quillway reconcile` took 0.16 to 0.26 s with no checkpoint, and 0.14 to 0.25 s with one.
+Those are three runs each on busy cores, so the lookup is lost in the noise.
