@@ -14,13 +14,15 @@ The height is kept even if the tip is whole at that start, since damage may come
 
 **Cost.** A gateway that loses the register while it holds a liar's heads that it never confirmed also exits. Deleting `data/chain` ends that.
 
-## What is still open
+## A gateway that was far behind
 
-The guard only reports a fork that has already happened, and only at a height whose head the gateway fetches again. A gateway that is over `trace_blocks` behind [takes the shortcut](shortcut.md) past those heights.
-It then follows the other chain, and raises no alarm. `TestADamagedGatewayThatIsFarBehindStopsAfterAFork` shows it, and is expected to fail. With the damage left out of that test, the gateway did the same:
-nothing checks that a node's own tip is an ancestor of the block that it skips to.
+The guard worked only at a height whose head the gateway fetched again. A gateway that was over `trace_blocks` behind [took the shortcut](shortcut.md) past those heights, damaged or not.
+It then followed the other chain, and raised no alarm.
 
 **The attempt.** A node that starts with any blocks was made to try the heads first, as after a retrace. The test then passed. But that takes the shortcut from every node that has been away,
 `TestANodeThatSleptAndTookTheShortcutCanStillStartTheNext` failed, and such a node still skips once the heads are overdue. So it was not kept.
 
-**Left to try.** Before it skips, a node could ask for a proof of its highest confirmed head under the history root that it skips to. That needs a rule for when no peer can give the proof.
+**Fix.** Before it skips, a gateway asks for a proof of its last confirmed block under the history root that it skips to. If the proof shows another block it exits, and with no proof it waits. Signers do not check.
+The tests are `TestAGatewayThatIsFarBehindStopsAfterAFork` and `TestAGatewaySkipsNoHeadsUntilAPeerProvesThatItsLastBlockIsBelowThem`.
+
+**Cost.** One more round trip for each skip. With the second test's chain and a peer in the same process, the call and its check took 5.4 to 8.1 ms: three means of 100 calls, on busy cores.

@@ -13,10 +13,17 @@ The next start read the header rightly, and hopped over the new records.
 
 **Cost.** A scan of a torn or damaged file reads it again from that hop on.
 
-## What is still open
+## A record that ended just where the torn one would have
 
-If one of the new records ends at the very byte at which the torn one would have, the hop looks sound, and the records up to there stay hidden. The node treats them as damage, or as blocks that it never had.
-`TestATornTailWhoseHeaderWasMisreadDoesNotHideARecordThatEndsJustWhereItWouldHave` shows it, and is expected to fail.
+The hop then looked sound, and the records up to there stayed hidden. Now each frame's mask begins with four bytes of the mask before it, if one process wrote both. A scan checks the data of every frame that the next does not vouch for.
+Old files need no conversion. The test is `TestATornTailWhoseHeaderWasMisreadDoesNotHideARecordThatEndsJustWhereItWouldHave`.
+
+**Cost.** A scan reads a file's last record, and one more for each restart. It reads a file of an earlier version whole. `BenchmarkScan` has 32 blocks of 1.6 MB in the page cache, and was run three times on busy cores:
+
+| File | Read, of which 2.1 MB is for the headers | Time |
+|---|---|---|
+| Written by this version | 3.7 MB | 2.3 to 2.6 ms |
+| Written by an earlier one | 53.3 MB | 67 to 105 ms |
 
 Two other fixes were weighed, and not built. To check all data in every scan would make the first read of an old block read its whole file. To append only to a fresh copy of a file with a garbled end
 would keep an `.unread` file after many an ordinary power loss.
