@@ -16,6 +16,7 @@ The last two sections list [the bugs that were found since](#the-bugs), and say 
 | [Hand-off](hand-off.md) | Where its seconds go: an heir that has the backlog, small chunks, and no turn for a convicted producer. |
 | [Hostile producers](hostile-producers.md) | Judge a producer by what wallets are getting; what the first design and a draft of the second got wrong. |
 | [The vote journal](vote-journal.md) | A serial number in every sector, so that one fsync tells a torn write from damage. |
+| [A cold start](cold-start.md) | Wait for every signer and listed gateway, with one command as the way out; and what a resumed signer can notice. |
 | [Changing the rules](upgrades.md) | A version in the settings, a roll call first, and old software that stops. |
 | [Changing the signers](changing-signers.md) | Proposals that are checked offline, and a roll call of the new set first. |
 
@@ -94,7 +95,7 @@ still [known issues](../docs/known-issues.md), in whole or in part. [What the fi
 
 | Votes, turns and recovery | |
 |---|---|
-| [rules-1](bug-rules-1.md) | Old disks alone forked the chain. **Open.** |
+| [rules-1](bug-rules-1.md) | Old disks alone forked the chain. |
 | [rules-2](bug-rules-2.md) | A certificate of the old signer set counted above a switch. |
 | [rules-3](bug-rules-3.md) | Two disks that were lost many blocks apart stopped the chain. |
 | [rules-4](bug-rules-4.md) | A signer that sat out a switch block had to sit out again. |
@@ -111,7 +112,7 @@ still [known issues](../docs/known-issues.md), in whole or in part. [What the fi
 | [rules-one-switch-keeps-another-out](bug-rules-one-switch-keeps-another-out.md) | A switch that liars vouched for kept every later change of signers out. |
 | [rules-votes-not-repeated](bug-rules-votes-not-repeated.md) | A signer that restarted did not repeat its votes. |
 | [rules-witness-past-a-switch](bug-rules-witness-past-a-switch.md) | Old disks replaced confirmed blocks though a gateway that remembered them was up. |
-| [rules-deleted-witness](bug-rules-deleted-witness.md) | A gateway whose mark had been deleted took other blocks over those that it had confirmed. **Open** in part. |
+| [rules-deleted-witness](bug-rules-deleted-witness.md) | A gateway whose mark had been deleted took other blocks over those that it had confirmed. |
 | [turns-convicted-producer-alone](bug-turns-convicted-producer-alone.md) | A convicted producer that alone reached a quorum made no block. **Open.** |
 | [turns-held-elections](bug-turns-held-elections.md) | One hostile standing producer can make wallets wait over 8 s. **Open.** |
 | [turns-large-switch](bug-turns-large-switch.md) | A switch whose proposal was slow to arrive was kept out. **Open.** |
@@ -192,7 +193,7 @@ still [known issues](../docs/known-issues.md), in whole or in part. [What the fi
 | [storage-reserve-grew-at-a-switch](bug-storage-reserve-grew-at-a-switch.md) | Raising the largest block made signers full, and stopped payments. |
 | [storage-retention-lowered](bug-storage-retention-lowered.md) | A signer whose retention was lowered took the blocks that it had skipped for archived. |
 | [storage-snapshot-outlasted](bug-storage-snapshot-outlasted.md) | A node on a slow link may never finish a snapshot. **Open.** |
-| [storage-torn-and-misread](bug-storage-torn-and-misread.md) | A torn record whose header was misread hid the records after it. **Open** in part. |
+| [storage-torn-and-misread](bug-storage-torn-and-misread.md) | A torn record whose header was misread hid the records after it. |
 | [storage-unlisted-gateway-came-first](bug-storage-unlisted-gateway-came-first.md) | An unlisted gateway wrote a shared bucket's first manifest, and the listed gateway stopped archiving. |
 | [storage-unread-block-ended-vouching](bug-storage-unread-block-ended-vouching.md) | One damaged block on a gateway's disk kept signers from pruning. |
 | [storage-unread-blocks-released](bug-storage-unread-blocks-released.md) | A gateway dropped blocks that it had failed to read, and so had not archived. |

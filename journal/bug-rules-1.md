@@ -1,5 +1,7 @@
 # Old disks alone forked the chain
 
+This page tells of the first fix. [A cold start](cold-start.md) has the rule that replaced it, and what became of the cases that are called open here.
+
 **Found by** a reviewer of commit 59b8f94.
 
 **How it showed.** Signer D was down while A, B and C confirmed a block. All three were killed, and B and C came back on images that were seconds old, beside D.

@@ -34,8 +34,8 @@ package chain
 // Earlier versions wrote `"QWL1"` frames, with no mask. A node converts those files when it starts, one at a time. If one is
 // put back later, as from a backup, the node converts it when it first needs it. It refuses a file that has frames after a
 // damaged header, and leaves that file whole, since it cannot tell which of them are true. The error names the file: move it
-// out of its folder, and the node fetches its blocks from peers. On a gateway, delete `data/witness` too, as after any
-// rollback. Before it converts anything, the node labels `data` as format 2, which earlier versions refuse. A file that has
+// out of its folder, and the node fetches its blocks from peers.
+// Before it converts anything, the node labels `data` as format 2, which earlier versions refuse. A file that has
 // other damage stays beside its converted copy as an `.unread` file, in case it was only misread. There is no way back:
 // nothing converts the files again.
 //

@@ -90,6 +90,7 @@ func TestASignerKeepsFinalBlocksWhileTheListedGatewayIsAway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1)
 		signer := c.signers[0]
+		excuseMissing(signer)
 		signer.start()
 		c.producer.start()
 		time.Sleep(200 * c.genesis.BlockInterval())
@@ -114,6 +115,7 @@ func TestASignerKeepsFinalBlocksWhileTheListedGatewayIsAway(t *testing.T) {
 func TestAGatewayWithoutItsOldBlocksLacksHistoryUntilItsBucketAnswers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1)
+		excuseMissing(c.signers...)
 		c.signers[0].start()
 		c.producer.start()
 		time.Sleep(400 * c.genesis.BlockInterval())

@@ -81,7 +81,6 @@ func newClusterWith(t testing.TB, amend func(*ledger.Genesis), weights ...uint64
 		c.signers = append(c.signers, add(Signer, key, c.keys.Secrets[i]))
 	}
 	c.producer, c.gateway = add(Producer, ledgertest.Key("producer"), nil), add(Gateway, ledgertest.Key("gateway"), nil)
-	require.NoError(t, MarkNewGateway(c.gateway.config.FS, c.gateway.config.Dir, c.gateway.key()))
 	c.standby = add(Producer, ledgertest.Key("standby"), nil)
 	return c
 }
@@ -89,6 +88,7 @@ func newClusterWith(t testing.TB, amend func(*ledger.Genesis), weights ...uint64
 func (c *cluster) hosts() []*host { return append(slices.Clone(c.signers), c.producer, c.gateway) }
 
 func (c *cluster) start() {
+	c.excuseStrangersFromFounding()
 	for _, h := range c.hosts() {
 		h.start()
 	}

@@ -12,7 +12,7 @@ import (
 
 // openSigner adds the parts that only a signer has.
 func (n *Node) openSigner() {
-	n.parts = append(n.parts, n.offers.Vouch)
+	n.parts = append(n.parts, n.offers.Vouch, n.heedOperators)
 }
 
 func (n *Node) reportProgress(p blocks.Progress) {

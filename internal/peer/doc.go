@@ -10,7 +10,7 @@ package peer
 // 1. The dialler sends `key:32 | pass:16` in the clear. The pass is the first 16 bytes of `HMAC-SHA-256(secret, protocol |
 // key)`, where `secret` is X25519 between the two node keys. It only lets a member skip the non-members' queue. 2. TLS 1.3
 // with X25519. Each side shows a self-signed certificate for its ed25519 node key, which must be the key expected.
-// `protocol`, the ALPN name, is `quillway/4/` and the chain id in hex. 3. The dialler sends `lane:u8 | attempt:u64`. The
+// `protocol`, the ALPN name, is `quillway/5/` and the chain id in hex. 3. The dialler sends `lane:u8 | attempt:u64`. The
 // attempt is random, and the same on all three.
 //
 // Then, on the votes connection, the side with the higher key sends `incarnation:8`, drawn at random when it started. The

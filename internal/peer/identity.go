@@ -37,7 +37,7 @@ func newIdentity(chainID ledger.Hash, private ed25519.PrivateKey) (*identity, er
 	if err != nil {
 		return nil, fmt.Errorf("make a TLS certificate from the node key: %w", err)
 	}
-	protocol := fmt.Sprintf("quillway/4/%x", chainID[:])
+	protocol := fmt.Sprintf("quillway/5/%x", chainID[:])
 	return &identity{
 		key:      ledger.KeyOf(private),
 		protocol: protocol,

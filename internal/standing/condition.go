@@ -22,7 +22,12 @@ type Condition struct {
 	VoteKey ledger.VoteKey `json:"vote_key,omitzero"` // that a signer holds
 	// Fetching is the highest block whose transfers a signer should have, lacks, and has room for. It is 0 if there is none.
 	Fetching uint64 `json:"fetching,omitzero"`
+	// Awaited has the first MaxAwaited of the members without which the node will not finish its cold start.
+	Awaited []ledger.Key `json:"awaited,omitempty"`
 }
+
+// MaxAwaited keeps a Condition within the 1 KiB that a caller accepts.
+const MaxAwaited = 24
 
 // Code implements codec.Value.
 func (s *Condition) Code(c *codec.Codec) {
@@ -37,6 +42,7 @@ func (s *Condition) Code(c *codec.Codec) {
 	c.Bool(&s.DiskFull)
 	c.Fixed(s.VoteKey[:])
 	c.U64(&s.Fetching)
+	codec.List(c, &s.Awaited, MaxAwaited)
 	if s.Phase > tenure.Active {
 		c.Fail("there is no phase %d", uint8(s.Phase))
 	}

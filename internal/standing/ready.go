@@ -98,5 +98,9 @@ func (s *Condition) UnfitForSwitch(voteKey ledger.VoteKey, changesSigners bool) 
 	after.LostVotes = after.LostVotes && after.Phase == tenure.Asking
 	// A full signer would sign no payment. A change of settings is no worse for that, and may be what frees its disk.
 	after.DiskFull = after.DiskFull && changesSigners
-	return after.Unfit(voteKey)
+	reason := after.Unfit(voteKey)
+	if reason == Ready && changesSigners && s.Phase != tenure.Active && s.Phase != tenure.SittingOut {
+		return Reason(s.Phase.String()) // it may have no witnesses yet, and a new set must not begin with a cold start
+	}
+	return reason
 }

@@ -13,9 +13,9 @@ package tenure
 //   - proposal. From, to: producer, all. Layout: `0x03 | mandate | head | chunks:u32 | pledged:proof? | signature:64`.
 //   - vote. From, to: signer, those who count it. Layout: `0x04 | statement | signature:48`.
 //   - status. From, to: any. Layout: `0x05 | status`.
-//   - query. From, to: any, any. Layout: `0x06 | nonce:32 | epoch:u64`, which is that of the asker's next block.
-//   - answer. From, to: any, the asker. Layout: `0x07 | nonce:32 | status | switch:anchor? | starting:flag | forgot:flag |
-//     signature:64`.
+//   - query. From, to: any, any. Layout: `0x06 | nonce:32 | epoch:u64 | giving_up:flag`. The epoch is that of the asker's next
+//     block. The flag says that the asker has waited in vain for a pledged block.
+//   - answer. From, to: any, the asker. Layout: `0x07 | nonce:32 | status | switch:anchor? | starting:flag | signature:64`.
 //   - accusation. From, to: any. Layout: `0x08 | evidence`.
 //   - proof. From, to: producer, all; teller, signers. Layout: `0x09 | proof`: a new pledge, lock or signature certificate.
 //   - complaint. From, to: listed gateway, signers and standing producers. Layout: `0x0a | its height:u64 | waited_ms:u32`.

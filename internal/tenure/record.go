@@ -18,7 +18,7 @@ type VoteRecord struct {
 
 	Lost     bool          // it may have cast votes that are not recorded here
 	Floor    ledger.Anchor // the block signed without it after it lost its votes; it never votes this low
-	Accepted bool          // an operator has accepted the loss, or a gateway's data is new; it has not caught up since
+	Accepted bool          // an operator has accepted the loss, and it has not caught up since
 	Excused  uint64        // the height up to which that acceptance reaches
 	Released bool          // an operator has let it go on with no witness, and it has not been active since
 }

@@ -39,10 +39,10 @@ package votes
 // length:u32 | block`, and then any older bytes. A damaged copy is ignored. With no room for the copy, it votes without one.
 // A copy that fails stops it, as any failed write does.
 //
-// A gateway has one register, `data/witness`. `init` writes `unused | key:32`, which becomes `active | height:u64` with the
-// gateway's first block. The height is that of the highest block that the gateway may have confirmed. It is saved after each
-// head, and before any client hears of that block. Earlier versions saved no height. The register is emptied if it is
-// missing, damaged or a copy, names another key, or holds `active` at a start with no blocks or with no head as high as
-// that. It then holds `active` again once the gateway has caught up. Until then it holds `behind | height:u64`, and is not
-// empty, if the gateway still has heads that it may have confirmed. The gateway replaces none of those. If the register was
-// missing, damaged or a copy, that is all its heads. While it is empty, the gateway's answers say `forgot`.
+// While a signer's cold start waits for missing members, the file `waiting` names them. `signer stop-waiting` renames it to
+// `stop-waiting`, which the signer deletes as it goes on. Neither file counts at a later start.
+//
+// A gateway has one register, `data/witness`: `active | height:u64`. The height is that of the highest block that the gateway
+// may have confirmed. It is saved after each head, and before any client hears of that block. The gateway replaces no head up
+// to that height. If the register is missing, damaged or a copy, or has no height, it replaces none of its heads. The six
+// bytes of the label are not read, since earlier versions also wrote `behind` and `unused`.

@@ -187,7 +187,7 @@ func (l *Log) walkOld(number uint64, visit func(frame, io.ReaderAt) error) error
 }
 
 func cannotConvert(path string, why error) error {
-	return fmt.Errorf("cannot convert %s from an earlier version's format; if a second start fails too, move it out of its folder, delete a gateway's data/witness, "+
+	return fmt.Errorf("cannot convert %s from an earlier version's format; if a second start fails too, move it out of its folder, "+
 		"and start again; keep it until the node has fetched its blocks from peers: %w", path, why)
 }
 

@@ -2,8 +2,11 @@ package drill
 
 import (
 	"os"
+	"slices"
 	"strconv"
 	"time"
+
+	"github.com/tallyport/quillway/internal/node/service"
 )
 
 // anySize plays the worst failures and two cold starts. QUILLWAY_SIGNERS=200 gives it the full set, in five regions, which
@@ -26,9 +29,26 @@ func anySize() *Drill {
 		r.Scene("every node loses power, and a quarter of the weight stays away", Outage, func() {
 			away := r.Inject("kill weight_share=0.25")
 			r.Heal(r.Inject("kill role=all"))
-			r.resumed(time.Now(), 0)
+			healed := time.Now()
+			r.stopWaitingFor(away.Victims)
+			r.resumed(healed, 0)
 			r.Restart(away)
 		})
 		r.Scene("every node loses power", Outage, func() { r.Resume(r.Inject("kill role=all"), afterRestart) })
 	}}
+}
+
+// stopWaitingFor requires that signers are waiting for the dead, and has the operators of just over 30% of the weight end that.
+func (r *Run) stopWaitingFor(dead []string) {
+	set := r.Net.Genesis.Tip().Signers
+	waiting := set.Total()
+	for _, signer := range set.Signers {
+		if set.IsQuorum(waiting) && !slices.Contains(dead, signer.Name) {
+			r.Await(signer.Name+" to wait for the dead", func() bool {
+				_, err := service.StopWaiting(r.ctx, r.configOf(signer.Name))
+				return err == nil
+			})
+			waiting -= signer.Weight
+		}
+	}
 }

@@ -73,7 +73,8 @@ func (w *world) calm() time.Duration {
 	return took
 }
 
-// keepOperating plays the operators, who accept a loss of votes only if the chain is waiting for it.
+// keepOperating plays the operators, who accept a loss of votes only if the chain is waiting for it, and end a
+// cold start only if it waits for none but liars.
 func (w *world) keepOperating() {
 	w.after(2*time.Second, func() {
 		lost := w.absent() & w.liars
@@ -85,6 +86,10 @@ func (w *world) keepOperating() {
 		for _, n := range w.nodes {
 			if n.disk.record.Lost && w.forgetful.has(n.id) && !w.canSpare(lost) {
 				n.acceptLostVotes()
+			}
+			if n.role == tenure.Signer && n.state.NoWitness && groupOfKeys(n.machine.Missing())&^w.liars == 0 {
+				w.counts["wait for a liar ended"]++
+				n.post(0, tenure.StopWaiting{})
 			}
 		}
 		w.keepOperating()

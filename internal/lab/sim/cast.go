@@ -32,6 +32,13 @@ func (m *member) alone() group { return 1 << m.id }
 // idOf reads the member's number that every key here ends in.
 func idOf(key ledger.Key) int { return int(key[len(key)-1]) }
 
+func groupOfKeys(keys []ledger.Key) (g group) {
+	for _, key := range keys {
+		g |= 1 << idOf(key)
+	}
+	return g
+}
+
 // cast is who takes part in a run.
 type cast struct {
 	members  []*member

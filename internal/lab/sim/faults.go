@@ -243,7 +243,6 @@ func (n *node) erase(votes, blocks bool) {
 	}
 	if blocks {
 		n.disk.chain, n.disk.held, n.disk.evidence, n.disk.base = empty.chain, empty.held, nil, nil
-		n.disk.record.Accepted = n.disk.record.Accepted || n.role == tenure.Gateway
 	}
 }
 

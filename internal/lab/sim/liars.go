@@ -21,6 +21,7 @@ const (
 	ignoresLocks                  // proposes a new block, or one with a stale certificate
 	spoils                        // proposes invalid blocks
 	stalls                        // sends heartbeats, and few proposals
+	feignsStart                   // answers no query, or says that it is still starting
 
 	signerLies   = twins | shuns | forges | echoes | understates
 	producerLies = twins | shuns | forges | equivocates | ignoresLocks | spoils | stalls
@@ -159,6 +160,12 @@ func (n *node) sendLies(to []ledger.Key, message tenure.Message) {
 			return
 		}
 	case *tenure.Answer:
+		if n.lies&feignsStart != 0 {
+			answer := *m
+			answer.Starting = true
+			answer.Signature = keys{n.key}.Sign(answer.Statement())
+			message, to = &answer, slices.DeleteFunc(to, func(key ledger.Key) bool { return !w.plot.favoured.has(idOf(key)) })
+		}
 		if n.lies&understates != 0 {
 			answer := &tenure.Answer{Nonce: m.Nonce, Status: tenure.Status{Tip: w.genesis.Anchor()}}
 			answer.Signature = keys{n.key}.Sign(answer.Statement())

@@ -3,9 +3,12 @@ package sim
 import (
 	"flag"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/tallyport/quillway/internal/tenure"
 )
@@ -133,32 +136,80 @@ func TestOldDisksNeverReplaceABlockThatAListedGatewayHad(t *testing.T) {
 	t.Logf("%d forks were of blocks that no listed gateway had", others)
 }
 
-// Up to 30% of the signers are dead for good, or else one gateway is, or both are. The rest restart in any order.
-// Only a cold start with both gateways dead may stop the blocks. The signers must then say so, and either remedy must work.
-func TestBlocksGoOnAfterRestartsWhileOnlySignersOrOnlyGatewaysAreDead(t *testing.T) {
+// Any nodes go back to images, which may be from before block 1, or lose their disks. Only one signer or listed gateway is
+// sure to remember, and it is away for longer than anything but a cold start would wait.
+func TestOldDisksNeverReplaceABlockThatAnyMemberRemembers(t *testing.T) {
 	for seed := range accidentSeeds() {
-		w, dead, cold := restartBesideTheDead(seed, true)
-		gatewaysDead := dead.has(w.listed[1].id)
-		if !w.blocksGoOn() {
-			waiting := w.where(func(s tenure.State) bool { return s.NoWitness })
-			if !gatewaysDead || !cold || !isQuorum(waiting, w.sets[0]) || w.violation != nil {
-				t.Errorf("seed %d: no blocks; %v", seed, w.violation)
-			}
-			w.eachOf(w.listed[1].alone(), (*node).start)
-			if !w.blocksGoOn() {
-				t.Errorf("seed %d: no blocks once a gateway is back; %v", seed, w.violation)
-			}
-			w, _, _ = restartBesideTheDead(seed, true)
-			w.releaseOverThirtyPercent()
-			if !w.blocksGoOn() {
-				t.Errorf("seed %d: no blocks once operators have stepped in; %v", seed, w.violation)
+		w := honestWorld(seed)
+		d := w.dice
+		last := pick(d, slices.Concat(w.withRole(tenure.Signer), w.listed)...)
+		old := pick(d, everyone, everyone, d.some()|^d.some()) &^ last.alone()
+		if d.chance(75) {
+			w.eachOf(old, func(n *node) { n.backup = n.disk.clone() })
+		}
+		w.runFor(d.between(time.Second, 4*time.Second))
+		w.eachOf(everyone, (*node).crash)
+		kept, empty := slices.Clone(last.nodes[0].disk.chain), pick(d, 0, d.some()&^d.some())
+		w.eachOf(old, (*node).putBack)
+		w.eachOf(old&empty, func(n *node) { n.erase(true, true) })
+		w.eachOf(old, func(n *node) { w.after(d.upTo(2*time.Second), n.start) })
+		w.runToAFork(20 * time.Second)
+		w.startAll()
+		w.runToAFork(10 * time.Second)
+		for _, n := range w.nodes {
+			if height := min(len(kept), len(n.disk.chain)) - 1; n.disk.chain[height].Hash != kept[height].Hash {
+				t.Errorf("seed %d: %s has another block %d than %s", seed, n.name, height, last.name)
+				break
 			}
 		}
-		if gatewaysDead {
-			if w, _, _ = restartBesideTheDead(seed, false); !w.blocksGoOn() {
-				t.Errorf("seed %d: no blocks with one gateway dead; %v", seed, w.violation)
-			}
+	}
+}
+
+// Up to 30% of the signers are dead for good, or else one gateway is, or both are. The rest restart in any order.
+// Only a cold start may stop the blocks. The signers must then name the dead, and each remedy must work.
+func TestAfterRestartsBesideTheDeadOnlyAColdStartWaitsAndEachRemedyEndsThat(t *testing.T) {
+	remedies := map[string]func(w *world, dead group){
+		"the dead are back": func(w *world, dead group) { w.eachOf(dead, (*node).start) },
+		"the dead are back on empty disks": func(w *world, dead group) {
+			w.eachOf(dead, func(n *node) { n.erase(true, true); n.start() })
+		},
+		"operators have restarted signers with their consent": func(w *world, dead group) {
+			w.eachOf(w.drawOverThirtyPercent(^dead), func(n *node) {
+				n.crash()
+				n.disk.record.Released = true
+				n.start()
+			})
+		},
+		"operators have run stop-waiting": func(w *world, dead group) {
+			w.eachOf(w.drawOverThirtyPercent(^dead), func(n *node) { n.post(0, tenure.StopWaiting{}) })
+		},
+	}
+	play := func(t *testing.T, seed uint64, bothGateways bool) (gatewaysDead bool) {
+		w, dead, cold := restartBesideTheDead(seed, bothGateways)
+		if gatewaysDead = dead.has(w.listed[1].id); w.blocksGoOn() {
+			return gatewaysDead
 		}
+		waiting := w.where(func(s tenure.State) bool { return s.NoWitness })
+		require.Nil(t, w.violation)
+		require.True(t, cold && isQuorum(waiting|dead, w.sets[0]), "no blocks:%s", w.rollCall())
+		w.eachOf(waiting, func(n *node) {
+			require.True(t, n.role != tenure.Signer || groupOfKeys(n.machine.Missing()) == dead, "%s names others than the dead", n.name)
+		})
+		for name, remedy := range remedies {
+			w, _, _ = restartBesideTheDead(seed, bothGateways)
+			w.runUntil(calmLimit, func() bool { return w.where(func(s tenure.State) bool { return s.NoWitness }) == waiting })
+			remedy(w, dead)
+			require.True(t, w.blocksGoOn(), "no blocks once %s; %v", name, w.violation)
+		}
+		return gatewaysDead
+	}
+	for seed := range accidentSeeds() {
+		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
+			t.Parallel()
+			if play(t, seed, true) {
+				play(t, seed, false)
+			}
+		})
 	}
 }
 
@@ -181,6 +232,46 @@ func restartBesideTheDead(seed uint64, bothGateways bool) (w *world, dead group,
 	return w, dead, cold
 }
 
+// Liars with up to 30% are no witnesses, and a listed gateway is dead, so a cold start would never end. Honest signers
+// restart, each as soon as the last is active, while clocks are stepped and the signers change.
+func TestNoLiarMakesARunningNetworkWaitForTheDead(t *testing.T) {
+	var switches int
+	for seed := range accidentSeeds() {
+		d := newDice(seed)
+		c := &cast{interval: pick(d, 300*time.Millisecond, time.Second), tellers: tenure.DefaultTellers}
+		signers := c.addMany(d, tenure.Signer, pick(d, 4, 5, 7, 10))
+		c.addSet(signers, drawWeights(d, len(signers)))
+		leaving := d.IntN(len(signers) + 1)
+		c.addSet(slices.Concat(signers[leaving:], c.addMany(d, tenure.Signer, leaving)), drawWeights(d, len(signers)))
+		c.standing, c.listed = c.addMany(d, tenure.Producer, 3), c.addMany(d, tenure.Gateway, 2)
+		w := newWorld(d, c, nil)
+		w.startAll()
+		w.runFor(9 * time.Second)
+
+		w.listed[0].nodes[0].crash()
+		w.liars, w.plot.favoured = w.drawSigners(everyone, w.canSpare), pick(d, 0, everyone, d.some())
+		w.eachOf(w.liars, func(n *node) { n.lies = feignsStart })
+		w.after(d.upTo(5*time.Second), w.offerSwitch)
+		w.after(d.upTo(5*time.Second), func() {
+			w.eachOf(pick(d, 0, everyone, d.some()), func(n *node) { n.post(0, tenure.Resumed{Nonce: d.hash()}) })
+		})
+		for _, m := range slices.Concat(shuffled(d, w.withRole(tenure.Signer)), shuffled(d, w.withRole(tenure.Signer))) {
+			if n := m.nodes[0]; n.honest() {
+				n.crash()
+				w.runFor(d.upTo(time.Second))
+				n.start()
+				if !w.runUntil(25*time.Second, func() bool { return n.state.Phase == tenure.Active }) {
+					t.Fatalf("seed %d: %s does not come back; %v%s", seed, n.name, w.violation, w.rollCall())
+				}
+			}
+		}
+		if switches += w.counts["switch"]; !w.blocksGoOn() {
+			t.Errorf("seed %d: no blocks; %v", seed, w.violation)
+		}
+	}
+	require.Positive(t, switches)
+}
+
 func (w *world) blocksGoOn() bool {
 	height := w.oracle.height()
 	return w.runUntil(25*time.Second, func() bool { return w.oracle.height() > height+1 })
@@ -196,17 +287,12 @@ func (w *world) where(is func(tenure.State) bool) (g group) {
 	return g
 }
 
-// releaseOverThirtyPercent is "accept-lost-votes --without-witness", on no more signers than it takes.
-func (w *world) releaseOverThirtyPercent() {
-	var released group
+// drawOverThirtyPercent takes no more signers than that needs.
+func (w *world) drawOverThirtyPercent(among group) (g group) {
 	for _, m := range shuffled(w.dice, w.withRole(tenure.Signer)) {
-		if w.canSpare(released) {
-			released |= m.alone()
+		if among.has(m.id) && w.canSpare(g) {
+			g |= m.alone()
 		}
 	}
-	w.eachOf(released, func(n *node) {
-		n.crash()
-		n.disk.record.Released = true
-		n.start()
-	})
+	return g
 }

@@ -46,6 +46,7 @@ type Checkup struct {
 
 	Signers   []rollcall.Member `json:"signers"`
 	Producers []rollcall.Member `json:"producers"`
+	Gateways  ledger.Members    `json:"gateways,omitempty"` // the listed ones
 }
 
 // own gathers what decides whether a node is ready. It looks at the causes, since their alarms come a moment later.
@@ -84,7 +85,7 @@ func (s *service) checkup(ctx context.Context, n *node.Node, key ledger.Key) Che
 		Complaints: n.Complaints(), Unready: own.Unready(time.Now()),
 		BaseError: textOf(n.Base().Failing()), BaseAge: time.Since(n.Base().Fork().Tip().Header.Time()),
 		BaseInterval: s.genesis.BaseInterval(),
-		Disk:         n.DiskOutlook(), CheckingBucket: checking, Signers: signers, Producers: producers,
+		Disk:         n.DiskOutlook(), CheckingBucket: checking, Signers: signers, Producers: producers, Gateways: n.Chain().Tip().Settings.Gateways,
 	}
 }
 

@@ -12,7 +12,6 @@ import (
 	"filippo.io/age"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tallyport/quillway/internal/node"
 	"github.com/tallyport/quillway/internal/sys/secret"
 	"github.com/tallyport/quillway/internal/votes"
 	"github.com/tallyport/quillway/ledger"
@@ -90,14 +89,6 @@ func CreateKeys(role Role, path, votesDir string, recipients ...age.Recipient) (
 		return nil, err
 	}
 	return file.keys(), secret.Create(path, append(data, '\n'), recipients...)
-}
-
-// MarkNewGateway follows CreateKeys for a gateway. It lets the gateway be a witness at the founding of its network.
-func MarkNewGateway(dataDir string, key ledger.Key) error {
-	if err := os.MkdirAll(dataDir, 0o700); err != nil {
-		return err
-	}
-	return node.MarkNewGateway(vfs.Default, dataDir, key)
 }
 
 func readSecret(path, ifMissing string) ([]byte, error) {

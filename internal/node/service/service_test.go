@@ -87,6 +87,7 @@ func TestABadConfigIsRefusedWithAdvice(t *testing.T) {
 
 func TestEachRolesOwnSettingsAreChecked(t *testing.T) {
 	const producer = "role = 'producer'\nvotes = 'votes'\nlisten = ':1'\n"
+	const signer = "role = 'signer'\nvotes = 'votes'\nlisten = ':1'\n"
 	const onBitcoin = producer + "advertise = 'a:1'\nbase.source = 'bitcoin'\n"
 	for settings, advice := range map[string]string{
 		producer + "advertise = ':1'":                                 "other machines can dial",
@@ -95,6 +96,9 @@ func TestEachRolesOwnSettingsAreChecked(t *testing.T) {
 		onBitcoin:                             "needs the setting base.key",
 		onBitcoin + "base.key = 'data/coins'": "apart from the data folder",
 		aGateway + "retention = 'recent'\narchive.bucket = 'history'": "has no archive",
+		aGateway + "stop_waiting_after = '10m'":                       "no use for the setting stop_waiting_after",
+		signer + "stop_waiting_after = '10'":                          "set stop_waiting_after to a time",
+		signer + "stop_waiting_after = '0s'":                          "set stop_waiting_after to a time",
 		aGateway + "archive.window = '0'":                             "set archive.window",
 		aGateway + "archive.lost = ['0-255, 512-767']":                "first and last height",
 		aGateway + "archive.lost = ['511-256']":                       "first and last height",

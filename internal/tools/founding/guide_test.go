@@ -195,7 +195,7 @@ func TestTheDoctorNamesEachCauseAndTheGuideMendsIt(t *testing.T) {
 	for _, m := range []*machine{ana, bo, cy} {
 		m.start()
 	}
-	ana.hears(false, "cannot tell whether their disks are old", "the chain waits for operators")
+	ana.hears(false, "cannot tell whether their disks are old", "Waiting for: signer di, gateway ", "stop-waiting")
 	for _, m := range []*machine{ana, bo} {
 		m.signal(syscall.SIGTERM)
 		m.run(strings.TrimSpace(step(t, "With the signer stopped, and the other operators agreed.")) + " --without-witness")

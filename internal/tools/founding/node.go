@@ -192,11 +192,6 @@ func (n Node) makeKeys(config *service.Config) (made Made, err error) {
 	if err != nil {
 		return made, err
 	}
-	if n.Role == service.Gateway {
-		if err := service.MarkNewGateway(filepath.Join(n.Dir, config.Data), keys.Key()); err != nil {
-			return made, err
-		}
-	}
 	made.Key = keys.Key()
 	if keys.Vote != nil {
 		made.VoteKey = keys.Vote.Key()

@@ -148,3 +148,48 @@ func TestANetworkFoundedByHandChangesItsMembersWhileOthersArePausedOrDead(t *tes
 	n.founder.run("mv last.csv balances.csv; rm -r network")
 	n.founder.follow("On the founder's machine.")
 }
+
+func TestAfterAPowerCutThatKillsAMemberTheDoctorNamesItAndEachWayOutInTheGuideWorks(t *testing.T) {
+	t.Parallel()
+	const stopWaiting = "With the signer running, and no disk rolled back."
+	n := running(t)
+	ana, bo, di, gateway := n.signers[0], n.signers[1], n.signers[3], n.gateways[0]
+	rest := slices.Concat(n.signers[:3], n.gateways, n.producers)
+	cutPower := func() {
+		for _, m := range append(slices.Clone(rest), di) {
+			m.signal(syscall.SIGKILL)
+		}
+		output, err := ana.try(step(t, stopWaiting))
+		require.Error(t, err)
+		require.Contains(t, output, "is not running")
+		for _, m := range rest {
+			m.start()
+		}
+	}
+
+	t.Log("Operators end the wait.")
+	cutPower()
+	gateway.hears(false, `Waiting for: signer di\.`, "quillway signer stop-waiting", `These would be enough: \w+, \w+\.`)
+	for _, m := range []*machine{ana, bo} {
+		require.Contains(t, m.follow(stopWaiting), "no longer waits for signer di")
+	}
+	gateway.hears(true)
+	require.Regexp(t, `\b507\b`, n.pay(gateway))
+	di.start()
+
+	t.Log("The next cold start waits again, until the signer is back on an empty disk.")
+	cutPower()
+	gateway.hears(false, `Waiting for: signer di\.`)
+	di.run(`rm -r "$DIR/data" "$DIR/votes"`)
+	di.start()
+	gateway.hears(true, "Nobody is missing")
+
+	t.Log("Signers that are set to stop waiting need no operator.")
+	for _, m := range []*machine{ana, bo} {
+		m.run(`echo 'stop_waiting_after = "2s"' | cat - "$DIR/config.toml" >new; mv new "$DIR/config.toml"`)
+	}
+	cutPower()
+	gateway.hears(true)
+	require.Regexp(t, `\b757\b`, n.pay(gateway))
+	n.audit("")
+}

@@ -1,0 +1,40 @@
+package node
+
+import (
+	"crypto/rand"
+	"errors"
+	"io/fs"
+	"time"
+
+	"github.com/tallyport/quillway/internal/sys/resume"
+	"github.com/tallyport/quillway/internal/tenure"
+)
+
+// watchForResumption prepares checkResumed. The result ends the watch.
+func (l *loop) watchForResumption() (end func()) {
+	l.resumption = resume.NewDetector(nil)
+	if l.config.Role != Signer || l.config.VMClock == "" {
+		return func() {}
+	}
+	device, err := l.config.FS.Open(l.config.VMClock)
+	if err != nil {
+		if !errors.Is(err, fs.ErrNotExist) {
+			l.log.Warn("let this signer read the hypervisor's generation counter, or it may vote twice after a snapshot is resumed", "why", err)
+		}
+		return func() {}
+	}
+	l.resumption = resume.NewDetector(device)
+	return func() { _ = device.Close() } // it was only read
+}
+
+// checkResumed comes before each step of the rules, and so before each vote. A snapshot that is taken between the two
+// casts the same vote each time that it is resumed.
+func (l *loop) checkResumed() error {
+	if l.config.Role != Signer || !l.resumption.Resumed(time.Now()) {
+		return nil
+	}
+	l.log.Warn("this machine's clock was stepped, or it was resumed from a snapshot; the signer asks the others again before it votes")
+	var event tenure.Resumed
+	_, _ = rand.Read(event.Nonce[:]) // it never fails
+	return l.step(event)
+}
