@@ -36,8 +36,9 @@ Otherwise a block that retired keys had forged far ahead would outlast the opera
 **A trap.** With no base node, `quillway receipt --wait final` believes any base block, and then disowns the status. It would have saved an unproven header, so it now runs without the cache.
 
 **Cost.** A new payment makes no further request. A client writes 136 bytes, with one sync, for each higher anchor that it proves final. While the base node fails, an old transfer takes one more request for each block, whose reply has at most 24 hashes in a chain's first year.
+On a devnet, a repeated `quillway send` said `final` in 0.14 s by the path, and in 0.16 and 0.23 s by the base node, in two runs each.
 With a healthy base node, a read of a final transfer asks it one question fewer than before. If no gateway can give a path and the base node fails too, a repeated payment stays `pending`, where it used to say `confirmed`.
 
-**Left.** TypeScript takes no lock on the cache, so of two processes that save in the same instant, the lower block may stay.
+**Limits.** A client carries on without a cache that fails or is damaged, and then needs its base node again after a restart.
 
 **Tests.** `client/final_test.go`, `test/wallets/final_test.go`, and their twins in `client.test.ts` and `TestTheWallet`.

@@ -69,7 +69,8 @@ export class FinalBlock {
       if (height <= (await this.height())) return;
       const signers = await this.#verifier.signersAt(height);
       const block = { height, hash, history: Uint8Array.from(history), signers };
-      await this.#save(block).catch(() => {}); // see SignerCache
+      const save = () => this.#save(block);
+      await (this.#config.signerCache?.final?.locked?.(save) ?? save()).catch(() => {}); // see SignerCache
       this.#block = block;
     }));
   }

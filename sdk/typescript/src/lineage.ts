@@ -55,7 +55,10 @@ export interface SignerCache {
    * A second cache, for the highest block that the client has proven final. Without one, a client that restarts needs its
    * base node to prove any transfer final again.
    */
-  final?: Omit<SignerCache, "final">;
+  final?: Omit<SignerCache, "final"> & {
+    /** Keeps other processes or tabs out while `work` loads and then saves. It should wait no more than a second. */
+    locked?(work: () => Promise<void>): Promise<void>;
+  };
 }
 
 export interface VerifierConfig {

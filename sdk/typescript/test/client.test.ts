@@ -534,6 +534,7 @@ describe("a client", () => {
         credited: "250",
         balance: "250",
         keptSigners: true,
+        withNoBase: "final",
         hasToken: true,
       });
     },

@@ -7,7 +7,8 @@ async function main(): Promise<object | undefined> {
     "gateways" | "chainId" | "base" | "to",
     string
   >;
-  const client = await Client.connect({ gateways: gateways.split(","), chainId, base: baseNode(base) });
+  const config = { gateways: gateways.split(","), chainId, signerCache: browserSignerCache(chainId) };
+  const client = await Client.connect({ ...config, base: baseNode(base) });
   const wallet = client.wallet(PrivateKey.dev(9), await BrowserStore.open(chainId));
   const { id } = await wallet.send({ ref: "order-1", to, amount: 250n });
   const first = sessionStorage.getItem("id");
@@ -24,6 +25,7 @@ async function main(): Promise<object | undefined> {
       credited: `${transfer.amount}`,
       balance: `${balance}`,
       keptSigners: `${await browserSignerCache(chainId).load()}` === `${await client.verifier.knowledge()}`,
+      withNoBase: (await (await Client.connect(config)).receipt(id)).status,
       hasToken: client.token !== "",
     };
   }
