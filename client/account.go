@@ -27,7 +27,7 @@ var ErrUnknownAccount = errors.New("no gateway that answered knows the account")
 // An UnknownAccountError is what honest gateways give for an account that has never been paid. But no proof shows that an
 // account is absent, so it is only their word, and not a balance of 0.
 type UnknownAccountError struct {
-	// Unanswered has the gateways that did not say so, since they were down, busy or behind. One of them may know the account.
+	// Unanswered has the gateways that could not say so of the present, since they were down, busy or behind. One of them may know the account.
 	Unanswered []string
 }
 
@@ -35,7 +35,7 @@ func (e *UnknownAccountError) Error() string {
 	if len(e.Unanswered) == 0 {
 		return "no gateway knows the account; it has never been paid, unless they all lie"
 	}
-	return fmt.Sprintf("%v; there was no answer from %s", ErrUnknownAccount, strings.Join(e.Unanswered, ", "))
+	return fmt.Sprintf("%v; there was no current answer from %s", ErrUnknownAccount, strings.Join(e.Unanswered, ", "))
 }
 
 func (e *UnknownAccountError) Unwrap() error { return ErrUnknownAccount }

@@ -48,9 +48,19 @@ func TestAnAccountThatGatewaysDoNotKnowIsNoBalanceOfZero(t *testing.T) {
 		_, accountErr := c.Account(r.minute(), dev(customer))
 		_, _, staleErr := c.LastKnownAccount(r.minute(), dev(customer))
 		_, statementErr := c.Statement(r.minute(), dev(customer), client.Period{})
-		for _, err := range []error{accountErr, staleErr, statementErr} {
+		storeErr := c.NewWallet(ledger.DevKey(customer), r.store()).CheckStore(r.minute())
+		for _, err := range []error{accountErr, staleErr, statementErr, storeErr} {
 			require.ErrorIs(r, err, client.ErrUnknownAccount)
 		}
+	})
+}
+
+func TestAStaleGatewayCannotSayThatAnAccountWasNeverPaid(t *testing.T) {
+	onPaper(t, func(r *rig) {
+		old := r.Gateway(unvouched(r.Fork(r.Seal())))
+		r.Seal(r.sign(0, ledger.Payment{To: dev(customer), Amount: 500}))
+		_, _, err := r.connect(old).LastKnownAccount(r.minute(), dev(customer))
+		require.Equal(r, &client.UnknownAccountError{Unanswered: []string{old.URL}}, err)
 	})
 }
 

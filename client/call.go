@@ -132,7 +132,7 @@ func (k *caller[T]) verdict(attempts []attempt[T], believed int) error {
 	}
 	unknown := &UnknownAccountError{}
 	for _, a := range attempts {
-		if a.Kind != decision.Absent {
+		if a.Kind != decision.Absent || a.stamp.stale != nil {
 			unknown.Unanswered = append(unknown.Unanswered, a.gateway)
 		}
 	}

@@ -41,12 +41,12 @@ func (w *Wallet) ShareKey() {
 }
 
 // CheckStore proves the account, and returns a *StoreBehindError if the store lacks any of its transfers. Send checks
-// the same before it signs.
+// the same before it signs. For an account that the gateways do not know, the error is an *UnknownAccountError.
 func (w *Wallet) CheckStore(ctx context.Context) error {
 	if w.badKey != nil {
 		return w.badKey
 	}
-	if err := w.refresh(ctx, time.Now()); err != nil && !errors.Is(err, ErrUnknownAccount) {
+	if err := w.refresh(ctx, time.Now()); err != nil {
 		return err
 	}
 	return w.checkStore(ctx)

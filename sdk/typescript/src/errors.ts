@@ -83,14 +83,14 @@ export const NO_ACCOUNT = notFound("it knows no such account");
  */
 export class UnknownAccountError extends Error {
   override name = "UnknownAccountError";
-  /** The gateways that did not say so, since they were down, busy or behind. One of them may know the account. */
+  /** The gateways that were down, busy or behind. One of them may know the account. */
   readonly unanswered: string[];
 
   constructor(unanswered: string[]) {
     super(
       unanswered.length === 0
         ? "no gateway knows the account; it has never been paid, unless they all lie"
-        : `no gateway that answered knows the account; there was no answer from ${unanswered.join(", ")}`,
+        : `no gateway that answered knows the account; there was no current answer from ${unanswered.join(", ")}`,
     );
     this.unanswered = unanswered;
   }

@@ -70,8 +70,15 @@ test("an account that the gateways do not know is no balance of 0", async (t) =>
   const { client, settle } = start(t, { denying });
   await assert.rejects(settle(client.account(payer.address)), UnknownAccountError);
   await assert.rejects(settle(client.statement(payer.address)), UnknownAccountError);
+  await assert.rejects(settle(client.wallet(payer).checkStore()), UnknownAccountError);
   await settle(client.wallet(payer).prepare());
   await assert.rejects(settle(client.wallet(payer).send(order)), InsufficientFundsError);
+});
+
+test("a stale gateway cannot say that an account was never paid", async (t) => {
+  const headers = { "Quillway-Stale": "height=1, age_ms=3000" };
+  const { client, settle } = start(t, { old: () => Response.json({ balance: "0", nonce: 0, height: 1 }, { headers }) });
+  await assert.rejects(settle(client.account(payer.address, { allowStale: true })), { unanswered: ["http://old"] });
 });
 
 for (const [state, third, timeoutMs] of [
