@@ -193,7 +193,7 @@ func TestSettingsAreProvenByACurrentHeader(t *testing.T) {
 		} {
 			g := r.Gateway(nil)
 			c := r.connect(g)
-			require.EqualValues(r, 2, must(c.Settings(r.minute())).MinFee)
+			require.EqualValues(r, 2, must(c.Settings(r.within(time.Second))).MinFee) // before an empty block follows the switch
 			g.Play(clienttest.Editing("/settings", lie))
 			_, err := c.Settings(r.within(time.Second)) // so that no header is refused only for its date
 			require.Error(r, err, name)
