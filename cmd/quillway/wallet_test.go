@@ -518,7 +518,7 @@ func apiExamples(s *shell) {
 func guideInGo(s *shell) {
 	body := s.examples("go", s.walletPages()...)
 	s.write("guide.go", `package main
-import ("context"; "fmt"; "os"; "strings"; "time"; "github.com/tallyport/quillway/client"; "github.com/tallyport/quillway/ledger")
+import ("context"; "errors"; "fmt"; "os"; "strings"; "time"; "github.com/tallyport/quillway/client"; "github.com/tallyport/quillway/ledger")
 func check(err error) { if err != nil { panic(err) } }
 func main() {
 `+body+"}\n")
