@@ -38,3 +38,8 @@ These are credits a second before and after, from `bench/receive -others 500 -re
 |---|---|---|---|---|
 | Go | 30,000 | 15,697 and 14,810 | 9,691 and 9,282 | 9,493 and 9,375 |
 | TypeScript | 30,000 | 2,707 and 2,808 | 1,721 and 1,642 | 1,622 and 1,688 |
+| Go | 80,000 | 17,598 and 14,529 | | 9,503 and 10,004 |
+| TypeScript | 80,000 | 3,260 and 2,192 | | 1,591 and 1,697 |
+
+Only the part of a backlog that cannot be held is read twice. A wait for `anchored` or `final` holds no receipts, so it has room for a million payments (262,144 in TypeScript). By calculation, a far longer backlog takes twice as long as it did.
+A first run of the new Go client on 80,000 gave 6,256 and 4,421, but shared its cores with a drill.
