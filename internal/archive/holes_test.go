@@ -141,6 +141,7 @@ func TestADeclarationOnlyEndsTheAlarmAndTellsClients(t *testing.T) {
 		s, _, x := holed(t)
 		x.config.Lost = []chain.Span{{First: 256, Last: 300}}
 		require.NotEmpty(t, x.Sought(), "segment 5 is not declared")
+		require.Equal(t, chain.Sought, x.MissingBelow(1).Cause, "so clients must still wait for the hole")
 		x.config.Lost = append(x.config.Lost, chain.Span{First: 340, Last: 700})
 		x = x.emptied().settle()
 		require.Empty(t, x.Sought())

@@ -72,20 +72,23 @@ func (r *reach) conclude(now time.Time, f GatewayFacts) (detour ledger.Key, cutO
 		}
 	}
 	blocksArrive := now.Sub(f.BlockAt) < interval+2*time.Second
+	// The wait must be one to complain of, or a producer could have every gateway turn its wallets
+	// away, and still give signers no cause.
+	unserved := !f.hearsProducer(now) && f.Overdue > tenure.DefaultTiming.WaitLimit(interval)
+	sure := r.ticks > ticksToConclude
 	if len(helpers) > 0 {
 		sortKeys(helpers)
 		detour = helpers[r.ticks/ticksPerDetour%len(helpers)]
 		if blocksArrive { // or the detour is of no use
-			return detour, false
+			// A helper that is not listed passes transfers to its sponsor, which may be this very gateway.
+			mayCircle := !slices.ContainsFunc(helpers, f.Tip.Settings.Gateways.Has)
+			return detour, mayCircle && unserved && sure
 		}
 	}
-	// The wait must be one to complain of, or a producer could have every gateway turn its wallets
-	// away, and still give signers no cause.
-	overdue := f.Overdue > tenure.DefaultTiming.WaitLimit(interval)
-	leftBehind := (signers.IsQuorum(inTouch) || blocksArrive && inTouch > 0) && !f.hearsProducer(now) && overdue
+	leftBehind := (signers.IsQuorum(inTouch) || blocksArrive && inTouch > 0) && unserved
 	// A block is a sign that links are back, so their answers get time to arrive.
 	isolated := signers.IsQuorum(signers.Total()-reached) && now.Sub(f.BlockAt) > ticksToConclude*tick
-	return detour, (isolated || leftBehind) && r.ticks > ticksToConclude
+	return detour, (isolated || leftBehind) && sure
 }
 
 func sortKeys(keys []ledger.Key) {

@@ -14,6 +14,7 @@ import (
 func TestAGatewayIsCutOffOnlyIfTheChainCanGoOnWithoutIt(t *testing.T) {
 	signers := ledgertest.NewSigners(0, 30, 1, 39, 30)
 	tip, now := &ledger.Tip{Genesis: signers.Genesis(), Signers: signers.Set}, dawn
+	tip.Settings = &ledger.Settings{Gateways: ledger.Members{{Key: self}, {Key: helper}}}
 	for name, c := range map[string]struct {
 		contact         Contact
 		answering       int // the first so many signers
@@ -103,6 +104,23 @@ func TestNoOneGatewayIsReliedOnForLong(t *testing.T) {
 		detour, _ := s.conclude(dawn, facts)
 		require.Equal(t, []ledger.Key{{1}, {2}, {1}}[s.ticks/ticksPerDetour], detour)
 	}
+}
+
+// The helper hears the producer and brings blocks, but may have no sponsor other than this gateway, and so send its transfers back.
+func TestADetourThroughAnUnlistedGatewayCountsOnlyWhileTransfersGetIn(t *testing.T) {
+	r := newRig(t, 1)
+	r.facts.HeartbeatAt = time.Time{}
+	r.reports[helper] = Report{InTouch: true, Forwards: true}
+	r.relayed = func(nonce Nonce) []*Answer { return r.signedBy(nonce, vouching(0), 0) }
+	r.timeTo(func() bool { return r.view.Detour == helper })
+	r.stays("its transfers get in", func() bool { return !r.view.CutOff })
+
+	r.facts.Waits = Waits{Backlog: time.Minute, Overdue: time.Minute, KeptWaiting: true}
+	require.LessOrEqual(t, r.timeTo(func() bool { return r.view.CutOff }), tick)
+	r.stays("it goes on trying the detour", func() bool { return r.view.CutOff && r.view.Detour == helper })
+
+	r.facts.Waits = Waits{}
+	require.LessOrEqual(t, r.timeTo(func() bool { return !r.view.CutOff }), tick)
 }
 
 func TestAStrangerIsNoDetour(t *testing.T) {
