@@ -90,8 +90,11 @@ func Reclaim(first, count int) (*Claim, error) {
 }
 
 // Keep leaves the ports to Reclaim alone, even after c is closed, until the result is closed too.
-func (c *Claim) Keep() (*Claim, error) {
-	return patiently(func() (*Claim, error) { return markBlocks(c.First, c.count, kept) })
+func (c *Claim) Keep() (*Claim, error) { return Keep(c.First, c.count) }
+
+// Keep is Claim.Keep, for ports that another process has claimed.
+func Keep(first, count int) (*Claim, error) {
+	return patiently(func() (*Claim, error) { return markBlocks(first, count, kept) })
 }
 
 // patiently retries, to allow for a socket that has only just been closed: a process that was being
