@@ -49,6 +49,10 @@ The last two sections list [the bugs that were found since](#the-bugs), and say 
 | [The block log](block-log.md) | Segments with no index on disk, and snapshots scheduled by count of transfers. |
 | [The archive](archive.md) | Signed segments in any bucket, indexes merged by fours, and signers that wait for gateways. |
 | [Holes in history](holes.md) | A segment is written with whatever there is of it, and gateways vouch only for what they have read back. |
+| [When signers may drop a block](keepers.md) | Once every keeper has it, in two buckets. The settings name the keepers. |
+| [Believing an index](auditing-indexes.md) | A gateway compares it with the blocks, once, before it denies anything. |
+| [One history](one-history.md) | One reader over memory, index and bucket, and one error for what is missing. |
+| [The simulator's key](signing-the-simulator.md) | It signs its replies, with a challenge, and not its blocks. |
 | [Smaller snapshots](smaller-snapshots.md) | Keys that are written once, over snapshots that are five times rarer. |
 | [Catching up](catching-up.md) | Heads first, and one routine that asks another peer as soon as one is overdue. |
 | [Fetching a block](fetching.md) | Runs that are checked alone, one fixed wait, and peers drawn by weight; and what the table of bounds found. |
@@ -156,7 +160,7 @@ still [known issues](../docs/known-issues.md), in whole or in part. [What the fi
 | [storage-1](bug-storage-1.md) | New disks, one node at a time, lost confirmed transfers. |
 | [storage-2](bug-storage-2.md) | Wiping one gateway lost all old transfers, if its bucket was in `data`. |
 | [storage-3](bug-storage-3.md) | After a long hole, no archived transfer could be found by id. |
-| [storage-4](bug-storage-4.md) | One lying gateway made signers drop blocks that were in no bucket. **Open.** |
+| [storage-4](bug-storage-4.md) | One lying gateway made signers drop blocks that were in no bucket. |
 | [storage-5](bug-storage-5.md) | One damaged block on a gateway's disk ended its look-ups, though its own bucket had the block. |
 | [storage-6](bug-storage-6.md) | Signers whose disks had filled could not start again. **Open.** |
 | [storage-7](bug-storage-7.md) | A gateway whose disk hung stayed ready, and kept its wallets waiting. |

@@ -99,6 +99,8 @@ Each case has a test that is expected to fail.
 
 ### A second simulator
 
+The second way below [has since been built](signing-the-simulator.md), so only a copy with the key is left. This is how it stood before.
+
 A node whose address for the base chain leads to another simulator never sees the switch's anchor, and so trusts the retired keys. That too breaks the assumption that
 its source shows it the heaviest fork. No rule can tell such a copy from the true simulator, whose blocks anyone can mine. The earlier rule refused a copy only while it was
 halted, as it did the true one. `TestRetiredKeysCannotForkANodeThatReadsASecondSimulator` is expected to fail.

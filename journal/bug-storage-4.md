@@ -22,7 +22,8 @@ It now keeps the names in `data/bucket-names`. With a new disk it asks the other
 `TestASignerThatRestartsStillKnowsThatADeadGatewaySharesABucket`, `TestANewDiskLearnsFromEnoughSignersThatADeadGatewaySharesABucket`.
 A gateway that has never named its bucket to so many signers may have another, so they still wait for it. A signer that was away while a gateway moved to a bucket of its own goes by the old name until it hears that gateway.
 
-**Still open, and no fix is possible** while one dead gateway of three must stop nothing. `TestTwoLyingGatewaysOfThreeCannotMakeASignerDropABlock` is marked as expected to fail.
+**Two liars of three were fixed later,** when signers began to wait for [every keeper](keepers.md). That replaced the rule and the tests above, and `data/bucket-names`.
+Until then the bug was thought to have no fix, by this argument, which assumes that one dead gateway of three must stop nothing.
 
 Take gateways A, B and C. In one case A and B are honest, and C is dead, so the signer must drop the block. In the other, A and B do all that honest gateways do until the signer has dropped it,
 and then delete it, while C is cut off. Up to the drop, the signer gets the same messages in both cases, so it drops in both. No proof of custody helps, since A and B do hold the block when they are asked.

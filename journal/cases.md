@@ -509,8 +509,7 @@ other signers how far the chain is archived, and fetches the rest. It raises `hi
 
 Gateways learn that they share a bucket from its object `name`. Each writes 32 random bytes there when it starts, and all read them every second and
 pass them on to signers. So a copy of a bucket gets a new name as soon as a gateway starts on it. A gateway that sees the name change reads again
-whatever signers ask about, since the bucket may have been emptied. A signer keeps the names in `data/bucket-names`, and with a new disk it asks the other signers.
-So it still knows that a dead gateway shared the bucket, and does not wait for that one. It takes a bucket's new name for a dead gateway's too only if all the listed gateways that keep history shared that bucket.
+whatever signers ask about, since the bucket may have been emptied. Signers [count two names as two buckets](keepers.md) once both have been given twice running.
 Otherwise it believes a name only from the second answer that gives it, so that the old name and the new never count as two buckets.
 
 An empty gateway starts from a peer's snapshot, reads the bucket's manifests, and fetches from peers only the blocks between the two.

@@ -11,6 +11,7 @@ package archive
 //	indexes/FIRST-LAST/manifest       4, 16, 64 or more segments' indexes, merged
 //	indexes/FIRST-LAST/spare-manifest a copy, which a gateway that starts reads if the first is damaged
 //	indexes/FIRST-LAST/index-HASH
+//	indexes/FIRST-LAST/checked-KEY    that gateway's signed note that the index is sound (endorse.go), or one byte once withdrawn
 //	switches/HEIGHT                   Merkle roots over the blocks of its segment before a change of signers, largest first; proofs use them if that segment is lost
 //	transfers/date=DAY/FIRST.parquet
 //	name                              32 random bytes
@@ -50,11 +51,12 @@ package archive
 //   - A manifest. The signature of a trusted key, over this chain's id.
 //   - The blocks' hashes. The `history` root in a header of the gateway's own chain.
 //   - Transfers. Their block's `transfer_root`, by a Merkle path that is stored with each page.
-//   - An index. The hashes in its manifest; and each place that it gives, against the transfer there.
+//   - An index. The hashes in its manifest; and each place that it gives, against the transfer there. That it
+//     leaves nothing out is believed only once it is sound: made by this gateway, or compared with the blocks.
 //
-// `not_found`, `nonce_used` and a history's last page are given only if trusted manifests cover every height below the
-// gateway's own index. So a bucket that shows an old state gets `unavailable`. A trusted key can do two things: leave a
-// transfer out of an index, and store a certificate that wallets will refuse.
+// `not_found`, `nonce_used` and a history's last page are given only if sound indexes cover every height below the
+// gateway's own index. So a bucket that shows an old state gets `unavailable`. A trusted key can still
+// store a certificate that wallets will refuse.
 //
 // No read is longer than something already checked says that it should be. Of a manifest, the first 256 KiB are read, and
 // the rest only if a trusted key has signed for its length. Every request to the bucket has 10 s, and a second more for each
