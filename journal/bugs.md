@@ -174,20 +174,28 @@
 - **`TestAGrownHTTP2ConnectionTakesNoMoreThanItIsCharged` failed once under the race detector,** with 32,826 bytes against 32,768. The fault was the
   test's: the detector doubles a connection's stack. The test now counts half of the stacks in that build, which costs the product nothing.
 
+## Suspicions that were put to a test
+
+| Suspicion | Outcome | Test |
+|---|---|---|
+| A stream that lags leaves out anchors that the gateway cannot read | True. `View.Since` reported it, and the stream did not look. It now ends, and its client resumes. | `TestAStreamThatLagsEndsRatherThanLeaveOutAnAnchor` |
+| A new stream begins with less base work than a read has shown | False, for a read that ended before the stream was asked for. One that overlaps the stream's opening may be newer, and no promise orders those two. | `TestANewStreamBeginsWithAllTheBaseWorkThatAReadHasShown` |
+| A listed gateway on a detour through an unlisted one never says `cut_off` | True. Blocks came through the helper, which passed for proof that transfers went the other way. With only unlisted helpers it now says `cut_off` once its transfers are overdue. To have the helper refuse its own sponsor would not do, since it may have two that are both cut off. | `TestADetourThroughAnUnlistedGatewayCountsOnlyWhileTransfersGetIn` |
+| A statement whose period or whose producer's blocks lie in a hole runs to its deadline | True, in Go and TypeScript, though it gave no wrong figure. It now fails once every gateway names a hole and the client's patience is over. A dead gateway may have those blocks, and is still waited for. | `TestAStatementThatNeedsABlockInAHoleNamesTheHole` |
+| The doctor passes a bucket that lacks segments, or a node that is not its config's | True, and fixed. | `TestAGatewayThatHasYetToCheckItsBucketIsNotCalledWorking`, `TestTheDoctorDoesNotPassAnotherNodeForTheOneInItsConfig` |
+| `finality_lags` is not raised while blocks are dated ahead | True, and fixed. | `TestFinalityThatLagsRaisesAnAlarmThoughBlocksAreDatedAhead` |
+
 ## Still open
 
-Every bug on this page is fixed. Those found since commit 59b8f94 have [a page each](README.md#the-bugs). The README's [known issues](../docs/known-issues.md) list what is open,
+Every bug on this page is fixed. Those found since commit 59b8f94 have [a page each](README.md#the-bugs). The [known issues](../docs/known-issues.md) list what is open,
 and the guarantees list [the targets that are still missed](cases.md#open-bugs-and-missed-targets).
 
 ## Suspected
 
 These come from reading the code, unless they say otherwise. None has been reproduced, or has a test.
 
-- A stream that lags by about 60 base blocks may leave out anchors that the gateway cannot read. A new stream may begin with less base work than a read beside it has shown.
 - A small row that is added to a payout whose opening row has expired may hold up its account. That would be a stop, and no wrong answer: the row stays `pending`.
-- The doctor may pass a bucket that lacks segments under a merged index, until the scrub finds one. It does not check that the node which answers is the one in `--config`.
-- A listed gateway on a detour through an unlisted one, whose only sponsor it is, may send transfers round and never say `cut_off`.
-- `finality_lags` may not be raised while blocks are dated ahead. A stranger's small coin may stop the bids of a producer that has one coin.
+- A stranger's small coin may stop the bids of a producer that has one coin.
 - Seen once each on a machine short of processor time, and not traced: 11.8 s with no payment through an unlisted gateway, 20 s to resume after a signer moved, and 16 s to resume with 22 signers.
 
 Every earlier suspicion has its own page among [the bugs](README.md#the-bugs), or is [listed as settled](base-chain.md#suspicions-that-were-settled), but for this one:

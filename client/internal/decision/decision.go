@@ -13,7 +13,7 @@ const (
 	// Read wants something that may not exist. A refusal is only one gateway's opinion, so it counts once every other
 	// has had its chance.
 	Read Goal = iota
-	// Fetch wants something that must exist. A refusal counts only if every gateway gives one.
+	// Fetch wants something that must exist. A refusal counts only if every gateway gives one, and so does a hole.
 	Fetch
 	// Search is Read in history. A gateway with a hole says so for ever, so that ends the call too, and the caller
 	// can look for another proof.
@@ -116,6 +116,8 @@ func withoutAnswer(goal Goal, round Round) (_ Action, reply int) {
 		return Fail, round.highest(Refused)
 	case goal == Search && round.has(Hole) && !round.has(Slow):
 		return Fail, round.highest(Hole) // which leaves the most blocks to search below it
+	case goal == Fetch && round.Overdue && round.namesOnlyHoles():
+		return Fail, round.highest(Hole)
 	case goal == ProveAbsent && round.has(Absent) && !round.has(Outdated) && !mayYetAnswer:
 		return Fail, round.highest(Absent)
 	}
@@ -128,6 +130,11 @@ func (r Round) has(kind Kind) bool {
 
 func (r Round) isAll(kind Kind) bool {
 	return !slices.ContainsFunc(r.Replies, func(reply Reply) bool { return reply.Kind != kind })
+}
+
+// namesOnlyHoles is false if any gateway is unavailable without naming blocks, as when its bucket is down for a while.
+func (r Round) namesOnlyHoles() bool {
+	return !slices.ContainsFunc(r.Replies, func(reply Reply) bool { return reply.Kind != Hole || reply.Height == 0 })
 }
 
 // highest returns the place of the reply of a kind that has the greatest height, and of the last if several have.

@@ -425,7 +425,8 @@ async function feesEarned(prover: Prover, key: Uint8Array, first: number, last: 
   for (let [before, listingMs] = [last + 1, 0]; before > first;) {
     const asked = performance.now();
     const path = `/v1/tenures?producer=${toHex(key)}&from_height=${first}&before=${before}&limit=1000`;
-    const page = await prover.gateways.call({ path }, signal, ({ tenures, next_before = 0 }: api.Tenures) => {
+    const request = { path, goal: "fetch" } as const;
+    const page = await prover.gateways.call(request, signal, ({ tenures, next_before = 0 }: api.Tenures) => {
       demand(Number.isSafeInteger(next_before) && next_before < before, "its pages of tenures do not go back");
       for (const { producer, first_height, last_height } of tenures) {
         fromHex(producer);

@@ -8,7 +8,7 @@
  *
  * - `read` wants something that may not exist. A refusal is only one gateway's opinion, so it counts once every other
  *   has had its chance.
- * - `fetch` wants something that must exist. A refusal counts only if every gateway gives one.
+ * - `fetch` wants something that must exist. A refusal counts only if every gateway gives one, and so does a hole.
  * - `search` is `read` in history. A gateway with a hole says so for ever, so that ends the call too.
  * - `absent` wants an account, or else the word of every gateway that can answer that there is none.
  * - `try` wants something that the caller can do without. Each gateway is asked once.
@@ -73,6 +73,8 @@ function withoutAnswer(goal: Goal, { replies, overdue }: Round): Step {
     return { action: "fail", reply: replies.length - 1 };
   if ((goal === "read" || goal === "search") && has("refused")) return failWith("refused");
   if (goal === "search" && has("hole") && !has("slow")) return failWith("hole"); // it leaves the most blocks below it
+  if (goal === "fetch" && overdue && replies.every(({ kind, height }) => kind === "hole" && height))
+    return failWith("hole");
   if (goal === "absent" && has("absent") && !has("outdated") && !mayYetAnswer) return failWith("absent");
   return { action: "pause" };
 }

@@ -35,6 +35,15 @@ test("statements add up under fees and a reserve", { timeout: PATIENCE_MS }, asy
   assert.deepEqual(await books(producer), [0n, 2, 63n, true]);
   assert.deepEqual(await books(producer, { since: second.timeMs! + 1 }), [60n, 1, 63n, true]);
 
+  const hole = { first_height: 1, last_height: fourth.height!, lost: true };
+  for (const text of ["/tenures", "transfers=true"]) {
+    const withHole: typeof fetch = async (url, init) =>
+      String(url).includes(text)
+        ? Response.json({ code: "unavailable", detail: "it has a hole", retry: true, hole }, { status: 503 })
+        : fetch(url, init);
+    await assert.rejects(books(producer, {}, new Client({ gateways, genesis, fetch: withHole })), { hole });
+  }
+
   const skippingTo = (height: number) => {
     const skip: typeof fetch = (url, init) =>
       fetch(String(url).replace("from_height=1&", `from_height=${height}&`), init);
