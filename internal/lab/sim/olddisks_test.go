@@ -149,7 +149,8 @@ func TestOldDisksNeverReplaceABlockThatAnyMemberRemembers(t *testing.T) {
 		}
 		w.runFor(d.between(time.Second, 4*time.Second))
 		w.eachOf(everyone, (*node).crash)
-		kept, empty := slices.Clone(last.nodes[0].disk.chain), pick(d, 0, d.some()&^d.some())
+		kept, frail := slices.Clone(last.nodes[0].disk.chain), d.some()
+		empty := pick(d, 0, frail&^d.some())
 		w.eachOf(old, (*node).putBack)
 		w.eachOf(old&empty, func(n *node) { n.erase(true, true) })
 		w.eachOf(old, func(n *node) { w.after(d.upTo(2*time.Second), n.start) })
