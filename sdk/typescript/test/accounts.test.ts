@@ -57,6 +57,8 @@ const down: Gateway = () => new Response("", { status: 502 });
 /** Begins at the date of block 4. `settle` lets time pass until a call has ended. */
 function start(t: TestContext, gateways: Record<string, Gateway>) {
   const world = simulate(t, gateways, genesis.file.time_ms + 8000);
+  // WebCrypto answers from another thread, and simulated time would run on meanwhile. Without it the client uses noble.
+  t.mock.method(crypto.subtle, "importKey", () => Promise.reject(new Error("there is no Ed25519")));
   async function settle<T>(call: Promise<T>): Promise<T> {
     let ended = false;
     void call.catch(() => undefined).then(() => (ended = true));
@@ -95,7 +97,7 @@ for (const [state, third, timeoutMs] of [
 }
 
 test("liars hide no account that a busy honest gateway has", async (t) => {
-  let honest = refusing("overloaded", "1");
+  let honest = refusing("overloaded", "3"); // with its jitter, that ends within the 4 s that a busy gateway gets
   const { client, settle } = start(t, { first: denying, second: denying, honest: (request) => honest(request) });
   setTimeout(() => (honest = having(4)), 3000);
   assert.equal((await settle(client.account(payer.address))).nonce, 12);
